@@ -1,5 +1,14 @@
 # A main with no superuser and no prepared transactions
 
+Most databases worth forking are at a service, which gives no superuser. Tine needed one in about twenty places. Most serve forks: scratch
+databases, the walls around a branch's role, the planner's statistics.
+
+| Design | Why not, or why |
+|---|---|
+| Forks on the managed server | Every one of those needs must be met another way, and untrusted rollouts would load production. |
+| Logical decoding in place of triggers | DDL still needs event triggers, slots die at a failover before PostgreSQL 17, and merges find races in main's history. |
+| **Triggers, history and merges on main; forks on row hosts** | Hosts and merges are unchanged. What is left is the table below. |
+
 ## Merges with no prepared transaction
 
 `max_prepared_transactions` is 0 by default, needs a restart, and some services do not offer it. So the coordinator
@@ -15,3 +24,47 @@ transaction was rolled back. What was needed is a way for every node to agree on
 The verdict records which form the merge took, since a failover can change the setting. Prepared transactions stay where the
 server has them: their ids are in the replicated log, and another node can finish them. With a held one, the death of the coordinator
 after the verdict costs a retry. Each held merge also costs a new connection, because a commit keeps session state that `PREPARE` refuses.
+
+## What replaced each write to the catalogs
+
+| Need | With a superuser | Without |
+|---|---|---|
+| A rehearsal of DDL must not trip over Tine's objects | Deletes their rows of `pg_depend` | Drops them, in the rehearsal that is rolled back. Dropping all for each `DROP FUNCTION` would lock every history, so it first drops only the named tables' views, and the rest if that try fails. |
+| Spelling the copies of types | Updates `typnamespace`, and rolls back | `SET SCHEMA`, and rolls back |
+| Attaching a partition that has rows | Writes the rows afresh, with the table's triggers and rules hidden | Only records them. They were written afresh because forks skip the history for an old row, and no fork reads here. Copying the whole table to new side tables was the first plan, and is needless. |
+| A ledger's new column | Writes `attmissingval` | Adds the column with that default |
+| `TRUNCATE` of a large table | Trades its files | Copies it |
+| Keeping the planner out of a function's body | `proconfig = '{NULL}'` | Refuses, and asks for a `SET` clause |
+| OIDs for forks | `pg_nextoid` | `lo_create`, rolled back. Each leaves a dead row. |
+| Telling a promotion from a recovery to an earlier point | Reads the timeline's history file | Every commit has a witness. A service may have standbys that `synchronous_standby_names` does not show, and each failover would otherwise wait for an operator. |
+
+## Forks' rows on main
+
+A merge, a dry run or a diff copies a fork's versions to main's server, which must not pass them on.
+
+| Way | Why not, or why |
+|---|---|
+| Delete them after the merge | A stream has them by then, and so has a dump that was running. |
+| Copy them inside the merge's transaction, and delete them before it commits | Decoding still sends both writes, and much of a merge reads outside that transaction. |
+| Row security | `pg_dump` fails, or sees everything. |
+| **Unlogged tables that are members of an extension** | Unlogged keeps them from every stream, and membership from `pg_dump`. Both are supported DDL, and a database's owner owns a trusted extension that it creates. |
+
+The price is that a failover empties the mirrors, and an empty mirror looks like a fork that wrote nothing: the merge would land its files with no rows.
+So nodes remember no mirror of such a main, `tine.mirrors` is unlogged too, and a merge or diff that spans a restart is tried again.
+Hiding the rest of Tine the same way does not work. A trigger cannot be a member, so its function and history must be in the dump, and a cascade into a member view would drop the whole extension.
+
+## Code that a merge brings
+
+With a superuser, a merge revokes the built-in functions that no rollback undoes, and runs the source's code as a role made for it. Here that `REVOKE` only warns. A role with no rights
+would stop `setval`, signals and slots, but not `pg_logical_emit_message`, by which a dry run could write to main's stream. So such a merge is refused at the moment it would run that code.
+Refusing every `ALTER TABLE` beside a new function or view caught the commonest migration, so a statement passes if neither it nor its tables can call anything.
+
+## Testing it
+
+Stock PostgreSQL lets only a superuser make event triggers. Installing as one and then demoting the role would leave `attach` untested, and a library that patches the server needs a compiler wherever
+`tine dev` runs. So the stand-in lends that one right, to the one function in which Tine uses it. The stock grant of `session_replication_role` is wider than a service's, which may allow only a plain `SET`, so Tine uses only that.
+
+## What is left
+
+A service may fire no event trigger for its own roles. The audit then adopts the change, and if a history has a gap, the forks from before it refuse that table.
+A table of a role whose rights the login cannot get keeps Tine from attaching, since no table can be left out.

@@ -37,6 +37,8 @@ func init() {
 	// --failover lets the database survive a server's loss: commits went on 1.1 s after a kill, and 5.7 to 5.9 s after a cut. It is off because it
 	// triples the servers, and relaying costs 110 to 120 µs of CPU a query. Turn it on to try faults. See journal/database-failover.md.
 	cmd.Flags().BoolVar(&config.Failover, "failover", false, "give a new cluster three servers for each database, with automatic failover")
+	// --managed tries Tine as it runs on a database service. It is off because it needs a second server. See journal/managed-main.md.
+	cmd.Flags().BoolVar(&config.Managed, "managed", false, "give a new cluster a main with no superuser and no prepared transactions, and a row host")
 	atLeast(cmd.Flags(), &config.RowHosts, "row-hosts", 0, 0, "run this many row hosts, adding those that the cluster lacks")
 	cmd.Flags().StringArrayVar(&config.NodeFlags, "node-flag", nil, "a flag for every 'tine node', such as --node-flag=--shards=4; repeatable")
 	cmd.Flags().Var((*pairs)(&config.PostgresSettings), "postgres-set", "a PostgreSQL setting; repeatable")

@@ -20,6 +20,7 @@ type Config struct {
 	Dir              Dir
 	Nodes            int      // zero: as many as Dir already has, or 3
 	Failover         bool     // give a new cluster three servers for each database
+	Managed          bool     // give a new cluster a main with no superuser and no prepared transactions, and so a row host
 	RowHosts         int      // the least that the cluster is to have
 	NodeFlags        []string // passed to every `tine node`
 	PostgresSettings map[string]string
@@ -49,6 +50,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if plan.Managed {
+		config.RowHosts = max(config.RowHosts, 1)
+	}
 	if err := dir.clearLeftovers(plan); err != nil {
 		return err
 	}
@@ -60,12 +64,18 @@ func Run(ctx context.Context, config Config) error {
 
 	// Nodes start after the stores, and stop before them.
 	members := members{config, plan}
-	for _, tier := range [][]process{members.stores(), members.nodes()} {
-		stop, err := dir.startAll(ctx, tier)
-		defer stop()
-		if err != nil || ctx.Err() != nil {
-			return err
-		}
+	stopStores, err := dir.startAll(ctx, members.stores())
+	defer stopStores()
+	if err == nil && ctx.Err() == nil {
+		err = plan.addOwners(ctx)
+	}
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	stopNodes, err := dir.startAll(ctx, members.nodes())
+	defer stopNodes()
+	if err != nil || ctx.Err() != nil {
+		return err
 	}
 
 	if err := plan.addHosts(ctx, config.RowHosts); err != nil || ctx.Err() != nil {

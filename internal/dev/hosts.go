@@ -2,6 +2,7 @@ package dev
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/standin/postgres"
 )
 
 // addHosts gives the cluster its first count row hosts, and waits until none is still joining or ctx ends.
@@ -37,6 +39,24 @@ func (p Plan) addHosts(ctx context.Context, count int) error {
 		} else if err == nil && time.Since(said) > 15*time.Second {
 			slog.Warn("still waiting for a row host", "host", reply.Hosts[joining].Name, "status", reply.Hosts[joining].Problem)
 			said = time.Now()
+		}
+	}
+	return nil
+}
+
+// addOwners makes the login of a managed cluster, on each database.
+func (p Plan) addOwners(ctx context.Context) error {
+	if !p.Managed {
+		return nil
+	}
+	for _, database := range p.Databases() {
+		awaitPrimary(ctx, database.SuperuserURL())
+		conn, err := pgx.Connect(ctx, database.SuperuserURL())
+		if err == nil {
+			err = errors.Join(postgres.AddOwner(ctx, conn, database.Name == Postgres), conn.Close(ctx))
+		}
+		if err != nil && ctx.Err() == nil {
+			return fmt.Errorf("making the login on %s: %w", database.Name, err)
 		}
 	}
 	return nil

@@ -48,6 +48,9 @@ func (m members) stores() []process {
 func (m members) servers(database Database) (servers []process) {
 	// Every node has a pool of its own for branch SQL, and a few connections besides.
 	settings := map[string]string{"max_connections": strconv.Itoa(200 + 100*len(m.plan.Nodes))}
+	if m.plan.Managed && database.Name == Postgres {
+		settings["max_prepared_transactions"] = "0"
+	}
 	maps.Copy(settings, m.PostgresSettings)
 	if len(database.Addresses) == 1 {
 		return []process{m.postgres(database.Name, database.Addresses[0], settings)}

@@ -35,7 +35,8 @@ type Plan struct {
 	Files            []string         `json:"files"`
 	Objects          []string         `json:"objects"`
 	Nodes            []node.Addresses `json:"nodes"`
-	Hosts            [][]string       `json:"hosts,omitempty"` // each row host's servers
+	Hosts            [][]string       `json:"hosts,omitempty"`   // each row host's servers
+	Managed          bool             `json:"managed,omitempty"` // Tine logs in as postgres.Owner, who is no superuser on main
 }
 
 func (d Dir) planFile() string { return d.path("cluster.json") }
@@ -64,7 +65,13 @@ func (d Dir) settlePlan(config Config) (Plan, error) {
 	case errors.Is(err, fs.ErrNotExist):
 		had = nil
 		plan, err = newPlan(cmp.Or(config.Nodes, defaultNodes), config.Failover)
+		plan.Managed = config.Managed
+		if plan.Managed {
+			config.RowHosts = max(config.RowHosts, 1)
+		}
 	case err != nil:
+	case config.Managed && !plan.Managed:
+		err = fmt.Errorf("the cluster in %s has a superuser on main; leave out --managed, or choose another --dir", d)
 	case config.Failover && len(plan.Standbys) == 0:
 		err = fmt.Errorf("the cluster in %s has one database server; leave out --failover, or choose another --dir", d)
 	case config.Nodes != 0 && config.Nodes != len(plan.Nodes):
@@ -135,12 +142,18 @@ type Database struct {
 	Name      string
 	Processes []string
 	Addresses []string
+	user      string
 	password  string
 }
 
-// URL reaches the database directly, as its superuser.
-func (d Database) URL() string {
-	config := postgres.Config{Listen: d.Addresses[0], Password: d.password}
+// URL reaches the database directly, as Tine does.
+func (d Database) URL() string { return d.urlOf(d.user) }
+
+// SuperuserURL differs from that only in a managed cluster.
+func (d Database) SuperuserURL() string { return d.urlOf(postgres.Superuser) }
+
+func (d Database) urlOf(user string) string {
+	config := postgres.Config{Listen: d.Addresses[0], User: user, Password: d.password}
 	if len(d.Addresses) > 1 {
 		config.Peers = d.Addresses
 	}
@@ -155,6 +168,9 @@ func (p Plan) Databases() []Database {
 	}
 	for i, d := range all {
 		all[i].password = p.PostgresPassword
+		if p.Managed {
+			all[i].user = postgres.Owner
+		}
 		switch {
 		case len(d.Addresses) == 1:
 			all[i].Processes = []string{d.Name}
@@ -167,7 +183,7 @@ func (p Plan) Databases() []Database {
 	return all
 }
 
-// DatabaseURL reaches main's database directly, as its superuser.
+// DatabaseURL reaches main's database directly, as Tine does.
 func (p Plan) DatabaseURL() string { return p.Databases()[0].URL() }
 
 // Processes names every process of the cluster.

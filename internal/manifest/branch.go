@@ -125,8 +125,9 @@ type Fork struct {
 	ReadOnly bool              `cbor:"4,keyasint,omitempty"`
 	Labels   map[string]string `cbor:"5,keyasint,omitempty"`
 	Life     Life              `cbor:"6,keyasint"`
-	Host     string            `cbor:"7,keyasint,omitempty"` // the only row host to use
-	AtHome   bool              `cbor:"8,keyasint,omitempty"` // a snapshot that is to stay where its parent writes
+	Host     string            `cbor:"7,keyasint,omitempty"`  // the only row host to use
+	AtHome   bool              `cbor:"8,keyasint,omitempty"`  // a snapshot that is to stay where its parent writes
+	OffMain  bool              `cbor:"20,keyasint,omitempty"` // main's server can be no branch's home
 
 	maker TokenID // from the command's bearer
 }

@@ -33,7 +33,10 @@ func (s *State) placement(f *Fork, parent *node) (*placement, *branch.Error) {
 		h, err := s.NamedHost(f.Host)
 		return nil, cmp.Or(err, branch.ErrInvalid.Withf("row host %q is %s, and takes no new branches", h.Name, h.State))
 	}
-	if home := slices.DeleteFunc(slices.Clone(p.eligible), func(h *Host) bool { return h.ID != parent.Host }); f.AtHome && (len(home) > 0 || parent.Host == branch.MainHost) {
+	if f.OffMain && len(p.eligible) == 0 {
+		return nil, branch.ErrInvalid.Withf("main is a managed database, so its forks run on row hosts, and none is active; add one with 'tine host add', or see 'tine host list'")
+	}
+	if home := slices.DeleteFunc(slices.Clone(p.eligible), func(h *Host) bool { return h.ID != parent.Host }); f.AtHome && (len(home) > 0 || parent.Host == branch.MainHost && !f.OffMain) {
 		p.eligible = home
 	}
 	if well := slices.DeleteFunc(slices.Clone(p.eligible), func(h *Host) bool { return h.Unwell }); len(well) > 0 {

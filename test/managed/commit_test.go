@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,7 +53,7 @@ func prepareMerge(t *testing.T) *interrupted {
 
 // begin sends the merge to the coordinator alone, and returns once it has obeyed the fault at step.
 func (m *interrupted) begin(step, fault string) (landed <-chan bool, abandon func()) {
-	direct, err := client.New(client.Config{URL: "http://" + shared.Plan.Nodes[0].Control, Token: shared.Plan.Token, RetryFor: time.Minute})
+	direct, err := client.New(client.Config{URL: "http://" + shared.Plan.Nodes[0].Control, Token: shared.Plan.Token, RetryFor: patience})
 	require.NoError(m.t, err)
 	reached := shared.Arm(m.t, "merge."+step, fault)
 	ctx, abandon := context.WithCancel(m.t.Context())
@@ -63,7 +62,7 @@ func (m *interrupted) begin(step, fault string) (landed <-chan bool, abandon fun
 		reply, _ := direct.Merge(ctx, m.request)
 		replies <- reply.Landed
 	}()
-	require.Eventually(m.t, reached, time.Minute, time.Millisecond)
+	require.Eventually(m.t, reached, patience, poll)
 	return replies, abandon
 }
 
@@ -76,7 +75,7 @@ func (m *interrupted) requireEnded(want string) {
 	require.Eventually(m.t, func() bool {
 		status, err := shared.Client.Status(m.t.Context())
 		return err == nil && len(status.Merges) == 0
-	}, time.Minute, 10*time.Millisecond)
+	}, patience, 10*poll)
 	require.Equal(m.t, want, read(m.t, m.main, m.name))
 	sql(m.t, m.main, "BEGIN; SET LOCAL lock_timeout = '5s'; LOCK "+m.name+"; COMMIT")
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/jackc/pgx/v5"
@@ -17,10 +18,12 @@ import (
 	"github.com/tinedb/tine/test/cluster"
 )
 
+const patience, poll = time.Minute, time.Millisecond
+
 var shared *cluster.Cluster
 
 func TestMain(m *testing.M) {
-	cluster.Main(m, cluster.Options{Faults: true, Failover: true, RowHosts: 1, Flags: []string{"--postgres-set=max_prepared_transactions=0"}}, &shared)
+	cluster.Main(m, cluster.Options{Faults: true, Failover: true, RowHosts: 1, Flags: []string{"--managed", "--postgres-set=wal_level=logical"}}, &shared)
 }
 
 var names atomic.Int64

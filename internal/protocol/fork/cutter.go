@@ -26,6 +26,8 @@ type Rows interface {
 	Cut(context.Context, *branch.View) (branch.RowCut, error)
 	// TwinCuts returns cuts of other branches of that home at the same instant, in the order of their ids.
 	TwinCuts(context.Context, branch.RowCut, []branch.ID) ([]*branch.Cut, error)
+	// Managed reports whether main's server can be home to no branch.
+	Managed() bool
 }
 
 // Cutter takes cuts. Every request for a cut of one branch goes to the leader of

@@ -122,6 +122,13 @@ var sideTable = regexp.MustCompile(`(?s)\bE'(?:[^'\\]|''|\\.)*'|'[^']*'|"[^"]*"|
 // confine runs a statement in owner's cell. A superuser has Tine's rights, so another role stands in wherever the source's code may run.
 func (st *staging) confine(ctx context.Context, owner, kind, statement string) ([]finding, error) {
 	runsCode := st.bringsCode && (kind != kindDDL || ddl.Evaluates(st.ours, statement))
+	if runsCode && kind == kindDDL && st.Managed() { // which would refuse the merge, so it is worth a closer look
+		inert, err := ddl.InertStatement(ctx, st.conn, st.found, st.ours, statement)
+		if err != nil {
+			return nil, err
+		}
+		runsCode = !inert
+	}
 	if !runsCode && kind == kindDDL {
 		var err error
 		if runsCode, err = ddl.ReadsConstants(ctx, st.conn, st.ours, statement); err != nil {

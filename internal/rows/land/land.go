@@ -41,6 +41,8 @@ type Lander struct {
 	// Suspend leaves the connection's transaction to wait for the merge's verdict. It reports whether
 	// that is held open rather than prepared. The connection must not be used afterwards.
 	Suspend func(context.Context, *pgxpool.Conn, branch.MergeID) (held bool, err error)
+	// Managed reports whether the server is a main on which Tine is no superuser.
+	Managed func() bool
 	// Terminate ends a backend.
 	Terminate func(ctx context.Context, pid uint32) error
 }

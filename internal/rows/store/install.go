@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,11 +26,36 @@ const installLock = -1<<62 + 1
 
 // Check returns what must change before Tine can be installed, one sentence each.
 func (s *Store) Check(ctx context.Context) ([]string, error) {
-	problems, err := ask.All[string](ctx, s.admin, script("check"))
-	if err == nil && len(problems) == 0 {
-		problems, err = s.checkPlanned(ctx)
-	}
+	problems, err := s.check(ctx)
 	return problems, classify("checking the database", err)
+}
+
+func (s *Store) check(ctx context.Context) ([]string, error) {
+	managed, err := isManaged(ctx, s.admin)
+	if err != nil {
+		return nil, err
+	}
+	managed = managed && s.host == branch.MainHost
+	s.managed.Store(managed)
+	problems, err := ask.All[string](ctx, s.admin, script("check"), !managed)
+	if err != nil || len(problems) > 0 && !managed {
+		return problems, err
+	}
+	var more, planned []string
+	if managed {
+		if more, err = s.checkManaged(ctx); err != nil {
+			return nil, err
+		}
+	}
+	planned, err = s.checkPlanned(ctx)
+	if len(problems)+len(more) > 0 && sqlstate.Of(err) != "" { // one of those is in its way
+		err = nil
+	}
+	// The trials fail on whatever another node has installed, since then or before.
+	if installed, failed := ask.One[bool](ctx, s.admin, `SELECT to_regclass('tine.state') IS NOT NULL`); installed || failed != nil {
+		return problems, failed
+	}
+	return slices.Concat(problems, more, planned), err
 }
 
 // checkPlanned returns the expressions that keep Tine from being installed for the first time. See planned.sql.
@@ -42,7 +68,7 @@ func (s *Store) checkPlanned(ctx context.Context) ([]string, error) {
 	if installed, err := ask.One[bool](ctx, tx, `SELECT to_regclass('tine.state') IS NOT NULL`); err != nil || installed {
 		return nil, err
 	}
-	_, err = tx.Exec(ctx, `SET LOCAL session_replication_role = replica; CREATE SCHEMA tine;`+script("install/planned"))
+	_, err = tx.Exec(ctx, `SET LOCAL session_replication_role = replica; CREATE SCHEMA tine;`+script("install/managed")+script("install/planned"))
 	if state := sqlstate.Of(err); state == sqlstate.UniqueViolation || state == sqlstate.DuplicateSchema {
 		return nil, nil // another node has checked, and has installed Tine
 	} else if err != nil {
@@ -51,9 +77,9 @@ func (s *Store) checkPlanned(ctx context.Context) ([]string, error) {
 	return ask.All[string](ctx, tx, `SELECT tine.planned_faults()`, pgx.QueryExecModeExec)
 }
 
-// Additions returns what Install would add to the database, one sentence each.
+// Additions returns what Install would add to the database, one sentence each. Check comes first.
 func (s *Store) Additions(ctx context.Context) ([]string, error) {
-	additions, err := ask.All[string](ctx, s.admin, script("additions"))
+	additions, err := ask.All[string](ctx, s.admin, script("additions"), s.Managed())
 	return additions, classify("checking the database", err)
 }
 
@@ -129,10 +155,13 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready bool, err error) {
 	owner := s.owner()
 	var functions string
-	for _, name := range []string{"signals", "cuts", "unseen", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "truncate", "branches", "cells", "sequences", "draws", "reclaim", "mirrors", "statements", "holds", "moves", "rehearse", "materialized", "shared", "follow", "planned", "vet", "crashes", "audit", "followers", "defaults", "subjects", "conceal"} {
+	for _, name := range []string{"signals", "cuts", "unseen", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "truncate", "branches", "cells", "sequences", "draws", "reclaim", "mirrors", "statements", "holds", "moves", "rehearse", "materialized", "shared", "follow", "planned", "vet", "crashes", "audit", "followers", "defaults", "subjects", "conceal", "seclusion"} {
 		functions += script("install/" + name)
 	}
-	first := script("install/publications") + script("install/numbers")
+	first := script("install/managed") + script("add_event_trigger") + obstaclesView() + script("install/publications") + script("install/numbers")
+	if s.Managed() {
+		functions = superusersClauses.ReplaceAllString(functions, "")
+	}
 	revision := fmt.Sprintf("%x", sha256.Sum256([]byte(first+functions)))
 
 	var exists bool
@@ -142,7 +171,8 @@ func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready boo
 	if exists {
 		var found int
 		var current, copied, ours bool
-		err := conn.QueryRow(ctx, `SELECT format, revision = $1 AND to_regclass('information_schema.tine_concealed') IS NOT NULL, ready, home <> tableoid::int8, owner = $2 FROM tine.state`, revision, owner).
+		err := conn.QueryRow(ctx, `SELECT format, revision = $1 AND ($3 OR to_regclass('information_schema.tine_concealed') IS NOT NULL), ready, home <> tableoid::int8, owner = $2
+			FROM tine.state`, revision, owner, s.Managed()).
 			Scan(&found, &current, &ready, &copied, &ours)
 		if copied {
 			err = branch.ErrInvalid.Withf("the database was loaded from a dump that holds Tine's tables, which mean nothing outside their own database; detach it, then attach it again")
@@ -172,7 +202,7 @@ func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready boo
 	} else {
 		functions = script("install/tables") + fmt.Sprintf("INSERT INTO tine.state (format, owner) VALUES (%d, '%s');", format, owner) + functions
 	}
-	return ready, patiently(ctx, conn, first+functions+fmt.Sprintf("UPDATE tine.state SET revision = '%s', format = %d", revision, format))
+	return ready, patiently(ctx, conn, first+functions+fmt.Sprintf("DROP FUNCTION tine.add_event_trigger; UPDATE tine.state SET revision = '%s', format = %d", revision, format))
 }
 
 // adoptObjects describes what existed before the event triggers did.

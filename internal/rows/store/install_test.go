@@ -78,7 +78,7 @@ func TestCheckSaysWhatToChange(t *testing.T) {
 	require.NoError(t, err)
 	err = open(t, address+"&user=plain&password=plain").Install(t.Context())
 	require.ErrorIs(t, err, branch.ErrInvalid)
-	require.ErrorContains(t, err, "connect as a superuser")
+	require.ErrorContains(t, err, "plain may not create event triggers")
 	require.ErrorContains(t, err, "are reserved")
 }
 

@@ -56,6 +56,7 @@ type Store struct {
 	host     branch.HostID
 	latest   func() branch.RowCut
 	detached atomic.Bool
+	managed  atomic.Bool
 	discards func() int64
 	horizon  func(context.Context) (branch.RowCut, error)
 	decide   func(context.Context, branch.MergeID) (bool, error)
@@ -172,6 +173,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		if p.pool != &s.decisions && p.pool != &s.witnesses && p.pool != &s.admin { // which must be able to end a prepared merge that is in the way
 			config.AfterConnect = s.prepareReader
 		}
+		setLate(config, "session_replication_role")
 		if *p.pool, err = pgxpool.NewWithConfig(ctx, config); err != nil {
 			stop()
 			return nil, err

@@ -30,6 +30,7 @@ const cannotConnectNow = "57P03"
 type Config struct {
 	Dir      string
 	Listen   string // host:port
+	User     string // for URL; default Superuser
 	Password string
 	Database string            // default "app"
 	Settings map[string]string // server settings, over the defaults
@@ -58,11 +59,11 @@ var defaultSettings = map[string]string{
 	"min_dynamic_shared_memory": "64MB",
 }
 
-// URL returns the superuser's connection URL.
+// URL returns the user's connection URL.
 func (c Config) URL() string {
 	u := url.URL{
 		Scheme:   "postgres",
-		User:     url.UserPassword(Superuser, c.Password),
+		User:     url.UserPassword(cmp.Or(c.User, Superuser), c.Password),
 		Host:     c.Listen,
 		Path:     "/" + c.database(),
 		RawQuery: "sslmode=disable",

@@ -30,7 +30,7 @@ func Check(ctx context.Context, main, host *rowstore.Store) ([]string, error) {
 	if err := main.Pool().QueryRow(ctx, script("main/profile")).Scan(&wanted); err != nil {
 		return nil, unavailable("checking main", err)
 	}
-	if err := main.Pool().QueryRow(ctx, `SELECT ARRAY(SELECT extname::text FROM pg_extension)`).Scan(&extensions); err != nil {
+	if err := main.Pool().QueryRow(ctx, `SELECT ARRAY(SELECT extname::text FROM pg_extension WHERE extnamespace <> 'tine_rows'::regnamespace)`).Scan(&extensions); err != nil {
 		return nil, unavailable("checking main", err)
 	}
 	if err := host.Pool().QueryRow(ctx, script("main/profile")).Scan(&found); err != nil {

@@ -4,16 +4,26 @@ import (
 	"context"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 )
 
 // Diff runs on the source's home, which has both sides.
-func (r *Router) Diff(ctx context.Context, plan *branch.Merge, limit int) ([]branch.Change, map[branch.Store]int, error) {
+func (r *Router) Diff(ctx context.Context, plan *branch.Merge, limit int) (changes []branch.Change, counts map[branch.Store]int, err error) {
 	home, err := r.Reach(ctx, plan.Source)
 	if err != nil {
 		return nil, nil, err
 	}
-	return home.Diff(ctx, plan, limit)
+	err = home.WithMirrors(ctx, func() error {
+		if home.Managed() && plan.Comparing {
+			if err := r.bring(ctx, r.main, plan.Base.View, plan.Base.Cut); err != nil {
+				return err
+			}
+		}
+		changes, counts, err = home.Diff(ctx, plan, limit)
+		return err
+	})
+	return changes, counts, err
 }
 
 // Gather makes a cut of a branch readable on a server.
@@ -23,10 +33,19 @@ func (r *Router) Gather(ctx context.Context, host branch.HostID, view *branch.Vi
 }
 
 // Stage runs on the target's home, as if the source had always been there.
-func (r *Router) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging, error) {
-	if _, err := r.Reach(ctx, plan.Target); err != nil {
-		return branch.Staging{}, err
+func (r *Router) Stage(ctx context.Context, plan *branch.Merge) (staging branch.Staging, err error) {
+	home, err := r.Reach(ctx, plan.Target)
+	if err != nil {
+		return staging, err
 	}
+	err = home.WithMirrors(ctx, func() error {
+		staging, err = r.stage(ctx, plan)
+		return err
+	})
+	return staging, err
+}
+
+func (r *Router) stage(ctx context.Context, plan *branch.Merge) (branch.Staging, error) {
 	home, err := r.gather(ctx, plan.Target.Host, plan.Source, plan.Layers[0])
 	for _, at := range plan.Bases() {
 		if err == nil && at.View.Branch != branch.Main { // a third branch, whose schema both sides have
@@ -39,6 +58,7 @@ func (r *Router) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging,
 	if err != nil {
 		return branch.Staging{}, err
 	}
+	fault.Point("merge.gathered")
 	return home.Stage(ctx, r.withForeign(ctx, home, plan))
 }
 

@@ -27,7 +27,9 @@ type copying struct {
 // mirror returns once a cut of a branch that has another home is readable on a server.
 func (r *Router) mirror(ctx context.Context, to *server, view *branch.View, cut *branch.Cut) error {
 	m, ok := to.mirrors.GetIfPresent(view.Branch)
-	if !ok {
+	if to.Managed() { // which may lose its mirrors at any time, and so is always asked
+		m = &mirror{}
+	} else if !ok {
 		m, _ = to.mirrors.SetIfAbsent(view.Branch, &mirror{})
 	}
 	for {

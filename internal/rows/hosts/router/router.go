@@ -56,6 +56,9 @@ func (r *Router) Close() {
 	r.background.Wait()
 }
 
+// Managed reports whether main's server can be home to no branch.
+func (r *Router) Managed() bool { return r.main.Managed() }
+
 // Reach returns a branch's home, once that can show all that the branch inherits.
 func (r *Router) Reach(ctx context.Context, view *branch.View) (*rowstore.Store, error) {
 	home, err := r.gather(ctx, view.Host, view.Parent, view.Cut)

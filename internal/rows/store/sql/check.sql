@@ -1,8 +1,9 @@
+-- $1 says whether this server's Tine needs a superuser.
 SELECT problem FROM (VALUES
     (current_setting('server_version_num')::int / 10000 NOT BETWEEN 15 AND 18,
      format('Tine needs PostgreSQL 15 to 18, and this server is %s.', current_setting('server_version'))),
-    (current_setting('is_superuser') = 'off',
-     format('Tine creates event triggers and sets session_replication_role, which the role %I may not do: connect as a superuser.', current_user)),
+    ($1 AND current_setting('is_superuser') = 'off',
+     format('The role %I is no superuser. A row host needs one, and so does a main that was attached by one.', current_user)),
     (to_regclass('tine.state') IS NULL AND EXISTS (SELECT FROM pg_namespace WHERE nspname ~ '^tine(_|$)'),
      'Schemas named tine or tine_* are reserved: rename them.')
 ) checks (failed, problem) WHERE failed

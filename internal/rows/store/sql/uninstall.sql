@@ -6,13 +6,18 @@ WITH roles AS (
       AND d.oid IN (dbid, objid)
     UNION -- an interrupted removal may have dropped its databases
     SELECT r.oid, rolname FROM pg_roles r JOIN pg_database d ON rolname = 'tine_branch_scratch_' || d.oid WHERE datname = current_database()
+), secluded AS ( -- see seclusion.sql
+    SELECT classid, objid, format('ALTER EXTENSION %I DROP %s %s; ', extname, type, identity) AS release
+    FROM pg_extension e JOIN ONLY pg_depend ON (refclassid, refobjid, deptype) = (e.tableoid, e.oid, 'e'), pg_identify_object(classid, objid, 0)
+    WHERE extnamespace = to_regnamespace('tine_rows')
 )
 SELECT statement FROM (
     SELECT 1, 'UPDATE tine.state SET ready = false, format = 0' WHERE to_regclass('tine.state') IS NOT NULL
     UNION ALL
     SELECT 2, format('SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND usesysid = %s', oid) FROM roles
     UNION ALL
-    SELECT 3, format('DROP EVENT TRIGGER %I', evtname) FROM pg_event_trigger WHERE evtfoid IN (SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace('tine'))
+    SELECT 3, format('%sDROP EVENT TRIGGER %I', release, evtname) FROM pg_event_trigger e LEFT JOIN secluded ON (classid, objid) = (e.tableoid, e.oid)
+    WHERE evtfoid IN (SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace('tine'))
     UNION ALL
     SELECT 4, format('DROP TRIGGER IF EXISTS %I ON %s', tgname, tgrelid::regclass)
     FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE pronamespace = to_regnamespace('tine_rows')
@@ -35,7 +40,10 @@ SELECT statement FROM (
     FROM pg_namespace WHERE to_regclass('tine.state') IS NOT NULL -- as tine.is_own
       AND nspname ~ '^tine_(rows|run|main|catalog_\d+|g_[0-9a-f]{16}(_\w+)?|a_\d+s?|stage_\d+|(was|merge)_\d+_\d+)$'
     UNION ALL
-    SELECT 6, format('DROP TABLE IF EXISTS %s CASCADE', oid::regclass) FROM pg_class WHERE relnamespace = to_regnamespace('tine_rows') AND relkind = 'r'
+    SELECT 6, format('%sDROP TABLE IF EXISTS %s CASCADE', release, oid::regclass) FROM pg_class c LEFT JOIN secluded ON (classid, objid) = (c.tableoid, c.oid)
+    WHERE relnamespace = to_regnamespace('tine_rows') AND relkind = 'r'
+    UNION ALL
+    SELECT 6.5, format('DROP EXTENSION %I CASCADE', extname) FROM pg_extension WHERE extnamespace = to_regnamespace('tine_rows')
     UNION ALL
     SELECT 7, 'SELECT tine.unfurnish()' WHERE to_regproc('tine.unfurnish') IS NOT NULL
     UNION ALL

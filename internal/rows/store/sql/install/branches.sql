@@ -2,7 +2,20 @@
 -- and goes with the branch. Only the move to a new generation is transactional.
 
 CREATE OR REPLACE FUNCTION tine.new_oid() RETURNS oid
-LANGUAGE sql RETURN pg_nextoid('pg_class', 'oid', 'pg_class_oid_index');
+LANGUAGE plpgsql AS $$
+DECLARE
+    drawn oid;
+BEGIN
+    IF NOT tine.managed() THEN
+        RETURN pg_nextoid('pg_class', 'oid', 'pg_class_oid_index');
+    END IF;
+    BEGIN
+        drawn := lo_create(0); -- from the same counter
+        RAISE SQLSTATE 'TN000';
+    EXCEPTION WHEN SQLSTATE 'TN000' THEN
+        RETURN drawn;
+    END;
+END $$;
 
 CREATE OR REPLACE FUNCTION tine.create_private(owner int8, description jsonb) RETURNS int8
 LANGUAGE plpgsql AS $$

@@ -48,6 +48,10 @@ DECLARE
     held record;
     undo text := '';
 BEGIN
+    IF tine.managed() THEN -- where the REVOKE would only warn
+        RAISE 'this merge would run code that the source wrote, which a managed main cannot confine' USING ERRCODE = 'insufficient_privilege',
+            DETAIL = 'Merge functions and views apart from rows and tables. Drop in the source any check, index or default that calls a function, and add it on main afterwards.';
+    END IF;
     PERFORM pg_advisory_xact_lock(hashtextextended('tine withhold', 0)); -- two updates of one function's rights would fail the second
     FOR held IN
         SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END AS who, string_agg(oid::regprocedure::text, ', ') AS routines

@@ -4,6 +4,8 @@
 -- A real row of pg_depend would turn any cascade into a drop of that extension. So the rows are in a table that
 -- inherits from pg_depend: queries see them, and the server, which reads its catalogs without the planner, does not.
 -- A query of Tine's that must not take Tine's objects for an extension's reads ONLY pg_depend.
+--
+-- A managed main can do none of this: see seclusion.sql. It only keeps the user's roles and names apart from Tine's.
 
 -- Whether pg_upgrade has started this server. That holds for as long as any plan. No setting says so, but one of its
 -- own functions, here told to change nothing, fails on any other server. One that listens on a port need not be asked.
@@ -28,6 +30,9 @@ LANGUAGE plpgsql AS $$
 DECLARE
     o record;
 BEGIN
+    IF tine.managed() THEN
+        RETURN;
+    END IF;
     FOR o IN SELECT classid, objid, acl FROM (
             SELECT * FROM information_schema.tine_concealed WHERE everything
             UNION ALL SELECT * FROM information_schema.tine_concealed WHERE made = pg_current_xact_id_if_assigned() AND NOT everything
@@ -79,6 +84,9 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.conceal_usage(conceal bool) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
+    IF tine.managed() THEN
+        RETURN;
+    END IF;
     PERFORM tine.put_first_grants(catalog, object, coalesce(privtype, 'e'), wanted) FROM (
         SELECT n.tableoid AS catalog, n.oid AS object, privtype, initprivs, CASE
             WHEN privtype = 'i' OR privtype = 'e' AND tine.in_extension(n.tableoid, n.oid)
@@ -93,12 +101,15 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.conceal_objects(catalogs oid[], objects oid[]) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
+    PERFORM tine.revoke_defaults(objects) WHERE EXISTS (SELECT FROM pg_default_acl);
+    IF tine.managed() THEN
+        RETURN;
+    END IF;
     INSERT INTO information_schema.tine_concealed AS c
     SELECT DISTINCT catalog, object, 0, e.tableoid, e.oid, 0, 'e'::"char" FROM unnest(catalogs, objects) o (catalog, object), pg_extension e WHERE extname = 'plpgsql'
     ON CONFLICT (classid, objid) DO UPDATE SET made = DEFAULT;
     -- Decoding skips the writes to what it takes for the scratch copy of a table's rewrite.
     UPDATE pg_class SET relrewrite = oid WHERE oid = ANY (objects) AND relkind = 'r' AND relrewrite = 0 AND tine.is_own(relnamespace::regnamespace::text);
-    PERFORM tine.revoke_defaults(objects) WHERE EXISTS (SELECT FROM pg_default_acl);
     PERFORM tine.conceal_grants();
 END $$;
 
@@ -118,11 +129,27 @@ BEGIN
     END LOOP;
 END $$;
 
+CREATE OR REPLACE FUNCTION tine.conceal_own() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM tine.conceal_objects(array_agg(catalog), array_agg(object)) FROM (
+        SELECT tableoid, oid FROM pg_namespace WHERE tine.is_own(nspname)
+        UNION ALL
+        SELECT classid, objid FROM ONLY pg_depend JOIN pg_namespace n ON (refclassid, refobjid) = (n.tableoid, n.oid) WHERE tine.is_own(nspname)
+        UNION ALL
+        SELECT tableoid, oid FROM pg_event_trigger WHERE evtfoid IN (SELECT oid FROM pg_proc WHERE tine.is_own(pronamespace::regnamespace::text))
+    ) own (catalog, object);
+END $$;
+
 -- Conceals all that exists. The table is where neither pg_dump nor pg_upgrade looks, so it is made again after an upgrade.
 -- Its constraint then lets the planner leave it out, and so pg_upgrade does copy the rest.
 CREATE OR REPLACE FUNCTION tine.conceal() RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning SET quote_all_identifiers = off AS $$
 BEGIN
+    IF tine.managed() THEN
+        PERFORM tine.conceal_own();
+        RETURN;
+    END IF;
     GRANT EXECUTE ON FUNCTION tine.upgrading TO PUBLIC; -- whoever reads pg_depend calls it
     CREATE TABLE IF NOT EXISTS information_schema.tine_concealed (
         classid oid NOT NULL, objid oid NOT NULL, objsubid int NOT NULL,
@@ -136,13 +163,7 @@ BEGIN
         UPDATE pg_class SET relrewrite = oid WHERE oid = 'information_schema.tine_concealed'::text::regclass;
     END IF;
     PERFORM tine.reveal_strays();
-    PERFORM tine.conceal_objects(array_agg(catalog), array_agg(object)) FROM (
-        SELECT tableoid, oid FROM pg_namespace WHERE tine.is_own(nspname)
-        UNION ALL
-        SELECT classid, objid FROM ONLY pg_depend JOIN pg_namespace n ON (refclassid, refobjid) = (n.tableoid, n.oid) WHERE tine.is_own(nspname)
-        UNION ALL
-        SELECT tableoid, oid FROM pg_event_trigger WHERE evtfoid IN (SELECT oid FROM pg_proc WHERE tine.is_own(pronamespace::regnamespace::text))
-    ) own (catalog, object);
+    PERFORM tine.conceal_own();
     UPDATE pg_trigger SET tgparentid = oid WHERE tgparentid = 0 AND tgname IN ('tine_history', 'tine_truncate')
       AND tgfoid IN (SELECT oid FROM pg_proc WHERE pronamespace = 'tine_rows'::regnamespace); -- see tine.watch
     PERFORM tine.conceal_usage(true);
@@ -195,6 +216,15 @@ BEGIN
     END LOOP;
 END $$;
 
+CREATE OR REPLACE FUNCTION tine.is_concealed(catalog oid, object oid) RETURNS bool
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF tine.managed() THEN
+        RETURN false;
+    END IF;
+    RETURN EXISTS (SELECT FROM information_schema.tine_concealed WHERE (classid, objid) = (catalog, object));
+END $$;
+
 -- Refuses the user a schema with a reserved name, or a table in one of Tine's, which no dump would have and detach would drop.
 CREATE OR REPLACE FUNCTION tine.refuse_reserved() RETURNS void
 LANGUAGE plpgsql AS $$
@@ -204,7 +234,7 @@ BEGIN
     SELECT object_identity INTO taken FROM pg_event_trigger_ddl_commands() d
     WHERE CASE WHEN object_type = 'schema' THEN command_tag IN ('CREATE SCHEMA', 'ALTER SCHEMA') AND object_identity ~ '^"?tine(_|$)'
                ELSE object_type IN ('table', 'materialized view') AND tine.is_own(schema_name) AND schema_name !~ '^tine_(merge|a)_' END
-      AND NOT EXISTS (SELECT FROM information_schema.tine_concealed c WHERE (c.classid, c.objid) = (d.classid, d.objid));
+      AND NOT tine.is_concealed(d.classid, d.objid);
     IF FOUND AND NOT starts_with(session_user, 'tine_branch') AND NOT tine.own_ddl() THEN
         RAISE 'the name % is reserved', taken USING ERRCODE = 'reserved_name',
             DETAIL = 'Schemas named tine or tine_* are Tine''s own.', HINT = 'Give the schema another name.';
@@ -230,7 +260,12 @@ BEGIN
         PERFORM tine.narrow_publications() WHERE EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type <> 'schema' OR NOT tine.is_own(object_identity));
     END IF;
 
-    IF to_regclass('information_schema.tine_concealed_made') IS NULL THEN
+    IF tine.managed() AND TG_EVENT <> 'sql_drop' THEN
+        PERFORM tine.refuse_reserved();
+        PERFORM tine.conceal_objects(array_agg(classid), array_agg(objid)) FROM pg_event_trigger_ddl_commands()
+        WHERE tine.is_own(coalesce(schema_name, object_identity)) HAVING count(*) > 0;
+        RETURN;
+    ELSIF to_regclass('information_schema.tine_concealed_made') IS NULL THEN
         RETURN;
     ELSIF TG_EVENT = 'sql_drop' THEN
         DELETE FROM information_schema.tine_concealed c USING pg_event_trigger_dropped_objects() d
@@ -277,7 +312,7 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.when_upgraded() RETURNS bool
 LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
-    IF tine.upgrading() THEN
+    IF NOT tine.managed() AND tine.upgrading() THEN
         RETURN tine.watch_again();
     END IF;
     RETURN true;
@@ -289,10 +324,8 @@ DO $$ BEGIN
     IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'tine_conceal') THEN
         CREATE TABLE tine.upgrades (never bool);
         CREATE INDEX ON tine.upgrades (never) WHERE tine.when_upgraded();
-        CREATE EVENT TRIGGER tine_conceal ON ddl_command_end EXECUTE FUNCTION tine.keep_concealed();
-        CREATE EVENT TRIGGER tine_conceal_drop ON sql_drop EXECUTE FUNCTION tine.keep_concealed();
-        ALTER EVENT TRIGGER tine_conceal ENABLE ALWAYS;
-        ALTER EVENT TRIGGER tine_conceal_drop ENABLE ALWAYS;
+        PERFORM tine.add_event_trigger('tine_conceal', 'ddl_command_end', 'tine.keep_concealed');
+        PERFORM tine.add_event_trigger('tine_conceal_drop', 'sql_drop', 'tine.keep_concealed');
     END IF;
 END $$;
 

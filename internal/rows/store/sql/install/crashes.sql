@@ -45,14 +45,16 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.current_timeline() RETURNS text
 LANGUAGE sql RETURN left(pg_walfile_name(pg_current_wal_lsn()), 8);
 
+-- A service may have standbys that no setting shows.
 CREATE OR REPLACE FUNCTION tine.has_standbys() RETURNS bool
-LANGUAGE sql STABLE RETURN current_setting('synchronous_standby_names') <> '';
+LANGUAGE sql STABLE RETURN tine.managed() OR current_setting('synchronous_standby_names') <> '';
 
 -- Whoever runs the servers can promise that only a standby with every commit is ever promoted.
 -- tine.failover = lossless spares each commit a second commit and a Raft write; the time saved was not measured. It is off because the
 -- promotion of a wrong standby then loses commits unnoticed. Turn it on only if your failover keeps that promise. See journal/lost-commits.md.
+-- A managed main ignores it, since there only the witness tells a promotion from a recovery to an earlier point.
 CREATE OR REPLACE FUNCTION tine.failover_is_lossless() RETURNS bool
-LANGUAGE sql STABLE RETURN current_setting('tine.failover', true) IS NOT DISTINCT FROM 'lossless';
+LANGUAGE sql STABLE RETURN NOT tine.managed() AND current_setting('tine.failover', true) IS NOT DISTINCT FROM 'lossless';
 
 -- Whether a node must have the manifest record a later marker before it acknowledges a commit. See witness.go.
 -- That goes on after the standbys have gone, since one that is promoted may not know that they have.
@@ -90,9 +92,11 @@ BEGIN
     IF was.id = tine.current_timeline() THEN
         RETURN;
     END IF;
-    SELECT bool_or(fields[3] <> 'no recovery target specified') INTO stopped_early
-    FROM string_to_table(pg_read_file(format('pg_wal/%s.history', tine.current_timeline()), 0, 1 << 24, true), E'\n') line, string_to_array(line, E'\t') fields
-    WHERE CASE WHEN cardinality(fields) = 3 THEN fields[1]::int8 >= ('x' || was.id)::bit(32)::int8 END;
+    IF NOT tine.managed() THEN -- which may read no file
+        SELECT bool_or(fields[3] <> 'no recovery target specified') INTO stopped_early
+        FROM string_to_table(pg_read_file(format('pg_wal/%s.history', tine.current_timeline()), 0, 1 << 24, true), E'\n') line, string_to_array(line, E'\t') fields
+        WHERE CASE WHEN cardinality(fields) = 3 THEN fields[1]::int8 >= ('x' || was.id)::bit(32)::int8 END;
+    END IF;
     IF stopped_early OR NOT was.synchronous THEN
         RAISE 'the database %, so it may lack acknowledged commits; bring back the server that has them, or go on without them by running SELECT tine.accept_recovery() on it',
             CASE WHEN stopped_early THEN 'has been recovered to an earlier point' ELSE 'has failed over with no synchronous standby, or during a backup' END

@@ -13,6 +13,9 @@ BEGIN
         RETURN;
     ELSIF NOT tine.must_preserve(t.name) THEN
         RETURN;
+    ELSIF tine.managed() THEN -- No fork reads there, and only forks judge a row by its age. So does the recorder, unless it is told.
+        PERFORM tine.record_leaf_added(t, leaf), set_config('tine.taken_in', 'on', true);
+        RETURN;
     END IF;
     UPDATE pg_class SET relhastriggers = false, relhasrules = false, relchecks = 0, relrewrite = oid, relrowsecurity = false, relacl = NULL,
         relreplident = CASE WHEN pg_get_replica_identity_index(oid) IS NULL THEN 'f' ELSE relreplident END WHERE oid = leaf;
@@ -30,7 +33,7 @@ DECLARE
     t tine.tables;
     columns_now jsonb := description -> 'columns';
     leaves_now oid[] := tine.leaves(target);
-    added text;
+    added jsonb;
     gone text[];
     nameless bool;
     leaf oid;
@@ -53,15 +56,14 @@ BEGIN
         columns_now := tine.with_kept(t, columns_now, gone);
     END IF;
     IF t.columns <> columns_now THEN
-        added := tine.each((SELECT jsonb_agg(c) FROM jsonb_array_elements(columns_now) c
-                            WHERE NOT t.columns @> jsonb_build_array(jsonb_build_object('field', c -> 'field'))),
-                           'ADD COLUMN %1$s %3$s%4$s');
+        added := (SELECT jsonb_agg(c) FROM jsonb_array_elements(columns_now) c
+                  WHERE NOT t.columns @> jsonb_build_array(jsonb_build_object('field', c -> 'field')));
         nameless := t.columns @> '[{"name": null}]';
         t.columns := columns_now;
         IF added IS NOT NULL THEN
             PERFORM tine.exclude_readers(t.id), tine.seize('tine_rows.h' || t.id);
-            EXECUTE format('ALTER TABLE tine_rows.h%1$s %2$s; ALTER TABLE tine_rows.v%1$s %2$s', t.id, added);
-            PERFORM tine.copy_missing_values(t) WHERE t.key = '{}';
+            EXECUTE format('ALTER TABLE tine_rows.v%s %s', t.id, tine.each(added, 'ADD COLUMN %1$s %3$s%4$s'));
+            PERFORM tine.add_history_columns(t, added);
         END IF;
         PERFORM tine.create_live(t) WHERE added IS NOT NULL OR nameless;
         PERFORM tine.create_recorder(t);
@@ -185,12 +187,24 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Refuses an object that a login which is no superuser could not follow.
+CREATE OR REPLACE FUNCTION tine.require_rights(target oid) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    said CONSTANT text := (SELECT min(obstacle) FROM tine.obstacles WHERE object = ANY (target || ARRAY(SELECT relid::oid FROM pg_partition_tree(target))));
+BEGIN
+    IF said IS NOT NULL THEN
+        RAISE 'Tine could not follow this. %', said USING ERRCODE = 'insufficient_privilege';
+    END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION tine.refresh(kind text, object oid) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET quote_all_identifiers = off AS $$
 DECLARE
     description jsonb;
     changed bool;
 BEGIN
+    PERFORM tine.require_rights(object) WHERE tine.managed() AND kind <> 'function';
     PERFORM FROM pg_partition_tree(object) WHERE kind = 'table'; -- locks them, and first: whoever has one to itself will want the entry too
     -- Two CREATE INDEX statements on one table may run at once; each must see the other's.
     PERFORM FROM tine.tables WHERE kind IN ('table', 'view') AND relation = object FOR UPDATE;
@@ -212,10 +226,10 @@ BEGIN
 END $$;
 
 -- Whether the running DDL is Tine's own. Anyone can change the setting, so it counts only
--- in a superuser's session that has taken no other role, or if it holds the password.
+-- in a session with Tine's rights that has taken no other role, or if it holds the password.
 CREATE OR REPLACE FUNCTION tine.own_ddl() RETURNS bool
 LANGUAGE sql STABLE RETURN coalesce(CASE current_setting('tine.installing', true)
-    WHEN 'on' THEN current_setting('role') = 'none' AND (SELECT rolsuper FROM pg_roles WHERE rolname = session_user)
+    WHEN 'on' THEN current_setting('role') = 'none' AND tine.has_tines_rights((SELECT oid FROM pg_roles WHERE rolname = session_user))
     ELSE current_setting('tine.installing', true) = (SELECT password FROM tine.state) END, false);
 
 -- Whether an event trigger has work to do. If so, it is kept from firing for its own DDL until it calls tine.leave.
@@ -228,7 +242,7 @@ BEGIN
         RETURN false;
     END IF;
     PERFORM set_config('tine.installing', password, true), set_config('tine.replication_role', current_setting('session_replication_role'), true) FROM tine.state;
-    PERFORM set_config('session_replication_role', 'replica', true) WHERE EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled = 'O');
+    PERFORM tine.set_replication_role('replica') WHERE EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled = 'O');
     RETURN true;
 END $$;
 
@@ -241,7 +255,7 @@ CREATE OR REPLACE FUNCTION tine.share_schema() RETURNS void
 LANGUAGE sql SET deadlock_timeout = '10s' RETURN pg_advisory_xact_lock_shared(tine.schema_lock());
 
 CREATE OR REPLACE FUNCTION tine.leave() RETURNS text
-LANGUAGE sql RETURN set_config('tine.installing', 'off', true) || set_config('session_replication_role', current_setting('tine.replication_role'), true);
+LANGUAGE sql RETURN set_config('tine.installing', 'off', true) || tine.set_replication_role(current_setting('tine.replication_role'));
 
 DROP FUNCTION IF EXISTS tine.let_go(text);
 -- What was kept for forks that are gone must not hold on to the user's types and functions.
@@ -544,7 +558,7 @@ BEGIN
         ('tine_after_ddl', 'ddl_command_end', 'after_ddl')
     ) triggers (name, event, function) WHERE name NOT IN (SELECT evtname FROM pg_event_trigger)
     LOOP
-        EXECUTE format('CREATE EVENT TRIGGER %1$I ON %2$I EXECUTE FUNCTION tine.%3$I(); ALTER EVENT TRIGGER %1$I ENABLE ALWAYS', missing.name, missing.event, missing.function);
+        PERFORM tine.add_event_trigger(missing.name, missing.event, ('tine.' || missing.function)::regproc);
     END LOOP;
 END $$;
 

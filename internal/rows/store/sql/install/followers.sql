@@ -24,10 +24,9 @@ DO $$ BEGIN
     IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'tine_note_ddl') THEN
         CREATE TRIGGER note AFTER INSERT OR UPDATE OR DELETE ON tine.objects FOR EACH ROW EXECUTE FUNCTION tine.note_change();
         CREATE TRIGGER note AFTER INSERT OR UPDATE OR DELETE ON tine.tables FOR EACH ROW EXECUTE FUNCTION tine.note_change();
-        CREATE EVENT TRIGGER tine_note_ddl ON ddl_command_end EXECUTE FUNCTION tine.note_ddl();
+        PERFORM tine.add_event_trigger('tine_note_ddl', 'ddl_command_end', 'tine.note_ddl');
         ALTER TABLE tine.objects ENABLE ALWAYS TRIGGER note;
         ALTER TABLE tine.tables ENABLE ALWAYS TRIGGER note;
-        ALTER EVENT TRIGGER tine_note_ddl ENABLE ALWAYS;
     END IF;
 END $$;
 

@@ -110,7 +110,7 @@ BEGIN
                 END IF;
             END IF;
             IF TG_OP <> 'INSERT' THEN
-                IF age(OLD.xmin) <= 0 AND tine.wrote(OLD.xmin) THEN
+                IF age(OLD.xmin) <= 0 AND tine.wrote(OLD.xmin) OR current_setting('tine.taken_in', true) = 'on' THEN
                     doubted := true;
                     IF (%5$s AND tine_made IS NOT NULL) IS NOT TRUE THEN
                         DELETE FROM tine_rows.h%1$s h WHERE %4$s AND %9$s AND h.tine_absent AND (h.tine_file, h.tine_place) = (tine_storage, OLD.ctid);
@@ -188,11 +188,22 @@ LANGUAGE plpgsql AS $$
 BEGIN
     IF (SELECT count(*) FROM pg_trigger WHERE tgrelid = leaf AND tgenabled = 'A'
         AND tgfoid = format('tine_rows.record%s', t.id)::regproc) < 2 THEN
-        UPDATE pg_trigger SET tgparentid = 0 WHERE tgrelid = leaf AND tgparentid = oid;
+        IF NOT tine.managed() THEN
+            UPDATE pg_trigger SET tgparentid = 0 WHERE tgrelid = leaf AND tgparentid = oid;
+        END IF;
         EXECUTE format($sql$
             CREATE OR REPLACE TRIGGER tine_history AFTER INSERT OR UPDATE OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION tine_rows.record%2$s();
             CREATE OR REPLACE TRIGGER tine_truncate BEFORE TRUNCATE ON %1$s EXECUTE FUNCTION tine_rows.record%2$s()
         $sql$, leaf, t.id);
+        IF tine.managed() THEN
+            BEGIN
+                EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER tine_history, ENABLE ALWAYS TRIGGER tine_truncate', leaf);
+            EXCEPTION WHEN object_in_use THEN
+                RAISE 'Tine must alter % to follow this statement, and has no superuser here: %', leaf, SQLERRM USING ERRCODE = 'object_in_use',
+                    HINT = 'Run SET CONSTRAINTS ALL IMMEDIATE first, or give the statement a transaction of its own.';
+            END;
+            RETURN;
+        END IF;
         -- ALTER TABLE would refuse a table that has deferred events. The second update has every session read the triggers again.
         UPDATE pg_trigger SET tgparentid = oid, tgenabled = 'A' WHERE tgrelid = leaf AND tgname IN ('tine_history', 'tine_truncate');
         UPDATE pg_class SET relhastriggers = true WHERE oid = leaf;
@@ -259,7 +270,8 @@ LANGUAGE plpgsql SET jit = off SET constraint_exclusion = off AS $$
 BEGIN
     PERFORM tine.note_rewrite(t.id);
     PERFORM tine.run_as_owner(leaf, format('UPDATE ONLY %s SET %2$I = %2$I', leaf, attname))
-    FROM (SELECT attname FROM pg_attribute WHERE attrelid = leaf AND attnum > 0 AND NOT attisdropped ORDER BY attgenerated <> '' LIMIT 1) first;
+    FROM (SELECT attname FROM pg_attribute WHERE attrelid = leaf AND attnum > 0 AND NOT attisdropped ORDER BY attgenerated <> '' LIMIT 1) first
+    WHERE NOT tine.managed(); -- see tine.take_in
     EXECUTE format('INSERT INTO tine_rows.h%s (tine_absent, %s) SELECT true, %s FROM ONLY %s', t.id, tine.each(t.columns, '%s'), tine.each(t.columns, '%2$s'), leaf);
 END $$;
 

@@ -97,7 +97,17 @@ DECLARE
     maker CONSTANT name := 'tine_maker_' || pg_current_xact_id();
     closed name;
 BEGIN
+    PERFORM tine.set_replication_role('replica');
+    IF tine.managed() AND definition ^@ 'CREATE TYPE ' THEN -- an enum or a composite, which has no expression
+        EXECUTE definition;
+        RETURN;
+    ELSIF tine.managed() AND NOT (SELECT rolcreaterole FROM pg_roles WHERE rolname = current_user) THEN
+        RAISE 'Tine needs CREATEROLE on main to read the domain %, which a branch has made', type USING ERRCODE = 'insufficient_privilege';
+    END IF;
     EXECUTE format('CREATE ROLE %1$I; GRANT CREATE ON SCHEMA %2$I TO %1$I', maker, annex);
+    IF tine.managed() THEN -- as only a superuser may give an object to any role
+        EXECUTE format('GRANT %1$I TO CURRENT_USER; GRANT CREATE ON SCHEMA tine_rows TO %1$I', maker);
+    END IF;
     FOR closed IN SELECT nspname FROM pg_namespace
         WHERE tine.is_users(nspname) AND strpos(definition, quote_ident(nspname) || '.') > 0 AND NOT has_schema_privilege(maker, oid, 'USAGE')
     LOOP
@@ -120,6 +130,7 @@ BEGIN
     END CASE;
     IF NOT FOUND THEN
         EXECUTE definition;
+        PERFORM tine.seclude('tine_rows.v' || name) WHERE kind = 'table';
     END IF;
 END $$;
 

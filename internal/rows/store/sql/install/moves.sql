@@ -153,8 +153,13 @@ LANGUAGE plpgsql SET DateStyle = ISO SET IntervalStyle = postgres SET extra_floa
 DECLARE
     types CONSTANT oid[] := ARRAY(SELECT object FROM tine.moves_in(moves) WHERE kind = 'type' AND NOT lost);
 BEGIN
-    UPDATE pg_type t SET typnamespace = ("to" ->> 'schema')::regnamespace FROM tine.moves_in(moves) WHERE kind = 'type' AND NOT lost AND t.oid = object;
-    UPDATE pg_collation c SET collnamespace = ("to" ->> 'schema')::regnamespace FROM tine.moves_in(moves) WHERE kind = 'collation' AND c.oid = object;
+    IF tine.managed() THEN
+        EXECUTE coalesce((SELECT string_agg(format('ALTER %s %s SET SCHEMA %I', CASE WHEN c.relkind <> 'c' THEN 'TABLE' ELSE kind END, tine.spell("from"), "to" ->> 'schema'), '; ')
+            FROM tine.moves_in(moves) LEFT JOIN pg_class c ON kind = 'type' AND reltype = object WHERE NOT lost), '');
+    ELSE
+        UPDATE pg_type t SET typnamespace = ("to" ->> 'schema')::regnamespace FROM tine.moves_in(moves) WHERE kind = 'type' AND NOT lost AND t.oid = object;
+        UPDATE pg_collation c SET collnamespace = ("to" ->> 'schema')::regnamespace FROM tine.moves_in(moves) WHERE kind = 'collation' AND c.oid = object;
+    END IF;
     making := ARRAY(
         SELECT tine.define_collation(c) FROM tine.moves_in(moves) JOIN pg_collation c ON kind = 'collation' AND c.oid = object
         UNION ALL

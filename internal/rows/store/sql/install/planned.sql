@@ -5,11 +5,12 @@
 -- only because Tine turns constraint_exclusion off.
 --
 -- What must hold: in those expressions, each call of a suspect function has an argument that varies
--- from row to row, and no such function's body is looked into. This file needs nothing else of Tine's: see Store.Check.
+-- from row to row, and no such function's body is looked into. This file needs only managed.sql: see Store.Check.
 
--- Whether a role that is no superuser can change what a role owns. A merge's stand-in holds a superuser's.
+-- Whether a role that is no superuser can change what a role owns. A merge's stand-in holds a superuser's. On a managed main, Tine's login counts as one.
 CREATE OR REPLACE FUNCTION tine.is_ordinary(owner oid, stand_in name) RETURNS bool
-LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM pg_roles WHERE oid = owner AND NOT rolsuper AND rolname IS DISTINCT FROM stand_in);
+LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM pg_roles WHERE oid = owner AND NOT rolsuper AND rolname IS DISTINCT FROM stand_in)
+    AND NOT (tine.managed() AND tine.has_tines_rights(owner));
 
 -- A function, and the user's functions that it may come to call. In a body of text, any of the right name counts.
 CREATE OR REPLACE FUNCTION tine.reached(function oid) RETURNS SETOF pg_proc
@@ -36,14 +37,18 @@ BEGIN
     END LOOP;
 END $$;
 
--- Whether a function may run code that an ordinary role can change, now or later. REASSIGN OWNED and ALTER ROLE fire no event trigger,
--- so of the superusers only the one that initdb made, whom they spare, is trusted with code that is not compiled or an extension's.
+-- REASSIGN OWNED and ALTER ROLE fire no event trigger, so of the superusers only the one that initdb made, whom they spare, is trusted with code
+-- that is not compiled or an extension's. On a managed main so is Tine's login, whose objects cannot be reassigned without Tine's own.
+CREATE OR REPLACE FUNCTION tine.trusted_owner() RETURNS oid
+LANGUAGE sql STABLE RETURN CASE WHEN tine.managed() THEN (SELECT nspowner FROM pg_namespace WHERE nspname = 'tine') ELSE 10 END;
+
+-- Whether a function may run code that an ordinary role can change, now or later.
 CREATE OR REPLACE FUNCTION tine.is_suspect(function oid, stand_in name) RETURNS bool
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN function >= 16384 AND EXISTS (
         SELECT FROM tine.reached(function) p WHERE tine.is_ordinary(proowner, stand_in)
-           OR proowner <> 10 AND pg_get_userbyid(proowner) IS DISTINCT FROM stand_in AND (SELECT lanispl OR lanname = 'sql' FROM pg_language WHERE oid = prolang)
+           OR proowner NOT IN (10, tine.trusted_owner()) AND pg_get_userbyid(proowner) IS DISTINCT FROM stand_in AND (SELECT lanispl OR lanname = 'sql' FROM pg_language WHERE oid = prolang)
               AND NOT EXISTS (SELECT FROM ONLY pg_depend WHERE (classid, objid, deptype) = ('pg_proc'::regclass, p.oid, 'e')));
 END $$;
 
@@ -161,14 +166,16 @@ CREATE OR REPLACE FUNCTION tine.planned_fault(catalog oid, object oid, expressio
 LANGUAGE sql STABLE RETURN pg_describe_object(catalog, object, 0) || ' ' || coalesce(
     'may call ' || coalesce(tine.folded_call(expressions, false, stand_in), tine.folded_call(predicate, true, stand_in))::regprocedure || ' with constant arguments',
     CASE WHEN strpos(predicate, ' :opno ' || operator || ' ') > 0 THEN 'has the operator ' || operator::regoperator || ' in its predicate' END,
-    (SELECT 'calls the temporary function ' || oid::regprocedure FROM pg_proc WHERE oid = function AND pronamespace::regnamespace::text ^@ 'pg_temp' AND tine.is_suspect(oid, stand_in)));
+    (SELECT 'calls the temporary function ' || oid::regprocedure FROM pg_proc WHERE oid = function AND pronamespace::regnamespace::text ^@ 'pg_temp' AND tine.is_suspect(oid, stand_in)),
+    (SELECT format('calls %s, whose body the planner would read unless it has a SET clause', oid::regprocedure) FROM pg_proc p -- see tine.close_bodies
+     WHERE tine.managed() AND oid = function AND tine.hides_calls(p) AND tine.is_suspect(oid, stand_in)));
 
 CREATE OR REPLACE FUNCTION tine.planned_remedy() RETURNS text
 LANGUAGE sql STABLE RETURN format(
-    'Write the value instead, or have %I own that code and all that it calls. Do not give a SECURITY DEFINER function to a superuser: it would run as one.', pg_get_userbyid(10));
+    'Write the value instead, or have %I own that code and all that it calls. Do not give a SECURITY DEFINER function to a superuser: it would run as one.', pg_get_userbyid(tine.trusted_owner()));
 
 CREATE OR REPLACE FUNCTION tine.planned_faults() RETURNS SETOF text
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT DISTINCT format('The %s, so an ordinary role''s code could run as Tine''s superuser. %s', fault, tine.planned_remedy())
+    SELECT DISTINCT format('The %s, so an ordinary role''s code could run with Tine''s rights. %s', fault, tine.planned_remedy())
     FROM tine.planned_uses(NULL), tine.planned_fault(catalog, object, expressions, predicate, function, operator, NULL) fault WHERE fault IS NOT NULL ORDER BY 1
 $$;

@@ -3,8 +3,6 @@
 -- PostgreSQL lets no logged table stay out of a publication FOR ALL TABLES. So such a publication is made one of
 -- all the user's schemas, takes in each new schema, and is made what it was when Tine is removed.
 
-CREATE SCHEMA IF NOT EXISTS tine;
-
 -- Whether Tine gives a schema that name. All names that begin so are reserved, but an earlier release let users take them.
 -- uninstall.sql, which runs on any release's functions or none, has the same list.
 CREATE OR REPLACE FUNCTION tine.is_own(schema text) RETURNS bool
@@ -18,6 +16,10 @@ DECLARE
     p record;
 BEGIN
     FOR p IN SELECT oid, pubname, pubviaroot FROM pg_publication WHERE puballtables LOOP
+        IF tine.managed() THEN
+            RAISE 'a publication of all tables would carry Tine''s, since Tine has no superuser here' USING ERRCODE = 'feature_not_supported',
+                HINT = 'Publish your tables or schemas by name.';
+        END IF;
         LOCK tine.publications IN EXCLUSIVE MODE; -- waits for schemas that are being created
         -- Setting an option makes every session forget what the publication holds.
         EXECUTE format('ALTER PUBLICATION %I SET (publish_via_partition_root = %s)', p.pubname, p.pubviaroot::text);

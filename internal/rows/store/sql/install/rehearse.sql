@@ -5,14 +5,14 @@
 -- before_ddl finds the statement, rehearse_ddl runs it with the caller's own rights, and preserve acts on what that showed.
 -- Whatever escapes is stopped by the dependencies of the live view, or by after_ddl.
 
--- Whether the running DDL is a rehearsal. A statement that merely seems one is rolled back like one.
+-- Whether the running DDL is a rehearsal. A statement that merely seems one is rolled back like one. Tine's own, inside a rehearsal, is none.
 CREATE OR REPLACE FUNCTION tine.rehearsing() RETURNS bool
 LANGUAGE plpgsql AS $$
 DECLARE
     stack text;
 BEGIN
     GET DIAGNOSTICS stack = PG_CONTEXT;
-    RETURN pg_catalog.textregexeq(stack, 'rehearse_ddl"?[(][)]');
+    RETURN pg_catalog.textregexeq(stack, 'rehearse_ddl"?[(][)]') AND NOT tine.own_ddl();
 END $$;
 
 -- Says what to do about each statement that may be running: whether to rehearse it, and which tables it will lock exclusively.
@@ -45,6 +45,7 @@ BEGIN
             ELSE tag ~ '^DROP (TYPE|DOMAIN|COLLATION|EXTENSION|FUNCTION|ROUTINE|AGGREGATE|OPERATOR|TEXT SEARCH|OWNED|.*(VIEW|TABLE))' OR tag <> 'DROP INDEX' AND shape ~ ' cascade $' END;
         plan := plan || jsonb_build_object(
             'retypes', retypes,
+            'hasty', tine.managed(), -- see tine.clear_the_way
             -- An update's script cannot be rehearsed, and may drop any of the extension's functions and operators.
             'changed', CASE WHEN tag = 'ALTER EXTENSION' AND shape ~ ' update ' THEN tine.held_members() END,
             'rehearsal', CASE WHEN retypes OR CASE tag
@@ -86,7 +87,7 @@ BEGIN
     PERFORM pg_catalog.set_config('tine.plan', '', true);
     FOR step IN SELECT pg_catalog.jsonb_array_elements(plan::pg_catalog.jsonb) LOOP
         statement := pg_catalog.jsonb_object_field_text(step, 'rehearsal');
-        again := '{}';
+        again := pg_catalog.jsonb_build_object('hasty', pg_catalog.jsonb_object_field(step, 'hasty'));
         WHILE statement IS NOT NULL LOOP
             BEGIN
                 PERFORM pg_catalog.set_config('tine.step', pg_catalog.jsonb_concat(step, again)::pg_catalog.text, true);
@@ -114,6 +115,28 @@ BEGIN
     PERFORM pg_catalog.set_config('tine.findings', findings::pg_catalog.text, true);
 END $$;
 
+-- Drops what of Tine's would stop a rehearsal, on a managed main. Most statements are stopped only by the live views of the tables that they
+-- name, and dropping more would hold up writers. So the rest goes only once a hasty try has failed.
+CREATE OR REPLACE FUNCTION tine.clear_the_way(named jsonb, ties tid[], hasty bool) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    held record;
+BEGIN
+    PERFORM tine.enter();
+    EXECUTE coalesce((SELECT 'DROP VIEW IF EXISTS ' || string_agg('tine_rows.l' || id, ', ' ORDER BY id) || ' CASCADE' FROM tine.tables
+        WHERE relation IS NOT NULL AND coalesce(named ? relation::text, NOT hasty)), '');
+    FOR held IN SELECT DISTINCT holder_class, holder, relkind, CASE WHEN relkind = 'r' THEN attname END AS field
+        FROM ONLY pg_depend d, tine.holds_on(refclassid, refobjid) LEFT JOIN pg_class c ON (c.tableoid, c.oid) = (holder_class, holder)
+        LEFT JOIN pg_attribute ON (attrelid, attnum) = (c.oid, part)
+        WHERE NOT hasty AND d.ctid = ANY (ties) AND (class, dependant, part) = (classid, objid, objsubid) ORDER BY holder DESC
+    LOOP
+        EXECUTE coalesce((SELECT CASE WHEN held.relkind = 'r' THEN 'ALTER TABLE ' || identity || ' DROP IF EXISTS ' || quote_ident(held.field)
+            ELSE concat_ws(' ', 'DROP', CASE WHEN held.relkind = 'c' THEN 'TYPE' ELSE type END, identity) END || ' CASCADE'
+            FROM pg_identify_object(held.holder_class, held.holder, 0) WHERE identity IS NOT NULL), '');
+    END LOOP;
+    PERFORM tine.leave();
+END $$;
+
 DROP FUNCTION IF EXISTS tine.loosen();
 -- Lets a rehearsal ignore the live views, which it then neither trips over nor locks, by deleting their rows of pg_depend.
 --
@@ -131,8 +154,9 @@ DECLARE
     first_ties tid[] := step ->> 'first_ties';
     busy tid := step ->> 'busy';
 BEGIN
-    PERFORM set_config('deadlock_timeout', '10s', true); -- a cascade can lock a partition before its table: see tine.exclude_readers
-    IF hasty THEN
+    -- A cascade can lock a partition before its table: see tine.exclude_readers.
+    PERFORM set_config('deadlock_timeout', '10s', true) WHERE NOT tine.managed();
+    IF hasty AND NOT tine.managed() THEN
         PERFORM set_config('lock_timeout', '100ms', true);
     ELSIF busy IS NOT NULL THEN
         PERFORM set_config('tine.step', (step - 'busy')::text, true); -- the user's event triggers may run DDL too
@@ -152,6 +176,10 @@ BEGIN
         END;
     END LOOP;
     ties := CASE WHEN step -> 'retypes' = 'true' THEN tine.note_holds() END;
+    IF tine.managed() THEN
+        PERFORM tine.clear_the_way(named, ties, hasty);
+        RETURN;
+    END IF;
     ties := ties || ARRAY(SELECT ctid FROM ONLY pg_depend WHERE classid = 'pg_rewrite'::regclass AND deptype = 'n' AND objid = ANY (ARRAY(
         SELECT r.oid FROM tine.tables t JOIN pg_rewrite r ON ev_class = to_regclass('tine_rows.l' || t.id)
         WHERE relation IS NOT NULL AND (named IS NULL OR named ? relation::text))));

@@ -49,6 +49,7 @@ BEGIN
     IF t.key = '{}' THEN
         EXECUTE format('CREATE INDEX v%1$s_removed ON tine_rows.v%1$s (tine_branch, tine_from) WHERE tine_deleted', t.id);
     END IF;
+    PERFORM tine.seclude('tine_rows.v' || t.id);
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.create_history(t tine.tables) RETURNS void
@@ -107,6 +108,7 @@ BEGIN
     EXECUTE format($sql$
         DROP FUNCTION IF EXISTS tine_rows.record%1$s() CASCADE;
         DROP VIEW IF EXISTS tine_rows.l%1$s CASCADE;
+        SELECT tine.unseclude(to_regclass('tine_rows.v%1$s'));
         DROP TABLE IF EXISTS tine_rows.h%1$s, tine_rows.v%1$s, tine_rows.o%1$s, tine_rows.f%1$s CASCADE
     $sql$, id);
     PERFORM tine.forget_column($1, field) FROM (
@@ -190,4 +192,27 @@ BEGIN
     UPDATE pg_attribute h SET atthasmissing = true, attmissingval = m.attmissingval FROM tine.columns(t.columns) c, pg_attribute m
     WHERE (h.attrelid, h.attname) = (('tine_rows.h' || t.id)::regclass, c.field::name) AND NOT h.atthasmissing
       AND (m.attrelid, m.attname) = (t.leaves[1], c.name::name) AND m.atthasmissing AND m.atttypid = h.atttypid;
+END $$;
+
+-- Adds columns to a table's history. A managed main gives a ledger those values as defaults, unless reading one would run a domain's checks.
+CREATE OR REPLACE FUNCTION tine.add_history_columns(t tine.tables, added jsonb) RETURNS void
+LANGUAGE plpgsql SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 SET lc_monetary = 'C' SET array_nulls = on SET xmloption = content AS $$
+DECLARE
+    c record;
+BEGIN
+    IF t.key <> '{}' OR NOT tine.managed() THEN
+        EXECUTE format('ALTER TABLE tine_rows.h%s %s', t.id, tine.each(added, 'ADD COLUMN %1$s %3$s%4$s'));
+        PERFORM tine.copy_missing_values(t) WHERE t.key = '{}';
+        RETURN;
+    END IF;
+    FOR c IN SELECT a.*, CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END AS value
+        FROM tine.columns(added) a LEFT JOIN pg_attribute ON (attrelid, attname) = (t.leaves[1], a.name::name) ORDER BY ordinal
+    LOOP
+        IF c.value IS NOT NULL AND tine.checked_parts(ARRAY[c.stored::regtype]) <> '{}' THEN
+            RAISE 'column % cannot be added with this default, since its table has no key and Tine has no superuser here', c.name
+            USING ERRCODE = 'feature_not_supported', HINT = 'Add the column, and then set its default and its values.';
+        END IF;
+        EXECUTE format('ALTER TABLE tine_rows.h%1$s ADD COLUMN %2$s %3$s%4$s%5$s; ALTER TABLE tine_rows.h%1$s ALTER %2$s DROP DEFAULT',
+            t.id, c.field, c.stored, ' COLLATE ' || nullif(c."collation", ''), ' DEFAULT ' || quote_literal(c.value));
+    END LOOP;
 END $$;

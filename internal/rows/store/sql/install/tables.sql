@@ -1,4 +1,4 @@
--- Tine's own tables. Changing them means a new format number. publications.sql has made the schema tine.
+-- Tine's own tables. Changing them means a new format number. managed.sql has made the schema tine.
 
 CREATE SCHEMA tine_rows;
 

@@ -19,6 +19,7 @@ LANGUAGE sql RETURN EXISTS (
 -- A small table is cheaper to copy, and forks then merge across the statement row by row.
 CREATE OR REPLACE FUNCTION tine.can_hand_over(t tine.tables) RETURNS bool
 LANGUAGE sql RETURN pg_table_size(t.relation) >= 2 << 20 AND t.created <> pg_current_xact_id() AND tine.read_committed() AND tine.any_cut()
+    AND NOT tine.managed() -- which may write no catalog
     AND current_setting('wal_level') <> 'minimal' -- under which a new table's writes go unlogged
     AND NOT EXISTS (SELECT FROM tine.cells) -- a merge relies on the side tables that it found
     AND EXISTS (SELECT FROM pg_class c JOIN pg_am a ON a.oid = relam WHERE c.oid = t.relation AND (relkind, relpersistence, amname) = ('r', 'p', 'heap'))

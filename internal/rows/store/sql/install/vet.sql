@@ -1,11 +1,18 @@
 -- Refusing DDL on main that Tine could not bear: what planned.sql forbids, and columns that would vanish with a session.
 
 -- Keeps the planner out of the bodies of some functions. It stays out of any that has settings of its own, and
--- PostgreSQL and pg_dump both skip a setting that is NULL.
+-- PostgreSQL and pg_dump both skip a setting that is NULL. A managed main refuses such functions instead.
 CREATE OR REPLACE FUNCTION tine.close_bodies(functions oid[], stand_in name) RETURNS void
-LANGUAGE sql AS $$
-    UPDATE pg_proc p SET proconfig = '{NULL}' WHERE oid = ANY (functions) AND tine.hides_calls(p) AND tine.is_suspect(oid, stand_in)
-$$;
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT tine.managed() THEN
+        UPDATE pg_proc p SET proconfig = '{NULL}' WHERE oid = ANY (functions) AND tine.hides_calls(p) AND tine.is_suspect(oid, stand_in);
+    END IF;
+END $$;
+
+-- A managed main may lock no row of pg_proc. So there each change of a function shares this lock, and whoever judges an expression takes it whole.
+CREATE OR REPLACE FUNCTION tine.functions_lock() RETURNS int8
+LANGUAGE sql IMMUTABLE RETURN hashtextextended('tine functions', 0);
 
 -- Judges the expressions that this transaction has made, or whose functions it has changed.
 CREATE OR REPLACE FUNCTION tine.vet_planned() RETURNS void
@@ -29,7 +36,11 @@ BEGIN
     functions := ARRAY(SELECT function FROM tine.planned_uses(stand_in) WHERE object = ANY (objects));
     -- Whoever changes one of the functions meanwhile waits, and then sees these expressions or fails for an old snapshot.
     PERFORM tine.close_bodies(functions, stand_in);
-    PERFORM FROM pg_proc WHERE oid = ANY (ARRAY(SELECT r.oid FROM unnest(functions) f, tine.reached(f) r)) ORDER BY oid FOR SHARE;
+    IF tine.managed() THEN
+        PERFORM pg_advisory_xact_lock(tine.functions_lock());
+    ELSE
+        PERFORM FROM pg_proc WHERE oid = ANY (ARRAY(SELECT r.oid FROM unnest(functions) f, tine.reached(f) r)) ORDER BY oid FOR SHARE;
+    END IF;
     PERFORM tine.close_bodies(functions, stand_in), tine.note_description();
     SELECT said INTO fault FROM tine.planned_uses(stand_in), tine.planned_fault(catalog, object, expressions, predicate, function, operator, stand_in) said
     WHERE object = ANY (objects) AND said IS NOT NULL;
@@ -70,6 +81,7 @@ BEGIN
     IF tine.own_ddl() THEN
         RETURN;
     END IF;
+    PERFORM pg_advisory_xact_lock_shared(tine.functions_lock()) WHERE tine.managed() AND TG_TAG ~ '^(CREATE|ALTER) (FUNCTION|ROUTINE)$';
     PERFORM tine.vet_planned() WHERE pg_current_xact_id_if_assigned() IS NOT NULL;
     PERFORM tine.vet_temporary() WHERE TG_EVENT = 'ddl_command_end' AND pg_my_temp_schema() <> 0 AND NOT starts_with(session_user, 'tine_branch');
     IF (TG_EVENT, TG_TAG) = ('ddl_command_start', 'CREATE INDEX') AND current_query() ~* 'concurrently' AND NOT current_setting('transaction_read_only')::bool THEN
@@ -102,10 +114,8 @@ DO $$ BEGIN
         CREATE UNLOGGED TABLE tine.index_builds (backend int);
         CREATE CONSTRAINT TRIGGER vet AFTER INSERT ON tine.index_builds DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION tine.vet_index_build();
         ALTER TABLE tine.index_builds ENABLE ALWAYS TRIGGER vet;
-        CREATE EVENT TRIGGER tine_admit ON ddl_command_start EXECUTE FUNCTION tine.vet_ddl();
-        CREATE EVENT TRIGGER tine_admit_result ON ddl_command_end EXECUTE FUNCTION tine.vet_ddl();
-        ALTER EVENT TRIGGER tine_admit ENABLE ALWAYS;
-        ALTER EVENT TRIGGER tine_admit_result ENABLE ALWAYS;
+        PERFORM tine.add_event_trigger('tine_admit', 'ddl_command_start', 'tine.vet_ddl');
+        PERFORM tine.add_event_trigger('tine_admit_result', 'ddl_command_end', 'tine.vet_ddl');
     END IF;
 END $$;
 
