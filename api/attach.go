@@ -55,4 +55,6 @@ type ExportRequest struct {
 	Branch string `json:"branch"` // any but main, which pg_dump can read
 	// WithoutLargeObjects lets it go on although main has large objects.
 	WithoutLargeObjects bool `json:"without_large_objects,omitempty"`
+	// WithoutPrivileges lets it go on although the database has row security or privileges.
+	WithoutPrivileges bool `json:"without_privileges,omitempty"`
 }

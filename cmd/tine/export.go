@@ -46,6 +46,9 @@ func init() {
 	// --without-large-objects gains an export of a database that has some; there is nothing to measure. It is off because the exported rows then
 	// point at nothing. Turn it on if you copy them with pg_dump. See journal/bugs/export-silently-leaves-out-large-objects.md.
 	cmd.Flags().BoolVar(&request.WithoutLargeObjects, "without-large-objects", false, "go on although main has large objects, which no export holds")
+	// --without-privileges gains an export of a database that has row security or grants; there is nothing to measure. It is off because the loaded database
+	// then guards its rows otherwise than main. Turn it on if you restore those yourself, or need none. See journal/bugs/export-drops-row-security.md.
+	cmd.Flags().BoolVar(&request.WithoutPrivileges, "without-privileges", false, "go on although the database has row security or privileges, which no export holds")
 	cmd.Flags().StringVar(&request.Bucket, "objects", "", "put the objects, with their headers, in the empty bucket at this s3:// `URL`")
 	jsonFlag(cmd)
 	root.AddCommand(cmd)

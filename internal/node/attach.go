@@ -55,12 +55,20 @@ func (n *node) ExportRows(ctx context.Context, r api.ExportRequest, w io.Writer)
 			return err
 		}
 	}
+	home, err := n.router.Reach(ctx, view)
+	if err != nil {
+		return err
+	}
+	rights, err := n.rows.RightsLeftOut(ctx, home, view, r.WithoutPrivileges)
+	if err != nil {
+		return err
+	}
 	omissions, err := n.rows.Omissions(ctx)
 	if err == nil {
 		err = n.router.Export(ctx, view, w)
 	}
 	if err == nil {
-		_, err = io.WriteString(w, omissions)
+		_, err = io.WriteString(w, rights+omissions)
 	}
 	return err
 }

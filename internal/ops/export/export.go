@@ -33,7 +33,7 @@ type Request struct {
 	Dir    string
 	Bucket string // the s3:// URL of an empty bucket; default: objects go in Dir
 
-	WithoutLargeObjects bool
+	WithoutLargeObjects, WithoutPrivileges bool
 }
 
 // Progress counts what has been written. It may be read at any time.
@@ -68,7 +68,7 @@ func Run(ctx context.Context, c *client.Client, request Request, progress *Progr
 		return err
 	}
 	script := filepath.Join(request.Dir, "database.sql")
-	rows := api.ExportRequest{Branch: snapshot.Name, WithoutLargeObjects: request.WithoutLargeObjects}
+	rows := api.ExportRequest{Branch: snapshot.Name, WithoutLargeObjects: request.WithoutLargeObjects, WithoutPrivileges: request.WithoutPrivileges}
 	stores, copying := errgroup.WithContext(ctx)
 	stores.Go(func() error { return writeRows(copying, c, rows, script+".part") })
 	stores.Go(func() error { return writeFiles(copying, snapshot, files, progress) })

@@ -12,6 +12,9 @@ WHERE pronamespace IN (TABLE users) AND NOT tine.in_extension(e.tableoid, e.oid)
 UNION ALL
 SELECT format('STATISTICS %s.%I', stxnamespace::regnamespace, stxname) FROM pg_statistic_ext WHERE stxrelid IN (SELECT oid FROM relations)
 UNION ALL
+SELECT format('RULE %I ON %s', rulename, ev_class::regclass) FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class
+WHERE ev_type <> '1' AND relnamespace IN (TABLE users) AND NOT tine.in_extension(c.tableoid, c.oid)
+UNION ALL
 SELECT format('PUBLICATION %I', pubname) FROM pg_publication
 UNION ALL
 SELECT format('CONSTRAINT %I ON %s, which is NOT ENFORCED', conname, name) FROM pg_constraint k JOIN relations r ON r.oid = conrelid
