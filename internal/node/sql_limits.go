@@ -11,6 +11,7 @@ type SQLLimits struct {
 	Connections            uint32 `toml:"connections"`
 	Running                uint32 `toml:"running"`
 	Megabytes              uint32 `toml:"megabytes"`
+	MemoryMegabytes        uint32 `toml:"memory_megabytes"`
 	StatementSeconds       uint32 `toml:"statement_seconds"`
 	IdleTransactionSeconds uint32 `toml:"idle_transaction_seconds"`
 	TransactionSeconds     uint32 `toml:"transaction_seconds"`
@@ -20,7 +21,7 @@ type SQLLimits struct {
 func (l SQLLimits) door() sqldoor.Limits {
 	seconds := func(n uint32) time.Duration { return time.Duration(n) * time.Second }
 	return sqldoor.Limits{
-		Connections: int(l.Connections), Running: int(l.Running), Bytes: int64(l.Megabytes) << 20, Wait: seconds(l.WaitSeconds),
+		Connections: int(l.Connections), Running: int(l.Running), Bytes: int64(l.Megabytes) << 20, Memory: int64(l.MemoryMegabytes) << 20, Wait: seconds(l.WaitSeconds),
 		Statement: seconds(l.StatementSeconds), IdleTransaction: seconds(l.IdleTransactionSeconds), Transaction: seconds(l.TransactionSeconds),
 	}
 }

@@ -91,3 +91,24 @@ func TestRepeatsStopAtTheTimeout(t *testing.T) {
 	exec(t, conn, "SET statement_timeout = '300ms'")
 	refused(t, conn, sqlstate.Canceled, "SELECT lose()")
 }
+
+func TestASessionThatTakesTooMuchMemoryEnds(t *testing.T) {
+	door := startDoor(t, Config{Limits: Limits{Memory: 64 << 20}})
+	bystander := door.connect(t, fork(t))
+	exec(t, bystander, "BEGIN; DECLARE small CURSOR FOR SELECT repeat('x', 1000000)")
+	const hoard = `DO $$ DECLARE held text[]; BEGIN FOR n IN 1..200 LOOP held[n] := repeat('x', 1000000); END LOOP; PERFORM pg_sleep(600); END $$`
+	refused(t, door.connect(t, fork(t)), "53200", hoard)
+
+	resting := door.connect(t, fork(t))
+	exec(t, resting, "BEGIN")
+	for n := range 200 { // each statement is too short to be watched
+		if _, err := resting.Exec(t.Context(), fmt.Sprintf("DECLARE c%d CURSOR FOR SELECT repeat('x', 1000000 + %[1]d)", n)); err != nil {
+			requireCode(t, "53200", err)
+			break
+		}
+	}
+	if !resting.IsClosed() {
+		requireCode(t, "53200", resting.PgConn().WaitForNotification(t.Context()))
+	}
+	exec(t, bystander, "FETCH small; COMMIT")
+}

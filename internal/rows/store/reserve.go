@@ -7,16 +7,24 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/branch"
 )
 
 const reservePause = 5 * time.Second
 
 // Reserve keeps a connection open for each kind of work that forks and merges need, until ctx ends.
 // They can then go on, one at a time, while clients have taken all the others that the server allows.
-func (s *Store) Reserve(ctx context.Context) {
+func (s *Store) Reserve(ctx context.Context) { s.ReserveWhile(ctx, func() bool { return true }) }
+
+// ReserveWhile does so only while wanted reports true.
+func (s *Store) ReserveWhile(ctx context.Context, wanted func() bool) {
+	pools := []*pgxpool.Pool{s.admin, s.cuts, s.merges, s.decisions, s.witnesses}
+	if s.host != branch.MainHost {
+		pools = append(pools, s.exports) // through which a merge copies a branch to main's server
+	}
 	for {
-		for _, pool := range []*pgxpool.Pool{s.admin, s.cuts, s.merges, s.decisions, s.witnesses} {
-			if pool.Stat().AcquiredConns() == 0 {
+		for _, pool := range pools {
+			if wanted() && pool.Stat().AcquiredConns() == 0 {
 				_ = pool.AcquireFunc(ctx, func(*pgxpool.Conn) error { return nil }) // the next round tries again
 			}
 		}
@@ -25,3 +33,11 @@ func (s *Store) Reserve(ctx context.Context) {
 		}
 	}
 }
+
+// ReserveScratch keeps a connection for branches' schema changes, for a minute.
+func (s *Store) ReserveScratch(ctx context.Context) {
+	_ = s.planner.Reserve(ctx) // a change that needs one reports what is wrong
+}
+
+// Lookout returns connections that branches' own work never waits on or fills, for brief questions about the server's processes.
+func (s *Store) Lookout() *pgxpool.Pool { return s.decisions }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -77,9 +78,10 @@ type Backend struct {
 	PortalLeft bool   // a failure may have left the door's portal open
 
 	keeper    *Keeper
-	era       int64  // see Pool.Renew
-	intake    int64  // see Pool.Outdate
-	started   string // with PID, names the process even across a failover
+	count     *atomic.Int64 // its pool's, once it is in that
+	era       int64         // see Pool.Renew
+	intake    int64         // see Pool.Outdate
+	started   string        // with PID, names the process even across a failover
 	idleSince clock.Instant
 	reading   bool // its last work was a short read
 
@@ -133,13 +135,20 @@ func (b *Backend) close() {
 	b.Put('X', nil)
 	_ = b.Flush()
 	_ = b.Close()
+	b.strike()
+}
+
+func (b *Backend) strike() {
 	b.keeper.strike(b)
+	if b.count != nil {
+		b.count.Add(-1)
+	}
 }
 
 // kill ends the process of a backend that may be running a statement. It can catch a mere cancel.
 func (b *Backend) kill() {
 	_ = b.Close()
-	defer b.keeper.strike(b)
+	defer b.strike()
 	ctx, cancel := context.WithTimeout(context.Background(), signalTimeout)
 	defer cancel()
 	for {

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -63,6 +64,8 @@ type Pool struct {
 	Baseline func() map[string]string
 	// Clips, likewise, is wire.Conn.Clips for each.
 	Clips bool
+	// Spares, likewise, is the part of the server's connections, or of its first 200, that the pool leaves free. See room.go.
+	Spares float64
 
 	config   *pgconn.Config
 	keeper   *Keeper
@@ -70,6 +73,8 @@ type Pool struct {
 	patience time.Duration // how long a lease waits at most
 
 	dials, returned chan struct{} // see findOrDial
+	backends        atomic.Int64
+	crowdedAt       clock.Mark
 
 	mu      sync.Mutex
 	idle    []*Backend // most recently used last
@@ -139,6 +144,7 @@ func (p *Pool) open(ctx context.Context, l *Lease) (*Backend, error) {
 		}
 		select {
 		case <-time.After(redialPause):
+		case <-p.returned:
 		case <-ctx.Done():
 			if cause := context.Cause(ctx); !errors.Is(cause, ErrBusy) {
 				return nil, cause
@@ -159,10 +165,13 @@ func (p *Pool) findOrDial(ctx context.Context, l *Lease) (*Backend, error) {
 		switch {
 		case b != nil:
 			return b, nil
+		case mayDial && p.crowded(ctx):
+			return nil, errCrowded
 		case mayDial:
 			b, err := dial(ctx, p.login(), p.keeper)
 			if err == nil {
-				b.era, b.intake, b.Clips = era, intake, p.Clips
+				b.era, b.intake, b.Clips, b.count = era, intake, p.Clips, &p.backends
+				p.backends.Add(1)
 			}
 			return b, err
 		case patience == nil:

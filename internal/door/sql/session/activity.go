@@ -178,13 +178,13 @@ func Activities(ctx context.Context, sessions []*Session, asker uint32) (all []A
 // A loan is one spell in which a session holds a backend, or none.
 type loan struct {
 	backend *pool.Backend
-	number  uint64
+	since   clock.Instant
 }
 
 func (p *pipe) loan() loan {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return loan{p.backend, p.loans}
+	return loan{p.backend, p.lent}
 }
 
 func (h *Home) describeBackends(ctx context.Context, pids, branches []int64) (map[uint32]Activity, error) {

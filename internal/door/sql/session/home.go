@@ -52,6 +52,8 @@ type Home struct {
 
 	measured  clock.Instant // see measureTemporary
 	measuring atomic.Bool
+	scales    scales
+	reserved  clock.Instant // see reserve
 
 	watched, woke clock.Mark // see wasFrozen
 	running       sync.WaitGroup
@@ -60,10 +62,14 @@ type Home struct {
 // mainCommitLockSQL spells out tine.lock_commit, which a session that has set another role may not call.
 const mainCommitLockSQL = "SELECT pg_catalog.pg_advisory_xact_lock_shared(1953066597, pg_catalog.pg_backend_pid())"
 
+// The parts of a server's connections that each pool leaves free. Branches stop first.
+const mainSpares, branchSpares = 0.1, 0.2
+
 // NewMainHome returns the home of main's sessions. Its work ends with ctx.
 func NewMainHome(ctx context.Context, config HomeConfig) *Home {
 	h := &Home{HomeConfig: config, ctx: ctx, commitLockSQL: mainCommitLockSQL}
 	h.pool = pool.New(config.Store.Config().Config.Copy(), config.Keeper, config.PoolSize, config.Limits.Wait)
+	h.pool.Spares = mainSpares
 	return h
 }
 
@@ -78,6 +84,7 @@ func NewBranchHome(ctx context.Context, config HomeConfig, hooks rewrite.Hooks) 
 	login := h.rewriter.ConnConfig()
 	login.RuntimeParams["temp_file_limit"] = strconv.FormatInt(min(config.Limits.Bytes>>10, math.MaxInt32), 10)
 	h.pool = pool.New(login, config.Keeper, config.PoolSize, config.Limits.Wait)
+	h.pool.Spares, h.scales.tares = branchSpares, map[*pipe]tare{}
 	h.freight = newFreight(h)
 	h.pool.Baseline, h.pool.Clips = h.rewriter.Baseline, true
 	return h

@@ -12,6 +12,7 @@ type Limits struct {
 	Connections     int
 	Running         int   // statements at once, not counting those that wait for a lock or sleep
 	Bytes           int64 // of rows written over the branch's life, and temporary tables; also of each statement's temporary files
+	Memory          int64 // by which one session's process on the server may grow
 	Statement       time.Duration
 	IdleTransaction time.Duration
 	Transaction     time.Duration
@@ -24,6 +25,7 @@ func (l Limits) WithDefaults() Limits {
 		Connections:     cmp.Or(l.Connections, 1000),
 		Running:         cmp.Or(l.Running, 4),
 		Bytes:           cmp.Or(l.Bytes, rewrite.DefaultMaxBytes),
+		Memory:          cmp.Or(l.Memory, 1<<30),
 		Statement:       cmp.Or(l.Statement, 10*time.Minute),
 		IdleTransaction: cmp.Or(l.IdleTransaction, 10*time.Minute),
 		Transaction:     cmp.Or(l.Transaction, time.Hour),

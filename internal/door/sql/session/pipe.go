@@ -91,7 +91,7 @@ type pipe struct {
 
 	mu          sync.Mutex // taken to change the next three fields, and by other goroutines to read them
 	backend     *pool.Backend
-	loans       uint64 // how many it has borrowed
+	lent        clock.Instant // when it was borrowed
 	stopWaiting context.CancelCauseFunc
 	canceled    atomic.Pointer[pgconn.PgError] // the reason for a cancel that is on its way
 	shown       shown
@@ -199,8 +199,7 @@ func (p *pipe) acquire() bool {
 		return false
 	}
 	p.mu.Lock()
-	p.backend = b
-	p.loans++
+	p.backend, p.lent = b, clock.Now()
 	p.mu.Unlock()
 	p.borrowed = replyLists.Get().(*[]reply)
 	p.replies = *p.borrowed

@@ -131,6 +131,7 @@ func (s *Session) attempt(c *call) guard {
 	if c.execute && !p.failed() {
 		p.backend.Begin('E').String(c.portal).Int32(c.limit).End()
 		p.expect(reply{to: 'E', call: c})
+		t.dropPortal(c)
 		t.after(c)
 		s.planner.after(c)
 	}

@@ -239,6 +239,17 @@ func (t *transaction) notePortal(c *call) {
 	}
 }
 
+// dropPortal follows a call's Execute. A portal keeps its snapshot until it is dropped, and main's CREATE INDEX CONCURRENTLY waits for every snapshot.
+// PostgreSQL drops a simple query's at once. A branch's unnamed one goes likewise, if it has run to its end and so has the client's batch.
+func (t *transaction) dropPortal(c *call) {
+	p := t.pipe
+	finished := c.simple || p.branch != nil && c.isWhole() && c.last
+	if finished && p.status == open && c.statement.Kind != sqltext.Copy && !c.statement.Kind.Controls() {
+		p.backend.Begin('C').Byte('P').String("").End()
+		p.expect(reply{to: 'C', hidden: true})
+	}
+}
+
 // queueSync ends the batch, and with it any implicit transaction.
 func (t *transaction) queueSync() {
 	p := t.pipe

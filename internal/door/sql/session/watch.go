@@ -21,6 +21,7 @@ const (
 	// A session that rests for parkAfter with nothing but advisory locks parks, however empty the pool.
 	parkAfter    = time.Second
 	measureEvery = time.Second
+	reserveEvery = 10 * time.Second
 	// A node that misses its watch for frozenAfter has been paused. Its sessions have wakeFor to read what came meanwhile.
 	frozenAfter, wakeFor = time.Second, time.Minute
 )
@@ -31,10 +32,11 @@ func (h *Home) Watch() {
 		h.woke.Start()
 	}
 	h.watched.Start()
-	var temporary []*pipe
+	var holders, temporary []*pipe
 	for _, holder := range h.pool.Holders() {
 		p := holder.(*pipe)
 		h.police(p)
+		holders = append(holders, p)
 		if p.temporary.Load() {
 			temporary = append(temporary, p)
 		}
@@ -43,7 +45,18 @@ func (h *Home) Watch() {
 	if h.rewriter != nil {
 		h.findBlocked()
 		h.measureTemporary(temporary)
+		h.weigh(holders)
+		h.reserve()
 	}
+}
+
+// reserve keeps what a schema change needs for as long as branches have backends, since others may fill the server meanwhile.
+func (h *Home) reserve() {
+	if !h.pool.InUse() || h.reserved != 0 && h.reserved.Age() < reserveEvery {
+		return
+	}
+	h.reserved = clock.Now()
+	h.running.Go(func() { h.Store.ReserveScratch(h.ctx) })
 }
 
 // wasFrozen reports whether the node has lately been paused. A client may then have given up on a statement that

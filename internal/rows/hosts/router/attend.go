@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/fault"
@@ -54,6 +55,9 @@ func (r *Router) attend(ctx context.Context, host manifest.Host) {
 	s.follower = follow.Open(ctx, r.main.Store, store, func() (bool, int) { return r.watches(host.ID), len(*r.teams.Load()) }, r.manifest.Thawed)
 	defer s.follower.Close()
 	close(s.opened)
+	var reserving sync.WaitGroup
+	defer reserving.Wait()
+	reserving.Go(func() { store.ReserveWhile(ctx, func() bool { return r.isSteward(host.ID) }) })
 	for more := true; more; more = retry.Sleep(ctx, probeEvery) {
 		var status follow.Status
 		if err = nil; r.watches(host.ID) {

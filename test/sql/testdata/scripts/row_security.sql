@@ -117,7 +117,10 @@ SELECT * FROM above_invokers ORDER BY id;
 SELECT * FROM above_deputys ORDER BY id;
 TABLE counted;
 TABLE all_sales;
+BEGIN;
 REFRESH MATERIALIZED VIEW kept_deputys;
+SELECT * FROM kept_deputys ORDER BY id;
+ROLLBACK; -- a merge runs as one owner, who may not refresh another's
 SELECT shop_does('other definer'), shop_does('other view'), shop_does('refer');
 SELECT shop_runs('TABLE tags');
 INSERT INTO journal VALUES (2);
