@@ -219,7 +219,7 @@ func TestAnExportHoldsMaterializedRowsAndSharedObjects(t *testing.T) {
 	fork := shared.Fork(t, "main")
 	change(t, fork, `CREATE MATERIALIZED VIEW own AS SELECT count(*) FROM t, stale; INSERT INTO t VALUES (3)`)
 	var script strings.Builder
-	require.NoError(t, shared.Client.ExportRows(t.Context(), api.ExportRequest{Branch: fork.Name}, &script))
+	require.NoError(t, shared.Client.ExportRows(t.Context(), api.ExportRequest{Branch: fork.Name, WithoutPrivileges: true}, &script))
 	load := func(first string) (string, error) {
 		psql := exec.CommandContext(t.Context(), "psql", "-v", "ON_ERROR_STOP=1", "-1", "-f", "-", plain)
 		psql.Stdin = strings.NewReader(first + script.String())
@@ -243,6 +243,6 @@ func TestAnExportHoldsMaterializedRowsAndSharedObjects(t *testing.T) {
 	laterSnapshot(t)
 	require.Contains(t, connect(t, fork.DatabaseURL()).outcome(`SELECT product(id) FROM t`), "0A000")
 	script.Reset()
-	require.NoError(t, shared.Client.ExportRows(t.Context(), api.ExportRequest{Branch: fork.Name}, &script))
+	require.NoError(t, shared.Client.ExportRows(t.Context(), api.ExportRequest{Branch: fork.Name, WithoutPrivileges: true}, &script))
 	require.Contains(t, script.String(), "sfunc = int4mul")
 }

@@ -11,7 +11,8 @@ WITH users AS (
     UNION ALL SELECT catalog, oid, 0, proacl, acldefault('f', proowner) FROM routines
     UNION ALL SELECT tableoid, oid, 0, typacl, acldefault('T', typowner) FROM pg_type
         WHERE typacl IS NOT NULL AND typnamespace IN (TABLE users) AND NOT tine.in_extension(tableoid, oid)
-    UNION ALL SELECT tableoid, oid, 0, nspacl, acldefault('n', nspowner) || CASE nspname WHEN 'public' THEN ARRAY[makeaclitem(0, nspowner, 'USAGE', false)] END
+    UNION ALL SELECT tableoid, oid, 0, coalesce(nspacl, acldefault('n', nspowner)),
+        acldefault('n', nspowner) || CASE nspname WHEN 'public' THEN ARRAY[makeaclitem(0, nspowner, 'USAGE', false)] END
         FROM pg_namespace WHERE oid IN (TABLE users) AND NOT tine.in_extension(tableoid, oid)
 ), parts (what, catalog, object, part) AS (
     SELECT 'the row security of', catalog, oid, 0 FROM relations WHERE relrowsecurity OR oid IN (SELECT polrelid FROM pg_policy)
