@@ -61,7 +61,12 @@ func waitCommand() *cobra.Command {
 	cmd.RunE = withClient(func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
-		for why := "no node has answered"; ; time.Sleep(200 * time.Millisecond) {
+		start := time.Now()
+		for why, said := "no node has answered", ""; ; time.Sleep(200 * time.Millisecond) {
+			if why != said && time.Since(start) > time.Second {
+				said = why
+				fmt.Fprintln(cmd.ErrOrStderr(), "waiting:", why)
+			}
 			switch activity, err := c.Activity(ctx); {
 			case ctx.Err() != nil:
 				return fmt.Errorf("the cluster has not settled: %s", why)

@@ -40,10 +40,11 @@ const (
 )
 
 type hello struct {
-	Sender stamp
-	Name   NodeName
-	Node   nodeRecord
-	Groups []GroupID
+	Sender  stamp
+	Name    NodeName
+	Node    nodeRecord
+	Groups  []GroupID
+	Waiting bool // to be admitted
 }
 
 type greeting struct {
@@ -53,6 +54,9 @@ type greeting struct {
 	Cluster  uint64
 	Backup   string    // that it would found a cluster from
 	Founding *registry // for a caller that is in no cluster yet
+	// Roster is the nodes as of entry Listed of the registry, for a caller that may have missed changes to them.
+	Roster map[NodeName]string
+	Listed uint64
 }
 
 // ErrRemoved is the Standing of a node that has been removed from its cluster.
@@ -121,6 +125,11 @@ func (h *Host) seekAdmission(impatient bool) error {
 	asked := h.acquaintances()
 	answers := h.canvass(asked)
 	me := h.identity.Load()
+	if impatient && me.Founding != nil && !h.vouchedFor(asked, answers, impatient) {
+		if later := h.laterAcquaintances(asked); later != nil {
+			asked, answers = later, h.canvass(later)
+		}
+	}
 	switch v := worst(answers); {
 	case me.Founding == nil:
 		return h.findCluster(asked, answers)
@@ -240,12 +249,35 @@ func (h *Host) acquaintances() []NodeName {
 	return slices.DeleteFunc(slices.Compact(names), func(name NodeName) bool { return name == h.config.Name })
 }
 
+// laterAcquaintances is for a node whose peers were replaced while it was down. It asks those of the
+// configured Peers that it does not know, and returns the other nodes by the latest registry, if that is later than its own.
+func (h *Host) laterAcquaintances(known []NodeName) (names []NodeName) {
+	strangers := slices.DeleteFunc(slices.Collect(maps.Keys(h.config.Peers)), func(name NodeName) bool {
+		return name == h.config.Name || slices.Contains(known, name)
+	})
+	latest := &greeting{Listed: h.Group(registryGroup).position().Index}
+	for _, answer := range h.canvass(strangers) {
+		if answer.Listed > latest.Listed {
+			latest = answer
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(latest.Roster)) {
+		if name != h.config.Name {
+			names = append(names, name)
+		}
+		if !slices.Contains(h.peers.names(), name) {
+			h.peers.learn(name, latest.Roster[name])
+		}
+	}
+	return names
+}
+
 func (h *Host) record(id nodeID) nodeRecord {
 	return nodeRecord{ID: id, Addr: h.config.Addr, Info: h.config.Info}
 }
 
 func (h *Host) hello(id nodeID) *hello {
-	return &hello{h.stamp(), h.config.Name, h.record(id), h.GroupIDs()}
+	return &hello{h.stamp(), h.config.Name, h.record(id), h.GroupIDs(), !h.admitted.Load()}
 }
 
 // canvass greets the named nodes, and returns the answers that came.
@@ -291,6 +323,12 @@ func (h *Host) greet(_ context.Context, req *hello) (*greeting, error) {
 	default:
 		answer.Verdict = verdictSound
 		h.peers.learn(req.Name, req.Node.Addr)
+	}
+	if req.Waiting && answer.Verdict != verdictNone && h.admitted.Load() {
+		answer.Listed, answer.Roster = h.Group(registryGroup).position().Index, map[NodeName]string{}
+		for name, node := range h.registry().Nodes {
+			answer.Roster[name] = node.Addr
+		}
 	}
 	return answer, nil
 }

@@ -8,6 +8,6 @@
 
 **Fix.** The ledger has the root as `.`, and treats it like any directory (`attach/root.go`). A tree that is already attached gets the record when a node starts.
 
-**Test.** `TestRootIsAttachedAndWrittenBackLikeAnyDirectory`
+**Test.** `TestRootIsAttachedAndWrittenBackLikeAnyDirectory`, `test/bugs/operating/B-the-trees-root-is-shown-as-roots`
 
 **Cost.** One `stat` for each background comparison.

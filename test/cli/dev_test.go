@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"bufio"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/base/freeport"
 	"github.com/tinedb/tine/test/cluster"
 )
 
@@ -42,6 +44,19 @@ func TestDevRestartsProcessesAndKeepsItsData(t *testing.T) {
 	note, err := files.ReadFile(t.Context(), "note")
 	require.NoError(t, err)
 	require.Equal(t, "kept", string(note))
+}
+
+func TestClusterWaitSaysWhatItWaitsFor(t *testing.T) {
+	nobody, err := freeport.Address()
+	require.NoError(t, err)
+	cmd := exec.Command(shared.Bin, "cluster", "wait")
+	cmd.Env = []string{"TINE_URL=http://" + nobody, "TINE_TOKEN=any"}
+	said, err := cmd.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, cmd.Start())
+	line, _ := bufio.NewReader(said).ReadString('\n')
+	_, _ = cmd.Process.Kill(), cmd.Wait()
+	require.Regexp(t, "^waiting: .*connection refused", line)
 }
 
 func TestDevWaitsForTheLastCheckpoint(t *testing.T) {

@@ -55,6 +55,14 @@ func TestAcceptEncodingIsSentAndNotSigned(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestRulesThatCannotBeReadAreAdvisedOf(t *testing.T) {
+	found, err := bucketThatAnswers(t, func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+	}).Lifecycle(t.Context())
+	require.NoError(t, err)
+	require.Len(t, found.Advised, 2)
+}
+
 func TestLifecycleRulesAreJudged(t *testing.T) {
 	const (
 		markers = "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>"

@@ -53,7 +53,7 @@ func (b *s3Bucket) requireKept(ctx context.Context, item blob.Item) error {
 		return branch.ErrUnsupported.Withf("the S3 server does not keep a key with %q as it is, and would write another object; give it another key", odd)
 	}
 	if strings.HasSuffix(item.Path, "/") && !isBareMarker(item) {
-		if kept, err := b.remember("slash", func() (bool, error) { return b.keeps(ctx, "a/") }); err != nil {
+		if kept, err := b.keepsSlash(ctx); err != nil {
 			return err
 		} else if !kept {
 			return branch.ErrUnsupported.Withf("the S3 server takes a key that ends in a slash for a folder, and would drop its contents, metadata and tags; put it again without those, or give it another key")
@@ -67,6 +67,11 @@ func (b *s3Bucket) requireKept(ctx context.Context, item blob.Item) error {
 		return branch.ErrUnsupported.Withf("the S3 server cannot hold both an object and another below it, and would drop one; give it another key")
 	}
 	return err
+}
+
+// keepsSlash reports whether an object whose key ends in a slash can have contents.
+func (b *s3Bucket) keepsSlash(ctx context.Context) (bool, error) {
+	return b.remember("slash", func() (bool, error) { return b.keeps(ctx, "a/") })
 }
 
 // isBareMarker reports whether an object has nothing but a content type, which is all that a server's folder keeps.

@@ -3,6 +3,7 @@ package drivers
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,35 +13,34 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
 )
 
-func (b *s3Bucket) Lifecycle(ctx context.Context) (found blob.Lifecycle, _ error) {
-	versioning, err := b.client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: b.name})
-	if isCode(err, "AccessDenied") {
-		found.Advised = append(found.Advised, "allow s3:GetBucketVersioning, so that Tine can tell whether the bucket keeps what it deletes")
-	} else if err != nil && !withheld(err) {
-		return found, err
+// Lifecycle fails only if the bucket does not answer. What it refuses to tell becomes advice.
+func (b *s3Bucket) Lifecycle(ctx context.Context) (found blob.Lifecycle, failure error) {
+	told := func(err error, advice string) bool {
+		switch {
+		case err == nil, isCode(err, "NotImplemented", "MethodNotAllowed", "NoSuchLifecycleConfiguration"): // it has none
+			return true
+		case errors.Is(err, branch.ErrBusy), errors.Is(err, branch.ErrUnavailable), ctx.Err() != nil:
+			failure = err
+		default:
+			found.Advised = append(found.Advised, advice)
+		}
+		return false
 	}
-	versioned := err == nil && versioning.Status != ""
+	versioning, err := b.client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: b.name})
+	versioned := told(err, "allow s3:GetBucketVersioning, so that Tine can tell whether the bucket keeps what it deletes") && err == nil && versioning.Status != ""
 	if versioned {
 		_, err := b.client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: b.name, Prefix: recordKey(blob.OwnerRecord), MaxKeys: new(int32(1))})
-		if isCode(err, "AccessDenied") {
-			found.Advised = append(found.Advised, "allow s3:ListBucketVersions and s3:GetObjectVersion, so that branches can read an object that has been overwritten outside Tine")
-		}
+		told(err, "allow s3:ListBucketVersions and s3:GetObjectVersion, so that branches can read an object that has been overwritten outside Tine")
 	}
-	var rules []types.LifecycleRule
-	switch out, err := b.client.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: b.name}); {
-	case err == nil:
-		rules = out.Rules
-	case isCode(err, "AccessDenied"):
-		found.Advised = append(found.Advised, "allow s3:GetLifecycleConfiguration, so that Tine can check the lifecycle rules that apply to "+KeyPrefix)
-		return found, nil
-	case !withheld(err) && !isCode(err, "NoSuchLifecycleConfiguration"):
-		return found, err
+	lifecycle, err := b.client.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: b.name})
+	if told(err, "allow s3:GetLifecycleConfiguration, so that Tine can check the lifecycle rules that apply to "+KeyPrefix) {
+		judged := judgeRules(cmp.Or(lifecycle, &s3.GetBucketLifecycleConfigurationOutput{}).Rules, versioned)
+		found.Harmful, found.Advised = judged.Harmful, append(found.Advised, judged.Advised...)
 	}
-	judged := judgeRules(rules, versioned)
-	judged.Advised = append(found.Advised, judged.Advised...)
-	return judged, nil
+	return found, failure
 }
 
 func judgeRules(rules []types.LifecycleRule, versioned bool) (found blob.Lifecycle) {

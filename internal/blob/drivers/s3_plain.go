@@ -93,7 +93,7 @@ func (b *s3Bucket) head(ctx context.Context, key string, version *string) (blob.
 	} else if err != nil {
 		return blob.Item{}, denied(err)
 	}
-	if strings.HasSuffix(key, "/") && strings.HasSuffix(unquote(out.ETag), "-0") { // no object has no parts: it is SeaweedFS's folder for the keys below
+	if isImplied(key, out.ETag) {
 		return blob.Item{}, missing(key)
 	}
 	meta := map[string]string{}
@@ -117,6 +117,25 @@ func (b *s3Bucket) head(ctx context.Context, key string, version *string) (blob.
 	return blob.Item{
 		Path: key, Version: aws.ToString(version), Tag: unquote(out.ETag), Size: aws.ToInt64(out.ContentLength), Modified: aws.ToTime(out.LastModified), Meta: meta,
 	}, nil
+}
+
+// isImplied reports whether an answer is for the folder that SeaweedFS makes for the keys below. No object has no parts.
+func isImplied(key string, etag *string) bool {
+	return strings.HasSuffix(key, "/") && strings.HasSuffix(unquote(etag), "-0")
+}
+
+// onlyImplied reports whether such a folder is at the key, where a put fails every condition. It needs
+// none on a server whose folders are all empty, since a marker that someone makes meanwhile has the same contents.
+func (b *s3Bucket) onlyImplied(ctx context.Context, key string) bool {
+	if !strings.HasSuffix(key, "/") {
+		return false
+	}
+	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.name, Key: &key})
+	if err != nil || !isImplied(key, out.ETag) {
+		return false
+	}
+	holds, err := b.keepsSlash(ctx)
+	return err == nil && !holds
 }
 
 func rawResponse(out *s3.HeadObjectOutput) *smithyhttp.Response {
@@ -161,6 +180,9 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 	ifMatch, ifNoneMatch := quote(old), (*string)(nil)
 	if old == "" {
 		ifMatch, ifNoneMatch = nil, aws.String("*")
+		if b.onlyImplied(ctx, item.Path) {
+			ifNoneMatch = nil
+		}
 	}
 	described, err := b.headersFor(ctx, item, old != "")
 	if err != nil {
