@@ -1,4 +1,4 @@
-# asyncpg cannot read a row with a domain in a fork (open)
+# asyncpg cannot read a row with a domain in a fork
 
 **Showed.** `SELECT t FROM t` fails in asyncpg with "unexpected data type of composite type attribute", if a column is of a domain.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The generated view has the domain's base type, and the catalogs show the domain.
 
-**Not fixed.** The view's real columns could be a later generation's, which the fork must not see. Repeating the copy's with their base types was not tried. Select the columns.
+**At first it was left.** The view's real columns could be a later generation's, which the fork must not see. Repeating the copy's with their base types was not tried. Select the columns.
 
-**Test.** The script of this name in `test/bugs/sql`.
+**Fix.** For asyncpg's lookup, `pg_attribute` repeats the copy's columns too, each with the base type that the generated view has for it.
+
+**Test.** `test/bugs/sql/D-asyncpg-cannot-read-a-row-with-a-domain-in-a-fork`

@@ -12,7 +12,7 @@ The rows are the copy's, since the real views of a later generation can share a 
 The view is made on demand, after the catalogs are copied, so a copy cannot hold its OID. Mapping OIDs in the door is not enough: binary arrays and records hold them too.
 A first version joined the catalogs freely, and made every lookup take 0.7 s with 600 tables.
 
-**Still fails.** [A row with a domain's column](asyncpg-cannot-read-a-row-with-a-domain-in-a-fork.md). Other drivers' lookups are not known.
+**Fixed later.** [A row with a domain's column](asyncpg-cannot-read-a-row-with-a-domain-in-a-fork.md). Other drivers' lookups are not known.
 
 **Test.** The script of this name in `test/bugs/sql`.
 

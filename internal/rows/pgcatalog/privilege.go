@@ -46,8 +46,11 @@ func (s statement) privilege(name string, args []*pg.Node) (*pg.Node, error) {
 		owned = append(owned, syntax.Expression("$1::pg_catalog.text OPERATOR(pg_catalog.=) tine_run.current_database()::pg_catalog.text", syntax.Clone(object)))
 	}
 	answer := function("pg_catalog", "bool", pg.MakeAConstIntNode(1, -1))
-	if owned != nil && s.ReturnsSet(args[len(args)-1]) { // which neither CASE nor OR can hold
-		answer = function("pg_catalog", "boolor_statefunc", syntax.And(owned...), function("pg_catalog", name, args...))
+	if owned != nil && slices.ContainsFunc(args, s.ReturnsSet) { // which none of CASE, AND and OR can hold
+		for _, condition := range owned[1:] {
+			owned[0] = function("pg_catalog", "booland_statefunc", owned[0], condition)
+		}
+		answer = function("pg_catalog", "boolor_statefunc", owned[0], function("pg_catalog", name, args...))
 	} else if owned != nil {
 		answer = function("pg_catalog", "bool", syntax.Expression("CASE WHEN $1 THEN true ELSE $2 END", syntax.And(owned...), function("pg_catalog", name, args...)))
 	}

@@ -22,7 +22,8 @@ var otherNumbers = map[string][]struct {
 	of      string
 	columns map[string]string
 }{
-	"pg_class": {{"reltype", map[string]string{"reltype": "tine_row"}}},
+	"pg_class":     {{"reltype", map[string]string{"oid": "tine_row", "reltype": "tine_row"}}},
+	"pg_attribute": {{"attrelid", map[string]string{"attrelid": "tine_row", "atttypid": "tine_sent"}}},
 	"pg_type": {
 		{"oid", map[string]string{"oid": "tine_row", "typarray": "tine_rows"}},
 		{"typelem", map[string]string{"oid": "tine_rows", "typelem": "tine_row"}},
@@ -53,7 +54,12 @@ func (c *Catalogs) withRowTypes(t *rewrite.Translation, own *stack, catalog tabl
 	}) + own.whole(catalog, "*")
 	for _, other := range otherNumbers[catalog.Name] {
 		list := catalog.selectList(func(c column) string { return cmp.Or(other.columns[c.Name], c.Name) })
-		query += fmt.Sprintf(" UNION ALL SELECT %s FROM (%s) copied JOIN tine_numbers ON %s OPERATOR(pg_catalog.=) tine_own", list, own.whole(catalog, "*"), other.of)
+		query += fmt.Sprintf(" UNION ALL SELECT %s FROM (%s) copied JOIN tine_numbers ON %s OPERATOR(pg_catalog.=) ", list, own.whole(catalog, "*"), other.of)
+		if catalog.Name == "pg_attribute" {
+			query += "tine_relation, " + render("sent_type", own.whole(c.table("pg_type"), "*"))
+		} else {
+			query += "tine_own"
+		}
 	}
 	return query
 }
