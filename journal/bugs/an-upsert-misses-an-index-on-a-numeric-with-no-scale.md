@@ -1,4 +1,4 @@
-# An upsert misses an index on a numeric with no scale (open)
+# An upsert misses an index on a numeric with no scale
 
 **Showed.** In a fork, `ON CONFLICT ((n::numeric(10)))` fails with `42P10` beside an index on just that. It worked before [casts were compared](an-upsert-overwrites-a-row-that-it-meets-in-an-index-on-a-cast.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** Modifiers are compared as they are spelled, and PostgreSQL prints the index's as `(10,0)`.
 
-**Not fixed.** None was tried. Write `numeric(10,0)`.
+**At first it was left.** None was tried. Write `numeric(10,0)`.
 
-**Test.** `test/bugs/sql/D-an-upsert-misses-an-index-on-a-numeric-with-no-scale`, marked as open.
+**Fix.** PostgreSQL is [asked](../arbiters.md).
+
+**Test.** `test/sql/testdata/scripts/arbiters_asked.sql`

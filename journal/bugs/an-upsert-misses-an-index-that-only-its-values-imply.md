@@ -1,4 +1,4 @@
-# An upsert misses an index that only its values imply (open)
+# An upsert misses an index that only its values imply
 
 **Showed.** A false `42P10` if the condition of `ON CONFLICT` has a parameter or is narrower than that of the index, or a key has a time with no zone. Nothing is changed.
 
@@ -8,6 +8,6 @@
 
 **Fix.** None. Only the spellings were [mended](an-upsert-misses-an-index-that-postgresql-spells-in-another-way.md).
 
-**Test.** The script of this name in `test/bugs`.
+**Fix.** PostgreSQL is [asked](../arbiters.md). An index that a parameter chooses is still refused.
 
-**Cost.** None.
+**Test.** `test/sql/testdata/scripts/arbiters_asked.sql`

@@ -1,4 +1,4 @@
-# An upsert takes a cast that drops a length for the column (open)
+# An upsert takes a cast that drops a length for the column
 
 **Showed.** For a `varchar(20)` with an index, a fork accepts `ON CONFLICT ((v::varchar))`, which PostgreSQL refuses with `42P10`. So it is with `char` and `numeric`. The values are equal, so no wrong row is met. It is not a regression.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A cast to the column's own type with no modifier counts as none (`uncast` in `rules/infer.go`).
 
-**Not fixed.** None was tried. Name the column without the cast.
+**At first it was left.** None was tried. Name the column without the cast.
 
-**Test.** `test/bugs/sql/D-an-upsert-takes-a-cast-that-drops-a-length-for-the-column`, marked as open.
+**Fix.** PostgreSQL is [asked](../arbiters.md).
+
+**Test.** `test/sql/testdata/scripts/arbiters_asked.sql`

@@ -69,8 +69,6 @@ type Translator interface {
 	Trigger(trigger schema.Trigger) Trigger
 	// TriggerFunction names a copy of a trigger function that takes TriggerParameters.
 	TriggerFunction(function schema.Name, row string, tables Transitions) string
-	// Misled is true if the search path in force would have a trigger function find other things than that copy does. It is empty if none can.
-	Misled(function schema.Name) string
 }
 
 // A Builder collects the objects that one statement needs. Its methods panic

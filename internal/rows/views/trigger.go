@@ -277,25 +277,13 @@ func (g trigger) CallAs(row string) string {
 		about("oid", partitionOID), about("text", func(p schema.Partition) string { return schema.Literal(p.Schema) }), about("text", partitionName),
 		len(g.Arguments), arguments)
 	call, lookup := g.function(row)+given, g.t.b.Lookup
-	if !g.Deferrable {
+	if !g.Deferrable || lookup.Path == nil {
 		return call
-	} else if lookup.Path == nil {
-		return g.unlessMisled(call)
 	}
-	// It may run after the function that set the path has ended.
+	// It may run after the function that set the path has ended. Under any third path, the copy's own check decides.
 	defer g.t.b.Under(Lookup{Hiding: lookup.Hiding, Role: lookup.Role})()
 	return fmt.Sprintf(`CASE WHEN pg_catalog.translate(pg_catalog.current_setting('search_path'), '" ', '') OPERATOR(pg_catalog.=) pg_catalog.translate(%s, '" ', '') THEN %s ELSE %s END`,
-		schema.Literal(strings.Join(lookup.Path, ",")), call, g.unlessMisled(g.function(row)+given))
-}
-
-// unlessMisled refuses a call that comes under a search path for which it was not translated.
-func (g trigger) unlessMisled(call string) string {
-	misled := g.t.b.translator.Misled(g.stored.Function)
-	if misled == "" {
-		return call
-	}
-	return fmt.Sprintf("CASE WHEN (CASE WHEN %s THEN %s ELSE true END) THEN %s END", misled,
-		refusal("firing deferred trigger "+g.Name+" under a search path that changes what its function names"), call)
+		schema.Literal(strings.Join(lookup.Path, ",")), call, g.function(row)+given)
 }
 
 func (g trigger) function(row string) string {

@@ -213,6 +213,10 @@ func (p *pipe) onNotice(c *call, body []byte) {
 		p.draws.hearRecorded(notice.Message)
 	case notice.Code == rewrite.CodeCommits && c != nil:
 		c.committed = true
+	case rewrite.Awaits(&notice) && p.branch != nil:
+		if err := p.branch.Answer(p.home.ctx, &notice); err != nil {
+			p.end(err)
+		}
 	case notice.Code == sqlstate.ActiveTransaction && p.implicit:
 	default:
 		p.translate(c, &notice)

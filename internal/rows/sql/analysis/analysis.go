@@ -26,6 +26,8 @@ type Statement struct {
 	Meter    *Meter
 	SQL      string        // what the locations in the tree refer to, if that is the client's text
 	Database func() string // returns the name by which the session knows its own
+	// Seeks, if it is not nil, is told of each name that Find looks up.
+	Seeks func(schema.Name)
 
 	// Bound and Guards are for the tree as it last was bound. A pass that changes its meaning binds it again.
 	Bound  *bind.Result
@@ -122,6 +124,9 @@ func (a *Statement) Resolve(r *pg.RangeVar) bind.Relation {
 // Find is Resolve for a name that is no WITH query's.
 func (a *Statement) Find(name schema.Name) bind.Relation {
 	a.Meter.NamedObjects = true
+	if a.Seeks != nil {
+		a.Seeks(name)
+	}
 	return a.Relation(name)
 }
 

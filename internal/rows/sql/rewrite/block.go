@@ -39,7 +39,7 @@ func (t *Translation) do(s *pg.DoStmt) {
 			if !t.asked.Generated {
 				body.written = text
 			}
-			option.Arg = pg.MakeStrNode(body.plpgsql(ddl.Recheck(t.Catalog, text), t.Site == analysis.Client))
+			option.Arg = pg.MakeStrNode(body.plpgsql(ddl.Recheck(t.Catalog, text), t.Site == analysis.Client, func() string { return "" }))
 		} else if text != "plpgsql" {
 			panic(unsupported("DO in language %s", text))
 		}

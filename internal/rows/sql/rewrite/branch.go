@@ -43,8 +43,8 @@ type Branch struct {
 	mayReplicate bool   // the session may have set its replication role
 	altering     bool   // the open transaction may have changed the schema
 
-	tempUsers    map[tempUser]tempOrigin // see temporary_age.go
-	tempPrepared bool                    // a temporary table's index or partition key may run one of main's functions
+	tempUsers    map[tempUser]*schema.Catalog // for which each was translated; see temporary_age.go
+	tempPrepared bool                         // a temporary table's index or partition key may run one of main's functions
 
 	space        *space // of catalog and searchPath
 	earlier      *space // the last that it had, whatever its catalog
@@ -194,12 +194,9 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 	b.mayReplicate = b.mayReplicate || err == nil && (statement.namesRole || statement.Opaque)
 	if err == nil && len(b.tempUsers) > 0 && !statement.schemaless {
 		err = b.checkTempUsers(sql, statement, scope.Temp)
-		if err == nil {
-			err = b.checkTempLookups(ctx, sql, statement, scope)
-		}
 	}
-	if err == nil && b.tempPrepared && len(scope.Temp) > 0 && (statement.writesTemp || statement.RunsCode) && !scope.Describing {
-		err = b.checkTempIndexes(sql, scope)
+	if err == nil && b.tempPrepared && len(scope.Temp) > 0 && statement.tempNeeds != "" && !scope.Describing {
+		err = b.checkTempIndexes(statement, scope)
 	}
 	b.tempPrepared = b.tempPrepared || err == nil && statement.prepares
 	switch {

@@ -38,6 +38,11 @@ func (t *Translation) call(n *pg.Node) {
 	name := qualified(f.Funcname)
 	builtins, own := t.Builtins(name.Name), t.OwnFunctions(name)
 	builtin := len(builtins) > 0
+	if builtin {
+		t.sought.note(overloadName, name)
+	} else {
+		t.sought.note(functionName, name)
+	}
 	switch {
 	case control.Reserved(name.Schema):
 		panic(sqlstate.Errorf(sqlstate.UndefinedSchema, `schema "%s" does not exist`, name.Schema))
@@ -117,6 +122,7 @@ func (t *Translation) callOwn(call *pg.FuncCall, candidates []*schema.Function, 
 	if slices.ContainsFunc(candidates, func(f *schema.Function) bool { return f.Volatility == "v" && f.Kind != "a" }) {
 		t.result.Writes = true
 	}
+	t.sought.noteReached(candidates)
 	t.checkDomains(call, candidates)
 	name := candidates[0].Name
 	if slices.ContainsFunc(candidates, analysis.Copyable) {

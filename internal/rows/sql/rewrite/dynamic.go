@@ -17,7 +17,7 @@ import (
 // EXECUTE in a function runs text that exists only then, and that the rewriter
 // has to see like any other. So the text is looked up among translations that
 // come with the token. If it is not there, the statement fails with the text,
-// and is run again with one more translation.
+// and is run again with one more translation. After a commit it waits for that instead: see awaited.go.
 
 const (
 	maxMisses          = 256     // for one statement
@@ -38,7 +38,7 @@ type translations struct {
 
 // dynamicSQL is what a statement has missed: the text of an EXECUTE, or else a piece of a block.
 type dynamicSQL struct {
-	Path   []string          `json:"path"`
+	Path   string            `json:"path,omitempty"` // the setting in force, which tine_run.translated adds
 	Temp   []string          `json:"temp,omitempty"`
 	Role   string            `json:"role,omitempty"`
 	Alters bool              `json:"alters,omitempty"` // what follows it can follow a change of the schema
@@ -64,7 +64,7 @@ func withoutCustom(source string) string {
 // lookup starts the call that finds the translation of a text.
 func (t *Translation) lookup() string {
 	t.space.keepsState.Store(true)
-	return "tine_run.translated(" + schema.Literal(string(must(json.Marshal(dynamicSQL{Path: t.Path, Temp: t.Temp, Role: t.builder.Lookup.Role, Alters: t.alters, Tables: t.transitions})))) + ", "
+	return "tine_run.translated(" + schema.Literal(string(must(json.Marshal(dynamicSQL{Temp: t.Temp, Role: t.builder.Lookup.Role, Alters: t.alters, Tables: t.transitions})))) + ", "
 }
 
 // learn translates the text that a statement missed, and reports whether to run it again.
@@ -87,7 +87,7 @@ func (b *Branch) learn(ctx context.Context, source string) bool {
 		a.pending = append(a.pending, source) // a change needs the session's settings, which it cannot be asked for now
 	default:
 		var key, translated string
-		t := b.translation(ctx, Scope{Ask: func(string, ...string) [][]string { return nil }}, confirmed)
+		t := b.detached(ctx)
 		if err := attempt(func() { key, translated = t.executed(source) }); err == errAlters {
 			known.alterations = &alterations{variants: map[int][]variant{}}
 		} else if err != nil {
@@ -98,6 +98,11 @@ func (b *Branch) learn(ctx context.Context, source string) bool {
 	}
 	known.retrying = true
 	return true
+}
+
+// detached starts on a translation while the session can be asked nothing.
+func (b *Branch) detached(ctx context.Context) *Translation {
+	return b.translation(ctx, Scope{Ask: func(string, ...string) [][]string { return nil }}, confirmed)
 }
 
 func (b *Branch) remember(source, translated string) {
@@ -116,9 +121,10 @@ var errAlters = errors.New("the statement changes the schema")
 func (t *Translation) executed(source string) (key, translated string) {
 	var wanted dynamicSQL
 	_ = json.Unmarshal([]byte(source), &wanted)
-	known, u := t.branch.translations.alterations, t.under(wanted.Generation, wanted.Path)
+	path := parsePath(wanted.Path, t.User)
+	known, u := t.branch.translations.alterations, t.under(wanted.Generation, path)
 	u.Enter(analysis.Piece)
-	u.lasting, u.written = true, wanted.Text
+	u.lasting, u.written, u.sought = true, wanted.Text, new(sought)
 	u.Temp, u.alters, u.transitions = slices.Concat(t.Temp, wanted.Temp), wanted.Alters, wanted.Tables
 	if known != nil {
 		u.Temp = append(u.Temp, known.temp...)
@@ -126,7 +132,8 @@ func (t *Translation) executed(source string) (key, translated string) {
 	}
 	u.builder.Lookup.Role = wanted.Role
 	u.builder.Lookup.Hiding = u.hiding(u.Temp)
-	u.setPath(wanted.Path) // again, since pg_temp may now count
+	u.setPath(path) // again, since pg_temp may now count
+	temporary := u.Temp
 	var texts []string
 	refused := attempt(func() {
 		for _, statement := range parseAll(wanted.Text) {
@@ -166,6 +173,9 @@ func (t *Translation) executed(source string) (key, translated string) {
 	}
 	if refused != nil {
 		return key, "SELECT " + refusal(refused)
+	}
+	if needs, _ := u.needsOfTemporary(temporary); needs != "" {
+		translated = fmt.Sprintf("/*needs %x */%s", needs, translated)
 	}
 	u.build()
 	return key, translated

@@ -26,6 +26,7 @@ const (
 	codeUntranslated = "TN005" // its detail is the text of an EXECUTE
 	// CodeCommits is a notice that a procedure is about to commit.
 	CodeCommits  = "TN006"
+	codeAwaits   = "TN007" // a notice; see Awaits
 	codeOwnClass = "TN000"
 )
 

@@ -44,16 +44,8 @@ func (t *Translation) tieToEra(statement *pg.Node) {
 	if !t.ties.types {
 		return
 	}
-	var with **pg.WithClause
+	with := withOf(statement)
 	switch v := statement.Node.(type) {
-	case *pg.Node_SelectStmt:
-		with = &v.SelectStmt.WithClause
-	case *pg.Node_InsertStmt:
-		with = &v.InsertStmt.WithClause
-	case *pg.Node_UpdateStmt:
-		with = &v.UpdateStmt.WithClause
-	case *pg.Node_DeleteStmt:
-		with = &v.DeleteStmt.WithClause
 	case *pg.Node_DeclareCursorStmt:
 		t.tieToEra(v.DeclareCursorStmt.Query)
 	case *pg.Node_CopyStmt:
@@ -64,6 +56,23 @@ func (t *Translation) tieToEra(statement *pg.Node) {
 	if with != nil {
 		*with = addCTE(*with, "tine_era", parse(t.eraQuery()))
 	}
+}
+
+// withOf returns the place of a statement's WITH clause, or nil if it takes none.
+func withOf(statement *pg.Node) **pg.WithClause {
+	switch v := statement.Node.(type) {
+	case *pg.Node_SelectStmt:
+		return &v.SelectStmt.WithClause
+	case *pg.Node_InsertStmt:
+		return &v.InsertStmt.WithClause
+	case *pg.Node_UpdateStmt:
+		return &v.UpdateStmt.WithClause
+	case *pg.Node_DeleteStmt:
+		return &v.DeleteStmt.WithClause
+	case *pg.Node_MergeStmt:
+		return &v.MergeStmt.WithClause
+	}
+	return nil
 }
 
 // eraPlace is in no text of SQL. It marks where the declarations of a body in PL/pgSQL start.

@@ -94,6 +94,7 @@ func (t *Translation) typeName(n *pg.TypeName) {
 		return
 	}
 	t.Meter.NamedObjects = true
+	t.sought.note(typeName, name)
 	for _, in := range t.Schemas(name) {
 		if own := t.Types[schema.Name{Schema: in, Name: name.Name}]; own != nil {
 			n.Names, t.ties.types = nameNodes(own.Home().Schema, own.Home().Name), true

@@ -32,7 +32,8 @@ type program struct {
 	lacked *pgconn.PgError // by the statement that is being translated: see lackedType
 }
 
-func (t *Translation) plpgsql(body string, ownBlock bool) string {
+// plpgsql translates a body. Once it has, first may return a condition to test before all else.
+func (t *Translation) plpgsql(body string, ownBlock bool, first func() string) string {
 	t.Spend(len(body) / 16) // a block may hold a block, whose text is then read again
 	if t.objects.Variables == nil {
 		t.objects.Variables = alias.NewVariables()
@@ -40,8 +41,11 @@ func (t *Translation) plpgsql(body string, ownBlock bool) string {
 	return t.tiedToEra(func() string {
 		p := &program{t: t, ownBlock: ownBlock, body: body}
 		translated := plpgsql.Translate(body, p)
-		if p.late || p.commits && p.varies && endsTransaction.MatchString(loops.FindString(body)) {
+		if p.late || p.commits && p.varies && endsTransaction.MatchString(loops.FindString(body)) || p.altersAfterCommit() {
 			panic(errExecutesAfterCommit)
+		}
+		if check := first(); check != "" {
+			translated = strings.Replace(translated, eraPlace, "tine_entered pg_catalog.bool := "+check+";"+eraPlace, 1)
 		}
 		return translated
 	})

@@ -88,6 +88,7 @@ type space struct {
 	*views.Space
 	environment *bind.Server
 	surveyed    time.Time // when that was read
+	setting     string    // search_path
 	path        []string
 	names       *names
 	// keepsState is set once any function copied here may leave state in its session.
@@ -96,9 +97,11 @@ type space struct {
 	databases  atomic.Bool // and Statement.ListsDatabases
 	codeClock  atomic.Bool // and Statement.CodeClock
 	codeDay    atomic.Bool // and Statement.CodeDay
+	prepares   atomic.Bool // and Statement.prepares
 	dropped    atomic.Bool
 	evicted    atomic.Bool
 	notes      sync.Map
+	sought     sync.Map // by each function; see soughtBy
 }
 
 type statementKey struct {
@@ -190,7 +193,7 @@ func (r *Rewriter) space(ctx context.Context, catalog *schema.Catalog, searchPat
 				!slices.ContainsFunc(catalog.Schemas, func(s *schema.Namespace) bool { return s.Name == name })
 		})
 		existing = append(existing, fmt.Sprint(environment.Callers)) // which its objects check: see package recheck
-		return &space{Space: r.runtime.Space(catalog, existing), environment: environment, surveyed: surveyed, path: path, names: indexNames(catalog, environment)}, nil
+		return &space{Space: r.runtime.Space(catalog, existing), environment: environment, surveyed: surveyed, setting: searchPath, path: path, names: indexNames(catalog, environment)}, nil
 	}
 	return r.spaces.Get(context.WithoutCancel(ctx), spaceKey{catalog.Generation, searchPath, catalog.Era}, otter.LoaderFunc[spaceKey, *space](load))
 }
@@ -261,6 +264,7 @@ type Statement struct {
 	tempOIDs   bool // it may make a temporary table that holds OIDs
 	readsTable bool
 	writesTemp bool
+	tempNeeds  string   // see temporaryNeeds
 	prepares   bool     // it defines an expression of a temporary table that runs one of main's functions
 	namesRole  bool     // of replication
 	schemaless bool     // it is the same under any schema

@@ -40,7 +40,16 @@ func (t *Translation) routines(candidates []*schema.Function, overloads bool) sc
 		var definitions, signatures []string
 		for _, f := range candidates {
 			if analysis.Copyable(f) && !slices.Contains(signatures, f.Arguments) {
-				definition := t.routine(f, self, views.Transitions{})
+				seeks := new(sought)
+				if overloads { // so it was called by its bare name
+					seeks.note(functionName, schema.Name{Name: f.Name.Name})
+				}
+				var definition *pg.Node
+				if err := attempt(func() { definition = t.routine(f, self, views.Transitions{}, seeks) }); err != nil && len(candidates) == 1 {
+					panic(err)
+				} else if err != nil { // the call may mean another
+					definition = failing(f, self, err)
+				}
 				t.nested(nil).stored(pg.MakeListNode(definition.GetCreateFunctionStmt().Parameters))
 				if result := definition.GetCreateFunctionStmt().ReturnType; result != nil {
 					t.nested(nil).typeName(result)
@@ -56,8 +65,17 @@ func (t *Translation) routines(candidates []*schema.Function, overloads bool) sc
 	return self
 }
 
-// routine returns a function's definition, with its body translated.
-func (t *Translation) routine(f *schema.Function, self schema.Name, tables views.Transitions) *pg.Node {
+// failing returns the definition of a function that has f's signature, and raises an error.
+func failing(f *schema.Function, self schema.Name, err error) *pg.Node {
+	definition := parse(f.Definition)
+	s := definition.GetCreateFunctionStmt()
+	s.Funcname, s.SqlBody = nameNodes(self.Schema, self.Name), nil
+	s.Options = parse("CREATE FUNCTION f() LANGUAGE plpgsql AS " + schema.Literal("BEGIN PERFORM "+refusal(err)+"; END")).GetCreateFunctionStmt().Options
+	return definition
+}
+
+// routine returns a function's definition, with its body translated. It adds what that looks up to seeks.
+func (t *Translation) routine(f *schema.Function, self schema.Name, tables views.Transitions, seeks *sought) *pg.Node {
 	defer func(shared, lasting bool) { t.inSharedCopy, t.lasting = shared, lasting }(t.inSharedCopy, t.lasting)
 	t.inSharedCopy, t.lasting = !isTemporary(f), true
 	definition := parse(f.Definition)
@@ -102,6 +120,8 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 	inner := t.nested(path)
 	inner.Enter(analysis.Body)
 	inner.transitions, inner.alters, inner.written, inner.Temp = tables, t.alters, body, t.builder.Lookup.Hiding
+	inner.sought, seeks.anything = seeks, namesByPath.MatchString(body)
+	check := func() string { return inner.entryCheck(setsPath(f)) }
 	inner.objects.Variables = alias.NewVariables()
 	inner.objects.Variables.Result = t.nested(nil).Type(s.ReturnType).Type
 	var results []*bind.Type
@@ -125,10 +145,11 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 		results = []*bind.Type{inner.objects.Variables.Result}
 	}
 	if f.Language == "plpgsql" {
-		body = inner.plpgsql(body, false)
+		body = inner.plpgsql(body, false, check)
 	} else {
 		var texts []string
 		statements := sqlBody(s.SqlBody, body)
+		isValue := len(statements) == 1 && !slices.ContainsFunc(statements[0].GetSelectStmt().GetTargetList(), inner.ReturnsSet)
 		for i, statement := range statements {
 			if s.SqlBody != nil {
 				t.spellOperators(statement, arguments, path)
@@ -137,6 +158,11 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 				inner.objects.CastResults(statement, results)
 			}
 			inner.inner(statement)
+		}
+		if check := check(); check != "" && len(statements) > 0 && !checkInPlace(f, statements[0], check, isValue) {
+			texts = append(texts, "SELECT "+check)
+		}
+		for _, statement := range statements {
 			text := deparse(statement)
 			if lacked := lackedType(text); lacked != nil { // PostgreSQL 18 runs this before it reads the next
 				texts = append(texts, "SELECT "+lacking(lacked))
@@ -280,7 +306,7 @@ func (x translator) TriggerFunction(name schema.Name, row string, tables views.T
 			if i < 0 {
 				panic(unsupported("trigger function %s, which is not written in PL/pgSQL,", name.Name))
 			}
-			definition = t.routine(t.OwnFunctions(name)[i], self, tables)
+			definition = t.routine(t.OwnFunctions(name)[i], self, tables, new(sought))
 		})
 		if err != nil {
 			return header + schema.Literal("BEGIN PERFORM "+refusal(err)+"; END")

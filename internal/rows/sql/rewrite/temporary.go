@@ -43,9 +43,8 @@ func (t *Translation) temporary(n *pg.Node) bool {
 		if !isTemp(v.CreateTrigStmt.Relation) {
 			return false
 		}
-		runs := reachedIn(t.Catalog, []string{qualified(v.CreateTrigStmt.Funcname).Name})
 		t.createTempTrigger(v.CreateTrigStmt)
-		t.noteTempUser(tempUser{v.CreateTrigStmt.Relation.Relname, v.CreateTrigStmt.Trigname}, runs)
+		t.noteTempUser(tempUser{v.CreateTrigStmt.Relation.Relname, v.CreateTrigStmt.Trigname})
 		return t.alterTemp(n)
 	case *pg.Node_AlterSeqStmt:
 		return isTemp(v.AlterSeqStmt.Sequence) && t.alterTemp(n)
@@ -72,9 +71,8 @@ func (t *Translation) temporary(n *pg.Node) bool {
 		}
 		// A guard would show in the view's definition, and make it a join, which cannot be written through.
 		t.surveyed.versioned = t.surveyed.versioned && (t.Routine || contains(v.ViewStmt.Query, t.mayBeVersioned))
-		runs := t.runBy(v.ViewStmt.Query, map[*schema.View]bool{})
 		t.selection(v.ViewStmt.Query.GetSelectStmt(), true)
-		t.noteTempUser(tempUser{relation: v.ViewStmt.View.Relname}, runs)
+		t.noteTempUser(tempUser{relation: v.ViewStmt.View.Relname})
 	case *pg.Node_IndexStmt:
 		return isTemp(v.IndexStmt.Relation) && t.alterTemp(n)
 	case *pg.Node_AlterTableStmt:

@@ -16,32 +16,25 @@ import (
 // tempUser names a temporary view, or a trigger of a temporary table.
 type tempUser struct{ relation, trigger string }
 
-// tempOrigin is what one was translated for.
-type tempOrigin struct {
-	catalog      *schema.Catalog
-	path, hiding []string
-	runs         []*schema.Function
-}
-
-// noteTempUser records that, for a view or trigger that is being translated.
-func (t *Translation) noteTempUser(user tempUser, runs []*schema.Function) {
+// noteTempUser records the schema of a view or trigger that is being translated.
+func (t *Translation) noteTempUser(user tempUser) {
 	if t.Routine || t.session.Describing || !t.ties.copies && !t.result.readsTable && !t.uses.code {
 		return
 	}
 	if t.branch.tempUsers == nil {
-		t.branch.tempUsers = map[tempUser]tempOrigin{}
+		t.branch.tempUsers = map[tempUser]*schema.Catalog{}
 	}
-	t.branch.tempUsers[user], t.ties.session = tempOrigin{t.Catalog, t.space.path, t.builder.Lookup.Hiding, runs}, true
+	t.branch.tempUsers[user], t.ties.session = t.Catalog, true
 }
 
 // checkTempUsers refuses a statement that may reach an outdated view or trigger.
 func (b *Branch) checkTempUsers(sql string, statement *Statement, temp []string) error {
-	maps.DeleteFunc(b.tempUsers, func(user tempUser, _ tempOrigin) bool {
+	maps.DeleteFunc(b.tempUsers, func(user tempUser, _ *schema.Catalog) bool {
 		return !slices.Contains(temp, user.relation) && !slices.Contains(statement.CreatesTemp, user.relation)
 	})
 	for user, made := range b.tempUsers {
 		writes := user.trigger != ""
-		if made.catalog == b.catalog || writes && !statement.Writes || parse(sql).GetDropStmt() != nil || !namesRelation(sql, user.relation) || temporary.Extends(b.catalog, made.catalog, writes) {
+		if made == b.catalog || writes && !statement.Writes || parse(sql).GetDropStmt() != nil || !namesRelation(sql, user.relation) || temporary.Extends(b.catalog, made, writes) {
 			continue
 		}
 		return sqlstate.Hinted(unsupported("using a temporary view or trigger of %s after the schema has changed under it", user.relation), "Create it again.")

@@ -40,7 +40,7 @@ func (t *Translation) createTempFunction(n *pg.Node) bool {
 	if t.Routine || !f.Interpreted() {
 		panic(unsupported("a temporary function that is made inside another, or is not written in SQL or PL/pgSQL,"))
 	}
-	t.routine(f, f.Name, views.Transitions{}) // for its errors
+	t.routine(f, f.Name, views.Transitions{}, new(sought)) // for its errors
 	t.walkAll(s.Parameters)
 	if s.ReturnType != nil {
 		t.typeName(s.ReturnType)
@@ -95,7 +95,7 @@ func (t *Translation) createTempTrigger(s *pg.CreateTrigStmt) {
 		panic(unsupported("a temporary table's trigger with transition tables"))
 	case i >= 0:
 		self := t.copyName(name, candidates[i].Schema, "trigger")
-		t.builder.RequireTagged(self, func() string { return deparse(t.routine(candidates[i], self, views.Transitions{})) })
+		t.builder.RequireTagged(self, func() string { return deparse(t.routine(candidates[i], self, views.Transitions{}, new(sought))) })
 		s.Funcname, t.ties.copies = nameNodes(self.Schema, self.Name), true
 	case slices.Contains(nativeTriggers, name.Name):
 		s.Funcname = nameNodes("pg_catalog", name.Name)

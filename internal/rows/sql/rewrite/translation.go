@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -46,6 +47,7 @@ type Translation struct {
 	openFields []string
 	placed     place.Tables
 	probed     shape.Probed
+	sought     *sought // which the pieces of a body have in common
 	plan       shape.Plan
 	surveyed   survey
 
@@ -101,10 +103,11 @@ type shared struct {
 	ties    ties
 	meter   analysis.Meter
 
-	holders      [][]string // of the session's temporary functions, once asked for
-	inSharedCopy bool       // the routine being copied serves other sessions too
-	lasting      bool       // what is being translated is kept, whatever it is tied to: a routine's copy, or the text of an EXECUTE
-	readsCustom  bool       // a schema change may depend on one of the application's settings
+	holders      [][]string         // of the session's temporary functions, once asked for
+	inSharedCopy bool               // the routine being copied serves other sessions too
+	lasting      bool               // what is being translated is kept, whatever it is tied to: a routine's copy, or the text of an EXECUTE
+	seeking      []*schema.Function // see soughtBy
+	readsCustom  bool               // a schema change may depend on one of the application's settings
 }
 
 const tempColumnsSQL = `SELECT attname, pg_catalog.format_type(atttypid, NULL) FROM pg_catalog.pg_attribute
@@ -114,7 +117,7 @@ const tempColumnsSQL = `SELECT attname, pg_catalog.format_type(atttypid, NULL) F
 func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Translation {
 	common := &shared{branch: b, session: scope, doubt: doubt, space: b.space, hooks: b.rewriter.options.Hooks, meter: analysis.Meter{Context: ctx}}
 	t := common.start(analysis.Client, b.space.path)
-	t.asked, t.Temp = scope, scope.Temp
+	t.asked, t.Temp, t.sought = scope, scope.Temp, new(sought)
 	for types := scope.Types; len(types) >= 4; types = types[4:] {
 		t.Params = append(t.Params, binary.BigEndian.Uint32([]byte(types[:4])))
 	}
@@ -131,7 +134,7 @@ func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Tra
 func (s *shared) start(site analysis.Site, path []string) *Translation {
 	t := &Translation{shared: s, Context: s.meter.Context}
 	t.Statement = analysis.Statement{Scope: bind.Scope{Names: s.space.names.Names, Path: path, TempFunctions: t.tempFunctions}, Catalog: s.space.Catalog, Meter: &s.meter}
-	t.Database = t.database
+	t.Database, t.Seeks = t.database, func(name schema.Name) { t.sought.note(relationName, name) }
 	t.Enter(site)
 	t.objects = alias.Pass{Statement: &t.Statement, Columns: s.space.names.spelled, OnHost: s.branch.rewriter.store.Host() != branch.MainHost}
 	t.sharing = recheck.Shared{Statement: &t.Statement, CheckedWith: t.checkedWith}
@@ -144,7 +147,7 @@ func (t *Translation) nested(path []string) *Translation { return t.start(analys
 // inside starts on a part of a block or routine, which sees the same temporary relations.
 func (t *Translation) inside(site analysis.Site, path []string) *Translation {
 	inner := t.start(site, path)
-	inner.Temp, inner.alters = t.Temp, t.alters
+	inner.Temp, inner.alters, inner.sought = t.Temp, t.alters, t.sought
 	if site == analysis.Piece {
 		inner.written = t.written
 	}
@@ -173,10 +176,14 @@ func (t *Translation) finished(sql string) *Statement {
 	result.Calls, result.RunsCode = t.ties.copies, t.uses.code || t.ties.copies
 	result.original, result.tempOIDs = sql, (len(result.CreatesTemp) > 0 || t.uses.code && t.space.keepsState.Load()) &&
 		(alias.MayMake.MatchString(sql) || len(t.space.names.spelled) > 0)
-	result.prepares = t.sharing.Used && strings.Contains(result.SQL, "prepared_unchanged(")
+	result.prepares = strings.Contains(result.SQL, "prepared_unchanged(") || t.uses.code && t.space.prepares.Load()
+	if s := t.sought; len(s.written)+len(s.emptied) > 0 {
+		result.tempNeeds = string(must(json.Marshal(temporaryNeeds{Written: s.written, Emptied: s.emptied})))
+	}
 	result.namesRole = strings.Contains(strings.ToLower(sql), ReplicationRole)
 	result.Opaque = result.Opaque || t.uses.code && t.space.keepsState.Load()
 	result.Bakes, result.CodeClock = t.uses.code && t.space.bakes.Load(), t.uses.code && t.space.codeClock.Load()
+	result.Bakes = result.Bakes || result.Commits && t.space.keepsState.Load() // a text that it awaits may
 	result.CodeDay = t.uses.code && t.space.codeDay.Load()
 	result.ListsDatabases = t.uses.code && t.space.databases.Load()
 	if write := t.plan.Write; write != nil && write.Read.Key != nil {

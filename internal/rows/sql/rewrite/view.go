@@ -29,8 +29,9 @@ func (t *Translation) view(view *schema.View) schema.Name {
 		panic(sqlstate.Hinted(unsupported("reading %s", view.Name.Name), "Tine does not version foreign tables or extensions' tables."))
 	}
 	rules.UnfilteredView(&t.nested(nil).Statement, view)
-	t.uses.code, t.result.Retryable = true, true                                         // see checkLater
-	if t.builder.Lookup.Tag() != "" && !t.followsLookup(view, map[*schema.View]bool{}) { // with one copy, it has one row type
+	t.sought.noteReached(nil, view)
+	t.uses.code, t.result.Retryable = true, true                                                                // see checkLater
+	if t.builder.Lookup.Tag() != "" && !t.followsLookup(view, t.builder.Lookup.Path != nil, map[visit]bool{}) { // with one copy, it has one row type
 		defer t.builder.Under(views.Lookup{})()
 	}
 	return t.requireTagged(fmt.Sprint("view", view.OID), func(self schema.Name, role string) string {

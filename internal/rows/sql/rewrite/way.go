@@ -102,6 +102,9 @@ func (t *Translation) inner(statement *pg.Node) {
 	if !t.passes(statement) && !t.statement(statement) {
 		panic(unsupported("%s inside a function", commandOf(statement)))
 	}
+	if t.sharing.Used && ddl.Handles(statement) {
+		t.space.prepares.Store(true)
+	}
 }
 
 // prepare takes any statement through the passes that come before the walk.

@@ -108,7 +108,8 @@ LANGUAGE sql RETURN num_nulls(set_config('tine.context', context, false), set_co
 CREATE OR REPLACE FUNCTION tine_run.before_commit() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM tine_run.may_commit(''), tine_run.bind_session(tine_run.recall('tine.context'), tine_run.recall('tine.translations')),
+    PERFORM tine_run.may_commit(''), tine_run.bind_session(tine_run.recall('tine.context'), -- the mark is for tine_run.translated
+            pg_catalog.jsonb_set(coalesce(nullif(tine_run.recall('tine.translations'), ''), '{}')::jsonb, '{committed}', '""')::text),
         set_config('synchronous_commit', 'on', true), tine_run.lock_commit(),
         CASE current_setting('client_min_messages') WHEN 'error' THEN set_config('client_min_messages', 'warning', true) END;
     RAISE INFO SQLSTATE 'TN006';

@@ -57,7 +57,7 @@ CREATE FUNCTION tine_run.translated(site jsonb, text text) RETURNS text
 LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
     settings jsonb := CASE WHEN site ? 'alters' AND text COLLATE "C" ~* '\malter\M.*\madd\M' THEN tine_run.settings_now() END;
-    source text := site || jsonb_build_object('text', text, 'generation', tine_run.field(6));
+    source text := site || jsonb_build_object('text', text, 'path', pg_catalog.current_setting('search_path'), 'generation', tine_run.field(6));
     known jsonb := nullif(tine_run.recall('tine.translations'), '')::jsonb;
     translation text;
 BEGIN
@@ -68,6 +68,15 @@ BEGIN
         source := left(source, -1) || ', "custom": ' || settings::text || '}';
     END IF;
     translation := coalesce(translation, known ->> source);
+    IF translation IS NULL AND known ? 'committed' THEN
+        translation := tine_run.await(source, known);
+    END IF;
+    IF pg_catalog.starts_with(translation, '/*needs ') THEN -- see rewrite.temporaryNeeds
+        IF pg_catalog.pg_my_temp_schema() <> 0 THEN
+            PERFORM tine_run.same_temporary(pg_catalog.convert_from(pg_catalog.decode(pg_catalog.split_part(translation, ' ', 2), 'hex'), 'UTF8')::jsonb);
+        END IF;
+        translation := pg_catalog.substr(translation, pg_catalog.strpos(translation COLLATE "C", '*/') + 2);
+    END IF;
     IF translation IS NULL THEN
         RAISE 'EXECUTE of this text is not supported in a branch' USING ERRCODE = 'TN005', DETAIL = source,
             HINT = 'A statement may execute up to 256 texts, the same ones each time it is run. Pass changing values with USING.';

@@ -104,24 +104,6 @@ LANGUAGE sql STABLE AS $$
     FROM format('%s', value) shown
 $$;
 
--- Those of some schemas that a search path has, in its order, or NULL.
-CREATE OR REPLACE FUNCTION tine_run.path_among(path text, login text, schemas text[]) RETURNS text[]
-LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    part text[];
-    home text;
-    homes text[];
-BEGIN
-    FOR part IN SELECT regexp_matches(path, '"((?:[^"]|"")*)"|([^",[:space:]]+)', 'g') LOOP
-        home := coalesce(replace(part[1], '""', '"'), lower(part[2] COLLATE "C"));
-        home := CASE home WHEN '$user' THEN login ELSE home END;
-        IF home = ANY (schemas) AND array_position(homes, home) IS NULL THEN
-            homes := homes || home;
-        END IF;
-    END LOOP;
-    RETURN homes;
-END $$;
-
 -- Stands for a part of a function that a branch cannot run.
 CREATE OR REPLACE FUNCTION tine_run.refuse(code text, message text) RETURNS bool
 LANGUAGE plpgsql AS $$ BEGIN RAISE USING ERRCODE = code, MESSAGE = message; END $$;

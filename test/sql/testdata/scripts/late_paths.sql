@@ -37,7 +37,7 @@ BEGIN; INSERT INTO t VALUES (8, 'plain'), (9, 'spelled'); SET LOCAL search_path 
 BEGIN; INSERT INTO t VALUES (10, 'fixed'), (11, 'spelled'), (12, 'chosen'); SET LOCAL search_path = a, public; COMMIT;
 BEGIN; SELECT put(13); COMMIT;
 SELECT /* @refused */ later(20, 'plain'), fire();
-SELECT /* @refused */ later(21, 'built'), fire();
+SELECT later(21, 'built'), fire();
 SELECT /* @refused */ later(22, 'chosen'), fire_with_bare();
 SELECT /* @refused */ put(23), fire_in_b();
 TABLE t ORDER BY 1;

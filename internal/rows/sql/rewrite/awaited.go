@@ -1,0 +1,74 @@
+package rewrite
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// Once a procedure has committed, it cannot be run again for the text of an EXECUTE. So it waits in tine_run.await
+// while the door translates the text. A change of the schema needs the session itself, and is refused before the first commit.
+
+// Awaits reports whether a notice asks for a translation. One that the user's code raises does not.
+func Awaits(notice *pgproto3.ErrorResponse) bool {
+	return notice.Code == codeAwaits && strings.HasPrefix(notice.Where, "PL/pgSQL function tine_run.await(")
+}
+
+// Answer gives the session what such a notice asks for. If it fails, the session is still waiting.
+func (b *Branch) Answer(ctx context.Context, notice *pgproto3.ErrorResponse) error {
+	pid, ticket, _ := strings.Cut(notice.Message, " ")
+	var wanted dynamicSQL
+	if err := json.Unmarshal([]byte(notice.Detail), &wanted); err != nil {
+		return err
+	}
+	release, err := b.rewriter.options.Room.reserve(ctx, wanted.Text)
+	if err != nil {
+		return err
+	}
+	defer release()
+	apart := *b
+	apart.translations = translations{}
+	var translated string
+	err = attempt(func() { _, translated = apart.detached(ctx).executed(notice.Detail) })
+	if errors.Is(err, errAlters) {
+		translated = "SELECT " + refusal(errExecutesAfterCommit)
+	} else if err != nil {
+		return err
+	}
+	return b.rewriter.runtime.Deliver(ctx, pid, ticket, translated)
+}
+
+var (
+	altersSchema   = regexp.MustCompile(`(?i)\b(?:CREATE|ALTER|DROP)\s+(?:OR\s+REPLACE|UNIQUE|UNLOGGED|TABLE|INDEX|VIEW|MATERIALIZED|SCHEMA|SEQUENCE|TYPE|DOMAIN|FUNCTION|PROCEDURE|TRIGGER)\b|\bREFRESH\s+MATERIALIZED\b`)
+	temporaryKinds = regexp.MustCompile(`(?i)\bCREATE\s+(?:LOCAL\s+)?TEMP`)
+	mayCommit      = regexp.MustCompile(`(?i)\b(?:commit|call)\b`)
+)
+
+// altersAfterCommit reports whether a body may call, after a commit, a function that changes the schema. Only words can
+// tell what that will execute. One that makes temporary objects is taken to change no others.
+func (p *program) altersAfterCommit() bool {
+	first := mayCommit.FindStringIndex(p.body)
+	if first == nil {
+		return false
+	}
+	after := p.body[first[0]:]
+	if loop := loops.FindString(p.body); mayCommit.MatchString(loop) {
+		after += loop
+	}
+	var names []string
+	for _, call := range called.FindAllStringSubmatch(after, -1) {
+		names = append(names, identifiers(call[1])...)
+	}
+	reached := reachedIn(p.t.Catalog, names)
+	commits := func(f *schema.Function) bool { return f.Kind == "p" && endsTransaction.MatchString(bodyOf(f)) }
+	return (p.commits || slices.ContainsFunc(reached, commits)) && slices.ContainsFunc(reached, func(f *schema.Function) bool {
+		return !commits(f) && altersSchema.MatchString(bodyOf(f)) && !temporaryKinds.MatchString(bodyOf(f))
+	})
+}

@@ -1,0 +1,35 @@
+-- A procedure that has committed cannot be run again for an EXECUTE that it misses. It asks the door by a notice, and waits
+-- for the translation to appear here. The branch role has no rights on this table. See awaited.go in package rewrite.
+CREATE UNLOGGED TABLE IF NOT EXISTS tine_run.awaited (
+    pid         int PRIMARY KEY,
+    ticket      uuid NOT NULL,
+    translation text NOT NULL,
+    given       timestamptz NOT NULL DEFAULT now()
+);
+
+CREATE OR REPLACE FUNCTION tine_run.collect(ticket uuid) RETURNS text
+LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+RETURN (SELECT translation FROM tine_run.awaited a WHERE a.pid = pg_backend_pid() AND a.ticket = collect.ticket);
+
+-- known are the session's translations, which gain this one.
+CREATE OR REPLACE FUNCTION tine_run.await(source text, known jsonb) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    ticket CONSTANT uuid := gen_random_uuid();
+    began CONSTANT timestamptz := clock_timestamp();
+    translation text;
+BEGIN
+    RAISE INFO '% %', pg_backend_pid(), ticket USING ERRCODE = 'TN007', DETAIL = source;
+    WHILE translation IS NULL LOOP
+        IF clock_timestamp() - began > '1 minute' THEN
+            RAISE 'the text of an EXECUTE was not translated in time' USING ERRCODE = 'query_canceled';
+        END IF;
+        PERFORM pg_sleep(least(0.001 + extract(epoch FROM clock_timestamp() - began) / 10, 0.1));
+        translation := CASE WHEN tine_run.read_committed() THEN tine_run.collect(ticket) ELSE tine_run.latest(format('SELECT tine_run.collect(%L)', ticket)) END;
+    END LOOP;
+    IF length(known::text) > 65536 THEN -- each EXECUTE reads them all
+        known := '{"committed": ""}';
+    END IF;
+    PERFORM set_config('tine.translations', (known || jsonb_build_object(source, translation))::text, false);
+    RETURN translation;
+END $$;

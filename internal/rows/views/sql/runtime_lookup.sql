@@ -1,0 +1,71 @@
+-- The checks that a function's copy makes on entry. See sought.go in package rewrite.
+
+-- Those of some schemas that a search path has, in its order, or NULL.
+CREATE OR REPLACE FUNCTION tine_run.path_among(path text, login text, schemas text[]) RETURNS text[]
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    part text[];
+    home text;
+    homes text[];
+BEGIN
+    FOR part IN SELECT regexp_matches(path, '"((?:[^"]|"")*)"|([^",[:space:]]+)', 'g') LOOP
+        home := coalesce(replace(part[1], '""', '"'), lower(part[2] COLLATE "C"));
+        home := CASE home WHEN '$user' THEN login ELSE home END;
+        IF home = ANY (schemas) AND array_position(homes, home) IS NULL THEN
+            homes := homes || home;
+        END IF;
+    END LOOP;
+    RETURN homes;
+END $$;
+
+-- Fails unless the path gives each name the meaning that it had.
+CREATE OR REPLACE FUNCTION tine_run.same_path(login text, meanings jsonb, path text DEFAULT current_setting('search_path')) RETURNS bool
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    m record;
+    homes text[];
+BEGIN
+    FOR m IN SELECT * FROM jsonb_to_recordset(meanings) AS given (name text, homes text[], "found" text[], every bool, spare bool) LOOP
+        homes := coalesce(tine_run.path_among(path, login, m.homes), '{}');
+        IF (CASE WHEN m.every THEN homes ELSE homes[:1] END) <> m.found AND NOT (m.spare AND homes = '{}') THEN
+            RAISE 'running a function under a later search path that changes what % means is not supported in a branch',
+                coalesce(quote_ident(nullif(m.name, '')), 'a regclass or the like') USING ERRCODE = 'TN004',
+                HINT = 'Give the function a SET search_path, or its names their schemas. Or, before the path changes, run SET CONSTRAINTS ALL IMMEDIATE; or afterwards, make a temporary view or trigger again.';
+        END IF;
+    END LOOP;
+    RETURN true;
+END $$;
+
+-- Fails unless temporary relations hide just the names that they did, and those that will be written may be.
+CREATE OR REPLACE FUNCTION tine_run.same_temporary(needs jsonb, path text DEFAULT current_setting('search_path')) RETURNS bool
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    n record;
+    written regclass[];
+    emptied regclass[];
+BEGIN
+    FOR n IN SELECT * FROM jsonb_to_recordset(needs -> 'names') AS given (name text, home text, hidden bool) LOOP
+        IF coalesce(n.hidden, false) <> (to_regclass('pg_temp.' || quote_ident(n.name)) IS NOT NULL
+            AND tine_run.path_among(path, needs ->> 'login', ARRAY[n.home, 'pg_temp']) IS DISTINCT FROM ARRAY[n.home, 'pg_temp']) THEN
+            RAISE 'running a function after a temporary table has changed what % means is not supported in a branch', quote_ident(n.name) USING ERRCODE = 'TN004',
+                HINT = 'Give the name its schema. Or, before that table comes or goes, run SET CONSTRAINTS ALL IMMEDIATE; or afterwards, make a temporary view or trigger again.';
+        END IF;
+    END LOOP;
+    IF NOT needs ?| '{written,emptied}' OR NOT EXISTS (
+        SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = 'tine_run.prepared_unchanged'::regproc) THEN
+        RETURN true;
+    END IF;
+
+    -- PostgreSQL makes the checks in an index or a partition key only once, and keeps the expression without them. So they are repeated.
+    -- A write that may pass on to other tables, through a view, a partition or a cascade, counts for all.
+    written := ARRAY(SELECT to_regclass('pg_temp.' || quote_ident(name)) FROM jsonb_array_elements_text(needs -> 'written') name);
+    emptied := ARRAY(SELECT to_regclass('pg_temp.' || quote_ident(name)) FROM jsonb_array_elements_text(needs -> 'emptied') name);
+    PERFORM tine_run.unaltered('caller', replace(m[2], '''''', '''')) AND tine_run.unchanged('function', replace(m[1], '''''', ''''), replace(m[2], '''''', ''''))
+    FROM (SELECT concat(pg_get_indexdef(i.indexrelid), pg_get_partkeydef(t.oid)) FROM pg_class t LEFT JOIN pg_index i ON i.indrelid = t.oid
+          WHERE t.relnamespace = pg_my_temp_schema() AND (t.oid = ANY (written)
+              OR EXISTS (SELECT FROM pg_class WHERE oid = ANY (written || emptied) AND (relkind <> 'r' OR relhassubclass OR relispartition))
+              OR EXISTS (SELECT FROM pg_constraint WHERE confrelid = ANY (written || emptied) AND (confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('n', 'd'))))
+          OFFSET 0) own (definition),
+        regexp_matches(definition, $call$prepared_unchanged\('((?:[^']|'')*)'::text, '((?:[^']|'')*)'::text\)$call$, 'g') m;
+    RETURN true;
+END $$;

@@ -1,0 +1,64 @@
+-- A function's copy refuses to run where its names have come to mean other things, by whatever route it is reached.
+CREATE SCHEMA a;
+CREATE TABLE log (id int); CREATE TABLE a.log (id int); CREATE TABLE only_here (id int);
+INSERT INTO a.log VALUES (1);
+CREATE DOMAIN amount AS int;
+CREATE FUNCTION total() RETURNS int8 LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM log); END';
+CREATE FUNCTION counted() RETURNS int8 LANGUAGE sql STABLE AS 'SELECT count(*) FROM log';
+CREATE FUNCTION listed() RETURNS SETOF int LANGUAGE sql STABLE AS 'SELECT id FROM log';
+CREATE FUNCTION joined() RETURNS SETOF int LANGUAGE sql AS 'TABLE log UNION ALL SELECT 0';
+CREATE FUNCTION passed() RETURNS int8 LANGUAGE sql STABLE AS 'SELECT total() + 1';
+CREATE FUNCTION typed() RETURNS amount LANGUAGE sql AS 'SELECT 1::amount';
+CREATE FUNCTION printed() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'a.log'::regclass::text; END $$;
+CREATE FUNCTION built() RETURNS int8 LANGUAGE plpgsql AS $$ DECLARE n int8; BEGIN EXECUTE 'SELECT count(*) FROM log' INTO n; RETURN n; END $$;
+CREATE FUNCTION lone() RETURNS int8 LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM only_here); END';
+CREATE FUNCTION length(int) RETURNS int LANGUAGE sql AS 'SELECT 7';
+CREATE FUNCTION own_length() RETURNS int LANGUAGE sql AS 'SELECT length(1)';
+CREATE FUNCTION usual_length() RETURNS int LANGUAGE sql AS $$ SELECT length('ab') $$;
+CREATE FUNCTION last() RETURNS int8 LANGUAGE plpgsql SET search_path = public, pg_temp AS 'BEGIN RETURN total(); END';
+CREATE VIEW shown AS SELECT total();
+CREATE FUNCTION through_view() RETURNS int8 LANGUAGE sql AS 'TABLE public.shown';
+CREATE VIEW above AS SELECT through_view();
+CREATE FUNCTION in_a(what text) RETURNS text LANGUAGE plpgsql SET search_path = a, public AS $$
+DECLARE got text; BEGIN EXECUTE format('SELECT max(v::text) FROM %s v', what) INTO got; RETURN got; END $$;
+CREATE FUNCTION in_none(what text) RETURNS text LANGUAGE plpgsql SET search_path = '' AS $$
+DECLARE got text; BEGIN EXECUTE format('SELECT max(v::text) FROM %s v', what) INTO got; RETURN got; END $$;
+CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (NEW.id); RETURN NULL; END';
+CREATE FUNCTION put() RETURNS int LANGUAGE sql AS 'INSERT INTO log VALUES (9) RETURNING id';
+-- fork
+CREATE TEMP VIEW by_put AS SELECT put();
+CREATE TEMP VIEW by_total AS SELECT total(); CREATE TEMP VIEW by_counted AS SELECT counted(); CREATE TEMP VIEW by_listed AS SELECT * FROM listed();
+CREATE TEMP VIEW by_joined AS SELECT * FROM joined(); CREATE TEMP VIEW by_passed AS SELECT passed(); CREATE TEMP VIEW by_typed AS SELECT typed();
+CREATE TEMP VIEW by_printed AS SELECT printed(); CREATE TEMP VIEW by_built AS SELECT built(); CREATE TEMP VIEW by_lone AS SELECT lone();
+CREATE TEMP VIEW by_own AS SELECT own_length(); CREATE TEMP VIEW by_usual AS SELECT usual_length(); CREATE TEMP VIEW by_last AS SELECT last();
+SELECT * FROM by_total, by_counted, by_joined, by_passed, by_typed, by_printed, by_built, by_lone, by_own, by_usual, by_last LEFT JOIN by_listed ON true;
+SELECT /* @refused */ in_a('by_total');
+SELECT /* @refused */ in_a('by_counted');
+SELECT /* @refused */ in_a('by_listed');
+SELECT /* @refused */ in_a('by_joined');
+SELECT /* @refused */ in_a('by_passed');
+SELECT /* @refused */ in_a('by_printed');
+SELECT /* @refused */ in_a('by_put');
+SELECT /* @refused */ in_none('by_typed');
+SELECT /* @refused */ in_none('by_lone');
+SELECT /* @refused */ in_none('by_own');
+SELECT in_a('by_built'), in_a('by_lone'), in_a('by_typed'), in_a('by_own'), in_a('by_last'), in_none('by_usual'), in_a('shown'), in_a('above');
+-- A cascade and a block reach a temporary table's trigger.
+CREATE TEMP TABLE parent (id int PRIMARY KEY); CREATE TEMP TABLE child (id int REFERENCES parent ON UPDATE CASCADE);
+INSERT INTO parent VALUES (1); INSERT INTO child VALUES (1);
+CREATE TRIGGER audit AFTER UPDATE ON child FOR EACH ROW EXECUTE FUNCTION audit();
+UPDATE parent SET id = 2;
+SET search_path = a, public;
+UPDATE /* @refused */ parent SET id = 3;
+DO /* @refused */ $$ BEGIN PERFORM * FROM by_total; END $$;
+SET search_path = nowhere, public, a;
+UPDATE parent SET id = 4;
+RESET search_path;
+SELECT /* @refused */ set_config('search_path', 'a, public', true), total();
+CREATE TEMP TABLE log (id int);
+UPDATE /* @refused */ parent SET id = 5;
+TABLE /* @refused */ by_counted;
+TABLE /* @refused */ by_built;
+SELECT *, total(), built(), last() FROM by_last, by_lone;
+DROP TABLE log;
+TABLE by_total;
