@@ -25,6 +25,9 @@ const BuiltOnOmitted = "the source changed this on top of a change that the merg
 // MaxConflicts bounds the conflicts that one store lists in a report.
 const MaxConflicts = 1000
 
+// MaxChoices bounds the choices in a row that a version remembers. Forgetting one can only cause a conflict.
+const MaxChoices = 8
+
 // Conflict is one reason for refusing a merge. Base, Ours and Theirs are JSON
 // objects (a row's columns; a file's or object's metadata), or null if absent.
 type Conflict struct {

@@ -98,6 +98,17 @@ type Merge struct {
 // Upward reports whether the target is an ancestor of the source.
 func (m *Merge) Upward() bool { return m.Source.DescendsFrom(m.Target.Branch) }
 
+// HasOneBase reports whether a single instant holds all that the two sides share.
+func (m *Merge) HasOneBase() bool { return !m.Tangled && len(m.Agreed) == 1 }
+
+// Holds returns what the target has really received, which leaves Since out.
+func (m *Merge) Holds() Knowledge {
+	if m.Since != nil {
+		return m.Had
+	}
+	return m.Received
+}
+
 // SinceIsNews reports whether Since holds anything that the target has not received. If not, it leaves nothing out.
 func (m *Merge) SinceIsNews() bool {
 	if m.Since == nil {

@@ -75,4 +75,23 @@ type Record struct {
 	Entry  *Entry // nil if the key is deleted or was never written
 	Stamp  Stamp
 	Origin Stamp // zero unless a merge wrote the version; see branch.Merge
+	// Choices are set if the version only settles which of two others the key shows. The latest comes first.
+	Choices []Choice
+}
+
+// Identity is what a merge knows a version by.
+type Identity struct {
+	Stamp  Stamp `cbor:"1,keyasint"`
+	Origin Stamp `cbor:"2,keyasint"`
+}
+
+// Identity returns the version's.
+func (r Record) Identity() Identity { return Identity{r.Stamp, r.Origin} }
+
+// Choice says that a version holds what an earlier one does. Package merge explains what follows from that.
+type Choice struct {
+	Kept     Identity `cbor:"1,keyasint"`
+	Rejected Identity `cbor:"2,keyasint"` // zero if there was nothing to reject
+	// Again means that the merge's source had made the same change by itself.
+	Again bool `cbor:"3,keyasint,omitempty"`
 }

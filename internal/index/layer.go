@@ -42,7 +42,7 @@ const (
 	layerBytes  = 512
 	recordBytes = 128 // a Record and its place in a node
 	entryBytes  = 192
-	itemBytes   = 96   // an extent, a link or a header
+	itemBytes   = 96   // an extent, a link, a header or a choice
 	pathBytes   = 1536 // the nodes that one write copies
 	slotBytes   = 64   // a record's place in a copied node
 )
@@ -73,7 +73,7 @@ func (l *layer) set(key string, record *Record) {
 }
 
 func (r *Record) bytes() int64 {
-	n := recordBytes + len(r.Key)
+	n := recordBytes + len(r.Key) + itemBytes*len(r.Choices)
 	if e := r.Entry; e != nil {
 		n += entryBytes + len(e.Target) + itemBytes*(len(e.Extents)+len(e.Links))
 		for name, value := range e.Meta {
@@ -96,11 +96,14 @@ func (l *layer) add(versions []shard.Version) error {
 
 func recordOf(id branch.ID, v shard.Version) (Record, error) {
 	record := Record{Key: v.Key[1:], Stamp: Stamp{id, v.From}, Origin: Stamp{v.OriginBranch, v.OriginFrom}}
-	if v.Deleted() {
+	if len(v.Data) == 0 {
 		return record, nil
 	}
-	record.Entry = new(Entry)
-	if err := codec.Unmarshal(v.Data, record.Entry); err != nil {
+	rest, err := codec.UnmarshalFirst(v.Data, &record.Entry)
+	if err == nil && len(rest) > 0 {
+		err = codec.Unmarshal(rest, &record.Choices)
+	}
+	if err != nil {
 		return Record{}, fmt.Errorf("the index entry of %q is damaged: %w", record.Key, err)
 	}
 	return record, nil

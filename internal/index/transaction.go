@@ -68,14 +68,14 @@ func (t *transaction) Scan(space Space, from, to string) iter.Seq[Record] {
 
 func (t *transaction) Put(space Space, key string, entry *Entry) { t.Land(space, key, entry, Stamp{}) }
 
-func (t *transaction) Land(space Space, key string, entry *Entry, origin Stamp) {
+func (t *transaction) Land(space Space, key string, entry *Entry, origin Stamp, choices ...Choice) {
 	if space < Files || space > Claims {
 		t.err = branch.ErrInvalid.Withf("there is no space %d", space)
 	}
 	if len(t.writes) == 0 {
 		t.before, t.layer, t.slots = t.layer, t.layer.edit(), map[string]int{}
 	}
-	w := write{keyOf(space, key), &Record{Entry: entry, Stamp: Stamp{Branch: t.layer.id.branch}, Origin: origin}}
+	w := write{keyOf(space, key), &Record{Entry: entry, Stamp: Stamp{Branch: t.layer.id.branch}, Origin: origin, Choices: choices}}
 	w.record.Key = w.key[1:]
 	switch slot, again := t.slots[w.key]; {
 	case again:
@@ -120,6 +120,9 @@ func versionOf(key string, record *Record) shard.Version {
 	v := shard.Version{Key: key, OriginBranch: record.Origin.Branch, OriginFrom: record.Origin.From}
 	if record.Entry != nil {
 		v.Blobs, v.Data = blobsOf(record.Entry), codec.Marshal(record.Entry)
+	}
+	if len(record.Choices) > 0 { // they follow the entry, or null
+		v.Data = codec.Append(codec.Marshal(record.Entry), record.Choices)
 	}
 	return v
 }

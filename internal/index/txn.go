@@ -25,7 +25,7 @@ type Txn interface {
 	// Put writes a new version of key. A nil entry deletes it.
 	Put(space Space, key string, entry *Entry)
 	// Land is Put for a merge, which records where the version came from.
-	Land(space Space, key string, entry *Entry, origin Stamp)
+	Land(space Space, key string, entry *Entry, origin Stamp, choices ...Choice)
 	// Upload names contents that a merge has stored for its target. Other transactions need not.
 	Upload(extents []blob.Extent)
 	// FitsMerge returns ErrLimit if the writes so far are too many to be staged, or to be undone afterwards.

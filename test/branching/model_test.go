@@ -49,6 +49,8 @@ func (m *model) contents() contents {
 type landedMerge struct {
 	id              uint64
 	wrote, replaced map[place]*write
+	marks           map[place]mark     // where it changed nothing
+	choices         map[place][]choice // of what it replaced
 }
 
 // world is one seed's tree of branches.
@@ -89,7 +91,7 @@ func TestRandomTrees(t *testing.T) {
 func growTree(t *testing.T, seed uint64, crowded bool) (excused bool) {
 	main := &model{site: newSite(t), state: &state{current: map[place]*write{}, seen: map[*write]bool{}, unseen: map[*write]bool{}, holds: map[*state]bool{}}}
 	main.left, main.alone, main.owner = map[leaving]bool{}, map[*write]*state{}, main
-	main.overruled = map[overruling]bool{}
+	main.overruled, main.choices = map[overruling]bool{}, map[place][]choice{}
 	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), live: []*model{main}, reverts: seed%2 == 0, brought: map[*write]bool{}, crowded: crowded}
 	main.exec("CREATE TABLE %s_trail (entry int)")
 	for step := 1; step <= *steps; step++ {
@@ -173,12 +175,14 @@ func (w *world) revert() {
 	undone := w.merges[i]
 	var conflicts []place
 	restored := map[place]*write{}
+	refused := main.contested(revert(w.t, api.RevertRequest{Merge: undone.id, DryRun: true}))
 	for p, wrote := range undone.wrote {
 		before, now := valueOf(undone.replaced[p]), main.current[p]
+		surely, perhaps := main.spares(p, wrote)
 		switch {
 		case p.store == branch.Rows && before == "" && wrote.value == "": // it changed no row
-		case now != wrote && p.store == branch.Files && before != "" && before == wrote.value: // it changed only the file's times
-		case now == wrote, p.store == branch.Files && now.value != "" && now.value == wrote.value && !w.brought[now]:
+		case now != wrote && !surely && p.store == branch.Files && before != "" && before == wrote.value: // it changed only the file's times
+		case now == wrote, surely, perhaps && !slices.Contains(refused, p), p.store == branch.Files && now.value != "" && now.value == wrote.value && !w.brought[now]:
 			restored[p] = &write{value: before, place: p}
 		case p.store == branch.Rows || now.value != before:
 			conflicts = append(conflicts, p)
@@ -190,7 +194,13 @@ func (w *world) revert() {
 	if reply.Landed {
 		w.merges = slices.Delete(w.merges, i, i+1)
 		for p, restoring := range restored {
-			main.current[p], main.seen[restoring] = restoring, true
+			main.current[p], main.seen[restoring], main.choices[p] = restoring, true, nil
+		}
+		for p, k := range undone.marks {
+			if was := undone.replaced[p]; p.store != branch.Rows && main.current[p] == k.write {
+				restoring, earlier := &write{value: valueOf(was), place: p}, state{choices: undone.choices}
+				main.current[p], main.seen[restoring], main.choices[p] = restoring, true, earlier.chain(p, choice{kept: was, stayed: true, by: main})
+			}
 		}
 	}
 	w.check(main)
@@ -213,7 +223,7 @@ func (w *world) write(m *model) {
 		next.entry = w.entries
 		m.exec("INSERT INTO %s_trail VALUES ($1)", next.entry)
 	}
-	m.current[p], m.seen[next] = next, true
+	m.current[p], m.seen[next], m.choices[p] = next, true, nil
 	w.t.Logf("%s writes %v %q", m.Name, p, next.value)
 }
 
@@ -239,7 +249,7 @@ func (w *world) merge(m *model) {
 	}
 	request := api.MergeRequest{Into: target.Name}
 	request.Combine = w.rand.IntN(2) == 0
-	rules := merging{ours: m.state, theirs: target.state, since: &state{}, combine: request.Combine}
+	rules := merging{ours: m.state, theirs: target.state, since: &state{}, combine: request.Combine, marks: map[place]mark{}}
 	switch n := w.rand.IntN(10); {
 	case n == 0:
 		rules.excluded = stores[w.rand.IntN(len(stores))]
@@ -270,9 +280,11 @@ func (w *world) merge(m *model) {
 		}
 		for _, conflict := range reply.Conflicts {
 			choice := api.Choice{Conflict: conflict.ID, Take: branch.Theirs}
-			if p := m.placeOf(conflict.Store, conflict.Key); w.rand.IntN(2) == 0 {
+			p := m.placeOf(conflict.Store, conflict.Key)
+			if w.rand.IntN(2) == 0 {
 				choice.Take, landing[p] = branch.Ours, m.current[p]
 			}
+			rules.choose(p, choice.Take)
 			request.Choices, rules.overruled = append(request.Choices, choice), rules.overruled || choice.Take == branch.Theirs
 		}
 		w.t.Logf("and takes %v", request.Choices)
@@ -280,7 +292,14 @@ func (w *world) merge(m *model) {
 		require.True(w.t, reply.Landed, "%s", reply.Conflicts)
 	}
 	if kept {
-		w.merges = append(w.merges, landedMerge{reply.ID, landing, maps.Clone(target.current)})
+		wrote, marks := maps.Clone(landing), maps.Clone(rules.marks)
+		for p, k := range rules.marks {
+			if w.brought[k.write] = k.write == m.current[p]; landing[p] != nil {
+				wrote[p] = k.write
+				delete(marks, p)
+			}
+		}
+		w.merges = append(w.merges, landedMerge{reply.ID, wrote, maps.Clone(target.current), marks, maps.Clone(target.choices)})
 		for p, landed := range landing {
 			w.brought[landed] = landed == m.current[p]
 		}

@@ -44,6 +44,7 @@ type state struct {
 	age   int64             // which is higher for a later one
 
 	overruled map[overruling]bool
+	choices   map[place][]choice // of the current writes that only choose between others
 }
 
 // overruling is a branch, and the cut of a merge that brought some of it and took theirs.
@@ -64,7 +65,7 @@ const everything, perhapsRows = "everything", "perhaps rows"
 var instants atomic.Int64
 
 func (s *state) clone() *state {
-	return &state{maps.Clone(s.current), maps.Clone(s.seen), maps.Clone(s.unseen), slices.Clone(s.lineage), maps.Clone(s.holds), maps.Clone(s.left), maps.Clone(s.alone), s.owner, instants.Add(1), maps.Clone(s.overruled)}
+	return &state{maps.Clone(s.current), maps.Clone(s.seen), maps.Clone(s.unseen), slices.Clone(s.lineage), maps.Clone(s.holds), maps.Clone(s.left), maps.Clone(s.alone), s.owner, instants.Add(1), maps.Clone(s.overruled), maps.Clone(s.choices)}
 }
 
 func (s *state) saw(w *write) bool { return s.seen[w] && !s.unseen[w] }
@@ -85,6 +86,7 @@ type merging struct {
 	chosen              bool // a choice has settled a conflict
 	overruled           bool // one has taken theirs
 	cautious            bool // see doubtful
+	marks               map[place]mark
 }
 
 // bases returns the latest instant of each lineage that the other side has, unless one holds
@@ -215,18 +217,24 @@ func (m merging) omission(partial map[place]bool) string {
 // outcome returns the writes that land, and the places in conflict.
 func (m merging) outcome() (landing map[place]*write, conflicts []place) {
 	landing = map[place]*write{}
+	clear(m.marks)
 	for p, ours := range m.ours.current {
 		theirs, under := m.theirs.current[p], m.since.current[p]
+		if p.store == m.excluded || (m.theirs.seen[ours] || m.since.seen[ours]) && !m.hides(ours) || m.changesNothing(p) {
+			continue
+		}
+		if m.contended(p) && p.store != branch.Rows && ours.value == "" && theirs.value == "" {
+			m.marks[p] = mark{ours, m.theirs.chain(p, choice{kept: theirs, again: true})}
+		}
 		builtOnOmitted := under != nil && !m.theirs.saw(under) && (under.value != valueOf(theirs) || p.store == branch.Rows && under.value != "")
 		switch {
-		case p.store != m.excluded && m.hides(ours):
+		case m.hides(ours):
 			if p.store == branch.Rows || ours.value != valueOf(theirs) {
 				conflicts = append(conflicts, p)
 			} else if ours.value != "" {
 				landing[p] = ours
 			}
-		case m.theirs.seen[ours], m.since.seen[ours], p.store == m.excluded:
-		case (theirs == nil || m.ours.saw(theirs)) && !builtOnOmitted:
+		case !m.contended(p) && !builtOnOmitted:
 			landing[p] = ours
 		default:
 			if lands, settled := m.settle(p); !settled {
@@ -253,7 +261,7 @@ func (m merging) hides(ours *write) bool {
 func (m merging) undoes(p place) bool {
 	theirs, under := m.theirs.current[p], m.since.current[p]
 	return p.store != branch.Rows && under != nil && !m.theirs.saw(under) && under.value != valueOf(theirs) &&
-		m.ours.current[p].value == valueOf(theirs) && (theirs == nil || m.ours.saw(theirs))
+		m.ours.current[p].value == valueOf(theirs) && !m.contended(p)
 }
 
 // settle decides a place that both sides wrote. If it is settled and nothing lands, theirs stays.
@@ -334,7 +342,13 @@ func (m merging) joins(landing map[place]*write) bool {
 
 // land carries the merge out.
 func (m merging) land(landing map[place]*write) {
-	partial := m.partlyLanded(landing)
+	partial, passed := m.partlyLanded(landing), map[place][]choice{}
+	for p, w := range landing {
+		theirs := m.theirs.current[p]
+		if w == m.ours.current[p] && (p.store == branch.Rows || w.value != valueOf(theirs) || !m.contended(p) && !m.undoes(p) && !m.hides(w)) {
+			passed[p] = m.ours.choices[p]
+		}
+	}
 	cut, omitted := m.ours.cut(), m.omission(partial)
 	for l := range m.ours.left {
 		if !m.theirs.holds[l.instant] && !m.since.holds[l.instant] {
@@ -352,8 +366,11 @@ func (m merging) land(landing map[place]*write) {
 		}
 	}
 	maps.Copy(m.theirs.current, landing)
-	for _, w := range landing {
-		m.theirs.seen[w] = true
+	for p, w := range landing {
+		m.theirs.seen[w], m.theirs.choices[p] = true, passed[p]
+	}
+	for p, k := range m.marks {
+		m.theirs.current[p], m.theirs.seen[k.write], m.theirs.choices[p] = k.write, true, k.choices
 	}
 	brought := map[*model]bool{}
 	for s := range m.ours.holds {

@@ -1,6 +1,7 @@
 """Judges the episodes of web.go and mounts.go."""
 import re
 from collections import defaultdict, namedtuple
+from itertools import takewhile
 
 
 def gist(message):
@@ -8,7 +9,11 @@ def gist(message):
 
 
 # A version of a cell. Its past is the ids of the versions that its writer had received. An empty value is an absence.
-Version = namedtuple('Version', 'id value past on_main')
+# If it only chooses between others, its choices name them, latest first. A Chosen is such a version that a target is about to write.
+Version = namedtuple('Version', 'id value past on_main choices', defaults=[()])
+Choice = namedtuple('Choice', 'kept rejected again by')
+Chosen = namedtuple('Chosen', 'value choices')
+MAX_CHOICES = 8
 NEVER = Version(0, '', frozenset(), True)
 KEPT_SECONDS = 40
 
@@ -30,6 +35,10 @@ class Branch:
 
     def values(self):
         return {k: v.value for k, v in self.now.items() if v.value}
+
+
+def chosen(kept, rejected, by, again=False):
+    return Chosen(kept.value, (Choice(kept.id, rejected, again, by), *kept.choices)[:MAX_CHOICES])
 
 
 def joined(base, ours, theirs, greatest=False):
@@ -64,15 +73,15 @@ class Web:
         self.added = defaultdict(int)  # by version, to the number of equal rows in the table with no key
         self.author = {}  # by version
         self.offered = defaultdict(set)  # by cell and the versions received, the values with which a source has been merged
-        self.cuts = []  # for each, the cuts before it and its cells
+        self.cuts = []  # for each, the cuts before it, its cells and its branch
         self.vague = set()  # cells of which a version may have been written that changed no value
 
     def fail(self, promise, e, why):
         self.sound = False  # what follows would only repeat it
         self.broke(promise, e, f"web {e['web']}: {why}")
 
-    def write(self, b, cell, value):
-        self.versions.append(version := Version(len(self.versions), value, b.received[cell], b is self.branches['main']))
+    def write(self, b, cell, value, choices=()):
+        self.versions.append(version := Version(len(self.versions), value, b.received[cell], b is self.branches['main'], choices))
         self.author[version.id] = b
         if cell[0] == 't':
             self.added[version.id] = int(value or 0) - self.count(b.received[cell])
@@ -83,7 +92,7 @@ class Web:
         return sum(self.added[i] for i in ids)
 
     def cut(self, b):
-        self.cuts.append((b.cuts, dict(b.now)))
+        self.cuts.append((b.cuts, dict(b.now), b))
         b.cuts |= {len(self.cuts) - 1}
         return b.cuts
 
@@ -154,6 +163,22 @@ class Web:
         common = source.cuts & target.cuts
         return [self.cuts[i][1].get(cell, NEVER).value for i in common.difference(*(self.cuts[i][0] for i in common))]
 
+    def gives_way(self, cell, version, other):
+        """By docs/merging.md, "Choices": a choice gives way to a branch that has seen what it kept, and nothing that it rejected."""
+        seen = other.received[cell] - other.unseen
+        for c in version.choices:
+            if c.rejected is not None and seen & ({c.rejected} | self.versions[c.rejected].past) - self.versions[c.kept].past - {c.kept}:
+                return False
+            if c.kept in seen:
+                return True
+        return False
+
+    def has_plain_base(self, source, target):
+        """Whether one cut, of a branch in either lineage, holds all that both have. If not, a choice may conflict where it could give way."""
+        common = source.cuts & target.cuts
+        owners = [self.cuts[i][2] for i in common.difference(*(self.cuts[i][0] for i in common))]
+        return len(owners) == 1 and (source.descends_from(owners[0]) or target.descends_from(owners[0]))
+
     def demand_joins(self, e, target, cells, bases):
         """Judges a merge's conflicts at those cells, given a function for a cell's bases."""
         source = self.branches[e['from']]
@@ -171,6 +196,14 @@ class Web:
             ours, theirs = source.now[cell], target.now[cell]
             if cell[0] == 'x' or ours.id in target.received[cell]:
                 continue
+            if theirs.id not in source.received[cell] - source.unseen:
+                if ours.choices and theirs.choices and ours.choices[-1].kept == theirs.choices[-1].kept:
+                    plan[cell] = chosen(theirs, ours.choices[0].rejected, target)
+                    continue
+                end = ours if self.gives_way(cell, theirs, source) else theirs if self.gives_way(cell, ours, target) else None
+                if end:
+                    (plan if self.has_plain_base(source, target) else met)[cell] = end
+                    continue
             if theirs.id in source.unseen:
                 # A revert has left the target's version out. A merge back keeps the schema, and has a conflict at each row, file and object,
                 # but for equal files and objects, and rows with no key whose changes cancel.
@@ -189,10 +222,13 @@ class Web:
             # Both changed it. That may be refused unless a join is promised, and may land only in a way that loses neither change.
             bases = self.bases(cell, source, target)
             joins = {joined(base, ours.value, theirs.value, e.get('greatest') and cell[0] == 'r') for base in bases} - {None} if e['combine'] and cell != 'f/big' else ()
-            if cell[0] in 'fo' and ours.value == theirs.value not in ('', 'dir'):
-                met[cell] = ours  # the same contents are a later write too, which a revert must not overwrite
+            if cell[0] in 'fo' and ours.value == theirs.value:
+                # The same change is a later write too, which a revert must not overwrite. A removal or a directory stays the target's as well.
+                met[cell] = ours._replace(choices=chosen(theirs, None, target, again=True).choices if ours.value in ('', 'dir') else ())
                 continue
-            met[cell] = theirs if ours.value in (theirs.value, *bases) else ours if theirs.value in bases else min(joins) if joins else None
+            # A choice between two bases is no side's untouched version.
+            ours_same, theirs_same = ({v.value} == set(bases) if v.choices else v.value in bases for v in (ours, theirs))
+            met[cell] = theirs if ours_same or ours.value == theirs.value else ours if theirs_same else min(joins) if joins else None
         seen = {cell for cell in met if target.now[cell].id not in source.unseen}
         self.demand_joins(e, target, seen, lambda cell: self.shared(cell, source, target))
         return plan, met
@@ -211,7 +247,7 @@ class Web:
             target.late |= {late for late in source.late if late[0][0] != 'x'}
             self.apply(e, target, plan)
             gap, _ = target.gaps[e['id']]  # a join holds the source's change, and is left out with it
-            gap |= {target.now[cell].id for cell, end in plan.items() if isinstance(end, str) and cell[0] != 't' and source.now[cell].id in gap}
+            gap |= {target.now[cell].id for cell, end in plan.items() if isinstance(end, str | Chosen) and cell[0] != 't' and source.now[cell].id in gap}
             self.n['webs: merges that landed'] += 1
 
     def pass_gaps(self, e, source, target):
@@ -229,10 +265,19 @@ class Web:
         plan, met, ours = {}, {}, defaultdict(lambda: NEVER)
         for cell, (before, after) in changes.items():
             ours[cell] = before.value
-            if before.value == after.value:
+            since = list(takewhile(lambda c, wrote=after.id: c.kept != wrote, later := target.now[cell].choices))
+            since = later[:len(since) + 1] if len(since) < len(later) else ()  # the choices that have only kept what the merge wrote
+            if before.value == after.value and after.choices:  # the merge changed nothing there
+                if target.now[cell] == after and cell[0] in 'fo':
+                    plan[cell] = chosen(before, None, target)
+            elif before.value == after.value:
                 self.vague.add(cell)
             elif target.now[cell] == after:
                 plan[cell] = before.value
+            elif any(c.again for c in since):
+                met[cell] = None
+            elif since:  # another branch's choice may know the version by a name that the revert does not
+                (plan if all(c.by is target for c in since) else met)[cell] = before.value
             elif cell[0] == 't':
                 met[cell] = str(max(int(target.now[cell].value or 0) + int(before.value or 0) - int(after.value or 0), 0) or '')
             else:
@@ -252,7 +297,9 @@ class Web:
     def land(self, e, target, plan, met, ours, truncated):
         """Judges a verdict. Returns whether the target changed, having added to the plan what became of each cell that both had changed."""
         for cell, side in (e.get('choices') or {}).items():
-            met[cell] = ours[cell] if side == 'ours' else target.now[cell]
+            kept, rejected = (ours[cell], target.now[cell])[::1 if side == 'ours' else -1]
+            is_write = e['k'].endswith('merge') and cell[0] in 'rgfo' and (cell in met or cell in self.vague)
+            met[cell] = chosen(kept, rejected.id, target) if is_write else kept
         if 'after' in e:
             self.n['webs: merges with --after-merge'] += 1
             latest = ([0] + target.merges)[-1]
@@ -295,6 +342,8 @@ class Web:
         for cell, end in plan.items():
             if isinstance(end, str):
                 self.write(target, cell, end)
+            elif isinstance(end, Chosen):
+                self.write(target, cell, *end)
             else:
                 target.now[cell] = end
         self.landed[e['id']] = e['s'], e['e'] - e['s'], {cell: (was, target.now[cell]) for cell, was in before.items() if was != target.now[cell]}

@@ -29,6 +29,13 @@ type step struct {
 	name  string
 	nth   int
 	drops int // the nth of what it drops
+	// A choice between two versions of a row is a step too.
+	kept, rejected *step
+}
+
+// givesWay reports whether a step only chose what a branch has, over steps that it lacks.
+func (m step) givesWay(has steps) bool {
+	return m.kept != nil && !has[*m.rejected] && (has[*m.kept] || m.kept.givesWay(has))
 }
 
 // historyValues has the names of the values, and the queries that read them.
@@ -182,7 +189,13 @@ func (h *schemaHistory) merge(source, target *migrated) {
 	holds, contested := maps.Clone(target.holds), map[string]bool{}
 	for name, ours := range source.holds {
 		if _, received := target.has[ours]; !received && after[ours] {
-			holds[name], contested[name] = ours, !source.has[target.holds[name]]
+			theirs := target.holds[name]
+			contested[name] = !source.has[theirs] && !theirs.givesWay(source.has) && ours.nth != theirs.nth
+			if contested[name] && ours.givesWay(target.has) {
+				contested[name] = false
+			} else {
+				holds[name] = ours
+			}
 		}
 	}
 	twins := slices.DeleteFunc(after.things(), func(m step) bool { return m.name != "t0" })
@@ -212,6 +225,11 @@ func (h *schemaHistory) merge(source, target *migrated) {
 				holds[name] = source.holds[name]
 			default:
 				holds[name] = target.holds[name]
+			}
+			if name == "r1" {
+				rejected := map[branch.Side]step{branch.Ours: target.holds[name], branch.Theirs: source.holds[name]}[take]
+				holds[name] = step{name: name, nth: holds[name].nth, kept: new(holds[name]), rejected: &rejected}
+				after[holds[name]] = true
 			}
 			contested[name], request.Choices = false, append(request.Choices, api.Choice{Conflict: conflict.ID, Take: take})
 		}
@@ -252,7 +270,7 @@ func (h *schemaHistory) revert(b *migrated, id uint64, before steps) {
 	for _, thing := range b.has.things() {
 		if b == h.live[0] && !slices.Contains(before.things(), thing) {
 			h.made++
-			b.has[step{thing.name, h.made, thing.nth}] = true
+			b.has[step{name: thing.name, nth: h.made, drops: thing.nth}] = true
 		}
 	}
 	for m := range b.has {

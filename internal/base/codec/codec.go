@@ -43,6 +43,11 @@ func Append(out []byte, v any) []byte {
 // Unmarshal decodes data into v, and keeps no reference to data.
 func Unmarshal(data []byte, v any) error { return decoder.Unmarshal(data, v) }
 
+// UnmarshalFirst is Unmarshal for the first of several values. It returns the others.
+func UnmarshalFirst(data []byte, v any) (rest []byte, err error) {
+	return decoder.UnmarshalFirst(data, v)
+}
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)

@@ -24,7 +24,7 @@ const (
 // Latest reads a branch's current versions, where a cut's version could be given.
 const Latest = branch.Version(math.MaxUint64)
 
-// Version is one version of one key. The shard does not look inside Data.
+// Version is one version of one key. The shard looks no further into Data than its first byte.
 type Version struct {
 	_            struct{} `cbor:",toarray"`
 	Key          string
@@ -33,11 +33,14 @@ type Version struct {
 	OriginFrom   branch.Version
 	Size         int64     // counted in Usage; zero since 0.3.0, which meters blobs instead
 	Blobs        []blob.ID // without repeats; reads leave it out
-	Data         []byte    // empty for a deletion
+	Data         []byte    // for a deletion, empty or beginning with null
 }
 
+// null is how package codec encodes nil.
+const null = 0xf6
+
 // Deleted reports whether the version is a deletion.
-func (v *Version) Deleted() bool { return len(v.Data) == 0 }
+func (v *Version) Deleted() bool { return len(v.Data) == 0 || v.Data[0] == null }
 
 // encode lays a version out by hand, so that a scan can pass over one for the
 // price of a few varints: from, origin, size, data, then the blobs.

@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -90,13 +91,16 @@ func (m *Merger) replaced(ctx context.Context, before branch.Instant, revealed b
 	if revealed == 0 {
 		return nil, nil
 	}
-	records, err := m.Index.WrittenBetween(ctx, before.View, revealed-1, revealed, space.id)
+	written, err := m.Index.WrittenBetween(ctx, before.View, revealed-1, revealed, space.id)
 	if err != nil {
 		return nil, err
 	}
-	records, err = m.read(ctx, before, space, records)
-	for i := range records {
-		records[i].Stamp, records[i].Origin = index.Stamp{}, index.Stamp{}
+	records, err := m.read(ctx, before, space, written)
+	for i, record := range records {
+		records[i] = index.Record{Key: record.Key, Entry: record.Entry}
+		if written[i].Choices != nil && reflect.DeepEqual(written[i].Entry, record.Entry) { // the merge changed nothing there
+			records[i] = choose(record, index.Identity{})
+		}
 	}
 	return records, err
 }

@@ -106,9 +106,16 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 		choices[choice.Conflict] = choice.Take
 	}
 	staging := outcome{unchanged: map[string]bool{}, undoing: map[string]bool{}}
+	chosen, taken := map[string]index.Record{}, map[string]index.Record{} // what the target keeps, and what it takes
 	for _, ours := range news {
 		theirs := txn.Get(space.id, ours.Key)
-		contended := theirs.Stamp != (index.Stamp{}) && !space.saw(plan, theirs)
+		contended, lands, err := space.weigh(ctx, plan, ours, theirs, chosen)
+		if err != nil {
+			return staging, err
+		} else if !lands {
+			continue
+		}
+		bothWrote := contended && plan.Undo == nil
 		var detail string
 		if earlier, builtOn := omitted[ours.Key]; builtOn && !contended {
 			same, err := space.same(ctx, earlier, theirs.Entry)
@@ -137,6 +144,13 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 				// It lands all the same, so that a revert of whatever wrote theirs finds a later write, as does the change that it undoes.
 				staging.landing = append(staging.landing, index.Record{Key: ours.Key, Entry: theirs.Entry, Origin: originOf(plan, ours)})
 				staging.unchanged[ours.Key], staging.undoing[ours.Key] = true, detail == branch.BuiltOnOmitted
+			} else if same && bothWrote {
+				chosen[ours.Key] = again(plan, ours, theirs)
+			}
+			if !same && bothWrote && choices[id] == branch.Theirs {
+				chosen[ours.Key] = choose(theirs, ours.Identity())
+			} else if !same && bothWrote && choices[id] == branch.Ours {
+				taken[ours.Key] = choose(ours, theirs.Identity())
 			}
 			if same || choices[id] == branch.Theirs {
 				continue
@@ -168,5 +182,6 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 		conflict.ID = cmp.Or(staging.misfits[conflict.Key].id, conflict.ID)
 		staging.Conflicts = append(staging.Conflicts, conflict)
 	}
+	space.landChoices(txn, staging.landing, chosen, taken)
 	return staging, err
 }

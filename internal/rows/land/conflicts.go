@@ -29,6 +29,9 @@ func (st *staging) checkKeys(ctx context.Context) error {
 		if err := st.findNamed(ctx, l); err != nil {
 			return err
 		}
+		if err := st.weighChoices(ctx, l); err != nil {
+			return err
+		}
 		if err := st.joinRows(ctx, l); err != nil {
 			return err
 		}
@@ -44,6 +47,9 @@ func (st *staging) checkKeys(ctx context.Context) error {
 	}
 	for _, r := range rules {
 		if _, err := st.enforce(ctx, r); err != nil {
+			return err
+		}
+		if err := st.noteChoices(ctx, r.landing); err != nil {
 			return err
 		}
 		if err := st.checkOverruled(ctx, r); err != nil {

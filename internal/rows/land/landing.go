@@ -55,6 +55,7 @@ type landing struct {
 	stored  []storedColumn // see findStored
 	Sparing []sparing
 
+	chosen   chosen
 	joins    joins
 	greatest []string // as in branch.MergeOptions
 
@@ -88,6 +89,7 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 		Undo:     plan.Undo,
 		source:   map[*schema.Column]*schema.Column{},
 	}
+	l.chosen = chosen{yield: plan.HasOneBase(), offered: hasMerged(plan)}
 	l.reopened, l.mainLacked, l.mainLacks = plan.Reopened, plan.MainLacked, plan.MainLacks
 	if plan.Undo != nil {
 		l.Ours = l.Source

@@ -285,6 +285,9 @@ func (st *staging) land(ctx context.Context) error {
 	}
 	for _, l := range st.landings {
 		st.noteLedger(l)
+		if err := st.recordChoices(ctx, l); err != nil {
+			return err
+		}
 		if err := st.carryHistory(ctx, l); err != nil {
 			return err
 		}
@@ -304,7 +307,7 @@ func (st *staging) findIdle(ctx context.Context) error {
 		return nil
 	}
 	for _, l := range st.landings {
-		if some, err := ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("versions", l)+")"); some || err != nil {
+		if some, err := ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("versions", l.Whole())+")"); some || err != nil {
 			return err
 		}
 	}

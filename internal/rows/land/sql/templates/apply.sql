@@ -131,10 +131,13 @@ WITH o AS (SELECT * FROM ({{template "ours" .}}) o {{if .Joining}}WHERE tine_ori
 ), announced AS ( -- a deletion may leave an origin and no history, which is all that row hosts watch
     INSERT INTO tine.writes (side) SELECT {{.Theirs.ID}} WHERE EXISTS (SELECT FROM tine.followers) AND EXISTS (SELECT FROM o WHERE tine_deleted)
 )
-SELECT WHERE EXISTS (SELECT FROM o WHERE EXISTS (
-    SELECT {{template "their history" .}} AND tine_to >= pg_snapshot_xmin('{{.Began}}')
-      AND NOT pg_visible_in_snapshot(tine_to, '{{.Began}}') AND tine_to <> pg_current_xact_id() {{template "in key order" .}}))
+SELECT WHERE EXISTS (SELECT FROM o WHERE {{template "written meanwhile" .}})
 {{end}}
+
+{{define "written meanwhile"}}EXISTS (
+    SELECT {{template "their history" .}} AND tine_to >= pg_snapshot_xmin('{{.Began}}')
+      AND NOT pg_visible_in_snapshot(tine_to, '{{.Began}}') AND tine_to <> pg_current_xact_id() {{template "in key order" .}})
+{{- end}}
 
 {{/* Into a branch. A ledger takes every entry, so that each keeps its origin. */}}
 {{define "write versions"}}

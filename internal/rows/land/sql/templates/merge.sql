@@ -16,7 +16,7 @@ SELECT * FROM (
     {{- if .Cancels}} UNION ALL {{template "cancellations" .}}{{end}}
     {{- if .Relays}} UNION ALL {{template "uncancelled" .}}{{end}}
 {{- end}}
-) o {{if .Declined}}WHERE false{{else if .Skipped}}WHERE {{.KeyOf "o"}} <> ALL ({{texts .Skipped}}){{end}}
+) o {{if .Declined}}WHERE false{{else if .Staying}}WHERE {{.KeyOf "o"}} <> ALL ({{texts .Staying}}){{end}}
 {{end}}
 
 {{/* As "news of main", without the first removal of each row that is Replaced. */}}
@@ -97,7 +97,8 @@ SELECT tine_key, -1 {{range .Theirs.Columns}}, t.{{.Field}}{{end}} FROM n o, LAT
 SELECT {{.KeyOf "o"}}, tine_before, {{template "our row" .}}, tine_count FROM (
     SELECT *, count(*) OVER () AS tine_count
     FROM (SELECT *, {{template "base row" .}} AS tine_before FROM ({{template "ours" .}}) o OFFSET 0) o
-    WHERE NOT tine_deleted OR tine_before IS NOT NULL
+    WHERE (NOT tine_deleted OR tine_before IS NOT NULL)
+    {{- if .MayOfferChoices}} AND NOT {{template "chooses the base" .}}{{end}}
     ORDER BY {{range .Theirs.KeyColumns}}{{.Field}}, {{end}} tine_deleted DESC LIMIT $1
 ) o
 {{end}}
@@ -131,9 +132,10 @@ LEFT JOIN LATERAL (
     WHERE {{withinOrigins .Theirs.Table .Theirs.Table "o"}} AND {{.Unknown.Floor.Misses "m.tine_xid"}} AND tine_after >= coalesce(h.tine_order, 0)
     {{latestOrigin .Theirs.Table}} LIMIT 1) m ON true
 WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL AND NOT {{.SawKey "1" "coalesce(m.tine_xid, h.tine_to)" "m.tine_origin_branch" "m.tine_origin_from"}}
+  AND NOT {{template "gives way" .Choices "m"}}
 {{- else}}
 SELECT {{.KeyOf "o"}}, t.tine_from::text, NULL::json FROM ({{template "ours" .}}) o, LATERAL ({{template "stamp" .Unknown}}) t
-WHERE NOT {{.SawKey "t.tine_branch" "t.tine_from" "t.tine_origin_branch" "t.tine_origin_from"}}
+WHERE NOT {{.SawKey "t.tine_branch" "t.tine_from" "t.tine_origin_branch" "t.tine_origin_from"}} AND NOT {{template "gives way" .Choices "t"}}
 {{- if not .Theirs.Private}} OR {{template "may be older" .}}{{end}}
 {{- end}}{{end}}
 

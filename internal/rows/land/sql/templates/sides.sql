@@ -14,7 +14,7 @@ UNION SELECT {{template "key fields" .Rows}} FROM {{.Rows.Origins}} WHERE {{.Flo
      the same cuts see. The argument is a stretch. */}}
 {{define "main's stamp"}}
 {{- $main := .Rows.Layers.Main}}{{$t := .Rows.Table}}
-SELECT 1::int8 AS tine_branch, coalesce(m.tine_xid, h.tine_to) AS tine_from, m.tine_origin_branch, m.tine_origin_from
+SELECT 1::int8 AS tine_branch, coalesce(m.tine_xid, h.tine_to) AS tine_from, m.tine_origin_branch, m.tine_origin_from, m.tine_choices
 FROM (SELECT) one
 LEFT JOIN LATERAL (
     SELECT * FROM (
@@ -31,7 +31,7 @@ WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL
 {{/* The stamp and origin of the version that a lineage shows at the key of row o, unless it is main's and no later than Floor. The argument is a stretch. */}}
 {{define "stamp"}}
 SELECT * FROM ((
-    SELECT tine_branch, tine_from, tine_origin_branch, tine_origin_from FROM {{.Rows.Versions}} v
+    SELECT tine_branch, tine_from, tine_origin_branch, tine_origin_from, tine_extra -> 'tine_choices' AS tine_choices FROM {{.Rows.Versions}} v
     WHERE {{same .Rows.Table "v" .Of "o"}} AND {{.Rows.Layers.Holds "v"}} ORDER BY v.tine_branch DESC, v.tine_to DESC LIMIT 1)
 {{- if .HasMain}} UNION ALL ({{template "main's stamp" .}}){{end}}) nearest LIMIT 1
 {{end}}
@@ -151,6 +151,7 @@ SELECT key, '', NULL::json FROM (
 {{/* What the merge that a revert undoes wrote, as history or as versions. */}}
 {{define "undone writes"}}
 {{- if .Ours.Layers.Branches}}FROM {{.Ours.Versions}} m WHERE tine_branch = {{.Left.Branch}} AND tine_from = '{{.Undo.Rows.Xid}}'
+    AND (m.tine_extra ? 'tine_kept') IS NOT TRUE
 {{- else}}FROM {{.Ours.History}} m WHERE tine_to = '{{.Undo.Rows.Xid}}'{{end}}
 {{- end}}
 

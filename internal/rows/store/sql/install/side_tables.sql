@@ -77,7 +77,9 @@ BEGIN
                 tine_after int8 NOT NULL,
                 tine_origin_branch int8 NOT NULL,
                 tine_origin_from xid8 NOT NULL,
-                %3$s, PRIMARY KEY (%2$s, tine_xid, tine_after));
+                %3$s,
+                tine_choices jsonb, -- see chosen.go in package land
+                PRIMARY KEY (%2$s, tine_xid, tine_after));
             CREATE INDEX o%1$s_xid ON tine_rows.o%1$s (tine_xid)
         $sql$, t.id, array_to_string(t.key, ', '), tine.each(tine.key_columns(t), '%1$s %3$s%4$s'));
     END IF;

@@ -1,0 +1,40 @@
+# A choice is a write
+
+## Problem
+
+A choice used to write no version of its own. Ours landed the source's version under its origin, and theirs wrote nothing. Either way the receipt then covered both versions.
+
+A child took main with ours, and its parent landed with ours. Each side had now received both prices, and they showed different ones. A refresh, a diff and a merge each said "0 rows".
+The child edited another column and landed, and main's price changed with no conflict. Random histories against a model found it. Git conflicts there. Files and objects did the same.
+
+## Options
+
+Only the last was built. The others were settled by counter-example.
+
+| Option | Against it |
+|---|---|
+| The choice is the target's own write, as a join is | Right, and conflicts falsely all the time. A winner that landed with ours conflicts with its own row at its next merge. After theirs, every fork that edits that row conflicts, though main's value never changed. |
+| The same, but only ours, or only in branches | Two choices of theirs diverge in just the same way. And a child's choice would then land over main's unasked. |
+| Compare values when each side has a choice that the other lacks | Receipts know merges and not keys. A busy main always has a choice that a fork lacks. |
+| **The write names the version that it kept, and the one that it rejected** | A few dozen bytes for each choice, and a column in main's origins. |
+
+Such a version *gives way* to a side that has seen what it kept and not what it rejected. The write is the safe part, and the names only take conflicts away. So any path that drops them, such as
+the copy of a rewritten table, costs a false conflict and no more. Several choices in a row keep up to eight pairs of names, so that a hot row which turns winners away still gives way to all its forks.
+
+Where main keeps its row, only an origin is stored. The user's table is not written, so no trigger fires and nothing is replicated.
+
+## Wrong guesses
+
+- **A choice of what the target already shows can be skipped.** The target would get the receipt and not the names, and an opposite choice would later land over it. It stores them, and counts no change.
+- **Not having seen the rejected version is enough.** If main writes again between the two choices, the child has chosen an earlier price of main's, and has never seen the later one. The exact test needs the
+  key's whole past, which [ancestry by key](ancestry-by-key.md) has. Until then, nothing gives way unless one instant holds all that the sides share. Opposite choices always leave two.
+- **A choice can be withheld from a branch that had excluded the version that it kept.** The branch would count as having seen the choice, and could overwrite it. So it lands there, like any later write.
+
+## What is left
+
+That coarse test is blind in one case: main has written between the two choices, *and* a later merge between the two sides has excluded that very key, which gives them one base again. The next edit then replaces
+a value that its branch had seen and rejected, without a conflict. This was reasoned, and not run. In the other direction, a choice conflicts after crossed merges where it could have given way.
+
+## Tests
+
+`B-opposite-choices-never-meet-and-a-later-edit-overwrites-mains` and `D-a-choice-conflicts-with-work-that-was-built-on-what-it-kept`, in `test/bugs/merges`. `TestRandomTrees`, `TestRandomSchemaHistories` and the promise check have the rule.
