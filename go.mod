@@ -34,6 +34,7 @@ require (
 	golang.org/x/net v0.62.0
 	google.golang.org/grpc v1.86.0
 	k8s.io/kubelet v0.34.3
+	pgregory.net/rapid v1.3.0
 )
 
 require (

@@ -1,0 +1,116 @@
+package ancestry
+
+import (
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Verdict is what a merge does to a key unless it is told otherwise.
+type Verdict int
+
+// The verdicts.
+const (
+	Skip     Verdict = iota // the target has all that the source offers
+	Note                    // the target keeps its value, and stores Noted to remember a choice of the source's
+	Land                    // the source's version replaces the target's, with Landed
+	Conflict                // which Ours, Theirs or Joined can settle
+)
+
+func (v Verdict) String() string { return [...]string{"skip", "note", "land", "conflict"}[v] }
+
+// Merge is one key of a merge. Its methods that return a Record give what the target is to store with its new version.
+type Merge struct {
+	Source, Target Version
+	Since          Version  // the key at the cut whose changes are left out, if there is one
+	After          Position // as in Record
+}
+
+// leftOut returns the writes that the source has, and that must not reach the target.
+func (m Merge) leftOut() Past {
+	if m.Target.Past.Has(m.Since) {
+		return nil
+	}
+	return m.Since.Past.Without(m.Target.Past)
+}
+
+// settled returns the writes that the merge is not to bring.
+func (m Merge) settled() Past { return m.Target.Past.Union(m.leftOut()) }
+
+// Verdict applies the rule.
+func (m Merge) Verdict() Verdict {
+	whole, overwrites := m.leftOut() == nil, m.Source.Past.Has(m.Target)
+	switch {
+	case m.Target.Past.Union(m.Since.Past).Holds(m.Source.Past):
+		return Skip
+	case m.settled().Has(m.Source), whole && m.Source.isCopyOfSame(m.Target):
+		if whole && m.Source.hasChoiceUnknownTo(m.Target.Past) {
+			return Note
+		}
+		return Skip
+	case whole && overwrites:
+		return Land
+	}
+	return Conflict
+}
+
+func (m Merge) copyOf(kept Version, chosen bool, past Past) Record {
+	copies := kept.line(chosen)
+	return Record{Past: past, Copies: copies[:min(len(copies), branch.MaxChoices)], After: m.After}
+}
+
+// Landed is for the verdict Land. If the target's version was a choice, the new one stands by it.
+func (m Merge) Landed() Record {
+	return m.copyOf(m.Source, m.Target.hasChoiceUnknownTo(m.Source.Past), m.Target.Past.Union(m.Source.Past))
+}
+
+// Noted is for the verdict Note. It is a new choice only if the source has something to learn from it, so two branches that merge back and forth come to rest.
+func (m Merge) Noted() Record {
+	if m.Source.Past.Holds(m.Target.Past) {
+		return m.Landed()
+	}
+	return m.copyOf(m.Target, true, m.Target.Past.Union(m.Source.Past))
+}
+
+// Ours is for a choice of the source's version, which brings along all that it was built on.
+func (m Merge) Ours() Record {
+	return m.copyOf(m.Source, true, m.Target.Past.Union(m.Source.Past))
+}
+
+// Theirs is for a choice of the target's. It rejects only what was offered, so what Since leaves out can still come.
+func (m Merge) Theirs() Record {
+	return m.copyOf(m.Target, true, m.Joined().Past)
+}
+
+// Base returns the first of some versions from which the two sides can be joined, or -1.
+// They may come from anywhere: a wrong one is never taken.
+func (m Merge) Base(kept []Version) int {
+	return slices.IndexFunc(kept, func(v Version) bool {
+		// If the target has a copy of what Since holds, the base may have come by either route.
+		return m.isBase(v, m.settled()) || m.isBase(v, m.Target.Past.Union(m.Since.Past))
+	})
+}
+
+func (m Merge) isBase(v Version, settled Past) bool {
+	return m.Source.Past.Has(v) && settled.Has(v) && v.Past.Holds(m.Source.Past.Shared(settled))
+}
+
+// Joined is for the target's value with the source's changes since the Base.
+func (m Merge) Joined() Record {
+	return Record{Past: m.Target.Past.Union(m.Source.Past.Without(m.settled())), After: m.After}
+}
+
+// Revert is one key of a revert.
+type Revert struct {
+	Before, Merged, Now Version // the target's: before the merge, as that left it, and now
+	After               Position
+}
+
+// Conflicts reports whether the key has changed since the merge.
+func (r Revert) Conflicts() bool { return !r.Merged.Past.Has(r.Now) }
+
+// Overruled is for a revert that is the target's verdict on the merged changes, as every one on main is.
+func (r Revert) Overruled() Record { return Record{Past: r.Now.Past, After: r.After} }
+
+// Forgotten is for one after which the target has not seen them. Writers.Forgot must be told.
+func (r Revert) Forgotten() Record { return Record{Past: r.Before.Past, After: r.After} }

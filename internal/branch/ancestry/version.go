@@ -1,0 +1,99 @@
+package ancestry
+
+import (
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Version is all that the rule knows of one side's version of a key. The zero value is a key that was never written.
+type Version struct {
+	Writer branch.ID
+	Past   Past // which includes the write itself
+	// Copies are the earlier versions whose value this one holds, latest first. Losing one can only cause a conflict.
+	Copies []Copy
+}
+
+// Copy names the version whose value the one before it holds.
+type Copy struct {
+	Writer branch.ID
+	Past   Past
+	Chosen bool // the writes between the two include some that a choice rejected
+}
+
+// Has reports whether a side with that past has a version, or one that it is a copy of and nothing that was rejected for that.
+func (p Past) Has(v Version) bool {
+	later := v.Past
+	for _, c := range v.Copies {
+		if p.Holds(later) || c.Chosen && len(p.Shared(later.Without(c.Past))) > 0 {
+			break
+		}
+		later = c.Past
+	}
+	return p.Holds(later)
+}
+
+// line returns the version itself, and then those that it is a copy of.
+func (v Version) line(chosen bool) []Copy {
+	return append([]Copy{{v.Writer, v.Past, chosen}}, v.Copies...)
+}
+
+// isCopyOfSame reports whether two versions hold the value of one write.
+func (v Version) isCopyOfSame(other Version) bool {
+	return slices.ContainsFunc(v.line(false), func(a Copy) bool {
+		return slices.ContainsFunc(other.line(false), func(b Copy) bool { return a.Past.Holds(b.Past) && b.Past.Holds(a.Past) })
+	})
+}
+
+// hasChoiceUnknownTo reports whether the version is a choice, or a copy of one, that a past lacks.
+func (v Version) hasChoiceUnknownTo(p Past) bool {
+	later := v.Past
+	for _, c := range v.Copies {
+		if c.Chosen {
+			return !p.Holds(later)
+		}
+		later = c.Past
+	}
+	return false
+}
+
+// Record is what a merge stores with a key that it writes. A store must keep it, as of each of its cuts, after the
+// merge's version has been replaced, until the next merge of that key into that branch.
+type Record struct {
+	Past   Past // without the merge's own write
+	Copies []Copy
+	After  Position // of the version that the branch itself had written last, if any
+}
+
+// Layer is one branch's part of a key in some lineage.
+type Layer struct {
+	Branch branch.ID
+	Latest Position // of its last write; zero if it has none, or that is ancient
+	Record *Record  // its last, if a merge has written the key there
+	Merged bool     // Latest is the write of that merge
+}
+
+// Resolve returns the version that a lineage shows. Its layers are nearest first.
+func Resolve(layers []Layer) (v Version) {
+	for _, l := range layers {
+		if l.Latest == (Position{}) && l.Record == nil {
+			continue
+		}
+		if v.Writer == 0 {
+			v.Writer = l.Branch
+			if l.Merged {
+				v.Copies = l.Record.Copies
+			}
+		}
+		if l.Record == nil {
+			v.Past = v.Past.Union(Past{{Branch: l.Branch, Through: l.Latest}})
+			continue
+		}
+		if l.Latest != (Position{}) {
+			v.Past = v.Past.Union(Past{{l.Branch, l.Record.After, l.Latest}})
+		}
+		v.Past = v.Past.Union(l.Record.Past) // which has all that the branch had inherited
+		break
+	}
+	return v
+}
