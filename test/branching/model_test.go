@@ -294,7 +294,8 @@ func (w *world) merge(m *model) {
 	if kept {
 		wrote, marks := maps.Clone(landing), maps.Clone(rules.marks)
 		for p, k := range rules.marks {
-			if w.brought[k.write] = k.write == m.current[p]; landing[p] != nil {
+			w.brought[k.write] = k.write == m.current[p]
+			if landing[p] != nil {
 				wrote[p] = k.write
 				delete(marks, p)
 			}

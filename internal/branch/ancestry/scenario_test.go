@@ -93,7 +93,8 @@ func (s *scenario) land(source *instant, target *fork, options []string) (said s
 	}
 	before, has := s.cut(target), func(option string) bool { return slices.Contains(options, option) }
 	rule := s.merge(source, before, since)
-	switch said = rule.Verdict().String(); {
+	said = rule.Verdict().String()
+	switch {
 	case has("exclude"):
 		said = "left out"
 	case said == "skip":
@@ -169,7 +170,8 @@ func TestRecordsLevelOff(t *testing.T) {
 			require.Equal(t, "land", s.land(s.cut(winner), target, nil))
 		}
 		s.discard(trial)
-		if winners = append(winners, winner); len(winners) > lingering {
+		winners = append(winners, winner)
+		if len(winners) > lingering {
 			s.discard(winners[0])
 			winners = winners[1:]
 		}

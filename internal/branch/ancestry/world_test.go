@@ -25,7 +25,8 @@ func (v value) plus(other value, times int) value {
 	sum := value{}
 	maps.Copy(sum, v)
 	for change, n := range other {
-		if sum[change] += n * times; sum[change] == 0 {
+		sum[change] += n * times
+		if sum[change] == 0 {
 			delete(sum, change)
 		}
 	}
@@ -74,7 +75,8 @@ func (w *world) add(parent *instant) *fork {
 // look returns a branch as it is, without keeping that.
 func (w *world) look(f *fork) *instant {
 	at := f.now
-	if at.time = w.tick(); at.layer.Latest.Stamp != 0 {
+	at.time = w.tick()
+	if at.layer.Latest.Stamp != 0 {
 		at.layer.Latest.Seen = at.time
 	}
 	return &at

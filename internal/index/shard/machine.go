@@ -17,8 +17,7 @@ import (
 
 // format is the version of the commands, the key layout and what versions hold. Each includes
 // the ones before: 2 adds extents that have a patch, 3 merges that are staged in parts,
-// and 4 requests' answers and the count of what waits to be deleted.
-// In 4, a deletion may have data too.
+// and 4 requests' answers, the count of what waits to be deleted, and deletions that have data.
 const format = 4
 
 // Command is one entry of a shard's log. Exactly one field is set, besides Reign and Time.
