@@ -536,7 +536,8 @@ func (w *webOf) land(call string, target *member, req, ev M) {
 		for _, c := range reply.Conflicts {
 			key, side := w.cell(c), pick([]string{"ours", "theirs"})
 			conflicts = append(conflicts, M{"cell": key, "kind": c.Kind, "said": sf("%s %s %s %s", c.Store, c.Table, c.Key, c.Detail)})
-			if c.Kind == "both_changed" && !strings.ContainsAny(key, "*?") && key[0] != 'u' {
+			renamed := strings.HasPrefix(c.Detail, "the source renamed it") // its choice is about other cells, as one of the tree's shape is
+			if c.Kind == "both_changed" && !strings.ContainsAny(key, "*?") && key[0] != 'u' && !renamed {
 				choices, chosen[key] = append(choices, M{"conflict": c.ID, "take": side}), side
 			}
 		}
