@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
 )
 
 // Owners and roles are in no description, and a change of a role fires no trigger.
@@ -17,6 +18,7 @@ func TestAForkKnowsWhomRowSecurityBindsAtItsInstant(t *testing.T) {
 	read := func(url string) string { return connect(t, url).outcome(`TABLE seen`) }
 	whole := read(first.DatabaseURL())
 
+	var unbound client.Branch
 	for _, step := range []struct {
 		change string
 		bound  bool
@@ -28,18 +30,22 @@ func TestAForkKnowsWhomRowSecurityBindsAtItsInstant(t *testing.T) {
 		{`ALTER VIEW seen OWNER TO rls_viewer`, true},
 	} {
 		main.must(step.change)
-		got := read(shared.Fork(t, "main").DatabaseURL())
+		fork := shared.Fork(t, "main")
+		got := read(fork.DatabaseURL())
 		if step.bound {
 			require.Contains(t, got, "0A000", step.change)
 		} else {
 			require.Equal(t, whole, got, step.change)
+			unbound = fork
 		}
 	}
 	require.Equal(t, whole, read(first.DatabaseURL()))
 
-	reply, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: "main", Into: first.Name})
-	require.NoError(t, err)
-	require.Empty(t, reply.Conflicts)
-	require.Contains(t, read(first.DatabaseURL()), "0A000")
+	for _, fork := range []client.Branch{first, unbound} { // the second lacks nothing but the owner
+		reply, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: "main", Into: fork.Name})
+		require.NoError(t, err)
+		require.Empty(t, reply.Conflicts)
+		require.Contains(t, read(fork.DatabaseURL()), "0A000")
+	}
 	require.Contains(t, connect(t, first.DatabaseURL()).outcome(`SELECT count(*) FROM notes`), "1")
 }

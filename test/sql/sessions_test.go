@@ -94,6 +94,10 @@ func (c *crowd) play() {
 
 	c.observer.must(`BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY`)
 	c.note(`SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = <holder>`)
+	const inBlock = `DO $$ BEGIN RAISE NOTICE '%', (SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = <waiter>); END $$`
+	c.note(inBlock)
+	waiter.must(`SELECT pg_advisory_lock(8)`)
+	c.note(inBlock)
 	c.note(`SELECT pg_terminate_backend(<holder>, 60000)`)
 	c.note(`SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = <holder>`)
 	c.observer.must(`COMMIT`)

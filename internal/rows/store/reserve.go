@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 )
 
 const reservePause = 5 * time.Second
@@ -34,9 +35,12 @@ func (s *Store) ReserveWhile(ctx context.Context, wanted func() bool) {
 	}
 }
 
-// ReserveScratch keeps a connection for branches' schema changes, for a minute.
+// ReserveScratch keeps a connection for branches' schema changes, for a minute. It makes no database that a detach could miss.
 func (s *Store) ReserveScratch(ctx context.Context) {
-	_ = s.planner.Reserve(ctx) // a change that needs one reports what is wrong
+	staying, _ := ask.One[bool](ctx, s.admin, `SELECT ready AND (pg_sequence_last_value('tine.last_hold') % 2 = 1) IS NOT TRUE FROM tine.state`)
+	if staying {
+		_ = s.planner.Reserve(ctx) // a change that needs one reports what is wrong
+	}
 }
 
 // Lookout returns connections that branches' own work never waits on or fills, for brief questions about the server's processes.

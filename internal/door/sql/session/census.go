@@ -43,7 +43,7 @@ type Signal struct {
 func (t *transaction) takeCensus(c *call) {
 	p := t.pipe
 	c.census = ""
-	wanted := c.plan.ListsSessions || c.lacksSessions || t.counted && c.plan.RunsCode
+	wanted := c.plan.ListsSessions || c.lacksSessions || t.counted && (c.plan.NeedsContext || c.plan.Opaque)
 	if !wanted || c.values == nil || c.plan.Direct || p.status == aborted || c.plan.Commits && p.betweenTransactions() || !p.drain() {
 		return
 	}

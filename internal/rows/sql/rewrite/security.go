@@ -1,6 +1,8 @@
 package rewrite
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/ddl"
@@ -38,6 +40,14 @@ func (t *Translation) refuseChangeAsOther() {
 	if t.builder.Lookup.Role != "" {
 		panic(sqlstate.Hinted(unsupported("a schema change in a SECURITY DEFINER function whose owner may be bound by row security"), "Make the change directly."))
 	}
+}
+
+// admitTempGrant keeps a session's temporary views and triggers from such a role. They were translated for the session's own, and would serve it unfiltered.
+func (t *Translation) admitTempGrant(statement *pg.Node) bool {
+	if statement.GetGrantStmt().GetIsGrant() && slices.ContainsFunc(t.Catalog.Subjects, func(s schema.Subject) bool { return s.Role != "" }) {
+		panic(unsupported("a grant on a temporary relation, where row security binds the owner of a view or function,"))
+	}
+	return true
 }
 
 // RunsAsOther reports whether PostgreSQL would run the code as a role whom row security may bind.

@@ -66,7 +66,7 @@ func (t *Translation) utility(n *pg.Node) bool {
 		}
 		t.perform(n, map[bool]string{true: "VACUUM", false: "ANALYZE"}[v.VacuumStmt.IsVacuumcmd])
 	default:
-		return t.temporary(n)
+		return t.temporary(n) && t.admitTempGrant(n)
 	}
 	return true
 }

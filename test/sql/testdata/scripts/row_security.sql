@@ -105,6 +105,9 @@ SELECT shop_runs('TABLE notes') /* @refused */;
 SELECT shop_runs($$SELECT caller_runs('TABLE notes')$$) /* @refused */;
 SELECT shop_runs('DO $$ BEGIN DELETE FROM notes WHERE id = 2; END $$') /* @refused */;
 SELECT shop_runs('CREATE TABLE taken AS TABLE notes') /* @refused */;
+CREATE TEMP VIEW lent WITH (security_invoker) AS TABLE notes;
+GRANT SELECT ON lent TO PUBLIC /* @refused */;
+DROP VIEW lent;
 INSERT INTO folders VALUES (3) /* @refused */;
 DELETE FROM folders WHERE id = 1 /* @refused */;
 
