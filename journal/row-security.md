@@ -21,6 +21,8 @@ Any slip there is another tenant's row. So a fork refuses, and the work went int
 | Note it in the event trigger | It misses `ALTER ROLE` and `REASSIGN OWNED`, and a long migration would hold a row that cuts need. |
 | **Objects of their own, which each cut of main checks** | Kept. A cut pays an index lookup for each table and partition, and more only if one has row security. |
 
+With 500 tables the check took 0.5 ms, and 2.8 ms once 100 of them had row security and a bound owner's view. The cut's reading of their 500 sequences took 2.2 to 2.7 ms in the same runs.
+
 The check runs after the cut's instant, against the objects that the cut sees. Checking first, as for settings, leaves a moment in which a view could be made and given away.
 The objects reach row hosts with the others. A merge between branches takes the union, since it cannot tell which side is later.
 
