@@ -38,7 +38,8 @@ type Branch struct {
 	Created  time.Time         `json:"created"`
 	Expires  time.Time         `json:"expires,omitzero"`
 	Labels   map[string]string `json:"labels,omitempty"`
-	Host     string            `json:"host,omitempty"` // the row host that runs its SQL; empty for main's server
+	Host     string            `json:"host,omitempty"`   // the row host that runs its SQL; empty for main's server
+	Losses   []Loss            `json:"losses,omitempty"` // that its user has yet to accept
 }
 
 // Credentials open one branch on every door, and end with it.

@@ -11,6 +11,7 @@ type Service interface {
 	Fork(context.Context, ForkRequest) (ForkReply, error)
 	Open(context.Context, OpenRequest) (OpenReply, error)
 	Renew(context.Context, RenewRequest) error
+	AcceptLoss(context.Context, AcceptLossRequest) error
 	Discard(context.Context, DiscardRequest) error
 	List(context.Context, ListRequest) (ListReply, error)
 	Diff(context.Context, DiffRequest) (DiffReply, error)

@@ -13,7 +13,8 @@ type Status struct {
 	Merges    []MergeStatus `json:"merges"`    // in progress
 	Recent    []MergeStatus `json:"recent"`    // ended, newest first
 
-	Hosts []HostStatus `json:"hosts,omitempty"`
+	Hosts      []HostStatus `json:"hosts,omitempty"`
+	Incomplete []Branch     `json:"incomplete,omitempty"` // the oldest MaxIncomplete that have Losses
 
 	Attachment string        `json:"attachment,omitempty"` // attaching, attached or detached; empty if unknown
 	Plain      []PlainStatus `json:"plain,omitempty"`      // the stores that have real paths

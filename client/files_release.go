@@ -13,7 +13,7 @@ type Released struct {
 }
 
 // Release takes the branch back from its local mount, which then fails every call. Unless
-// that mount answers within two seconds, whatever it had not acknowledged is lost.
+// that mount answers within two seconds, whatever it had not acknowledged is lost, and the branch gets a Loss.
 func (f *Files) Release(ctx context.Context) (Released, error) {
 	return released(filewire.Call(ctx, f.session, filewire.DisownCall, 0))
 }

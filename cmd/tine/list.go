@@ -37,6 +37,9 @@ func branchCells(b api.Branch) []any {
 	if b.Snapshot {
 		kind = "snapshot"
 	}
+	if len(b.Losses) > 0 {
+		kind += ",incomplete"
+	}
 	if !b.Created.IsZero() {
 		age = time.Since(b.Created).Round(time.Second).String()
 	}

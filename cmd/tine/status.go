@@ -60,6 +60,7 @@ func printStatus(w io.Writer, status api.Status) {
 		printHosts(w, status.Hosts)
 	}
 	printRealPaths(w, status)
+	printIncomplete(w, status.Incomplete)
 	fmt.Fprintf(w, "\nbranches: %d live, %d kept for descendants, %d awaiting reclaim\n", status.Branches, status.Retired, status.Discarded)
 	fmt.Fprintf(w, "merges in progress: %d\n", len(status.Merges))
 	if len(status.Merges) > 0 {

@@ -16,7 +16,7 @@ func init() {
 		Use:   "release BRANCH",
 		Short: "Take a branch back from a local mount that is gone",
 		Long: "Take a branch back from the local mount that owns its files. A mount that still answers sends its changes first.\n" +
-			"Otherwise all that it had not acknowledged is lost. Either way it can no longer be used.",
+			"Otherwise all that it had not acknowledged is lost, and the branch is marked incomplete. Either way the mount can no longer be used.",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeBranches,
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -35,7 +35,7 @@ func init() {
 				case released.Synced:
 					fmt.Fprintf(w, "took %s from %s, which had sent its changes\n", b.Name, released.From)
 				default:
-					fmt.Fprintf(w, "took %s from %s, without what it had not acknowledged\n", b.Name, released.From)
+					fmt.Fprintf(w, "took %s from %s, without what it had not acknowledged; see 'tine status' and 'tine accept-loss'\n", b.Name, released.From)
 				}
 			})
 		},

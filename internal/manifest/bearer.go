@@ -58,7 +58,7 @@ func (s *State) Actor(b Bearer) string {
 }
 
 // MayCall refuses a call that the token could make on no branch. Any token can list the
-// branches that it reaches, and one that can fork can open and renew the forks that it made.
+// branches that it reaches, and one that can fork can open and renew the forks that it made, and accept their losses.
 func (s *State) MayCall(b Bearer) *branch.Error {
 	t, ok := s.tokens.byID.Get(b.Token)
 	switch {
@@ -70,7 +70,7 @@ func (s *State) MayCall(b Bearer) *branch.Error {
 	return branch.ErrDenied.Withf("token %q cannot %s; it can only %v", t.Name, b.Call, t.Can)
 }
 
-func ownersCall(call string) bool { return call == "open" || call == "renew" }
+func ownersCall(call string) bool { return call == "open" || call == "renew" || call == "accept-loss" }
 
 // MayReach refuses a call on any branch that is not the bearer's to make it on.
 func (s *State) MayReach(b Bearer, ids ...branch.ID) *branch.Error {
@@ -109,6 +109,8 @@ func (s *State) authorize(c *Command) *branch.Error {
 		c.Fork.maker = c.Bearer.Token
 	case c.Renew != nil:
 		ids = s.idsOf(c.Renew.Names)
+	case c.AcceptLoss != nil:
+		ids = s.idsOf(c.AcceptLoss)
 	case c.Discard != nil:
 		ids = s.idsOf(c.Discard)
 	case c.Intend != nil && c.Bearer.Call == "diff" && s.inherits(c.Intend.Cut.Branch, c.Intend.Target):

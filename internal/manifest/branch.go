@@ -44,6 +44,8 @@ type Branch struct {
 	Database *branch.Database  `cbor:"15,keyasint,omitempty"`
 	Maker    TokenID           `cbor:"30,keyasint,omitempty"` // the token that forked it, if not the admin's
 
+	Losses []branch.Loss `cbor:"70,keyasint,omitempty"` // that its user has not accepted; see loss.go
+
 	LastMerge branch.MergeID `cbor:"16,keyasint,omitempty"` // the latest in its log
 	Borrows   []branch.ID    `cbor:"17,keyasint,omitempty"` // see borrow.go
 	Bases     []branch.ID    `cbor:"18,keyasint,omitempty"` // see keepBases
@@ -165,7 +167,7 @@ func (s *State) fork(w consensus.Writer, f *Fork) Outcome {
 	for i := range made {
 		b := Branch{
 			Parent: parent.ID, Marker: f.Cut.Rows.Marker, Depth: parent.Depth + 1,
-			ReadOnly: f.ReadOnly, Created: f.Life.Now, Labels: f.Labels, Maker: f.maker,
+			ReadOnly: f.ReadOnly, Created: f.Life.Now, Labels: f.Labels, Maker: f.maker, Losses: parent.Losses,
 		}
 		for b.Name == "" || s.names[b.Name] != nil { // a user may have taken a generated name
 			b.ID, b.Name = s.NextBranch, f.name(i)

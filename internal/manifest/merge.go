@@ -156,6 +156,8 @@ func (s *State) intend(w consensus.Writer, m *Merge, request *Request) Outcome {
 		return Outcome{Err: branch.ErrDiscarded.Withf("%q has been discarded", m.SinceName)}
 	case source == target && m.Reverts == 0:
 		return Outcome{Err: branch.ErrInvalid.Withf("%q is on both sides; name another branch", source.Name)}
+	case source.Losses != nil && m.Reverts == 0 && !m.Diffing:
+		return Outcome{Err: branch.CheckWhole(source.Name, source.Losses)}
 	case queued >= MaxQueue:
 		return Outcome{Err: branch.ErrBusy.Withf("%d merges are waiting on %q; try again", queued, target.Name)}
 	}

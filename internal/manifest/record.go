@@ -11,9 +11,9 @@ import (
 )
 
 // format is the version of the records and commands that this code reads and writes.
-// 2 adds row hosts; 3 inherited databases, the log of merges and tokens; 4 merges that overlap, and markers; 5 gaps in receipts.
+// 2 adds row hosts; 3 inherited databases, the log of merges and tokens; 4 merges that overlap, and markers; 5 gaps in receipts; 6 losses.
 // An older manifest takes this version with its next row host, inherited database, merge or token.
-const format = 5
+const format = 6
 
 // A record's key is one of these bytes, then big-endian numbers.
 const (

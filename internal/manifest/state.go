@@ -112,6 +112,9 @@ type Command struct {
 	Withdraw branch.MergeID `cbor:"61,keyasint,omitempty"`
 	Refusal  *branch.Error  `cbor:"62,keyasint,omitempty"` // the Request's outcome, unless it has one or is under way
 
+	Lose       *Lose    `cbor:"70,keyasint,omitempty"`
+	AcceptLoss []string `cbor:"71,keyasint,omitempty"`
+
 	CreateToken *Token `cbor:"31,keyasint,omitempty"`
 	RevokeToken string `cbor:"32,keyasint,omitempty"` // its name or its secret
 }
@@ -160,6 +163,10 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 		return s.forkWithDatabases(w, c.Fork, c.Inherit)
 	case c.Renew != nil:
 		return s.renew(w, c.Renew)
+	case c.Lose != nil:
+		return s.lose(w, c.Lose)
+	case c.AcceptLoss != nil:
+		return s.acceptLoss(w, c.AcceptLoss)
 	case c.Discard != nil:
 		return s.discardNames(w, c.Discard)
 	case c.Fenced != nil:

@@ -51,7 +51,7 @@ func (n *node) serveControl() (stop func()) {
 
 func controlOp(r *http.Request) string {
 	switch op := strings.TrimPrefix(r.URL.Path, "/v1/"); op {
-	case "fork", "open", "renew", "discard", "list", "diff", "merge", "log", "revert":
+	case "fork", "open", "renew", "accept-loss", "discard", "list", "diff", "merge", "log", "revert":
 		return op
 	}
 	return ""

@@ -58,7 +58,7 @@ func (n *node) Status(ctx context.Context) (api.Status, error) {
 		})
 	}
 	n.manifest.Read(func(s *manifest.State) {
-		hosts = s.Hosts()
+		hosts, status.Incomplete = s.Hosts(), incomplete(ctx, s)
 		live, discarded := s.Census()
 		status.Branches, status.Discarded = live, len(s.Unfenced())+len(s.Unneeded())
 		status.Retired, status.Horizon = discarded-status.Discarded, s.Horizon.Rows.Marker

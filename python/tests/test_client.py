@@ -7,7 +7,9 @@ import multiprocessing
 import os
 import socket
 import subprocess
+import tempfile
 import threading
+import time
 import unittest
 import urllib.request
 import uuid
@@ -117,6 +119,20 @@ class ClientTest(unittest.TestCase):
                 branch.release()
                 self.assertTrue(child.merge().landed)
             self.assertEqual(branch.run(["cat", "ours", "theirs"], stdout=subprocess.PIPE, text=True).stdout, "synced")
+
+    def test_a_dead_local_mount_marks_its_branch(self) -> None:
+        with self.client.fork() as (branch,), tempfile.TemporaryDirectory() as tree:
+            with subprocess.Popen(["tine", "mount", "--local", "--foreground", branch.name, tree]) as mount:
+                while not os.path.ismount(tree):
+                    self.assertIsNone(mount.poll())
+                    time.sleep(0.05)
+                mount.kill()
+            subprocess.run(["tine", "unmount", tree], capture_output=True, check=False)
+            branch.release()
+            self.assertEqual([loss.kind for loss in branch.losses()], ["local_mount"])
+            self.assertRaises(tine.Incomplete, branch.merge)
+            branch.accept_loss()
+            self.assertEqual(branch.losses(), ())
 
     def test_a_refused_merge_is_settled(self):
         table, scratch = unique(), unique()

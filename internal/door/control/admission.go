@@ -20,7 +20,7 @@ func Admit(memory int64, next http.Handler) http.Handler {
 	}
 	changes, merges, reports := newClass(memory/2, 0), newClass(memory/4, 0), newClass(memory/4, 4<<20)
 	classes := map[string]*class{
-		"/v1/fork": changes, "/v1/open": changes, "/v1/renew": changes, "/v1/discard": changes,
+		"/v1/fork": changes, "/v1/open": changes, "/v1/renew": changes, "/v1/accept-loss": changes, "/v1/discard": changes,
 		"/v1/merge": merges, "/v1/list": reports, "/v1/diff": reports, "/v1/tree": reports,
 		"/v1/revert": merges, "/v1/log": reports,
 	}

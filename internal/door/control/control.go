@@ -16,19 +16,20 @@ type none struct{}
 // New returns the handler for /v1/. An empty token admits nobody.
 func New(service api.Service, token string) http.Handler {
 	calls := map[string]http.HandlerFunc{
-		"/v1/fork":    call(service.Fork),
-		"/v1/open":    call(service.Open),
-		"/v1/renew":   call(noReply(service.Renew)),
-		"/v1/discard": call(noReply(service.Discard)),
-		"/v1/list":    call(service.List),
-		"/v1/diff":    call(service.Diff),
-		"/v1/merge":   call(service.Merge),
-		"/v1/log":     call(service.Log),
-		"/v1/revert":  call(service.Revert),
-		"/v1/rescan":  call(service.Rescan),
-		"/v1/detach":  call(service.Detach),
-		"/v1/export":  stream(service.ExportRows),
-		"/v1/status":  call(func(ctx context.Context, _ none) (api.Status, error) { return service.Status(ctx) }),
+		"/v1/fork":        call(service.Fork),
+		"/v1/open":        call(service.Open),
+		"/v1/renew":       call(noReply(service.Renew)),
+		"/v1/accept-loss": call(noReply(service.AcceptLoss)),
+		"/v1/discard":     call(noReply(service.Discard)),
+		"/v1/list":        call(service.List),
+		"/v1/diff":        call(service.Diff),
+		"/v1/merge":       call(service.Merge),
+		"/v1/log":         call(service.Log),
+		"/v1/revert":      call(service.Revert),
+		"/v1/rescan":      call(service.Rescan),
+		"/v1/detach":      call(service.Detach),
+		"/v1/export":      stream(service.ExportRows),
+		"/v1/status":      call(func(ctx context.Context, _ none) (api.Status, error) { return service.Status(ctx) }),
 	}
 	return Guard(token, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		handler, ok := calls[r.URL.Path]

@@ -30,6 +30,7 @@ var statuses = map[branch.Code]int{
 	branch.ErrExists.Code:      http.StatusConflict,
 	branch.ErrReadOnly.Code:    http.StatusConflict,
 	branch.ErrOvertaken.Code:   http.StatusConflict,
+	branch.ErrIncomplete.Code:  http.StatusConflict,
 	branch.ErrOwned.Code:       http.StatusConflict,
 	branch.ErrDiscarded.Code:   http.StatusGone,
 	branch.ErrLimit.Code:       http.StatusRequestEntityTooLarge,

@@ -23,7 +23,7 @@ import (
 
 // Door answers the calls of package filewire. It keeps no durable state.
 type Door struct {
-	directory branch.Directory
+	directory Directory
 	tree      *tree.Tree
 	index     *index.Index
 	sealer    *sealer
@@ -31,8 +31,14 @@ type Door struct {
 	decoder   decoder
 }
 
+// Directory is what a door needs of the manifest.
+type Directory interface {
+	branch.Directory
+	MarkLoss(ctx context.Context, id branch.ID, kind branch.LossKind, detail string) error
+}
+
 // New returns a door. Every node of a cluster must have the same secret.
-func New(directory branch.Directory, files *tree.Tree, ix *index.Index, pacer *pace.Pacer, secret string) *Door {
+func New(directory Directory, files *tree.Tree, ix *index.Index, pacer *pace.Pacer, secret string) *Door {
 	return &Door{directory: directory, tree: files, index: ix, pacer: pacer, sealer: newSealer(secret), decoder: decoder{held: map[branch.ID]int{}}}
 }
 

@@ -2,6 +2,7 @@ package filedoor
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/pace"
@@ -63,7 +64,10 @@ func (d *Door) disown(ctx context.Context, access branch.Access, leaving *filewi
 	if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read); err != nil {
 		return nil, err
 	}
-	return owner.Disown(ctx, d.index, access.View, *leaving)
+	return owner.Disown(ctx, d.index, access.View, *leaving, func(where string) error {
+		detail := fmt.Sprintf("the local mount at %q was released before it had sent its files", where)
+		return d.directory.MarkLoss(ctx, access.View.Branch, branch.LostLocalMount, detail)
+	})
 }
 
 func (d *Door) evict(ctx context.Context, access branch.Access, _ *filewire.None) (*filewire.DisownReply, error) {

@@ -115,22 +115,42 @@ func WhenFree(ctx context.Context, ix *index.Index, view *branch.View, write fun
 }
 
 // Disown ends the ownership of a mount, or of any if leaving is zero. In that case it first gives the mount a moment to send what it has.
-func Disown(ctx context.Context, ix *index.Index, view *branch.View, leaving filewire.Owner) (*filewire.DisownReply, error) {
+// If the mount may still have something, markLoss must succeed before anyone can see the branch without that.
+func Disown(ctx context.Context, ix *index.Index, view *branch.View, leaving filewire.Owner, markLoss func(where string) error) (*filewire.DisownReply, error) {
 	reply, d := &filewire.DisownReply{}, desk{ix, view}
-	if leaving == 0 {
+	whole := leaving != 0
+	if !whole {
 		now, err := d.read(ctx)
 		if err != nil || now.owner == nil {
 			return reply, err
 		}
 		leaving, reply.Where = filewire.Owner(now.owner.Inode), now.owner.Target
-		reply.Synced = d.hear(ctx, toLeave, lastCall) == nil
+		whole = d.hear(ctx, toLeave, lastCall) == nil
 	}
+	ended, err := d.end(ctx, leaving, whole)
+	reply.Synced = reply.Where != "" && (whole || ended)
+	if errors.Is(err, errUnsent) {
+		if err = markLoss(reply.Where); err == nil {
+			_, err = d.end(ctx, leaving, true)
+		}
+	}
+	return reply, err
+}
+
+var errUnsent = errors.New("the owner may have changes that it has not sent")
+
+// end removes an owner, if it still is one. Without force it removes only one that is resting.
+func (d desk) end(ctx context.Context, leaving filewire.Owner, force bool) (ended bool, _ error) {
 	err := d.update(ctx, func(txn index.Txn) error {
-		if Admit(txn, leaving) == nil {
+		ended = Admit(txn, leaving) == nil
+		switch {
+		case ended && !force && !stateOf(txn).Rest.Stands():
+			return errUnsent
+		case ended:
 			txn.Put(index.Claims, ownerKey, nil)
 			txn.Put(index.Claims, deskKey, nil)
 		}
 		return nil
 	})
-	return reply, err
+	return ended && err == nil, err
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/blob/drivers"
+	"github.com/tinedb/tine/internal/branch"
 )
 
 const (
@@ -52,6 +53,9 @@ func Run(ctx context.Context, c *client.Client, request Request, progress *Progr
 	}
 	snapshot := snapshots[0]
 	defer hold(ctx, c, snapshot.Name)()
+	if err := branch.CheckWhole(request.Branch, snapshot.Losses); err != nil {
+		return err
+	}
 
 	if err := os.MkdirAll(request.Dir, 0o777); err != nil {
 		return err

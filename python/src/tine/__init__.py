@@ -7,9 +7,9 @@ with tine.Client().fork(count=16, ttl=600) as group:
 
 from ._async import AsyncBranch, AsyncClient, AsyncGroup, AsyncQueue
 from ._client import Branch, Client, Group
-from ._errors import Busy, Denied, Discarded, Exists, Invalid, NotFound, Overtaken, Owned, TineError, Unavailable
+from ._errors import Busy, Denied, Discarded, Exists, Incomplete, Invalid, NotFound, Overtaken, Owned, TineError, Unavailable
 from ._queue import Landing, Queue
-from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, LogEntry, MergeResult, Token
+from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, LogEntry, Loss, MergeResult, Token
 
 __all__ = [
     "Access",
@@ -30,10 +30,12 @@ __all__ = [
     "Exclusion",
     "Exists",
     "Group",
+    "Incomplete",
     "Invalid",
     "Joined",
     "Landing",
     "LogEntry",
+    "Loss",
     "MergeResult",
     "NotFound",
     "Overtaken",

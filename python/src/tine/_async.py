@@ -15,7 +15,7 @@ from typing import Any, Generic, ParamSpec, Self, TypeVar
 
 from ._client import Branch, Client, Duration, Group, Owner, _mount_flags
 from ._queue import Landing, Queue
-from ._types import BranchInfo, Choice, Diff, Exclusion, Json, LogEntry, MergeResult, Token
+from ._types import BranchInfo, Choice, Diff, Exclusion, Json, LogEntry, Loss, MergeResult, Token
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -251,6 +251,12 @@ class AsyncBranch:
 
     async def release(self) -> None:
         await _call(self._branch.release)
+
+    async def losses(self) -> tuple[Loss, ...]:
+        return await _call(self._branch.losses)
+
+    async def accept_loss(self) -> None:
+        await _call(self._branch.accept_loss)
 
 
 class AsyncGroup(tuple[AsyncBranch, ...]):

@@ -16,7 +16,7 @@ from typing import Any, Self
 
 from ._errors import TineError
 from ._transport import Transport
-from ._types import Access, BranchInfo, Change, Choice, Diff, Exclusion, Json, LogEntry, MergeResult, Token, decode
+from ._types import Access, BranchInfo, Change, Choice, Diff, Exclusion, Json, LogEntry, Loss, MergeResult, Token, decode
 
 Duration = float | timedelta
 """A time to live: seconds, or a timedelta."""
@@ -298,6 +298,14 @@ class Branch:
     def release(self) -> None:
         """Takes the branch back from a local mount that is gone, without what that had not acknowledged."""
         self._client._tine("release", "--", self.name)
+
+    def losses(self) -> tuple[Loss, ...]:
+        """Why the branch may have lost writes, as of now. While it has any, it cannot be merged."""
+        return self._client.branch(self.name).info.losses
+
+    def accept_loss(self) -> None:
+        """Takes the branch as it is, and clears its `losses`."""
+        self._client._change("accept-loss", branches=[self.name])
 
 
 class Group(tuple[Branch, ...]):

@@ -49,6 +49,12 @@ class Owned(TineError):
     code = "owned"
 
 
+class Incomplete(TineError):
+    """The branch may have lost writes, and its user has not accepted that. Nothing was changed."""
+
+    code = "incomplete"
+
+
 class Busy(TineError):
     """The cluster stayed overloaded. Nothing was changed."""
 

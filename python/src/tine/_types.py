@@ -20,6 +20,15 @@ def decode(kind: type[T], reply: Json, **given: Any) -> T:
 
 
 @dataclass(frozen=True)
+class Loss:
+    """Why a branch may lack some of its writes while it has later ones."""
+
+    kind: str
+    detail: str
+    at: datetime
+
+
+@dataclass(frozen=True)
 class BranchInfo:
     """A live branch, as `Client.list` shows it."""
 
@@ -32,11 +41,13 @@ class BranchInfo:
     expires: datetime | None = None
     labels: Mapping[str, str] = field(default_factory=dict)
     host: str | None = None
+    losses: tuple[Loss, ...] = ()
 
     @staticmethod
     def from_reply(reply: Json) -> "BranchInfo":
+        losses = tuple(decode(Loss, loss, at=datetime.fromisoformat(loss["at"])) for loss in reply.get("losses", ()))
         times = {k: datetime.fromisoformat(reply[k]) for k in ("created", "expires") if k in reply}
-        return decode(BranchInfo, reply, **times)
+        return decode(BranchInfo, reply, losses=losses, **times)
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,57 @@
+package manifest
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
+)
+
+// maxLosses bounds a record. One loss is enough to mark a branch, and the rest only explain.
+const maxLosses = 8
+
+// Lose marks a live branch with a loss.
+type Lose struct {
+	Branch branch.ID   `cbor:"1,keyasint"`
+	Loss   branch.Loss `cbor:"2,keyasint"`
+}
+
+func (s *State) lose(w consensus.Writer, l *Lose) Outcome {
+	n, err := s.live(l.Branch)
+	if err != nil {
+		return Outcome{Err: err}
+	}
+	repeated := slices.ContainsFunc(n.Losses, func(had branch.Loss) bool { return had.Kind == l.Loss.Kind && had.Detail == l.Loss.Detail })
+	if !repeated && len(n.Losses) < maxLosses {
+		s.Format = format
+		n.Losses = append(slices.Clip(n.Losses), l.Loss) // its forks share the old slice
+		n.save(w)
+	}
+	return Outcome{}
+}
+
+// acceptLoss clears the marks of every named branch, or of none. Their forks keep their own.
+func (s *State) acceptLoss(w consensus.Writer, names []string) Outcome {
+	for _, name := range names {
+		if _, err := s.named(name); err != nil {
+			return Outcome{Err: err}
+		}
+	}
+	for _, name := range names {
+		if n := s.names[name]; n.Losses != nil {
+			n.Losses = nil
+			n.save(w)
+		}
+	}
+	return Outcome{}
+}
+
+// MarkLoss records that a branch is about to lose writes. Call it before the branch can be
+// read without them: every fork and merge that is cut afterwards then meets the mark.
+func (m *Manifest) MarkLoss(ctx context.Context, id branch.ID, kind branch.LossKind, detail string) error {
+	lose := &Lose{Branch: id, Loss: branch.Loss{Kind: kind, Detail: detail, At: time.Now().UTC().Truncate(time.Second)}}
+	_, err := m.Do(ctx, Command{Request: NewRequest("", lose), Lose: lose})
+	return err
+}

@@ -1,0 +1,73 @@
+package files
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/test/cluster"
+)
+
+func lossesOf(t *testing.T, name string) []api.Loss {
+	opened, err := shared.Client.Open(t.Context(), api.OpenRequest{Branch: name})
+	require.NoError(t, err)
+	return opened.Losses
+}
+
+func TestABranchThatIsTakenFromADeadMountIsMarked(t *testing.T) {
+	t.Parallel()
+	target := fork(t, "main")
+	b := fork(t, target.Name)
+	dir, process := ownedAlone(t, b)
+	sh(t, dir, "echo kept > kept")
+	before := fork(t, b.Name)
+	sh(t, dir, "echo lost > lost")
+	process.Stop(syscall.SIGKILL, 0)
+	require.Contains(t, shared.Tine(t, "release", b.Name), "accept-loss")
+
+	losses := lossesOf(t, b.Name)
+	require.Len(t, losses, 1)
+	require.Contains(t, losses[0].Detail, dir)
+	require.Regexp(t, `(?m)^`+b.Name+` +branch,incomplete `, shared.Tine(t, "list"))
+	require.Regexp(t, `(?m)^`+b.Name+` +the local mount`, shared.Tine(t, "status"))
+	after := fork(t, b.Name)
+	require.Equal(t, losses, after.Losses)
+	require.Empty(t, lossesOf(t, before.Name))
+
+	merge := func(source string, dryRun bool) error {
+		_, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: source, Into: target.Name, DryRun: dryRun})
+		return err
+	}
+	require.ErrorIs(t, merge(b.Name, false), client.ErrIncomplete)
+	require.ErrorIs(t, merge(b.Name, true), client.ErrIncomplete)
+	require.Contains(t, cluster.Run(t, shared.Command(t, "export", b.Name, t.TempDir())).Stderr, "may have lost writes")
+	require.Contains(t, shared.Tine(t, "diff", b.Name), "kept")
+	shared.Tine(t, "merge", target.Name, "--into", b.Name)
+	require.Equal(t, losses, lossesOf(t, b.Name))
+
+	shared.Tine(t, "accept-loss", b.Name)
+	require.Empty(t, lossesOf(t, b.Name))
+	require.NoError(t, merge(b.Name, false))
+	require.ErrorIs(t, merge(after.Name, false), client.ErrIncomplete)
+}
+
+func TestAMountThatHadSentEverythingLeavesNoMark(t *testing.T) {
+	t.Parallel()
+	b := fork(t, "main")
+	dir, _ := ownedAlone(t, b)
+	sh(t, dir, "echo sent > sent")
+	shared.Tine(t, "release", b.Name)
+	require.Empty(t, lossesOf(t, b.Name))
+
+	dir, process := ownedAlone(t, b)
+	sh(t, dir, "echo read > read")
+	for range 3 { // after which the mount rests
+		committed(t, b, "read")
+	}
+	process.Stop(syscall.SIGKILL, 0)
+	shared.Tine(t, "release", b.Name)
+	require.Empty(t, lossesOf(t, b.Name))
+}
