@@ -33,6 +33,7 @@ type Renewal struct {
 	Term    time.Duration
 	Seq     uint64   // for the next Renew
 	Recalls []Recall // all that are unanswered
+	Lost    []Recall // those of the leases to check that have ended
 }
 
 // Grant is a new lease.
@@ -64,11 +65,14 @@ func (x *Index) Release(ctx context.Context, view *branch.View, holder Holder, l
 
 // Renew gives the holder a new term for all its leases in a shard. Given the Seq
 // of the previous Renewal, it first waits up to a fifth of a term for a new recall.
-func (x *Index) Renew(ctx context.Context, id branch.ShardID, holder Holder, after uint64) (Renewal, error) {
+//
+// A holder whose clock has stood still sees no gap in its terms, and never hears of a recall that was waited out.
+// But Seq has then changed, so it names its leases in check after each change, and each new one once.
+func (x *Index) Renew(ctx context.Context, id branch.ShardID, holder Holder, after uint64, check ...Recall) (Renewal, error) {
 	if int(id) > x.config.Shards {
 		return Renewal{}, branch.ErrInvalid.Withf("there is no shard %d", id)
 	}
-	renewal, err := renewTerm.call(ctx, x, id, &renewRequest{shard.Holder(holder), after})
+	renewal, err := renewTerm.call(ctx, x, id, &renewRequest{shard.Holder(holder), after, check})
 	if err != nil {
 		return Renewal{}, err
 	}

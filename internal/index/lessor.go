@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -77,6 +78,20 @@ func (r *replica) confirm(ctx context.Context) (uint64, error) {
 type renewRequest struct {
 	Holder shard.Holder
 	After  uint64
+	Check  []Recall
+}
+
+// lost returns the leases to check that have ended.
+func (r *replica) lost(req *renewRequest) []Recall {
+	if len(req.Check) == 0 {
+		return nil
+	}
+	now := r.applied()
+	defer now.Close()
+	return slices.DeleteFunc(slices.Clone(req.Check), func(c Recall) bool {
+		b := now.Branch(c.Branch)
+		return b.Holds(shard.Lease{Branch: c.Branch, Holder: req.Holder, Granted: branch.Version(c.Lease)})
+	})
 }
 
 var renewTerm = onLeader("renew", func(r *replica, ctx context.Context, req *renewRequest) (*Renewal, error) {
@@ -84,6 +99,7 @@ var renewTerm = onLeader("renew", func(r *replica, ctx context.Context, req *ren
 	if err != nil {
 		return nil, err
 	}
+	lost := r.lost(req)
 	t, err := r.tenant(term, req.Holder)
 	if err != nil {
 		return nil, err
@@ -91,7 +107,7 @@ var renewTerm = onLeader("renew", func(r *replica, ctx context.Context, req *ren
 	mu := &r.lessor.mu
 	defer mu.Unlock()
 	t.until = time.Now().Add(r.index.config.LeaseTerm)
-	if news := t.news; t.seq == req.After {
+	if news := t.news; t.seq == req.After && len(lost) == 0 {
 		mu.Unlock()
 		select {
 		case <-news:
@@ -100,7 +116,7 @@ var renewTerm = onLeader("renew", func(r *replica, ctx context.Context, req *ren
 		}
 		mu.Lock()
 	}
-	renewal := &Renewal{Term: r.index.config.LeaseTerm, Seq: t.seq}
+	renewal := &Renewal{Term: r.index.config.LeaseTerm, Seq: t.seq, Lost: lost}
 	now := r.applied()
 	defer now.Close()
 	for lease := range t.recalls {

@@ -30,15 +30,25 @@ func (d *Door) release(ctx context.Context, access branch.Access, request *filew
 // renew speaks for every branch that the holder has in the shard. That shows
 // nothing of them to a caller who does not know the holder's random number.
 func (d *Door) renew(ctx context.Context, access branch.Access, request *filewire.RenewRequest) (*filewire.RenewReply, error) {
-	renewal, err := d.index.Renew(ctx, access.View.Shard, index.Holder(request.Holder), request.After)
+	if len(request.Check) > filewire.MaxCheck {
+		return nil, branch.ErrInvalid.Withf("a renewal checks at most %d leases", filewire.MaxCheck)
+	}
+	var check []index.Recall
+	for _, lease := range request.Check {
+		check = append(check, index.Recall{Branch: lease.Branch, Lease: index.Lease(lease.Lease)})
+	}
+	renewal, err := d.index.Renew(ctx, access.View.Shard, index.Holder(request.Holder), request.After, check...)
 	if err != nil {
 		return nil, err
 	}
-	reply := &filewire.RenewReply{Term: renewal.Term, Seq: renewal.Seq}
-	for _, recall := range renewal.Recalls {
-		reply.Recalls = append(reply.Recalls, filewire.Recall{Branch: recall.Branch, Lease: uint64(recall.Lease)})
+	return &filewire.RenewReply{Term: renewal.Term, Seq: renewal.Seq, Recalls: onWire(renewal.Recalls), Lost: onWire(renewal.Lost)}, nil
+}
+
+func onWire(recalls []index.Recall) (sent []filewire.Recall) {
+	for _, recall := range recalls {
+		sent = append(sent, filewire.Recall{Branch: recall.Branch, Lease: uint64(recall.Lease)})
 	}
-	return reply, nil
+	return sent
 }
 
 func (d *Door) claim(ctx context.Context, access branch.Access, request *filewire.ClaimRequest) (*filewire.ClaimOutcome, error) {

@@ -2,6 +2,7 @@ package filecache
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -16,7 +17,8 @@ const (
 )
 
 type lease struct {
-	id        uint64 // the last granted, until it is recalled
+	id        uint64        // the last granted, until it is recalled
+	latest    atomic.Uint64 // the last granted, for whoever lacks the lock
 	since     Ticket
 	sole      bool
 	granted   time.Time
@@ -112,6 +114,7 @@ func (c *Cache) acquire(ctx context.Context) {
 		if !reply.Pristine {
 			c.own = nil
 		}
+		l.latest.Store(reply.Lease)
 		c.term.Store(term)
 	}
 }
@@ -147,6 +150,16 @@ func (c *Cache) recall(holder, id uint64) {
 	case id <= l.vacated:
 		go c.release(holder, id)
 	}
+}
+
+// lose ends a lease that the shard has ended already. Nobody is waiting, so nothing that it covered can be trusted for a moment longer.
+func (c *Cache) lose(_, id uint64) {
+	c.locked(func() {
+		if c.lease.id == id {
+			c.DropLease()
+			c.lease.id, c.lease.recalled = 0, max(c.lease.recalled, id)
+		}
+	})
 }
 
 func (c *Cache) vacate(holder, id uint64) {

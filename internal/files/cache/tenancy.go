@@ -2,11 +2,13 @@ package filecache
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/expiry"
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -15,7 +17,19 @@ import (
 // term is an unbroken run of renewals. Leases end with the one they were granted in.
 type term struct{ end atomic.Pointer[time.Time] }
 
-func (t *term) left() time.Duration { return expiry.Left(*t.end.Load()) }
+func (t *term) left() time.Duration {
+	if fault.Planted("clocks-stand-still") {
+		return time.Second
+	}
+	return expiry.Left(*t.end.Load())
+}
+
+// overslept reports whether the term has ended by the wall clock alone, as after a suspension.
+// The kernel's caches expire by the other clock, and so still answer.
+func (t *term) overslept() bool { return t.left() <= 0 && time.Until(*t.end.Load()) > 0 }
+
+// wakeCheck is how often a tenancy looks for such terms.
+const wakeCheck = 200 * time.Millisecond
 
 type shard struct {
 	cluster uint64
@@ -31,6 +45,9 @@ type tenancy struct {
 	term   atomic.Pointer[term]
 	begun  chan struct{} // closed after the first attempt to renew
 	stop   context.CancelFunc
+
+	// checked are the leases that the shard has vouched for since its number last changed. Only renew uses it.
+	checked map[branch.ID]uint64
 
 	// Guarded by Host.mu.
 	caches map[branch.ID]*Cache
@@ -50,10 +67,11 @@ func (h *Host) join(c *Cache) *tenancy {
 	ctx, stop := context.WithCancel(context.Background())
 	t := &tenancy{
 		holder: filewire.NewSecret(), shard: shard, begun: make(chan struct{}), stop: stop,
-		caches: map[branch.ID]*Cache{id: c}, barred: map[branch.ID]bool{},
+		caches: map[branch.ID]*Cache{id: c}, barred: map[branch.ID]bool{}, checked: map[branch.ID]uint64{},
 	}
 	h.tenancies[shard] = append(h.tenancies[shard], t)
 	go h.renew(ctx, t)
+	go h.watchForWaking(ctx, t)
 	return t
 }
 
@@ -82,31 +100,48 @@ func (h *Host) renew(ctx context.Context, t *tenancy) {
 	}
 }
 
+func (h *Host) watchForWaking(ctx context.Context, t *tenancy) {
+	for ctx.Err() == nil {
+		retry.Sleep(ctx, wakeCheck)
+		h.mu.Lock()
+		for _, c := range t.caches {
+			if term := c.term.Load(); term != nil && term.overslept() {
+				go c.guarded(c.CheckTerm)
+			}
+		}
+		h.mu.Unlock()
+	}
+}
+
 // renewOnce returns the reply's number, or zero after a failure.
 func (h *Host) renewOnce(ctx context.Context, t *tenancy, after uint64) uint64 {
 	var session filewire.Session
+	request := filewire.RenewRequest{Holder: t.holder, After: after}
 	h.mu.Lock()
-	for _, c := range t.caches { // any branch's credentials will do, and the next try may have others
-		session = c.Session
-		break
+	for id, c := range t.caches {
+		session = c.Session // any branch's credentials will do, and the next try may have others
+		if lease := c.lease.latest.Load(); c.term.Load() != nil && t.checked[id] != lease && len(request.Check) < filewire.MaxCheck {
+			request.Check = append(request.Check, filewire.Recall{Branch: id, Lease: lease})
+		}
 	}
+	maps.DeleteFunc(t.checked, func(id branch.ID, _ uint64) bool { return t.caches[id] == nil })
 	h.mu.Unlock()
 	if session.Cluster == nil {
 		return 0
 	}
 	sent := time.Now()
-	reply, err := filewire.Call(ctx, session, filewire.RenewCall, filewire.RenewRequest{Holder: t.holder, After: after})
+	reply, err := filewire.Call(ctx, session, filewire.RenewCall, request)
 	if err != nil {
 		return 0
 	}
 	// Recalls come first: the new term is not for what they end.
-	for _, recall := range reply.Recalls {
-		h.mu.Lock()
-		c := t.caches[recall.Branch]
-		h.mu.Unlock()
-		if c != nil {
-			c.guarded(func() { c.recall(t.holder, recall.Lease) })
-		}
+	h.tell(t, reply.Lost, (*Cache).lose)
+	h.tell(t, reply.Recalls, (*Cache).recall)
+	for _, lease := range request.Check {
+		t.checked[lease.Branch] = lease.Lease
+	}
+	if reply.Seq != after {
+		clear(t.checked)
 	}
 	current := t.term.Load()
 	if current == nil || current.left() <= 0 {
@@ -116,4 +151,16 @@ func (h *Host) renewOnce(ctx context.Context, t *tenancy, after uint64) uint64 {
 	current.end.Store(new(sent.Add(reply.Term - reply.Term/16)))
 	t.term.Store(current)
 	return reply.Seq
+}
+
+// tell passes the news of each lease to its cache.
+func (h *Host) tell(t *tenancy, leases []filewire.Recall, hear func(c *Cache, holder, lease uint64)) {
+	for _, lease := range leases {
+		h.mu.Lock()
+		c := t.caches[lease.Branch]
+		h.mu.Unlock()
+		if c != nil {
+			c.guarded(func() { hear(c, t.holder, lease.Lease) })
+		}
+	}
 }

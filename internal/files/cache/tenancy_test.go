@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/branch"
 )
 
 // beforeSleeping returns what time.Now gave that long ago, had the monotonic clock stood still since.
@@ -27,4 +29,23 @@ func TestATermEndsWhileItsMachineSleeps(t *testing.T) {
 	require.Positive(t, time.Until(end), "the monotonic clock knows nothing of it")
 	slept.end.Store(&end)
 	require.Negative(t, slept.left())
+}
+
+// idleOwner asks its cache nothing, as when the kernel answers for a mount.
+type idleOwner struct {
+	Owner
+	ended chan struct{}
+}
+
+func (idleOwner) Lock()                      {}
+func (idleOwner) Unlock()                    {}
+func (o idleOwner) LeaseEnded(time.Duration) { close(o.ended) }
+
+func TestAnIdleOwnerHearsThatItsMachineHasSlept(t *testing.T) {
+	owner, slept := idleOwner{ended: make(chan struct{})}, &term{}
+	slept.end.Store(new(beforeSleeping(time.Hour).Add(time.Minute)))
+	c := &Cache{owner: owner, lease: lease{ended: true}}
+	c.term.Store(slept)
+	go new(Host).watchForWaking(t.Context(), &tenancy{caches: map[branch.ID]*Cache{1: c}})
+	<-owner.ended
 }

@@ -143,13 +143,19 @@ type AcquireReply struct {
 type RenewRequest struct {
 	Holder uint64 `cbor:"1,keyasint"`
 	After  uint64 `cbor:"2,keyasint,omitempty"`
+	// Check lists leases that the holder relies on. It cannot know by its own clock that they stand, if that may have stopped.
+	Check []Recall `cbor:"3,keyasint,omitempty"`
 }
+
+// MaxCheck is the most leases that one RenewRequest checks.
+const MaxCheck = 1024
 
 // RenewReply makes leases good until Term after the request was sent.
 type RenewReply struct {
 	Term    time.Duration `cbor:"1,keyasint"`
 	Seq     uint64        `cbor:"2,keyasint"`
 	Recalls []Recall      `cbor:"3,keyasint,omitempty"`
+	Lost    []Recall      `cbor:"4,keyasint,omitempty"` // those of Check that have ended
 }
 
 // Recall ends a lease, and any lower one of its branch.
