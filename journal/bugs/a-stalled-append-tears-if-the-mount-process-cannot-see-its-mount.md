@@ -17,6 +17,6 @@
 
 **Cost.** None seen. Such a `close` went from 260 to 10 ms.
 
-**Still open.** A mount process that is not root's may not call `fsopen`, and an older kernel refuses. There the limit is still 250 ms: `B-a-stalled-append-tears-if-the-mount-process-can-neither-see-nor-make-a-mount` is expected to fail.
+**Later.** A mount process that is not root's may not call `fsopen`, and an older kernel refuses. There a piece that fills its request is now held all the same, and [the rest cannot be](../limits-of-fuse.md#appends-that-the-kernel-cuts).
 
 **Tried afterwards.** While a probe held the second mount, the mount process was killed once, and the mount was unmounted once. Nothing hung. The killed append left nothing, and the other was whole. User namespaces were not tried.

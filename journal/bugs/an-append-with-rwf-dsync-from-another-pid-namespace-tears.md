@@ -14,6 +14,6 @@
 
 **Cost.** The call is refused even if nobody else appends. One with over 64 buffers may be written short.
 
-**Still open.** A call with many small buffers is cut sooner. Its first piece is the same request as a whole call with one buffer, of any size from 256 bytes, so refusing it would refuse nearly all of these calls. `B-an-append-of-many-buffers-with-rwf-dsync-from-another-pid-namespace-tears` is expected to fail.
+**Later.** A call with many small buffers is cut sooner, and its first piece is the same request as a whole call. So the refusal now [begins at 256 bytes](../limits-of-fuse.md#appends-that-the-kernel-cuts), and the test requires only 255 to be taken.
 
 **Tried afterwards.** A second reader found the changed case as strict about split appends, and it fails without the fix.

@@ -24,8 +24,6 @@ const (
 	maxPiece = maxTransfer - 4096
 	// minCutPiece is the least that direct I/O sends of a longer write: one byte from each of a request's pages.
 	minCutPiece = maxTransfer / 4096
-	// maxDurablePiece is the most of an append that is committed without knowing that it has ended. A call with up to 64 buffers is not cut so soon.
-	maxDurablePiece = maxTransfer / 2
 	// sequelWait is how long a draft is held for a call that sends nothing more, unless its thread is seen to be stalled.
 	sequelWait = 5 * time.Second
 	// sleepWait is how long it is held for a thread that cannot be interrupted, if /proc does not say in which call.

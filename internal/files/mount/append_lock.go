@@ -26,7 +26,7 @@ func (m *fileSystem) flushWhole(n *node) error {
 		d.due = true
 		m.sendProbe(n, d)
 	}
-	for unknown() && d.probe.awaited() && d.quiet() < sleepWait && m.ctx.Err() == nil {
+	for unknown() && (d.probe.awaited() || d.filledBy != 0 && !d.probe.reached.Load()) && d.quiet() < sleepWait && m.ctx.Err() == nil {
 		m.Unlocked(func() { time.Sleep(lookPause) })
 	}
 	return m.flush(n)

@@ -29,6 +29,7 @@ type draft struct {
 
 	unfinished *writeCall // that made its last append, if there may be a sequel
 	cut        bool       // and that is likely
+	filledBy   uint64     // the process whose last piece filled a request, which all but proves a sequel, until it closes the file
 	probe      *probe     // that finds out when it has ended, if /proc cannot
 	due        bool       // somebody is waiting to commit it
 }

@@ -156,8 +156,8 @@ func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) 
 	m.makeRoom(n)
 	appending := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
 	durable := in.Fh&uncachedHandle != 0 && in.Flags&syscall.O_DSYNC != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0 // by RWF_DSYNC, and no FSYNC follows
-	if appending && durable && in.Size > maxDurablePiece {
-		slog.Error("an append of over 512 KiB with RWF_DSYNC cannot be kept whole; open the file with O_DSYNC, or call fdatasync", "user", m.cache.Session.User, "path", n.path)
+	if appending && durable && mayHaveSequel(in) {                                                               // it must be committed now, and nothing says whether it is all of its call
+		slog.Error("an append of 256 bytes or more with RWF_DSYNC cannot be kept whole; open the file with O_DSYNC, or call fdatasync", "user", m.cache.Session.User, "path", n.path)
 		return 0, fuse.ENOTSUP
 	}
 	var unfinished *writeCall
@@ -178,6 +178,10 @@ func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) 
 		d.unprivilege(n.file)
 	}
 	d.unfinished, d.cut = unfinished, looksCut(in)
+	d.filledBy = 0
+	if in.Size == maxPiece {
+		d.filledBy = in.LockOwner
+	}
 	for _, part := range data {
 		d.write(off, part, appending)
 		off += int64(len(part))
@@ -196,6 +200,9 @@ func (m *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	var err error
 	if in.Fh&1 == writeHandle {
 		n.noteIdle(in.Pid)
+		if n.draft != nil && n.draft.filledBy == in.LockOwner {
+			n.draft.filledBy = 0
+		}
 		err = m.flushWhole(n)
 		m.noteClose(in.Pid, n)
 	}
