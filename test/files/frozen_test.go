@@ -19,8 +19,8 @@ func TestAMountWhoseClocksStoodStillLearnsThatItsLeaseHasEnded(t *testing.T) {
 		require.Equal(t, "old", sh(t, dir, "cat f; sleep 0.1"))
 	}
 	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	time.Sleep(2 * time.Second) // or the renewal that is waiting would carry the recall
 	err := filesOf(b).WriteFile(t.Context(), "f", []byte("new"), 0o644)
-	time.Sleep(time.Second)
 	require.NoError(t, syscall.Kill(pid, syscall.SIGCONT))
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
