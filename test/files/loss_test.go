@@ -71,3 +71,13 @@ func TestAMountThatHadSentEverythingLeavesNoMark(t *testing.T) {
 	shared.Tine(t, "release", b.Name)
 	require.Empty(t, lossesOf(t, b.Name))
 }
+
+func TestABranchThatIsTakenOnlyIfItsMountIsDeadIsMarkedToo(t *testing.T) {
+	t.Parallel()
+	b := fork(t, "main")
+	_, process := ownedAlone(t, b)
+	process.Stop(syscall.SIGKILL, 0)
+	_, err := filesOf(b).ReleaseIfSilent(t.Context())
+	require.NoError(t, err)
+	require.Len(t, lossesOf(t, b.Name), 1)
+}

@@ -64,17 +64,21 @@ func (d *Door) disown(ctx context.Context, access branch.Access, leaving *filewi
 	if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read); err != nil {
 		return nil, err
 	}
-	return owner.Disown(ctx, d.index, access.View, *leaving, func(where string) error {
+	return owner.Disown(ctx, d.index, access.View, *leaving, d.lossMarker(ctx, access))
+}
+
+func (d *Door) lossMarker(ctx context.Context, access branch.Access) func(where string) error {
+	return func(where string) error {
 		detail := fmt.Sprintf("the local mount at %q was released before it had sent its files", where)
 		return d.directory.MarkLoss(ctx, access.View.Branch, branch.LostLocalMount, detail)
-	})
+	}
 }
 
 func (d *Door) evict(ctx context.Context, access branch.Access, _ *filewire.None) (*filewire.DisownReply, error) {
 	if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read); err != nil {
 		return nil, err
 	}
-	return owner.Evict(ctx, d.index, access.View)
+	return owner.Evict(ctx, d.index, access.View, d.lossMarker(ctx, access))
 }
 
 // caughtUp has the branch's owner send its changes before fn reads, unless the request is exempt. It waits outside the node's turns.

@@ -11,7 +11,7 @@ import (
 
 // Evict is Disown for a caller who wants the branch only if its owner is dead. It leaves alone
 // one that answers or commits within filewire.EvictAfter, and one that has taken the branch since the call.
-func Evict(ctx context.Context, ix *index.Index, view *branch.View) (*filewire.DisownReply, error) {
+func Evict(ctx context.Context, ix *index.Index, view *branch.View, markLoss func(where string) error) (*filewire.DisownReply, error) {
 	d, kept := desk{ix, view}, &filewire.DisownReply{}
 	if now, err := d.read(ctx); err != nil || now.owner == nil {
 		return kept, err
@@ -29,6 +29,5 @@ func Evict(ctx context.Context, ix *index.Index, view *branch.View) (*filewire.D
 	if now, err := d.read(ctx); err != nil || !now.ownedBy(asked.owner) || now.owner.Size != asked.owner.Size {
 		return kept, err
 	}
-	_, err = Disown(ctx, ix, view, filewire.Owner(asked.owner.Inode))
-	return &filewire.DisownReply{Where: asked.owner.Target}, err
+	return d.seize(ctx, filewire.Owner(asked.owner.Inode), asked.owner.Target, markLoss)
 }

@@ -118,23 +118,30 @@ func WhenFree(ctx context.Context, ix *index.Index, view *branch.View, write fun
 // If the mount may still have something, markLoss must succeed before anyone can see the branch without that.
 func Disown(ctx context.Context, ix *index.Index, view *branch.View, leaving filewire.Owner, markLoss func(where string) error) (*filewire.DisownReply, error) {
 	reply, d := &filewire.DisownReply{}, desk{ix, view}
-	whole := leaving != 0
-	if !whole {
+	if leaving == 0 {
 		now, err := d.read(ctx)
 		if err != nil || now.owner == nil {
 			return reply, err
 		}
 		leaving, reply.Where = filewire.Owner(now.owner.Inode), now.owner.Target
-		whole = d.hear(ctx, toLeave, lastCall) == nil
-	}
-	ended, err := d.end(ctx, leaving, whole)
-	reply.Synced = reply.Where != "" && (whole || ended)
-	if errors.Is(err, errUnsent) {
-		if err = markLoss(reply.Where); err == nil {
-			_, err = d.end(ctx, leaving, true)
+		reply.Synced = d.hear(ctx, toLeave, lastCall) == nil
+		if !reply.Synced {
+			return d.seize(ctx, leaving, reply.Where, markLoss)
 		}
 	}
+	_, err := d.end(ctx, leaving, true)
 	return reply, err
+}
+
+// seize removes an owner that does not answer.
+func (d desk) seize(ctx context.Context, silent filewire.Owner, where string, markLoss func(where string) error) (*filewire.DisownReply, error) {
+	rested, err := d.end(ctx, silent, false)
+	if errors.Is(err, errUnsent) {
+		if err = markLoss(where); err == nil {
+			_, err = d.end(ctx, silent, true)
+		}
+	}
+	return &filewire.DisownReply{Where: where, Synced: rested}, err
 }
 
 var errUnsent = errors.New("the owner may have changes that it has not sent")
