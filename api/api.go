@@ -168,6 +168,8 @@ type MergeRequest struct {
 	AfterMerge *uint64 `json:"after_merge,omitempty"`
 	// KeepSeconds is how long the merge can be reverted, in place of the node's setting. Zero keeps nothing.
 	KeepSeconds *float64 `json:"keep_seconds,omitempty"`
+	// LockLimitMiB is how much of main's tables a change of schema may read or write while it has them locked. Zero means 256.
+	LockLimitMiB int64 `json:"lock_limit_mib,omitempty"`
 }
 
 // MergeReply is the outcome of a merge. A dry run never lands; it would have if Conflicts is empty.

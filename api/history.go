@@ -46,4 +46,6 @@ type RevertRequest struct {
 	Choices     []Choice          `json:"choices,omitempty"` // ours is what the merge replaced, and theirs the later write
 	Labels      map[string]string `json:"labels,omitempty"`
 	KeepSeconds *float64          `json:"keep_seconds,omitempty"` // as in MergeRequest
+
+	LockLimitMiB int64 `json:"lock_limit_mib,omitempty"` // likewise
 }

@@ -24,6 +24,7 @@ type landingFlags struct {
 	choose, labels pairs
 	requestID      string
 	keep           time.Duration
+	lockLimit      int64
 }
 
 func (f *landingFlags) declare(cmd *cobra.Command) {
@@ -34,6 +35,7 @@ func (f *landingFlags) declare(cmd *cobra.Command) {
 	cmd.Flags().Var(&f.choose, "choose", "settle a reported conflict with ID=ours or ID=theirs; repeatable")
 	cmd.Flags().Var(&f.labels, "label", "a label for the log; repeatable")
 	cmd.Flags().DurationVar(&f.keep, "keep", 0, "how long the merge can be reverted (default the nodes' revert window)")
+	cmd.Flags().Int64Var(&f.lockLimit, "lock-limit", 0, fmt.Sprintf("how many `MiB` of main's tables a change of schema may read or write while it has them locked (default %d)", branch.DefaultLockLimitMiB))
 	requestIDFlag(cmd, &f.requestID)
 	jsonFlag(cmd)
 }
@@ -82,7 +84,7 @@ func init() {
 			if cmd.Flags().Changed("after-merge") {
 				request.AfterMerge = &after
 			}
-			request.KeepSeconds = flags.keepSeconds(cmd)
+			request.KeepSeconds, request.LockLimitMiB = flags.keepSeconds(cmd), flags.lockLimit
 			return flags.land(cmd, func(exclude []api.Exclusion, choices []api.Choice) (api.MergeReply, error) {
 				request.Exclude, request.Choices = exclude, choices
 				return c.Merge(cmd.Context(), request)

@@ -25,7 +25,7 @@ func init() {
 			return flags.land(cmd, func(exclude []api.Exclusion, choices []api.Choice) (api.MergeReply, error) {
 				return c.Revert(cmd.Context(), api.RevertRequest{
 					RequestID: flags.requestID, Merge: id, DryRun: flags.dryRun, Exclude: exclude, Choices: choices, Labels: flags.labels,
-					KeepSeconds: flags.keepSeconds(cmd),
+					KeepSeconds: flags.keepSeconds(cmd), LockLimitMiB: flags.lockLimit,
 				})
 			})
 		}),

@@ -130,7 +130,12 @@ type MergeOptions struct {
 	Combine bool `json:"combine,omitempty"`
 	// Greatest names columns, as COLUMN or TABLE.COLUMN, in which a joined row takes the greater of two changes.
 	Greatest []string `json:"greatest,omitempty"`
+	// LockLimitMiB bounds the work that a merge does while it has main's tables locked. Zero means DefaultLockLimitMiB.
+	LockLimitMiB int64 `json:"lock_limit_mib,omitempty"`
 }
+
+// DefaultLockLimitMiB is a second or two of indexing. See journal/online-merges.md.
+const DefaultLockLimitMiB = 256
 
 // Exclusion leaves a table, a file or directory, or an object key prefix out of a merge.
 // The name of files or objects may be a glob.

@@ -75,6 +75,9 @@ func checkLimit(limit, most int) error {
 }
 
 func checkMerge(r branch.MergeOptions) error {
+	if r.LockLimitMiB < 0 {
+		return branch.ErrInvalid.Withf("the lock limit is a number of MiB, not %d", r.LockLimitMiB)
+	}
 	if len(r.Greatest) > 0 && !r.Combine {
 		return branch.ErrInvalid.Withf("greatest applies to rows that are joined, so it needs combine")
 	}

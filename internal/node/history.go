@@ -22,7 +22,7 @@ func (n *node) Merge(ctx context.Context, r api.MergeRequest) (api.MergeReply, e
 	request := merge.Request{
 		ID: manifest.NewRequest(r.RequestID, r), Source: r.Branch, Target: r.Into, Since: r.Since, DryRun: r.DryRun,
 		After: (*branch.MergeID)(r.AfterMerge), Labels: r.Labels,
-		Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices, Combine: r.Combine, Greatest: r.Greatest},
+		Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices, Combine: r.Combine, Greatest: r.Greatest, LockLimitMiB: r.LockLimitMiB},
 	}
 	return n.merge(ctx, request, r.KeepSeconds)
 }
@@ -34,7 +34,7 @@ func (n *node) Revert(ctx context.Context, r api.RevertRequest) (api.MergeReply,
 	}
 	return n.merge(ctx, merge.Request{
 		ID: manifest.NewRequest(r.RequestID, r), Reverts: branch.MergeID(r.Merge), DryRun: r.DryRun, Labels: r.Labels,
-		Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices},
+		Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices, LockLimitMiB: r.LockLimitMiB},
 	}, r.KeepSeconds)
 }
 

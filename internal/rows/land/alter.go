@@ -101,12 +101,17 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 			return err
 		}
 	}
+	if !m.ToBranch && len(st.Conflicts) == 0 {
+		if err := st.prove(ctx); err != nil {
+			return err
+		}
+	}
 	if !m.ToBranch && st.plan.ID != 0 && len(st.Conflicts) == 0 {
 		if err := st.copyDropped(ctx, merged); err != nil || len(st.Conflicts) > 0 {
 			return err
 		}
 		if err := st.lockAltered(ctx, m.Changes); err != nil {
-			return err
+			return st.keepPrepared(err)
 		}
 		if err := st.noteSequences(ctx, merged); err != nil {
 			return err
@@ -134,9 +139,12 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 	if err := st.preview(ctx); err != nil || len(st.Conflicts) > 0 || st.plan.Refused {
 		return err
 	}
+	if err := st.limitLocking(ctx, m, merged); err != nil {
+		return err
+	}
 	st.Changes = 0
 	if st.plan.ID != 0 {
-		return st.report(branch.Schema, st.alterMain(ctx, m, merged, land))
+		return st.keepPrepared(st.report(branch.Schema, st.alterMain(ctx, m, merged, land)))
 	}
 	return st.rehearse(ctx, func() error {
 		if err := st.lockAltered(ctx, m.Changes); err != nil {

@@ -223,7 +223,7 @@ func (st *staging) migrate(ctx context.Context, owner string, m *ddl.Merge, merg
 	if err := land(); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
-	if err := st.change(ctx, owner, migration.After); err != nil {
+	if err := st.finish(ctx, owner, migration.After); err != nil {
 		return err
 	}
 	if _, err := st.dropDue(ctx, owner, drops, ddl.Last); err != nil || len(st.Conflicts) > 0 {

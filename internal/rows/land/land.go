@@ -4,6 +4,7 @@ package land
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -45,4 +46,6 @@ type Lander struct {
 	Managed func() bool
 	// Terminate ends a backend.
 	Terminate func(ctx context.Context, pid uint32) error
+
+	dropping sync.Map // the merges for which DropPrepared is at work
 }

@@ -50,6 +50,7 @@ type staging struct {
 	// What earlier tries have learned.
 	replace   map[uint32]bool // main's tables, by OID, whose rows cannot be updated in place
 	overtaken int             // how often the target's schema has changed under one
+	online    online          // see online.go
 	raced     bool            // an insert has met a row that the checks did not see
 
 	// The rest belongs to one try.

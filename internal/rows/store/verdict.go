@@ -3,6 +3,7 @@ package rowstore
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -17,6 +18,7 @@ const (
 	databaseOID    = "database"
 	prepares       = "prepares" // whether max_prepared_transactions, which only a restart changes, allows any
 	preparedMerges = `FROM pg_prepared_xacts WHERE database = current_database() AND gid ~ '^tine:\d+:\d+$'`
+	stagedMerges   = `SELECT split_part(gid, ':', 3)::int8 ` + preparedMerges + ` UNION ` + heldMerges
 )
 
 // transactionName returns a merge's prepared transaction as a literal. The databases of a server share one list of them.
@@ -51,7 +53,15 @@ func (s *Store) Abort(ctx context.Context, id branch.MergeID) error {
 	if _, err := s.decisions.Exec(ctx, script("end_staging"), land.TagClass, land.Tag(id)); err != nil {
 		return classify("undoing a merge", err)
 	}
-	return classify("undoing a merge", s.resolve(ctx, "ROLLBACK", id))
+	if err := s.resolve(ctx, "ROLLBACK", id); err != nil {
+		return classify("undoing a merge", err)
+	}
+	go func() { // it waits for main's open transactions, which no verdict may
+		if err := s.lander.DropPrepared(s.life, id); err != nil && s.life.Err() == nil {
+			slog.Warn("an index that a merge had prepared is not dropped yet", "merge", id, "error", err)
+		}
+	}()
+	return nil
 }
 
 func (s *Store) resolve(ctx context.Context, verb string, id branch.MergeID) error {
@@ -77,6 +87,12 @@ func (s *Store) resolve(ctx context.Context, verb string, id branch.MergeID) err
 
 // Staged lists the merges that have a prepared transaction, or one that is held open.
 func (s *Store) Staged(ctx context.Context) ([]branch.MergeID, error) {
-	ids, err := ask.All[branch.MergeID](ctx, s.decisions, `SELECT split_part(gid, ':', 3)::int8 `+preparedMerges+` UNION `+heldMerges)
+	ids, err := ask.All[branch.MergeID](ctx, s.decisions, stagedMerges)
+	return ids, classify("listing staged merges", err)
+}
+
+// Unsettled is Staged, with the merges that have only built an index ahead. Abort undoes those too.
+func (s *Store) Unsettled(ctx context.Context) ([]branch.MergeID, error) {
+	ids, err := ask.All[branch.MergeID](ctx, s.decisions, stagedMerges+` UNION `+land.PreparingMerges)
 	return ids, classify("listing staged merges", err)
 }

@@ -168,8 +168,10 @@ class AsyncClient:
         choices: Iterable[Choice] = (),
         labels: Mapping[str, str] | None = None,
         keep: Duration | None = None,
+        lock_limit_mib: int | None = None,
     ) -> MergeResult:
-        return await _call(self._client.revert, merge, dry_run=dry_run, exclude=exclude, choices=choices, labels=labels, keep=keep)
+        revert = functools.partial(self._client.revert, labels=labels, keep=keep, lock_limit_mib=lock_limit_mib)
+        return await _call(revert, merge, dry_run=dry_run, exclude=exclude, choices=choices)
 
     async def status(self) -> Json:
         return await _call(self._client.status)
@@ -212,8 +214,9 @@ class AsyncBranch:
         labels: Mapping[str, str] | None = None,
         after_merge: int | None = None,
         keep: Duration | None = None,
+        lock_limit_mib: int | None = None,
     ) -> MergeResult:
-        merge = functools.partial(self._branch.merge, since=since, labels=labels, after_merge=after_merge, keep=keep)
+        merge = functools.partial(self._branch.merge, since=since, labels=labels, after_merge=after_merge, keep=keep, lock_limit_mib=lock_limit_mib)
         return await _call(merge, into, dry_run=dry_run, combine=combine, greatest=greatest, exclude=exclude, choices=choices)
 
     async def renew(self, ttl: Duration | None) -> None:
@@ -292,6 +295,7 @@ class AsyncQueue:
         greatest: Iterable[str] = (),
         exclude: Iterable[Exclusion] = (),
         labels: Mapping[str, str] | None = None,
+        lock_limit_mib: int | None = None,
     ) -> Landing:
         """Once this is cancelled, so is the check, and the winner lands only if its merge had been sent."""
         loop, cancelled = asyncio.get_running_loop(), threading.Event()
@@ -306,7 +310,7 @@ class AsyncQueue:
         def checked(trial: Branch) -> bool:
             return asyncio.run_coroutine_threadsafe(run(trial), loop).result()
 
-        land = functools.partial(self._queue._land, winner._branch, checked, cancelled, since, combine, greatest, exclude, labels)
+        land = functools.partial(self._queue._land, winner._branch, checked, cancelled, since, combine, greatest, exclude, labels, lock_limit_mib)
         try:
             # A landing holds its thread while it waits for checks, so their calls must not need one of the same pool.
             return await loop.run_in_executor(_threads("tine-queue"), land)

@@ -154,9 +154,10 @@ class Client:
         choices: Iterable[Choice] = (),
         labels: Mapping[str, str] | None = None,
         keep: Duration | None = None,
+        lock_limit_mib: int | None = None,
     ) -> MergeResult:
         """Undoes a merge, in every store or in none. Later writes to what it wrote are conflicts."""
-        settled = {"exclude": [*map(asdict, exclude)], "choices": [*map(asdict, choices)], "keep_seconds": _seconds(keep)}
+        settled = {"exclude": [*map(asdict, exclude)], "choices": [*map(asdict, choices)], "keep_seconds": _seconds(keep), "lock_limit_mib": lock_limit_mib}
         return MergeResult.from_reply(self._change("revert", merge=merge, dry_run=dry_run, labels=dict(labels or {}), **settled))
 
     def status(self) -> Json:
@@ -211,12 +212,14 @@ class Branch:
         labels: Mapping[str, str] | None = None,
         after_merge: int | None = None,
         keep: Duration | None = None,
+        lock_limit_mib: int | None = None,
     ) -> MergeResult:
         """Lands this branch's changes in another, by default its nearest ancestor, in every store or in none.
 
         `since` leaves out what an ancestor or snapshot holds. With `after_merge`, it raises `Overtaken` unless that
         is the id of the target's latest merge, or 0 for none. `keep` is how long the merge can be reverted.
         With `combine`, the columns in `greatest` keep the greater value where both sides changed them.
+        `lock_limit_mib` is how much of main's tables a change of schema may read or write while it has them locked.
         """
         reply = self._client._change(
             "merge",
@@ -231,6 +234,7 @@ class Branch:
             labels=dict(labels or {}),
             after_merge=after_merge,
             keep_seconds=_seconds(keep),
+            lock_limit_mib=lock_limit_mib,
         )
         return MergeResult.from_reply(reply)
 

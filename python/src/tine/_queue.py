@@ -92,13 +92,14 @@ class Queue:
         greatest: Iterable[str] = (),
         exclude: Iterable[Exclusion] = (),
         labels: Mapping[str, str] | None = None,
+        lock_limit_mib: int | None = None,
     ) -> Landing:
         """Takes a snapshot of the winner, and merges that if `check` is true of a trial with it.
 
         The check may write to the trial, which is thrown away. It runs again if what lies ahead of the
         winner changes. Raises `Overtaken` if merges from outside the queue keep landing first.
         """
-        return self._land(winner, check, threading.Event(), since, combine, greatest, exclude, labels)
+        return self._land(winner, check, threading.Event(), since, combine, greatest, exclude, labels, lock_limit_mib)
 
     def _land(
         self,
@@ -110,6 +111,7 @@ class Queue:
         greatest: Iterable[str],
         exclude: Iterable[Exclusion],
         labels: Mapping[str, str] | None,
+        lock_limit_mib: int | None,
     ) -> Landing:
         checks = overtaken = 0
 
@@ -120,7 +122,9 @@ class Queue:
 
         with self._fork(winner.name, "winner", snapshot=True) as frozen, self._window:
             labels = {**(labels or {}), "winner": winner.name}
-            merge = functools.partial(frozen.merge, since=since, combine=combine, greatest=[*greatest], exclude=[*exclude], labels=labels)
+            merge = functools.partial(
+                frozen.merge, since=since, combine=combine, greatest=[*greatest], exclude=[*exclude], labels=labels, lock_limit_mib=lock_limit_mib
+            )
             while True:
                 try:
                     verdict = self._attempt(_Place(merge, cancelled), counted)

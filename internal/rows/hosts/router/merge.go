@@ -107,10 +107,10 @@ func (r *Router) Abort(ctx context.Context, host branch.HostID, id branch.MergeI
 	return r.on(ctx, host, func(ctx context.Context, s *server) error { return s.Abort(ctx, id) })
 }
 
-// Staged lists the merges whose transactions await a verdict on a server.
+// Staged is rows.Store.Unsettled on a server.
 func (r *Router) Staged(ctx context.Context, host branch.HostID) (ids []branch.MergeID, err error) {
 	err = r.on(ctx, host, func(ctx context.Context, s *server) (err error) {
-		ids, err = s.Staged(ctx)
+		ids, err = s.Unsettled(ctx)
 		return err
 	})
 	return ids, err

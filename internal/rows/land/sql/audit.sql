@@ -35,7 +35,7 @@ WITH schemas AS (
     UNION ALL SELECT attrelid::int8, 'privilege', privilege_type || ' of ' || CASE grantee WHEN 0 THEN 'PUBLIC' ELSE pg_get_userbyid(grantee) END, 0, attnum
         FROM columns, aclexplode(nullif(attacl, '{}')) WHERE grantee <> relowner
     UNION ALL SELECT r.oid::int8, k.kind, i.relname, i.oid, 0 FROM relations r JOIN pg_index ON indrelid = r.oid JOIN pg_class i ON i.oid = indexrelid,
-        LATERAL (VALUES ('index', NOT i.relispartition), ('replica identity', indisreplident)) k (kind, holds) WHERE indisvalid AND holds
+        LATERAL (VALUES ('index', NOT i.relispartition), ('replica identity', indisreplident)) k (kind, holds) WHERE indisvalid AND holds AND NOT tine.is_prepared(i.relname)
     UNION ALL SELECT r.oid::int8, 'constraint', conname, k.oid, 0 FROM relations r JOIN pg_constraint k ON conrelid = r.oid
         WHERE contype IN ('c', 'f') AND conislocal AND conparentid = 0 AND to_jsonb(k) -> 'conenforced' IS DISTINCT FROM 'false'
     UNION ALL SELECT r.oid::int8, 'trigger', tgname, g.oid, 0 FROM relations r JOIN pg_trigger g ON tgrelid = r.oid

@@ -8,6 +8,10 @@ LANGUAGE sql IMMUTABLE RETURN schema !~ '^(pg_|tine_|tine$|information_schema$)'
 CREATE OR REPLACE FUNCTION tine.in_extension(catalog regclass, object oid) RETURNS bool
 LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM ONLY pg_depend WHERE classid = catalog AND objid = object AND deptype = 'e');
 
+-- Whether an index is one that a merge has built ahead of its verdict. Nothing may inherit it. See prepared.go in package land.
+CREATE OR REPLACE FUNCTION tine.is_prepared(index name) RETURNS bool
+LANGUAGE sql IMMUTABLE RETURN index ~ '^tine_prepared_[0-9]{1,18}_[0-9a-f]{16}$';
+
 -- Where pg_repack keeps the copy and the log of a table that it is rewriting. No branch has any part in that.
 CREATE OR REPLACE FUNCTION tine.scaffolding() RETURNS oid
 LANGUAGE sql STABLE RETURN (SELECT oid FROM pg_namespace WHERE nspname = 'repack' AND tine.in_extension(tableoid, oid));
@@ -260,7 +264,7 @@ BEGIN
                     FROM generate_series(1, indnkeyatts) n)) ORDER BY indexrelid)
             FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam
             LEFT JOIN pg_constraint k ON conrelid = relation AND conindid = indexrelid AND contype IN ('p', 'u', 'x')
-            WHERE indrelid = relation AND indisvalid AND NOT EXISTS (
+            WHERE indrelid = relation AND indisvalid AND NOT tine.is_prepared(c.relname) AND NOT EXISTS (
                 SELECT FROM pg_inherits JOIN pg_index parent ON parent.indexrelid = inhparent WHERE inhrelid = c.oid AND parent.indisvalid)),
         'checks', CASE WHEN 'c' = ANY (kinds) THEN tine.describe_checks(relation) END,
         'foreign_keys', CASE WHEN 'f' = ANY (kinds) THEN tine.describe_foreign_keys(relation) END);

@@ -32,7 +32,7 @@ LANGUAGE sql STABLE AS $$
         FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam, LATERAL (
             SELECT NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid
                                AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass))) d (built_in)
-        WHERE indrelid = t.relation AND indisvalid AND amname = 'btree' AND indnkeyatts < 32
+        WHERE indrelid = t.relation AND indisvalid AND NOT tine.is_prepared(relname) AND amname = 'btree' AND indnkeyatts < 32
           AND ARRAY(SELECT 'c' || indkey[n] FROM generate_series(0, indnkeyatts - 1) n) <> t.key
           AND (indexprs IS NULL OR indpred IS NULL AND indnkeyatts = 1 AND built_in)
           AND (indpred IS NULL OR built_in OR NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0))

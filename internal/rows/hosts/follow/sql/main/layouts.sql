@@ -37,7 +37,7 @@ SELECT id, jsonb_build_object(
                                  LATERAL (SELECT found[1]) f (token)) marked) numbered
                     GROUP BY number) split (number, expression)) e (expressions),
                  coalesce(CASE WHEN relation IS NULL THEN substring(relname FROM '_i(\d+)')::oid END, indexrelid) first_oid
-            WHERE indrelid = coalesce(relation, tine.twin(id)) AND indisvalid
+            WHERE indrelid = coalesce(relation, tine.twin(id)) AND indisvalid AND NOT tine.is_prepared(relname)
               AND (indpred IS NOT NULL OR ARRAY(SELECT 'c' || indkey[n] FROM generate_series(0, indnkeyatts - 1) n) <> key)
               AND concat(indexprs, indpred) NOT LIKE '%:varattno 0 %' -- the whole row, which is another in the copy
               AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid

@@ -1,0 +1,188 @@
+package online_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/test/cluster"
+)
+
+const (
+	indexes = `CREATE INDEX by_n ON orders (n DESC) INCLUDE (parent); CREATE INDEX by_code ON orders (code text_pattern_ops); COMMENT ON INDEX by_code IS 'kept';
+		CREATE INDEX ON orders (lower(code), state) WHERE code IN ('c7', 'c8') AND n > 0; CREATE INDEX ON orders USING gin (doc); CREATE INDEX ON orders ((doc ->> 'k'));
+		CREATE UNIQUE INDEX once ON orders (id, code) WHERE state <> 'gone'; ALTER TABLE orders ADD UNIQUE (n, id);`
+	checks   = `ALTER TABLE orders ADD CHECK (n > 0), ALTER code SET NOT NULL, ADD kind int NOT NULL DEFAULT 7 CHECK (kind < 10);`
+	keys     = `ALTER TABLE orders ADD FOREIGN KEY (parent) REFERENCES parents, ADD other int REFERENCES parents;`
+	corrects = `UPDATE orders SET n = 1, code = 'first', parent = 1 WHERE id = 1; INSERT INTO orders VALUES (9000, 9000, 'last');`
+	spoiled  = `; UPDATE orders SET n = -1, code = NULL, parent = 99 WHERE id = 1`
+)
+
+func TestMainEndsAsTheMigrationWouldLeaveIt(t *testing.T) {
+	for name, c := range map[string]struct{ setup, migration string }{
+		"plain":       {plain + spoiled, corrects + indexes + checks + keys},
+		"partitioned": {partitioned + spoiled, corrects + indexes + checks},
+		"keyless":     {keyless, `CREATE INDEX ON orders (n); ALTER TABLE orders ADD kind int NOT NULL DEFAULT 7; INSERT INTO orders (id) VALUES (0)`},
+		"renamed":     {plain + `; CREATE INDEX ON orders (n); ALTER TABLE orders ADD CHECK (n > 0), ADD FOREIGN KEY (parent) REFERENCES parents`, `ALTER TABLE orders RENAME n TO m; ALTER TABLE parents RENAME TO elders; ALTER TABLE orders ADD CHECK (m < 9999)`},
+		"validated":   {plain + `; ALTER TABLE orders ADD CONSTRAINT positive CHECK (n > 0) NOT VALID`, `ALTER TABLE orders VALIDATE CONSTRAINT positive`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct, s := newSite(t, c.setup), newSite(t, c.setup)
+			direct.onMain(c.migration)
+			s.land(s.migrate(c.migration))
+			want := direct.onMain(definitions)
+			require.Equal(t, want, s.onMain(definitions))
+			require.Equal(t, want, s.inNewFork(definitions))
+			require.Empty(t, s.onMain(prepared))
+			s.onMain(`CREATE EXTENSION IF NOT EXISTS amcheck SCHEMA public; SELECT bt_index_check(oid, heapallindexed => true) FROM pg_class
+				WHERE relnamespace = current_schema()::regnamespace AND relkind = 'i' AND relam = 403`)
+		})
+	}
+}
+
+func TestWhatIsAdoptedIsEnforced(t *testing.T) {
+	s := newSite(t, plain)
+	writer := cluster.SQL(t, shared.Branch(t, "main")) // which has read the table's definition before
+	write := func(values string) error {
+		_, err := writer.Exec(t.Context(), "INSERT INTO "+s.schema+".orders (id, n, code, parent) VALUES "+values)
+		return err
+	}
+	request := s.migrate(`CREATE UNIQUE INDEX once ON orders (code);` + checks + keys)
+	ended := s.interrupt(t.Context(), shared.Client, request, "merge.proved", "2s")
+	require.NoError(t, write(`(6000, 1, 'new', 1)`))
+	built := s.onMain(prepared)
+	result := <-ended
+	require.NoError(t, result.err)
+	require.True(t, result.Landed)
+	require.Equal(t, built, s.onMain(`SELECT 'once'::regclass::oid`), "the index was built again")
+	for values, code := range map[string]string{
+		`(6001, 1, 'new', 1)`: "23505", `(6001, 0, 'a', 1)`: "23514", `(6001, 1, NULL, 1)`: "23502", `(6001, 1, 'a', 9)`: "23503", `(6001, 1, ` + tooLarge + `, 1)`: "54000",
+	} {
+		require.ErrorContains(t, write(values), code)
+	}
+}
+
+// Each write comes after the proofs, and breaks what the source adds. It is main's to keep, so the merge is refused.
+func TestNobodyIsRejectedBeforeTheVerdict(t *testing.T) {
+	for name, c := range map[string]struct{ migration, write, refusal string }{
+		"unique":     {`CREATE UNIQUE INDEX ON orders (code)`, `UPDATE orders SET code = 'c1' WHERE id = 2`, "a key is duplicated"},
+		"too large":  {`CREATE INDEX ON orders (code)`, `UPDATE orders SET code = ` + tooLarge + ` WHERE id = 2`, "--lock-limit"},
+		"check":      {`ALTER TABLE orders ADD CHECK (n > 0)`, `INSERT INTO orders VALUES (6000, 0)`, "is violated by some row"},
+		"not null":   {`ALTER TABLE orders ALTER n SET NOT NULL`, `INSERT INTO orders VALUES (6000)`, "contains null values"},
+		"new child":  {keys, `UPDATE orders SET parent = 9 WHERE id = 2`, "violates foreign key"},
+		"old parent": {keys, `DELETE FROM parents WHERE id = 2`, "violates foreign key"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, plain)
+			before := s.onMain(definitions)
+			ended := s.interrupt(t.Context(), shared.Client, s.migrate(c.migration), "merge.proved", "2s")
+			s.onMain("SET lock_timeout = '500ms'; " + c.write)
+			result := <-ended
+			require.False(t, result.Landed)
+			require.Contains(t, fmt.Sprint(result.err, result.Conflicts), c.refusal)
+			s.requireSwept()
+			require.Equal(t, before, s.onMain(definitions))
+		})
+	}
+}
+
+func TestRowsThatBrokeItAllAlongAreAConflict(t *testing.T) {
+	s := newSite(t, plain)
+	request := s.migrate(`CREATE UNIQUE INDEX ON orders (n)`)
+	s.onMain(`UPDATE orders SET n = 1 WHERE id = 2`)
+	reply, err := shared.Client.Merge(t.Context(), request)
+	require.NoError(t, err)
+	require.Len(t, reply.Conflicts, 1)
+	s.requireSwept()
+	s.onMain(`UPDATE orders SET n = 2 WHERE id = 2`)
+	s.land(request)
+}
+
+func TestNoForkInheritsAPreparedIndex(t *testing.T) {
+	s := newSite(t, plain)
+	before := s.inNewFork(definitions)
+	// Main's own DDL has the table described anew.
+	ended := s.interrupt(t.Context(), shared.Client, s.migrate(`CREATE INDEX by_n ON orders (n)`), "merge.index-built", "4s")
+	s.onMain(`COMMENT ON TABLE orders IS 'described anew'`)
+	fork := shared.Fork(t, "main")
+	require.NotEmpty(t, s.onMain(prepared))
+	require.True(t, (<-ended).Landed)
+	require.Equal(t, before, s.must(fork.FailoverDatabaseURL(), definitions))
+	require.Contains(t, s.inNewFork(definitions), "by_n")
+}
+
+func TestACrashRemovesWhatWasPrepared(t *testing.T) {
+	const coordinator = "node1"
+	direct, err := client.New(client.Config{URL: "http://" + shared.Plan.Nodes[0].Control, Token: shared.Plan.Token, RetryFor: time.Minute})
+	require.NoError(t, err)
+	for _, point := range []string{"index-built", "proved", "index-adopted", "rows-staged"} {
+		t.Run(point, func(t *testing.T) {
+			s := newSite(t, plain)
+			before, request := s.onMain(definitions), s.migrate(`CREATE UNIQUE INDEX once ON orders (code);`+checks)
+			shared.Hold(t, coordinator)
+			defer shared.Up(t, coordinator)
+			ctx, abandon := context.WithCancel(t.Context())
+			ended := s.interrupt(ctx, direct, request, "merge."+point, "kill")
+			abandon()
+			<-ended
+			s.requireSwept()
+			require.Equal(t, before, s.onMain(definitions))
+			s.land(request)
+			require.Contains(t, s.onMain(definitions), "CREATE UNIQUE INDEX once")
+		})
+	}
+}
+
+func TestLockedWorkHasALimit(t *testing.T) {
+	for name, c := range map[string]struct{ setup, migration, work string }{
+		"index that may fail": {plain, `CREATE INDEX ON orders ((10 / n))`, "orders: index"},
+		"new column's index":  {plain, `ALTER TABLE orders ADD extra int; CREATE INDEX ON orders (extra)`, "orders: index"},
+		"wider integer":       {plain, `ALTER TABLE orders ALTER n TYPE bigint`, "rewriting the table"},
+		"dropped table":       {plain, `DROP TABLE orders`, "keeping the dropped table"},
+		"new partition":       {partitioned, `CREATE TABLE far PARTITION OF orders FOR VALUES FROM (8000) TO (9000)`, "searching the default partition"},
+		"rows":                {plain, `ALTER TABLE parents ADD note text; INSERT INTO parents SELECT generate_series(5, 3000)`, "landing 2996 rows"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, c.setup)
+			before, request := s.onMain(definitions), s.migrate(c.migration)
+			for _, request.DryRun = range []bool{true, false} {
+				_, err := shared.Client.Merge(t.Context(), request)
+				require.ErrorContains(t, err, c.work)
+			}
+			require.Equal(t, before, s.onMain(definitions))
+			require.Contains(t, shared.Tine(t, "merge", request.Branch, "--lock-limit", "20"), "merged")
+		})
+	}
+}
+
+func TestADryRunLeavesNothing(t *testing.T) {
+	s := newSite(t, plain)
+	before, request := s.onMain(definitions), s.migrate(`CREATE INDEX ON orders (n);`+checks)
+	request.DryRun = true
+	s.land(request)
+	require.Equal(t, before, s.onMain(definitions))
+	s.onMain(`UPDATE orders SET n = 0 WHERE id = 1`)
+	reply, err := shared.Client.Merge(t.Context(), request)
+	require.NoError(t, err)
+	require.Len(t, reply.Conflicts, 1)
+}
+
+func TestARevertPreparesToo(t *testing.T) {
+	s := newSite(t, plain+`; CREATE UNIQUE INDEX once ON orders (code); CREATE INDEX risky ON orders ((10 / n)); ALTER TABLE orders ADD CONSTRAINT positive CHECK (n > 0)`)
+	before := s.onMain(definitions)
+	first, second := s.land(s.migrate(`DROP INDEX risky`)), s.land(s.migrate(`DROP INDEX once; ALTER TABLE orders DROP CONSTRAINT positive`))
+	revert := func(id uint64, limit int64) error {
+		reply, err := shared.Client.Revert(t.Context(), api.RevertRequest{Merge: id, LockLimitMiB: limit})
+		require.Empty(t, reply.Conflicts)
+		return err
+	}
+	require.NoError(t, revert(second.ID, 1))
+	require.ErrorContains(t, revert(first.ID, 1), "--lock-limit")
+	require.NoError(t, revert(first.ID, 20))
+	require.Equal(t, before, s.onMain(definitions))
+}
