@@ -66,12 +66,15 @@ func (c comparison) begin(statement, name string, reads []*schema.Column, comput
 			return nil
 		}
 	}
-	for _, name := range mentions(computes) { // of the user's objects, only an enum that stays as it is
-		same := func(t *schema.Type) bool {
+	// Tine computes it with its own rights and search path, so it must be as Inert as main now is.
+	if impliesEquality.MatchString(computes) && slices.ContainsFunc(reads, func(column *schema.Column) bool { return isUndescribed(c.merged, column.Type) }) {
+		return nil
+	}
+	for _, name := range mentions(computes) {
+		if !slices.ContainsFunc(c.merged.Types, func(t *schema.Type) bool {
 			had := schema.Counterpart(c.main.Types, t)
 			return t.Name == name && t.Kind == "e" && had != nil && had.Name == name && slices.Equal(had.Labels, t.Labels)
-		}
-		if slices.ContainsFunc(objectsOf(c.merged), func(o object) bool { return o.Head().Name == name }) && !slices.ContainsFunc(c.merged.Types, same) {
+		}) {
 			return nil
 		}
 	}

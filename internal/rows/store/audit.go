@@ -29,6 +29,9 @@ func (s *Store) Audit(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, classify("auditing main's schema", err)
 	}
+	if err := s.catchUpMirrors(ctx); err != nil {
+		return nil, err
+	}
 	return s.auditRound(ctx, all)
 }
 
@@ -36,8 +39,9 @@ func (s *Store) Audit(ctx context.Context) ([]string, error) {
 func (s *Store) Auditor() func(context.Context) error {
 	var pending []described
 	var began time.Time
-	size := firstBatch
+	size, catchUp := firstBatch, s.mirrorsInBackground()
 	return func(ctx context.Context) (err error) {
+		catchUp()
 		if len(pending) == 0 && time.Since(began) > passEvery {
 			if pending, err = s.beginPass(ctx); err != nil {
 				return classify("auditing main's schema", err)
@@ -61,16 +65,6 @@ func (s *Store) Auditor() func(context.Context) error {
 func (s *Store) beginPass(ctx context.Context) ([]described, error) {
 	if _, err := s.reclaim.Exec(ctx, `SELECT tine.conceal_grants(true) WHERE tine.may_audit()`); err != nil {
 		return nil, err
-	}
-	late, err := ask.All[int64](ctx, s.reclaim, `SELECT id FROM tine.late_mirrors`)
-	if err != nil {
-		return nil, err
-	}
-	for _, id := range late {
-		_, err := s.reclaim.Exec(ctx, `SELECT tine.catch_up_mirrors($1) WHERE tine.may_audit()`, id)
-		if err = classify("indexing a history", err); err != nil && !errors.Is(err, branch.ErrBusy) { // the next pass tries again
-			slog.Warn("a history's indexes are out of step", "error", err)
-		}
 	}
 	return ask.All[described](ctx, s.reclaim, `SELECT jsonb_build_object('kind', kind, 'object', object) FROM tine.objects
 		WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default', 'subject', 'move') ORDER BY object`)

@@ -27,3 +27,30 @@ func TestAConcurrentIndexLeavesABusyHistoryToTheAudit(t *testing.T) {
 	}
 	require.Empty(t, w.query(`SELECT id::text FROM tine.late_mirrors`))
 }
+
+func TestALargeHistoryIsIndexedLater(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE item (id int PRIMARY KEY, v int, note text, pad text);
+		INSERT INTO item SELECT n, n, CASE n WHEN 1 THEN (SELECT string_agg(md5(g::text), '') FROM generate_series(1, 200) g) END, repeat('x', 1000) FROM generate_series(1, 9000) n`)
+	w.sql(`UPDATE item SET note = ''`)
+	w.sql(`VACUUM item`)
+	w.sql(`CREATE INDEX ON item (v); CREATE INDEX ON item (note)`) // the history has a note that is too large
+	const mirrors = `SELECT indisvalid::text FROM pg_index WHERE indexrelid::regclass::text ~ '^tine_rows.h\d+_i\d+$'`
+	require.Empty(t, w.query(mirrors))
+	_, err := w.Audit(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []string{"true"}, w.query(mirrors))
+	require.Empty(t, w.query(`SELECT id::text FROM tine.late_mirrors`))
+}
+
+func TestAMirrorThatOutlivesItsIndexRejectsNoRow(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE item (id int PRIMARY KEY, note text); CREATE INDEX by_note ON item (note); SET lock_timeout = '20s'`)
+	w.sql(`INSERT INTO item VALUES (1, '')`)
+	writer := connect(t, w.address)
+	_, err := writer.Exec(t.Context(), `BEGIN; LOCK `+w.query(`SELECT 'tine_rows.h' || id FROM tine.tables`)[0]+` IN ROW EXCLUSIVE MODE`)
+	require.NoError(t, err)
+	w.sql(`DROP INDEX CONCURRENTLY by_note`)
+	w.sql(`UPDATE item SET note = (SELECT string_agg(md5(g::text), '') FROM generate_series(1, 200) g)`)
+	w.sql(`DELETE FROM item`)
+}

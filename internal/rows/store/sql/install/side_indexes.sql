@@ -64,10 +64,10 @@ BEGIN
     RETURN true;
 END $$;
 
--- The side tables whose history still lacks a mirror, or still has one, because a concurrent statement would not hold up its writers.
+-- The side tables that still lack a mirror, or still have one, because to change that would have held up main's writers. See mirrors_late.go.
 CREATE TABLE IF NOT EXISTS tine.late_mirrors (id int8 PRIMARY KEY);
 
--- Locks a history if that takes only a moment, since main's writers queue behind the request. Otherwise it leaves the table to tine.catch_up_mirrors.
+-- Locks a history if that takes only a moment, since main's writers queue behind the request. Otherwise it leaves the table to tine.late_mirrors.
 CREATE OR REPLACE FUNCTION tine.slip_in(id int8, mode text) RETURNS bool
 LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
 BEGIN
@@ -86,58 +86,92 @@ LANGUAGE sql STABLE RETURN (
         AND NOT (atttypid IN ('varchar'::regtype, 'bpchar'::regtype) AND atttypmod BETWEEN 0 AND 600 / indnkeyatts))
     FROM pg_index WHERE indexrelid = index);
 
+-- Keeps writers and plans from a mirror, with no lock, so that it rejects no row until it can be dropped. The caller has excluded its readers.
+CREATE OR REPLACE FUNCTION tine.disuse_mirror(index regclass) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE pg_index SET indisvalid = false, indisready = false WHERE indexrelid = index;
+    -- This has every session plan for the table again.
+    UPDATE pg_attribute SET attnum = attnum WHERE attnum = 1 AND attrelid = (SELECT indrelid FROM pg_index WHERE indexrelid = index);
+    RETURN true;
+EXCEPTION WHEN insufficient_privilege THEN
+    RETURN false;
+END $$;
+
+-- The mirrors that a table lacks, and with no side those that it should not have. One whose concurrent build has not finished is lacking, and exists.
+CREATE OR REPLACE FUNCTION tine.mirrors_amiss(t tine.tables) RETURNS TABLE (name text, side text, keys text, predicate text, "exists" bool)
+LANGUAGE sql STABLE AS $$
+    WITH existing (name, valid) AS (
+        SELECT relname::text, indisvalid FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+        WHERE indrelid IN (('tine_rows.h' || t.id)::regclass, ('tine_rows.v' || t.id)::regclass) AND relname ~ '_i\d+$')
+    SELECT name, side, keys, predicate, valid IS NOT NULL FROM tine.wanted_mirrors(t) wanted FULL JOIN existing USING (name)
+    WHERE wanted.name IS NULL OR valid IS NOT TRUE ORDER BY name DESC
+$$;
+
+-- The record of an absent row holds NULLs, which main's index may never have met. Nor can a mirror be of the whole row. Reads do without it.
+CREATE OR REPLACE FUNCTION tine.can_mirror(side text, keys text, predicate text) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF keys ^@ '(' OR predicate <> '' THEN
+        EXECUTE format('SELECT %s FROM (SELECT (NULL::%s).* OFFSET 0) absent %s', CASE WHEN keys ^@ '(' THEN keys END, side, predicate);
+    END IF;
+    RETURN true;
+EXCEPTION WHEN data_exception OR undefined_column OR undefined_table THEN
+    RETURN false;
+END $$;
+
 CREATE OR REPLACE FUNCTION tine.mirror_indexes(t tine.tables) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     concurrent CONSTANT bool := current_query() ~* '\mindex\s+concurrently\M';
+    quickly_indexed CONSTANT int8 := 8 << 20; -- bytes
     mirror record;
 BEGIN
-    FOR mirror IN
-        WITH existing (name) AS (
-            SELECT relname::text FROM pg_index JOIN pg_class c ON c.oid = indexrelid
-            WHERE indrelid IN (('tine_rows.h' || t.id)::regclass, ('tine_rows.v' || t.id)::regclass) AND relname ~ '_i\d+$')
-        SELECT name, side, keys, predicate FROM tine.wanted_mirrors(t) wanted FULL JOIN existing USING (name)
-        WHERE wanted.name IS NULL OR existing.name IS NULL ORDER BY name DESC
-    LOOP
+    FOR mirror IN SELECT * FROM tine.mirrors_amiss(t) LOOP
         IF mirror.side IS NULL THEN
             PERFORM tine.exclude_readers(t.id);
-            IF concurrent AND mirror.name ^@ 'h' AND tine.takes_all(('tine_rows.' || mirror.name)::regclass) THEN
-                CONTINUE WHEN NOT tine.slip_in(t.id, 'ACCESS EXCLUSIVE');
-            ELSIF NOT concurrent OR mirror.name ^@ 'h' THEN
-                PERFORM tine.seize('tine_rows.h' || t.id);
+            IF concurrent AND mirror.name ^@ 'h' AND NOT tine.slip_in(t.id, 'ACCESS EXCLUSIVE') THEN
+                CONTINUE WHEN tine.takes_all(('tine_rows.' || mirror.name)::regclass) OR tine.disuse_mirror(('tine_rows.' || mirror.name)::regclass);
             END IF;
+            PERFORM tine.seize('tine_rows.h' || t.id) WHERE NOT concurrent OR mirror.name ^@ 'h';
             EXECUTE format('DROP INDEX tine_rows.%I', mirror.name);
             CONTINUE;
         END IF;
         CONTINUE WHEN NOT tine.get_ahead(t.id);
-        IF concurrent AND mirror.name ^@ 'h' THEN
+        CONTINUE WHEN NOT tine.can_mirror(mirror.side, mirror.keys, mirror.predicate);
+        IF mirror."exists" OR pg_relation_size(mirror.side) > quickly_indexed THEN
+            INSERT INTO tine.late_mirrors VALUES (t.id) ON CONFLICT DO NOTHING;
+            CONTINUE;
+        ELSIF concurrent AND mirror.name ^@ 'h' THEN
             CONTINUE WHEN NOT tine.slip_in(t.id, 'SHARE');
         END IF;
         BEGIN
-            -- The record of an absent row holds NULLs, which main's index may never have met.
-            IF mirror.keys ^@ '(' OR mirror.predicate <> '' THEN
-                EXECUTE format('SELECT %s FROM (SELECT (NULL::%s).* OFFSET 0) absent %s',
-                    CASE WHEN mirror.keys ^@ '(' THEN mirror.keys END, mirror.side, mirror.predicate);
-            END IF;
             EXECUTE format('CREATE INDEX %I ON %s (%s)%s', mirror.name, mirror.side, mirror.keys, mirror.predicate);
         EXCEPTION WHEN data_exception OR program_limit_exceeded OR undefined_column OR undefined_table THEN
-            NULL; -- it cannot hold every version, or is of the whole row; reads do without it
+            NULL; -- it cannot hold every version
         END;
     END LOOP;
 END $$;
 
--- Makes and drops the mirrors of one of tine.late_mirrors. The caller gives up on a lock quickly.
-CREATE OR REPLACE FUNCTION tine.catch_up_mirrors(side int8) RETURNS void
+-- Returns the next statement that brings one of tine.late_mirrors in step, and the mirror that it is about. It does not build those that are hopeless.
+-- Once there is none, the table is late no longer. DDL locks its entry too, and so cannot add to the work unseen.
+DROP FUNCTION IF EXISTS tine.catch_up_mirrors;
+CREATE OR REPLACE FUNCTION tine.next_late_step(late int8, hopeless text[], OUT mirror text, OUT statement text)
 LANGUAGE plpgsql SET enable_seqscan = on SET enable_mergejoin = on AS $$
 DECLARE
     t tine.tables;
 BEGIN
-    EXECUTE coalesce((SELECT format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', oid::regclass)
-        FROM tine.tables JOIN pg_class ON oid = relation WHERE id = side AND relkind <> 'm'), '');
-    SELECT * INTO t FROM tine.tables WHERE id = side AND relation IS NOT NULL FOR UPDATE;
+    EXECUTE coalesce((SELECT format('LOCK TABLE %s IN ACCESS SHARE MODE', oid::regclass)
+        FROM tine.tables JOIN pg_class ON oid = relation WHERE id = late AND relkind <> 'm'), '');
+    SELECT * INTO t FROM tine.tables WHERE id = late AND relation IS NOT NULL FOR UPDATE;
     IF FOUND THEN
-        PERFORM tine.mirror_indexes(t);
+        SELECT m.name, CASE WHEN "exists" THEN format('DROP INDEX CONCURRENTLY IF EXISTS tine_rows.%I', m.name)
+            ELSE format('CREATE INDEX CONCURRENTLY IF NOT EXISTS %I ON %s (%s)%s', m.name, side, keys, predicate) END INTO mirror, statement
+        FROM tine.mirrors_amiss(t) m WHERE "exists" OR m.name <> ALL (hopeless) AND tine.can_mirror(side, keys, predicate) LIMIT 1;
+        IF FOUND THEN
+            RETURN;
+        END IF;
         INSERT INTO tine.changes (side) VALUES (t.id); -- for row hosts
     END IF;
-    DELETE FROM tine.late_mirrors WHERE id = side;
+    DELETE FROM tine.late_mirrors WHERE id = late;
 END $$;
