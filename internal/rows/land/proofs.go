@@ -153,7 +153,9 @@ func (st *staging) findSuspects(ctx context.Context, q proofQuery) (count int, e
 			}
 		}()
 	}
-	query := fmt.Sprintf("SELECT coalesce(array_agg(tine_ctid), '{}')::text, count(*) FROM (%s LIMIT %d) found", render("suspects", q), mostSuspects+1)
+	// The limit must not reach the planner, which would count on finding them soon.
+	query := fmt.Sprintf("WITH found AS MATERIALIZED (%s) SELECT coalesce(array_agg(tine_ctid), '{}')::text, count(*) FROM (TABLE found LIMIT %d) first",
+		render("suspects", q), mostSuspects+1)
 	err = st.conn.QueryRow(ctx, query).Scan(&q.Suspects, &count)
 	return count, err
 }

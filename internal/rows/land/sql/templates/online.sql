@@ -27,8 +27,9 @@ SELECT tine_ctid FROM (
     SELECT r.* FROM (
         SELECT DISTINCT {{range $i, $c := .Reads}}{{if $i}}, {{end}}{{($.Referred $i).Field}}{{end}} FROM {{.OnParent.History}} h
         WHERE {{template "unseen by proof" .}} AND NOT EXISTS (
-            SELECT FROM {{.OnParent.SQL}} p WHERE true {{range .OnParent.KeyColumns}} AND p.{{quote .Name}} {{.Equal}} h.{{.Field}}{{end}} OFFSET 0)) h
-    JOIN ({{template "proved rows" .}}) r ON true {{range $i, $c := .Reads}} AND h.{{($.Referred $i).Field}} {{index $.Key.Operators $i}} r.{{quote .Name}}{{end}}
+            SELECT FROM {{.OnParent.SQL}} p WHERE true {{range .OnParent.KeyColumns}} AND p.{{quote .Name}} {{.Equal}} h.{{.Field}}{{end}} OFFSET 0)) h,
+    LATERAL (SELECT * FROM ({{template "proved rows" .}}) r
+        WHERE true {{range $i, $c := .Reads}} AND h.{{($.Referred $i).Field}} {{index $.Key.Operators $i}} r.{{quote .Name}}{{end}} OFFSET 0) r
 {{- end}}
 {{- if not .Whole}} OFFSET 0{{end}}
 ) t WHERE {{.Condition}}
