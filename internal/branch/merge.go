@@ -134,7 +134,7 @@ type MergeOptions struct {
 	LockLimitMiB int64 `json:"lock_limit_mib,omitempty"`
 }
 
-// DefaultLockLimitMiB is a second or two of indexing. See journal/online-merges.md.
+// DefaultLockLimitMiB is a few seconds of indexing. See journal/online-merges.md.
 const DefaultLockLimitMiB = 256
 
 // Exclusion leaves a table, a file or directory, or an object key prefix out of a merge.

@@ -11,3 +11,6 @@
 **Test.** `test/bugs/main/D-serializable-writers-of-different-rows-fail-each-other-on-main`
 
 **Cost.** It is open.
+
+**Looked at since.** PostgreSQL takes no predicate lock for a temporary table, a catalog, or the search of `ON CONFLICT`. Only the last could serve, through a second table that holds each key's latest writer, which every write on main would have to keep up.
+A row's `xmin` cannot stand in for the search, since it may be a savepoint's, or frozen. Neither was built.

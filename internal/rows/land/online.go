@@ -92,7 +92,7 @@ func (st *staging) canPrepare(ctx context.Context, p *ddl.Preparation, size int6
 		return false, nil
 	}
 	if p.Proves() {
-		if may, err := ask.One[bool](ctx, st.conn, `SELECT rolsuper FROM pg_roles WHERE rolname = current_user`); err != nil || !may {
+		if may, err := ask.One[bool](ctx, st.conn, `SELECT NOT tine.managed()`); err != nil || !may {
 			return false, err
 		}
 	}

@@ -216,7 +216,9 @@ class AsyncBranch:
         keep: Duration | None = None,
         lock_limit_mib: int | None = None,
     ) -> MergeResult:
-        merge = functools.partial(self._branch.merge, since=since, labels=labels, after_merge=after_merge, keep=keep, lock_limit_mib=lock_limit_mib)
+        merge = functools.partial(
+            self._branch.merge, since=since, labels=labels, after_merge=after_merge, keep=keep, lock_limit_mib=lock_limit_mib
+        )
         return await _call(merge, into, dry_run=dry_run, combine=combine, greatest=greatest, exclude=exclude, choices=choices)
 
     async def renew(self, ttl: Duration | None) -> None:
@@ -310,7 +312,9 @@ class AsyncQueue:
         def checked(trial: Branch) -> bool:
             return asyncio.run_coroutine_threadsafe(run(trial), loop).result()
 
-        land = functools.partial(self._queue._land, winner._branch, checked, cancelled, since, combine, greatest, exclude, labels, lock_limit_mib)
+        land = functools.partial(
+            self._queue._land, winner._branch, checked, cancelled, since, combine, greatest, exclude, labels, lock_limit_mib
+        )
         try:
             # A landing holds its thread while it waits for checks, so their calls must not need one of the same pool.
             return await loop.run_in_executor(_threads("tine-queue"), land)

@@ -157,7 +157,12 @@ class Client:
         lock_limit_mib: int | None = None,
     ) -> MergeResult:
         """Undoes a merge, in every store or in none. Later writes to what it wrote are conflicts."""
-        settled = {"exclude": [*map(asdict, exclude)], "choices": [*map(asdict, choices)], "keep_seconds": _seconds(keep), "lock_limit_mib": lock_limit_mib}
+        settled = {
+            "exclude": [*map(asdict, exclude)],
+            "choices": [*map(asdict, choices)],
+            "keep_seconds": _seconds(keep),
+            "lock_limit_mib": lock_limit_mib,
+        }
         return MergeResult.from_reply(self._change("revert", merge=merge, dry_run=dry_run, labels=dict(labels or {}), **settled))
 
     def status(self) -> Json:

@@ -123,7 +123,13 @@ class Queue:
         with self._fork(winner.name, "winner", snapshot=True) as frozen, self._window:
             labels = {**(labels or {}), "winner": winner.name}
             merge = functools.partial(
-                frozen.merge, since=since, combine=combine, greatest=[*greatest], exclude=[*exclude], labels=labels, lock_limit_mib=lock_limit_mib
+                frozen.merge,
+                since=since,
+                combine=combine,
+                greatest=[*greatest],
+                exclude=[*exclude],
+                labels=labels,
+                lock_limit_mib=lock_limit_mib,
             )
             while True:
                 try:
