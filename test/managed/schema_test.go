@@ -112,6 +112,22 @@ func TestAMigrationMergesAndReverts(t *testing.T) {
 	require.Equal(t, "(1,a,1)", a.sql(a.main, `SELECT t::text FROM t`))
 }
 
+// Without a superuser a merge can adopt a plain index, but no proof.
+func TestALargeTableIsIndexedAhead(t *testing.T) {
+	a := newArea(t, `CREATE TABLE t (id int PRIMARY KEY, n int, pad text); INSERT INTO t SELECT g, g, repeat('x', 1000) FROM generate_series(1, 5000) g`)
+	fork := shared.Fork(t, "main")
+	request := api.MergeRequest{Branch: fork.Name, LockLimitMiB: 1}
+	a.sql(fork, `CREATE INDEX by_n ON t (n); ALTER TABLE t ADD kind int NOT NULL DEFAULT 7`)
+	reply, err := shared.Client.Merge(t.Context(), request)
+	require.NoError(t, err)
+	require.True(t, reply.Landed)
+	require.Equal(t, "t", a.sql(a.main, `SELECT indisvalid FROM pg_index WHERE indexrelid = 'by_n'::regclass`))
+	a.sql(fork, `ALTER TABLE t ADD CHECK (n > 0)`)
+	_, err = shared.Client.Merge(t.Context(), request)
+	require.ErrorContains(t, err, "--lock-limit")
+	a.mustLand(fork)
+}
+
 // No rollback would take back the setval.
 func TestAMergeRunsNoneOfItsSourcesCode(t *testing.T) {
 	a := newArea(t, `CREATE TABLE t (id int PRIMARY KEY); CREATE SEQUENCE s; INSERT INTO t VALUES (1)`)

@@ -27,7 +27,7 @@ func TestMainEndsAsTheMigrationWouldLeaveIt(t *testing.T) {
 	for name, c := range map[string]struct{ setup, migration string }{
 		"plain":       {plain + spoiled, corrects + indexes + checks + keys},
 		"partitioned": {partitioned + spoiled, corrects + indexes + checks},
-		"keyless":     {keyless, `CREATE INDEX ON orders (n); ALTER TABLE orders ADD kind int NOT NULL DEFAULT 7; INSERT INTO orders (id) VALUES (0)`},
+		"keyless":     {keyless, `CREATE INDEX ON orders (n); ALTER TABLE orders ADD kind int NOT NULL DEFAULT 7 CHECK (kind < 10); INSERT INTO orders (id) VALUES (0)`},
 		"renamed":     {plain + `; CREATE INDEX ON orders (n); ALTER TABLE orders ADD CHECK (n > 0), ADD FOREIGN KEY (parent) REFERENCES parents`, `ALTER TABLE orders RENAME n TO m; ALTER TABLE parents RENAME TO elders; ALTER TABLE orders ADD CHECK (m < 9999)`},
 		"validated":   {plain + `; ALTER TABLE orders ADD CONSTRAINT positive CHECK (n > 0) NOT VALID`, `ALTER TABLE orders VALIDATE CONSTRAINT positive`},
 	} {

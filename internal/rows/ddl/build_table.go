@@ -125,8 +125,8 @@ func (b *builder) columns(was, t *schema.Table, emptied bool) {
 			if earlier == "" && (strings.HasPrefix(plainDefault(&c), "NULL::") || beganNull(b.to, &c)) { // which overrides a domain's default
 				earlier = "NULL"
 			}
-			b.before("ALTER TABLE %s ADD %s%s", t.SQL(), bareColumn(&c), clause(" DEFAULT ", earlier))
-			now[i] = &schema.Column{Default: earlier}
+			now[i] = &schema.Column{Default: earlier, NotNull: beginsNotNull(&c)}
+			b.before("ALTER TABLE %s ADD %s%s%s", t.SQL(), bareColumn(&c), clause(" DEFAULT ", earlier), map[bool]string{true: inlineNotNull(&c)}[now[i].NotNull])
 			if c.Generated != "" {
 				now[i].Default, now[i].Generated = c.Default, c.Generated
 			}

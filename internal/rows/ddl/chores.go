@@ -114,7 +114,7 @@ func (c comparison) columns() (chores []Chore) {
 	for i := range c.table.Columns {
 		column := &c.table.Columns[i]
 		old := c.old(column)
-		if column.NeverNull() && (old == nil || !old.NeverNull()) {
+		if column.NeverNull() && (old == nil && !beginsNotNull(column) || old != nil && !old.NeverNull()) {
 			chores = append(chores, Chore{c.was.Name, "NOT NULL on " + column.Name, c.prepareNotNull(column, old)})
 		}
 		if old == nil {

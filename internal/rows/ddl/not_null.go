@@ -3,6 +3,7 @@ package ddl
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -24,6 +25,11 @@ func inlineNotNull(c *schema.Column) string {
 		text += " NO INHERIT"
 	}
 	return text
+}
+
+// beginsNotNull reports whether a new column can have its NOT NULL at once, for which PostgreSQL reads no row: they all get one constant.
+func beginsNotNull(c *schema.Column) bool {
+	return c.NeverNull() && c.Generated == "" && strings.HasPrefix(c.Missing, "E'")
 }
 
 // addNotNull returns the statement that gives a column of a table its NOT NULL.

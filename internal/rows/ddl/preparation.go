@@ -103,7 +103,8 @@ func (c comparison) prepare(made part) (p *Preparation) {
 	switch {
 	case made.on != c.table.Name:
 	case made.check != nil:
-		if p = c.begin(made.create, made.name, c.read(made.check.Expression), made.check.Expression); p != nil {
+		p = c.begin(made.create, made.name, c.read(made.check.Expression), made.check.Expression)
+		if p != nil {
 			p.Check = made.check
 		}
 	case made.key != nil:
@@ -135,7 +136,8 @@ func (c comparison) prepareKey(made part) *Preparation {
 	if p == nil {
 		return nil
 	}
-	if p.Key = key; restsNull {
+	p.Key = key
+	if restsNull {
 		return p
 	}
 	// Of a row that has changed twice, the history may keep only its key.
@@ -166,10 +168,11 @@ func (c comparison) prepareIndex(made part) *Preparation {
 	if i < 0 || index.Excludes() || index.Peculiar() || index.NullsNotDistinct {
 		return nil
 	}
-	var cut bool
-	if index.Using, cut = strings.CutSuffix(definition[all[i].start:], clause(" WHERE ", index.Predicate)); !cut {
+	using, cut := strings.CutSuffix(definition[all[i].start:], clause(" WHERE ", index.Predicate))
+	if !cut {
 		return nil
 	}
+	index.Using = using
 	p := c.begin(made.create, made.name, c.read(definition[all[i].start:]), strings.Join(keys, " ")+" "+index.Predicate)
 	// It is built on main as it is. And PostgreSQL would take a partition's own index in place of the one that was built for it.
 	if p == nil || slices.ContainsFunc(p.Reads, func(column *schema.Column) bool { return c.old(column) == nil || c.old(column).Name != column.Name }) ||
@@ -203,7 +206,9 @@ func (c comparison) measure(index *PreparedIndex, s *pg.IndexStmt) bool {
 		kind, value := "text", schema.Quote(element.Name)
 		if e := element.Expr; e == nil {
 			kind = c.table.Column(element.Name).Stored
-		} else if value = syntax.DeparseExpression(e); !c.neverFails(e) || e.GetFuncCall() == nil && e.GetTypeCast() == nil && syntax.Qualified(e.GetAExpr().GetName()).Name != "->>" {
+		} else if c.neverFails(e) && (e.GetFuncCall() != nil || e.GetTypeCast() != nil || syntax.Qualified(e.GetAExpr().GetName()).Name == "->>") { // so it is text
+			value = syntax.DeparseExpression(e)
+		} else {
 			return false
 		}
 		index.Columns = append(index.Columns, cmp.Or(element.Name, syntax.Qualified(element.Expr.GetFuncCall().GetFuncname()).Name, "expr"))

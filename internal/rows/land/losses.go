@@ -100,7 +100,8 @@ func (st *staging) checkMovedDrops(ctx context.Context, merged *schema.Catalog) 
 				if err != nil {
 					return err
 				}
-				if oids, traced = append(oids, landed...), len(landed) > 0; holderOf(st.ours, oids) != nil {
+				oids, traced = append(oids, landed...), len(landed) > 0
+				if holderOf(st.ours, oids) != nil {
 					continue // the source has taken main's, under another name
 				}
 			}

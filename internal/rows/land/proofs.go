@@ -126,7 +126,8 @@ func (st *staging) establish(ctx context.Context, p *proof) (err error) {
 			return nil
 		}
 		count, err := st.findSuspects(ctx, proofQuery{proof: p, On: p.Was, OnParent: p.Parent, Whole: round == 0})
-		if p.Since = since; err != nil {
+		p.Since = since
+		if err != nil {
 			return err
 		} else if count > mostSuspects || count > 0 && len(p.Was.Key) == 0 {
 			return st.online.giveUp(p.Preparation)

@@ -52,7 +52,8 @@ func (n *Names) stores(c *schema.Column) Stores {
 }
 
 func holdsAlias(t *Type) bool {
-	if t = cmp.Or(t.Elements(), t); t == nil {
+	t = cmp.Or(t.Elements(), t)
+	if t == nil {
 		return false
 	}
 	_, alias := storedAliases[t.Name.Name]
