@@ -122,13 +122,13 @@ func (r *replica) nextStep() func() {
 			return change(pb.ConfChangeRemoveNode, id)
 		}
 	}
-	complete := true
+	complete, awaited := true, false
 	for _, node := range voters {
 		id := now.on(node)
 		if id != 0 && !now.votes(id) && caughtUp(id) {
 			return change(pb.ConfChangeAddNode, id)
 		}
-		complete = complete && now.votes(id)
+		complete, awaited = complete && now.votes(id), awaited || !now.votes(id) && r.host.peers.up(node)
 	}
 	for _, node := range wanted {
 		if now.on(node) == 0 {
@@ -136,7 +136,9 @@ func (r *replica) nextStep() func() {
 		}
 	}
 	for _, id := range now.Voters {
-		if id == r.id || slices.Contains(voters, id.node()) || !complete && len(now.Voters) <= votersPerGroup {
+		// A node that is being removed waits for no successor that is down, which the plan may have chosen just before that showed.
+		waits := awaited || !complete && !reg.Nodes[reg.nameOf(id.node())].Leaving
+		if id == r.id || slices.Contains(voters, id.node()) || waits && len(now.Voters) <= votersPerGroup {
 			continue
 		}
 		if rest := count(now.Voters, func(v replicaID) bool { return v != id && caughtUp(v) }); 2*rest > len(now.Voters)-1 {
