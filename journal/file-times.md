@@ -33,6 +33,10 @@ Random histories also showed the opposite fault. Forks share inode numbers and g
 
 The library's decoder drops flags, and reads neither SHA-256 nor a split index. `gitrepo/index_file.go` finds the entries and changes them in place. It makes a split index whole, since the shared part is named by its hash.
 
+## Cost
+
+In a repository of 32,000 files, three merges of one commit and one built file took 279, 289 and 390 ms, against 104, 142 and 191 in 0.5.0. The two ran at the same time on a busy machine. Both indexes are read, one is written again, and each tracked file is looked up.
+
 ## Outside git there is no rule
 
 A merge may choose times, and nothing else: the contents are what the two sides wrote. `make` rebuilds a file exactly when a prerequisite is strictly newer.
