@@ -11,3 +11,6 @@
 **Test.** `test/bugs/main/D-renaming-an-unused-type-on-main-fails-a-forks-transaction`
 
 **Cost.** It is open.
+
+**Looked at since.** A rename could hide only the generated schemas that mention the type. But they call each other, so one mention hides all, and only a type that no fork uses would gain.
+A statement that names a type and cannot carry the era's check would then run under the old name. It was not built.

@@ -186,3 +186,22 @@ func TestARevertPreparesToo(t *testing.T) {
 	require.NoError(t, revert(first.ID, 20))
 	require.Equal(t, before, s.onMain(definitions))
 }
+
+func TestOtherMergesLandDuringABuild(t *testing.T) {
+	s := newSite(t, plain)
+	rows := s.migrate(`UPDATE orders SET code = 'other' WHERE id = 1`)
+	ended := s.interrupt(t.Context(), shared.Client, s.migrate(`CREATE UNIQUE INDEX ON orders (code)`), "merge.index-built", "5s")
+	s.land(rows)
+	require.Empty(t, ended, "the rows waited for the index")
+	require.True(t, (<-ended).Landed)
+}
+
+// A reader outlasts the merge's patience for its lock.
+func TestAnIndexOutlivesAWaitForTheLock(t *testing.T) {
+	s := newSite(t, plain)
+	ended := s.interrupt(t.Context(), shared.Client, s.migrate(`CREATE INDEX by_n ON orders (n)`), "merge.proved", "1s")
+	built := s.onMain(prepared)
+	s.onMain(`BEGIN; LOCK orders IN ACCESS SHARE MODE; SELECT pg_sleep(5); COMMIT`)
+	require.True(t, (<-ended).Landed)
+	require.Equal(t, built, s.onMain(`SELECT 'by_n'::regclass::oid`))
+}

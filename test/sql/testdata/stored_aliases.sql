@@ -92,3 +92,9 @@ SELECT indexrelid::regclass, 'by_id'::regclass, 'blue'::regproc, 'entry'::regtyp
 SELECT atttypid::regtype FROM pg_attribute WHERE attrelid = 'job'::regclass AND attnum > 0 ORDER BY attnum;
 ALTER TABLE job ADD note text DEFAULT 'none';
 ALTER TABLE job DROP home;
+
+-- A conversion to text has the branch's names.
+DELETE FROM registry WHERE id IN (2, 3);
+ALTER TABLE t RENAME TO u;
+ALTER TABLE registry ALTER named TYPE text;
+SELECT named FROM registry ORDER BY id;
