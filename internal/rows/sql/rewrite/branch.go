@@ -44,6 +44,7 @@ type Branch struct {
 	altering     bool   // the open transaction may have changed the schema
 
 	tempUsers    map[tempUser]*schema.Catalog // for which each was translated; see temporary_age.go
+	outdated     string                       // likewise
 	tempPrepared bool                         // a temporary table's index or partition key may run one of main's functions
 
 	space        *space // of catalog and searchPath
@@ -125,8 +126,13 @@ func (b *Branch) sign() {
 		maxBytes = 0
 	}
 	b.Token = b.rewriter.runtime.Token(b.lineage, b.generation, maxBytes)
-	if b.translations.encoded != "" {
-		b.Token += "\n" + b.translations.encoded
+	switch known := b.translations.encoded; {
+	case b.outdated != "" && known != "":
+		b.Token += "\n" + `{"outdated": ` + b.outdated + ", " + known[1:]
+	case b.outdated != "":
+		b.Token += "\n" + `{"outdated": ` + b.outdated + "}"
+	case known != "":
+		b.Token += "\n" + known
 	}
 	b.args, b.unsigned = b.lineage.Args(b.generation), false
 }
@@ -192,11 +198,11 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 		err = b.checkTempTriggers(scope)
 	}
 	b.mayReplicate = b.mayReplicate || err == nil && (statement.namesRole || statement.Opaque)
-	if err == nil && len(b.tempUsers) > 0 && !statement.schemaless {
-		err = b.checkTempUsers(sql, statement, scope.Temp)
+	if err == nil && (len(b.tempUsers) > 0 || b.outdated != "") && !statement.schemaless {
+		b.noteOutdated(statement, scope.Temp)
 	}
-	if err == nil && b.tempPrepared && len(scope.Temp) > 0 && statement.tempNeeds != "" && !scope.Describing {
-		err = b.checkTempIndexes(statement, scope)
+	if err == nil && (b.outdated != "" || b.tempPrepared) && statement.tempNeeds != "" && !scope.Describing {
+		err = b.checkTemporary(statement, scope)
 	}
 	b.tempPrepared = b.tempPrepared || err == nil && statement.prepares
 	switch {

@@ -130,6 +130,9 @@ func (t *Translation) relation(n *pg.Node) {
 	if !inline && relation.CTE == nil {
 		t.uses.token = true
 	}
+	if relation.Temp {
+		t.sought.noteUse(relation.Name.Name, "SELECT")
+	}
 	switch {
 	case relation.CTE != nil:
 	case r.Schemaname == "" && t.transitions.Query(r.Relname) != "":

@@ -22,8 +22,8 @@ type sought struct {
 	names []soughtName
 	// anything is set if the body reads the path in some other way, as to print a regclass.
 	anything bool
-	// The temporary relations that it puts rows in, and those from which it only removes them.
-	written, emptied []string
+	// The temporary relations that it reads, those that it puts rows in, and those from which it only removes them.
+	read, written, emptied []string
 
 	calls []*schema.Function
 	reads []*schema.View
@@ -57,11 +57,13 @@ func (s *sought) noteReached(calls []*schema.Function, reads ...*schema.View) {
 	}
 }
 
-// noteWrite takes a command on a temporary relation.
-func (s *sought) noteWrite(name, command string) {
+// noteUse takes a command on a temporary relation.
+func (s *sought) noteUse(name, command string) {
 	switch {
-	case s == nil, command == "TRUNCATE":
-	case command == "DELETE":
+	case s == nil:
+	case command == "SELECT":
+		s.read = append(s.read, name)
+	case command == "DELETE", command == "TRUNCATE":
 		s.emptied = append(s.emptied, name)
 	default:
 		s.written = append(s.written, name)
@@ -153,8 +155,15 @@ var plainName = regexp.MustCompile(`^[a-z_][a-z\d_]*$`)
 type temporaryNeeds struct {
 	Login   string     `json:"login,omitempty"`
 	Names   []hideable `json:"names,omitempty"`
+	Read    []string   `json:"read,omitempty"`
 	Written []string   `json:"written,omitempty"`
 	Emptied []string   `json:"emptied,omitempty"`
+}
+
+func (s *sought) usesTemporary() bool { return len(s.read)+len(s.written)+len(s.emptied) > 0 }
+
+func (s *sought) uses() temporaryNeeds {
+	return temporaryNeeds{Read: s.read, Written: s.written, Emptied: s.emptied}
 }
 
 type hideable struct {
@@ -166,18 +175,19 @@ type hideable struct {
 // needsOfTemporary returns that as JSON, or "", and a quick condition under which it surely holds.
 func (t *Translation) needsOfTemporary(temporary []string) (needs, quick string) {
 	s := t.sought
-	all, absent := temporaryNeeds{Login: t.User, Written: s.written, Emptied: s.emptied}, []string{}
+	all, absent := s.uses(), []string{}
+	all.Login = t.User
 	for _, m := range t.meanings(s, t.Path) {
 		if m.hides && len(m.Found) > 0 {
 			all.Names = append(all.Names, hideable{m.Name, m.Found[0], m.hidden(t.Path, temporary)})
 			absent = append(absent, fmt.Sprintf("pg_catalog.to_regclass(%s) IS NULL", schema.Literal("pg_temp."+schema.Quote(m.Name))))
 		}
 	}
-	if len(all.Names)+len(all.Written)+len(all.Emptied) == 0 {
+	if len(all.Names) == 0 && !s.usesTemporary() {
 		return "", ""
 	}
 	quick = "pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.=) 0"
-	if len(all.Written)+len(all.Emptied) == 0 && !slices.ContainsFunc(all.Names, func(n hideable) bool { return n.Hidden }) {
+	if !s.usesTemporary() && !slices.ContainsFunc(all.Names, func(n hideable) bool { return n.Hidden }) {
 		quick += " OR " + strings.Join(absent, " AND ")
 	}
 	return string(must(json.Marshal(all))), quick
@@ -224,11 +234,11 @@ func checkInPlace(f *schema.Function, statement *pg.Node, check string, isValue 
 	return true
 }
 
-// checkTempIndexes comes before a client's statement that writes temporary relations. A function's copy checks by itself.
-func (b *Branch) checkTempIndexes(statement *Statement, scope Scope) error {
+// checkTemporary comes before a client's statement that uses temporary relations. A function's copy checks by itself.
+func (b *Branch) checkTemporary(statement *Statement, scope Scope) error {
 	if len(scope.Ask(`SELECT CASE WHEN pg_catalog.set_config('tine.context', pg_catalog.split_part($1, E'\n', 1), true) IS NOT NULL
-		THEN tine_run.same_temporary($2) END`, b.Token, statement.tempNeeds)) == 0 { // the session has the server's own error
-		return unsupported("writing a temporary table whose index or partition key runs a function that main has changed")
+		THEN tine_run.same_temporary($2, nullif($3, '')::pg_catalog.jsonb) END`, b.Token, statement.tempNeeds, b.outdated)) == 0 { // the session has the server's own error
+		return unsupported("using a temporary relation whose definition is outdated")
 	}
 	return nil
 }

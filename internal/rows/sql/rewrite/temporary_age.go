@@ -1,13 +1,12 @@
 package rewrite
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/temporary"
-	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // A temporary view or trigger is translated once, and PostgreSQL keeps the result. That stays right
@@ -27,21 +26,24 @@ func (t *Translation) noteTempUser(user tempUser) {
 	t.branch.tempUsers[user], t.ties.session = t.Catalog, true
 }
 
-// checkTempUsers refuses a statement that may reach an outdated view or trigger.
-func (b *Branch) checkTempUsers(sql string, statement *Statement, temp []string) error {
+// noteOutdated lists the relations whose view or trigger is outdated, for tine_run.same_temporary. The token carries them to the functions' copies.
+func (b *Branch) noteOutdated(statement *Statement, temp []string) {
 	maps.DeleteFunc(b.tempUsers, func(user tempUser, _ *schema.Catalog) bool {
 		return !slices.Contains(temp, user.relation) && !slices.Contains(statement.CreatesTemp, user.relation)
 	})
+	var names []string
 	for user, made := range b.tempUsers {
-		writes := user.trigger != ""
-		if made == b.catalog || writes && !statement.Writes || parse(sql).GetDropStmt() != nil || !namesRelation(sql, user.relation) || temporary.Extends(b.catalog, made, writes) {
-			continue
+		if made != b.catalog && !temporary.Extends(b.catalog, made, user.trigger != "") {
+			names = append(names, user.relation)
 		}
-		return sqlstate.Hinted(unsupported("using a temporary view or trigger of %s after the schema has changed under it", user.relation), "Create it again.")
 	}
-	return nil
-}
-
-func namesRelation(sql, name string) bool {
-	return strings.Contains(sql, schema.Quote(name)) || slices.Contains(words.FindAllString(strings.ToLower(sql), -1), name)
+	outdated := ""
+	if names != nil {
+		slices.Sort(names)
+		outdated = string(must(json.Marshal(names)))
+	}
+	if outdated != b.outdated {
+		b.outdated = outdated
+		b.sign()
+	}
 }

@@ -177,15 +177,17 @@ func (t *Translation) finished(sql string) *Statement {
 	result.original, result.tempOIDs = sql, (len(result.CreatesTemp) > 0 || t.uses.code && t.space.keepsState.Load()) &&
 		(alias.MayMake.MatchString(sql) || len(t.space.names.spelled) > 0)
 	result.prepares = strings.Contains(result.SQL, "prepared_unchanged(") || t.uses.code && t.space.prepares.Load()
-	if s := t.sought; len(s.written)+len(s.emptied) > 0 {
-		result.tempNeeds = string(must(json.Marshal(temporaryNeeds{Written: s.written, Emptied: s.emptied})))
+	if t.sought.usesTemporary() {
+		result.tempNeeds = string(must(json.Marshal(t.sought.uses())))
 	}
 	result.namesRole = strings.Contains(strings.ToLower(sql), ReplicationRole)
 	result.Opaque = result.Opaque || t.uses.code && t.space.keepsState.Load()
 	result.Bakes, result.CodeClock = t.uses.code && t.space.bakes.Load(), t.uses.code && t.space.codeClock.Load()
-	result.Bakes = result.Bakes || result.Commits && t.space.keepsState.Load() // a text that it awaits may
 	result.CodeDay = t.uses.code && t.space.codeDay.Load()
 	result.ListsDatabases = t.uses.code && t.space.databases.Load()
+	if result.Commits && t.space.keepsState.Load() { // nothing is known of a text that it awaits
+		result.Bakes, result.ListsDatabases = true, true
+	}
 	if write := t.plan.Write; write != nil && write.Read.Key != nil {
 		result.Bulk = 0
 	}

@@ -44,7 +44,7 @@ func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 	case relation.Temp:
 		t.result.Writes, t.result.Retryable = true, true // it may have triggers
 		t.result.writesTemp = true
-		t.sought.noteWrite(relation.Name.Name, command)
+		t.sought.noteUse(relation.Name.Name, command)
 		point(r, relation.Name)
 		return relation
 	case relation.System:

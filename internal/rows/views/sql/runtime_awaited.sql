@@ -28,7 +28,7 @@ BEGIN
         translation := CASE WHEN tine_run.read_committed() THEN tine_run.collect(ticket) ELSE tine_run.latest(format('SELECT tine_run.collect(%L)', ticket)) END;
     END LOOP;
     IF length(known::text) > 65536 THEN -- each EXECUTE reads them all
-        known := '{"committed": ""}';
+        known := jsonb_strip_nulls(jsonb_build_object('outdated', known -> 'outdated', 'committed', ''));
     END IF;
     PERFORM set_config('tine.translations', (known || jsonb_build_object(source, translation))::text, false);
     RETURN translation;

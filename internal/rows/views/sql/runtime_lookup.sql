@@ -36,13 +36,17 @@ BEGIN
     RETURN true;
 END $$;
 
--- Fails unless temporary relations hide just the names that they did, and those that will be written may be.
-CREATE OR REPLACE FUNCTION tine_run.same_temporary(needs jsonb, path text DEFAULT current_setting('search_path')) RETURNS bool
+-- Fails unless temporary relations hide just the names that they did, and those that will be used may be.
+-- outdated are the relations whose view or trigger was made for an earlier schema. They come first among the translations, even as jsonb prints those.
+CREATE OR REPLACE FUNCTION tine_run.same_temporary(needs jsonb,
+    outdated jsonb DEFAULT CASE WHEN starts_with(tine_run.recall('tine.translations'), '{"outdated"') THEN tine_run.recall('tine.translations')::jsonb -> 'outdated' END,
+    path text DEFAULT current_setting('search_path')) RETURNS bool
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     n record;
     written regclass[];
     emptied regclass[];
+    stale name;
 BEGIN
     FOR n IN SELECT * FROM jsonb_to_recordset(needs -> 'names') AS given (name text, home text, hidden bool) LOOP
         IF coalesce(n.hidden, false) <> (to_regclass('pg_temp.' || quote_ident(n.name)) IS NOT NULL
@@ -51,6 +55,23 @@ BEGIN
                 HINT = 'Give the name its schema. Or, before that table comes or goes, run SET CONSTRAINTS ALL IMMEDIATE; or afterwards, make a temporary view or trigger again.';
         END IF;
     END LOOP;
+    IF outdated IS NOT NULL THEN -- a view passes a use on to what it reads, and a table a write to its partitions and referrers
+        WITH RECURSIVE used (id, writes) AS (
+            SELECT to_regclass('pg_temp.' || quote_ident(name))::oid, how <> 'read'
+            FROM unnest('{read,written,emptied}'::text[]) how, jsonb_array_elements_text(needs -> how) name
+            UNION
+            SELECT next, writes FROM used, LATERAL (
+                SELECT d.refobjid FROM pg_rewrite r JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = ('pg_rewrite'::regclass, r.oid, 'pg_class'::regclass) WHERE r.ev_class = id
+                UNION SELECT inhrelid FROM pg_inherits WHERE inhparent = id
+                UNION SELECT inhparent FROM pg_inherits WHERE inhrelid = id
+                UNION SELECT conrelid FROM pg_constraint WHERE confrelid = id AND (confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd'))) below (next))
+        SELECT relname INTO stale FROM used JOIN pg_class c ON c.oid = id
+        WHERE relnamespace = pg_my_temp_schema() AND outdated ? relname::text AND (writes OR relkind = 'v');
+        IF FOUND THEN
+            RAISE 'using a temporary view or trigger of % after the schema has changed under it is not supported in a branch', stale
+            USING ERRCODE = 'TN004', HINT = 'Create it again.';
+        END IF;
+    END IF;
     IF NOT needs ?| '{written,emptied}' OR NOT EXISTS (
         SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = 'tine_run.prepared_unchanged'::regproc) THEN
         RETURN true;

@@ -62,3 +62,14 @@ TABLE /* @refused */ by_built;
 SELECT *, total(), built(), last() FROM by_last, by_lone;
 DROP TABLE log;
 TABLE by_total;
+-- Nor does any route reach a temporary view or trigger that was made for an earlier schema.
+CREATE TEMP VIEW over_lone AS TABLE by_lone;
+CREATE OR REPLACE FUNCTION lone() RETURNS int8 LANGUAGE plpgsql AS 'BEGIN RETURN 5; END';
+CREATE FUNCTION peek() RETURNS int8 LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE by_lone); END';
+SELECT /* @refused */ peek();
+SELECT /* @refused */ in_a('by_' || 'lone');
+TABLE /* @refused */ over_lone;
+UPDATE /* @refused */ parent SET id = 6;
+SELECT count(*) AS by_lone FROM child;
+CREATE OR REPLACE TEMP VIEW by_lone AS SELECT lone();
+SELECT peek(), in_a('by_lone');
