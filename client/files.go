@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tinedb/tine/api"
-	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -88,39 +87,17 @@ func (f *Files) Download(ctx context.Context, path string, w io.Writer) error {
 
 func (f *Files) download(ctx context.Context, path string, w io.Writer) error {
 	reply, err := f.stat(ctx, path, rpc.BulkSize)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case reply.File.Mode.IsDir():
-		return filewire.ErrIsDir
-	case !reply.File.Mode.IsRegular():
-		return branch.ErrInvalid.Withf("not a regular file, and symbolic links are not followed")
-	case reply.Data != nil || reply.File.Size == 0:
+	}
+	if err := reply.File.Readable(); err != nil {
+		return err
+	}
+	if reply.Data != nil {
 		_, err = w.Write(reply.Data)
 		return err
 	}
-	keeping, stop := context.WithCancel(ctx)
-	defer stop()
-	go f.keep(keeping, reply.File)
-	for i, extent := range reply.File.Extents {
-		for off := int64(0); off < extent.Length; off += filewire.MaxWrite {
-			data, err := f.session.ReadExtent(ctx, reply.File, i, off, min(extent.Length-off, filewire.MaxWrite))
-			if err != nil {
-				return err
-			}
-			if _, err := w.Write(data); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// keep has a file's contents kept until ctx ends, even if it is replaced.
-func (f *Files) keep(ctx context.Context, file *filewire.File) {
-	for request := (filewire.TrackRequest{Files: []filewire.Tracked{{File: file}}}); ctx.Err() == nil; retry.Sleep(ctx, filewire.KeepTerm/4) {
-		_, _ = filewire.Call(ctx, f.session, filewire.TrackCall, request) // if it fails, a read may
-	}
+	return f.session.Copy(ctx, w, reply.File)
 }
 
 // Readlink returns the target of a symbolic link.

@@ -36,10 +36,12 @@ Id-mapped mounts need the kernel's support for FUSE, root, and a user namespace 
 shows, so `--owner` is a few lines (`mount/users.go`).
 
 What to store was the harder half. Storing the sandbox's number, as a mount by an ordinary user does, puts that number into the real tree at a merge, and makes two
-siblings that wrote the same file under different numbers conflict. So a new file takes its directory's owner. That let a sandbox with no
-file door make a set-user-id file of root's, which a merge would carry into the real tree. Such a mount therefore drops the set-id bits of files.
+siblings that wrote the same file under different numbers conflict. So a new file takes its directory's owner. A plain
+`chmod u+s` would then make a set-user-id file of root's, so such a mount drops the set-id bits of files. That prevents accidents, and is no wall:
+the branch's credentials can store any owner and mode by calling the file door.
 
 ## What was run
 
 bubblewrap, in `test/sandbox`, from the manual's own text. gVisor (`runsc` of 24 February 2026, no network), by hand: files, git, SQL by socket and by
-bridge, and S3. An earlier trial ran QEMU with virtio-fs over a local mount, and a fork had the guest's files; the manual's lines for it were not run.
+bridge, and S3. runc 1.1, by hand: files and SQL. QEMU 7.2 with virtio-fs, in software emulation, by hand: the guest's user read a private file and wrote another,
+which a fork then had, with its directory's owner.

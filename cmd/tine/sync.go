@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/checkout"
 	"github.com/tinedb/tine/internal/files/mount"
 )
 
@@ -42,15 +43,39 @@ func init() {
 	}
 	jsonFlag(release)
 
-	root.AddCommand(release, &cobra.Command{
+	root.AddCommand(release, syncCommand())
+}
+
+func syncCommand() *cobra.Command {
+	var state string
+	var options checkout.Options
+	cmd := &cobra.Command{
 		Use:   "sync DIR...",
-		Short: "Acknowledge all that has been written in mounts",
-		Args:  arguments(1, many),
-		RunE: func(_ *cobra.Command, dirs []string) (err error) {
+		Short: "Acknowledge all that has been written in mounts or checkouts",
+		Long: "Acknowledge all that has been written in mounts or checkouts. A checkout's changes go as one commit,\n" +
+			"which is refused if the branch has changed any of the same paths meanwhile.",
+		Args: arguments(1, many),
+		RunE: func(cmd *cobra.Command, dirs []string) (err error) {
+			if state != "" && len(dirs) > 1 {
+				return errors.New("--state goes with one directory")
+			}
 			for _, dir := range dirs {
-				err = errors.Join(err, mount.Sync(dir))
+				if place := (checkout.Place{Dir: dir, State: state}); state != "" || place.Exists() {
+					err = errors.Join(err, syncCheckout(cmd, place, options))
+				} else {
+					err = errors.Join(err, mount.Sync(dir))
+				}
 			}
 			return err
 		},
-	})
+	}
+	stateFlag(cmd, &state)
+	// --overwrite gains a way past a conflict; there is nothing to measure. It is off because another client's writes are lost. Turn it on once
+	// you have looked at them. See journal/checkouts.md.
+	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "for a checkout: replace what others have changed at the same paths")
+	// --in-parts gains any number of names, where one commit holds 100,000. It is off because others can see some of the changes without the rest.
+	// Turn it on when a sync is refused for its size. See journal/checkouts.md.
+	cmd.Flags().BoolVar(&options.InParts, "in-parts", false, "for a checkout: send several commits, if one cannot hold all the names")
+	jsonFlag(cmd)
+	return cmd
 }

@@ -117,7 +117,7 @@ func (n *node) openDoors() error {
 	n.serve("file", func() error { return files.Serve(fileSocket) })
 
 	objects := s3door.New(directory{n}, n.bucket, s3door.Config{Name: n.config.Bucket, Region: n.config.Region, Host: n.config.Advertise, Memory: n.config.MemoryBytes / 8, Pacer: pacer})
-	n.onStop(n.serveHTTP("S3", s3Socket, metric.HTTP("s3", s3Op, objects)))
+	n.onStop(n.serveHTTP("S3", s3Socket, filedoor.Web(files, metric.HTTP("s3", s3Op, objects))))
 	return nil
 }
 

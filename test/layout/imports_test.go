@@ -25,7 +25,7 @@ const (
 var layers = [][]string{
 	{"cmd"},
 	{"internal/csi"},
-	{"internal/dev", "internal/bench", "internal/ops/export", "internal/sandbox"},
+	{"internal/dev", "internal/bench", "internal/ops/export", "internal/sandbox", "internal/checkout"},
 	{"client"},
 	{"internal/node", "internal/standin"},
 	{"internal/ops"},

@@ -168,6 +168,18 @@ func TestADeadMachinesBranchesAreReleased(t *testing.T) {
 	require.Equal(t, "closed", committed(t, moved, "f"))
 }
 
+func TestAKeeperThatIsStoppedSendsItsChanges(t *testing.T) {
+	m, b := newMachine(t), shared.Fork(t, "main")
+	v := volume(t, tokenUnder(t, b.Name, "open"), attributes{"branch": b.Name})
+	require.NoError(t, m.publish(t, v))
+	require.NoError(t, os.WriteFile(v.TargetPath+"/tree/f", []byte("closed"), 0o644))
+	require.NoError(t, m.keeper.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, m.keeper.Wait())
+	require.Equal(t, "closed", committed(t, b, "f"))
+	require.NoError(t, filesOf(b).Remove(t.Context(), "f"), "the branch has been given up")
+	require.Equal(t, codes.Unavailable, status.Code(m.publish(t, v)))
+}
+
 // provisioned is the driver with just enough of a controller for csi-sanity, which publishes only volumes that it has created.
 type provisioned struct {
 	*csi.Driver

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -29,6 +30,7 @@ type Client struct {
 	// Dial opens the connection. It may be replaced before the first use.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 
+	carry    carrier // nil for a connection of frames
 	addr     string
 	security Security
 	ctx      context.Context
@@ -36,6 +38,9 @@ type Client struct {
 	current  atomic.Pointer[session]
 	breaks   atomic.Uint64
 }
+
+// carrier is another way to make a call. It takes the body.
+type carrier func(ctx context.Context, name string, body *buffer) (*buffer, error)
 
 // session is one attempt to connect, and the calls made on that connection.
 type session struct {
@@ -56,10 +61,13 @@ type outcome struct {
 
 var outcomes = sync.Pool{New: func() any { return make(chan outcome, 1) }}
 
-// NewClient returns a client of the server at addr.
+// NewClient returns a client of the server at addr, which is a host and port, or else the URL under which it serves calls over HTTP.
 func NewClient(addr string, security Security) *Client {
 	c := &Client{Dial: socket.Dial, addr: addr, security: security}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	if strings.Contains(addr, "://") {
+		c.carry = c.byPost()
+	}
 	return c
 }
 
@@ -197,6 +205,9 @@ func (s *session) take(id uint64) chan outcome {
 }
 
 func (c *Client) call(ctx context.Context, name string, body *buffer) (*buffer, error) {
+	if c.carry != nil {
+		return c.carry(ctx, name, body)
+	}
 	s := c.begin()
 	select {
 	case <-s.dialed:

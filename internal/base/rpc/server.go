@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -44,7 +45,7 @@ type Server struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	bytes    atomic.Int64
-	arriving sync.Map // *caller → when its call, which is not small, began to arrive
+	arriving sync.Map // a sender → when its call, which is not small, began to arrive
 	calls    sync.Map // name → callHandler
 	notices  sync.Map // name → *noticeHandler
 }
@@ -119,9 +120,9 @@ func (s *Server) ServeConn(raw net.Conn) {
 
 func (c *caller) readRequests() error {
 	for {
-		f, err := c.wire.receive(c.reserve)
+		f, err := c.wire.receive(c.makeRoom)
 		if len(f.body) > smallCall {
-			c.arriving.Delete(c)
+			c.arriving.Delete(c.raw)
 		}
 		if err != nil {
 			if f.kind == kindCall {
@@ -158,33 +159,39 @@ func (c *caller) notify(f frame) {
 	c.inRun, c.wire.runEnd = handler, handler.end
 }
 
-func (c *caller) reserve(size int) bool {
+func (c *caller) makeRoom(size int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	room := len(c.running) < maxCalls && (size <= smallCall || c.bytes.Load() < c.MaxBytes)
-	if room {
-		c.bytes.Add(int64(size))
+	return len(c.running) < maxCalls && c.reserve(c.raw, size)
+}
+
+// reserve takes room for a call that is about to arrive. Its sender is closed if it stalls while others are refused.
+func (s *Server) reserve(sender io.Closer, size int) bool {
+	if size > smallCall && s.bytes.Load() >= s.MaxBytes {
+		s.dropStalled()
+		return false
 	}
-	if room && size > smallCall {
-		c.arriving.Store(c, time.Now())
-	} else if !room {
-		c.dropStalled()
+	s.bytes.Add(int64(size))
+	if size > smallCall {
+		s.arriving.Store(sender, time.Now())
 	}
-	return room
+	return true
 }
 
 func (s *Server) dropStalled() {
-	for c, since := range s.arriving.Range {
+	for sender, since := range s.arriving.Range {
 		if time.Since(since.(time.Time)) > stalledAfter {
-			s.arriving.Delete(c)
-			_ = c.(*caller).raw.Close()
+			s.arriving.Delete(sender)
+			_ = sender.(io.Closer).Close()
 		}
 	}
 }
 
+var errCrowded = branch.ErrBusy.Withf("too many calls in progress; try again")
+
 func (c *caller) admit(f frame) {
 	if f.held == nil {
-		c.refuse(f.id, branch.ErrBusy.Withf("too many calls in progress; try again"))
+		c.refuse(f.id, errCrowded)
 		return
 	}
 	req := request{frame: f}
@@ -212,7 +219,7 @@ func (c *caller) worker(req request) {
 }
 
 func (c *caller) answer(req request) {
-	body, err := c.invoke(req)
+	body, err := c.invoke(req.ctx, req.name, req.held)
 	c.mu.Lock()
 	if cancel := c.running[req.id]; cancel != nil {
 		cancel()
@@ -232,25 +239,41 @@ func (c *caller) answer(req request) {
 	}
 }
 
-func (c *caller) invoke(req request) (*buffer, error) {
-	fn, ok := c.calls.Load(req.name)
+func (s *Server) invoke(ctx context.Context, name string, request *buffer) (*buffer, error) {
+	fn, ok := s.calls.Load(name)
 	if !ok {
-		return nil, branch.ErrUnavailable.Withf("%s is not served here; the server may be starting", req.name)
+		return nil, branch.ErrUnavailable.Withf("%s is not served here; the server may be starting", name)
 	}
-	handle := func() (*buffer, error) { return fn.(callHandler)(req.ctx, req.held) }
-	if c.Observe == nil {
+	handle := func() (*buffer, error) { return fn.(callHandler)(ctx, request) }
+	if s.Observe == nil {
 		return mishap.Value(handle)
 	}
 	began := time.Now()
 	body, err := mishap.Value(handle)
-	c.Observe(req.name, began, err)
+	s.Observe(name, began, err)
 	return body, err
 }
 
+// Direct returns a client in the server's own process. It makes calls, and sends no notices.
+func (s *Server) Direct() *Client {
+	return &Client{carry: func(ctx context.Context, name string, body *buffer) (*buffer, error) {
+		reply, err := s.invoke(ctx, name, body)
+		if err != nil {
+			return nil, failureOf(err)
+		}
+		return reply, nil
+	}}
+}
+
 func (c *caller) refuse(id uint64, err error) {
+	_ = c.wire.send(frame{kind: kindError, id: id, body: codec.Marshal(failureOf(err))})
+}
+
+// failureOf is what a caller is told of an error.
+func failureOf(err error) *branch.Error {
 	failure := branch.AsError(err)
 	if failure.Code == branch.ErrInternal.Code && (errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)) {
-		failure = branch.ErrUnavailable.Withf("%v", err)
+		return branch.ErrUnavailable.Withf("%v", err)
 	}
-	_ = c.wire.send(frame{kind: kindError, id: id, body: codec.Marshal(failure)})
+	return failure
 }

@@ -73,12 +73,26 @@ func (f *fuzzer) fill(v reflect.Value) {
 	}
 }
 
+// expectTruly makes most expectations hold, as a client's do. A random one would refuse nearly every commit.
+func (f *fuzzer) expectTruly(all []filewire.Expected) {
+	for i := range all {
+		if f.IntN(8) == 0 {
+			continue
+		}
+		path := pick(f, "", "a", "b", "a/a")
+		now, err := f.stat(f.t.Context(), f.access, &filewire.StatRequest{Path: path})
+		require.NoError(f.t, err)
+		all[i] = filewire.Expected{Path: path, Version: now.File.Version()}
+	}
+}
+
 // try makes one call as the server would, and reports whether it succeeded.
 func try[Body, Reply any](f *fuzzer, call func(context.Context, branch.Access, *Body) (*Reply, error)) bool {
 	var sent, received Body
 	f.fill(reflect.ValueOf(&sent).Elem())
 	if apply, ok := any(&sent).(*filewire.ApplyRequest); ok {
 		apply.ID = [16]byte{byte(f.Uint32()), byte(f.Uint32()), byte(f.Uint32()), 1}
+		f.expectTruly(apply.Expect)
 	}
 	message := codec.Marshal(&sent)
 	if f.IntN(4) == 0 {

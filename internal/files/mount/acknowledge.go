@@ -23,7 +23,7 @@ const (
 	maxAnswer = 8 << 10
 )
 
-var errNotMounted = errors.New("not in a mounted branch")
+var errNotMounted = errors.New("not in a mounted branch, nor the root of a checkout")
 
 // Sync returns once the branch that is mounted on dir, or above it, has all that programs have written there.
 // It fails if a write has been dropped since the last Sync.

@@ -57,6 +57,9 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, request *filewire.A
 				return err
 			}
 		}
+		if err := expect(txn, request.Expect); err != nil {
+			return err
+		}
 		w := &writer{txn: txn, stored: stored, changed: map[string]bool{}}
 		w.compact = func(extents []blob.Extent) ([]blob.Extent, error) { return t.blobs.Compact(ctx, view.Branch, extents) }
 		if len(ops) == 0 || txn.Get(index.Files, writtenKey).Stamp.Branch != view.Branch {

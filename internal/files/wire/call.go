@@ -20,6 +20,7 @@ const (
 	RunsCall    rpc.Method[Request[ReadRequest], []Range]         = "file/1/runs" // the parts of the whole extent that are not holes
 	ApplyCall   rpc.Method[Request[ApplyRequest], ApplyReply]     = "file/1/apply"
 	StoreCall   rpc.Method[Request[[]byte], File]                 = "file/1/store" // for Write.Stored
+	PackCall    rpc.Method[Request[[][]byte], []*File]            = "file/1/pack"  // StoreCall for many pieces
 	TrackCall   rpc.Method[Request[TrackRequest], []Tracked]      = "file/1/track"
 	AcquireCall rpc.Method[Request[LeaseRequest], AcquireReply]   = "file/1/acquire"
 	ReleaseCall rpc.Method[Request[LeaseRequest], None]           = "file/1/release"
@@ -88,13 +89,14 @@ type ReadRequest struct {
 // ApplyRequest commits all of Ops or none, at most once for an ID. With no Ops
 // it only uses up the ID.
 type ApplyRequest struct {
-	ID     [16]byte `cbor:"1,keyasint"`
-	Holder uint64   `cbor:"2,keyasint,omitempty"` // a mount, which needs no recall and wants Changes
-	Ops    []Op     `cbor:"3,keyasint,omitempty"`
-	Claims []Claim  `cbor:"4,keyasint,omitempty"` // that must all still stand
-	Absent []string `cbor:"5,keyasint,omitempty"` // paths that must all be free beforehand
-	Owner  Owner    `cbor:"20,keyasint,omitempty"`
-	Number int64    `cbor:"21,keyasint,omitempty"` // of the commit, among its Owner's
+	ID     [16]byte   `cbor:"1,keyasint"`
+	Holder uint64     `cbor:"2,keyasint,omitempty"` // a mount, which needs no recall and wants Changes
+	Ops    []Op       `cbor:"3,keyasint,omitempty"`
+	Claims []Claim    `cbor:"4,keyasint,omitempty"`  // that must all still stand
+	Absent []string   `cbor:"5,keyasint,omitempty"`  // paths that must all be free beforehand
+	Expect []Expected `cbor:"30,keyasint,omitempty"` // fails with ErrStale unless all of it holds beforehand
+	Owner  Owner      `cbor:"20,keyasint,omitempty"`
+	Number int64      `cbor:"21,keyasint,omitempty"` // of the commit, among its Owner's
 }
 
 // ApplyReply tells a mount how to bring its cache up to date.
@@ -173,6 +175,10 @@ func carries(body any) (n int64) {
 		}
 	case *ReadRequest:
 		n = body.Length
+	case *[][]byte:
+		for _, piece := range *body {
+			n += int64(len(piece))
+		}
 	case *[]byte:
 		n = int64(len(*body))
 	}

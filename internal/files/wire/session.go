@@ -114,7 +114,7 @@ func (s Session) Apply(ctx context.Context, request ApplyRequest) (*ApplyReply, 
 		return reply, refusal
 	}
 	// The lost attempt may be waiting in a paused node, to succeed later. Use up its ID.
-	request.Ops, request.Claims, request.Absent = nil, nil, nil
+	request.Ops, request.Claims, request.Absent, request.Expect = nil, nil, nil, nil
 	reply, lost, err := call(ctx, s, ApplyCall, request)
 	switch {
 	case errors.Is(err, branch.ErrDiscarded) || errors.Is(err, ErrDisowned):

@@ -5,9 +5,10 @@ with tine.Client().fork(count=16, ttl=600) as group:
         branch.run(["make", "test"])
 """
 
-from ._async import AsyncBranch, AsyncClient, AsyncGroup, AsyncQueue
+from ._async import AsyncBranch, AsyncClient, AsyncFiles, AsyncGroup, AsyncQueue
 from ._client import Branch, Client, Group
 from ._errors import Busy, Denied, Discarded, Exists, Incomplete, Invalid, NotFound, Overtaken, Owned, TineError, Unavailable
+from ._files import Entry, Files
 from ._queue import Landing, Queue
 from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, LogEntry, Loss, MergeResult, Token
 
@@ -15,6 +16,7 @@ __all__ = [
     "Access",
     "AsyncBranch",
     "AsyncClient",
+    "AsyncFiles",
     "AsyncGroup",
     "AsyncQueue",
     "Branch",
@@ -27,8 +29,10 @@ __all__ = [
     "Denied",
     "Diff",
     "Discarded",
+    "Entry",
     "Exclusion",
     "Exists",
+    "Files",
     "Group",
     "Incomplete",
     "Invalid",

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any, Generic, ParamSpec, Self, TypeVar
 
 from ._client import Branch, Client, Duration, Group, Owner, _mount_flags
+from ._files import Entry, Files, TreePath
 from ._queue import Landing, Queue
 from ._types import BranchInfo, Choice, Diff, Exclusion, Json, LogEntry, Loss, MergeResult, Token
 
@@ -177,12 +178,36 @@ class AsyncClient:
         return await _call(self._client.status)
 
 
+class AsyncFiles:
+    """As `Files`."""
+
+    def __init__(self, files: Files) -> None:
+        self._files = files
+
+    @classmethod
+    def from_env(cls) -> Self:
+        return cls(Files.from_env())
+
+    async def read(self, path: TreePath) -> bytes:
+        return await _call(self._files.read, path)
+
+    async def write(self, path: TreePath, data: bytes | str, *, mode: int | None = None) -> None:
+        await _call(self._files.write, path, data, mode=mode)
+
+    async def remove(self, path: TreePath) -> None:
+        await _call(self._files.remove, path)
+
+    async def list(self, path: TreePath = "") -> builtins.list[Entry]:
+        return await _call(self._files.list, path)
+
+
 class AsyncBranch:
     """As `Branch`."""
 
     def __init__(self, branch: Branch) -> None:
         self._branch = branch
         self.name, self.info, self.access = branch.name, branch.info, branch.access
+        self.files = AsyncFiles(branch.files)
 
     def __repr__(self) -> str:
         return f"<AsyncBranch {self.name}>"

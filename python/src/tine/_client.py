@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from ._errors import TineError
+from ._files import Files
 from ._transport import Transport
 from ._types import Access, BranchInfo, Change, Choice, Diff, Exclusion, Json, LogEntry, Loss, MergeResult, Token, decode
 
@@ -65,6 +66,7 @@ class Client:
             raise ValueError("no cluster given: set TINE_URL and TINE_TOKEN ('tine dev --dir DIR' writes both to DIR/env)")
         self._transport = Transport(url, token, retry_for, tls)
         self._program = program
+        self._retry_for, self._tls = retry_for, tls
         self._admin = {"TINE_URL": url, "TINE_TOKEN": token}
 
     def __enter__(self) -> Self:
@@ -171,7 +173,7 @@ class Client:
 
 
 class Branch:
-    """One branch. `access` opens it with stock clients. A `with` block discards it at its end."""
+    """One branch. `access` opens it with stock clients, and `files` is its tree. A `with` block discards it at its end."""
 
     def __init__(self, client: Client, fork: Json, doors: Json) -> None:
         self._client = client
@@ -179,6 +181,8 @@ class Branch:
         self.name = self.info.name
         nearest = {kind: [first, *(door for door in doors[kind] if door != first)] for kind, first in fork.get("nearest", {}).items()}
         self.access = decode(Access, doors | nearest | fork["credentials"], branch=self.name)
+        urls = [f"{'https' if self.access.tls else 'http'}://{door}" for door in self.access.s3]
+        self.files = Files(urls, self.access.user, self.access.secret, retry_for=client._retry_for, tls=client._tls)
 
     def __repr__(self) -> str:
         return f"<Branch {self.name}>"

@@ -1,0 +1,104 @@
+package checkout
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// A pack is at most filewire.MaxWrite bytes in maxPieces pieces, and packsAtOnce are on their way.
+const maxPieces, packsAtOnce = 2000, 4
+
+// uploads are files' bytes that the branch has stored and does not show yet, by path.
+// Nobody sees them until a commit points into them, so their size does not bound the commit's.
+type uploads map[string][]filewire.Write
+
+// upload stores the bytes of those changes that need it, and notes what it read in Local.
+func (c *Checkout) upload(ctx context.Context, paths []string, done uploads) error {
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(packsAtOnce)
+	p := &packer{ctx: running, session: c.session, group: group, done: done}
+	for _, path := range paths {
+		if !c.needsBytes(path) || !p.begin(path) {
+			continue
+		}
+		now := c.Local[path]
+		read, err := c.readLocal(path, p)
+		if err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+		now.Content = read // if that is news, the stamp is old, and the next scan reads the file again
+		c.Local[path] = now
+	}
+	p.send()
+	return group.Wait()
+}
+
+// packer cuts files into pieces, and sends many files' pieces in one call.
+type packer struct {
+	ctx     context.Context
+	session filewire.Session
+	group   *errgroup.Group
+
+	at     piece // where the next byte belongs
+	pieces []piece
+	data   [][]byte // of each of those
+	size   int
+
+	mu   sync.Mutex
+	done uploads
+}
+
+type piece struct {
+	path   string
+	offset int64
+}
+
+// begin makes later writes those of a file, unless it has been sent.
+func (p *packer) begin(path string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if _, sent := p.done[path]; sent {
+		return false
+	}
+	p.at, p.done[path] = piece{path: path}, nil
+	return true
+}
+
+func (p *packer) Write(data []byte) (int, error) {
+	if p.size+len(data) > filewire.MaxWrite || len(p.pieces) == maxPieces {
+		p.send()
+	}
+	if len(p.pieces) == 0 || p.at.offset == 0 {
+		p.pieces, p.data = append(p.pieces, p.at), append(p.data, nil)
+	}
+	last := len(p.data) - 1
+	p.data[last] = append(p.data[last], data...)
+	p.size, p.at.offset = p.size+len(data), p.at.offset+int64(len(data))
+	return len(data), p.ctx.Err()
+}
+
+func (p *packer) send() {
+	pieces, data := p.pieces, p.data
+	if len(pieces) == 0 {
+		return
+	}
+	p.pieces, p.data, p.size = nil, nil, 0
+	p.group.Go(func() error {
+		stored, err := filewire.Call(p.ctx, p.session, filewire.PackCall, data)
+		if err != nil {
+			return fmt.Errorf("sending %q: %w", pieces[0].path, err)
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for i, at := range pieces {
+			p.done[at.path] = append(p.done[at.path], filewire.Write{Offset: at.offset, Stored: (*stored)[i]})
+		}
+		return nil
+	})
+}
