@@ -32,7 +32,7 @@ names that change on every run would never be found again. Its translation carri
 A temporary table's index that runs one of main's functions had a guard of words too. A copy now notes the temporary tables that it writes, and checks their indexes on entry.
 
 So had a temporary view or trigger that the fork's own schema change has outdated: read by a function, it still ran the function that the fork had replaced. The session now
-sends those relations' names with its token, and the same check follows views, partitions and cascades to them.
+sends those relations' names with its token, and the same check follows views, partitions and cascades to them. One that a block or function makes is noted for each session that runs code of that schema.
 
 The check adds about 0.3 µs to a call that takes 2, and about 1 µs once the backend has a temporary schema (500,000 calls, two runs and one, on a busy machine).
 

@@ -198,7 +198,7 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 		err = b.checkTempTriggers(scope)
 	}
 	b.mayReplicate = b.mayReplicate || err == nil && (statement.namesRole || statement.Opaque)
-	if err == nil && (len(b.tempUsers) > 0 || b.outdated != "") && !statement.schemaless {
+	if err == nil && (len(b.tempUsers) > 0 || b.outdated != "" || statement.RunsCode) && !statement.schemaless {
 		b.noteOutdated(statement, scope.Temp)
 	}
 	if err == nil && (b.outdated != "" || b.tempPrepared) && statement.tempNeeds != "" && !scope.Describing {

@@ -101,6 +101,7 @@ type space struct {
 	dropped    atomic.Bool
 	evicted    atomic.Bool
 	notes      sync.Map
+	tempUsers  sync.Map // each tempUser that code copied here can make
 	sought     sync.Map // by each function; see soughtBy
 }
 

@@ -24,6 +24,7 @@ type sought struct {
 	anything bool
 	// The temporary relations that it reads, those that it puts rows in, and those from which it only removes them.
 	read, written, emptied []string
+	made                   []string // those whose view or trigger it has defined so far, which are then up to date
 
 	calls []*schema.Function
 	reads []*schema.View
@@ -60,7 +61,9 @@ func (s *sought) noteReached(calls []*schema.Function, reads ...*schema.View) {
 // noteUse takes a command on a temporary relation.
 func (s *sought) noteUse(name, command string) {
 	switch {
-	case s == nil:
+	case s == nil, command == "SELECT" && slices.Contains(s.made, name):
+	case command == "CREATE":
+		s.made = append(s.made, name)
 	case command == "SELECT":
 		s.read = append(s.read, name)
 	case command == "DELETE", command == "TRUNCATE":

@@ -73,3 +73,8 @@ UPDATE /* @refused */ parent SET id = 6;
 SELECT count(*) AS by_lone FROM child;
 CREATE OR REPLACE TEMP VIEW by_lone AS SELECT lone();
 SELECT peek(), in_a('by_lone');
+CREATE FUNCTION remade() RETURNS int8 LANGUAGE plpgsql AS 'BEGIN CREATE OR REPLACE TEMP VIEW made AS SELECT lone(); RETURN (TABLE made); END';
+SELECT remade();
+CREATE OR REPLACE FUNCTION lone() RETURNS int8 LANGUAGE plpgsql AS 'BEGIN RETURN 6; END';
+TABLE /* @refused */ made;
+SELECT remade();
