@@ -30,6 +30,12 @@ Where main keeps its row, only an origin is stored. The user's table is not writ
   key's whole past, which [ancestry by key](ancestry-by-key.md) has. Until then, nothing gives way unless one instant holds all that the sides share. Opposite choices always leave two.
 - **A choice can be withheld from a branch that had excluded the version that it kept.** The branch would count as having seen the choice, and could overwrite it. So it lands there, like any later write.
 
+## Choices that are not between two versions
+
+Theirs can also settle a unique or foreign key, a double rename or the shape of the tree. It then keeps out a row or file that the target never wrote. The receipt covered that all the same, so the
+target's own later row at that key replaced the source's with no conflict. Writing this choice as a version would be wrong: a fork that kept one of main's orders out of a refresh would delete it from main
+by landing. So such a key counts as excluded. Rows are named one by one if there are at most 256 and their key is of integers, text or UUIDs. Otherwise it goes for all that the merge brought of that table.
+
 ## What is left
 
 That coarse test is blind in one case: main has written between the two choices, *and* a later merge between the two sides has excluded that very key, which gives them one base again. The next edit then replaces
@@ -37,4 +43,5 @@ a value that its branch had seen and rejected, without a conflict. This was reas
 
 ## Tests
 
-`B-opposite-choices-never-meet-and-a-later-edit-overwrites-mains` and `D-a-choice-conflicts-with-work-that-was-built-on-what-it-kept`, in `test/bugs/merges`. `TestRandomTrees`, `TestRandomSchemaHistories` and the promise check have the rule.
+`B-opposite-choices-never-meet-and-a-later-edit-overwrites-mains` and `D-a-choice-conflicts-with-work-that-was-built-on-what-it-kept`, in `test/bugs/merges`. So is `B-a-file-that-a-choice-kept-out-is-overwritten`. `test/sql/merge_chosen_test.go` has the ways of storing a row.
+`TestRandomTrees`, `TestRandomSchemaHistories` and the promise check have the rule.

@@ -58,6 +58,31 @@ func TestAHostKnowsWhereMainsRowsCameFrom(t *testing.T) {
 	author.requireRows("notes", "(1,won) (2,main) (3,main)")
 }
 
+// Where main keeps its row, a choice leaves an origin and no history.
+func TestAHostKnowsMainsChoices(t *testing.T) {
+	main := newSite(t, shared, notes)
+	prepared := main.fork("host1")
+	prepared.exec(`UPDATE notes SET v = 'prepared' WHERE k = 1`)
+	child := prepared.fork("host2")
+	main.exec(`UPDATE notes SET v = 'kept' WHERE k = 1`)
+	bystander := main.fork("host1")
+	conflicts := func(source, target *site, choices ...api.Choice) []api.Conflict {
+		reply, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: source.Name, Into: target.Name, Choices: choices})
+		require.NoError(t, err)
+		return reply.Conflicts
+	}
+	for _, pair := range [][2]*site{{main, child}, {prepared, main}} {
+		require.Empty(t, conflicts(pair[0], pair[1], api.Choice{Conflict: conflicts(pair[0], pair[1])[0].ID, Take: "theirs"}))
+	}
+	require.Len(t, conflicts(main, child), 1)
+	require.Len(t, conflicts(child, main), 1)
+
+	bystander.exec(`UPDATE notes SET v = 'edited' WHERE k = 1`)
+	main.land(bystander)
+	bystander.land(main)
+	main.requireRows("notes", "(1,edited) (2,main) (3,main)")
+}
+
 func TestAWinnersSchemaIsTriedOnAnyHost(t *testing.T) {
 	t.Parallel()
 	for _, host := range []string{"host1", "host2"} {

@@ -87,6 +87,22 @@ func (s Space) weigh(ctx context.Context, plan *branch.Merge, ours, theirs index
 	return false, !same, err
 }
 
+// keptOut names the files that were to land, until theirs left them out for the sake of a rename or the tree's shape. Nobody chose
+// what the target has at such a path over them, so there is nothing to write. It has not seen them, as after an exclusion.
+func (j *joiner) keptOut(offered map[string]index.Record) (names []branch.Exclusion) {
+	for _, key := range slices.Sorted(maps.Keys(offered)) {
+		entry, name := offered[key].Entry, j.space.name(key)
+		// A directory's name would stand for all that is in it.
+		if _, lands := j.landing[key]; !lands && j.plan.Undo == nil && entry != nil && !isDir(entry) {
+			names = append(names, branch.Exclusion{Store: j.space.store, Name: name})
+		}
+	}
+	if len(names) > maxNames {
+		return []branch.Exclusion{{Store: j.space.store}}
+	}
+	return names
+}
+
 // landChoices runs once all else has landed. A choice stands unless a join or the tree's shape has decided its key otherwise.
 func (s Space) landChoices(txn index.Txn, landed []index.Record, kept, taken map[string]index.Record) {
 	restate := func(r index.Record) { txn.Land(s.id, r.Key, txn.Get(s.id, r.Key).Entry, r.Origin, r.Choices...) }

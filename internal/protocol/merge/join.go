@@ -108,6 +108,7 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, 
 	}
 	*o = outcome{Staging: branch.Staging{Joined: j.joined[:min(len(j.joined), branch.MaxConflicts)]}, made: j.made, unchanged: o.unchanged, undoing: o.undoing}
 	if space.id == index.Files {
+		offered := maps.Clone(j.landing)
 		if err := j.traceRenames(ctx, news); err != nil {
 			return err
 		}
@@ -117,6 +118,7 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, 
 		if o.misfits, err = j.reshape(ctx); err != nil {
 			return err
 		}
+		o.Omitted.Names = j.keptOut(offered)
 	}
 	for _, key := range slices.Sorted(maps.Keys(j.conflicts)) {
 		o.Conflicts = append(o.Conflicts, j.conflicts[key])

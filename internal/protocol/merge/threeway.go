@@ -175,7 +175,7 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 	if err := m.settle(ctx, txn, plan, space, news, &staging); err != nil {
 		return staging, err
 	}
-	staging.Omitted.Names = space.partlyLanded(txn, omitted, staging)
+	staging.Omitted.Names = append(staging.Omitted.Names, space.partlyLanded(txn, omitted, staging)...)
 	staging.overwritten = space.overwritten(txn, plan, staging)
 	misshapen, err := m.land(ctx, txn, plan, space, &staging)
 	for _, conflict := range misshapen {

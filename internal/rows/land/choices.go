@@ -46,6 +46,9 @@ func (l *landing) AllLanded() bool { return l.declined == nil && !l.since }
 // checkResult reports the rows that would break a constraint, or that choices would tear from their other halves.
 func (st *staging) checkResult(ctx context.Context) error {
 	contested := len(st.Conflicts)
+	for _, l := range st.landings {
+		l.chosen.settled = len(l.Skipped)
+	}
 	for again := true; again; {
 		st.Conflicts, again = st.Conflicts[:contested], false
 		if err := st.checkConstraints(ctx); err != nil {

@@ -51,6 +51,7 @@ type chosen struct {
 	yield   bool            // they can give way, since the merge has one base
 	offered bool            // the source may have choices
 	marks   map[string]mark // by key
+	settled int             // how many of Skipped both sides had changed; see keptOut
 	idle    []string        // the keys at which ours is a choice that changes nothing
 }
 
@@ -87,6 +88,15 @@ func (l *landing) MayOfferChoices() bool {
 
 // Staying returns the keys of ours that do not land.
 func (l *landing) Staying() []string { return slices.Concat(l.Skipped, l.chosen.idle) }
+
+// keptOut returns the keys that theirs has left out for a constraint's sake. Nobody chose the target's row at such a key over
+// the source's, so there is nothing to write. The target has not seen the source's, as after an exclusion.
+func (l *landing) keptOut() []string {
+	if len(l.Theirs.Key) == 0 || l.Undo != nil {
+		return nil
+	}
+	return l.Skipped[l.chosen.settled:]
+}
 
 // Whole returns the landing with every key of ours, as the source has it.
 func (l *landing) Whole() *landing {

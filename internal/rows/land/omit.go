@@ -179,8 +179,10 @@ func (st *staging) omissions() branch.Omission {
 		switch {
 		case i < 0 && len(st.choices) > 0 && !st.idle[table.Serial()], i >= 0 && st.landings[i].Declined:
 			all.Tables = append(all.Tables, table.Serial())
-		case i >= 0 && st.landings[i].joins.partial != nil:
-			all.Tables, all.Partial = append(all.Tables, table.Serial()), append(all.Partial, st.landings[i].nameKeys(st.landings[i].joins.partial)...)
+		case i >= 0:
+			if keys := slices.Concat(st.landings[i].joins.partial, st.landings[i].keptOut()); keys != nil {
+				all.Tables, all.Partial = append(all.Tables, table.Serial()), append(all.Partial, st.landings[i].nameKeys(keys)...)
+			}
 		}
 	}
 	all.Mixed, all.Overwritten = st.omitted.Mixed, st.overwritten()
