@@ -28,6 +28,8 @@
 // the copy too. So one write can arrive by two routes, and the loser of a choice does not stand in the way of the winner's
 // next edit. But two branches that chose differently have each seen what the other rejected, and meet in a conflict.
 //
+// Two files with equal contents are settled in the same way, as a choice of the target's.
+//
 // A join is the target's write over both pasts, too. Its base must be a version that both sides have, and that has all which they
 // share. Then the source's difference from it is exactly the changes that the target lacks. That is judged for each key,
 // so the base can come from any cut that is kept, and nothing that happened to another key can refuse it.

@@ -1,10 +1,6 @@
 package ancestry
 
-import (
-	"slices"
-
-	"github.com/tinedb/tine/internal/branch"
-)
+import "slices"
 
 // Verdict is what a merge does to a key unless it is told otherwise.
 type Verdict int
@@ -55,8 +51,7 @@ func (m Merge) Verdict() Verdict {
 }
 
 func (m Merge) copyOf(kept Version, chosen bool, past Past) Record {
-	copies := kept.line(chosen)
-	return Record{Past: past, Copies: copies[:min(len(copies), branch.MaxChoices)], After: m.After}
+	return Record{Past: past, Copies: kept.copied(chosen), After: m.After}
 }
 
 // Landed is for the verdict Land. If the target's version was a choice, the new one stands by it.
@@ -80,6 +75,14 @@ func (m Merge) Ours() Record {
 // Theirs is for a choice of the target's. It rejects only what was offered, so what Since leaves out can still come.
 func (m Merge) Theirs() Record {
 	return m.copyOf(m.Target, true, m.Joined().Past)
+}
+
+// Equal is for two sides that have made the same change, where that is no conflict: in files and objects, but not in rows.
+// It is a choice of theirs, but for a revert, which must not undo what the source wants too.
+func (m Merge) Equal() Record {
+	record := m.Theirs()
+	record.Copies[0].Again = true
+	return record
 }
 
 // Base returns the first of some versions from which the two sides can be joined, or -1.
@@ -107,7 +110,21 @@ type Revert struct {
 }
 
 // Conflicts reports whether the key has changed since the merge.
-func (r Revert) Conflicts() bool { return !r.Merged.Past.Has(r.Now) }
+func (r Revert) Conflicts() bool {
+	later := r.Now.Past
+	for _, c := range r.Now.Copies {
+		if c.Again && !r.Merged.Past.Holds(later) {
+			return true
+		}
+		later = c.Past
+	}
+	return !r.Merged.Past.Has(r.Now)
+}
+
+// Unchanged is for a key at which the merge kept the target's value, and that has not changed since. It is the earlier version again.
+func (r Revert) Unchanged() Record {
+	return Record{Past: r.Now.Past, Copies: r.Before.copied(true), After: r.After}
+}
 
 // Overruled is for a revert that is the target's verdict on the merged changes, as every one on main is.
 func (r Revert) Overruled() Record { return Record{Past: r.Now.Past, After: r.After} }

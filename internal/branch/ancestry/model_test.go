@@ -107,7 +107,9 @@ func (m *model) live() []*fork {
 
 func (m *model) write() {
 	f, change := pick(m, m.live()), value{fmt.Sprint(m.clock): 1}
-	if m.keyless {
+	if !m.keyless && pick(m, []bool{false, false, true}) { // as any other branch may
+		change = value{"the same": 1}.plus(f.now.value, -1)
+	} else if m.keyless {
 		change = value{"copies": pick(m, []int{1, -1})}
 	}
 	m.store(f, f.now.value.plus(change, 1), nil, m.shown(&f.now).history, nil)
@@ -225,6 +227,9 @@ func (m *model) mergeInto(source *instant, target *fork, since *instant) {
 			copies = nil
 		}
 		require.Empty(m.t, m.store(target, source.value, new(rule.Landed()), both, copies), "landing has lost a change")
+	case !m.keyless && how == "refuse" && maps.Equal(source.value, before.value):
+		m.store(target, before.value, new(rule.Equal()), theirs.history.with(m.arriving(rule, offered, ours)), nil)
+		m.counts["equal"]++
 	case how == "ours":
 		m.store(target, source.value, new(rule.Ours()), both, nil)
 	case how == "theirs":
@@ -279,7 +284,9 @@ func (m *model) revert() {
 	}
 	forgets := f.id != branch.Main && pick(m, []bool{false, true}) // and it takes ours, if there is a conflict
 	m.t.Logf("%d reverts its merge at %d, forgetting it: %t", f.id, undone.before.time, forgets)
-	if forgets {
+	if !forgets && now == m.shown(undone.after) && maps.Equal(undone.before.value, before.value) {
+		m.store(f, before.value, new(rule.Unchanged()), now.history, nil)
+	} else if forgets {
 		m.store(f, undone.before.value, new(rule.Forgotten()), m.shown(undone.before).history, nil)
 		m.writers.Forgot(f.id)
 		m.declined = true
@@ -313,7 +320,7 @@ func TestRandomHistories(t *testing.T) {
 		}})
 	})
 	t.Log(counts)
-	for _, outcome := range []string{"skip", "note", "land", "conflict", "joined", "reverted"} {
+	for _, outcome := range []string{"skip", "note", "land", "conflict", "joined", "equal", "reverted"} {
 		require.NotZero(t, counts[outcome], outcome)
 	}
 }

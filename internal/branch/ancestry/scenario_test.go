@@ -18,15 +18,15 @@ import (
 //	fork NAME PARENT
 //	snapshot NAME BRANCH
 //	write BRANCH CHANGE [COUNT]
-//	merge SOURCE TARGET [since BASE] [exclude|ours|theirs|combine]
-//	revert TARGET [forget]     undoes its last merge
+//	merge SOURCE TARGET [since BASE] [exclude|ours|theirs|combine|equal]
+//	revert TARGET [N] [forget] undoes its last merge, or its Nth
 //	discard BRANCH
 //	past BRANCH                the branches that its past names
 type scenario struct {
 	*world
 	forks     map[string]*fork
 	snapshots map[string]*instant
-	last      map[*fork]landed
+	merges    map[*fork][]landed
 }
 
 func TestScenarios(t *testing.T) {
@@ -44,7 +44,7 @@ func TestScenarios(t *testing.T) {
 }
 
 func newScenario() *scenario {
-	s := &scenario{world: newWorld(), snapshots: map[string]*instant{}, last: map[*fork]landed{}}
+	s := &scenario{world: newWorld(), snapshots: map[string]*instant{}, merges: map[*fork][]landed{}}
 	s.forks = map[string]*fork{branch.MainName: s.branches[0]}
 	return s
 }
@@ -63,7 +63,7 @@ func (s *scenario) run(words ...string) string {
 	case "merge":
 		return s.land(s.instant(words[1]), s.forks[words[2]], words[3:]) + s.forks[words[2]].now.value.String()
 	case "revert":
-		return s.revert(f, slices.Contains(words, "forget")) + f.now.value.String()
+		return s.revert(f, words[2:]) + f.now.value.String()
 	case "discard":
 		s.discard(f)
 	case "past":
@@ -102,6 +102,9 @@ func (s *scenario) land(source *instant, target *fork, options []string) (said s
 		s.store(target, before.value, new(rule.Noted()))
 	case said == "land":
 		s.store(target, source.value, new(rule.Landed()))
+	case has("equal") && maps.Equal(source.value, before.value):
+		s.store(target, before.value, new(rule.Equal()))
+		said = "equal"
 	case has("ours"):
 		s.store(target, source.value, new(rule.Ours()))
 		said = "chosen"
@@ -115,17 +118,21 @@ func (s *scenario) land(source *instant, target *fork, options []string) (said s
 		return said
 	}
 	s.writers.Merged(source.lineage(), target.id)
-	s.last[target] = landed{before, s.cut(target)}
+	s.merges[target] = append(s.merges[target], landed{before, s.cut(target)})
 	return said
 }
 
-func (s *scenario) revert(f *fork, forgets bool) string {
-	undone, now := s.last[f], s.cut(f)
+func (s *scenario) revert(f *fork, options []string) string {
+	nth := len(s.merges[f])
+	_, _ = fmt.Sscan(strings.Join(options, " "), &nth)
+	undone, now := s.merges[f][nth-1], s.cut(f)
 	rule := Revert{Before: s.version(undone.before), Merged: s.version(undone.after), Now: s.version(now), After: now.layer.Latest}
 	switch {
 	case rule.Conflicts():
 		return "conflict"
-	case forgets:
+	case maps.Equal(undone.before.value, now.value):
+		s.store(f, now.value, new(rule.Unchanged()))
+	case slices.Contains(options, "forget"):
 		s.store(f, undone.before.value, new(rule.Forgotten()))
 		s.writers.Forgot(f.id)
 	default:
@@ -179,7 +186,7 @@ func TestRecordsLevelOff(t *testing.T) {
 			require.Equal(t, "land", s.land(s.cut(main), staging, nil))
 		}
 		main.cuts, staging.cuts = main.cuts[:1], nil
-		delete(s.last, trial)
+		clear(s.merges)
 		size := len(s.writers)
 		for _, f := range []*fork{main, staging} {
 			if record := f.now.layer.Record; record != nil {

@@ -19,6 +19,7 @@ type Copy struct {
 	Writer branch.ID
 	Past   Past
 	Chosen bool // the writes between the two include some that a choice rejected
+	Again  bool // or rather, that made the same change again
 }
 
 // Has reports whether a side with that past has a version, or one that it is a copy of and nothing that was rejected for that.
@@ -35,7 +36,13 @@ func (p Past) Has(v Version) bool {
 
 // line returns the version itself, and then those that it is a copy of.
 func (v Version) line(chosen bool) []Copy {
-	return append([]Copy{{v.Writer, v.Past, chosen}}, v.Copies...)
+	return append([]Copy{{Writer: v.Writer, Past: v.Past, Chosen: chosen}}, v.Copies...)
+}
+
+// copied returns the Copies of a new version that holds this one's value.
+func (v Version) copied(chosen bool) []Copy {
+	line := v.line(chosen)
+	return line[:min(len(line), branch.MaxChoices)]
 }
 
 // isCopyOfSame reports whether two versions hold the value of one write.

@@ -76,9 +76,9 @@ func (h Horizon) prune(p Past) (pruned Past) {
 // Prune returns a version without the writes that need no naming.
 func (h Horizon) Prune(v Version) Version {
 	pruned := Version{Writer: v.Writer, Past: h.prune(v.Past)}
-	by, chosen := v.Writer, false
+	by, chosen, again := v.Writer, false, false
 	for _, c := range v.Copies {
-		chosen = chosen || c.Chosen
+		chosen, again = chosen || c.Chosen, again || c.Again
 		if h.Writers[c.Writer] == nil { // without its last write, its past would pass for an earlier version's
 			by = c.Writer
 			continue
@@ -86,8 +86,8 @@ func (h Horizon) Prune(v Version) Version {
 		if chosen && !h.holdsAncient(c, by) { // everyone may have seen what was rejected, and no past says so any more
 			break
 		}
-		pruned.Copies = append(pruned.Copies, Copy{c.Writer, h.prune(c.Past), chosen})
-		by, chosen = c.Writer, false
+		pruned.Copies = append(pruned.Copies, Copy{c.Writer, h.prune(c.Past), chosen, again})
+		by, chosen, again = c.Writer, false, false
 	}
 	return pruned
 }
