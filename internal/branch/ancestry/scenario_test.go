@@ -187,7 +187,7 @@ func TestRecordsLevelOff(t *testing.T) {
 		}
 		main.cuts, staging.cuts = main.cuts[:1], nil
 		clear(s.merges)
-		size := len(s.writers)
+		size := len(s.writers.all) + len(s.writers.sources) + len(s.writers.sources[branch.Main])
 		for _, f := range []*fork{main, staging} {
 			if record := f.now.layer.Record; record != nil {
 				size += len(record.Past)

@@ -50,7 +50,7 @@ type fork struct {
 }
 
 func newWorld() *world {
-	w := &world{writers: Writers{}, written: map[uint64]uint64{}}
+	w := &world{writers: NewWriters(), written: map[uint64]uint64{}}
 	w.add(nil)
 	return w
 }
@@ -68,7 +68,6 @@ func (w *world) add(parent *instant) *fork {
 		f.now.value = parent.value
 	}
 	w.branches = append(w.branches, f)
-	w.writers.Add(f.id)
 	return f
 }
 
@@ -101,12 +100,19 @@ func (at *instant) lineage() (ids []branch.ID) {
 	return ids
 }
 
+func (w *world) fate(id branch.ID) Fate {
+	if slices.ContainsFunc(w.branches, func(f *fork) bool { return f.id == id }) {
+		return Readable
+	}
+	return w.writers.Fate(id)
+}
+
 func (w *world) horizon() Horizon {
 	oldest := w.clock
 	if cuts := w.branches[0].cuts; len(cuts) > 0 {
 		oldest = cuts[0].time
 	}
-	return Horizon{w.writers, func(at Position) bool { return w.written[at.Stamp] <= oldest }}
+	return Horizon{w.fate, func(at Position) bool { return w.written[at.Stamp] <= oldest }}
 }
 
 // version reads the key. Reclaim has taken the stamps of main's ancient writes.

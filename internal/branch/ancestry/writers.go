@@ -1,101 +1,127 @@
 package ancestry
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
 )
 
-// Writers knows which branches a past must name: those that exist, and those that are gone and whose work has reached others by
-// more than one landing. Its size follows theirs, and not the number of branches that there have been.
-type Writers map[branch.ID]*writer
+// Fate says whether pasts must name a branch. It only ever moves down this list.
+type Fate int
 
-type writer struct {
-	gone    bool
-	forgets int // how often it has forgotten a merge, after which it takes the same work by another landing
-	takers  map[taker]bool
+// The fates.
+const (
+	Readable Fate = iota // it has versions that a merge can read
+	Gone                 // it has none, but its work has reached others by more than one landing
+	Pruned
+)
+
+// Writer is what has to be remembered of one branch. One that has had no part in a merge needs nothing.
+type Writer struct {
+	ID      branch.ID `cbor:"1,keyasint"`
+	Gone    bool      `cbor:"2,keyasint,omitempty"`
+	Forgets int       `cbor:"3,keyasint,omitempty"` // how many merges it has forgotten
+	Takers  []Taker   `cbor:"4,keyasint,omitempty"` // in order
 }
 
-type taker struct {
-	branch  branch.ID
-	forgets int
+// Taker is a readable branch through whose landings a writer's work has passed. After it has forgotten a merge, it can take the same work by another.
+type Taker struct {
+	Branch  branch.ID `cbor:"1,keyasint"`
+	Forgets int       `cbor:"2,keyasint,omitempty"`
 }
 
-// Add notes a new branch, or main.
-func (w Writers) Add(id branch.ID) { w[id] = &writer{takers: map[taker]bool{}} }
+// Writers knows the fates of branches. Its size follows those that are not pruned, and each change costs what it touches.
+// A method that changes it returns the branches whose Writer has changed, or gone.
+type Writers struct {
+	all     map[branch.ID]*Writer
+	sources map[branch.ID]map[branch.ID]bool // by taker
+}
+
+// NewWriters returns an empty one.
+func NewWriters() Writers {
+	return Writers{all: map[branch.ID]*Writer{}, sources: map[branch.ID]map[branch.ID]bool{}}
+}
+
+// Get returns a branch's Writer, or nil.
+func (w Writers) Get(id branch.ID) *Writer { return w.all[id] }
+
+// Load adds a Writer that was stored.
+func (w Writers) Load(writer *Writer) {
+	w.all[writer.ID] = writer
+	w.addTakers(writer)
+}
+
+// Fate returns that of a branch which has been removed.
+func (w Writers) Fate(id branch.ID) Fate {
+	if w.all[id] != nil {
+		return Gone
+	}
+	return Pruned
+}
+
+func (w Writers) writer(id branch.ID) *Writer {
+	if w.all[id] == nil {
+		w.all[id] = &Writer{ID: id}
+	}
+	return w.all[id]
+}
+
+func (w Writers) addTakers(writer *Writer, takers ...Taker) {
+	takers = slices.DeleteFunc(slices.Concat(writer.Takers, takers), func(t Taker) bool { return t.Branch == writer.ID })
+	slices.SortFunc(takers, func(a, b Taker) int { return cmp.Or(cmp.Compare(a.Branch, b.Branch), a.Forgets-b.Forgets) })
+	writer.Takers = slices.Compact(takers)
+	for _, t := range writer.Takers {
+		if w.sources[t.Branch] == nil {
+			w.sources[t.Branch] = map[branch.ID]bool{}
+		}
+		w.sources[t.Branch][writer.ID] = true
+	}
+}
 
 // Merged notes a merge from a lineage, whatever it left out.
-func (w Writers) Merged(lineage []branch.ID, target branch.ID) {
+func (w Writers) Merged(lineage []branch.ID, target branch.ID) (changed []branch.ID) {
+	taker := Taker{Branch: target}
+	if own := w.all[target]; own != nil {
+		taker.Forgets = own.Forgets
+	}
 	for _, id := range lineage {
-		if id != target && id != branch.Main {
-			w[id].takers[taker{target, w[target].forgets}] = true
+		if id != target && id != branch.Main && !slices.Contains(w.writer(id).Takers, taker) {
+			w.addTakers(w.writer(id), taker)
+			changed = append(changed, id)
 		}
 	}
+	return changed
 }
 
 // Forgot notes a revert that stored Revert.Forgotten.
-func (w Writers) Forgot(target branch.ID) { w[target].forgets++ }
+func (w Writers) Forgot(target branch.ID) (changed []branch.ID) {
+	w.writer(target).Forgets++
+	return []branch.ID{target}
+}
 
 // Remove notes that no version of a branch's can be read any more, and so none of its descendants'.
-func (w Writers) Remove(id branch.ID) {
-	removed := w[id]
-	removed.gone = true
-	for otherID, other := range w {
-		before := len(other.takers)
-		maps.DeleteFunc(other.takers, func(t taker, _ bool) bool { return t.branch == id })
-		if len(other.takers) < before { // what it took now lives on in those that took from it
-			maps.Copy(other.takers, removed.takers)
-			maps.DeleteFunc(other.takers, func(t taker, _ bool) bool { return t.branch == otherID })
+func (w Writers) Remove(id branch.ID) (changed []branch.ID) {
+	if w.all[id] == nil && w.sources[id] == nil {
+		return nil
+	}
+	removed := w.writer(id)
+	removed.Gone, changed = true, slices.Sorted(maps.Keys(w.sources[id]))
+	delete(w.sources, id)
+	for _, source := range changed { // what it took now lives on in those that took from it
+		writer := w.all[source]
+		writer.Takers = slices.DeleteFunc(writer.Takers, func(t Taker) bool { return t.Branch == id })
+		w.addTakers(writer, removed.Takers...)
+	}
+	changed = append(changed, id)
+	for _, each := range changed {
+		if writer := w.all[each]; writer.Gone && len(writer.Takers) <= 1 {
+			delete(w.all, each)
+			for _, t := range writer.Takers {
+				delete(w.sources[t.Branch], each)
+			}
 		}
 	}
-	maps.DeleteFunc(w, func(_ branch.ID, other *writer) bool { return other.gone && len(other.takers) <= 1 })
-}
-
-// Horizon is what reclaim has made needless. All the versions in one decision must be pruned by the same.
-type Horizon struct {
-	Writers Writers
-	// Ancient reports whether every cut that is kept sees a write of main's. A store need not remember its Position.
-	Ancient func(Position) bool
-}
-
-func (h Horizon) isAncient(id branch.ID, at Position) bool { return id == branch.Main && h.Ancient(at) }
-
-func (h Horizon) prune(p Past) (pruned Past) {
-	for _, r := range p {
-		if h.isAncient(r.Branch, r.After) {
-			r.After = Position{}
-		}
-		if h.Writers[r.Branch] != nil && !h.isAncient(r.Branch, r.Through) {
-			pruned = append(pruned, r)
-		}
-	}
-	return pruned
-}
-
-// Prune returns a version without the writes that need no naming.
-func (h Horizon) Prune(v Version) Version {
-	pruned := Version{Writer: v.Writer, Past: h.prune(v.Past)}
-	by, chosen, again := v.Writer, false, false
-	for _, c := range v.Copies {
-		chosen, again = chosen || c.Chosen, again || c.Again
-		if h.Writers[c.Writer] == nil { // without its last write, its past would pass for an earlier version's
-			by = c.Writer
-			continue
-		}
-		if chosen && !h.holdsAncient(c, by) { // everyone may have seen what was rejected, and no past says so any more
-			break
-		}
-		pruned.Copies = append(pruned.Copies, Copy{c.Writer, h.prune(c.Past), chosen, again})
-		by, chosen, again = c.Writer, false, false
-	}
-	return pruned
-}
-
-// holdsAncient reports whether a version, which a branch has chosen, certainly descends from each ancient write that the choice does.
-func (h Horizon) holdsAncient(c Copy, by branch.ID) bool {
-	if c.Writer != branch.Main {
-		return !h.Writers[c.Writer].gone // so its cut of main is kept
-	}
-	return by == branch.Main || slices.ContainsFunc(h.prune(c.Past), func(r Range) bool { return r.Branch == branch.Main })
+	return changed
 }
