@@ -41,6 +41,8 @@ The first draft was a version vector for each key: for each branch, the last wri
 | A winner is pruned once it is forgotten | Reasoning | If two branches took it, their landings differ, and a join applies its change twice. | Not until at most one taker is left |
 | Main's ancient writes are pruned everywhere | The model | A choice against an ancient write then seemed to have rejected nothing, and a join lost a change. | Such a choice no longer gives way |
 | If the target has a copy of the version at `--since`, the merge is a plain one | The model | A base that came by the other route was missed. | Both are tried |
+| Equal contents are a choice of the target's | Reasoning | A revert of the first merge would take it for no change. | The copy says that it was made again |
+| The revert of a merge that changed no value keeps the past | The model | If that merge had itself forgotten something, the copy's past was not within the new one's. | It has both |
 | A row without a key has a count for each writer | Reasoning | A pruned writer's count has to go somewhere, and its heir is not known where the record is read. | The count is the value, and is always joined from an exact base. Without one, that row is a conflict. |
 
 ## What users will see change

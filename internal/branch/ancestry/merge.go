@@ -123,7 +123,7 @@ func (r Revert) Conflicts() bool {
 
 // Unchanged is for a key at which the merge kept the target's value, and that has not changed since. It is the earlier version again.
 func (r Revert) Unchanged() Record {
-	return Record{Past: r.Now.Past, Copies: r.Before.copied(true), After: r.After}
+	return Record{Past: r.Now.Past.Union(r.Before.Past), Copies: r.Before.copied(true), After: r.After}
 }
 
 // Overruled is for a revert that is the target's verdict on the merged changes, as every one on main is.

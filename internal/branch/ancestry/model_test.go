@@ -285,7 +285,7 @@ func (m *model) revert() {
 	forgets := f.id != branch.Main && pick(m, []bool{false, true}) // and it takes ours, if there is a conflict
 	m.t.Logf("%d reverts its merge at %d, forgetting it: %t", f.id, undone.before.time, forgets)
 	if !forgets && now == m.shown(undone.after) && maps.Equal(undone.before.value, before.value) {
-		m.store(f, before.value, new(rule.Unchanged()), now.history, nil)
+		m.store(f, before.value, new(rule.Unchanged()), now.history.with(m.shown(undone.before).history), nil)
 	} else if forgets {
 		m.store(f, undone.before.value, new(rule.Forgotten()), m.shown(undone.before).history, nil)
 		m.writers.Forgot(f.id)
