@@ -20,7 +20,7 @@ that there is no conflict unless both sides wrote, that a base is found if one i
 stamps in no order, pruned records, and no stamp for main's ancient writes. Its steps are writes, forks, merges in any direction, of snapshots and `--since` any earlier cut, exclusions,
 both choices, joins, equal contents, counts without a key, both kinds of revert, resets, rebases, discards and the release of cuts. `rapid` shrinks a failure to a dozen steps.
 
-It runs 2,000 histories in the suite. RUNS
+It runs 2,000 histories in the suite. Longer searches of 90 steps each found three of the faults below, and then passed 24,000 histories on the last rule.
 
 `TestRecordsLevelOff` lands 100,000 winners on one key, each by way of a trial, beside a branch that keeps taking main. With 16 winners lingering, the records and the list of writers are no larger in the second half than in the first.
 
