@@ -34,6 +34,7 @@ lint:
 	scripts/with lint scripts/lint
 
 dist: build
+	scripts/with build go build -o bin/tine-csi ./cmd/tine-csi
 	scripts/dist
 
 clean:
