@@ -31,9 +31,11 @@ func TestRefusedErrandsShareOneRetry(t *testing.T) {
 		busy := &busyScouts{}
 		m := &localFS{tree: &local.Tree{}, host: &Host{scouts: scouts{conn: busy}}, device: &device{}}
 		m.guide = guide{at: &handed{}, sweep: localSweep{errands: []sweepErrand{{}}}}
-		for range refusals {
-			require.False(t, m.send(listErrand, "", listingSize, func() {}))
-		}
+		m.resume(func() { // with the tree's lock, as every sender has it
+			for range refusals {
+				require.False(t, m.send(listErrand, "", listingSize, func() {}))
+			}
+		})
 		time.Sleep(pauses*errandPause + errandPause/2)
 		m.resume(func() { m.guide.at = nil })
 		require.Equal(t, refusals+pauses, busy.offers)
