@@ -8,7 +8,7 @@ Giving every landed file the time of landing fails the other way, since a landed
 
 ## The rule
 
-Git knows what times cannot: it tracks the inputs. Making an input newer is always safe, and costs at most a rebuild. So a merge never moves a built file's time, and renews a tracked file if
+Git knows what times cannot: it tracks the inputs. Making an input newer is always safe, and costs at most a rebuild. So a merge, unlike a [revert](#reverts), never moves a built file's time, and renews a tracked file if
 
 1. it lands with other contents, or with an older time than it had; or
 2. it is the target's, no newer than an untracked file that lands, and the source has other contents there, or had it newer than such a file.
@@ -23,6 +23,17 @@ Suppose a built file looks fresh after the merge. If it is the target's, none of
 | **2 by comparing both sides' tracked files** | No stale build in 40 histories. It reads two records for each tracked file, but only if untracked files land in that working tree. |
 
 A renewed file keeps its identity as a version, so later merges see no new write.
+
+## Reverts
+
+The first version used the same rule, and so stopped renewing untracked files. A revert of an untracked *input* then kept the build that the target had made from the merged one, which 0.5.0 rebuilt.
+
+| Tried | Result |
+|---|---|
+| Take an untracked file for an input unless git ignores it | Weighed only. `config.mk` and `.env` are ignored inputs, and would stay wrong. |
+| **Renew all whose contents are replaced, in their order, as 0.5.0 did; then, later still, the tracked files that those could hide** | Right for both. Those are the ones that differ from the restored state, or were newer there than a renewed untracked file. |
+
+A restored built file still hides the target's later edit of an *untracked* input, as in 0.5.0 and as outside git.
 
 ## Git's index
 
@@ -50,5 +61,5 @@ The two histories have the same writes at the same instants. They differ only in
 A makefile can compute its rules by running any program, so reading it is no way out. Nor is a refusal narrow: it would refuse every merge in which both sides wrote a file.
 Reverts have [a like proof](bugs/make-misses-a-source-file-that-a-merge-or-a-revert-changed.md).
 
-The proof holds too for an input that git does not track, for a built file that it does, and for one outside the working tree. Those keep their times in a merge, which is right whenever only one side has written.
+The proof holds too for an input that git does not track, for a built file that it does, and for one outside the working tree. An untracked file keeps its time in a merge. A built file that git tracks is renewed, so as after a pull it can hide a later edit of its input.
 `B-make-misses-a-source-file-that-a-merge-changed` and `B-a-built-file-that-a-revert-restores-hides-a-later-change-from-make` have no repository, and stay open.

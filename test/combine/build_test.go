@@ -63,6 +63,10 @@ func TestMakeSeesWhatARevertChanged(t *testing.T) {
 		{"the target built since", "make -s", `echo a1 >a.c`, `make -s`},
 		{"the target edited since", "make -s", `echo a1 >a.c; make -s`, `echo b1 >b.c`},
 		{"the build was stale before", "make -s; echo b1 >b.c", `echo a1 >a.c; make -s`, ""},
+		{"an untracked input", "echo d0 >d.c; make -s", `echo d1 >d.c`, `make -s`},
+		{"an ignored input", "echo d.c >>.gitignore; echo d0 >d.c; make -s", `echo d1 >d.c`, `make -s`},
+		{"an untracked input was newer before", "echo d0 >d.c; make -s", `echo a1 >a.c; make -s`, `echo d1 >d.c`},
+		{"the target put an old file in place", "make -s", `echo a1 >a.c; make -s`, `echo b1 >b.c; touch -d @1000000000 b.c; rm b.o`},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -18,7 +19,8 @@ import (
 //
 // So each tracked file in which the sides differ ends up newer than all that either has built. One that lands gets
 // the time of landing, as in a pull. One of the target's gets it too, if an untracked file lands that would hide it.
-// All else keeps its time, but for a revert outside git. See journal/file-times.md.
+// A revert renews every file whose contents it replaces, since git need not track an input. All else keeps its time.
+// See journal/file-times.md.
 
 // timekeeper sets the times of one run of a merge, after its files have landed in the transaction.
 type timekeeper struct {
@@ -33,7 +35,11 @@ type timekeeper struct {
 	worktrees map[string]*worktree // by each directory in them
 }
 
+// span has the oldest time that some files had in the source, and the newest that they have once landed.
 type span struct{ oldest, newest int64 }
+
+// justNow stands for the time of landing, until that is known.
+const justNow = math.MaxInt64
 
 // land writes the outcome's records, and returns the conflicts in the result's shape.
 func (m *Merger) land(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, o *outcome) ([]branch.Conflict, error) {
@@ -76,30 +82,36 @@ func (t *timekeeper) setTimes(ctx context.Context, landing []index.Record) error
 		} else if dir != "" || !isRegular(ours) || sameContents(ours, theirs) && ours.Modified == theirs.Modified {
 			continue
 		}
-		switch w, err := t.worktreeOf(ctx, name); {
-		case err != nil:
+		w, err := t.worktreeOf(ctx, name)
+		if err != nil {
 			return err
-		case w == nil:
-			// All that the target has built from the merge's contents is newer than what a revert restores.
-			if t.plan.Undo != nil && theirs != nil && !sameContents(ours, theirs) {
+		} else if w != nil && w.tracks(name) {
+			if !sameContents(ours, theirs) || ours.Modified < theirs.Modified {
 				inputs = append(inputs, record.Key)
 			}
-		case !w.tracks(name):
-			for ; w != nil; w = w.outer {
-				built[w] = span{min(cmp.Or(built[w].oldest, ours.Modified), ours.Modified), max(built[w].newest, ours.Modified)}
-			}
-		case !sameContents(ours, theirs) || ours.Modified < theirs.Modified:
-			inputs = append(inputs, record.Key)
+			continue
+		}
+		landsAt := ours.Modified
+		// All that the target has built from the merge's contents is newer than what a revert restores.
+		if t.plan.Undo != nil && theirs != nil && !sameContents(ours, theirs) {
+			inputs, landsAt = append(inputs, record.Key), justNow
+		}
+		for ; w != nil; w = w.outer {
+			built[w] = span{min(cmp.Or(built[w].oldest, ours.Modified), ours.Modified), max(built[w].newest, landsAt)}
 		}
 	}
+	var last []string // to be newer than any untracked file that is renewed
 	for w, times := range built {
 		hidden, err := t.hiddenInputs(ctx, w, times)
 		if err != nil {
 			return err
+		} else if times.newest == justNow {
+			last = append(last, hidden...)
+		} else {
+			inputs = append(inputs, hidden...)
 		}
-		inputs = append(inputs, hidden...)
 	}
-	t.renew(inputs)
+	t.renew(inputs, last)
 	for dir, w := range t.worktrees {
 		if w != nil && w.root == dir {
 			t.mendIndex(w)
@@ -121,7 +133,8 @@ func (t *timekeeper) hiddenInputs(ctx context.Context, w *worktree, built span) 
 			if isDir(theirs) {
 				submodules = append(submodules, tree.Path(key))
 			} else if isRegular(theirs) && theirs.Modified <= built.newest {
-				if ours := t.ours.Get(index.Files, key).Entry; !sameContents(ours, theirs) || ours.Modified > max(theirs.Modified, built.oldest) {
+				ours := t.ours.Get(index.Files, key).Entry
+				if !sameContents(ours, theirs) || ours.Modified > built.oldest && (ours.Modified > theirs.Modified || built.newest == justNow) {
 					keys = append(keys, key)
 				}
 			}
@@ -142,24 +155,30 @@ func (t *timekeeper) hiddenInputs(ctx context.Context, w *worktree, built span) 
 	return slices.DeleteFunc(keys, func(key string) bool { return !isRegular(t.merged(key)) }), err
 }
 
-// renew makes files look modified now. They keep their order in time, since git may track one that is built from another.
-func (t *timekeeper) renew(keys []string) {
-	now, times := time.Now().UnixNano(), map[int64]bool{}
-	for _, key := range keys {
-		times[t.merged(key).Modified] = true
-	}
-	order := slices.Sorted(maps.Keys(times))
-	for _, key := range keys {
-		file := t.merged(key)
-		if file.Modified >= now { // in the future, or renewed by another of its names
-			continue
+// renew makes files look modified now, one group after another. Those of a group keep their order in time, since one may be
+// built from another.
+func (t *timekeeper) renew(groups ...[]string) {
+	now := time.Now().UnixNano()
+	next := now
+	for _, keys := range groups {
+		times := map[int64]bool{}
+		for _, key := range keys {
+			times[t.merged(key).Modified] = true
 		}
-		rank, _ := slices.BinarySearch(order, file.Modified)
-		for _, name := range tree.PathsOf(tree.Path(key), file) {
-			link := *t.merged(tree.Key(name))
-			link.Modified, link.Changed = now+int64(rank), now+int64(rank)
-			t.rewrite(tree.Key(name), &link)
+		order := slices.Sorted(maps.Keys(times))
+		for _, key := range keys {
+			file := t.merged(key)
+			if file.Modified >= now { // in the future, or renewed already
+				continue
+			}
+			rank, _ := slices.BinarySearch(order, file.Modified)
+			for _, name := range tree.PathsOf(tree.Path(key), file) {
+				link := *t.merged(tree.Key(name))
+				link.Modified, link.Changed = next+int64(rank), next+int64(rank)
+				t.rewrite(tree.Key(name), &link)
+			}
 		}
+		next += int64(len(order))
 	}
 }
 
