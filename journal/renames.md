@@ -14,3 +14,8 @@ The search runs only where both sides have taken a file from the base's path. On
 A directory's rename moves every entry, which would be thousands of conflicts. An entry that went with its directory on both sides is part of that one conflict and its choice.
 
 A file that was renamed and then *replaced*, as `sed -i` does, has a new number and new contents. It is a removal and an addition, as git too finds once it differs enough.
+
+## What a second reader found
+
+A choice removed *every* new name of the file on the losing side, though the conflict named one. After `mv f z; cp z copy`, ours removed `copy` too, since a copy in a mount shares its extents.
+A choice now removes as many names as the file had. Among hard links nothing says which was the rename, so it takes one whose directory goes anyway, then one with the old last name, then the old inode number.

@@ -51,6 +51,28 @@ func TestTwoRenamesOfOneFileConflict(t *testing.T) {
 	}
 }
 
+func TestAChoiceOfRenamesKeepsNewLinksAndCopies(t *testing.T) {
+	for _, c := range []struct {
+		name, theirs, ours string
+		side               branch.Side
+		want               string
+	}{
+		{"the target's link", `mv f a; ln a twin`, `mv f b`, branch.Ours, "b twin"},
+		{"the target's copy", `mv f z; cp z copy`, `mv f b`, branch.Ours, "b copy"},
+		{"the source's copy", `mv f a`, `mv f z; cp z copy`, branch.Theirs, "a copy"},
+		{"the source's link", `mv f a`, `mv f b; ln b twin`, branch.Theirs, "a twin"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			target, source := winners(t, `echo f >f`, c.theirs, c.ours)
+			choice := api.Choice{Conflict: source.refused("renamed").ID, Take: c.side}
+			require.Empty(t, source.merge(api.MergeRequest{Choices: []api.Choice{choice}}).Conflicts)
+			require.Equal(t, c.want+"\n", target.sh(listAll))
+			require.Equal(t, "2\n", target.sh(`stat -c '%i' * | sort -u | wc -l`))
+		})
+	}
+}
+
 func TestRenamesOfAFileThatAMergeBroughtConflict(t *testing.T) {
 	intoBoth(t, "refreshed", func(t *testing.T, target *desk) {
 		first, second := target.fork(), target.fork()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 
 	"github.com/tinedb/tine/internal/base/codec"
@@ -111,10 +112,32 @@ func (j *joiner) traceRenames(ctx context.Context, news []index.Record) error {
 			m.theirs = append(m.theirs, key)
 		}
 	}
+	for _, m := range ms.all {
+		m.ours, m.theirs = j.successors(m, m.ours), j.successors(m, m.theirs)
+	}
 	for _, m := range outermost(ms.all) {
 		j.settleMove(m)
 	}
 	return nil
+}
+
+// successors returns the keys that took the place of a file's names. Any more are new links or copies, which no choice may remove.
+// First come those whose directory goes anyway, and then those that are most like the old one.
+func (j *joiner) successors(m *move, keys []string) []string {
+	distance := func(key string) (n int) {
+		if dir, _ := filewire.Split(tree.Path(key)); dir == "" || isDir(j.merged(tree.Key(dir))) {
+			n += 4
+		}
+		if path.Base(tree.Path(key)) != path.Base(tree.Path(m.base.Key)) {
+			n += 2
+		}
+		if j.merged(key).Inode != m.base.Entry.Inode {
+			n++
+		}
+		return n
+	}
+	slices.SortStableFunc(keys, func(a, b string) int { return distance(a) - distance(b) })
+	return keys[:min(len(keys), max(1, len(m.base.Entry.Links)))]
 }
 
 // unmoved reports whether the target has the file, or a copy of it, under the source's name already.
@@ -165,6 +188,7 @@ func (j *joiner) settleMove(m *move) {
 		}
 	case j.choice(id) == branch.Theirs:
 		for _, key := range ours {
+			j.forgetLink(key, j.merged(key), func(link string) bool { return j.landing[link].Entry != nil })
 			delete(j.landing, key)
 			delete(j.made, key)
 		}

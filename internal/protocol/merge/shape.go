@@ -128,9 +128,14 @@ func (j *joiner) makeWay(ctx context.Context, m misfit) error {
 func (j *joiner) unlink(key string) {
 	entry := j.merged(key)
 	j.landing[key] = index.Record{Key: key}
+	j.forgetLink(key, entry, func(link string) bool { return j.landing[link].Origin == (index.Stamp{}) })
+}
+
+// forgetLink takes a name out of a file's list of links, at each of its keys that mend accepts.
+func (j *joiner) forgetLink(key string, entry *index.Entry, mend func(link string) bool) {
 	for i := 0; entry != nil && i < len(entry.Links); i++ {
 		link := tree.Key(entry.Links[i])
-		if other := j.merged(link); other != nil && j.landing[link].Origin == (index.Stamp{}) {
+		if other := j.merged(link); other != nil && mend(link) {
 			rest := *other
 			rest.Links = slices.DeleteFunc(slices.Clone(other.Links), func(name string) bool { return name == tree.Path(key) })
 			if len(rest.Links) == 1 {
