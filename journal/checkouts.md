@@ -51,3 +51,8 @@ As git does: by size, inode and times, and by contents when those differ or are 
 ## With a node frozen
 
 With the first of three nodes stopped by `SIGSTOP`, a sync took 2.1 s, since the session probes the others. A write from Python took 15.2 s, since it only has a timeout. One run each.
+
+## A second reader
+
+Read the package whole, and ran eight checkouts as `nobody` on a managed cluster with a row host, while a node was killed. Each made four rounds of 120 random changes (writes, renames, links, odd names, files in place of directories) and synced.
+After each sync the branch, through a mount, equalled the directory. One then merged and was reverted. Nothing was found.

@@ -1,0 +1,146 @@
+# The journal
+
+Each page is one decision: the problem, the options that were tried and their numbers, and what failed. Pages describe the code as it was then; [the manual](../README.md#documentation) describes it now.
+[bugs/](bugs) has a short entry for each bug that was fixed.
+
+## The core
+
+- [The versioning scheme](versioning.md)
+- [Taking a cut](cut.md)
+- [One Raft host for all groups, and what a read and a write cost](raft-host.md)
+- [Whether to keep our own calls between processes](transport.md)
+- [Reclaim and time](reclaim.md)
+- [A row's xmin is only a hint](transaction-ids.md)
+- [Generated keys](generated-keys.md)
+- [Sequences at a cut](sequences-at-a-cut.md)
+- [A fork's settings](settings-at-a-cut.md)
+- [Where a token's rights are checked](scoped-tokens.md)
+
+## Merges
+
+- [Ancestry by key](ancestry-by-key.md)
+- [A choice is a write](choices-as-writes.md)
+- [Merging](merge.md)
+- [Merging into any branch, and reverting](merging-anywhere.md)
+- [What a merge may take for the same thing](merge-identity.md)
+- [Landing rows](row-merge.md)
+- [Where main's rows came from](origins.md)
+- [Overlapping merges](overlapping-merges.md)
+- [Merging an index or a constraint without stopping main](online-merges.md)
+- [Joining what both sides changed](combining.md)
+- [Two renames of one file](renames.md)
+- [The times of merged files](file-times.md)
+- [Checking winners before they land](merge-queue.md)
+
+## A branch's SQL
+
+- [How a branch reads rows](row-views.md)
+- [How a branch writes rows](branch-writes.md)
+- [Row locks with no tuple to lock](row-locks.md)
+- [SERIALIZABLE within one branch](serializable.md)
+- [Knowing what a statement means](binder.md)
+- [Keeping a branch's SQL inside the branch](branch-isolation.md)
+- [Row security in a fork](row-security.md)
+- [A branch's sessions](sessions.md)
+- [Which index an upsert means](arbiters.md)
+- [The order of a MERGE's rows](merge-order.md)
+- [What a fork shares with main](shared-objects.md)
+- [Columns that hold the OIDs of objects](stored-object-numbers.md)
+- [Which properties of a table a fork honours](catalog-properties.md)
+- [Introspection: copy the catalogs of a database that has the branch's schema](introspection.md)
+- [Schema changes in a branch](branch-ddl.md)
+- [The cost of a migration](migrations.md)
+- [Databases in a branch](branch-databases.md)
+- [Reading large tables in a branch](large-queries.md)
+- [PostgreSQL's regression suite, in a fork](regression-suite.md)
+
+## The SQL door
+
+- [SQL pooling: lend a connection for one transaction, and ask it what changed](sql-pooling.md)
+- [Resting sessions: what can do without a connection](resting-sessions.md)
+- [What a fork can take of the server](sharing-a-server.md)
+- [Answering reads at the door](kept-answers.md)
+- [Composing answers from rows](composed-answers.md)
+- [Sending short reads together](convoys.md)
+- [What PostgreSQL spends on writes](direct-writes.md)
+- [One-row writes: no triggers, and shared commits](shared-commits.md)
+
+## Main's database, and row hosts
+
+- [Keeping main's old rows, and letting them go](row-versions.md)
+- [Following main's DDL](following-main-ddl.md)
+- [Types that main changes under its forks](main-types.md)
+- [Keeping main's tools working](ordinary-main.md)
+- [A main with no superuser and no prepared transactions](managed-main.md)
+- [Row hosts: homes, mirrors and stewards](row-hosts.md)
+- [How a row host follows main](following-main.md)
+
+## Files and objects
+
+- [Views of files and objects, and what a read costs](index-views.md)
+- [How paths, renames and hard links are stored](file-keys.md)
+- [Reads that cost a node nothing](file-cache.md)
+- [How blobs are laid out](blob-layout.md)
+- [When a blob can go](blob-reclaim.md)
+- [Counting held bytes](held-bytes.md)
+- [Many small edits to a large file](patches.md)
+- [Files and downloads that outlive their names](open-files.md)
+- [Letting small writes travel together](sharing-writes.md)
+- [What a synced write costs](durable-appends.md)
+- [Keeping a runaway's files and objects from its neighbours](neighbours.md)
+- [The S3 door](s3-door.md)
+- [What an S3 request may hold](s3-allow-list.md)
+- [An S3 write that is sent twice](repeated-writes.md)
+
+## Mounts and sandboxes
+
+- [Leases for mounts](leases.md)
+- [How a mount caches](mount-caching.md)
+- [What a mount costs a rollout](mount-cpu.md)
+- [One descriptor for a mount](mount-descriptors.md)
+- [Local mounts](local-mounts.md)
+- [The first `git status`](scouts.md)
+- [What the kernel does not let a mount do](limits-of-fuse.md)
+- [A branch in a container](sandbox-doors.md)
+- [A branch in a pod](csi.md)
+- [Files with no FUSE](checkouts.md)
+
+## Real stores
+
+- [Knowing an original](knowing-originals.md)
+- [Write-back](write-back.md)
+- [The tree on a file server](file-servers.md)
+- [A bucket that keeps versions](bucket-versions.md)
+- [What the stores give no means to prevent](limits-of-the-stores.md)
+- [Backing up Tine's own state](backup.md)
+
+## Faults
+
+- [Stock clients and a machine that dies](dead-machines.md)
+- [A node that is up and cannot work](sick-nodes.md)
+- [A node that has too much to do](overload.md)
+- [A node that comes back with an empty or old disk](lost-disks.md)
+- [A database that has lost something](lost-commits.md)
+- [Commits that no standby has confirmed](unconfirmed-commits.md)
+- [Failover for the database stand-in](database-failover.md)
+- [How stand-ins replicate](standin-replication.md)
+
+## Checks
+
+- [Runs of the promise check](promise-checks.md)
+- [The checker's runs](checker-runs.md)
+- [Bugs that the checker found](bugs-found.md)
+- [CI in a quarter of an hour](quick-ci.md)
+
+## Measurements
+
+- [Checking every read while main moves](benchmark-model.md)
+- [A benchmark that real clients would recognise](fair-rollout.md)
+- [The baseline](baseline.md)
+- [The figures of 0.2.0](figures-of-0.2.0.md)
+- [The figures of 0.3.0](figures-of-0.3.0.md)
+- [The main number at 0.4.0](figures-of-0.4.0.md)
+- [What the fixes of 0.5.0 cost](cost-of-the-fixes.md)
+- [Cutting a rollout's CPU in the nodes](rollout-cpu.md)
+- [From a fork to its first writes](readiness.md)
+- [Forty-eight machines](scaling-out.md)
