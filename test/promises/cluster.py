@@ -26,6 +26,7 @@ KINDS = [f'{kind}:node' for kind in ['kill', 'vanish', 'pause', 'freeze', 'resta
 WORK = {'base': 1, 'webs': 1, 'ladders': 2, 'appends': 1, 'parts': 1, 'settings': 1, 'migrations': 1, 'git': 1, 'probes': 1, 'mount-probes': 1}
 CLIENTS = '10.77.0.254'
 SETTLE_SECONDS = 180
+SERVICE = Path(__file__).parents[2] / 'internal/standin/postgres/managed.sql'
 STOCK_LIMITS = ['--set', 'max_connections=100', '--set', 'max_locks_per_transaction=64', '--set', 'max_prepared_transactions=10']
 
 
@@ -109,6 +110,7 @@ class Machine:
 class Rig:
     def __init__(self, options):
         self.results, self.scratch = options.keep, options.inside
+        self.managed = options.managed
         self.disks, self.epoch = self.scratch + '/memory', time.time()
         self.random, self.secret, self.machines, self.severed = random.Random(options.seed), secrets.token_hex(16), [], set()
         self.record, self.metrics, self.metered = open(self.results + '/cluster.jsonl', 'w', buffering=1), {}, {}  # noqa: SIM115
@@ -124,10 +126,11 @@ class Rig:
         self.nodes, self.databases = trio('node'), {name: trio(name) for name in ['main'] + [f'host{chr(97 + i)}' for i in range(options.hosts)]}
         # The stand-ins' repair cannot be seen from outside, so only one machine ever loses their disks.
         self.loses_blobs = self.random.choice(self.nodes)
-        for machines in self.databases.values():
+        for name, machines in self.databases.items():
             for m in machines:
                 Server(m, 'postgres', 'standin', 'postgres', '--listen', m.address + ':5432', '--peers', self.at(machines, 5432),
-                       *(STOCK_LIMITS if options.stock_limits else ['--set', 'max_connections=500']), '--set', 'max_wal_size=256MB', '--set', 'shared_buffers=128MB')
+                       *(STOCK_LIMITS if options.stock_limits else ['--set', 'max_connections=500']), '--set', 'max_wal_size=256MB', '--set', 'shared_buffers=128MB',
+                       *(['--set', 'max_prepared_transactions=0'] if self.managed and name == 'main' else []))
         certificates = self.certify()
         for m in self.nodes:
             listeners = [f'--listen-{door}={m.address}:{7400 + i}' for i, door in enumerate(['peer', 'control', 'sql', 's3', 'file'])]
@@ -138,7 +141,7 @@ class Rig:
 
         plain = {k: v for k, v in os.environ.items() if k in ('PATH', 'TINE_POSTGRES_BIN', 'TINE_PLANTED_BUGS')}
         plain |= {'TINE_TOKEN': self.secret, 'TMPDIR': self.disks, 'HOME': self.disks, 'XDG_CACHE_HOME': self.results, 'AWS_EC2_METADATA_DISABLED': 'true'}
-        self.server_env = plain | {'GOMAXPROCS': '4', 'TINE_POSTGRES_PASSWORD': self.secret, 'TINE_DATABASE': self.url('main'),
+        self.server_env = plain | {'GOMAXPROCS': '4', 'TINE_POSTGRES_PASSWORD': self.secret, 'TINE_DATABASE': self.login('main'),
                                    'TINE_FILES': f'standin+file://{self.secret}@{self.at(self.nodes, 7410)}', 'TINE_OBJECTS': f'standin+s3://{self.secret}@{self.at(self.nodes, 7411)}'}
         self.client_env = plain | {'GOMAXPROCS': '4', 'TINE_URL': ','.join(f'https://{m.address}:7401' for m in self.nodes), 'SSL_CERT_FILE': certificates + '/ca.pem'}
         self.tls = ssl.create_default_context(cafile=certificates + '/ca.pem')
@@ -170,8 +173,18 @@ class Rig:
     def at(self, machines, port):
         return ','.join(f'{m.address}:{port}' for m in machines)
 
-    def url(self, database):
-        return f'postgres://postgres:{self.secret}@{self.at(self.databases[database], 5432)}/app?sslmode=disable&connect_timeout=2'
+    def url(self, database: str, user: str = 'postgres') -> str:
+        return f'postgres://{user}:{self.secret}@{self.at(self.databases[database], 5432)}/app?sslmode=disable&connect_timeout=2'
+
+    def login(self, database: str) -> str:
+        """Tine's URL."""
+        return self.url(database, 'admin' if self.managed else 'postgres')
+
+    def add_owner(self, database: str) -> None:
+        """Makes the login of `tine dev --managed`, which is a superuser only on row hosts."""
+        self.patiently(lambda: self.primary(database))
+        rights = SERVICE.read_text() if database == 'main' else 'ALTER ROLE admin SUPERUSER'
+        self.psql(database, f"CREATE ROLE admin LOGIN PASSWORD '{self.secret}'; ALTER DATABASE app OWNER TO admin; {rights}")
 
     def now(self):
         return round(time.time() - self.epoch, 6)
@@ -254,9 +267,10 @@ class Rig:
             for victim in victims:
                 victim.signal(how)
 
-        if kind == 'ambush':  # waits until a merge has prepared its rows
+        if kind == 'ambush':  # waits until a merge has prepared its rows, or holds them open
             try:
-                self.psql('main', "SET statement_timeout = '8s'; DO $$BEGIN LOOP EXIT WHEN EXISTS (SELECT FROM pg_prepared_xacts); PERFORM pg_sleep(0.0005); END LOOP; END$$")
+                self.psql('main', "SET statement_timeout = '8s'; DO $$BEGIN LOOP EXIT WHEN EXISTS (SELECT FROM pg_prepared_xacts UNION ALL "
+                          "SELECT FROM pg_stat_activity WHERE application_name ^@ 'tine merge '); PERFORM pg_sleep(0.0005), pg_stat_clear_snapshot(); END LOOP; END$$")
             except subprocess.SubprocessError:
                 pass
             kind, whole, event['s'] = 'kill' if whole else 'pause', False, self.now()
@@ -344,14 +358,19 @@ def main(options):
     if not kinds and options.faults != 'none' or any(w not in [*WORK, 'all'] for w in options.work.split(',')):
         raise SystemExit('no such fault or work; see --help')
     rig = Rig(options)
-    rig.note(k='plan', work=work, seed=options.seed, real=options.real, stock_limits=options.stock_limits, cores=os.cpu_count(), version=rig.tine('--version').strip())
+    rig.note(k='plan', work=work, seed=options.seed, real=options.real, stock_limits=options.stock_limits, managed=options.managed, cores=os.cpu_count(), version=rig.tine('--version').strip())
     if options.real:
         rig.use_real_stores(options)
     for machine in rig.machines:
+        if machine not in rig.nodes:
+            machine.start()
+    for database in rig.databases if options.managed else []:
+        rig.add_owner(database)
+    for machine in rig.nodes:
         machine.start()
     rig.patiently(lambda: rig.tine('cluster', 'wait'))
     for host in list(rig.databases)[1:]:
-        rig.patiently(lambda host=host: rig.tine('host', 'add', host, TINE_HOST_DATABASE=rig.url(host)))
+        rig.patiently(lambda host=host: rig.tine('host', 'add', host, TINE_HOST_DATABASE=rig.login(host)))
     rig.patiently(rig.settled)
 
     # A recorder prints a line once it is at work, and stops when its input is closed.

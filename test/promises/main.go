@@ -106,7 +106,7 @@ func end() {
 			Stores, Hosts      []holder
 		}
 		must(control("status", M{}, &status, false))
-		left := map[string]int{"retired": status.Retired, "discarded": status.Discarded, "merges": len(status.Merges), "prepared": len(main.query("SELECT gid FROM pg_prepared_xacts"))}
+		left := map[string]int{"retired": status.Retired, "discarded": status.Discarded, "merges": len(status.Merges), "prepared": len(main.query("SELECT gid FROM pg_prepared_xacts UNION ALL SELECT application_name FROM pg_stat_activity WHERE application_name ^@ 'tine merge '"))}
 		for _, h := range append(status.Stores, status.Hosts...) {
 			left["versions in "+h.Name+h.Store] = h.Held.Versions
 		}

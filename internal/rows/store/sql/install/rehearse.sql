@@ -101,7 +101,9 @@ BEGIN
                 GET STACKED DIAGNOSTICS finding = PG_EXCEPTION_DETAIL;
                 again := finding::pg_catalog.jsonb;
             WHEN OTHERS THEN
-                IF pg_catalog.jsonb_object_field_text(again, 'hasty')::pg_catalog.bool THEN
+                -- Nothing of Tine's causes a wrong name or a lack of rights, so the way need not be cleared for those.
+                IF pg_catalog.jsonb_object_field_text(again, 'hasty')::pg_catalog.bool
+                   AND NOT (pg_catalog.jsonb_object_field_text(step, 'hasty')::pg_catalog.bool AND pg_catalog.starts_with(SQLSTATE, '42')) THEN
                     again := pg_catalog.jsonb_concat(again, '{"hasty": false}');
                 ELSIF pg_catalog.int4eq(pg_catalog.jsonb_array_length(plan::pg_catalog.jsonb), 1) THEN
                     RAISE; -- the statement's own error, with no mention of Tine's views
