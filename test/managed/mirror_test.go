@@ -64,7 +64,7 @@ func TestAMergeOutlivesItsMirror(t *testing.T) {
 		_, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: m.request.Branch, DryRun: true})
 		require.NoError(t, err)
 		if during {
-			reached := shared.Arm(t, "merge.gathered", "6s")
+			reached := shared.Arm(t, "merge.gathered", "9s") // longer than the failover
 			go func() { _, _ = shared.Client.Merge(t.Context(), m.request) }() // requireLandsOnce follows it
 			require.Eventually(t, reached, patience, poll)
 		}

@@ -155,6 +155,17 @@ func TestAMergeRunsNoneOfItsSourcesCode(t *testing.T) {
 	require.Equal(t, "1", a.sql(a.main, `SELECT last_value FROM s`))
 }
 
+func TestMainsOwnCodeStopsNoMerge(t *testing.T) {
+	a := newArea(t, `CREATE FUNCTION small(int) RETURNS bool LANGUAGE sql IMMUTABLE RETURN $1 < 9; CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+		CREATE TABLE t (id positive PRIMARY KEY, n int CHECK (small(n)))`)
+	fork := shared.Fork(t, "main")
+	a.sql(fork, `ALTER TABLE t ADD m positive, ADD note text CHECK (note <> ''); INSERT INTO t VALUES (1, 2, 3, 'x')`)
+	a.mustLand(fork)
+	require.Equal(t, "(1,2,3,x)", a.sql(a.main, `SELECT t::text FROM t`))
+	a.sql(fork, `ALTER TABLE t ADD CHECK (small(n + 1))`)
+	require.False(t, shared.Merge(t, fork.Name).Landed, "the source chose that call")
+}
+
 func TestMainRefusesWhatTineCouldNotFollow(t *testing.T) {
 	a := newArea(t, `CREATE TABLE t (id int PRIMARY KEY)`)
 	stranger, engineer := unique("stranger"), unique("engineer")

@@ -13,13 +13,21 @@ import (
 
 // Inert reports whether writing a table's rows, with the defaults of these columns, evaluates only what is Pure.
 func Inert(ctx context.Context, db Database, c *schema.Catalog, t *schema.Table, defaulted []*schema.Column) (bool, error) {
-	var expressions []string
+	if slices.ContainsFunc(t.Columns, func(column schema.Column) bool { return mayHoldDomain(c, column.Type) }) {
+		return false, nil
+	}
+	text := strings.Join(evaluated(t, defaulted), " ")
+	if impliesEquality.MatchString(text) && slices.ContainsFunc(t.Columns, func(column schema.Column) bool { return isUndescribed(c, column.Type) }) {
+		return false, nil
+	}
+	return callsNothing(ctx, db, c, text)
+}
+
+// evaluated returns the expressions that writing a table's rows evaluates, with the defaults of these columns.
+func evaluated(t *schema.Table, defaulted []*schema.Column) (expressions []string) {
 	for i, column := range t.Columns {
-		if mayHoldDomain(c, column.Type) {
-			return false, nil
-		}
 		if column.Generated != "" || slices.Contains(defaulted, &t.Columns[i]) {
-			expressions = append(expressions, schema.Quote(column.Name), column.Default) // its type may take a cast
+			expressions = append(expressions, schema.Quote(column.Name)+" "+column.Default) // its type may take a cast
 		}
 	}
 	for _, part := range t.Parts() {
@@ -34,10 +42,11 @@ func Inert(ctx context.Context, db Database, c *schema.Catalog, t *schema.Table,
 			}
 		}
 	}
-	text := strings.Join(expressions, " ")
-	if impliesEquality.MatchString(text) && slices.ContainsFunc(t.Columns, func(column schema.Column) bool { return isUndescribed(c, column.Type) }) {
-		return false, nil
-	}
+	return expressions
+}
+
+// callsNothing reports whether expressions are Pure, and name none of the user's objects but enums.
+func callsNothing(ctx context.Context, db Database, c *schema.Catalog, text string) (bool, error) {
 	for _, name := range mentions(text) {
 		if !slices.ContainsFunc(c.Types, func(t *schema.Type) bool { return t.Kind == "e" && t.Name == name }) {
 			return false, nil
@@ -64,7 +73,8 @@ func mayHoldDomain(c *schema.Catalog, typeName string) bool {
 }
 
 // BringsCode reports whether taking main to merged, and writing its rows, may run code that main does not have yet.
-func BringsCode(ctx context.Context, db Database, main, merged *schema.Catalog) (bool, error) {
+// Any change to a table that is not Inert counts, unless closely is set. Then only the expressions that it gains do.
+func BringsCode(ctx context.Context, db Database, main, merged *schema.Catalog, closely bool) (bool, error) {
 	was := bySerial(main)
 	for _, o := range objectsOf(merged) {
 		if old := was[o.Head().Serial()]; old == o || old != nil && define(old) == define(o) {
@@ -74,7 +84,16 @@ func BringsCode(ctx context.Context, db Database, main, merged *schema.Catalog) 
 		case *schema.Function, *schema.View: // main's own functions may call or read it
 			return true, nil
 		case *schema.Table:
-			if inert, err := Inert(ctx, db, merged, o, nil); err != nil || !inert {
+			inert, err := Inert(ctx, db, merged, o, nil)
+			if err == nil && !inert && closely {
+				gained := evaluated(o, nil)
+				if old, ok := was[o.Serial()].(*schema.Table); ok {
+					had := evaluated(old, nil)
+					gained = slices.DeleteFunc(gained, func(expression string) bool { return slices.Contains(had, expression) })
+				}
+				inert, err = callsNothing(ctx, db, merged, strings.Join(gained, " "))
+			}
+			if err != nil || !inert {
 				return true, err
 			}
 		}

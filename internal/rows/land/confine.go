@@ -90,7 +90,7 @@ func (st *staging) vetCode(ctx context.Context, merged *schema.Catalog) error {
 		return err
 	}
 	st.Conflicts = append(st.Conflicts, ddl.Unconfinable(st.found, merged, ambient)...)
-	st.bringsCode, err = ddl.BringsCode(ctx, st.conn, st.found, merged)
+	st.bringsCode, err = ddl.BringsCode(ctx, st.conn, st.found, merged, st.Managed())
 	return err
 }
 
