@@ -57,12 +57,21 @@ Hiding the rest of Tine the same way does not work. A trigger cannot be a member
 
 With a superuser, a merge revokes the built-in functions that no rollback undoes, and runs the source's code as a role made for it. Here that `REVOKE` only warns. A role with no rights
 would stop `setval`, signals and slots, but not `pg_logical_emit_message`, by which a dry run could write to main's stream. So such a merge is refused at the moment it would run that code.
-Refusing every `ALTER TABLE` beside a new function or view caught the commonest migration, so a statement passes if neither it nor its tables can call anything.
+The first rule was the one that decides when to confine, which can afford to be wide. As a refusal it caught every `ALTER TABLE` beside a new view, and every new column of a table that has a domain.
+Now only expressions that the source adds count, and a statement passes if neither it nor its tables can call anything.
 
 ## Testing it
 
 Stock PostgreSQL lets only a superuser make event triggers. Installing as one and then demoting the role would leave `attach` untested, and a library that patches the server needs a compiler wherever
 `tine dev` runs. So the stand-in lends that one right, to the one function in which Tine uses it. The stock grant of `session_replication_role` is wider than a service's, which may allow only a plain `SET`, so Tine uses only that.
+
+| Run | Result |
+|---|---|
+| `test/managed`, on PostgreSQL 18; all but its deaths and pauses of the coordinator, on 15 | Pass |
+| The test of a failover that empties the mirror, with the check for a restart taken out | Fails: one file, one object and no rows land |
+| 227 cases of `test/bugs/{merges,migrations,main}`, unchanged, under `--managed` | 212 pass. Ten meet a documented refusal: five bring code, four index another role's SQL function, and one has deferred checks pending. Three need a superuser to set up, and one wants a dump without Tine. One, of a `regproc` column, timed out; such columns have since been refused, and the case is gone. |
+| `test/promises --managed --hosts 1`, four minutes, twelve faults of nodes and primaries | All promises held |
+| One script of merges and type changes, with Supabase's `supautils` library in place of the stand-in's loan | Passes. That is not the service. |
 
 ## What is left
 
