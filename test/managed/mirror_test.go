@@ -64,11 +64,12 @@ func TestAMergeOutlivesItsMirror(t *testing.T) {
 		_, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: m.request.Branch, DryRun: true})
 		require.NoError(t, err)
 		if during {
-			reached := shared.Arm(t, "merge.gathered", "9s") // longer than the failover
-			go func() { _, _ = shared.Client.Merge(t.Context(), m.request) }() // requireLandsOnce follows it
-			require.Eventually(t, reached, patience, poll)
+			landed, _ := m.begin("gathered", "9s") // longer than the failover
+			shared.Down(t, primary)
+			require.True(t, <-landed) // a repeat of the call any sooner would fill the mirror again
+		} else {
+			shared.Down(t, primary)
 		}
-		shared.Down(t, primary)
 		m.requireLandsOnce()
 		shared.Up(t, primary)
 	}
