@@ -158,7 +158,7 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 			if choices[id] != branch.Ours {
 				staging.contested = append(staging.contested, ours)
 				staging.Conflicts = append(staging.Conflicts, branch.Conflict{
-					ID: id, Store: space.store, Kind: branch.BothChanged, Key: name, Detail: detail,
+					ID: id, Store: space.store, Kind: branch.BothChanged, Key: cmp.Or(name, "."), Detail: detail,
 					Ours: space.describe(ours.Entry), Theirs: space.describe(theirs.Entry),
 				})
 				continue
