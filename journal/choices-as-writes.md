@@ -27,7 +27,8 @@ Where main keeps its row, only an origin is stored. The user's table is not writ
 
 - **A choice of what the target already shows can be skipped.** The target would get the receipt and not the names, and an opposite choice would later land over it. It stores them, and counts no change.
 - **Not having seen the rejected version is enough.** If main writes again between the two choices, the child has chosen an earlier price of main's, and has never seen the later one. The exact test needs the
-  key's whole past, which [ancestry by key](ancestry-by-key.md) has. Until then, nothing gives way unless one instant holds all that the sides share. Opposite choices always leave two.
+  key's whole past, which [ancestry by key](ancestry-by-key.md) has. Until then, nothing gives way unless one instant holds all that the sides share. Opposite choices always leave two. A later merge that excludes the key
+  gives them one again, so both sides must also have seen the key's version there.
 - **A choice can be withheld from a branch that had excluded the version that it kept.** The branch would count as having seen the choice, and could overwrite it. So it lands there, like any later write.
 
 ## Choices that are not between two versions
@@ -38,8 +39,7 @@ by landing. So such a key counts as excluded. Rows are named one by one if there
 
 ## What is left
 
-That coarse test is blind in one case: main has written between the two choices, *and* a later merge between the two sides has excluded that very key, which gives them one base again. The next edit then replaces
-a value that its branch had seen and rejected, without a conflict. This was reasoned, and not run. In the other direction, a choice conflicts after crossed merges where it could have given way.
+After crossed merges a choice conflicts where it could have given way.
 
 ## Tests
 

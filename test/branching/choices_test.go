@@ -25,9 +25,9 @@ func (s *state) chain(p place, latest choice) []choice {
 	return all[:min(len(all), branch.MaxChoices)]
 }
 
-func (m merging) givesWay(choices []choice, other *state) bool {
+func (m merging) givesWay(p place, choices []choice, other *state) bool {
 	for _, c := range choices {
-		if c.rejected != nil && len(m.bases()) != 1 || other.saw(c.rejected) {
+		if c.rejected != nil && (len(m.bases()) != 1 || !m.shares(m.bases()[0].current[p])) || other.saw(c.rejected) {
 			return false
 		} else if other.saw(c.kept) {
 			return true
@@ -42,7 +42,7 @@ func (m merging) unseen(p place) bool {
 
 // contended reports whether both sides have changed a place.
 func (m merging) contended(p place) bool {
-	return m.unseen(p) && !m.givesWay(m.theirs.choices[p], m.ours)
+	return m.unseen(p) && !m.givesWay(p, m.theirs.choices[p], m.ours)
 }
 
 // keep marks a place at which the target stays as it is.
@@ -62,7 +62,7 @@ func (m merging) changesNothing(p place) bool {
 		m.keep(p, ours[0].rejected)
 		return true
 	case m.unseen(p):
-		return m.contended(p) && m.givesWay(ours, m.theirs)
+		return m.contended(p) && m.givesWay(p, ours, m.theirs)
 	case m.ours.current[p].value == valueOf(m.theirs.current[p]):
 		m.marks[p] = mark{m.ours.current[p], ours}
 		return true

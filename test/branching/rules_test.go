@@ -264,6 +264,12 @@ func (m merging) undoes(p place) bool {
 		m.ours.current[p].value == valueOf(theirs) && !m.contended(p)
 }
 
+// shares reports whether both sides started from a write that a base shows.
+func (m merging) shares(was *write) bool {
+	again := m.combine && m.theirs.alone[was] == m.since
+	return was == nil || m.ours.saw(was) && (m.theirs.saw(was) || again || m.since.seen[was] && !m.theirs.unseen[was])
+}
+
 // settle decides a place that both sides wrote. If it is settled and nothing lands, theirs stays.
 func (m merging) settle(p place) (lands *write, settled bool) {
 	ours, theirs := m.ours.current[p].value, valueOf(m.theirs.current[p])
@@ -271,8 +277,7 @@ func (m merging) settle(p place) (lands *write, settled bool) {
 	shared := p.store == branch.Rows || !m.theirs.unseen[m.theirs.current[p]]
 	for _, base := range m.bases() {
 		was := base.current[p]
-		again := m.combine && m.theirs.alone[was] == m.since
-		bases, shared = append(bases, valueOf(was)), shared && (was == nil || m.ours.saw(was) && (m.theirs.saw(was) || again || m.since.seen[was] && !m.theirs.unseen[was]))
+		bases, shared = append(bases, valueOf(was)), shared && m.shares(was)
 	}
 	untouched := func(value string) bool {
 		return value != "" && !slices.ContainsFunc(bases, func(base string) bool { return base != value })

@@ -202,7 +202,8 @@ class Web:
                     continue
                 end = ours if self.gives_way(cell, theirs, source) else theirs if self.gives_way(cell, ours, target) else None
                 if end:
-                    (plan if self.has_plain_base(source, target) else met)[cell] = end
+                    (plan if self.has_plain_base(source, target) and not (source.unseen | target.unseen) & (source.received[cell] | target.received[cell])
+                     else met)[cell] = end
                     continue
             if theirs.id in source.unseen:
                 # A revert has left the target's version out. A merge back keeps the schema, and has a conflict at each row, file and object,

@@ -16,7 +16,8 @@ import (
 // But it brings nothing new, so it must not conflict with work that was built on what it kept. The version therefore
 // names the one that it kept and the one that it rejected. It gives way to a side that has seen the first and not the
 // second. That side might still have chosen an earlier version of the second over the first, but then the two would share
-// two lines of work that no one instant holds. So nothing gives way unless the merge has one base.
+// two lines of work that no one instant holds. So nothing gives way unless the merge has one base, at
+// which both sides have seen the key's version.
 // Whoever loses or ignores those names gets a conflict, and no worse.
 //
 // Package land does the same for rows.
@@ -36,12 +37,13 @@ func again(plan *branch.Merge, ours, theirs index.Record) index.Record {
 }
 
 // givesWay reports whether a version is only a choice of one that a side has seen, over others that it has not.
-func (s Space) givesWay(plan *branch.Merge, version index.Record, known branch.Knowledge, gaps branch.Gaps) bool {
+// Based says that the two sides have one base for its key.
+func (s Space) givesWay(plan *branch.Merge, version index.Record, based bool, known branch.Knowledge, gaps branch.Gaps) bool {
 	saw := func(id index.Identity) bool {
 		return s.seenBy(known, gaps, index.Record{Key: version.Key, Stamp: id.Stamp, Origin: id.Origin})
 	}
 	for _, choice := range version.Choices {
-		doubtful := choice.Rejected != index.Identity{} && !plan.HasOneBase()
+		doubtful := choice.Rejected != index.Identity{} && !based
 		if doubtful || saw(choice.Rejected) || choice.Again && plan.Undo != nil {
 			return false
 		} else if saw(choice.Kept) {
@@ -62,9 +64,16 @@ func agree(a, b index.Record) bool {
 
 // weigh reports whether both sides have changed a key, and whether ours has anything to land. Where ours
 // is a choice that changes nothing, it adds to kept the version by which the target remembers that.
-func (s Space) weigh(ctx context.Context, plan *branch.Merge, ours, theirs index.Record, kept map[string]index.Record) (contended, lands bool, err error) {
-	unseen := theirs.Stamp != (index.Stamp{}) && !s.saw(plan, theirs)
-	contended = unseen && !s.givesWay(plan, theirs, plan.Known, plan.Unseen)
+func (m *Merger) weigh(ctx context.Context, plan *branch.Merge, s Space, ours, theirs index.Record, kept map[string]index.Record) (contended, lands bool, err error) {
+	unseen, based := theirs.Stamp != (index.Stamp{}) && !s.saw(plan, theirs), plan.HasOneBase()
+	if unseen && based && len(ours.Choices)+len(theirs.Choices) > 0 && len(plan.Unseen)+len(plan.Declined) > 0 {
+		base, err := m.read(ctx, plan.Base, s, []index.Record{ours})
+		if err != nil {
+			return false, false, err
+		}
+		based = s.shared(plan, base[0])
+	}
+	contended = unseen && !s.givesWay(plan, theirs, based, plan.Known, plan.Unseen)
 	switch {
 	case ours.Choices == nil:
 		return contended, true, nil
@@ -77,7 +86,7 @@ func (s Space) weigh(ctx context.Context, plan *branch.Merge, ours, theirs index
 		kept[ours.Key] = choose(theirs, ours.Choices[0].Rejected)
 		return false, false, nil
 	case unseen:
-		return contended, !contended || !s.givesWay(plan, ours, plan.Holds(), plan.Declined), nil
+		return contended, !contended || !s.givesWay(plan, ours, based, plan.Holds(), plan.Declined), nil
 	}
 	same, err := s.same(ctx, ours.Entry, theirs.Entry)
 	if same {

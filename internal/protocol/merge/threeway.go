@@ -109,7 +109,7 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 	chosen, taken := map[string]index.Record{}, map[string]index.Record{} // what the target keeps, and what it takes
 	for _, ours := range news {
 		theirs := txn.Get(space.id, ours.Key)
-		contended, lands, err := space.weigh(ctx, plan, ours, theirs, chosen)
+		contended, lands, err := m.weigh(ctx, plan, space, ours, theirs, chosen)
 		if err != nil {
 			return staging, err
 		} else if !lands {

@@ -49,6 +49,7 @@ type mark struct {
 // chosen is a landing's part in that.
 type chosen struct {
 	yield   bool            // they can give way, since the merge has one base
+	barred  []string        // but not at these keys, whose version there one side has never seen
 	offered bool            // the source may have choices
 	marks   map[string]mark // by key
 	settled int             // how many of Skipped both sides had changed; see keptOut
@@ -119,6 +120,9 @@ type choicesQuery struct {
 // Possible reports whether any version can.
 func (q choicesQuery) Possible() bool { return q.Side.chosen.yield }
 
+// Barred returns the keys at which none can.
+func (q choicesQuery) Barred() []string { return q.Side.chosen.barred }
+
 // Choices asks whether a version of the target's gives way to the source.
 func (l *landing) Choices(stamp string) choicesQuery { return choicesQuery{l, stamp} }
 
@@ -148,6 +152,15 @@ func (st *staging) readSides(ctx context.Context, l *landing, keys []string) ([]
 // weighChoices finds the choices that the source offers, and takes from the landing those that change nothing.
 func (st *staging) weighChoices(ctx context.Context, l *landing) error {
 	l.chosen.marks, l.chosen.idle = map[string]mark{}, nil
+	if l.chosen.yield && l.HasBase() && (l.Gapped() || l.declined != nil) {
+		based := *l
+		based.joins.bases = []lineage.Table{l.Base}
+		unshared, err := st.unsharedBases(ctx, &based)
+		if err != nil {
+			return err
+		}
+		l.chosen.barred = slices.Sorted(maps.Keys(unshared))
+	}
 	if !l.MayOfferChoices() {
 		return nil
 	}

@@ -1,9 +1,10 @@
 {{/* Versions that are a choice between two others. The argument is a landing, unless it says otherwise; see chosen.go. */}}
 
-{{/* Whether a version is only a choice of one that a side has seen, over others that it has not. The argument is a choicesQuery. */}}
+{{/* Whether a version at the key of row o is only a choice of one that a side has seen, over others that it has not. The argument is a choicesQuery. */}}
 {{define "gives way"}}
 {{- if not .Possible}}false{{else}}
-CASE WHEN {{.Stamp}}.tine_choices IS NULL THEN false ELSE coalesce((
+CASE WHEN {{.Stamp}}.tine_choices IS NULL THEN false
+    {{- with .Barred}} WHEN {{$.Side.KeyOf "o"}} = ANY ({{texts .}}) THEN false{{end}} ELSE coalesce((
     SELECT kept AND NOT rejected FROM (
         SELECT position, {{.Side.Saw "k.branch" "k.from" "k.origin_branch" "k.origin_from"}} AS kept,
             {{.Side.Saw "r.branch" "r.from" "r.origin_branch" "r.origin_from"}} AS rejected
