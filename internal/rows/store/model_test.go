@@ -20,6 +20,23 @@ var seeds = flag.Int("seeds", 3, "how many random histories TestModel runs")
 type edit struct {
 	value   int
 	deleted bool
+	// A choice between two edits is one too.
+	kept, rejected *edit
+}
+
+func chosen(kept, rejected *edit) *edit { return &edit{kept.value, kept.deleted, kept, rejected} }
+
+// givesWay reports whether an edit only chose one that a branch has seen, over others that it has not, or that it has inherited as settled.
+func (e *edit) givesWay(seen, settled map[*edit]bool) bool {
+	return e.kept != nil && (!seen[e.rejected] || settled[e.rejected]) && (seen[e.kept] || e.kept.givesWay(seen, settled))
+}
+
+// first returns the edit that was chosen, however often.
+func (e *edit) first() *edit {
+	if e.kept == nil {
+		return e
+	}
+	return e.kept.first()
 }
 
 // copied is a branch as a full copy of its parent, with every edit that it has ever seen.
@@ -28,6 +45,10 @@ type copied struct {
 	holder map[int]branch.ID // who wrote or received the edit
 	ledger map[*edit]branch.ID
 	seen   map[*edit]bool
+}
+
+func (c *copied) write(key int, e *edit, holder *branch.View) {
+	c.items[key], c.holder[key], c.seen[e] = e, holder.Branch, true
 }
 
 func (c *copied) text() (items, ledger string) {
@@ -58,7 +79,8 @@ func (c *copied) copies(value int) (n int) {
 type simulation struct {
 	*world
 	*rand.Rand
-	model map[*branch.View]*copied
+	model     map[*branch.View]*copied
+	inherited map[*branch.View]map[*edit]bool // what each had seen when it was forked
 }
 
 // TestModel runs random trees of forks, writes, merges, discards and reclaim.
@@ -70,6 +92,7 @@ func TestModel(t *testing.T) {
 				newWorld(t, `CREATE TABLE items (id int PRIMARY KEY, value int); CREATE TABLE ledger (value int)`),
 				rand.New(rand.NewPCG(seed, 0)),
 				map[*branch.View]*copied{main: {map[int]*edit{}, map[int]branch.ID{}, map[*edit]branch.ID{}, map[*edit]bool{}}},
+				map[*branch.View]map[*edit]bool{},
 			}
 			for range 400 {
 				s.step()
@@ -94,8 +117,9 @@ func (s simulation) step() {
 	case n < 52:
 		s.writeLedger(view)
 	case n < 65 && len(s.live) < 8:
-		c := s.model[view]
-		s.model[s.fork(view)] = &copied{maps.Clone(c.items), maps.Clone(c.holder), maps.Clone(c.ledger), maps.Clone(c.seen)}
+		c, child := s.model[view], s.fork(view)
+		s.model[child] = &copied{maps.Clone(c.items), maps.Clone(c.holder), maps.Clone(c.ledger), maps.Clone(c.seen)}
+		s.inherited[child] = maps.Clone(c.seen)
 	case n < 82 && view != main:
 		s.mergeUp(view)
 	case n < 89 && view != main:
@@ -119,8 +143,8 @@ func (s simulation) verify(view *branch.View) {
 func (s simulation) writeItem(view *branch.View) {
 	c, key := s.model[view], s.IntN(12)
 	exists := c.items[key] != nil && !c.items[key].deleted
-	e := &edit{s.IntN(1000), exists && s.IntN(3) == 0}
-	c.items[key], c.holder[key], c.seen[e] = e, view.Branch, true
+	e := &edit{value: s.IntN(1000), deleted: exists && s.IntN(3) == 0}
+	c.write(key, e, view)
 	upsert := fmt.Sprintf(`INSERT INTO items VALUES (%d, %d) ON CONFLICT (id) DO UPDATE SET value = excluded.value;`, key, e.value)
 	remove := fmt.Sprintf(`DELETE FROM items WHERE id = %d;`, key)
 	detour := []string{"", "", upsert, remove, "SAVEPOINT s;" + upsert + "RELEASE s;", "SAVEPOINT s;" + remove + "ROLLBACK TO s;"}[s.IntN(6)]
@@ -161,12 +185,21 @@ func (s simulation) mergeUp(source *branch.View) {
 	ours, theirs := s.model[source], s.model[target]
 	after := &copied{maps.Clone(theirs.items), maps.Clone(theirs.holder), maps.Clone(theirs.ledger), maps.Clone(theirs.seen)}
 	var want []string
+	top := source
+	for top.Parent != target {
+		top = top.Parent
+	}
+	settled := s.inherited[top]
 	for key, e := range ours.items {
-		if ours.holder[key] > target.Branch && !theirs.seen[e] {
-			after.items[key], after.holder[key] = e, target.Branch
-			if theirs.items[key] != nil && !ours.seen[theirs.items[key]] {
-				want = append(want, fmt.Sprintf(`both_changed items {"id":%d}`, key))
-			}
+		held := theirs.items[key]
+		switch unseen := held != nil && !ours.seen[held]; {
+		case ours.holder[key] <= target.Branch || theirs.seen[e]:
+		case unseen && e.kept != nil && held.kept != nil && e.first() == held.first():
+			after.write(key, chosen(held, e.rejected), target)
+		case !unseen || held.givesWay(ours.seen, settled):
+			after.write(key, e, target)
+		case !e.givesWay(theirs.seen, settled):
+			want = append(want, fmt.Sprintf(`both_changed items {"id":%d}`, key))
 		}
 	}
 	for e := range ours.ledger {
@@ -175,25 +208,27 @@ func (s simulation) mergeUp(source *branch.View) {
 		}
 	}
 	maps.Copy(after.seen, ours.seen)
-	settled := true
+	choosable := true
 	for value := range 4 {
 		if after.copies(value) < 0 {
-			want, settled = append(want, fmt.Sprintf(`both_changed ledger {"value":%d}`, value)), false
+			want, choosable = append(want, fmt.Sprintf(`both_changed ledger {"value":%d}`, value)), false
 		}
 	}
 	if conflicts := s.refused(source, target, want...); len(conflicts) > 0 {
-		if !settled || s.IntN(3) == 0 {
+		if !choosable || s.IntN(3) == 0 {
 			s.verify(target)
 			return
 		}
 		var choices []branch.Choice
 		for _, conflict := range conflicts {
 			choice := branch.Choice{Conflict: conflict.ID, Take: branch.Ours}
+			var key int
+			_, _ = fmt.Sscanf(conflict.Key, `{"id":%d}`, &key)
+			kept, rejected := ours.items[key], theirs.items[key]
 			if s.IntN(2) == 0 {
-				var key int
-				_, _ = fmt.Sscanf(conflict.Key, `{"id":%d}`, &key)
-				choice.Take, after.items[key], after.holder[key] = branch.Theirs, theirs.items[key], theirs.holder[key]
+				choice.Take, kept, rejected = branch.Theirs, rejected, kept
 			}
+			after.write(key, chosen(kept, rejected), target)
 			choices = append(choices, choice)
 		}
 		s.merge(source, target, choices...)
