@@ -17,5 +17,10 @@ A file that was renamed and then *replaced*, as `sed -i` does, has a new number 
 
 ## What a second reader found
 
-A choice removed *every* new name of the file on the losing side, though the conflict named one. After `mv f z; cp z copy`, ours removed `copy` too, since a copy in a mount shares its extents.
+A choice removed *every* new name of the file on the losing side, though the conflict named one. After `mv f a; ln a twin`, ours removed `twin` too.
 A choice now removes as many names as the file had. Among hard links nothing says which was the rename, so it takes one whose directory goes anyway, then one with the old last name, then the old inode number.
+
+Editors and `sed -i.bak` save by renaming the old file to a backup. Two such saves with different suffixes were taken for two renames, and refused a merge whose lines `--combine` had joined.
+Where both sides have a file at the path, the path alone now decides, as in git.
+
+Found right: `--since`; a merge after the first rename was reverted; a revert of a rename that the target has renamed again (a conflict); `git mv`; a move on one side only; equal or copied files that move apart; a directory that is moved away and made again.

@@ -51,15 +51,14 @@ func TestTwoRenamesOfOneFileConflict(t *testing.T) {
 	}
 }
 
-func TestAChoiceOfRenamesKeepsNewLinksAndCopies(t *testing.T) {
+func TestAChoiceOfRenamesKeepsNewLinks(t *testing.T) {
 	for _, c := range []struct {
 		name, theirs, ours string
 		side               branch.Side
 		want               string
 	}{
 		{"the target's link", `mv f a; ln a twin`, `mv f b`, branch.Ours, "b twin"},
-		{"the target's copy", `mv f z; cp z copy`, `mv f b`, branch.Ours, "b copy"},
-		{"the source's copy", `mv f a`, `mv f z; cp z copy`, branch.Theirs, "a copy"},
+		{"the target's link, which sorts first", `mkdir d; mv f d/f; ln d/f twin`, `mv f b`, branch.Ours, "b d twin"},
 		{"the source's link", `mv f a`, `mv f b; ln b twin`, branch.Theirs, "a twin"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -68,7 +67,7 @@ func TestAChoiceOfRenamesKeepsNewLinksAndCopies(t *testing.T) {
 			choice := api.Choice{Conflict: source.refused("renamed").ID, Take: c.side}
 			require.Empty(t, source.merge(api.MergeRequest{Choices: []api.Choice{choice}}).Conflicts)
 			require.Equal(t, c.want+"\n", target.sh(listAll))
-			require.Equal(t, "2\n", target.sh(`stat -c '%i' * | sort -u | wc -l`))
+			require.Equal(t, "2\n", target.sh(`find . -type f -printf '%i\n' | sort -u | wc -l`))
 		})
 	}
 }
@@ -84,6 +83,12 @@ func TestRenamesOfAFileThatAMergeBroughtConflict(t *testing.T) {
 		first.into(target, "")
 		second.refused("renamed")
 	})
+}
+
+func TestSavesThatKeepBackupsAreNoRenames(t *testing.T) {
+	target, source := winners(t, `seq 9 >f`, `sed -i~ s/1/x/ f`, `sed -i.bak s/9/y/ f`)
+	source.combine()
+	require.Equal(t, "f f.bak f~\nx 2 3 4 5 6 7 8 y\n", target.sh(listAll+`; xargs <f`))
 }
 
 func TestRenamesThatAgreeMerge(t *testing.T) {

@@ -53,7 +53,8 @@ func (ms moves) of(entry *index.Entry) *move {
 
 func extentsOf(entry *index.Entry) string { return string(codec.Marshal(entry.Extents)) }
 
-// findMoves returns the base's files at the keys that both sides have emptied, or given to another file. Git's own mean nothing one at a time.
+// findMoves returns the base's files at the keys that both sides have emptied, or one has and the other has given to another file.
+// Git's own mean nothing one at a time.
 func (j *joiner) findMoves(ctx context.Context, news []index.Record) (moves, error) {
 	both := slices.DeleteFunc(slices.Clone(news), func(ours index.Record) bool {
 		theirs := j.txn.Get(index.Files, ours.Key)
@@ -72,6 +73,9 @@ func (j *joiner) findMoves(ctx context.Context, news []index.Record) (moves, err
 			return e != nil && (e.Inode == base.Entry.Inode || sameContents(e, base.Entry))
 		}
 		if base.Entry == nil || ms.byInode[base.Entry.Inode] != nil || stays(both[i].Entry) || stays(j.theirs(base.Key)) {
+			continue
+		}
+		if isRegular(both[i].Entry) && isRegular(j.theirs(base.Key)) { // each has saved it, and the other names are backups
 			continue
 		}
 		m := &move{base: base}
@@ -121,7 +125,7 @@ func (j *joiner) traceRenames(ctx context.Context, news []index.Record) error {
 	return nil
 }
 
-// successors returns the keys that took the place of a file's names. Any more are new links or copies, which no choice may remove.
+// successors returns the keys that took the place of a file's names. Any more are new links, which no choice may remove.
 // First come those whose directory goes anyway, and then those that are most like the old one.
 func (j *joiner) successors(m *move, keys []string) []string {
 	distance := func(key string) (n int) {
