@@ -42,11 +42,17 @@ It does so only where one side's index vouches for exactly those contents, and n
 
 Random histories also showed the opposite fault. Forks share inode numbers and git compares whole seconds, so the source's entry passed for the target's own edit of the same size, and `git status` was clean. Such an entry now loses its stat data.
 
+A second reader ran the manual's queue, and found the first winner's file in `git diff-index` once the second was joined. A renewed file is newer than its index, so git reads it, and a join drops such an entry's stat data.
+The mended index now keeps that data, and takes the file's time instead, so git still reads the file.
+
 The library's decoder drops flags, and reads neither SHA-256 nor a split index. `gitrepo/index_file.go` finds the entries and changes them in place. It makes a split index whole, since the shared part is named by its hash.
 
 ## Cost
 
 In a repository of 32,000 files, three merges of one commit and one built file took 279, 289 and 390 ms, against 104, 142 and 191 in 0.5.0. The two ran at the same time on a busy machine. Both indexes are read, one is written again, and each tracked file is looked up.
+
+A profile of nine such merges, with and without a commit and a built file, put 36 ms of CPU a merge in this work, or about 1 µs for each tracked file. It is in three near equal parts: reading indexes, comparing tracked files, and mending.
+The first is the size of git's index, which is one file. The second runs only if an untracked file lands. The third could visit only the written files when no index lands, which is not built.
 
 ## Outside git there is no rule
 
@@ -63,3 +69,8 @@ Reverts have [a like proof](bugs/make-misses-a-source-file-that-a-merge-or-a-rev
 
 The proof holds too for an input that git does not track, for a built file that it does, and for one outside the working tree. An untracked file keeps its time in a merge. A built file that git tracks is renewed, so as after a pull it can hide a later edit of its input.
 `B-make-misses-a-source-file-that-a-merge-changed` and `B-a-built-file-that-a-revert-restores-hides-a-later-change-from-make` have no repository, and stay open.
+
+## What a second reader tried
+
+Right: the manual's queue with three winners, one of them broken; a real submodule; linked working trees, beside and inside the first; an attached tree, whose real files get the new times; a merge and its revert there.
+The proof above holds. What was wrong is under [reverts](#reverts) and [git's index](#gits-index).

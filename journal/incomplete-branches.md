@@ -19,3 +19,8 @@ Nobody can know what a dead mount had, so the mark says "may". It is left off on
 | Merge from it, export | Refused | The target would take on the torn state, and main cannot be discarded. |
 | Merge into it, revert, diff, reads and writes | As ever | They pass nothing on. |
 | Accepting | A control call | The branch's own credentials are a rollout's, which must not clear what its scorer is to see. |
+
+## What a second reader tried
+
+A mount was killed after a row was committed and before its file was sent. Until a release, `list` and `status` show nothing and the row can be read, but each read of files, fork and merge is refused as `owned`. So nobody sees the file missing.
+A fork that was already waiting for the dead mount when the release came had the mark. A merge that was waiting was refused.

@@ -53,3 +53,8 @@ What is left cannot be closed. `fuse_permission` and `fuse_update_get_attr` ask 
 Its next read was rightly answered from the cache had there been no pause, and nothing in it differs. So that read is answered so too, before any message can arrive.
 The only ways out are to cache nothing, so that every path's every component is a call to the cluster, or never to end a lease, so that a paused sandbox stops all writers. A [local mount](../docs/local-mounts.md) is the second, by choice, and is never stale.
 This breaks the [stated assumption](../docs/guarantees.md#assumptions) that monotonic clocks keep running.
+
+## What a second reader checked
+
+`fuse_dir_operations`, `fuse_splice_read` and `fuse_direct_write_iter` are as described, in Linux's source and in the patches to them. The arguments for directories, appends and a machine that wakes hold.
+That for `sendfile` holds for files that are opened with the page cache. A patch of May 2026 sends those without it to `copy_splice_read`, which asks the mount, but it [did not help when tried](bugs/sendfile-misses-that-a-file-has-just-grown.md), and would give up the cache.

@@ -107,6 +107,12 @@ func TestGitsIndexFollowsTheTimesOfLanding(t *testing.T) {
 			require.Equal(t, before, target.sh(state))
 		})
 	}
+	t.Run("a join after a merge", func(t *testing.T) {
+		target, source := winners(t, buildable, `echo a1 >a.c; save one`, `echo b1 >b.c; save two`)
+		source.combine()
+		require.Empty(t, target.sh(takenForChanged))
+		require.Equal(t, " M a.c\n", target.sh(`git config core.trustctime false; cp -p a.c was; echo a2 >a.c; touch -r was a.c; git status -suno`))
+	})
 	t.Run("a second merge", func(t *testing.T) {
 		target := onMain(t).fork()
 		target.sh(buildable)

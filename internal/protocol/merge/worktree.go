@@ -23,6 +23,7 @@ type worktree struct {
 	outer        *worktree // that it lies in, if any
 
 	merged, ours, theirs gitIndex // theirs is from before the merge
+	doubtFrom            int64    // the time for the mended index, which makes git read each file that a side would have read
 }
 
 // gitIndex is one version of a working tree's index.
@@ -159,7 +160,10 @@ func (t *timekeeper) mendEntry(w *worktree, entry gitrepo.IndexEntry) bool {
 	}{{w.ours, t.ours.Get(index.Files, key).Entry}, {w.theirs, t.theirs(key)}} {
 		model, found := side.index.entry(entry.Name)
 		vouches := found && model.StagesSame(entry) && sameContents(side.file, file) && side.file.Mode == file.Mode && model.Stat() == statOf(side.file)
-		if vouches && (side.index.trusts(side.file.Modified) || file.Modified >= w.merged.file.Modified) {
+		if vouches {
+			if !side.index.trusts(side.file.Modified) {
+				w.doubtFrom = min(w.doubtFrom, file.Modified)
+			}
 			entry.SetStat(model, statOf(file))
 			return true
 		}
@@ -175,6 +179,7 @@ func (t *timekeeper) mendEntry(w *worktree, entry gitrepo.IndexEntry) bool {
 // mendIndex gives git the stat data of the merged files, or it would take them for changed.
 func (t *timekeeper) mendIndex(w *worktree) {
 	mended := false
+	w.doubtFrom = w.merged.file.Modified
 	for _, entry := range w.merged.Entries {
 		mended = t.mendEntry(w, entry) || mended
 	}
@@ -183,7 +188,7 @@ func (t *timekeeper) mendIndex(w *worktree) {
 			file.Inode = filewire.NewInode() // as git replaces it, and never writes it in place
 		}
 		t.made[key] = w.merged.Bytes()
-		file.Size, file.Extents = int64(len(t.made[key])), nil
+		file.Size, file.Extents, file.Modified = int64(len(t.made[key])), nil, w.doubtFrom
 		t.rewrite(key, &file)
 	}
 }
