@@ -43,6 +43,20 @@ No condition covers tags, but with versions the displaced object can be looked a
 
 It costs a listing and a `HEAD` for each replaced or removed object, in versioned buckets only. For the others, see [limits-of-the-stores.md](limits-of-the-stores.md).
 
+## What a second reader found
+
+Other writers were let in between the put and the look at what it had displaced.
+
+| They | What happened | Now |
+|---|---|---|
+| Tag the new version too | It was deleted with that tag, for good. | It stands, and the path is listed as diverged. |
+| Tag only the new version | The `HEAD` after the put took that tag for Tine's own, and the next write-back dropped it. This needs no versions. | The ledger records the tags that were written. |
+| Put the old contents again | Their version was taken for the displaced one, which was looked up by ETag, and Tine deleted its own from the history. | Tine's must be the current version, and the displaced one is the next below. |
+| Nothing; a put that changes only labels is repeated by the SDK | It displaced itself, and was reported as an outside change. | Equal versions are no objection. |
+
+A delete's version must also be listed as a delete marker, so a server that answers with the id of the version that it removed cannot make Tine destroy that.
+No condition covers the deletion either, so a tag that is set on Tine's version during that one request goes with it. That takes a tag in each of two windows.
+
 ## Tests
 
 `internal/ops/attach/versions_test.go` runs against SeaweedFS. `TestLifecycleRulesAreJudged` has the rules. Neither AWS nor GCS was run.

@@ -211,7 +211,7 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 		if err != nil {
 			return "", changed(item.Path, err)
 		}
-		return unquote(out.ETag), b.reconsider(ctx, replaced, out.VersionId, item.Displaced)
+		return unquote(out.ETag), b.reconsider(ctx, replaced, out.VersionId, &item, item.Displaced)
 	}
 
 	upload, err := b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: &item.Path, ChecksumAlgorithm: checksum}, headers)
@@ -229,7 +229,7 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 			MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 		})
 		if err == nil {
-			return unquote(out.ETag), b.reconsider(ctx, replaced, out.VersionId, item.Displaced)
+			return unquote(out.ETag), b.reconsider(ctx, replaced, out.VersionId, &item, item.Displaced)
 		}
 	}
 	_, abortErr := b.client.AbortMultipartUpload(context.WithoutCancel(ctx), &s3.AbortMultipartUploadInput{
@@ -288,7 +288,7 @@ func (b *s3Bucket) RemoveChecked(ctx context.Context, key, old string, displaced
 	} else if err != nil {
 		return changed(key, err)
 	}
-	return b.reconsider(ctx, blob.Original{Path: key, Tag: old}, out.VersionId, displaced)
+	return b.reconsider(ctx, blob.Original{Path: key, Tag: old}, out.VersionId, nil, displaced)
 }
 
 func (*s3Bucket) Mounted() bool { return false }

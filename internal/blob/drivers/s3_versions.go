@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net/url"
+	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -22,42 +24,59 @@ func withheld(err error) bool {
 	return isCode(err, "AccessDenied", "NotImplemented", "MethodNotAllowed")
 }
 
-func (b *s3Bucket) Earlier(ctx context.Context, original blob.Original) (blob.Item, error) {
-	return b.findVersion(ctx, original, "")
+// versions lists a page of a key's versions and delete markers, the newest first, from after one if that is given.
+// It has no others' keys, and is empty if the listing is withheld. Its NextVersionIdMarker is nil at the key's end.
+func (b *s3Bucket) versions(ctx context.Context, key string, after *string) (*s3.ListObjectVersionsOutput, error) {
+	request := &s3.ListObjectVersionsInput{Bucket: b.name, Prefix: &key, EncodingType: types.EncodingTypeUrl, MaxKeys: new(int32(versionsPage))}
+	if after != nil {
+		request.KeyMarker, request.VersionIdMarker = &key, after
+	}
+	page, err := b.client.ListObjectVersions(ctx, request)
+	if withheld(err) {
+		return new(s3.ListObjectVersionsOutput), nil
+	} else if err != nil {
+		return nil, err
+	}
+	other := func(listed *string) bool {
+		if text, err := url.QueryUnescape(aws.ToString(listed)); err == nil && page.EncodingType == types.EncodingTypeUrl {
+			return text != key
+		}
+		return aws.ToString(listed) != key
+	}
+	page.Versions = slices.DeleteFunc(page.Versions, func(v types.ObjectVersion) bool { return other(v.Key) })
+	page.DeleteMarkers = slices.DeleteFunc(page.DeleteMarkers, func(m types.DeleteMarkerEntry) bool { return other(m.Key) })
+	// Not every server encodes the marker.
+	if !aws.ToBool(page.IsTruncated) || other(page.NextKeyMarker) && aws.ToString(page.NextKeyMarker) != key {
+		page.NextVersionIdMarker = nil
+	}
+	return page, nil
 }
 
-// findVersion describes the newest version that has an original's ETag, bar one.
-func (b *s3Bucket) findVersion(ctx context.Context, original blob.Original, but string) (blob.Item, error) {
-	request := &s3.ListObjectVersionsInput{Bucket: b.name, Prefix: &original.Path, EncodingType: types.EncodingTypeUrl, MaxKeys: new(int32(versionsPage))}
-	for {
-		page, err := b.client.ListObjectVersions(ctx, request)
-		if withheld(err) {
-			break
-		} else if err != nil {
+// unseen reports whether a version that was listed has expired since, or may not be read.
+func unseen(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission)
+}
+
+// Earlier takes the newest version that has the original's ETag.
+func (b *s3Bucket) Earlier(ctx context.Context, original blob.Original) (blob.Item, error) {
+	for after := (*string)(nil); ; {
+		page, err := b.versions(ctx, original.Path, after)
+		if err != nil {
 			return blob.Item{}, err
 		}
-		decoded := func(key *string) string {
-			if text, err := url.QueryUnescape(aws.ToString(key)); err == nil && page.EncodingType == types.EncodingTypeUrl {
-				return text
-			}
-			return aws.ToString(key)
-		}
 		for _, version := range page.Versions {
-			if decoded(version.Key) != original.Path || unquote(version.ETag) != original.Tag || aws.ToString(version.VersionId) == but {
+			if unquote(version.ETag) != original.Tag {
 				continue
 			}
-			item, err := b.head(ctx, original.Path, version.VersionId)
-			if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+			if item, err := b.head(ctx, original.Path, version.VersionId); !unseen(err) {
 				return item, err
 			}
 		}
-		// Not every server encodes the marker.
-		if !aws.ToBool(page.IsTruncated) || decoded(page.NextKeyMarker) != original.Path && aws.ToString(page.NextKeyMarker) != original.Path {
-			break
+		if page.NextVersionIdMarker == nil {
+			return blob.Item{}, blob.Changed(original.Path)
 		}
-		request.KeyMarker, request.VersionIdMarker = &original.Path, page.NextVersionIdMarker
+		after = page.NextVersionIdMarker
 	}
-	return blob.Item{}, blob.Changed(original.Path)
 }
 
 func (b *s3Bucket) ReadVersion(ctx context.Context, version blob.Item, off, n int64) ([]byte, error) {
@@ -65,14 +84,34 @@ func (b *s3Bucket) ReadVersion(ctx context.Context, version blob.Item, off, n in
 	return contents, denied(err)
 }
 
-// reconsider shows check the version that a put or a delete has just displaced. If check objects, the
-// version that the call made is deleted, which makes the displaced one current again.
-func (b *s3Bucket) reconsider(ctx context.Context, old blob.Original, made *string, check func(blob.Item) error) error {
-	if id := aws.ToString(made); check == nil || old.Tag == "" || id == "" || id == "null" { // the bucket kept nothing
+// reconsider shows check the version that a put or a delete has just displaced. If check objects, the version
+// that the call made is deleted, which makes the displaced one current again. Put is nil for a delete.
+//
+// To delete a version cannot be undone. So it must be listed as the current one, of the kind that the
+// call makes, right above one with the old ETag, and have no tags but those that it was put with.
+func (b *s3Bucket) reconsider(ctx context.Context, old blob.Original, made *string, put *blob.Item, check func(blob.Item) error) error {
+	id := aws.ToString(made)
+	if check == nil || old.Tag == "" || id == "" || id == "null" { // the bucket kept nothing
 		return nil
 	}
-	displaced, err := b.findVersion(ctx, old, *made)
-	if errors.Is(err, blob.ErrChanged) {
+	page, err := b.versions(ctx, old.Path, nil)
+	if err != nil {
+		return err
+	}
+	isMade := func(version *string, latest *bool) bool { return aws.ToString(version) == id && aws.ToBool(latest) }
+	below := page.Versions
+	switch {
+	case put != nil && len(below) > 0 && isMade(below[0].VersionId, below[0].IsLatest):
+		below = below[1:]
+	case put == nil && len(page.DeleteMarkers) > 0 && isMade(page.DeleteMarkers[0].VersionId, page.DeleteMarkers[0].IsLatest):
+	default: // somebody has written since, which would have displaced the old one anyway
+		return nil
+	}
+	if len(below) == 0 || unquote(below[0].ETag) != old.Tag {
+		return nil
+	}
+	displaced, err := b.head(ctx, old.Path, below[0].VersionId)
+	if unseen(err) {
 		return nil
 	} else if err != nil {
 		return err
@@ -81,8 +120,21 @@ func (b *s3Bucket) reconsider(ctx context.Context, old blob.Original, made *stri
 	if objection == nil {
 		return nil
 	}
+	stands := func(why error) error {
+		return fmt.Errorf("%w, and they stay on its version %s: %w", blob.ErrDisplaced, displaced.Version, why)
+	}
+	if put != nil {
+		switch own, err := b.head(ctx, old.Path, made); {
+		case err != nil:
+			return stands(err)
+		case own.Tag == displaced.Tag && maps.Equal(own.Meta, displaced.Meta): // the put was sent twice, and kept its ETag
+			return nil
+		case own.Meta[blob.TagsMeta] != put.Meta[blob.TagsMeta]:
+			return stands(errors.New("the new version has been tagged too"))
+		}
+	}
 	if _, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: b.name, Key: &old.Path, VersionId: made}); err != nil {
-		return fmt.Errorf("%w, and they stay on its version %s: %w", blob.ErrDisplaced, displaced.Version, err)
+		return stands(err)
 	}
 	return objection
 }

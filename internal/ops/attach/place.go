@@ -65,7 +65,7 @@ func (m *mirror) claim(ctx context.Context, j *job, item *blob.Item) error {
 	if done, err := m.holds(ctx, item, j.intent.Entry); !done {
 		return err
 	}
-	record := m.sighting(item)
+	record := m.ownSighting(item, j.intent.Entry)
 	if record != nil {
 		digest, err := m.digestOfEntry(ctx, j.intent.Entry)
 		if err != nil {
@@ -79,7 +79,7 @@ func (m *mirror) claim(ctx context.Context, j *job, item *blob.Item) error {
 
 // failed settles a change that returned an error, since it may have been made all the same.
 func (m *mirror) failed(ctx context.Context, j *job, err error) error {
-	if errors.Is(err, blob.ErrDisplaced) { // the mark will go with the next try
+	if errors.Is(err, blob.ErrDisplaced) { // the mark may go with the next try
 		slog.Warn("write-back could not be taken back", "key", j.name, "error", err)
 	}
 	_ = m.settle(ctx, j) // if that fails too, the intent stays
@@ -219,7 +219,7 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 	record := m.sighting(&item)
 	record.Changed = 0
 	if found, err := m.plain.Stat(ctx, j.name); err == nil && found.Tag == item.Tag {
-		record = m.sighting(&found)
+		record = m.ownSighting(&found, entry)
 	}
 	if old.Tag != "" && m.keepsAttributes(j) && !sameAttributes(j.placed.Entry, m.sighting(&old)) {
 		record.Changed = j.placed.Entry.Changed // main still lacks them

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,21 @@ func (m *mirror) sameLabels(seen *blob.Item) func(blob.Item) error {
 		}
 		return nil
 	}
+}
+
+// ownSighting is the sighting of what Tine has just written from an entry. Tags that were set
+// on the object since are left out, so that they count as an outside change and are not overwritten.
+func (m *mirror) ownSighting(found *blob.Item, written *index.Entry) *index.Entry {
+	if found == nil || m.space != index.Objects || found.Meta[blob.TagsMeta] == "" {
+		return m.sighting(found)
+	}
+	own := *found
+	own.Meta = maps.Clone(found.Meta)
+	delete(own.Meta, blob.TagsMeta)
+	if tags := written.Meta[blob.TagsMeta]; tags != "" {
+		own.Meta[blob.TagsMeta] = tags
+	}
+	return m.sighting(&own)
 }
 
 // rulesPause is how often each node reads the bucket's rules.

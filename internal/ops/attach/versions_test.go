@@ -9,12 +9,14 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/internal/base/s3wire"
@@ -140,10 +142,7 @@ func TestWriteBackIsTakenBackIfATagWasSetOnItsWay(t *testing.T) {
 	v, ctx := attachVersioned(t, "replaced", "removed", "calm"), t.Context()
 	v.before.Store(new(func(r *http.Request) {
 		if key := strings.TrimPrefix(r.URL.Path, "/plain/"); strings.HasPrefix(key, "re") && r.Method != http.MethodGet && r.Header.Get("If-Match") != "" {
-			tags := &types.Tagging{TagSet: []types.Tag{{Key: new("scan"), Value: new("clean")}}}
-			if _, err := v.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: v.name, Key: &key, Tagging: tags}); err != nil {
-				t.Error(err)
-			}
+			v.tag(key, "clean")
 		}
 	}))
 	v.write("replaced", "main's")
@@ -163,4 +162,84 @@ func TestWriteBackIsTakenBackIfATagWasSetOnItsWay(t *testing.T) {
 	for _, path := range status.Paths {
 		require.Equal(t, errRelabeled.Error(), path.Reason)
 	}
+}
+
+func (v *versioned) tag(key, value string) {
+	tags := &types.Tagging{TagSet: []types.Tag{{Key: new("scan"), Value: &value}}}
+	_, err := v.client.PutObjectTagging(v.Context(), &s3.PutObjectTaggingInput{Bucket: v.name, Key: &key, Tagging: tags})
+	assert.NoError(v, err)
+}
+
+func (v *versioned) versionsOf(key string) int {
+	all, err := v.client.ListObjectVersions(v.Context(), &s3.ListObjectVersionsInput{Bucket: v.name, Prefix: &key})
+	require.NoError(v, err)
+	return len(all.Versions)
+}
+
+func TestTakingBackLosesNothingOfAnotherWriters(t *testing.T) {
+	v, ctx := attachVersioned(t, "both tagged", "new tagged", "put again"), t.Context()
+	for i, c := range []struct {
+		key        string
+		earlyTag   bool // the old version is tagged as the put is on its way
+		putAgain   bool // just after the put, the old contents are put again; then whatever is current is tagged
+		versionsOf int
+	}{{"both tagged", true, false, 2}, {"new tagged", false, false, 2}, {"put again", true, true, 3}} {
+		var late sync.Once
+		v.before.Store(new(func(r *http.Request) {
+			if c.earlyTag && r.Method == http.MethodPut && r.URL.Path == "/plain/"+c.key {
+				v.tag(c.key, "early")
+			}
+			if r.URL.Query().Has("versions") {
+				late.Do(func() {
+					if c.putAgain {
+						v.outside(c.key, "original")
+					}
+					v.tag(c.key, "late")
+				})
+			}
+		}))
+		for _, text := range []string{"main's", "main's next"} {
+			v.write(c.key, text)
+			require.NoError(t, errors.Join(v.follow(ctx), v.retry(ctx)))
+		}
+		item, err := v.plain.Stat(ctx, c.key)
+		require.NoError(t, err)
+		assert.Equal(t, "scan=late", item.Meta[blob.TagsMeta], c.key)
+		assert.Equal(t, c.versionsOf, v.versionsOf(c.key), c.key)
+		status, err := v.status(ctx)
+		require.NoError(t, err)
+		assert.Len(t, status.Paths, i+1, c.key)
+	}
+}
+
+func TestWriteBackOfLabelsStands(t *testing.T) {
+	v, ctx := attachVersioned(t, "key"), t.Context()
+	tags := url.Values{"A b": {"c+d é/=:@"}, "empty": {""}}.Encode()
+	label := func(key, text, kind string) {
+		entry, err := v.Store(ctx, mainView, strings.NewReader(text))
+		require.NoError(t, err)
+		entry.Meta = map[string]string{blob.TagsMeta: tags, "content-type": kind, "x-amz-meta-by": "main"}
+		require.NoError(t, errors.Join(v.Put(ctx, mainView, key, entry, nil), v.follow(ctx), v.audit(ctx)))
+		item, err := v.plain.Stat(ctx, key)
+		require.NoError(t, err)
+		require.Equal(t, []string{tags, kind}, []string{item.Meta[blob.TagsMeta], item.Meta["content-type"]})
+		status, err := v.status(ctx)
+		require.NoError(t, err)
+		require.Empty(t, status.Paths)
+	}
+	for _, key := range []string{"key", "from before versions"} {
+		label(key, "original", "text/a")
+		label(key, "other", "text/b")
+	}
+	// The same contents keep their ETag, so a put whose reply was lost passes its condition again, and displaces itself.
+	var repeated atomic.Bool
+	v.before.Store(new(func(r *http.Request) {
+		if r.URL.Path == "/plain/key" && r.Method == http.MethodPut && repeated.CompareAndSwap(false, true) {
+			_, err := v.client.PutObject(ctx, &s3.PutObjectInput{
+				Bucket: v.name, Key: new("key"), Body: strings.NewReader("other"), ContentType: new("text/c"), Tagging: &tags, Metadata: map[string]string{"by": "main"},
+			})
+			assert.NoError(t, err)
+		}
+	}))
+	label("key", "other", "text/c")
 }
