@@ -124,13 +124,13 @@ func worst(answers map[NodeName]*greeting) (v verdict) {
 func (h *Host) seekAdmission(impatient bool) error {
 	asked := h.acquaintances()
 	answers := h.canvass(asked)
-	me := h.identity.Load()
+	me, known := h.identity.Load(), worst(answers)
 	if impatient && me.Founding != nil && !h.vouchedFor(asked, answers, impatient) {
 		if later := h.laterAcquaintances(asked); later != nil {
 			asked, answers = later, h.canvass(later)
 		}
 	}
-	switch v := worst(answers); {
+	switch v := max(known, worst(answers)); { // an objection counts even if its node is not asked again
 	case me.Founding == nil:
 		return h.findCluster(asked, answers)
 	case v == verdictRemoved:

@@ -2,7 +2,6 @@ package consensus_test
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -90,13 +89,23 @@ func TestEmptyFounderDoesNotFoundAgain(t *testing.T) {
 }
 
 // fill writes several times what the logs keep, and more than one chunk of a snapshot.
-func fill(t *testing.T, h *consensus.Host, round int) (keys []string) {
-	for i := range 40 {
-		keys = append(keys, fmt.Sprint(round, i, strings.Repeat("x", 16<<10)))
-		_, err := addMethod.Call(testContext(t), h, everywhere, &keys[i])
+// Each counter that it returns was proposed once.
+func fill(t *testing.T, h *consensus.Host) (keys []string) {
+	for range 40 {
+		key, err := addNewMethod.Call(testContext(t), h, everywhere, new(strings.Repeat("x", 16<<10)))
 		require.NoError(t, err)
+		keys = append(keys, *key)
 	}
 	return keys
+}
+
+func requireAppliedOnce(t *testing.T, g *consensus.Group, keys []string) {
+	t.Helper()
+	for _, key := range keys {
+		n, err := read(testContext(t), g, key)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, n)
+	}
 }
 
 func TestCatchesUpAfterTheLogIsCut(t *testing.T) {
@@ -106,19 +115,14 @@ func TestCatchesUpAfterTheLogIsCut(t *testing.T) {
 	behind := (c.Leader(everywhere) + 1) % 3
 	c.Crash(behind)
 	var keys []string
-	for round := range 3 {
-		keys = append(keys, fill(t, c.Host((behind+1)%3), round)...)
+	for range 3 {
+		keys = append(keys, fill(t, c.Host((behind+1)%3))...)
 	}
 	g := c.Host(c.Leader(everywhere)).Group(everywhere)
 	c.Await("the log to be cut", func() bool { return consensus.LogLength(g) < 40 })
 
 	for range 2 { // by snapshot, then from its own disk
-		g := c.Restart(behind).Group(everywhere)
-		for _, key := range keys {
-			n, err := read(testContext(t), g, key)
-			require.NoError(t, err)
-			require.EqualValues(t, 1, n)
-		}
+		requireAppliedOnce(t, c.Restart(behind).Group(everywhere), keys)
 		c.Crash(behind)
 	}
 }

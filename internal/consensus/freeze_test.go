@@ -16,8 +16,8 @@ func TestBackupAndRestore(t *testing.T) {
 	c.Settle()
 	h := c.Host(0)
 	var keys []string
-	for round := range 2 {
-		keys = append(keys, fill(t, h, round)...)
+	for range 2 {
+		keys = append(keys, fill(t, h)...)
 	}
 	values := addToAll(t, h)
 	require.NoError(t, h.StepFreeze(ctx, "b", consensus.Freeze))

@@ -2,6 +2,7 @@ package consensus_test
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -79,6 +80,8 @@ func read(ctx context.Context, g *consensus.Group, key string) (uint64, error) {
 const (
 	readMethod consensus.LeaderMethod[string, uint64] = "test.read"
 	addMethod  consensus.LeaderMethod[string, uint64] = "test.add"
+	// An election makes a call run again. Each run of this one adds to a new counter, and returns its name.
+	addNewMethod consensus.LeaderMethod[string, string] = "test.add-new"
 )
 
 // start runs a cluster whose logs are cut all the time, so that snapshots are common.
@@ -98,6 +101,11 @@ func serve(_ int, h *consensus.Host) {
 	addMethod.Handle(h, func(ctx context.Context, g *consensus.Group, key *string) (*uint64, error) {
 		n, err := add(ctx, g, *key)
 		return &n, err
+	})
+	addNewMethod.Handle(h, func(ctx context.Context, g *consensus.Group, suffix *string) (*string, error) {
+		key := rand.Text() + *suffix
+		_, err := add(ctx, g, key)
+		return &key, err
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/consensus/consensustest"
 )
@@ -77,10 +78,15 @@ func startLoad(t *testing.T, c *consensustest.Cluster, nodes int) *load {
 					if g := hosts[i/2].Group(id); g != nil {
 						ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 						y.check(adding, func() (uint64, error) {
+							call := read
 							if adding {
-								return add(ctx, g, "load")
+								call = add
 							}
-							return read(ctx, g, "load")
+							n, err := call(ctx, g, "load")
+							if c.Crashed(hosts[i/2]) {
+								return 0, branch.ErrUnavailable
+							}
+							return n, err
 						})
 						cancel()
 					}

@@ -63,6 +63,64 @@ func TestAddDrainAndRemoveUnderLoad(t *testing.T) {
 	requireAll(t, c.Restart(0), addToAll(t, h))
 }
 
+// The node that has just crashed still counts as up, and is the emptiest, so the plan gives it the leaving node's votes.
+func TestRemovalLeavesThreeVotersWhileANodeIsSpare(t *testing.T) {
+	t.Parallel()
+	c := start(t, 5)
+	c.Settle()
+	values, h := addToAll(t, c.Host(0)), c.Host(0)
+	const leaving, crashed = 1, 4
+	require.NoError(t, h.Drain(testContext(t), consensustest.Name(crashed)))
+	c.Settle()
+	c.Crash(crashed)
+	require.NoError(t, h.Resume(testContext(t), consensustest.Name(crashed)))
+	removed := make(chan error, 1)
+	go func() { removed <- h.Remove(testContext(t), consensustest.Name(leaving)) }()
+	c.Await("the removal", func() bool {
+		votes := map[consensus.GroupID]int{}
+		for _, node := range h.Nodes() {
+			for _, id := range node.Groups {
+				votes[id]++
+			}
+		}
+		for id, n := range votes {
+			require.GreaterOrEqual(t, n, 3, "the voters of group %d", id)
+		}
+		return len(removed) > 0
+	})
+	require.NoError(t, <-removed)
+	requireAll(t, h, values)
+}
+
+// None of the nodes that vouch for the disk has heard from it before.
+func TestOldDiskRejoinsReplacedPeersAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	var current map[consensus.NodeName]string
+	c := consensustest.Start(t, consensustest.Options{Nodes: 3, Groups: specs, Started: serve, Configure: func(_ int, config *consensus.Config) {
+		if current != nil {
+			config.Peers = current
+		}
+	}})
+	c.Settle()
+	old := c.CopyDisk(0)
+	addToAll(t, c.Host(0))
+	c.SwapDisk(0, old)
+	first, second := c.Add(), c.Add()
+	h := c.Host(first)
+	c.Await("the new nodes to join", func() bool { return len(h.Nodes()) == 5 && infoOf(h, consensustest.Name(second)).Up })
+	for i := 1; i <= 2; i++ {
+		require.NoError(t, h.Remove(testContext(t), consensustest.Name(i)))
+		c.Stop(i)
+	}
+	values := addToAll(t, h)
+
+	current = map[consensus.NodeName]string{consensustest.Name(first): infoOf(h, consensustest.Name(first)).Addr}
+	requireAll(t, c.Restart(0), values)
+	c.Settle()
+	c.Crash(first)
+	requireAll(t, c.Host(0), values)
+}
+
 func TestLostCopiesAreRebuilt(t *testing.T) {
 	t.Parallel()
 	c := start(t, 5)
@@ -147,14 +205,12 @@ func TestASlowCopyTakesNoMoreThanItCanHold(t *testing.T) {
 	gate.Lock()
 	open := sync.OnceFunc(gate.Unlock)
 	defer open()
-	fill(t, c.Host(leader), 0)
+	keys := fill(t, c.Host(leader))
 	c.Await("the slow copy to notice", func() bool { return consensus.Swamped(slow) })
 	held := consensus.LogLength(slow)
-	keys := slices.Concat(fill(t, c.Host(leader), 1), fill(t, c.Host(leader), 2))
+	keys = slices.Concat(keys, fill(t, c.Host(leader)), fill(t, c.Host(leader)))
 	require.LessOrEqual(t, consensus.LogLength(slow), held+40)
 
 	open()
-	n, err := read(testContext(t), slow, keys[len(keys)-1])
-	require.NoError(t, err)
-	require.EqualValues(t, 1, n)
+	requireAppliedOnce(t, slow, keys)
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -135,9 +136,13 @@ func (r *replica) nextStep() func() {
 			return change(pb.ConfChangeAddLearnerNode, node.replica(now.Changes+1))
 		}
 	}
+	// The plan may have chosen a successor just before it showed to be down. A spare node will take its
+	// place once it counts as dead. With none to spare, a node that is being removed does not wait for it.
+	spare := slices.ContainsFunc(slices.Collect(maps.Values(reg.Nodes)), func(node nodeRecord) bool {
+		return !node.Draining && !slices.Contains(voters, node.ID) && r.host.health(node.ID) == healthUp
+	})
 	for _, id := range now.Voters {
-		// A node that is being removed waits for no successor that is down, which the plan may have chosen just before that showed.
-		waits := awaited || !complete && !reg.Nodes[reg.nameOf(id.node())].Leaving
+		waits := awaited || !complete && (spare || !reg.Nodes[reg.nameOf(id.node())].Leaving)
 		if id == r.id || slices.Contains(voters, id.node()) || waits && len(now.Voters) <= votersPerGroup {
 			continue
 		}

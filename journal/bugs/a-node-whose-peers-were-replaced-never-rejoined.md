@@ -8,6 +8,6 @@
 
 **Fix.** If too few answer, it asks its configured peers for their registry, and wants a majority of the latest (`consensus/admission.go`). Counting the configured peers themselves would have let a list in a file change what a majority is.
 
-**Test.** `test/bugs/operating/C-a-node-that-is-down-while-its-peers-are-replaced-never-rejoins`
+**Test.** `test/bugs/operating/C-a-node-that-is-down-while-its-peers-are-replaced-never-rejoins`, and with an old disk `TestOldDiskRejoinsReplacedPeersAndLosesNothing`
 
 **Cost.** A starting node's greetings carry the names of all nodes.

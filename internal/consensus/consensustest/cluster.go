@@ -33,13 +33,15 @@ type Options struct {
 	Started func(node int, host *consensus.Host)
 }
 
-// Cluster is a set of nodes, numbered from 0, that stops with its test. Host and
-// Server may be called at any time; the rest only from the test's goroutine.
+// Cluster is a set of nodes, numbered from 0, that stops with its test. Host, Server
+// and Crashed may be called at any time; the rest only from the test's goroutine.
 type Cluster struct {
 	t       testing.TB
 	options Options
 	peers   map[consensus.NodeName]string
 	network *network
+
+	crashed sync.Map // of hosts
 
 	mu    sync.Mutex
 	nodes []*node
@@ -192,6 +194,7 @@ func (c *Cluster) Stop(i int) {
 // Crash cuts the power of some nodes: their disks keep only what was synced.
 func (c *Cluster) Crash(nodes ...int) {
 	for _, i := range nodes {
+		c.crashed.Store(c.Host(i), nil)
 		c.network.unplug(c.addr(i), true)
 	}
 	disks := make([]*vfs.MemFS, len(nodes))
@@ -203,6 +206,13 @@ func (c *Cluster) Crash(nodes ...int) {
 		c.nodes[i].disk = disks[k]
 		c.network.unplug(c.addr(i), false)
 	}
+}
+
+// Crashed reports whether a host has lost power. It runs on for a moment, and syncs to a disk that is thrown
+// away. So what it has answered to a caller in this process counts only if this is still false afterwards.
+func (c *Cluster) Crashed(h *consensus.Host) bool {
+	_, crashed := c.crashed.Load(h)
+	return crashed
 }
 
 // CopyDisk returns what node i has synced so far.
