@@ -24,9 +24,12 @@ if not, its retry may as well be the one that counts. So a run of deletes of abs
 Ids were kept for five minutes, but a signature holds for up to 30 and a body may take an hour. Keeping all for 90 minutes would be 13 million records at 2,500 puts a second. But an attempt can be late only if a later one was answered, and
 `amz-sdk-request` numbers them. So only what a retry commits lasts for 90 minutes.
 
-That leaves one case. A first attempt takes effect and its reply is lost, and a further attempt arrives more than five minutes later. That one is applied again.
+A second reader found a hole in that, with three attempts. The first takes effect and its reply is lost, the second is held back, and the third is answered from the first's record. No retry had committed, so five minutes later the second
+could land, after its client had gone on. Now a retry that is answered so makes the record last too.
 
-The id is hashed with the operation, the key and the body's digest, so a client that reuses an id for another write loses nothing.
+That leaves one case. A first attempt takes effect and its reply is lost, and no retry at all arrives for five minutes. The next is applied again. Its client has had no answer by then, and is either still in the call or has been told that it failed.
+
+The id is hashed with the operation, the key and the body's digest, so a client that reuses an id for other contents loses nothing. Headers and tags are left out: a write that differs only in those is taken for a repeat.
 
 ## Tests
 

@@ -39,6 +39,12 @@ func (x *Index) Once(ctx context.Context, view *branch.View, attempt Attempt, fn
 	if len(*earlier) == 0 {
 		return nil, branch.ErrUnavailable.Withf("an earlier attempt at this write took effect, and its answer has just been forgotten")
 	}
+	if attempt.Repeat { // the shard may not have heard of this attempt, and would forget the request with the first one's change
+		c.Attempt, c.Base, c.Answer = newAttempt(), shard.Latest, *earlier
+		if _, err := commit.call(ctx, x, view.Shard, &commitRequest{Commit: &c}); err != nil && !errors.Is(err, ErrApplied) {
+			return nil, err
+		}
+	}
 	return *earlier, nil
 }
 

@@ -77,9 +77,11 @@ type updater struct {
 	obstructed time.Time // when it first met an Obstacle
 }
 
+func newAttempt() uint64 { return 1 + rand.Uint64N(1<<64-1) }
+
 func (u *updater) attempt(ctx context.Context) (again bool, err error) {
 	x, c := u.index, u.template
-	c.Attempt = 1 + rand.Uint64N(1<<64-1)
+	c.Attempt = newAttempt()
 	sent := false
 	if u.conflicts >= optimisticRuns && u.next == nil {
 		turn := turnRequest{Branch: c.Branch, Attempt: c.Attempt, For: time.Second + 3*u.took}

@@ -48,6 +48,9 @@ func (s *step) commit(c *Commit) Result {
 		return *earlier
 	case !b.wrote.lacks(c.Request) && s.applied(c.Branch, c.Request):
 		result.Err = ErrApplied
+		if c.Lasting {
+			s.keep(c, s.Answer(c.Branch, c.Request))
+		}
 	case b.Fenced:
 		result.Err = branch.ErrDiscarded
 	case !whole:

@@ -1,0 +1,25 @@
+package index
+
+import (
+	"context"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index/shard"
+)
+
+var forgetChanges = onLeader("forget-changes", func(r *replica, ctx context.Context, _ *struct{}) (*struct{}, error) {
+	now := r.applied()
+	through := now.version()
+	now.Close()
+	if _, err := r.propose(ctx, shard.Command{Retain: &shard.Retain{Horizon: through}}); err != nil {
+		return nil, err
+	}
+	_, err := r.propose(ctx, shard.Command{Sweep: &shard.Sweep{Forget: through}})
+	return &struct{}{}, err
+})
+
+// ForgetChanges does to a view's shard what changeLife with no cut does.
+func (x *Index) ForgetChanges(ctx context.Context, view *branch.View) error {
+	_, err := forgetChanges.call(ctx, x, view.Shard, &struct{}{})
+	return err
+}
