@@ -2,6 +2,8 @@ package attach
 
 import (
 	"context"
+	"io/fs"
+	"maps"
 
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/index"
@@ -32,11 +34,18 @@ func (m *mirror) adoptRoot(ctx context.Context) error {
 		}
 		entry, record := m.adopted(&item, nil, "")
 		if changed := p.main.Entry; changed != nil {
-			// Main keeps what was set through an earlier release, which showed the root as root's and wrote nothing back.
+			// Main keeps what was set through an earlier release, which wrote nothing back. What that release only
+			// made up (root as the owner, the mode 0755, no attributes) must never replace what the real root has.
 			kept := *changed
 			if kept.UID == 0 && kept.GID == 0 {
 				kept.UID, kept.GID = entry.UID, entry.GID
 			}
+			if kept.Mode == fs.ModeDir|0o755 {
+				kept.Mode = entry.Mode
+			}
+			kept.Meta, kept.Owned = map[string]string{}, true
+			maps.Copy(kept.Meta, entry.Meta)
+			maps.Copy(kept.Meta, changed.Meta)
 			entry = &kept
 		}
 		txn.Put(m.space, m.mainKey(blob.Root), entry)

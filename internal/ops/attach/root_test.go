@@ -1,11 +1,13 @@
 package attach
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/blob"
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -59,4 +61,24 @@ func TestRootIsAttachedAndWrittenBackLikeAnyDirectory(t *testing.T) {
 	chmod(0) // which would shut the nodes out of their own store
 	require.Equal(t, []string{". unwritten"}, s.diverged())
 	requireRoot(0, 0o755)
+}
+
+func TestUpgradeKeepsWhatAnEarlierReleaseDidNotShowOfTheRoot(t *testing.T) {
+	s, ctx := newSite(t, contents{"file": "1"}), t.Context()
+	require.NoError(t, errors.Join(os.Chmod(s.root, 0o770), unix.Setxattr(s.root, "user.real", []byte("kept"), 0), s.adoptAll(ctx)))
+	// Through 0.5.0, main has given the root an owner and an attribute.
+	require.NoError(t, s.update(ctx, func(txn index.Txn) error {
+		txn.Put(s.space, s.mainKey(blob.Root), &index.Entry{
+			Mode: fs.ModeDir | 0o755, Inode: filewire.RootInode, UID: 1500, Meta: map[string]string{"user.main": "set"}, Relabeled: true,
+		})
+		s.set(txn, placed, blob.Root, nil, index.Stamp{})
+		return nil
+	}))
+	s.attached.Store(false)
+	require.NoError(t, s.adoptAll(ctx))
+	s.apply(filewire.Op{Verb: filewire.Update, Edit: filewire.Edit{GID: new(uint32(1501))}})
+	require.Empty(t, s.diverged())
+	item, err := s.plain.Stat(ctx, blob.Root)
+	require.NoError(t, err)
+	require.Equal(t, []any{fs.ModeDir | 0o770, uint32(1501), map[string]string{"user.real": "kept", "user.main": "set"}}, []any{item.Mode, item.GID, item.Meta})
 }
