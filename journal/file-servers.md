@@ -41,6 +41,8 @@ Neither NFSv3 nor NFSv4 lets a client ask who else has a file open. So the old f
 
 The first guess was to know a changed file by its tag. But a tag has the inode, and a restored backup would then have scattered every watched file over the tree. So the fingerprint decides.
 
+A second reader found that the watch began by the server's clock and ended by the node's. A node two minutes ahead would have deleted a busy file at once, while clients still held back writes. The time is now read from a file that has just been touched.
+
 What remains is a first write after the watch has ended: see [limits-of-the-stores.md](limits-of-the-stores.md).
 
 ## Deleting

@@ -19,6 +19,8 @@ The last look comes just before the final request, so the window is that request
 
 ## A write through a descriptor that was open on another machine
 
+`test/bugs/operating/A-a-write-through-a-descriptor-is-lost-once-the-watch-has-ended`
+
 A program on an NFS client opens a file, and does not write. Tine, on another client, replaces the file, and after any time that it may choose, deletes the old one. Then the program writes.
 
 Until then, this history differs from one with no such program only in that client's memory and, with NFSv4, the server's table of opens. NFSv3 has no open at all. NFSv4 has no operation that lists others' opens. Its share reservations and delegations would
@@ -47,3 +49,10 @@ The disks are the same, and so are the stores and the database, unless something
 
 So noticing is possible, at the price of a second durable commit in another system within every write of a file or object. Writes would then stop whenever that system does, or else go unwitnessed just when machines are being restored.
 A cluster of one node pays that, as long as the database answers, since for it one disk put back is within the assumption. A larger one has two other witnesses for each disk, and does not.
+
+## What a second reader made of these
+
+- **The tag.** It holds. A put with no `x-amz-tagging` does not keep the old tags, but clears them. Headers are in the same position, since a copy onto itself keeps the ETag.
+- **The descriptor.** It holds for as long as Tine must delete what it replaces. The case ends the watch by a detach, and takes away the node's right to leases in place of NFS, which tells it as little.
+  Nothing here ran on NFS. There a write to a file that the server has deleted usually fails with `ESTALE`, at `close` or `fsync`, so a program that checks those hears of its loss.
+- **The three nodes.** That the write cannot be had back holds, and an assumption is broken. That it goes unnoticed is no impossibility: the table's last row is a means, declined for its price.

@@ -95,11 +95,36 @@ func (d *dir) watch(ctx context.Context) (err error) {
 	if len(d.unwatched) == 0 {
 		d.unwatched, err = d.asides(replacedDir)
 	}
+	if len(d.unwatched) == 0 {
+		return err
+	}
+	now, clockErr := d.serverTime()
+	err = errors.Join(err, clockErr)
 	for n := 0; n < watchBatch && len(d.unwatched) > 0 && ctx.Err() == nil; n++ {
-		err = errors.Join(err, d.lookAtReplaced(d.unwatched[0], time.Now()))
+		err = errors.Join(err, d.lookAtReplaced(d.unwatched[0], now))
 		d.unwatched = d.unwatched[1:]
 	}
 	return err
+}
+
+// serverTime reads the clock that dates the notes, which this node's may be ahead of by more than a
+// whole watch. If it fails it returns the zero time, at which no watch is over.
+func (d *dir) serverTime() (time.Time, error) {
+	turns, err := os.OpenFile(d.reserved(turnsFile), os.O_WRONLY, 0) // every swap makes it
+	if errors.Is(err, fs.ErrNotExist) {
+		return time.Time{}, nil
+	} else if err != nil {
+		return time.Time{}, err
+	}
+	defer turns.Close()
+	if err := unix.Futimes(int(turns.Fd()), nil); err != nil { // NFS leaves the time to its server
+		return time.Time{}, err
+	}
+	stat, err := lstat(int(turns.Fd()), "", fromServer)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return time.Unix(stat.Mtime.Sec, 0), nil
 }
 
 // endWatch takes a last look at every replaced file.

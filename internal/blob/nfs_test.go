@@ -138,6 +138,31 @@ func TestReplacedFileGoesWhenItsTimeIsUp(t *testing.T) {
 	require.Equal(t, mostWatch, swap{Old: old}.watchTime(time.Now().Add(3*time.Hour)))
 }
 
+func TestWatchIsTimedByTheServersClock(t *testing.T) {
+	playNFS(t)
+	const behind = 10 * time.Minute
+	d, _, old := original(t)
+	require.NoError(t, d.Remove(t.Context(), "f", old))
+	watched, err := d.asides(replacedDir)
+	require.NoError(t, err)
+	noted := unix.NsecToTimeval(time.Now().Add(-behind).UnixNano())
+	require.NoError(t, unix.Lutimes(watched[0]+noteSuffix, []unix.Timeval{noted, noted}))
+	inStep := statx
+	statx = func(fd int, name string, flags, mask int, out *unix.Statx_t) error {
+		err := inStep(fd, name, flags, mask, out)
+		if name == "" { // of an open file
+			out.Mtime.Sec -= int64(behind.Seconds())
+		}
+		return err
+	}
+	require.NoError(t, d.Recover(t.Context()))
+	require.FileExists(t, watched[0])
+
+	statx = inStep
+	require.NoError(t, d.Recover(t.Context()))
+	require.NoFileExists(t, watched[0])
+}
+
 func TestSwapHoldsALockThatAServerHearsOf(t *testing.T) {
 	before := beforeSwap
 	defer func() { beforeSwap = before }()
