@@ -10,10 +10,10 @@ def some(events, test):
 
 def planted(*steps, family='part'):
     """Adds a web that runs seldom make. `prepared` changes a row's column a, and its fork `winner` changes b.
-    Each further step is a fork, a write of the row, a revert of the first merge or of the last revert, or a merge with the row that it leaves, or None if it is refused."""
+    Each further step is a fork, a discard, a write of the row, a revert of the first merge or of the last revert, or a merge with the row that it leaves, or None if it is refused."""
     events = []
     def add(kind, on, **rest): events.append({'k': f'{family} {kind}', 'web': 0, 'on': on, 's': 0, 'e': 0, 'line': 'planted'} | rest)
-    def fork(name, parent): add('fork', name, **{'from': parent})
+    def fork(name, parent): add('fork', name, snapshot=name == 'snapshot', **{'from': parent})
     def write(name, row): add('set', name, cells={'r0': row}, unsure=False)
     def land(kind, on, row, **rest):
         add(kind, on, id=len(events), dry=False, landed=bool(row), conflicts=[{'cell': 'r0', 'kind': 'both_changed', 'said': ''}] * (not row), **rest)
@@ -21,17 +21,31 @@ def planted(*steps, family='part'):
             add('read', on, got={'r0': row})
     def merge(name, row, since=None, combine=True, into='target', take=None):
         land('merge', into, row, since=since, of_snapshot=since == 'snapshot', combine=combine, choices=take and {'r0': take}, **{'from': name})
+    def decline(name, since): add('merge', 'target', id=0, dry=False, landed=False, conflicts=[], combine=False, since=since, of_snapshot=False, declined=SINCE_REFUSAL, **{'from': name})
     def revert(row): land('revert', 'target', row, merge=next(e['id'] for e in events if 'id' in e))
     def again(row): land('revert', 'target', row, merge=max(e['id'] for e in events if e['k'].endswith('revert')))
     start = [('fork', 'root', 'main'), ('write', 'root', '0|-|-|-'), ('fork', 'target', 'root'), ('fork', 'prepared', 'root'), ('write', 'prepared', '0|a|-|-'),
              ('fork', 'winner', 'prepared'), ('write', 'winner', '0|a|b|-')]
     for kind, *args in start + list(steps):
-        {'fork': fork, 'write': write, 'merge': merge, 'revert': revert, 'again': again}[kind](*args)
+        {'fork': fork, 'write': write, 'drop': lambda name: add('drop', name), 'merge': merge, 'decline': decline, 'revert': revert, 'again': again}[kind](*args)
     return lambda ev: ev.extend(events)
 
 
 ALONE = 'merge', 'winner', '0|-|b|-', 'prepared'
+SINCE_REFUSAL = 'merge: 422 merge main into the target first'
+# `target` and `other` have both taken `winner`, and then changed different columns.
+BOTH_TOOK = (('fork', 'other', 'root'), ('merge', 'winner', '0|a|b|-'), ('merge', 'winner', '0|a|b|-', None, True, 'other'),
+             ('write', 'target', '0|a|b|c'), ('write', 'other', '0|x|b|-'))
 PLANTED = [
+    ('third_branch_is_no_base', planted(*BOTH_TOOK, ('merge', 'other', None), family='web'), 'join'),
+    ('discarded_branch_is_a_base', planted(*BOTH_TOOK, ('drop', 'winner'), ('merge', 'other', '0|x|b|c'), family='web'), 'conflict'),
+    ('join_undoes_what_was_reverted', planted(('merge', 'winner', '0|a|b|-'), ('revert', '0|-|-|-'), ('write', 'winner', '0|a|b|c'),
+                                              ('merge', 'target', '0|-|-|c', None, True, 'winner'), family='web'), 'conflict'),
+    ('revert_undoes_a_later_choice', planted(('write', 'target', '0|x|-|-'), ('fork', 'other', 'target'), ('merge', 'winner', '0|a|b|-', None, False, 'target', 'ours'),
+                                             ('merge', 'winner', '0|a|b|-', None, False, 'other', 'ours'), ('merge', 'other', '0|a|b|-', None, False),
+                                             ('revert', '0|x|-|-'), family='web'), 'conflict'),
+    ('since_brings_main', planted(('merge', 'main', '0|a|b|-', None, False, 'winner'), ALONE), 'since'),
+    ('since_is_refused_for_nothing', planted(('decline', 'winner', 'prepared')), 'since'),
     ('second_since_is_ignored', planted(ALONE, ('write', 'winner', '0|a|b|c'), ('fork', 'snapshot', 'winner'), ('write', 'winner', '1|a|b|c'),
                                         ('merge', 'winner', '1|-|b|c', 'snapshot')), 'partial'),
     ('plain_merge_skips_the_ancestor', planted(ALONE, ('merge', 'winner', '0|-|b|-', None, False)), 'partial'),
@@ -126,6 +140,11 @@ def corruptions():
     def logged_twice(ev): (got := some(ev, lambda e: e['k'] == 'web log' and e['got'])['got']).append(got[0])
     def cut_skips_a_step(ev): some([c for e in ev if e['k'] == 'ladder' for c in e['cuts']], lambda c: len(c['got'].get('o', [])) > 1)['got']['o'].pop(0)
     def synced_file_lost(ev): some(ev, lambda e: e['k'] == 'ladder' and e['ending'] == 'kill' and any(c['got'].get('f') for c in e['cuts']))['last']['got'].update(f=[], p=[], n=[-1], partial=[])
+    marked = lambda e: e['k'] == 'ladder' and e.get('loss', {}).get('marked')
+    def loss_is_not_marked(ev):
+        for e in filter(marked, ev):
+            e['loss'] = {'marked': False, 'fork': False}
+    def marked_branch_merges(ev): some(ev, marked)['loss']['before'] = ''
 
     def undoes_what_it_reverted(kinds):
         def damage(ev):
@@ -168,7 +187,8 @@ def corruptions():
              answers_after_discard: 'discard', live_branch_gone: 'discard', repeat_differs: 'once', key_twice: 'keys', append_twice: 'append', torn_append: 'append',
              unsound_answer: 'answer', never_reclaimed: 'leak', never_recovers: 'recovery', unlogged_merge: 'log', logged_twice: 'log', guard_gives_way: 'access',
              crashes: 'crash', logs_a_secret: 'secret', hangs: 'hang', rollouts_fail: 'rollouts', slow_recovery: 'time', refuses_unchanged: 'conflict',
-             stale_answer: 'state', trigger_runs_twice: 'state', cut_skips_a_step: 'instant', synced_file_lost: 'local'}
+             stale_answer: 'state', trigger_runs_twice: 'state', cut_skips_a_step: 'instant', synced_file_lost: 'local',
+             loss_is_not_marked: 'loss', marked_branch_merges: 'loss'}
     return [(f.__name__, f, name) for f, name in names.items()] + PLANTED + [
         ('merge_brings_nothing', undone('web merge'), 'state'), ('revert_undoes_nothing', undone('web revert'), 'state'),
         ('crossing_merge_overwrites', overwrites('web merge'), 'conflict'), ('revert_overwrites', overwrites('web revert'), 'conflict'),

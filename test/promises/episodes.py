@@ -3,6 +3,8 @@ import re
 from collections import defaultdict, namedtuple
 from itertools import takewhile
 
+from routes import Event, Routes
+
 
 def gist(message):
     return re.sub(r'p[0-9a-f]{5}[-/.]\S*|\b[0-9a-f]*\d[0-9a-f]*\b', '#', message)[:220].replace('\n', ' ')
@@ -73,8 +75,23 @@ class Web:
         self.added = defaultdict(int)  # by version, to the number of equal rows in the table with no key
         self.author = {}  # by version
         self.offered = defaultdict(set)  # by cell and the versions received, the values with which a source has been merged
-        self.cuts = []  # for each, the cuts before it, its cells and its branch
+        self.cuts = []  # for each, the cuts before it and its cells
         self.vague = set()  # cells of which a version may have been written that changed no value
+        self.routes = Routes()
+
+    def step(self, e: Event) -> None:
+        kind = e['k'].split()[1]
+        if kind == 'merge':
+            refused, due = 'merge main into the target first' in e.get('declined', ''), self.routes.brings_main(e)
+            self.n['webs: merges whose --since would bring main'] += due
+            if refused != due:
+                return self.fail('since', e, f"a merge that would {'' if due else 'not '}bring main's writes past --since was {'' if refused else 'not '}refused for that")
+            if e['combine'] and (why := self.routes.doubt(e)):
+                self.n['webs: merges in which nothing may join, for ' + why] += 1
+                e = e | {'combine': False}
+        getattr(self, kind)(e, self.branches[e['on']])
+        if kind in ('merge', 'revert') and e['landed'] and not e['dry']:
+            getattr(self.routes, kind)(e)
 
     def fail(self, promise, e, why):
         self.sound = False  # what follows would only repeat it
@@ -92,13 +109,14 @@ class Web:
         return sum(self.added[i] for i in ids)
 
     def cut(self, b):
-        self.cuts.append((b.cuts, dict(b.now), b))
+        self.cuts.append((b.cuts, dict(b.now)))
         b.cuts |= {len(self.cuts) - 1}
         return b.cuts
 
     def fork(self, e, _):
         self.cut(self.branches[e['from']])
         self.branches[e['on']] = Branch(self.branches[e['from']])
+        self.routes.fork(e['on'], e['from'], e.get('snapshot', False))
 
     def set(self, e, b):
         for cell, value in e['cells'].items():
@@ -106,6 +124,9 @@ class Web:
             if e['unsure']:
                 b.late.add((cell, value))
                 self.vague.add(cell)
+
+    def drop(self, e: Event, _: Branch) -> None:
+        self.routes.discarded.add(e['on'])
 
     def truncate(self, e, b):
         self.write(b, 'U', '')
@@ -159,9 +180,9 @@ class Web:
         return self.offered[cell, ids] or {v.value for v in common if not any(v.id in w.past for w in common)}
 
     def shared(self, cell, source, target):
-        """A cell's value in each base of a merge: the latest cuts that both sides have."""
+        """A cell's version in each base of a merge: the latest cuts that both sides have."""
         common = source.cuts & target.cuts
-        return [self.cuts[i][1].get(cell, NEVER).value for i in common.difference(*(self.cuts[i][0] for i in common))]
+        return [self.cuts[i][1].get(cell, NEVER) for i in common.difference(*(self.cuts[i][0] for i in common))]
 
     def gives_way(self, cell, version, other):
         """By docs/merging.md, "Choices": a choice gives way to a branch that has seen what it kept, and nothing that it rejected."""
@@ -172,12 +193,6 @@ class Web:
             if c.kept in seen:
                 return True
         return False
-
-    def has_plain_base(self, source, target):
-        """Whether one cut, of a branch in either lineage, holds all that both have. If not, a choice may conflict where it could give way."""
-        common = source.cuts & target.cuts
-        owners = [self.cuts[i][2] for i in common.difference(*(self.cuts[i][0] for i in common))]
-        return len(owners) == 1 and (source.descends_from(owners[0]) or target.descends_from(owners[0]))
 
     def demand_joins(self, e, target, cells, bases):
         """Judges a merge's conflicts at those cells, given a function for a cell's bases."""
@@ -192,6 +207,8 @@ class Web:
     def plan(self, e, target, cells):
         """Returns the versions that arrive, and what may become of each cell that both sides have changed."""
         source, plan, met = self.branches[e['from']], {}, {}
+        # By docs/merging.md, "Leaving things out": nothing is joined on top of a change that one side has reverted.
+        unshared = lambda cell: any(v.id in source.unseen | target.unseen for v in self.shared(cell, source, target))
         for cell in cells:
             ours, theirs = source.now[cell], target.now[cell]
             if cell[0] == 'x' or ours.id in target.received[cell]:
@@ -202,8 +219,10 @@ class Web:
                     continue
                 end = ours if self.gives_way(cell, theirs, source) else theirs if self.gives_way(cell, ours, target) else None
                 if end:
-                    (plan if self.has_plain_base(source, target) and not (source.unseen | target.unseen) & (source.received[cell] | target.received[cell])
-                     else met)[cell] = end
+                    if self.routes.has_one_base(e) and not unshared(cell):
+                        plan[cell] = end
+                    else:  # a conflict, which equal contents or --combine may still settle
+                        met[cell] = None if cell[0] in 'rg' and not e['combine'] else end
                     continue
             if theirs.id in source.unseen:
                 # A revert has left the target's version out. A merge back keeps the schema, and has a conflict at each row, file and object,
@@ -223,6 +242,9 @@ class Web:
             # Both changed it. That may be refused unless a join is promised, and may land only in a way that loses neither change.
             bases = self.bases(cell, source, target)
             joins = {joined(base, ours.value, theirs.value, e.get('greatest') and cell[0] == 'r') for base in bases} - {None} if e['combine'] and cell != 'f/big' else ()
+            if unshared(cell):
+                self.n['webs: cells built on a reverted version'] += 1
+                joins = ()
             if cell[0] in 'fo' and ours.value == theirs.value:
                 # The same change is a later write too, which a revert must not overwrite. A removal or a directory stays the target's as well.
                 met[cell] = ours._replace(choices=chosen(theirs, None, target, again=True).choices if ours.value in ('', 'dir') else ())
@@ -230,8 +252,8 @@ class Web:
             # A choice between two bases is no side's untouched version.
             ours_same, theirs_same = ({v.value} == set(bases) if v.choices else v.value in bases for v in (ours, theirs))
             met[cell] = theirs if ours_same or ours.value == theirs.value else ours if theirs_same else min(joins) if joins else None
-        seen = {cell for cell in met if target.now[cell].id not in source.unseen}
-        self.demand_joins(e, target, seen, lambda cell: self.shared(cell, source, target))
+        seen = {cell for cell in met if target.now[cell].id not in source.unseen and not unshared(cell)}
+        self.demand_joins(e, target, seen, lambda cell: [v.value for v in self.shared(cell, source, target)])
         return plan, met
 
     def merge(self, e, target):
@@ -275,7 +297,7 @@ class Web:
                 self.vague.add(cell)
             elif target.now[cell] == after:
                 plan[cell] = before.value
-            elif any(c.again for c in since):
+            elif any(c.again or c.rejected in (before.past | {before.id}) - target.unseen for c in since):  # a later merge made the same change
                 met[cell] = None
             elif since:  # another branch's choice may know the version by a name that the revert does not
                 (plan if all(c.by is target for c in since) else met)[cell] = before.value
@@ -355,7 +377,7 @@ def judge_webs(events, broke, n, family='web', rules=Web):
     webs = defaultdict(lambda: rules(broke, n))
     for e in events:
         if e['k'].startswith(family + ' ') and (web := webs[e['web']]).sound:
-            getattr(web, e['k'].split()[1])(e, web.branches[e['on']])
+            web.step(e)
     n[family + 's'] = len(webs)
 
 
@@ -368,6 +390,21 @@ def shown(steps, got, places, counts):
         unfinished = [[], [count] * (count < len(steps) and steps[count]['place'] == 'f')]
         if have == {t for t in taken if t[0] != 'n'} and not got.get('damaged') and ('n' not in places or got.get('n') == names and got.get('partial', []) in unfinished):
             return count
+
+
+def wrong_mark(loss: Event, lost: bool, whole: bool) -> str | None:
+    """By docs/local-mounts.md. A branch is whole if its mount was not released, or `release` said that it had sent everything."""
+    if lost and not loss['marked']:
+        return 'a branch that lacks a closed file is not marked'
+    if whole and loss['marked']:
+        return 'a branch whose mount sent everything is marked'
+    if loss['fork'] != loss['marked']:
+        return 'a branch and its new fork are not marked alike'
+    if loss['marked'] and '"incomplete"' not in loss['before']:
+        return 'a merge of a marked branch was not refused as incomplete'
+    if loss['marked'] and (loss['marked after'] or loss['after'] or not loss['fork after']):
+        return 'accepting the loss did not clear that one branch'
+    return None
 
 
 def judge_ladders(of, broke, n):
@@ -397,6 +434,11 @@ def judge_ladders(of, broke, n):
         least = every[0] if 'released' not in e else max(sure, done(given_up) * e['synced'])
         if shown(steps, got, 'rxo', every) is None or shown(steps, got, 'fpn', range(least, len(steps) + 1)) is None:
             broke('local' if e['local'] else 'instant', e, f"after {e['ending']}, {least} to {len(steps)} steps should be left, and these are (how many, last): {tips(got)}")
+        if loss := e.get('loss'):
+            n['ladders: marked as incomplete'] += loss['marked']
+            lost = shown(steps, got, 'fpn', range(done(given_up), len(steps) + 1)) is None
+            if why := wrong_mark(loss, lost, whole='released' not in e or e['synced']):
+                broke('loss', e, f"after {e['ending']}, {why}: {loss}")
     for e in of['ladder refusal']:
         n['ladders: refused as owned'] += 1
         if '"owned"' not in e['err']:

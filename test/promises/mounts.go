@@ -290,7 +290,10 @@ func climb() {
 		cuts = append(cuts, read()...)
 	}
 	ev["steps"], ev["cuts"], ev["last"] = steps, cuts, l.climbed(b, l.places)
-	emit(ev)
+	defer emit(ev)
+	if local {
+		ev["loss"] = acceptLoss(b.Name, start.Name)
+	}
 }
 
 func ladders() {

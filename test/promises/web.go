@@ -468,7 +468,7 @@ func (w *webOf) fork(parent *member) *member {
 	m := &member{parent: parent, roams: rand.IntN(3) == 0, snapshot: len(w.members) > 2 && rand.IntN(6) == 0, state: maps.Clone(parent.state)}
 	m.branch, _, _ = forkAs(parent.Name, sf("%s-w%d-%d", run, w.id, w.names), m.snapshot)
 	w.members = append(w.members, m)
-	w.emit("fork", m, M{"from": parent.Name, "host": m.Host})
+	w.emit("fork", m, M{"from": parent.Name, "host": m.Host, "snapshot": m.snapshot})
 	if w.has("f") {
 		m.mount()
 	}
@@ -488,6 +488,7 @@ func (w *webOf) drop(m *member) {
 	m.close()
 	if m.Name != "main" {
 		m.discard()
+		w.emit("drop", m, M{})
 	}
 }
 
