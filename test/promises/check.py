@@ -218,7 +218,9 @@ def judge(events):
             broke('answer', e, e['err'])
         if e['door'] == 'control' and re.match(r'[\w-]+: 4(0\d|1\d|22) ', e['err']):
             broke('once', e, f"a sound call, or its repeat, was refused: {e['err']}")
-        if re.search('discarded|stale file', e['err']) and e['on'] not in raced | {'main'} and e['door'] != 'refusable':
+        # A discard that has to be repeated says that its own branch is discarded.
+        gone = e['err'].replace('the branches are discarded, but not every store', '') if e['err'].startswith('discard: 503 ') else e['err']
+        if re.search('discarded|stale file', gone) and e['on'] not in raced | {'main'} and e['door'] != 'refusable':
             broke('discard', e, f"a live branch answered: {e['err']}")
     for e in of['op']:
         if e['e'] - e['s'] > HANG_SECONDS:

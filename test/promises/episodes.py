@@ -1,6 +1,7 @@
 """Judges the episodes of web.go and mounts.go."""
 import re
 from collections import defaultdict, namedtuple
+from collections.abc import Set
 from itertools import takewhile
 
 from routes import Event, Routes
@@ -75,9 +76,10 @@ class Web:
         self.added = defaultdict(int)  # by version, to the number of equal rows in the table with no key
         self.author = {}  # by version
         self.offered = defaultdict(set)  # by cell and the versions received, the values with which a source has been merged
-        self.cuts = []  # for each, the cuts before it and its cells
+        self.cuts = []  # for each, the cuts before it, its cells and its branch
         self.vague = set()  # cells of which a version may have been written that changed no value
         self.routes = Routes()
+        self.carried = {}  # by merge of a descendant, the other branches whose work it carried, and what its revert may leave out besides theirs
 
     def step(self, e: Event) -> None:
         kind = e['k'].split()[1]
@@ -109,7 +111,7 @@ class Web:
         return sum(self.added[i] for i in ids)
 
     def cut(self, b):
-        self.cuts.append((b.cuts, dict(b.now)))
+        self.cuts.append((b.cuts, dict(b.now), b))
         b.cuts |= {len(self.cuts) - 1}
         return b.cuts
 
@@ -261,7 +263,7 @@ class Web:
         plan, met = self.plan(e, target, list(source.now))
         truncated = source.received['U'] != target.received['U']
         if self.land(e, target, plan, met, source.now, truncated):
-            self.pass_gaps(e, source, target)
+            verdict, foreign = self.pass_gaps(e, source, target), self.foreign_work(source, target)
             target.cuts |= self.cut(source)
             for cell, ids in source.received.items():
                 if cell[0] != 'x':
@@ -271,7 +273,31 @@ class Web:
             self.apply(e, target, plan)
             gap, _ = target.gaps[e['id']]  # a join holds the source's change, and is left out with it
             gap |= {target.now[cell].id for cell, end in plan.items() if isinstance(end, str | Chosen) and cell[0] != 't' and source.now[cell].id in gap}
+            if foreign:
+                own = {cell: verdict & ids | {target.now[cell].id} for cell, ids in source.received.items() if verdict & ids}
+                self.carried[e['id']] = set(foreign), own, self.mixed(foreign, target)
             self.n['webs: merges that landed'] += 1
+
+    def foreign_work(self, source: Branch, target: Branch) -> dict[Branch, dict[str, Version]]:
+        """For each branch that a merge carries and that does not descend from its target, what it wrote or took meanwhile."""
+        latest = lambda cuts: {self.cuts[i][2]: self.cuts[i][1] for i in sorted(cuts)}
+        had = latest(target.cuts)
+        return {b: {cell: v for cell, v in cells.items() if v != had.get(b, b.began).get(cell, NEVER)}
+                for b, cells in latest(source.cuts - target.cuts).items() if not b.descends_from(target)}
+
+    def mixed(self, foreign: dict[Branch, dict[str, Version]], target: Branch) -> Set[str]:
+        """By docs/merging.md, "Revert": the cells, and the whole kinds, in which descendants' work counts as those branches'."""
+        work = [(cell, v) for cells in foreign.values() for cell, v in cells.items()]
+        moved = {cell[0] for cell, v in work if target.now[cell] != v and (v.value not in ('', 'dir') if cell[0] in 'fo' else not target.now[cell].value)}
+        return {cell for cell, _ in work} | moved | {'t'}
+
+    def left_by_revert(self, merge: int) -> Set[int]:
+        """The descendants' versions that a revert leaves out, since its merge carried others' work too."""
+        if merge not in self.carried:
+            return set()
+        foreign, own, mixed = self.carried[merge]
+        everything = any(cell[0] == 's' for cell in self.landed[merge][2]) or any(self.branches[name] in foreign for name in self.routes.discarded)
+        return {i for cell, ids in own.items() if everything or mixed & {cell, cell[0]} for i in ids}
 
     def pass_gaps(self, e, source, target):
         """By docs/merging.md, "Revert": a branch that reverts what it took from one that does not descend from it has left that out."""
@@ -280,6 +306,12 @@ class Web:
         target.twins |= source.twins | {source.now[cell].id for cell in self.vague & source.now.keys()} - new - source.unseen
         verdict = {i for i in new if source.descends_from(target) and self.author[i].descends_from(target)}
         target.gaps[e['id']] = new - target.unseen - verdict, False
+        return verdict
+
+    def is_own(self, cell: str, version: int | None, b: Branch) -> bool:
+        """Whether a branch wrote a version, or inherited it from the ancestor that did."""
+        began, author = b.began.get(cell, NEVER), self.author.get(version)
+        return author is b or version in began.past | {began.id} and b.descends_from(author)
 
     def revert(self, e, target):
         began, took, changes = self.landed[e['merge']]
@@ -297,7 +329,7 @@ class Web:
                 self.vague.add(cell)
             elif target.now[cell] == after:
                 plan[cell] = before.value
-            elif any(c.again or c.rejected in (before.past | {before.id}) - target.unseen for c in since):  # a later merge made the same change
+            elif any(c.again or self.is_own(cell, c.rejected, target) for c in since):  # a later merge made the same change
                 met[cell] = None
             elif since:  # another branch's choice may know the version by a name that the revert does not
                 (plan if all(c.by is target for c in since) else met)[cell] = before.value
@@ -311,6 +343,7 @@ class Web:
             self.apply(e, target, plan)
             if e['merge'] in target.gaps:
                 ids, back = target.gaps[e['merge']]
+                ids = ids | self.left_by_revert(e['merge'])
                 target.unseen = target.unseen - ids if back else target.unseen | ids
                 # What puts a gap's changes back holds them, as a join does, and is left out with them next time.
                 redone = {target.now[cell].id for cell, end in plan.items() if back and isinstance(end, str) and cell[0] != 't' and ids & target.received[cell]}

@@ -19,6 +19,8 @@ class Part(Web):
         self.merged_in = defaultdict(set)  # by branch, those whose writes it has been offered by a merge
         self.declined = defaultdict(set)  # by branch, versions that no merge may offer it again
         self.excused = defaultdict(set)  # by branch, versions that a merge need not offer it
+        self.has_main = False  # whether its merges can carry other clients' writes
+        self.partial = False  # whether one has landed with --since or an exclusion
         self.left = set()  # cells of which something has been left out
         self.dropped = set()  # those of them that a merge has passed over whole
         self.settled = set()  # cells that a choice, a join or equal changes have settled
@@ -63,6 +65,14 @@ class Part(Web):
         source, since, choices = self.branches[e['from']], e.get('since'), e.get('choices') or {}
         base = since and (self.inherited[e['from']].get(since) or self.branches[since])
         news = {cell: ids - target.received[cell] for cell, ids in source.received.items()}
+        self.has_main |= 'main' in (e['from'], e['on']) or list(self.routes.parents.values()).count('main') > 1
+        if not self.has_main and 'declined' not in e and self.routes.is_stranded(e):
+            self.n['parts: merges of a branch whose copies --since has skipped'] += 1
+            if not any('which this merge cannot land' in c['said'] for c in e['conflicts']):
+                self.fail('since', e, "a merge was not refused, though --since had skipped its source's copies of an ancestor's work")
+            return
+        if e['landed'] and not e['dry'] and not (since or choices or e.get('exclude') or any(news.values())):
+            self.routes.idle.add(e['id'])
         excluded = {cell for cell in news if cell.startswith(tuple(e.get('exclude') or ()))}
         earlier = {cell for cell in news if base and news[cell] & base.received[cell]}
         left = self.left | earlier | {cell for cell in excluded if news[cell]}
@@ -73,7 +83,7 @@ class Part(Web):
         self.demand_joins(e, target, (earlier - self.left | again.keys()) - out - self.settled, lambda cell: [again.get(cell, base.now[cell]).value])
 
         # With main in the web, what was left out may be another client's.
-        doubtful = (left - out) | ({'?'} if any(v.on_main for v in self.versions[1:]) and (since or self.left or excluded) else set())
+        doubtful = (left - out) | ({'?'} if self.has_main and (since or self.partial or excluded) else set())
         reported = [c for c in e['conflicts'] if c['cell'] not in doubtful]
         if e['conflicts'] and not reported:
             self.n['parts: refusals over what was left out'] += 1
@@ -105,6 +115,7 @@ class Part(Web):
         self.merged_in[e['on']] |= self.merged_in[e['from']] | {b for b in self.branches.values() if source.descends_from(b)}
         target.late |= source.late
         target.cuts |= self.cut(source) - (base.cuts if base else set())
+        self.partial |= bool(since or e.get('exclude'))
         self.settled |= {*met, *choices}
         self.left, self.dropped = left, self.dropped | out & left
         self.apply(e, target, plan)

@@ -33,6 +33,8 @@ class Routes:
     discarded: set[str] = field(default_factory=set)
     instants: list[tuple[str, Route]] = field(default_factory=list)  # by cut
     forked: dict[tuple[str, str], Route] = field(default_factory=dict)  # by branch and ancestor
+    taken: dict[tuple[str, int], int] = field(default_factory=dict)  # by branch and cut, the merge that brought it
+    idle: set[int] = field(default_factory=set)  # merges that had no options and brought no write
     took: dict[int, frozenset[Gap]] = field(default_factory=dict)  # by merge, the gaps that its revert opens or closes
 
     def descends(self, name: str | None, ancestor: str) -> bool:
@@ -73,6 +75,7 @@ class Routes:
         gaps = target.gaps - filled | skipped | excluded | {g for g in source.gaps if g.cut in new}
         overruled = {o for o in source.overruled if o[0] in owners} | {(b, e['id']) for b in owners if 'theirs' in (e.get('choices') or {}).values()}
         self.of[e['on']] = Route(target.lineage, target.cuts | new | {g.cut for g in skipped}, gaps, target.overruled | overruled)
+        self.taken |= {(e['on'], c): e['id'] for c in new}
         foreign = any(not self.descends(b, e['on']) for b in owners)
         self.took[e['id']] = frozenset(Gap(c, e['id']) for c in new if foreign)
 
@@ -84,6 +87,18 @@ class Routes:
         """Whether a merge's --since leaves something out, while its source has writes of main's that neither that base nor the target has."""
         news = self.of[e['from']].cuts - self.of[e['on']].cuts - self.since(e)
         return bool(self.passed(e)) and 'main' in self.owners(news) | {e['from']}
+
+    def is_stranded(self, e: Event) -> bool:
+        """Whether the target has writes of the source's lineage, without the work of others that came with them."""
+        source, target = self.of[e['from']], self.of[e['on']]
+        has, skipped = target.cuts | self.since(e), {g.cut for g in target.gaps if not g.excluded}
+        for cut in source.lineage & target.cuts - target.lineage - skipped:
+            name, then = self.instants[cut]
+            before = max((self.instants[c][1].cuts for c in then.lineage - {cut}), key=len, default=frozenset())
+            lacking = then.cuts - before - has - {g.cut for g in then.gaps if not g.excluded}
+            if any(self.taken[name, c] not in self.idle for c in lacking):
+                return True
+        return False
 
     def bases(self, e: Event) -> set[int]:
         """The latest cuts that both sides of a merge have."""
