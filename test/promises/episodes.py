@@ -1,7 +1,7 @@
 """Judges the episodes of web.go and mounts.go."""
 import re
 from collections import defaultdict, namedtuple
-from collections.abc import Set
+from collections.abc import Set as AbstractSet
 from itertools import takewhile
 
 from routes import Event, Routes
@@ -79,6 +79,7 @@ class Web:
         self.cuts = []  # for each, the cuts before it, its cells and its branch
         self.vague = set()  # cells of which a version may have been written that changed no value
         self.routes = Routes()
+        self.received_by = {}  # by merge, what its target had received once it landed
         self.carried = {}  # by merge of a descendant, the other branches whose work it carried, and what its revert may leave out besides theirs
 
     def step(self, e: Event) -> None:
@@ -196,6 +197,13 @@ class Web:
                 return True
         return False
 
+    def despite_choice(self, e: Event, cell: str, end: Version, other: Version) -> Version | str | None:
+        """What may become of a conflict with a choice that cannot give way. Only a join settles it, unless a file or object is as in every base."""
+        bases = {v.value for v in self.shared(cell, self.branches[e['from']], self.branches[e['on']])}
+        if cell[0] in 'fo' and (bases == {other.value} or end.value == other.value or not end.value or end.value == 'dir'):
+            return end
+        return end.value if e['combine'] else None
+
     def demand_joins(self, e, target, cells, bases):
         """Judges a merge's conflicts at those cells, given a function for a cell's bases."""
         source = self.branches[e['from']]
@@ -223,8 +231,8 @@ class Web:
                 if end:
                     if self.routes.has_one_base(e) and not unshared(cell):
                         plan[cell] = end
-                    else:  # a conflict, which equal contents or --combine may still settle
-                        met[cell] = None if cell[0] in 'rg' and not e['combine'] else end
+                    else:
+                        met[cell] = self.despite_choice(e, cell, end, theirs if end is ours else ours)
                     continue
             if theirs.id in source.unseen:
                 # A revert has left the target's version out. A merge back keeps the schema, and has a conflict at each row, file and object,
@@ -285,13 +293,13 @@ class Web:
         return {b: {cell: v for cell, v in cells.items() if v != had.get(b, b.began).get(cell, NEVER)}
                 for b, cells in latest(source.cuts - target.cuts).items() if not b.descends_from(target)}
 
-    def mixed(self, foreign: dict[Branch, dict[str, Version]], target: Branch) -> Set[str]:
+    def mixed(self, foreign: dict[Branch, dict[str, Version]], target: Branch) -> AbstractSet[str]:
         """By docs/merging.md, "Revert": the cells, and the whole kinds, in which descendants' work counts as those branches'."""
         work = [(cell, v) for cells in foreign.values() for cell, v in cells.items()]
         moved = {cell[0] for cell, v in work if target.now[cell] != v and (v.value not in ('', 'dir') if cell[0] in 'fo' else not target.now[cell].value)}
         return {cell for cell, _ in work} | moved | {'t'}
 
-    def left_by_revert(self, merge: int) -> Set[int]:
+    def left_by_revert(self, merge: int) -> AbstractSet[int]:
         """The descendants' versions that a revert leaves out, since its merge carried others' work too."""
         if merge not in self.carried:
             return set()
@@ -345,6 +353,9 @@ class Web:
                 ids, back = target.gaps[e['merge']]
                 ids = ids | self.left_by_revert(e['merge'])
                 target.unseen = target.unseen - ids if back else target.unseen | ids
+                if not back and (ids or self.routes.took[e['merge']] and e['merge'] not in self.carried):  # so are the later versions that ours replaces
+                    replaced = [cell for cell, side in (e.get('choices') or {}).items() if side == 'ours']
+                    target.unseen |= {i for cell in replaced for i in target.now[cell].past - self.received_by[e['merge']][cell]}
                 # What puts a gap's changes back holds them, as a join does, and is left out with them next time.
                 redone = {target.now[cell].id for cell, end in plan.items() if back and isinstance(end, str) and cell[0] != 't' and ids & target.received[cell]}
                 target.gaps[e['id']] = ids | redone, not back
@@ -403,6 +414,7 @@ class Web:
             else:
                 target.now[cell] = end
         self.landed[e['id']] = e['s'], e['e'] - e['s'], {cell: (was, target.now[cell]) for cell, was in before.items() if was != target.now[cell]}
+        self.received_by[e['id']] = target.received.copy()
         target.merges.append(e['id'])
 
 
