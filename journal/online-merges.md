@@ -60,3 +60,22 @@ The estimate is by the catalogs alone. It does not count the query of a material
 - Adopting an index made Tine copy it onto the table's history, under the lock. A large history is [now indexed afterwards](bugs/concurrent-drop-of-an-index-of-text-blocks-mains-writers.md).
 - A table with no key has a ledger, in which reclaim cancels an addition against an earlier removal. That could hide a row from the last round, so only constraints on new columns are proved there.
 - Likewise only the last history of a key is sure to be kept. So a foreign key is proved only if it refers to the parent's key.
+
+## What a second reader found
+
+The races held: writers that break and mend each rule during the proofs, the replica role, disabled triggers, savepoints, moves between partitions, a new partition, `TRUNCATE`, `CLUSTER`,
+and a failover in the middle of a build (`test/online/races_test.go`, `proofs_test.go`). What failed was the *meaning* of a proof, which is asked of the old schema and by a query of our own. The first three adopted a violated constraint:
+
+| Fault | Now |
+|---|---|
+| A new column was compared without its collation, so `code <> banned` passed `'BAD'`. | The proof has the collation. |
+| A foreign key casts the child to the parent's type. Our `=` cast the other way, and found a `char(3)` among `varchar`s that end in a space. | Types that differ in more than width are locked work. |
+| A check of `about::text` over a `regclass` was proved before the merge renamed that table. | A `reg*` or a composite is locked work. |
+| A fork's catalogs are copied from main's while the schema is current, and so listed the prepared index for good. The first test read them only after the merge. | The copy leaves it out. |
+| A GIN index with intarray's class was prepared, though it rejects an array with a null. So was a b-tree of any type in a schema whose name begins with `time`. | Locked work. |
+| With no index on the child, the last round read it whole for *each* parent that had gone, under the lock and uncounted. | One scan, counted. |
+
+Two more were found by reading `prune.sql`, and not reproduced. Reclaim keeps the history of a key that was *written* last, and under a deferrable key an earlier writer can commit later. And an empty table with no key has
+no row on which to try a new column's value. Both are locked work.
+
+Left: `CREATE TABLE (LIKE … INCLUDING INDEXES)` or `pg_dump` on main during a build sees the prepared index, as it would any other.

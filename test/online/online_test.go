@@ -75,7 +75,7 @@ func TestNobodyIsRejectedBeforeTheVerdict(t *testing.T) {
 		"check":      {`ALTER TABLE orders ADD CHECK (n > 0)`, `INSERT INTO orders VALUES (6000, 0)`, "is violated by some row"},
 		"not null":   {`ALTER TABLE orders ALTER n SET NOT NULL`, `INSERT INTO orders VALUES (6000)`, "contains null values"},
 		"new child":  {keys, `UPDATE orders SET parent = 9 WHERE id = 2`, "violates foreign key"},
-		"old parent": {keys, `DELETE FROM parents WHERE id = 2`, "violates foreign key"},
+		"old parent": {`CREATE INDEX ON orders (parent);` + keys, `DELETE FROM parents WHERE id = 2`, "violates foreign key"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, plain)
@@ -142,6 +142,8 @@ func TestLockedWorkHasALimit(t *testing.T) {
 	for name, c := range map[string]struct{ setup, migration, work string }{
 		"index that may fail": {plain, `CREATE INDEX ON orders ((10 / n))`, "orders: index"},
 		"new column's index":  {plain, `ALTER TABLE orders ADD extra int; CREATE INDEX ON orders (extra)`, "orders: index"},
+		"class that may fail": {plain + `; CREATE EXTENSION IF NOT EXISTS intarray SCHEMA public; ALTER TABLE orders ADD tags int[]`, `CREATE INDEX ON orders USING gin (tags gin__int_ops)`, "orders: index"},
+		"deferrable key":      {keyless + `; ALTER TABLE orders ADD PRIMARY KEY (id) DEFERRABLE`, `ALTER TABLE orders ADD CHECK (n > 0)`, "orders: constraint"},
 		"wider integer":       {plain, `ALTER TABLE orders ALTER n TYPE bigint`, "rewriting the table"},
 		"dropped table":       {plain, `DROP TABLE orders`, "keeping the dropped table"},
 		"new partition":       {partitioned, `CREATE TABLE far PARTITION OF orders FOR VALUES FROM (8000) TO (9000)`, "searching the default partition"},

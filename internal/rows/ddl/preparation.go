@@ -66,6 +66,12 @@ func (c comparison) begin(statement, name string, reads []*schema.Column, comput
 			return nil
 		}
 	}
+	// A regclass or a row can come to read otherwise with no write, as when the merge renames something.
+	if strings.Contains(computes, "::reg") || computes != "" && slices.ContainsFunc(reads, func(column *schema.Column) bool {
+		return strings.HasPrefix(column.Stored, "reg") || mayHoldDomain(c.merged, column.Stored)
+	}) {
+		return nil
+	}
 	// Tine computes it with its own rights and search path, so it must be as Inert as main now is.
 	if impliesEquality.MatchString(computes) && slices.ContainsFunc(reads, func(column *schema.Column) bool { return isUndescribed(c.merged, column.Type) }) {
 		return nil
@@ -84,10 +90,36 @@ func (c comparison) begin(statement, name string, reads []*schema.Column, comput
 // followed returns p if main's history tells which rows may come to break it. A ledger may not, since an addition
 // there can cancel against a removal. That does not matter to columns which nobody else can write yet.
 func (c comparison) followed(p *Preparation) *Preparation {
-	if p != nil && p.Proves() && len(c.was.Key) == 0 && slices.ContainsFunc(p.Reads, func(column *schema.Column) bool { return c.old(column) != nil }) {
+	if p != nil && p.Proves() && (defersKey(c.was) ||
+		len(c.was.Key) == 0 && slices.ContainsFunc(p.Reads, func(column *schema.Column) bool { return c.old(column) != nil })) {
 		return nil
 	}
 	return p
+}
+
+// defersKey reports whether a table's key is deferrable. Reclaim keeps the history of a key that was written last, and
+// the writers of such a key do not wait for each other. So it may drop that of one who commits after a proof.
+func defersKey(table *schema.Table) bool {
+	return slices.ContainsFunc(table.Indexes, func(index schema.Index) bool {
+		return index.Deferrable && len(index.Keys) == len(table.Key) &&
+			!slices.ContainsFunc(index.Keys, func(k schema.IndexKey) bool { return !slices.Contains(table.Key, k.Column) })
+	})
+}
+
+// comparesPlainly reports whether = between two columns means what it does to a foreign key, which casts the child's value to
+// the parent's type. A query may cast the other way, and so find a char(3) equal to a varchar that ends in a space.
+func comparesPlainly(child, parent *schema.Column) bool {
+	kind := func(c *schema.Column) string {
+		switch name := modifier.ReplaceAllString(c.Stored, ""); {
+		case slices.Contains(integers, name):
+			return "integer"
+		case name == "character varying":
+			return "text"
+		default:
+			return name
+		}
+	}
+	return child.Collation == parent.Collation && kind(child) == kind(parent)
 }
 
 func (c comparison) prepareNotNull(column, old *schema.Column) *Preparation {
@@ -126,7 +158,7 @@ func (c comparison) prepareKey(made part) *Preparation {
 	var restsNull bool
 	for i, name := range key.Columns {
 		column, target := c.table.Column(name), parent.Column(key.ParentColumns[i])
-		if column.Collation != target.Collation {
+		if !comparesPlainly(column, target) {
 			return nil
 		}
 		reads, referred = append(reads, column), append(referred, parent.ColumnID(target))
@@ -142,7 +174,7 @@ func (c comparison) prepareKey(made part) *Preparation {
 	}
 	// Of a row that has changed twice, the history may keep only its key.
 	p.Parent, p.Referred = schema.Counterpart(c.main.Tables, parent), referred
-	if p.Parent == nil || !c.steady[parent.Serial()] || len(referred) != len(p.Parent.Key) ||
+	if p.Parent == nil || !c.steady[parent.Serial()] || defersKey(p.Parent) || len(referred) != len(p.Parent.Key) ||
 		slices.ContainsFunc(p.Parent.KeyColumns(), func(column *schema.Column) bool { return !slices.Contains(referred, p.Parent.ColumnID(column)) }) {
 		return nil
 	}
@@ -191,8 +223,9 @@ func (c comparison) prepareIndex(made part) *Preparation {
 const entryBytes = 2600
 
 var (
-	fixedType = regexp.MustCompile(`^(smallint|integer|bigint|boolean|uuid|date|real|double precision|oid|money|inet|cidr|macaddr8?|(time|interval)[^[]*)$`)
+	fixedType = regexp.MustCompile(`^(smallint|integer|bigint|boolean|uuid|date|real|double precision|oid|money|inet|cidr|macaddr8?|(time(stamp)?|interval)([ (][^[]*)?)$`)
 	textType  = regexp.MustCompile(`^(?:text|bytea|bpchar|character(?: varying)?(?:\((\d+)\))?)$`)
+	modifier  = regexp.MustCompile(`\([\d,]+\)`)
 	// The items that GIN takes from these are small, or hashed.
 	itemizedType = regexp.MustCompile(`^(jsonb|tsvector|(smallint|integer|bigint|uuid)\[\])$`)
 )
@@ -219,7 +252,8 @@ func (c comparison) measure(index *PreparedIndex, s *pg.IndexStmt) bool {
 		room -= 24 // its header and padding, or all of a small value
 		switch text := textType.FindStringSubmatch(kind); {
 		case index.Method == "gin":
-			if !itemizedType.MatchString(kind) && syntax.Qualified(element.Opclass).Name != "gin_trgm_ops" {
+			// Another class may refuse a value, as intarray's does one with a null.
+			if class := syntax.Qualified(element.Opclass).Name; class != "gin_trgm_ops" && class != "jsonb_path_ops" && (class != "" || !itemizedType.MatchString(kind)) {
 				return false
 			}
 		case index.Method != "btree" && index.Method != "hash" && index.Method != "brin":

@@ -72,8 +72,12 @@ func (st *staging) buildIndexes(ctx context.Context) (err error) {
 
 func (st *staging) tag() string { return fmt.Sprintf("%d, %d", TagClass, Tag(st.plan.ID)) }
 
-// adoptIndex makes what has been built into the index that the source has. The table is locked.
+// adoptIndex makes what has been built into the index that the source has.
 func (st *staging) adoptIndex(ctx context.Context, owner string, p *ddl.Preparation) error {
+	// The merge has this lock already. No statement below would take it, and the proofs are worth nothing without it.
+	if _, err := st.conn.Exec(ctx, "LOCK TABLE "+p.Table.SQL()); err != nil {
+		return err
+	}
 	if err := st.confirm(ctx, p); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -11,6 +12,7 @@ import (
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -72,7 +74,7 @@ func (q proofQuery) Value(c *schema.Column, inHistory bool) string {
 	case q.NotNull != nil: // main may not have its type yet
 		return cmp.Or(c.Missing, "NULL") + "::text"
 	}
-	return "(" + cmp.Or(c.Missing, "NULL") + ")::" + cmp.Or(c.Declared, c.Type)
+	return "(" + cmp.Or(c.Missing, "NULL") + ")::" + cmp.Or(c.Declared, c.Type) + lineage.Collate(c.Collation)
 }
 
 // Referred returns the parent's column for one of the foreign key's.
@@ -125,7 +127,13 @@ func (st *staging) establish(ctx context.Context, p *proof) (err error) {
 			p.Since = since
 			return nil
 		}
-		count, err := st.findSuspects(ctx, proofQuery{proof: p, On: p.Was, OnParent: p.Parent, Whole: round == 0})
+		q := proofQuery{proof: p, On: p.Was, OnParent: p.Parent, Whole: round == 0}
+		if !q.Whole {
+			if q.Whole, err = st.needsScan(ctx, q); err != nil {
+				return err
+			}
+		}
+		count, err := st.findSuspects(ctx, q)
 		p.Since = since
 		if err != nil {
 			return err
@@ -136,6 +144,17 @@ func (st *staging) establish(ctx context.Context, p *proof) (err error) {
 		}
 	}
 	return nil
+}
+
+// needsScan reports whether parents have gone whose children no index finds. Catching up would read the whole table for each of them.
+func (st *staging) needsScan(ctx context.Context, q proofQuery) (bool, error) {
+	if q.Parent == nil || slices.ContainsFunc(q.On.Indexes, func(index schema.Index) bool {
+		return index.Method == "btree" && index.Predicate == "" &&
+			slices.ContainsFunc(q.Reads, func(c *schema.Column) bool { return q.Value(c, false) == schema.Quote(index.Keys[0].Column) })
+	}) {
+		return false, nil
+	}
+	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("gone parents", q)+")")
 }
 
 func (st *staging) filesOf(ctx context.Context, table *schema.Table) (string, error) {
@@ -171,6 +190,11 @@ func (st *staging) confirm(ctx context.Context, p *ddl.Preparation) error {
 		if files, err := st.filesOf(ctx, q.On); err != nil {
 			return err
 		} else if files != proof.files || q.On.ID != p.Was.ID || p.Parent != nil && q.OnParent.ID != p.Parent.ID { // so its history has ended
+			return st.online.giveUp(p)
+		}
+		if slow, err := st.needsScan(ctx, q); err != nil {
+			return err
+		} else if slow {
 			return st.online.giveUp(p)
 		}
 		count, err := st.findSuspects(ctx, q)

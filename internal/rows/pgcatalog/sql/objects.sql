@@ -1,6 +1,7 @@
-{{- /* The objects in the schemas that the condition picks. */ -}}
+{{- /* The objects in the schemas that the condition picks, bar the indexes that a merge has prepared. A scratch database has no tine.is_prepared. */ -}}
 WITH spaces AS (SELECT tableoid, oid FROM pg_namespace WHERE {{.}}),
-relations AS (SELECT tableoid, oid FROM pg_class WHERE relnamespace IN (SELECT oid FROM spaces)),
+relations AS (SELECT tableoid, oid FROM pg_class WHERE relnamespace IN (SELECT oid FROM spaces)
+    AND NOT (relkind = 'i' AND relname ~ '^tine_prepared_[0-9]{1,18}_[0-9a-f]{16}$')),
 types AS (SELECT tableoid, oid FROM pg_type WHERE typnamespace IN (SELECT oid FROM spaces))
 TABLE spaces
 UNION ALL TABLE relations

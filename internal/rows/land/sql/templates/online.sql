@@ -10,6 +10,12 @@ FROM {{.On.SQL}}
 (tine_to >= pg_snapshot_xmax('{{.Since}}') OR tine_to = ANY (ARRAY(SELECT pg_snapshot_xip('{{.Since}}')) || pg_current_xact_id()))
 {{end}}
 
+{{define "gone parents"}}
+SELECT DISTINCT {{range $i, $c := .Reads}}{{if $i}}, {{end}}{{($.Referred $i).Field}}{{end}} FROM {{.OnParent.History}} h
+WHERE {{template "unseen by proof" .}} AND NOT EXISTS (
+    SELECT FROM {{.OnParent.SQL}} p WHERE true {{range .OnParent.KeyColumns}} AND p.{{quote .Name}} {{.Equal}} h.{{.Field}}{{end}} OFFSET 0)
+{{end}}
+
 {{define "suspects"}}
 SELECT tine_ctid FROM (
 {{- if .Whole}}
@@ -24,15 +30,15 @@ SELECT tine_ctid FROM (
 {{- end}}
 {{- if and .Parent (not .Whole)}}
     UNION ALL -- the children of parents that have gone
-    SELECT r.* FROM (
-        SELECT DISTINCT {{range $i, $c := .Reads}}{{if $i}}, {{end}}{{($.Referred $i).Field}}{{end}} FROM {{.OnParent.History}} h
-        WHERE {{template "unseen by proof" .}} AND NOT EXISTS (
-            SELECT FROM {{.OnParent.SQL}} p WHERE true {{range .OnParent.KeyColumns}} AND p.{{quote .Name}} {{.Equal}} h.{{.Field}}{{end}} OFFSET 0)) h,
+    SELECT r.* FROM ({{template "gone parents" .}}) h,
     LATERAL (SELECT * FROM ({{template "proved rows" .}}) r
         WHERE true {{range $i, $c := .Reads}} AND h.{{($.Referred $i).Field}} {{index $.Key.Operators $i}} r.{{quote .Name}}{{end}} OFFSET 0) r
 {{- end}}
 {{- if not .Whole}} OFFSET 0{{end}}
 ) t WHERE {{.Condition}}
+{{- if and .Whole (not .On.Key)}}
+UNION ALL SELECT '(0,0)' WHERE NOT EXISTS (SELECT FROM {{.On.SQL}}) -- one row of a ledger stands for all that come later, but none proves nothing
+{{- end}}
 {{end}}
 
 {{define "breaks check"}}NOT ({{.Check.Expression}}){{end}}
