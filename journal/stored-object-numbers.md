@@ -34,6 +34,15 @@ number: a wrong value on main. So a host refuses to change such rows, and the co
 
 The text of composites with numbers inside for mirrors; an export's names for functions, types, row types and schemas; and a host's search for which of its relations differ from main's. It now refuses any but PostgreSQL's own.
 
+## What a second reader found
+
+- A join of a stored `regclass` with `pg_class.oid` could silently miss an index, and `pg_get_indexdef` of one was null. `alias/compared.go` casts the column wherever it may meet an OID, and the cast refuses.
+  Casting every read would have been simpler, but `WHERE named = 't'::regclass` would then fail on other rows, and lose its index.
+- A trigger reached a refused column by `to_jsonb(NEW)`, `OLD::text`, `ROW(NEW.*)` and `(NEW).x`. The whole row now has the check that any record has, which also refuses a plain `regclass`, since that would be printed by main's names.
+- Rows that a host had copied before were not vetted. The upgrade copies those tables again.
+- The catalogs' functions had changed and their format had not, so a copy from before the upgrade would have lacked the refusal.
+- Of the deleted cases, those on a row host, after a refresh and in an export had no test of the refusal. `merges/B-a-column-of-oids-is-refused-on-every-route` has them.
+
 ## Left
 
-A join of a stored `regclass` with `pg_class.oid` finds no row for an index, as one of a column of type `oid` does not.
+A `regclass` that is read as an `oid`, and compared in a later statement, is a number like that in any column of type `oid`.

@@ -14,3 +14,5 @@
 
 **Looked at since.** PostgreSQL takes no predicate lock for a temporary table, a catalog, or the search of `ON CONFLICT`. Only the last could serve, through a second table that holds each key's latest writer, which every write on main would have to keep up.
 A row's `xmin` cannot stand in for the search, since it may be a savepoint's, or frozen. Neither was built.
+A second reader's idea, not built: skip the search if the row's `xmin` precedes the horizon, since every cut then sees its writer. A savepoint's id is later than its transaction's, and a frozen row can seem too new but a new one never too old.
+That would spare only the rows that nobody has written since the oldest fork.

@@ -62,7 +62,7 @@ func (m *mirroring) mirroredFields(ctx context.Context, s shipment) (map[string]
 				return nil, err
 			} else if named {
 				return nil, branch.ErrUnsupported.Withf("the branch has changed rows of %s whose column %q holds the OIDs of objects, which mean others on another server; "+
-					"make the change in a fork on main's server, and merge that into main", s.Table.Display(), c.Name)
+					"make the change in a fork on main's server, and merge that into main", s.Table.Name.Name, c.Name)
 			}
 		}
 	}

@@ -27,3 +27,27 @@ func TestTheUpgradeToFormat5MendsWhatAHostCopiedWrongly(t *testing.T) {
 	w.reach(w.fork().Cut.Rows)
 	w.check()
 }
+
+func TestTheUpgradeToFormat6VetsWhatAHostHasCopied(t *testing.T) {
+	t.Parallel()
+	step, err := os.ReadFile("../../store/sql/upgrade/6/hosts_regclass.sql")
+	require.NoError(t, err)
+	w := newWorld(t, `CREATE TYPE pair AS (a int); CREATE TABLE registry (id int PRIMARY KEY, named regclass)`)
+	w.check()
+	onHost := func(statements string) {
+		w.unwatched(func() {
+			_, err := w.onHost.Exec(t.Context(), `SET tine.installing = on;`+statements)
+			require.NoError(t, err)
+		})
+	}
+	refused := func() bool {
+		w.reach(w.fork().Cut.Rows)
+		return ask[bool](w, w.onHost, `SELECT bool_or(refused IS NOT NULL) FROM tine.copies`)
+	}
+	vetting := ask[string](w, w.onHost, `SELECT pg_get_functiondef('tine.names_alike'::regproc)`)
+	onHost(`CREATE OR REPLACE FUNCTION tine.names_alike(relations oid[]) RETURNS bool LANGUAGE sql RETURN true`)
+	w.sql(`INSERT INTO registry VALUES (1, 'pair')`)
+	require.False(t, refused())
+	onHost(vetting + ";" + string(step))
+	require.True(t, refused())
+}

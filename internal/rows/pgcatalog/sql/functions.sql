@@ -117,7 +117,7 @@ END $$;
 -- The casts to each alias of oid, and from it to text. Others' objects become 0, which has no name.
 {{range .Aliases}}{{$object := "$2"}}{{if eq .Type "regclass"}}{{$object = printf "%s.lasting($1, $2)" $s}}{{end}}
 CREATE FUNCTION {{$s}}.{{.Type}}(jsonb, oid) RETURNS {{.Type}} LANGUAGE sql STABLE STRICT AS $$
-    SELECT (CASE WHEN $2 < 16384 OR {{$s}}.fact($1, $2, '{{.Question}}') IS NOT NULL OR {{$common}}.common($2) THEN {{$object}} ELSE 0 END)::{{.Type}}
+    SELECT (CASE WHEN $2 < 16384 OR {{$s}}.fact($1, {{$object}}, '{{.Question}}') IS NOT NULL OR {{$common}}.common($2) THEN $2 ELSE 0 END)::{{.Type}}
 $$;
 CREATE FUNCTION {{$s}}.{{.Type}}(jsonb, text) RETURNS {{.Type}} LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE

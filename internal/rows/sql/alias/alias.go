@@ -45,7 +45,7 @@ func ColumnsOf(catalog *schema.Catalog) Columns {
 // Cast adds the casts and the spelling to a tree that has been bound. That must then be bound again, for FindMixed.
 func (p *Pass) Cast(statement *pg.Node) {
 	p.checkStored(statement)
-	if p.castVariables(statement) {
+	if vetted := p.vetCompared(statement); p.castVariables(statement) || vetted {
 		p.Bind(statement)
 	}
 	p.castToNames(statement)

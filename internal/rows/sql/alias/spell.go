@@ -256,7 +256,11 @@ func (s speller) spell(e *pg.Node) {
 	switch kind := s.typeOf(e); {
 	case e.GetRowExpr() != nil:
 		for _, field := range e.GetRowExpr().Args {
-			s.spell(field)
+			if syntax.IsStar(field) && s.isTriggerRow(field) { // a check of its own would keep it from being expanded
+				s.noteRow(e)
+			} else {
+				s.spell(field)
+			}
 		}
 	case spelledTypes[kind] != 0:
 		e.Node = pg.MakeFuncCallNode(syntax.NameNodes(syntax.Spell), []*pg.Node{{Node: e.Node}}, -1).Node

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -127,6 +128,17 @@ func (p *Pass) checkWrite(n *pg.Node) {
 
 // mayBeUnkept reports whether a node whose type is not known, such as NEW.x, has the name of a column that checkStored refuses.
 func (p *Pass) mayBeUnkept(n *pg.Node) bool {
-	parts := syntax.NameParts(n.GetColumnRef().GetFields())
-	return len(parts) > 0 && (len(parts) > 1 || !p.Bound.Of(n).Variable) && p.Given == nil && p.Unkept(parts[len(parts)-1])
+	name := fieldName(n)
+	if parts := syntax.NameParts(n.GetColumnRef().GetFields()); len(parts) == 1 && !p.Bound.Of(n).Variable {
+		name = parts[0]
+	}
+	return name != "" && p.Given == nil && p.Unkept(name)
+}
+
+// isTriggerRow reports whether a node is all of a trigger's NEW or OLD, and some table has a column that would be printed by main's names.
+func (p *Pass) isTriggerRow(n *pg.Node) bool {
+	fields := n.GetColumnRef().GetFields()
+	whole := len(fields) == 1 || len(fields) == 2 && syntax.IsStar(n)
+	return whole && p.Variables != nil && p.Site == analysis.Piece && p.Bound != nil && p.Bound.Of(n).From == "" &&
+		slices.Contains([]string{"new", "old"}, fields[0].GetString_().GetSval()) && (len(p.Columns) > 0 || p.AnyUnkept())
 }

@@ -106,7 +106,7 @@ func (p *Pass) notePrintedRecord(e *pg.Node) {
 	if len(parts) > 1 && syntax.IsStar(e) {
 		parts = parts[:len(parts)-1]
 	}
-	if p.Variables != nil && p.Site == analysis.Piece && p.Variables.Named(parts).Is("record", "anyelement") && p.Bound != nil && p.Bound.Of(e).From == "" {
+	if p.isTriggerRow(e) || p.Variables != nil && p.Site == analysis.Piece && p.Variables.Named(parts).Is("record", "anyelement") && p.Bound != nil && p.Bound.Of(e).From == "" {
 		p.noteRow(e)
 	}
 }

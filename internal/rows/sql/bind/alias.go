@@ -63,6 +63,9 @@ func holdsAlias(t *Type) bool {
 // Unkept reports whether some table has such a column of this name.
 func (n *Names) Unkept(column string) bool { return n.unkept()[column] }
 
+// AnyUnkept reports whether some table has such a column.
+func (n *Names) AnyUnkept() bool { return len(n.unkept()) > 0 }
+
 func (n *Names) findUnkept() map[string]bool {
 	names := map[string]bool{}
 	for _, relation := range n.Relations {

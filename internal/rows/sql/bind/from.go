@@ -332,6 +332,7 @@ func (b *binder) join(j *pg.JoinExpr, e *Expression, in *level, earlier []*item)
 		b.operator(e, schema.Name{Name: "="}, make([]*pg.Node, 2), []Value{l, r})
 		e.Joined = append(e.Joined, [2]*Type{cmp.Or(l.Type, r.Type), cmp.Or(r.Type, l.Type)})
 		v := b.common(l, r)
+		v.Stores = max(l.Stores, r.Stores)
 		if v.Type != l.Type || v.Type != r.Type || v.Type == nil {
 			b.mix(make([]*pg.Node, 2), []Value{l, r})
 		}
