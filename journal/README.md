@@ -53,6 +53,8 @@ Each page is one decision: the problem, the options that were tried and their nu
 - [Databases in a branch](branch-databases.md)
 - [Reading large tables in a branch](large-queries.md)
 - [PostgreSQL's regression suite, in a fork](regression-suite.md)
+- [Names that come to mean other things](late-names.md)
+- [Translating a text after a commit](awaited-texts.md)
 
 ## The SQL door
 
@@ -104,6 +106,7 @@ Each page is one decision: the problem, the options that were tried and their nu
 - [A branch in a container](sandbox-doors.md)
 - [A branch in a pod](csi.md)
 - [Files with no FUSE](checkouts.md)
+- [Branches that may have lost writes](incomplete-branches.md)
 
 ## Real stores
 

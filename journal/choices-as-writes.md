@@ -45,3 +45,9 @@ After crossed merges a choice conflicts where it could have given way.
 
 `B-opposite-choices-never-meet-and-a-later-edit-overwrites-mains` and `D-a-choice-conflicts-with-work-that-was-built-on-what-it-kept`, in `test/bugs/merges`. So is `B-a-file-that-a-choice-kept-out-is-overwritten`. `test/sql/merge_chosen_test.go` has the ways of storing a row.
 `TestRandomTrees`, `TestRandomSchemaHistories` and the promise check have the rule.
+
+## A second reader
+
+Wrote a model that knows nothing of giving way: it keeps, for each branch and key, the set of values that the branch has seen. Sixty random histories of up to five branches, with rows and files,
+made 1,332 merges in every direction, with 443 choices and some exclusions. No value was replaced by a side that had not seen it, none was withheld, and each of 313 merges there and back left both sides equal.
+It made no deletion, revert or `--since`.
