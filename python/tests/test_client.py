@@ -203,6 +203,29 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
             self.assertEqual((await client.revert(second.id)).reverts, second.id)
             self.assertEqual(sql(trial, f"SELECT n FROM {table}"), [])
 
+    async def test_locked_work_has_a_limit(self) -> None:
+        async def passes(_: tine.AsyncBranch) -> bool:
+            return True
+
+        table = unique()
+        async with tine.AsyncClient() as client:
+            async with client.fork() as (loader,):
+                sql(loader, f"CREATE TABLE {table} AS SELECT n, repeat('x', 1000) AS pad FROM generate_series(1, 2000) n")
+                await loader.merge()
+            async with client.fork() as (winner,):
+                sql(winner, f"CREATE INDEX {table}_n ON {table} (n)")
+                with self.assertRaisesRegex(tine.TineError, "the limit is 1 "):
+                    await winner.merge(lock_limit_mib=1)
+                with self.assertRaisesRegex(tine.TineError, "the limit is 1 "):
+                    await tine.AsyncQueue(client).land(winner, passes, lock_limit_mib=1)
+                self.assertTrue((await winner.merge(lock_limit_mib=20)).landed)
+            async with client.fork() as (winner,):
+                sql(winner, f"DROP INDEX {table}_n")
+                dropped = await winner.merge()
+            with self.assertRaisesRegex(tine.TineError, "the limit is 1 "):
+                await client.revert(dropped.id, lock_limit_mib=1)
+            self.assertEqual((await client.revert(dropped.id, lock_limit_mib=20)).reverts, dropped.id)
+
     async def test_a_snapshot_stands_still(self):
         labels = {"run": unique()}
         async with tine.AsyncClient() as client:
