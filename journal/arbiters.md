@@ -27,3 +27,9 @@ still need no scratch database.
   and with every index's own condition added. If the answers agree no value can matter. Otherwise it refuses. Dropping those terms
   alone would have been wrong: a full index would match, and the partial one beside it be missed.
 - **Temporary tables** are the server's own. Their indexes hold checks of main's casts and operators, so the clause is given the same checks, and matches.
+
+## A second reading
+
+Errors were taken for the clause's own by their class, and a trigger's copy keeps those. So one `42501` from a scratch database's login made the trigger fail
+for as long as the schema lasted. Now only what `EXPLAIN` itself raises counts. A column written with its schema, which the question's alias hid, works again.
+A function of the clause that never returns runs in the scratch database, where the session's `statement_timeout` and cancel do not reach; that database's own limit ends it.

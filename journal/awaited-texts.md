@@ -19,3 +19,9 @@ waits once. The limit of 256 texts does not apply after a commit: `awaited.sql` 
 
 A schema change cannot be planned in this way, since it must ask the session that is waiting. So a body that calls, after a commit, a function with the words of one is refused
 before it starts. One whose words come from elsewhere still stops with `0A000`. A body's own `EXECUTE` after its `COMMIT` stays refused, because those are mostly such changes.
+
+## A second reading
+
+Cancel, `statement_timeout`, a forged notice, nested and very long texts, and texts that reach for Tine's tables or settings all ended as they should.
+The words of a schema change in a mere message refused a valid procedure, so strings now count only if something executes. One that the body itself passes on is now refused beforehand.
+One that comes in an argument still stops the procedure, and has an open case: to rule it out, every `EXECUTE` after a commit would have to be refused.

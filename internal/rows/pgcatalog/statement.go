@@ -149,7 +149,25 @@ func (s statement) namesTheSystem(node *pg.Node) bool {
 	return strings.HasPrefix(name, "pg_") && s.Resolve(&pg.RangeVar{Schemaname: "pg_catalog", Relname: name}).System
 }
 
+// pathless matches the functions of sql/functions.sql that answer the same under every search path.
+var pathless = regexp.MustCompile(`_description$|_is_updatable$|^pg_partition_|^row_security_active$|regnamespace`)
+
+// qualifiedName matches the name of a relation that has its schema.
+var qualifiedName = regexp.MustCompile(`^(\w+|"[^"]+")\.`)
+
+// readsPath reports whether a call of one of those functions may look up or print a name by the search path.
+func readsPath(name string, arguments []*pg.Node) bool {
+	if (name == "regclass" || name == "to_regclass") && len(arguments) == 1 {
+		text, _ := syntax.StringConstant(arguments[0])
+		return !qualifiedName.MatchString(text)
+	}
+	return !pathless.MatchString(name)
+}
+
 func (s statement) call(name string, arguments ...*pg.Node) (*pg.Node, error) {
+	if readsPath(name, arguments) {
+		s.ReadsPath()
+	}
 	own, err := s.copyFor(s.Translation)
 	if err != nil {
 		return nil, err

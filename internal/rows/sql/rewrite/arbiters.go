@@ -1,21 +1,17 @@
 package rewrite
 
 import (
-	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/maypok86/otter/v2"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/rules"
-	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // Which index ON CONFLICT means is up to PostgreSQL's parser and planner, so a scratch database is asked, once for each schema and clause.
@@ -34,7 +30,7 @@ var readBySettings = regexp.MustCompile(`'::(time|date|interval|money|ts)`)
 func (t *Translation) inferrer(r *pg.RangeVar, table *schema.Table) rules.Inferrer {
 	return func(relation schema.Name, infer *pg.InferClause) []string {
 		question := parse(fmt.Sprintf("INSERT INTO %s AS %s SELECT WHERE false ON CONFLICT DO NOTHING", relation.SQL(), schema.Quote(aliasOf(r))))
-		question.GetInsertStmt().OnConflictClause.Infer = infer
+		question.GetInsertStmt().OnConflictClause.Infer = t.byAlias(infer, r)
 		request := ddl.Request{Branch: t.branch.view.Branch, Catalog: t.Catalog, SQL: deparse(question), Path: t.Path, Settings: map[string]string{}}
 		if contains(infer, func(n *pg.Node) bool { return n.GetAConst().GetSval() != nil }) && slices.ContainsFunc(table.Parts(), func(part schema.Partition) bool {
 			return slices.ContainsFunc(part.Indexes, func(index schema.Index) bool { return index.Unique && readBySettings.MatchString(index.Definition) })
@@ -47,20 +43,23 @@ func (t *Translation) inferrer(r *pg.RangeVar, table *schema.Table) rules.Inferr
 		key := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", t.space.Name, request.SQL, request.Path, request.Settings))
 		names, known := rewriter.arbiters.GetIfPresent(key)
 		if !known {
-			names = must(rewriter.askArbiters(t.Context, request))
+			names = must(rewriter.store.Arbiters(t.Context, request))
 			rewriter.arbiters.Set(key, names)
 		}
 		return names
 	}
 }
 
-// askArbiters makes an error about the clause the translation's own, which has no place in the text that was asked about.
-func (r *Rewriter) askArbiters(ctx context.Context, request ddl.Request) ([]string, error) {
-	names, err := r.store.Arbiters(ctx, request)
-	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && slices.Contains([]string{"0A", "22", "3F", "42"}, failure.Code[:2]) {
-		return nil, sqlstate.Hinted(sqlstate.Errorf(failure.Code, "%s", failure.Message), failure.Hint)
-	}
-	return names, err
+// byAlias takes the table's schema out of a clause's columns, since the question knows the table only by an alias.
+func (t *Translation) byAlias(infer *pg.InferClause, r *pg.RangeVar) *pg.InferClause {
+	infer = clone(infer)
+	inspect(&pg.Node{Node: &pg.Node_InferClause{InferClause: infer}}, func(n *pg.Node) bool {
+		if c := n.GetColumnRef(); r.Alias == nil && len(c.GetFields()) == 3 && nameParts(c.Fields)[0] == t.Resolve(r).Name.Schema {
+			c.Fields = c.Fields[1:]
+		}
+		return true
+	})
+	return infer
 }
 
 // tempConflict translates the clause for a temporary table, whose indexes the server matches by itself. So it is spelled as they are.

@@ -46,9 +46,11 @@ func (b *Branch) Answer(ctx context.Context, notice *pgproto3.ErrorResponse) err
 }
 
 var (
-	altersSchema   = regexp.MustCompile(`(?i)\b(?:CREATE|ALTER|DROP)\s+(?:OR\s+REPLACE|UNIQUE|UNLOGGED|TABLE|INDEX|VIEW|MATERIALIZED|SCHEMA|SEQUENCE|TYPE|DOMAIN|FUNCTION|PROCEDURE|TRIGGER)\b|\bREFRESH\s+MATERIALIZED\b`)
-	temporaryKinds = regexp.MustCompile(`(?i)\bCREATE\s+(?:LOCAL\s+)?TEMP`)
-	mayCommit      = regexp.MustCompile(`(?i)\b(?:commit|call)\b`)
+	altersSchema       = regexp.MustCompile(`(?i)\b(?:CREATE|ALTER|DROP)\s+(?:OR\s+REPLACE|UNIQUE|UNLOGGED|TABLE|INDEX|VIEW|MATERIALIZED|SCHEMA|SEQUENCE|TYPE|DOMAIN|FUNCTION|PROCEDURE|TRIGGER)\b|\bREFRESH\s+MATERIALIZED\b`)
+	temporaryKinds     = regexp.MustCompile(`(?i)\bCREATE\s+(?:LOCAL\s+)?TEMP`)
+	mayCommit          = regexp.MustCompile(`(?i)\b(?:commit|call)\b`)
+	commentsAndStrings = regexp.MustCompile(`--.*|(?s:/\*.*?\*/)|'[^']*'`)
+	afterCommit        = regexp.MustCompile(`(?is)\bcommit\s*;.*`)
 )
 
 // altersAfterCommit reports whether a body may call, after a commit, a function that changes the schema. Only words can
@@ -68,7 +70,16 @@ func (p *program) altersAfterCommit() bool {
 	}
 	reached := reachedIn(p.t.Catalog, names)
 	commits := func(f *schema.Function) bool { return f.Kind == "p" && endsTransaction.MatchString(bodyOf(f)) }
-	return (p.commits || slices.ContainsFunc(reached, commits)) && slices.ContainsFunc(reached, func(f *schema.Function) bool {
-		return !commits(f) && altersSchema.MatchString(bodyOf(f)) && !temporaryKinds.MatchString(bodyOf(f))
-	})
+	executes := slices.ContainsFunc(reached, func(f *schema.Function) bool { return buildsQuery.MatchString(bodyOf(f)) })
+	alters := func(code string) bool {
+		if !executes { // its strings are only data
+			code = commentsAndStrings.ReplaceAllString(code, " ")
+		}
+		return altersSchema.MatchString(code) && !temporaryKinds.MatchString(code)
+	}
+	if p.commits && executes && alters(afterCommit.FindString(p.body)) { // it may pass the text on
+		return true
+	}
+	return (p.commits || slices.ContainsFunc(reached, commits)) &&
+		slices.ContainsFunc(reached, func(f *schema.Function) bool { return !commits(f) && alters(bodyOf(f)) })
 }

@@ -43,7 +43,14 @@ func (t *Translation) RunningPath() []string {
 	return t.space.path
 }
 
-// PathTag ends the name of whatever depends on that. It is empty for the session's.
+// ReadsPath says that what a hook returns looks up or prints a name by that path, so a function's copy must not run under another.
+func (t *Translation) ReadsPath() {
+	if t.sought != nil {
+		t.sought.anything = true
+	}
+}
+
+// PathTag ends the name of whatever depends on the running path. It is empty for the session's.
 func (t *Translation) PathTag() string { return views.Lookup{Path: t.builder.Lookup.Path}.Tag() }
 
 // SpaceOf returns what Space would be for another generation.
@@ -83,7 +90,12 @@ func (t *Translation) Databases() string {
 func (t *Translation) Query(sql string) (translated string, err error) {
 	t.NeedContext()
 	err = attempt(func() {
-		translated = t.nested(t.Path).statementText(sql)
+		inner := t.nested(t.Path)
+		inner.sought = new(sought)
+		translated = inner.statementText(sql)
+		if inner.sought.anything {
+			t.ReadsPath()
+		}
 		if t.Routine { // whose variables must not meet the names inside it
 			translated = "TABLE " + t.requireTagged(fmt.Sprintf("query_%.8x", sha256.Sum256([]byte(sql))), func(self schema.Name, role string) string {
 				return fmt.Sprintf("CREATE VIEW %[1]s WITH (security_invoker) AS %s; GRANT SELECT ON %[1]s TO %[3]s", self.SQL(), translated, role)

@@ -61,10 +61,29 @@ func (t *Translation) followsLookup(view *schema.View, byPath bool, seen map[vis
 	return t.followsRole(view, query) || byPath && namesByPath.MatchString(view.Definition) ||
 		slices.ContainsFunc(t.Catalog.Functions, func(f *schema.Function) bool {
 			return slices.Contains(called, f.Name.Name) && t.findsOther(f, byPath, seen)
-		}) || contains(query, func(n *pg.Node) bool {
+		}) || t.readsView(query, func(below *schema.View) bool { return t.followsLookup(below, byPath, seen) })
+}
+
+// readsView reports whether a view's query reads another view that passes a test.
+func (t *Translation) readsView(query *pg.Node, test func(*schema.View) bool) bool {
+	return contains(query, func(n *pg.Node) bool {
 		below := t.Relations[schema.Name{Schema: n.GetRangeVar().GetSchemaname(), Name: n.GetRangeVar().GetRelname()}].View
-		return below != nil && t.followsLookup(below, byPath, seen)
+		return below != nil && test(below)
 	})
+}
+
+// namesByPath matches a view that may look up or print a name that is a value. Its one copy is not translated again for
+// each reader, so the hooks cannot say.
+var namesByPath = regexp.MustCompile(`(?i)reg(class|type|proc)|current_schema|_is_visible|\b(pg_get_\w+|format_type|pg_typeof|has_\w+_privilege)\(|` +
+	`\binformation_schema\.|\bpg_(views|matviews|indexes|rules|policies)\b`)
+
+// readsPath reports whether a view, or one below it, does that.
+func (t *Translation) readsPath(view *schema.View, seen map[*schema.View]bool) bool {
+	if view.Kind != "v" || seen[view] {
+		return false
+	}
+	seen[view] = true
+	return namesByPath.MatchString(view.Definition) || t.readsView(definition(view), func(below *schema.View) bool { return t.readsPath(below, seen) })
 }
 
 // A visit is a view or a function that followsLookup has come to.

@@ -38,7 +38,7 @@ func (t *Translation) merge(n *pg.Node) *pg.WithClause {
 	m.readSource(!byRows && m.showsOrder(relation))
 	switch {
 	case byRows:
-		m.byRows()
+		m.byRows(n)
 	case relation.Temp && len(m.actions()) > 1 && nameOf(m.source) != "":
 		m.intoTemporary()
 	default:
@@ -66,21 +66,31 @@ func (m *merging) checkClauses() {
 // byClauses puts one write for each clause in the place of the statement. They share its snapshot and one reading
 // of the source, so each row meets exactly the clause that MERGE would give it, but one clause's rows all come together.
 func (m *merging) byClauses(n *pg.Node) {
-	var arms []*pg.Node
-	earlier := map[pg.MergeMatchKind][]*pg.Node{}
-	for _, item := range m.MergeWhenClauses {
-		when := item.GetMergeWhenClause()
-		if when.CommandType != pg.CmdType_CMD_NOTHING {
-			arms = append(arms, m.act(when, earlier[when.MatchKind]))
-		}
-		earlier[when.MatchKind] = append(earlier[when.MatchKind], when.Condition)
-	}
+	arms := m.arms(m.MergeWhenClauses)
 	if len(arms) > 1 && m.callsVolatile(m.JoinCondition) {
 		panic(errVolatileMerge)
 	}
 	if len(arms) == 0 {
 		arms = append(arms, m.nothing())
 	}
+	m.unite(n, arms)
+}
+
+// arms adds the writes of some clauses, and returns a query for the rows that each gives the result.
+func (m *merging) arms(clauses []*pg.Node) (arms []*pg.Node) {
+	earlier := map[pg.MergeMatchKind][]*pg.Node{}
+	for _, item := range clauses {
+		when := item.GetMergeWhenClause()
+		if when.CommandType != pg.CmdType_CMD_NOTHING {
+			arms = append(arms, m.act(when, earlier[when.MatchKind]))
+		}
+		earlier[when.MatchKind] = append(earlier[when.MatchKind], when.Condition)
+	}
+	return arms
+}
+
+// unite puts such queries in the place of the statement.
+func (m *merging) unite(n *pg.Node, arms []*pg.Node) {
 	for _, arm := range arms[1:] {
 		arms[0] = selectNode(&pg.SelectStmt{Op: pg.SetOperation_SETOP_UNION, All: true, Larg: arms[0].GetSelectStmt(), Rarg: arm.GetSelectStmt()})
 	}

@@ -21,8 +21,31 @@ func (m *merging) canGoByRows(relation Relation) bool {
 	return m.Version >= 170000 && relation.Table != nil && len(relation.Table.Key) > 0 && nameOf(m.SourceRelation) != ""
 }
 
-// byRows translates the statement in place. The source has been read.
-func (m *merging) byRows() {
+// byRows translates the statement, which is n. The source has been read. The rows that only the target has are in no order of
+// the source's, and their clauses cannot see it. So they come last, clause by clause.
+func (m *merging) byRows(n *pg.Node) {
+	last := m.arms(slices.DeleteFunc(slices.Clone(m.MergeWhenClauses), func(when *pg.Node) bool { return !isBySource(when) }))
+	m.MergeWhenClauses = slices.DeleteFunc(m.MergeWhenClauses, isBySource)
+	if len(last) > 0 && m.callsVolatile(m.JoinCondition) {
+		panic(errVolatileMerge)
+	}
+	m.byPairs()
+	if len(last) == 0 {
+		return
+	}
+	paired := &pg.MergeStmt{
+		Relation: m.Relation, SourceRelation: m.SourceRelation, JoinCondition: m.JoinCondition,
+		MergeWhenClauses: m.MergeWhenClauses, ReturningList: m.ReturningList,
+	}
+	if len(paired.ReturningList) == 0 {
+		paired.ReturningList = results("1")
+	}
+	first := parse("TABLE " + m.add(&pg.Node{Node: &pg.Node_MergeStmt{MergeStmt: paired}}))
+	m.unite(n, append([]*pg.Node{first}, last...))
+}
+
+// byPairs makes the statement a MERGE from the pairs, in place.
+func (m *merging) byPairs() {
 	pairs := m.pairs()
 	relation := m.target(m.Relation, "MERGE")
 	columns := m.writtenColumns(relation, "MERGE")
@@ -43,7 +66,6 @@ func (m *merging) byRows() {
 	}
 	m.spellReturnedStars()
 	m.walkAll(m.MergeWhenClauses, m.ReturningList)
-	m.matchBySource()
 
 	// A clause that inserts makes it an outer join, and a condition that cannot be hashed a loop over the pairs.
 	never := parse("MERGE INTO t USING s ON true WHEN NOT MATCHED AND false THEN INSERT DEFAULT VALUES").GetMergeStmt().MergeWhenClauses
@@ -57,7 +79,7 @@ func (m *merging) byRows() {
 	m.pointAtWriter(m.Relation, relation, "MERGE", m.variant)
 }
 
-// pairs names a query of the rows of the join, in the source's order. Those of the target alone come last, and have no number.
+// pairs names a query of the rows of the join, in the source's order.
 func (m *merging) pairs() string {
 	source, rowType := schema.Quote(nameOf(m.source)), m.ExistingTarget(m.Relation).Name.SQL()
 	numbered := m.add(parse("SELECT pg_catalog.row_number() OVER () AS tine_number, tine_source FROM " + m.source.GetRangeVar().Relname + " tine_source"))
@@ -65,35 +87,12 @@ func (m *merging) pairs() string {
 
 	join := fromItem("%s tine_s CROSS JOIN LATERAL (SELECT (tine_s.tine_source).*) %s LEFT JOIN t ON true", numbered, source)
 	join.GetJoinExpr().Rarg, join.GetJoinExpr().Quals = m.Twin(into), m.Twin(m.JoinCondition)
-	matches := "TABLE " + m.read(&pg.SelectStmt{TargetList: results("tine_s.tine_number, %s", row), FromClause: []*pg.Node{join}})
-	if slices.ContainsFunc(m.MergeWhenClauses, isBySource) {
-		if m.callsVolatile(m.JoinCondition) {
-			panic(errVolatileMerge)
-		}
-		alone := &pg.SelectStmt{TargetList: results("NULL::pg_catalog.int8, %s", row), FromClause: []*pg.Node{m.Twin(into)}, WhereClause: m.unmatched(m.source)}
-		matches += " UNION ALL TABLE " + m.read(alone)
-	}
-	return m.add(parse(fmt.Sprintf("SELECT * FROM (%s) tine_m LEFT JOIN %s USING (tine_number) ORDER BY tine_number", matches, numbered)))
+	matches := m.read(&pg.SelectStmt{TargetList: results("tine_s.tine_number, %s", row), FromClause: []*pg.Node{join}})
+	return m.add(parse(fmt.Sprintf("SELECT * FROM %s LEFT JOIN %s USING (tine_number) ORDER BY tine_number", matches, numbered)))
 }
 
 func isBySource(when *pg.Node) bool {
 	return when.GetMergeWhenClause().MatchKind == pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE
-}
-
-// matchBySource tells the two kinds of clause apart that both find a row of the target, now that every such row has a pair.
-func (m *merging) matchBySource() {
-	if !slices.ContainsFunc(m.MergeWhenClauses, isBySource) {
-		return
-	}
-	for _, item := range m.MergeWhenClauses {
-		when, kind := item.GetMergeWhenClause(), "tine_pair.tine_number IS NOT NULL"
-		if isBySource(item) {
-			when.MatchKind, kind = pg.MergeMatchKind_MERGE_WHEN_MATCHED, "tine_pair.tine_number IS NULL"
-		}
-		if when.MatchKind == pg.MergeMatchKind_MERGE_WHEN_MATCHED {
-			when.Condition = and(expression(kind), when.Condition)
-		}
-	}
 }
 
 // spellReturnedStars keeps the columns of the pairs out of RETURNING *.

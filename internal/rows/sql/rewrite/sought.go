@@ -73,9 +73,6 @@ func (s *sought) noteUse(name, command string) {
 	}
 }
 
-// namesByPath matches code that may look up or print a name that is a value.
-var namesByPath = regexp.MustCompile(`(?i)reg(class|type|proc)|current_schema|_is_visible`)
-
 // A meaning is what a search path makes of a name.
 type meaning struct {
 	Name  string   `json:"name"`

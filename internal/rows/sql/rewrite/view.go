@@ -30,6 +30,9 @@ func (t *Translation) view(view *schema.View) schema.Name {
 	}
 	rules.UnfilteredView(&t.nested(nil).Statement, view)
 	t.sought.noteReached(nil, view)
+	if t.Routine && t.readsPath(view, map[*schema.View]bool{}) {
+		t.ReadsPath()
+	}
 	t.uses.code, t.result.Retryable = true, true                                                                // see checkLater
 	if t.builder.Lookup.Tag() != "" && !t.followsLookup(view, t.builder.Lookup.Path != nil, map[visit]bool{}) { // with one copy, it has one row type
 		defer t.builder.Under(views.Lookup{})()

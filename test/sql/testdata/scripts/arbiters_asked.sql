@@ -43,3 +43,8 @@ INSERT INTO part VALUES (2, 1, false) ON CONFLICT ((k + 1)) DO NOTHING;
 INSERT INTO parted VALUES (2, 1, false) ON CONFLICT ((k + 1)) DO NOTHING;
 SELECT by_key('open'), mistaken();
 SELECT /* @refused */ by_state('open');
+-- A column may have its table's schema.
+CREATE TABLE spelled (mail text, n int);
+CREATE UNIQUE INDEX ON spelled (lower(mail)) WHERE n > 0;
+INSERT INTO spelled VALUES ('a', 1), ('A', 2) ON CONFLICT (lower(public.spelled.mail)) WHERE public.spelled.n > 0 DO NOTHING;
+INSERT INTO spelled VALUES ('b', 1) ON CONFLICT (lower(other.spelled.mail)) WHERE n > 0 DO NOTHING;

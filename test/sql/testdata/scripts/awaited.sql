@@ -10,6 +10,7 @@ CREATE FUNCTION run(query text) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE got text; BEGIN EXECUTE query INTO got; RETURN got; EXCEPTION WHEN undefined_table THEN RETURN 'none'; END $$;
 CREATE FUNCTION make(i int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE TABLE made%s (id int)', i); END $$;
 CREATE PROCEDURE make_all() LANGUAGE plpgsql AS $$ BEGIN FOR i IN 1..3 LOOP PERFORM make(i); COMMIT; END LOOP; END $$;
+CREATE FUNCTION advise() RETURNS void LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'create index later'; END $$;
 -- fork
 CALL credit_all(3);
 CALL credit_all(300);
@@ -25,3 +26,5 @@ CALL /* @refused */ make_all();
 SELECT to_regclass('made1');
 DO $$ BEGIN PERFORM make(7); COMMIT; END $$;
 TABLE made7;
+DO /* @refused */ $$ BEGIN INSERT INTO noted VALUES (0); COMMIT; PERFORM run('CREATE TABLE passed (id int)'); END $$;
+DO $$ BEGIN COMMIT; PERFORM advise(); END $$;

@@ -48,11 +48,20 @@ MERGE INTO drawn USING (VALUES ('a'), ('b') ORDER BY 1) s (name) ON s.name = dra
 WHEN MATCHED THEN UPDATE SET name = 'c' WHEN NOT MATCHED THEN INSERT VALUES (50, s.name);
 MERGE INTO drawn USING (VALUES ('a'), ('b') ORDER BY 1) s (name) ON s.name = drawn.name
 WHEN MATCHED THEN UPDATE SET name = 'c' WHEN NOT MATCHED THEN INSERT OVERRIDING SYSTEM VALUE VALUES (-50, 'a');
+MERGE INTO seats USING (SELECT DISTINCT ON (id) * FROM (VALUES (9, 'a'), (9, 'b'), (8, 'c'), (0, 'd')) v (id, note) ORDER BY id, note DESC) s ON s.id = seats.id
+WHEN MATCHED THEN UPDATE SET note = s.note WHEN NOT MATCHED THEN INSERT (id) VALUES (s.id);
 RESET enable_hashjoin;
 RESET enable_mergejoin;
 MERGE INTO seats USING (VALUES (2), (4), (41), (NULL)) s (id) ON s.id = seats.id
 WHEN NOT MATCHED BY SOURCE AND place > 6 THEN DELETE WHEN MATCHED THEN UPDATE SET note = 'kept'
 WHEN NOT MATCHED BY SOURCE THEN UPDATE SET note = 'left' WHEN NOT MATCHED AND s.id > 0 THEN INSERT VALUES (s.id) RETURNING merge_action(), s.id, seats.*;
+-- A clause for the rows that only the target has cannot see the source.
+CREATE TABLE wanted (id int, note text);
+INSERT INTO wanted VALUES (2, 'wanted');
+MERGE INTO seats USING wanted s ON s.id = seats.id WHEN MATCHED THEN UPDATE SET note = s.note
+WHEN NOT MATCHED BY SOURCE AND id = 4 THEN UPDATE SET note = note || '!' RETURNING s::text, to_json(s), seats.note;
+MERGE INTO seats USING wanted s ON s.id = seats.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED BY SOURCE THEN UPDATE SET note = s.note;
+MERGE INTO seats USING wanted s ON s.id = seats.id WHEN NOT MATCHED BY SOURCE AND id = 4 THEN UPDATE SET note = NULL WHEN NOT MATCHED BY SOURCE AND id = 41 THEN DELETE;
 -- A table of the branch's own.
 CREATE TABLE own (id int PRIMARY KEY, place int UNIQUE);
 INSERT INTO own VALUES (1, 1), (2, 2);

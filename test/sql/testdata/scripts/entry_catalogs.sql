@@ -1,0 +1,30 @@
+-- A function's copy that looks up or prints a name by the catalogs runs only under its own search path. Any other runs under all.
+CREATE SCHEMA a; CREATE SCHEMA b;
+CREATE SEQUENCE a.counter START 100; CREATE SEQUENCE b.counter START 200;
+CREATE TABLE a.item (id serial); CREATE TABLE b.item (id serial);
+CREATE VIEW a.items AS TABLE a.item;
+CREATE VIEW defined AS SELECT definition FROM pg_views WHERE viewname = 'items'; CREATE VIEW above AS TABLE defined;
+CREATE FUNCTION home(r regclass) RETURNS text LANGUAGE sql AS 'SELECT nspname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE pg_class.oid = r';
+CREATE FUNCTION drawn(name text) RETURNS int8 LANGUAGE plpgsql AS 'BEGIN RETURN nextval(name); END';
+CREATE FUNCTION owned() RETURNS text LANGUAGE sql AS $$ SELECT pg_get_serial_sequence('a.item', 'id') $$;
+CREATE FUNCTION passed() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN public.home('item'); END $$;
+CREATE FUNCTION given(r regclass) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN r; END';
+CREATE FUNCTION listed() RETURNS text LANGUAGE sql AS $$ SELECT definition FROM pg_views WHERE viewname = 'items' $$;
+CREATE FUNCTION viewed() RETURNS text LANGUAGE sql AS 'TABLE public.above';
+CREATE FUNCTION viewed_in_b() RETURNS text LANGUAGE sql SET search_path = b AS 'TABLE public.above';
+CREATE FUNCTION fixed() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN nextval('a.counter'::regclass) * 0 || public.home('b.item'); END $$;
+-- fork
+SET search_path = a, public;
+CREATE TEMP VIEW by_drawn AS SELECT drawn('counter') * 0; CREATE TEMP VIEW by_owned AS SELECT owned(); CREATE TEMP VIEW by_passed AS SELECT passed();
+CREATE TEMP VIEW by_given AS SELECT given('a.item'); CREATE TEMP VIEW by_listed AS SELECT listed(); CREATE TEMP VIEW by_viewed AS SELECT viewed();
+CREATE TEMP VIEW by_fixed AS SELECT fixed();
+SELECT *, viewed_in_b() FROM by_drawn, by_owned, by_passed, by_given, by_listed, by_viewed, by_fixed;
+SET search_path = b, public;
+TABLE /* @refused */ by_drawn;
+TABLE /* @refused */ by_owned;
+TABLE /* @refused */ by_passed;
+TABLE /* @refused */ by_given;
+TABLE /* @refused */ by_listed;
+TABLE /* @refused */ by_viewed;
+TABLE by_fixed;
+SELECT owned(), passed(), given('a.item'), listed(), viewed();
