@@ -2,7 +2,7 @@
 
 A copy that looks up or prints a name by the catalogs must not run under a later search path. It was recognised by words such as `regclass` in its body.
 
-Of 24 expressions in a deferred trigger, fired after the path had changed, 11 gave the earlier path's answer: `nextval` of a variable drew from the other
+Of 24 expressions in a deferred trigger, fired after the path had changed, 12 gave the earlier path's answer: `nextval` of a variable drew from the other
 schema's sequence, and `pg_get_serial_sequence`, `pg_get_viewdef` or a string passed as a `regclass` named the wrong object. And `nextval('a.s'::regclass)`,
 which no path can change, was refused.
 
