@@ -73,8 +73,11 @@ type Pool struct {
 	patience time.Duration // how long a lease waits at most
 
 	dials, returned chan struct{} // see findOrDial
-	backends        atomic.Int64
-	crowdedAt       clock.Mark
+
+	// See room.go.
+	claiming          chan struct{} // a lock that can be waited for with a context
+	backends, dialing atomic.Int64
+	crowdedAt         clock.Mark
 
 	mu      sync.Mutex
 	idle    []*Backend // most recently used last
@@ -93,7 +96,10 @@ func New(config *pgconn.Config, keeper *Keeper, size int, patience time.Duration
 	config.RuntimeParams["application_name"] = ""
 	config.RuntimeParams["synchronous_commit"] = "on"
 	config.RuntimeParams["client_connection_check_interval"] = "2s" // so that no statement outlives a node that dies
-	return &Pool{config: config, keeper: keeper, size: size, patience: patience, dials: make(chan struct{}, maxDials), returned: make(chan struct{})}
+	return &Pool{
+		config: config, keeper: keeper, size: size, patience: patience,
+		dials: make(chan struct{}, maxDials), returned: make(chan struct{}), claiming: make(chan struct{}, 1),
+	}
 }
 
 // User is the role that the backends log in as.
@@ -165,9 +171,11 @@ func (p *Pool) findOrDial(ctx context.Context, l *Lease) (*Backend, error) {
 		switch {
 		case b != nil:
 			return b, nil
-		case mayDial && p.crowded(ctx):
-			return nil, errCrowded
 		case mayDial:
+			if err := p.claimRoom(ctx); err != nil {
+				return nil, err
+			}
+			defer p.dialing.Add(-1)
 			b, err := dial(ctx, p.login(), p.keeper)
 			if err == nil {
 				b.era, b.intake, b.Clips, b.count = era, intake, p.Clips, &p.backends

@@ -5,39 +5,70 @@ package pool
 
 import (
 	"context"
-	"time"
+	"fmt"
+	"strconv"
 
 	"github.com/tinedb/tine/internal/door/sql/clock"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
-// A pool may have leastBackends however full the server is, so that a few transactions can still wait for each other.
-const leastBackends = 4
+const (
+	// A pool may have leastBackends however full the server is, so that a few transactions can still wait for each other.
+	leastBackends = 4
+	// The server counts a connection only once it has logged in, and other nodes' pools go by the same count. So each dial
+	// that is under way stands for dialWeight, and the last of the room is taken one connection at a time.
+	dialWeight = 8
+)
 
-// crowdedSQL takes Pool.Spares.
-const crowdedSQL = `SELECT most - current_setting('superuser_reserved_connections')::int - (SELECT sum(numbackends) FROM pg_stat_database) <= least(most, 200) * $1::float8
+// roomSQL takes Pool.Spares, and returns how many more connections would leave that part free.
+const roomSQL = `SELECT most - (least(most, 200) * %f)::int - (SELECT sum(numbackends) FROM pg_stat_database)
+	- current_setting('superuser_reserved_connections')::int - coalesce(current_setting('reserved_connections', true)::int, 0)
 	FROM CAST(current_setting('max_connections') AS int) most`
 
 var errCrowded = sqlstate.Errorf(sqlstate.TooManyConnections, "it is nearly at its max_connections, and this node's own are all in use")
 
-// crowded reports whether the pool must do without another backend for now. It then asks those that rest to give theirs up.
-func (p *Pool) crowded(ctx context.Context) (crowded bool) {
-	if p.crowdedAt.Get() != 0 && p.crowdedAt.Age() < redialPause && p.backends.Load() >= leastBackends {
-		return true
+// claimRoom adds one to p.dialing, unless the pool must do without another backend for now.
+func (p *Pool) claimRoom(ctx context.Context) error {
+	select {
+	case p.claiming <- struct{}{}:
+		defer func() { <-p.claiming }()
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	if p.Spares == 0 || p.backends.Load() < leastBackends {
-		return false
+	dialing := p.dialing.Load() // first, so that one which ends meanwhile is counted twice and not missed
+	if p.Spares > 0 && dialing+p.backends.Load() >= leastBackends {
+		if p.crowdedAt.Get() != 0 && p.crowdedAt.Age() < redialPause {
+			return errCrowded
+		}
+		room, err := p.keeper.room(ctx, p.Spares)
+		if err != nil {
+			return err
+		}
+		if room <= 0 {
+			p.crowdedAt.Set(clock.Now())
+			for _, holder := range p.Holders() {
+				holder.Yield()
+			}
+		}
+		if room <= dialing*dialWeight {
+			return errCrowded
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	if err := p.keeper.admin.QueryRow(ctx, crowdedSQL, p.Spares).Scan(&crowded); err != nil || !crowded {
-		return false // the dial will meet whatever is wrong
+	p.dialing.Add(1)
+	return nil
+}
+
+// room asks on the line, since asking must not itself take a connection.
+func (k *Keeper) room(ctx context.Context, spares float64) (int64, error) {
+	l, err := k.open(ctx)
+	if err != nil {
+		return 0, err
 	}
-	p.crowdedAt.Set(clock.Now())
-	for _, holder := range p.Holders() {
-		holder.Yield()
+	row, err := l.ask(ctx, nil, func() string { return fmt.Sprintf(roomSQL, spares) })
+	if err != nil {
+		return 0, err
 	}
-	return true
+	return strconv.ParseInt(row[0], 10, 64)
 }
 
 // InUse reports whether the pool has any backend.
