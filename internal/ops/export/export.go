@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -74,7 +75,19 @@ func Run(ctx context.Context, c *client.Client, request Request, progress *Progr
 	script := filepath.Join(request.Dir, "database.sql")
 	rows := api.ExportRequest{Branch: snapshot.Name, WithoutLargeObjects: request.WithoutLargeObjects, WithoutPrivileges: request.WithoutPrivileges}
 	stores, copying := errgroup.WithContext(ctx)
-	stores.Go(func() error { return writeRows(copying, c, rows, script+".part") })
+	accepted := make(chan struct{})
+	stores.Go(func() error {
+		return writeRows(copying, c, rows, script+".part", sync.OnceFunc(func() { close(accepted) }))
+	})
+	select {
+	case <-accepted:
+	case <-copying.Done(): // a refusal leaves the directory and the bucket empty, for the next attempt
+		err := stores.Wait()
+		for _, made := range []string{"database.sql.part", "files", "objects"} {
+			_ = os.Remove(filepath.Join(request.Dir, made))
+		}
+		return err
+	}
 	stores.Go(func() error { return writeFiles(copying, snapshot, files, progress) })
 	stores.Go(func() error { return writeObjects(copying, snapshot, objects, request.Bucket == "", progress) })
 	if err := stores.Wait(); err != nil {
@@ -127,12 +140,23 @@ func openEmpty(ctx context.Context, location string, makeDir bool) (blob.Plain, 
 
 var errNotEmpty = errors.New("the bucket is not empty; export into a new one")
 
-func writeRows(ctx context.Context, c *client.Client, request api.ExportRequest, path string) error {
+// writeRows calls accepted as each part of the script arrives.
+func writeRows(ctx context.Context, c *client.Client, request api.ExportRequest, path string, accepted func()) error {
 	script, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(c.ExportRows(ctx, request, script), script.Sync(), script.Close())
+	return cmp.Or(c.ExportRows(ctx, request, announcing{script, accepted}), script.Sync(), script.Close())
+}
+
+type announcing struct {
+	to       io.Writer
+	announce func()
+}
+
+func (a announcing) Write(p []byte) (int, error) {
+	a.announce()
+	return a.to.Write(p)
 }
 
 // ranges reads contents with one call for each ReadAt.
