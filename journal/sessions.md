@@ -30,3 +30,13 @@ A wait on one of the branch's own advisory keys is told by the key's top 16 bits
 A resting session's advisory locks are with the keeper, so the door lists them, and blockers are matched by key.
 
 The keys that the client gave are still refused: the server has only a hash, and a transaction's locks are not announced to the door.
+
+## A second reading
+
+Of 120 writers that were terminated in a loop of commits, 28 got `57P01` for a commit that had happened. On PostgreSQL none did. The door had dropped the backend at once, with the commit sent.
+It now cancels, which never stops a commit, and ends the session after the answer. Waiting a fixed time instead would have let a short `pg_sleep` succeed.
+
+A poll for `mode = 'AccessExclusiveLock' AND granted` found nothing, for ever. Held table locks are now told from their keys. A stronger mode holds the weaker ones' keys, so only the strongest is certain.
+`objsubid = 2` silently matched nothing, and is refused with the other parts of a key.
+
+A sibling saw and signalled none of the branch's sessions. A cancel does not stop a deferred trigger in a commit, as it would on PostgreSQL.

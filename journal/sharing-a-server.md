@@ -36,3 +36,11 @@ Instead a pool asks how many are free before it dials, and stops at a fifth (mai
 
 That leaves clients who fill the server directly. Forks and merges already had standing connections on main's server. A row host's steward now keeps the same, and a node whose branches have backends keeps one to a scratch database.
 Keeping those on every node for every host would undo the rule that an idle node has no connection to a host.
+
+## A second reading
+
+On a busy machine the pools filled a default server all the same. A server counts a connection only once it has logged in, and after a quarter of a second every waiting client dials out of turn,
+so all saw the same free room. The question also took a connection of its own, and a timeout counted as room. `pre_auth_delay = 1` shows it every time: 59 backends and a full server.
+Now a pool asks on its keeper's line, one question at a time, and counts each dial under way eight times, for the other nodes' that it cannot see. The same run ends at 41 backends, with 21 connections free.
+
+A statement that took its memory in a parallel worker was ended with `53200`.

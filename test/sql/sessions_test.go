@@ -3,7 +3,9 @@ package sql
 import (
 	"fmt"
 	"net/url"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -58,6 +60,7 @@ func (c *crowd) look() {
 		datname = current_database(), datid = (SELECT oid FROM pg_database d WHERE d.datname = pg_stat_activity.datname), pg_blocking_pids(pid) ` + crowdSQL + ` ORDER BY 2`)
 	c.note(`SELECT application_name, locktype, mode, granted, database = datid FROM pg_locks JOIN (SELECT * ` + crowdSQL + `) a USING (pid)
 		WHERE locktype = 'advisory' OR NOT granted ORDER BY 1, 2, 3`)
+	c.note(`SELECT DISTINCT mode FROM pg_locks WHERE pid = <holder> AND granted AND locktype NOT IN ('advisory', 'virtualxid', 'transactionid') ORDER BY 1`)
 }
 
 // stall starts a statement, looks at it as it waits, and then stops it.
@@ -76,6 +79,13 @@ func (c *crowd) play() {
 	c.observer = c.join("observer", "")
 	holder, waiter := c.join("holder", ""), c.join("waiter", "")
 	c.look()
+
+	for _, sql := range []string{`TABLE jobs`, `TABLE jobs FOR UPDATE`, `DELETE FROM jobs`, `LOCK jobs IN SHARE UPDATE EXCLUSIVE MODE`, `LOCK jobs IN SHARE MODE`,
+		`LOCK jobs IN SHARE ROW EXCLUSIVE MODE`, `LOCK jobs IN EXCLUSIVE MODE`, `LOCK jobs`} {
+		holder.must(`BEGIN; ` + sql)
+		c.look()
+		holder.must(`ROLLBACK`)
+	}
 
 	holder.must(`BEGIN; UPDATE jobs SET n = 1 WHERE id = 1; -- of the client's own`)
 	c.stall(waiter, `UPDATE jobs SET n = 2 WHERE id = 1`, "Lock")
@@ -144,5 +154,36 @@ func TestPollingForSessionsInOneStatementIsRefused(t *testing.T) {
 	s := connect(t, shared.Fork(t, "main").DatabaseURL())
 	for _, sql := range []string{`DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted) LOOP PERFORM pg_sleep(0.01); END LOOP; END $$`, `CALL look()`} {
 		same(t, s, sql, "error 0A000 [I]", s.outcome(sql))
+	}
+}
+
+func TestATerminatedSessionIsToldOfEachCommit(t *testing.T) {
+	prepare(t, `CREATE TABLE jobs (id int PRIMARY KEY)`)
+	fork := shared.Fork(t, "main")
+	observer := connect(t, fork.DatabaseURL())
+	told := 0
+	for round := range 30 {
+		writer, writing, ended := connect(t, fork.Via(round).DatabaseURL()), make(chan struct{}), make(chan struct{})
+		sql, pid := []string{`INSERT INTO jobs VALUES (%d)`, `BEGIN; INSERT INTO jobs VALUES (%d); COMMIT`}[round%2], writer.PID()
+		go func() {
+			defer close(ended)
+			started := sync.OnceFunc(func() { close(writing) })
+			defer started()
+			for ; ; told++ {
+				if _, err := writer.Exec(t.Context(), fmt.Sprintf(sql, told)).ReadAll(); err != nil {
+					return
+				}
+				started()
+			}
+		}()
+		<-writing
+		began := time.Now()
+		observer.must(fmt.Sprintf(`SELECT pg_terminate_backend(%d)`, pid))
+		waitedOut := time.Since(began) >= time.Second // after which a session is ended even within its commit
+		<-ended
+		landed, err := strconv.Atoi(observer.column(`SELECT count(*) FROM jobs`)[0])
+		require.NoError(t, err)
+		require.True(t, landed == told || waitedOut && landed == told+1, "%d commits were reported, and %d happened", told, landed)
+		told = landed
 	}
 }

@@ -94,6 +94,7 @@ type pipe struct {
 	lent        clock.Instant // when it was borrowed
 	stopWaiting context.CancelCauseFunc
 	canceled    atomic.Pointer[pgconn.PgError] // the reason for a cancel that is on its way
+	doomed      atomic.Bool                    // see Terminate
 	shown       shown
 	vitals
 }
@@ -102,6 +103,10 @@ func (p *pipe) failed() bool { return p.phase != serving }
 func (p *pipe) ended() bool  { return p.phase == ended }
 
 func (p *pipe) skip(failure *pgproto3.ErrorResponse, culprit *call) {
+	if p.doomed.Load() {
+		p.synced = false
+		p.end(ErrTerminated)
+	}
 	p.phase, p.failure, p.culprit = max(p.phase, skipping), failure, culprit
 }
 

@@ -202,6 +202,9 @@ func (s *Session) ready() {
 	p.client.Put('Z', []byte{byte(p.status)})
 	p.answered = p.client.Position()
 	p.flush()
+	if p.doomed.Load() {
+		p.end(ErrTerminated)
+	}
 }
 
 // rest waits for the client after ReadyForQuery. Meanwhile it passes notifications on, and parks if it is asked to.

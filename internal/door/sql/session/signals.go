@@ -48,6 +48,22 @@ func (p *pipe) cancel(reason *pgconn.PgError) {
 	})
 }
 
+// Terminate ends an idle session, and a busy one once its statement has stopped or committed, so that no commit goes unreported.
+// A statement can miss or catch the cancel, so the caller repeats this and falls back on Interrupt.
+func (s *Session) Terminate() {
+	p := &s.pipe
+	p.doomed.Store(true)
+	p.shown.Lock()
+	active := p.shown.active
+	if !active {
+		p.Interrupt(ErrTerminated) // before it can take up another statement
+	}
+	p.shown.Unlock()
+	if active {
+		p.cancel(ErrTerminated)
+	}
+}
+
 // waitContext bounds a wait for a backend, which cancel and Interrupt also end.
 func (p *pipe) waitContext() (context.Context, context.CancelFunc) {
 	ctx, stop := context.WithCancelCause(context.Background())

@@ -241,7 +241,7 @@ func (t *Translation) noteLocks(n *pg.Node) {
 	if n.GetString_().GetSval() == "relation" || n.GetAConst().GetSval().GetSval() == "relation" {
 		t.surveyed.namesRelation = true
 	}
-	if name := n.GetString_().GetSval(); name == "objid" || name == "classid" {
+	if name := n.GetString_().GetSval(); name == "objid" || name == "classid" || name == "objsubid" {
 		t.surveyed.namesLockKey = true
 	}
 }

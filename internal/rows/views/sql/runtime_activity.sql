@@ -45,22 +45,31 @@ BEGIN
 END $$;
 
 -- The locks of some backends, each of which serves a branch, as rows of pg_locks. Tine's own locks on tables and rows are advisory
--- ones. Those that are held are left out, and a wait for one shows as PostgreSQL's wait for a table or a row would.
+-- ones, and show as PostgreSQL's would: those on rows only while they are waited for. A mode of tine_run.lock_table holds the keys
+-- of weaker ones too, so a key counts only if no other explains it.
 -- key is set for the branch's own advisory locks, and is the same whether the backend has come to the lock or to its shadow.
 CREATE OR REPLACE FUNCTION tine_run.locks_of(backends int[], branches int8[]) RETURNS TABLE (backend int, lock jsonb)
-LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+    WITH held AS MATERIALIZED (
+        SELECT l.*, branch, key, own_key FROM unnest(backends, branches) served (pid, branch) JOIN pg_locks l USING (pid),
+            LATERAL (SELECT CASE WHEN locktype = 'advisory' AND objsubid = 1 THEN classid::int8 << 32 | objid::int8 END, tine_run.mark(branch)) k (key, mark),
+            LATERAL (SELECT CASE WHEN key >> 48 = mark >> 48 THEN key WHEN NOT granted AND tine_run.shadow(key) >> 48 = mark >> 48 THEN tine_run.shadow(key) END) o (own_key)
+        WHERE NOT granted OR locktype IN ('advisory', 'virtualxid', 'transactionid')
+    ), tables AS MATERIALIZED ( -- a table's keys differ only in bits 32 to 34
+        SELECT branch, tine_run.table_key(branch, id, 0) AS crowded FROM (SELECT DISTINCT branch FROM held WHERE key IS NOT NULL AND own_key IS NULL) b, tine.tables
+    ), told AS (
+        SELECT held.*, crowded, part, CASE WHEN part IS NULL THEN 0 WHEN mode = 'ShareLock' THEN ('{1,2,3,5,5}'::int[])[part] ELSE ('{8,7,6,4,3}'::int[])[part] END AS level
+        FROM held LEFT JOIN tables ON tables.branch = held.branch AND (crowded | (7::int8 << 32)) = (key | (7::int8 << 32)),
+            LATERAL (SELECT nullif((key # crowded) >> 32, 0)::int) t (part)
+    )
     SELECT pid, jsonb_strip_nulls(jsonb_build_object('locktype', kind, 'granted', granted, 'fastpath', fastpath, 'waitstart', waitstart,
         'virtualxid', virtualxid, 'transactionid', transactionid, 'virtualtransaction', virtualtransaction, 'key', own_key,
         'mode', CASE WHEN kind = locktype THEN mode WHEN kind = 'transactionid' THEN 'ShareLock'
-            WHEN mode = 'ShareLock' AND part < 4 THEN ('{AccessShareLock,RowShareLock,RowExclusiveLock}'::text[])[part]
-            WHEN part = 1 THEN 'AccessExclusiveLock' WHEN part = 2 THEN 'ExclusiveLock' WHEN part = 5 THEN 'RowExclusiveLock' ELSE 'ShareLock' END))
-    FROM unnest(backends, branches) served (pid, branch) JOIN pg_locks USING (pid),
-        LATERAL (SELECT classid::int8 << 32 | objid::int8, tine_run.mark(branch)) k (key, mark),
-        LATERAL (SELECT CASE WHEN locktype <> 'advisory' OR objsubid <> 1 THEN NULL WHEN key >> 48 = mark >> 48 THEN key
-            WHEN NOT granted AND tine_run.shadow(key) >> 48 = mark >> 48 THEN tine_run.shadow(key) END) o (own_key),
-        LATERAL (SELECT min(n) FROM tine.tables, generate_series(1, 5) n WHERE NOT granted AND tine_run.table_key(served.branch, id, n) = k.key) t (part),
-        LATERAL (SELECT CASE WHEN locktype <> 'advisory' OR own_key IS NOT NULL THEN locktype WHEN part > 0 THEN 'relation' ELSE 'transactionid' END) shown (kind)
-    WHERE NOT granted OR own_key IS NOT NULL OR locktype IN ('virtualxid', 'transactionid')
+            ELSE ('{AccessShare,RowShare,RowExclusive,ShareUpdateExclusive,Share,ShareRowExclusive,Exclusive,AccessExclusive}'::text[])[shown_level] || 'Lock' END))
+    FROM (SELECT *, max(level) OVER (PARTITION BY pid, crowded) AS strongest FROM told) l,
+        LATERAL (SELECT CASE WHEN locktype <> 'advisory' OR own_key IS NOT NULL THEN locktype WHEN part > 0 THEN 'relation' ELSE 'transactionid' END,
+            CASE WHEN NOT granted AND level = 6 THEN 5 ELSE level END) shown (kind, shown_level) -- SHARE waits in that way for writers to leave
+    WHERE NOT granted OR kind = locktype OR part IN (1, 2, 3, 4) AND (level = strongest OR level IN (3, 5))
 $$;
 
 CREATE OR REPLACE FUNCTION tine_run.own_locks() RETURNS jsonb
