@@ -15,8 +15,12 @@
 | Earlier, the plugin's own filter rejects the change's origin | That is again the plugin's choice. |
 
 Nor can Tine refuse. The option is given when a consumer starts to read, and not when its slot is made. It is stored nowhere, and no trigger fires for it.
-Refusing every slot whose plugin is not `pgoutput` would stop the usual consumers, which are right, and could only follow the slot's creation.
+Refusing every slot whose plugin is not `pgoutput` would stop the usual consumers, which are right. So would refusing forks' writes while such a slot exists.
 
 Another database would be out of the slot's reach, but a branch's view joins its versions to main's tables in one query. A row host is that other database, though its forks' rows reach main's server when they are merged or diffed.
 
 **Done.** The manual now says so. Only a role with `REPLICATION`, which may read the whole log anyway, can ask, and the rows come under Tine's own schemas.
+
+**A second reading** compared this with `reorderbuffer.c` and `decode.c`, and agrees. `DecodeInsert` drops a record in three more cases: it is of another database, the plugin's filter rejects its origin, or it has no tuple.
+A replication origin is therefore no means, since `test_decoding` filters only with `only-local`. A record has no tuple only for the relations in the table's first row, and for a rewrite's TOAST, which SQL cannot ask for.
+The proof is for forks that live on main's server. A [managed main](../../docs/managed.md) has none, and its log carries no fork's rows.
