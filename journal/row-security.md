@@ -31,3 +31,27 @@ The objects reach row hosts with the others. A merge between branches takes the 
 A definer's role holds for all that it calls, fires and executes. Searching bodies for names would have refused every definer that has `EXECUTE`.
 Copies of functions and writers were already made for each search path and set of temporary tables (`views.Lookup`), so the role became a third part of that. The refusal then
 comes from the statement that uses the table, when it is reached. An owner whom nothing binds has no tag, and shares everybody's copies.
+
+## A second reading
+
+Fifty-five routes were run on main and in a fork, and compared: defaults, checks, domains, operators, aggregates, deferred and statement triggers, inheritance, cursors, prepared statements and temporary objects.
+
+- A fork could make a bound role's function `SECURITY DEFINER`, as a migration's `CREATE OR REPLACE` does, and it then saw every row. Only owners of definers had been recorded. So had only those of tables that
+  already had a cascade. Now every function's and table's is.
+- The functions in a cursor's query run as whoever fetches. A bound definer is now refused a cursor that its own body does not open.
+- A definer may use its caller's temporary relation, which PostgreSQL would deny it for want of a grant. That is left: a fork checks no privileges, and the caller sees those rows anyway.
+
+Cuts of 0.5.0 do not say which partitions have row security. Taking all of them to have it would have refused views and definers wherever a table is partitioned. Giving old cuts a new object would have changed their
+generations' names. So the upgrade records the partitions that it finds, in an object that a catalog has only if its cut does not. Row security that main turned off before the upgrade is beyond knowing.
+
+## Not looking at every table
+
+A cut's cost must not follow the number of tables, and three things change who is bound.
+
+| Change | Noticed by |
+|---|---|
+| DDL | A row that its transaction inserts. A counter cannot tell a change that was under way at the last look, and a shared row would make migrations wait for each other. |
+| A role's attributes or memberships | Asking again, of each role that owns something. |
+| `REASSIGN OWNED`, which fires no trigger | The owner of one object of each such role, since it moves all or nothing. |
+
+The first cut after a change looks at everything, and so does the first in each minute's audit, which covers DDL whose triggers did not fire.

@@ -100,6 +100,9 @@ func entering(owner branch.ID, own string, catalog *schema.Catalog) Step {
 // Apply returns the generation that the delta makes of parent, which must be of the same era.
 func (d *Delta) Apply(parent *schema.Catalog) *schema.Catalog {
 	c := d.Changed
+	if c.Subjects == nil { // an earlier release made it
+		c.Subjects = parent.Subjects
+	}
 	c.Moved = append(movesOf(parent.Moved, d.Overtaken, false), movesOf(c.Moved, d.Overtaken, true)...) // its own are those since it was made
 	c.Tables, c.Views = patch(parent.Tables, c.Tables, d.Dropped), patch(parent.Views, c.Views, d.Dropped)
 	c.Functions, c.Sequences = patch(parent.Functions, c.Functions, d.Dropped), patch(parent.Sequences, c.Sequences, d.Dropped)

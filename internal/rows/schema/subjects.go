@@ -10,11 +10,13 @@ import (
 // That one lists every table that has a partition with row security.
 type Subject struct {
 	Role string `json:"role,omitempty"`
-	// Owns lists its views, its SECURITY DEFINER functions, and its tables whose foreign keys have actions.
+	// Owns lists its views and functions, and the tables of which it owns any part.
 	Owns []uint32 `json:"owns,omitempty"`
 	// Tables bind it. So do some partitions of each of Partitioned, when they are read by their own names.
 	Tables      []uint32 `json:"tables,omitempty"`
 	Partitioned []uint32 `json:"partitioned,omitempty"`
+	// OwnersUnknown is set in the only Subject of an earlier release's cut, which the upgrade made from the partitions that it found.
+	OwnersUnknown bool `json:"owners_unknown,omitempty"`
 }
 
 // Anyone stands for an owner who is not known, and whom all row security is therefore taken to bind. No role has this name.
@@ -37,8 +39,14 @@ func (c *Catalog) BoundOwner(o *Object) (role string) {
 	return role
 }
 
+// MayBindOwners reports whether BoundOwner can return a role.
+func (c *Catalog) MayBindOwners() bool {
+	return c.ownersUnknown() || slices.ContainsFunc(c.Subjects, func(s Subject) bool { return s.Role != "" })
+}
+
 func (c *Catalog) ownersUnknown() bool {
-	return len(c.Subjects) == 0 && slices.ContainsFunc(c.Tables, func(t *Table) bool { return t.RowSecurity }) ||
+	return len(c.Subjects) == 1 && c.Subjects[0].OwnersUnknown ||
+		len(c.Subjects) == 0 && slices.ContainsFunc(c.Tables, func(t *Table) bool { return t.RowSecurity }) ||
 		len(c.Subjects) > 0 && len(c.Grants) > 0 && slices.ContainsFunc(c.Tables, func(t *Table) bool { return t.RowSecurity && c.givenAway(&t.Object) })
 }
 
@@ -72,7 +80,7 @@ func JoinSubjects(ours, theirs []Subject) []Subject {
 			continue
 		}
 		was := joined[i]
-		joined[i] = Subject{s.Role, union(was.Owns, s.Owns), union(was.Tables, s.Tables), union(was.Partitioned, s.Partitioned)}
+		joined[i] = Subject{s.Role, union(was.Owns, s.Owns), union(was.Tables, s.Tables), union(was.Partitioned, s.Partitioned), was.OwnersUnknown && s.OwnersUnknown}
 	}
 	return joined
 }

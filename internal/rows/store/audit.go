@@ -66,6 +66,10 @@ func (s *Store) beginPass(ctx context.Context) ([]described, error) {
 	if _, err := s.reclaim.Exec(ctx, `SELECT tine.conceal_grants(true) WHERE tine.may_audit()`); err != nil {
 		return nil, err
 	}
+	// An owner may have changed with no event trigger, too.
+	if _, err := s.reclaim.Exec(ctx, `SELECT tine.forget_check() WHERE EXISTS (TABLE tine.subjects_checked)`); err != nil {
+		return nil, err
+	}
 	return ask.All[described](ctx, s.reclaim, `SELECT jsonb_build_object('kind', kind, 'object', object) FROM tine.objects
 		WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default', 'subject', 'move') ORDER BY object`)
 }

@@ -74,12 +74,18 @@ const (
 	BeforeHandlers Place = iota // of an EXCEPTION clause
 	InHandler
 	BeforeCommit
-	FirstDeclaration // of the body, which takes declarations instead
+	BeforeForeignFetch // from a cursor that the body does not open
+	FirstDeclaration   // of the body, which takes declarations instead
 )
 
 // Translate gives up by panicking with an error, as package syntax does.
 func Translate(body string, translator Translator) string {
 	p := &program{Translator: translator, text: body, tokens: scan(body)}
+	for i := range p.tokens {
+		if p.peek(i) == "open" {
+			p.opens = append(p.opens, p.peek(i+1))
+		}
+	}
 	if slices.ContainsFunc(p.tokens, func(k token) bool { return k.word == "use_variable" }) {
 		p.PreferVariables()
 	}
@@ -139,6 +145,7 @@ type program struct {
 	labelAt   int                 // its place in out
 	counter   string              // that the next LOOP declares
 	opened    string              // the guard of the cursor that the statement opens
+	opens     []string            // the cursors that any of its statements opens
 	searched  []bool              // whether each open CASE has conditions, and not values
 	begun     bool
 	declaring bool

@@ -381,6 +381,9 @@ func (p *program) dynamic(ends ...string) {
 
 // fetch translates FETCH or MOVE, whose direction may have an expression.
 func (p *program) fetch() {
+	if !slices.Contains(p.opens, p.peek(p.find("into")-1)) {
+		p.write(p.Added(BeforeForeignFetch))
+	}
 	p.keep(1)
 	if end := p.find("from", "in"); p.peek(end) == "from" || p.peek(end) == "in" {
 		if !p.keepIf("next", "prior", "first", "last", "all") && p.keepIf("absolute", "relative", "forward", "backward") {

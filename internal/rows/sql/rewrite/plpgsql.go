@@ -274,6 +274,9 @@ func (p *program) Refused(err error) string { return "PERFORM " + refusal(err) }
 
 func (p *program) Added(place plpgsql.Place) string {
 	p.commits = p.commits || place == plpgsql.BeforeCommit
+	if place == plpgsql.BeforeForeignFetch && p.t.RunsAsOther() {
+		return p.Refused(errFetchAsOther) + ";"
+	}
 	return map[plpgsql.Place]string{
 		plpgsql.BeforeHandlers:   "WHEN SQLSTATE '" + codeOwnClass + "' THEN RAISE;",
 		plpgsql.InHandler:        "IF tine_run.note_all_read() THEN END IF;",

@@ -1,8 +1,6 @@
 package rewrite
 
 import (
-	"slices"
-
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/ddl"
@@ -42,9 +40,12 @@ func (t *Translation) refuseChangeAsOther() {
 	}
 }
 
+// The functions in a cursor's query run as whoever fetches, and were translated for whoever opened it.
+var errFetchAsOther = sqlstate.Hinted(unsupported("fetching from other code's cursor, as an owner who may be bound by row security,"), "Open the cursor in the function that reads it.")
+
 // admitTempGrant keeps a session's temporary views and triggers from such a role. They were translated for the session's own, and would serve it unfiltered.
 func (t *Translation) admitTempGrant(statement *pg.Node) bool {
-	if statement.GetGrantStmt().GetIsGrant() && slices.ContainsFunc(t.Catalog.Subjects, func(s schema.Subject) bool { return s.Role != "" }) {
+	if statement.GetGrantStmt().GetIsGrant() && t.Catalog.MayBindOwners() {
 		panic(unsupported("a grant on a temporary relation, where row security binds the owner of a view or function,"))
 	}
 	return true

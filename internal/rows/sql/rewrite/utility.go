@@ -25,6 +25,9 @@ func (t *Translation) utility(n *pg.Node) bool {
 		t.result.Tag = cmp.Or(tag, t.result.Tag)
 		return known
 	case *pg.Node_FetchStmt:
+		if t.RunsAsOther() {
+			panic(errFetchAsOther)
+		}
 		t.result.Writes = true // the cursor may lock rows
 	case *pg.Node_DeclareCursorStmt:
 		if s := v.DeclareCursorStmt; s.Options&cursorNoScroll == 0 && !locking.In(s.Query) {

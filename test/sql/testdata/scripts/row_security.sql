@@ -63,13 +63,23 @@ CREATE FUNCTION caller_runs(query text) RETURNS void LANGUAGE plpgsql AS $$ BEGI
 CREATE FUNCTION shop_fires() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN DELETE FROM notes WHERE id = 2; RETURN NULL; END $$;
 CREATE TRIGGER fires AFTER INSERT ON folders EXECUTE FUNCTION shop_fires();
 
+CREATE FUNCTION shop_counts() RETURNS bigint LANGUAGE sql RETURN count_notes();
+CREATE FUNCTION shop_fetches(c refcursor, OUT n bigint) LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN FETCH c INTO n; END $$;
+CREATE FUNCTION shop_opens(OUT n int) LANGUAGE plpgsql SECURITY DEFINER AS $$ DECLARE c refcursor; BEGIN OPEN c FOR SELECT 1; FETCH c INTO n; END $$;
+CREATE TABLE boxes (id int PRIMARY KEY);
+CREATE TABLE cards (id int PRIMARY KEY, box int);
+INSERT INTO boxes VALUES (1);
+INSERT INTO cards VALUES (1, 1);
+CREATE TRIGGER counts BEFORE DELETE ON cards FOR EACH ROW EXECUTE FUNCTION note_count();
+
 GRANT ALL ON ALL TABLES IN SCHEMA public TO PUBLIC;
 DO $$
 DECLARE
     each text;
 BEGIN
     FOREACH each IN ARRAY '{VIEW shops, VIEW invokers, VIEW above_invokers, VIEW above_deputys, VIEW counted, VIEW all_sales, VIEW early_sales, TABLE kept, TABLE kept_count,
-        TABLE kept_deputys, FUNCTION shop_deletes, FUNCTION shop_does, FUNCTION shop_runs, FUNCTION shop_fires}'::text[] LOOP
+        TABLE kept_deputys, FUNCTION shop_deletes, FUNCTION shop_does, FUNCTION shop_runs, FUNCTION shop_fires,
+        FUNCTION shop_counts, FUNCTION shop_fetches, FUNCTION shop_opens, TABLE cards}'::text[] LOOP
         EXECUTE format('ALTER %s OWNER TO rls_shop', each);
     END LOOP;
 END $$;
@@ -110,8 +120,13 @@ GRANT SELECT ON lent TO PUBLIC /* @refused */;
 DROP VIEW lent;
 INSERT INTO folders VALUES (3) /* @refused */;
 DELETE FROM folders WHERE id = 1 /* @refused */;
+DECLARE counting CURSOR WITH HOLD FOR SELECT count_notes();
+SELECT shop_runs('FETCH counting') /* @refused */;
+SELECT shop_fetches('counting') /* @refused */;
+CLOSE counting;
 
 -- And nowhere else.
+SELECT shop_counts(), shop_opens();
 SELECT * FROM notes ORDER BY id;
 SELECT * FROM deputys ORDER BY id;
 SELECT * FROM auditors ORDER BY id;
@@ -141,3 +156,11 @@ SELECT shop_removes() /* @refused */;
 ALTER VIEW own OWNER TO rls_shop;
 TABLE own /* @refused */;
 DROP VIEW own;
+
+-- So it does when the branch is the first to have something run as its owner.
+ALTER FUNCTION shop_counts SECURITY DEFINER;
+SELECT shop_counts() /* @refused */;
+ALTER FUNCTION shop_counts SECURITY INVOKER;
+ALTER TABLE cards ADD CONSTRAINT boxed FOREIGN KEY (box) REFERENCES boxes ON DELETE CASCADE;
+DELETE FROM boxes /* @refused */;
+ALTER TABLE cards DROP CONSTRAINT boxed;

@@ -144,12 +144,15 @@ RETURN pg_visible_in_snapshot(from_xid, snapshot) AND NOT pg_visible_in_snapshot
 CREATE OR REPLACE FUNCTION tine.main_objects(snapshot pg_snapshot) RETURNS int8[]
 LANGUAGE sql STABLE RETURN ARRAY(SELECT id FROM tine.objects WHERE tine.current_in(snapshot, from_xid, to_xid) ORDER BY id);
 
--- Some of main's objects, as a schema.Catalog.
+-- Some of main's objects, as a schema.Catalog. Subject -1 is for those that are older than it: see upgrade/6/subjects.sql.
 CREATE OR REPLACE FUNCTION tine.catalog(objects int8[]) RETURNS jsonb
 LANGUAGE sql STABLE RETURN (
     SELECT coalesce(jsonb_object_agg(CASE kind WHEN 'move' THEN 'era' ELSE kind || 's' END, CASE kind WHEN 'move' THEN to_jsonb(last) ELSE descriptions END), '{}')
         || jsonb_build_object('named', jsonb_agg(jsonb_path_query_array(descriptions, '$[*].named')) FILTER (WHERE kind = 'shared' AND descriptions @? '$[*].named') -> 0) FROM (
-        SELECT kind, jsonb_agg(description ORDER BY object) AS descriptions, max(object) AS last FROM tine.objects o WHERE id = ANY ($1) GROUP BY kind) kinds);
+        SELECT kind, jsonb_agg(description ORDER BY object) AS descriptions, max(object) AS last FROM (
+            SELECT * FROM tine.objects WHERE id = ANY ($1) AND (kind, object) <> ('subject', -1)
+            UNION ALL SELECT * FROM tine.objects WHERE (to_xid, kind, object) = ('9223372036854775807', 'subject', -1) AND id <> ALL ($1)) o
+        GROUP BY kind) kinds);
 
 CREATE OR REPLACE FUNCTION tine.digest(objects int8[]) RETURNS text
 LANGUAGE sql STABLE RETURN left(encode(sha256(array_send(objects)), 'hex'), 16);

@@ -141,6 +141,7 @@ BEGIN
         UPDATE tine.objects o SET to_xid = pg_current_xact_id() WHERE o.id = current.id;
     END IF;
     PERFORM tine.note_description();
+    PERFORM tine.doubt_subjects() WHERE kind IN ('table', 'view', 'function');
     PERFORM tine.note_redefinition() WHERE current.kind IN ('function', 'type', 'shared');
     IF description IS NOT NULL THEN
         INSERT INTO tine.objects (kind, object, description) VALUES (kind, object, description);
@@ -506,6 +507,9 @@ BEGIN
     IF TG_TAG IN ('GRANT', 'REVOKE', 'REFRESH MATERIALIZED VIEW')
        OR TG_TAG <> 'ALTER TABLE' AND (SELECT bool_and(in_extension OR (schema_name IS NOT NULL AND NOT tine.is_users(schema_name))) FROM pg_event_trigger_ddl_commands()) THEN
         RETURN;
+    END IF;
+    IF TG_TAG ^@ 'ALTER' AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE tine.is_users(schema_name)) THEN
+        PERFORM tine.doubt_subjects(); -- no description has an owner, or a partition's row security
     END IF;
     IF tine.was_only_temporary(TG_TAG) THEN
         RETURN;

@@ -1,8 +1,10 @@
 -- A branch's role stands for the owner of every table, whom row security spares. But a view reads as its own owner, and so do a
 -- SECURITY DEFINER function, the refresh of a materialized view, and the triggers that a foreign key's action fires. Each such
--- owner whom a table's row security binds has an object of kind 'subject', which is a schema.Subject.
+-- owner whom a table's row security binds has an object of kind 'subject', which is a schema.Subject. It lists all that the role
+-- owns, since a branch can make any function a definer, and give any table such a key.
 --
--- No trigger announces a change to a role, so each cut of main checks the objects that it sees.
+-- No trigger announces a change to a role, or REASSIGN OWNED, so each cut of main checks the objects that it sees. That takes a look
+-- at every table, and so is skipped while tine.subjects_checked shows that no DDL has run and that each owner is as it was.
 
 CREATE OR REPLACE FUNCTION tine.subjects_now() RETURNS TABLE (object int8, description jsonb)
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off AS $$
@@ -21,13 +23,12 @@ BEGIN
         FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind IN ('table', 'view', 'function') AND object > 0
     ), owners (owner, owns) AS (
         SELECT owner, jsonb_agg(DISTINCT serial) FROM (
-            SELECT relowner, serial FROM described JOIN pg_class ON oid = object WHERE kind = 'view'
+            SELECT relowner, serial FROM described JOIN pg_class ON oid = object WHERE kind <> 'function'
             UNION ALL
-            SELECT proowner, serial FROM described JOIN pg_proc ON oid = object WHERE kind = 'function' AND prosecdef
+            SELECT proowner, serial FROM described JOIN pg_proc ON oid = object WHERE kind = 'function'
             UNION ALL
-            SELECT relowner, serial FROM pg_constraint JOIN pg_class c ON c.oid = conrelid
-            JOIN described ON (kind, object) = ('table', coalesce(pg_partition_root(conrelid)::oid, conrelid))
-            WHERE contype = 'f' AND conparentid = 0 AND concat(confupdtype, confdeltype) ~ '[cnd]'
+            SELECT relowner, serial FROM pg_inherits JOIN pg_class ON oid = inhrelid AND relispartition
+            JOIN described ON (kind, object) = ('table', pg_partition_root(inhrelid)::oid)
         ) owned (owner, serial) GROUP BY owner
     )
     SELECT owner::int8, jsonb_build_object('role', rolname, 'owns', owns,
@@ -46,16 +47,63 @@ CREATE OR REPLACE FUNCTION tine.stale_subjects(snapshot pg_snapshot) RETURNS TAB
 LANGUAGE sql STABLE AS $$
     SELECT object, now.description FROM tine.subjects_now() now FULL JOIN (
         SELECT object, description FROM tine.objects
-        WHERE to_xid >= pg_snapshot_xmin(snapshot) AND kind = 'subject' AND tine.current_in(snapshot, from_xid, to_xid)) was USING (object)
+        WHERE to_xid >= pg_snapshot_xmin(snapshot) AND kind = 'subject' AND object >= 0 AND tine.current_in(snapshot, from_xid, to_xid)) was USING (object)
     WHERE now.description IS DISTINCT FROM was.description
 $$;
+
+-- All that subjects depend on and DDL does not announce, given one object of each owner. REASSIGN OWNED moves all that a role owns or nothing.
+CREATE OR REPLACE FUNCTION tine.owners_stamp(relations oid[], functions oid[]) RETURNS text
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+DECLARE
+    owners CONSTANT oid[] := ARRAY(
+        SELECT (SELECT relowner FROM pg_class WHERE oid = sample) FROM unnest(relations) sample
+        UNION ALL SELECT (SELECT proowner FROM pg_proc WHERE oid = sample) FROM unnest(functions) sample);
+BEGIN
+    RETURN md5(owners::text || ARRAY(
+        SELECT (oid, rolname, rolsuper, rolbypassrls, ARRAY(SELECT other FROM unnest(owners) other WHERE pg_has_role(r.oid, other, 'USAGE')))::text
+        FROM pg_roles r WHERE oid = ANY (owners) ORDER BY oid)::text);
+END $$;
+
+-- Empties tine.subjects_checked, unless another is at work on it. Whoever notes subjects or vouches for them holds this lock.
+CREATE OR REPLACE FUNCTION tine.forget_check() RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM FROM tine.defaults FOR UPDATE SKIP LOCKED;
+    IF NOT FOUND THEN
+        RETURN false;
+    END IF;
+    DELETE FROM tine.subjects_checked;
+    RETURN true;
+END $$;
+
+-- Vouches for the present subjects, if they are right. It follows tine.forget_check, so DDL that it does not see has left its doubt.
+CREATE OR REPLACE FUNCTION tine.record_check() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    WITH described AS (
+        SELECT kind, object::oid FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind IN ('table', 'view', 'function') AND object > 0
+          AND EXISTS (SELECT FROM tine.objects WHERE (to_xid, kind, object) = ('9223372036854775807', 'subject', 0)) -- or no owner matters
+    ), samples (relations, functions) AS MATERIALIZED (SELECT
+        ARRAY(SELECT min(oid) FROM pg_class WHERE oid IN (
+            SELECT object FROM described WHERE kind <> 'function' UNION ALL SELECT inhrelid FROM pg_inherits WHERE EXISTS (TABLE described)) GROUP BY relowner),
+        ARRAY(SELECT min(oid) FROM described JOIN pg_proc ON oid = object WHERE kind = 'function' GROUP BY proowner)
+    ), stamped AS MATERIALIZED (
+        SELECT *, tine.owners_stamp(relations, functions) FROM samples
+    )
+    INSERT INTO tine.subjects_checked (relations, functions, stamp) SELECT * FROM stamped WHERE NOT EXISTS (SELECT FROM tine.stale_subjects(tine.now()));
+END $$;
 
 -- Fails, and so takes the cut's marker back, unless the cut has them right. It is VOLATILE in order to look after the cut's instant.
 CREATE OR REPLACE FUNCTION tine.check_subjects(cut pg_snapshot) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF EXISTS (SELECT FROM tine.stale_subjects(cut)) THEN
+    IF (SELECT bool_and(CASE WHEN stamp IS NULL THEN false ELSE pg_visible_in_snapshot(writer, cut) AND stamp = tine.owners_stamp(relations, functions) END)
+        FROM tine.subjects_checked) THEN
+        RETURN true;
+    ELSIF EXISTS (SELECT FROM tine.stale_subjects(cut)) THEN
         RAISE 'the roles that row security binds have changed' USING ERRCODE = 'TN030';
+    ELSIF tine.forget_check() THEN
+        PERFORM tine.record_check();
     END IF;
     RETURN true;
 END $$;
@@ -64,5 +112,6 @@ CREATE OR REPLACE FUNCTION tine.note_subjects() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM FROM tine.defaults FOR UPDATE; -- one node at a time
+    PERFORM tine.forget_check();
     PERFORM tine.put_object('subject', object, description) FROM tine.stale_subjects(tine.now());
 END $$;

@@ -215,6 +215,9 @@ CREATE TABLE tine.pulls (host int NOT NULL, snapshot pg_snapshot);
 CREATE TABLE tine.defaults (stamp text NOT NULL, noted timestamptz NOT NULL);
 INSERT INTO tine.defaults VALUES ('', '-infinity');
 
+-- What the objects of kind 'subject' were last found right for, and with no stamp, each transaction that may have outdated that. See subjects.sql.
+CREATE TABLE tine.subjects_checked (writer xid8 PRIMARY KEY DEFAULT pg_current_xact_id(), relations oid[], functions oid[], stamp text);
+
 -- The last transaction that changed a function, a type or a shared object. See tine_run.sees_definitions.
 CREATE SEQUENCE tine.last_redefined;
 

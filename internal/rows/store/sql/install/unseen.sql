@@ -78,6 +78,13 @@ BEGIN
     END IF;
 END $$;
 
+-- Has the first cut after this transaction look at every table. See subjects.sql.
+CREATE OR REPLACE FUNCTION tine.doubt_subjects() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO tine.subjects_checked (stamp) SELECT NULL WHERE to_regclass('tine.following') IS NULL ON CONFLICT (writer) DO NOTHING;
+END $$;
+
 -- Tine reads the catalogs in the transaction's snapshot, and PostgreSQL alters the latest. So they must be the same.
 CREATE OR REPLACE FUNCTION tine.require_latest_schema() RETURNS void
 LANGUAGE plpgsql AS $$
