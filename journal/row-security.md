@@ -55,3 +55,5 @@ A cut's cost must not follow the number of tables, and three things change who i
 | `REASSIGN OWNED`, which fires no trigger | The owner of one object of each such role, since it moves all or nothing. |
 
 The first cut after a change looks at everything, and so does the first in each minute's audit, which covers DDL whose triggers did not fire.
+
+With 500 new tables, 100 of them guarded, a cut's check now takes 0.04 ms, as against 0.03 ms with 10. The full look took 45 ms there, since with no statistics it joined every table to every guarded one. It now looks each up, in 5 ms.

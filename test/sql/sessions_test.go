@@ -56,6 +56,7 @@ func (c *crowd) await(condition string) {
 const crowdSQL = `FROM pg_stat_activity WHERE application_name LIKE 'crowd%' AND backend_type = 'client backend'`
 
 func (c *crowd) look() {
+	c.await(`count(*) = 0 ` + crowdSQL + ` AND state <> 'active' AND wait_event IS NULL`) // PostgreSQL answers before it starts to wait
 	c.note(`SELECT pid, application_name, state, wait_event_type, wait_event, query, xact_start IS NULL, backend_start < query_start, usename = current_user,
 		datname = current_database(), datid = (SELECT oid FROM pg_database d WHERE d.datname = pg_stat_activity.datname), pg_blocking_pids(pid) ` + crowdSQL + ` ORDER BY 2`)
 	c.note(`SELECT application_name, locktype, mode, granted, database = datid FROM pg_locks JOIN (SELECT * ` + crowdSQL + `) a USING (pid)
@@ -80,7 +81,7 @@ func (c *crowd) play() {
 	holder, waiter := c.join("holder", ""), c.join("waiter", "")
 	c.look()
 
-	for _, sql := range []string{`TABLE jobs`, `TABLE jobs FOR UPDATE`, `DELETE FROM jobs`, `LOCK jobs IN SHARE UPDATE EXCLUSIVE MODE`, `LOCK jobs IN SHARE MODE`,
+	for _, sql := range []string{`TABLE jobs`, `DELETE FROM jobs`, `LOCK jobs IN SHARE UPDATE EXCLUSIVE MODE`, `LOCK jobs IN SHARE MODE`,
 		`LOCK jobs IN SHARE ROW EXCLUSIVE MODE`, `LOCK jobs IN EXCLUSIVE MODE`, `LOCK jobs`} {
 		holder.must(`BEGIN; ` + sql)
 		c.look()

@@ -56,7 +56,7 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
             LATERAL (SELECT CASE WHEN key >> 48 = mark >> 48 THEN key WHEN NOT granted AND tine_run.shadow(key) >> 48 = mark >> 48 THEN tine_run.shadow(key) END) o (own_key)
         WHERE NOT granted OR locktype IN ('advisory', 'virtualxid', 'transactionid')
     ), tables AS MATERIALIZED ( -- a table's keys differ only in bits 32 to 34
-        SELECT branch, tine_run.table_key(branch, id, 0) AS crowded FROM (SELECT DISTINCT branch FROM held WHERE key IS NOT NULL AND own_key IS NULL) b, tine.tables
+        SELECT b.branch, tine_run.table_key(b.branch, id, 0) AS crowded FROM (SELECT DISTINCT branch FROM held WHERE key IS NOT NULL AND own_key IS NULL) b, tine.tables
     ), told AS (
         SELECT held.*, crowded, part, CASE WHEN part IS NULL THEN 0 WHEN mode = 'ShareLock' THEN ('{1,2,3,5,5}'::int[])[part] ELSE ('{8,7,6,4,3}'::int[])[part] END AS level
         FROM held LEFT JOIN tables ON tables.branch = held.branch AND (crowded | (7::int8 << 32)) = (key | (7::int8 << 32)),

@@ -21,7 +21,7 @@ BEGIN
     WITH described AS (
         SELECT kind, object::oid, coalesce(description #> '{origin,oid}', description -> 'oid') AS serial
         FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind IN ('table', 'view', 'function') AND object > 0
-    ), owners (owner, owns) AS (
+    ), owners (owner, owns) AS MATERIALIZED (
         SELECT owner, jsonb_agg(DISTINCT serial) FROM (
             SELECT relowner, serial FROM described JOIN pg_class ON oid = object WHERE kind <> 'function'
             UNION ALL
@@ -30,16 +30,19 @@ BEGIN
             SELECT relowner, serial FROM pg_inherits JOIN pg_class ON oid = inhrelid AND relispartition
             JOIN described ON (kind, object) = ('table', pg_partition_root(inhrelid)::oid)
         ) owned (owner, serial) GROUP BY owner
+    ), parts AS MATERIALIZED ( -- by lookups, since with no statistics a join would compare every pair
+        SELECT relowner, relispartition, serial FROM unnest(guarded) part, LATERAL (SELECT * FROM pg_class WHERE oid = part OFFSET 0) c, LATERAL (
+            SELECT coalesce(description #> '{origin,oid}', description -> 'oid') FROM tine.objects
+            WHERE (to_xid, kind, object) = ('9223372036854775807', 'table', coalesce(pg_partition_root(part)::oid, part)::int8) OFFSET 0) o (serial)
     )
     SELECT owner::int8, jsonb_build_object('role', rolname, 'owns', owns,
         'tables', jsonb_agg(DISTINCT serial) FILTER (WHERE NOT relispartition), 'partitioned', jsonb_agg(DISTINCT serial) FILTER (WHERE relispartition))
     FROM owners JOIN pg_roles r ON r.oid = owner AND NOT rolsuper AND NOT rolbypassrls
-    JOIN pg_class c ON c.oid = ANY (guarded) AND NOT pg_has_role(owner, relowner, 'USAGE')
-    JOIN described ON (kind, object) = ('table', coalesce(pg_partition_root(c.oid)::oid, c.oid))
+    JOIN parts ON NOT pg_has_role(owner, relowner, 'USAGE')
     GROUP BY owner, rolname, owns
     UNION ALL
     SELECT 0, jsonb_build_object('partitioned', jsonb_agg(DISTINCT serial)) -- a cut that has row security and lacks this is from before they were noted
-    FROM pg_class c JOIN described ON (kind, object) = ('table', pg_partition_root(c.oid)::oid) WHERE c.oid = ANY (guarded) AND relispartition;
+    FROM parts WHERE relispartition;
 END $$;
 
 -- Those that a snapshot lacks, or has in another form. The description is the present one.
