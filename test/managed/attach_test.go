@@ -35,7 +35,7 @@ func TestADryRunListsEveryMissingRight(t *testing.T) {
 	}
 	run(`CREATE ROLE nobody LOGIN PASSWORD '` + superuser.Config().Password + `'; CREATE ROLE shop;
 		CREATE SCHEMA closed; CREATE TABLE closed.t (id int); ALTER TABLE closed.t OWNER TO shop;
-		CREATE TABLE secret (id int); ALTER TABLE secret OWNER TO nobody, ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+		CREATE TABLE secret (id int); ALTER TABLE secret OWNER TO shop, ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 		CREATE PUBLICATION everything FOR ALL TABLES`)
 	refused := dryRun("nobody")
 	require.NotZero(t, refused.Status)
