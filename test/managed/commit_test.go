@@ -69,13 +69,17 @@ func (m *interrupted) begin(step, fault string) (landed <-chan bool, abandon fun
 // forked returns what a fork of main holds. That waits for the merge only if it has closed main.
 func (m *interrupted) forked() string { return read(m.t, elsewhere(shared.Fork(m.t, "main")), m.name) }
 
+func awaitNoMerges(t *testing.T) {
+	require.Eventually(t, func() bool {
+		status, err := shared.Client.Status(t.Context())
+		return err == nil && len(status.Merges) == 0
+	}, patience, 10*poll)
+}
+
 // requireEnded waits for another node to end the merge, and checks main and a fork of it.
 func (m *interrupted) requireEnded(want string) {
 	require.Equal(m.t, want, m.forked(), "in a fork taken during recovery")
-	require.Eventually(m.t, func() bool {
-		status, err := shared.Client.Status(m.t.Context())
-		return err == nil && len(status.Merges) == 0
-	}, patience, 10*poll)
+	awaitNoMerges(m.t)
 	require.Equal(m.t, want, read(m.t, m.main, m.name))
 	sql(m.t, m.main, "BEGIN; SET LOCAL lock_timeout = '5s'; LOCK "+m.name+"; COMMIT")
 }
