@@ -77,3 +77,15 @@ Stock PostgreSQL lets only a superuser make event triggers. Installing as one an
 
 A service may fire no event trigger for its own roles. The audit then adopts the change, and if a history has a gap, the forks from before it refuse that table.
 A table of a role whose rights the login cannot get keeps Tine from attaching, since no table can be left out.
+
+## A second reading
+
+About ninety small migrations were dry-run against a sequence that the fork's code would set. Domains, operators, casts and policies that could carry code are refused in the fork, and main evaluates
+neither a new column's default nor a `USING`. One way was open, with a superuser too: [a trigger's condition](bugs/a-triggers-condition-ran-unconfined.md). A function that an earlier merge has landed
+does run as the table's owner in a later one. It is main's by then, and the manual now says so.
+
+The refusal was also too wide: 16 of 31 migrations in the style of Django and Rails met it. Names were read from the text, literals included, so `'example.com'` passed for a function. `now()`, an extension's
+type or operator class, `SET DEFAULT` and the `TRUNCATE` before a rewritten table's rows all counted as code too. Those now pass. A filled materialized view, and a new table whose default calls a new function, are still refused.
+
+The commit protocol showed no window. A verdict withdrawn from a merge with `--combine`, a choice and an index built ahead leaves no row, file, index, log entry or choice, and neither does one withdrawn from its revert.
+A physical backup restores, though it lacks the mirrors. The dry run hid a table's need for `BYPASSRLS` behind its need for the owner's rights, and now lists both.

@@ -47,12 +47,27 @@ func evaluated(t *schema.Table, defaulted []*schema.Column) (expressions []strin
 
 // callsNothing reports whether expressions are Pure, and name none of the user's objects but enums.
 func callsNothing(ctx context.Context, db Database, c *schema.Catalog, text string) (bool, error) {
-	for _, name := range mentions(text) {
-		if !slices.ContainsFunc(c.Types, func(t *schema.Type) bool { return t.Kind == "e" && t.Name == name }) {
-			return false, nil
-		}
+	if len(namedBeyondEnums(c, text)) > 0 {
+		return false, nil
 	}
 	return Pure(ctx, db, c, text)
+}
+
+// namedBeyondEnums returns the qualified names in deparsed SQL that are not those of enums. A literal, such as
+// 'example.com', has none, unless it is cast to the identity of an object.
+func namedBeyondEnums(c *schema.Catalog, text string) []schema.Name {
+	all, _ := lex(text) // what has no tokens is not Pure
+	var names []schema.Name
+	for i := range all {
+		if all.are(i, pg.Token_IDENT, dot, pg.Token_IDENT) {
+			names = append(names, schema.Name{Schema: unquote(all[i].text), Name: unquote(all[i+2].text)})
+		} else if all.are(i, pg.Token_SCONST, pg.Token_TYPECAST, pg.Token_IDENT) && strings.HasPrefix(all[i+2].text, "reg") {
+			names = append(names, mentions(all[i].text)...)
+		}
+	}
+	return slices.DeleteFunc(names, func(name schema.Name) bool {
+		return slices.ContainsFunc(c.Types, func(t *schema.Type) bool { return t.Kind == "e" && t.Name == name })
+	})
 }
 
 // impliesEquality matches what may call an operator that it does not name.
@@ -84,14 +99,22 @@ func BringsCode(ctx context.Context, db Database, main, merged *schema.Catalog, 
 		case *schema.Function, *schema.View: // main's own functions may call or read it
 			return true, nil
 		case *schema.Table:
-			inert, err := Inert(ctx, db, merged, o, nil)
+			old, _ := was[o.Serial()].(*schema.Table)
+			if gainsMergeTrigger(old, o) {
+				return true, nil
+			}
+			defaulted, err := defaultsWithinReach(main, merged, old, o)
+			if err != nil {
+				return true, err
+			}
+			inert, err := Inert(ctx, db, merged, o, defaulted)
 			if err == nil && !inert && closely {
-				gained := evaluated(o, nil)
-				if old, ok := was[o.Serial()].(*schema.Table); ok {
+				gained := evaluated(o, defaulted)
+				if old != nil {
 					had := evaluated(old, nil)
 					gained = slices.DeleteFunc(gained, func(expression string) bool { return slices.Contains(had, expression) })
 				}
-				inert, err = callsNothing(ctx, db, merged, strings.Join(gained, " "))
+				inert, err = harmless(ctx, db, merged, strings.Join(gained, " "), nil)
 			}
 			if err != nil || !inert {
 				return true, err

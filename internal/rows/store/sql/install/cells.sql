@@ -50,7 +50,7 @@ DECLARE
 BEGIN
     IF tine.managed() THEN -- where the REVOKE would only warn
         RAISE 'this merge would run code that the source wrote, which a managed main cannot confine' USING ERRCODE = 'insufficient_privilege',
-            DETAIL = 'Merge functions and views apart from rows and tables. Drop in the source any check, index or default that calls a function, and add it on main afterwards.';
+            DETAIL = 'Merge functions and views apart from rows and tables. Drop in the source any check, index, default or trigger that calls a function, and add it on main afterwards. Bring a materialized view WITH NO DATA.';
     END IF;
     PERFORM pg_advisory_xact_lock(hashtextextended('tine withhold', 0)); -- two updates of one function's rights would fail the second
     FOR held IN
