@@ -1,6 +1,7 @@
 # Ancestry by key
 
-**The rule is built and modelled, and no store uses it yet.** Merges still run on receipts and gaps. [What remains](#what-remains) lists the stages, file by file.
+**The rule is built and modelled, and no store uses it yet.** Merges still run on receipts and gaps. A [first draft](#the-draft-for-files-and-objects) for files and objects is kept unapplied.
+[What remains](#what-remains) lists the stages, file by file.
 
 ## Problem
 
@@ -18,9 +19,9 @@ Receipts choose what to offer. Only a key's own past permits an overwrite. `inte
 `TestRandomHistories` keeps every write for ever, and treats each as a change to a sum. It does not restate the rule. It demands that a landing, a skip or a join leaves the sum of both histories as it is,
 that there is no conflict unless both sides wrote, that a base is found if one is kept, that a receipt withholds no change, and that a repeated merge does nothing. The rule sees only what a store would have:
 stamps in no order, pruned records, and no stamp for main's ancient writes. Its steps are writes, forks, merges in any direction, of snapshots and `--since` any earlier cut, exclusions,
-both choices, joins, equal contents, counts without a key, both kinds of revert, resets, rebases, discards and the release of cuts. `rapid` shrinks a failure to a dozen steps.
+both choices, joins, equal contents, counts without a key, both kinds of revert, resets, rebases, discards and the release of cuts. `rapid` shrinks a failure, mostly to about a dozen steps.
 
-It runs 2,000 histories in the suite. Longer searches of 90 steps each found three of the faults below, and then passed 24,000 histories on the last rule.
+It runs 2,000 histories in the suite. Longer searches of 90 steps each found two of the faults below, and then passed 24,000 histories on the last rule.
 
 `TestRecordsLevelOff` lands 100,000 winners on one key, each by way of a trial, beside a branch that keeps taking main. With 16 winners lingering, the records and the list of writers are no larger in the second half than in the first.
 
@@ -51,6 +52,35 @@ The first draft was a version vector for each key: for each branch, the last wri
 - `--combine` joins a later change on top of an excluded one, as a plain merge lands it today.
 - A branch that is alive at the upgrade may meet one false conflict for a key that it took and then edited.
 
+## The draft for files and objects
+
+The commit "Judge files and objects by their own pasts" has most of stages 1 and 2: about 520 lines, for 370 deleted. Find it with `git log --all --grep`, and cherry-pick it.
+It is not applied, since rows would still go by gaps, and since no random test has met it.
+
+| Run on it | Result |
+|---|---|
+| `test/combine` | Passes |
+| The merge tests of `test/branching` and `test/files`; the manifest's and the index's; the upgrades from 0.4.0 and 0.5.0 | Passed before the last two fixes below. The upgrade expects one conflict fewer. |
+| The 51 cases of `test/bugs/merges` that write files or objects, and need no earlier release | 44 pass as before, and two stay open. Three open ones pass: `D-branches-cannot-combine-once-both-took-one-that-merged-with-since`, `D-forks-cannot-combine-once-a-branch-that-both-took-has-excluded-something` and `D-forks-cannot-combine-once-both-have-chosen-at-another-key`. Two fail, as follows. |
+| `TestRandomTrees`, the promise check, faults, and any measurement | Not run. The first two state the old rule for files, and must change. |
+
+`A-combine-loses-a-value-that-both-sides-had-chosen-against` counts three conflicts whose base is in doubt, and gets only the row's. `A-ours-in-the-revert-of-a-refresh-undoes-mains-edit-of-a-file` wants a conflict
+at a file that a revert has put back as the base has it. The draft reports none, since that file is then no change. Both look like changes of expectation, but neither case was run past that point.
+
+What it taught:
+
+- **One exact base is not enough.** After a criss-cross no version has all that is shared, and `TestCrissCross` failed. `Merge.CrossedBases` finds two, and each must give the same result. The model does not cover that.
+- **A git join must record the files that it leaves alone,** such as `COMMIT_EDITMSG`, or the next plain merge conflicts there. That record must not travel as a choice, so the version keeps its origin.
+- **Some questions are about a whole tree,** and still go by receipts: `apart` in `objects.go`, the base of a repository, and `unseenFiles` in `renames.go`.
+
+It still lacks:
+
+- The takers of branches that merged before the upgrade. Without them a branch is pruned too early, and a join can take a wrong base.
+- A manifest format for its new records, and a check of the limit on a merge's size: records count against its bytes, and against its keys in the second store.
+- The gap for a file that theirs keeps out. The rule makes that needless, but `detach` reads it.
+- A way to read the versions that `--choose` stored in `Record.Choices`, once a release has written any. It drops that field.
+- The deletion of `builtOnOmitted`, `hiding` and `partlyLanded`. They choose offers for as long as `--since` gives receipts.
+
 ## What remains
 
 Stages 1 to 4 each leave two mechanisms, so release none of them alone. `--since` must go on giving receipts until stage 5, since ledgers and schemas rely on them.
@@ -60,9 +90,9 @@ After each, `TestRandomTrees`, `TestRandomMerges`, `TestRandomLedgers`, `TestRan
 
 | File | Change |
 |---|---|
-| `manifest/writers.go`, new | Keep `ancestry.Writers` in records of its own. `Remove` scans every writer, so add an index by taker: 20,000 branches come and go. |
-| `manifest/branch.go`, `discard.go` | `Add` at a fork, and `Remove` in `forget`. |
-| `manifest/merge.go` | `Merged` when the merge is logged, which follows `withdraw`. `Forgot` for a revert whose merge brought any branch that does not descend from the target; `isForeign` knows. |
+| `manifest/writers.go`, new | Keep `ancestry.Writers` in records of its own. Its methods say which have changed. |
+| `manifest/discard.go` | `Remove` in `forget`. A fork stores nothing. |
+| `manifest/merge.go` | `Merged` at the commit. `withdraw` need not undo that, since a taker too many only puts off pruning. `Forgot` for a revert whose merge brought any branch that does not descend from the target; `isForeign` knows. |
 | `manifest/plan.go`, `branch/merge.go` | A plan needs a `Horizon` that holds still: main's oldest kept cut, and which branches are tracked. Asking the live state later is safe only if one answer serves all versions of a decision. It also needs the cuts that may be bases: both lineages, `Since`, and those that either side's receipts hold. |
 | The upgrade | A forgotten branch's takers are the holders of its receipts. |
 
@@ -74,7 +104,7 @@ After each, `TestRandomTrees`, `TestRandomMerges`, `TestRandomLedgers`, `TestRan
 | `index/transaction.go` | Records must not count against a merge's 250,000 keys. Delete `Record.Choices`. |
 | `protocol/merge/pasts.go`, new | Build `[]ancestry.Layer` for a key: read its version and record, then read again at the cut under that version's branch, until the record's branch. A position is `{From, From}`. A version with an origin and no record is 0.5.0's: its record has that origin as its one copy. |
 | `threeway.go` | `mergeSpace` asks `Verdict` in place of `saw`, `weigh`, `omitted` and `buried`. Equal contents store `Equal`. Every key that lands stores a record, also those that `shape.go`, `renames.go` and `repository.go` add, which are `Joined`. What they take out stores none. |
-| `join.go` | Take each key's base from `Merge.Base`, and delete `Tangled` and the second base. A side whose contents are the base's yields without `--combine`, in objects and for absent files too; `Equal` relies on that. A skip for that reason stores `Theirs`. |
+| `join.go` | Take each key's base from `Merge.Base`, or two after a criss-cross, and delete `Tangled`. A side whose contents are the base's yields without `--combine`, in objects and for absent files too, where a version is `Equal` or the merge leaves something out. A skip for that reason stores `Theirs`. |
 | `times.go` | A new time alone is a copy of the target's version. |
 | `renames.go`, `repository.go` | They need one base for a whole tree. Keep `plan.Base` for them. |
 | Delete | `choice.go`, `foreign.go`, `gaps.go` but for `owedConflicts`, and `builtOnOmitted` and `hiding` in `sides.go`. Keep `originOf`: receipts filter offers by origin. |
