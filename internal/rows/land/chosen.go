@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -108,7 +109,26 @@ func (l *landing) Whole() *landing {
 
 // Offered is the part of the source that the target may not have received.
 func (l *landing) Offered() stretch {
-	return stretch{Rows: l.Source, Of: l.Theirs.Table, Floor: l.OnMain().Floor}
+	return stretch{Rows: l.Source, Of: l.Source.Table, Floor: l.OnMain().Floor}
+}
+
+// OfferedKey lists the key of row o, which has the target's types, as the source stores it. A label that the target has
+// renamed has no way back and matches nothing. That loses a choice's names, which costs at most a conflict.
+func (l *landing) OfferedKey() string {
+	var fields []string
+	theirs := l.Theirs.KeyColumns()
+	for i, ours := range l.Source.KeyColumns() {
+		value := "o." + theirs[i].Field
+		switch {
+		case ours.Stored == theirs[i].Stored:
+		case relabel(theirs[i], ours, value) != "":
+			value = "NULL::" + ours.Stored
+		default:
+			value += "::text::" + ours.Stored
+		}
+		fields = append(fields, value+lineage.Collate(ours.Collation)+" AS "+ours.Field)
+	}
+	return strings.Join(fields, ", ")
 }
 
 // choicesQuery is the argument of the template "gives way".

@@ -15,6 +15,9 @@ CASE WHEN {{.Stamp}}.tine_choices IS NULL THEN false
 
 {{define "identity fields"}}(branch int8, "from" xid8, origin_branch int8, origin_from xid8){{end}}
 
+{{/* The stamp of the source's version at the key of row o. */}}
+{{define "our stamp"}}SELECT stamp.* FROM (SELECT {{.OfferedKey}}) o, LATERAL ({{template "stamp" .Offered}}) stamp{{end}}
+
 {{/* Both sides' versions of some keys of ours. The argument is a sidesQuery. */}}
 {{define "chosen sides"}}{{$query := .}}{{with .Landing}}
 SELECT {{.KeyOf "o"}},
@@ -26,7 +29,7 @@ SELECT {{.KeyOf "o"}},
     {{template "gives way" $query.Ours}}, {{template "gives way" .Choices "t"}},
     CASE WHEN o.tine_deleted OR r.tine_weight IS NULL THEN o.tine_deleted AND r.tine_weight IS NULL ELSE {{digest .Shared "o"}} = {{digest .Shared "r"}} END
 FROM ({{template "ours" .}}) o
-LEFT JOIN LATERAL ({{template "stamp" .Offered}}) s ON true
+LEFT JOIN LATERAL ({{template "our stamp" .}}) s ON true
 LEFT JOIN LATERAL ({{if .Theirs.Layers.IsMainNow}}{{template "main's stamp" .Unknown}}{{else}}{{template "stamp" .Unknown}}{{end}}) t ON true
 LEFT JOIN LATERAL ({{template "their row" .}}) r ON true
 WHERE {{with $query.Keys}}{{$query.Landing.KeyOf "o"}} = ANY ({{texts .}}){{else}}s.tine_choices IS NOT NULL AND {{template "has choices" .}}{{end}}
@@ -43,7 +46,7 @@ WHERE {{with $query.Keys}}{{$query.Landing.KeyOf "o"}} = ANY ({{texts .}}){{else
 {{/* Whether row o of a diff is a choice of what the base has. */}}
 {{define "chooses the base"}}
 CASE WHEN tine_before::text = ({{template "our row" .}})::text
-    THEN EXISTS (SELECT FROM ({{template "stamp" .Offered}}) s WHERE s.tine_choices IS NOT NULL) ELSE false END
+    THEN EXISTS (SELECT FROM ({{template "our stamp" .}}) s WHERE s.tine_choices IS NOT NULL) ELSE false END
 {{- end}}
 
 {{/* The rows of ours that have a mark. */}}
