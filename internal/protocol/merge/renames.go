@@ -70,7 +70,7 @@ func (j *joiner) findMoves(ctx context.Context, news []index.Record) (moves, err
 	ms := moves{byInode: map[uint64]*move{}, byExtents: map[string]*move{}}
 	for i, base := range bases {
 		stays := func(e *index.Entry) bool {
-			return e != nil && (e.Inode == base.Entry.Inode || sameContents(e, base.Entry))
+			return e != nil && (e.Inode == base.Entry.Inode || filewire.Derived(e.Inode, base.Entry.Inode, tree.Path(base.Key)) || sameContents(e, base.Entry))
 		}
 		if base.Entry == nil || ms.byInode[base.Entry.Inode] != nil || stays(both[i].Entry) || stays(j.theirs(base.Key)) {
 			continue
