@@ -119,6 +119,7 @@ func (s *State) forget(w consensus.Writer, ids []branch.ID) {
 		n.parent.dependants--
 		s.releaseCut(w, n.Marker)
 		s.forgetReceipts(w, id)
+		s.saveWriters(w, s.writers.Remove(id))
 		s.tokens.forgetUnder(w, id)
 		s.forgetLog(w, n)
 		delete(s.borrowers, id)

@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/branch/ancestry"
 	"github.com/tinedb/tine/internal/consensus"
 )
 
@@ -30,6 +31,7 @@ type State struct {
 	merges   btree.Map[branch.MergeID, *Merge]
 	recent   []Merge // ended, oldest first
 	receipts receipts
+	writers  ancestry.Writers
 	hosts    btree.Map[branch.HostID, *Host]
 	tokens   *tokens
 
@@ -73,6 +75,7 @@ func NewState() *State {
 		retired:  map[branch.ID]*node{},
 		cuts:     map[uint64]*heldCut{},
 		receipts: newReceipts(),
+		writers:  ancestry.NewWriters(),
 		tokens:   newTokens(),
 	}
 }

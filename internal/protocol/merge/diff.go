@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/manifest"
 )
 
@@ -46,9 +47,19 @@ func (m *Merger) diffSpace(ctx context.Context, plan *branch.Merge, space Space,
 	if err != nil {
 		return err
 	}
+	chose := make([]bool, len(records))
+	err = m.Index.ReadCut(ctx, plan.Source, plan.Layers[0], func(r index.Reader) error {
+		for i, ours := range records {
+			chose[i] = ours.Origin == index.Stamp{} && r.Get(space.id.Pasts(), ours.Key).Stamp == ours.Stamp
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	count, patcher := 0, patcher{space: space}
 	for i, ours := range records {
-		if ours.Choices != nil { // it may only have chosen what the base has
+		if chose[i] { // it may only have chosen what the base has
 			if same, err := space.same(ctx, ours.Entry, bases[i]); err != nil {
 				return err
 			} else if same {
