@@ -28,6 +28,13 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 21, the two kinds of fault that run 20 missed | `9c13584` | 93 | 2.5 | 67,072 | 6 | 196 to 237 | **Broken**: 3 `join` |
 | 22, all the work | `81e2a3f` | 94 | 12 | 352,541 | 36, of all 33 kinds | 20 to 224 | **Broken**: 1 `partial`, 6 `join`, 1 `conflict`, 1 `hang`, 1 `time` |
 | 23, all the work, with a fix that was then undone | `8641d7a` | 95 | 12 | 470,336 | 38, of all 33 kinds | 24 to 121 | **Broken**: 1 `partial`, 2 `join`, 1 `crash` |
+| 24, all the work | `7f8908a` | 2701 | 12 | 365,640 | 37, of all 33 kinds | 51 to 179 | **Broken**, by the judge of that commit: 4 `join`, 1 `discard`. See [below](#runs-24-to-28). |
+| 25, `webs`, `parts` and `ladders` | `7f8908a` | 2702 | 5 | 111,011 | None | 98 to 171 | **Broken**, by that judge: 1 `join`, 1 `conflict` |
+| 26, `webs` and `parts`, no row host | `5ef2bca` | 2703 | 6 | 109,516 | None | 105 to 312 | **Broken**, by that judge: 5 `join`, 2 `conflict`. By today's: 2 `conflict`. |
+| 27, `webs` and `parts`, one row host | `5ef2bca` | 2704 | 6 | 106,183 | None | 105 to 306 | **Broken**, by that judge: 11 `join`, 11 `conflict`. By today's: none. |
+| 28, all the work | `0ecf4bf` | 2705 | 12 | 535,095 | 41, of all 33 kinds | 22 to 404 | **Broken**: 1 `state`, 4 `conflict`. Judged again with two rules mended: 3 `conflict`. |
+
+In run 23 none of 664 rollouts failed. Clients waited at most 2.7 s after one node's fault, 11.7 s after a primary's, and 21.5 s when every server was killed.
 
 ## Breaches
 
@@ -179,6 +186,44 @@ The judge took the target's X for a base too, found the source's values equal to
 The one that was demanded is planted as `choice_is_lost_in_a_join`: the old judge passes it, and the new one catches it, as the rules for plain webs do. On 314 such webs of nine records, the two judges differ only in this breach.
 A second reader found the line to be the plain webs' rule, and no less strict, by reading alone.
 
+### The documented refusals
+
+No run had passed, and most breaches were refusals that the manual names, so a real one could hide among them. Runs 24 to 27 were used to write these rules, and run 28 is the first that they had not seen.
+
+Excusing a refusal by its words would have been short, and would let Tine refuse whatever it liked. So [routes.py](../test/promises/routes.py) works out from the history alone which refusal is due,
+and the judge demands it there and forbids it elsewhere. For that, webs now record their discards, and which forks are snapshots. Its conditions were read from the manual, and made exact from Tine's code.
+So it can share a mistake with Tine about when to refuse. It cannot excuse a wrong value, since those rules are as they were.
+
+| The manual says | The judge demanded | It now demands | Planted as |
+|---|---|---|---|
+| Nothing joins with over two bases, or from a third branch that is discarded, has left out work or has been chosen against by both, or with some uses of `--since` | The join, with at most two bases | The outcome of a merge without `--combine` there, and the join elsewhere | `discarded_branch_is_a_base`, `third_branch_is_no_base` |
+| Nothing joins on top of a change that is left out | The join, unless the target still showed the reverted version | No join, if either side has reverted a base's version | `join_undoes_what_was_reverted` |
+| A revert of a descendant's merge leaves out what other branches wrote or took meanwhile, and in named cases whole tables or everything | That a merge back land on all of the descendants' own writes | A conflict at those cells, and a landing at the rest | |
+| It also leaves out a later version that it replaces by ours | That a merge back land over that version | A conflict | |
+| A later merge of the same change is a conflict for a revert | A landing, if that change was a choice | A conflict, if that choice rejected the target's own version | `revert_undoes_a_later_choice` |
+| A choice gives way unless there are two bases, or the key was left out | Either outcome in those cases, and with any third branch for a base | That it give way with one base. Otherwise a conflict, or with `--combine` a join, which is the target's own write. | |
+| `--since` cannot bring main's writes | Nothing: any 422 passed | That refusal exactly when it is due | `since_brings_main`, `since_is_refused_for_nothing` |
+| A third branch conflicts if `--since` has skipped its copies of an ancestor's work | A landing | That conflict, in webs without main | |
+| A branch that may have lost writes is marked | Nothing | The mark if a closed file is missing, and none if the mount sent everything; a marked fork; `incomplete` until `accept-loss` | `loss_is_not_marked`, `marked_branch_merges` |
+
+Two changes only allow more, and mend mistakes of the judge's:
+
+- A discard's own 503 says "the branches are discarded, but not every store has heard yet". It was taken for a live branch's answer, in runs 12 and 24. Only those words of that call are exempt.
+- A conflict over another client's table was already allowed in a web that holds main and has left something out. The judge knew such a web by its own cells, and so missed one that had written none on main. It now goes by the merges.
+
+To see that nothing else was loosened, 10,094 verdicts of runs 26 and 27 were falsified, one at a time: a refusal made to land, or a landing refused at one cell. In 260 the old judge had already objected to the web.
+Of the rest, both judges caught the same 9,133, the new one 21 more, and the old one none more. Five of the six planted webs pass the old judge, and the new one catches all six. Nobody else has read these rules yet.
+
+Wrong guesses:
+
+- **A gap is known by the merge that made it.** A side that has reverted the same stretch by itself has left out the same work, and Tine joins. Gaps are compared by what they leave out.
+- **A gap lasts.** One that `--since` made is filled by the next merge that has the work.
+- **"The base is in doubt" means that the route forbids every join.** Files say the same when two bases give different results.
+- **A revert conflicts with any later choice against a version that its target had received.** It does only if the target or an ancestor wrote that version.
+
+Still looser than the manual: a refusal passes at any cell of which something has been left out, a double rename's conflict is allowed and not demanded, a revert may conflict or land after another branch's choice,
+and any other 422 passes. In runs 24 to 27 the only other one was a branch's revert of a dropped column. Still stricter: the other conflicts over work that `--since` passed over count as breaches.
+
 ## That the new checks can fail
 
 On 0.4.0, with no faults, seed 6 and 90 s of work, `partial` failed in 4 of 17 webs and `settings` 992 times. `migration` and `git` held there, so only `--corrupt` shows that they, and `write-back`, can fail.
@@ -212,3 +257,21 @@ These are the longest waits, in seconds.
 | Main's primary is killed, paused or cut off | 8.0 | 0.0 | 2.0 | 8.0 | 15 |
 | A row host's primary, likewise | 0.6 | 0.0 | 0.0 | 8.1 | 15 |
 | Two nodes, or every server, at once | 15.5 | 15.4 | 15.3 | 15.6 | 60 |
+
+## Runs 24 to 28
+
+Run 24 found no loss, hang, leak or missed time, and none of 522 rollouts failed. Clients waited at most 3.0 s after one node's fault, just within the bound, 8.1 s after a primary's, and 15.3 s when two nodes were killed.
+
+| Runs | Check | What happened | Cause |
+|---|---|---|---|
+| 24 | `join` | Three merges were refused since "each side has taken a merge that the other lacks". | Documented. The rules above demand each. |
+| 24 | `join` | A fourth was refused in those words. | Probably its base had been discarded: that branch is never used again, and is gone by the web's end. This record has no discards, so today's judge still objects. It objects twice more for lack of the mark on snapshots. |
+| 24 | `discard` | A discard got a 503 while two nodes were paused. | The judge's mistake |
+| 26 | `conflict` | Ours, for a file that the source had edited and the target renamed, met a second conflict: "the source renamed it" to its own path. | **A bug of Tine's**, in the rule for double renames. A merge gives a file a derived inode number, which the search for new names knows, and the test of whether it stayed did not. Fixed in `f2deed7`. `D-ours-for-a-file-that-the-target-renamed-conflicts-as-a-rename-to-its-own-path` |
+| 25 to 27 | `join`, `conflict` | All the others | Refusals that the rules above demand or allow |
+| 28 | `state` | A branch had reverted a row's addition. Another chose to keep that row, and its merge brought the row back. | The judge's mistake. A choice is a write, which [reaches even those that left out what it kept](../docs/merging.md#choices). The judge had that rule for every table with a key but the one that keeps transactions from being repeated. Mended after the run. |
+| 28 | `conflict` | A merge was refused at a row that an earlier `--combine` had joined, with a result equal to the source's. | The judge's mistake. What is joined is the target's own write, and it took that one for the source's version. Mended after the run, for every such row. |
+| 28 | `conflict` | Three merges of one branch were refused at a row without a key. It had taken the row's addition, then its removal, and reverted the removal. The target had neither. | By the record, the [documented](../docs/merging.md#leaving-things-out) conflict over an addition whose removal was left out. Not replayed. The judge knows it only where the target has the removal, and **still objects**. |
+
+Run 28 found no loss, hang, leak or missed time, and none of 735 rollouts failed. Clients waited at most 2.7 s after one node's fault, 7.8 s after a primary's, and 14.6 s when two nodes were killed.
+Once, with no fault, SQL waited 6.2 s, which was not traced. Each of the six reasons why nothing joins was met, 67 times in all, and 37 branches were marked as incomplete. The two mended rules change no verdict of runs 24 to 27.

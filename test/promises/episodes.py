@@ -262,6 +262,8 @@ class Web:
             # A choice between two bases is no side's untouched version.
             ours_same, theirs_same = ({v.value} == set(bases) if v.choices else v.value in bases for v in (ours, theirs))
             met[cell] = theirs if ours_same or ours.value == theirs.value else ours if theirs_same else min(joins) if joins else None
+            if cell[0] in 'rg' and joins and isinstance(met[cell], Version):  # a joined row is the target's own write, even if it equals one side's
+                met[cell] = met[cell].value
         seen = {cell for cell in met if target.now[cell].id not in source.unseen and not unshared(cell)}
         self.demand_joins(e, target, seen, lambda cell: [v.value for v in self.shared(cell, source, target)])
         return plan, met
@@ -365,7 +367,7 @@ class Web:
         """Judges a verdict. Returns whether the target changed, having added to the plan what became of each cell that both had changed."""
         for cell, side in (e.get('choices') or {}).items():
             kept, rejected = (ours[cell], target.now[cell])[::1 if side == 'ours' else -1]
-            is_write = e['k'].endswith('merge') and cell[0] in 'rgfo' and (cell in met or cell in self.vague)
+            is_write = e['k'].endswith('merge') and cell[0] in 'rgkfo' and (cell in met or cell in self.vague)
             met[cell] = chosen(kept, rejected.id, target) if is_write else kept
         if 'after' in e:
             self.n['webs: merges with --after-merge'] += 1
