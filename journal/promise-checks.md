@@ -31,8 +31,8 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 24, all the work | `7f8908a` | 2701 | 12 | 365,640 | 37, of all 33 kinds | 51 to 179 | **Broken**, by the judge of that commit: 4 `join`, 1 `discard`. See [below](#runs-24-to-28). |
 | 25, `webs`, `parts` and `ladders` | `7f8908a` | 2702 | 5 | 111,011 | None | 98 to 171 | **Broken**, by that judge: 1 `join`, 1 `conflict` |
 | 26, `webs` and `parts`, no row host | `5ef2bca` | 2703 | 6 | 109,516 | None | 105 to 312 | **Broken**, by that judge: 5 `join`, 2 `conflict`. By today's: 2 `conflict`. |
-| 27, `webs` and `parts`, one row host | `5ef2bca` | 2704 | 6 | 106,183 | None | 105 to 306 | **Broken**, by that judge: 11 `join`, 11 `conflict`. By today's: none. |
-| 28, all the work | `0ecf4bf` | 2705 | 12 | 535,095 | 41, of all 33 kinds | 22 to 404 | **Broken**: 1 `state`, 4 `conflict`. Judged again with two rules mended: 3 `conflict`. |
+| 27, `webs` and `parts`, one row host | `5ef2bca` | 2704 | 6 | 106,183 | None | 105 to 306 | **Broken**, by that judge: 11 `join`, 11 `conflict`. By today's: 2 `conflict`. |
+| 28, all the work | `0ecf4bf` | 2705 | 12 | 535,095 | 41, of all 33 kinds | 22 to 404 | **Broken**: 1 `state`, 4 `conflict`. Judged again with two rules mended: 3 `conflict`. With [a third](#a-second-reader): none. |
 
 In run 23 none of 664 rollouts failed. Clients waited at most 2.7 s after one node's fault, 11.7 s after a primary's, and 21.5 s when every server was killed.
 
@@ -209,10 +209,10 @@ So it can share a mistake with Tine about when to refuse. It cannot excuse a wro
 Two changes only allow more, and mend mistakes of the judge's:
 
 - A discard's own 503 says "the branches are discarded, but not every store has heard yet". It was taken for a live branch's answer, in runs 12 and 24. Only those words of that call are exempt.
-- A conflict over another client's table was already allowed in a web that holds main and has left something out. The judge knew such a web by its own cells, and so missed one that had written none on main. It now goes by the merges.
+- A conflict over another client's table was already allowed in a web that holds main and has left something out. The judge knew such a web by its own cells, and so missed one that had written none on main. It was made to go by the merges, which [allowed too much](#a-second-reader).
 
 To see that nothing else was loosened, 10,094 verdicts of runs 26 and 27 were falsified, one at a time: a refusal made to land, or a landing refused at one cell. In 260 the old judge had already objected to the web.
-Of the rest, both judges caught the same 9,133, the new one 21 more, and the old one none more. Five of the six planted webs pass the old judge, and the new one catches all six. Nobody else has read these rules yet.
+Of the rest, both judges caught the same 9,133, the new one 21 more, and the old one none more. Five of the six planted webs pass the old judge, and the new one catches all six.
 
 Wrong guesses:
 
@@ -223,6 +223,28 @@ Wrong guesses:
 
 Still looser than the manual: a refusal passes at any cell of which something has been left out, a double rename's conflict is allowed and not demanded, a revert may conflict or land after another branch's choice,
 and any other 422 passes. In runs 24 to 27 the only other one was a branch's revert of a dropped column. Still stricter: the other conflicts over work that `--since` passed over count as breaches.
+
+### A second reader
+
+Read the rules above against the manual, since their conditions had come from Tine's code. None let a value be replaced by a side that had not seen it. Five accepted more than the manual does.
+
+| Rule | It accepted | Now |
+|---|---|---|
+| A choice that cannot give way | Any edit with `--combine`, and any removal of a file or object without it | Every base must give the same join. Five records need no more. |
+| A revert of a mixed merge | Conflicts at all of a descendant's files, if *anyone* had written over another branch's. That is Tine's test. | Only if a descendant did, as the manual says. |
+| Other clients' conflicts in a partial web | Any, once the web had used `--since` or an exclusion | As before that change, and also once something of theirs may have been left out. Run 27 has two `conflict` again: a refresh was refused over a table that only main had truncated. |
+| Copies that `--since` has skipped | Any other conflict beside that one | The others are judged. |
+| A table without a key, an older rule | A conflict at any row, if both sides had changed one | Only at the row that it names |
+
+Run 28's last three breaches are one history. A third branch added a row without a key, and a fourth took it and removed it. The source took both, and reverted the removal. Its merge into a branch that had neither
+change would add the row, and the manual makes that [a conflict](../docs/merging.md#leaving-things-out) whatever the target has. The judge now demands it. It is due 51 times in five records, and no such merge landed.
+In 48 the target had the change that was left out. In these three it did not, so the refusal protects nothing, and a row with a key would land.
+
+Each of run 28's 805 refusals without a choice was made to land. The judge catches every one that 0.5.0's judge does, and 33 more.
+Two new planted corruptions, of the first rule and of this one, pass the earlier judge and are caught now. Run 24's two objections for lack of the mark on snapshots go once the marks are inferred from its `--since` merges.
+
+Tine lands two things that the manual, read strictly, refuses, and the judge accepts both. One is a `--since` that brings main's writes and leaves nothing out. The other is an edit of a file or object against a choice,
+with two bases, where the choice equals both bases or the edit. Neither replaces anything unseen.
 
 ## That the new checks can fail
 
@@ -268,10 +290,10 @@ Run 24 found no loss, hang, leak or missed time, and none of 522 rollouts failed
 | 24 | `join` | A fourth was refused in those words. | Probably its base had been discarded: that branch is never used again, and is gone by the web's end. This record has no discards, so today's judge still objects. It objects twice more for lack of the mark on snapshots. |
 | 24 | `discard` | A discard got a 503 while two nodes were paused. | The judge's mistake |
 | 26 | `conflict` | Ours, for a file that the source had edited and the target renamed, met a second conflict: "the source renamed it" to its own path. | **A bug of Tine's**, in the rule for double renames. A merge gives a file a derived inode number, which the search for new names knows, and the test of whether it stayed did not. Fixed in `f2deed7`. `D-ours-for-a-file-that-the-target-renamed-conflicts-as-a-rename-to-its-own-path` |
-| 25 to 27 | `join`, `conflict` | All the others | Refusals that the rules above demand or allow |
+| 25 to 27 | `join`, `conflict` | All the others | Refusals that the rules above demand or allow, bar [two in run 27](#a-second-reader) |
 | 28 | `state` | A branch had reverted a row's addition. Another chose to keep that row, and its merge brought the row back. | The judge's mistake. A choice is a write, which [reaches even those that left out what it kept](../docs/merging.md#choices). The judge had that rule for every table with a key but the one that keeps transactions from being repeated. Mended after the run. |
 | 28 | `conflict` | A merge was refused at a row that an earlier `--combine` had joined, with a result equal to the source's. | The judge's mistake. What is joined is the target's own write, and it took that one for the source's version. Mended after the run, for every such row. |
-| 28 | `conflict` | Three merges of one branch were refused at a row without a key. It had taken the row's addition, then its removal, and reverted the removal. The target had neither. | By the record, the [documented](../docs/merging.md#leaving-things-out) conflict over an addition whose removal was left out. Not replayed. The judge knows it only where the target has the removal, and **still objects**. |
+| 28 | `conflict` | Three merges of one branch were refused at a row without a key. It had taken the row's addition, then its removal, and reverted the removal. The target had neither. | By the record, the [documented](../docs/merging.md#leaving-things-out) conflict over an addition whose removal was left out. The judge knew it only where the target has the removal. [Mended later](#a-second-reader). |
 
 Run 28 found no loss, hang, leak or missed time, and none of 735 rollouts failed. Clients waited at most 2.7 s after one node's fault, 7.8 s after a primary's, and 14.6 s when two nodes were killed.
 Once, with no fault, SQL waited 6.2 s, which was not traced. Each of the six reasons why nothing joins was met, 67 times in all, and 37 branches were marked as incomplete. The two mended rules change no verdict of runs 24 to 27.

@@ -8,25 +8,26 @@ def some(events, test):
     return found[len(found) // 2]
 
 
-def planted(*steps, family='part'):
+def planted(*steps, family='part', cell='r0'):
     """Adds a web that runs seldom make. `prepared` changes a row's column a, and its fork `winner` changes b.
-    Each further step is a fork, a discard, a write of the row, a revert of the first merge or of the last revert, or a merge with the row that it leaves, or None if it is refused."""
+    Each further step is a fork, a discard, a write of the row, a revert of the first merge or of the last revert, or a merge with the row that it leaves, or None if it is refused.
+    A row with no key is a count, and its web starts with no step."""
     events = []
     def add(kind, on, **rest): events.append({'k': f'{family} {kind}', 'web': 0, 'on': on, 's': 0, 'e': 0, 'line': 'planted'} | rest)
     def fork(name, parent): add('fork', name, snapshot=name == 'snapshot', **{'from': parent})
-    def write(name, row): add('set', name, cells={'r0': row}, unsure=False)
+    def write(name, row): add('set', name, cells={cell: row}, unsure=False)
     def land(kind, on, row, **rest):
-        add(kind, on, id=len(events), dry=False, landed=bool(row), conflicts=[{'cell': 'r0', 'kind': 'both_changed', 'said': ''}] * (not row), **rest)
+        add(kind, on, id=len(events), dry=False, landed=bool(row), conflicts=[{'cell': cell, 'kind': 'both_changed', 'said': ''}] * (not row), **rest)
         if row:
-            add('read', on, got={'r0': row})
+            add('read', on, got={cell: row})
     def merge(name, row, since=None, combine=True, into='target', take=None):
-        land('merge', into, row, since=since, of_snapshot=since == 'snapshot', combine=combine, choices=take and {'r0': take}, **{'from': name})
+        land('merge', into, row, since=since, of_snapshot=since == 'snapshot', combine=combine, choices=take and {cell: take}, **{'from': name})
     def decline(name, since): add('merge', 'target', id=0, dry=False, landed=False, conflicts=[], combine=False, since=since, of_snapshot=False, declined=SINCE_REFUSAL, **{'from': name})
     def revert(row): land('revert', 'target', row, merge=next(e['id'] for e in events if 'id' in e))
     def again(row): land('revert', 'target', row, merge=max(e['id'] for e in events if e['k'].endswith('revert')))
     start = [('fork', 'root', 'main'), ('write', 'root', '0|-|-|-'), ('fork', 'target', 'root'), ('fork', 'prepared', 'root'), ('write', 'prepared', '0|a|-|-'),
              ('fork', 'winner', 'prepared'), ('write', 'winner', '0|a|b|-')]
-    for kind, *args in start + list(steps):
+    for kind, *args in start * (cell[0] == 'r') + list(steps):
         {'fork': fork, 'write': write, 'drop': lambda name: add('drop', name), 'merge': merge, 'decline': decline, 'revert': revert, 'again': again}[kind](*args)
     return lambda ev: ev.extend(events)
 
@@ -44,6 +45,13 @@ PLANTED = [
     ('revert_undoes_a_later_choice', planted(('write', 'target', '0|x|-|-'), ('fork', 'other', 'target'), ('merge', 'winner', '0|a|b|-', None, False, 'target', 'ours'),
                                              ('merge', 'winner', '0|a|b|-', None, False, 'other', 'ours'), ('merge', 'other', '0|a|b|-', None, False),
                                              ('revert', '0|x|-|-'), family='web'), 'conflict'),
+    ('choice_gives_way_with_two_bases', planted(('write', 'target', '0|x|-|-'), ('fork', 'editor', 'target'), ('fork', 'third', 'root'),
+                                                ('merge', 'prepared', '0|x|-|-', None, False, 'target', 'theirs'), ('merge', 'third', '0|x|-|-'),
+                                                ('merge', 'third', '0|x|-|-', None, True, 'editor'), ('write', 'editor', '0|y|-|-'),
+                                                ('merge', 'editor', '0|y|-|-'), family='web'), 'conflict'),
+    ('row_lands_whose_removal_was_reverted', planted(('fork', 'other', 'main'), ('fork', 'root', 'main'), ('write', 'root', '2'), ('fork', 'target', 'root'),
+                                                     ('fork', 'remover', 'root'), ('write', 'remover', '1'), ('merge', 'remover', '1'), ('revert', '2'),
+                                                     ('merge', 'target', '2', None, False, 'other'), family='web', cell='t0'), 'conflict'),
     ('since_brings_main', planted(('merge', 'main', '0|a|b|-', None, False, 'winner'), ALONE), 'since'),
     ('since_is_refused_for_nothing', planted(('decline', 'winner', 'prepared')), 'since'),
     ('second_since_is_ignored', planted(ALONE, ('write', 'winner', '0|a|b|c'), ('fork', 'snapshot', 'winner'), ('write', 'winner', '1|a|b|c'),

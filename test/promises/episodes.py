@@ -198,11 +198,18 @@ class Web:
         return False
 
     def despite_choice(self, e: Event, cell: str, end: Version, other: Version) -> Version | str | None:
-        """What may become of a conflict with a choice that cannot give way. Only a join settles it, unless a file or object is as in every base."""
+        """What may become of a conflict with a choice that cannot give way. Every base must give the same join, unless a file or object is as in each, or equal on both sides."""
         bases = {v.value for v in self.shared(cell, self.branches[e['from']], self.branches[e['on']])}
-        if cell[0] in 'fo' and (bases == {other.value} or end.value == other.value or not end.value or end.value == 'dir'):
+        if cell[0] in 'fo' and (bases == {other.value} or end.value == other.value):
             return end
-        return end.value if e['combine'] else None
+        joins = {joined(base, end.value, other.value, bool(e.get('greatest')) and cell[0] == 'r') for base in bases}
+        return end.value if e['combine'] and cell != 'f/big' and joins == {end.value} else None
+
+    def undoes_a_gap(self, cell: str, source: Branch, target: Branch) -> bool:
+        """By docs/merging.md, "Leaving things out": a merge would add a row with no key whose removal its source has left out, or the reverse.
+        That is a conflict whether or not the target has the change that was left out."""
+        received = source.received[cell]
+        return cell[0] == 't' and cell not in self.vague and self.count(received - target.received[cell]) * self.count(received & source.unseen) < 0
 
     def demand_joins(self, e, target, cells, bases):
         """Judges a merge's conflicts at those cells, given a function for a cell's bases."""
@@ -223,6 +230,10 @@ class Web:
             ours, theirs = source.now[cell], target.now[cell]
             if cell[0] == 'x' or ours.id in target.received[cell]:
                 continue
+            if self.undoes_a_gap(cell, source, target):
+                self.n['webs: rows with no key whose opposite change was reverted'] += 1
+                met[cell] = None
+                continue
             if theirs.id not in source.received[cell] - source.unseen:
                 if ours.choices and theirs.choices and ours.choices[-1].kept == theirs.choices[-1].kept:
                     plan[cell] = chosen(theirs, ours.choices[0].rejected, target)
@@ -232,7 +243,7 @@ class Web:
                     if self.routes.has_one_base(e) and not unshared(cell):
                         plan[cell] = end
                     else:
-                        met[cell] = self.despite_choice(e, cell, end, theirs if end is ours else ours)
+                        met[cell] = self.despite_choice(e | {'combine': e['combine'] and not unshared(cell)}, cell, end, theirs if end is ours else ours)
                     continue
             if theirs.id in source.unseen:
                 # A revert has left the target's version out. A merge back keeps the schema, and has a conflict at each row, file and object,
@@ -285,7 +296,7 @@ class Web:
             gap |= {target.now[cell].id for cell, end in plan.items() if isinstance(end, str | Chosen) and cell[0] != 't' and source.now[cell].id in gap}
             if foreign:
                 own = {cell: verdict & ids | {target.now[cell].id} for cell, ids in source.received.items() if verdict & ids}
-                self.carried[e['id']] = set(foreign), own, self.mixed(foreign, target)
+                self.carried[e['id']] = set(foreign), own, self.mixed(foreign, verdict, target)
             self.n['webs: merges that landed'] += 1
 
     def foreign_work(self, source: Branch, target: Branch) -> dict[Branch, dict[str, Version]]:
@@ -295,10 +306,11 @@ class Web:
         return {b: {cell: v for cell, v in cells.items() if v != had.get(b, b.began).get(cell, NEVER)}
                 for b, cells in latest(source.cuts - target.cuts).items() if not b.descends_from(target)}
 
-    def mixed(self, foreign: dict[Branch, dict[str, Version]], target: Branch) -> AbstractSet[str]:
+    def mixed(self, foreign: dict[Branch, dict[str, Version]], descendants: AbstractSet[int], target: Branch) -> AbstractSet[str]:
         """By docs/merging.md, "Revert": the cells, and the whole kinds, in which descendants' work counts as those branches'."""
         work = [(cell, v) for cells in foreign.values() for cell, v in cells.items()]
-        moved = {cell[0] for cell, v in work if target.now[cell] != v and (v.value not in ('', 'dir') if cell[0] in 'fo' else not target.now[cell].value)}
+        over = [(cell, v, w) for cell, v in work for i in descendants & target.received[cell] if v.id in (w := self.versions[i]).past]
+        moved = {cell[0] for cell, v, w in over if (v.value not in ('', 'dir') if cell[0] in 'fo' else not w.value)}
         return {cell for cell, _ in work} | moved | {'t'}
 
     def left_by_revert(self, merge: int) -> AbstractSet[int]:
@@ -390,7 +402,8 @@ class Web:
             changed |= {k for k, v in plan.items() if k[0] == 't' and e['on'] != 'main' and getattr(v, 'on_main', False) and not target.now[k].on_main}
             ends = [target.values() | {k: value(v) for k, v in (plan | side).items()} for side in ({}, {k: ours[k] for k in met}, {k: v for k, v in met.items() if v is not None})]
             for c in e['conflicts']:
-                cell = c['cell']
+                row = re.search(r'"v":"([^"]*)"', c['said']) if c['cell'] == 't*' else None
+                cell = 't' + row[1] if row else c['cell']
                 fair = cell in changed or cell[-1] == '*' and any(k[0] == cell[0] for k in changed) or cell[0] == 'u' and truncated
                 if not fair and not (c['kind'] == 'tree_shape' and cell != '?' and any(map(orphans, ends))):
                     self.broke('conflict', e, f"web {e['web']}: {e['k'].split()[1]} reports what the target had not changed: {c['kind']} {c['said']}")

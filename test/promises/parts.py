@@ -20,7 +20,7 @@ class Part(Web):
         self.declined = defaultdict(set)  # by branch, versions that no merge may offer it again
         self.excused = defaultdict(set)  # by branch, versions that a merge need not offer it
         self.has_main = False  # whether its merges can carry other clients' writes
-        self.partial = False  # whether one has landed with --since or an exclusion
+        self.left_others = False  # whether one that landed may have left out such writes
         self.left = set()  # cells of which something has been left out
         self.dropped = set()  # those of them that a merge has passed over whole
         self.settled = set()  # cells that a choice, a join or equal changes have settled
@@ -68,9 +68,12 @@ class Part(Web):
         self.has_main |= 'main' in (e['from'], e['on']) or list(self.routes.parents.values()).count('main') > 1
         if not self.has_main and 'declined' not in e and self.routes.is_stranded(e):
             self.n['parts: merges of a branch whose copies --since has skipped'] += 1
-            if not any('which this merge cannot land' in c['said'] for c in e['conflicts']):
-                self.fail('since', e, "a merge was not refused, though --since had skipped its source's copies of an ancestor's work")
-            return
+            others = [c for c in e['conflicts'] if 'which this merge cannot land' not in c['said']]
+            if others == e['conflicts']:
+                return self.fail('since', e, "a merge was not refused, though --since had skipped its source's copies of an ancestor's work")
+            if not others:
+                return
+            e = e | {'conflicts': others}
         if e['landed'] and not e['dry'] and not (since or choices or e.get('exclude') or any(news.values())):
             self.routes.idle.add(e['id'])
         excluded = {cell for cell in news if cell.startswith(tuple(e.get('exclude') or ()))}
@@ -83,7 +86,9 @@ class Part(Web):
         self.demand_joins(e, target, (earlier - self.left | again.keys()) - out - self.settled, lambda cell: [again.get(cell, base.now[cell]).value])
 
         # With main in the web, what was left out may be another client's.
-        doubtful = (left - out) | ({'?'} if self.has_main and (since or self.partial or excluded) else set())
+        leaves_others = self.has_main and ('main' in self.routes.owners(self.routes.passed(e)) or 'r' in e.get('exclude', ()))
+        leaves_own = any(v.on_main for v in self.versions[1:]) and (since or self.left or excluded)
+        doubtful = (left - out) | ({'?'} if self.left_others or leaves_others or leaves_own else set())
         reported = [c for c in e['conflicts'] if c['cell'] not in doubtful]
         if e['conflicts'] and not reported:
             self.n['parts: refusals over what was left out'] += 1
@@ -115,7 +120,7 @@ class Part(Web):
         self.merged_in[e['on']] |= self.merged_in[e['from']] | {b for b in self.branches.values() if source.descends_from(b)}
         target.late |= source.late
         target.cuts |= self.cut(source) - (base.cuts if base else set())
-        self.partial |= bool(since or e.get('exclude'))
+        self.left_others |= leaves_others
         self.settled |= {*met, *choices}
         self.left, self.dropped = left, self.dropped | out & left
         self.apply(e, target, plan)
