@@ -231,8 +231,8 @@ Read the rules above against the manual, since their conditions had come from Ti
 | Rule | It accepted | Now |
 |---|---|---|
 | A choice that cannot give way | Any edit with `--combine`, and any removal of a file or object without it | Every base must give the same join. Five records need no more. |
-| A revert of a mixed merge | Conflicts at all of a descendant's files, if *anyone* had written over another branch's. That is Tine's test. | Only if a descendant did, as the manual says. |
-| Other clients' conflicts in a partial web | Any, once the web had used `--since` or an exclusion | As before that change, and also once something of theirs may have been left out. Run 27 has two `conflict` again: a refresh was refused over a table that only main had truncated. |
+| A revert of a mixed merge | Conflicts at all of a descendant's files, if *anyone* had written over another branch's. That is Tine's test. | Only if a descendant did, as the manual says. Tine's wider refusal is open: `D-a-revert-leaves-out-a-childs-files-if-two-others-wrote-one-file`. |
+| Other clients' conflicts in a partial web | Any, once the web had used `--since` or an exclusion | As before that change, and also once something of theirs may have been left out. Run 27 has two `conflict` again: a refresh was refused over a table that only main had truncated. That is **not traced**: replays of the web's merges on later code, without its choices, land. |
 | Copies that `--since` has skipped | Any other conflict beside that one | The others are judged. |
 | A table without a key, an older rule | A conflict at any row, if both sides had changed one | Only at the row that it names |
 
@@ -242,6 +242,8 @@ In 48 the target had the change that was left out. In these three it did not, so
 
 Each of run 28's 805 refusals without a choice was made to land. The judge catches every one that 0.5.0's judge does, and 33 more.
 Two new planted corruptions, of the first rule and of this one, pass the earlier judge and are caught now. Run 24's two objections for lack of the mark on snapshots go once the marks are inferred from its `--since` merges.
+
+The older allowance for other clients' conflicts remains, and lets two refusals like run 27's pass in run 28, and three in run 26.
 
 Tine lands two things that the manual, read strictly, refuses, and the judge accepts both. One is a `--since` that brings main's writes and leaves nothing out. The other is an edit of a file or object against a choice,
 with two bases, where the choice equals both bases or the edit. Neither replaces anything unseen.
