@@ -14,3 +14,30 @@ This is the first, on a quiet machine, partway through the fixes.
 
 So the fixes up to that commit cost about 13% at the median, nearly all of it in PostgreSQL's CPU. Which of them do is not known. One slow group is enough to stop the climb, so the rate that holds varies more than the cost.
 The caches of nodes and mounts stay warm from one rate to the next: the first rate, on cold ones, gave 3,670–3,919.
+
+## The figures that 0.5.0 published
+
+| Commit | Per hour per core at 35,000 | At 70,000 | At the last rate that held |
+|---|---|---|---|
+| 0.4.0, `2e16ef2` | 4,428 (missed); 4,759 (missed); 4,583 | Not reached; not reached; 5,535 (missed) | None; none; 4,583 |
+| `6288c89` | 3,849; 4,228; 3,620 | 4,728 (missed); 5,189; 5,196 | 3,849; 5,189; 5,196 |
+
+One slow group is enough to stop the climb, and the machine's neighbours were busy, so the last column does not compare the two. At the same rate, 35,000, the fixes cost about 16% at the median.
+PostgreSQL's CPU for a rollout rose there from 179–187 ms to 291–338 ms. Which fixes cost that is not known, and those after `6288c89` were not measured.
+The caches of nodes and mounts stay warm from one rate to the next, so the first rate gives the least. On a quieter machine, 0.4.0 gave 6,082 and 6,427.
+
+- On like machines 0.2.0 (`b740f6c`) gave 2,317–2,831 and [0.3.0](figures-of-0.3.0.md) 3,343–3,931. They were not run again.
+
+## The fixes of 0.6.0
+
+`8e7c6cb` and 0.5.0 (`8ebe1a8`) took turns on a machine that ran nothing else. Rollouts an hour for each core, as the median and range of three:
+
+| Rate | 0.5.0 | `8e7c6cb` |
+|---|---|---|
+| 20,000 | 3,398 (3,254–3,468) | 3,348 (3,212–3,414) |
+| 35,000 | 4,421 (4,254–4,462) | 4,279 (4,083–4,597) |
+| 50,000 | 5,069 (4,868–5,075) | 4,751 (4,512–5,032) |
+| 70,000 | 5,227 (4,934–5,385) | 5,053 (4,961–5,301) |
+| 100,000 | 5,604 (5,329–5,720); one missed | 5,661 (5,453–5,667) |
+
+It is 1 to 6% lower at every rate but the last. Its runs also waited 1.6 times as long for the host's cores, so a small cost cannot be told from noise.

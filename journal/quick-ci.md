@@ -27,6 +27,9 @@ So about a third of the cores' time would do. The wall was order and waiting, an
 | The longest jobs start first, by `test/seconds` | No job of minutes starts last. Not measured alone. |
 | The three phases overlap, and the clock-bound tests have a fifth of the cores to themselves | The run is as long as its longest phase, and not their sum |
 
+A fresh clone then passed in 10 min 49 s, with 887 cases and 224 minutes of CPU, on an idle machine that already had the tools, the earlier releases and the compiled dependencies.
+A new machine also installs and compiles those, which was not timed as one run. The shards of `test/sql` set the pace, at 280 to 400 s.
+
 ## What was tried and left
 
 | Option | Result |
@@ -35,6 +38,10 @@ So about a third of the cores' time would do. The wall was order and waiting, an
 | `GOMAXPROCS=4` for the cases | Within the noise: 2.9 and 3.2 s against 3.1 and 3.5. |
 | Shards that claim tests as they go | Not built. It balances better, but a test's predecessors on the shared cluster would differ in each run, and a failure could not be repeated. |
 | Shorter timers, through `fault.Wait` | Not done. With enough jobs at once a sleep costs little, and the cases go on testing the real waits. |
+
+## What went wrong
+
+The first way of dealing out a package's tests spelled `1~3` for `sed`, and the shell expanded the tilde. The list came out empty, and seven shards passed with no test run. An empty list now fails its job.
 
 ## What it found
 
