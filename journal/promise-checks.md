@@ -33,6 +33,7 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 26, `webs` and `parts`, no row host | `5ef2bca` | 2703 | 6 | 109,516 | None | 105 to 312 | **Broken**, by that judge: 5 `join`, 2 `conflict`. By today's: 2 `conflict`. |
 | 27, `webs` and `parts`, one row host | `5ef2bca` | 2704 | 6 | 106,183 | None | 105 to 306 | **Broken**, by that judge: 11 `join`, 11 `conflict`. By today's: 2 `conflict`. |
 | 28, all the work | `0ecf4bf` | 2705 | 12 | 535,095 | 41, of all 33 kinds | 22 to 404 | **Broken**: 1 `state`, 4 `conflict`. Judged again with two rules mended: 3 `conflict`. With [a third](#a-second-reader): none. |
+| 29, all the work | `abdf8dd` | 2721 | 12 | 654,529 | 42, of all 33 kinds | 14 to 95 | **Broken**: 5 `conflict`. See [below](#run-29). |
 
 In run 23 none of 664 rollouts failed. Clients waited at most 2.7 s after one node's fault, 11.7 s after a primary's, and 21.5 s when every server was killed.
 
@@ -243,7 +244,7 @@ In 48 the target had the change that was left out. In these three it did not, so
 Each of run 28's 805 refusals without a choice was made to land. The judge catches every one that 0.5.0's judge does, and 33 more.
 Two new planted corruptions, of the first rule and of this one, pass the earlier judge and are caught now. Run 24's two objections for lack of the mark on snapshots go once the marks are inferred from its `--since` merges.
 
-The older allowance for other clients' conflicts remains, and lets two refusals like run 27's pass in run 28, and three in run 26.
+The older allowance for other clients' conflicts remains, and lets two refusals like run 27's pass in run 28.
 
 Tine lands two things that the manual, read strictly, refuses, and the judge accepts both. One is a `--since` that brings main's writes and leaves nothing out. The other is an edit of a file or object against a choice,
 with two bases, where the choice equals both bases or the edit. Neither replaces anything unseen.
@@ -299,3 +300,16 @@ Run 24 found no loss, hang, leak or missed time, and none of 522 rollouts failed
 
 Run 28 found no loss, hang, leak or missed time, and none of 735 rollouts failed. Clients waited at most 2.7 s after one node's fault, 7.8 s after a primary's, and 14.6 s when two nodes were killed.
 Once, with no fault, SQL waited 6.2 s, which was not traced. Each of the six reasons why nothing joins was met, 67 times in all, and 37 branches were marked as incomplete. The two mended rules change no verdict of runs 24 to 27.
+
+## Run 29
+
+It found no loss, hang, leak or missed time, and none of 911 rollouts failed. Clients waited at most 2.8 s after one node's fault, 7.7 s after a primary's, and 20.0 s when every server was killed.
+The five breaches were traced by reading the record, and none was replayed. The judge of `8cf510c` reports the same five. No rule was changed afterwards, so today's still does.
+
+| Web | What happened | Reading |
+|---|---|---|
+| 629 | A merge replaced a file, where the judge wanted a conflict. The target had kept its version by a choice, and reverted that merge. The source had earlier seen that very version, and chosen its own. | Nothing unseen was replaced. The judge still counts the reverted choice as the target's write, and the manual does not say whether it is one. |
+| 664 | A merge added an object, where the judge wanted a conflict. The target had taken its removal while it lacked the object, and reverted that merge. The source had then chosen its own over that absence. | Nothing unseen was replaced, and a choice settles its conflict for both sides. The judge takes the target to show the removal still, since the revert changed no value. |
+| 359 | A row conflicted with a choice that had kept its removal. The source had since reverted that removal, and so had again what the choice rejected. | The manual's conflict for a branch that has seen what was rejected. The judge exempts a rejected version on which the kept one was built. |
+| 531 | A binary file conflicted between two choices, of which one had rejected what the other kept. Each side had taken a merge that the other lacked, and they had one base. | Within the manual's words, but the judge demands that a choice give way with one base. Why Tine did not was not found. |
+| 62 | A table conflicted, as "the two sides have no exact schema in common". The target had taken its drop, and the source had it from a branch that had reverted that drop. | **Probably a false conflict of Tine's**: the manual has a merge back keep the schema. It has no case. |
