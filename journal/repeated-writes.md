@@ -27,7 +27,13 @@ Ids were kept for five minutes, but a signature holds for up to 30 and a body ma
 A second reader found a hole in that, with three attempts. The first takes effect and its reply is lost, the second is held back, and the third is answered from the first's record. No retry had committed, so five minutes later the second
 could land, after its client had gone on. Now a retry that is answered so makes the record last too.
 
-That leaves one case. A first attempt takes effect and its reply is lost, and no retry at all arrives for five minutes. The next is applied again. Its client has had no answer by then, and is either still in the call or has been told that it failed.
+That left a first attempt that takes effect, whose reply is lost, and whose retry comes over five minutes later, as from a sandbox that was paused. No length of time closes that. A retry is signed afresh, and nothing in it says when its call began.
+
+So the clock is gone. Every answer stays until its branch is dropped, which for a rollout is sooner than 90 minutes were, and costs one record where a lasting one cost two. Main is never dropped, so a branch files its answers
+in generations of 2^24 and keeps two: about 1 GB at most, by arithmetic, and 19 days at ten puts a second.
+
+Some bound must stay, unless main's shard is to grow for ever. Ids are random, so once one is forgotten, its retry is the same to Tine as one whose first attempt never arrived. The second must be applied and the first must not, and to refuse
+both is to refuse every retry. The manual states the bound as an assumption, and `TestABranchKeepsTwoGenerationsOfAnswers` shows both sides of it.
 
 The id is hashed with the operation, the key and the body's digest, so a client that reuses an id for other contents loses nothing. Headers and tags are left out: a write that differs only in those is taken for a repeat.
 

@@ -3,15 +3,10 @@ package index
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index/shard"
 )
-
-// repeatLife is how long a shard remembers its answer to a repeat. An earlier attempt may begin to arrive for as long
-// as its signature holds, which is up to half an hour with a fast clock, and its body may take an hour.
-const repeatLife = 90 * time.Minute
 
 // Attempt is one try at a request that its client may send again.
 type Attempt struct {
@@ -23,10 +18,11 @@ type Attempt struct {
 // Once is Update for such a request. It returns the answer that fn gave in whichever attempt was committed, which must not be empty.
 func (x *Index) Once(ctx context.Context, view *branch.View, attempt Attempt, fn func(Txn) ([]byte, error)) ([]byte, error) {
 	var answer []byte
-	c := shard.Commit{Branch: view.Branch, Request: string(attempt.Request[:]), Lasting: attempt.Repeat}
+	c := shard.Commit{Branch: view.Branch, Request: string(attempt.Request[:])}
 	err := x.transact(ctx, view, c, x.config.NameBytes, func(txn Txn) (err error) {
 		answer, err = fn(txn)
-		txn.(*transaction).answer = answer
+		t := txn.(*transaction)
+		t.answer, t.repeat = answer, attempt.Repeat
 		return err
 	}, nil)
 	if !errors.Is(err, ErrApplied) {
@@ -38,12 +34,6 @@ func (x *Index) Once(ctx context.Context, view *branch.View, attempt Attempt, fn
 	}
 	if len(*earlier) == 0 {
 		return nil, branch.ErrUnavailable.Withf("an earlier attempt at this write took effect, and its answer has just been forgotten")
-	}
-	if attempt.Repeat { // the shard may not have heard of this attempt, and would forget the request with the first one's change
-		c.Attempt, c.Base, c.Answer = newAttempt(), shard.Latest, *earlier
-		if _, err := commit.call(ctx, x, view.Shard, &commitRequest{Commit: &c}); err != nil && !errors.Is(err, ErrApplied) {
-			return nil, err
-		}
 	}
 	return *earlier, nil
 }

@@ -27,5 +27,5 @@ func TestAnsweredRepeatKeepsOutALateOne(t *testing.T) {
 	require.Equal(t, "lone", try(0, 2, false, "lone"))
 	require.NoError(t, cluster.Index(0).ForgetChanges(t.Context(), view))
 	require.Equal(t, "first", try(2, 1, true, "second"))
-	require.Equal(t, "forgotten", try(2, 2, false, "forgotten"))
+	require.Equal(t, "lone", try(2, 2, true, "again"), "the first retry may come after any time")
 }

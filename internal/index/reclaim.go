@@ -169,16 +169,13 @@ func (m *marks) sweep(version branch.Version, uploadLife time.Duration) *shard.S
 	if len(m.past) == 0 || now.Sub(m.past[len(m.past)-1].at) >= min(changeLife, uploadLife)/16 {
 		m.past = append(m.past, mark{now, version})
 	}
-	for len(m.past) > 1 && now.Sub(m.past[1].at) >= max(repeatLife, uploadLife) {
+	for len(m.past) > 1 && now.Sub(m.past[1].at) >= max(changeLife, uploadLife) {
 		m.past = m.past[1:]
 	}
 	sweep := &shard.Sweep{Recent: true}
 	for _, old := range m.past {
 		if now.Sub(old.at) >= changeLife {
 			sweep.Forget = old.version
-		}
-		if now.Sub(old.at) >= repeatLife {
-			sweep.Lapse = old.version
 		}
 		if now.Sub(old.at) >= uploadLife && old.at.UnixMilli() <= now.Add(-uploadLife).UnixMilli() {
 			sweep.Seal = old.at.UnixMilli()

@@ -22,6 +22,7 @@ const (
 type transaction struct {
 	*reader
 	answer []byte // see Once
+	repeat bool   // as in Attempt
 	before *layer // as it was at the first write
 	reads  []shard.Span
 	seen   []*Entry // that were read, and have contents

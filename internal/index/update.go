@@ -124,7 +124,7 @@ func (u *updater) attempt(ctx context.Context) (again bool, err error) {
 	case r.waits:
 		err = x.awaitOpen(ctx, u.view)
 		return err == nil, err
-	case err == nil && (len(t.writes) > 0 || c.Merge != 0 || c.Lasting):
+	case err == nil && (len(t.writes) > 0 || c.Merge != 0 || t.repeat):
 		if err = t.prepare(&c); err == nil {
 			if fresh, err := u.getReady(); err != nil || !fresh {
 				return err == nil, err

@@ -23,6 +23,7 @@ type Branch struct {
 	Detached bool           `cbor:"12,keyasint,omitempty"`
 	Newest   blob.ID        `cbor:"13,keyasint,omitempty"` // the greatest upload that it has committed
 	Leaving  bool           `cbor:"14,keyasint,omitempty"` // Frozen can no longer be thawed
+	Answered uint64         `cbor:"15,keyasint,omitempty"` // requests, over its life; see request.go
 	Revealed branch.Version `cbor:"20,keyasint,omitempty"` // by the merge Finished, if release 0.3.0 ended it
 
 	Unfinished []Unfinished `cbor:"21,keyasint,omitempty"` // see ended.go

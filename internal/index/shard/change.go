@@ -109,7 +109,7 @@ func (s State) Delta(q *Query) (*Delta, error) {
 		if err := s.Intact(q.Branch, &b, q.At); err != nil {
 			return nil, err
 		}
-	case s.applied(q.Branch, q.Request):
+	case s.applied(q.Branch, &b, q.Request):
 		return nil, ErrApplied
 	case b.Fenced:
 		return nil, branch.ErrDiscarded

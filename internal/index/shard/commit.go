@@ -28,7 +28,6 @@ type Commit struct {
 	Merge   branch.MergeID `cbor:"11,keyasint,omitempty"` // if set, stage the writes
 	Parts   int            `cbor:"12,keyasint,omitempty"` // how many have gone ahead with more of a merge's writes
 	Answer  []byte         `cbor:"13,keyasint,omitempty"` // for repeats of Request
-	Lasting bool           `cbor:"14,keyasint,omitempty"` // see request.go
 }
 
 func (s *step) commit(c *Commit) Result {
@@ -46,11 +45,8 @@ func (s *step) commit(c *Commit) Result {
 	switch {
 	case earlier != nil:
 		return *earlier
-	case !b.wrote.lacks(c.Request) && s.applied(c.Branch, c.Request):
+	case !b.wrote.lacks(c.Request) && s.applied(c.Branch, &b, c.Request):
 		result.Err = ErrApplied
-		if c.Lasting {
-			s.keep(c, s.Answer(c.Branch, c.Request))
-		}
 	case b.Fenced:
 		result.Err = branch.ErrDiscarded
 	case !whole:
@@ -79,7 +75,7 @@ func (s *step) write(b *Branch, c *Commit) error {
 	if err := s.admit(b, c); err != nil {
 		return err
 	}
-	s.change(b, Change{Branch: c.Branch, Attempt: c.Attempt, Request: s.remember(c)}, c.Writes, c.Uploads)
+	s.change(b, Change{Branch: c.Branch, Attempt: c.Attempt, Request: s.remember(b, c)}, c.Writes, c.Uploads)
 	b.wrote.add(c.Request)
 	b.Written += c.Bytes
 	s.save(c.Branch, b)

@@ -22,8 +22,8 @@ const (
 	history  table = 'h' // branch, len(key), key, to → a closed Version
 	changes  table = 'l' // version → Change
 	byAge    table = 'w' // version, key → nothing: see recent.go
-	requests table = 'q' // branch, request id → its answer
-	lasting  table = 'o' // version → the key of a lasting request
+	requests table = 'q' // branch, request id → nothing
+	answers  table = 'o' // branch, generation, request id → its answer
 	locks    table = 'm' // branch → lock of its staged merge
 	staged   table = 'n' // branch, and a number for each Part → the writes of its staged merge
 	parts    table = 'a' // branch, merge, attempt, number → the writes of a Part

@@ -6,61 +6,55 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 )
 
-// A commit may carry its client's id for the request. The shard then refuses a repeat, and keeps the answer
-// for it, until the commit's change is forgotten. A lasting request has a record of its own, and a longer life,
-// even if it is refused as a repeat: an attempt between the two may still be on its way.
+// A commit may carry its client's id for the request, and the shard then refuses a repeat.
+//
+// Tine's own clients give up within a minute, so their ids are forgotten with the commit's change. An S3 SDK may
+// try again after any time, and does not say when it first tried. Its commits come with an answer, and those are
+// kept by no clock: a branch files them in generations, and has the latest two until it is dropped.
+
+// answersPerGeneration bounds what a branch keeps, at about 30 bytes for each put.
+const answersPerGeneration = 1 << 24
 
 func requestKey(id branch.ID, request string) []byte { return append(requests.of(id), request...) }
 
-func lastingKey(id branch.ID, request string) []byte { return append(requestKey(id, request), 0) }
+func answerKey(id branch.ID, generation uint64, request string) []byte {
+	return append(answers.key(uint64(id), generation), request...)
+}
 
-func (s State) applied(id branch.ID, request string) bool {
-	return request != "" && (s.has(requestKey(id, request)) || s.has(lastingKey(id, request)))
+func (s State) applied(id branch.ID, b *Branch, request string) bool {
+	return request != "" && (s.has(requestKey(id, request)) || s.answerIn(id, b, request) != nil)
 }
 
 // Answer returns what was committed with a request, if that is remembered.
 func (s State) Answer(id branch.ID, request string) []byte {
-	answer, found := s.KV.Get(requestKey(id, request))
-	if !found {
-		answer, _ = s.KV.Get(lastingKey(id, request))
-	}
-	return bytes.Clone(answer)
+	return bytes.Clone(s.answerIn(id, new(s.Branch(id)), request))
 }
 
-// remember records a commit's request, and returns it if it is to be forgotten with the change.
-func (s *step) remember(c *Commit) string {
-	switch {
-	case c.Lasting:
-		s.keep(c, c.Answer)
-		return ""
-	case c.Request != "":
-		s.w.Set(requestKey(c.Branch, c.Request), c.Answer)
+func (s State) answerIn(id branch.ID, b *Branch, request string) []byte {
+	if b.Answered == 0 {
+		return nil
 	}
-	return c.Request
+	latest := (b.Answered - 1) / answersPerGeneration
+	answer, found := s.KV.Get(answerKey(id, latest, request))
+	if !found && latest > 0 {
+		answer, _ = s.KV.Get(answerKey(id, latest-1, request))
+	}
+	return answer
 }
 
-// keep makes the record of a lasting request, unless it has one.
-func (s *step) keep(c *Commit, answer []byte) {
-	if key := lastingKey(c.Branch, c.Request); !s.has(key) {
-		s.w.Set(key, answer)
-		s.w.Set(lasting.key(uint64(s.now)), key)
-	}
-}
-
-func (s State) hasLapsed(through branch.Version) bool {
-	for range s.between(lasting.key(), lasting.key(uint64(through)+1)) {
-		return true
-	}
-	return false
-}
-
-func (s *step) lapse(left *budget, through branch.Version) (done bool) {
-	for key, request := range s.between(lasting.key(), lasting.key(uint64(through)+1)) {
-		if !left.spend(1) {
-			return false
+// remember records a commit's request, and returns it if it is to be forgotten with the change. The caller saves b.
+func (s *step) remember(b *Branch, c *Commit) string {
+	if len(c.Answer) == 0 {
+		if c.Request != "" {
+			s.w.Set(requestKey(c.Branch, c.Request), nil)
 		}
-		s.w.Delete(request)
-		s.w.Delete(key)
+		return c.Request
 	}
-	return true
+	generation := b.Answered / answersPerGeneration
+	if generation >= 2 && b.Answered%answersPerGeneration == 0 {
+		s.w.DeleteRange(answers.of(c.Branch), answerKey(c.Branch, generation-1, ""))
+	}
+	s.w.Set(answerKey(c.Branch, generation, c.Request), c.Answer)
+	b.Answered++
+	return ""
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
@@ -88,7 +89,7 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) string {
 		for _, named := range []struct {
 			table
 			name string
-		}{{current, "current"}, {history, "closed"}, {pins, "pins"}, {refs, "blobs"}, {suspects, "suspects"}, {staged, "staged"}, {fences, "fences"}} {
+		}{{current, "current"}, {history, "closed"}, {pins, "pins"}, {refs, "blobs"}, {suspects, "suspects"}, {staged, "staged"}, {fences, "fences"}, {answers, "answers"}} {
 			n := 0
 			for range s.under(named.key()) {
 				n++
@@ -167,7 +168,7 @@ func (s *script) command(a args) Command {
 	case "retire":
 		c.Retire = &Retire{Branch: id, Oldest: a.version("oldest")}
 	case "sweep":
-		c.Sweep = &Sweep{Forget: a.version("forget"), Seal: 1000 * int64(a.number("seal")), Lapse: a.version("lapse")}
+		c.Sweep = &Sweep{Forget: a.version("forget"), Seal: 1000 * int64(a.number("seal"))}
 	case "follow":
 		c.Follow = &Follow{Space: Files, Through: a.version("through")}
 	case "freeze":
@@ -185,7 +186,7 @@ func (s *script) commit(a args) *Commit {
 	c := &Commit{
 		Branch: a.branch(), Attempt: cmp.Or(a.number("attempt"), 1000+s.version), Base: s.Branch(a.branch()).Head,
 		Holder: Holder(a.number("holder")), Merge: branch.MergeID(a.number("merge")),
-		Bytes: int64(a.number("bytes")), Limit: int64(a.number("limit")), Request: strings.Join(a.list("request"), ""), Lasting: a.HasArg("lasting"),
+		Bytes: int64(a.number("bytes")), Limit: int64(a.number("limit")), Request: strings.Join(a.list("request"), ""), Answer: []byte(strings.Join(a.list("answer"), "")),
 	}
 	if a.HasArg("base") {
 		c.Base = a.version("base")
@@ -238,4 +239,22 @@ func TestLongSweepsComeInSteps(t *testing.T) {
 	require.GreaterOrEqual(t, finish(Command{Sweep: &Sweep{}}), 9)
 	require.Zero(t, s.Meta().Usage[Files])
 	require.False(t, s.hasUnder(pins.key()) || s.NeedsSweep(&Sweep{}))
+}
+
+func TestABranchKeepsTwoGenerationsOfAnswers(t *testing.T) {
+	s := newScript()
+	try := func(request string) error {
+		return s.apply(Command{Commit: &Commit{Branch: 2, Attempt: s.version + 1, Base: Latest, Request: request, Answer: []byte("ok")}}).Err
+	}
+	for generation, request := range []string{"first", "second", "third"} {
+		b := s.Branch(2)
+		b.Answered = uint64(generation) * answersPerGeneration
+		s.kv.Set(branches.of(2), codec.Marshal(&b))
+		require.NoError(t, s.machine.Load(s.kv, s.version))
+		require.NoError(t, try(request))
+	}
+	require.Equal(t, ErrApplied, try("third"))
+	require.Equal(t, ErrApplied, try("second"))
+	require.False(t, s.hasUnder(answerKey(2, 0, "")))
+	require.NoError(t, try("first"), "this is the assumption in the manual")
 }

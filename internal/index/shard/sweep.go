@@ -12,7 +12,6 @@ type Sweep struct {
 	Forget branch.Version `cbor:"1,keyasint,omitempty"` // delete the swept changes through this one
 	Seal   int64          `cbor:"2,keyasint,omitempty"` // the new Meta.Sealed
 	Recent bool           `cbor:"3,keyasint,omitempty"` // keep main's list of recent versions
-	Lapse  branch.Version `cbor:"4,keyasint,omitempty"` // delete the lasting requests through this one
 }
 
 // sweepBatch is the number of keys after which a Sweep lets other commands in.
@@ -22,7 +21,7 @@ const sweepBatch = 1024
 func (s State) NeedsSweep(c *Sweep) bool {
 	meta := s.Meta()
 	return meta.Swept < meta.Horizon || meta.Forgotten < meta.forgettable(c.Forget) || meta.Sealed < c.Seal ||
-		s.hasUnder(dropping.key()) || s.hasUnder(unpinned.key()) || s.needsTrim(c, &meta) || s.hasLapsed(c.Lapse)
+		s.hasUnder(dropping.key()) || s.hasUnder(unpinned.key()) || s.needsTrim(c, &meta)
 }
 
 // budget counts down the keys that a Sweep may still touch.
@@ -39,19 +38,23 @@ func (b *budget) spend(keys int) bool {
 func (s *step) sweep(c *Sweep) (more bool) {
 	left := budget(sweepBatch)
 	return !s.sweepDropped(&left) || !s.sweepChanges(&left) || !s.sweepPins(&left) ||
-		!s.forget(&left, s.meta.forgettable(c.Forget)) || !s.trimRecent(&left, c) || !s.seal(&left, c.Seal) || !s.lapse(&left, c.Lapse)
+		!s.forget(&left, s.meta.forgettable(c.Forget)) || !s.trimRecent(&left, c) || !s.seal(&left, c.Seal)
 }
 
 func (s *step) sweepDropped(left *budget) (done bool) {
 	for marker, stopped := range s.under(dropping.key()) {
 		id := branch.ID(number(marker, 0))
-		for numbers, t := range []table{current, history} {
+		for numbers, t := range []table{current, history, answers} {
 			for key, stored := range s.resume(t.of(id), stopped) {
 				if !left.spend(1) {
 					s.w.Set(marker, key)
 					return false
 				}
-				s.erase(tail(key, numbers+1)[0], key, stored)
+				if t == answers {
+					s.w.Delete(key)
+				} else {
+					s.erase(tail(key, numbers+1)[0], key, stored)
+				}
 			}
 		}
 		s.w.Delete(marker)
