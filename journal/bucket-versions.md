@@ -39,7 +39,7 @@ No condition covers tags, but with versions the displaced object can be looked a
 |---|---|
 | Copy the new tags to the new version | That is a second unconditional write, which can overwrite a third party's tags for good. And `scan=clean` would vouch for contents that were never scanned. |
 | Only report it | The real object has still lost its tag. |
-| Delete the version that write-back has just made | Chosen. The tagged object is current again, and the path is listed as diverged, just as if the tag had come a moment sooner. The tree does the same when it puts a file back. |
+| Delete the version that write-back has just made | Chosen at first; now it is [covered](#what-a-second-reader-found) instead. The tagged object is current again, and the path is listed as diverged, just as if the tag had come a moment sooner. The tree does the same when it puts a file back. |
 
 It costs a listing and a `HEAD` for each replaced or removed object, in versioned buckets only. For the others, see [limits-of-the-stores.md](limits-of-the-stores.md).
 
@@ -55,7 +55,10 @@ Other writers were let in between the put and the look at what it had displaced.
 | Nothing; a put that changes only labels is repeated by the SDK | It displaced itself, and was reported as an outside change. | Equal versions are no objection. |
 
 A delete's version must also be listed as a delete marker, so a server that answers with the id of the version that it removed cannot make Tine destroy that.
-No condition covers the deletion either, so a tag that is set on Tine's version during that one request goes with it. That takes a tag in each of two windows.
+
+No condition covered the deletion either, so a tag that was set on Tine's version during that one request went with it. Now no version is deleted, bar a delete marker, which takes no tags. The displaced version is put again above
+Tine's, by the same conditional put as any write-back. A tag that is set during that put stays on Tine's version, which the log and `status` name: two versions were tagged, and only one can be current.
+The price is one more upload of the object, and a new time of modification, in a race that is rare. A server-side copy would be cheaper, but would be a second way to carry over ACLs, locks, checksums and parts.
 
 ## Tests
 

@@ -84,11 +84,10 @@ func (b *s3Bucket) ReadVersion(ctx context.Context, version blob.Item, off, n in
 	return contents, denied(err)
 }
 
-// reconsider shows check the version that a put or a delete has just displaced. If check objects, the version
-// that the call made is deleted, which makes the displaced one current again. Put is nil for a delete.
+// reconsider shows check the version that a put or a delete has just displaced. If check objects, the
+// call is taken back, so that the displaced object is current again. Put is nil for a delete.
 //
-// To delete a version cannot be undone. So it must be listed as the current one, of the kind that the
-// call makes, right above one with the old ETag, and have no tags but those that it was put with.
+// What the call made must be listed as the current version, of the kind that the call makes, right above one with the old ETag.
 func (b *s3Bucket) reconsider(ctx context.Context, old blob.Original, made *string, put *blob.Item, check func(blob.Item) error) error {
 	id := aws.ToString(made)
 	if check == nil || old.Tag == "" || id == "" || id == "null" { // the bucket kept nothing
@@ -123,18 +122,40 @@ func (b *s3Bucket) reconsider(ctx context.Context, old blob.Original, made *stri
 	stands := func(why error) error {
 		return fmt.Errorf("%w, and they stay on its version %s: %w", blob.ErrDisplaced, displaced.Version, why)
 	}
-	if put != nil {
-		switch own, err := b.head(ctx, old.Path, made); {
-		case err != nil:
+	if put == nil { // a delete marker takes no tags, so nothing can go with it
+		if _, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: b.name, Key: &old.Path, VersionId: made}); err != nil {
 			return stands(err)
-		case own.Tag == displaced.Tag && maps.Equal(own.Meta, displaced.Meta): // the put was sent twice, and kept its ETag
-			return nil
-		case own.Meta[blob.TagsMeta] != put.Meta[blob.TagsMeta]:
-			return stands(errors.New("the new version has been tagged too"))
+		}
+		return objection
+	}
+	switch own, err := b.head(ctx, old.Path, made); {
+	case err != nil:
+		return stands(err)
+	case own.Tag == displaced.Tag && maps.Equal(own.Meta, displaced.Meta): // the put was sent twice, and kept its ETag
+		return nil
+	case own.Meta[blob.TagsMeta] != put.Meta[blob.TagsMeta]:
+		return stands(errors.New("the new version has been tagged too"))
+	default:
+		// To delete Tine's version would destroy a tag that is set on it meanwhile. So the displaced one is put again, above it.
+		displaced.Nested = put.Nested
+		if _, err := b.Replace(ctx, displaced, own.Tag, versionReader{b, ctx, displaced}); err != nil {
+			return stands(err)
 		}
 	}
-	if _, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: b.name, Key: &old.Path, VersionId: made}); err != nil {
-		return stands(err)
+	if own, err := b.head(ctx, old.Path, made); err == nil && own.Meta[blob.TagsMeta] != put.Meta[blob.TagsMeta] {
+		return fmt.Errorf("%w: %w twice, and the later ones stay on its version %s", objection, blob.ErrDisplaced, id)
 	}
 	return objection
+}
+
+// versionReader reads one version of an object, within its size.
+type versionReader struct {
+	bucket  *s3Bucket
+	ctx     context.Context
+	version blob.Item
+}
+
+func (r versionReader) ReadAt(p []byte, off int64) (int, error) {
+	contents, err := r.bucket.ReadVersion(r.ctx, r.version, off, int64(len(p)))
+	return copy(p, contents), err
 }

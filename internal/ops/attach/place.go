@@ -79,11 +79,16 @@ func (m *mirror) claim(ctx context.Context, j *job, item *blob.Item) error {
 
 // failed settles a change that returned an error, since it may have been made all the same.
 func (m *mirror) failed(ctx context.Context, j *job, err error) error {
-	if errors.Is(err, blob.ErrDisplaced) { // the mark may go with the next try
-		slog.Warn("write-back could not be taken back", "key", j.name, "error", err)
-	}
+	logDisplaced(j, err)
 	_ = m.settle(ctx, j) // if that fails too, the intent stays
 	return err
+}
+
+// logDisplaced keeps word of tags that are left on an earlier version, since the path's mark may go with the next try.
+func logDisplaced(j *job, err error) {
+	if errors.Is(err, blob.ErrDisplaced) {
+		slog.Warn("write-back has displaced tags or headers", "key", j.name, "error", err)
+	}
 }
 
 // holds reports whether an item has an entry's type and contents.
@@ -211,6 +216,7 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 	}
 	item.LinkOf = m.linkTo(ctx, j.linkOf)
 	if item.Tag, err = m.plain.Replace(ctx, item, old.Tag, m.blobs.ReaderAt(ctx, entry.Extents)); errors.Is(err, errRelabeled) {
+		logDisplaced(j, err)
 		return err // no put stands, and to settle it could take those tags for Tine's own
 	} else if err != nil {
 		return m.failed(ctx, j, err)

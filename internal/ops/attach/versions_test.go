@@ -243,3 +243,30 @@ func TestWriteBackOfLabelsStands(t *testing.T) {
 	}))
 	label("key", "other", "text/c")
 }
+
+func TestTagThatIsSetDuringTheTakingBackIsKept(t *testing.T) {
+	v, ctx := attachVersioned(t, "key"), t.Context()
+	values := []string{"early", "late"} // one for each request that changes the key
+	v.before.Store(new(func(r *http.Request) {
+		if r.URL.Path == "/plain/key" && (r.Method == http.MethodPut || r.Method == http.MethodDelete) {
+			v.tag("key", values[0])
+			values = values[1:]
+		}
+	}))
+	v.write("key", "main's")
+	require.NoError(t, v.follow(ctx))
+	require.Empty(t, values)
+
+	all, err := v.client.ListObjectVersions(ctx, &s3.ListObjectVersionsInput{Bucket: v.name, Prefix: new("key")})
+	require.NoError(t, err)
+	var tags []string
+	for _, version := range all.Versions {
+		out, err := v.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: v.name, Key: version.Key, VersionId: version.VersionId})
+		require.NoError(t, err)
+		tags = append(tags, *out.TagSet[0].Value)
+	}
+	require.Equal(t, []string{"early", "late", "early"}, tags)
+	status, err := v.status(ctx)
+	require.NoError(t, err)
+	require.Contains(t, status.Paths[0].Reason, *all.Versions[1].VersionId)
+}
