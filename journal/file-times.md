@@ -70,6 +70,9 @@ Reverts have [a like proof](bugs/make-misses-a-source-file-that-a-merge-or-a-rev
 The proof holds too for an input that git does not track, for a built file that it does, and for one outside the working tree. An untracked file keeps its time in a merge. A built file that git tracks is renewed, so as after a pull it can hide a later edit of its input.
 `B-make-misses-a-source-file-that-a-merge-changed` and `B-a-built-file-that-a-revert-restores-hides-a-later-change-from-make` have no repository, and stay open.
 
+`B-a-tracked-built-file-that-lands-hides-an-edit-from-make` plays the two histories above in a repository that tracks both files. Git's index and commits are then the same in both, bar the makefile's text, so git adds nothing to tell them apart.
+Tine serves the first, as a pull does. Whichever it served, that case would fail.
+
 ## What a second reader tried
 
 Right: the manual's queue with three winners, one of them broken; a real submodule; linked working trees, beside and inside the first; an attached tree, whose real files get the new times; a merge and its revert there.
