@@ -151,6 +151,9 @@ type DiffReply struct {
 	Counts  map[Store]int `json:"counts"`
 }
 
+// GitIgnored is the Exclusion of the files that git ignores in the source.
+var GitIgnored = branch.GitIgnored
+
 // MergeRequest merges a branch into any other, from their common base.
 type MergeRequest struct {
 	RequestID string      `json:"request_id,omitempty"`

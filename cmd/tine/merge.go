@@ -31,7 +31,7 @@ func (f *landingFlags) declare(cmd *cobra.Command) {
 	// --dry-run shows the conflicts with nothing landed; its time was not measured. It is off because the command is meant to land. Turn it on to
 	// look first. See journal/branch-ddl.md.
 	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "report the outcome, and change nothing")
-	cmd.Flags().StringArrayVar(&f.exclude, "exclude", nil, "leave out rows:TABLE, files:PATH or objects:PREFIX, the last two of which may be globs; repeatable")
+	cmd.Flags().StringArrayVar(&f.exclude, "exclude", nil, "leave out gitignored, rows:TABLE, files:PATH or objects:PREFIX, the last two of which may be globs; repeatable")
 	cmd.Flags().Var(&f.choose, "choose", "settle a reported conflict with ID=ours or ID=theirs; repeatable")
 	cmd.Flags().Var(&f.labels, "label", "a label for the log; repeatable")
 	cmd.Flags().DurationVar(&f.keep, "keep", 0, "how long the merge can be reverted (default the nodes' revert window)")
@@ -107,8 +107,9 @@ func parseExclusions(words []string) (exclusions []api.Exclusion, _ error) {
 	for _, word := range words {
 		kind, name, _ := strings.Cut(word, ":")
 		store := api.Store(kind)
-		if name == "" || store != branch.Rows && store != branch.Files && store != branch.Objects {
-			return nil, fmt.Errorf("cannot exclude %q; use rows:TABLE, files:PATH or objects:PREFIX", word)
+		named := name != "" && (store == branch.Rows || store == branch.Files || store == branch.Objects)
+		if !named && word != string(api.GitIgnored.Store) {
+			return nil, fmt.Errorf("cannot exclude %q; use gitignored, rows:TABLE, files:PATH or objects:PREFIX", word)
 		}
 		exclusions = append(exclusions, api.Exclusion{Store: store, Name: name})
 	}

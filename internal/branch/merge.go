@@ -144,6 +144,9 @@ type Exclusion struct {
 	Name  string `json:"name"`
 }
 
+// GitIgnored leaves out the files that git ignores in the source.
+var GitIgnored = Exclusion{Store: "gitignored"}
+
 // Side is one side of a merge.
 type Side string
 

@@ -82,8 +82,9 @@ func checkMerge(r branch.MergeOptions) error {
 		return branch.ErrInvalid.Withf("greatest applies to rows that are joined, so it needs combine")
 	}
 	for _, x := range r.Exclude {
-		if !slices.Contains([]branch.Store{branch.Rows, branch.Files, branch.Objects}, x.Store) || x.Name == "" {
-			return branch.ErrInvalid.Withf("an exclusion needs a store (rows, files or objects) and a table, path or key prefix, not %q and %q", x.Store, x.Name)
+		named := slices.Contains([]branch.Store{branch.Rows, branch.Files, branch.Objects}, x.Store) && x.Name != ""
+		if !named && x != branch.GitIgnored {
+			return branch.ErrInvalid.Withf("an exclusion needs a store (rows, files or objects) and a table, path or key prefix, or else just the store gitignored, not %q and %q", x.Store, x.Name)
 		}
 	}
 	for _, choice := range r.Choices {

@@ -158,7 +158,7 @@ class Web:
             self.fail('log', e, f"lists {e['got']}, and took {b.merges[::-1]}")
 
     def diff(self, e, b):
-        """By docs/merging.md, "Diffs". Against its parent, a branch that has taken no merge may also list what it wrote and changed back."""
+        """By docs/merging.md, "Diffs"."""
         other = self.branches[e['against']]
         own = b.descends_from(other)
         if own and (other is not b.parent or b.merges):
@@ -173,7 +173,7 @@ class Web:
                 more = int(now.value or 0) - int(was.value or 0)
                 want = [['added' if more > 0 else 'deleted']] * abs(more)
             got = e['got'].get(cell, [])
-            if cell[0] not in 'sx' and got != (want if was.value != now.value else []) and not (own and was.value and was != now and got == want):
+            if cell[0] not in 'sx' and got != (want if was.value != now.value else []):
                 return self.broke('diff', e, f"web {e['web']}: against {e['against']}, {cell} went from {was.value!r} to {now.value!r}, and is listed as {got}")
 
     def bases(self, cell, source, target):

@@ -48,17 +48,13 @@ func (m *Merger) diffSpace(ctx context.Context, plan *branch.Merge, space Space,
 	}
 	count, patcher := 0, patcher{space: space}
 	for i, ours := range records {
-		if ours.Choices != nil { // it may only have chosen what the base has
-			if same, err := space.same(ctx, ours.Entry, bases[i]); err != nil {
-				return err
-			} else if same {
-				continue
-			}
+		if same, err := space.same(ctx, ours.Entry, bases[i]); err != nil {
+			return err
+		} else if same {
+			continue
 		}
 		op := branch.Modified
 		switch {
-		case bases[i] == nil && ours.Entry == nil:
-			continue
 		case bases[i] == nil:
 			op = branch.Added
 		case ours.Entry == nil:

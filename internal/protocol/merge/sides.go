@@ -105,7 +105,7 @@ func (m *Merger) replaced(ctx context.Context, before branch.Instant, revealed b
 	return records, err
 }
 
-// differing returns the source's version of each key whose contents are not those of the plan's base.
+// differing returns the source's version of each key that it does not share with the plan's base.
 func (m *Merger) differing(ctx context.Context, source branch.Instant, plan *branch.Merge, space Space) ([]index.Record, error) {
 	ahead, err := m.beyond(ctx, source, plan.Received, space)
 	if err != nil {
@@ -115,19 +115,7 @@ func (m *Merger) differing(ctx context.Context, source branch.Instant, plan *bra
 	if err != nil {
 		return nil, err
 	}
-	records, err := m.read(ctx, source, space, nearest(append(ahead, behind...)))
-	if err != nil {
-		return nil, err
-	}
-	bases, err := m.bases(ctx, plan, space, records)
-	var differing []index.Record
-	for i := 0; i < len(records) && err == nil; i++ {
-		var same bool
-		if same, err = space.same(ctx, records[i].Entry, bases[i]); !same {
-			differing = append(differing, records[i])
-		}
-	}
-	return differing, err
+	return m.read(ctx, source, space, nearest(append(ahead, behind...)))
 }
 
 // read returns an instant's version of each record's key.

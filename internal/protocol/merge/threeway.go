@@ -32,9 +32,20 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 	news, omitted := make([][]index.Record, len(m.Spaces)), make([]map[string]*index.Entry, len(m.Spaces))
 	buried := make([]map[string]*index.Entry, len(m.Spaces))
 	var mixed branch.Omission
+	var ignored []branch.Exclusion
 	for i, space := range m.Spaces {
 		if news[i], err = m.ours(ctx, plan, space); err != nil {
 			return report, nil, err
+		}
+		var left []index.Record
+		if news[i], left, err = m.splitIgnored(ctx, plan, space, news[i]); err != nil {
+			return report, nil, err
+		}
+		for _, record := range left {
+			ignored = append(ignored, branch.Exclusion{Store: space.store, Name: space.name(record.Key)})
+		}
+		if len(ignored) > maxNames {
+			ignored = []branch.Exclusion{{Store: space.store}}
 		}
 		mixed.Names = append(mixed.Names, m.mixedNames(ctx, plan, space, news[i])...)
 		if omitted[i], err = m.builtOnOmitted(ctx, plan, space, news[i]); err != nil {
@@ -58,7 +69,7 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 		spaces[i] = space.remembering()
 	}
 	threeWay := func(txn index.Txn) error {
-		report = manifest.Report{Counts: map[branch.Store]int{}, Omitted: branch.Omission{Names: omittedNames(plan), Mixed: &mixed, Overwritten: &branch.Omission{}}}
+		report = manifest.Report{Counts: map[branch.Store]int{}, Omitted: branch.Omission{Names: append(omittedNames(plan), ignored...), Mixed: &mixed, Overwritten: &branch.Omission{}}}
 		made := make([]map[string][]byte, len(m.Spaces))
 		for i, space := range spaces {
 			if space.id == index.Files && len(news[i]) > 0 {

@@ -67,7 +67,7 @@ func (t *timekeeper) worktreeOf(ctx context.Context, name string) (*worktree, er
 	}
 	t.worktrees[dir] = outer
 	w := &worktree{root: dir, outer: outer}
-	if w.gitDir, err = t.gitDirOf(ctx, dir); err != nil || w.gitDir == "" {
+	if w.gitDir, err = t.space.gitDirOf(ctx, t.txn, dir); err != nil || w.gitDir == "" {
 		return outer, err
 	}
 	if err := t.readIndexes(ctx, w); err != nil || w.merged.IndexFile == nil {
@@ -78,15 +78,15 @@ func (t *timekeeper) worktreeOf(ctx context.Context, name string) (*worktree, er
 }
 
 // gitDirOf returns the git directory of which a directory is the working tree, or "".
-func (t *timekeeper) gitDirOf(ctx context.Context, root string) (string, error) {
+func (s Space) gitDirOf(ctx context.Context, side index.Reader, root string) (string, error) {
 	name := filewire.Join(root, ".git")
-	entry := t.merged(tree.Key(name))
+	entry := side.Get(index.Files, tree.Key(name)).Entry
 	if isDir(entry) {
 		return name, nil
 	} else if !isRegular(entry) || entry.Size > maxGitLink {
 		return "", nil
 	}
-	contents, err := t.space.contents(ctx, entry)
+	contents, err := s.contents(ctx, entry)
 	link, isLink := strings.CutPrefix(strings.TrimSpace(string(contents)), "gitdir: ")
 	if err != nil || !isLink || strings.Contains(link, "\x00") {
 		return "", err
@@ -95,7 +95,7 @@ func (t *timekeeper) gitDirOf(ctx context.Context, root string) (string, error) 
 	}
 	// An absolute path begins with wherever the tree was mounted.
 	for rest, more := path.Clean(link)[1:], true; more; _, rest, more = strings.Cut(rest, "/") {
-		if t.merged(tree.Key(rest+"/index")) != nil {
+		if side.Get(index.Files, tree.Key(rest+"/index")).Entry != nil {
 			return rest, nil
 		}
 	}

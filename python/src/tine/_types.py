@@ -144,10 +144,13 @@ class Choice:
 
 @dataclass(frozen=True)
 class Exclusion:
-    """Leaves a table, a file or directory, or an object key prefix out of a merge."""
+    """Leaves a table, a file or directory, or an object key prefix out of a merge.
 
-    store: Literal["rows", "files", "objects"]
-    name: str
+    `Exclusion("gitignored")` leaves out the files that git ignores in the source.
+    """
+
+    store: Literal["rows", "files", "objects", "gitignored"]
+    name: str = ""
 
 
 @dataclass(frozen=True)

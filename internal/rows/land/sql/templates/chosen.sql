@@ -43,12 +43,6 @@ WHERE {{with $query.Keys}}{{$query.Landing.KeyOf "o"}} = ANY ({{texts .}}){{else
     {{- end}})
 {{- end}}
 
-{{/* Whether row o of a diff is a choice of what the base has. */}}
-{{define "chooses the base"}}
-CASE WHEN tine_before::text = ({{template "our row" .}})::text
-    THEN EXISTS (SELECT FROM ({{template "our stamp" .}}) s WHERE s.tine_choices IS NOT NULL) ELSE false END
-{{- end}}
-
 {{/* The rows of ours that have a mark. */}}
 {{define "marked rows"}}
 SELECT o.*, mark.origin_branch AS tine_mark_branch, mark.origin_from AS tine_mark_from, mark.choices AS tine_choices, mark.kept AS tine_kept

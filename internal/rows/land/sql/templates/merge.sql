@@ -93,12 +93,18 @@ UNION ALL
 SELECT tine_key, -1 {{range .Theirs.Columns}}, t.{{.Field}}{{end}} FROM n o, LATERAL ({{template "their row" .}}) t WHERE tine_existed
 {{- end}}{{end}}
 
+{{/* Whether row o was only saved again. JSON alone would take a null in it for a NULL. */}}
+{{define "is as at the base"}}
+CASE WHEN tine_before::text = ({{template "our row" .}})::text
+    THEN (SELECT {{digest (columns .Base.Table) "b"}} FROM ({{template "row by key" .Base.KeyedAs .Theirs.Table}}) b) = {{digest .Shared "o"}} ELSE false END
+{{- end}}
+
 {{define "diff"}}
 SELECT {{.KeyOf "o"}}, tine_before, {{template "our row" .}}, tine_count FROM (
     SELECT *, count(*) OVER () AS tine_count
     FROM (SELECT *, {{template "base row" .}} AS tine_before FROM ({{template "ours" .}}) o OFFSET 0) o
     WHERE (NOT tine_deleted OR tine_before IS NOT NULL)
-    {{- if .MayOfferChoices}} AND NOT {{template "chooses the base" .}}{{end}}
+    {{- if .HasBase}} AND NOT {{template "is as at the base" .}}{{end}}
     ORDER BY {{range .Theirs.KeyColumns}}{{.Field}}, {{end}} tine_deleted DESC LIMIT $1
 ) o
 {{end}}
