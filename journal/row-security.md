@@ -39,7 +39,8 @@ Fifty-five routes were run on main and in a fork, and compared: defaults, checks
 - A fork could make a bound role's function `SECURITY DEFINER`, as a migration's `CREATE OR REPLACE` does, and it then saw every row. Only owners of definers had been recorded. So had only those of tables that
   already had a cascade. Now every function's and table's is.
 - The functions in a cursor's query run as whoever fetches. A bound definer is now refused a cursor that its own body does not open.
-- A definer may use its caller's temporary relation, which PostgreSQL would deny it for want of a grant. That is left: a fork checks no privileges, and the caller sees those rows anyway.
+- A definer may use its caller's temporary relation, which PostgreSQL would deny it for want of a grant. A fork checks no privileges, so a plain table is allowed.
+  But a temporary view, trigger or default was translated for whoever defined it, and would serve the definer unfiltered. The copy's entry check now refuses any that its own body did not make.
 
 Cuts of 0.5.0 do not say which partitions have row security. Taking all of them to have it would have refused views and definers wherever a table is partitioned. Giving old cuts a new object would have changed their
 generations' names. So the upgrade records the partitions that it finds, in an object that a catalog has only if its cut does not. Row security that main turned off before the upgrade is beyond knowing.

@@ -68,11 +68,15 @@ func (p *Pass) castToNames(statement *pg.Node) {
 	if slices.ContainsFunc(p.Bound.Unwritten, func(to *bind.Type) bool { return Of(to) != "" || Holds(to) }) {
 		panic(errHiddenAlias)
 	}
+	if slices.ContainsFunc(p.Bound.Printed, func(from *bind.Type) bool { return Of(from) != "" }) {
+		panic(sqlstate.Hinted(syntax.Unsupported("storing a regclass or the like as text, with no cast of its own,"), "Select each such value by itself, and cast it."))
+	}
 	type conversion struct {
 		value *pg.Node
 		to    *bind.Type
 	}
 	var found []conversion
+	var printed []*pg.Node // by an assignment, where only a cast that is written gets spelled
 	syntax.Inspect(statement, func(n *pg.Node) bool {
 		known, call := p.Bound.Of(n), n.GetFuncCall()
 		if cast := n.GetTypeCast(); cast != nil && spelledType(cast.TypeName) == "" { // to a domain or a row
@@ -91,10 +95,16 @@ func (p *Pass) castToNames(statement *pg.Node) {
 			panic(errHiddenAlias)
 		}
 		found = append(found, conversion{n, known.Wanted})
+		if Of(known.Type) != "" && known.Wanted.IsText() {
+			printed = append(printed, n)
+		}
 		return !p.Builtin(call.GetFuncname(), syntax.SequenceFunctions...)
 	})
 	for _, c := range found {
 		p.convert(c.value, c.to)
+	}
+	for _, value := range printed {
+		value.Node = syntax.Expression("$1::pg_catalog.text", &pg.Node{Node: value.Node}).Node
 	}
 }
 

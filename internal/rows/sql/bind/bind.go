@@ -41,6 +41,7 @@ type Expression struct {
 	From     string
 	Variable bool
 	Outer    bool // it is surely a column of an enclosing query
+	Whole    bool // it is surely the whole row of that item
 	// Field says what x.f is, on a column reference. For a chain of fields and subscripts there is one for each.
 	Field []Field
 	// Joined is set on a join, and has the types of each pair of columns that it compares by their name.
@@ -85,6 +86,8 @@ type Result struct {
 	Named, Implied []*Function
 	// Unwritten are the types to which a whole column of a query is converted, with no expression to hold a cast.
 	Unwritten []*Type
+	// Printed are the types from which such a column is converted to text.
+	Printed []*Type
 	// Blind is set if such a column may be converted to the type of another, and neither is known.
 	Blind bool
 

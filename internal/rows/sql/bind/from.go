@@ -126,10 +126,11 @@ func (b *binder) column(c *pg.ColumnRef, e *Expression, in *level) Value {
 		return it.row.Fields[0].Value
 	}
 	e.From = it.name
-	return b.wholeRow(it)
+	return b.wholeRow(it, e)
 }
 
-func (b *binder) wholeRow(it *item) Value {
+func (b *binder) wholeRow(it *item, e *Expression) Value {
+	e.Whole = true
 	row := it.row
 	if row.Type == nil && row.Fields != nil {
 		row.Type = b.core("record").Type
@@ -176,7 +177,7 @@ func (b *binder) qualifiedColumn(parts []string, e *Expression, in *level) Value
 	}
 	e.From, e.Outer = it.name, !slices.Contains(in.items, it)
 	if name == "" {
-		return b.wholeRow(it)
+		return b.wholeRow(it, e)
 	}
 	var v Value
 	v, e.Field[0] = b.columnOf(it, name)

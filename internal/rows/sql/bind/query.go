@@ -125,6 +125,9 @@ func (b *binder) convertColumn(from Value, to *Type) {
 	if to != nil && from.Type != to && !from.Null {
 		b.result.Unwritten = append(b.result.Unwritten, to)
 	}
+	if to.IsText() && from.Type != to {
+		b.result.Printed = append(b.result.Printed, from.Type)
+	}
 	if to != nil && from.Type != nil {
 		b.result.Implied = union(b.result.Implied, b.castsOf(from, to)...)
 	}

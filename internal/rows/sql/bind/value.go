@@ -34,6 +34,9 @@ func (t *Type) Array() *Type {
 	return t.array
 }
 
+// IsText reports whether any value can be assigned to t, by being printed.
+func (t *Type) IsText() bool { return t != nil && t.Category == "S" }
+
 // Is reports whether t is PostgreSQL's own type of one of these names.
 func (t *Type) Is(names ...string) bool {
 	return t != nil && t.Schema == "pg_catalog" && slices.Contains(names, t.Name.Name)

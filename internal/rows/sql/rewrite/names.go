@@ -107,7 +107,7 @@ func (t *Translation) typeName(n *pg.TypeName) {
 	switch relation := t.Find(name); {
 	case relation.Table != nil:
 		real = t.builder.Rows(relation.Table)
-	case relation.View != nil && relation.View.Kind == "v":
+	case relation.View != nil && (relation.View.Kind == "v" || relation.View.Rows != nil):
 		defer t.builder.Under(views.Lookup{})() // a routine's signature and its caller must name the same type
 		real = t.view(relation.View)
 	default:

@@ -158,6 +158,9 @@ type temporaryNeeds struct {
 	Read    []string   `json:"read,omitempty"`
 	Written []string   `json:"written,omitempty"`
 	Emptied []string   `json:"emptied,omitempty"`
+	// Bound is set for code that runs as an owner whom row security binds. Of the views and triggers, it may use only those that it has Made.
+	Bound bool     `json:"bound,omitempty"`
+	Made  []string `json:"made,omitempty"`
 }
 
 func (s *sought) usesTemporary() bool { return len(s.read)+len(s.written)+len(s.emptied) > 0 }
@@ -176,7 +179,7 @@ type hideable struct {
 func (t *Translation) needsOfTemporary(temporary []string) (needs, quick string) {
 	s := t.sought
 	all, absent := s.uses(), []string{}
-	all.Login = t.User
+	all.Login, all.Bound, all.Made = t.User, t.RunsAsOther(), s.made
 	for _, m := range t.meanings(s, t.Path) {
 		if m.hides && len(m.Found) > 0 {
 			all.Names = append(all.Names, hideable{m.Name, m.Found[0], m.hidden(t.Path, temporary)})

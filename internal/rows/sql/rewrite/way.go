@@ -118,6 +118,7 @@ func (t *Translation) prepare(statement *pg.Node) {
 	t.result.fieldCalls, t.openFields = append(t.result.fieldCalls, settled.Calls...), append(t.openFields, settled.Open...)
 	t.ties.session = t.ties.session || len(settled.Open) > 0 && !t.Routine // the next run looks again
 	t.placed = place.Find(statement, &t.Statement)
+	in.TypeMergedRows(statement)
 	in.TypeWrittenRows(statement)
 	if t.spells() {
 		t.objects.Cast(statement)

@@ -36,6 +36,14 @@ BEGIN
     RETURN true;
 END $$;
 
+-- Whether a temporary relation's query, triggers, defaults or checks use generated objects, which were made for the role that defined it.
+CREATE OR REPLACE FUNCTION tine_run.holds_translation(relation oid) RETURNS bool
+LANGUAGE sql STABLE RETURN EXISTS (
+    SELECT FROM pg_depend part JOIN pg_depend used USING (classid, objid)
+    WHERE (part.refclassid, part.refobjid) = ('pg_class'::regclass, relation) AND part.deptype IN ('a', 'i')
+      AND (starts_with((pg_identify_object(used.refclassid, used.refobjid, 0)).schema, 'tine_g_')
+           OR used.refclassid = 'pg_proc'::regclass AND used.refobjid IN (SELECT oid FROM pg_proc WHERE oid = used.refobjid AND pronamespace = pg_my_temp_schema())));
+
 -- Fails unless temporary relations hide just the names that they did, and those that will be used may be.
 -- outdated are the relations whose view or trigger was made for an earlier schema. They come first among the translations, even as jsonb prints those.
 CREATE OR REPLACE FUNCTION tine_run.same_temporary(needs jsonb,
@@ -46,7 +54,6 @@ DECLARE
     n record;
     written regclass[];
     emptied regclass[];
-    stale name;
 BEGIN
     FOR n IN SELECT * FROM jsonb_to_recordset(needs -> 'names') AS given (name text, home text, hidden bool) LOOP
         IF coalesce(n.hidden, false) <> (to_regclass('pg_temp.' || quote_ident(n.name)) IS NOT NULL
@@ -55,8 +62,8 @@ BEGIN
                 HINT = 'Give the name its schema. Or, before that table comes or goes, run SET CONSTRAINTS ALL IMMEDIATE; or afterwards, make a temporary view or trigger again.';
         END IF;
     END LOOP;
-    IF outdated IS NOT NULL THEN -- a view passes a use on to what it reads, and a table a write to its partitions and referrers
-        WITH RECURSIVE used (id, writes) AS (
+    IF outdated IS NOT NULL OR needs ? 'bound' THEN -- a view passes a use on to what it reads, and a table a write to its partitions and referrers
+        FOR n IN WITH RECURSIVE used (id, writes) AS (
             SELECT to_regclass('pg_temp.' || quote_ident(name))::oid, how <> 'read'
             FROM unnest('{read,written,emptied}'::text[]) how, jsonb_array_elements_text(needs -> how) name
             UNION
@@ -65,12 +72,15 @@ BEGIN
                 UNION SELECT inhrelid FROM pg_inherits WHERE inhparent = id
                 UNION SELECT inhparent FROM pg_inherits WHERE inhrelid = id
                 UNION SELECT conrelid FROM pg_constraint WHERE confrelid = id AND (confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd'))) below (next))
-        SELECT relname INTO stale FROM used JOIN pg_class c ON c.oid = id
-        WHERE relnamespace = pg_my_temp_schema() AND outdated ? relname::text AND (writes OR relkind = 'v');
-        IF FOUND THEN
-            RAISE 'using a temporary view or trigger of % after the schema has changed under it is not supported in a branch', stale
-            USING ERRCODE = 'TN004', HINT = 'Create it again.';
-        END IF;
+        SELECT id, relname::text FROM used JOIN pg_class c ON c.oid = id WHERE relnamespace = pg_my_temp_schema() AND (writes OR relkind = 'v') LOOP
+            IF outdated ? n.relname THEN
+                RAISE 'using a temporary view or trigger of % after the schema has changed under it is not supported in a branch', n.relname
+                USING ERRCODE = 'TN004', HINT = 'Create it again.';
+            ELSIF needs ? 'bound' AND (needs -> 'made' ? n.relname) IS NOT TRUE AND tine_run.holds_translation(n.id) THEN
+                RAISE 'using temporary relation %, which other code has defined, as an owner who may be bound by row security, is not supported in a branch', n.relname
+                USING ERRCODE = 'TN004', HINT = 'Create the view or trigger in the function that uses it, or pass the rows in a plain temporary table.';
+            END IF;
+        END LOOP;
     END IF;
     IF NOT needs ?| '{written,emptied}' OR NOT EXISTS (
         SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = 'tine_run.prepared_unchanged'::regproc) THEN

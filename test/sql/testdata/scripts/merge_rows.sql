@@ -62,6 +62,18 @@ MERGE INTO seats USING wanted s ON s.id = seats.id WHEN MATCHED THEN UPDATE SET 
 WHEN NOT MATCHED BY SOURCE AND id = 4 THEN UPDATE SET note = note || '!' RETURNING s::text, to_json(s), seats.note;
 MERGE INTO seats USING wanted s ON s.id = seats.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED BY SOURCE THEN UPDATE SET note = s.note;
 MERGE INTO seats USING wanted s ON s.id = seats.id WHEN NOT MATCHED BY SOURCE AND id = 4 THEN UPDATE SET note = NULL WHEN NOT MATCHED BY SOURCE AND id = 41 THEN DELETE;
+-- Whole rows have their tables' types, whichever way the statement goes.
+MERGE INTO seats USING wanted s ON s.id = seats.id WHEN MATCHED THEN UPDATE SET note = concat(pg_typeof(s), pg_typeof(seats))
+WHEN NOT MATCHED BY SOURCE AND id = 4 THEN UPDATE SET note = 'left' RETURNING s, s IS NULL, pg_typeof(s)::text, pg_typeof(s.*)::text, pg_typeof(seats)::text, seats.note;
+MERGE INTO drawn USING wanted s (n) ON false WHEN NOT MATCHED THEN INSERT (name) VALUES (pg_typeof(s)) RETURNING to_json(s), pg_typeof(s)::text, pg_typeof(drawn)::text, name;
+MERGE INTO drawn USING json_populate_record(NULL::wanted, '{"note": "c"}') s ON note = name WHEN MATCHED THEN UPDATE SET name = 'c' RETURNING s, pg_typeof(s)::text;
+MERGE INTO drawn USING nested ON nested.id = 3 AND name = 'c' WHEN MATCHED THEN UPDATE SET name = 'c' RETURNING nested, pg_typeof(nested)::text;
+MERGE INTO drawn USING (TABLE wanted) s ON name = 'c' WHEN MATCHED THEN UPDATE SET name = 'c' RETURNING s, pg_typeof(s)::text;
+CREATE MATERIALIZED VIEW frozen AS TABLE wanted;
+MERGE INTO drawn USING frozen s ON name = 'c' WHEN MATCHED THEN UPDATE SET name = 'c' RETURNING s, pg_typeof(s)::text;
+CREATE TEMP TABLE staged AS SELECT 1 AS n, 'c' AS word;
+MERGE INTO drawn USING staged s ON word = name WHEN MATCHED THEN UPDATE SET name = 'c' RETURNING s, pg_typeof(s)::text, pg_typeof(s.*)::text;
+MERGE INTO drawn USING staged n ON word = name WHEN MATCHED THEN UPDATE SET name = 'c' RETURNING n, pg_typeof(n)::text;
 -- A table of the branch's own.
 CREATE TABLE own (id int PRIMARY KEY, place int UNIQUE);
 INSERT INTO own VALUES (1, 1), (2, 2);

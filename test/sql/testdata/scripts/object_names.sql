@@ -48,3 +48,14 @@ CREATE TABLE twice (a int CONSTRAINT first UNIQUE, b int);
 ALTER TABLE twice ADD PRIMARY KEY (b);
 ALTER TABLE twice ADD c int;
 INSERT INTO twice VALUES (1, 1), (1, 1);
+-- An assignment to text prints a name, as a cast does.
+CREATE TABLE printed (id int PRIMARY KEY, name text, short varchar(20));
+INSERT INTO printed VALUES (1, 'printed'::regclass, pg_typeof(NULL::printed)), (0, 'twice'::regclass, NULL);
+INSERT INTO printed VALUES (2, 'printed'::regtype, ARRAY['twice'::regclass]);
+INSERT INTO printed SELECT 3, tableoid::regclass FROM printed WHERE id = 1;
+UPDATE printed SET short = to_regclass('twice') WHERE id = 3;
+MERGE INTO printed USING (SELECT) s ON false WHEN NOT MATCHED THEN INSERT VALUES (4, 'twice'::regclass);
+INSERT INTO printed VALUES (4) ON CONFLICT (id) DO UPDATE SET short = 'printed'::regclass;
+DO $$ DECLARE word text; r regclass := 'twice'; BEGIN word := r; INSERT INTO printed VALUES (5, word, r); END $$;
+INSERT INTO printed SELECT * FROM (SELECT 6, 'twice'::regclass) s /* @refused */;
+SELECT * FROM printed ORDER BY id;

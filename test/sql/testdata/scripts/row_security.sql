@@ -66,6 +66,13 @@ CREATE TRIGGER fires AFTER INSERT ON folders EXECUTE FUNCTION shop_fires();
 CREATE FUNCTION shop_counts() RETURNS bigint LANGUAGE sql RETURN count_notes();
 CREATE FUNCTION shop_fetches(c refcursor, OUT n bigint) LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN FETCH c INTO n; END $$;
 CREATE FUNCTION shop_opens(OUT n int) LANGUAGE plpgsql SECURITY DEFINER AS $$ DECLARE c refcursor; BEGIN OPEN c FOR SELECT 1; FETCH c INTO n; END $$;
+CREATE FUNCTION shop_borrows() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN RETURN (SELECT count(*) FROM lent); END $$;
+CREATE FUNCTION shop_makes(OUT n bigint) LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+    CREATE TEMP VIEW made AS TABLE folders;
+    n := (SELECT count(*) FROM made);
+    DROP VIEW made;
+END $$;
 CREATE TABLE boxes (id int PRIMARY KEY);
 CREATE TABLE cards (id int PRIMARY KEY, box int);
 INSERT INTO boxes VALUES (1);
@@ -79,7 +86,7 @@ DECLARE
 BEGIN
     FOREACH each IN ARRAY '{VIEW shops, VIEW invokers, VIEW above_invokers, VIEW above_deputys, VIEW counted, VIEW all_sales, VIEW early_sales, TABLE kept, TABLE kept_count,
         TABLE kept_deputys, FUNCTION shop_deletes, FUNCTION shop_does, FUNCTION shop_runs, FUNCTION shop_fires,
-        FUNCTION shop_counts, FUNCTION shop_fetches, FUNCTION shop_opens, TABLE cards}'::text[] LOOP
+        FUNCTION shop_counts, FUNCTION shop_fetches, FUNCTION shop_opens, FUNCTION shop_borrows, FUNCTION shop_makes, TABLE cards}'::text[] LOOP
         EXECUTE format('ALTER %s OWNER TO rls_shop', each);
     END LOOP;
 END $$;
@@ -117,7 +124,17 @@ SELECT shop_runs('DO $$ BEGIN DELETE FROM notes WHERE id = 2; END $$') /* @refus
 SELECT shop_runs('CREATE TABLE taken AS TABLE notes') /* @refused */;
 CREATE TEMP VIEW lent WITH (security_invoker) AS TABLE notes;
 GRANT SELECT ON lent TO PUBLIC /* @refused */;
-DROP VIEW lent;
+CREATE TEMP VIEW above_lent AS TABLE lent;
+CREATE TEMP TABLE tallies (n bigint DEFAULT count_notes());
+CREATE TEMP TABLE watched (n int);
+CREATE TRIGGER counts BEFORE INSERT ON watched FOR EACH ROW EXECUTE FUNCTION note_count();
+SELECT shop_borrows() /* @refused */;
+SELECT shop_runs('TABLE above_lent') /* @refused */;
+SELECT shop_runs('INSERT INTO tallies DEFAULT VALUES') /* @refused */;
+SELECT shop_runs('INSERT INTO watched VALUES (1)') /* @refused */;
+SELECT caller_runs('TABLE above_lent'), caller_runs('INSERT INTO watched VALUES (1)'), shop_makes();
+DROP VIEW above_lent, lent;
+DROP TABLE tallies, watched;
 INSERT INTO folders VALUES (3) /* @refused */;
 DELETE FROM folders WHERE id = 1 /* @refused */;
 DECLARE counting CURSOR WITH HOLD FOR SELECT count_notes();
