@@ -13,8 +13,18 @@ type Loss struct {
 // LossKind says what was lost.
 type LossKind string
 
-// LostLocalMount is the files that a local mount had not sent when its branch was taken from it.
-const LostLocalMount LossKind = "local_mount"
+const (
+	// LostLocalMount is the files that a local mount had not sent when its branch was taken from it.
+	LostLocalMount LossKind = "local_mount"
+	// SilentLocalMount is those that one has not sent, and still could. It lasts until the mount answers or is released,
+	// and nothing inherits it, since no fork or merge of the branch can be made meanwhile.
+	SilentLocalMount LossKind = "silent_local_mount"
+)
+
+// NewLoss returns one that has just been found.
+func NewLoss(kind LossKind, detail string) *Loss {
+	return &Loss{Kind: kind, Detail: detail, At: time.Now().UTC().Truncate(time.Second)}
+}
 
 // ErrIncomplete refuses to pass on the state of a branch that has a Loss. Nothing was changed.
 var ErrIncomplete = &Error{"incomplete", "the branch may have lost writes"}

@@ -15,6 +15,8 @@ import (
 type bells struct {
 	mu      sync.Mutex
 	waiting map[branch.ID]*bell
+
+	attended sync.Map // of branch.ID; see Attendance
 }
 
 type bell struct {
@@ -65,11 +67,16 @@ type awaitRequest struct {
 	Key    string
 	After  branch.Version
 	For    time.Duration
+
+	Attends bool
 }
 
 var awaitKey = onLeader("await-key", func(r *replica, ctx context.Context, req *awaitRequest) (*struct{}, error) {
 	rung, leave := r.index.bells.listen(req.Branch)
 	defer leave()
+	if req.Attends {
+		r.index.bells.attended.Store(req.Branch, nil)
+	}
 	now := r.applied()
 	v, _ := now.Get(req.Branch, req.Key, shard.Latest)
 	now.Close()
@@ -85,7 +92,7 @@ var awaitKey = onLeader("await-key", func(r *replica, ctx context.Context, req *
 
 // Await returns once the branch has written a key after a version and rung, or after limit. It may return sooner.
 func (x *Index) Await(ctx context.Context, view *branch.View, space Space, key string, after branch.Version, limit time.Duration) error {
-	_, err := awaitKey.call(ctx, x, view.Shard, &awaitRequest{view.Branch, keyOf(space, key), after, limit})
+	_, err := awaitKey.call(ctx, x, view.Shard, &awaitRequest{Branch: view.Branch, Key: keyOf(space, key), After: after, For: limit})
 	return err
 }
 

@@ -44,7 +44,8 @@ type Branch struct {
 	Database *branch.Database  `cbor:"15,keyasint,omitempty"`
 	Maker    TokenID           `cbor:"30,keyasint,omitempty"` // the token that forked it, if not the admin's
 
-	Losses []branch.Loss `cbor:"70,keyasint,omitempty"` // that its user has not accepted; see loss.go
+	Losses  []branch.Loss `cbor:"70,keyasint,omitempty"` // that its user has not accepted; see loss.go
+	Silence *branch.Loss  `cbor:"71,keyasint,omitempty"` // one that may yet be made good
 
 	LastMerge branch.MergeID `cbor:"16,keyasint,omitempty"` // the latest in its log
 	Borrows   []branch.ID    `cbor:"17,keyasint,omitempty"` // see borrow.go

@@ -114,6 +114,7 @@ type Command struct {
 
 	Lose       *Lose    `cbor:"70,keyasint,omitempty"`
 	AcceptLoss []string `cbor:"71,keyasint,omitempty"`
+	Silence    *Silence `cbor:"72,keyasint,omitempty"`
 
 	CreateToken *Token `cbor:"31,keyasint,omitempty"`
 	RevokeToken string `cbor:"32,keyasint,omitempty"` // its name or its secret
@@ -165,6 +166,8 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 		return s.renew(w, c.Renew)
 	case c.Lose != nil:
 		return s.lose(w, c.Lose)
+	case c.Silence != nil:
+		s.noteSilence(w, c.Silence)
 	case c.AcceptLoss != nil:
 		return s.acceptLoss(w, c.AcceptLoss)
 	case c.Discard != nil:

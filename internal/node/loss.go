@@ -26,7 +26,7 @@ func (d directory) MarkLoss(ctx context.Context, id branch.ID, kind branch.LossK
 // incomplete returns the oldest of the live branches in the caller's reach that have losses.
 func incomplete(ctx context.Context, s *manifest.State) (branches []api.Branch) {
 	for b := range s.Live(0) {
-		if b.Losses != nil && len(branches) < api.MaxIncomplete && mayReach(ctx, s, b.ID) == nil {
+		if b.Doubts() != nil && len(branches) < api.MaxIncomplete && mayReach(ctx, s, b.ID) == nil {
 			branches = append(branches, describe(s, b, s.Branch(b.Parent).Name))
 		}
 	}

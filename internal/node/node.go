@@ -18,6 +18,7 @@ import (
 	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/files/owner"
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/manifest"
@@ -228,6 +229,7 @@ func (n *node) startProtocols(ctx context.Context) {
 	var duties sync.WaitGroup
 	ctx, endDuties := context.WithCancel(ctx)
 	duties.Go(func() { n.keepPlain(ctx, endDuties) })
+	duties.Go(func() { (&owner.Roll{Index: n.index, Manifest: n.manifest}).Run(ctx) })
 	for _, duty := range []func(context.Context){n.manifest.KeepTime, n.merger.Recover, n.reclaimer.Run, n.router.Usher, n.trimViews, n.keepRoom, n.rows.Reserve} {
 		duties.Go(func() { duty(ctx) })
 	}

@@ -134,7 +134,7 @@ func (n *node) credentials(s *manifest.State, id branch.ID) api.Credentials {
 func describe(s *manifest.State, b manifest.Branch, parent string) api.Branch {
 	described := api.Branch{
 		Name: b.Name, ID: uint64(b.ID), Parent: parent, ParentID: uint64(b.Parent), Depth: int(b.Depth),
-		Snapshot: b.ReadOnly, Created: time.UnixMilli(b.Created).UTC(), Labels: b.Labels, Host: s.Host(b.Host).Name, Losses: b.Losses,
+		Snapshot: b.ReadOnly, Created: time.UnixMilli(b.Created).UTC(), Labels: b.Labels, Host: s.Host(b.Host).Name, Losses: b.Doubts(),
 	}
 	if b.Expires != 0 {
 		described.Expires = time.UnixMilli(b.Expires).UTC()

@@ -3,6 +3,7 @@ package files
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -80,4 +81,38 @@ func TestABranchThatIsTakenOnlyIfItsMountIsDeadIsMarkedToo(t *testing.T) {
 	_, err := filesOf(b).ReleaseIfSilent(t.Context())
 	require.NoError(t, err)
 	require.Len(t, lossesOf(t, b.Name), 1)
+}
+
+func TestABranchIsMarkedWhileItsMountIsSilent(t *testing.T) {
+	t.Parallel()
+	paused, dead, idle := fork(t, "main"), fork(t, "main"), fork(t, "main")
+	pausedDir, pausedMount := ownedAlone(t, paused)
+	deadDir, deadMount := ownedAlone(t, dead)
+	for _, dir := range []string{owned(t, idle), pausedDir, deadDir} {
+		sh(t, dir, "echo unsent > unsent")
+	}
+	require.NoError(t, syscall.Kill(pausedMount.PID(), syscall.SIGSTOP))
+	deadMount.Stop(syscall.SIGKILL, 0)
+
+	kinds := func(b client.Branch) (kinds string) {
+		for _, loss := range lossesOf(t, b.Name) {
+			kinds += string(loss.Kind)
+		}
+		return kinds
+	}
+	const silent = "silent_local_mount"
+	require.Eventually(t, func() bool { return kinds(paused) == silent && kinds(dead) == silent }, time.Minute, 100*time.Millisecond)
+	require.Empty(t, kinds(idle))
+	require.Regexp(t, `(?m)^`+dead.Name+` +branch,incomplete `, shared.Tine(t, "list"))
+	require.Regexp(t, `(?m)^`+dead.Name+` +the local mount .* silent`, shared.Tine(t, "status"))
+	require.ErrorIs(t, shared.Client.AcceptLoss(t.Context(), api.AcceptLossRequest{Branches: []string{dead.Name}}), client.ErrOwned)
+
+	shared.Tine(t, "release", dead.Name)
+	require.Equal(t, "local_mount", kinds(dead))
+
+	require.NoError(t, syscall.Kill(pausedMount.PID(), syscall.SIGCONT))
+	child := fork(t, paused.Name)
+	require.Empty(t, child.Losses)
+	require.Equal(t, "unsent\n", committed(t, child, "unsent"))
+	require.Eventually(t, func() bool { return kinds(paused) == "" }, time.Minute, 100*time.Millisecond)
 }

@@ -209,7 +209,7 @@ func (d desk) holding(ctx context.Context, cut func() (branch.Version, error)) e
 
 // Attend returns the desk to its owner, having waited a while for it to change.
 func Attend(ctx context.Context, ix *index.Index, view *branch.View, request *filewire.AttendRequest) (*filewire.Desk, error) {
-	if err := ix.Await(ctx, view, index.Claims, deskKey, request.Seen, filewire.AttendWait); err != nil {
+	if err := ix.Attend(ctx, view, index.Claims, deskKey, request.Seen, filewire.AttendWait); err != nil {
 		return nil, err
 	}
 	now, err := desk{ix, view}.read(ctx)
