@@ -101,6 +101,7 @@ Each page is one decision: the problem, the options that were tried and their nu
 - [What a mount costs a rollout](mount-cpu.md)
 - [One descriptor for a mount](mount-descriptors.md)
 - [Local mounts](local-mounts.md)
+- [What one tool call costs, and where it sees the tree](a-turn.md)
 - [The first `git status`](scouts.md)
 - [What the kernel does not let a mount do](limits-of-fuse.md)
 - [A branch in a container](sandbox-doors.md)

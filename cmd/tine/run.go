@@ -21,7 +21,7 @@ import (
 func init() {
 	var flags mount.Request
 	var command []string
-	var cwd string
+	var cwd, at string
 	cmd := &cobra.Command{
 		Use:     "run BRANCH -- COMMAND...",
 		Short:   "Run a command in a branch's tree, with its environment and no admin token",
@@ -42,24 +42,22 @@ func init() {
 			if err != nil {
 				return err
 			}
-			dir, err := os.MkdirTemp("", "tine-run-")
+			program, err := os.Executable()
 			if err != nil {
 				return err
 			}
-			defer os.Remove(dir)
-			request := mountOf(flags, b, dir)
-			request.Temporary = true
-			mounted, err := mountShared(cmd, request)
+			environ = append(client.WithoutAdmin(os.Environ()), environ...)
+			visit, err := mount.Enter(cmd.Context(), program, client.WithoutAdmin(os.Environ()), mountOf(flags, b, ""))
 			if err != nil {
 				return err
 			}
-			defer mounted.Close()
-			ended := runIn(append(client.WithoutAdmin(os.Environ()), environ...), mounted.Dir, cwd, command)
-			return cmp.Or(mounted.Finish(), ended)
+			ended := runAt(place{program, visit.Dir, visit.Device, at}, b, environ, cwd, command)
+			return cmp.Or(visit.Leave(), ended)
 		},
 	}
 	doorsFlag(cmd)
 	mountFlags(cmd, &flags)
+	placeFlag(cmd, &at)
 	cmd.Flags().StringVar(&cwd, "cwd", "", "where to start, from the tree's root; for the Python client")
 	cmd.Flags().Lookup("cwd").Hidden = true
 	cmd.Flags().SetInterspersed(false)
@@ -80,6 +78,10 @@ func splitCommand(cmd *cobra.Command, args []string, few int) (command []string,
 
 // runIn ends as the command does, with a shell's statuses for one that is killed or cannot be run.
 func runIn(environ []string, dir, cwd string, args []string) error {
+	return runWith(syscall.SysProcAttr{}, environ, dir, cwd, args)
+}
+
+func runWith(attributes syscall.SysProcAttr, environ []string, dir, cwd string, args []string) error {
 	if cwd != "" {
 		// Not filepath.Join, which would take ".." before the link that it follows.
 		var err error
@@ -93,7 +95,7 @@ func runIn(environ []string, dir, cwd string, args []string) error {
 	command.Dir, command.Env = dir, append(environ, "PWD="+dir)
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
 	// The kernel's idea of the parent is the thread that forked.
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	attributes.Pdeathsig, command.SysProcAttr = syscall.SIGKILL, &attributes
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 

@@ -1,8 +1,6 @@
 package files
 
 import (
-	"bufio"
-	"errors"
 	"os"
 	"strings"
 	"syscall"
@@ -14,38 +12,6 @@ import (
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/test/cluster"
 )
-
-func TestRun(t *testing.T) {
-	b := fork(t, "main")
-	run := func(stdin string, args ...string) cluster.Result {
-		cmd := shared.Command(t, append([]string{"run", b.Name, "--"}, args...)...)
-		cmd.Stdin = strings.NewReader(stdin)
-		return cluster.Run(t, cmd)
-	}
-	const script = "#!/bin/sh\necho \"$PGUSER ${TINE_TOKEN-none} [$1] [$2]\"; echo problem >&2; exit 7\n"
-	require.Equal(t, cluster.Result{}, run(script, "sh", "-c", "cat > s; chmod +x s"))
-	require.Equal(t, script, committed(t, b, "s"))
-	require.Equal(t, cluster.Result{Stdout: b.Credentials.User + " none [] [--json]\n", Stderr: "problem\n", Status: 7}, run("", "./s", "", "--json"))
-	require.Equal(t, 127, run("", "no-such-program").Status)
-	require.Equal(t, 128+9, run("", "sh", "-c", "kill -9 $$").Status)
-	require.NoDirExists(t, strings.TrimSpace(run("", "pwd").Stdout))
-}
-
-func TestRunPassesOnSignalsAndLeavesNothing(t *testing.T) {
-	for signal, status := range map[syscall.Signal]int{syscall.SIGTERM: 128 + 15, syscall.SIGKILL: -1} {
-		cmd := shared.Command(t, "run", fork(t, "main").Name, "--", "sh", "-c", "pwd; exec sleep 600")
-		out, err := cmd.StdoutPipe()
-		require.NoError(t, errors.Join(err, cmd.Start()))
-		dir, err := bufio.NewReader(out).ReadString('\n')
-		require.NoError(t, errors.Join(err, cmd.Process.Signal(signal)))
-		require.Error(t, cmd.Wait())
-		require.Equal(t, status, cmd.ProcessState.ExitCode())
-		require.Eventually(t, func() bool {
-			_, err := os.Stat(strings.TrimSpace(dir))
-			return os.IsNotExist(err)
-		}, patience, 10*time.Millisecond)
-	}
-}
 
 func TestMountCommand(t *testing.T) {
 	b, dir := fork(t, "main"), t.TempDir()+"/new, odd"

@@ -191,9 +191,10 @@ func TestLocalMountKeepsOtherWritersOut(t *testing.T) {
 	require.ErrorIs(t, os.Mkdir(mounted(t, b)+"/d", 0o755), syscall.EBUSY)
 	_, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: source.Name})
 	require.ErrorIs(t, err, client.ErrOwned)
-	second := cluster.Run(t, shared.Command(t, "run", "--local", b.Name, "--", "true"))
+	second := cluster.Run(t, shared.Command(t, "run", "--local", "--owner", "7", b.Name, "--", "true")) // which cannot join it
 	require.Equal(t, 1, second.Status)
 	require.Contains(t, second.Stderr, dir)
+	require.Contains(t, cluster.Run(t, shared.Command(t, "mount", "--local", b.Name, t.TempDir())).Stderr, dir)
 	require.Contains(t, cluster.Run(t, shared.Command(t, "run", "--local", "main", "--", "true")).Stderr, "fork it first")
 
 	shared.Tine(t, "unmount", dir)

@@ -32,7 +32,7 @@ func TestAPanicEndsOnlyItsMount(t *testing.T) {
 		require.Equal(t, bystander.PID, victim.PID)
 		require.NoError(t, os.Symlink("panic", filepath.Join(faults, c.point)))
 		_ = os.WriteFile(victim.Dir+"/f", []byte("text"), 0o644) // which a local mount may have accepted
-		require.Error(t, victim.Finish(), c)
+		require.Error(t, mount.Sync(victim.Dir), c)
 
 		write(t, bystander.Dir+"/f", fmt.Sprint(c))
 		require.Equal(t, fmt.Sprint(c), read(t, bystander.Dir+"/f"))

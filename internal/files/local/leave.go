@@ -24,6 +24,17 @@ func (t *Tree) Leave() error {
 		}
 	}
 	t.leaving--
+	return t.verdict(err)
+}
+
+// Sent is Leave for one user of several: the mount keeps the branch.
+func (t *Tree) Sent() error {
+	t.awaitPaging()
+	return t.verdict(t.flush())
+}
+
+// verdict says, after a flush, why the branch may lack something that the mount accepted.
+func (t *Tree) verdict(err error) error {
 	if t.failure != nil && !errors.Is(t.failure, filewire.ErrDisowned) {
 		return t.failure
 	}

@@ -18,7 +18,8 @@ import (
 
 const (
 	askSync  = "system.tine.sync"
-	askLeave = "system.tine.leave" // the last question: a local mount also gives its branch up
+	askSent  = "system.tine.sent"  // for a local mount: as askSync, but it may have lost its branch, if it lost no write
+	askLeave = "system.tine.leave" // the last question: it fails if any write was ever dropped, and a local mount gives its branch up
 
 	maxAnswer = 8 << 10
 )
@@ -28,9 +29,6 @@ var errNotMounted = errors.New("not in a mounted branch, nor the root of a check
 // Sync returns once the branch that is mounted on dir, or above it, has all that programs have written there.
 // It fails if a write has been dropped since the last Sync.
 func Sync(dir string) error { return ask(dir, askSync) }
-
-// Finish is the last Sync before Close. It fails if the mount has ever dropped a write. A local mount gives its branch up.
-func (m *Mounted) Finish() error { return ask(m.Dir, askLeave) }
 
 // Unmount finishes a mount and takes it off dir. It does not fail for the writes to a branch that has been discarded.
 func Unmount(dir string) error {
@@ -65,7 +63,7 @@ func ask(dir, question string) error {
 
 // asks reports whether the name of an extended attribute is a question that its caller may put.
 func asks(in *fuse.InHeader, name string) bool {
-	return name == askSync || name == askLeave && (in.Uid == 0 || int(in.Uid) == os.Geteuid())
+	return name == askSync || name == askSent || name == askLeave && (in.Uid == 0 || int(in.Uid) == os.Geteuid())
 }
 
 func answer(err error, buf []byte) (uint32, fuse.Status) {
@@ -104,8 +102,11 @@ func (m *fileSystem) acknowledge(question string) (err error) {
 
 func (m *localFS) acknowledge(question string) error {
 	m.unlocked(m.WriteBack)
-	if question == askLeave {
+	switch question {
+	case askLeave:
 		return m.tree.Leave()
+	case askSent:
+		return m.tree.Sent()
 	}
 	return cmp.Or(m.tree.Sync(), m.tree.Dropped())
 }

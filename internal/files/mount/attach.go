@@ -113,6 +113,9 @@ func attachAsUser(dir, options string) (int, error) {
 	}
 	defer conn.Close()
 	_, fd, err := receiveDevice(conn.(*net.UnixConn), make([]byte, 1))
+	if err == nil && fd == noDevice {
+		err = errors.New("fusermount3 sent no FUSE device")
+	}
 	return fd, err
 }
 
@@ -134,15 +137,18 @@ func fusermount(socket *os.File, args ...string) error {
 	return nil
 }
 
-// receiveDevice reads a message that comes with one file descriptor.
+// receiveDevice reads a message, and the descriptor that comes with it, or else noDevice.
 func receiveDevice(conn *net.UnixConn, buf []byte) (n, fd int, err error) {
 	control := make([]byte, unix.CmsgSpace(4))
-	n, controlSize, _, _, err := conn.ReadMsgUnix(buf, control)
+	n, controlSize, flags, _, err := conn.ReadMsgUnix(buf, control)
 	if err != nil {
 		return 0, 0, err
 	}
 	if fd, ok := deviceIn(control[:controlSize]); ok {
 		return n, fd, nil
+	}
+	if flags&unix.MSG_CTRUNC == 0 {
+		return n, noDevice, nil
 	}
 	return 0, 0, errors.New("no FUSE device came with the message; check the limit on open files")
 }

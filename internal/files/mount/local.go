@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -25,6 +26,7 @@ type localFS struct {
 	device *device
 	user   string
 	guide  guide
+	lost   atomic.Bool // the branch is no longer this mount's
 
 	pagedWrites int // so far, from mappings
 	syncedAt    int // that count, at the last fsync of a directory
@@ -94,6 +96,7 @@ func (m *localFS) Away(slow func()) { m.device.away(slow) }
 
 // Lost implements local.Kernel. Without the root's attributes, no path into the mount can be followed.
 func (m *localFS) Lost() {
+	m.lost.Store(true)
 	_ = m.device.forgetNames()
 	_ = m.device.forgetAttributes(local.RootID)
 }

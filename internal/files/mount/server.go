@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/base/retry"
 )
@@ -35,7 +36,7 @@ type server struct {
 	arriving chan struct{} // bounds them
 	serving  atomic.Int64
 	spare    *os.File // given up to tell a caller that there is no other
-	tenants  tenants
+	lodgings lodgings
 }
 
 // ServeShared serves the mounts that arrive on the socket that Mount passed to
@@ -60,7 +61,8 @@ func (h *Host) ServeShared(ctx context.Context) error {
 	if s.spare, err = os.Open(os.DevNull); err != nil {
 		return err
 	}
-	go s.tenants.watch(ctx)
+	s.lodgings.all, s.lodgings.local = map[*lodging]bool{}, map[api.Credentials]*lodging{}
+	go s.lodgings.watch(ctx)
 	s.run(ctx)
 	return nil
 }
@@ -112,11 +114,15 @@ func (s *server) turnAway(ctx context.Context) {
 func (s *server) refuse(conn *net.UnixConn) {
 	_ = conn.SetDeadline(time.Now().Add(time.Second))
 	_, _ = conn.Read(make([]byte, 1)) // an unread request would reset the connection
-	respond(conn, fmt.Errorf("the mount process is at its limit of %d open files; unmount some branches, or raise the hard limit ('ulimit -Hn') before the first mount", s.limit))
+	respond(conn, reply{}, s.atLimit())
 }
 
-func respond(conn *net.UnixConn, err error) {
-	answer := reply{PID: os.Getpid()}
+func (s *server) atLimit() error {
+	return fmt.Errorf("the mount process is at its limit of %d open files; unmount some branches, or raise the hard limit ('ulimit -Hn') before the first mount", s.limit)
+}
+
+func respond(conn *net.UnixConn, answer reply, err error) {
+	answer.PID = os.Getpid()
 	if err != nil {
 		answer.Error = err.Error()
 	}
@@ -124,49 +130,63 @@ func respond(conn *net.UnixConn, err error) {
 }
 
 func (s *server) serveHanded(ctx context.Context, conn *net.UnixConn, full bool) {
-	t, m := s.receive(ctx, conn, full)
+	l := &lodging{}
+	defer s.lodgings.remove(l)
+	m := s.receive(ctx, conn, l, full)
 	if m == nil {
 		return
 	}
 	defer context.AfterFunc(ctx, func() { _ = mishap.Run(m.abandon) })()
-	if t.Temporary {
-		t.mount = m
-		defer s.tenants.add(t)()
-	}
 	if err := m.serve(ctx); err != nil {
-		slog.Error("a mount ended badly", "branch", t.Branch, "error", err)
+		slog.Error("a mount ended badly", "branch", l.Branch, "error", err)
 	}
 }
 
-// receive answers a caller, and returns its mount if that is now to be served.
-func (s *server) receive(ctx context.Context, conn *net.UnixConn, full bool) (t *tenant, m served) {
+// receive answers a caller, and returns its mount if that is now to be served, as l.
+func (s *server) receive(ctx context.Context, conn *net.UnixConn, l *lodging, full bool) (m served) {
 	defer func() {
 		_ = conn.Close()
 		<-s.arriving
 	}()
 	pid, err := checkPeer(conn)
 	if err != nil {
-		return nil, nil
+		return nil
 	}
-	if full {
-		s.refuse(conn)
-		return nil, nil
+	r, fd, err := readMessage(conn)
+	var answer reply
+	l.handed = r.handed
+	switch {
+	case err != nil:
+	case r.Verb == partVerb:
+		answer.Stays = s.lodgings.part(&r.handed, pid)
+	case r.Verb == joinVerb:
+		if joined := s.lodgings.join(ctx, l, pid, fd != noDevice); joined != nil {
+			answer.Joined = &joined.handed
+		}
 	}
-	t = &tenant{pid: pid}
-	m, err = s.accept(ctx, conn, &t.handed)
-	respond(conn, err)
-	return t, m
+	switch {
+	case fd == noDevice:
+	case err != nil || answer.Joined != nil:
+		_ = unix.Close(fd)
+	case full:
+		err = errors.Join(s.atLimit(), unix.Close(fd))
+	default:
+		m, err = s.open(ctx, &l.handed, fd)
+	}
+	if m != nil {
+		s.lodgings.add(l, m, pid)
+	}
+	respond(conn, answer, err)
+	return m
 }
 
-func (h *Host) accept(ctx context.Context, conn *net.UnixConn, r *handed) (served, error) {
-	message := make([]byte, maxMessage)
+func readMessage(conn *net.UnixConn) (r message, fd int, _ error) {
+	packet := make([]byte, maxMessage)
 	_ = conn.SetReadDeadline(time.Now().Add(answerWait))
-	n, fd, err := receiveDevice(conn, message)
+	n, fd, err := receiveDevice(conn, packet)
 	if err != nil {
-		return nil, err
+		return r, noDevice, err
 	}
-	if err := json.Unmarshal(message[:n], r); err != nil {
-		return nil, errors.Join(err, unix.Close(fd))
-	}
-	return h.open(ctx, r, fd)
+	err = json.Unmarshal(packet[:n], &r)
+	return r, fd, err
 }

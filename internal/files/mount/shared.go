@@ -38,10 +38,33 @@ type Mounted struct {
 	PID int    `json:"pid"` // of the mount process
 }
 
-// handed is the message that comes with a mount's device.
+// handed is a request whose mount has been made.
 type handed struct {
 	Request
 	Device uint64 // the number of its file system
+}
+
+// message is all that a caller says to the mount process.
+type message struct {
+	handed
+	Verb verb
+}
+
+type verb int
+
+const (
+	mountVerb verb = iota // serve the device that comes with this
+	joinVerb              // let me use the branch's local mount; if it has none, as mountVerb if a device comes with this
+	partVerb              // I have finished with this mount
+)
+
+const noDevice = -1
+
+type reply struct {
+	PID    int
+	Error  string
+	Joined *handed // the mount to use in place of the caller's own
+	Stays  bool    // after partVerb
 }
 
 // Mount mounts a branch, and hands it to the process that serves all of this
@@ -49,7 +72,17 @@ type handed struct {
 // the tine binary, with env. The caller makes the mount itself, so it appears in
 // the caller's mount namespace and the process needs no rights.
 func Mount(ctx context.Context, program string, env []string, r Request) (*Mounted, error) {
-	addr, err := socketOf(program, r)
+	m := message{handed{Request: r}, mountVerb}
+	answer, err := handOver(ctx, program, env, &m)
+	if err != nil {
+		return nil, err
+	}
+	return &Mounted{Dir: m.Dir, PID: answer.PID}, nil
+}
+
+// handOver makes a message's mount, completes the message, and sends both.
+func handOver(ctx context.Context, program string, env []string, r *message) (*reply, error) {
+	addr, err := socketOf(program, r.Request)
 	if err != nil {
 		return nil, err
 	}
@@ -66,9 +99,9 @@ func Mount(ctx context.Context, program string, env []string, r Request) (*Mount
 	defer unix.Close(fd)
 	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errors.New("the mount process did not answer"))
 	defer cancel()
-	message := handed{r, deviceAt(unix.AT_FDCWD, r.Dir)}
+	r.Device = deviceAt(unix.AT_FDCWD, r.Dir)
 	for pause, starts := time.Millisecond, 0; ; pause = min(pause+pause/4, maxPause) {
-		mounted, err := handOver(ctx, addr, message, fd)
+		answer, err := exchange(ctx, addr, *r, fd)
 		if errors.Is(err, unix.ECONNREFUSED) && starts < maxStarts {
 			starts++
 			if err = daemon.Start(addr, env, program, ServerCommand); err == nil || errors.Is(err, unix.EADDRINUSE) {
@@ -76,7 +109,7 @@ func Mount(ctx context.Context, program string, env []string, r Request) (*Mount
 			}
 		}
 		if err == nil {
-			return mounted, nil
+			return answer, nil
 		}
 		// The process may be starting, swamped, or leaving for want of work.
 		again := errors.Is(err, unix.EAGAIN) || errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE)
@@ -108,12 +141,7 @@ func socketOf(program string, r Request) (*net.UnixAddr, error) {
 	return &net.UnixAddr{Net: socketType, Name: fmt.Sprintf("@tine-mount-%d-%x", os.Geteuid(), sum[:8])}, nil
 }
 
-type reply struct {
-	PID   int
-	Error string
-}
-
-func handOver(ctx context.Context, addr *net.UnixAddr, r handed, fd int) (*Mounted, error) {
+func exchange(ctx context.Context, addr *net.UnixAddr, r message, fd int) (*reply, error) {
 	conn, err := net.DialUnix(socketType, nil, addr)
 	if err != nil {
 		return nil, err
@@ -123,26 +151,30 @@ func handOver(ctx context.Context, addr *net.UnixAddr, r handed, fd int) (*Mount
 	if _, err := checkPeer(conn); err != nil {
 		return nil, err
 	}
-	message, err := json.Marshal(r)
+	packet, err := json.Marshal(r)
 	if err != nil {
 		return nil, err
 	}
-	if _, _, err := conn.WriteMsgUnix(message, unix.UnixRights(fd), nil); err != nil {
+	var rights []byte
+	if fd != noDevice {
+		rights = unix.UnixRights(fd)
+	}
+	if _, _, err := conn.WriteMsgUnix(packet, rights, nil); err != nil {
 		return nil, err
 	}
-	message = make([]byte, 4096)
-	n, err := conn.Read(message)
+	packet = make([]byte, maxMessage)
+	n, err := conn.Read(packet)
 	if err != nil {
 		return nil, err
 	}
 	var answer reply
-	if err := json.Unmarshal(message[:n], &answer); err != nil {
+	if err := json.Unmarshal(packet[:n], &answer); err != nil {
 		return nil, err
 	}
 	if answer.Error != "" {
 		return nil, errors.New(answer.Error)
 	}
-	return &Mounted{Dir: r.Dir, PID: answer.PID}, nil
+	return &answer, nil
 }
 
 func checkPeer(conn *net.UnixConn) (pid int, err error) {

@@ -8,47 +8,138 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/base/retry"
 )
 
 const tenantPoll = 250 * time.Millisecond
 
-// tenant is a temporary mount, and the process whose death ends it.
-type tenant struct {
+// lodging is one mount of the shared process, and the processes that it is kept for: its tenants.
+// A temporary mount ends with its last tenant, who unmounts it. If that one dies first, the mount process does.
+type lodging struct {
 	handed
-	pid   int // zero if it is in a namespace that this process cannot see
-	mount served
+	mount   served // nil while it is being opened
+	tenants map[int]bool
+	ending  bool // it takes no more tenants
 }
 
-// tenants polls their processes, since waiting for one would take a descriptor.
-type tenants struct{ all sync.Map }
+// lodgings polls the tenants' processes, since waiting for one would take a descriptor.
+type lodgings struct {
+	mu    sync.Mutex
+	all   map[*lodging]bool            // that have or had tenants
+	local map[api.Credentials]*lodging // the latest local mount of each branch
+}
 
-func (ts *tenants) add(t *tenant) (remove func()) {
-	if t.pid != 0 {
-		ts.all.Store(t, nil)
+// add makes a mount that has been opened known. Its caller's pid is zero in a namespace that this process cannot see.
+func (ls *lodgings) add(l *lodging, m served, pid int) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	l.mount, l.tenants = m, map[int]bool{}
+	if l.Temporary && pid != 0 {
+		l.tenants[pid], ls.all[l] = true, true
 	}
-	return func() { ts.all.Delete(t) }
+	if _, owns := m.(*localFS); owns {
+		ls.local[l.Credentials] = l
+	} else if ls.local[l.Credentials] == l { // a snapshot's
+		delete(ls.local, l.Credentials)
+	}
 }
 
-func (ts *tenants) watch(ctx context.Context) {
-	for retry.Sleep(ctx, tenantPoll) {
-		for key := range ts.all.Range {
-			if t := key.(*tenant); errors.Is(unix.Kill(t.pid, 0), unix.ESRCH) {
-				ts.all.Delete(t)
-				go func() { _ = mishap.Run(t.evict) }()
-			}
+func (ls *lodgings) remove(l *lodging) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	delete(ls.all, l)
+	if ls.local[l.Credentials] == l {
+		delete(ls.local, l.Credentials)
+	}
+}
+
+// join makes a process a tenant of the mount that owns its branch, and returns that. It waits for one that is starting or ending.
+// If there is none, and the caller has brought a device, others wait for the caller's until it is added or removed.
+func (ls *lodgings) join(ctx context.Context, own *lodging, pid int, brought bool) *lodging {
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	for pause := time.Millisecond; ; pause = min(pause+pause/4, maxPause) {
+		if l, settled := ls.tryJoin(own, pid, brought); settled || !retry.Sleep(ctx, pause) {
+			return l
 		}
 	}
 }
 
+func (ls *lodgings) tryJoin(own *lodging, pid int, brought bool) (joined *lodging, settled bool) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	l := ls.local[own.Credentials]
+	switch {
+	case l == nil || l.mount != nil && l.mount.(*localFS).lost.Load():
+		if brought {
+			ls.local[own.Credentials] = own
+		}
+		return nil, true
+	case l.mount == nil || l.ending:
+		return nil, false
+	case !l.serves(&own.Request): // so the caller's own mount is refused, with the place of this one
+		return nil, true
+	}
+	l.tenants[pid], ls.all[l] = true, true
+	return l, true
+}
+
+// serves reports whether the mount shows its files as a request wants them.
+func (l *lodging) serves(r *Request) bool {
+	if l.Owner != nil || r.Owner != nil {
+		return l.Owner != nil && r.Owner != nil && *l.Owner == *r.Owner
+	}
+	return l.AllowOther || !r.AllowOther
+}
+
+// part reports whether a tenant's mount stays when it leaves. If not, it stays a tenant, in case it dies before it has unmounted.
+func (ls *lodgings) part(r *handed, pid int) (stays bool) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	for l := range ls.all {
+		if l.Device != r.Device || !l.tenants[pid] {
+			continue
+		}
+		l.ending = l.Temporary && len(l.tenants) == 1
+		if !l.ending {
+			delete(l.tenants, pid)
+		}
+		return !l.ending
+	}
+	return false
+}
+
+func (ls *lodgings) watch(ctx context.Context) {
+	for retry.Sleep(ctx, tenantPoll) {
+		ls.mu.Lock()
+		for l := range ls.all {
+			for pid := range l.tenants {
+				if errors.Is(unix.Kill(pid, 0), unix.ESRCH) {
+					delete(l.tenants, pid)
+				}
+			}
+			if len(l.tenants) > 0 {
+				continue
+			}
+			delete(ls.all, l)
+			if l.Temporary {
+				l.ending = true
+				go func() { _ = mishap.Run(l.evict) }()
+			}
+		}
+		ls.mu.Unlock()
+	}
+}
+
 // evict leaves the directory alone if the tenant unmounted it, and something else is there now.
-func (t *tenant) evict() {
-	if m, ok := t.mount.(*localFS); ok {
+func (l *lodging) evict() {
+	if m, ok := l.mount.(*localFS); ok {
 		m.leave() // what its command left running may keep the mount for ever
 	}
-	if deviceAt(unix.AT_FDCWD, t.Dir) == t.Device && detach(t.Dir) == nil {
-		_ = unix.Rmdir(t.Dir)
+	if deviceAt(unix.AT_FDCWD, l.Dir) == l.Device && detach(l.Dir) == nil {
+		_ = unix.Rmdir(l.Dir)
 	}
 }
 

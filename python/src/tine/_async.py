@@ -260,9 +260,10 @@ class AsyncBranch:
         local: bool = False,
         allow_other: bool = False,
         owner: Owner | None = None,
+        at: str | os.PathLike[str] | None = None,
         **options: Any,
     ) -> "subprocess.CompletedProcess[Any]":
-        return await _run(**self._branch._invocation(command, env, _mount_flags(local, allow_other, owner), **options))
+        return await _run(**self._branch._invocation(command, env, _mount_flags(local, allow_other, owner, at), **options))
 
     @contextlib.asynccontextmanager
     async def mount(

@@ -36,8 +36,10 @@ def _in_tree(command: Sequence[str], shell: bool, executable: str | None) -> lis
     return [os.fsdecode(word) for word in words]
 
 
-def _mount_flags(local: bool, allow_other: bool, owner: Owner | None) -> list[str]:
+def _mount_flags(local: bool, allow_other: bool, owner: Owner | None, at: str | os.PathLike[str] | None = None) -> list[str]:
     flags = [flag for flag, wanted in (("--local", local), ("--allow-other", allow_other)) if wanted]
+    if at is not None:
+        flags.append(f"--at={os.fspath(at)}")
     return flags if owner is None else [*flags, f"--owner={owner[0]}:{owner[1]}"]
 
 
@@ -263,14 +265,15 @@ class Branch:
         local: bool = False,
         allow_other: bool = False,
         owner: Owner | None = None,
+        at: str | os.PathLike[str] | None = None,
         **options: Any,
     ) -> "subprocess.CompletedProcess[Any]":
         """Runs a command in the mounted tree, with the branch's environment and no admin token.
 
         `local`, `allow_other` and `owner` are as for `mount`, and `options` are those of `subprocess.run`.
-        `cwd` starts at the tree's root.
+        `cwd` starts at the tree's root. `at` is where the command sees the tree, as in `tine run --at`.
         """
-        return subprocess.run(**self._invocation(command, env, _mount_flags(local, allow_other, owner), **options))  # noqa: PLW1510
+        return subprocess.run(**self._invocation(command, env, _mount_flags(local, allow_other, owner, at), **options))  # noqa: PLW1510
 
     def _invocation(self, command: Sequence[str], env: Mapping[str, str] | None, flags: list[str], **options: Any) -> dict[str, Any]:
         """The arguments of `subprocess.run` for the `tine` that runs a command."""
