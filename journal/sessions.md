@@ -40,3 +40,22 @@ A poll for `mode = 'AccessExclusiveLock' AND granted` found nothing, for ever. H
 `objsubid = 2` silently matched nothing, and is refused with the other parts of a key.
 
 A sibling saw and signalled none of the branch's sessions. A cancel does not stop a deferred trigger in a commit, as it would on PostgreSQL.
+
+## Locks that cannot be listed
+
+`count(*) FROM pg_locks WHERE mode = 'AccessExclusiveLock'` said 0 beside an open `ALTER TABLE`. The server holds no lock for a branch's indexes, views or schema changes, and `FOR UPDATE` takes the key of a writer.
+
+| Option | Against it |
+|---|---|
+| Work out PostgreSQL's locks from each statement | They depend on the plan, on foreign keys and on what functions run. It would be a guess. |
+| Refuse by the query's text, unless it asks for waits or advisory locks | It needs an evaluator of conditions, and knows nothing of parameters, joins or idle sessions. |
+| **Add a marked row for each kind of lock that may be missing, and fail if one passes the query's conditions** | Kept. PostgreSQL evaluates the conditions. |
+
+On the optional side of an outer join the check is in `ON`, since a marked row that matched would hide a row of nulls. Where there is no condition to put it in, every marked row fails the query.
+A held `RowExclusiveLock` is no longer listed, since it may have been a `FOR UPDATE`.
+
+## A slow commit
+
+After its second of grace a terminated session was cut off, while its commit was spared and landed. PostgreSQL either aborts a commit, as in a deferred trigger, or reports it before it ends.
+Now a session that may be committing is never cut off. Its process is terminated, by the function that spares a commit, and the door passes on what the server says.
+Only after 20 s, as when a standby is lost, does the door give up, and it then says that the outcome is unknown.

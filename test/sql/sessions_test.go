@@ -61,7 +61,10 @@ func (c *crowd) look() {
 		datname = current_database(), datid = (SELECT oid FROM pg_database d WHERE d.datname = pg_stat_activity.datname), pg_blocking_pids(pid) ` + crowdSQL + ` ORDER BY 2`)
 	c.note(`SELECT application_name, locktype, mode, granted, database = datid FROM pg_locks JOIN (SELECT * ` + crowdSQL + `) a USING (pid)
 		WHERE locktype = 'advisory' OR NOT granted ORDER BY 1, 2, 3`)
-	c.note(`SELECT DISTINCT mode FROM pg_locks WHERE pid = <holder> AND granted AND locktype NOT IN ('advisory', 'virtualxid', 'transactionid') ORDER BY 1`)
+	c.note(`SELECT mode FROM pg_locks WHERE pid = <holder> AND granted AND locktype NOT IN ('advisory', 'virtualxid', 'transactionid')
+		AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock') ORDER BY 1`)
+	c.note(`SELECT a.pid, count(l.pid) FROM (SELECT * ` + crowdSQL + `) a LEFT JOIN pg_locks l ON l.pid = a.pid AND (state = 'idle' OR NOT granted)
+		GROUP BY 1, application_name ORDER BY application_name`)
 }
 
 // stall starts a statement, looks at it as it waits, and then stops it.
@@ -178,13 +181,60 @@ func TestATerminatedSessionIsToldOfEachCommit(t *testing.T) {
 			}
 		}()
 		<-writing
-		began := time.Now()
 		observer.must(fmt.Sprintf(`SELECT pg_terminate_backend(%d)`, pid))
-		waitedOut := time.Since(began) >= time.Second // after which a session is ended even within its commit
 		<-ended
 		landed, err := strconv.Atoi(observer.column(`SELECT count(*) FROM jobs`)[0])
 		require.NoError(t, err)
-		require.True(t, landed == told || waitedOut && landed == told+1, "%d commits were reported, and %d happened", told, landed)
-		told = landed
+		require.Equal(t, landed, told)
+	}
+}
+
+func TestASessionThatIsTerminatedInASlowCommitIsToldHowItEnded(t *testing.T) {
+	plain := prepare(t, `CREATE TABLE jobs (id int PRIMARY KEY);
+		CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			WHILE clock_timestamp() < statement_timestamp() + '1.5s' LOOP
+				BEGIN PERFORM pg_sleep(0.5); EXCEPTION WHEN query_canceled THEN END;
+			END LOOP;
+			RETURN NULL;
+		END $$;
+		CREATE CONSTRAINT TRIGGER dawdle AFTER INSERT ON jobs INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION dawdle()`)
+	for _, url := range []string{plain, shared.Fork(t, "main").DatabaseURL()} {
+		observer, writer, told := &crowd{t: t, observer: connect(t, url)}, connect(t, url), make(chan bool)
+		writer.must(`BEGIN; INSERT INTO jobs VALUES (1)`)
+		pid := writer.PID()
+		go func() {
+			results, _ := writer.Exec(t.Context(), `COMMIT`).ReadAll()
+			told <- len(results) == 1 && results[0].CommandTag.String() == "COMMIT"
+		}()
+		observer.await(fmt.Sprintf(`count(pg_terminate_backend(pid, 60000)) = 1 FROM pg_stat_activity WHERE pid = %d AND (wait_event = 'PgSleep' OR state = 'idle')`, pid))
+		committed := <-told
+		observer.observer.must(`BEGIN; LOCK jobs`) // which waits for the commit
+		require.Equal(t, committed, observer.observer.column(`SELECT count(*) FROM jobs`)[0] == "1")
+		observer.observer.close()
+	}
+}
+
+func TestAQueryThatAnUnlistedLockCouldMatchIsRefused(t *testing.T) {
+	prepare(t, `CREATE TABLE jobs (id serial PRIMARY KEY); INSERT INTO jobs VALUES (0); CREATE VIEW queue AS TABLE jobs`)
+	fork := shared.Fork(t, "main")
+	holder, observer := connect(t, fork.Via(0).DatabaseURL()), connect(t, fork.Via(1).DatabaseURL())
+	for sql, mode := range map[string]string{
+		`TABLE jobs`: "AccessShare", `TABLE jobs FOR UPDATE`: "RowShare", `SELECT nextval('jobs_id_seq')`: "RowExclusive",
+		`LOCK queue IN SHARE MODE`: "Share", `LOCK jobs IN EXCLUSIVE MODE; LOCK jobs`: "Exclusive",
+		`ALTER TABLE jobs ADD n int`: "AccessExclusive", `CREATE INDEX ON jobs (id)`: "Share", `CREATE TEMP TABLE notes ()`: "AccessExclusive",
+		`SELECT 1 INTO TEMP notes`: "AccessExclusive", `SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; TABLE jobs`: "SIRead",
+	} {
+		holder.must(`BEGIN; ` + sql)
+		for _, query := range []string{
+			`SELECT count(*) FROM pg_locks WHERE %s`, `SELECT count(*) FROM (SELECT pid, mode FROM pg_locks) l WHERE %s`,
+			`SELECT count(*) FROM (SELECT) one LEFT JOIN pg_locks ON %s WHERE pid IS NULL OR random() > 2`,
+			`SELECT count(*) FROM (SELECT 1 AS pid) one FULL JOIN pg_locks USING (pid) WHERE %s`,
+		} {
+			query = fmt.Sprintf(query, fmt.Sprintf(`pid = %d AND mode = '%sLock'`, holder.PID(), mode))
+			same(t, observer, sql+": "+query, "error 0A000 [I]", observer.outcome(query))
+		}
+		require.Equal(t, []string{"0"}, observer.column(`SELECT count(*) FROM pg_locks WHERE NOT granted OR locktype = 'advisory'`))
+		holder.must(`ROLLBACK`)
+		require.Equal(t, []string{"0"}, observer.column(fmt.Sprintf(`SELECT count(*) FROM pg_locks WHERE pid = %d AND mode <> 'SIReadLock'`, holder.PID())))
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/sql/session"
@@ -31,25 +30,14 @@ func (d *Door) Signal(ctx context.Context, signal session.Signal) (bool, error) 
 		g.Cancel()
 		return true, nil
 	}
-	for began := time.Now(); ; {
-		if time.Since(began) < terminateGrace {
-			g.Terminate()
-		} else {
-			g.Interrupt(session.ErrTerminated)
-		}
-		select {
-		case <-g.gone:
-			return true, nil
-		case <-ctx.Done():
-			g.Interrupt(session.ErrTerminated)
-			return true, ctx.Err()
-		case <-time.After(terminateGrace / 50):
-		}
+	go g.Terminate(g.gone) // which must outlast the caller's patience
+	select {
+	case <-g.gone:
+		return true, nil
+	case <-ctx.Done():
+		return true, ctx.Err()
 	}
 }
-
-// terminateGrace is how long a terminated session has to finish a commit.
-const terminateGrace = time.Second
 
 func (d *Door) guestsOf(owner branch.ID) []*guest {
 	d.mu.Lock()

@@ -170,11 +170,11 @@ func (b *Backend) AllowCancel(h Holder) {
 	b.cancelable = h
 }
 
-// Cancel stops the running statement, if it is h's and due then reports true.
+// Cancel stops the running statement, if it is h's and due then reports true. With terminate it ends the process, which h must then drop.
 //
 // It holds the signal lock until the server has taken the request. A holder needs
 // that lock to give the backend up, so a cancel never strikes the next one's statement.
-func (b *Backend) Cancel(h Holder, due func() bool) {
+func (b *Backend) Cancel(h Holder, terminate bool, due func() bool) {
 	if !b.signal.TryLock() {
 		return
 	}
@@ -184,7 +184,7 @@ func (b *Backend) Cancel(h Holder, due func() bool) {
 	}
 	ctx, cancel := context.WithTimeout(b.keeper.ctx, signalTimeout)
 	defer cancel()
-	if _, err := b.keeper.admin.Exec(ctx, signalSQL, b.PID, b.started, false); err != nil {
+	if _, err := b.keeper.admin.Exec(ctx, signalSQL, b.PID, b.started, terminate); err != nil {
 		slog.Warn("cannot cancel a statement", "pid", b.PID, "error", err)
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tinedb/tine/internal/door/sql/clock"
 	"github.com/tinedb/tine/internal/door/sql/pool"
+	"github.com/tinedb/tine/internal/door/sql/sqltext"
 )
 
 // maxShown is where PostgreSQL cuts a query, by default.
@@ -38,9 +39,17 @@ type Activity struct {
 	Xid           string    `json:"backend_xid,omitempty"`
 	Xmin          string    `json:"backend_xmin,omitempty"`
 	Locks         []Lock    `json:"locks,omitempty"`
+	Unlisted
 	// Backend is the process that it holds, if any. Blockers are processes too, until nameBlockers.
 	Backend  uint32   `json:"backend,omitempty"`
 	Blockers []uint32 `json:"blockers,omitempty"`
+}
+
+// Unlisted says what a session has run for which PostgreSQL holds locks that Tine cannot list. See tine_run.doubtful_locks.
+type Unlisted struct {
+	Queried    bool `json:"queried,omitempty"`    // its transaction has read or written
+	Commanded  bool `json:"commanded,omitempty"`  // or run what may take any mode, as DDL and functions may
+	Serialized bool `json:"serialized,omitempty"` // it has had a serializable transaction, whose locks can outlast it
 }
 
 // Lock is a row of tine_run.locks_of.
@@ -66,6 +75,8 @@ type shown struct {
 	status                         status
 	started, began, asked, changed clock.Instant
 	resting                        []pool.Lock // its advisory locks, for as long as the keeper may have them
+	unlisted                       Unlisted
+	lockedTable                    bool // in its transaction
 }
 
 // ask notes the text of a Query, Parse or Bind.
@@ -91,6 +102,26 @@ func (s *shown) ready(status status) {
 	if status != open {
 		s.began = 0
 	}
+	if status == idle {
+		s.unlisted.Queried, s.unlisted.Commanded, s.lockedTable = false, false, false
+	}
+}
+
+// run notes the locks that a planned call would take on PostgreSQL.
+func (s *shown) run(c *call, serializable bool) {
+	s.Lock()
+	defer s.Unlock()
+	u := &s.unlisted
+	u.Serialized = u.Serialized || serializable
+	switch kind, plan := c.statement.Kind, c.plan; {
+	case kind.Controls(), kind == sqltext.Set:
+	case plan.ListsLocks && !s.lockedTable: // a second may hide the first one's mode
+		s.lockedTable = true
+	case kind == sqltext.Other && !c.statement.Fetches, plan.Opaque, len(plan.CreatesTemp) > 0, plan.RunsCommands():
+		u.Commanded = true
+	default:
+		u.Queried = true
+	}
 }
 
 func (s *shown) name(application string) {
@@ -114,6 +145,7 @@ func (s *Session) show(a *Activity) {
 	defer shown.Unlock()
 	a.PID, a.Application, a.Query, a.State = p.id, shown.application, strings.ToValidUTF8(shown.query, ""), "active"
 	a.Started, a.Began, a.Asked, a.Changed = shown.started.Time(), shown.began.Time(), shown.asked.Time(), shown.changed.Time()
+	a.Unlisted = shown.unlisted
 	if !shown.active {
 		a.State, a.WaitEventType, a.WaitEvent = idleStates[shown.status], "Client", "ClientRead"
 	}

@@ -95,6 +95,9 @@ func (s *Session) plan(c *call) {
 		s.planner.plan(c)
 		s.tryDirectly(c)
 	}
+	if s.pipe.branch != nil && c.plan != nil {
+		s.pipe.shown.run(c, s.transaction.serial.lowered != "")
+	}
 }
 
 // attempt queues a call, and waits for it unless it is unguarded.

@@ -202,6 +202,7 @@ func (s *Session) ready() {
 	p.client.Put('Z', []byte{byte(p.status)})
 	p.answered = p.client.Position()
 	p.flush()
+	p.committing.Store(false)
 	if p.doomed.Load() {
 		p.end(ErrTerminated)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinedb/tine/internal/door/sql/clock"
 	"github.com/tinedb/tine/internal/door/sql/pool"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // Interrupt ends the session, whatever it is waiting for.
@@ -28,7 +29,10 @@ func (p *pipe) Interrupt(reason error) {
 }
 
 // cancel fails the session's running statement, if it has one, with reason.
-func (p *pipe) cancel(reason *pgconn.PgError) {
+func (p *pipe) cancel(reason *pgconn.PgError) { p.stop(reason, false) }
+
+// stop is cancel, and with terminate it ends the statement's process. Neither reaches one that is committing.
+func (p *pipe) stop(reason *pgconn.PgError, terminate bool) {
 	p.canceledAt.Start()
 	p.mu.Lock()
 	b := p.backend
@@ -39,7 +43,7 @@ func (p *pipe) cancel(reason *pgconn.PgError) {
 	if b == nil {
 		return
 	}
-	b.Cancel(p, func() bool {
+	b.Cancel(p, terminate, func() bool {
 		running := p.runningSince.Get() != 0
 		if running {
 			p.canceled.Store(reason)
@@ -48,20 +52,42 @@ func (p *pipe) cancel(reason *pgconn.PgError) {
 	})
 }
 
-// Terminate ends an idle session, and a busy one once its statement has stopped or committed, so that no commit goes unreported.
-// A statement can miss or catch the cancel, so the caller repeats this and falls back on Interrupt.
-func (s *Session) Terminate() {
+// A terminated session has terminateGrace to obey a cancel, and commitGrace to hear how its commit has ended.
+const terminateGrace, commitGrace = time.Second, 20 * time.Second
+
+var errCommitUnheard = sqlstate.Hinted(sqlstate.Errorf(sqlstate.OutcomeUnknown, "the session was terminated during a commit that has not ended"), errUnreplicated.Hint)
+
+// Terminate ends the session, and returns once gone is closed. As on PostgreSQL, the client first hears of a commit that has happened.
+func (s *Session) Terminate(gone <-chan struct{}) {
 	p := &s.pipe
 	p.doomed.Store(true)
-	p.shown.Lock()
-	active := p.shown.active
-	if !active {
-		p.Interrupt(ErrTerminated) // before it can take up another statement
+	for began := time.Now(); ; { // a statement can miss or catch the signal
+		waited := time.Since(began)
+		p.shown.Lock()
+		switch {
+		case !p.committing.Load() && (!p.shown.active || waited > terminateGrace):
+			p.Interrupt(ErrTerminated) // under the lock, before it can take up another statement
+		case waited > commitGrace:
+			p.Interrupt(errCommitUnheard)
+		}
+		p.shown.Unlock()
+		p.stop(ErrTerminated, waited > terminateGrace)
+		select {
+		case <-gone:
+			return
+		case <-time.After(terminateGrace / 50):
+		}
 	}
-	p.shown.Unlock()
-	if active {
-		p.cancel(ErrTerminated)
+}
+
+// mayCommit precedes what commits a write. Either Terminate sees that it has been called, or it ends the session.
+func (p *pipe) mayCommit() bool {
+	p.committing.Store(true)
+	if p.doomed.Load() {
+		p.synced = false
+		p.end(ErrTerminated)
 	}
+	return !p.failed()
 }
 
 // waitContext bounds a wait for a backend, which cancel and Interrupt also end.

@@ -141,7 +141,7 @@ func (t *transaction) beforeCommit() {
 	defer func() { p.closing = false }()
 	s.listens.beforeCommit(t.wrote)
 	t.certify()
-	if !t.wrote || p.status == aborted || p.failed() {
+	if !t.wrote || p.status == aborted || p.failed() || !p.mayCommit() {
 		return
 	}
 	if p.branch != nil && p.status == open {

@@ -98,6 +98,7 @@ type space struct {
 	codeClock  atomic.Bool // and Statement.CodeClock
 	codeDay    atomic.Bool // and Statement.CodeDay
 	prepares   atomic.Bool // and Statement.prepares
+	commands   atomic.Bool // and Statement.RunsCommands
 	dropped    atomic.Bool
 	evicted    atomic.Bool
 	notes      sync.Map
@@ -251,6 +252,7 @@ type Statement struct {
 	Draws          bool  // it is direct, and takes a last parameter after Branch.Args: see tine_run.draw_directly
 	ListsDatabases bool  // its code may read pg_database, and so needs DatabasesSQL
 	ListsSessions  bool  // it needs SessionsSQL; if only its code does, it fails: see LacksSessions
+	ListsLocks     bool  // it is a LOCK, and pg_locks shows all that it takes
 	Bulk           int64 // the ID of the table that it updates or deletes from, unless it finds its row by the key
 	CreatesTemp    []string
 

@@ -36,10 +36,11 @@ func (t *Translation) selection(s *pg.SelectStmt, exposed bool) {
 	if t.surveyed.versioned {
 		t.Guards.Select(s, exposed && locks == nil)
 	}
-	endChecks := t.sharing.Gather(s)
+	endChecks, endLocks := t.sharing.Gather(s), t.judgeLocks(s)
 	t.walkAll(s.FromClause)
 	t.walkAll(s.TargetList, s.DistinctClause, s.GroupClause, s.WindowClause, s.ValuesLists, s.SortClause,
 		[]*pg.Node{s.WhereClause, s.HavingClause, s.LimitOffset, s.LimitCount})
+	endLocks()
 	endChecks()
 	if locks != nil {
 		t.walkAll(locks.Rows)
@@ -159,6 +160,9 @@ func (t *Translation) relation(n *pg.Node) {
 		syntax.Replace(n, parse(fmt.Sprintf("SELECT * FROM tine_run.sequence_state(%d::oid)", relation.Sequence.OID)))
 	case relation.System:
 		if query := t.systemRelation(relation.Name); query != "" {
+			if relation.Name == locksView && !slices.Contains(t.judgedLocks, r) {
+				query = fmt.Sprintf("SELECT * FROM (%s) tine_l WHERE %s", query, deparseExpression(refusingDoubtful("tine_l", nil)))
+			}
 			syntax.Replace(n, parse(query))
 			return
 		}

@@ -52,10 +52,11 @@ type Translation struct {
 	surveyed   survey
 
 	// What changes during the walk.
-	clause    clause
-	namesakes map[schema.Name]string // the aliases of tables that share a name
-	uses      uses
-	result    Statement
+	clause      clause
+	namesakes   map[schema.Name]string // the aliases of tables that share a name
+	judgedLocks []*pg.RangeVar         // see judgeLocks
+	uses        uses
+	result      Statement
 }
 
 // A survey is what must be known of the whole statement before any part is translated.

@@ -233,8 +233,13 @@ func (t *Translation) lockTables(n *pg.Node) {
 	s := n.GetLockStmt()
 	wait := map[bool]string{true: "n", false: "w"}[s.Nowait]
 	var steps []string
+	const rowExclusive = 3 // which has the same key as FOR UPDATE
+	t.result.ListsLocks = s.Mode != rowExclusive
 	for _, item := range s.Relations {
 		r := item.GetRangeVar()
+		if table := t.Existing(r).Table; table == nil || table.PartitionBy != "" || table.Private {
+			t.result.ListsLocks = false
+		}
 		busy := refusal(sqlstate.Errorf(sqlstate.LockNotAvailable, `could not obtain lock on relation "%s"`, r.Relname))
 		for _, table := range t.TablesOf(r) {
 			steps = append(steps, fmt.Sprintf("tine_run.lock_table(%d, %d, '%s') OR %s", table.ID, s.Mode, wait, busy))

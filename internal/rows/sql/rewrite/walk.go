@@ -34,6 +34,9 @@ func (t *Translation) statement(n *pg.Node) bool {
 		}
 		return true
 	}
+	if t.Routine {
+		t.space.commands.Store(true)
+	}
 	known := t.utility(n)
 	if known && ddl.Handles(n) {
 		t.admit()

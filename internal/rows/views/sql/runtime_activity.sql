@@ -69,18 +69,47 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
     FROM (SELECT *, max(level) OVER (PARTITION BY pid, crowded) AS strongest FROM told) l,
         LATERAL (SELECT CASE WHEN locktype <> 'advisory' OR own_key IS NOT NULL THEN locktype WHEN part > 0 THEN 'relation' ELSE 'transactionid' END,
             CASE WHEN NOT granted AND level = 6 THEN 5 ELSE level END) shown (kind, shown_level) -- SHARE waits in that way for writers to leave
-    WHERE NOT granted OR kind = locktype OR part IN (1, 2, 3, 4) AND (level = strongest OR level IN (3, 5))
+    WHERE NOT granted OR kind = locktype OR part IN (1, 2, 3, 4) AND level IN (strongest, 5) AND level <> 3 -- a writer's, or FOR UPDATE's
 $$;
 
 CREATE OR REPLACE FUNCTION tine_run.own_locks() RETURNS jsonb
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 RETURN (SELECT jsonb_agg(lock) FROM tine_run.locks_of(ARRAY[pg_backend_pid()], ARRAY[tine_run.verified_branch()]));
 
--- The rows of pg_locks.
+-- The kinds of lock that PostgreSQL might hold for a session, besides those listed. Each is marked by its objsubid, which no query may name.
+CREATE OR REPLACE FUNCTION tine_run.doubtful_locks(session jsonb, listed jsonb) RETURNS SETOF jsonb
+LANGUAGE sql IMMUTABLE ROWS 10 SET search_path = pg_catalog, pg_temp AS $$
+    SELECT jsonb_build_object('locktype', locktype, 'mode', mode || 'Lock', 'granted', true, 'objsubid', -1, 'fastpath', fastpath,
+        'virtualtransaction', coalesce(listed -> 0 ->> 'virtualtransaction', ''), 'virtualxid', CASE WHEN locktype = 'virtualxid' THEN '' END,
+        'page', CASE WHEN locktype IN ('page', 'tuple') THEN 0 END, 'tuple', CASE WHEN locktype = 'tuple' THEN 1 END)
+    FROM (VALUES
+        (session ? 'queried', '{relation}'::text[], '{AccessShare,RowShare,RowExclusive}'::text[]),
+        (session ? 'commanded', '{relation,object}', '{AccessShare,RowShare,RowExclusive,ShareUpdateExclusive,Share,ShareRowExclusive,Exclusive,AccessExclusive}'),
+        (session ? 'serialized', '{relation,page,tuple}', '{SIRead}'),
+        (listed @> '[{"locktype": "transactionid", "granted": false}]', '{tuple}', '{AccessShare,RowShare,Exclusive,AccessExclusive}'),
+        (session ? 'xact_start' AND NOT listed @> '[{"locktype": "virtualxid"}]', '{virtualxid}', '{Exclusive}')
+    ) doubts (applies, locktypes, modes), unnest(locktypes) locktype, unnest(modes) mode, unnest('{true,false}'::bool[]) fastpath
+    WHERE applies
+$$;
+
+-- See judgeLocks in package rewrite.
+CREATE OR REPLACE FUNCTION tine_run.known_lock(objsubid int2) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF objsubid IS NOT NULL THEN
+        RAISE 'showing all the locks that a transaction holds on relations and rows is not supported in a branch'
+        USING ERRCODE = 'TN004', HINT = 'Ask only for locks that are waited for (NOT granted), for advisory locks, or for the mode of a LOCK TABLE.';
+    END IF;
+    RETURN true;
+END $$;
+
+-- The rows of pg_locks. The doubtful ones come last, so that EXISTS may stop before them.
 CREATE OR REPLACE FUNCTION tine_run.locks() RETURNS jsonb
 LANGUAGE sql SET search_path = pg_catalog, pg_temp RETURN (
-    SELECT jsonb_agg(lock || jsonb_build_object('pid', session -> 'pid', 'database', CASE WHEN lock ->> 'locktype' IN ('advisory', 'relation') THEN session -> 'datid' END))
-    FROM tine_run.sessions(), jsonb_array_elements(CASE WHEN own THEN tine_run.own_locks() ELSE session -> 'locks' END) lock);
+    SELECT jsonb_agg(lock || jsonb_build_object('pid', session -> 'pid', 'database', CASE WHEN lock ->> 'locktype' NOT IN ('virtualxid', 'transactionid') THEN session -> 'datid' END)
+        ORDER BY lock ? 'objsubid')
+    FROM tine_run.sessions(), coalesce(CASE WHEN own THEN tine_run.own_locks() ELSE session -> 'locks' END, '[]') listed,
+        LATERAL (SELECT jsonb_array_elements(listed) UNION ALL SELECT tine_run.doubtful_locks(session, listed)) locks (lock));
 
 -- The rows of pg_stat_activity.
 CREATE OR REPLACE FUNCTION tine_run.activity() RETURNS jsonb
