@@ -166,6 +166,13 @@ func (l loan) rank(s *scratch) int {
 
 // lend calls fn with a holding that has all of the loan's selection.
 func (p *Planner) lend(ctx context.Context, l loan, fn func(*holding) error) error {
+	if l.hasCode() {
+		return patiently(ctx, func(ctx context.Context) error { return p.lendOne(ctx, l, fn) })
+	}
+	return p.lendOne(ctx, l, fn)
+}
+
+func (p *Planner) lendOne(ctx context.Context, l loan, fn func(*holding) error) error {
 	use := p.use
 	if l.hasCode() {
 		use = p.supervise

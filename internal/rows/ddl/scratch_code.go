@@ -3,10 +3,14 @@ package ddl
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 )
@@ -19,6 +23,42 @@ const (
 	longestInspection = 10 * time.Minute
 	queryCanceled     = "57014"
 )
+
+// Patience is called on the caller's goroutine before a loan that may run the user's code. What it returns is then
+// polled from another until the loan has ended, and ends it with an error, which must have a SQLSTATE.
+type Patience func() (check func() error)
+
+type patienceKey struct{}
+
+// WithPatience lets a client stop the code that is run for it, without canceling work that it shares with others.
+func WithPatience(ctx context.Context, patience Patience) context.Context {
+	return context.WithValue(ctx, patienceKey{}, patience)
+}
+
+// patiently runs fn, and cancels it if the caller's Patience runs out.
+func patiently(ctx context.Context, fn func(context.Context) error) error {
+	patience, given := ctx.Value(patienceKey{}).(Patience)
+	if !given {
+		return fn(ctx)
+	}
+	check, stopped := patience(), make(chan error, 1)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		var reason error
+		for reason == nil && retry.Sleep(ctx, 20*time.Millisecond) {
+			reason = check()
+		}
+		stop()
+		stopped <- reason
+	}()
+	err := fn(ctx)
+	stop()
+	if reason, ok := errors.AsType[*pgconn.PgError](<-stopped); ok && err != nil {
+		return failure(reason.Code, "%s", reason.Message) // with a severity, so that no function's copy keeps it
+	}
+	return err
+}
 
 // queues lets each branch run its code in one of a node's scratch databases at a time.
 type queues struct {
@@ -71,7 +111,7 @@ func (p *Planner) supervise(ctx context.Context, h *holding, l loan, fn func(*ho
 	stopped := make(chan error, 1)
 	go func() {
 		reason := p.awaitReason(ctx, working.Done(), l.user, limit)
-		if reason != nil {
+		if reason != nil || ctx.Err() != nil {
 			terminate()
 		}
 		stopped <- reason

@@ -114,7 +114,7 @@ func (pl *planner) rewrite(sql string) *rewrite.Statement {
 	if scope.Ask == nil {
 		scope.Ask = p.query
 	}
-	plan, err := p.branch.Rewrite(p.home.ctx, sql, *scope)
+	plan, err := p.branch.Rewrite(p.translating(true), sql, *scope)
 	if err != nil {
 		if asSQL(err).Code == sqlstate.Syntax {
 			pl.checkSyntax(sql)

@@ -214,7 +214,7 @@ func (p *pipe) onNotice(c *call, body []byte) {
 	case notice.Code == rewrite.CodeCommits && c != nil:
 		c.committed = true
 	case rewrite.Awaits(&notice) && p.branch != nil:
-		if err := p.branch.Answer(p.home.ctx, &notice); err != nil {
+		if err := p.branch.Answer(p.translating(false), &notice); err != nil {
 			p.end(err)
 		}
 	case notice.Code == sqlstate.ActiveTransaction && p.implicit:
@@ -284,7 +284,7 @@ func (p *pipe) report() {
 	if p.failure != nil && !p.ended() {
 		if said := *p.failure; p.branch != nil {
 			missed := p.branch.Misses(said.Code, said.Message) && (p.culprit == nil || !p.culprit.hopeless)
-			p.branch.Stale(p.home.ctx, p.failure) // so that the client's next attempt succeeds
+			p.branch.Stale(p.translating(false), p.failure) // so that the client's next attempt succeeds
 			if missed {
 				p.failure = response("ERROR", errViewsGone)
 			}

@@ -201,8 +201,11 @@ func (s *Session) mayRepeat(c *call, tries *tries) bool {
 		c.indirect = true
 	} else if c.wantsCensus(p.failure) {
 		tries.stale++
-	} else if p.branch.Stale(p.home.ctx, p.failure) {
+	} else if p.branch.Stale(p.translating(false), p.failure) {
 		tries.stale++
+	} else if p.patience.lost != nil {
+		p.failure = response("ERROR", p.patience.lost)
+		return false
 	} else if p.failure.Code != rewrite.CodeRetry {
 		return false
 	} else if lost {
@@ -220,7 +223,7 @@ func (s *Session) checkPatience(tries *tries) {
 		return
 	}
 	if !tries.asked {
-		tries.asked, tries.timeout = true, s.statementTimeout()
+		tries.asked, tries.timeout = true, p.statementTimeout()
 	}
 	switch spent := tries.since.Age(); {
 	case p.client.HungUp():
@@ -235,15 +238,24 @@ func (s *Session) checkPatience(tries *tries) {
 }
 
 // statementTimeout takes no snapshot, since a transaction that has been begun again has yet to have its level set.
-func (s *Session) statementTimeout() time.Duration {
-	rows := s.pipe.query("SHOW statement_timeout")
+func (p *pipe) statementTimeout() time.Duration {
+	rows := p.query("SHOW statement_timeout")
 	if rows == nil {
 		return 0
 	}
-	if days, inDays := strings.CutSuffix(rows[0][0], "d"); inDays {
+	return parseTimeout(rows[0][0])
+}
+
+// parseTimeout reads the value of a setting whose unit is the millisecond.
+func parseTimeout(value string) time.Duration {
+	value = strings.ReplaceAll(value, " ", "")
+	if count, err := strconv.Atoi(value); err == nil {
+		return time.Duration(count) * time.Millisecond
+	}
+	if days, inDays := strings.CutSuffix(value, "d"); inDays {
 		count, _ := strconv.Atoi(days)
 		return time.Duration(count) * 24 * time.Hour
 	}
-	timeout, _ := time.ParseDuration(strings.TrimSuffix(rows[0][0], "in")) // of "min"
+	timeout, _ := time.ParseDuration(strings.TrimSuffix(value, "in")) // of "min"
 	return timeout
 }
