@@ -78,4 +78,6 @@ and a failover in the middle of a build (`test/online/races_test.go`, `proofs_te
 Two more were found by reading `prune.sql`, and not reproduced. Reclaim keeps the history of a key that was *written* last, and under a deferrable key an earlier writer can commit later. And an empty table with no key has
 no row on which to try a new column's value. Both are locked work.
 
-Left: `CREATE TABLE (LIKE … INCLUDING INDEXES)` or `pg_dump` on main during a build sees the prepared index, as it would any other.
+`CREATE TABLE (LIKE … INCLUDING INDEXES)` and `pg_dump` on main both took the prepared index, and so kept for good what a refused merge had built. `install/prepared.sql` ends that with one event trigger.
+A dump takes every valid index of a table, so the build's last transaction marks it invalid again, and only the merge's own marks it valid. `LIKE` copies invalid ones too, so the copy is dropped before the statement ends.
+If a real index on a table that the transaction has read has the same definition, nothing tells which was copied, and the statement is refused.

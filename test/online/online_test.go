@@ -3,9 +3,11 @@ package online_test
 import (
 	"context"
 	"fmt"
+	"os/exec"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
@@ -206,4 +208,22 @@ func TestAnIndexOutlivesAWaitForTheLock(t *testing.T) {
 	s.onMain(`BEGIN; LOCK orders IN ACCESS SHARE MODE; SELECT pg_sleep(5); COMMIT`)
 	require.True(t, (<-ended).Landed)
 	require.Equal(t, built, s.onMain(`SELECT 'by_n'::regclass::oid`))
+}
+
+func TestNothingMadeFromMainHasAPreparedIndex(t *testing.T) {
+	s := newSite(t, plain+`; CREATE INDEX ON orders (parent); CREATE TABLE other (n int); CREATE INDEX ON other (n)`)
+	ended := s.interrupt(t.Context(), shared.Client, s.migrate(`CREATE UNIQUE INDEX by_n ON orders (n)`), "merge.index-built", "4s")
+	s.onMain(`CREATE TABLE twin (LIKE orders INCLUDING ALL); CREATE TABLE split (LIKE orders INCLUDING INDEXES) PARTITION BY HASH (id)`)
+	_, err := s.query(shared.Plan.DatabaseURL(), `TABLE other; CREATE TABLE unclear (LIKE orders INCLUDING ALL)`)
+	assert.ErrorContains(t, err, "55006")
+	dump, err := exec.CommandContext(t.Context(), "pg_dump", "--schema-only", "--schema", s.schema, shared.Plan.DatabaseURL()).CombinedOutput()
+	require.NoError(t, err, "%s", dump)
+	require.NotEmpty(t, s.onMain(prepared))
+	require.True(t, (<-ended).Landed)
+	assert.Contains(t, string(dump), "orders_parent_idx")
+	assert.NotContains(t, string(dump), "tine_prepared")
+	const copies = `SELECT indexname FROM pg_indexes WHERE schemaname = current_schema() AND tablename IN ('twin', 'split') ORDER BY 1`
+	assert.Equal(t, "split_parent_idx\nsplit_pkey\ntwin_parent_idx\ntwin_pkey", s.onMain(copies))
+	assert.Equal(t, s.onMain(copies), s.inNewFork(copies))
+	assert.Equal(t, "true", s.onMain(`SELECT concat(indisvalid::text, obj_description(indexrelid, 'pg_class')) FROM pg_index WHERE indexrelid = 'by_n'::regclass`))
 }

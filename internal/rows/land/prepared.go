@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
@@ -70,12 +71,25 @@ func (st *staging) buildIndexes(ctx context.Context) (err error) {
 	return nil
 }
 
+// revealIndex lets the merge's own transaction use an index that has been built. See prepared.sql in package rowstore.
+func (st *staging) revealIndex(ctx context.Context, p *ddl.Preparation) error {
+	var names []string
+	for _, leaf := range leavesOf(p.Was) {
+		names = append(names, schema.Literal(st.preparedName(p, leaf)))
+	}
+	_, err := st.conn.Exec(ctx, render("reveal index", strings.Join(names, ", ")))
+	return err
+}
+
 func (st *staging) tag() string { return fmt.Sprintf("%d, %d", TagClass, Tag(st.plan.ID)) }
 
 // adoptIndex makes what has been built into the index that the source has.
 func (st *staging) adoptIndex(ctx context.Context, owner string, p *ddl.Preparation) error {
 	// The merge has this lock already. No statement below would take it, and the proofs are worth nothing without it.
 	if _, err := st.conn.Exec(ctx, "LOCK TABLE "+p.Table.SQL()); err != nil {
+		return err
+	}
+	if err := st.revealIndex(ctx, p); err != nil {
 		return err
 	}
 	if err := st.confirm(ctx, p); err != nil {

@@ -117,6 +117,19 @@ func (st *staging) establish(ctx context.Context, p *proof) (err error) {
 	if p.files, err = st.filesOf(ctx, p.Was); err != nil {
 		return err
 	}
+	if p.Index != nil && p.Index.Unique { // twins are looked up in it
+		if _, err := st.conn.Exec(ctx, "SAVEPOINT revealed"); err != nil {
+			return err
+		}
+		defer func() {
+			if err == nil {
+				_, err = st.conn.Exec(ctx, "ROLLBACK TO revealed; RELEASE revealed")
+			}
+		}()
+		if err := st.revealIndex(ctx, p.Preparation); err != nil {
+			return err
+		}
+	}
 	for round := range mostRounds {
 		began := time.Now()
 		since, err := ask.One[string](ctx, st.conn, `SELECT pg_current_snapshot()::text`)

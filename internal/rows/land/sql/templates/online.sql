@@ -91,3 +91,14 @@ WHERE indexrelid = {{.Built}}::regclass;
 {{- end}}
 UPDATE pg_class SET relchecks = relchecks WHERE oid = (SELECT indrelid FROM pg_index WHERE indexrelid = {{.Built}}::regclass)
 {{end}}
+
+{{/* Takes a list of prepared indexes' names. Only one that is whole has a comment. */}}
+{{define "reveal index"}}
+DO $$ BEGIN
+    IF NOT tine.managed() THEN
+        WITH whole AS (
+            DELETE FROM pg_description WHERE classoid = 'pg_class'::regclass AND objoid = ANY (ARRAY(SELECT oid FROM pg_class WHERE relname IN ({{.}}))) RETURNING objoid)
+        UPDATE pg_index SET indisvalid = true WHERE indexrelid = ANY (ARRAY(TABLE whole));
+    END IF;
+END $$
+{{end}}
