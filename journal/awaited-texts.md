@@ -24,4 +24,6 @@ before it starts. One whose words come from elsewhere still stops with `0A000`. 
 
 Cancel, `statement_timeout`, a forged notice, nested and very long texts, and texts that reach for Tine's tables or settings all ended as they should.
 The words of a schema change in a mere message refused a valid procedure, so strings now count only if something executes. One that the body itself passes on is now refused beforehand.
-One that comes in an argument still stops the procedure, and has an open case: to rule it out, every `EXECUTE` after a commit would have to be refused.
+One that came in an argument or a table still stopped the procedure. The guess was that only refusing every `EXECUTE` after a commit could rule that out.
+But what matters is the command, and nearly all code spells that. `rewrite/commands.go` follows the start of each text back through variables and arguments, in triggers too, and the procedure is refused
+beforehand unless that ends at a literal with a plain command. What follows the first word is still known only as it runs. If a fork refuses that, the procedure stops as at any other error.

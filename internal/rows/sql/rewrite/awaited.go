@@ -68,7 +68,14 @@ func (p *program) altersAfterCommit() bool {
 	for _, call := range called.FindAllStringSubmatch(after, -1) {
 		names = append(names, identifiers(call[1])...)
 	}
-	reached := reachedIn(p.t.Catalog, names)
+	var reached []*schema.Function
+	for code, known := after, -1; known < len(reached); {
+		known, names = len(reached), append(names, triggered(p.t.Catalog, code)...)
+		reached, code = reachedIn(p.t.Catalog, names), ""
+		for _, f := range reached {
+			code += bodyOf(f)
+		}
+	}
 	commits := func(f *schema.Function) bool { return f.Kind == "p" && endsTransaction.MatchString(bodyOf(f)) }
 	executes := slices.ContainsFunc(reached, func(f *schema.Function) bool { return buildsQuery.MatchString(bodyOf(f)) })
 	alters := func(code string) bool {
@@ -81,5 +88,5 @@ func (p *program) altersAfterCommit() bool {
 		return true
 	}
 	return (p.commits || slices.ContainsFunc(reached, commits)) &&
-		slices.ContainsFunc(reached, func(f *schema.Function) bool { return !commits(f) && alters(bodyOf(f)) })
+		(slices.ContainsFunc(reached, func(f *schema.Function) bool { return !commits(f) && alters(bodyOf(f)) }) || executes && executesUnknown(p.body, reached))
 }

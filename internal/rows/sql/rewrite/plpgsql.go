@@ -53,7 +53,7 @@ func (t *Translation) plpgsql(body string, ownBlock bool, first func() string) s
 
 // A new text is translated by running the statement again, which cannot be done once it has committed.
 var errExecutesAfterCommit = sqlstate.Hinted(unsupported("EXECUTE or a schema change that may have a new text after COMMIT"),
-	"Commit from the client. Or put EXECUTE before the first COMMIT, and pass a loop's values with USING.")
+	"Commit from the client. Or put EXECUTE before the first COMMIT, and pass a loop's values with USING. In a function that is called later, begin the text with a literal command.")
 
 var (
 	loops    = regexp.MustCompile(`(?is)\b(?:for(?:each)?\s+\w+(?:\s*,\s*\w+)*\s+(?:in|slice)|loop)\b.*\bend\s+loop\b`)

@@ -11,6 +11,13 @@ DECLARE got text; BEGIN EXECUTE query INTO got; RETURN got; EXCEPTION WHEN undef
 CREATE FUNCTION make(i int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE TABLE made%s (id int)', i); END $$;
 CREATE PROCEDURE make_all() LANGUAGE plpgsql AS $$ BEGIN FOR i IN 1..3 LOOP PERFORM make(i); COMMIT; END LOOP; END $$;
 CREATE FUNCTION advise() RETURNS void LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'create index later'; END $$;
+CREATE PROCEDURE migrate(query text) LANGUAGE plpgsql AS $$ BEGIN INSERT INTO noted VALUES (0); COMMIT; PERFORM run(query); END $$;
+CREATE TABLE orders (command text);
+CREATE FUNCTION obey() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE NEW.command; RETURN NULL; END $$;
+CREATE TRIGGER obey AFTER UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION obey();
+INSERT INTO orders VALUES ('CREATE TABLE passed (id int)');
+CREATE FUNCTION stored() RETURNS void LANGUAGE plpgsql AS $$ DECLARE q text := 'SELECT'; n int; BEGIN SELECT 1, command INTO n, q FROM orders; EXECUTE q; END $$;
+CREATE FUNCTION pieced(i int) RETURNS void LANGUAGE plpgsql AS $$ DECLARE q text; BEGIN q := $q$ INSERT INTO noted $q$; q := q || format('VALUES (%s)', i); EXECUTE q; END $$;
 -- fork
 CALL credit_all(3);
 CALL credit_all(300);
@@ -28,3 +35,8 @@ DO $$ BEGIN PERFORM make(7); COMMIT; END $$;
 TABLE made7;
 DO /* @refused */ $$ BEGIN INSERT INTO noted VALUES (0); COMMIT; PERFORM run('CREATE TABLE passed (id int)'); END $$;
 DO $$ BEGIN COMMIT; PERFORM advise(); END $$;
+CALL /* @refused */ migrate('CREATE TABLE passed (id int)');
+DO /* @refused */ $$ BEGIN INSERT INTO noted VALUES (0); COMMIT; PERFORM stored(); END $$;
+DO /* @refused */ $$ BEGIN INSERT INTO noted VALUES (0); COMMIT; UPDATE orders SET command = command; END $$;
+DO $$ BEGIN COMMIT; PERFORM pieced(8); END $$;
+TABLE noted ORDER BY 1;
