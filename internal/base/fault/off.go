@@ -10,6 +10,9 @@ func Point(string) {}
 // Planted reports whether a test has planted the named bug.
 func Planted(string) bool { return false }
 
+// Slow reports whether a test has turned off the named fast path.
+func Slow(string) bool { return false }
+
 // Wait returns the length of a wait that a test may shorten.
 func Wait(_ string, usual time.Duration) time.Duration { return usual }
 

@@ -19,6 +19,7 @@ var (
 	// journal/bugs-found.md.
 	dir     = os.Getenv("TINE_FAULT_DIR")
 	planted = strings.Split(os.Getenv("TINE_PLANTED_BUGS"), ",")
+	slow    = strings.Split(os.Getenv("TINE_SLOW_PATHS"), ",")
 )
 
 // Point marks a step of a protocol. A test arms it by making a symbolic link
@@ -63,10 +64,13 @@ func Wait(name string, usual time.Duration) time.Duration {
 // Planted reports whether $TINE_PLANTED_BUGS, a comma-separated list, names the bug.
 func Planted(name string) bool { return slices.Contains(planted, name) }
 
+// Slow reports whether $TINE_SLOW_PATHS, a comma-separated list, turns off a fast path: by its name, or by "all".
+func Slow(name string) bool { return slices.Contains(slow, name) || slow[0] == "all" }
+
 // Environ returns the variables by which a test arms faults, for the processes that this one starts.
 func Environ() []string {
 	return slices.DeleteFunc(os.Environ(), func(entry string) bool {
 		name, _, _ := strings.Cut(entry, "=")
-		return name != "TINE_FAULT_DIR" && name != "TINE_PLANTED_BUGS" && !strings.HasPrefix(name, "TINE_WAIT_")
+		return name != "TINE_FAULT_DIR" && name != "TINE_PLANTED_BUGS" && name != "TINE_SLOW_PATHS" && !strings.HasPrefix(name, "TINE_WAIT_")
 	})
 }
