@@ -1,6 +1,6 @@
 """One training step: prepare a task, fork a group, run a command in each, score from snapshots, check and land the winner.
 
-Needs `tine` and `psql` on PATH, boto3, and a cluster in TINE_URL and TINE_TOKEN.
+Needs `psql` and `aws` on PATH, boto3, and a cluster in TINE_URL and TINE_TOKEN.
 """
 
 import asyncio

@@ -12,7 +12,7 @@ import (
 )
 
 func TestOneVersionEverywhere(t *testing.T) {
-	for file, pattern := range map[string]string{"CHANGELOG.md": `(?m)^## (.+)$`, "python/pyproject.toml": `(?m)^version = "(.+)"$`} {
+	for file, pattern := range map[string]string{"CHANGELOG.md": `(?m)^## (.+)$`, "python/src/tine/__init__.py": `(?m)^__version__ = "(.+)"$`} {
 		text, err := os.ReadFile(filepath.Join(root, file))
 		require.NoError(t, err)
 		first := regexp.MustCompile(pattern).FindSubmatch(text)

@@ -1,4 +1,4 @@
-// Package python_test builds the Python client's wheel, and runs its tests and example from it.
+// Package python_test builds the wheel, and runs the client's tests and examples from it, outside the checkout.
 package python_test
 
 import (
@@ -9,26 +9,37 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/test/cluster"
 )
 
 func TestPython(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{Env: []string{"TINE_REVERT_WINDOW=1h"}})
-	source, installed := t.TempDir(), t.TempDir()
-	require.NoError(t, os.CopyFS(source, os.DirFS("../../python")))
-	python := func(args ...string) string {
-		cmd := exec.CommandContext(t.Context(), "python3", args...)
-		cmd.Dir = source
-		cmd.Env = append(c.AdminEnv(), "PYTHONPATH="+installed, "PATH="+filepath.Dir(c.Bin)+":"+os.Getenv("PATH"))
+	project, work := t.TempDir(), t.TempDir()
+	run := func(args ...string) string {
+		cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
+		cmd.Dir, cmd.Env = work, c.AdminEnv()
 		output, err := cmd.CombinedOutput()
 		require.NoError(t, err, "%s", output)
 		return string(output)
 	}
-	python("-m", "pip", "wheel", "--no-index", "--no-build-isolation", "--wheel-dir", "wheels", ".")
-	python("-m", "pip", "install", "--no-index", "--find-links", "wheels", "--target", installed, "tine")
-	require.FileExists(t, filepath.Join(installed, "tine", "py.typed"))
+	root, err := filepath.Abs("../..")
+	require.NoError(t, err)
+	run("sh", "-ec", `cd "$1"; cp -r api client cmd internal python go.* pyproject.toml setup.py README.md LICENSE "$2"; cp -r python/tests python/examples "$3"`, "-", root, project, work)
+	// The tag only lets the build use what the tests have compiled.
+	run("env", "GOFLAGS="+os.Getenv("GOFLAGS")+" -tags=faults", "python3", "-m", "pip", "wheel", "--no-index", "--no-build-isolation", project, project+"/python")
+	require.NoError(t, os.RemoveAll(project))
+	require.FileExists(t, filepath.Join(work, "tinedb_client-"+api.Version+"-py3-none-any.whl"))
+	require.NoFileExists(t, filepath.Join(work, "tinedb-"+api.Version+"-py3-none-any.whl"))
 
-	require.Regexp(t, `Ran [1-9]\d* tests`, python("-m", "unittest", "discover", "tests"))
+	// The virtualenv has the only tine program that the library can find. It is not activated for the examples.
+	run("python3", "-m", "venv", "--without-pip", "--system-site-packages", "venv")
+	python := func(args ...string) string { return run(append([]string{work + "/venv/bin/python3"}, args...)...) }
+	python("-m", "pip", "install", "--no-index", "--find-links", ".", "tinedb")
+	require.Contains(t, python("-m", "pip", "show", "--files", "tinedb"), "tine/py.typed")
+	require.Contains(t, run(work+"/venv/bin/tine", "--version"), api.Version)
+
+	require.Regexp(t, `Ran [1-9]\d* tests`, run("sh", "-c", ". venv/bin/activate && python3 -m unittest discover tests"))
 	require.Regexp(t, `scores \[-200, -100, 0, -100\]\n\S+ landed`, python("examples/training_step.py"))
 	checkQueueExample(t, c, python("examples/merge_queue.py"))
 }

@@ -12,6 +12,8 @@ from ._files import Entry, Files
 from ._queue import Landing, Queue
 from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, LogEntry, Loss, MergeResult, Token
 
+__version__ = "0.6.0"
+
 __all__ = [
     "Access",
     "AsyncBranch",

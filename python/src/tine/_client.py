@@ -6,6 +6,7 @@ import os
 import shutil
 import ssl
 import subprocess
+import sysconfig
 import tempfile
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -84,8 +85,13 @@ class Client:
     def _change(self, call: str, **request: Any) -> Json:
         return self._transport.call(call, request | {"request_id": uuid.uuid4().hex})
 
+    def _find_program(self) -> str:
+        """On PATH, or else where pip has put it, as in a virtualenv that is not activated."""
+        return shutil.which(self._program, path=os.pathsep.join([*os.get_exec_path(), sysconfig.get_path("scripts")])) or self._program
+
     def _tine(self, *arguments: str) -> None:
-        done = subprocess.run([self._program, *arguments], env=os.environ | self._admin, capture_output=True, text=True, check=False)
+        command = [self._find_program(), *arguments]
+        done = subprocess.run(command, env=os.environ | self._admin, capture_output=True, text=True, check=False)
         if done.returncode:
             raise TineError(done.stderr.strip())
 
@@ -283,7 +289,7 @@ class Branch:
                 raise ValueError(f"cwd is {cwd!r}; give a path from the root of the branch's tree")
             flags.append(f"--cwd={os.fsdecode(cwd)}")
         # `env` is meant for the command, so the caller's says where `tine` is and whom it trusts.
-        program = shutil.which(self._client._program) or self._client._program
+        program = self._client._find_program()
         trust = {"SSL_CERT_FILE": authority} if (authority := self.access._authority) else {}
         environment = {**trust, **(os.environ if env is None else env), **self._client._admin}
         return options | {"args": [program, "run", *flags, self.name, "--", *command], "env": environment}
