@@ -97,6 +97,7 @@ Each page is one decision: the problem, the options that were tried and their nu
 ## Mounts and sandboxes
 
 - [Leases for mounts](leases.md)
+- [Telling mounts of an edit after it](announcing-edits.md)
 - [How a mount caches](mount-caching.md)
 - [What a mount costs a rollout](mount-cpu.md)
 - [One descriptor for a mount](mount-descriptors.md)

@@ -19,8 +19,8 @@ So at the size that the kernel has, `sendfile` and `splice` return 0 with no req
 Only the mount process can raise `i_size`, by a reply or by `fuse_notify_store`. So to be right, another client's write could not be acknowledged until every mount with that file open had acted. A mount that is paused or cut off cannot, and writers are promised a wait of 8 s at most.
 **For such a mount there is no fix**, unless one stopped sandbox may stop all writers for ever.
 
-**For a mount that is running this is no proof.** Writers could wait a second time, after their commit, for mounts to store the new size. That is not built: each write would take a recall, a new lease, a lookup and a notice for as long as any other mount had any file open.
-[Cheaper ways](bugs/sendfile-misses-that-a-file-has-just-grown.md) gave worse answers. `B-sendfile-misses-that-a-file-has-just-grown` stays open.
+**A mount that is running is told in time:** [writers wait for it](announcing-edits.md) after their commit.
+If it has the file open for writing, a notice could overwrite the writer's byte, so only a reply will do. That takes a request, and so a path to the file. A process that is not root's, and cannot see its own mount, has none.
 
 ## Appends that the kernel cuts
 

@@ -20,8 +20,9 @@ type commitReply struct {
 	Conflict bool           `cbor:"1,keyasint,omitempty"`
 	Version  branch.Version `cbor:"2,keyasint,omitempty"`
 	// Delta is set if the branch had other changes since the commit's base.
-	Delta   *shard.Delta `cbor:"3,keyasint,omitempty"`
-	Promise promise      `cbor:"4,keyasint"`
+	Delta    *shard.Delta `cbor:"3,keyasint,omitempty"`
+	Promise  promise      `cbor:"4,keyasint"`
+	Followed bool         `cbor:"10,keyasint,omitempty"` // as in shard.Result
 }
 
 var commit = onLeader("commit", (*replica).commit)
@@ -68,7 +69,7 @@ func (r *replica) commit(ctx context.Context, req *commitRequest) (*commitReply,
 
 // committed tells the writer what else its branch has seen, so that its next read needs no call.
 func (r *replica) committed(req *commitRequest, result shard.Result) *commitReply {
-	reply, c := &commitReply{Version: result.Version}, req.Commit
+	reply, c := &commitReply{Version: result.Version, Followed: result.Followed}, req.Commit
 	if req.Watcher.ID == 0 {
 		return reply
 	}

@@ -24,8 +24,9 @@ type Lease uint64
 // Recall asks a holder to drop what it has cached of a branch, and then to
 // Release the lease. If it does not, the shard waits out the holder's term.
 type Recall struct {
-	Branch branch.ID
-	Lease  Lease
+	Branch  branch.ID
+	Lease   Lease
+	Follows bool // it came from FollowEdits
 }
 
 // Renewal is a new term.
@@ -46,10 +47,14 @@ type Grant struct {
 // takes effect before the lease has ended. It returns ErrBusy while such a
 // write, or a merge, is waiting.
 func (x *Index) Acquire(ctx context.Context, view *branch.View, holder Holder) (Grant, error) {
+	return x.acquire(ctx, view, holder, false)
+}
+
+func (x *Index) acquire(ctx context.Context, view *branch.View, holder Holder, follows bool) (Grant, error) {
 	if holder == 0 {
 		return Grant{}, branch.ErrInvalid.Withf("a lease needs a holder")
 	}
-	lease, err := grantLease.call(ctx, x, view.Shard, &shard.Lease{Branch: view.Branch, Holder: shard.Holder(holder)})
+	lease, err := grantLease.call(ctx, x, view.Shard, &shard.Lease{Branch: view.Branch, Holder: shard.Holder(holder), Follows: follows})
 	if err != nil {
 		return Grant{}, err
 	}
@@ -58,7 +63,11 @@ func (x *Index) Acquire(ctx context.Context, view *branch.View, holder Holder) (
 
 // Release ends a lease, if it still stands.
 func (x *Index) Release(ctx context.Context, view *branch.View, holder Holder, lease Lease) error {
-	held := shard.Lease{Branch: view.Branch, Holder: shard.Holder(holder), Granted: branch.Version(lease)}
+	return x.release(ctx, view, holder, lease, false)
+}
+
+func (x *Index) release(ctx context.Context, view *branch.View, holder Holder, lease Lease, follows bool) error {
+	held := shard.Lease{Branch: view.Branch, Holder: shard.Holder(holder), Granted: branch.Version(lease), Follows: follows}
 	_, err := x.apply(ctx, view.Shard, shard.Command{Release: &held})
 	return err
 }

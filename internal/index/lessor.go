@@ -121,7 +121,7 @@ var renewTerm = onLeader("renew", func(r *replica, ctx context.Context, req *ren
 	defer now.Close()
 	for lease := range t.recalls {
 		if b := now.Branch(lease.Branch); b.Holds(lease) {
-			renewal.Recalls = append(renewal.Recalls, Recall{lease.Branch, Lease(lease.Granted)})
+			renewal.Recalls = append(renewal.Recalls, Recall{lease.Branch, Lease(lease.Granted), lease.Follows})
 		} else {
 			delete(t.recalls, lease)
 		}
@@ -130,13 +130,13 @@ var renewTerm = onLeader("renew", func(r *replica, ctx context.Context, req *ren
 })
 
 var grantLease = onLeader("grant", func(r *replica, ctx context.Context, lease *shard.Lease) (*Grant, error) {
-	if r.lessor.want(lease.Branch, 0) > 0 {
+	if !lease.Follows && r.lessor.want(lease.Branch, 0) > 0 {
 		return nil, branch.ErrBusy.Withf("a write to the branch is waiting for a lease to end")
 	}
 	result, err := r.propose(ctx, shard.Command{Grant: lease})
 	now := r.applied()
 	defer now.Close()
-	leases := now.Branch(lease.Branch).Leases
+	leases := slices.DeleteFunc(slices.Clone(now.Branch(lease.Branch).Leases), func(l shard.Lease) bool { return l.Follows })
 	return &Grant{Lease(result.Version), len(leases) > 0 && leases[0].Granted == result.Version}, err
 })
 
@@ -160,8 +160,12 @@ func (r *replica) recall(ctx context.Context, id branch.ID, writer shard.Holder)
 	now := r.applied()
 	b := now.Branch(id)
 	now.Close()
+	return r.endAll(ctx, b.LeasesAgainst(writer))
+}
+
+func (r *replica) endAll(ctx context.Context, leases []shard.Lease) error {
 	var group errgroup.Group
-	for _, lease := range b.LeasesAgainst(writer) {
+	for _, lease := range leases {
 		group.Go(func() error { return r.end(ctx, lease) })
 	}
 	return group.Wait()

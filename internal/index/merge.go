@@ -17,7 +17,8 @@ func (x *Index) Stage(ctx context.Context, target *branch.View, id branch.MergeI
 	if id == 0 {
 		return branch.ErrInvalid.Withf("a merge needs an id to be staged")
 	}
-	return x.transact(ctx, target, shard.Commit{Branch: target.Branch, Merge: id}, x.config.NameBytes, fn, ready)
+	u := updater{index: x, view: target, fn: fn, ready: ready, template: shard.Commit{Branch: target.Branch, Merge: id}, nameLimit: x.config.NameBytes}
+	return u.transact(ctx)
 }
 
 var closeMerge = onLeader("close-merge", func(r *replica, ctx context.Context, step *shard.MergeStep) (*branch.Version, error) {
@@ -40,11 +41,15 @@ func (x *Index) CloseMerge(ctx context.Context, target *branch.View, id branch.M
 	return *version, nil
 }
 
-// Reveal shows what the merge staged and opens the target. It may be repeated.
+// Reveal shows what the merge staged, opens the target, and calls Announce. It may be repeated.
 // Afterwards it cannot be staged or closed, nor can any merge with a lower id but those in earlier.
 // It returns the version of what it showed, or zero for nothing.
 func (x *Index) Reveal(ctx context.Context, target *branch.View, id branch.MergeID, earlier ...branch.MergeID) (branch.Version, error) {
-	return x.apply(ctx, target.Shard, shard.Command{Reveal: &shard.MergeStep{Target: target.Branch, ID: id, Earlier: earlier}})
+	shown, err := x.apply(ctx, target.Shard, shard.Command{Reveal: &shard.MergeStep{Target: target.Branch, ID: id, Earlier: earlier}})
+	if err != nil || shown == 0 {
+		return 0, err
+	}
+	return shown, x.Announce(ctx, target, 0)
 }
 
 // Unstage is Reveal for an aborted merge: it throws away what was staged.

@@ -19,12 +19,13 @@ type Attempt struct {
 func (x *Index) Once(ctx context.Context, view *branch.View, attempt Attempt, fn func(Txn) ([]byte, error)) ([]byte, error) {
 	var answer []byte
 	c := shard.Commit{Branch: view.Branch, Request: string(attempt.Request[:])}
-	err := x.transact(ctx, view, c, x.config.NameBytes, func(txn Txn) (err error) {
+	u := updater{index: x, view: view, template: c, nameLimit: x.config.NameBytes, fn: func(txn Txn) (err error) {
 		answer, err = fn(txn)
 		t := txn.(*transaction)
 		t.answer, t.repeat = answer, attempt.Repeat
 		return err
-	}, nil)
+	}}
+	err := u.transact(ctx)
 	if !errors.Is(err, ErrApplied) {
 		return answer, err
 	}

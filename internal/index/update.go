@@ -22,6 +22,8 @@ type WriteOptions struct {
 	Holder Holder
 	// Overdraw lets it go a little past the limit on names. It is for changes that a local mount has accepted, and cannot take back.
 	Overdraw bool
+	// Followed, if not nil, is set if the commit took effect and there may be somebody to Announce it to.
+	Followed *bool
 }
 
 // optimisticRuns is how often a transaction may conflict before it takes a
@@ -41,14 +43,18 @@ func (x *Index) Update(ctx context.Context, view *branch.View, options WriteOpti
 	if options.Overdraw {
 		nameLimit += x.overdraft()
 	}
-	return x.transact(ctx, view, c, nameLimit, fn, nil)
+	u := updater{index: x, view: view, fn: fn, template: c, nameLimit: nameLimit}
+	err := u.transact(ctx)
+	if options.Followed != nil {
+		*options.Followed = u.followed || errors.Is(err, ErrApplied)
+	}
+	return err
 }
 
-func (x *Index) transact(ctx context.Context, view *branch.View, c shard.Commit, nameLimit int64, fn func(Txn) error, ready func() error) error {
-	if view.ReadOnly {
+func (u *updater) transact(ctx context.Context) error {
+	if u.view.ReadOnly {
 		return branch.ErrReadOnly
 	}
-	u := updater{index: x, view: view, fn: fn, ready: ready, template: c, nameLimit: nameLimit}
 	for {
 		again, err := u.attempt(ctx)
 		if obstacle, ok := errors.AsType[*Obstacle](err); ok {
@@ -73,6 +79,7 @@ type updater struct {
 	conflicts int
 	took      time.Duration // by the last run of fn
 	next      *reader       // current as of an instant during the call
+	followed  bool          // it has committed, and there is somebody to announce that to
 
 	obstructed time.Time // when it first met an Obstacle
 }
@@ -222,5 +229,6 @@ func (u *updater) commit(ctx context.Context, t *transaction, base *layer, c *sh
 		}
 	}
 	note(reply.Promise)
+	u.followed = reply.Followed
 	return false, nil
 }

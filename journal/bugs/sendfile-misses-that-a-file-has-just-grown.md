@@ -6,12 +6,13 @@
 
 **Cause.** The kernel stops at the size that it has, and sends no request. A recall comes before the write, when the new size is not known.
 
-**Open.** Taking a lease before each page, which was built, does nothing for it. Telling the kernel a huge size at each recall, so that it asks, was built too, and passed the case.
+**What failed.** Taking a lease before each page, which was built, does nothing for it. Telling the kernel a huge size at each recall, so that it asks, was built too, and passed the case.
 But an `fstat` between two appends brings the true size back, and no recall comes before the second: 12 of 12 still stopped short. The kernel also places appends by that size. So it was taken out.
 Later it was built again, with a lease for each `open` and `fstat`. That passed the case, also with an `fstat` between appends, and from the old end of the file: none of 36 stopped short, against 31.
 But `lseek` to the end reads the kernel's own size after it has asked. During 150 appends it gave a size that was 1 GiB too large 197 times in 570,094, and without the change never. That is a worse answer to a commoner call, so it was taken out.
 Opening every file to bypass the page cache was built too, since a patch to Linux of May 2026 has `sendfile` ask the mount in that case. On 7.3, 11 of 12 still stopped short.
 At or past the size that it has, `filemap_splice_read` returns before it calls the file system, so there is no request to refuse.
-A fix needs writers to wait after their commit until such mounts have taken it in, which the protocol has no step for.
 
-**Test.** `test/bugs/files/B-sendfile-misses-that-a-file-has-just-grown`, which is expected to fail.
+**Fix.** Writers [wait after their commit](../announcing-edits.md) until such mounts have taken it in.
+
+**Test.** `test/bugs/files/B-sendfile-misses-that-a-file-has-just-grown`, and `test/files/growth_test.go`.

@@ -55,14 +55,17 @@ func (d *Door) Register(s *rpc.Server) {
 	handle(d, s, filewire.PackCall, inTurn(d, d.pack))
 	handle(d, s, filewire.TrackCall, inTurn(d, d.track))
 	handle(d, s, filewire.AcquireCall, inTurn(d, d.acquire))
+	handle(d, s, filewire.FollowCall, inTurn(d, d.follow))
 	handle(d, s, filewire.ClaimCall, inTurn(d, d.claim))
 	handle(d, s, filewire.RoomCall, inTurn(d, d.room))
 	// These are cheap, and if they were late a client would lose its leases or leave for another node.
 	handle(d, s, filewire.ProbeCall, d.probe)
 	handle(d, s, filewire.WatchCall, d.watch)
 	handle(d, s, filewire.ReleaseCall, d.release)
+	handle(d, s, filewire.UnfollowCall, d.unfollow)
 	handle(d, s, filewire.RenewCall, d.renew)
-	// These mostly wait, for a local mount or on its behalf.
+	// These mostly wait, for a mount or on its behalf.
+	handle(d, s, filewire.AnnounceCall, d.announce)
 	handle(d, s, filewire.TakeCall, d.take)
 	handle(d, s, filewire.AttendCall, d.attend)
 	handle(d, s, filewire.AnswerCall, d.answer)
@@ -249,13 +252,16 @@ func (d *Door) apply(ctx context.Context, access branch.Access, request *filewir
 		outcome, err = d.tree.Apply(ctx, access.View, request)
 		return err
 	})
+	if outcome.Unannounced && !request.Announces {
+		err = cmp.Or(d.index.Announce(ctx, access.View, index.Holder(request.Holder)), err)
+	}
 	if errors.Is(err, index.ErrApplied) {
-		return &filewire.ApplyReply{Repeated: true}, nil
+		return &filewire.ApplyReply{Repeated: true, Unannounced: request.Announces}, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	reply := &filewire.ApplyReply{Changes: make([]filewire.Change, len(outcome.Changes)), Moved: outcome.Moved}
+	reply := &filewire.ApplyReply{Changes: make([]filewire.Change, len(outcome.Changes)), Moved: outcome.Moved, Unannounced: outcome.Unannounced && request.Announces}
 	for i, item := range outcome.Changes {
 		reply.Changes[i] = filewire.Change{Path: item.Name, File: d.sealer.file(item.Name, item.Entry)}
 	}

@@ -27,6 +27,22 @@ func (d *Door) release(ctx context.Context, access branch.Access, request *filew
 	return &filewire.None{}, d.index.Release(ctx, access.View, index.Holder(request.Holder), index.Lease(request.Lease))
 }
 
+func (d *Door) follow(ctx context.Context, access branch.Access, request *filewire.LeaseRequest) (*uint64, error) {
+	lease, err := d.index.FollowEdits(ctx, access.View, index.Holder(request.Holder))
+	return new(uint64(lease)), err
+}
+
+func (d *Door) unfollow(ctx context.Context, access branch.Access, request *filewire.LeaseRequest) (*filewire.None, error) {
+	return &filewire.None{}, d.index.UnfollowEdits(ctx, access.View, index.Holder(request.Holder), index.Lease(request.Lease))
+}
+
+func (d *Door) announce(ctx context.Context, access branch.Access, request *filewire.LeaseRequest) (*filewire.None, error) {
+	if err := d.payForWrite(ctx, access, 0, 0); err != nil {
+		return nil, err
+	}
+	return &filewire.None{}, d.index.Announce(ctx, access.View, index.Holder(request.Holder))
+}
+
 // renew speaks for every branch that the holder has in the shard. That shows
 // nothing of them to a caller who does not know the holder's random number.
 func (d *Door) renew(ctx context.Context, access branch.Access, request *filewire.RenewRequest) (*filewire.RenewReply, error) {
@@ -46,7 +62,7 @@ func (d *Door) renew(ctx context.Context, access branch.Access, request *filewir
 
 func onWire(recalls []index.Recall) (sent []filewire.Recall) {
 	for _, recall := range recalls {
-		sent = append(sent, filewire.Recall{Branch: recall.Branch, Lease: uint64(recall.Lease)})
+		sent = append(sent, filewire.Recall{Branch: recall.Branch, Lease: uint64(recall.Lease), Follows: recall.Follows})
 	}
 	return sent
 }

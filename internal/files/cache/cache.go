@@ -44,6 +44,9 @@ type Cache struct {
 	Scratch string
 	// Broken, if it is set before the first use, is called in place of a panic in the cache's own goroutines.
 	Broken func()
+	// Edited must be set before Follow is used. It runs without the lock after another client has edited some file, and that client waits for it.
+	// To hear of later edits it first calls Follow again. An owner that sets it must also call Announce.
+	Edited func()
 
 	host   *Host
 	owner  Owner
@@ -51,9 +54,11 @@ type Cache struct {
 	cancel context.CancelFunc
 	clock  Ticket
 
-	tenancy *tenancy
-	term    atomic.Pointer[term] // in which the lease is held; nil if none is
-	lease   lease
+	tenancy          *tenancy
+	term             atomic.Pointer[term] // in which the lease is held; nil if none is
+	lease            lease
+	follower         follower
+	edits, announced atomic.Int64 // commits that need an announcement, and how many of them have had one
 
 	lineage  *lineage
 	listings map[string]*Listing // complete and current; empty without a lease
@@ -82,6 +87,7 @@ func (h *Host) Open(ctx context.Context, session filewire.Session, owner Owner) 
 	session.Life = opened.Base.Cluster
 	c := &Cache{Session: session, Branch: *opened, host: h, owner: owner, own: map[string]map[string]*filewire.File{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.follower.held = map[uint64]bool{}
 	c.dropListings()
 	return c, nil
 }
@@ -110,6 +116,7 @@ func (c *Cache) Close() {
 		holder, held = c.tenancy.holder, c.lease.id
 		c.End()
 	})
+	defer c.follower.leaving.Wait()
 	if held != 0 {
 		c.release(holder, held)
 	}
@@ -141,6 +148,7 @@ func (c *Cache) End() {
 	c.DropLease()
 	if !c.lease.ended {
 		c.lease.ended = true
+		c.stopFollowing()
 		c.host.leave(c.tenancy, c.Branch.Branch, true)
 	}
 }
@@ -199,11 +207,12 @@ func (c *Cache) Look(ctx context.Context, where func() (string, error), use func
 
 // Apply commits a request, and brings the listings up to date. The caller has begun a commit.
 func (c *Cache) Apply(ctx context.Context, request filewire.ApplyRequest) (reply *filewire.ApplyReply, err error) {
-	request.Holder = c.tenancy.holder
+	request.Holder, request.Announces = c.tenancy.holder, c.Edited != nil
 	if c.lease.ended {
 		request.Holder = filewire.NewSecret() // the tenancy may have another cache of the branch by now
 	}
 	c.owner.Unlocked(func() { reply, err = c.Session.Apply(ctx, request) })
+	c.NoteCommit(reply)
 	switch {
 	case errors.Is(err, branch.ErrUnavailable):
 		c.Disown()

@@ -201,6 +201,7 @@ func (c *Cache) Disown() {
 	if c.lease.id != 0 {
 		go c.vacate(c.tenancy.holder, c.lease.id)
 	}
+	c.stopFollowing()
 	c.host.leave(c.tenancy, c.Branch.Branch, false)
 	c.tenancy, c.lease.id = c.host.join(c), 0
 }

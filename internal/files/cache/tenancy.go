@@ -159,7 +159,11 @@ func (h *Host) tell(t *tenancy, leases []filewire.Recall, hear func(c *Cache, ho
 		h.mu.Lock()
 		c := t.caches[lease.Branch]
 		h.mu.Unlock()
-		if c != nil {
+		switch {
+		case c == nil:
+		case lease.Follows:
+			go c.guarded(func() { c.catchUp(t.holder, lease.Lease) })
+		default:
 			c.guarded(func() { hear(c, t.holder, lease.Lease) })
 		}
 	}

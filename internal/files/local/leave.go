@@ -16,6 +16,7 @@ func (t *Tree) Leave() error {
 	t.awaitPaging()
 	t.leaving++
 	err := t.flush()
+	t.cache.Announce(t.unlocked)
 	if err == nil && t.failure == nil {
 		t.unlocked(func() { err = t.disown() })
 		if err == nil || errors.Is(err, branch.ErrUnavailable) { // it may have been given up, so Close finishes

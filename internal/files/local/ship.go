@@ -49,7 +49,8 @@ func (t *Tree) send(b *batch) ([]*filewire.File, error) {
 	defer t.Lock()
 	session := t.cache.Session
 	fault.Point("local.send")
-	reply, err := session.Apply(t.ctx, filewire.ApplyRequest{Holder: uint64(t.owner), Owner: t.owner, Number: b.number, Ops: b.ops})
+	reply, err := session.Apply(t.ctx, filewire.ApplyRequest{Holder: uint64(t.owner), Owner: t.owner, Number: b.number, Ops: b.ops, Announces: true})
+	t.cache.NoteCommit(reply)
 	if err != nil {
 		return nil, err
 	}
@@ -114,6 +115,7 @@ func (t *Tree) flush() error {
 // Sync is flush for a program, whose stores to mappings may be waiting.
 func (t *Tree) Sync() error {
 	t.awaitPaging()
+	defer t.cache.Announce(t.unlocked)
 	return cmp.Or(t.flush(), t.failure)
 }
 

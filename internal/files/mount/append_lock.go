@@ -53,16 +53,23 @@ func (m *fileSystem) sendProbe(n *node, d *draft) {
 	}
 	go func() {
 		defer p.ended.Store(true)
-		if run(at) {
-			return
-		}
-		// The mount has moved, or is in another mount namespace.
-		self, _ := os.Readlink("/proc/self") // which need not be this namespace's number
-		if root, err := m.device.mountAgain(); err == nil {
-			defer unix.Close(root)
-			run(&handed{Request{Dir: fmt.Sprintf("/proc/%s/fd/%d", self, root)}, at.Device})
-		}
+		m.reach(at, run)
 	}()
+}
+
+// reach runs an errand, without the lock, and reports whether that found the mount. At may be nil.
+func (m *fileSystem) reach(at *handed, run func(at *handed) (found bool)) bool {
+	if at != nil && run(at) {
+		return true
+	}
+	// The mount has moved, or is in another mount namespace.
+	root, err := m.device.mountAgain()
+	if err != nil {
+		return false
+	}
+	defer unix.Close(root)
+	self, _ := os.Readlink("/proc/self") // which need not be this namespace's number
+	return run(&handed{Request: Request{Dir: fmt.Sprintf("/proc/%s/fd/%d", self, root)}, Device: deviceAt(root, "")})
 }
 
 // mountAgain returns the root of another mount of the file system, which is in no namespace and ends when it is closed. It takes root, and Linux 5.15.

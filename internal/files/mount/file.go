@@ -61,6 +61,7 @@ func (m *fileSystem) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err erro
 		n.writers++
 	}
 	n.opens++
+	n.readable = n.readable || in.Flags&syscall.O_ACCMODE != syscall.O_WRONLY
 	if n.removed {
 		err = m.preserve(n)
 	} else if err = m.noteOpen(n); err == nil && out.Fh&1 == writeHandle && n.nameless && !n.removed {
@@ -102,6 +103,7 @@ func (m *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 	n, off := m.nodes[in.NodeId], int64(in.Offset)
 	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 { // for the page cache
 		m.coverPages(n)
+		n.uncovered = n.uncovered || m.cache.Left() == 0
 	}
 	if err := m.readyToRead(n); err != nil {
 		return nil, m.status(err)
@@ -205,6 +207,7 @@ func (m *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		}
 		err = m.flushWhole(n)
 		m.noteClose(in.Pid, n)
+		m.afterAppends(n)
 	}
 	m.unlockAll(n, func(l lock) bool { return !l.flock && l.owner == in.LockOwner })
 	return m.status(err)
@@ -213,6 +216,7 @@ func (m *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 func (m *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	n := m.nodes[in.NodeId]
 	n.noteIdle(in.Pid)
+	defer m.afterAppends(n)
 	return m.status(m.flush(n))
 }
 
@@ -240,5 +244,6 @@ func (m *fileSystem) close(n *node, handle uint64) {
 	n.opens--
 	if n.opens == 0 {
 		delete(m.opened, n)
+		n.readable = false
 	}
 }

@@ -45,6 +45,7 @@ const maxChases = 8
 
 // flush commits n's draft.
 func (m *fileSystem) flush(n *node) error {
+	defer m.announce()
 	for chases := 0; n.draft != nil; chases++ {
 		d := n.draft
 		m.awaitSequel(n)
@@ -132,6 +133,7 @@ func (m *fileSystem) amend(n *node, edit filewire.Edit, local func() error) erro
 	if err := cmp.Or(m.writable(), m.flush(n)); err != nil {
 		return err
 	}
+	defer m.announce()
 	prepare := func() ([]filewire.Op, error) {
 		switch {
 		case n.removed:
@@ -156,6 +158,7 @@ func (m *fileSystem) flushed(n *node, reply *filewire.ApplyReply, err error) {
 	}
 	m.beaten = m.beaten || born && n.reserved && errors.Is(err, filewire.ErrLockLost)
 	d.timer.Stop()
+	n.commits++
 	n.draft, n.busy, d.failure = nil, false, err
 	m.charge(d, -d.charged)
 	delete(m.edited, n)

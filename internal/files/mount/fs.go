@@ -64,6 +64,7 @@ type fileSystem struct {
 
 	queue      []*change
 	committing bool
+	announcing int // callers that are in announce
 }
 
 // served is a mount of either kind.
@@ -101,7 +102,7 @@ func (h *Host) open(ctx context.Context, r *handed, fd int) (served, error) {
 	if m.device, err = h.newDevice(fd, m, m, m.cache.CheckTerm, sharedOptions); err != nil {
 		return nil, err
 	}
-	m.cache.Broken, m.cache.Scratch = m.device.crash, r.Scratch
+	m.cache.Broken, m.cache.Edited, m.cache.Scratch = m.device.crash, m.catchUp, r.Scratch
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.cache.Start(ctx)
 	return m, nil

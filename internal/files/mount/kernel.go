@@ -93,7 +93,8 @@ func (m *fileSystem) Vacate() {
 			_ = m.flushWhole(n) // its writer hears of a failure
 		}
 		m.keep(m.exposed())
-		m.vacatePages()
+		m.follow()
+		m.vacatePages(m.openNodes())
 	})
 	m.awaitEmptyKernel()
 }

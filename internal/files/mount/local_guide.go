@@ -143,17 +143,8 @@ func (m *localFS) resume(note func()) {
 
 // scoutSyncs reports whether a scout has called syncfs.
 func (m *localFS) scoutSyncs() (synced bool) {
-	at, back := m.guide.at, make(chan bool, 1)
-	if at == nil {
-		return false
+	if at := m.guide.at; at != nil {
+		m.unlocked(func() { synced = m.host.scouts.run(syncErrand, at, "") })
 	}
-	m.unlocked(func() {
-		if m.host.scouts.send(syncErrand, at, "", 0, func(found bool) { back <- found }) {
-			select {
-			case synced = <-back:
-			case <-time.After(lateScout):
-			}
-		}
-	})
 	return synced
 }

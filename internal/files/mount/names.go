@@ -143,10 +143,12 @@ func (m *fileSystem) created(n *node, name string, since branch.Version, in *fus
 	n.used = true
 	n.opens++
 	n.writers++
-	m.opened[n], n.since = true, since
+	n.readable = in.Flags&syscall.O_ACCMODE != syscall.O_WRONLY
+	m.opened[n], n.since, n.sized = true, since, n.version
 	if !m.cache.Current(n.asked) {
 		m.trackIn(trackSoon)
 		m.watchPages(n)
+		defer m.follow()
 	}
 	out.Fh, out.OpenFlags = m.newWriter(in.Flags, in.Pid)
 	out.OpenFlags |= fuse.FOPEN_KEEP_CACHE

@@ -40,8 +40,12 @@ type node struct {
 	version, paged uint64
 	told           [3]uint64
 	unguarded      bool
-	used           bool // it has been opened
-	refilled       bool // since its pages were last dropped for a recall
+	used           bool   // it has been opened
+	refilled       bool   // since its pages were last dropped for a recall
+	uncovered      bool   // since then, some were read without a lease
+	readable       bool   // some descriptor was opened to read it, since it last had none
+	sized          uint64 // while it is open: the latest version whose size it is known to have had
+	commits        int    // of its drafts
 
 	readFrom, readTo, fetchedTo int64 // a run of sequential reads, and how far it is fetched
 }

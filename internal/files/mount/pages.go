@@ -8,7 +8,8 @@ import (
 
 // The kernel checks a file's attributes before read(2), but not before sendfile, splice or a fault in a mapping.
 // So it is given pages only under a lease, and a recall drops those of open files. On a busy branch that makes each write wait for
-// a recall, so there files are opened to be read without pages. Nobody says when a file has grown, so without a lease the mount keeps looking.
+// a recall, so there files are opened to be read without pages. Nor does the kernel ask whether a file has grown: see growth.go.
+// Writers stop waiting for a mount that was cut off or paused, so without a lease it also keeps looking.
 
 const (
 	// lookEvery is how often it does.
@@ -78,6 +79,7 @@ func (m *fileSystem) watchPages(n *node) {
 func (m *fileSystem) lookAtPages() {
 	const rest = 9
 	w, began := &m.pages, time.Now()
+	m.follow()
 	for _, n := range slices.Collect(maps.Keys(w.nodes)) {
 		if m.opened[n] && m.refresh(n) != nil {
 			continue
@@ -98,30 +100,11 @@ func (m *fileSystem) lookAtPages() {
 func (m *fileSystem) renewPages(n *node) {
 	for version := uint64(0); version != n.version; {
 		version = n.version
-		m.lengthen(n)
+		if n.sized != version {
+			m.lengthen(n)
+		}
 	}
 	m.dropPages(n)
-}
-
-// lengthen tells the kernel that another client has made a file longer, in the only way that it need not ask for: by storing the last byte.
-func (m *fileSystem) lengthen(n *node) {
-	file, version, buf := n.file, n.version, make([]byte, noticeRoom+1)
-	if n.writers > 0 || n.removed || uint64(file.Size) <= n.told[0] { // a writer's own byte could be lost
-		return
-	}
-	if m.cache.ReadAt(m.ctx, file, buf[noticeRoom:], file.Size-1, m.Unlocked) != nil {
-		return
-	}
-	m.Unlocked(func() { m.device.awaitHolders(n.id) })
-	for n.busy {
-		m.wait()
-	}
-	if n.writers == 0 && n.version == version {
-		n.busy = true // so that no writer opens it
-		m.Unlocked(func() { _ = m.device.storeSlowly(n.id, file.Size-1, buf) })
-		n.busy = false
-		m.changed.Broadcast()
-	}
 }
 
 // dropPages also has the kernel send what has been stored through mappings.
@@ -134,12 +117,12 @@ func (m *fileSystem) dropPages(n *node) {
 	n.paged = max(n.paged, version)
 }
 
-// vacatePages drops those of every open file.
-func (m *fileSystem) vacatePages() {
-	if len(m.opened) == 0 {
+// vacatePages drops those of some open files.
+func (m *fileSystem) vacatePages(nodes []*node) {
+	if len(nodes) == 0 {
 		return
 	}
-	dropped, nodes, began := make(chan struct{}), m.openNodes(), time.Now()
+	dropped, began := make(chan struct{}), time.Now()
 	for _, n := range nodes {
 		m.pages.vacating[n]++
 	}
@@ -147,7 +130,7 @@ func (m *fileSystem) vacatePages() {
 		defer close(dropped)
 		for _, n := range nodes {
 			for again := true; again; again = n.refilled && time.Since(began) < pagesLimit {
-				n.refilled = false
+				n.refilled, n.uncovered = false, false
 				m.dropPages(n)
 			}
 			m.pages.vacating[n]--

@@ -40,6 +40,7 @@ const (
 	readErrand            // of the files whose names follow the path, each after a zero
 	syncErrand
 	lockErrand // at a file, and reported twice
+	sizeErrand // at a file
 )
 
 // scouts is a helper process whose threads list directories of the host's mounts. The mount
@@ -64,6 +65,18 @@ type errandWatch struct {
 // is called once the kernel has finished with the first reply, or the process has ended.
 func (s *scouts) send(kind errandKind, at *handed, path string, size int, done func(found bool)) bool {
 	return s.sendWatched(kind, at, path, size, errandWatch{done: done})
+}
+
+// run is send for a caller that waits, with no lock. It reports whether the errand was done in time.
+func (s *scouts) run(kind errandKind, at *handed, path string) (done bool) {
+	back := make(chan bool, 1)
+	if s.send(kind, at, path, 0, func(found bool) { back <- found }) {
+		select {
+		case done = <-back:
+		case <-time.After(lateScout):
+		}
+	}
+	return done
 }
 
 func (s *scouts) sendWatched(kind errandKind, at *handed, path string, size int, watch errandWatch) bool {
@@ -196,7 +209,7 @@ func runErrands(conn int) error {
 		root, path, _ := strings.Cut(string(errand[errandHeader:n]), "\x00")
 		path, names, _ := strings.Cut(path, "\x00")
 		kind, flags := errandKind(word(3)), uint64(unix.O_RDONLY|unix.O_DIRECTORY)
-		if kind == lockErrand {
+		if kind == lockErrand || kind == sizeErrand {
 			flags = unix.O_PATH
 		}
 		dir, found := openInMount(root, word(1), path, flags)
@@ -212,6 +225,9 @@ func runErrands(conn int) error {
 			if unix.Syncfs(dir) != nil || unix.Fstatfs(dir, new(unix.Statfs_t)) != nil {
 				found = 0
 			}
+			back()
+		case sizeErrand:
+			learnSize(dir)
 			back()
 		case lockErrand:
 			if dir >= 0 && report(word(0), reachedFile) == nil {

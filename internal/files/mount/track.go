@@ -46,16 +46,21 @@ func (m *fileSystem) noteOpen(n *node) error {
 	if m.opened[n] || m.cache.Branch.ReadOnly {
 		return nil
 	}
-	m.opened[n], n.since = true, 0
+	m.opened[n], n.since, n.sized = true, 0, n.version
 	if m.cache.Current(n.asked) {
 		n.since = m.past()
 		return nil
 	}
 	m.trackIn(trackEvery)
+	m.follow()
 	if m.unborn[n] {
 		return nil
 	}
-	return m.locate(n)
+	err := m.locate(n)
+	if err == nil && n.sized != n.version { // it has changed since its lookup
+		m.lengthen(n)
+	}
+	return err
 }
 
 // trackIn has the open files tracked within that time.

@@ -19,6 +19,8 @@ import (
 type Outcome struct {
 	Changes []Item   // by path; a nil Entry is a removal
 	Moved   []string // directories whose insides changed but are not in Changes
+	// Unannounced means that it edited a file which another client may have open, and is not to be acknowledged before index.Announce.
+	Unannounced bool
 }
 
 // Apply commits all of ops or none. Their data goes to the store first, packed
@@ -47,6 +49,7 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, request *filewire.A
 	fault.Point("tree.stored")
 
 	var outcome Outcome
+	options.Followed = new(bool)
 	err := t.index.Update(ctx, view, options, func(txn index.Txn) error {
 		if slices.ContainsFunc(request.Claims, func(claim filewire.Claim) bool { return heldAt(txn, claim) == "" }) ||
 			slices.ContainsFunc(request.Absent, func(path string) bool { return get(txn, path) != nil }) {
@@ -70,7 +73,7 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, request *filewire.A
 				return fmt.Errorf("%q: %w", ops[i].Path, err)
 			}
 		}
-		outcome = Outcome{}
+		outcome = Outcome{Unannounced: w.edited}
 		if options.Holder != 0 {
 			outcome.Moved = w.moved
 			for path := range w.changed {
@@ -80,6 +83,7 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, request *filewire.A
 		return nil
 	})
 	fault.Point("tree.committed")
+	outcome.Unannounced = *options.Followed && (outcome.Unannounced || err != nil) // what an earlier attempt edited is not known
 	return outcome, err
 }
 

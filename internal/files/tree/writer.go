@@ -24,6 +24,7 @@ type writer struct {
 
 	changed map[string]bool
 	moved   []string
+	edited  bool // the contents of a file that was there before
 }
 
 func (w *writer) apply(op *filewire.Op) error {
@@ -49,6 +50,7 @@ func (w *writer) apply(op *filewire.Op) error {
 	}
 	switch op.Verb {
 	case filewire.Update:
+		w.edited = w.edited || op.Edit.ChangesContents()
 		return w.edit(op.Path, entry, &op.Edit)
 	case filewire.Unlink, filewire.Rmdir, filewire.Remove:
 		return w.remove(op.Path, entry, op.Verb)
@@ -68,6 +70,7 @@ func (w *writer) create(op *filewire.Op) error {
 	if entry := get(w.txn, op.Path); entry != nil {
 		switch {
 		case !op.Exclusive && kind == 0:
+			w.edited = w.edited || op.Edit.ChangesContents()
 			return w.edit(op.Path, entry, &op.Edit)
 		case !op.Exclusive && isDir(entry) && kind.IsDir() && !op.Edit.ChangesContents():
 			return nil

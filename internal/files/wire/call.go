@@ -89,14 +89,15 @@ type ReadRequest struct {
 // ApplyRequest commits all of Ops or none, at most once for an ID. With no Ops
 // it only uses up the ID.
 type ApplyRequest struct {
-	ID     [16]byte   `cbor:"1,keyasint"`
-	Holder uint64     `cbor:"2,keyasint,omitempty"` // a mount, which needs no recall and wants Changes
-	Ops    []Op       `cbor:"3,keyasint,omitempty"`
-	Claims []Claim    `cbor:"4,keyasint,omitempty"`  // that must all still stand
-	Absent []string   `cbor:"5,keyasint,omitempty"`  // paths that must all be free beforehand
-	Expect []Expected `cbor:"30,keyasint,omitempty"` // fails with ErrStale unless all of it holds beforehand
-	Owner  Owner      `cbor:"20,keyasint,omitempty"`
-	Number int64      `cbor:"21,keyasint,omitempty"` // of the commit, among its Owner's
+	ID        [16]byte   `cbor:"1,keyasint"`
+	Holder    uint64     `cbor:"2,keyasint,omitempty"` // a mount, which needs no recall and wants Changes
+	Ops       []Op       `cbor:"3,keyasint,omitempty"`
+	Claims    []Claim    `cbor:"4,keyasint,omitempty"`  // that must all still stand
+	Absent    []string   `cbor:"5,keyasint,omitempty"`  // paths that must all be free beforehand
+	Expect    []Expected `cbor:"30,keyasint,omitempty"` // fails with ErrStale unless all of it holds beforehand
+	Owner     Owner      `cbor:"20,keyasint,omitempty"`
+	Number    int64      `cbor:"21,keyasint,omitempty"` // of the commit, among its Owner's
+	Announces bool       `cbor:"6,keyasint,omitempty"`  // the client will make the AnnounceCall, if one is needed
 }
 
 // ApplyReply tells a mount how to bring its cache up to date.
@@ -106,6 +107,8 @@ type ApplyReply struct {
 	Moved []string `cbor:"2,keyasint,omitempty"`
 	// Repeated means that an earlier attempt committed, and its changes are not known.
 	Repeated bool `cbor:"3,keyasint,omitempty"`
+	// Unannounced means that the client must make an AnnounceCall before it acknowledges the commit.
+	Unannounced bool `cbor:"4,keyasint,omitempty"`
 }
 
 // At returns what the commit left at a path, or nil if the reply does not say.
@@ -162,8 +165,9 @@ type RenewReply struct {
 
 // Recall ends a lease, and any lower one of its branch.
 type Recall struct {
-	Branch branch.ID `cbor:"1,keyasint"`
-	Lease  uint64    `cbor:"2,keyasint"`
+	Branch  branch.ID `cbor:"1,keyasint"`
+	Lease   uint64    `cbor:"2,keyasint"`
+	Follows bool      `cbor:"3,keyasint,omitempty"` // it came from FollowCall, and no other is meant
 }
 
 // carries returns the bytes of contents that a call is known to move.

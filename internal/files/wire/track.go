@@ -3,7 +3,15 @@ package filewire
 import (
 	"time"
 
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
+)
+
+// FollowCall grants a lease that is recalled by another client's AnnounceCall, which waits for the UnfollowCall that ends it.
+const (
+	FollowCall   rpc.Method[Request[LeaseRequest], uint64] = "file/1/follow"
+	UnfollowCall rpc.Method[Request[LeaseRequest], None]   = "file/1/unfollow"
+	AnnounceCall rpc.Method[Request[LeaseRequest], None]   = "file/1/announce"
 )
 
 // KeepTerm is how long a TrackCall keeps contents from being reclaimed.

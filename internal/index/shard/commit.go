@@ -33,15 +33,15 @@ type Commit struct {
 func (s *step) commit(c *Commit) Result {
 	b := s.Branch(c.Branch)
 	var earlier *Result
-	conflict := false
+	conflict, followed := false, len(b.Followers(c.Holder)) > 0
 	whole := s.chain(b.Head, c.Base, func(at branch.Version, change *Change) bool {
 		if change.Attempt == c.Attempt {
-			earlier = &Result{Version: at, Prev: change.Prev}
+			earlier = &Result{Version: at, Prev: change.Prev, Followed: followed}
 		}
 		conflict = conflict || c.Reads.ContainsAny(change.Keys)
 		return earlier == nil
 	})
-	result := Result{Version: s.now, Prev: b.Head}
+	result := Result{Version: s.now, Prev: b.Head, Followed: followed}
 	switch {
 	case earlier != nil:
 		return *earlier

@@ -17,6 +17,8 @@ type Lease struct {
 	Branch  branch.ID      `cbor:"1,keyasint"`
 	Holder  Holder         `cbor:"2,keyasint"`
 	Granted branch.Version `cbor:"3,keyasint,omitempty"` // so that a late release cannot end a newer lease
+	// Follows makes it bar nothing. It is recalled after a write, and not before.
+	Follows bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Holds reports whether the lease still stands.
@@ -25,8 +27,13 @@ func (b *Branch) Holds(l Lease) bool { return slices.Contains(b.Leases, l) }
 // LeasesAgainst returns the leases that bar a write by writer.
 func (b *Branch) LeasesAgainst(writer Holder) []Lease {
 	return slices.DeleteFunc(slices.Clone(b.Leases), func(l Lease) bool {
-		return l.Holder == writer || fault.Planted("skip-recall")
+		return l.Follows || l.Holder == writer || fault.Planted("skip-recall")
 	})
+}
+
+// Followers returns the leases whose holders must hear that writer has written.
+func (b *Branch) Followers(writer Holder) []Lease {
+	return slices.DeleteFunc(slices.Clone(b.Leases), func(l Lease) bool { return !l.Follows || l.Holder == writer })
 }
 
 func (s *step) grant(l *Lease) error {
@@ -34,11 +41,13 @@ func (s *step) grant(l *Lease) error {
 	if b.Fenced {
 		return branch.ErrDiscarded
 	}
-	if b.Merge != 0 {
+	if b.Merge != 0 && !l.Follows {
 		return branch.ErrBusy.Withf("a merge into the branch is under way")
 	}
-	b.Leases = slices.DeleteFunc(b.Leases, func(old Lease) bool { return old.Holder == l.Holder })
-	b.Leases = append(b.Leases, Lease{l.Branch, l.Holder, s.now})
+	if !l.Follows { // a follower takes its next lease before it has done what the last was recalled for
+		b.Leases = slices.DeleteFunc(b.Leases, func(old Lease) bool { return old.Holder == l.Holder && !old.Follows })
+	}
+	b.Leases = append(b.Leases, Lease{l.Branch, l.Holder, s.now, l.Follows})
 	s.save(l.Branch, &b)
 	return nil
 }

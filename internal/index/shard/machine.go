@@ -67,11 +67,12 @@ func (c *Command) Encode() []byte { return append([]byte{format}, codec.Marshal(
 
 // Result is what Apply returns.
 type Result struct {
-	Version branch.Version // at which the command took effect
-	Prev    branch.Version // of a commit: the branch's head before it
-	Open    bool           // of a commit: Version is now the branch's head, and no merge has it closed
-	More    bool           // of a bounded step: there is work left
-	Err     error          // the command changed nothing
+	Version  branch.Version // at which the command took effect
+	Prev     branch.Version // of a commit: the branch's head before it
+	Open     bool           // of a commit: Version is now the branch's head, and no merge has it closed
+	Followed bool           // of a commit: the branch has leases that follow writes, besides the writer's
+	More     bool           // of a bounded step: there is work left
+	Err      error          // the command changed nothing
 }
 
 // Refusals that the node acts on, and that no client sees.

@@ -1,0 +1,45 @@
+package index
+
+import (
+	"context"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index/shard"
+)
+
+// A recall comes before a write, when nobody knows what that will leave. A kernel must be told an open file's new size,
+// so a mount also takes a lease that follows writes: it bars none, and is recalled once one has taken effect.
+// The writer is not answered until then. Such a lease has the same holder, term and deadline as any other.
+
+// FollowEdits grants a lease that Announce recalls. A holder may have several, so that it is never without.
+func (x *Index) FollowEdits(ctx context.Context, view *branch.View, holder Holder) (Lease, error) {
+	grant, err := x.acquire(ctx, view, holder, true)
+	return grant.Lease, err
+}
+
+// UnfollowEdits is Release for a lease from FollowEdits.
+func (x *Index) UnfollowEdits(ctx context.Context, view *branch.View, holder Holder, lease Lease) error {
+	return x.release(ctx, view, holder, lease, true)
+}
+
+// Announce returns once every lease from FollowEdits that stood at the call has ended, bar the writer's.
+func (x *Index) Announce(ctx context.Context, view *branch.View, writer Holder) error {
+	if _, err := announce.call(ctx, x, view.Shard, &shard.Lease{Branch: view.Branch, Holder: shard.Holder(writer)}); err != nil {
+		return branch.ErrUnavailable.Withf("mounts that have files open could not be told of a write: %v", err)
+	}
+	return nil
+}
+
+var announce = onLeader("announce", func(r *replica, ctx context.Context, writer *shard.Lease) (*struct{}, error) {
+	if _, err := r.confirm(ctx); err != nil {
+		return nil, err
+	}
+	return &struct{}{}, r.endAll(ctx, r.followers(writer.Branch, writer.Holder))
+})
+
+func (r *replica) followers(id branch.ID, writer shard.Holder) []shard.Lease {
+	now := r.applied()
+	defer now.Close()
+	b := now.Branch(id)
+	return b.Followers(writer)
+}

@@ -1,0 +1,30 @@
+# Telling mounts of an edit after it
+
+## Problem
+
+`sendfile`, `splice` and mappings stop at the size that the kernel has, and send no request. After 12 of 12 acknowledged appends in another mount they [stopped short](bugs/sendfile-misses-that-a-file-has-just-grown.md), until the mount's next look, 50 ms later.
+A recall cannot help: it comes before the write, when the size is not known, and a second write needs none.
+
+## A lease that follows writes
+
+A mount with open files and no lease takes a second kind, which bars nothing. Whoever has edited a file recalls those after the commit, and acknowledges the edit only once they have ended.
+The mount takes its next one, looks its open files up, tells the kernel, and then gives the old one back. So every commit is either seen by that look or recalls the next lease.
+
+| Choice | Other options |
+|---|---|
+| It is a lease in the shard's log, with the same holder, term and deadline as the other kind | A list in the leader's memory saves two log writes for each edit, but a new leader would acknowledge edits that nobody had heard of |
+| It covers the branch, and the mount asks what changed | One for each file makes every `open` a log write. Sizes in the recall would need a second way for merges |
+| Only edits of existing files, and merges, wait | Most writes make new files, which nobody can have open |
+| The commit's reply says whether anyone follows | So a branch with one mount makes no further call |
+
+A paused mount holds writers up once, until its term ends, as with any lease. It then [cannot be right](limits-of-fuse.md).
+
+## What failed
+
+- **Storing no bytes at the new end.** In Linux's source of early 2026, `fuse_notify_store` raises the size before it copies, so that would touch no page and wait for nothing. On 7.3 the notice succeeds and changes nothing. The mount stores the last byte instead.
+- **Storing that byte in a file that the mount has open for writing.** The kernel may have put an append of its own in that place. There a helper process calls `statx`, until the kernel has kept the answer.
+- **Waiting inside the commit.** A follower's questions wait for a local mount's flush, which was waiting for the follower: each `sync` took 7 s. Two default mounts that append at once wait for each other likewise.
+  So mounts make a call of their own after the commit. The door does it for other clients.
+- **Trusting the size after that.** If two mounts append at once, one kernel places its append by the old size, and ends a byte short: 1 run of 20 rounds in 4. `close` and `fsync` now check.
+
+`test/files/growth_test.go` has each kind of writer, a file open for writing, a renamed one, and the two appenders.

@@ -1,0 +1,77 @@
+package files
+
+import (
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// sent returns what sendfile gives of a small file, without asking for its size.
+func sent(t *testing.T, file *os.File) string {
+	t.Helper()
+	r, w, err := os.Pipe()
+	require.NoError(t, err)
+	defer r.Close()
+	buf := make([]byte, 4096)
+	_, err = unix.Sendfile(int(w.Fd()), int(file.Fd()), new(int64), len(buf))
+	require.NoError(t, err)
+	require.NoError(t, w.Close())
+	n, _ := r.Read(buf)
+	return string(buf[:n])
+}
+
+func TestSendfileSeesEachAcknowledgedAppend(t *testing.T) {
+	t.Parallel()
+	for _, writer := range []string{"mount", "local mount", "merge"} {
+		t.Run(writer, func(t *testing.T) {
+			t.Parallel()
+			b := fork(t, "main")
+			dir := mounted(t, b)
+			sh(t, dir, "touch read written renamed")
+			held := []*os.File{open(t, dir+"/read", os.O_RDONLY), open(t, dir+"/written", os.O_RDWR), open(t, dir+"/renamed", os.O_RDONLY)}
+			other := b
+			if writer == "merge" {
+				other = fork(t, b.Name)
+			}
+			otherDir, want := mountWith(t, other, writer == "local mount").Dir, ""
+			sh(t, otherDir, "mv renamed moved")
+			for _, letter := range "abcdef" {
+				sh(t, otherDir, "printf "+string(letter)+" | tee -a read written moved; sync .")
+				if writer == "merge" {
+					require.Empty(t, shared.Merge(t, other.Name).Conflicts)
+				}
+				want += string(letter)
+				for _, file := range held {
+					require.Equal(t, want, sent(t, file), file.Name())
+				}
+			}
+		})
+	}
+}
+
+// Each mount's commit waits for the other mount, which must answer in the middle of its own.
+func TestMountsThatAppendAtOnceBothSeeAllOfIt(t *testing.T) {
+	t.Parallel()
+	b := fork(t, "main")
+	one, other := mounted(t, b), mounted(t, b)
+	write(t, one+"/log", "")
+	logs := []*os.File{open(t, one+"/log", os.O_RDWR|os.O_APPEND), open(t, other+"/log", os.O_RDWR|os.O_APPEND)}
+	for round := 1; round <= 20; round++ {
+		var appends sync.WaitGroup
+		for _, log := range logs {
+			appends.Go(func() {
+				_, err := log.WriteString("x")
+				assert.NoError(t, err)
+				assert.NoError(t, log.Sync())
+			})
+		}
+		appends.Wait()
+		for _, log := range logs {
+			require.Len(t, sent(t, log), 2*round)
+		}
+	}
+}
