@@ -136,16 +136,25 @@ func (h *Host) seekAdmission(impatient bool) error {
 	case v == verdictRemoved:
 		return ErrRemoved
 	case v == verdictOutdated || me.Void || h.nextID != 0:
-		if h.nextID == 0 {
-			h.logger.Warn("this disk has lost writes; the node will rejoin under a new id")
-			h.nextID = newNodeID()
-		}
+		h.disown()
 		return h.join(h.nextID, me.Founding, answers)
 	case !h.vouchedFor(asked, answers, impatient):
 		return waitingFor("to confirm that this disk is current", asked, answers)
 	}
+	if err := h.askOutside(asked, answers); err != nil {
+		return err
+	}
+	h.cleared = true
 	h.admit()
 	return nil
+}
+
+// disown chooses the id under which a node whose disk has lost writes will rejoin.
+func (h *Host) disown() {
+	if h.nextID == 0 {
+		h.logger.Warn("this disk has lost writes; the node will rejoin under a new id")
+		h.nextID = newNodeID()
+	}
 }
 
 func waitingFor(purpose string, asked []NodeName, answers map[NodeName]*greeting) error {
@@ -210,7 +219,7 @@ func (h *Host) join(id nodeID, first *registry, answers map[NodeName]*greeting) 
 		if err == nil {
 			fault.Point("consensus.joined")
 			h.setIdentity(identity{Format: diskFormat, Name: h.config.Name, ID: id, Founding: first}, nil)
-			h.nextID = 0
+			h.nextID, h.cleared = 0, true
 			h.witness.rewound.Store(false)
 			break
 		}

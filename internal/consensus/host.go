@@ -42,6 +42,9 @@ type Config struct {
 	// Founded, if set, is called at a start on an empty disk with no other Peers and nothing to restore.
 	// If it knows of a cluster, the node founds none, and waits to be greeted.
 	Founded func() bool
+	// CheckDisk, if set, asks a witness outside the cluster about a disk that has peers, before the node first votes.
+	// It returns branch.ErrInvalid if the disk has gone back in time, and another error if it cannot tell.
+	CheckDisk func(context.Context, Disk) error
 
 	CacheBytes int64         // for the state's blocks and write buffers; default 256 MiB
 	LogBytes   int64         // by which the logs grow between cuts; default 48 MiB
@@ -71,6 +74,7 @@ type Host struct {
 
 	identity    atomic.Pointer[identity]
 	nextID      nodeID // to rejoin under, once the disk is known to be outdated
+	cleared     bool   // the outside witness need not be asked, and may know of writes since this start
 	stray       bool   // see Config.Founded
 	boot        uint64
 	startWrites uint64
@@ -178,6 +182,7 @@ func (h *Host) open() error {
 	if err := h.loadIdentity(); err != nil {
 		return err
 	}
+	h.cleared = h.identity.Load().Founding == nil
 	if h.identity.Load().Founding == nil && h.config.Restore != nil {
 		var err error
 		h.backup, err = h.config.Restore()

@@ -28,6 +28,7 @@ type logStore struct {
 	// writes counts the batches that held a promise. It rises after they are
 	// durable and before anyone is told, which is what witnesses rely on.
 	writes atomic.Uint64
+	moved  signal // writes has risen
 	// waited counts the ticks for which the present batch has been syncing.
 	waited  atomic.Int64
 	syncing atomic.Bool
@@ -60,7 +61,7 @@ func openLog(fs vfs.FS, dir string, told func()) (*logStore, error) {
 	}
 	l := &logStore{
 		db: db, journal: journal{fs: fs, dir: dir, last: getRecord[uint64](db, 0, tagJournal)}, next: db.NewBatch(), backlog: db.NewBatch(),
-		queue: newMailbox[logWrite](), stop: make(chan struct{}), done: make(chan struct{}), told: told,
+		queue: newMailbox[logWrite](), stop: make(chan struct{}), done: make(chan struct{}), told: told, moved: newSignal(),
 	}
 	replayed, err := l.journal.replay(func(batch []byte) {
 		check(l.next.SetRepr(batch))
@@ -115,6 +116,9 @@ func (l *logStore) commit(writes []logWrite) {
 		}
 	}
 	l.told()
+	if promised {
+		l.moved.raise()
+	}
 	if l.journal.size >= journalBytes {
 		l.show()
 		full := l.journal.end()
