@@ -288,21 +288,20 @@ func TestOpenTransactionsOnMainKeepTheirTimeAndStarveNoFork(t *testing.T) {
 }
 
 func TestIdleWritersStarveNobody(t *testing.T) {
-	door := startDoor(t, Config{PoolSize: 1, Limits: Limits{Wait: 3 * time.Second}})
+	door := startDoor(t, Config{PoolSize: 1})
 	const write = "UPDATE t SET note = 'x'"
-	writers := make([]*pgx.Conn, pool.Overflow-1)
+	writers := make([]*pgx.Conn, crowd)
 	for i := range writers {
 		writers[i] = door.connect(t, fork(t))
 		exec(t, writers[i], "BEGIN; "+write)
 	}
-	late, other := door.connect(t, fork(t)), door.connect(t, fork(t))
-	waiting := start(t, late, "BEGIN; "+write)
+	other := door.connect(t, fork(t))
 	exec(t, other, write)
 	exec(t, other, "BEGIN; SELECT note FROM t WHERE id = 1; COMMIT")
-
-	require.NoError(t, <-waiting)
-	requireCode(t, sqlstate.IdleTimeout, writers[0].PgConn().WaitForNotification(t.Context()))
-	exec(t, writers[1], "COMMIT")
+	for _, writer := range writers {
+		exec(t, writer, "COMMIT")
+		require.Equal(t, 3, value[int](t, writer, "SELECT count(*) FROM t WHERE note = 'x'"))
+	}
 }
 
 func TestPinnedSessionsOfMainLeaveRoomForTheRest(t *testing.T) {

@@ -7,6 +7,7 @@ package pool
 // stalled and stops counting, so that the statement that would unblock it can
 // still get a backend. Stalled or not, there are at most Overflow*size leases, and
 // some of those are kept for brief ones, which no idle client can then shut out.
+// See extra.go for those beyond.
 //
 // Under each bound, a share gets another lease only while it has fewer than
 // twice as many as are free. No share can thus take the last third of what the
@@ -17,11 +18,9 @@ package pool
 
 import (
 	"container/list"
-	"slices"
 	"time"
 
 	"github.com/tinedb/tine/internal/door/sql/clock"
-	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // The constants of the rules above.
@@ -32,10 +31,6 @@ const (
 
 // After longTurn even a holder whose client keeps it busy is asked to yield.
 const longTurn = 10 * StallAfter
-
-var errEvicted = sqlstate.Hinted(
-	sqlstate.Errorf(sqlstate.IdleTimeout, "terminating connection: it was idle, and another branch needed its database connection"),
-	"Reconnect and repeat the transaction. End transactions sooner, or raise the node's pool size.")
 
 // A Term says how long a lease may be needed.
 type Term uint8
@@ -62,7 +57,6 @@ type Lease struct {
 	index   int           // in Pool.leases
 	stalled bool
 	busy    bool
-	evicted bool
 	pinned  bool          // its holder has kept it between transactions
 	place   *list.Element // in Share.waiters
 	granted chan struct{}
@@ -79,19 +73,24 @@ type Share struct {
 }
 
 func (p *Pool) admits(s *Share, term Term) bool {
-	return s.busy < s.MaxBusy && s.running < 2*(p.size-p.running) && s.held < 2*(Overflow*p.size-len(p.leases)) &&
+	return s.busy < s.MaxBusy && s.running < 2*(p.size-p.running) && s.held < 2*(Overflow*p.size+p.extras-len(p.leases)) &&
 		(term == Brief || p.admitsLasting(s))
 }
 
-func (p *Pool) admitsLasting(s *Share) bool { return p.leavesReserve(s.lasting, p.lasting) }
-
-func (p *Pool) leavesReserve(own, all int) bool {
-	reserved := (p.size + 1) / 2
-	return own < 2*(Overflow*p.size-reserved-all)
+func (p *Pool) admitsLasting(s *Share) bool {
+	if s.lasting < fewLasting {
+		return p.leavesReserve(s.lasting, p.lasting-p.extras)
+	}
+	return p.leavesReserve(s.lasting, p.lasting)
 }
 
+func (p *Pool) leavesReserve(own, all int) bool { return own < 2*(p.mostLasting()-all) }
+
+// mostLasting does not count extras.
+func (p *Pool) mostLasting() int { return Overflow*p.size - (p.size+1)/2 }
+
 func (p *Pool) grant(l *Lease) {
-	l.since, l.index, l.stalled, l.evicted, l.pinned = clock.Now(), len(p.leases), false, false, false
+	l.since, l.index, l.stalled, l.pinned = clock.Now(), len(p.leases), false, false
 	p.leases = append(p.leases, l)
 	p.running++
 	l.Share.running++
@@ -242,51 +241,12 @@ func (p *Pool) relieve() {
 		}
 	}
 	p.dispatch()
-	if p.starving() {
-		p.evict()
-	}
+	p.seekExtras()
 	if p.waiting[Brief].Len()+p.waiting[Lasting].Len() == 0 {
 		p.timer = nil
 		return
 	}
 	p.timer.Reset(StallAfter / 4)
-}
-
-// starving reports whether a branch that holds nothing has waited long because others hold all.
-func (p *Pool) starving() bool {
-	if p.admitsLasting(&Share{}) {
-		return false
-	}
-	for term := range terms {
-		for turn := p.waiting[term].Front(); turn != nil; turn = turn.Next() {
-			if s := turn.Value.(*Share); s.held == 0 {
-				first := s.waiters[term].Front().Value.(*Lease)
-				if first.since.Age() > p.patience/6 {
-					return true
-				}
-				break
-			}
-		}
-	}
-	return false
-}
-
-// evict ends the holder that has rested longest, if that is long, and one at a time.
-func (p *Pool) evict() {
-	if slices.ContainsFunc(p.leases, func(l *Lease) bool { return l.evicted }) {
-		return
-	}
-	var victim *Lease
-	longest := p.patience / 3
-	for _, l := range p.leases {
-		if rest := l.Holder.Resting(); rest > longest {
-			victim, longest = l, rest
-		}
-	}
-	if victim != nil {
-		victim.evicted = true
-		victim.Holder.Interrupt(errEvicted)
-	}
 }
 
 // Holders lists those that have a lease.

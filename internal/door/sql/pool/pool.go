@@ -34,7 +34,7 @@ const (
 
 // ErrBusy is the cause with which a wait for a backend times out.
 var ErrBusy = sqlstate.Hinted(sqlstate.Errorf(sqlstate.TooManyConnections, "no database connection became free for this branch"),
-	"End open transactions and sessions that hold temporary tables, or raise the node's pool size.")
+	"End open transactions and sessions that hold temporary tables, or raise the server's max_connections and the node's pool size.")
 
 // Unreachable is what a client is told when the server cannot be had.
 func Unreachable(cause error) *pgconn.PgError {
@@ -54,8 +54,6 @@ type Holder interface {
 	Relies() bool
 	// Yield asks it to give up its backend, if it can do without.
 	Yield()
-	// Interrupt ends it.
-	Interrupt(reason error)
 }
 
 // Pool lends the backends of one role on one server. See admission.go for who gets them.
@@ -66,11 +64,12 @@ type Pool struct {
 	Clips bool
 	// Spares, likewise, is the part of the server's connections, or of its first 200, that the pool leaves free. See room.go.
 	Spares float64
+	// Grows, likewise, says that it lends extra backends. See extra.go.
+	Grows bool
 
-	config   *pgconn.Config
-	keeper   *Keeper
-	size     int
-	patience time.Duration // how long a lease waits at most
+	config *pgconn.Config
+	keeper *Keeper
+	size   int
 
 	dials, returned chan struct{} // see findOrDial
 
@@ -89,15 +88,20 @@ type Pool struct {
 	closed  bool
 	era     int64 // see Renew
 	intake  int64 // see Outdate
+
+	// See extra.go.
+	extras    int
+	seeking   bool
+	refusedAt clock.Instant
 }
 
 // New does no I/O.
-func New(config *pgconn.Config, keeper *Keeper, size int, patience time.Duration) *Pool {
+func New(config *pgconn.Config, keeper *Keeper, size int) *Pool {
 	config.RuntimeParams["application_name"] = ""
 	config.RuntimeParams["synchronous_commit"] = "on"
 	config.RuntimeParams["client_connection_check_interval"] = "2s" // so that no statement outlives a node that dies
 	return &Pool{
-		config: config, keeper: keeper, size: size, patience: patience,
+		config: config, keeper: keeper, size: size,
 		dials: make(chan struct{}, maxDials), returned: make(chan struct{}), claiming: make(chan struct{}, 1),
 	}
 }
@@ -327,6 +331,7 @@ func (p *Pool) Recheck() { p.trim((*Backend).HungUp) }
 func (p *Pool) trim(stale func(*Backend) bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.forgoExtras()
 	surplus := len(p.idle) + len(p.leases) - p.size
 	p.idle = slices.DeleteFunc(p.idle, func(b *Backend) bool {
 		if !stale(b) && (surplus <= 0 || b.idleSince.Age() < surplusLife) {

@@ -20,8 +20,8 @@ const (
 	dialWeight = 8
 )
 
-// roomSQL takes Pool.Spares, and returns how many more connections would leave that part free.
-const roomSQL = `SELECT most - (least(most, 200) * %f)::int - (SELECT sum(numbackends) FROM pg_stat_database)
+// roomSQL takes Pool.Spares and a further part of the server, and returns how many more connections would leave both free.
+const roomSQL = `SELECT most - (least(most, 200) * %f)::int - (most * %f)::int - (SELECT sum(numbackends) FROM pg_stat_database)
 	- current_setting('superuser_reserved_connections')::int - coalesce(current_setting('reserved_connections', true)::int, 0)
 	FROM CAST(current_setting('max_connections') AS int) most`
 
@@ -40,7 +40,7 @@ func (p *Pool) claimRoom(ctx context.Context) error {
 		if p.crowdedAt.Get() != 0 && p.crowdedAt.Age() < redialPause {
 			return errCrowded
 		}
-		room, err := p.keeper.room(ctx, p.Spares)
+		room, err := p.keeper.room(ctx, p.Spares, 0)
 		if err != nil {
 			return err
 		}
@@ -59,12 +59,12 @@ func (p *Pool) claimRoom(ctx context.Context) error {
 }
 
 // room asks on the line, since asking must not itself take a connection.
-func (k *Keeper) room(ctx context.Context, spares float64) (int64, error) {
+func (k *Keeper) room(ctx context.Context, spares, further float64) (int64, error) {
 	l, err := k.open(ctx)
 	if err != nil {
 		return 0, err
 	}
-	row, err := l.ask(ctx, nil, func() string { return fmt.Sprintf(roomSQL, spares) })
+	row, err := l.ask(ctx, nil, func() string { return fmt.Sprintf(roomSQL, spares, further) })
 	if err != nil {
 		return 0, err
 	}

@@ -68,7 +68,7 @@ const mainSpares, branchSpares = 0.1, 0.2
 // NewMainHome returns the home of main's sessions. Its work ends with ctx.
 func NewMainHome(ctx context.Context, config HomeConfig) *Home {
 	h := &Home{HomeConfig: config, ctx: ctx, commitLockSQL: mainCommitLockSQL}
-	h.pool = pool.New(config.Store.Config().Config.Copy(), config.Keeper, config.PoolSize, config.Limits.Wait)
+	h.pool = pool.New(config.Store.Config().Config.Copy(), config.Keeper, config.PoolSize)
 	h.pool.Spares = mainSpares
 	return h
 }
@@ -83,8 +83,8 @@ func NewBranchHome(ctx context.Context, config HomeConfig, hooks rewrite.Hooks) 
 	}
 	login := h.rewriter.ConnConfig()
 	login.RuntimeParams["temp_file_limit"] = strconv.FormatInt(min(config.Limits.Bytes>>10, math.MaxInt32), 10)
-	h.pool = pool.New(login, config.Keeper, config.PoolSize, config.Limits.Wait)
-	h.pool.Spares, h.scales.tares = branchSpares, map[*pipe]tare{}
+	h.pool = pool.New(login, config.Keeper, config.PoolSize)
+	h.pool.Spares, h.pool.Grows, h.scales.tares = branchSpares, true, map[*pipe]tare{}
 	h.freight = newFreight(h)
 	h.pool.Baseline, h.pool.Clips = h.rewriter.Baseline, true
 	return h
