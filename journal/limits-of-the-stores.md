@@ -29,7 +29,7 @@ delete one that may be open. It [watches](file-servers.md) for up to a day. `mv`
 
 ## All the nodes are put back together
 
-`test/bugs/core/A-three-nodes-put-back-together-lose-an-object-and-say-nothing`
+`test/bugs/core/A-three-nodes-put-back-before-the-database-has-heard-lose-an-object-and-say-nothing`
 
 This breaks a stated assumption: that `fsync` is honest, and one disk is lost at a time. Every copy of the write's record is destroyed, and a blob does not say which key it was for, so the write cannot be had back. The question is whether it can be noticed.
 
@@ -44,15 +44,18 @@ The disks are the same, and so are the stores and the database, unless something
 |---|---|
 | A blob that no version points into | Both histories have it. Every crash under load leaves some. A delete, a rename, a copy and an empty object have no blob at all. |
 | A blob whose name has its node's count of disk writes | The count is from before the commit, so both histories have that too. |
-| A heartbeat | The reclaimer's cuts are one, every two seconds, which is why a longer step back is refused. A faster one narrows the window and cannot close it: the write may come just after a beat. |
+| A note that no write waits for | It narrows the window and cannot close it: the write may be acknowledged, and the nodes stopped, before the note arrives. |
 | A write to the database or a store after each commit, before its acknowledgement | It tells the two apart, and nothing else does. |
 
-So noticing is possible, at the price of a second durable commit in another system within every write of a file or object. Writes would then stop whenever that system does, or else go unwitnessed just when machines are being restored.
-A cluster of one node pays that, as long as the database answers, since for it one disk put back is within the assumption. A larger one has two other witnesses for each disk, and does not.
+So a write is unwitnessed exactly until some message that left a node after its commit has reached another system, and to have no such time, each acknowledgement must wait for that system.
+Files and objects would then stop whenever it does, and they are promised to outlast the database. A cluster of one node waits as long as the database answers, since for it one disk put back is within the assumption.
+
+A larger one [sends its notes in the background](lost-disks.md#the-database-as-a-witness). A node sends one as soon as it has synced, unless its last ended less than 20 ms for each node ago, and in that case when this time is up.
+So a loss goes unnoticed only if *every* lost write fell within that pause and two notes' ways before the nodes stopped, or while the database was deaf. A database that crashes also forgets notes for three times `wal_writer_delay`, which is 0.6 s.
 
 ## What a second reader made of these
 
 - **The tag.** It holds. A put with no `x-amz-tagging` does not keep the old tags, but clears them. Headers are in the same position, since a copy onto itself keeps the ETag.
 - **The descriptor.** It holds for as long as Tine must delete what it replaces. The case ends the watch by a detach, and takes away the node's right to leases in place of NFS, which tells it as little.
   Nothing here ran on NFS. There a write to a file that the server has deleted usually fails with `ESTALE`, at `close` or `fsync`, so a program that checks those hears of its loss.
-- **The three nodes.** That the write cannot be had back holds, and an assumption is broken. That it goes unnoticed is no impossibility: the table's last row is a means, declined for its price.
+- **The three nodes.** That the write cannot be had back holds, and an assumption is broken. That it goes unnoticed is no impossibility: the table's last row is a means, declined for its price. The notes in the background came after this reading.

@@ -30,11 +30,30 @@ founder cannot found a second.
 
 Raft ids are never used twice: each is the node's id and the number of the change that added the copy.
 
+## The database as a witness
+
+Peers alone cannot catch everything. The majority rule lets a cluster restart when a machine is gone for good, and so lets in an old disk whose witnesses are all down.
+Two such scenes were played on 0.5.0's design, and each served an object's old value, and said nothing:
+
+- C is stopped, replaced and removed. A starts from a disk of before that, and C starts unaware, while the others are down. By their registries they are two of three. A cluster of any size then has a second, live copy of itself.
+- All the disks are put back together, by less than a round of reclaim.
+
+No rule among the nodes can tell the first from a restart after the loss of B, since A and C hold the same bytes in both. So each node also tells the database its count, and asks it before it first votes.
+
+| Way | Unwitnessed | Price |
+|---|---|---|
+| A note before each acknowledgement | Nothing, while the database answers | A second commit in each write. With the database frozen, puts waited 2 s. Only a cluster of one node pays it. |
+| A check once the stores are open, as that one node makes | | Too late. The node has voted by then: in a trial one refused its disk, and the other two served. |
+| Each note holds every peer's count | As below | It needs each count's start too, to tell a node's own new writes from lost ones. Not built. |
+| **Each node notes its own count after its own syncs, in the background, and asks before it votes** | 20 ms for each node, and the note's way | 50 small commits a second for the whole cluster at most, none of which syncs |
+
+Every commit is on a majority of disks, so a majority finds itself behind, and the rest have no quorum. A node that is behind rejoins as after a peer's objection, and says why it waits if nobody can let it in.
+If the database is silent at a start, the word of *all* the other nodes will do, provided that one is running. So one node that has lost only the database still votes.
+With the database and a node both down, a second node that restarts now waits for one of them. It could not have opened its doors anyway.
+
 ## What it does not catch
 
-The majority rule lets a cluster restart when a machine is gone for good. Its price is three faults together: C is down throughout, B's
-disk is copied and later restored, and A, the only witness, is down when B and C start. Waiting for everyone would close that, and would turn the loss of one machine during a
-power cut into an outage. A virtual machine restored with its memory is not caught either, since it does not start.
+[The window that is left](limits-of-the-stores.md#all-the-nodes-are-put-back-together). Nor are machines caught that are all restored with their memory, since none starts.
 
 Rejoining needs the other two voters, because the lost copy cannot help to remove itself. So a second loss before the first is rebuilt stops the
 group. That is correct: one of its writes may have been on those two disks alone.

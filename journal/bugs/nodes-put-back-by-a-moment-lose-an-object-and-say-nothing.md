@@ -21,8 +21,9 @@ Refusing a directory whose inodes have changed would pass the script, which copi
 **Tried for three nodes, and taken out.** The witness was turned on for clusters of every size. The open case passed three times of three, but only because it stops at the first refusal in any log.
 Only one node refused its disk, and the other two made a quorum and served the old object. With the database frozen for 12 s, two puts waited 2 s, where the slowest had taken 69 ms.
 To stop them all, each note would have to hold every node's count, and the nodes agree at each start on how many are behind. That was not built, since every cluster would pay those waits, and the object would still be lost.
+Later, [notes that no write waits for](../lost-disks.md#the-database-as-a-witness) narrowed it to 60 ms.
 
-**Test.** `test/bugs/core/A-nodes-put-back-by-a-moment-lose-an-object-and-say-nothing`; `test/bugs/core/A-three-nodes-put-back-together-lose-an-object-and-say-nothing`, which is open
+**Test.** `test/bugs/core/A-nodes-put-back-by-a-moment-lose-an-object-and-say-nothing`; `test/bugs/core/A-three-nodes-put-back-together-lose-an-object-and-say-nothing`
 
 **Cost.** A new table, `tine.disks`. On a cluster of one node, each write of a file or an object, each fork and each merge waits for a database commit, which those of one moment share.
 While its database is silent, some of them wait two seconds.

@@ -43,7 +43,7 @@ type Config struct {
 	Homes     Homes            // if nil, that is every branch's
 	// PoolSize is the number of statements that branches run at once on each server. Open
 	// transactions and sessions that hold state may take four times as many
-	// connections. Main has a second pool of this size.
+	// connections, and more while the server has them to spare. Main has a second pool of this size, without those.
 	PoolSize int
 	TLS      *tls.Config // if set, clients must use it
 	Limits   Limits
