@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"regexp"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/branch"
@@ -21,11 +22,16 @@ const (
 	maxTTLSeconds = 10 * 365 * 24 * 3600
 )
 
-var validName = regexp.MustCompile(`^[\pL\pN_][\pL\pN\pM_./:@+=-]{0,199}$`)
+var namePattern = regexp.MustCompile(`^[\pL\pN_][\pL\pN\pM_./:@+=-]*$`)
+
+// validName counts apart from the pattern, where a count would compile its large class 200 times.
+func validName(name string) bool {
+	return utf8.RuneCountInString(name) <= 200 && namePattern.MatchString(name)
+}
 
 func checkFork(r api.ForkRequest) error {
 	switch {
-	case r.Name != "" && !validName.MatchString(r.Name):
+	case r.Name != "" && !validName(r.Name):
 		return branch.ErrInvalid.Withf("%.220q cannot name a branch: use up to 200 letters, digits and _ . / : @ + = -, starting with a letter, digit or _", r.Name)
 	case r.Count < 0:
 		return branch.ErrInvalid.Withf("the count must be at least 1, not %d", r.Count)

@@ -11,7 +11,7 @@ import (
 
 // AddHost implements api.RowHosts.
 func (n *node) AddHost(ctx context.Context, r api.HostRequest) error {
-	if !validName.MatchString(r.Name) || r.URL == "" {
+	if !validName(r.Name) || r.URL == "" {
 		return branch.ErrInvalid.Withf("a row host needs a URL, and a name of up to 200 letters, digits and _ . / : @ + = -")
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

@@ -40,7 +40,7 @@ func (n *node) CreateToken(ctx context.Context, r api.TokenRequest) (reply api.T
 func checkToken(r api.TokenRequest) error {
 	rights := strings.Join(api.Rights(), ", ")
 	switch {
-	case r.Name == "admin" || r.Name != "" && !validName.MatchString(r.Name):
+	case r.Name == "admin" || r.Name != "" && !validName(r.Name):
 		return branch.ErrInvalid.Withf("%.220q cannot name a token: use up to 200 letters, digits and _ . / : @ + = -, other than admin", r.Name)
 	case len(r.Can) == 0:
 		return branch.ErrInvalid.Withf("say what the token can do: any of %s", rights)

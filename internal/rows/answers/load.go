@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"text/template"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -21,7 +20,7 @@ import (
 //go:embed sql
 var files embed.FS
 
-var queries = template.Must(template.ParseFS(files, "sql/*.sql"))
+var queries = sqlfile.Parse(files, "sql/*.sql", nil)
 
 // maxLoaded is the number of written rows from which a table counts as wholly rewritten.
 const maxLoaded = 4096

@@ -4,6 +4,7 @@ import (
 	"embed"
 	"fmt"
 	"strings"
+	"sync"
 	"text/template"
 
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -20,9 +21,11 @@ var functions = template.FuncMap{
 }
 
 // Templates returns those of rows.sql, and with them the ones that a package embeds in sql/templates.
-func Templates(more embed.FS) *template.Template {
-	rows := template.Must(template.New("").Funcs(functions).ParseFS(scripts, "sql/rows.sql"))
-	return template.Must(rows.ParseFS(more, "sql/templates/*.sql"))
+func Templates(more embed.FS) sqlfile.Templates {
+	return sync.OnceValue(func() *template.Template {
+		rows := template.Must(template.New("").Funcs(functions).ParseFS(scripts, "sql/rows.sql"))
+		return template.Must(rows.ParseFS(more, "sql/templates/*.sql"))
+	})
 }
 
 // Columns returns a pointer to each.

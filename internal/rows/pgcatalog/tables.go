@@ -6,7 +6,6 @@ import (
 	"embed"
 	"fmt"
 	"strings"
-	"text/template"
 
 	"github.com/jackc/pgx/v5"
 
@@ -16,7 +15,7 @@ import (
 //go:embed sql
 var files embed.FS
 
-var templates = template.Must(template.ParseFS(files, "sql/*.sql"))
+var templates = sqlfile.Parse(files, "sql/*.sql", nil)
 
 func render(name string, data any) string { return sqlfile.Render(templates, name+".sql", data) }
 

@@ -4,6 +4,7 @@ package sqlfile
 import (
 	"embed"
 	"strings"
+	"sync"
 	"text/template"
 )
 
@@ -16,11 +17,21 @@ func Read(files embed.FS, name string) string {
 	return string(text)
 }
 
+// Templates parses a set of templates when it is first used, since most commands use none.
+type Templates func() *template.Template
+
+// Parse returns the templates of the files that match a pattern.
+func Parse(files embed.FS, pattern string, functions template.FuncMap) Templates {
+	return sync.OnceValue(func() *template.Template {
+		return template.Must(template.New("").Funcs(functions).ParseFS(files, pattern))
+	})
+}
+
 // Render returns the SQL that the named template makes of data. It panics
 // with the error of any method that the template calls.
-func Render(templates *template.Template, name string, data any) string {
+func Render(templates Templates, name string, data any) string {
 	var text strings.Builder
-	if err := templates.ExecuteTemplate(&text, name, data); err != nil {
+	if err := templates().ExecuteTemplate(&text, name, data); err != nil {
 		panic(err)
 	}
 	return text.String()

@@ -39,7 +39,7 @@ type Space struct {
 
 // Space returns a space in which nothing is known to exist yet.
 func (r *Runtime) Space(catalog *schema.Catalog, path []string) *Space {
-	s := &Space{Catalog: catalog, runtime: r, suffix: "_" + digest(templatesRevision, path, catalog.Era)}
+	s := &Space{Catalog: catalog, runtime: r, suffix: "_" + digest(templatesRevision(), path, catalog.Era)}
 	s.Name, s.Shared = s.NameFor(catalog.Generation), s.NameFor(cmp.Or(catalog.Series.First, catalog.Generation))
 	return s
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"sync"
 	"text/template"
 
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -24,7 +25,17 @@ const format = 1
 // No name or expression of the user's can end a body that is quoted with this.
 var bodyQuote = "$" + "tine_" + rand.Text() + "$"
 
-var templates, templatesRevision = parseTemplates()
+var parsed = sync.OnceValues(parseTemplates)
+
+func templates() *template.Template {
+	set, _ := parsed()
+	return set
+}
+
+func templatesRevision() string {
+	_, revision := parsed()
+	return revision
+}
 
 func file(name string) string { return sqlfile.Read(files, name) }
 

@@ -13,10 +13,10 @@ var scripts embed.FS
 
 func script(name string) string { return sqlfile.Read(scripts, name) }
 
-var templates = template.Must(template.New("").Funcs(template.FuncMap{
+var templates = sqlfile.Parse(scripts, "sql/pull.sql", template.FuncMap{
 	"each": func(fields []field, pattern string) string { return each(fields, pattern, "") },
 	"list": func(fields []field, pattern string) string { return each(fields, pattern, ", ") },
-}).ParseFS(scripts, "sql/pull.sql"))
+})
 
 func render(name string, data any) string { return sqlfile.Render(templates, name, data) }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"embed"
 	"sync/atomic"
-	"text/template"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -15,7 +14,7 @@ import (
 //go:embed sql
 var files embed.FS
 
-var queries = template.Must(template.ParseFS(files, "sql/*.sql"))
+var queries = sqlfile.Parse(files, "sql/*.sql", nil)
 
 // Server is what PostgreSQL has besides the objects of a branch's catalog. It never changes.
 type Server struct {

@@ -8,6 +8,7 @@ package syntax
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"github.com/pganalyze/pg_query_go/v6/parser"
@@ -16,7 +17,7 @@ import (
 )
 
 // parserVersion is the version of the trees that Deparse takes.
-var parserVersion = Must(pg.Parse("")).Version
+var parserVersion = sync.OnceValue(func() int32 { return Must(pg.Parse("")).Version })
 
 // ParseAll returns the statements of a text.
 func ParseAll(sql string) []*pg.Node {

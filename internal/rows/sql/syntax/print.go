@@ -34,7 +34,7 @@ func Deparse(statement *pg.Node) string {
 	p := &printer{quoted: map[*string]string{}}
 	defer p.restore()
 	p.prepare(statement)
-	sql := Must(pg.Deparse(&pg.ParseResult{Version: parserVersion, Stmts: []*pg.RawStmt{{Stmt: statement}}}))
+	sql := Must(pg.Deparse(&pg.ParseResult{Version: parserVersion(), Stmts: []*pg.RawStmt{{Stmt: statement}}}))
 	if p.undefers {
 		sql = strings.ReplaceAll(sql, "USING INDEX "+notDeferrable, "NOT DEFERRABLE")
 	}
