@@ -2,11 +2,11 @@ package node
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"unicode/utf8"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -22,7 +22,7 @@ const (
 	maxTTLSeconds = 10 * 365 * 24 * 3600
 )
 
-var namePattern = regexp.MustCompile(`^[\pL\pN_][\pL\pN\pM_./:@+=-]*$`)
+var namePattern = lazy.Compile(`^[\pL\pN_][\pL\pN\pM_./:@+=-]*$`)
 
 // validName counts apart from the pattern, where a count would compile its large class 200 times.
 func validName(name string) bool {

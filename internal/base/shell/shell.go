@@ -2,11 +2,12 @@
 package shell
 
 import (
-	"regexp"
 	"strings"
+
+	"github.com/tinedb/tine/internal/base/lazy"
 )
 
-var plain = regexp.MustCompile(`^[A-Za-z0-9_@%+=:,./-]+$`)
+var plain = lazy.Compile(`^[A-Za-z0-9_@%+=:,./-]+$`)
 
 // Quote returns s as one word.
 func Quote(s string) string {

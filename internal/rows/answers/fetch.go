@@ -5,7 +5,6 @@ package answers
 import (
 	"context"
 	"errors"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlfile"
@@ -51,7 +51,7 @@ type rowQuery struct {
 	Most, Widest    int
 }
 
-var bounded = regexp.MustCompile(`^(smallint|integer|bigint|boolean|real|double precision|uuid|date|(time|interval).*[^\]]|(numeric|character( varying)?)\(\d{1,3}(,\d+)?\))$`)
+var bounded = lazy.Compile(`^(smallint|integer|bigint|boolean|real|double precision|uuid|date|(time|interval).*[^\]]|(numeric|character( varying)?)\(\d{1,3}(,\d+)?\))$`)
 
 // IsUnbounded reports whether a column's values are left out if they are large. A watched one's are small enough for an index.
 func (q rowQuery) IsUnbounded(c *schema.Column) bool {

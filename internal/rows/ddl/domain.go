@@ -1,10 +1,10 @@
 package ddl
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -157,7 +157,7 @@ func madeFrom(types []*schema.Type, name schema.Name) []schema.Name {
 	return names
 }
 
-var domainConstraint = regexp.MustCompile(` CONSTRAINT ` + identifier + ` CHECK `)
+var domainConstraint = lazy.Compile(` CONSTRAINT ` + identifier + ` CHECK `)
 
 // domain goes by the old one's text, since main's description may be of format 1.
 func (b *builder) domain(was, t *schema.Type) {

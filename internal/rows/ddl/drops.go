@@ -2,10 +2,10 @@ package ddl
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -133,7 +133,7 @@ func innerDrops(from, to *schema.Table) (drops []Drop) {
 	return drops
 }
 
-var asideMark = regexp.MustCompile(`_tine_aside_\d+`)
+var asideMark = lazy.Compile(`_tine_aside_\d+`)
 
 // Unmarked returns a message with the names that things had before they stepped aside.
 func Unmarked(text string) string { return asideMark.ReplaceAllString(text, "") }

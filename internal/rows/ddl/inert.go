@@ -2,12 +2,12 @@ package ddl
 
 import (
 	"context"
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -71,7 +71,7 @@ func namedBeyondEnums(c *schema.Catalog, text string) []schema.Name {
 }
 
 // impliesEquality matches what may call an operator that it does not name.
-var impliesEquality = regexp.MustCompile(`DISTINCT FROM|NULLIF\(|CASE |ROW\(`)
+var impliesEquality = lazy.Compile(`DISTINCT FROM|NULLIF\(|CASE |ROW\(`)
 
 // isUndescribed reports whether a type is neither PostgreSQL's own nor in the catalog, as an extension's is.
 func isUndescribed(c *schema.Catalog, typeName string) bool {
@@ -125,9 +125,9 @@ func BringsCode(ctx context.Context, db Database, main, merged *schema.Catalog, 
 }
 
 var (
-	readsRows      = regexp.MustCompile(`^(ALTER TABLE|CREATE (UNIQUE )?INDEX|TRUNCATE|REFRESH|CREATE TABLE .* PARTITION OF) `)
-	createsTable   = regexp.MustCompile(`^CREATE (UNLOGGED )?TABLE `)
-	createsTrigger = regexp.MustCompile(`^CREATE (CONSTRAINT )?TRIGGER `)
+	readsRows      = lazy.Compile(`^(ALTER TABLE|CREATE (UNIQUE )?INDEX|TRUNCATE|REFRESH|CREATE TABLE .* PARTITION OF) `)
+	createsTable   = lazy.Compile(`^CREATE (UNLOGGED )?TABLE `)
+	createsTrigger = lazy.Compile(`^CREATE (CONSTRAINT )?TRIGGER `)
 )
 
 // Evaluates reports whether one of a Migration's statements may evaluate an expression that calls the user's functions.

@@ -2,12 +2,12 @@ package ddl
 
 import (
 	"context"
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -16,9 +16,9 @@ import (
 const qualified = identifier + `\.` + identifier
 
 var (
-	readsOwnTables = regexp.MustCompile(`^(ALTER TABLE|CREATE (UNIQUE )?INDEX|TRUNCATE) `)
+	readsOwnTables = lazy.Compile(`^(ALTER TABLE|CREATE (UNIQUE )?INDEX|TRUNCATE) `)
 	// PostgreSQL only stores a default, and does not plan a view's query to empty it.
-	runsNothing = regexp.MustCompile(`^(ALTER TABLE (ONLY )?` + qualified + ` ALTER COLUMN ` + identifier + ` SET DEFAULT |REFRESH MATERIALIZED VIEW ` + qualified + ` WITH NO DATA$)`)
+	runsNothing = lazy.Compile(`^(ALTER TABLE (ONLY )?` + qualified + ` ALTER COLUMN ` + identifier + ` SET DEFAULT |REFRESH MATERIALIZED VIEW ` + qualified + ` WITH NO DATA$)`)
 )
 
 // InertStatement reports whether one of a Migration's statements, though it Evaluates, can reach no function or view of the user's.

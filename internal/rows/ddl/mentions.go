@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -19,9 +19,9 @@ import (
 const identifier = `("(?:[^"]|"")+"|[\pL_][\pL\pN_$]*)`
 
 var (
-	anyName     = regexp.MustCompile(identifier)
-	bareName    = regexp.MustCompile(`[A-Za-z_[:^ascii:]][\w$[:^ascii:]]*`)
-	dollarQuote = regexp.MustCompile(`\$[\w[:^ascii:]]*?\$`)
+	anyName     = lazy.Compile(identifier)
+	bareName    = lazy.Compile(`[A-Za-z_[:^ascii:]][\w$[:^ascii:]]*`)
+	dollarQuote = lazy.Compile(`\$[\w[:^ascii:]]*?\$`)
 )
 
 const longestName = 63
@@ -174,7 +174,7 @@ func wordsOf(sql string) map[string]bool {
 // anything is among the words of code that can name what it does not spell out. No name is like it.
 const anything = "\x00"
 
-var hidesNames = regexp.MustCompile(`(?i)u&['"]|(\b|\$)(execute|\w+_to_xml\w*|ts_stat|ts_rewrite|crosstab\d?|connectby|xpath_table|dblink\w*)\b`)
+var hidesNames = lazy.Compile(`(?i)u&['"]|(\b|\$)(execute|\w+_to_xml\w*|ts_stat|ts_rewrite|crosstab\d?|connectby|xpath_table|dblink\w*)\b`)
 
 func lowerASCII(r rune) rune {
 	if r < utf8.RuneSelf {

@@ -3,10 +3,10 @@ package ddl
 import (
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -43,7 +43,7 @@ func (t *trial) evaluateDefaults(r Request, s *statement) error {
 }
 
 // namesObjects matches the aliases of oid that name a schema's objects.
-var namesObjects = regexp.MustCompile(`^reg(class|type|proc|procedure)(\[\])?$`)
+var namesObjects = lazy.Compile(`^reg(class|type|proc|procedure)(\[\])?$`)
 
 // isBranchMade reports whether a table or type is not in its schema, because a branch has made it.
 func isBranchMade(c *schema.Catalog, name schema.Name) bool {

@@ -3,13 +3,13 @@ package ddl
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
@@ -223,11 +223,11 @@ func (c comparison) prepareIndex(made part) *Preparation {
 const entryBytes = 2600
 
 var (
-	fixedType = regexp.MustCompile(`^(smallint|integer|bigint|boolean|uuid|date|real|double precision|oid|money|inet|cidr|macaddr8?|(time(stamp)?|interval)([ (][^[]*)?)$`)
-	textType  = regexp.MustCompile(`^(?:text|bytea|bpchar|character(?: varying)?(?:\((\d+)\))?)$`)
-	modifier  = regexp.MustCompile(`\([\d,]+\)`)
+	fixedType = lazy.Compile(`^(smallint|integer|bigint|boolean|uuid|date|real|double precision|oid|money|inet|cidr|macaddr8?|(time(stamp)?|interval)([ (][^[]*)?)$`)
+	textType  = lazy.Compile(`^(?:text|bytea|bpchar|character(?: varying)?(?:\((\d+)\))?)$`)
+	modifier  = lazy.Compile(`\([\d,]+\)`)
 	// The items that GIN takes from these are small, or hashed.
-	itemizedType = regexp.MustCompile(`^(jsonb|tsvector|(smallint|integer|bigint|uuid)\[\])$`)
+	itemizedType = lazy.Compile(`^(jsonb|tsvector|(smallint|integer|bigint|uuid)\[\])$`)
 )
 
 // measure sets an index's Fits and Columns, and reports whether no row can then make it fail.

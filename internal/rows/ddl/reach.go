@@ -1,12 +1,12 @@
 package ddl
 
 import (
-	"regexp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
@@ -23,7 +23,7 @@ var (
 	columnChanges = slices.Concat(additions, []pg.AlterTableType{pg.AlterTableType_AT_DropColumn, pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_DropConstraint})
 
 	// PostgreSQL reads these as times when it parses a literal.
-	relativeTime = regexp.MustCompile(`(?i)\b(now|today|tomorrow|yesterday)\b`)
+	relativeTime = lazy.Compile(`(?i)\b(now|today|tomorrow|yesterday)\b`)
 )
 
 // bound works out how far an admitted statement reaches, and whether its trial can be shared.

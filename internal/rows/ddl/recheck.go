@@ -2,16 +2,16 @@ package ddl
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 // PostgreSQL has no command that checks a valid constraint again. Fixture loaders, which write with foreign keys
 // switched off, do it by marking each key in pg_constraint as not validated and then validating it. A branch's catalogs
 // are copies that nobody can write, so the block in which Rails does that is recognised as a whole.
-var recheck = regexp.MustCompile(`(?i)^` + strings.ReplaceAll(` declare r record; BEGIN FOR r IN \( SELECT FORMAT\( `+
+var recheck = lazy.Compile(`(?i)^` + strings.ReplaceAll(` declare r record; BEGIN FOR r IN \( SELECT FORMAT\( `+
 	`'UPDATE (pg_catalog\.)?pg_constraint SET convalidated = false WHERE conname = ''%(1\$)?I''`+
 	`( AND con(namespace::regnamespace|relid::regclass) = ''[%\d$I.]+''::reg\w+)*; `+
 	`ALTER TABLE [%\d$I.]+ VALIDATE CONSTRAINT %(1\$)?I;', (constraint_name|table_schema|table_name|, )+ \) AS constraint_check `+

@@ -2,10 +2,10 @@ package ddl
 
 import (
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -162,7 +162,7 @@ func couldBeGenerated(name string, stems, words map[string]bool, namesColumns bo
 	return false
 }
 
-var generatedSuffix = regexp.MustCompile(`_(pkey|key|idx|excl|seq|check|fkey|not_null)\d*$`)
+var generatedSuffix = lazy.Compile(`_(pkey|key|idx|excl|seq|check|fkey|not_null)\d*$`)
 
 // addDependants watches what depends on that which the statement names. Beyond the first step, only a cascade changes a table.
 func (sel *selection) addDependants(s *statement, words map[string]bool) {

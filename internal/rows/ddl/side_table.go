@@ -4,10 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -131,7 +131,7 @@ func unlessByKey(t *schema.Table, index *schema.Index) string {
 	return " WHERE " + first.Field + " IS NOT NULL"
 }
 
-var smallType = regexp.MustCompile(`^(smallint|integer|bigint|boolean|uuid|date|time[a-z0-9() ]*|character( varying)?\([1-2]?\d?\d\))$`)
+var smallType = lazy.Compile(`^(smallint|integer|bigint|boolean|uuid|date|time[a-z0-9() ]*|character( varying)?\([1-2]?\d?\d\))$`)
 
 // alwaysFits reports whether a b-tree could hold the rows that a partial index leaves out.
 func alwaysFits(t *schema.Table, index *schema.Index) bool {

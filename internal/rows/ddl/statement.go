@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -10,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
@@ -73,7 +73,7 @@ var (
 		pg.AlterTableType_AT_AttachPartition, pg.AlterTableType_AT_DetachPartition,
 		pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions, pg.AlterTableType_AT_EnableTrigUser, pg.AlterTableType_AT_DisableTrigUser,
 	}
-	reserved = regexp.MustCompile(`^tine(_|$)`)
+	reserved = lazy.Compile(`^tine(_|$)`)
 )
 
 // Handles reports whether a statement is a schema change that Plan knows. It may still refuse one.

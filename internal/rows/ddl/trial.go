@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
-	"regexp"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -123,7 +123,7 @@ type attempt struct {
 }
 
 // namesStorage matches every statement that can choose how something is stored.
-var namesStorage = regexp.MustCompile(`(?i)\b(storage|compression|tablespace|using|unlogged|like|partition)\b`)
+var namesStorage = lazy.Compile(`(?i)\b(storage|compression|tablespace|using|unlogged|like|partition)\b`)
 
 func (a *attempt) run(ctx context.Context) (_ *trial, err error) {
 	if a.was, err = a.describeWatched(ctx, a.sel, a.s.solitary); err != nil {
@@ -265,7 +265,7 @@ func (a *attempt) findNamed(ctx context.Context) error {
 }
 
 // constant matches a deparsed default whose value no later time or setting changes.
-var constant = regexp.MustCompile(`^(true|false|[\d.]+|'([^']|'')*'::[\w ."]+(\([\d,]+\)[a-z ]*)?(\[\])?)$`)
+var constant = lazy.Compile(`^(true|false|[\d.]+|'([^']|'')*'::[\w ."]+(\([\d,]+\)[a-z ]*)?(\[\])?)$`)
 
 // readValues reads what descriptions leave out.
 func (a *attempt) readValues(ctx context.Context, t *trial) error {

@@ -2,16 +2,16 @@ package ddl
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 var (
-	sizedType = regexp.MustCompile(`^(character varying|numeric)\((\d+)(,\d+)?\)$`)
+	sizedType = lazy.Compile(`^(character varying|numeric)\((\d+)(,\d+)?\)$`)
 	integers  = []string{"smallint", "integer", "bigint", "numeric"}
 )
 

@@ -1,16 +1,16 @@
 package ddl
 
 import (
-	"regexp"
 	"slices"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 // A dump makes the index of a partitioned table in steps: on ONLY the table, then on each partition, and then it
 // attaches those. Until the last step the index is invalid and enforces nothing, so it is one of the table's Trimmings.
 
-var unfinishedIndex = regexp.MustCompile(`(?m)^(?:CREATE (?:UNIQUE )?INDEX|ALTER TABLE ONLY .* ADD CONSTRAINT) ` + identifier)
+var unfinishedIndex = lazy.Compile(`(?m)^(?:CREATE (?:UNIQUE )?INDEX|ALTER TABLE ONLY .* ADD CONSTRAINT) ` + identifier)
 
 // unfinished returns the names of a table's invalid partitioned indexes.
 func unfinished(t *schema.Table) (names []string) {
@@ -22,7 +22,7 @@ func unfinished(t *schema.Table) (names []string) {
 	return names
 }
 
-var unenforced = regexp.MustCompile(`(?s)^ALTER TABLE \S.*? ADD CONSTRAINT ` + identifier + ` .* NOT ENFORCED$`)
+var unenforced = lazy.Compile(`(?s)^ALTER TABLE \S.*? ADD CONSTRAINT ` + identifier + ` .* NOT ENFORCED$`)
 
 // checkUnenforced refuses a statement that names a constraint which is NOT ENFORCED. It is only a trimming, which a merge does not carry.
 func (s *statement) checkUnenforced(t *schema.Table) error {

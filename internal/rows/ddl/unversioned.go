@@ -3,13 +3,13 @@ package ddl
 import (
 	"context"
 	_ "embed" // for the script
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -151,7 +151,7 @@ func withoutLost(views []*schema.View, present map[schema.Name]bool) (kept []*sc
 	return kept
 }
 
-var privilegedClauses = regexp.MustCompile(` LEAKPROOF\b| SUPPORT \S+`)
+var privilegedClauses = lazy.Compile(` LEAKPROOF\b| SUPPORT \S+`)
 
 // stub defines a function that has a compiled one's signature, and fails if it is called.
 func stub(f *schema.Function) string {

@@ -1,11 +1,11 @@
 package pgcatalog
 
 import (
-	"regexp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
@@ -16,7 +16,7 @@ var privileges = map[string]int{
 	"has_schema_privilege": 2, "has_function_privilege": 2, "has_type_privilege": 2, "has_database_privilege": 2,
 }
 
-var asksOfRelation = regexp.MustCompile(`(table|column|sequence)_privilege$`)
+var asksOfRelation = lazy.Compile(`(table|column|sequence)_privilege$`)
 
 // privilege answers only about a relation that the branch has. It owns all that it sees.
 func (s statement) privilege(name string, args []*pg.Node) (*pg.Node, error) {

@@ -2,11 +2,11 @@ package pgcatalog
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -16,7 +16,7 @@ import (
 // ownBackend lists the views of processes in which a session finds only itself.
 var ownBackend = []string{"pg_stat_ssl", "pg_stat_gssapi", "pg_stat_progress_copy"}
 
-var namesRelation = regexp.MustCompile(`(?i)\brelation\b`)
+var namesRelation = lazy.Compile(`(?i)\brelation\b`)
 
 // sessionView returns the query for a view of sessions or locks, or "". It names no column, which a routine's variable could hide.
 func sessionView(t *rewrite.Translation, name, columns string) (string, error) {

@@ -1,13 +1,13 @@
 package pgcatalog
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
@@ -26,7 +26,7 @@ var takeRelations = strings.Fields(`pg_relation_size pg_table_size pg_indexes_si
 var replacedRelations = strings.Fields(`row_security_active pg_partition_tree pg_partition_root pg_partition_ancestors`)
 
 // readsNames matches the other functions that would look any object up in the real catalogs.
-var readsNames = regexp.MustCompile(`^(reg(class|type|proc|procedure|namespace)(in|out)|pg_filenode_relation)$`)
+var readsNames = lazy.Compile(`^(reg(class|type|proc|procedure|namespace)(in|out)|pg_filenode_relation)$`)
 
 // Expression is the hook for calls and casts.
 func (c *Catalogs) Expression(t *rewrite.Translation, node *pg.Node) (bool, error) {
@@ -118,7 +118,7 @@ func (s statement) isHashParent(node *pg.Node) bool {
 	})
 }
 
-var hashParent = regexp.MustCompile(`satisfies_hash_partition\('(\d+)'::oid`)
+var hashParent = lazy.Compile(`satisfies_hash_partition\('(\d+)'::oid`)
 
 func (s statement) cast(cast *pg.TypeCast) (*pg.Node, error) {
 	switch name := builtin(cast.TypeName.Names); {
@@ -135,7 +135,7 @@ func (s statement) cast(cast *pg.TypeCast) (*pg.Node, error) {
 	return nil, nil
 }
 
-var plainQuery = regexp.MustCompile(`(?i)^\s*SELECT\b`)
+var plainQuery = lazy.Compile(`(?i)^\s*SELECT\b`)
 
 // once keeps a lookup from being repeated for each row that no index has found.
 func once(call *pg.Node) *pg.Node {
@@ -150,10 +150,10 @@ func (s statement) namesTheSystem(node *pg.Node) bool {
 }
 
 // pathless matches the functions of sql/functions.sql that answer the same under every search path.
-var pathless = regexp.MustCompile(`_description$|_is_updatable$|^pg_partition_|^row_security_active$|regnamespace`)
+var pathless = lazy.Compile(`_description$|_is_updatable$|^pg_partition_|^row_security_active$|regnamespace`)
 
 // qualifiedName matches the name of a relation that has its schema.
-var qualifiedName = regexp.MustCompile(`^(\w+|"[^"]+")\.`)
+var qualifiedName = lazy.Compile(`^(\w+|"[^"]+")\.`)
 
 // readsPath reports whether a call of one of those functions may look up or print a name by the search path.
 func readsPath(name string, arguments []*pg.Node) bool {

@@ -2,9 +2,10 @@ package schema
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/tinedb/tine/internal/base/lazy"
 )
 
 // Branches use main's own types and collations, by name. When main renames, changes or drops one, it records where
@@ -193,7 +194,7 @@ func (e Era) column(c Column, lost *bool) Column {
 	return c
 }
 
-var leadingName = regexp.MustCompile(`^("(?:[^"]|"")+"|[^ ".]+)\.("(?:[^"]|"")+"|[^ ".,()\[]+)`)
+var leadingName = lazy.Compile(`^("(?:[^"]|"")+"|[^ ".]+)\.("(?:[^"]|"")+"|[^ ".,()\[]+)`)
 
 // SplitName reads the qualified name with which a deparsed type or collation begins. It is zero for one of pg_catalog's.
 func SplitName(text string) (name Name, rest string) {

@@ -3,9 +3,10 @@ package schema
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/tinedb/tine/internal/base/lazy"
 )
 
 // Open is the tine_to of a version that is still current. No snapshot sees it.
@@ -273,8 +274,8 @@ func (i Index) Excludes() bool { return i.Constraint == "x" || i.Unique && i.Met
 
 // Once constants, quoted names and casts to text are taken out of a deparsed condition, only a call, a cast or an operator that does not compare can fail.
 var (
-	inertText = regexp.MustCompile(`'[^']*'(::[\w."]+)?|"[^"]*"|::text\b`)
-	mayFail   = regexp.MustCompile(`[-+*/%^~|&@#:]|\w\(`)
+	inertText = lazy.Compile(`'[^']*'(::[\w."]+)?|"[^"]*"|::text\b`)
+	mayFail   = lazy.Compile(`[-+*/%^~|&@#:]|\w\(`)
 )
 
 // Computable returns a condition that no row makes false, but that fails wherever the index's expressions or its predicate do.

@@ -7,11 +7,11 @@ package setting
 
 import (
 	_ "embed"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -92,7 +92,7 @@ func (r Rule) Limit(name, value string) (string, error) {
 }
 
 var (
-	quantity = regexp.MustCompile(`^\s*([-+.0-9eE]+)\s*([kMGT]?B)?\s*$`)
+	quantity = lazy.Compile(`^\s*([-+.0-9eE]+)\s*([kMGT]?B)?\s*$`)
 	// Each capped setting is a plain number, or an amount of memory whose own unit is kB.
 	units = map[string]float64{"": 1, "B": 1.0 / 1024, "kB": 1, "MB": 1 << 10, "GB": 1 << 20, "TB": 1 << 30}
 )

@@ -6,13 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -31,7 +31,7 @@ func isManaged(ctx context.Context, db ask.Querier) (bool, error) {
 // superusersClauses matches the SET clauses that a managed main's functions do without. The deadlock timeouts only choose who
 // loses a deadlock. Check requires the two settings that shape PL/pgSQL to be right already. The functions with the other two either
 // serve only what a managed main never does, or call tine.set_replication_role.
-var superusersClauses = regexp.MustCompile(`\bSET (deadlock_timeout|lc_messages|plpgsql\.variable_conflict|session_replication_role|tine\.installing) = \S+`)
+var superusersClauses = lazy.Compile(`\bSET (deadlock_timeout|lc_messages|plpgsql\.variable_conflict|session_replication_role|tine\.installing) = \S+`)
 
 // obstaclesView lets main's DDL ask what Check asks.
 func obstaclesView() string {

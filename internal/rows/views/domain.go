@@ -1,9 +1,9 @@
 package views
 
 import (
-	"regexp"
 	"slices"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -19,7 +19,7 @@ type domainRule struct {
 
 const qualified = `(?:"(?:[^"]|"")+"|[^ ".]+)\.(?:"(?:[^"]|"")+"|[^ ".(\[]+)`
 
-var baseDomain = regexp.MustCompile(`^CREATE DOMAIN ` + qualified + ` (` + qualified + `)(?: |$)`)
+var baseDomain = lazy.Compile(`^CREATE DOMAIN ` + qualified + ` (` + qualified + `)(?: |$)`)
 
 // sameType reports whether two spellings of a type differ in their quotes at most.
 func sameType(a, b string) bool {

@@ -3,9 +3,9 @@ package views
 import (
 	"encoding/hex"
 	"encoding/json"
-	"regexp"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -16,18 +16,18 @@ type Legend map[string]string
 
 // The parts of a stack, in the syntax that Go's and PostgreSQL's regular expressions share.
 var (
-	frameStart       = regexp.MustCompile(`(?:PL/pgSQL|SQL) (?:function|statement|expression|assignment) |COPY |(?:unnamed )?portal |parallel worker`)
-	ownFunction      = regexp.MustCompile(`^PL/pgSQL function (?:tine_run|tine|tine_rows|tine_g_[0-9a-f]+_[0-9a-f]+)\.`)
-	copiedFunction   = regexp.MustCompile(`^PL/pgSQL function tine_g_[0-9a-f]+_[0-9a-f]+_([0-9a-f]{6})[0-9a-f]+\.`)
-	triggerArguments = regexp.MustCompile(`\([^(]*,text,name,text,text,oid,name,name,name,integer,text\[\]\)`)
-	generatedType    = regexp.MustCompile(`(tine_\w+\.(?:"[^"]*"|\w+))`)
-	generatedWriter  = regexp.MustCompile(`"((?:writer|rows|probed|echo|instead|view)\d+(?:_[0-9a-f]{12})?)"`)
-	generatedSchema  = regexp.MustCompile(`(?:tine_g_\w+|tine_was_\w+|tine_run)\.`)
-	qualifier        = regexp.MustCompile(`^(?:"[^"]*"|\w+)\.`)
-	relationNumber   = regexp.MustCompile(`^tine_g_\w+\.[a-z_]+(\d+)`)
-	quotation        = regexp.MustCompile(`^(?:PL/pgSQL assignment "[^=]*= |(?:PL/pgSQL|SQL) (?:statement|expression) ")`)
-	original         = regexp.MustCompile(`/\*tine ([0-9a-f]*)\*/`)
-	foreignFrame     = regexp.MustCompile(`tine_|^while |^parallel worker|^portal |^SQL function ".*" during`)
+	frameStart       = lazy.Compile(`(?:PL/pgSQL|SQL) (?:function|statement|expression|assignment) |COPY |(?:unnamed )?portal |parallel worker`)
+	ownFunction      = lazy.Compile(`^PL/pgSQL function (?:tine_run|tine|tine_rows|tine_g_[0-9a-f]+_[0-9a-f]+)\.`)
+	copiedFunction   = lazy.Compile(`^PL/pgSQL function tine_g_[0-9a-f]+_[0-9a-f]+_([0-9a-f]{6})[0-9a-f]+\.`)
+	triggerArguments = lazy.Compile(`\([^(]*,text,name,text,text,oid,name,name,name,integer,text\[\]\)`)
+	generatedType    = lazy.Compile(`(tine_\w+\.(?:"[^"]*"|\w+))`)
+	generatedWriter  = lazy.Compile(`"((?:writer|rows|probed|echo|instead|view)\d+(?:_[0-9a-f]{12})?)"`)
+	generatedSchema  = lazy.Compile(`(?:tine_g_\w+|tine_was_\w+|tine_run)\.`)
+	qualifier        = lazy.Compile(`^(?:"[^"]*"|\w+)\.`)
+	relationNumber   = lazy.Compile(`^tine_g_\w+\.[a-z_]+(\d+)`)
+	quotation        = lazy.Compile(`^(?:PL/pgSQL assignment "[^=]*= |(?:PL/pgSQL|SQL) (?:statement|expression) ")`)
+	original         = lazy.Compile(`/\*tine ([0-9a-f]*)\*/`)
+	foreignFrame     = lazy.Compile(`tine_|^while |^parallel worker|^portal |^SQL function ".*" during`)
 )
 
 // frames splits a context, in which a quoted statement may take several lines.

@@ -3,10 +3,10 @@ package views
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -217,7 +217,7 @@ func (t table) holderBy(translate func(sql string) string, kind string, value fu
 }
 
 // qualifiedCall matches the use of a function or operator that is not built in. A branch may be unable to run it, and must still write.
-var qualifiedCall = regexp.MustCompile(`\.(\w+|"[^"]*")\(|OPERATOR\(`)
+var qualifiedCall = lazy.Compile(`\.(\w+|"[^"]*")\(|OPERATOR\(`)
 
 // Conditions are the check constraints, in the order in which PostgreSQL tests them.
 func (t table) Conditions() []schema.Check {

@@ -2,10 +2,10 @@ package views
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -14,7 +14,7 @@ import (
 // whole rows apart by their binary form.
 
 // unsteady matches the types whose text a session may read in a way of its own. One with a schema may hold any of the others.
-var unsteady = regexp.MustCompile(`^(money|xml|reg)|[.\]]`)
+var unsteady = lazy.Compile(`^(money|xml|reg)|[.\]]`)
 
 // unpacked reads text that tine_run.pack could have written.
 func unpacked(text, kind string) string {
@@ -81,10 +81,10 @@ func (t table) same(a, b string) string {
 }
 
 // unhashable matches the types, PostgreSQL's and its extensions', that have a b-tree class but no hash class.
-var unhashable = regexp.MustCompile(`^(bit|money|tsvector|tsquery)\b|\.(ltree|cube|seg|ean13|is[bms]n(13)?|upc)\b`)
+var unhashable = lazy.Compile(`^(bit|money|tsvector|tsquery)\b|\.(ltree|cube|seg|ean13|is[bms]n(13)?|upc)\b`)
 
 // hashedByExtension matches the types with an equality of their own that are known to have a hash function.
-var hashedByExtension = regexp.MustCompile(`\.(citext|hstore)$`)
+var hashedByExtension = lazy.Compile(`\.(citext|hstore)$`)
 
 func hashable(c *schema.Column) bool { return c == nil || hashableUnder(c, c.Equal) }
 

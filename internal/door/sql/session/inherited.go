@@ -5,10 +5,10 @@ package session
 
 import (
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
@@ -61,7 +61,7 @@ func (s *state) checkStrange(st *statement) {
 }
 
 // onlyDeclares matches a statement that keeps code for later, and runs none of it.
-var onlyDeclares = regexp.MustCompile(`(?i)^CREATE\s+(OR\s+REPLACE\s+)?(FUNCTION|PROCEDURE|VIEW|POLICY|TRIGGER)\s`)
+var onlyDeclares = lazy.Compile(`(?i)^CREATE\s+(OR\s+REPLACE\s+)?(FUNCTION|PROCEDURE|VIEW|POLICY|TRIGGER)\s`)
 
 // declaredReads returns the settings that the code which such a statement keeps may read.
 func (s *state) declaredReads(st *statement, text string) []string {
@@ -73,12 +73,12 @@ func (s *state) declaredReads(st *statement, text string) []string {
 	return slices.Concat(read, t.readsOf(quotes.ReplaceAllString(text, " "), false))
 }
 
-var executesFunction = regexp.MustCompile(`(?i)\bEXECUTE\s+(FUNCTION|PROCEDURE)\b`)
+var executesFunction = lazy.Compile(`(?i)\bEXECUTE\s+(FUNCTION|PROCEDURE)\b`)
 
 // quotes matches those that would hide a body's names.
-var quotes = regexp.MustCompile(`'|\$\w*\$`)
+var quotes = lazy.Compile(`'|\$\w*\$`)
 
-var isBlock = regexp.MustCompile(`(?i)^DO\b`)
+var isBlock = lazy.Compile(`(?i)^DO\b`)
 
 // mayRead returns the settings that a statement of main may read, as sqltext.Reads lists them.
 func (s *state) mayRead(st *statement) []string {
@@ -130,9 +130,9 @@ func (s *state) unset(names string) {
 	}
 }
 
-var resets = regexp.MustCompile(`(?is)^\s*(?:RESET\s+(.+?)|SET\s+(?:SESSION\s+)?(.+?)\s*(?:=|\sTO\s|\s)\s*DEFAULT)[\s;]*$`)
+var resets = lazy.Compile(`(?is)^\s*(?:RESET\s+(.+?)|SET\s+(?:SESSION\s+)?(.+?)\s*(?:=|\sTO\s|\s)\s*DEFAULT)[\s;]*$`)
 
-var mayReset = regexp.MustCompile(`(?i)\b(reset|null|default)\b`)
+var mayReset = lazy.Compile(`(?i)\b(reset|null|default)\b`)
 
 // noteReset leaves to the next capture a reset inside a block, or by set_config.
 func (s *state) noteReset(st *statement) {

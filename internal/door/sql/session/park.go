@@ -9,10 +9,10 @@ package session
 // A branch's is put back (see began.go). Main's SQL is not rewritten, so there only a failed transaction parks.
 
 import (
-	"regexp"
 	"strings"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/door/sql/clock"
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
@@ -21,7 +21,7 @@ import (
 // parkAgainAfter is the pause after an attempt that did not succeed.
 const parkAgainAfter = time.Second
 
-var keepsSnapshot = regexp.MustCompile(`(?i)repeatable|serializable`)
+var keepsSnapshot = lazy.Compile(`(?i)repeatable|serializable`)
 
 // isLight reports whether a call leaves nothing in its transaction, and learns nothing of it.
 func isLight(c *call) bool {

@@ -2,9 +2,9 @@ package session
 
 import (
 	"cmp"
-	"regexp"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 )
@@ -23,8 +23,8 @@ type serial struct {
 }
 
 var (
-	namesSerializable = regexp.MustCompile(`(?i)serializable`)
-	setsTransaction   = regexp.MustCompile(`(?i)transaction`)
+	namesSerializable = lazy.Compile(`(?i)serializable`)
+	setsTransaction   = lazy.Compile(`(?i)transaction`)
 )
 
 func (s *serial) forget() { s.decided, s.lowered = false, "" }

@@ -2,18 +2,19 @@ package sqltext
 
 import (
 	"iter"
-	"regexp"
 	"strings"
+
+	"github.com/tinedb/tine/internal/base/lazy"
 )
 
 // CustomSettingPattern finds, in procedural code, the names of the custom
 // settings that it changes. Go and PostgreSQL read it alike, ignoring case.
 const CustomSettingPattern = `(?:set_config\s*\(\s*'+|set\s+(?:session\s+)?"?)(\w+\.[\w.]+)`
 
-var customSetting = regexp.MustCompile(`(?i)` + CustomSettingPattern)
+var customSetting = lazy.Compile(`(?i)` + CustomSettingPattern)
 
 // isSpelledOut reports whether a setting's name is whole, and has no escape.
-var isSpelledOut = regexp.MustCompile(`^[\w$\x{80}-\x{10FFFF}]+(\.[\w$\x{80}-\x{10FFFF}]+)*$`).MatchString
+var isSpelledOut = lazy.Compile(`^[\w$\x{80}-\x{10FFFF}]+(\.[\w$\x{80}-\x{10FFFF}]+)*$`).MatchString
 
 // leavesState are the effects that a session can notice after the statement.
 const leavesState = SetsLocal | SetsSession | Pins | Defines | RunsText
@@ -28,15 +29,15 @@ func Code(code string) (Effect, []string) {
 // TextRunners matches the functions of PostgreSQL and its extensions that run an argument as SQL.
 const TextRunners = `query_to_xml\w*|ts_stat|ts_rewrite|crosstab\d?|connectby|xpath_table`
 
-var isTextRunner = regexp.MustCompile(`(?i)^(` + TextRunners + `)$`).MatchString
+var isTextRunner = lazy.Compile(`(?i)^(` + TextRunners + `)$`).MatchString
 
 func runsText(function string) bool {
 	return len(function) > 6 && strings.ContainsRune("qtcxQTCX", rune(function[0])) && isTextRunner(function)
 }
 
-var mayLeaveState = regexp.MustCompile(`(?i)\b(set_config|setseed|(re)?set|pg_(try_)?advisory_lock(_shared)?|execute|` + TextRunners + `)\b`)
+var mayLeaveState = lazy.Compile(`(?i)\b(set_config|setseed|(re)?set|pg_(try_)?advisory_lock(_shared)?|execute|` + TextRunners + `)\b`)
 
-var settingRead = regexp.MustCompile(`(?i)\bcurrent_setting\b(?:"?\s*\(\s*'+([\w.$]+)'+(?:::text)?\s*[,)])?|\bshow\s+[\w$"]+\s*\.`)
+var settingRead = lazy.Compile(`(?i)\bcurrent_setting\b(?:"?\s*\(\s*'+([\w.$]+)'+(?:::text)?\s*[,)])?|\bshow\s+[\w$"]+\s*\.`)
 
 // Reads lists the settings that a text may read, with "" for any whose name it does not spell out.
 func Reads(text string) (names []string) {
@@ -46,7 +47,7 @@ func Reads(text string) (names []string) {
 	return names
 }
 
-var awaitsSet = regexp.MustCompile(`(?i)\b(update|alter)\s[^;]*$`)
+var awaitsSet = lazy.Compile(`(?i)\b(update|alter)\s[^;]*$`)
 
 // maxQuoting bounds the depth of texts within texts that are read.
 const maxQuoting = 4

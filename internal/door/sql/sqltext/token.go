@@ -4,8 +4,9 @@
 package sqltext
 
 import (
-	"regexp"
 	"strings"
+
+	"github.com/tinedb/tine/internal/base/lazy"
 )
 
 type tokenKind uint8
@@ -129,7 +130,7 @@ func commentLength(text string) int {
 }
 
 // continuation joins two parts of a string, and the second keeps the first's escapes.
-var continuation = regexp.MustCompile(`^[ \t\f]*(--[^\n\r]*)?[\n\r](\s|--[^\n\r]*[\n\r])*'`)
+var continuation = lazy.Compile(`^[ \t\f]*(--[^\n\r]*)?[\n\r](\s|--[^\n\r]*[\n\r])*'`)
 
 func (l *lexer) quoted(quote byte, backslashes bool) string {
 	start := l.at

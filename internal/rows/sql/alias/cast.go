@@ -2,12 +2,12 @@ package alias
 
 import (
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -15,8 +15,8 @@ import (
 
 var (
 	// MayMake matches text that may make a column of such a type. That includes pg_typeof and the catalogs.
-	MayMake  = regexp.MustCompile(`(?i)\bpg_(type|proc|op|a[gm]|con|ts|range|seq|prep|stat_ext|part)|` + strings.ReplaceAll(strings.Join(slices.Collect(maps.Keys(spelledTypes)), "|"), "[]", ""))
-	fillsRow = regexp.MustCompile(`populate_record|_to_record`)
+	MayMake  = lazy.Compile(`(?i)\bpg_(type|proc|op|a[gm]|con|ts|range|seq|prep|stat_ext|part)|` + strings.ReplaceAll(strings.Join(slices.Collect(maps.Keys(spelledTypes)), "|"), "[]", ""))
+	fillsRow = lazy.Compile(`populate_record|_to_record`)
 
 	errHiddenAlias = sqlstate.Hinted(syntax.Unsupported("making a regclass or the like with no cast of its own"), "Select each such value by itself, and cast it.")
 )

@@ -3,12 +3,12 @@ package alias
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
@@ -32,7 +32,7 @@ var spelledTypes = func() map[string]uint32 {
 // TextTypes are those to which a value is printed.
 var TextTypes = []string{"text", "varchar", "name"}
 
-var printsArguments = regexp.MustCompile(`^(format|concat|concat_ws|quote_(ident|literal|nullable)|text|array_to_string|` +
+var printsArguments = lazy.Compile(`^(format|concat|concat_ws|quote_(ident|literal|nullable)|text|array_to_string|` +
 	`(array_|row_)?to_jsonb?|jsonb?_(agg|object_agg|build_object|build_array))$`)
 
 // speller knows which names in one statement may hold such values.

@@ -1,16 +1,16 @@
 package bind
 
 import (
-	"regexp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
-var namedResult = regexp.MustCompile(`OUT |TABLE\(`)
+var namedResult = lazy.Compile(`OUT |TABLE\(`)
 
 func (b *binder) call(f *pg.FuncCall, e *Expression, in *level) Value {
 	name, args := syntax.Qualified(f.Funcname), make([]Value, len(f.Args))

@@ -5,12 +5,12 @@ package control
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/setting"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
@@ -62,7 +62,7 @@ func (c Session) Passes(n *pg.Node) bool {
 }
 
 // A routine is translated once, for one search path and one way of reading text.
-var routineSettings = regexp.MustCompile(`(?i)^(search_path|standard_conforming_strings|client_encoding)$`)
+var routineSettings = lazy.Compile(`(?i)^(search_path|standard_conforming_strings|client_encoding)$`)
 
 // CheckSetting takes "" for a name that is computed, which tine_run.set_config checks.
 func (c Session) CheckSetting(name string) {
@@ -102,7 +102,7 @@ func (c Session) CheckSet(s *pg.VariableSetStmt) bool {
 	return limitSet(s)
 }
 
-var notAlphanumeric = regexp.MustCompile(`[^a-zA-Z0-9]`)
+var notAlphanumeric = lazy.Compile(`[^a-zA-Z0-9]`)
 
 // readAsUTF8 reports whether the server splits text in this encoding into the characters that the rewriter saw.
 // Like the server, it ignores case and punctuation in the name.
@@ -120,7 +120,7 @@ func assumesOwnRole(s *pg.VariableSetStmt) bool {
 	return isLogin && id != branch.Main || sharedRole.MatchString(values[0]) || name == "role" && values[0] == "none"
 }
 
-var sharedRole = regexp.MustCompile(`^tine_branch_[0-9a-f]+$`)
+var sharedRole = lazy.Compile(`^tine_branch_[0-9a-f]+$`)
 
 // Values returns the strings that a SET gives.
 func Values(s *pg.VariableSetStmt) []string {

@@ -1,13 +1,13 @@
 package footprint
 
 import (
-	"regexp"
 	"slices"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
@@ -26,7 +26,7 @@ type needs struct {
 }
 
 // printedByCatalogs matches the types whose values are read or printed with the help of more than the settings.
-var printedByCatalogs = regexp.MustCompile(`^(reg|aclitem|money|xml)`)
+var printedByCatalogs = lazy.Compile(`^(reg|aclitem|money|xml)`)
 
 // needsOf returns nil for a query whose answer may depend on more than the rows of plain tables.
 func (p *pass) needsOf(s *pg.SelectStmt) *answers.Read {

@@ -1,18 +1,18 @@
 package guard
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 )
 
 // A function is harmless if no value that a table can hold makes it fail or tell. PostgreSQL marks such functions
 // LEAKPROOF, but leaves out those that allocate memory. These are added, by library and C symbol.
-var harmless = map[string]*regexp.Regexp{
+var harmless = map[string]*lazy.Regexp{
 	"": symbols(`lower upper btrim1 ltrim1 rtrim1 textlen bpcharlen textoctetlen byteaoctetlen text_starts_with textcat char_text time_timetz
 		array_cardinality array_length array_eq array_ne arraycontains arraycontained arrayoverlap booltext
 		jsonb_(contains|contained|exists|exists_any|exists_all|typeof) jsonb_(object_field|array_element|extract_path)(_text)?
@@ -28,8 +28,8 @@ var harmless = map[string]*regexp.Regexp{
 	"pg_trgm": symbols(`similarity similarity_(op|dist) (strict_)?word_similarity(_dist)?(_commutator)?_op`),
 }
 
-func symbols(list string) *regexp.Regexp {
-	return regexp.MustCompile(`^(` + strings.Join(strings.Fields(list), "|") + `)$`)
+func symbols(list string) *lazy.Regexp {
+	return lazy.Compile(`^(` + strings.Join(strings.Fields(list), "|") + `)$`)
 }
 
 var (
@@ -38,7 +38,7 @@ var (
 	like   = symbols(`(text|name)(ic)?n?like`)
 	regex  = symbols(`(text|name)(ic)?regex(eq|ne)`)
 	// These make a regular expression backtrack, so that its time and memory depend on the text.
-	backtracks = regexp.MustCompile(`\\[1-9]|\(\?|^\*\*\*`)
+	backtracks = lazy.Compile(`\\[1-9]|\(\?|^\*\*\*`)
 )
 
 // isHarmless takes the function's operands, if it has any that matter.

@@ -3,11 +3,11 @@ package rewrite
 import (
 	"cmp"
 	"encoding/json"
-	"regexp"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/control"
@@ -142,10 +142,10 @@ func (t *Translation) planChange(request ddl.Request) *ddl.Change {
 }
 
 // customSetting matches where a default may read one of the application's settings.
-var customSetting = regexp.MustCompile(`(?i)current_setting\s*\(\s*'(\w+\.[\w.]+)'`)
+var customSetting = lazy.Compile(`(?i)current_setting\s*\(\s*'(\w+\.[\w.]+)'`)
 
 // clockOnly matches the usual defaults that have to be evaluated, and that surely read none of them.
-var clockOnly = regexp.MustCompile(`^CAST\(\((now\(\)|CURRENT_DATE|CURRENT_TIMESTAMP)\) AS (date|timestamp(\(\d\))? with(out)? time zone)\)$`)
+var clockOnly = lazy.Compile(`^CAST\(\((now\(\)|CURRENT_DATE|CURRENT_TIMESTAMP)\) AS (date|timestamp(\(\d\))? with(out)? time zone)\)$`)
 
 // evaluate is ddl.Request.Evaluate. Outside a transaction block each question has a clock of its own, so a statement's first sets began for the rest.
 // The settings of a routine that makes the change hold only while the expression is computed.

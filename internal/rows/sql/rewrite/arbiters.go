@@ -3,12 +3,12 @@ package rewrite
 import (
 	"crypto/sha256"
 	"fmt"
-	"regexp"
 	"slices"
 
 	"github.com/maypok86/otter/v2"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/rules"
@@ -24,7 +24,7 @@ func newArbiters() *otter.Cache[arbitersKey, []string] {
 }
 
 // readBySettings matches a printed constant of a type whose input depends on the session's settings, such as its time zone.
-var readBySettings = regexp.MustCompile(`'::(time|date|interval|money|ts)`)
+var readBySettings = lazy.Compile(`'::(time|date|interval|money|ts)`)
 
 // inferrer serves an INSERT into a table, which r names.
 func (t *Translation) inferrer(r *pg.RangeVar, table *schema.Table) rules.Inferrer {

@@ -1,12 +1,12 @@
 package rewrite
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/policy"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -90,7 +90,7 @@ func impliedIn(t *Translation) (names []string) {
 	return names
 }
 
-var called = regexp.MustCompile(`("(?:[^"]|"")+"|[\pL_][\pL\d_$]*)\s*\(`)
+var called = lazy.Compile(`("(?:[^"]|"")+"|[\pL_][\pL\d_$]*)\s*\(`)
 
 // reachedIn returns a catalog's functions in SQL and PL/pgSQL that have these names, and all that they may come to call.
 func reachedIn(catalog *schema.Catalog, names []string) (reached []*schema.Function) {

@@ -4,12 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -46,11 +46,11 @@ func (b *Branch) Answer(ctx context.Context, notice *pgproto3.ErrorResponse) err
 }
 
 var (
-	altersSchema       = regexp.MustCompile(`(?i)\b(?:CREATE|ALTER|DROP)\s+(?:OR\s+REPLACE|UNIQUE|UNLOGGED|TABLE|INDEX|VIEW|MATERIALIZED|SCHEMA|SEQUENCE|TYPE|DOMAIN|FUNCTION|PROCEDURE|TRIGGER)\b|\bREFRESH\s+MATERIALIZED\b`)
-	temporaryKinds     = regexp.MustCompile(`(?i)\bCREATE\s+(?:LOCAL\s+)?TEMP`)
-	mayCommit          = regexp.MustCompile(`(?i)\b(?:commit|call)\b`)
-	commentsAndStrings = regexp.MustCompile(`--.*|(?s:/\*.*?\*/)|'[^']*'`)
-	afterCommit        = regexp.MustCompile(`(?is)\bcommit\s*;.*`)
+	altersSchema       = lazy.Compile(`(?i)\b(?:CREATE|ALTER|DROP)\s+(?:OR\s+REPLACE|UNIQUE|UNLOGGED|TABLE|INDEX|VIEW|MATERIALIZED|SCHEMA|SEQUENCE|TYPE|DOMAIN|FUNCTION|PROCEDURE|TRIGGER)\b|\bREFRESH\s+MATERIALIZED\b`)
+	temporaryKinds     = lazy.Compile(`(?i)\bCREATE\s+(?:LOCAL\s+)?TEMP`)
+	mayCommit          = lazy.Compile(`(?i)\b(?:commit|call)\b`)
+	commentsAndStrings = lazy.Compile(`--.*|(?s:/\*.*?\*/)|'[^']*'`)
+	afterCommit        = lazy.Compile(`(?is)\bcommit\s*;.*`)
 )
 
 // altersAfterCommit reports whether a body may call, after a commit, a function that changes the schema. Only words can

@@ -1,12 +1,12 @@
 package rewrite
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
@@ -16,7 +16,7 @@ import (
 )
 
 // replacedFunctions have stand-ins of the same name in tine_run.
-var replacedFunctions = regexp.MustCompile(`^(set_config|setseed|pg_advisory_unlock_all|pg_notify|lastval|current_query|pg_(try_)?advisory_(xact_)?(un)?lock(_shared)?)$`)
+var replacedFunctions = lazy.Compile(`^(set_config|setseed|pg_advisory_unlock_all|pg_notify|lastval|current_query|pg_(try_)?advisory_(xact_)?(un)?lock(_shared)?)$`)
 
 // isDumpPrecaution recognises pg_dump's guard against a table being swapped for a view while it runs. A branch reads
 // every table through a view, so any other such request is refused. This one is let through, without its views.
@@ -25,7 +25,7 @@ func isDumpPrecaution(sql string, value *pg.Node) bool {
 	return given == "view, foreign-table" && strings.HasPrefix(sql, "SELECT set_config(name, 'view, foreign-table', false) FROM pg_settings WHERE name =")
 }
 
-var namesQuery = regexp.MustCompile(`(?i)current_query`)
+var namesQuery = lazy.Compile(`(?i)current_query`)
 
 // asksForQuery reports whether a statement may come to call current_query, which must then find the client's text.
 func (s *space) asksForQuery(sql string) bool {

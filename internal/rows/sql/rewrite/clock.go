@@ -5,12 +5,12 @@ package rewrite
 
 import (
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
@@ -23,7 +23,7 @@ const (
 )
 
 // clockLiteral matches what PostgreSQL may read as the time at which it plans a statement.
-var clockLiteral = regexp.MustCompile(`(?i)^.{0,60}\b(now|today|tomorrow|yesterday)\b.{0,60}$`)
+var clockLiteral = lazy.Compile(`(?i)^.{0,60}\b(now|today|tomorrow|yesterday)\b.{0,60}$`)
 
 // clockTypes has the type of each keyword that reads the clock.
 var clockTypes = map[string]string{

@@ -1,12 +1,12 @@
 package rewrite
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -22,7 +22,7 @@ type listing struct {
 }
 
 var (
-	literalStart = regexp.MustCompile(`^(?:e?'|\$\w*\$)(?:\s|\(|--.*|/\*.*?\*/)*(\w*)`)
+	literalStart = lazy.Compile(`^(?:e?'|\$\w*\$)(?:\s|\(|--.*|/\*.*?\*/)*(\w*)`)
 	// plainCommands leave the schema alone.
 	plainCommands = strings.Fields("select insert update delete merge with values table truncate lock set reset show notify analyze explain")
 )

@@ -2,12 +2,12 @@ package rewrite
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -67,7 +67,7 @@ var typePassers = []string{
 	"array_cat", "array_remove", "array_replace", "array_reverse", "array_sample", "array_shuffle", "array_sort", "trim_array", "array_larger", "array_smaller",
 }
 
-var polymorphic = regexp.MustCompile(`\bany(compatible)?(element|array|nonarray|enum|range|multirange)?\b`)
+var polymorphic = lazy.Compile(`\bany(compatible)?(element|array|nonarray|enum|range|multirange)?\b`)
 
 // givesDomain reports whether any of the arguments has a domain that the server does not see.
 func (t *Translation) givesDomain(arguments ...*pg.Node) bool {

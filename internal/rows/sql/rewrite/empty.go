@@ -1,9 +1,9 @@
 package rewrite
 
 import (
-	"regexp"
 	"slices"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
@@ -13,7 +13,7 @@ import (
 // A large table is given new side tables instead. That is a change of the schema, so only the client's own statement can
 // make it, and only if no trigger has to run on both sides of it.
 
-var onTruncate = regexp.MustCompile(`\bTRUNCATE\b`)
+var onTruncate = lazy.Compile(`\bTRUNCATE\b`)
 
 // replaceable returns the tables of a TRUNCATE that are to be emptied in that way.
 func (t *Translation) replaceable(relations []Relation) (tables []*schema.Table) {

@@ -1,12 +1,12 @@
 package rewrite
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/control"
@@ -47,7 +47,7 @@ func (t *Translation) hiding(temporary []string) (names []string) {
 }
 
 // buildsQuery matches a body that may use a name that is none of its words.
-var buildsQuery = regexp.MustCompile(`(?i)\bEXECUTE\b`)
+var buildsQuery = lazy.Compile(`(?i)\bEXECUTE\b`)
 
 // followsLookup reports whether a view may find other names under the builder's lookup than under the space's own, by a function or
 // by the catalogs. byPath is false below a function that sets its own path.
@@ -74,7 +74,7 @@ func (t *Translation) readsView(query *pg.Node, test func(*schema.View) bool) bo
 
 // namesByPath matches a view that may look up or print a name that is a value. Its one copy is not translated again for
 // each reader, so the hooks cannot say.
-var namesByPath = regexp.MustCompile(`(?i)reg(class|type|proc)|current_schema|_is_visible|\b(pg_get_\w+|format_type|pg_typeof|has_\w+_privilege)\(|` +
+var namesByPath = lazy.Compile(`(?i)reg(class|type|proc)|current_schema|_is_visible|\b(pg_get_\w+|format_type|pg_typeof|has_\w+_privilege)\(|` +
 	`\binformation_schema\.|\bpg_(views|matviews|indexes|rules|policies)\b`)
 
 // readsPath reports whether a view, or one below it, does that.

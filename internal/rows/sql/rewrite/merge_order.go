@@ -2,12 +2,12 @@ package rewrite
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -70,7 +70,7 @@ func (m *merging) refuseOrder() (unordered *pg.Node) {
 	return unordered
 }
 
-var sorts = regexp.MustCompile(`(?i)\bORDER\s+BY\b`)
+var sorts = lazy.Compile(`(?i)\bORDER\s+BY\b`)
 
 // A sourceOrder says where the rows of a MERGE's source come from, at any depth.
 type sourceOrder struct {
@@ -157,7 +157,7 @@ func (m *merging) showsOrder(relation Relation) bool {
 }
 
 // onlyStamps matches the definition of a trigger function that does no more than give its row the transaction's time.
-var onlyStamps = regexp.MustCompile(`(?i)\sAS \$\w*\$\s*BEGIN\s+(NEW\.("\w+"|\w+)\s*:?=\s*(now\(\)|current_timestamp)\s*;\s*)+RETURN\s+NEW\s*;\s*END\s*;?\s*\$\w*\$\s*$`)
+var onlyStamps = lazy.Compile(`(?i)\sAS \$\w*\$\s*BEGIN\s+(NEW\.("\w+"|\w+)\s*:?=\s*(now\(\)|current_timestamp)\s*;\s*)+RETURN\s+NEW\s*;\s*END\s*;?\s*\$\w*\$\s*$`)
 
 // firesAmong reports whether a trigger fires among the rows of the actions.
 func (m *merging) firesAmong(stored schema.Trigger, actions []action) bool {

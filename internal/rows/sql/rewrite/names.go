@@ -1,12 +1,12 @@
 package rewrite
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/alias"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
@@ -28,12 +28,12 @@ type names struct {
 	asksForQuery bool // some definition calls current_query
 }
 
-var words = regexp.MustCompile(`\w+`)
+var words = lazy.Compile(`\w+`)
 
-var endsTransaction = regexp.MustCompile(`(?i)\b(commit|rollback)\b`)
+var endsTransaction = lazy.Compile(`(?i)\b(commit|rollback)\b`)
 
 // lockingLoop matches code that may loop over rows that it locks. Only in a block that could commit does PL/pgSQL fetch them one by one.
-var lockingLoop = regexp.MustCompile(`(?is)\bfor\s+(update|share|(no\s+)?key)\b.*\bloop\b`)
+var lockingLoop = lazy.Compile(`(?is)\bfor\s+(update|share|(no\s+)?key)\b.*\bloop\b`)
 
 // runsAlone reports whether a block or procedure must have nothing before it in its transaction, if the client put nothing there.
 func runsAlone(code string) bool {

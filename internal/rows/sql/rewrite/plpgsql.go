@@ -2,13 +2,13 @@ package rewrite
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/alias"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
@@ -56,9 +56,9 @@ var errExecutesAfterCommit = sqlstate.Hinted(unsupported("EXECUTE or a schema ch
 	"Commit from the client. Or put EXECUTE before the first COMMIT, and pass a loop's values with USING. In a function that is called later, begin the text with a literal command.")
 
 var (
-	loops    = regexp.MustCompile(`(?is)\b(?:for(?:each)?\s+\w+(?:\s*,\s*\w+)*\s+(?:in|slice)|loop)\b.*\bend\s+loop\b`)
-	assigned = regexp.MustCompile(`(?i)\b(?:for(?:each)?|into(?:\s+strict)?)\s+(\w+(?:\s*,\s*\w+)*)|(\w+)\s*:=|(?:;|\bloop|\bthen|\belse)\s*(\w+)\s*=`)
-	literals = regexp.MustCompile(`'[^']*'`)
+	loops    = lazy.Compile(`(?is)\b(?:for(?:each)?\s+\w+(?:\s*,\s*\w+)*\s+(?:in|slice)|loop)\b.*\bend\s+loop\b`)
+	assigned = lazy.Compile(`(?i)\b(?:for(?:each)?|into(?:\s+strict)?)\s+(\w+(?:\s*,\s*\w+)*)|(\w+)\s*:=|(?:;|\bloop|\bthen|\belse)\s*(\w+)\s*=`)
+	literals = lazy.Compile(`'[^']*'`)
 )
 
 // noteExecute takes the expression for a text that is translated as it runs.

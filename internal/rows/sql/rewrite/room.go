@@ -3,10 +3,10 @@ package rewrite
 import (
 	"context"
 	"fmt"
-	"regexp"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -31,7 +31,7 @@ func NewRoom(bytes int64) *Room {
 }
 
 // holdsCode matches a statement whose strings may be parsed too.
-var holdsCode = regexp.MustCompile(`(?is)^(\s|--[^\n]*\n|/\*.*?\*/)*(do|create)\b`)
+var holdsCode = lazy.Compile(`(?is)^(\s|--[^\n]*\n|/\*.*?\*/)*(do|create)\b`)
 
 // reserve waits until a text can be translated, or refuses one that never can.
 func (r *Room) reserve(ctx context.Context, sql string) (release func(), err error) {

@@ -3,11 +3,11 @@ package rewrite
 import (
 	"fmt"
 	"math"
-	"regexp"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -154,7 +154,7 @@ func (t *Translation) sequenceReader(self schema.Name) string {
 	return fmt.Sprintf("CREATE FUNCTION %s(regclass, OUT last_value int8, OUT is_called bool) LANGUAGE plpgsql STRICT AS %s", self.SQL(), schema.Literal(body))
 }
 
-var cacheOption = regexp.MustCompile(`CACHE (\d+)`)
+var cacheOption = lazy.Compile(`CACHE (\d+)`)
 
 // sequenceDescriber defines the chooser for pg_sequence_parameters.
 func (t *Translation) sequenceDescriber(self schema.Name) string {

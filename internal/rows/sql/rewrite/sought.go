@@ -3,12 +3,12 @@ package rewrite
 import (
 	"encoding/json"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 )
@@ -149,7 +149,7 @@ func (t *Translation) pathCheck(temporary []string) string {
 		strings.Join(spellings, ", "), schema.Literal(t.User), schema.Literal(string(must(json.Marshal(meanings)))))
 }
 
-var plainName = regexp.MustCompile(`^[a-z_][a-z\d_]*$`)
+var plainName = lazy.Compile(`^[a-z_][a-z\d_]*$`)
 
 // temporaryNeeds is what a translation takes for granted of the session's temporary relations. It is the argument of tine_run.same_temporary.
 type temporaryNeeds struct {

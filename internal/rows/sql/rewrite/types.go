@@ -1,19 +1,19 @@
 package rewrite
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
-var plainTypeName = regexp.MustCompile(`^(?:(?:"(?:[^"]|"")+"|[\pL_][\pL\d_$]*)\.?){1,2}(?:\[\])*$`)
+var plainTypeName = lazy.Compile(`^(?:(?:"(?:[^"]|"")+"|[\pL_][\pL\d_$]*)\.?){1,2}(?:\[\])*$`)
 
 // TypeInText translates a constant that is the name of a type. Anything else is left to the server.
 func (t *Translation) TypeInText(e *pg.Node) *pg.Node {
@@ -32,7 +32,7 @@ func (t *Translation) TypeInText(e *pg.Node) *pg.Node {
 }
 
 // serialName matches what a column's definition takes for a type, although no catalog has it.
-var serialName = regexp.MustCompile(`^((small|big)?serial|serial[248])$`)
+var serialName = lazy.Compile(`^((small|big)?serial|serial[248])$`)
 
 // hideLaterType fails for a type that the branch does not have, although the server does: main has made it since, or the branch has dropped it.
 func (t *Translation) hideLaterType(n *pg.TypeName, name schema.Name) {

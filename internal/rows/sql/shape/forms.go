@@ -1,13 +1,13 @@
 package shape
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/recheck"
@@ -20,7 +20,7 @@ const maxParams = 30000
 
 // namesGenerated matches text that could name an object of Tine's. Such a statement is never sealed,
 // so it cannot read other branches' versions even if the translation overlooks the name.
-var namesGenerated = regexp.MustCompile(`(?i)` + views.Prefix + `|u&"`)
+var namesGenerated = lazy.Compile(`(?i)` + views.Prefix + `|u&"`)
 
 // mark tells the statement from others that the session has prepared.
 func (p *planner) mark() string { return views.Mark(p.Text) }

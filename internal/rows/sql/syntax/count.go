@@ -1,12 +1,13 @@
 package syntax
 
 import (
-	"regexp"
 	"strings"
 	"unicode"
+
+	"github.com/tinedb/tine/internal/base/lazy"
 )
 
-var openingDollars = regexp.MustCompile(`^\$([A-Za-z_[:^ascii:]][\w[:^ascii:]]*)?\$`)
+var openingDollars = lazy.Compile(`^\$([A-Za-z_[:^ascii:]][\w[:^ascii:]]*)?\$`)
 
 // CountTokens estimates how many tokens a text has. Unlike the lexer, it takes no memory for them.
 // With inStrings it counts what is quoted too, as for a text that holds code.

@@ -2,10 +2,10 @@ package syntax
 
 import (
 	"fmt"
-	"regexp"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -40,7 +40,7 @@ func (l *levels) close() {
 	outer.inner = max(outer.inner, BracketDepth+last.chain+max(last.widest, last.item+last.inner))
 }
 
-var assigns = regexp.MustCompile(`(?is)\bset\b.*\bset\b`)
+var assigns = lazy.Compile(`(?is)\bset\b.*\bset\b`)
 
 // checkSize refuses text that the parser should not be given.
 func checkSize(sql string) {

@@ -2,11 +2,12 @@ package syntax
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/base/lazy"
 )
 
 // Spell names the function that prints a regclass or the like. It does not show in the name of a result.
@@ -159,7 +160,7 @@ func Leaves(from ...*pg.Node) []*pg.Node {
 	return items
 }
 
-var identifier = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,."]+`)
+var identifier = lazy.Compile(`"(?:[^"]|"")*"|[^\s,."]+`)
 
 // AliasOf returns the name by which the rest of a query knows r.
 func AliasOf(r *pg.RangeVar) string { return cmp.Or(r.Alias.GetAliasname(), r.Relname) }

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -13,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -69,7 +69,7 @@ func printDo(do *pg.DoStmt) string {
 	return sql
 }
 
-var plainName = regexp.MustCompile(`^([\pL\w]*|[<>=!~+*%^&|#@?]+|[-/]|->>?)$`)
+var plainName = lazy.Compile(`^([\pL\w]*|[<>=!~+*%^&|#@?]+|[-/]|->>?)$`)
 
 // oddNames appends the strings of a tree, other than its constants, that would not be one word if printed bare.
 func oddNames(m proto.Message, room int, odd []string) []string {
