@@ -36,3 +36,22 @@ the path that a pod has, so a virtualenv that was prepared by `tine run` works i
 - Others than root need a user namespace. There `sudo` and `fusermount3` fail, root's files show as nobody's, and some distributions forbid it. That would break working programs, so they must ask, with `--at`.
 - A new namespace copies every mount. Where the root is not a shared mount, as in most containers, a copy keeps another branch's default mount served until the run ends. It does not keep a branch owned after `tine unmount`.
 - One path in every fork has a price. A daemon that one run leaves behind sees that run's tree at the path which a later run hands it. `--at ''` is for such tools.
+
+## Starting
+
+`GODEBUG=inittrace=1` and a profile of allocations showed where `tine --version` went. CPU in ms, the median of 60 runs of each build in turn, on a busy machine of 32 cores:
+
+| | CPU | Initialisers allocate |
+|---|---|---|
+| Before | 79 | 18 MB |
+| Templates parsed at first use; a name's length counted outside its pattern, where `{0,199}` of a Unicode class had compiled to 7.6 MB | 33 | 4.5 MB |
+| Patterns compiled at first use | 25 | 2.3 MB |
+| The first collection put off until 12 MB | 15.6 | 2.3 MB |
+| `psql -V` | 6.7 | |
+| An empty Go program with cgo, the floor | 4.2 | |
+
+I expected 2.3 MB to fit under the first collection's goal of 4 MB. It does not, since that counts whole spans. A collection starts a worker for each core, which is why it costs 10 ms.
+`GOMAXPROCS=2` gave little beyond that, and was left out.
+
+Of what remains, 57% is the kernel, with 1,446 page faults in a program of 88 MB, and about 5 ms is initialisers, mostly libraries'. Only a second, smaller program for clients would remove those.
+A test bounds what Tine's own initialisers allocate.

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	_ "github.com/tinedb/tine/internal/base/headroom"
 )
 
 // Each command's file adds it to one of these from an init function.

@@ -30,8 +30,6 @@ func (r *Regexp) FindStringIndex(s string) []int { return r.compiled().FindStrin
 
 // FindStringSubmatch is as in package regexp.
 func (r *Regexp) FindStringSubmatch(s string) []string { return r.compiled().FindStringSubmatch(s) }
-	return r.compiled().FindStringSubmatchIndex(s)
-}
 
 // FindAllString is as in package regexp.
 func (r *Regexp) FindAllString(s string, n int) []string { return r.compiled().FindAllString(s, n) }
