@@ -3,6 +3,23 @@
 Each page is one decision: the problem, the options that were tried and their numbers, and what failed. Pages describe the code as it was then; [the manual](../README.md#documentation) describes it now.
 [bugs/](bugs) has a short entry for each bug that was fixed.
 
+## What caused the bugs
+
+The first 820 entries, model-labelled by their titles. Each is under one cause, though some had two.
+
+- [The door redoes PostgreSQL's rules](causes/redone-rules.md): 145
+- [A receipt claimed more than its merge brought](causes/receipts.md): 127
+- [Schemas merge as text, and a branch has no real constraints](causes/merged-schemas.md): 118
+- [The real stores have other writers, and hold more than Tine models](causes/real-stores.md): 75
+- [The kernel keeps state that a mount cannot see](causes/kernel-state.md): 63
+- [Main changes under its forks](causes/mains-changes.md): 65
+- [A row host is another server](causes/row-hosts.md): 41
+- [A process that is late, old or half alive](causes/late-processes.md): 44
+- [A pooled connection remembers](causes/pooled-connections.md): 33
+- [A user's code or text ran with Tine's rights](causes/tines-rights.md): 19
+- [A fast path differed from the general one](causes/fast-paths.md): 8
+- [Bounds, git, sequences, clients and tests](causes/the-rest.md): 82
+
 ## The core
 
 - [The versioning scheme](versioning.md)
