@@ -99,6 +99,7 @@ type session struct {
 	*pgconn.PgConn
 	t        testing.TB
 	extended bool
+	formats  []int16 // of the results, if extended
 	heard    []string
 	said     string // the last error
 }

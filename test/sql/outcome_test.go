@@ -42,7 +42,7 @@ func (s *session) outcome(sql string) string {
 		tag, err = s.CopyTo(ctx, &data, sql)
 		lines = strings.Split(data.String(), "\n")
 	case s.extended:
-		lines, tag, err = spell(s.ExecParams(ctx, sql, nil, nil, nil, nil))
+		lines, tag, err = spell(s.ExecParams(ctx, sql, nil, nil, nil, s.formats))
 	default:
 		results := s.Exec(ctx, sql)
 		if results.NextResult() {

@@ -45,6 +45,15 @@ var SQLShared = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_share
 // SQLFetched counts the queries by which it gets rows to answer reads from.
 var SQLFetched = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_rows_fetches_total", Help: "Queries for a page of main or a branch's own rows, for which a read waited."})
 
+// SQLTranslated counts the misses of the cache of translations.
+var SQLTranslated = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_translations_total", Help: "Statements of branches that were translated, since the node had no translation to reuse."})
+
+// SQLWiped counts the backends that were reset for another client.
+var SQLWiped = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_wipes_total", Help: "Times that a pooled connection was cleared of what another client may have left."})
+
+// SQLReplanned counts those that lost their plans too.
+var SQLReplanned = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_plan_discards_total", Help: "Times that a pooled connection discarded its plans for another client."})
+
 // SQLLogin times it from a client's connecting to its first ReadyForQuery.
 var SQLLogin = For("sql", "login")
 

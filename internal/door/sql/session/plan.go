@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/metric"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -114,7 +115,11 @@ func (pl *planner) rewrite(sql string) *rewrite.Statement {
 	if scope.Ask == nil {
 		scope.Ask = p.query
 	}
+	before := p.branch.Translated
 	plan, err := p.branch.Rewrite(p.translating(true), sql, *scope)
+	if missed := p.branch.Translated - before; missed > 0 {
+		metric.SQLTranslated.Add(float64(missed))
+	}
 	if err != nil {
 		if asSQL(err).Code == sqlstate.Syntax {
 			pl.checkSyntax(sql)

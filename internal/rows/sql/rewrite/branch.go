@@ -28,6 +28,8 @@ import (
 type Branch struct {
 	// Token is the argument of BindSQL. It changes with the branch's schema.
 	Token string
+	// Translated counts the texts that have missed the cache.
+	Translated int
 
 	rewriter  *Rewriter
 	view      *branch.View

@@ -23,6 +23,7 @@ import (
 // run takes a client's text, and returns what to run in its place.
 func (t *Translation) run(sql string) (*Statement, error) {
 	t.SQL = sql
+	t.branch.Translated++
 	err := attempt(func() {
 		statements := parseAll(sql)
 		if len(statements) > 0 && !t.passes(statements[0]) || len(statements) > 1 {
