@@ -122,6 +122,11 @@ type Function struct {
 	out      []Column
 }
 
+// MayTakeRow reports whether a row of any type could be the function's only argument.
+func (f *Function) MayTakeRow() bool {
+	return len(f.args) > 0 && len(f.args)-f.defaults <= 1 && (f.args[0] == nil || f.args[0].Kind == "p" || f.args[0].Kind == "c")
+}
+
 // Steps that are no function of the catalog's.
 var (
 	// Unknown stands for whatever the binder could not work out.

@@ -53,6 +53,7 @@ func (in Input) Settle(statement *pg.Node) (outcome Outcome) {
 	in.eachField(statement, func(n *pg.Node, f field) {
 		own, builtin := len(in.OwnFunctions(schema.Name{Name: f.name})) > 0, len(in.Builtins(f.name)) > 0
 		forbidden := own || slices.Contains(onServer, f.name) || !policy.Free(in.Server, f.name)
+		builtin = builtin && (!f.temporary || slices.ContainsFunc(in.Builtins(f.name), (*bind.Function).MayTakeRow))
 		switch {
 		case f.is == bind.Present:
 		case f.is == bind.Absent && (own || builtin):
@@ -90,6 +91,8 @@ type field struct {
 	name  string
 	is    bind.Field
 	where **pg.Node // of the query that has the relation, if there is just one of that name
+
+	temporary bool // the relation is, so no cast can make its row into something else
 }
 
 // asColumn reads the field by its bare name. If the row lacks it, the next one out is ambiguous.
@@ -112,7 +115,8 @@ func (in Input) eachField(statement *pg.Node, visit func(*pg.Node, field)) {
 				f.row.GetColumnRef().Fields = append(f.row.GetColumnRef().Fields, pg.MakeAStarNode())
 			}
 			if known.From != "" && len(relations) == 1 {
-				f.where = relations[0].Where
+				r := relations[0].Item.GetRangeVar()
+				f.where, f.temporary = relations[0].Where, r != nil && in.IsTemp(schema.Name{Schema: r.Schemaname, Name: r.Relname})
 			}
 			visit(n, f)
 		}

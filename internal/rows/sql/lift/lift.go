@@ -13,6 +13,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
@@ -24,7 +25,19 @@ const maxLifted = 200
 type literal struct {
 	start, end int
 	value      string
-	cast       string // gives a parameter the type that the literal has
+	cast       string   // gives a parameter the type that the literal has
+	negated    *literal // the number with the minus that precedes it, which may be its sign
+}
+
+// number gives a numeral the narrowest type that holds it, as PostgreSQL does.
+func number(start, end int, text string) literal {
+	l := literal{start: start, end: end, value: text, cast: "::pg_catalog.int4"}
+	if n, err := strconv.ParseInt(text, 10, 64); err != nil {
+		l.cast = "::numeric"
+	} else if n != int64(int32(n)) {
+		l.cast = "::pg_catalog.int8"
+	}
+	return l
 }
 
 var plainDecimal = regexp.MustCompile(`^\d+(\.\d+)?$`)
@@ -40,7 +53,7 @@ func literals(sql string) (found []literal, shape string) {
 	}
 	var key strings.Builder
 	last := 0
-	for _, k := range scanned.Tokens {
+	for i, k := range scanned.Tokens {
 		l := literal{start: int(k.Start), end: int(k.End)}
 		if k.Token == pg.Token_PARAM || l.end < l.start || l.end > len(sql) {
 			return nil, ""
@@ -49,16 +62,17 @@ func literals(sql string) (found []literal, shape string) {
 		case k.Token == pg.Token_SCONST && len(text) >= 2 && text[0] == '\'' && !strings.Contains(strings.ReplaceAll(text[1:len(text)-1], "''", ""), "'"):
 			l.value = strings.ReplaceAll(text[1:len(text)-1], "''", "'")
 		case (k.Token == pg.Token_ICONST || k.Token == pg.Token_FCONST) && plainDecimal.MatchString(text):
-			l.value, l.cast = text, "::pg_catalog.int4"
-			if _, err := strconv.ParseInt(text, 10, 64); err != nil {
-				l.cast = "::numeric"
-			} else if k.Token == pg.Token_FCONST {
-				l.cast = "::pg_catalog.int8"
+			l = number(l.start, l.end, text)
+			if before := scanned.Tokens[max(i-1, 0)]; before.Token == pg.Token_ASCII_45 {
+				l.negated = new(number(int(before.Start), l.end, "-"+text))
 			}
 		default:
 			continue
 		}
 		key.WriteString(sql[last:l.start] + "\x00" + l.cast + "\x00")
+		if l.negated != nil {
+			key.WriteString(l.negated.cast + "\x00")
+		}
 		found, last = append(found, l), l.end
 	}
 	if len(found) > maxLifted {
@@ -79,27 +93,43 @@ type Text struct {
 // Scan finds the literals of a statement.
 func Scan(sql string) Text {
 	found, shape := literals(sql)
-	if len(found) == 0 {
+	if len(found) == 0 || fault.Slow("lift") {
 		return Text{sql: sql}
 	}
 	return Text{shape, sql, found}
 }
 
-// Liftable says which of them a parameter can replace, in any statement of this shape.
-func (t Text) Liftable(in *Schema) (liftable []bool) {
-	places := in.liftablePlaces(syntax.Parse(t.sql))
-	for _, l := range t.found {
-		liftable = append(liftable, slices.Contains(places, int32(l.start)))
+// A Way says what a parameter replaces.
+type Way uint8
+
+const (
+	nothing Way = iota
+	alone
+	withSign
+)
+
+// Liftable says how a parameter can replace each literal, in any statement of this shape.
+func (t Text) Liftable(in *Schema) []Way {
+	places, ways := in.liftablePlaces(syntax.Parse(t.sql)), make([]Way, len(t.found))
+	for i, l := range t.found {
+		if slices.Contains(places, int32(l.start)) {
+			ways[i] = alone
+		} else if l.negated != nil && slices.Contains(places, int32(l.negated.start)) {
+			ways[i] = withSign
+		}
 	}
-	return liftable
+	return ways
 }
 
 // Lift returns the statement with parameters for those, and their values.
-func (t Text) Lift(liftable []bool) (lifted string, values []string) {
+func (t Text) Lift(ways []Way) (lifted string, values []string) {
 	var text strings.Builder
 	last := 0
 	for i, l := range t.found {
-		if liftable[i] {
+		if ways[i] == withSign {
+			l = *l.negated
+		}
+		if ways[i] != nothing {
 			values = append(values, l.value)
 			fmt.Fprintf(&text, "%s $%d%s ", t.sql[last:l.start], len(values), l.cast)
 			last = l.end
@@ -133,22 +163,70 @@ func SchemaOf(catalog *schema.Catalog) *Schema {
 	return s
 }
 
-// liftablePlaces returns the locations of the literals that are compared with a column or assigned to one.
-func (s *Schema) liftablePlaces(statement *pg.Node) (places []int32) {
+// places are the locations of literals.
+type places []int32
+
+var (
+	castTypes  = append([]string{"int2", "bool", "float4", "float8"}, syntax.PlainTypes...)
+	arithmetic = []string{"+", "-", "*", "/", "%", "||"}
+)
+
+// castOperand returns what e casts, if it casts a literal and a parameter alike. In date '2020-01-01', the type comes first.
+func castOperand(e *pg.Node) *pg.Node {
+	cast := e.GetTypeCast()
+	if cast != nil && cast.Location > cast.Arg.GetAConst().GetLocation() && slices.Contains(castTypes, syntax.Qualified(cast.TypeName.Names).Name) {
+		return cast.Arg
+	}
+	return nil
+}
+
+// value adds a literal, or a string with a cast. Later passes look for just these shapes in a condition.
+func (p *places) value(e *pg.Node) {
+	if operand := castOperand(e); operand.GetAConst().GetSval() != nil {
+		e = operand
+	}
+	if c := e.GetAConst(); c != nil {
+		*p = append(*p, c.Location)
+	}
+}
+
+// calculation adds the values from which a column's is worked out. PostgreSQL works out a constant part even if no row needs it,
+// and may fail. So such a part is left alone, unless it is sure to be needed.
+func (p *places) calculation(e *pg.Node, needed bool) {
+	p.value(e)
+	if !needed && syntax.Constant(e) {
+		return
+	}
+	if operand := castOperand(e); operand != nil {
+		p.calculation(operand, needed)
+	}
+	if x := e.GetAExpr(); x.GetKind() == pg.A_Expr_Kind_AEXPR_OP && x.Lexpr != nil && slices.Contains(arithmetic, syntax.Qualified(x.Name).Name) {
+		p.calculation(x.Lexpr, needed)
+		p.calculation(x.Rexpr, needed)
+	}
+}
+
+// arrays adds those of SELECT * FROM unnest(…), by which ORMs insert many rows.
+func (p *places) arrays(source *pg.SelectStmt) {
+	if len(source.FromClause) != 1 || source.WhereClause != nil {
+		return
+	}
+	for _, function := range source.FromClause[0].GetRangeFunction().GetFunctions() {
+		call := function.GetList().Items[0].GetFuncCall()
+		for _, array := range call.GetArgs() {
+			if syntax.Qualified(call.Funcname).Name == "unnest" && array.GetTypeCast() != nil {
+				p.calculation(array, true)
+			}
+		}
+	}
+}
+
+// liftablePlaces returns the locations of the literals that are compared with a column or go into one.
+func (s *Schema) liftablePlaces(statement *pg.Node) (found places) {
 	switch statement.Node.(type) {
 	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt:
 	default:
 		return nil
-	}
-	value := func(e *pg.Node) {
-		// In date '2020-01-01', the type comes first.
-		if cast := e.GetTypeCast(); cast != nil && cast.Location > cast.Arg.GetAConst().GetLocation() && cast.Arg.GetAConst().GetSval() != nil &&
-			slices.Contains(syntax.PlainTypes, syntax.Qualified(cast.TypeName.Names).Name) {
-			e = cast.Arg
-		}
-		if c := e.GetAConst(); c != nil {
-			places = append(places, c.Location)
-		}
 	}
 	comparisonsIn := func(condition *pg.Node) {
 		syntax.Inspect(condition, func(n *pg.Node) bool {
@@ -157,7 +235,7 @@ func (s *Schema) liftablePlaces(statement *pg.Node) (places []int32) {
 			if operator := syntax.Qualified(e.GetName()).Name; name != "" && !s.inPredicates[name] &&
 				(slices.Contains(syntax.Comparisons, operator) || operator == "<>" || operator == "BETWEEN") {
 				for _, item := range append(e.Rexpr.GetList().GetItems(), e.Rexpr) {
-					value(item)
+					found.value(item)
 				}
 			}
 			return n.GetBoolExpr() != nil
@@ -173,19 +251,20 @@ func (s *Schema) liftablePlaces(statement *pg.Node) (places []int32) {
 			comparisonsIn(condition)
 		}
 		for _, assignment := range slices.Concat(n.GetUpdateStmt().GetTargetList(), n.GetInsertStmt().GetOnConflictClause().GetTargetList()) {
-			value(assignment.GetResTarget().Val)
+			found.calculation(assignment.GetResTarget().Val, false)
 		}
 		if source := n.GetInsertStmt().GetSelectStmt().GetSelectStmt(); len(source.GetSortClause()) == 0 && source.GetLimitOption() == pg.LimitOption_LIMIT_OPTION_DEFAULT {
 			for _, row := range source.ValuesLists {
 				for _, item := range row.GetList().Items {
-					value(item)
+					found.calculation(item, true)
 				}
 			}
+			found.arrays(source)
 		}
 		return true
 	})
 	if grouped || s.intervalFields {
 		return nil
 	}
-	return places
+	return found
 }

@@ -133,3 +133,23 @@ func (s *session) cpu() int64 {
 	require.NoError(s.t, err)
 	return nanoseconds
 }
+
+// BenchmarkTranslation times a text that misses the cache, once its views exist.
+func BenchmarkTranslation(b *testing.B) {
+	w := newWorld(b, ordersSchema(1000), Options{})
+	s := w.open(w.fork(w.root))
+	s.scope.Idle, s.scope.Watched = true, true
+	serial := 0
+	for _, shape := range shapes {
+		b.Run(shape.name, func(b *testing.B) {
+			translate := func() {
+				serial++
+				_, err := s.branch.Rewrite(b.Context(), fmt.Sprintf("%s /* %d */", shape.sql, serial), s.scope)
+				require.NoError(b, err)
+			}
+			for translate(); b.Loop(); {
+				translate()
+			}
+		})
+	}
+}

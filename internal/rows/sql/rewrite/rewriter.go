@@ -21,6 +21,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/footprint"
+	"github.com/tinedb/tine/internal/rows/sql/lift"
 	"github.com/tinedb/tine/internal/rows/sql/shape"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 	"github.com/tinedb/tine/internal/rows/views"
@@ -68,8 +69,8 @@ type Rewriter struct {
 
 	spaces     *otter.Cache[spaceKey, *space]
 	statements *otter.Cache[statementKey, *Statement]
-	shapes     *otter.Cache[shapeKey, []bool] // which literals can be lifted
-	sizes      *otter.Cache[int64, int64]     // by the table's ID
+	shapes     *otter.Cache[shapeKey, []lift.Way] // which literals can be lifted
+	sizes      *otter.Cache[int64, int64]         // by the table's ID
 	fills      *otter.Cache[fillKey, bool]
 	arbiters   *otter.Cache[arbitersKey, []string]
 	filling    sync.Mutex
@@ -126,9 +127,9 @@ func New(store *rowstore.Store, options Options) *Rewriter {
 	r := &Rewriter{
 		sizes: newSizes(), fills: newFills(), arbiters: newArbiters(),
 		store: store, runtime: views.NewRuntime(store), options: options,
-		shapes: otter.Must(&otter.Options[shapeKey, []bool]{
+		shapes: otter.Must(&otter.Options[shapeKey, []lift.Way]{
 			MaximumWeight: cacheBytes / 4,
-			Weigher:       func(key shapeKey, _ []bool) uint32 { return uint32(len(key.text) + 256) },
+			Weigher:       func(key shapeKey, _ []lift.Way) uint32 { return uint32(len(key.text) + 256) },
 		}),
 		statements: otter.Must(&otter.Options[statementKey, *Statement]{
 			MaximumWeight: cacheBytes,
