@@ -60,3 +60,5 @@ func (c *call) resumes() bool { return c.execute && c.values == nil }
 
 // looks reports whether the statement depends on the branch's schema.
 func (c *call) looks() bool { return c.plan.NeedsContext || len(c.args) > 0 }
+
+func (c *call) isInert() bool { return c.statement.Kind == sqltext.Query && c.plan.Inert() }

@@ -15,6 +15,8 @@ var (
 	applySettingsSQL string
 	//go:embed sql/backends.sql
 	backendsSQL string
+	//go:embed sql/baking_code.sql
+	bakingCodeSQL string
 	//go:embed sql/blocked.sql
 	blockedSQL string
 	//go:embed sql/capture.sql

@@ -33,6 +33,7 @@ const byDDL = written + anywhere
 // traces is what main's functions, views, triggers and defaults may leave in a session. It never changes.
 type traces struct {
 	any    bool                      // so any statement may
+	bakes  bool                      // see bakingCodeSQL
 	custom []string                  // the custom settings that they name, sorted
 	read   map[string][]string       // the settings that they read, as sqltext.Reads lists them, by each name through which they are reached
 	hidden map[string]sqltext.Effect // the unreadable ones, by each name through which they are reached
@@ -56,7 +57,7 @@ func readCode(ctx context.Context, db *pgxpool.Pool, sql string, args ...any) (c
 
 func loadTraces(ctx context.Context, db *pgxpool.Pool) (*traces, error) {
 	t := &traces{read: map[string][]string{}, hidden: map[string]sqltext.Effect{}}
-	if err := db.QueryRow(ctx, "SELECT ("+functionsStampSQL+"), ("+schemaStampSQL+")").Scan(&t.stamp, &t.schema); err != nil {
+	if err := db.QueryRow(ctx, "SELECT ("+functionsStampSQL+"), ("+schemaStampSQL+"), ("+bakingCodeSQL+")").Scan(&t.stamp, &t.schema, &t.bakes); err != nil {
 		return t, err
 	}
 	stateful, err := readCode(ctx, db, statefulCodeSQL, sqltext.TextRunners)

@@ -25,6 +25,8 @@ type Footprint struct {
 	Mute   bool
 	// NeedsValues says that Read relies on a column's having no NULL, which may hold only of the branch's rows and not of main's.
 	NeedsValues bool
+	// Calm says that no function which the statement itself calls could change the session.
+	Calm bool
 }
 
 type pass struct {
@@ -47,6 +49,7 @@ func Of(statement *pg.Node, in *analysis.Statement, hides bool) Footprint {
 
 // Confirm takes back what Of has said, if the statement, now bound, turns out to run code that could make it untrue.
 func (f *Footprint) Confirm(statement *pg.Node, bound *bind.Result) {
+	f.Calm = !slices.ContainsFunc(slices.Concat(bound.Named, bound.Implied), stirs)
 	if f.Read != nil && !onlyImmutable(statement, bound) {
 		f.Read = nil
 	}
@@ -54,4 +57,10 @@ func (f *Footprint) Confirm(statement *pg.Node, bound *bind.Result) {
 		f.Write != nil && syntax.Contains(statement, func(n *pg.Node) bool { return len(bound.Of(n).Routines) > 0 }) {
 		f.Write = nil
 	}
+}
+
+// stirs reports whether a function may change its session, in any way but by drawing from a sequence.
+func stirs(f *bind.Function) bool {
+	return f != bind.Print && (f.Schema != "pg_catalog" || f.Users ||
+		f.Volatility == "v" && !slices.Contains([]string{"nextval", "gen_random_uuid", "clock_timestamp"}, f.Name.Name))
 }

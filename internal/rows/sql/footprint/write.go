@@ -1,6 +1,7 @@
 package footprint
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -55,7 +56,9 @@ func (p *pass) writeOf(n *pg.Node) *answers.Write {
 	return write
 }
 
-// runsCodeOnWrite reports whether a table has a trigger, or any expression that may call a function of the user's.
+var suspect = regexp.MustCompile(`OPERATOR\(|set_config|setseed|advisory`)
+
+// runsCodeOnWrite reports whether a table has a trigger, or any expression that may call a function of the user's or change the session.
 func (p *pass) runsCodeOnWrite(table *schema.Table) bool {
 	var expressions []string
 	for _, part := range table.Parts() {
@@ -79,7 +82,7 @@ func (p *pass) runsCodeOnWrite(table *schema.Table) bool {
 		}
 	}
 	text := strings.Join(expressions, " ")
-	return strings.Contains(text, "OPERATOR(") || slices.ContainsFunc(p.Catalog.Functions, func(f *schema.Function) bool {
+	return suspect.MatchString(text) || slices.ContainsFunc(p.Catalog.Functions, func(f *schema.Function) bool {
 		return strings.Contains(text, "."+f.Name.Name+"(") || strings.Contains(text, "."+schema.Quote(f.Name.Name)+"(")
 	})
 }

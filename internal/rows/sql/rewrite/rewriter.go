@@ -17,6 +17,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
@@ -281,6 +282,11 @@ type Statement struct {
 
 // Literals returns the values that have been lifted out of the text.
 func (s *Statement) Literals() []string { return s.literals }
+
+// Inert reports whether a query or write surely leaves nothing on its backend that another client could find.
+func (s *Statement) Inert() bool {
+	return s.Calm && (!s.RunsCode || s.Write != nil) && !s.Opaque && len(s.CreatesTemp) == 0 && !s.writesTemp && !s.ListsDatabases && !fault.Slow("inert")
+}
 
 // ReadsTable reports whether the statement names a versioned table.
 func (s *Statement) ReadsTable() bool { return s.readsTable }
