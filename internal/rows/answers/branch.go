@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/views"
@@ -28,8 +29,9 @@ var errNoRoom = errors.New("no room for more marks")
 
 // A Branch is what one door knows of a branch's own writes. Its sessions share it.
 //
-// While any of them has a transaction that may have written, nothing is answered, kept or loaded. So at
-// all other times the marks hold every row that this door has written, and every such write has ended.
+// While any of them has sent a write and not yet heard all of its answer, nothing is answered or kept. So at all other times the marks
+// hold every row that this door has written. While a transaction that has written is open, sessions may differ about those rows and no others.
+// So then nothing is loaded, and no answer that needs one of them is given or kept.
 type Branch struct {
 	cache    *Cache
 	access   branch.Access
@@ -41,8 +43,10 @@ type Branch struct {
 	mu       sync.Mutex
 	heardAll bool  // every row that it has ever written has been passed to Wrote
 	hopeless bool  // it is written elsewhere too, has its own schema, or has a write of unknown outcome
-	writing  int   // transactions
-	epoch    epoch // rises as each of them starts
+	open     int   // transactions that may have written
+	writing  int   // those of them that have yet to report some rows
+	epoch    epoch // rises as each of those starts
+	settled  epoch // all that was written until then has been committed or rolled back
 	own      scope // changes whenever marks are forgotten
 	tables   map[int64]*written
 	patience int
@@ -90,13 +94,34 @@ func (b *Branch) Claim(wait func() (context.Context, context.CancelFunc)) error 
 	return nil
 }
 
-// BeginWrite precedes a transaction's first statement that may write. Each such statement
-// is then either preceded by WillWriteAnything or WillWriteAnywhere, or has all its rows passed to Wrote.
-func (b *Branch) BeginWrite() {
+// A Writer is one session's transaction, as a Branch counts it. Until it has begun, the Branch may be nil.
+type Writer struct{ open, writing bool }
+
+// BeginWrite precedes a statement that may write. That is then either preceded by WillWriteAnything
+// or WillWriteAnywhere, or has all its rows passed to Wrote.
+func (b *Branch) BeginWrite(w *Writer) {
+	if w.writing {
+		return
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if !w.open {
+		b.open++
+	}
 	b.writing++
 	b.epoch++
+	*w = Writer{true, true}
+}
+
+// PauseWrite says that every statement so far has been answered, and the transaction is still open.
+func (b *Branch) PauseWrite(w *Writer) {
+	if !w.writing || fault.Slow("answers-beside-writes") {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.writing--
+	w.writing = false
 }
 
 // WillWriteAnything forgets what the branch has written, which later reads will load again.
@@ -167,14 +192,23 @@ func (b *Branch) weigh(t *written) {
 }
 
 // EndWrite follows the transaction. Unless it is surely over, it may commit at any time to come.
-func (b *Branch) EndWrite(over bool) {
+func (b *Branch) EndWrite(w *Writer, over bool) {
+	if !w.open {
+		return
+	}
 	if !over {
 		b.cache.doubt(b.access)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.writing--
-	b.hopeless = b.hopeless || !over
+	if w.writing {
+		b.writing--
+	}
+	b.open--
+	if b.open == 0 {
+		b.settled = b.epoch
+	}
+	b.hopeless, *w = b.hopeless || !over, Writer{}
 }
 
 // alone reports whether the branch is live, and nobody but this door has written its rows, at an instant during the call.
@@ -225,7 +259,7 @@ func (b *Branch) KeepsSchema() bool {
 	for _, t := range b.tables { // a statement that could change it makes the door forget them all
 		known = known || t.heard
 	}
-	return known && !b.hopeless && b.writing == 0
+	return known && !b.hopeless && b.open == 0
 }
 
 func (b *Branch) askWriter() (_ branch.RowWriter, known bool) {
@@ -277,7 +311,7 @@ func (b *Branch) written(table *Table) *written {
 
 // startLoad completes the marks of what the branch has written and, if asked, of what it inherits.
 func (b *Branch) startLoad(table *Table, t *written, inherit bool) {
-	if t.loading == nil {
+	if t.loading == nil && (t.heard || b.open == 0) {
 		t.loading = make(chan struct{})
 		go b.load(table, t, !t.heard, inherit)
 	}

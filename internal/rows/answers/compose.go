@@ -34,6 +34,7 @@ type Asking struct {
 	Types     string
 	Columns   uint64
 	Described bool
+	Formats   Formats
 }
 
 type heading struct {
@@ -135,7 +136,7 @@ type Composition struct {
 }
 
 // Compose gives sink the answer to a Read that has a Walk.
-func (b *Branch) Compose(read *Read, params Params, style Style, sink Sink) (c Composition) {
+func (b *Branch) Compose(read *Read, params Params, style Style, formats Formats, sink Sink) (c Composition) {
 	w := walkers.Get().(*walker)
 	defer walkers.Put(w)
 	if !read.Walk.worthTrying() || !w.start(read.Walk, params) {
@@ -145,7 +146,7 @@ func (b *Branch) Compose(read *Read, params Params, style Style, sink Sink) (c C
 	for range maxRounds {
 		switch loading := b.walk(w, read, style); w.lack {
 		case nothing:
-			c.Done, c.Rows = b.alone() && w.emit(sink), len(w.order) // and so it has been all along
+			c.Done, c.Rows = b.alone() && w.emit(sink, formats, style), len(w.order) // and so it has been all along
 			w.conclude(c.Done)
 			return c
 		case aWay:
@@ -227,6 +228,9 @@ func (b *Branch) walk(w *walker, read *Read, style Style) (loading <-chan struct
 	}
 	if ready {
 		w.run()
+	}
+	if w.lack == ownRows && b.open > 0 { // they cannot be fetched until it is known what is committed
+		w.lack = aLoad
 	}
 	return loading
 }

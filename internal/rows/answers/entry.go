@@ -32,13 +32,14 @@ type Miss struct {
 	read     *Read
 	question Question
 	epoch    epoch
+	settled  epoch
 	touched  bool // an answer was found, and branches have written what it needs
 }
 
 // Find returns the answer to a question, which must not be changed. If it has none, it may return a Miss.
 func (b *Branch) Find(read *Read, question Question) ([]byte, *Miss) {
 	b.mu.Lock()
-	known, at := b.knows(read), b.epoch
+	known, at, settled := b.knows(read), b.epoch, b.settled
 	var found *entry
 	var touched bool
 	if known {
@@ -49,7 +50,7 @@ func (b *Branch) Find(read *Read, question Question) ([]byte, *Miss) {
 	case !known:
 		return nil, nil
 	case found == nil:
-		return nil, &Miss{b, read, question, at, touched}
+		return nil, &Miss{b, read, question, at, settled, touched}
 	case b.alone(): // and so it has been all along
 		return found.answer, nil
 	}
@@ -117,6 +118,7 @@ func (m *Miss) Keep(params Params, result Result) {
 	b := m.branch
 	m.withEntry(params, result, func(e *entry) {
 		switch {
+		case b.wrote(m.read, e.needs, period{m.settled, always.through}): // it may be true only before or only after a commit
 		case b.wrote(m.read, e.needs, always):
 			b.cache.entries.put(b.own, e)
 		case b.ancestorsWrote(m.read, e.needs):

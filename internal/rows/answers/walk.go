@@ -23,6 +23,7 @@ type Walk struct {
 	Givens        []Given
 	Steps         []Step // one for each of the Read's Sources
 	Results       []Cell
+	Senders       []Sender // for each of those
 	Order         []Sort
 	Ordered       bool // Order starts with the column that the first step searches
 	Limit, Offset int  // of Givens, counting from 1
@@ -133,6 +134,7 @@ type walker struct {
 	order   []int // of found, once it is whole
 	room    []byte
 	cells   [][]byte
+	binary  []byte // that they point into
 
 	lack    lack
 	lacking int   // the step
@@ -343,14 +345,14 @@ func (s Sort) compare(a, b []byte) int {
 	return s.Kind.compare(a, b)
 }
 
-// emit reports whether the answer was small, and had no value that was withheld.
-func (w *walker) emit(to Sink) bool {
+// emit reports whether the answer was small, and had no value that was withheld or that its Sender declined.
+func (w *walker) emit(to Sink, formats Formats, style Style) bool {
 	size := 0
 	for _, at := range w.order {
-		w.cells = w.cells[:0]
+		w.cells, w.binary = w.cells[:0], slices.Grow(w.binary[:0], 1) // nil would be NULL
 		var rest row
 		next := Cell{Step: -1}
-		for _, c := range w.Results {
+		for i, c := range w.Results {
 			if c.Step != next.Step || c.Column < next.Column {
 				rest, next = w.found[at+c.Step], Cell{Step: c.Step}
 			}
@@ -358,6 +360,10 @@ func (w *walker) emit(to Sink) bool {
 			var known bool
 			for ; next.Column <= c.Column; next.Column++ {
 				text, known, rest = rest.next()
+			}
+			if start := len(w.binary); text != nil && formats.binary(i) {
+				w.binary, known = w.Senders[i](w.binary, text, style)
+				text = w.binary[start:]
 			}
 			size += 4 + len(text)
 			if !known || size > MaxBytes {

@@ -12,50 +12,52 @@ import (
 	"github.com/tinedb/tine/internal/rows/answers"
 )
 
-// walk returns the call's, if it has one and wants all its results in text.
-func (c *call) walk() *answers.Walk {
+// walk returns the call's, if it has one, and how it is asked for.
+func (c *call) walk() (*answers.Walk, answers.Asking) {
 	w := c.plan.Read.Walk
-	if w == nil || c.values.Count() != c.plan.Params || c.plan.Params+len(c.plan.Literals()) != w.Params || !c.values.WantsText(len(w.Results)) {
-		return nil
+	if w == nil || c.values.Count() != c.plan.Params || c.plan.Params+len(c.plan.Literals()) != w.Params {
+		return nil, answers.Asking{}
 	}
-	return w
-}
-
-func (c *call) asking() answers.Asking {
+	formats, ok := c.values.ResultFormats(len(w.Results))
 	told := cmp.Or(c.statement.origin, unnamed)
-	return answers.Asking{Types: told.Types, Columns: told.Columns, Described: c.describe}
+	asking := answers.Asking{Types: told.Types, Columns: told.Columns, Described: c.describe, Formats: answers.Formats(formats)}
+	if !ok || !w.Gives(asking.Formats) {
+		return nil, asking
+	}
+	return w, asking
 }
 
 // learn takes PostgreSQL's own answer to a call.
 func (c *call) learn(answer []byte) {
-	w := c.walk()
+	w, asking := c.walk()
 	if w == nil {
 		return
 	}
-	if _, known := w.Heading(c.asking()); known {
+	if _, known := w.Heading(asking); known {
 		return
 	}
 	heading := 0
 	if answer[0] == 'T' {
 		heading = 1 + int(binary.BigEndian.Uint32(answer[1:]))
 	}
-	w.Learn(c.asking(), answer[:heading])
+	w.Learn(asking, answer[:heading])
 }
 
 // compose may answer a call for which mayRecall holds.
 func (s *Session) compose(c *call) (outcome answers.Composition) {
-	p, w := &s.pipe, c.walk()
+	p := &s.pipe
+	w, asking := c.walk()
 	if w == nil {
 		return outcome
 	}
-	heading, known := w.Heading(c.asking())
+	heading, known := w.Heading(asking)
 	if !known {
 		return outcome
 	}
 	start := p.client.Position()
 	p.acknowledge(c)
 	p.client.Raw(heading)
-	outcome = p.known.Compose(c.plan.Read, c, s.state.style(), p.client.Conn)
+	outcome = p.known.Compose(c.plan.Read, c, s.state.style(), asking.Formats, p.client.Conn)
 	if outcome.Fetches > 0 {
 		metric.SQLFetched.Add(float64(outcome.Fetches))
 	}

@@ -68,7 +68,7 @@ func (s *Session) mayRecall(c *call) bool {
 			return false
 		}
 	}
-	return p.status == idle || p.status == open && !p.implicit && t.lightAfterReads()
+	return p.status == idle || p.status == open && !p.implicit && t.fresh && !s.state.settings.timesTransactions
 }
 
 // question tells a call from all that could have another answer from the same rows.
@@ -95,7 +95,7 @@ func (s *Session) recall(c *call) bool {
 	if composed := s.compose(c); !composed.Done && (composed.Soon || !s.repeat(c)) {
 		return false
 	}
-	c.statement.parsed = true
+	c.statement.parsed, s.transaction.recalled = true, s.pipe.status == open
 	metric.SQLRecalled.Inc()
 	return true
 }
@@ -209,11 +209,9 @@ func (t *transaction) announce(c *call) {
 		p.fail(err)
 		return
 	}
-	if !t.announced {
-		p.known.BeginWrite()
-		t.announced = true
-	}
+	p.known.BeginWrite(&t.writer)
 	switch {
+	case c.isInert() && !plan.RunsCode: // it only locks rows, or draws from a sequence
 	case plan.Write == nil || !p.watching():
 		p.known.WillWriteAnything()
 	case plan.Hidden == 0 || !c.isWhole():
@@ -222,9 +220,19 @@ func (t *transaction) announce(c *call) {
 }
 
 // retire follows a transaction. over says that the server is known to be done with all that it was sent.
-func (t *transaction) retire(over bool) {
-	if t.announced {
-		t.pipe.known.EndWrite(over)
-		t.announced = false
+func (t *transaction) retire(over bool) { t.pipe.known.EndWrite(&t.writer, over) }
+
+// noteFreshness precedes each call that is bound. At READ COMMITTED a read sees what is committed and what its own transaction has
+// written, and the door knows of both. That holds until the transaction runs something which could change more than rows.
+func (t *transaction) noteFreshness(c *call) {
+	if kind := c.statement.Kind; t.recalled && t.pipe.status == open && (kind == sqltext.Set || kind == sqltext.Begin) {
+		t.pipe.own("SELECT") // so that the server knows of a query, after which the level cannot be changed
+	} else if kind == sqltext.Commit || kind == sqltext.Rollback {
+		t.recalled = false
+	}
+	switch st := c.statement; {
+	case st.Kind == sqltext.Savepoint, st.Kind == sqltext.Release, st.Kind == sqltext.RollbackTo:
+	case !isLight(c) && !c.isInert():
+		t.fresh = false
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -20,17 +21,19 @@ type transaction struct {
 	began  began
 
 	wrote     bool
-	direct    bool       // its one statement has taken the commit lock
-	prepares  bool       // the client has only parsed and described in it; see startAfresh
-	announced bool       // see announce
-	bound     string     // the branch's token, once the backend has it
-	opening   string     // the BEGIN, until another statement follows it
-	begun     string     // the client's BEGIN, for as long as repeating it would restore the transaction; see park.go
-	looked    bool       // a statement has checked the branch's schema
-	counted   bool       // see takeCensus
-	portals   kept[call] // those that the client may execute again
-	unnamed   *call      // that bound the unnamed portal
-	runsClock bool       // the session has run code that may read 'now', so no transaction of its parks: a repeat must succeed
+	direct    bool           // its one statement has taken the commit lock
+	prepares  bool           // the client has only parsed and described in it; see startAfresh
+	writer    answers.Writer // see announce
+	fresh     bool           // see noteFreshness
+	recalled  bool           // the door has answered one of its reads
+	bound     string         // the branch's token, once the backend has it
+	opening   string         // the BEGIN, until another statement follows it
+	begun     string         // the client's BEGIN, for as long as repeating it would restore the transaction; see park.go
+	looked    bool           // a statement has checked the branch's schema
+	counted   bool           // see takeCensus
+	portals   kept[call]     // those that the client may execute again
+	unnamed   *call          // that bound the unnamed portal
+	runsClock bool           // the session has run code that may read 'now', so no transaction of its parks: a repeat must succeed
 }
 
 // startAfresh ends a batch that has only prepared statements, as if the client had sent Sync, before a command runs.
@@ -105,6 +108,7 @@ func (t *transaction) before(c *call) {
 		return
 	}
 	t.opening, t.looked = "", t.looked || c.looks() && c.plan.ReadsTable()
+	t.noteFreshness(c)
 	if t.begun != "" && !isLight(c) {
 		t.begun = ""
 	}
@@ -210,6 +214,7 @@ func (t *transaction) advance(c *call) {
 		t.begun = ""
 		if c.opens {
 			t.opening, t.begun = st.Text, st.Text
+			t.fresh = t.lightAfterReads()
 		}
 		p.status = open
 	case sqltext.RollbackTo:
@@ -292,6 +297,8 @@ func (t *transaction) sync() {
 	p.implicit = false
 	if p.status == idle {
 		t.settle(succeeded)
+	} else {
+		p.known.PauseWrite(&t.writer)
 	}
 	if p.backend != nil {
 		p.backend.AllowCancel(p)
@@ -304,6 +311,7 @@ func (t *transaction) settle(committed bool) {
 	t.wrote, t.bound, t.opening, t.begun, t.looked = false, "", "", "", false
 	t.portals.clear()
 	t.unnamed, t.began, t.counted = nil, began{}, false
+	t.fresh, t.recalled = false, false
 	t.pipe.openSince.Clear()
 	t.serial.forget()
 	t.state.listens.conclude(committed)

@@ -63,18 +63,21 @@ func (v Values) WantsBinary(column int) bool {
 	return fields.Int16() != 0
 }
 
-// WantsText reports whether the values are well formed, and ask for so many results all in text.
-func (v Values) WantsText(results int) bool {
+// ResultFormats returns the formats that are asked for, and whether the values are well formed for so many results.
+func (v Values) ResultFormats(results int) (wanted []byte, ok bool) {
 	fields, formats, count := v.parameters()
+	fields.skipValues(count)
+	wanted = fields.Bytes(2 * fields.Int16())
+	return wanted, fields.Done() && areFormats(formats, count) && areFormats(wanted, results)
+}
+
+func areFormats(formats []byte, values int) bool {
 	for format := range slices.Chunk(formats, 2) {
 		if format[0] != 0 || format[1] > 1 {
 			return false
 		}
 	}
-	fields.skipValues(count)
-	wanted := fields.Bytes(2 * fields.Int16())
-	return fields.Done() && (len(formats) <= 2 || len(formats) == 2*count) && (len(wanted) <= 2 || len(wanted) == 2*results) &&
-		!slices.ContainsFunc(wanted, func(b byte) bool { return b != 0 })
+	return len(formats) <= 2 || len(formats) == 2*values
 }
 
 // Values appends the tail of a Bind, with args as further parameters in text.

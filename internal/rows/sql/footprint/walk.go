@@ -35,6 +35,9 @@ func (n *needs) walkOf() *answers.Walk {
 	w.Steps = make([]answers.Step, len(w.tables))
 	if w.addJoins() && w.addWhere(s.WhereClause) && w.addResults() && w.addOrder() &&
 		w.addCount(s.LimitCount, &w.Limit) && w.addCount(s.LimitOffset, &w.Offset) && w.usesEveryParam() && w.chooseSearches() {
+		for _, c := range w.Results {
+			w.Senders = append(w.Senders, answers.SenderOf(w.tables[c.Step].Held[c.Column]))
+		}
 		return &w.Walk
 	}
 	return nil
