@@ -186,4 +186,5 @@ type MergeReply struct {
 	Counts    map[Store]int `json:"counts"`
 	Conflicts []Conflict    `json:"conflicts"`
 	Joined    []Joined      `json:"joined,omitempty"` // up to 1,000 for each store
+	Note      string        `json:"note,omitempty"`   // why nothing landed, if that was not for conflicts
 }

@@ -20,7 +20,7 @@ type LogReply struct {
 	Last uint64 `json:"last"`
 }
 
-// LogEntry is a merge that landed.
+// LogEntry is a merge that landed, or a move.
 type LogEntry struct {
 	ID      uint64            `json:"id"`
 	Time    time.Time         `json:"time"`
@@ -31,6 +31,7 @@ type LogEntry struct {
 	Labels  map[string]string `json:"labels,omitempty"`
 	Counts  map[Store]int     `json:"counts"`
 	Carries []string          `json:"carries,omitempty"`
+	Move    Move              `json:"move,omitempty"` // if Into was reset to Branch, or rebased onto it
 
 	Reverts         uint64    `json:"reverts,omitempty"`         // the merge that this one undid
 	RevertedBy      uint64    `json:"reverted_by,omitempty"`     // the merge that undid this one

@@ -18,6 +18,7 @@ type Service interface {
 	Merge(context.Context, MergeRequest) (MergeReply, error)
 	Log(context.Context, LogRequest) (LogReply, error)
 	Revert(context.Context, RevertRequest) (MergeReply, error)
+	Reset(context.Context, ResetRequest) (Branch, error)
 	Status(context.Context) (Status, error)
 	Rescan(context.Context, RescanRequest) (RescanReply, error)
 	Detach(context.Context, DetachRequest) (DetachReply, error)

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -105,7 +106,12 @@ func (c *cached) apply(ctx context.Context, ops []filewire.Op) error {
 	defer c.Unlock()
 	c.BeginCommit()
 	defer c.Wire.Unlock()
+	in := c.Branch.Branch
 	reply, err := c.Apply(ctx, filewire.ApplyRequest{Ops: ops})
+	for errors.Is(err, ErrMoved) && in != c.Branch.Branch {
+		in = c.Branch.Branch
+		reply, err = c.Apply(ctx, filewire.ApplyRequest{Ops: ops})
+	}
 	if op := ops[0]; err == nil && len(ops) == 1 && op.Edit.Keep != nil && op.Edit.Bytes() <= filecache.ChunkSize {
 		if file := reply.At(op.Path); file != nil {
 			c.KeepWritten(file, bytes.Clone(op.Edit.Writes[0].Data))

@@ -46,6 +46,8 @@ func logCells(e api.LogEntry) []any {
 	from, revert := e.Branch, "-"
 	if e.Reverts != 0 {
 		from = fmt.Sprint("revert of ", e.Reverts)
+	} else if e.Move != "" {
+		from = fmt.Sprint(e.Move, " to ", e.Branch)
 	} else if e.Since != "" {
 		from += " since " + e.Since
 	}

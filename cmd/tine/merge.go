@@ -64,6 +64,9 @@ func (f *landingFlags) land(cmd *cobra.Command, call func([]api.Exclusion, []api
 	if len(reply.Conflicts) > 0 {
 		return refused
 	}
+	if reply.Note != "" && !f.dryRun {
+		return exitStatus(1)
+	}
 	return nil
 }
 
@@ -133,6 +136,8 @@ func printMerge(w io.Writer, merge api.MergeReply) {
 		merge.Branch = fmt.Sprint("the revert of ", merge.Reverts)
 	}
 	switch {
+	case merge.Note != "":
+		fmt.Fprintln(w, merge.Note)
 	case merge.Landed:
 		fmt.Fprintf(w, "merged %s into %s: %s\n", merge.Branch, merge.Into, formatCounts(merge.Counts))
 	case len(merge.Conflicts) == 0:

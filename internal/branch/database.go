@@ -5,7 +5,7 @@ import "context"
 // Database marks a hidden branch that stands for a database which its Owner has created with
 // CREATE DATABASE, or inherited. Only its rows are used. It is never merged, and it ends with its Owner.
 type Database struct {
-	Owner ID     `cbor:"1,keyasint"`
+	Owner ID     `cbor:"1,keyasint"` // a handle
 	Name  string `cbor:"2,keyasint"`
 	Empty bool   `cbor:"3,keyasint,omitempty"` // it inherits no schema; otherwise its parent is its template
 }
@@ -19,10 +19,10 @@ type Databases interface {
 	Drop(ctx context.Context, id ID) error
 }
 
-// Owner returns the branch whose credentials open the view.
+// Owner returns the handle whose credentials open the view.
 func (v *View) Owner() ID {
 	if v.Database != nil {
 		return v.Database.Owner
 	}
-	return v.Branch
+	return v.Handle()
 }

@@ -13,14 +13,18 @@ type Directory interface {
 	// Open finds a branch by its user name, which is also its S3 access key id.
 	// The caller must check the client's proof against Access.Secret. Open
 	// returns ErrDenied for an unknown user and ErrDiscarded for a past one.
+	// While a move has not settled, it returns the old branch, with Gone closed.
 	Open(ctx context.Context, user string) (Access, error)
+	// Follow is for a caller who has found a branch gone or fenced. If the branch's handle has
+	// moved, it returns the one that has it, once that may be used. Otherwise it returns ErrDiscarded.
+	Follow(ctx context.Context, from *View) (Access, error)
 }
 
 // Access is one open branch.
 type Access struct {
 	View   *View
 	Secret string          // the SQL password, S3 secret key and file door secret
-	Gone   <-chan struct{} // closed when this node learns of the branch's discard
+	Gone   <-chan struct{} // closed when this node learns of the branch's discard, or its handle's move
 }
 
 // IsGone reports whether Gone is closed.

@@ -7,6 +7,8 @@ import "iter"
 // changes, and children point at their parent's.
 type View struct {
 	Branch   ID
+	Succeeds ID   // see Handle; zero if no branch has had its name before it
+	Move     Move // by which it got that name
 	Shard    ShardID
 	Host     HostID
 	ReadOnly bool

@@ -81,13 +81,12 @@ func (s *State) MayReach(b Bearer, ids ...branch.ID) *branch.Error {
 		return err
 	}
 	t, _ := s.tokens.byID.Get(b.Token)
-	under := s.node(t.Under)
 	for _, id := range ids {
 		n := s.node(id)
 		switch {
 		case n == nil: // the call itself finds that it is gone
-		case n != under && t.Under != branch.Main && !n.descendsFrom(under):
-			return branch.ErrDenied.Withf("token %q reaches only %q and its descendants", t.Name, under.Name)
+		case !s.isUnder(n, t.Under):
+			return branch.ErrDenied.Withf("token %q reaches only %q and its descendants", t.Name, s.NameOf(t.Under))
 		case b.Call == "open" && id == branch.Main:
 			return branch.ErrDenied.Withf("main's credentials can change anything, so only the admin token opens it")
 		case ownersCall(b.Call) && n.Maker != t.ID && !slices.Contains(t.Can, b.Call):
@@ -107,6 +106,9 @@ func (s *State) authorize(c *Command) *branch.Error {
 	case c.Fork != nil:
 		ids = []branch.ID{c.Fork.Cut.Branch}
 		c.Fork.maker = c.Bearer.Token
+		if c.Fork.Reset != nil {
+			ids = append(ids, s.idsOf([]string{c.Fork.Reset.Name})...)
+		}
 	case c.Renew != nil:
 		ids = s.idsOf(c.Renew.Names)
 	case c.AcceptLoss != nil:

@@ -44,6 +44,8 @@ type Branch struct {
 	Database *branch.Database  `cbor:"15,keyasint,omitempty"`
 	Maker    TokenID           `cbor:"30,keyasint,omitempty"` // the token that forked it, if not the admin's
 
+	Moved Moved `cbor:"80,keyasint,omitzero"`
+
 	Losses  []branch.Loss `cbor:"70,keyasint,omitempty"` // that its user has not accepted; see loss.go
 	Silence *branch.Loss  `cbor:"71,keyasint,omitempty"` // one that may yet be made good
 
@@ -58,22 +60,23 @@ type Branch struct {
 // node is a branch in memory.
 type node struct {
 	Branch
+	*handle
 	view       branch.View
 	parent     *node
-	databases  []*node // that it has created, and not dropped
-	dependants int     // children, and merges that name it
+	dependants int // children, and merges that name it
 }
 
 func (n *node) save(w consensus.Writer) { put(w, key(branchRecord, uint64(n.ID)), n.Branch) }
 
 // link adds a record to the tree. Its parent and cut are already there.
 func (s *State) link(b Branch) *node {
-	n := &node{Branch: b, view: branch.View{Branch: b.ID, Shard: b.Shard, Host: b.Host, ReadOnly: b.ReadOnly, Database: b.Database}}
+	n := &node{Branch: b, view: branch.View{Branch: b.ID, Succeeds: b.Moved.Handle, Move: b.Moved.By, Shard: b.Shard, Host: b.Host, ReadOnly: b.ReadOnly, Database: b.Database}}
 	if b.ID != branch.Main {
 		n.parent = s.node(b.Parent)
 		n.parent.dependants++
 		n.view.Parent, n.view.Cut = &n.parent.view, s.holdCut(b.Marker)
 	}
+	s.joinHandle(n)
 	s.branches.Set(b.ID, n)
 	s.count(n, 0, 1)
 	if b.Borrows != nil || b.Bases != nil {
@@ -82,21 +85,28 @@ func (s *State) link(b Branch) *node {
 	switch b.Phase {
 	case Live:
 		s.count(n, 1, 0)
-		if b.Database == nil {
-			s.names[b.Name] = n
-		} else {
-			owner := s.node(b.Database.Owner)
-			owner.databases = append(owner.databases, n)
-		}
-		if b.Deadline != 0 {
-			s.expiring.Set(n)
-		}
+		s.install(n)
 	case Discarded:
 		s.unfenced[b.ID] = n
 	case Retired:
 		s.retired[b.ID] = n
 	}
 	return n
+}
+
+// install gives a live branch its handle.
+func (s *State) install(n *node) {
+	n.holder = n
+	if n.Database == nil {
+		s.names[n.Name] = n
+	} else {
+		owner := s.handleOf(n.Database.Owner)
+		owner.databases = append(owner.databases, n)
+		s.handles.Set(n.Database.Owner, owner) // a database can be older than any record of its owner
+	}
+	if n.Deadline != 0 {
+		s.expiring.Set(n)
+	}
 }
 
 func (s *State) node(id branch.ID) *node {
@@ -131,6 +141,7 @@ type Fork struct {
 	Host     string            `cbor:"7,keyasint,omitempty"`  // the only row host to use
 	AtHome   bool              `cbor:"8,keyasint,omitempty"`  // a snapshot that is to stay where its parent writes
 	OffMain  bool              `cbor:"20,keyasint,omitempty"` // main's server can be no branch's home
+	Reset    *Reset            `cbor:"80,keyasint,omitempty"`
 
 	maker TokenID // from the command's bearer
 }
@@ -151,6 +162,8 @@ func (s *State) fork(w consensus.Writer, f *Fork) Outcome {
 		return Outcome{Err: branch.ErrDetaching}
 	case parent.Depth >= MaxDepth:
 		return Outcome{Err: branch.ErrLimit.Withf("%q is %d forks deep, which is the limit; merge it and fork from the target", parent.Name, MaxDepth)}
+	case f.Reset != nil:
+		return s.reset(w, f, parent)
 	case len(s.names)+f.Count > MaxBranches:
 		return Outcome{Err: branch.ErrLimit.Withf("a cluster holds at most %d branches; discard some", MaxBranches)}
 	}

@@ -24,7 +24,7 @@ func (s *State) admit(cut *branch.Cut) (*node, *branch.Error) {
 	if cut.Index < s.Horizon.Index[n.Shard] || !cut.Rows.Snapshot.Covers(horizon.Snapshot) {
 		return nil, branch.ErrBusy.Withf("reclaim overtook the cut of %q; try again", n.Name)
 	}
-	return n, nil
+	return n, s.checkSettled(n)
 }
 
 func (s *State) addCut(w consensus.Writer, cut *branch.Cut) {

@@ -21,7 +21,7 @@ func (s *State) createDatabase(w consensus.Writer, c *CreateDatabase) Outcome {
 	if err != nil {
 		return Outcome{Err: err}
 	}
-	owner := s.node(c.Database.Owner) // which lives as long as parent does
+	owner := s.handleOf(c.Database.Owner) // which lives as long as parent does
 	switch {
 	case s.Hold.Stands():
 		return Outcome{Err: branch.ErrDetaching}
@@ -30,23 +30,21 @@ func (s *State) createDatabase(w consensus.Writer, c *CreateDatabase) Outcome {
 	case len(owner.databases) >= MaxDatabases || parent.Depth >= MaxDepth:
 		return Outcome{Err: branch.ErrLimit.Withf("a branch can create at most %d databases, and %d copies of copies; drop some", MaxDatabases, MaxDepth)}
 	}
-	s.addDatabase(w, c.Database, c.Cut)
+	s.addDatabase(w, c.Database, c.Cut, 0)
 	return Outcome{}
 }
 
-func (s *State) addDatabase(w consensus.Writer, database branch.Database, cut *branch.Cut) {
-	owner, parent := s.node(database.Owner), s.node(cut.Branch)
+// addDatabase gives the new database the handle of one that a reset has just discarded, unless succeeds is zero.
+func (s *State) addDatabase(w consensus.Writer, database branch.Database, cut *branch.Cut, succeeds branch.ID) {
+	owner, parent := s.handleOf(database.Owner).holder, s.node(cut.Branch)
+	database.Owner = owner.Handle()
 	s.addCut(w, cut)
 	b := Branch{ID: s.NextBranch, Parent: parent.ID, Marker: cut.Rows.Marker, Depth: parent.Depth + 1, ReadOnly: owner.ReadOnly, Database: &database}
 	s.NextBranch++
 	b.Shard = branch.Home(b.ID, s.Shards)
-	home := &placement{State: s}
-	if h, ok := s.hosts.Get(owner.Host); ok {
-		home.eligible = []*Host{h}
-	}
-	home.place(&b)
+	b.Moved.Handle = succeeds
+	s.placeOn(w, &b, owner.Host)
 	s.link(b).save(w)
-	home.save(w, []Branch{b})
 }
 
 func (s *State) dropDatabase(w consensus.Writer, id branch.ID) {
@@ -57,10 +55,8 @@ func (s *State) dropDatabase(w consensus.Writer, id branch.ID) {
 
 // Databases returns the views of the databases that a branch has created, oldest first.
 func (s *State) Databases(owner branch.ID) (views []*branch.View) {
-	if n := s.node(owner); n != nil {
-		for _, database := range n.databases {
-			views = append(views, &database.view)
-		}
+	for _, database := range s.handleOf(owner).databases {
+		views = append(views, &database.view)
 	}
 	return views
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 )
 
-// Credential returns the secret that opens a branch. It is derived, not stored.
+// Credential returns the secret that opens a handle. It is derived, not stored.
 func (s *State) Credential(id branch.ID) string {
 	mac := hmac.New(sha256.New, s.signingKey(func(e epoch) bool { return e.Branch <= id }))
 	mac.Write([]byte("door " + id.User()))
@@ -52,33 +52,91 @@ func (m *Manifest) Open(ctx context.Context, user string) (branch.Access, error)
 	}
 	m.mu.RLock()
 	access, ok := m.opened[id]
+	known := id < m.state.NextBranch
 	m.mu.RUnlock()
 	if ok {
 		return access.Access, nil
 	}
-	view, err := m.View(ctx, id)
-	if err != nil {
-		return branch.Access{}, err
+	if !known {
+		if err := m.Sync(ctx); err != nil {
+			return branch.Access{}, err
+		}
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if _, err := m.state.live(id); err != nil {
-		return branch.Access{}, err
-	}
-	if fault.Planted("open-parent") && view.Depth() > 1 {
-		view = view.Parent
-	}
-	access, ok = m.opened[id]
-	if !ok {
-		access.gone = make(chan struct{})
-		access.Access = branch.Access{View: view, Secret: m.state.Credential(id), Gone: access.gone}
-		m.opened[id] = access
-		procs.Expect()
-	}
-	return access.Access, nil
+	return m.open(id)
 }
 
-// opening is a branch that a door on this node has opened.
+func (m *Manifest) open(handle branch.ID) (branch.Access, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if access, ok := m.opened[handle]; ok {
+		return access.Access, nil
+	}
+	n := m.state.handleOf(handle).holder
+	switch {
+	case handle < branch.Main || handle >= m.state.NextBranch || n != nil && n.Handle() != handle:
+		return branch.Access{}, branch.ErrDenied
+	case n == nil:
+		return branch.Access{}, branch.ErrDiscarded
+	}
+	gone := make(chan struct{})
+	access := branch.Access{View: &n.view, Secret: m.state.Credential(handle), Gone: gone}
+	if fault.Planted("open-parent") && access.View.Depth() > 1 {
+		access.View = access.View.Parent
+	}
+	if old := m.state.unfenced[n.Moved.From]; old != nil {
+		access.View = &old.view
+		close(gone)
+		return access, nil
+	}
+	m.opened[handle] = opening{access, gone}
+	procs.Expect()
+	return access, nil
+}
+
+// Follow implements branch.Directory.
+func (m *Manifest) Follow(ctx context.Context, from *branch.View) (branch.Access, error) {
+	for {
+		if _, err := m.Successor(ctx, from.Handle(), from.Branch); err != nil {
+			return branch.Access{}, err
+		}
+		err := m.Await(ctx, func(s *State) bool {
+			n := s.handleOf(from.Handle()).holder
+			return n == nil || s.checkSettled(n) == nil
+		})
+		if err != nil {
+			return branch.Access{}, err
+		}
+		if access, err := m.open(from.Handle()); err != nil || !access.IsGone() {
+			return access, err
+		}
+	}
+}
+
+// Successor returns the branch to which a handle has moved from an earlier one, though the move may not have settled.
+// It returns ErrDiscarded if the handle has been discarded, or has not moved.
+func (m *Manifest) Successor(ctx context.Context, handle, from branch.ID) (view *branch.View, _ error) {
+	moved := func(s *State) {
+		if n := s.handleOf(handle).holder; n != nil && n.ID > from {
+			view = &n.view
+		}
+	}
+	m.Read(moved)
+	if view != nil {
+		return view, nil
+	}
+	if _, err := m.cachedView(from); !errors.Is(err, branch.ErrDiscarded) { // this copy may be behind the stores
+		if err := m.Sync(ctx); err != nil {
+			return nil, err
+		}
+	}
+	m.Read(moved)
+	if view == nil {
+		return nil, branch.ErrDiscarded
+	}
+	return view, nil
+}
+
+// opening is a handle that a door on this node has opened.
 type opening struct {
 	branch.Access
 	gone chan struct{}

@@ -39,17 +39,17 @@ func (s *State) discard(w consensus.Writer, n *node) {
 		s.discard(w, n.databases[0])
 	}
 	if n.Database != nil {
-		owner := s.node(n.Database.Owner)
+		owner := s.handleOf(n.Database.Owner)
 		owner.databases = slices.DeleteFunc(owner.databases, func(other *node) bool { return other == n })
 	}
 	delete(s.names, n.Name)
 	s.expiring.Delete(n)
 	s.count(n, -1, 0)
-	n.Phase, n.Labels = Discarded, nil
+	n.Phase, n.Labels, n.holder = Discarded, nil, nil
 	s.unfenced[n.ID] = n
 	n.save(w)
 	if s.onDiscard != nil {
-		s.onDiscard(n.ID)
+		s.onDiscard(n.Handle())
 	}
 }
 
@@ -73,10 +73,10 @@ func (s *State) Unfenced() []*branch.View {
 	return views
 }
 
-// UnfencedOn returns those of Unfenced that have one home.
+// UnfencedOn returns those of Unfenced that have one home, but for those that a move will fence.
 func (s *State) UnfencedOn(host branch.HostID) (views []*branch.View) {
 	for _, n := range s.unfenced {
-		if n.Host == host {
+		if n.Host == host && !n.moving() {
 			views = append(views, &n.view)
 		}
 	}
@@ -119,8 +119,10 @@ func (s *State) forget(w consensus.Writer, ids []branch.ID) {
 		n.parent.dependants--
 		s.releaseCut(w, n.Marker)
 		s.forgetReceipts(w, id)
-		s.tokens.forgetUnder(w, id)
-		s.forgetLog(w, n)
+		if s.leaveHandle(n) {
+			s.tokens.forgetUnder(w, n.Handle())
+			s.forgetLog(w, n)
+		}
 		delete(s.borrowers, id)
 	}
 	s.forgetMainsReceipts(w)

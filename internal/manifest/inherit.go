@@ -27,13 +27,19 @@ func (s *State) forkWithDatabases(w consensus.Writer, f *Fork, inherit *Inherit)
 	case len(inherit.Cuts) > 0 && s.branches.Len()+f.Count*(1+len(inherit.Cuts)) > MaxBranches:
 		return Outcome{Err: branch.ErrLimit.Withf("a cluster holds at most %d branches and databases; discard some", MaxBranches)}
 	}
+	replaced := map[string]branch.ID{} // so that their sessions carry on
+	if f.Reset != nil && s.names[f.Reset.Name] != nil {
+		for _, n := range s.names[f.Reset.Name].databases {
+			replaced[n.Database.Name] = n.Handle()
+		}
+	}
 	outcome := s.fork(w, f)
 	for _, made := range outcome.Branches {
 		for i, cut := range inherit.Cuts {
 			s.Format = format
 			template := parent.databases[i]
 			cut.Index = s.Horizon.Index[template.Shard] // it has no files or objects, so any version will do
-			s.addDatabase(w, branch.Database{Owner: made.ID, Name: template.Database.Name}, cut)
+			s.addDatabase(w, branch.Database{Owner: made.ID, Name: template.Database.Name}, cut, replaced[template.Database.Name])
 		}
 	}
 	return outcome

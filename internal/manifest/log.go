@@ -28,6 +28,7 @@ type Entry struct {
 	Reverts    branch.MergeID       `cbor:"9,keyasint,omitempty"`
 	RevertedBy branch.MergeID       `cbor:"10,keyasint,omitempty"`
 	Noted      bool                 `cbor:"30,keyasint,omitempty"` // it is a revert that noteReverted has seen, as none before 0.5.0 is
+	Move       branch.Move          `cbor:"80,keyasint,omitempty"` // if it is no merge, but a move to a fork of Source
 }
 
 // Kept is a merge that can still be reverted.
@@ -45,8 +46,8 @@ func entryKey(target branch.ID, id branch.MergeID) []byte {
 
 // log records a merge that has become visible.
 func (s *State) log(w consensus.Writer, m *Merge) {
-	id := m.Logged()
-	put(w, entryKey(m.Target, id), Entry{
+	id, handle := m.Logged(), s.node(m.Target).Handle()
+	put(w, entryKey(handle, id), Entry{
 		ID: id, Time: m.Ended, Source: m.SourceName, Since: m.SinceName, Actor: m.Actor, Labels: m.Labels,
 		Counts: m.Report.Counts, Carries: m.Report.Carries, Reverts: m.Reverts, Noted: m.Reverts != 0,
 	})
@@ -54,13 +55,13 @@ func (s *State) log(w consensus.Writer, m *Merge) {
 	target.LastMerge = max(target.LastMerge, id)
 	target.save(w)
 	s.passReverted(w, m)
-	if stored, ok := w.Get(entryKey(m.Target, m.Reverts)); ok {
+	if stored, ok := w.Get(entryKey(handle, m.Reverts)); ok {
 		var reverted Entry
 		if err := codec.Unmarshal(stored, &reverted); err != nil {
 			panic(fmt.Errorf("manifest log entry: %w", err))
 		}
 		reverted.RevertedBy = id
-		put(w, entryKey(m.Target, m.Reverts), reverted)
+		put(w, entryKey(handle, m.Reverts), reverted)
 		s.noteReverted(w, m)
 		s.dropKept(w, m.Reverts)
 	}
@@ -104,15 +105,15 @@ func (s *State) expireKept(w consensus.Writer) {
 	}
 }
 
-// forgetLog deletes the log of a branch that is forgotten, and lets go of its merges.
+// forgetLog deletes the log of a handle that is forgotten, and lets go of its merges.
 func (s *State) forgetLog(w consensus.Writer, n *node) {
 	if n.LastMerge == 0 {
 		return
 	}
 	var ids []branch.MergeID
-	_ = scanLog(w, n.ID, 0, func(e Entry) bool { ids = append(ids, e.ID); return true })
+	_ = scanLog(w, n.Handle(), 0, func(e Entry) bool { ids = append(ids, e.ID); return true })
 	for _, id := range ids {
-		w.Delete(entryKey(n.ID, id))
+		w.Delete(entryKey(n.Handle(), id))
 		s.dropKept(w, id)
 	}
 }
@@ -149,7 +150,7 @@ func scanLog(r consensus.Reader, target branch.ID, before branch.MergeID, visit 
 	return nil
 }
 
-// Log visits the merges that a branch took before one, or all if that is zero, newest first, for as long as visit returns true.
+// Log visits the merges that a handle took before one, or all if that is zero, newest first, for as long as visit returns true.
 func (m *Manifest) Log(ctx context.Context, target branch.ID, before branch.MergeID, visit func(Entry) bool) (err error) {
 	failure := m.withGroup(ctx, func(g *consensus.Group) error {
 		if _, err := g.Barrier(ctx); err != nil {

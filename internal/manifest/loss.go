@@ -18,6 +18,9 @@ type Lose struct {
 }
 
 func (s *State) lose(w consensus.Writer, l *Lose) Outcome {
+	if s.Moving(l.Branch) != nil { // what it lacks is stepped over
+		return Outcome{}
+	}
 	n, err := s.live(l.Branch)
 	if err != nil {
 		return Outcome{Err: err}

@@ -56,8 +56,8 @@ func (mc *machine) Load(r consensus.Reader, _ uint64) error {
 	m := (*Manifest)(mc)
 	m.change(func() {
 		m.state = state
-		for id := range m.opened {
-			if _, err := state.live(id); err != nil {
+		for id, access := range m.opened {
+			if _, err := state.live(access.View.Branch); err != nil {
 				m.closeAccess(id)
 			}
 		}

@@ -63,6 +63,8 @@ type Merge struct {
 	Renumbered branch.MergeID `cbor:"28,keyasint,omitempty"` // see number
 
 	ClosedAt branch.Version `cbor:"60,keyasint,omitempty"` // the version of its receipts, once it is committed
+
+	Overtaken bool `cbor:"80,keyasint,omitempty"` // by a move of either side, so that it can only be aborted
 }
 
 // Report is what a merge changes, or why it cannot.
@@ -144,6 +146,10 @@ func (s *State) intend(w consensus.Writer, m *Merge, request *Request) Outcome {
 	target, err := s.live(m.Target)
 	if m.Against != nil {
 		target, err = s.admit(m.Against)
+	} else if s.diffsAncestor(m) {
+		target, err = s.node(m.Target), nil
+	} else if err == nil {
+		err = s.checkSettled(target)
 	}
 	switch {
 	case err != nil:
@@ -215,8 +221,10 @@ func (s *State) decide(w consensus.Writer, d *Decide) Outcome {
 	_, err := s.live(m.Target)
 	if d.Before != nil { // a merge that is to be kept does not land without its cut
 		_, err = s.admit(d.Before)
+	} else if s.diffsAncestor(m) {
+		err = nil
 	}
-	if err != nil || d.Sure && m.Verdict == Committed && d.Report.Written.Generation != "" && s.borrowsFromDeparting(s.Plan(m.ID)) {
+	if err != nil || m.Overtaken || d.Sure && m.Verdict == Committed && d.Report.Written.Generation != "" && s.borrowsFromDeparting(s.Plan(m.ID)) {
 		m.Verdict, m.Report = Aborted, Report{}
 	}
 	if m.Verdict == Committed {

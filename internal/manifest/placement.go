@@ -70,3 +70,13 @@ func (p *placement) save(w consensus.Writer, made []Branch) {
 		}
 	}
 }
+
+// placeOn gives a branch the home of another, even one that takes no new work.
+func (s *State) placeOn(w consensus.Writer, b *Branch, host branch.HostID) {
+	home := &placement{State: s}
+	if h, ok := s.hosts.Get(host); ok {
+		home.eligible = []*Host{h}
+	}
+	home.place(b)
+	home.save(w, []Branch{*b})
+}

@@ -32,11 +32,11 @@ func (s *State) Named(name string) (Branch, error) {
 	return n.Branch, nil
 }
 
-// Live yields the live branches with ids above after, oldest first.
+// Live yields the branches that have names, oldest handle first, from the one after a given handle.
 func (s *State) Live(after branch.ID) iter.Seq[Branch] {
 	return func(yield func(Branch) bool) {
-		s.branches.Ascend(after, func(id branch.ID, n *node) bool {
-			return id == after || n.Phase != Live || n.Database != nil || yield(n.Branch)
+		s.handles.Ascend(after, func(id branch.ID, h *handle) bool {
+			return id == after || h.holder == nil || h.holder.Database != nil || yield(h.holder.Branch)
 		})
 	}
 }

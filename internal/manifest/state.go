@@ -22,6 +22,7 @@ import (
 type State struct {
 	root
 	branches btree.Map[branch.ID, *node]
+	handles  btree.Map[branch.ID, *handle]
 	names    map[string]*node
 	expiring *btree.BTreeG[*node] // live branches with a TTL, soonest first
 	unfenced map[branch.ID]*node

@@ -23,7 +23,7 @@ const tokenPrefix = "tine_token_"
 type TokenID uint64
 
 // Token is the record of a token with fewer rights than the admin's. It goes
-// when it is revoked, or when the branch that it is under is forgotten.
+// when it is revoked, or when the handle that it is under is forgotten.
 type Token struct {
 	ID      TokenID   `cbor:"1,keyasint"`
 	Name    string    `cbor:"2,keyasint"`
@@ -65,10 +65,9 @@ func (ts *tokens) forgetUnder(w consensus.Writer, gone branch.ID) {
 }
 
 func (s *State) createToken(w consensus.Writer, t Token) Outcome {
-	if _, err := s.live(t.Under); err != nil {
-		return Outcome{Err: err}
-	}
 	switch {
+	case s.handleOf(t.Under).holder == nil:
+		return Outcome{Err: branch.ErrDiscarded}
 	case s.tokens.byName[t.Name] != 0:
 		return Outcome{Err: branch.ErrExists.Withf("a token named %q already exists; revoke it or choose another name", t.Name)}
 	case s.tokens.byID.Len() >= MaxTokens:

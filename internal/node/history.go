@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tinedb/tine/api"
@@ -51,6 +52,9 @@ func (n *node) merge(ctx context.Context, request merge.Request, keepSeconds *fl
 	}
 	n.manifest.Read(func(s *manifest.State) { request.Actor = s.Actor(manifest.BearerOf(ctx)) })
 	record, err := n.merger.Merge(ctx, request)
+	if errors.Is(err, merge.ErrPast) {
+		return api.MergeReply{Branch: request.Source, Into: request.Target, Counts: map[api.Store]int{}, Conflicts: []api.Conflict{}, Note: err.Error()}, nil
+	}
 	if err != nil {
 		return api.MergeReply{}, err
 	}
@@ -79,7 +83,7 @@ func (n *node) Log(ctx context.Context, r api.LogRequest) (api.LogReply, error) 
 	reply.Last = uint64(target.LastMerge)
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	err = n.manifest.Log(ctx, target.ID, branch.MergeID(r.Before), func(e manifest.Entry) bool {
+	err = n.manifest.Log(ctx, target.Handle(), branch.MergeID(r.Before), func(e manifest.Entry) bool {
 		switch {
 		case e.ID > target.LastMerge || !carries(e.Labels, r.Labels):
 		case len(reply.Merges) == cmp.Or(r.Limit, defaultLog):
@@ -87,7 +91,7 @@ func (n *node) Log(ctx context.Context, r api.LogRequest) (api.LogReply, error) 
 		default:
 			reply.Merges = append(reply.Merges, api.LogEntry{
 				ID: uint64(e.ID), Time: time.UnixMilli(e.Time).UTC(), Branch: e.Source, Into: reply.Branch, Since: e.Since, Actor: e.Actor,
-				Labels: e.Labels, Counts: e.Counts, Carries: e.Carries, Reverts: uint64(e.Reverts), RevertedBy: uint64(e.RevertedBy),
+				Labels: e.Labels, Counts: orEmpty(e.Counts), Carries: e.Carries, Reverts: uint64(e.Reverts), RevertedBy: uint64(e.RevertedBy), Move: e.Move,
 			})
 		}
 		return reply.Next == 0
@@ -100,4 +104,11 @@ func (n *node) Log(ctx context.Context, r api.LogRequest) (api.LogReply, error) 
 		}
 	})
 	return reply, err
+}
+
+func orEmpty(counts map[api.Store]int) map[api.Store]int {
+	if counts == nil {
+		return map[api.Store]int{}
+	}
+	return counts
 }

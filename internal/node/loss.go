@@ -27,7 +27,7 @@ func (d directory) MarkLoss(ctx context.Context, id branch.ID, kind branch.LossK
 func incomplete(ctx context.Context, s *manifest.State) (branches []api.Branch) {
 	for b := range s.Live(0) {
 		if b.Doubts() != nil && len(branches) < api.MaxIncomplete && mayReach(ctx, s, b.ID) == nil {
-			branches = append(branches, describe(s, b, s.Branch(b.Parent).Name))
+			branches = append(branches, describe(s, b, s.NameOf(parentOf(s, b))))
 		}
 	}
 	return branches

@@ -27,6 +27,7 @@ import (
 	"github.com/tinedb/tine/internal/ops/backup"
 	"github.com/tinedb/tine/internal/protocol/fork"
 	"github.com/tinedb/tine/internal/protocol/merge"
+	"github.com/tinedb/tine/internal/protocol/move"
 	"github.com/tinedb/tine/internal/protocol/reclaim"
 	"github.com/tinedb/tine/internal/rows/hosts/router"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
@@ -59,6 +60,7 @@ type node struct {
 
 	cutter    *fork.Cutter
 	merger    *merge.Merger
+	mover     *move.Mover
 	reclaimer *reclaim.Reclaimer
 }
 
@@ -225,13 +227,14 @@ func (n *node) startProtocols(ctx context.Context) {
 		Spaces:     []merge.Space{merge.Files(n.tree), merge.Objects(n.bucket)},
 		TakesCalls: func() bool { return n.obstacle() == nil && !n.adrift.Load() },
 	})
+	n.mover = &move.Mover{Manifest: n.manifest, Index: n.index, Cutter: n.cutter, Rows: n.router}
 	n.reclaimer = &reclaim.Reclaimer{Manifest: n.manifest, Index: n.index, Rows: n.router, Blobs: n.blobs}
 
 	var duties sync.WaitGroup
 	ctx, endDuties := context.WithCancel(ctx)
 	duties.Go(func() { n.keepPlain(ctx, endDuties) })
 	duties.Go(func() { (&owner.Roll{Index: n.index, Manifest: n.manifest}).Run(ctx) })
-	for _, duty := range []func(context.Context){n.manifest.KeepTime, n.merger.Recover, n.reclaimer.Run, n.router.Usher, n.trimViews, n.keepRoom, n.rows.Reserve} {
+	for _, duty := range []func(context.Context){n.manifest.KeepTime, n.merger.Recover, n.mover.Recover, n.reclaimer.Run, n.router.Usher, n.trimViews, n.keepRoom, n.rows.Reserve} {
 		duties.Go(func() { duty(ctx) })
 	}
 	n.onStop(duties.Wait)

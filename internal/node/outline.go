@@ -67,8 +67,8 @@ func (n *node) Tree(ctx context.Context, r api.TreeRequest) (api.TreeReply, erro
 	list(twigs[0], 0)
 	n.manifest.Read(func(s *manifest.State) {
 		for i, row := range reply.Rows {
-			if b := s.Branch(branch.ID(row.ID)); b.ID != 0 {
-				reply.Rows[i].Branch = describe(s, b, s.Branch(b.Parent).Name)
+			if b := s.Holder(branch.ID(row.ID)); b.ID != 0 {
+				reply.Rows[i].Branch = describe(s, b, s.NameOf(parentOf(s, b)))
 			}
 		}
 	})
@@ -82,12 +82,14 @@ func (n *node) twigs(search string) (twigs []*twig) {
 		more = false
 		n.manifest.Read(func(s *manifest.State) {
 			for b := range s.Live(after) {
-				above := b.Parent
-				for above != 0 && byID[above] == nil {
-					above = s.Branch(above).Parent
+				t := &twig{id: b.Handle(), match: search != "" && mentions(b, search)}
+				for above := range s.Above(b) {
+					t.parent = byID[above]
+					if t.parent != nil {
+						break
+					}
 				}
-				byID[b.ID] = &twig{id: b.ID, parent: byID[above], match: search != "" && mentions(b, search)}
-				twigs, after = append(twigs, byID[b.ID]), b.ID
+				byID[t.id], twigs, after = t, append(twigs, t), t.id
 				more = len(twigs)%outlineStep == 0
 				if more {
 					break

@@ -32,7 +32,7 @@ func (n *node) Fork(ctx context.Context, r api.ForkRequest) (api.ForkReply, erro
 	reply := api.ForkReply{Doors: doors, Branches: make([]api.Fork, len(made))}
 	n.manifest.Read(func(s *manifest.State) {
 		for i, b := range made {
-			reply.Branches[i] = api.Fork{Branch: describe(s, b, from), Credentials: n.credentials(s, b.ID), Nearest: n.nearest(b, doors, fitting)}
+			reply.Branches[i] = api.Fork{Branch: describe(s, b, from), Credentials: n.credentials(s, b.Handle()), Nearest: n.nearest(b, doors, fitting)}
 		}
 	})
 	return reply, nil
@@ -47,7 +47,7 @@ func (n *node) Open(ctx context.Context, r api.OpenRequest) (api.OpenReply, erro
 		if err := cmp.Or(err, mayReach(ctx, s, b.ID)); err != nil {
 			return err
 		}
-		reply.Fork = api.Fork{Branch: describe(s, b, s.Branch(b.Parent).Name), Credentials: n.credentials(s, b.ID), Nearest: n.nearest(b, doors, fitting)}
+		reply.Fork = api.Fork{Branch: describe(s, b, s.NameOf(parentOf(s, b))), Credentials: n.credentials(s, b.Handle()), Nearest: n.nearest(b, doors, fitting)}
 		return nil
 	})
 	return reply, err
@@ -92,7 +92,7 @@ func (n *node) List(ctx context.Context, r api.ListRequest) (api.ListReply, erro
 				reply.Next = reply.Branches[len(reply.Branches)-1].ID
 				break
 			}
-			reply.Branches = append(reply.Branches, describe(s, b, s.Branch(b.Parent).Name))
+			reply.Branches = append(reply.Branches, describe(s, b, s.NameOf(parentOf(s, b))))
 		}
 		return nil
 	})
@@ -131,9 +131,17 @@ func (n *node) credentials(s *manifest.State, id branch.ID) api.Credentials {
 	return credentials
 }
 
+// parentOf returns the handle from which a branch's was forked, or zero for main.
+func parentOf(s *manifest.State, b manifest.Branch) branch.ID {
+	for id := range s.Above(b) {
+		return id
+	}
+	return b.Parent
+}
+
 func describe(s *manifest.State, b manifest.Branch, parent string) api.Branch {
 	described := api.Branch{
-		Name: b.Name, ID: uint64(b.ID), Parent: parent, ParentID: uint64(b.Parent), Depth: int(b.Depth),
+		Name: b.Name, ID: uint64(b.Handle()), Parent: parent, ParentID: uint64(parentOf(s, b)), Depth: int(b.Depth),
 		Snapshot: b.ReadOnly, Created: time.UnixMilli(b.Created).UTC(), Labels: b.Labels, Host: s.Host(b.Host).Name, Losses: b.Doubts(),
 	}
 	if b.Expires != 0 {

@@ -23,7 +23,7 @@ func (n *node) CreateToken(ctx context.Context, r api.TokenRequest) (reply api.T
 	var outcome manifest.Outcome
 	under, err := n.manifest.Lookup(ctx, cmp.Or(r.Under, branch.MainName))
 	if err == nil {
-		token := manifest.Token{Name: r.Name, Can: slices.Compact(slices.Sorted(slices.Values(r.Can))), Under: under.Branch, Created: time.Now().UnixMilli()}
+		token := manifest.Token{Name: r.Name, Can: slices.Compact(slices.Sorted(slices.Values(r.Can))), Under: under.Handle(), Created: time.Now().UnixMilli()}
 		outcome, err = n.manifest.Do(ctx, manifest.Command{Request: request, CreateToken: &token})
 	} else {
 		outcome, err = n.manifest.Earlier(ctx, request, err)
@@ -77,7 +77,7 @@ func (n *node) Tokens(ctx context.Context) (api.TokensReply, error) {
 }
 
 func describeToken(s *manifest.State, t manifest.Token) api.Token {
-	return api.Token{Name: t.Name, Can: t.Can, Under: s.Branch(t.Under).Name, Created: time.UnixMilli(t.Created).UTC()}
+	return api.Token{Name: t.Name, Can: t.Can, Under: s.NameOf(t.Under), Created: time.UnixMilli(t.Created).UTC()}
 }
 
 // admitToken implements control.Admitter.

@@ -120,6 +120,16 @@ class ClientTest(unittest.TestCase):
                 self.assertTrue(child.merge().landed)
             self.assertEqual(branch.run(["cat", "ours", "theirs"], stdout=subprocess.PIPE, text=True).stdout, "synced")
 
+    def test_a_branch_steps_back_under_its_mount(self) -> None:
+        with self.client.fork() as (branch,), branch.mount(local=True) as tree:
+            (tree / "state").write_text("before")
+            with branch.snapshot() as checkpoint:
+                (tree / "state").write_text("after")
+                self.assertIn("tine reset", checkpoint.merge().note)
+                branch.reset(checkpoint)
+            self.assertEqual((tree / "state").read_text(), "before")
+            self.assertEqual([entry.move for entry in self.client.log(branch.name)], ["reset"])
+
     def test_a_dead_local_mount_marks_its_branch(self) -> None:
         with self.client.fork() as (branch,), tempfile.TemporaryDirectory() as tree:
             with subprocess.Popen(["tine", "mount", "--local", "--foreground", branch.name, tree]) as mount:

@@ -25,7 +25,7 @@ class Place(Protocol):
 
 
 class Fork:
-    """A fork with a local mount. It steps back by a new fork of its last checkpoint."""
+    """A fork with a local mount."""
 
     def __init__(self, parent: str, directory: Path, mount_flags: list[str]) -> None:
         self.tree, self.env = directory / "tree", dict[str, str]()
@@ -42,8 +42,7 @@ class Fork:
         self._made.append(self.last)
 
     def step_back(self) -> None:
-        call("tine", "unmount", self.tree)
-        self.start()
+        call("tine", "reset", self._branch, "--to", self.last)
 
     def end(self) -> None:
         if self.tree.is_mount():

@@ -34,6 +34,7 @@ type Door struct {
 // Directory is what a door needs of the manifest.
 type Directory interface {
 	branch.Directory
+	Successor(ctx context.Context, handle, from branch.ID) (*branch.View, error)
 	MarkLoss(ctx context.Context, id branch.ID, kind branch.LossKind, detail string) error
 }
 
@@ -71,6 +72,7 @@ func (d *Door) Register(s *rpc.Server) {
 	handle(d, s, filewire.AnswerCall, d.answer)
 	handle(d, s, filewire.DisownCall, d.disown)
 	handle(d, s, filewire.EvictCall, d.evict)
+	admit(d, s, filewire.PassCall, d.pass)
 }
 
 type handler[Body, Reply any] = func(context.Context, branch.Access, *Body) (*Reply, error)
@@ -87,10 +89,23 @@ func inTurn[Body, Reply any](d *Door, fn handler[Body, Reply]) handler[Body, Rep
 	}
 }
 
-// handle serves method to callers that prove which branch they are. Only then is the body decoded.
+// handle serves method in the caller's branch.
 func handle[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.Request[Body], Reply], fn handler[Body, Reply]) {
+	releases := string(method) == string(filewire.DisownCall) || string(method) == string(filewire.EvictCall)
+	admit(d, s, method, func(ctx context.Context, access branch.Access, pin branch.ID, body *Body) (*Reply, error) {
+		call := func(access branch.Access) (*Reply, error) { return fn(ctx, access, body) }
+		if pin != 0 {
+			return onBranch(ctx, d, access, pin, call)
+		}
+		return onHandle(ctx, d, access, releases, call)
+	})
+}
+
+// admit serves method to callers that prove which handle they have. Only then is the body decoded.
+func admit[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.Request[Body], Reply], fn func(context.Context, branch.Access, branch.ID, *Body) (*Reply, error)) {
 	rpc.Method[filewire.Request[codec.Raw], Reply](method).Handle(s, func(ctx context.Context, request *filewire.Request[codec.Raw]) (*Reply, error) {
-		access, err := d.directory.Open(ctx, request.User)
+		user, pin := filewire.SplitUser(request.User)
+		access, err := d.directory.Open(ctx, user)
 		if err != nil {
 			return nil, err
 		}
@@ -106,7 +121,7 @@ func handle[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.
 			return nil, err
 		}
 		defer leave()
-		return fn(ctx, access, body)
+		return fn(ctx, access, pin, body)
 	})
 }
 
@@ -126,6 +141,9 @@ func (d *Door) lineage(ctx context.Context, access branch.Access, request *filew
 }
 
 func (*Door) watch(ctx context.Context, access branch.Access, _ *filewire.None) (*filewire.None, error) {
+	if access.Gone == nil { // this node has yet to hear that a move has settled
+		return nil, branch.ErrBusy
+	}
 	select {
 	case <-access.Gone:
 		return nil, branch.ErrDiscarded
@@ -165,6 +183,9 @@ func (d *Door) list(ctx context.Context, access branch.Access, request *filewire
 	}
 	if err != nil {
 		return nil, err
+	}
+	if page.Marks != (filewire.Marks{}) { // to a listing, a move is as a merge
+		page.Marks.Merged[0] += uint64(access.View.Branch) << 20
 	}
 	reply := &filewire.ListReply{Files: make([]*filewire.File, len(page.Items)), More: page.More, Inherited: page.Inherited, Marks: page.Marks}
 	for i, item := range page.Items {
@@ -229,7 +250,7 @@ func (d *Door) payForWrite(ctx context.Context, access branch.Access, ops, size 
 }
 
 func (d *Door) apply(ctx context.Context, access branch.Access, request *filewire.ApplyRequest) (*filewire.ApplyReply, error) {
-	size := 0
+	size, overtaken := 0, false
 	for i := range request.Ops {
 		size += request.Ops[i].Edit.Bytes()
 		for _, write := range request.Ops[i].Edit.Writes {
@@ -242,6 +263,8 @@ func (d *Door) apply(ctx context.Context, access branch.Access, request *filewir
 			if slices.ContainsFunc(write.Stored.Extents, func(e blob.Extent) bool { return e.Original != nil }) {
 				return nil, branch.ErrInvalid.Withf("a write can point only into contents that the branch stored")
 			}
+			storedEarlier := func(e blob.Extent) bool { return e.Blob != "" && e.Blob.Owner() < access.View.Branch }
+			overtaken = overtaken || access.View.Move != "" && slices.ContainsFunc(write.Stored.Extents, storedEarlier)
 		}
 	}
 	if err := d.payForWrite(ctx, access, len(request.Ops), size); err != nil {
@@ -257,6 +280,9 @@ func (d *Door) apply(ctx context.Context, access branch.Access, request *filewir
 	}
 	if errors.Is(err, index.ErrApplied) {
 		return &filewire.ApplyReply{Repeated: true, Unannounced: request.Announces}, nil
+	}
+	if overtaken && errors.Is(err, branch.ErrInvalid) {
+		return nil, branch.ErrMoved.Withf("the branch was reset or rebased while the contents were being stored, and nothing was written; write them again")
 	}
 	if err != nil {
 		return nil, err

@@ -16,7 +16,7 @@ func (d *Door) acquire(ctx context.Context, access branch.Access, request *filew
 		return nil, err
 	}
 	// A local mount changes files and recalls nothing. One that comes or ends its rest after this check recalls the lease first.
-	if err := owner.Current(ctx, d.index, access.View); err != nil {
+	if err := owner.MayCache(ctx, d.index, access.View); err != nil {
 		return nil, errors.Join(err, d.index.Release(ctx, access.View, index.Holder(request.Holder), grant.Lease))
 	}
 	pristine, err := d.tree.Pristine(ctx, access.View)

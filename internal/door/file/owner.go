@@ -17,15 +17,19 @@ func (d *Door) take(ctx context.Context, access branch.Access, request *filewire
 	if err := owner.Take(ctx, d.index, access.View, request); err != nil {
 		return nil, err
 	}
-	root, err := d.tree.Stat(ctx, access.View, "")
+	return d.describeTree(ctx, access.View)
+}
+
+func (d *Door) describeTree(ctx context.Context, view *branch.View) (*filewire.TakeReply, error) {
+	root, err := d.tree.Stat(ctx, view, "")
 	if err != nil {
 		return nil, err
 	}
-	pristine, err := d.tree.Pristine(ctx, access.View)
+	pristine, err := d.tree.Pristine(ctx, view)
 	if err != nil {
 		return nil, err
 	}
-	left, overdraft, err := d.index.Room(ctx, access.View)
+	left, overdraft, err := d.index.Room(ctx, view)
 	return &filewire.TakeReply{Root: d.sealer.file("", root), Pristine: pristine, Room: &filewire.Room{Left: left, Overdraft: overdraft}}, err
 }
 
@@ -40,6 +44,9 @@ func (d *Door) room(ctx context.Context, access branch.Access, _ *filewire.None)
 func (d *Door) attend(ctx context.Context, access branch.Access, request *filewire.AttendRequest) (*filewire.Desk, error) {
 	if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read); err != nil {
 		return nil, err
+	}
+	if access.IsGone() { // its handle is moving, and the bell will ring once it is fenced
+		access.Gone = nil
 	}
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()

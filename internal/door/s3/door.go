@@ -58,7 +58,7 @@ type call struct {
 func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := &call{Door: d, ctx: r.Context(), w: w}
 	if err := c.serve(r); err != nil {
-		failure := translate(err)
+		failure := translate(c.explainMove(err))
 		if errors.Is(failure, s3wire.InternalError) && c.ctx.Err() == nil {
 			slog.Error("an S3 request failed", "method", r.Method, "path", r.URL.Path, "error", err)
 		}
@@ -114,6 +114,9 @@ func (c *call) noSuchBucket(name string) error {
 // open is the s3wire.Secrets that chooses the call's branch.
 func (c *call) open(accessKey string) (string, error) {
 	access, err := c.directory.Open(c.ctx, accessKey)
+	if access.IsGone() {
+		access, err = c.directory.Follow(c.ctx, access.View)
+	}
 	c.view = access.View
 	return access.Secret, err
 }

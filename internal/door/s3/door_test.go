@@ -80,6 +80,10 @@ func (w *world) Open(_ context.Context, user string) (branch.Access, error) {
 	return branch.Access{View: view.(*branch.View), Secret: secretOf(user)}, nil
 }
 
+func (*world) Follow(context.Context, *branch.View) (branch.Access, error) {
+	return branch.Access{}, branch.ErrDiscarded
+}
+
 type client struct {
 	*s3.Client
 	t    *testing.T

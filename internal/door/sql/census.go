@@ -24,7 +24,7 @@ func (d *Door) Signal(ctx context.Context, signal session.Signal) (bool, error) 
 	g := d.sessions[signal.PID]
 	d.mu.Unlock()
 	switch {
-	case g == nil || g.Tenant().Access.View.Branch != signal.Owner:
+	case g == nil || g.Tenant().Handle != signal.Owner:
 		return false, nil
 	case !signal.Terminate:
 		g.Cancel()

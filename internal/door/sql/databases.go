@@ -33,7 +33,7 @@ func (d *Door) findDatabase(ctx context.Context, owner *branch.View, name string
 	if name == d.config.Rows.Database() {
 		return owner, nil
 	}
-	views, err := d.databasesOf(ctx, owner.Branch)
+	views, err := d.databasesOf(ctx, owner.Handle())
 	if i := slices.IndexFunc(views, func(v *branch.View) bool { return v.Database.Name == name }); i >= 0 {
 		return views[i], nil
 	}
@@ -55,14 +55,14 @@ func (d *Door) openDatabase(ctx context.Context, owner branch.Access, name strin
 	case view == nil:
 		return owner, sqlstate.Hinted(errNoDatabase(name), "A branch has the database that `tine env` names, and those that it has created.")
 	}
-	return d.config.Directory.Open(ctx, view.Branch.User())
+	return d.config.Directory.Open(ctx, view.Handle().User())
 }
 
 // databases carries out sessions' CREATE DATABASE and DROP DATABASE.
 type databases struct{ door *Door }
 
 func (ds databases) Create(ctx context.Context, owner *branch.View, create *pg.CreatedbStmt, usual func(option, value string) bool) (err error) {
-	database, from := branch.Database{Owner: owner.Branch, Name: create.Dbname, Empty: true}, owner
+	database, from := branch.Database{Owner: owner.Handle(), Name: create.Dbname, Empty: true}, owner
 	for _, node := range create.Options {
 		option := node.GetDefElem()
 		switch name, value := option.Defname, option.Arg.GetString_().GetSval(); {

@@ -81,6 +81,7 @@ type Door struct {
 type tenant struct {
 	*session.Tenant
 	guests map[*guest]bool
+	access branch.Access // see followTenants
 }
 
 // guest is a session, with what its client must know to cancel its statements.
@@ -177,13 +178,13 @@ func (d *Door) Close() {
 func (d *Door) admit(client *wire.Conn, access, database branch.Access, home *session.Home) (*guest, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	id := access.View.Branch
+	id := access.View.Handle()
 	t := d.tenants[id]
 	switch {
 	case d.ctx.Err() != nil:
 		return nil, errShutdown
 	case t == nil:
-		t = &tenant{Tenant: session.NewTenant(access, home), guests: map[*guest]bool{}}
+		t = &tenant{Tenant: session.NewTenant(id, home), access: access, guests: map[*guest]bool{}}
 		d.tenants[id] = t
 	case id != branch.Main && len(t.guests) >= d.config.Limits.Connections:
 		return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.TooManyConnections, "this branch is at its limit of %d connections to one node", len(t.guests)),
@@ -194,7 +195,7 @@ func (d *Door) admit(client *wire.Conn, access, database branch.Access, home *se
 		g.id = mathrand.Uint32() >> 1
 	}
 	_, _ = rand.Read(g.key[:])
-	g.Session = session.New(client, t.Tenant, database, g.id)
+	g.Session = session.New(client, t.Tenant, access.View, database, g.id)
 	d.sessions[g.id], t.guests[g] = g, true
 	return g, nil
 }
@@ -203,7 +204,7 @@ func (d *Door) dismiss(g *guest) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.sessions, g.id)
-	id := g.Tenant().Access.View.Branch
+	id := g.Tenant().Handle
 	close(g.gone)
 	delete(d.tenants[id].guests, g)
 	if len(d.tenants[id].guests) == 0 {
@@ -233,24 +234,10 @@ func (d *Door) interrupt(reason error, pick func(*guest) bool) {
 
 func (d *Door) watch() {
 	for retry.Sleep(d.ctx, session.WatchEvery) {
-		if gone := d.discarded(); len(gone) > 0 {
-			d.interrupt(session.ErrDiscarded, func(g *guest) bool { return gone[g.Tenant()] })
-		}
+		d.followTenants()
 		for _, s := range d.liveServers() {
 			s.main.Watch()
 			s.branches.Watch()
 		}
 	}
-}
-
-func (d *Door) discarded() map[*session.Tenant]bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	gone := map[*session.Tenant]bool{}
-	for _, t := range d.tenants {
-		if t.Access.IsGone() {
-			gone[t.Tenant] = true
-		}
-	}
-	return gone
 }

@@ -87,6 +87,10 @@ func (d *directory) Open(_ context.Context, user string) (branch.Access, error) 
 	return branch.Access{View: e.view, Secret: "secret-" + user, Gone: e.gone}, nil
 }
 
+func (*directory) Follow(context.Context, *branch.View) (branch.Access, error) {
+	return branch.Access{}, branch.ErrDiscarded
+}
+
 func (d *directory) add(view *branch.View) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

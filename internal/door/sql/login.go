@@ -53,11 +53,7 @@ func (l *login) run() error {
 	if err != nil {
 		return err
 	}
-	database, err := d.openDatabase(ctx, access, cmp.Or(parameters["database"], user))
-	if err != nil {
-		return err
-	}
-	home, err := d.homeOf(ctx, database.View)
+	database, home, err := d.enter(ctx, &access, cmp.Or(parameters["database"], user))
 	if err != nil {
 		return err
 	}

@@ -47,12 +47,15 @@ type Cache struct {
 	// Edited must be set before Follow is used. It runs without the lock after another client has edited some file, and that client waits for it.
 	// To hear of later edits it first calls Follow again. An owner that sets it must also call Announce.
 	Edited func()
+	// Moved, if set, is called when the cache has passed to another branch, with the ticket at which it first heard that it must.
+	Moved func(by branch.Move, warned Ticket)
 
 	host   *Host
 	owner  Owner
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
 	clock  Ticket
+	warned Ticket // as for Moved; zero unless a move is under way
 
 	tenancy          *tenancy
 	term             atomic.Pointer[term] // in which the lease is held; nil if none is
@@ -84,6 +87,7 @@ func (h *Host) Open(ctx context.Context, session filewire.Session, owner Owner) 
 	if err != nil {
 		return nil, err
 	}
+	session = session.Pinned(opened.Branch)
 	session.Life = opened.Base.Cluster
 	c := &Cache{Session: session, Branch: *opened, host: h, owner: owner, own: map[string]map[string]*filewire.File{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -125,8 +129,12 @@ func (c *Cache) Close() {
 // watch stops the caches from answering for a branch that has been discarded, or restored.
 func (c *Cache) watch() {
 	for c.ctx.Err() == nil {
-		_, err := filewire.Call(c.ctx, c.Session, filewire.WatchCall, filewire.None{})
+		in, moved := branch.ID(c.Session.Pin.Load()), false
+		_, err := filewire.Call(c.ctx, c.Session.Pinned(in), filewire.WatchCall, filewire.None{})
+		c.locked(func() { moved = c.overtaken(c.ctx, in, &err) })
 		switch {
+		case moved:
+			continue
 		case errors.Is(err, branch.ErrDiscarded) || errors.Is(err, filewire.ErrDisowned):
 			c.locked(c.End)
 			return
@@ -167,10 +175,15 @@ func (c *Cache) BeginCommit() {
 	}
 }
 
-// Ask makes a call without the owner's lock.
+// Ask makes a call without the owner's lock, and again if the handle has moved meanwhile.
 func Ask[Body, Reply any](ctx context.Context, c *Cache, method rpc.Method[filewire.Request[Body], Reply], body Body) (reply *Reply, err error) {
-	c.owner.Unlocked(func() { reply, err = filewire.Call(ctx, c.Session, method, body) })
-	return reply, err
+	for {
+		in := c.Branch.Branch
+		c.owner.Unlocked(func() { reply, err = filewire.Call(ctx, c.Session, method, body) })
+		if !c.overtaken(ctx, in, &err) {
+			return reply, err
+		}
+	}
 }
 
 // Look passes use what is at a path, or nil. The path may change until then.
@@ -206,14 +219,18 @@ func (c *Cache) Look(ctx context.Context, where func() (string, error), use func
 }
 
 // Apply commits a request, and brings the listings up to date. The caller has begun a commit.
+// After ErrMoved nothing has been committed, and the cache may have passed to the new branch.
 func (c *Cache) Apply(ctx context.Context, request filewire.ApplyRequest) (reply *filewire.ApplyReply, err error) {
 	request.Holder, request.Announces = c.tenancy.holder, c.Edited != nil
 	if c.lease.ended {
 		request.Holder = filewire.NewSecret() // the tenancy may have another cache of the branch by now
 	}
-	c.owner.Unlocked(func() { reply, err = c.Session.Apply(ctx, request) })
+	in := c.Branch.Branch
+	c.owner.Unlocked(func() { reply, err = c.Session.Pinned(in).Apply(ctx, request) })
 	c.NoteCommit(reply)
 	switch {
+	case c.overtaken(ctx, in, &err):
+		c.DropLease() // if it was committed, that was in the old branch
 	case errors.Is(err, branch.ErrUnavailable):
 		c.Disown()
 	case err != nil:

@@ -53,7 +53,12 @@ func (c *Cache) askToFollow() (granted bool) {
 // catchUp answers a recall, which is repeated until then. It takes the owner's lock itself.
 func (c *Cache) catchUp(holder, id uint64) {
 	f, begun := &c.follower, false
-	c.locked(func() { begun, f.held[id], f.recalled = f.held[id], true, max(f.recalled, id) })
+	c.locked(func() {
+		begun, f.held[id] = f.held[id], true
+		if holder == c.tenancy.holder { // or the number may be another shard's
+			f.recalled = max(f.recalled, id)
+		}
+	})
 	if begun {
 		return
 	}

@@ -87,7 +87,7 @@ func (c *Cache) CheckTerm() {
 // acquire tries once for a lease.
 func (c *Cache) acquire(ctx context.Context) {
 	c.owner.Lock()
-	tenancy := c.tenancy
+	tenancy, in := c.tenancy, c.Branch.Branch
 	c.owner.Unlock()
 	select {
 	case <-tenancy.begun:
@@ -97,7 +97,7 @@ func (c *Cache) acquire(ctx context.Context) {
 	term := tenancy.term.Load()
 	if term != nil && term.left() > 0 {
 		// A failure only means going without.
-		reply, _ = filewire.Call(context.WithoutCancel(ctx), c.Session, filewire.AcquireCall, filewire.LeaseRequest{Holder: tenancy.holder})
+		reply, _ = filewire.Call(context.WithoutCancel(ctx), c.Session.Pinned(in), filewire.AcquireCall, filewire.LeaseRequest{Holder: tenancy.holder})
 	}
 
 	c.owner.Lock()
@@ -105,6 +105,8 @@ func (c *Cache) acquire(ctx context.Context) {
 	l := &c.lease
 	l.acquiring = false
 	switch {
+	case in != c.Branch.Branch:
+		c.Insist()
 	case reply == nil || reply.Lease <= l.recalled:
 		l.restUntil = time.Now().Add(max(l.rest, shortestRest))
 	case l.ended || tenancy != c.tenancy:
@@ -133,6 +135,9 @@ func (c *Cache) dropLease(grace time.Duration) {
 func (c *Cache) recall(holder, id uint64) {
 	c.owner.Lock()
 	defer c.owner.Unlock()
+	if holder != c.tenancy.holder { // which it has left
+		return
+	}
 	l := &c.lease
 	l.recalled = max(l.recalled, id)
 	if l.id != 0 && l.id <= id {
@@ -165,7 +170,11 @@ func (c *Cache) lose(_, id uint64) {
 func (c *Cache) vacate(holder, id uint64) {
 	c.guarded(func() {
 		c.owner.Vacate()
-		c.locked(func() { c.lease.vacated = max(c.lease.vacated, id) })
+		c.locked(func() {
+			if holder == c.tenancy.holder {
+				c.lease.vacated = max(c.lease.vacated, id)
+			}
+		})
 		c.release(holder, id)
 	})
 }

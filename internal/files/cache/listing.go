@@ -159,9 +159,15 @@ func (c *Cache) List(ctx context.Context, dir string, whole bool) (*Listing, err
 			}
 		}
 	}
-	asked := c.Tick()
+	return c.listAfresh(ctx, dir, whole)
+}
+
+func (c *Cache) listAfresh(ctx context.Context, dir string, whole bool) (*Listing, error) {
+	asked, in := c.Tick(), c.Branch.Branch
 	l, err := c.fetchListing(ctx, filewire.ListRequest{Dir: dir}, whole, c.owner.Unlocked)
 	switch {
+	case c.overtaken(ctx, in, &err):
+		return c.listAfresh(ctx, dir, whole)
 	case err != nil:
 	case l == nil:
 		c.large[dir] = true
@@ -173,6 +179,7 @@ func (c *Cache) List(ctx context.Context, dir string, whole bool) (*Listing, err
 
 // fetchListing asks a door, inside slowly, and shares the answer if that is inherited. Whole is as in List.
 func (c *Cache) fetchListing(ctx context.Context, request filewire.ListRequest, whole bool, slowly func(func())) (*Listing, error) {
+	in := c.Branch.Branch
 	all, err := filewire.ListAll(request, whole, func(request filewire.ListRequest) (page *filewire.ListReply, err error) {
 		slowly(func() { page, err = filewire.Call(ctx, c.Session, filewire.ListCall, request) })
 		return page, err
@@ -180,7 +187,7 @@ func (c *Cache) fetchListing(ctx context.Context, request filewire.ListRequest, 
 	if all == nil {
 		return nil, err
 	}
-	l := &Listing{Entries: make([]Entry, len(all.Files)), shared: c.Branch.Base.Parent != 0 && all.Inherited}
+	l := &Listing{Entries: make([]Entry, len(all.Files)), shared: c.Branch.Branch == in && c.Branch.Base.Parent != 0 && all.Inherited}
 	for i, file := range all.Files {
 		l.Entries[i] = Entry{cookieOf(file.Name), file}
 		l.Subdirs += subdirs(file)

@@ -116,10 +116,11 @@ func (h *Host) watchForWaking(ctx context.Context, t *tenancy) {
 // renewOnce returns the reply's number, or zero after a failure.
 func (h *Host) renewOnce(ctx context.Context, t *tenancy, after uint64) uint64 {
 	var session filewire.Session
+	var in branch.ID
 	request := filewire.RenewRequest{Holder: t.holder, After: after}
 	h.mu.Lock()
 	for id, c := range t.caches {
-		session = c.Session // any branch's credentials will do, and the next try may have others
+		session, in = c.Session, id // any branch's credentials will do, and the next try may have others
 		if lease := c.lease.latest.Load(); c.term.Load() != nil && t.checked[id] != lease && len(request.Check) < filewire.MaxCheck {
 			request.Check = append(request.Check, filewire.Recall{Branch: id, Lease: lease})
 		}
@@ -130,7 +131,7 @@ func (h *Host) renewOnce(ctx context.Context, t *tenancy, after uint64) uint64 {
 		return 0
 	}
 	sent := time.Now()
-	reply, err := filewire.Call(ctx, session, filewire.RenewCall, request)
+	reply, err := filewire.Call(ctx, session.Pinned(in), filewire.RenewCall, request)
 	if err != nil {
 		return 0
 	}

@@ -1,10 +1,12 @@
 package local
 
 import (
+	"errors"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/branch"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -18,6 +20,9 @@ type hold struct {
 	stands bool
 	timer  *time.Timer
 }
+
+// held reports whether every change must wait.
+func (t *Tree) held() bool { return t.hold.stands || t.still || t.passing }
 
 func (t *Tree) beginHold(number int64) {
 	t.endHold()
@@ -57,6 +62,12 @@ func (t *Tree) attend() {
 			request.Seen = desk.Version
 			continue
 		}
+		if errors.Is(err, branch.ErrMoved) {
+			request.Seen, err = 0, t.pass()
+			if err == nil {
+				continue
+			}
+		}
 		t.Lock()
 		ended := t.refused(err)
 		t.Unlock()
@@ -69,7 +80,7 @@ func (t *Tree) attend() {
 // answer does what the desk asks. It may be shown the same desk again.
 func (t *Tree) answer(desk *filewire.Desk) error {
 	answer, err := t.prepare(desk)
-	if err != nil || answer.Answered == 0 && answer.Stage == 0 {
+	if err != nil || answer.Answered == 0 && answer.Stage == 0 && !desk.Hailed {
 		return err
 	}
 	fault.Point("local.answer")
@@ -98,7 +109,7 @@ func (t *Tree) prepare(desk *filewire.Desk) (filewire.Answer, error) {
 	if answer.Stage != 0 && desk.Asked > desk.Answered { // the cut need not wait for this
 		return answer, nil
 	}
-	if !t.hold.stands {
+	if !t.held() {
 		t.unlocked(t.kernel.WriteBack)
 		t.awaitPaging()
 		t.settle()

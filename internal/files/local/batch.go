@@ -47,12 +47,14 @@ type edit struct {
 
 // outbox is the changes that the branch does not have yet.
 type outbox struct {
-	open   batch
-	timer  *time.Timer // set while open has a change
-	queue  []*batch    // sealed, oldest first
-	sealed int64       // the number of the latest batch to be so
-	landed int64
-	unsent int // bytes
+	open    batch
+	timer   *time.Timer // set while open has a change
+	queue   []*batch    // sealed, oldest first
+	sealed  int64       // the number of the latest batch to be so
+	landed  int64
+	earlier int64 // how many were for branches that had the handle before this one
+	sending bool
+	unsent  int // bytes
 
 	stalled  error // why the first in the queue has not been sent, after a minute of trying
 	attempts int   // that have failed
@@ -110,7 +112,7 @@ func (t *Tree) seal() {
 		return
 	}
 	t.sealed++
-	b.dirty, b.number = nil, t.sealed
+	b.number = t.sealed
 	t.queue = append(t.queue, &b)
 	t.changed.Broadcast()
 }

@@ -81,6 +81,7 @@ func (n *Node) openDraft() *draft {
 type Write struct {
 	Offset      int64
 	Data        []byte
+	Appends     bool
 	Paged       bool // it comes from a mapping
 	Unprivilege bool // as in Attributes
 }
@@ -102,6 +103,14 @@ func (t *Tree) Write(n *Node, w Write) error {
 			t.dropped = err
 		}
 		return err
+	}
+	switch {
+	case n.lost:
+		return filewire.ErrStale
+	case w.Paged && n.Unsettled > 0: // the page is of contents that a move has replaced
+		return nil
+	case w.Appends && n.Resized:
+		w.Offset = n.File.Size
 	}
 	t.edit(n, now, func(d *draft) { d.write(w.Offset, w.Data) })
 	if w.Unprivilege {

@@ -85,7 +85,14 @@ func (t *Tree) list(n *Node) error {
 			d.listing = false
 			t.changed.Broadcast()
 		}()
-		t.unlocked(func() { l, err = t.cache.ListUntouched(t.ctx, d.path, t.owner, t.pristine) })
+		for again := true; again && d.entries == nil; {
+			in, path, pristine := t.cache, d.path, t.pristine
+			t.unlocked(func() { l, err = in.ListUntouched(t.ctx, path, t.owner, pristine) })
+			again = t.awaitPassage(in, err)
+		}
+		if d.entries != nil { // a move has removed it
+			return nil
+		}
 	}
 	if err == nil {
 		t.fill(n, l)
@@ -96,17 +103,21 @@ func (t *Tree) list(n *Node) error {
 func (t *Tree) fill(n *Node, l *filecache.Listing) {
 	n.dir.entries, n.dir.order = make(map[string]*entry, len(l.Entries)), make([]*entry, 0, len(l.Entries))
 	for _, listed := range slices.Backward(l.Entries) {
-		file := listed.File
-		child := t.linked[file.Inode] // which is newer than any listing
-		if child == nil {
-			child = t.newNode(file)
-			child.inherited = t.pristine
-		}
-		if file.Links != nil {
-			t.linked[file.Inode] = child
-		}
-		enter(n, file.Name, child)
+		t.adopt(n, listed.File)
 	}
+}
+
+// adopt gives a directory an entry of the branch's.
+func (t *Tree) adopt(dir *Node, file *filewire.File) {
+	child := t.linked[file.Inode] // which is newer than any listing
+	if child == nil {
+		child = t.newNode(file)
+		child.inherited = t.pristine
+	}
+	if file.Links != nil {
+		t.linked[file.Inode] = child
+	}
+	enter(dir, file.Name, child)
 }
 
 // listBelow lists a directory and all those below it, unless they have more than limit entries.
@@ -182,6 +193,9 @@ func (t *Tree) Lookup(dir *Node, name string) (*Node, error) {
 
 // existing returns an entry of a directory that has been listed.
 func existing(dir *Node, name string) (*entry, error) {
+	if dir.Unsettled > 0 {
+		return nil, filewire.ErrStale
+	}
 	if e := dir.dir.entries[name]; e != nil {
 		return e, nil
 	}

@@ -96,6 +96,6 @@ func (t *Tree) drain(ctx context.Context) (lost bool, err error) {
 }
 
 func (t *Tree) disown() error {
-	_, err := filewire.Call(context.Background(), t.cache.Session, filewire.DisownCall, t.owner)
+	_, err := filewire.Call(context.Background(), t.session, filewire.DisownCall, t.owner)
 	return err
 }

@@ -18,6 +18,8 @@ const maxMoveBytes = 24 << 20
 func free(dir *Node, name string) (string, error) {
 	path := filewire.Join(dir.dir.path, name)
 	switch {
+	case dir.Unsettled > 0:
+		return "", filewire.ErrStale
 	case dir.Links == 0:
 		return "", branch.ErrNotFound
 	case len(name) > filewire.MaxName || len(path) > filewire.MaxPath:
@@ -159,6 +161,7 @@ func (t *Tree) Remove(dir *Node, name string) error {
 
 // Rename moves a name, in place of whatever has the new one. With exchange that moves the other way.
 func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string, exchange bool) error {
+	in := t.cache
 	err := t.readyToMove(oldDir, oldName)
 	if err == nil && exchange {
 		err = t.readyToMove(newDir, newName)
@@ -171,6 +174,9 @@ func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string
 	now, err := t.admit(ordinary)
 	if err != nil {
 		return err
+	}
+	if t.cache != in || newDir.Unsettled > 0 { // a move has undone what was listed, or what the kernel has checked
+		return filewire.ErrStale
 	}
 	from, err := existing(oldDir, oldName)
 	if err != nil {

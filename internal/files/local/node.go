@@ -17,10 +17,15 @@ type Node struct {
 
 	// These are the mount's own notes: the kernel may have its pages; a scout has been sent for it; and for a directory's files.
 	Paged, Marked, Swept bool
+	// Unsettled is above zero while the kernel may have names or pages of it from before a move. The kernel's checks
+	// of a call may then rest on false names, so a change of one is refused as stale, after which the kernel makes the call again.
+	Unsettled int
+	Resized   bool // by a move, since the kernel was last known to have its size
 
 	shared    bool // File is a listing's, and must be copied before a change
 	inherited bool // base is an ancestor's, which is kept for as long as the branch
 	dirty     bool // the open batch will send its attributes
+	lost      bool // a rebase has removed it, and so it takes no writes, which would not have been lost without that
 	lookups   uint64
 	names     []*entry // those in listed directories
 	dir       *directory

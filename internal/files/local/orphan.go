@@ -54,7 +54,7 @@ func (t *Tree) preserve(n *Node) (err error) {
 // preserveAll runs before a batch is sent. If it fails, a read may still succeed, or fails as stale.
 func (t *Tree) preserveAll(orphans []*Node) {
 	for _, n := range orphans {
-		if n.inherited || len(n.base.Extents) == 0 {
+		if n.inherited && t.pristine || len(n.base.Extents) == 0 {
 			continue
 		}
 		if err := t.preserve(n); err != nil {

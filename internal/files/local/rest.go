@@ -1,6 +1,11 @@
 package local
 
-import filewire "github.com/tinedb/tine/internal/files/wire"
+import (
+	"errors"
+
+	"github.com/tinedb/tine/internal/branch"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
 
 // rest spares readers from asking a mount that has nothing for them. It begins here before the branch
 // hears of it, and ends here only after, so the branch never takes the mount for resting while it changes.
@@ -23,10 +28,14 @@ func (t *Tree) offerRest() filewire.Rest {
 func (t *Tree) endRest() (err error) {
 	answer := filewire.Answer{Owner: t.owner, Rest: t.rest.count + 1}
 	t.rest.ending = true
-	t.unlocked(func() { _, err = filewire.Call(t.ctx, t.cache.Session, filewire.AnswerCall, answer) })
+	in := t.cache
+	t.unlocked(func() { _, err = filewire.Call(t.ctx, in.Session, filewire.AnswerCall, answer) })
+	if t.cache != in { // which has ended the rest
+		return nil
+	}
 	t.rest.ending = false
 	t.changed.Broadcast()
-	if err != nil {
+	if err != nil && !errors.Is(err, branch.ErrMoved) { // after which nobody reads the branch
 		t.refused(err)
 		return err
 	}

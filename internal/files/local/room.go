@@ -48,13 +48,16 @@ func (r *room) need(k kind) int64 {
 
 // findRoom sends all changes, and fails unless the branch then has so many bytes left.
 func (t *Tree) findRoom(need int64) error {
-	spent := t.room.spent
+	spent, in := t.room.spent, t.cache
 	err := t.flush()
 	if err != nil {
 		return err
 	}
 	var told *filewire.Room
-	t.unlocked(func() { told, err = filewire.Call(t.ctx, t.cache.Session, filewire.RoomCall, filewire.None{}) })
+	t.unlocked(func() { told, err = filewire.Call(t.ctx, in.Session, filewire.RoomCall, filewire.None{}) })
+	if t.awaitPassage(in, err) {
+		return nil
+	}
 	if err != nil {
 		return err
 	}

@@ -21,16 +21,20 @@ func (t *Tree) ship() {
 	t.Lock()
 	defer t.Unlock()
 	for t.failure == nil {
-		if len(t.queue) == 0 {
+		if len(t.queue) == 0 || t.passing {
 			t.changed.Wait()
 			continue
 		}
 		b := t.queue[0]
+		t.sending = true // so the tree stays this branch's
 		t.preserveAll(b.orphans)
 		files, err := t.send(b)
+		t.sending = false
+		t.changed.Broadcast()
 		switch {
 		case err == nil:
 			t.land(b, files)
+		case t.awaitPassage(t.cache, err):
 		case t.refused(err):
 			return
 		default:
@@ -49,7 +53,7 @@ func (t *Tree) send(b *batch) ([]*filewire.File, error) {
 	defer t.Lock()
 	session := t.cache.Session
 	fault.Point("local.send")
-	reply, err := session.Apply(t.ctx, filewire.ApplyRequest{Holder: uint64(t.owner), Owner: t.owner, Number: b.number, Ops: b.ops, Announces: true})
+	reply, err := session.Apply(t.ctx, filewire.ApplyRequest{Holder: uint64(t.owner), Owner: t.owner, Number: b.number - t.earlier, Ops: b.ops, Announces: true})
 	t.cache.NoteCommit(reply)
 	if err != nil {
 		return nil, err

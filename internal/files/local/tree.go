@@ -20,7 +20,7 @@ import (
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// Kernel is what shows a Tree to programs. Its methods are called without the lock, but for Lost, which must not take it.
+// Kernel is what shows a Tree to programs. Its methods are called without the lock, but for Lost, which must not take it, and Forsake.
 type Kernel interface {
 	// Away runs something slow, while other requests are served.
 	Away(slow func())
@@ -28,6 +28,8 @@ type Kernel interface {
 	WriteBack()
 	// Lost says that the branch is no longer this mount's.
 	Lost()
+	// Forsake is called with the lock at the instant of a move, and returns once the kernel has dropped what is outdated.
+	Forsake(map[*Node]*Outdated)
 }
 
 // Tree is an owned branch. Its lock must be held for every method that does not say otherwise.
@@ -35,7 +37,8 @@ type Kernel interface {
 type Tree struct {
 	sync.Mutex
 	kernel   Kernel
-	cache    *filecache.Cache
+	cache    *filecache.Cache // of the branch that has the handle; see move.go
+	session  filewire.Session // of the handle
 	owner    filewire.Owner
 	pristine bool
 	ctx      context.Context // ends at Close
@@ -52,6 +55,8 @@ type Tree struct {
 	rewrites rewrites
 	rest     rest
 	room     room
+	passing  bool // to another branch
+	still    bool // as the desk says
 
 	leaving int  // reasons to take no more changes, since the branch is about to be given up
 	yielded bool // one of them is for good
@@ -76,10 +81,14 @@ func Own(ctx context.Context, caches *filecache.Host, session filewire.Session, 
 		return nil, ErrSnapshot
 	}
 	cache.Scratch = scratch
-	t := &Tree{cache: cache, owner: filewire.Owner(filewire.NewSecret()), linked: map[uint64]*Node{}}
+	t := &Tree{cache: cache, session: cache.Session.Pinned(0), owner: filewire.Owner(filewire.NewSecret()), linked: map[uint64]*Node{}}
 	life, cancel := context.WithCancel(context.Background())
 	t.ctx, t.cancel, t.changed = life, func() { cancel(); stop() }, sync.NewCond(t)
-	taken, err := session.Take(ctx, filewire.TakeRequest{Owner: t.owner, Where: where})
+	taken, err := cache.Session.Take(ctx, filewire.TakeRequest{Owner: t.owner, Where: where})
+	if errors.Is(err, branch.ErrMoved) && t.disown() == nil { // it may have been taken, and handed on
+		t.cancel()
+		return Own(ctx, caches, session, scratch, where)
+	}
 	if err != nil {
 		t.cancel()
 		return nil, err
@@ -177,12 +186,12 @@ func (t *Tree) admit(k kind) (now int64, err error) {
 				return 0, err
 			}
 			continue
-		case t.rest.count.Stands() && !t.rest.ending && !t.hold.stands:
+		case t.rest.count.Stands() && !t.rest.ending && !t.held():
 			if err := t.endRest(); err != nil {
 				return 0, err
 			}
 			continue
-		case !congested && !t.rest.count.Stands() && !t.hold.stands && (k != rewriting || !t.rewrites.settling):
+		case !congested && !t.rest.count.Stands() && !t.held() && (k != rewriting || !t.rewrites.settling):
 			return time.Now().UnixNano(), nil
 		}
 		t.wait()

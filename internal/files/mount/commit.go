@@ -83,7 +83,7 @@ func (m *fileSystem) commitBatch() {
 	batch, ops := m.nextBatch()
 	fault.Point("mount.commit")
 	request := filewire.ApplyRequest{Ops: ops, Claims: slices.Collect(maps.Values(m.claims)), Absent: m.reservedPaths()}
-	reply, asked := &filewire.ApplyReply{}, m.cache.Tick()
+	reply, asked, in := &filewire.ApplyReply{}, m.cache.Tick(), m.cache.Branch.Branch
 	var err error
 	if len(ops) > 0 && m.beaten {
 		err = errBeaten
@@ -91,7 +91,7 @@ func (m *fileSystem) commitBatch() {
 		reply, err = m.cache.Apply(m.ctx, request)
 	}
 	unknown := errors.Is(err, branch.ErrUnavailable)
-	if err != nil && !unknown && len(batch) > 1 {
+	if err != nil && !unknown && (len(batch) > 1 || in != m.cache.Branch.Branch) {
 		for _, c := range batch {
 			c.alone = always
 		}

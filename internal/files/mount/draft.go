@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	filecache "github.com/tinedb/tine/internal/files/cache"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -21,6 +22,7 @@ type draft struct {
 	changed int64
 	author  uint32 // the thread that last wrote
 	timer   *time.Timer
+	begun   filecache.Ticket
 	owner   *change // that is committing it
 
 	accepted bool  // some call has returned whose edit is in it

@@ -176,6 +176,9 @@ func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) 
 		n.version++ // the kernel has put the bytes in the wrong place
 	}
 	d.author = in.Pid
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 { // the store may be of any age
+		d.begun = min(d.begun, m.resetAt)
+	}
 	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		d.unprivilege(n.file)
 	}
@@ -205,7 +208,7 @@ func (m *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		if n.draft != nil && n.draft.filledBy == in.LockOwner {
 			n.draft.filledBy = 0
 		}
-		err = m.flushWhole(n)
+		err = n.report(m.flushWhole(n))
 		m.noteClose(in.Pid, n)
 		m.afterAppends(n)
 	}
@@ -217,7 +220,7 @@ func (m *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	n := m.nodes[in.NodeId]
 	n.noteIdle(in.Pid)
 	defer m.afterAppends(n)
-	return m.status(m.flush(n))
+	return m.status(n.report(m.flush(n)))
 }
 
 // FsyncDir commits the directory's new files, whose names would otherwise wait for their close.

@@ -27,7 +27,7 @@ func (m *fileSystem) edit(n *node, suits func(*draft) bool) (*draft, error) {
 			return nil, n.failed
 		case n.draft == nil:
 			flush := func() { _ = m.flushWhole(n) } // its writer hears of a failure
-			n.draft = &draft{timer: time.AfterFunc(draftLife, func() { m.inBackground(flush) })}
+			n.draft = &draft{begun: m.cache.Tick(), timer: time.AfterFunc(draftLife, func() { m.inBackground(flush) })}
 			m.edited[n] = true
 		case !suits(n.draft):
 			_ = m.flush(n) // n.failed tells
@@ -106,6 +106,8 @@ func (m *fileSystem) commitDraft(n *node, chase bool) (moved bool) {
 		switch {
 		case n.removed:
 			return nil, nil
+		case m.steppedOver(n):
+			return nil, errSteppedOver
 		case n.nameless:
 			return nil, filewire.ErrStale
 		case m.unborn[n]:
@@ -163,6 +165,11 @@ func (m *fileSystem) flushed(n *node, reply *filewire.ApplyReply, err error) {
 	m.charge(d, -d.charged)
 	delete(m.edited, n)
 	delete(m.unborn, n)
+	if errors.Is(err, errSteppedOver) {
+		n.noteSteppedOver(d)
+		n.version++
+		return
+	}
 	if err != nil {
 		if d.accepted && !n.removed {
 			m.losses.note(n.path, err)

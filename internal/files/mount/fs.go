@@ -49,7 +49,8 @@ type fileSystem struct {
 
 	unsent    int64 // bytes in drafts
 	losses    losses
-	temporary bool // as in Request
+	resetAt   filecache.Ticket // drafts that were begun earlier are void
+	temporary bool             // as in Request
 
 	trackDue   time.Time            // zero if no round is due
 	seen       branch.Version       // the latest that tracking has shown
@@ -103,6 +104,7 @@ func (h *Host) open(ctx context.Context, r *handed, fd int) (served, error) {
 		return nil, err
 	}
 	m.cache.Broken, m.cache.Edited, m.cache.Scratch = m.device.crash, m.catchUp, r.Scratch
+	m.cache.Moved = m.moved
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.cache.Start(ctx)
 	return m, nil

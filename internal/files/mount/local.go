@@ -120,7 +120,7 @@ func (m *localFS) introduce(n *local.Node, out *fuse.EntryOut) {
 	out.NodeId = n.ID
 	m.describe(n, &out.Attr)
 	out.SetEntryTimeout(forever)
-	out.SetAttrTimeout(forever)
+	out.SetAttrTimeout(attrLife(n))
 }
 
 func (m *localFS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -143,8 +143,8 @@ func (m *localFS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out 
 func (m *localFS) Forget(id, count uint64) { m.tree.Forget(id, count) }
 
 func (m *localFS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	out.SetTimeout(m.passGuard(m.tree.Node(in.NodeId)))
 	m.describe(m.tree.Node(in.NodeId), &out.Attr)
-	out.SetTimeout(forever)
 	return m.status(m.tree.Gone())
 }
 
@@ -169,7 +169,7 @@ func (m *localFS) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrO
 	n := m.tree.Node(in.NodeId)
 	err := m.tree.Set(n, change, in.Pid)
 	m.describe(n, &out.Attr)
-	out.SetTimeout(forever)
+	out.SetTimeout(attrLife(n))
 	return m.status(err)
 }
 

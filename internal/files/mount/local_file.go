@@ -42,7 +42,11 @@ func (m *localFS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint3
 	if paged {
 		m.pagedWrites++
 	}
-	err := m.tree.Write(n, local.Write{Offset: int64(in.Offset), Data: data, Paged: paged, Unprivilege: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0})
+	appends := !paged && in.Flags&syscall.O_APPEND != 0
+	err := m.tree.Write(n, local.Write{Offset: int64(in.Offset), Appends: appends, Data: data, Paged: paged, Unprivilege: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0})
+	if appends && err == nil {
+		m.checkAppend(n, int64(in.Offset)+int64(len(data)))
+	}
 	direct := !paged && in.Fh == directHandle
 	switch {
 	case !direct:

@@ -28,6 +28,7 @@ type node struct {
 	draft          *draft
 	busy           bool  // in a commit, so it may not be edited or opened
 	failed         error // why a draft was lost; stands until the last writer closes
+	voided         error // see noteSteppedOver
 	// A file that this mount removed lives on in scratch while it is open.
 	removed bool
 	scratch *os.File

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -32,10 +33,19 @@ type state struct {
 	filewire.Desk
 }
 
+// The desk's flags are in its entry's GID.
+const (
+	leaveFlag = 1 << iota
+	hailedFlag
+)
+
 func stateOf(r index.Reader) state {
 	s, record := state{owner: ownerOf(r)}, r.Get(index.Claims, deskKey)
 	if e := record.Entry; e != nil {
-		s.Desk = filewire.Desk{Asked: e.Size, Answered: e.Modified, Hold: e.Changed, Stage: filewire.Stage(e.UID), Rest: filewire.Rest(e.Inode), Leave: e.GID != 0}
+		s.Desk = filewire.Desk{
+			Asked: e.Size, Answered: e.Modified, Hold: e.Changed, Stage: filewire.Stage(e.UID), Rest: filewire.Rest(e.Inode),
+			Leave: e.GID&leaveFlag != 0, Hailed: e.GID&hailedFlag != 0,
+		}
 	}
 	s.Version = record.Stamp.From
 	return s
@@ -44,7 +54,10 @@ func stateOf(r index.Reader) state {
 func (s state) put(txn index.Txn) {
 	entry := &index.Entry{Size: s.Asked, Modified: s.Answered, Changed: s.Hold, UID: uint32(s.Stage), Inode: uint64(s.Rest)}
 	if s.Leave {
-		entry.GID = 1
+		entry.GID |= leaveFlag
+	}
+	if s.Hailed {
+		entry.GID |= hailedFlag
 	}
 	txn.Put(index.Claims, deskKey, entry)
 }
@@ -139,22 +152,30 @@ func (d desk) catchUp(ctx context.Context) error {
 	return err
 }
 
-// Current returns ErrOwned unless, at an instant during the call, the branch has all of its files and will recall leases before they change.
-func Current(ctx context.Context, ix *index.Index, view *branch.View) error {
+// current returns ErrOwned unless the branch has all of its files, and will recall leases before they change.
+func current(r index.Reader) error {
+	if err := Admit(r, 0); err != nil && !stateOf(r).Rest.Stands() {
+		return err
+	}
+	return nil
+}
+
+// check runs a test at an instant during the call. Main passes all, since it has no owner and never moves.
+func check(ctx context.Context, ix *index.Index, view *branch.View, test func(index.Reader) error) error {
 	if view.Branch == branch.Main {
 		return nil
 	}
-	return ix.Read(ctx, view, func(r index.Reader) error {
-		if err := Admit(r, 0); err != nil && !stateOf(r).Rest.Stands() {
-			return err
-		}
-		return nil
-	})
+	return ix.Read(ctx, view, test)
+}
+
+// MayCache refuses a lease that has just been granted, if the branch could change without recalling it.
+func MayCache(ctx context.Context, ix *index.Index, view *branch.View) error {
+	return check(ctx, ix, view, func(r index.Reader) error { return cmp.Or(current(r), staying(r)) })
 }
 
 // CatchUp returns once the branch has every change that its owner, if it has one, had made before the call.
 func CatchUp(ctx context.Context, ix *index.Index, view *branch.View) error {
-	if err := Current(ctx, ix, view); !errors.Is(err, branch.ErrOwned) {
+	if err := check(ctx, ix, view, current); !errors.Is(err, branch.ErrOwned) {
 		return err
 	}
 	if fault.Planted("skip-owner") {
@@ -234,6 +255,7 @@ func Answer(ctx context.Context, ix *index.Index, view *branch.View, answer *fil
 		if answer.Hold == now.Hold {
 			now.Stage = max(now.Stage, answer.Stage)
 		}
+		now.Hailed = false
 		now.Rest = max(now.Rest, answer.Rest)
 		if before.Rest.Stands() && now.Rest != before.Rest {
 			txn.Put(index.Files, recallKey, nil)

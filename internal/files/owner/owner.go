@@ -11,6 +11,7 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -82,7 +83,7 @@ func Take(ctx context.Context, ix *index.Index, view *branch.View, request *file
 	once.ID = request.ID()
 	err := WhenFree(ctx, ix, view, func() error {
 		return ix.Update(ctx, view, once, func(txn index.Txn) error {
-			if err := Admit(txn, 0); err != nil {
+			if err := cmp.Or(Admit(txn, 0), staying(txn)); err != nil {
 				return err
 			}
 			txn.Put(index.Claims, ownerKey, &index.Entry{Inode: uint64(request.Owner), Target: request.Where})
@@ -151,6 +152,8 @@ func (d desk) end(ctx context.Context, leaving filewire.Owner, force bool) (ende
 	err := d.update(ctx, func(txn index.Txn) error {
 		ended = Admit(txn, leaving) == nil
 		switch {
+		case staying(txn) != nil:
+			return staying(txn)
 		case ended && !force && !stateOf(txn).Rest.Stands():
 			return errUnsent
 		case ended:

@@ -29,6 +29,7 @@ var errnos = map[branch.Code]syscall.Errno{
 	branch.ErrNotFound.Code:    syscall.ENOENT,
 	branch.ErrExists.Code:      syscall.EEXIST,
 	branch.ErrDiscarded.Code:   syscall.ESTALE,
+	branch.ErrMoved.Code:       syscall.ESTALE,
 	branch.ErrReadOnly.Code:    syscall.EROFS,
 	branch.ErrLimit.Code:       syscall.EDQUOT,
 	branch.ErrUnsupported.Code: syscall.ENOTSUP,

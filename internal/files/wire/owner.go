@@ -74,6 +74,8 @@ type Desk struct {
 	Rest  Rest  `cbor:"6,keyasint,omitempty"`
 	// Leave says that a user is taking the branch. The owner takes no more changes, from before its next answer on.
 	Leave bool `cbor:"7,keyasint,omitempty"`
+	// Hailed asks only for a sign of life, which any answer is.
+	Hailed bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Rest counts the times that an owner has begun or ended a rest. While it rests it has

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/rpc"
@@ -30,7 +31,8 @@ type Session struct {
 	User, Secret string
 	// Life is Base.Cluster for a client that caches. Once the cluster has been restored, its calls fail with ErrDisowned.
 	Life  uint64
-	first int // the door to try first
+	Pin   *atomic.Uint64 // see Pinned; a session's copies share it
+	first int            // the door to try first
 }
 
 // Open returns a branch's session, which prefers the first of addrs.
@@ -52,7 +54,7 @@ func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 	if len(s.Cluster.doors) == 0 {
 		return nil, false, branch.ErrInvalid.Withf("no file door is known; get the branch's settings from `tine env`")
 	}
-	request := &Request[Body]{User: s.User, Secret: s.Secret, Life: s.Life, Body: body}
+	request := &Request[Body]{User: s.user(), Secret: s.Secret, Life: s.Life, Body: body}
 	var deadline time.Time
 	turn, untrusted, began := s.first, 0, time.Now()
 	for pause := time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {

@@ -25,6 +25,9 @@ const (
 
 var errInterrupted = branch.ErrBusy.Withf("the merge was interrupted; try again")
 
+// ErrPast answers a merge of a snapshot into a branch that has all of it, which is likely to be meant as a reset.
+var ErrPast = &branch.Error{Code: "past", Message: "the snapshot is in the target's past"}
+
 // work is what an attempt does once it has its plan.
 type work func(context.Context, *branch.Merge, *marker) (manifest.Report, error)
 
@@ -189,6 +192,9 @@ func (m *Merger) sides(ctx context.Context, r Request, record *manifest.Merge) (
 			record.Since, err = findSince(s, source, r)
 		}
 		target = s.View(id)
+		if err == nil && source.ReadOnly && !r.readOnly && s.Precedes(source.Branch, target) != nil && s.MayReach(manifest.BearerOf(ctx), source.Branch, id) == nil {
+			err = ErrPast.Withf("nothing landed, since %[1]q is already in the past of %[2]q; to go back to it, run 'tine reset %[2]s --to %[1]s'", r.Source, s.Branch(id).Name)
+		}
 	})
 	return source, target, err
 }
@@ -223,13 +229,17 @@ func chooseTarget(s *manifest.State, source *branch.View, r Request) (branch.ID,
 		return 0, branch.ErrInvalid.Withf("main has no ancestor; name one of its forks, or the other branch")
 	}
 	if r.Target == "" {
-		for ancestor := range source.Ancestors() {
-			if s.Branch(ancestor.Branch).Phase == manifest.Live && (r.readOnly || !ancestor.ReadOnly) {
-				return ancestor.Branch, nil
+		for handle := range s.Above(s.Branch(source.Branch)) {
+			if above := s.Holder(handle); above.ID != 0 && (r.readOnly || !above.ReadOnly) {
+				r.Target = above.Name
+				break
 			}
 		}
 	}
 	target, err := s.Named(r.Target)
+	if left := s.AncestorUnder(source, target.Handle()); r.readOnly && left != 0 && target.ID != source.Branch {
+		return left, nil // a diff is from where the source left it, wherever it has moved since
+	}
 	if target.ReadOnly && !r.readOnly {
 		return 0, branch.ErrReadOnly.Withf("%q is a snapshot and cannot be merged into; choose another branch", r.Target)
 	}

@@ -31,10 +31,11 @@ type Lineage struct {
 	Snapshots string // the cut of each of those
 	Cut       string // of main
 	Markers   lineage.Markers
-	Database  string // its name, if a branch has created it
-	Login     string // and then that branch's user
-	Session   uint32 // the process id that the client has been told
-	Discards  int64  // a value of Store.Discards after which the branch was seen to be live
+	Database  string    // its name, if a branch has created it
+	Login     string    // and then that branch's user
+	Session   uint32    // the process id that the client has been told
+	Handle    branch.ID // by which its sessions' user, channels and advisory locks go
+	Discards  int64     // a value of Store.Discards after which the branch was seen to be live
 }
 
 // LineageOf flattens the view of a branch other than main.
@@ -45,7 +46,7 @@ func LineageOf(view *branch.View) Lineage {
 		root = root.Parent
 	}
 	l := Lineage{Branch: fmt.Sprint(view.Branch), Branches: layers.branches(), Snapshots: layers.snapshots(), Cut: root.Cut.Rows.Snapshot.String()}
-	l.Markers = lineage.MarkersOf(view)
+	l.Markers, l.Handle = lineage.MarkersOf(view), view.Handle()
 	if view.Database != nil {
 		l.Database, l.Login = view.Database.Name, view.Owner().User()
 	}
@@ -87,10 +88,10 @@ func (l layerList) array(element func(layer) string) string {
 
 // Token signs a branch's context. Its fields, as tine_run.field numbers them, are
 // the signature, the four of the lineage, the branch's own schema generation if
-// it has one, the bytes that it may write, which are zero for a snapshot, its Discards, the marker of its cut of main, all its Markers, and its Session.
+// it has one, the bytes that it may write, which are zero for a snapshot, its Discards, the marker of its cut of main, all its Markers, its Session and its Handle.
 func (r *Runtime) Token(l Lineage, generation string, maxBytes int64) string {
 	body := fmt.Sprintf("|%s|%s|%s|%s|%s|%d|%d", l.Branch, l.Branches, l.Snapshots, l.Cut, generation, maxBytes, l.Discards)
-	body += fmt.Sprintf("|%d|%s|%d", l.Markers.Main(), l.Markers, l.Session)
+	body += fmt.Sprintf("|%d|%s|%d|%d", l.Markers.Main(), l.Markers, l.Session, l.Handle)
 	if l.Login != "" {
 		body += "|" + l.Login
 	}

@@ -255,6 +255,10 @@ class Branch:
         )
         return MergeResult.from_reply(reply)
 
+    def reset(self, to: "Branch | str") -> None:
+        """Makes the branch show just what a snapshot does. Its connections and mounts go on working, and open transactions fail."""
+        self.info = BranchInfo.from_reply(self._client._change("reset", branch=self.name, to=to if isinstance(to, str) else to.name))
+
     def renew(self, ttl: Duration | None) -> None:
         """Gives the branch a new time to live, counted from now. None means for ever."""
         self._client.renew(self.name, ttl=ttl)

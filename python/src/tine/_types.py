@@ -199,6 +199,8 @@ class MergeResult:
     carries: Sequence[str] = ()
     """The source's ancestors whose changes it brings too."""
     reverts: int | None = None
+    note: str = ""
+    """Why nothing landed, if that was not for conflicts."""
 
     @staticmethod
     def from_reply(reply: Json) -> "MergeResult":
@@ -222,6 +224,8 @@ class LogEntry:
     reverts: int | None = None
     reverted_by: int | None = None
     revertible_until: datetime | None = None
+    move: Literal["reset", "rebase"] | None = None
+    """Set if this is no merge: `into` was reset to `branch`, or rebased onto it."""
 
     @staticmethod
     def from_reply(reply: Json) -> "LogEntry":

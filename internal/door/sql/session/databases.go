@@ -70,7 +70,7 @@ func (pl *planner) tellDatabases(c *call) {
 	}
 	ctx, cancel := context.WithTimeout(p.home.ctx, databaseTimeout)
 	defer cancel()
-	names, err := p.home.Databases.Names(ctx, pl.owner.Branch)
+	names, err := p.home.Databases.Names(ctx, pl.owner.Handle())
 	if err != nil {
 		p.fail(err)
 		return

@@ -159,7 +159,7 @@ func (s *Session) send(c *call) bool {
 	}
 	p := &s.pipe
 	s.transaction.announce(c)
-	sent := &parcel{branch: p.database, call: c, key: s.planner.keyOf(c), args: c.args, news: make(chan struct{}, 1)}
+	sent := &parcel{branch: s.Database(), call: c, key: s.planner.keyOf(c), args: c.args, news: make(chan struct{}, 1)}
 	if p.failed() || sent.size() > maxParcelBytes || !p.mayCommit() || !p.home.freight.take(sent, s.state.settings) {
 		return false
 	}

@@ -29,6 +29,7 @@ type HomeConfig struct {
 	KeptBytes   int64 // for branches' prepared statements and portals; zero for no limit
 	Room        *rewrite.Room
 	Census      Census
+	Follow      Follow
 	Databases   Databases // if nil, a branch has only its first
 }
 
@@ -101,7 +102,7 @@ func (h *Home) Close() {
 
 // Tenant is a branch with clients at this door.
 type Tenant struct {
-	Access branch.Access
+	Handle branch.ID
 	Home   *Home
 
 	share      pool.Share
@@ -112,8 +113,8 @@ type Tenant struct {
 }
 
 // NewTenant returns a branch's account with its home.
-func NewTenant(access branch.Access, home *Home) *Tenant {
-	t := &Tenant{Access: access, Home: home}
+func NewTenant(handle branch.ID, home *Home) *Tenant {
+	t := &Tenant{Handle: handle, Home: home}
 	t.share.MaxBusy = home.Limits.Running
 	if home.rewriter == nil {
 		t.share.MaxBusy = math.MaxInt

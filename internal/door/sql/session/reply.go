@@ -264,6 +264,8 @@ func (p *pipe) onError(r *reply, body []byte) {
 	_ = e.Decode(body)
 	reason := p.canceled.Swap(nil)
 	switch {
+	case e.Code == rewrite.CodeDiscarded && p.branch != nil && p.moved(), e.Code == sqlstate.Canceled && reason == errMoved:
+		e = response("ERROR", errMoved)
 	case e.SeverityUnlocalized != "ERROR", e.Code == rewrite.CodeDiscarded && p.branch != nil:
 		p.translate(r.call, e)
 		p.synced = false

@@ -27,8 +27,11 @@ func (s *Session) run(c *call) {
 	if c.statement.Kind == sqltext.Copy {
 		c.last = c.last && c.simple // the backend would ignore a Sync sent ahead of the data
 	}
+	s.refuseLeftBehind(c)
 	if !s.hasRoom(c) {
 		p.fail(errKeepsTooMuch)
+	}
+	if p.failed() {
 		if c.parse != nil {
 			c.parse()
 		}
@@ -64,6 +67,7 @@ func (s *Session) run(c *call) {
 			break
 		}
 		s.transaction.rewind(g, c)
+		s.follow()
 		if c.parse != nil {
 			s.planner.remember(c.statement) // the failure may have made the session forget it
 		}
@@ -197,7 +201,11 @@ func (s *Session) mayRepeat(c *call, tries *tries) bool {
 		return false
 	}
 	lost := p.failure.Code == rewrite.CodeRetry
-	if p.failedDirectly(c) {
+	if s.mayRepeatAfterMove(c) {
+		tries.stale = 0
+	} else if p.failure.Message == errMoved.Message {
+		return false
+	} else if p.failedDirectly(c) {
 		c.indirect = true
 	} else if c.wantsCensus(p.failure) {
 		tries.stale++

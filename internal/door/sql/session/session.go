@@ -33,13 +33,14 @@ type Session struct {
 }
 
 // New does no I/O. database is the tenant's own, or one that it has created, and id is the process id that the client is told.
-func New(conn *wire.Conn, tenant *Tenant, database branch.Access, id uint32) *Session {
+func New(conn *wire.Conn, tenant *Tenant, owner *branch.View, database branch.Access, id uint32) *Session {
 	s := &Session{tenant: tenant}
 	p := &s.pipe
 	p.client.Conn, p.home, p.id, p.furnish = conn, tenant.Home, id, s.transaction.furnish
 	p.status, p.synced = idle, true
 	p.lease.Holder, p.lease.Share = p, &tenant.share
-	p.database, p.owner = database.View.Branch, tenant.Access.View.Branch
+	p.database, p.owner, p.moved = database.View.Handle(), tenant.Handle, s.hasMoved
+	p.current.Store(database.View)
 	p.shown.started = clock.Now()
 	p.shown.ready(idle)
 	if cache := tenant.Home.answers; cache != nil {
@@ -49,7 +50,7 @@ func New(conn *wire.Conn, tenant *Tenant, database branch.Access, id uint32) *Se
 	s.transaction.pipe, s.transaction.state = p, &s.state
 	s.planner = planner{
 		pipe: p, state: &s.state, serial: &s.transaction.serial,
-		owner: tenant.Access.View, database: database,
+		owner: owner, database: database,
 	}
 	s.planner.statements.allowance, s.planner.sqlPrepared.allowance, s.transaction.portals.allowance = &tenant.allowance, &tenant.allowance, &tenant.allowance
 	return s
@@ -59,7 +60,7 @@ func New(conn *wire.Conn, tenant *Tenant, database branch.Access, id uint32) *Se
 func (s *Session) Tenant() *Tenant { return s.tenant }
 
 // Database returns the branch behind the database that the session is in.
-func (s *Session) Database() branch.ID { return s.pipe.database }
+func (s *Session) Database() branch.ID { return s.pipe.current.Load().Branch }
 
 // Interrupt ends the session from another goroutine, whatever it is waiting for.
 func (s *Session) Interrupt(reason error) { s.pipe.Interrupt(reason) }
@@ -147,11 +148,13 @@ func (s *Session) handle(kind byte, body []byte) {
 	if s.asked == 0 {
 		s.asked = clock.Now()
 	}
+	if kind != 'X' {
+		s.follow()
+	}
 	switch {
 	case kind == 'X', p.home.wasFrozen() && p.client.HungUp():
 		p.end(ErrClientGone)
-	case s.planner.database.IsGone():
-		p.end(ErrDiscarded)
+	case p.ended():
 	case kind == 'S':
 		s.onSync()
 	case kind == 'H':
@@ -225,6 +228,7 @@ func (s *Session) rest() {
 		defer p.parkableFrom.Clear()
 	}
 	for !p.ended() && p.client.Buffered() == 0 && p.client.doze() {
+		s.abortLeftBehind()
 		if p.askedToPark.Swap(false) && p.backend != nil {
 			s.transaction.park()
 		}

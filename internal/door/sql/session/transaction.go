@@ -152,7 +152,7 @@ func (t *transaction) beforeCommit() {
 		p.own(rewrite.CommitSQL, p.branch.Token)
 	}
 	if s.mayHaveTemp() {
-		p.own("SELECT tine_run.check_temporary($1, $2)", strconv.FormatInt(int64(p.database), 10), strconv.FormatInt(p.home.Limits.Bytes, 10))
+		p.own("SELECT tine_run.check_temporary($1, $2)", strconv.FormatInt(int64(p.current.Load().Branch), 10), strconv.FormatInt(p.home.Limits.Bytes, 10))
 	}
 	if s.touched || s.unsettled || s.pinned || s.settings.hidesWarnings {
 		p.own(forceDurabilitySQL)

@@ -137,7 +137,7 @@ func (h *Home) endOvergrown(pipes []*pipe) {
 	backends := make([]*pool.Backend, len(pipes))
 	slots, branches := make([]string, len(pipes)), make([]int64, len(pipes))
 	for i, p := range pipes {
-		backends[i], branches[i] = p.held(), int64(p.database)
+		backends[i], branches[i] = p.held(), int64(p.current.Load().Branch)
 		if backends[i] != nil {
 			slots[i] = backends[i].Slot
 		}

@@ -5,7 +5,7 @@ LANGUAGE sql STABLE RETURN coalesce(nullif(convert_from(decode(tine_run.field(-1
 
 -- The user that the client logged in as.
 CREATE OR REPLACE FUNCTION tine_run.login() RETURNS name
-LANGUAGE sql STABLE RETURN CASE tine_run.field(-1) WHEN '' THEN 'tine' || tine_run.field(2) ELSE tine_run.field(-2) END;
+LANGUAGE sql STABLE RETURN CASE tine_run.field(-1) WHEN '' THEN 'tine' || tine_run.field(12) ELSE tine_run.field(-2) END;
 
 CREATE OR REPLACE FUNCTION tine_run."current_catalog"() RETURNS name
 LANGUAGE sql STABLE RETURN tine_run.current_database();
@@ -27,7 +27,7 @@ LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp RETUR
 -- Agrees with rewrite.Channel.
 CREATE OR REPLACE FUNCTION tine_run.pg_notify(channel text, payload text) RETURNS void
 LANGUAGE sql RETURN pg_notify(CASE WHEN octet_length(channel) BETWEEN 1 AND 63
-    THEN tine_run.field(2) || '_' || left(encode(sha256(convert_to(channel, 'UTF8')), 'hex'), 32) ELSE channel END, payload);
+    THEN tine_run.field(12) || '_' || left(encode(sha256(convert_to(channel, 'UTF8')), 'hex'), 32) ELSE channel END, payload);
 
 -- The settings that a new column's default may depend on: those that shape values, and the session's custom ones.
 CREATE OR REPLACE FUNCTION tine_run.settings_now() RETURNS jsonb

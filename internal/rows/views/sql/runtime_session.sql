@@ -153,7 +153,7 @@ LANGUAGE sql STABLE RETURN ('x' || encode(sha256(tine_run.key() || int8send(bran
 CREATE OR REPLACE FUNCTION tine_run.scatter(key int8, space int8) RETURNS int8
 LANGUAGE plpgsql STABLE STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    seed CONSTANT bytea := tine_run.key() || int8send(tine_run.branch());
+    seed CONSTANT bytea := tine_run.key() || int8send(tine_run.field(12)::int8);
 BEGIN
     RETURN ('x' || encode(substr(sha256(seed), 1, 2) || sha256(seed || int8send(space) || int8send(key)), 'hex'))::bit(64)::int8;
 END $$;

@@ -1,0 +1,73 @@
+package sqldoor
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/sql/session"
+)
+
+// follow implements session.Follow. A session in one of a branch's other databases goes on only if the new branch has one of that name.
+func (d *Door) follow(ctx context.Context, owner, database *branch.View) (*branch.View, branch.Access, error) {
+	access, err := d.config.Directory.Follow(ctx, owner)
+	successor := access
+	if err == nil && database.Database != nil {
+		successor, err = d.config.Directory.Follow(ctx, database)
+	}
+	if err == nil {
+		_, err = d.homeOf(ctx, successor.View) // the same, but it may have yet to be given what the branch inherits
+	}
+	if access.IsGone() {
+		return d.follow(ctx, owner, database)
+	}
+	return access.View, successor, err
+}
+
+// enter finds the database and the home of a client that has proved its handle, which may be moving.
+func (d *Door) enter(ctx context.Context, access *branch.Access, name string) (database branch.Access, home *session.Home, err error) {
+	for {
+		if database, err = d.openDatabase(ctx, *access, name); err == nil {
+			home, err = d.homeOf(ctx, database.View)
+		}
+		if !access.IsGone() && !errors.Is(err, branch.ErrDiscarded) {
+			return database, home, err
+		}
+		if *access, err = d.config.Directory.Follow(ctx, access.View); err != nil {
+			return database, nil, err
+		}
+	}
+}
+
+// followTenants sees to the tenants whose branches have gone since it was last called.
+func (d *Door) followTenants() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, t := range d.tenants {
+		if gone := t.access; gone.IsGone() {
+			t.access = branch.Access{} // which is never gone
+			d.running.Go(func() { d.followTenant(t, gone) })
+		}
+	}
+}
+
+// followTenant ends the sessions of a branch that has been discarded, or the transactions of one whose handle has moved.
+func (d *Door) followTenant(t *tenant, gone branch.Access) {
+	access, err := d.config.Directory.Follow(d.ctx, gone.View)
+	if err != nil {
+		access = gone // so a session that is still logging in is met the next time
+	} else {
+		retry.Sleep(d.ctx, session.WatchEvery) // a statement that the move has held up goes on by itself
+	}
+	for _, g := range d.guestsOf(t.Handle) {
+		if err == nil {
+			g.Overtake()
+		} else if errors.Is(err, branch.ErrDiscarded) {
+			g.Interrupt(session.ErrDiscarded)
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	t.access = access
+}

@@ -1,0 +1,147 @@
+package session
+
+// A session belongs to a handle, and outlasts a reset or a rebase. Between transactions it passes to the new branch, with its settings,
+// prepared statements, temporary tables, channels and advisory locks. A transaction cannot, and fails as one does that has lost a race.
+// None of this keeps a write out of the old branch: its fence does.
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+// moveWait bounds the wait for a move to settle.
+const moveWait = time.Minute
+
+var errMoved = sqlstate.Hinted(sqlstate.Errorf(sqlstate.Serialization, "could not serialize access, since the branch has been reset or rebased"), "Repeat the transaction.")
+
+// Follow returns what has replaced a session's branch and database, or ErrDiscarded if nothing has.
+type Follow func(ctx context.Context, owner, database *branch.View) (newOwner *branch.View, newDatabase branch.Access, err error)
+
+// passage is a pipe's dealings with moves.
+type passage struct {
+	// moved reports whether the session's branch, which a store has just called discarded, has a successor.
+	moved func() bool
+	// metMove is the kind of move at whose fence the last attempt at a statement failed, if it did.
+	metMove branch.Move
+
+	passing   sync.Mutex  // held to change the session's branch, and by other goroutines to act on which it is
+	overtaken atomic.Bool // see Overtake
+	untold    bool        // its transaction has been aborted for a move, and the client has yet to hear
+}
+
+func (s *Session) successor() (*branch.View, branch.Access, error) {
+	home := s.pipe.home
+	ctx, cancel := context.WithTimeout(home.ctx, moveWait)
+	defer cancel()
+	return home.Follow(ctx, s.planner.owner, s.planner.database.View)
+}
+
+func (s *Session) hasMoved() bool {
+	owner, _, err := s.successor()
+	if err == nil {
+		s.pipe.metMove = owner.Move
+	}
+	return err == nil
+}
+
+// follow passes a session that is between transactions to its branch's successor, if the branch is gone. If there is none, it ends the session.
+func (s *Session) follow() {
+	p := &s.pipe
+	if !s.planner.database.IsGone() {
+		return
+	}
+	owner, database, err := s.successor()
+	if err == nil && (!p.betweenTransactions() || p.failed()) {
+		return
+	}
+	if err == nil {
+		err = p.branch.Move(p.home.ctx, database.View)
+		if errors.Is(err, branch.ErrDiscarded) && database.IsGone() {
+			s.follow()
+			return
+		}
+	}
+	if err != nil {
+		p.end(err)
+		return
+	}
+	if p.known != nil {
+		s.transaction.retire(true)
+		p.known.Close()
+		p.known = p.home.answers.Open(database)
+	}
+	clear(s.state.draws.uses) // which are the old branch's
+	p.passing.Lock()
+	defer p.passing.Unlock()
+	p.shown.Lock()
+	defer p.shown.Unlock()
+	s.planner.owner, s.planner.database = owner, database
+	p.current.Store(database.View)
+}
+
+// refuseLeftBehind fails a call whose transaction began in a branch that is gone, unless the call ends or could not continue it.
+func (s *Session) refuseLeftBehind(c *call) {
+	p, kind := &s.pipe, c.statement.Kind
+	s.follow()
+	if p.failed() || !s.planner.database.IsGone() || p.betweenTransactions() {
+		return
+	}
+	switch {
+	case kind == sqltext.Commit && !c.execute:
+		return
+	case kind == sqltext.Rollback, p.status == aborted && !p.untold:
+	case kind == sqltext.Commit && p.acquire():
+		p.closing = true
+		p.fail(errMoved)
+		p.closing = false
+	default:
+		p.fail(errMoved)
+	}
+	p.untold = false
+}
+
+// mayRepeatAfterMove reports whether a statement that was its own transaction, and has met a move's fence, is to run again in the new
+// branch. A write that a reset has caught is not, since its client may have meant it for what has been undone.
+func (s *Session) mayRepeatAfterMove(c *call) bool {
+	p := &s.pipe
+	met := p.metMove
+	p.metMove = ""
+	if met == "" || p.failure.Code != errMoved.Code || !c.opens || p.implicit || c.plan.Writes && met != branch.Rebase {
+		return false
+	}
+	c.hearing = nil // its answer was to be kept for the old branch
+	return true
+}
+
+// Overtake tells the session, from another goroutine, that a move has settled. A transaction that is left behind is then aborted, so that it holds no locks.
+func (s *Session) Overtake() {
+	p := &s.pipe
+	p.passing.Lock()
+	defer p.passing.Unlock()
+	if !s.planner.database.IsGone() || p.held() == nil {
+		return
+	}
+	p.overtaken.Store(true)
+	p.client.nudge()
+	if p.runningSince.Age() > WatchEvery {
+		p.cancel(errMoved)
+	}
+}
+
+// abortLeftBehind is a resting session's part in Overtake.
+func (s *Session) abortLeftBehind() {
+	p := &s.pipe
+	if p.overtaken.Swap(false) && p.backend != nil && p.status == open && s.planner.database.IsGone() {
+		p.provoke(errMoved)
+		p.finish()
+		p.recover()
+		p.untold = true
+	}
+}

@@ -1,0 +1,295 @@
+package local
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinedb/tine/internal/branch"
+	filecache "github.com/tinedb/tine/internal/files/cache"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// When its handle moves, the Tree becomes the new branch's, in place and at one instant. It drops what it has not sent, and compares with the new
+// branch only the directories that may differ: those that the door names, and those with unsent changes. So the kernel keeps all else that it knows.
+//
+// A file that has the same name and inode in both stays the same node, with the new contents. Any other is as if removed, or made.
+
+// orphanGrace gives the kernel time to forget the files that a move has removed. It keeps only those that are in use.
+const orphanGrace = 100 * time.Millisecond
+
+// Outdated is what the kernel may have kept of a node, which a move has made false. That is always its attributes.
+type Outdated struct {
+	Names []string // of a directory, whose listing has then changed too
+	Pages bool
+}
+
+// passage is one move, as the Tree carries it out.
+type passage struct {
+	*Tree
+	to       *filecache.Cache
+	reply    *filewire.PassReply
+	listings map[*Node]*filecache.Listing // in the new branch; nil if that has no directory there
+	outdated map[*Node]*Outdated
+	removed  []*Node
+}
+
+// pass follows the handle, and returns once the kernel shows only the new branch. It takes the lock itself.
+func (t *Tree) pass() (err error) {
+	t.Lock()
+	defer t.Unlock()
+	p, from := &passage{Tree: t, listings: map[*Node]*filecache.Listing{}, outdated: map[*Node]*Outdated{}}, t.cache
+	if !t.held() { // so that stores to mappings are dropped with the rest. Before a hold they were sent.
+		t.unlocked(t.kernel.WriteBack)
+	}
+	t.passing = true
+	defer func() {
+		t.passing = false
+		t.changed.Broadcast()
+	}()
+	t.unlocked(func() { p.to, p.reply, err = from.Successor(t.ctx, t.owner) })
+	for err == nil && t.failure == nil {
+		if unlisted := p.unlisted(); len(unlisted) > 0 {
+			err = p.list(unlisted)
+		} else if t.sending {
+			t.wait()
+		} else {
+			p.arrive()
+			t.passing = false
+			t.changed.Broadcast()
+			t.kernel.Forsake(p.outdated)
+			time.AfterFunc(orphanGrace, t.guard(p.preserveRemoved))
+			break
+		}
+	}
+	return cmp.Or(err, t.failure)
+}
+
+// awaitPassage is for a caller whose call to a door began with a cache, and reports whether it must be made again because the handle has moved.
+func (t *Tree) awaitPassage(from *filecache.Cache, err error) bool {
+	for errors.Is(err, branch.ErrMoved) && t.cache == from && t.failure == nil && t.ctx.Err() == nil {
+		t.wait()
+	}
+	return t.cache != from
+}
+
+// suspects returns the listed directories that may differ from the new branch's.
+func (p *passage) suspects() map[*Node]bool {
+	found := map[*Node]bool{}
+	add := func(n *Node) {
+		if n != nil && n.dir != nil && n.dir.entries != nil && n.Links > 0 {
+			found[n] = true
+		}
+	}
+	for pending := []*Node{p.root}; p.reply.All && len(pending) > 0; pending = append(pending[1:], pending[0].Subdirs()...) {
+		add(pending[0])
+	}
+	for _, path := range p.reply.Changed {
+		add(p.listedAt(path))
+	}
+	unsent := slices.Clone(p.open.dirty)
+	for _, b := range p.queue {
+		unsent = append(unsent, b.dirty...)
+	}
+	for _, n := range unsent {
+		add(n)
+		for _, e := range n.names {
+			add(e.parent)
+		}
+	}
+	return found
+}
+
+// listedAt returns what is at a path, if that is known.
+func (t *Tree) listedAt(path string) *Node {
+	if path == "" {
+		return t.root
+	}
+	dir, name := filewire.Split(path)
+	if parent := t.listedAt(dir); parent != nil && parent.dir != nil && parent.dir.entries[name] != nil {
+		return parent.dir.entries[name].node
+	}
+	return nil
+}
+
+// unlisted returns the suspects that have yet to be listed in the new branch. Programs may have come to more while it listed others.
+func (p *passage) unlisted() []*Node {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(p.suspects())), func(n *Node) bool {
+		_, listed := p.listings[n]
+		return listed
+	})
+}
+
+func (p *passage) list(dirs []*Node) (err error) {
+	paths, found := make([]string, len(dirs)), make([]*filecache.Listing, len(dirs))
+	for i, dir := range dirs {
+		paths[i] = dir.dir.path
+	}
+	p.unlocked(func() {
+		var calls errgroup.Group
+		calls.SetLimit(listsAtOnce)
+		for i, path := range paths {
+			calls.Go(func() (err error) {
+				found[i], err = p.to.ListUntouched(p.ctx, path, p.owner, p.reply.Taken.Pristine)
+				if errors.Is(err, branch.ErrNotFound) || errors.Is(err, filewire.ErrNotDir) {
+					return nil
+				}
+				return err
+			})
+		}
+		err = calls.Wait()
+	})
+	for i, dir := range dirs {
+		p.listings[dir] = found[i]
+	}
+	return err
+}
+
+// arrive is the instant of the move.
+func (p *passage) arrive() {
+	t := p.Tree
+	t.dropUnsent()
+	t.cache, t.pristine, t.rest, t.room, t.still = p.to, p.reply.Taken.Pristine, rest{}, room{}, false
+	t.room.learn(0, 0, p.reply.Taken.Room)
+	t.endHold()
+	t.hold.number = 0
+
+	// Parents come first, since they may remove their children. All removals come before any addition, so that no new name is linked to an old node.
+	dirs := slices.SortedFunc(maps.Keys(p.listings), func(a, b *Node) int { return cmp.Compare(a.dir.path, b.dir.path) })
+	p.renew(t.root, p.reply.Taken.Root)
+	for _, dir := range dirs {
+		for name, e := range dir.dir.entries {
+			if file := p.find(dir, name); file != nil && p.survives(e.node, file) {
+				p.renew(e.node, file)
+			} else {
+				p.remove(e.node)
+			}
+		}
+	}
+	for _, dir := range dirs {
+		if l := p.listings[dir]; l != nil && dir.Links > 0 {
+			for _, listed := range l.Entries {
+				if name := listed.File.Name; dir.dir.entries[name] == nil {
+					t.adopt(dir, listed.File)
+					p.noteName(dir, name)
+				}
+			}
+		}
+	}
+}
+
+func (p *passage) find(dir *Node, name string) *filewire.File {
+	if l := p.listings[dir]; l != nil {
+		return l.Get(name)
+	}
+	return nil
+}
+
+// dropUnsent empties the outbox. To whoever is waiting for its changes they have landed, before the move.
+func (t *Tree) dropUnsent() {
+	t.seal()
+	t.release(t.unsent)
+	t.queue, t.landed, t.earlier, t.stalled = nil, t.sealed, t.sealed, nil
+}
+
+// survives reports whether a node is to stand for what the new branch has under its name.
+func (p *passage) survives(n *Node, file *filewire.File) bool {
+	switch {
+	case n.File.Mode.Type() != file.Mode.Type() || n.File.Target != file.Target:
+		return false
+	case n.Links > 1 || file.Links != nil: // if any of its names differs, each is in a directory that is compared
+		differs := func(e *entry) bool { return !slices.Contains(file.Links, e.path()) }
+		return n.File.Inode == file.Inode && n.Links == len(file.Links) && !slices.ContainsFunc(n.names, differs)
+	case p.reply.Move == branch.Rebase: // a merge may number a file anew
+		return n.dir != nil || n.File.Inode == file.Inode || sameContents(n, file)
+	}
+	return n.File.Inode == file.Inode
+}
+
+func sameContents(n *Node, file *filewire.File) bool {
+	return len(n.drafts) == 0 && n.File.Size == file.Size && string(n.base.Seals) == string(file.Seals)
+}
+
+// renew gives a node the new branch's attributes and contents.
+func (p *passage) renew(n *Node, file *filewire.File) {
+	shown := func(f filewire.File) filewire.File {
+		f.Name, f.Links, f.Extents, f.Seals = "", nil, nil, nil
+		return f
+	}
+	if n.File.Mode.IsRegular() && !sameContents(n, file) {
+		p.note(n).Pages = true
+	} else if !reflect.DeepEqual(shown(*n.File), shown(*file)) {
+		p.note(n)
+	}
+	n.File, n.base, n.drafts, n.shared, n.inherited = file, file, nil, true, p.pristine
+}
+
+// remove takes all of a node's names, and all that is below it. What is open lives on as an orphan.
+func (p *passage) remove(n *Node) {
+	for _, e := range slices.Clone(n.names) {
+		p.noteName(e.parent, e.name)
+		e.leave()
+	}
+	p.note(n)
+	n.Links, n.lost = 0, p.reply.Move == branch.Rebase
+	if p.linked[n.File.Inode] == n {
+		delete(p.linked, n.File.Inode)
+	}
+	if n.dir != nil {
+		if n.dir.entries == nil {
+			n.dir.entries = map[string]*entry{}
+		}
+		for _, e := range n.dir.entries {
+			p.remove(e.node)
+		}
+	} else if n.File.Mode.IsRegular() && n.lookups > 0 {
+		n.drafts = joined(n.drafts)
+		p.removed = append(p.removed, n)
+	}
+}
+
+// joined returns one open draft in place of several, none of which will be sent.
+func joined(drafts []*draft) []*draft {
+	if len(drafts) == 0 {
+		return nil
+	}
+	all := &draft{keep: drafts[0].keep, size: drafts[0].keep}
+	for _, d := range drafts {
+		all.truncate(d.keep)
+		all.size = d.size
+		for _, p := range d.pieces {
+			all.replace(p.off, p.end, p)
+		}
+	}
+	return []*draft{all}
+}
+
+// preserveRemoved copies the removed files that are still open, since no branch may keep their contents. It takes the lock itself.
+func (p *passage) preserveRemoved() {
+	p.Lock()
+	defer p.Unlock()
+	for _, n := range p.removed {
+		n.inherited = false
+	}
+	p.preserveAll(p.removed)
+}
+
+func (p *passage) note(n *Node) *Outdated {
+	if n.lookups == 0 { // the kernel has nothing of it
+		return &Outdated{}
+	}
+	if p.outdated[n] == nil {
+		p.outdated[n] = &Outdated{}
+	}
+	return p.outdated[n]
+}
+
+func (p *passage) noteName(dir *Node, name string) {
+	o := p.note(dir)
+	o.Names = append(o.Names, name)
+}

@@ -1,0 +1,51 @@
+package mount
+
+import (
+	"cmp"
+
+	"github.com/tinedb/tine/internal/branch"
+	filecache "github.com/tinedb/tine/internal/files/cache"
+)
+
+// To a default mount, a reset or rebase is much as another client's commit: its lease is recalled first, and it then finds other files.
+// But a reset also voids the drafts that were begun before it. The mount hears of a move before that takes effect, and keeps those begun since.
+
+var errSteppedOver = branch.ErrMoved.Withf("the branch was reset before the write was committed")
+
+// moved is the cache's Moved.
+func (m *fileSystem) moved(by branch.Move, warned filecache.Ticket) {
+	m.seen = 0 // versions are now another shard's
+	for n := range m.opened {
+		n.since = min(n.since, 1)
+	}
+	go m.catchUp()
+	if by != branch.Reset {
+		return
+	}
+	m.resetAt = warned
+	for n := range m.edited {
+		if m.steppedOver(n) && !n.busy { // or its commit sees to it
+			m.flushed(n, nil, errSteppedOver)
+		}
+	}
+}
+
+func (m *fileSystem) steppedOver(n *node) bool { return n.draft.begun < m.resetAt && !n.removed }
+
+// noteSteppedOver is for a draft that a reset has voided, which is no loss. A log can be appended to as before, and only its
+// next close or fsync fails. Any other file would be left with the later half of an edit, so its writers fail until they close it.
+func (n *node) noteSteppedOver(d *draft) {
+	switch {
+	case n.writers == 0:
+	case d.edit.Append:
+		n.voided = errSteppedOver
+	default:
+		n.failed = errSteppedOver
+	}
+}
+
+// report returns the outcome of a close or fsync.
+func (n *node) report(err error) error {
+	err, n.voided = cmp.Or(err, n.voided), nil
+	return err
+}

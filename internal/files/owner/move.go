@@ -1,0 +1,105 @@
+package owner
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+	"github.com/tinedb/tine/internal/index"
+)
+
+// When a handle moves, its owner goes with it. These records are in index.Claims, beside the owner's.
+const (
+	// movingKey marks the old branch until it is fenced. Meanwhile it gets no lease, and neither gains nor loses an owner.
+	movingKey = " moving"
+	// handedKey marks the new one, so that a late repeat cannot bring back an owner that has left.
+	handedKey = " handed"
+	// firstClaim precedes the keys of the files that default mounts have locked, and follows all of this package's.
+	firstClaim = "!"
+)
+
+// staying refuses what would outlast a branch whose handle is moving. The caller's next try meets the fence, and goes to the new branch.
+func staying(r index.Reader) error {
+	if r.Get(index.Claims, movingKey).Entry != nil {
+		return branch.ErrBusy.Withf("the branch is being reset or rebased; try again")
+	}
+	return nil
+}
+
+// HandOver ends all caching under leases of a branch that is about to be fenced, and gives the next its locks, and its owner with one request to answer. It may be repeated.
+func HandOver(ctx context.Context, ix *index.Index, from, to *branch.View) error {
+	var owner *index.Entry
+	var claims []index.Record
+	err := ix.Update(ctx, from, index.WriteOptions{Overdraw: true}, func(txn index.Txn) error {
+		owner, claims = ownerOf(txn), slices.Collect(txn.Scan(index.Claims, firstClaim, ""))
+		txn.Put(index.Claims, movingKey, &index.Entry{})
+		txn.Put(index.Files, recallKey, nil)
+		return nil
+	})
+	if err == nil && (owner != nil || claims != nil) {
+		err = ix.Update(ctx, to, index.WriteOptions{Overdraw: true}, func(txn index.Txn) error {
+			if txn.Get(index.Claims, handedKey).Entry != nil {
+				return nil
+			}
+			txn.Put(index.Claims, handedKey, &index.Entry{})
+			for _, claim := range claims {
+				txn.Put(index.Claims, claim.Key, claim.Entry)
+			}
+			if owner != nil {
+				txn.Put(index.Claims, ownerKey, &index.Entry{Inode: owner.Inode, Target: owner.Target})
+				state{Desk: filewire.Desk{Asked: 1}}.put(txn)
+			}
+			return nil
+		})
+	}
+	return unlessFenced(err)
+}
+
+// AwaitArrival follows the old branch's fence, and returns once the owner, if there is one, shows the new branch or has been released.
+func AwaitArrival(ctx context.Context, ix *index.Index, from, to *branch.View) error {
+	ix.Ring(ctx, from)
+	d := desk{ix, to}
+	now, err := d.read(ctx)
+	if err == nil && now.owner != nil {
+		_, err = d.await(ctx, now.owner, patience, func(now filewire.Desk) bool { return now.Answered >= min(now.Asked, 1) })
+	}
+	if errors.Is(err, errLeft) {
+		return nil
+	}
+	return unlessFenced(err)
+}
+
+// unlessFenced forgives a step of a move that another node has taken past it.
+func unlessFenced(err error) error {
+	if errors.Is(err, branch.ErrDiscarded) {
+		return nil
+	}
+	return err
+}
+
+// Hail returns ErrOwned if the branch has an owner that does not answer. It asks for none of its changes.
+func Hail(ctx context.Context, ix *index.Index, view *branch.View) error {
+	d := desk{ix, view}
+	now, err := d.read(ctx)
+	if err != nil || now.owner == nil {
+		return unlessFenced(err)
+	}
+	err = d.update(ctx, func(txn index.Txn) error {
+		now = stateOf(txn)
+		if now.owner == nil {
+			return errLeft
+		}
+		now.Hailed = true
+		now.put(txn)
+		return nil
+	})
+	if err == nil {
+		_, err = d.await(ctx, now.owner, patience, func(now filewire.Desk) bool { return !now.Hailed })
+	}
+	if errors.Is(err, errLeft) {
+		return nil
+	}
+	return unlessFenced(err)
+}

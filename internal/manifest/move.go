@@ -1,0 +1,154 @@
+package manifest
+
+import (
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
+)
+
+// A move gives a handle to a new fork, and discards the branch that had it, in one entry. No branch's history
+// changes, so children and snapshots see what they saw, and reclaim treats the old branch as it does any other.
+//
+// Nodes hear of that entry at different times, and the stores serve the old branch until it is fenced. So nobody may
+// use the new one until the old is retired: the move has then settled, and that is its instant. Package move does the fencing.
+
+// Moved is the part of a record that says how its branch came by its handle. It is zero if the branch was forked with one of its own.
+type Moved struct {
+	Handle branch.ID      `cbor:"1,keyasint,omitempty"`
+	From   branch.ID      `cbor:"2,keyasint,omitempty"` // the branch that had it before
+	Above  []branch.ID    `cbor:"3,keyasint,omitempty"` // see State.Above
+	Entry  branch.MergeID `cbor:"4,keyasint,omitempty"` // in the handle's log
+	By     branch.Move    `cbor:"5,keyasint,omitempty"`
+}
+
+// Reset goes with a Fork of a snapshot, and moves a handle to the new branch.
+type Reset struct {
+	Name  string `cbor:"1,keyasint"`
+	Actor string `cbor:"2,keyasint,omitempty"`
+}
+
+// Movable returns the branch of that name, or why its handle cannot be moved now.
+func (s *State) Movable(name string) (*branch.View, *branch.Error) {
+	n, err := s.named(name)
+	switch {
+	case err != nil:
+		return nil, err
+	case n.ID == branch.Main:
+		return nil, branch.ErrInvalid.Withf("main cannot be reset or rebased; 'tine revert' undoes a merge")
+	case n.ReadOnly:
+		return nil, branch.ErrReadOnly.Withf("%q is a snapshot, and never changes; fork it first", name)
+	}
+	return &n.view, s.checkSettled(n)
+}
+
+// checkSettled refuses a branch whose handle's last branch may still be served.
+func (s *State) checkSettled(n *node) *branch.Error {
+	if s.unfenced[n.Moved.From] != nil {
+		return branch.ErrBusy.Withf("%q is being reset or rebased; try again", n.Name)
+	}
+	return nil
+}
+
+func (s *State) reset(w consensus.Writer, f *Fork, snapshot *node) Outcome {
+	view, err := s.Movable(f.Reset.Name)
+	if err != nil {
+		return Outcome{Err: err}
+	}
+	if !snapshot.ReadOnly {
+		return Outcome{Err: branch.ErrInvalid.Withf("%q is not a snapshot; take one with 'tine snapshot', and reset to that", snapshot.Name)}
+	}
+	old := s.node(view.Branch)
+	b := s.successor(w, f, old, branch.Reset)
+	s.move(w, old, &b, Entry{Time: f.Life.Now, Move: branch.Reset, Source: snapshot.Name, Actor: f.Reset.Actor})
+	s.link(b).save(w)
+	return Outcome{Branches: []Branch{b}}
+}
+
+// successor returns the record of a fork that is to have old's handle. It has the same home, so that SQL sessions can stay where they are.
+func (s *State) successor(w consensus.Writer, f *Fork, old *node, by branch.Move) Branch {
+	s.Format = format
+	s.addCut(w, f.Cut)
+	parent := s.node(f.Cut.Branch)
+	b := Branch{
+		ID: s.NextBranch, Name: old.Name, Parent: parent.ID, Marker: f.Cut.Rows.Marker, Depth: parent.Depth + 1, Losses: parent.Losses,
+		Shard: branch.Home(s.NextBranch, s.Shards), Created: old.Created, Maker: old.Maker, Moved: Moved{Handle: old.Handle(), From: old.ID, By: by},
+	}
+	s.NextBranch++
+	for id := range s.Above(old.Branch) {
+		if s.handleOf(id).holder != nil || s.tokens.under[id] != nil {
+			b.Moved.Above = append(b.Moved.Above, id)
+		}
+	}
+	s.placeOn(w, &b, old.Host)
+	return b
+}
+
+// move discards old, and gives its successor's record the rest of what belongs to the handle.
+func (s *State) move(w consensus.Writer, old *node, to *Branch, entry Entry) {
+	entry.ID = s.NextMerge // so a merge that was to follow the last one directly is overtaken
+	s.NextMerge++
+	put(w, entryKey(old.Handle(), entry.ID), entry)
+	to.Labels, to.Expires, to.Deadline, to.LastMerge, to.Moved.Entry = old.Labels, old.Expires, old.Deadline, entry.ID, entry.ID
+	s.overtake(w, func(m *Merge) bool { return m.Target == old.ID || m.Cut.Branch == old.ID })
+	s.dropKeptOf(w, old)
+	old.LastMerge = entry.ID // which says that there is a log to go with the handle's last record
+	s.discard(w, old)
+}
+
+// dropKeptOf lets go of the merges into one of a handle's branches.
+func (s *State) dropKeptOf(w consensus.Writer, n *node) {
+	if n.LastMerge == n.Moved.Entry {
+		return
+	}
+	for _, k := range s.kept.Values() {
+		if k.Undo.Before.Branch == n.ID {
+			s.dropKept(w, k.ID)
+		}
+	}
+}
+
+// overtake fails some of the merges that have no verdict yet. Their coordinators undo them.
+func (s *State) overtake(w consensus.Writer, fails func(*Merge) bool) {
+	for _, m := range s.merges.Values() {
+		if m.Verdict == Undecided && !m.Diffing && fails(m) {
+			m.Overtaken = true
+			m.save(w)
+			s.remember(w, m.Request, Outcome{Err: branch.ErrOvertaken.Withf("%q or %q was reset or rebased during the merge, so nothing was merged", m.SourceName, m.TargetName)})
+		}
+	}
+}
+
+// Move is one that has not settled.
+type Move struct {
+	From, To  *branch.View
+	Databases []*branch.View // that were discarded with From
+}
+
+// moving reports whether a branch has been discarded by a move that is still wanted.
+func (n *node) moving() bool {
+	return n.Phase == Discarded && n.holder != nil && n.holder.Moved.From == n.ID
+}
+
+// Moving returns the move that has discarded a branch, or nil once that has settled or its handle has been discarded.
+func (s *State) Moving(from branch.ID) *Move {
+	n := s.unfenced[from]
+	if n == nil || !n.moving() {
+		return nil
+	}
+	move := &Move{From: &n.view, To: &n.holder.view}
+	for _, other := range s.unfenced {
+		if other.Database != nil && other.Database.Owner == n.Handle() {
+			move.Databases = append(move.Databases, &other.view)
+		}
+	}
+	return move
+}
+
+// Moves returns the branches for which Moving is not nil.
+func (s *State) Moves() (from []branch.ID) {
+	for id, n := range s.unfenced {
+		if n.moving() {
+			from = append(from, id)
+		}
+	}
+	return from
+}

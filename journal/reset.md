@@ -1,0 +1,54 @@
+# Stepping back in place
+
+## The problem
+
+Going back to a checkpoint took a new fork, and so new credentials, a new mount and a new sandbox. That killed the application's server, and left the kernel with nothing
+cached. The obvious guess, merging the checkpoint into the branch, said `landed` and changed nothing.
+
+## A name is a handle
+
+| Option | Why not |
+|---|---|
+| Undo the branch's writes, as a revert does | It costs what was written, rewrites a history that children read, and the undoing would merge as changes. |
+| Hide a range of the branch's versions | Every view, in SQL and in the index, would need a list of hidden ranges that grows with each reset. |
+| **Fork the snapshot, and move the name** | Chosen. No store learns anything new, and reclaim already deals with a discarded branch. |
+
+A handle goes by the id of its first branch, so old manifests need no migration, and old credentials stay right. Sessions' channels and advisory locks are keyed on it.
+Everything else stays keyed on the branch, so no cache can be wrong after a move.
+
+## One entry is not one instant
+
+The manifest moves the name in one entry, but nodes hear of it at different times. A client could read the snapshot through one node, and then have a write acknowledged by another, in the
+old branch. So nobody may use the new branch until the old is fenced in every store. Doors that meet the fence wait, and follow. Package `move` has the order.
+
+A discard does not recall leases, since stale reads of a discarded branch are still its data. A reset must, so it first commits a mark that recalls them and bars new ones.
+
+A local mount asks nobody. The first plan had it stop answering, drop its caches and wait. That deadlocks: dropping a name needs the directory's lock, which a waiting caller holds. Instead
+the stores are fenced first, so that the mount is the only thing left that shows either state, and its own switch is the instant of the move. It voids the attributes of all that changed, which
+takes no lock, and callers then wait at those until the names and pages are gone. A new epoch would have been one notice, but breaks `getcwd` and detaches bind mounts.
+
+It compares only directories that the door names or that have unsent changes. The door finds those from the two lineages' own versions. A removal's record may have been reclaimed, but its directory's times have not.
+
+## Wrong guesses
+
+- A release that came between the entry and the handing over went to the new branch, found no owner, and left the reset waiting for a dead mount. It now goes to the old one until that is fenced.
+- A child's diff against a parent that had moved was aborted for ever, since its target was no longer live.
+- The kernel appends at the size that it last heard of, without asking. After a reset had shortened a log, the next line would have followed a hole. The mount now places such appends itself.
+
+## Pairs
+
+Tests are in `test/branching/reset_test.go` and `test/files/reset_test.go`.
+
+| With | Does | Test |
+|---|---|---|
+| Fork, snapshot | They see what they saw. One that races a move waits for it. | `TestAResetKeepsAllButTheData` |
+| Merge, `--combine`, `--since` | The branch is an ordinary fork of the snapshot. A merge under way fails. | `TestAResetFailsTheMergesThatItOvertakes` |
+| Revert | Of a merge into the old branch: refused. | The same |
+| Reset | One at a time; the next waits. | `TestAMountShowsEachSnapshotThatItIsResetTo` |
+| Row hosts | The new branch has the old one's home, and copies what it inherits. | All, with `TINE_TEST_ROW_HOSTS` |
+| Mounts | They switch in place. A silent local one refuses the reset. | `TestProgramsCarryOnThroughAReset`, `TestNoProgramSeesPartOfAReset`, `TestAResetMendsABranchWhoseMountHasDied` |
+| Other databases | The snapshot's replace them. | `TestAResetTakesBackTheOtherDatabases` |
+| Tokens | Reach follows handles. | `TestWhatAResetRefuses` |
+| Reclaim | As after a discard. | `TestWhatAResetStepsOverIsReclaimed` |
+| DDL on main, backup, upgrade | As for any fork. A record with no handle has its own. | No test of their own |
+| Death of the node, or of the mount | The manifest's leader settles it; it waits for the release. | `TestAResetOutlivesItsCoordinator`, `TestAReleaseEndsAResetThatWaitsForAMount` |

@@ -1,0 +1,242 @@
+package files
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/files/mount"
+)
+
+func reset(t *testing.T, b, to client.Branch) {
+	t.Helper()
+	_, err := shared.Client.Reset(t.Context(), api.ResetRequest{Branch: b.Name, To: to.Name})
+	require.NoError(t, err)
+}
+
+// inBothMounts runs a test with each kind, in a new fork.
+func inBothMounts(t *testing.T, test func(t *testing.T, b client.Branch, dir string)) {
+	t.Parallel()
+	for kind, local := range map[string]bool{"default": false, "local": true} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			b := fork(t, "main")
+			test(t, b, mountWith(t, b, local).Dir)
+		})
+	}
+}
+
+// scramble makes random changes among a few names, of which many fail.
+func scramble(random *rand.Rand, root string) {
+	path := func() string {
+		parts := []string{root}
+		for range 1 + random.IntN(3) {
+			parts = append(parts, string(rune('a'+random.IntN(3))))
+		}
+		return filepath.Join(parts...)
+	}
+	for range random.IntN(40) {
+		switch p := path(); random.IntN(12) {
+		case 0, 1, 2:
+			_ = os.MkdirAll(p, 0o755)
+		case 3, 4, 5:
+			_ = os.WriteFile(p, fmt.Append(nil, random.IntN(1000)), 0o644)
+		case 6:
+			_ = os.Rename(p, path())
+		case 7:
+			_ = os.Link(p, path())
+		case 8:
+			_ = os.Symlink(fmt.Sprint("nowhere", random.IntN(3)), p+"-link")
+		case 9:
+			_ = os.Chmod(p, 0o700|os.FileMode(random.IntN(64)))
+		case 10:
+			_ = os.Remove(p)
+		default:
+			_ = os.RemoveAll(path() + "/a")
+		}
+	}
+}
+
+func TestAMountShowsEachSnapshotThatItIsResetTo(t *testing.T) {
+	inBothMounts(t, func(t *testing.T, b client.Branch, dir string) {
+		random, root := rand.New(rand.NewPCG(1, 2)), filepath.Join(dir, "scrambled")
+		require.NoError(t, os.Mkdir(root, 0o755))
+		var checkpoints []client.Branch
+		var trees []map[string]string
+		for round := range 60 {
+			scramble(random, root)
+			if round%3 == 0 {
+				checkpoints, trees = append(checkpoints, shared.Snapshot(t, b.Name)), append(trees, survey(t, root))
+				require.Equal(t, trees[len(trees)-1], survey(t, filepath.Join(mounted(t, checkpoints[len(trees)-1]), "scrambled")), round)
+			} else if round%2 == 0 {
+				require.NoError(t, mount.Sync(dir))
+			}
+			scramble(random, root)
+			to := max(random.IntN(len(trees)), random.IntN(len(trees)))
+			reset(t, b, checkpoints[to])
+			if round%4 != 0 { // or the next begins with parts that the mount has not seen
+				require.Equal(t, trees[to], survey(t, root), round)
+			}
+		}
+	})
+}
+
+func TestProgramsCarryOnThroughAReset(t *testing.T) {
+	inBothMounts(t, func(t *testing.T, b client.Branch, dir string) {
+		sh(t, dir, "mkdir work; cd work; echo one > log; echo first > edited; echo same > same; echo lock > lock; git init -q; git add .; git -c user.name=a -c user.email=a@b commit -qm a")
+		work := filepath.Join(dir, "work")
+		checkpoint := shared.Snapshot(t, b.Name)
+		log, edited, same := open(t, work+"/log", os.O_WRONLY|os.O_APPEND), open(t, work+"/edited", os.O_RDONLY), open(t, work+"/same", os.O_RDWR)
+		lock, unsent := open(t, work+"/lock", os.O_RDONLY), open(t, work+"/unsent", os.O_CREATE|os.O_RDWR)
+		require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+		write(t, work+"/edited", "other\n")
+		require.Equal(t, "other\n", read(t, work+"/edited"))
+		for _, file := range []*os.File{log, unsent} {
+			_, err := file.WriteString("stepped over\n")
+			require.NoError(t, err)
+		}
+
+		require.Equal(t, work+"\nedited\nlock\nlog\nsame\n",
+			sh(t, work, fmt.Sprintf("%s reset %s --to %s > /dev/null; /bin/pwd -P; ls; ! flock -n lock true", shared.Bin, b.Name, checkpoint.Name), shared.AdminEnv()...))
+		_, err := log.WriteString("two\n")
+		require.NoError(t, err)
+		_ = log.Sync() // a default mount reports, once, that the reset has dropped a write
+		require.NoError(t, log.Close())
+		require.Equal(t, "one\ntwo\n", read(t, work+"/log"))
+		contents, err := io.ReadAll(edited)
+		require.NoError(t, err)
+		require.Equal(t, "first\n", string(contents))
+		_, err = same.WriteString("S")
+		require.NoError(t, err)
+		require.NoError(t, same.Close())
+		_ = unsent.Close()
+
+		require.NoError(t, mount.Sync(dir))
+		require.Equal(t, " M log\n M same\n", sh(t, work, "git status --short"))
+		require.Equal(t, survey(t, work), survey(t, mounted(t, shared.Snapshot(t, b.Name))+"/work"))
+	})
+}
+
+func TestAStoreToAMappingDoesNotOutliveAReset(t *testing.T) {
+	inBothMounts(t, func(t *testing.T, b client.Branch, dir string) {
+		write(t, dir+"/mapped", "before")
+		script := `python3 -c '
+import mmap, subprocess, sys
+with open("mapped", "r+b") as f, mmap.mmap(f.fileno(), 0) as m:
+    m[:] = b"undone"
+    subprocess.run(sys.argv[1:], check=True, stdout=subprocess.DEVNULL, close_fds=False)
+    m[:1] = b"B"
+' %s reset %s --to %s; cat mapped`
+		require.Equal(t, "Before", sh(t, dir, fmt.Sprintf(script, shared.Bin, b.Name, shared.Snapshot(t, b.Name).Name), shared.AdminEnv()...))
+	})
+}
+
+// Each snapshot has its number in every file, and the branch is reset to them in order. So no reader may see the number fall.
+func TestNoProgramSeesPartOfAReset(t *testing.T) {
+	inBothMounts(t, func(t *testing.T, b client.Branch, dir string) {
+		paths := strings.Fields("n/a/edited n/b/edited n/a/replaced n/b/replaced")
+		var steps []client.Branch
+		for i := range 20 {
+			sh(t, dir, fmt.Sprintf("for d in n/a n/b; do mkdir -p $d; printf %03d | tee $d/edited > $d/new; mv $d/new $d/replaced; done", i))
+			steps = append(steps, shared.Snapshot(t, b.Name))
+		}
+		reset(t, b, steps[0])
+		var highest atomic.Int64
+		var done atomic.Bool
+		var programs sync.WaitGroup
+		for _, path := range paths {
+			programs.Go(func() {
+				for !done.Load() {
+					floor, seen := highest.Load(), int64(0)
+					contents, err := os.ReadFile(filepath.Join(dir, path))
+					_, _ = fmt.Sscanf(string(contents), "%3d", &seen)
+					if !assert.NoError(t, err) || !assert.GreaterOrEqual(t, seen, floor, path) {
+						return
+					}
+					highest.CompareAndSwap(floor, seen)
+					time.Sleep(100 * time.Microsecond)
+				}
+			})
+		}
+		programs.Go(func() {
+			for i := 0; !done.Load() && assert.NoError(t, os.Mkdir(fmt.Sprint(dir, "/n/a/", i), 0o755)); i++ {
+				time.Sleep(time.Millisecond)
+			}
+		})
+		for i, step := range steps {
+			reset(t, b, step)
+			highest.Store(int64(i))
+			time.Sleep(20 * time.Millisecond)
+		}
+		done.Store(true)
+		programs.Wait()
+		require.Equal(t, survey(t, dir+"/n"), survey(t, mounted(t, shared.Snapshot(t, b.Name))+"/n"))
+	})
+}
+
+func TestCachedFilesFollowAReset(t *testing.T) {
+	t.Parallel()
+	ctx, b := t.Context(), fork(t, "main")
+	files, err := client.OpenCachedFiles(ctx, b.Doors, b.Credentials)
+	require.NoError(t, err)
+	defer files.Close()
+	require.NoError(t, files.WriteFile(ctx, "cached", []byte("before"), 0o644))
+	checkpoint := shared.Snapshot(t, b.Name)
+	for range 5 {
+		require.NoError(t, files.WriteFile(ctx, "cached", []byte("after"), 0o644))
+		reset(t, b, checkpoint)
+		contents, err := files.ReadFile(ctx, "cached")
+		require.NoError(t, err)
+		require.Equal(t, "before", string(contents))
+	}
+}
+
+func TestAResetMendsABranchWhoseMountHasDied(t *testing.T) {
+	t.Parallel()
+	b := fork(t, "main")
+	dir, process := ownedAlone(t, b)
+	sh(t, dir, "echo whole > state")
+	whole := shared.Snapshot(t, b.Name)
+	sh(t, dir, "echo sent > state; sync state; echo lost > state")
+	process.Stop(syscall.SIGKILL, 0)
+	_, err := shared.Client.Reset(t.Context(), api.ResetRequest{Branch: b.Name, To: whole.Name})
+	require.ErrorIs(t, err, client.ErrOwned)
+
+	shared.Tine(t, "release", b.Name)
+	require.NotEqual(t, "whole\n", committed(t, b, "state"))
+	marked := shared.Snapshot(t, b.Name)
+	reset(t, b, whole)
+	require.Empty(t, lossesOf(t, b.Name))
+	require.Equal(t, "whole\n", committed(t, b, "state"))
+	reset(t, b, marked)
+	require.Len(t, lossesOf(t, b.Name), 1)
+}
+
+func TestAReleaseEndsAResetThatWaitsForAMount(t *testing.T) {
+	b := fork(t, "main")
+	dir, process := ownedAlone(t, b)
+	sh(t, dir, "echo before > state")
+	checkpoint := shared.Snapshot(t, b.Name)
+	sh(t, dir, "echo after > state; sync state")
+	reached := shared.Arm(t, "move.decided", "200ms")
+	var resetting sync.WaitGroup
+	resetting.Go(func() { reset(t, b, checkpoint) })
+	require.Eventually(t, reached, time.Minute, time.Millisecond)
+	process.Stop(syscall.SIGKILL, 0)
+	shared.Tine(t, "release", b.Name)
+	resetting.Wait()
+	require.Equal(t, "before\n", committed(t, b, "state"))
+}
