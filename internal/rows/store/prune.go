@@ -29,8 +29,8 @@ type pruning struct {
 
 	// Versions have this server's.
 	horizon          branch.Snapshot
-	passed           []span                 // since the last round's
-	cuts             map[branch.ID][]string // snapshots
+	passed           []span // since the last round's
+	cuts             map[branch.ID][]*branch.Cut
 	changed, retired []branch.ID
 }
 
@@ -91,7 +91,7 @@ func (s *Store) prune(ctx context.Context, keep *branch.Retention) error {
 	if err := s.whenFree(ctx, script("large_histories"), p.epochs.firstMissed()); err != nil {
 		return err
 	}
-	tables, err := ask.All[sideTables](ctx, s.reclaim, script("occupied"))
+	tables, err := s.due(ctx, p)
 	if err != nil {
 		return err
 	}
@@ -102,8 +102,11 @@ func (s *Store) prune(ctx context.Context, keep *branch.Retention) error {
 	s.ledgers = occupied
 	var failure error // one table that cannot be pruned does not keep the others from it
 	for _, table := range tables {
+		if table.Sides == nil {
+			continue
+		}
 		if err := s.pruneTable(ctx, p, table); err != nil && failure == nil {
-			failure = fmt.Errorf("%s: %w", table.Name.Name, err)
+			failure = fmt.Errorf("%s: %w", table.Sides.Name.Name, err)
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -161,14 +164,11 @@ func (p *pruning) planHistory(before, keep *branch.Retention) {
 }
 
 func (p *pruning) planVersions(before, keep *branch.Retention) {
-	p.horizon, p.cuts = keep.Horizon.Rows.Snapshot, map[branch.ID][]string{}
+	p.horizon, p.cuts = keep.Horizon.Rows.Snapshot, keep.Cuts
 	p.passed = between(before.Horizon.Rows.Snapshot, p.horizon)
 	for id, cuts := range keep.Cuts {
 		if id == branch.Main {
 			continue
-		}
-		for _, cut := range cuts {
-			p.cuts[id] = append(p.cuts[id], cut.Rows.Snapshot.String())
 		}
 		if len(released(before.Cuts[id], cuts)) > 0 || keep.Retired[id] && !before.Retired[id] {
 			p.changed = append(p.changed, id)
@@ -184,17 +184,52 @@ func (p *pruning) planVersions(before, keep *branch.Retention) {
 	}
 }
 
-func (s *Store) pruneTable(ctx context.Context, p *pruning, table sideTables) error {
-	var batch pgx.Batch
-	if len(p.changed) > 0 {
-		batch.Queue(render("prune branches", &table), p.horizon.String(), p.cuts, p.changed, p.retired)
+// dueTables is a row of tine.due.
+type dueTables struct {
+	ID       int64
+	Sides    *sideTables
+	History  bool
+	Branches []branch.ID
+	Failure  *string // a SQLSTATE, and then its message
+}
+
+func (s *Store) due(ctx context.Context, p *pruning) ([]dueTables, error) {
+	var passed span
+	if len(p.passed) > 0 {
+		passed = span{p.passed[0].low, p.passed[len(p.passed)-1].high}
 	}
-	if len(table.Key) > 0 {
-		for _, run := range batches(p.passed) {
-			batch.Queue(render("prune closed versions", &table), p.horizon.String(), p.cuts, run[0].low, run[len(run)-1].high)
+	lows, highs := bounds(slices.Concat(batches(p.history)...))
+	rows, _ := s.reclaim.Query(ctx, `SELECT * FROM tine.due($1::int8[]::text[]::xid8[], $2::int8[]::text[]::xid8[], $3::int8::text::xid8, $4::int8::text::xid8, $5)`,
+		lows, highs, passed.low, passed.high, p.changed)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[dueTables])
+}
+
+// snapshotsOf returns those of some branches' kept cuts.
+func (p *pruning) snapshotsOf(branches []branch.ID) map[branch.ID][]string {
+	snapshots := map[branch.ID][]string{}
+	for _, id := range branches {
+		for _, cut := range p.cuts[id] {
+			snapshots[id] = append(snapshots[id], cut.Rows.Snapshot.String())
 		}
 	}
-	if len(table.Key) > 0 && !table.Private {
+	return snapshots
+}
+
+func (s *Store) pruneTable(ctx context.Context, p *pruning, due dueTables) error {
+	if due.Failure != nil {
+		return sqlstate.Errorf((*due.Failure)[:5], "%s", (*due.Failure)[5:])
+	}
+	var batch pgx.Batch
+	table, cuts := *due.Sides, p.snapshotsOf(due.Branches)
+	if changed := slices.DeleteFunc(slices.Clone(due.Branches), func(id branch.ID) bool { return !slices.Contains(p.changed, id) }); len(changed) > 0 {
+		batch.Queue(render("prune branches", &table), p.horizon.String(), cuts, changed, p.retired)
+	}
+	if len(table.Key) > 0 && len(due.Branches) > 0 {
+		for _, run := range batches(p.passed) {
+			batch.Queue(render("prune closed versions", &table), p.horizon.String(), cuts, run[0].low, run[len(run)-1].high, due.Branches)
+		}
+	}
+	if len(table.Key) > 0 && !table.Private && due.History {
 		for _, run := range batches(p.history) {
 			batch.Queue(render("prune history", &table), p.over(run)...)
 			batch.Queue(render("prune origins", &table), p.over(run)...)
@@ -205,7 +240,7 @@ func (s *Store) pruneTable(ctx context.Context, p *pruning, table sideTables) er
 			return err
 		}
 	}
-	if len(table.Key) > 0 || table.Private {
+	if len(table.Key) > 0 || table.Private || !due.History {
 		return nil
 	}
 	return s.pruneLedger(ctx, p, table)
@@ -213,11 +248,15 @@ func (s *Store) pruneTable(ctx context.Context, p *pruning, table sideTables) er
 
 // over returns the arguments of a statement that examines some of main's history.
 func (p *pruning) over(run []span) []any {
-	var lows, highs []int64
-	for _, s := range run {
+	lows, highs := bounds(run)
+	return []any{lows, highs, p.epochs.starts, p.epochs.counts}
+}
+
+func bounds(spans []span) (lows, highs []int64) {
+	for _, s := range spans {
 		lows, highs = append(lows, s.low), append(highs, s.high)
 	}
-	return []any{lows, highs, p.epochs.starts, p.epochs.counts}
+	return lows, highs
 }
 
 // ledger is what the rounds have left in the history of a table without a key.

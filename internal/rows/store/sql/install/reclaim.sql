@@ -34,11 +34,18 @@ BEGIN
                  WHERE CASE WHEN pg_try_advisory_lock(tine.lock_key(branch)) THEN pg_advisory_unlock(tine.lock_key(branch)) END);
 END $$;
 
+-- Whether a table's history (h), versions (v) or origins (o) have any page. It costs a tenth of a query, and keeps no lock.
+CREATE OR REPLACE FUNCTION tine.is_filled(side text, id int8) RETURNS bool
+LANGUAGE sql RETURN coalesce(pg_relation_size(to_regclass('tine_rows.' || side || id::text), 'main') > 0, false);
+
+CREATE OR REPLACE FUNCTION tine.filled_sides(id int8) RETURNS text[]
+LANGUAGE sql RETURN array_remove(ARRAY[
+    CASE WHEN tine.is_filled('h', id) THEN 'h' END, CASE WHEN tine.is_filled('v', id) THEN 'v' END, CASE WHEN tine.is_filled('o', id) THEN 'o' END], NULL);
+
 -- The tables that hold anything at all.
 CREATE OR REPLACE FUNCTION tine.occupied() RETURNS SETOF tine.tables
 LANGUAGE sql STABLE AS $$
-    SELECT * FROM tine.tables t WHERE EXISTS (
-        SELECT FROM unnest('{h,v,o}'::text[]) side WHERE pg_relation_size(to_regclass('tine_rows.' || side || t.id)) > 0)
+    SELECT * FROM tine.tables WHERE tine.filled_sides(id) <> '{}'
 $$;
 
 -- What pruning and mirroring need to know of a set of side tables, as a schema.Table.

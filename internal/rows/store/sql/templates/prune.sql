@@ -74,12 +74,12 @@ DELETE FROM {{.Origins}} WHERE ctid = ANY (ARRAY(
     WHERE tine.current_in(cut::pg_snapshot, v.tine_from, v.tine_to))
 {{- end}}
 
-{{/* A mirror's transaction ids are another server's. */}}
+{{/* $5 are the branches whose cuts $2 has. A mirror's transaction ids are another server's. */}}
 {{define "prune closed versions"}}
 DELETE FROM {{.Versions}} v
 WHERE tine_to <> '9223372036854775807' AND tine_to >= $3::int8::text::xid8 AND tine_to < $4::int8::text::xid8
   AND pg_visible_in_snapshot(tine_to, $1::text::pg_snapshot) AND {{template "unseen version"}}
-  AND NOT EXISTS (SELECT FROM tine.mirrors WHERE branch = v.tine_branch)
+  AND (tine_branch = ANY ($5::int8[])) IS TRUE AND NOT EXISTS (SELECT FROM tine.mirrors WHERE branch = v.tine_branch)
 {{end}}
 
 {{/* $3 are branches that have lost a cut or been retired, and $4 the retired among them. */}}

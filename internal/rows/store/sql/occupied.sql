@@ -1,2 +1,0 @@
--- Each set of side tables that holds anything.
-SELECT tine.outline(t) FROM tine.occupied() t
