@@ -18,6 +18,7 @@ DECLARE
     id int8;
 BEGIN
     FOREACH id IN ARRAY tables LOOP
+        CONTINUE WHEN NOT tine.is_filled('v', id);
         IF tine.glance(format('SELECT true FROM tine_rows.v%s WHERE tine_branch = ANY (%L::int8[]) LIMIT 1', id, branches))::bool THEN
             RETURN NEXT id;
         END IF;
