@@ -167,8 +167,8 @@ func (st *staging) undrawn(ctx context.Context, cuts []*branch.Cut) ([]uint32, e
 	}
 	return ask.All[uint32](ctx, st.Pool, `
 		SELECT s FROM unnest($1::oid[]) s WHERE cardinality($2::int8[]) = (
-			SELECT count(*) FROM tine.draws WHERE marker = ANY ($2)
-			AND NOT readings ?| (ARRAY['0', s::text] || ARRAY(SELECT real::text FROM tine.positions WHERE sequence = s)))`, st.set, markers)
+			SELECT count(*) FROM tine.draws d WHERE marker = ANY ($2)
+			AND NOT tine.all_readings(d) ?| (ARRAY['0', s::text] || ARRAY(SELECT real::text FROM tine.positions WHERE sequence = s)))`, st.set, markers)
 }
 
 // omissions returns all that a merge which has been staged leaves out, with what its choices do.

@@ -12,7 +12,7 @@ import (
 
 // Readings returns where the sequences stood at one of this server's cuts.
 func (s *Store) Readings(ctx context.Context, cut branch.RowCut) (json.RawMessage, error) {
-	readings, err := ask.One[json.RawMessage](ctx, s.admin, `SELECT coalesce((SELECT readings FROM tine.draws WHERE marker = $1), '{}')`, cut.Marker)
+	readings, err := ask.One[json.RawMessage](ctx, s.admin, `SELECT coalesce((SELECT tine.all_readings(d) FROM tine.draws d WHERE marker = $1), '{}')`, cut.Marker)
 	return readings, classify("reading a cut's sequences", err)
 }
 

@@ -14,6 +14,8 @@ END $$;
 -- lineage is the branch and its ancestors.
 CREATE OR REPLACE FUNCTION tine.cut(read bool, lineage int8[] DEFAULT NULL, OUT marker int8, OUT snapshot text)
 LANGUAGE plpgsql AS $$
+DECLARE
+    tallied bool;
 BEGIN
     IF read THEN
         LOCK tine.gate IN SHARE MODE;
@@ -22,12 +24,17 @@ BEGIN
     WITH marked AS (
         INSERT INTO tine.markers AS m (snapshot, read, branch) SELECT pg_current_snapshot(), cut.read, lineage[1] FROM tine.state WHERE ready
         RETURNING m.id, m.snapshot
+    ), noted AS MATERIALIZED (
+        SELECT id, note.* FROM marked, tine.cut_readings(lineage) note WHERE cut.read
     ), drawn AS (
-        INSERT INTO tine.draws SELECT id, tine.readings(lineage) FROM marked WHERE cut.read
+        INSERT INTO tine.draws SELECT id, readings, tally FROM noted
     )
-    SELECT m.id, m.snapshot::text INTO marker, snapshot FROM marked m;
+    SELECT m.id, m.snapshot::text, (SELECT wants_tally FROM noted) INTO marker, snapshot, tallied FROM marked m;
     IF NOT FOUND THEN
         RAISE 'Tine is still adopting the tables of this database' USING ERRCODE = 'lock_not_available';
+    END IF;
+    IF tallied THEN
+        PERFORM tine.make_tally(marker);
     END IF;
     PERFORM nextval('tine.cuts_taken') WHERE read;
 END $$;

@@ -80,7 +80,7 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.live_readings(lineage int8[]) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET lock_timeout = '1ms' SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
-    sequences oid[] := ARRAY(SELECT object::oid FROM tine.objects WHERE (to_xid, kind) = ('9223372036854775807', 'sequence'));
+    sequences oid[] := tine.main_sequences();
     each oid;
     readings jsonb := '{}';
 BEGIN
@@ -131,20 +131,13 @@ BEGIN
     RETURN CASE WHEN own IS NULL OR own ? '0' THEN tine.live_readings(lineage) ELSE own END;
 END $$;
 
--- NULL if the cut did not read the sequence.
-CREATE OR REPLACE FUNCTION tine.reading(marker int8, sequence oid) RETURNS jsonb
-LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN (SELECT readings -> sequence::text FROM tine.draws d WHERE d.marker = reading.marker);
-END $$;
-
 -- The furthest of a branch's uses of a sequence and of its ancestors' cuts' readings, or NULL.
 CREATE OR REPLACE FUNCTION tine.furthest_reading(sequence oid, increment int8, branch int8, markers int8[]) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (SELECT jsonb_build_array(value, called) FROM (
         SELECT u.value, u.called FROM tine.uses u WHERE (u.branch, u.sequence) = ($3, $1)
-        UNION ALL SELECT (readings -> $1::text ->> 0)::int8, (readings -> $1::text ->> 1)::bool FROM tine.draws WHERE marker = ANY (markers)) known
+        UNION ALL SELECT (reading ->> 0)::int8, (reading ->> 1)::bool FROM unnest(markers) marker, tine.reading(marker, $1) reading) known
         WHERE value IS NOT NULL ORDER BY value * sign(increment::numeric) DESC, called DESC LIMIT 1);
 END $$;
 
@@ -155,8 +148,8 @@ LANGUAGE plpgsql AS $$
 DECLARE
     keys CONSTANT text[] := ARRAY[sequence::text, '0'];
     nearest CONSTANT jsonb := CASE WHEN own ?| keys THEN own ELSE (
-        SELECT readings FROM unnest(markers) WITH ORDINALITY m (marker, distance) JOIN tine.draws USING (marker)
-        WHERE readings ?| keys ORDER BY distance LIMIT 1) END;
+        SELECT noted FROM unnest(markers) WITH ORDINALITY m (marker, distance) JOIN tine.draws d USING (marker), tine.readings_with(d, sequence) noted
+        WHERE noted ?| keys ORDER BY distance LIMIT 1) END;
 BEGIN
     IF nearest IS NULL THEN
         -- A snapshot older than a branch's own sequence has no row of pg_sequence for it.
@@ -187,11 +180,12 @@ DECLARE
     own CONSTANT jsonb := tine.own_readings(target);
 BEGIN
     PERFORM tine.note_use(target, sequence, 0, ours.last_value, ours.is_called, tine.next_order())
-    FROM (SELECT DISTINCT jsonb_object_keys(readings)::oid FROM tine.draws WHERE marker = ANY (taken)) used (sequence),
+    FROM (SELECT DISTINCT jsonb_object_keys(tine.all_readings(d))::oid FROM tine.draws d WHERE marker = ANY (taken)) used (sequence),
         tine.state_in(sequence, '{}', taken) ours, tine.state_in(sequence, own, markers) theirs, tine.sequence_options(sequence) options
     WHERE sequence <> 0 AND ours.last_value IS NOT NULL
       AND ((ours.last_value::numeric - theirs.last_value) / seqincrement + ours.is_called::int - theirs.is_called::int > 0
-           OR NOT own ? sequence::text AND NOT EXISTS (SELECT FROM tine.draws WHERE marker = ANY (markers) AND readings ?| ARRAY[sequence::text, '0'])) IS NOT FALSE;
+           OR NOT own ? sequence::text AND NOT EXISTS (
+               SELECT FROM tine.draws d WHERE marker = ANY (markers) AND tine.readings_with(d, sequence) ?| ARRAY[sequence::text, '0'])) IS NOT FALSE;
 END $$;
 
 -- The last key that a lineage may hold, given the reading of its cut of main, the columns that the sequence feeds

@@ -184,6 +184,7 @@ BEGIN
         RETURNING m.id
     )
     DELETE FROM tine.draws WHERE marker = ANY (ARRAY(TABLE gone));
+    PERFORM tine.prune_tallies(horizon);
     DELETE FROM tine.doubts;
     PERFORM tine.accept_recovery();
     IF to_regclass('tine_run.shortcuts') IS NOT NULL THEN -- each is dropped like a branch, once its cut is gone

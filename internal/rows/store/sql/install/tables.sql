@@ -193,7 +193,8 @@ CREATE TABLE tine.timeline (id text NOT NULL, synchronous bool NOT NULL, witness
 INSERT INTO tine.timeline VALUES ('', false);
 
 -- Where sequences stood at each cut of this server's, and at other servers' cuts that branches here read. See draws.sql.
-CREATE TABLE tine.draws (marker int8 PRIMARY KEY, readings jsonb NOT NULL);
+CREATE TABLE tine.draws (marker int8 PRIMARY KEY, readings jsonb NOT NULL, tally int8); -- see tallies.sql
+CREATE INDEX draws_tally ON tine.draws (tally) WHERE tally IS NOT NULL;
 CREATE INDEX ON tine.annexes (branch);
 CREATE INDEX ON tine.positions (branch);
 
