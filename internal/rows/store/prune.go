@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"slices"
 
@@ -24,8 +25,9 @@ import (
 // before, and only a Store's first round examines everything.
 type pruning struct {
 	// Main's history has the transaction ids of main's server.
-	epochs  epochs // of main's cuts
-	history []span // since the last round's horizon, and what stayed for a cut that has gone
+	epochs  epochs          // of main's cuts
+	history []span          // since the last round's horizon, and what stayed for a cut that has gone
+	endless []branch.RowCut // on main's server
 
 	// Versions have this server's.
 	horizon          branch.Snapshot
@@ -87,6 +89,9 @@ func (s *Store) prune(ctx context.Context, keep *branch.Retention) error {
 	}
 	p := &pruning{}
 	p.planHistory(before, keep)
+	if s.host == branch.MainHost { // the others pull its ends
+		p.endless = endless(keep.Cuts[branch.Main], before.Horizon.Rows.Snapshot)
+	}
 	p.planVersions(before.On(s.host), own)
 	if err := s.whenFree(ctx, script("large_histories"), p.epochs.firstMissed()); err != nil {
 		return err
@@ -124,7 +129,7 @@ func (s *Store) prune(ctx context.Context, keep *branch.Retention) error {
 	if _, err := s.reclaim.Exec(ctx, `SELECT tine.prune_markers($1, $2)`, own.Horizon.Rows.Marker, markers); err != nil {
 		return err
 	}
-	if err := s.pruneReadings(ctx, keep); err != nil {
+	if err := errors.Join(s.pruneReadings(ctx, keep), s.pruneEnds(ctx, keep)); err != nil {
 		return err
 	}
 	if err := s.whenFree(ctx, script("unused_positions"), p.horizon.String()); err != nil {
@@ -230,6 +235,9 @@ func (s *Store) pruneTable(ctx context.Context, p *pruning, due dueTables) error
 		}
 	}
 	if len(table.Key) > 0 && !table.Private && due.History {
+		if err := s.noteEnds(ctx, table.ID, p.endless); err != nil { // which only spare forks time, so pruning goes on
+			slog.Debug("no ends noted", "table", table.Name.Name, "error", err)
+		}
 		for _, run := range batches(p.history) {
 			batch.Queue(render("prune history", &table), p.over(run)...)
 			batch.Queue(render("prune origins", &table), p.over(run)...)

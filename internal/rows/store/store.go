@@ -74,10 +74,11 @@ type Store struct {
 	held     sync.Map // branch.MergeID → *heldMerge
 	planner  *ddl.Planner
 
-	dropping sync.Mutex
-	pruning  sync.Mutex
-	pruned   *branch.Retention // of the last Prune that finished
-	ledgers  map[int64]ledger  // by table
+	dropping   sync.Mutex
+	pruning    sync.Mutex
+	pruned     *branch.Retention // of the last Prune that finished
+	ledgers    map[int64]ledger  // by table
+	endsPruned time.Time
 
 	stop       context.CancelFunc
 	life       context.Context // ends with Close

@@ -20,6 +20,9 @@ type Read struct {
 	// MainOnly leaves out all that branches have written, from a read with Key or Few. Lineage.Cut is then the only further parameter.
 	MainOnly bool
 
+	// Appended is a column of which the statement wants no null, and whose index main's layers need be read in only up to the cut's end.
+	Appended *schema.Column
+
 	Searches []Search // for Few
 	Own      bool     // for Key: a last column, tine_place, says where the row is if it is the branch's own version
 }

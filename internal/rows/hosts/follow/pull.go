@@ -259,6 +259,14 @@ func (a *applier) fetch(ctx context.Context, written []int64) error {
 		}
 		return err
 	})
+	batch.Queue(script("main/ends"), text(a.pulled)).QueryRow(func(row pgx.Row) error {
+		var ends json.RawMessage
+		err := row.Scan(&ends)
+		if ends != nil {
+			a.batch.Queue(`INSERT INTO tine.ends SELECT * FROM jsonb_populate_recordset(NULL::tine.ends, $1) ON CONFLICT DO NOTHING`, ends)
+		}
+		return err
+	})
 	batch.Queue(`INSERT INTO tine.pulls VALUES ($1, pg_current_snapshot())`, a.id)
 	return a.main.SendBatch(ctx, &batch).Close()
 }

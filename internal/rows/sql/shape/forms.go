@@ -70,6 +70,9 @@ func (p *planner) query(statement *pg.Node) {
 			if len(sources) == 1 && !src.Few {
 				read.Order = p.order(p.asOrdered(s, src, limit), src)
 			}
+			if !src.Few {
+				read.Appended = p.appended(src, sources, read.Order)
+			}
 			if read.Order == nil && !p.Form.MainOnly {
 				read.Aside = p.aside(src, s.WhereClause, pinned)
 			}

@@ -46,7 +46,7 @@ END $$
 
 {{/* A few rows, found by an index: each is probed for what would hide it. */}}
 {{define "few"}}
-SELECT {{list .All "u.@field AS @name"}} FROM {{.Need "sealed layers"}} u WHERE {{template "visible" .With (.Arg.Of "u" "@field")}}
+SELECT {{list .All "u.@field AS @name"}} FROM {{.Need "sealed layers"}} u WHERE {{template "visible" .With (.Arg.Of "u" "@field")}}{{template "layers within end" .}}
 {{- range .Arg.Searches}}
 AND (u.tine_layer <> 0 OR NOT tine_run.indexed({{$.ID}}, {{literal .Expression}}
     {{- range .Columns}}, {{literal .Name}}, {{literal .Field}}{{end}}) OR {{.Condition}})
@@ -58,7 +58,7 @@ NOT {{$u}}.tine_deleted AND CASE {{$u}}.tine_layer
 {{- if not .Private}}
     WHEN 0 THEN {{if .Arg.Order}}false{{else}}{{$c.Old $u}}
         OR NOT {{.Need "changed"}}({{.Arg.Key .Keys "" ", "}}, {{$c.Cut}}){{end}}
-    WHEN 1 THEN ({{$c.Kept $u}}){{with .Arg.Order}}{{if not .Column.Equal}} IS TRUE{{end}}{{end}}{{/* or a bitmap of all that main has changed is made */}}
+    WHEN 1 THEN ({{$c.AllKept $u}}){{with .Arg.Order}}{{if not .Column.Equal}} IS TRUE{{end}}{{end}}{{/* or a bitmap of all that main has changed is made */}}
 {{- end}}
 {{- if .Arg.MainOnly}} ELSE false END{{else}}
     WHEN 2 THEN {{$c.Sees $u}} END
@@ -99,7 +99,7 @@ SELECT {{list .All "@main"}} FROM {{.Need "sealed live"}} r WHERE NOT EXISTS (
 {{- end}}
 {{end}}
 
-{{define "many"}}{{template "keyed rows" .With .Arg.Source}}{{end}}
+{{define "many"}}{{template "keyed rows" .With .Arg.Source}}{{template "layers within end" .}}{{end}}
 
 {{/* ORDER BY with LIMIT. A merge of the layers would search the whole history for
 its first visible row. Main's first rows bound what the other layers can add. One that main has
@@ -110,6 +110,7 @@ WITH tine_first AS MATERIALIZED (
     {{- $unchanged := printf "(%s OR NOT %s(%s, %s))" ($c.Old "r") (.Need "changed") (list .Keys "r.@field") $c.Cut}}
         SELECT {{list .All "@main AS @name"}}, {{$unchanged}} AS tine_unchanged FROM {{.Need "sealed live"}} r
         WHERE {{with $o.Compared}}({{$c.Old "r"}} OR {{$.Need "alike" .}}({{list $.Keys "r.@field"}}, {{$c.Cut}} {{each . ", r.@field"}})){{else}}{{$unchanged}}{{end}}
+{{- if .Arg.Appended}} AND r.{{template "within end" .}}{{end}}
 {{- if not .Arg.MainOnly}}
           AND NOT EXISTS (SELECT FROM {{.Need "sealed versions"}} s WHERE {{all .Keys "s.@field @equal r.@field"}} AND {{$c.Sees "s"}} OFFSET 0)
 {{- end}}

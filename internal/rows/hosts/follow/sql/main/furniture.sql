@@ -5,10 +5,10 @@
 WITH RECURSIVE users AS (
     SELECT oid FROM pg_namespace WHERE tine.is_users(nspname) OR nspname = 'pg_catalog' OR nspname ^@ 'tine_was_'
 ), reads_tables (oid) AS ( -- branches use copies of these functions
-    SELECT objid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND refclassid = 'pg_class'::regclass
+    SELECT objid FROM ONLY pg_depend WHERE classid = 'pg_proc'::regclass AND refclassid = 'pg_class'::regclass
       AND refobjid NOT IN (SELECT oid FROM pg_class WHERE relkind = 'c') -- selecting an attribute holds the type's relation
     UNION
-    SELECT objid FROM reads_tables JOIN pg_depend ON classid = 'pg_proc'::regclass AND refclassid = classid AND refobjid = oid
+    SELECT objid FROM reads_tables JOIN ONLY pg_depend ON classid = 'pg_proc'::regclass AND refclassid = classid AND refobjid = oid
 ), objects (catalog, object, home, marks, definition, amendment) AS (
     SELECT tableoid, oid, oid, NULL::text[], format('CREATE SCHEMA IF NOT EXISTS %I', nspname),
         CASE WHEN nspname ^@ 'tine_was_' THEN format('GRANT USAGE ON SCHEMA %I TO PUBLIC', nspname) END FROM pg_namespace
@@ -38,7 +38,7 @@ WITH RECURSIVE users AS (
         SELECT format('%I %s%s', attname, format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation)
         FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)) a (attributes)
     WHERE t.oid >= 16384 AND typnamespace IN (TABLE users) AND NOT tine.in_extension(c.tableoid, c.oid) AND (relkind = 'c'
-        OR EXISTS (SELECT FROM pg_depend WHERE refclassid = t.tableoid AND refobjid IN (t.oid, typarray) AND deptype = 'n'))
+        OR EXISTS (SELECT FROM ONLY pg_depend WHERE refclassid = t.tableoid AND refobjid IN (t.oid, typarray) AND deptype = 'n'))
     UNION ALL
     SELECT tableoid, oid, typnamespace, ARRAY[oid::text],
         format('CREATE DOMAIN %s %s%s', oid::regtype, format_type(typbasetype, typtypmod), ' COLLATE ' || nullif(typcollation, 0)::regcollation),

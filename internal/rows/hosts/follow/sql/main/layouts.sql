@@ -40,7 +40,7 @@ SELECT id, jsonb_build_object(
             WHERE indrelid = coalesce(relation, tine.twin(id)) AND indisvalid AND NOT tine.is_prepared(relname)
               AND (indpred IS NOT NULL OR ARRAY(SELECT 'c' || indkey[n] FROM generate_series(0, indnkeyatts - 1) n) <> key)
               AND concat(indexprs, indpred) NOT LIKE '%:varattno 0 %' -- the whole row, which is another in the copy
-              AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid
+              AND NOT EXISTS (SELECT FROM ONLY pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid
                               AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND NOT tine.in_extension(refclassid, refobjid))
         ) each (name, definition))
 ) || (
