@@ -13,7 +13,6 @@ LANGUAGE sql IMMUTABLE RETURN CASE
 
 -- The mirrors that a table should have. Versions get only plain columns: an expression that main adds later must
 -- not fail on an earlier fork's rows. Nor may one of the user's functions run with the rights of the history's trigger.
--- Where there is sure to be room, the history's end with tine_from, so that an old cut's search stops before a hot row's later versions.
 CREATE OR REPLACE FUNCTION tine.wanted_mirrors(t tine.tables) RETURNS TABLE (name text, side text, keys text, predicate text)
 LANGUAGE sql STABLE AS $$
     WITH source AS (
@@ -25,19 +24,20 @@ LANGUAGE sql STABLE AS $$
                     CASE WHEN indoption[n] & 2 = 2 THEN 'NULLS FIRST' ELSE 'NULLS LAST' END), ', ' ORDER BY n)
                 FROM generate_series(0, indnkeyatts - 1) n JOIN pg_opclass o ON o.oid = indclass[n])
             ELSE '(' || pg_get_expr(indexprs, 'tine.fields'::regclass) || ')' END AS keys,
-            CASE WHEN NOT small THEN ' WHERE ' || pg_get_expr(indpred, 'tine.fields'::regclass) END AS fitting, small
+            -- Values of a fixed or small size fit whichever rows they are in.
+            CASE WHEN EXISTS (
+                SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0
+                AND NOT (atttypid IN ('varchar'::regtype, 'bpchar'::regtype) AND atttypmod BETWEEN 0 AND 600 / indnkeyatts)
+            ) THEN ' WHERE ' || pg_get_expr(indpred, 'tine.fields'::regclass) END AS fitting
         FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam, LATERAL (
             SELECT NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid
-                               AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass))) d (built_in), LATERAL (
-            -- Values of a fixed or small size fit whichever rows they are in.
-            SELECT NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0
-                               AND NOT (atttypid IN ('varchar'::regtype, 'bpchar'::regtype) AND atttypmod BETWEEN 0 AND 600 / indnkeyatts))) s (small)
+                               AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass))) d (built_in)
         WHERE indrelid = t.relation AND indisvalid AND NOT tine.is_prepared(relname) AND amname = 'btree' AND indnkeyatts < 32
           AND ARRAY(SELECT 'c' || indkey[n] FROM generate_series(0, indnkeyatts - 1) n) <> t.key
           AND (indexprs IS NULL OR indpred IS NULL AND indnkeyatts = 1 AND built_in)
           AND (indpred IS NULL OR built_in OR NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0))
     )
-    SELECT format('h%s_i%s', t.id, indexrelid), 'tine_rows.h' || t.id, keys || CASE WHEN small AND t.key <> '{}' THEN ', tine_from' ELSE '' END, coalesce(fitting, '') FROM source
+    SELECT format('h%s_i%s', t.id, indexrelid), 'tine_rows.h' || t.id, keys, coalesce(fitting, '') FROM source
     UNION ALL
     SELECT format('v%s_i%s', t.id, indexrelid), 'tine_rows.v' || t.id, 'tine_branch, ' || keys,
         coalesce(fitting || replace(unless_by_key, 'WHERE', 'AND'), unless_by_key)
