@@ -34,9 +34,10 @@ func (st *staging) landReturned(merged *schema.Catalog) {
 
 // passKeys moves each sequence that has come back to main that way past the keys in its table. Its position went with it.
 func (st *staging) passKeys(ctx context.Context) error {
+	inOurs, inFound := schema.Counterparts(st.ours.Sequences), schema.Counterparts(st.found.Sequences)
 	for _, made := range st.theirs.Sequences {
-		ours := schema.Counterpart(st.ours.Sequences, made)
-		if ours == nil || ours.Real != nil || made.OwnerTable == nil || schema.Counterpart(st.found.Sequences, made) != nil {
+		ours := inOurs(made)
+		if ours == nil || ours.Real != nil || made.OwnerTable == nil || inFound(made) != nil {
 			continue
 		}
 		if c := st.theirs.Table(*made.OwnerTable).Column(made.OwnerColumn); !slices.Contains([]string{"smallint", "integer", "bigint"}, c.Type) {

@@ -96,12 +96,13 @@ func (st *staging) passOwn(ctx context.Context, own, mains *schema.Sequence) err
 func (st *staging) advanceSequences(ctx context.Context) error {
 	sources, sourceCuts := lineage.Of(st.plan.Source, st.plan.Layers[0]).Arrays()
 	targets, targetCuts := st.target.Arrays()
+	inTheirs, inFound := schema.Counterparts(st.theirs.Sequences), schema.Counterparts(st.found.Sequences)
 	for _, ours := range st.ours.Sequences {
-		theirs, was := schema.Counterpart(st.theirs.Sequences, ours), schema.Counterpart(st.found.Sequences, ours)
+		theirs, was := inTheirs(ours), inFound(ours)
 		owns := func(t *schema.Table) bool { return ours.OwnerTable != nil && t.Name == *ours.OwnerTable }
 		set := slices.Contains(st.set, ours.OID)
-		if theirs == nil || slices.ContainsFunc(st.ours.Tables, func(t *schema.Table) bool { return owns(t) && st.excluded[t.Serial()] }) ||
-			!set && ours.OID == theirs.OID && (st.target.IsMainNow() || !slices.ContainsFunc(st.written, owns)) {
+		if theirs == nil || !set && ours.OID == theirs.OID && (st.target.IsMainNow() || !slices.ContainsFunc(st.written, owns)) ||
+			slices.ContainsFunc(st.ours.Tables, func(t *schema.Table) bool { return owns(t) && st.excluded[t.Serial()] }) {
 			continue
 		}
 		shape := theirs.Shape().SQL()

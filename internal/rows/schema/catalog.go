@@ -7,6 +7,7 @@ package schema
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -155,6 +156,15 @@ func Counterpart[T Described](objects []T, of T) (none T) {
 		}
 	}
 	return none
+}
+
+// Counterparts returns Counterpart for one list, in which many objects are to be found.
+func Counterparts[T Described](objects []T) func(of T) T {
+	bySerial := make(map[uint32]T, len(objects))
+	for _, object := range slices.Backward(objects) {
+		bySerial[object.Head().Serial()] = object
+	}
+	return func(of T) T { return bySerial[of.Head().Serial()] }
 }
 
 // Namespace is a schema, in PostgreSQL's sense.

@@ -37,8 +37,9 @@ WITH RECURSIVE users AS (
     FROM pg_type t JOIN pg_class c ON c.oid = typrelid, LATERAL (SELECT ARRAY(
         SELECT format('%I %s%s', attname, format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation)
         FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)) a (attributes)
-    WHERE t.oid >= 16384 AND typnamespace IN (TABLE users) AND NOT tine.in_extension(c.tableoid, c.oid) AND (relkind = 'c'
-        OR EXISTS (SELECT FROM ONLY pg_depend WHERE refclassid = t.tableoid AND refobjid IN (t.oid, typarray) AND deptype = 'n'))
+    WHERE t.oid >= 16384 AND typnamespace IN (TABLE users) AND CASE
+        WHEN relkind = 'c' OR EXISTS (SELECT FROM ONLY pg_depend WHERE refclassid = t.tableoid AND refobjid IN (t.oid, typarray) AND deptype = 'n')
+        THEN NOT tine.in_extension(c.tableoid, c.oid) END -- last, or it is asked of every relation
     UNION ALL
     SELECT tableoid, oid, typnamespace, ARRAY[oid::text],
         format('CREATE DOMAIN %s %s%s', oid::regtype, format_type(typbasetype, typtypmod), ' COLLATE ' || nullif(typcollation, 0)::regcollation),
