@@ -78,6 +78,9 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 
 - [SQL pooling: lend a connection for one transaction, and ask it what changed](sql-pooling.md)
 - [Resting sessions: what can do without a connection](resting-sessions.md)
+- [Thousands of open writes](open-writes.md)
+- [An old fork's reads](old-forks.md)
+- [What each table and sequence costs](many-tables.md)
 - [What a fork can take of the server](sharing-a-server.md)
 - [Answering reads at the door](kept-answers.md)
 - [Composing answers from rows](composed-answers.md)

@@ -1,0 +1,48 @@
+# An old fork's reads
+
+## The problem
+
+A fork reads main's live index, and probes the history for each row that is newer than its cut. So its 20 latest orders cost all that main has inserted since, at 10 µs a row. The standard rollout is too short to show that.
+
+## Where an index ended
+
+Any value that no row of a cut exceeds lets the scan start there. Only the last of these was built.
+
+| Who finds it | Against it |
+|---|---|
+| The cut | A fork would pay for each index. |
+| The first query that needs it | That query still takes seconds, once for each cut. |
+| Reclaim, by taking `max` every round | It is sound for all earlier cuts, but a bulk load just after a fork is inside it. |
+| **Reclaim, by going down the index past what each new cut does not see** | It is late by two rounds, and costs main a probe for each row that was appended after a cut. |
+
+One pass serves all of a round's cuts, since a row that a later cut does not see, no earlier one does. Only tables with new history are looked at.
+
+The first draft bounded live rows alone. But an insert leaves its key in the history too, so a search of that by key would have passed over as many entries. And on a row host, a row that main has since changed may still be live.
+So the pass merges both layers, and an end is a fact about the cut, true on any server at any time. Hosts pull main's. A stale reclaimer can write no wrong one: whatever a kept cut sees stops the pass for every later cut too.
+
+A table of 50,000 rows, to which main added 200,000 after the fork. Each is the best of up to 30 executions in one run, at a load of over 100 on 32 cores.
+
+| ms | Before | After | A new fork, before and after |
+|---|---|---|---|
+| `ORDER BY id DESC LIMIT 20` | 2,108 | 0.17 | 0.30, 0.17 |
+| `ORDER BY created DESC LIMIT 20` | 2,319 | 0.29 | 0.21, 0.23 |
+| `max(id)` | 2,231 | 0.14 | 0.17, 0.21 |
+| `id > x`, 20 rows | 234 | 0.27 | 0.22, 0.33 |
+| `created > x`, 20 rows | 189 | 0.32 | 0.38, 0.26 |
+
+With a second bound PostgreSQL takes a range for narrow, and reads it by the index however wide it is. That is why only columns that tend to follow the heap's order get one. One stray row with a huge value defeats the end, and costs only time.
+
+## A hot row's versions: not solved
+
+The history keeps a version of a hot row for each cut, and its copies of main's indexes hold them all under one value. Ten such rows, 3,000 cuts:
+
+| ms | The oldest fork | One in the middle | The newest |
+|---|---|---|---|
+| **As it is** | 2.87 | 1.68 | 0.12 |
+| Those indexes end with `tine_from`, and the query bounds it | 0.78 | 0.69 | 0.56 |
+
+The commit "Take tine_from off the history's mirrors again" removed that. All cuts share one plan, and each end of the history needs another index: `tine_to` for a new cut, `tine_from` for an old one. The planner made a bitmap of both, so everybody paid for the whole of one,
+and new forks are the common ones. It also had a first page read 3,000 rows in `TestAPageCostsWhatItReturns`. Ending them with `tine_to`, the obvious guess, would do nothing for an old cut, since every version ends after that.
+
+This is a search for the intervals that hold a point. A b-tree can do that if it has, for each version, the smallest aligned block of transaction ids that holds both its ends, and the query lists the dozen blocks round its cut.
+That was not built. It would put an expression into each of main's writes, and a dozen descents into every fork's index read.
