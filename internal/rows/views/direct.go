@@ -124,13 +124,15 @@ func needsToken(expression string) bool {
 }
 
 // Checked is the argument of the template "holds": tine_new, without the values that no constraint looks at.
-func (t table) Checked() string {
-	needed := append(t.constrained(), t.Key...)
+func (t table) Checked() string { return t.only(append(t.constrained(), t.Key...), NewRow) }
+
+// only is a row in which all columns but some are null.
+func (t table) only(needed []string, row string) string {
 	values := make([]string, len(t.Columns))
 	for i, c := range t.Columns {
 		values[i] = "NULL"
 		if slices.Contains(needed, c.Name) {
-			values[i] = NewRow + "." + schema.Quote(c.Name)
+			values[i] = row + "." + schema.Quote(c.Name)
 		}
 	}
 	return fmt.Sprintf("ROW(%s)::%s", strings.Join(values, ", "), t.Row())

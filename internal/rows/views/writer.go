@@ -26,6 +26,9 @@ type Variant struct {
 	Probed  bool   // the statement wants a few rows; see Builder.Probed
 	Barrier bool   // no condition on it may be tested before visibility
 	Cascade bool   // its events wait for the end of the statement that caused it
+	// Sets is the command, if all but its first Singly rows go as sets. See Builder.WritesSets.
+	Sets   string
+	Singly int
 }
 
 // Repeat says what happens when one statement comes to a row twice. By default
@@ -40,7 +43,7 @@ const (
 )
 
 func (v Variant) identity() string {
-	return fmt.Sprintf("%q %q %q %q %q %t %t %t %t %t %t %s", v.relation(), v.Set, v.Repeat, v.Commands, v.Arbiters, v.Upsert, v.Bare, v.Placed, v.Probed, v.Barrier, v.Cascade, v.InPlace)
+	return fmt.Sprintf("%q %q %q %q %q %t %t %t %t %t %t %s %s %d", v.relation(), v.Set, v.Repeat, v.Commands, v.Arbiters, v.Upsert, v.Bare, v.Placed, v.Probed, v.Barrier, v.Cascade, v.InPlace, v.Sets, v.Singly)
 }
 
 func (v Variant) relation() schema.Name {
@@ -62,7 +65,7 @@ func (v Variant) Constraint() string {
 func (b *Builder) Writer(t *schema.Table, v Variant) schema.Name {
 	// Only the columns that a trigger, a constraint or a stored column watches make a difference.
 	var watched []string
-	if v.InPlace != "" && b.table(t).writesInPlace(v.Set) {
+	if v.Sets != "" || v.InPlace != "" && b.table(t).writesInPlace(v.Set) {
 		watched = b.table(t).constrained()
 	} else {
 		v.InPlace = ""

@@ -48,6 +48,10 @@ func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 		e.Code, e.Detail = sqlstate.Serialization, ""
 	case codeRefused, codeUntranslated:
 		e.Code, e.Detail = sqlstate.Unsupported, ""
+	case sqlstate.ReadOnly:
+		if s != nil && s.Tag != "" { // the server has run an INSERT in its place
+			e.Message = strings.Replace(e.Message, "cannot execute INSERT", "cannot execute "+s.Tag, 1)
+		}
 	case sqlstate.UndefinedFunction:
 		if m := missingCall.FindStringSubmatch(e.Message); m != nil && s != nil && slices.Contains(s.fieldCalls, m[1]) {
 			e.Code, e.Message, e.Hint = sqlstate.UndefinedColumn, fmt.Sprintf(`column "%s" does not exist`, m[1]), ""

@@ -59,6 +59,8 @@ type Options struct {
 	Room     *Room
 	// LargeTable is a number of rows, and FewChanges one of versions that a scan may keep in memory. See scan.go.
 	LargeTable, FewChanges int64
+	// Singly is the number of rows that a statement writes before the rest go as sets. If it is negative, none do. See sets.go.
+	Singly int
 }
 
 // Rewriter serves all the branches of one node.
@@ -125,6 +127,10 @@ func New(store *rowstore.Store, options Options) *Rewriter {
 		options.MaxBytes = DefaultMaxBytes
 	}
 	options.LargeTable, options.FewChanges = cmp.Or(options.LargeTable, defaultLargeTable), cmp.Or(options.FewChanges, defaultFewChanges)
+	options.Singly = cmp.Or(options.Singly, defaultSingly)
+	if fault.Slow("sets") {
+		options.Singly = -1
+	}
 	r := &Rewriter{
 		sizes: newSizes(), fills: newFills(), arbiters: newArbiters(),
 		store: store, runtime: views.NewRuntime(store), options: options,

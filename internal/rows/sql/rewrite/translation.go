@@ -50,6 +50,7 @@ type Translation struct {
 	sought     *sought // which the pieces of a body have in common
 	plan       shape.Plan
 	surveyed   survey
+	sets       setWrite
 
 	// What changes during the walk.
 	clause      clause

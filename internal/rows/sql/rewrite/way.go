@@ -74,6 +74,7 @@ func (t *Translation) translate(statement *pg.Node) {
 			Translate: func(condition *pg.Node) { t.sharing.Apart(func() { t.walk(condition) }) },
 		}))
 	}
+	t.planSets(statement)
 
 	// The walk. What it does not know may be a change of the schema.
 	if !t.statement(statement) {
@@ -84,6 +85,7 @@ func (t *Translation) translate(statement *pg.Node) {
 		t.direct(statement, t.plan.Write)
 	}
 	t.plan.Finish(t.builder)
+	t.gatherSets(statement)
 	t.tieToEra(statement)
 
 	r := &t.result
@@ -100,9 +102,11 @@ func (t *Translation) translate(statement *pg.Node) {
 // inner is translate for a statement of a routine or a definition. It reads through the general views.
 func (t *Translation) inner(statement *pg.Node) {
 	t.prepare(statement)
+	t.planSets(statement)
 	if !t.passes(statement) && !t.statement(statement) {
 		panic(unsupported("%s inside a function", commandOf(statement)))
 	}
+	t.gatherSets(statement)
 	if t.sharing.Used && ddl.Handles(statement) {
 		t.space.prepares.Store(true)
 	}

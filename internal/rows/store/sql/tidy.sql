@@ -3,7 +3,8 @@
 -- connection plan its statements again, so a table in use waits half a minute for the next, unless much is dead.
 SELECT format('VACUUM (SKIP_LOCKED, ANALYZE %s) %s', (pg_stat_get_mod_since_analyze(oid) > 10 * greatest(reltuples, 1000))::text, oid::regclass)
 FROM pg_class
-WHERE relnamespace IN ('tine'::regnamespace, 'tine_rows'::regnamespace) AND relkind = 'r'
+WHERE relkind = 'r' AND (relnamespace IN ('tine'::regnamespace, 'tine_rows'::regnamespace)
+                         OR relpersistence = 'u' AND relname ^@ 'writer' AND relnamespace::regnamespace::text ^@ 'tine_g_') -- see "staging writer"
   AND pg_stat_get_dead_tuples(oid) > 1000 + pg_stat_get_live_tuples(oid) / 2
   AND (pg_stat_get_dead_tuples(oid) > 100000 OR pg_stat_get_live_tuples(oid) = 0
        OR (pg_stat_get_last_vacuum_time(oid) > now() - interval '30 seconds') IS NOT TRUE)

@@ -118,7 +118,13 @@ CREATE OR REPLACE FUNCTION tine_run.account(own int8, bytes int, allowed int8) R
 LANGUAGE plpgsql AS $$
 BEGIN
     INSERT INTO tine_run.written VALUES (own, greatest(bytes, 262144));
-    IF (SELECT sum(w.bytes) FROM tine_run.written w WHERE branch = own) > allowed THEN
+    RETURN tine_run.within_limit((SELECT sum(w.bytes) FROM tine_run.written w WHERE branch = own), allowed);
+END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.within_limit(bytes numeric, allowed int8) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF bytes > allowed THEN
         RAISE 'this branch is at its limit of % of rows written', pg_size_pretty(allowed)
         USING ERRCODE = 'configuration_limit_exceeded', HINT = 'Fork it and go on in the fork, or raise the node''s limit.';
     END IF;

@@ -27,7 +27,7 @@ END $$;
 CREATE OR REPLACE FUNCTION tine_run.address(key int8) RETURNS inet
 LANGUAGE sql STABLE RETURN format('%s:%s:%s:%s::', to_hex(key >> 48 & 65535), to_hex(key >> 32 & 65535), to_hex(key >> 16 & 65535), to_hex(key & 65535))::inet;
 
--- A table's own keys. 1 to 5 are held for the first five modes of LOCK TABLE, and 0 marks it as crowded.
+-- A table's own keys. 1 to 5 are held for the first five modes of LOCK TABLE, 0 marks it as crowded, and 6 is for runtime_sets.sql.
 CREATE OR REPLACE FUNCTION tine_run.table_key(branch int8, tbl int8, mode int) RETURNS int8
 LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN hashint8extended(tbl, branch) # (mode::int8 << 32);
 
@@ -70,6 +70,9 @@ CREATE OR REPLACE FUNCTION tine_run.held() RETURNS text
 LANGUAGE sql RETURN coalesce(nullif(current_setting('tine.locks', true), ''),
     CASE WHEN tine_run.begin_write() > 0 THEN set_config('tine.locks', '0,', true) END);
 
+CREATE OR REPLACE FUNCTION tine_run.holds_whole(held text, tbl int8) RETURNS bool
+LANGUAGE sql STABLE RETURN strpos(held, concat(',', tbl, ',')) > 0 OR strpos(held, '*') > 0;
+
 CREATE OR REPLACE FUNCTION tine_run.lock(tbl int8, value int8, exclusive bool, wait "char") RETURNS bool
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -85,7 +88,7 @@ BEGIN
        AND pg_try_advisory_lock(crowded) AND pg_advisory_unlock(crowded) THEN
         RETURN set_config('tine.locks', concat(taken + 1, ltrim(held, '0123456789')), true) IS NOT NULL;
     END IF;
-    RETURN strpos(held, concat(',', tbl, ',')) > 0 OR strpos(held, '*') > 0 OR tine_run.contend(crowded, key, exclusive, wait, held);
+    RETURN tine_run.holds_whole(held, tbl) OR tine_run.contend(crowded, value, key, exclusive, wait, held);
 END $$;
 
 -- Takes ROW EXCLUSIVE. It holds nothing while it waits for a SHARE, whose holder may go on to write.
@@ -94,14 +97,32 @@ LANGUAGE sql RETURN (tine_run.vacant(crowded # (5::int8 << 32), true) OR tine_ru
     AND tine_run.acquire(crowded # (3::int8 << 32), false, wait)
     AND (tine_run.vacant(crowded # (5::int8 << 32), true) OR tine_run.outwait(crowded # (5::int8 << 32), true, wait));
 
+-- Takes the table's lock that goes with a row's.
+CREATE OR REPLACE FUNCTION tine_run.join_lockers(crowded int8, exclusive bool) RETURNS bool
+LANGUAGE sql RETURN CASE WHEN exclusive THEN tine_run.join_writers(crowded, 'w') ELSE tine_run.acquire(crowded # (2::int8 << 32), false, 'w') END;
+
+-- Whether no other transaction has done so.
+CREATE OR REPLACE FUNCTION tine_run.locks_alone(crowded int8) RETURNS bool
+LANGUAGE sql RETURN tine_run.vacant(crowded # (2::int8 << 32), true) AND tine_run.vacant(crowded # (3::int8 << 32), true);
+
 -- The rest of tine_run.lock. Unless it may wait, its caller undoes a failure and sets a short lock_timeout.
-CREATE OR REPLACE FUNCTION tine_run.contend(crowded int8, key int8, exclusive bool, wait "char", held text) RETURNS bool
+DROP FUNCTION IF EXISTS tine_run.contend(int8, int8, bool, "char", text);
+CREATE OR REPLACE FUNCTION tine_run.contend(crowded int8, value int8, key int8, exclusive bool, wait "char", held text) RETURNS bool
 LANGUAGE plpgsql AS $$
 DECLARE
     taken int := split_part(held, ',', 1);
     wanted inet := CASE WHEN exclusive THEN set_masklen(tine_run.address(key), 64) ELSE tine_run.address(key) + pg_backend_pid() END;
-    done bool := CASE WHEN exclusive THEN tine_run.join_writers(crowded, 'w') ELSE tine_run.acquire(crowded # (2::int8 << 32), false, 'w') END;
+    sets int8 := crowded # (6::int8 << 32);
+    done bool := tine_run.join_lockers(crowded, exclusive);
 BEGIN
+    -- Another's sets come first, so that nothing is held meanwhile which it may come to want.
+    WHILE NOT (tine_run.vacant(sets, false)
+               OR CASE wait WHEN 'w' THEN tine_run.passes_sets(crowded, value, exclusive) ELSE tine_run.meet_sets(crowded, value, exclusive) END) LOOP
+        done := tine_run.outwait(sets, false, 'w');
+    END LOOP;
+    IF NOT tine_run.vacant(key, exclusive) AND tine_run.holds_in_set(crowded, value, exclusive) THEN
+        RETURN true; -- whoever has the advisory lock is waiting for that set
+    END IF;
     IF taken < 256 THEN
         IF NOT tine_run.acquire(key, exclusive, wait) THEN
             RETURN false;

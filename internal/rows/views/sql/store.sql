@@ -4,8 +4,7 @@ has made another version since, and the result is false if this transaction has.
 A merge must know of a change of key. So the key that a row leaves is marked tine_moved, the one that it takes
 tine_arrived, both with the transaction's id, and each of the branch's versions keeps the marks of the one that it replaces. */}}
 {{define "store"}}
-CREATE FUNCTION {{.Self}}(tine_row {{.Row}}, tine_gone bool, tine_seen tid DEFAULT NULL, tine_moved bool DEFAULT false) RETURNS bool {{template "definer"}}
-{{if .Extras}}SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 SET lc_monetary = 'C'{{end}} AS $$
+CREATE FUNCTION {{.Self}}(tine_row {{.Row}}, tine_gone bool, tine_seen tid DEFAULT NULL, tine_moved bool DEFAULT false) RETURNS bool {{template "storing definer" .}} AS $$
 DECLARE
     tine_own int8 := tine_run.verified_branch();
     tine_kept {{.Row}};
@@ -25,7 +24,7 @@ BEGIN
     END IF;
 {{- end}}
 {{- if .Extras}}
-    tine_more := jsonb_object(ARRAY[{{list .Extras "'@field', CASE num_nulls(tine_row.@name) WHEN 0 THEN format('%s', tine_row.@name) END"}}]);
+    tine_more := {{template "extras" .}};
 {{- end}}
     IF tine_moved THEN
         tine_more := coalesce(tine_more, '{}') || jsonb_build_object(CASE WHEN tine_gone THEN 'tine_moved' ELSE 'tine_arrived' END, pg_current_xact_id()::text);
@@ -59,6 +58,11 @@ BEGIN
     END LOOP;
 END $$
 {{end}}
+
+{{/* The columns of tine_row that the side tables lack, and the settings under which they must be printed. */}}
+{{define "extras"}}jsonb_object(ARRAY[{{list .Extras "'@field', CASE num_nulls(tine_row.@name) WHEN 0 THEN format('%s', tine_row.@name) END"}}]){{end}}
+{{define "storing definer"}}{{template "definer"}}
+{{if .Extras}}SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 SET lc_monetary = 'C'{{end}}{{end}}
 
 {{define "marks"}}'{tine_moved,tine_arrived}'::text[]{{end}}
 

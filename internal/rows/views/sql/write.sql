@@ -1,6 +1,7 @@
 {{/* What INSERT, UPDATE and DELETE are pointed at. Its triggers fire in the order
 of their names. PL/pgSQL assigns rows by position, and ignores columns left over. */}}
-{{define "writer"}}{{$v := .Arg}}
+{{define "writer"}}{{if eq .Arg.Sets "INSERT"}}{{template "staging writer" .}}{{else}}{{template "writing view" .}}{{end}}{{end}}
+{{define "writing view"}}{{$v := .Arg}}
 CREATE VIEW {{.Self}} AS
 {{if $v.Bare -}}
 SELECT {{list .All "@field AS @name"}}, tine_layer, tine_branch, tine_from, tine_to, tine_deleted, tine_place, tine_xmin FROM {{.Need "sealed layers"}}
@@ -13,7 +14,7 @@ ALTER VIEW {{$.Self}} ALTER {{quote .Name}} SET DEFAULT {{$default}};
 {{end}}{{end}}
 GRANT SELECT, INSERT, UPDATE, DELETE ON {{.Self}} TO {{.Role}};
 
-{{if $v.InPlace}}{{template "in place" .Assigning $v}}{{else}}{{template "any write" .}}{{end}}
+{{if $v.InPlace}}{{template "in place" .Assigning $v}}{{else if $v.Sets}}{{template "leaving write" .}}{{else}}{{template "any write" .}}{{end}}
 {{end}}
 
 {{define "any write"}}{{$v := .Arg}}

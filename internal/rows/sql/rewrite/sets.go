@@ -1,0 +1,104 @@
+package rewrite
+
+// Which writes go as sets. See sets.go in package views.
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// defaultSingly is the number of rows that a statement writes singly. They cost about what one set does at least.
+const defaultSingly = 64
+
+// A setWrite is the one write of a statement that goes as sets.
+type setWrite struct {
+	target  *pg.RangeVar
+	command string
+
+	// Known once the target has been pointed at its writer.
+	table   *schema.Table
+	variant views.Variant
+}
+
+// planSets finds that write, if there is one, in a statement that has been bound.
+func (t *Translation) planSets(n *pg.Node) {
+	t.sets = setWrite{}
+	var r *pg.RangeVar
+	var set []string
+	command := "INSERT"
+	switch s := unwrap(n).(type) {
+	case *pg.CopyStmt:
+		if s.IsFrom {
+			r = s.Relation
+		}
+	case *pg.InsertStmt:
+		if s.OnConflictClause == nil && t.mayGiveMany(s.SelectStmt.GetSelectStmt()) && !contains(pg.MakeListNode(s.ReturningList), namesSystemColumn) {
+			r = s.Relation
+		}
+	case *pg.UpdateStmt:
+		if len(s.ReturningList) == 0 {
+			r, command, set = s.Relation, "UPDATE", targetNames(s.TargetList)
+		}
+	case *pg.DeleteStmt:
+		if len(s.ReturningList) == 0 {
+			r, command = s.Relation, "DELETE"
+		}
+	}
+	if r == nil || t.branch.rewriter.options.Singly < 0 || t.plan.Bare(r) || t.probed[r] || t.placed[r] ||
+		contains(n, func(part *pg.Node) bool { return part != n && syntax.ReturningOf(part) != nil }) { // another write
+		return
+	}
+	if relation := t.Among(nil).Resolve(r); relation.Table != nil && !t.mayLookMeanwhile(n) && t.builder.WritesSets(relation.Table, command, set) {
+		t.sets = setWrite{target: r, command: command}
+	}
+}
+
+func namesSystemColumn(n *pg.Node) bool {
+	return slices.Contains(systemColumns, qualified(n.GetColumnRef().GetFields()).Name)
+}
+
+func (t *Translation) mayGiveMany(source *pg.SelectStmt) bool {
+	return source != nil && (len(source.ValuesLists) > t.branch.rewriter.options.Singly ||
+		source.Larg != nil || len(source.FromClause) > 0 || slices.ContainsFunc(source.TargetList, t.ReturnsSet))
+}
+
+// mayLookMeanwhile reports whether a write may call a volatile function of the user's, which sees the rows that it has written so far.
+func (t *Translation) mayLookMeanwhile(write *pg.Node) bool {
+	reached := reachedIn(t.Catalog, append(calledIn(write), impliedIn(t)...))
+	if contains(write, func(n *pg.Node) bool {
+		r := n.GetRangeVar()
+		if r == nil {
+			return false
+		}
+		relation := t.Find(schema.Name{Schema: r.Schemaname, Name: r.Relname})
+		return relation.View != nil || relation.Temp || t.Routine && relation.Table == nil
+	}) {
+		reached = t.Catalog.Functions
+	}
+	return slices.ContainsFunc(reached, func(f *schema.Function) bool { return f.Volatility == "v" && f.Result != "trigger" && f.Kind != "p" })
+}
+
+// pointAt makes a variant that of the write, if r is its target.
+func (w *setWrite) pointAt(r *pg.RangeVar, table *schema.Table, variant *views.Variant, singly int) {
+	if r == w.target {
+		variant.Sets, variant.Singly = w.command, singly
+		w.table, w.variant = table, *variant
+	}
+}
+
+// gatherSets puts a translated UPDATE or DELETE inside the statement that gathers the rows which its writer leaves.
+func (t *Translation) gatherSets(n *pg.Node) {
+	w := t.sets
+	if t.sets = (setWrite{}); w.table == nil || w.command == "INSERT" {
+		return
+	}
+	frame := parse(t.builder.InSets(w.table, w.variant, "DELETE FROM t", aliasOf(w.target)))
+	inside := frame.GetInsertStmt().WithClause.Ctes[0].GetCommonTableExpr().Ctequery
+	*syntax.ReturningOf(n) = inside.GetDeleteStmt().ReturningList
+	inside.Node, n.Node, t.result.Tag = n.Node, frame.Node, w.command
+}

@@ -1,0 +1,107 @@
+package rewrite
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+const setsSchema = `
+	CREATE TABLE p (id int PRIMARY KEY, code text UNIQUE, n int CHECK (n < 90), up int REFERENCES p ON DELETE SET NULL);
+	CREATE UNIQUE INDEX ON p (abs(n)) WHERE id % 2 = 0;
+	CREATE TABLE c (p int REFERENCES p ON DELETE CASCADE, k int, code text REFERENCES p (code), v int NOT NULL DEFAULT 0, PRIMARY KEY (p, k), UNIQUE (k, v));
+	CREATE TABLE bag (n int UNIQUE, p int REFERENCES p DEFERRABLE INITIALLY DEFERRED);
+	INSERT INTO p SELECT n, 'c' || n, n FROM generate_series(1, 20) n;
+	INSERT INTO c SELECT n, n FROM generate_series(1, 20) n`
+
+// A set that is in doubt is taken row by row, so a broken check would give right answers. Those rows take a lock each.
+func TestSetsTakeNoLockForEachRow(t *testing.T) {
+	w := newWorld(t, setsSchema, Options{Singly: 1})
+	s := w.open(w.fork(w.root))
+	for _, sql := range []string{
+		`INSERT INTO p SELECT n, 'c' || n, -n, n - 1 FROM generate_series(21, 300) n`,
+		`INSERT INTO c SELECT n, n FROM generate_series(21, 300) n`,
+		`INSERT INTO bag SELECT n, 1 FROM generate_series(1, 300) n`,
+		`UPDATE p SET n = n - 1000, up = up`,
+		`UPDATE c SET v = p.n FROM p WHERE p.id >= c.p`,
+		`DELETE FROM p WHERE id % 2 = 0`,
+		`INSERT INTO p SELECT n, 'c' || n FROM generate_series(2, 300, 2) n`,
+		`DO 'BEGIN DELETE FROM c; END'`,
+	} {
+		s.script("BEGIN")
+		s.must(sql)
+		locks := s.scope.Ask(`SELECT split_part(current_setting('tine.locks'), ',', 1)::int < 30, current_setting('tine.locks')`)[0]
+		require.Equal(t, "t", locks[0], "%s took %s locks", sql, locks[1])
+		s.script("COMMIT")
+	}
+	require.Equal(t, "0", w.main.must(`SELECT count(*) FROM tine_run.lock_sets`))
+}
+
+func TestRowsThatWaitForASetCountAgainstTheLimit(t *testing.T) {
+	w := newWorld(t, `CREATE TABLE t (body text)`, Options{Singly: 1, MaxBytes: 1 << 20})
+	s := w.open(w.fork(w.root))
+	require.Equal(t, "53400", s.outcome(`INSERT INTO t SELECT repeat('x', 10000) || 1 / (200 - n) FROM generate_series(1, 200) n`))
+}
+
+var setWrites = []string{
+	`INSERT INTO p SELECT n, 'c' || n + ?, n + ?, nullif(?, n) FROM generate_series(?, ?) n`,
+	`INSERT INTO p SELECT n, 'd' || n, -n - ? FROM generate_series(?, ?) n WHERE n NOT IN (SELECT id FROM p)`,
+	`INSERT INTO p SELECT n, NULL, NULL, ? FROM generate_series(1, ?) n WHERE n NOT IN (SELECT id FROM p)`,
+	`INSERT INTO c SELECT id, id + ?, CASE id WHEN ? THEN code END, ? FROM p WHERE id > ? ORDER BY id`,
+	`INSERT INTO c SELECT n, ?, NULL, nullif(n, ?) FROM generate_series(?, ?) n`,
+	`INSERT INTO bag SELECT nullif(n, ?) + ? * 40, CASE n WHEN ? THEN n END FROM generate_series(?, ?) n`,
+	`DELETE FROM bag WHERE p < ?`,
+	`UPDATE p SET n = n + 40 WHERE id < ?`,
+	`UPDATE p SET n = -100 * (1 + ?) - id, up = nullif(id - ?, 0) WHERE id > ?`,
+	`UPDATE c SET v = ? WHERE p > ?`,
+	`UPDATE c SET v = v + 1000 FROM p WHERE p.id BETWEEN c.p AND ?`,
+	`DELETE FROM p WHERE id BETWEEN ? AND ?`,
+	`DELETE FROM c USING p WHERE p.id < c.k - ?`,
+}
+
+func TestSetsEqualRows(t *testing.T) {
+	type side struct {
+		*world
+		view *branch.View
+		s    *session
+	}
+	var sides [2]side
+	for i, singly := range []int{-1, 1} {
+		w := newWorld(t, setsSchema, Options{Singly: singly})
+		sides[i] = side{world: w, view: w.root}
+	}
+	random, mark, failures := rand.New(rand.NewPCG(1, 2)), regexp.MustCompile(`\?`), 0
+	const steps = 400
+	for step := range steps {
+		sql := mark.ReplaceAllStringFunc(setWrites[random.IntN(len(setWrites))], func(string) string { return fmt.Sprint(random.IntN(40)) })
+		var outcomes [2]string
+		for i := range sides {
+			on := &sides[i]
+			if step%100 == 0 {
+				on.view = on.fork(on.view)
+				on.s = on.open(on.view)
+			}
+			_, err := on.s.query(sql)
+			if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
+				require.Equal(t, "23", failure.Code[:2], "%s: %v", sql, err)
+				outcomes[i], failures = "failed", failures+1
+				if sql[0] == 'I' { // the others take their rows in no set order
+					outcomes[i] = failure.Message + failure.Detail
+				}
+			}
+			for _, table := range []string{"p", "c", "bag"} {
+				outcomes[i] += "\n" + on.s.must("SELECT * FROM "+table+" ORDER BY 1, 2")
+			}
+		}
+		require.Equal(t, outcomes[0], outcomes[1], "step %d: %s", step, sql)
+	}
+	require.Greater(t, failures, steps/10)
+	require.Less(t, failures, steps)
+}

@@ -1,0 +1,167 @@
+package views
+
+// A row that goes through the triggers costs a hundred microseconds. So a statement that may write many takes only its
+// first rows that way. It gathers the rest into sets, and for each set takes the locks, checks each constraint, and
+// stores the versions, in one step apiece.
+//
+// What must hold: a set is stored only if its rows, taken singly and in order, would have been stored without an error or an
+// event. On any doubt it is undone and they are taken so, which is also where every error comes from. Nothing may
+// look at the table between a statement's rows, so a table with a trigger for the command, or with the user's functions in its
+// definition, has no such writer. The caller sees to the functions that the statement itself calls.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// WritesSets reports whether Variant.Sets may be a command, which assigns these columns.
+func (b *Builder) WritesSets(of *schema.Table, command string, set []string) bool {
+	t := b.table(of).With(Variant{Sets: command, Set: set})
+	narrowed := t.InSets()
+	switch {
+	case t.PartitionBy != "", t.HasRules, len(t.Unverifiable()) > 0,
+		slices.ContainsFunc(t.triggers(), func(g trigger) bool { return slices.Contains(g.Operations, command) }),
+		slices.ContainsFunc(t.Keys(), func(c *schema.Column) bool { return c.Extra || c.Equal != plainEqual }),
+		(command != "INSERT" || len(t.Key) > 0) && !slices.ContainsFunc(t.Uniques(), unique.IsKey):
+		return false
+	case command == "DELETE":
+		return !slices.ContainsFunc(t.Referrers(), func(f foreignKey) bool { return f.Period || f.ActsOnNone() })
+	case command == "UPDATE" && (overlap(set, t.Key) || len(narrowed.Referrers()) > 0),
+		slices.ContainsFunc(narrowed.Uniques(), func(u unique) bool { return u.Excludes() || u.NullsNotDistinct }):
+		return false
+	}
+	runsCode := func(expression string) bool { return strings.Contains(expression, Prefix) }
+	return !slices.ContainsFunc(t.Breaches(), runsCode) &&
+		!slices.ContainsFunc(t.Columns, func(c schema.Column) bool { return c.Generated != "" || runsCode(t.Default(c)) })
+}
+
+// InSets narrows the table to the constraints that its Variant's command can break.
+func (t table) InSets() table {
+	if v := t.Arg.(Variant); v.Sets != "INSERT" {
+		return t.Assigning(Variant{InPlace: v.Sets, Set: v.Set})
+	}
+	return t
+}
+
+// setWrite is the argument of the template "write in sets".
+type setWrite struct {
+	Write    string // an UPDATE or DELETE of Writer
+	Writer   string
+	Changed  string // what a set needs of each of its rows
+	Distinct string // the key of tine_row, if a row may come twice
+}
+
+// InSets returns a statement that runs an UPDATE or DELETE of a Variant with Sets, and counts its rows.
+// The write is its first WITH query, and gives the writer an alias.
+func (b *Builder) InSets(of *schema.Table, v Variant, write, alias string) string {
+	t, writer := b.table(of), b.Writer(of, v)
+	w := setWrite{Write: write, Writer: writer.Schema + "." + writer.Name, Changed: fmt.Sprintf("ROW(%s.*)::%s", schema.Quote(alias), t.Row())}
+	if v.Sets == "DELETE" {
+		needed := slices.Clone(t.Key)
+		for _, f := range t.Referrers() {
+			needed = append(needed, f.ForeignKey.ParentColumns...)
+		}
+		w.Changed = t.only(needed, schema.Quote(alias))
+	}
+	if v.Repeat != "" {
+		w.Distinct = each(t.Keys(), "(tine_row).@name", ", ")
+	}
+	return render("write in sets", w)
+}
+
+// searched names the view in which to look rows up.
+func (t table) searched() string {
+	if len(t.Key) == 0 {
+		return t.Row()
+	}
+	return t.Need("probed")
+}
+
+// listable reports whether ANY can compare a column, or an expression if that is nil, with a list of its like.
+func listable(c *schema.Column, operator string) bool {
+	return operator == plainEqual && (c == nil || !strings.HasSuffix(c.Stored, "]"))
+}
+
+// Listable reports whether a set's entries in the index make such a list, of Value.
+func (u unique) Listable() bool {
+	return len(u.Keys) == 1 && u.Keys[0].As == "" && listable(u.t.Column(u.Keys[0].Column), u.Keys[0].Operator)
+}
+
+func (u unique) Value() string { return u.values("tine_new")[0] }
+
+// Holders asks whether a row has one of the values $1. After an UPDATE, it passes over those that keep theirs in the rows $2.
+func (u unique) Holders() string {
+	value := u.values("tine_t")[0]
+	entries := func(from string) string {
+		return fmt.Sprintf("SELECT %s %s FROM %s tine_t WHERE (%s)", value, each(u.t.Keys(), ", tine_t.@name", ""), from, u.covers("tine_t"))
+	}
+	query := fmt.Sprintf("%s AND (%s) %s ANY ($1)", entries(u.t.searched()), value, plainEqual)
+	if u.t.IsInPlace() {
+		query += " EXCEPT " + entries("pg_catalog.unnest($2)")
+	}
+	return "SELECT pg_catalog.count(*) > 0 FROM (" + query + ") tine_holders" // EXISTS would be planned to find one soon
+}
+
+// IsHeld is true if a row has tine_new's entry. After an UPDATE, it passes over the row itself.
+func (u unique) IsHeld() string {
+	terms, given := []string{u.covers("tine_t")}, u.values("tine_new")
+	for i, value := range u.values("tine_t") {
+		terms = append(terms, fmt.Sprintf("(%s) %s (%s)", value, u.Keys[i].Operator, given[i]))
+	}
+	if u.t.IsInPlace() {
+		terms = append(terms, "NOT ("+u.t.same("tine_t", "tine_new")+")")
+	}
+	return fmt.Sprintf("EXISTS (SELECT FROM %s tine_t WHERE (%s) OFFSET 0)", u.t.searched(), strings.Join(terms, ") AND ("))
+}
+
+// Listable reports whether a list of the values at one end of the key finds the rows at the other.
+func (f foreignKey) Listable() bool {
+	return len(f.Columns) == 1 && listable(f.Columns[0], f.Operators[0]) && f.Columns[0].Collation == f.ParentColumns[0].Collation &&
+		(f.ByKey() || f.Columns[0].Stored == f.ParentColumns[0].Stored)
+}
+
+// ListsParents reports whether, besides, those values say which locks the parents need.
+func (f foreignKey) ListsParents() bool { return f.Listable() && f.quick() }
+
+func listed(c *schema.Column) string {
+	return fmt.Sprintf("tine_t.%s %s ANY ($1)", schema.Quote(c.Name), plainEqual)
+}
+
+// LacksParents asks whether one of the distinct values $1 has no parent.
+func (f foreignKey) LacksParents() string {
+	return fmt.Sprintf("SELECT pg_catalog.count(*) < pg_catalog.cardinality($1) FROM %s tine_t WHERE %s", f.Parent.searched(), listed(f.ParentColumns[0]))
+}
+
+// HasChildren asks whether one of the values $1 has a child.
+func (f foreignKey) HasChildren() string {
+	return fmt.Sprintf("SELECT pg_catalog.count(*) > 0 FROM %s tine_t WHERE %s", f.Child.searched(), listed(f.Columns[0]))
+}
+
+// setAction is the Variant by which the key's action on a delete would write sets of children.
+func (f foreignKey) setAction() Variant {
+	if f.OnDelete == "c" {
+		return Variant{Sets: "DELETE", Cascade: true}
+	}
+	return Variant{Sets: "UPDATE", Set: f.ForeignKey.Columns, Cascade: true}
+}
+
+// ActsOnSets reports whether it can.
+func (f foreignKey) ActsOnSets() bool {
+	v := f.setAction()
+	return (f.OnDelete == "c" || f.OnDelete == "n") && f.Listable() && f.Child.b.WritesSets(f.Child.Table, v.Sets, v.Set)
+}
+
+// SetAction takes that action on the children of the values $1.
+func (f foreignKey) SetAction() string {
+	b, v := f.Child.b, f.setAction()
+	defer b.AsOwnerOf(&f.Child.Object)()
+	writer := b.Writer(f.Child.Table, v).SQL()
+	write := fmt.Sprintf("DELETE FROM %s tine_t", writer)
+	if v.Sets == "UPDATE" {
+		write = fmt.Sprintf("UPDATE %s tine_t SET %s = NULL", writer, schema.Quote(f.Columns[0].Name))
+	}
+	return b.InSets(f.Child.Table, v, write+" WHERE "+listed(f.Columns[0]), "tine_t")
+}
