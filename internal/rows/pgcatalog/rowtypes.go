@@ -49,7 +49,7 @@ func (c *Catalogs) withRowTypes(t *rewrite.Translation, own *stack, catalog tabl
 	}
 	encoded, _ := json.Marshal(relations)
 	query := render("row_types", map[string]any{
-		"Relations": schema.Literal(string(encoded)), "Space": schema.Literal(t.Space()), "Shared": schema.Literal(t.SharedSpace()),
+		"Relations": schema.Literal(string(encoded)), "Space": schema.Literal(t.Space()), "Shared": schema.Literal(t.SharedSpace()), "Inherited": schema.Literal(t.InheritedSpace()),
 		"Classes": own.whole(c.table("pg_class"), "*"), "Namespaces": own.whole(c.table("pg_namespace"), "*"),
 	}) + own.whole(catalog, "*")
 	for _, other := range otherNumbers[catalog.Name] {

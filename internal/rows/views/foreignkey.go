@@ -19,6 +19,14 @@ type foreignKey struct {
 
 // References are the foreign keys that the table holds.
 func (t table) References() []foreignKey {
+	keys := t.references()
+	for _, f := range keys {
+		t.b.needs[need{table: f.Parent.ID}] = true
+	}
+	return keys
+}
+
+func (t table) references() []foreignKey {
 	var keys []foreignKey
 	for _, part := range t.Parts() {
 		for _, key := range part.ForeignKeys {
@@ -62,13 +70,14 @@ func (t table) HeldByExtensions() (columns []*schema.Column) {
 
 // Referrers are the foreign keys that point at the table.
 func (t table) Referrers() []foreignKey {
+	t.b.needs[need{t.ID, true}] = true
 	var keys []foreignKey
 	isPart := func(key schema.ForeignKey) bool { return key.Parent == t.Name || t.Partition(key.Parent) != nil }
 	for _, child := range t.b.Catalog.Tables {
 		if len(child.Partitions) == 0 && !slices.ContainsFunc(child.ForeignKeys, isPart) {
 			continue
 		}
-		keys = append(keys, slices.DeleteFunc(t.b.table(child).References(), func(f foreignKey) bool { return f.Parent.Table != t.Table })...)
+		keys = append(keys, slices.DeleteFunc(t.b.table(child).references(), func(f foreignKey) bool { return f.Parent.Table != t.Table })...)
 	}
 	return slices.DeleteFunc(keys, t.sparesParent)
 }

@@ -111,13 +111,17 @@ var installing = pgx.TxOptions{BeginQuery: ddl.Making.BeginQuery + "; SET LOCAL 
 // exclusively runs fn in a transaction with Tine's own rights, on one node at a time.
 func (r *Runtime) exclusively(ctx context.Context, options pgx.TxOptions, name string, fn func(pgx.Tx) error) error {
 	return pgx.BeginTxFunc(ctx, r.store.Pool(), options, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, `SELECT set_config('lock_timeout', '30s', true), set_config('check_function_bodies', 'off', true),
-			pg_advisory_xact_lock(hashtextextended($1, 0))`, name)
-		if err != nil {
+		if err := lockName(ctx, tx, name); err != nil {
 			return err
 		}
 		return fn(tx)
 	})
+}
+
+func lockName(ctx context.Context, tx pgx.Tx, name string) error {
+	_, err := tx.Exec(ctx, `SELECT set_config('lock_timeout', '30s', true), set_config('check_function_bodies', 'off', true),
+		pg_advisory_xact_lock(hashtextextended($1, 0))`, name)
+	return err
 }
 
 // UsersFunctions returns those of the names that a function of the user's has on the server now.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -29,18 +30,25 @@ const Prefix = "tine_g_"
 type Space struct {
 	Name string // of its schema. Copies of the user's functions go in schemas whose names extend it.
 	// Shared is the schema of its tables' objects. All generations of a Series have the same: see Builder.share.
-	Shared  string
-	Catalog *schema.Catalog
+	Shared string
+	// Inherited is the schema of those that a branch's changes have left as they were, or else Shared.
+	Inherited   string
+	Inheritance *Inheritance // or nil
+	Catalog     *schema.Catalog
 
 	runtime *Runtime
 	suffix  string
-	built   sync.Map // the name of each object, by that under which it was required
+	built   sync.Map // each object, without its definition, by the name under which it was required
 }
 
 // Space returns a space in which nothing is known to exist yet.
-func (r *Runtime) Space(catalog *schema.Catalog, path []string) *Space {
-	s := &Space{Catalog: catalog, runtime: r, suffix: "_" + digest(templatesRevision(), path, catalog.Era)}
+func (r *Runtime) Space(catalog *schema.Catalog, inheritance *Inheritance, path []string) *Space {
+	s := &Space{Catalog: catalog, Inheritance: inheritance, runtime: r, suffix: "_" + digest(templatesRevision(), path, catalog.Era)}
 	s.Name, s.Shared = s.NameFor(catalog.Generation), s.NameFor(cmp.Or(catalog.Series.First, catalog.Generation))
+	s.Inherited = s.Shared
+	if inheritance != nil {
+		s.Inherited = s.NameFor(inheritance.From.Generation)
+	}
 	return s
 }
 
@@ -79,6 +87,7 @@ type Builder struct {
 	translator Translator
 	started    map[schema.Name]*object // by the name under which each was required
 	objects    []*object               // each after those that it names outside a function body
+	needs      Needs                   // of the object that is being defined, or else of the statement
 }
 
 type object struct {
@@ -86,11 +95,12 @@ type object struct {
 	required   schema.Name
 	definition string // empty while it is being defined
 	recursive  bool   // its name was asked for meanwhile
+	needs      Needs
 }
 
 // Builder starts on a statement.
 func (s *Space) Builder(translator Translator) *Builder {
-	return &Builder{Space: s, translator: translator, started: map[schema.Name]*object{}}
+	return &Builder{Space: s, translator: translator, started: map[schema.Name]*object{}, needs: Needs{}}
 }
 
 // Role names the role that must be granted what a statement uses.
@@ -135,22 +145,31 @@ func (b *Builder) Require(name schema.Name, define func() string) {
 
 // RequireTagged is Require for an object whose name takes account of Lookup.Tag.
 func (b *Builder) RequireTagged(name schema.Name, define func() string) {
+	b.needs[need{}] = true
 	b.require(name, func(o *object) { o.definition = define() })
 }
 
 // require returns the object's name, which define may change unless it is recursive.
 func (b *Builder) require(name schema.Name, define func(*object)) schema.Name {
 	if built, ok := b.built.Load(name); ok {
-		return built.(schema.Name)
+		maps.Copy(b.needs, built.(*object).needs)
+		return built.(*object).Name
 	}
 	if o := b.started[name]; o != nil {
 		o.recursive = o.recursive || o.definition == ""
+		maps.Copy(b.needs, o.needs)
+		if o.recursive { // so its needs are not known yet
+			b.needs[need{}] = true
+		}
 		return o.Name
 	}
-	o := &object{Name: name, required: name}
+	o := &object{Name: name, required: name, needs: Needs{}}
 	b.started[name] = o
-	done, before := false, len(b.objects)
+	done, before, outer := false, len(b.objects), b.needs
+	b.needs = o.needs
 	defer func() {
+		b.needs = outer
+		maps.Copy(outer, o.needs)
 		if !done { // what was defined meanwhile may call this object
 			for _, undone := range b.objects[before:] {
 				delete(b.started, undone.required)
@@ -164,22 +183,15 @@ func (b *Builder) require(name schema.Name, define func(*object)) schema.Name {
 	return o.Name
 }
 
-// share requires one of a table's objects. A schema change leaves most of those as they were, so in a Series each is named
-// for its own definition, which has the names of all that it uses, and for the columns that a star in it stands for. One
+// share requires one of a table's objects. A schema change leaves most of those as they were, so each is named for its
+// own definition, which has the names of all that it uses, and for the columns that a star in it stands for. One
 // that uses itself must have its name before that, and so is named for the generation.
 func (b *Builder) share(stem, identity string, t *schema.Table, define func(self string) string) schema.Name {
-	name := schema.Name{Schema: b.Shared, Name: stem}
-	identity += b.Lookup.Tag()
-	if b.Catalog.Series.First == "" {
-		if identity != "" {
-			name.Name += "_" + digest(identity)
-		}
-		b.RequireTagged(name, func() string { return define(name.Schema + "." + name.Name) })
-		return name
-	}
-	name.Name += "_" + digest(identity, b.Catalog.Generation)
+	name := schema.Name{Schema: b.Shared, Name: stem + "_" + digest(identity+b.Lookup.Tag(), b.Catalog.Generation)}
+	self := name.Schema + "." + name.Name
 	return b.require(name, func(o *object) {
-		o.definition = define(name.Schema + "." + name.Name)
+		o.needs[need{table: t.ID}] = true
+		o.definition = define(self)
 		if o.recursive {
 			return
 		}
@@ -187,8 +199,11 @@ func (b *Builder) share(stem, identity string, t *schema.Table, define func(self
 		for i, c := range t.Columns {
 			fields[i] = c.Field
 		}
-		o.Name.Name = stem + "_" + digest(strings.NewReplacer(name.Name, "", bodyQuote, "").Replace(o.definition), fields)
-		o.definition = strings.ReplaceAll(o.definition, name.Name, o.Name.Name)
+		o.Name.Name = stem + "_" + digest(strings.NewReplacer(self, "", bodyQuote, "").Replace(o.definition), fields)
+		if b.Inheritance.Meets(o.needs) {
+			o.Schema = b.Inherited
+		}
+		o.definition = strings.ReplaceAll(o.definition, self, o.Schema+"."+o.Name.Name)
 	})
 }
 
@@ -205,7 +220,7 @@ func (b *Builder) Build(ctx context.Context) error {
 		return fmt.Errorf("generating a branch's views: %w", err)
 	}
 	for _, o := range b.objects {
-		b.built.Store(o.required, o.Name)
+		b.built.Store(o.required, &object{Name: o.Name, needs: o.needs})
 	}
 	b.objects = nil
 	return nil
@@ -220,16 +235,19 @@ func isLocked(err error) bool {
 
 // create locks side tables in no set order. So it lets go of them all before a wait could end in a deadlock with main's DDL.
 func (b *Builder) create(ctx context.Context) error {
-	schemas, names := make([]string, len(b.objects)), make([]string, len(b.objects))
-	for i, o := range b.objects {
-		schemas[i], names[i] = o.Schema, o.Name.Name
-	}
 	return b.runtime.exclusively(ctx, ddl.Making, b.Shared, func(tx pgx.Tx) error {
 		if err := b.stayInEra(ctx, tx); err != nil {
 			return err
 		}
-		result, _ := tx.Query(ctx, file("existing"), schemas, names)
-		existing, err := pgx.CollectRows(result, pgx.RowTo[string])
+		existing, err := b.existing(ctx, tx)
+		lacked := func(o *object) bool {
+			return o.Schema == b.Inherited && !slices.Contains(existing, o.Schema+"."+o.Name.Name)
+		}
+		if err == nil && b.Inherited != b.Shared && slices.ContainsFunc(b.objects, lacked) { // a sibling may be making it
+			if err = lockName(ctx, tx, b.Inherited); err == nil {
+				existing, err = b.existing(ctx, tx)
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -250,6 +268,16 @@ func (b *Builder) create(ctx context.Context) error {
 		_, err = tx.Exec(ctx, "SET LOCAL lock_timeout = '100ms';"+script.String())
 		return err
 	})
+}
+
+// existing lists those of the required objects that exist, and of their schemas.
+func (b *Builder) existing(ctx context.Context, tx pgx.Tx) ([]string, error) {
+	schemas, names := make([]string, len(b.objects)), make([]string, len(b.objects))
+	for i, o := range b.objects {
+		schemas[i], names[i] = o.Schema, o.Name.Name
+	}
+	result, _ := tx.Query(ctx, file("existing"), schemas, names)
+	return pgx.CollectRows(result, pgx.RowTo[string])
 }
 
 // stayInEra keeps main from moving a type until tx ends. If it already has, the space counts as dropped.

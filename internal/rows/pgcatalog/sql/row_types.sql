@@ -10,4 +10,4 @@ WITH tine_numbers (tine_own, tine_relation, tine_row, tine_rows) AS MATERIALIZED
             AND relnamespace OPERATOR(pg_catalog.=) (SELECT oid FROM ({{.Namespaces}}) n WHERE nspname OPERATOR(pg_catalog.=) (named OPERATOR(pg_catalog.->>) 0)::pg_catalog.name) OFFSET 0
     ) own
     WHERE member.refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_namespace'::pg_catalog.regclass AND member.classid OPERATOR(pg_catalog.=) 'pg_catalog.pg_class'::pg_catalog.regclass
-      AND member.refobjid OPERATOR(pg_catalog.=) ANY (ARRAY[pg_catalog.to_regnamespace({{.Space}}), pg_catalog.to_regnamespace({{.Shared}})]::pg_catalog.oid[]))
+      AND member.refobjid OPERATOR(pg_catalog.=) ANY (ARRAY[pg_catalog.to_regnamespace({{.Space}}), pg_catalog.to_regnamespace({{.Shared}}), pg_catalog.to_regnamespace({{.Inherited}})]::pg_catalog.oid[]))

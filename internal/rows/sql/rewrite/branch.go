@@ -275,6 +275,10 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 }
 
 func (b *Branch) translate(ctx context.Context, key statementKey, scope Scope, doubt doubt) (*Statement, error) {
+	if statement := b.inherited(ctx, key, scope, doubt); statement != nil {
+		b.rewriter.statements.Set(key, statement)
+		return statement, nil
+	}
 	t := b.translation(ctx, scope, doubt)
 	t.form.Given = key.given
 	statement, err := t.run(key.sql)

@@ -34,6 +34,9 @@ func (t *Translation) Space() string { return t.builder.Name }
 // SharedSpace returns the schema of the tables' generated objects.
 func (t *Translation) SharedSpace() string { return t.builder.Shared }
 
+// InheritedSpace returns that of the ones which main's generation has too. It may be the same.
+func (t *Translation) InheritedSpace() string { return t.builder.Inherited }
+
 // RunningPath returns the search path under which the translation will run: the session's, or one that a function has set.
 // Path is another within a definition.
 func (t *Translation) RunningPath() []string {

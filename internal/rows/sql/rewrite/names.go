@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -55,6 +56,11 @@ func indexNames(catalog *schema.Catalog, server *bind.Server) *names {
 		n.asksForQuery = n.asksForQuery || strings.Contains(view.Definition, "current_query")
 	}
 	return n
+}
+
+// readAlike reports whether two catalogs agree on what any statement takes from all of their definitions.
+func (n *names) readAlike(other *names) bool {
+	return n.asksForQuery == other.asksForQuery && maps.Equal(n.spelled, other.spelled)
 }
 
 func parsePath(setting, user string) []string {

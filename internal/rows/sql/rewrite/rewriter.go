@@ -95,6 +95,7 @@ type space struct {
 	setting     string    // search_path
 	path        []string
 	names       *names
+	changed     map[string]bool // see changedStems
 	// keepsState is set once any function copied here may leave state in its session.
 	keepsState atomic.Bool
 	bakes      atomic.Bool // likewise, see Statement.Bakes
@@ -203,7 +204,11 @@ func (r *Rewriter) space(ctx context.Context, catalog *schema.Catalog, searchPat
 				!slices.ContainsFunc(catalog.Schemas, func(s *schema.Namespace) bool { return s.Name == name })
 		})
 		existing = append(existing, fmt.Sprint(environment.Callers)) // which its objects check: see package recheck
-		return &space{Space: r.runtime.Space(catalog, existing), environment: environment, surveyed: surveyed, setting: searchPath, path: path, names: indexNames(catalog, environment)}, nil
+		inheritance := r.inheritance(ctx, catalog)
+		return &space{
+			Space: r.runtime.Space(catalog, inheritance, existing), changed: changedStems(inheritance),
+			environment: environment, surveyed: surveyed, setting: searchPath, path: path, names: indexNames(catalog, environment),
+		}, nil
 	}
 	return r.spaces.Get(context.WithoutCancel(ctx), spaceKey{catalog.Generation, searchPath, catalog.Era}, otter.LoaderFunc[spaceKey, *space](load))
 }
@@ -212,6 +217,12 @@ func (r *Rewriter) space(ctx context.Context, catalog *schema.Catalog, searchPat
 func (r *Rewriter) forget(s *space, searchPath string) {
 	if s.dropped.CompareAndSwap(false, true) {
 		r.spaces.Invalidate(spaceKey{s.Catalog.Generation, searchPath, s.Catalog.Era})
+		if s.Inheritance == nil {
+			return
+		}
+		if mains, ok := r.spaces.GetIfPresent(spaceKey{s.Inheritance.From.Generation, searchPath, s.Catalog.Era}); ok {
+			r.forget(mains, searchPath)
+		}
 	}
 }
 
@@ -284,6 +295,7 @@ type Statement struct {
 	fieldCalls []string // fields that have the names of the user's functions
 
 	sideIndexes []sideIndex // that it can use
+	needs       views.Needs // if they and its words are all that it takes from the schema
 }
 
 // Literals returns the values that have been lifted out of the text.

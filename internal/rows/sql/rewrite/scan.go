@@ -62,6 +62,7 @@ func (b *Branch) scanning(ctx context.Context, general *Statement, scope Scope, 
 	digits := answer[0][0]
 	known, ok := s.variants.Load(digits)
 	if !ok {
+		defer b.within(general.space)() // which may be main's
 		t := b.translation(ctx, scope, doubt)
 		t.form = shape.Form{Given: s.given, Scans: map[*schema.Table]views.Scan{}}
 		for _, table := range s.tables {

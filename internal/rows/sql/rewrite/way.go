@@ -93,6 +93,9 @@ func (t *Translation) translate(statement *pg.Node) {
 	if statement.GetDeclareCursorStmt() != nil || statement.GetPrepareStmt() != nil {
 		r.SQL = withOriginal(r.SQL, t.SQL)
 	}
+	if (withOf(statement) != nil || statement.GetCopyStmt() != nil) && t.ties == (ties{}) {
+		r.needs = t.builder.Needs()
+	}
 	r.NeedsContext = !r.inline || t.needsToken() || t.uses.code || r.Writes
 	r.Short = r.Short && !r.NeedsContext
 	// One that may never pass a gate cannot find out by itself that the schema has changed.
@@ -148,7 +151,7 @@ func (t *Translation) admit() {
 
 // checkLater follows the walk.
 func (t *Translation) checkLater(statement *pg.Node) {
-	reach := recheck.Later{Statement: &t.Statement, Space: t.space.Shared, OpenFields: t.openFields}.Add(statement)
+	reach := recheck.Later{Statement: &t.Statement, Space: t.space.Inherited, OpenFields: t.openFields}.Add(statement)
 	// A check that fails has the statement translated again, which needs a savepoint in the middle of a transaction.
 	// Nearly every write has a check of the least reach, and hardly anybody makes such a cast.
 	t.result.Retryable = t.result.Retryable || reach > bind.CoreCaller && t.Site == analysis.Client
