@@ -68,6 +68,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Introspection: copy the catalogs of a database that has the branch's schema](introspection.md)
 - [Schema changes in a branch](branch-ddl.md)
 - [The cost of a migration](migrations.md)
+- [What a fork keeps after its migration](inherited-definitions.md)
 - [Databases in a branch](branch-databases.md)
 - [Reading large tables in a branch](large-queries.md)
 - [PostgreSQL's regression suite, in a fork](regression-suite.md)
@@ -86,6 +87,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Composing answers from rows](composed-answers.md)
 - [Sending short reads together](convoys.md)
 - [What PostgreSQL spends on writes](direct-writes.md)
+- [Writes as sets](writes-as-sets.md)
 - [One-row writes: no triggers, and shared commits](shared-commits.md)
 
 ## Main's database, and row hosts

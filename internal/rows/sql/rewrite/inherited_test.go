@@ -51,16 +51,17 @@ func TestInheritedStatementsFollowAMigration(t *testing.T) {
 		`ALTER TABLE other RENAME TO another`,
 		`CREATE TABLE first."p" (id int, v int)`,
 		`CREATE OR REPLACE VIEW public.shown AS SELECT -count(*) AS count FROM p`,
-		`CREATE FUNCTION first.score(mood) RETURNS int LANGUAGE sql RETURN 7`,
+		`CREATE FUNCTION first.abs(mood) RETURNS int LANGUAGE sql RETURN 7`,
 		`ALTER TYPE mood RENAME VALUE 'calm' TO 'still'`,
 		`ALTER SEQUENCE p_id_seq MAXVALUE 3 RESTART 3`,
 	} {
 		s := w.open(w.fork(w.root))
 		s.scope.SearchPath = "first, public"
+		s.script("SET search_path = " + s.scope.SearchPath)
 		s.must(migration)
 		for _, sql := range []string{
 			`DELETE FROM p WHERE id = 1`, `DELETE FROM p WHERE id = 2`, `INSERT INTO c VALUES (2, 3)`, `SELECT count(*) FROM P`, `TABLE shown`, `SELECT others() FROM c`,
-			`SELECT score(m) FROM p`, `UPDATE p SET m = 'calm'`, `INSERT INTO p (v) VALUES (9) RETURNING v`,
+			`SELECT abs(m) FROM p`, `UPDATE p SET m = 'calm'`, `INSERT INTO p (v) VALUES (9) RETURNING v`,
 		} {
 			plain.script("BEGIN; " + migration)
 			plain.prepared = map[string]string{}

@@ -94,7 +94,8 @@ func (w *setWrite) pointAt(r *pg.RangeVar, table *schema.Table, variant *views.V
 // gatherSets puts a translated UPDATE or DELETE inside the statement that gathers the rows which its writer leaves.
 func (t *Translation) gatherSets(n *pg.Node) {
 	w := t.sets
-	if t.sets = (setWrite{}); w.table == nil || w.command == "INSERT" {
+	t.sets = setWrite{}
+	if w.table == nil || w.command == "INSERT" {
 		return
 	}
 	frame := parse(t.builder.InSets(w.table, w.variant, "DELETE FROM t", aliasOf(w.target)))

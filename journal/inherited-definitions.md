@@ -1,0 +1,26 @@
+# What a fork keeps after its migration
+
+## The problem
+
+A fork's first schema change gave it a schema of generated objects, and a cache of statements, of its own. After a column was added to one table, a read and an update in each of 20 others
+took 24 to 28 times as long, in every sibling.
+
+## Options
+
+| Option | Against it |
+|---|---|
+| One schema for all objects, named by content, with a count of users | The counts are written by every fork that migrates, and must agree with cascading drops, eras and crashes. It saves no translation. |
+| **Put in main's generation what main's generation would have built** | Kept. A fork's cut keeps that generation, so nothing is counted. What is there is bounded by main's schema, whatever forks do. |
+
+So siblings do not share the objects of a table that each has altered. They could not yet: an added column's field is random, and a new table has side tables of its own.
+
+## Statements
+
+Each object notes the tables that it was generated from, and those whose referrers it asked for. A migrated fork takes main's translation of a text if all of those are as they were, and if no word of the text
+is the name of something that it has made, changed or dropped. The words catch a new table or function that takes a name over.
+
+Handing a fork's translations back to main's cache would need the same proof in the other direction, where a dropped foreign key leaves no trace. So a miss is translated for main, once for the node, and then judged.
+
+Nothing is shared once a fork has changed a type, a function or a schema that it inherited. Nor is what uses a view, a function or a trigger of the user's, or an object that uses itself, as a cascade within one table does.
+
+Objects of 0.5.0 are in schemas that are named for other templates. Nothing uses them after an upgrade, and they go with their generation, as before.

@@ -1,0 +1,38 @@
+# Writes as sets
+
+## The problem
+
+Inside a transaction every row went through a PL/pgSQL trigger, and past 256 locks it also inserted a row of `tine_run.spilled` for each lock. With 6,000 rows, a key, a unique column and
+a foreign key, `COPY` took 940 ms against PostgreSQL's 63, a `DELETE` 642 against 3, and a cascade 1,223 against 9. The floor is the insert of the versions: 4 µs a row with four indexes.
+
+## Where the rows wait
+
+| Option | Against it |
+|---|---|
+| The direct form, with the door running the general one on failure | A `COPY` over 4 MB cannot be sent again, and a second run draws from sequences twice. It needs a seal, so no function could use it. |
+| Insert into the versions, and check afterwards | `COPY` takes no updatable view. And a check of the end state accepts `SET n = n + 1` on a unique column, which PostgreSQL refuses. |
+| **Gather the rows, check, store, and on any doubt give them to the triggers' code** | Kept. Every error still comes from the old code, and the door does not change. |
+
+An `INSERT` or `COPY` goes to an unlogged table, whose statement trigger gets the rows in order. An `UPDATE` or `DELETE` passes them on by `RETURNING`.
+The first 64 rows go singly. So a small statement fails exactly as before, and pays for no set.
+
+The price is in a statement that fails after those. All its rows have been computed by then, so a later row's own error comes first, sequences have moved on, and `COPY` has lost the line.
+
+## Locks
+
+| Option | Against it |
+|---|---|
+| Lock the branch or the table | In a transaction that would stop other sessions' unrelated writes until the commit. |
+| A spilled row for each lock | That was much of the old cost. |
+| **One row with a multirange of all the hashes, under an exclusion constraint** | Kept: 0.4 to 0.7 µs a lock. Others look there only while a set is held in their branch's table. |
+
+If another transaction already has a lock in the table, the set takes its locks one by one, and still checks and stores as a set.
+
+A wait for a row is a wait for the whole transaction once its savepoint has been released, as the door's always is. So a waiter was not freed by `ROLLBACK TO`, which is still true of spilled locks.
+A waiter for a set therefore moves to an advisory lock after 100 ms.
+
+## Wrong guesses
+
+- A failed check falls back, so a check with a misspelt variable gave right answers, and a cascade at 200 µs a row. A test now counts the locks that each kind of statement takes.
+- The old row of an `UPDATE` was looked up after the set had been stored, and so seemed unchanged. An `ALTER TABLE` then missed its pending trigger events.
+- A cascade cannot follow its set at once. It would remove a child that an earlier row's `NO ACTION` must still find. It is queued as one event.
