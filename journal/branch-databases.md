@@ -56,7 +56,7 @@ These are single runs on 32 shared cores at load averages of 55 to 140, each aga
 | Reclaim | With the owner | Not built. `DROP DATABASE` forces a checkpoint, and took about 500 ms. |
 
 Real databases win on speed and lose on every promise, so hidden forks stay. They also do nothing for a migration of the branch's first database.
-They could suit a branch that promises never to be forked, behind the door's allow-list instead of a pipe.
+They [came back later](real-databases.md) as a choice, with an answer to each row of that table.
 
 ## Details
 

@@ -19,6 +19,7 @@ func init() {
 
 func forkCommand(use, short string, snapshot bool) *cobra.Command {
 	request := api.ForkRequest{From: "main", Count: 1, Snapshot: snapshot}
+	var realDatabases bool
 	cmd := &cobra.Command{
 		Use:   use,
 		Short: short,
@@ -26,6 +27,9 @@ func forkCommand(use, short string, snapshot bool) *cobra.Command {
 		RunE: withClient(func(cmd *cobra.Command, c *client.Client, args []string) error {
 			if len(args) == 1 {
 				request.Name = args[0]
+			}
+			if cmd.Flags().Changed("real-databases") {
+				request.RealDatabases = &realDatabases
 			}
 			reply, err := c.Fork(cmd.Context(), request)
 			if err != nil {
@@ -45,6 +49,7 @@ func forkCommand(use, short string, snapshot bool) *cobra.Command {
 	cmd.Flags().Var((*ttl)(&request.TTLSeconds), "ttl", "discard the branch after this long, such as 15m (default never)")
 	cmd.Flags().Var((*pairs)(&request.Labels), "label", "a label to find the branch by; repeatable")
 	cmd.Flags().StringVar(&request.Host, "host", "", "the row host to run its SQL (default: Tine chooses)")
+	cmd.Flags().BoolVar(&realDatabases, "real-databases", false, "have CREATE DATABASE make real ones, for fast tests (default: as in the parent)")
 	requestIDFlag(cmd, &request.RequestID)
 	jsonFlag(cmd)
 	return cmd

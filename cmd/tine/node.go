@@ -69,6 +69,7 @@ func nodeFlags(flags *pflag.FlagSet) (load func() (node.Config, error)) {
 	flags.StringVar(&c.RevertWindow, "revert-window", "", "the `duration` for which a merge can be reverted (default $TINE_REVERT_WINDOW, or 24h)")
 	flags.IntVar(&c.Shards, "shards", 0, "index shards; fixed when the cluster is founded")
 	flags.IntVar(&c.PoolSize, "pool-size", 0, "connections to PostgreSQL for branch SQL")
+	flags.BoolVar(&c.RealDatabasesOnMain, "real-databases-on-main", false, "let forks make real databases on main's server")
 	flags.Int64Var(&c.MemoryBytes, "memory-bytes", 0, "this node's memory budget")
 
 	return func() (node.Config, error) {

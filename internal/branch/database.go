@@ -8,7 +8,26 @@ type Database struct {
 	Owner ID     `cbor:"1,keyasint"` // a handle
 	Name  string `cbor:"2,keyasint"`
 	Empty bool   `cbor:"3,keyasint,omitempty"` // it inherits no schema; otherwise its parent is its template
+	// Real is set if its contents are in a database of their own on its home. The hidden branch then has no rows.
+	Real RealID `cbor:"4,keyasint,omitzero"`
+	// Shared says that other branches may have the same real database, which therefore nobody opens.
+	Shared bool `cbor:"5,keyasint,omitempty"`
 }
+
+// RealID names a real database on its server.
+type RealID struct {
+	By    int64  `cbor:"1,keyasint"` // the second of the manifest's clock after which it can no longer be recorded
+	Nonce uint64 `cbor:"2,keyasint"`
+}
+
+// IsSet reports whether the id names one.
+func (id RealID) IsSet() bool { return id != RealID{} }
+
+// IsReal reports whether the view is that of a real database.
+func (v *View) IsReal() bool { return v.Database != nil && v.Database.Real.IsSet() }
+
+// ErrRealOnMain refuses real databases on main's server.
+var ErrRealOnMain = ErrUnsupported.Withf("real databases are not allowed on main's server; add a row host, or give every node real_databases_on_main")
 
 // Databases keeps the databases that branches have created. Every call sees all that were acknowledged before it.
 type Databases interface {

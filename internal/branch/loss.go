@@ -26,6 +26,9 @@ func NewLoss(kind LossKind, detail string) *Loss {
 	return &Loss{Kind: kind, Detail: detail, At: time.Now().UTC().Truncate(time.Second)}
 }
 
+// LostDatabase is a real database that its server no longer has.
+const LostDatabase LossKind = "database"
+
 // ErrIncomplete refuses to pass on the state of a branch that has a Loss. Nothing was changed.
 var ErrIncomplete = &Error{"incomplete", "the branch may have lost writes"}
 

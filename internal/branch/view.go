@@ -15,6 +15,8 @@ type View struct {
 	Database *Database // set if this is no branch of the user's, but a database that one has created
 	Parent   *View     // nil for Main
 	Cut      *Cut      // of Parent; nil for Main
+
+	RealDatabases bool // its CREATE DATABASE makes real ones
 }
 
 // Ancestors yields each ancestor with the cut of it that v sees, nearest first.

@@ -121,6 +121,8 @@ func (m members) nodes() []process {
 			Objects:  drivers.StandinURL("s3", m.plan.StandinSecret, m.plan.Objects),
 
 			RevertWindow: os.Getenv("TINE_REVERT_WINDOW"),
+			// The stand-in serves no production.
+			RealDatabasesOnMain: !slices.ContainsFunc(m.NodeFlags, func(flag string) bool { return strings.HasPrefix(flag, "--database") }),
 		}))
 	}
 	return nodes

@@ -49,6 +49,8 @@ type Branch struct {
 	Losses  []branch.Loss `cbor:"70,keyasint,omitempty"` // that its user has not accepted; see loss.go
 	Silence *branch.Loss  `cbor:"71,keyasint,omitempty"` // one that may yet be made good
 
+	RealDatabases bool `cbor:"90,keyasint,omitempty"` // see real.go
+
 	LastMerge branch.MergeID `cbor:"16,keyasint,omitempty"` // the latest in its log
 	Borrows   []branch.ID    `cbor:"17,keyasint,omitempty"` // see borrow.go
 	Bases     []branch.ID    `cbor:"18,keyasint,omitempty"` // see keepBases
@@ -71,6 +73,10 @@ func (n *node) save(w consensus.Writer) { put(w, key(branchRecord, uint64(n.ID))
 // link adds a record to the tree. Its parent and cut are already there.
 func (s *State) link(b Branch) *node {
 	n := &node{Branch: b, view: branch.View{Branch: b.ID, Succeeds: b.Moved.Handle, Move: b.Moved.By, Shard: b.Shard, Host: b.Host, ReadOnly: b.ReadOnly, Database: b.Database}}
+	n.view.RealDatabases = b.RealDatabases
+	if n.view.IsReal() && b.Phase == Live {
+		s.real.Set(b.ID, n)
+	}
 	if b.ID != branch.Main {
 		n.parent = s.node(b.Parent)
 		n.parent.dependants++
@@ -143,6 +149,9 @@ type Fork struct {
 	OffMain  bool              `cbor:"20,keyasint,omitempty"` // main's server can be no branch's home
 	Reset    *Reset            `cbor:"80,keyasint,omitempty"`
 
+	RealDatabases *bool `cbor:"90,keyasint,omitempty"` // nil for the parent's choice
+	RealOnMain    bool  `cbor:"91,keyasint,omitempty"` // main's server may have such databases
+
 	maker TokenID // from the command's bearer
 }
 
@@ -173,6 +182,9 @@ func (s *State) fork(w consensus.Writer, f *Fork) Outcome {
 		}
 	}
 	homes, err := s.placement(f, parent)
+	if err == nil {
+		err = homes.keepToReal(f, parent)
+	}
 	if err != nil {
 		return Outcome{Err: err}
 	}
@@ -191,6 +203,10 @@ func (s *State) fork(w consensus.Writer, f *Fork) Outcome {
 			s.NextBranch++
 		}
 		b.Shard = branch.Home(b.ID, s.Shards)
+		b.RealDatabases = f.makesReal(parent)
+		if b.RealDatabases {
+			s.Format, s.HadReal = format, true
+		}
 		homes.place(&b)
 		b.Expires, b.Deadline = s.expiry(f.Life)
 		s.link(b).save(w)

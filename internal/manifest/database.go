@@ -14,6 +14,7 @@ const MaxDatabases = 100
 type CreateDatabase struct {
 	Database branch.Database `cbor:"1,keyasint"`
 	Cut      *branch.Cut     `cbor:"2,keyasint"`
+	Replaces branch.ID       `cbor:"3,keyasint,omitempty"` // the shared one of which it is a copy. If that is gone, the outcome is ErrExists.
 }
 
 func (s *State) createDatabase(w consensus.Writer, c *CreateDatabase) Outcome {
@@ -25,11 +26,19 @@ func (s *State) createDatabase(w consensus.Writer, c *CreateDatabase) Outcome {
 	switch {
 	case s.Hold.Stands():
 		return Outcome{Err: branch.ErrDetaching}
+	case c.Replaces != 0:
+		if _, err := s.live(c.Replaces); err != nil {
+			return Outcome{Err: branch.ErrExists}
+		}
 	case slices.ContainsFunc(owner.databases, func(n *node) bool { return n.Database.Name == c.Database.Name }):
 		return Outcome{Err: branch.ErrExists}
 	case len(owner.databases) >= MaxDatabases || parent.Depth >= MaxDepth:
 		return Outcome{Err: branch.ErrLimit.Withf("a branch can create at most %d databases, and %d copies of copies; drop some", MaxDatabases, MaxDepth)}
 	}
+	if err := s.admitReal(c); err != nil {
+		return Outcome{Err: err}
+	}
+	s.dropDatabase(w, c.Replaces)
 	s.addDatabase(w, c.Database, c.Cut, 0)
 	return Outcome{}
 }

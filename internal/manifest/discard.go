@@ -43,6 +43,7 @@ func (s *State) discard(w consensus.Writer, n *node) {
 		owner.databases = slices.DeleteFunc(owner.databases, func(other *node) bool { return other == n })
 	}
 	delete(s.names, n.Name)
+	s.real.Delete(n.ID)
 	s.expiring.Delete(n)
 	s.count(n, -1, 0)
 	n.Phase, n.Labels, n.holder = Discarded, nil, nil

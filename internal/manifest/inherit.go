@@ -12,6 +12,8 @@ import (
 type Inherit struct {
 	Since branch.ID     `cbor:"1,keyasint"`           // NextBranch, as read before the cut was taken
 	Cuts  []*branch.Cut `cbor:"2,keyasint,omitempty"` // of the databases, oldest first, with the snapshot of the Fork's own
+
+	Copies []RealCopy `cbor:"3,keyasint,omitempty"` // of those that are real and not shared
 }
 
 func (s *State) forkWithDatabases(w consensus.Writer, f *Fork, inherit *Inherit) Outcome {
@@ -27,6 +29,9 @@ func (s *State) forkWithDatabases(w consensus.Writer, f *Fork, inherit *Inherit)
 	case len(inherit.Cuts) > 0 && s.branches.Len()+f.Count*(1+len(inherit.Cuts)) > MaxBranches:
 		return Outcome{Err: branch.ErrLimit.Withf("a cluster holds at most %d branches and databases; discard some", MaxBranches)}
 	}
+	if err := s.checkCopies(parent, inherit); err != nil {
+		return Outcome{Err: err}
+	}
 	replaced := map[string]branch.ID{} // so that their sessions carry on
 	if f.Reset != nil && s.names[f.Reset.Name] != nil {
 		for _, n := range s.names[f.Reset.Name].databases {
@@ -39,7 +44,12 @@ func (s *State) forkWithDatabases(w consensus.Writer, f *Fork, inherit *Inherit)
 			s.Format = format
 			template := parent.databases[i]
 			cut.Index = s.Horizon.Index[template.Shard] // it has no files or objects, so any version will do
-			s.addDatabase(w, branch.Database{Owner: made.ID, Name: template.Database.Name}, cut, replaced[template.Database.Name])
+			database, _ := inherit.inherited(template.Database)
+			database.Owner = made.ID
+			if database.Real.IsSet() { // no session can carry on in one
+				delete(replaced, database.Name)
+			}
+			s.addDatabase(w, database, cut, replaced[database.Name])
 		}
 	}
 	return outcome

@@ -33,6 +33,7 @@ type State struct {
 	receipts receipts
 	hosts    btree.Map[branch.HostID, *Host]
 	tokens   *tokens
+	real     btree.Map[branch.ID, *node] // the live databases that are real
 
 	kept      btree.Map[branch.MergeID, *Kept]
 	keptUntil time.Duration // no Kept expires sooner
@@ -61,6 +62,7 @@ type root struct {
 
 	LastToken TokenID `cbor:"30,keyasint,omitempty"`
 	Epochs    []epoch `cbor:"60,keyasint,omitempty"` // one for each restore
+	HadReal   bool    `cbor:"90,keyasint,omitempty"` // some branch could make real databases
 }
 
 // NewState returns the state of a cluster that has not been founded.

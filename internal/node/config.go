@@ -47,6 +47,10 @@ type Config struct {
 	PoolSize    int   `toml:"pool_size"`
 	MemoryBytes int64 `toml:"memory_bytes"`
 
+	// RealDatabasesOnMain lets forks with no row host run their tests at PostgreSQL's own speed. It is off because those databases take
+	// the disk, connections and checkpoints of main's server. Turn it on if that serves no production. See journal/real-databases.md.
+	RealDatabasesOnMain bool `toml:"real_databases_on_main"`
+
 	RevertWindow string `toml:"revert_window"` // how long a merge can be reverted, such as "24h"
 	revertWindow time.Duration
 

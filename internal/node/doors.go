@@ -101,6 +101,7 @@ func (n *node) openDoors() error {
 
 	sql := sqldoor.New(sqldoor.Config{
 		Directory: directory{n}, Databases: fork.Databases{Cutter: n.cutter}, Others: otherDoors{n},
+		Real: fork.Databases{Cutter: n.cutter}, RealConnections: int(cmp.Or(n.config.SQLLimits.RealConnections, defaultRealConnections)),
 		Rows: n.rows, Homes: n.router, TLS: n.tls, PoolSize: n.config.PoolSize, Limits: n.config.SQLLimits.door(),
 		Writers: n.index, AnswerBytes: n.config.MemoryBytes / 8, KeptBytes: n.config.MemoryBytes / 8, Room: rewrite.NewRoom(n.config.MemoryBytes / 2),
 	})

@@ -221,6 +221,7 @@ func (n *node) startProtocols(ctx context.Context) {
 	n.router = router.New(n.host, n.manifest, n.rows)
 	n.onStop(n.router.Close)
 	n.cutter = fork.NewCutter(n.host, n.manifest, n.index, n.router)
+	n.cutter.Real = n.config.realLimits()
 	n.merger = merge.New(merge.Config{
 		Node: consensus.NodeName(n.config.Name), Host: n.host, Server: n.peers,
 		Manifest: n.manifest, Cutter: n.cutter, Index: n.index, Rows: n.router,

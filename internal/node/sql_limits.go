@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	sqldoor "github.com/tinedb/tine/internal/door/sql"
+	"github.com/tinedb/tine/internal/protocol/fork"
 )
 
 // SQLLimits bound what one branch can take of a node's SQL door. A zero field takes its default.
@@ -16,6 +18,8 @@ type SQLLimits struct {
 	IdleTransactionSeconds uint32 `toml:"idle_transaction_seconds"`
 	TransactionSeconds     uint32 `toml:"transaction_seconds"`
 	WaitSeconds            uint32 `toml:"wait_seconds"`
+	RealConnections        uint32 `toml:"real_connections"`
+	RealDatabases          uint32 `toml:"real_databases"` // of all branches, on one server
 }
 
 func (l SQLLimits) door() sqldoor.Limits {
@@ -23,5 +27,13 @@ func (l SQLLimits) door() sqldoor.Limits {
 	return sqldoor.Limits{
 		Connections: int(l.Connections), Running: int(l.Running), Bytes: int64(l.Megabytes) << 20, Memory: int64(l.MemoryMegabytes) << 20, Wait: seconds(l.WaitSeconds),
 		Statement: seconds(l.StatementSeconds), IdleTransaction: seconds(l.IdleTransactionSeconds), Transaction: seconds(l.TransactionSeconds),
+	}
+}
+
+const defaultRealConnections, defaultRealDatabases = 32, 1000
+
+func (c Config) realLimits() fork.RealLimits {
+	return fork.RealLimits{
+		OnMain: c.RealDatabasesOnMain, PerServer: int(cmp.Or(c.SQLLimits.RealDatabases, defaultRealDatabases)), Bytes: c.SQLLimits.door().WithDefaults().Bytes,
 	}
 }

@@ -111,6 +111,7 @@ def main() -> None:
     parser.add_argument("--siblings", type=int, default=16)
     parser.add_argument("--rounds", type=int, default=3, help="timed, after one that warms the caches")
     parser.add_argument("--shared-mounts", action="store_true", help="use default mounts, and not local ones")
+    parser.add_argument("--forked-databases", action="store_true", help="run the tests in a hidden fork, and not in a real database")
     for name in ("work", "tree", "server", "template", "stores", "cluster"):
         parser.add_argument(f"--{name}", required=True, help=argparse.SUPPRESS)
     args = parser.parse_args()
@@ -122,7 +123,7 @@ def main() -> None:
     copies, forks = list[dict[str, Cost]](), list[dict[str, Cost]]()
     with ExitStack() as ending:
         # An attached index names other inodes, so git is shown the tree once, as a task's set-up would.
-        prepared = Fork("main", work / "prepared", flags)
+        prepared = Fork("main", work / "prepared", flags, f"--real-databases={not args.forked_databases}")
         ending.callback(prepared.end)
         prepared.start()
         take(Step("prepare", "git status --short; sleep 1.1; git status --short"), prepared, 0)

@@ -15,7 +15,12 @@ func (d *Door) Activities(ctx context.Context, owner branch.ID, asker uint32) ([
 	for _, g := range d.guestsOf(owner) {
 		sessions = append(sessions, g.Session)
 	}
-	return session.Activities(ctx, sessions, asker)
+	pooled, err := session.Activities(ctx, sessions, asker)
+	if err != nil {
+		return nil, err
+	}
+	others, err := d.conduits.activities(ctx, owner)
+	return append(pooled, others...), err
 }
 
 // Signal carries one out if its session is at this door, and reports whether it is.
@@ -25,7 +30,7 @@ func (d *Door) Signal(ctx context.Context, signal session.Signal) (bool, error) 
 	d.mu.Unlock()
 	switch {
 	case g == nil || g.Tenant().Handle != signal.Owner:
-		return false, nil
+		return d.conduits.signal(ctx, signal)
 	case !signal.Terminate:
 		g.Cancel()
 		return true, nil

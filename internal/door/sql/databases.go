@@ -42,7 +42,7 @@ func (d *Door) findDatabase(ctx context.Context, owner *branch.View, name string
 
 // openDatabase makes the branch's maintenance database when a client first asks for it.
 func (d *Door) openDatabase(ctx context.Context, owner branch.Access, name string) (branch.Access, error) {
-	view, err := d.findDatabase(ctx, owner.View, name)
+	view, err := d.findOwn(ctx, owner.View, name)
 	if view == nil && err == nil && name == pgcatalog.Maintenance && d.config.Databases != nil && owner.View.Branch != branch.Main {
 		err = d.config.Databases.Create(ctx, branch.Database{Owner: owner.View.Branch, Name: name, Empty: true}, owner.View)
 		if err == nil || errors.Is(err, branch.ErrExists) {
@@ -65,29 +65,41 @@ func (ds databases) Create(ctx context.Context, owner *branch.View, create *pg.C
 	database, from := branch.Database{Owner: owner.Handle(), Name: create.Dbname, Empty: true}, owner
 	for _, node := range create.Options {
 		option := node.GetDefElem()
-		switch name, value := option.Defname, option.Arg.GetString_().GetSval(); {
-		case option.Arg == nil, name == "strategy", name == "owner", name == "template" && slices.Contains(templates, value):
-		case name == "template":
+		if name := option.Arg.GetString_().GetSval(); option.Defname == "template" && option.Arg != nil && !slices.Contains(templates, name) {
 			database.Empty = false
-			from, err = ds.door.findDatabase(ctx, owner, value)
+			from, err = ds.door.findDatabase(ctx, owner, name)
 			if err != nil {
 				return err
 			}
 			if from == nil {
-				return sqlstate.Errorf(sqlstate.UnknownDatabase, "template database %q does not exist", value)
+				return sqlstate.Errorf(sqlstate.UnknownDatabase, "template database %q does not exist", name)
 			}
-		case !usual(name, value):
-			return sqlstate.Errorf(sqlstate.Unsupported, "a database whose %s differs from the first one's is not supported in a branch", name)
 		}
 	}
-	err = branch.ErrExists
-	if !slices.Contains(append([]string{ds.door.config.Rows.Database(), pgcatalog.Maintenance}, templates...), database.Name) {
+	switch {
+	case slices.Contains(append([]string{ds.door.config.Rows.Database(), pgcatalog.Maintenance}, templates...), database.Name):
+		err = branch.ErrExists
+	case database.Empty && owner.RealDatabases:
+		err = ds.door.createReal(ctx, owner, create, nil)
+	case from.IsReal():
+		err = ds.door.createReal(ctx, owner, create, from)
+	default:
+		for _, node := range create.Options {
+			if option := node.GetDefElem(); !isImplied(option) && !usual(option.Defname, option.Arg.GetString_().GetSval()) {
+				return sqlstate.Errorf(sqlstate.Unsupported, "a database whose %s differs from the first one's is not supported in a branch", option.Defname)
+			}
+		}
 		err = ds.door.config.Databases.Create(ctx, database, from)
 	}
 	if errors.Is(err, branch.ErrExists) {
 		return sqlstate.Errorf(sqlstate.DuplicateDatabase, "database %q already exists", database.Name)
 	}
 	return err
+}
+
+// isImplied reports whether an option of CREATE DATABASE needs nothing more, once the template has been found.
+func isImplied(option *pg.DefElem) bool {
+	return option.Arg == nil || slices.Contains([]string{"strategy", "owner", "template"}, option.Defname)
 }
 
 func (ds databases) Names(ctx context.Context, owner branch.ID) (names []string, _ error) {
@@ -137,6 +149,7 @@ func (ds databases) inUse(ctx context.Context, database branch.ID, force bool) b
 
 // Evict reports whether this door has sessions in a database, and with force tells them to end.
 func (d *Door) Evict(database branch.ID, force bool) (found bool) {
+	found = d.conduits.evict(database, force)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, s := range d.sessions {

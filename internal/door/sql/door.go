@@ -38,6 +38,7 @@ const DefaultPoolSize = 16
 type Config struct {
 	Directory branch.Directory
 	Databases branch.Databases // if nil, a branch has only its first
+	Real      RealDatabases    // needed if any of those can be real
 	Others    Others           // if nil, this is the only door
 	Rows      *rowstore.Store  // main's server
 	Homes     Homes            // if nil, that is every branch's
@@ -47,6 +48,8 @@ type Config struct {
 	PoolSize int
 	TLS      *tls.Config // if set, clients must use it
 	Limits   Limits
+	// RealConnections is the number of sessions that one branch may have in real databases.
+	RealConnections int
 	// With Writers, which all of a cluster's doors must have or lack, it keeps up to AnswerBytes of branches' answers for each server.
 	Writers     answers.Writers
 	AnswerBytes int64
@@ -67,6 +70,7 @@ type Door struct {
 	config    Config
 	keyring   keyring
 	mainLogin string
+	conduits  *conduits
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -99,6 +103,7 @@ func New(config Config) *Door {
 	d := &Door{
 		config:    config,
 		keyring:   newKeyring(),
+		conduits:  newConduits(),
 		mainLogin: config.Rows.MainLogin(),
 		servers:   map[*rowstore.Store]*server{},
 		tenants:   map[branch.ID]*tenant{},
@@ -145,7 +150,9 @@ func (d *Door) serve(socket net.Conn) {
 	var reason error
 	bug := mishap.Run(func() {
 		reason = l.run()
-		if reason == nil {
+		if l.conduit != nil {
+			reason = d.serveReal(l.conduit)
+		} else if reason == nil {
 			reason = l.guest.Serve()
 		}
 	})
@@ -213,6 +220,7 @@ func (d *Door) dismiss(g *guest) {
 }
 
 func (d *Door) cancelByKey(id uint32, key []byte) {
+	d.conduits.cancelByKey(id, key)
 	d.mu.Lock()
 	g := d.sessions[id]
 	d.mu.Unlock()

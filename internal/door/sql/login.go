@@ -13,6 +13,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/metric"
+	"github.com/tinedb/tine/internal/door/sql/conduit"
 	"github.com/tinedb/tine/internal/door/sql/session"
 	"github.com/tinedb/tine/internal/door/sql/wire"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -33,6 +34,8 @@ type login struct {
 	socket net.Conn
 	client *wire.Conn // over the socket, or TLS
 	guest  *guest     // once it is admitted
+
+	conduit *conduit.Session // in its place, in a real database
 }
 
 // run takes the protocol as far as the first ReadyForQuery.
@@ -54,6 +57,10 @@ func (l *login) run() error {
 		return err
 	}
 	database, home, err := d.enter(ctx, &access, cmp.Or(parameters["database"], user))
+	if err == nil && database.View.IsReal() {
+		l.conduit, err = d.enterReal(ctx, conduit.Config{Client: l.client, Owner: access, Database: database, Home: home}, parameters)
+		return err
+	}
 	if err != nil {
 		return err
 	}

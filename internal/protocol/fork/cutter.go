@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/base/retry"
@@ -15,6 +17,7 @@ import (
 	"github.com/tinedb/tine/internal/files/owner"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/manifest"
+	"github.com/tinedb/tine/internal/rows/realdb"
 )
 
 // cutTimeout bounds one attempt at a cut.
@@ -28,6 +31,8 @@ type Rows interface {
 	TwinCuts(context.Context, branch.RowCut, []branch.ID) ([]*branch.Cut, error)
 	// Managed reports whether main's server can be home to no branch.
 	Managed() bool
+	// Real returns a server's real databases.
+	Real(context.Context, branch.HostID) (*realdb.Server, error)
 }
 
 // Cutter takes cuts. Every request for a cut of one branch goes to the leader of
@@ -35,6 +40,9 @@ type Rows interface {
 // not started, so its instant lies between the request and the reply, and all
 // the requests that arrive during one cut share the next.
 type Cutter struct {
+	Real   RealLimits // set before it is used
+	claims singleflight.Group
+
 	host     *consensus.Host
 	manifest *manifest.Manifest
 	index    *index.Index

@@ -21,13 +21,18 @@ func (d Databases) List(ctx context.Context, owner branch.ID) (views []*branch.V
 
 // Create implements branch.Databases.
 func (d Databases) Create(ctx context.Context, database branch.Database, from *branch.View) error {
-	request := manifest.NewRequest("", database)
+	return d.create(ctx, manifest.CreateDatabase{Database: database}, from)
+}
+
+func (d Databases) create(ctx context.Context, create manifest.CreateDatabase, from *branch.View) error {
+	request := manifest.NewRequest("", create.Database)
 	_, err := retry.WhileBusy(ctx, func() (manifest.Outcome, error) {
 		cut, err := d.Take(ctx, from)
 		if err != nil {
 			return manifest.Outcome{}, err
 		}
-		return d.manifest.Do(ctx, manifest.Command{Request: request, CreateDatabase: &manifest.CreateDatabase{Database: database, Cut: cut}})
+		create.Cut = cut
+		return d.manifest.Do(ctx, manifest.Command{Request: request, CreateDatabase: &create})
 	})
 	return err
 }
@@ -46,14 +51,17 @@ func (c *Cutter) takeWithDatabases(ctx context.Context, owner *branch.View) (*br
 		return cut, nil, err
 	}
 	inherit := &manifest.Inherit{}
+	var views []*branch.View
 	var databases []branch.ID
 	c.manifest.Read(func(s *manifest.State) {
 		inherit.Since = s.NextBranch
-		for _, view := range s.Databases(owner.Branch) {
+		views = s.Databases(owner.Branch)
+		for _, view := range views {
 			databases = append(databases, view.Branch)
 		}
 	})
-	cut, err := c.Take(ctx, owner)
+	cut, copies, err := c.takeWithCopies(ctx, owner, views)
+	inherit.Copies = copies
 	if err == nil && databases != nil {
 		inherit.Cuts, err = c.rows.TwinCuts(ctx, cut.Rows, databases)
 	}

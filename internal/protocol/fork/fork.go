@@ -11,7 +11,7 @@ import (
 // Fork cuts the branch named from, and records the forks that spec describes.
 // Nothing is copied, and nothing of the new branches is put in any store.
 func (c *Cutter) Fork(ctx context.Context, request *manifest.Request, from string, spec manifest.Fork) ([]manifest.Branch, error) {
-	spec.OffMain = c.rows.Managed()
+	spec.OffMain, spec.RealOnMain = c.rows.Managed(), c.Real.OnMain
 	outcome, err := retry.WhileBusy(ctx, func() (manifest.Outcome, error) {
 		var inherit *manifest.Inherit
 		parent, err := c.manifest.Lookup(ctx, from)

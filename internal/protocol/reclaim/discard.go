@@ -60,6 +60,11 @@ func (r *Reclaimer) fence(ctx context.Context, host branch.HostID) error {
 	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
 	fault.Point("reclaim.discarded")
+	for _, view := range views {
+		if view.IsReal() {
+			r.recorded.Store(view.Database.Real, host)
+		}
+	}
 	ids, err := inEveryStore(ctx, host, views[:min(len(views), fenceBatch)], r.Rows.Fence, r.Index.Fence)
 	if err != nil {
 		return err

@@ -18,6 +18,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/manifest"
+	"github.com/tinedb/tine/internal/rows/realdb"
 )
 
 const (
@@ -34,6 +35,7 @@ type Rows interface {
 	Fence(context.Context, branch.HostID, []branch.ID) error
 	Drop(context.Context, branch.HostID, []branch.ID) error
 	Prune(context.Context, branch.HostID, *branch.Retention) error
+	Real(context.Context, branch.HostID) (*realdb.Server, error)
 	// Auditor returns a round that compares main's schema with what Tine says of it.
 	Auditor() func(context.Context) error
 }
@@ -47,6 +49,9 @@ type Reclaimer struct {
 
 	nextHorizon *branch.Horizon
 	fencing     sync.Map // a *share.Round for each server
+	// recorded has the server of each real database that this node has seen in the manifest. Once no branch has one of
+	// those, it can go at once. Any other may yet be on its way there.
+	recorded sync.Map
 }
 
 // Run reclaims until ctx ends.
@@ -55,6 +60,7 @@ func (r *Reclaimer) Run(ctx context.Context) {
 	jobs.Go(func() {
 		r.Rows.Tend(ctx, func(ctx context.Context, host branch.HostID) {
 			var duties sync.WaitGroup
+			duties.Go(func() { r.sweepReal(ctx, host) })
 			if host != branch.MainHost {
 				duties.Go(func() { r.pruneHost(ctx, host) })
 			}

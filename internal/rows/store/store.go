@@ -268,3 +268,6 @@ func classify(doing string, err error) error {
 	}
 	return fmt.Errorf("%s: %w", doing, err)
 }
+
+// Classify is classify, for work that another package does on the Store's connections.
+func Classify(doing string, err error) error { return classify(doing, err) }

@@ -131,8 +131,9 @@ class AsyncClient:
         ttl: Duration | None = None,
         labels: Mapping[str, str] | None = None,
         snapshot: bool = False,
+        real_databases: bool | None = None,
     ) -> "Pending[AsyncGroup]":
-        return _fork(lambda: self._client.fork(parent, name=name, count=count, ttl=ttl, labels=labels, snapshot=snapshot))
+        return _fork(lambda: self._client.fork(parent, name=name, count=count, ttl=ttl, labels=labels, snapshot=snapshot, real_databases=real_databases))
 
     async def branch(self, name: str) -> "AsyncBranch":
         return AsyncBranch(await _call(self._client.branch, name))
@@ -213,9 +214,15 @@ class AsyncBranch:
         return f"<AsyncBranch {self.name}>"
 
     def fork(
-        self, *, name: str | None = None, count: int = 1, ttl: Duration | None = None, labels: Mapping[str, str] | None = None
+        self,
+        *,
+        name: str | None = None,
+        count: int = 1,
+        ttl: Duration | None = None,
+        labels: Mapping[str, str] | None = None,
+        real_databases: bool | None = None,
     ) -> "Pending[AsyncGroup]":
-        return _fork(lambda: self._branch.fork(name=name, count=count, ttl=ttl, labels=labels))
+        return _fork(lambda: self._branch.fork(name=name, count=count, ttl=ttl, labels=labels, real_databases=real_databases))
 
     def snapshot(self, *, name: str | None = None, ttl: Duration | None = None) -> "Pending[AsyncBranch]":
         async def making() -> AsyncBranch:

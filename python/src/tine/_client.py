@@ -104,13 +104,16 @@ class Client:
         ttl: Duration | None = None,
         labels: Mapping[str, str] | None = None,
         snapshot: bool = False,
+        real_databases: bool | None = None,
     ) -> "Group":
-        """Makes `count` forks of one instant of `parent`. A `with` block discards them at its end."""
+        """Makes `count` forks of one instant of `parent`. A `with` block discards them at its end.
+
+        With `real_databases`, their CREATE DATABASE makes real ones, in which tests run faster. By default they do as `parent` does.
+        """
         if count < 1:
             raise ValueError(f"count must be at least 1, not {count}")
-        reply = self._change(
-            "fork", name=name, count=count, ttl_seconds=_seconds(ttl), labels=dict(labels or {}), snapshot=snapshot, **{"from": parent}
-        )
+        kind = {"from": parent, "snapshot": snapshot, "real_databases": real_databases}
+        reply = self._change("fork", name=name, count=count, ttl_seconds=_seconds(ttl), labels=dict(labels or {}), **kind)
         return Group(self, [Branch(self, fork, reply["doors"]) for fork in reply["branches"]])
 
     def branch(self, name: str) -> "Branch":
@@ -202,10 +205,16 @@ class Branch:
         self.discard()
 
     def fork(
-        self, *, name: str | None = None, count: int = 1, ttl: Duration | None = None, labels: Mapping[str, str] | None = None
+        self,
+        *,
+        name: str | None = None,
+        count: int = 1,
+        ttl: Duration | None = None,
+        labels: Mapping[str, str] | None = None,
+        real_databases: bool | None = None,
     ) -> "Group":
         """As `Client.fork`, from this branch."""
-        return self._client.fork(self.name, name=name, count=count, ttl=ttl, labels=labels)
+        return self._client.fork(self.name, name=name, count=count, ttl=ttl, labels=labels, real_databases=real_databases)
 
     def snapshot(self, *, name: str | None = None, ttl: Duration | None = None) -> "Branch":
         """A read-only fork."""

@@ -42,6 +42,7 @@ class BranchInfo:
     labels: Mapping[str, str] = field(default_factory=dict)
     host: str | None = None
     losses: tuple[Loss, ...] = ()
+    real_databases: bool = False
 
     @staticmethod
     def from_reply(reply: Json) -> "BranchInfo":

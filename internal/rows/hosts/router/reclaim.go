@@ -25,12 +25,22 @@ func (r *Router) Fence(ctx context.Context, host branch.HostID, ids []branch.ID)
 		return nil
 	}
 	gaps := make([]branch.ID, len(ids))
+	var evicted []branch.RealID
 	r.manifest.Read(func(s *manifest.State) {
 		for i, id := range ids {
-			gaps[i] = s.Branch(id).Gap
+			b := s.Branch(id)
+			gaps[i] = b.Gap
+			if b.Database != nil && b.Database.Real.IsSet() {
+				evicted = append(evicted, b.Database.Real)
+			}
 		}
 	})
-	return r.on(ctx, host, func(ctx context.Context, s *server) error { return s.Fence(ctx, ids, gaps...) })
+	return r.on(ctx, host, func(ctx context.Context, s *server) error {
+		if err := s.Fence(ctx, ids, gaps...); err != nil {
+			return err
+		}
+		return s.real.Evict(ctx, evicted)
+	})
 }
 
 // Drop is rows.Store.Drop on the branches' home. Their mirrors go in a later Prune.

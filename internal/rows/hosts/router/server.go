@@ -13,6 +13,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
 	"github.com/tinedb/tine/internal/rows/hosts/follow"
+	"github.com/tinedb/tine/internal/rows/realdb"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
@@ -22,6 +23,7 @@ type server struct {
 	machine  string           // the first address in its URL
 	opened   chan struct{}    // closed once follower is set
 	follower *follow.Follower // nil on main's server
+	real     *realdb.Server
 	mirrors  *otter.Cache[branch.ID, *mirror]
 
 	mu     sync.Mutex
@@ -31,7 +33,7 @@ type server struct {
 }
 
 func newServer(store *rowstore.Store) *server {
-	s := &server{Store: store, opened: make(chan struct{}), mirrors: otter.Must(&otter.Options[branch.ID, *mirror]{MaximumSize: 20_000})}
+	s := &server{Store: store, real: realdb.New(store), opened: make(chan struct{}), mirrors: otter.Must(&otter.Options[branch.ID, *mirror]{MaximumSize: 20_000})}
 	s.up, s.down = context.WithCancelCause(context.Background())
 	return s
 }

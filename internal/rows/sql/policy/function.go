@@ -4,6 +4,7 @@ package policy
 
 import (
 	_ "embed"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -22,6 +23,11 @@ var (
 
 	vetted, replaced = wordsOf(vettedText), wordsOf(replacedText)
 )
+
+// Listed names PostgreSQL's functions, other than immutable ones, that a branch may call in some way.
+func Listed() []string {
+	return slices.AppendSeq(slices.Sorted(maps.Keys(vetted)), maps.Keys(replaced))
+}
 
 var comment = regexp.MustCompile(`(?m)^#.*`)
 

@@ -69,7 +69,8 @@ func (l *listing) argument(i, n int) int {
 		case l.is(i, "(", "["):
 			depth++
 		case l.is(i, ")", "]"):
-			if depth--; depth == 0 {
+			depth--
+			if depth == 0 {
 				return -1
 			}
 		case l.is(i, ",") && depth == 1:
@@ -136,7 +137,8 @@ func (c commands) holdsPlain(l *listing, variable string) (given bool) {
 		for _, caller := range c.listings {
 			for i := range caller.tokens {
 				if caller.is(i, l.name, `"`+l.name+`"`) && caller.is(i+1, "(") {
-					if given = c.plain(caller, caller.argument(i, n)); !given {
+					given = c.plain(caller, caller.argument(i, n))
+					if !given {
 						return false
 					}
 				}
@@ -157,7 +159,8 @@ func (c commands) holdsPlain(l *listing, variable string) (given bool) {
 		if l.is(before, "into", "strict", "for", "foreach") {
 			return false
 		} else if l.is(i-1, ";", "declare", "begin", "loop", "then", "else") && l.is(after, ":=", "=", "default") {
-			if given = c.plain(l, after+1); !given {
+			given = c.plain(l, after+1)
+			if !given {
 				return false
 			}
 		}

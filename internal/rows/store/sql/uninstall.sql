@@ -49,6 +49,12 @@ SELECT statement FROM (
     UNION ALL
     SELECT 9, format('DROP DATABASE IF EXISTS %I (FORCE)', datname) FROM pg_database
     WHERE starts_with(datname, format('tine_scratch_%s_', (SELECT oid FROM pg_database WHERE datname = current_database())))
+    UNION ALL -- see package realdb
+    SELECT 9, format('DROP DATABASE IF EXISTS %I (FORCE)', made.datname) FROM pg_database made, pg_database d
+    WHERE d.datname = current_database() AND starts_with(made.datname, format('tine_real_%s_', d.oid))
+    UNION ALL
+    SELECT 9.5, format('DROP OWNED BY %1$I; DROP ROLE %1$I', rolname) FROM pg_roles r, pg_database d
+    WHERE datname = current_database() AND (rolname ~ format('^tine_branch_real_%s(_|$)', d.oid) OR shobj_description(r.oid, 'pg_authid') = 'tine_branch_real_' || d.oid)
     UNION ALL
     SELECT 9, format('DROP OWNED BY %1$I; DROP ROLE %1$I', rolname || '_indexes') FROM roles WHERE to_regrole(rolname || '_indexes') IS NOT NULL
     UNION ALL

@@ -1,0 +1,85 @@
+{{/* What Tine's login runs in the first database, unless a comment says otherwise. */}}
+
+{{/* pg_upgrade takes the walls away, so a template is of one major version. The number after that is the walls' own. */}}
+{{define "site"}}
+SELECT prefix, 'tine_branch_real_' || oid, format('%stemplate_%s_1', prefix, current_setting('server_version_num')::int / 10000),
+    jsonb_strip_nulls(jsonb_build_object(
+        'encoding', pg_encoding_to_char(encoding), 'lc_collate', datcollate, 'lc_ctype', datctype, 'icu_rules', fields -> 'daticurules',
+        'locale_provider', provider, provider || '_locale', coalesce(fields ->> 'datlocale', fields ->> 'daticulocale')))
+FROM pg_database d, to_jsonb(d) fields, format('tine_real_%s_', oid) prefix,
+    LATERAL (SELECT CASE datlocprovider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END) p (provider)
+WHERE datname = current_database()
+{{end}}
+
+{{/* Fixture loaders set the replication role, which reaches nothing beyond their database. */}}
+{{define "owner"}}
+DO $$ BEGIN
+    IF to_regrole('{{.Role}}') IS NULL THEN
+        CREATE ROLE {{.Role}};
+        LOCK pg_parameter_acl IN SHARE ROW EXCLUSIVE MODE;
+        GRANT SET ON PARAMETER session_replication_role TO {{.Role}};
+    END IF;
+END $$
+{{end}}
+
+{{define "open database"}}
+REVOKE ALL ON DATABASE {{.Name}} FROM PUBLIC;
+GRANT ALL ON DATABASE {{.Name}} TO {{.Role}};
+ALTER DATABASE {{.Name}} CONNECTION LIMIT -1
+{{end}}
+
+{{/* These sessions stop short of the part of the server that the doors' pools leave free. */}}
+{{define "before login"}}
+SELECT pg_try_advisory_xact_lock_shared({{.}}),
+    (SELECT count(*) FROM pg_stat_get_backend_idset()) < most - least(most, 200) * 0.3, current_setting('synchronous_commit')
+FROM CAST(current_setting('max_connections') AS int) most
+{{end}}
+
+{{define "login"}}
+SET LOCAL synchronous_commit = off;
+SET LOCAL password_encryption = 'scram-sha-256';
+SELECT set_config('scram_iterations', '1', true) WHERE current_setting('scram_iterations', true) IS NOT NULL; -- nobody can guess this one
+CREATE ROLE {{.Login}} LOGIN PASSWORD {{literal .Password}} CONNECTION LIMIT 1 IN ROLE {{.Role}};
+ALTER ROLE {{.Login}} SET temp_file_limit = {{.TempKB}};
+DO $$ BEGIN EXECUTE format('ALTER ROLE {{.Login}} VALID UNTIL %L', now() + '20s'); END $$
+{{end}}
+
+{{define "after login"}}
+SELECT pg_try_advisory_xact_lock_shared({{.}}), tine.fenced($3::int8), extract(epoch FROM backend_start)::text
+FROM pg_stat_get_activity($1::int) WHERE usesysid = to_regrole($2::text)
+{{end}}
+
+{{define "vitals"}}
+SELECT CASE WHEN state ^@ 'idle' THEN '0' ELSE coalesce(clock_timestamp() - query_start, '0') END,
+    CASE WHEN state ^@ 'idle in' THEN clock_timestamp() - state_change ELSE '0' END,
+    coalesce(clock_timestamp() - xact_start, '0'),
+    (SELECT count(*) FROM pg_locks WHERE database = a.datid AND NOT fastpath)::float8 / current_setting('max_locks_per_transaction')::int
+        / (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int)
+FROM pg_stat_get_activity($1) a WHERE extract(epoch FROM backend_start)::text = $2
+{{end}}
+
+{{/* It runs in a real database. A function's new body, unlike a table's new row, shows in a transaction that has its snapshot. */}}
+{{define "show databases"}}
+SET LOCAL synchronous_commit = off;
+LOCK pg_seclabel IN SHARE UPDATE EXCLUSIVE MODE;
+CREATE OR REPLACE FUNCTION pg_catalog.tine_databases() RETURNS name[]
+LANGUAGE sql STABLE RETURN ARRAY[{{range $i, $name := .}}{{if $i}}, {{end}}{{literal $name}}{{end}}]::name[]
+{{end}}
+
+{{/* The comment says that the role is Tine's to drop. */}}
+{{define "copy role"}}
+SELECT set_config('tine.role', {{literal .Name}}, true);
+DO $$ BEGIN
+    EXECUTE format('CREATE ROLE %1$I; COMMENT ON ROLE %1$I IS %2$L', current_setting('tine.role'), '{{.Role}}');
+EXCEPTION WHEN duplicate_object OR unique_violation THEN
+END $$
+{{end}}
+
+{{/* Autovacuum runs the functions of a branch's indexes. One that never returns must not keep a worker from the rest of the server. */}}
+{{define "leftovers"}}
+SELECT format('SELECT pg_terminate_backend(%s)', pid) FROM pg_stat_activity
+WHERE backend_type = 'autovacuum worker' AND starts_with(datname, $2) AND backend_start < now() - '1min'::interval
+UNION ALL
+SELECT format('SET LOCAL lock_timeout = 100; DROP ROLE %I', rolname) FROM pg_roles r
+WHERE starts_with(rolname, $1 || '_') AND rolvaliduntil < now() AND oid NOT IN (SELECT usesysid FROM pg_stat_get_activity(NULL) WHERE usesysid IS NOT NULL)
+{{end}}

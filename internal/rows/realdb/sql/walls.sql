@@ -1,0 +1,141 @@
+-- Keeps a real database's sessions from seeing or reaching the rest of the server.
+--
+-- Each database has its own rights on the shared catalogs, and its own functions and views, so nothing here shows in another.
+-- All that this makes is in pg_catalog, which a branch cannot change and no dump includes.
+LOCK pg_seclabel IN SHARE UPDATE EXCLUSIVE MODE; -- against another node that runs this
+SET LOCAL allow_system_table_mods = on;
+SET LOCAL client_min_messages = error;
+
+DO $walls$
+DECLARE
+    -- Stand-ins take the names of these.
+    replaced CONSTANT name[] := '{current_database, pg_stat_get_activity, pg_lock_status, pg_stat_get_progress_info, pg_prepared_xact,
+        pg_cancel_backend, pg_terminate_backend, pg_database_size, shobj_description}';
+    views text[];
+    statement text;
+    f record;
+BEGIN
+    IF to_regproc('pg_catalog.tine_refuse') IS NOT NULL THEN
+        RETURN;
+    END IF;
+    IF (SELECT nspowner = 'pg_database_owner'::regrole FROM pg_namespace WHERE nspname = 'public') THEN
+        ALTER SCHEMA public OWNER TO {{.Role}};
+    END IF;
+
+    -- A function stays open if it is immutable, a fork may call it, SQL cannot call it, or it keeps to the database or the session.
+    FOR f IN SELECT oid::regprocedure FROM pg_proc
+        WHERE oid < 16384 AND pronamespace = 'pg_catalog'::regnamespace AND provolatile <> 'i' AND has_function_privilege('public', oid, 'EXECUTE')
+          AND (proname = ANY (replaced) OR proname ~ '^pg_(stat_get_db_|tablespace_(databases|size))' OR NOT (
+            proname = ANY ('{ {{- .Listed -}} }') OR prorettype = 'trigger'::regtype OR proargtypes::oid[] && '{internal, cstring}'::regtype[]::oid[]
+            OR proname ~ ('^(lo_|lo(read|write)$|(query|cursor|table|schema|database)_to_xml|ts_(stat|rewrite)$|brin_(de)?summarize|gin_clean_pending_list$|currtid2$'
+                '|pg_(cursor|prepared_statement|export_snapshot|partition_root|describe_object|identify_object|identify_object_as_address|filenode_relation)$'
+                '|pg_(restore|clear)_(relation|attribute)_stats$)')))
+    LOOP
+        EXECUTE format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', f.oid);
+    END LOOP;
+
+    -- A view holds on to a function that is renamed, so those that call one are made again below.
+    views := ARRAY(SELECT format('CREATE OR REPLACE VIEW %s AS %s', oid::regclass, definition) FROM pg_class, pg_get_viewdef(oid) definition
+        WHERE oid < 16384 AND relkind = 'v' AND definition ~ ('\m(' || array_to_string(replaced, '|') || ')\('));
+    FOR f IN SELECT oid::regprocedure, proname, pg_get_function_arguments(oid) AS arguments, pronargs FROM pg_proc WHERE oid < 16384 AND proname = ANY (replaced)
+        ORDER BY proname <> 'pg_stat_get_activity'
+    LOOP
+        EXECUTE format('REVOKE ALL ON FUNCTION %s FROM PUBLIC; ALTER FUNCTION %1$s RENAME TO %I', f.oid, 'tine_' || f.proname);
+        IF f.proname = 'pg_stat_get_activity' THEN
+            CREATE FUNCTION pg_catalog.tine_database() RETURNS oid
+            LANGUAGE sql STABLE SECURITY DEFINER RETURN (SELECT oid FROM pg_database WHERE datname = CURRENT_CATALOG);
+            CREATE FUNCTION pg_catalog.tine_sessions() RETURNS int[]
+            LANGUAGE sql STABLE SECURITY DEFINER RETURN ARRAY(
+                SELECT pid FROM tine_pg_stat_get_activity(NULL) WHERE datid = (SELECT tine_database()) AND starts_with(pg_get_userbyid(usesysid), '{{.Role}}_'));
+        END IF;
+        statement := CASE WHEN f.proname IN ('pg_stat_get_activity', 'pg_lock_status', 'pg_stat_get_progress_info') THEN 'pid = ANY ((SELECT tine_sessions())::int[])'
+            WHEN f.proname = 'pg_prepared_xact' THEN 'false' END;
+        IF statement IS NOT NULL THEN
+            EXECUTE format('CREATE FUNCTION pg_catalog.%I(%s) RETURNS SETOF record LANGUAGE sql SECURITY DEFINER
+                BEGIN ATOMIC SELECT * FROM %I(%s) WHERE %s; END', f.proname, f.arguments, 'tine_' || f.proname, repeat('$1', f.pronargs), statement);
+        END IF;
+    END LOOP;
+
+    -- The door gives each session the name that its branch knows the database by, and writes the list before a statement reads it.
+    CREATE FUNCTION pg_catalog.current_database() RETURNS name LANGUAGE sql STABLE PARALLEL SAFE RETURN current_setting('tine.database', true)::name COLLATE "C";
+    CREATE FUNCTION pg_catalog."current_catalog"() RETURNS name LANGUAGE sql STABLE PARALLEL SAFE RETURN current_database();
+    CREATE FUNCTION pg_catalog.tine_databases() RETURNS name[] LANGUAGE sql STABLE RETURN '{}'::name[];
+
+    CREATE PROCEDURE pg_catalog.tine_refuse(code text, message text, hint text) LANGUAGE plpgsql AS $$
+    BEGIN
+        RAISE USING ERRCODE = code, MESSAGE = message, HINT = hint;
+    END $$;
+    -- It stands for a statement that the door carries out, and tells the door which tag to answer with.
+    CREATE PROCEDURE pg_catalog.tine_done(tag text) LANGUAGE plpgsql AS $$
+    BEGIN
+        RAISE INFO USING ERRCODE = 'TN100', MESSAGE = tag;
+    END $$;
+
+    CREATE FUNCTION pg_catalog.pg_cancel_backend(pid int) RETURNS bool
+    LANGUAGE sql STRICT SECURITY DEFINER BEGIN ATOMIC
+        SELECT pg_stat_clear_snapshot(); -- an old one may have a number that is now another process's
+        SELECT CASE WHEN pid = ANY (tine_sessions()) THEN tine_pg_cancel_backend(pid) ELSE false END;
+    END;
+    CREATE FUNCTION pg_catalog.pg_terminate_backend(pid int, timeout int8 DEFAULT 0) RETURNS bool
+    LANGUAGE sql STRICT SECURITY DEFINER BEGIN ATOMIC
+        SELECT pg_stat_clear_snapshot();
+        SELECT CASE WHEN pid = ANY (tine_sessions()) THEN tine_pg_terminate_backend(pid, timeout) ELSE false END;
+    END;
+    CREATE FUNCTION pg_catalog.shobj_description(oid, name) RETURNS text LANGUAGE sql STABLE RETURN NULL::text;
+    CREATE FUNCTION pg_catalog.pg_database_size(oid) RETURNS int8
+    LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    BEGIN
+        IF $1 <> tine_database() THEN
+            RAISE feature_not_supported USING MESSAGE = 'the size of another database is not supported in a real one', HINT = 'Connect to that database.';
+        END IF;
+        RETURN tine_pg_database_size($1);
+    END $$;
+    CREATE FUNCTION pg_catalog.pg_database_size(name) RETURNS int8
+    LANGUAGE sql STRICT RETURN pg_database_size(CASE WHEN $1 = current_database() THEN tine_database() ELSE 0::oid END);
+
+    FOREACH statement IN ARRAY views LOOP
+        EXECUTE statement;
+    END LOOP;
+
+    -- A shared catalog cannot be renamed in one database. So it is closed, and the door points a statement that names it at one of these views.
+    -- Their names are as long as the catalogs', which keeps the positions of errors. pg_dump asks for a tableoid, which only to_database has.
+    EXECUTE format($$CREATE VIEW pg_catalog.tn_database WITH (security_barrier) AS SELECT %s FROM pg_database,
+            (SELECT unnest(tine_databases()) UNION SELECT current_database()) listed (name) WHERE oid = tine_database()$$,
+        (SELECT string_agg(CASE attname
+            WHEN 'oid' THEN 'CASE name WHEN current_database() THEN oid ELSE (hashtext(name) | -2147483648)::oid END AS oid'
+            WHEN 'datname' THEN 'name AS datname'
+            WHEN 'datdba' THEN $$to_regrole('{{.Role}}')::oid AS datdba$$
+            WHEN 'datistemplate' THEN $$name IN ('template0', 'template1') AS datistemplate$$
+            WHEN 'datacl' THEN 'NULL::aclitem[] AS datacl'
+            ELSE attname::text END, ', ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = 'pg_database'::regclass AND attnum > 0));
+    CREATE VIEW pg_catalog.to_database AS SELECT *, 'pg_database'::regclass::oid AS tableoid FROM tn_database;
+    GRANT SELECT ON tn_database, to_database TO PUBLIC;
+    FOR f IN SELECT oid::regclass, relname FROM pg_class WHERE relisshared AND relkind = 'r' AND relname NOT IN ('pg_tablespace', 'pg_authid') LOOP
+        EXECUTE format('REVOKE ALL ON %s FROM PUBLIC', f.oid);
+        IF f.relname <> 'pg_database' THEN
+            EXECUTE format('CREATE VIEW pg_catalog.%1$I WITH (security_barrier) AS SELECT * FROM %2$s WHERE false; GRANT SELECT ON %1$I TO PUBLIC',
+                overlay(f.relname PLACING 'tn' FROM 1), f.oid);
+        END IF;
+    END LOOP;
+
+    -- PostgreSQL's own views read the catalogs with their owner's rights.
+    FOR f IN SELECT oid::regclass, definition FROM pg_class, pg_get_viewdef(oid) definition
+        WHERE oid < 16384 AND relkind = 'v' AND definition ~ '\m(pg_database|pg_shseclabel|pg_db_role_setting|pg_auth_members)\M'
+    LOOP
+        statement := regexp_replace(rtrim(f.definition, ';'), '\mpg(_database|_shseclabel|_db_role_setting|_auth_members)\M', 'tn\1', 'g');
+        statement := replace(statement, 'dat.tableoid', $$'pg_database'::regclass$$);
+        EXECUTE format('CREATE OR REPLACE VIEW %s WITH (security_barrier) AS SELECT * FROM (%s) shown %s', f.oid, statement, (
+            SELECT format($$WHERE %1$I !~ '^tine_branch' OR %1$I IN (session_user, '{{.Role}}')$$, attname)
+            FROM pg_attribute WHERE attrelid = f.oid AND attnum = 1 AND attname IN ('rolname', 'usename', 'groname')));
+    END LOOP;
+
+    -- pg_dump passes over the rights that an object is said to have had from the start.
+    DELETE FROM pg_init_privs WHERE privtype = 'i' AND (classoid = 'pg_proc'::regclass
+        OR classoid = 'pg_class'::regclass AND objoid IN (SELECT oid FROM pg_class WHERE relisshared)
+        OR classoid = 'pg_namespace'::regclass AND objoid = to_regnamespace('public'));
+    INSERT INTO pg_init_privs
+    SELECT oid, tableoid, 0, 'i'::"char", proacl FROM pg_proc WHERE oid < 16384 AND proacl IS NOT NULL
+    UNION ALL SELECT oid, tableoid, 0, 'i', relacl FROM pg_class
+    WHERE relacl IS NOT NULL AND (relisshared OR oid >= 16384 AND relnamespace = 'pg_catalog'::regnamespace)
+    UNION ALL SELECT oid, tableoid, 0, 'i', nspacl FROM pg_namespace WHERE oid < 16384 AND nspname = 'public';
+END $walls$;

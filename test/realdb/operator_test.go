@@ -1,0 +1,95 @@
+package realdb_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/dev"
+	"github.com/tinedb/tine/internal/node"
+	"github.com/tinedb/tine/test/cluster"
+)
+
+// restartWith runs a cluster's only node again, with leave to use main's server and with these limits.
+func restartWith(t *testing.T, c *cluster.Cluster, limits node.SQLLimits) {
+	c.Down(t, "node1")
+	file := filepath.Join(string(c.Dir), "node1", "node.toml")
+	text, err := os.ReadFile(file)
+	require.NoError(t, err)
+	var config node.Config
+	require.NoError(t, toml.Unmarshal(text, &config))
+	config.RealDatabasesOnMain, config.SQLLimits = true, limits
+	text, err = toml.Marshal(config)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(file, text, 0o600))
+	process := c.Command(t, "node", "--config", file)
+	require.NoError(t, process.Start())
+	t.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
+	require.Eventually(t, func() bool { return dev.Healthy(t.Context(), c.Plan.Nodes[0].Control) }, time.Minute, 50*time.Millisecond)
+}
+
+func TestOnMainsServerWithinTheOperatorsLimits(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Nodes: 1, Faults: true, Flags: []string{
+		"--row-hosts=0", "--node-flag=--real-databases-on-main=false", "--postgres-set", "fsync=off", "--postgres-set", "max_connections=100",
+	}})
+	require.Contains(t, cluster.Run(t, c.Command(t, "fork", "--real-databases")).Stderr, "not allowed on main's server")
+	restartWith(t, c, node.SQLLimits{RealDatabases: 2, RealConnections: 4, Megabytes: 30, MemoryMegabytes: 100, StatementSeconds: 3, IdleTransactionSeconds: 1})
+	c.Tine(t, "fork", "work", "--real-databases")
+	b := c.Branch(t, "work")
+	admin := open(t, b, "postgres")
+	admin.expect(`CREATE DATABASE test`, "", `CREATE DATABASE other`, "", `CREATE DATABASE third`, "53400")
+
+	idle, slow, locking, heavy := open(t, b, "test"), open(t, b, "test"), open(t, b, "other"), open(t, b, "test")
+	require.Equal(t, "53300", loginCode(t, b, "test"))
+	idle.must(`BEGIN`)
+	slow.expect(`SET statement_timeout = 0; SELECT pg_sleep(600)`, "57014")
+	locking.expect(`SELECT count(pg_advisory_lock(n)) FROM generate_series(1, current_setting('max_locks_per_transaction')::int
+		* (100 + current_setting('max_prepared_transactions')::int) / 3) n; SELECT pg_sleep(600)`, "53400")
+	heavy.expect(`DO $$ DECLARE held text := repeat('x', 150000000); BEGIN PERFORM pg_sleep(600); END $$`, "53200")
+	_, err := idle.WaitForNotification(t.Context())
+	require.Equal(t, "25P03", codeOf(err))
+
+	_, _ = slow.run(`CREATE TABLE large AS SELECT repeat('x', 1000) FROM generate_series(1, 20000)`)
+	require.Equal(t, "53400", loginCode(t, b, "other"))
+	admin.expect(`DROP DATABASE test`, "") // which waits for the session to be ended
+	open(t, b, "other").must(`CREATE TABLE kept ()`)
+}
+
+// Detach removes Tine from main's server by the same statements.
+func TestARemovedHostIsLeftClean(t *testing.T) {
+	t.Parallel()
+	connect(t, shared.Plan.DatabaseURL()).must(`CREATE ROLE copied`)
+	b := forkIn(t, shared, api.ForkRequest{Host: "host2", RealDatabases: new(true)})
+	once(t, b, "postgres", `CREATE DATABASE test`)
+	open(t, b, "test").must(`CREATE TABLE granted (); GRANT SELECT ON granted TO copied`)
+	shared.Tine(t, "host", "remove", "host2", "--discard")
+	connect(t, shared.Plan.Databases()[2].URL()).expect(
+		`SELECT datname FROM pg_database WHERE datname ^@ 'tine_' UNION ALL SELECT rolname FROM pg_roles WHERE oid >= 16384 AND NOT rolcanlogin`, "")
+}
+
+func TestCrashesLoseAndLeaveNothing(t *testing.T) {
+	b := withDatabase(t)
+	once(t, b, "test", `CREATE TABLE kept AS SELECT 7`)
+	shared.Kill(t, "host1")
+	require.Eventually(t, func() bool { return loginCode(t, b, "test") == "" }, time.Minute, 50*time.Millisecond)
+	open(t, b, "test").must(`BEGIN; LOCK kept`)
+
+	admin := open(t, b, "postgres")
+	shared.Arm(t, "real.created", "kill")
+	_, err := admin.run(`CREATE DATABASE orphan`)
+	require.Error(t, err)
+	require.Equal(t, "7", once(t, b.Via(1), "test", `TABLE kept`))
+	require.Equal(t, "3D000", loginCode(t, b.Via(1), "orphan"))
+	require.NoError(t, shared.Client.Discard(t.Context(), api.DiscardRequest{Branches: []string{b.Name}}))
+	for _, name := range shared.Plan.NodeNames() {
+		shared.Up(t, name)
+	}
+	t.Parallel() // the orphan goes only once it can no longer be recorded
+	server(t).awaitNone(stored + ` UNION ALL ` + logins)
+}

@@ -1,0 +1,114 @@
+package realdb_test
+
+import (
+	"context"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/base/retry"
+)
+
+func TestAMigrationThatAForkRefusesRuns(t *testing.T) {
+	connect(t, shared.Plan.DatabaseURL()).must(`CREATE ROLE "Readers"; CREATE ROLE auditors`)
+	b := withDatabase(t)
+	open(t, b, "test").expect(
+		`CREATE EXTENSION pg_trgm; CREATE EXTENSION citext; CREATE EXTENSION "uuid-ossp"; CREATE EXTENSION btree_gist;
+		 CREATE TABLE people (id serial PRIMARY KEY, name text, by name DEFAULT session_user); CREATE INDEX ON people USING gin (name gin_trgm_ops);
+		 CREATE AGGREGATE total (int) (sfunc = int4pl, stype = int); CREATE TYPE span AS RANGE (subtype = float8); CREATE STATISTICS both_ ON id, name FROM people;
+		 INSERT INTO people (name) VALUES ('lovelace'); SELECT name FROM people WHERE name % 'lovelase'`, "lovelace",
+		`CREATE INDEX CONCURRENTLY ON people (name)`, "",
+		`GRANT SELECT ON people TO `+b.Credentials.User+`, "Readers"; SELECT has_table_privilege('Readers', 'people', 'SELECT')`, "t",
+		`CREATE POLICY seen ON people TO auditors USING (true); ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO auditors`, "",
+		`GRANT ALL ON DATABASE test TO auditors; ALTER TABLE people OWNER TO `+b.Credentials.User, "",
+		`GRANT SELECT ON people TO nobody`, "42704",
+		`CREATE EXTENSION dblink`, "42501",
+		`SELECT lo_from_bytea(7, 'a'); SELECT lo_get(7)`, `7 \x61`,
+		`SET session_replication_role = replica; SET work_mem = '1GB'; SET synchronous_commit = off; SHOW work_mem; SHOW synchronous_commit`, "64MB on",
+		`DISCARD ALL`, "",
+		`SELECT current_database(), current_catalog, table_catalog FROM information_schema.tables WHERE table_name = 'people'`, "test test test",
+		`SELECT tableowner = current_user FROM pg_tables WHERE tablename = 'people'; SET ROLE NONE; SELECT current_user <> session_user`, "t t",
+		`SELEC 1`, "42601",
+		`BEGIN; DELETE FROM people; CREATE ROLE mine`, "0A000",
+		`COMMIT; SELECT count(*) FROM people`, "1",
+		`VACUUM ANALYZE`, "",
+		`DROP SCHEMA public CASCADE; CREATE SCHEMA public`, "",
+	)
+}
+
+func TestADumpHoldsOnlyWhatWasMade(t *testing.T) {
+	b := withDatabase(t)
+	once(t, b, "test", `CREATE EXTENSION pg_trgm; CREATE TABLE people AS SELECT 'ada' AS name`)
+	once(t, b, "test", `CREATE DATABASE restored`)
+	script := `set -eo pipefail; pg_dump -Fc "$0" | pg_restore --exit-on-error -d "$1"; pg_dump --no-owner "$0"`
+	dump, err := exec.CommandContext(t.Context(), "bash", "-c", script, urlOf(b, "test"), urlOf(b, "restored")).CombinedOutput()
+	require.NoError(t, err, "%s", dump)
+	require.NotRegexp(t, `tine_|GRANT|REVOKE`, string(dump))
+	require.Equal(t, "ada", once(t, b, "restored", `TABLE people`))
+}
+
+func TestDatabasesAreMadeAndListedFromInside(t *testing.T) {
+	b := withDatabase(t)
+	s, first := open(t, b, "test"), b.Doors.Database
+	count := func() (n int) {
+		require.NoError(t, s.QueryRow(t.Context(), `SELECT count(*) FROM pg_catalog.pg_database WHERE pg_database.datname = $1`, "Odd one").Scan(&n))
+		return n
+	}
+	extended := func(statement string) string {
+		result := s.PgConn().ExecParams(t.Context(), statement, nil, nil, nil, nil).Read()
+		return result.CommandTag.String() + codeOf(result.Err)
+	}
+	require.Zero(t, count())
+	require.Equal(t, "CREATE DATABASE", extended(`CREATE DATABASE "Odd one" TEMPLATE template0 ENCODING 'LATIN1' LOCALE 'C' LOCALE_PROVIDER libc`))
+	require.Equal(t, "42P04", extended(`CREATE DATABASE "Odd one"`))
+	require.Equal(t, 1, count())
+	require.Equal(t, "LATIN1 Odd one", once(t, b, "Odd one", `CREATE TABLE kept AS SELECT 7; SHOW server_encoding; SELECT current_database()`))
+	s.expect(
+		`CREATE DATABASE clone TEMPLATE "Odd one"`, "",
+		`CREATE DATABASE forked TEMPLATE `+first, "",
+		`DROP DATABASE "Odd one"`, "",
+		`DROP DATABASE test`, "55006",
+		`CREATE DATABASE x TABLESPACE pg_global`, "0A000",
+		`SELECT 1; CREATE DATABASE x`, "25001",
+		`BEGIN`, "", `CREATE DATABASE x`, "25001", `ROLLBACK`, "",
+		listed, first+" clone forked postgres test",
+	)
+	require.Equal(t, s.must(listed), once(t, b, first, listed))
+	require.Equal(t, "7", once(t, b, "clone", `TABLE kept`))
+
+	admin := open(t, b.Via(1), "postgres")
+	admin.expect(`SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'test'`, "t", `DROP DATABASE test`, "")
+	s.expect(`SELECT 1`, "57P01")
+	clone := open(t, b, "clone")
+	admin.must(`DROP DATABASE clone (FORCE)`)
+	clone.expect(`SELECT 1`, "57P01")
+}
+
+func TestTheProtocolPassesThrough(t *testing.T) {
+	b := withDatabase(t)
+	s, other := open(t, b, "test"), open(t, b.Via(1), "test")
+	long := strings.Repeat("x", 1<<20)
+	s.must(`CREATE TABLE texts (body text); LISTEN news`)
+	copied, err := s.CopyFrom(t.Context(), pgx.Identifier{"texts"}, []string{"body"}, pgx.CopyFromSlice(20, func(int) ([]any, error) { return []any{long}, nil }))
+	require.NoError(t, err)
+	require.EqualValues(t, 20, copied)
+	require.Len(t, s.must(`SELECT body FROM texts WHERE body = '`+long+`' LIMIT 1`), len(long))
+
+	other.must(`NOTIFY news, 'read'`)
+	heard, err := s.WaitForNotification(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, other.PgConn().PID(), heard.PID)
+
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	go func() {
+		for retry.Sleep(ctx, 50*time.Millisecond) {
+			_ = s.PgConn().CancelRequest(ctx)
+		}
+	}()
+	s.expect(`SELECT pg_sleep(600)`, "57014")
+}
