@@ -9,12 +9,10 @@ CREATE VIEW {{.Self}} AS SELECT * FROM {{.Self}}_entries WHERE tine_run.sealed()
 GRANT SELECT ON {{.Self}}, {{.Self}}_covered TO {{.Role}};
 CREATE VIEW {{.Self}}_source AS SELECT {{$key.Field}} AS tine_key {{each $columns ", @field"}} FROM {{.Live}};
 GRANT SELECT ON {{.Self}}_source TO {{.Role}}_indexes;
-GRANT INSERT ON {{.Self}}_covered TO {{.Role}}_indexes;
 ALTER TABLE {{.Self}}_entries OWNER TO {{.Role}}_indexes;
 
 CREATE PROCEDURE {{.Self}}_write() LANGUAGE plpgsql AS $$
 BEGIN
-    WITH noted AS (INSERT INTO {{.Self}}_covered VALUES (pg_current_snapshot()))
     INSERT INTO {{.Self}}_entries SELECT * FROM {{.Self}}_source r WHERE NOT EXISTS (
         SELECT FROM {{.Self}}_entries e WHERE e.tine_key {{$key.Equal}} r.tine_key AND record_image_eq(ROW({{list $columns "e.@field"}}), ROW({{list $columns "r.@field"}})));
     IF NOT EXISTS (SELECT FROM pg_index WHERE indrelid = '{{.Self}}_entries'::regclass) THEN
@@ -35,6 +33,7 @@ BEGIN
         RETURN;
     END IF;
     DELETE FROM {{.Self}}_covered;
+    INSERT INTO {{.Self}}_covered VALUES (tine.main_shown()); -- first: a live row that this sees is still live for the entries, or is history
     PERFORM tine.run_as('{{.Role}}_indexes', 'CALL {{.Self}}_write()');
 END $$
 {{end}}

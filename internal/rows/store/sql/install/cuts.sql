@@ -144,6 +144,10 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.now() RETURNS pg_snapshot
 LANGUAGE sql IMMUTABLE RETURN '9223372036854775807:9223372036854775807:'::pg_snapshot;
 
+-- A snapshot of main's of which this server has every row. A row host has its own.
+CREATE OR REPLACE FUNCTION tine.main_shown() RETURNS pg_snapshot
+LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN pg_current_snapshot(); END $$;
+
 CREATE OR REPLACE FUNCTION tine.current_in(snapshot pg_snapshot, from_xid xid8, to_xid xid8) RETURNS bool
 LANGUAGE sql IMMUTABLE PARALLEL SAFE
 RETURN pg_visible_in_snapshot(from_xid, snapshot) AND NOT pg_visible_in_snapshot(to_xid, snapshot);

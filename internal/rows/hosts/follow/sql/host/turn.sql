@@ -27,3 +27,6 @@ BEGIN
     RETURN NULL;
 END $$;
 CREATE OR REPLACE TRIGGER note AFTER INSERT OR UPDATE OR DELETE ON tine.copies EXECUTE FUNCTION tine.note_revision();
+
+CREATE OR REPLACE FUNCTION tine.main_shown() RETURNS pg_snapshot
+LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN (SELECT served FROM tine.following); END $$;
