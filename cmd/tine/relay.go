@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/base/procs"
 	"github.com/tinedb/tine/internal/door/relay"
 )
 
@@ -17,6 +18,7 @@ func init() {
 		Use: relay.ServerCommand, Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			logToCache()
+			go procs.Follow(cmd.Context())
 			return relay.Serve(cmd.Context())
 		},
 	})

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -273,11 +272,11 @@ func (r *Relay) pass(client net.Conn, doors []*door) error {
 	defer d.release(conn)
 	go func() {
 		if _, err := conn.Write(read); err == nil {
-			_, _ = io.Copy(conn, client)
+			pump(conn, client)
 		}
 		_ = conn.(interface{ CloseWrite() error }).CloseWrite()
 	}()
-	_, _ = io.Copy(client, conn)
+	pump(client, conn)
 	return nil
 }
 
