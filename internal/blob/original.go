@@ -62,6 +62,32 @@ func (s *Store) Preserve(ctx context.Context, extents []Extent, meta map[string]
 	return nil
 }
 
+// fetchOriginalCached keeps short pieces of objects. An extent's blob names the bytes that were adopted, whatever is at the
+// key now, so no outside write can make a kept piece wrong. A file's tag proves less than an ETag, and its kernel has a cache.
+func (s *Store) fetchOriginalCached(ctx context.Context, e Extent) (piece, error) {
+	if s.Versioned() == nil || e.Length > SmallSize {
+		fetched, _, err := s.fetchOriginal(ctx, e)
+		return fetched, err
+	}
+	contents, err := s.cached(span{e.Blob, e.Offset % MaxSize, e.Length}, func() ([]byte, error) {
+		fetched, _, err := s.fetchOriginal(ctx, e)
+		if err != nil {
+			return nil, err
+		}
+		contents := bytes.NewBuffer(make([]byte, 0, e.Length))
+		err = fetched(contents)
+		return contents.Bytes(), err
+	})
+	return verbatim(contents), err
+}
+
+// Gone reports whether the store no longer has the original that an extent points into. This node's cache still may.
+func (s *Store) Gone(ctx context.Context, e Extent) bool {
+	e.Length = 1
+	_, _, err := s.fetchOriginal(ctx, e)
+	return errors.Is(err, ErrChanged)
+}
+
 // fetchOriginal tries the real path first. Write-back preserves before it
 // replaces, so if the path has changed and there is no blob, Tine did not change it.
 // Then the bucket may have an earlier version, which is returned too.

@@ -114,7 +114,7 @@ func (s *Store) fetch(ctx context.Context, e Extent) piece {
 	var err error
 	switch {
 	case e.Original != nil:
-		p, _, err = s.fetchOriginal(ctx, e)
+		p, err = s.fetchOriginalCached(ctx, e)
 	case e.Blob != "":
 		p, err = s.fetchBlob(ctx, e.Blob, e.Offset, e.Length)
 	default:

@@ -3,7 +3,6 @@ package attach
 import (
 	"context"
 	"errors"
-	"io"
 	"slices"
 
 	"github.com/tinedb/tine/internal/base/fault"
@@ -66,8 +65,7 @@ func (m *mirror) secureLate(ctx context.Context, p *path) error {
 // lost reports whether an entry, such as that of a renamed file, can never be read again.
 func (m *mirror) lost(ctx context.Context, entry *index.Entry) bool {
 	return entry != nil && slices.ContainsFunc(entry.Extents, func(e blob.Extent) bool {
-		e.Patch = ""
-		return e.Original != nil && errors.Is(m.blobs.Read(ctx, io.Discard, []blob.Extent{e}, 0, 1), blob.ErrChanged)
+		return e.Original != nil && m.blobs.Gone(ctx, e)
 	})
 }
 
