@@ -21,13 +21,15 @@ import (
 	"github.com/tinedb/tine/internal/base/fault"
 )
 
-// Blobs lie two directories deep, by the first digits of their IDs: one
-// directory for each 4.7 hours, and in it one for each 4 seconds.
+// In its lane a blob lies two directories deep, by the first digits of its ID: one directory for each
+// 4.7 hours, and in it one for each 66 seconds. Those in no lane have one for each 4 seconds.
 const (
-	outerDigits = 6
-	innerDigits = 9
-	// A directory takes new blobs for seconds, and may be removed after a minute.
-	dirBusyFor = time.Minute
+	treeLanes     = 64
+	outerDigits   = 6
+	innerDigits   = 8
+	unlanedDigits = 9
+	// A directory may be removed once it has a blob this old. Until that is half as old, it surely stays.
+	dirBusyFor = 4 * time.Minute
 	// unlinksAtOnce hides the milliseconds that a file server takes for each.
 	unlinksAtOnce = 64
 )
@@ -36,9 +38,11 @@ const (
 // mounts. A blob is written in place: nothing points to it until Put returns,
 // and a second Put writes the same bytes over it.
 type dir struct {
-	root     string
-	creating sync.Mutex
-	settled  atomic.Value // the busy directory whose own path is known to be durable
+	root  string
+	lanes [treeLanes]struct {
+		creating sync.Mutex   // others would spin in the kernel, on the directory's lock
+		settled  atomic.Value // the busy directory whose own path is known to be durable
+	}
 
 	watching  sync.Mutex
 	unwatched []string // the replaced files that this round has yet to look at
@@ -60,13 +64,20 @@ func (d *dir) path(id ID) string { return filepath.Clean(id.PathIn(d.root)) }
 
 // PathIn returns where the driver for the directory at root keeps the blob.
 func (id ID) PathIn(root string) string {
-	return root + "/" + Reserved + "/" + string(id[:outerDigits]) + "/" + string(id[:innerDigits]) + "/" + string(id)
+	inner := id[:unlanedDigits]
+	if id.Laned() {
+		inner = id[:innerDigits]
+	}
+	return root + "/" + Reserved + "/" + id.Lane(treeLanes) + string(id[:outerDigits]) + "/" + string(inner) + "/" + string(id)
 }
 
 func (d *dir) Put(_ context.Context, id ID, stored []byte) error {
 	path := d.path(id)
 	parent := filepath.Dir(path)
+	lane := &d.lanes[id.lane(treeLanes)]
+	lane.creating.Lock()
 	file, err := d.create(path)
+	lane.creating.Unlock()
 	if err != nil {
 		return err
 	}
@@ -78,7 +89,7 @@ func (d *dir) Put(_ context.Context, id ID, stored []byte) error {
 		return err
 	}
 	busy := time.Since(id.Created()) < dirBusyFor/2
-	if busy && d.settled.Load() == parent {
+	if busy && lane.settled.Load() == parent {
 		return nil
 	}
 	for at := parent; at != d.root; at = filepath.Dir(at) {
@@ -87,16 +98,13 @@ func (d *dir) Put(_ context.Context, id ID, stored []byte) error {
 		}
 	}
 	if busy {
-		d.settled.Store(parent)
+		lane.settled.Store(parent)
 	}
 	return nil
 }
 
-// create lets one goroutine at a time into the kernel, where the others would
-// spin on the directory's lock. Delete may remove a directory under it.
+// create makes a file and its directories, which Delete may remove meanwhile.
 func (d *dir) create(path string) (*os.File, error) {
-	d.creating.Lock()
-	defer d.creating.Unlock()
 	for tries := 0; ; tries++ {
 		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 		if !errors.Is(err, fs.ErrNotExist) || tries == 5 {
@@ -180,19 +188,39 @@ func (d *dir) deleteIn(ctx context.Context, parent string, ids []ID) error {
 }
 
 func (d *dir) List(ctx context.Context, from, to ID) iter.Seq2[ID, error] {
-	return func(yield func(ID, error) bool) { d.listDir(ctx, filepath.Join(d.root, Reserved), from, to, yield) }
+	under := func(name string) iter.Seq2[ID, error] {
+		return func(yield func(ID, error) bool) { d.listDir(ctx, d.reserved(name), from, to, yield) }
+	}
+	return func(yield func(ID, error) bool) {
+		entries, err := d.readDir(d.reserved(""))
+		if err != nil {
+			yield("", err)
+			return
+		}
+		listings := []iter.Seq2[ID, error]{under("")}
+		for _, entry := range entries {
+			if entry.IsDir() && strings.HasPrefix(entry.Name(), lanePrefix) {
+				listings = append(listings, under(entry.Name()))
+			}
+		}
+		Interleave(listings)(yield)
+	}
 }
 
+// listDir also removes the directories that were emptied while they were busy.
 func (d *dir) listDir(ctx context.Context, path string, from, to ID, yield func(ID, error) bool) bool {
 	entries, err := d.readDir(path)
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		yield("", err)
 		return false
 	}
+	if name := ID(filepath.Base(path)); len(entries) == 0 && strings.HasPrefix(string(name), formatVersion) && name+EndID < FirstID(time.Now().Add(-dirBusyFor)) {
+		_ = os.Remove(path) // fails if it has got a blob since
+	}
 	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
 	for _, entry := range entries {
 		switch name := ID(entry.Name()); {
-		case name >= to || name < from[:min(len(name), len(from))]:
+		case name >= to || name < from[:min(len(name), len(from))], strings.HasPrefix(entry.Name(), lanePrefix):
 		case entry.IsDir():
 			if !d.listDir(ctx, filepath.Join(path, entry.Name()), from, to, yield) {
 				return false

@@ -11,11 +11,12 @@ import (
 
 // ID names an immutable blob under its store's reserved prefix. It reads
 //
-//	1 TTTTTTTTTTT RRRRRRRRRRRRRRRR - owner - size
+//	1 TTTTTTTTTTT RRRRRRRRRRRRRRRR - owner - size - placing
 //
 // in hexadecimal and without the spaces: the version of the blob format, the
 // millisecond of creation, and 64 random bits. So IDs sort by age, and a reader
-// knows a blob's exact layout before it asks the store for anything.
+// knows a blob's exact layout before it asks the store for anything. The placing
+// is one letter, and blobs from before 0.6.0, notes and marks have none.
 type ID string
 
 const (
@@ -23,10 +24,12 @@ const (
 	timeEnd       = 12
 	randomEnd     = timeEnd + 16
 	lastMilli     = 1<<44 - 1
+
+	inLane = "-l" // see lane.go
 )
 
 // NewID returns a fresh ID for a blob of size bytes.
-func NewID(owner branch.ID, size int64) ID { return newID(FirstID(time.Now()), owner, size) }
+func NewID(owner branch.ID, size int64) ID { return newID(FirstID(time.Now()), owner, size) + inLane }
 
 func newID(start ID, owner branch.ID, size int64) ID {
 	return start + ID(padded(rand.Uint64(), randomEnd-timeEnd)+"-"+strconv.FormatUint(uint64(owner), 16)+"-"+strconv.FormatInt(size, 16))
@@ -37,6 +40,9 @@ func padded(n uint64, width int) string {
 	digits := strconv.FormatUint(n, 16)
 	return "0000000000000000"[:width-len(digits)] + digits
 }
+
+// IDPrefix begins every ID.
+const IDPrefix = formatVersion
 
 // EndID sorts after every ID.
 const EndID ID = "~"
@@ -94,6 +100,9 @@ func (id ID) parse() (branch.ID, int64, bool) {
 	stamp, rest, _ := strings.Cut(string(id), "-")
 	if len(stamp) != randomEnd || !strings.HasPrefix(stamp, formatVersion) || strings.ContainsFunc(stamp, notHex) {
 		return 0, 0, false
+	}
+	if id.Laned() {
+		rest = rest[:max(len(rest)-len(inLane), 0)]
 	}
 	ownerText, sizeText, _ := strings.Cut(rest, "-")
 	owner, ownerErr := strconv.ParseUint(ownerText, 16, 64)

@@ -17,7 +17,7 @@ var ErrChanged = errors.New("changed outside Tine")
 // ErrArchived means that an object's storage class keeps it from being read.
 var ErrArchived = errors.New("the object is archived; restore it in the real bucket")
 
-// ErrDisplaced means that a put or a delete stands, although Item.Displaced objected.
+// ErrDisplaced means that a put or a delete stands, although Item.Unchanged objected.
 var ErrDisplaced = errors.New("its tags or headers were changed outside Tine during write-back")
 
 // Changed returns ErrChanged for a path.
@@ -55,10 +55,9 @@ type Item struct {
 
 	// Nested says that an object's key, read as a path, lies above or below another's. Some servers cannot hold both.
 	Nested bool
-	// LastLook, if set, is called just before the request that puts an object in place, which its error stops.
-	LastLook func(context.Context) error
-	// Displaced, if set, is shown the object that the put has replaced, if the bucket keeps it. Its error takes the put back.
-	Displaced func(Item) error
+	// Unchanged, if set, is shown the object that is to be replaced, just before the request that does so, which its error stops.
+	// If the bucket keeps that version it is shown it again afterwards, and its error then takes the put back.
+	Unchanged func(Item) error
 	// Version is set by Versioned.Earlier.
 	Version string
 

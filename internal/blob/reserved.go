@@ -50,7 +50,8 @@ const (
 
 var (
 	scratchName = regexp.MustCompile(`^((` + asideDir + `|` + replacedDir + `)/)?tmp-[0-9a-f]{16}-[A-Z2-7]{26}(\` + noteSuffix + `)?$|^` + ProbePrefix + `[A-Z2-7]{26}(/|$)`)
-	blobDirName = regexp.MustCompile(`^` + formatVersion + `[0-9a-f]{5}(/` + formatVersion + `[0-9a-f]{8})?$`)
+	timeDirs    = formatVersion + `[0-9a-f]{5}(/` + formatVersion + `[0-9a-f]{7,8})?`
+	blobDirName = regexp.MustCompile(`^(` + timeDirs + `|` + lanePrefix + `[0-9a-f]{2}(/` + timeDirs + `)?)$`)
 )
 
 // KindOf judges a name that Reserved has yielded.

@@ -11,8 +11,8 @@ type Versioned interface {
 	Earlier(ctx context.Context, original Original) (Item, error)
 	// ReadVersion is ReadOriginal for what Earlier has found.
 	ReadVersion(ctx context.Context, version Item, off, n int64) ([]byte, error)
-	// RemoveChecked is Remove with a check that works as Item.Displaced does.
-	RemoveChecked(ctx context.Context, key, old string, displaced func(Item) error) error
+	// RemoveChecked is Remove with a check that works as Item.Unchanged does.
+	RemoveChecked(ctx context.Context, key, old string, unchanged func(Item) error) error
 	// Lifecycle judges the bucket's rules for the reserved prefix.
 	Lifecycle(ctx context.Context) (Lifecycle, error)
 }

@@ -18,6 +18,8 @@ const (
 	blobBatch = 4096
 	// listLag lets most uploads appear in their store, and be committed, before they are listed.
 	listLag = 5 * time.Second
+	// listsPerUploadLife paces those listings, each of which looks in every lane. By default they are 15 s apart.
+	listsPerUploadLife = 240
 )
 
 // collector is what one node remembers between collections. It makes leftover
@@ -150,7 +152,7 @@ func (x *Index) collectUploads(ctx context.Context, space Space, store *blob.Sto
 	if c.listed[space].After(done) {
 		done = c.listed[space]
 	}
-	if recent := time.Now().Add(-min(listLag, x.config.UploadLife/4)).Truncate(time.Millisecond); recent.After(done) {
+	if recent := time.Now().Add(-min(listLag, x.config.UploadLife/4)).Truncate(time.Millisecond); recent.Sub(done) > x.config.UploadLife/listsPerUploadLife {
 		if err := sweep(done, recent); err != nil {
 			return err
 		}

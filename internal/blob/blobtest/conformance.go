@@ -4,7 +4,9 @@ package blobtest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -76,6 +78,7 @@ func Conform(t *testing.T, driver blob.Driver) {
 	t.Run("Missing", func(t *testing.T) { testMissing(t, driver) })
 	t.Run("PutAgain", func(t *testing.T) { testPutAgain(t, driver) })
 	t.Run("ListAndDelete", func(t *testing.T) { testListAndDelete(t, driver) })
+	t.Run("EarlierLayout", func(t *testing.T) { testEarlierLayout(t, driver) })
 	t.Run("FailedSource", func(t *testing.T) { testFailedSource(t, driver) })
 }
 
@@ -132,6 +135,21 @@ func testListAndDelete(t *testing.T, driver blob.Driver) {
 	require.Equal(t, ids[:3], List(t, driver, start, blob.EndID))
 	_, err := driver.Get(t.Context(), ids[3], 0, ids[3].StoredSize())
 	require.ErrorIs(t, err, blob.ErrMissing)
+}
+
+// The blobs of earlier releases have no placing, and lie in no lane.
+func testEarlierLayout(t *testing.T, driver blob.Driver) {
+	laned := Write(t, driver, []byte("new"))[0].Blob
+	id, table := laned[:len(laned)-2], crc32.MakeTable(crc32.Castagnoli)
+	stored := binary.LittleEndian.AppendUint32([]byte("old"), crc32.Update(crc32.Checksum([]byte(id), table), table, []byte("old")))
+	require.NoError(t, driver.Put(t.Context(), id, stored))
+	_, err := blob.GetVerified(t.Context(), driver, id, 0, id.StoredSize())
+	require.NoError(t, err)
+	all := List(t, driver, "", blob.EndID)
+	require.True(t, slices.IsSorted(all))
+	require.Subset(t, all, []blob.ID{id, laned})
+	require.NoError(t, driver.Delete(t.Context(), []blob.ID{id, laned}))
+	require.Len(t, List(t, driver, "", blob.EndID), len(all)-2)
 }
 
 func testFailedSource(t *testing.T, driver blob.Driver) {

@@ -25,14 +25,20 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/blob"
 )
 
-// KeyPrefix comes before a blob's ID in its object key.
+// KeyPrefix comes before a blob's lane and ID in its object key.
 const KeyPrefix = blob.Reserved + "/"
 
-const maxDeleteBatch = 1000
+const (
+	maxDeleteBatch = 1000
+	deletesAtOnce  = 8
+	// bucketLanes allows S3's 3,500 writes a second eight times over. Each lane costs a request in every listing.
+	bucketLanes = 8
+)
 
 // S3Config names a bucket. What it leaves empty, bar the bucket, comes from the
 // usual AWS environment variables and files.
@@ -47,6 +53,7 @@ type S3Config struct {
 type s3Bucket struct {
 	client   *s3.Client
 	name     *string
+	lanes    int   // none on a stand-in, which has no ranges to overload
 	maxWhole int64 // the largest object that Replace sends in one request
 
 	kmsContext map[string]string // as in S3Config
@@ -103,7 +110,7 @@ func newS3Bucket(settings aws.Config, name string) *s3Bucket {
 		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 	})
-	return &s3Bucket{client: client, name: &name, maxWhole: 5 << 30, probed: map[string]bool{}}
+	return &s3Bucket{client: client, name: &name, lanes: bucketLanes, maxWhole: 5 << 30, probed: map[string]bool{}}
 }
 
 // patientRetryer slows down under throttling. The SDK's own gives up after three
@@ -118,7 +125,15 @@ func patientRetryer() aws.Retryer {
 	})
 }
 
-func objectKey(id blob.ID) *string { return aws.String(KeyPrefix + string(id)) }
+func (b *s3Bucket) keyOf(id blob.ID) *string {
+	if b.lanes == 0 {
+		return new(KeyPrefix + string(id))
+	}
+	return new(KeyOf(id))
+}
+
+// KeyOf returns where a real bucket keeps a blob.
+func KeyOf(id blob.ID) string { return KeyPrefix + id.Lane(bucketLanes) + string(id) }
 
 func byteRange(off, n int64) *string { return aws.String(fmt.Sprintf("bytes=%d-%d", off, off+n-1)) }
 
@@ -129,12 +144,12 @@ func isCode(err error, codes ...string) bool {
 }
 
 func (b *s3Bucket) Put(ctx context.Context, id blob.ID, stored []byte) error {
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: objectKey(id), Body: bytes.NewReader(stored)})
+	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: b.keyOf(id), Body: bytes.NewReader(stored)})
 	return err
 }
 
 func (b *s3Bucket) Get(ctx context.Context, id blob.ID, off, n int64) ([]byte, error) {
-	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: objectKey(id), Range: byteRange(off, n)})
+	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: b.keyOf(id), Range: byteRange(off, n)})
 	switch {
 	case isCode(err, "NoSuchKey"):
 		return nil, blob.ErrMissing
@@ -150,16 +165,16 @@ func (b *s3Bucket) Get(ctx context.Context, id blob.ID, off, n int64) ([]byte, e
 }
 
 func (b *s3Bucket) Delete(ctx context.Context, ids []blob.ID) error {
+	var deletes errgroup.Group
+	deletes.SetLimit(deletesAtOnce)
 	for batch := range slices.Chunk(ids, maxDeleteBatch) {
 		objects := make([]types.ObjectIdentifier, len(batch))
 		for i, id := range batch {
-			objects[i].Key = objectKey(id)
+			objects[i].Key = b.keyOf(id)
 		}
-		if err := b.deleteObjects(ctx, objects); err != nil {
-			return err
-		}
+		deletes.Go(func() error { return b.deleteObjects(ctx, objects) })
 	}
-	return nil
+	return deletes.Wait()
 }
 
 func (b *s3Bucket) deleteObjects(ctx context.Context, objects []types.ObjectIdentifier) error {
@@ -174,10 +189,22 @@ func (b *s3Bucket) deleteObjects(ctx context.Context, objects []types.ObjectIden
 }
 
 func (b *s3Bucket) List(ctx context.Context, from, to blob.ID) iter.Seq2[blob.ID, error] {
+	listings := []iter.Seq2[blob.ID, error]{b.listUnder(ctx, KeyPrefix, from, to)}
+	for lane := range b.lanes {
+		listings = append(listings, b.listUnder(ctx, KeyPrefix+blob.LaneName(lane), from, to))
+	}
+	return blob.Interleave(listings)
+}
+
+func (b *s3Bucket) listUnder(ctx context.Context, prefix string, from, to blob.ID) iter.Seq2[blob.ID, error] {
+	asked := prefix
+	if b.lanes > 0 {
+		asked += blob.IDPrefix // which leaves the lanes out of the top's listing
+	}
 	return func(yield func(blob.ID, error) bool) {
 		// Listing starts after a key, so start just short of from.
-		for object, err := range b.objects(ctx, KeyPrefix, *objectKey(from.Stamp())) {
-			id := blob.ID(strings.TrimPrefix(aws.ToString(object.Key), KeyPrefix))
+		for object, err := range b.objects(ctx, asked, prefix+string(from.Stamp())) {
+			id := blob.ID(strings.TrimPrefix(aws.ToString(object.Key), prefix))
 			if err != nil {
 				yield("", err)
 				return

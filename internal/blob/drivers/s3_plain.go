@@ -93,6 +93,11 @@ func (b *s3Bucket) head(ctx context.Context, key string, version *string) (blob.
 	} else if err != nil {
 		return blob.Item{}, denied(err)
 	}
+	return b.describe(ctx, key, version, out)
+}
+
+// describe adds an object's tags to what a HEAD has said of it.
+func (b *s3Bucket) describe(ctx context.Context, key string, version *string, out *s3.HeadObjectOutput) (blob.Item, error) {
 	if isImplied(key, out.ETag) {
 		return blob.Item{}, missing(key)
 	}
@@ -191,7 +196,7 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 	headers := withHeaders(described)
 	var checksum types.ChecksumAlgorithm
 	if old != "" {
-		checksum, err = b.checksumOf(ctx, item.Path)
+		checksum, err = b.lastLook(ctx, item)
 		if err != nil {
 			return "", err
 		}
@@ -201,9 +206,6 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 	}
 	replaced := blob.Original{Path: item.Path, Tag: old}
 	if item.Size <= b.maxWhole {
-		if err := lastLook(ctx, item); err != nil {
-			return "", err
-		}
 		out, err := b.client.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: b.name, Key: &item.Path, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
 			Body: blob.NewSection(contents, 0, item.Size), ContentLength: &item.Size, ChecksumAlgorithm: checksum,
@@ -211,7 +213,7 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 		if err != nil {
 			return "", changed(item.Path, err)
 		}
-		return unquote(out.ETag), b.reconsider(ctx, replaced, out.VersionId, &item, item.Displaced)
+		return unquote(out.ETag), b.reconsider(ctx, replaced, out.VersionId, &item, item.Unchanged)
 	}
 
 	upload, err := b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: &item.Path, ChecksumAlgorithm: checksum}, headers)
@@ -219,8 +221,8 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 		return "", err
 	}
 	parts, err := b.uploadParts(ctx, item, upload.UploadId, checksum, contents)
-	if err == nil {
-		err = lastLook(ctx, item)
+	if err == nil && old != "" {
+		_, err = b.lastLook(ctx, item)
 	}
 	if err == nil {
 		var out *s3.CompleteMultipartUploadOutput
@@ -229,7 +231,7 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 			MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 		})
 		if err == nil {
-			return unquote(out.ETag), b.reconsider(ctx, replaced, out.VersionId, &item, item.Displaced)
+			return unquote(out.ETag), b.reconsider(ctx, replaced, out.VersionId, &item, item.Unchanged)
 		}
 	}
 	_, abortErr := b.client.AbortMultipartUpload(context.WithoutCancel(ctx), &s3.AbortMultipartUploadInput{
@@ -238,11 +240,21 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 	return "", errors.Join(changed(item.Path, err), abortErr)
 }
 
-func lastLook(ctx context.Context, item blob.Item) error {
-	if item.LastLook == nil {
-		return nil
+// lastLook checks the object that an item is about to replace, and returns the kind of checksum that it was put with, if any.
+func (b *s3Bucket) lastLook(ctx context.Context, item blob.Item) (types.ChecksumAlgorithm, error) {
+	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.name, Key: &item.Path, ChecksumMode: types.ChecksumModeEnabled})
+	if err == nil && item.Unchanged != nil {
+		var found blob.Item
+		if found, err = b.describe(ctx, item.Path, nil, out); err == nil {
+			err = item.Unchanged(found)
+		}
 	}
-	return item.LastLook(ctx)
+	if isCode(err, "NotFound") || errors.Is(err, fs.ErrNotExist) {
+		return "", blob.Changed(item.Path)
+	} else if err != nil {
+		return "", err
+	}
+	return checksumOf(out)
 }
 
 func (b *s3Bucket) uploadParts(ctx context.Context, item blob.Item, upload *string, checksum types.ChecksumAlgorithm, contents io.ReaderAt) ([]types.CompletedPart, error) {
@@ -269,7 +281,7 @@ func (b *s3Bucket) Remove(ctx context.Context, key, old string) error {
 	return b.RemoveChecked(ctx, key, old, nil)
 }
 
-func (b *s3Bucket) RemoveChecked(ctx context.Context, key, old string, displaced func(blob.Item) error) error {
+func (b *s3Bucket) RemoveChecked(ctx context.Context, key, old string, unchanged func(blob.Item) error) error {
 	item, err := b.Stat(ctx, key)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -278,6 +290,10 @@ func (b *s3Bucket) RemoveChecked(ctx context.Context, key, old string, displaced
 		return err
 	case item.Tag != old:
 		return blob.Changed(key)
+	case unchanged != nil:
+		if err := unchanged(item); err != nil {
+			return err
+		}
 	}
 	if err := b.requireConditionalDeletes(ctx); err != nil {
 		return err
@@ -288,7 +304,7 @@ func (b *s3Bucket) RemoveChecked(ctx context.Context, key, old string, displaced
 	} else if err != nil {
 		return changed(key, err)
 	}
-	return b.reconsider(ctx, blob.Original{Path: key, Tag: old}, out.VersionId, nil, displaced)
+	return b.reconsider(ctx, blob.Original{Path: key, Tag: old}, out.VersionId, nil, unchanged)
 }
 
 func (*s3Bucket) Mounted() bool { return false }

@@ -84,14 +84,8 @@ var unannotated = []int{
 }
 
 // checksumOf returns the kind of checksum that an object was put with, if any. It refuses an object that has what no put can repeat.
-func (b *s3Bucket) checksumOf(ctx context.Context, key string) (types.ChecksumAlgorithm, error) {
-	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.name, Key: &key, ChecksumMode: types.ChecksumModeEnabled})
-	switch {
-	case isCode(err, "NotFound"):
-		return "", blob.Changed(key)
-	case err != nil:
-		return "", err
-	case aws.ToInt32(out.MissingMeta) > 0:
+func checksumOf(out *s3.HeadObjectOutput) (types.ChecksumAlgorithm, error) {
+	if aws.ToInt32(out.MissingMeta) > 0 {
 		return "", branch.ErrInvalid.Withf("it has metadata that is no legal HTTP header, which replacing it would drop")
 	}
 	for _, kind := range types.ChecksumAlgorithm("").Values() {
@@ -172,6 +166,6 @@ func (b encryptedBucket) Put(ctx context.Context, id blob.ID, stored []byte) err
 	if err := b.addContext(headers); err != nil {
 		return err
 	}
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: objectKey(id), Body: bytes.NewReader(stored)}, withHeaders(headers))
+	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: b.keyOf(id), Body: bytes.NewReader(stored)}, withHeaders(headers))
 	return err
 }

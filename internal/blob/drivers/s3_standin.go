@@ -32,6 +32,7 @@ func newS3Standin(addr, secret string) s3Standin {
 		Region: StandinRegion, BaseEndpoint: aws.String("http://" + addr), HTTPClient: &http.Client{Transport: transport}, RetryMaxAttempts: 1,
 		Credentials: credentials.NewStaticCredentialsProvider(StandinUser, secret, ""),
 	}, StandinBucket)
+	bucket.lanes = 0
 	return s3Standin{bucket, transport, make(chan *link, maxIdleLinks), "http://" + addr + "/" + StandinBucket + "/", secret}
 }
 

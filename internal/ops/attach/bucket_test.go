@@ -165,7 +165,7 @@ func TestWriteBackKeepsWhatProtectsAnObject(t *testing.T) {
 	defer outer.Unlock()
 	require.Equal(t, "new", outer.objects["secret"].text)
 	require.Equal(t, "old", outer.objects["relabeled"].text, "an outside change to its headers is not overwritten")
-	preserved := drivers.KeyPrefix + string(source.Entry.Extents[0].Blob)
+	preserved := drivers.KeyOf(source.Entry.Extents[0].Blob)
 	for key, want := range map[string]http.Header{"secret": protected, "copy": encrypted, preserved: encrypted, "fresh": nil} {
 		require.Contains(t, outer.objects, key)
 		for name := range protected {
@@ -181,7 +181,7 @@ func TestWriteBackLeavesAnObjectThatIsRelabeledWhileItIsPreserved(t *testing.T) 
 	for _, key := range []string{"replaced", "removed"} {
 		original, err := objects.Get(ctx, mainView, key)
 		require.NoError(t, err)
-		copies[drivers.KeyPrefix+string(original.Entry.Extents[0].Blob)] = key
+		copies[drivers.KeyOf(original.Entry.Extents[0].Blob)] = key
 	}
 	entry, err := objects.Store(ctx, mainView, strings.NewReader("new"))
 	require.NoError(t, err)

@@ -140,19 +140,7 @@ func (m *mirror) clear(ctx context.Context, j *job) (blob.Item, error) {
 		err = m.blobs.Preserve(ctx, old.Extents, item.Meta)
 		fault.Point("attach.preserved")
 	}
-	if err == nil && m.space == index.Objects {
-		err = m.sameTags(ctx, item)
-	}
 	return *item, err
-}
-
-// sameTags looks at an object again. Preserving it, or reading what replaces it, can take minutes, and no condition of S3's covers tags or headers.
-func (m *mirror) sameTags(ctx context.Context, item *blob.Item) error {
-	now, err := m.look(ctx, item.Path)
-	if err != nil || now == nil {
-		return err
-	}
-	return m.sameLabels(item)(*now)
 }
 
 // edits reports whether the job writes a later version of the file that is at the path.
@@ -196,8 +184,7 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 	case old.Tag == "":
 	case m.space == index.Objects:
 		item.Meta = blob.ProtectedAs(item.Meta, old.Meta)
-		item.LastLook = func(ctx context.Context) error { return m.sameTags(ctx, &old) }
-		item.Displaced = m.sameLabels(&old)
+		item.Unchanged = m.sameLabels(&old) // preserving it can take minutes, and no condition of S3's covers tags or headers
 	case m.keepsAttributes(j):
 		item.Meta = old.Meta
 	case m.edits(j):

@@ -270,3 +270,38 @@ func TestTagThatIsSetDuringTheTakingBackIsKept(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, status.Paths[0].Reason, *all.Versions[1].VersionId)
 }
+
+func TestWriteBackMakesFewRequests(t *testing.T) {
+	v, ctx := attachVersioned(t, "first", "original"), t.Context()
+	requests := func(key string) (made []string) {
+		v.write(key, "main's")
+		v.before.Store(new(func(r *http.Request) { made = append(made, r.Method+" "+r.URL.String()) }))
+		defer v.before.Store(nil)
+		require.NoError(t, v.follow(ctx))
+		return made
+	}
+	v.blobs.SetCacheBytes(1 << 20)
+	requests("first") // which also tests the server
+	assert.Len(t, requests("new"), 3)
+	assert.Len(t, requests("new"), 8)
+	assert.Len(t, requests("original"), 10, "two are for the bucket's versions")
+}
+
+func TestAHotOriginalIsFetchedOnceAndStaysRight(t *testing.T) {
+	v := attachVersioned(t, "hot")
+	v.blobs.SetCacheBytes(1 << 20)
+	var gets atomic.Int64
+	v.before.Store(new(func(*http.Request) { gets.Add(1) }))
+	fork := v.cluster.Fork(v.cluster.Main)
+	for range 20 {
+		require.Equal(t, "original", v.read(fork, "hot"))
+	}
+	require.EqualValues(t, 1, gets.Load())
+
+	v.outside("hot", "outside!")
+	require.Equal(t, "original", v.read(mainView, "hot"))
+	_, err := (&Stores{index: v.index, mirrors: []*mirror{v.mirror}}).Rescan(t.Context(), false, nil)
+	require.NoError(t, err)
+	require.Equal(t, "outside!", v.read(mainView, "hot"))
+	require.Equal(t, "original", v.read(fork, "hot"))
+}

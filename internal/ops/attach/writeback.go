@@ -6,8 +6,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/blob"
@@ -20,6 +21,8 @@ import (
 const (
 	backlogKeys = 8192
 	stepPaths   = 256 // in one commit
+	// A small object takes ten round trips and hardly any memory, so this many go in the place of one large one.
+	smallPerLarge = 8
 )
 
 // follow writes back the paths that main's changes name, until none is left.
@@ -208,6 +211,15 @@ func (m *mirror) begin(ctx context.Context, pass pass, names []string, twins map
 	return jobs, err
 }
 
+// weight is how much of the room for jobs one takes.
+func (m *mirror) weight(j *job) int64 {
+	small := func(entry *index.Entry) bool { return entry == nil || blob.Size(entry.Extents) <= blob.SmallSize }
+	if !m.plain.Mounted() && small(j.placed.Entry) && small(j.intent.Entry) {
+		return 1
+	}
+	return smallPerLarge
+}
+
 // runAll does directories in order, and the rest at once.
 func (m *mirror) runAll(ctx context.Context, pass pass, jobs []*job) {
 	var directories []*job
@@ -218,11 +230,14 @@ func (m *mirror) runAll(ctx context.Context, pass pass, jobs []*job) {
 		}
 		return false
 	})
-	run := func(jobs []*job, atOnce int) {
-		var group errgroup.Group
-		group.SetLimit(atOnce)
+	run := func(jobs []*job, atOnce int64) {
+		var group sync.WaitGroup
+		room := semaphore.NewWeighted(atOnce * smallPerLarge)
 		for _, file := range byFile(jobs) {
-			group.Go(func() error {
+			weight := m.weight(file[0])
+			_ = room.Acquire(context.WithoutCancel(ctx), weight) // which cannot fail
+			group.Go(func() {
+				defer room.Release(weight)
 				written := map[string]*link{} // by the file's first name
 				for _, j := range file {
 					first := j.name
@@ -235,10 +250,9 @@ func (m *mirror) runAll(ctx context.Context, pass pass, jobs []*job) {
 						written[first] = &link{j.name, j.now}
 					}
 				}
-				return nil
 			})
 		}
-		_ = group.Wait() // each job keeps its own error
+		group.Wait()
 	}
 	if pass.backward {
 		run(others, storeCalls)
