@@ -71,6 +71,7 @@ func nodeFlags(flags *pflag.FlagSet) (load func() (node.Config, error)) {
 	flags.IntVar(&c.PoolSize, "pool-size", 0, "connections to PostgreSQL for branch SQL")
 	flags.BoolVar(&c.RealDatabasesOnMain, "real-databases-on-main", false, "let forks make real databases on main's server")
 	flags.Int64Var(&c.MemoryBytes, "memory-bytes", 0, "this node's memory budget")
+	flags.Int64Var(&c.YoungBytes, "young-bytes", 0, "how much of forks' small contents the cluster holds on its own disks, or -1 for none")
 
 	return func() (node.Config, error) {
 		// The file and the flags fill the same fields, so the flags that were given are set again after it.

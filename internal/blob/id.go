@@ -26,6 +26,7 @@ const (
 	lastMilli     = 1<<44 - 1
 
 	inLane = "-l" // see lane.go
+	young  = "-y" // in a lane too, once it is in the store; see young.go
 )
 
 // NewID returns a fresh ID for a blob of size bytes.

@@ -15,7 +15,7 @@ import (
 const lanePrefix = "lane-"
 
 // Laned reports whether the blob lies in a lane.
-func (id ID) Laned() bool { return strings.HasSuffix(string(id), inLane) }
+func (id ID) Laned() bool { return strings.HasSuffix(string(id), inLane) || id.Young() }
 
 // Lane returns the name of the blob's lane and a slash, in a store that has that many, or "" if it lies in none.
 func (id ID) Lane(lanes int) string {

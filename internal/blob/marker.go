@@ -33,3 +33,10 @@ func (s *Store) guardDeletes(ctx context.Context) error {
 	}
 	return s.GuardDeletes(ctx)
 }
+
+func (s *Store) guardPuts(ctx context.Context) error {
+	if s.GuardPuts == nil {
+		return nil
+	}
+	return s.GuardPuts(ctx)
+}

@@ -133,7 +133,7 @@ func (s *Store) fetchBlob(ctx context.Context, id ID, off, n int64) (piece, erro
 	}
 	whole := storedSize(size)
 	if whole <= SmallSize {
-		stored, err := s.cached(span{id: id}, func() ([]byte, error) { return GetVerified(ctx, s.driver, id, 0, whole) })
+		stored, err := s.cached(span{id: id}, func() ([]byte, error) { return s.getWhole(ctx, id) })
 		return func(w io.Writer) error { return writeContents(w, stored, off, n) }, err
 	}
 	start := off / frameSize * storedFrame

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -47,11 +48,16 @@ type Store struct {
 	GuardDeletes func(context.Context) error
 	// GuardPuts, if set before use, must let each blob be stored.
 	GuardPuts func(context.Context) error
+	// Trusted, if set before use, reports whether Guard passed at its last look. Only then are blobs young.
+	Trusted func() bool
+	// Shards, if set before use, holds young blobs.
+	Shards Shards
 
 	driver   Driver
 	cache    *otter.Cache[span, []byte] // verified
 	retags   *otter.Cache[Original, string]
 	versions *otter.Cache[Original, Item] // of originals that are no longer current
+	carried  sync.Map                     // the stored forms of young blobs that wait for their commits, by ID
 	buffers  *semaphore.Weighted
 	ahead    *semaphore.Weighted
 }
@@ -93,6 +99,10 @@ var leanBuffers = sync.Pool{New: func() any { return new([leanSize / frameSize *
 // An error from r is returned as it is. Blobs left by a failed Write are
 // collected like any upload that was never committed.
 func (s *Store) Write(ctx context.Context, owner branch.ID, r io.Reader) ([]Extent, error) {
+	return s.write(ctx, owner, r, false)
+}
+
+func (s *Store) write(ctx context.Context, owner branch.ID, r io.Reader, mayCarry bool) ([]Extent, error) {
 	var extents []Extent
 	puts, ctx := errgroup.WithContext(ctx)
 	puts.SetLimit(putsAhead)
@@ -103,6 +113,11 @@ func (s *Store) Write(ctx context.Context, owner branch.ID, r io.Reader) ([]Exte
 		stored, release, err = s.nextBlob(r)
 		if len(stored) == 0 {
 			continue
+		}
+		if mayCarry && err == io.EOF && extents == nil && len(stored) <= SmallSize {
+			carried, carryErr := s.carry(ctx, owner, stored)
+			extents, err = carried, cmp.Or(carryErr, err)
+			break
 		}
 		size := contentSize(stored)
 		id := NewID(owner, size)
@@ -157,24 +172,26 @@ func (s *Store) nextBlob(r io.Reader) (stored []byte, release func(), err error)
 
 func (s *Store) put(ctx context.Context, driver Driver, id ID, stored []byte) error {
 	seal(id, stored)
-	if err := s.guard(ctx); err != nil {
-		return err
-	}
-	if s.GuardPuts != nil {
-		if err := s.GuardPuts(ctx); err != nil {
-			return err
-		}
-	}
-	if err := driver.Put(ctx, id, stored); err != nil {
-		return fmt.Errorf("storing blob %s: %w", id, err)
-	}
-	if err := s.guard(ctx); err != nil { // a tree can be unmounted at any time
+	if err := s.putSealed(ctx, driver, id, stored); err != nil {
 		return err
 	}
 	if len(stored) <= SmallSize {
 		s.cache.Set(span{id: id}, stored)
 	}
 	return nil
+}
+
+func (s *Store) putSealed(ctx context.Context, driver Driver, id ID, stored []byte) error {
+	if err := s.guard(ctx); err != nil {
+		return err
+	}
+	if err := s.guardPuts(ctx); err != nil {
+		return err
+	}
+	if err := driver.Put(ctx, id, stored); err != nil {
+		return fmt.Errorf("storing blob %s: %w", id, err)
+	}
+	return s.guard(ctx) // a tree can be unmounted at any time
 }
 
 // Delete removes blobs and gives their space back. Missing ones are no error.
@@ -185,8 +202,9 @@ func (s *Store) Delete(ctx context.Context, ids []ID) error {
 		}
 		s.cache.Invalidate(span{id: id})
 	}
-	if len(ids) == 0 {
-		return nil
+	ids, err := s.deleteYoung(ctx, ids)
+	if err != nil || len(ids) == 0 {
+		return err
 	}
 	if err := s.guardDeletes(ctx); err != nil {
 		return err

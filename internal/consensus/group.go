@@ -29,6 +29,7 @@ type Group struct {
 	reads     reads
 	wake      signal
 	waiters   atomic.Int32
+	lagging   atomic.Bool
 	done      chan struct{}
 	replica   atomic.Pointer[replica]
 	status    atomic.Pointer[status]
@@ -77,6 +78,9 @@ func (g *Group) Leading() (term uint64, ok bool) {
 	s := g.status.Load()
 	return s.Term, s.leads() && g.position().Term == s.Term
 }
+
+// Lagging reports whether this copy leads, and another was megabytes behind at the last tick. It is false for an Everywhere group.
+func (g *Group) Lagging() bool { return g.lagging.Load() }
 
 // Propose commits cmd, and returns the Machine's result once it has been applied
 // on this copy and shows in a View. After branch.ErrBusy or branch.ErrLimit the

@@ -54,6 +54,7 @@ func openLog(fs vfs.FS, dir string, told func()) (*logStore, error) {
 	options.DisableWAL = true
 	options.MemTableSize = 2 * journalBytes
 	options.MemTableStopWritesThreshold = 4
+	options.L0CompactionThreshold = 32 // it is read only at start, and by then most entries have been cut and need no rewriting
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	db, err := pebble.Open(dir, options)
 	if err != nil {

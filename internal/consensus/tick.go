@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -64,16 +66,25 @@ func (r *replica) inStep() bool {
 // watchFollowers keeps the log that live followers lack from being cut.
 func (r *replica) watchFollowers() {
 	var needed uint64
+	lagging := false
 	if r.status.leads() {
 		needed = r.status.Commit + 1
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 			if r.host.peers.up(replicaID(id).node()) {
 				needed = min(needed, max(p.Next-1, 1), max(p.Match, p.PendingSnapshot)+1)
 			}
+			lagging = lagging || !r.group.spec.Everywhere && r.lags(p)
 		})
 	}
 	r.group.log.needed.Store(needed)
+	r.group.lagging.Store(lagging)
 	r.lastCommit = r.status.Commit
+}
+
+// lags reports whether a follower needs a snapshot, or is on its way to needing one.
+func (r *replica) lags(p tracker.Progress) bool {
+	has := cmp.Or(p.Match, p.Next-1) // a new leader has yet to hear
+	return p.State == tracker.StateSnapshot || has+1 < must(r.group.log.FirstIndex()) || r.group.log.exceeds(has, r.status.Commit, r.host.config.LogBytes/16)
 }
 
 // campaignEarly spares a group that has just started the wait for a timeout.

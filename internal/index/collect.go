@@ -194,11 +194,7 @@ func (x *Index) deleteLeftovers(ctx context.Context, store *blob.Store, ids []bl
 // uncommitted leaves out, of ids and of open, the blobs to which their owner's
 // shard has a reference. That is nearly all, and no other shard need hear of them.
 func (x *Index) uncommitted(ctx context.Context, ids []blob.ID, open map[blob.ID]bool) (rest []blob.ID, _ error) {
-	shares := make([][]blob.ID, 1+x.config.Shards)
-	for _, id := range ids {
-		home := branch.Home(id.Owner(), x.config.Shards)
-		shares[home] = append(shares[home], id)
-	}
+	shares := x.byHome(ids)
 	replies, err := eachShard(x, func(id branch.ShardID) (*probeReply, error) {
 		if shares[id] == nil {
 			return new(probeReply), nil
@@ -218,6 +214,16 @@ func (x *Index) uncommitted(ctx context.Context, ids []blob.ID, open map[blob.ID
 		}
 	}
 	return rest, nil
+}
+
+// byHome deals blobs out to their owners' shards.
+func (x *Index) byHome(ids []blob.ID) [][]blob.ID {
+	shares := make([][]blob.ID, 1+x.config.Shards)
+	for _, id := range ids {
+		home := branch.Home(id.Owner(), x.config.Shards)
+		shares[home] = append(shares[home], id)
+	}
+	return shares
 }
 
 type probeRequest struct {

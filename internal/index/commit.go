@@ -31,6 +31,9 @@ var commit = onLeader("commit", (*replica).commit)
 // outside the gate, so that no cut waits for a merge or a lease.
 func (r *replica) commit(ctx context.Context, req *commitRequest) (*commitReply, error) {
 	c, recalling := req.Commit, false
+	if err := r.divert(ctx, c); err != nil {
+		return nil, err
+	}
 	if c.Merge != 0 && !r.gates.held(c.Attempt) { // a merge that holds the branch would keep the staged one from closing
 		leave, err := r.queueToStage(ctx, c)
 		if err != nil {

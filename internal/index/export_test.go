@@ -23,3 +23,15 @@ func (x *Index) ForgetChanges(ctx context.Context, view *branch.View) error {
 	_, err := forgetChanges.call(ctx, x, view.Shard, &struct{}{})
 	return err
 }
+
+// YoungBytes returns how much the shards hold, counting one copy of each.
+func (x *Index) YoungBytes(ctx context.Context) (sum int64, _ error) {
+	statuses, err := x.statuses(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, s := range statuses {
+		sum += s.Meta.Young
+	}
+	return sum, nil
+}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/share"
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/index/shard"
@@ -31,6 +32,8 @@ type Config struct {
 	NameBytes  int64         // of memory for the names that a branch and its ancestors other than main have changed; 512 MiB
 	LeaseTerm  time.Duration // the same on every node; 8 s
 	UploadLife time.Duration // how long an upload can wait to be committed; 1 h
+	YoungBytes int64         // of young blobs that the shards may hold between them; none
+	YoungLife  time.Duration // after which one moves to its store; 30 min
 }
 
 // callTimeout bounds every call, whatever it is waiting for.
@@ -51,6 +54,7 @@ type Index struct {
 	// met. The next transaction waits for it, so as not to conflict with it.
 	mainHead  atomic.Uint64
 	collector collector
+	stores    [Objects + 1]atomic.Pointer[blob.Store] // see HoldYoung
 	pins      pins
 	bells     bells
 	probes    []share.Round // by shard
@@ -63,6 +67,7 @@ func New(config Config) *Index {
 	config.NameBytes = cmp.Or(config.NameBytes, 512<<20)
 	config.LeaseTerm = cmp.Or(config.LeaseTerm, 8*time.Second)
 	config.UploadLife = cmp.Or(config.UploadLife, fault.Wait("UPLOAD", time.Hour))
+	config.YoungLife = cmp.Or(config.YoungLife, config.UploadLife/2)
 	x := &Index{config: config, cache: newCache(), probes: make([]share.Round, 1+config.Shards)}
 	x.SetCacheBytes(config.CacheBytes)
 	x.watches.byBranch = map[branch.ID]*watch{}

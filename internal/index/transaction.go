@@ -151,6 +151,7 @@ func (t *transaction) findUploads(c *shard.Commit) error {
 			known[id] = true
 			c.Uploads = append(c.Uploads, id)
 			c.Bytes += id.Size()
+			t.index.carry(c, Space(v.Key[0]), id)
 		}
 	}
 	return nil

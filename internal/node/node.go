@@ -141,7 +141,7 @@ func (n *node) joinCluster(ctx context.Context) (err error) {
 	security := rpc.Security{Token: n.config.Token, TLS: n.tls}
 	n.peers, n.manifest = rpc.NewServer(security), manifest.New()
 	n.peers.MaxBytes = n.config.MemoryBytes / 16
-	n.index = index.New(index.Config{Shards: n.config.Shards, NameBytes: nameLimit(n.config.MemoryBytes)})
+	n.index = index.New(index.Config{Shards: n.config.Shards, NameBytes: nameLimit(n.config.MemoryBytes), YoungBytes: n.config.YoungBytes})
 	founders := map[consensus.NodeName]string{}
 	for name, address := range n.config.Peers {
 		founders[consensus.NodeName(name)] = address
@@ -182,6 +182,7 @@ func (n *node) openStores(ctx context.Context) error {
 		}
 		store := blob.NewStore(driver)
 		n.onStop(func() { _ = store.Close() })
+		n.index.HoldYoung(space, store)
 		n.blobs[space], opened[space] = store, driver
 		if set, ok := driver.(*drivers.Replicas); ok {
 			standins = append(standins, n.guardStandins(store, set, secret))

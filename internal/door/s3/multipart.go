@@ -66,7 +66,9 @@ func (c *call) putPart() error {
 	if c.Header.Get(copySourceHeader) != "" {
 		return c.copyPart(number, algorithm)
 	}
-	entry, err := storePart(algorithm, func(also io.Writer) (*index.Entry, error) { return c.store(nil, algorithm, also) })
+	entry, err := storePart(algorithm, func(also io.Writer) (*index.Entry, error) {
+		return c.store(c.bucket.Store, nil, algorithm, also)
+	})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"encoding/hex"
 	"io"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/objects/bucket"
 )
@@ -84,19 +86,23 @@ func (c *call) putObject() error {
 }
 
 func (c *call) put(meta map[string]string, condition bucket.Condition) (*index.Entry, error) {
-	entry, err := c.store(meta, s3wire.DefaultAlgorithm, io.Discard)
+	entry, err := c.store(c.bucket.Carry, meta, s3wire.DefaultAlgorithm, io.Discard)
 	if err != nil {
 		return nil, err
 	}
+	defer c.bucket.Release(entry)
 	if err := c.bucket.Put(c.ctx, c.view, c.key, entry, condition); err != nil {
 		return nil, err
 	}
 	return entry, c.stored(entry)
 }
 
-// store makes the request's body durable, and copies it to also. If the request has no
+// keeper is Bucket.Store or Bucket.Carry.
+type keeper = func(context.Context, *branch.View, io.Reader) (*index.Entry, error)
+
+// store passes the request's body to keep, and copies it to also. If the request has no
 // checksum, the entry gets one of the fallback kind, which may be nil.
-func (c *call) store(meta map[string]string, fallback *s3wire.Algorithm, also io.Writer) (*index.Entry, error) {
+func (c *call) store(keep keeper, meta map[string]string, fallback *s3wire.Algorithm, also io.Writer) (*index.Entry, error) {
 	if c.ContentLength == 0 && c.Header.Get("Content-Length") == "" {
 		return nil, s3wire.MissingContentLength
 	}
@@ -112,7 +118,7 @@ func (c *call) store(meta map[string]string, fallback *s3wire.Algorithm, also io
 	if err != nil {
 		return nil, err
 	}
-	entry, err := c.bucket.Store(c.ctx, c.view, c.storing(io.TeeReader(body, also), body.Size))
+	entry, err := keep(c.ctx, c.view, c.storing(io.TeeReader(body, also), body.Size))
 	if err != nil {
 		return nil, err
 	}

@@ -23,8 +23,8 @@ type Outcome struct {
 	Unannounced bool
 }
 
-// Apply commits all of ops or none. Their data goes to the store first, packed
-// together. With no ops it commits a write that changes nothing, to use up the ID.
+// Apply commits all of ops or none. Their data is packed together, and goes to the store first unless
+// it is small. With no ops it commits a write that changes nothing, to use up the ID.
 func (t *Tree) Apply(ctx context.Context, view *branch.View, request *filewire.ApplyRequest) (Outcome, error) {
 	options, ops := index.WriteOptions{ID: request.ID, Holder: index.Holder(request.Holder), Overdraw: request.Owner != 0}, request.Ops
 	if view.ReadOnly {
@@ -42,9 +42,10 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, request *filewire.A
 	var stored []blob.Extent
 	if len(data) > 0 {
 		var err error
-		if stored, err = t.Store(ctx, view, io.MultiReader(data...)); err != nil {
-			return Outcome{}, err
+		if stored, err = t.blobs.Carry(ctx, view.Branch, io.MultiReader(data...)); err != nil {
+			return Outcome{}, fmt.Errorf("storing file contents: %w", err)
 		}
+		defer t.blobs.Release(stored)
 	}
 	fault.Point("tree.stored")
 

@@ -28,6 +28,7 @@ type Commit struct {
 	Merge   branch.MergeID `cbor:"11,keyasint,omitempty"` // if set, stage the writes
 	Parts   int            `cbor:"12,keyasint,omitempty"` // how many have gone ahead with more of a merge's writes
 	Answer  []byte         `cbor:"13,keyasint,omitempty"` // for repeats of Request
+	Young   []Young        `cbor:"14,keyasint,omitempty"` // the contents of some of Uploads
 }
 
 func (s *step) commit(c *Commit) Result {
@@ -75,6 +76,7 @@ func (s *step) write(b *Branch, c *Commit) error {
 	if err := s.admit(b, c); err != nil {
 		return err
 	}
+	s.hold(b, c)
 	s.change(b, Change{Branch: c.Branch, Attempt: c.Attempt, Request: s.remember(b, c)}, c.Writes, c.Uploads)
 	b.wrote.add(c.Request)
 	b.Written += c.Bytes
@@ -86,7 +88,7 @@ func (s *step) write(b *Branch, c *Commit) error {
 func (s *step) admit(b *Branch, c *Commit) error {
 	firstOpen := s.meta.firstOpen()
 	for _, id := range c.Uploads {
-		if (id < firstOpen || id <= b.Newest && s.closed(id, firstOpen)) && !s.has(refKey(id)) {
+		if (id < firstOpen || id <= b.Newest && s.closed(id, firstOpen) || c.lacksContents(id)) && !s.has(refKey(id)) {
 			return branch.ErrInvalid.Withf("upload %s has expired; send the contents again", id)
 		}
 	}

@@ -35,6 +35,7 @@ const (
 	refs     table = 'r' // owner, blob → ref
 	spent    table = 'x' // blob → nothing: committed once, and since released
 	suspects table = 'g' // blob → suspicion
+	youngs   table = 'y' // space, blob → its stored form
 )
 
 var metaKey = []byte{'#'}

@@ -9,15 +9,17 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 )
 
 // format is the version of the commands, the key layout and what versions hold. Each includes
 // the ones before: 2 adds extents that have a patch, 3 merges that are staged in parts,
-// and 4 requests' answers, the count of what waits to be deleted, and deletions that have data.
+// and 4 requests' answers, the count of what waits to be deleted, deletions that have data, and young blobs.
 const format = 4
 
 // Command is one entry of a shard's log. Exactly one field is set, besides Reign and Time.
@@ -35,6 +37,8 @@ type Command struct {
 	Sweep   *Sweep      `cbor:"11,keyasint,omitempty"`
 	Acquit  *Acquit     `cbor:"12,keyasint,omitempty"`
 	Listed  *Listed     `cbor:"13,keyasint,omitempty"`
+	Moving  *Moving     `cbor:"24,keyasint,omitempty"`
+	Shed    *Shed       `cbor:"25,keyasint,omitempty"`
 	// Open begins a reign, which is named by the version at which it does.
 	Open bool `cbor:"14,keyasint,omitempty"`
 	// Reign must be the latest if the command Alters a branch.
@@ -117,6 +121,10 @@ type Meta struct {
 	Reign branch.Version `cbor:"10,keyasint,omitempty"`
 	// Recent is the earliest cut that main's list of recent versions serves, or zero while there is no list.
 	Recent branch.Version `cbor:"20,keyasint,omitempty"`
+	// Young is the bytes of the young blobs that the shard holds.
+	Young int64 `cbor:"24,keyasint,omitempty"`
+	// Moving is, by space, the last of them that may be in its store too.
+	Moving [Objects + 1]blob.ID `cbor:"25,keyasint"`
 	// While Hold stands, no fork's files or objects are written.
 	Hold branch.Hold `cbor:"13,keyasint,omitempty"`
 }
@@ -124,7 +132,8 @@ type Meta struct {
 // Machine is one copy of a shard. It implements consensus.Machine.
 type Machine struct {
 	home   Home
-	meta   Meta // as stored
+	meta   Meta         // as stored
+	held   atomic.Int64 // meta.Young, for other goroutines
 	recent *recent
 	still  *stillness // nil but in main's shard
 }
@@ -145,6 +154,7 @@ func (m *Machine) Load(r consensus.Reader, index uint64) error {
 		m.still.loaded.Store(index)
 	}
 	m.meta = State{r, m.home}.Meta()
+	m.held.Store(m.meta.Young)
 	if m.meta.Format > format {
 		return fmt.Errorf("index shard %d has format %d, and this build reads up to %d", m.home.Shard, m.meta.Format, format)
 	}
@@ -161,6 +171,7 @@ func (m *Machine) Apply(w consensus.Writer, index uint64, data []byte) any {
 	result := s.run(decode[Command](data[1:]))
 	if s.meta != m.meta {
 		m.meta = s.meta
+		m.held.Store(m.meta.Young)
 		w.Set(metaKey, codec.Marshal(&m.meta))
 	}
 	return result
@@ -217,6 +228,10 @@ func (s *step) run(c Command) Result {
 		s.acquit(c.Acquit)
 	case c.Listed != nil:
 		s.meta.Listed[c.Listed.Space] = max(s.meta.Listed[c.Listed.Space], c.Listed.Before)
+	case c.Moving != nil:
+		s.meta.Moving[c.Moving.Space] = max(s.meta.Moving[c.Moving.Space], c.Moving.Through)
+	case c.Shed != nil:
+		s.shed(c.Shed)
 	case c.Follow != nil:
 		s.meta.Followed[c.Follow.Space] = max(s.meta.Followed[c.Follow.Space], c.Follow.Through)
 	case c.Freeze != nil:

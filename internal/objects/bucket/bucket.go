@@ -89,7 +89,18 @@ func (b *Bucket) checkCurrent(ctx context.Context, view *branch.View, record ind
 
 // Store makes contents durable, and returns an entry for them that nothing refers to yet.
 func (b *Bucket) Store(ctx context.Context, view *branch.View, contents io.Reader) (*index.Entry, error) {
-	extents, err := b.blobs.Write(ctx, view.Branch, contents)
+	return entryOf(b.blobs.Write(ctx, view.Branch, contents))
+}
+
+// Carry is Store for contents that this node commits next, and which may be durable only then. The caller must Release the entry.
+func (b *Bucket) Carry(ctx context.Context, view *branch.View, contents io.Reader) (*index.Entry, error) {
+	return entryOf(b.blobs.Carry(ctx, view.Branch, contents))
+}
+
+// Release ends a Carry, committed or not.
+func (b *Bucket) Release(entry *index.Entry) { b.blobs.Release(entry.Extents) }
+
+func entryOf(extents []blob.Extent, err error) (*index.Entry, error) {
 	return &index.Entry{Size: blob.Size(extents), Modified: time.Now().UnixNano(), Extents: extents}, err
 }
 

@@ -50,6 +50,7 @@ func newMirror(x *index.Index, space index.Space, blobs *blob.Store) *mirror {
 		m.plain = objectDir{m.plain}
 	}
 	blobs.OnChanged, blobs.Retag, blobs.Guard, blobs.GuardDeletes = m.report, m.retag, m.present, m.owned
+	blobs.Trusted = m.seen.Load
 	return m
 }
 

@@ -1,0 +1,245 @@
+package index_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/blobtest"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/index/indextest"
+)
+
+// counting is a directory of blobs that counts the calls which change it.
+type counting struct {
+	blob.Driver
+	puts, deletes atomic.Int64
+	aroundPut     func(put func() error) error
+}
+
+func (c *counting) Put(ctx context.Context, id blob.ID, stored []byte) error {
+	c.puts.Add(1)
+	put := func() error { return c.Driver.Put(ctx, id, stored) }
+	if c.aroundPut != nil {
+		return c.aroundPut(put)
+	}
+	return put()
+}
+
+func (c *counting) Delete(ctx context.Context, ids []blob.ID) error {
+	c.deletes.Add(int64(len(ids)))
+	return c.Driver.Delete(ctx, ids)
+}
+
+// holding is a cluster whose shards hold young blobs. Its stores cache nothing.
+type holding struct {
+	*indextest.Cluster
+	t      *testing.T
+	driver *counting
+	stores map[*index.Index]*blob.Store
+}
+
+func startHolding(t *testing.T, nodes int, config index.Config) *holding {
+	t.Parallel()
+	driver, err := blob.OpenDir(t.TempDir())
+	require.NoError(t, err)
+	h := &holding{indextest.Start(t, nodes, config), t, &counting{Driver: driver}, map[*index.Index]*blob.Store{}}
+	h.Settle()
+	for node := range nodes {
+		h.store(node)
+	}
+	return h
+}
+
+func (h *holding) store(node int) *blob.Store {
+	x := h.Index(node)
+	if h.stores[x] == nil {
+		h.stores[x] = blob.NewStore(h.driver)
+		h.stores[x].SetCacheBytes(0)
+		x.HoldYoung(index.Objects, h.stores[x])
+	}
+	return h.stores[x]
+}
+
+const youngSize = 10_000
+
+func (h *holding) put(view *branch.View, key string, seed byte) []blob.Extent {
+	extents, err := h.store(0).Carry(h.t.Context(), view.Branch, bytes.NewReader(blobtest.Contents(seed, youngSize)))
+	require.NoError(h.t, err)
+	defer h.store(0).Release(extents)
+	require.NoError(h.t, h.set(view, key, &index.Entry{Extents: extents}))
+	return extents
+}
+
+func (h *holding) set(view *branch.View, key string, entry *index.Entry) error {
+	return h.Index(0).Update(h.t.Context(), view, index.WriteOptions{}, func(txn index.Txn) error {
+		txn.Put(index.Objects, key, entry)
+		return nil
+	})
+}
+
+func (h *holding) read(node int, extents []blob.Extent) ([]byte, error) {
+	var got bytes.Buffer
+	err := h.store(node).Read(h.t.Context(), &got, extents, 0, youngSize)
+	return got.Bytes(), err
+}
+
+func (h *holding) requireContents(extents []blob.Extent, seed byte) {
+	h.t.Helper()
+	for node := range h.Hosts() {
+		got, err := h.read(node, extents)
+		require.NoError(h.t, err)
+		require.True(h.t, bytes.Equal(blobtest.Contents(seed, youngSize), got))
+	}
+}
+
+func (h *holding) discard(view *branch.View) {
+	x, ctx, ids := h.Index(0), h.t.Context(), []branch.ID{view.Branch}
+	require.NoError(h.t, errors.Join(x.Fence(ctx, view.Shard, ids), x.Drop(ctx, view.Shard, ids)))
+	h.collect()
+}
+
+func (h *holding) collect() {
+	require.NoError(h.t, h.Index(0).CollectBlobs(h.t.Context(), map[index.Space]*blob.Store{index.Objects: h.store(0)}))
+}
+
+// age moves out all that is held, if the cluster's YoungLife is a millisecond.
+func (h *holding) age() error {
+	time.Sleep(3 * time.Millisecond)
+	return h.Index(0).MoveOutOld(h.t.Context())
+}
+
+func (h *holding) requireHeld(held, stored int) {
+	h.t.Helper()
+	bytes, err := h.Index(0).YoungBytes(h.t.Context())
+	require.NoError(h.t, err)
+	require.EqualValues(h.t, held*youngSize, bytes)
+	require.Len(h.t, blobtest.List(h.t, h.driver, "", blob.EndID), stored)
+}
+
+func TestWhatDiesYoungNeverReachesTheStore(t *testing.T) {
+	h := startHolding(t, 4, index.Config{YoungBytes: 1 << 20})
+	view := h.Fork(h.Main)
+	extents := h.put(view, "key", 1)
+	h.requireContents(extents, 1)
+	require.NoError(t, h.Index(0).MoveOutOld(t.Context()))
+	h.requireHeld(1, 0)
+	h.discard(view)
+	h.requireHeld(0, 0)
+	require.Zero(t, h.driver.puts.Load()+h.driver.deletes.Load())
+
+	h.put(h.Main, "key", 2)
+	h.requireHeld(0, 1)
+}
+
+func TestYoungContentsSurviveLostPowerAndEachDisk(t *testing.T) {
+	h := startHolding(t, 3, index.Config{Shards: 1, YoungBytes: 1 << 20})
+	extents := h.put(h.Fork(h.Main), "key", 1)
+	h.Crash(0, 1, 2)
+	for node := range 3 {
+		h.Restart(node)
+	}
+	h.requireContents(extents, 1)
+	for node := range 3 {
+		h.Settle()
+		h.Stop(node)
+		h.Wipe(node)
+		h.Restart(node)
+	}
+	h.Settle()
+	h.requireContents(extents, 1)
+	h.requireHeld(1, 0)
+}
+
+func TestMergedContentsOutliveTheirBranchAndMoveToTheStore(t *testing.T) {
+	h, ctx := startHolding(t, 3, index.Config{YoungBytes: 1 << 20, YoungLife: time.Millisecond}), t.Context()
+	view := h.Fork(h.Main)
+	extents := h.put(view, "merged", 1)
+	h.put(view, "left", 2)
+	require.NoError(t, h.Index(0).Stage(ctx, h.Main, 1, func(txn index.Txn) error {
+		txn.Put(index.Objects, "merged", &index.Entry{Extents: extents})
+		return nil
+	}, nil))
+	_, err := h.Index(0).Reveal(ctx, h.Main, 1)
+	require.NoError(t, err)
+	h.discard(view)
+	h.requireHeld(1, 0)
+	h.requireContents(extents, 1)
+	require.NoError(t, h.age())
+	h.collect()
+	h.requireHeld(0, 1)
+	h.requireContents(extents, 1)
+}
+
+func TestAFullShardSendsContentsToTheStore(t *testing.T) {
+	h := startHolding(t, 3, index.Config{Shards: 1, YoungBytes: 2 * youngSize})
+	view := h.Fork(h.Main)
+	for seed := range byte(5) {
+		h.requireContents(h.put(view, string('a'+seed), seed), seed)
+	}
+	h.requireHeld(2, 3)
+	h.discard(view)
+	h.requireHeld(0, 0)
+	require.EqualValues(t, 3, h.driver.deletes.Load())
+}
+
+func TestAMoveThatFailsOrIsLateLosesAndLeavesNothing(t *testing.T) {
+	h := startHolding(t, 1, index.Config{YoungBytes: 1 << 20, YoungLife: time.Millisecond})
+	view := h.Fork(h.Main)
+	extents := h.put(view, "key", 1)
+	h.driver.aroundPut = func(func() error) error { return errors.New("the store is down") }
+	require.Error(t, h.age())
+	h.requireContents(extents, 1)
+	h.driver.aroundPut = func(put func() error) error { return errors.Join(put(), errors.New("the reply is lost")) }
+	require.Error(t, h.age())
+	h.requireHeld(1, 1)
+	h.discard(view)
+	h.requireHeld(0, 0)
+
+	view = h.Fork(h.Main)
+	h.put(view, "key", 2)
+	h.driver.aroundPut = func(put func() error) error {
+		h.discard(view)
+		return put()
+	}
+	require.NoError(t, h.age())
+	h.collect()
+	h.requireHeld(0, 0)
+}
+
+func TestACommitWithoutItsContentsIsRefused(t *testing.T) {
+	h := startHolding(t, 1, index.Config{YoungBytes: 1 << 20})
+	view := h.Fork(h.Main)
+	extents, err := h.store(0).Carry(t.Context(), view.Branch, bytes.NewReader(blobtest.Contents(1, youngSize)))
+	require.NoError(t, err)
+	h.requireContents(extents, 1)
+	h.store(0).Release(extents)
+	require.ErrorIs(t, h.set(view, "key", &index.Entry{Extents: extents}), branch.ErrInvalid)
+	_, err = h.read(0, extents)
+	require.ErrorIs(t, err, blob.ErrMissing)
+}
+
+func TestContentsGoToTheStoreWhileACopyLags(t *testing.T) {
+	h := startHolding(t, 3, index.Config{Shards: 1, YoungBytes: 1 << 30})
+	view := h.Fork(h.Main)
+	diverted := func() bool {
+		before := h.driver.puts.Load()
+		extents, err := h.store(0).Carry(t.Context(), view.Branch, bytes.NewReader(make([]byte, 200<<10)))
+		require.NoError(t, err)
+		defer h.store(0).Release(extents)
+		require.NoError(t, h.set(view, "key", &index.Entry{Extents: extents}))
+		return h.driver.puts.Load() > before
+	}
+	require.False(t, diverted())
+	h.Stop(2)
+	h.Await("contents to go to the store", diverted)
+	h.Restart(2)
+	h.Await("the shard to hold them again", func() bool { return !diverted() })
+}
