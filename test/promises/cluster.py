@@ -135,6 +135,7 @@ class Rig:
         for m in self.nodes:
             listeners = [f'--listen-{door}={m.address}:{7400 + i}' for i, door in enumerate(['peer', 'control', 'sql', 's3', 'file'])]
             Server(m, 'tine', 'node', '--name', m.name, '--peers', ','.join(f'{n.name}={n.address}:7400' for n in self.nodes), *listeners, '--revert-window', '5s',
+                   '--young-bytes', str(8 << 20),  # on stand-ins too, and so few that shards also run out of room
                    '--tls-ca', certificates + '/ca.pem', '--tls-cert', certificates + '/node.pem', '--tls-key', certificates + '/node.key')
             for kind, port in ('file', 7410), ('s3', 7411):
                 Server(m, kind, 'standin', kind, '--listen', f'{m.address}:{port}', '--peers', self.at(self.nodes, port))
