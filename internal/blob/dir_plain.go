@@ -37,18 +37,20 @@ func openAt(parent *os.File, name string, flags int) (*os.File, error) {
 }
 
 // openParent opens the directory that holds path, and returns path's last name.
-func (d *dir) openParent(path string) (*os.File, string, error) {
+func (d *dir) openParent(path string) (*os.File, string, error) { return d.openParentWith(path, 0) }
+
+func (d *dir) openParentWith(path string, flags int) (*os.File, string, error) {
 	names := strings.Split(path, "/")
 	if names[0] == Reserved || path != Root && slices.ContainsFunc(names, func(n string) bool { return n == "" || n == "." || n == ".." }) {
 		return nil, "", branch.ErrInvalid.Withf("%q is reserved, or is not a clean path inside the tree", path)
 	}
-	at, err := os.Open(d.root)
+	at, err := os.OpenFile(d.root, flags, 0)
 	for _, name := range names[:len(names)-1] {
 		if err != nil {
 			break
 		}
 		parent := at
-		at, err = openAt(parent, name, unix.O_DIRECTORY)
+		at, err = openAt(parent, name, flags|unix.O_DIRECTORY)
 		parent.Close()
 	}
 	return at, names[len(names)-1], err
@@ -171,10 +173,18 @@ func (d *dir) ReadOriginal(_ context.Context, original Original, off, n int64) (
 	return contents, readErr
 }
 
-// withOriginal returns ErrChanged unless use has seen the original.
+// withOriginal returns ErrChanged unless use has seen the original. To open a directory costs a round trip to a file
+// server, and O_PATH does not. The tag proves a file however it was found, but only the server can say that one has gone.
 func (d *dir) withOriginal(original Original, use func(*os.File)) error {
+	if d.tryOriginal(original, unix.O_PATH, use) == nil {
+		return nil
+	}
+	return d.tryOriginal(original, 0, use)
+}
+
+func (d *dir) tryOriginal(original Original, dirFlags int, use func(*os.File)) error {
 	var file *os.File
-	parent, name, err := d.openParent(original.Path)
+	parent, name, err := d.openParentWith(original.Path, dirFlags)
 	if err == nil {
 		file, err = openAt(parent, name, 0)
 		parent.Close()
