@@ -8,7 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index/shard"
@@ -42,10 +45,8 @@ func (x *Index) CollectBlobs(ctx context.Context, stores map[Space]*blob.Store) 
 	if err != nil {
 		return err
 	}
-	for id := range statuses {
-		if err := x.collectReleased(ctx, branch.ShardID(id), stores); err != nil {
-			return err
-		}
+	if err := x.collectReleased(ctx, stores); err != nil {
+		return err
 	}
 	for _, space := range []Space{Files, Objects} {
 		if store := stores[space]; store != nil {
@@ -62,45 +63,66 @@ var fetchSuspects = onAnyCopy("suspects", func(r *replica, _ context.Context, af
 	return &suspects, nil
 })
 
-// collectReleased deals with the blobs that have lost their last reference in a shard.
-func (x *Index) collectReleased(ctx context.Context, id branch.ShardID, stores map[Space]*blob.Store) error {
-	for after := blob.ID(""); ; {
-		suspects, err := fetchSuspects.call(ctx, x, id, &after)
-		if err != nil || len(*suspects) == 0 {
-			return err
-		}
-		ids := make([]blob.ID, len(*suspects))
-		for i, suspect := range *suspects {
-			ids[i] = suspect.Blob
-		}
-		uses, err := x.judge(ctx, ids)
+// collectReleased deals with the blobs that have lost their last reference in some shard.
+// It takes a batch from every shard at once, so that all of a store's lanes have work.
+func (x *Index) collectReleased(ctx context.Context, stores map[Space]*blob.Store) error {
+	after := make([]blob.ID, 1+x.config.Shards)
+	for more := true; more; {
+		batches, err := eachShard(x, func(id branch.ShardID) (*[]shard.Suspect, error) { return fetchSuspects.call(ctx, x, id, &after[id]) })
 		if err != nil {
 			return err
 		}
-		var settled []shard.Suspect
-		garbage := map[*blob.Store][]blob.ID{}
-		for i, suspect := range *suspects {
-			store := stores[Space(suspect.Space).store()]
-			if uses[i] == shard.Unused && store != nil {
-				garbage[store] = append(garbage[store], suspect.Blob)
-			} else if uses[i] != shard.Referenced {
-				continue
+		more = false
+		settled, garbage := make([][]shard.Suspect, len(batches)), map[*blob.Store][]blob.ID{}
+		for id, batch := range batches {
+			if n := len(*batch); n > 0 {
+				after[id], more = (*batch)[n-1].Blob, more || n == blobBatch
 			}
-			settled = append(settled, suspect)
-		}
-		for store, ids := range garbage {
-			if err := store.Delete(ctx, ids); err != nil {
+			if settled[id], err = x.sentence(ctx, *batch, stores, garbage); err != nil {
 				return err
 			}
+		}
+		var deletes errgroup.Group
+		for store, ids := range garbage {
+			deletes.Go(func() error { return mishap.Contain(func() error { return store.Delete(ctx, ids) }) })
+		}
+		if err := deletes.Wait(); err != nil {
+			return err
 		}
 		fault.Point("index.collected")
-		if len(settled) > 0 {
-			if _, err := x.apply(ctx, id, shard.Command{Acquit: &shard.Acquit{Suspects: settled}}); err != nil {
-				return err
+		_, err = eachShard(x, func(id branch.ShardID) (branch.Version, error) {
+			if len(settled[id]) == 0 {
+				return 0, nil
 			}
+			return x.apply(ctx, id, shard.Command{Acquit: &shard.Acquit{Suspects: settled[id]}})
+		})
+		if err != nil {
+			return err
 		}
-		after = ids[len(ids)-1]
 	}
+	return nil
+}
+
+// sentence adds the suspects that are garbage to their stores' lists. It returns those, and the ones that are in use.
+func (x *Index) sentence(ctx context.Context, suspects []shard.Suspect, stores map[Space]*blob.Store, garbage map[*blob.Store][]blob.ID) (settled []shard.Suspect, _ error) {
+	ids := make([]blob.ID, len(suspects))
+	for i, suspect := range suspects {
+		ids[i] = suspect.Blob
+	}
+	uses, err := x.judge(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	for i, suspect := range suspects {
+		store := stores[Space(suspect.Space).store()]
+		if uses[i] == shard.Unused && store != nil {
+			garbage[store] = append(garbage[store], suspect.Blob)
+		} else if uses[i] != shard.Referenced {
+			continue
+		}
+		settled = append(settled, suspect)
+	}
+	return settled, nil
 }
 
 // collectUploads finds blobs that were never committed, which only their store
