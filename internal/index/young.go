@@ -45,8 +45,8 @@ func (x *Index) carry(c *shard.Commit, space Space, id blob.ID) {
 // divert puts a commit's contents in the store if the shard is full. So it does while a copy
 // lags, which could never catch up if the log went on growing as fast as contents make it.
 func (r *replica) divert(ctx context.Context, c *shard.Commit) error {
-	config, reason := &r.index.config, ""
-	switch {
+	var reason string
+	switch config := &r.index.config; {
 	case r.HeldBytes() >= config.YoungBytes/int64(config.Shards):
 		reason = "full"
 	case r.group.Lagging():
