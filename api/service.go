@@ -19,6 +19,7 @@ type Service interface {
 	Log(context.Context, LogRequest) (LogReply, error)
 	Revert(context.Context, RevertRequest) (MergeReply, error)
 	Reset(context.Context, ResetRequest) (Branch, error)
+	Rebase(context.Context, RebaseRequest) (MergeReply, error)
 	Status(context.Context) (Status, error)
 	Rescan(context.Context, RescanRequest) (RescanReply, error)
 	Detach(context.Context, DetachRequest) (DetachReply, error)

@@ -15,7 +15,7 @@ type Tokens interface {
 
 // Rights lists what a token can be allowed. Each is the name of a call.
 func Rights() []string {
-	return []string{"fork", "open", "renew", "accept-loss", "discard", "diff", "log", "merge", "revert", "reset", "status"}
+	return []string{"fork", "open", "renew", "accept-loss", "discard", "diff", "log", "merge", "revert", "reset", "rebase", "status"}
 }
 
 // TokenRequest describes a new token, or names one to revoke.

@@ -17,3 +17,9 @@ func (c *Client) Reset(ctx context.Context, request api.ResetRequest) (api.Branc
 	request.RequestID = cmp.Or(request.RequestID, rand.Text())
 	return call[api.Branch](ctx, c, "reset", request)
 }
+
+// Rebase puts a branch's changes on today's main. Whatever opened the branch goes on working. A conflict is no error, and changes nothing.
+func (c *Client) Rebase(ctx context.Context, request api.RebaseRequest) (api.MergeReply, error) {
+	request.RequestID = cmp.Or(request.RequestID, rand.Text())
+	return call[api.MergeReply](ctx, c, "rebase", request)
+}

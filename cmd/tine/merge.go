@@ -25,17 +25,24 @@ type landingFlags struct {
 	requestID      string
 	keep           time.Duration
 	lockLimit      int64
+	print          func(io.Writer, api.MergeReply)
 }
 
 func (f *landingFlags) declare(cmd *cobra.Command) {
+	f.print = printMerge
+	cmd.Flags().DurationVar(&f.keep, "keep", 0, "how long the merge can be reverted (default the nodes' revert window)")
+	cmd.Flags().Int64Var(&f.lockLimit, "lock-limit", 0, fmt.Sprintf("how many `MiB` of main's tables a change of schema may read or write while it has them locked (default %d)", branch.DefaultLockLimitMiB))
+	f.declareChoices(cmd)
+}
+
+// declareChoices declares those that a rebase has too.
+func (f *landingFlags) declareChoices(cmd *cobra.Command) {
 	// --dry-run shows the conflicts with nothing landed; its time was not measured. It is off because the command is meant to land. Turn it on to
 	// look first. See journal/branch-ddl.md.
 	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "report the outcome, and change nothing")
 	cmd.Flags().StringArrayVar(&f.exclude, "exclude", nil, "leave out gitignored, rows:TABLE, files:PATH or objects:PREFIX, the last two of which may be globs; repeatable")
 	cmd.Flags().Var(&f.choose, "choose", "settle a reported conflict with ID=ours or ID=theirs; repeatable")
 	cmd.Flags().Var(&f.labels, "label", "a label for the log; repeatable")
-	cmd.Flags().DurationVar(&f.keep, "keep", 0, "how long the merge can be reverted (default the nodes' revert window)")
-	cmd.Flags().Int64Var(&f.lockLimit, "lock-limit", 0, fmt.Sprintf("how many `MiB` of main's tables a change of schema may read or write while it has them locked (default %d)", branch.DefaultLockLimitMiB))
 	requestIDFlag(cmd, &f.requestID)
 	jsonFlag(cmd)
 }
@@ -58,7 +65,7 @@ func (f *landingFlags) land(cmd *cobra.Command, call func([]api.Exclusion, []api
 	if err != nil {
 		return err
 	}
-	if err := report(cmd, reply, func(w io.Writer) { printMerge(w, reply) }); err != nil {
+	if err := report(cmd, reply, func(w io.Writer) { f.print(w, reply) }); err != nil {
 		return err
 	}
 	if len(reply.Conflicts) > 0 {
@@ -96,14 +103,18 @@ func init() {
 	}
 	branchFlag(cmd, &request.Into, "into", "the branch to merge into (default the nearest live ancestor)")
 	branchFlag(cmd, &request.Since, "since", "land only what changed after this ancestor or snapshot")
-	// --combine lands edits to different lines, columns and commits that would conflict. Its verdicts were git's in all of 1,000 random merges of
-	// distinct lines; the share of real conflicts that it settles was not measured. It is off because a join is a state that neither side has run.
-	// Turn it on when others edit the same files or rows, and check the result. See journal/combining.md.
-	cmd.Flags().BoolVar(&request.Combine, "combine", false, "join edits to different lines of a text file or columns of a row, and keep both sides' git commits")
-	cmd.Flags().StringArrayVar(&request.Greatest, "greatest", nil, "with --combine, keep the greater value where both sides changed this `[TABLE.]COLUMN`, such as updated_at; repeatable")
+	combineFlags(cmd, &request.Combine, &request.Greatest)
 	cmd.Flags().Uint64Var(&after, "after-merge", 0, "fail unless the target's latest merge has this `id`, or 0 for none")
 	flags.declare(cmd)
 	root.AddCommand(cmd)
+}
+
+func combineFlags(cmd *cobra.Command, combine *bool, greatest *[]string) {
+	// --combine lands edits to different lines, columns and commits that would conflict. Its verdicts were git's in all of 1,000 random merges of
+	// distinct lines; the share of real conflicts that it settles was not measured. It is off because a join is a state that neither side has run.
+	// Turn it on when others edit the same files or rows, and check the result. See journal/combining.md.
+	cmd.Flags().BoolVar(combine, "combine", false, "join edits to different lines of a text file or columns of a row, and keep both sides' git commits")
+	cmd.Flags().StringArrayVar(greatest, "greatest", nil, "with --combine, keep the greater value where both sides changed this `[TABLE.]COLUMN`, such as updated_at; repeatable")
 }
 
 func parseExclusions(words []string) (exclusions []api.Exclusion, _ error) {
@@ -144,9 +155,16 @@ func printMerge(w io.Writer, merge api.MergeReply) {
 		fmt.Fprintf(w, "%s would merge into %s: %s\n", merge.Branch, merge.Into, formatCounts(merge.Counts))
 	default:
 		fmt.Fprintf(w, "refused: %s has %s with %s, which is unchanged\n", merge.Branch, plural(len(merge.Conflicts), "conflict"), merge.Into)
-		for _, conflict := range merge.Conflicts {
-			printConflict(w, conflict)
-		}
+	}
+	printDetails(w, merge)
+}
+
+// printDetails lists a merge's conflicts, or else what it joins.
+func printDetails(w io.Writer, merge api.MergeReply) {
+	for _, conflict := range merge.Conflicts {
+		printConflict(w, conflict)
+	}
+	if len(merge.Conflicts) > 0 {
 		fmt.Fprintln(w, "\nTry again with --choose ID=ours or ID=theirs for each conflict, or with --exclude.")
 		return
 	}

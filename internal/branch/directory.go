@@ -4,6 +4,7 @@ import (
 	"context"
 	"strconv"
 	"strings"
+	"sync/atomic"
 )
 
 // Directory is how a door turns credentials into a branch. It answers from the
@@ -25,6 +26,8 @@ type Access struct {
 	View   *View
 	Secret string          // the SQL password, S3 secret key and file door secret
 	Gone   <-chan struct{} // closed when this node learns of the branch's discard, or its handle's move
+	// Doubted, if not nil, is true while a rebase could fence the branch's rows before Gone is closed.
+	Doubted *atomic.Bool
 }
 
 // IsGone reports whether Gone is closed.
@@ -36,6 +39,9 @@ func (a Access) IsGone() bool {
 		return false
 	}
 }
+
+// Vouched reports whether the branch has no fence that the discards which this node knew of before the call would account for.
+func (a Access) Vouched() bool { return (a.Doubted == nil || !a.Doubted.Load()) && !a.IsGone() }
 
 const userPrefix = "tine"
 

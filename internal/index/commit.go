@@ -56,6 +56,8 @@ func (r *replica) commit(ctx context.Context, req *commitRequest) (*commitReply,
 			return &commitReply{Conflict: true}, nil
 		case shard.ErrLocked:
 			err = r.awaitUnlocked(ctx, c.Branch)
+		case shard.ErrStill:
+			err = r.await(ctx, c.Branch, func(b shard.Branch) bool { return !b.Still.Stands() || b.Fenced })
 		case shard.ErrLeased:
 			if !recalling {
 				recalling = true

@@ -22,6 +22,8 @@ type WriteOptions struct {
 	Holder Holder
 	// Overdraw lets it go a little past the limit on names. It is for changes that a local mount has accepted, and cannot take back.
 	Overdraw bool
+	// Passes lets it through while the branch is held still. It must change no file or object.
+	Passes bool
 	// Followed, if not nil, is set if the commit took effect and there may be somebody to Announce it to.
 	Followed *bool
 }
@@ -35,7 +37,7 @@ const optimisticRuns = 2
 // that writes nothing are as current as a Read. After ErrUnavailable the writes
 // may or may not take effect.
 func (x *Index) Update(ctx context.Context, view *branch.View, options WriteOptions, fn func(Txn) error) error {
-	c := shard.Commit{Branch: view.Branch, Holder: shard.Holder(options.Holder)}
+	c := shard.Commit{Branch: view.Branch, Holder: shard.Holder(options.Holder), Passes: options.Passes}
 	if options.ID != [16]byte{} {
 		c.Request = string(options.ID[:])
 	}

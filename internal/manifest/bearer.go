@@ -37,12 +37,21 @@ func (b Bearer) sign(c Command) Command {
 	if b.Token == 0 {
 		return c
 	}
-	c.Bearer = &b
-	if c.Request != nil {
-		own := sha256.Sum256(binary.BigEndian.AppendUint64(c.Request.ID[:], uint64(b.Token)))
-		c.Request = &Request{ID: [16]byte(own[:]), Digest: c.Request.Digest}
+	c.Bearer, c.Request = &b, b.own(c.Request)
+	if c.Fork != nil && c.Fork.Rebase != nil {
+		c.Fork = new(*c.Fork)
+		c.Fork.Rebase = new(*c.Fork.Rebase)
+		c.Fork.Rebase.Request = b.own(c.Fork.Rebase.Request)
 	}
 	return c
+}
+
+func (b Bearer) own(request *Request) *Request {
+	if request == nil {
+		return nil
+	}
+	own := sha256.Sum256(binary.BigEndian.AppendUint64(request.ID[:], uint64(b.Token)))
+	return &Request{ID: [16]byte(own[:]), Digest: request.Digest}
 }
 
 // ErrRevoked refuses a token that no longer exists.
@@ -108,6 +117,8 @@ func (s *State) authorize(c *Command) *branch.Error {
 		c.Fork.maker = c.Bearer.Token
 		if c.Fork.Reset != nil {
 			ids = append(ids, s.idsOf([]string{c.Fork.Reset.Name})...)
+		} else if c.Fork.Rebase != nil {
+			ids = append(ids, s.idsOf([]string{c.Fork.Rebase.Name})...)
 		}
 	case c.Renew != nil:
 		ids = s.idsOf(c.Renew.Names)

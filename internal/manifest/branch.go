@@ -91,7 +91,11 @@ func (s *State) link(b Branch) *node {
 	switch b.Phase {
 	case Live:
 		s.count(n, 1, 0)
-		s.install(n)
+		if b.Moved.Pending != nil {
+			n.heir, s.heirs[b.ID] = n, n
+		} else {
+			s.install(n)
+		}
 	case Discarded:
 		s.unfenced[b.ID] = n
 	case Retired:
@@ -148,6 +152,7 @@ type Fork struct {
 	AtHome   bool              `cbor:"8,keyasint,omitempty"`  // a snapshot that is to stay where its parent writes
 	OffMain  bool              `cbor:"20,keyasint,omitempty"` // main's server can be no branch's home
 	Reset    *Reset            `cbor:"80,keyasint,omitempty"`
+	Rebase   *Rebase           `cbor:"81,keyasint,omitempty"`
 
 	RealDatabases *bool `cbor:"90,keyasint,omitempty"` // nil for the parent's choice
 	RealOnMain    bool  `cbor:"91,keyasint,omitempty"` // main's server may have such databases
@@ -171,6 +176,8 @@ func (s *State) fork(w consensus.Writer, f *Fork) Outcome {
 		return Outcome{Err: branch.ErrDetaching}
 	case parent.Depth >= MaxDepth:
 		return Outcome{Err: branch.ErrLimit.Withf("%q is %d forks deep, which is the limit; merge it and fork from the target", parent.Name, MaxDepth)}
+	case f.Rebase != nil:
+		return s.beginRebase(w, f)
 	case f.Reset != nil:
 		return s.reset(w, f, parent)
 	case len(s.names)+f.Count > MaxBranches:

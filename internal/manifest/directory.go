@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"sync/atomic"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/procs"
@@ -79,7 +80,7 @@ func (m *Manifest) open(handle branch.ID) (branch.Access, error) {
 		return branch.Access{}, branch.ErrDiscarded
 	}
 	gone := make(chan struct{})
-	access := branch.Access{View: &n.view, Secret: m.state.Credential(handle), Gone: gone}
+	access := branch.Access{View: &n.view, Secret: m.state.Credential(handle), Gone: gone, Doubted: new(atomic.Bool)}
 	if fault.Planted("open-parent") && access.View.Depth() > 1 {
 		access.View = access.View.Parent
 	}
@@ -89,6 +90,7 @@ func (m *Manifest) open(handle branch.ID) (branch.Access, error) {
 		return access, nil
 	}
 	m.opened[handle] = opening{access, gone}
+	m.noteDoubts()
 	procs.Expect()
 	return access, nil
 }
@@ -129,7 +131,13 @@ func (m *Manifest) Successor(ctx context.Context, handle, from branch.ID) (view 
 			return nil, err
 		}
 	}
-	m.Read(moved)
+	err := m.Await(ctx, func(s *State) bool { // a rebase fences the rows first
+		moved(s)
+		return view != nil || s.handleOf(handle).heir == nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	if view == nil {
 		return nil, branch.ErrDiscarded
 	}

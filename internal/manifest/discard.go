@@ -35,6 +35,10 @@ func (s *State) discard(w consensus.Writer, n *node) {
 	if n.Phase != Live {
 		return
 	}
+	if n.heir != nil { // which goes only with the branch that it is to replace, since that may be fenced already
+		s.abandon(w, &Abandon{Heir: n.heir.ID})
+		n = n.holder
+	}
 	for len(n.databases) > 0 {
 		s.discard(w, n.databases[0])
 	}
@@ -45,13 +49,18 @@ func (s *State) discard(w consensus.Writer, n *node) {
 	delete(s.names, n.Name)
 	s.real.Delete(n.ID)
 	s.expiring.Delete(n)
-	s.count(n, -1, 0)
-	n.Phase, n.Labels, n.holder = Discarded, nil, nil
-	s.unfenced[n.ID] = n
-	n.save(w)
+	n.holder = nil
+	s.end(w, n)
 	if s.onDiscard != nil {
 		s.onDiscard(n.Handle())
 	}
+}
+
+func (s *State) end(w consensus.Writer, n *node) {
+	s.count(n, -1, 0)
+	n.Phase, n.Labels = Discarded, nil
+	s.unfenced[n.ID] = n
+	n.save(w)
 }
 
 func (s *State) fenced(w consensus.Writer, ids []branch.ID) {

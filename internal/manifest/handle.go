@@ -14,6 +14,7 @@ import (
 // those of earlier releases are such. What belongs to a handle is stored in the record of the branch that has it now.
 type handle struct {
 	holder    *node   // nil once it has been discarded
+	heir      *node   // see Rebase
 	last      string  // its name
 	records   int     // of branches that have had it, or are to
 	databases []*node // that it has created, and not dropped

@@ -46,6 +46,11 @@ func entryKey(target branch.ID, id branch.MergeID) []byte {
 
 // log records a merge that has become visible.
 func (s *State) log(w consensus.Writer, m *Merge) {
+	if s.node(m.Target).Moved.Pending != nil { // the log will have the rebase instead
+		s.passReverted(w, m)
+		s.amendRebase(w, m.Target, func(r *Rebase) { r.Merged = m.outcome().Merge })
+		return
+	}
 	id, handle := m.Logged(), s.node(m.Target).Handle()
 	put(w, entryKey(handle, id), Entry{
 		ID: id, Time: m.Ended, Source: m.SourceName, Since: m.SinceName, Actor: m.Actor, Labels: m.Labels,

@@ -27,6 +27,7 @@ type Manifest struct {
 	state   *State
 	changed chan struct{} // closed and replaced when the state changes
 	opened  map[branch.ID]opening
+	doubted map[branch.ID]*atomic.Bool // those of opened that are set
 
 	discards atomic.Int64
 	failing  sync.Map // a job's name → when it began to fail
@@ -34,7 +35,7 @@ type Manifest struct {
 
 // New returns a manifest that starts to work once a consensus.Host runs its Group.
 func New() *Manifest {
-	return &Manifest{state: NewState(), changed: make(chan struct{}), opened: map[branch.ID]opening{}}
+	return &Manifest{state: NewState(), changed: make(chan struct{}), opened: map[branch.ID]opening{}, doubted: map[branch.ID]*atomic.Bool{}}
 }
 
 // Group describes the manifest's Raft group.
@@ -83,6 +84,7 @@ func (m *Manifest) change(fn func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	fn()
+	m.noteDoubts()
 	m.discards.Store(int64(m.state.NextBranch) - int64(m.state.branches.Len()-len(m.state.unfenced)-len(m.state.retired)))
 	close(m.changed)
 	m.changed = make(chan struct{})

@@ -149,7 +149,7 @@ func (s *State) intend(w consensus.Writer, m *Merge, request *Request) Outcome {
 	} else if s.diffsAncestor(m) {
 		target, err = s.node(m.Target), nil
 	} else if err == nil {
-		err = s.checkSettled(target)
+		err = s.takesMerges(target)
 	}
 	switch {
 	case err != nil:
@@ -218,7 +218,10 @@ func (s *State) decide(w consensus.Writer, d *Decide) Outcome {
 		return m.outcome()
 	}
 	m.Verdict, m.Report = d.Verdict, d.Report
-	_, err := s.live(m.Target)
+	target, err := s.live(m.Target)
+	if err == nil && !m.DryRun {
+		err = s.takesMerges(target)
+	}
 	if d.Before != nil { // a merge that is to be kept does not land without its cut
 		_, err = s.admit(d.Before)
 	} else if s.diffsAncestor(m) {

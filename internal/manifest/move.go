@@ -13,11 +13,12 @@ import (
 
 // Moved is the part of a record that says how its branch came by its handle. It is zero if the branch was forked with one of its own.
 type Moved struct {
-	Handle branch.ID      `cbor:"1,keyasint,omitempty"`
-	From   branch.ID      `cbor:"2,keyasint,omitempty"` // the branch that had it before
-	Above  []branch.ID    `cbor:"3,keyasint,omitempty"` // see State.Above
-	Entry  branch.MergeID `cbor:"4,keyasint,omitempty"` // in the handle's log
-	By     branch.Move    `cbor:"5,keyasint,omitempty"`
+	Handle  branch.ID      `cbor:"1,keyasint,omitempty"`
+	From    branch.ID      `cbor:"2,keyasint,omitempty"` // the branch that had it before
+	Above   []branch.ID    `cbor:"3,keyasint,omitempty"` // see State.Above
+	Entry   branch.MergeID `cbor:"4,keyasint,omitempty"` // in the handle's log
+	By      branch.Move    `cbor:"5,keyasint,omitempty"`
+	Pending *Rebase        `cbor:"6,keyasint,omitempty"` // if it is an heir, or was one that never had the handle
 }
 
 // Reset goes with a Fork of a snapshot, and moves a handle to the new branch.
@@ -36,6 +37,8 @@ func (s *State) Movable(name string) (*branch.View, *branch.Error) {
 		return nil, branch.ErrInvalid.Withf("main cannot be reset or rebased; 'tine revert' undoes a merge")
 	case n.ReadOnly:
 		return nil, branch.ErrReadOnly.Withf("%q is a snapshot, and never changes; fork it first", name)
+	case n.heir != nil:
+		return nil, errMoving(name)
 	}
 	return &n.view, s.checkSettled(n)
 }
@@ -43,9 +46,13 @@ func (s *State) Movable(name string) (*branch.View, *branch.Error) {
 // checkSettled refuses a branch whose handle's last branch may still be served.
 func (s *State) checkSettled(n *node) *branch.Error {
 	if s.unfenced[n.Moved.From] != nil {
-		return branch.ErrBusy.Withf("%q is being reset or rebased; try again", n.Name)
+		return errMoving(n.Name)
 	}
 	return nil
+}
+
+func errMoving(name string) *branch.Error {
+	return branch.ErrBusy.Withf("%q is being reset or rebased; try again", name)
 }
 
 func (s *State) reset(w consensus.Writer, f *Fork, snapshot *node) Outcome {

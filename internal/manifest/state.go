@@ -25,6 +25,7 @@ type State struct {
 	handles  btree.Map[branch.ID, *handle]
 	names    map[string]*node
 	expiring *btree.BTreeG[*node] // live branches with a TTL, soonest first
+	heirs    map[branch.ID]*node
 	unfenced map[branch.ID]*node
 	retired  map[branch.ID]*node
 	cuts     map[uint64]*heldCut // by marker
@@ -72,6 +73,7 @@ func NewState() *State {
 
 		names:    map[string]*node{},
 		expiring: btree.NewBTreeGOptions(expiresSooner, btree.Options{NoLocks: true}),
+		heirs:    map[branch.ID]*node{},
 		unfenced: map[branch.ID]*node{},
 		retired:  map[branch.ID]*node{},
 		cuts:     map[uint64]*heldCut{},
@@ -119,6 +121,10 @@ type Command struct {
 	AcceptLoss []string `cbor:"71,keyasint,omitempty"`
 	Silence    *Silence `cbor:"72,keyasint,omitempty"`
 
+	Succeed    branch.ID `cbor:"80,keyasint,omitempty"` // an heir
+	Abandon    *Abandon  `cbor:"81,keyasint,omitempty"`
+	StopRebase branch.ID `cbor:"82,keyasint,omitempty"` // see Rebase.Stopped
+
 	CreateToken *Token `cbor:"31,keyasint,omitempty"`
 	RevokeToken string `cbor:"32,keyasint,omitempty"` // its name or its secret
 }
@@ -165,6 +171,12 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 		s.tick(w, c.Tick)
 	case c.Fork != nil:
 		return s.forkWithDatabases(w, c.Fork, c.Inherit)
+	case c.Succeed != 0:
+		s.succeed(w, c.Succeed)
+	case c.Abandon != nil:
+		s.abandon(w, c.Abandon)
+	case c.StopRebase != 0:
+		s.amendRebase(w, c.StopRebase, func(r *Rebase) { r.Stopped = true })
 	case c.Renew != nil:
 		return s.renew(w, c.Renew)
 	case c.Lose != nil:

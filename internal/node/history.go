@@ -58,6 +58,10 @@ func (n *node) merge(ctx context.Context, request merge.Request, keepSeconds *fl
 	if err != nil {
 		return api.MergeReply{}, err
 	}
+	return describeMerge(record), nil
+}
+
+func describeMerge(record *manifest.Merge) api.MergeReply {
 	reply := api.MergeReply{
 		Branch: record.SourceName, Into: record.TargetName, Landed: record.Verdict == manifest.Committed, Reverts: uint64(record.Reverts),
 		Counts: record.Report.Counts, Conflicts: append([]api.Conflict{}, record.Report.Conflicts...), Carries: record.Report.Carries,
@@ -66,7 +70,7 @@ func (n *node) merge(ctx context.Context, request merge.Request, keepSeconds *fl
 	if reply.Landed {
 		reply.ID = uint64(record.Logged())
 	}
-	return reply, nil
+	return reply
 }
 
 // Log implements api.Service.

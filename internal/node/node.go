@@ -229,7 +229,9 @@ func (n *node) startProtocols(ctx context.Context) {
 		Spaces:     []merge.Space{merge.Files(n.tree), merge.Objects(n.bucket)},
 		TakesCalls: func() bool { return n.obstacle() == nil && !n.adrift.Load() },
 	})
-	n.mover = &move.Mover{Manifest: n.manifest, Index: n.index, Cutter: n.cutter, Rows: n.router}
+	n.mover = move.New(move.Config{
+		Host: n.host, Server: n.peers, Manifest: n.manifest, Index: n.index, Cutter: n.cutter, Merger: n.merger, Rows: n.router, CheckUploads: n.checkUploads,
+	})
 	n.reclaimer = &reclaim.Reclaimer{Manifest: n.manifest, Index: n.index, Rows: n.router, Blobs: n.blobs}
 
 	var duties sync.WaitGroup

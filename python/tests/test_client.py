@@ -130,6 +130,17 @@ class ClientTest(unittest.TestCase):
             self.assertEqual((tree / "state").read_text(), "before")
             self.assertEqual([entry.move for entry in self.client.log(branch.name)], ["reset"])
 
+    def test_a_winner_settles_its_conflicts_in_a_rebase(self) -> None:
+        path = unique()
+        with self.client.fork() as (branch,):
+            branch.files.write(path, b"ours")
+            self.main.files.write(path, b"theirs")
+            queue = tine.Queue(self.client)
+            self.assertFalse(queue.land(branch, lambda _: True).landed)
+            self.assertTrue(branch.rebase(choices=[conflict.take("ours") for conflict in branch.rebase().conflicts]).landed)
+            self.assertTrue(queue.land(branch, lambda _: True).landed)
+            self.assertEqual(self.main.files.read(path), b"ours")
+
     def test_a_dead_local_mount_marks_its_branch(self) -> None:
         with self.client.fork() as (branch,), tempfile.TemporaryDirectory() as tree:
             with subprocess.Popen(["tine", "mount", "--local", "--foreground", branch.name, tree]) as mount:

@@ -22,7 +22,7 @@ func Admit(memory int64, next http.Handler) http.Handler {
 	classes := map[string]*class{
 		"/v1/fork": changes, "/v1/open": changes, "/v1/renew": changes, "/v1/accept-loss": changes, "/v1/discard": changes,
 		"/v1/merge": merges, "/v1/list": reports, "/v1/diff": reports, "/v1/tree": reports,
-		"/v1/revert": merges, "/v1/log": reports, "/v1/reset": changes,
+		"/v1/revert": merges, "/v1/log": reports, "/v1/reset": changes, "/v1/rebase": merges,
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if c, limited := classes[r.URL.Path]; limited {

@@ -92,6 +92,10 @@ func (t *Tree) prepare(desk *filewire.Desk) (filewire.Answer, error) {
 	t.Lock()
 	defer t.Unlock()
 	answer := filewire.Answer{Owner: t.owner, Hold: desk.Hold}
+	if t.still && !desk.Still {
+		t.still = false
+		t.changed.Broadcast()
+	}
 	if t.hold.number != desk.Hold {
 		t.endHold()
 	}
@@ -114,6 +118,7 @@ func (t *Tree) prepare(desk *filewire.Desk) (filewire.Answer, error) {
 		t.awaitPaging()
 		t.settle()
 	}
+	t.still = desk.Still
 	if desk.Leave {
 		t.yield()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/tinedb/tine/internal/branch"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -108,6 +109,9 @@ func (t *Tree) Write(n *Node, w Write) error {
 	case n.lost:
 		return filewire.ErrStale
 	case w.Paged && n.Unsettled > 0: // the page is of contents that a move has replaced
+		if t.movedBy == branch.Rebase {
+			t.dropped = filewire.ErrStale
+		}
 		return nil
 	case w.Appends && n.Resized:
 		w.Offset = n.File.Size

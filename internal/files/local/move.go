@@ -157,7 +157,7 @@ func (p *passage) arrive() {
 	t.cache, t.pristine, t.rest, t.room, t.still = p.to, p.reply.Taken.Pristine, rest{}, room{}, false
 	t.room.learn(0, 0, p.reply.Taken.Room)
 	t.endHold()
-	t.hold.number = 0
+	t.hold.number, t.movedBy = 0, p.reply.Move
 
 	// Parents come first, since they may remove their children. All removals come before any addition, so that no new name is linked to an old node.
 	dirs := slices.SortedFunc(maps.Keys(p.listings), func(a, b *Node) int { return cmp.Compare(a.dir.path, b.dir.path) })

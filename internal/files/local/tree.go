@@ -55,8 +55,9 @@ type Tree struct {
 	rewrites rewrites
 	rest     rest
 	room     room
-	passing  bool // to another branch
-	still    bool // as the desk says
+	passing  bool        // to another branch
+	movedBy  branch.Move // the latest
+	still    bool        // as the desk says
 
 	leaving int  // reasons to take no more changes, since the branch is about to be given up
 	yielded bool // one of them is for good

@@ -130,7 +130,7 @@ func (m *fileSystem) reconstruct(reply *filewire.ApplyReply, ops []filewire.Op) 
 // takeIn brings nodes up to date with the mount's own commit.
 func (m *fileSystem) takeIn(reply *filewire.ApplyReply, asked filecache.Ticket) {
 	for _, c := range reply.Changes {
-		if n := m.paths[c.Path]; n != nil && c.Path != "" && !m.unborn[n] && !sameFile(n.file, c.File) {
+		if n := m.paths[c.Path]; n != nil && c.Path != "" && !m.unborn[n] && !n.is(c.File) {
 			m.displace(n)
 		}
 	}

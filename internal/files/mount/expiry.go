@@ -162,7 +162,7 @@ func (m *fileSystem) stillTrue(dir *node) bool {
 			case id == 0 && file != nil:
 				return false
 			case n == nil || n.removed:
-			case m.unborn[n] && file == nil && n.path == filewire.Join(dir.path, name), sameFile(n.file, file):
+			case m.unborn[n] && file == nil && n.path == filewire.Join(dir.path, name), n.is(file):
 				_ = m.device.forgetAttributes(id)
 			default:
 				return false

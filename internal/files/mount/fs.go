@@ -49,6 +49,7 @@ type fileSystem struct {
 
 	unsent    int64 // bytes in drafts
 	losses    losses
+	movedAt   filecache.Ticket // what was asked earlier is of another branch
 	resetAt   filecache.Ticket // drafts that were begun earlier are void
 	temporary bool             // as in Request
 

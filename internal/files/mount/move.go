@@ -5,6 +5,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 // To a default mount, a reset or rebase is much as another client's commit: its lease is recalled first, and it then finds other files.
@@ -14,12 +15,16 @@ var errSteppedOver = branch.ErrMoved.Withf("the branch was reset before the writ
 
 // moved is the cache's Moved.
 func (m *fileSystem) moved(by branch.Move, warned filecache.Ticket) {
+	m.movedAt = m.cache.Tick()
 	m.seen = 0 // versions are now another shard's
 	for n := range m.opened {
 		n.since = min(n.since, 1)
 	}
 	go m.catchUp()
 	if by != branch.Reset {
+		for _, n := range m.nodes {
+			n.rebased = true
+		}
 		return
 	}
 	m.resetAt = warned
@@ -47,5 +52,33 @@ func (n *node) noteSteppedOver(d *draft) {
 // report returns the outcome of a close or fsync.
 func (n *node) report(err error) error {
 	err, n.voided = cmp.Or(err, n.voided), nil
+	return err
+}
+
+// is reports whether a file at the node's path is the node's. A merge numbers files anew, so after a rebase that is told by what they hold.
+func (n *node) is(file *filewire.File) bool {
+	if same := sameFile(n.file, file); same || !n.rebased || file == nil {
+		return same
+	}
+	alike := n.file.Size == file.Size && string(n.file.Seals) == string(file.Seals) || filewire.Derived(file.Inode, n.file.Inode, n.path)
+	return n.file.Mode.Type() == file.Mode.Type() && n.file.Target == file.Target && (alike || file.Mode.IsDir())
+}
+
+// renumber precedes a node's learning of a file.
+func (m *fileSystem) renumber(n *node, file *filewire.File, asked filecache.Ticket) {
+	if n.rebased && m.inodes[n.file.Inode] == n {
+		delete(m.inodes, n.file.Inode)
+		m.inodes[file.Inode] = n
+	}
+	n.rebased = n.rebased && asked < m.movedAt // or the file is the old branch's
+}
+
+// findRebased learns the new numbers of open files, by which a door can then find them.
+func (m *fileSystem) findRebased(nodes []*node) (err error) {
+	for _, n := range nodes {
+		if n.rebased && !m.unborn[n] {
+			err = cmp.Or(err, m.lookAgain(n))
+		}
+	}
 	return err
 }

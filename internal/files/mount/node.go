@@ -28,6 +28,7 @@ type node struct {
 	draft          *draft
 	busy           bool  // in a commit, so it may not be edited or opened
 	failed         error // why a draft was lost; stands until the last writer closes
+	rebased        bool  // since file was learned; see is
 	voided         error // see noteSteppedOver
 	// A file that this mount removed lives on in scratch while it is open.
 	removed bool
@@ -54,7 +55,7 @@ type node struct {
 // known returns the node of a file that is at path, if it has one. A merge of
 // two renames can leave unlinked files with one inode number, which stay apart.
 func (m *fileSystem) known(path string, file *filewire.File) *node {
-	if n := m.paths[path]; n != nil && (path == "" || sameFile(n.file, file)) {
+	if n := m.paths[path]; n != nil && (path == "" || n.is(file)) {
 		return n
 	}
 	if n := m.inodes[file.Inode]; n != nil && !n.removed && (file.Links != nil || n.file.Links != nil) {
@@ -96,6 +97,7 @@ func (m *fileSystem) update(n *node, file *filewire.File, asked filecache.Ticket
 			m.watchPages(n)
 		}
 	}
+	m.renumber(n, file, asked)
 	n.file, n.asked = file, asked
 }
 
@@ -136,7 +138,7 @@ func (m *fileSystem) lookAgain(n *node) error {
 			n.asked = asked
 		case m.unborn[n]:
 			covers = true
-		case path == "" || sameFile(n.file, file):
+		case path == "" || n.is(file):
 			m.place(n, path)
 			m.update(n, file, asked)
 		default:

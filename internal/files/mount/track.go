@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -112,11 +113,22 @@ func (m *fileSystem) locate(nodes ...*node) error {
 	if len(nodes) == 0 {
 		return nil
 	}
+	for in := branch.ID(0); in != m.cache.Branch.Branch; {
+		in = m.cache.Branch.Branch
+		if err := cmp.Or(m.findRebased(nodes), m.askWhere(nodes, in)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// askWhere is one attempt of locate's, which does nothing unless the mount is still in a branch.
+func (m *fileSystem) askWhere(nodes []*node, in branch.ID) error {
 	m.cache.BeginAsking()
 	defer m.cache.Wire.RUnlock()
 	asked := m.cache.Tick()
 	found, err := filecache.Ask(m.ctx, m.cache, filewire.TrackCall, filewire.TrackRequest{Files: tracked(nodes), Locate: true})
-	if err != nil {
+	if err != nil || in != m.cache.Branch.Branch {
 		return err
 	}
 	for i, now := range *found {

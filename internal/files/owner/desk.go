@@ -47,7 +47,7 @@ func stateOf(r index.Reader) state {
 			Leave: e.GID&leaveFlag != 0, Hailed: e.GID&hailedFlag != 0,
 		}
 	}
-	s.Version = record.Stamp.From
+	s.Version, s.Still = record.Stamp.From, holdOf(r).Stands()
 	return s
 }
 
@@ -76,7 +76,7 @@ func (d desk) read(ctx context.Context) (now state, err error) {
 
 func (d desk) update(ctx context.Context, fn func(index.Txn) error) error {
 	defer d.index.Ring(ctx, d.view)
-	return d.index.Update(ctx, d.view, index.WriteOptions{}, fn)
+	return d.index.Update(ctx, d.view, index.WriteOptions{Passes: true}, fn)
 }
 
 // demand is what an owner is asked for.

@@ -16,13 +16,15 @@ const (
 	movingKey = " moving"
 	// handedKey marks the new one, so that a late repeat cannot bring back an owner that has left.
 	handedKey = " handed"
+	// stillKey has the latest hold of a rebase for its Size. While that stands, the owner accepts no change.
+	stillKey = " still"
 	// firstClaim precedes the keys of the files that default mounts have locked, and follows all of this package's.
 	firstClaim = "!"
 )
 
-// staying refuses what would outlast a branch whose handle is moving. The caller's next try meets the fence, and goes to the new branch.
+// staying refuses what would outlast a branch whose handle is moving. A later try of the caller's goes to the new branch.
 func staying(r index.Reader) error {
-	if r.Get(index.Claims, movingKey).Entry != nil {
+	if r.Get(index.Claims, movingKey).Entry != nil || holdOf(r).Stands() {
 		return branch.ErrBusy.Withf("the branch is being reset or rebased; try again")
 	}
 	return nil
@@ -32,14 +34,14 @@ func staying(r index.Reader) error {
 func HandOver(ctx context.Context, ix *index.Index, from, to *branch.View) error {
 	var owner *index.Entry
 	var claims []index.Record
-	err := ix.Update(ctx, from, index.WriteOptions{Overdraw: true}, func(txn index.Txn) error {
+	err := ix.Update(ctx, from, index.WriteOptions{Overdraw: true, Passes: true}, func(txn index.Txn) error {
 		owner, claims = ownerOf(txn), slices.Collect(txn.Scan(index.Claims, firstClaim, ""))
 		txn.Put(index.Claims, movingKey, &index.Entry{})
 		txn.Put(index.Files, recallKey, nil)
 		return nil
 	})
 	if err == nil && (owner != nil || claims != nil) {
-		err = ix.Update(ctx, to, index.WriteOptions{Overdraw: true}, func(txn index.Txn) error {
+		err = ix.Update(ctx, to, index.WriteOptions{Overdraw: true, Passes: true}, func(txn index.Txn) error {
 			if txn.Get(index.Claims, handedKey).Entry != nil {
 				return nil
 			}
@@ -102,4 +104,30 @@ func Hail(ctx context.Context, ix *index.Index, view *branch.View) error {
 		return nil
 	}
 	return unlessFenced(err)
+}
+
+func holdOf(r index.Reader) branch.Hold {
+	if entry := r.Get(index.Claims, stillKey).Entry; entry != nil {
+		return branch.Hold(entry.Size)
+	}
+	return 0
+}
+
+// Still returns once the branch's owner, if it has one, has sent all its changes and accepts no more. With a hold that does not stand, it ends that.
+func Still(ctx context.Context, ix *index.Index, view *branch.View, hold branch.Hold) error {
+	d := desk{ix, view}
+	var asked state
+	err := d.update(ctx, func(txn index.Txn) error {
+		txn.Put(index.Claims, stillKey, &index.Entry{Size: int64(max(hold, holdOf(txn)))})
+		asked = stateOf(txn)
+		if asked.owner != nil {
+			asked.Asked++
+			asked.put(txn)
+		}
+		return nil
+	})
+	if err == nil && asked.owner != nil && hold.Stands() {
+		_, err = d.await(ctx, asked.owner, patience, func(now filewire.Desk) bool { return now.Answered >= asked.Asked })
+	}
+	return err
 }

@@ -47,7 +47,7 @@ func (t *Tree) Claim(ctx context.Context, view *branch.View, request *filewire.C
 	if verb < filewire.TakeClaim || verb > filewire.ProbeClaim || claim.Owner == 0 {
 		return 0, branch.ErrInvalid.Withf("a claim needs a verb and an owner")
 	}
-	err = t.index.Update(ctx, view, index.WriteOptions{}, func(txn index.Txn) error {
+	err = t.index.Update(ctx, view, index.WriteOptions{Passes: true}, func(txn index.Txn) error {
 		held, others := heldAt(txn, claim), rivals(txn, request)
 		live := slices.IndexFunc(others, func(other index.Record) bool {
 			return time.Since(time.Unix(0, other.Entry.Modified)).Abs() <= filewire.ClaimTerm

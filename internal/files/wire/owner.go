@@ -76,6 +76,8 @@ type Desk struct {
 	Leave bool `cbor:"7,keyasint,omitempty"`
 	// Hailed asks only for a sign of life, which any answer is.
 	Hailed bool `cbor:"8,keyasint,omitempty"`
+	// Still says that the branch is being rebased. The owner lets nothing change, from before its next answer until this is unset or the handle moves.
+	Still bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Rest counts the times that an owner has begun or ended a rest. While it rests it has

@@ -29,6 +29,7 @@ type Branch struct {
 	Unfinished []Unfinished `cbor:"21,keyasint,omitempty"` // see ended.go
 
 	RowWriter branch.RowWriter `cbor:"31,keyasint,omitempty"` // see Claim
+	Still     branch.Hold      `cbor:"80,keyasint,omitempty"`
 
 	dropped bool
 	wrote   *filter // only in a Machine's memory

@@ -29,6 +29,8 @@ type Commit struct {
 	Parts   int            `cbor:"12,keyasint,omitempty"` // how many have gone ahead with more of a merge's writes
 	Answer  []byte         `cbor:"13,keyasint,omitempty"` // for repeats of Request
 	Young   []Young        `cbor:"14,keyasint,omitempty"` // the contents of some of Uploads
+
+	Passes bool `cbor:"80,keyasint,omitempty"` // see Still
 }
 
 func (s *step) commit(c *Commit) Result {
@@ -66,6 +68,9 @@ func (s *step) commit(c *Commit) Result {
 func (s *step) write(b *Branch, c *Commit) error {
 	if (b.Frozen != 0 || s.meta.Hold.Stands()) && slices.ContainsFunc(c.Writes, func(v Version) bool { return v.Key[0] < FileLedger }) {
 		return branch.ErrDetaching
+	}
+	if b.Still.Stands() && !c.Passes {
+		return ErrStill
 	}
 	if b.Merge != 0 && s.lock(c.Branch).bars(c, b.Closed) {
 		return ErrLocked

@@ -31,6 +31,7 @@ type Command struct {
 	Grant   *Lease      `cbor:"5,keyasint,omitempty"`
 	Release *Lease      `cbor:"6,keyasint,omitempty"`
 	Fence   []branch.ID `cbor:"7,keyasint,omitempty"`
+	Still   *Still      `cbor:"80,keyasint,omitempty"`
 	Drop    []branch.ID `cbor:"8,keyasint,omitempty"`
 	Retain  *Retain     `cbor:"9,keyasint,omitempty"`
 	Retire  *Retire     `cbor:"10,keyasint,omitempty"`
@@ -216,6 +217,8 @@ func (s *step) run(c Command) Result {
 		result.Err = s.claim(c.Claim)
 	case c.Fence != nil:
 		result.Err = s.fence(c.Fence)
+	case c.Still != nil:
+		s.holdStill(c.Still)
 	case c.Drop != nil:
 		result.Err = s.drop(c.Drop)
 	case c.Retain != nil:

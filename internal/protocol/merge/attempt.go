@@ -225,6 +225,11 @@ func (m *Merger) gather(ctx context.Context, source *branch.View, home branch.Ho
 }
 
 func chooseTarget(s *manifest.State, source *branch.View, r Request) (branch.ID, error) {
+	if r.Heir != 0 && s.View(r.Heir) == nil {
+		return 0, branch.ErrDiscarded
+	} else if r.Heir != 0 {
+		return r.Heir, nil
+	}
 	if source.Branch == branch.Main && r.Target == "" {
 		return 0, branch.ErrInvalid.Withf("main has no ancestor; name one of its forks, or the other branch")
 	}

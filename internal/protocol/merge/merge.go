@@ -77,6 +77,7 @@ type Request struct {
 	Target  string          // default: the nearest ancestor that is live and can be written
 	Since   string          // an ancestor or snapshot of the source, whose changes are left out
 	Reverts branch.MergeID  // in place of the three above
+	Heir    branch.ID       // of a rebase, in place of Target
 	After   *branch.MergeID // if set, what the target's latest merge must be
 	Actor   string
 	Labels  map[string]string

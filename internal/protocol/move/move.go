@@ -19,11 +19,14 @@ import (
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/mishap"
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/files/owner"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/manifest"
 	"github.com/tinedb/tine/internal/protocol/fork"
+	"github.com/tinedb/tine/internal/protocol/merge"
 )
 
 const (
@@ -35,14 +38,36 @@ const (
 // Rows is the database's part in a move.
 type Rows interface {
 	Fence(context.Context, branch.HostID, []branch.ID) error
+	// FenceAfter holds a branch's writers while work runs, and then fences it, in one transaction.
+	FenceAfter(ctx context.Context, view *branch.View, work func(context.Context) error) error
+	// AwaitFenced waits for such a transaction to end, and reports whether the branch is fenced.
+	AwaitFenced(context.Context, branch.HostID, branch.ID) (bool, error)
+}
+
+// Config holds what a Mover works with.
+type Config struct {
+	Host     *consensus.Host
+	Server   *rpc.Server
+	Manifest *manifest.Manifest
+	Index    *index.Index
+	Cutter   *fork.Cutter
+	Merger   *merge.Merger
+	Rows     Rows
+	// CheckUploads refuses a branch that has one in progress.
+	CheckUploads func(context.Context, *branch.View) error
 }
 
 // Mover carries out the moves that are asked of this node.
 type Mover struct {
-	Manifest *manifest.Manifest
-	Index    *index.Index
-	Cutter   *fork.Cutter
-	Rows     Rows
+	Config
+	running sync.Map // the names of its attempts at rebases
+}
+
+// New returns a Mover that also answers other nodes' questions about its rebases.
+func New(config Config) *Mover {
+	m := &Mover{Config: config}
+	runningMethod.Handle(config.Server, m.isRunning)
+	return m
 }
 
 // settle returns once the move that discarded a branch has settled.
@@ -87,34 +112,45 @@ func (m *Mover) conclude(ctx context.Context, moved manifest.Branch) error {
 	return nil
 }
 
-// Recover settles the moves whose callers have not, while this node leads the manifest and until ctx ends.
+// Recover ends the moves and rebases whose callers have not, while this node leads the manifest and until ctx ends.
 func (m *Mover) Recover(ctx context.Context) {
-	var settling sync.WaitGroup
-	defer settling.Wait()
+	var working sync.WaitGroup
+	defer working.Wait()
 	var busy sync.Map
-	var seen map[branch.ID]bool
-	m.Manifest.Duty(ctx, "settle moves", recoverEvery, func(ctx context.Context) error {
-		var moves []branch.ID
-		m.Manifest.Read(func(s *manifest.State) { moves = s.Moves() })
-		before := seen
-		seen = map[branch.ID]bool{}
-		for _, from := range moves {
-			seen[from] = true
-			if !before[from] {
+	var jobs map[branch.ID]func(context.Context) error
+	m.Manifest.Duty(ctx, "recover moves", recoverEvery, func(ctx context.Context) error {
+		before := jobs
+		jobs = m.unfinished()
+		for id, job := range jobs {
+			if before[id] == nil {
 				continue
 			}
-			if _, taken := busy.LoadOrStore(from, nil); taken {
+			if _, taken := busy.LoadOrStore(id, nil); taken {
 				continue
 			}
-			settling.Go(func() { // each by itself, since one may wait for a mount
-				defer busy.Delete(from)
+			working.Go(func() { // each by itself, since one may wait for a mount
+				defer busy.Delete(id)
 				bounded, cancel := context.WithTimeout(ctx, settleTimeout)
 				defer cancel()
-				if err := m.settle(bounded, from); err != nil && ctx.Err() == nil {
-					slog.Warn("a reset or rebase has not settled, and will be retried", "branch", from, "error", err)
+				if err := job(bounded); err != nil && ctx.Err() == nil {
+					slog.Warn("a reset or rebase has not ended, and will be retried", "branch", id, "error", err)
 				}
 			})
 		}
 		return nil
 	})
+}
+
+// unfinished returns what ends each move, by its old branch, and each rebase that has yet to be one, by its heir.
+func (m *Mover) unfinished() map[branch.ID]func(context.Context) error {
+	jobs := map[branch.ID]func(context.Context) error{}
+	m.Manifest.Read(func(s *manifest.State) {
+		for _, from := range s.Moves() {
+			jobs[from] = func(ctx context.Context) error { return m.settle(ctx, from) }
+		}
+		for _, heir := range s.Heirs() {
+			jobs[heir.ID] = func(ctx context.Context) error { return m.recoverRebase(ctx, heir) }
+		}
+	})
+	return jobs
 }

@@ -62,7 +62,7 @@ type Store struct {
 	decide   func(context.Context, branch.MergeID) (bool, error)
 	// Each kind of work has connections of its own, so that none can starve
 	// another. Decisions never queue behind the merges that wait for their locks.
-	admin, cuts, merges, decisions, reclaim, imports, exports, witnesses *pgxpool.Pool
+	admin, cuts, merges, decisions, reclaim, imports, exports, witnesses, holds *pgxpool.Pool
 
 	exporting *semaphore.Weighted // see mostExports
 
@@ -155,6 +155,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		{&s.cuts, 8, map[string]string{"lock_timeout": "1s"}},
 		{&s.decisions, 4, nil},
 		{&s.witnesses, 1, nil},
+		{&s.holds, 4, nil},
 		{&s.merges, 8, land.Settings},
 		{&s.reclaim, 2, reclaimSettings},
 		{&s.imports, 4, mirrorSettings},
@@ -193,7 +194,7 @@ func (s *Store) Close() {
 	s.stop()
 	s.background.Wait()
 	s.planner.Close()
-	for _, pool := range []*pgxpool.Pool{s.admin, s.cuts, s.merges, s.decisions, s.reclaim, s.imports, s.exports, s.witnesses} {
+	for _, pool := range []*pgxpool.Pool{s.admin, s.cuts, s.merges, s.decisions, s.reclaim, s.imports, s.exports, s.witnesses, s.holds} {
 		pool.Close()
 	}
 }

@@ -253,6 +253,21 @@ class AsyncBranch:
         )
         return await _call(merge, into, dry_run=dry_run, combine=combine, greatest=greatest, exclude=exclude, choices=choices)
 
+    async def rebase(
+        self,
+        *,
+        dry_run: bool = False,
+        combine: bool = False,
+        greatest: Iterable[str] = (),
+        exclude: Iterable[Exclusion] = (),
+        choices: Iterable[Choice] = (),
+        since: str | None = None,
+        labels: Mapping[str, str] | None = None,
+        drop_left_out: bool = False,
+    ) -> MergeResult:
+        rebase = functools.partial(self._branch.rebase, since=since, labels=labels, drop_left_out=drop_left_out)
+        return await _call(rebase, dry_run=dry_run, combine=combine, greatest=greatest, exclude=exclude, choices=choices)
+
     async def reset(self, to: "AsyncBranch | str") -> None:
         await _call(self._branch.reset, to if isinstance(to, str) else to.name)
 

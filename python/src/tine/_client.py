@@ -264,6 +264,28 @@ class Branch:
         )
         return MergeResult.from_reply(reply)
 
+    def rebase(
+        self,
+        *,
+        dry_run: bool = False,
+        combine: bool = False,
+        greatest: Iterable[str] = (),
+        exclude: Iterable[Exclusion] = (),
+        choices: Iterable[Choice] = (),
+        since: str | None = None,
+        labels: Mapping[str, str] | None = None,
+        drop_left_out: bool = False,
+    ) -> MergeResult:
+        """Puts the branch's changes on today's main, in place. The options are as for `merge`, and a conflict changes nothing.
+
+        `drop_left_out` allows it although the branch then loses what a merge into main left out, or main has reverted.
+        """
+        settled = {"exclude": [*map(asdict, exclude)], "choices": [*map(asdict, choices)], "combine": combine, "greatest": [*greatest]}
+        reply = self._client._change(
+            "rebase", branch=self.name, dry_run=dry_run, since=since, labels=dict(labels or {}), drop_left_out=drop_left_out, **settled
+        )
+        return MergeResult.from_reply(reply)
+
     def reset(self, to: "Branch | str") -> None:
         """Makes the branch show just what a snapshot does. Its connections and mounts go on working, and open transactions fail."""
         self.info = BranchInfo.from_reply(self._client._change("reset", branch=self.name, to=to if isinstance(to, str) else to.name))

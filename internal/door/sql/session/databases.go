@@ -51,7 +51,7 @@ func (pl *planner) planDatabase(st *statement) *rewrite.Statement {
 	case p.readOnly():
 		err = sqlstate.Errorf(sqlstate.ReadOnly, "cannot execute %s in a read-only transaction", plan.Tag)
 	case create != nil:
-		err = databases.Create(ctx, pl.owner, create, func(option, value string) bool { return len(p.query(databaseOptionSQL, option, value)) > 0 })
+		err = databases.Create(ctx, pl.currentOwner(ctx), create, func(option, value string) bool { return len(p.query(databaseOptionSQL, option, value)) > 0 })
 	default:
 		err = databases.Drop(ctx, pl.owner, pl.database.View, tree.Stmts[0].Stmt.GetDropdbStmt())
 	}

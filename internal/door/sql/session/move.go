@@ -145,3 +145,11 @@ func (s *Session) abortLeftBehind() {
 		p.untold = true
 	}
 }
+
+// currentOwner returns the branch that has the session's handle. A session in another of its databases does not hear of a rebase.
+func (pl *planner) currentOwner(ctx context.Context) *branch.View {
+	if owner, _, err := pl.pipe.home.Follow(ctx, pl.owner, pl.owner); err == nil {
+		return owner
+	}
+	return pl.owner
+}

@@ -109,7 +109,7 @@ func (pl *planner) rewrite(sql string) *rewrite.Statement {
 		return nil
 	}
 	scope.Idle = p.betweenTransactions()
-	if discards := p.home.Discards(); !pl.database.IsGone() { // in that order
+	if discards := p.home.Discards(); pl.database.Vouched() { // in that order
 		scope.Discards = discards
 	}
 	if scope.Ask == nil {
