@@ -56,8 +56,8 @@ func (r *replica) divert(ctx context.Context, c *shard.Commit) error {
 	}
 	for i, y := range c.Young {
 		if len(y.Stored) > 0 {
-			if err := r.index.putYoung(ctx, y, reason); err != nil {
-				return err
+			if err := r.index.putYoung(ctx, y, reason); err != nil { // an earlier delivery may have been applied, so this must not say that nothing changed
+				return branch.ErrUnavailable.Withf("%v", err)
 			}
 			c.Young[i].Stored = nil
 		}

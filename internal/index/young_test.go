@@ -185,6 +185,11 @@ func TestAFullShardSendsContentsToTheStore(t *testing.T) {
 		h.requireContents(h.put(view, string('a'+seed), seed), seed)
 	}
 	h.requireHeld(2, 3)
+
+	h.driver.aroundPut = func(func() error) error { return branch.ErrBusy }
+	extents, err := h.store(0).Carry(t.Context(), view.Branch, bytes.NewReader([]byte("x")))
+	require.NoError(t, err)
+	require.ErrorIs(t, h.set(view, "throttled", &index.Entry{Extents: extents}), branch.ErrUnavailable)
 	h.discard(view)
 	h.requireHeld(0, 0)
 	require.EqualValues(t, 3, h.driver.deletes.Load())
