@@ -1,6 +1,8 @@
 package filewire
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
 
@@ -49,4 +51,21 @@ func SplitUser(text string) (user string, pin branch.ID) {
 		return user, id
 	}
 	return text, 0
+}
+
+// applyOnHandle pins a commit for a session that is not. Only the old branch could tell that an attempt whose
+// reply was lost had been applied, so a repeat in the new one could append twice, or bring back what a reset has undone.
+func (s Session) applyOnHandle(ctx context.Context, handle branch.ID, request ApplyRequest) (*ApplyReply, error) {
+	for {
+		pinned := s.Pinned(max(handle, branch.ID(s.latest.Load())))
+		reply, err := pinned.Apply(ctx, request)
+		if !errors.Is(err, branch.ErrMoved) {
+			return reply, err
+		}
+		next, failure := Call(ctx, pinned, PassCall, 0)
+		if failure != nil { // or it is the request's stored contents that are another branch's
+			return nil, err
+		}
+		s.latest.Store(uint64(next.Branch.Branch))
+	}
 }

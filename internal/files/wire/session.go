@@ -30,16 +30,17 @@ type Session struct {
 	Cluster      *Cluster
 	User, Secret string
 	// Life is Base.Cluster for a client that caches. Once the cluster has been restored, its calls fail with ErrDisowned.
-	Life  uint64
-	Pin   *atomic.Uint64 // see Pinned; a session's copies share it
-	first int            // the door to try first
+	Life   uint64
+	Pin    *atomic.Uint64 // see Pinned; a session's copies share it
+	latest *atomic.Uint64 // the last branch that it knows to have had the handle
+	first  int            // the door to try first
 }
 
 // Open returns a branch's session, which prefers the first of addrs.
 func Open(addrs []string, useTLS bool, user, secret string) Session {
 	cluster := Dial(addrs, useTLS)
 	first := slices.IndexFunc(cluster.doors, func(d *door) bool { return d.Addr() == addrs[0] })
-	return Session{Cluster: cluster, User: user, Secret: secret, first: first}
+	return Session{Cluster: cluster, User: user, Secret: secret, latest: new(atomic.Uint64), first: first}
 }
 
 // Call runs method for the session's branch, moving on from doors that fail.
@@ -102,6 +103,9 @@ func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 // Apply gives request an ID, and commits it exactly once. After any error but
 // ErrUnavailable, its Ops have not been applied and never will be.
 func (s Session) Apply(ctx context.Context, request ApplyRequest) (*ApplyReply, error) {
+	if handle, ok := branch.ParseUser(s.User); ok && s.user() == s.User {
+		return s.applyOnHandle(ctx, handle, request)
+	}
 	_, _ = rand.Read(request.ID[:])
 	request.Ops = slices.Clone(request.Ops)
 	for i := range request.Ops {

@@ -126,3 +126,31 @@ func TestSlowCallsShareTheirProbes(t *testing.T) {
 	rounds := 1 + int32(time.Since(start)/suspectAfter)
 	require.LessOrEqual(t, probes.Load(), 3*rounds, "a round probes each door once at most")
 }
+
+func TestACommitFollowsAMoveOnlyIfNoAttemptWasLost(t *testing.T) {
+	var lose atomic.Bool
+	var applied atomic.Int32
+	addrs := doors(t, 1, func(_ int, server *rpc.Server) {
+		PassCall.Handle(server, func(context.Context, *Request[Owner]) (*PassReply, error) {
+			return &PassReply{Branch: OpenReply{Branch: 9}}, nil
+		})
+		ApplyCall.Handle(server, func(_ context.Context, request *Request[ApplyRequest]) (*ApplyReply, error) {
+			switch _, pin := SplitUser(request.User); {
+			case lose.Swap(false):
+				return nil, branch.ErrUnavailable
+			case pin == 7:
+				return nil, branch.ErrMoved
+			}
+			applied.Add(1)
+			return &ApplyReply{}, nil
+		})
+	})
+	apply := func() error {
+		_, err := Open(addrs, false, branch.ID(7).User(), "").Apply(t.Context(), ApplyRequest{Ops: []Op{{Verb: Update}}})
+		return err
+	}
+	require.NoError(t, apply())
+	lose.Store(true)
+	require.ErrorIs(t, apply(), branch.ErrUnavailable)
+	require.EqualValues(t, 1, applied.Load())
+}
