@@ -33,7 +33,36 @@ It compares only directories that the door names or that have unsent changes. Th
 
 - A release that came between the entry and the handing over went to the new branch, found no owner, and left the reset waiting for a dead mount. It now goes to the old one until that is fenced.
 - A child's diff against a parent that had moved was aborted for ever, since its target was no longer live.
+- A commit whose reply was lost was repeated in the new branch, which had not heard of its id. Across a rebase an append could land twice. Go's clients now pin each commit, and report an unknown outcome instead.
 - The kernel appends at the size that it last heard of, without asking. After a reset had shortened a log, the next line would have followed a hole. The mount now places such appends itself.
+
+## What it costs
+
+The aims were 15 ms for a checkpoint and 50 for a reset, as much after 1,000 as after one. A turn here writes five files and updates a row. All are medians in ms, from Python,
+with three nodes and a local mount. The machine had 32 cores and a load near 500, so read the ratios.
+
+A new branch took turns with one at the end of a chain of 1,000 checkpoints and resets, 2,000 forks deep:
+
+| Four rounds | New | After 1,000 |
+|---|---|---|
+| Checkpoint | 31, 27, 21, 15 | 33, 34, 27, 20 |
+| Checkpoint with nothing changed | 22, 21, 16, 13 | 27, 30, 21, 16 |
+| Reset | 41, 38, 26, 27 | 54, 54, 30, 28 |
+| The first `UPDATE` after it | 8, 9, 7, 6 | 20, 23, 22, 23 |
+
+With a default mount a checkpoint took 6 to 10, and a reset 28 to 32. So a local mount's checkpoint is mostly its four commits on the desk, one after another.
+
+**On a busy node each of those waited for the beat.** They are steps of a protocol, with somebody waiting, so they no longer do. With 24 other branches writing, old and new alternately:
+
+| | Before | After |
+|---|---|---|
+| Checkpoint | 107, 101, 292 | 51, 59, 56 |
+| With nothing changed | 77, 67, 242 | 23, 39, 44 |
+| Reset | 104, 93, 333 | 52, 73, 65 |
+
+Two further savings were not built. A cut could skip a resting mount, and an unchanged checkpoint would then cost what a default mount's does. But a fork acknowledges stores to
+mappings, of which the mount hears only by asking the kernel. And a rest could stand in for the last two commits. But ending one writes to the branch's files and recalls leases, and
+programs could no longer go on when a hold runs out with the cluster away. So an unchanged checkpoint stores only a marker and a record, but takes three quarters of the time.
 
 ## Pairs
 

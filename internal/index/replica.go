@@ -95,8 +95,9 @@ func (r *replica) propose(ctx context.Context, command shard.Command) (shard.Res
 }
 
 // writerOf returns the fork that a command writes to, or zero. Only those commands wait for the beat.
+// Those that pass a hold change no data: they are steps of a cut, a move or a lock, and somebody is waiting for the next.
 func writerOf(command *shard.Command) uint64 {
-	if c := command.Commit; c != nil && c.Merge == 0 && c.Branch != branch.Main {
+	if c := command.Commit; c != nil && c.Merge == 0 && !c.Passes && c.Branch != branch.Main {
 		return uint64(c.Branch)
 	}
 	return 0
