@@ -58,7 +58,6 @@ type Store struct {
 	retags   *otter.Cache[Original, string]
 	versions *otter.Cache[Original, Item] // of originals that are no longer current
 	carried  sync.Map                     // the stored forms of young blobs that wait for their commits, by ID
-	packer   packer
 	buffers  *semaphore.Weighted
 	ahead    *semaphore.Weighted
 }
@@ -116,7 +115,7 @@ func (s *Store) write(ctx context.Context, owner branch.ID, r io.Reader, mayCarr
 			continue
 		}
 		if mayCarry && err == io.EOF && extents == nil && len(stored) <= SmallSize {
-			carried, carryErr := s.pack(ctx, Contents(stored))
+			carried, carryErr := s.carry(ctx, owner, stored)
 			extents, err = carried, cmp.Or(carryErr, err)
 			break
 		}

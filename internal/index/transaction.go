@@ -142,7 +142,7 @@ func (t *transaction) findUploads(c *shard.Commit) error {
 	}
 	for _, v := range c.Writes {
 		for _, id := range v.Blobs {
-			if known[id] || id.Owner() == branch.Main && c.Branch != branch.Main {
+			if known[id] {
 				continue
 			}
 			if id.Owner() != c.Branch {
