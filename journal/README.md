@@ -108,6 +108,8 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [How paths, renames and hard links are stored](file-keys.md)
 - [Reads that cost a node nothing](file-cache.md)
 - [How blobs are laid out](blob-layout.md)
+- [The ceilings of real stores](lanes.md)
+- [What dies young never reaches the stores](young-blobs.md)
 - [When a blob can go](blob-reclaim.md)
 - [Counting held bytes](held-bytes.md)
 - [Many small edits to a large file](patches.md)
@@ -172,5 +174,6 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [The main number at 0.4.0](figures-of-0.4.0.md)
 - [What the fixes of 0.5.0 cost](cost-of-the-fixes.md)
 - [Cutting a rollout's CPU in the nodes](rollout-cpu.md)
+- [The relay's CPU](relay-cpu.md)
 - [From a fork to its first writes](readiness.md)
 - [Forty-eight machines](scaling-out.md)
