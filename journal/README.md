@@ -72,6 +72,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What a fork keeps after its migration](inherited-definitions.md)
 - [Databases in a branch](branch-databases.md)
 - [Real databases for tests](real-databases.md)
+- [Codes for refusals](refusal-codes.md)
 - [Reading large tables in a branch](large-queries.md)
 - [PostgreSQL's regression suite, in a fork](regression-suite.md)
 - [Names that come to mean other things](late-names.md)

@@ -58,6 +58,18 @@ Other work kept the machine's load between 70 and 220, which shows in the times.
 By the medians, this change alone takes the step from 4.2 to 1.4 times PostgreSQL's time, and from 4.1 to 1.3 times its CPU. With four at once, it goes from 4.6 to 2.2 times the time, and from 8.0 to 1.6 times the CPU.
 The floor is the door's hop, which adds two wake-ups to each statement. Those wait longest on a full machine.
 
+## An application that nobody tuned to
+
+River 0.52, a job queue in Go, ran ten of its packages' own tests, once in each kind of database and all three at the same time. Each test migrates a schema of its own, and many listen and notify.
+
+| | Passed | Failed | Seconds |
+|---|---|---|---|
+| Plain | 1,368 | 1, which reads a directory that its module lacks | 27 |
+| Real | 1,368 | The same | 38 |
+| Hidden fork, stopped after five packages | 319 | 622 | |
+
+The hidden fork gave `40001` to migrations of different schemas that ran at once, and many tests then found no tables. It also refused the upsert by which River inserts a job, which returns the old row. Neither is mended.
+
 ## With each other feature
 
 The tests are in `test/realdb`.

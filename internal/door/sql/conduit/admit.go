@@ -98,7 +98,7 @@ func (a *admission) statement(st sqltext.Statement, alone bool) {
 		instead = strings.Replace(st.Text, "view, ", "", 1)
 	} else if st.Kind != sqltext.Query {
 		if err := syntax.Attempt(func() { instead = a.judge(st, head, alone) }); err != nil {
-			instead = refusal(err)
+			instead = failing(err)
 		}
 	}
 	if instead != "" {
@@ -215,8 +215,8 @@ func (a *admission) rename(st sqltext.Statement, grants bool) {
 	}
 }
 
-// refusal returns a statement that fails with err, in its turn.
-func refusal(err error) string {
+// failing returns a statement that fails with err, in its turn.
+func failing(err error) string {
 	said := session.Response(err)
 	return fmt.Sprintf("CALL pg_catalog.tine_refuse(%s, %s, %s)", schema.Literal(said.Code), schema.Literal(said.Message), schema.Literal(said.Hint))
 }

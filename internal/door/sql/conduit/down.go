@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinedb/tine/internal/door/sql/session"
 	"github.com/tinedb/tine/internal/door/sql/wire"
+	"github.com/tinedb/tine/internal/rows/refusal"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -168,6 +169,9 @@ func (d *down) report(kind byte, body []byte) error {
 	}
 	if meant != nil {
 		said = meant
+	}
+	if said.Code == sqlstate.Unsupported {
+		said.Detail = refusal.Detail(said.Message, said.Detail)
 	}
 	d.Client.Send(said)
 	return nil

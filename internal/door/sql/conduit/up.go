@@ -123,7 +123,7 @@ func (u *up) passText(size int) error {
 	if kind == 'Q' {
 		text, chores := u.admit(string(fields.String()))
 		if err := u.do(chores); err != nil {
-			text = refusal(err)
+			text = failing(err)
 		}
 		u.executed, u.syncs = false, 0
 		u.owed.Add(1)
@@ -134,7 +134,7 @@ func (u *up) passText(size int) error {
 	name := string(fields.String())
 	text, chores := u.admit(string(fields.String()))
 	if !remember(u.statements, name, chores) {
-		text = refusal(sqlstate.Errorf(sqlstate.ConfigurationLimit, "a session can prepare at most %d statements about databases and roles", maxChores))
+		text = failing(sqlstate.Errorf(sqlstate.ConfigurationLimit, "a session can prepare at most %d statements about databases and roles", maxChores))
 	}
 	u.server.Begin('P').String(name).String(text).Bytes(fields.Rest).End()
 	return nil

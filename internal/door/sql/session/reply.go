@@ -12,6 +12,7 @@ import (
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/door/sql/wire"
+	"github.com/tinedb/tine/internal/rows/refusal"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -310,6 +311,9 @@ func (p *pipe) translate(c *call, e *pgproto3.ErrorResponse) {
 			plan = c.plan
 		}
 		p.home.rewriter.Translate(plan, e)
+		if e.Code == sqlstate.Unsupported {
+			e.Detail = refusal.Detail(e.Message, e.Detail)
+		}
 	}
 	if c != nil && p.branch == nil && c.statement.Has(sqltext.ReadsDrawn) && e.Code == sqlstate.Prerequisite {
 		e.Hint = "Tine pools connections, so an earlier transaction's value may be lost. Use RETURNING, or one transaction."

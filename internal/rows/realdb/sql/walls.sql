@@ -86,7 +86,7 @@ BEGIN
     LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     BEGIN
         IF $1 <> tine_database() THEN
-            RAISE feature_not_supported USING MESSAGE = 'the size of another database is not supported in a real one', HINT = 'Connect to that database.';
+            RAISE feature_not_supported USING MESSAGE = 'the size of another database is not supported in a branch''s real one', HINT = 'Connect to that database.';
         END IF;
         RETURN tine_pg_database_size($1);
     END $$;
