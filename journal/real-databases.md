@@ -23,7 +23,8 @@ A shared catalog's rights are kept in each database, as are all functions and vi
 Renaming `pg_database` there, to put a view in its place, was not tried: the cache of shared catalogs' descriptions is one file for the whole server. The door renames the word instead, and a body that names the catalog is denied.
 
 `TestNoCatalogShowsASibling` reads every catalog and view, both past the door and hidden from it, and searches for a sibling's names. It found `pg_group`, which reads memberships with its owner's rights.
-`pg_dump` failed at first, since it shuts out all views but PostgreSQL's own.
+`pg_dump` failed at first, since it shuts out all views but PostgreSQL's own. Having the door soften that was half a fix: `pg_upgrade` and `pg_dumpall` do not come by the door, and one template stopped them for the whole server.
+So PostgreSQL's own views call functions instead.
 
 ## Forks
 

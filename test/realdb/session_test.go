@@ -41,14 +41,23 @@ func TestAMigrationThatAForkRefusesRuns(t *testing.T) {
 }
 
 func TestADumpHoldsOnlyWhatWasMade(t *testing.T) {
+	admin := server(t)
+	admin.awaitNone(stored) // or one could go in the middle of a dump
 	b := withDatabase(t)
 	once(t, b, "test", `CREATE EXTENSION pg_trgm; CREATE TABLE people AS SELECT 'ada' AS name`)
 	once(t, b, "test", `CREATE DATABASE restored`)
-	script := `set -eo pipefail; pg_dump -Fc "$0" | pg_restore --exit-on-error -d "$1"; pg_dump --no-owner "$0"`
-	dump, err := exec.CommandContext(t.Context(), "bash", "-c", script, urlOf(b, "test"), urlOf(b, "restored")).CombinedOutput()
-	require.NoError(t, err, "%s", dump)
-	require.NotRegexp(t, `tine_|GRANT|REVOKE`, string(dump))
+	programs := admin.must(`SELECT setting FROM pg_config WHERE name = 'BINDIR'`)
+	run := func(script string, values ...string) string {
+		arguments := append([]string{"-c", `set -eo pipefail; PATH=$0:$PATH; ` + script, programs}, values...)
+		said, err := exec.CommandContext(t.Context(), "bash", arguments...).CombinedOutput()
+		require.NoError(t, err, "%s", said[max(0, len(said)-1000):])
+		return string(said)
+	}
+	dump := run(`pg_dump -Fc "$1" | pg_restore --exit-on-error -d "$2"; pg_dump --no-owner "$1"`, urlOf(b, "test"), urlOf(b, "restored"))
+	require.NotRegexp(t, `tine_|GRANT|REVOKE`, dump)
 	require.Equal(t, "ada", once(t, b, "restored", `TABLE people`))
+	// pg_upgrade reads each database in the same way.
+	require.Contains(t, run(`PGPASSWORD=$2 pg_dumpall --schema-only -d "$1"`, admin.Config().ConnString(), admin.Config().Password), "CREATE TABLE public.people")
 }
 
 func TestDatabasesAreMadeAndListedFromInside(t *testing.T) {

@@ -57,7 +57,8 @@ BEGIN
     END LOOP;
 
     -- The door gives each session the name that its branch knows the database by, and writes the list before a statement reads it.
-    CREATE FUNCTION pg_catalog.current_database() RETURNS name LANGUAGE sql STABLE PARALLEL SAFE RETURN current_setting('tine.database', true)::name COLLATE "C";
+    CREATE FUNCTION pg_catalog.current_database() RETURNS name LANGUAGE sql STABLE PARALLEL SAFE
+    RETURN coalesce(current_setting('tine.database', true)::name COLLATE "C", CURRENT_CATALOG);
     CREATE FUNCTION pg_catalog."current_catalog"() RETURNS name LANGUAGE sql STABLE PARALLEL SAFE RETURN current_database();
     CREATE FUNCTION pg_catalog.tine_databases() RETURNS name[] LANGUAGE sql STABLE RETURN '{}'::name[];
 
@@ -99,8 +100,9 @@ BEGIN
 
     -- A shared catalog cannot be renamed in one database. So it is closed, and the door points a statement that names it at one of these views.
     -- Their names are as long as the catalogs', which keeps the positions of errors. pg_dump asks for a tableoid, which only to_database has.
-    EXECUTE format($$CREATE VIEW pg_catalog.tn_database WITH (security_barrier) AS SELECT %s FROM pg_database,
-            (SELECT unnest(tine_databases()) UNION SELECT current_database()) listed (name) WHERE oid = tine_database()$$,
+    -- Each reads a function of the same name. PostgreSQL's own views must call that, since pg_dump shuts out all other views.
+    EXECUTE format($$CREATE FUNCTION pg_catalog.tn_database() RETURNS SETOF pg_database LANGUAGE sql STABLE SECURITY DEFINER BEGIN ATOMIC SELECT %s FROM pg_database,
+            (SELECT unnest(tine_databases()) UNION SELECT current_database()) listed (name) WHERE oid = tine_database(); END$$,
         (SELECT string_agg(CASE attname
             WHEN 'oid' THEN 'CASE name WHEN current_database() THEN oid ELSE (hashtext(name) | -2147483648)::oid END AS oid'
             WHEN 'datname' THEN 'name AS datname'
@@ -108,24 +110,26 @@ BEGIN
             WHEN 'datistemplate' THEN $$name IN ('template0', 'template1') AS datistemplate$$
             WHEN 'datacl' THEN 'NULL::aclitem[] AS datacl'
             ELSE attname::text END, ', ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = 'pg_database'::regclass AND attnum > 0));
-    CREATE VIEW pg_catalog.to_database AS SELECT *, 'pg_database'::regclass::oid AS tableoid FROM tn_database;
-    GRANT SELECT ON tn_database, to_database TO PUBLIC;
-    FOR f IN SELECT oid::regclass, relname FROM pg_class WHERE relisshared AND relkind = 'r' AND relname NOT IN ('pg_tablespace', 'pg_authid') LOOP
-        EXECUTE format('REVOKE ALL ON %s FROM PUBLIC', f.oid);
+    FOR f IN SELECT oid::regclass, relname, overlay(relname PLACING 'tn' FROM 1) AS shown FROM pg_class
+        WHERE relisshared AND relkind = 'r' AND relname NOT IN ('pg_tablespace', 'pg_authid')
+    LOOP
         IF f.relname <> 'pg_database' THEN
-            EXECUTE format('CREATE VIEW pg_catalog.%1$I WITH (security_barrier) AS SELECT * FROM %2$s WHERE false; GRANT SELECT ON %1$I TO PUBLIC',
-                overlay(f.relname PLACING 'tn' FROM 1), f.oid);
+            EXECUTE format('CREATE FUNCTION pg_catalog.%I() RETURNS SETOF %s LANGUAGE plpgsql STABLE AS %L', f.shown, f.oid, 'BEGIN END');
         END IF;
+        EXECUTE format('REVOKE ALL ON %2$s FROM PUBLIC; CREATE VIEW pg_catalog.%1$I AS SELECT * FROM %1$I(); GRANT SELECT ON %1$I TO PUBLIC', f.shown, f.oid);
     END LOOP;
+    CREATE VIEW pg_catalog.to_database AS SELECT *, 'pg_database'::regclass::oid AS tableoid FROM tn_database;
+    GRANT SELECT ON to_database TO PUBLIC;
 
     -- PostgreSQL's own views read the catalogs with their owner's rights.
     FOR f IN SELECT oid::regclass, definition FROM pg_class, pg_get_viewdef(oid) definition
         WHERE oid < 16384 AND relkind = 'v' AND definition ~ '\m(pg_database|pg_shseclabel|pg_db_role_setting|pg_auth_members)\M'
     LOOP
         statement := regexp_replace(rtrim(f.definition, ';'), '\mpg(_database|_shseclabel|_db_role_setting|_auth_members)\M', 'tn\1', 'g');
+        statement := regexp_replace(statement, '((FROM|JOIN) \(*tn_\w+)', '\1()', 'g');
         statement := replace(statement, 'dat.tableoid', $$'pg_database'::regclass$$);
         EXECUTE format('CREATE OR REPLACE VIEW %s WITH (security_barrier) AS SELECT * FROM (%s) shown %s', f.oid, statement, (
-            SELECT format($$WHERE %1$I !~ '^tine_branch' OR %1$I IN (session_user, '{{.Role}}')$$, attname)
+            SELECT format($$WHERE %1$I !~ '^tine_branch' OR %1$I IN (session_user, '{{.Role}}') OR current_setting('is_superuser')::bool$$, attname)
             FROM pg_attribute WHERE attrelid = f.oid AND attnum = 1 AND attname IN ('rolname', 'usename', 'groname')));
     END LOOP;
 
