@@ -84,6 +84,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Resting sessions: what can do without a connection](resting-sessions.md)
 - [Thousands of open writes](open-writes.md)
 - [An old fork's reads](old-forks.md)
+- [A table that is behind on a row host](tables-behind.md)
 - [What each table and sequence costs](many-tables.md)
 - [What a fork can take of the server](sharing-a-server.md)
 - [Answering reads at the door](kept-answers.md)

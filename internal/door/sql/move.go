@@ -16,8 +16,8 @@ func (d *Door) follow(ctx context.Context, owner, database *branch.View) (*branc
 	if err == nil && database.Database != nil {
 		successor, err = d.config.Directory.Follow(ctx, database)
 	}
-	if err == nil {
-		_, err = d.homeOf(ctx, successor.View) // the same, but it may have yet to be given what the branch inherits
+	if err == nil && d.config.Homes != nil {
+		err = d.config.Homes.Await(ctx, successor.View, nil) // the home is the same, but may have yet to be given what the branch inherits
 	}
 	if access.IsGone() {
 		return d.follow(ctx, owner, database)

@@ -13,8 +13,9 @@ import (
 
 // Homes finds the database server that keeps a branch's rows.
 type Homes interface {
-	// Reach returns once that server can show all that the branch inherits.
-	Reach(context.Context, *branch.View) (*rowstore.Store, error)
+	// Enter returns once that server can show all that the branch inherits, but for the rows of main's tables.
+	Enter(context.Context, *branch.View) (*rowstore.Store, error)
+	session.Copies
 }
 
 // server is what the door has for one database server. No part of it connects until it is used.
@@ -27,7 +28,7 @@ type server struct {
 func (d *Door) homeOf(ctx context.Context, view *branch.View) (_ *session.Home, err error) {
 	store := d.config.Rows
 	if d.config.Homes != nil {
-		store, err = d.config.Homes.Reach(ctx, view)
+		store, err = d.config.Homes.Enter(ctx, view)
 		if err != nil {
 			return nil, err
 		}
@@ -47,6 +48,9 @@ func (d *Door) newServer(store *rowstore.Store) *server {
 	config := session.HomeConfig{
 		Store: store, Keeper: pool.NewKeeper(store.Pool()), PoolSize: d.config.PoolSize, Limits: d.config.Limits, Discards: d.config.Rows.Discards,
 		Writers: d.config.Writers, AnswerBytes: d.config.AnswerBytes, KeptBytes: d.config.KeptBytes, Room: d.config.Room, Census: census{d}, Follow: d.follow,
+	}
+	if store.Host() != branch.MainHost {
+		config.Copies = d.config.Homes
 	}
 	if d.config.Databases != nil {
 		config.Databases = databases{d}

@@ -83,7 +83,8 @@ type Translator interface {
 // with the errors of its Translator.
 type Builder struct {
 	*Space
-	Lookup     Lookup // for what is being translated
+	Lookup     Lookup          // for what is being translated
+	Tables     []*schema.Table // that it has been asked about; an object that was built before may read others
 	translator Translator
 	started    map[schema.Name]*object // by the name under which each was required
 	objects    []*object               // each after those that it names outside a function body

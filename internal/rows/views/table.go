@@ -22,7 +22,12 @@ type table struct {
 	inPlace *Variant // see Assigning
 }
 
-func (b *Builder) table(t *schema.Table) table { return table{Table: t, b: b} }
+func (b *Builder) table(t *schema.Table) table {
+	if !slices.Contains(b.Tables, t) {
+		b.Tables = append(b.Tables, t)
+	}
+	return table{Table: t, b: b}
+}
 
 // Rows names the view of a table's rows, which is also their type.
 func (b *Builder) Rows(t *schema.Table) schema.Name { return b.table(t).require("rows", nil) }

@@ -29,6 +29,7 @@ type HomeConfig struct {
 	KeptBytes   int64 // for branches' prepared statements and portals; zero for no limit
 	Room        *rewrite.Room
 	Census      Census
+	Copies      Copies // if nil, the server has all of main
 	Follow      Follow
 	Databases   Databases // if nil, a branch has only its first
 }

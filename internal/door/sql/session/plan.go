@@ -91,12 +91,18 @@ func (pl *planner) choose(st *statement) *rewrite.Statement {
 	case st.Text == "":
 		return &rewrite.Statement{}
 	case st.Kind == sqltext.Database:
+		pl.awaitTables(nil)
+		if p.failed() {
+			return nil
+		}
 		return pl.planDatabase(st)
 	case st.Kind == sqltext.Notify:
 		channel := pgx.Identifier{rewrite.Channel(p.database, st.Name)}.Sanitize()
 		return &rewrite.Statement{SQL: st.Text[:st.NameSpan[0]] + " " + channel + st.Text[st.NameSpan[1]:], Writes: true}
 	case st.Kind == sqltext.Execute && pl.sqlPrepared.get(st.Name) != nil:
 		return pl.planExecute(st)
+	case p.early:
+		return pl.rewriteEarly(st)
 	default:
 		return pl.rewrite(st.Text)
 	}
@@ -133,6 +139,7 @@ func (pl *planner) rewrite(sql string) *rewrite.Statement {
 // prepares that again if the branch's schema has changed since.
 func (pl *planner) planExecute(st *statement) *rewrite.Statement {
 	p, known := pl.pipe, pl.sqlPrepared.get(st.Name)
+	pl.awaitTables(nil)
 	inner := pl.rewrite(known.text)
 	execute := pl.rewrite(st.Text)
 	if p.failed() {

@@ -53,7 +53,7 @@ func (c *call) Param(n int) ([]byte, bool) {
 
 // watching reports whether the door can compare the session's values with those that it has from elsewhere.
 func (p *pipe) watching() bool {
-	return p.known != nil && p.branch.Inherited() && p.encodings.server == "UTF8"
+	return p.known != nil && !p.early && p.branch.Inherited() && p.encodings.server == "UTF8"
 }
 
 // mayRecall reports whether a call is a read that needs nothing of a backend, and would leave nothing there.

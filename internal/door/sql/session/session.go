@@ -99,7 +99,10 @@ func (s *Session) Start(ctx context.Context, parameters map[string]string) (err 
 	for name, value := range known.status {
 		p.tell(name, value)
 	}
-	return p.reason
+	if p.ended() {
+		return p.reason
+	}
+	return s.startEarly(ctx)
 }
 
 // Serve answers the client until the session ends, and returns why it has.

@@ -52,6 +52,7 @@ func (t *turn) alter(ctx context.Context) error {
 	if err := t.thawed(thawing); err != nil {
 		return fmt.Errorf("a change of main's schema waits for a backup to end, or for a quorum: %w", err)
 	}
+	t.hauls.cancel()
 	a, err := t.describe(ctx)
 	if err != nil {
 		return err
@@ -91,7 +92,7 @@ func (t *turn) describe(ctx context.Context) (*alteration, error) {
 		if _, err := main.Exec(ctx, fmt.Sprintf(`%s; SET TRANSACTION SNAPSHOT '%s'; %s`, beginSQL(), shared, unplanned)); err != nil {
 			return err
 		}
-		err := main.QueryRow(ctx, script("main/changes"), text(t.described), text(t.served)).
+		err := main.QueryRow(ctx, script("main/changes"), text(t.described), text(t.opened)).
 			Scan(&a.tables, &changed, &a.unrecorded, &a.objects, &a.changedObjects, &a.read)
 		if err != nil {
 			return err

@@ -105,15 +105,20 @@ func (f *Follower) serve(ctx context.Context, host *pgx.Conn) error {
 func (f *Follower) raiseFloor(ctx context.Context, host *pgx.Conn) error {
 	var pulled *branch.Snapshot
 	var well bool
+	var texts map[int64]string
 	if _, err := host.Exec(ctx, `BEGIN`); err != nil {
 		return err
 	}
-	if err := host.QueryRow(ctx, `SELECT pulled::text, problem = '' FROM tine.following`).Scan(into(&pulled), &well); err != nil {
+	if err := host.QueryRow(ctx, `SELECT pulled::text, problem = '', `+behindSQL+` FROM tine.following`).Scan(into(&pulled), &well, &texts); err != nil {
+		return err
+	}
+	behind, err := readBehind(texts)
+	if err != nil {
 		return err
 	}
 	if err := confirm(ctx, host); err != nil {
 		return err
 	}
-	_, err := f.main.Exec(ctx, `SELECT tine.raise_floor($1, $2::text::pg_snapshot, $3)`, f.id, text(pulled), well)
+	_, err = f.main.Exec(ctx, `SELECT tine.raise_floor($1, $2::text::pg_snapshot, $3)`, f.id, text(earliest(pulled, behind)), well)
 	return err
 }

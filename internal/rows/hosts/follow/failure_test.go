@@ -270,7 +270,7 @@ func TestAPullReadsOnlyWhatIsNew(t *testing.T) {
 		require.NoError(t, err)
 		before := ask[int](w, conn.Conn(), read)
 		require.Equal(t, []int64{1}, ask[[]int64](w, conn.Conn(), tables.written, since))
-		_, err = conn.Exec(t.Context(), tables.copied[1].sql("fetch"), since)
+		_, err = conn.Exec(t.Context(), tables.copied[1].sql("fetch"), since, bulk)
 		require.NoError(t, err)
 		// Each transaction that was open at the cut, in any database of the server, costs both statements a search.
 		require.Less(t, ask[int](w, conn.Conn(), read)-before, 20+4*len(cut.Running))

@@ -52,8 +52,10 @@ type Follower struct {
 
 	mu      sync.Mutex
 	served  *branch.Snapshot
+	partly  position         // which may be ahead of served
 	wanted  *branch.Snapshot // the latest that Reach waits for
-	moved   chan struct{}    // closed when served moves, or a turn fails
+	moved   chan struct{}    // closed when those two move, or a turn fails
+	looked  time.Time        // when a wait for a haul last asked for a turn
 	failure error            // of the last turn
 
 	due     chan struct{} // a turn is
@@ -67,6 +69,8 @@ type Follower struct {
 	sequences sequences
 	carried   uint64 // the last of main's cuts whose readings this node has pulled
 
+	hauls      hauls
+	life       context.Context
 	stop       context.CancelFunc
 	background sync.WaitGroup
 }
@@ -89,6 +93,7 @@ func Open(ctx context.Context, main, host *rowstore.Store, share Share, thawed T
 
 		mainStore: main, hostStore: host,
 		moved: make(chan struct{}), due: make(chan struct{}, 1), stop: stop, share: share, thawed: thawed,
+		life: ctx, hauls: hauls{running: map[int64]context.CancelFunc{}, failed: map[int64]bool{}},
 	}
 	f.background.Go(func() { f.takeTurns(ctx) })
 	f.background.Go(func() { f.seekDuty(ctx) })
@@ -105,18 +110,30 @@ func (f *Follower) Close() {
 }
 
 // Holds reports whether the host is known to have all that a cut of main sees. It does no I/O.
-func (f *Follower) Holds(cut branch.RowCut) bool {
+func (f *Follower) Holds(cut branch.RowCut) bool { return f.Shows(cut, nil) }
+
+// Shows is Holds for some tables.
+func (f *Follower) Shows(cut branch.RowCut, needs Needs) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return covers(f.served, cut.Snapshot)
+	return f.shows(cut.Snapshot, needs) || fault.Planted("skip-reach")
+}
+
+func (f *Follower) shows(cut branch.Snapshot, needs Needs) bool {
+	return covers(f.served, cut) || needs != nil && f.partly.shows(cut, needs)
 }
 
 // Reach returns once the host durably has all that a cut of main sees. If ctx ends first, it returns ErrBusy.
 func (f *Follower) Reach(ctx context.Context, cut branch.RowCut) error {
+	return f.ReachIn(ctx, cut, nil)
+}
+
+// ReachIn is Reach for the schema, the sequences and some tables.
+func (f *Follower) ReachIn(ctx context.Context, cut branch.RowCut, needs Needs) error {
 	if fault.Planted("skip-reach") {
 		return nil
 	}
-	if err := f.Pass(ctx, cut); err != nil {
+	if err := f.pass(ctx, cut.Snapshot, needs); err != nil {
 		return err
 	}
 	return f.admit(ctx, cut)
@@ -124,11 +141,22 @@ func (f *Follower) Reach(ctx context.Context, cut branch.RowCut) error {
 
 // Pass returns once the host has followed main as far as a cut, which may be one that nobody reads.
 func (f *Follower) Pass(ctx context.Context, cut branch.RowCut) error {
+	return f.pass(ctx, cut.Snapshot, nil)
+}
+
+func (f *Follower) pass(ctx context.Context, cut branch.Snapshot, needs Needs) error {
 	for {
+		var again <-chan time.Time
 		f.mu.Lock()
-		held, moved, failure := covers(f.served, cut.Snapshot), f.moved, f.failure
-		if !held && !covers(f.wanted, cut.Snapshot) {
-			f.wanted = &cut.Snapshot
+		held, moved, failure := f.shows(cut, needs), f.moved, f.failure
+		if !held && covers(f.partly.opened, cut) { // it waits for a haul, which may be another node's
+			again = time.After(pullEvery)
+			if time.Since(f.looked) >= pullEvery {
+				f.looked = time.Now()
+				f.wake()
+			}
+		} else if !held && !covers(f.wanted, cut) {
+			f.wanted = &cut
 			f.wake()
 		}
 		f.mu.Unlock()
@@ -137,6 +165,7 @@ func (f *Follower) Pass(ctx context.Context, cut branch.RowCut) error {
 		}
 		select {
 		case <-moved:
+		case <-again:
 		case <-ctx.Done():
 			if failure != nil {
 				return branch.ErrBusy.Withf("row host %d cannot follow main: %v", f.id, failure)
@@ -153,21 +182,27 @@ func (f *Follower) wake() {
 	}
 }
 
-func (f *Follower) learn(served *branch.Snapshot) {
+func (f *Follower) learn(served *branch.Snapshot, partly position) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	moved := false
 	if served != nil && !covers(f.served, *served) {
-		f.served = served
+		f.served, moved = served, true
+	}
+	if partly.opened != nil && !covers(f.partly.opened, *partly.opened) {
+		f.partly, moved = partly, true
+	}
+	if moved {
 		close(f.moved)
 		f.moved = make(chan struct{})
 	}
 }
 
-// unreached returns the latest snapshot that Reach has waited for, unless the host has it.
+// unreached returns the latest snapshot that Reach has waited for, unless the host has pulled it.
 func (f *Follower) unreached() *branch.Snapshot {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.wanted == nil || covers(f.served, *f.wanted) {
+	if f.wanted == nil || covers(f.served, *f.wanted) || covers(f.partly.opened, *f.wanted) {
 		return nil
 	}
 	return f.wanted
@@ -233,7 +268,7 @@ type Status struct {
 func (f *Follower) Status(ctx context.Context) (status Status, err error) {
 	var served *branch.Snapshot
 	err = f.host.QueryRow(ctx, script("host/status")).Scan(into(&served), &status.Lag, &status.Problem)
-	f.learn(served)
+	f.learn(served, position{})
 	status.Ready = served != nil
 	return status, unavailable("asking a row host", err)
 }

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -53,14 +55,25 @@ func (t *turn) pull(ctx context.Context, insist bool) error {
 		return err
 	}
 	fault.Point("follow-looked")
-	a := &applier{turn: t}
+	left, err := t.stillBehind(ctx, s)
+	if err != nil {
+		return err
+	}
+	a := &applier{turn: t, bounded: !s.altered && t.tables.whole() && t.opened != nil}
 	a.batch.Queue(`BEGIN`)
+	taken := a.takeIn(left)
 	if time.Since(t.sequences.listed) > sweepEvery {
 		t.sequences = sequences{}
 	}
-	if err := a.fetch(ctx, s.written); err != nil {
+	if err := a.fetch(ctx, slices.DeleteFunc(s.written, func(id int64) bool { return slices.Contains(left, id) })); err != nil {
 		t.sequences = sequences{} // one may have gone
 		return a.giveUp(ctx, err)
+	}
+	if len(a.bulky) > 0 {
+		if err := t.leaveBehind(ctx, a.bulky); err != nil {
+			return err
+		}
+		return t.pull(ctx, insist)
 	}
 	a.batch.Queue(`UPDATE tine.following SET pulled = $1::text::pg_snapshot, described = $1::pg_snapshot, problem = ''`, text(s.snapshot))
 
@@ -78,8 +91,15 @@ func (t *turn) pull(ctx context.Context, insist bool) error {
 		return t.spoil(ctx, a.astray)
 	}
 	t.pulled, t.advanced = s.snapshot, time.Now()
+	for _, id := range taken {
+		delete(t.behind, id)
+	}
 	if err := t.commit(ctx); err != nil {
 		return err
+	}
+	t.hauls.keepOnly(t.behind)
+	for _, id := range left {
+		t.startHaul(id)
 	}
 	t.sequences.note(a.moved, a.lasts)
 	t.carried = a.newest
@@ -96,15 +116,16 @@ func (t *turn) spoil(ctx context.Context, ids []int64) error {
 func (t *turn) commit(ctx context.Context) error {
 	var batch pgx.Batch
 	if t.tables.whole() {
-		t.served = t.pulled
-		batch.Queue(`UPDATE tine.following SET served = pulled, served_at = clock_timestamp()`)
+		t.opened, t.served = t.pulled, earliest(t.pulled, t.behind)
+		batch.Queue(`UPDATE tine.following SET opened = pulled, served = $1::text::pg_snapshot,
+			served_at = CASE WHEN $2 AND served::text = $1 THEN served_at ELSE clock_timestamp() END`, text(t.served), len(t.behind) > 0)
 	}
 	batch.Queue(`COMMIT`)
 	if err := errors.Join(t.host.SendBatch(ctx, &batch).Close(), rowstore.Confirmed(t.host)); err != nil {
 		return err
 	}
 	fault.Point("follow-committed")
-	t.learn(t.served)
+	t.tell()
 	return nil
 }
 
@@ -128,7 +149,7 @@ func (t *turn) settle(ctx context.Context) (*sight, error) {
 		if !s.vouched {
 			return nil, errStranded
 		}
-		if s.floor == nil || t.pulled != nil && !t.pulled.Covers(*s.floor) {
+		if s.floor == nil || t.pulled != nil && !earliest(t.pulled, t.behind).Covers(*s.floor) {
 			if err := t.rejoin(ctx); err != nil {
 				return nil, err
 			}
@@ -145,6 +166,7 @@ func (t *turn) settle(ctx context.Context) (*sight, error) {
 				return nil, err
 			}
 		}
+		s.written = slices.AppendSeq(s.written, maps.Keys(t.behind))
 		slices.Sort(s.written)
 		s.written = slices.DeleteFunc(slices.Compact(s.written), func(id int64) bool { return t.tables.copied[id] == nil })
 		cold := slices.DeleteFunc(slices.Clone(s.written), func(id int64) bool { return slices.Contains(t.hot, id) })
@@ -196,11 +218,12 @@ func beginSQL(locked ...int64) string {
 
 // rejoin starts a host for which main has kept nothing. Its tables go on serving their cuts until each is copied again.
 func (t *turn) rejoin(ctx context.Context) error {
-	_, err := t.host.Exec(ctx, `UPDATE tine.copies SET snapshot = NULL; UPDATE tine.following SET described = NULL, pulled = NULL`)
+	_, err := t.host.Exec(ctx, `DELETE FROM tine.behind; UPDATE tine.copies SET snapshot = NULL; UPDATE tine.following SET described = NULL, pulled = NULL, opened = served`)
 	if err = errors.Join(err, rowstore.Confirmed(t.host)); err != nil {
 		return err
 	}
-	t.described, t.pulled = nil, nil
+	t.described, t.pulled, t.opened = nil, nil, t.served
+	clear(t.behind)
 	_, err = t.main.Exec(ctx, fmt.Sprintf(`ROLLBACK; UPDATE tine.followers SET floor = pg_current_snapshot(), heard = now() WHERE host = %d`, t.id))
 	return errors.Join(err, t.reload(ctx))
 }
@@ -213,6 +236,8 @@ type applier struct {
 	moved     []uint32 // sequences
 	lasts     []*int64
 	newest    uint64  // of main's cuts
+	bounded   bool    // it fetches no more than bulk rows of a table that is not behind
+	bulky     []int64 // the tables that had so many
 	astray    []int64 // tables found to differ from main's
 	unapplied []int64 // the table of each statement in batch that has yet to succeed
 }
@@ -231,17 +256,7 @@ func (a *applier) giveUp(ctx context.Context, err error) error {
 func (a *applier) fetch(ctx context.Context, written []int64) error {
 	var batch pgx.Batch
 	for _, id := range written {
-		table, since := a.tables.copied[id], a.pulled
-		if table.copied.Covers(*since) {
-			since = table.copied
-		}
-		if len(table.Key) > 0 {
-			batch.Queue(table.sql("fetch"), text(since)).Query(a.carry(ctx, table, "apply"))
-			batch.Queue(table.sql("fetch origins"), text(since)).Query(a.carry(ctx, table, "add origins"))
-		} else {
-			batch.Queue(table.sql("fetch ledger"), text(since), true).Query(a.carry(ctx, table, "add to ledger"))
-			batch.Queue(table.sql("fetch ledger"), text(since), false).Query(a.carry(ctx, table, "remove from ledger"))
-		}
+		a.fetchRows(ctx, &batch, a.tables.copied[id])
 	}
 	batch.Queue(script("main/sequences"), a.sequences.oids, a.sequences.lasts).QueryRow(func(row pgx.Row) error {
 		var states json.RawMessage
@@ -271,11 +286,31 @@ func (a *applier) fetch(ctx context.Context, written []int64) error {
 	return a.main.SendBatch(ctx, &batch).Close()
 }
 
+func (a *applier) fetchRows(ctx context.Context, batch *pgx.Batch, table *table) {
+	since, most := text(a.since(table)), math.MaxInt
+	if a.bounded && a.behind[table.ID] == nil {
+		most = bulk
+	}
+	if len(table.Key) > 0 {
+		batch.Queue(table.sql("fetch"), since, most).Query(a.carry(ctx, table, "apply", most))
+		batch.Queue(table.sql("fetch origins"), since).Query(a.carry(ctx, table, "add origins", math.MaxInt))
+	} else {
+		batch.Queue(table.sql("fetch ledger"), since, true, most).Query(a.carry(ctx, table, "add to ledger", most))
+		batch.Queue(table.sql("fetch ledger"), since, false, most).Query(a.carry(ctx, table, "remove from ledger", most))
+	}
+}
+
 // carry returns what gives the rows of one of main's results to a statement on the host.
-func (a *applier) carry(ctx context.Context, table *table, statement string) func(pgx.Rows) error {
+func (a *applier) carry(ctx context.Context, table *table, statement string, most int) func(pgx.Rows) error {
 	return func(result pgx.Rows) error {
 		var past, now []pgtype.Text
-		for result.Next() {
+		for count := 1; result.Next(); count++ {
+			if count == most {
+				a.bulky = append(a.bulky, table.ID)
+			}
+			if len(a.bulky) > 0 { // the pull will start again
+				continue
+			}
 			row := result.RawValues()
 			past, now = append(past, pgtype.Text{String: string(row[0]), Valid: true}), append(now, pgtype.Text{String: string(row[1]), Valid: row[1] != nil})
 			a.bytes += len(row[0]) + len(row[1])

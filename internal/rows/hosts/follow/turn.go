@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"errors"
+	"maps"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -23,7 +24,8 @@ type turn struct {
 	*Follower
 	host, main *pgx.Conn
 
-	described, pulled, served *branch.Snapshot // see tine.following
+	described, pulled, opened, served *branch.Snapshot // see tine.following
+	behind                            map[int64]*branch.Snapshot
 }
 
 // takeTurn pulls once, unless another node has reached wanted meanwhile.
@@ -37,22 +39,27 @@ func (f *Follower) takeTurn(ctx context.Context, wanted *branch.Snapshot) error 
 		t := &turn{Follower: f, host: host}
 		var taken bool
 		var revision string
+		var behind map[int64]string
 		var batch pgx.Batch
-		batch.Queue(`SELECT CASE WHEN coalesce(tine.covers(served, $1::text::pg_snapshot), $1 IS NULL AND now() - served_at BETWEEN '0' AND $2)
+		batch.Queue(`SELECT CASE WHEN coalesce(tine.covers(opened, $1::text::pg_snapshot), $1 IS NULL AND now() - served_at BETWEEN '0' AND $2)
 			THEN false ELSE tine.take_turn() END FROM tine.following`, text(wanted), pullEvery*3/4).
 			QueryRow(func(row pgx.Row) error { return row.Scan(&taken) })
-		batch.Queue(`SELECT described::text, pulled::text, served::text, revision::text FROM tine.following`).
+		batch.Queue(`SELECT described::text, pulled::text, coalesce(opened, served)::text, served::text, revision::text, ` + behindSQL + ` FROM tine.following`).
 			QueryRow(func(row pgx.Row) error {
-				return row.Scan(into(&t.described), into(&t.pulled), into(&t.served), &revision)
+				err := row.Scan(into(&t.described), into(&t.pulled), into(&t.opened), into(&t.served), &revision, &behind)
+				if err == nil {
+					t.behind, err = readBehind(behind)
+				}
+				return err
 			})
 		if err := host.SendBatch(ctx, &batch).Close(); err != nil {
 			return err
 		}
-		f.learn(t.served)
+		t.tell()
 		if !taken {
 			return nil
 		}
-		if wanted == nil || !covers(t.served, *wanted) {
+		if wanted == nil || !covers(t.opened, *wanted) {
 			if err := t.work(ctx, revision, wanted != nil); err != nil {
 				return err
 			}
@@ -82,6 +89,9 @@ func (t *turn) work(ctx context.Context, revision string, insist bool) error {
 		return t.complete(ctx)
 	})
 }
+
+// tell lets this node know how far the host has got.
+func (t *turn) tell() { t.learn(t.served, position{t.opened, maps.Clone(t.behind)}) }
 
 func (t *turn) reload(ctx context.Context) (err error) {
 	t.sequences = sequences{}

@@ -45,6 +45,7 @@ func TestMain(m *testing.M) {
 	}
 	defer host.Crash()
 	hostURL, largeTable = config.URL(), 1<<20
+	bulk = 8 // so that all tests have tables fall behind
 	postgrestest.Main(m, nil, &mainURL)
 }
 

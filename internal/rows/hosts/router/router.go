@@ -16,6 +16,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/manifest"
+	"github.com/tinedb/tine/internal/rows/hosts/follow"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
@@ -68,6 +69,36 @@ func (r *Router) Reach(ctx context.Context, view *branch.View) (*rowstore.Store,
 	return home.Store, nil
 }
 
+// Enter is Reach for a caller that will ask, by Shows and Await, before it reads any of main's tables.
+func (r *Router) Enter(ctx context.Context, view *branch.View) (*rowstore.Store, error) {
+	home, err := r.server(ctx, view.Host)
+	if err != nil {
+		return nil, err
+	}
+	return home.Store, r.bringTables(ctx, home, view.Parent, view.Cut, func(int64) bool { return false })
+}
+
+// Shows reports whether a branch's home is known to have some of main's tables as the branch inherits them.
+func (r *Router) Shows(ctx context.Context, view *branch.View, needs follow.Needs) bool {
+	if view.Host == branch.MainHost {
+		return true
+	}
+	home, err := r.server(ctx, view.Host)
+	for view.Parent.Parent != nil {
+		view = view.Parent
+	}
+	return err == nil && home.follower.Shows(view.Cut.Rows, needs)
+}
+
+// Await returns once it has.
+func (r *Router) Await(ctx context.Context, view *branch.View, needs follow.Needs) error {
+	home, err := r.server(ctx, view.Host)
+	if err != nil {
+		return err
+	}
+	return r.bringTables(ctx, home, view.Parent, view.Cut, needs)
+}
+
 func (r *Router) gather(ctx context.Context, host branch.HostID, view *branch.View, cut *branch.Cut) (*server, error) {
 	s, err := r.server(ctx, host)
 	if err != nil {
@@ -78,14 +109,18 @@ func (r *Router) gather(ctx context.Context, host branch.HostID, view *branch.Vi
 
 // bring makes a cut of a branch readable on a server, with those of its ancestors.
 func (r *Router) bring(ctx context.Context, to *server, view *branch.View, cut *branch.Cut) error {
+	return r.bringTables(ctx, to, view, cut, nil)
+}
+
+func (r *Router) bringTables(ctx context.Context, to *server, view *branch.View, cut *branch.Cut, needs follow.Needs) error {
 	if view == nil {
 		return nil
 	}
-	if err := r.bring(ctx, to, view.Parent, view.Cut); err != nil || view.Host == to.Host() || view.ReadOnly {
+	if err := r.bringTables(ctx, to, view.Parent, view.Cut, needs); err != nil || view.Host == to.Host() || view.ReadOnly {
 		return err
 	}
 	if view.Branch == branch.Main {
-		return to.follower.Reach(ctx, cut.Rows)
+		return to.follower.ReachIn(ctx, cut.Rows, needs)
 	}
 	_, err := retry.WhileBusy(ctx, func() (struct{}, error) { return struct{}{}, r.mirror(ctx, to, view, cut) })
 	if err != nil {

@@ -165,7 +165,7 @@ func (t *Translation) needsToken() bool { return t.uses.token || t.sharing.Used 
 // finished returns the Statement for a text, once it has been translated and its objects exist.
 func (t *Translation) finished(sql string) *Statement {
 	result := t.result
-	result.space = t.space
+	result.space, result.tables = t.space, t.builder.Tables
 	if t.ties.types { // the same name may be another type in another generation, and backends keep plans by their text
 		result.SQL += "\n/* " + t.Catalog.Generation + " */"
 	}

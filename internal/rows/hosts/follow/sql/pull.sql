@@ -24,8 +24,10 @@ SELECT array_remove(ARRAY[{{range .}}{{if not .Announced}}
 {{define "fetch"}}
 {{template "spans"}}
 SELECT {{template "history row" .}}, (SELECT ROW(h.tine_to {{each .Live ", l.@"}})::text FROM tine_rows.l{{.ID}} l WHERE {{.SameKey "l" "h"}})
-FROM {{template "new history" .}}
+FROM {{template "new history" .}} LIMIT $2
 {{end}}
+
+{{define "backlog"}}{{template "spans"}} SELECT count(*) FROM (SELECT FROM {{template "new history" .}} LIMIT $2) some_rows{{end}}
 
 {{/* On a host. A row's tine_xmin is no less than the id of the transaction that wrote it last.
      The plan may date from when the table was empty, so no join is left to the planner. */}}
@@ -58,7 +60,7 @@ SELECT ROW(m.*)::text, NULL FROM spans, LATERAL (
 
 {{define "fetch ledger"}}
 {{template "spans"}}
-SELECT {{template "history row" .}}, NULL FROM {{template "new history" .}} WHERE h.tine_absent = $2
+SELECT {{template "history row" .}}, NULL FROM {{template "new history" .}} WHERE h.tine_absent = $2 LIMIT $3
 {{end}}
 
 {{define "add to ledger"}}

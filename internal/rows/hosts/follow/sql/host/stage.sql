@@ -19,7 +19,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
     stage CONSTANT text := 'tine_stage_' || pg_current_xact_id();
 BEGIN
-    IF EXISTS (SELECT FROM tine.tables t, tine.following WHERE t.id = $1 AND pg_visible_in_snapshot(created, served)) THEN
+    IF EXISTS (SELECT FROM tine.tables t, tine.following WHERE t.id = $1 AND pg_visible_in_snapshot(created, coalesce(opened, served))) THEN
         RETURN '';
     END IF;
     EXECUTE format('CREATE SCHEMA %1$I; CREATE TABLE %1$I.t%2$s (LIKE tine_main.t%2$s)', stage, id);

@@ -6,7 +6,7 @@ CREATE TABLE tine.following (
     main      text NOT NULL,                 -- which installation of Tine it follows
     described pg_snapshot,                   -- the host has this schema,
     pulled    pg_snapshot,                   -- and these rows in every table that has been copied
-    served    pg_snapshot,                   -- the last pulled at which no table lacked its copy or an index
+    served    pg_snapshot,                   -- as of which it has had every table, with its indexes; see behind.sql too
     served_at timestamptz,
     problem   text NOT NULL DEFAULT '',      -- why the last pull failed
     settings  jsonb NOT NULL DEFAULT '{}',   -- the defaults that it has taken from main
