@@ -29,15 +29,13 @@ func endless(kept []*branch.Cut, horizon branch.Snapshot) (cuts []branch.RowCut)
 	return cuts
 }
 
+// appendedColumn is a row of tine.appended.
+type appendedColumn struct{ Field, Type string }
+
 // noteEnds notes where the indexes of a table that main has written ended at some cuts.
-func (s *Store) noteEnds(ctx context.Context, table int64, cuts []branch.RowCut) error {
-	if len(cuts) == 0 {
+func (s *Store) noteEnds(ctx context.Context, table int64, columns []appendedColumn, cuts []branch.RowCut) error {
+	if len(columns) == 0 {
 		return nil
-	}
-	rows, _ := s.reclaim.Query(ctx, `SELECT * FROM tine.appended($1)`, table)
-	columns, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ Field, Type string }])
-	if err != nil {
-		return err
 	}
 	markers, snapshots := make([]uint64, len(cuts)), make([]string, len(cuts))
 	for i, cut := range cuts {
@@ -49,7 +47,7 @@ func (s *Store) noteEnds(ctx context.Context, table int64, cuts []branch.RowCut)
 			var reached *string
 			done := len(cuts) - remaining
 			if err := s.reclaim.QueryRow(ctx, `SELECT * FROM tine.note_ends($1, $2, $3, $4, $5::text[]::pg_snapshot[], $6)`,
-				table, c.Field, c.Type, markers[done:], snapshots[done:], below).Scan(&reached, &remaining); err != nil {
+				pgx.QueryExecModeCacheDescribe, table, c.Field, c.Type, markers[done:], snapshots[done:], below).Scan(&reached, &remaining); err != nil {
 				return err
 			}
 			below = reached

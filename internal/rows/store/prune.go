@@ -194,6 +194,8 @@ type dueTables struct {
 	ID       int64
 	Sides    *sideTables
 	History  bool
+	Origins  bool
+	Appended []appendedColumn
 	Branches []branch.ID
 	Failure  *string // a SQLSTATE, and then its message
 }
@@ -234,13 +236,17 @@ func (s *Store) pruneTable(ctx context.Context, p *pruning, due dueTables) error
 			batch.Queue(render("prune closed versions", &table), p.horizon.String(), cuts, run[0].low, run[len(run)-1].high, due.Branches)
 		}
 	}
-	if len(table.Key) > 0 && !table.Private && due.History {
-		if err := s.noteEnds(ctx, table.ID, p.endless); err != nil { // which only spare forks time, so pruning goes on
+	if len(table.Key) > 0 && !table.Private {
+		if err := s.noteEnds(ctx, table.ID, due.Appended, p.endless); err != nil { // which only spare forks time, so pruning goes on
 			slog.Debug("no ends noted", "table", table.Name.Name, "error", err)
 		}
 		for _, run := range batches(p.history) {
-			batch.Queue(render("prune history", &table), p.over(run)...)
-			batch.Queue(render("prune origins", &table), p.over(run)...)
+			if due.History {
+				batch.Queue(render("prune history", &table), p.over(run)...)
+			}
+			if due.Origins {
+				batch.Queue(render("prune origins", &table), p.over(run)...)
+			}
 		}
 	}
 	for _, query := range batch.QueuedQueries {
