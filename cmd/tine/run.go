@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/files/fsmonitor"
 	"github.com/tinedb/tine/internal/files/mount"
 )
 
@@ -50,6 +51,9 @@ func init() {
 			visit, err := mount.Enter(cmd.Context(), program, client.WithoutAdmin(os.Environ()), mountOf(flags, b, ""))
 			if err != nil {
 				return err
+			}
+			if visit.Local {
+				environ = fsmonitor.Configure(environ, program)
 			}
 			ended := runAt(place{program, visit.Dir, visit.Device, at}, b, environ, cwd, command)
 			return cmp.Or(visit.Leave(), ended)

@@ -54,6 +54,7 @@ func (d *Door) Register(s *rpc.Server) {
 	handle(d, s, filewire.ApplyCall, inTurn(d, d.apply))
 	handle(d, s, filewire.StoreCall, inTurn(d, d.store))
 	handle(d, s, filewire.PackCall, inTurn(d, d.pack))
+	handle(d, s, filewire.ChangesCall, inTurn(d, d.changes))
 	handle(d, s, filewire.TrackCall, inTurn(d, d.track))
 	handle(d, s, filewire.AcquireCall, inTurn(d, d.acquire))
 	handle(d, s, filewire.FollowCall, inTurn(d, d.follow))

@@ -63,6 +63,7 @@ type outbox struct {
 
 func (t *Tree) log(op filewire.Op, weight int) {
 	t.open.ops = append(t.open.ops, op)
+	t.diary.note(op.Path)
 	paths := len(op.Path) + len(op.To)
 	t.weigh(weight+paths/weightBytes, opBytes+paths)
 }

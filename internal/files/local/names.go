@@ -215,8 +215,10 @@ func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string
 	}
 	t.log(op, weight)
 	moved := from.node
+	t.diary.noteMove(moved, op.Path, op.To)
 	switch {
 	case exchange:
+		t.diary.noteMove(to.node, op.To, op.Path)
 		t.arrive(from.give(to.node), now)
 	case to != nil:
 		from.leave()

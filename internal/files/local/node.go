@@ -95,6 +95,9 @@ func (t *Tree) touch(n *Node, now int64) *filewire.File {
 		n.File, n.shared = new(*n.File), false
 	}
 	n.File.Changed = now
+	if n.dir == nil { // to git a directory's path would stand for all that is below it
+		t.diary.noteFile(n)
+	}
 	if !n.dirty && n.Links > 0 {
 		n.dirty = true
 		t.open.dirty = append(t.open.dirty, n)

@@ -50,6 +50,7 @@ type Tree struct {
 	known  map[uint64]*Node // to the kernel
 	linked map[uint64]*Node // by inode: files that came with several names
 
+	diary diary
 	outbox
 	hold     hold
 	rewrites rewrites

@@ -180,19 +180,33 @@ func kindAt(dir string) kind {
 		return otherKind
 	}
 	device := deviceAt(unix.AT_FDCWD, dir)
-	mounts, _ := os.ReadFile("/proc/self/mountinfo")
-	number, mark := fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device)), strings.ReplaceAll(localMark, " ", `\040`)
-	for line := range strings.Lines(string(mounts)) {
-		fields := strings.Fields(line)
-		switch last := len(fields) - 1; {
-		case fields[2] != number || fields[last-2] != "fuse.tine":
-		case strings.HasSuffix(fields[last-1], mark):
+	for m := range mountTable {
+		switch {
+		case !m.isOurs(device):
+		case strings.HasSuffix(m.source, strings.ReplaceAll(localMark, " ", `\040`)):
 			return localKind
 		default:
 			return defaultKind
 		}
 	}
 	return otherKind
+}
+
+// mountEntry is a line of /proc/self/mountinfo, with its escapes.
+type mountEntry struct{ device, point, kind, source string }
+
+func mountTable(yield func(mountEntry) bool) {
+	mounts, _ := os.ReadFile("/proc/self/mountinfo")
+	for line := range strings.Lines(string(mounts)) {
+		fields := strings.Split(line, " ")
+		if last := len(fields) - 1; !yield(mountEntry{fields[2], fields[4], fields[last-2], fields[last-1]}) {
+			return
+		}
+	}
+}
+
+func (m mountEntry) isOurs(device uint64) bool {
+	return m.kind == "fuse.tine" && m.device == fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
 }
 
 // checkPlace refuses a directory, which need not exist yet, in a default mount. The kernel detaches what is mounted there

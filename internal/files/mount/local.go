@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
 
@@ -27,6 +28,8 @@ type localFS struct {
 	user   string
 	guide  guide
 	lost   atomic.Bool // the branch is no longer this mount's
+
+	unread map[uint64]string // answers to askChanges, by the number of the question
 
 	pagedWrites int // so far, from mappings
 	syncedAt    int // that count, at the last fsync of a directory
@@ -258,6 +261,9 @@ func (m *localFS) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 func (m *localFS) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, buf []byte) (uint32, fuse.Status) {
 	if asks(in, name) {
 		return answer(m.acknowledge(name), buf)
+	}
+	if strings.HasPrefix(name, askChanges) {
+		return m.tellChanges(in, name, buf)
 	}
 	return getXattr(m.tree.Node(in.NodeId).File, name, buf)
 }
