@@ -215,27 +215,17 @@ func (t *Tree) ReadDir(dir *Node, after uint64, add func(name string, n *Node, c
 	return nil
 }
 
-// After returns a directory's first entry after a cookie, or a nil node if it has none or has not been listed.
-func (n *Node) After(after uint64) (name string, found *Node, cookie uint64) {
-	for _, e := range n.dir.after(after) {
-		if e.node != nil {
-			return e.name, e.node, e.cookie
-		}
-	}
-	return "", nil, 0
-}
-
 func (d *directory) after(cookie uint64) iter.Seq2[int, *entry] {
 	end, _ := slices.BinarySearchFunc(d.order, cookie, func(e *entry, cookie uint64) int { return cmp.Compare(cookie, e.cookie) })
 	return slices.Backward(d.order[:end])
 }
 
-// Place returns the directory that has one of the node's names, and that name's cookie. It returns nil for the root, or a node with no name.
-func (n *Node) Place() (parent *Node, cookie uint64) {
+// Parent returns the directory that has one of the node's names. It returns nil for the root, or a node with no name.
+func (n *Node) Parent() *Node {
 	if len(n.names) == 0 {
-		return nil, 0
+		return nil
 	}
-	return n.names[0].parent, n.names[0].cookie
+	return n.names[0].parent
 }
 
 // Listed returns a directory's path, and how many entries it is known to have.

@@ -15,8 +15,8 @@ type Node struct {
 	File  *filewire.File
 	Links int // how many names it has, in listed directories or not
 
-	// These are the mount's own notes: the kernel may have its pages; a scout has been sent for it; and for a directory's files.
-	Paged, Marked, Swept bool
+	// These are the mount's own notes: the kernel may have its pages; a scout has been sent for it.
+	Paged, Marked bool
 	// Unsettled is above zero while the kernel may have names or pages of it from before a move. The kernel's checks
 	// of a call may then rest on false names, so a change of one is refused as stale, after which the kernel makes the call again.
 	Unsettled int

@@ -66,9 +66,6 @@ func (h *Host) own(ctx context.Context, r *handed, fd int) (served, error) {
 // serve returns once the branch has been unmounted, and has every change. It stops waiting for the cluster a minute after ctx ends.
 func (m *localFS) serve(ctx context.Context) error {
 	defer m.device.close()
-	m.tree.Lock()
-	m.walk(eagerEntries)
-	m.tree.Unlock()
 	m.device.serve()
 	m.tree.Lock()
 	m.guide.at = nil
@@ -240,7 +237,7 @@ func (*localFS) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Statu
 
 func (m *localFS) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	dir := m.tree.Node(in.NodeId)
-	parent, _ := dir.Place()
+	parent := dir.Parent()
 	if parent == nil {
 		parent = dir
 	}

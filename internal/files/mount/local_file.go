@@ -22,9 +22,7 @@ func (*localFS) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.
 
 func (m *localFS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
 	n, off := m.tree.Node(in.NodeId), int64(in.Offset)
-	if off == 0 {
-		m.noteRead(n)
-	}
+	m.guide.unread = 0
 	if end := off + int64(len(buf)); len(buf) >= smallFile { // the kernel is reading ahead
 		m.tree.Prefetch(n, end, end+min(end, aheadBytes))
 	}

@@ -25,7 +25,7 @@ const (
 	maxErrands   = 64
 	// An errand is its number, a file system's number, a buffer's size, its kind, a mount point, a zero and a path.
 	errandHeader  = 4 * 8
-	maxErrandSize = errandHeader + 3*(unix.PathMax+1)
+	maxErrandSize = errandHeader + 2*(unix.PathMax+1)
 	// A report is an errand's number and whether the mount was found; each thread's first is zero and its id.
 	reportSize = 2 * 8
 	// reachedFile stands in place of the second word while a lockErrand goes on.
@@ -37,7 +37,6 @@ type errandKind uint64
 
 const (
 	listErrand errandKind = iota
-	readErrand            // of the files whose names follow the path, each after a zero
 	syncErrand
 	lockErrand // at a file, and reported twice
 	sizeErrand // at a file
@@ -207,7 +206,6 @@ func runErrands(conn int) error {
 		}
 		word := func(i int) uint64 { return binary.NativeEndian.Uint64(errand[8*i:]) }
 		root, path, _ := strings.Cut(string(errand[errandHeader:n]), "\x00")
-		path, names, _ := strings.Cut(path, "\x00")
 		kind, flags := errandKind(word(3)), uint64(unix.O_RDONLY|unix.O_DIRECTORY)
 		if kind == lockErrand || kind == sizeErrand {
 			flags = unix.O_PATH
@@ -217,9 +215,6 @@ func runErrands(conn int) error {
 		switch kind {
 		case listErrand:
 			listFiles(dir, entries[:min(word(2), maxTransfer)], back)
-		case readErrand:
-			readFiles(dir, names, entries[:min(word(2), maxTransfer)])
-			back()
 		case syncErrand:
 			// Syncfs only queues the writes. Requests begin in order, so the answer to another shows that they have arrived.
 			if unix.Syncfs(dir) != nil || unix.Fstatfs(dir, new(unix.Statfs_t)) != nil {
