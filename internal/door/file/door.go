@@ -50,6 +50,7 @@ func (d *Door) Register(s *rpc.Server) {
 	handle(d, s, filewire.StatCall, caughtUp(d, statsAsSent, inTurn(d, d.stat)))
 	handle(d, s, filewire.ListCall, caughtUp(d, listsAsOwner, inTurn(d, d.list)))
 	handle(d, s, filewire.ReadCall, inTurn(d, d.read))
+	handle(d, s, filewire.GatherCall, inTurn(d, d.gather))
 	handle(d, s, filewire.RunsCall, inTurn(d, d.runs))
 	handle(d, s, filewire.ApplyCall, inTurn(d, d.apply))
 	handle(d, s, filewire.StoreCall, inTurn(d, d.store))

@@ -63,7 +63,7 @@ func (c *Cache) ReadAt(ctx context.Context, file *filewire.File, buf []byte, off
 }
 
 func (c *Cache) fetch(ctx context.Context, file *filewire.File, extent int, at chunk) ([]byte, error) {
-	if land, wait := c.host.fetching.join(ctx, at); land != nil {
+	if land, wait := c.host.fetching.join(ctx, at, func() bool { return c.hasChunk(at) }); land != nil {
 		defer land()
 	} else {
 		wait()
@@ -87,24 +87,37 @@ func (c *Cache) Prefetch(file *filewire.File, from, to int64) {
 		for off := max(from, 0); off < min(to, e.Length) && !e.Hole(); {
 			at := chunkAt(e, off)
 			off = at.offset + at.length - e.Offset
-			if _, cached := c.host.chunks.GetIfPresent(at); cached {
+			if c.hasChunk(at) {
 				continue
 			}
-			select {
-			case c.host.guesses <- struct{}{}:
-			default:
+			if !c.guess(func() { _, _ = c.fetch(c.ctx, file, i, at) }) {
 				return
 			}
-			go c.guarded(func() {
-				defer func() { <-c.host.guesses }()
-				_, _ = c.fetch(c.ctx, file, i, at)
-			})
 		}
 		from, to = from-e.Length, to-e.Length
 		if to <= 0 {
 			return
 		}
 	}
+}
+
+// guess starts a fetch that nobody has asked for yet, unless too many are under way.
+func (c *Cache) guess(fetch func()) (started bool) {
+	select {
+	case c.host.guesses <- struct{}{}:
+	default:
+		return false
+	}
+	go c.guarded(func() {
+		defer func() { <-c.host.guesses }()
+		fetch()
+	})
+	return true
+}
+
+func (c *Cache) hasChunk(at chunk) bool {
+	_, cached := c.host.chunks.GetEntryQuietly(at)
+	return cached
 }
 
 // KeepWritten caches a small file that one write of data made whole. It keeps data.

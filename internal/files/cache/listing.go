@@ -150,7 +150,7 @@ func (c *Cache) List(ctx context.Context, dir string, whole bool) (*Listing, err
 		return l, nil
 	}
 	if c.own != nil && c.Branch.Base.Parent != 0 && c.Leased() {
-		if land, wait := c.host.listing.join(ctx, c.nameOf(dir)); land != nil {
+		if land, wait := c.host.listing.join(ctx, c.nameOf(dir), c.hasListing(dir)); land != nil {
 			defer land()
 		} else {
 			c.owner.Unlocked(wait)
@@ -228,4 +228,8 @@ func (c *Cache) takeIn(reply *filewire.ApplyReply) {
 			c.own[dir][name] = change.File
 		}
 	}
+}
+
+func (c *Cache) hasListing(dir string) func() bool {
+	return func() bool { return c.Untouched(dir, true) != nil }
 }

@@ -30,7 +30,7 @@ func (c *Cache) Untouched(dir string, pristine bool) *Listing {
 // ListUntouched is Untouched, but asks a door if it has to.
 func (c *Cache) ListUntouched(ctx context.Context, dir string, owner filewire.Owner, pristine bool) (*Listing, error) {
 	if pristine {
-		land, wait := c.host.listing.join(ctx, c.nameOf(dir))
+		land, wait := c.host.listing.join(ctx, c.nameOf(dir), c.hasListing(dir))
 		if land != nil {
 			defer land()
 		} else {

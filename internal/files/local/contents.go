@@ -19,7 +19,10 @@ func (t *Tree) ReadAt(n *Node, buf []byte, off int64) ([]byte, error) {
 		clear(buf) // which has last held anybody's bytes
 		var err error
 		if scratch == nil {
-			err = t.cache.ReadAt(t.ctx, base, part, off, t.unlocked)
+			err = t.cache.ReadAt(t.ctx, base, part, off, func(fetch func()) {
+				t.noteMiss(n, off)
+				t.unlocked(fetch)
+			})
 		} else if _, err = scratch.ReadAt(part, off); errors.Is(err, io.EOF) {
 			err = nil
 		}

@@ -27,6 +27,8 @@ type directory struct {
 	order   []*entry          // by falling cookie, with some that have been removed
 	cookies uint64            // given so far
 	listing bool
+	misses  int  // files in it whose first bytes were not cached
+	browsed bool // a program has read its names
 }
 
 // entry is one name. Its cookie is where readdir resumes, so names that come and go do not shift the others.
@@ -207,6 +209,7 @@ func (t *Tree) ReadDir(dir *Node, after uint64, add func(name string, n *Node, c
 	if err := t.list(dir); err != nil {
 		return err
 	}
+	t.noteBrowsing(dir)
 	for _, e := range dir.dir.after(after) {
 		if e.node != nil && !add(e.name, e.node, e.cookie) {
 			break
@@ -216,8 +219,13 @@ func (t *Tree) ReadDir(dir *Node, after uint64, add func(name string, n *Node, c
 }
 
 func (d *directory) after(cookie uint64) iter.Seq2[int, *entry] {
-	end, _ := slices.BinarySearchFunc(d.order, cookie, func(e *entry, cookie uint64) int { return cmp.Compare(cookie, e.cookie) })
-	return slices.Backward(d.order[:end])
+	return slices.Backward(d.order[:d.find(cookie)])
+}
+
+// find returns a cookie's place in the order.
+func (d *directory) find(cookie uint64) int {
+	at, _ := slices.BinarySearchFunc(d.order, cookie, func(e *entry, cookie uint64) int { return cmp.Compare(cookie, e.cookie) })
+	return at
 }
 
 // Parent returns the directory that has one of the node's names. It returns nil for the root, or a node with no name.

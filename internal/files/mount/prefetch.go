@@ -4,11 +4,12 @@ import (
 	"errors"
 	"sync"
 
+	filecache "github.com/tinedb/tine/internal/files/cache"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 const (
-	smallFile   = 128 << 10
+	smallFile   = filecache.SmallFile
 	aheadBytes  = 8 << 20
 	sweepLength = 3
 	sweepFiles  = 64
@@ -57,11 +58,13 @@ func (m *fileSystem) followSweep(n *node) {
 		return
 	}
 	at, _ := l.Find(name)
-	for i := range min(sweepFiles, len(l.Entries)) {
-		if file := l.Entries[(at+i)%len(l.Entries)].File; file.Size <= smallFile {
-			m.cache.Prefetch(file, 0, file.Size)
+	m.cache.Gather(func(yield func(*filewire.File) bool) {
+		for i := range min(sweepFiles, len(l.Entries)) {
+			if !yield(l.Entries[(at+i)%len(l.Entries)].File) {
+				return
+			}
 		}
-	}
+	}, sweepFiles)
 }
 
 // readAhead keeps ahead of a sequential reader by as much as it has read, within a limit.

@@ -179,6 +179,10 @@ func carries(body any) (n int64) {
 		}
 	case *ReadRequest:
 		n = body.Length
+	case *[]ReadRequest:
+		for _, read := range *body {
+			n += read.Length
+		}
 	case *[][]byte:
 		for _, piece := range *body {
 			n += int64(len(piece))
