@@ -25,8 +25,7 @@ var crew = sync.OnceValues(newHands)
 // One hand waits at a time, and others come only for a backlog. Some hand is always present. One that is
 // held up without going away, by a lock, a disk or a single busy mount, is relieved after stall.
 type hands struct {
-	epoll        int
-	crowdedUntil time.Time // only the hand that is waiting uses it
+	epoll int
 
 	mu       sync.Mutex
 	devices  map[int32]*device // by descriptor
@@ -113,11 +112,8 @@ func (h *hands) await(events []unix.EpollEvent, hurried bool) {
 	h.waiting = true
 	h.mu.Unlock()
 	n := 0
-	for start := time.Now(); hurried && start.After(h.crowdedUntil) && n == 0 && time.Since(start) < patienceForNext; {
+	for start := time.Now(); hurried && n == 0 && time.Since(start) < patienceForNext; {
 		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the program may be waiting for this very core
-		if time.Since(start) > crowdedYield {
-			h.crowdedUntil = time.Now().Add(crowdedRest)
-		}
 		n, _ = unix.EpollWait(h.epoll, events, 0)
 	}
 	if n == 0 {

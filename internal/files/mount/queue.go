@@ -105,9 +105,6 @@ func (q *queue) slowly(call func(fd int) error) (err error) {
 const (
 	patienceForNext = 100 * time.Microsecond
 	stormLength     = 64
-	// If it loses its core for crowdedYield meanwhile, the machine has none to spare. It then does not try for crowdedRest.
-	crowdedYield = 500 * time.Microsecond
-	crowdedRest  = 100 * time.Millisecond
 )
 
 // storm tells whether a queue is in such a run.
