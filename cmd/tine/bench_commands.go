@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +23,7 @@ func benchCommands(shared *benchFlags) *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "commands",
-		Short: "Time git, grep, tar, rm and npm in fresh forks beside a local disk, and compare what they leave",
+		Short: "Time git, grep, rg, tar, rm and npm in fresh forks beside a local disk, and compare what they leave",
 		Args:  arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if config.Ways, err = waysNamed(cmd, names); err != nil {
@@ -39,6 +41,7 @@ func benchCommands(shared *benchFlags) *cobra.Command {
 		},
 	}
 	atLeast(cmd.Flags(), &config.Rounds, "rounds", 3, 1, "timed runs of each command in each place")
+	atLeast(cmd.Flags(), &config.Siblings, "siblings", 1, 1, "forks that run each command at once")
 	atLeast(cmd.Flags(), &config.Idle, "idle", 0, 0, "the pause between mounting and the command")
 	cmd.Flags().StringVar(&config.Dir, "disk", "", "a `directory` on the disk to compare with (default the temporary directory)")
 	cmd.Flags().StringSliceVar(&config.Only, "only", nil, "time just these `commands`, such as 'git status,rm -r'")
@@ -47,15 +50,19 @@ func benchCommands(shared *benchFlags) *cobra.Command {
 }
 
 func waysNamed(cmd *cobra.Command, names []string) (ways []commands.Way, err error) {
+	var server int // the mount process
+	var found sync.Once
+	cpu := func() time.Duration { return commands.CPU(server) }
 	for _, name := range names {
 		if name != "default" && name != "local" {
 			return nil, fmt.Errorf("--mounts takes default and local, and not %q", name)
 		}
-		ways = append(ways, commands.Way{Name: name, Mount: func(b client.Branch) (string, func() error, func(), error) {
+		ways = append(ways, commands.Way{Name: name, CPU: cpu, Mount: func(b client.Branch) (string, func() error, func(), error) {
 			mounted, unmount, err := mountTemporarily(cmd, b, name == "local")
 			if err != nil {
 				return "", nil, nil, err
 			}
+			found.Do(func() { server = mounted.PID })
 			return mounted.Dir, func() error { return mount.Sync(mounted.Dir) }, unmount, nil
 		}})
 	}
@@ -81,12 +88,13 @@ func mountTemporarily(cmd *cobra.Command, b client.Branch, local bool) (mounted 
 func printCommands(w io.Writer, ways []string, timings []commands.Timing) {
 	header := "MEDIAN MS\tDISK"
 	for _, way := range ways {
-		header += fmt.Sprintf("\t%s\t/DISK\tMOUNT\tSYNC", strings.ToUpper(way))
+		header += fmt.Sprintf("\t%s\t/DISK\tMOUNT\tSYNC\tCPU", strings.ToUpper(way))
 	}
 	printTable(w, header, timings, func(t commands.Timing) []any {
 		cells := []any{t.Name, fmt.Sprintf("%.0f", t.Disk)}
 		for _, f := range t.Ways {
-			cells = append(cells, fmt.Sprintf("%.0f", f.Command), fmt.Sprintf("%.1f", f.Command/t.Disk), fmt.Sprintf("%.0f", f.Mount), fmt.Sprintf("%.0f", f.Sync))
+			cells = append(cells, fmt.Sprintf("%.0f", f.Command), fmt.Sprintf("%.1f", f.Command/t.Disk),
+				fmt.Sprintf("%.0f", f.Mount), fmt.Sprintf("%.0f", f.Sync), fmt.Sprintf("%.0f", f.CPU))
 		}
 		return cells
 	})

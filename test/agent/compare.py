@@ -126,7 +126,8 @@ def main() -> None:
         prepared = Fork("main", work / "prepared", flags, f"--real-databases={not args.forked_databases}")
         ending.callback(prepared.end)
         prepared.start()
-        take(Step("prepare", "git status --short; sleep 1.1; git status --short"), prepared, 0)
+        hook = "" if args.shared_mounts else "git config core.fsmonitor 'tine fsmonitor'; git config core.untrackedCache true; "
+        take(Step("prepare", hook + "git status --short; sleep 1.1; git status --short"), prepared, 0)
         prepared.checkpoint()
         # An idle mount keeps the mount process between groups, so that its time can be counted.
         mount_process = json.loads(call("tine", "mount", "--json", prepared.last, work / "idle"))["pid"]

@@ -84,7 +84,9 @@ func TestGitMissesNoChange(t *testing.T) {
 // randomGitHistory changes a repository through each kind of mount, forks and merges.
 func randomGitHistory(t *testing.T, from string, r *rand.Rand) {
 	pick := func(choices ...string) string { return choices[r.IntN(len(choices))] }
-	path := func() string { return pick("", "a/", "b/", "c/", "a/d/", "b/e/", "c/e/") + pick("d", "e", "f", "g", "h") }
+	path := func() string {
+		return pick("", "a/", "b/", "c/", "a/d/", "b/e/", "c/e/") + pick("d", "e", "f", "g", "h")
+	}
 	edit := func() string {
 		script := pick("echo $RANDOM >>X", "echo $RANDOM >>X", "rm -r X", "mv -T X Y", "mv -T X Y", "mkdir -p X && touch X/f", "chmod +x X", "ln X Y", "ln -s f X", "cp -r X Y")
 		return "(" + strings.NewReplacer("X", path(), "Y", path()).Replace(script) + ") || true; "

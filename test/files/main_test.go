@@ -51,8 +51,13 @@ func mountWith(t testing.TB, b client.Branch, local bool) *mount.Mounted {
 // mountedAlone mounts a branch in a process of its own.
 func mountedAlone(t testing.TB, b client.Branch, env ...string) (dir string, pid int) {
 	t.Helper()
+	return mountedAloneWith(t, b, nil, env...)
+}
+
+func mountedAloneWith(t testing.TB, b client.Branch, flags []string, env ...string) (dir string, pid int) {
+	t.Helper()
 	dir = t.TempDir()
-	cmd := exec.Command(shared.Bin, "mount", "--foreground", "--json", b.Name, dir)
+	cmd := exec.Command(shared.Bin, append([]string{"mount", "--foreground", "--json", b.Name, dir}, flags...)...)
 	cmd.Env, cmd.Stderr = append(cluster.Env(b), env...), os.Stderr
 	ready, err := cmd.StdoutPipe()
 	require.NoError(t, err)

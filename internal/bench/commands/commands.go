@@ -2,6 +2,7 @@
 package commands
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/base/retry"
@@ -23,6 +26,8 @@ type Way struct {
 	Name string
 	// Mount returns the directory, what acknowledges all that was written there, and what takes it away.
 	Mount func(client.Branch) (dir string, sync func() error, unmount func(), err error)
+	// CPU returns the time that its processes have used so far.
+	CPU func() time.Duration
 }
 
 // Config is one run's.
@@ -34,6 +39,7 @@ type Config struct {
 	Seed     int
 	Files    int
 	Rounds   int
+	Siblings int           // forks that run a command at once
 	Idle     time.Duration // between mounting and the command
 	Progress io.Writer
 }
@@ -45,12 +51,13 @@ type Timing struct {
 	Ways []Figures `json:"ways"`
 }
 
-// Figures are one way's.
+// Figures are one way's. The times are those of the sibling whose command was slowest.
 type Figures struct {
 	Way     string  `json:"way"`
 	Mount   float64 `json:"mount_ms"`
 	Command float64 `json:"command_ms"`
 	Sync    float64 `json:"sync_ms"` // after the command
+	CPU     float64 `json:"cpu_ms"`  // of the mount process and its helpers, for each sibling
 }
 
 type command struct{ name, script string }
@@ -58,6 +65,8 @@ type command struct{ name, script string }
 var all = []command{
 	{"git status", `git status --short`},
 	{"grep -r", `grep -rc --exclude-dir=.git zqzq . | wc -l`},
+	{"rg", `rg --count-matches '^ab' . | sort | cksum`},
+	{"light", `xargs -a "$WORK/light" cat | cksum; head -100 "$WORK/light" | while read -r file; do echo more >>"$file"; done`},
 	{"tar -x", `tar -xf "$WORK/archive.tar"`},
 	{"rm -r", `rm -r vendor`},
 	{"git checkout", `git checkout -q other`},
@@ -185,10 +194,7 @@ func (r *run) time(ctx context.Context, c command) (Timing, error) {
 		}
 		disk = append(disk, took)
 		for i, way := range r.Ways {
-			f, got, err := r.inFork(ctx, way, c, round == 0)
-			if err == nil && got != want {
-				err = fmt.Errorf("it gave %q, and the disk %q", got, want)
-			}
+			f, err := r.inForks(ctx, way, c, round == 0, want)
 			if err != nil {
 				return Timing{}, fmt.Errorf("%s: %w", way.Name, err)
 			}
@@ -199,7 +205,7 @@ func (r *run) time(ctx context.Context, c command) (Timing, error) {
 	for i, way := range r.Ways {
 		timed := figures[i][1:]
 		timing.Ways = append(timing.Ways, Figures{
-			Way: way.Name, Mount: median(timed, func(f Figures) float64 { return f.Mount }),
+			Way: way.Name, Mount: median(timed, func(f Figures) float64 { return f.Mount }), CPU: median(timed, func(f Figures) float64 { return f.CPU }),
 			Command: median(timed, func(f Figures) float64 { return f.Command }), Sync: median(timed, func(f Figures) float64 { return f.Sync }),
 		})
 	}
@@ -237,6 +243,29 @@ func (r *run) onDisk(ctx context.Context, c command, check bool) (took float64, 
 		output += sum
 	}
 	return took, output, err
+}
+
+// inForks runs a command in all the siblings, or only in one if its work is to be checked.
+func (r *run) inForks(ctx context.Context, way Way, c command, check bool, want string) (Figures, error) {
+	figures, used := make([]Figures, r.Siblings), way.CPU()
+	if check {
+		figures = figures[:1]
+	}
+	var siblings errgroup.Group
+	for i := range figures {
+		siblings.Go(func() error {
+			f, got, err := r.inFork(ctx, way, c, check)
+			figures[i] = f
+			if err == nil && got != want {
+				err = fmt.Errorf("it gave %q, and the disk %q", got, want)
+			}
+			return err
+		})
+	}
+	err := siblings.Wait()
+	slowest := slices.MaxFunc(figures, func(a, b Figures) int { return cmp.Compare(a.Command, b.Command) })
+	slowest.CPU = float64((way.CPU() - used).Milliseconds()) / float64(len(figures))
+	return slowest, err
 }
 
 func (r *run) inFork(ctx context.Context, way Way, c command, check bool) (f Figures, output string, err error) {

@@ -114,7 +114,8 @@ func (r *run) generate(ctx context.Context) error {
 		err = writeFile(sources[i], g.text())
 	}
 	if err == nil {
-		_, err = r.sh(ctx, repo, `git commit -qam second; git checkout -q main; git gc -q`)
+		_, err = r.sh(ctx, repo, `git commit -qam second; git checkout -q main; git gc -q
+			git ls-files src vendor | shuf -n 300 --random-source="$WORK/archive.tar" >"$WORK/light"`)
 	}
 	return err
 }
