@@ -193,13 +193,13 @@ func kindAt(dir string) kind {
 }
 
 // mountEntry is a line of /proc/self/mountinfo, with its escapes.
-type mountEntry struct{ device, point, kind, source string }
+type mountEntry struct{ id, parent, device, point, kind, source string }
 
 func mountTable(yield func(mountEntry) bool) {
 	mounts, _ := os.ReadFile("/proc/self/mountinfo")
 	for line := range strings.Lines(string(mounts)) {
 		fields := strings.Split(line, " ")
-		if last := len(fields) - 1; !yield(mountEntry{fields[2], fields[4], fields[last-2], fields[last-1]}) {
+		if last := len(fields) - 1; !yield(mountEntry{fields[0], fields[1], fields[2], fields[4], fields[last-2], fields[last-1]}) {
 			return
 		}
 	}

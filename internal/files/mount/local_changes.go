@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -51,15 +52,19 @@ func Changed(dir, token, witness string) (local.Changes, error) {
 }
 
 // seesAllBelow reports whether a directory is in a mount of Tine's, and not in some view of one, and has no other mount below it.
-func seesAllBelow(dir string, device uint64) (ours bool) {
+func seesAllBelow(dir string, device uint64) bool {
 	below := strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`).Replace(strings.TrimSuffix(dir, "/") + "/")
+	ours := map[string]bool{}
+	var covered []string // not all are ours: a mount that ours hides has such a path too
 	for m := range mountTable {
 		if strings.HasPrefix(m.point, below) {
-			return false
+			covered = append(covered, m.parent)
 		}
-		ours = ours || m.isOurs(device)
+		if m.isOurs(device) {
+			ours[m.id] = true
+		}
 	}
-	return ours
+	return len(ours) > 0 && !slices.ContainsFunc(covered, func(id string) bool { return ours[id] })
 }
 
 func (m *localFS) tellChanges(in *fuse.InHeader, question string, buf []byte) (uint32, fuse.Status) {
