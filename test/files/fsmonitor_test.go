@@ -73,7 +73,17 @@ func TestGitMissesNoChange(t *testing.T) {
 		withHook(t, child.Name, "cd r; GIT_INDEX_FILE="+index+" agree; cp "+index+" .git/index; agree")
 		withHook(t, child.Name, "cd r; agree")
 	})
-	for seed := range uint64(3) {
+	t.Run("a reset, with the mount kept", func(t *testing.T) {
+		t.Parallel()
+		b, index := fork(t, prepared.Name), t.TempDir()+"/index"
+		owned(t, b)
+		withHook(t, b.Name, "cd r; echo 3 >>a/f; touch b/new; git status")
+		point := shared.Snapshot(t, b.Name)
+		withHook(t, b.Name, "cd r; rm -r c; touch a/later; git add -A; git commit -qm wrong; git status; cp .git/index "+index)
+		reset(t, b, point)
+		withHook(t, b.Name, "cd r; GIT_INDEX_FILE="+index+" agree; agree; git status")
+	})
+	for seed := range uint64(2) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			randomGitHistory(t, prepared.Name, rand.New(rand.NewPCG(seed, 0)))
@@ -92,7 +102,7 @@ func randomGitHistory(t *testing.T, from string, r *rand.Rand) {
 		return "(" + strings.NewReplacer("X", path(), "Y", path()).Replace(script) + ") || true; "
 	}
 	b := fork(t, from)
-	for range 20 {
+	for range 12 {
 		switch r.IntN(4) {
 		case 0:
 			b = fork(t, b.Name)

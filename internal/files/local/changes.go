@@ -28,6 +28,7 @@ type diary struct {
 	tokens  int64            // given so far
 	paths   map[string]int64 // and that count, at the last change of each
 	partial bool             // an earlier diary grew too long
+	closed  bool             // it gives no token yet, since the kernel may still show the branch that a move has left
 
 	head   branch.Version // the branch had reached it, when
 	landed int64          // this batch was the last to have landed
@@ -58,7 +59,7 @@ func parseToken(text string) (k token, ok bool) {
 
 func (d *diary) note(path string) {
 	if len(d.paths) >= filewire.MaxChanges {
-		*d = diary{partial: true}
+		*d = diary{partial: true, closed: d.closed}
 	}
 	if d.paths == nil {
 		d.paths = map[string]int64{}
@@ -103,6 +104,9 @@ func (t *Tree) Changed(dir *Node, since string, witness uint64) (Changes, error)
 		return Changes{}, filewire.ErrNotDir
 	}
 	d := &t.diary
+	if d.closed {
+		return Changes{}, filewire.ErrStale
+	}
 	if d.id == 0 {
 		d.id = filewire.NewSecret()
 	}

@@ -62,7 +62,9 @@ func (t *Tree) pass() (err error) {
 			p.arrive()
 			t.passing = false
 			t.changed.Broadcast()
+			t.diary = diary{closed: true}
 			t.kernel.Forsake(p.outdated)
+			t.diary.closed = false
 			time.AfterFunc(orphanGrace, t.guard(p.preserveRemoved))
 			break
 		}
