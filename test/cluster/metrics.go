@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +23,9 @@ func (c *Cluster) Counted(t testing.TB, metric string) (total int) {
 		require.NoError(t, err)
 		require.NoError(t, reply.Body.Close())
 		found := regexp.MustCompile(`(?m)^` + metric + ` (\d+)`).FindSubmatch(body)
+		if found == nil && strings.Contains(metric, "{") { // a series with labels appears at its first use
+			continue
+		}
 		require.NotNil(t, found)
 		count, _ := strconv.Atoi(string(found[1]))
 		total += count
