@@ -68,6 +68,8 @@ func TestGitMissesNoChange(t *testing.T) {
 	t.Run("an index from after the fork", func(t *testing.T) {
 		t.Parallel()
 		parent, index := fork(t, prepared.Name), t.TempDir()+"/index"
+		owned(t, parent)
+		withHook(t, parent.Name, "cd r; agree") // so that the next token names a version from before the fork
 		child := fork(t, parent.Name)
 		withHook(t, parent.Name, "cd r; echo 3 >>a/f; git add a/f; cp .git/index "+index)
 		withHook(t, child.Name, "cd r; GIT_INDEX_FILE="+index+" agree; cp "+index+" .git/index; agree")
