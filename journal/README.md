@@ -131,6 +131,8 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What a mount costs a rollout](mount-cpu.md)
 - [One descriptor for a mount](mount-descriptors.md)
 - [Local mounts](local-mounts.md)
+- [What a local mount does ahead of its programs](fresh-forks.md)
+- [Telling git what has changed](telling-git.md)
 - [What one tool call costs, and where it sees the tree](a-turn.md)
 - [The first `git status`](scouts.md)
 - [What the kernel does not let a mount do](limits-of-fuse.md)

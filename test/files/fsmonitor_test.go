@@ -71,7 +71,7 @@ func TestGitMissesNoChange(t *testing.T) {
 		owned(t, parent)
 		withHook(t, parent.Name, "cd r; agree") // so that the next token names a version from before the fork
 		child := fork(t, parent.Name)
-		withHook(t, parent.Name, "cd r; echo 3 >>a/f; git add a/f; cp .git/index "+index)
+		withHook(t, parent.Name, "cd r; echo 3 >>a/f; git add a/f; git status; cp .git/index "+index)
 		withHook(t, child.Name, "cd r; GIT_INDEX_FILE="+index+" agree; cp "+index+" .git/index; agree")
 		withHook(t, child.Name, "cd r; agree")
 	})

@@ -161,13 +161,6 @@ func (s *scouts) kill() {
 	_ = s.process.Kill() // it may have ended
 }
 
-// failed reports whether there will never be any.
-func (s *scouts) failed() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.broken
-}
-
 func (s *scouts) has(thread uint32) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
