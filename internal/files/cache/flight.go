@@ -64,7 +64,8 @@ func (f *flights[Key]) await(ctx context.Context, first *flight, cached func() b
 func (f *flights[Key]) takeTurn(first *flight) (due bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if due = time.Since(first.asked) >= flightWait; due {
+	due = time.Since(first.asked) >= flightWait
+	if due {
 		first.asked = time.Now()
 	}
 	return due

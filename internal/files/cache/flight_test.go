@@ -21,7 +21,8 @@ func TestSiblingsDoNotAllAskOnceTheFirstIsLate(t *testing.T) {
 		for range 32 {
 			siblings.Go(func() {
 				_, wait := f.join(t.Context(), "chunk", cached.Load)
-				if wait(); !cached.Load() {
+				wait()
+				if !cached.Load() {
 					asked.Add(1)
 					time.Sleep(flightWait / 2)
 					cached.Store(true)

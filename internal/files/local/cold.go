@@ -2,7 +2,7 @@ package local
 
 import filewire "github.com/tinedb/tine/internal/files/wire"
 
-// On a machine that has not seen a tree, a program waits for a door at each file and directory. So a miss in the process's cache
+// On a machine that has not seen a tree, a program waits for a door at each file. So a miss in the process's cache
 // also fetches what lies beside it. Nothing is guessed while the cache has the answers, and the kernel is given only what it asks for.
 
 const (
@@ -33,27 +33,4 @@ func (t *Tree) noteMiss(n *Node, off int64) {
 			}
 		}
 	}, most)
-}
-
-// noteBrowsing starts to list a directory's subdirectories, if a program has come down to it through its parent's names.
-func (t *Tree) noteBrowsing(dir *Node) {
-	if dir.dir.browsed {
-		return
-	}
-	dir.dir.browsed = true
-	if parent := dir.Parent(); parent == nil || !parent.dir.browsed {
-		return
-	}
-	for _, sub := range dir.Subdirs() {
-		if sub.dir.entries != nil || sub.dir.listing || t.listsAhead == listsAtOnce || t.cache.Untouched(sub.dir.path, t.pristine) != nil {
-			continue
-		}
-		t.listsAhead++
-		go t.guard(func() {
-			t.Lock()
-			defer t.Unlock()
-			_ = t.list(sub) // a failure only leaves it to the program
-			t.listsAhead--
-		})()
-	}
 }

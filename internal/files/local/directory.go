@@ -209,7 +209,7 @@ func (t *Tree) ReadDir(dir *Node, after uint64, add func(name string, n *Node, c
 	if err := t.list(dir); err != nil {
 		return err
 	}
-	t.noteBrowsing(dir)
+	dir.dir.browsed = true
 	for _, e := range dir.dir.after(after) {
 		if e.node != nil && !add(e.name, e.node, e.cookie) {
 			break

@@ -60,8 +60,6 @@ type Tree struct {
 	movedBy  branch.Move // the latest
 	still    bool        // as the desk says
 
-	listsAhead int // calls for directories that nobody has asked for yet
-
 	leaving int  // reasons to take no more changes, since the branch is about to be given up
 	yielded bool // one of them is for good
 	dropped error
