@@ -133,6 +133,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Local mounts](local-mounts.md)
 - [What a local mount does ahead of its programs](fresh-forks.md)
 - [Telling git what has changed](telling-git.md)
+- [A tree that the machine has not seen](cold-machines.md)
 - [What one tool call costs, and where it sees the tree](a-turn.md)
 - [The first `git status`](scouts.md)
 - [What the kernel does not let a mount do](limits-of-fuse.md)

@@ -7,3 +7,5 @@
 **Fix.** A mount that is paused arms no second timer.
 
 **Test.** `TestRefusedErrandsShareOneRetry` counts the offers after 100 refusals and 20 pauses: 120, where there were 2,100.
+
+That timer and its test went when local mounts [stopped working ahead](../fresh-forks.md).
