@@ -94,6 +94,7 @@ func (c *tableCopy) sweep(shorten bool) {
 	pause := c.pauser()
 	if !shorten {
 		c.losePages()
+		c.evicted = true
 	}
 	if shorten && c.floor < c.last {
 		c.floor += (c.last - c.floor + 1) / 2

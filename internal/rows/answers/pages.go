@@ -31,6 +31,8 @@ type tableCopy struct {
 	used    atomic.Bool  // since the last sweep
 	fetches atomic.Int64 // of pages, since it last lost any
 
+	wholeAttempts int // under account.filling
+
 	extending sync.Mutex // held to change the log, and guards the next fields
 	epochs    map[string]epoch
 	last      epoch
@@ -41,6 +43,7 @@ type tableCopy struct {
 	mu                  sync.RWMutex
 	floor               epoch
 	whole               bool // a page that has not been fetched is empty
+	evicted             bool // pages have had to go for want of room, so reading ahead would only push out more
 	slots               map[address]*slot
 	pageBytes, logBytes int
 }
@@ -159,7 +162,7 @@ func (c *tableCopy) extent(want address) (first, last int64) {
 			fetched++
 		}
 	}
-	if fetched < readAheadAfter {
+	if fetched < readAheadAfter || c.evicted {
 		return want.page, want.page
 	}
 	return first, first + 1<<groupBits - 1

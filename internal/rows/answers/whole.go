@@ -18,6 +18,8 @@ const (
 	firstLook = 32
 	// It is fetched whole if it has fewer than rowsPerFetch for each. The fetches have then cost an eighth of what that does.
 	rowsPerFetch = 2000
+	// An attempt that was too large, or was evicted again, was wasted. So each must be earned by 1<<retryBits times the fetches of the last.
+	retryBits = 5
 )
 
 // noteFetch follows each fetch of a page.
@@ -46,15 +48,22 @@ func (c *Cache) fetchWhole(ctx context.Context, from *heritage, l *views.Lineage
 	if needless {
 		return nil
 	}
-	most = min(most, room/int64(len(table.Searched)*(8+4*len(table.Held))))
+	most >>= retryBits * held.wholeAttempts
 	var estimate [1]struct {
 		Plan struct {
-			Rows float64 `json:"Plan Rows"`
+			Rows  float64 `json:"Plan Rows"`
+			Width int     `json:"Plan Width"`
 		}
 	}
-	if err := c.pool.QueryRow(ctx, held.queries.estimate).Scan(&estimate); err != nil || estimate[0].Plan.Rows >= float64(most) {
+	if err := c.pool.QueryRow(ctx, held.queries.estimate).Scan(&estimate); err != nil {
 		return err
 	}
+	width := 8 + max(estimate[0].Plan.Width, 4*len(table.Held))
+	most = min(most, room/int64(len(table.Searched)*width))
+	if estimate[0].Plan.Rows >= float64(most) {
+		return nil
+	}
+	held.wholeAttempts++
 	most *= 2 // for a poor estimate
 	pages, bytes := map[address]rows{}, int64(0)
 	err := c.scan(ctx, held.style, held.queries.whole, int(most), int(room)/len(table.Searched), func(r row, _ bool) {

@@ -21,7 +21,7 @@ UNION ALL
 SELECT 0, {{template "cells" .}} FROM {{.History}} r WHERE NOT r.tine_absent AND {{.Source.Kept "r"}}
 LIMIT $3
 {{end}}
-{{define "estimate"}}EXPLAIN (FORMAT JSON) SELECT FROM {{.Live}}{{end}}
+{{define "estimate"}}EXPLAIN (FORMAT JSON) SELECT false{{range .Held}}, {{.Field}}{{end}} FROM {{.Live}}{{end}}
 
 {{/* Each row that may differ between the cuts $3 and $4, which the branches $1 and $2 keep, as it is at either. */}}
 {{define "step"}}
