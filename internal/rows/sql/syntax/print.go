@@ -10,7 +10,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -69,6 +68,8 @@ func printDo(do *pg.DoStmt) string {
 	return sql
 }
 
+const usualLetters = "abcdefghijklmnopqrstuvwxyz_0123456789"
+
 var plainName = lazy.Compile(`^([\pL\w]*|[<>=!~+*%^&|#@?]+|[-/]|->>?)$`)
 
 // oddNames appends the strings of a tree, other than its constants, that would not be one word if printed bare.
@@ -79,20 +80,13 @@ func oddNames(m proto.Message, room int, odd []string) []string {
 	if _, constant := m.(*pg.A_Const); constant {
 		return odd
 	}
-	m.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		switch {
-		case field.Kind() == protoreflect.StringKind && !plainName.MatchString(value.String()):
-			odd = append(odd, value.String())
-		case field.Kind() != protoreflect.MessageKind:
-		case field.IsList():
-			for i, list := 0, value.List(); i < list.Len(); i++ {
-				odd = oddNames(list.Get(i).Message().Interface(), room-1, odd)
-			}
-		default:
-			odd = oddNames(value.Message().Interface(), room-1, odd)
+	fields, l := fieldsOf(m)
+	for _, i := range l.strings {
+		if name := fields.Field(i).String(); strings.Trim(name, usualLetters) != "" && !plainName.MatchString(name) {
+			odd = append(odd, name)
 		}
-		return true
-	})
+	}
+	EachChild(m, func(child proto.Message) { odd = oddNames(child, room-1, odd) })
 	return odd
 }
 

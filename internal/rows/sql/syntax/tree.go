@@ -5,26 +5,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 )
-
-// EachChild calls visit for the messages directly inside m.
-func EachChild(m proto.Message, visit func(proto.Message)) {
-	m.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		switch {
-		case field.Kind() != protoreflect.MessageKind:
-		case field.IsList():
-			for i, list := 0, value.List(); i < list.Len(); i++ {
-				visit(list.Get(i).Message().Interface())
-			}
-		default:
-			visit(value.Message().Interface())
-		}
-		return true
-	})
-}
 
 // Inspect calls visit for each node in m, and skips the insides of those for which it returns false.
 func Inspect(m proto.Message, visit func(*pg.Node) bool) {
@@ -148,21 +131,6 @@ func Unwrap(n *pg.Node) (inside proto.Message) {
 
 // Children returns the messages directly inside m, in the order of its fields.
 func Children(m proto.Message) (children []proto.Message) {
-	message := m.ProtoReflect()
-	if _, ok := m.(*pg.Node); ok {
-		EachChild(m, func(child proto.Message) { children = append(children, child) })
-		return children
-	}
-	for i, fields := 0, message.Descriptor().Fields(); i < fields.Len(); i++ {
-		switch field := fields.Get(i); {
-		case field.Kind() != protoreflect.MessageKind || !message.Has(field):
-		case field.IsList():
-			for j, list := 0, message.Get(field).List(); j < list.Len(); j++ {
-				children = append(children, list.Get(j).Message().Interface())
-			}
-		default:
-			children = append(children, message.Get(field).Message().Interface())
-		}
-	}
+	EachChild(m, func(child proto.Message) { children = append(children, child) })
 	return children
 }
