@@ -142,7 +142,7 @@ func (t *Translation) relation(n *pg.Node) {
 		t.checkUsable(relation)
 		t.result.readsTable = true
 		if inline {
-			syntax.Replace(n, parse(t.builder.Inline(relation.Table, read)))
+			syntax.Replace(n, syntax.Verbatim(t.builder.Inline(relation.Table, read)))
 			n.GetRangeSubselect().Lateral = read.Key != nil
 		} else if t.placed[r] {
 			point(r, t.builder.Placed(relation.Table))

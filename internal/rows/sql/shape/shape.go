@@ -99,7 +99,7 @@ func (p *Plan) Finish(builder *views.Builder) {
 	}
 	var visible *pg.Node
 	if w := p.Write; w != nil {
-		visible = syntax.Expression(builder.Visible(w.Table, w.Read, w.Alias))
+		visible = syntax.VerbatimCondition(builder.Visible(w.Table, w.Read, w.Alias))
 	}
-	*p.where = syntax.And(*p.where, syntax.And(p.conditions...), visible, syntax.Expression(p.admission))
+	*p.where = syntax.And(*p.where, syntax.And(p.conditions...), visible, syntax.VerbatimCondition(p.admission))
 }

@@ -2,6 +2,7 @@ package syntax
 
 import (
 	"fmt"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -44,7 +45,7 @@ var assigns = lazy.Compile(`(?is)\bset\b.*\bset\b`)
 
 // checkSize refuses text that the parser should not be given.
 func checkSize(sql string) {
-	if len(sql) < MaxDepth && !assigns.MatchString(sql) {
+	if len(sql) < MaxDepth && (strings.Count(strings.ToLower(sql), "set") < 2 || !assigns.MatchString(sql)) {
 		return
 	}
 	scanned, err := pg.Scan(sql)

@@ -38,7 +38,7 @@ func Deparse(statement *pg.Node) string {
 		sql = strings.ReplaceAll(sql, "USING INDEX "+notDeferrable, "NOT DEFERRABLE")
 	}
 	if len(odd) == 0 {
-		return sql
+		return spellVerbatim(sql)
 	}
 	var kept []string
 	err := Attempt(func() { kept = oddNames(Parse(sql), maxMessageDepth, nil) })
@@ -50,7 +50,7 @@ func Deparse(statement *pg.Node) string {
 	if !slices.Equal(odd, kept) {
 		panic(Unsupported("a quoted name or option in this place"))
 	}
-	return sql
+	return spellVerbatim(sql)
 }
 
 // printDo picks a quote that the body does not have. The deparser knows only two.
