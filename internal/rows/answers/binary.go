@@ -8,12 +8,12 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -35,7 +35,7 @@ func (w *Walk) Gives(formats Formats) bool {
 // A Sender appends what a type's send function gives for the value that PostgreSQL has printed as text.
 type Sender func(to, text []byte, style Style) (_ []byte, ok bool)
 
-var modifier = regexp.MustCompile(`\(.*\)`)
+var modifier = lazy.Compile(`\(.*\)`)
 
 // SenderOf returns nil for a column whose type has none.
 func SenderOf(c *schema.Column) Sender { return senders[modifier.ReplaceAllString(c.Stored, "")] }
@@ -81,7 +81,7 @@ func sendInteger(size int) Sender {
 }
 
 // exactFloats matches a Style whose last extra_float_digits is positive. See StyleSettings for the order.
-var exactFloats = regexp.MustCompile(`"extra_float_digits","[123]"],\["bytea_output"`)
+var exactFloats = lazy.Compile(`"extra_float_digits","[123]"],\["bytea_output"`)
 
 // sendFloat declines NaN, which has many binary forms, and a style that rounds.
 func sendFloat(bits int) Sender {

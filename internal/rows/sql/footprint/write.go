@@ -1,12 +1,12 @@
 package footprint
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
@@ -56,7 +56,7 @@ func (p *pass) writeOf(n *pg.Node) *answers.Write {
 	return write
 }
 
-var suspect = regexp.MustCompile(`OPERATOR\(|set_config|setseed|advisory`)
+var suspect = lazy.Compile(`OPERATOR\(|set_config|setseed|advisory`)
 
 // runsCodeOnWrite reports whether a table has a trigger, or any expression that may call a function of the user's or change the session.
 func (p *pass) runsCodeOnWrite(table *schema.Table) bool {

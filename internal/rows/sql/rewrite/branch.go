@@ -156,8 +156,9 @@ func (b *Branch) confirm(ctx context.Context, scope Scope) error {
 // Rewrite returns what to run for one statement, having created all that it needs.
 func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Statement, error) {
 	if b.shortcuts.Use() && scope.Idle {
+		session := b.lineage.Session
 		b.lineage = b.shortcuts.Take()
-		b.sign()
+		b.Identify(session)
 	}
 	if b.lineage.Discards != scope.Discards {
 		b.lineage.Discards = scope.Discards
