@@ -148,8 +148,10 @@ func (t *transaction) beforeCommit() {
 	if !t.wrote || p.status == aborted || p.failed() || !p.mayCommit() {
 		return
 	}
+	locked := t.direct
 	if p.branch != nil && p.status == open {
-		p.own(rewrite.CommitSQL, p.branch.Token)
+		p.own(rewrite.CommitSQL, p.branch.CommitArgs()...)
+		locked = true
 	}
 	if s.mayHaveTemp() {
 		p.own("SELECT tine_run.check_temporary($1, $2)", strconv.FormatInt(int64(p.current.Load().Branch), 10), strconv.FormatInt(p.home.Limits.Bytes, 10))
@@ -157,7 +159,7 @@ func (t *transaction) beforeCommit() {
 	if s.touched || s.unsettled || s.pinned || s.settings.hidesWarnings {
 		p.own(forceDurabilitySQL)
 	}
-	if !t.direct {
+	if !locked {
 		p.own(p.home.commitLockSQL)
 	}
 	fault.Point("sql.commit")

@@ -338,6 +338,11 @@ func (b *Branch) lift(sql string) (lifted string, values []string) {
 // Inherited reports whether the session takes the branch to have the schema with which it was forked.
 func (b *Branch) Inherited() bool { return b.generation == "" && !b.altering }
 
+// CommitArgs returns those of CommitSQL.
+func (b *Branch) CommitArgs() []string {
+	return []string{b.Token, b.lineage.Branch, b.generation, strconv.FormatInt(b.lineage.Discards, 10)}
+}
+
 // Args returns the parameters that follow the client's, as text.
 func (b *Branch) Args(s *Statement) []string {
 	switch {

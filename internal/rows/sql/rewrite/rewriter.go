@@ -42,8 +42,9 @@ const (
 	HoldWritersSQL = "SELECT tine_run.hold_writers($1)"
 	// DatabasesSQL takes an array of the names of the branch's own databases.
 	DatabasesSQL = "SELECT pg_catalog.set_config('tine.databases', $1, false) IS NULL"
-	// CommitSQL takes Branch.Token too, and fails if the branch was discarded while the transaction wrote to it.
-	CommitSQL = "SELECT tine_run.may_commit($1)"
+	// CommitSQL takes Branch.CommitArgs. It fails if the branch was discarded while the transaction wrote to it, and else takes the commit lock.
+	CommitSQL = `SELECT tine_run.lock_commit()
+		WHERE tine_run.recall('tine.context') OPERATOR(pg_catalog.<>) '' AND tine_run.undisturbed($2, $3, $4) OR tine_run.may_commit($1)`
 )
 
 // DefaultMaxBytes is how much a branch may write to rows, unless Options says otherwise.
