@@ -3,19 +3,34 @@ package session
 import (
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
-// tryDirectly gives a call the direct form of its plan, if it has one and is a whole transaction. That form takes the
-// commit lock itself and needs no context, so nothing of the door's goes with it.
+// maxDirect bounds the direct writes of one block. Each has a subtransaction, and takes locks that tine_run.lock does not count.
+const maxDirect = 32
+
+// tryDirectly gives a call the direct form of its plan, if it has one. As a whole transaction, that form takes the commit lock
+// itself and needs no context, so nothing of the door's goes with it. In a block it runs in a savepoint.
 func (s *Session) tryDirectly(c *call) {
-	p := &s.pipe
-	whole := c.values != nil && c.execute && c.last && c.limit == 0 && c.portal == "" && p.betweenTransactions()
-	if !whole || c.indirect || p.failed() || !strings.HasPrefix(s.transaction.defaultIsolation(), "read ") {
+	p, t := &s.pipe, &s.transaction
+	if !c.isWhole() || !c.last || !p.synced || c.indirect || p.failed() {
 		return
 	}
+	inBlock := p.status == open && !p.implicit && t.fresh && t.directs < maxDirect && !fault.Slow("direct-in-block")
+	if !inBlock && (p.status != idle || !strings.HasPrefix(t.defaultIsolation(), "read ")) {
+		return
+	}
+	direct := c.plan.Directly()
+	if inBlock && direct != nil {
+		if !direct.OneRow || direct.Draws {
+			return
+		}
+		direct.NeedsContext, direct.Retryable = true, true
+		t.directs++
+	}
 	// What is wrong with the client's parameters is for the general form to say.
-	if direct := c.plan.Directly(); direct != nil && c.values.Count() == direct.Params && len(c.statement.types) <= 4*direct.Params {
+	if direct != nil && c.values.Count() == direct.Params && len(c.statement.types) <= 4*direct.Params {
 		c.plan, c.args = direct, p.branch.Args(direct)
 	}
 	if c.plan.Draws {

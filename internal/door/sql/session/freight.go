@@ -148,7 +148,7 @@ func (f *freight) dispatch() {
 // maySend reports whether a call is a direct write of one row that could run on any backend.
 func (s *Session) maySend(c *call) bool {
 	p, grounded := &s.pipe, s.tenant.groundedAt.Get()
-	return !p.failed() && c.plan.OneRow && p.backend == nil && s.state.portable() && !s.state.unsettled && !s.state.settings.hidesWarnings &&
+	return !p.failed() && c.plan.OneRow && p.status == idle && p.backend == nil && s.state.portable() && !s.state.unsettled && !s.state.settings.hidesWarnings &&
 		(c.parse == nil || c.statement.alias == "") && !c.statement.Has(sqltext.ReadsClock) && (grounded == 0 || grounded.Age() > fault.Wait("grounded", groundedFor))
 }
 

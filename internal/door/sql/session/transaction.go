@@ -22,6 +22,7 @@ type transaction struct {
 
 	wrote     bool
 	direct    bool           // its one statement has taken the commit lock
+	directs   int            // see maxDirect
 	prepares  bool           // the client has only parsed and described in it; see startAfresh
 	writer    answers.Writer // see announce
 	fresh     bool           // see noteFreshness
@@ -231,7 +232,7 @@ func (t *transaction) advance(c *call) {
 		}
 		t.afterControl(st)
 	default:
-		t.wrote, t.direct = t.wrote || c.plan.Writes, c.plan.Direct
+		t.wrote, t.direct = t.wrote || c.plan.Writes, c.plan.Direct && p.status == idle
 	}
 }
 
@@ -313,7 +314,7 @@ func (t *transaction) settle(committed bool) {
 	t.wrote, t.bound, t.opening, t.begun, t.looked = false, "", "", "", false
 	t.portals.clear()
 	t.unnamed, t.began, t.counted = nil, began{}, false
-	t.fresh, t.recalled = false, false
+	t.fresh, t.recalled, t.directs = false, false, 0
 	t.pipe.openSince.Clear()
 	t.serial.forget()
 	t.state.listens.conclude(committed)

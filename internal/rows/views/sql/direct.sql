@@ -4,7 +4,7 @@ before must have that version closed first. For one row that is a function, whic
 {{- $lock := printf "tine_run.lock_directly(%s, %d, pg_catalog.%s)" $c.Branch .ID (.Hash $u)}}
 {{- if $r.Key}}
 {{template "direct target" .}}
-SELECT CASE WHEN {{$lock}} AND ({{$u}}.tine_place IS NULL OR {{.Need "close"}}({{$u}}.tine_place)) AND tine_run.lock_commit() IS NOT NULL
+SELECT CASE WHEN {{$lock}} AND ({{$u}}.tine_place IS NULL OR {{.Need "close"}}({{$u}}.tine_place)) AND tine_run.end_directly()
        THEN {{$c.Branch}} END {{template "direct values" .}}
 {{template "direct source" .}}
 {{- else}}{{$last := "pg_catalog.lead(true) OVER () IS NULL"}}
@@ -16,7 +16,7 @@ WITH tine_old AS MATERIALIZED (SELECT {{$u}}.* {{template "direct source" .}}), 
     RETURNING 1)
 {{template "direct target" .}}
 SELECT CASE WHEN CASE WHEN pg_catalog.row_number() OVER () <= 200 THEN {{$lock}} WHEN {{$last}} THEN tine_run.write_alone({{$c.Branch}}) ELSE true END
-             AND (NOT {{$last}} OR tine_run.lock_commit() IS NOT NULL)
+             AND (NOT {{$last}} OR tine_run.end_directly())
        THEN {{$c.Branch}} END {{template "direct values" .}}
 FROM tine_old {{$u}} WHERE (SELECT pg_catalog.count(*) FROM tine_closed) >= 0
 {{- end}}
@@ -32,7 +32,7 @@ VALUES (CASE WHEN {{template "direct gate" .}} THEN {{$r.Source.Branch}} END)
 WITH tine_old AS MATERIALIZED (SELECT {{$u}}.* {{template "direct source" .}}), tine_gone AS (
     INSERT INTO {{.Need "tombstones" .Arg.Limit}} (tine_branch, tine_deleted {{each .Keys ", @field"}})
     SELECT CASE WHEN tine_run.lock_directly({{$c.Branch}}, {{.ID}}, {{$hash}}) AND tine_run.lock_directly({{$c.Branch}}, {{.ID}}, ~{{$hash}})
-                 AND ({{$u}}.tine_place IS NULL OR {{.Need "close"}}({{$u}}.tine_place)) AND tine_run.lock_commit() IS NOT NULL
+                 AND ({{$u}}.tine_place IS NULL OR {{.Need "close"}}({{$u}}.tine_place)) AND tine_run.end_directly()
            THEN {{$c.Branch}} END, true {{range .Keys}}, {{$u}}.{{quote .Name}}{{end}}
     FROM tine_old {{$u}} RETURNING 1)
 SELECT FROM tine_old {{$u}} WHERE EXISTS (TABLE tine_gone)
@@ -43,7 +43,7 @@ SELECT FROM tine_old {{$u}} WHERE EXISTS (TABLE tine_gone)
 CASE WHEN true
 {{- range .Uniques}} AND ({{.Applies}} IS NOT TRUE OR tine_run.lock_directly({{$c.Branch}}, {{$.ID}}, pg_catalog.{{.Hash}})){{end}}
 {{- range .References}} AND ({{.Excused}} OR tine_run.share_directly({{$c.Branch}}, {{.Parent.ID}}, ~pg_catalog.{{.ParentHash}})){{end}}
-    AND {{.Holds}}({{.Checked}}, {{$c.Branch}}, {{$c.Branches}}, {{$c.Snapshots}}, {{$c.Cut}}) AND tine_run.lock_commit() IS NOT NULL
+    AND {{.Holds}}({{.Checked}}, {{$c.Branch}}, {{$c.Branches}}, {{$c.Snapshots}}, {{$c.Cut}}) AND tine_run.end_directly()
 THEN NULL ELSE tine_run.lost_race() END
 {{end}}
 
@@ -126,14 +126,18 @@ WITH CHECK OPTION;
 GRANT SELECT, INSERT ON {{.Self}} TO {{.Role}}
 {{end}}
 
-{{/* Ends a version, unless another transaction has. IS TRUE leaves the planner no index to choose. */}}
+{{/* Ends a version, unless another transaction has. One that this transaction made is removed, as by the template "store". IS TRUE leaves the planner no index to choose. */}}
 {{define "close"}}
 CREATE FUNCTION {{.Self}}(tine_place tid) RETURNS bool {{template "definer"}} AS $$
 DECLARE
     tine_stack text;
 BEGIN
     GET DIAGNOSTICS tine_stack = PG_CONTEXT;
-    UPDATE {{.Versions}} SET tine_to = pg_current_xact_id() WHERE ctid = tine_place AND (tine_to = '{{open}}') IS TRUE AND {{template "is unmarked"}} AND tine_run.signed(tine_stack);
+    UPDATE {{.Versions}} SET tine_to = pg_current_xact_id() WHERE ctid = tine_place AND (tine_to = '{{open}}') IS TRUE AND {{template "is unmarked"}}
+        AND tine_from <> pg_current_xact_id() AND tine_run.signed(tine_stack);
+    IF NOT FOUND THEN
+        DELETE FROM {{.Versions}} WHERE ctid = tine_place AND (tine_from = pg_current_xact_id()) IS TRUE AND {{template "is unmarked"}} AND tine_run.signed(tine_stack);
+    END IF;
     RETURN FOUND;
 END $$
 {{end}}

@@ -243,3 +243,7 @@ DO $$ BEGIN
     EXECUTE format('CREATE OR REPLACE FUNCTION tine_run.lock_commit() RETURNS void LANGUAGE sql RETURN pg_advisory_xact_lock_shared(%s, pg_backend_pid())',
         tine.commit_locks());
 END $$;
+
+-- A direct write that is a whole transaction takes that lock. One in a block has the branch's context, and leaves it to the COMMIT.
+CREATE OR REPLACE FUNCTION tine_run.end_directly() RETURNS bool
+LANGUAGE sql RETURN tine_run.recall('tine.context') <> '' OR tine_run.lock_commit() IS NOT NULL;
