@@ -30,11 +30,16 @@ type script struct {
 	listed  map[string]*Inherit
 }
 
+func newScript(t *testing.T) *script {
+	s := &script{t: t, records: consensus.NewMemory(), state: NewState(), cuts: map[string]*branch.Cut{}, listed: map[string]*Inherit{}}
+	s.ids = map[string]branch.ID{branch.MainName: branch.Main}
+	s.apply(Command{Found: &Found{Secret: "secret", Shards: 2}})
+	return s
+}
+
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		s := &script{t: t, records: consensus.NewMemory(), state: NewState(), cuts: map[string]*branch.Cut{}, listed: map[string]*Inherit{}}
-		s.ids = map[string]branch.ID{branch.MainName: branch.Main}
-		s.apply(Command{Found: &Found{Secret: "secret", Shards: 2}})
+		s := newScript(t)
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
 			var out []string
 			for line := range strings.Lines(d.Input) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -170,7 +171,10 @@ func TestRebasesLoseNoWrite(t *testing.T) {
 func TestARebaseOutlivesItsCoordinator(t *testing.T) {
 	for step, decided := range map[string]bool{"begun": false, "held": false, "merged": false, "decided": true} {
 		main := newSite(t)
-		b := elsewhere(main, shared.Fork(t, main.Name))
+		fork := shared.Fork(t, main.Name)
+		// A write that the dying node took could not be repeated across the move.
+		fork.Doors.File = slices.DeleteFunc(fork.Doors.File, func(door string) bool { return door == shared.Plan.Nodes[0].File })
+		b := elsewhere(main, fork)
 		b.set("own", "v")
 		main.set("main", "v")
 		direct, err := client.New(client.Config{URL: "http://" + shared.Plan.Nodes[0].Control, Token: shared.Plan.Token})

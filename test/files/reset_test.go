@@ -240,3 +240,21 @@ func TestAReleaseEndsAResetThatWaitsForAMount(t *testing.T) {
 	resetting.Wait()
 	require.Equal(t, "before\n", committed(t, b, "state"))
 }
+
+func TestAPausedMountShowsNothingThatAResetHasUndone(t *testing.T) {
+	t.Parallel()
+	b := fork(t, "main")
+	dir, pid := mountedAlone(t, b)
+	sh(t, dir, "echo before > state")
+	checkpoint := shared.Snapshot(t, b.Name)
+	script := `echo after > state; cat state > /dev/null
+		mkfifo $TMPDIR/reset
+		python3 -c 'import os, signal; os.write(os.open("state", os.O_WRONLY), b"unsent"); os.kill(%[1]d, signal.SIGSTOP); os.open(os.environ["TMPDIR"] + "/reset", os.O_RDONLY)' &
+		cd /; until grep -q 'T (stopped)' /proc/%[1]d/status; do sleep 0.01; done
+		%[2]s reset %[3]s --to %[4]s > /dev/null || echo refused; : > $TMPDIR/reset
+		(sleep 0.3; kill -CONT %[1]d) &
+		cat %[5]s/state; wait`
+	env := append(shared.AdminEnv(), "TMPDIR="+t.TempDir())
+	require.Equal(t, "before\n", sh(t, dir, fmt.Sprintf(script, pid, shared.Bin, b.Name, checkpoint.Name, dir), env...))
+	require.Equal(t, "before\n", committed(t, b, "state"))
+}

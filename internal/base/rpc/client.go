@@ -161,6 +161,9 @@ func (c *Client) connect() (*wire, error) {
 	return nil, dialError{kind.Withf("cannot connect to %s: %v", c.addr, err), errors.Is(err, syscall.ECONNREFUSED)}
 }
 
+// Unsent reports whether a call failed before any of it had left this process.
+func Unsent(err error) bool { return errors.As(err, new(dialError)) }
+
 // A dialError is also syscall.ECONNREFUSED if nothing listens at the address.
 type dialError struct {
 	error

@@ -78,7 +78,7 @@ func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 			turn++
 			err = branch.ErrUnavailable.Withf("%v", err)
 		} else if errors.Is(err, branch.ErrUnavailable) {
-			lost = true
+			lost = lost || !rpc.Unsent(err)
 			if ctx.Err() == nil {
 				doors[turn].shunned.Store(true)
 				turn++

@@ -149,6 +149,10 @@ func TestACommitFollowsAMoveOnlyIfNoAttemptWasLost(t *testing.T) {
 		_, err := Open(addrs, false, branch.ID(7).User(), "").Apply(t.Context(), ApplyRequest{Ops: []Op{{Verb: Update}}})
 		return err
 	}
+	down, err := net.Listen("tcp", "127.0.0.1:0") // an attempt at a door that is down is not lost
+	require.NoError(t, err)
+	require.NoError(t, down.Close())
+	addrs = append([]string{down.Addr().String()}, addrs...)
 	require.NoError(t, apply())
 	lose.Store(true)
 	require.ErrorIs(t, apply(), branch.ErrUnavailable)
