@@ -35,7 +35,9 @@ So another mount's token counts only if the index file itself was last written b
 **"Everything" does not empty git's cache of untracked files.** Git 2.39 only ignores it for one command. If that is `git add`, it stores the new token beside the old cache, and the next `git status` misses new files.
 `TestGitMissesNoChange` fails if the hook answers `/` with a real token. So it names every tracked file and every directory instead. When it cannot, `/` comes with a token that is never accepted.
 
-## A wrong guess
+## Wrong guesses
+
+`tine run` also set `core.untrackedCache`. The index then records the tree's path, and git warned at every `git status` in a mount elsewhere. With the setting in the repository it rebuilds the cache instead, so the manual puts it there. The figures above have it.
 
 The hook refuses a tree that has a mount inside it. At first it went by paths in `/proc/self/mountinfo`, and so also counted a mount that the tree hides. Every answer was right, and nothing was gained. It now goes by each mount's parent.
 
@@ -45,7 +47,7 @@ The hook refuses a tree that has a mount inside it. At first it went by paths in
 |---|---|
 | Fork, snapshot; a new mount; writes by a default mount or the Go client | Only the paths written since are named. Tested. |
 | Merge | Likewise, and an index that it lands means everything. Tested. `--combine`, `--since` and a revert write records in the same way, and have no test of their own. |
-| Reset | The diary begins anew, and gives no token until the kernel has dropped the old names. Tested, with the mount kept. |
+| Reset, rebase | The diary begins anew, and gives no token until the kernel has dropped the old names. Tested, with the mount kept. |
 | The mount's death | Its diary is lost with its unsent changes, and an index that it had sent comes after all that it describes. No test kills one. |
 | A node's death | After 2 s without an answer: everything. |
 | Backup | A restored cluster has another number: everything. |

@@ -17,7 +17,7 @@ const (
 		set -x
 		`
 	smallRepository = `mkdir -p r/{a,b,c}/{d,e}; cd r; for d in . ? ?/?; do echo 1 >$d/f; echo 2 >$d/g; done; ln a/d/f c/e/linked
-		git init -q; git add -A; git commit -qm first; sleep 1.1; git status; git status`
+		git init -q; git config core.untrackedCache true; git add -A; git commit -qm first; sleep 1.1; git status; git status`
 )
 
 func withHook(t *testing.T, branch, script string) string {
@@ -35,6 +35,13 @@ func TestGitIsToldOnlyWhatChanged(t *testing.T) {
 	require.Empty(t, withHook(t, child.Name, "cd r; "+told))
 	require.NoError(t, filesOf(child).WriteFile(t.Context(), "r/b/g", []byte("by a client"), 0o644))
 	require.Equal(t, "a/d/f\nb/g\nc/e/linked\n", withHook(t, child.Name, "echo outside >x; cd r; echo 3 >>a/d/f; "+told))
+}
+
+func TestGitHasNoWarningOnceTheHookIsGone(t *testing.T) {
+	t.Parallel()
+	b := fork(t, "main")
+	withHook(t, b.Name, "git init -q r; cd r; touch f; git add f; git status")
+	require.Equal(t, "A  f\n", sh(t, mounted(t, b)+"/r", "git status --porcelain 2>&1"))
 }
 
 func TestGitMissesNoChange(t *testing.T) {
@@ -75,7 +82,7 @@ func TestGitMissesNoChange(t *testing.T) {
 		withHook(t, child.Name, "cd r; GIT_INDEX_FILE="+index+" agree; cp "+index+" .git/index; agree")
 		withHook(t, child.Name, "cd r; agree")
 	})
-	t.Run("a reset, with the mount kept", func(t *testing.T) {
+	t.Run("a reset and a rebase, with the mount kept", func(t *testing.T) {
 		t.Parallel()
 		b, index := fork(t, prepared.Name), t.TempDir()+"/index"
 		owned(t, b)
@@ -84,6 +91,9 @@ func TestGitMissesNoChange(t *testing.T) {
 		withHook(t, b.Name, "cd r; rm -r c; touch a/later; git add -A; git commit -qm wrong; git status; cp .git/index "+index)
 		reset(t, b, point)
 		withHook(t, b.Name, "cd r; GIT_INDEX_FILE="+index+" agree; agree; git status")
+		withHook(t, b.Name, "echo 3 >>r/b/g")
+		shared.Tine(t, "rebase", b.Name)
+		require.Contains(t, withHook(t, b.Name, "cd r; agree; git status --porcelain"), " M b/g")
 	})
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -27,6 +27,7 @@ const (
 )
 
 // Configure adds the hook to an environment, in which the last value of a name counts. It leaves alone one that already sets core.fsmonitor.
+// core.untrackedCache is left to the repository: if only this environment had it, git would warn wherever else the index was used.
 func Configure(environ []string, program string) []string {
 	count := 0
 	for _, variable := range environ {
@@ -41,7 +42,7 @@ func Configure(environ []string, program string) []string {
 	}
 	// In a sandbox that lacks the program the hook fails, and git looks at every file. That deserves no message.
 	hook := "exec 2>/dev/null '" + strings.ReplaceAll(program, "'", `'\''`) + "' " + Command
-	for _, setting := range [][2]string{{"core.fsmonitor", hook}, {"core.fsmonitorHookVersion", "2"}, {"core.untrackedCache", "true"}} {
+	for _, setting := range [][2]string{{"core.fsmonitor", hook}, {"core.fsmonitorHookVersion", "2"}} {
 		environ = append(environ, fmt.Sprintf("GIT_CONFIG_KEY_%d=%s", count, setting[0]), fmt.Sprintf("GIT_CONFIG_VALUE_%d=%s", count, setting[1]))
 		count++
 	}
