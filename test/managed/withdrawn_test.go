@@ -4,7 +4,9 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,6 +47,13 @@ func TestAWithdrawnVerdictLeavesNothingBehind(t *testing.T) {
 		require.NoError(t, err)
 		return reply.Conflicts
 	}
+	// An earlier test's entry changes when reclaim lets go of what would have reverted it.
+	require.Eventually(t, func() bool {
+		reply, err := shared.Client.Log(t.Context(), api.LogRequest{})
+		return err == nil && !slices.ContainsFunc(reply.Merges, func(e api.LogEntry) bool {
+			return !e.RevertibleUntil.IsZero() && e.RevertibleUntil.Before(time.Now())
+		})
+	}, patience, 50*poll)
 	found, log := conflicts(), shared.Tine(t, "log", "--json")
 	require.Len(t, found, 1)
 

@@ -1,4 +1,4 @@
-// Package headroom, when imported, puts off a program's first garbage collection until its heap is 12 MB.
+// Package headroom puts off the first garbage collection of a program that imports it, until its heap is 12 MB.
 // Libraries' initialisers alone would bring that on, at a third of a short command's time. See journal/a-turn.md.
 //
 // It imports next to nothing, so that it is initialised before them.

@@ -62,7 +62,7 @@ func (in Input) typeRow(n *pg.Node, side analysis.Item, scope []analysis.Item) {
 	var typed *pg.Node
 	switch r := side.Item.GetRangeVar(); {
 	case known.Whole && known.Type != nil && known.Type.Kind == "c":
-		typed = syntax.Expression(fmt.Sprintf("ROW(%s.*)::%s", name, known.Type.Name.SQL()))
+		typed = syntax.Expression(fmt.Sprintf("ROW(%s.*)::%s", name, known.Type.SQL()))
 	case r == nil || !in.Among(side.CTEs).Resolve(r).Temp:
 		return
 	case known.Whole:
