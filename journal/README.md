@@ -91,6 +91,8 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Composing answers from rows](composed-answers.md)
 - [Sending short reads together](convoys.md)
 - [What PostgreSQL spends on writes](direct-writes.md)
+- [What real clients do to the SQL door](real-clients.md)
+- [Texts that miss the cache](first-runs.md)
 - [Writes as sets](writes-as-sets.md)
 - [One-row writes: no triggers, and shared commits](shared-commits.md)
 

@@ -53,7 +53,7 @@ func EachChild(m proto.Message, visit func(proto.Message)) {
 		switch field := fields.Field(i); {
 		case field.IsNil():
 		case field.Kind() == reflect.Slice:
-			for j := 0; j < field.Len(); j++ {
+			for j := range field.Len() {
 				visit(field.Index(j).Interface().(proto.Message))
 			}
 		case field.Kind() == reflect.Interface: // the value of a constant, in its wrapper
