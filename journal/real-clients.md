@@ -44,7 +44,7 @@ Sums, and order by date or text, are left to kept answers. The two aggregates se
 ## Reads beside an open write
 
 A write's marks arrive with its answer, long before its commit. So only the rows that they name can differ between sessions, and the rest can be answered, to the writer too.
-Nothing may be loaded or kept about those rows meanwhile. The test of this found that `SET TRANSACTION` was accepted after a read that the door had answered. The server is now told of the read first.
+Nothing may be loaded or kept about those rows meanwhile. Writing its test showed, by reading, that `SET TRANSACTION` was accepted after a read that the door had answered. The server is now told of the read first.
 
 ## Direct writes in a block
 
