@@ -28,7 +28,7 @@ One machine at a load of 60 to 150, behind `test/slowstores`. 128 writers made 8
 | Creates, one node | 193, 187, 248 | 4,613, 7,254, 7,940 |
 | Unlinks, in one collection, of blobs that were written within seconds | 314, 267, 383 | 4,379, 4,994, 4,785 |
 
-Sixty-four lanes would allow 23,000. Taking a batch from all shards at once, to keep the lanes full, gave 5,128 against 4,770 in one pair, which is within the noise.
+Sixty-four lanes would allow 23,000. Taking a batch from all shards at once, to keep the lanes full, took 4,770, 3,642 and 3,268 to 5,128, 4,462 and 4,700, at a load of up to 500.
 The reclaimer also rests between rounds. So with no young blobs at all it would fall somewhat short of 200,000 rollouts an hour, and with them it needs about 45 unlinks a second.
 
 ## Write-back

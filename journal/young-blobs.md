@@ -80,4 +80,6 @@ What is left is that each byte is written three times on each node: to the journ
 | Write-back, detach | They read through the same call. | `TestAttachWorkDetach` |
 | Upgrade | Earlier blobs are not young. | `test/upgrade` |
 
-`make promises` with `--real --hosts 0 --seed 34 --minutes 4`, five kinds of work and 16 faults of nodes, found every promise held. The time to refill a node that holds gigabytes was not measured.
+`make promises` with `--real --hosts 0 --seed 34 --minutes 4`, five kinds of work and 16 faults of nodes, found every promise held.
+`chaos run --seed 34 --bucket --directory --duration 4m`, with power losses, kills, and full, empty and old disks, first reported a leak of one file. It was write-back's lock, `.tine/turns`, which the checker took for a blob.
+With that left out of the count, 7,217 rollouts under 31 faults had no violation. Nor had two floods. The time to refill a node that holds gigabytes was not measured.

@@ -69,9 +69,10 @@ func (r *run) holdings(ctx context.Context) (held []h.Holding, err error) {
 }
 
 func countBlobs(ctx context.Context, url string) (n int, err error) {
-	if filepath.IsAbs(url) { // whatever is there counts, blob or not
-		err = filepath.WalkDir(filepath.Join(url, blob.Reserved), func(_ string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() {
+	if filepath.IsAbs(url) { // whatever is there counts, blob or not, bar the lock file that the first write-back makes
+		lock := filepath.Join(url, blob.Reserved, "turns")
+		err = filepath.WalkDir(filepath.Join(url, blob.Reserved), func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() && path != lock {
 				n++
 			}
 			if errors.Is(err, fs.ErrNotExist) {
