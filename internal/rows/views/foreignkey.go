@@ -70,7 +70,7 @@ func (t table) HeldByExtensions() (columns []*schema.Column) {
 
 // Referrers are the foreign keys that point at the table.
 func (t table) Referrers() []foreignKey {
-	t.b.needs[need{t.ID, true}] = true
+	t.b.needs[need{table: t.ID, referrers: true}] = true
 	var keys []foreignKey
 	isPart := func(key schema.ForeignKey) bool { return key.Parent == t.Name || t.Partition(key.Parent) != nil }
 	for _, child := range t.b.Catalog.Tables {
@@ -206,7 +206,7 @@ func (f foreignKey) Action(deleted bool) action {
 		set = f.SetColumns
 	}
 	defer f.Child.b.AsOwnerOf(&f.Child.Object)()
-	writer := f.Child.b.Writer(f.Child.Table, Variant{Partition: f.Child.Partition(f.ChildName), Set: set, Repeat: RepeatSkip, Cascade: true}).SQL()
+	writer := f.Child.b.Writer(f.Child.Table, Variant{Partition: f.Child.Partition(f.ChildName), Set: set, Repeat: RepeatSkip, Probed: f.childSeek(), Cascade: true}).SQL()
 	children := f.Pairs("tine_old.@parent @equal tine_t.@child", " AND ")
 	assignments := f.Pairs("@child = tine_new.@parent", ", ")
 	switch {

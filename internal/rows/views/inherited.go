@@ -21,7 +21,8 @@ type Needs map[need]bool
 // The zero need is for the whole generation.
 type need struct {
 	table     int64
-	referrers bool // it is for the foreign keys that point at the table
+	referrers bool   // it is for the foreign keys that point at the table
+	sideIndex string // it is for that one to have been filled
 }
 
 // An Inheritance compares a branch's catalog with the one of main's from which it descends.
@@ -51,7 +52,7 @@ func Inherit(from, catalog *schema.Catalog) *Inheritance {
 	}
 	for _, t := range from.Tables {
 		if !t.Inherited && !slices.Contains(gone, t) && !slices.ContainsFunc(sequences, func(s *schema.Sequence) bool { return mayDraw(t, s) }) {
-			h.met[need{t.ID, false}], h.met[need{t.ID, true}] = true, true
+			h.met[need{table: t.ID}], h.met[need{table: t.ID, referrers: true}] = true, true
 		}
 	}
 	for _, t := range changed {
@@ -62,7 +63,7 @@ func Inherit(from, catalog *schema.Catalog) *Inheritance {
 			}
 			for _, key := range part.ForeignKeys {
 				if parent := from.Table(key.Parent); parent != nil {
-					delete(h.met, need{parent.ID, true})
+					delete(h.met, need{table: parent.ID, referrers: true})
 				}
 			}
 		}

@@ -24,6 +24,7 @@ type Read struct {
 	Appended *schema.Column
 
 	Searches []Search // for Few
+	Seek     Seek     // likewise
 	Own      bool     // for Key: a last column, tine_place, says where the row is if it is the branch's own version
 }
 
@@ -149,6 +150,9 @@ func (v version) Key(keys []*schema.Column, prefix, separator string) string {
 	}
 	return strings.Join(terms, separator)
 }
+
+// Steer is that of table, for the row.
+func (v version) Steer(t table) string { return t.steer(v.Seek, v.Row, v.column) }
 
 // Visible is true of the rows of a bare writer that the branch sees.
 func (b *Builder) Visible(t *schema.Table, read Read, alias string) string {

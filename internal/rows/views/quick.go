@@ -29,9 +29,10 @@ func (t table) NotesPending() bool {
 	return slices.ContainsFunc(slices.Concat(t.References(), t.Referrers()), func(f foreignKey) bool { return f.Deferrable })
 }
 
-// Quick reports whether the index is on plain columns of every row.
+// Quick reports whether the index is on plain columns of every row, and is not one that main's table lacks.
 func (u unique) Quick() bool {
-	return u.Unique && u.Predicate == "" && !u.NullsNotDistinct && u.part.Name == u.t.Name && len(u.t.Key) > 0 && !u.t.Inherited &&
+	_, added := u.aside()
+	return !added && u.Unique && u.Predicate == "" && !u.NullsNotDistinct && u.part.Name == u.t.Name && len(u.t.Key) > 0 && !u.t.Inherited &&
 		!slices.ContainsFunc(u.t.Keys(), func(c *schema.Column) bool { return c.Extra }) &&
 		!slices.ContainsFunc(u.Keys, func(k schema.IndexKey) bool {
 			c := u.t.Column(k.Column)

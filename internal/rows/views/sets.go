@@ -73,12 +73,14 @@ func (b *Builder) InSets(of *schema.Table, v Variant, write, alias string) strin
 }
 
 // searched names the view in which to look rows up.
-func (t table) searched() string {
+func (t table) searched(by Seek) string {
 	if len(t.Key) == 0 {
 		return t.Row()
 	}
-	return t.Need("probed")
+	return t.Need("probed", by)
 }
+
+func (t table) ByKey() string { return t.searched(ByKey) }
 
 // listable reports whether ANY can compare a column, or an expression if that is nil, with a list of its like.
 func listable(c *schema.Column, operator string) bool {
@@ -96,9 +98,9 @@ func (u unique) Value() string { return u.values("tine_new")[0] }
 func (u unique) Holders() string {
 	value := u.values("tine_t")[0]
 	entries := func(from string) string {
-		return fmt.Sprintf("SELECT %s %s FROM %s tine_t WHERE (%s)", value, each(u.t.Keys(), ", tine_t.@name", ""), from, u.covers("tine_t"))
+		return fmt.Sprintf("SELECT %s %s FROM %s tine_t WHERE (%s)", value, each(u.t.Keys(), ", tine_t.@name", ""), from, u.Covered())
 	}
-	query := fmt.Sprintf("%s AND (%s) %s ANY ($1)", entries(u.t.searched()), value, plainEqual)
+	query := fmt.Sprintf("%s AND (%s) %s ANY ($1)", entries(u.t.searched(u.Seek())), value, plainEqual)
 	if u.t.IsInPlace() {
 		query += " EXCEPT " + entries("pg_catalog.unnest($2)")
 	}
@@ -107,14 +109,14 @@ func (u unique) Holders() string {
 
 // IsHeld is true if a row has tine_new's entry. After an UPDATE, it passes over the row itself.
 func (u unique) IsHeld() string {
-	terms, given := []string{u.covers("tine_t")}, u.values("tine_new")
-	for i, value := range u.values("tine_t") {
-		terms = append(terms, fmt.Sprintf("(%s) %s (%s)", value, u.Keys[i].Operator, given[i]))
+	if _, added := u.aside(); added {
+		return u.Search() + "(tine_new.*, CASE WHEN tine_had THEN tine_new.* END) IS DISTINCT FROM NULL"
 	}
+	terms := []string{u.Covered(), u.Matches()}
 	if u.t.IsInPlace() {
 		terms = append(terms, "NOT ("+u.t.same("tine_t", "tine_new")+")")
 	}
-	return fmt.Sprintf("EXISTS (SELECT FROM %s tine_t WHERE (%s) OFFSET 0)", u.t.searched(), strings.Join(terms, ") AND ("))
+	return fmt.Sprintf("EXISTS (SELECT FROM %s tine_t WHERE (%s) OFFSET 0)", u.t.searched(u.Seek()), strings.Join(terms, ") AND ("))
 }
 
 // Listable reports whether a list of the values at one end of the key finds the rows at the other.
@@ -132,20 +134,20 @@ func listed(c *schema.Column) string {
 
 // LacksParents asks whether one of the distinct values $1 has no parent.
 func (f foreignKey) LacksParents() string {
-	return fmt.Sprintf("SELECT pg_catalog.count(*) < pg_catalog.cardinality($1) FROM %s tine_t WHERE %s", f.Parent.searched(), listed(f.ParentColumns[0]))
+	return fmt.Sprintf("SELECT pg_catalog.count(*) < pg_catalog.cardinality($1) FROM %s tine_t WHERE %s", f.Parent.ByKey(), listed(f.ParentColumns[0]))
 }
 
 // HasChildren asks whether one of the values $1 has a child.
 func (f foreignKey) HasChildren() string {
-	return fmt.Sprintf("SELECT pg_catalog.count(*) > 0 FROM %s tine_t WHERE %s", f.Child.searched(), listed(f.Columns[0]))
+	return fmt.Sprintf("SELECT pg_catalog.count(*) > 0 FROM %s tine_t WHERE %s", f.Child.searched(f.childSeek()), listed(f.Columns[0]))
 }
 
 // setAction is the Variant by which the key's action on a delete would write sets of children.
 func (f foreignKey) setAction() Variant {
 	if f.OnDelete == "c" {
-		return Variant{Sets: "DELETE", Cascade: true}
+		return Variant{Sets: "DELETE", Probed: f.childSeek(), Cascade: true}
 	}
-	return Variant{Sets: "UPDATE", Set: f.ForeignKey.Columns, Cascade: true}
+	return Variant{Sets: "UPDATE", Set: f.ForeignKey.Columns, Probed: f.childSeek(), Cascade: true}
 }
 
 // ActsOnSets reports whether it can.

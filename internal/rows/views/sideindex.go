@@ -2,6 +2,7 @@ package views
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -37,8 +38,45 @@ type Aside struct {
 func (Aside) Most() int { return 5000 }
 
 // SideIndex names one, which is empty until Fill has been called.
-func (b *Builder) SideIndex(t *schema.Table, index SideIndex) string {
-	return b.table(t).Need("side index", index)
+func (t table) SideIndex(index SideIndex) string {
+	name := t.Need("side index", index)
+	t.b.needs[need{table: t.ID, sideIndex: name}] = true
+	return name
+}
+
+// SideIndexes gives the ID of the table of each that is among the needs, by its name.
+func (needs Needs) SideIndexes() map[string]int64 {
+	tables := map[string]int64{}
+	for n := range needs {
+		if n.sideIndex != "" {
+			tables[n.sideIndex] = n.table
+		}
+	}
+	return tables
+}
+
+// uniqueAside is a unique index that a branch has added, with its stand-in.
+type uniqueAside struct {
+	unique
+	Side SideIndex
+}
+
+func (u uniqueAside) identity() string { return u.unique.identity() }
+
+func (u unique) aside() (_ uniqueAside, ok bool) {
+	if len(u.t.Key) == 0 || u.IsKey() || u.Excludes() || u.NullsNotDistinct || u.t.PartitionBy != "" {
+		return uniqueAside{}, false
+	}
+	side, ok := u.t.b.translator.SideIndex(u.t.Table, u.Index)
+	return uniqueAside{u, side}, ok
+}
+
+// Barrier ends a query of rows on which the index's expressions may be evaluated only once they are known to be visible.
+func (u unique) Barrier() string {
+	if u.Predicate == "" && !slices.ContainsFunc(u.Keys, func(k schema.IndexKey) bool { return k.Column == "" }) {
+		return ""
+	}
+	return "OFFSET 0"
 }
 
 // longestFill bounds the time for which a copy holds back the server's oldest transaction.

@@ -73,6 +73,8 @@ type Translator interface {
 	Expression(sql string, of *schema.Table, column func(reference []string) string) string
 	// Call translates an expression that has no columns, under the session's search path.
 	Call(sql string) string
+	// SideIndex returns what stands in for an index, if a branch has added it to one of main's tables and it can have one.
+	SideIndex(of *schema.Table, index schema.Index) (SideIndex, bool)
 	// Trigger reads the definition of one of a table's triggers.
 	Trigger(trigger schema.Trigger) Trigger
 	// TriggerFunction names a copy of a trigger function that takes TriggerParameters.

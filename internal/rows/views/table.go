@@ -36,7 +36,9 @@ func (b *Builder) Rows(t *schema.Table) schema.Name { return b.table(t).require(
 func (b *Builder) Placed(t *schema.Table) schema.Name { return b.table(t).require("placed", nil) }
 
 // Probed names a view like Rows, for a statement that wants a few rows of a keyed table.
-func (b *Builder) Probed(t *schema.Table) schema.Name { return b.table(t).require("probed", nil) }
+func (b *Builder) Probed(t *schema.Table, by Seek) schema.Name {
+	return b.table(t).require("probed", by)
+}
 
 // Claim names a function that locks a row, given a strength and a wait policy
 // as tine_run.lock_row takes them. The row needs only its key.

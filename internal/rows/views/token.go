@@ -114,11 +114,12 @@ type source struct {
 	Horizon                          string // the oldest transaction that Cut may not see
 	Age                              string // of Horizon
 	Unhashed                         string // ends a search of the versions
+	Seek                             Seek
 }
 
 // Probing keeps the planner from hashing all of the branch's versions.
-func (s source) Probing() source {
-	s.Unhashed = "OFFSET 0"
+func (s source) Probing(by Seek) source {
+	s.Unhashed, s.Seek = "OFFSET 0", by
 	return s
 }
 

@@ -128,6 +128,25 @@ func (u unique) Seen() string {
 
 // Search names a function that finds a row like its first argument, other than its second.
 func (u unique) Search() string {
+	if aside, ok := u.aside(); ok {
+		return u.t.Need("probe aside", aside)
+	}
+	return u.Unaided()
+}
+
+// Covered is true if a row tine_t has an entry, and Matches if that is tine_new's.
+func (u unique) Covered() string { return u.covers("tine_t") }
+
+func (u unique) Matches() string {
+	terms := u.values("tine_t")
+	for i, given := range u.values("tine_new") {
+		terms[i] = fmt.Sprintf("(%s) %s (%s)", terms[i], u.Keys[i].Operator, given)
+	}
+	return strings.Join(terms, " AND ")
+}
+
+// Unaided is Search without a side index.
+func (u unique) Unaided() string {
 	conditions := []string{"(" + cmp.Or(u.Predicate, "true") + ")"}
 	for _, key := range u.Keys {
 		given := "($1)." + schema.Quote(key.Column)

@@ -23,7 +23,7 @@ type Variant struct {
 	Bare    bool
 	InPlace string // the command of a bare statement; Writer clears it if the statement needs the general triggers
 	Placed  bool   // it has the column ctid
-	Probed  bool   // the statement wants a few rows; see Builder.Probed
+	Probed  Seek   // if the statement wants a few rows; see Builder.Probed
 	Barrier bool   // no condition on it may be tested before visibility
 	Cascade bool   // its events wait for the end of the statement that caused it
 	// Sets is the command, if all but its first Singly rows go as sets. See Builder.WritesSets.
@@ -43,7 +43,7 @@ const (
 )
 
 func (v Variant) identity() string {
-	return fmt.Sprintf("%q %q %q %q %q %t %t %t %t %t %t %s %s %d", v.relation(), v.Set, v.Repeat, v.Commands, v.Arbiters, v.Upsert, v.Bare, v.Placed, v.Probed, v.Barrier, v.Cascade, v.InPlace, v.Sets, v.Singly)
+	return fmt.Sprintf("%q %q %q %q %q %t %t %t %q %t %t %s %s %d", v.relation(), v.Set, v.Repeat, v.Commands, v.Arbiters, v.Upsert, v.Bare, v.Placed, v.Probed, v.Barrier, v.Cascade, v.InPlace, v.Sets, v.Singly)
 }
 
 func (v Variant) relation() schema.Name {

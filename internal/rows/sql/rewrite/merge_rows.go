@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/rules"
+	"github.com/tinedb/tine/internal/rows/views"
 )
 
 // From PostgreSQL 17, MERGE takes a view that has triggers, and so can go row by row. A join may give its rows in any order,
@@ -75,7 +76,7 @@ func (m *merging) byPairs() {
 	if !m.builder.LooksUp(relation.Table) {
 		m.JoinCondition = expression("$1 IS TRUE", m.JoinCondition)
 	}
-	m.probed[m.Relation] = true
+	m.probed[m.Relation] = views.ByKey
 	m.pointAtWriter(m.Relation, relation, "MERGE", m.variant)
 }
 

@@ -295,9 +295,9 @@ type Statement struct {
 	scans      *scans   // if it may read much of its tables
 	fieldCalls []string // fields that have the names of the user's functions
 
-	tables      []*schema.Table // see Branch.Reaches
-	sideIndexes []sideIndex     // that it can use
-	needs       views.Needs     // if they and its words are all that it takes from the schema
+	tables      []*schema.Table  // see Branch.Reaches
+	sideIndexes map[string]int64 // that it can use, with their tables
+	needs       views.Needs      // if they and its words are all that it takes from the schema
 }
 
 // Literals returns the values that have been lifted out of the text.

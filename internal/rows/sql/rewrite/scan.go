@@ -39,15 +39,15 @@ func newSizes() *otter.Cache[int64, int64] {
 }
 
 // isLarge takes a table whose size cannot be had for a small one.
-func (r *Rewriter) isLarge(ctx context.Context, table *schema.Table) bool {
-	rows, err := r.sizes.Get(ctx, table.ID, otter.LoaderFunc[int64, int64](r.runtime.Size))
+func (r *Rewriter) isLarge(ctx context.Context, table int64) bool {
+	rows, err := r.sizes.Get(ctx, table, otter.LoaderFunc[int64, int64](r.runtime.Size))
 	return err == nil && rows >= r.options.LargeTable
 }
 
 // scanning returns the translation of a statement that suits its tables now.
 func (b *Branch) scanning(ctx context.Context, general *Statement, scope Scope, doubt doubt) *Statement {
 	s := general.scans
-	if s == nil || scope.Describing || !slices.ContainsFunc(s.tables, func(t *schema.Table) bool { return b.rewriter.isLarge(ctx, t) }) {
+	if s == nil || scope.Describing || !slices.ContainsFunc(s.tables, func(t *schema.Table) bool { return b.rewriter.isLarge(ctx, t.ID) }) {
 		return general
 	}
 	shared := slices.DeleteFunc(slices.Clone(s.tables), func(t *schema.Table) bool { return t.Private })

@@ -142,14 +142,15 @@ func (t *Translation) relation(n *pg.Node) {
 		t.checkUsable(relation)
 		t.result.readsTable = true
 		if inline {
+			read.Seek = t.probed[r]
 			syntax.Replace(n, syntax.Verbatim(t.builder.Inline(relation.Table, read)))
 			n.GetRangeSubselect().Lateral = read.Key != nil
 		} else if t.placed[r] {
 			point(r, t.builder.Placed(relation.Table))
 		} else if query := t.partOf(relation, r.Inh); query != "" {
 			syntax.Replace(n, parse(query))
-		} else if t.probed[r] {
-			point(r, t.builder.Probed(relation.Table))
+		} else if by := t.probed[r]; by != "" {
+			point(r, t.builder.Probed(relation.Table, by))
 		} else {
 			point(r, t.builder.Rows(relation.Table))
 		}

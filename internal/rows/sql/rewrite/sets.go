@@ -49,7 +49,7 @@ func (t *Translation) planSets(n *pg.Node) {
 			r, command = s.Relation, "DELETE"
 		}
 	}
-	if r == nil || t.branch.rewriter.options.Singly < 0 || t.plan.Bare(r) || t.probed[r] || t.placed[r] ||
+	if r == nil || t.branch.rewriter.options.Singly < 0 || t.plan.Bare(r) || t.probed[r] != "" || t.placed[r] ||
 		contains(n, func(part *pg.Node) bool { return part != n && syntax.ReturningOf(part) != nil }) { // another write
 		return
 	}

@@ -7,7 +7,10 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/shape"
+	"github.com/tinedb/tine/internal/rows/views"
 )
 
 // A statement that can use a side index is right without it. So the first to come for each cut fills it, once the
@@ -18,11 +21,6 @@ const fillLifetime = time.Minute
 
 // fillPatience is how long a statement waits for a side index, before it runs without.
 const fillPatience = 2 * time.Second
-
-type sideIndex struct {
-	name  string
-	table *schema.Table
-}
 
 type fillKey struct{ name, cut string }
 
@@ -49,20 +47,27 @@ func (t *Translation) onMain(table *schema.Table) *schema.Table {
 	return nil
 }
 
+func (x translator) SideIndex(of *schema.Table, index schema.Index) (views.SideIndex, bool) {
+	if x.t.Catalog.Series.First == "" || fault.Slow("aside") {
+		return views.SideIndex{}, false
+	}
+	return shape.SideIndex(shape.Input{Statement: &x.t.nested(nil).Statement, OnMain: x.t.onMain}, of, index)
+}
+
 // fill takes at most one of the node's connections at a time. The statement waits only a little for it.
-func (b *Branch) fill(ctx context.Context, indexes []sideIndex) {
+func (b *Branch) fill(ctx context.Context, indexes map[string]int64) {
 	r, id := b.rewriter, b.view.Branch
-	for _, index := range indexes {
-		key := fillKey{index.name, b.lineage.Cut}
-		if _, done := r.fills.GetIfPresent(key); done || !r.isLarge(ctx, index.table) || !r.filling.TryLock() {
+	for name, table := range indexes {
+		key := fillKey{name, b.lineage.Cut}
+		if _, done := r.fills.GetIfPresent(key); done || !r.isLarge(ctx, table) || !r.filling.TryLock() {
 			continue
 		}
 		ended := make(chan struct{})
 		go func() {
 			defer close(ended)
 			defer r.filling.Unlock()
-			if err := r.runtime.Fill(ctx, id, index.name, key.cut); err != nil {
-				slog.Info("a branch's index is left unbuilt", "table", index.table.Name.Name, "error", err)
+			if err := r.runtime.Fill(ctx, id, name, key.cut); err != nil {
+				slog.Info("a branch's index is left unbuilt", "table", table, "error", err)
 			}
 			r.fills.Set(key, true)
 		}()

@@ -1,6 +1,8 @@
 package rewrite
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,7 +42,7 @@ func TestAnIndexThatABranchAddsServesItsQueries(t *testing.T) {
 	// A crash empties it, and a row that the cut cannot see may keep it from being filled.
 	statement, err := s.branch.Rewrite(t.Context(), queries[3], s.scope)
 	require.NoError(t, err)
-	name := statement.sideIndexes[0].name
+	name := slices.Collect(maps.Keys(statement.sideIndexes))[0]
 	w.main.script(`TRUNCATE ` + name + `_entries, ` + name + `_covered; INSERT INTO t VALUES (-1, '', '{"rank": "later"}')`)
 	w.rewriter.fills.InvalidateAll()
 	require.Equal(t, "0; 7; 8", s.must(queries[3], "7"))

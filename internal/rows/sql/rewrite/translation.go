@@ -165,7 +165,7 @@ func (t *Translation) needsToken() bool { return t.uses.token || t.sharing.Used 
 // finished returns the Statement for a text, once it has been translated and its objects exist.
 func (t *Translation) finished(sql string) *Statement {
 	result := t.result
-	result.space, result.tables = t.space, t.builder.Tables
+	result.space, result.tables, result.sideIndexes = t.space, t.builder.Tables, t.builder.Needs().SideIndexes()
 	if t.ties.types { // the same name may be another type in another generation, and backends keep plans by their text
 		result.SQL += "\n/* " + t.Catalog.Generation + " */"
 	}
@@ -204,11 +204,6 @@ func (t *Translation) adopt(plan shape.Plan) {
 	r.Params, r.inline, r.Short, r.optional = plan.Params, plan.Inline(), plan.Short, plan.Optional
 	if plan.ScanMode != "" {
 		r.Retryable, r.Scans, r.ScanMode = true, true, plan.ScanMode
-	}
-	for item, read := range plan.Reads {
-		if table := t.Bound.Of(item).Table; read.Aside != nil {
-			r.sideIndexes = append(r.sideIndexes, sideIndex{t.builder.SideIndex(table, read.Aside.Index), table})
-		}
 	}
 	if plan.Scanned != nil {
 		r.scans = &scans{text: t.SQL, given: t.form.Given, tables: plan.Scanned}

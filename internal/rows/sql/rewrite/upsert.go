@@ -32,7 +32,7 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	row := fmt.Sprintf("ROW(%s)::%s", strings.Join(columns, ", "), rowType)
 
 	update := &pg.UpdateStmt{Relation: clone(s.Relation), TargetList: conflict.TargetList, WhereClause: conflict.WhereClause}
-	t.probed[update.Relation] = true
+	t.probed[update.Relation] = views.ByKey
 	variant.Set, variant.Commands = targetNames(update.TargetList), []string{"INSERT", "UPDATE"}
 	t.update(update, views.Variant{Set: variant.Set, Repeat: views.RepeatUpsert})
 	update.FromClause = append(update.FromClause, fromItem("%s tine_p", numbered), fromItem("LATERAL (SELECT (tine_p.tine_row).*) excluded"))

@@ -63,11 +63,8 @@ func (t *Translation) utility(n *pg.Node) bool {
 		t.lockTables(n)
 	case *pg.Node_ConstraintsSetStmt:
 		t.setConstraints(n)
-	case *pg.Node_VacuumStmt: // versions have no statistics or storage of their own
-		for _, item := range v.VacuumStmt.Rels {
-			rules.Vacuumed(&t.Statement, item.GetVacuumRelation())
-		}
-		t.perform(n, map[bool]string{true: "VACUUM", false: "ANALYZE"}[v.VacuumStmt.IsVacuumcmd])
+	case *pg.Node_VacuumStmt:
+		t.vacuum(n)
 	default:
 		return t.temporary(n) && t.admitTempGrant(n)
 	}
@@ -80,6 +77,28 @@ const (
 	cursorScroll   = 1 << 1
 	cursorNoScroll = 1 << 2
 )
+
+// vacuum does only the ANALYZE of a statement. Reclaim sees to the space.
+func (t *Translation) vacuum(n *pg.Node) {
+	s, tables := n.GetVacuumStmt(), t.Catalog.Tables
+	if len(s.Rels) > 0 {
+		tables = nil
+	}
+	for _, item := range s.Rels {
+		rules.Vacuumed(&t.Statement, item.GetVacuumRelation())
+		if table := t.Existing(item.GetVacuumRelation().Relation).Table; table != nil {
+			tables = append(tables, table)
+		}
+	}
+	var ids, calls []string
+	for _, table := range tables {
+		ids = append(ids, fmt.Sprint(table.ID))
+	}
+	if !s.IsVacuumcmd || slices.ContainsFunc(s.Options, func(o *pg.Node) bool { return o.GetDefElem().GetDefname() == "analyze" }) {
+		calls = []string{"tine_run.analyze('{" + strings.Join(ids, ",") + "}')"}
+	}
+	t.perform(n, map[bool]string{true: "VACUUM", false: "ANALYZE"}[s.IsVacuumcmd], calls...)
+}
 
 // perform replaces a statement by one that evaluates expressions and returns nothing.
 func (t *Translation) perform(n *pg.Node, tag string, expressions ...string) {

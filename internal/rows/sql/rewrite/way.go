@@ -82,6 +82,7 @@ func (t *Translation) translate(statement *pg.Node) {
 		return
 	}
 	if t.plan.Write != nil {
+		t.plan.Write.Read.Seek = t.probed[t.plan.Write.Bare]
 		t.direct(statement, t.plan.Write)
 	}
 	t.plan.Finish(t.builder)

@@ -79,7 +79,9 @@ func (t *Translation) pointAtWriter(r *pg.RangeVar, relation Relation, command s
 			}
 		}
 		variant.Partition, variant.Bare, variant.Placed = relation.Partition, t.plan.Bare(r), t.placed[r]
-		variant.Probed = t.probed[r] && !variant.Bare
+		if !variant.Bare {
+			variant.Probed = t.probed[r]
+		}
 		if variant.Bare && variant.Repeat == "" {
 			variant.InPlace = command
 		}

@@ -16,9 +16,6 @@ import (
 
 // aside returns the conditions on a table that an index of the branch's own can answer, or nil. See views.SideIndex.
 func (p *planner) aside(src *analysis.Source, where *pg.Node, pinned map[string]*pg.Node) *views.Aside {
-	if src.Table.Private || strings.HasSuffix(src.Table.KeyColumns()[0].Stored, "]") {
-		return nil
-	}
 	added, inherited := p.splitIndexes(src.Table)
 	if len(added) == 0 || (&analysis.Source{Table: inherited}).Indexed(pinned) {
 		return nil
@@ -46,8 +43,21 @@ func (p *planner) aside(src *analysis.Source, where *pg.Node, pinned map[string]
 	return nil
 }
 
+// SideIndex returns what stands in for an index of a keyed table, if a branch has added it and it can have one.
+func SideIndex(in Input, table *schema.Table, index schema.Index) (views.SideIndex, bool) {
+	p := &planner{Input: in}
+	added, _ := p.splitIndexes(table)
+	if !slices.ContainsFunc(added, func(other schema.Index) bool { return other.Name == index.Name }) {
+		return views.SideIndex{}, false
+	}
+	return p.sideIndex(table, index)
+}
+
 // splitIndexes returns the indexes of a table that main lacked at the cut, and the table with just the others.
 func (p *planner) splitIndexes(table *schema.Table) (added []schema.Index, inherited *schema.Table) {
+	if table.Private || strings.HasSuffix(table.KeyColumns()[0].Stored, "]") { // it can have no side index
+		return nil, table
+	}
 	original := p.OnMain(table)
 	if original == nil || original == table {
 		return nil, table

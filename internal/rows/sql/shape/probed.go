@@ -1,12 +1,14 @@
 package shape
 
 import (
+	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
+	"github.com/tinedb/tine/internal/rows/views"
 )
 
 // A general view lets PostgreSQL choose between probing the branch's versions for each row and hashing them all. It
@@ -14,7 +16,7 @@ import (
 // its statement has written, for each row. Where an index leaves few rows, the choice is taken from it.
 
 // Probed holds the tables, read or written, whose rows are each to be probed.
-type Probed map[*pg.RangeVar]bool
+type Probed map[*pg.RangeVar]views.Seek
 
 // FindProbed takes a statement from any site, once it has been bound.
 func FindProbed(statement *pg.Node, in *analysis.Statement) Probed {
@@ -63,7 +65,9 @@ func (probed Probed) level(in *analysis.Statement, s *pg.SelectStmt, written *pg
 			}
 			few, found = append(few, src.Alias), true
 			r := src.Item.GetRangeVar()
-			probed[r] = len(src.Table.Key) > 0 && (r == written || !analysis.UsesWholeRow(s, src.Alias)) // which must have the general view's type
+			if len(src.Table.Key) > 0 && (r == written || !analysis.UsesWholeRow(s, src.Alias)) { // which must have the general view's type
+				probed[r] = views.SeekOf(src.Table, slices.Collect(maps.Keys(equated(in, src, terms, fixed))))
+			}
 		}
 	}
 }

@@ -63,7 +63,7 @@ BEGIN
         (SELECT bool_and(r.tine_absent OR NOT ({{$c.Kept "r"}})) FROM {{$.History}} r WHERE {{$own}} AND {{$c.After "r"}}),
         NOT EXISTS (SELECT FROM {{$.Live}} r WHERE {{$own}})){{end}}
     {{- else}}{{$other := printf "%s AND NOT (%s)" .Values $own}}
-    AND NOT EXISTS (SELECT FROM {{$.Versions}} r WHERE r.tine_branch = ANY (tine_branches) AND {{$other}} AND NOT r.tine_deleted)
+    AND NOT EXISTS (SELECT FROM {{$.Versions}} r WHERE r.tine_branch = ANY (tine_branches) AND {{$other}} AND NOT r.tine_deleted{{$.Steer .Seek "r"}})
         {{- if not $.Private}}
     AND NOT EXISTS (SELECT FROM {{$.History}} r WHERE {{$other}} AND (r.tine_to >= pg_snapshot_xmin(tine_cut)) IS TRUE)
     AND NOT EXISTS (SELECT FROM {{$.Live}} r WHERE {{$other}})

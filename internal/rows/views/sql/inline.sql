@@ -61,7 +61,7 @@ NOT {{$u}}.tine_deleted AND CASE {{$u}}.tine_layer
     WHEN 1 THEN ({{$c.Kept $u}}){{with .Arg.Order}}{{if not .Column.Equal}} IS TRUE{{end}}{{end}}{{/* or a bitmap of all that main has changed is made */}}
 {{- end}}
 {{- if .Arg.MainOnly}} ELSE false END{{else}}
-    WHEN 2 THEN {{$c.Sees $u}} END
+    WHEN 2 THEN {{$c.Sees $u}}{{.Arg.Steer .}} END
 AND ({{$u}}.tine_branch = {{$c.Branch}} OR NOT EXISTS (
     SELECT FROM {{.Need "sealed versions"}} tine_s
     WHERE {{.Arg.Key .Keys "tine_s.@field @equal " " AND "}} AND {{$c.Sees "tine_s"}} AND tine_s.tine_branch > {{$u}}.tine_branch))

@@ -46,7 +46,7 @@ END $$
 tombstones, whose place a new version would need. The others' must not, to be able to use their indexes. */}}
 {{define "no row has" -}}{{$is := .Arg.Values}}
 NOT EXISTS (SELECT FROM {{.Versions}} r WHERE r.tine_branch = ANY (tine_branches) AND {{$is}}
-    {{- if not .Arg.IsKey}} AND NOT r.tine_deleted {{if .IsInPlace}}AND NOT ({{all .Keys "r.@field @equal tine_new.@name"}}){{end}}{{end}})
+    {{- if not .Arg.IsKey}} AND NOT r.tine_deleted{{.Steer .Arg.Seek "r"}} {{if .IsInPlace}}AND NOT ({{all .Keys "r.@field @equal tine_new.@name"}}){{end}}{{end}})
 {{- if not .Private}}
 AND NOT EXISTS (SELECT FROM {{.History}} r WHERE {{$is}} AND (r.tine_to >= pg_snapshot_xmin(tine_cut)) IS TRUE){{/* not by the index on tine_to */}}
 AND NOT EXISTS (SELECT FROM {{.Live}} r WHERE {{$is}})

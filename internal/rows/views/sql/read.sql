@@ -31,7 +31,7 @@ GRANT SELECT ON {{.Self}} TO {{.Role}}
 
 {{/* The same for a statement that wants a few rows of a keyed table. */}}
 {{define "probed"}}
-CREATE VIEW {{.Self}} AS {{template "keyed rows" .With .Context.Probing}};
+CREATE VIEW {{.Self}} AS {{template "keyed rows" .With (.Context.Probing .Arg)}};
 GRANT SELECT ON {{.Self}} TO {{.Role}}
 {{end}}
 
@@ -57,7 +57,7 @@ WHERE {{$c.Gate}} AND NOT u.tine_deleted
         SELECT FROM {{.Window $c "history"}} h WHERE {{all .Keys "h.@field @equal u.@field"}} AND {{$c.After "h"}} OFFSET 0)
     WHEN 1 THEN {{$c.AllKept "u"}}
 {{- end}}
-    WHEN 2 THEN {{$c.Sees "u"}} END
+    WHEN 2 THEN {{$c.Sees "u"}}{{.Steer $c.Seek "u"}} END
   AND CASE u.tine_layer
     WHEN 2 THEN u.tine_branch = {{$c.Branch}} OR NOT EXISTS (
         SELECT FROM {{.Window $c "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}} AND s.tine_branch > u.tine_branch {{$c.Unhashed}})

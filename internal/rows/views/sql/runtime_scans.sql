@@ -53,3 +53,30 @@ LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp A
 BEGIN
     RETURN pg_snapshot_xmax(earlier) <= pg_snapshot_xmax(later) AND NOT EXISTS (SELECT FROM pg_snapshot_xip(later) running WHERE pg_visible_in_snapshot(running, earlier));
 END $$;
+
+-- See seek.go.
+CREATE OR REPLACE FUNCTION tine_run.detour(int8) RETURNS bool
+LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE COST 100000 AS $$ BEGIN RETURN true; END $$;
+
+-- A branch's ANALYZE. All branches share the versions' statistics, and plan again when those change.
+-- So they are renewed only if this one has written far more than the planner expects of it.
+CREATE OR REPLACE FUNCTION tine_run.analyze(tables int8[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
+DECLARE
+    branch CONSTANT int8 := tine_run.verified_branch();
+    versions regclass;
+    own text;
+    plan jsonb;
+    expected numeric;
+    surprising bool;
+BEGIN
+    FOR versions IN SELECT v FROM unnest(tables) id, to_regclass('tine_rows.v' || id) v WHERE pg_relation_size(v) > 0 LOOP
+        own := format('SELECT true FROM %s WHERE tine_branch = %s', versions, branch);
+        EXECUTE 'EXPLAIN (FORMAT JSON) ' || own INTO plan;
+        expected := CASE WHEN EXISTS (SELECT FROM pg_statistic WHERE starelid = versions) THEN plan #>> '{0,Plan,Plan Rows}' ELSE '0' END;
+        EXECUTE own || ' LIMIT 1 OFFSET $1' INTO surprising USING (200 + 4 * expected)::int8;
+        IF surprising THEN
+            EXECUTE format('ANALYZE (SKIP_LOCKED) %s', versions);
+        END IF;
+    END LOOP;
+END $$;

@@ -39,7 +39,7 @@ END $$
 {{end}}
 
 {{/* Main's rows are found by their keys if the side index covers the cut and gives few, and otherwise as if there were none. */}}
-{{define "indexed aside"}}{{$c := .Arg.Source}}{{$side := .Need "side index" .Arg.Aside.Index}}{{$key := index .Keys 0}}
+{{define "indexed aside"}}{{$c := .Arg.Source}}{{$side := .SideIndex .Arg.Aside.Index}}{{$key := index .Keys 0}}
 WITH tine_found (keys) AS MATERIALIZED (
     SELECT pg_catalog.array_agg(tine_key) FROM (SELECT tine_key FROM {{$side}} u WHERE {{.Arg.Aside.Condition}} LIMIT {{.Arg.Aside.Most}}) found
     HAVING pg_catalog.count(*) < {{.Arg.Aside.Most}} AND EXISTS (SELECT FROM {{$side}}_covered WHERE tine_run.covers(snapshot, {{$c.Cut}}))
@@ -47,4 +47,40 @@ WITH tine_found (keys) AS MATERIALIZED (
 SELECT * FROM ({{template "few" .}} AND (u.tine_layer <> 0 OR u.{{$key.Field}} {{$key.Equal}} ANY ((TABLE tine_found)::{{$key.Stored}}[]))) found WHERE EXISTS (TABLE tine_found)
 UNION ALL
 SELECT * FROM ({{template "many" .}}) unaided WHERE NOT EXISTS (TABLE tine_found)
+{{end}}
+
+{{/* The "probe" of a unique index. The side index says where in main's table to look, and the other layers are read whole. */}}
+{{define "probe aside"}}{{$u := .Arg}}{{$side := .SideIndex $u.Side}}{{$key := index .Keys 0}}
+CREATE FUNCTION {{.Self}}_keys(tine_new {{.Row}}) RETURNS {{$key.Stored}}[] {{template "definer"}} STABLE AS $$
+BEGIN
+    IF tine_run.gate() AND EXISTS (SELECT FROM {{$side}}_covered WHERE tine_run.covers(snapshot, tine_run.field(5)::pg_snapshot)) THEN
+        RETURN ARRAY(SELECT e.tine_key FROM {{$side}}_entries e, LATERAL (SELECT {{list $u.Side.Columns "e.@field AS @name"}}) tine_t WHERE {{$u.Matches}} LIMIT 1000);
+    END IF;
+    RETURN NULL;
+END $$;
+ALTER FUNCTION {{.Self}}_keys OWNER TO {{.Role}}_indexes;
+
+CREATE FUNCTION {{.Self}}(tine_new {{.Row}}, tine_old {{.Row}}) RETURNS {{.Row}} LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    tine_keys {{$key.Stored}}[] := {{.Self}}_keys(tine_new);
+    tine_found {{.Row}};
+BEGIN
+    IF (cardinality(tine_keys) < 1000) IS NOT TRUE THEN
+        RETURN {{$u.Unaided}}(tine_new, tine_old);
+    END IF;
+    FOR tine_found IN SELECT * FROM (
+        SELECT * FROM {{.Need "rewritten"}}
+        UNION ALL SELECT * FROM {{.ByKey}} tine_t WHERE cardinality(tine_keys) > 0 AND tine_t.{{quote $key.Name}} {{$key.Equal}} ANY (tine_keys) {{$u.Barrier}}
+    ) tine_t WHERE CASE WHEN {{$u.Covered}} THEN {{$u.Matches}} END LOOP
+        CONTINUE WHEN {{all .Keys "tine_found.@name @equal tine_old.@name"}};
+        RETURN tine_found;
+    END LOOP;
+    RETURN NULL;
+END $$
+{{end}}
+
+{{/* The rows that the branch sees, and that are not in main's table as it is now. */}}
+{{define "rewritten"}}
+CREATE VIEW {{.Self}} AS {{template "keyed rows" .With (.Context.Probing "")}} AND u.tine_layer <> 0;
+GRANT SELECT ON {{.Self}} TO {{.Role}}
 {{end}}

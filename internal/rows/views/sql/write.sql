@@ -6,7 +6,7 @@ CREATE VIEW {{.Self}} AS
 {{if $v.Bare -}}
 SELECT {{list .All "@field AS @name"}}, tine_layer, tine_branch, tine_from, tine_to, tine_deleted, tine_place, tine_xmin FROM {{.Need "sealed layers"}}
 {{- else -}}
-SELECT * {{if $v.Upsert}}, NULL::{{.Row}} AS tine_existing{{end}} FROM {{if $v.Placed}}{{.Need "placed"}}{{else if and .Key (or $v.Probed $v.Cascade)}}{{.Need "probed"}}{{else}}{{.Row}}{{end}} tine_t
+SELECT * {{if $v.Upsert}}, NULL::{{.Row}} AS tine_existing{{end}} FROM {{if $v.Placed}}{{.Need "placed"}}{{else if and .Key $v.Probed}}{{.Need "probed" $v.Probed}}{{else}}{{.Row}}{{end}} tine_t
 {{- end}}
 {{with $v.Constraint}}WHERE {{$.Expression . "tine_t"}}{{end}} {{if $v.Barrier}}OFFSET 0{{end}};
 {{range .Columns}}{{$default := $.Default (.In $v.Partition)}}{{if $default}}
