@@ -206,8 +206,14 @@ func (f foreignKey) Action(deleted bool) action {
 		set = f.SetColumns
 	}
 	defer f.Child.b.AsOwnerOf(&f.Child.Object)()
-	writer := f.Child.b.Writer(f.Child.Table, Variant{Partition: f.Child.Partition(f.ChildName), Set: set, Repeat: RepeatSkip, Probed: f.childSeek(), Cascade: true}).SQL()
-	children := f.Pairs("tine_old.@parent @equal tine_t.@child", " AND ")
+	b, children := f.Child.b, f.Pairs("tine_old.@parent @equal tine_t.@child", " AND ")
+	if deleted && a.Kind == "c" && b.WritesSets(f.Child.Table, "DELETE", nil) { // one parent may have many children
+		v := f.setAction()
+		v.Singly = b.Singly
+		a.SQL = b.InSets(f.Child.Table, v, fmt.Sprintf("DELETE FROM %s tine_t WHERE %s", b.Writer(f.Child.Table, v).SQL(), children), "tine_t")
+		return a
+	}
+	writer := b.Writer(f.Child.Table, Variant{Partition: f.Child.Partition(f.ChildName), Set: set, Repeat: RepeatSkip, Probed: f.childSeek(), Cascade: true}).SQL()
 	assignments := f.Pairs("@child = tine_new.@parent", ", ")
 	switch {
 	case a.Kind == "n":

@@ -22,7 +22,7 @@ func (b *Builder) WritesSets(of *schema.Table, command string, set []string) boo
 	t := b.table(of).With(Variant{Sets: command, Set: set})
 	narrowed := t.InSets()
 	switch {
-	case t.PartitionBy != "", t.HasRules, len(t.Unverifiable()) > 0,
+	case b.Singly < 0, t.PartitionBy != "", t.HasRules, len(t.Unverifiable()) > 0,
 		slices.ContainsFunc(t.triggers(), func(g trigger) bool { return slices.Contains(g.Operations, command) }),
 		slices.ContainsFunc(t.Keys(), func(c *schema.Column) bool { return c.Extra || c.Equal != plainEqual }),
 		(command != "INSERT" || len(t.Key) > 0) && !slices.ContainsFunc(t.Uniques(), unique.IsKey):

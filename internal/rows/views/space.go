@@ -87,6 +87,7 @@ type Builder struct {
 	*Space
 	Lookup     Lookup          // for what is being translated
 	Tables     []*schema.Table // that it has been asked about; an object that was built before may read others
+	Singly     int             // the rows that a statement writes before the rest go as sets, or negative if none do
 	translator Translator
 	started    map[schema.Name]*object // by the name under which each was required
 	objects    []*object               // each after those that it names outside a function body

@@ -49,7 +49,7 @@ func (t *Translation) planSets(n *pg.Node) {
 			r, command = s.Relation, "DELETE"
 		}
 	}
-	if r == nil || t.branch.rewriter.options.Singly < 0 || t.plan.Bare(r) || t.probed[r] != "" || t.placed[r] ||
+	if r == nil || t.plan.Bare(r) || t.probed[r] != "" || t.placed[r] ||
 		contains(n, func(part *pg.Node) bool { return part != n && syntax.ReturningOf(part) != nil }) { // another write
 		return
 	}
@@ -63,7 +63,7 @@ func namesSystemColumn(n *pg.Node) bool {
 }
 
 func (t *Translation) mayGiveMany(source *pg.SelectStmt) bool {
-	return source != nil && (len(source.ValuesLists) > t.branch.rewriter.options.Singly ||
+	return source != nil && (len(source.ValuesLists) > t.builder.Singly ||
 		source.Larg != nil || len(source.FromClause) > 0 || slices.ContainsFunc(source.TargetList, t.ReturnsSet))
 }
 

@@ -33,6 +33,8 @@ func TestSetsTakeNoLockForEachRow(t *testing.T) {
 		`UPDATE c SET v = p.n FROM p WHERE p.id >= c.p`,
 		`DELETE FROM p WHERE id % 2 = 0`,
 		`INSERT INTO p SELECT n, 'c' || n FROM generate_series(2, 300, 2) n`,
+		`INSERT INTO c SELECT 2, -n FROM generate_series(1, 300) n`,
+		`DELETE FROM p WHERE id = 2`,
 		`DO 'BEGIN DELETE FROM c; END'`,
 	} {
 		s.script("BEGIN")

@@ -85,7 +85,7 @@ func (t *Translation) pointAtWriter(r *pg.RangeVar, relation Relation, command s
 		if variant.Bare && variant.Repeat == "" {
 			variant.InPlace = command
 		}
-		t.sets.pointAt(r, relation.Table, &variant, t.branch.rewriter.options.Singly)
+		t.sets.pointAt(r, relation.Table, &variant, t.builder.Singly)
 		point(r, t.builder.Writer(relation.Table, variant))
 	} else if relation.View != nil {
 		point(r, t.writableView(relation.View, command, variant))
