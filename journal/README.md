@@ -94,6 +94,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What real clients do to the SQL door](real-clients.md)
 - [Texts that miss the cache](first-runs.md)
 - [Writes as sets](writes-as-sets.md)
+- [Plans for a fork's own rows](plans-for-a-forks-rows.md)
 - [One-row writes: no triggers, and shared commits](shared-commits.md)
 
 ## Main's database, and row hosts
