@@ -57,9 +57,9 @@ func (b *Builder) lock(t *schema.Table, keyless string) schema.Name {
 	return b.table(t).require(keyless, nil)
 }
 
-// Echo names a view that takes rows of a table and keeps none. It may have a last column, xmax.
-func (b *Builder) Echo(t *schema.Table, xmax bool) schema.Name {
-	if xmax {
+// Echo names a view that takes rows of a table and keeps none. It may have the further columns xmax and tine_existing.
+func (b *Builder) Echo(t *schema.Table, further bool) schema.Name {
+	if further {
 		return b.table(t).require("echo", Variant{Upsert: true})
 	}
 	return b.table(t).require("echo", nil)

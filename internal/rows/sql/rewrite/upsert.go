@@ -17,8 +17,8 @@ import (
 //	     updated AS (UPDATE ... FROM the proposed rows that have a rival RETURNING *)
 //	INSERT INTO echo SELECT the rows of both, in order RETURNING ...
 //
-// All of s but the conflict clause has been translated.
-func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, relation Relation, variant views.Variant) *pg.WithClause {
+// All of s but the conflict clause has been translated. old is the result of returnsOld.
+func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, relation Relation, variant views.Variant, old bool) *pg.WithClause {
 	table, alias := relation.Table, aliasOf(s.Relation)
 	if len(table.Columns) == 0 || table.Inherited {
 		panic(unsupported("ON CONFLICT DO UPDATE on this table"))
@@ -41,7 +41,7 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 		update.WhereClause = expression("CASE WHEN "+same+" THEN $1 END", update.WhereClause)
 	}
 	update.WhereClause = and(expression(same), update.WhereClause)
-	update.ReturningList = results("tine_p.tine_number, ROW(%s.*)::%s", self, rowType)
+	update.ReturningList = results("tine_p.tine_number, ROW(%s.*)::%s, tine_p.tine_rival", self, rowType)
 
 	insert := &pg.InsertStmt{Relation: s.Relation, Cols: s.Cols, SelectStmt: s.SelectStmt, Override: s.Override}
 	variant.Upsert = true
@@ -56,17 +56,44 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	helpers = addCTE(helpers, updated, &pg.Node{Node: &pg.Node_UpdateStmt{UpdateStmt: update}})
 
 	xmax := contains(pg.MakeListNode(s.ReturningList), func(n *pg.Node) bool { return qualified(n.GetColumnRef().GetFields()).Name == "xmax" })
-	echo, extra := t.builder.Echo(table, xmax), ""
-	if xmax {
-		extra = ", CASE WHEN tine_updated THEN pg_catalog.pg_current_xact_id()::xid ELSE '0' END"
+	inspect(pg.MakeListNode(s.ReturningList), func(n *pg.Node) bool {
+		parts := nameParts(n.GetColumnRef().GetFields())
+		if old && len(parts) == 2 && parts[0] == "old" {
+			n.Node = expression(fmt.Sprintf("(%s.tine_existing).%s", self, schema.Quote(parts[1]))).Node
+		}
+		return old && len(parts) == 0
+	})
+	echo, extra := t.builder.Echo(table, xmax || old), ""
+	if xmax || old {
+		extra = ", CASE WHEN tine_rival IS DISTINCT FROM NULL THEN pg_catalog.pg_current_xact_id()::xid ELSE '0' END, tine_rival"
 		s.ReturningList = analysis.ExpandStars(s.ReturningList, alias, analysis.ColumnNames(table), true)
 	}
 	s.Relation = &pg.RangeVar{Schemaname: echo.Schema, Relname: echo.Name, Inh: true, Relpersistence: "p", Alias: &pg.Alias{Aliasname: alias}}
 	s.Cols, s.WithClause = nil, nil
 	// The first row starts the INSERT. Then the UPDATE draws the rest, one at a time if it looks their rivals up.
 	s.SelectStmt = parse(fmt.Sprintf(`SELECT (tine_row).* %s FROM (
-		SELECT tine_number, tine_row, false AS tine_updated FROM (TABLE %[2]s LIMIT 1) tine_first WHERE tine_rival IS NOT DISTINCT FROM NULL
-		UNION ALL SELECT *, true FROM %[3]s
-		UNION ALL SELECT tine_number, tine_row, false FROM %[2]s WHERE tine_number > 1 AND tine_rival IS NOT DISTINCT FROM NULL) tine_written ORDER BY tine_number`, extra, numbered, updated))
+		SELECT tine_number, tine_row, tine_rival FROM (TABLE %[2]s LIMIT 1) tine_first WHERE tine_rival IS NOT DISTINCT FROM NULL
+		UNION ALL SELECT * FROM %[3]s
+		UNION ALL SELECT tine_number, tine_row, tine_rival FROM %[2]s WHERE tine_number > 1 AND tine_rival IS NOT DISTINCT FROM NULL) tine_written ORDER BY tine_number`, extra, numbered, updated))
 	return helpers
+}
+
+// returnsOld reports whether an upsert returns columns of PostgreSQL 18's old row, and can. They come
+// from a further column of its target, which a whole row would show. In a subquery, old might be another relation.
+func (t *Translation) returnsOld(s *pg.InsertStmt, table *schema.Table) bool {
+	alias := aliasOf(s.Relation)
+	if t.Version < 180000 || t.Routine || table == nil || alias == "old" {
+		return false
+	}
+	names := false
+	unfit := contains(pg.MakeListNode(analysis.ExpandStars(s.ReturningList, alias, nil, true)), func(n *pg.Node) bool {
+		parts := nameParts(n.GetColumnRef().GetFields())
+		if len(parts) == 0 {
+			return n.GetSubLink() != nil
+		}
+		names = names || len(parts) == 2 && parts[0] == "old"
+		last := parts[len(parts)-1]
+		return table.Column(last) == nil && (last != "xmax" || parts[0] == "old")
+	})
+	return names && !unfit
 }

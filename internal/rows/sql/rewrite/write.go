@@ -103,9 +103,12 @@ func (t *Translation) insert(n *pg.Node, variant views.Variant) (helpers *pg.Wit
 		t.selection(source, false)
 	}
 	// An upsert's RETURNING may ask which rows were inserted, with xmax = 0.
+	old := false
 	if s.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_UPDATE {
-		t.clause = upsertReturning
-		rules.RefuseVersions(&t.Statement, s.ReturningList, "old")
+		t.clause, old = upsertReturning, t.returnsOld(s, relation.Table)
+		if !old {
+			rules.RefuseVersions(&t.Statement, s.ReturningList, "old")
+		}
 	}
 	t.walkAll(s.Cols, s.ReturningList)
 	t.clause = ordinary
@@ -118,7 +121,7 @@ func (t *Translation) insert(n *pg.Node, variant views.Variant) (helpers *pg.Wit
 	default:
 		variant.Arbiters, s.OnConflictClause = rules.Arbiters(&t.Statement, conflict, relation, t.inferrer(s.Relation, relation.Table)), nil
 		if conflict.Action == pg.OnConflictAction_ONCONFLICT_UPDATE {
-			return t.upsert(s, conflict, relation, variant)
+			return t.upsert(s, conflict, relation, variant, old)
 		}
 	}
 	t.pointAtWriter(s.Relation, relation, "INSERT", variant)

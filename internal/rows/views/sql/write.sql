@@ -319,7 +319,7 @@ END $$
 
 {{/* Takes the rows that a rewritten statement has written, for its RETURNING. */}}
 {{define "echo"}}
-CREATE VIEW {{.Self}} AS SELECT {{list .All "NULL::@type AS @name"}} {{if .Arg}}, NULL::xid AS xmax{{end}} WHERE false;
+CREATE VIEW {{.Self}} AS SELECT {{list .All "NULL::@type AS @name"}} {{if .Arg}}, NULL::xid AS xmax, NULL::{{.Row}} AS tine_existing{{end}} WHERE false;
 CREATE TRIGGER echo INSTEAD OF INSERT ON {{.Self}} FOR EACH ROW EXECUTE FUNCTION tine_run.echo();
 GRANT SELECT, INSERT ON {{.Self}} TO {{.Role}}
 {{end}}

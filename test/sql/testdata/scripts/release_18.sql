@@ -35,3 +35,8 @@ SELECT kind, n, due FROM rates ORDER BY 1, 2;
 ALTER TABLE usual ALTER due SET EXPRESSION AS (n * 5);
 SELECT kind, n, due FROM rates ORDER BY 1, 2;
 ALTER TABLE stock DROP CONSTRAINT stock_qty_check /* @refused */;
+-- An upsert can return the old row's columns.
+CREATE TABLE jobs (id int PRIMARY KEY, kind varchar(9));
+INSERT INTO jobs VALUES (1, 'first');
+INSERT INTO jobs VALUES (2, 'new'), (1, 'again'), (3, 'last') ON CONFLICT (id) DO UPDATE SET kind = excluded.kind RETURNING *, old.id IS NOT NULL AS skipped, old.kind, new.kind, xmax = 0;
+INSERT INTO jobs VALUES (1) ON CONFLICT (id) DO UPDATE SET kind = NULL RETURNING old.kind, jobs /* @refused */;
