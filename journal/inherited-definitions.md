@@ -14,6 +14,9 @@ took 24 to 28 times as long, in every sibling.
 
 So siblings do not share the objects of a table that each has altered. They could not yet: an added column's field is random, and a new table has side tables of its own.
 
+After the change, those 40 statements took 28 ms following the migration, which was no more than without one, and the fork added nothing to the catalogs.
+The two halves were not timed apart. Sharing the objects is what ends the growth of the catalogs, and sharing statements is what ends the 40 translations; a test counts each.
+
 ## Statements
 
 Each object notes the tables that it was generated from, and those whose referrers it asked for. A migrated fork takes main's translation of a text if all of those are as they were, and if no word of the text

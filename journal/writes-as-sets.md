@@ -31,6 +31,28 @@ If another transaction already has a lock in the table, the set takes its locks 
 A wait for a row is a wait for the whole transaction once its savepoint has been released, as the door's always is. So a waiter was not freed by `ROLLBACK TO`, which is still true of spilled locks.
 A waiter for a set therefore moves to an advisory lock after 100 ms.
 
+## Results
+
+Milliseconds for 10,000 rows, in a transaction on PostgreSQL 18: three runs by turns, with sets off and on in one build, on a machine with seven times more to run than it has cores. The fork's times include its commit.
+
+| | PostgreSQL | Row by row | As sets |
+|---|---|---|---|
+| `COPY` | 93–158 | 1,448–1,605 | 170–256 |
+| `INSERT … SELECT` | 99–113 | 1,561–1,994 | 223–297 |
+| `UPDATE`; with a join | 62–102; 74–101 | 623–728; 707–981 | 136–152; 133–156 |
+| A backfill of an added column | 56–81 | 399–470 | 124–165 |
+| `DELETE` | 5–6 | 1,239–1,592 | 91–113 |
+| A cascade from many parents; from one | 11–19; 7–13 | 2,353–2,867; 1,614–1,910 | 157–172; 157–194 |
+| `CREATE TABLE AS` | 8–9 | 286–356 | 121–196 |
+| `INSERT … SELECT` with a `serial` key | 17–27 | 1,460–1,818 | 612–737 |
+
+With 30,000 rows, the first four took 1.1 to 2.5 times PostgreSQL's time at a load of 80, and up to 6.2 times at 450.
+Of a `COPY`'s 360 ms in sets, 120 store the versions, 40 take locks and 20 find parents. The rest is in steps of under 8 ms each, and in planning.
+The last row is left to a branch's `nextval`, at about 45 µs a draw, which no set shares yet.
+
+A statement of three rows pays for the steps that it does not use. The server's CPU for an `UPDATE` went from 400–545 µs to 455–715, for a `DELETE` from 510–560 to 545–663, and for an `INSERT … SELECT` from 361–432 to 313–530.
+A small cascade stayed at 1,300. A write by key does not take this way.
+
 ## Wrong guesses
 
 - A failed check falls back, so a check with a misspelt variable gave right answers, and a cascade at 200 µs a row. A test now counts the locks that each kind of statement takes.

@@ -2,12 +2,14 @@ package rewrite
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
@@ -66,7 +68,7 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	echo, extra := t.builder.Echo(table, xmax || old), ""
 	if xmax || old {
 		extra = ", CASE WHEN tine_rival IS DISTINCT FROM NULL THEN pg_catalog.pg_current_xact_id()::xid ELSE '0' END, tine_rival"
-		s.ReturningList = analysis.ExpandStars(s.ReturningList, alias, analysis.ColumnNames(table), true)
+		s.ReturningList = t.spellWholeRows(s.ReturningList, table, alias)
 	}
 	s.Relation = &pg.RangeVar{Schemaname: echo.Schema, Relname: echo.Name, Inh: true, Relpersistence: "p", Alias: &pg.Alias{Aliasname: alias}}
 	s.Cols, s.WithClause = nil, nil
@@ -76,6 +78,39 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 		UNION ALL SELECT * FROM %[3]s
 		UNION ALL SELECT tine_number, tine_row, tine_rival FROM %[2]s WHERE tine_number > 1 AND tine_rival IS NOT DISTINCT FROM NULL) tine_written ORDER BY tine_number`, extra, numbered, updated))
 	return helpers
+}
+
+// spellWholeRows keeps the further columns of an upsert's target out of the stars and whole rows that it returns.
+func (t *Translation) spellWholeRows(returning []*pg.Node, table *schema.Table, alias string) []*pg.Node {
+	names, columns := []string{alias}, analysis.ColumnNames(table)
+	if t.Version >= 180000 && !t.Routine {
+		names = append(names, "new")
+	}
+	for _, name := range names {
+		returning = analysis.ExpandStars(returning, name, columns, true)
+	}
+	row := expression("ROW()::" + t.builder.Rows(table).SQL())
+	fields := row.GetTypeCast().Arg.GetRowExpr()
+	for _, name := range columns {
+		fields.Args = append(fields.Args, column(alias, name))
+	}
+	for _, result := range returning {
+		nested := contains(result, func(n *pg.Node) bool { return len(n.GetSelectStmt().GetFromClause()) > 0 }) // where the name may be another's
+		keepName(result.GetResTarget(), func() {
+			inspect(result, func(n *pg.Node) bool {
+				parts := nameParts(n.GetColumnRef().GetFields())
+				switch {
+				case len(parts) == 0 || !slices.Contains(names, parts[0]) || !isStar(n) && (len(parts) > 1 || table.Column(parts[0]) != nil):
+				case nested || isStar(n):
+					panic(sqlstate.Hinted(unsupported("this use of an upsert's whole row, beside xmax,"), "Name the row without .*, or its columns."))
+				default:
+					n.Node = clone(row).Node
+				}
+				return len(parts) == 0
+			})
+		})
+	}
+	return returning
 }
 
 // returnsOld reports whether an upsert returns columns of PostgreSQL 18's old row, and can. They come

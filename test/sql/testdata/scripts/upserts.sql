@@ -28,3 +28,8 @@ MERGE INTO people USING generate_series(71, 72) g (n) ON id = n WHEN NOT MATCHED
 MERGE INTO people USING jsonb_array_elements('[72, 73]') e ON id = e::int WHEN NOT MATCHED THEN INSERT VALUES (value::int, e::text, 0);
 MERGE INTO people USING generate_series(73, 74) g ON id = g WHEN NOT MATCHED THEN INSERT VALUES (g, g::text, g.g);
 SELECT * FROM people WHERE id > 70 ORDER BY id;
+-- xmax is no part of the row.
+CREATE TABLE told (id int PRIMARY KEY, n int);
+INSERT INTO told VALUES (1, 1);
+INSERT INTO told VALUES (1, 2), (2, 2) ON CONFLICT (id) DO UPDATE SET n = 3 RETURNING told, to_jsonb(told), told.*, xmax = 0;
+INSERT INTO told VALUES (1, 2) ON CONFLICT (id) DO UPDATE SET n = 4 RETURNING ROW(told.*), xmax = 0 /* @refused */;
