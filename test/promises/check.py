@@ -16,6 +16,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 import episodes
 import habits
+import moves
 import parts
 
 NODE_SECONDS, DATABASE_SECONDS, HANG_SECONDS = 3, 15, 60
@@ -55,6 +56,7 @@ def judge(events):
     habits.judge_migrations(of, broke, n)
     habits.judge_git(events, broke, n)
     habits.judge_real(of, broke, n)
+    moves.judge_moves(of, broke, n)
 
     # Main is linearizable if each write, merge, read and fork can be given one instant in its interval,
     # with every write before the reads that show it and after those that do not. A fork is one read of
@@ -220,7 +222,7 @@ def judge(events):
             broke('once', e, f"a sound call, or its repeat, was refused: {e['err']}")
         # A discard that has to be repeated says that its own branch is discarded.
         gone = e['err'].replace('the branches are discarded, but not every store', '') if e['err'].startswith('discard: 503 ') else e['err']
-        if re.search('discarded|stale file', gone) and e['on'] not in raced | {'main'} and e['door'] != 'refusable':
+        if re.search('discarded|stale file', gone) and e['on'] not in raced | {'main'} and e['door'] != 'refusable' and not moves.ended_by_reset(e, of['tree']):
             broke('discard', e, f"a live branch answered: {e['err']}")
     for e in of['op']:
         if e['e'] - e['s'] > HANG_SECONDS:
@@ -242,7 +244,7 @@ def judge(events):
     elif left := {what: count for what, count in of['left'][0]['got'].items() if count}:
         broke('leak', of['left'][0], left)
     for work, evidence in {'base': 'put', 'webs': 'web merge', 'ladders': 'ladder', 'appends': 'entries',
-                           'parts': 'part merge', 'settings': 'setting', 'migrations': 'migrated', 'git': 'git read'}.items():
+                           'parts': 'part merge', 'settings': 'setting', 'migrations': 'migrated', 'git': 'git read', 'moves': 'tree'}.items():
         if work in of['plan'][0]['work'] and not of[evidence]:
             broke('recovery', of['plan'][0], f'the clients of {work} got nothing done')
     return bad, n, of

@@ -23,7 +23,7 @@ KINDS = [f'{kind}:node' for kind in ['kill', 'vanish', 'pause', 'freeze', 'resta
         [f'{kind}:{victim}' for victim in ('main', 'host') for kind in ['kill', 'pause', 'partition', 'mute', 'empty-disk', 'old-disk']] + \
         ['ambush:main', 'kill:standby', 'kill:all', 'kill:two', 'pause:two', 'kill:both', 'pause:both', 'adrift:both']
 # One process of the recorder for each entry. A paused mount holds up any process that has one of its files open and starts a program.
-WORK = {'base': 1, 'webs': 1, 'ladders': 2, 'appends': 1, 'parts': 1, 'settings': 1, 'migrations': 1, 'git': 1, 'probes': 1, 'mount-probes': 1}
+WORK = {'base': 1, 'webs': 1, 'ladders': 2, 'appends': 1, 'parts': 1, 'settings': 1, 'migrations': 1, 'git': 1, 'moves': 1, 'probes': 1, 'mount-probes': 1}
 CLIENTS = '10.77.0.254'
 SETTLE_SECONDS = 180
 SERVICE = Path(__file__).parents[2] / 'internal/standin/postgres/managed.sql'
@@ -232,8 +232,8 @@ class Rig:
                 text = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls)).open(request, timeout=5).read().decode()
             except OSError:
                 continue
-            for name, value in re.findall(r'^tine_(sql_recalled|sql_composed|sql_shared_writes|file_patches)_total (\S+)', text, re.MULTILINE):
-                self.metered[name, m.servers[0].process] = int(float(value))
+            for name, labels, value in re.findall(r'^tine_(sql_recalled|sql_composed|sql_shared_writes|file_patches|young_blobs_stored)_total(\S*) (\S+)', text, re.MULTILINE):
+                self.metered[name + labels, m.servers[0].process] = int(float(value))
         self.metrics = {name: sum(v for (n, _), v in self.metered.items() if n == name) for name, _ in self.metered}
 
     def sever(self, senders, hearers):

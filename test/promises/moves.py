@@ -1,0 +1,191 @@
+"""Judges the record of moves.go.
+
+A branch's resets divide its life into eras. Each starts with the marks of its snapshot, and gains those written in it, and main's at each rebase.
+A read must fit an era in which it may have run. What it shows narrows when the resets and writes took effect, and every other read must fit that too."""
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from episodes import gist
+
+Event = dict[str, Any]
+Breach = tuple[str, str]
+FILES, OBJECTS, MAINS = 'nfpe', 'ojw', 'mw'
+# How long a fault's effects may outlast the cluster's repair: the longest of the leases, and of the waits for a dead coordinator.
+AFTERMATH_SECONDS = 15
+
+
+class Write:
+    def __init__(self, e: Event) -> None:
+        error = e.get('err', '')
+        self.marks, self.s = set(e['marks']), e['s']
+        self.refused = e.get('refused') or 'SQLSTATE 40001' in error
+        # A write that failed may land at any later time, unless a reset dropped it. It must show from `sure` on.
+        self.latest = e.get('dropped after', math.inf if error and 'stale file' not in error.lower() else e['e'])
+        self.sure = math.inf if error or self.refused or 'dropped after' in e else e['e']
+        self.era: int | None = None
+
+
+class History:
+    def __init__(self, tree: Event) -> None:
+        self.reads = [r | {'got': r['got'] or []} for r in tree['reads'] if 'err' not in r]
+        copies = {r['copy']: set(r['got']) for r in self.reads if 'copy' in r}
+        self.bases: list[set[str]] = [set()]
+        self.starts = [[-math.inf, -math.inf]]  # the earliest and latest instant of each era's reset
+        self.rebases: list[list[Event]] = [[]]
+        for move in landed_moves(tree):
+            if move['call'] == 'rebase':
+                self.rebases[-1].append(move)
+            else:
+                self.bases.append(copies[move['to']])
+                self.starts.append([move['s'], move['e']])
+                self.rebases.append([])
+        self.starts.append([math.inf, math.inf])
+        self.writes = {mark: w for w in map(Write, tree['writes']) for mark in w.marks}
+        self.places = defaultdict(set)
+        for mark in self.writes:
+            self.places[mark[0]].add(mark)
+
+    def may(self, mark: str, era: int, by: float) -> bool:
+        w = self.writes[mark]
+        if mark in self.bases[era]:
+            return True
+        if mark[0] in MAINS:
+            return w.s < by and any(w.s < r['e'] and r['s'] < by for r in self.rebases[era])
+        return w.era in (None, era) and w.s < min(by, self.starts[era + 1][1]) and w.latest > self.starts[era][0]
+
+    def must(self, mark: str, era: int, at: float) -> bool:
+        w = self.writes[mark]
+        if mark in self.bases[era]:
+            return True
+        if mark[0] in MAINS:
+            return any(w.sure < r['s'] and r['e'] < at for r in self.rebases[era])
+        return w.sure < at and (w.era == era or w.s > self.starts[era][1])
+
+    def fresh(self, read: Event, era: int) -> list[str]:
+        return [mark for mark in read['got'] if mark not in self.bases[era] and mark[0] not in MAINS]
+
+    def misfits(self, read: Event, era: int) -> set[str]:
+        """The marks that the read should not show, or should not lack, had it run in that era."""
+        got, at = set(read['got']), read['s']
+        asked = {m for m in read.get('marks', []) if m in self.writes}.union(*(self.places[p] for p in read.get('places', '')))
+        halves: set[str] = set()
+        if read.get('instant'):
+            shown = [self.writes[mark] for mark in self.fresh(read, era)]
+            at = max([at] + [w.s for w in shown])
+            halves = halves.union(*(w.marks for w in shown))
+        return {m for m in got if not self.may(m, era, read['e'])} | {m for m in asked - got if self.must(m, era, at) or m in halves and m[0] != 'f'}
+
+    def narrow(self, read: Event, eras: list[int]) -> None:
+        first, after = self.starts[eras[0]], self.starts[eras[-1] + 1]
+        first[1], after[0] = min(first[1], read['e']), max(after[0], read['s'])
+        for mark in self.fresh(read, eras[0]) if len(eras) == 1 else []:
+            w = self.writes[mark]
+            w.era, first[1], after[0] = eras[0], min(first[1], w.latest), max(after[0], w.s)
+            if mark[0] not in FILES:  # a mount shows its own writes before it acknowledges them
+                w.sure = min(w.sure, read['e'])
+
+    def breaches(self) -> Iterator[Breach]:
+        """Yields the first read that is wrong about each set of places. No wrong read narrows anything."""
+        reads, told, known = self.reads, set(), None
+        while known != (known := ([tuple(s) for s in self.starts], [(w.era, w.sure) for w in self.writes.values()])):
+            pending, reads = reads, []
+            for r in pending:
+                wrong, why = self.fit(r)
+                if not why:
+                    reads.append(r)
+                elif (places := frozenset(m[0] for m in wrong)) not in told:
+                    told.add(places)
+                    yield 'move', f'{describe(r)} {why}'
+
+    def fit(self, r: Event) -> tuple[set[str], str]:
+        if wrong := {m for m, times in Counter(r['got']).items() if times > 1 or m not in self.writes or self.writes[m].refused}:
+            return wrong, f'shows what is doubled, damaged, refused or never written: {sorted(wrong)[:6]}'
+        misfits = {era: self.misfits(r, era) for era in range(len(self.bases)) if self.starts[era][0] <= r['e'] and r['s'] <= self.starts[era + 1][1]}
+        if r.get('instant'):
+            eras = [era for era, marks in misfits.items() if not marks]
+        else:  # each mark may have been read in an era of its own
+            eras = list(misfits) if misfits and not set.intersection(*misfits.values()) else []
+        if eras:
+            self.narrow(r, eras)
+            return set(), ''
+        why = {era: sorted(('has ' if m in r['got'] else 'lacks ') + m for m in marks)[:6] for era, marks in misfits.items()}
+        return min(misfits.values(), key=len, default=set()), f'fits no state. By the number of resets before it: {why}'
+
+
+def describe(e: Event) -> str:
+    what = e.get('call') or e.get('kind') or ('read' if 'instant' in e else 'write') + ' through an open file of' * bool(e.get('held open'))
+    return f"the {what} {e.get('copy') or e.get('marks') or e.get('places') or ''} from {e['s']:.3f} to {e['e']:.3f}"
+
+
+def landed_moves(tree: Event) -> list[Event]:
+    return [c for c in tree['calls'] if c['call'] in ('reset', 'rebase') and c['ok']]
+
+
+def meets(e: Event, others: list[Event]) -> bool:
+    return any(o['s'] < e['e'] and e['s'] < o['e'] for o in others)
+
+
+def judge_answers(tree: Event, faults: list[Event], n: Counter[str]) -> Iterator[Breach]:
+    """Only a fault, or a move as docs/reset.md describes, excuses a call that fails."""
+    resets, rebases = ([c for c in tree['calls'] if c['call'] == name] for name in ('reset', 'rebase'))
+    for c in tree['calls']:
+        n[f"moves: {c['call']} " + ('done' if c['ok'] else 'declined: ' + gist(c['err']) if 'err' in c else 'refused')] += 1
+        if 'err' in c:
+            overtaken = c['call'] == 'merge' and 'overtaken' in c['err'] and meets(c, resets + rebases)
+            if not overtaken and not (meets(c, faults) and any(word in c['err'] for word in ('"owned"', 'transaction', 'session'))):
+                yield 'handle', f"{describe(c)} was refused: {c['err']}"
+        elif c.get('clashes'):
+            if c['ok'] or ['clash' in conflict['Key'] for conflict in c['conflicts']] != [True]:
+                yield 'conflict', f"{describe(c)} should have had one conflict, and had {c['conflicts']}"
+        elif not c['ok']:
+            yield 'conflict', f"{describe(c)} was refused though only one side had changed: {c['conflicts'][:3]}"
+    for e in tree['writes'] + tree['reads']:
+        place, error = (e.get('marks') or [e['places']])[0][0], e.get('err', '')
+        if 'dropped after' in e and place == 't' and 'SQLSTATE 40001' not in error and not (error and meets(e, faults)):
+            yield 'handle', f"{describe(e)} was open across a reset, and its commit gave {error or 'no error'}"
+        if not error or meets(e, faults):
+            continue
+        if 'deadline exceeded' in error or 'timeout' in error:  # the probes judge times
+            n['moves: calls given up with no fault'] += 1
+            continue
+        said = 'StatusCode: 503' if place in OBJECTS else 'tale file' if place in FILES else 'SQLSTATE 40001'
+        ended = place == 'x' and tree['side'] == 'real'
+        if place in MAINS or not (meets(e, resets) and (said in error or ended) or meets(e, rebases) and said in error and place in 'to'):
+            yield 'handle', f'{describe(e)} failed with no fault: {error}'
+
+
+def judge_handle(tree: Event, faults: list[Event], n: Counter[str]) -> Iterator[Breach]:
+    if tree['identity'] != tree['last identity']:
+        yield 'handle', f"it was {tree['identity']}, and is {tree['last identity']}"
+    if (logged := [m['Move'] for m in reversed(tree['log'] or []) if m['Move']]) != (made := [m['call'] for m in landed_moves(tree)]):
+        yield 'log', f'its log has {logged}, and not {made}'
+    for last, visit in zip(tree['idle'], tree['idle'][1:]):
+        if 'new' not in visit and not ('err' in visit and meets({'s': last['s'], 'e': visit['e']}, faults)):
+            n['moves: idle sessions asked afterwards'] += 1
+            if visit.get('got') != ['setting table t t']:
+                yield 'handle', f"at {visit['s']:.3f} an idle session gave {visit.get('got') or visit.get('err')}"
+    for target in tree['untouched']:
+        if target['got']:
+            yield 'move', f"{describe(target)} left {target['got'][:6]}"
+
+
+def ended_by_reset(e: Event, trees: list[Event]) -> bool:
+    """A reset ends the sessions of real databases, in words that also serve for a discard."""
+    return 'its branch discarded, reset' in e['err'] and any(
+        t['on'] == e['on'] and t['side'] == 'real' and meets(e, [m for m in landed_moves(t) if m['call'] == 'reset']) for t in trees)
+
+
+def judge_moves(of: dict[str, list[Event]], broke: Callable[[str, Event, str], None], n: Counter[str]) -> None:
+    faults = [{'s': f['s'], 'e': f['e'] + AFTERMATH_SECONDS} for f in of['fault']]
+    for tree in of['tree']:
+        moves = landed_moves(tree)
+        n[f"moves: under {tree['mounted']} mounts"] += len(moves)
+        n['moves: with a real database'] += len(moves) * (tree['side'] == 'real')
+        n['moves: during a fault'] += sum(meets(m, of['fault']) for m in moves)
+        for what in 'reads', 'writes':
+            n[f'moves: {what}'] += len(tree[what])
+            n[f'moves: {what} that race one'] += sum(meets(e, moves) for e in tree[what])
+        for promise, why in *History(tree).breaches(), *judge_answers(tree, faults, n), *judge_handle(tree, faults, n):
+            broke(promise, tree, f"{tree['mounted']} mounts: {why}")
