@@ -48,3 +48,7 @@ After each migration a host lists main's types, and that read `pg_depend` withou
 | And asking last about extensions | 76 ms | 261 ms |
 
 The largest part left is reading the new generation's whole catalog.
+
+## A second reader
+
+Read the tallies, and drew, restarted and set 50 sequences at random between 60 forks. After half had been discarded, each of the others showed every sequence as main had at its cut. The change to pruning was not read.

@@ -46,3 +46,8 @@ and new forks are the common ones. It also had a first page read 3,000 rows in `
 
 This is a search for the intervals that hold a point. A b-tree can do that if it has, for each version, the smallest aligned block of transaction ids that holds both its ends, and the query lists the dozen blocks round its cut.
 That was not built. It would put an expression into each of main's writes, and a dozen descents into every fork's index read.
+
+## A second reader
+
+Read the ends, and compared 14,295 answers of old forks with what main had given at their cuts: `max`, first pages in each order, open ranges and outer joins, on five kinds of column, one with nulls.
+Meanwhile main appended, lowered and deleted its greatest values, changed keys, truncated, rewrote a column, and detached and attached a partition, with plain and deferrable keys. None differed. That was on main's server only.

@@ -43,3 +43,9 @@ Both builds ran at once, at a load of over 300 on 32 cores.
 | After | 0.69 s | 0.46 s |
 
 The updated table itself could be read after 11.1 s before, and 12.8 s after. One table is still applied by one session. A migration that rewrites a table still holds up every new fork while it is copied.
+
+## A second reader
+
+Ran 25 statements in new forks right after an update of 120,000 rows, three times. They reached that table by views, functions, defaults, checks, domains, generated columns, deferred keys, cursors, `MERGE` and changes of isolation.
+Only the one that could not read it went ahead, and none saw the old rows. Three failed with `42P01` after their wait: an operator, and two casts to a domain, whose function claims to be immutable and reads a table.
+The operator fails on main's server too, as denied. No fault was injected.
