@@ -370,10 +370,12 @@ func grow() {
 	copiers.repeat(4000, func() { target, _, _ := fork("main", run+"-m"+nonce()); t.mergeInto(target) })
 	copiers.repeat(2000, func() { t.mergeFrom(start) })
 	for i := 0; i < 8 && working(); i++ {
-		if nap(500); i == 0 || rand.IntN(4) == 0 {
+		nap(500)
+		if i == 0 || rand.IntN(4) == 0 {
 			t.cut("snapshot")
 		}
-		if nap(500); rand.IntN(3) == 0 {
+		nap(500)
+		if rand.IntN(3) == 0 {
 			t.move("rebase", M{})
 		} else {
 			t.reset()
