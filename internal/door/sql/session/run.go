@@ -210,7 +210,9 @@ func (s *Session) mayRepeat(c *call, tries *tries) bool {
 	} else if c.wantsCensus(p.failure) {
 		tries.stale++
 	} else if p.branch.Stale(p.translating(false), p.failure) {
-		tries.stale++
+		if !rewrite.Overtaken(p.failure) { // each time, another session's change has got through
+			tries.stale++
+		}
 	} else if p.patience.lost != nil {
 		p.failure = response("ERROR", p.patience.lost)
 		return false

@@ -41,6 +41,9 @@ var (
 	word          = regexp.MustCompile(`^("[^"]+"|'[^']*'|[\pL\d_$.]+|[^\s\pL\d]+)`)
 )
 
+// Overtaken reports whether a statement failed because its branch has had another schema since it was translated.
+func Overtaken(e *pgproto3.ErrorResponse) bool { return e.Code == codeOutdated }
+
 // Translate makes an error or notice speak of the client's statement, which may be nil.
 func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 	switch e.Code {
