@@ -80,13 +80,36 @@ The tests are in `test/realdb`.
 | Fork, snapshot | Exact, or refused while a session is connected. A snapshot's cannot be opened. | `TestForksCarryIt`, `TestAForkIsOfOneInstant` |
 | Reset | Exact. Sessions end. Refused if the snapshot has some on another server. | `TestAResetCarriesIt` |
 | Merge, `--combine`, `--since`, revert | They cover only the first database, as before. | None of its own |
+| Rebase | Keeps them, and so its host, even a drained one. Sessions end. | By hand |
 | Row hosts | Forks stay on the host, or are refused. Removing it drops them. | `TestForksCarryIt`, `TestARemovedHostIsLeftClean` |
 | Main's server | Only with leave. A managed main is no branch's home. | `TestOnMainsServerWithinTheOperatorsLimits` |
 | Local mounts | `CREATE DATABASE` takes a cut, as before. | None of its own |
 | DDL on main | Nothing is shared. | |
 | Reclaim | With the branch. | `TestForksCarryIt` |
 | Loss | The branch is marked, and then the database leaves its list. | `TestItsLossMarksTheBranch` |
-| Backup | The server's own has them. A restore without one is a loss. | None of its own |
-| Detach | Drops them and their roles, by the statements that empty a host. | `TestARemovedHostIsLeftClean` |
+| Backup | The server's own has them. A restore without one is a loss. | `TestRowHostsAreRestoredAndDetached` in `test/operate` |
+| Detach | Counts them as unmerged work. Drops them and their roles, by the statements that empty a host. | `TestARemovedHostIsLeftClean` |
 | Upgrade | Old records lack the fields, and mean hidden forks. `pg_upgrade` leaves `pg_catalog` behind, so a login that finds no walls raises them. | That login: `TestDatabasesAreMadeAndListedFromInside` |
 | Death of a node or the server | Commits last, locks are freed, orphans go. | `TestCrashesLoseAndLeaveNothing` |
+
+## A second reader
+
+Sessions, roles, settings and files stayed apart. What a server shares in memory did not.
+
+| Found | Now |
+|---|---|
+| The limit on locks was for each database. One branch took 37,000 in each of six and kept them, and logins failed all over the host. | The limit is for the branch. |
+| One statement filled the table with advisory locks before the door looked, and a sibling's login failed. | Their functions count a session's locks at one call in 256. A count at every call would scan the server's table each time, and a tally in a setting is the session's to change. A lock and its release take 5 µs together. |
+| A listener that stayed in a transaction held on to the server's one queue of notifications, with no limit short of its 8 GB. So would one that stopped reading. | Past a quarter of it, such sessions end. PostgreSQL does not say who listens, so a sibling's long transaction ends too. |
+| `pg_database` showed one locale for all, and `pg_database_size` measured the first database. | Both read the row of the database that holds the name. A transaction whose snapshot is older than a fork's first login to an inherited database does not list that one. |
+| By reading: `pg_locks` left out sessions that began after the transaction first read it, and `pg_blocking_pids` answered for a sibling's. | Both take the sessions afresh. |
+
+Left as they are:
+
+- `CURRENT_CATALOG` in a body gives the server's name for the database. It is grammar, with no function to replace. It has a case.
+- `DROP OWNED` in a body tries to revoke the common owner's rights on every real database. It changes nothing, but its warnings give their names on the server, and they cannot be dropped until its transaction ends. It has a case.
+- By reading: locks on tables can still overshoot for a second, and a function that autovacuum runs is held only to its minute, not to the limits on memory and bytes.
+
+Under a managed main, two clients forked a branch 50 times while a third counted through two real databases and the first, with a new login for each step, and a node was killed. One reading lost its connection. The other 49 were each of one instant.
+
+`scripts/bench-agent` ran once to its end, small (20,000 orders, two siblings, one round), with equal output. The tests step took 1.2 times the private copies' time and 1.6 times their servers' CPU.

@@ -1,6 +1,9 @@
 package branch
 
-import "context"
+import (
+	"context"
+	"fmt"
+)
 
 // Database marks a hidden branch that stands for a database which its Owner has created with
 // CREATE DATABASE, or inherited. Only its rows are used. It is never merged, and it ends with its Owner.
@@ -22,6 +25,12 @@ type RealID struct {
 
 // IsSet reports whether the id names one.
 func (id RealID) IsSet() bool { return id != RealID{} }
+
+// RealFormat spells the fields of a RealID, at the end of the database's name on its server.
+const RealFormat = "%dx%x"
+
+// Suffix returns the id in RealFormat.
+func (id RealID) Suffix() string { return fmt.Sprintf(RealFormat, id.By, id.Nonce) }
 
 // IsReal reports whether the view is that of a real database.
 func (v *View) IsReal() bool { return v.Database != nil && v.Database.Real.IsSet() }

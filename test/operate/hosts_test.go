@@ -42,9 +42,12 @@ func TestRowHostsAreRestoredAndDetached(t *testing.T) {
 	s.tine("host", "add", "saved", host.URL())
 	s.tine("host", "add", "forgotten", postgrestest.Start(t))
 	for _, name := range []string{"saved", "forgotten"} {
-		s.tine("fork", name, "--host", name)
+		s.tine("fork", name, "--host", name, "--real-databases")
 		require.NoError(t, write(ctx, s.branch(name), "task", name))
 	}
+	inReal := func(sql string) string { return direct(t, s.branch("saved").FailoverDatabaseURL()+"&dbname=test", sql) }
+	direct(t, s.branch("saved").FailoverDatabaseURL(), `CREATE DATABASE test`)
+	inReal(`CREATE EXTENSION pg_trgm; CREATE TABLE kept AS SELECT 7`)
 
 	file, err := os.Create(s.path("tine.backup"))
 	require.NoError(t, err)
@@ -64,6 +67,8 @@ func TestRowHostsAreRestoredAndDetached(t *testing.T) {
 		require.NoError(t, write(ctx, s.branch(name), "task", "too late"))
 	}
 
+	inReal(`DELETE FROM kept`)
+
 	s.destroy(0, 1, 2)
 	s.restoreStores("saved")
 	server.Crash()
@@ -72,6 +77,7 @@ func TestRowHostsAreRestoredAndDetached(t *testing.T) {
 	require.NoError(t, err)
 	s.startFounders("--restore", file.Name())
 	requireNote(t, s.branch("saved"), "task", "saved")
+	require.Equal(t, "7", inReal(`TABLE kept`))
 	direct(t, s.database.URL(), `INSERT INTO notes VALUES ('found', 'found')`)
 	s.tine("fork", "afresh", "--host", "saved")
 	require.Equal(t, "found", direct(t, s.branch("afresh").FailoverDatabaseURL(), `SELECT note FROM notes`))
@@ -85,7 +91,10 @@ func TestRowHostsAreRestoredAndDetached(t *testing.T) {
 	merge, err := s.Merge(ctx, api.MergeRequest{Branch: "saved"})
 	require.NoError(t, err)
 	require.True(t, merge.Landed)
+	s.refuses("would be lost in saved", "detach")
+	direct(t, s.branch("saved").FailoverDatabaseURL(), `DROP DATABASE test`)
 	s.tine("detach")
+	require.Empty(t, direct(t, host.URL(), `SELECT datname FROM pg_database WHERE datname ^@ 'tine_' UNION ALL SELECT rolname FROM pg_roles WHERE rolname ^@ 'tine_'`))
 	require.Equal(t, "foundsaved", direct(t, s.database.URL(), `SELECT note FROM notes ORDER BY 1`))
 	for _, url := range []string{s.database.URL(), host.URL()} {
 		require.Empty(t, direct(t, url, `SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tine'`))

@@ -61,6 +61,33 @@ func TestOnMainsServerWithinTheOperatorsLimits(t *testing.T) {
 	open(t, b, "other").must(`CREATE TABLE kept ()`)
 }
 
+// The server has room for 12,800 locks.
+func TestABranchCannotFillWhatTheServerShares(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Nodes: 1, Flags: []string{
+		"--row-hosts=0", "--postgres-set", "fsync=off", "--postgres-set", "max_connections=100", "--postgres-set", "max_locks_per_transaction=64",
+		"--postgres-set", "max_notify_queue_pages=8192",
+	}})
+	b := forkIn(t, c, api.ForkRequest{RealDatabases: new(true)})
+	open(t, b, "postgres").expect(`CREATE DATABASE test`, "", `CREATE DATABASE other`, "")
+	open(t, b, "test").expect(`SELECT count(pg_advisory_xact_lock(n)) FROM generate_series(1, 1000000) n`, "53400")
+
+	const some = `SELECT count(pg_advisory_lock(n)) FROM generate_series(1, 2000) n`
+	open(t, b, "test").must(some)
+	_, err := open(t, b, "other").run(some)
+	require.Contains(t, []string{"", "53400"}, codeOf(err), "either session may be the one that ends")
+	admin := connect(t, c.Plan.DatabaseURL())
+	admin.awaitNone(`SELECT 1 FROM pg_locks OFFSET 3000`)
+
+	for _, listener := range []string{`SELECT 'never reads again'`, `BEGIN`} {
+		l := open(t, b, "test")
+		l.must(`LISTEN news`)
+		l.must(listener)
+	}
+	open(t, b, "test").must(`SELECT count(pg_notify('news', n || repeat('x', 7900))) FROM generate_series(1, 7000) n`)
+	admin.awaitNone(`SELECT 1 WHERE pg_notification_queue_usage() > 0.25`)
+}
+
 // Detach removes Tine from main's server by the same statements.
 func TestARemovedHostIsLeftClean(t *testing.T) {
 	t.Parallel()

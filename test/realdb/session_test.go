@@ -2,6 +2,7 @@ package realdb_test
 
 import (
 	"context"
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/base/retry"
 )
 
@@ -95,6 +97,38 @@ func TestDatabasesAreMadeAndListedFromInside(t *testing.T) {
 	clone := open(t, b, "clone")
 	admin.must(`DROP DATABASE clone (FORCE)`)
 	clone.expect(`SELECT 1`, "57P01")
+}
+
+func TestEachDatabaseIsShownWithItsOwnLocaleAndSize(t *testing.T) {
+	b := withDatabase(t)
+	first := open(t, b, b.Doors.Database)
+	first.must(`CREATE DATABASE "it's" TEMPLATE template0 ENCODING 'LATIN1' LOCALE 'C' LOCALE_PROVIDER libc`)
+	const locales = `SELECT string_agg(concat_ws(':', datname, pg_encoding_to_char(encoding), datcollate, datctype, datlocprovider), ' ' ORDER BY datname) FROM pg_database`
+	const grown = `SELECT pg_database_size(oid) - pg_database_size('test') BETWEEN 4e6 AND 8e6 AND pg_database_size(datname) > pg_database_size('test')
+		FROM pg_database WHERE datname = 'it''s'`
+	once(t, b, "it's", `CREATE TABLE large AS SELECT repeat('x', 1000) FROM generate_series(1, 5000)`)
+	want := once(t, b, "it's", locales)
+	require.Contains(t, want, "it's:LATIN1:C:C:c postgres:UTF8:")
+	require.Equal(t, want, once(t, b, "test", locales))
+	first.must(`CREATE FUNCTION locales() RETURNS text LANGUAGE sql AS $$` + locales + `$$; CREATE VIEW grown AS ` + grown)
+	child := forkIn(t, shared, api.ForkRequest{From: b.Name})
+	for _, s := range []session{first, open(t, child, b.Doors.Database)} {
+		s.expect(locales, want, `SELECT locales()`, want, grown, "t", `TABLE grown`, "t")
+	}
+	first.expect(`SET tine.real_databases = '{}'`, "42501")
+}
+
+func TestATransactionSeesTheLocksOfLaterSessions(t *testing.T) {
+	b := withDatabase(t)
+	holder := open(t, b, "test")
+	holder.must(`BEGIN; SELECT pg_advisory_xact_lock(1, 2); TABLE pg_locks`)
+	waiter := open(t, b, "test")
+	blockers := fmt.Sprintf(`SELECT unnest(pg_blocking_pids(%d))`, waiter.PgConn().PID())
+	waiting := waiter.PgConn().Exec(t.Context(), `SELECT pg_advisory_lock(1, 2)`)
+	server(t).awaitNone(`SELECT 1 WHERE NOT EXISTS (` + blockers + `)`)
+	open(t, withDatabase(t), "test").expect(blockers, "")
+	holder.expect(`SELECT count(*) FROM pg_locks WHERE NOT granted`, "1", blockers, fmt.Sprint(holder.PgConn().PID()), `COMMIT`, "")
+	require.NoError(t, waiting.Close())
 }
 
 func TestTheProtocolPassesThrough(t *testing.T) {

@@ -102,12 +102,8 @@ func isImplied(option *pg.DefElem) bool {
 	return option.Arg == nil || slices.Contains([]string{"strategy", "owner", "template"}, option.Defname)
 }
 
-func (ds databases) Names(ctx context.Context, owner branch.ID) (names []string, _ error) {
-	views, err := ds.door.databasesOf(ctx, owner)
-	for _, view := range views {
-		names = append(names, view.Database.Name)
-	}
-	return names, err
+func (ds databases) List(ctx context.Context, owner branch.ID) ([]*branch.View, error) {
+	return ds.door.databasesOf(ctx, owner)
 }
 
 func (ds databases) Drop(ctx context.Context, owner, current *branch.View, drop *pg.DropdbStmt) error {

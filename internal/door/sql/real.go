@@ -22,10 +22,10 @@ import (
 
 // RealDatabases keeps those of branches' databases that are real. Package fork says what each method does.
 type RealDatabases interface {
+	conduit.Quota
 	Server(ctx context.Context, owner *branch.View) (*realdb.Server, error)
 	CreateReal(ctx context.Context, owner *branch.View, name string, template branch.RealID, options map[string]string) error
 	Claim(ctx context.Context, owner, shared *branch.View) error
-	CheckSize(ctx context.Context, owner *branch.View) error
 	Missing(ctx context.Context, owner *branch.View) error
 }
 
@@ -80,7 +80,7 @@ func (d *Door) enterReal(ctx context.Context, config conduit.Config, parameters 
 	if owner.View.ReadOnly {
 		return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.Unsupported, "connecting to a snapshot's real database is not supported"), "Fork it first.")
 	}
-	config.User, config.Main, config.Texts, config.CheckSize = parameters["user"], d.config.Rows, d.conduits.texts, d.config.Real.CheckSize
+	config.User, config.Main, config.Texts, config.Quota = parameters["user"], d.config.Rows, d.conduits.texts, d.config.Real
 	if config.Server, err = d.config.Real.Server(ctx, owner.View); err != nil {
 		return nil, err
 	}

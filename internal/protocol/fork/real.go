@@ -119,15 +119,19 @@ func (d Databases) makeReal(ctx context.Context, owner *branch.View, r realdb.Re
 	return err
 }
 
+// Own returns the real databases that a branch does not share, as far as this node has heard.
+func (d Databases) Own(owner *branch.View) (ids []branch.RealID) {
+	d.manifest.Read(func(s *manifest.State) { ids = ownReal(s.Databases(owner.Handle())) })
+	return ids
+}
+
 // CheckSize returns ErrLimit if a branch's real databases take more than they may.
 func (d Databases) CheckSize(ctx context.Context, owner *branch.View) error {
 	server, err := d.Server(ctx, owner)
 	if err != nil {
 		return err
 	}
-	var ids []branch.RealID
-	d.manifest.Read(func(s *manifest.State) { ids = ownReal(s.Databases(owner.Handle())) })
-	size, err := server.Size(ctx, ids)
+	size, err := server.Size(ctx, d.Own(owner))
 	if err == nil && size > d.Real.Bytes {
 		return branch.ErrLimit.Withf("the branch's real databases take %d MB, and its limit is %d; connect to postgres and drop some", size>>20, d.Real.Bytes>>20)
 	}

@@ -34,6 +34,7 @@ type Backend struct {
 	Started string // with PID, names the process even across a failover
 
 	server *Server
+	at     *site
 	login  string
 }
 
@@ -50,12 +51,12 @@ func (s *Server) Connect(ctx context.Context, l Login) (*Backend, error) {
 		return nil, err
 	}
 	return retry.WhileBusy(ctx, func() (*Backend, error) {
-		b := &Backend{Name: at.name(l.Database.Database.Real), Owner: at.Role, server: s, login: at.Role + "_" + strings.ToLower(rand.Text()[:16])}
+		b := &Backend{Name: at.name(l.Database.Database.Real), Owner: at.Role, server: s, at: at, login: at.Role + "_" + strings.ToLower(rand.Text()[:16])}
 		conn, err := b.dial(ctx, l)
 		if err != nil {
 			return nil, err
 		}
-		if err := b.admit(ctx, at, l, conn); err != nil {
+		if err := b.admit(ctx, l, conn); err != nil {
 			_ = conn.Close(ctx)
 			b.dropRole(ctx)
 			return nil, err
@@ -95,7 +96,7 @@ func (b *Backend) dial(ctx context.Context, l Login) (*pgconn.PgConn, error) {
 }
 
 // admit makes a new connection fit for a client. A fork or a fence that comes after this finds the session.
-func (b *Backend) admit(ctx context.Context, at *site, l Login, conn *pgconn.PgConn) error {
+func (b *Backend) admit(ctx context.Context, l Login, conn *pgconn.PgConn) error {
 	admin := b.server.store.Pool()
 	if _, err := admin.Exec(ctx, "SET LOCAL synchronous_commit = off; ALTER ROLE "+b.login+" NOLOGIN"); err != nil {
 		return err
@@ -113,7 +114,7 @@ func (b *Backend) admit(ctx context.Context, at *site, l Login, conn *pgconn.PgC
 	walled := conn.ExecParams(ctx, `SELECT pg_catalog.to_regproc('pg_catalog.tine_refuse') IS NOT NULL`, nil, nil, nil, nil).Read()
 	err := walled.Err
 	if err == nil && string(walled.Rows[0][0]) != "t" {
-		err = b.server.raiseWalls(ctx, at, b.Name)
+		err = b.server.raiseWalls(ctx, b.at, b.Name)
 	}
 	if err == nil {
 		err = conn.SyncConn(ctx)
@@ -151,12 +152,15 @@ func (b *Backend) signal(ctx context.Context, function string) error {
 // Vitals are what the server says of a backend.
 type Vitals struct {
 	Running, Idle, Open time.Duration // its statement, its wait for the client in a transaction, and that transaction
-	LockShare           float64       // the part of the server's table of locks that it holds
+	Stalled             bool          // it waits for its client to read
+	LockShare           float64       // the part of the server's table of locks that its branch holds in real databases
+	QueueShare          float64       // the part of the server's queue of notifications that is in use
 }
 
-// Vitals returns pgx.ErrNoRows if the process has ended.
-func (b *Backend) Vitals(ctx context.Context) (v Vitals, err error) {
-	err = b.server.store.Pool().QueryRow(ctx, render("vitals", nil), b.PID, b.Started).Scan(&v.Running, &v.Idle, &v.Open, &v.LockShare)
+// Vitals takes the branch's real databases. It returns pgx.ErrNoRows if the process has ended.
+func (b *Backend) Vitals(ctx context.Context, databases []branch.RealID) (v Vitals, err error) {
+	err = b.server.store.Pool().QueryRow(ctx, render("vitals", nil), b.PID, b.Started, b.at.names(databases)).
+		Scan(&v.Running, &v.Idle, &v.Open, &v.Stalled, &v.LockShare, &v.QueueShare)
 	return v, err
 }
 
@@ -166,9 +170,20 @@ func (b *Backend) Activity(ctx context.Context) (json.RawMessage, error) {
 		`SELECT to_json(a) FROM pg_stat_get_activity($1) a WHERE extract(epoch FROM backend_start)::text = $2`, b.PID, b.Started)
 }
 
-// ShowDatabases sets the names that pg_database lists in the backend's database.
-func (b *Backend) ShowDatabases(ctx context.Context, names []string) error {
-	return b.server.inside(ctx, b.Name, render("show databases", names))
+// ShowDatabases sets what pg_database lists in the backend's database: those that its branch has created, some others that are forks, and the templates.
+func (b *Backend) ShowDatabases(ctx context.Context, created []*branch.View, forks ...string) error {
+	storedAs := map[string]string{"template0": "template0", "template1": "template1"}
+	for _, view := range created {
+		if view.IsReal() {
+			storedAs[view.Database.Name] = b.at.name(view.Database.Real)
+		} else {
+			forks = append(forks, view.Database.Name)
+		}
+	}
+	for _, name := range forks {
+		storedAs[name] = b.at.First
+	}
+	return b.server.inside(ctx, b.Name, render("show databases", storedAs))
 }
 
 // CopyRoles lets grants on a row host name some of main's roles. Other names are passed over. The copies cannot log in, and have no members.

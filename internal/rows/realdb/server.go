@@ -52,8 +52,9 @@ type Server struct {
 	slow  *semaphore.Weighted
 }
 
-// site has the names that belong to one attached database. uninstall.sql in package rowstore knows them too.
+// site has the names that belong to one attached database. uninstall.sql in package rowstore and tine_run.stored_as know them too.
 type site struct {
+	First    string // the attached database's own
 	Prefix   string // of the databases
 	Role     string // that owns their contents. Sessions' roles extend it.
 	Template string
@@ -70,17 +71,15 @@ func (s *Server) locate(ctx context.Context) (*site, error) {
 		return known, nil
 	}
 	found := &site{}
-	if err := s.store.Pool().QueryRow(ctx, render("site", nil)).Scan(&found.Prefix, &found.Role, &found.Template, &found.Locale); err != nil {
+	if err := s.store.Pool().QueryRow(ctx, render("site", nil)).Scan(&found.First, &found.Prefix, &found.Role, &found.Template, &found.Locale); err != nil {
 		return nil, rowstore.Classify("finding the real databases", err)
 	}
 	s.site.Store(found)
 	return found, nil
 }
 
-const nameFormat = "%dx%x"
-
 func (at *site) name(id branch.RealID) string {
-	return fmt.Sprintf(at.Prefix+nameFormat, id.By, id.Nonce)
+	return at.Prefix + id.Suffix()
 }
 
 func (at *site) names(ids []branch.RealID) []string {
@@ -136,7 +135,7 @@ func (s *Server) List(ctx context.Context) (ids []branch.RealID, _ error) {
 	names, err := ask.All[string](ctx, s.store.Pool(), `SELECT datname::text FROM pg_database WHERE starts_with(datname, $1)`, at.Prefix)
 	for _, name := range names {
 		var id branch.RealID
-		if _, err := fmt.Sscanf(name, at.Prefix+nameFormat, &id.By, &id.Nonce); err == nil && at.name(id) == name {
+		if _, err := fmt.Sscanf(name, at.Prefix+branch.RealFormat, &id.By, &id.Nonce); err == nil && at.name(id) == name {
 			ids = append(ids, id)
 		}
 	}

@@ -40,8 +40,14 @@ type Config struct {
 	Server          *realdb.Server
 	Main            *rowstore.Store
 	Texts           *semaphore.Weighted // of at least MaxText bytes, for the long texts that all of a door's sessions hold
-	// CheckSize returns branch.ErrLimit if the branch's databases have grown too large.
-	CheckSize func(context.Context, *branch.View) error
+	Quota           Quota
+}
+
+// A Quota knows a branch's real databases, to which its limits apply together.
+type Quota interface {
+	Own(owner *branch.View) []branch.RealID
+	// CheckSize returns branch.ErrLimit if they have grown too large.
+	CheckSize(ctx context.Context, owner *branch.View) error
 }
 
 // A Session is one client that has logged in.
@@ -60,6 +66,7 @@ type Session struct {
 	status      atomic.Int32 // in the last of them
 	backslashes atomic.Bool  // standard_conforming_strings is off
 	stirred     atomic.Bool  // a message has passed since the session was last watched
+	notified    atomic.Bool  // it has listened, and so can stall while it is at rest
 	sent        clock.Mark   // when the first message since the last ReadyForQuery went up
 	// The next error is in truth this one, if it has the code for which that is kept.
 	provoked, canceled atomic.Pointer[pgproto3.ErrorResponse]
@@ -69,7 +76,7 @@ type Session struct {
 func Start(ctx context.Context, config Config, parameters map[string]string) (*Session, error) {
 	settings, err := session.LoginSettings(parameters)
 	if err == nil {
-		err = config.CheckSize(ctx, config.Owner.View)
+		err = config.Quota.CheckSize(ctx, config.Owner.View)
 	}
 	if err != nil {
 		return nil, err

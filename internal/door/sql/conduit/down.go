@@ -75,6 +75,9 @@ func (d *down) pass() error {
 	if err != nil {
 		return session.ErrLost
 	}
+	if kind == 'A' {
+		d.notified.Store(true)
+	}
 	if !strings.ContainsRune("CZSEN", rune(kind)) {
 		if err := d.settle(); err != nil { // since Relay may flush
 			return err

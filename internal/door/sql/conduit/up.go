@@ -230,9 +230,9 @@ func (u *up) catchUp(ctx context.Context) error {
 }
 
 func (u *up) showDatabases(ctx context.Context) error {
-	names, err := u.Home.Databases.Names(ctx, u.Owner.View.Handle())
+	views, err := u.Home.Databases.List(ctx, u.Owner.View.Handle())
 	if err != nil {
 		return err
 	}
-	return u.backend.ShowDatabases(ctx, append(names, u.Main.Database(), pgcatalog.Maintenance, "template0", "template1"))
+	return u.backend.ShowDatabases(ctx, views, u.Main.Database(), pgcatalog.Maintenance)
 }

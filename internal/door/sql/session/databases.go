@@ -18,8 +18,8 @@ const databaseTimeout = 10 * time.Second
 type Databases interface {
 	// Create asks usual whether an option has the value that the first database has.
 	Create(ctx context.Context, owner *branch.View, create *pg.CreatedbStmt, usual func(option, value string) bool) error
-	// Names lists those that the branch has created.
-	Names(ctx context.Context, owner branch.ID) ([]string, error)
+	// List returns those that the branch has created.
+	List(ctx context.Context, owner branch.ID) ([]*branch.View, error)
 	// Drop is given the database that the session is in.
 	Drop(ctx context.Context, owner, current *branch.View, drop *pg.DropdbStmt) error
 }
@@ -70,14 +70,15 @@ func (pl *planner) tellDatabases(c *call) {
 	}
 	ctx, cancel := context.WithTimeout(p.home.ctx, databaseTimeout)
 	defer cancel()
-	names, err := p.home.Databases.Names(ctx, pl.owner.Handle())
+	views, err := p.home.Databases.List(ctx, pl.owner.Handle())
 	if err != nil {
 		p.fail(err)
 		return
 	}
+	names, suffixes := rewrite.DescribeDatabases(views)
 	array, _ := pgtype.NewMap().Encode(pgtype.TextArrayOID, pgtype.TextFormatCode, names, nil)
 	p.backend.SoiledBy = p
-	p.query(rewrite.DatabasesSQL, string(array))
+	p.query(rewrite.DatabasesSQL, string(array), suffixes)
 }
 
 // readOnly also holds if the session has failed.

@@ -2,7 +2,7 @@
 
 {{/* pg_upgrade takes the walls away, so a template is of one major version. The number after that is the walls' own. */}}
 {{define "site"}}
-SELECT prefix, 'tine_branch_real_' || oid, format('%stemplate_%s_1', prefix, current_setting('server_version_num')::int / 10000),
+SELECT datname::text, prefix, 'tine_branch_real_' || oid, format('%stemplate_%s_1', prefix, current_setting('server_version_num')::int / 10000),
     jsonb_strip_nulls(jsonb_build_object(
         'encoding', pg_encoding_to_char(encoding), 'lc_collate', datcollate, 'lc_ctype', datctype, 'icu_rules', fields -> 'daticurules',
         'locale_provider', provider, provider || '_locale', coalesce(fields ->> 'datlocale', fields ->> 'daticulocale')))
@@ -53,8 +53,12 @@ FROM pg_stat_get_activity($1::int) WHERE usesysid = to_regrole($2::text)
 SELECT CASE WHEN state ^@ 'idle' THEN '0' ELSE coalesce(clock_timestamp() - query_start, '0') END,
     CASE WHEN state ^@ 'idle in' THEN clock_timestamp() - state_change ELSE '0' END,
     coalesce(clock_timestamp() - xact_start, '0'),
-    (SELECT count(*) FROM pg_locks WHERE database = a.datid AND NOT fastpath)::float8 / current_setting('max_locks_per_transaction')::int
-        / (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int)
+    wait_event IS NOT DISTINCT FROM 'ClientWrite',
+    (SELECT count(*) FROM pg_locks WHERE NOT fastpath AND mode <> 'SIReadLock' -- which has a table of its own
+        AND pid = ANY (ARRAY(SELECT pid FROM pg_stat_get_activity(NULL) WHERE datid = ANY (
+            ARRAY(SELECT oid FROM pg_database WHERE datname = ANY ($3::text[]))))))::float8 / current_setting('max_locks_per_transaction')::int
+        / (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int),
+    pg_notification_queue_usage()
 FROM pg_stat_get_activity($1) a WHERE extract(epoch FROM backend_start)::text = $2
 {{end}}
 
@@ -62,8 +66,8 @@ FROM pg_stat_get_activity($1) a WHERE extract(epoch FROM backend_start)::text = 
 {{define "show databases"}}
 SET LOCAL synchronous_commit = off;
 LOCK pg_seclabel IN SHARE UPDATE EXCLUSIVE MODE;
-CREATE OR REPLACE FUNCTION pg_catalog.tine_databases() RETURNS name[]
-LANGUAGE sql STABLE RETURN ARRAY[{{range $i, $name := .}}{{if $i}}, {{end}}{{literal $name}}{{end}}]::name[]
+CREATE OR REPLACE FUNCTION pg_catalog.tine_databases() RETURNS jsonb
+LANGUAGE sql STABLE RETURN '{}'::jsonb{{range $name, $stored := .}} || jsonb_build_object({{literal $name}}, {{literal $stored}}){{end}}
 {{end}}
 
 {{/* The comment says that the role is Tine's to drop. */}}

@@ -10,7 +10,9 @@ DO $walls$
 DECLARE
     -- Stand-ins take the names of these.
     replaced CONSTANT name[] := '{current_database, pg_stat_get_activity, pg_lock_status, pg_stat_get_progress_info, pg_prepared_xact,
-        pg_cancel_backend, pg_terminate_backend, pg_database_size, shobj_description}';
+        pg_cancel_backend, pg_terminate_backend, pg_blocking_pids, pg_database_size, shobj_description,
+        pg_advisory_lock, pg_advisory_lock_shared, pg_advisory_xact_lock, pg_advisory_xact_lock_shared,
+        pg_try_advisory_lock, pg_try_advisory_lock_shared, pg_try_advisory_xact_lock, pg_try_advisory_xact_lock_shared}';
     views text[];
     statement text;
     f record;
@@ -34,11 +36,20 @@ BEGIN
         EXECUTE format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', f.oid);
     END LOOP;
 
+    -- One statement could fill the server's table of locks before the door next looks. To count them is slow, and a session
+    -- could change any tally that it kept, so one call in 256 counts.
+    CREATE FUNCTION pg_catalog.tine_check_locks() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+    BEGIN
+        IF (SELECT count(*) > 3000 FROM tine_pg_lock_status() WHERE locktype = 'advisory' AND pid = pg_backend_pid()) THEN
+            RAISE configuration_limit_exceeded USING MESSAGE = 'a session of a branch may hold 3000 advisory locks';
+        END IF;
+    END $$;
+
     -- A view holds on to a function that is renamed, so those that call one are made again below.
     views := ARRAY(SELECT format('CREATE OR REPLACE VIEW %s AS %s', oid::regclass, definition) FROM pg_class, pg_get_viewdef(oid) definition
         WHERE oid < 16384 AND relkind = 'v' AND definition ~ ('\m(' || array_to_string(replaced, '|') || ')\('));
-    FOR f IN SELECT oid::regprocedure, proname, pg_get_function_arguments(oid) AS arguments, pronargs FROM pg_proc WHERE oid < 16384 AND proname = ANY (replaced)
-        ORDER BY proname <> 'pg_stat_get_activity'
+    FOR f IN SELECT oid::regprocedure, proname, pg_get_function_arguments(oid) AS arguments, pronargs, prorettype::regtype FROM pg_proc
+        WHERE oid < 16384 AND proname = ANY (replaced) ORDER BY proname <> 'pg_stat_get_activity'
     LOOP
         EXECUTE format('REVOKE ALL ON FUNCTION %s FROM PUBLIC; ALTER FUNCTION %1$s RENAME TO %I', f.oid, 'tine_' || f.proname);
         IF f.proname = 'pg_stat_get_activity' THEN
@@ -52,7 +63,13 @@ BEGIN
             WHEN f.proname = 'pg_prepared_xact' THEN 'false' END;
         IF statement IS NOT NULL THEN
             EXECUTE format('CREATE FUNCTION pg_catalog.%I(%s) RETURNS SETOF record LANGUAGE sql SECURITY DEFINER
-                BEGIN ATOMIC SELECT * FROM %I(%s) WHERE %s; END', f.proname, f.arguments, 'tine_' || f.proname, repeat('$1', f.pronargs), statement);
+                BEGIN ATOMIC %s SELECT * FROM %I(%s) WHERE %s; END', f.proname, f.arguments,
+                CASE f.proname WHEN 'pg_lock_status' THEN 'SELECT pg_stat_clear_snapshot();' END, -- it shows sessions that are newer than the transaction
+                'tine_' || f.proname, repeat('$1', f.pronargs), statement);
+        ELSIF f.proname ~ 'advisory' THEN
+            EXECUTE format($$CREATE FUNCTION pg_catalog.%I(%s) RETURNS %s LANGUAGE sql STRICT SECURITY DEFINER BEGIN ATOMIC
+                SELECT tine_check_locks() WHERE gen_random_uuid()::text ^@ '00'; SELECT %I($1%s); END$$,
+                f.proname, f.arguments, f.prorettype, 'tine_' || f.proname, repeat(', $2', f.pronargs - 1));
         END IF;
     END LOOP;
 
@@ -60,7 +77,8 @@ BEGIN
     CREATE FUNCTION pg_catalog.current_database() RETURNS name LANGUAGE sql STABLE PARALLEL SAFE
     RETURN coalesce(current_setting('tine.database', true)::name COLLATE "C", CURRENT_CATALOG);
     CREATE FUNCTION pg_catalog."current_catalog"() RETURNS name LANGUAGE sql STABLE PARALLEL SAFE RETURN current_database();
-    CREATE FUNCTION pg_catalog.tine_databases() RETURNS name[] LANGUAGE sql STABLE RETURN '{}'::name[];
+    CREATE FUNCTION pg_catalog.tine_databases() RETURNS jsonb LANGUAGE sql STABLE RETURN '{}'::jsonb; -- for each name, the server's database that holds it
+    REVOKE ALL ON FUNCTION pg_catalog.tine_databases FROM PUBLIC;
 
     CREATE PROCEDURE pg_catalog.tine_refuse(code text, message text, hint text) LANGUAGE plpgsql AS $$
     BEGIN
@@ -82,6 +100,11 @@ BEGIN
         SELECT pg_stat_clear_snapshot();
         SELECT CASE WHEN pid = ANY (tine_sessions()) THEN tine_pg_terminate_backend(pid, timeout) ELSE false END;
     END;
+    CREATE FUNCTION pg_catalog.pg_blocking_pids(pid int) RETURNS int[]
+    LANGUAGE sql STRICT SECURITY DEFINER BEGIN ATOMIC
+        SELECT pg_stat_clear_snapshot();
+        SELECT CASE WHEN pid = ANY (tine_sessions()) THEN tine_pg_blocking_pids(pid) ELSE '{}' END;
+    END;
     CREATE FUNCTION pg_catalog.shobj_description(oid, name) RETURNS text LANGUAGE sql STABLE RETURN NULL::text;
     CREATE FUNCTION pg_catalog.pg_database_size(oid) RETURNS int8
     LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -102,10 +125,10 @@ BEGIN
     -- Their names are as long as the catalogs', which keeps the positions of errors. pg_dump asks for a tableoid, which only to_database has.
     -- Each reads a function of the same name. PostgreSQL's own views must call that, since pg_dump shuts out all other views.
     EXECUTE format($$CREATE FUNCTION pg_catalog.tn_database() RETURNS SETOF pg_database LANGUAGE sql STABLE SECURITY DEFINER BEGIN ATOMIC SELECT %s FROM pg_database,
-            (SELECT unnest(tine_databases()) UNION SELECT current_database()) listed (name) WHERE oid = tine_database(); END$$,
+            jsonb_each_text(tine_databases() || jsonb_build_object(current_database(), CURRENT_CATALOG)) listed (name, holder) WHERE datname = holder; END$$,
         (SELECT string_agg(CASE attname
             WHEN 'oid' THEN 'CASE name WHEN current_database() THEN oid ELSE (hashtext(name) | -2147483648)::oid END AS oid'
-            WHEN 'datname' THEN 'name AS datname'
+            WHEN 'datname' THEN 'name::name AS datname'
             WHEN 'datdba' THEN $$to_regrole('{{.Role}}')::oid AS datdba$$
             WHEN 'datistemplate' THEN $$name IN ('template0', 'template1') AS datistemplate$$
             WHEN 'datacl' THEN 'NULL::aclitem[] AS datacl'
@@ -138,7 +161,7 @@ BEGIN
         OR classoid = 'pg_class'::regclass AND objoid IN (SELECT oid FROM pg_class WHERE relisshared)
         OR classoid = 'pg_namespace'::regclass AND objoid = to_regnamespace('public'));
     INSERT INTO pg_init_privs
-    SELECT oid, tableoid, 0, 'i'::"char", proacl FROM pg_proc WHERE oid < 16384 AND proacl IS NOT NULL
+    SELECT oid, tableoid, 0, 'i'::"char", proacl FROM pg_proc WHERE (oid < 16384 OR pronamespace = 'pg_catalog'::regnamespace) AND proacl IS NOT NULL
     UNION ALL SELECT oid, tableoid, 0, 'i', relacl FROM pg_class
     WHERE relacl IS NOT NULL AND (relisshared OR oid >= 16384 AND relnamespace = 'pg_catalog'::regnamespace)
     UNION ALL SELECT oid, tableoid, 0, 'i', nspacl FROM pg_namespace WHERE oid < 16384 AND nspname = 'public';

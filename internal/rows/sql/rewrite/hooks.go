@@ -83,12 +83,6 @@ func (t *Translation) StoresRelations() bool { return t.objects.Stores }
 // NeedContext says that what a hook returns reads the branch's token.
 func (t *Translation) NeedContext() { t.uses.token = true }
 
-// Databases spells, for a definition or a routine, an array of the names of the branch's own databases.
-func (t *Translation) Databases() string {
-	t.space.databases.Store(true)
-	return "nullif(pg_catalog.current_setting('tine.databases', true), '')::pg_catalog.text[]"
-}
-
 // Query translates a statement on a hook's behalf.
 func (t *Translation) Query(sql string) (translated string, err error) {
 	t.NeedContext()

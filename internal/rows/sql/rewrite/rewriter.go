@@ -40,8 +40,8 @@ const (
 	ScansSQL = "SELECT tine_run.plan_for($1)"
 	// HoldWritersSQL takes Statement.Bulk, and keeps that table's other writers out of the transaction's way if they leave soon.
 	HoldWritersSQL = "SELECT tine_run.hold_writers($1)"
-	// DatabasesSQL takes an array of the names of the branch's own databases.
-	DatabasesSQL = "SELECT pg_catalog.set_config('tine.databases', $1, false) IS NULL"
+	// DatabasesSQL takes what DescribeDatabases returns.
+	DatabasesSQL = "SELECT pg_catalog.set_config('tine.databases', $1, false) IS NULL, pg_catalog.set_config('tine.real_databases', $2, false) IS NULL"
 	// CommitSQL takes Branch.CommitArgs. It fails if the branch was discarded while the transaction wrote to it, and else takes the commit lock.
 	CommitSQL = `SELECT tine_run.lock_commit()
 		WHERE tine_run.recall('tine.context') OPERATOR(pg_catalog.<>) '' AND tine_run.undisturbed($2, $3, $4) OR tine_run.may_commit($1)`

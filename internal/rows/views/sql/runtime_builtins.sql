@@ -10,13 +10,23 @@ LANGUAGE sql STABLE RETURN CASE tine_run.field(-1) WHEN '' THEN 'tine' || tine_r
 CREATE OR REPLACE FUNCTION tine_run."current_catalog"() RETURNS name
 LANGUAGE sql STABLE RETURN tine_run.current_database();
 
--- A branch's own databases are all stored in the host's. Their OIDs are those of databases.sql in package pgcatalog.
-CREATE OR REPLACE FUNCTION tine_run.pg_database_size(database name, own text[]) RETURNS int8
-LANGUAGE sql RETURN pg_database_size(CASE WHEN database = ANY (own) THEN current_database() ELSE database END);
+-- The server's database that holds one of a branch's own: this one, unless that is real. Agrees with site.name in package realdb.
+CREATE OR REPLACE FUNCTION tine_run.stored_as(database text, suffixes jsonb) RETURNS name
+LANGUAGE sql STABLE RETURN (
+    SELECT coalesce(('tine_real_' || oid || '_' || (suffixes ->> database))::name, datname) FROM pg_database WHERE datname = current_database());
 
-CREATE OR REPLACE FUNCTION tine_run.pg_database_size(database oid, own text[]) RETURNS int8
-LANGUAGE sql RETURN CASE WHEN database IN (SELECT (hashtext(name) & 1073741823 | 1073741824)::oid FROM unnest(own) name)
-    THEN pg_database_size(current_database()) ELSE pg_database_size(database) END;
+-- Measuring a database takes the right to connect to it, which the branches' role must not have for a real one.
+CREATE OR REPLACE FUNCTION tine_run.stored_size(database text, suffixes jsonb) RETURNS int8
+LANGUAGE sql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp RETURN pg_database_size(tine_run.stored_as(database, suffixes));
+
+CREATE OR REPLACE FUNCTION tine_run.pg_database_size(database name, own text[], suffixes jsonb) RETURNS int8
+LANGUAGE sql RETURN CASE WHEN database = ANY (own) THEN tine_run.stored_size(database, suffixes) ELSE pg_database_size(database) END;
+
+-- The OIDs are those of tine_run.database_oid.
+CREATE OR REPLACE FUNCTION tine_run.pg_database_size(database oid, own text[], suffixes jsonb) RETURNS int8
+LANGUAGE sql RETURN coalesce(
+    tine_run.stored_size((SELECT min(name) FROM unnest(own) name WHERE (hashtext(name) & 1073741823 | 1073741824)::oid = database), suffixes),
+    pg_database_size(database));
 
 -- What holds the rows of one of main's tables on a row host, where main's OIDs may name something else.
 CREATE OR REPLACE FUNCTION tine_run.copy_of(relation regclass) RETURNS regclass
