@@ -81,3 +81,17 @@ Tests are in `test/branching/reset_test.go` and `test/files/reset_test.go`.
 | Reclaim | As after a discard. | `TestWhatAResetStepsOverIsReclaimed` |
 | DDL on main, backup, upgrade | As for any fork. A record with no handle has its own. | No test of their own |
 | Death of the node, or of the mount | The manifest's leader settles it; it waits for the release. | `TestAResetOutlivesItsCoordinator`, `TestAReleaseEndsAResetThatWaitsForAMount` |
+
+## A second reader
+
+**A write that was repeated across a move landed twice.** An S3 SDK cannot be made to pin its call, and Python's `files` did not. Their ids were known only to the old branch.
+
+| Option | Why not |
+|---|---|
+| Refuse every retry in a branch that has moved | Nothing says when its call began, so that is for ever. And a rebase relies on retries. |
+| Copy the ids to the new branch | Each move would cost all that the handle had ever written. |
+| Give all of a handle's branches one shard | A shard follows from the id, and skipped ids would keep its fences from joining. |
+| **Leave the ids where they are until the handle goes, and ask every shard** | Chosen. A move adds two keys to its fence. |
+
+Only a branch that has moved asks: for each S3 retry, and each write of a file over HTTP that has an id. A first attempt can be late only if a retry was committed, so a node asks about those once, unless one was.
+The test is `TestAWriteThatIsRepeatedAcrossMovesHappensOnce`.

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tinedb/tine/internal/base/fault"
@@ -58,6 +59,8 @@ type Index struct {
 	pins      pins
 	bells     bells
 	probes    []share.Round // by shard
+	// unrepeated has some of the branches whose predecessors applied only first attempts.
+	unrepeated *otter.Cache[branch.ID, struct{}]
 }
 
 // New returns an Index, which can be used once it is started.
@@ -69,6 +72,7 @@ func New(config Config) *Index {
 	config.UploadLife = cmp.Or(config.UploadLife, fault.Wait("UPLOAD", time.Hour))
 	config.YoungLife = cmp.Or(config.YoungLife, config.UploadLife/2)
 	x := &Index{config: config, cache: newCache(), probes: make([]share.Round, 1+config.Shards)}
+	x.unrepeated = otter.Must(&otter.Options[branch.ID, struct{}]{MaximumSize: unrepeatedBranches})
 	x.SetCacheBytes(config.CacheBytes)
 	x.watches.byBranch = map[branch.ID]*watch{}
 	x.ctx, x.cancel = context.WithCancel(context.Background())

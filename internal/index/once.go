@@ -17,15 +17,20 @@ type Attempt struct {
 
 // Once is Update for such a request. It returns the answer that fn gave in whichever attempt was committed, which must not be empty.
 func (x *Index) Once(ctx context.Context, view *branch.View, attempt Attempt, fn func(Txn) ([]byte, error)) ([]byte, error) {
-	var answer []byte
-	c := shard.Commit{Branch: view.Branch, Request: string(attempt.Request[:])}
+	answer, err := x.Earlier(ctx, view, attempt)
+	if errors.Is(err, ErrApplied) {
+		return answer, nil
+	} else if err != nil {
+		return nil, err
+	}
+	c := shard.Commit{Branch: view.Branch, Request: string(attempt.Request[:]), Repeat: attempt.Repeat}
 	u := updater{index: x, view: view, template: c, nameLimit: x.config.NameBytes, fn: func(txn Txn) (err error) {
 		answer, err = fn(txn)
 		t := txn.(*transaction)
 		t.answer, t.repeat = answer, attempt.Repeat
 		return err
 	}}
-	err := u.transact(ctx)
+	err = u.transact(ctx)
 	if !errors.Is(err, ErrApplied) {
 		return answer, err
 	}

@@ -274,6 +274,11 @@ func (d *Door) apply(ctx context.Context, access branch.Access, request *filewir
 	}
 	var outcome tree.Outcome
 	err := owner.WhenFree(ctx, d.index, access.View, func() (err error) {
+		if request.Unpinned {
+			if _, err := d.index.Earlier(ctx, access.View, index.Attempt{Request: request.ID, Repeat: true}); err != nil {
+				return err
+			}
+		}
 		outcome, err = d.tree.Apply(ctx, access.View, request)
 		return err
 	})

@@ -196,8 +196,9 @@ func (*web) remove(r *webRequest) error {
 // commit applies an op at most once for a request id, so that a client can repeat it on another node.
 func (r *webRequest) commit(op filewire.Op) error {
 	op.Time = time.Now().UnixNano()
-	id := sha256.Sum256([]byte(strings.Join([]string{r.user, r.Method, r.path, cmp.Or(r.Header.Get("Tine-Request-Id"), rand.Text())}, "\x00")))
-	_, err := webCall(r, filewire.ApplyCall, filewire.ApplyRequest{ID: [16]byte(id[:]), Ops: []filewire.Op{op}})
+	given := r.Header.Get("Tine-Request-Id")
+	id := sha256.Sum256([]byte(strings.Join([]string{r.user, r.Method, r.path, cmp.Or(given, rand.Text())}, "\x00")))
+	_, err := webCall(r, filewire.ApplyCall, filewire.ApplyRequest{ID: [16]byte(id[:]), Ops: []filewire.Op{op}, Unpinned: given != ""})
 	if err == nil {
 		r.bePatient()
 		r.out.WriteHeader(http.StatusNoContent)

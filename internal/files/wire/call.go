@@ -98,6 +98,7 @@ type ApplyRequest struct {
 	Owner     Owner      `cbor:"20,keyasint,omitempty"`
 	Number    int64      `cbor:"21,keyasint,omitempty"` // of the commit, among its Owner's
 	Announces bool       `cbor:"6,keyasint,omitempty"`  // the client will make the AnnounceCall, if one is needed
+	Unpinned  bool       `cbor:"81,keyasint,omitempty"` // an attempt may have gone to an earlier branch of the handle
 }
 
 // ApplyReply tells a mount how to bring its cache up to date.

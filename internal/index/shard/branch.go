@@ -30,6 +30,7 @@ type Branch struct {
 
 	RowWriter branch.RowWriter `cbor:"31,keyasint,omitempty"` // see Claim
 	Still     branch.Hold      `cbor:"80,keyasint,omitempty"`
+	Repeated  bool             `cbor:"81,keyasint,omitempty"` // it has applied a Commit.Repeat
 
 	dropped bool
 	wrote   *filter // only in a Machine's memory

@@ -31,6 +31,7 @@ type Commit struct {
 	Young   []Young        `cbor:"14,keyasint,omitempty"` // the contents of some of Uploads
 
 	Passes bool `cbor:"80,keyasint,omitempty"` // see Still
+	Repeat bool `cbor:"81,keyasint,omitempty"` // an earlier attempt at Request may still be on its way
 }
 
 func (s *step) commit(c *Commit) Result {
@@ -84,6 +85,7 @@ func (s *step) write(b *Branch, c *Commit) error {
 	s.hold(b, c)
 	s.change(b, Change{Branch: c.Branch, Attempt: c.Attempt, Request: s.remember(b, c)}, c.Writes, c.Uploads)
 	b.wrote.add(c.Request)
+	b.Repeated = b.Repeated || c.Repeat
 	b.Written += c.Bytes
 	s.save(c.Branch, b)
 	return nil

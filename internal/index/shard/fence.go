@@ -33,7 +33,7 @@ func (s State) inFence(id branch.ID) bool {
 	return ok && first <= s.Home.slot(id)
 }
 
-func (s *step) fence(ids []branch.ID) error {
+func (s *step) fence(ids []branch.ID, leftBy branch.ID) error {
 	for _, id := range ids {
 		if id == branch.Main || !s.Home.holds(id) {
 			return branch.ErrInvalid.Withf("shard %d cannot fence branch %d", s.Home.Shard, id)
@@ -43,6 +43,9 @@ func (s *step) fence(ids []branch.ID) error {
 		b := s.Branch(id)
 		if b.Fenced || fault.Planted("skip-fence") {
 			continue
+		}
+		if leftBy != 0 {
+			s.leave(leftBy, id, &b)
 		}
 		b.Fenced, b.Leases = true, nil
 		s.save(id, &b)

@@ -36,6 +36,9 @@ const (
 	spent    table = 'x' // blob → nothing: committed once, and since released
 	suspects table = 'g' // blob → suspicion
 	youngs   table = 'y' // space, blob → its stored form
+
+	predecessors table = 'P' // handle, branch → predecessor
+	spared       table = 'S' // branch → nothing: it is among those, so its answers are not swept
 )
 
 var metaKey = []byte{'#'}

@@ -22,7 +22,7 @@ import (
 // and 4 requests' answers, the count of what waits to be deleted, deletions that have data, and young blobs.
 const format = 4
 
-// Command is one entry of a shard's log. Exactly one field is set, besides Reign and Time.
+// Command is one entry of a shard's log. Exactly one field is set, besides Reign, Time and LeftBy.
 type Command struct {
 	Commit  *Commit     `cbor:"1,keyasint,omitempty"`
 	Close   *MergeStep  `cbor:"2,keyasint,omitempty"`
@@ -50,6 +50,9 @@ type Command struct {
 	Hold   branch.Hold    `cbor:"19,keyasint,omitempty"`
 	Part   *Part          `cbor:"21,keyasint,omitempty"`
 	Claim  *Claim         `cbor:"31,keyasint,omitempty"`
+
+	LeftBy        branch.ID   `cbor:"81,keyasint,omitempty"` // with Fence, the handle that has moved from that branch
+	ForgetHandles []branch.ID `cbor:"82,keyasint,omitempty"`
 }
 
 // Alters returns the branches whose present c may change for a reader.
@@ -216,7 +219,9 @@ func (s *step) run(c Command) Result {
 	case c.Claim != nil:
 		result.Err = s.claim(c.Claim)
 	case c.Fence != nil:
-		result.Err = s.fence(c.Fence)
+		result.Err = s.fence(c.Fence, c.LeftBy)
+	case c.ForgetHandles != nil:
+		s.forgetHandles(c.ForgetHandles)
 	case c.Still != nil:
 		s.holdStill(c.Still)
 	case c.Drop != nil:

@@ -258,3 +258,18 @@ func TestABranchKeepsTwoGenerationsOfAnswers(t *testing.T) {
 	require.False(t, s.hasUnder(answerKey(2, 0, "")))
 	require.NoError(t, try("first"), "this is the assumption in the manual")
 }
+
+func TestAnswersOutlastTheirBranchButNotItsHandle(t *testing.T) {
+	s := newScript()
+	s.apply(Command{Commit: &Commit{Branch: 3, Attempt: 1, Base: Latest, Request: "put", Answer: []byte("ok")}})
+	s.apply(Command{Fence: []branch.ID{3}, LeftBy: 2})
+	s.apply(Command{Drop: []branch.ID{3}})
+	s.apply(Command{Sweep: &Sweep{}})
+	require.Equal(t, Earlier{Applied: true, Answer: []byte("ok")}, s.Earlier(2, "put"))
+	require.Zero(t, s.Earlier(2, "another"))
+	require.Zero(t, s.Earlier(4, "put"))
+
+	s.apply(Command{ForgetHandles: []branch.ID{2}})
+	s.apply(Command{Sweep: &Sweep{}})
+	require.False(t, s.hasUnder(answers.key()) || s.hasUnder(predecessors.key()) || s.hasUnder(spared.key()))
+}

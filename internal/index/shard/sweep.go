@@ -45,6 +45,9 @@ func (s *step) sweepDropped(left *budget) (done bool) {
 	for marker, stopped := range s.under(dropping.key()) {
 		id := branch.ID(number(marker, 0))
 		for numbers, t := range []table{current, history, answers} {
+			if t == answers && s.has(spared.of(id)) {
+				continue
+			}
 			for key, stored := range s.resume(t.of(id), stopped) {
 				if !left.spend(1) {
 					s.w.Set(marker, key)

@@ -91,7 +91,7 @@ func (m *Mover) settle(ctx context.Context, from branch.ID) error {
 		return err
 	}
 	fault.Point("move.rows-fenced")
-	if err := m.Index.Fence(ctx, move.From.Shard, []branch.ID{from}); err != nil {
+	if err := m.Index.Leave(ctx, move.From); err != nil {
 		return err
 	}
 	fault.Point("move.fenced")

@@ -77,7 +77,18 @@ func (r *Reclaimer) fence(ctx context.Context, host branch.HostID) error {
 // drop deletes the branches on which nothing depends. A server that fails keeps only its own, and their ancestors.
 func (r *Reclaimer) drop(ctx context.Context) error {
 	var views []*branch.View
-	r.Manifest.Read(func(s *manifest.State) { views = s.Unneeded() })
+	var ended []branch.ID // handles that had moved
+	r.Manifest.Read(func(s *manifest.State) {
+		views = s.Unneeded()
+		for _, view := range views {
+			if view.Succeeds != 0 && s.Holder(view.Handle()).ID == 0 {
+				ended = append(ended, view.Handle())
+			}
+		}
+	})
+	if err := r.Index.ForgetHandles(ctx, ended); err != nil {
+		return err
+	}
 	failures := map[branch.HostID]error{}
 	for batch := range slices.Chunk(views, dropBatch) {
 		byHome := map[branch.HostID][]*branch.View{}
