@@ -95,3 +95,13 @@ Tests are in `test/branching/reset_test.go` and `test/files/reset_test.go`.
 
 Only a branch that has moved asks: for each S3 retry, and each write of a file over HTTP that has an id. A first attempt can be late only if a retry was committed, so a node asks about those once, unless one was.
 The test is `TestAWriteThatIsRepeatedAcrossMovesHappensOnce`.
+
+**An open file did not outlast a reset across a rebase.** The rebase gave it a new inode number, and the reset compared numbers. A local mount then took its writes as those of a removed file.
+A rebase cannot keep numbers, since main has its own for what it has already taken. So a mount remembers each number that a file has had (`filewire.Aliases`), which also lets hard links outlast a rebase.
+The test is `TestOpenFilesOutlastAResetAcrossRebases`. A mount that first meets a file two rebases later cannot trace its number back, and the manual says so.
+
+**Calls that raced a move failed needlessly** (`TestCallsThatRaceARebaseGoOn`). A `Parse` by itself met the fence while it was planned, before the loop that repeats statements: 30 times in 60 rebases.
+That can also fail `TestAResetOutlivesItsCoordinator`, whose read is a new statement. A fork or merge was told that a live branch was discarded. And the door took its own cancel of a write for the client's; that has no test.
+
+Random histories of writes, checkpoints, resets, rebases, forks and merges agreed with a model that keeps each key's whole past, in all stores and both mounts, and on row hosts.
+Nothing was lost in 213 rebases with nodes paused in turn, nor of 8 million stores to a mapping. DDL on either side, sequences, temporary tables, `--combine`, `--since` and git's hook were right, tried by hand.

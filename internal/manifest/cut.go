@@ -13,7 +13,7 @@ type heldCut struct {
 
 // admit checks that a new fork or merge may read through cut, and returns its branch.
 func (s *State) admit(cut *branch.Cut) (*node, *branch.Error) {
-	n, err := s.live(cut.Branch)
+	n, err := s.current(cut.Branch)
 	if err != nil {
 		return nil, err
 	}

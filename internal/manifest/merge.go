@@ -143,7 +143,7 @@ func (s *State) intend(w consensus.Writer, m *Merge, request *Request) Outcome {
 	if err != nil {
 		return Outcome{Err: err}
 	}
-	target, err := s.live(m.Target)
+	target, err := s.current(m.Target)
 	if m.Against != nil {
 		target, err = s.admit(m.Against)
 	} else if s.diffsAncestor(m) {

@@ -1,6 +1,9 @@
 package manifest
 
 import (
+	"context"
+	"errors"
+
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 )
@@ -49,6 +52,30 @@ func (s *State) checkSettled(n *node) *branch.Error {
 		return errMoving(n.Name)
 	}
 	return nil
+}
+
+// current is live for a branch that a call has found by name. If the name has moved on since, the call is to look it up again.
+func (s *State) current(id branch.ID) (*node, *branch.Error) {
+	if holder := s.handleOf(id).holder; holder != nil && holder.ID > id {
+		return nil, errMoving(holder.Name)
+	}
+	return s.live(id)
+}
+
+// ExplainMove turns a store's ErrDiscarded into ErrBusy if one of the branches has only lost its handle to a move. Views may be nil.
+func (m *Manifest) ExplainMove(ctx context.Context, err error, views ...*branch.View) error {
+	if !errors.Is(err, branch.ErrDiscarded) {
+		return err
+	}
+	for _, view := range views {
+		if view == nil {
+			continue
+		}
+		if _, gone := m.Successor(ctx, view.Handle(), view.Branch); gone == nil {
+			return branch.ErrBusy.Withf("the branch is being reset or rebased; try again")
+		}
+	}
+	return err
 }
 
 func errMoving(name string) *branch.Error {

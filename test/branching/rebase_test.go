@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
@@ -210,4 +211,37 @@ func TestARebaseThatLosesItsLockStartsAgain(t *testing.T) {
 	b.put(place{branch.Rows, "late"}, "v")
 	rebasing.Wait()
 	require.Equal(t, contents{{branch.Rows, "late"}: "v"}, b.read())
+}
+
+func TestCallsThatRaceARebaseGoOn(t *testing.T) {
+	ctx, b := t.Context(), newSite(t).fork()
+	b.set("k", "v")
+	var done atomic.Bool
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer done.Store(true)
+	for _, call := range []func(int) error{
+		func(i int) error { // pgx prepares each new statement by itself
+			return b.sql.QueryRow(ctx, fmt.Sprintf("SELECT v AS v%d FROM %s WHERE k = $1", i, b.area), "k").Scan(new(string))
+		},
+		func(int) error {
+			forks, err := shared.Client.Branches(ctx, api.ForkRequest{From: b.Name})
+			if err != nil {
+				return err
+			}
+			return shared.Client.Discard(ctx, api.DiscardRequest{Branches: []string{forks[0].Name}})
+		},
+	} {
+		callers.Go(func() {
+			for i := 0; !done.Load(); i++ {
+				if !assert.NoError(t, call(i)) {
+					return
+				}
+			}
+		})
+	}
+	for range 20 {
+		_, err := shared.Client.Rebase(ctx, api.RebaseRequest{Branch: b.Name})
+		require.NoError(t, err)
+	}
 }

@@ -59,3 +59,39 @@ func TestProgramsLoseNothingInARebase(t *testing.T) {
 		require.Equal(t, survey(t, kept), survey(t, dir+"/rebased"))
 	})
 }
+
+func TestOpenFilesOutlastAResetAcrossRebases(t *testing.T) {
+	inBothMounts(t, func(t *testing.T, b client.Branch, dir string) {
+		sh(t, dir, "mkdir across; cd across; echo before | tee plain linked; ln linked other")
+		before := shared.Snapshot(t, b.Name)
+		files := map[string]*os.File{"plain": open(t, dir+"/across/plain", os.O_RDWR), "other": open(t, dir+"/across/linked", os.O_RDWR)}
+		workingDirectory, err := os.OpenRoot(dir + "/across")
+		require.NoError(t, err)
+		defer workingDirectory.Close()
+		replace := func(want, with string) {
+			t.Helper()
+			for name, f := range files {
+				got := make([]byte, len(want))
+				_, err := f.ReadAt(got, 0)
+				require.NoError(t, err, name)
+				require.Equal(t, want, string(got), name)
+				_, err = f.WriteAt([]byte(with), 0)
+				require.NoError(t, err, name)
+				require.NoError(t, f.Sync(), name)
+				got, err = workingDirectory.ReadFile(name)
+				require.NoError(t, err, name)
+				require.Equal(t, with+"\n", string(got), name)
+			}
+		}
+		for range 2 {
+			shared.Tine(t, "rebase", b.Name)
+		}
+		replace("before", "second")
+		after := shared.Snapshot(t, b.Name)
+		shared.Tine(t, "reset", b.Name, "--to", before.Name)
+		replace("before", "thirds")
+		shared.Tine(t, "reset", b.Name, "--to", after.Name)
+		replace("second", "fourth")
+		require.Equal(t, "fourth\nfourth\nfourth\n", sh(t, mounted(t, shared.Snapshot(t, b.Name)), "cat across/*"))
+	})
+}

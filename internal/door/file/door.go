@@ -289,7 +289,11 @@ func (d *Door) apply(ctx context.Context, access branch.Access, request *filewir
 		return &filewire.ApplyReply{Repeated: true, Unannounced: request.Announces}, nil
 	}
 	if overtaken && errors.Is(err, branch.ErrInvalid) {
-		return nil, branch.ErrMoved.Withf("the branch was reset or rebased while the contents were being stored, and nothing was written; write them again")
+		refusal := branch.ErrMoved
+		if request.Unpinned && access.View.Move == branch.Rebase { // its client sends it all again, and a rebase is to cost writers only time
+			refusal = branch.ErrBusy
+		}
+		return nil, refusal.Withf("the branch was reset or rebased while the contents were being stored, and nothing was written; write them again")
 	}
 	if err != nil {
 		return nil, err

@@ -26,6 +26,7 @@ type Node struct {
 	inherited bool // base is an ancestor's, which is kept for as long as the branch
 	dirty     bool // the open batch will send its attributes
 	lost      bool // a rebase has removed it, and so it takes no writes, which would not have been lost without that
+	aliases   filewire.Aliases
 	lookups   uint64
 	names     []*entry // those in listed directories
 	dir       *directory

@@ -21,10 +21,10 @@ func (m *fileSystem) moved(by branch.Move, warned filecache.Ticket) {
 		n.since = min(n.since, 1)
 	}
 	go m.catchUp()
+	for _, n := range m.nodes {
+		n.moved, n.rebased = true, n.rebased || by == branch.Rebase
+	}
 	if by != branch.Reset {
-		for _, n := range m.nodes {
-			n.rebased = true
-		}
 		return
 	}
 	m.resetAt = warned
@@ -55,28 +55,34 @@ func (n *node) report(err error) error {
 	return err
 }
 
-// is reports whether a file at the node's path is the node's. A merge numbers files anew, so after a rebase that is told by what they hold.
+// is reports whether a file at the node's path is the node's. A move may have given it another number.
 func (n *node) is(file *filewire.File) bool {
-	if same := sameFile(n.file, file); same || !n.rebased || file == nil {
+	if same := sameFile(n.file, file); same || !n.moved || file == nil {
 		return same
 	}
-	alike := n.file.Size == file.Size && string(n.file.Seals) == string(file.Seals) || filewire.Derived(file.Inode, n.file.Inode, n.path)
-	return n.file.Mode.Type() == file.Mode.Type() && n.file.Target == file.Target && (alike || file.Mode.IsDir())
+	alike := n.file.Mode.Type() == file.Mode.Type() && n.file.Target == file.Target && n.file.Size == file.Size && string(n.file.Seals) == string(file.Seals)
+	return n.aliases.Match(n.file, file, n.path) || n.rebased && alike
 }
 
 // renumber precedes a node's learning of a file.
 func (m *fileSystem) renumber(n *node, file *filewire.File, asked filecache.Ticket) {
-	if n.rebased && m.inodes[n.file.Inode] == n {
+	if !n.moved {
+		return
+	}
+	n.aliases.Note(n.file, file)
+	if m.inodes[n.file.Inode] == n {
 		delete(m.inodes, n.file.Inode)
 		m.inodes[file.Inode] = n
 	}
-	n.rebased = n.rebased && asked < m.movedAt // or the file is the old branch's
+	if asked >= m.movedAt { // or the file is the old branch's
+		n.moved, n.rebased = false, false
+	}
 }
 
-// findRebased learns the new numbers of open files, by which a door can then find them.
-func (m *fileSystem) findRebased(nodes []*node) (err error) {
+// findRenumbered learns the new numbers of open files, by which a door can then find them.
+func (m *fileSystem) findRenumbered(nodes []*node) (err error) {
 	for _, n := range nodes {
-		if n.rebased && !m.unborn[n] {
+		if n.moved && !m.unborn[n] {
 			err = cmp.Or(err, m.lookAgain(n))
 		}
 	}

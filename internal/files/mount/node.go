@@ -28,7 +28,8 @@ type node struct {
 	draft          *draft
 	busy           bool  // in a commit, so it may not be edited or opened
 	failed         error // why a draft was lost; stands until the last writer closes
-	rebased        bool  // since file was learned; see is
+	moved, rebased bool  // the handle has been, since file was learned; see is
+	aliases        filewire.Aliases
 	voided         error // see noteSteppedOver
 	// A file that this mount removed lives on in scratch while it is open.
 	removed bool

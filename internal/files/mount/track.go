@@ -115,7 +115,7 @@ func (m *fileSystem) locate(nodes ...*node) error {
 	}
 	for in := branch.ID(0); in != m.cache.Branch.Branch; {
 		in = m.cache.Branch.Branch
-		if err := cmp.Or(m.findRebased(nodes), m.askWhere(nodes, in)); err != nil {
+		if err := cmp.Or(m.findRenumbered(nodes), m.askWhere(nodes, in)); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ func (c *Cutter) Fork(ctx context.Context, request *manifest.Request, from strin
 		parent, err := c.manifest.Lookup(ctx, from)
 		if err == nil {
 			spec.Cut, inherit, err = c.takeWithDatabases(ctx, parent)
+			err = c.manifest.ExplainMove(ctx, err, parent)
 		}
 		if err != nil {
 			return c.manifest.Earlier(ctx, request, err)

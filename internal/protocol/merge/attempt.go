@@ -151,11 +151,13 @@ func (m *Merger) intend(ctx context.Context, r Request, name string) (*manifest.
 }
 
 // cutSides fills in the record's target, and the cuts that it reads.
-func (m *Merger) cutSides(ctx context.Context, r Request, record *manifest.Merge) error {
+func (m *Merger) cutSides(ctx context.Context, r Request, record *manifest.Merge) (err error) {
 	source, target, err := m.sides(ctx, r, record)
 	if err != nil {
 		return err
 	}
+	sides := []*branch.View{source, target}
+	defer func() { err = m.Manifest.ExplainMove(ctx, err, sides...) }()
 	record.Target = target.Branch
 	if r.readOnly && !source.DescendsFrom(target.Branch) {
 		if record.Against, err = m.gather(ctx, target, source.Host); err != nil {

@@ -107,10 +107,24 @@ func (s *Session) refuseLeftBehind(c *call) {
 	p.untold = false
 }
 
+// planAfterMove plans a transaction's first call again, in the new branch, if its planning has met a move's fence. Nothing of it has run.
+func (s *Session) planAfterMove(c *call) {
+	p := &s.pipe
+	for p.metMove != "" && p.failure != nil && p.failure.Message == errMoved.Message && p.betweenTransactions() && !p.ended() {
+		p.metMove = ""
+		p.recover()
+		s.follow()
+		s.plan(c)
+	}
+}
+
 // mayRepeatAfterMove reports whether a statement that was its own transaction, and has met a move's fence, is to run again in the new
 // branch. A write that a reset has caught is not, since its client may have meant it for what has been undone.
 func (s *Session) mayRepeatAfterMove(c *call) bool {
 	p := &s.pipe
+	if p.metMove == "" && p.failure.Message == errMoved.Message && s.hasMoved() && p.metMove != branch.Rebase {
+		p.metMove = "" // Overtake has stopped it, and only a rebase leaves it worth running again
+	}
 	met := p.metMove
 	p.metMove = ""
 	if met == "" || p.failure.Code != errMoved.Code || !c.opens || p.implicit || c.plan.Writes && met != branch.Rebase {

@@ -40,10 +40,14 @@ func (s *Session) run(c *call) {
 	if s.state.listens.mirror(c) {
 		s.state.touched = true
 	}
+	opens := p.betweenTransactions()
 	if s.describeAlone(c) {
 		return
 	}
 	s.plan(c)
+	if opens {
+		s.planAfterMove(c)
+	}
 	if s.recall(c) || s.send(c) {
 		return
 	}

@@ -33,7 +33,9 @@ func (p *pipe) cancel(reason *pgconn.PgError) { p.stop(reason, false) }
 
 // stop is cancel, and with terminate it ends the statement's process. Neither reaches one that is committing.
 func (p *pipe) stop(reason *pgconn.PgError, terminate bool) {
-	p.canceledAt.Start()
+	if reason != errMoved { // which must not stop an attempt in the new branch
+		p.canceledAt.Start()
+	}
 	p.mu.Lock()
 	b := p.backend
 	if p.stopWaiting != nil {
