@@ -3,7 +3,7 @@
 ## The problem
 
 With 2,000 tables a fork took 24 ms and a merge of one row 381 ms, and with 100,000 cuts besides, no round of pruning ended. `pg_stat_statements` and a profile of the node showed five separate causes.
-All figures are from a machine at a load of 80 to 150 on 32 cores, so the ratios say more than the digits.
+All figures are from a machine at a load of 80 or more on 32 cores, so the ratios say more than the digits.
 
 ## A cut read, described and stored every sequence
 

@@ -30,6 +30,8 @@ A table of 50,000 rows, to which main added 200,000 after the fork. Each is the 
 | `id > x`, 20 rows | 234 | 0.27 | 0.22, 0.33 |
 | `created > x`, 20 rows | 189 | 0.32 | 0.38, 0.26 |
 
+After two million, and 27 s for reclaim to pass them, those five took 0.32, 0.28, 0.24, 0.37 and 0.42 ms, which was 0.8 to 1.6 times a new fork's.
+
 With a second bound PostgreSQL takes a range for narrow, and reads it by the index however wide it is. That is why only columns that tend to follow the heap's order get one. One stray row with a huge value defeats the end, and costs only time.
 
 ## A hot row's versions: not solved
