@@ -106,7 +106,7 @@ Sessions, roles, settings and files stayed apart. What a server shares in memory
 
 Left as they are:
 
-- `CURRENT_CATALOG` in a body gives the server's name for the database. It is grammar, with no function to replace. It has a case.
+- `CURRENT_CATALOG` in a quoted body gave the server's name for the database, and is now refused. In a text that comes as data it still does: the door never sees that as SQL, and the word is grammar, with no function to replace. It has a case.
 - `DROP OWNED` in a body tries to revoke the common owner's rights on every real database. It changes nothing, but its warnings give their names on the server, and they cannot be dropped until its transaction ends. It has a case.
 - By reading: locks on tables can still overshoot for a second, and a function that autovacuum runs is held only to its minute, not to the limits on memory and bytes.
 

@@ -59,6 +59,9 @@ func TestOnMainsServerWithinTheOperatorsLimits(t *testing.T) {
 	require.Equal(t, "53400", loginCode(t, b, "other"))
 	admin.expect(`DROP DATABASE test`, "") // which waits for the session to be ended
 	open(t, b, "other").must(`CREATE TABLE kept ()`)
+	open(t, b, "other").expect(
+		`SELECT count(*) FROM generate_series(1, 5000000)`, "53400", // which spills to a file
+		`CREATE TEMP TABLE large AS SELECT repeat('x', 1000) FROM generate_series(1, 30000); SELECT pg_sleep(600)`, "53400")
 }
 
 // The server has room for 12,800 locks.
