@@ -105,3 +105,6 @@ That can also fail `TestAResetOutlivesItsCoordinator`, whose read is a new state
 
 Random histories of writes, checkpoints, resets, rebases, forks and merges agreed with a model that keeps each key's whole past, in all stores and both mounts, and on row hosts.
 Nothing was lost in 213 rebases with nodes paused in turn, nor of 8 million stores to a mapping. DDL on either side, sequences, temporary tables, `--combine`, `--since` and git's hook were right, tried by hand.
+
+**A local mount could wedge for ever.** The goroutine that answers readers waited for a batch to land. That batch had met the fence, and waited for the same goroutine to follow the move.
+A writer and a reader from outside did it at the second reset (`TestAMountThatIsBeingReadFollowsAReset`). Once a mount knows of a move, neither that goroutine nor a write waits for the old branch.

@@ -258,3 +258,36 @@ func TestAPausedMountShowsNothingThatAResetHasUndone(t *testing.T) {
 	require.Equal(t, "before\n", sh(t, dir, fmt.Sprintf(script, pid, shared.Bin, b.Name, checkpoint.Name, dir), env...))
 	require.Equal(t, "before\n", committed(t, b, "state"))
 }
+
+// A local mount may be sending its changes for a reader when the fence comes.
+func TestAMountThatIsBeingReadFollowsAReset(t *testing.T) {
+	inBothMounts(t, func(t *testing.T, b client.Branch, dir string) {
+		sh(t, dir, "echo before > state")
+		checkpoint, outside := shared.Snapshot(t, b.Name), filesOf(b)
+		var done atomic.Bool
+		var users sync.WaitGroup
+		defer done.Store(true)
+		users.Go(func() {
+			for !done.Load() {
+				_ = os.WriteFile(dir+"/state", []byte("after"), 0o644) // which a reset may refuse
+				time.Sleep(100 * time.Microsecond)
+			}
+		})
+		for range 4 {
+			users.Go(func() {
+				for !done.Load() {
+					_, _ = outside.ReadDir(t.Context(), "")
+				}
+			})
+		}
+		for i := range 30 {
+			if i == 29 {
+				done.Store(true)
+				users.Wait()
+			}
+			shared.Tine(t, "reset", b.Name, "--to", checkpoint.Name)
+		}
+		require.Equal(t, "before\n", read(t, dir+"/state"))
+		require.Equal(t, "before\n", committed(t, b, "state"))
+	})
+}

@@ -129,7 +129,7 @@ func (t *Tree) prepare(desk *filewire.Desk) (filewire.Answer, error) {
 		answer.Stage = filewire.Holding
 	}
 	answer.Answered = desk.Asked
-	err := t.flush()
+	err := t.flushUnlessMoved()
 	if err == nil && !wanted && t.leaving == 0 {
 		answer.Rest = t.offerRest()
 	}

@@ -72,8 +72,17 @@ func (t *Tree) pass() (err error) {
 	return cmp.Or(err, t.failure)
 }
 
+// noteMove follows a call to a door that began with a cache. Only attend can follow a move, so from here on nothing that it waits for may wait for the old branch.
+func (t *Tree) noteMove(from *filecache.Cache, err error) {
+	if errors.Is(err, branch.ErrMoved) && t.cache == from {
+		t.overtaken = true
+		t.changed.Broadcast()
+	}
+}
+
 // awaitPassage is for a caller whose call to a door began with a cache, and reports whether it must be made again because the handle has moved.
 func (t *Tree) awaitPassage(from *filecache.Cache, err error) bool {
+	t.noteMove(from, err)
 	for errors.Is(err, branch.ErrMoved) && t.cache == from && t.failure == nil && t.ctx.Err() == nil {
 		t.wait()
 	}
@@ -159,7 +168,7 @@ func (p *passage) arrive() {
 	t.cache, t.pristine, t.rest, t.room, t.still = p.to, p.reply.Taken.Pristine, rest{}, room{}, false
 	t.room.learn(0, 0, p.reply.Taken.Room)
 	t.endHold()
-	t.hold.number, t.movedBy = 0, p.reply.Move
+	t.hold.number, t.movedBy, t.overtaken = 0, p.reply.Move, false
 
 	// Parents come first, since they may remove their children. All removals come before any addition, so that no new name is linked to an old node.
 	dirs := slices.SortedFunc(maps.Keys(p.listings), func(a, b *Node) int { return cmp.Compare(a.dir.path, b.dir.path) })

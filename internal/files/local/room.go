@@ -49,13 +49,13 @@ func (r *room) need(k kind) int64 {
 // findRoom sends all changes, and fails unless the branch then has so many bytes left.
 func (t *Tree) findRoom(need int64) error {
 	spent, in := t.room.spent, t.cache
-	err := t.flush()
-	if err != nil {
-		return err
-	}
 	var told *filewire.Room
-	t.unlocked(func() { told, err = filewire.Call(t.ctx, in.Session, filewire.RoomCall, filewire.None{}) })
-	if t.awaitPassage(in, err) {
+	err := t.flushUnlessMoved() // its caller may have a page locked
+	if err == nil {
+		t.unlocked(func() { told, err = filewire.Call(t.ctx, in.Session, filewire.RoomCall, filewire.None{}) })
+	}
+	t.noteMove(in, err)
+	if t.overtaken || t.cache != in {
 		return nil
 	}
 	if err != nil {

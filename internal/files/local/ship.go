@@ -106,11 +106,19 @@ func (t *Tree) land(b *batch, files []*filewire.File) {
 }
 
 // flush returns once the branch has every change that has been made. It fails after a minute without the cluster, but the changes are kept.
-func (t *Tree) flush() error {
+func (t *Tree) flush() error { return t.flushUntil(new(false)) }
+
+// flushUnlessMoved is flush for a caller that the passage to the next branch may be waiting for.
+func (t *Tree) flushUnlessMoved() error { return t.flushUntil(&t.overtaken) }
+
+func (t *Tree) flushUntil(moved *bool) error {
 	t.seal()
 	for number, attempts := t.sealed, t.attempts; t.landed < number; t.wait() {
 		if t.failure != nil || t.attempts > attempts {
 			return cmp.Or(t.failure, t.stalled, error(filewire.ErrStale))
+		}
+		if *moved {
+			return branch.ErrMoved
 		}
 	}
 	return nil

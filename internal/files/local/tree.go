@@ -52,13 +52,14 @@ type Tree struct {
 
 	diary diary
 	outbox
-	hold     hold
-	rewrites rewrites
-	rest     rest
-	room     room
-	passing  bool        // to another branch
-	movedBy  branch.Move // the latest
-	still    bool        // as the desk says
+	hold      hold
+	rewrites  rewrites
+	rest      rest
+	room      room
+	passing   bool        // to another branch
+	overtaken bool        // its branch has been fenced for a move, which it has yet to follow
+	movedBy   branch.Move // the latest
+	still     bool        // as the desk says
 
 	leaving int  // reasons to take no more changes, since the branch is about to be given up
 	yielded bool // one of them is for good
@@ -175,7 +176,8 @@ const (
 // admit returns once a change may be made, with the time to give it. Nothing may let go of the lock between this and the change.
 func (t *Tree) admit(k kind) (now int64, err error) {
 	for {
-		congested := k != paging && t.congested()
+		limited := k != paging && !t.overtaken // or the change is about to be dropped
+		congested := limited && t.congested()
 		switch {
 		case t.failure != nil:
 			return 0, t.failure
@@ -183,7 +185,7 @@ func (t *Tree) admit(k kind) (now int64, err error) {
 			return 0, filewire.ErrDisowned
 		case t.stalled != nil && (congested || lasting(t.stalled)):
 			return 0, t.stalled
-		case k != paging && t.room.lacks(t.room.need(k)):
+		case limited && t.room.lacks(t.room.need(k)):
 			if err := t.findRoom(t.room.need(k)); err != nil {
 				return 0, err
 			}
