@@ -18,6 +18,7 @@ import episodes
 import habits
 import moves
 import parts
+import snapshots
 
 NODE_SECONDS, DATABASE_SECONDS, HANG_SECONDS = 3, 15, 60
 DOORS = ['control', 'mount', 's3', 'sql']
@@ -48,6 +49,8 @@ def judge(events):
 
     def broke(promise, e, why):
         bad.append((promise, f"{e.get('line')}, {e.get('on', 'main')} at {e.get('s', 0):.3f}: {why}"))
+
+    events = list(snapshots.without_merges_of_the_past(events, broke, n))
 
     episodes.judge_webs(events, broke, n)
     episodes.judge_webs(events, broke, n, 'part', parts.Part)

@@ -40,6 +40,7 @@ SINCE_REFUSAL = 'merge: 422 merge main into the target first'
 BOTH_TOOK = (('fork', 'other', 'root'), ('merge', 'winner', '0|a|b|-'), ('merge', 'winner', '0|a|b|-', None, True, 'other'),
              ('write', 'target', '0|a|b|c'), ('write', 'other', '0|x|b|-'))
 PLANTED = [
+    ('snapshot_from_the_past_lands', planted(('fork', 'snapshot', 'target'), ('merge', 'snapshot', '0|-|-|-'), family='web'), 'past'),
     ('third_branch_is_no_base', planted(*BOTH_TOOK, ('merge', 'other', None), family='web'), 'join'),
     ('discarded_branch_is_a_base', planted(*BOTH_TOOK, ('drop', 'winner'), ('merge', 'other', '0|x|b|c'), family='web'), 'conflict'),
     ('join_undoes_what_was_reverted', planted(('merge', 'winner', '0|a|b|-'), ('revert', '0|-|-|-'), ('write', 'winner', '0|a|b|c'),

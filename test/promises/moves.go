@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -215,6 +216,8 @@ func (t *tree) move(name string, req M) M {
 	if name == "rebase" {
 		reply = &outcome{}
 	}
+	// By then the move has hung. The mount says where, and lets its callers go.
+	defer time.AfterFunc(90*time.Second, func() { _ = t.mount.Process.Signal(syscall.SIGQUIT) }).Stop()
 	finish := t.straddle(name == "reset")
 	ev, ok := t.ask(name, req, reply)
 	finish(ok)
