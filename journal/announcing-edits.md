@@ -28,3 +28,10 @@ A paused mount holds writers up once, until its term ends, as with any lease. It
 - **Trusting the size after that.** If two mounts append at once, one kernel places its append by the old size, and ends a byte short: 1 run of 20 rounds in 4. `close` and `fsync` now check.
 
 `test/files/growth_test.go` has each kind of writer, a file open for writing, a renamed one, and the two appenders.
+
+## A second reader
+
+Two acknowledgements of a local mount told nobody: a cut, after which `sendfile` stopped short 12 times of 12, and the end of a run that had joined the mount. Both now announce.
+Pages that the mount itself had just written were right in 48 tries of 48, so that lag is known only from reading the code.
+
+An append's median was 5.8 ms alone, 5.0 beside a mount with one open file, and 14.5 beside one with a thousand (100 appends each, one run, a busy machine).

@@ -54,3 +54,8 @@ The hook refuses a tree that has a mount inside it. At first it went by paths in
 | Upgrade | An older node refuses the call: everything. |
 | Reclaim | A branch's deletions are kept for as long as it is. Main's are not, so a token never names main. |
 | Row hosts, DDL | Nothing in common. |
+
+## A second reader
+
+Read the diary and the hook, and ran 2,530 random steps: edits by both kinds of mount (mappings, hard links, renamed directories, `.gitignore`, stash), forks, resets, and 245 merges that landed, some with `--combine` or without `.git`.
+One of the four repositories had a split index. After about three steps in five, `git status` with the hook was compared with one from a fresh index and no hook. None differed. Killed mounts and submodules were not tried.

@@ -2,6 +2,7 @@ package files
 
 import (
 	"os"
+	"strings"
 	"sync"
 	"testing"
 
@@ -26,7 +27,7 @@ func sent(t *testing.T, file *os.File) string {
 
 func TestSendfileSeesEachAcknowledgedAppend(t *testing.T) {
 	t.Parallel()
-	for _, writer := range []string{"mount", "local mount", "merge"} {
+	for _, writer := range []string{"mount", "local mount", "local cut", "local run", "merge"} {
 		t.Run(writer, func(t *testing.T) {
 			t.Parallel()
 			b := fork(t, "main")
@@ -37,10 +38,19 @@ func TestSendfileSeesEachAcknowledgedAppend(t *testing.T) {
 			if writer == "merge" {
 				other = fork(t, b.Name)
 			}
-			otherDir, want := mountWith(t, other, writer == "local mount").Dir, ""
+			otherDir, want := mountWith(t, other, strings.HasPrefix(writer, "local")).Dir, ""
 			sh(t, otherDir, "mv renamed moved")
 			for _, letter := range "abcdef" {
-				sh(t, otherDir, "printf "+string(letter)+" | tee -a read written moved; sync .")
+				script := "printf " + string(letter) + " | tee -a read written moved"
+				switch writer {
+				case "local cut":
+					sh(t, otherDir, script)
+					shared.Snapshot(t, b.Name)
+				case "local run":
+					shared.Tine(t, "run", "--local", b.Name, "--", "sh", "-c", script)
+				default:
+					sh(t, otherDir, script+"; sync .")
+				}
 				if writer == "merge" {
 					require.Empty(t, shared.Merge(t, other.Name).Conflicts)
 				}

@@ -31,6 +31,7 @@ func (t *Tree) Leave() error {
 // Sent is Leave for one user of several: the mount keeps the branch.
 func (t *Tree) Sent() error {
 	t.awaitPaging()
+	defer t.cache.Announce(t.unlocked)
 	return t.verdict(t.flush())
 }
 

@@ -201,7 +201,14 @@ func Cut(ctx context.Context, ix *index.Index, view *branch.View, cut func() (br
 	if err != nil || !owned {
 		return err
 	}
-	return desk{ix, view}.holding(ctx, cut)
+	if err := (desk{ix, view}).holding(ctx, cut); err != nil {
+		return err
+	}
+	// A cut acknowledges the owner's edits. The owner cannot announce them, since it must answer those who hear.
+	if err := ix.Announce(ctx, view, 0); err != nil {
+		return branch.ErrBusy.Withf("%v; try again", err)
+	}
+	return nil
 }
 
 func (d desk) holding(ctx context.Context, cut func() (branch.Version, error)) error {
