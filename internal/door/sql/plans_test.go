@@ -77,6 +77,8 @@ func TestMainsClientsSharePlansUnlessOneCouldDiffer(t *testing.T) {
 		return counted("plan_discards") - before
 	}
 	require.Zero(t, discardsWith(`LANGUAGE plpgsql AS 'BEGIN RETURN now(); END'`))
-	require.Positive(t, discardsWith(`LANGUAGE plpgsql AS $$ BEGIN RETURN 'now'::timestamptz; END $$`))
+	for _, now := range []string{`'now'`, `E'\tnow'`, `U&'\006eow'`, "'n' -- continued\n'ow'"} {
+		require.Positive(t, discardsWith(`LANGUAGE plpgsql AS $$ BEGIN RETURN `+now+`::timestamptz; END $$`), now)
+	}
 	require.Positive(t, discardsWith(`LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN now(); END'`))
 }

@@ -6,4 +6,5 @@ SELECT EXISTS (
         provolatile = 'i' AND prokind = 'f' AND lanname <> 'internal' AND NOT tine.in_extension('pg_proc', p.oid)
         OR lanispl AND lanname <> 'plpgsql'
         OR prosrc ~* '\m(today|tomorrow|yesterday|now(?!\s*\())\M'
+        OR prosrc ~* '\me''.*\\|\mu&''|''\s*(--[^\n]*)?\n(\s|--[^\n]*\n)*''' -- escapes and continued strings can spell those
         OR EXISTS (SELECT FROM unnest(proconfig) setting WHERE setting !~* '^search_path=')))
