@@ -144,6 +144,34 @@ func TestWorkIsReused(t *testing.T) {
 		}
 	})
 
+	t.Run("after an answered read", func(t *testing.T) {
+		const read, write, lock = `SELECT * FROM "of bool" WHERE id = 1`, `DELETE FROM "of int4" WHERE id = 1`, `BEGIN; LOCK "of bool" NOWAIT`
+		for _, statements := range [][]string{
+			{write, read, read, lock},
+			{write, `SAVEPOINT s`, read, `ROLLBACK TO s`, read, lock},
+			{write, `SELECT * FROM "of int2" a JOIN "of bool" b ON b.id = a.v WHERE a.id = 99`, read, lock},
+			{write, read + ` LIMIT 0`, read, lock},
+			{read, `SET TRANSACTION ISOLATION LEVEL SERIALIZABLE`},
+		} {
+			fork := c.Fork(t, "main")
+			plain, tine := connect(t, plainURL.String()), connect(t, fork.DatabaseURL())
+			otherPlain, otherTine := connect(t, plainURL.String()), connect(t, fork.DatabaseURL())
+			for tries := 0; counting("tine_sql_recalled_total", func() { tine.must(read) }) == 0; tries++ {
+				require.Less(t, tries, 100)
+			}
+			agree(t, plain, tine, `BEGIN`)
+			for _, sql := range statements {
+				if sql == lock {
+					agree(t, otherPlain, otherTine, sql)
+				} else {
+					agree(t, plain, tine, sql)
+				}
+			}
+			plain.must(`ROLLBACK`)
+			otherPlain.must(`ROLLBACK`)
+		}
+	})
+
 	t.Run("translations", func(t *testing.T) {
 		plain, tine := both(t)
 		agree(t, plain, tine, `CREATE TEMP TABLE zones AS SELECT 1 AS id, 'UTC' AS timezone`)

@@ -27,6 +27,7 @@ type transaction struct {
 	writer    answers.Writer // see announce
 	fresh     bool           // see noteFreshness
 	recalled  bool           // the door has answered one of its reads
+	locked    []int64        // the IDs of tables; see needsNoLock
 	bound     string         // the branch's token, once the backend has it
 	opening   string         // the BEGIN, until another statement follows it
 	begun     string         // the client's BEGIN, for as long as repeating it would restore the transaction; see park.go
@@ -113,6 +114,7 @@ func (t *transaction) before(c *call) {
 	if t.begun != "" && !isLight(c) {
 		t.begun = ""
 	}
+	t.noteLocks(c)
 	if c.plan.NeedsContext {
 		t.bindContext()
 	}
@@ -314,7 +316,7 @@ func (t *transaction) settle(committed bool) {
 	t.wrote, t.bound, t.opening, t.begun, t.looked = false, "", "", "", false
 	t.portals.clear()
 	t.unnamed, t.began, t.counted = nil, began{}, false
-	t.fresh, t.recalled, t.directs = false, false, 0
+	t.fresh, t.recalled, t.directs, t.locked = false, false, 0, t.locked[:0]
 	t.pipe.openSince.Clear()
 	t.serial.forget()
 	t.state.listens.conclude(committed)
