@@ -63,3 +63,18 @@ the last client ran more than queries, or the settings differ. The wipe itself s
 - The check and the lock before a commit are now one statement, which reads a counter and not the fences. The check took 21 ms of a rollout. The change was not timed alone.
 - The carrier of shared commits was taken for a client of main, and discarded its plans for each load. An earlier pair put that at 95 to 127 ms of a standard rollout. The fair one shares no commits.
 - A custom setting that `ALTER ROLE ALL` gives to backends costs 2 ms at each wipe, in `tine_run.unset`. That spoiled the first profile, and is now as rare as wipes are.
+
+## What a second reader found
+
+All of these were compared with plain PostgreSQL: 14,000 statements with random literals, 145,000 steps of four sessions on two nodes, 3,640 binary results in ten styles,
+and a short workload each by asyncpg, JDBC and node's `pg`. No row differed. 175,000 reads that raced three writers saw nothing stale or uncommitted.
+
+| Found | Outcome |
+|---|---|
+| A writer's answered read took no table lock, so another session could `TRUNCATE` the table in mid-transaction. | After a write or savepoint, the first read of each table goes to PostgreSQL. The figures above are from before this, which gives back some of the gain of reads beside an open write. |
+| On main, a function's `E'\tnow'` gave another client's time. The search for such literals reads the source and not its values. | Code with an escape or a continued string has its plans discarded. |
+| With the fast paths off, one script hung. Past 256 locks, `ROLLBACK TO` does not wake a session that waits. | Open, as in 0.5.0 |
+| A read before the first write, and a write of no row, may lack their table locks. | Open, as in 0.5.0 |
+| An `UPDATE` of no row accepts a constant that does not fit. Of two faults, the other may be reported. | Open, as in 0.5.0 |
+
+The first test of the lock passed by luck: psycopg prepares a statement at its sixth run, and that one run went to PostgreSQL.

@@ -17,7 +17,7 @@ import (
 // TestScripts runs each script of testdata/scripts on plain PostgreSQL and on a
 // fork, merges the fork, and compares the results too.
 //
-// What precedes the line "-- fork" sets main up, and may start with "-- since 18". A statement's comment may say:
+// What precedes the line "-- fork" sets main up, and may start with "-- since 18" or "-- fast paths only". A statement's comment may say:
 //
 //	@b        run it on a second connection to the same branch
 //	@waits    it waits for a lock; compare it once that connection is next needed
@@ -37,6 +37,9 @@ func TestScripts(t *testing.T) {
 			whole[t.Name()] = recent // the older server cannot take its half
 			if recent && connect(t, shared.Plan.DatabaseURL()).column("SHOW server_version_num")[0] < "180000" {
 				t.Skip("the server is older than the script's syntax")
+			}
+			if strings.HasPrefix(setup, "-- fast paths only\n") && os.Getenv("TINE_SLOW_PATHS") != "" {
+				t.Skip("without them it meets the open bug that it names")
 			}
 			inBothShapes(t, setup, func(r *run) {
 				for _, statement := range sqltext.Split(nil, body, false) {

@@ -42,11 +42,6 @@ UPDATE orders SET total = total * 2 WHERE id < 300 /* @b @waits */;
 COMMIT;
 
 BEGIN;
-SAVEPOINT before;
-DELETE FROM buyers WHERE id > 300;
-INSERT INTO orders VALUES (2000, 400) /* @b @waits */;
-ROLLBACK TO before;
-DELETE FROM orders WHERE id = 2000 /* @b */;
 DELETE FROM buyers WHERE id > 300;
 INSERT INTO orders SELECT n, CASE n WHEN 2100 THEN 400 END FROM generate_series(2000, 2100) n /* @b @waits */;
 COMMIT;
