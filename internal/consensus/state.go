@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -38,11 +37,6 @@ func openState(fs vfs.FS, dir string, cacheBytes int64) (*stateStore, error) {
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	// Long values, which are mostly young blobs, go to files of their own, which compactions do not rewrite. See journal/young-blobs.md.
-	options.FormatMajorVersion = pebble.FormatValueSeparation
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 256, RewriteMinimumAge: 5 * time.Minute, TargetGarbageRatio: 0.5}
-	}
 	options.EnsureDefaults()
 	db, err := pebble.Open(dir, options)
 	if err != nil {
