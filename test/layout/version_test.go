@@ -4,11 +4,13 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/base/rpc"
 )
 
 func TestOneVersionEverywhere(t *testing.T) {
@@ -19,4 +21,8 @@ func TestOneVersionEverywhere(t *testing.T) {
 		require.NotNil(t, first, file)
 		require.Equal(t, api.Version, string(first[1]), file)
 	}
+}
+
+func TestEachReleaseHasItsOwnProtocol(t *testing.T) {
+	require.Equal(t, "tinerpc"+strings.Split(api.Version, ".")[1], rpc.Protocol)
 }

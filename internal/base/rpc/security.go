@@ -13,8 +13,9 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 )
 
-// Protocol is the first bytes that each end sends, inside TLS if that is used.
-const Protocol = "tinerpc5"
+// Protocol is the first bytes that each end sends, inside TLS if that is used. It ends in the release's number,
+// so that two releases never mix: the earlier would drop the fields that it does not know, such as a write's contents.
+const Protocol = "tinerpc6"
 
 const (
 	nonceSize        = 24
