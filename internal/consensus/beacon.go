@@ -25,6 +25,7 @@ type beacon struct {
 	Addr    string
 	Copies  []status
 	Fitness Fitness
+	Cramped bool // see room.go
 }
 
 // status is what one copy knows of its group.
@@ -53,7 +54,7 @@ func (h *Host) sendBeacons(all bool) {
 	if !h.admitted.Load() || h.log.stalled() {
 		return
 	}
-	b := beacon{Sender: h.stamp(), Name: h.config.Name, Addr: h.config.Addr, Fitness: h.Fitness()}
+	b := beacon{Sender: h.stamp(), Name: h.config.Name, Addr: h.config.Addr, Fitness: h.Fitness(), Cramped: h.cramped.Load()}
 	for _, g := range h.groups() {
 		s, at := *g.status.Load(), g.position()
 		s.Applied = at.Index

@@ -30,6 +30,7 @@ type Group struct {
 	wake      signal
 	waiters   atomic.Int32
 	lagging   atomic.Bool
+	cramped   atomic.Bool
 	done      chan struct{}
 	replica   atomic.Pointer[replica]
 	status    atomic.Pointer[status]

@@ -82,6 +82,7 @@ type Host struct {
 	loneWitness atomic.Pointer[func(context.Context)]
 	admitted    atomic.Bool
 	stopping    atomic.Bool
+	cramped     atomic.Bool
 	fitness     atomic.Pointer[Fitness]
 	backup      Backup
 	obstacle    atomic.Pointer[error]
@@ -128,7 +129,7 @@ func Start(ctx context.Context, config Config) (*Host, error) {
 	})
 	pageMethod.Handle(h, func(ctx context.Context, g *Group, req *pageRequest) (*Page, error) { return g.page(ctx, req) })
 	joinMethod.Handle(config.Server, h.letIn)
-	for _, task := range []func(){h.clock, h.membership, h.steward, h.acceptInvitations, h.compact} {
+	for _, task := range []func(){h.clock, h.membership, h.steward, h.acceptInvitations, h.compact, h.watchRoom} {
 		h.tasks.Go(task)
 	}
 	return h, nil

@@ -66,7 +66,7 @@ func (r *replica) inStep() bool {
 // watchFollowers keeps the log that live followers lack from being cut.
 func (r *replica) watchFollowers() {
 	var needed uint64
-	lagging := false
+	lagging, cramped := false, false
 	if r.status.leads() {
 		needed = r.status.Commit + 1
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
@@ -74,10 +74,12 @@ func (r *replica) watchFollowers() {
 				needed = min(needed, max(p.Next-1, 1), max(p.Match, p.PendingSnapshot)+1)
 			}
 			lagging = lagging || !r.group.spec.Everywhere && r.lags(p)
+			cramped = cramped || r.host.peers.cramped(replicaID(id).node())
 		})
 	}
 	r.group.log.needed.Store(needed)
 	r.group.lagging.Store(lagging)
+	r.group.cramped.Store(cramped)
 	r.lastCommit = r.status.Commit
 }
 

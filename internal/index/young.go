@@ -24,7 +24,7 @@ const (
 )
 
 var youngStored = promauto.NewCounterVec(prometheus.CounterOpts{
-	Name: "tine_young_blobs_stored_total", Help: "Young blobs that went to a store, because they were old, their shard was full, or a copy of it was lagging.",
+	Name: "tine_young_blobs_stored_total", Help: "Young blobs that went to a store, because they were old, their shard was full, or a copy of it was lagging or short of disk.",
 }, []string{"reason"})
 
 // HoldYoung has the shards hold the young blobs of the store of Files or of Objects, before that is used.
@@ -42,13 +42,15 @@ func (x *Index) carry(c *shard.Commit, space Space, id blob.ID) {
 	}
 }
 
-// divert puts a commit's contents in the store if the shard is full. So it does while a copy
+// divert puts a commit's contents in the store if the shard is full, or a copy's disk nearly is. So it does while a copy
 // lags, which could never catch up if the log went on growing as fast as contents make it.
 func (r *replica) divert(ctx context.Context, c *shard.Commit) error {
 	var reason string
 	switch config := &r.index.config; {
 	case r.HeldBytes() >= config.YoungBytes/int64(config.Shards):
 		reason = "full"
+	case r.group.Cramped():
+		reason = "disk"
 	case r.group.Lagging():
 		reason = "lagging"
 	default:

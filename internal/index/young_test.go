@@ -231,20 +231,34 @@ func TestACommitWithoutItsContentsIsRefused(t *testing.T) {
 	require.ErrorIs(t, err, blob.ErrMissing)
 }
 
+// diverted makes a write, and reports whether its contents went to the store.
+func (h *holding) diverted(view *branch.View) bool {
+	before := h.driver.puts.Load()
+	extents, err := h.store(0).Carry(h.t.Context(), view.Branch, bytes.NewReader(make([]byte, 200<<10)))
+	require.NoError(h.t, err)
+	defer h.store(0).Release(extents)
+	require.NoError(h.t, h.set(view, "key", &index.Entry{Extents: extents}))
+	return h.driver.puts.Load() > before
+}
+
 func TestContentsGoToTheStoreWhileACopyLags(t *testing.T) {
 	h := startHolding(t, 3, index.Config{Shards: 1, YoungBytes: 1 << 30})
 	view := h.Fork(h.Main)
-	diverted := func() bool {
-		before := h.driver.puts.Load()
-		extents, err := h.store(0).Carry(t.Context(), view.Branch, bytes.NewReader(make([]byte, 200<<10)))
-		require.NoError(t, err)
-		defer h.store(0).Release(extents)
-		require.NoError(t, h.set(view, "key", &index.Entry{Extents: extents}))
-		return h.driver.puts.Load() > before
-	}
-	require.False(t, diverted())
+	require.False(t, h.diverted(view))
 	h.Stop(2)
-	h.Await("contents to go to the store", diverted)
+	h.Await("contents to go to the store", func() bool { return h.diverted(view) })
 	h.Restart(2)
-	h.Await("the shard to hold them again", func() bool { return !diverted() })
+	h.store(2)
+	h.Await("the shard to hold them again", func() bool { return !h.diverted(view) })
+}
+
+func TestContentsGoToTheStoreWhileAnyCopysDiskIsNearlyFull(t *testing.T) {
+	h := startHolding(t, 3, index.Config{Shards: 1, YoungBytes: 1 << 40})
+	view := h.Fork(h.Main)
+	for node := range 3 {
+		h.SetFreeBytes(node, 1<<30)
+		h.Await("contents to go to the store", func() bool { return h.diverted(view) })
+		h.SetFreeBytes(node, 8<<30)
+		h.Await("the shard to hold them again", func() bool { return !h.diverted(view) })
+	}
 }

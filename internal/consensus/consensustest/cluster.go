@@ -227,6 +227,11 @@ func (c *Cluster) SwapDisk(i int, disk *vfs.MemFS) {
 // Wipe stops node i and empties its disk.
 func (c *Cluster) Wipe(i int) { c.SwapDisk(i, vfs.NewCrashableMem()) }
 
+// SetFreeBytes sets how much room node i's disk says that it has.
+func (c *Cluster) SetFreeBytes(i int, n uint64) {
+	c.nodes[i].disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: n})
+}
+
 // Restart starts node i, having stopped it if it was running.
 func (c *Cluster) Restart(i int) *consensus.Host {
 	c.t.Helper()
