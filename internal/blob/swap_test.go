@@ -128,3 +128,22 @@ func TestOutsideWriteSurvivesACrashInTheSwap(t *testing.T) {
 	require.Len(t, kept, 1)
 	requireText(t, kept[0], "outside!")
 }
+
+// The file keeps its tag, so only the walk to it can refuse.
+func TestAnOriginalIsNotReadThroughASymbolicLink(t *testing.T) {
+	for _, moved := range []string{"a", "a/b"} {
+		d := &dir{root: t.TempDir()}
+		require.NoError(t, os.MkdirAll(d.root+"/a/b", 0o755))
+		require.NoError(t, os.WriteFile(d.root+"/a/b/f", []byte("text"), 0o644))
+		tag, err := tagOf(d.root + "/a/b/f")
+		require.NoError(t, err)
+		_, err = d.ReadOriginal(t.Context(), Original{Path: "a/b/f", Tag: tag}, 0, 4)
+		require.NoError(t, err)
+
+		link, outside := filepath.Join(d.root, moved), filepath.Join(t.TempDir(), "outside")
+		require.NoError(t, os.Rename(link, outside))
+		require.NoError(t, os.Symlink(outside, link))
+		_, err = d.ReadOriginal(t.Context(), Original{Path: "a/b/f", Tag: tag}, 0, 4)
+		require.ErrorIs(t, err, ErrChanged, moved)
+	}
+}
