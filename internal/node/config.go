@@ -48,7 +48,7 @@ type Config struct {
 	PoolSize    int   `toml:"pool_size"`
 	MemoryBytes int64 `toml:"memory_bytes"`
 	// YoungBytes is how much of forks' small contents the shards may hold between them, or -1 for none. That spares a rollout nearly all
-	// of its writes to the stores. It is off by default if both are stand-ins, which pack their writes already, and where it costs 6% more CPU.
+	// of its writes to the stores. It is off by default if both are stand-ins, which pack their writes already, and where it costs 15% more CPU.
 	// Turn it on there only to test it. See journal/young-blobs.md.
 	YoungBytes int64 `toml:"young_bytes"`
 
