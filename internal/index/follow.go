@@ -104,14 +104,17 @@ func (x *Index) Detached(ctx context.Context) (bool, error) {
 // to wait on main's shard is to be woken by each of its writes.
 func (x *Index) AwaitDetached(ctx context.Context) error {
 	for retry.Sleep(ctx, 100*time.Millisecond) {
-		now := x.replica(branch.MainShard).applied()
-		detached := now.Branch(branch.Main).Detached
-		now.Close()
-		if detached {
+		if x.knowsDetached() {
 			return nil
 		}
 	}
 	return ctx.Err()
+}
+
+func (x *Index) knowsDetached() bool {
+	now := x.replica(branch.MainShard).applied()
+	defer now.Close()
+	return now.Branch(branch.Main).Detached
 }
 
 func (x *Index) latestMain(ctx context.Context) (instant, error) {

@@ -72,6 +72,9 @@ func (x *Index) putYoung(ctx context.Context, y shard.Young, reason string) erro
 	if store == nil {
 		return branch.ErrUnavailable.Withf("the shard's leader has yet to open its stores; try again")
 	}
+	if x.knowsDetached() { // a batch can outlast the second that a detach waits before it empties the store
+		return branch.ErrDetaching
+	}
 	youngStored.WithLabelValues(reason).Inc()
 	return store.PutYoung(ctx, y.Blob, y.Stored)
 }

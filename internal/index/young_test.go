@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -217,6 +218,21 @@ func TestAMoveThatFailsOrIsLateLosesAndLeavesNothing(t *testing.T) {
 	require.NoError(t, h.age())
 	h.collect()
 	h.requireHeld(0, 0)
+}
+
+func TestAMoveStopsAtADetach(t *testing.T) {
+	h := startHolding(t, 1, index.Config{YoungBytes: 1 << 30, YoungLife: time.Millisecond})
+	view := h.Fork(h.Main)
+	for seed := range byte(100) {
+		h.put(view, string('a'+seed), seed)
+	}
+	detach := sync.OnceValue(func() error {
+		frozen, err := h.Index(0).Freeze(t.Context())
+		return errors.Join(err, h.Index(0).Detach(t.Context(), frozen))
+	})
+	h.driver.aroundPut = func(put func() error) error { return errors.Join(detach(), put()) }
+	require.ErrorIs(t, h.age(), branch.ErrReadOnly)
+	require.LessOrEqual(t, h.driver.puts.Load(), int64(32), "only those that had begun")
 }
 
 func TestACommitWithoutItsContentsIsRefused(t *testing.T) {
