@@ -20,7 +20,7 @@ Only the mount process can raise `i_size`, by a reply or by `fuse_notify_store`.
 **For such a mount there is no fix**, unless one stopped sandbox may stop all writers for ever.
 
 **A mount that is running is told in time:** [writers wait for it](announcing-edits.md) after their commit.
-If it has the file open for writing, a notice could overwrite the writer's byte, so only a reply will do. That takes a request, and so a path to the file. A process that is not root's, and cannot see its own mount, has none.
+A notice stores a byte, which can overwrite a writer's or tear a read, so only a reply will do. That takes a request, and so a path to the file. A process that is not root's, and cannot see its own mount, has none.
 
 ## Appends that the kernel cuts
 

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"os"
 	"strings"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -84,4 +86,34 @@ func TestMountsThatAppendAtOnceBothSeeAllOfIt(t *testing.T) {
 			require.Len(t, sent(t, log), 2*round)
 		}
 	}
+}
+
+func TestAReadShowsOneVersionOfAFileThatOthersOverwrite(t *testing.T) {
+	t.Parallel()
+	const size, writes = 80, 150
+	b := fork(t, "main")
+	require.NoError(t, filesOf(b).WriteFile(t.Context(), "f", bytes.Repeat([]byte{0}, size), 0o644))
+	held := open(t, mounted(t, b)+"/f", os.O_RDONLY) // while the branch is calm, and so with the kernel's pages
+	var writing errgroup.Group
+	for writer := range 3 {
+		file := open(t, mounted(t, b)+"/f", os.O_WRONLY|os.O_SYNC)
+		writing.Go(func() (err error) {
+			for i := 0; i < writes && err == nil; i++ {
+				_, err = file.WriteAt(bytes.Repeat([]byte{byte(3*i + writer)}, size), 0)
+			}
+			return err
+		})
+	}
+	written := make(chan error, 1)
+	go func() { written <- writing.Wait() }()
+	torn, seen := 0, make([]byte, size)
+	for len(written) == 0 {
+		_, err := held.ReadAt(seen, 0)
+		require.NoError(t, err)
+		if bytes.Count(seen, seen[:1]) != size {
+			torn++
+		}
+	}
+	require.NoError(t, <-written)
+	require.Zero(t, torn)
 }

@@ -68,7 +68,7 @@ func (m *fileSystem) lengthen(n *node) {
 	if n.uncovered { // its last page would show zeros past the old end
 		m.vacatePages([]*node{n})
 	}
-	if n.writers == 0 && m.storeLastByte(n) || m.probeSize(n) {
+	if m.probeSize(n) {
 		n.sized = max(n.sized, version)
 	}
 }
@@ -80,31 +80,7 @@ func (m *fileSystem) afterAppends(n *node) {
 	}
 }
 
-// storeLastByte is the only notice that raises a size. It could overwrite a byte that a writer has put in the page, so it fails if there is one.
-func (m *fileSystem) storeLastByte(n *node) bool {
-	file, commits, buf := n.file, n.commits, make([]byte, noticeRoom+1)
-	if file.Size == 0 {
-		return true
-	}
-	if m.cache.ReadAt(m.ctx, file, buf[noticeRoom:], file.Size-1, m.Unlocked) != nil {
-		return false
-	}
-	m.Unlocked(func() { m.device.awaitHolders(n.id) })
-	for n.busy && n.draft == nil {
-		m.wait()
-	}
-	if n.writers > 0 || n.draft != nil || n.commits != commits {
-		return false
-	}
-	n.busy = true // so that no writer opens it
-	m.Unlocked(func() { _ = m.device.storeSlowly(n.id, file.Size-1, buf) })
-	n.busy = false
-	m.changed.Broadcast()
-	m.vacatePages([]*node{n}) // no lease covers the byte
-	return true
-}
-
-// probeSize has a scout make the kernel ask.
+// probeSize has a scout make the kernel ask. The only notice that raises a size stores a byte, which a reader could see among those of another version.
 func (m *fileSystem) probeSize(n *node) (found bool) {
 	if n.nameless {
 		return false

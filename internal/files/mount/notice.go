@@ -26,18 +26,13 @@ func notice(buf []byte, code int32, size int, words ...uint64) []byte {
 
 // store puts a whole file, which follows noticeRoom in buf, in the page cache. No read of it may be under way.
 func (d *device) store(id uint64, buf []byte) error {
-	return d.write(storeNotice(id, 0, buf))
+	return d.write(storeNotice(id, buf))
 }
 
-// storeSlowly is store for any part of a file, and waits for its reads.
-func (d *device) storeSlowly(id uint64, off int64, buf []byte) error {
-	return d.writeSlowly(storeNotice(id, off, buf))
-}
-
-func storeNotice(id uint64, off int64, buf []byte) []byte {
+func storeNotice(id uint64, buf []byte) []byte {
 	var size [8]byte
 	binary.NativeEndian.PutUint32(size[:], uint32(len(buf)-noticeRoom))
-	return notice(buf, fuse.NOTIFY_STORE_CACHE, len(buf)-noticeRoom, id, uint64(off), binary.NativeEndian.Uint64(size[:]))
+	return notice(buf, fuse.NOTIFY_STORE_CACHE, len(buf)-noticeRoom, id, 0, binary.NativeEndian.Uint64(size[:]))
 }
 
 // forgetNames makes the kernel look every name up again. It takes no lock, and
