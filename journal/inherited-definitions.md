@@ -27,3 +27,12 @@ Handing a fork's translations back to main's cache would need the same proof in 
 Nothing is shared once a fork has changed a type, a function or a schema that it inherited. Nor is what uses a view, a function or a trigger of the user's, or an object that uses itself, as a cascade within one table does.
 
 Objects of 0.5.0 are in schemas that are named for other templates. Nothing uses them after an upgrade, and they go with their generation, as before.
+
+## A second reader
+
+37 statements ran after each of 31 migrations, beside PostgreSQL: new foreign keys, triggers, overloads, labels, domain checks, partitions, renames, and names that hide others on the search path. No translation was stale.
+
+One answer was wrong with a fresh translation too. An operator runs main's own function, whose body passed over an overload that the fork had added. That is now refused, as a changed function is.
+Such a statement is no longer taken over from main's schema, which would have skipped the refusal. The test is `TestMainsFunctionNeverPassesOverABranchsOverload`.
+
+When main renamed a type while a fork had a deferred check waiting, the commit failed with `3F000` and a generated schema's name. It now gives `40001`.

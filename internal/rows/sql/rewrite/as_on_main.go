@@ -92,6 +92,14 @@ func impliedIn(t *Translation) (names []string) {
 
 var called = lazy.Compile(`("(?:[^"]|"")+"|[\pL_][\pL\d_$]*)\s*\(`)
 
+// callsOf returns all that may be a function's name in a definition.
+func callsOf(definition string) (names []string) {
+	for _, call := range called.FindAllStringSubmatch(definition, -1) {
+		names = append(names, identifiers(strings.TrimPrefix(call[1], "function$"))[0])
+	}
+	return names
+}
+
 // reachedIn returns a catalog's functions in SQL and PL/pgSQL that have these names, and all that they may come to call.
 func reachedIn(catalog *schema.Catalog, names []string) (reached []*schema.Function) {
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
@@ -101,8 +109,8 @@ func reachedIn(catalog *schema.Catalog, names []string) (reached []*schema.Funct
 				continue
 			}
 			reached = append(reached, f)
-			for _, call := range called.FindAllStringSubmatch(f.Definition, -1) {
-				if name := identifiers(strings.TrimPrefix(call[1], "function$"))[0]; !slices.Contains(names, name) {
+			for _, name := range callsOf(f.Definition) {
+				if !slices.Contains(names, name) {
 					names = append(names, name)
 				}
 			}
@@ -111,14 +119,27 @@ func reachedIn(catalog *schema.Catalog, names []string) (reached []*schema.Funct
 	return reached
 }
 
-// changedAmong names a function that main's of these names may come to call, and that the branch has changed or dropped. It returns "" if there is none.
+// changedAmong names a function that main's of these names may come to call, and that the branch has changed, dropped or overloaded.
+// It returns "" if there is none.
 func (t *Translation) changedAmong(names []string) string {
 	if len(names) == 0 || t.branch.view.Database != nil {
 		return ""
 	}
-	for _, mains := range reachedIn(t.mainsCatalog(), names) {
+	t.ties.callees = true
+	catalog := t.mainsCatalog()
+	for _, mains := range reachedIn(catalog, names) {
 		if own := schema.Counterpart(t.Catalog.Functions, mains); own == nil || afterName(own) != afterName(mains) {
 			return mains.Name.Name
+		}
+		if !strings.Contains(mains.Definition, "\nAS $function") { // an SQL-standard body is bound once
+			continue
+		}
+		for _, name := range callsOf(afterName(mains)) {
+			if slices.ContainsFunc(t.Catalog.Functions, func(f *schema.Function) bool {
+				return f.Name.Name == name && schema.Counterpart(catalog.Functions, f) == nil
+			}) {
+				return name
+			}
 		}
 	}
 	return ""

@@ -181,3 +181,17 @@ func TestAKeptTranslationNeverNamesMainsLaterType(t *testing.T) {
 	}
 	require.Equal(t, "1", s.must(`SELECT staged()`))
 }
+
+func TestMainsFunctionNeverPassesOverABranchsOverload(t *testing.T) {
+	w := newWorld(t, `CREATE FUNCTION width(int8) RETURNS int LANGUAGE sql IMMUTABLE RETURN 8;
+		CREATE FUNCTION late(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT width($1)';
+		CREATE FUNCTION bound(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN width($1);
+		CREATE OPERATOR ### (FUNCTION = late, RIGHTARG = int); CREATE OPERATOR @@# (FUNCTION = bound, RIGHTARG = int);
+		CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)`, Options{})
+	changer, bystander := w.open(w.fork(w.root)), w.open(w.fork(w.root))
+	changer.must(`CREATE FUNCTION width(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN 4`)
+	require.Equal(t, "8", bystander.must(`SELECT ### id FROM t`))
+	require.Equal(t, sqlstate.Unsupported, changer.outcome(`SELECT ### id FROM t`))
+	require.Equal(t, "4", changer.must(`SELECT late(id) FROM t`))
+	require.Equal(t, "8", changer.must(`SELECT @@# id FROM t`))
+}

@@ -92,6 +92,7 @@ type ties struct {
 	session bool // as it is now, so the result cannot be cached
 	copies  bool // of functions
 	types   bool // of the user's
+	callees bool // of main's own functions, which a branch may have overloaded
 }
 
 // shared is common to a statement and the views and functions that it brings in.
