@@ -17,6 +17,7 @@ An `INSERT` or `COPY` goes to an unlogged table, whose statement trigger gets th
 The first 64 rows go singly. So a small statement fails exactly as before, and pays for no set.
 
 The price is in a statement that fails after those. All its rows have been computed by then, so a later row's own error comes first, sequences have moved on, and `COPY` has lost the line.
+The [last section](#a-second-reader) takes most of that back.
 
 ## Locks
 
@@ -58,3 +59,20 @@ A small cascade stayed at 1,300. A write by key does not take this way.
 - A failed check falls back, so a check with a misspelt variable gave right answers, and a cascade at 200 µs a row. A test now counts the locks that each kind of statement takes.
 - The old row of an `UPDATE` was looked up after the set had been stored, and so seemed unchanged. An `ALTER TABLE` then missed its pending trigger events.
 - A cascade cannot follow its set at once. It would remove a child that an earlier row's `NO ACTION` must still find. It is queued as one event.
+
+## A second reader
+
+The error had to be the first faulty row's.
+
+| Option | Against it |
+|---|---|
+| Check `NOT NULL` and `CHECK` as each row is gathered | It would then hide an earlier duplicate. Not built. |
+| Go row by row once the statement has drawn from a sequence | Tried, and dropped. By the table above it costs a `serial` key 2.4 times the time. And PostgreSQL's own `COPY` buffers: after a duplicate in line 101 of 300, its sequence gave 301 and the fork's 102. Siblings share main's sequences anyway. |
+| **Run the statement again row by row** | Kept. It costs a write that succeeds one notice, and one more for each set; in a transaction, an `INSERT … SELECT` now takes a savepoint, as an `UPDATE` does. Neither was timed. One that fails is computed twice. |
+
+The door does so if the error came while rows were being gathered, or to find a `COPY`'s line. It does not look for a line after a draw, since new values could make a right collision go away.
+It never sees an error that a handler catches, and keeps no `COPY` that is prepared or over 4 MiB. Those stay open, as `sql/D-failed-bulk-write-has-run-past-its-first-fault`.
+The same comparison showed that a `COPY`'s context named the generated writer in place of the table.
+
+About 80 other bulk statements on a row host met domains, composites, generated columns, swapped values, and foreign keys that are deferred or refer to their own table. None that was accepted gave a wrong row, nor did the merge.
+Four writers committed 1,176 transactions of sets, single rows and savepoints in 20 seconds. No increment was lost, and none of 34 cuts had a duplicate or an orphan.

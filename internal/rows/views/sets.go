@@ -7,7 +7,8 @@ package views
 // What must hold: a set is stored only if its rows, taken singly and in order, would have been stored without an error or an
 // event. On any doubt it is undone and they are taken so, which is also where every error comes from. Nothing may
 // look at the table between a statement's rows, so a table with a trigger for the command, or with the user's functions in its
-// definition, has no such writer. The caller sees to the functions that the statement itself calls.
+// definition, has no such writer. The caller sees to the functions that the statement itself calls,
+// and the door to an error that comes while rows are being gathered: see tine_run.note_gathering.
 
 import (
 	"fmt"

@@ -46,6 +46,8 @@ type call struct {
 	census        string // for rewrite.SessionsSQL, if the attempt needs it
 	lacksSessions bool   // an attempt has failed without
 
+	sets sets
+
 	starved   bool   // see maxRaces
 	hopeless  bool   // see maxStale
 	opens     bool   // nothing precedes it in its transaction

@@ -210,6 +210,13 @@ func (p *pipe) onNotice(c *call, body []byte) {
 		p.hearSignal(&notice)
 	case notice.Code == codeUsed && p.branch != nil:
 		p.draws.hear(c, notice.Message)
+		if c != nil {
+			c.sets.drew = true
+		}
+	case notice.Code == rewrite.CodeGathers && p.branch != nil:
+		if c != nil {
+			c.sets.gathered, c.sets.gathering = true, notice.Message == "t"
+		}
 	case notice.Code == codeRecorded && p.branch != nil:
 		p.draws.hearRecorded(notice.Message)
 	case notice.Code == rewrite.CodeCommits && c != nil:

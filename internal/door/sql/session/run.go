@@ -136,6 +136,9 @@ func (s *Session) attempt(c *call) guard {
 		t.bindContext()
 		p.own(rewrite.HoldWritersSQL, strconv.FormatInt(c.plan.Bulk, 10))
 	}
+	if c.sets.forgone {
+		p.own(rewrite.RowByRowSQL)
+	}
 	if !c.resumes() {
 		s.queueBind(c)
 	}
@@ -220,6 +223,8 @@ func (s *Session) mayRepeat(c *call, tries *tries) bool {
 	} else if p.patience.lost != nil {
 		p.failure = response("ERROR", p.patience.lost)
 		return false
+	} else if c.wantsRowByRow(p.failure) {
+		c.sets.forgone = true
 	} else if p.failure.Code != rewrite.CodeRetry {
 		return false
 	} else if lost {

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 	"github.com/tinedb/tine/internal/rows/views"
@@ -24,6 +25,8 @@ const (
 	codeOutdated     = "TN003" // its detail is the branch's schema generation
 	codeRefused      = "TN004" // the client sees sqlstate.Unsupported
 	codeUntranslated = "TN005" // its detail is the text of an EXECUTE
+	// CodeGathers is a notice that a write has begun ("t") or ceased to compute rows ahead of checking them. See RowByRowSQL.
+	CodeGathers = "TN008"
 	// CodeCommits is a notice that a procedure is about to commit.
 	CodeCommits  = "TN006"
 	codeAwaits   = "TN007" // a notice; see Awaits
@@ -34,6 +37,7 @@ var (
 	temporaryName = regexp.MustCompile(`\bpg_temp\.`)
 	temporaryType = regexp.MustCompile(`(?:^|::|\w )pg_temp\.("(?:[^"]|"")+"|[\pL\d_$]+)`)
 	writerName    = regexp.MustCompile(`"(writer|rows|echo|instead)\d+(_[0-9a-f]{12})?"`)
+	copiedWriter  = lazy.Compile(`(?m)^COPY (writer|instead)\d+(_[0-9a-f]{12})?,`)
 	missingCall   = regexp.MustCompile(`^function \w+\.(.+?)\(`)
 	missingHome   = regexp.MustCompile(`^function (\w+\.)`)
 	missingField  = regexp.MustCompile(`^column reference "(.+)" is ambiguous$`)
@@ -64,6 +68,9 @@ func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 	case sqlstate.UndefinedSchema:
 		if m := temporaryType.FindStringSubmatch(e.InternalQuery); m != nil && e.Message == `schema "pg_temp" does not exist` { // see hideLaterType
 			e.Code, e.Message = sqlstate.UndefinedObject, fmt.Sprintf(`type "%s" does not exist`, identifiers(m[1])[0])
+		} else if strings.HasPrefix(e.Message, `schema "`+views.Prefix) && strings.HasPrefix(e.Where, "PL/pgSQL function tine_run.") {
+			e.Code, e.Message = sqlstate.Serialization, "could not run a deferred check, since the branch's generated views have been made again"
+			e.Hint = "Repeat the transaction."
 		}
 	case sqlstate.AmbiguousColumn:
 		if m := missingField.FindStringSubmatch(e.Message); m != nil && s != nil && slices.Contains(s.fieldCalls, m[1]) {
@@ -83,6 +90,9 @@ func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 		e.Message = temporaryName.ReplaceAllString(views.ClientMessage(e.Message, s.legend), "")
 	}
 	e.Where = views.ClientFrames(e.Where, s.legend)
+	if s != nil && s.target != "" {
+		e.Where = copiedWriter.ReplaceAllLiteralString(e.Where, "COPY "+s.target+",")
+	}
 	e.InternalQuery, e.InternalPosition = "", 0
 	if e.Position > 0 && s != nil && s.original != "" && s.original != s.SQL {
 		e.Position = s.position(int(e.Position))

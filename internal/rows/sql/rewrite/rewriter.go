@@ -42,6 +42,8 @@ const (
 	HoldWritersSQL = "SELECT tine_run.hold_writers($1)"
 	// DatabasesSQL takes what DescribeDatabases returns.
 	DatabasesSQL = "SELECT pg_catalog.set_config('tine.databases', $1, false) IS NULL, pg_catalog.set_config('tine.real_databases', $2, false) IS NULL"
+	// RowByRowSQL has the transaction's writes check each row before they compute the next.
+	RowByRowSQL = "SELECT pg_catalog.set_config('tine.row_by_row', 'on', true) IS NULL"
 	// CommitSQL takes Branch.CommitArgs. It fails if the branch was discarded while the transaction wrote to it, and else takes the commit lock.
 	CommitSQL = `SELECT tine_run.lock_commit()
 		WHERE tine_run.recall('tine.context') OPERATOR(pg_catalog.<>) '' AND tine_run.undisturbed($2, $3, $4) OR tine_run.may_commit($1)`

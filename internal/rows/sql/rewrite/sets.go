@@ -55,6 +55,7 @@ func (t *Translation) planSets(n *pg.Node) {
 	}
 	if relation := t.Among(nil).Resolve(r); relation.Table != nil && !t.mayLookMeanwhile(n) && t.builder.WritesSets(relation.Table, command, set) {
 		t.sets = setWrite{target: r, command: command}
+		t.result.Retryable = true // see CodeGathers
 	}
 }
 

@@ -22,6 +22,10 @@ END $$;
 CREATE OR REPLACE FUNCTION tine_run.is_left() RETURNS bool
 LANGUAGE sql RETURN current_setting('tine.singly') = '0';
 
+-- Tells the door whether an error may now hide an earlier row's. After such a one, it sets tine.row_by_row and runs the statement again.
+CREATE OR REPLACE FUNCTION tine_run.note_gathering(gathering bool) RETURNS void
+LANGUAGE plpgsql AS $$ BEGIN RAISE INFO '%', gathering USING ERRCODE = 'TN008'; END $$;
+
 -- Counts a row, and says whether it is the first to be left. A temporary function, which no translation knows of, might look for the rows so far.
 CREATE OR REPLACE FUNCTION tine_run.leaves_rest() RETURNS bool
 LANGUAGE plpgsql AS $$
@@ -29,9 +33,11 @@ DECLARE
     remaining int8 := current_setting('tine.singly')::int8 - 1;
 BEGIN
     IF remaining = 0 THEN
-        IF NOT tine_run.read_committed() OR EXISTS (SELECT FROM pg_catalog.pg_depend
+        IF NOT tine_run.read_committed() OR tine_run.recall('tine.row_by_row') <> '' OR EXISTS (SELECT FROM pg_catalog.pg_depend
             WHERE (refclassid, refobjid, classid) = ('pg_catalog.pg_namespace'::regclass, pg_my_temp_schema(), 'pg_catalog.pg_proc'::regclass)) THEN
             remaining := -1;
+        ELSE
+            PERFORM tine_run.note_gathering(true);
         END IF;
     END IF;
     RETURN set_config('tine.singly', remaining::text, true) = '0';

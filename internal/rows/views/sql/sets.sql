@@ -123,6 +123,7 @@ DECLARE
     tine_doubt bool;
     tine_done bool := tine_run.held() <> '' AND tine_run.join_writers(tine_run.table_key(tine_run.branch(), {{.ID}}, 0), 'w');
 BEGIN
+    PERFORM tine_run.note_gathering(false);
 {{- if not $inserts}}
     tine_hashes := ARRAY(SELECT {{.Hash "tine_new"}} {{template "of set"}});
     tine_done := tine_run.lock_all({{.ID}}, tine_hashes {{if $deletes}} || ARRAY(SELECT ~unnest(tine_hashes)){{end}}, true);
