@@ -78,3 +78,12 @@ and a short workload each by asyncpg, JDBC and node's `pg`. No row differed. 175
 | An `UPDATE` of no row accepts a constant that does not fit. Of two faults, the other may be reported. | Open, as in 0.5.0 |
 
 The first test of the lock passed by luck: psycopg prepares a statement at its sixth run, and that one run went to PostgreSQL.
+
+The carrier's plans were then timed alone, with two builds in turn. Each fork updates one of 12 rows, a few far more than the rest, at a load of 80 to 160. The figures are PostgreSQL's CPU ms for a write.
+
+| | Writes that shared a commit | With the change | Without | Discards without it |
+|---|---|---|---|---|
+| 24 forks, 6,000 writes | A tenth | 0.69, 0.68, 0.69 | 0.66, 0.68, 0.74 | 13 to 32 |
+| 96 forks, 24,000 writes | A third | 0.49, 0.60, 0.53 | 0.50, 0.52, 0.50 | 160 to 218 |
+
+It ends the discards, but they were too few here for any gain to show. The standard rollout was not repeated.
