@@ -54,3 +54,8 @@ Tests are in `test/branching/rebase_test.go` and `test/files/rebase_test.go`. Th
 | Row hosts | The heir has the branch's home. | All, with `TINE_TEST_ROW_HOSTS` |
 | Reclaim | An heir that is abandoned is discarded. | No test of its own |
 | Death of the node, or of its connection | The fence says which way it went. | `TestARebaseOutlivesItsCoordinator`, `TestARebaseThatLosesItsLockStartsAgain` |
+
+## A second reader
+
+One revert on main barred the rebase of every fork made since that merge, since the mark did not say whose work it was. It now does (`TestARevertBarsOnlyTheRebaseOfItsOwnWork`).
+A branch that has been rebased inherits its own work from main, and nothing tells that from others', so it is still refused. The rest is in [reset.md](reset.md#a-second-reader).

@@ -94,7 +94,7 @@ Tests are in `test/branching/reset_test.go` and `test/files/reset_test.go`.
 | **Leave the ids where they are until the handle goes, and ask every shard** | Chosen. A move adds two keys to its fence. |
 
 Only a branch that has moved asks: for each S3 retry, and each write of a file over HTTP that has an id. A first attempt can be late only if a retry was committed, so a node asks about those once, unless one was.
-The test is `TestAWriteThatIsRepeatedAcrossMovesHappensOnce`.
+Asking took a write from Python from 3.8, 2.1 and 4.1 ms to 4.7, 4.7 and 5.5, on a loaded machine. The test is `TestAWriteThatIsRepeatedAcrossMovesHappensOnce`.
 
 **An open file did not outlast a reset across a rebase.** The rebase gave it a new inode number, and the reset compared numbers. A local mount then took its writes as those of a removed file.
 A rebase cannot keep numbers, since main has its own for what it has already taken. So a mount remembers each number that a file has had (`filewire.Aliases`), which also lets hard links outlast a rebase.

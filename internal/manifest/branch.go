@@ -55,6 +55,7 @@ type Branch struct {
 	Borrows   []branch.ID    `cbor:"17,keyasint,omitempty"` // see borrow.go
 	Bases     []branch.ID    `cbor:"18,keyasint,omitempty"` // see keepBases
 	Reverted  bool           `cbor:"31,keyasint,omitempty"` // see noteReverted
+	Bystander bool           `cbor:"85,keyasint,omitempty"` // it is Reverted only for work that it had from main
 	// BorrowsFrom gives, for those of Borrows where it is known, the first id that a child can have and inherit the loan.
 	BorrowsFrom map[branch.ID]branch.ID `cbor:"32,keyasint,omitempty"`
 }

@@ -10,9 +10,12 @@ import (
 
 // LeftOutOfMain reports whether merges into main have left out something that a branch or its ancestors wrote or took, or reverts have taken it back. No later merge offers that.
 // It takes a merge that did not record what it left out for one that has.
-func (s *State) LeftOutOfMain(id branch.ID) bool {
+func (s *State) LeftOutOfMain(id branch.ID) bool { return s.leftOut(id, true) }
+
+// leftOut is LeftOutOfMain. Without fromMain it passes over reverted work that the branch had only from main, which a rebase rightly removes.
+func (s *State) leftOut(id branch.ID, fromMain bool) bool {
 	for n := s.node(id); n != nil; n = n.parent {
-		if n.Reverted {
+		if n.Reverted && (fromMain || !n.Bystander) {
 			return true
 		}
 		if list := s.receipts.of[branch.Main][n.ID]; len(list) > 0 && (list[len(list)-1].Gaps.Where(branch.Omission.Lost) != nil || !list[len(list)-1].Sure) {
@@ -60,7 +63,7 @@ func (s *State) noteReverted(w consensus.Writer, revert *Merge) {
 		taken = true
 		for _, id := range append(slices.Sorted(maps.Keys(s.receipts.holders[of])), of) {
 			if id != revert.Target {
-				s.markReverted(w, id)
+				s.markReverted(w, id, false)
 			}
 		}
 	}
@@ -71,7 +74,7 @@ func (s *State) noteReverted(w consensus.Writer, revert *Merge) {
 	for _, n := range s.branches.Values() {
 		inherited := n.parent != nil && n.Parent == revert.Target && holds(n.view.Cut)
 		if inherited || slices.ContainsFunc(s.receipts.of[n.ID][revert.Target], func(r receipt) bool { return holds(r.Cut) }) {
-			s.markReverted(w, n.ID)
+			s.markReverted(w, n.ID, inherited && revert.Target == branch.Main && n.Moved.By != branch.Rebase) // a rebased one inherits its own work
 		}
 	}
 }
@@ -80,14 +83,14 @@ func (s *State) noteReverted(w consensus.Writer, revert *Merge) {
 func (s *State) passReverted(w consensus.Writer, m *Merge) {
 	for n := s.node(m.Cut.Branch); n != nil; n = n.parent {
 		if n.Reverted {
-			s.markReverted(w, m.Target)
+			s.markReverted(w, m.Target, n.Bystander)
 		}
 	}
 }
 
-func (s *State) markReverted(w consensus.Writer, id branch.ID) {
-	if n := s.node(id); n != nil && id != branch.Main && !n.Reverted {
-		n.Reverted = true
+func (s *State) markReverted(w consensus.Writer, id branch.ID, bystander bool) {
+	if n := s.node(id); n != nil && id != branch.Main && (!n.Reverted || n.Bystander && !bystander) {
+		n.Reverted, n.Bystander = true, bystander
 		n.save(w)
 	}
 }

@@ -47,7 +47,7 @@ func (s *State) beginRebase(w consensus.Writer, f *Fork) Outcome {
 		return Outcome{Err: branch.CheckWhole(old.Name, old.Losses)}
 	case len(s.queue(old.ID)) > 0:
 		return Outcome{Err: branch.ErrBusy.Withf("a merge into %q is under way; try again", old.Name)}
-	case !r.DropLeftOut && s.LeftOutOfMain(old.ID):
+	case !r.DropLeftOut && s.leftOut(old.ID, false):
 		return Outcome{Err: branch.ErrInvalid.Withf("%[1]q may hold changes that a merge into main left out, or that main has reverted, and a rebase would drop them; "+
 			"allow that with --drop-left-out, or keep them with 'tine merge main --into %[1]s'", old.Name)}
 	}

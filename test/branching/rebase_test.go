@@ -245,3 +245,27 @@ func TestCallsThatRaceARebaseGoOn(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestARevertBarsOnlyTheRebaseOfItsOwnWork(t *testing.T) {
+	ctx, main := t.Context(), newSite(t)
+	author := main.fork()
+	author.set("reverted", "v")
+	child := author.fork()
+	landed := author.mustLand(main)
+	author.rebase(api.RebaseRequest{})
+	bystander := main.fork()
+	bystander.set("own", "v")
+	revert := func(merge api.MergeReply, barred ...*site) {
+		_, err := shared.Client.Revert(ctx, api.RevertRequest{Merge: merge.ID})
+		require.NoError(t, err)
+		for _, b := range barred {
+			_, err = shared.Client.Rebase(ctx, api.RebaseRequest{Branch: b.Name})
+			require.ErrorContains(t, err, "--drop-left-out")
+		}
+	}
+	revert(landed, author, child)
+	moved := bystander.fork()
+	require.True(t, moved.rebase(api.RebaseRequest{}).Landed)
+	require.Equal(t, everywhere("own", "v"), moved.read())
+	revert(bystander.mustLand(main), bystander)
+}
