@@ -6,7 +6,7 @@ import "github.com/tinedb/tine/internal/base/retry"
 // So each tells the others when its disk runs low, and leaders then keep out whatever can go elsewhere.
 
 // spareBytes leaves room for logs, compactions and a snapshot.
-const spareBytes = 4 << 30
+const spareBytes = 2 << 30
 
 // watchRoom is apart from the clock, which a hung disk must not stop.
 func (h *Host) watchRoom() {

@@ -18,6 +18,7 @@ import (
 // disk is where an ext4 file system is mounted. Its image lies beside it.
 type disk string
 
+// diskSize must leave a node over 2 GiB free, or it would hold no young blob.
 const diskSize = "4G"
 
 func (d disk) image() string { return string(d) + ".img" }
