@@ -50,3 +50,8 @@ In one pair without latencies, SeaweedFS went from 224 ms to 207, and the nodes 
 
 **Files** were reached by opening each directory on the way, which is a round trip each. `O_PATH` is not. A failure is tried again the old way, since only an open makes an NFS client forget a missing name.
 Opens of directories fell from 804 to 359 a rollout, though the second run was also shorter, with less background work.
+
+## A second reader
+
+A real tree that 0.5.0 had written opened whole, an original that it had adopted was preserved in the old layout, and a discard reclaimed the old blobs. The check of lifecycle rules goes by `.tine/` alone, so it covers the lanes.
+`O_PATH` with `O_NOFOLLOW` would open a symbolic link itself, but `O_DIRECTORY` refuses one: `TestAnOriginalIsNotReadThroughASymbolicLink`.

@@ -43,7 +43,7 @@ CPU, in ms for each rollout, without the added latencies. Each row's two ran sid
 | | Nodes: without, with | SeaweedFS or stand-ins | All servers |
 |---|---|---|---|
 | Fair rollout, as first built | 576, 680 | 207, 101 | 1,806, 1,812 |
-| Fair rollout, as kept | 617, 598 | 215, 95 | 1,884, 1,742 |
+| Fair rollout, with value separation, [since removed](#a-second-reader) | 617, 598 | 215, 95 | 1,884, 1,742 |
 | Again | 638, 579 | 227, 89 | 1,956, 1,708 |
 | Standard rollout on stand-ins, without value separation | 336, 500 | 67, 29 | 871, 1,006 |
 | The same, with it | 336, 424 | 67, 31 | 871, 920 |
@@ -59,7 +59,7 @@ Pebble alone, with 120,000 log-normal values of which 40,000 were live:
 |---|---|---|
 | As it was | 161 | 4.9 |
 | Uncompressed | 154 | 4.7 |
-| **Values of over 1 KiB in files of their own** | **112** | **3.1** |
+| Values of over 1 KiB in files of their own | 112 | 3.1 |
 | Both | 109 | 3.1 |
 
 Pebble calls that experimental. Over 400,000 values with 260 MB live, its files stayed between 345 and 455 MB. The Raft logs' store now also compacts an eighth as often, since most entries are cut before they need it.
@@ -82,4 +82,28 @@ What is left is that each byte is written three times on each node: to the journ
 
 `make promises` with `--real --hosts 0 --seed 34 --minutes 4`, five kinds of work and 16 faults of nodes, found every promise held.
 `chaos run --seed 34 --bucket --directory --duration 4m`, with power losses, kills, and full, empty and old disks, first reported a leak of one file. It was write-back's lock, `.tine/turns`, which the checker took for a blob.
-With that left out of the count, 7,217 rollouts under 31 faults had no violation. Nor had two floods. The time to refill a node that holds gigabytes was not measured.
+With that left out of the count, 7,217 rollouts under 31 faults had no violation. Nor had two floods.
+
+## A second reader
+
+**Value separation is gone** (`01126de7` has it). Pebble 2.1.7 says of its experimental options "do not rely on them", and that it has no confidence yet in a default policy for this one.
+Its source showed no fault in what Tine uses: snapshots, and the ingestion of plain tables. But it rewrites files only after five minutes, which no run under faults had lasted. And it moved every node's store to a format with no way back, young blobs or none.
+
+That has a price. For 4 GB of writes of up to 250 KB, the three nodes took 204 s of CPU without it and 143 s with it, in one pair. By the table above, young blobs now save a fair rollout no CPU, and cost stand-ins 15%;
+that was not measured again. They spare the stores as many requests as before, which is what they are for.
+
+| Found | Now | Test |
+|---|---|---|
+| Nothing looked at the disks. With 600 MB each, forks' writes filled all three in seconds. No node could then serve, or move a blob out. | Contents go to the store while any copy has under 2 GiB free. The same load then met no error. | `TestContentsGoToTheStoreWhileAnyCopysDiskIsNearlyFull` |
+| The protocol's name was still that of 0.5.0, so nothing kept the two releases apart. By reading, an earlier leader would drop a commit's contents, as a field that it does not know. | They refuse each other. | `TestEachReleaseHasItsOwnProtocol` |
+| A batch of moves went on after a detach, which empties the store a second later. | No put begins once the node knows. One that takes over that second can still be left, as any upload can. | `TestAMoveStopsAtADetach` |
+
+These held, on three nodes with a real directory and stand-ins for objects. The disks were in memory, and the machine's load was about 100. Every acknowledged write was read back.
+
+| Run | Outcome |
+|---|---|
+| Blobs move after 10 s, with 35 merges, while nodes are killed, paused, and given empty and old disks | 9,672 right reads. The tree ended with 483 blobs for main's 483 files. |
+| The same faults, with up to 1.4 GB held | 17,908 right reads. An empty node took 11 s more than a restart to get 1.3 GB. |
+| 128 writers of 4.8 GB, with `young_bytes` at 2 GiB | The state took up to 2.9 GiB. A node's memory reached 2,004 MiB of its 2,048. |
+
+An idle node keeps its dead blobs' space, since only writes bring compactions. The tests of files, objects and operating passed with young blobs forced on.

@@ -3,7 +3,9 @@ package attach
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -304,4 +306,41 @@ func TestAHotOriginalIsFetchedOnceAndStaysRight(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "outside!", v.read(mainView, "hot"))
 	require.Equal(t, "original", v.read(fork, "hot"))
+}
+
+// To put such an object again gives it another ETag.
+func TestTakingBackKeepsAnObjectThatWasUploadedInParts(t *testing.T) {
+	v, ctx, key := attachVersioned(t), t.Context(), new("key")
+	text := strings.Repeat("original", 100_000)
+	upload, err := v.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: v.name, Key: key, ContentType: new("text/kept")})
+	require.NoError(t, err)
+	part, err := v.client.UploadPart(ctx, &s3.UploadPartInput{Bucket: v.name, Key: key, UploadId: upload.UploadId, PartNumber: new(int32(1)), Body: strings.NewReader(text)})
+	require.NoError(t, err)
+	_, err = v.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		Bucket: v.name, Key: key, UploadId: upload.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{ETag: part.ETag, PartNumber: new(int32(1))}}},
+	})
+	require.NoError(t, err)
+	_, err = (&Stores{index: v.index, mirrors: []*mirror{v.mirror}}).Rescan(ctx, false, nil)
+	require.NoError(t, err)
+	fork := v.cluster.Fork(v.cluster.Main)
+
+	v.before.Store(new(func(r *http.Request) {
+		if r.URL.Path == "/plain/key" && r.Method == http.MethodPut {
+			v.before.Store(nil)
+			v.tag("key", "outside")
+		}
+	}))
+	v.write("key", "main's")
+	require.NoError(t, v.follow(ctx))
+	v.write("key", "main's again")
+	require.NoError(t, v.follow(ctx))
+
+	got, err := v.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: v.name, Key: key})
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprintf(`"%x"`, md5.Sum([]byte(text))), *got.ETag)
+	require.Equal(t, "text/kept", *got.ContentType)
+	require.EqualValues(t, 1, aws.ToInt32(got.TagCount))
+	require.True(t, text == v.read(fork, "key"))
+	require.Equal(t, "main's again", v.read(mainView, "key"))
 }
