@@ -102,6 +102,7 @@ Sessions, roles, settings and files stayed apart. What a server shares in memory
 | One statement filled the table with advisory locks before the door looked, and a sibling's login failed. | Their functions count a session's locks at one call in 256. A count at every call would scan the server's table each time, and a tally in a setting is the session's to change. A lock and its release take 5 µs together. |
 | A listener that stayed in a transaction held on to the server's one queue of notifications, with no limit short of its 8 GB. So would one that stopped reading. | Past a quarter of it, such sessions end. PostgreSQL does not say who listens, so a sibling's long transaction ends too. |
 | `pg_database` showed one locale for all, and `pg_database_size` measured the first database. | Both read the row of the database that holds the name. A transaction whose snapshot is older than a fork's first login to an inherited database does not list that one. |
+| A login that raced a reset failed with "no rows" or "branch discarded". | It follows the branch, as other logins do. |
 | By reading: `pg_locks` left out sessions that began after the transaction first read it, and `pg_blocking_pids` answered for a sibling's. | Both take the sessions afresh. |
 
 Left as they are:

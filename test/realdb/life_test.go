@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
@@ -100,4 +102,28 @@ func TestAResetCarriesIt(t *testing.T) {
 	elsewhere := forkIn(t, shared, api.ForkRequest{Host: "host2"})
 	_, err := shared.Client.Reset(t.Context(), api.ResetRequest{Branch: elsewhere.Name, To: snapshot.Name})
 	require.ErrorContains(t, err, "on another server")
+}
+
+func TestALoginOutlastsAReset(t *testing.T) {
+	b := withDatabase(t)
+	snapshot := forkIn(t, shared, api.ForkRequest{From: b.Name, Snapshot: true})
+	ctx, stop := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer stop()
+	for n := range 6 {
+		clients.Go(func() {
+			for ok := true; ok && ctx.Err() == nil; {
+				conn, err := pgx.Connect(t.Context(), urlOf(b.Via(n%3), "test"))
+				if ok = assert.NoError(t, err); ok {
+					_ = conn.Close(t.Context())
+				}
+			}
+		})
+	}
+	for range 5 {
+		require.Empty(t, loginCode(t, b, "test"))
+		_, err := shared.Client.Reset(t.Context(), api.ResetRequest{Branch: b.Name, To: snapshot.Name})
+		require.NoError(t, err)
+	}
 }

@@ -56,10 +56,20 @@ func (l *login) run() error {
 	if err != nil {
 		return err
 	}
-	database, home, err := d.enter(ctx, &access, cmp.Or(parameters["database"], user))
-	if err == nil && database.View.IsReal() {
+	name := cmp.Or(parameters["database"], user)
+	database, home, err := d.enter(ctx, &access, name)
+	for ; err == nil && database.View.IsReal(); database, home, err = d.enter(ctx, &access, name) {
 		l.conduit, err = d.enterReal(ctx, conduit.Config{Client: l.client, Owner: access, Database: database, Home: home}, parameters)
-		return err
+		if err == nil || !access.IsGone() && !errors.Is(err, branch.ErrDiscarded) {
+			return err
+		}
+		moved, err := d.config.Directory.Follow(ctx, access.View)
+		if errors.Is(err, branch.ErrDiscarded) && !access.IsGone() { // only the database has gone
+			return errNoDatabase(name)
+		} else if err != nil {
+			return err
+		}
+		access = moved
 	}
 	if err != nil {
 		return err

@@ -94,7 +94,8 @@ func (d Databases) CreateReal(ctx context.Context, owner *branch.View, name stri
 
 // Claim gives a branch its own copy of a shared database, under a new view. It returns ErrExists if another session has done so, or dropped it.
 func (d Databases) Claim(ctx context.Context, owner, shared *branch.View) error {
-	_, err, _ := d.claims.Do(shared.Branch.User(), func() (any, error) { // a pool connects many times at once
+	// A pool connects many times at once. One login that began before a reset must not fail those that began after it.
+	_, err, _ := d.claims.Do(owner.Branch.User()+shared.Branch.User(), func() (any, error) {
 		create := manifest.CreateDatabase{Database: branch.Database{Name: shared.Database.Name}, Replaces: shared.Branch}
 		return nil, d.makeReal(ctx, owner, d.realRequest(shared.Database.Real), create)
 	})

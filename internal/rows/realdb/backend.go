@@ -44,13 +44,13 @@ const simply = pgx.QueryExecModeExec
 var errCrowded = sqlstate.Hinted(sqlstate.Errorf(sqlstate.TooManyConnections, "the branch's server is nearly at its max_connections"),
 	"Each session in a real database takes one.")
 
-// Connect waits for any fork that is copying the branch's databases.
+// Connect waits for any fork that is copying the branch's databases. It returns branch.ErrDiscarded if the database has been fenced.
 func (s *Server) Connect(ctx context.Context, l Login) (*Backend, error) {
 	at, err := s.locate(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return retry.WhileBusy(ctx, func() (*Backend, error) {
+	backend, err := retry.WhileBusy(ctx, func() (*Backend, error) {
 		b := &Backend{Name: at.name(l.Database.Database.Real), Owner: at.Role, server: s, at: at, login: at.Role + "_" + strings.ToLower(rand.Text()[:16])}
 		conn, err := b.dial(ctx, l)
 		if err != nil {
@@ -63,6 +63,12 @@ func (s *Server) Connect(ctx context.Context, l Login) (*Backend, error) {
 		}
 		return b, nil
 	})
+	if err != nil { // a fence ends the process, at any step
+		if fenced, _ := ask.One[bool](ctx, s.store.Pool(), `SELECT tine.fenced($1::int8)`, int64(l.Database.Branch)); fenced {
+			return nil, branch.ErrDiscarded
+		}
+	}
+	return backend, err
 }
 
 func (b *Backend) dial(ctx context.Context, l Login) (*pgconn.PgConn, error) {
