@@ -113,11 +113,12 @@ func TestALoginOutlastsAReset(t *testing.T) {
 	defer stop()
 	for n := range 6 {
 		clients.Go(func() {
-			for ok := true; ok && ctx.Err() == nil; {
+			for ctx.Err() == nil {
 				conn, err := pgx.Connect(t.Context(), urlOf(b.Via(n%3), "test"))
-				if ok = assert.NoError(t, err); ok {
-					_ = conn.Close(t.Context())
+				if !assert.NoError(t, err) {
+					return
 				}
+				_ = conn.Close(t.Context())
 			}
 		})
 	}
