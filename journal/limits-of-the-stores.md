@@ -59,3 +59,6 @@ So a loss goes unnoticed only if *every* lost write fell within that pause and t
 - **The descriptor.** It holds for as long as Tine must delete what it replaces. The case ends the watch by a detach, and takes away the node's right to leases in place of NFS, which tells it as little.
   Nothing here ran on NFS. There a write to a file that the server has deleted usually fails with `ESTALE`, at `close` or `fsync`, so a program that checks those hears of its loss.
 - **The three nodes.** That the write cannot be had back holds, and an assumption is broken. That it goes unnoticed is no impossibility: the table's last row is a means, declined for its price. The notes in the background came after this reading.
+- **The notes**, by a later reader. The two histories are alike as claimed, so only a note that each acknowledgement waits for closes the window. "Deaf" must be read widely. It includes a database that is restored, or fails over to a standby that lacks the notes.
+  It also includes one that a starting node cannot reach, if all its peers answer and one of them, which had no part in the lost writes, is running.
+  The case that passes now waits 0.5 s before it kills the nodes, which is weaker, and wants two refusals and no answer, which is stricter. What it gave up is the open case.

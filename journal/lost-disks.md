@@ -51,6 +51,17 @@ Every commit is on a majority of disks, so a majority finds itself behind, and t
 If the database is silent at a start, the word of *all* the other nodes will do, provided that one is running. So one node that has lost only the database still votes.
 With the database and a node both down, a second node that restarts now waits for one of them. It could not have opened its doors anyway.
 
+A second reader looked for a healthy cluster that this refuses for good, and found none. Only a count above the disk's own refuses, and a count is noted only once it is durable.
+
+| After | Why it starts |
+|---|---|
+| A power cut | The disk has every count that was noted. Killed together six times during writes, three nodes came back each time. The rest of this table is from reading. |
+| A failover or restore of the database | That can only forget notes. |
+| A replaced node, or a restore from Tine's backup | An empty directory draws a new id, which has no note. |
+| A wrong password, or a missing right | It counts as silence, and marks nothing. |
+
+The reader found a fault the other way. A node forgot the database's objection, so if its next question went unanswered while a peer was running, it voted. It now remembers: `TestSilenceDoesNotUndoAnObjection`.
+
 ## What it does not catch
 
 [The window that is left](limits-of-the-stores.md#all-the-nodes-are-put-back-together). Nor are machines caught that are all restored with their memory, since none starts.

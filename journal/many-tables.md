@@ -51,4 +51,10 @@ The largest part left is reading the new generation's whole catalog.
 
 ## A second reader
 
-Read the tallies, and drew, restarted and set 50 sequences at random between 60 forks. After half had been discarded, each of the others showed every sequence as main had at its cut. The change to pruning was not read.
+Read the tallies, and drew, restarted and set 50 sequences at random between 60 forks. After half had been discarded, each of the others showed every sequence as main had at its cut.
+
+A later reader took the change to pruning, and found no fault. This is from reading, with no new trial.
+
+- **Nothing needed goes.** A branch whose cuts are not sent would look as if it had none. Both statements that delete versions are confined to the branches whose cuts they get.
+- **No table is passed over for good.** `tine.due` looks into the same spans and branches as the statements that it spares. If a table fails, the round does not count, and the next covers its spans.
+  A table without a key is swept whole only when its removals have grown, and they grow only in a round in which it is due.

@@ -39,3 +39,8 @@ On a row host neither touches main: a cut of main lists only main's transactions
 
 The third looks best. Both that roll back have the same hard part. Between the rollback and the return, no other session on any node may write the branch, and one that wants to must bring the transaction back. The keeper cannot take
 the branch's lock over from the backend without a gap, so it would need a [shadow](resting-sessions.md#advisory-locks) that every write, direct write, merge and schema change tests. All of those would then pay for it.
+
+## A second reader
+
+`TestIdleWritersStarveNobody` used to expect that the oldest idle writer is ended for a late one. It is now stricter: five times as many writers begin, another session still reads and writes, and each commits and finds its rows.
+It does not cover a server with fewer connections than the writers want.

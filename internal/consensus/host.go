@@ -75,6 +75,7 @@ type Host struct {
 	identity    atomic.Pointer[identity]
 	nextID      nodeID // to rejoin under, once the disk is known to be outdated
 	cleared     bool   // the outside witness need not be asked, and may know of writes since this start
+	behind      bool   // the outside witness has objected, which its later silence does not undo
 	stray       bool   // see Config.Founded
 	boot        uint64
 	startWrites uint64

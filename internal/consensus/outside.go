@@ -44,14 +44,18 @@ func (h *Host) askOutside(asked []NodeName, answers map[NodeName]*greeting) erro
 	ctx, cancel := context.WithTimeout(h.ctx, joinTimeout)
 	defer cancel()
 	err := h.config.CheckDisk(ctx, h.Disk())
+	if err == nil {
+		return nil
+	}
+	h.behind = h.behind || errors.Is(err, branch.ErrInvalid)
 	running := false
 	for _, answer := range answers {
 		running = running || answer.Roster != nil
 	}
-	switch behind := errors.Is(err, branch.ErrInvalid); {
-	case behind && running: // until then it keeps its id, so that an operator can still accept the loss
+	switch {
+	case h.behind && running: // until then it keeps its id, so that an operator can still accept the loss
 		h.disown()
-	case !behind && running && len(answers) == len(asked):
+	case running && len(answers) == len(asked):
 		return nil
 	}
 	return err
