@@ -59,3 +59,5 @@ Tests are in `test/branching/rebase_test.go` and `test/files/rebase_test.go`. Th
 
 One revert on main barred the rebase of every fork made since that merge, since the mark did not say whose work it was. It now does (`TestARevertBarsOnlyTheRebaseOfItsOwnWork`).
 A branch that has been rebased inherits its own work from main, and nothing tells that from others', so it is still refused. The rest is in [reset.md](reset.md#a-second-reader).
+
+`TestRebasesLoseNoWrite` once failed on row hosts: all three of an SDK's attempts at a put arrived during rebases, and each got a 503. A retry now waits for a rebase that is under way, so only one that begins after it can overtake it.

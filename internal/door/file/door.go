@@ -62,7 +62,7 @@ func (d *Door) Register(s *rpc.Server) {
 	handle(d, s, filewire.ClaimCall, inTurn(d, d.claim))
 	handle(d, s, filewire.RoomCall, inTurn(d, d.room))
 	// These are cheap, and if they were late a client would lose its leases or leave for another node.
-	handle(d, s, filewire.ProbeCall, d.probe)
+	admit(d, s, filewire.ProbeCall, d.probe) // which waits for no move, since other branches' mounts share its answer
 	handle(d, s, filewire.WatchCall, d.watch)
 	handle(d, s, filewire.ReleaseCall, d.release)
 	handle(d, s, filewire.UnfollowCall, d.unfollow)
@@ -154,7 +154,7 @@ func (*Door) watch(ctx context.Context, access branch.Access, _ *filewire.None) 
 	}
 }
 
-func (d *Door) probe(ctx context.Context, access branch.Access, _ *filewire.None) (*filewire.None, error) {
+func (d *Door) probe(ctx context.Context, access branch.Access, _ branch.ID, _ *filewire.None) (*filewire.None, error) {
 	return &filewire.None{}, d.index.Probe(ctx, access.View.Shard)
 }
 

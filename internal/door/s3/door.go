@@ -82,6 +82,9 @@ func (c *call) serve(r *http.Request) (err error) {
 		return err
 	}
 	c.key = key
+	if c.isRetry() {
+		c.outwaitRebase()
+	}
 	leave, err := c.config.Pacer.Enter(c.ctx, c.view.Branch)
 	if err != nil {
 		return err

@@ -16,3 +16,14 @@ func (c *call) explainMove(err error) error {
 	}
 	return branch.ErrUnavailable.Withf("the branch was reset or rebased during the request, which changed nothing; repeat it")
 }
+
+// outwaitRebase holds back a retry that a rebase under way would only overtake again, since SDKs make few. A first
+// attempt does not wait here: the rebase may itself be waiting for a transaction of that client's.
+func (c *call) outwaitRebase() {
+	if access, err := c.directory.Open(c.ctx, c.view.Handle().User()); err != nil || access.Vouched() {
+		return
+	}
+	if next, err := c.directory.Follow(c.ctx, c.view); err == nil { // or the rebase was refused
+		c.view = next.View
+	}
+}

@@ -14,9 +14,16 @@ func (c *call) nameWrite() {
 	if id == "" {
 		return
 	}
-	progress := strings.Split(strings.ReplaceAll(c.Header.Get("Amz-Sdk-Request"), " ", ""), ";") // "attempt=2; max=3"
 	c.ctx = bucket.WithRequest(c.ctx, bucket.Request{
 		ID:     fmt.Sprintf("%q", []string{id, c.operation.name, c.key, c.Query.Get("uploadId"), c.Query.Get("partNumber"), c.Header.Get(copySourceHeader)}),
-		Repeat: !slices.Contains(progress, "attempt=1"),
+		Repeat: !c.isFirstAttempt(),
 	})
 }
+
+// isFirstAttempt and isRetry are both false if the client does not say.
+func (c *call) isFirstAttempt() bool {
+	progress := strings.Split(strings.ReplaceAll(c.Header.Get("Amz-Sdk-Request"), " ", ""), ";") // "attempt=2; max=3"
+	return slices.Contains(progress, "attempt=1")
+}
+
+func (c *call) isRetry() bool { return c.Header.Get("Amz-Sdk-Request") != "" && !c.isFirstAttempt() }
