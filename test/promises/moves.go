@@ -222,6 +222,9 @@ func (t *tree) move(name string, req M) M {
 	ev, ok := t.ask(name, req, reply)
 	finish(ok)
 	t.visitIdle()
+	if why, _ := ev["err"].(string); strings.Contains(why, "--drop-left-out") && req["drop_left_out"] == nil {
+		return t.move(name, M{"drop_left_out": true}) // which must drop no mark
+	}
 	if ok && rand.IntN(3) == 0 {
 		nap(500)
 		must(control(name, req, nil, false))
