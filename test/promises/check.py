@@ -225,7 +225,7 @@ def judge(events):
             broke('once', e, f"a sound call, or its repeat, was refused: {e['err']}")
         # A discard that has to be repeated says that its own branch is discarded.
         gone = e['err'].replace('the branches are discarded, but not every store', '') if e['err'].startswith('discard: 503 ') else e['err']
-        if re.search('discarded|stale file', gone) and e['on'] not in raced | {'main'} and e['door'] != 'refusable' and not moves.ended_by_reset(e, of['tree']):
+        if re.search('discarded|stale file', gone) and e['on'] not in raced | {'main'} and e['door'] != 'refusable' and not moves.ended_by_move(e, of['tree']):
             broke('discard', e, f"a live branch answered: {e['err']}")
     for e in of['op']:
         if e['e'] - e['s'] > HANG_SECONDS:

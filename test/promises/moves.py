@@ -127,14 +127,25 @@ def meets(e: Event, others: list[Event]) -> bool:
     return any(o['s'] < e['e'] and e['s'] < o['e'] for o in others)
 
 
-def judge_answers(tree: Event, faults: list[Event], n: Counter[str]) -> Iterator[Breach]:
+def reverted_on_main(of: dict[str, list[Event]]) -> list[Event]:
+    """For each merge that main has reverted, the time for which main may have shown it, and when the revert began."""
+    webs = [e for kind in ('web merge', 'web revert', 'part merge', 'part revert') for e in of[kind] if e['on'] == 'main' and e['landed'] and not e['dry']]
+    began = {e['id']: e['s'] for e in webs} | {e['table']: e['s'] for e in reversed(of['migration'])}
+    reverts = [(e['merge'], e) for e in webs if 'merge' in e] + [(e['table'], e) for e in of['migration'] if e['what'] == 'revert' and e['landed']]
+    return [{'s': began[merge], 'e': e['e'], 'reverting': e['s']} for merge, e in reverts]
+
+
+def judge_answers(tree: Event, faults: list[Event], reverted: list[Event], n: Counter[str]) -> Iterator[Breach]:
     """Only a fault, or a move as docs/reset.md describes, excuses a call that fails."""
     resets, rebases = ([c for c in tree['calls'] if c['call'] == name] for name in ('reset', 'rebase'))
     for c in tree['calls']:
         n[f"moves: {c['call']} " + ('done' if c['ok'] else 'declined: ' + gist(c['err']) if 'err' in c else 'refused')] += 1
         if 'err' in c:
             overtaken = c['call'] == 'merge' and 'overtaken' in c['err'] and meets(c, resets + rebases)
-            if not overtaken and not (meets(c, faults) and any(word in c['err'] for word in ('"owned"', 'transaction', 'session'))):
+            # After a rebase, any merge from before it counts as the branch's.
+            holds_reverted = '--drop-left-out' in c['err'] and any(
+                r['reverting'] < c['e'] and meets(r, [earlier for earlier in rebases if earlier['ok'] and earlier['e'] < c['s']]) for r in reverted)
+            if not overtaken and not holds_reverted and not (meets(c, faults) and any(word in c['err'] for word in ('"owned"', 'transaction', 'session'))):
                 yield 'handle', f"{describe(c)} was refused: {c['err']}"
         elif c.get('clashes'):
             if c['ok'] or ['clash' in conflict['Key'] for conflict in c['conflicts']] != [True]:
@@ -151,8 +162,8 @@ def judge_answers(tree: Event, faults: list[Event], n: Counter[str]) -> Iterator
             n['moves: calls given up with no fault'] += 1
             continue
         said = 'StatusCode: 503' if place in OBJECTS else 'tale file' if place in FILES else 'SQLSTATE 40001'
-        ended = place == 'x' and tree['side'] == 'real'
-        if place in MAINS or not (meets(e, resets) and (said in error or ended) or meets(e, rebases) and said in error and place in 'to'):
+        ended = place == 'x' and tree['side'] == 'real' and meets(e, landed_moves(tree))
+        if place in MAINS or not (ended or said in error and meets(e, resets + rebases * (place in 'to'))):
             yield 'handle', f'{describe(e)} failed with no fault: {error}'
 
 
@@ -171,14 +182,15 @@ def judge_handle(tree: Event, faults: list[Event], n: Counter[str]) -> Iterator[
             yield 'move', f"{describe(target)} left {target['got'][:6]}"
 
 
-def ended_by_reset(e: Event, trees: list[Event]) -> bool:
-    """A reset ends the sessions of real databases, in words that also serve for a discard."""
+def ended_by_move(e: Event, trees: list[Event]) -> bool:
+    """A move ends the sessions of real databases, in words that also serve for a discard."""
     return 'its branch discarded, reset' in e['err'] and any(
-        t['on'] == e['on'] and t['side'] == 'real' and meets(e, [m for m in landed_moves(t) if m['call'] == 'reset']) for t in trees)
+        t['on'] == e['on'] and t['side'] == 'real' and meets(e, landed_moves(t)) for t in trees)
 
 
 def judge_moves(of: dict[str, list[Event]], broke: Callable[[str, Event, str], None], n: Counter[str]) -> None:
     faults = [{'s': f['s'], 'e': f['e'] + AFTERMATH_SECONDS} for f in of['fault']]
+    reverted = reverted_on_main(of)
     for tree in of['tree']:
         moves = landed_moves(tree)
         n[f"moves: under {tree['mounted']} mounts"] += len(moves)
@@ -187,5 +199,5 @@ def judge_moves(of: dict[str, list[Event]], broke: Callable[[str, Event, str], N
         for what in 'reads', 'writes':
             n[f'moves: {what}'] += len(tree[what])
             n[f'moves: {what} that race one'] += sum(meets(e, moves) for e in tree[what])
-        for promise, why in *History(tree).breaches(), *judge_answers(tree, faults, n), *judge_handle(tree, faults, n):
+        for promise, why in *History(tree).breaches(), *judge_answers(tree, faults, reverted, n), *judge_handle(tree, faults, n):
             broke(promise, tree, f"{tree['mounted']} mounts: {why}")
