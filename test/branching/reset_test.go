@@ -347,6 +347,9 @@ func TestAResetOutlivesItsCoordinator(t *testing.T) {
 		go func() { _, _ = direct.Reset(ctx, api.ResetRequest{Branch: b.Name, To: checkpoint.Name}) }()
 		require.Eventually(t, reached, time.Minute, time.Millisecond)
 		abandon()
+		if step == "decided" { // nothing is fenced or acknowledged, so the old state may show until recovery. Once one store shows the new, all must.
+			require.Eventually(t, func() bool { return scalar[string](t, b.sql, "SELECT v FROM "+b.area) == "before" }, time.Minute, time.Millisecond)
+		}
 		require.Equal(t, everywhere("k", "before"), b.read(), step)
 		shared.Up(t, coordinator)
 	}
