@@ -39,3 +39,5 @@ An append's median was 5.8 ms alone, 5.0 beside a mount with one open file, and 
 **Storing the last byte tore reads.** The checker saw one read with 79 bytes of one version and the last of another. With three mounts overwriting the file, 2,500 reads in 2.6 million were torn so, where 0.5.0 tore none.
 The byte went into a page that a reader had just filled, and stayed until the pages were dropped. Nothing can hold readers off a cached page meanwhile. So no byte is stored now, and the helper's `statx` serves for every file.
 A mount process that is not root's and cannot see its mount has no helper's way in, and there growth shows only after a `read` or `fstat`.
+
+**The helper turned errands away past 64.** With one file open in 100 mounts of one process, `sendfile` stopped short in 28 to 59 of them after each of 8 appends, and still did 300 ms later. Mounts now wait their turn.

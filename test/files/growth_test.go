@@ -117,3 +117,20 @@ func TestAReadShowsOneVersionOfAFileThatOthersOverwrite(t *testing.T) {
 	require.NoError(t, <-written)
 	require.Zero(t, torn)
 }
+
+func TestSendfileSeesAnAppendInEachOfManyMounts(t *testing.T) {
+	b := fork(t, "main")
+	writer, want := mounted(t, b), "x"
+	sh(t, writer, "printf x >f")
+	held := make([]*os.File, 120) // more than the scouts take errands
+	for i := range held {
+		held[i] = open(t, mounted(t, b)+"/f", os.O_RDONLY)
+	}
+	for range 4 {
+		sh(t, writer, "printf y >>f")
+		want += "y"
+		for _, file := range held {
+			require.Equal(t, want, sent(t, file))
+		}
+	}
+}

@@ -52,6 +52,7 @@ type scouts struct {
 	threads map[uint32]bool
 	lastID  uint64
 	errands map[uint64]errandWatch
+	running chan struct{} // bounds the errands of run, so that there is room for each
 }
 
 // errandWatch is who hears of an errand. Only a lockErrand has reached.
@@ -67,7 +68,15 @@ func (s *scouts) send(kind errandKind, at *handed, path string, size int, done f
 }
 
 // run is send for a caller that waits, with no lock. It reports whether the errand was done in time.
+// Callers take turns, since one edit may give each of a thousand mounts an errand at once.
 func (s *scouts) run(kind errandKind, at *handed, path string) (done bool) {
+	s.mu.Lock()
+	if s.running == nil {
+		s.running = make(chan struct{}, maxErrands/2)
+	}
+	s.mu.Unlock()
+	s.running <- struct{}{}
+	defer func() { <-s.running }()
 	back := make(chan bool, 1)
 	if s.send(kind, at, path, 0, func(found bool) { back <- found }) {
 		select {
