@@ -55,3 +55,12 @@ I expected 2.3 MB to fit under the first collection's goal of 4 MB. It does not,
 
 Of what remains, 57% is the kernel, with 1,446 page faults in a program of 88 MB, and about 5 ms is initialisers, mostly libraries'. Only a second, smaller program for clients would remove those.
 A test bounds what Tine's own initialisers allocate.
+
+## A second reader
+
+Tried racing runs with some killed, a killed mount process, a discard, a reset, signals, background children and commands that give up root. No write of a run that succeeded was lost. Two things were wrong, and are mended.
+
+- A killed run counted as a tenant until its parent had waited for it and the next poll had come. So the last run could end and leave the branch owned. Parting now looks at the others, by `pidfd_open`, which tells a zombie from the living.
+- A first run under `umask 077` made the directory above the tree private for good, and a command that gave up root could then use no absolute path.
+
+A run that is killed while it mounts or unmounts can leave an empty temporary directory.

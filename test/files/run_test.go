@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/test/cluster"
@@ -188,4 +189,22 @@ func TestAnotherUserChoosesThePathAndGainsNoCapability(t *testing.T) {
 	other.Env = cmd.Env
 	require.Equal(t, cluster.Result{Status: 7}, cluster.Run(t, other))
 	require.Equal(t, at+"\n1000\nCapEff:\t0000000000000000\n", committed(t, b, "f"))
+}
+
+func TestTheLastRunGivesTheBranchUpThoughNobodyHasWaitedForAKilledOne(t *testing.T) {
+	b, temporary := fork(t, "main"), t.TempDir()
+	killed, last := startTurn(t, b, temporary), startTurn(t, b, temporary)
+	require.NoError(t, killed.Process.Kill())
+	require.NoError(t, unix.Waitid(unix.P_PID, killed.Process.Pid, new(unix.Siginfo), unix.WEXITED|unix.WNOWAIT, nil))
+	require.NoError(t, last.end())
+	assert.NoError(t, filesOf(b).WriteFile(t.Context(), "f", nil, 0o644))
+	require.Error(t, killed.Wait())
+}
+
+func TestTheWayToTheTreeIsOpenWhateverTheUmask(t *testing.T) {
+	above := t.TempDir() + "/new"
+	cmd := shared.Command(t, "run", "--at", above+"/tree", fork(t, "main").Name, "--", "sh", "-c", "umask; stat -c %a ..")
+	strict := exec.CommandContext(t.Context(), "sh", append([]string{"-c", `umask 077; exec "$@"`, "sh"}, cmd.Args...)...)
+	strict.Env = cmd.Env
+	require.Equal(t, cluster.Result{Stdout: "0077\n755\n"}, cluster.Run(t, strict))
 }

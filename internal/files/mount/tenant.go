@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -102,6 +103,7 @@ func (ls *lodgings) part(r *handed, pid int) (stays bool) {
 		if l.Device != r.Device || !l.tenants[pid] {
 			continue
 		}
+		l.dropDead() // or the last run would leave the branch owned until the next poll
 		l.ending = l.Temporary && len(l.tenants) == 1
 		if !l.ending {
 			delete(l.tenants, pid)
@@ -115,11 +117,7 @@ func (ls *lodgings) watch(ctx context.Context) {
 	for retry.Sleep(ctx, tenantPoll) {
 		ls.mu.Lock()
 		for l := range ls.all {
-			for pid := range l.tenants {
-				if errors.Is(unix.Kill(pid, 0), unix.ESRCH) {
-					delete(l.tenants, pid)
-				}
-			}
+			l.dropDead()
 			if len(l.tenants) > 0 {
 				continue
 			}
@@ -131,6 +129,21 @@ func (ls *lodgings) watch(ctx context.Context) {
 		}
 		ls.mu.Unlock()
 	}
+}
+
+func (l *lodging) dropDead() {
+	maps.DeleteFunc(l.tenants, func(pid int, _ bool) bool { return hasEnded(pid) })
+}
+
+// hasEnded is also true of a process whose parent has yet to wait for it, which a signal would still find.
+func hasEnded(pid int) bool {
+	fd, err := unix.PidfdOpen(pid, 0)
+	if err != nil { // as when there is no descriptor to spare
+		return errors.Is(unix.Kill(pid, 0), unix.ESRCH)
+	}
+	defer unix.Close(fd)
+	ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+	return ready > 0
 }
 
 // evict leaves the directory alone if the tenant unmounted it, and something else is there now.
