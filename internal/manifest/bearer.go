@@ -127,7 +127,11 @@ func (s *State) authorize(c *Command) *branch.Error {
 	case c.Discard != nil:
 		ids = s.idsOf(c.Discard)
 	case c.Intend != nil && c.Bearer.Call == "diff" && s.inherits(c.Intend.Cut.Branch, c.Intend.Target):
-		ids = []branch.ID{c.Intend.Cut.Branch} // it shows only what the branch wrote, and what that replaced
+		// It shows only what the branches below the target wrote, and what that replaced. Any of them may have removed a secret.
+		ids = []branch.ID{c.Intend.Cut.Branch}
+		for n := s.node(ids[0]); n != nil && n.ID != c.Intend.Target; n = n.parent {
+			ids = append(ids, n.ID)
+		}
 	case c.Intend != nil:
 		ids = []branch.ID{c.Intend.Cut.Branch, c.Intend.Target}
 	default:

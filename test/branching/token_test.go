@@ -83,6 +83,20 @@ func TestAnAgentReachesOnlyItsOwnBranches(t *testing.T) {
 	require.Empty(t, main.read())
 }
 
+func TestAnAgentsDiffShowsNothingThatItsParentRemoved(t *testing.T) {
+	ctx, main := t.Context(), newSite(t)
+	main.set("grader", "secret")
+	prepared := main.fork()
+	prepared.set("grader", "hidden")
+	own := prepared.fork()
+	agent, _ := bearing(t, api.TokenRequest{Can: api.Rights(), Under: own.Name})
+	for _, name := range []string{own.Name, own.fork().Name} {
+		_, err := agent.Diff(ctx, api.DiffRequest{Branch: name, Against: prepared.Name})
+		require.NoError(t, err)
+		denied[api.DiffReply](t)(agent.Diff(ctx, api.DiffRequest{Branch: name, Against: "main"}))
+	}
+}
+
 func TestATokenCannotRepeatAnothersCall(t *testing.T) {
 	ctx, main := t.Context(), newSite(t)
 	request := api.ForkRequest{RequestID: rand.Text()}
