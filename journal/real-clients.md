@@ -87,3 +87,5 @@ The carrier's plans were then timed alone, with two builds in turn. Each fork up
 | 96 forks, 24,000 writes | A third | 0.49, 0.60, 0.53 | 0.50, 0.52, 0.50 | 160 to 218 |
 
 It ends the discards, but they were too few here for any gain to show. The standard rollout was not repeated.
+
+The comparisons with PostgreSQL found one more fault. A direct write in a block noted no deferred check, so a later `CREATE INDEX` passed where main gives `55006`. Such writes take the general form.

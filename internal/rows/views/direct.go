@@ -60,6 +60,8 @@ type Direct struct {
 	SQL string
 	// Check, if there is one, must be evaluated for the row. It fails or is NULL.
 	Check string
+	// Defers means that PostgreSQL might put a check off, which a block must note: see runtime_pending.sql.
+	Defers bool
 }
 
 // DirectUpdate returns an INSERT that writes the rows of a Read afresh, or nil if assigning
@@ -75,7 +77,7 @@ func (b *Builder) DirectUpdate(of *schema.Table, set []string, read Read, alias 
 	}
 	read.Own = true
 	write := directWrite{read, schema.Quote(alias), b.Inline(of, read), byteLimit(maxBytes), set}
-	direct := &Direct{SQL: render("direct update", t.With(write))}
+	direct := &Direct{SQL: render("direct update", t.With(write)), Defers: narrowed.NotesPending()}
 	if narrowed.HasConstraints() {
 		direct.Check = render("direct check", narrowed.With(write))
 	}
@@ -89,7 +91,7 @@ func (b *Builder) DirectInsert(of *schema.Table, read Read, alias string, maxByt
 		return nil
 	}
 	write := t.With(directWrite{Read: read, Row: schema.Quote(alias), Limit: byteLimit(maxBytes)})
-	return &Direct{render("direct insert", write), render("direct check", write)}
+	return &Direct{render("direct insert", write), render("direct check", write), t.NotesPending()}
 }
 
 // DirectDelete returns a SELECT of the row that it deletes, or nil. The row comes from its first WITH query.
@@ -100,7 +102,7 @@ func (b *Builder) DirectDelete(of *schema.Table, read Read, alias string, maxByt
 	}
 	read.Own = true
 	write := directWrite{Read: read, Row: schema.Quote(alias), Rows: b.Inline(of, read), Limit: byteLimit(maxBytes)}
-	return &Direct{render("direct delete", t.With(write)), "NULL"}
+	return &Direct{render("direct delete", t.With(write)), "NULL", false}
 }
 
 // DirectDefault returns a column's default, which is empty if it has none, and whether a direct write can evaluate it.

@@ -26,6 +26,7 @@ type directForm struct {
 	scans    bool
 	oneRow   bool
 	draws    bool
+	defers   bool
 }
 
 // Directly returns the direct form of a statement, or nil if it has none. That may be tried for
@@ -38,7 +39,7 @@ func (s *Statement) Directly() *Statement {
 	direct := *s
 	direct.SQL, direct.Tag, direct.Direct, direct.NeedsContext = form.sql, form.tag, true, false
 	direct.inline, direct.Scans, direct.ScanMode = true, form.scans, "shared"
-	direct.OneRow, direct.Draws = form.oneRow, form.draws
+	direct.OneRow, direct.Draws, direct.Defers = form.oneRow, form.draws, form.defers
 	if form.checked {
 		direct.Hidden, direct.Mute = s.Hidden+1, form.mute
 	}
@@ -74,7 +75,7 @@ func (t *Translation) setDirect(statement *pg.Node, results *[]*pg.Node, frame *
 		form.checked, form.mute = true, len(*results) == t.result.Hidden
 		*results = append(slices.Clip(*results), target("?hidden?", check))
 	}
-	form.sql = t.branch.rewriter.runtime.Seal(read.Mark, deparse(statement))
+	form.sql, form.defers = t.branch.rewriter.runtime.Seal(read.Mark, deparse(statement)), frame.Defers
 	t.result.Params, t.result.direct = read.Params, form
 }
 

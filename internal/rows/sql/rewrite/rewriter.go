@@ -270,6 +270,7 @@ type Statement struct {
 	Opaque         bool  // it may leave state in the session
 	Bakes          bool  // the plans that its functions keep may hold the time, or settings that are not the session's
 	Direct         bool  // see Directly
+	Defers         bool  // it is direct, and would not note a check that is put off until the commit
 	OneRow         bool  // it is direct, and finds its row by the key
 	Draws          bool  // it is direct, and takes a last parameter after Branch.Args: see tine_run.draw_directly
 	ListsDatabases bool  // its code may read pg_database, and so needs DatabasesSQL

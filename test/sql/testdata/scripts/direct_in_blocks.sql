@@ -64,3 +64,12 @@ LOCK owners IN SHARE MODE NOWAIT /* @b */;
 ROLLBACK /* @b */;
 SELECT id FROM owners FOR UPDATE SKIP LOCKED /* @b */;
 COMMIT;
+-- A check that is put off bars a change of its table, though it holds already.
+BEGIN;
+INSERT INTO visits VALUES (8, 1, 0);
+CREATE INDEX ON visits (n);
+ROLLBACK;
+BEGIN;
+UPDATE visits SET pet = 2 WHERE id = 1;
+CREATE INDEX ON visits (n);
+ROLLBACK;
