@@ -251,11 +251,13 @@ func TestARevertBarsOnlyTheRebaseOfItsOwnWork(t *testing.T) {
 	author := main.fork()
 	author.set("reverted", "v")
 	child := author.fork()
-	landed := author.mustLand(main)
+	kept := api.MergeRequest{Into: main.Name, KeepSeconds: anHour} // or reclaim could come before the revert
+	landed := author.merge(kept)
 	author.rebase(api.RebaseRequest{})
 	bystander := main.fork()
 	bystander.set("own", "v")
 	revert := func(merge api.MergeReply, barred ...*site) {
+		require.True(t, merge.Landed)
 		_, err := shared.Client.Revert(ctx, api.RevertRequest{Merge: merge.ID})
 		require.NoError(t, err)
 		for _, b := range barred {
@@ -267,5 +269,5 @@ func TestARevertBarsOnlyTheRebaseOfItsOwnWork(t *testing.T) {
 	moved := bystander.fork()
 	require.True(t, moved.rebase(api.RebaseRequest{}).Landed)
 	require.Equal(t, everywhere("own", "v"), moved.read())
-	revert(bystander.mustLand(main), bystander)
+	revert(bystander.merge(kept), bystander)
 }

@@ -237,8 +237,8 @@ func TestADeferredCheckThatMainsRenameStopsInvitesARetry(t *testing.T) {
 	prepare(t, `CREATE TYPE unused AS ENUM ('a'); CREATE TABLE nodes (id int PRIMARY KEY, up int REFERENCES nodes DEFERRABLE INITIALLY DEFERRED)`)
 	fork := connect(t, shared.Fork(t, "main").DatabaseURL())
 	require.Equal(t, "BEGIN [T]", fork.outcome("BEGIN; INSERT INTO nodes VALUES (1, 2)"))
-	change(t, shared.Branch(t, "main"), "ALTER TYPE unused RENAME TO still_unused")
 	require.Equal(t, "INSERT 0 1 [T]", fork.outcome("INSERT INTO nodes VALUES (2)"))
+	change(t, shared.Branch(t, "main"), "ALTER TYPE unused RENAME TO still_unused")
 	require.Equal(t, "error 40001 [I]", fork.outcome("COMMIT"))
 	require.Empty(t, fork.column("SELECT id FROM nodes"))
 }
