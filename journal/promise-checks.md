@@ -34,6 +34,14 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 27, `webs` and `parts`, one row host | `5ef2bca` | 2704 | 6 | 106,183 | None | 105 to 306 | **Broken**, by that judge: 11 `join`, 11 `conflict`. By today's: 2 `conflict`. |
 | 28, all the work | `0ecf4bf` | 2705 | 12 | 535,095 | 41, of all 33 kinds | 22 to 404 | **Broken**: 1 `state`, 4 `conflict`. Judged again with two rules mended: 3 `conflict`. With [a third](#a-second-reader): none. |
 | 29, all the work | `abdf8dd` | 2721 | 12 | 654,529 | 42, of all 33 kinds | 14 to 95 | **Broken**: 5 `conflict`. See [below](#run-29). |
+| 30, all the work before `moves`, with `--real` | `78d6910` | 6101 | 8 | 369,066 | 26, of 26 kinds | 26 to 96 | **Broken**: 16 `conflict`, 1 `since`. By today's judge: 1 `since`. See [below](#runs-30-to-33). |
+| 30a, `moves`, one row host | `78d6910` | 6103 | 0.7 | 13,637 | None | About 30 at the start | **Broken**: 4 `move`, 22 `handle`, 6 `discard`, 1 `answer` |
+| 30b, `moves` | `78d6910` | 6104 | 6 | 59,538 | 22, of 22 kinds | 57 to 97 | **Broken**: 9 `move`, 16 `handle`, 10 `discard`, 1 `answer`, 12 `hang`, 3 `time`, 2 `recovery` |
+| 30c, `moves` made faster, on local mounts alone, to get a mount's stacks | `78d6910` | 6105 | 1.5 | 17,864 | None | Not noted | **Broken**: 10 `hang`, 1 `rollouts`, 1 `recovery` |
+| 31, all the work | `0c7ff28` | 6106 | 12 | 511,272 | 36, of all 33 kinds | 63 to 160 | **Broken**: 31 `conflict`, 3 `handle`, 4 `discard`, 2 `answer`, 14 `hang`, 4 `time`, 2 `recovery`. By today's judge, 2 `conflict` and 2 `handle`, and the rest alike. |
+| 31a, `moves`, one row host | `5ff0207` | 6107 | 5 | 73,892 | 19, of 19 kinds | 76 to 174 | **Broken**: 8 `discard`, 5 `answer` |
+| 32, all the work | `b639c71` | 6108 | 5 | 218,116 | 16, of 16 kinds | 19 to 234 | **Broken**: 1 `conflict`, 1 `time` |
+| 33, all the work | `cc6942d` | 6109 | 12 | 690,224 | 37, of all 33 kinds | 38 to 109 | **Broken**: 1 `state`, 3 `conflict`, 1 `handle`, 1 `answer`, 1 `time`. See [below](#run-33). |
 
 In run 23 none of 664 rollouts failed. Clients waited at most 2.7 s after one node's fault, 11.7 s after a primary's, and 21.5 s when every server was killed.
 
@@ -313,3 +321,48 @@ The five breaches were traced by reading the record, and none was replayed. The 
 | 359 | A row conflicted with a choice that had kept its removal. The source had since reverted that removal, and so had again what the choice rejected. | The manual's conflict for a branch that has seen what was rejected. The judge exempts a rejected version on which the kept one was built. |
 | 531 | A binary file conflicted between two choices, of which one had rejected what the other kept. Each side had taken a merge that the other lacked, and they had one base. | Within the manual's words, but the judge demands that a choice give way with one base. Why Tine did not was not found. |
 | 62 | A table conflicted, as "the two sides have no exact schema in common". The target had taken its drop, and the source had it from a branch that had reverted that drop. | **Probably a false conflict of Tine's**: the manual has a merge back keep the schema. It has no case. |
+
+## Runs 30 to 33
+
+These are the first with `moves`, which resets and rebases a branch under its users. Its first 45 seconds, with no fault, found four bugs.
+
+| Runs | Check | What happened | Outcome |
+|---|---|---|---|
+| 30a, 30b | `move`, `handle` (P95) | A file was held open through a rebase, and then a reset to an earlier snapshot. It went on showing what had been stepped over. On a local mount, **synced writes through it were lost**. | The rebase had given it a new inode number. Fixed in `a6d81c5`. |
+| 30a, 30b | `handle` (P94) | A fork or merge that raced a move was told for good that its branch was discarded. | Fixed in `a6d81c5`, but run 33 has one more. |
+| 30a to 31a | `answer`, `discard` (P94) | A login to a real database that raced a reset got `XX000`, or "branch discarded". | Fixed in `f279cfa`. |
+| 30a to 31a | `handle`, `discard` (P99) | A rebase ended the sessions of a real database. | Unchanged. The manual now says so. |
+| 30b, 30c, 31 | `hang`, `recovery` | A live local mount never finished a reset, and all the branch's doors waited. It was flushing for a reader when the move came, and each waited for the other. | Fixed in `8e0a9f1`. |
+| 30b, 31 | `time` (P49) | While one branch was stuck so, other branches' mounts took 4.4 s to leave a silent node. | By reading, they shared a probe that was made for the stuck branch. Changed in `39b3eff`. No later run had a stuck branch, so that is not verified. |
+| 31 | `handle` (P100) | A rebase was refused because main had reverted somebody else's merge. | Narrowed in `68b3c9a` to branches that an earlier rebase gave that merge, as the manual now says. |
+| `make chaos` | `isolation` (P13) | One `read` on a default mount gave the start of one version of a file and the end of another. With three writers, about 2,500 of 2.6 million reads had another version's last byte. 0.5.0 had none in 178,000. | The mount stored that byte in a cached page, to tell the kernel the size. Fixed in `a17b3e2`. On `cc6942d` none of 2.9 million is torn. |
+| 30 | `since` (P81) | A merge was refused for bringing main's writes, though its `--since` was a snapshot of the target, and so left nothing out. | **Open**, with no case. It changes nothing, and is within the manual's words. |
+| 31, 32 | `conflict` | In webs 741 and 77 a merge replaced a version that the target had kept by a choice, in a merge that it then reverted. The source had seen that very version. | **Open**: it is run 29's web 629. Read from the record, and not replayed. |
+| 31 | `conflict` | In web 650 a directory conflicted. The target had reverted its addition and then that revert, and the source had chosen its absence in between. | **Open**, and not replayed. It changes nothing. |
+| 32 | `time` (P49) | SQL and S3 waited 3.1 s after `mute`, at a load of 41. | **Not traced** |
+
+`run` cuts no power, since its disks are in memory. So `make chaos` ran on `59deced` with young blobs on, one row host, seed 6102 and only faults of power, disks and two nodes: four minutes, 260,028 operations, and 27 faults, of which 15 cut the power.
+Nothing was lost, and none of 4,324 rollouts failed. Its one violation is the torn read above. It was not run again.
+
+Three rules changed, each after the manual had:
+
+| Rule | Before | Now |
+|---|---|---|
+| A merge of a snapshot that the target has in its past | Had to land. The new answer was "refused with no report" 45 times in runs 30 and 31. | Must land nothing, have no conflict and change nothing. The judge works out the past from the forks. |
+| A session of a real database that is told "its branch discarded, reset or rebased" | `discard` | Allowed only while a reset or rebase of that branch lands. For a rebase that is less than P99 asks. |
+| A rebase that asks for `--drop-left-out` | `handle` | Allowed only if an earlier rebase of that branch ran between a merge into main and its revert. That is less than P100 asks, and is allowed, not demanded. The rebase is then made with the flag, and must lose no mark. |
+
+On run 32's record, `--corrupt` caught all 94 corruptions, of which 22 are new.
+
+## Run 33
+
+It found no loss, hang or leak, and none of 1,694 rollouts failed. Every read fitted, through 240 resets and 151 rebases. Clients waited at most 3.5 s after one node's fault, 7.3 s after a primary's, and 12.4 s after several servers'.
+All seven breaches are open and have no case. Each was read from the record, and none was replayed. No rule was changed afterwards.
+
+| Check | What happened | Reading |
+|---|---|---|
+| `state` (P31) | In web 333 a merge left a table that the judge wanted dropped. The source had taken it from the target, and reverted that. The target had meanwhile removed it by a revert, and restored it by another. | The target's restoration stands, so nothing unseen was replaced. But the source's removal neither landed nor conflicted. Which is due was not settled. |
+| `conflict` (P29), three | In web 389 a directory conflicted. The target had reverted its addition and then that revert, and the source had a choice of its absence. | As in run 31's web 650. It changes nothing. |
+| `handle` (P94) | A merge into a live branch was told "branch discarded". Two rebases had overtaken it while a node was frozen. | **A bug of Tine's**: `overtaken` is due. Nothing landed. |
+| `answer` (P46) | A login to a branch's other database got `XX000`, "the keeper's connection was lost", just as its node regained the databases. | **A bug of Tine's**: a code that clients repeat is due. |
+| `time` (P49) | A control call took 3.5 s after a node's restart, at a load of 109. | **Not traced** |
