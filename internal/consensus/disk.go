@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,9 +49,21 @@ func pebbleOptions(fs vfs.FS) *pebble.Options {
 		FS:                    fs,
 		FormatMajorVersion:    pebble.FormatVirtualSSTables,
 		Logger:                libraryLogger{slog.Default()},
+		EventListener:         &pebble.EventListener{BackgroundError: failedInBackground},
 		MaxOpenFiles:          1000,
 		L0StopWritesThreshold: 100,
 	}
+}
+
+// failedInBackground hears of a flush or compaction that failed, which Pebble would repeat at once and for ever.
+// That is right for a passing lack of descriptors or memory, and wrong for a disk that is full or broken.
+func failedInBackground(err error) {
+	for _, lasting := range []error{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS} {
+		if errors.Is(err, lasting) {
+			check(err)
+		}
+	}
+	slog.Error("the node's store will try again", "error", err)
 }
 
 func get(r pebble.Reader, key []byte) ([]byte, bool) {
