@@ -98,7 +98,8 @@ Asking took a write from Python from 3.8, 2.1 and 4.1 ms to 4.7, 4.7 and 5.5, on
 
 **An open file did not outlast a reset across a rebase.** The rebase gave it a new inode number, and the reset compared numbers. A local mount then took its writes as those of a removed file.
 A rebase cannot keep numbers, since main has its own for what it has already taken. So a mount remembers each number that a file has had (`filewire.Aliases`), which also lets hard links outlast a rebase.
-The test is `TestOpenFilesOutlastAResetAcrossRebases`. A mount that first meets a file two rebases later cannot trace its number back, and the manual says so.
+The test is `TestOpenFilesOutlastAResetAcrossRebases`. A mount that first met a file two rebases later could not trace it, since each number was a hash of the last.
+Now all the numbers that merges give a file at one path share a family, which follows from any one of them. That needs no stored history, and mistakes one pair in 2^27, as before.
 
 **Calls that raced a move failed needlessly** (`TestCallsThatRaceARebaseGoOn`). A `Parse` by itself met the fence while it was planned, before the loop that repeats statements: 30 times in 60 rebases.
 That can also fail `TestAResetOutlivesItsCoordinator`, whose read is a new statement. A fork or merge was told that a live branch was discarded. And the door took its own cancel of a write for the client's; that has no test.

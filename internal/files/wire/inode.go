@@ -1,6 +1,7 @@
 package filewire
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 
@@ -16,19 +17,39 @@ const inodes = 1<<53 - 2
 // NewInode returns a number for a new file. It is random, so that writers need not agree on it.
 func NewInode() uint64 { return RootInode + 1 + rand.Uint64N(inodes) }
 
-// saltBits of a derived number are random, and the rest follow from those.
-const saltBits = 26
+// A number's low saltBits are its salt. With a path, the salt and the rest of the number give one of so many families.
+const (
+	saltBits = 26
+	families = inodes >> saltBits
+)
 
-// DeriveInode returns another number for a file at a path. It differs with the salt, but Derived knows it.
-func DeriveInode(inode uint64, path string, salt uint64) uint64 {
-	salt %= 1 << saltBits
-	hash := xxhash.Sum64(fmt.Appendf(nil, "%d %d %s", inode, salt, path))
-	return (1+hash%(inodes>>saltBits))<<saltBits | salt
+func salted(path string, salt uint64) uint64 {
+	return xxhash.Sum64(fmt.Appendf(nil, "%d %s", salt%(1<<saltBits), path)) % families
 }
 
-// Derived reports whether a number came from DeriveInode for that file and path.
+func family(inode uint64, path string) uint64 {
+	return (inode>>saltBits + salted(path, inode)) % families
+}
+
+// DeriveInode returns another number for a file at a path. It differs with the salt, but is of the same family.
+// So a file can be traced through any number of merges and rebases, by someone who has seen none of them.
+func DeriveInode(inode uint64, path string, salt uint64) uint64 {
+	if (salt-inode)%(1<<saltBits) == 0 {
+		salt++
+	}
+	rest := (family(inode, path) + families - salted(path, salt)) % families
+	return cmp.Or(rest, families)<<saltBits | salt%(1<<saltBits)
+}
+
+// Derived reports whether two numbers differ only through DeriveInode at a path.
 func Derived(number, inode uint64, path string) bool {
-	return number == DeriveInode(inode, path, number)
+	return number != inode && number != 0 && (family(number, path) == family(inode, path) || derivedOnce(number, inode, path))
+}
+
+// derivedOnce knows the numbers that merges stored up to 0.5.0, which have no family.
+func derivedOnce(number, inode uint64, path string) bool {
+	hash := xxhash.Sum64(fmt.Appendf(nil, "%d %d %s", inode, number%(1<<saltBits), path))
+	return number>>saltBits == 1+hash%families
 }
 
 // NewSecret returns a number, not zero, that cannot be guessed: the runtime's generator is ChaCha8.
