@@ -41,3 +41,7 @@ The byte went into a page that a reader had just filled, and stayed until the pa
 A mount process that is not root's and cannot see its mount has no helper's way in, and there growth shows only after a `read` or `fstat`.
 
 **The helper turned errands away past 64.** With one file open in 100 mounts of one process, `sendfile` stopped short in 28 to 59 of them after each of 8 appends, and still did 300 ms later. Mounts now wait their turn.
+
+**Three timeouts acknowledged an edit that a running mount had not passed on:** 2 s for the helper, the lease's 8 s, and 1 s while the mount was announcing an edit of its own.
+The last broke a deadlock, since every commit announced, even inside a `rename` that had the helper's way locked. Now only the calls that acknowledge contents announce, and those lock no directory or page.
+A mount that is still at work says so in each renewal, and its writer goes on waiting, or fails with `EIO` after a minute.

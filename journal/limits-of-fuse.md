@@ -21,7 +21,6 @@ Only the mount process can raise `i_size`, by a reply or by `fuse_notify_store`.
 
 **A mount that is running is told in time:** [writers wait for it](announcing-edits.md) after their commit.
 A notice stores a byte, which can overwrite a writer's or tear a read, so only a reply will do. That takes a request, and so a path to the file. A process that is not root's, and cannot see its own mount, has none.
-Two bounds are choices, and no part of this proof: a mount waits 2 s for the helper's request, and holds a writer up for 1 s while it is announcing an edit of its own. Past either, the write is acknowledged though the kernel may have the old size.
 
 ## Appends that the kernel cuts
 

@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"time"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index/shard"
@@ -42,4 +43,21 @@ func (r *replica) followers(id branch.ID, writer shard.Holder) []shard.Lease {
 	defer now.Close()
 	b := now.Branch(id)
 	return b.Followers(writer)
+}
+
+// prolong gives a holder a new term for each announcement that it says it is still at work on. Unlike a cache,
+// a size in its kernel does not expire by itself, so only a holder that has fallen silent may be left behind.
+func (t *tenant) prolong(req *renewRequest) {
+	for _, c := range req.Check {
+		lease := shard.Lease{Branch: c.Branch, Holder: req.Holder, Granted: branch.Version(c.Lease), Follows: true}
+		if _, recalled := t.recalls[lease]; recalled && c.Follows {
+			t.recalls[lease] = t.until
+		}
+	}
+}
+
+func (l *lessor) prolonged(t *tenant, lease shard.Lease, past time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return t.recalls[lease].After(past)
 }

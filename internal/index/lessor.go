@@ -90,7 +90,7 @@ func (r *replica) lost(req *renewRequest) []Recall {
 	defer now.Close()
 	return slices.DeleteFunc(slices.Clone(req.Check), func(c Recall) bool {
 		b := now.Branch(c.Branch)
-		return b.Holds(shard.Lease{Branch: c.Branch, Holder: req.Holder, Granted: branch.Version(c.Lease)})
+		return c.Follows || b.Holds(shard.Lease{Branch: c.Branch, Holder: req.Holder, Granted: branch.Version(c.Lease)})
 	})
 }
 
@@ -107,6 +107,7 @@ var renewTerm = onLeader("renew", func(r *replica, ctx context.Context, req *ren
 	mu := &r.lessor.mu
 	defer mu.Unlock()
 	t.until = time.Now().Add(r.index.config.LeaseTerm)
+	t.prolong(req)
 	if news := t.news; t.seq == req.After && len(lost) == 0 {
 		mu.Unlock()
 		select {
@@ -189,6 +190,9 @@ func (r *replica) end(ctx context.Context, lease shard.Lease) error {
 	if r.await(wait, lease.Branch, func(b shard.Branch) bool { return !b.Holds(lease) }) != nil {
 		if time.Now().Before(deadline) {
 			return consensus.ErrNotLeader
+		}
+		if r.lessor.prolonged(t, lease, deadline) {
+			return r.end(ctx, lease)
 		}
 		// A later leader may have renewed the term without knowing of this recall.
 		if still, err := r.confirm(ctx); err != nil || still != term {

@@ -134,3 +134,17 @@ func TestSendfileSeesAnAppendInEachOfManyMounts(t *testing.T) {
 		}
 	}
 }
+
+// The stall is longer than a lease, at whose end a writer stops waiting for a mount that is silent.
+func TestAnAppendWaitsForAMountThatIsSlowToLearnTheSize(t *testing.T) {
+	t.Parallel()
+	b, faults := fork(t, "main"), t.TempDir()
+	writer := mounted(t, b)
+	sh(t, writer, "printf x >f")
+	dir, _ := mountedAlone(t, b, "TINE_FAULT_DIR="+faults)
+	held := open(t, dir+"/f", os.O_RDONLY)
+	require.NoError(t, os.Symlink("9s", faults+"/mount.size"))
+	sh(t, writer, "printf y >>f")
+	require.Equal(t, "xy", sent(t, held))
+	require.NoFileExists(t, faults+"/mount.size")
+}

@@ -51,7 +51,7 @@ func (d *Door) renew(ctx context.Context, access branch.Access, request *filewir
 	}
 	var check []index.Recall
 	for _, lease := range request.Check {
-		check = append(check, index.Recall{Branch: lease.Branch, Lease: index.Lease(lease.Lease)})
+		check = append(check, index.Recall{Branch: lease.Branch, Lease: index.Lease(lease.Lease), Follows: lease.Follows})
 	}
 	renewal, err := d.index.Renew(ctx, access.View.Shard, index.Holder(request.Holder), request.After, check...)
 	if err != nil {

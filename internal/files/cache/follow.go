@@ -2,8 +2,10 @@ package filecache
 
 import (
 	"context"
+	"errors"
 	"sync"
 
+	"github.com/tinedb/tine/internal/branch"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -94,16 +96,20 @@ func (c *Cache) NoteCommit(reply *filewire.ApplyReply) {
 }
 
 // Announce returns once other clients have taken in this one's edits, and waits inside slowly. That is no part of a commit, since their
-// questions may have to wait for it. A failure is not reported: the edits are stored, and those clients keep looking by themselves.
-func (c *Cache) Announce(slowly func(func())) {
+// questions may have to wait for it. After a failure the edits are stored, but must not be acknowledged.
+func (c *Cache) Announce(slowly func(func())) (err error) {
 	edits := c.edits.Load()
 	if c.announced.Load() >= edits {
-		return
+		return nil
 	}
 	var request filewire.LeaseRequest
 	if c.tenancy != nil {
 		request.Holder = c.tenancy.holder
 	}
-	slowly(func() { _, _ = filewire.Call(c.ctx, c.Session, filewire.AnnounceCall, request) })
+	slowly(func() { _, err = filewire.Call(c.ctx, c.Session, filewire.AnnounceCall, request) })
+	if errors.Is(err, branch.ErrUnavailable) { // after any other, nobody reads the branch
+		return err
+	}
 	c.announced.Store(max(c.announced.Load(), edits))
+	return nil
 }

@@ -48,6 +48,8 @@ type tenancy struct {
 
 	// checked are the leases that the shard has vouched for since its number last changed. Only renew uses it.
 	checked map[branch.ID]uint64
+	// heard are the last reply's recalls, likewise.
+	heard []filewire.Recall
 
 	// Guarded by Host.mu.
 	caches map[branch.ID]*Cache
@@ -119,6 +121,11 @@ func (h *Host) renewOnce(ctx context.Context, t *tenancy, after uint64) uint64 {
 	var in branch.ID
 	request := filewire.RenewRequest{Holder: t.holder, After: after}
 	h.mu.Lock()
+	for _, lease := range t.heard {
+		if lease.Follows && t.caches[lease.Branch] != nil && len(request.Check) < filewire.MaxCheck {
+			request.Check = append(request.Check, lease)
+		}
+	}
 	for id, c := range t.caches {
 		session, in = c.Session, id // any branch's credentials will do, and the next try may have others
 		if lease := c.lease.latest.Load(); c.term.Load() != nil && t.checked[id] != lease && len(request.Check) < filewire.MaxCheck {
@@ -139,8 +146,11 @@ func (h *Host) renewOnce(ctx context.Context, t *tenancy, after uint64) uint64 {
 	h.tell(t, reply.Lost, (*Cache).lose)
 	h.tell(t, reply.Recalls, (*Cache).recall)
 	for _, lease := range request.Check {
-		t.checked[lease.Branch] = lease.Lease
+		if !lease.Follows {
+			t.checked[lease.Branch] = lease.Lease
+		}
 	}
+	t.heard = reply.Recalls
 	if reply.Seq != after {
 		clear(t.checked)
 	}

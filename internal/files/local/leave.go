@@ -16,7 +16,7 @@ func (t *Tree) Leave() error {
 	t.awaitPaging()
 	t.leaving++
 	err := t.flush()
-	t.cache.Announce(t.unlocked)
+	err = cmp.Or(err, t.cache.Announce(t.unlocked))
 	if err == nil && t.failure == nil {
 		t.unlocked(func() { err = t.disown() })
 		if err == nil || errors.Is(err, branch.ErrUnavailable) { // it may have been given up, so Close finishes
@@ -31,8 +31,8 @@ func (t *Tree) Leave() error {
 // Sent is Leave for one user of several: the mount keeps the branch.
 func (t *Tree) Sent() error {
 	t.awaitPaging()
-	defer t.cache.Announce(t.unlocked)
-	return t.verdict(t.flush())
+	err := t.flush()
+	return t.verdict(cmp.Or(err, t.cache.Announce(t.unlocked)))
 }
 
 // verdict says, after a flush, why the branch may lack something that the mount accepted.

@@ -127,8 +127,8 @@ func (t *Tree) flushUntil(moved *bool) error {
 // Sync is flush for a program, whose stores to mappings may be waiting.
 func (t *Tree) Sync() error {
 	t.awaitPaging()
-	defer t.cache.Announce(t.unlocked)
-	return cmp.Or(t.flush(), t.failure)
+	err := t.flush()
+	return cmp.Or(err, t.cache.Announce(t.unlocked), t.failure)
 }
 
 func (t *Tree) awaitPaging() {

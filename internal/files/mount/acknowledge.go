@@ -89,6 +89,9 @@ func (m *fileSystem) acknowledge(question string) (err error) {
 		m.launder(n)
 	}
 	m.flushAll()
+	if err := m.announced(nil); err != nil {
+		return err
+	}
 	err, m.losses.unsynced = m.losses.unsynced, nil
 	if question != askLeave {
 		return err

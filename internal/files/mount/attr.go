@@ -132,7 +132,11 @@ func (m *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.At
 	}
 	if !writing {
 		n.noteIdle(in.Pid)
-		if err := m.flush(n); err != nil {
+		err := m.flush(n)
+		if resize {
+			err = m.announced(err)
+		}
+		if err != nil {
 			return m.status(err)
 		}
 	}

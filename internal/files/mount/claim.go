@@ -28,6 +28,9 @@ func (m *fileSystem) claim(l *locks, shared bool) (taken bool, err error) {
 	sharing := shared && !l.shared && m.claimed(l)
 	if sharing {
 		m.flushAll()
+		if err := m.announced(nil); err != nil {
+			return false, err
+		}
 	}
 	if sharing || m.unborn[l.node] {
 		if err := m.flushWhole(l.node); err != nil {
@@ -78,7 +81,8 @@ func (m *fileSystem) tend(l *locks) {
 		_, _ = m.claim(l, l.shareable()) // if it is lost, writes say so
 	default:
 		defer l.occupy()()
-		m.flushAll()          // a lock may guard other files, as a database's does its journal
+		m.flushAll() // a lock may guard other files, as a database's does its journal
+		m.status(m.announced(nil))
 		m.cache.BeginAsking() // a commit under way names the claim
 		delete(m.claims, l)
 		m.cache.Wire.RUnlock()

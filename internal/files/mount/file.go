@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"log/slog"
@@ -194,7 +195,7 @@ func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) 
 	m.charge(d, max(int64(d.bytes)-d.charged, 0))
 	if durable {
 		d.unfinished = nil
-		err = m.flush(n)
+		err = m.announced(m.flush(n))
 	}
 	return in.Size, m.status(err)
 }
@@ -210,7 +211,7 @@ func (m *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		}
 		err = n.report(m.flushWhole(n))
 		m.noteClose(in.Pid, n)
-		m.afterAppends(n)
+		err = cmp.Or(m.announced(err), m.checkSize(n))
 	}
 	m.unlockAll(n, func(l lock) bool { return !l.flock && l.owner == in.LockOwner })
 	return m.status(err)
@@ -219,8 +220,7 @@ func (m *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 func (m *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	n := m.nodes[in.NodeId]
 	n.noteIdle(in.Pid)
-	defer m.afterAppends(n)
-	return m.status(n.report(m.flush(n)))
+	return m.status(cmp.Or(m.announced(n.report(m.flush(n))), m.checkSize(n)))
 }
 
 // FsyncDir commits the directory's new files, whose names would otherwise wait for their close.

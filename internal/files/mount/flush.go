@@ -45,7 +45,6 @@ const maxChases = 8
 
 // flush commits n's draft.
 func (m *fileSystem) flush(n *node) error {
-	defer m.announce()
 	for chases := 0; n.draft != nil; chases++ {
 		d := n.draft
 		m.awaitSequel(n)
@@ -135,7 +134,6 @@ func (m *fileSystem) amend(n *node, edit filewire.Edit, local func() error) erro
 	if err := cmp.Or(m.writable(), m.flush(n)); err != nil {
 		return err
 	}
-	defer m.announce()
 	prepare := func() ([]filewire.Op, error) {
 		switch {
 		case n.removed:

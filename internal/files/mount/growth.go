@@ -1,10 +1,15 @@
 package mount
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/base/fault"
 )
 
 // Sendfile, splice and mappings stop at the size that the kernel has, and ask nothing. So a mount with open files and no lease
@@ -16,34 +21,16 @@ func (m *fileSystem) follow() {
 	}
 }
 
-// announce is the writer's side.
-func (m *fileSystem) announce() {
-	m.announcing++
-	m.cache.Announce(m.Unlocked)
-	m.announcing--
-}
+// announced is the writer's side, and follows a commit with that outcome. Two mounts may be here at once, each waiting
+// for the other's kernel. So only a call that acknowledges contents may come here: none of those has a directory or a page locked.
+func (m *fileSystem) announced(err error) error { return cmp.Or(err, m.cache.Announce(m.Unlocked)) }
 
-// catchUp is the cache's Edited. The kernel may make it wait for a request that is itself announcing an edit, to the very mount
-// that is waiting here. So it stops waiting if it is held up for long at such a time.
+// catchUp is the cache's Edited. However long it takes, the writer waits or fails.
 func (m *fileSystem) catchUp() {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		m.inBackground(func() {
-			m.follow()
-			m.resize(m.openNodes())
-		})
-	}()
-	for heldUp := false; !heldUp; {
-		select {
-		case <-done:
-			return
-		case <-time.After(pagesLimit):
-		}
-		m.Lock()
-		heldUp = m.announcing > 0
-		m.Unlock()
-	}
+	m.inBackground(func() {
+		m.follow()
+		m.resize(m.openNodes())
+	})
 }
 
 // resize brings open files up to date, and passes on the sizes of those that have changed.
@@ -54,13 +41,13 @@ func (m *fileSystem) resize(nodes []*node) {
 	}
 	for _, n := range nodes {
 		if n.sized != n.version {
-			m.lengthen(n)
+			m.lengthen(m.ctx, n)
 		}
 	}
 }
 
-// lengthen makes sure that the kernel takes an open file to be no shorter than it is.
-func (m *fileSystem) lengthen(n *node) {
+// lengthen makes sure that the kernel takes an open file to be no shorter than it is, unless ctx ends first.
+func (m *fileSystem) lengthen(ctx context.Context, n *node) {
 	if n.removed || !n.readable {
 		return
 	}
@@ -68,31 +55,45 @@ func (m *fileSystem) lengthen(n *node) {
 	if n.uncovered { // its last page would show zeros past the old end
 		m.vacatePages([]*node{n})
 	}
-	if m.probeSize(n) {
+	for m.pages.vacating[n] > 0 && ctx.Err() == nil { // a recall does not wait for long
+		m.Unlocked(func() { time.Sleep(dropWait) })
+	}
+	if m.probeSize(ctx, n) {
 		n.sized = max(n.sized, version)
 	}
 }
 
-// afterAppends follows a close or an fsync. If another client's append came just before the mount's own, the kernel has counted only one of them.
-func (m *fileSystem) afterAppends(n *node) {
-	if n.sized != n.version && n.failed == nil {
-		m.lengthen(n)
+// sizeLimit is how long a program's call waits for lengthen, which may need a lock that the call holds.
+const sizeLimit = 20 * time.Second
+
+// checkSize is lengthen for a program's call. If another client's append came just before the mount's own, the kernel
+// has counted only one of them; and a file may have grown between its lookup and its opening.
+func (m *fileSystem) checkSize(n *node) error {
+	if n.sized == n.version || n.failed != nil {
+		return nil
 	}
+	ctx, cancel := context.WithTimeoutCause(m.ctx, sizeLimit, errors.New("the kernel could not be told a file's size"))
+	defer cancel()
+	m.lengthen(ctx, n)
+	return context.Cause(ctx)
 }
 
 // probeSize has a scout make the kernel ask. The only notice that raises a size stores a byte, which a reader could see among those of another version.
-func (m *fileSystem) probeSize(n *node) (found bool) {
+func (m *fileSystem) probeSize(ctx context.Context, n *node) (found bool) {
 	if n.nameless {
 		return false
 	}
 	at, path := m.scan.at, n.path
-	m.Unlocked(func() { found = m.reach(at, func(at *handed) bool { return m.host.probes.run(sizeErrand, at, path) }) })
+	m.Unlocked(func() {
+		found = m.reach(at, func(at *handed) bool { return m.host.probes.run(ctx, sizeErrand, at, path) })
+	})
 	return found
 }
 
 // learnSize is a scout's part. The kernel ignores an answer that a notice or a write has overtaken, so it checks what that has kept.
 func learnSize(file int) {
-	const tries = 8
+	fault.Point("mount.size")
+	const tries = 1000
 	for range tries {
 		var told, kept unix.Statx_t
 		if unix.Statx(file, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, &told) != nil ||

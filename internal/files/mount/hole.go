@@ -18,7 +18,7 @@ func (m *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Sta
 	switch in.Mode &^ unix.FALLOC_FL_KEEP_SIZE {
 	case 0:
 	case unix.FALLOC_FL_PUNCH_HOLE, unix.FALLOC_FL_ZERO_RANGE:
-		if err := m.punch(n, min(off, filewire.MaxSize), min(length, filewire.MaxSize)); err != nil {
+		if err := m.announced(m.punch(n, min(off, filewire.MaxSize), min(length, filewire.MaxSize))); err != nil {
 			return m.status(err)
 		}
 	default:

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"time"
 
 	"github.com/tinedb/tine/internal/files/local"
@@ -71,7 +72,9 @@ func (m *localFS) sendScout(dir *local.Node, path string) {
 // scoutSyncs reports whether a scout has called syncfs.
 func (m *localFS) scoutSyncs() (synced bool) {
 	if at := m.guide.at; at != nil {
-		m.unlocked(func() { synced = m.host.scouts.run(syncErrand, at, "") })
+		ctx, cancel := context.WithTimeout(context.Background(), lateScout)
+		defer cancel()
+		m.unlocked(func() { synced = m.host.scouts.run(ctx, syncErrand, at, "") })
 	}
 	return synced
 }

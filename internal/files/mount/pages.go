@@ -101,7 +101,7 @@ func (m *fileSystem) renewPages(n *node) {
 	for version := uint64(0); version != n.version; {
 		version = n.version
 		if n.sized != version {
-			m.lengthen(n)
+			m.lengthen(m.ctx, n)
 		}
 	}
 	m.dropPages(n)

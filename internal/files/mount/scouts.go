@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/socket"
 )
 
@@ -59,6 +61,7 @@ type scouts struct {
 type errandWatch struct {
 	reached func()
 	done    func(found bool)
+	lost    func() // if set, it stands in for done when the process has ended first
 }
 
 // send has an errand run, unless that cannot be done soon. If it returns true, done
@@ -67,24 +70,38 @@ func (s *scouts) send(kind errandKind, at *handed, path string, size int, done f
 	return s.sendWatched(kind, at, path, size, errandWatch{done: done})
 }
 
-// run is send for a caller that waits, with no lock. It reports whether the errand was done in time.
+// run is send for a caller that waits, with no lock. It reports whether the errand was done before ctx ended.
 // Callers take turns, since one edit may give each of a thousand mounts an errand at once.
-func (s *scouts) run(kind errandKind, at *handed, path string) (done bool) {
+func (s *scouts) run(ctx context.Context, kind errandKind, at *handed, path string) (done bool) {
 	s.mu.Lock()
 	if s.running == nil {
 		s.running = make(chan struct{}, maxErrands/2)
 	}
 	s.mu.Unlock()
-	s.running <- struct{}{}
-	defer func() { <-s.running }()
-	back := make(chan bool, 1)
-	if s.send(kind, at, path, 0, func(found bool) { back <- found }) {
-		select {
-		case done = <-back:
-		case <-time.After(lateScout):
+	select {
+	case s.running <- struct{}{}:
+		defer func() { <-s.running }()
+	case <-ctx.Done():
+		return false
+	}
+	for again := true; again; again = retry.Sleep(ctx, scoutWait) && !s.isBroken() {
+		back, lost := make(chan bool, 1), make(chan struct{})
+		if s.sendWatched(kind, at, path, 0, errandWatch{done: func(found bool) { back <- found }, lost: func() { close(lost) }}) {
+			select {
+			case done = <-back:
+				return done
+			case <-lost:
+			case <-ctx.Done():
+			}
 		}
 	}
-	return done
+	return false
+}
+
+func (s *scouts) isBroken() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.broken
 }
 
 func (s *scouts) sendWatched(kind errandKind, at *handed, path string, size int, watch errandWatch) bool {
@@ -159,7 +176,11 @@ func (s *scouts) hear(conn net.Conn, cmd *exec.Cmd) {
 	s.conn, s.errands, s.threads = nil, nil, nil
 	s.mu.Unlock()
 	for _, watch := range unfinished {
-		watch.done(true)
+		if watch.lost != nil {
+			watch.lost()
+		} else {
+			watch.done(true)
+		}
 	}
 }
 

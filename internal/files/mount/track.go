@@ -57,11 +57,10 @@ func (m *fileSystem) noteOpen(n *node) error {
 	if m.unborn[n] {
 		return nil
 	}
-	err := m.locate(n)
-	if err == nil && n.sized != n.version { // it has changed since its lookup
-		m.lengthen(n)
+	if err := m.locate(n); err != nil {
+		return err
 	}
-	return err
+	return m.checkSize(n)
 }
 
 // trackIn has the open files tracked within that time.

@@ -150,6 +150,7 @@ type RenewRequest struct {
 	Holder uint64 `cbor:"1,keyasint"`
 	After  uint64 `cbor:"2,keyasint,omitempty"`
 	// Check lists leases that the holder relies on. It cannot know by its own clock that they stand, if that may have stopped.
+	// One with Follows has been recalled, and asks that its writer go on waiting.
 	Check []Recall `cbor:"3,keyasint,omitempty"`
 }
 
