@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,8 +18,9 @@ func TestPython(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{Env: []string{"TINE_REVERT_WINDOW=1h"}})
 	project, work := t.TempDir(), t.TempDir()
 	run := func(args ...string) string {
-		cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
-		cmd.Dir, cmd.Env = work, c.AdminEnv()
+		// A command that hangs is aborted with all its children, and each Python among them prints its threads' stacks.
+		cmd := exec.CommandContext(t.Context(), "timeout", append([]string{"--signal=ABRT", "10m"}, args...)...)
+		cmd.Dir, cmd.Env, cmd.WaitDelay = work, append(c.AdminEnv(), "PYTHONFAULTHANDLER=1"), time.Minute
 		output, err := cmd.CombinedOutput()
 		require.NoError(t, err, "%s", output)
 		return string(output)
@@ -39,7 +41,7 @@ func TestPython(t *testing.T) {
 	require.Contains(t, python("-m", "pip", "show", "--files", "tinedb"), "tine/py.typed")
 	require.Contains(t, run(work+"/venv/bin/tine", "--version"), api.Version)
 
-	require.Regexp(t, `Ran [1-9]\d* tests`, run("sh", "-c", ". venv/bin/activate && python3 -m unittest discover tests"))
+	require.Regexp(t, `Ran [1-9]\d* tests`, run("sh", "-c", ". venv/bin/activate && python3 -m unittest discover -v tests"))
 	require.Regexp(t, `scores \[-200, -100, 0, -100\]\n\S+ landed`, python("examples/training_step.py"))
 	checkQueueExample(t, c, python("examples/merge_queue.py"))
 }

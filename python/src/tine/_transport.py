@@ -11,6 +11,7 @@ import socket
 import ssl
 import threading
 import time
+import weakref
 from collections import deque
 from collections.abc import Sequence
 from decimal import Decimal
@@ -125,6 +126,10 @@ class Transport:
         self._nodes = [_Node(part, tls) for part in url.split(",")]
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._retry_for = retry_for
+        # An unclosed socket warns on whichever thread drops it, and the warning imports a module: a process that is forked
+        # just then inherits that import's lock, and hangs on its own first warning.
+        for node in self._nodes:
+            weakref.finalize(self, node.close)
 
     def call(self, name: str, request: Json) -> Json:
         body = json.dumps({k: v for k, v in request.items() if v is not None}).encode()
