@@ -126,10 +126,10 @@ func (s *State) authorize(c *Command) *branch.Error {
 		ids = s.idsOf(c.AcceptLoss)
 	case c.Discard != nil:
 		ids = s.idsOf(c.Discard)
-	case c.Intend != nil && c.Bearer.Call == "diff" && s.inherits(c.Intend.Cut.Branch, c.Intend.Target):
+	case c.Intend != nil && c.Bearer.Call == "diff" && (s.inherits(c.Intend.Cut.Branch, c.Intend.Target) || s.diffsFormerAncestor(c.Intend)):
 		// It shows only what the branches below the target wrote, and what that replaced. Any of them may have removed a secret.
 		ids = []branch.ID{c.Intend.Cut.Branch}
-		for n := s.node(ids[0]); n != nil && n.ID != c.Intend.Target; n = n.parent {
+		for n := s.node(ids[0]); n != nil && n.ID != c.Intend.Target && n.ID != branch.Main; n = n.parent {
 			ids = append(ids, n.ID)
 		}
 	case c.Intend != nil:
@@ -137,7 +137,10 @@ func (s *State) authorize(c *Command) *branch.Error {
 	default:
 		return nil
 	}
-	return s.MayReach(*c.Bearer, ids...)
+	if err := s.MayReach(*c.Bearer, ids...); err != nil || c.Intend == nil {
+		return err
+	}
+	return s.checkVeils(*c.Bearer, c.Intend)
 }
 
 func (s *State) idsOf(names []string) (ids []branch.ID) {

@@ -45,6 +45,7 @@ type Branch struct {
 	Maker    TokenID           `cbor:"30,keyasint,omitempty"` // the token that forked it, if not the admin's
 
 	Moved Moved `cbor:"80,keyasint,omitzero"`
+	Veils Veils `cbor:"81,keyasint,omitempty"`
 
 	Losses  []branch.Loss `cbor:"70,keyasint,omitempty"` // that its user has not accepted; see loss.go
 	Silence *branch.Loss  `cbor:"71,keyasint,omitempty"` // one that may yet be made good

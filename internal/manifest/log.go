@@ -46,6 +46,7 @@ func entryKey(target branch.ID, id branch.MergeID) []byte {
 
 // log records a merge that has become visible.
 func (s *State) log(w consensus.Writer, m *Merge) {
+	s.veil(w, m)
 	if s.node(m.Target).Moved.Pending != nil { // the log will have the rebase instead
 		s.passReverted(w, m)
 		s.amendRebase(w, m.Target, func(r *Rebase) { r.Merged = m.outcome().Merge })

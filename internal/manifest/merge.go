@@ -65,6 +65,7 @@ type Merge struct {
 	ClosedAt branch.Version `cbor:"60,keyasint,omitempty"` // the version of its receipts, once it is committed
 
 	Overtaken bool `cbor:"80,keyasint,omitempty"` // by a move of either side, so that it can only be aborted
+	Excluding bool `cbor:"81,keyasint,omitempty"` // it was asked to leave something out; see veil.go
 }
 
 // Report is what a merge changes, or why it cannot.
@@ -144,10 +145,10 @@ func (s *State) intend(w consensus.Writer, m *Merge, request *Request) Outcome {
 		return Outcome{Err: err}
 	}
 	target, err := s.current(m.Target)
-	if m.Against != nil {
-		target, err = s.admit(m.Against)
-	} else if s.diffsAncestor(m) {
+	if s.diffsAncestor(m) || s.diffsFormerAncestor(m) {
 		target, err = s.node(m.Target), nil
+	} else if m.Against != nil {
+		target, err = s.admit(m.Against)
 	} else if err == nil {
 		err = s.takesMerges(target)
 	}

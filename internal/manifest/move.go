@@ -22,6 +22,9 @@ type Moved struct {
 	Entry   branch.MergeID `cbor:"4,keyasint,omitempty"` // in the handle's log
 	By      branch.Move    `cbor:"5,keyasint,omitempty"`
 	Pending *Rebase        `cbor:"6,keyasint,omitempty"` // if it is an heir, or was one that never had the handle
+
+	// Left has, after a rebase, the markers of the cuts at which it had left the branches above it. It does not hold them.
+	Left map[branch.ID]uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Reset goes with a Fork of a snapshot, and moves a handle to the new branch.
@@ -54,12 +57,27 @@ func (s *State) checkSettled(n *node) *branch.Error {
 	return nil
 }
 
+// ErrStale tells a call that a branch which it found by name is long gone. The name may not be.
+var ErrStale = branch.ErrBusy.Withf("the branch has been reset, rebased or discarded during the call; try again")
+
 // current is live for a branch that a call has found by name. If the name has moved on since, the call is to look it up again.
 func (s *State) current(id branch.ID) (*node, *branch.Error) {
 	if holder := s.handleOf(id).holder; holder != nil && holder.ID > id {
 		return nil, errMoving(holder.Name)
 	}
+	if s.Forgotten(id) && s.mayHaveMoved(id) {
+		return nil, ErrStale
+	}
 	return s.live(id)
+}
+
+// mayHaveMoved reports whether a live handle can have passed through a branch. Once that is forgotten, nothing says whose it was.
+func (s *State) mayHaveMoved(id branch.ID) (may bool) {
+	s.handles.Descend(id, func(_ branch.ID, h *handle) bool {
+		may = h.holder != nil && h.holder.ID > id
+		return !may
+	})
+	return may
 }
 
 // ExplainMove turns a store's ErrDiscarded into ErrBusy if one of the branches has only lost its handle to a move. Views may be nil.
@@ -73,6 +91,8 @@ func (m *Manifest) ExplainMove(ctx context.Context, err error, views ...*branch.
 		}
 		if _, gone := m.Successor(ctx, view.Handle(), view.Branch); gone == nil {
 			return branch.ErrBusy.Withf("the branch is being reset or rebased; try again")
+		} else if !errors.Is(gone, branch.ErrDiscarded) {
+			return branch.ErrUnavailable.Withf("the branch has been reset, rebased or discarded, and the cluster cannot say which: %v", gone)
 		}
 	}
 	return err

@@ -65,3 +65,24 @@ func TestAHandleOutlastsItsBranchesAndRestarts(t *testing.T) {
 	require.Equal(t, 1, s.state.handles.Len())
 	require.NoError(t, scanLog(s.records, handle, 0, func(e Entry) bool { t.Error("the log still has", e); return false }))
 }
+
+func TestACallThatTwoMovesOvertookLooksAgain(t *testing.T) {
+	s := newScript(t)
+	s.ids["start"] = s.apply(Command{Fork: &Fork{Name: "start", Cut: s.cut("main"), Count: 1, ReadOnly: true}}).Branches[0].ID
+	s.ids["b"] = s.apply(Command{Fork: &Fork{Name: "b", Cut: s.cut("main"), Count: 1}}).Branches[0].ID
+	var late *branch.Cut
+	for range 2 {
+		late = s.cut("b")
+		s.ids["b"] = s.apply(Command{Fork: &Fork{Cut: s.cut("start"), Count: 1, Reset: &Reset{Name: "b"}}}).Branches[0].ID
+		s.apply(Command{Fenced: []branch.ID{late.Branch}})
+		s.apply(Command{Forget: []branch.ID{late.Branch}})
+	}
+	require.True(t, s.state.Forgotten(late.Branch))
+	for _, c := range []Command{
+		{Fork: &Fork{Cut: late, Count: 1}},
+		{Intend: &Merge{Attempt: "from", Cut: late, Target: branch.Main}},
+		{Intend: &Merge{Attempt: "into", Cut: s.cut("main"), Target: late.Branch}},
+	} {
+		require.ErrorIs(t, s.apply(c).Err, branch.ErrBusy)
+	}
+}

@@ -85,7 +85,10 @@ func (s *State) succeed(w consensus.Writer, id branch.ID) {
 	}
 	r, databases := s.unlinkHeir(heir), heir.databases
 	heir.Moved.Pending, heir.databases = nil, nil
-	s.move(w, heir.holder, &heir.Branch, Entry{Time: r.Merged.Ended, Move: branch.Rebase, Source: branch.MainName, Actor: r.Actor, Labels: r.Labels})
+	s.move(w, heir.holder, &heir.Branch, Entry{
+		Time: r.Merged.Ended, Move: branch.Rebase, Source: branch.MainName, Since: r.Merged.SinceName, Actor: r.Actor, Labels: r.Labels,
+		Counts: r.Merged.Report.Counts, Carries: r.Merged.Report.Carries,
+	})
 	heir.databases = databases
 	s.install(heir)
 	heir.save(w)

@@ -42,7 +42,7 @@ func (n *node) Rescan(ctx context.Context, r api.RescanRequest) (api.RescanReply
 }
 
 // ExportRows implements api.Service.
-func (n *node) ExportRows(ctx context.Context, r api.ExportRequest, w io.Writer) error {
+func (n *node) ExportRows(ctx context.Context, r api.ExportRequest, w io.Writer) (err error) {
 	if r.Branch == branch.MainName {
 		return branch.ErrInvalid.Withf("main's rows are the database itself; use pg_dump, or export a snapshot of main")
 	}
@@ -50,6 +50,7 @@ func (n *node) ExportRows(ctx context.Context, r api.ExportRequest, w io.Writer)
 	if err != nil {
 		return err
 	}
+	defer func() { err = n.manifest.ExplainMove(ctx, err, view) }()
 	if !r.WithoutLargeObjects {
 		if err := n.rows.CheckNoLargeObjects(ctx); err != nil {
 			return err

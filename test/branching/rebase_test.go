@@ -3,6 +3,7 @@ package branching_test
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -70,6 +71,7 @@ func TestARebaseCarriesOnlyWhatMainLacks(t *testing.T) {
 	log, err := shared.Client.Log(ctx, api.LogRequest{Branch: b.Name})
 	require.NoError(t, err)
 	require.Len(t, log.Merges, 2)
+	require.Equal(t, reply.Counts, log.Merges[1].Counts)
 
 	b.reset(checkpoint)
 	require.Equal(t, checkpoint.read(), b.read())
@@ -216,6 +218,15 @@ func TestARebaseThatLosesItsLockStartsAgain(t *testing.T) {
 func TestCallsThatRaceARebaseGoOn(t *testing.T) {
 	ctx, b := t.Context(), newSite(t).fork()
 	b.set("k", "v")
+	writer, child := cluster.SQL(t, b.Branch), b.fork()
+	merge := func(request api.MergeRequest) func(int) error {
+		return func(int) error {
+			if _, err := shared.Client.Merge(ctx, request); !errors.Is(err, client.ErrOvertaken) {
+				return err
+			}
+			return nil
+		}
+	}
 	var done atomic.Bool
 	var callers sync.WaitGroup
 	defer callers.Wait()
@@ -223,6 +234,16 @@ func TestCallsThatRaceARebaseGoOn(t *testing.T) {
 	for _, call := range []func(int) error{
 		func(i int) error { // pgx prepares each new statement by itself
 			return b.sql.QueryRow(ctx, fmt.Sprintf("SELECT v AS v%d FROM %s WHERE k = $1", i, b.area), "k").Scan(new(string))
+		},
+		func(i int) error {
+			_, err := writer.Exec(ctx, "INSERT INTO "+b.area+" VALUES ($1, 'v')", fmt.Sprint(i))
+			return err
+		},
+		merge(api.MergeRequest{Branch: b.Name, Into: child.Name}),
+		merge(api.MergeRequest{Branch: child.Name, Into: b.Name, DryRun: true}),
+		func(int) error {
+			_, err := shared.Client.Diff(ctx, api.DiffRequest{Branch: b.Name})
+			return err
 		},
 		func(int) error {
 			forks, err := shared.Client.Branches(ctx, api.ForkRequest{From: b.Name})

@@ -11,7 +11,7 @@ func (c *call) explainMove(err error) error {
 	if c.view == nil || !errors.Is(err, branch.ErrDiscarded) {
 		return err
 	}
-	if _, err := c.directory.Follow(c.ctx, c.view); err != nil {
+	if _, err := c.directory.Follow(c.ctx, c.view); errors.Is(err, branch.ErrDiscarded) {
 		return err
 	}
 	return branch.ErrUnavailable.Withf("the branch was reset or rebased during the request, which changed nothing; repeat it")

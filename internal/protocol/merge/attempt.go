@@ -100,12 +100,22 @@ func (m *Merger) attempt(call context.Context, r Request, do work) (*manifest.Me
 	switch record, err = m.conclude(finishing, decision); {
 	case err != nil:
 		return nil, branch.ErrUnavailable.Withf("the merge's outcome is not known yet; repeat the call with the same request id (%v)", err)
+	case failure != nil && plan != nil:
+		return m.fail(call, r.ID, m.explainMove(call, r, failure, plan.Source, plan.Target))
 	case failure != nil:
 		return m.fail(call, r.ID, failure)
 	case record == nil || record.Verdict == manifest.Aborted:
 		return nil, errInterrupted // another node ended it, and the next attempt learns how
 	}
 	return record, nil
+}
+
+// explainMove is Manifest.ExplainMove, but for a rebase's own merge, which would wait there for itself.
+func (m *Merger) explainMove(ctx context.Context, r Request, err error, sides ...*branch.View) error {
+	if r.Heir != 0 {
+		return err
+	}
+	return m.Manifest.ExplainMove(ctx, err, sides...)
 }
 
 // fail answers for an attempt that has been aborted. Another copy of the call may have begun its own since.
@@ -138,6 +148,7 @@ func (m *Merger) intend(ctx context.Context, r Request, name string) (*manifest.
 	record := &manifest.Merge{
 		Coordinator: string(m.Node), Attempt: name, DryRun: r.DryRun, Diffing: r.readOnly, Started: time.Now().UnixMilli(),
 		Actor: r.Actor, Labels: r.Labels, SinceName: r.Since, Reverts: r.Reverts, Keep: r.Keep, Overlaps: r.After == nil,
+		Excluding: len(r.Options.Exclude) > 0,
 	}
 	err := m.cutSides(ctx, r, record)
 	var outcome manifest.Outcome
@@ -157,12 +168,15 @@ func (m *Merger) cutSides(ctx context.Context, r Request, record *manifest.Merge
 		return err
 	}
 	sides := []*branch.View{source, target}
-	defer func() { err = m.Manifest.ExplainMove(ctx, err, sides...) }()
+	defer func() { err = m.explainMove(ctx, r, err, sides...) }()
 	record.Target = target.Branch
-	if r.readOnly && !source.DescendsFrom(target.Branch) {
-		if record.Against, err = m.gather(ctx, target, source.Host); err != nil {
-			return err
-		}
+	if record.Against != nil {
+		err = m.Rows.Gather(ctx, source.Host, target, record.Against)
+	} else if r.readOnly && !source.DescendsFrom(target.Branch) {
+		record.Against, err = m.gather(ctx, target, source.Host)
+	}
+	if err != nil {
+		return err
 	}
 	if r.readOnly {
 		target = source
@@ -189,9 +203,15 @@ func (m *Merger) sides(ctx context.Context, r Request, record *manifest.Merge) (
 		}
 	}
 	m.Manifest.Read(func(s *manifest.State) {
+		if s.Forgotten(source.Branch) {
+			err = manifest.ErrStale
+			return
+		}
 		var id branch.ID
 		if id, err = chooseTarget(s, source, r); err == nil && r.Since != "" {
 			record.Since, err = findSince(s, source, r)
+		} else if err == nil && r.readOnly {
+			record.Against = s.TakenBeforeRebase(source.Branch, id)
 		}
 		target = s.View(id)
 		if err == nil && source.ReadOnly && !r.readOnly && s.Precedes(source.Branch, target) != nil && s.MayReach(manifest.BearerOf(ctx), source.Branch, id) == nil {

@@ -107,15 +107,18 @@ func (s *Session) refuseLeftBehind(c *call) {
 	p.untold = false
 }
 
-// planAfterMove plans a transaction's first call again, in the new branch, if its planning has met a move's fence. Nothing of it has run.
-func (s *Session) planAfterMove(c *call) {
+// planAfterMove plans a transaction's first call again, in the new branch, if a move has stopped it before any of it ran: as it was planned, or
+// announced, or waited for a backend. It reports whether it did.
+func (s *Session) planAfterMove(c *call) (planned bool) {
 	p := &s.pipe
-	for p.metMove != "" && p.failure != nil && p.failure.Message == errMoved.Message && p.betweenTransactions() && !p.ended() {
-		p.metMove = ""
+	for p.failure != nil && p.failure.Message == errMoved.Message && p.betweenTransactions() && !p.ended() {
+		p.metMove, planned = "", true
 		p.recover()
 		s.follow()
+		c.stopHearing()
 		s.plan(c)
 	}
+	return planned
 }
 
 // mayRepeatAfterMove reports whether a statement that was its own transaction, and has met a move's fence, is to run again in the new

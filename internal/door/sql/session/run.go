@@ -66,6 +66,9 @@ func (s *Session) run(c *call) {
 	var tries tries
 	for {
 		g := s.attempt(c)
+		if g.kind == unguarded && opens && s.planAfterMove(c) {
+			continue
+		}
 		if g.kind == unguarded || !s.mayRepeat(c, &tries) {
 			s.transaction.concede(g, c)
 			break
