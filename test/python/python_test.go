@@ -43,5 +43,6 @@ func TestPython(t *testing.T) {
 
 	require.Regexp(t, `Ran [1-9]\d* tests`, run("sh", "-c", ". venv/bin/activate && python3 -m unittest discover -v tests"))
 	require.Regexp(t, `scores \[-200, -100, 0, -100\]\n\S+ landed`, python("examples/training_step.py"))
+	require.Regexp(t, `scores \[10, 40, 70, 100\]\nmain has 100 in the row and 100 in the file`, python("examples/search.py"))
 	checkQueueExample(t, c, python("examples/merge_queue.py"))
 }

@@ -5,11 +5,12 @@ with tine.Client().fork(count=16, ttl=600) as group:
         branch.run(["make", "test"])
 """
 
-from ._async import AsyncBranch, AsyncClient, AsyncFiles, AsyncGroup, AsyncQueue
+from ._async import AsyncBranch, AsyncClient, AsyncFiles, AsyncGroup, AsyncQueue, AsyncSandbox
 from ._client import Branch, Client, Group
 from ._errors import Busy, Denied, Discarded, Exists, Incomplete, Invalid, NotFound, Overtaken, Owned, TineError, Unavailable
 from ._files import Entry, Files
 from ._queue import Landing, Queue
+from ._sandbox import Sandbox
 from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, LogEntry, Loss, MergeResult, Token
 
 __version__ = "0.6.0"
@@ -21,6 +22,7 @@ __all__ = [
     "AsyncFiles",
     "AsyncGroup",
     "AsyncQueue",
+    "AsyncSandbox",
     "Branch",
     "BranchInfo",
     "Busy",
@@ -47,6 +49,7 @@ __all__ = [
     "Overtaken",
     "Owned",
     "Queue",
+    "Sandbox",
     "TineError",
     "Token",
     "Unavailable",

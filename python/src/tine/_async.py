@@ -13,9 +13,11 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Generic, ParamSpec, Self, TypeVar
 
-from ._client import Branch, Client, Duration, Group, Owner, _mount_flags
+from ._client import Branch, Client, Duration, Group, _mount_flags
+from ._command import Owner
 from ._files import Entry, Files, TreePath
 from ._queue import Landing, Queue
+from ._sandbox import Sandbox
 from ._types import BranchInfo, Choice, Diff, Exclusion, Json, LogEntry, Loss, MergeResult, Token
 
 P = ParamSpec("P")
@@ -46,6 +48,17 @@ async def _acquire(make: Callable[[], T], undo: Callable[[T], object]) -> T:
         raise
 
 
+@contextlib.asynccontextmanager
+async def _entered(manager: contextlib.AbstractContextManager[T]) -> AsyncIterator[T]:
+    """Enters and leaves a blocking context on threads. It is left even if the task is cancelled."""
+    stack = contextlib.ExitStack()
+    value = await _acquire(lambda: stack.enter_context(manager), lambda _: stack.close())
+    try:
+        yield value
+    finally:
+        await asyncio.shield(_call(stack.close))
+
+
 async def _run(
     *, input: Any = None, capture_output: bool = False, timeout: float | None = None, check: bool = False, **options: Any
 ) -> "subprocess.CompletedProcess[Any]":
@@ -73,6 +86,17 @@ async def _run(
     if check:
         done.check_returncode()
     return done
+
+
+class AsyncSandbox:
+    """As `Sandbox`."""
+
+    def __init__(self, sandbox: Sandbox) -> None:
+        self._sandbox = sandbox
+        self.directory = sandbox.directory
+
+    async def run(self, command: Sequence[str], *, env: Mapping[str, str] | None = None, **options: Any) -> "subprocess.CompletedProcess[Any]":
+        return await _run(**self._sandbox._invocation(command, env, **options))
 
 
 class Pending(Generic[Made]):
@@ -294,13 +318,15 @@ class AsyncBranch:
     async def mount(
         self, directory: str | os.PathLike[str] | None = None, *, local: bool = False, allow_other: bool = False, owner: Owner | None = None
     ) -> AsyncIterator[Path]:
-        mount = self._branch.mount(directory, local=local, allow_other=allow_other, owner=owner)
-        stack = contextlib.ExitStack()
-        path = await _acquire(lambda: stack.enter_context(mount), lambda _: stack.close())
-        try:
+        async with _entered(self._branch.mount(directory, local=local, allow_other=allow_other, owner=owner)) as path:
             yield path
-        finally:
-            await asyncio.shield(_call(stack.close))
+
+    @contextlib.asynccontextmanager
+    async def sandbox(
+        self, *, owner: Owner | None = None, shared: bool = False, read_only: Iterable[str | os.PathLike[str]] = ()
+    ) -> AsyncIterator[AsyncSandbox]:
+        async with _entered(self._branch.sandbox(owner=owner, shared=shared, read_only=read_only)) as sandbox:
+            yield AsyncSandbox(sandbox)
 
     async def sync(self, directory: str | os.PathLike[str]) -> None:
         await _call(self._branch.sync, directory)

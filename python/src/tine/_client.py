@@ -15,26 +15,17 @@ from datetime import timedelta
 from pathlib import Path
 from typing import Any, Self
 
+from ._command import Owner, in_tree
 from ._errors import TineError
 from ._files import Files
+from ._sandbox import Sandbox, prepared
 from ._transport import Transport
 from ._types import Access, BranchInfo, Change, Choice, Diff, Exclusion, Json, LogEntry, Loss, MergeResult, Token, decode
 
 Duration = float | timedelta
 """A time to live: seconds, or a timedelta."""
 
-Owner = tuple[int, int]
-"""A user and a group, by number."""
-
-
-def _in_tree(command: Sequence[str], shell: bool, executable: str | None) -> list[str]:
-    """Folds into a command the options of `subprocess.run` that would otherwise apply to `tine`."""
-    words = [command] if isinstance(command, str | bytes | os.PathLike) else list(command)
-    if shell:
-        words = ["/bin/sh", "-c", *words]
-    if executable is not None:
-        words = [executable, *words[1:]]
-    return [os.fsdecode(word) for word in words]
+_NOBODY = (65534, 65534)
 
 
 def _mount_flags(local: bool, allow_other: bool, owner: Owner | None, at: str | os.PathLike[str] | None = None) -> list[str]:
@@ -318,7 +309,7 @@ class Branch:
 
     def _invocation(self, command: Sequence[str], env: Mapping[str, str] | None, flags: list[str], **options: Any) -> dict[str, Any]:
         """The arguments of `subprocess.run` for the `tine` that runs a command."""
-        command = _in_tree(command, options.pop("shell", False), options.pop("executable", None))
+        command = in_tree(command, options.pop("shell", False), options.pop("executable", None))
         if (cwd := options.pop("cwd", None)) is not None:
             if os.path.isabs(cwd):
                 raise ValueError(f"cwd is {cwd!r}; give a path from the root of the branch's tree")
@@ -347,6 +338,22 @@ class Branch:
             self._client._tine("mount", *_mount_flags(local, allow_other, owner), "--", self.name, str(path))
             stack.callback(self._client._tine, "unmount", str(path))
             yield path
+
+    @contextlib.contextmanager
+    def sandbox(
+        self, *, owner: Owner | None = None, shared: bool = False, read_only: Iterable[str | os.PathLike[str]] = ()
+    ) -> Iterator[Sandbox]:
+        """Gives the branch, and nothing else, to untrusted commands for the length of a `with` block.
+
+        The tree is a local mount, unless it is `shared`. Root's commands run as `owner`, by default nobody.
+        They see the machine's /usr, and the paths in `read_only`.
+        """
+        if isinstance(read_only, str):
+            raise TypeError("read_only is a string; give a list of paths")
+        owner = owner or (_NOBODY if os.geteuid() == 0 else None)
+        program = self._client._find_program()
+        with prepared(program, self._client._admin, self.name, owner, shared) as directory:
+            yield Sandbox(directory, os.path.abspath(program), owner, shared, tuple(os.path.abspath(path) for path in read_only))
 
     def sync(self, directory: str | os.PathLike[str]) -> None:
         """Acknowledges all that has been written in the branch's mount at `directory`, and raises if a write was dropped."""

@@ -1,0 +1,77 @@
+"""An environment for mini-swe-agent: each episode works in a sandbox, on a fork of its own."""
+
+import contextlib
+import platform
+import subprocess
+import weakref
+from dataclasses import asdict, dataclass, field
+from typing import Any
+
+from ._client import Client
+
+_DONE = "COMPLETE_TASK_AND_SUBMIT_FINAL_OUTPUT"  # the framework's prompts tell the model to print this first
+
+
+@dataclass(frozen=True, kw_only=True)
+class Config:
+    """The keys of the framework's `environment` section."""
+
+    parent: str = "main"
+    ttl: float = 3600  # renewed at each command
+    labels: dict[str, str] = field(default_factory=dict)
+    real_databases: bool | None = None
+    read_only: list[str] = field(default_factory=list)
+    cwd: str = ""
+    env: dict[str, str] = field(default_factory=dict)
+    timeout: float = 30
+
+
+class Environment:
+    """`branch` is the episode's fork. It outlasts `cleanup` by its time to live, so that it can be scored and merged."""
+
+    def __init__(self, *, client: Client | None = None, **config: Any) -> None:
+        self.config = c = Config(**config)
+        with contextlib.ExitStack() as failed:
+            (self.branch,) = failed.enter_context(
+                (client or Client()).fork(c.parent, ttl=c.ttl, labels=c.labels, real_databases=c.real_databases)
+            )
+            held = contextlib.ExitStack()
+            self._sandbox = held.enter_context(self.branch.sandbox(read_only=c.read_only))
+            self._close = weakref.finalize(self, held.close)  # the framework's runners only drop an environment
+            failed.pop_all()
+
+    def execute(self, action: dict[str, Any], cwd: str = "", *, timeout: float | None = None) -> dict[str, Any]:
+        """Runs the action's command in bash. The model is told of a timeout, while a failure of Tine's is raised."""
+        self.branch.renew(self.config.ttl)
+        try:
+            done = self._sandbox.run(
+                ["bash", "-c", action.get("command", "")],
+                cwd=cwd or self.config.cwd,
+                env=self.config.env,
+                timeout=timeout or self.config.timeout,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.STDOUT,
+            )
+        except subprocess.TimeoutExpired as late:
+            said = (late.output or b"").decode(errors="replace")
+            return {"output": said, "returncode": -1, "exception_info": f"The command was killed after {late.timeout:g} seconds."}
+        said = done.stdout.decode(errors="replace")
+        first, _, rest = said.lstrip().partition("\n")
+        if done.returncode == 0 and first.strip() == _DONE:
+            from minisweagent.exceptions import Submitted  # nothing else here needs the framework
+
+            raise Submitted({"role": "exit", "content": rest, "extra": {"exit_status": "Submitted", "submission": rest}})
+        return {"output": said, "returncode": done.returncode, "exception_info": ""}
+
+    def get_template_vars(self, **more: Any) -> dict[str, Any]:
+        """What the framework's prompts may name."""
+        return asdict(self.config) | platform.uname()._asdict() | more
+
+    def serialize(self) -> dict[str, Any]:
+        """What a saved trajectory says of its environment."""
+        config = {"environment": asdict(self.config), "environment_type": f"{__name__}.Environment"}
+        return {"info": {"branch": self.branch.name, "config": config}}
+
+    def cleanup(self) -> None:
+        """Ends the sandbox, and so acknowledges all that it has written."""
+        self._close()
