@@ -33,7 +33,7 @@ No stock S3 SDK takes a Unix socket from the environment. Someone must listen in
 ## Owners
 
 Id-mapped mounts need the kernel's support for FUSE, root, and a user namespace for each sandbox. A mount already decides which owner it
-shows, so `--owner` is a few lines (`mount/users.go`).
+shows, so `--owner` is a few lines (`mount/kernel/users.go`).
 
 What to store was the harder half. Storing the sandbox's number, as a mount by an ordinary user does, puts that number into the real tree at a merge, and makes two
 siblings that wrote the same file under different numbers conflict. So a new file takes its directory's owner. A plain

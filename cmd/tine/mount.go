@@ -13,6 +13,7 @@ import (
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/base/procs"
 	"github.com/tinedb/tine/internal/files/mount"
+	"github.com/tinedb/tine/internal/files/mount/scout"
 )
 
 func init() {
@@ -79,10 +80,10 @@ func init() {
 			return mount.NewHost().ServeShared(cmd.Context())
 		},
 	}, &cobra.Command{
-		Use:    mount.ScoutCommand,
+		Use:    scout.Command,
 		Hidden: true,
 		Args:   cobra.NoArgs,
-		RunE:   func(*cobra.Command, []string) error { return mount.Scout() },
+		RunE:   func(*cobra.Command, []string) error { return scout.Main() },
 	}, &cobra.Command{
 		Use:    mount.HeirCommand,
 		Hidden: true,

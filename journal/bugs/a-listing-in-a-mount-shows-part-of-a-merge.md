@@ -6,7 +6,7 @@
 
 **Cause.** The mount declined `OPENDIR`, so a reader had no handle, and each later `READDIR` went on from its cookie in the newest listing. The kernel's cache of entries could mix two listings as well. And a directory of over 2,048 entries is fetched in pages, between which a merge could land.
 
-**Fix.** Each open directory keeps the listing that it began with, and the kernel caches none (`mount/reader.go`). Pages carry two stamps, of the branch's last merge of files and of the directory's names. If both change, the listing begins again (`wire/list.go`), in the Go client too.
+**Fix.** Each open directory keeps the listing that it began with, and the kernel caches none (`mount/sharedfs/reader.go`). Pages carry two stamps, of the branch's last merge of files and of the directory's names. If both change, the listing begins again (`wire/list.go`), in the Go client too.
 
 **What was weighed.** Preferring the listing that the directory last gave out would not do, since a second reader replaces that. Beginning again at any change of the names would starve the reader of a large directory that is being filled.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A mount whose lease had run out had the kernel forget every name at once, and the kernel detaches what is mounted on a name that it drops. A refused commit, a rename during a recall, and a recall that a commit held up did the same.
 
-**Fix.** Names are now expired one by one however a lease ends (`mount/expiry.go`). Callers wait at a directory's guard until its names have expired. One of them may hold the lock that the notices need. So if no notice gets through for 80 ms, the mount compares the names with a new listing, and lets the caller past if all are still true.
+**Fix.** Names are now expired one by one however a lease ends (`mount/sharedfs/expiry.go`). Callers wait at a directory's guard until its names have expired. One of them may hold the lock that the notices need. So if no notice gets through for 80 ms, the mount compares the names with a new listing, and lets the caller past if all are still true.
 
 **Test.** `test/bugs/files/B-a-pause-of-the-mount-process-detaches-what-is-bound-inside`, and `TestWhatIsBoundInsideOutlastsALostLease`, in which a `mkdir` holds the lock.
 

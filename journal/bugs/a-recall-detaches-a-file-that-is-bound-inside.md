@@ -7,7 +7,7 @@
 **Cause.** The notice dropped the entry of a file that was not open, and the kernel does not say which entries have something mounted on them.
 
 **Fix.** A file's entry is now expired and kept, as a directory's is, and so renewed only for 20 ms. The mount then sends `FUSE_NOTIFY_PRUNE`, which drops the entries that nothing holds.
-Their next lookup is a first one, and lasts for ever (`mount/dentry.go`).
+Their next lookup is a first one, and lasts for ever (`mount/sharedfs/dentry.go`).
 
 **Test.** `test/bugs/files/B-a-recall-detaches-a-file-that-is-bound-inside`.
 

@@ -4,7 +4,7 @@
 
 **Found by.** The author of [the fix for other files](a-recall-detaches-a-file-that-is-bound-inside.md), by reading. Its tester wrote the case.
 
-**Cause.** The lookup of a second name looks like a renewal, so `mount/dentry.go` had such a file's entries dropped, and not kept, to spare it brief renewals.
+**Cause.** The lookup of a second name looks like a renewal, so `mount/sharedfs/dentry.go` had such a file's entries dropped, and not kept, to spare it brief renewals.
 
 **Fix.** That exception is gone. Such a file's entries are kept like any other's.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The helper that learns when a write has ended had to reach the file by the mount's path. If it could not, the draft was committed after 250 ms.
 
-**Fix.** From Linux 5.15 on, a FUSE device that is in use can be mounted again (`fuse_get_tree`). If the helper does not find the mount, the mount process makes one that is in no namespace, sends the helper there, and closes it (`mount/append_lock.go`). So a plain `umount` still works.
+**Fix.** From Linux 5.15 on, a FUSE device that is in use can be mounted again (`fuse_get_tree`). If the helper does not find the mount, the mount process makes one that is in no namespace, sends the helper there, and closes it (`mount/sharedfs/append_lock.go`). So a plain `umount` still works.
 
 **What did not work.** These were weighed, and not built:
 

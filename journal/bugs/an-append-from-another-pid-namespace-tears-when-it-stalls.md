@@ -6,7 +6,7 @@
 
 **Cause.** The kernel names no thread in such a program's requests, and never says which piece is the last. A call that has ended and one that has stalled look alike, so the draft was committed after 250 ms.
 
-**Fix.** A write keeps its inode locked until it ends. So before a `close`, a `tine sync`, an unlock, a listing or the draft's timer commits such an append, a helper process removes an attribute that no file has, which needs that lock. When its request arrives, the call has ended (`mount/append_lock.go`).
+**Fix.** A write keeps its inode locked until it ends. So before a `close`, a `tine sync`, an unlock, a listing or the draft's timer commits such an append, a helper process removes an attribute that no file has, which needs that lock. When its request arrives, the call has ended (`mount/sharedfs/append_lock.go`).
 A request that may itself hold the lock, such as `fsync`, never waits for the helper. It waits 250 ms as before, and that ends the others' wait too, so they cannot deadlock. A helper that has not reached the file in 5 s is given up.
 
 **What failed.** Holding the draft for 5 s when its last piece ends where the kernel commonly cuts was built. It passed the case, and tore the append again with a stall of 7 s, so it was taken out. These were weighed against the kernel's source:

@@ -6,7 +6,7 @@
 
 **Cause.** A recall began a new epoch, on which the kernel drops each entry before it looks the name up again.
 
-**Fix.** The mount records the names that it gives out, and at a recall expires them one by one, keeping the entries of directories and open files (`mount/dentry.go`). Such an entry is afterwards renewed for only 20 ms at a time, since a notice can overtake a renewal.
+**Fix.** The mount records the names that it gives out, and at a recall expires them one by one, keeping the entries of directories and open files (`mount/sharedfs/dentry.go`). Such an entry is afterwards renewed for only 20 ms at a time, since a notice can overtake a renewal.
 
 **Test.** `test/bugs/files/B-getcwd-fails-when-another-client-writes`
 

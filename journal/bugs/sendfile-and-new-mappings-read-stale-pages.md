@@ -6,7 +6,7 @@
 
 **Cause.** The kernel checks attributes only before `read`, and a recall dropped only those.
 
-**Fix.** A recall drops open files' pages. Without a lease a READ first brings the file up to date, and the mount looks every 50 ms at its open files (`mount/pages.go`).
+**Fix.** A recall drops open files' pages. Without a lease a READ first brings the file up to date, and the mount looks every 50 ms at its open files (`mount/sharedfs/pages.go`).
 
 **Test.** `test/bugs/files/B-sendfile-and-new-mappings-read-stale-pages`
 

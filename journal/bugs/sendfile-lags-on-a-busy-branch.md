@@ -6,7 +6,7 @@
 
 **Cause.** The kernel asks nothing before `sendfile` or a fault in a mapping. After a recall a mount goes without a lease for a while, and then only looked at its open files every 50 ms.
 
-**Fix.** The mount takes a lease again before it gives the kernel a page (`mount/pages.go`). A read that arrives during a recall may be what the recall waits for, so it is answered after 2 ms, and the pages are dropped again. So that plain reads need no lease, a file that is opened for reading on a busy branch bypasses the page cache.
+**Fix.** The mount takes a lease again before it gives the kernel a page (`mount/sharedfs/pages.go`). A read that arrives during a recall may be what the recall waits for, so it is answered after 2 ms, and the pages are dropped again. So that plain reads need no lease, a file that is opened for reading on a busy branch bypasses the page cache.
 
 **Test.** `test/bugs/files/B-sendfile-lags-on-a-busy-branch`
 

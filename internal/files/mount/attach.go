@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/files/mount/kernel"
 )
 
 // attach mounts a new FUSE file system on dir, and returns its device. Root does
@@ -179,7 +181,7 @@ func kindAt(dir string) kind {
 	if !isFUSE(dir) { // which saves reading thousands of mounts
 		return otherKind
 	}
-	device := deviceAt(unix.AT_FDCWD, dir)
+	device := kernel.DeviceAt(unix.AT_FDCWD, dir)
 	for m := range mountTable {
 		switch {
 		case !m.isOurs(device):
@@ -213,7 +215,7 @@ func (m mountEntry) isOurs(device uint64) bool {
 // whenever it must forget all of that mount's names, and the same path would then lead into the outer branch.
 func checkPlace(dir string) error {
 	there := dir
-	for deviceAt(unix.AT_FDCWD, there) == 0 && there != "/" {
+	for kernel.DeviceAt(unix.AT_FDCWD, there) == 0 && there != "/" {
 		there = filepath.Dir(there)
 	}
 	if (there != dir || !isMountRoot(dir)) && kindAt(there) == defaultKind {

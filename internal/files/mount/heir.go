@@ -7,15 +7,15 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"os/exec"
 	"os/signal"
 	"sync"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/base/child"
+	"github.com/tinedb/tine/internal/files/mount/kernel"
+	"github.com/tinedb/tine/internal/files/mount/scout"
 )
 
 // A notice that waits in the kernel for a page or a directory cannot be interrupted. If the mount process is killed meanwhile, nobody
@@ -31,12 +31,12 @@ type heir struct {
 	conn    *net.UnixConn
 	process *child.Process
 	broken  bool
-	devices map[*queue]uint64
+	devices map[*kernel.Queue]uint64
 	lastID  uint64
 }
 
-// bequeath hands over a copy of a device, once. Without an heir a mount works all the same.
-func (h *heir) bequeath(q *queue, fd int) {
+// Bequeath hands over a copy of a device, once. Without an heir a mount works all the same.
+func (h *heir) Bequeath(q *kernel.Queue, fd int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.broken || h.devices[q] != 0 {
@@ -53,8 +53,8 @@ func (h *heir) bequeath(q *queue, fd int) {
 	h.send(h.lastID, unix.UnixRights(fd))
 }
 
-// revoke has the copy closed, or the mount could not fail.
-func (h *heir) revoke(q *queue) {
+// Revoke has the copy closed, or the mount could not fail.
+func (h *heir) Revoke(q *kernel.Queue) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if id := h.devices[q]; id != 0 {
@@ -64,7 +64,7 @@ func (h *heir) revoke(q *queue) {
 }
 
 func (h *heir) send(id uint64, rights []byte) {
-	_ = h.conn.SetWriteDeadline(time.Now().Add(lateScout))
+	_ = h.conn.SetWriteDeadline(time.Now().Add(scout.Late))
 	if _, _, err := h.conn.WriteMsgUnix(binary.NativeEndian.AppendUint64(nil, id), rights, nil); err != nil {
 		h.giveUp(errors.Join(err, h.conn.Close()))
 		go h.process.Stop(unix.SIGKILL, 0)
@@ -77,7 +77,7 @@ func (h *heir) giveUp(cause error) {
 }
 
 func (h *heir) start() error {
-	conn, cmd, err := helper(HeirCommand)
+	conn, cmd, err := child.Helper(HeirCommand)
 	if err != nil {
 		return err
 	}
@@ -85,27 +85,8 @@ func (h *heir) start() error {
 	if h.process, err = child.Start(cmd, unix.SIGUSR1); err != nil {
 		return errors.Join(err, conn.Close())
 	}
-	h.conn, h.devices = conn, map[*queue]uint64{}
+	h.conn, h.devices = conn, map[*kernel.Queue]uint64{}
 	return nil
-}
-
-// helper readies this program to be run again, with the other end of a socket as its only extra file. The caller closes that.
-func helper(command string) (*net.UnixConn, *exec.Cmd, error) {
-	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, nil, err
-	}
-	ours, theirs := os.NewFile(uintptr(pair[0]), "socket"), os.NewFile(uintptr(pair[1]), "socket")
-	defer ours.Close()
-	conn, err := net.FileConn(ours)
-	if err != nil {
-		return nil, nil, errors.Join(err, theirs.Close())
-	}
-	cmd := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{os.Args[0], command}, Dir: "/",
-		ExtraFiles: []*os.File{theirs}, SysProcAttr: &unix.SysProcAttr{Setpgid: true},
-	}
-	return conn.(*net.UnixConn), cmd, nil
 }
 
 // Inherit keeps the devices of the mount process that started this one, until that has ended.
@@ -117,11 +98,10 @@ func Inherit() error {
 	devices := map[uint64]int{}
 	go func() {
 		<-orphaned
-		request := make([]byte, maxTransfer+headroom)
 		for range time.Tick(pause) {
 			mu.Lock()
 			for _, fd := range devices {
-				failRequests(fd, request)
+				kernel.FailRequests(fd)
 			}
 			mu.Unlock()
 		}
@@ -145,19 +125,5 @@ func Inherit() error {
 			delete(devices, id)
 		}
 		mu.Unlock()
-	}
-}
-
-// failRequests fails those that are waiting and, from Linux 6.9 on, those that the mount process had begun. The device does not block.
-func failRequests(fd int, request []byte) {
-	const most = 1 << 12 // so that other devices get their turn
-	_, _ = unix.Write(fd, notice(nil, fuse.NOTIFY_RESEND, 0))
-	for range most {
-		if _, err := unix.Read(fd, request); err != nil {
-			return
-		}
-		reply := make([]byte, outHeaderSize)
-		frame(at[fuse.InHeader](request), fuse.Status(unix.ENOTCONN), 0, reply)
-		_, _ = unix.Write(fd, reply) // some take none
 	}
 }

@@ -1,3 +1,6 @@
+// Package mount makes mounts of branches' trees, and is the process that serves them.
+//
+// Package sharedfs is the default mount's file system, and localfs the local mount's. Both speak FUSE through package kernel.
 package mount
 
 import (
@@ -11,6 +14,7 @@ import (
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/files/mount/kernel"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -74,7 +78,7 @@ func (h *Host) Serve(ctx context.Context, r Request, ready func()) error {
 	if err != nil {
 		return err
 	}
-	m, err := h.open(ctx, &handed{r, deviceAt(unix.AT_FDCWD, r.Dir)}, fd)
+	m, err := h.open(ctx, &handed{r, kernel.DeviceAt(unix.AT_FDCWD, r.Dir)}, fd)
 	if err != nil {
 		return errors.Join(err, detach(r.Dir))
 	}
@@ -83,9 +87,9 @@ func (h *Host) Serve(ctx context.Context, r Request, ready func()) error {
 	defer context.AfterFunc(ctx, func() {
 		_ = detach(r.Dir)
 		if retry.Sleep(served, lastUse) {
-			m.abandon()
+			m.Abandon()
 		}
 	})()
 	ready()
-	return m.serve(ctx)
+	return m.Serve(ctx)
 }

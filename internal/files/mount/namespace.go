@@ -6,6 +6,8 @@ import (
 	"runtime"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/files/mount/kernel"
 )
 
 // Apart calls work on a thread that has a mount namespace of its own, in which the mount on dir also shows at another place.
@@ -15,7 +17,7 @@ func Apart(dir string, device uint64, place string, cover bool, work func() erro
 	go func() {
 		runtime.LockOSThread() // for good, so that the thread ends with the goroutine
 		err := bindApart(dir, place, cover)
-		if err == nil && deviceAt(unix.AT_FDCWD, place) != device {
+		if err == nil && kernel.DeviceAt(unix.AT_FDCWD, place) != device {
 			err = fmt.Errorf("%s has just been unmounted", dir)
 		}
 		if err == nil {

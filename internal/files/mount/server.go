@@ -136,8 +136,8 @@ func (s *server) serveHanded(ctx context.Context, conn *net.UnixConn, full bool)
 	if m == nil {
 		return
 	}
-	defer context.AfterFunc(ctx, func() { _ = mishap.Run(m.abandon) })()
-	if err := m.serve(ctx); err != nil {
+	defer context.AfterFunc(ctx, func() { _ = mishap.Run(m.Abandon) })()
+	if err := m.Serve(ctx); err != nil {
 		slog.Error("a mount ended badly", "branch", l.Branch, "error", err)
 	}
 }

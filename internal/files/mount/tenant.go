@@ -12,6 +12,8 @@ import (
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/files/mount/kernel"
+	"github.com/tinedb/tine/internal/files/mount/localfs"
 )
 
 const tenantPoll = 250 * time.Millisecond
@@ -40,7 +42,7 @@ func (ls *lodgings) add(l *lodging, m served, pid int) {
 	if l.Temporary && pid != 0 {
 		l.tenants[pid], ls.all[l] = true, true
 	}
-	if _, owns := m.(*localFS); owns {
+	if _, owns := m.(*localfs.FS); owns {
 		ls.local[l.Credentials] = l
 	} else if ls.local[l.Credentials] == l { // a snapshot's
 		delete(ls.local, l.Credentials)
@@ -73,7 +75,7 @@ func (ls *lodgings) tryJoin(own *lodging, pid int, brought bool) (joined *lodgin
 	defer ls.mu.Unlock()
 	l := ls.local[own.Credentials]
 	switch {
-	case l == nil || l.mount != nil && l.mount.(*localFS).lost.Load():
+	case l == nil || l.mount != nil && !l.mount.(*localfs.FS).Owns():
 		if brought {
 			ls.local[own.Credentials] = own
 		}
@@ -148,19 +150,10 @@ func hasEnded(pid int) bool {
 
 // evict leaves the directory alone if the tenant unmounted it, and something else is there now.
 func (l *lodging) evict() {
-	if m, ok := l.mount.(*localFS); ok {
-		m.leave() // what its command left running may keep the mount for ever
+	if m, ok := l.mount.(*localfs.FS); ok {
+		m.Leave() // what its command left running may keep the mount for ever
 	}
-	if deviceAt(unix.AT_FDCWD, l.Dir) == l.Device && detach(l.Dir) == nil {
+	if kernel.DeviceAt(unix.AT_FDCWD, l.Dir) == l.Device && detach(l.Dir) == nil {
 		_ = unix.Rmdir(l.Dir)
 	}
-}
-
-// deviceAt returns the number of the file system that holds dir, without asking it, or zero.
-func deviceAt(from int, dir string) uint64 {
-	var stat unix.Statx_t
-	if unix.Statx(from, dir, unix.AT_STATX_DONT_SYNC|unix.AT_EMPTY_PATH, 0, &stat) != nil {
-		return 0
-	}
-	return unix.Mkdev(stat.Dev_major, stat.Dev_minor)
 }

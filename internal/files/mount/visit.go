@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/mount/kernel"
 )
 
 // Visit is one command's use of a branch's tree.
@@ -71,7 +72,7 @@ func (v *Visit) joined(mount *handed) (*Visit, error) {
 }
 
 // there reports whether the directory still leads to the mount.
-func (v *Visit) there() bool { return deviceAt(unix.AT_FDCWD, v.Dir) == v.Device }
+func (v *Visit) there() bool { return kernel.DeviceAt(unix.AT_FDCWD, v.Dir) == v.Device }
 
 // Leave returns once the branch has all that was written, and fails if the mount has ever dropped a write.
 // The last to leave a temporary mount gives the branch up, and unmounts it.
@@ -83,13 +84,13 @@ func (v *Visit) Leave() (err error) {
 		return fmt.Errorf("%s was unmounted while the command ran, so its later writes may be lost", v.Dir)
 	}
 	if v.Local {
-		err = ask(v.Dir, askSent) // first, since the mount may end as soon as this tenant has parted
+		err = ask(v.Dir, kernel.AskSent) // first, since the mount may end as soon as this tenant has parted
 		if v.part() || !v.Temporary {
 			return err
 		}
 	}
 	if !errors.Is(err, branch.ErrUnavailable) { // in which case the mount process goes on trying
-		err = cmp.Or(ask(v.Dir, askLeave), err)
+		err = cmp.Or(ask(v.Dir, kernel.AskLeave), err)
 	}
 	if detach(v.Dir) == nil { // or else the mount process does, when this one has ended
 		_ = os.Remove(v.Dir)

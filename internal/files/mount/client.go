@@ -1,0 +1,183 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/base/daemon"
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/files/mount/kernel"
+)
+
+// ServerCommand is the argument that makes the tine program call ServeShared.
+const ServerCommand = "mount-server"
+
+const (
+	socketType = "unixpacket"
+	maxMessage = 64 << 10
+	maxPause   = 200 * time.Millisecond
+	maxStarts  = 20 // of a mount process that keeps dying
+	// answerWait outlasts the minute for which the mount process tries to reach the cluster.
+	answerWait = 90 * time.Second
+)
+
+// Mounted is a branch that the shared mount process serves.
+type Mounted struct {
+	Dir string `json:"dir"`
+	PID int    `json:"pid"` // of the mount process
+}
+
+// handed is a request whose mount has been made.
+type handed struct {
+	Request
+	Device uint64 // the number of its file system
+}
+
+// message is all that a caller says to the mount process.
+type message struct {
+	handed
+	Verb verb
+}
+
+type verb int
+
+const (
+	mountVerb verb = iota // serve the device that comes with this
+	joinVerb              // let me use the branch's local mount; if it has none, as mountVerb if a device comes with this
+	partVerb              // I have finished with this mount
+)
+
+const noDevice = -1
+
+type reply struct {
+	PID    int
+	Error  string
+	Joined *handed // the mount to use in place of the caller's own
+	Stays  bool    // after partVerb
+}
+
+// Mount mounts a branch, and hands it to the process that serves all of this
+// user's mounts of the cluster. If none is running it starts one from program,
+// the tine binary, with env. The caller makes the mount itself, so it appears in
+// the caller's mount namespace and the process needs no rights.
+func Mount(ctx context.Context, program string, env []string, r Request) (*Mounted, error) {
+	m := message{handed{Request: r}, mountVerb}
+	answer, err := handOver(ctx, program, env, &m)
+	if err != nil {
+		return nil, err
+	}
+	return &Mounted{Dir: m.Dir, PID: answer.PID}, nil
+}
+
+// handOver makes a message's mount, completes the message, and sends both.
+func handOver(ctx context.Context, program string, env []string, r *message) (*reply, error) {
+	addr, err := socketOf(program, r.Request)
+	if err != nil {
+		return nil, err
+	}
+	if file := os.Getenv("SSL_CERT_FILE"); file != "" { // the process starts in another directory
+		if file, err = filepath.Abs(file); err != nil {
+			return nil, err
+		}
+		env = append(slices.Clip(env), "SSL_CERT_FILE="+file)
+	}
+	fd, err := r.attach()
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(fd)
+	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errors.New("the mount process did not answer"))
+	defer cancel()
+	r.Device = kernel.DeviceAt(unix.AT_FDCWD, r.Dir)
+	for pause, starts := time.Millisecond, 0; ; pause = min(pause+pause/4, maxPause) {
+		answer, err := exchange(ctx, addr, *r, fd)
+		if errors.Is(err, unix.ECONNREFUSED) && starts < maxStarts {
+			starts++
+			if err = daemon.Start(addr, env, program, ServerCommand); err == nil || errors.Is(err, unix.EADDRINUSE) {
+				err = unix.EAGAIN
+			}
+		}
+		if err == nil {
+			return answer, nil
+		}
+		// The process may be starting, swamped, or leaving for want of work.
+		again := errors.Is(err, unix.EAGAIN) || errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE)
+		if !again || !retry.Sleep(ctx, pause) {
+			return nil, errors.Join(fmt.Errorf("mounting %s: %w", r.Branch, cmp.Or(context.Cause(ctx), err)), detach(r.Dir))
+		}
+	}
+}
+
+// Close unmounts the branch.
+func (m *Mounted) Close() error { return detach(m.Dir) }
+
+// socketOf names an abstract socket, which leaves nothing behind when its process dies. That process is killed with the
+// PID namespace or the control group of whoever started it, so only those who would be killed as well may share it.
+func socketOf(program string, r Request) (*net.UnixAddr, error) {
+	info, err := os.Stat(program)
+	if err != nil {
+		return nil, err
+	}
+	var authority []byte // which a process reads once
+	if r.Doors.TLS {
+		authority, _ = os.ReadFile(os.Getenv("SSL_CERT_FILE")) // it need not be set
+	}
+	sandbox := daemon.Sandbox()
+	if daemon.Rationed() {
+		sandbox += fmt.Sprint(" for ", os.Getpid())
+	}
+	sum := sha256.Sum256(fmt.Append(authority, info.Size(), info.ModTime().UnixNano(), r.Doors.Cluster, r.Doors.TLS, sandbox))
+	return &net.UnixAddr{Net: socketType, Name: fmt.Sprintf("@tine-mount-%d-%x", os.Geteuid(), sum[:8])}, nil
+}
+
+func exchange(ctx context.Context, addr *net.UnixAddr, r message, fd int) (*reply, error) {
+	conn, err := net.DialUnix(socketType, nil, addr)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	if _, err := checkPeer(conn); err != nil {
+		return nil, err
+	}
+	packet, err := json.Marshal(r)
+	if err != nil {
+		return nil, err
+	}
+	var rights []byte
+	if fd != noDevice {
+		rights = unix.UnixRights(fd)
+	}
+	if _, _, err := conn.WriteMsgUnix(packet, rights, nil); err != nil {
+		return nil, err
+	}
+	packet = make([]byte, maxMessage)
+	n, err := conn.Read(packet)
+	if err != nil {
+		return nil, err
+	}
+	var answer reply
+	if err := json.Unmarshal(packet[:n], &answer); err != nil {
+		return nil, err
+	}
+	if answer.Error != "" {
+		return nil, errors.New(answer.Error)
+	}
+	return &answer, nil
+}
+
+func checkPeer(conn *net.UnixConn) (pid int, err error) {
+	return daemon.CheckPeer(conn, "use 'tine mount --foreground'")
+}

@@ -1,0 +1,215 @@
+// Package kernel speaks FUSE: it reads requests for a file system, and sends its replies and notices. It knows nothing of branches.
+package kernel
+
+import (
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/base/mishap"
+)
+
+const (
+	// MaxTransfer is the most that one READ or WRITE carries.
+	MaxTransfer = 1 << 20
+	// MaxPiece is the most that one request writes. It fits in a request's pages however it is aligned.
+	MaxPiece  = MaxTransfer - 4096
+	headroom  = 4096
+	smallSize = 4096 + headroom
+
+	opSetAttr, opSymlink, opLink, opWrite, opCreate, opIoctl, opRename2    = 4, 6, 13, 16, 35, 39, 45
+	opLookup, opGetAttr, opOpen, opRead, opRelease                         = 1, 3, 14, 15, 18
+	opGetXattr, opListXattr, opInit, opReadDir, opInterrupt, opReadDirPlus = 22, 23, 26, 28, 36, 44
+)
+
+var (
+	largeBuffers = sync.Pool{New: func() any { return new([MaxTransfer + headroom]byte) }}
+	smallBuffers = sync.Pool{New: func() any { return new([smallSize]byte) }}
+)
+
+// Device is one mount's connection to the kernel.
+//
+// The process's crew serves it, so an idle mount holds no thread and no buffer. A request that has
+// to wait does so inside away, and the crew goes on without it. Each request is read and begun under
+// one hold of the file system's lock, so they begin in the order in which the kernel queued them.
+type Device struct {
+	Queue
+	fs          fuse.RawFileSystem
+	protocol    *fuse.ProtocolServer
+	lock        sync.Locker
+	beforeReply func()
+
+	storm   storm   // guarded by lock
+	holders holders // likewise
+	crashed atomic.Bool
+	crew    *hands
+	ending  sync.Once
+	closed  chan struct{} // no more requests will come
+}
+
+// NewDevice readies a FUSE device, which it then owns, to be served.
+func NewDevice(fd int, heir Heir, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func(), options fuse.MountOptions) (*Device, error) {
+	d := &Device{fs: fs, lock: lock, beforeReply: beforeReply, closed: make(chan struct{})}
+	d.holders, d.heir = holders{}, heir
+	options.PanicHandler = func(cause any) fuse.Status { panic(cause) } // for guarded
+	d.protocol = fuse.NewProtocolServer(fs, &options)
+	var err error
+	if d.crew, err = crew(); err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
+	}
+	return d, d.open(fd)
+}
+
+// Serve answers requests until the file system is unmounted or the device closed.
+func (d *Device) Serve() {
+	if err := d.crew.add(d); err != nil {
+		slog.Error("cannot serve a mount", "error", err)
+		return
+	}
+	<-d.closed
+}
+
+func (d *Device) Close() {
+	d.crew.remove(d)
+	d.close()
+	d.end()
+}
+
+// Guarded runs some of the mount's work.
+func (d *Device) Guarded(work func()) {
+	if mishap.Run(work) != nil {
+		d.Crash()
+	}
+}
+
+// Crash ends a mount whose work has panicked, and whose state cannot be trusted. Every call then fails.
+func (d *Device) Crash() {
+	d.crashed.Store(true)
+	d.Close()
+}
+
+func (d *Device) end() { d.ending.Do(func() { close(d.closed) }) }
+
+// work answers requests until there is none, and reports whether the next is likely to come at once.
+func (d *Device) work() (hurried bool) {
+	for {
+		request, hurried := d.next()
+		if request == nil {
+			return hurried
+		}
+		d.Guarded(func() { d.answer(request) })
+	}
+}
+
+// Away runs something slow on behalf of a request.
+func (d *Device) Away(wait func()) {
+	d.crew.leave(d)
+	defer d.crew.join()
+	wait()
+}
+
+// next returns a request with the lock held, or nil if there is none yet.
+func (d *Device) next() (request []byte, hurried bool) {
+	large := largeBuffers.Get().(*[MaxTransfer + headroom]byte)
+	d.lock.Lock()
+	n, err := d.read(large[:])
+	d.storm.note(err == nil)
+	if err == nil {
+		return large[:n], false
+	}
+	hurried = d.storm.run >= stormLength
+	d.lock.Unlock()
+	largeBuffers.Put(large)
+	if err != unix.EAGAIN {
+		d.end()
+	}
+	return nil, hurried
+}
+
+func (d *Device) answer(request []byte) {
+	large := (*[MaxTransfer + headroom]byte)(request[:cap(request)])
+	// A request may wait long, so it keeps the large buffer only if it needs it.
+	small := smallBuffers.Get().(*[smallSize]byte)
+	defer smallBuffers.Put(small)
+	reply := small[:]
+	op := binary.NativeEndian.Uint32(request[4:])
+	switch {
+	case op == opRead || op == opReadDir || op == opReadDirPlus || op == opGetXattr || op == opListXattr:
+		request, reply = small[:copy(small[:], request)], large[:]
+		defer largeBuffers.Put(large)
+	case len(request) <= headroom/2:
+		request, reply = small[:copy(small[:], request)], small[headroom/2:]
+		largeBuffers.Put(large)
+	default:
+		defer largeBuffers.Put(large)
+	}
+	n := d.handle(request, reply)
+	if op == opInit {
+		amendInit(request, reply[outHeaderSize:])
+	}
+	// Requests begin in order, so an interrupt that finds none need not be sent again.
+	if n > 0 && op != opInterrupt {
+		d.beforeReply()
+		_ = d.write(reply[:n]) // fails if the caller has gone
+	}
+}
+
+// handle returns the length of the reply, if there is one, and gives up the lock.
+func (d *Device) handle(request, reply []byte) int {
+	defer d.lock.Unlock()
+	if held := d.holders.add(request); held != 0 {
+		defer d.holders.remove(held)
+	}
+	if n := answerDirectly(d.fs, request, reply); n > 0 {
+		return n
+	}
+	n, status := d.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	if !status.Ok() { // its caller could not even be killed without a reply
+		return frame(at[fuse.InHeader](request), status, 0, reply)
+	}
+	return n
+}
+
+// amendInit sets what go-fuse has no option for. It ties the size of a write to the number
+// of pages. And to a shared mount READDIRPLUS is of use only with epochs, before which it gets a single page.
+func amendInit(request, reply []byte) {
+	const firstWithEpochs = 44
+	out := at[fuse.InitOut](reply)
+	out.MaxWrite = MaxPiece
+	if at[fuse.InitIn](request).Minor < firstWithEpochs && out.Flags&fuse.CAP_READDIRPLUS_AUTO != 0 {
+		out.Flags &^= fuse.CAP_READDIRPLUS | fuse.CAP_READDIRPLUS_AUTO
+	}
+}
+
+// Closed is closed once no more requests will come.
+func (d *Device) Closed() <-chan struct{} { return d.closed }
+
+// Crashed reports whether Crash has been called.
+func (d *Device) Crashed() bool { return d.crashed.Load() }
+
+// InBackground runs work as if it were a request.
+func (d *Device) InBackground(work func()) {
+	d.Guarded(func() {
+		d.lock.Lock()
+		defer d.lock.Unlock()
+		if !d.crashed.Load() {
+			d.crew.join()
+			defer d.crew.leave(d)
+			work()
+		}
+	})
+}
+
+// Greet answers the request that mounting has queued, before which the kernel takes no notice. It returns the capabilities on offer.
+func (d *Device) Greet() (offered uint64) {
+	if init, _ := d.next(); init != nil {
+		offered = at[fuse.InitIn](init).Flags64()
+		d.answer(init)
+	}
+	return offered
+}

@@ -1,0 +1,126 @@
+package kernel
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tinedb/tine/internal/base/fault"
+)
+
+// NoticeRoom is what a notice with three words takes before its data.
+const NoticeRoom = outHeaderSize + 3*8
+
+// notice writes a header and words at the start of buf, where data of that size follows them.
+func notice(buf []byte, code int32, size int, words ...uint64) []byte {
+	length := outHeaderSize + 8*len(words) + size
+	buf = binary.NativeEndian.AppendUint32(buf[:0], uint32(length))
+	buf = binary.NativeEndian.AppendUint32(buf, uint32(-code))
+	buf = binary.NativeEndian.AppendUint64(buf, 0)
+	for _, word := range words {
+		buf = binary.NativeEndian.AppendUint64(buf, word)
+	}
+	return buf[:length]
+}
+
+// Store puts a whole file, which follows NoticeRoom in buf, in the page cache. No read of it may be under way.
+func (d *Device) Store(id uint64, buf []byte) error {
+	return d.write(storeNotice(id, buf))
+}
+
+func storeNotice(id uint64, buf []byte) []byte {
+	var size [8]byte
+	binary.NativeEndian.PutUint32(size[:], uint32(len(buf)-NoticeRoom))
+	return notice(buf, fuse.NOTIFY_STORE_CACHE, len(buf)-NoticeRoom, id, 0, binary.NativeEndian.Uint64(size[:]))
+}
+
+// ForgetNames makes the kernel look every name up again. It takes no lock, and
+// fails before Linux 6.16.
+func (d *Device) ForgetNames() error { return d.write(notice(nil, fuse.NOTIFY_INC_EPOCH, 0)) }
+
+// ForgetAttributes takes no lock either, and voids any reply that is on its way.
+func (d *Device) ForgetAttributes(id uint64) error {
+	return d.write(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, ^uint64(0), 0))
+}
+
+// ForgetPages is forgetAttributes for contents too. It waits for their reads and writes, without the lock.
+func (d *Device) ForgetPages(id uint64) error {
+	d.awaitHolders(id)
+	fault.Point("mount.notice")
+	return d.ForgetListing(id)
+}
+
+// ForgetListing is forgetPages for a directory, whose pages no request holds.
+func (d *Device) ForgetListing(id uint64) error {
+	return d.writeSlowly(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, 0, 0))
+}
+
+// ForgetName makes the kernel look a name up again. With keep it goes on using the entry if
+// the answer is the same. It waits for the calls that have the directory locked, without the lock.
+func (d *Device) ForgetName(dir uint64, name string, keep bool) error {
+	const expireOnly = 1
+	var flags uint32
+	if keep {
+		flags = expireOnly
+	}
+	word := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, uint32(len(name))), flags)
+	message := notice(make([]byte, NoticeRoom+len(name)), fuse.NOTIFY_INVAL_ENTRY, len(name)+1, dir, binary.NativeEndian.Uint64(word))
+	copy(message[len(message)-len(name)-1:], name)
+	d.awaitHolders(dir)
+	return d.writeSlowly(message)
+}
+
+// Prune makes the kernel drop the nodes' entries, unless they are in use or have something mounted on them.
+func (d *Device) Prune(ids []uint64) error { return d.writeSlowly(pruneNotice(ids)) }
+
+// CanPrune is true from Linux 6.18 on.
+func (d *Device) CanPrune() bool { return d.write(pruneNotice(nil)) == nil }
+
+func pruneNotice(ids []uint64) []byte {
+	count := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, uint32(len(ids))), 0)
+	return notice(nil, fuse.NOTIFY_PRUNE, 0, append([]uint64{binary.NativeEndian.Uint64(count), 0}, ids...)...)
+}
+
+// holders counts, by node, the requests whose callers have its pages, or the directory, locked.
+//
+// A notice that waits for such a lock cannot be interrupted. If this process were killed meanwhile, only its heir
+// could let it end, and that may be killed with it. Therefore a notice first waits here, for as long as those requests are stalled.
+type holders map[uint64]holding
+
+type holding struct{ begun, ended int }
+
+// add returns the node that a request holds, or zero.
+func (h holders) add(request []byte) uint64 {
+	in := at[fuse.InHeader](request)
+	switch op := in.Opcode; {
+	case op == opWrite && at[fuse.WriteIn](request).WriteFlags&fuse.WRITE_LOCKOWNER == 0:
+	case op == opRead || op == opLookup || op == opSetAttr || op == opCreate || op == opRename2 || op == opReadDir || op == opReadDirPlus:
+	case op >= opSymlink && op <= opLink:
+	default:
+		return 0
+	}
+	h[in.NodeId] = holding{h[in.NodeId].begun + 1, h[in.NodeId].ended}
+	return in.NodeId
+}
+
+func (h holders) remove(id uint64) {
+	h[id] = holding{h[id].begun, h[id].ended + 1}
+	if h[id].begun == h[id].ended {
+		delete(h, id)
+	}
+}
+
+// awaitHolders returns once as many requests have ended as now hold a node. It takes the lock itself.
+func (d *Device) awaitHolders(id uint64) {
+	look := func() holding {
+		d.lock.Lock()
+		defer d.lock.Unlock()
+		return d.holders[id]
+	}
+	first := look()
+	for now, pause := first, 50*time.Microsecond; now.begun >= first.begun && now.ended < first.begun && !d.crashed.Load(); now = look() {
+		time.Sleep(pause)
+		pause = min(2*pause, 10*time.Millisecond)
+	}
+}

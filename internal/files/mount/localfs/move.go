@@ -1,0 +1,84 @@
+package localfs
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tinedb/tine/internal/files/local"
+	"github.com/tinedb/tine/internal/files/mount/kernel"
+)
+
+// After a move the kernel still has old names and pages, and the notices that drop them take time, and locks that callers may hold.
+// But the kernel checks a node's attributes before it looks inside it or opens it, and those can be voided at once. So a move voids them
+// all before the mount answers anything, and whoever asks for them waits for the node's notices. Only a file that is already open gets past that.
+
+const (
+	// guardWait bounds that wait, since the caller may hold the lock that a notice needs. It then changes no name; see local.Node.Unsettled.
+	guardWait     = 200 * time.Millisecond
+	noticesAtOnce = 8
+)
+
+// Forsake implements local.Kernel.
+func (m *FS) Forsake(outdated map[*local.Node]*local.Outdated) {
+	nodes := slices.Collect(maps.Keys(outdated))
+	for _, n := range nodes {
+		_ = m.device.ForgetAttributes(n.ID)
+		if o := outdated[n]; o.Pages || o.Names != nil {
+			n.Unsettled++
+			n.Resized = n.Resized || o.Pages
+		}
+	}
+	nodes = slices.DeleteFunc(nodes, func(n *local.Node) bool { return !outdated[n].Pages && outdated[n].Names == nil })
+	m.unlocked(func() {
+		var senders sync.WaitGroup
+		for share := range slices.Chunk(nodes, 1+len(nodes)/noticesAtOnce) {
+			senders.Go(func() {
+				for _, n := range share {
+					m.device.Guarded(func() { m.settle(n, outdated[n].Names) })
+				}
+			})
+		}
+		senders.Wait()
+	})
+}
+
+// settle sends an unsettled node's notices, which fail only if the kernel has nothing to drop. It takes the lock itself.
+func (m *FS) settle(n *local.Node, names []string) {
+	for _, name := range names {
+		_ = m.device.ForgetName(n.ID, name, false)
+	}
+	_ = m.device.ForgetPages(n.ID)
+	m.tree.Lock()
+	defer m.tree.Unlock()
+	n.Unsettled--
+}
+
+// passGuard waits for a node's notices, and returns for how long the kernel may then keep its attributes.
+func (m *FS) passGuard(n *local.Node) time.Duration {
+	if n.Unsettled == 0 {
+		return kernel.Forever
+	}
+	for began := time.Now(); n.Unsettled > 0 && time.Since(began) < guardWait; {
+		m.unlocked(func() { time.Sleep(100 * time.Microsecond) })
+	}
+	return attrLife(n)
+}
+
+func attrLife(n *local.Node) time.Duration {
+	if n.Unsettled > 0 {
+		return 0
+	}
+	return kernel.Forever
+}
+
+// checkAppend follows an append. The kernel puts one at the size that it last heard of, without asking, and a move may have changed that.
+func (m *FS) checkAppend(n *local.Node, end int64) {
+	n.Resized = n.Resized && end != n.File.Size
+	if n.Resized { // its pages have the bytes in the wrong place
+		n.Unsettled++
+		_ = m.device.ForgetAttributes(n.ID)
+		go m.device.Guarded(func() { m.settle(n, nil) })
+	}
+}

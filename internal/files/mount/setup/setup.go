@@ -1,0 +1,29 @@
+// Package setup is what the mount process gives a file system of either kind.
+package setup
+
+import (
+	filecache "github.com/tinedb/tine/internal/files/cache"
+	"github.com/tinedb/tine/internal/files/mount/kernel"
+	"github.com/tinedb/tine/internal/files/mount/scout"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// Host is what one process's mounts of one cluster share.
+type Host struct {
+	NoEpochs bool // for tests of what must be done before Linux 6.16
+	Scouts   scout.Team
+	Probes   scout.Team // for errands that may wait long
+	Caches   *filecache.Host
+}
+
+// Mount is one that has been made, and is to be served.
+type Mount struct {
+	Host      *Host
+	Place     scout.Place
+	FD        int // of its FUSE device
+	Heir      kernel.Heir
+	Session   filewire.Session
+	Users     kernel.Users
+	Scratch   string // where files that have no name are kept
+	Temporary bool   // it ends with the command that made it
+}

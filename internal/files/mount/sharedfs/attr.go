@@ -1,0 +1,109 @@
+package sharedfs
+
+import (
+	"io/fs"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/mount/kernel"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+const rootMode = fs.ModeDir | 0o755
+
+func (m *FS) describe(n *node, out *fuse.Attr) {
+	file := n.draft.over(n.file)
+	links := max(1, uint32(len(file.Links)), n.links)
+	if n.nameless {
+		links = 0
+	}
+	m.users.Describe(&file, n.stored(file.Size), links, out)
+}
+
+func (m *FS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	n := m.nodes[in.NodeId]
+	m.passGuard(n)
+	for {
+		if err := m.refresh(n); err != nil {
+			return m.status(err)
+		}
+		m.tell(n, &out.Attr)
+		out.SetTimeout(m.attrTimeout(n))
+		if !m.scan.tainted || !n.file.Mode.IsDir() {
+			return fuse.OK
+		}
+		m.wait()
+	}
+}
+
+// SetAttr commits at once, unless it is part of writing a file: ftruncate, or a
+// change of attributes by the thread whose writes are still in the draft.
+func (m *FS) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	n := m.nodes[in.NodeId]
+	m.users.Restrict(in, n.file)
+	size, resize := in.GetSize()
+	if size > filewire.MaxSize {
+		return m.status(filewire.ErrTooLarge)
+	}
+	accepted := false
+	d, err := m.edit(n, func(d *draft) bool {
+		accepted = d.accepted
+		return !resize || !d.edit.Append
+	})
+	if err != nil {
+		return m.status(err)
+	}
+	_, byHandle := in.GetFh()
+	writing := n.writers > 0 && (resize && byHandle || !resize && d.author == in.Pid && in.Pid != 0)
+	d.accepted = accepted || writing
+	if resize {
+		d.truncate(int64(size))
+	}
+	if mode, ok := in.GetMode(); ok {
+		d.edit.Mode = new(kernel.FileMode(mode))
+	}
+	if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
+		d.unprivilege(n.file)
+	}
+	if uid, ok := in.GetUID(); ok {
+		d.edit.UID = &uid
+	}
+	if gid, ok := in.GetGID(); ok {
+		d.edit.GID = &gid
+	}
+	if modified, ok := in.GetMTime(); ok {
+		d.edit.Modified = new(filewire.Nanoseconds(modified))
+	}
+	if in.Valid&fuse.FATTR_MTIME_NOW != 0 {
+		d.edit.Modified = new(d.changed)
+	}
+	if !writing {
+		n.noteIdle(in.Pid)
+		err := m.flush(n)
+		if resize {
+			err = m.announced(err)
+		}
+		if err != nil {
+			return m.status(err)
+		}
+	}
+	// No timeout: older kernels take this reply in even if a recall overtook it.
+	m.describe(n, &out.Attr)
+	n.told = [3]uint64{out.Size, out.Mtime, uint64(out.Mtimensec)}
+	return fuse.OK
+}
+
+func (m *FS) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	return []byte(m.nodes[in.NodeId].file.Target), fuse.OK
+}
+
+func (m *FS) writable() error {
+	if m.cache.Branch.ReadOnly {
+		return branch.ErrReadOnly
+	}
+	if m.beaten {
+		return errBeaten
+	}
+	return nil
+}

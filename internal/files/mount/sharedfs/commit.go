@@ -1,0 +1,146 @@
+package sharedfs
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/branch"
+	filecache "github.com/tinedb/tine/internal/files/cache"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// change is one request's part in a commit. A mount has one commit under way at
+// most, and changes that arrive meanwhile share the next.
+type change struct {
+	// prepare runs when no commit is under way, so its paths are right. It runs
+	// again if the commit fails for what may be another change's fault.
+	prepare func() ([]filewire.Op, error)
+	// done runs with the outcome, before the mount takes in the reply.
+	done func(reply *filewire.ApplyReply, err error)
+	// alone, if set, says whether the change needs a commit of its own, as one
+	// does that would change the path or the state of another's file.
+	alone func() bool
+
+	finished bool
+	err      error
+	reply    *filewire.ApplyReply
+	asked    filecache.Ticket
+}
+
+func always() bool { return true }
+
+func (m *FS) commit(c *change) error {
+	m.queue = append(m.queue, c)
+	for !c.finished {
+		if m.committing {
+			m.wait()
+			continue
+		}
+		m.committing = true
+		m.cache.BeginCommit()
+		m.commitBatch()
+		m.cache.Wire.Unlock()
+		m.committing = false
+		m.changed.Broadcast()
+	}
+	return c.err
+}
+
+func (c *change) finish(reply *filewire.ApplyReply, asked filecache.Ticket, err error) {
+	c.finished, c.reply, c.asked, c.err = true, reply, asked, err
+	if c.done != nil {
+		c.done(reply, err)
+	}
+}
+
+func (m *FS) nextBatch() (batch []*change, ops []filewire.Op) {
+	for size := 0; len(m.queue) > 0 && size < filewire.MaxWrite; {
+		c := m.queue[0]
+		alone := c.alone != nil && c.alone()
+		if len(batch) > 0 && alone {
+			break
+		}
+		m.queue = m.queue[1:]
+		more, err := c.prepare()
+		if err != nil {
+			c.finish(nil, 0, err)
+			continue
+		}
+		batch, ops = append(batch, c), append(ops, more...)
+		for i := range more {
+			size += more[i].Edit.Bytes()
+		}
+		if alone {
+			break
+		}
+	}
+	return batch, ops
+}
+
+func (m *FS) commitBatch() {
+	batch, ops := m.nextBatch()
+	fault.Point("mount.commit")
+	request := filewire.ApplyRequest{Ops: ops, Claims: slices.Collect(maps.Values(m.claims)), Absent: m.reservedPaths()}
+	reply, asked, in := &filewire.ApplyReply{}, m.cache.Tick(), m.cache.Branch.Branch
+	var err error
+	if len(ops) > 0 && m.beaten {
+		err = errBeaten
+	} else if len(ops) > 0 {
+		reply, err = m.cache.Apply(m.ctx, request)
+	}
+	unknown := errors.Is(err, branch.ErrUnavailable)
+	if err != nil && !unknown && (len(batch) > 1 || in != m.cache.Branch.Branch) {
+		for _, c := range batch {
+			c.alone = always
+		}
+		m.queue = slices.Concat(batch, m.queue)
+		return
+	}
+	if err == nil && reply.Repeated {
+		err = m.reconstruct(reply, ops)
+	}
+	for _, c := range batch {
+		c.finish(reply, asked, err)
+	}
+	if err == nil {
+		m.takeIn(reply, asked)
+	}
+}
+
+// reconstruct stands in for a reply that was lost, as far as the nodes need it.
+func (m *FS) reconstruct(reply *filewire.ApplyReply, ops []filewire.Op) error {
+	for _, op := range ops {
+		path := op.Path
+		if op.Verb == filewire.Link {
+			path = op.To
+		} else if op.Verb != filewire.Create && op.Verb != filewire.Update {
+			continue
+		}
+		now, err := filecache.Ask(m.ctx, m.cache, filewire.StatCall, filewire.StatRequest{Path: path})
+		if err != nil {
+			return err
+		}
+		reply.Changes = append(reply.Changes, filewire.Change{Path: path, File: now.File})
+	}
+	return nil
+}
+
+// takeIn brings nodes up to date with the mount's own commit.
+func (m *FS) takeIn(reply *filewire.ApplyReply, asked filecache.Ticket) {
+	for _, c := range reply.Changes {
+		if n := m.paths[c.Path]; n != nil && c.Path != "" && !m.unborn[n] && !n.is(c.File) {
+			m.displace(n)
+		}
+	}
+	for _, c := range reply.Changes {
+		if c.File == nil {
+			continue
+		}
+		if n := m.known(c.Path, c.File); n != nil {
+			m.place(n, c.Path)
+			m.update(n, c.File, asked)
+		}
+	}
+}

@@ -1,0 +1,253 @@
+package sharedfs
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"log/slog"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/files/mount/kernel"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// A file handle's lowest bit says whether closing it must commit, and the next whether it bypasses the page cache.
+const (
+	readHandle = iota
+	writeHandle
+	uncachedHandle
+)
+
+func (m *FS) newHandle(kind uint64) uint64 {
+	m.lastID++
+	return m.lastID<<2 | kind
+}
+
+// newWriter keeps two kinds of write out of the page cache. It would ask about capabilities before each write that replaces
+// a file, for the sake of pages that it drops as soon as it sees the new time. And it would cut an append into more pieces,
+// which matters if /proc does not tell the last. But only through the page cache does the kernel say when a synchronous write has ended.
+func (m *FS) newWriter(openFlags, thread uint32) (handle uint64, flags uint32) {
+	bypass := openFlags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_WRONLY|syscall.O_TRUNC
+	if openFlags&syscall.O_APPEND != 0 {
+		bypass = currentWrite(thread).number == unnumbered
+	}
+	if bypass && openFlags&syscall.O_DSYNC == 0 {
+		return m.newHandle(writeHandle | uncachedHandle), fuse.FOPEN_DIRECT_IO
+	}
+	return m.newHandle(writeHandle), 0
+}
+
+func (m *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	m.noteReading(in.Pid, m.nodes[in.NodeId])
+	return m.status(m.open(m.nodes[in.NodeId], in, out))
+}
+
+func (m *FS) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err error) {
+	for n.busy {
+		m.wait()
+	}
+	if in.Flags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDONLY && !m.unborn[n] {
+		// Closing any descriptor ends its process's record locks, but hearing of that costs a request.
+		out.Fh = m.newHandle(readHandle)
+		if n.locks == nil && n.writers == 0 {
+			out.OpenFlags = fuse.FOPEN_NOFLUSH
+		}
+	} else {
+		if err := m.writable(); err != nil {
+			return err
+		}
+		out.Fh, out.OpenFlags = m.newWriter(in.Flags, in.Pid)
+		n.writers++
+	}
+	n.opens++
+	n.readable = n.readable || in.Flags&syscall.O_ACCMODE != syscall.O_WRONLY
+	if n.removed {
+		err = m.preserve(n)
+	} else if err = m.noteOpen(n); err == nil && out.Fh&1 == writeHandle && n.nameless && !n.removed {
+		err = filewire.ErrStale // the kernel looks the name up again
+	}
+	if in.Flags&syscall.O_TRUNC != 0 && err == nil {
+		var d *draft
+		if d, err = m.edit(n, func(d *draft) bool { return !d.edit.Append }); err == nil {
+			d.truncate(0)
+			if in.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
+				d.unprivilege(n.file)
+			}
+		}
+	}
+	if out.Fh&1 == readHandle && !m.calm() && m.kernel.mapsDirect {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+	if out.Fh&1 == readHandle && !n.used && m.calm() && err == nil {
+		err = m.preload(n)
+	}
+	if err != nil {
+		m.close(n, out.Fh)
+		return err
+	}
+	n.used = true
+	m.guard(n)
+	if !m.cache.Current(n.asked) {
+		m.watchPages(n)
+	}
+	if n.paged == n.version && (m.cache.Leased() || m.cache.Branch.ReadOnly) {
+		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	} else if n.opens == 1 {
+		n.paged = n.version
+	}
+	return nil
+}
+
+func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	n, off := m.nodes[in.NodeId], int64(in.Offset)
+	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 { // for the page cache
+		m.coverPages(n)
+		n.uncovered = n.uncovered || m.cache.Left() == 0
+	}
+	if err := m.readyToRead(n); err != nil {
+		return nil, m.status(err)
+	}
+	m.readAhead(n, off, int64(len(buf)))
+	for {
+		file, draft := n.file, n.draft
+		clear(buf) // which has last held anybody's bytes
+		err := m.readBase(n, buf, off)
+		if errors.Is(err, filewire.ErrStale) && n.file == file {
+			// The version may have been replaced, and then reclaimed.
+			n.asked = 0
+			if m.refresh(n) != nil || string(n.file.Seals) == string(file.Seals) {
+				return nil, m.status(err)
+			}
+		}
+		if n.file != file || draft != nil && n.draft != draft {
+			continue
+		}
+		if err != nil {
+			return nil, m.status(err)
+		}
+		buf = buf[:min(max(n.draft.over(file).Size-off, 0), int64(len(buf)))]
+		if n.draft != nil {
+			n.draft.overlay(file, buf, off)
+		}
+		return fuse.ReadResultData(buf), fuse.OK
+	}
+}
+
+// readBase reads what lies beneath n's draft.
+func (m *FS) readBase(n *node, buf []byte, off int64) error {
+	if n.removed && n.scratch != nil {
+		if _, err := n.scratch.ReadAt(buf, off); !errors.Is(err, io.EOF) {
+			return err
+		}
+		return nil
+	}
+	if n.draft != nil {
+		kept, _ := n.draft.kept(n.file)
+		buf = buf[:min(max(kept-off, 0), int64(len(buf)))]
+	}
+	return m.cache.ReadAt(m.ctx, n.file, buf, off, m.Unlocked)
+}
+
+func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
+	n, off := m.nodes[in.NodeId], int64(in.Offset)
+	if off+int64(in.Size) > filewire.MaxSize {
+		return 0, m.status(filewire.ErrTooLarge)
+	}
+	fault.Point("mount.write")
+	m.makeRoom(n)
+	appending := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
+	durable := in.Fh&uncachedHandle != 0 && in.Flags&syscall.O_DSYNC != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0 // by RWF_DSYNC, and no FSYNC follows
+	if appending && durable && mayHaveSequel(in) {                                                               // it must be committed now, and nothing says whether it is all of its call
+		slog.Error("an append of 256 bytes or more with RWF_DSYNC cannot be kept whole; open the file with O_DSYNC, or call fdatasync", "user", m.cache.Session.User, "path", n.path)
+		return 0, fuse.ENOTSUP
+	}
+	var unfinished *writeCall
+	if appending {
+		unfinished = n.beginAppend(in)
+	} else if n.draft != nil && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+		n.draft.unfinished = nil
+	}
+	d, err := m.edit(n, func(d *draft) bool { return d.takes(appending) })
+	if err != nil {
+		return 0, m.status(err)
+	}
+	if appending && off != d.over(n.file).Size {
+		n.version++ // the kernel has put the bytes in the wrong place
+	}
+	d.author = in.Pid
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 { // the store may be of any age
+		d.begun = min(d.begun, m.resetAt)
+	}
+	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		d.unprivilege(n.file)
+	}
+	d.unfinished, d.cut = unfinished, looksCut(in)
+	d.filledBy = 0
+	if in.Size == kernel.MaxPiece {
+		d.filledBy = in.LockOwner
+	}
+	for _, part := range data {
+		d.write(off, part, appending)
+		off += int64(len(part))
+	}
+	m.charge(d, max(int64(d.bytes)-d.charged, 0))
+	if durable {
+		d.unfinished = nil
+		err = m.announced(m.flush(n))
+	}
+	return in.Size, m.status(err)
+}
+
+// Flush is close. Release comes too late to commit in: close has returned by then.
+func (m *FS) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	n := m.nodes[in.NodeId]
+	var err error
+	if in.Fh&1 == writeHandle {
+		n.noteIdle(in.Pid)
+		if n.draft != nil && n.draft.filledBy == in.LockOwner {
+			n.draft.filledBy = 0
+		}
+		err = n.report(m.flushWhole(n))
+		m.noteClose(in.Pid, n)
+		err = cmp.Or(m.announced(err), m.checkSize(n))
+	}
+	m.unlockAll(n, func(l lock) bool { return !l.flock && l.owner == in.LockOwner })
+	return m.status(err)
+}
+
+func (m *FS) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	n := m.nodes[in.NodeId]
+	n.noteIdle(in.Pid)
+	return m.status(cmp.Or(m.announced(n.report(m.flush(n))), m.checkSize(n)))
+}
+
+// FsyncDir commits the directory's new files, whose names would otherwise wait for their close.
+func (m *FS) FsyncDir(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return m.status(m.bearAll(m.nodes[in.NodeId]))
+}
+
+func (m *FS) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	m.close(m.nodes[in.NodeId], in.Fh)
+}
+
+func (m *FS) close(n *node, handle uint64) {
+	m.unlockAll(n, func(l lock) bool { return l.handle == handle })
+	if handle&1 == writeHandle {
+		// A mapping may have been written after close. A failure is left for the log, and for whoever next acknowledges.
+		if n.draft != nil && n.writers == 1 {
+			m.status(m.flush(n))
+		}
+		n.writers--
+		if n.writers == 0 {
+			n.failed = nil
+		}
+	}
+	n.opens--
+	if n.opens == 0 {
+		delete(m.opened, n)
+		n.readable = false
+	}
+}

@@ -1,0 +1,205 @@
+package sharedfs
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// draftLife is how long edits wait for a close or fsync before they are committed anyway.
+const draftLife = 5 * time.Second
+
+// edit returns n's draft, first committing any that does not suit.
+func (m *FS) edit(n *node, suits func(*draft) bool) (*draft, error) {
+	if err := m.writable(); err != nil {
+		return nil, err
+	}
+	for {
+		switch {
+		case n.busy:
+			m.wait()
+		case n.failed != nil:
+			return nil, n.failed
+		case n.draft == nil:
+			flush := func() { _ = m.flushWhole(n) } // its writer hears of a failure
+			n.draft = &draft{begun: m.cache.Tick(), timer: time.AfterFunc(draftLife, func() { m.inBackground(flush) })}
+			m.edited[n] = true
+		case !suits(n.draft):
+			_ = m.flush(n) // n.failed tells
+		default:
+			n.draft.changed, n.draft.accepted = time.Now().UnixNano(), true
+			return n.draft, nil
+		}
+	}
+}
+
+func anyDraft(*draft) bool { return true }
+
+// maxChases bounds how often one commit follows a file that others keep renaming.
+const maxChases = 8
+
+// flush commits n's draft.
+func (m *FS) flush(n *node) error {
+	for chases := 0; n.draft != nil; chases++ {
+		d := n.draft
+		m.awaitSequel(n)
+		if n.draft == d && m.commitDraft(n, chases < maxChases) {
+			_ = m.locate(n) // or the next attempt fails as this one did
+		}
+		if n.draft != d { // whoever committed it
+			return cmp.Or(d.failure, n.failed)
+		}
+	}
+	return n.failed
+}
+
+// flushAll commits every draft that there is now. Their writers hear of a failure, and so does whoever next acknowledges.
+func (m *FS) flushAll() {
+	for _, n := range slices.Collect(maps.Keys(m.edited)) {
+		_ = m.flushWhole(n)
+	}
+}
+
+// Writers commit drafts while their mount has maxUnsent bytes in them. Once all of the process's have maxAllUnsent, each keeps only one draft's worth.
+const maxUnsent, maxAllUnsent = 128 << 20, 512 << 20
+
+var allUnsent atomic.Int64
+
+func (m *FS) charge(d *draft, bytes int64) {
+	d.charged += bytes
+	m.unsent += bytes
+	allUnsent.Add(bytes)
+}
+
+// makeRoom leaves alone a draft that may end in the middle of an append, whose next piece could be the caller's.
+func (m *FS) makeRoom(writing *node) {
+	for m.unsent > maxUnsent || m.unsent > maxDraftBytes && allUnsent.Load() > maxAllUnsent {
+		var largest *node
+		for n := range m.edited {
+			if (n != writing || !n.draft.held()) && (largest == nil || n.draft.charged > largest.draft.charged) {
+				largest = n
+			}
+		}
+		if largest == nil || largest.draft.charged == 0 || writing.draft != nil && writing.draft.held() && writing.draft.due {
+			return
+		}
+		_ = m.flushWhole(largest) // its writer hears of a failure
+	}
+}
+
+// commitDraft keeps the draft if it may chase the file, and another client has moved or removed that.
+func (m *FS) commitDraft(n *node, chase bool) (moved bool) {
+	c := &change{}
+	d := n.draft // a later one may be in the middle of an append
+	c.prepare = func() ([]filewire.Op, error) {
+		if d == nil || d != n.draft || d.owner != nil && d.owner != c {
+			d = nil // an earlier change has it
+			return nil, nil
+		}
+		d.owner, n.busy = c, true
+		switch {
+		case n.removed:
+			return nil, nil
+		case m.steppedOver(n):
+			return nil, errSteppedOver
+		case n.nameless:
+			return nil, filewire.ErrStale
+		case m.unborn[n]:
+			return []filewire.Op{{
+				Verb: filewire.Create, Path: n.path, Time: d.changed, Edit: d.edit, Exclusive: n.reserved,
+				Inode: n.file.Inode, Mode: n.file.Mode, UID: n.file.UID, GID: n.file.GID,
+			}}, nil
+		}
+		return []filewire.Op{{Verb: filewire.Update, Path: n.path, Time: d.changed, Edit: d.edit, Inode: n.file.Inode}}, nil
+	}
+	c.done = func(reply *filewire.ApplyReply, err error) {
+		moved = d != nil && chase && errors.Is(err, filewire.ErrStale) && m.astray(n)
+		if moved {
+			d.owner, n.busy = nil, false
+		} else if d != nil {
+			m.flushed(n, reply, err)
+		}
+	}
+	_ = m.commit(c) // the draft has the failure
+	return moved
+}
+
+// amend commits n's draft, and then an edit that no draft can hold. For a removed file it calls local instead.
+func (m *FS) amend(n *node, edit filewire.Edit, local func() error) error {
+	if err := cmp.Or(m.writable(), m.flush(n)); err != nil {
+		return err
+	}
+	prepare := func() ([]filewire.Op, error) {
+		switch {
+		case n.removed:
+			return nil, local()
+		case n.nameless:
+			return nil, filewire.ErrStale
+		}
+		return []filewire.Op{{Verb: filewire.Update, Path: n.path, Time: time.Now().UnixNano(), Edit: edit, Inode: n.file.Inode}}, nil
+	}
+	for chases := 0; ; chases++ {
+		err := m.commit(&change{prepare: prepare, alone: always})
+		if !errors.Is(err, filewire.ErrStale) || !m.astray(n) || chases == maxChases || m.locate(n) != nil {
+			return err
+		}
+	}
+}
+
+func (m *FS) flushed(n *node, reply *filewire.ApplyReply, err error) {
+	d, born := n.draft, m.unborn[n]
+	if n.removed && err == nil {
+		err = n.editScratch()
+	}
+	m.beaten = m.beaten || born && n.reserved && errors.Is(err, filewire.ErrLockLost)
+	d.timer.Stop()
+	n.commits++
+	n.draft, n.busy, d.failure = nil, false, err
+	m.charge(d, -d.charged)
+	delete(m.edited, n)
+	delete(m.unborn, n)
+	if errors.Is(err, errSteppedOver) {
+		n.noteSteppedOver(d)
+		n.version++
+		return
+	}
+	if err != nil {
+		if d.accepted && !n.removed {
+			m.losses.note(n.path, err)
+		}
+		if n.writers > 0 {
+			n.failed = err
+		}
+		n.version++
+		m.cache.DropLease() // the kernel has seen what never came to be
+		return
+	}
+	if n.removed {
+		return
+	}
+	file := reply.At(n.path)
+	if file == nil {
+		return
+	}
+	if !reply.Repeated && len(d.edit.Writes) == 1 { // or file is from a later look, and may be another client's
+		m.cache.KeepWritten(file, d.edit.Writes[0].Data)
+	}
+	if born {
+		if !m.cache.Leased() {
+			m.trackIn(trackSoon)
+		}
+		if n.file.Inode != file.Inode { // another client made it first
+			delete(m.inodes, n.file.Inode)
+			m.inodes[file.Inode], n.file, n.asked = n, file, 0
+			n.version++
+		}
+		if dir, _ := filewire.Split(n.path); m.paths[dir] != nil {
+			_ = m.device.ForgetAttributes(m.paths[dir].id)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package sharedfs
+
+import (
+	"maps"
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tinedb/tine/internal/branch"
+	filecache "github.com/tinedb/tine/internal/files/cache"
+	"github.com/tinedb/tine/internal/files/mount/kernel"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// Git commit reads the index before it takes index.lock, and then writes back what it read. On a disk, whoever
+// replaces the index meanwhile holds that lock for far longer than the gap, so git fails and is run again. A merge
+// takes no such lock, and git waits it out. It would then undo the merge in the index, and its next commit would
+// undo it in the history. So a thread that has just read an index is refused its lock, once, if
+// someone outside this mount has replaced that index since. To git that is the lock that the other held.
+
+const (
+	gitIndexLock = "index.lock"
+	readingLife  = time.Minute // a program that locks later than this reads again
+	maxReadings  = 1024
+)
+
+// gitIndex is what a mount knows of one. Each version is a file of its own, renamed from the lock.
+type gitIndex struct {
+	seen, lock uint64             // the inodes of the latest version, and of this mount's latest lock
+	readings   map[uint32]reading // by thread
+}
+
+type reading struct {
+	at        time.Time
+	overtaken bool
+}
+
+// see notes the inode that the index has now.
+func (g *gitIndex) see(inode uint64) {
+	if inode != g.seen && inode != g.lock {
+		for thread, r := range g.readings {
+			g.readings[thread] = reading{r.at, true}
+		}
+	}
+	g.seen = inode
+}
+
+// noteReading records that a thread opens a file, if that is a git index.
+func (m *FS) noteReading(thread uint32, n *node) {
+	dir, isIndex := strings.CutSuffix(n.path, "/index")
+	if !isIndex || !strings.Contains(n.path, ".git/") {
+		return
+	}
+	if m.gitIndexes[dir] == nil {
+		if len(m.gitIndexes) == maxReadings {
+			clear(m.gitIndexes)
+		}
+		m.gitIndexes[dir] = &gitIndex{readings: map[uint32]reading{}}
+	}
+	g := m.gitIndexes[dir]
+	g.see(n.file.Inode)
+	if len(g.readings) >= maxReadings {
+		maps.DeleteFunc(g.readings, func(_ uint32, r reading) bool { return time.Since(r.at) > time.Second })
+	}
+	g.readings[thread] = reading{at: time.Now()}
+}
+
+// lockIndex makes an index's lock. It looks at the index afterwards, when no merge can replace that.
+func (m *FS) lockIndex(in *fuse.CreateIn, g *gitIndex) (*node, error) {
+	dir := m.nodes[in.NodeId]
+	n, err := m.make(&in.InHeader, gitIndexLock, kernel.FileMode(in.Mode), "")
+	if err != nil {
+		return nil, err
+	}
+	err = m.cache.Look(m.ctx, func() (string, error) { return dir.child("index") }, func(_ string, file *filewire.File, _ filecache.Ticket) {
+		if file != nil {
+			g.see(file.Inode)
+		}
+	})
+	r := g.readings[in.Pid]
+	delete(g.readings, in.Pid)
+	g.lock = n.file.Inode
+	if err == nil && r.overtaken && time.Since(r.at) < readingLife {
+		err = branch.ErrExists
+	}
+	if err != nil {
+		m.remove(filewire.Unlink, &in.InHeader, gitIndexLock)
+		m.Forget(n.id, 1)
+		return nil, err
+	}
+	return n, nil
+}

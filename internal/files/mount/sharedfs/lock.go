@@ -1,0 +1,225 @@
+package sharedfs
+
+import (
+	"math"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	filecache "github.com/tinedb/tine/internal/files/cache"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+const longestClaimPoll = 100 * time.Millisecond
+
+// lock is a flock or a POSIX record lock. Neither kind sees the other.
+type lock struct {
+	fuse.FileLock
+	flock         bool
+	owner, handle uint64
+}
+
+func lockOf(in *fuse.LkIn) lock {
+	return lock{FileLock: in.Lk, flock: in.LkFlags&fuse.LK_FLOCK != 0, owner: in.Owner, handle: in.Fh}
+}
+
+// shareable reports whether other mounts may have such locks too. A record lock on a
+// descriptor that can write may be guarding a shared mapping, as SQLite's and LMDB's
+// do, and two mounts' mappings are not one memory.
+func (a lock) shareable() bool {
+	return a.Typ == syscall.F_RDLCK && (a.flock || a.handle&1 == readHandle)
+}
+
+func (a lock) overlaps(b lock) bool {
+	return a.flock == b.flock && a.Start <= b.End && b.Start <= a.End
+}
+
+// locks is the locks on one file. The mount grants them by itself, but only
+// while it has the file's claim, which it shares with other mounts only while all
+// the locks are shareable.
+type locks struct {
+	node    *node
+	held    []lock
+	changed chan struct{} // closed when it is worth trying again
+
+	busy    bool // the claim is being taken, renewed or dropped
+	shared  bool // it is, or last was
+	renewed time.Time
+	timer   *time.Timer
+}
+
+func (l *locks) wake() {
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
+func (l *locks) occupy() (vacate func()) {
+	l.busy = true
+	return func() {
+		l.busy = false
+		l.wake()
+	}
+}
+
+func (l *locks) shareable() bool {
+	return !slices.ContainsFunc(l.held, func(held lock) bool { return !held.shareable() })
+}
+
+func (l *locks) conflict(want lock) *lock {
+	for i, held := range l.held {
+		if held.owner != want.owner && held.overlaps(want) && (held.Typ == syscall.F_WRLCK || want.Typ == syscall.F_WRLCK) {
+			return &l.held[i]
+		}
+	}
+	return nil
+}
+
+// set replaces whatever the owner has in the range.
+func (l *locks) set(want lock) {
+	var next []lock
+	for _, held := range l.held {
+		if held.owner != want.owner || !held.overlaps(want) {
+			next = append(next, held)
+			continue
+		}
+		if before := held; held.Start < want.Start {
+			before.End = want.Start - 1
+			next = append(next, before)
+		}
+		if after := held; held.End > want.End {
+			after.Start = want.End + 1
+			next = append(next, after)
+		}
+	}
+	l.held = next
+	if want.Typ != syscall.F_UNLCK {
+		l.held = append(next, want)
+	}
+	l.wake()
+}
+
+func (n *node) lockTable() *locks {
+	if n.locks == nil {
+		n.locks = &locks{node: n, changed: make(chan struct{})}
+	}
+	return n.locks
+}
+
+func (m *FS) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return m.setLock(cancel, in, false)
+}
+
+func (m *FS) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return m.setLock(cancel, in, true)
+}
+
+func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.Status {
+	l, want := m.nodes[in.NodeId].lockTable(), lockOf(in)
+	mine := func(held lock) bool { return held.flock && held.owner == want.owner }
+	switch {
+	case want.flock && (want.Typ == syscall.F_UNLCK || l.conflict(want) != nil): // flock gives up before it waits
+		m.unlockAll(l.node, mine)
+		if want.Typ == syscall.F_UNLCK {
+			return fuse.OK
+		}
+	case want.Typ == syscall.F_UNLCK:
+		l.set(want)
+		if l.shareable() {
+			m.tendIn(l, claimLinger)
+		}
+		return fuse.OK
+	}
+
+	for poll := time.Millisecond; ; {
+		var again <-chan time.Time
+		switch {
+		case l.conflict(want) != nil:
+			if !patient {
+				return fuse.EAGAIN
+			}
+		case l.busy:
+		case m.claimed(l) && (want.shareable() || !l.shared):
+			l.set(want)
+			if !l.shared && l.shareable() {
+				m.tend(l)
+			}
+			return fuse.OK
+		default:
+			taken, err := m.claim(l, want.shareable() && l.shareable())
+			if err != nil {
+				return m.status(err)
+			}
+			if !taken {
+				continue
+			}
+			if want.flock {
+				m.unlockAll(l.node, mine)
+			}
+			// Even an impatient caller outwaits a claim that is only lingering.
+			if !patient && poll > 2*claimLinger {
+				return fuse.EAGAIN
+			}
+			again, poll = time.After(poll), min(2*poll, longestClaimPoll)
+		}
+		if !patient {
+			cancel = nil
+		}
+		if !m.await(l.changed, again, cancel) {
+			return fuse.EINTR
+		}
+	}
+}
+
+// await reports false if the caller has been interrupted.
+func (m *FS) await(changed <-chan struct{}, again <-chan time.Time, cancel <-chan struct{}) (ok bool) {
+	m.Unlocked(func() {
+		select {
+		case <-changed:
+			ok = true
+		case <-again:
+			ok = true
+		case <-cancel:
+		case <-m.device.Closed():
+		}
+	})
+	return ok
+}
+
+// unlockAll ends some locks, and with the last of them the claim.
+func (m *FS) unlockAll(n *node, ends func(lock) bool) {
+	if l := n.locks; l != nil {
+		l.held = slices.DeleteFunc(l.held, ends)
+		l.wake()
+		m.tend(l)
+	}
+}
+
+// GetLk reports another mount's locks as one on the whole file, of no process.
+func (m *FS) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	l := m.nodes[in.NodeId].lockTable()
+	for l.busy {
+		if !m.await(l.changed, nil, nil) {
+			return fuse.EINTR
+		}
+	}
+	out.Lk = fuse.FileLock{Typ: syscall.F_UNLCK}
+	if held := l.conflict(lockOf(in)); held != nil {
+		out.Lk = held.FileLock
+	} else if !m.claimed(l) || l.shared {
+		claim := m.claims[l]
+		claim.Inode, claim.Owner = l.node.file.Inode, max(claim.Owner, 1)
+		probe := filewire.ClaimRequest{Verb: filewire.ProbeClaim, Claim: claim, Shared: lockOf(in).shareable()}
+		outcome, err := filecache.Ask(m.ctx, m.cache, filewire.ClaimCall, probe)
+		switch {
+		case err != nil:
+			return m.status(err)
+		case *outcome == filewire.ClaimTaken:
+			out.Lk = fuse.FileLock{Typ: syscall.F_WRLCK, End: math.MaxInt64}
+		case *outcome == filewire.ClaimShared:
+			out.Lk = fuse.FileLock{Typ: syscall.F_RDLCK, End: math.MaxInt64}
+		}
+	}
+	return fuse.OK
+}

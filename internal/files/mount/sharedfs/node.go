@@ -1,0 +1,244 @@
+package sharedfs
+
+import (
+	"os"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tinedb/tine/internal/branch"
+	filecache "github.com/tinedb/tine/internal/files/cache"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// node is a file that the kernel knows. Unless it is nameless, paths has it
+// under path, which for a file with hard links is any one of them.
+type node struct {
+	id       uint64
+	lookups  uint64
+	path     string
+	nameless bool
+	file     *filewire.File   // as committed
+	asked    filecache.Ticket // when file was learned
+
+	opens, writers int
+	since          branch.Version // while it is open: it was at path after this; zero if not known
+	reserved       bool           // unborn, but made with O_EXCL
+	locks          *locks
+	draft          *draft
+	busy           bool  // in a commit, so it may not be edited or opened
+	failed         error // why a draft was lost; stands until the last writer closes
+	moved, rebased bool  // the handle has been, since file was learned; see is
+	aliases        filewire.Aliases
+	voided         error // see noteSteppedOver
+	// A file that this mount removed lives on in scratch while it is open.
+	removed bool
+	scratch *os.File
+
+	links   uint32 // of a directory, counted when its Changed was counted
+	counted int64
+	scouted bool // at some time
+
+	// What the kernel has. Its pages are of version paged, or older.
+	version, paged uint64
+	told           [3]uint64
+	unguarded      bool
+	used           bool   // it has been opened
+	refilled       bool   // since its pages were last dropped for a recall
+	uncovered      bool   // since then, some were read without a lease
+	readable       bool   // some descriptor was opened to read it, since it last had none
+	sized          uint64 // while it is open: the latest version whose size it is known to have had
+	commits        int    // of its drafts
+
+	readFrom, readTo, fetchedTo int64 // a run of sequential reads, and how far it is fetched
+}
+
+// known returns the node of a file that is at path, if it has one. A merge of
+// two renames can leave unlinked files with one inode number, which stay apart.
+func (m *FS) known(path string, file *filewire.File) *node {
+	if n := m.paths[path]; n != nil && (path == "" || n.is(file)) {
+		return n
+	}
+	if n := m.inodes[file.Inode]; n != nil && !n.removed && (file.Links != nil || n.file.Links != nil) {
+		return n
+	}
+	return nil
+}
+
+func sameFile(a, b *filewire.File) bool {
+	return b != nil && a.Inode == b.Inode && a.Mode.Type() == b.Mode.Type() && a.Target == b.Target
+}
+
+// learn takes in what a door said is at path, and returns its node.
+func (m *FS) learn(path string, file *filewire.File, asked filecache.Ticket) *node {
+	n := m.known(path, file)
+	if n == nil {
+		n = m.newNode(file)
+	}
+	if asked >= n.asked || n.nameless {
+		m.place(n, path)
+		m.update(n, file, asked)
+	}
+	return n
+}
+
+func (m *FS) newNode(file *filewire.File) *node {
+	m.lastID++
+	n := &node{id: m.lastID, file: file, nameless: true}
+	m.nodes[n.id], m.inodes[file.Inode] = n, n
+	return n
+}
+
+func (m *FS) update(n *node, file *filewire.File, asked filecache.Ticket) {
+	// Under one lease, the only changes are those that went through the kernel.
+	if !m.cache.Current(n.asked) && (n.file.Changed != file.Changed || !slices.Equal(n.file.Seals, file.Seals)) {
+		n.version++
+		if n.opens > 0 {
+			m.trackIn(trackSoon)
+			m.watchPages(n)
+		}
+	}
+	m.renumber(n, file, asked)
+	n.file, n.asked = file, asked
+}
+
+func (m *FS) place(n *node, path string) {
+	m.displace(n)
+	if other := m.paths[path]; other != nil {
+		m.displace(other)
+	}
+	n.path, n.nameless, m.paths[path] = path, false, n
+}
+
+func (m *FS) displace(n *node) {
+	if !n.nameless {
+		n.nameless = true
+		delete(m.paths, n.path)
+	}
+}
+
+// refresh brings a node up to date. One that another client has removed, renamed
+// or replaced becomes nameless, and stays as it was last seen; unless it is open.
+func (m *FS) refresh(n *node) error {
+	err := m.lookAgain(n)
+	if err == nil && n.nameless && m.astray(n) {
+		err = m.locate(n)
+	}
+	return err
+}
+
+func (m *FS) lookAgain(n *node) error {
+	if n.nameless || m.cache.Current(n.asked) {
+		return nil
+	}
+	covers := false
+	use := func(path string, file *filewire.File, asked filecache.Ticket) {
+		switch {
+		case n.removed || n.lookups == 0 || asked < n.asked:
+		case m.unborn[n] && file == nil:
+			n.asked = asked
+		case m.unborn[n]:
+			covers = true
+		case path == "" || n.is(file):
+			m.place(n, path)
+			m.update(n, file, asked)
+		default:
+			m.displace(n)
+		}
+	}
+	err := m.cache.Look(m.ctx, func() (string, error) { return n.path, nil }, use)
+	if covers { // another client has made the name, and the two files are to be one
+		_ = m.flush(n) // its writer hears of a failure
+		return m.lookAgain(n)
+	}
+	for _, link := range n.file.Links {
+		if err == nil && n.nameless {
+			err = m.cache.Look(m.ctx, func() (string, error) { return link, nil }, use)
+		}
+	}
+	return err
+}
+
+// child returns the path of a name in n.
+func (n *node) child(name string) (string, error) {
+	if n.nameless {
+		return "", branch.ErrNotFound
+	}
+	path := filewire.Join(n.path, name)
+	return path, filewire.CheckPath(path)
+}
+
+func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	m.scout(m.nodes[in.NodeId], name)
+	n, asked, err := m.lookup(m.nodes[in.NodeId], name)
+	switch {
+	case err != nil:
+		return m.status(err)
+	case n == nil:
+		out.SetEntryTimeout(m.nameTimeout(m.nodes[in.NodeId], name, nil, asked))
+	default:
+		m.introduce(in, name, n, asked, out)
+	}
+	return fuse.OK
+}
+
+// lookup returns the node of a name, or nil, and counts the kernel's reference to it.
+func (m *FS) lookup(dir *node, name string) (n *node, asked filecache.Ticket, err error) {
+	// A file that is open under another name has been renamed, and must stay one node.
+	var renamed, covering *node
+	use := func(path string, file *filewire.File, at filecache.Ticket) {
+		if unborn := m.paths[path]; m.unborn[unborn] && file != nil {
+			covering = unborn
+		} else if m.unborn[unborn] {
+			n = unborn
+		} else if file != nil && renamed == nil && m.known(path, file) == nil && m.astray(m.inodes[file.Inode]) {
+			renamed = m.inodes[file.Inode]
+		} else if file != nil {
+			n = m.learn(path, file, at)
+		}
+		asked = at
+		if n != nil {
+			n.lookups++
+		}
+	}
+	where := func() (string, error) { return dir.child(name) }
+	if err = m.cache.Look(m.ctx, where, use); renamed != nil {
+		if err = m.locate(renamed); err == nil {
+			err = m.cache.Look(m.ctx, where, use)
+		}
+	}
+	if covering != nil { // as in lookAgain
+		_ = m.flush(covering)
+		return m.lookup(dir, name)
+	}
+	return n, asked, err
+}
+
+// introduce answers a request about a name in a directory.
+func (m *FS) introduce(in *fuse.InHeader, name string, n *node, asked filecache.Ticket, out *fuse.EntryOut) {
+	out.NodeId = n.id
+	if n.lookups == 1 {
+		n.paged = n.version // the kernel has nothing of it yet
+	}
+	m.tell(n, &out.Attr)
+	out.SetEntryTimeout(m.nameTimeout(m.nodes[in.NodeId], name, n, asked))
+	out.SetAttrTimeout(m.attrTimeout(n))
+}
+
+func (m *FS) Forget(id, lookups uint64) {
+	n := m.nodes[id]
+	n.lookups -= lookups
+	if n.lookups == 0 {
+		m.forget(n)
+	}
+}
+
+func (m *FS) forget(n *node) {
+	m.displace(n)
+	n.dropScratch()
+	delete(m.nodes, n.id)
+	delete(m.kernel.guards, n)
+	if m.inodes[n.file.Inode] == n {
+		delete(m.inodes, n.file.Inode)
+	}
+}
