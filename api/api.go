@@ -41,7 +41,8 @@ type Branch struct {
 	Host     string            `json:"host,omitempty"`   // the row host that runs its SQL; empty for main's server
 	Losses   []Loss            `json:"losses,omitempty"` // that its user has yet to accept
 
-	RealDatabases bool `json:"real_databases,omitempty"` // see ForkRequest
+	RealDatabases bool  `json:"real_databases,omitempty"` // see ForkRequest
+	MaxBytes      int64 `json:"max_bytes,omitempty"`      // likewise
 }
 
 // Credentials open one branch on every door, and end with it.
@@ -97,6 +98,9 @@ type ForkRequest struct {
 	// Nil takes the parent's choice. It is off for main's forks because it needs a row host or the operator's leave, and a branch cannot be
 	// forked while a session is connected to such a database. Turn it on for rollouts that run tests. See journal/real-databases.md.
 	RealDatabases *bool `json:"real_databases,omitempty"`
+	// MaxBytes is how much each fork may write to files and objects together, and how much to rows, within the nodes' own limits.
+	// The default is the parent's, or an equal share of the token's if that is less.
+	MaxBytes int64 `json:"max_bytes,omitempty"`
 }
 
 // ForkReply lists the new branches.
@@ -127,6 +131,8 @@ type RenewRequest struct {
 type DiscardRequest struct {
 	RequestID string   `json:"request_id,omitempty"`
 	Branches  []string `json:"branches"`
+	// Descendants also discards all that was forked from them, at any remove, in the same step.
+	Descendants bool `json:"descendants,omitempty"`
 }
 
 // ListRequest asks for live branches that carry all of Labels, oldest first.

@@ -24,6 +24,17 @@ type TokenRequest struct {
 	Name      string   `json:"name,omitempty"`  // default: generated
 	Can       []string `json:"can,omitempty"`   // some of Rights
 	Under     string   `json:"under,omitempty"` // it reaches only this branch and its descendants; default main
+	Limits
+}
+
+// Limits bound what a token can make. A zero field sets no bound.
+type Limits struct {
+	// MaxBranches is how many of the forks and snapshots that it has made can be live at once.
+	MaxBranches int `json:"max_branches,omitempty"`
+	// MaxTTLSeconds is how long it can keep a branch, from when that was made. It is also its forks' default time to live.
+	MaxTTLSeconds float64 `json:"max_ttl_seconds,omitempty"`
+	// MaxBytes is what the MaxBytes of its forks can add up to. One counts for as long as it or any descendant is live.
+	MaxBytes int64 `json:"max_bytes,omitempty"`
 }
 
 // Token describes a token, without its secret.
@@ -32,6 +43,9 @@ type Token struct {
 	Can     []string  `json:"can"`
 	Under   string    `json:"under"`
 	Created time.Time `json:"created"`
+	Limits
+	Branches      int   `json:"branches"`       // that count against MaxBranches now
+	ReservedBytes int64 `json:"reserved_bytes"` // of MaxBytes
 }
 
 // TokenReply is a new token. Its secret is shown only here.

@@ -127,7 +127,7 @@ func (c *Client) Renew(ctx context.Context, request api.RenewRequest) error {
 	return err
 }
 
-// Discard discards branches. Their descendants live on.
+// Discard discards branches. Their descendants live on, unless the request says otherwise or a token under one of them made those.
 func (c *Client) Discard(ctx context.Context, request api.DiscardRequest) error {
 	request.RequestID = cmp.Or(request.RequestID, rand.Text())
 	_, err := call[struct{}](ctx, c, "discard", request)

@@ -32,6 +32,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Sequences at a cut](sequences-at-a-cut.md)
 - [A fork's settings](settings-at-a-cut.md)
 - [Where a token's rights are checked](scoped-tokens.md)
+- [Bounding what a token can make](token-limits.md)
 - [Stepping back in place](reset.md)
 - [Moving on to today's main in place](rebase.md)
 

@@ -10,18 +10,20 @@ import (
 )
 
 func init() {
+	var descendants bool
 	cmd := &cobra.Command{
 		Use:               "discard BRANCH...",
-		Short:             "Discard branches; their descendants live on",
+		Short:             "Discard branches",
 		Args:              arguments(1, many),
 		ValidArgsFunction: completeBranches,
 		RunE: withClient(func(cmd *cobra.Command, c *client.Client, args []string) error {
-			if err := c.Discard(cmd.Context(), api.DiscardRequest{Branches: args}); err != nil {
+			if err := c.Discard(cmd.Context(), api.DiscardRequest{Branches: args, Descendants: descendants}); err != nil {
 				return err
 			}
 			return report(cmd, map[string][]string{"discarded": args}, func(io.Writer) {})
 		}),
 	}
+	cmd.Flags().BoolVar(&descendants, "descendants", false, "also discard all that was forked from them")
 	jsonFlag(cmd)
 	root.AddCommand(cmd)
 }

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -62,6 +64,24 @@ func (t *ttl) Set(text string) error {
 		return errors.New("use a duration such as 90s, 15m or 2h, or 0 for no limit")
 	}
 	*t = ttl(d.Seconds())
+	return nil
+}
+
+// byteCount is a flag that holds a size. It cannot be zero, which the API takes for no limit.
+type byteCount int64
+
+func (b *byteCount) String() string { return fmt.Sprint(int64(*b)) }
+func (b *byteCount) Type() string   { return "size" }
+
+func (b *byteCount) Set(text string) error {
+	units := map[string]float64{"": 1, "b": 1, "kb": 1e3, "mb": 1e6, "gb": 1e9, "tb": 1e12, "kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30, "tib": 1 << 40}
+	number := strings.TrimRightFunc(text, unicode.IsLetter)
+	n, _ := strconv.ParseFloat(number, 64)
+	n *= units[strings.ToLower(text[len(number):])]
+	if n < 1 || n >= math.MaxInt64 {
+		return errors.New("use a size such as 500MB, 2GiB or 1048576")
+	}
+	*b = byteCount(math.Round(n))
 	return nil
 }
 

@@ -47,6 +47,7 @@ func forkCommand(use, short string, snapshot bool) *cobra.Command {
 		atLeast(cmd.Flags(), &request.Count, "count", 1, 1, "how many forks to make of one cut; they are called NAME-1, NAME-2 and so on")
 	}
 	cmd.Flags().Var((*ttl)(&request.TTLSeconds), "ttl", "discard the branch after this long, such as 15m (default never)")
+	cmd.Flags().Var((*byteCount)(&request.MaxBytes), "max-bytes", "how much it may write to files and objects, and to rows, such as 2GB (default: as in the parent)")
 	cmd.Flags().Var((*pairs)(&request.Labels), "label", "a label to find the branch by; repeatable")
 	cmd.Flags().StringVar(&request.Host, "host", "", "the row host to run its SQL (default: Tine chooses)")
 	cmd.Flags().BoolVar(&realDatabases, "real-databases", false, "have CREATE DATABASE make real ones, for fast tests (default: as in the parent)")

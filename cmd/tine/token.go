@@ -34,7 +34,7 @@ func createTokenCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "create [NAME] --can RIGHT,...",
 		Short:   "Print a new token, to be used as TINE_TOKEN",
-		Example: "  tine token create trainer --can fork,diff,discard\n  tine token create --can fork --under try-1",
+		Example: "  tine token create trainer --can fork,diff,discard\n  tine token create --can fork --under try-1 --max-branches 20 --max-ttl 1h --max-bytes 20GB",
 		Args:    arguments(0, 1),
 		RunE: withClient(func(cmd *cobra.Command, c *client.Client, args []string) error {
 			request.Name = append(args, "")[0]
@@ -46,7 +46,10 @@ func createTokenCommand() *cobra.Command {
 		}),
 	}
 	cmd.Flags().StringSliceVar(&request.Can, "can", nil, "any of "+strings.Join(api.Rights(), ", "))
-	cmd.Flags().StringVar(&request.Under, "under", "", "reach only this branch and its descendants")
+	branchFlag(cmd, &request.Under, "under", "reach only this branch and its descendants, and have the token's forks go with it")
+	atLeast(cmd.Flags(), &request.MaxBranches, "max-branches", 0, 1, "how many of its forks and snapshots can be live at once")
+	cmd.Flags().Var((*ttl)(&request.MaxTTLSeconds), "max-ttl", "how long it can keep a branch, such as 1h")
+	cmd.Flags().Var((*byteCount)(&request.MaxBytes), "max-bytes", "what the --max-bytes of its forks can add up to, such as 20GB")
 	jsonFlag(cmd)
 	return cmd
 }
@@ -60,12 +63,26 @@ func listTokensCommand() *cobra.Command {
 				return err
 			}
 			return report(cmd, reply, func(w io.Writer) {
-				printTable(w, "TOKEN\tCAN\tUNDER\tAGE", reply.Tokens, func(t api.Token) []any {
-					return []any{t.Name, strings.Join(t.Can, ","), t.Under, time.Since(t.Created).Round(time.Second)}
+				printTable(w, "TOKEN\tCAN\tUNDER\tAGE\tLIMITS", reply.Tokens, func(t api.Token) []any {
+					return []any{t.Name, strings.Join(t.Can, ","), t.Under, time.Since(t.Created).Round(time.Second), formatLimits(t)}
 				})
 			})
 		}),
 	}
 	jsonFlag(cmd)
 	return cmd
+}
+
+func formatLimits(t api.Token) string {
+	var limits []string
+	if t.MaxBranches != 0 {
+		limits = append(limits, fmt.Sprintf("%d of %d branches", t.Branches, t.MaxBranches))
+	}
+	if t.MaxBytes != 0 {
+		limits = append(limits, formatBytes(t.ReservedBytes)+" of "+formatBytes(t.MaxBytes))
+	}
+	if t.MaxTTLSeconds != 0 {
+		limits = append(limits, fmt.Sprint(time.Duration(t.MaxTTLSeconds*float64(time.Second)), " each"))
+	}
+	return strings.Join(limits, ", ")
 }

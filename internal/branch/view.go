@@ -17,6 +17,17 @@ type View struct {
 	Cut      *Cut      // of Parent; nil for Main
 
 	RealDatabases bool // its CREATE DATABASE makes real ones
+
+	// MaxBytes, unless zero, is how much it may write to files and objects together, and how much to rows.
+	MaxBytes int64
+}
+
+// Allowance returns how many bytes the branch may write to a store that lets any branch write most.
+func (v *View) Allowance(most int64) int64 {
+	if v.MaxBytes == 0 {
+		return most
+	}
+	return min(v.MaxBytes, most)
 }
 
 // Ancestors yields each ancestor with the cut of it that v sees, nearest first.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/fault"
@@ -20,7 +21,7 @@ type WriteOptions struct {
 	ID [16]byte
 	// Holder is the writer, whose own lease is not recalled.
 	Holder Holder
-	// Overdraw lets it go a little past the limit on names. It is for changes that a local mount has accepted, and cannot take back.
+	// Overdraw lets it go a little past the limits on names and bytes. It is for changes that a local mount has accepted, and cannot take back.
 	Overdraw bool
 	// Passes lets it through while the branch is held still. It must change no file or object.
 	Passes bool
@@ -41,11 +42,10 @@ func (x *Index) Update(ctx context.Context, view *branch.View, options WriteOpti
 	if options.ID != [16]byte{} {
 		c.Request = string(options.ID[:])
 	}
-	nameLimit := x.config.NameBytes
+	u := updater{index: x, view: view, fn: fn, template: c, nameLimit: x.config.NameBytes}
 	if options.Overdraw {
-		nameLimit += x.overdraft()
+		u.nameLimit, u.overdraft = u.nameLimit+x.overdraft(), bytesOverdraft(view)
 	}
-	u := updater{index: x, view: view, fn: fn, template: c, nameLimit: nameLimit}
 	err := u.transact(ctx)
 	if options.Followed != nil {
 		*options.Followed = u.followed || errors.Is(err, ErrApplied)
@@ -77,6 +77,7 @@ type updater struct {
 	ready     func() error // see Stage; nil once it has been called
 	template  shard.Commit
 	nameLimit int64
+	overdraft int64 // of the limit on bytes
 	runs      int
 	conflicts int
 	took      time.Duration // by the last run of fn
@@ -195,8 +196,8 @@ func (u *updater) getReady() (fresh bool, err error) {
 
 func (u *updater) commit(ctx context.Context, t *transaction, base *layer, c *shard.Commit) (again bool, err error) {
 	x := u.index
-	if c.Branch != branch.Main && c.Bytes > 0 {
-		c.Limit = x.config.WriteLimit
+	if c.Branch != branch.Main && c.Bytes > 0 && slices.ContainsFunc(c.Writes, holdsData) {
+		c.Limit = u.view.Allowance(x.config.WriteLimit) + u.overdraft
 	}
 	fault.Point("index.commit")
 	request := commitRequest{Commit: c}

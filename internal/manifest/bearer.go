@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -121,7 +122,7 @@ func (s *State) authorize(c *Command) *branch.Error {
 			ids = append(ids, s.idsOf([]string{c.Fork.Rebase.Name})...)
 		}
 	case c.Renew != nil:
-		ids = s.idsOf(c.Renew.Names)
+		return cmp.Or(s.MayReach(*c.Bearer, s.idsOf(c.Renew.Names)...), s.checkRenewal(c.Bearer.Token, c.Renew))
 	case c.AcceptLoss != nil:
 		ids = s.idsOf(c.AcceptLoss)
 	case c.Discard != nil:

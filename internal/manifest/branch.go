@@ -47,6 +47,8 @@ type Branch struct {
 	Moved Moved `cbor:"80,keyasint,omitzero"`
 	Veils Veils `cbor:"81,keyasint,omitempty"`
 
+	Bounds Bounds `cbor:"100,keyasint,omitzero"`
+
 	Losses  []branch.Loss `cbor:"70,keyasint,omitempty"` // that its user has not accepted; see loss.go
 	Silence *branch.Loss  `cbor:"71,keyasint,omitempty"` // one that may yet be made good
 
@@ -68,6 +70,7 @@ type node struct {
 	view       branch.View
 	parent     *node
 	dependants int // children, and merges that name it
+	readers    int // itself while it is live, and each child that has any; see Bounds
 }
 
 func (n *node) save(w consensus.Writer) { put(w, key(branchRecord, uint64(n.ID)), n.Branch) }
@@ -75,7 +78,7 @@ func (n *node) save(w consensus.Writer) { put(w, key(branchRecord, uint64(n.ID))
 // link adds a record to the tree. Its parent and cut are already there.
 func (s *State) link(b Branch) *node {
 	n := &node{Branch: b, view: branch.View{Branch: b.ID, Succeeds: b.Moved.Handle, Move: b.Moved.By, Shard: b.Shard, Host: b.Host, ReadOnly: b.ReadOnly, Database: b.Database}}
-	n.view.RealDatabases = b.RealDatabases
+	n.view.RealDatabases, n.view.MaxBytes = b.RealDatabases, b.Bounds.MaxBytes
 	if n.view.IsReal() && b.Phase == Live {
 		s.real.Set(b.ID, n)
 	}
@@ -93,6 +96,7 @@ func (s *State) link(b Branch) *node {
 	switch b.Phase {
 	case Live:
 		s.count(n, 1, 0)
+		s.reserve(n)
 		if b.Moved.Pending != nil {
 			n.heir, s.heirs[b.ID] = n, n
 		} else {
@@ -109,6 +113,7 @@ func (s *State) link(b Branch) *node {
 // install gives a live branch its handle.
 func (s *State) install(n *node) {
 	n.holder = n
+	s.enrol(n)
 	if n.Database == nil {
 		s.names[n.Name] = n
 	} else {
@@ -159,7 +164,11 @@ type Fork struct {
 	RealDatabases *bool `cbor:"90,keyasint,omitempty"` // nil for the parent's choice
 	RealOnMain    bool  `cbor:"91,keyasint,omitempty"` // main's server may have such databases
 
-	maker TokenID // from the command's bearer
+	MaxBytes int64 `cbor:"100,keyasint,omitempty"` // zero for the parent's, or a share of the token's
+
+	maker     TokenID // from the command's bearer
+	databases int     // that each new branch inherits
+	bounds    Bounds  // of each; see limits.go
 }
 
 func (f *Fork) name(i int) string {
@@ -190,6 +199,9 @@ func (s *State) fork(w consensus.Writer, f *Fork) Outcome {
 			return Outcome{Err: branch.ErrExists.Withf("a branch named %q already exists; discard it or choose another name", f.name(i))}
 		}
 	}
+	if err := s.boundFork(f, parent); err != nil {
+		return Outcome{Err: err}
+	}
 	homes, err := s.placement(f, parent)
 	if err == nil {
 		err = homes.keepToReal(f, parent)
@@ -202,7 +214,7 @@ func (s *State) fork(w consensus.Writer, f *Fork) Outcome {
 	for i := range made {
 		b := Branch{
 			Parent: parent.ID, Marker: f.Cut.Rows.Marker, Depth: parent.Depth + 1,
-			ReadOnly: f.ReadOnly, Created: f.Life.Now, Labels: f.Labels, Maker: f.maker, Losses: parent.Losses,
+			ReadOnly: f.ReadOnly, Created: f.Life.Now, Labels: f.Labels, Maker: f.maker, Losses: parent.Losses, Bounds: f.bounds,
 		}
 		for b.Name == "" || s.names[b.Name] != nil { // a user may have taken a generated name
 			b.ID, b.Name = s.NextBranch, f.name(i)
@@ -215,6 +227,9 @@ func (s *State) fork(w consensus.Writer, f *Fork) Outcome {
 		b.RealDatabases = f.makesReal(parent)
 		if b.RealDatabases {
 			s.Format, s.HadReal = format, true
+		}
+		if b.Bounds != (Bounds{}) {
+			s.Format = format
 		}
 		homes.place(&b)
 		b.Expires, b.Deadline = s.expiry(f.Life)

@@ -38,6 +38,11 @@ func (s *State) createDatabase(w consensus.Writer, c *CreateDatabase) Outcome {
 	if err := s.admitReal(c); err != nil {
 		return Outcome{Err: err}
 	}
+	if c.Replaces == 0 && owner.holder != nil {
+		if err := s.afford(owner.holder.Bounds.ofDatabase(), 1, 0); err != nil {
+			return Outcome{Err: err}
+		}
+	}
 	s.dropDatabase(w, c.Replaces)
 	s.addDatabase(w, c.Database, c.Cut, 0)
 	return Outcome{}
@@ -51,7 +56,7 @@ func (s *State) addDatabase(w consensus.Writer, database branch.Database, cut *b
 	b := Branch{ID: s.NextBranch, Parent: parent.ID, Marker: cut.Rows.Marker, Depth: parent.Depth + 1, ReadOnly: owner.ReadOnly, Database: &database}
 	s.NextBranch++
 	b.Shard = branch.Home(b.ID, s.Shards)
-	b.Moved.Handle = succeeds
+	b.Moved.Handle, b.Bounds = succeeds, owner.Bounds.ofDatabase()
 	s.placeOn(w, &b, owner.Host)
 	s.link(b).save(w)
 }

@@ -16,8 +16,9 @@ func (s *State) discardNames(w consensus.Writer, names []string) Outcome {
 	homes, missing := map[branch.HostID]bool{}, map[string]bool{}
 	for _, name := range names {
 		if n := s.names[name]; n != nil {
-			s.discard(w, n)
-			homes[n.Host] = true
+			for _, gone := range s.discardHandle(w, n) {
+				homes[gone.Host] = true
+			}
 		} else {
 			missing[name] = true
 		}
@@ -49,6 +50,7 @@ func (s *State) discard(w consensus.Writer, n *node) {
 	delete(s.names, n.Name)
 	s.real.Delete(n.ID)
 	s.expiring.Delete(n)
+	s.unenrol(n)
 	n.holder = nil
 	s.end(w, n)
 	if s.onDiscard != nil {
@@ -58,6 +60,7 @@ func (s *State) discard(w consensus.Writer, n *node) {
 
 func (s *State) end(w consensus.Writer, n *node) {
 	s.count(n, -1, 0)
+	s.refund(n)
 	n.Phase, n.Labels = Discarded, nil
 	s.unfenced[n.ID] = n
 	n.save(w)

@@ -54,7 +54,7 @@ func (s *State) tick(w consensus.Writer, t *Tick) {
 	forgetOutcomes(w, t.From-OutcomeLifetime, s.Clock-OutcomeLifetime)
 	s.expireKept(w)
 	for n, ok := s.expiring.Min(); ok && n.Deadline <= s.Clock; n, ok = s.expiring.Min() {
-		s.discard(w, n)
+		s.discardHandle(w, n)
 	}
 }
 

@@ -162,7 +162,7 @@ func (s *State) moveHost(w consensus.Writer, m *MoveHost) Outcome {
 				"drain it and let them end, or remove it with --discard", len(dependants), dependants[0].Name, h.Name)}
 		}
 		for _, n := range dependants {
-			s.discard(w, n)
+			s.discardHandle(w, n)
 		}
 	}
 	h.State, h.GivenUp = m.To, h.GivenUp || m.To == Lost

@@ -38,6 +38,7 @@ func (s *State) forkWithDatabases(w consensus.Writer, f *Fork, inherit *Inherit)
 			replaced[n.Database.Name] = n.Handle()
 		}
 	}
+	f.databases = len(inherit.Cuts)
 	outcome := s.fork(w, f)
 	for _, made := range outcome.Branches {
 		for i, cut := range inherit.Cuts {

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -114,6 +115,9 @@ func (s *State) reset(w consensus.Writer, f *Fork, snapshot *node) Outcome {
 	if snapshot.Host != old.Host && countReal(s.Databases(snapshot.ID)) > 0 {
 		return Outcome{Err: branch.ErrUnsupported.Withf("%q has real databases, on another server than that of %q; fork it instead", snapshot.Name, old.Name)}
 	}
+	if err := s.boundReset(f, old); err != nil {
+		return Outcome{Err: err}
+	}
 	b := s.successor(w, f, old, branch.Reset)
 	s.move(w, old, &b, Entry{Time: f.Life.Now, Move: branch.Reset, Source: snapshot.Name, Actor: f.Reset.Actor})
 	s.link(b).save(w)
@@ -128,7 +132,7 @@ func (s *State) successor(w consensus.Writer, f *Fork, old *node, by branch.Move
 	b := Branch{
 		ID: s.NextBranch, Name: old.Name, Parent: parent.ID, Marker: f.Cut.Rows.Marker, Depth: parent.Depth + 1, Losses: parent.Losses,
 		Shard: branch.Home(s.NextBranch, s.Shards), Created: old.Created, Maker: old.Maker, Moved: Moved{Handle: old.Handle(), From: old.ID, By: by},
-		RealDatabases: old.RealDatabases,
+		RealDatabases: old.RealDatabases, Bounds: cmp.Or(f.bounds, old.Bounds),
 	}
 	s.NextBranch++
 	for id := range s.Above(old.Branch) {

@@ -51,6 +51,9 @@ func (s *State) beginRebase(w consensus.Writer, f *Fork) Outcome {
 		return Outcome{Err: branch.ErrInvalid.Withf("%[1]q may hold changes that a merge into main left out, or that main has reverted, and a rebase would drop them; "+
 			"allow that with --drop-left-out, or keep them with 'tine merge main --into %[1]s'", old.Name)}
 	}
+	if err := s.boundRebase(f, old); err != nil {
+		return Outcome{Err: err}
+	}
 	b := s.successor(w, f, old, branch.Rebase)
 	b.Moved.Pending = r
 	s.link(b).save(w)

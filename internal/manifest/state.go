@@ -127,6 +127,8 @@ type Command struct {
 
 	CreateToken *Token `cbor:"31,keyasint,omitempty"`
 	RevokeToken string `cbor:"32,keyasint,omitempty"` // its name or its secret
+
+	Descendants bool `cbor:"100,keyasint,omitempty"` // is part of Discard
 }
 
 // Outcome is a command's result.
@@ -185,6 +187,8 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 		s.noteSilence(w, c.Silence)
 	case c.AcceptLoss != nil:
 		return s.acceptLoss(w, c.AcceptLoss)
+	case c.Discard != nil && c.Descendants:
+		return s.discardNames(w, s.withDescendants(c.Discard))
 	case c.Discard != nil:
 		return s.discardNames(w, c.Discard)
 	case c.Fenced != nil:

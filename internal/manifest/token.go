@@ -30,16 +30,27 @@ type Token struct {
 	Can     []string  `cbor:"3,keyasint"`
 	Under   branch.ID `cbor:"4,keyasint"`
 	Created int64     `cbor:"5,keyasint"` // Unix milliseconds
+
+	Limits Limits `cbor:"6,keyasint,omitzero"`
+	// Tethers says that its forks go with Under. Main is never discarded, and the tokens of earlier releases keep their old rule.
+	Tethers bool `cbor:"7,keyasint,omitempty"`
 }
 
 type tokens struct {
 	byID   btree.Map[TokenID, Token]
 	byName map[string]TokenID
 	under  map[branch.ID][]TokenID
+
+	// These follow from the branches' records, and so outlast the tokens.
+	spent    map[TokenID]Spent
+	tethered map[branch.ID]map[branch.ID]bool // live branches, by their Bounds.Root
 }
 
 func newTokens() *tokens {
-	return &tokens{byName: map[string]TokenID{}, under: map[branch.ID][]TokenID{}}
+	return &tokens{
+		byName: map[string]TokenID{}, under: map[branch.ID][]TokenID{},
+		spent: map[TokenID]Spent{}, tethered: map[branch.ID]map[branch.ID]bool{},
+	}
 }
 
 func (ts *tokens) link(t Token) {

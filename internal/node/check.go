@@ -20,6 +20,7 @@ const (
 	maxLabels     = 32
 	maxLabelBytes = 256
 	maxTTLSeconds = 10 * 365 * 24 * 3600
+	maxMaxBytes   = 1 << 48 // so that the sum over a lineage cannot overflow
 )
 
 var namePattern = lazy.Compile(`^[\pL\pN_][\pL\pN\pM_./:@+=-]*$`)
@@ -38,7 +39,14 @@ func checkFork(r api.ForkRequest) error {
 	case r.Count > maxCount:
 		return branch.ErrLimit.Withf("one call makes at most %d forks; fork a snapshot several times for more of one cut", maxCount)
 	}
-	return cmp.Or(checkLabels(r.Labels), checkTTL(r.TTLSeconds))
+	return cmp.Or(checkLabels(r.Labels), checkTTL(r.TTLSeconds), checkMaxBytes(r.MaxBytes))
+}
+
+func checkMaxBytes(n int64) error {
+	if n < 0 || n > maxMaxBytes {
+		return branch.ErrInvalid.Withf("a limit on bytes must be between a byte and %d TiB, or zero for none", maxMaxBytes>>40)
+	}
+	return nil
 }
 
 func checkLabels(labels map[string]string) error {

@@ -24,7 +24,7 @@ func (n *node) Fork(ctx context.Context, r api.ForkRequest) (api.ForkReply, erro
 	from := cmp.Or(r.From, branch.MainName)
 	made, err := n.cutter.Fork(ctx, manifest.NewRequest(r.RequestID, r), from, manifest.Fork{
 		Name: r.Name, Count: max(r.Count, 1), ReadOnly: r.Snapshot, Host: r.Host, AtHome: r.AtHome && r.Snapshot && r.Host == "", Labels: r.Labels, Life: life(r.TTLSeconds),
-		RealDatabases: r.RealDatabases,
+		RealDatabases: r.RealDatabases, MaxBytes: r.MaxBytes,
 	})
 	if err != nil {
 		return api.ForkReply{}, err
@@ -75,7 +75,7 @@ func (n *node) Discard(ctx context.Context, r api.DiscardRequest) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return n.reclaimer.Discard(ctx, manifest.NewRequest(r.RequestID, r), r.Branches)
+	return n.reclaimer.Discard(ctx, manifest.NewRequest(r.RequestID, r), r.Branches, r.Descendants)
 }
 
 // List implements api.Service.
@@ -144,7 +144,7 @@ func describe(s *manifest.State, b manifest.Branch, parent string) api.Branch {
 	described := api.Branch{
 		Name: b.Name, ID: uint64(b.Handle()), Parent: parent, ParentID: uint64(parentOf(s, b)), Depth: int(b.Depth),
 		Snapshot: b.ReadOnly, Created: time.UnixMilli(b.Created).UTC(), Labels: b.Labels, Host: s.Host(b.Host).Name, Losses: b.Doubts(),
-		RealDatabases: b.RealDatabases,
+		RealDatabases: b.RealDatabases, MaxBytes: b.Bounds.MaxBytes,
 	}
 	if b.Expires != 0 {
 		described.Expires = time.UnixMilli(b.Expires).UTC()

@@ -24,6 +24,8 @@ func (n *node) CreateToken(ctx context.Context, r api.TokenRequest) (reply api.T
 	under, err := n.manifest.Lookup(ctx, cmp.Or(r.Under, branch.MainName))
 	if err == nil {
 		token := manifest.Token{Name: r.Name, Can: slices.Compact(slices.Sorted(slices.Values(r.Can))), Under: under.Handle(), Created: time.Now().UnixMilli()}
+		token.Limits = manifest.Limits{Branches: r.MaxBranches, TTL: life(r.MaxTTLSeconds).TTL, Bytes: r.MaxBytes}
+		token.Tethers = token.Under != branch.Main
 		outcome, err = n.manifest.Do(ctx, manifest.Command{Request: request, CreateToken: &token})
 	} else {
 		outcome, err = n.manifest.Earlier(ctx, request, err)
@@ -44,13 +46,18 @@ func checkToken(r api.TokenRequest) error {
 		return branch.ErrInvalid.Withf("%.220q cannot name a token: use up to 200 letters, digits and _ . / : @ + = -, other than admin", r.Name)
 	case len(r.Can) == 0:
 		return branch.ErrInvalid.Withf("say what the token can do: any of %s", rights)
+	case r.MaxBranches < 0:
+		return branch.ErrInvalid.Withf("a limit on branches must be at least 1, or zero for none")
 	}
 	for _, right := range r.Can {
 		if right != "list" && !slices.Contains(api.Rights(), right) {
 			return branch.ErrInvalid.Withf("%.40q is not a right; the rights are %s", right, rights)
 		}
+		if r.MaxBytes != 0 && (right == "open" || right == "merge" || right == "revert") {
+			return branch.ErrInvalid.Withf("a token with --max-bytes cannot %s, since that writes to branches for which it has reserved nothing; use another token for that", right)
+		}
 	}
-	return nil
+	return cmp.Or(checkTTL(r.MaxTTLSeconds), checkMaxBytes(r.MaxBytes))
 }
 
 // RevokeToken implements api.Tokens.
@@ -77,7 +84,12 @@ func (n *node) Tokens(ctx context.Context) (api.TokensReply, error) {
 }
 
 func describeToken(s *manifest.State, t manifest.Token) api.Token {
-	return api.Token{Name: t.Name, Can: t.Can, Under: s.NameOf(t.Under), Created: time.UnixMilli(t.Created).UTC()}
+	spent := s.Spent(t.ID)
+	return api.Token{
+		Name: t.Name, Can: t.Can, Under: s.NameOf(t.Under), Created: time.UnixMilli(t.Created).UTC(),
+		Limits:   api.Limits{MaxBranches: t.Limits.Branches, MaxTTLSeconds: t.Limits.TTL.Seconds(), MaxBytes: t.Limits.Bytes},
+		Branches: spent.Branches, ReservedBytes: spent.Bytes,
+	}
 }
 
 // admitToken implements control.Admitter.

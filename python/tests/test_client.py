@@ -95,6 +95,19 @@ class ClientTest(unittest.TestCase):
             self.client.revoke_token(token.name)
             self.assertRaises(tine.Denied, trainer.fork)
 
+    def test_a_token_stops_at_its_limits(self):
+        (root,) = self.client.fork(max_bytes=10**6)
+        token = self.client.create_token(["fork"], under=root.name, max_branches=2, max_ttl=timedelta(hours=1), max_bytes=10**5)
+        self.assertRaises(ValueError, self.client.create_token, ["fork"], max_branches=0)
+        with tine.Client(token=token.secret) as agent:
+            first, _ = agent.fork(root.name, count=2)
+            self.assertEqual(first.info.max_bytes, 50_000)
+            self.assertRaisesRegex(tine.OverLimit, "max-bytes", first.files.write, unique(), bytes(60_000))
+            self.assertRaisesRegex(tine.OverLimit, "max-branches", first.snapshot)
+        (kept,) = self.client.fork(first.name)
+        root.discard(descendants=True)
+        self.assertRaises(tine.NotFound, self.client.branch, kept.name)
+
     def test_mount_run_and_objects(self):
         name = unique()
         with self.client.fork() as (branch,):

@@ -29,16 +29,24 @@ func (d *Door) describeTree(ctx context.Context, view *branch.View) (*filewire.T
 	if err != nil {
 		return nil, err
 	}
-	left, overdraft, err := d.index.Room(ctx, view)
-	return &filewire.TakeReply{Root: d.sealer.file("", root), Pristine: pristine, Room: &filewire.Room{Left: left, Overdraft: overdraft}}, err
+	room, err := d.roomOf(ctx, view)
+	return &filewire.TakeReply{Root: d.sealer.file("", root), Pristine: pristine, Room: room}, err
 }
 
 func (d *Door) room(ctx context.Context, access branch.Access, _ *filewire.None) (*filewire.Room, error) {
 	if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read); err != nil {
 		return nil, err
 	}
-	left, overdraft, err := d.index.Room(ctx, access.View)
-	return &filewire.Room{Left: left, Overdraft: overdraft}, err
+	return d.roomOf(ctx, access.View)
+}
+
+func (d *Door) roomOf(ctx context.Context, view *branch.View) (*filewire.Room, error) {
+	left, overdraft, err := d.index.Room(ctx, view)
+	if err != nil || view.MaxBytes == 0 {
+		return &filewire.Room{Left: left, Overdraft: overdraft}, err
+	}
+	bytes, moreBytes, err := d.index.BytesLeft(ctx, view)
+	return &filewire.Room{Left: min(left, bytes), Overdraft: min(overdraft, moreBytes), Contents: true}, err
 }
 
 func (d *Door) attend(ctx context.Context, access branch.Access, request *filewire.AttendRequest) (*filewire.Desk, error) {

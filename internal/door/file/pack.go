@@ -2,6 +2,7 @@ package filedoor
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"github.com/tinedb/tine/internal/blob"
@@ -13,7 +14,7 @@ import (
 // pack is store for many pieces. They share a blob, and each gets its own seals.
 func (d *Door) pack(ctx context.Context, access branch.Access, pieces *[][]byte) (*[]*filewire.File, error) {
 	data := bytes.Join(*pieces, nil)
-	if err := d.payForWrite(ctx, access, len(*pieces), len(data)); err != nil {
+	if err := cmp.Or(d.payForWrite(ctx, access, len(*pieces), len(data)), d.index.CheckUpload(ctx, access.View, int64(len(data)))); err != nil {
 		return nil, err
 	}
 	extents, err := d.tree.Store(ctx, access.View, bytes.NewReader(data))

@@ -2,6 +2,7 @@ package filedoor
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -32,7 +33,7 @@ func (d *Door) track(ctx context.Context, access branch.Access, request *filewir
 }
 
 func (d *Door) store(ctx context.Context, access branch.Access, data *[]byte) (*filewire.File, error) {
-	if err := d.payForWrite(ctx, access, 0, len(*data)); err != nil {
+	if err := cmp.Or(d.payForWrite(ctx, access, 0, len(*data)), d.index.CheckUpload(ctx, access.View, int64(len(*data)))); err != nil {
 		return nil, err
 	}
 	extents, err := d.tree.Store(ctx, access.View, bytes.NewReader(*data))

@@ -110,6 +110,9 @@ func (c *call) store(keep keeper, meta map[string]string, fallback *s3wire.Algor
 	if err != nil {
 		return nil, err
 	}
+	if err := c.checkRoom(body.Size); err != nil {
+		return nil, err
+	}
 	md5, err := body.MD5(c.Header)
 	if err != nil {
 		return nil, err
@@ -127,6 +130,15 @@ func (c *call) store(keep keeper, meta map[string]string, fallback *s3wire.Algor
 		bucket.SetChecksum(entry, bucket.Checksum{Algorithm: algorithm, Value: s3wire.Encode(sum)})
 	}
 	return entry, nil
+}
+
+// checkRoom refuses a body that the branch has no room for, before any of it is stored.
+func (c *call) checkRoom(size int64) error {
+	err := c.bucket.CheckUpload(c.ctx, c.view, size)
+	if err != nil && c.Header.Get("Expect") == "" {
+		_, _ = io.Copy(io.Discard, c.Body) // a client that is still sending would miss the answer
+	}
+	return err
 }
 
 func (c *call) stored(entry *index.Entry) error {

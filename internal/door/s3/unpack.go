@@ -11,6 +11,9 @@ func (c *call) unpack() error {
 	}
 	body, err := c.OpenBody()
 	if err == nil {
+		err = c.checkRoom(body.Size)
+	}
+	if err == nil {
 		_, err = body.MD5(c.Header)
 	}
 	if err == nil {

@@ -71,6 +71,9 @@ func (t *Tree) log(op filewire.Op, weight int) {
 func (t *Tree) weigh(weight, bytes int) {
 	t.open.weight += weight
 	t.room.spent += int64(weight) * weightMemory
+	if t.room.contents {
+		t.room.spent += int64(max(bytes, 0))
+	}
 	t.open.bytes += bytes
 	t.release(-bytes)
 }

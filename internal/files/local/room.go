@@ -14,14 +14,15 @@ const (
 	weightMemory = weightBytes + nameBytes
 )
 
-var errNoRoom = branch.ErrLimit.Withf("the branch is at its limit on names; remove some, raise memory_bytes, or merge it and fork main again")
+var errNoRoom = branch.ErrLimit.Withf("the branch is at its limit on names, or its --max-bytes; remove some names, raise memory_bytes, or merge it and fork main again")
 
-// room keeps the mount from accepting more names than the branch can take, since a batch that is refused holds up all that follow.
+// room keeps the mount from accepting more names or bytes than the branch can take, since a batch that is refused holds up all that follow.
 // It overestimates what changes take, so it refuses one only after it has sent the rest and asked.
 type room struct {
-	spent   int64 // on all changes so far
-	allowed int64 // what spent can reach before the branch may be full
-	spare   int64 // how much further removals can take it
+	spent    int64 // on all changes so far
+	allowed  int64 // what spent can reach before the branch may be full
+	spare    int64 // how much further removals can take it
+	contents bool  // as in filewire.Room
 }
 
 // learn takes in what the branch had left, once it had the changes on which so much was spent. The next change needs so much.
@@ -31,7 +32,7 @@ func (r *room) learn(spent, need int64, told *filewire.Room) {
 		return
 	}
 	// Removals get half of the overdraft. Objects may take all that is left at any time, so other changes count on no more than the other half.
-	r.spare = told.Overdraft / 2
+	r.spare, r.contents = told.Overdraft/2, told.Contents
 	r.allowed = spent + min(told.Left, max(need, 0)+r.spare)
 }
 

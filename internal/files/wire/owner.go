@@ -48,6 +48,8 @@ type TakeReply struct {
 type Room struct {
 	Left      int64 `cbor:"1,keyasint,omitempty"` // negative past the limit
 	Overdraft int64 `cbor:"2,keyasint,omitempty"` // how far past it the owner's commits are still taken
+	// Contents says that the branch has a limit on bytes too, and the others are the less of the two. What is written to files then takes room.
+	Contents bool `cbor:"3,keyasint,omitempty"`
 }
 
 // DisownReply says what became of a branch's owner.

@@ -76,8 +76,8 @@ func (s *step) write(b *Branch, c *Commit) error {
 	if b.Merge != 0 && s.lock(c.Branch).bars(c, b.Closed) {
 		return ErrLocked
 	}
-	if c.Limit != 0 && b.Written+c.Bytes > c.Limit {
-		return branch.ErrLimit.Withf("the branch has written %d bytes, and may write %d; go on in a fork of it", b.Written, c.Limit)
+	if err := CheckLimit(c.Limit, b.Written, c.Bytes); err != nil {
+		return err
 	}
 	if err := s.admit(b, c); err != nil {
 		return err
@@ -101,6 +101,14 @@ func (s *step) admit(b *Branch, c *Commit) error {
 	}
 	if len(b.LeasesAgainst(c.Holder)) > 0 && slices.ContainsFunc(c.Writes, func(v Version) bool { return v.Key[0] == Files }) {
 		return ErrLeased
+	}
+	return nil
+}
+
+// CheckLimit refuses to take a branch's Written past a limit, unless that is zero.
+func CheckLimit(limit, written, more int64) error {
+	if limit != 0 && more > limit-written {
+		return branch.ErrLimit.Withf("the branch has written %d bytes, and may write %d (--max-bytes); go on in a fork of it", written, limit)
 	}
 	return nil
 }

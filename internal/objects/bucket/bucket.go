@@ -87,6 +87,11 @@ func (b *Bucket) checkCurrent(ctx context.Context, view *branch.View, record ind
 	return err
 }
 
+// CheckUpload refuses contents of a size that could not be committed.
+func (b *Bucket) CheckUpload(ctx context.Context, view *branch.View, size int64) error {
+	return b.index.CheckUpload(ctx, view, size)
+}
+
 // Store makes contents durable, and returns an entry for them that nothing refers to yet.
 func (b *Bucket) Store(ctx context.Context, view *branch.View, contents io.Reader) (*index.Entry, error) {
 	return entryOf(b.blobs.Write(ctx, view.Branch, contents))

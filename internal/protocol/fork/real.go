@@ -133,8 +133,8 @@ func (d Databases) CheckSize(ctx context.Context, owner *branch.View) error {
 		return err
 	}
 	size, err := server.Size(ctx, d.Own(owner))
-	if err == nil && size > d.Real.Bytes {
-		return branch.ErrLimit.Withf("the branch's real databases take %d MB, and its limit is %d; connect to postgres and drop some", size>>20, d.Real.Bytes>>20)
+	if limit := owner.Allowance(d.Real.Bytes); err == nil && size > limit {
+		return branch.ErrLimit.Withf("the branch's real databases take %d MB, and its limit is %d; connect to postgres and drop some", size>>20, limit>>20)
 	}
 	return err
 }

@@ -25,8 +25,8 @@ const (
 )
 
 // Discard removes the named branches, and returns once no store will serve them.
-func (r *Reclaimer) Discard(ctx context.Context, request *manifest.Request, names []string) error {
-	outcome, err := r.Manifest.Do(ctx, manifest.Command{Request: request, Discard: names})
+func (r *Reclaimer) Discard(ctx context.Context, request *manifest.Request, names []string, descendants bool) error {
+	outcome, err := r.Manifest.Do(ctx, manifest.Command{Request: request, Discard: names, Descendants: descendants})
 	// Wait for every discard so far on these servers: another call may have taken one of the names.
 	for _, host := range append([]branch.HostID{branch.MainHost}, outcome.Hosts...) {
 		if err == nil {

@@ -26,6 +26,8 @@ const present = schema.Open + ":" + schema.Open + ":"
 
 // Lineage is a view, as the text of the values that its queries take.
 type Lineage struct {
+	Limited bool // the branch has a MaxBytes of its own
+
 	Branch    string
 	Branches  string // itself and its ancestors short of main, nearest first
 	Snapshots string // the cut of each of those
@@ -46,7 +48,7 @@ func LineageOf(view *branch.View) Lineage {
 		root = root.Parent
 	}
 	l := Lineage{Branch: fmt.Sprint(view.Branch), Branches: layers.branches(), Snapshots: layers.snapshots(), Cut: root.Cut.Rows.Snapshot.String()}
-	l.Markers, l.Handle = lineage.MarkersOf(view), view.Handle()
+	l.Markers, l.Handle, l.Limited = lineage.MarkersOf(view), view.Handle(), view.MaxBytes != 0
 	if view.Database != nil {
 		l.Database, l.Login = view.Database.Name, view.Owner().User()
 	}
@@ -86,11 +88,18 @@ func (l layerList) array(element func(layer) string) string {
 	return "{" + strings.Join(elements, ",") + "}"
 }
 
+// sampleBytes is the least that tine_run.account charges.
+const sampleBytes = 256 << 10
+
 // Token signs a branch's context. Its fields, as tine_run.field numbers them, are
 // the signature, the four of the lineage, the branch's own schema generation if
 // it has one, the bytes that it may write, which are zero for a snapshot, its Discards, the marker of its cut of main, all its Markers, its Session and its Handle.
 func (r *Runtime) Token(l Lineage, generation string, maxBytes int64) string {
-	body := fmt.Sprintf("|%s|%s|%s|%s|%s|%d|%d", l.Branch, l.Branches, l.Snapshots, l.Cut, generation, maxBytes, l.Discards)
+	allowed := fmt.Sprint(maxBytes)
+	if l.Limited && maxBytes != 0 { // see tine_run.begin_write
+		allowed = fmt.Sprintf("%+d", max(maxBytes, sampleBytes))
+	}
+	body := fmt.Sprintf("|%s|%s|%s|%s|%s|%s|%d", l.Branch, l.Branches, l.Snapshots, l.Cut, generation, allowed, l.Discards)
 	body += fmt.Sprintf("|%d|%s|%d|%d", l.Markers.Main(), l.Markers, l.Session, l.Handle)
 	if l.Login != "" {
 		body += "|" + l.Login

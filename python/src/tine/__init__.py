@@ -7,7 +7,7 @@ with tine.Client().fork(count=16, ttl=600) as group:
 
 from ._async import AsyncBranch, AsyncClient, AsyncFiles, AsyncGroup, AsyncQueue, AsyncSandbox
 from ._client import Branch, Client, Group
-from ._errors import Busy, Denied, Discarded, Exists, Incomplete, Invalid, NotFound, Overtaken, Owned, TineError, Unavailable
+from ._errors import Busy, Denied, Discarded, Exists, Incomplete, Invalid, NotFound, OverLimit, Overtaken, Owned, TineError, Unavailable
 from ._files import Entry, Files
 from ._queue import Landing, Queue
 from ._sandbox import Sandbox
@@ -46,6 +46,7 @@ __all__ = [
     "Loss",
     "MergeResult",
     "NotFound",
+    "OverLimit",
     "Overtaken",
     "Owned",
     "Queue",

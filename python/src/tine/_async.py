@@ -156,8 +156,20 @@ class AsyncClient:
         labels: Mapping[str, str] | None = None,
         snapshot: bool = False,
         real_databases: bool | None = None,
+        max_bytes: int | None = None,
     ) -> "Pending[AsyncGroup]":
-        return _fork(lambda: self._client.fork(parent, name=name, count=count, ttl=ttl, labels=labels, snapshot=snapshot, real_databases=real_databases))
+        return _fork(
+            lambda: self._client.fork(
+                parent,
+                name=name,
+                count=count,
+                ttl=ttl,
+                labels=labels,
+                snapshot=snapshot,
+                real_databases=real_databases,
+                max_bytes=max_bytes,
+            )
+        )
 
     async def branch(self, name: str) -> "AsyncBranch":
         return AsyncBranch(await _call(self._client.branch, name))
@@ -168,11 +180,22 @@ class AsyncClient:
     async def renew(self, *names: str, ttl: Duration | None) -> None:
         await _call(self._client.renew, *names, ttl=ttl)
 
-    async def discard(self, *names: str) -> None:
-        await _call(self._client.discard, *names)
+    async def discard(self, *names: str, descendants: bool = False) -> None:
+        await _call(self._client.discard, *names, descendants=descendants)
 
-    async def create_token(self, can: Iterable[str], *, under: str | None = None, name: str | None = None) -> Token:
-        return await _call(self._client.create_token, can, under=under, name=name)
+    async def create_token(
+        self,
+        can: Iterable[str],
+        *,
+        under: str | None = None,
+        name: str | None = None,
+        max_branches: int | None = None,
+        max_ttl: Duration | None = None,
+        max_bytes: int | None = None,
+    ) -> Token:
+        return await _call(
+            self._client.create_token, can, under=under, name=name, max_branches=max_branches, max_ttl=max_ttl, max_bytes=max_bytes
+        )
 
     async def tokens(self) -> builtins.list[Token]:
         return await _call(self._client.tokens)
@@ -245,8 +268,11 @@ class AsyncBranch:
         ttl: Duration | None = None,
         labels: Mapping[str, str] | None = None,
         real_databases: bool | None = None,
+        max_bytes: int | None = None,
     ) -> "Pending[AsyncGroup]":
-        return _fork(lambda: self._branch.fork(name=name, count=count, ttl=ttl, labels=labels, real_databases=real_databases))
+        return _fork(
+            lambda: self._branch.fork(name=name, count=count, ttl=ttl, labels=labels, real_databases=real_databases, max_bytes=max_bytes)
+        )
 
     def snapshot(self, *, name: str | None = None, ttl: Duration | None = None) -> "Pending[AsyncBranch]":
         async def making() -> AsyncBranch:
@@ -298,8 +324,8 @@ class AsyncBranch:
     async def renew(self, ttl: Duration | None) -> None:
         await _call(self._branch.renew, ttl)
 
-    async def discard(self) -> None:
-        await _call(self._branch.discard)
+    async def discard(self, *, descendants: bool = False) -> None:
+        await _call(self._branch.discard, descendants=descendants)
 
     async def run(
         self,
@@ -354,8 +380,8 @@ class AsyncGroup(tuple[AsyncBranch, ...]):
     async def renew(self, ttl: Duration | None) -> None:
         await _call(self._group.renew, ttl)
 
-    async def discard(self) -> None:
-        await _call(self._group.discard)
+    async def discard(self, *, descendants: bool = False) -> None:
+        await _call(self._group.discard, descendants=descendants)
 
 
 class AsyncQueue:

@@ -39,6 +39,14 @@ def _seconds(ttl: Duration | None) -> float | None:
     return ttl.total_seconds() if isinstance(ttl, timedelta) else ttl
 
 
+def _limits(**limits: float | None) -> Json:
+    """Refuses a limit of zero, which the API would take for none."""
+    for name, limit in limits.items():
+        if limit is not None and limit <= 0:
+            raise ValueError(f"{name} must be above zero, or None for no limit")
+    return limits
+
+
 class Client:
     """A cluster, by default the one in $TINE_URL and $TINE_TOKEN. Safe to share between threads.
 
@@ -96,14 +104,16 @@ class Client:
         labels: Mapping[str, str] | None = None,
         snapshot: bool = False,
         real_databases: bool | None = None,
+        max_bytes: int | None = None,
     ) -> "Group":
         """Makes `count` forks of one instant of `parent`. A `with` block discards them at its end.
 
         With `real_databases`, their CREATE DATABASE makes real ones, in which tests run faster. By default they do as `parent` does.
+        Each may write `max_bytes` to files and objects together, and as much to rows.
         """
         if count < 1:
             raise ValueError(f"count must be at least 1, not {count}")
-        kind = {"from": parent, "snapshot": snapshot, "real_databases": real_databases}
+        kind = {"from": parent, "snapshot": snapshot, "real_databases": real_databases, **_limits(max_bytes=max_bytes)}
         reply = self._change("fork", name=name, count=count, ttl_seconds=_seconds(ttl), labels=dict(labels or {}), **kind)
         return Group(self, [Branch(self, fork, reply["doors"]) for fork in reply["branches"]])
 
@@ -125,13 +135,26 @@ class Client:
         """Gives branches a new time to live, counted from now. None means for ever."""
         self._change("renew", branches=names, ttl_seconds=_seconds(ttl))
 
-    def discard(self, *names: str) -> None:
-        """Discards branches, if they exist. Their descendants live on."""
-        self._change("discard", branches=names)
+    def discard(self, *names: str, descendants: bool = False) -> None:
+        """Discards branches, if they exist. With `descendants`, all that was forked from them goes too."""
+        self._change("discard", branches=names, descendants=descendants)
 
-    def create_token(self, can: Iterable[str], *, under: str | None = None, name: str | None = None) -> Token:
-        """Makes a token that can make only those calls, on only the branch `under` and its descendants."""
-        reply = self._change("create-token", can=[*can], under=under, name=name)
+    def create_token(
+        self,
+        can: Iterable[str],
+        *,
+        under: str | None = None,
+        name: str | None = None,
+        max_branches: int | None = None,
+        max_ttl: Duration | None = None,
+        max_bytes: int | None = None,
+    ) -> Token:
+        """Makes a token that can make only those calls, on only the branch `under` and its descendants.
+
+        Its forks go when `under` does. `max_branches` of them can be live, each for `max_ttl`, and their `max_bytes` can add up to its own.
+        """
+        limits = _limits(max_branches=max_branches, max_ttl_seconds=_seconds(max_ttl), max_bytes=max_bytes)
+        reply = self._change("create-token", can=[*can], under=under, name=name, **limits)
         return decode(Token, reply, secret=reply["token"])
 
     def tokens(self) -> builtins.list[Token]:
@@ -203,9 +226,12 @@ class Branch:
         ttl: Duration | None = None,
         labels: Mapping[str, str] | None = None,
         real_databases: bool | None = None,
+        max_bytes: int | None = None,
     ) -> "Group":
         """As `Client.fork`, from this branch."""
-        return self._client.fork(self.name, name=name, count=count, ttl=ttl, labels=labels, real_databases=real_databases)
+        return self._client.fork(
+            self.name, name=name, count=count, ttl=ttl, labels=labels, real_databases=real_databases, max_bytes=max_bytes
+        )
 
     def snapshot(self, *, name: str | None = None, ttl: Duration | None = None) -> "Branch":
         """A read-only fork."""
@@ -285,9 +311,9 @@ class Branch:
         """Gives the branch a new time to live, counted from now. None means for ever."""
         self._client.renew(self.name, ttl=ttl)
 
-    def discard(self) -> None:
-        """Discards the branch. Its descendants live on."""
-        self._client.discard(self.name)
+    def discard(self, *, descendants: bool = False) -> None:
+        """Discards the branch. With `descendants`, all that was forked from it goes too."""
+        self._client.discard(self.name, descendants=descendants)
 
     def run(
         self,
@@ -392,6 +418,6 @@ class Group(tuple[Branch, ...]):
         """Gives every branch a new time to live, counted from now."""
         self._client.renew(*(branch.name for branch in self), ttl=ttl)
 
-    def discard(self) -> None:
+    def discard(self, *, descendants: bool = False) -> None:
         """Discards every branch in one call."""
-        self._client.discard(*(branch.name for branch in self))
+        self._client.discard(*(branch.name for branch in self), descendants=descendants)

@@ -55,6 +55,12 @@ class Incomplete(TineError):
     code = "incomplete"
 
 
+class OverLimit(TineError):
+    """The call would pass a limit, which the message names. Nothing was changed."""
+
+    code = "limit"
+
+
 class Busy(TineError):
     """The cluster stayed overloaded. Nothing was changed."""
 

@@ -43,6 +43,7 @@ class BranchInfo:
     host: str | None = None
     losses: tuple[Loss, ...] = ()
     real_databases: bool = False
+    max_bytes: int | None = None
 
     @staticmethod
     def from_reply(reply: Json) -> "BranchInfo":
@@ -105,6 +106,11 @@ class Token:
     can: list[str]
     under: str
     secret: str = field(default="", repr=False)
+    max_branches: int | None = None
+    max_ttl_seconds: float | None = None
+    max_bytes: int | None = None
+    branches: int = 0  # that count against `max_branches` now
+    reserved_bytes: int = 0  # of `max_bytes`
 
 
 @dataclass(frozen=True)

@@ -123,7 +123,7 @@ func (b *Branch) adopt(ctx context.Context, generation string) (err error) {
 }
 
 func (b *Branch) sign() {
-	maxBytes := b.rewriter.options.MaxBytes
+	maxBytes := b.view.Allowance(b.rewriter.options.MaxBytes)
 	if b.view.ReadOnly {
 		maxBytes = 0
 	}
@@ -244,7 +244,7 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 	if b.translations.alterations != nil {
 		return b.translateAltering(ctx, sql, scope, doubt)
 	}
-	key := statementKey{b.space, sql, strings.Join(scope.Temp, "\x00"), scope.NoArgs, scope.Serializable, scope.Watched, 0, scope.Types, scope.tempOIDs}
+	key := statementKey{b.space, sql, strings.Join(scope.Temp, "\x00"), scope.NoArgs, scope.Serializable, scope.Watched, 0, scope.Types, scope.tempOIDs, b.lineage.Limited}
 	statement, ok := scope.Recent.find(r, key)
 	if !ok && !scope.NoArgs && scope.Types == "" {
 		statement, ok = b.withLiteralsLifted(ctx, key, scope, doubt)

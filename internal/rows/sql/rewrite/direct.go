@@ -53,6 +53,7 @@ func (s *Statement) Directly() *Statement {
 func (t *Translation) direct(n *pg.Node, write *shape.Write) {
 	switch {
 	case write.Alias == views.Assigned || t.asked.Serializable || t.needsToken() || t.ties.copies || !t.movable(n):
+	case t.branch.lineage.Limited: // the form's views are shared, and have the node's limit built in
 	case n.GetUpdateStmt() != nil:
 		t.updateDirectly(n.GetUpdateStmt(), write.Table, write.Read, write.Alias)
 	case n.GetDeleteStmt() != nil:

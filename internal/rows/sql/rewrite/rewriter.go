@@ -123,6 +123,7 @@ type statementKey struct {
 	given        shape.Params // see Statement.optional
 	types        string
 	tempOIDs     bool
+	limited      bool // the branch has a MaxBytes, which the direct form does not check
 }
 
 // New does no I/O.

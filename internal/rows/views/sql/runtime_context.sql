@@ -95,6 +95,10 @@ DECLARE
     branch int8 := tine_run.verified_branch();
     actual text := tine_run.field(6);
 BEGIN
+    -- A sign marks a limit of the branch's own. Once that has no room for another sample, rows that would go free are refused too.
+    IF starts_with(tine_run.field(7), '+') THEN
+        PERFORM tine_run.has_room(branch, tine_run.field(7)::int8);
+    END IF;
     IF tine_run.field(7) <> '0' AND current_setting('transaction_read_only') = 'off' AND pg_try_advisory_xact_lock_shared(tine.lock_key(branch)) THEN
         -- A statement of its own, so that its snapshot follows the lock.
         IF tine_run.undisturbed(branch, actual, tine_run.field(8)::int8) AND (pg_sequence_last_value('tine.last_hold') % 2 = 1) IS NOT TRUE THEN
@@ -121,12 +125,18 @@ BEGIN
     RETURN tine_run.within_limit((SELECT sum(w.bytes) FROM tine_run.written w WHERE branch = own), allowed);
 END $$;
 
+CREATE OR REPLACE FUNCTION tine_run.has_room(own int8, allowed int8) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN tine_run.within_limit((SELECT sum(w.bytes) + 262144 FROM tine_run.written w WHERE branch = own), allowed);
+END $$;
+
 CREATE OR REPLACE FUNCTION tine_run.within_limit(bytes numeric, allowed int8) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
     IF bytes > allowed THEN
         RAISE 'this branch is at its limit of % of rows written', pg_size_pretty(allowed)
-        USING ERRCODE = 'configuration_limit_exceeded', HINT = 'Fork it and go on in the fork, or raise the node''s limit.';
+        USING ERRCODE = 'configuration_limit_exceeded', HINT = 'Fork it and go on in the fork, or raise its --max-bytes or the node''s limit.';
     END IF;
     RETURN true;
 END $$;

@@ -1,0 +1,46 @@
+# Bounding what a token can make
+
+## The problem
+
+The manual's own token for an agent's checkpoints made 2,000 forks in 49 ms, with no time to live. Each could write 100 GiB, and all outlived the branch that the token was under.
+
+## Where to count
+
+Branches and time are the manifest's own facts, so it judges them as it applies a command, as it does [a token's rights](scoped-tokens.md). No race between nodes is left to handle.
+The counts are derived from the branches' records, so none is stored and none can drift.
+
+Bytes are written to many shards and to PostgreSQL, and never through the manifest. Only the last of these was built; the others were rejected on paper.
+
+| Option | Against it |
+|---|---|
+| One counter that every write consults | A trip to the manifest's log in each write, which is what the shards exist to avoid |
+| Add up the stores' counters every few seconds, and then stop the token's branches | A thousand forks can write for those seconds, or for as long as the adder is down. Which rollout fails depends on its siblings' timing, which is noise in a reward. |
+| **Reserve each fork's limit when it is made** | A fork pays for what it does not write |
+
+Reserving adds nothing to a write, since both stores already kept a count for each branch.
+
+A reservation first looked as if it could end at discard. But "fork, fill, snapshot, discard, fork the snapshot" keeps every byte with two live branches. Ending it at reclaim is safe, but makes a fork fail for some seconds after a discard.
+So each record counts its live descendants, and the refund comes in the entry that discards the last.
+
+The stores' counts go by the branch, so a reset or rebase starts them again. Carrying them over would not be enough, since snapshots keep the old writes. A move therefore reserves again, and a rebase also for what it copies.
+
+## What small limits uncovered
+
+The limits of 100 GiB and 10 GiB were seldom met, which hid three faults.
+
+- **Small rows were never stopped.** A row is charged with a chance in proportion to its size. Past the limit the charged row failed, and took its charge with it as it rolled back, while the other 99 in 100 went in.
+  A branch with its own limit now also checks at each write's start that there is room for one more charge. The [direct form](direct-writes.md) has the node's limit built into a shared view, so such a branch does not use it.
+- **A full branch could not be read.** A reader asks a local mount for its changes by writing a record, which counted as bytes. Records of locks and mounts are no longer refused.
+- **A local mount accepted what it could never send,** and then every fork and diff failed. It already asked how much room was left for names; bytes now go through the same question and overdraft.
+
+## With other features
+
+| Feature | Outcome | Test |
+|---|---|---|
+| Fork, snapshot, renew, expiry, created databases, a restart | Counted | `TestLimitsHoldInRandomHistories`, which rebuilds the state from its records at each step |
+| Reset, rebase | Keep the limit and the root, and reserve again | That, and `TestATokensBytesHoldThroughResetAndRebase` |
+| Several nodes | One log decides | `TestRacingForksStopAtATokensLimit` |
+| Merge, `--combine`, `--since`, revert | Refused to a token with a limit on bytes | `TestLimitsThatCannotHoldAreRefused` |
+| Local mounts | `EDQUOT` at `write` | `TestAFullBranchKeepsWhatItsLocalMountAccepted` |
+| Row hosts | The limit is in the signed token of each statement | None of its own |
+| Upgrade | Stored tokens and branches have no limits and no root | `TestAnEarlierTokensForksLiveOn` |

@@ -1,0 +1,160 @@
+package branching_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/files/mount"
+	"github.com/tinedb/tine/test/cluster"
+)
+
+// forkWith is fork by the command, with more flags.
+func (s *site) forkWith(flags ...string) *site {
+	name := strings.TrimSpace(shared.Tine(s.t, append([]string{"fork", "--from", s.Name}, flags...)...))
+	s.t.Cleanup(func() {
+		require.NoError(s.t, shared.Client.Discard(context.Background(), api.DiscardRequest{Branches: []string{name}, Descendants: true}))
+	})
+	return open(s.t, s.area, shared.Branch(s.t, name))
+}
+
+// mountWith mounts the site's branch until the test ends.
+func (s *site) mountWith(flags ...string) (dir string) {
+	dir = s.t.TempDir()
+	shared.Tine(s.t, append([]string{"mount", s.Name, dir}, flags...)...)
+	s.t.Cleanup(func() { require.NoError(s.t, mount.Unmount(dir)) })
+	return dir
+}
+
+func TestRacingForksStopAtATokensLimit(t *testing.T) {
+	for flag, value := range map[string]string{"--max-branches": "7", "--max-bytes": "7.5MB"} {
+		ctx, root := t.Context(), newSite(t).forkWith("--max-bytes", "1MB")
+		secret := shared.Tine(t, "token", "create", "--can", "fork", "--under", root.Name, "--max-ttl", "1h", flag, value)
+		var calls sync.WaitGroup
+		var made atomic.Int32
+		labels := map[string]string{"test": root.area}
+		for node := range strings.SplitSeq(shared.Plan.URL(), ",") {
+			agent, err := client.New(client.Config{URL: node, Token: strings.TrimSpace(secret)})
+			require.NoError(t, err)
+			for range 10 {
+				calls.Go(func() {
+					forks, err := agent.Branches(ctx, api.ForkRequest{From: root.Name, Labels: labels})
+					if err != nil {
+						assert.ErrorIs(t, err, client.ErrLimit)
+						assert.ErrorContains(t, err, flag)
+						return
+					}
+					made.Add(1)
+					assert.NotZero(t, forks[0].Expires)
+					assert.ErrorContains(t, agent.Renew(ctx, api.RenewRequest{Branches: []string{forks[0].Name}}), "--max-ttl")
+				})
+			}
+		}
+		calls.Wait()
+		require.EqualValues(t, 7, made.Load())
+		root.discard()
+		left, err := shared.Client.ListAll(ctx, labels)
+		require.NoError(t, err)
+		require.Empty(t, left)
+	}
+}
+
+// requireLimited writes far more than a MiB to each store, in small pieces and in large ones.
+func (s *site) requireLimited() {
+	t, ctx, name := s.t, s.t.Context(), rand.Text()
+	large := make([]byte, 600<<10)
+	require.NoError(t, s.files.WriteFile(ctx, s.path(name), large, 0o644))
+	require.ErrorContains(t, s.files.WriteFile(ctx, s.path(name), large, 0o644), "--max-bytes")
+	_, err := s.s3.PutObject(ctx, &s3.PutObjectInput{Bucket: &s.Doors.Bucket, Key: new(s.path(name)), Body: bytes.NewReader(large)})
+	require.ErrorContains(t, err, "QuotaExceeded")
+
+	insert := "INSERT INTO " + s.area + " VALUES ($1, $2)"
+	err = nil
+	for i := 0; err == nil; i++ {
+		require.Less(t, i, 500, "no row was refused")
+		_, err = s.sql.Exec(ctx, insert, fmt.Sprint(name, i), strings.Repeat("x", 32<<10))
+	}
+	require.ErrorContains(t, err, "53400")
+	_, err = s.sql.Exec(ctx, insert, name, "too small to be sampled")
+	require.ErrorContains(t, err, "53400")
+}
+
+func TestATokensBytesHoldThroughResetAndRebase(t *testing.T) {
+	ctx, main := t.Context(), newSite(t)
+	agent, _ := bearing(t, api.TokenRequest{Can: []string{"fork", "reset", "rebase"}, Limits: api.Limits{MaxBytes: 3 << 20}})
+	_, err := agent.Fork(ctx, api.ForkRequest{})
+	require.ErrorContains(t, err, "--max-bytes")
+	forks, err := agent.Branches(ctx, api.ForkRequest{MaxBytes: 1 << 20})
+	require.NoError(t, err)
+	own := open(t, main.area, forks[0])
+	own.requireLimited()
+	_, err = agent.Rebase(ctx, api.RebaseRequest{Branch: own.Name})
+	require.NoError(t, err)
+	own.requireLimited()
+	_, err = agent.Rebase(ctx, api.RebaseRequest{Branch: own.Name})
+	require.ErrorIs(t, err, client.ErrLimit)
+
+	first := shared.Snapshot(t, own.Name)
+	for range 3 {
+		_, err = agent.Reset(ctx, api.ResetRequest{Branch: own.Name, To: first.Name})
+		require.NoError(t, err)
+	}
+	own.requireLimited()
+	_, err = agent.Reset(ctx, api.ResetRequest{Branch: own.Name, To: shared.Snapshot(t, own.Name).Name})
+	require.ErrorIs(t, err, client.ErrLimit, "the snapshot keeps what the branch wrote")
+	_, err = agent.Reset(ctx, api.ResetRequest{Branch: main.fork().Name, To: first.Name})
+	require.ErrorIs(t, err, client.ErrLimit, "that branch has no limit")
+
+	shared.Tine(t, "discard", own.Name, "--descendants")
+	_, err = agent.Fork(ctx, api.ForkRequest{MaxBytes: 3 << 20, TTLSeconds: 0.001})
+	require.NoError(t, err)
+}
+
+func TestAFullBranchKeepsWhatItsLocalMountAccepted(t *testing.T) {
+	own := newSite(t).forkWith("--max-bytes", "6MiB")
+	file, err := os.Create(filepath.Join(own.mountWith("--local"), own.path("large")))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, file.Close()) }()
+	written := 0
+	for n := 0; err == nil && written < 16<<20; written += n {
+		n, err = file.Write(make([]byte, 64<<10))
+	}
+	require.ErrorIs(t, err, syscall.EDQUOT)
+	require.InDelta(t, 6<<20, written, 128<<10)
+	child := own.fork()
+	require.EqualValues(t, 6<<20, child.MaxBytes)
+	info, err := child.files.Stat(t.Context(), own.path("large"))
+	require.NoError(t, err)
+	require.EqualValues(t, written, info.Size())
+}
+
+func TestLimitsThatCannotHoldAreRefused(t *testing.T) {
+	for _, request := range []api.TokenRequest{
+		{Can: []string{"merge"}, Limits: api.Limits{MaxBytes: 1}},
+		{Can: []string{"revert"}, Limits: api.Limits{MaxBytes: 1}},
+		{Can: []string{"open"}, Limits: api.Limits{MaxBytes: 1}},
+		{Can: []string{"fork"}, Limits: api.Limits{MaxBytes: -1}},
+		{Can: []string{"fork"}, Limits: api.Limits{MaxBranches: -1}},
+		{Can: []string{"fork"}, Limits: api.Limits{MaxTTLSeconds: -1}},
+	} {
+		_, err := shared.Client.CreateToken(t.Context(), request)
+		require.ErrorIs(t, err, client.ErrInvalid, "%+v", request)
+	}
+	for _, size := range []string{"", "0", "-1", "1G", "GB", "1e30", "999TB"} {
+		require.Equal(t, 1, cluster.Run(t, shared.Command(t, "fork", "--max-bytes", size)).Status, size)
+	}
+}
