@@ -27,3 +27,8 @@ The words of a schema change in a mere message refused a valid procedure, so str
 One that came in an argument or a table still stopped the procedure. The guess was that only refusing every `EXECUTE` after a commit could rule that out.
 But what matters is the command, and nearly all code spells that. `rewrite/commands.go` follows the start of each text back through variables and arguments, in triggers too, and the procedure is refused
 beforehand unless that ends at a literal with a plain command. What follows the first word is still known only as it runs. If a fork refuses that, the procedure stops as at any other error.
+
+## Texts of several commands
+
+`'SELECT 1; ' || rest` began plainly and passed. Now whatever follows a semicolon in the code's own literals is followed back in the same way, and `format('…; %s')` is refused. A semicolon inside a spliced value still cannot be seen
+beforehand. To rule that out is to refuse each `'DELETE FROM ' || name`, which works today, so that procedure stops with `0A000`, as it would at a syntax error in the value.

@@ -62,3 +62,15 @@ So a loss goes unnoticed only if *every* lost write fell within that pause and t
 - **The notes**, by a later reader. The two histories are alike as claimed, so only a note that each acknowledgement waits for closes the window. "Deaf" must be read widely. It includes a database that is restored, or fails over to a standby that lacks the notes.
   It also includes one that a starting node cannot reach, if all its peers answer and one of them, which had no part in the lost writes, is running.
   The case that passes now waits 0.5 s before it kills the nodes, which is weaker, and wants two refusals and no answer, which is stricter. What it gave up is the open case.
+
+## `CURRENT_CATALOG` in a text that a real database computes
+
+`test/bugs/sql/B-current-catalog-in-a-real-databases-function-is-the-servers-name`
+
+Two siblings each have a database called `test` on one server. A function in each executes `'SELECT CURRENT' || '_CATALOG'`, or a text from a table.
+
+- The answer cannot be right in both. The word is grammar: it becomes a `SQLValueFunction`, for which the executor calls the C function `current_database` directly, with no look at `pg_proc` or at anyone's rights. That returns `pg_database.datname`, which is unique on a server.
+- The statement cannot be refused. Its text exists only inside the backend, no event trigger fires for a query, and the hooks that see one need a C extension.
+- Nothing shows it afterwards. The name may be compared, hashed or stored, and never reach the door.
+
+What is left is to refuse `EXECUTE` and `query_to_xml` altogether, which nearly every application's migrations use. The door refuses the word wherever it can see that it is code: in a quoted body, and in a string that begins as a statement. A parameter is taken for data.

@@ -104,12 +104,13 @@ Sessions, roles, settings and files stayed apart. What a server shares in memory
 | `pg_database` showed one locale for all, and `pg_database_size` measured the first database. | Both read the row of the database that holds the name. A transaction whose snapshot is older than a fork's first login to an inherited database does not list that one. |
 | A login that raced a reset failed with "no rows" or "branch discarded". | It follows the branch, as other logins do. |
 | By reading: `pg_locks` left out sessions that began after the transaction first read it, and `pg_blocking_pids` answered for a sibling's. | Both take the sessions afresh. |
+| `DROP OWNED` in a body tried to revoke the common owner's rights on every real database. Its warnings named them, and they could not be dropped until its transaction ended. | The grant's record in `pg_shdepend` is deleted, so it finds none. A grant to a group would only have moved the fault to `DROP OWNED BY` that group, and one to `PUBLIC` would let main's roles in. |
+| A function that autovacuum ran was held only to its minute. | Reclaim weighs the workers five times a second, and measures their branches. It ends one that is past a limit, and clears the database's counts, or the next would start over. A read-only default for the database would have stopped the writes at their root, but `pg_dumpall`'s output would no longer load. |
 
 Left as they are:
 
-- `CURRENT_CATALOG` in a quoted body gave the server's name for the database, and is now refused. In a text that comes as data it still does: the door never sees that as SQL, and the word is grammar, with no function to replace. It has a case.
-- `DROP OWNED` in a body tries to revoke the common owner's rights on every real database. It changes nothing, but its warnings give their names on the server, and they cannot be dropped until its transaction ends. It has a case.
-- By reading: locks on tables can still overshoot for a second, and a function that autovacuum runs is held only to its minute, not to the limits on memory and bytes.
+- `CURRENT_CATALOG` is refused in a quoted body or statement. In a computed text it [must](limits-of-the-stores.md) give the server's name for the database.
+- By reading: locks on tables can still overshoot for a second.
 
 Under a managed main, two clients forked a branch 50 times while a third counted through two real databases and the first, with a new login for each step, and a node was killed. One reading lost its connection. The other 49 were each of one instant.
 

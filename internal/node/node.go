@@ -232,7 +232,7 @@ func (n *node) startProtocols(ctx context.Context) {
 	n.mover = move.New(move.Config{
 		Host: n.host, Server: n.peers, Manifest: n.manifest, Index: n.index, Cutter: n.cutter, Merger: n.merger, Rows: n.router, CheckUploads: n.checkUploads,
 	})
-	n.reclaimer = &reclaim.Reclaimer{Manifest: n.manifest, Index: n.index, Rows: n.router, Blobs: n.blobs}
+	n.reclaimer = &reclaim.Reclaimer{Manifest: n.manifest, Index: n.index, Rows: n.router, Blobs: n.blobs, Vacuums: n.config.SQLLimits.vacuums()}
 
 	var duties sync.WaitGroup
 	ctx, endDuties := context.WithCancel(ctx)

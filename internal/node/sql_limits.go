@@ -6,6 +6,7 @@ import (
 
 	sqldoor "github.com/tinedb/tine/internal/door/sql"
 	"github.com/tinedb/tine/internal/protocol/fork"
+	"github.com/tinedb/tine/internal/protocol/reclaim"
 )
 
 // SQLLimits bound what one branch can take of a node's SQL door. A zero field takes its default.
@@ -36,4 +37,9 @@ func (c Config) realLimits() fork.RealLimits {
 	return fork.RealLimits{
 		OnMain: c.RealDatabasesOnMain, PerServer: int(cmp.Or(c.SQLLimits.RealDatabases, defaultRealDatabases)), Bytes: c.SQLLimits.door().WithDefaults().Bytes,
 	}
+}
+
+func (l SQLLimits) vacuums() reclaim.VacuumLimits {
+	limits := l.door().WithDefaults()
+	return reclaim.VacuumLimits{Memory: limits.Memory, Bytes: limits.Bytes}
 }

@@ -123,3 +123,32 @@ func TestCrashesLoseAndLeaveNothing(t *testing.T) {
 	t.Parallel() // the orphan goes only once it can no longer be recorded
 	server(t).awaitNone(stored + ` UNION ALL ` + logins)
 }
+
+func TestAutovacuumKeepsToTheBranchsLimits(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Nodes: 1, Faults: true, Flags: []string{"--row-hosts=0", "--postgres-set", "fsync=off", "--postgres-set", "autovacuum_naptime=1"}})
+	restartWith(t, c, node.SQLLimits{Megabytes: 30, MemoryMegabytes: 100})
+	admin := connect(t, c.Plan.DatabaseURL())
+	for name, excess := range map[string]string{
+		"memory": `held := repeat('x', 150000000)`,
+		"bytes":  `INSERT INTO public.large SELECT repeat('x', 1000) FROM generate_series(1, 30000)`,
+	} {
+		c.Tine(t, "fork", name, "--real-databases")
+		b := c.Branch(t, name)
+		once(t, b, "postgres", `CREATE DATABASE test`)
+		// The worker waits at a lock until the test has seen it. If it then outlasts its sleep, which is short of the limit on time, it leaves a mark.
+		s := open(t, b, "test")
+		s.must(`CREATE TABLE large (t text); CREATE TABLE indexed (n int);
+			CREATE FUNCTION exceed() RETURNS int LANGUAGE plpgsql AS $$ DECLARE held text; BEGIN
+				PERFORM pg_advisory_xact_lock(1); ` + excess + `; PERFORM pg_sleep(40), set_config('application_name', 'outlasted', false), pg_sleep(600); RETURN 1; END $$;
+			CREATE FUNCTION key(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+				RETURN CASE WHEN current_setting('tine.database', true) IS NULL THEN public.exceed() ELSE n END; END $$;
+			CREATE INDEX ON indexed (key(n)); INSERT INTO indexed SELECT generate_series(1, 500); SELECT pg_advisory_lock(1), pg_stat_force_next_flush()`)
+		const waiter = `SELECT pid FROM pg_stat_activity WHERE backend_type = 'autovacuum worker' AND wait_event = 'advisory'`
+		admin.awaitNone(`SELECT 1 WHERE NOT EXISTS (` + waiter + `)`)
+		worker := `SELECT pid FROM pg_stat_activity WHERE pid = ` + admin.must(waiter)
+		require.NoError(t, s.Close(t.Context()))
+		admin.awaitNone(worker + ` AND application_name <> 'outlasted'`)
+		admin.expect(worker, "")
+	}
+}

@@ -36,6 +36,8 @@ func TestAMigrationThatAForkRefusesRuns(t *testing.T) {
 		`SELECT tableowner = current_user FROM pg_tables WHERE tablename = 'people'; SET ROLE NONE; SELECT current_user <> session_user`, "t t",
 		`CREATE FUNCTION here() RETURNS name LANGUAGE sql AS 'SELECT current_catalog'`, "0A000",
 		`DO $$ BEGIN PERFORM CURRENT_CATALOG; END $$`, "0A000",
+		`SELECT query_to_xml('SELECT Current_Catalog', false, false, '')`, "0A000",
+		`SELECT 'current_catalog', 'see CURRENT_CATALOG'`, "current_catalog see CURRENT_CATALOG",
 		`CREATE FUNCTION here() RETURNS name RETURN CURRENT_CATALOG; SELECT here()`, "test",
 		`SELEC 1`, "42601",
 		`BEGIN; DELETE FROM people; CREATE ROLE mine`, "0A000",

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -82,4 +83,16 @@ func TestASessionHasNoRightBeyondItsDatabase(t *testing.T) {
 	require.NotEqual(t, "1GB", once(t, b, "test", `SHOW work_mem`))
 	require.NoError(t, s.Close(t.Context()))
 	server(t).awaitNone(logins)
+}
+
+func TestDropOwnedTouchesNoSiblingsDatabase(t *testing.T) {
+	withDatabase(t)
+	config, err := pgx.ParseConfig(urlOf(withDatabase(t), "test"))
+	require.NoError(t, err)
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { assert.NotContains(t, notice.Message, "tine_real_") }
+	conn, err := pgx.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	defer conn.Close(t.Context())
+	session{conn, t}.expect(`BEGIN; CREATE TABLE mine (); `+inside(`DROP OWNED BY CURRENT_USER`)+`; SELECT to_regclass('mine') IS NULL`, "t")
+	server(t).expect(fmt.Sprintf(`SELECT count(*) FROM pg_database d, pg_stat_activity a WHERE a.pid = %d AND d.xmax = a.backend_xid`, conn.PgConn().PID()), "0")
 }

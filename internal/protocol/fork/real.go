@@ -23,7 +23,7 @@ type RealLimits struct {
 }
 
 func (c *Cutter) realRequest(template branch.RealID) realdb.Request {
-	r := realdb.Request{ID: branch.RealID{Nonce: rand.Uint64() | 1}, Template: template, Most: c.Real.PerServer}
+	r := realdb.Request{ID: branch.RealID{Nonce: rand.Uint64() | 1}, Template: template, Most: c.Real.PerServer, TempBytes: c.Real.Bytes}
 	c.manifest.Read(func(s *manifest.State) { r.ID.By = s.RealBy() })
 	return r
 }

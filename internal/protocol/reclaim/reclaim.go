@@ -46,6 +46,7 @@ type Reclaimer struct {
 	Index    *index.Index
 	Rows     Rows
 	Blobs    map[index.Space]*blob.Store
+	Vacuums  VacuumLimits
 
 	nextHorizon *branch.Horizon
 	fencing     sync.Map // a *share.Round for each server
@@ -61,6 +62,7 @@ func (r *Reclaimer) Run(ctx context.Context) {
 		r.Rows.Tend(ctx, func(ctx context.Context, host branch.HostID) {
 			var duties sync.WaitGroup
 			duties.Go(func() { r.sweepReal(ctx, host) })
+			duties.Go(func() { r.watchVacuums(ctx, host) })
 			if host != branch.MainHost {
 				duties.Go(func() { r.pruneHost(ctx, host) })
 			}

@@ -87,7 +87,7 @@ func (b *Backend) dial(ctx context.Context, l Login) (*pgconn.PgConn, error) {
 	config.RuntimeParams = maps.Clone(l.Settings)
 	maps.Copy(config.RuntimeParams, map[string]string{"role": b.Owner, "tine.database": l.Database.Database.Name, "synchronous_commit": durability, "jit": "off"})
 	if _, err := admin.Exec(ctx, render("login", map[string]any{
-		"Login": b.login, "Role": b.Owner, "Password": config.Password, "TempKB": min(l.TempBytes>>10, 1<<31-1),
+		"Login": b.login, "Role": b.Owner, "Password": config.Password, "TempKB": kilobytes(l.TempBytes),
 	})); err != nil {
 		return nil, err
 	}
@@ -150,8 +150,12 @@ func (b *Backend) Close(ctx context.Context) {
 func (b *Backend) Cancel(ctx context.Context) error { return b.signal(ctx, "pg_cancel_backend") }
 
 func (b *Backend) signal(ctx context.Context, function string) error {
-	_, err := b.server.store.Pool().Exec(ctx, `SELECT `+function+`(pid) FROM pg_stat_get_activity($1)
-		WHERE extract(epoch FROM backend_start)::text = $2 AND wait_event IS DISTINCT FROM 'SyncRep'`, b.PID, b.Started)
+	return b.server.signal(ctx, function, b.PID, b.Started)
+}
+
+func (s *Server) signal(ctx context.Context, function string, pid uint32, started string) error {
+	_, err := s.store.Pool().Exec(ctx, `SELECT `+function+`(pid) FROM pg_stat_get_activity($1)
+		WHERE extract(epoch FROM backend_start)::text = $2 AND wait_event IS DISTINCT FROM 'SyncRep'`, pid, started)
 	return err
 }
 

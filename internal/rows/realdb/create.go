@@ -28,10 +28,11 @@ const (
 
 // A Request asks for a database.
 type Request struct {
-	ID       branch.RealID
-	Template branch.RealID     // zero for an empty one
-	Options  map[string]string // some of Options
-	Most     int               // that the server may have
+	ID        branch.RealID
+	Template  branch.RealID     // zero for an empty one
+	Options   map[string]string // some of Options
+	Most      int               // that the server may have
+	TempBytes int64             // that one process may keep in temporary files
 }
 
 // Create returns once the database is durable.
@@ -65,7 +66,7 @@ func (at *site) create(ctx context.Context, conn *pgx.Conn, r Request, template 
 	if _, err := conn.Exec(ctx, creation(name, template, r.Options)); err != nil {
 		return err
 	}
-	if _, err := conn.Exec(ctx, render("open database", map[string]string{"Name": name, "Role": at.Role})); err != nil {
+	if _, err := conn.Exec(ctx, render("open database", map[string]any{"Name": name, "Role": at.Role, "TempKB": kilobytes(r.TempBytes)})); err != nil {
 		return err
 	}
 	return rowstore.Confirmed(conn)

@@ -31,13 +31,13 @@ func (s *Server) Evict(ctx context.Context, ids []branch.RealID) error {
 	return err
 }
 
-// Tidy drops the roles of sessions whose node has died, ends overlong vacuums, and rolls back any transaction that a session has managed to prepare.
+// Tidy drops the roles of sessions whose node has died, and rolls back any transaction that a session has managed to prepare.
 func (s *Server) Tidy(ctx context.Context) error {
 	at, err := s.locate(ctx)
 	if err != nil {
 		return err
 	}
-	statements, failures := ask.All[string](ctx, s.store.Pool(), render("leftovers", nil), at.Role, at.Prefix)
+	statements, failures := ask.All[string](ctx, s.store.Pool(), render("leftovers", nil), at.Role)
 	for _, statement := range statements {
 		// A role that owns something goes after that database. Another node may be tidying too.
 		if _, err := s.store.Pool().Exec(ctx, statement); sqlstate.Of(err) != sqlstate.DependentObjects && sqlstate.Of(err) != sqlstate.UndefinedObject {

@@ -82,6 +82,11 @@ func (at *site) name(id branch.RealID) string {
 	return at.Prefix + id.Suffix()
 }
 
+func (at *site) id(name string) (id branch.RealID, ok bool) {
+	_, err := fmt.Sscanf(name, at.Prefix+branch.RealFormat, &id.By, &id.Nonce)
+	return id, err == nil && at.name(id) == name
+}
+
 func (at *site) names(ids []branch.RealID) []string {
 	names := make([]string, len(ids))
 	for i, id := range ids {
@@ -134,8 +139,7 @@ func (s *Server) List(ctx context.Context) (ids []branch.RealID, _ error) {
 	}
 	names, err := ask.All[string](ctx, s.store.Pool(), `SELECT datname::text FROM pg_database WHERE starts_with(datname, $1)`, at.Prefix)
 	for _, name := range names {
-		var id branch.RealID
-		if _, err := fmt.Sscanf(name, at.Prefix+branch.RealFormat, &id.By, &id.Nonce); err == nil && at.name(id) == name {
+		if id, ok := at.id(name); ok {
 			ids = append(ids, id)
 		}
 	}
@@ -158,3 +162,6 @@ func explain(doing string, err error) error {
 	}
 	return rowstore.Classify(doing, err)
 }
+
+// kilobytes is a size as a setting takes it.
+func kilobytes(bytes int64) int64 { return min(bytes>>10, 1<<31-1) }

@@ -8,7 +8,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/door/sql/session"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -97,6 +96,8 @@ func (a *admission) statement(st sqltext.Statement, alone bool) {
 	var instead string
 	if strings.HasPrefix(st.Text, dumpPrecaution) {
 		instead = strings.Replace(st.Text, "view, ", "", 1)
+	} else if a.handsOverCatalog(st.Text) {
+		instead = failing(errQuotedCatalog)
 	} else if st.Kind != sqltext.Query {
 		if err := syntax.Attempt(func() { instead = a.judge(st, head, alone) }); err != nil {
 			instead = failing(err)
@@ -128,31 +129,13 @@ func (a *admission) judge(st sqltext.Statement, head []string, alone bool) strin
 	case head[0] == "grant" || head[0] == "revoke":
 		return a.grant(st.Text, strings.ToUpper(head[0]))
 	case (head[0] == "do" || head[0] == "create" && (head[object] == "function" || head[object] == "procedure")) && a.quotesCatalog(st.Text):
-		panic(sqlstate.Hinted(syntax.Unsupported("CURRENT_CATALOG in a quoted body in a real database"), "Call current_database()."))
+		panic(errQuotedCatalog)
 	case st.Kind == sqltext.Commit && head[0] == "prepare", head[1] == "prepared" && (head[0] == "commit" || head[0] == "rollback"):
 	case slices.Contains(commands, head[0]), slices.Contains(definitions, head[0]) && slices.Contains(objects, head[object]):
 		return ""
 	}
 	syntax.Parse(st.Text) // it may be no statement at all
 	panic(unsupported(strings.ToUpper(strings.TrimSpace(strings.Join(head[:object+1], " ")))))
-}
-
-var currentCatalog = lazy.Compile(`(?i)"?\bcurrent_catalog\b`)
-
-// quotesCatalog reports whether a text has CURRENT_CATALOG where rename does not reach, and the server would give its own name for the database.
-func (a *admission) quotesCatalog(text string) bool {
-	count := 0
-	for _, found := range currentCatalog.FindAllString(text, -1) {
-		if found[0] != '"' {
-			count++
-		}
-	}
-	for word := range sqltext.Words(text, a.backslashes) {
-		if word.Is("current_catalog") {
-			count--
-		}
-	}
-	return count > 0
 }
 
 // grant has nothing to do for a database, to which no other role can connect.

@@ -17,7 +17,8 @@ import (
 // A node's resting clients may fill an eighth of the server's lock table.
 const lockRoomSQL = "SELECT current_setting('max_locks_per_transaction')::int8 * current_setting('max_connections')::int8 / 8"
 
-var errLineLost = errors.New("the keeper's connection was lost")
+// errLineLost has a code that clients repeat, since the next call opens another line.
+var errLineLost = Unreachable(nil)
 
 // line is a Keeper's connection. Any goroutine may ask it a query, and one reads
 // all that comes back, so that answers and notifications are handled in the server's order.
@@ -51,7 +52,7 @@ func dialLine(ctx, life context.Context, config *pgconn.Config) (*line, error) {
 	err = errors.Join(room.Err, conn.SyncConn(ctx))
 	if err != nil {
 		_ = conn.Close(ctx)
-		return nil, err
+		return nil, Unreachable(err)
 	}
 	raw, err := conn.Hijack()
 	if err != nil {

@@ -4,9 +4,7 @@ package session
 
 import (
 	"context"
-	"errors"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tinedb/tine/internal/rows/realdb"
@@ -45,12 +43,9 @@ func (l Limits) Outlasted(v realdb.Vitals) (cancel bool, _ error) {
 
 // Weigh returns the reason to end a process that has taken too much memory.
 func (h *Home) Weigh(ctx context.Context, pid uint32) (reason, err error) {
-	var bytes int64
-	err = h.Store.Lookout().QueryRow(ctx, memorySQL, []uint32{pid}).Scan(nil, &bytes)
-	if bytes > h.Limits.Memory {
+	held, err := h.Store.Memory(ctx, pid)
+	if held[pid] > h.Limits.Memory {
 		return errMemory(h.Limits.Memory), nil
-	} else if errors.Is(err, pgx.ErrNoRows) {
-		return nil, nil
 	}
 	return nil, err
 }

@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/tinedb/tine/internal/door/sql/clock"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -69,13 +67,11 @@ func (h *Home) endHeavy(pipes map[uint32]*pipe, loans map[uint32]loan) {
 	s, limit := &h.scales, h.Limits.Memory
 	ctx, cancel := context.WithTimeout(h.ctx, 10*time.Second)
 	defer cancel()
-	var pid uint32
-	var bytes int64
-	rows, _ := h.Store.Lookout().Query(ctx, memorySQL, slices.Collect(maps.Keys(pipes)))
-	_, err := pgx.ForEachRow(rows, []any{&pid, &bytes}, func() error {
+	held, err := h.Store.Memory(ctx, slices.Collect(maps.Keys(pipes))...)
+	for pid, bytes := range held {
 		p := pipes[pid]
 		if p.loan() != loans[pid] {
-			return nil
+			continue
 		}
 		if _, weighed := s.tares[p]; !weighed {
 			s.tares[p] = tare{loans[pid], min(bytes, limit/2)} // some of it may be the session's own
@@ -83,8 +79,7 @@ func (h *Home) endHeavy(pipes map[uint32]*pipe, loans map[uint32]loan) {
 		if bytes-s.tares[p].bytes > limit {
 			p.Interrupt(errMemory(limit))
 		}
-		return nil
-	})
+	}
 	if err != nil && h.ctx.Err() == nil && (s.warned == 0 || s.warned.Age() > time.Minute) {
 		s.warned = clock.Now()
 		slog.Warn("cannot measure the memory of branches' statements", "error", err)

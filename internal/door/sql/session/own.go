@@ -39,8 +39,6 @@ var (
 	schemaStampSQL string
 	//go:embed sql/stateful_code.sql
 	statefulCodeSQL string
-	//go:embed sql/memory.sql
-	memorySQL string
 	//go:embed sql/overgrown.sql
 	overgrownSQL string
 	//go:embed sql/temporary.sql

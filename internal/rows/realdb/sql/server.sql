@@ -22,9 +22,20 @@ DO $$ BEGIN
 END $$
 {{end}}
 
+{{/*
+DROP OWNED visits each database on which pg_shdepend says that the role has rights: it would name the siblings', and lock them.
+The rights hold without that record, and the role outlives the databases anyway, since it owns what is in them.
+*/}}
+{{define "forget grants"}}
+DELETE FROM pg_shdepend WHERE classid = 'pg_database'::regclass AND deptype = 'a' AND refobjid = '{{.Role}}'::regrole;
+{{end}}
+
+{{/* The database's own limit on temporary files is for autovacuum, which runs the functions of its indexes. */}}
 {{define "open database"}}
 REVOKE ALL ON DATABASE {{.Name}} FROM PUBLIC;
 GRANT ALL ON DATABASE {{.Name}} TO {{.Role}};
+{{template "forget grants" .}}
+ALTER DATABASE {{.Name}} SET temp_file_limit = {{.TempKB}};
 ALTER DATABASE {{.Name}} CONNECTION LIMIT -1
 {{end}}
 
@@ -79,11 +90,12 @@ EXCEPTION WHEN duplicate_object OR unique_violation THEN
 END $$
 {{end}}
 
-{{/* Autovacuum runs the functions of a branch's indexes. One that never returns must not keep a worker from the rest of the server. */}}
+{{define "vacuums"}}
+SELECT pid, extract(epoch FROM backend_start)::text, datname::text, clock_timestamp() - backend_start
+FROM pg_stat_activity WHERE backend_type = 'autovacuum worker' AND starts_with(datname, $1)
+{{end}}
+
 {{define "leftovers"}}
-SELECT format('SELECT pg_terminate_backend(%s)', pid) FROM pg_stat_activity
-WHERE backend_type = 'autovacuum worker' AND starts_with(datname, $2) AND backend_start < now() - '1min'::interval
-UNION ALL
 SELECT format('SET LOCAL lock_timeout = 100; DROP ROLE %I', rolname) FROM pg_roles r
 WHERE starts_with(rolname, $1 || '_') AND rolvaliduntil < now() AND oid NOT IN (SELECT usesysid FROM pg_stat_get_activity(NULL) WHERE usesysid IS NOT NULL)
 {{end}}

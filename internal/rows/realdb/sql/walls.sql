@@ -24,6 +24,8 @@ BEGIN
         ALTER SCHEMA public OWNER TO {{.Role}};
     END IF;
 
+    {{template "forget grants" .}} -- which pg_upgrade has made again
+
     -- A function stays open if it is immutable, a fork may call it, SQL cannot call it, or it keeps to the database or the session.
     FOR f IN SELECT oid::regprocedure FROM pg_proc
         WHERE oid < 16384 AND pronamespace = 'pg_catalog'::regnamespace AND provolatile <> 'i' AND has_function_privilege('public', oid, 'EXECUTE')

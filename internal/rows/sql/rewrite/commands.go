@@ -23,6 +23,9 @@ type listing struct {
 
 var (
 	literalStart = lazy.Compile(`^(?:e?'|\$\w*\$)(?:\s|\(|--.*|/\*.*?\*/)*(\w*)`)
+	// After these literals, the next command comes from elsewhere.
+	formatsCommand = lazy.Compile(`;\s*%(?:\d+\$)?s`)
+	endsCommand    = lazy.Compile(`;(?:\s|\\n)*(?:'|\$\w*\$)$`)
 	// plainCommands leave the schema alone.
 	plainCommands = strings.Fields("select insert update delete merge with values table truncate lock set reset show notify analyze explain")
 )
@@ -113,8 +116,29 @@ func executesUnknown(body string, reached []*schema.Function) bool {
 	return false
 }
 
-// plain reports whether the expression at i surely begins with one of plainCommands.
+// plain reports whether the expression at i surely begins each command that it spells with one of plainCommands.
 func (c commands) plain(l *listing, i int) bool {
+	return c.beginsPlain(l, i) && c.goesOnPlain(l, i)
+}
+
+// goesOnPlain reports whether each command that follows a semicolon, in the literals of the expression at i, is written in the code too.
+func (c commands) goesOnPlain(l *listing, i int) bool {
+	for depth := 0; i < len(l.tokens) && depth >= 0 && (depth > 0 || !l.is(i, ";", ",", "into", "using", "loop")); i++ {
+		switch token := l.tokens[i]; {
+		case l.is(i, "(", "["):
+			depth++
+		case l.is(i, ")", "]"):
+			depth--
+		case formatsCommand.MatchString(token):
+			return false
+		case endsCommand.MatchString(token) && (l.is(i+1, "||") || l.is(i+1, ",") && depth > 0 && !l.is(i-2, "format")) && !c.beginsPlain(l, i+2):
+			return false
+		}
+	}
+	return true
+}
+
+func (c commands) beginsPlain(l *listing, i int) bool {
 	for l.is(i, "(") || l.is(i, "format", "concat") && l.is(i+1, "(") {
 		i++
 	}

@@ -18,6 +18,9 @@ CREATE TRIGGER obey AFTER UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION obey();
 INSERT INTO orders VALUES ('CREATE TABLE passed (id int)');
 CREATE FUNCTION stored() RETURNS void LANGUAGE plpgsql AS $$ DECLARE q text := 'SELECT'; n int; BEGIN SELECT 1, command INTO n, q FROM orders; EXECUTE q; END $$;
 CREATE FUNCTION pieced(i int) RETURNS void LANGUAGE plpgsql AS $$ DECLARE q text; BEGIN q := $q$ INSERT INTO noted $q$; q := q || format('VALUES (%s)', i); EXECUTE q; END $$;
+CREATE FUNCTION joined(rest text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT 1; ' || rest; END $$;
+CREATE FUNCTION formatted(rest text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SELECT 1; %s', rest); END $$;
+CREATE FUNCTION ended(i int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('INSERT INTO noted VALUES (%s);', i); END $$;
 -- fork
 CALL credit_all(3);
 CALL credit_all(300);
@@ -39,4 +42,7 @@ CALL /* @refused */ migrate('CREATE TABLE passed (id int)');
 DO /* @refused */ $$ BEGIN INSERT INTO noted VALUES (0); COMMIT; PERFORM stored(); END $$;
 DO /* @refused */ $$ BEGIN INSERT INTO noted VALUES (0); COMMIT; UPDATE orders SET command = command; END $$;
 DO $$ BEGIN COMMIT; PERFORM pieced(8); END $$;
+DO /* @refused */ $$ BEGIN INSERT INTO noted VALUES (0); COMMIT; PERFORM joined(command) FROM orders; END $$;
+DO /* @refused */ $$ BEGIN INSERT INTO noted VALUES (0); COMMIT; PERFORM formatted(command) FROM orders; END $$;
+DO $$ BEGIN COMMIT; PERFORM joined('INSERT INTO noted VALUES (9);'), ended(10); END $$;
 TABLE noted ORDER BY 1;
