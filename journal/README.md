@@ -185,6 +185,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What the fixes of 0.5.0 cost](cost-of-the-fixes.md)
 - [The figures of 0.6.0 before its speed work](figures-before-the-speed-work.md)
 - [Cutting a rollout's CPU in the nodes](rollout-cpu.md)
+- [Where a rollout's CPU goes](where-the-cpu-goes.md)
 - [The relay's CPU](relay-cpu.md)
 - [From a fork to its first writes](readiness.md)
 - [Forty-eight machines](scaling-out.md)
