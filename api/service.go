@@ -20,6 +20,8 @@ type Service interface {
 	Revert(context.Context, RevertRequest) (MergeReply, error)
 	Reset(context.Context, ResetRequest) (Branch, error)
 	Rebase(context.Context, RebaseRequest) (MergeReply, error)
+	Usage(context.Context, UsageRequest) (BranchUsage, error)
+	Top(context.Context, TopRequest) (TopReply, error)
 	Status(context.Context) (Status, error)
 	Rescan(context.Context, RescanRequest) (RescanReply, error)
 	Detach(context.Context, DetachRequest) (DetachReply, error)

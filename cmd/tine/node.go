@@ -61,6 +61,7 @@ func nodeFlags(flags *pflag.FlagSet) (load func() (node.Config, error)) {
 	flags.BoolVar(&c.StandinsCopied, "standins-copied", false, "with --restore of a backup from before 0.5.0: the stand-ins are its copies, and not the live ones")
 	flags.StringVar(&c.LogFormat, "log-format", "", "text or json (default text)")
 	flags.StringVar(&c.LogLevel, "log-level", "", "debug, info, warn or error (default info)")
+	flags.Uint32Var(&c.SlowRequestMS, "slow-request-ms", 0, "log requests that take this long (default 1000)")
 	flags.StringVar(&c.Database, "database", "", "the PostgreSQL `URL`")
 	flags.StringVar(&c.Files, "files", "", "the file store's directory or `URL`")
 	flags.StringVar(&c.Objects, "objects", "", "the object store's `URL`")

@@ -35,6 +35,8 @@ type Config struct {
 	Restore   string `toml:"restore"`    // a backup to found the cluster from, if Dir is empty
 	LogFormat string `toml:"log_format"` // text or json
 	LogLevel  string `toml:"log_level"`
+	// SlowRequestMS is how long a request must take to be logged; default 1000.
+	SlowRequestMS uint32 `toml:"slow_request_ms"`
 
 	StandinsCopied bool `toml:"standins_copied"` // they were copied with Restore, which one from before 0.5.0 cannot tell
 

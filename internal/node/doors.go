@@ -104,6 +104,7 @@ func (n *node) openDoors() error {
 		Real: fork.Databases{Cutter: n.cutter}, RealConnections: int(cmp.Or(n.config.SQLLimits.RealConnections, defaultRealConnections)),
 		Rows: n.rows, Homes: n.router, TLS: n.tls, PoolSize: n.config.PoolSize, Limits: n.config.SQLLimits.door(),
 		Writers: n.index, AnswerBytes: n.config.MemoryBytes / 8, KeptBytes: n.config.MemoryBytes / 8, Room: rewrite.NewRoom(n.config.MemoryBytes / 2),
+		Usage: n.books.Ledger,
 	})
 	n.onStop(sql.Close)
 	otherDoors{n}.answer(sql)
@@ -112,12 +113,16 @@ func (n *node) openDoors() error {
 	pacer := new(pace.Pacer)
 	files := rpc.NewServer(rpc.Security{TLS: n.tls})
 	files.Observe, files.MaxBytes = observeFileCall, n.config.MemoryBytes/32
-	filedoor.New(directory{n}, n.tree, n.index, pacer, n.config.Token).Register(files)
+	fileDoor := filedoor.New(directory{n}, n.tree, n.index, pacer, n.config.Token)
+	fileDoor.Usage = n.books.Ledger
+	fileDoor.Register(files)
 	filewire.NodesCall.Handle(files, n.allDoors)
 	n.onStop(files.Close)
 	n.serve("file", func() error { return files.Serve(fileSocket) })
 
-	objects := s3door.New(directory{n}, n.bucket, s3door.Config{Name: n.config.Bucket, Region: n.config.Region, Host: n.config.Advertise, Memory: n.config.MemoryBytes / 8, Pacer: pacer})
+	objects := s3door.New(directory{n}, n.bucket, s3door.Config{
+		Name: n.config.Bucket, Region: n.config.Region, Host: n.config.Advertise, Memory: n.config.MemoryBytes / 8, Pacer: pacer, Usage: n.books.Ledger,
+	})
 	n.onStop(n.serveHTTP("S3", s3Socket, filedoor.Web(files, metric.HTTP("s3", s3Op, objects))))
 	return nil
 }

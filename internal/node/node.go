@@ -62,6 +62,8 @@ type node struct {
 	merger    *merge.Merger
 	mover     *move.Mover
 	reclaimer *reclaim.Reclaimer
+
+	books books
 }
 
 // What a stopping node gives its groups to find other leaders, and each HTTP door to finish its requests.
@@ -124,6 +126,9 @@ func (n *node) start(ctx context.Context) error {
 	}
 	n.startProtocols(ctx)
 	n.awaitRestoredHosts(ctx)
+	if err := n.openBooks(ctx); err != nil {
+		return err
+	}
 	if err := n.openDoors(); err != nil {
 		return err
 	}

@@ -53,10 +53,13 @@ func TestNodesComeAndGoUnderLoad(t *testing.T) {
 	l.progress("a drain")
 
 	s.tine("cluster", "resume", name(0))
+	s.tine("fork", "counted")
 	s.tine("cluster", "remove", name(1))
 	require.NoError(t, s.running[1].Wait(), "a removed node stops by itself")
 	s.tine("cluster", "wait")
 	require.Len(t, s.nodes(), 3)
+	require.Contains(t, s.tine("usage", "counted"), "node1: it has been removed")
+	s.tine("discard", "counted")
 	s.refuses(`no node named "node1"`, "cluster", "drain", name(1))
 	l.progress("a removal")
 

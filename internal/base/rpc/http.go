@@ -28,7 +28,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reply, err := s.answerPost(w, r)
 	status, kind := http.StatusOK, bodyType
 	if err != nil {
-		status, kind, reply = http.StatusUnprocessableEntity, errorType, encode(failureOf(err))
+		status, kind, reply = http.StatusUnprocessableEntity, errorType, encode(FailureOf(err))
 	}
 	defer reply.release()
 	connection := http.NewResponseController(w)

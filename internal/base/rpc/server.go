@@ -259,18 +259,18 @@ func (s *Server) Direct() *Client {
 	return &Client{carry: func(ctx context.Context, name string, body *buffer) (*buffer, error) {
 		reply, err := s.invoke(ctx, name, body)
 		if err != nil {
-			return nil, failureOf(err)
+			return nil, FailureOf(err)
 		}
 		return reply, nil
 	}}
 }
 
 func (c *caller) refuse(id uint64, err error) {
-	_ = c.wire.send(frame{kind: kindError, id: id, body: codec.Marshal(failureOf(err))})
+	_ = c.wire.send(frame{kind: kindError, id: id, body: codec.Marshal(FailureOf(err))})
 }
 
-// failureOf is what a caller is told of an error.
-func failureOf(err error) *branch.Error {
+// FailureOf is what a caller is told of an error.
+func FailureOf(err error) *branch.Error {
 	failure := branch.AsError(err)
 	if failure.Code == branch.ErrInternal.Code && (errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)) {
 		return branch.ErrUnavailable.Withf("%v", err)

@@ -28,6 +28,8 @@ func New(service api.Service, token string) http.Handler {
 		"/v1/revert":      call(service.Revert),
 		"/v1/reset":       call(service.Reset),
 		"/v1/rebase":      call(service.Rebase),
+		"/v1/usage":       call(service.Usage),
+		"/v1/top":         call(service.Top),
 		"/v1/rescan":      call(service.Rescan),
 		"/v1/detach":      call(service.Detach),
 		"/v1/export":      stream(service.ExportRows),

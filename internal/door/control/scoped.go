@@ -15,7 +15,7 @@ type admittedKey struct{}
 // Scoped lets the calls that admit accepts past the Guard in next.
 func Scoped(admit Admitter, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ctx, issued, err := admit(r.Context(), bearer(r), strings.TrimPrefix(r.URL.Path, "/v1/"))
+		ctx, issued, err := admit(r.Context(), bearer(r), rightFor(r))
 		switch body, limited := r.Body.(*charged); {
 		case !issued:
 			next.ServeHTTP(w, r)
@@ -27,6 +27,15 @@ func Scoped(admit Admitter, next http.Handler) http.Handler {
 			next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, admittedKey{}, true)))
 		}
 	})
+}
+
+// rightFor returns the call as which a request is judged. Whoever may list a branch may see its usage.
+func rightFor(r *http.Request) string {
+	call := strings.TrimPrefix(r.URL.Path, "/v1/")
+	if call == "usage" || call == "top" {
+		return "list"
+	}
+	return call
 }
 
 func bearer(r *http.Request) string {

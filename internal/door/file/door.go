@@ -15,6 +15,7 @@ import (
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/pace"
+	"github.com/tinedb/tine/internal/door/usage"
 	"github.com/tinedb/tine/internal/files/owner"
 	"github.com/tinedb/tine/internal/files/tree"
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -23,6 +24,8 @@ import (
 
 // Door answers the calls of package filewire. It keeps no durable state.
 type Door struct {
+	Usage *usage.Ledger // may be set before Register
+
 	directory Directory
 	tree      *tree.Tree
 	index     *index.Index
@@ -105,7 +108,8 @@ func handle[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.
 
 // admit serves method to callers that prove which handle they have. Only then is the body decoded.
 func admit[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.Request[Body], Reply], fn func(context.Context, branch.Access, branch.ID, *Body) (*Reply, error)) {
-	rpc.Method[filewire.Request[codec.Raw], Reply](method).Handle(s, func(ctx context.Context, request *filewire.Request[codec.Raw]) (*Reply, error) {
+	subject := subjectOf(string(method))
+	rpc.Method[filewire.Request[codec.Raw], Reply](method).Handle(s, func(ctx context.Context, request *filewire.Request[codec.Raw]) (_ *Reply, err error) {
 		user, pin := filewire.SplitUser(request.User)
 		access, err := d.directory.Open(ctx, user)
 		if err != nil {
@@ -113,6 +117,11 @@ func admit[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.R
 		}
 		if subtle.ConstantTimeCompare([]byte(request.Secret), []byte(access.Secret)) != 1 {
 			return nil, branch.ErrDenied.Withf("wrong credentials; get the branch's own from `tine env`")
+		}
+		if subject != nil {
+			var used *usage.Request
+			ctx, used = d.Usage.Of(access.View.Handle()).Start(ctx, usage.Files, subject, len(request.Body))
+			defer func() { account(ctx, used, err) }()
 		}
 		if request.Life != 0 && request.Life != d.index.Cluster() {
 			return nil, filewire.ErrDisowned.Withf("the cluster has been restored from a backup since this branch was opened; mount or open it again")
@@ -233,6 +242,7 @@ func (d *Door) contents(ctx context.Context, access branch.Access, extents []blo
 	}
 	data := bytes.NewBuffer(make([]byte, 0, n))
 	err := d.tree.Read(ctx, data, extents, off, n)
+	usage.From(ctx).Count(0, 0, data.Len())
 	return data.Bytes(), d.explain(ctx, access, err)
 }
 

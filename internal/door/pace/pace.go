@@ -14,6 +14,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/usage"
 )
 
 // The prices. Together a branch's share comes to about half a core of the node.
@@ -106,6 +107,7 @@ func (p *Pacer) await(ctx context.Context, a *account, bytes int) error {
 	if bytes > 0 && a.held >= maxHeld {
 		return errBusy
 	}
+	defer usage.From(ctx).Queue()()
 	a.users, a.held = a.users+1, a.held+bytes
 	defer func() { a.users, a.held = a.users-1, a.held-bytes }()
 	p.mu.Unlock()

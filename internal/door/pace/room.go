@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/usage"
 )
 
 const (
@@ -49,6 +50,7 @@ func (p *Pacer) Enter(ctx context.Context, id branch.ID) (leave func(), err erro
 	if line == nil {
 		return func() { r.leave(g) }, nil
 	}
+	defer usage.From(ctx).Queue()()
 	select {
 	case <-g.called:
 		return func() { r.leave(g) }, nil

@@ -15,6 +15,7 @@ import (
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/pace"
+	"github.com/tinedb/tine/internal/door/usage"
 	"github.com/tinedb/tine/internal/objects/bucket"
 )
 
@@ -28,6 +29,7 @@ type Config struct {
 	Host   string // if set, the bucket also answers at Name.Host
 	Memory int64  // for the bodies in progress; 256 MiB
 	Pacer  *pace.Pacer
+	Usage  *usage.Ledger
 }
 
 // Door answers S3 requests.
@@ -53,15 +55,18 @@ type call struct {
 	key  string
 
 	operation *operation
+	used      *usage.Request // nil until the caller has proved its branch
 }
 
 func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := &call{Door: d, ctx: r.Context(), w: w}
+	defer func() { c.used.End() }()
 	if err := c.serve(r); err != nil {
 		failure := translate(c.explainMove(err))
 		if errors.Is(failure, s3wire.InternalError) && c.ctx.Err() == nil {
 			slog.Error("an S3 request failed", "method", r.Method, "path", r.URL.Path, "error", err)
 		}
+		c.countRefusal(failure)
 		failure.Send(w)
 	}
 }
@@ -81,6 +86,7 @@ func (c *call) serve(r *http.Request) (err error) {
 	if err != nil {
 		return err
 	}
+	c.startAccount(r.Method)
 	c.key = key
 	if c.isRetry() {
 		c.outwaitRebase()

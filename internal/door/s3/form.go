@@ -25,6 +25,7 @@ func (c *call) postObject(r *http.Request) (err error) {
 	if err != nil {
 		return err
 	}
+	c.startAccount(r.Method)
 	c.key, c.operation = c.Header.Get("Key"), formUpload
 	c.Header.Set("X-Amz-Acl", c.Header.Get("Acl"))
 	if c.Header.Get("Tagging") != "" {

@@ -61,6 +61,7 @@ func (c *call) getObject() error {
 		if err == nil {
 			out.start()
 		} else if out.started {
+			c.countRefusal(translate(err))
 			slog.Debug("a download was cut short", "key", c.key, "error", err)
 			panic(http.ErrAbortHandler) // the client sees a body shorter than its length
 		}

@@ -53,6 +53,7 @@ func (c *call) storing(from io.Reader, size int64) io.Reader {
 
 func (r *meteredReader) Read(p []byte) (int, error) {
 	n, err := r.from.Read(p)
+	r.used.Count(0, n, 0)
 	if busy := r.use(n); busy != nil {
 		return 0, busy
 	}
@@ -79,5 +80,6 @@ func (w *meteredWriter) Write(p []byte) (int, error) {
 	if err := w.use(len(p)); err != nil {
 		return 0, err
 	}
+	w.used.Count(0, 0, len(p))
 	return w.to.Write(p)
 }

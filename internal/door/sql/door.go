@@ -23,8 +23,10 @@ import (
 	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/sql/conduit"
 	"github.com/tinedb/tine/internal/door/sql/session"
 	"github.com/tinedb/tine/internal/door/sql/wire"
+	"github.com/tinedb/tine/internal/door/usage"
 	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -56,7 +58,8 @@ type Config struct {
 	// KeptBytes, if set, bounds the prepared statements and portals of the branches on each server.
 	KeptBytes int64
 	// Room is for translating long statements. It may be nil.
-	Room *rewrite.Room
+	Room  *rewrite.Room
+	Usage *usage.Ledger
 }
 
 // Limits bound what one branch can take of a node.
@@ -71,6 +74,8 @@ type Door struct {
 	keyring   keyring
 	mainLogin string
 	conduits  *conduits
+	meters    sync.Map // of *meter
+	sampling  sync.Map // of *rowstore.Store; see sample
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -111,6 +116,7 @@ func New(config Config) *Door {
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.running.Go(d.watch)
+	d.running.Go(d.sampleWaits)
 	return d
 }
 
@@ -151,8 +157,11 @@ func (d *Door) serve(socket net.Conn) {
 	bug := mishap.Run(func() {
 		reason = l.run()
 		if l.conduit != nil {
+			l.meter.runner.Store(l.conduit)
+			l.meter.settled = l.conduit.Settled
 			reason = d.serveReal(l.conduit)
 		} else if reason == nil {
+			l.meter.runner.Store(l.guest)
 			reason = l.guest.Serve()
 		}
 	})
@@ -165,6 +174,10 @@ func (d *Door) serve(socket net.Conn) {
 	}
 	if bug != nil {
 		reason = session.Crashed(bug)
+	}
+	if l.meter != nil {
+		defer l.stopMeter()
+		l.meter.excused = conduit.Wished(reason)
 	}
 	_ = mishap.Run(func() { session.Dismiss(l.client, reason) })
 }

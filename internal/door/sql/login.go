@@ -36,6 +36,9 @@ type login struct {
 	guest  *guest     // once it is admitted
 
 	conduit *conduit.Session // in its place, in a real database
+
+	meter     *meter // once it has proved its branch
+	stopMeter func()
 }
 
 // run takes the protocol as far as the first ReadyForQuery.
@@ -56,6 +59,7 @@ func (l *login) run() error {
 	if err != nil {
 		return err
 	}
+	l.meter, l.stopMeter = d.startMeter(l.client, access.View.Handle())
 	name := cmp.Or(parameters["database"], user)
 	database, home, err := d.enter(ctx, &access, name)
 	for ; err == nil && database.View.IsReal(); database, home, err = d.enter(ctx, &access, name) {

@@ -12,6 +12,7 @@ from ._files import Entry, Files
 from ._queue import Landing, Queue
 from ._sandbox import Sandbox
 from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, LogEntry, Loss, MergeResult, Token
+from ._usage import DoorUsage, Refusal, RunningRequest, Top, Usage, UsageGap
 
 __version__ = "0.6.0"
 
@@ -33,6 +34,7 @@ __all__ = [
     "Denied",
     "Diff",
     "Discarded",
+    "DoorUsage",
     "Entry",
     "Exclusion",
     "Exists",
@@ -50,8 +52,13 @@ __all__ = [
     "Overtaken",
     "Owned",
     "Queue",
+    "Refusal",
+    "RunningRequest",
     "Sandbox",
     "TineError",
     "Token",
+    "Top",
     "Unavailable",
+    "Usage",
+    "UsageGap",
 ]

@@ -19,6 +19,7 @@ from ._files import Entry, Files, TreePath
 from ._queue import Landing, Queue
 from ._sandbox import Sandbox
 from ._types import BranchInfo, Choice, Diff, Exclusion, Json, LogEntry, Loss, MergeResult, Token
+from ._usage import Order, Top, Usage
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -222,6 +223,12 @@ class AsyncClient:
         revert = functools.partial(self._client.revert, labels=labels, keep=keep, lock_limit_mib=lock_limit_mib)
         return await _call(revert, merge, dry_run=dry_run, exclude=exclude, choices=choices)
 
+    async def usage(self, name: str) -> Usage:
+        return await _call(self._client.usage, name)
+
+    async def top(self, by: Order = "time", *, labels: Mapping[str, str] | None = None, limit: int | None = None) -> Top:
+        return await _call(self._client.top, by, labels=labels, limit=limit)
+
     async def status(self) -> Json:
         return await _call(self._client.status)
 
@@ -362,6 +369,9 @@ class AsyncBranch:
 
     async def losses(self) -> tuple[Loss, ...]:
         return await _call(self._branch.losses)
+
+    async def usage(self) -> Usage:
+        return await _call(self._branch.usage)
 
     async def accept_loss(self) -> None:
         await _call(self._branch.accept_loss)

@@ -21,6 +21,7 @@ from ._files import Files
 from ._sandbox import Sandbox, prepared
 from ._transport import Transport
 from ._types import Access, BranchInfo, Change, Choice, Diff, Exclusion, Json, LogEntry, Loss, MergeResult, Token, decode
+from ._usage import Order, Top, Usage
 
 Duration = float | timedelta
 """A time to live: seconds, or a timedelta."""
@@ -191,6 +192,14 @@ class Client:
             "lock_limit_mib": lock_limit_mib,
         }
         return MergeResult.from_reply(self._change("revert", merge=merge, dry_run=dry_run, labels=dict(labels or {}), **settled))
+
+    def usage(self, name: str) -> Usage:
+        """What a live branch has asked of all nodes, and what they refused it."""
+        return Usage.from_reply(self._transport.call("usage", {"branch": name}))
+
+    def top(self, by: Order = "time", *, labels: Mapping[str, str] | None = None, limit: int | None = None) -> Top:
+        """The forks that carry all the labels and have used the most: up to `limit`, by default 20."""
+        return Top.from_reply(self._transport.call("top", {"by": by, "labels": dict(labels or {}), "limit": limit}))
 
     def status(self) -> Json:
         """Nodes, stores and merges, as `tine status --json` prints them."""
@@ -392,6 +401,10 @@ class Branch:
     def losses(self) -> tuple[Loss, ...]:
         """Why the branch may have lost writes, as of now. While it has any, it cannot be merged."""
         return self._client.branch(self.name).info.losses
+
+    def usage(self) -> Usage:
+        """What the branch has asked of all nodes, and what they refused it. Ask before discarding it."""
+        return self._client.usage(self.name)
 
     def accept_loss(self) -> None:
         """Takes the branch as it is, and clears its `losses`."""

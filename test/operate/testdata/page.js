@@ -38,6 +38,7 @@ async function visit(page) {
     await shows('#tree tr', 'task-7/rollout-10000');
   });
   await shows('#verdict', 'Healthy');
+  await shows('#usage tr', /loseradmin.*clean/);
   await shows('#rates tr', /controlfork[\d.]+[\d.]+ [µm]?s/);
   if (SCREENSHOTS) await page.waitForTimeout(10000);
   await picture('light');
@@ -55,6 +56,8 @@ async function visit(page) {
   process.kill(Number(VICTIM), 'SIGKILL');
   await shows('#verdict', 'node3 is not serving');
   await shows('#nodes tr', /node3.*down/);
+  await page.getByLabel('Rank forks by').selectOption('refusals');
+  await shows('#usage tr', /too low.*node3/);
   await page.emulateMedia({colorScheme: 'dark'});
   await page.setViewportSize({width: 700, height: 900});
   await picture('dark');

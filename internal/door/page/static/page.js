@@ -1,6 +1,7 @@
 import {$, el, button, fill, badge, count, rounded, bytes, span, secondsSince} from './view.js';
 import * as rates from './rates.js';
 import * as tree from './tree.js';
+import * as usage from './usage.js';
 
 const pollEvery = 2000, conflictsShown = 20, refusalsKept = 8;
 const opened = new Set(); // merges whose conflicts are on show
@@ -23,6 +24,7 @@ async function poll() {
   if (!sessionStorage.token) return askForToken('');
   try {
     if (!document.hidden) {
+      if (polls % 3 === 0) usage.refresh(call); // not awaited, since it waits for a silent node
       const [status, activity] = await Promise.all([call('status'), call('activity'), polls++ % 3 || tree.refresh(call)]);
       if (!sessionStorage.token) return;
       draw(status, activity);
@@ -146,6 +148,7 @@ $('leave').onclick = () => {
   sessionStorage.removeItem('token');
   location.reload();
 };
+$('by').onchange = () => usage.refresh(call);
 let typing;
 $('search').oninput = () => {
   clearTimeout(typing);

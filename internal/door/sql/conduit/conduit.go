@@ -68,6 +68,7 @@ type Session struct {
 	stirred     atomic.Bool  // a message has passed since the session was last watched
 	notified    atomic.Bool  // it has listened, and so can stall while it is at rest
 	sent        clock.Mark   // when the first message since the last ReadyForQuery went up
+	latest      atomic.Value // see show
 	// The next error is in truth this one, if it has the code for which that is kept.
 	provoked, canceled atomic.Pointer[pgproto3.ErrorResponse]
 }

@@ -121,7 +121,7 @@ func (u *up) passText(size int) error {
 	}
 	fields := wire.Fields{Rest: body}
 	if kind == 'Q' {
-		text, chores := u.admit(string(fields.String()))
+		text, chores := u.admit(u.show(string(fields.String())))
 		if err := u.do(chores); err != nil {
 			text = failing(err)
 		}
@@ -132,7 +132,7 @@ func (u *up) passText(size int) error {
 		return nil
 	}
 	name := string(fields.String())
-	text, chores := u.admit(string(fields.String()))
+	text, chores := u.admit(u.show(string(fields.String())))
 	if !remember(u.statements, name, chores) {
 		text = failing(sqlstate.Errorf(sqlstate.ConfigurationLimit, "a session can prepare at most %d statements about databases and roles", maxChores))
 	}

@@ -94,6 +94,7 @@ func (p *pipe) mayCommit() bool {
 
 // waitContext bounds a wait for a backend, which cancel and Interrupt also end.
 func (p *pipe) waitContext() (context.Context, context.CancelFunc) {
+	leave := p.queue()
 	ctx, stop := context.WithCancelCause(context.Background())
 	timer := time.AfterFunc(p.home.Limits.Wait, func() { stop(pool.ErrBusy) })
 	p.mu.Lock()
@@ -103,6 +104,7 @@ func (p *pipe) waitContext() (context.Context, context.CancelFunc) {
 		stop(*reason)
 	}
 	return ctx, func() {
+		leave()
 		timer.Stop()
 		stop(nil)
 		p.mu.Lock()

@@ -44,6 +44,7 @@ type Conn struct {
 	Patience int
 	// Clips makes Next cut short the fields of errors and notices: see MaxField.
 	Clips   bool
+	Tap     Tap // may be nil
 	resting [restingSize]byte
 }
 
@@ -80,7 +81,13 @@ func (c *Conn) fill(n int) error {
 		case full || len(unread) == 0:
 			c.in, c.read = append(c.in[:0], unread...), 0
 		}
+		if c.Tap != nil {
+			c.Tap.Reading()
+		}
 		got, err := c.Read(c.in[len(c.in):cap(c.in)])
+		if c.Tap != nil && got > 0 {
+			c.Tap.Read(got)
+		}
 		c.in = c.in[:len(c.in)+got]
 		if err != nil && c.Buffered() < n {
 			return err
@@ -200,6 +207,9 @@ func (c *Conn) Retract(position int64) bool {
 func (c *Conn) Flush() error {
 	if len(c.out) == 0 {
 		return nil
+	}
+	if c.Tap != nil {
+		c.Tap.Writing(c.out)
 	}
 	_, err := c.Write(c.out)
 	c.flushed += int64(len(c.out))

@@ -1,0 +1,49 @@
+package filedoor
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/usage"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// upkeep has the calls that a mount makes though nobody is using it. Some wait on purpose.
+var upkeep = []string{"watch", "probe", "renew", "release", "unfollow", "attend", "answer", "pass"}
+
+// refusals has the errors that a plain directory would not have given.
+var refusals = map[branch.Code]api.RefusalKind{
+	branch.ErrUnsupported.Code: api.RefusalUnsupported,
+	branch.ErrOwned.Code:       api.RefusalUnsupported,
+	branch.ErrLimit.Code:       api.RefusalLimit,
+	filewire.ErrTooLarge.Code:  api.RefusalLimit,
+	branch.ErrInternal.Code:    api.RefusalFailure,
+	filewire.ErrLockLost.Code:  api.RefusalFailure,
+	filewire.ErrDisowned.Code:  api.RefusalFailure,
+	branch.ErrBusy.Code:        api.RefusalRetried,
+	branch.ErrUnavailable.Code: api.RefusalRetried,
+}
+
+// subjectOf returns nil for a method that does not count as use of a branch.
+func subjectOf(method string) usage.Subject {
+	if op := path.Base(method); !slices.Contains(upkeep, op) {
+		return usage.Op(op)
+	}
+	return nil
+}
+
+// account ends a request. A caller that has hung up is told nothing, and so is refused nothing.
+func account(ctx context.Context, request *usage.Request, err error) {
+	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		code := rpc.FailureOf(err).Code
+		if kind, ok := refusals[code]; ok {
+			request.Refuse(kind, string(code))
+		}
+	}
+	request.End()
+}

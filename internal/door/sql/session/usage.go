@@ -1,0 +1,27 @@
+package session
+
+import rowstore "github.com/tinedb/tine/internal/rows/store"
+
+// Meter is what a session needs of the tap on its client's socket, if that has one. See usage.Request.
+type Meter interface {
+	Queue() (leave func())
+	Branch() string
+}
+
+func (p *pipe) queue() (leave func()) {
+	if meter, ok := p.client.Tap.(Meter); ok {
+		return meter.Queue()
+	}
+	return func() {}
+}
+
+// Running returns the client's latest text, and the server process that the session has now, or zero.
+func (s *Session) Running() (text string, server *rowstore.Store, pid uint32) {
+	p := &s.pipe
+	if b := p.held(); b != nil {
+		pid = b.PID
+	}
+	p.shown.Lock()
+	defer p.shown.Unlock()
+	return p.shown.query, p.home.Store, pid
+}
