@@ -41,6 +41,7 @@ func init() {
 			quiet := func(io.Writer) {}
 			if foreground {
 				go procs.Follow(cmd.Context())
+				go mount.ServeMetrics(cmd.Context())
 				return mount.NewHost().Serve(cmd.Context(), request, func() {
 					_ = report(cmd, mount.Mounted{Dir: request.Dir, PID: os.Getpid()}, quiet)
 				})
@@ -77,6 +78,7 @@ func init() {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			logToCache()
 			go procs.Follow(cmd.Context())
+			go mount.ServeMetrics(cmd.Context())
 			return mount.NewHost().ServeShared(cmd.Context())
 		},
 	}, &cobra.Command{

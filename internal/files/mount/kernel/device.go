@@ -71,6 +71,8 @@ func (d *Device) Serve() {
 		slog.Error("cannot serve a mount", "error", err)
 		return
 	}
+	metrics().mounts.Inc()
+	defer metrics().mounts.Dec()
 	<-d.closed
 }
 
@@ -148,7 +150,7 @@ func (d *Device) answer(request []byte) {
 	default:
 		defer largeBuffers.Put(large)
 	}
-	n := d.handle(request, reply)
+	n := d.handleTimed(op, request, reply)
 	if op == opInit {
 		amendInit(request, reply[outHeaderSize:])
 	}
