@@ -24,7 +24,13 @@ func (d *Door) Activities(ctx context.Context, owner branch.ID, asker uint32) ([
 }
 
 // Signal carries one out if its session is at this door, and reports whether it is.
-func (d *Door) Signal(ctx context.Context, signal session.Signal) (bool, error) {
+func (d *Door) Signal(ctx context.Context, signal session.Signal) (found bool, err error) {
+	if signal.Wanted != nil {
+		for _, g := range d.guestsOf(signal.Owner) {
+			found = g.Obstructs(signal.Wanted) || found
+		}
+		return found, nil
+	}
 	d.mu.Lock()
 	g := d.sessions[signal.PID]
 	d.mu.Unlock()
@@ -68,10 +74,10 @@ func (c census) List(ctx context.Context, owner branch.ID, asker uint32) (all []
 	return all, err
 }
 
-func (c census) Signal(ctx context.Context, signal session.Signal) error {
+func (c census) Signal(ctx context.Context, signal session.Signal) (bool, error) {
 	here, err := c.door.Signal(ctx, signal)
 	if others := c.door.config.Others; !here && others != nil {
 		return others.Signal(ctx, signal)
 	}
-	return err
+	return here, err
 }

@@ -27,8 +27,8 @@ var ErrTerminated = sqlstate.Errorf(sqlstate.AdminShutdown, "terminating connect
 type Census interface {
 	// List passes asker on to Activities.
 	List(ctx context.Context, owner branch.ID, asker uint32) ([]Activity, error)
-	// Signal returns once the session's statement has been told to stop, or the session has ended.
-	Signal(ctx context.Context, signal Signal) error
+	// Signal returns once the session's statement has been told to stop, or the session has ended. It reports whether it found one.
+	Signal(ctx context.Context, signal Signal) (bool, error)
 }
 
 // Signal is a call of pg_cancel_backend or pg_terminate_backend.
@@ -36,6 +36,7 @@ type Signal struct {
 	Owner     branch.ID // it does nothing to another branch's session
 	PID       uint32
 	Terminate bool
+	Wanted    *Wanted // if set, it is no such call, and is for each session that Obstructs
 }
 
 // takeCensus precedes each attempt at a call. Once a transaction has been told of the sessions, each of its later
@@ -109,7 +110,7 @@ func (p *pipe) hearSignal(notice *pgproto3.ErrorResponse) {
 	}
 	ctx, done := p.waitContext()
 	defer done()
-	if err := p.home.Census.Signal(ctx, signal); err != nil { // the statement is about to say that it succeeded
+	if _, err := p.home.Census.Signal(ctx, signal); err != nil { // the statement is about to say that it succeeded
 		p.end(causeOr(ctx, err))
 	}
 }

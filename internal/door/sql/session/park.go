@@ -91,6 +91,10 @@ func (t *transaction) suspend() bool {
 	p := t.pipe
 	if p.status == open {
 		t.began.ask(p)
+		for _, table := range t.read {
+			p.loose.add(TableLock{table, accessShare})
+		}
+		p.loose.sent = 0
 	}
 	p.own("ROLLBACK")
 	return p.insist()

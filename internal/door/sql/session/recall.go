@@ -68,32 +68,7 @@ func (s *Session) mayRecall(c *call) bool {
 			return false
 		}
 	}
-	return p.status == idle || p.status == open && !p.implicit && t.fresh && !s.state.settings.timesTransactions && t.needsNoLock(c.plan.Read)
-}
-
-// needsNoLock reports whether a read may go without the lock on its tables, which keeps out TRUNCATE until the transaction ends.
-// It may if the transaction could still park, and so let go of them anyway, or has the locks from earlier reads.
-func (t *transaction) needsNoLock(read *answers.Read) bool {
-	for _, source := range read.Sources {
-		if t.begun == "" && !slices.Contains(t.locked, source.Table.ID) {
-			return false
-		}
-	}
-	return true
-}
-
-// noteLocks precedes each call that is bound.
-func (t *transaction) noteLocks(c *call) {
-	switch kind := c.statement.Kind; {
-	case kind == sqltext.RollbackTo, kind == sqltext.Rollback, kind == sqltext.Commit:
-		t.locked = t.locked[:0]
-	case t.fresh && t.begun == "" && c.plan.Read != nil && c.isWhole():
-		for _, source := range c.plan.Read.Sources {
-			if !slices.Contains(t.locked, source.Table.ID) {
-				t.locked = append(t.locked, source.Table.ID)
-			}
-		}
-	}
+	return p.status == idle || p.status == open && !p.implicit && t.fresh && !s.state.settings.timesTransactions
 }
 
 // question tells a call from all that could have another answer from the same rows.
@@ -117,7 +92,16 @@ func (s *Session) recall(c *call) bool {
 	if !s.mayRecall(c) {
 		return false
 	}
+	// The locks come first. Whoever asks for them and finds none has already stopped the door from answering.
+	locks := &s.pipe.loose
+	had := len(locks.locks)
+	if s.pipe.status == open {
+		for _, source := range c.plan.Read.Sources {
+			locks.add(TableLock{source.Table.ID, accessShare})
+		}
+	}
 	if composed := s.compose(c); !composed.Done && (composed.Soon || !s.repeat(c)) {
+		locks.keep(had)
 		return false
 	}
 	c.statement.parsed, s.transaction.recalled = true, s.pipe.status == open

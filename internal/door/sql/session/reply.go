@@ -78,7 +78,7 @@ func (p *pipe) relay(r *reply) {
 				p.lose(err)
 				return
 			}
-			done = p.relayMessage(r, kind, body)
+			done = p.relayMessage(r, kind, body) && (r.to != 'Q' || kind == 'Z')
 		}
 	}
 }
@@ -152,6 +152,9 @@ func (p *pipe) onComplete(r *reply, kind byte, body []byte) {
 		return
 	}
 	c := r.call
+	if c != nil {
+		p.noteOutcome(c, body)
+	}
 	if c != nil && c.plan.Tag != "" {
 		var tag []byte
 		if kind == 'C' {
@@ -208,6 +211,8 @@ func (p *pipe) onNotice(c *call, body []byte) {
 		p.state.hearSetting(notice.Message, notice.Detail == "true")
 	case notice.Code == codeSignal && p.branch != nil:
 		p.hearSignal(&notice)
+	case notice.Code == codeWanted && p.branch != nil:
+		p.hearWanted(&notice)
 	case notice.Code == codeUsed && p.branch != nil:
 		p.draws.hear(c, notice.Message)
 		if c != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/door/sql/clock"
+	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 )
@@ -142,12 +143,17 @@ func (s *Session) attempt(c *call) guard {
 	if c.sets.forgone {
 		p.own(rewrite.RowByRowSQL)
 	}
-	if !c.resumes() {
+	asQuery := c.simple && p.branch == nil && c.statement.Kind == sqltext.Query && c.statement.Has(sqltext.SelectsByRule)
+	if asQuery {
+		t.runAsQuery(c)
+	} else if !c.resumes() {
 		s.queueBind(c)
 	}
 	if c.execute && !p.failed() {
-		p.backend.Begin('E').String(c.portal).Int32(c.limit).End()
-		p.expect(reply{to: 'E', call: c})
+		if !asQuery {
+			p.backend.Begin('E').String(c.portal).Int32(c.limit).End()
+			p.expect(reply{to: 'E', call: c})
+		}
 		t.dropPortal(c)
 		t.after(c)
 		s.planner.after(c)
@@ -165,6 +171,20 @@ func (s *Session) attempt(c *call) guard {
 	p.drain()
 	p.client.Patience = 0
 	return g
+}
+
+// runAsQuery sends a call as a simple query. That would commit unless it is in a block, and the
+// server skips nothing after its failure, so nothing may be queued behind it.
+func (t *transaction) runAsQuery(c *call) {
+	p := t.pipe
+	t.openImplicit()
+	if p.failed() {
+		return
+	}
+	p.backend.Unnamed = pool.Key{}
+	p.backend.Begin('Q').String(c.plan.SQL).End()
+	p.expect(reply{to: 'Q', call: c})
+	p.drain()
 }
 
 // queueBind translates the call's Parse, Bind and Describe.

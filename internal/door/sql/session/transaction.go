@@ -27,7 +27,7 @@ type transaction struct {
 	writer    answers.Writer // see announce
 	fresh     bool           // see noteFreshness
 	recalled  bool           // the door has answered one of its reads
-	locked    []int64        // the IDs of tables; see needsNoLock
+	read      []int64        // the IDs of the tables whose locks parking would give up
 	bound     string         // the branch's token, once the backend has it
 	opening   string         // the BEGIN, until another statement follows it
 	begun     string         // the client's BEGIN, for as long as repeating it would restore the transaction; see park.go
@@ -300,6 +300,9 @@ func (t *transaction) sync() {
 		}
 	}
 	p.implicit = false
+	if p.status != open {
+		p.loose.keep(0)
+	}
 	if p.status == idle {
 		t.settle(succeeded)
 	} else {
@@ -316,7 +319,7 @@ func (t *transaction) settle(committed bool) {
 	t.wrote, t.bound, t.opening, t.begun, t.looked = false, "", "", "", false
 	t.portals.clear()
 	t.unnamed, t.began, t.counted = nil, began{}, false
-	t.fresh, t.recalled, t.directs, t.locked = false, false, 0, t.locked[:0]
+	t.fresh, t.recalled, t.directs, t.read = false, false, 0, t.read[:0]
 	t.pipe.openSince.Clear()
 	t.serial.forget()
 	t.state.listens.conclude(committed)
@@ -400,6 +403,7 @@ func (t *transaction) rewind(g guard, c *call) {
 	p.finish()
 	p.recover()
 	t.bound, t.looked, t.began.told = "", false, false
+	p.loose.sent = 0
 	switch g.kind {
 	case saves:
 		p.own("ROLLBACK TO tine")

@@ -52,6 +52,7 @@ const (
 	Defines              // gives the transaction a setting whose name is computed, and which the session then has as empty text
 	Holds                // makes a temporary object or a held cursor, or takes a session's advisory lock
 	RunsText             // runs SQL that is not in its text, and which may define any setting
+	SelectsByRule        // updates pg_settings, whose rule returns rows, but only to a simple query
 )
 
 // Statement is one statement of a text.
@@ -131,8 +132,8 @@ func (s *Statement) scan(l *lexer) (stop int, empty bool) {
 			s.Effect |= Anchors
 		case t.is("pg_stat_activity"), namesTime(t) && (previous.isSymbol(':') || previous.is("as") || previous.isSymbol('.')): // stored text can say 'now'
 			s.Effect |= Anchors
-		case t.is("pg_settings") && previous.is("update"):
-			s.Effect |= SetsLocal | SetsSession
+		case s.Has(Writes) && (previous.is("update") || previous.is("only") || previous.isSymbol('.')) && t.name() == "pg_settings":
+			s.Effect |= SetsLocal | SetsSession | SelectsByRule
 		}
 		previous = t
 	}

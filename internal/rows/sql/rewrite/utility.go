@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -191,8 +192,13 @@ func (t *Translation) truncate(n *pg.Node) {
 	if len(relations) == 0 {
 		return
 	}
-	var steps []string
 	relations = rules.Truncated(&t.Statement, relations, s.Behavior)
+	tables := make([]*schema.Table, len(relations))
+	for i, relation := range relations {
+		tables[i] = relation.Table
+	}
+	const accessExclusive = 8
+	steps := []string{lockCall(tables, accessExclusive, "w")}
 	for _, relation := range relations {
 		if s.RestartSeqs {
 			steps = append(steps, t.restartSequences(relation.Table)...)
@@ -260,11 +266,20 @@ func (t *Translation) lockTables(n *pg.Node) {
 			t.result.ListsLocks = false
 		}
 		busy := refusal(sqlstate.Errorf(sqlstate.LockNotAvailable, `could not obtain lock on relation "%s"`, r.Relname))
-		for _, table := range t.TablesOf(r) {
-			steps = append(steps, fmt.Sprintf("tine_run.lock_table(%d, %d, '%s') OR %s", table.ID, s.Mode, wait, busy))
+		if tables := t.TablesOf(r); len(tables) > 0 {
+			steps = append(steps, lockCall(tables, s.Mode, wait)+" OR "+busy)
 		}
 	}
 	t.perform(n, "LOCK TABLE", steps...)
+}
+
+// lockCall returns a call of tine_run.lock_tables.
+func lockCall(tables []*schema.Table, mode int32, wait string) string {
+	ids := make([]string, len(tables))
+	for i, table := range tables {
+		ids[i] = strconv.FormatInt(table.ID, 10)
+	}
+	return fmt.Sprintf("tine_run.lock_tables('{%s}', %d, '%s')", strings.Join(ids, ","), mode, wait)
 }
 
 func (t *Translation) control() control.Session {

@@ -62,6 +62,9 @@ func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 	t.checkUsable(relation)
 	t.noteWrite(command)
 	t.result.target, t.result.readsTable, t.uses.code = r.Relname, true, true
+	if relation.Table != nil {
+		t.result.Targets = append(t.result.Targets, relation.Table.ID)
+	}
 	if relation.Table != nil && (command == "UPDATE" || command == "DELETE" || command == "MERGE") {
 		t.result.Bulk = relation.Table.ID
 	}

@@ -209,6 +209,50 @@ BEGIN
     RETURN true;
 END $$;
 
+-- The same for TRUNCATE and LOCK TABLE, which must also wait for the locks that only doors know of: see loose.go in package session.
+-- It asks once it has the server's, so that no read can slip in after the answer. If there are any it lets go, and asks again to have
+-- their holders take them here, where it can wait as usual. tine.excluded lists what the transaction has shut out already.
+CREATE OR REPLACE FUNCTION tine_run.lock_tables(tables int8[], mode int, wait "char") RETURNS bool
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    began CONSTANT timestamptz := clock_timestamp();
+    excluded CONSTANT jsonb := coalesce(nullif(tine_run.recall('tine.excluded'), ''), '[]');
+    wanted CONSTANT jsonb := (
+        SELECT jsonb_agg(lock) FROM unnest(tables) tbl, (VALUES (1, 8), (3, 5)) conflicts (weak, strong), jsonb_build_object('tbl', tbl, 'mode', weak) lock
+        WHERE mode >= strong AND NOT excluded @> jsonb_build_array(lock) AND tine_run.field(11) <> '0'); -- 0 is no door's session
+    id int8;
+BEGIN
+    LOOP
+        BEGIN
+            FOREACH id IN ARRAY tables LOOP
+                IF NOT tine_run.lock_table(id, mode, wait) THEN
+                    RETURN false;
+                END IF;
+            END LOOP;
+            IF wanted IS NULL THEN
+                RETURN true;
+            ELSIF NOT tine_run.ask_door('TN040', wanted::text)::bool THEN
+                RETURN set_config('tine.excluded', (excluded || wanted)::text, true) IS NOT NULL;
+            END IF;
+            RAISE SQLSTATE 'TN000';
+        EXCEPTION WHEN SQLSTATE 'TN000' THEN
+        END;
+        IF wait <> 'w' THEN
+            RETURN false;
+        ELSIF clock_timestamp() - began > nullif(current_setting('lock_timeout'), '0')::interval THEN
+            RAISE 'canceling statement due to lock timeout' USING ERRCODE = 'lock_not_available';
+        END IF;
+        PERFORM pg_sleep(least(0.002 + extract(epoch FROM clock_timestamp() - began) / 10, 0.2)) WHERE tine_run.ask_door('TN040', wanted::text)::bool;
+    END LOOP;
+END $$;
+
+-- Takes those of a door's locks that are to be had at once.
+CREATE OR REPLACE FUNCTION tine_run.fasten(branch int8, locks json) RETURNS bool
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT bool_and(pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, mode))) FROM json_to_recordset(locks) AS l (tbl int8, mode int));
+END $$;
+
 -- For a write that keeps losing races. It gives up before the server would look for a deadlock, since it can do without.
 CREATE OR REPLACE FUNCTION tine_run.hold_writers(tbl int8) RETURNS bool
 LANGUAGE plpgsql AS $$
