@@ -51,6 +51,7 @@ type call struct {
 	starved   bool   // see maxRaces
 	hopeless  bool   // see maxStale
 	opens     bool   // nothing precedes it in its transaction
+	asWritten bool   // it is planned afresh with its own values, so that it fails as on PostgreSQL
 	indirect  bool   // its direct form has failed
 	spare     string // the use of a sequence that its direct form has made
 	committed bool   // it is a procedure that has, and so cannot be repeated

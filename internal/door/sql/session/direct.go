@@ -14,7 +14,7 @@ const maxDirect = 32
 // itself and needs no context, so nothing of the door's goes with it. In a block it runs in a savepoint.
 func (s *Session) tryDirectly(c *call) {
 	p, t := &s.pipe, &s.transaction
-	if !c.isWhole() || !c.last || !p.synced || c.indirect || p.failed() {
+	if !c.isWhole() || !c.last || !p.synced || c.indirect || c.asWritten || p.failed() {
 		return
 	}
 	inBlock := p.status == open && !p.implicit && t.fresh && t.directs < maxDirect && !fault.Slow("direct-in-block")

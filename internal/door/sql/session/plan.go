@@ -54,7 +54,9 @@ func (pl *planner) plan(c *call) {
 	}
 	c.args = p.branch.Args(c.plan)
 	// Leave it to PostgreSQL to say what is wrong with the client's parameters.
-	if len(c.args) > 0 && (len(st.types) > 4*c.plan.Params || c.values != nil && c.values.Count() != c.plan.Params) {
+	miscounted := len(c.args) > 0 && (len(st.types) > 4*c.plan.Params || c.values != nil && c.values.Count() != c.plan.Params)
+	c.asWritten = c.asWritten || !miscounted && c.values != nil && c.plan.MayOverflow(c.Param)
+	if miscounted || c.asWritten {
 		scope.NoArgs = true
 		c.plan, c.args = pl.choose(st), nil
 		scope.NoArgs = false

@@ -35,7 +35,7 @@ func (pl *planner) prepare(c *call) *pool.Prepared {
 		return unnamed
 	}
 	key := pl.keyOf(c)
-	if pl.state.unsettled || pl.state.pinned || st.Has(sqltext.ReadsClock) {
+	if pl.state.unsettled || pl.state.pinned || st.Has(sqltext.ReadsClock) || c.asWritten {
 		key.Private = &st.Statement
 	}
 	// Only a branch's text names its schema generation. Main's tables can change

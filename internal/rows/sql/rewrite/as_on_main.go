@@ -240,6 +240,7 @@ func (t *Translation) admitUpdated(s *pg.UpdateStmt, table *schema.Table) {
 	for _, n := range s.TargetList {
 		if table != nil {
 			t.admitValue(table.Column(n.GetResTarget().Name), n.GetResTarget().Val)
+			t.noteFit(table.Column(n.GetResTarget().Name), n.GetResTarget().Val)
 		}
 	}
 }

@@ -295,12 +295,13 @@ type Statement struct {
 	tempOIDs   bool // it may make a temporary table that holds OIDs
 	readsTable bool
 	writesTemp bool
-	tempNeeds  string   // see temporaryNeeds
-	prepares   bool     // it defines an expression of a temporary table that runs one of main's functions
-	namesRole  bool     // of replication
-	schemaless bool     // it is the same under any schema
-	final      bool     // it cannot be run again, so the schema must be confirmed first
-	scans      *scans   // if it may read much of its tables
+	tempNeeds  string // see temporaryNeeds
+	prepares   bool   // it defines an expression of a temporary table that runs one of main's functions
+	namesRole  bool   // of replication
+	schemaless bool   // it is the same under any schema
+	final      bool   // it cannot be run again, so the schema must be confirmed first
+	scans      *scans // if it may read much of its tables
+	fits       []fit
 	fieldCalls []string // fields that have the names of the user's functions
 
 	tables      []*schema.Table  // see Branch.Reaches

@@ -15,6 +15,7 @@ DECLARE
     tine_level CONSTANT int := pg_trigger_depth();
 {{- end}}
     tine_done bool;
+    tine_collided text[];
 BEGIN
 {{- if $update}}
     IF tine_run.lock({{.ID}}, {{.Hash "tine_new"}}, true, 'w') AND NOT {{.Need "store"}}(tine_new, false, OLD.tine_place) THEN
@@ -29,6 +30,7 @@ BEGIN
 {{- end}}
     {{- template "check uniques" .}}
     {{- template "check foreign keys" .}}
+    {{- template "put off collisions" .}}
     RETURN {{if $update}}NEW{{else}}OLD{{end}};
 END $$;
 CREATE TRIGGER "2 write" INSTEAD OF {{.Arg.InPlace}} ON {{.Self}} FOR EACH ROW EXECUTE FUNCTION {{.Self}}_write();

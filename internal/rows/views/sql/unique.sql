@@ -45,7 +45,7 @@ END $$
         tine_done := tine_run.lost_race();
     END IF;
     {{- template "unique violation" .}}
-{{- else if and .Key (not $u.IsKey) (not $u.Excludes)}}tine_done := {{.PutOff $u.Event $u.Rule}};
+{{- else if and .Key (not $u.IsKey) (not $u.Excludes)}}tine_collided := pg_catalog.array_append(tine_collided, {{literal $u.Event}});
 {{- else}}
     RAISE 'in a branch, constraint "%" must hold after every row', {{literal $u.Name}}
     USING ERRCODE = 'TN004', HINT = 'Change the rows in an order that keeps them apart.';

@@ -224,6 +224,7 @@ DECLARE
     tine_had bool := tine_old IS DISTINCT FROM NULL;
     tine_has bool := tine_new IS DISTINCT FROM NULL;
     tine_done bool;
+    tine_collided text[];
 BEGIN
     IF tine_has THEN
     {{- if not .Key}}
@@ -239,6 +240,7 @@ BEGIN
         tine_done := {{.Need "store"}}(tine_new, false{{if .Key}}, NULL, tine_had AND NOT ({{all .Keys "tine_new.@name @equal tine_old.@name"}}){{end}});
     END IF;
 {{template "check foreign keys" .}}
+{{- template "put off collisions" .}}
     RETURN true;
 END $$
 {{end}}
@@ -250,6 +252,15 @@ END $$
         {{template "unique collision" $.With .}}
     END IF;
 {{- end}}
+{{- end}}
+
+{{/* PostgreSQL checks a row's deferrable unique constraints after its foreign keys, by the names of their triggers. */}}
+{{define "put off collisions"}}
+{{- range .Uniques}}{{if .Deferrable}}
+    IF {{literal .Event}} = ANY (tine_collided) THEN
+        tine_done := {{$.PutOff .Event .Rule}};
+    END IF;
+{{- end}}{{end}}
 {{- end}}
 
 {{define "check foreign keys"}}
