@@ -219,7 +219,8 @@ DECLARE
     excluded CONSTANT jsonb := coalesce(nullif(tine_run.recall('tine.excluded'), ''), '[]');
     wanted CONSTANT jsonb := (
         SELECT jsonb_agg(lock) FROM unnest(tables) tbl, (VALUES (1, 8), (3, 5)) conflicts (weak, strong), jsonb_build_object('tbl', tbl, 'mode', weak) lock
-        WHERE mode >= strong AND NOT excluded @> jsonb_build_array(lock) AND tine_run.field(11) <> '0'); -- 0 is no door's session
+        WHERE mode >= strong AND NOT excluded @> jsonb_build_array(lock) AND tine_run.field(11) <> '0' -- 0 is no door's session
+          AND (tine_run.read_committed() OR current_setting('transaction_read_only') = 'off')); -- or else it could not see the answer
     id int8;
 BEGIN
     LOOP
