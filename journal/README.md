@@ -84,6 +84,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [SQL pooling: lend a connection for one transaction, and ask it what changed](sql-pooling.md)
 - [Resting sessions: what can do without a connection](resting-sessions.md)
 - [Thousands of open writes](open-writes.md)
+- [Table locks that only a door knows of](loose-locks.md)
 - [An old fork's reads](old-forks.md)
 - [A table that is behind on a row host](tables-behind.md)
 - [What each table and sequence costs](many-tables.md)
