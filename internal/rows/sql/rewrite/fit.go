@@ -45,7 +45,8 @@ func (t *Translation) noteFit(c *schema.Column, value *pg.Node) {
 		return err == nil
 	}
 	var precision, scale int
-	switch f.magnitude, f.integer = integerLimits[c.Stored]; {
+	f.magnitude, f.integer = integerLimits[c.Stored]
+	switch {
 	case f.integer, is("character varying(%d)", &f.characters), is("character(%d)", &f.characters):
 	case is("numeric(%d,%d)", &precision, &scale):
 		f.magnitude = (math.Pow10(precision-scale) - math.Pow10(-scale)) * 0.999999 // for the float's own rounding
