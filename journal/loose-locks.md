@@ -29,9 +29,26 @@ Medians of 300 in milliseconds, on three nodes, old and new alternately, at a lo
 | The same with an update of no row | 0.46, 0.63, 1.30 | 0.68, 0.50, 1.09 |
 | `TRUNCATE` of an empty table | 0.95, 0.63, 1.18 | 5.8, 5.2, 5.2 |
 
-A `TRUNCATE` asks once, however many tables it has. It waits for a silent node until that can have no sessions, which takes 15 s.
+A `TRUNCATE` asks once, however many tables it has.
 
-## What is left
+## A silent node
 
-The answer comes back through a table. Above `READ COMMITTED`, seeing it takes a write, so `LOCK` at first failed in a read-only transaction there. It now does not ask.
-That, and the locks of no row that the door cannot see, are in `test/bugs/sql/B-for-update-or-a-functions-write-of-no-row-takes-no-lock-on-its-table`.
+At first every fork's `TRUNCATE` waited for a silent node until that could have no sessions: 15 s, where 3 are promised. A parked transaction outlived even that.
+
+| Way | Against it |
+|---|---|
+| Each door enrols a branch in the database before its first loose lock | A trip for each rollout. And a client that has just left the paused node still waits for it. |
+| A door gives up its loose locks when it finds that it was silent | It cannot always tell. A loaded machine would fail transactions that nobody had disturbed. |
+| **After 2 s, the locker writes down that it has passed over that node, for those tables** | Nothing, until a node is silent. |
+
+The holder meets that row when it hands its locks to the server, and gets `40001`. Its door answers no read meanwhile, since the locker has claimed the branch's rows.
+
+## Other corrections
+
+- The answer came back through a table. Above `READ COMMITTED` seeing it takes a write, so a read-only transaction there could not ask. It now comes as an advisory lock.
+- The door cannot see a function's write of no row, and a listed lock waits for nobody. A statement trigger now takes `ROW EXCLUSIVE`, and a subquery `ROW SHARE`.
+- A session lists every table that its statements name, which covers `LIMIT 0` and `WHERE false`. Such a read does not itself wait for `ACCESS EXCLUSIVE`: it sees no row.
+- A lock that the server refused at the first try was never offered again. `ROLLBACK; BEGIN; …` in one text carried the old transaction's locks into the new.
+- Locks were matched by the handle, so after a reset `TRUNCATE` waited for ever for a transaction that had been left behind. They go by the branch.
+
+With a row host, at a load of about 110, `TRUNCATE` of an empty table took 4.8 ms. Beside a node that had just been paused the first took 2.0 and 1.8 s, and the next ten 3.5 to 6.4 ms.

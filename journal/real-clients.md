@@ -74,8 +74,8 @@ and a short workload each by asyncpg, JDBC and node's `pg`. No row differed. 175
 | A writer's answered read took no table lock, so another session could `TRUNCATE` the table in mid-transaction. | After a write or savepoint, the first read of each table goes to PostgreSQL. The figures above are from before this, which gives back some of the gain of reads beside an open write. |
 | On main, a function's `E'\tnow'` gave another client's time. The search for such literals reads the source and not its values. | Code with an escape or a continued string has its plans discarded. |
 | With the fast paths off, one script hung. Past 256 locks, `ROLLBACK TO` does not wake a session that waits. | Open, as in 0.5.0 |
-| A read before the first write, and a write of no row, may lack their table locks. | [Mostly mended](loose-locks.md) |
-| An `UPDATE` of no row accepts a constant that does not fit. Of two faults, the other may be reported. | [Mostly mended](bugs/first-fault.md) |
+| A read before the first write, and a write of no row, may lack their table locks. | [Mended](loose-locks.md) |
+| An `UPDATE` of no row accepts a constant that does not fit. Of two faults, the other may be reported. | [Mended](bugs/first-fault.md) |
 
 The first test of the lock passed by luck: psycopg prepares a statement at its sixth run, and that one run went to PostgreSQL.
 

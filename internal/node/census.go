@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -41,16 +40,11 @@ func (n otherDoors) Activities(ctx context.Context, owner branch.ID) (all []sess
 	return all, err
 }
 
-func (n otherDoors) Signal(ctx context.Context, signal session.Signal) (bool, error) {
-	var found atomic.Bool
-	err := n.askEach(ctx, func(ctx context.Context, peer *rpc.Client) error {
-		there, err := signalMethod.Call(ctx, peer, &signal)
-		if err == nil && *there {
-			found.Store(true)
-		}
+func (n otherDoors) Signal(ctx context.Context, signal session.Signal) error {
+	return n.askEach(ctx, func(ctx context.Context, peer *rpc.Client) error {
+		_, err := signalMethod.Call(ctx, peer, &signal)
 		return err
 	})
-	return found.Load(), err
 }
 
 // askEach goes on asking each other node until it has answered, or can have no sessions.

@@ -100,7 +100,7 @@ func (n *node) openDoors() error {
 	sqlSocket, s3Socket, fileSocket = gated{sqlSocket, n}, gated{s3Socket, n}, gated{fileSocket, n}
 
 	sql := sqldoor.New(sqldoor.Config{
-		Directory: directory{n}, Databases: fork.Databases{Cutter: n.cutter}, Others: otherDoors{n},
+		Directory: directory{n}, Databases: fork.Databases{Cutter: n.cutter}, Node: n.config.Name, Others: otherDoors{n},
 		Real: fork.Databases{Cutter: n.cutter}, RealConnections: int(cmp.Or(n.config.SQLLimits.RealConnections, defaultRealConnections)),
 		Rows: n.rows, Homes: n.router, TLS: n.tls, PoolSize: n.config.PoolSize, Limits: n.config.SQLLimits.door(),
 		Writers: n.index, AnswerBytes: n.config.MemoryBytes / 8, KeptBytes: n.config.MemoryBytes / 8, Room: rewrite.NewRoom(n.config.MemoryBytes / 2),

@@ -11,6 +11,7 @@ import (
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
 	sqldoor "github.com/tinedb/tine/internal/door/sql"
+	"github.com/tinedb/tine/internal/door/sql/session"
 )
 
 // evictTimeout is how long a node has to say that a database is in use.
@@ -52,5 +53,6 @@ func (n otherDoors) Evict(ctx context.Context, database branch.ID, force bool) b
 
 func (n otherDoors) answer(own *sqldoor.Door) {
 	n.answerCensus(own)
+	obstructsMethod.Handle(n.peers, func(_ context.Context, w *session.Wanted) (*bool, error) { return new(own.Obstructs(w)), nil })
 	evictMethod.Handle(n.peers, func(_ context.Context, e *eviction) (*bool, error) { return new(own.Evict(e.Database, e.Force)), nil })
 }

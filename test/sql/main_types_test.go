@@ -241,4 +241,15 @@ func TestADeferredCheckThatMainsRenameStopsInvitesARetry(t *testing.T) {
 	change(t, shared.Branch(t, "main"), "ALTER TYPE unused RENAME TO still_unused")
 	require.Equal(t, "error 40001 [I]", fork.outcome("COMMIT"))
 	require.Empty(t, fork.column("SELECT id FROM nodes"))
+
+	require.Equal(t, "BEGIN [T]", fork.outcome("BEGIN; INSERT INTO nodes VALUES (1, 2)"))
+	change(t, shared.Branch(t, "main"), "ALTER TYPE still_unused RENAME TO unused")
+	written := fork.outcome("INSERT INTO nodes VALUES (2)")
+	require.Contains(t, []string{"INSERT 0 1 [T]", "error 40001 [E]"}, written, "a write after the rename")
+	if ended := fork.outcome("COMMIT"); ended == "COMMIT [I]" {
+		require.Len(t, fork.column("SELECT id FROM nodes"), 2)
+	} else {
+		require.Contains(t, []string{"ROLLBACK [I]", "error 40001 [I]"}, ended)
+		require.Empty(t, fork.column("SELECT id FROM nodes"))
+	}
 }

@@ -24,13 +24,7 @@ func (d *Door) Activities(ctx context.Context, owner branch.ID, asker uint32) ([
 }
 
 // Signal carries one out if its session is at this door, and reports whether it is.
-func (d *Door) Signal(ctx context.Context, signal session.Signal) (found bool, err error) {
-	if signal.Wanted != nil {
-		for _, g := range d.guestsOf(signal.Owner) {
-			found = g.Obstructs(signal.Wanted) || found
-		}
-		return found, nil
-	}
+func (d *Door) Signal(ctx context.Context, signal session.Signal) (bool, error) {
 	d.mu.Lock()
 	g := d.sessions[signal.PID]
 	d.mu.Unlock()
@@ -48,6 +42,14 @@ func (d *Door) Signal(ctx context.Context, signal session.Signal) (found bool, e
 	case <-ctx.Done():
 		return true, ctx.Err()
 	}
+}
+
+// Obstructs reports whether any session at this door does, and asks each.
+func (d *Door) Obstructs(wanted *session.Wanted) (held bool) {
+	for _, g := range d.guestsOf(wanted.Owner) {
+		held = g.Obstructs(wanted) || held
+	}
+	return held
 }
 
 func (d *Door) guestsOf(owner branch.ID) []*guest {
@@ -74,10 +76,17 @@ func (c census) List(ctx context.Context, owner branch.ID, asker uint32) (all []
 	return all, err
 }
 
-func (c census) Signal(ctx context.Context, signal session.Signal) (bool, error) {
+func (c census) Obstructs(ctx context.Context, wanted *session.Wanted) (held bool, silent []string) {
+	if others := c.door.config.Others; others != nil {
+		held, silent = others.Obstructs(ctx, wanted)
+	}
+	return c.door.Obstructs(wanted) || held, silent
+}
+
+func (c census) Signal(ctx context.Context, signal session.Signal) error {
 	here, err := c.door.Signal(ctx, signal)
 	if others := c.door.config.Others; !here && others != nil {
 		return others.Signal(ctx, signal)
 	}
-	return here, err
+	return err
 }

@@ -135,7 +135,9 @@ type Others interface {
 	Evict(ctx context.Context, database branch.ID, force bool) bool
 	// Activities and Signal call those of each, and wait for any that is silent until its sessions must have ended.
 	Activities(ctx context.Context, owner branch.ID) ([]session.Activity, error)
-	Signal(ctx context.Context, signal session.Signal) (bool, error)
+	Signal(ctx context.Context, signal session.Signal) error
+	// Obstructs calls that of each, and names those that have not answered in time.
+	Obstructs(ctx context.Context, wanted *session.Wanted) (held bool, silent []string)
 }
 
 func (ds databases) inUse(ctx context.Context, database branch.ID, force bool) bool {

@@ -41,6 +41,7 @@ type Config struct {
 	Directory branch.Directory
 	Databases branch.Databases // if nil, a branch has only its first
 	Real      RealDatabases    // needed if any of those can be real
+	Node      string           // the name by which Others know this door
 	Others    Others           // if nil, this is the only door
 	Rows      *rowstore.Store  // main's server
 	Homes     Homes            // if nil, that is every branch's

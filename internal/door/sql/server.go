@@ -46,7 +46,7 @@ func (d *Door) homeOf(ctx context.Context, view *branch.View) (_ *session.Home, 
 
 func (d *Door) newServer(store *rowstore.Store) *server {
 	config := session.HomeConfig{
-		Store: store, Keeper: pool.NewKeeper(store.Pool()), PoolSize: d.config.PoolSize, Limits: d.config.Limits, Discards: d.config.Rows.Discards,
+		Node: d.config.Node, Store: store, Keeper: pool.NewKeeper(store.Pool()), PoolSize: d.config.PoolSize, Limits: d.config.Limits, Discards: d.config.Rows.Discards,
 		Writers: d.config.Writers, AnswerBytes: d.config.AnswerBytes, KeptBytes: d.config.KeptBytes, Room: d.config.Room, Census: census{d}, Follow: d.follow,
 	}
 	if store.Host() != branch.MainHost {

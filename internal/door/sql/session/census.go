@@ -27,8 +27,10 @@ var ErrTerminated = sqlstate.Errorf(sqlstate.AdminShutdown, "terminating connect
 type Census interface {
 	// List passes asker on to Activities.
 	List(ctx context.Context, owner branch.ID, asker uint32) ([]Activity, error)
-	// Signal returns once the session's statement has been told to stop, or the session has ended. It reports whether it found one.
-	Signal(ctx context.Context, signal Signal) (bool, error)
+	// Signal returns once the session's statement has been told to stop, or the session has ended.
+	Signal(ctx context.Context, signal Signal) error
+	// Obstructs reports whether any session does, and names the nodes that have not said.
+	Obstructs(ctx context.Context, wanted *Wanted) (held bool, silent []string)
 }
 
 // Signal is a call of pg_cancel_backend or pg_terminate_backend.
@@ -36,7 +38,6 @@ type Signal struct {
 	Owner     branch.ID // it does nothing to another branch's session
 	PID       uint32
 	Terminate bool
-	Wanted    *Wanted // if set, it is no such call, and is for each session that Obstructs
 }
 
 // takeCensus precedes each attempt at a call. Once a transaction has been told of the sessions, each of its later
@@ -110,7 +111,7 @@ func (p *pipe) hearSignal(notice *pgproto3.ErrorResponse) {
 	}
 	ctx, done := p.waitContext()
 	defer done()
-	if _, err := p.home.Census.Signal(ctx, signal); err != nil { // the statement is about to say that it succeeded
+	if err := p.home.Census.Signal(ctx, signal); err != nil { // the statement is about to say that it succeeded
 		p.end(causeOr(ctx, err))
 	}
 }

@@ -19,6 +19,7 @@ import (
 
 // HomeConfig describes a Home.
 type HomeConfig struct {
+	Node        string
 	Store       *rowstore.Store
 	Keeper      *pool.Keeper // of that server
 	PoolSize    int

@@ -1,14 +1,15 @@
 package session
 
-// A branch's transaction has some table locks of which the server knows nothing: those of a read that the door answered,
-// of the reads before it parked, and of a write that found no row. These loose locks cost no trip. Instead, a TRUNCATE
-// or LOCK asks every door for them: see tine_run.lock_tables, and journal/loose-locks.md.
+// A branch's transaction has some table locks of which the server knows nothing: those of a read that the door answered, of
+// the reads before it parked, and of a statement that never came to its table, as with LIMIT 0. These loose locks cost no
+// trip. Instead, a TRUNCATE or LOCK asks every door for them. A door that does not answer is overruled: the server notes
+// that, and fails any of its transactions that then tries to rely on such a lock. See runtime_loose.sql in package views.
 
 import (
-	"bytes"
 	"encoding/json"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -17,60 +18,121 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+	"github.com/tinedb/tine/internal/rows/views"
 )
 
-// codeWanted is the notice of tine_run.lock_tables.
+// codeWanted is the notice of tine_run.ask_doors.
 const codeWanted = "TN040"
-
-// The modes of loose locks, as tine_run.lock_table numbers them.
-const accessShare, rowExclusive = 1, 3
-
-// TableLock is one mode of a table's lock.
-type TableLock struct {
-	Table int64 `json:"tbl"`
-	Mode  int   `json:"mode"`
-}
 
 // Wanted describes the loose locks that would stand in a statement's way.
 type Wanted struct {
-	Asker    uint32
-	Database branch.ID
-	Locks    []TableLock
+	Owner  branch.ID
+	Branch branch.ID // and not its handle, since a transaction that a reset has left behind holds nothing
+	Asker  uint32
+	Locks  []rewrite.TableLock
 }
 
-// loose is changed only by the session's goroutine, which therefore reads it without the mutex.
+// loose lists a transaction's table locks. Only the session's goroutine changes it, and so reads it without the mutex.
 type loose struct {
 	mu     sync.Mutex
-	locks  []TableLock
-	sent   int         // how many of them the backend has been told to take
+	locks  []rewrite.TableLock
+	unsent []rewrite.TableLock // those on which the transaction has relied, and which the server may lack
+	saved  []savedLocks
 	wanted atomic.Bool // another session waits for one
 }
 
-func (l *loose) add(lock TableLock) {
-	if !slices.Contains(l.locks, lock) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.locks = append(l.locks, lock)
+// savedLocks is the number of locks that a rollback to a savepoint leaves.
+type savedLocks struct {
+	name  string
+	count int
+}
+
+// add reports whether the lock is new.
+func (l *loose) add(lock rewrite.TableLock) bool {
+	if slices.Contains(l.locks, lock) {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.locks = append(l.locks, lock)
+	return true
+}
+
+// take adds the lock of a read that the door answers.
+func (l *loose) take(table int64) {
+	if lock := (rewrite.TableLock{Table: table, Mode: rewrite.AccessShare}); l.add(lock) {
+		l.unsent = append(l.unsent, lock)
 	}
 }
+
+// doubt follows whatever may have made the server let go of some.
+func (l *loose) doubt() { l.unsent = append(l.unsent[:0], l.locks...) }
 
 // keep lets go of all but the first n.
 func (l *loose) keep(n int) {
 	if n < len(l.locks) {
+		l.sent(l.locks[n:])
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.locks, l.sent = l.locks[:n], min(l.sent, n)
+		l.locks = l.locks[:n]
+	}
+}
+
+func (l *loose) sent(locks []rewrite.TableLock) {
+	l.unsent = slices.DeleteFunc(l.unsent, func(lock rewrite.TableLock) bool { return slices.Contains(locks, lock) })
+}
+
+// abort lets go of those taken since the latest savepoint.
+func (l *loose) abort() {
+	if len(l.saved) == 0 {
+		l.keep(0)
+	} else {
+		l.keep(l.saved[len(l.saved)-1].count)
+	}
+	l.doubt()
+}
+
+func (l *loose) end() {
+	l.saved = l.saved[:0]
+	l.keep(0)
+}
+
+func (l *loose) find(savepoint string) int {
+	for i, s := range slices.Backward(l.saved) {
+		if s.name == savepoint {
+			return i
+		}
+	}
+	return -1
+}
+
+// follow comes after a call's CommandComplete. A lock that was listed sooner would stop a TRUNCATE that is ahead of it in the queue.
+func (l *loose) follow(c *call) {
+	switch st := c.statement; st.Kind {
+	case sqltext.Commit, sqltext.Rollback:
+		l.end()
+	case sqltext.Savepoint:
+		l.saved = append(l.saved, savedLocks{strings.Clone(st.Name), len(l.locks)})
+	case sqltext.Release:
+		l.saved = l.saved[:max(l.find(st.Name), 0)]
+	case sqltext.RollbackTo:
+		l.saved = l.saved[:l.find(st.Name)+1]
+		l.abort()
+	case sqltext.Query:
+		for _, lock := range c.plan.Locks {
+			l.add(lock)
+		}
 	}
 }
 
 // Obstructs reports, to another goroutine, whether the session has such a lock. If so, it is asked to tell the server.
 func (s *Session) Obstructs(w *Wanted) bool {
 	p := &s.pipe
-	if p.id == w.Asker || p.database != w.Database {
+	if p.id == w.Asker || p.current.Load().Branch != w.Branch {
 		return false
 	}
 	p.loose.mu.Lock()
-	has := slices.ContainsFunc(p.loose.locks, func(lock TableLock) bool { return slices.Contains(w.Locks, lock) })
+	has := slices.ContainsFunc(p.loose.locks, func(lock rewrite.TableLock) bool { return slices.Contains(w.Locks, lock) })
 	p.loose.mu.Unlock()
 	if has {
 		p.loose.wanted.Store(true)
@@ -79,73 +141,82 @@ func (s *Session) Obstructs(w *Wanted) bool {
 	return has
 }
 
-// fasten has the backend take the loose locks too, so that the server sees who waits for whom, and finds deadlocks.
-// They stay listed, since it may fail to get one, or lose it when a statement is run again.
-func (p *pipe) fasten() {
-	if l := &p.loose; l.sent < len(l.locks) && p.status == open {
-		encoded, _ := json.Marshal(l.locks[l.sent:])
-		p.own(rewrite.FastenSQL, strconv.FormatInt(int64(p.current.Load().Branch), 10), string(encoded))
-		l.sent = len(l.locks)
+// fasten has the backend take some of the locks too, so that the server sees who waits for whom, and finds deadlocks.
+func (t *transaction) fasten(locks []rewrite.TableLock, node string, result *[][]string) {
+	encoded, _ := json.Marshal(locks)
+	began := ""
+	if t.began.moved {
+		began = t.began.at[0][0]
 	}
+	t.pipe.ownInto(result, rewrite.FastenSQL, strconv.FormatInt(int64(t.pipe.current.Load().Branch), 10), string(encoded), node, began)
 }
 
-// fastenIfWanted serves a session that rests. One that has parked stays so, and is asked again.
-func (p *pipe) fastenIfWanted() {
-	if p.loose.wanted.Swap(false) && p.backend != nil {
-		p.loose.sent = 0
+// fastenIfWanted serves a session that rests, which must not fail yet. One that has parked stays so, and is asked again.
+func (t *transaction) fastenIfWanted() {
+	p := t.pipe
+	if p.loose.wanted.Swap(false) && p.backend != nil && p.status == open && len(p.loose.locks) > 0 {
 		p.backend.AllowCancel(nil)
-		p.fasten()
+		t.fasten(p.loose.locks, "", nil)
 		if p.insist() {
 			p.backend.AllowCancel(p)
 		}
 	}
 }
 
-// noteLocks precedes each call that is bound.
-func (t *transaction) noteLocks(c *call) {
-	switch c.statement.Kind {
-	case sqltext.Commit, sqltext.Rollback:
-		t.read = t.read[:0]
-	case sqltext.RollbackTo, sqltext.Begin, sqltext.Set:
-	default:
-		t.pipe.fasten()
-	}
-	if t.begun == "" {
+// confirmLocks precedes each call that is bound, and fails it if the transaction has been overruled.
+func (t *transaction) confirmLocks(c *call) {
+	p, l := t.pipe, &t.pipe.loose
+	if len(l.unsent) == 0 || p.status != open || p.failed() {
 		return
 	}
-	for _, table := range c.plan.Tables() {
-		if !slices.Contains(t.read, table.ID) {
-			t.read = append(t.read, table.ID)
-		}
-	}
-}
-
-// noteOutcome follows a call's CommandComplete. A savepoint has fastened all that a rollback to it must keep.
-func (p *pipe) noteOutcome(c *call, tag []byte) {
 	switch c.statement.Kind {
-	case sqltext.Commit, sqltext.Rollback, sqltext.RollbackTo:
-		p.loose.keep(0)
-	default:
-		if len(c.plan.Targets) == 1 && !bytes.HasSuffix(tag, []byte(" 0\x00")) && (c.plan.Tag != "" || !bytes.HasPrefix(tag, []byte("SELECT"))) {
-			return // the tag counts rows that it has written, and those have locked the table
-		}
-		for _, table := range c.plan.Targets {
-			p.loose.add(TableLock{table, rowExclusive})
+	case sqltext.Rollback, sqltext.RollbackTo, sqltext.Begin, sqltext.Set:
+		return
+	case sqltext.Commit:
+		if !t.wrote || p.writesAlone() {
+			return
 		}
 	}
+	var taken [][]string
+	asked := slices.Clone(l.unsent)
+	t.fasten(asked, p.home.Node, &taken)
+	p.expect(reply{then: func() {
+		if len(taken) > 0 && taken[0][0] == "t" {
+			l.sent(asked)
+		}
+	}})
 }
 
-// hearWanted answers a codeWanted notice. Anybody can raise one, and it reaches only their own sessions and backend.
+// writesAlone reports, of a door that has written to the branch, whether surely no other has written or locked a table.
+func (p *pipe) writesAlone() bool {
+	if p.home.Writers == nil {
+		return false
+	}
+	writer, promised := p.home.Writers.PromisedRowWriter(p.current.Load().Branch)
+	return promised && writer != branch.SeveralRowWriters
+}
+
+// hearWanted answers a codeWanted notice.
 func (p *pipe) hearWanted(notice *pgproto3.ErrorResponse) {
-	wanted := &Wanted{Asker: p.id, Database: p.database}
-	if json.Unmarshal([]byte(notice.Detail), &wanted.Locks) != nil {
+	wanted := &Wanted{Owner: p.owner, Branch: p.current.Load().Branch, Asker: p.id}
+	ticket, err := strconv.ParseInt(notice.Message, 10, 64)
+	genuine := strings.HasPrefix(notice.Where, "PL/pgSQL function tine_run.ask_doors(") // anybody can raise a notice
+	if err != nil || !genuine || json.Unmarshal([]byte(notice.Detail), &wanted.Locks) != nil {
 		return
 	}
-	ctx, done := p.waitContext()
-	defer done()
-	held, err := p.home.Census.Signal(ctx, Signal{Owner: p.owner, Wanted: wanted})
-	// A node that has not answered may have one, so the statement waits and asks again.
-	if err := p.branch.Reply(p.home.ctx, p.backend.PID, notice, strconv.FormatBool(held || err != nil)); err != nil {
-		p.end(err)
+	ctx, store := p.home.ctx, p.home.Store
+	held, silent := p.home.Census.Obstructs(ctx, wanted)
+	if !held && len(silent) > 0 {
+		tables := make([]int64, len(wanted.Locks))
+		for i, lock := range wanted.Locks {
+			tables[i] = lock.Table
+		}
+		err = views.Overrule(ctx, store, wanted.Branch, tables, silent)
+	}
+	if err == nil {
+		err = views.AnswerLocker(ctx, store, ticket, held)
+	}
+	if err != nil {
+		p.lose(err)
 	}
 }

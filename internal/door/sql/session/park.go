@@ -91,10 +91,7 @@ func (t *transaction) suspend() bool {
 	p := t.pipe
 	if p.status == open {
 		t.began.ask(p)
-		for _, table := range t.read {
-			p.loose.add(TableLock{table, accessShare})
-		}
-		p.loose.sent = 0
+		p.loose.doubt()
 	}
 	p.own("ROLLBACK")
 	return p.insist()

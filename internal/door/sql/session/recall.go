@@ -97,7 +97,7 @@ func (s *Session) recall(c *call) bool {
 	had := len(locks.locks)
 	if s.pipe.status == open {
 		for _, source := range c.plan.Read.Sources {
-			locks.add(TableLock{source.Table.ID, accessShare})
+			locks.take(source.Table.ID)
 		}
 	}
 	if composed := s.compose(c); !composed.Done && (composed.Soon || !s.repeat(c)) {

@@ -152,8 +152,8 @@ func (p *pipe) onComplete(r *reply, kind byte, body []byte) {
 		return
 	}
 	c := r.call
-	if c != nil {
-		p.noteOutcome(c, body)
+	if c != nil && p.branch != nil {
+		p.loose.follow(c)
 	}
 	if c != nil && c.plan.Tag != "" {
 		var tag []byte

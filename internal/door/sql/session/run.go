@@ -248,7 +248,7 @@ func (s *Session) mayRepeat(c *call, tries *tries) bool {
 		return false
 	} else if c.wantsRowByRow(p.failure) {
 		c.sets.forgone = true
-	} else if len(c.plan.Literals()) > 0 && strings.HasPrefix(p.failure.Code, "42") { // analysis might first have failed on a literal
+	} else if len(c.plan.Literals()) > 0 && strings.HasPrefix(p.failure.Code, "42") && p.failure.Where == "" { // analysis might first have failed on a literal
 		c.asWritten = true
 	} else if p.failure.Code != rewrite.CodeRetry {
 		return false

@@ -132,7 +132,7 @@ func (s *Session) Abandon() {
 func (s *Session) Close() {
 	p := &s.pipe
 	p.servesMain.Store(false)
-	p.loose.keep(0)
+	p.loose.end()
 	defer s.planner.statements.clear()
 	defer s.planner.sqlPrepared.clear()
 	defer s.transaction.portals.clear()
@@ -233,7 +233,7 @@ func (s *Session) rest() {
 	}
 	for !p.ended() && p.client.Buffered() == 0 && p.client.doze() {
 		s.abortLeftBehind()
-		p.fastenIfWanted()
+		s.transaction.fastenIfWanted()
 		if p.askedToPark.Swap(false) && p.backend != nil {
 			s.transaction.park()
 		}

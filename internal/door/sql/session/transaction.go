@@ -27,7 +27,6 @@ type transaction struct {
 	writer    answers.Writer // see announce
 	fresh     bool           // see noteFreshness
 	recalled  bool           // the door has answered one of its reads
-	read      []int64        // the IDs of the tables whose locks parking would give up
 	bound     string         // the branch's token, once the backend has it
 	opening   string         // the BEGIN, until another statement follows it
 	begun     string         // the client's BEGIN, for as long as repeating it would restore the transaction; see park.go
@@ -114,7 +113,7 @@ func (t *transaction) before(c *call) {
 	if t.begun != "" && !isLight(c) {
 		t.begun = ""
 	}
-	t.noteLocks(c)
+	t.confirmLocks(c)
 	if c.plan.NeedsContext {
 		t.bindContext()
 	}
@@ -204,6 +203,9 @@ func (t *transaction) after(c *call) {
 	if st.Kind == sqltext.Copy || st.Kind.Controls() && p.implicit || st.Kind == sqltext.Commit && !c.last {
 		p.drain()
 		p.implicit = p.implicit && (p.failed() || !st.Kind.Controls())
+	}
+	if undoes := st.Kind == sqltext.Rollback || st.Kind == sqltext.RollbackTo; undoes && !c.last && len(p.loose.locks) > 0 {
+		p.drain() // so that what follows knows which locks are left
 	}
 	s.draws.after(c)
 	if c.plan.Opaque || st.Has(sqltext.SetsLocal) {
@@ -300,8 +302,8 @@ func (t *transaction) sync() {
 		}
 	}
 	p.implicit = false
-	if p.status != open {
-		p.loose.keep(0)
+	if p.status == aborted {
+		p.loose.abort()
 	}
 	if p.status == idle {
 		t.settle(succeeded)
@@ -319,7 +321,8 @@ func (t *transaction) settle(committed bool) {
 	t.wrote, t.bound, t.opening, t.begun, t.looked = false, "", "", "", false
 	t.portals.clear()
 	t.unnamed, t.began, t.counted = nil, began{}, false
-	t.fresh, t.recalled, t.directs, t.read = false, false, 0, t.read[:0]
+	t.fresh, t.recalled, t.directs = false, false, 0
+	t.pipe.loose.end()
 	t.pipe.openSince.Clear()
 	t.serial.forget()
 	t.state.listens.conclude(committed)
@@ -403,7 +406,7 @@ func (t *transaction) rewind(g guard, c *call) {
 	p.finish()
 	p.recover()
 	t.bound, t.looked, t.began.told = "", false, false
-	p.loose.sent = 0
+	p.loose.doubt()
 	switch g.kind {
 	case saves:
 		p.own("ROLLBACK TO tine")

@@ -32,6 +32,7 @@ type Input struct {
 type Locks struct {
 	columns []string
 	Rows    []*pg.Node // results that must be translated with the query
+	Tables  []*schema.Table
 	claims  []*pg.Node
 	Command string
 	native  bool // it also locks a relation that PostgreSQL keeps by itself
@@ -59,6 +60,9 @@ func (in Input) Plan(s *pg.SelectStmt) *Locks {
 		for _, row := range in.lockedRows(s, item, locks) {
 			name := fmt.Sprint("tine_row", len(locks.Rows))
 			locks.Rows = append(locks.Rows, syntax.Target(name, row.value))
+			locks.Tables = append(locks.Tables, row.table)
+			// As a subquery, this is evaluated before any row is read.
+			locks.claims = append(locks.claims, syntax.Expression(fmt.Sprintf("(SELECT tine_run.join_first(%d, false))", row.table.ID)))
 			// A claim is NULL for a row that the transaction has changed since the query began, which PostgreSQL passes over.
 			locks.claims = append(locks.claims, syntax.Expression(fmt.Sprintf("%s(tine_locked.%s, %d, '%s') IS TRUE", in.Claim(row.table).SQL(), name, strength, wait)))
 		}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -19,7 +18,7 @@ import (
 
 // Awaits reports whether a notice asks for a translation. One that the user's code raises does not.
 func Awaits(notice *pgproto3.ErrorResponse) bool {
-	return notice.Code == codeAwaits && strings.HasPrefix(notice.Where, "PL/pgSQL function tine_run.ask_door(")
+	return notice.Code == codeAwaits && strings.HasPrefix(notice.Where, "PL/pgSQL function tine_run.await(")
 }
 
 // Answer gives the session what such a notice asks for. If it fails, the session is still waiting.
@@ -44,12 +43,6 @@ func (b *Branch) Answer(ctx context.Context, notice *pgproto3.ErrorResponse) err
 		return err
 	}
 	return b.rewriter.runtime.Deliver(ctx, pid, ticket, translated)
-}
-
-// Reply gives a backend the answer to a notice of tine_run.ask_door.
-func (b *Branch) Reply(ctx context.Context, pid uint32, notice *pgproto3.ErrorResponse, answer string) error {
-	_, ticket, _ := strings.Cut(notice.Message, " ")
-	return b.rewriter.runtime.Deliver(ctx, strconv.FormatUint(uint64(pid), 10), ticket, answer)
 }
 
 var (

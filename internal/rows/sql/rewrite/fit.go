@@ -1,7 +1,8 @@
 package rewrite
 
 // PostgreSQL fits an UPDATE's constants to their columns as it plans, and so fails even if no row matches. A direct form
-// or a shared plan fits them only for a row. So a statement with a value that looks too large runs as it was written.
+// or a shared plan fits them only for a row. So a statement with a value that looks too large runs as it was written,
+// and so does one that computes a constant.
 
 import (
 	"encoding/binary"
@@ -9,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -20,6 +22,7 @@ import (
 type fit struct {
 	param   int // or else
 	literal string
+	unknown bool // only PostgreSQL can compute it
 
 	characters int     // the most that the column takes, or else
 	magnitude  float64 // one that it surely takes
@@ -28,15 +31,52 @@ type fit struct {
 
 var integerLimits = map[string]float64{"smallint": math.MaxInt16, "integer": math.MaxInt32, "bigint": 9.223372e18}
 
+var narrowIntegers = map[string]string{"int2": "smallint", "int4": "integer"}
+
 func (t *Translation) noteFit(c *schema.Column, value *pg.Node) {
-	for value.GetTypeCast() != nil {
-		value = value.GetTypeCast().Arg
+	switch v := value.GetNode().(type) {
+	case nil:
+	case *pg.Node_TypeCast:
+		t.noteFit(c, v.TypeCast.Arg)
+		if name := v.TypeCast.TypeName; len(name.Typmods) > 0 && isConstant(v.TypeCast.Arg) {
+			t.result.fits = append(t.result.fits, fit{unknown: true})
+		} else if stored := narrowIntegers[qualified(name.Names).Name]; stored != "" && name.ArrayBounds == nil {
+			t.noteFit(&schema.Column{Stored: stored}, v.TypeCast.Arg)
+		}
+	case *pg.Node_CollateClause:
+		t.noteFit(c, v.CollateClause.Arg)
+	case *pg.Node_MultiAssignRef:
+		if row := v.MultiAssignRef.Source.GetRowExpr().GetArgs(); int(v.MultiAssignRef.Colno) <= len(row) {
+			t.noteFit(c, row[v.MultiAssignRef.Colno-1])
+		}
+	case *pg.Node_CoalesceExpr:
+		for _, choice := range v.CoalesceExpr.Args {
+			t.noteFit(c, choice)
+		}
+	case *pg.Node_CaseExpr:
+		for _, when := range v.CaseExpr.Args {
+			t.noteFit(c, when.GetCaseWhen().GetResult())
+		}
+		t.noteFit(c, v.CaseExpr.Defresult)
+	default:
+		if c != nil && isConstant(value) {
+			t.noteConstant(c, value)
+		}
 	}
+}
+
+// isConstant is false for a call without arguments, such as now().
+func isConstant(value *pg.Node) bool {
+	return !contains(value, func(n *pg.Node) bool {
+		call := n.GetFuncCall()
+		return n.GetColumnRef() != nil || n.GetSubLink() != nil || n.GetSqlvalueFunction() != nil || call != nil && len(call.Args) == 0
+	})
+}
+
+func (t *Translation) noteConstant(c *schema.Column, value *pg.Node) {
 	constant := value.GetAConst()
-	if c == nil || constant == nil && value.GetParamRef() == nil {
-		return
-	}
 	f := fit{param: int(value.GetParamRef().GetNumber()), literal: constant.GetSval().GetSval() + constant.GetFval().GetFval()}
+	f.unknown = constant == nil && f.param == 0
 	if constant.GetIval() != nil {
 		f.literal = strconv.Itoa(int(constant.GetIval().Ival))
 	}
@@ -50,21 +90,27 @@ func (t *Translation) noteFit(c *schema.Column, value *pg.Node) {
 	case f.integer, is("character varying(%d)", &f.characters), is("character(%d)", &f.characters):
 	case is("numeric(%d,%d)", &precision, &scale):
 		f.magnitude = (math.Pow10(precision-scale) - math.Pow10(-scale)) * 0.999999 // for the float's own rounding
+	case strings.Contains(c.Stored, "(") && !strings.HasPrefix(c.Stored, "time") && !strings.HasPrefix(c.Stored, "interval"): // those only round
+		f.unknown = true
 	default:
 		return
 	}
-	if c.Stored[len(c.Stored)-1] != ']' {
-		t.result.fits = append(t.result.fits, f)
-	}
+	// An array's text is longer than any of its strings, but says nothing of its numbers.
+	f.unknown = f.unknown || f.characters == 0 && strings.HasSuffix(c.Stored, "]")
+	t.result.fits = append(t.result.fits, f)
 }
 
 // MayOverflow reports whether the statement assigns such a value. param counts from 1.
 func (s *Statement) MayOverflow(param func(n int) (value []byte, inBinary bool)) bool {
 	return slices.ContainsFunc(s.fits, func(f fit) bool {
-		if f.param == 0 {
+		switch {
+		case f.unknown: // with parameters, PostgreSQL too may use a plan that computes nothing
+			return s.Params == 0
+		case f.param == 0:
 			return f.exceeded([]byte(f.literal), false)
+		default:
+			return f.exceeded(param(f.param))
 		}
-		return f.exceeded(param(f.param))
 	})
 }
 

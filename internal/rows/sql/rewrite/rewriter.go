@@ -40,8 +40,8 @@ const (
 	ScansSQL = "SELECT tine_run.plan_for($1)"
 	// HoldWritersSQL takes Statement.Bulk, and keeps that table's other writers out of the transaction's way if they leave soon.
 	HoldWritersSQL = "SELECT tine_run.hold_writers($1)"
-	// FastenSQL takes a branch, and locks on its tables that only the door has known of.
-	FastenSQL = "SELECT tine_run.fasten($1, $2)"
+	// FastenSQL takes a branch, TableLocks that only the door has known of, the door's node, and the result of BeganSQL or nothing.
+	FastenSQL = "SELECT tine_run.fasten($1, $2, $3, $4)"
 	// DatabasesSQL takes what DescribeDatabases returns.
 	DatabasesSQL = "SELECT pg_catalog.set_config('tine.databases', $1, false) IS NULL, pg_catalog.set_config('tine.real_databases', $2, false) IS NULL"
 	// RowByRowSQL has the transaction's writes check each row before they compute the next.
@@ -282,7 +282,7 @@ type Statement struct {
 	Bulk           int64 // the ID of the table that it updates or deletes from, unless it finds its row by the key
 	CreatesTemp    []string
 
-	Targets []int64 // the IDs of the tables that its own text writes
+	Locks []TableLock // that PostgreSQL would take for its own text, whether or not it comes to the tables
 
 	literals   []string // lifted out of the text, as the first parameters
 	original   string
@@ -316,9 +316,6 @@ func (s *Statement) Literals() []string { return s.literals }
 func (s *Statement) Inert() bool {
 	return s.Calm && (!s.RunsCode || s.Write != nil) && !s.Opaque && len(s.CreatesTemp) == 0 && !s.writesTemp && !s.ListsDatabases && !fault.Slow("inert")
 }
-
-// Tables returns the versioned tables that the statement names.
-func (s *Statement) Tables() []*schema.Table { return s.tables }
 
 // ReadsTable reports whether the statement names a versioned table.
 func (s *Statement) ReadsTable() bool { return s.readsTable }

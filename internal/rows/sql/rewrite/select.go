@@ -32,6 +32,9 @@ func (t *Translation) selection(s *pg.SelectStmt, exposed bool) {
 	if locks != nil {
 		t.noteWrite("SELECT " + locks.Command)
 		t.result.Retryable = true
+		for _, table := range locks.Tables {
+			t.noteLock(table, RowShare)
+		}
 	}
 	if t.surveyed.versioned {
 		t.Guards.Select(s, exposed && locks == nil)
@@ -141,6 +144,7 @@ func (t *Translation) relation(n *pg.Node) {
 	case relation.Table != nil:
 		t.checkUsable(relation)
 		t.result.readsTable = true
+		t.noteLock(relation.Table, AccessShare)
 		if inline {
 			read.Seek = t.probed[r]
 			syntax.Replace(n, syntax.Verbatim(t.builder.Inline(relation.Table, read)))

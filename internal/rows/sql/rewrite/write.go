@@ -63,7 +63,7 @@ func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 	t.noteWrite(command)
 	t.result.target, t.result.readsTable, t.uses.code = r.Relname, true, true
 	if relation.Table != nil {
-		t.result.Targets = append(t.result.Targets, relation.Table.ID)
+		t.noteLock(relation.Table, RowExclusive)
 	}
 	if relation.Table != nil && (command == "UPDATE" || command == "DELETE" || command == "MERGE") {
 		t.result.Bulk = relation.Table.ID

@@ -8,7 +8,7 @@ DO $$ BEGIN -- the role cannot call tine.lock_key
     EXECUTE format($sql$
         CREATE OR REPLACE FUNCTION tine_run.begin_directly(branch int8, tbl int8, generation text, discards int8) RETURNS bool
         LANGUAGE sql RETURN tine_run.read_committed() AND pg_try_advisory_xact_lock_shared(%1$L::int8 - branch)
-            AND pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 3))
+            AND pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 3)) AND tine_run.vacant(tine_run.table_key(branch, tbl, 5), true)
             AND (pg_sequence_last_value('tine.last_hold') %% 2 = 1) IS NOT TRUE
             AND (pg_sequence_last_value('tine.last_fence') <= discards AND generation = '' AND pg_sequence_last_value('tine.last_altered') < branch
                  OR tine_run.admit_now(branch, generation));

@@ -101,7 +101,38 @@ LANGUAGE sql RETURN (tine_run.vacant(crowded # (5::int8 << 32), true) OR tine_ru
 CREATE OR REPLACE FUNCTION tine_run.join_lockers(crowded int8, exclusive bool) RETURNS bool
 LANGUAGE sql RETURN CASE WHEN exclusive THEN tine_run.join_writers(crowded, 'w') ELSE tine_run.acquire(crowded # (2::int8 << 32), false, 'w') END;
 
--- Whether no other transaction has done so.
+-- The same, as a statement begins. Its snapshot is from before any wait, and PostgreSQL would take it after.
+CREATE OR REPLACE FUNCTION tine_run.join_first(tbl int8, exclusive bool) RETURNS bool
+LANGUAGE plpgsql AS $$
+DECLARE
+    crowded CONSTANT int8 := tine_run.table_key(tine_run.branch(), tbl, 0);
+    waits bool;
+BEGIN
+    IF (NOT exclusive OR tine_run.vacant(crowded # (5::int8 << 32), true))
+       AND pg_try_advisory_xact_lock_shared(crowded # (2::int8 + exclusive::int << 32))
+       AND (NOT exclusive OR tine_run.vacant(crowded # (5::int8 << 32), true)) THEN
+        RETURN true;
+    END IF;
+    -- It may only have met another's glance at one of those keys. Every mode that shuts it out holds key 4 too.
+    waits := NOT tine_run.vacant(crowded # (4::int8 << 32), true);
+    RETURN tine_run.join_lockers(crowded, exclusive) AND (NOT waits OR NOT tine_run.read_committed() OR tine_run.lost_race());
+END $$;
+
+-- The trigger by which a write locks its table, though it may find no row. An INSERT is not always one that can be run again.
+CREATE OR REPLACE FUNCTION tine_run.lock_target() RETURNS trigger
+LANGUAGE plpgsql AS $$
+DECLARE
+    done bool;
+BEGIN
+    IF TG_OP = 'INSERT' THEN
+        done := tine_run.join_writers(tine_run.table_key(tine_run.branch(), TG_ARGV[0]::int8, 0), 'w');
+    ELSE
+        done := tine_run.join_first(TG_ARGV[0]::int8, true);
+    END IF;
+    RETURN NULL;
+END $$;
+
+-- Whether no other transaction has either lock.
 CREATE OR REPLACE FUNCTION tine_run.locks_alone(crowded int8) RETURNS bool
 LANGUAGE sql RETURN tine_run.vacant(crowded # (2::int8 << 32), true) AND tine_run.vacant(crowded # (3::int8 << 32), true);
 
@@ -207,51 +238,6 @@ BEGIN
         PERFORM set_config('tine.locks', held || tbl::text || ',', true);
     END IF;
     RETURN true;
-END $$;
-
--- The same for TRUNCATE and LOCK TABLE, which must also wait for the locks that only doors know of: see loose.go in package session.
--- It asks once it has the server's, so that no read can slip in after the answer. If there are any it lets go, and asks again to have
--- their holders take them here, where it can wait as usual. tine.excluded lists what the transaction has shut out already.
-CREATE OR REPLACE FUNCTION tine_run.lock_tables(tables int8[], mode int, wait "char") RETURNS bool
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    began CONSTANT timestamptz := clock_timestamp();
-    excluded CONSTANT jsonb := coalesce(nullif(tine_run.recall('tine.excluded'), ''), '[]');
-    wanted CONSTANT jsonb := (
-        SELECT jsonb_agg(lock) FROM unnest(tables) tbl, (VALUES (1, 8), (3, 5)) conflicts (weak, strong), jsonb_build_object('tbl', tbl, 'mode', weak) lock
-        WHERE mode >= strong AND NOT excluded @> jsonb_build_array(lock) AND tine_run.field(11) <> '0' -- 0 is no door's session
-          AND (tine_run.read_committed() OR current_setting('transaction_read_only') = 'off')); -- or else it could not see the answer
-    id int8;
-BEGIN
-    LOOP
-        BEGIN
-            FOREACH id IN ARRAY tables LOOP
-                IF NOT tine_run.lock_table(id, mode, wait) THEN
-                    RETURN false;
-                END IF;
-            END LOOP;
-            IF wanted IS NULL THEN
-                RETURN true;
-            ELSIF NOT tine_run.ask_door('TN040', wanted::text)::bool THEN
-                RETURN set_config('tine.excluded', (excluded || wanted)::text, true) IS NOT NULL;
-            END IF;
-            RAISE SQLSTATE 'TN000';
-        EXCEPTION WHEN SQLSTATE 'TN000' THEN
-        END;
-        IF wait <> 'w' THEN
-            RETURN false;
-        ELSIF clock_timestamp() - began > nullif(current_setting('lock_timeout'), '0')::interval THEN
-            RAISE 'canceling statement due to lock timeout' USING ERRCODE = 'lock_not_available';
-        END IF;
-        PERFORM pg_sleep(least(0.002 + extract(epoch FROM clock_timestamp() - began) / 10, 0.2)) WHERE tine_run.ask_door('TN040', wanted::text)::bool;
-    END LOOP;
-END $$;
-
--- Takes those of a door's locks that are to be had at once.
-CREATE OR REPLACE FUNCTION tine_run.fasten(branch int8, locks json) RETURNS bool
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    RETURN (SELECT bool_and(pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, mode))) FROM json_to_recordset(locks) AS l (tbl int8, mode int));
 END $$;
 
 -- For a write that keeps losing races. It gives up before the server would look for a deadlock, since it can do without.

@@ -16,6 +16,7 @@ DECLARE
 BEGIN
     RETURN NEW;
 END $$;
+CREATE TRIGGER "0 lock" BEFORE INSERT ON {{.Self}} EXECUTE FUNCTION tine_run.lock_target('{{.ID}}');
 CREATE TRIGGER "2 write" BEFORE INSERT ON {{.Self}} FOR EACH ROW WHEN (tine_run.is_left() IS FALSE) EXECUTE FUNCTION {{.Self}}_write();
 CREATE TRIGGER "1 weigh" BEFORE INSERT ON {{.Self}} FOR EACH ROW WHEN (pg_column_size(NEW.*) > 2000) EXECUTE FUNCTION tine_run.weigh_staged();
 

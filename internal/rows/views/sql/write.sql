@@ -13,6 +13,7 @@ SELECT * {{if $v.Upsert}}, NULL::{{.Row}} AS tine_existing{{end}} FROM {{if $v.P
 ALTER VIEW {{$.Self}} ALTER {{quote .Name}} SET DEFAULT {{$default}};
 {{end}}{{end}}
 GRANT SELECT, INSERT, UPDATE, DELETE ON {{.Self}} TO {{.Role}};
+CREATE TRIGGER "0 lock" BEFORE INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE FUNCTION tine_run.lock_target('{{.ID}}');
 
 {{if $v.InPlace}}{{template "in place" .Assigning $v}}{{else if $v.Sets}}{{template "leaving write" .}}{{else}}{{template "any write" .}}{{end}}
 {{end}}
