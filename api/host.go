@@ -8,6 +8,8 @@ type RowHosts interface {
 	AddHost(context.Context, HostRequest) error
 	// DrainHost gives a host no new branches, until ResumeHost.
 	DrainHost(context.Context, HostRequest) error
+	// EvacuateHost moves a host's live branches to the others.
+	EvacuateHost(context.Context, EvacuateRequest) (EvacuateReply, error)
 	ResumeHost(context.Context, HostRequest) error
 	// RemoveHost returns once the host has left the cluster.
 	RemoveHost(context.Context, HostRequest) error
@@ -23,6 +25,20 @@ type HostRequest struct {
 	Discard bool `json:"discard,omitempty"`
 	// Lost removes a host that will not answer again.
 	Lost bool `json:"lost,omitempty"`
+}
+
+// EvacuateRequest names a row host that branches are to leave.
+type EvacuateRequest struct {
+	Name     string   `json:"name"`
+	Branches []string `json:"branches,omitempty"` // default: all that it has
+	// EndReverts also moves the branches into which a merge can still be reverted. It then no longer can.
+	EndReverts bool `json:"end_reverts,omitempty"`
+}
+
+// EvacuateReply says what has become of them.
+type EvacuateReply struct {
+	Moved int               `json:"moved"`
+	Stay  map[string]string `json:"stay"` // why, by name
 }
 
 // HostsReply lists the row hosts, oldest first.

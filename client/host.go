@@ -20,6 +20,11 @@ func (c *Client) DrainHost(ctx context.Context, request api.HostRequest) error {
 	return err
 }
 
+// EvacuateHost moves a row host's live branches to the others, and says which stay.
+func (c *Client) EvacuateHost(ctx context.Context, request api.EvacuateRequest) (api.EvacuateReply, error) {
+	return call[api.EvacuateReply](ctx, c, "evacuate-host", request)
+}
+
 // ResumeHost lets a drained row host take branches again.
 func (c *Client) ResumeHost(ctx context.Context, request api.HostRequest) error {
 	_, err := call[struct{}](ctx, c, "resume-host", request)

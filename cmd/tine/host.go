@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -33,8 +34,7 @@ func init() {
 	// holds. Turn it on when it will not answer again. See journal/row-hosts.md.
 	remove.Flags().BoolVar(&removal.Lost, "lost", false, "do not wait for it, because it will not answer again")
 	host.AddCommand(
-		addHostCommand(), listHostsCommand(), remove,
-		hostCommand("drain", "Give a row host no new branches, until it is resumed", &api.HostRequest{}, (*client.Client).DrainHost),
+		addHostCommand(), listHostsCommand(), remove, drainHostCommand(),
 		hostCommand("resume", "Let a drained row host take branches again", &api.HostRequest{}, (*client.Client).ResumeHost),
 	)
 	root.AddCommand(host)
@@ -48,6 +48,34 @@ func hostCommand(name, short string, request *api.HostRequest, call func(*client
 			return call(c, cmd.Context(), *request)
 		}),
 	}
+}
+
+func drainHostCommand() *cobra.Command {
+	var request api.EvacuateRequest
+	cmd := &cobra.Command{
+		Use: "drain NAME", Short: "Move a row host's branches to the others, and give it no more until it is resumed", Args: arguments(1, 1),
+		RunE: withClient(func(cmd *cobra.Command, c *client.Client, args []string) error {
+			request.Name = args[0]
+			if err := c.DrainHost(cmd.Context(), api.HostRequest{Name: request.Name}); err != nil {
+				return err
+			}
+			reply, err := c.EvacuateHost(cmd.Context(), request)
+			if err != nil {
+				return err
+			}
+			return report(cmd, reply, func(w io.Writer) {
+				fmt.Fprintf(w, "%d moved, %d left on %s\n", reply.Moved, len(reply.Stay), request.Name)
+				for _, name := range slices.Sorted(maps.Keys(reply.Stay)) {
+					fmt.Fprintf(w, "%s stays: %s\n", name, printable(reply.Stay[name]))
+				}
+			})
+		}),
+	}
+	// --end-reverts frees the host up to a day sooner; there is nothing to measure. It is off because those merges can then never be reverted. Turn it
+	// on when the host must go now. See journal/draining-a-row-host.md.
+	cmd.Flags().BoolVar(&request.EndReverts, "end-reverts", false, "also move branches into which a merge can still be reverted; it then cannot")
+	jsonFlag(cmd)
+	return cmd
 }
 
 func addHostCommand() *cobra.Command {

@@ -9,6 +9,8 @@ type Move string
 const (
 	Reset  Move = "reset"  // to a fork of a snapshot
 	Rebase Move = "rebase" // to a fork of main, into which the old branch has been merged
+	// Relocation is to a fork of the branch itself, on another row host. Its View says Rebase, since its clients are owed the same: to lose nothing.
+	Relocation Move = "relocation"
 )
 
 // ErrMoved refuses a call that was meant for a branch whose handle has since moved. Nothing was changed.

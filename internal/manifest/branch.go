@@ -47,7 +47,8 @@ type Branch struct {
 	Moved Moved `cbor:"80,keyasint,omitzero"`
 	Veils Veils `cbor:"81,keyasint,omitempty"`
 
-	Bounds Bounds `cbor:"100,keyasint,omitzero"`
+	Bounds   Bounds `cbor:"100,keyasint,omitzero"`
+	Archived bool   `cbor:"82,keyasint,omitempty"` // see relocate.go
 
 	Losses  []branch.Loss `cbor:"70,keyasint,omitempty"` // that its user has not accepted; see loss.go
 	Silence *branch.Loss  `cbor:"71,keyasint,omitempty"` // one that may yet be made good
@@ -79,6 +80,9 @@ func (n *node) save(w consensus.Writer) { put(w, key(branchRecord, uint64(n.ID))
 func (s *State) link(b Branch) *node {
 	n := &node{Branch: b, view: branch.View{Branch: b.ID, Succeeds: b.Moved.Handle, Move: b.Moved.By, Shard: b.Shard, Host: b.Host, ReadOnly: b.ReadOnly, Database: b.Database}}
 	n.view.RealDatabases, n.view.MaxBytes = b.RealDatabases, b.Bounds.MaxBytes
+	if b.Moved.By == branch.Relocation {
+		n.view.Move = branch.Rebase
+	}
 	if n.view.IsReal() && b.Phase == Live {
 		s.real.Set(b.ID, n)
 	}
@@ -98,7 +102,7 @@ func (s *State) link(b Branch) *node {
 		s.count(n, 1, 0)
 		s.reserve(n)
 		if b.Moved.Pending != nil {
-			n.heir, s.heirs[b.ID] = n, n
+			s.linkHeir(n)
 		} else {
 			s.install(n)
 		}
@@ -166,9 +170,10 @@ type Fork struct {
 
 	MaxBytes int64 `cbor:"100,keyasint,omitempty"` // zero for the parent's, or a share of the token's
 
-	maker     TokenID // from the command's bearer
-	databases int     // that each new branch inherits
-	bounds    Bounds  // of each; see limits.go
+	maker     TokenID       // from the command's bearer
+	databases int           // that each new branch inherits
+	bounds    Bounds        // of each; see limits.go
+	home      branch.HostID // of a relocation
 }
 
 func (f *Fork) name(i int) string {

@@ -26,6 +26,8 @@ func (s *State) createDatabase(w consensus.Writer, c *CreateDatabase) Outcome {
 	switch {
 	case s.Hold.Stands():
 		return Outcome{Err: branch.ErrDetaching}
+	case owner.relocating():
+		return Outcome{Err: errMoving(owner.last)}
 	case c.Replaces != 0:
 		if _, err := s.live(c.Replaces); err != nil {
 			return Outcome{Err: branch.ErrExists}
@@ -63,7 +65,7 @@ func (s *State) addDatabase(w consensus.Writer, database branch.Database, cut *b
 
 func (s *State) dropDatabase(w consensus.Writer, id branch.ID) {
 	if n := s.node(id); n != nil && n.Database != nil {
-		s.discard(w, n)
+		s.discard(w, n.relocated())
 	}
 }
 

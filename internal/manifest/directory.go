@@ -133,7 +133,7 @@ func (m *Manifest) Successor(ctx context.Context, handle, from branch.ID) (view 
 	}
 	err := m.Await(ctx, func(s *State) bool { // a rebase fences the rows first
 		moved(s)
-		return view != nil || s.handleOf(handle).heir == nil
+		return view != nil || !s.mayMove(handle)
 	})
 	if err != nil {
 		return nil, err

@@ -46,7 +46,7 @@ type Host struct {
 	Unwell  bool          `cbor:"9,keyasint,omitempty"`  // it does not answer its steward, or is far behind main
 	GivenUp bool          `cbor:"10,keyasint,omitempty"` // its removal does not wait to empty its database
 
-	Live, Kept int `cbor:"-"` // its branches that are live, and all that have a record
+	Live, Kept int `cbor:"-"` // its branches that are live, and all that have a record and are not archived
 }
 
 // Departing reports whether the host is on its way out of the cluster.
@@ -159,7 +159,7 @@ func (s *State) moveHost(w consensus.Writer, m *MoveHost) Outcome {
 		dependants := s.dependingOn(h.ID)
 		if len(dependants) > 0 && !m.Discard {
 			return Outcome{Err: branch.ErrInvalid.Withf("%d live branches, such as %q, are on row host %q, or descend from or have taken schema changes from one that is; "+
-				"drain it and let them end, or remove it with --discard", len(dependants), dependants[0].Name, h.Name)}
+				"drain it, or remove it with --discard", len(dependants), dependants[0].Name, h.Name)}
 		}
 		for _, n := range dependants {
 			s.discardHandle(w, n)
@@ -189,7 +189,7 @@ func (s *State) needing(hosts func(branch.HostID) bool) map[*node]bool {
 	for grew := true; grew; {
 		grew = false
 		for _, n := range s.branches.Values() {
-			if !born[n] && (hosts(n.Host) || born[n.parent] || slices.ContainsFunc(n.inherits(), lends)) {
+			if !born[n] && (hosts(n.Host) && !n.Archived || born[n.parent] || slices.ContainsFunc(n.inherits(), lends)) {
 				born[n], grew = true, true
 			}
 		}
@@ -204,7 +204,7 @@ func (s *State) needing(hosts func(branch.HostID) bool) map[*node]bool {
 
 // count adds to the tallies of a branch's home.
 func (s *State) count(n *node, live, kept int) {
-	if h, ok := s.hosts.Get(n.Host); ok {
+	if h, ok := s.hosts.Get(n.Host); ok && !n.Archived {
 		h.Live, h.Kept = h.Live+live, h.Kept+kept
 	}
 }

@@ -35,14 +35,16 @@ type Reset struct {
 }
 
 // Movable returns the branch of that name, or why its handle cannot be moved now.
-func (s *State) Movable(name string) (*branch.View, *branch.Error) {
+func (s *State) Movable(name string) (*branch.View, *branch.Error) { return s.movable(name, false) }
+
+func (s *State) movable(name string, evenSnapshot bool) (*branch.View, *branch.Error) {
 	n, err := s.named(name)
 	switch {
 	case err != nil:
 		return nil, err
 	case n.ID == branch.Main:
 		return nil, branch.ErrInvalid.Withf("main cannot be reset or rebased; 'tine revert' undoes a merge")
-	case n.ReadOnly:
+	case n.ReadOnly && !evenSnapshot:
 		return nil, branch.ErrReadOnly.Withf("%q is a snapshot, and never changes; fork it first", name)
 	case n.heir != nil:
 		return nil, errMoving(name)
@@ -124,7 +126,7 @@ func (s *State) reset(w consensus.Writer, f *Fork, snapshot *node) Outcome {
 	return Outcome{Branches: []Branch{b}}
 }
 
-// successor returns the record of a fork that is to have old's handle. It has the same home, so that SQL sessions can stay where they are.
+// successor returns the record of a fork that is to have old's handle. Unless it is relocated it has the same home, so that SQL sessions can stay where they are.
 func (s *State) successor(w consensus.Writer, f *Fork, old *node, by branch.Move) Branch {
 	s.Format = format
 	s.addCut(w, f.Cut)
@@ -140,7 +142,7 @@ func (s *State) successor(w consensus.Writer, f *Fork, old *node, by branch.Move
 			b.Moved.Above = append(b.Moved.Above, id)
 		}
 	}
-	s.placeOn(w, &b, old.Host)
+	s.placeOn(w, &b, cmp.Or(f.home, old.Host))
 	return b
 }
 

@@ -21,6 +21,9 @@ type Rebase struct {
 
 	Merged  *Merge `cbor:"8,keyasint,omitempty"` // once that has landed
 	Stopped bool   `cbor:"9,keyasint,omitempty"` // no merge into the heir can land any more
+
+	Relocate *Relocate     `cbor:"20,keyasint,omitempty"`
+	Cuts     []*branch.Cut `cbor:"21,keyasint,omitempty"` // see Carry
 }
 
 // Abandon discards an heir.
@@ -37,12 +40,14 @@ func (s *State) beginRebase(w consensus.Writer, f *Fork) Outcome {
 	if old := s.names[r.Name]; old != nil && old.heir != nil && old.heir.Moved.Pending.Attempt == r.Attempt {
 		return Outcome{Branches: []Branch{old.heir.Branch}}
 	}
-	view, err := s.Movable(r.Name)
+	view, err := s.movable(r.Name, r.Relocate != nil)
 	if err != nil {
 		return Outcome{Err: err}
 	}
 	old := s.node(view.Branch)
 	switch {
+	case r.Relocate != nil:
+		return s.beginRelocation(w, f, old)
 	case old.Losses != nil:
 		return Outcome{Err: branch.CheckWhole(old.Name, old.Losses)}
 	case len(s.queue(old.ID)) > 0:
@@ -83,7 +88,10 @@ func (s *State) takesMerges(target *node) *branch.Error {
 // succeed moves a handle to its heir, with its databases.
 func (s *State) succeed(w consensus.Writer, id branch.ID) {
 	heir := s.heirs[id]
-	if heir == nil || heir.Moved.Pending.Merged == nil {
+	if heir != nil && heir.Moved.Pending.Cuts != nil {
+		s.relocate(w, heir)
+		return
+	} else if heir == nil || heir.Moved.Pending.Merged == nil {
 		return
 	}
 	r, databases := s.unlinkHeir(heir), heir.databases
@@ -105,8 +113,18 @@ func (s *State) abandon(w consensus.Writer, a *Abandon) {
 	}
 	r := s.unlinkHeir(heir)
 	s.end(w, heir)
+	for _, cut := range r.Cuts {
+		s.releaseCut(w, cut.Rows.Marker)
+	}
 	if a.Refused != nil {
 		s.remember(w, r.Request, Outcome{Merge: a.Refused})
+	}
+}
+
+func (s *State) linkHeir(heir *node) {
+	heir.heir, s.heirs[heir.ID] = heir, heir
+	for _, cut := range heir.Moved.Pending.Cuts {
+		s.holdCut(cut.Rows.Marker)
 	}
 }
 
@@ -126,16 +144,26 @@ func (s *State) Heirs() (heirs []Branch) {
 
 // noteDoubts keeps each open handle's Doubted true to the state.
 func (m *Manifest) noteDoubts() {
+	if len(m.doubted)+len(m.state.heirs) == 0 {
+		return
+	}
+	fenceable := map[branch.ID]bool{}
+	for _, heir := range m.state.heirs {
+		fenceable[heir.Handle()] = true
+		for _, database := range heir.databases {
+			fenceable[database.Handle()] = heir.relocating()
+		}
+	}
 	for handle, doubted := range m.doubted {
-		if m.state.handleOf(handle).heir == nil {
+		if !fenceable[handle] {
 			doubted.Store(false)
 			delete(m.doubted, handle)
 		}
 	}
-	for _, heir := range m.state.heirs {
-		if access, ok := m.opened[heir.Handle()]; ok {
+	for handle, is := range fenceable {
+		if access, ok := m.opened[handle]; ok && is {
 			access.Doubted.Store(true)
-			m.doubted[heir.Handle()] = access.Doubted
+			m.doubted[handle] = access.Doubted
 		}
 	}
 }

@@ -125,6 +125,9 @@ type Command struct {
 	Abandon    *Abandon  `cbor:"81,keyasint,omitempty"`
 	StopRebase branch.ID `cbor:"82,keyasint,omitempty"` // see Rebase.Stopped
 
+	Carry   *Carry      `cbor:"83,keyasint,omitempty"`
+	Archive []branch.ID `cbor:"84,keyasint,omitempty"`
+
 	CreateToken *Token `cbor:"31,keyasint,omitempty"`
 	RevokeToken string `cbor:"32,keyasint,omitempty"` // its name or its secret
 
@@ -175,6 +178,10 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 		return s.forkWithDatabases(w, c.Fork, c.Inherit)
 	case c.Succeed != 0:
 		s.succeed(w, c.Succeed)
+	case c.Carry != nil:
+		return s.carry(w, c.Carry)
+	case c.Archive != nil:
+		s.archive(w, c.Archive)
 	case c.Abandon != nil:
 		s.abandon(w, c.Abandon)
 	case c.StopRebase != 0:

@@ -25,6 +25,33 @@ func (n *node) DrainHost(ctx context.Context, r api.HostRequest) error {
 	return err
 }
 
+// EvacuateHost implements api.RowHosts.
+func (n *node) EvacuateHost(ctx context.Context, r api.EvacuateRequest) (api.EvacuateReply, error) {
+	var host manifest.Host
+	names := r.Branches
+	err := n.readManifest(ctx, func(s *manifest.State) error {
+		var unknown *branch.Error
+		if host, unknown = s.NamedHost(r.Name); unknown == nil && len(names) == 0 {
+			names = s.Residents(host.ID)
+		}
+		for _, name := range r.Branches {
+			if _, err := s.Named(name); err != nil {
+				return err
+			}
+		}
+		return refusal(unknown)
+	})
+	if err != nil {
+		return api.EvacuateReply{}, err
+	}
+	moved, stay := n.mover.Evacuate(ctx, host.ID, names, manifest.Relocate{EndReverts: r.EndReverts})
+	reply := api.EvacuateReply{Moved: moved, Stay: map[string]string{}}
+	for name, why := range stay {
+		reply.Stay[name] = why.Error()
+	}
+	return reply, ctx.Err()
+}
+
 // ResumeHost implements api.RowHosts.
 func (n *node) ResumeHost(ctx context.Context, r api.HostRequest) error {
 	_, err := n.moveHost(ctx, r, manifest.Active)
@@ -37,11 +64,24 @@ func (n *node) RemoveHost(ctx context.Context, r api.HostRequest) error {
 	if r.Lost {
 		to = manifest.Lost
 	}
+	if err := n.archiveHost(ctx, r); err != nil {
+		return err
+	}
 	id, err := n.moveHost(ctx, r, to)
 	if err != nil {
 		return err
 	}
 	return n.manifest.Await(ctx, func(s *manifest.State) bool { return !new(s.Host(id)).Departing() })
+}
+
+// archiveHost precedes a removal, unless the host is lost, or the removal is bound to be refused.
+func (n *node) archiveHost(ctx context.Context, r api.HostRequest) error {
+	var host manifest.Host
+	err := n.readManifest(ctx, func(s *manifest.State) error { host, _ = s.NamedHost(r.Name); return nil })
+	if err != nil || host.ID == branch.MainHost || host.Departing() || r.Lost || host.Live > 0 && !r.Discard {
+		return err
+	}
+	return n.router.Archive(ctx, host.ID)
 }
 
 func (n *node) moveHost(ctx context.Context, r api.HostRequest, to manifest.HostState) (branch.HostID, error) {

@@ -49,7 +49,7 @@ func (n *node) Rebase(ctx context.Context, r api.RebaseRequest) (api.MergeReply,
 func (n *node) checkUploads(ctx context.Context, view *branch.View) error {
 	page, err := n.bucket.ListUploads(ctx, view, bucket.Query{Limit: 1}, "")
 	if len(page.Records) > 0 {
-		return branch.ErrInvalid.Withf("the branch has a multipart upload in progress, whose parts a rebase would lose; complete or abort it first")
+		return branch.ErrInvalid.Withf("the branch has a multipart upload in progress, whose parts would be lost; complete or abort it first")
 	}
 	return err
 }

@@ -41,14 +41,13 @@ func TestHostsComeAndGoUnderLoad(t *testing.T) {
 	heir := kept.fork("second")
 	refuses(t, c, "lacks cut marker", "host", "add", "first", second+"&application_name=x")
 
-	c.Tine(t, "host", "drain", "first")
+	require.NoError(t, c.Client.DrainHost(t.Context(), api.HostRequest{Name: "first"}))
 	refuses(t, c, "draining", "fork", "--host", "first")
 	await(t, "the host's rollouts to end", func() bool {
 		reply, err := c.Client.Hosts(t.Context())
 		return err == nil && reply.Hosts[0].Branches == 1
 	})
-	kept.discard()
-	refuses(t, c, heir.Name, "host", "remove", "first")
+	refuses(t, c, kept.Name, "host", "remove", "first")
 	require.Equal(t, "1", heir.exec(`SELECT count(*) FROM ledger WHERE note = 'kept'`))
 	for range 2 {
 		require.NoError(t, c.Client.RemoveHost(t.Context(), api.HostRequest{RequestID: "once", Name: "first", Discard: true}))

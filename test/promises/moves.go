@@ -1,6 +1,6 @@
 package main
 
-// A branch is reset and rebased again and again, while it is written, read, forked and merged in both directions. moves.py judges it.
+// A branch is reset, rebased and moved between row hosts again and again, while it is written, read, forked and merged in both directions. moves.py judges it.
 
 import (
 	"bytes"
@@ -232,6 +232,31 @@ func (t *tree) move(name string, req M) M {
 	return ev
 }
 
+// relocate moves the branch, and sometimes a child or a snapshot, to another row host.
+func (t *tree) relocate() {
+	var opened struct{ Host string }
+	must(control("open", M{"branch": t.Name}, &opened, false))
+	names := []string{t.Name}
+	t.mu.Lock()
+	if len(t.copies) > 0 && rand.IntN(2) == 0 {
+		names = append(names, pick(t.copies).Name)
+	}
+	t.mu.Unlock()
+	finish := t.straddle(false)
+	var reply struct{ Stay map[string]string }
+	ev := M{"call": "relocation", "s": now(), "from": opened.Host}
+	must(control("evacuate-host", M{"name": opened.Host, "branches": names, "end_reverts": true}, &reply, false))
+	ev["e"] = now()
+	must(control("open", M{"branch": t.Name}, &opened, false))
+	why, stays := reply.Stay[t.Name]
+	if ev["ok"], ev["to"] = !stays, opened.Host; stays {
+		ev["err"] = why
+	}
+	t.note("calls", ev, nil)
+	finish(!stays)
+	t.visitIdle()
+}
+
 // reset goes to any snapshot, and sometimes discards that from under the branch.
 func (t *tree) reset() {
 	t.mu.Lock()
@@ -383,6 +408,8 @@ func grow() {
 		nap(500)
 		if rand.IntN(3) == 0 {
 			t.move("rebase", M{})
+		} else if len(hosts) > 1 && rand.IntN(3) == 0 {
+			t.relocate()
 		} else {
 			t.reset()
 		}

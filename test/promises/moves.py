@@ -123,6 +123,10 @@ def landed_moves(tree: Event) -> list[Event]:
     return [c for c in tree['calls'] if c['call'] in ('reset', 'rebase') and c['ok']]
 
 
+def relocations(tree: Event) -> list[Event]:
+    return [c for c in tree['calls'] if c['call'] == 'relocation']
+
+
 def meets(e: Event, others: list[Event]) -> bool:
     return any(o['s'] < e['e'] and e['s'] < o['e'] for o in others)
 
@@ -140,7 +144,12 @@ def judge_answers(tree: Event, faults: list[Event], reverted: list[Event], n: Co
     resets, rebases = ([c for c in tree['calls'] if c['call'] == name] for name in ('reset', 'rebase'))
     for c in tree['calls']:
         n[f"moves: {c['call']} " + ('done' if c['ok'] else 'declined: ' + gist(c['err']) if 'err' in c else 'refused')] += 1
-        if 'err' in c:
+        if c['call'] == 'relocation':
+            why = c.get('err', '')
+            excused = 'real databases' in why and tree['side'] == 'real' or 'no other row host' in why or meets(c, faults)
+            if c['ok'] and c['to'] == c['from'] or why and not excused:
+                yield 'handle', f"{describe(c)} left it on {c['to']}: {why}"
+        elif 'err' in c:
             overtaken = c['call'] == 'merge' and 'overtaken' in c['err'] and meets(c, resets + rebases)
             # After a rebase, any merge from before it counts as the branch's.
             holds_reverted = '--drop-left-out' in c['err'] and any(
@@ -163,19 +172,23 @@ def judge_answers(tree: Event, faults: list[Event], reverted: list[Event], n: Co
             continue
         said = 'StatusCode: 503' if place in OBJECTS else 'tale file' if place in FILES else 'SQLSTATE 40001'
         ended = place == 'x' and tree['side'] == 'real' and meets(e, landed_moves(tree))
-        if place in MAINS or not (ended or said in error and meets(e, resets + rebases * (place in 'to'))):
+        if place in MAINS or not (ended or said in error and meets(e, resets + (rebases + relocations(tree)) * (place in 'to'))):
             yield 'handle', f'{describe(e)} failed with no fault: {error}'
 
 
 def judge_handle(tree: Event, faults: list[Event], n: Counter[str]) -> Iterator[Breach]:
-    if tree['identity'] != tree['last identity']:
+    identity = tree['identity']
+    for c in relocations(tree):
+        identity = identity.replace(f" {c['from']} ", f" {c['to']} ", 1)
+    if identity != tree['last identity']:
         yield 'handle', f"it was {tree['identity']}, and is {tree['last identity']}"
     if (logged := [m['Move'] for m in reversed(tree['log'] or []) if m['Move']]) != (made := [m['call'] for m in landed_moves(tree)]):
         yield 'log', f'its log has {logged}, and not {made}'
     for last, visit in zip(tree['idle'], tree['idle'][1:]):
         if 'new' not in visit and not ('err' in visit and meets({'s': last['s'], 'e': visit['e']}, faults)):
             n['moves: idle sessions asked afterwards'] += 1
-            if visit.get('got') != ['setting table t t']:
+            left = '57P01' in visit.get('err', '') and meets({'s': last['s'], 'e': visit['e']}, [c for c in relocations(tree) if c['ok']])
+            if visit.get('got') != ['setting table t t'] and not left:
                 yield 'handle', f"at {visit['s']:.3f} an idle session gave {visit.get('got') or visit.get('err')}"
     for target in tree['untouched']:
         if target['got']:

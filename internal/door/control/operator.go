@@ -22,6 +22,8 @@ func Operate(mux *http.ServeMux, operator api.Operator, token string) {
 		"revoke-token": call(noReply(operator.RevokeToken)),
 		"tokens":       call(func(ctx context.Context, _ none) (api.TokensReply, error) { return operator.Tokens(ctx) }),
 
+		"evacuate-host": call(operator.EvacuateHost),
+
 		"add-host":    call(noReply(operator.AddHost)),
 		"drain-host":  call(noReply(operator.DrainHost)),
 		"resume-host": call(noReply(operator.ResumeHost)),

@@ -216,7 +216,7 @@ func (d *Door) admit(client *wire.Conn, access, database branch.Access, home *se
 		g.id = mathrand.Uint32() >> 1
 	}
 	_, _ = rand.Read(g.key[:])
-	g.Session = session.New(client, t.Tenant, access.View, database, g.id)
+	g.Session = session.New(client, t.Tenant, home, access.View, database, g.id)
 	d.sessions[g.id], t.guests[g] = g, true
 	return g, nil
 }

@@ -17,7 +17,7 @@ func (d *Door) follow(ctx context.Context, owner, database *branch.View) (*branc
 		successor, err = d.config.Directory.Follow(ctx, database)
 	}
 	if err == nil && d.config.Homes != nil {
-		err = d.config.Homes.Await(ctx, successor.View, nil) // the home is the same, but may have yet to be given what the branch inherits
+		err = d.config.Homes.Await(ctx, successor.View, nil) // the home may have yet to be given what the branch inherits
 	}
 	if access.IsGone() {
 		return d.follow(ctx, owner, database)
@@ -63,6 +63,9 @@ func (d *Door) followTenant(t *tenant, gone branch.Access) {
 	for _, g := range d.guestsOf(t.Handle) {
 		if err == nil {
 			g.Overtake()
+			if g.Home().Store.Host() != access.View.Host {
+				g.Relocate()
+			}
 		} else if errors.Is(err, branch.ErrDiscarded) {
 			g.Interrupt(session.ErrDiscarded)
 		}

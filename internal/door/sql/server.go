@@ -52,6 +52,7 @@ func (d *Door) newServer(store *rowstore.Store) *server {
 	if store.Host() != branch.MainHost {
 		config.Copies = d.config.Homes
 	}
+	config.HomeOf = d.homeOf
 	if d.config.Databases != nil {
 		config.Databases = databases{d}
 	}
@@ -81,7 +82,7 @@ func (d *Door) liveServers() (live []*server) {
 	}
 	d.mu.Unlock()
 	for _, s := range closed {
-		d.interrupt(session.ErrLost, func(g *guest) bool { return g.Tenant().Home.Keeper == s.keeper })
+		d.interrupt(session.ErrLost, func(g *guest) bool { return g.Home().Keeper == s.keeper })
 		s.close()
 	}
 	return live

@@ -226,8 +226,12 @@ func findSince(s *manifest.State, source *branch.View, r Request) (*branch.Cut, 
 	if err != nil {
 		return nil, err
 	}
-	if cut := s.Precedes(base.ID, source); cut != nil {
-		return cut, nil
+	for ; base.ID != 0; base = s.Branch(base.Parent) {
+		if cut := s.Precedes(base.ID, source); cut != nil {
+			return cut, nil
+		} else if base.Moved.By != branch.Relocation || base.Handle() == source.Handle() {
+			break
+		}
 	}
 	return nil, branch.ErrInvalid.Withf("%q is not in the history of %q; name one of its ancestors, or a snapshot taken of it", r.Since, r.Source)
 }

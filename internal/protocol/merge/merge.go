@@ -164,8 +164,8 @@ func (m *Merger) ancestors(plan *branch.Merge, ids []branch.ID) (names []string)
 	}
 	m.Manifest.Read(func(s *manifest.State) {
 		for _, cut := range plan.Layers {
-			if cut.Branch != source.Branch && slices.Contains(ids, cut.Branch) {
-				names = append(names, s.Branch(cut.Branch).Name)
+			if b := s.Branch(cut.Branch); b.Handle() != source.Handle() && slices.Contains(ids, b.ID) && !slices.Contains(names, b.Name) {
+				names = append(names, b.Name)
 			}
 		}
 	})

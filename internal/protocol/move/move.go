@@ -38,8 +38,11 @@ const (
 // Rows is the database's part in a move.
 type Rows interface {
 	Fence(context.Context, branch.HostID, []branch.ID) error
-	// FenceAfter holds a branch's writers while work runs, and then fences it, in one transaction.
-	FenceAfter(ctx context.Context, view *branch.View, work func(context.Context) error) error
+	// Gather and TwinCuts are as in merge.Rows and fork.Rows.
+	Gather(context.Context, branch.HostID, *branch.View, *branch.Cut) error
+	TwinCuts(context.Context, branch.RowCut, []branch.ID) ([]*branch.Cut, error)
+	// FenceAfter holds some branches' writers while work runs, and then fences them, in one transaction.
+	FenceAfter(ctx context.Context, host branch.HostID, ids []branch.ID, work func(context.Context) error) error
 	// AwaitFenced waits for such a transaction to end, and reports whether the branch is fenced.
 	AwaitFenced(context.Context, branch.HostID, branch.ID) (bool, error)
 }
@@ -78,15 +81,14 @@ func (m *Mover) settle(ctx context.Context, from branch.ID) error {
 		return nil
 	}
 	fault.Point("move.decided")
-	fenced := []branch.ID{from}
-	for _, database := range move.Databases {
-		fenced = append(fenced, database.Branch)
-	}
+	fenced := append(idsOf(move.Databases), from)
 	var first errgroup.Group
 	first.Go(func() error { return mishap.Contain(func() error { return m.Rows.Fence(ctx, move.From.Host, fenced) }) })
-	first.Go(func() error {
-		return mishap.Contain(func() error { return owner.HandOver(ctx, m.Index, move.From, move.To) })
-	})
+	if !move.From.ReadOnly {
+		first.Go(func() error {
+			return mishap.Contain(func() error { return owner.HandOver(ctx, m.Index, move.From, move.To) })
+		})
+	}
 	if err := first.Wait(); err != nil {
 		return err
 	}

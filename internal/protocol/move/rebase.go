@@ -31,7 +31,7 @@ const silence = time.Second
 
 const runningMethod rpc.Method[string, bool] = "rebase.running"
 
-var errInterrupted = branch.ErrBusy.Withf("the rebase was interrupted; try again")
+var errInterrupted = branch.ErrBusy.Withf("the move was interrupted; try again")
 
 // Rebase moves a handle to a fork of main that has taken its branch by a merge, and returns that merge's record. If that was refused, nothing has changed.
 func (m *Mover) Rebase(ctx context.Context, rebase manifest.Rebase, options merge.Request) (*manifest.Merge, error) {
@@ -48,12 +48,18 @@ func (m *Mover) Rebase(ctx context.Context, rebase manifest.Rebase, options merg
 	return outcome.Merge, err
 }
 
-func (m *Mover) attempt(ctx context.Context, rebase manifest.Rebase, options merge.Request) (manifest.Outcome, error) {
+// begin makes this node the coordinator of an attempt. After end, recovery ends the attempt, if this node has not.
+func (m *Mover) begin(rebase manifest.Rebase) (_ *manifest.Rebase, end func()) {
 	rebase.Coordinator, rebase.Attempt = string(m.Host.Name()), rand.Text()
 	m.running.Store(rebase.Attempt, nil)
-	defer m.running.Delete(rebase.Attempt) // after which recovery ends it, if this call has not
+	return &rebase, func() { m.running.Delete(rebase.Attempt) }
+}
 
-	made, err := m.Cutter.Fork(ctx, nil, branch.MainName, manifest.Fork{Count: 1, Rebase: &rebase})
+func (m *Mover) attempt(ctx context.Context, asked manifest.Rebase, options merge.Request) (manifest.Outcome, error) {
+	rebase, end := m.begin(asked)
+	defer end()
+
+	made, err := m.Cutter.Fork(ctx, nil, branch.MainName, manifest.Fork{Count: 1, Rebase: rebase})
 	if err != nil {
 		return manifest.Outcome{}, err
 	}
@@ -64,28 +70,32 @@ func (m *Mover) attempt(ctx context.Context, rebase manifest.Rebase, options mer
 	options.Source, options.Heir = rebase.Name, heir.ID
 	fault.Point("rebase.begun")
 	record, deciding, err := m.merge(ctx, heir, options)
-
+	if err := m.decide(ctx, heir, deciding, record, err); err != nil {
+		return manifest.Outcome{}, err
+	}
 	finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), decideTimeout)
+	defer cancel()
+	return m.Manifest.Do(finishing, manifest.Command{Request: rebase.Request})
+}
+
+// decide ends an attempt, given what whileHeld has returned. A merge that was refused becomes the request's outcome.
+func (m *Mover) decide(ctx context.Context, heir manifest.Branch, deciding bool, record *manifest.Merge, err error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), decideTimeout)
 	defer cancel()
 	switch {
 	case deciding && err == nil:
 		fault.Point("rebase.decided")
-		_, err = m.Manifest.Do(finishing, manifest.Command{Succeed: heir.ID})
+		_, err = m.Manifest.Do(ctx, manifest.Command{Succeed: heir.ID})
+		return err
 	case deciding:
-		err = m.resolve(finishing, heir)
-	default:
-		if errors.Is(err, branch.ErrDiscarded) { // the next attempt finds out whether that was the heir
-			err = errInterrupted
-		}
-		err = cmp.Or(m.abandon(finishing, heir, record), err)
+		return m.resolve(ctx, heir)
+	case errors.Is(err, branch.ErrDiscarded): // the next attempt finds out whether that was the heir
+		err = errInterrupted
 	}
-	if err != nil {
-		return manifest.Outcome{}, err
-	}
-	return m.Manifest.Do(finishing, manifest.Command{Request: rebase.Request})
+	return cmp.Or(m.abandon(ctx, heir, record), err)
 }
 
-// merge lands the branch in its heir. It reports whether it went on to the decision, whose outcome is then unknown unless there is no error.
+// merge lands the branch in its heir.
 func (m *Mover) merge(ctx context.Context, heir manifest.Branch, options merge.Request) (record *manifest.Merge, deciding bool, _ error) {
 	old, err := m.Manifest.View(ctx, heir.Moved.From)
 	if err != nil {
@@ -95,29 +105,47 @@ func (m *Mover) merge(ctx context.Context, heir manifest.Branch, options merge.R
 		record, err = m.Merger.Merge(ctx, options)
 		return record, false, err
 	}
-	// Rows come first: a transaction that is waited for may itself write a file.
-	err = m.Rows.FenceAfter(ctx, old, func(ctx context.Context) (err error) {
-		if err = owner.Still(ctx, m.Index, old, holdFor(heir)); err == nil {
-			err = m.Index.Still(ctx, old, holdFor(heir))
+	deciding, err = m.whileHeld(ctx, heir, old, nil, func(ctx context.Context) (err error) {
+		if record, err = m.Merger.Merge(ctx, options); err == nil && record.Verdict != manifest.Committed {
+			return errRefused
 		}
-		if err == nil {
-			err = m.CheckUploads(ctx, old)
-		}
-		fault.Point("rebase.held")
-		if err == nil {
-			record, err = m.Merger.Merge(ctx, options)
-		}
-		fault.Point("rebase.merged")
-		deciding = err == nil && record.Verdict == manifest.Committed
-		if !deciding {
-			return cmp.Or(err, errRefused)
-		}
-		return nil
+		return err
 	})
 	if errors.Is(err, errRefused) {
 		err = nil
 	}
 	return record, deciding, err
+}
+
+// whileHeld runs carry while nobody can write to a branch, or to some of its databases. It reports whether
+// it went on to the decision, whose outcome is then unknown unless there is no error.
+func (m *Mover) whileHeld(ctx context.Context, heir manifest.Branch, old *branch.View, databases []*branch.View, carry func(context.Context) error) (deciding bool, _ error) {
+	// Rows come first: a transaction that is waited for may itself write a file.
+	err := m.Rows.FenceAfter(ctx, old.Host, append([]branch.ID{old.Branch}, idsOf(databases)...), func(ctx context.Context) error {
+		err := m.holdFiles(ctx, old, holdFor(heir))
+		fault.Point("rebase.held")
+		if err == nil {
+			err = carry(ctx)
+		}
+		fault.Point("rebase.merged")
+		deciding = err == nil
+		return err
+	})
+	return deciding, err
+}
+
+func (m *Mover) holdFiles(ctx context.Context, view *branch.View, hold branch.Hold) error {
+	if view.ReadOnly {
+		return nil
+	}
+	err := owner.Still(ctx, m.Index, view, hold)
+	if err == nil {
+		err = m.Index.Still(ctx, view, hold)
+	}
+	if err == nil {
+		err = m.CheckUploads(ctx, view)
+	}
+	return err
 }
 
 var errRefused = errors.New("the merge has conflicts")
@@ -128,7 +156,7 @@ func holdFor(heir manifest.Branch) branch.Hold { return branch.HoldOf(branch.Ver
 // abandon ends a rebase whose transaction has not committed, and never will.
 func (m *Mover) abandon(ctx context.Context, heir manifest.Branch, refused *manifest.Merge) error {
 	old, err := m.Manifest.View(ctx, heir.Moved.From)
-	if err == nil {
+	if err == nil && !old.ReadOnly {
 		released := holdFor(heir).Released()
 		err = cmp.Or(m.Index.Still(ctx, old, released), owner.Still(ctx, m.Index, old, released))
 	}
@@ -143,8 +171,10 @@ func (m *Mover) abandon(ctx context.Context, heir manifest.Branch, refused *mani
 func (m *Mover) resolve(ctx context.Context, heir manifest.Branch) error {
 	_, err := m.Manifest.Do(ctx, manifest.Command{StopRebase: heir.ID})
 	var fenced bool
+	var home branch.HostID
+	m.Manifest.Read(func(s *manifest.State) { home = s.Branch(heir.Moved.From).Host })
 	if err == nil {
-		fenced, err = m.Rows.AwaitFenced(ctx, heir.Host, heir.Moved.From)
+		fenced, err = m.Rows.AwaitFenced(ctx, home, heir.Moved.From)
 	}
 	if err == nil && fenced {
 		_, err = m.Manifest.Do(ctx, manifest.Command{Succeed: heir.ID})

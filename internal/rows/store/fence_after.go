@@ -15,26 +15,26 @@ import (
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
-// FenceAfter waits for the transactions that have written to a branch, keeps others waiting while work runs, and fences the branch if that succeeds.
+// FenceAfter waits for the transactions that have written to some branches, keeps others waiting while work runs, and fences them if that succeeds.
 // If it returns nil, no row was written in between. If work has succeeded and it returns an error, AwaitFenced says whether that is so.
 //
 // The manifest has yet to count this discard. So the fence counts as the next, which holds only for doors that have stopped vouching for the branch.
-func (s *Store) FenceAfter(ctx context.Context, id branch.ID, work func(context.Context) error) error {
+func (s *Store) FenceAfter(ctx context.Context, ids []branch.ID, work func(context.Context) error) error {
 	var failure error
 	err := pgx.BeginFunc(ctx, s.holds, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, `SELECT set_config('lock_timeout', '5s', true), pg_advisory_xact_lock(tine.lock_key($1))`, id)
+		_, err := tx.Exec(ctx, `SELECT set_config('lock_timeout', '5s', true), pg_advisory_xact_lock(tine.lock_key(id)) FROM unnest($1::int8[]) id`, ids)
 		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == sqlstate.LockNotAvailable {
 			failure = branch.ErrInvalid.Withf("a transaction that has written to the branch stayed open for 5 s, so nothing was changed; end it, and try again")
 		} else if err == nil {
 			failure = keepingAlive(ctx, tx, work)
 		}
 		if err = cmp.Or(failure, err); err == nil {
-			_, err = tx.Exec(ctx, `SELECT tine.fence(ARRAY[$1::int8], '{}', $2)`, id, s.Discards()+1)
+			_, err = tx.Exec(ctx, `SELECT tine.fence($1::int8[], '{}', $2)`, ids, s.Discards()+1)
 		}
 		return err
 	})
 	if failure == nil && err == nil {
-		return s.Fence(ctx, []branch.ID{id}) // a later commit, which no failover can lose
+		return s.Fence(ctx, ids) // a later commit, which no failover can lose
 	}
 	return cmp.Or(failure, classify("holding a branch's writers", err))
 }

@@ -75,9 +75,10 @@ func (m *mirroring) run(ctx context.Context, s *Store) error {
 	fault.Point("mirror.opened")
 	id, until := m.view.Branch, m.cut.Rows.Snapshot.String()
 	var current, altered bool
+	var archived *string
 	var shipments []shipment
 	var batch pgx.Batch
-	batch.Queue(script("mirror_news"), id, through, until, m.cut.Rows.Marker).QueryRow(func(row pgx.Row) error { return row.Scan(&current, &altered) })
+	batch.Queue(script("mirror_news"), id, through, until, m.cut.Rows.Marker).QueryRow(func(row pgx.Row) error { return row.Scan(&current, &archived, &altered) })
 	batch.Queue(`SELECT * FROM tine.written_between($1, $2::text::pg_snapshot, $3::text::pg_snapshot, $4)`, id, through, until, slices.Max(append(m.owners, id))).Query(func(result pgx.Rows) (err error) {
 		shipments, err = pgx.CollectRows(result, func(row pgx.CollectableRow) (shipment, error) {
 			one := shipment{Branch: int64(id), Since: m.since, Until: m.cut.Rows.Snapshot}
@@ -87,6 +88,10 @@ func (m *mirroring) run(ctx context.Context, s *Store) error {
 	})
 	if err := m.home.exports.SendBatch(ctx, &batch).Close(); err != nil {
 		return err
+	}
+	if archived != nil { // home is main's server, which keeps the branch for a row host that has gone
+		held, err := branch.ParseSnapshot(*archived)
+		current = err == nil && held.Covers(m.cut.Rows.Snapshot)
 	}
 	if !current {
 		return branch.ErrUnavailable.Withf("the server that answers for a branch's home lacks its cut %d", m.cut.Rows.Marker)

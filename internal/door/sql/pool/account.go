@@ -230,3 +230,6 @@ func (a *Account) Close() {
 		_ = a.Listen(nil, 0)
 	}
 }
+
+// Empty reports whether it holds no lock and listens to no channel.
+func (a *Account) Empty() bool { return len(a.locks)+len(a.channels) == 0 }

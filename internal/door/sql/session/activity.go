@@ -3,6 +3,7 @@ package session
 // What a session shows to the others of its branch. See census.go for how they come to look.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net"
@@ -175,13 +176,14 @@ func Activities(ctx context.Context, sessions []*Session, asker uint32) (all []A
 		var moved []*Session
 		loans := make([]loan, len(sessions))
 		var pids, branches []int64
+		home := slices.MaxFunc(sessions, func(a, b *Session) int { return cmp.Compare(a.Database(), b.Database()) }).Home()
 		for i, s := range sessions {
 			loans[i] = s.pipe.loan()
-			if b := loans[i].backend; b != nil && s.pipe.id != asker {
+			if b := loans[i].backend; b != nil && s.pipe.id != asker && s.Home() == home { // one may have yet to follow a relocation
 				pids, branches = append(pids, int64(b.PID)), append(branches, int64(s.pipe.database))
 			}
 		}
-		known, err := sessions[0].pipe.home.describeBackends(ctx, pids, branches)
+		known, err := home.describeBackends(ctx, pids, branches)
 		if err != nil {
 			return nil, err
 		}

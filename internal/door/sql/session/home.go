@@ -32,6 +32,7 @@ type HomeConfig struct {
 	Census      Census
 	Copies      Copies // if nil, the server has all of main
 	Follow      Follow
+	HomeOf      func(context.Context, *branch.View) (*Home, error)
 	Databases   Databases // if nil, a branch has only its first
 }
 
@@ -105,9 +106,8 @@ func (h *Home) Close() {
 // Tenant is a branch with clients at this door.
 type Tenant struct {
 	Handle branch.ID
-	Home   *Home
 
-	share      pool.Share
+	shares     sync.Map // a *pool.Share for each *Home that it has had
 	allowance  allowance
 	riding     atomic.Bool // in a convoy
 	barredAt   clock.Mark  // from convoys
@@ -116,12 +116,18 @@ type Tenant struct {
 
 // NewTenant returns a branch's account with its home.
 func NewTenant(handle branch.ID, home *Home) *Tenant {
-	t := &Tenant{Handle: handle, Home: home}
-	t.share.MaxBusy = home.Limits.Running
-	if home.rewriter == nil {
-		t.share.MaxBusy = math.MaxInt
-	} else {
+	t := &Tenant{Handle: handle}
+	if home.rewriter != nil {
 		t.allowance.all, t.allowance.limit = &home.kept, home.KeptBytes
 	}
 	return t
+}
+
+func (t *Tenant) shareOf(home *Home) *pool.Share {
+	fresh := &pool.Share{MaxBusy: home.Limits.Running}
+	if home.rewriter == nil {
+		fresh.MaxBusy = math.MaxInt
+	}
+	share, _ := t.shares.LoadOrStore(home, fresh)
+	return share.(*pool.Share)
 }

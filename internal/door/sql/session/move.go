@@ -62,7 +62,11 @@ func (s *Session) follow() {
 		return
 	}
 	if err == nil {
-		err = p.branch.Move(p.home.ctx, database.View)
+		if database.View.Host == p.home.Store.Host() {
+			err = p.branch.Move(p.home.ctx, database.View)
+		} else {
+			err = s.rehome(database.View)
+		}
 		if errors.Is(err, branch.ErrDiscarded) && database.IsGone() {
 			s.follow()
 			return
@@ -152,7 +156,7 @@ func (s *Session) Overtake() {
 	}
 }
 
-// abortLeftBehind is a resting session's part in Overtake.
+// abortLeftBehind is a resting session's part in Overtake and Relocate.
 func (s *Session) abortLeftBehind() {
 	p := &s.pipe
 	if p.overtaken.Swap(false) && p.backend != nil && p.status == open && s.planner.database.IsGone() {
@@ -161,6 +165,7 @@ func (s *Session) abortLeftBehind() {
 		p.recover()
 		p.untold = true
 	}
+	s.follow()
 }
 
 // currentOwner returns the branch that has the session's handle. A session in another of its databases does not hear of a rebase.

@@ -33,20 +33,20 @@ type Session struct {
 }
 
 // New does no I/O. database is the tenant's own, or one that it has created, and id is the process id that the client is told.
-func New(conn *wire.Conn, tenant *Tenant, owner *branch.View, database branch.Access, id uint32) *Session {
+func New(conn *wire.Conn, tenant *Tenant, home *Home, owner *branch.View, database branch.Access, id uint32) *Session {
 	s := &Session{tenant: tenant}
 	p := &s.pipe
-	p.client.Conn, p.home, p.id, p.furnish = conn, tenant.Home, id, s.transaction.furnish
+	p.client.Conn, p.home, p.id, p.furnish = conn, home, id, s.transaction.furnish
 	p.status, p.synced = idle, true
-	p.lease.Holder, p.lease.Share = p, &tenant.share
+	p.lease.Holder, p.lease.Share = p, tenant.shareOf(home)
 	p.database, p.owner, p.moved = database.View.Handle(), tenant.Handle, s.hasMoved
 	p.current.Store(database.View)
 	p.shown.started = clock.Now()
 	p.shown.ready(idle)
-	if cache := tenant.Home.answers; cache != nil {
+	if cache := home.answers; cache != nil {
 		p.known = cache.Open(database)
 	}
-	s.state.start(p, tenant.Home.Keeper.Account(p))
+	s.state.start(p, home.Keeper.Account(p))
 	s.transaction.pipe, s.transaction.state = p, &s.state
 	s.planner = planner{
 		pipe: p, state: &s.state, serial: &s.transaction.serial,

@@ -7,12 +7,12 @@ import (
 )
 
 // FenceAfter is rows.Store.FenceAfter on the branch's home.
-func (r *Router) FenceAfter(ctx context.Context, view *branch.View, work func(context.Context) error) error {
-	s, err := r.server(ctx, view.Host)
+func (r *Router) FenceAfter(ctx context.Context, host branch.HostID, ids []branch.ID, work func(context.Context) error) error {
+	s, err := r.server(ctx, host)
 	if err != nil {
 		return err
 	}
-	return s.while(ctx, func(ctx context.Context) error { return s.FenceAfter(ctx, view.Branch, work) })
+	return s.while(ctx, func(ctx context.Context) error { return s.FenceAfter(ctx, ids, work) })
 }
 
 // AwaitFenced is rows.Store.AwaitFenced on the branch's home.

@@ -94,8 +94,11 @@ func (r *Router) copy(to *server, view *branch.View, m *mirror, cut *branch.Cut)
 			})
 		})
 	}
-	err := mishap.Contain(func() error { return r.on(r.ctx, view.Host, send) })
-	if err == nil && r.severed(view.Host) {
+	keeper := r.keeperOf(view)
+	err := mishap.Contain(func() error { return r.on(r.ctx, keeper, send) })
+	if r.keeperOf(view) != keeper {
+		err = branch.ErrBusy.Withf("a branch was archived while it was being copied; try again")
+	} else if err == nil && r.severed(keeper) {
 		err = branch.ErrDiscarded
 	}
 	m.mu.Lock()

@@ -127,7 +127,7 @@ func (r *Router) bringTables(ctx context.Context, to *server, view *branch.View,
 		return err
 	}
 	return to.NeedReadings(ctx, cut.Rows, func() (json.RawMessage, error) {
-		home, err := r.server(ctx, view.Host)
+		home, err := r.server(ctx, r.keeperOf(view))
 		if err != nil {
 			return nil, err
 		}

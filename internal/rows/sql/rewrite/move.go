@@ -15,3 +15,9 @@ func (b *Branch) Move(ctx context.Context, view *branch.View) error {
 	b.Identify(session)
 	return b.adopt(ctx, "")
 }
+
+// Succeed gives a Branch that has just been opened the session of one on another server.
+func (b *Branch) Succeed(old *Branch) {
+	b.mayReplicate = old.mayReplicate
+	b.Identify(old.lineage.Session)
+}
