@@ -35,6 +35,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Bounding what a token can make](token-limits.md)
 - [Stepping back in place](reset.md)
 - [Moving on to today's main in place](rebase.md)
+- [Moving live branches off a row host](draining-a-row-host.md)
 
 ## Merges
 

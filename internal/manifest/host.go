@@ -159,7 +159,7 @@ func (s *State) moveHost(w consensus.Writer, m *MoveHost) Outcome {
 		dependants := s.dependingOn(h.ID)
 		if len(dependants) > 0 && !m.Discard {
 			return Outcome{Err: branch.ErrInvalid.Withf("%d live branches, such as %q, are on row host %q, or descend from or have taken schema changes from one that is; "+
-				"drain it, or remove it with --discard", len(dependants), dependants[0].Name, h.Name)}
+				"drain it and let them end, or remove it with --discard", len(dependants), dependants[0].Name, h.Name)}
 		}
 		for _, n := range dependants {
 			s.discardHandle(w, n)

@@ -5,12 +5,15 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -169,6 +172,38 @@ func TestRebasesLoseNoWrite(t *testing.T) {
 		want[at.(place)] = "written"
 	}
 	require.Equal(t, want, b.read())
+}
+
+// stalledBody has the branch rebased once the door has asked for it.
+type stalledBody struct {
+	io.Reader
+	rebase func()
+}
+
+func (b stalledBody) Read(p []byte) (int, error) {
+	b.rebase()
+	return b.Reader.Read(p)
+}
+
+type doFunc func(*http.Request) (*http.Response, error)
+
+func (do doFunc) Do(r *http.Request) (*http.Response, error) { return do(r) }
+
+func TestRebasesDoNotUseUpAnSDKsAttempts(t *testing.T) {
+	b := newSite(t).fork()
+	patient := &http.Client{Transport: &http.Transport{ExpectContinueTimeout: time.Minute, DisableKeepAlives: true}}
+	b.s3 = s3.New(b.s3.Options(), func(o *s3.Options) {
+		o.Retryer = retry.AddWithMaxBackoffDelay(retry.NewStandard(), time.Millisecond)
+		o.HTTPClient = doFunc(func(r *http.Request) (*http.Response, error) {
+			if r.Method == http.MethodPut {
+				r.Header.Set("Expect", "100-continue")
+				r.Body = io.NopCloser(stalledBody{r.Body, sync.OnceFunc(func() { b.rebase(api.RebaseRequest{}) })})
+			}
+			return patient.Do(r)
+		})
+	})
+	b.put(place{branch.Objects, "k"}, "v")
+	require.Equal(t, contents{{branch.Objects, "k"}: "v"}, b.read())
 }
 
 func TestARebaseOutlivesItsCoordinator(t *testing.T) {

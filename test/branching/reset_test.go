@@ -191,7 +191,7 @@ func TestASessionOutlastsAResetAndItsTransactionDoesNot(t *testing.T) {
 	require.True(t, scalar[bool](t, idle, "SELECT pg_advisory_unlock(7)"))
 
 	var sleeper sync.WaitGroup
-	sleeper.Go(func() { requireState(t, "40001", fresh, "SELECT pg_sleep(50)") })
+	sleeper.Go(func() { requireState(t, "40001", fresh, "BEGIN; SELECT pg_sleep(50)") })
 	require.Eventually(t, func() bool {
 		return scalar[bool](t, idle, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')")
 	}, time.Minute, 10*time.Millisecond)

@@ -61,7 +61,7 @@ type call struct {
 func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := &call{Door: d, ctx: r.Context(), w: w}
 	defer func() { c.used.End() }()
-	if err := c.serve(r); err != nil {
+	if err := c.serveAcrossRebases(r); err != nil {
 		failure := translate(c.explainMove(err))
 		if errors.Is(failure, s3wire.InternalError) && c.ctx.Err() == nil {
 			slog.Error("an S3 request failed", "method", r.Method, "path", r.URL.Path, "error", err)

@@ -2,7 +2,9 @@ package postgres_test
 
 import (
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
@@ -40,6 +42,26 @@ func TestKeepsDataAcrossACrashAndNeedsItsPassword(t *testing.T) {
 	config.Password = "wrong"
 	_, err = pgx.Connect(ctx, config.URL())
 	require.ErrorContains(t, err, "password authentication failed")
+}
+
+func TestStartsOnceAKilledServersCheckpointerHasEnded(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	config, err := postgrestest.Config(t.TempDir())
+	require.NoError(t, err)
+	server, err := postgres.Start(ctx, config)
+	require.NoError(t, err)
+	conn, err := pgx.Connect(ctx, config.URL())
+	require.NoError(t, err)
+	var checkpointer int
+	require.NoError(t, conn.QueryRow(ctx, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'").Scan(&checkpointer))
+	require.NoError(t, syscall.Kill(checkpointer, syscall.SIGSTOP))
+	server.Stop(syscall.SIGKILL, time.Minute)
+	time.AfterFunc(time.Second, func() { _ = syscall.Kill(checkpointer, syscall.SIGCONT) })
+
+	server, err = postgres.Start(ctx, config)
+	require.NoError(t, err)
+	server.Crash()
 }
 
 func TestExplainsAMissingServer(t *testing.T) {

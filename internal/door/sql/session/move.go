@@ -129,8 +129,8 @@ func (s *Session) planAfterMove(c *call) (planned bool) {
 // branch. A write that a reset has caught is not, since its client may have meant it for what has been undone.
 func (s *Session) mayRepeatAfterMove(c *call) bool {
 	p := &s.pipe
-	if p.metMove == "" && p.failure.Message == errMoved.Message && s.hasMoved() && p.metMove != branch.Rebase {
-		p.metMove = "" // Overtake has stopped it, and only a rebase leaves it worth running again
+	if p.metMove == "" && p.failure.Message == errMoved.Message { // Overtake has stopped it
+		s.hasMoved()
 	}
 	met := p.metMove
 	p.metMove = ""
