@@ -136,6 +136,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [How a mount caches](mount-caching.md)
 - [What a mount costs a rollout](mount-cpu.md)
 - [One descriptor for a mount](mount-descriptors.md)
+- [Surviving the mount process](surviving-the-mount-process.md)
 - [Local mounts](local-mounts.md)
 - [What a local mount does ahead of its programs](fresh-forks.md)
 - [Telling git what has changed](telling-git.md)

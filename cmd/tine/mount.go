@@ -13,6 +13,7 @@ import (
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/base/procs"
 	"github.com/tinedb/tine/internal/files/mount"
+	"github.com/tinedb/tine/internal/files/mount/heir"
 	"github.com/tinedb/tine/internal/files/mount/scout"
 )
 
@@ -87,10 +88,19 @@ func init() {
 		Args:   cobra.NoArgs,
 		RunE:   func(*cobra.Command, []string) error { return scout.Main() },
 	}, &cobra.Command{
-		Use:    mount.HeirCommand,
+		Use:    heir.Command,
 		Hidden: true,
 		Args:   cobra.NoArgs,
-		RunE:   func(*cobra.Command, []string) error { return mount.Inherit() },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			left, err := mount.Inherit()
+			if left == nil {
+				return err
+			}
+			logToCache()
+			go procs.Follow(cmd.Context())
+			go mount.ServeMetrics(cmd.Context())
+			return mount.NewHost().Succeed(cmd.Context(), left)
+		},
 	})
 }
 

@@ -68,6 +68,10 @@ func (x *Index) Release(ctx context.Context, view *branch.View, holder Holder, l
 
 func (x *Index) release(ctx context.Context, view *branch.View, holder Holder, lease Lease, follows bool) error {
 	held := shard.Lease{Branch: view.Branch, Holder: shard.Holder(holder), Granted: branch.Version(lease), Follows: follows}
+	if lease == 0 {
+		_, err := releaseAll.call(ctx, x, view.Shard, &held)
+		return err
+	}
 	_, err := x.apply(ctx, view.Shard, shard.Command{Release: &held})
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/files/mount"
 )
 
@@ -114,22 +115,27 @@ func TestRewritesShowInOtherDescriptorsAndMappings(t *testing.T) {
 	}
 }
 
-func TestMountProcessRefusesWhatItHasNoDescriptorFor(t *testing.T) {
-	const limit = 64
-	b := fork(t, "main")
+func TestMountsOverflowToMoreProcessesUntilAllAreOutOfDescriptors(t *testing.T) {
+	const limit, processes = 64, 16
+	var b client.Branch
 	program := filepath.Join(t.TempDir(), "tine") // another program gets a mount process of its own
 	require.NoError(t, os.WriteFile(program, fmt.Appendf(nil, "#!/bin/sh\nulimit -n %d\nexec %q \"$@\"\n", limit, shared.Bin), 0o755))
 	for n := 0; ; n++ {
 		dir := t.TempDir()
+		if n%(limit/2) == 0 {
+			b = fork(t, "main")
+		}
 		m, err := mount.Mount(t.Context(), program, os.Environ(), mount.Request{Branch: b.Name, Credentials: b.Credentials, Doors: b.Doors, Dir: dir, Temporary: true})
 		if err != nil {
 			require.ErrorContains(t, err, "limit of 64 open files")
-			require.Equal(t, limit/2, n, "a mount takes one of the half that is not held in reserve")
+			require.Equal(t, processes*limit/2, n, "a mount takes one of the half that is not held in reserve")
 			require.NoError(t, os.Remove(dir), "nothing is left mounted")
 			return
 		}
 		t.Cleanup(func() { require.NoError(t, m.Close()) })
-		write(t, fmt.Sprint(dir, "/", n), "works")
+		if n < limit/2 || n%(limit/2) == 0 {
+			write(t, fmt.Sprint(dir, "/", n), "works")
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package sandbox_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -19,7 +20,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/csi"
+	"github.com/tinedb/tine/internal/files/mount"
 )
 
 const patience, poll = 2 * time.Minute, 50 * time.Millisecond
@@ -240,4 +243,28 @@ against prepared: 1 row, 2 files, 1 object, 1 schema change
 pod: user 1500, CapEff:	0000000000000000, no token, the task
 the fork and its mounts went with the pod
 `, output(t, cmd))
+}
+
+func TestAPodOutlivesTheMountProcess(t *testing.T) {
+	m, b := newMachine(t), shared.Fork(t, "main")
+	v := volume(t, tokenUnder(t, b.Name, "open"), attributes{"branch": b.Name})
+	require.NoError(t, m.publish(t, v))
+	file, err := os.Create(v.TargetPath + "/tree/f")
+	require.NoError(t, err)
+	defer file.Close()
+	killed := map[int]bool{}
+	for _, text := range []string{"one ", "two"} {
+		_, err = file.WriteString(text)
+		require.NoError(t, err)
+		pid, err := mount.ProcessOf(v.TargetPath + "/tree")
+		require.NoError(t, err)
+		require.NoError(t, exec.Command("nsenter", "--pid", "--target", fmt.Sprint(m.keeper.Process.Pid), "sh", "-c", fmt.Sprint("kill -9 ", pid)).Run())
+		killed[pid] = true
+	}
+	require.Len(t, killed, 2)
+	require.NoError(t, file.Close())
+	m.unpublish(t, v)
+	contents, err := client.OpenFiles(b.Doors, b.Credentials).ReadFile(t.Context(), "f")
+	require.NoError(t, err)
+	require.Equal(t, "one two", string(contents))
 }

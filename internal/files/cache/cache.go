@@ -62,6 +62,8 @@ type Cache struct {
 	lease            lease
 	follower         follower
 	edits, announced atomic.Int64 // commits that need an announcement, and how many of them have had one
+	predecessors     []uint64     // the holders of processes that have died, while they may have leases
+	recorded         recorded
 
 	lineage  *lineage
 	listings map[string]*Listing // complete and current; empty without a lease
@@ -87,19 +89,25 @@ func (h *Host) Open(ctx context.Context, session filewire.Session, owner Owner) 
 	if err != nil {
 		return nil, err
 	}
+	return h.newCache(session, *opened, owner), nil
+}
+
+func (h *Host) newCache(session filewire.Session, opened filewire.OpenReply, owner Owner) *Cache {
 	session = session.Pinned(opened.Branch)
 	session.Life = opened.Base.Cluster
-	c := &Cache{Session: session, Branch: *opened, host: h, owner: owner, own: map[string]map[string]*filewire.File{}}
+	c := &Cache{Session: session, Branch: opened, host: h, owner: owner, own: map[string]map[string]*filewire.File{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.follower.held = map[uint64]bool{}
 	c.dropListings()
-	return c, nil
+	return c
 }
 
 // Start tries once for a lease, and has the owner called from then on. It takes the owner's lock itself.
 func (c *Cache) Start(ctx context.Context) {
-	c.lineage = c.host.lineageOf(ctx, c)
-	c.tenancy = c.host.join(c)
+	if c.lineage == nil { // or Succeed has seen to it
+		c.lineage = c.host.lineageOf(ctx, c)
+		c.locked(func() { c.tenancy = c.host.join(c) })
+	}
 	c.acquire(ctx)
 	go c.guarded(c.watch)
 }
@@ -216,29 +224,4 @@ func (c *Cache) Look(ctx context.Context, where func() (string, error), use func
 		use(path, reply.File, asked)
 	}
 	return err
-}
-
-// Apply commits a request, and brings the listings up to date. The caller has begun a commit.
-// After ErrMoved nothing has been committed, and the cache may have passed to the new branch.
-func (c *Cache) Apply(ctx context.Context, request filewire.ApplyRequest) (reply *filewire.ApplyReply, err error) {
-	request.Holder, request.Announces = c.tenancy.holder, c.Edited != nil
-	if c.lease.ended {
-		request.Holder = filewire.NewSecret() // the tenancy may have another cache of the branch by now
-	}
-	in := c.Branch.Branch
-	c.owner.Unlocked(func() { reply, err = c.Session.Pinned(in).Apply(ctx, request) })
-	c.NoteCommit(reply)
-	switch {
-	case c.overtaken(ctx, in, &err):
-		c.DropLease() // if it was committed, that was in the old branch
-	case errors.Is(err, branch.ErrUnavailable):
-		c.Disown()
-	case err != nil:
-	case reply.Repeated:
-		c.own = nil
-		c.DropLease()
-	default:
-		c.takeIn(reply)
-	}
-	return reply, err
 }

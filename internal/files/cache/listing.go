@@ -233,3 +233,6 @@ func (c *Cache) takeIn(reply *filewire.ApplyReply) {
 func (c *Cache) hasListing(dir string) func() bool {
 	return func() bool { return c.Untouched(dir, true) != nil }
 }
+
+// Listed is how many entries the cache keeps.
+func (c *Cache) Listed() int { return c.listed }

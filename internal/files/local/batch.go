@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +44,7 @@ type batch struct {
 type edit struct {
 	node *Node
 	path string
+	op   int // the place of the one that has the draft's writes
 }
 
 // outbox is the changes that the branch does not have yet.
@@ -63,6 +65,7 @@ type outbox struct {
 
 func (t *Tree) log(op filewire.Op, weight int) {
 	t.open.ops = append(t.open.ops, op)
+	t.recordOp(&t.open.ops[len(t.open.ops)-1])
 	t.diary.note(op.Path)
 	paths := len(op.Path) + len(op.To)
 	t.weigh(weight+paths/weightBytes, opBytes+paths)
@@ -110,13 +113,20 @@ func (t *Tree) seal() {
 			b.finish(n)
 		}
 		n.dirty, n.born = false, 0
+		t.noted.Note(n)
+	}
+	for _, e := range b.edits {
+		t.recordEdit(e.node, e.node.drafts[len(e.node.drafts)-1], piece{})
+	}
+	b.number = t.sealed + 1
+	if len(b.ops) > 0 || len(b.orphans) > 0 {
+		t.journal.Put(sealRecord, b.code)
 	}
 	if len(b.ops) == 0 {
 		t.release(b.bytes)
 		return
 	}
 	t.sealed++
-	b.number = t.sealed
 	t.queue = append(t.queue, &b)
 	t.changed.Broadcast()
 }
@@ -130,16 +140,14 @@ func (b *batch) finish(n *Node) {
 	}
 	var holes []filewire.Op
 	if d := n.openDraft(); d != nil {
-		d.sealed, b.edits = true, append(b.edits, edit{n, path})
+		d.sealed, b.edits = true, append(b.edits, edit{n, path, cmp.Or(n.born, len(b.ops)+1) - 1})
 		for _, p := range d.pieces {
 			if p.data == nil {
 				holes = append(holes, op)
 				holes[len(holes)-1].Edit = filewire.Edit{Punch: &filewire.Range{Offset: p.off, Length: p.end - p.off}, Modified: &file.Modified}
-			} else {
-				op.Edit.Writes = append(op.Edit.Writes, filewire.Write{Offset: p.off, Data: p.data})
 			}
 		}
-		op.Edit.Keep, op.Edit.Extend = &d.keep, d.size
+		op.Edit.Keep, op.Edit.Writes, op.Edit.Extend = &d.keep, d.writes(), d.size
 	}
 	op.Edit.Modified = &file.Modified
 	if n.born == 0 {
@@ -150,4 +158,13 @@ func (b *batch) finish(n *Node) {
 		made.Time, made.Mode, made.UID, made.GID, made.Edit = op.Time, file.Mode, file.UID, file.GID, op.Edit
 	}
 	b.ops = append(b.ops, holes...)
+}
+
+func (d *draft) writes() (writes []filewire.Write) {
+	for _, p := range d.pieces {
+		if p.data != nil {
+			writes = append(writes, filewire.Write{Offset: p.off, Data: p.data})
+		}
+	}
+	return writes
 }

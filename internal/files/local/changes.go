@@ -103,6 +103,7 @@ func (t *Tree) Changed(dir *Node, since string, witness uint64) (Changes, error)
 	if dir.dir == nil {
 		return Changes{}, filewire.ErrNotDir
 	}
+	defer t.walk()()
 	d := &t.diary
 	if d.closed {
 		return Changes{}, filewire.ErrStale

@@ -58,8 +58,8 @@ func (n *Node) Stored() int64 {
 	return min(stored, n.File.Size)
 }
 
-// edit changes a file's open draft.
-func (t *Tree) edit(n *Node, now int64, change func(*draft)) {
+// edit changes a file's open draft, in no more than its size and one piece.
+func (t *Tree) edit(n *Node, now int64, changed piece, change func(*draft)) {
 	d := n.openDraft()
 	if d == nil {
 		d = &draft{keep: n.File.Size, size: n.File.Size}
@@ -67,6 +67,7 @@ func (t *Tree) edit(n *Node, now int64, change func(*draft)) {
 	}
 	bytes, pieces := d.bytes, len(d.pieces)
 	change(d)
+	t.recordEdit(n, d, changed)
 	file := t.touch(n, now)
 	file.Size, file.Modified = d.size, now
 	if n.Links > 0 {
@@ -90,7 +91,7 @@ type Write struct {
 	Unprivilege bool // as in Attributes
 }
 
-// Write copies data into a file.
+// Write copies data into a file. Spill must follow.
 func (t *Tree) Write(n *Node, w Write) error {
 	if w.Offset+int64(len(w.Data)) > filewire.MaxSize {
 		return filewire.ErrTooLarge
@@ -119,12 +120,12 @@ func (t *Tree) Write(n *Node, w Write) error {
 	case w.Appends && n.Resized:
 		w.Offset = n.File.Size
 	}
-	t.edit(n, now, func(d *draft) { d.write(w.Offset, w.Data) })
+	t.edit(n, now, piece{off: w.Offset, data: w.Data}, func(d *draft) { d.write(w.Offset, w.Data) })
 	if w.Unprivilege {
 		n.File.Mode = filewire.Unprivileged(n.File.Mode)
 	}
 	t.noteChange()
-	return t.spill(n)
+	return nil
 }
 
 // Allocate makes a hole of a range if punch is set, and makes the file reach its end if grow is.
@@ -137,10 +138,12 @@ func (t *Tree) Allocate(n *Node, r filewire.Range, punch, grow bool) error {
 	if err != nil || !punch && !grow {
 		return err
 	}
-	t.edit(n, now, func(d *draft) {
-		if punch {
-			d.punch(r.Offset, end)
-		}
+	var hole piece
+	if punch {
+		hole = piece{off: r.Offset, end: end}
+	}
+	t.edit(n, now, hole, func(d *draft) {
+		d.punch(hole.off, hole.end)
 		if grow {
 			d.size = max(d.size, end)
 		}

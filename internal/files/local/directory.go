@@ -29,6 +29,8 @@ type directory struct {
 	listing bool
 	misses  int  // files in it whose first bytes were not cached
 	browsed bool // a program has read its names
+	// diverged means that the listing which the branch inherits at this path will not do, since the mount may have changed it and forgotten how.
+	diverged bool
 }
 
 // entry is one name. Its cookie is where readdir resumes, so names that come and go do not shift the others.
@@ -80,7 +82,7 @@ func (t *Tree) list(n *Node) error {
 	if d.entries != nil {
 		return nil
 	}
-	l, err := t.cache.Untouched(d.path, t.pristine), error(nil)
+	l, err := t.cache.Untouched(d.path, t.pristine && !d.diverged), error(nil)
 	if l == nil {
 		d.listing = true
 		defer func() {
@@ -88,7 +90,7 @@ func (t *Tree) list(n *Node) error {
 			t.changed.Broadcast()
 		}()
 		for again := true; again && d.entries == nil; {
-			in, path, pristine := t.cache, d.path, t.pristine
+			in, path, pristine := t.cache, d.path, t.pristine && !d.diverged
 			t.unlocked(func() { l, err = in.ListUntouched(t.ctx, path, t.owner, pristine) })
 			again = t.awaitPassage(in, err)
 		}
@@ -104,6 +106,7 @@ func (t *Tree) list(n *Node) error {
 
 func (t *Tree) fill(n *Node, l *filecache.Listing) {
 	n.dir.entries, n.dir.order = make(map[string]*entry, len(l.Entries)), make([]*entry, 0, len(l.Entries))
+	t.noted.Note(n)
 	for _, listed := range slices.Backward(l.Entries) {
 		t.adopt(n, listed.File)
 	}
@@ -114,12 +117,17 @@ func (t *Tree) adopt(dir *Node, file *filewire.File) {
 	child := t.linked[file.Inode] // which is newer than any listing
 	if child == nil {
 		child = t.newNode(file)
-		child.inherited = t.pristine
+		child.inherited = t.pristine && !dir.dir.diverged
+		if child.dir != nil {
+			child.dir.diverged = dir.dir.diverged
+		}
 	}
 	if file.Links != nil {
 		t.linked[file.Inode] = child
 	}
 	enter(dir, file.Name, child)
+	t.noted.Note(child)
+	t.names++
 }
 
 // listBelow lists a directory and all those below it, unless they have more than limit entries.
@@ -161,6 +169,7 @@ func (t *Tree) listBelow(top *Node, limit int) error {
 
 // listNames finds a file's other names, so that it can still be sent once it has lost one. Those that are not known have not moved.
 func (t *Tree) listNames(n *Node) error {
+	defer t.walk()()
 	for _, path := range n.base.Links {
 		at := t.root
 		for name := range strings.SplitSeq(path, "/") {

@@ -61,13 +61,16 @@ func (t *Tree) yield() {
 	}))
 }
 
+// disownLimit keeps a mount that has sent everything from keeping its process for ever, once the cluster has gone for good.
+const disownLimit = 15 * time.Minute
+
 // Close sends what is left and gives the branch up. It tries until ctx has ended and an attempt has failed.
 // If changes cannot be sent the branch stays owned, so that nobody takes it for complete. It takes the lock itself.
 func (t *Tree) Close(ctx context.Context) error {
 	lost, err := t.drain(ctx)
 	if err == nil && !lost {
 		err = t.disown()
-		for errors.Is(err, branch.ErrUnavailable) && ctx.Err() == nil {
+		for began := time.Now(); errors.Is(err, branch.ErrUnavailable) && ctx.Err() == nil && time.Since(began) < disownLimit; {
 			err = t.disown()
 		}
 	}
@@ -75,7 +78,7 @@ func (t *Tree) Close(ctx context.Context) error {
 	defer t.Unlock()
 	t.fail(filewire.ErrDisowned)
 	for _, n := range t.known {
-		n.dropScratch()
+		t.dropScratch(n)
 	}
 	t.release(t.unsent)
 	err = cmp.Or(err, t.dropped)

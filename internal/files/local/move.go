@@ -205,6 +205,7 @@ func (p *passage) find(dir *Node, name string) *filewire.File {
 func (t *Tree) dropUnsent() {
 	t.seal()
 	t.release(t.unsent)
+	t.recordNumber(dropRecord, 0)
 	t.queue, t.landed, t.earlier, t.stalled = nil, t.sealed, t.sealed, nil
 }
 
@@ -241,6 +242,8 @@ func (p *passage) renew(n *Node, file *filewire.File) {
 	}
 	n.aliases.Note(n.File, file)
 	n.File, n.base, n.drafts, n.shared, n.inherited = file, file, nil, true, p.pristine
+	p.noted.Note(n)
+	p.recordDrafts(n)
 }
 
 // remove takes all of a node's names, and all that is below it. What is open lives on as an orphan.
@@ -248,6 +251,7 @@ func (p *passage) remove(n *Node) {
 	for _, e := range slices.Clone(n.names) {
 		p.noteName(e.parent, e.name)
 		e.leave()
+		p.names--
 	}
 	p.note(n)
 	n.Links, n.lost = 0, p.reply.Move == branch.Rebase
@@ -263,6 +267,7 @@ func (p *passage) remove(n *Node) {
 		}
 	} else if n.File.Mode.IsRegular() && n.lookups > 0 {
 		n.drafts = joined(n.drafts)
+		p.recordDrafts(n)
 		p.removed = append(p.removed, n)
 	}
 }
@@ -294,6 +299,7 @@ func (p *passage) preserveRemoved() {
 }
 
 func (p *passage) note(n *Node) *Outdated {
+	p.noted.Note(n)
 	if n.lookups == 0 { // the kernel has nothing of it
 		return &Outdated{}
 	}

@@ -63,6 +63,7 @@ func (t *Tree) Make(dir *Node, name string, file filewire.File, thread uint32) (
 	n := t.newNode(&file)
 	n.base, n.shared = noContents, false
 	enter(dir, name, n)
+	t.names++
 	t.log(filewire.Op{Verb: filewire.Create, Exclusive: true, Path: path, To: file.Target, Time: now, Inode: file.Inode, Mode: file.Mode, UID: file.UID, GID: file.GID}, 1)
 	if n.dir != nil {
 		n.dir.entries = map[string]*entry{}
@@ -102,6 +103,7 @@ func (t *Tree) Link(n, dir *Node, name string) error {
 	n.born = 0
 	t.log(filewire.Op{Verb: filewire.Link, Path: n.path(), To: path, Time: now}, 1)
 	enter(dir, name, n)
+	t.names++
 	t.touch(n, now)
 	t.touchDir(dir, now)
 	t.weigh(n.Links/8+(n.recordBytes(n.Links, 0)-before)/weightBytes, 0)
@@ -126,6 +128,7 @@ func (t *Tree) unname(e *entry, now int64) {
 	n, dir := e.node, e.parent
 	n.dropName(e)
 	n.Links--
+	t.names--
 	t.touch(n, now)
 	t.touchDir(dir, now)
 	if n.Links == 0 {
@@ -161,6 +164,7 @@ func (t *Tree) Remove(dir *Node, name string) error {
 
 // Rename moves a name, in place of whatever has the new one. With exchange that moves the other way.
 func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string, exchange bool) error {
+	defer t.walk()()
 	in := t.cache
 	err := t.readyToMove(oldDir, oldName)
 	if err == nil && exchange {
@@ -244,6 +248,7 @@ func (t *Tree) readyToMove(dir *Node, name string) error {
 // arrive is the second half of a move.
 func (t *Tree) arrive(e *entry, now int64) {
 	t.touchDir(e.parent, now)
+	t.noted.Note(e.node)
 	t.follow(e.node)
 }
 
@@ -256,6 +261,8 @@ func (t *Tree) follow(n *Node) {
 	if n.dir == nil {
 		return
 	}
+	n.dir.diverged = true
+	t.noted.Note(n)
 	for _, e := range n.dir.entries {
 		if e.node.dir != nil {
 			e.node.dir.path = e.path()

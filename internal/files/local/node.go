@@ -22,14 +22,16 @@ type Node struct {
 	Unsettled int
 	Resized   bool // by a move, since the kernel was last known to have its size
 
-	shared    bool // File is a listing's, and must be copied before a change
-	inherited bool // base is an ancestor's, which is kept for as long as the branch
-	dirty     bool // the open batch will send its attributes
-	lost      bool // a rebase has removed it, and so it takes no writes, which would not have been lost without that
-	aliases   filewire.Aliases
-	lookups   uint64
-	names     []*entry // those in listed directories
-	dir       *directory
+	shared     bool     // File is a listing's, and must be copied before a change
+	inherited  bool     // base is an ancestor's, which is kept for as long as the branch
+	dirty      bool     // the open batch will send its attributes
+	lost       bool     // a rebase has removed it, and so it takes no writes, which would not have been lost without that
+	preserved  bool     // it has a scratch file, which the journal keeps
+	falseNames []string // that the kernel may have in it, while it is unsettled
+	aliases    filewire.Aliases
+	lookups    uint64
+	names      []*entry // those in listed directories
+	dir        *directory
 
 	// Contents are the drafts, oldest first, over base. Only the last draft can be open.
 	base    *filewire.File
@@ -45,6 +47,7 @@ func (t *Tree) newNode(file *filewire.File) *Node {
 	if file.Mode.IsDir() {
 		n.dir = &directory{}
 	}
+	t.noted.Note(n)
 	return n
 }
 
@@ -63,6 +66,7 @@ func (t *Tree) Known(yield func(*Node) bool) {
 // Refer counts one more of the kernel's references.
 func (t *Tree) Refer(n *Node) {
 	n.lookups++
+	t.recordLookups(n)
 	if n.lookups == 1 {
 		t.known[n.ID] = n
 	}
@@ -75,11 +79,34 @@ func (t *Tree) Forget(id, count uint64) {
 		return
 	}
 	n.lookups -= min(count, n.lookups)
+	t.recordLookups(n)
 	if n.lookups == 0 {
 		delete(t.known, id)
-		n.dropScratch()
+		t.dropScratch(n)
 		n.Paged = false
 	}
+}
+
+// Unsettle notes that notices are due for a node: for some of its names, and for its pages, which may be of another size.
+func (t *Tree) Unsettle(n *Node, names []string, resized bool) {
+	n.Unsettled++
+	n.falseNames, n.Resized = append(n.falseNames, names...), n.Resized || resized
+	t.noted.Note(n)
+}
+
+// Settle notes that they have been sent.
+func (t *Tree) Settle(n *Node) {
+	n.Unsettled--
+	if n.Unsettled == 0 {
+		n.falseNames = nil
+	}
+	t.noted.Note(n)
+}
+
+// Sized notes that the kernel has a node's size.
+func (t *Tree) Sized(n *Node) {
+	n.Resized = false
+	t.noted.Note(n)
 }
 
 // path returns one of the node's, which has a name.
@@ -96,6 +123,7 @@ func (t *Tree) touch(n *Node, now int64) *filewire.File {
 		n.File, n.shared = new(*n.File), false
 	}
 	n.File.Changed = now
+	t.noted.Note(n)
 	if n.dir == nil { // to git a directory's path would stand for all that is below it
 		t.diary.noteFile(n)
 	}
@@ -155,7 +183,7 @@ func (t *Tree) Set(n *Node, a Attributes, thread uint32) error {
 		t.rewrites.begin(n, thread)
 	}
 	if a.Size != nil {
-		t.edit(n, now, func(d *draft) { d.truncate(*a.Size) })
+		t.edit(n, now, piece{}, func(d *draft) { d.truncate(*a.Size) })
 	}
 	file := t.touch(n, now)
 	if a.Mode != nil {

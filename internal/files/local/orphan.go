@@ -22,6 +22,7 @@ func (t *Tree) orphan(n *Node) {
 	}
 	if n.File.Mode.IsRegular() && n.lookups > 0 {
 		t.open.orphans = append(t.open.orphans, n)
+		t.recordNumber(orphanRecord, n.ID)
 	}
 }
 
@@ -47,7 +48,9 @@ func (t *Tree) preserve(n *Node) (err error) {
 	case n.scratch != nil || n.lookups == 0:
 		return scratch.Close()
 	}
-	n.scratch = scratch
+	t.journal.Keep(n.ID, scratch)
+	n.scratch, n.preserved = scratch, true
+	t.noted.Note(n)
 	return nil
 }
 
@@ -63,8 +66,8 @@ func (t *Tree) preserveAll(orphans []*Node) {
 	}
 }
 
-// spill moves an orphan's writes out of memory, once they are many.
-func (t *Tree) spill(n *Node) error {
+// Spill moves an orphan's writes out of memory, once they are many.
+func (t *Tree) Spill(n *Node) error {
 	if d := n.openDraft(); n.Links > 0 || d == nil || d.bytes < 8*filecache.ChunkSize {
 		return nil
 	}
@@ -90,13 +93,15 @@ func (t *Tree) spill(n *Node) error {
 	}
 	if err == nil { // or the draft still covers whatever was changed
 		n.drafts = nil
+		t.recordDrafts(n)
 	}
 	return err
 }
 
-func (n *Node) dropScratch() {
+func (t *Tree) dropScratch(n *Node) {
 	if n.scratch != nil {
-		_ = n.scratch.Close()
-		n.scratch = nil
+		t.journal.Drop(n.ID, n.scratch)
+		n.scratch, n.preserved = nil, false
+		t.noted.Note(n)
 	}
 }

@@ -54,6 +54,7 @@ func (t *Tree) send(b *batch) ([]*filewire.File, error) {
 	session := t.cache.Session
 	fault.Point("local.send")
 	reply, err := session.Apply(t.ctx, filewire.ApplyRequest{Holder: uint64(t.owner), Owner: t.owner, Number: b.number - t.earlier, Ops: b.ops, Announces: true})
+	fault.Point("local.sent")
 	t.cache.NoteCommit(reply)
 	if err != nil {
 		return nil, err
@@ -98,7 +99,9 @@ func (t *Tree) land(b *batch, files []*filewire.File) {
 			t.cache.KeepWritten(files[i], pieces[0].data)
 		}
 		n.base, n.inherited, n.drafts = files[i], false, slices.Delete(n.drafts, 0, 1)
+		t.noted.Note(n)
 	}
+	t.recordNumber(landRecord, 0)
 	t.queue, t.landed, t.stalled = slices.Delete(t.queue, 0, 1), b.number, nil
 	t.release(b.bytes)
 	t.prolongHold()

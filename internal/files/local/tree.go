@@ -17,6 +17,7 @@ import (
 	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
+	"github.com/tinedb/tine/internal/files/journal"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -35,20 +36,26 @@ type Kernel interface {
 // Tree is an owned branch. Its lock must be held for every method that does not say otherwise.
 // A method may let go of the lock to wait, but makes its whole change at one instant.
 type Tree struct {
-	sync.Mutex
-	kernel   Kernel
-	cache    *filecache.Cache // of the branch that has the handle; see move.go
-	session  filewire.Session // of the handle
-	owner    filewire.Owner
-	pristine bool
-	ctx      context.Context // ends at Close
-	cancel   func()
-	changed  *sync.Cond // anything that somebody may be waiting for
+	sync.Locker // the journal
+	kernel      Kernel
+	cache       *filecache.Cache // of the branch that has the handle; see move.go
+	session     filewire.Session // of the handle
+	owner       filewire.Owner
+	pristine    bool
+	ctx         context.Context // ends at Close
+	cancel      func()
+	changed     *sync.Cond // anything that somebody may be waiting for
 
 	root   *Node
 	lastID uint64
 	known  map[uint64]*Node // to the kernel
 	linked map[uint64]*Node // by inode: files that came with several names
+
+	journal  *journal.Log
+	noted    journal.Changed[*Node]
+	recorded standing
+	names    int // in listed directories
+	walking  int // see walk
 
 	diary diary
 	outbox
@@ -73,8 +80,8 @@ const RootID = 1
 // ErrSnapshot means that there is nothing to own.
 var ErrSnapshot = errors.New("the branch is a snapshot")
 
-// Own takes a branch, and says where for others' errors. Orphans are kept in scratch. The Tree can be used once it is started.
-func Own(ctx context.Context, caches *filecache.Host, session filewire.Session, scratch, where string) (*Tree, error) {
+// Own takes a branch for an owner that has never had one, and says where for others' errors. Orphans are kept in scratch. The Tree can be used once it is started.
+func Own(ctx context.Context, log *journal.Log, caches *filecache.Host, session filewire.Session, owner filewire.Owner, scratch, where string) (*Tree, error) {
 	cache, stop, err := caches.OpenOwned(ctx, session)
 	if err != nil {
 		return nil, err
@@ -83,14 +90,12 @@ func Own(ctx context.Context, caches *filecache.Host, session filewire.Session, 
 		stop()
 		return nil, ErrSnapshot
 	}
-	cache.Scratch = scratch
-	t := &Tree{cache: cache, session: cache.Session.Pinned(0), owner: filewire.Owner(filewire.NewSecret()), linked: map[uint64]*Node{}}
-	life, cancel := context.WithCancel(context.Background())
-	t.ctx, t.cancel, t.changed = life, func() { cancel(); stop() }, sync.NewCond(t)
+	t := newTree(log, cache, stop, scratch)
+	t.owner = owner
 	taken, err := cache.Session.Take(ctx, filewire.TakeRequest{Owner: t.owner, Where: where})
 	if errors.Is(err, branch.ErrMoved) && t.disown() == nil { // it may have been taken, and handed on
 		t.cancel()
-		return Own(ctx, caches, session, scratch, where)
+		return Own(ctx, log, caches, session, owner+1, scratch, where)
 	}
 	if err != nil {
 		t.cancel()
@@ -98,8 +103,19 @@ func Own(ctx context.Context, caches *filecache.Host, session filewire.Session, 
 	}
 	t.pristine, t.root = taken.Pristine, t.newNode(taken.Root)
 	t.room.learn(0, 0, taken.Room)
-	t.root.lookups, t.known = 1, map[uint64]*Node{RootID: t.root}
+	t.root.lookups, t.known[RootID] = 1, t.root
+	t.Lock()
+	defer t.Unlock()
+	log.Add(t)
 	return t, nil
+}
+
+func newTree(log *journal.Log, cache *filecache.Cache, stop func(), scratch string) *Tree {
+	cache.Scratch = scratch
+	t := &Tree{Locker: log, journal: log, cache: cache, session: cache.Session.Pinned(0), known: map[uint64]*Node{}, linked: map[uint64]*Node{}}
+	life, cancel := context.WithCancel(context.Background())
+	t.ctx, t.cancel, t.changed = life, func() { cancel(); stop() }, sync.NewCond(t)
+	return t
 }
 
 // Start begins to send changes and to answer for the branch. It takes the lock itself.
@@ -109,7 +125,11 @@ func (t *Tree) Start(kernel Kernel) {
 	t.kernel = kernel
 	t.cache.Broken = t.crash
 	go t.guard(t.ship)()
-	go t.guard(t.attend)()
+	if t.journal.Resumed {
+		t.carryOn()
+	} else {
+		go t.guard(t.attend)()
+	}
 }
 
 // guard is for work that runs in a goroutine of its own.

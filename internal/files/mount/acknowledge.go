@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -49,4 +50,14 @@ func ask(dir, question string) error {
 		return fmt.Errorf("the changes in %s are not acknowledged: %w", dir, err)
 	}
 	return nil
+}
+
+// ProcessOf returns the id of the process that now serves a mount, as that process sees it.
+func ProcessOf(dir string) (int, error) {
+	answer := make([]byte, kernel.MaxAnswer)
+	n, err := unix.Getxattr(dir, kernel.AskProcess, answer)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(answer[:n]))
 }

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/internal/files/mount/heir"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
 )
 
@@ -146,22 +147,13 @@ func receiveDevice(conn *net.UnixConn, buf []byte) (n, fd int, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
-	if fd, ok := deviceIn(control[:controlSize]); ok {
+	if fd, ok := heir.DescriptorIn(control[:controlSize]); ok {
 		return n, fd, nil
 	}
 	if flags&unix.MSG_CTRUNC == 0 {
 		return n, noDevice, nil
 	}
 	return 0, 0, errors.New("no FUSE device came with the message; check the limit on open files")
-}
-
-func deviceIn(control []byte) (fd int, ok bool) {
-	if messages, _ := unix.ParseSocketControlMessage(control); len(messages) == 1 {
-		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) == 1 {
-			return fds[0], true
-		}
-	}
-	return 0, false
 }
 
 // localMark is in the name of a local mount's source, which can be read without asking the mount.

@@ -17,8 +17,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/base/daemon"
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/files/journal"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 // ServerCommand is the argument that makes the tine program call ServeShared.
@@ -29,6 +32,8 @@ const (
 	maxMessage = 64 << 10
 	maxPause   = 200 * time.Millisecond
 	maxStarts  = 20 // of a mount process that keeps dying
+	// maxProcesses is how many may serve one user's mounts of a cluster. The next starts when all before it are out of descriptors.
+	maxProcesses = 16
 	// answerWait outlasts the minute for which the mount process tries to reach the cluster.
 	answerWait = 90 * time.Second
 )
@@ -43,6 +48,7 @@ type Mounted struct {
 type handed struct {
 	Request
 	Device uint64 // the number of its file system
+	Key    uint64 // random, so that a process which has taken the mount over knows it when it is handed over again
 }
 
 // message is all that a caller says to the mount process.
@@ -54,9 +60,10 @@ type message struct {
 type verb int
 
 const (
-	mountVerb verb = iota // serve the device that comes with this
-	joinVerb              // let me use the branch's local mount; if it has none, as mountVerb if a device comes with this
-	partVerb              // I have finished with this mount
+	mountVerb  verb = iota // serve the device that comes with this
+	joinVerb               // let me use the branch's local mount; if it has none, as mountVerb if a device comes with this
+	partVerb               // I have finished with this mount
+	expectVerb             // I am about to make this directory; remove it if I die
 )
 
 const noDevice = -1
@@ -66,6 +73,7 @@ type reply struct {
 	Error  string
 	Joined *handed // the mount to use in place of the caller's own
 	Stays  bool    // after partVerb
+	Full   bool    // the Error is that this process has no room
 }
 
 // Mount mounts a branch, and hands it to the process that serves all of this
@@ -73,17 +81,78 @@ type reply struct {
 // the tine binary, with env. The caller makes the mount itself, so it appears in
 // the caller's mount namespace and the process needs no rights.
 func Mount(ctx context.Context, program string, env []string, r Request) (*Mounted, error) {
-	m := message{handed{Request: r}, mountVerb}
-	answer, err := handOver(ctx, program, env, &m)
+	m := message{handed{Request: r, Key: filewire.NewSecret()}, mountVerb}
+	all, err := processesOf(program, env, r)
+	if err != nil {
+		return nil, err
+	}
+	answer, _, err := all.handOver(ctx, &m)
 	if err != nil {
 		return nil, err
 	}
 	return &Mounted{Dir: m.Dir, PID: answer.PID}, nil
 }
 
-// handOver makes a message's mount, completes the message, and sends both.
-func handOver(ctx context.Context, program string, env []string, r *message) (*reply, error) {
-	addr, err := socketOf(program, r.Request)
+// processes is how a caller finds the mount processes, or starts one.
+type processes struct {
+	program string
+	env     []string
+	name    string // of their sockets
+}
+
+func (all *processes) socket(i int) *net.UnixAddr {
+	return &net.UnixAddr{Net: socketType, Name: fmt.Sprint(all.name, "-", i)}
+}
+
+// handOver makes a message's mount, completes the message, and sends both to the first process that has room. It returns that one's socket.
+func (all *processes) handOver(ctx context.Context, r *message) (*reply, *net.UnixAddr, error) {
+	fd, err := r.attach()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer unix.Close(fd)
+	r.Device = kernel.DeviceAt(unix.AT_FDCWD, r.Dir)
+	fault.Point("mount.attached")
+	for i := 0; ; i++ {
+		answer, err := all.call(ctx, i, *r, fd)
+		if err == nil {
+			return answer, all.socket(i), nil
+		}
+		if answer == nil || !answer.Full || i == maxProcesses-1 {
+			return nil, nil, errors.Join(err, detach(r.Dir))
+		}
+	}
+}
+
+// call is exchange with a process that it starts if need be.
+func (all *processes) call(ctx context.Context, i int, r message, fd int) (*reply, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errors.New("the mount process did not answer"))
+	defer cancel()
+	for pause, starts := time.Millisecond, 0; ; pause = min(pause+pause/4, maxPause) {
+		answer, err := exchange(ctx, all.socket(i), r, fd)
+		if errors.Is(err, unix.ECONNREFUSED) && starts < maxStarts {
+			starts++
+			if err = daemon.Start(all.socket(i), all.env, all.program, ServerCommand); err == nil || errors.Is(err, unix.EADDRINUSE) {
+				err = unix.EAGAIN
+			}
+		}
+		if err == nil {
+			return answer, nil
+		}
+		if !passing(err) || !retry.Sleep(ctx, pause) {
+			return answer, fmt.Errorf("mounting %s: %w", r.Branch, cmp.Or(context.Cause(ctx), err))
+		}
+	}
+}
+
+// Close unmounts the branch.
+func (m *Mounted) Close() error { return detach(m.Dir) }
+
+// processesOf names abstract sockets, which leave nothing behind. A process is killed with the
+// PID namespace or the control group of whoever started it, so only those who would be killed as well may share it.
+// A program that has been replaced keeps its socket, and takes the mounts over: see upgrade.go.
+func processesOf(program string, env []string, r Request) (*processes, error) {
+	program, err := filepath.Abs(program)
 	if err != nil {
 		return nil, err
 	}
@@ -93,43 +162,6 @@ func handOver(ctx context.Context, program string, env []string, r *message) (*r
 		}
 		env = append(slices.Clip(env), "SSL_CERT_FILE="+file)
 	}
-	fd, err := r.attach()
-	if err != nil {
-		return nil, err
-	}
-	defer unix.Close(fd)
-	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errors.New("the mount process did not answer"))
-	defer cancel()
-	r.Device = kernel.DeviceAt(unix.AT_FDCWD, r.Dir)
-	for pause, starts := time.Millisecond, 0; ; pause = min(pause+pause/4, maxPause) {
-		answer, err := exchange(ctx, addr, *r, fd)
-		if errors.Is(err, unix.ECONNREFUSED) && starts < maxStarts {
-			starts++
-			if err = daemon.Start(addr, env, program, ServerCommand); err == nil || errors.Is(err, unix.EADDRINUSE) {
-				err = unix.EAGAIN
-			}
-		}
-		if err == nil {
-			return answer, nil
-		}
-		// The process may be starting, swamped, or leaving for want of work.
-		again := errors.Is(err, unix.EAGAIN) || errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE)
-		if !again || !retry.Sleep(ctx, pause) {
-			return nil, errors.Join(fmt.Errorf("mounting %s: %w", r.Branch, cmp.Or(context.Cause(ctx), err)), detach(r.Dir))
-		}
-	}
-}
-
-// Close unmounts the branch.
-func (m *Mounted) Close() error { return detach(m.Dir) }
-
-// socketOf names an abstract socket, which leaves nothing behind when its process dies. That process is killed with the
-// PID namespace or the control group of whoever started it, so only those who would be killed as well may share it.
-func socketOf(program string, r Request) (*net.UnixAddr, error) {
-	info, err := os.Stat(program)
-	if err != nil {
-		return nil, err
-	}
 	var authority []byte // which a process reads once
 	if r.Doors.TLS {
 		authority, _ = os.ReadFile(os.Getenv("SSL_CERT_FILE")) // it need not be set
@@ -138,8 +170,8 @@ func socketOf(program string, r Request) (*net.UnixAddr, error) {
 	if daemon.Rationed() {
 		sandbox += fmt.Sprint(" for ", os.Getpid())
 	}
-	sum := sha256.Sum256(fmt.Append(authority, info.Size(), info.ModTime().UnixNano(), r.Doors.Cluster, r.Doors.TLS, sandbox))
-	return &net.UnixAddr{Net: socketType, Name: fmt.Sprintf("@tine-mount-%d-%x", os.Geteuid(), sum[:8])}, nil
+	sum := sha256.Sum256(fmt.Append(authority, program, journal.Format, r.Doors.Cluster, r.Doors.TLS, sandbox))
+	return &processes{program, env, fmt.Sprintf("@tine-mount-%d-%x", os.Geteuid(), sum[:8])}, nil
 }
 
 func exchange(ctx context.Context, addr *net.UnixAddr, r message, fd int) (*reply, error) {
@@ -173,11 +205,16 @@ func exchange(ctx context.Context, addr *net.UnixAddr, r message, fd int) (*repl
 		return nil, err
 	}
 	if answer.Error != "" {
-		return nil, errors.New(answer.Error)
+		return &answer, errors.New(answer.Error)
 	}
 	return &answer, nil
 }
 
 func checkPeer(conn *net.UnixConn) (pid int, err error) {
 	return daemon.CheckPeer(conn, "use 'tine mount --foreground'")
+}
+
+// passing reports whether an exchange failed because the process is starting, swamped, leaving for want of work, or being succeeded.
+func passing(err error) bool {
+	return errors.Is(err, unix.EAGAIN) || errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE)
 }

@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"os"
-
-	"github.com/KimMachineGun/automemlimit/memlimit"
+	"sync/atomic"
 
 	filecache "github.com/tinedb/tine/internal/files/cache"
+	"github.com/tinedb/tine/internal/files/journal"
 	"github.com/tinedb/tine/internal/files/local"
+	"github.com/tinedb/tine/internal/files/mount/heir"
 	"github.com/tinedb/tine/internal/files/mount/localfs"
 	"github.com/tinedb/tine/internal/files/mount/scout"
 	"github.com/tinedb/tine/internal/files/mount/setup"
@@ -18,7 +19,8 @@ import (
 // Host serves one process's mounts of one cluster.
 type Host struct {
 	shared setup.Host
-	heir   heir
+	estate heir.Estate
+	shares atomic.Uint32 // that have had no journal
 }
 
 // NewHost returns a Host with empty caches. It starts this program again with scout.Command and HeirCommand.
@@ -28,26 +30,22 @@ func NewHost() *Host {
 	return &Host{shared: setup.Host{NoEpochs: os.Getenv("TINE_MOUNT_NO_EPOCHS") != "", Caches: filecache.NewHost(cacheBytes())}}
 }
 
-// cacheBytes is a share of the memory of the machine, or of the container. A larger one runs
-// more rollouts, and a file that any of them has read costs the cluster nothing for the next.
-func cacheBytes() uint64 {
-	const share, most = 64, 4 << 30
-	memory, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // zero if neither is known
-	return min(max(memory/share, filecache.LeastBytes), most)
-}
-
 // served is a mount of either kind.
 type served interface {
 	// Serve returns once the branch has been unmounted. The end of ctx limits its patience with the cluster after that.
 	Serve(ctx context.Context) error
 	// Abandon stops serving a branch that is still mounted. Every call then fails.
 	Abandon()
+	// Remembered is about how many files it keeps in memory.
+	Remembered() int
+	// Shed forgets those that are not in use, as far as the kernel lets it.
+	Shed()
 }
 
-// open readies a branch to be served on a FUSE device, which it then owns.
-func (h *Host) open(ctx context.Context, r *handed, fd int) (served, error) {
+// open readies a branch to be served on a share's device.
+func (h *Host) open(ctx context.Context, r *handed, share *share, log *journal.Log) (served, error) {
 	m := &setup.Mount{
-		Host: &h.shared, Place: scout.Place{Dir: r.Dir, Device: r.Device}, FD: fd, Heir: &h.heir,
+		Host: &h.shared, Place: scout.Place{Dir: r.Dir, Device: r.Device}, Key: r.Key, Device: share.device, Heir: share, Journal: log,
 		Session: r.session(), Users: usersOf(&r.Request), Scratch: r.Scratch, Temporary: r.Temporary,
 	}
 	if r.Local {
@@ -56,6 +54,7 @@ func (h *Host) open(ctx context.Context, r *handed, fd int) (served, error) {
 		} else if !errors.Is(err, local.ErrSnapshot) {
 			return nil, err
 		}
+		r.Local = false
 	}
 	sharer, err := sharedfs.Open(ctx, m)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/files/journal"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
@@ -78,7 +79,9 @@ func (h *Host) Serve(ctx context.Context, r Request, ready func()) error {
 	if err != nil {
 		return err
 	}
-	m, err := h.open(ctx, &handed{r, kernel.DeviceAt(unix.AT_FDCWD, r.Dir)}, fd)
+	share := h.unjournalled(fd)
+	defer share.close()
+	m, err := h.open(ctx, &handed{r, kernel.DeviceAt(unix.AT_FDCWD, r.Dir), filewire.NewSecret()}, share, new(journal.Log))
 	if err != nil {
 		return errors.Join(err, detach(r.Dir))
 	}

@@ -10,8 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/files/journal"
+	"github.com/tinedb/tine/internal/files/mount/heir"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
 	"github.com/tinedb/tine/internal/files/mount/localfs"
 )
@@ -21,26 +24,45 @@ const tenantPoll = 250 * time.Millisecond
 // lodging is one mount of the shared process, and the processes that it is kept for: its tenants.
 // A temporary mount ends with its last tenant, who unmounts it. If that one dies first, the mount process does.
 type lodging struct {
-	handed
+	terms
 	mount   served // nil while it is being opened
-	tenants map[int]bool
-	ending  bool // it takes no more tenants
+	share   *share
+	journal *journal.Log
+}
+
+// terms is what the process's heir knows of a lodging.
+type terms struct {
+	handed
+	Since   int64 // when it was added, in Unix nanoseconds
+	Tenants map[int]bool
+	Ending  bool // it takes no more tenants
+}
+
+// publish follows each change of the terms.
+func (l *lodging) publish() {
+	note := codec.Marshal(l.terms)
+	l.share.bequeath(note)
+	l.share.estate.Annotate(heir.Key{Slot: l.share.slot}, note)
 }
 
 // lodgings polls the tenants' processes, since waiting for one would take a descriptor.
 type lodgings struct {
-	mu    sync.Mutex
-	all   map[*lodging]bool            // that have or had tenants
-	local map[api.Credentials]*lodging // the latest local mount of each branch
+	mu       sync.Mutex
+	all      map[*lodging]bool            // that have or had tenants
+	expected map[uint64]*expectation      // by key
+	byKey    map[uint64]*lodging          // that are being served
+	local    map[api.Credentials]*lodging // the latest local mount of each branch
 }
 
 // add makes a mount that has been opened known. Its caller's pid is zero in a namespace that this process cannot see.
 func (ls *lodgings) add(l *lodging, m served, pid int) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	l.mount, l.tenants = m, map[int]bool{}
+	l.mount, l.Since, l.Tenants = m, time.Now().UnixNano(), map[int]bool{}
+	ls.byKey[l.Key] = l
+	defer l.publish()
 	if l.Temporary && pid != 0 {
-		l.tenants[pid], ls.all[l] = true, true
+		l.Tenants[pid], ls.all[l] = true, true
 	}
 	if _, owns := m.(*localfs.FS); owns {
 		ls.local[l.Credentials] = l
@@ -49,10 +71,43 @@ func (ls *lodgings) add(l *lodging, m served, pid int) {
 	}
 }
 
+// restore is add for a mount that is being taken over, and resumed follows once that has been opened.
+func (ls *lodgings) restore(l *lodging) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	ls.byKey[l.Key], ls.all[l] = l, true
+	if other := ls.local[l.Credentials]; l.Local && (other == nil || other.Since < l.Since) {
+		ls.local[l.Credentials] = l
+	}
+}
+
+func (ls *lodgings) resumed(l *lodging, m served) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	l.mount = m
+}
+
+func (ls *lodgings) has(key uint64) bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	return ls.byKey[key] != nil
+}
+
+// remove follows the end of a mount, or of an attempt to open one.
 func (ls *lodgings) remove(l *lodging) {
+	if l.share != nil {
+		l.share.close()
+		l.journal.Close()
+	}
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	delete(ls.all, l)
+	if e := ls.expected[l.Key]; e != nil && (l.share != nil || ls.byKey[l.Key] == nil) {
+		e.lodged = false
+	}
+	if ls.byKey[l.Key] == l {
+		delete(ls.byKey, l.Key)
+	}
 	if ls.local[l.Credentials] == l {
 		delete(ls.local, l.Credentials)
 	}
@@ -80,12 +135,13 @@ func (ls *lodgings) tryJoin(own *lodging, pid int, brought bool) (joined *lodgin
 			ls.local[own.Credentials] = own
 		}
 		return nil, true
-	case l.mount == nil || l.ending:
+	case l.mount == nil || l.Ending:
 		return nil, false
 	case !l.serves(&own.Request): // so the caller's own mount is refused, with the place of this one
 		return nil, true
 	}
-	l.tenants[pid], ls.all[l] = true, true
+	l.Tenants[pid], ls.all[l] = true, true
+	l.publish()
 	return l, true
 }
 
@@ -101,31 +157,31 @@ func (l *lodging) serves(r *Request) bool {
 func (ls *lodgings) part(r *handed, pid int) (stays bool) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	for l := range ls.all {
-		if l.Device != r.Device || !l.tenants[pid] {
-			continue
-		}
-		l.dropDead() // or the last run would leave the branch owned until the next poll
-		l.ending = l.Temporary && len(l.tenants) == 1
-		if !l.ending {
-			delete(l.tenants, pid)
-		}
-		return !l.ending
+	l := ls.byKey[r.Key]
+	if l == nil || !l.Tenants[pid] { // it may have parted from a process that died before it could answer
+		return l != nil
 	}
-	return false
+	l.dropDead() // or the last run would leave the branch owned until the next poll
+	l.Ending = l.Temporary && len(l.Tenants) == 1
+	if !l.Ending {
+		delete(l.Tenants, pid)
+	}
+	l.publish()
+	return !l.Ending
 }
 
 func (ls *lodgings) watch(ctx context.Context) {
 	for retry.Sleep(ctx, tenantPoll) {
 		ls.mu.Lock()
+		ls.sweep()
 		for l := range ls.all {
 			l.dropDead()
-			if len(l.tenants) > 0 {
+			if len(l.Tenants) > 0 || l.mount == nil {
 				continue
 			}
 			delete(ls.all, l)
 			if l.Temporary {
-				l.ending = true
+				l.Ending = true
 				go func() { _ = mishap.Run(l.evict) }()
 			}
 		}
@@ -134,7 +190,7 @@ func (ls *lodgings) watch(ctx context.Context) {
 }
 
 func (l *lodging) dropDead() {
-	maps.DeleteFunc(l.tenants, func(pid int, _ bool) bool { return hasEnded(pid) })
+	maps.DeleteFunc(l.Tenants, func(pid int, _ bool) bool { return hasEnded(pid) })
 }
 
 // hasEnded is also true of a process whose parent has yet to wait for it, which a signal would still find.

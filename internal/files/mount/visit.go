@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 // Visit is one command's use of a branch's tree.
@@ -28,27 +32,38 @@ type Visit struct {
 func Enter(ctx context.Context, program string, env []string, r Request) (_ *Visit, err error) {
 	r.Temporary = true
 	v := &Visit{}
-	if v.server, err = socketOf(program, r); err != nil {
+	all, err := processesOf(program, env, r)
+	if err != nil {
 		return nil, err
 	}
-	if r.Local {
-		// This only saves making a mount in vain. What follows would join as well, and has the better explanation of a failure.
-		asking, cancel := context.WithTimeout(ctx, answerWait)
-		defer cancel()
-		if answer, err := exchange(asking, v.server, message{handed{Request: r}, joinVerb}, noDevice); err == nil && answer.Joined != nil {
+	// What follows would join as well, and has the better explanation of a failure. But it makes a mount in vain, and asks only as far as the first process with room.
+	asking, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	for i := 0; r.Local && i < maxProcesses; i++ {
+		v.server = all.socket(i)
+		if answer, err := v.say(asking, message{handed{Request: r}, joinVerb}); err == nil && answer.Joined != nil {
 			return v.joined(answer.Joined)
 		}
 	}
-	dir, err := os.MkdirTemp("", "tine-run-")
+	dir, err := filepath.Abs(filepath.Join(os.TempDir(), fmt.Sprintf("tine-run-%x", filewire.NewSecret()>>16)))
 	if err != nil {
 		return nil, err
 	}
 	r.Dir = dir
-	own := message{handed{Request: r}, mountVerb}
+	own := message{handed{Request: r, Key: filewire.NewSecret()}, expectVerb}
+	if answer, err := all.call(ctx, 0, own, noDevice); answer == nil {
+		return nil, err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return nil, err
+	}
+	fault.Point("visit.made")
+	own.Verb = mountVerb
 	if r.Local {
 		own.Verb = joinVerb
 	}
-	answer, err := handOver(ctx, program, env, &own)
+	var answer *reply
+	answer, v.server, err = all.handOver(ctx, &own)
 	if err == nil && answer.Joined == nil {
 		v.handed = own.handed
 		return v, nil
@@ -93,6 +108,7 @@ func (v *Visit) Leave() (err error) {
 		err = cmp.Or(ask(v.Dir, kernel.AskLeave), err)
 	}
 	if detach(v.Dir) == nil { // or else the mount process does, when this one has ended
+		fault.Point("visit.unmounted")
 		_ = os.Remove(v.Dir)
 	}
 	return err
@@ -100,13 +116,18 @@ func (v *Visit) Leave() (err error) {
 
 // part reports whether others still use the mount. Nobody can, if its process has died.
 func (v *Visit) part() (stays bool) {
-	answer, err := exchange(context.Background(), v.server, message{v.handed, partVerb}, noDevice)
-	for errors.Is(err, unix.EAGAIN) { // it is swamped
-		time.Sleep(maxPause)
-		answer, err = exchange(context.Background(), v.server, message{v.handed, partVerb}, noDevice)
-	}
+	answer, err := v.say(context.Background(), message{v.handed, partVerb})
 	if err != nil { // if it lives, it will notice this process's end
 		return !errors.Is(err, unix.ECONNREFUSED)
 	}
 	return answer.Stays
+}
+
+// say is exchange with a process that is running, or is being succeeded.
+func (v *Visit) say(ctx context.Context, r message) (*reply, error) {
+	for pause := time.Millisecond; ; pause = min(2*pause, maxPause) {
+		if answer, err := exchange(ctx, v.server, r, noDevice); !passing(err) || !retry.Sleep(ctx, pause) {
+			return answer, err
+		}
+	}
 }

@@ -129,7 +129,7 @@ type Change struct {
 	File *File
 }
 
-// LeaseRequest acquires a lease on the branch's files, or releases Lease.
+// LeaseRequest acquires a lease on the branch's files, or releases Lease. To release zero is to release all of the holder's.
 type LeaseRequest struct {
 	Holder uint64 `cbor:"1,keyasint"`
 	Lease  uint64 `cbor:"2,keyasint,omitempty"`

@@ -156,3 +156,25 @@ func attempt[Body, Reply any](ctx context.Context, s Session, turn int, method r
 	}
 	return reply, err
 }
+
+// Present returns the cluster's nodes as they were last learnt, or nil.
+func (c *Cluster) Present() *Cluster { return c.present.Load() }
+
+// Addrs returns those of the doors of a cluster, which may be nil.
+func (c *Cluster) Addrs() (addrs []string) {
+	if c != nil {
+		for _, d := range c.doors {
+			addrs = append(addrs, d.Addr())
+		}
+	}
+	return addrs
+}
+
+// Through returns a new session through other doors, if any are given. It keeps its preference if it can.
+func (s Session) Through(addrs []string) Session {
+	if len(addrs) == 0 {
+		return s
+	}
+	first := max(slices.Index(addrs, s.Cluster.doors[s.first].Addr()), 0)
+	return Open(slices.Concat(addrs[first:], addrs[:first]), s.Cluster.useTLS, s.User, s.Secret)
+}

@@ -18,7 +18,8 @@ const patience = time.Minute
 // resendLimit is how old a commit may be when it is sent again. A shard remembers its ID for five minutes.
 var resendLimit = 3 * time.Minute
 
-var errUnknown = branch.ErrUnavailable.Withf("nodes failed during the change, and it may have been made; check before repeating it")
+// ErrUnknown is the outcome of a commit that may or may not have been made.
+var ErrUnknown = branch.ErrUnavailable.Withf("nodes failed during the change, and it may have been made; check before repeating it")
 
 // tooOld goes by either clock, since one stops while the machine is suspended and the other can be set back.
 func tooOld(began time.Time) bool {
@@ -60,7 +61,7 @@ func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 	turn, untrusted, began := s.first, 0, time.Now()
 	for pause := time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
 		if lost && string(method) == string(ApplyCall) && tooOld(began) {
-			return nil, lost, errUnknown
+			return nil, lost, ErrUnknown
 		}
 		if next := opened.reachable(); next.Cluster != s.Cluster {
 			s, turn = next, next.first
@@ -107,26 +108,38 @@ func (s Session) Apply(ctx context.Context, request ApplyRequest) (*ApplyReply, 
 		return s.applyOnHandle(ctx, handle, request)
 	}
 	_, _ = rand.Read(request.ID[:])
+	return s.Reapply(ctx, request, time.Time{}, func() {})
+}
+
+// Reapply is Apply for a pinned session, and a request that has its ID. Unless the time is zero, another process may have sent it then.
+// Once refused has been called, the request must not be sent again: its ID may be used up, which would look like success.
+func (s Session) Reapply(ctx context.Context, request ApplyRequest, sent time.Time, refused func()) (*ApplyReply, error) {
+	if !sent.IsZero() && tooOld(sent.Add(-patience)) {
+		return nil, ErrUnknown
+	}
 	request.Ops = slices.Clone(request.Ops)
 	for i := range request.Ops {
-		if err := s.storeAhead(ctx, &request.Ops[i].Edit); err != nil {
+		if err := s.storeAhead(ctx, &request.Ops[i].Edit); err != nil && !sent.IsZero() {
+			return nil, ErrUnknown
+		} else if err != nil {
 			return nil, err
 		}
 	}
 	began := time.Now()
 	reply, lost, refusal := call(ctx, s, ApplyCall, request)
-	if refusal == nil || !lost || errors.Is(refusal, branch.ErrUnavailable) ||
+	if refusal == nil || !lost && sent.IsZero() || errors.Is(refusal, branch.ErrUnavailable) ||
 		errors.Is(refusal, branch.ErrReadOnly) || errors.Is(refusal, branch.ErrDenied) {
 		return reply, refusal
 	}
 	// The lost attempt may be waiting in a paused node, to succeed later. Use up its ID.
+	refused()
 	request.Ops, request.Claims, request.Absent, request.Expect = nil, nil, nil, nil
 	reply, lost, err := call(ctx, s, ApplyCall, request)
 	switch {
 	case errors.Is(err, branch.ErrDiscarded) || errors.Is(err, ErrDisowned):
 		return nil, err
 	case err != nil || reply.Repeated && lost || !reply.Repeated && tooOld(began):
-		return nil, errUnknown
+		return nil, ErrUnknown
 	case reply.Repeated:
 		return reply, nil
 	}

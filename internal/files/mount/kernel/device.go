@@ -5,13 +5,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/mishap"
+	"github.com/tinedb/tine/internal/files/journal"
 )
 
 const (
@@ -25,9 +28,19 @@ const (
 	opSetAttr, opSymlink, opLink, opWrite, opCreate, opIoctl, opRename2    = 4, 6, 13, 16, 35, 39, 45
 	opLookup, opGetAttr, opOpen, opRead, opRelease                         = 1, 3, 14, 15, 18
 	opGetXattr, opListXattr, opInit, opReadDir, opInterrupt, opReadDirPlus = 22, 23, 26, 28, 36, 44
+	opForget, opReadlink, opMknod, opMkdir, opBatchForget, opTmpfile       = 2, 5, 8, 9, 42, 51
 )
 
 var (
+	// If the kernel has to fault a page in for a process that is being killed, it fails the request, which then cannot be sent again.
+	// So requests are read into memory that has been touched.
+	requestBuffers = sync.Pool{New: func() any {
+		buffer := new([MaxTransfer + headroom]byte)
+		for i := 0; i < len(buffer); i += headroom {
+			buffer[i] = 1
+		}
+		return buffer
+	}}
 	largeBuffers = sync.Pool{New: func() any { return new([MaxTransfer + headroom]byte) }}
 	smallBuffers = sync.Pool{New: func() any { return new([smallSize]byte) }}
 )
@@ -41,28 +54,36 @@ type Device struct {
 	Queue
 	fs          fuse.RawFileSystem
 	protocol    *fuse.ProtocolServer
-	lock        sync.Locker
+	lock        *journal.Log
 	beforeReply func()
 
-	storm   storm   // guarded by lock
-	holders holders // likewise
-	crashed atomic.Bool
-	crew    *hands
-	ending  sync.Once
-	closed  chan struct{} // no more requests will come
+	storm      storm   // guarded by lock
+	holders    holders // likewise
+	init       []byte  // the INIT request
+	unanswered unanswered
+	crashed    atomic.Bool
+	crew       *hands
+	ending     sync.Once
+	closed     chan struct{} // no more requests will come
 }
 
-// NewDevice readies a FUSE device, which it then owns, to be served.
-func NewDevice(fd int, heir Heir, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func(), options fuse.MountOptions) (*Device, error) {
+// NewDevice readies a FUSE device, which it then owns, to be served. The caller holds the lock.
+func NewDevice(file *os.File, heir Heir, fs fuse.RawFileSystem, lock *journal.Log, beforeReply func(), options fuse.MountOptions) (*Device, error) {
 	d := &Device{fs: fs, lock: lock, beforeReply: beforeReply, closed: make(chan struct{})}
 	d.holders, d.heir = holders{}, heir
 	options.PanicHandler = func(cause any) fuse.Status { panic(cause) } // for guarded
 	d.protocol = fuse.NewProtocolServer(fs, &options)
 	var err error
 	if d.crew, err = crew(); err != nil {
-		return nil, errors.Join(err, unix.Close(fd))
+		return nil, errors.Join(err, file.Close())
 	}
-	return d, d.open(fd)
+	d.file, d.fd = file, int(file.Fd())
+	d.unanswered.requests = map[uint64]progress{}
+	if lock.Resumed {
+		d.resume()
+	}
+	lock.Add(d)
+	return d, nil
 }
 
 // Serve answers requests until the file system is unmounted or the device closed.
@@ -117,8 +138,8 @@ func (d *Device) Away(wait func()) {
 
 // next returns a request with the lock held, or nil if there is none yet.
 func (d *Device) next() (request []byte, hurried bool) {
-	large := largeBuffers.Get().(*[MaxTransfer + headroom]byte)
 	d.lock.Lock()
+	large := requestBuffers.Get().(*[MaxTransfer + headroom]byte)
 	n, err := d.read(large[:])
 	d.storm.note(err == nil)
 	if err == nil {
@@ -126,7 +147,7 @@ func (d *Device) next() (request []byte, hurried bool) {
 	}
 	hurried = d.storm.run >= stormLength
 	d.lock.Unlock()
-	largeBuffers.Put(large)
+	requestBuffers.Put(large)
 	if err != unix.EAGAIN {
 		d.end()
 	}
@@ -142,28 +163,44 @@ func (d *Device) answer(request []byte) {
 	op := binary.NativeEndian.Uint32(request[4:])
 	switch {
 	case op == opRead || op == opReadDir || op == opReadDirPlus || op == opGetXattr || op == opListXattr:
-		request, reply = small[:copy(small[:], request)], large[:]
-		defer largeBuffers.Put(large)
+		room := largeBuffers.Get().(*[MaxTransfer + headroom]byte)
+		defer largeBuffers.Put(room)
+		request, reply = small[:copy(small[:], request)], room[:]
+		requestBuffers.Put(large)
 	case len(request) <= headroom/2:
 		request, reply = small[:copy(small[:], request)], small[headroom/2:]
-		largeBuffers.Put(large)
+		requestBuffers.Put(large)
 	default:
-		defer largeBuffers.Put(large)
+		defer requestBuffers.Put(large)
 	}
-	n := d.handleTimed(op, request, reply)
+	n, noted := d.handleTimed(op, request, reply)
+	if noted {
+		defer d.answered(at[fuse.InHeader](request).Unique)
+	}
 	if op == opInit {
 		amendInit(request, reply[outHeaderSize:])
 	}
 	// Requests begin in order, so an interrupt that finds none need not be sent again.
 	if n > 0 && op != opInterrupt {
 		d.beforeReply()
+		if noted {
+			fault.Point("mount.reply")
+		}
 		_ = d.write(reply[:n]) // fails if the caller has gone
 	}
 }
 
 // handle returns the length of the reply, if there is one, and gives up the lock.
-func (d *Device) handle(request, reply []byte) int {
+func (d *Device) handle(request, reply []byte) (n int, noted bool) {
 	defer d.lock.Unlock()
+	if n = d.repeat(at[fuse.InHeader](request), reply); n > 0 {
+		return n, true
+	}
+	n = d.dispatch(request, reply)
+	return n, d.keepReply(request, reply[:n])
+}
+
+func (d *Device) dispatch(request, reply []byte) int {
 	if held := d.holders.add(request); held != 0 {
 		defer d.holders.remove(held)
 	}
@@ -209,9 +246,13 @@ func (d *Device) InBackground(work func()) {
 
 // Greet answers the request that mounting has queued, before which the kernel takes no notice. It returns the capabilities on offer.
 func (d *Device) Greet() (offered uint64) {
-	if init, _ := d.next(); init != nil {
-		offered = at[fuse.InitIn](init).Flags64()
-		d.answer(init)
+	if d.init == nil {
+		if init, _ := d.next(); init != nil {
+			d.answer(init)
+		}
 	}
-	return offered
+	if d.init == nil {
+		return 0
+	}
+	return at[fuse.InitIn](append(d.init, make([]byte, headroom)...)).Flags64() // an old kernel's is short
 }

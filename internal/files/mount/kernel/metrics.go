@@ -51,11 +51,11 @@ func Metrics() prometheus.Collector { return metrics().registry }
 var started = time.Now()
 
 // handleTimed is handle, for the metrics.
-func (d *Device) handleTimed(op uint32, request, reply []byte) int {
+func (d *Device) handleTimed(op uint32, request, reply []byte) (n int, noted bool) {
 	m, began := metrics(), time.Since(started)
 	m.running.Inc()
 	defer m.running.Dec()
-	n := d.handle(request, reply)
+	n, noted = d.handle(request, reply)
 	m.seconds[min(int(op), len(m.seconds)-1)].Observe((time.Since(started) - began).Seconds())
 	if n > 0 {
 		switch errno := unix.Errno(-at[fuse.OutHeader](reply).Status); errno {
@@ -64,5 +64,5 @@ func (d *Device) handleTimed(op uint32, request, reply []byte) int {
 		default:
 		}
 	}
-	return n
+	return n, noted
 }

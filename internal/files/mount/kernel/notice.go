@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -123,4 +124,17 @@ func (d *Device) awaitHolders(id uint64) {
 		time.Sleep(pause)
 		pause = min(2*pause, 10*time.Millisecond)
 	}
+}
+
+// Evict is Prune for any number of nodes. It returns once the kernel is likely to have said which it has forgotten.
+func (d *Device) Evict(ids []uint64) {
+	const atOnce, forgetWait = 256, 10 * time.Millisecond
+	slices.Sort(ids)
+	slices.Reverse(ids) // a directory can go only after its files, which mostly have later ids
+	for some := range slices.Chunk(ids, atOnce) {
+		if d.Prune(some) != nil {
+			return
+		}
+	}
+	time.Sleep(forgetWait)
 }

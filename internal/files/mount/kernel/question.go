@@ -11,9 +11,14 @@ import (
 
 const (
 	// AskSync also fails if a write has been dropped since it was last asked.
-	AskSync  = "system.tine.sync"
-	AskSent  = "system.tine.sent"  // for a local mount: as AskSync, but it may have lost its branch, if it lost no write
-	AskLeave = "system.tine.leave" // the last question: it fails if any write was ever dropped, and a local mount gives its branch up
+	AskSync = "system.tine.sync"
+	// AskSent is for a local mount: as AskSync, but it may have lost its branch, if it lost no write.
+	AskSent = "system.tine.sent"
+	// AskLeave is the last question: it fails if any write was ever dropped, and a local mount gives its branch up.
+	AskLeave = "system.tine.leave"
+
+	// AskProcess is answered with the id of the process that serves the mount.
+	AskProcess = "system.tine.process"
 
 	MaxAnswer = 8 << 10
 )

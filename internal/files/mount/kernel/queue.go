@@ -24,22 +24,21 @@ type Queue struct {
 	fd      int          // -1 once closed
 }
 
-func (q *Queue) open(fd int) error {
-	q.fd, q.file = fd, os.NewFile(uintptr(fd), "/dev/fuse")
-	if err := unix.SetNonblock(fd, true); err != nil {
-		return errors.Join(err, q.file.Close())
-	}
-	return nil
+// File returns a FUSE device as one that Go's poller leaves alone.
+func File(fd int) *os.File {
+	_ = unix.SetNonblock(fd, false)  // or it is no descriptor, as its first use will say
+	defer unix.SetNonblock(fd, true) //nolint:errcheck // likewise
+	return os.NewFile(uintptr(fd), "/dev/fuse")
 }
 
 func (q *Queue) close() {
 	q.closing.Lock()
 	defer q.closing.Unlock()
+	if q.heir != nil {
+		q.heir.Revoke()
+	}
 	_ = q.file.Close()
 	q.fd = -1
-	if q.heir != nil {
-		q.heir.Revoke(q)
-	}
 }
 
 func (q *Queue) control(call func(fd int) error) error {
@@ -92,7 +91,7 @@ func (q *Queue) writeSlowly(message []byte) error {
 // slowly is control for a call that may wait in the kernel for a request to be answered.
 func (q *Queue) slowly(call func(fd int) error) (err error) {
 	if q.heir != nil {
-		_ = q.control(func(fd int) error { q.heir.Bequeath(q, fd); return nil }) // or it is closed, and the write fails
+		q.heir.Bequeath()
 	}
 	raw, err := q.file.SyscallConn()
 	if err != nil {
@@ -171,8 +170,8 @@ func FailRequests(fd int) {
 	}
 }
 
-// Heir keeps copies of devices in another process.
+// Heir keeps a copy of a device in another process. Either method may be called again.
 type Heir interface {
-	Bequeath(q *Queue, fd int)
-	Revoke(q *Queue)
+	Bequeath()
+	Revoke()
 }

@@ -2,7 +2,9 @@ package kernel
 
 import (
 	"maps"
+	"os"
 	"slices"
+	"strconv"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -16,6 +18,8 @@ import (
 func GetXattr(file *filewire.File, name string, buf []byte) (uint32, fuse.Status) {
 	value, ok := file.Xattrs[name]
 	switch {
+	case name == AskProcess:
+		return fit(strconv.Itoa(os.Getpid()), buf)
 	case name == "security.capability": // the kernel asks before a write
 		return 0, fuse.ENOATTR
 	case !blob.UserAttribute(name):

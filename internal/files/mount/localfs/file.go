@@ -10,6 +10,7 @@ import (
 	"github.com/tinedb/tine/internal/base/fault"
 	filecache "github.com/tinedb/tine/internal/files/cache"
 	"github.com/tinedb/tine/internal/files/local"
+	"github.com/tinedb/tine/internal/files/mount/kernel"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -45,7 +46,16 @@ func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fu
 		m.pagedWrites++
 	}
 	appends := !paged && in.Flags&syscall.O_APPEND != 0
-	err := m.tree.Write(n, local.Write{Offset: int64(in.Offset), Appends: appends, Data: data, Paged: paged, Unprivilege: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0})
+	var err error
+	if _, written := m.device.Noted(in.Unique); !written {
+		err = m.tree.Write(n, local.Write{Offset: int64(in.Offset), Appends: appends, Data: data, Paged: paged, Unprivilege: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0})
+	}
+	if appends && err == nil { // any other write can be made again
+		m.device.Note(in.Unique, kernel.Progress{})
+	}
+	if err == nil {
+		err = m.tree.Spill(n)
+	}
 	if appends && err == nil {
 		m.checkAppend(n, int64(in.Offset)+int64(len(data)))
 	}

@@ -48,23 +48,32 @@ var localOptions = fuse.MountOptions{
 	DisabledCapabilities:     fuse.CAP_PASSTHROUGH,
 }
 
-// Open takes a branch, and readies it to be served on a FUSE device. It leaves the device to its caller if the branch is a snapshot.
+// Open takes a branch, and readies it to be served on a FUSE device.
 func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
-	machine, _ := os.Hostname()
-	tree, err := local.Own(ctx, r.Host.Caches, r.Session, r.Scratch, fmt.Sprintf("%.64s:%.400s", machine, r.Place.Dir))
-	if errors.Is(err, local.ErrSnapshot) {
-		return nil, err
+	m := &FS{RawFileSystem: fuse.NewDefaultRawFileSystem(), host: r.Host, users: r.Users, user: r.Session.User, guide: guide{at: &r.Place}}
+	if !r.Journal.Resumed {
+		machine, _ := os.Hostname()
+		var err error
+		m.tree, err = local.Own(ctx, r.Journal, r.Host.Caches, r.Session, filewire.Owner(r.Key), r.Scratch, fmt.Sprintf("%.64s:%.400s", machine, r.Place.Dir))
+		if err != nil {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, errors.Join(err, syscall.Close(r.FD))
+	if err := m.connect(r); err != nil {
+		return nil, errors.Join(err, m.tree.Close(ctx))
 	}
-	m := &FS{RawFileSystem: fuse.NewDefaultRawFileSystem(), tree: tree, host: r.Host, user: r.Session.User, guide: guide{at: &r.Place}}
-	m.users = r.Users
-	if m.device, err = kernel.NewDevice(r.FD, r.Heir, m, tree, func() {}, localOptions); err != nil {
-		return nil, errors.Join(err, tree.Close(ctx))
-	}
-	tree.Start(m)
+	m.tree.Start(m)
 	return m, nil
+}
+
+func (m *FS) connect(r *setup.Mount) (err error) {
+	r.Journal.Lock()
+	defer r.Journal.Unlock()
+	if r.Journal.Resumed {
+		m.tree = local.Resume(r.Journal, r.Host.Caches, r.Session, r.Scratch)
+	}
+	m.device, err = kernel.NewDevice(r.Device, r.Heir, m, r.Journal, func() {}, localOptions)
+	return err
 }
 
 // Serve returns once the branch has been unmounted, and has every change. It stops waiting for the cluster a minute after ctx ends.

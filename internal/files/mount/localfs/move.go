@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/files/local"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
 )
@@ -26,12 +27,14 @@ func (m *FS) Forsake(outdated map[*local.Node]*local.Outdated) {
 	for _, n := range nodes {
 		_ = m.device.ForgetAttributes(n.ID)
 		if o := outdated[n]; o.Pages || o.Names != nil {
-			n.Unsettled++
-			n.Resized = n.Resized || o.Pages
+			m.tree.Unsettle(n, o.Names, o.Pages)
 		}
 	}
 	nodes = slices.DeleteFunc(nodes, func(n *local.Node) bool { return !outdated[n].Pages && outdated[n].Names == nil })
 	m.unlocked(func() {
+		if len(nodes) > 0 {
+			fault.Point("local.arrived")
+		}
 		var senders sync.WaitGroup
 		for share := range slices.Chunk(nodes, 1+len(nodes)/noticesAtOnce) {
 			senders.Go(func() {
@@ -52,7 +55,7 @@ func (m *FS) settle(n *local.Node, names []string) {
 	_ = m.device.ForgetPages(n.ID)
 	m.tree.Lock()
 	defer m.tree.Unlock()
-	n.Unsettled--
+	m.tree.Settle(n)
 }
 
 // passGuard waits for a node's notices, and returns for how long the kernel may then keep its attributes.
@@ -75,9 +78,11 @@ func attrLife(n *local.Node) time.Duration {
 
 // checkAppend follows an append. The kernel puts one at the size that it last heard of, without asking, and a move may have changed that.
 func (m *FS) checkAppend(n *local.Node, end int64) {
-	n.Resized = n.Resized && end != n.File.Size
+	if n.Resized && end == n.File.Size {
+		m.tree.Sized(n)
+	}
 	if n.Resized { // its pages have the bytes in the wrong place
-		n.Unsettled++
+		m.tree.Unsettle(n, nil, true)
 		_ = m.device.ForgetAttributes(n.ID)
 		go m.device.Guarded(func() { m.settle(n, nil) })
 	}

@@ -2,7 +2,10 @@
 package setup
 
 import (
+	"os"
+
 	filecache "github.com/tinedb/tine/internal/files/cache"
+	"github.com/tinedb/tine/internal/files/journal"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
 	"github.com/tinedb/tine/internal/files/mount/scout"
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -20,7 +23,9 @@ type Host struct {
 type Mount struct {
 	Host      *Host
 	Place     scout.Place
-	FD        int // of its FUSE device
+	Key       uint64   // random, and the same if the mount is handed over again
+	Device    *os.File // from kernel.File
+	Journal   *journal.Log
 	Heir      kernel.Heir
 	Session   filewire.Session
 	Users     kernel.Users

@@ -58,7 +58,7 @@ func (m *FS) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) f
 	writing := n.writers > 0 && (resize && byHandle || !resize && d.author == in.Pid && in.Pid != 0)
 	d.accepted = accepted || writing
 	if resize {
-		d.truncate(int64(size))
+		m.truncate(n, int64(size))
 	}
 	if mode, ok := in.GetMode(); ok {
 		d.edit.Mode = new(kernel.FileMode(mode))

@@ -42,6 +42,8 @@ func (m *FS) claim(l *locks, shared bool) (taken bool, err error) {
 		request.Verb, request.Claim = filewire.TakeClaim, filewire.Claim{Inode: l.node.file.Inode, Owner: filewire.NewSecret()}
 	}
 	l.shared = l.shared || shared // in case the reply is lost
+	m.doubt(l, request.Claim)
+	defer m.doubt(l, filewire.Claim{})
 	sent := time.Now()
 	outcome, err := filecache.Ask(m.ctx, m.cache, filewire.ClaimCall, request)
 	switch {
@@ -86,7 +88,9 @@ func (m *FS) tend(l *locks) {
 		m.cache.BeginAsking() // a commit under way names the claim
 		delete(m.claims, l)
 		m.cache.Wire.RUnlock()
+		m.doubt(l, claim)
 		m.Unlocked(func() { m.disclaim(claim) })
+		m.doubt(l, filewire.Claim{})
 	}
 }
 
@@ -95,4 +99,10 @@ func (m *FS) disclaim(claim filewire.Claim) {
 	ctx, cancel := context.WithTimeout(context.Background(), filewire.ClaimTerm)
 	defer cancel()
 	_, _ = filewire.Call(ctx, m.cache.Session, filewire.ClaimCall, filewire.ClaimRequest{Verb: filewire.DropClaim, Claim: claim})
+}
+
+// doubt names a claim that the next process must drop, if this one dies before it knows whether it has it.
+func (m *FS) doubt(l *locks, claim filewire.Claim) {
+	l.unsure = claim
+	m.note(l.node)
 }

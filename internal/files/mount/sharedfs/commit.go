@@ -23,11 +23,41 @@ type change struct {
 	// does that would change the path or the state of another's file.
 	alone func() bool
 
+	// These tell another process how to stand in for done; see effect.
+	kind    effectKind
+	request uint64
+	subject **node // as it is after prepare
+	ops     []filewire.Op
+
 	finished bool
 	err      error
 	reply    *filewire.ApplyReply
 	asked    filecache.Ticket
 }
+
+// sending is the commit that is under way, as the journal has it.
+type sending struct {
+	commit  *filecache.Commit
+	effects []effect
+	refused bool // so it cannot be sent again
+}
+
+// effect is what one change in it does to the mount.
+type effect struct {
+	kind    effectKind
+	request uint64 // the kernel's, unless it is flushing
+	subject uint64 // a node, or zero
+	ops     []filewire.Op
+}
+
+type effectKind uint8
+
+const (
+	amending effectKind = iota
+	flushing            // the subject's draft
+	naming              // the subject, if that is from Tmpfile
+	unnaming            // by a removal or a rename, of which the subject is the victim
+)
 
 func always() bool { return true }
 
@@ -68,6 +98,7 @@ func (m *FS) nextBatch() (batch []*change, ops []filewire.Op) {
 			c.finish(nil, 0, err)
 			continue
 		}
+		c.ops = more
 		batch, ops = append(batch, c), append(ops, more...)
 		for i := range more {
 			size += more[i].Edit.Bytes()
@@ -88,7 +119,7 @@ func (m *FS) commitBatch() {
 	if len(ops) > 0 && m.beaten {
 		err = errBeaten
 	} else if len(ops) > 0 {
-		reply, err = m.cache.Apply(m.ctx, request)
+		reply, err = m.send(&sending{commit: m.cache.Prepare(request), effects: effectsOf(batch)})
 	}
 	unknown := errors.Is(err, branch.ErrUnavailable)
 	if err != nil && !unknown && (len(batch) > 1 || in != m.cache.Branch.Branch) {
@@ -98,15 +129,47 @@ func (m *FS) commitBatch() {
 		m.queue = slices.Concat(batch, m.queue)
 		return
 	}
-	if err == nil && reply.Repeated {
-		err = m.reconstruct(reply, ops)
-	}
 	for _, c := range batch {
 		c.finish(reply, asked, err)
 	}
 	if err == nil {
 		m.takeIn(reply, asked)
 	}
+}
+
+func effectsOf(batch []*change) (effects []effect) {
+	for _, c := range batch {
+		e := effect{kind: c.kind, request: c.request, ops: c.ops}
+		if c.subject != nil {
+			e.subject = (*c.subject).idOrZero()
+		}
+		if len(c.ops) > 0 {
+			effects = append(effects, e)
+		}
+	}
+	return effects
+}
+
+// send has a commit in the journal until it returns. The caller takes in the outcome before it next lets go of the lock.
+func (m *FS) send(s *sending) (*filewire.ApplyReply, error) {
+	m.sending = s
+	m.journal.Put(commitRecord, m.codeSending)
+	defer func() {
+		m.sending = nil
+		m.journal.Put(commitRecord, m.codeSending)
+	}()
+	if s.refused {
+		return nil, filewire.ErrUnknown
+	}
+	reply, err := m.cache.Send(m.ctx, s.commit, func() {
+		s.refused = true
+		m.journal.Put(commitRecord, m.codeSending)
+	})
+	fault.Point("mount.committed")
+	if err == nil && reply.Repeated && m.reconstruct(reply, s.commit.Request.Ops) != nil {
+		err = filewire.ErrUnknown
+	}
+	return reply, err
 }
 
 // reconstruct stands in for a reply that was lost, as far as the nodes need it.

@@ -87,6 +87,7 @@ func (m *FS) noteName(dir *node, name string, n *node) {
 	here := all.in[dir.id]
 	all.count -= len(here)
 	here[name] = n.idOrZero()
+	m.recordName(dir.id, name, n.idOrZero())
 	all.count += len(here)
 }
 

@@ -88,6 +88,8 @@ func (m *FS) expireBatch(b *staleNames) {
 	m.kernel.stale[b.dir] = slices.DeleteFunc(m.kernel.stale[b.dir], func(other *staleNames) bool { return other == b })
 	if len(m.kernel.stale[b.dir]) == 0 {
 		delete(m.kernel.stale, b.dir)
+		m.recordNumbers(expiredRecord, b.dir, 0)
+		m.recordNames(b.dir, m.kernel.names.in[b.dir])
 	}
 }
 

@@ -40,12 +40,31 @@ func (m *FS) newWriter(openFlags, thread uint32) (handle uint64, flags uint32) {
 	return m.newHandle(writeHandle), 0
 }
 
+// noteHandle follows the counting of one that the kernel has yet to hear of.
+func (m *FS) noteHandle(request uint64, n *node, handle uint64) {
+	m.note(n)
+	m.device.Note(request, kernel.Progress{Node: n.id, Handle: handle})
+}
+
+// uncount takes back a handle that the last process counted for a request. It returns the node, if that process had got so far.
+func (m *FS) uncount(request uint64) *node {
+	made, _ := m.device.Noted(request)
+	n := m.nodes[made.Node]
+	if made.Handle != 0 {
+		n.opens--
+		n.writers -= int(made.Handle & writeHandle)
+		m.noteHandle(request, n, 0)
+	}
+	return n
+}
+
 func (m *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	m.noteReading(in.Pid, m.nodes[in.NodeId])
 	return m.status(m.open(m.nodes[in.NodeId], in, out))
 }
 
 func (m *FS) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err error) {
+	m.uncount(in.Unique)
 	for n.busy {
 		m.wait()
 	}
@@ -64,6 +83,7 @@ func (m *FS) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err error) {
 	}
 	n.opens++
 	n.readable = n.readable || in.Flags&syscall.O_ACCMODE != syscall.O_WRONLY
+	m.noteHandle(in.Unique, n, out.Fh)
 	if n.removed {
 		err = m.preserve(n)
 	} else if err = m.noteOpen(n); err == nil && out.Fh&1 == writeHandle && n.nameless && !n.removed {
@@ -72,7 +92,7 @@ func (m *FS) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err error) {
 	if in.Flags&syscall.O_TRUNC != 0 && err == nil {
 		var d *draft
 		if d, err = m.edit(n, func(d *draft) bool { return !d.edit.Append }); err == nil {
-			d.truncate(0)
+			m.truncate(n, 0)
 			if in.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
 				d.unprivilege(n.file)
 			}
@@ -164,6 +184,22 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 		slog.Error("an append of 256 bytes or more with RWF_DSYNC cannot be kept whole; open the file with O_DSYNC, or call fdatasync", "user", m.cache.Session.User, "path", n.path)
 		return 0, fuse.ENOTSUP
 	}
+	var err error
+	if _, written := m.device.Noted(in.Unique); !written {
+		err = m.write(n, in, data, appending)
+	}
+	if durable && err == nil {
+		m.device.Note(in.Unique, kernel.Progress{})
+		if n.draft != nil {
+			n.draft.unfinished = nil
+		}
+		err = m.announced(m.flush(n))
+	}
+	return in.Size, m.status(err)
+}
+
+func (m *FS) write(n *node, in *fuse.WriteIn, data [][]byte, appending bool) error {
+	off := int64(in.Offset)
 	var unfinished *writeCall
 	if appending {
 		unfinished = n.beginAppend(in)
@@ -172,7 +208,7 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 	}
 	d, err := m.edit(n, func(d *draft) bool { return d.takes(appending) })
 	if err != nil {
-		return 0, m.status(err)
+		return err
 	}
 	if appending && off != d.over(n.file).Size {
 		n.version++ // the kernel has put the bytes in the wrong place
@@ -190,15 +226,12 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 		d.filledBy = in.LockOwner
 	}
 	for _, part := range data {
+		m.recordWrite(n, off, part, appending)
 		d.write(off, part, appending)
 		off += int64(len(part))
 	}
 	m.charge(d, max(int64(d.bytes)-d.charged, 0))
-	if durable {
-		d.unfinished = nil
-		err = m.announced(m.flush(n))
-	}
-	return in.Size, m.status(err)
+	return nil
 }
 
 // Flush is close. Release comes too late to commit in: close has returned by then.
@@ -210,7 +243,7 @@ func (m *FS) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		if n.draft != nil && n.draft.filledBy == in.LockOwner {
 			n.draft.filledBy = 0
 		}
-		err = n.report(m.flushWhole(n))
+		err = m.report(n, m.flushWhole(n))
 		m.noteClose(in.Pid, n)
 		err = cmp.Or(m.announced(err), m.checkSize(n))
 	}
@@ -221,7 +254,7 @@ func (m *FS) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 func (m *FS) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	n := m.nodes[in.NodeId]
 	n.noteIdle(in.Pid)
-	return m.status(cmp.Or(m.announced(n.report(m.flush(n))), m.checkSize(n)))
+	return m.status(cmp.Or(m.announced(m.report(n, m.flush(n))), m.checkSize(n)))
 }
 
 // FsyncDir commits the directory's new files, whose names would otherwise wait for their close.
@@ -246,6 +279,7 @@ func (m *FS) close(n *node, handle uint64) {
 		}
 	}
 	n.opens--
+	m.note(n)
 	if n.opens == 0 {
 		delete(m.opened, n)
 		n.readable = false

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinedb/tine/internal/files/mount/kernel"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -26,16 +27,28 @@ func (m *FS) edit(n *node, suits func(*draft) bool) (*draft, error) {
 		case n.failed != nil:
 			return nil, n.failed
 		case n.draft == nil:
-			flush := func() { _ = m.flushWhole(n) } // its writer hears of a failure
-			n.draft = &draft{begun: m.cache.Tick(), timer: time.AfterFunc(draftLife, func() { m.inBackground(flush) })}
+			n.draft = &draft{begun: m.cache.Tick()}
+			m.flushLater(n)
 			m.edited[n] = true
 		case !suits(n.draft):
 			_ = m.flush(n) // n.failed tells
 		default:
 			n.draft.changed, n.draft.accepted = time.Now().UnixNano(), true
+			m.note(n)
 			return n.draft, nil
 		}
 	}
+}
+
+func (m *FS) flushLater(n *node) {
+	flush := func() { _ = m.flushWhole(n) } // its writer hears of a failure
+	n.draft.timer = time.AfterFunc(draftLife, func() { m.inBackground(flush) })
+}
+
+// truncate is for a draft that edit has just returned.
+func (m *FS) truncate(n *node, size int64) {
+	n.draft.truncate(size)
+	m.recordNumbers(truncateRecord, n.id, uint64(size))
 }
 
 func anyDraft(*draft) bool { return true }
@@ -94,7 +107,7 @@ func (m *FS) makeRoom(writing *node) {
 
 // commitDraft keeps the draft if it may chase the file, and another client has moved or removed that.
 func (m *FS) commitDraft(n *node, chase bool) (moved bool) {
-	c := &change{}
+	c := &change{kind: flushing, subject: &n}
 	d := n.draft // a later one may be in the middle of an append
 	c.prepare = func() ([]filewire.Op, error) {
 		if d == nil || d != n.draft || d.owner != nil && d.owner != c {
@@ -130,21 +143,30 @@ func (m *FS) commitDraft(n *node, chase bool) (moved bool) {
 }
 
 // amend commits n's draft, and then an edit that no draft can hold. For a removed file it calls local instead.
-func (m *FS) amend(n *node, edit filewire.Edit, local func() error) error {
+func (m *FS) amend(request uint64, n *node, edit filewire.Edit, local func() error) error {
+	if _, made := m.device.Noted(request); made {
+		return nil
+	}
 	if err := cmp.Or(m.writable(), m.flush(n)); err != nil {
 		return err
 	}
 	prepare := func() ([]filewire.Op, error) {
 		switch {
 		case n.removed:
+			m.note(n)
 			return nil, local()
 		case n.nameless:
 			return nil, filewire.ErrStale
 		}
 		return []filewire.Op{{Verb: filewire.Update, Path: n.path, Time: time.Now().UnixNano(), Edit: edit, Inode: n.file.Inode}}, nil
 	}
+	done := func(_ *filewire.ApplyReply, err error) {
+		if err == nil {
+			m.device.Note(request, kernel.Progress{})
+		}
+	}
 	for chases := 0; ; chases++ {
-		err := m.commit(&change{prepare: prepare, alone: always})
+		err := m.commit(&change{prepare: prepare, done: done, alone: always, kind: amending, request: request})
 		if !errors.Is(err, filewire.ErrStale) || !m.astray(n) || chases == maxChases || m.locate(n) != nil {
 			return err
 		}
@@ -162,6 +184,8 @@ func (m *FS) flushed(n *node, reply *filewire.ApplyReply, err error) {
 	n.draft, n.busy, d.failure = nil, false, err
 	m.charge(d, -d.charged)
 	delete(m.edited, n)
+	m.recordNumbers(flushedRecord, n.id, 0)
+	m.note(n)
 	delete(m.unborn, n)
 	if errors.Is(err, errSteppedOver) {
 		n.noteSteppedOver(d)

@@ -8,13 +8,13 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
+	"github.com/tinedb/tine/internal/files/journal"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
 	"github.com/tinedb/tine/internal/files/mount/setup"
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -27,15 +27,15 @@ import (
 // long as it is in use.
 type FS struct {
 	fuse.RawFileSystem
-	sync.Mutex
-	host    *setup.Host
-	users   kernel.Users
-	cache   *filecache.Cache
-	device  *kernel.Device
-	ctx     context.Context // ends at the unmount
-	cancel  context.CancelFunc
-	changed *sync.Cond // a commit has ended
-	kernel  kernelCache
+	sync.Locker // the journal
+	host        *setup.Host
+	users       kernel.Users
+	cache       *filecache.Cache
+	device      *kernel.Device
+	ctx         context.Context // ends at the unmount
+	cancel      context.CancelFunc
+	changed     *sync.Cond // a commit has ended
+	kernel      kernelCache
 
 	lastID uint64 // of nodes and handles
 	nodes  map[uint64]*node
@@ -66,12 +66,18 @@ type FS struct {
 
 	queue      []*change
 	committing bool
+	sending    *sending
+
+	journal  *journal.Log
+	noted    journal.Changed[kept]
+	recorded standing
 }
 
-// Open readies a branch to be served on a FUSE device, which it then owns.
+// Open readies a branch to be served on a FUSE device.
 func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
 	root := &node{id: fuse.FUSE_ROOT_ID, lookups: 1, file: &filewire.File{Mode: rootMode, Inode: filewire.RootInode}}
 	m := &FS{
+		Locker: r.Journal, journal: r.Journal,
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), host: r.Host, lastID: root.id, temporary: r.Temporary,
 		nodes: map[uint64]*node{root.id: root}, paths: map[string]*node{"": root}, inodes: map[uint64]*node{},
 		unborn: map[*node]bool{}, opened: map[*node]bool{}, edited: map[*node]bool{},
@@ -83,17 +89,32 @@ func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
 	m.changed = sync.NewCond(m)
 	m.users = r.Users
 	var err error
-	if m.cache, err = r.Host.Caches.Open(ctx, r.Session, m); err != nil {
-		return nil, errors.Join(err, syscall.Close(r.FD))
+	if r.Journal.Resumed {
+		m.cache = r.Host.Caches.Resume(r.Journal, r.Session, m)
+	} else if m.cache, err = r.Host.Caches.Open(ctx, r.Session, m); err != nil {
+		return nil, err
 	}
-	if m.device, err = kernel.NewDevice(r.FD, r.Heir, m, m, m.cache.CheckTerm, sharedOptions); err != nil {
+	if err := m.connect(r); err != nil {
 		return nil, err
 	}
 	m.cache.Broken, m.cache.Edited, m.cache.Scratch = m.device.Crash, m.catchUp, r.Scratch
 	m.cache.Moved = m.moved
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.cache.Start(ctx)
+	if !r.Journal.Resumed {
+		m.cache.Start(ctx)
+	}
 	return m, nil
+}
+
+func (m *FS) connect(r *setup.Mount) (err error) {
+	m.Lock()
+	defer m.Unlock()
+	if r.Journal.Resumed {
+		m.replay()
+	}
+	r.Journal.Add(m)
+	m.device, err = kernel.NewDevice(r.Device, r.Heir, m, r.Journal, m.cache.CheckTerm, sharedOptions)
+	return err
 }
 
 func (m *FS) Serve(context.Context) error {
@@ -104,6 +125,9 @@ func (m *FS) Serve(context.Context) error {
 	m.kernel.mapsDirect = offered&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 	m.kernel.epochs = !m.host.NoEpochs && m.device.ForgetNames() == nil
 	m.Unlock()
+	if m.journal.Resumed {
+		m.inBackground(m.takeOver)
+	}
 	m.device.Serve()
 	m.inBackground(m.settle)
 	m.cancel()
@@ -111,6 +135,12 @@ func (m *FS) Serve(context.Context) error {
 	m.kernel.leaving = true
 	for n := range m.edited { // there are none unless it has crashed
 		m.charge(n.draft, -n.draft.charged)
+	}
+	for _, n := range m.nodes {
+		m.dropScratch(n)
+	}
+	for l := range m.claims {
+		m.note(l.node)
 	}
 	claims := m.claims
 	m.claims = map[*locks]filewire.Claim{}

@@ -64,6 +64,7 @@ func (m *FS) noteReading(thread uint32, n *node) {
 		maps.DeleteFunc(g.readings, func(_ uint32, r reading) bool { return time.Since(r.at) > time.Second })
 	}
 	g.readings[thread] = reading{at: time.Now()}
+	m.recordGitIndex(dir, g)
 }
 
 // lockIndex makes an index's lock. It looks at the index afterwards, when no merge can replace that.
@@ -79,13 +80,18 @@ func (m *FS) lockIndex(in *fuse.CreateIn, g *gitIndex) (*node, error) {
 		}
 	})
 	r := g.readings[in.Pid]
-	delete(g.readings, in.Pid)
+	defer func() { // not before the lock is gone again, in case this process dies first
+		delete(g.readings, in.Pid)
+		m.recordGitIndex(dir.path, g)
+	}()
 	g.lock = n.file.Inode
-	if err == nil && r.overtaken && time.Since(r.at) < readingLife {
+	if err == nil && (n.removed || r.overtaken && time.Since(r.at) < readingLife) {
 		err = branch.ErrExists
 	}
 	if err != nil {
-		m.remove(filewire.Unlink, &in.InHeader, gitIndexLock)
+		if !n.removed {
+			m.remove(filewire.Unlink, &fuse.InHeader{NodeId: in.NodeId}, gitIndexLock)
+		}
 		m.Forget(n.id, 1)
 		return nil, err
 	}

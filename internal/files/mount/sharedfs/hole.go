@@ -18,7 +18,7 @@ func (m *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	switch in.Mode &^ unix.FALLOC_FL_KEEP_SIZE {
 	case 0:
 	case unix.FALLOC_FL_PUNCH_HOLE, unix.FALLOC_FL_ZERO_RANGE:
-		if err := m.announced(m.punch(n, min(off, filewire.MaxSize), min(length, filewire.MaxSize))); err != nil {
+		if err := m.announced(m.punch(in.Unique, n, min(off, filewire.MaxSize), min(length, filewire.MaxSize))); err != nil {
 			return m.status(err)
 		}
 	default:
@@ -34,8 +34,8 @@ func (m *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	return m.status(err)
 }
 
-func (m *FS) punch(n *node, off, length int64) error {
-	return m.amend(n, filewire.Edit{Punch: &filewire.Range{Offset: off, Length: length}}, func() error {
+func (m *FS) punch(request uint64, n *node, off, length int64) error {
+	return m.amend(request, n, filewire.Edit{Punch: &filewire.Range{Offset: off, Length: length}}, func() error {
 		return unix.Fallocate(int(n.scratch.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, off, length)
 	})
 }

@@ -17,7 +17,7 @@ func (m *FS) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList)
 // readDir passes add each entry from the offset on, until it has no more room. The dots have no file.
 func (m *FS) readDir(in *fuse.ReadIn, add func(fuse.DirEntry, *filewire.File) bool) fuse.Status {
 	dir := m.nodes[in.NodeId]
-	l, err := m.listingToRead(dir, m.readers.open[in.Fh], in.Offset == 0)
+	l, err := m.listingToRead(dir, in.Fh, in.Offset == 0)
 	if err != nil {
 		return m.status(err)
 	}
@@ -35,7 +35,8 @@ func (m *FS) readDir(in *fuse.ReadIn, add func(fuse.DirEntry, *filewire.File) bo
 	return fuse.OK
 }
 
-func (m *FS) listingToRead(dir *node, r *dirReader, fromStart bool) (*filecache.Listing, error) {
+func (m *FS) listingToRead(dir *node, handle uint64, fromStart bool) (*filecache.Listing, error) {
+	r := m.readers.open[handle]
 	if fromStart {
 		m.readers.rewind(r)
 		_ = m.bearAll(dir) // their writers hear of a failure
@@ -48,6 +49,7 @@ func (m *FS) listingToRead(dir *node, r *dirReader, fromStart bool) (*filecache.
 		return nil, err
 	}
 	m.readers.drop(r) // two threads may have begun on one descriptor
+	defer m.recordReader(handle, r)
 	return l, m.readers.hold(r, l)
 }
 

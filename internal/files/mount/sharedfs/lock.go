@@ -47,6 +47,7 @@ type locks struct {
 	busy    bool // the claim is being taken, renewed or dropped
 	shared  bool // it is, or last was
 	renewed time.Time
+	unsure  filewire.Claim // one that is being taken or dropped
 	timer   *time.Timer
 }
 
@@ -117,6 +118,7 @@ func (m *FS) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 
 func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.Status {
 	l, want := m.nodes[in.NodeId].lockTable(), lockOf(in)
+	m.note(l.node)
 	mine := func(held lock) bool { return held.flock && held.owner == want.owner }
 	switch {
 	case want.flock && (want.Typ == syscall.F_UNLCK || l.conflict(want) != nil): // flock gives up before it waits
@@ -126,6 +128,7 @@ func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.S
 		}
 	case want.Typ == syscall.F_UNLCK:
 		l.set(want)
+		m.note(l.node)
 		if l.shareable() {
 			m.tendIn(l, claimLinger)
 		}
@@ -142,6 +145,7 @@ func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.S
 		case l.busy:
 		case m.claimed(l) && (want.shareable() || !l.shared):
 			l.set(want)
+			m.note(l.node)
 			if !l.shared && l.shareable() {
 				m.tend(l)
 			}
@@ -191,6 +195,7 @@ func (m *FS) await(changed <-chan struct{}, again <-chan time.Time, cancel <-cha
 func (m *FS) unlockAll(n *node, ends func(lock) bool) {
 	if l := n.locks; l != nil {
 		l.held = slices.DeleteFunc(l.held, ends)
+		m.note(n)
 		l.wake()
 		m.tend(l)
 	}
@@ -199,6 +204,7 @@ func (m *FS) unlockAll(n *node, ends func(lock) bool) {
 // GetLk reports another mount's locks as one on the whole file, of no process.
 func (m *FS) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	l := m.nodes[in.NodeId].lockTable()
+	m.note(l.node)
 	for l.busy {
 		if !m.await(l.changed, nil, nil) {
 			return fuse.EINTR

@@ -23,6 +23,7 @@ func (m *FS) moved(by branch.Move, warned filecache.Ticket) {
 	go m.catchUp()
 	for _, n := range m.nodes {
 		n.moved, n.rebased = true, n.rebased || by == branch.Rebase
+		m.note(n)
 	}
 	if by != branch.Reset {
 		return
@@ -50,7 +51,10 @@ func (n *node) noteSteppedOver(d *draft) {
 }
 
 // report returns the outcome of a close or fsync.
-func (n *node) report(err error) error {
+func (m *FS) report(n *node, err error) error {
+	if n.voided != nil {
+		m.note(n)
+	}
 	err, n.voided = cmp.Or(err, n.voided), nil
 	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
+	filecache "github.com/tinedb/tine/internal/files/cache"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
@@ -23,9 +24,12 @@ func (m *FS) newFile(dir *node, caller *fuse.InHeader, mode fs.FileMode) filewir
 
 // name commits the ops that give dir a new name, and returns its node, referenced.
 // That is nameless, if the caller has one.
-func (m *FS) name(dir *node, name string, nameless *node, opsFor func(path string) ([]filewire.Op, error)) (n *node, err error) {
+func (m *FS) name(request uint64, dir *node, name string, nameless *node, opsFor func(path string) ([]filewire.Op, error)) (n *node, err error) {
+	if n := m.uncount(request); n != nil {
+		return n, nil
+	}
 	var path string
-	c := &change{prepare: func() ([]filewire.Op, error) {
+	c := &change{kind: naming, request: request, subject: &nameless, prepare: func() ([]filewire.Op, error) {
 		if path, err = dir.child(name); err != nil {
 			return nil, err
 		}
@@ -36,18 +40,8 @@ func (m *FS) name(dir *node, name string, nameless *node, opsFor func(path strin
 		return ops, err
 	}}
 	c.done = func(reply *filewire.ApplyReply, err error) {
-		if err != nil || reply.At(path) == nil {
-			return
-		}
-		if nameless != nil {
-			nameless.removed = false
-			nameless.dropScratch()
-			m.place(nameless, path)
-		}
-		n = m.learn(path, reply.At(path), c.asked)
-		n.lookups++
-		if n.file.Mode.IsDir() && !reply.Repeated {
-			m.cache.Made(path, c.asked)
+		if err == nil {
+			n = m.named(request, c.ops[0], nameless, reply, c.asked)
 		}
 	}
 	if err := m.commit(c); err != nil {
@@ -59,10 +53,33 @@ func (m *FS) name(dir *node, name string, nameless *node, opsFor func(path strin
 	return n, nil
 }
 
+// named follows the commit of a new name. It returns nil if another client has taken that away already.
+func (m *FS) named(request uint64, op filewire.Op, nameless *node, reply *filewire.ApplyReply, asked filecache.Ticket) *node {
+	path := op.Path
+	if op.Verb == filewire.Link {
+		path = op.To
+	}
+	if reply.At(path) == nil {
+		return nil
+	}
+	if nameless != nil {
+		nameless.removed = false
+		m.dropScratch(nameless)
+		m.place(nameless, path)
+	}
+	n := m.learn(path, reply.At(path), asked)
+	m.refer(n)
+	m.device.Note(request, kernel.Progress{Node: n.id})
+	if n.file.Mode.IsDir() && !reply.Repeated {
+		m.cache.Made(path, asked)
+	}
+	return n
+}
+
 func (m *FS) make(in *fuse.InHeader, name string, mode fs.FileMode, target string) (*node, error) {
 	dir := m.nodes[in.NodeId]
 	op := m.newFile(dir, in, mode)
-	return m.name(dir, name, nil, func(path string) ([]filewire.Op, error) {
+	return m.name(in.Unique, dir, name, nil, func(path string) ([]filewire.Op, error) {
 		op.Path, op.To = path, target
 		return []filewire.Op{op}, nil
 	})
@@ -89,26 +106,26 @@ func (m *FS) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, 
 }
 
 func (m *FS) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	n, err := m.link(m.nodes[in.Oldnodeid], m.nodes[in.NodeId], name)
+	n, err := m.link(in.Unique, m.nodes[in.Oldnodeid], m.nodes[in.NodeId], name)
 	if err == nil {
 		m.introduce(&in.InHeader, name, n, n.asked, out)
 	}
 	return m.status(err)
 }
 
-func (m *FS) link(old, dir *node, name string) (*node, error) {
+func (m *FS) link(request uint64, old, dir *node, name string) (*node, error) {
 	switch err := m.flush(old); {
 	case err != nil:
 		return nil, err
 	case old.removed && old.scratch != nil: // the kernel lets only a file from Tmpfile get this far
-		n, err := m.reveal(old, dir, name)
+		n, err := m.reveal(request, old, dir, name)
 		if err == nil && old.opens > 0 {
 			delete(m.opened, old)
 			_ = m.noteOpen(old) // the link has been made all the same
 		}
 		return n, err
 	}
-	return m.name(dir, name, nil, func(path string) ([]filewire.Op, error) {
+	return m.name(request, dir, name, nil, func(path string) ([]filewire.Op, error) {
 		if old.nameless {
 			return nil, filewire.ErrStale
 		}
@@ -119,14 +136,14 @@ func (m *FS) link(old, dir *node, name string) (*node, error) {
 // Create leaves the new file unborn, to be committed with its contents, unless
 // the caller has to know that nobody else made it and the name cannot be reserved.
 func (m *FS) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	var n *node
+	n := m.uncount(in.Unique)
 	var err error
 	exclusive, since := in.Flags&syscall.O_EXCL != 0, m.past()
 	if index := m.gitIndexes[m.nodes[in.NodeId].path]; exclusive && name == gitIndexLock && index != nil {
 		n, err = m.lockIndex(in, index)
 	} else if exclusive && !m.reserves(in.Pid, m.nodes[in.NodeId], name) || name == blob.Reserved {
 		n, err = m.make(&in.InHeader, name, kernel.FileMode(in.Mode), "")
-	} else {
+	} else if n == nil {
 		n, err = m.conceive(in, name)
 	}
 	if err != nil {
@@ -153,6 +170,7 @@ func (m *FS) created(n *node, name string, since branch.Version, in *fuse.Create
 	}
 	out.Fh, out.OpenFlags = m.newWriter(in.Flags, in.Pid)
 	out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	m.noteHandle(in.Unique, n, out.Fh)
 	m.introduce(&in.InHeader, name, n, n.asked, &out.EntryOut)
 }
 
@@ -167,7 +185,7 @@ func (m *FS) conceive(in *fuse.CreateIn, name string) (*node, error) {
 	}
 	file := m.blankFile(dir, in)
 	n := m.learn(path, file, m.cache.Tick())
-	n.lookups++
+	m.refer(n)
 	m.unborn[n], n.reserved = true, in.Flags&syscall.O_EXCL != 0
 	if l := m.cache.Cached(dir.path); l != nil && l.Get(name) != nil { // since the kernel looked
 		n.asked = 0
@@ -181,7 +199,7 @@ func (m *FS) conceive(in *fuse.CreateIn, name string) (*node, error) {
 		d.timer.Reset(reservedLife)
 	}
 	if in.Flags&syscall.O_TRUNC != 0 {
-		d.truncate(0)
+		m.truncate(n, 0)
 	}
 	return n, nil
 }

@@ -32,8 +32,9 @@ type node struct {
 	aliases        filewire.Aliases
 	voided         error // see noteSteppedOver
 	// A file that this mount removed lives on in scratch while it is open.
-	removed bool
-	scratch *os.File
+	removed   bool
+	scratch   *os.File
+	preserved bool // the journal keeps that
 
 	links   uint32 // of a directory, counted when its Changed was counted
 	counted int64
@@ -86,6 +87,7 @@ func (m *FS) newNode(file *filewire.File) *node {
 	m.lastID++
 	n := &node{id: m.lastID, file: file, nameless: true}
 	m.nodes[n.id], m.inodes[file.Inode] = n, n
+	m.note(n)
 	return n
 }
 
@@ -98,11 +100,18 @@ func (m *FS) update(n *node, file *filewire.File, asked filecache.Ticket) {
 			m.watchPages(n)
 		}
 	}
+	if n.file != file || n.moved {
+		m.note(n)
+	}
 	m.renumber(n, file, asked)
 	n.file, n.asked = file, asked
 }
 
 func (m *FS) place(n *node, path string) {
+	if m.paths[path] == n {
+		return
+	}
+	m.note(n)
 	m.displace(n)
 	if other := m.paths[path]; other != nil {
 		m.displace(other)
@@ -113,6 +122,7 @@ func (m *FS) place(n *node, path string) {
 func (m *FS) displace(n *node) {
 	if !n.nameless {
 		n.nameless = true
+		m.note(n)
 		delete(m.paths, n.path)
 	}
 }
@@ -198,7 +208,7 @@ func (m *FS) lookup(dir *node, name string) (n *node, asked filecache.Ticket, er
 		}
 		asked = at
 		if n != nil {
-			n.lookups++
+			m.refer(n)
 		}
 	}
 	where := func() (string, error) { return dir.child(name) }
@@ -225,9 +235,16 @@ func (m *FS) introduce(in *fuse.InHeader, name string, n *node, asked filecache.
 	out.SetAttrTimeout(m.attrTimeout(n))
 }
 
+// refer counts one more of the kernel's references.
+func (m *FS) refer(n *node) {
+	n.lookups++
+	m.note(n)
+}
+
 func (m *FS) Forget(id, lookups uint64) {
 	n := m.nodes[id]
 	n.lookups -= lookups
+	m.note(n)
 	if n.lookups == 0 {
 		m.forget(n)
 	}
@@ -235,7 +252,7 @@ func (m *FS) Forget(id, lookups uint64) {
 
 func (m *FS) forget(n *node) {
 	m.displace(n)
-	n.dropScratch()
+	m.dropScratch(n)
 	delete(m.nodes, n.id)
 	delete(m.kernel.guards, n)
 	if m.inodes[n.file.Inode] == n {

@@ -40,12 +40,14 @@ func newDirReaders() *dirReaders {
 func (m *FS) OpenDir(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	out.Fh = m.newHandle(readHandle)
 	m.readers.open[out.Fh] = &dirReader{}
+	m.recordReader(out.Fh, m.readers.open[out.Fh])
 	return fuse.OK
 }
 
 func (m *FS) ReleaseDir(in *fuse.ReleaseIn) {
 	m.readers.drop(m.readers.open[in.Fh])
 	delete(m.readers.open, in.Fh)
+	m.recordReader(in.Fh, nil)
 }
 
 // rewind has a reader take whatever listing it is next given.

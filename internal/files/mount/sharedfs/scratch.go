@@ -21,7 +21,9 @@ func (m *FS) preserve(n *node) (err error) {
 	case n.scratch != nil || n.lookups == 0:
 		return scratch.Close()
 	}
-	n.scratch = scratch
+	m.journal.Keep(n.id, scratch)
+	n.scratch, n.preserved = scratch, true
+	m.note(n)
 	return nil
 }
 
@@ -42,9 +44,10 @@ func (n *node) editScratch() error {
 	return errors.Join(err, n.scratch.Truncate(edited.Size))
 }
 
-func (n *node) dropScratch() {
+func (m *FS) dropScratch(n *node) {
 	if n.scratch != nil {
-		_ = n.scratch.Close()
-		n.scratch = nil
+		m.journal.Drop(n.id, n.scratch)
+		n.scratch, n.preserved = nil, false
+		m.note(n)
 	}
 }

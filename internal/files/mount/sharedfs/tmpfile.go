@@ -15,8 +15,11 @@ func (m *FS) Tmpfile(_ <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) 
 	if err := m.writable(); err != nil {
 		return m.status(err)
 	}
-	n := m.newNode(m.blankFile(m.nodes[in.NodeId], in))
-	n.lookups, n.removed = 1, true
+	n := m.uncount(in.Unique)
+	if n == nil {
+		n = m.newNode(m.blankFile(m.nodes[in.NodeId], in))
+		n.lookups, n.removed = 1, true
+	}
 	if err := m.preserve(n); err != nil {
 		m.forget(n)
 		return m.status(err)
@@ -27,7 +30,7 @@ func (m *FS) Tmpfile(_ <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) 
 }
 
 // reveal gives a file from Tmpfile its first name, and all its contents with it.
-func (m *FS) reveal(n, dir *node, name string) (*node, error) {
+func (m *FS) reveal(request uint64, n, dir *node, name string) (*node, error) {
 	n.busy = true
 	defer func() {
 		n.busy = false
@@ -47,7 +50,7 @@ func (m *FS) reveal(n, dir *node, name string) (*node, error) {
 		}
 		edit.Writes = append(edit.Writes, write)
 	}
-	return m.name(dir, name, n, func(path string) ([]filewire.Op, error) {
+	return m.name(request, dir, name, n, func(path string) ([]filewire.Op, error) {
 		ops := []filewire.Op{{
 			Verb: filewire.Create, Path: path, Exclusive: true, Edit: edit, Inode: file.Inode, Mode: file.Mode, UID: file.UID, GID: file.GID,
 		}}

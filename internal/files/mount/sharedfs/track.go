@@ -48,6 +48,7 @@ func (m *FS) noteOpen(n *node) error {
 		return nil
 	}
 	m.opened[n], n.since, n.sized = true, 0, n.version
+	m.note(n)
 	if m.cache.Current(n.asked) {
 		n.since = m.past()
 		return nil
@@ -136,6 +137,7 @@ func (m *FS) askWhere(nodes []*node, in branch.ID) error {
 		if n.removed || n.lookups == 0 || m.unborn[m.paths[now.Path]] {
 			continue
 		}
+		m.note(n)
 		if now.File == nil {
 			m.displace(n)
 			n.since = 0

@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/internal/files/mount/kernel"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -21,7 +22,7 @@ func (m *FS) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Statu
 func (m *FS) remove(verb filewire.Verb, in *fuse.InHeader, name string) fuse.Status {
 	dir := m.nodes[in.NodeId]
 	var victim *node
-	return m.status(m.commitRemoval(&victim, change{
+	return m.status(m.commitRemoval(in.Unique, &victim, change{
 		alone: func() bool {
 			n := m.paths[filewire.Join(dir.path, name)]
 			return verb == filewire.Rmdir || n == nil || n.opens > 0 || n.draft != nil || n.file.Links != nil
@@ -36,7 +37,7 @@ func (m *FS) remove(verb filewire.Verb, in *fuse.InHeader, name string) fuse.Sta
 			}
 			return []filewire.Op{{Verb: verb, Path: path, Time: time.Now().UnixNano(), Victim: m.atStake(victim)}}, nil
 		},
-		done: func(_ *filewire.ApplyReply, err error) { m.bury(victim, err) },
+		done: func(_ *filewire.ApplyReply, err error) { m.unnamed(in.Unique, filewire.Op{Verb: verb}, victim, err) },
 	}))
 }
 
@@ -49,7 +50,11 @@ func (m *FS) atStake(victim *node) uint64 {
 }
 
 // commitRemoval commits a change that sets victim, and again if another client has moved, replaced or linked that file.
-func (m *FS) commitRemoval(victim **node, c change) error {
+func (m *FS) commitRemoval(request uint64, victim **node, c change) error {
+	if _, made := m.device.Noted(request); made {
+		return nil
+	}
+	c.kind, c.request, c.subject = unnaming, request, victim
 	for chases := 0; ; chases++ {
 		*victim = nil
 		err := m.commit(new(c))
@@ -85,10 +90,11 @@ func (m *FS) bury(n *node, err error) {
 	}
 	n.busy = false
 	if err != nil {
-		n.dropScratch()
+		m.dropScratch(n)
 		return
 	}
 	n.removed = true
+	m.note(n)
 	m.displace(n)
 	delete(m.unborn, n)
 }
@@ -112,7 +118,7 @@ func (m *FS) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName strin
 		return m.status(err)
 	}
 	var victim *node
-	return m.status(m.commitRemoval(&victim, change{
+	return m.status(m.commitRemoval(in.Unique, &victim, change{
 		alone: always,
 		prepare: func() (_ []filewire.Op, err error) {
 			op.Time = time.Now().UnixNano()
@@ -126,14 +132,27 @@ func (m *FS) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName strin
 			return []filewire.Op{op}, err
 		},
 		done: func(_ *filewire.ApplyReply, err error) {
-			m.bury(victim, err)
-			if err == nil {
-				m.move(op.Path, op.To, op.Verb == filewire.Exchange)
-				m.noteMove(newDir, newName, m.paths[op.To])
-				m.noteMove(oldDir, oldName, m.paths[op.Path])
-			}
+			m.unnamed(in.Unique, op, victim, err)
 		},
 	}))
+}
+
+// unnamed follows the commit of a removal or a rename.
+func (m *FS) unnamed(request uint64, op filewire.Op, victim *node, err error) {
+	m.bury(victim, err)
+	if err != nil {
+		return
+	}
+	m.device.Note(request, kernel.Progress{})
+	if op.Verb != filewire.Rename && op.Verb != filewire.Exchange {
+		return
+	}
+	m.move(op.Path, op.To, op.Verb == filewire.Exchange)
+	for _, path := range []string{op.To, op.Path} {
+		if dir, name := filewire.Split(path); m.paths[dir] != nil {
+			m.noteMove(m.paths[dir], name, m.paths[path])
+		}
+	}
 }
 
 func (m *FS) flushChild(dir *node, name string) error {

@@ -46,7 +46,7 @@ func (m *FS) changeXattr(in *fuse.InHeader, change *filewire.Xattr) fuse.Status 
 		return fuse.ENOTSUP
 	}
 	n := m.nodes[in.NodeId]
-	return m.status(m.amend(n, filewire.Edit{Xattr: change}, func() (err error) {
+	return m.status(m.amend(in.Unique, n, filewire.Edit{Xattr: change}, func() (err error) {
 		changed := *n.file
 		if changed.Xattrs, err = change.Apply(changed.Xattrs); err == nil {
 			n.file = &changed

@@ -1,0 +1,97 @@
+package journal
+
+import (
+	"math/rand"
+	"reflect"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// A field that is added to one of these types, and not to the Coder, fails here.
+func TestEveryFieldIsCoded(t *testing.T) {
+	file, op := &filewire.File{}, filewire.Op{}
+	fill(reflect.ValueOf(file).Elem(), new(0))
+	fill(reflect.ValueOf(&op).Elem(), new(0))
+	op.Edit.Writes = nil
+	var c Coder
+	c.File(&file)
+	c.Op(&op)
+	c.Reads = true
+	var readFile *filewire.File
+	var readOp filewire.Op
+	c.File(&readFile)
+	c.Op(&readOp)
+	require.Equal(t, file, readFile)
+	require.Equal(t, op, readOp)
+}
+
+// fill gives each field a value of its own.
+func fill(v reflect.Value, count *int) {
+	*count++
+	switch kind := v.Kind(); {
+	case !v.CanSet():
+	case v.CanInt() || v.CanUint() || kind == reflect.String:
+		v.Set(reflect.ValueOf(*count).Convert(v.Type()))
+	case kind == reflect.Bool:
+		v.SetBool(true)
+	case kind == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem(), count)
+	case kind == reflect.Slice:
+		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+		fill(v.Index(0), count)
+	case kind == reflect.Map:
+		v.Set(reflect.ValueOf(map[string]string{"a": "b"}))
+	default:
+		for _, field := range v.Fields() {
+			fill(field, count)
+		}
+	}
+}
+
+// text is a Part whose state is its last record.
+type text struct {
+	log *Log
+	now []byte
+}
+
+func (*text) RecordChanges()       {}
+func (x *text) RecordAll()         { x.log.Put(OfTree, func(*Coder) {}, x.now...) }
+func (x *text) RecordedBytes() int { return len(x.now) }
+
+func TestAnHeirFindsTheStateAtTheLastUnlock(t *testing.T) {
+	store, err := NewStore()
+	require.NoError(t, err)
+	log, slot, err := store.Create(nil)
+	require.NoError(t, err)
+	inherited := func() (last []byte) {
+		resumed, err := store.Resume(slot, nil, nil)
+		require.NoError(t, err)
+		for _, c := range resumed.Records {
+			last = c.Tail()
+		}
+		require.NoError(t, unix.Munmap(resumed.memory))
+		return last
+	}
+	x, random := &text{log: log}, rand.New(rand.NewSource(1))
+	log.Lock()
+	log.Add(x)
+	log.Unlock()
+	for range 200 {
+		before := x.now
+		log.Lock()
+		x.now = make([]byte, 1+random.Intn(1<<random.Intn(20)))
+		random.Read(x.now)
+		x.RecordAll()
+		require.Equal(t, before, inherited())
+		log.Unlock()
+		require.Equal(t, x.now, inherited())
+		require.Less(t, store.Bytes(), int64(2*len(x.now)+2*slack))
+	}
+	log.Close()
+	require.Zero(t, store.Bytes())
+}

@@ -1,0 +1,48 @@
+package mount
+
+import "golang.org/x/sys/unix"
+
+// expectation is a directory that a visit makes for its mount. Its process may be killed before it has handed that over, or after it has unmounted it.
+type expectation struct {
+	dir    string
+	pid    int
+	lodged bool // the mount is being opened or served, perhaps for other tenants
+}
+
+func (ls *lodgings) expect(r *handed, pid int) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if pid != 0 {
+		ls.expected[r.Key] = &expectation{dir: r.Dir, pid: pid}
+	}
+}
+
+func (ls *lodgings) arrive(key uint64) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if e := ls.expected[key]; e != nil {
+		e.lodged = true
+	}
+}
+
+// disregard is for a mount that goes to another process.
+func (ls *lodgings) disregard(key uint64) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	delete(ls.expected, key)
+}
+
+// sweep removes what visits that have ended left behind. The caller holds the lock.
+func (ls *lodgings) sweep() {
+	for key, e := range ls.expected {
+		if e.lodged || !hasEnded(e.pid) {
+			continue
+		}
+		delete(ls.expected, key)
+		go func() {
+			if unix.Rmdir(e.dir) == unix.EBUSY && detach(e.dir) == nil {
+				_ = unix.Rmdir(e.dir) // if it is empty
+			}
+		}()
+	}
+}

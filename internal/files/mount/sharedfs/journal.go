@@ -1,0 +1,267 @@
+package sharedfs
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	filecache "github.com/tinedb/tine/internal/files/cache"
+	"github.com/tinedb/tine/internal/files/journal"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// The journal has what the kernel knows of the mount, and what the mount has accepted and not committed. See resume.go.
+// Whoever changes what kept.Code covers must call m.note.
+const (
+	standingRecord = journal.OfTree + iota
+	nodeRecord
+	writeRecord    // to a node's draft
+	truncateRecord // of it
+	flushedRecord  // it is gone
+	commitRecord   // that is under way, or none
+	nameRecord     // that the kernel may keep
+	expiredRecord  // it has none of a directory's
+	readerRecord
+	gitIndexRecord
+)
+
+// standing is what the mount has besides its nodes.
+type standing struct {
+	lastID uint64 // rounded up, so that it seldom changes
+	beaten bool
+	losses losses
+	// unnamed means that the kernel may have names that the journal lacks, or take some in late.
+	unnamed bool
+}
+
+func (m *FS) standing() standing {
+	return standing{m.lastID | 1023, m.beaten, m.losses, m.kernel.names.count > maxNames || m.scan.laden > 0}
+}
+
+func (s *standing) code(c *journal.Coder) {
+	journal.Ints(c, &s.lastID)
+	c.Flags(&s.beaten, &s.unnamed)
+	c.Errors(&s.losses.first, &s.losses.unsynced)
+}
+
+// kept is a node, with the mount whose sets it may be in.
+type kept struct {
+	m *FS
+	n *node
+}
+
+func (m *FS) note(n *node) { m.noted.Note(kept{m, n}) }
+
+// Code implements journal.Coded.
+func (k kept) Code(c *journal.Coder) {
+	m, n := k.m, k.n
+	journal.Ints(c, &n.id, &n.lookups, (*uint64)(&n.since))
+	journal.Ints(c, &n.opens, &n.writers)
+	c.Strings(&n.path)
+	c.File(&n.file)
+	c.Errors(&n.failed, &n.voided)
+	journal.List(c, (*[]uint64)(&n.aliases), func(inode *uint64) { journal.Ints(c, inode) })
+	unborn, opened, drafted, locked := m.unborn[n], m.opened[n], n.draft != nil, n.locks != nil
+	c.Flags(&n.nameless, &n.reserved, &n.moved, &n.rebased, &n.removed, &n.preserved, &n.readable, &unborn, &opened, &drafted, &locked)
+	if c.Reads {
+		include(m.unborn, n, unborn)
+		include(m.opened, n, opened)
+	}
+	if drafted {
+		m.codeDraft(c, n.replayedDraft())
+	}
+	if locked {
+		m.codeLocks(c, n.lockTable())
+	}
+}
+
+func include(set map[*node]bool, n *node, member bool) {
+	if member {
+		set[n] = true
+	} else {
+		delete(set, n)
+	}
+}
+
+// codeDraft leaves out its writes, which have records of their own.
+func (m *FS) codeDraft(c *journal.Coder, d *draft) {
+	c.Edit(&d.edit)
+	journal.Ints(c, &d.end, &d.changed)
+	journal.Ints(c, &d.author)
+	c.Flags(&d.accepted)
+	if void := c.Has(d.begun < m.resetAt); c.Reads && void {
+		d.begun = m.resetAt - 1
+	} else if c.Reads {
+		d.begun = m.resetAt
+	}
+}
+
+func (m *FS) codeLocks(c *journal.Coder, l *locks) {
+	journal.List(c, &l.held, func(held *lock) {
+		journal.Ints(c, &held.Start, &held.End, &held.owner, &held.handle)
+		journal.Ints(c, &held.Typ, &held.Pid)
+		c.Flags(&held.flock)
+	})
+	claim := m.claims[l]
+	journal.Ints(c, &claim.Inode, &claim.Owner, &l.unsure.Inode, &l.unsure.Owner)
+	c.Flags(&l.shared)
+	if c.Reads && claim.Owner == 0 {
+		delete(m.claims, l)
+	} else if c.Reads {
+		m.claims[l] = claim
+	}
+}
+
+// codeWrite codes where a write goes, and whether its call may have a sequel. The next process finds out for itself when that has ended.
+func (d *draft) codeWrite(c *journal.Coder, off *int64, appending *bool) {
+	journal.Ints(c, off)
+	journal.Ints(c, &d.filledBy)
+	c.Flags(appending, &d.cut)
+	journal.Optional(c, &d.unfinished, func(call *writeCall) {
+		journal.Ints(c, &call.thread)
+		journal.Ints(c, &call.number)
+	})
+}
+
+func (m *FS) recordWrite(n *node, off int64, data []byte, appending bool) {
+	m.journal.Put(writeRecord, func(c *journal.Coder) {
+		journal.Ints(c, &n.id)
+		n.draft.codeWrite(c, &off, &appending)
+	}, data...)
+}
+
+func (m *FS) recordNumbers(kind journal.Kind, first, second uint64) {
+	m.journal.Put(kind, func(c *journal.Coder) { journal.Ints(c, &first, &second) })
+}
+
+func (m *FS) recordName(dir uint64, name string, id uint64) {
+	m.journal.Put(nameRecord, func(c *journal.Coder) {
+		journal.Ints(c, &dir, &id)
+		c.Strings(&name)
+	})
+}
+
+func (m *FS) recordNames(dir uint64, ids map[string]uint64) {
+	for name, id := range ids {
+		m.recordName(dir, name, id)
+	}
+}
+
+// code has only what readdir shows of the listing.
+func (r *dirReader) code(c *journal.Coder) {
+	c.Flags(&r.shed)
+	journal.Ints(c, &r.digest)
+	journal.Optional(c, &r.listing, func(l *filecache.Listing) {
+		journal.List(c, &l.Entries, func(e *filecache.Entry) {
+			journal.Ints(c, &e.Cookie)
+			journal.Optional(c, &e.File, func(f *filewire.File) {
+				c.Strings(&f.Name)
+				journal.Ints(c, (*uint32)(&f.Mode))
+				journal.Ints(c, &f.Inode)
+			})
+		})
+	})
+}
+
+func (m *FS) recordReader(handle uint64, r *dirReader) {
+	m.journal.Put(readerRecord, func(c *journal.Coder) {
+		journal.Ints(c, &handle)
+		journal.Optional(c, &r, func(r *dirReader) { r.code(c) })
+	})
+}
+
+func (g *gitIndex) code(c *journal.Coder) {
+	journal.Ints(c, &g.seen, &g.lock)
+	threads := slices.Collect(maps.Keys(g.readings))
+	journal.List(c, &threads, func(thread *uint32) {
+		r := g.readings[*thread]
+		at := r.at.UnixNano()
+		journal.Ints(c, thread)
+		journal.Ints(c, &at)
+		c.Flags(&r.overtaken)
+		if c.Reads {
+			g.readings[*thread] = reading{time.Unix(0, at), r.overtaken}
+		}
+	})
+}
+
+func (m *FS) recordGitIndex(dir string, g *gitIndex) {
+	m.journal.Put(gitIndexRecord, func(c *journal.Coder) {
+		c.Strings(&dir)
+		g.code(c)
+	})
+}
+
+// code leaves out the writes of drafts, which cannot change while they are being committed.
+func (s *sending) code(c *journal.Coder) {
+	journal.Optional(c, &s.commit, func(commit *filecache.Commit) { commit.Code(c) })
+	c.Flags(&s.refused)
+	journal.List(c, &s.effects, func(e *effect) {
+		journal.Ints(c, &e.kind)
+		journal.Ints(c, &e.request, &e.subject)
+		journal.List(c, &e.ops, func(op *filewire.Op) {
+			c.Op(op)
+			if c.Has(e.kind != flushing && op.Edit.Writes != nil) {
+				journal.Value(c, &op.Edit.Writes)
+			}
+		})
+	})
+}
+
+func (m *FS) codeSending(c *journal.Coder) {
+	journal.Optional(c, &m.sending, func(s *sending) { s.code(c) })
+}
+
+// RecordChanges implements journal.Part.
+func (m *FS) RecordChanges() {
+	m.cache.Record(m.journal, false)
+	if now := m.standing(); now != m.recorded {
+		m.recorded = now
+		m.journal.Put(standingRecord, m.recorded.code)
+	}
+	m.noted.Record(m.journal, nodeRecord)
+	if journal.Auditing {
+		m.noted.Audit(func(yield func(kept) bool) {
+			maps.Values(m.nodes)(func(n *node) bool { return yield(kept{m, n}) })
+		})
+	}
+}
+
+// RecordAll implements journal.Part.
+func (m *FS) RecordAll() {
+	m.cache.Record(m.journal, true)
+	m.journal.Put(standingRecord, new(m.standing()).code)
+	m.journal.Put(commitRecord, m.codeSending)
+	for n := range m.edited {
+		for _, write := range n.draft.edit.Writes {
+			m.recordWrite(n, write.Offset, write.Data, false)
+		}
+		m.journal.Put(nodeRecord, kept{m, n}.Code) // the kernel may have forgotten it
+	}
+	for l := range m.claims {
+		m.journal.Put(nodeRecord, kept{m, l.node}.Code) // likewise
+	}
+	for _, n := range m.nodes {
+		m.journal.Put(nodeRecord, kept{m, n}.Code)
+	}
+	for dir, batches := range m.kernel.stale {
+		for _, b := range batches {
+			m.recordNames(dir, b.ids)
+		}
+	}
+	for dir, ids := range m.kernel.names.in {
+		m.recordNames(dir, ids)
+	}
+	for handle, r := range m.readers.open {
+		m.recordReader(handle, r)
+	}
+	for dir, g := range m.gitIndexes {
+		m.recordGitIndex(dir, g)
+	}
+}
+
+// RecordedBytes implements journal.Part.
+func (m *FS) RecordedBytes() int {
+	const nodeBytes, nameBytes = 200, 40
+	return len(m.nodes)*nodeBytes + (m.kernel.names.count+m.readers.held)*nameBytes + int(m.unsent)
+}

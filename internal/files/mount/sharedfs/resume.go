@@ -1,0 +1,211 @@
+package sharedfs
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/journal"
+	"github.com/tinedb/tine/internal/files/mount/kernel"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// A process that takes the mount over has no lease, and the kernel still caches under the last one's. So it does what a recall would,
+// and gives that lease back in the dead process's name. It then sends again the commit that was under way, which the branch
+// applies only once, and takes in its outcome before it answers any request.
+
+// replay reads the journal of a process that has died.
+func (m *FS) replay() {
+	m.resetAt = m.cache.Tick()
+	names := map[uint64]map[string]uint64{}
+	for kind, c := range m.journal.Records {
+		var id, number uint64
+		switch kind {
+		case standingRecord:
+			m.recorded.code(c)
+		case commitRecord:
+			m.codeSending(c)
+		case nodeRecord:
+			journal.Ints(new(*c), &id)
+			kept{m, m.replayed(id)}.Code(c)
+		case writeRecord:
+			journal.Ints(c, &id)
+			d, off, appending := m.replayed(id).replayedDraft(), int64(0), false
+			d.codeWrite(c, &off, &appending)
+			d.write(off, c.Tail(), appending)
+		case truncateRecord:
+			journal.Ints(c, &id, &number)
+			m.replayed(id).replayedDraft().truncate(int64(number))
+		case flushedRecord:
+			journal.Ints(c, &id)
+			m.replayed(id).draft = nil
+		case nameRecord:
+			var name string
+			journal.Ints(c, &id, &number)
+			c.Strings(&name)
+			if names[id] == nil {
+				names[id] = map[string]uint64{}
+			}
+			names[id][name] = number
+		case expiredRecord:
+			journal.Ints(c, &id)
+			delete(names, id)
+		case readerRecord:
+			var r *dirReader
+			journal.Ints(c, &id)
+			delete(m.readers.open, id)
+			journal.Optional(c, &r, func(r *dirReader) {
+				r.code(c)
+				m.readers.open[id] = r
+			})
+		case gitIndexRecord:
+			var dir string
+			c.Strings(&dir)
+			m.gitIndexes[dir] = &gitIndex{readings: map[uint32]reading{}}
+			m.gitIndexes[dir].code(c)
+		}
+	}
+	m.lastID, m.beaten, m.losses, m.kernel.names.in = m.recorded.lastID, m.recorded.beaten, m.recorded.losses, names
+	if m.recorded.unnamed {
+		m.kernel.names.count = maxNames + 1
+	}
+	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
+		m.revive(m.nodes[id])
+	}
+	m.journal.DropUnclaimed()
+	for _, r := range m.readers.open {
+		if l := r.listing; l != nil {
+			r.shed = false
+			_ = m.readers.hold(r, l) // which fails only for one that was shed
+		}
+	}
+}
+
+// replayed returns a node whose own record may be yet to come.
+func (m *FS) replayed(id uint64) *node {
+	if m.nodes[id] == nil {
+		m.nodes[id] = &node{id: id}
+	}
+	return m.nodes[id]
+}
+
+func (n *node) replayedDraft() *draft {
+	if n.draft == nil {
+		n.draft = &draft{}
+	}
+	return n.draft
+}
+
+// revive rebuilds what follows from a node's record. It takes the kernel to have stale pages and attributes of it.
+func (m *FS) revive(n *node) {
+	if n.draft != nil {
+		m.edited[n] = true
+		m.charge(n.draft, int64(n.draft.bytes))
+	}
+	if n.lookups == 0 && n.draft == nil {
+		delete(m.nodes, n.id)
+		return
+	}
+	if !n.nameless {
+		m.paths[n.path] = n
+	}
+	if n.preserved {
+		n.scratch = m.journal.Claim(n.id)
+	}
+	m.inodes[n.file.Inode] = n
+	var shown fuse.Attr
+	m.describe(n, &shown)
+	n.told = [3]uint64{shown.Size, shown.Mtime, uint64(shown.Mtimensec)}
+	n.version, n.unguarded, n.used = 1, true, true
+}
+
+// takeOver readies a mount that has been replayed to answer requests.
+func (m *FS) takeOver() {
+	m.committing = true
+	m.cache.BeginCommit()
+	m.cache.Succeed(m.ctx)
+	for n := range m.edited {
+		m.flushLater(n)
+	}
+	m.endLastLease()
+	m.finishLastCommit()
+	m.cache.Wire.Unlock()
+	m.committing = false
+	m.changed.Broadcast()
+
+	for _, n := range m.reservations() {
+		n.draft.timer.Reset(0)
+	}
+	for l := range m.claims {
+		m.tendIn(l, 0)
+	}
+	for _, n := range m.nodes {
+		if l := n.locks; l != nil && l.unsure.Owner != 0 && l.unsure != m.claims[l] {
+			go m.disclaim(l.unsure)
+		}
+	}
+	m.Unlocked(func() { m.cache.Start(m.ctx) })
+	go func() {
+		m.catchUp()
+		m.inBackground(m.cache.UnfollowForPredecessors)
+	}()
+}
+
+func (m *FS) endLastLease() {
+	for _, n := range m.nodes {
+		if n.inUse() {
+			m.kernel.guards[n] = time.Time{}
+		}
+	}
+	if !m.kernel.epochs {
+		m.kernel.namesUntil = time.Now().Add(nameLife + jiffies)
+	}
+	m.LeaseEnded(0)
+	m.keep(m.exposed())
+	m.follow()
+	m.vacatePages(m.openNodes())
+	m.Unlocked(m.awaitEmptyKernel)
+	m.cache.ReleaseForPredecessors()
+}
+
+// finishLastCommit leaves a commit that was refused as if it had not been begun: its requests come again, and its drafts stay.
+func (m *FS) finishLastCommit() {
+	s := m.sending
+	if s == nil {
+		return
+	}
+	for _, e := range s.effects {
+		if e.kind == flushing {
+			e.ops[0].Edit.Writes = m.nodes[e.subject].draft.edit.Writes
+		}
+		s.commit.Request.Ops = append(s.commit.Request.Ops, e.ops...)
+	}
+	asked := m.cache.Tick()
+	reply, err := m.send(s)
+	if err != nil && !errors.Is(err, branch.ErrUnavailable) {
+		return
+	}
+	for _, e := range s.effects {
+		switch n := m.nodes[e.subject]; {
+		case e.kind == flushing:
+			m.flushed(n, reply, err)
+		case err != nil:
+			m.device.Fail(e.request, m.status(err))
+		case e.kind == naming:
+			if m.named(e.request, e.ops[0], n, reply, asked) == nil {
+				m.device.Fail(e.request, m.status(filewire.ErrStale))
+			}
+		case e.kind == unnaming:
+			m.unnamed(e.request, e.ops[0], n, nil)
+		default:
+			m.device.Note(e.request, kernel.Progress{})
+		}
+	}
+	if err == nil {
+		m.takeIn(reply, asked)
+	}
+}
