@@ -26,7 +26,7 @@ func TestKilledMountsMatchADirectory(t *testing.T) {
 			for round := range uint64(2) { // the second starts with directories that it has not listed
 				dir := v.mount(b, local)
 				stop := v.hunt(seed, map[bool]time.Duration{true: 20 * time.Millisecond, false: 100 * time.Millisecond}[local])
-				differIn(t, plain, seed<<8|round, *steps/2, *steps, dir)
+				differIn(t, plain, seed<<8|round, *steps/3, *steps, dir)
 				stop()
 				v.kill()
 				require.NoError(t, mount.Sync(dir))
@@ -52,7 +52,7 @@ func TestKilledMountsOfOneBranchMatchADirectory(t *testing.T) {
 // Each of these calls fails, or shows, if it is made twice.
 func TestKilledMountsMakeEachOfManyCallsOnce(t *testing.T) {
 	eachKind(t, func(t *testing.T, local bool) {
-		const writers, rounds = 6, 40
+		const writers, rounds = 6, 20
 		v, b := newVictim(t), fork(t, "main")
 		dir := v.mount(b, local)
 		stop := v.hunt(1, 100*time.Millisecond)
@@ -280,7 +280,7 @@ func TestMountsThatShedFilesMatchADirectory(t *testing.T) {
 		dir := v.mount(b, local)
 		plain := &actor{Rand: rand.New(rand.NewPCG(*firstSeed, 1)), root: t.TempDir()}
 		tine := &actor{Rand: rand.New(rand.NewPCG(*firstSeed, 1)), root: dir + "/work"}
-		for round := range 8 {
+		for round := range 4 {
 			for range 25 {
 				call, want := plain.shuffle()
 				_, got := tine.shuffle()

@@ -193,7 +193,8 @@ func (d *Device) answer(request []byte) {
 // handle returns the length of the reply, if there is one, and gives up the lock.
 func (d *Device) handle(request, reply []byte) (n int, noted bool) {
 	defer d.lock.Unlock()
-	if n = d.repeat(at[fuse.InHeader](request), reply); n > 0 {
+	n = d.repeat(at[fuse.InHeader](request), reply)
+	if n > 0 {
 		return n, true
 	}
 	n = d.dispatch(request, reply)

@@ -93,7 +93,8 @@ func (d *Device) answered(request uint64) {
 // repeat writes the reply that the last process had for a request, and returns its length, or zero if it had none.
 func (d *Device) repeat(in *fuse.InHeader, reply []byte) int {
 	// The kernel puts all that it sends again before any other request that takes a reply.
-	if u := &d.unanswered; u.sifting && in.Unique&resent == 0 && in.Opcode != opForget && in.Opcode != opBatchForget && in.Opcode != opInterrupt {
+	u := &d.unanswered
+	if u.sifting && in.Unique&resent == 0 && in.Opcode != opForget && in.Opcode != opBatchForget && in.Opcode != opInterrupt {
 		u.mu.Lock()
 		maps.DeleteFunc(u.requests, func(_ uint64, p progress) bool { return p.inherited })
 		u.sifting = false
