@@ -125,7 +125,7 @@ func (h *Host) compact() {
 		h.copying.Lock()
 		for g, index := range flushed {
 			if h.Group(g.ID()) == g {
-				g.log.cut(index, h.config.LogBytes/int64(len(flushed)), 4*h.config.LogBytes)
+				g.log.cut(index, h.config.LogBytes/int64(len(flushed)), h.logLimit())
 			}
 		}
 		h.copying.Unlock()

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,8 +20,8 @@ type hardState struct {
 	Commit uint64 `cbor:"3,keyasint"`
 }
 
-// raftLog is one group's log. Its durable entries are all in memory too, so the
-// disk is read only at start. On disk they are contiguous, and the first one
+// raftLog is one group's log. Its durable entries are all in memory too, unless they
+// have spilled (see spill.go). On disk they are contiguous, and the first one
 // marks where the log was cut: only its index and term count.
 type raftLog struct {
 	*raft.MemoryStorage
@@ -28,6 +29,10 @@ type raftLog struct {
 	store *logStore
 	// needed is the lowest index that a live follower has yet to get, or 0.
 	needed atomic.Uint64
+
+	spilledAfter atomic.Uint64 // where the log was cut, if some entries are only on disk; or else 0
+	spilledBytes int64         // owned by cut
+	cutting      sync.Mutex    // keeps a spill apart from a restart
 
 	// Owned by the running replica.
 	hard hardState
@@ -44,9 +49,15 @@ func loadLog(g *Group, at position) *raftLog {
 		return l
 	}
 	var entries []*pb.Entry
+	var size int64
 	iter := entryIter(l.store.db, g.ID())
 	for ok := iter.First(); ok; ok = iter.Next() {
 		entries = append(entries, decodeEntry(iter))
+		size += entriesSize(entries[len(entries)-1:])
+		for size > g.host.logLimit() && len(entries) > 1 && entries[0].GetIndex() < at.Index { // these had spilled
+			size -= entriesSize(entries[:1])
+			entries[0], entries = nil, entries[1:]
+		}
 	}
 	check(iter.Close())
 	if len(entries) > 0 {
@@ -143,6 +154,9 @@ func (l *raftLog) restart(at position) {
 		l.hard = hardState{Term: at.Term}
 	}
 	l.hard.Commit, l.last = at.Index, at.Index
+	l.cutting.Lock()
+	defer l.cutting.Unlock()
+	l.spilledAfter.Store(0)
 	l.store.write(logWrite{promise: true, fill: func(b *pebble.Batch) {
 		l.erase(b, 0, math.MaxUint64)
 		l.put(b, &pb.Entry{Index: &at.Index, Term: &at.Term})
@@ -157,18 +171,18 @@ func (l *raftLog) exceeds(after, upTo uint64, limit int64) bool {
 	if upTo <= after {
 		return false
 	}
-	entries, err := l.Entries(after+1, upTo+1, uint64(limit))
+	entries, err := l.MemoryStorage.Entries(after+1, upTo+1, uint64(limit))
 	return err == nil && (uint64(len(entries)) < upTo-after || entriesSize(entries) > limit)
 }
 
 // cut drops entries up to flushed, an index whose state is durable. It spares
 // the last keep bytes, and up to limit bytes that a follower is known to need.
 func (l *raftLog) cut(flushed uint64, keep, limit int64) {
-	first := must(l.FirstIndex())
+	first := must(l.MemoryStorage.FirstIndex())
 	if flushed < first {
 		return
 	}
-	entries, err := l.Entries(first, flushed+1, math.MaxUint64)
+	entries, err := l.MemoryStorage.Entries(first, flushed+1, math.MaxUint64)
 	if err != nil { // a snapshot has just replaced them
 		return
 	}
@@ -177,9 +191,7 @@ func (l *raftLog) cut(flushed uint64, keep, limit int64) {
 		index := entries[i].GetIndex()
 		size += entriesSize(entries[i : i+1])
 		if size > limit || size > keep && (needed == 0 || index < needed) {
-			if l.Compact(index) == nil {
-				l.store.queue.put(logWrite{fill: func(b *pebble.Batch) { l.erase(b, 0, index) }})
-			}
+			l.drop(index, entriesSize(entries[:i+1]))
 			return
 		}
 	}

@@ -86,7 +86,7 @@ func (r *replica) watchFollowers() {
 // lags reports whether a follower needs a snapshot, or is on its way to needing one.
 func (r *replica) lags(p tracker.Progress) bool {
 	has := cmp.Or(p.Match, p.Next-1) // a new leader has yet to hear
-	return p.State == tracker.StateSnapshot || has+1 < must(r.group.log.FirstIndex()) || r.group.log.exceeds(has, r.status.Commit, r.host.config.LogBytes/16)
+	return p.State == tracker.StateSnapshot || has+1 < must(r.group.log.MemoryStorage.FirstIndex()) || r.group.log.exceeds(has, r.status.Commit, r.host.config.LogBytes/16)
 }
 
 // campaignEarly spares a group that has just started the wait for a timeout.
