@@ -60,16 +60,19 @@ func callInto[Reply any](ctx context.Context, c *Client, name string, request an
 			failing = time.Now()
 		}
 		turn++
-		if attempt%len(c.nodes) != 0 {
+		var pause time.Duration
+		if overload, ok := errors.AsType[*api.OverloadError](err); ok { // every node would say the same
+			pause = overload.RetryAfter + rand.N(overload.RetryAfter/2)
+		} else if attempt%len(c.nodes) != 0 {
 			continue
 		}
-		if time.Since(failing) > patience {
+		if time.Since(failing)+pause > patience {
 			if unknown || !errors.Is(err, ErrBusy) {
 				return reply, ErrUnavailable.Withf("no node completed the call in %v; check that the cluster is running and TINE_URL is right. Last error: %v", patience, err)
 			}
 			return reply, err
 		}
-		if !retry.Sleep(ctx, backoff/2+rand.N(backoff/2)) {
+		if !retry.Sleep(ctx, pause+backoff/2+rand.N(backoff/2)) {
 			return reply, ctx.Err()
 		}
 		backoff = min(2*backoff, longestBackoff)
@@ -125,9 +128,9 @@ func (c *Client) attempt(ctx context.Context, turn int, name string, body []byte
 	if response.StatusCode == http.StatusOK {
 		return answer, nil
 	}
-	var failure api.Error
+	var failure api.Failure
 	if json.Unmarshal(answer, &failure) == nil && failure.Code != "" {
-		return nil, &failure
+		return nil, failure.Err()
 	}
 	if response.StatusCode >= http.StatusInternalServerError {
 		return nil, ErrUnavailable.Withf("%s answered %s", n.url, response.Status)

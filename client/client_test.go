@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -65,6 +66,17 @@ func TestARefusalIsNotRetried(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrExists)
 	require.EqualError(t, err, "a is taken")
 	require.Len(t, cluster.ids, 1)
+}
+
+func TestOverloadIsWaitedOutOrReportedAtOnce(t *testing.T) {
+	cluster := &script{errors: []error{&api.OverloadError{RetryAfter: time.Second}, &api.OverloadError{RetryAfter: time.Hour}}}
+	began := time.Now()
+	_, err := connect(t, time.Minute, serve(t, door(cluster)), serve(t, door(cluster))).Fork(t.Context(), api.ForkRequest{})
+	require.ErrorIs(t, err, client.ErrBusy)
+	overload, ok := errors.AsType[*api.OverloadError](err)
+	require.True(t, ok)
+	require.Equal(t, time.Hour, overload.RetryAfter)
+	require.GreaterOrEqual(t, time.Since(began), time.Second)
 }
 
 func TestAnUnknownOutcomeIsNeverReportedAsBusy(t *testing.T) {

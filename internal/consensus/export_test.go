@@ -3,7 +3,9 @@ package consensus
 import "time"
 
 // LogLength returns the number of entries that g holds in memory.
-func LogLength(g *Group) uint64 { return must(g.log.LastIndex()) + 1 - must(g.log.MemoryStorage.FirstIndex()) }
+func LogLength(g *Group) uint64 {
+	return must(g.log.LastIndex()) + 1 - must(g.log.MemoryStorage.FirstIndex())
+}
 
 // Swamped reports whether g has stopped taking entries. A copy that fell behind its
 // leader's log first has stopped too: its loop waits for the machine, to load a snapshot.

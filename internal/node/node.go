@@ -18,6 +18,7 @@ import (
 	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/door/overload"
 	"github.com/tinedb/tine/internal/files/owner"
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
@@ -64,6 +65,7 @@ type node struct {
 	reclaimer *reclaim.Reclaimer
 
 	books books
+	valve overload.Valve
 }
 
 // What a stopping node gives its groups to find other leaders, and each HTTP door to finish its requests.
@@ -136,6 +138,7 @@ func (n *node) start(ctx context.Context) error {
 	n.open.Store(true)
 	var watching sync.WaitGroup
 	watching.Go(func() { n.watchFitness(ctx) })
+	watching.Go(func() { n.watchLoad(ctx) })
 	watching.Go(func() { n.watchQuorum(ctx) })
 	n.onStop(watching.Wait)
 	slog.Info("serving", "node", n.config.Name, "control", n.advertised.Control)

@@ -22,7 +22,7 @@ func (n *node) Fork(ctx context.Context, r api.ForkRequest) (api.ForkReply, erro
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	from := cmp.Or(r.From, branch.MainName)
-	made, err := n.cutter.Fork(ctx, manifest.NewRequest(r.RequestID, r), from, manifest.Fork{
+	made, err := n.forkIfAdmitted(ctx, manifest.NewRequest(r.RequestID, r), from, manifest.Fork{
 		Name: r.Name, Count: max(r.Count, 1), ReadOnly: r.Snapshot, Host: r.Host, AtHome: r.AtHome && r.Snapshot && r.Host == "", Labels: r.Labels, Life: life(r.TTLSeconds),
 		RealDatabases: r.RealDatabases, MaxBytes: r.MaxBytes,
 	})

@@ -28,6 +28,7 @@ const (
 	crowd, surgeExtra, surgeWindows = 3, 6, 4
 	// The runtime times one wait in this many.
 	waitSampling = 8
+	waitsMetric  = "/sched/latencies:seconds"
 )
 
 var (
@@ -53,7 +54,7 @@ func Follow(ctx context.Context) {
 	defer runtime.GOMAXPROCS(most)
 	g, ticker := governor{most: most, count: most}, time.NewTicker(window)
 	defer ticker.Stop()
-	waits := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
+	waits := []metrics.Sample{{Name: waitsMetric}}
 	for last := measure(waits); most > 1; {
 		before := g.total()
 		select {
@@ -104,6 +105,12 @@ func (g *governor) observe(busy, waiting float64) {
 		g.count, g.calm, g.used = min(g.count, max(enough, g.count/2, 1)), 0, 0
 	}
 }
+
+// Most is the number of processors that the process may use.
+var Most = runtime.GOMAXPROCS(0)
+
+// Waited returns the seconds for which goroutines have waited for a processor, added up.
+func Waited() float64 { return measure([]metrics.Sample{{Name: waitsMetric}}).waited }
 
 // reading holds seconds since the process began.
 type reading struct {

@@ -10,10 +10,12 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -86,6 +88,12 @@ func fail(w http.ResponseWriter, err error) {
 	}
 	body := branch.AsError(err)
 	status := cmp.Or(statuses[body.Code], http.StatusInternalServerError)
+	if overload, ok := errors.AsType[*branch.OverloadError](err); ok {
+		seconds := int(overload.RetryAfter.Seconds())
+		w.Header().Set("Retry-After", strconv.Itoa(seconds))
+		reply(w, status, api.Failure{Error: *body, RetryAfter: seconds})
+		return
+	}
 	switch status {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", "1")

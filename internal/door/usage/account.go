@@ -32,6 +32,9 @@ type Account struct {
 	lastUsed    instant
 	refusals    []refusals
 	running     []*Request
+
+	stirred      bool // see Ledger.Pulse
+	queuedLately time.Duration
 }
 
 // tally has the times of requests that have ended.

@@ -36,6 +36,7 @@ type Ledger struct {
 
 	accounts sync.Map // branch.ID → *Account
 	log      ration
+	stirred  stirred
 }
 
 // Of returns a handle's account.

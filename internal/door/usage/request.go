@@ -91,6 +91,7 @@ func (r *Request) End() {
 		ended = spell{r.subject, a.lastUsed - r.began, r.queuedUntil(a.lastUsed), r.locked}
 		r.began = 0
 		a.strike(r)
+		a.stir(ended.queued)
 	})
 	if ended.subject != nil && ended.took >= r.account.ledger.Slow {
 		r.account.logSlow(r.door, ended)

@@ -65,6 +65,8 @@ class Busy(TineError):
     """The cluster stayed overloaded. Nothing was changed."""
 
     code = "busy"
+    retry_after: float | None = None
+    """For a fork that was refused because of overload, the seconds after which to ask again."""
 
 
 class Unavailable(TineError):
@@ -73,7 +75,9 @@ class Unavailable(TineError):
     code = "unavailable"
 
 
-def from_reply(code: str, message: str) -> TineError:
+def from_reply(code: str, message: str, retry_after: float | None = None) -> TineError:
     error = {kind.code: kind for kind in TineError.__subclasses__()}.get(code, TineError)(message)
     error.code = code
+    if isinstance(error, Busy):
+        error.retry_after = retry_after
     return error

@@ -138,7 +138,8 @@ class Transport:
         last: TineError
         for attempt in itertools.count():
             untried = random.sample(self._nodes, len(self._nodes))
-            while untried:
+            pause = 0.0
+            while untried and not pause:
                 untried.sort(key=lambda n: n.shunned_until > time.monotonic())
                 node = untried.pop(0)
                 try:
@@ -149,10 +150,11 @@ class Transport:
                     last = unknown = error
                 except Busy as error:
                     last = unknown or error
+                    pause = (error.retry_after or 0) * random.uniform(1, 1.5)  # every node would say the same
             failing = failing or time.monotonic()
-            if time.monotonic() - failing >= self._retry_for:
+            if time.monotonic() - failing + pause >= self._retry_for:
                 break
-            time.sleep(random.uniform(0.5, 1) * min(0.01 * 2 ** min(attempt, 7), 1))
+            time.sleep(pause + random.uniform(0.5, 1) * min(0.01 * 2 ** min(attempt, 7), 1))
         raise last
 
     def _attempt(self, node: _Node, name: str, body: bytes) -> Json:
@@ -167,7 +169,7 @@ class Transport:
         try:
             reply: Json = json.loads(answer, parse_float=_number)
             if status != http.client.OK:
-                raise from_reply(reply["code"], reply["message"])
+                raise from_reply(reply["code"], reply["message"], reply.get("retry_after"))
         except (ValueError, KeyError, TypeError):
             kind = Unavailable if status >= http.client.INTERNAL_SERVER_ERROR else TineError
             raise kind(f"{node.url.netloc} answered {status}, and not as a Tine node would; check TINE_URL") from None
