@@ -87,6 +87,13 @@ type Merge struct {
 	// MainLacked and MainLacks are the postponed gaps in those two.
 	MainLacked, MainLacks Gaps
 
+	// Candidates are the instants at which package ancestry looks for a key's base.
+	Candidates []Instant
+	// Ancient is the version of main's files and objects that every cut sees.
+	Ancient Version
+	// Forgets says that a revert returns each key to its earlier past.
+	Forgets bool
+
 	// Undo makes the merge a revert. Ours is what Target had before another merge, at the keys which that wrote.
 	Undo *Undo
 	// Foreign is what that merge brought of branches that do not descend from Target. It is set if it also brought some that do, and all of it can be read.

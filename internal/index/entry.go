@@ -20,7 +20,13 @@ const (
 	FileLedger
 	ObjectLedger
 	Claims
+	FilePasts
+	ObjectPasts
 )
+
+// Pasts returns the space in which merges keep the past of each key of Files or of Objects. Forks inherit it.
+// Its versions are deletions with a Note, so main's are swept once every cut sees them.
+func (s Space) Pasts() Space { return s - Files + FilePasts }
 
 // Ledger returns the ledger of Files or of Objects.
 func (s Space) Ledger() Space { return s - Files + FileLedger }
@@ -74,24 +80,6 @@ type Record struct {
 	Key    string
 	Entry  *Entry // nil if the key is deleted or was never written
 	Stamp  Stamp
-	Origin Stamp // zero unless a merge wrote the version; see branch.Merge
-	// Choices are set if the version only settles which of two others the key shows. The latest comes first.
-	Choices []Choice
-}
-
-// Identity is what a merge knows a version by.
-type Identity struct {
-	Stamp  Stamp `cbor:"1,keyasint"`
-	Origin Stamp `cbor:"2,keyasint"`
-}
-
-// Identity returns the version's.
-func (r Record) Identity() Identity { return Identity{r.Stamp, r.Origin} }
-
-// Choice says that a version holds what an earlier one does. Package merge explains what follows from that.
-type Choice struct {
-	Kept     Identity `cbor:"1,keyasint"`
-	Rejected Identity `cbor:"2,keyasint"` // zero if there was nothing to reject
-	// Again means that the merge's source had made the same change by itself.
-	Again bool `cbor:"3,keyasint,omitempty"`
+	Origin Stamp  // zero unless a merge wrote the version; see branch.Merge
+	Note   []byte // only in the spaces of pasts
 }

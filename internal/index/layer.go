@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -42,7 +43,7 @@ const (
 	layerBytes  = 512
 	recordBytes = 128 // a Record and its place in a node
 	entryBytes  = 192
-	itemBytes   = 96   // an extent, a link, a header or a choice
+	itemBytes   = 96   // an extent, a link or a header
 	pathBytes   = 1536 // the nodes that one write copies
 	slotBytes   = 64   // a record's place in a copied node
 )
@@ -73,7 +74,7 @@ func (l *layer) set(key string, record *Record) {
 }
 
 func (r *Record) bytes() int64 {
-	n := recordBytes + len(r.Key) + itemBytes*len(r.Choices)
+	n := recordBytes + len(r.Key) + len(r.Note)
 	if e := r.Entry; e != nil {
 		n += entryBytes + len(e.Target) + itemBytes*(len(e.Extents)+len(e.Links))
 		for name, value := range e.Meta {
@@ -101,7 +102,7 @@ func recordOf(id branch.ID, v shard.Version) (Record, error) {
 	}
 	rest, err := codec.UnmarshalFirst(v.Data, &record.Entry)
 	if err == nil && len(rest) > 0 {
-		err = codec.Unmarshal(rest, &record.Choices)
+		record.Note = bytes.Clone(rest)
 	}
 	if err != nil {
 		return Record{}, fmt.Errorf("the index entry of %q is damaged: %w", record.Key, err)

@@ -40,7 +40,7 @@ func (r *reader) close() {
 
 // inherits reports whether the view shows versions in space by that branch.
 func (r *reader) inherits(space Space, from branch.ID) bool {
-	return space <= Objects || from == r.layer.id.branch
+	return shard.Inherited(byte(space)) || from == r.layer.id.branch
 }
 
 // openMain reports whether main can be read. The cut is checked in the very

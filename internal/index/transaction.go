@@ -69,19 +69,27 @@ func (t *transaction) Scan(space Space, from, to string) iter.Seq[Record] {
 
 func (t *transaction) Put(space Space, key string, entry *Entry) { t.Land(space, key, entry, Stamp{}) }
 
-func (t *transaction) Land(space Space, key string, entry *Entry, origin Stamp, choices ...Choice) {
-	if space < Files || space > Claims {
+func (t *transaction) Land(space Space, key string, entry *Entry, origin Stamp) {
+	t.write(space, key, &Record{Entry: entry, Origin: origin})
+}
+
+func (t *transaction) Note(space Space, key string, note []byte) {
+	t.write(space, key, &Record{Note: note})
+}
+
+func (t *transaction) write(space Space, key string, record *Record) {
+	if space < Files || space > ObjectPasts {
 		t.err = branch.ErrInvalid.Withf("there is no space %d", space)
 	}
 	if len(t.writes) == 0 {
 		t.before, t.layer, t.slots = t.layer, t.layer.edit(), map[string]int{}
 	}
-	w := write{keyOf(space, key), &Record{Entry: entry, Stamp: Stamp{Branch: t.layer.id.branch}, Origin: origin, Choices: choices}}
-	w.record.Key = w.key[1:]
+	w := write{keyOf(space, key), record}
+	record.Key, record.Stamp = w.key[1:], Stamp{Branch: t.layer.id.branch}
 	switch slot, again := t.slots[w.key]; {
 	case again:
 		t.writes[slot] = w
-	case len(t.writes) == MaxWrites:
+	case len(t.writes) >= MaxWrites && space < FilePasts:
 		t.err = branch.ErrLimit.Withf("one step can change at most %d files or objects; split it up", MaxWrites)
 		return
 	default:
@@ -122,8 +130,8 @@ func versionOf(key string, record *Record) shard.Version {
 	if record.Entry != nil {
 		v.Blobs, v.Data = blobsOf(record.Entry), codec.Marshal(record.Entry)
 	}
-	if len(record.Choices) > 0 { // they follow the entry, or null
-		v.Data = codec.Append(codec.Marshal(record.Entry), record.Choices)
+	if record.Note != nil { // it follows the entry, or null
+		v.Data = append(codec.Marshal(record.Entry), record.Note...)
 	}
 	return v
 }

@@ -25,7 +25,9 @@ type Txn interface {
 	// Put writes a new version of key. A nil entry deletes it.
 	Put(space Space, key string, entry *Entry)
 	// Land is Put for a merge, which records where the version came from.
-	Land(space Space, key string, entry *Entry, origin Stamp, choices ...Choice)
+	Land(space Space, key string, entry *Entry, origin Stamp)
+	// Note writes a key of one of the spaces of pasts.
+	Note(space Space, key string, note []byte)
 	// Upload names contents that a merge has stored for its target. Other transactions need not.
 	Upload(extents []blob.Extent)
 	// FitsMerge returns ErrLimit if the writes so far are too many to be staged, or to be undone afterwards.

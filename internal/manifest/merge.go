@@ -246,6 +246,7 @@ func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
 	s.Format = format
 	s.number(m)
 	plan := s.Plan(m.ID)
+	s.noteTaker(w, plan)
 	var given []receipt
 	if plan.Undo == nil {
 		given = s.receiptsFor(plan, d.Report)

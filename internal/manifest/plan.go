@@ -22,7 +22,7 @@ func (s *State) Plan(id branch.MergeID) *branch.Merge {
 	switch {
 	case m.Undoing != nil:
 		planRevert(plan, m.Undoing)
-		plan.Foreign = s.foreignWork(plan)
+		plan.Foreign, plan.Forgets = s.foreignWork(plan), s.forgets(plan)
 	case m.Against != nil:
 		planComparison(plan, m)
 	default:
@@ -92,6 +92,9 @@ func (s *State) findMainsNews(plan *branch.Merge) {
 // PlanToStage is Plan, with the rest of what staging reads.
 func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 	plan := s.Plan(id)
+	if plan != nil {
+		plan.Ancient = s.ancient()
+	}
 	if plan == nil || plan.Undo != nil || plan.Agreed == nil {
 		return plan
 	}
@@ -112,6 +115,7 @@ func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 		f, shared = s.newFinder(plan, source, target, plan.Had)
 		plan.WithoutSince = f.common(shared)
 	}
+	plan.Candidates = s.candidates(plan)
 	s.untangle(plan)
 	return plan
 }

@@ -28,6 +28,7 @@ const (
 	receiptRecord = 'r' // target, branch, version
 	ageRecord     = 't' // clock, request id
 	entryRecord   = 'l' // target, merge id counted down
+	writerRecord  = 'w' // branch
 	keptRecord    = 'u' // merge id
 )
 
@@ -75,6 +76,7 @@ func LoadState(r consensus.Reader) (*State, error) {
 			s.recent = append(s.recent, m)
 		}),
 		each(r, tokenRecord, s.tokens.link),
+		each(r, writerRecord, s.writers.Load),
 		each(r, receiptRecord, s.linkReceipt),
 	)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/branch/ancestry"
 	"github.com/tinedb/tine/internal/consensus"
 )
 
@@ -32,6 +33,7 @@ type State struct {
 	merges   btree.Map[branch.MergeID, *Merge]
 	recent   []Merge // ended, oldest first
 	receipts receipts
+	writers  ancestry.Writers
 	hosts    btree.Map[branch.HostID, *Host]
 	tokens   *tokens
 	real     btree.Map[branch.ID, *node] // the live databases that are real
@@ -78,6 +80,7 @@ func NewState() *State {
 		retired:  map[branch.ID]*node{},
 		cuts:     map[uint64]*heldCut{},
 		receipts: newReceipts(),
+		writers:  ancestry.NewWriters(),
 		tokens:   newTokens(),
 	}
 }

@@ -30,6 +30,9 @@ func (m Merge) leftOut() Past {
 	return m.Since.Past.Without(m.Target.Past)
 }
 
+// LeavesOut reports whether the source's version was built on a change that must not land.
+func (m Merge) LeavesOut() bool { return m.leftOut() != nil }
+
 // settled returns the writes that the merge is not to bring.
 func (m Merge) settled() Past { return m.Target.Past.Union(m.leftOut()) }
 
@@ -92,6 +95,22 @@ func (m Merge) Base(kept []Version) int {
 		// If the target has a copy of what Since holds, the base may have come by either route.
 		return m.isBase(v, m.settled()) || m.isBase(v, m.Target.Past.Union(m.Since.Past))
 	})
+}
+
+// CrossedBases is for two sides that have each taken the other, and so have no Base. It finds two versions that both have, and that
+// between them hold all that is shared. A join is right only if each of them gives the same result. The model does not cover that.
+func (m Merge) CrossedBases(kept []Version) (a, b int, found bool) {
+	settled := m.settled()
+	shared := m.Source.Past.Shared(settled)
+	had := func(v Version) bool { return m.Source.Past.Has(v) && settled.Has(v) }
+	for a := range kept {
+		for b := range a {
+			if had(kept[a]) && had(kept[b]) && kept[a].Past.Union(kept[b].Past).Holds(shared) {
+				return a, b, true
+			}
+		}
+	}
+	return 0, 0, false
 }
 
 func (m Merge) isBase(v Version, settled Past) bool {

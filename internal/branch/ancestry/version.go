@@ -39,6 +39,11 @@ func (v Version) line(chosen bool) []Copy {
 	return append([]Copy{{Writer: v.Writer, Past: v.Past, Chosen: chosen}}, v.Copies...)
 }
 
+// IsEqualChange reports whether the version stands for two sides' making the same change.
+func (v Version) IsEqualChange() bool {
+	return slices.ContainsFunc(v.Copies, func(c Copy) bool { return c.Again })
+}
+
 // copied returns the Copies of a new version that holds this one's value.
 func (v Version) copied(chosen bool) []Copy {
 	line := v.line(chosen)

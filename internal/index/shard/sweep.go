@@ -105,7 +105,7 @@ func (s *step) sweepPins(left *budget) (done bool) {
 // has passed, left behind.
 func (s *step) review(id branch.ID, key string, at branch.Version) {
 	pinOrErase := func(seenFrom branch.Version, storedKey, stored []byte) {
-		if cut, ok := s.keptBefore(id, seenFrom, at); ok && key[0] < Uploads { // no cut is read for uploads or claims
+		if cut, ok := s.keptBefore(id, seenFrom, at); ok && Inherited(key[0]) { // no cut is read for uploads or claims
 			s.w.Set(append(pins.key(uint64(id), uint64(cut.At), uint64(at)), key...), nil)
 		} else {
 			s.erase(key[0], storedKey, stored)

@@ -18,8 +18,13 @@ const (
 	FileLedger
 	ObjectLedger
 	Claims
+	FilePasts
+	ObjectPasts
 	Spaces // one more than the highest
 )
+
+// Inherited reports whether forks see a space through their cuts.
+func Inherited(space byte) bool { return space <= Objects || space >= FilePasts }
 
 // Latest reads a branch's current versions, where a cut's version could be given.
 const Latest = branch.Version(math.MaxUint64)

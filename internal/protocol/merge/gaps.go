@@ -17,12 +17,7 @@ func (s Space) omits(o branch.Omission, key string) bool {
 	return o.All || slices.ContainsFunc(o.Names, func(x branch.Exclusion) bool { return x.Store == s.store && s.excluder(x.Name)(key) })
 }
 
-// saw reports whether the plan's source has seen a version, and not merely received it.
-func (s Space) saw(plan *branch.Merge, version index.Record) bool {
-	return s.seenBy(plan.Known, plan.Unseen, version)
-}
-
-// seenBy is the same for either side, which has some knowledge and gaps in it.
+// seenBy reports whether a side, which has some knowledge and gaps in it, has seen a version and not merely received it.
 func (s Space) seenBy(known branch.Knowledge, gaps branch.Gaps, version index.Record) bool {
 	stamp := version.Stamp
 	if has(known, index.Record{Stamp: version.Origin}) {
@@ -42,14 +37,7 @@ func lies(stamp index.Stamp, gap branch.Gap) bool {
 // shared reports whether a version at one of the plan's bases is one that both sides started from.
 func (s Space) shared(plan *branch.Merge, base index.Record) bool {
 	return plan.Undo != nil || base.Stamp == (index.Stamp{}) || plan.Alike[base.Stamp.Branch] != nil && base.Origin == (index.Stamp{}) && s.seenBy(plan.Alike, plan.AlikeGaps, base) ||
-		s.saw(plan, base) && s.seenBy(plan.Received, plan.Declined.Where(plan.BarsJoins), base)
-}
-
-// undoes reports whether the target's version may look like the base only because it undoes a change that was left out. See partlyLanded.
-func (s Space) undoes(plan *branch.Merge, theirs index.Record) bool {
-	return slices.ContainsFunc(plan.Declined, func(gap branch.Gap) bool {
-		return !gap.Of.All && lies(theirs.Origin, gap) && s.omits(gap.Of, theirs.Key)
-	})
+		s.seenBy(plan.Known, plan.Unseen, base) && s.seenBy(plan.Received, plan.Declined.Where(plan.BarsJoins), base)
 }
 
 // omittedNames returns the files and objects that a merge leaves out.
@@ -65,29 +53,11 @@ const maxNames = 1000
 func (s Space) partlyLanded(txn index.Txn, omitted map[string]*index.Entry, o outcome) (names []branch.Exclusion) {
 	whole := map[string]bool{}
 	for _, record := range o.landing {
-		whole[record.Key] = record.Origin != index.Stamp{} && !o.undoing[record.Key]
+		whole[record.Key] = record.Origin != index.Stamp{}
 	}
 	for _, key := range slices.Sorted(maps.Keys(omitted)) {
 		if !whole[key] && omitted[key] != nil && !omitted[key].Mode.IsDir() && txn.Get(s.id, key).Entry != nil {
 			names = append(names, branch.Exclusion{Store: s.store, Name: s.name(key)})
-		}
-	}
-	if len(names) > maxNames {
-		return []branch.Exclusion{{Store: s.store}}
-	}
-	return names
-}
-
-// overwritten names the files and objects at which a revert replaces a later version than its merge's.
-func (s Space) overwritten(txn index.Txn, plan *branch.Merge, o outcome) (names []branch.Exclusion) {
-	if plan.Undo == nil {
-		return nil
-	}
-	for _, record := range o.landing {
-		theirs := txn.Get(s.id, record.Key)
-		isDir := theirs.Entry != nil && theirs.Entry.Mode.IsDir() && record.Entry != nil && record.Entry.Mode.IsDir()
-		if !isDir && theirs.Stamp != (index.Stamp{}) && !s.saw(plan, theirs) {
-			names = append(names, branch.Exclusion{Store: s.store, Name: s.name(record.Key)})
 		}
 	}
 	if len(names) > maxNames {

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,8 +24,8 @@ const maxJoined = 512 << 20
 var (
 	errTooMuch    = fmt.Errorf("a merge joins at most %d MiB in one store", maxJoined>>20)
 	errAttributes = errors.New("both sides changed its attributes, or it has hard links")
-	errCrossed    = errors.New(branch.BaseInDoubt)
 	errUnshared   = errors.New(branch.NoSharedBase)
+	errCrossed    = errors.New(branch.BaseInDoubt)
 )
 
 // joiner settles keys of one space that both sides wrote, by what they hold. It serves one run of a transaction.
@@ -40,6 +41,7 @@ type joiner struct {
 	txn   index.Txn
 	plan  *branch.Merge
 	space Space
+	keys  map[string]*judged
 
 	landing   map[string]index.Record
 	conflicts map[string]branch.Conflict
@@ -65,36 +67,25 @@ type outcome struct {
 	landing   []index.Record
 	contested []index.Record // ours, for each of the conflicts
 	made      map[string][]byte
-	unchanged map[string]bool // the keys that land with what the target has already
-	undoing   map[string]bool // those of them at which ours undoes a change that is left out
 	misfits   map[string]misfit
-
-	overwritten []branch.Exclusion
 }
 
 // settle takes from the outcome each conflict that is none, and with Combine each that can be joined.
-func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, o *outcome) error {
-	bases, err := m.read(ctx, plan.Base, space, o.contested)
+func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, pasts *pasts, keys map[string]*judged, o *outcome) error {
+	bases, err := pasts.bases(ctx, keys, o.contested)
 	if err != nil || len(news) == 0 {
 		return err
 	}
 	j := &joiner{
-		Merger: m, txn: txn, plan: plan, space: space, repositories: map[string]bool{},
+		Merger: m, txn: txn, plan: plan, space: space, keys: keys, repositories: map[string]bool{},
 		landing: map[string]index.Record{}, conflicts: map[string]branch.Conflict{}, made: map[string][]byte{}, staged: map[*index.Entry]string{},
 	}
 	for _, record := range o.landing {
 		j.landing[record.Key] = record
 	}
-	others := make([]index.Record, len(bases))
-	if len(plan.Agreed) > 1 && !plan.Tangled {
-		if others, err = m.read(ctx, plan.Agreed[1], space, o.contested); err != nil {
-			return err
-		}
-	}
 	for i, ours := range o.contested {
 		conflict := o.Conflicts[i]
-		conflict.Base = space.describe(bases[i].Entry)
-		settled, err := j.settleKey(ctx, ours, []index.Record{bases[i], others[i]}[:min(len(plan.Agreed), 2)], &conflict)
+		settled, err := j.settleKey(ctx, ours, bases[ours.Key], &conflict)
 		if err != nil {
 			return err
 		} else if !settled {
@@ -106,9 +97,8 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, 
 			return err
 		}
 	}
-	*o = outcome{Staging: branch.Staging{Joined: j.joined[:min(len(j.joined), branch.MaxConflicts)]}, made: j.made, unchanged: o.unchanged, undoing: o.undoing}
+	*o = outcome{Staging: branch.Staging{Joined: j.joined[:min(len(j.joined), branch.MaxConflicts)]}, made: j.made}
 	if space.id == index.Files {
-		offered := maps.Clone(j.landing)
 		if err := j.traceRenames(ctx, news); err != nil {
 			return err
 		}
@@ -118,14 +108,13 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, 
 		if o.misfits, err = j.reshape(ctx); err != nil {
 			return err
 		}
-		o.Omitted.Names = j.keptOut(offered)
 	}
 	for _, key := range slices.Sorted(maps.Keys(j.conflicts)) {
 		o.Conflicts = append(o.Conflicts, j.conflicts[key])
 	}
 	for _, key := range slices.Sorted(maps.Keys(j.landing)) {
 		o.landing = append(o.landing, j.landing[key])
-		if !o.unchanged[key] && (j.landing[key].Entry != nil || j.theirs(key) != nil) {
+		if j.landing[key].Entry != nil || j.theirs(key) != nil {
 			o.Changes++
 		}
 	}
@@ -135,12 +124,9 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, 
 func (j *joiner) theirs(key string) *index.Entry { return j.txn.Get(j.space.id, key).Entry }
 
 // settleKey decides a key that both sides wrote, or gives its conflict the reason why not.
-func (j *joiner) settleKey(ctx context.Context, ours index.Record, versions []index.Record, conflict *branch.Conflict) (settled bool, err error) {
-	theirs, name, shared := j.theirs(ours.Key), conflict.Key, !j.space.undoes(j.plan, j.txn.Get(j.space.id, ours.Key))
-	var bases []*index.Entry
-	for _, version := range versions {
-		bases, shared = append(bases, version.Entry), shared && j.space.shared(j.plan, version)
-	}
+func (j *joiner) settleKey(ctx context.Context, ours index.Record, bases []*index.Entry, conflict *branch.Conflict) (settled bool, err error) {
+	theirs, name, k := j.theirs(ours.Key), conflict.Key, j.keys[ours.Key]
+	conflict.Base = j.space.describe(cmp.Or(bases...))
 	if dir, _ := splitGit(name); dir != "" && j.space.id == index.Files && strings.HasSuffix(name, ".lock") && ours.Entry == nil {
 		return false, awaitGit(dir, name, time.Unix(0, theirs.Modified)) // the source has let go of a lock that the target now holds
 	}
@@ -155,26 +141,32 @@ func (j *joiner) settleKey(ctx context.Context, ours index.Record, versions []in
 		}
 		return alike
 	}
+	untouched := func(entry *index.Entry) bool {
+		return entry == nil && cmp.Or(bases...) == nil || resembles(entry, bases...)
+	}
 	switch {
 	case j.space.id == index.Files && isGitIndex(name) && resembles(ours.Entry, theirs):
 		return true, nil
-	case j.plan.Tangled && j.plan.Options.Combine:
-		conflict.Detail = errCrossed.Error()
+	case j.space.needsTimes(name, ours.Entry, theirs):
 		return false, err
-	case j.plan.Tangled, j.space.id != index.Files && !j.plan.Options.Combine, j.space.needsTimes(name, ours.Entry, theirs):
-		return false, err
-	case !shared:
-		if conflict.Detail != branch.HidesOmitted {
-			conflict.Detail = errUnshared.Error()
+	case bases == nil:
+		if j.plan.Options.Combine {
+			conflict.Detail = branch.NoSharedBase
 		}
+		return false, err
+	case j.plan.Undo == nil && k.Source.IsEqualChange() && untouched(ours.Entry):
+		return true, nil
+	case j.plan.Undo == nil && (k.LeavesOut() || k.Target.IsEqualChange()) && untouched(theirs):
+		j.take(ours)
+		return true, nil
+	case j.space.id != index.Files && !j.plan.Options.Combine:
 		return false, err
 	case resembles(ours.Entry, bases...):
 		return true, nil
-	case j.plan.Undo != nil && j.txn.Get(j.space.id, ours.Key).Origin != (index.Stamp{}) && !isGitIndex(name):
+	case j.plan.Undo != nil && k.Target.Copies != nil && !isGitIndex(name):
 		return false, err // a later merge wants it as it is
 	case resembles(theirs, bases...):
-		ours.Origin = originOf(j.plan, ours)
-		j.landing[ours.Key] = ours
+		j.take(ours)
 		return true, nil
 	case err != nil || !j.plan.Options.Combine || !j.space.joinable(name):
 		return false, err
@@ -186,6 +178,16 @@ func (j *joiner) settleKey(ctx context.Context, ours index.Record, versions []in
 	}
 	j.joined = append(j.joined, branch.Joined{Store: j.space.store, Kind: branch.Lines, Key: name})
 	return true, nil
+}
+
+// take lands ours at a key where the target has what the base does. That is a join which needs no lines.
+func (j *joiner) take(ours index.Record) {
+	if k := j.keys[ours.Key]; j.plan.Undo == nil && k.LeavesOut() {
+		ours.Origin = index.Stamp{}
+	} else {
+		ours.Origin = originOf(j.plan, ours)
+	}
+	j.landing[ours.Key] = ours
 }
 
 // joinLines lands a key's text with both sides' edits, or returns a refusal. The error is the store's.

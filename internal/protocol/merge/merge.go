@@ -135,13 +135,6 @@ func (m *Merger) stage(ctx context.Context, plan *branch.Merge, before *marker) 
 		}
 	}
 	staging.Omitted.Names = report.Omitted.Names
-	if mixed := staging.Omitted.Mixed; mixed != nil {
-		mixed.Names = report.Omitted.Mixed.Names
-	}
-	if names := report.Omitted.Overwritten.Names; names != nil {
-		staging.Omitted.Overwritten = cmp.Or(staging.Omitted.Overwritten, &branch.Omission{})
-		staging.Omitted.Overwritten.Names = names
-	}
 	report.Omitted = staging.Omitted
 	report.Omitted.Alone = plan.Since != nil && len(plan.Options.Exclude)+len(plan.Options.Choices) == 0
 	report.Overruled = slices.ContainsFunc(plan.Options.Choices, func(c branch.Choice) bool { return c.Take == branch.Theirs })

@@ -45,7 +45,7 @@ func (r repository) partial() bool {
 func (r repository) apart() (apart bool) {
 	apart = r.partial()
 	tree.Walk(r.txn, r.dir, func(record index.Record) bool {
-		apart = apart || record.Stamp != (index.Stamp{}) && !r.space.saw(r.plan, record)
+		apart = apart || record.Stamp != (index.Stamp{}) && !r.space.seenBy(r.plan.Known, r.plan.Unseen, record)
 		return !apart
 	})
 	return apart

@@ -10,6 +10,7 @@ import (
 	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/branch/ancestry"
 	"github.com/tinedb/tine/internal/files/tree"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
@@ -57,8 +58,7 @@ func extentsOf(entry *index.Entry) string { return string(codec.Marshal(entry.Ex
 // Git's own mean nothing one at a time.
 func (j *joiner) findMoves(ctx context.Context, news []index.Record) (moves, error) {
 	both := slices.DeleteFunc(slices.Clone(news), func(ours index.Record) bool {
-		theirs := j.txn.Get(index.Files, ours.Key)
-		if theirs.Stamp == (index.Stamp{}) || j.space.saw(j.plan, theirs) {
+		if j.keys[ours.Key].verdict != ancestry.Conflict {
 			return true
 		}
 		dir, _ := splitGit(tree.Path(ours.Key))

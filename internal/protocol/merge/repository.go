@@ -178,6 +178,9 @@ func (r repository) join(ctx context.Context, ours index.Reader) error {
 	if refusal == nil {
 		refusal = r.land(result, ours)
 	}
+	for _, key := range r.written {
+		r.keys[key].absorbed = refusal == nil
+	}
 	if refusal != nil {
 		r.refuse(refusal)
 	}

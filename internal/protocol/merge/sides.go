@@ -98,8 +98,8 @@ func (m *Merger) replaced(ctx context.Context, before branch.Instant, revealed b
 	records, err := m.read(ctx, before, space, written)
 	for i, record := range records {
 		records[i] = index.Record{Key: record.Key, Entry: record.Entry}
-		if written[i].Choices != nil && reflect.DeepEqual(written[i].Entry, record.Entry) { // the merge changed nothing there
-			records[i] = choose(record, index.Identity{})
+		if written[i].Origin == (index.Stamp{}) && reflect.DeepEqual(written[i].Entry, record.Entry) { // the merge changed nothing there
+			records[i].Note = []byte{}
 		}
 	}
 	return records, err
@@ -157,27 +157,26 @@ func (m *Merger) builtOnOmitted(ctx context.Context, plan *branch.Merge, space S
 	return omitted, err
 }
 
-// hiding returns the source's versions that the plan's Buried makes conflicts, and what lies under each.
-func (m *Merger) hiding(ctx context.Context, plan *branch.Merge, space Space) (upper []index.Record, under map[string]*index.Entry, err error) {
+// hiding returns the source's versions that the plan's Buried makes conflicts.
+func (m *Merger) hiding(ctx context.Context, plan *branch.Merge, space Space) (upper []index.Record, err error) {
 	var buried []index.Record
 	for _, at := range plan.Buried {
 		records, err := m.beyond(ctx, at, floors(plan), space)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		buried = append(buried, slices.DeleteFunc(records, func(r index.Record) bool { return received(plan, r) || !space.mergeable(r.Key) })...)
 	}
 	if buried, err = space.exclude(nearest(buried), plan.Options.Exclude); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	shown, err := m.read(ctx, branch.Instant{View: plan.Source, Cut: plan.Layers[0]}, space, buried)
-	under = map[string]*index.Entry{}
-	for i, ours := range shown {
+	for _, ours := range shown {
 		if received(plan, ours) && !space.seenBy(plan.Received, plan.Declined, ours) {
-			upper, under[ours.Key] = append(upper, ours), buried[i].Entry
+			upper = append(upper, ours)
 		}
 	}
-	return upper, under, err
+	return upper, err
 }
 
 // originOf returns the identity that a version keeps in the target. One that main

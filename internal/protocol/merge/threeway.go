@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/branch/ancestry"
 	"github.com/tinedb/tine/internal/files/owner"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/manifest"
@@ -30,24 +31,11 @@ func has(known branch.Knowledge, version index.Record) bool {
 // that wrote them. It calls ready as index.Stage does, and stages nothing if that returns errUndo.
 func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func() error) (report manifest.Report, writers []branch.ID, err error) {
 	news, omitted := make([][]index.Record, len(m.Spaces)), make([]map[string]*index.Entry, len(m.Spaces))
-	buried := make([]map[string]*index.Entry, len(m.Spaces))
-	var mixed branch.Omission
-	var ignored []branch.Exclusion
+	pasts := make([]*pasts, len(m.Spaces))
 	for i, space := range m.Spaces {
 		if news[i], err = m.ours(ctx, plan, space); err != nil {
 			return report, nil, err
 		}
-		var left []index.Record
-		if news[i], left, err = m.splitIgnored(ctx, plan, space, news[i]); err != nil {
-			return report, nil, err
-		}
-		for _, record := range left {
-			ignored = append(ignored, branch.Exclusion{Store: space.store, Name: space.name(record.Key)})
-		}
-		if len(ignored) > maxNames {
-			ignored = []branch.Exclusion{{Store: space.store}}
-		}
-		mixed.Names = append(mixed.Names, m.mixedNames(ctx, plan, space, news[i])...)
 		if omitted[i], err = m.builtOnOmitted(ctx, plan, space, news[i]); err != nil {
 			return report, nil, err
 		}
@@ -58,10 +46,13 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 		}
 		if plan.Buried != nil {
 			var upper []index.Record
-			if upper, buried[i], err = m.hiding(ctx, plan, space); err != nil {
+			if upper, err = m.hiding(ctx, plan, space); err != nil {
 				return report, nil, err
 			}
 			news[i] = nearest(append(news[i], upper...))
+		}
+		if pasts[i], err = m.readPasts(ctx, plan, space, news[i]); err != nil {
+			return report, nil, err
 		}
 	}
 	spaces := make([]Space, len(m.Spaces))
@@ -69,7 +60,7 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 		spaces[i] = space.remembering()
 	}
 	threeWay := func(txn index.Txn) error {
-		report = manifest.Report{Counts: map[branch.Store]int{}, Omitted: branch.Omission{Names: append(omittedNames(plan), ignored...), Mixed: &mixed, Overwritten: &branch.Omission{}}}
+		report = manifest.Report{Counts: map[branch.Store]int{}, Omitted: branch.Omission{Names: omittedNames(plan)}}
 		made := make([]map[string][]byte, len(m.Spaces))
 		for i, space := range spaces {
 			if space.id == index.Files && len(news[i]) > 0 {
@@ -77,13 +68,12 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 					return err
 				}
 			}
-			staging, err := m.mergeSpace(ctx, txn, plan, space, news[i], omitted[i], buried[i])
+			staging, err := m.mergeSpace(ctx, txn, plan, space, news[i], omitted[i], pasts[i])
 			if err != nil {
 				return err
 			}
 			report.Counts[space.store], made[i] = staging.Changes, staging.made
 			report.Omitted.Names = append(report.Omitted.Names, staging.Omitted.Names...)
-			report.Omitted.Overwritten.Names = append(report.Omitted.Overwritten.Names, staging.overwritten...)
 			report.Joined = append(report.Joined, staging.Joined...)
 			report.Conflicts = append(report.Conflicts, staging.Conflicts[:min(len(staging.Conflicts), branch.MaxConflicts)]...)
 		}
@@ -111,67 +101,48 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 }
 
 // mergeSpace lands each of news in the target, or reports why it cannot.
-func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, omitted, buried map[string]*index.Entry) (outcome, error) {
+func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, omitted map[string]*index.Entry, pasts *pasts) (outcome, error) {
 	choices := map[string]branch.Side{}
 	for _, choice := range plan.Options.Choices {
 		choices[choice.Conflict] = choice.Take
 	}
-	staging := outcome{unchanged: map[string]bool{}, undoing: map[string]bool{}}
-	chosen, taken := map[string]index.Record{}, map[string]index.Record{} // what the target keeps, and what it takes
+	staging := outcome{}
+	keys, err := pasts.judge(ctx, txn, news)
+	if err != nil {
+		return staging, err
+	}
 	for _, ours := range news {
-		theirs := txn.Get(space.id, ours.Key)
-		contended, lands, err := m.weigh(ctx, plan, space, ours, theirs, chosen)
-		if err != nil {
-			return staging, err
-		} else if !lands {
+		k, theirs := keys[ours.Key], txn.Get(space.id, ours.Key)
+		if plan.Undo != nil && ours.Note != nil { // see replaced
+			if k.verdict == ancestry.Land {
+				k.record = new(k.revert().Unchanged())
+			}
+			continue
+		} else if k.verdict == ancestry.Skip || k.verdict == ancestry.Note {
 			continue
 		}
-		bothWrote := contended && plan.Undo == nil
-		var detail string
-		if earlier, builtOn := omitted[ours.Key]; builtOn && !contended {
-			same, err := space.same(ctx, earlier, theirs.Entry)
-			if err != nil {
-				return staging, err
-			}
-			contended, detail = !same, branch.BuiltOnOmitted
-		}
-		if earlier, hides := buried[ours.Key]; hides {
-			same, err := space.same(ctx, earlier, theirs.Entry)
-			if err != nil {
-				return staging, err
-			} else if same {
-				continue
-			}
-			contended, detail = true, branch.HidesOmitted
-		}
-		if contended && !fault.Planted("skip-conflict-check") {
+		if k.verdict == ancestry.Conflict && !fault.Planted("skip-conflict-check") {
 			same, err := space.same(ctx, ours.Entry, theirs.Entry)
 			if err != nil {
 				return staging, err
 			}
 			name := space.name(ours.Key)
 			id := branch.ConflictID(space.store, "", name, fmt.Sprint(theirs.Stamp))
-			if same && plan.Undo == nil && (ours.Entry != nil && !ours.Entry.Mode.IsDir() || ours.Entry == nil && detail == branch.BuiltOnOmitted) {
-				// It lands all the same, so that a revert of whatever wrote theirs finds a later write, as does the change that it undoes.
-				staging.landing = append(staging.landing, index.Record{Key: ours.Key, Entry: theirs.Entry, Origin: originOf(plan, ours)})
-				staging.unchanged[ours.Key], staging.undoing[ours.Key] = true, detail == branch.BuiltOnOmitted
-			} else if same && bothWrote {
-				chosen[ours.Key] = again(plan, ours, theirs)
-			}
-			if !same && bothWrote && choices[id] == branch.Theirs {
-				chosen[ours.Key] = choose(theirs, ours.Identity())
-			} else if !same && bothWrote && choices[id] == branch.Ours {
-				taken[ours.Key] = choose(ours, theirs.Identity())
+			if same && plan.Undo == nil {
+				k.record = new(k.Equal())
 			}
 			if same || choices[id] == branch.Theirs {
 				continue
 			}
 			if choices[id] != branch.Ours {
-				staging.contested = append(staging.contested, ours)
-				staging.Conflicts = append(staging.Conflicts, branch.Conflict{
-					ID: id, Store: space.store, Kind: branch.BothChanged, Key: cmp.Or(name, "."), Detail: detail,
+				conflict := branch.Conflict{
+					ID: id, Store: space.store, Kind: branch.BothChanged, Key: cmp.Or(name, "."),
 					Ours: space.describe(ours.Entry), Theirs: space.describe(theirs.Entry),
-				})
+				}
+				if plan.Undo == nil && k.LeavesOut() {
+					conflict.Detail = branch.BuiltOnOmitted
+				}
+				staging.contested, staging.Conflicts = append(staging.contested, ours), append(staging.Conflicts, conflict)
 				continue
 			}
 		}
@@ -183,16 +154,15 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 		ours.Origin = originOf(plan, ours)
 		staging.landing = append(staging.landing, ours)
 	}
-	if err := m.settle(ctx, txn, plan, space, news, &staging); err != nil {
+	if err := m.settle(ctx, txn, plan, space, news, pasts, keys, &staging); err != nil {
 		return staging, err
 	}
-	staging.Omitted.Names = append(staging.Omitted.Names, space.partlyLanded(txn, omitted, staging)...)
-	staging.overwritten = space.overwritten(txn, plan, staging)
+	staging.Omitted.Names = space.partlyLanded(txn, omitted, staging)
 	misshapen, err := m.land(ctx, txn, plan, space, &staging)
 	for _, conflict := range misshapen {
 		conflict.ID = cmp.Or(staging.misfits[conflict.Key].id, conflict.ID)
 		staging.Conflicts = append(staging.Conflicts, conflict)
 	}
-	space.landChoices(txn, staging.landing, chosen, taken)
+	pasts.store(txn, news, keys, &staging)
 	return staging, err
 }

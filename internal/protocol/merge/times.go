@@ -188,5 +188,5 @@ func (t *timekeeper) rewrite(key string, entry *index.Entry) {
 	if _, written := t.replaced[key]; !written {
 		t.replaced[key], record.Origin = record.Entry, originOf(t.plan, record)
 	}
-	t.txn.Land(index.Files, key, entry, record.Origin, record.Choices...)
+	t.txn.Land(index.Files, key, entry, record.Origin)
 }
