@@ -22,11 +22,14 @@ const (
 // BuiltOnOmitted is the detail of a conflict that Merge.Since causes.
 const BuiltOnOmitted = "the source changed this on top of a change that the merge leaves out"
 
+// NoSharedBase is the detail of one that cannot be joined, since no version that is kept has just what both sides share.
+const NoSharedBase = "the two sides have no base in common for this"
+
+// BaseInDoubt is the detail of one that has two bases, which give different results.
+const BaseInDoubt = "each side has taken a merge that the other lacks, which leaves the base in doubt"
+
 // MaxConflicts bounds the conflicts that one store lists in a report.
 const MaxConflicts = 1000
-
-// MaxChoices bounds the choices in a row that a version remembers. Forgetting one can only cause a conflict.
-const MaxChoices = 8
 
 // Conflict is one reason for refusing a merge. Base, Ours and Theirs are JSON
 // objects (a row's columns; a file's or object's metadata), or null if absent.
@@ -102,7 +105,8 @@ type Staging struct {
 	Carried   []ID // the source's ancestors whose changes it brings too
 	Written   Written
 	Joined    []Joined
-	Omitted   Omission
-	// Idle says that the merge is known to bring no version and no change to the schema.
-	Idle bool
+	// Gains has what a part's past gains, where that is not what the plan Brings. In a revert it has the parts that stay as they are.
+	Gains map[Part]Stretches
+	// LeftOut says that something which was offered has not landed, and that no choice has rejected it.
+	LeftOut bool
 }

@@ -19,3 +19,15 @@ type Cut struct {
 func (c *Cut) Covers(other *Cut) bool {
 	return c.Branch == other.Branch && c.Index >= other.Index && c.Rows.Snapshot.Covers(other.Rows.Snapshot)
 }
+
+// Compare orders two cuts of one branch, which makes them Points. Nil precedes any other.
+func (c *Cut) Compare(other *Cut) int {
+	order := 0
+	if other == nil || c != nil && c.Covers(other) {
+		order++
+	}
+	if c == nil || other != nil && other.Covers(c) {
+		order--
+	}
+	return order
+}

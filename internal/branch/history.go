@@ -15,12 +15,6 @@ func (i Instant) Cuts() []*Cut {
 	return cuts
 }
 
-// Work is what one branch wrote itself, or took in, between two of its cuts.
-type Work struct {
-	Since *Cut // nil if it begins with the branch
-	Until Instant
-}
-
 // Undo locates what one merge wrote in its target, and what that replaced.
 type Undo struct {
 	// Before was taken while the merge had locked all that it writes. It is exact for those keys,

@@ -42,6 +42,23 @@ func (r *Retention) On(host HostID) *Retention {
 	return own
 }
 
+// Fate says whether the past of a key must name a branch. It only ever moves down this list.
+type Fate int
+
+// The fates.
+const (
+	Readable Fate = iota // it has versions that a merge can read
+	Gone                 // it has none, but its work has reached others by more than one landing
+	Pruned
+)
+
+// Reclaim says how far reclaim may have come by the time at which it is asked.
+type Reclaim interface {
+	Fate(ID) Fate
+	// CutsOfMain returns a few of them in order. Every cut that is kept, or yet to come, covers the first.
+	CutsOfMain() []*Cut
+}
+
 // Usage is the storage that Tine holds in one store, beyond main's current data.
 type Usage struct {
 	Versions int64 `json:"versions"`

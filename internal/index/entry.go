@@ -28,6 +28,8 @@ const (
 // Its versions are deletions with a Note, so main's are swept once every cut sees them.
 func (s Space) Pasts() Space { return s - Files + FilePasts }
 
+func (s Space) isPasts() bool { return s == FilePasts || s == ObjectPasts }
+
 // Ledger returns the ledger of Files or of Objects.
 func (s Space) Ledger() Space { return s - Files + FileLedger }
 

@@ -22,6 +22,9 @@ func (t *transaction) FitsMerge() error {
 	t.layer = t.before
 	var names, writes, replaced int
 	for _, w := range t.writes {
+		if Space(w.key[0]).isPasts() { // which are sent in parts, and are never among the reads
+			continue
+		}
 		old := t.reader.Get(Space(w.key[0]), w.record.Key)
 		names += len(w.key) + 4
 		writes += weight(versionOf(w.key, w.record))

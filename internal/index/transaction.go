@@ -28,6 +28,7 @@ type transaction struct {
 	seen   []*Entry // that were read, and have contents
 	writes []write
 	slots  map[string]int // in writes, by key
+	notes  int            // among them
 	stored []blob.Extent  // by a merge
 }
 
@@ -44,7 +45,7 @@ func (t *transaction) see(record Record) {
 
 func (t *transaction) Get(space Space, key string) Record {
 	record := t.reader.Get(space, key)
-	if ownWrite := record.Stamp == (Stamp{Branch: t.layer.id.branch}); !ownWrite {
+	if ownWrite := record.Stamp == (Stamp{Branch: t.layer.id.branch}); !ownWrite && !space.isPasts() { // which change only with their keys
 		t.reads = append(t.reads, shard.Span{From: keyOf(space, key)})
 		t.see(record)
 	}
@@ -74,7 +75,9 @@ func (t *transaction) Land(space Space, key string, entry *Entry, origin Stamp) 
 }
 
 func (t *transaction) Note(space Space, key string, note []byte) {
+	before := len(t.writes)
 	t.write(space, key, &Record{Note: note})
+	t.notes += len(t.writes) - before
 }
 
 func (t *transaction) write(space Space, key string, record *Record) {
@@ -89,7 +92,7 @@ func (t *transaction) write(space Space, key string, record *Record) {
 	switch slot, again := t.slots[w.key]; {
 	case again:
 		t.writes[slot] = w
-	case len(t.writes) >= MaxWrites && space < FilePasts:
+	case len(t.writes)-t.notes == MaxWrites && !space.isPasts():
 		t.err = branch.ErrLimit.Withf("one step can change at most %d files or objects; split it up", MaxWrites)
 		return
 	default:

@@ -1,159 +1,113 @@
 package manifest
 
 import (
-	"maps"
-	"reflect"
+	"cmp"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
 )
 
 // Two branches that have both taken main, or a third branch, last agreed at a cut that is in neither lineage.
-// From a base that lacks a write which both sides have, one side's undoing of that write would go unseen, and be lost.
 
-// maxBases is how many bases a join can compare.
-const maxBases = 2
+// maxCandidates bounds the instants at which a merge looks for the base of a key.
+const maxCandidates = 10
 
-// untangle gives a tangled plan the latest cuts that both sides have, if those are fit to be its bases.
-func (s *State) untangle(plan *branch.Merge) {
-	bases := s.latestShared(plan)
-	if bases == nil || s.sinceMeetsGap(plan) || s.bothOverruled(plan, bases) || slices.ContainsFunc(bases, func(base branch.Instant) bool { return !s.lasts(plan, base.View) || !s.isExact(plan, base) }) {
-		return
-	}
-	plan.Agreed, plan.Base, plan.Tangled = bases, bases[0], false
-	s.findAlike(plan)
+// tip is a cut that holds some of a set of writes.
+type tip struct {
+	cut     *branch.Cut
+	instant *branch.Instant // nil if it can no longer be read
+	holds   branch.Stretches
 }
 
-// findAlike sets a plan's Alike and its gaps.
-func (s *State) findAlike(plan *branch.Merge) {
-	plan.Alike = branch.Knowledge{}
-	source, target := sourceCuts(plan), now(plan.Target).Cuts()
-	for _, base := range plan.Agreed {
-		for _, cut := range base.Cuts() {
-			ours, theirs := s.receipts.latest(source, cut.Branch), s.receipts.latest(target, cut.Branch)
-			if plan.Known[cut.Branch] == nil && ours != nil && theirs != nil && ours.Sure && theirs.Sure && ours.Cut.Covers(cut) && theirs.Cut.Covers(cut) {
-				plan.Alike.Learn(cut)
-				plan.AlikeGaps = slices.Concat(plan.AlikeGaps, ours.Gaps, theirs.Gaps)
-			}
-		}
+// instant returns that of a cut, or nil if it can no longer be read.
+func (s *State) instant(cut *branch.Cut) *branch.Instant {
+	if n, held := s.node(cut.Branch), s.cuts[cut.Rows.Marker]; n != nil && held != nil {
+		return &branch.Instant{View: &n.view, Cut: held.Cut}
 	}
+	return nil
 }
 
-// mayBeOfSince reports whether a gap may be an earlier Since's, which a later one treats in a way of its own.
-func mayBeOfSince(o branch.Omission) bool { return o.All || o.Over != nil }
-
-// sinceMeetsGap reports whether a plan's Since may hold what the target has left out. From a base
-// that lacks it too, that would look like the source's own change, and land.
-func (s *State) sinceMeetsGap(plan *branch.Merge) bool {
-	if plan.Since == nil {
-		return false
+// tips returns a few cuts that between them hold all of some writes. It tries those of the likely branches first.
+func (s *State) tips(writes branch.Stretches, likely []branch.ID, pastOf func(layers []*branch.Cut) branch.Stretches) (tips []tip) {
+	var held, order branch.Stretches
+	for _, id := range likely {
+		order = append(order, writes.Of(id)...)
 	}
-	holds := s.receipts.memory(plan.Since.Cuts())
-	return slices.ContainsFunc(plan.Declined, func(gap branch.Gap) bool {
-		cut := holds(gap.To.Branch)
-		return mayBeOfSince(gap.Of) || cut != nil && (gap.From == nil || !gap.From.Covers(cut))
-	})
-}
-
-// latestShared returns the cuts that both sides of a tangled plan have, and that no other of them holds.
-// It is nil if there are too many, or if one can no longer be read.
-func (s *State) latestShared(plan *branch.Merge) (bases []branch.Instant) {
-	if !plan.Tangled || plan.SinceIsNews() {
-		return nil
-	}
-	var tips []tip
-	// A cut need not hold all that those in it do, since a merge with Since leaves ancestors out. So one that
-	// gave way to a tip may be needed again when that tip gives way in turn. Each round settles at least one more for good.
-	for round, settled := 0, false; !settled; round++ {
-		if round > len(plan.Received) {
-			return nil
-		}
-		settled = true
-		for _, id := range slices.Sorted(maps.Keys(plan.Received)) { // main comes first, and holds most
-			cut := plan.Received[id]
-			if cut.Covers(plan.Known[id]) {
-				cut = plan.Known[id]
-			}
-			if n := s.node(id); n != nil && n.ReadOnly || slices.ContainsFunc(tips, func(t tip) bool { return t.cut == cut || t.instant != nil && t.holds.covers(cut) }) {
+	for _, readable := range []bool{true, false} {
+		for _, stretch := range slices.Concat(order, writes) { // in which main comes first, and holds most
+			next := tip{cut: stretch.Through, instant: s.instant(stretch.Through)}
+			if readable != (next.instant != nil) || held.Holds(branch.Stretches{stretch}) {
 				continue
 			}
-			next := tip{cut: cut, instant: s.instant(cut)}
-			if next.instant != nil {
-				next.holds = s.receipts.memory(next.instant.Cuts())
-				tips = slices.DeleteFunc(tips, func(t tip) bool { return next.holds.covers(t.cut) })
+			layers := []*branch.Cut{next.cut}
+			if readable {
+				layers = next.instant.Cuts()
 			}
-			tips, settled = append(tips, next), false
+			next.holds = writes.Shared(pastOf(layers))
+			tips = append(slices.DeleteFunc(tips, func(t tip) bool { return readable && next.holds.Holds(t.holds) }), next)
+			held = held.Union(next.holds)
 		}
 	}
+	return tips
+}
+
+// latestShared returns the tips of what both sides of a tangled plan have, and whether those that can be read are all.
+func (s *State) latestShared(plan *branch.Merge) (bases []branch.Instant, all bool) {
+	if !plan.Tangled {
+		return nil, false
+	}
+	tips := s.tips(plan.Known.Stretches().Shared(s.reached(plan).Stretches()), nil, func(layers []*branch.Cut) branch.Stretches {
+		return s.receipts.among(layers, plan.Known, (*receipt).reached).Stretches()
+	})
 	for _, t := range tips {
-		if t.instant == nil || len(tips) > maxBases {
-			return nil
+		if t.instant != nil {
+			bases = append(bases, *t.instant)
 		}
-		bases = append(bases, *t.instant)
 	}
-	return bases
+	return bases[:min(len(bases), maxCandidates)], len(bases) == len(tips)
+}
+
+// findCandidates sets a plan's Candidates. A tangled plan gets the latest cuts that both sides have for its Agreed, if a join can compare them all.
+func (s *State) findCandidates(plan *branch.Merge) {
+	earlier := plan.Agreed
+	shared, all := s.latestShared(plan)
+	lasting := slices.DeleteFunc(slices.Clone(shared), func(at branch.Instant) bool { return !s.lasts(plan, at.View.Branch) })
+	if all && len(lasting) == len(shared) && len(shared) <= 2 {
+		plan.Agreed, plan.Base, plan.Tangled = shared, shared[0], false
+	}
+	var cuts []*branch.Cut
+	for _, at := range slices.Concat(plan.Agreed, []branch.Instant{*cmp.Or(plan.Since, &plan.Left), plan.Left}, earlier) {
+		cuts = append(cuts, at.Cut)
+	}
+	// The base of a key that was left out may be where the lineages parted.
+	source, target := sourceCuts(plan), knowledgeOf(now(plan.Target).Cuts())
+	parted := source[slices.IndexFunc(source, func(cut *branch.Cut) bool { return target[cut.Branch] != nil })]
+	if other := target[parted.Branch]; parted.Covers(other) {
+		parted = other
+	}
+	cuts = append(cuts, parted)
+	for _, at := range lasting {
+		cuts = append(cuts, at.Cut)
+	}
+	for _, cut := range endsOf(plan.Ours.Any.Shared(plan.Theirs.Any)) {
+		if isInLineage(plan, cut.Branch) && !slices.Contains(source[len(plan.Layers):], cut) {
+			cuts = append(cuts, cut)
+		}
+	}
+	for _, cut := range cuts {
+		if at := s.instant(cut); at != nil && !slices.Contains(plan.Candidates, *at) && len(plan.Candidates) < maxCandidates {
+			plan.Candidates = append(plan.Candidates, *at)
+		}
+	}
+}
+
+func isInLineage(plan *branch.Merge, id branch.ID) bool {
+	return id == plan.Source.Branch || id == plan.Target.Branch || plan.Source.DescendsFrom(id) || plan.Target.DescendsFrom(id)
 }
 
 // lasts reports whether a branch is sure to be kept until a plan's merge ends. Reclaim may be at work on any other. See spareBases.
-func (s *State) lasts(plan *branch.Merge, view *branch.View) bool {
-	return s.node(view.Branch).Phase == Live || plan.Source.DescendsFrom(view.Branch) || plan.Target.DescendsFrom(view.Branch) || view.Branch == plan.Source.Branch
-}
-
-// isExact reports whether both sides have all that an instant has, and one of them has left out whatever it has.
-func (s *State) isExact(plan *branch.Merge, base branch.Instant) bool {
-	source, target, layers := sourceCuts(plan), now(plan.Target).Cuts(), base.Cuts()
-	shared := s.shared(source, target, plan.Received)
-	// What both sides inherit is alike in all three, so only the branches in Known matter.
-	for id, cut := range s.receipts.among(layers, plan.Known) {
-		if !shared.covers(cut) {
-			return false
-		}
-		r := s.receipts.latest(layers, id)
-		if r == nil {
-			continue
-		}
-		var gaps branch.Gaps
-		for _, side := range [][]*branch.Cut{source, target} {
-			if own := s.receipts.latest(side, id); own != nil {
-				gaps = append(gaps, own.Gaps...)
-			}
-		}
-		if r.doubted() != nil || slices.ContainsFunc(r.Gaps, func(gap branch.Gap) bool { return !hasGap(gaps, gap) }) {
-			return false
-		}
-	}
-	return !slices.ContainsFunc(layers, func(cut *branch.Cut) bool { return !s.node(cut.Branch).ReadOnly && !shared.covers(cut) })
-}
-
-// bothOverruled reports whether each side has a choice against what some bases hold, which none of them has. The bases
-// may then have a version that neither side has ever had, and a side's writing of that would look like no change.
-func (s *State) bothOverruled(plan *branch.Merge, bases []branch.Instant) bool {
-	overruled := func(side []*branch.Cut) bool {
-		for _, base := range bases {
-			for id := range s.receipts.among(base.Cuts(), plan.Known) {
-				r := s.receipts.latest(side, id)
-				if r.doubted() != nil { // an earlier release recorded no choices
-					return true
-				}
-				for _, merge := range r.overruled() {
-					if !slices.ContainsFunc(bases, func(b branch.Instant) bool {
-						return slices.Contains(s.receipts.latest(b.Cuts(), id).overruled(), merge)
-					}) {
-						return true
-					}
-				}
-			}
-		}
-		return false
-	}
-	return overruled(sourceCuts(plan)) && overruled(now(plan.Target).Cuts())
-}
-
-// hasGap reports whether one of some gaps leaves out all that another does.
-func hasGap(gaps branch.Gaps, gap branch.Gap) bool {
-	return gaps.Hide(gap) || slices.ContainsFunc(gaps, func(own branch.Gap) bool {
-		return own.To.Covers(gap.To) && (own.From == nil || gap.From != nil && gap.From.Covers(own.From)) && reflect.DeepEqual(own.Of, gap.Of)
-	})
+func (s *State) lasts(plan *branch.Merge, id branch.ID) bool {
+	return s.node(id).Phase == Live || isInLineage(plan, id)
 }
 
 // spareBases takes out of unneeded each branch that a merge may be reading as its base, and its ancestors.
@@ -162,7 +116,8 @@ func (s *State) spareBases(unneeded map[*node]bool) {
 		if len(unneeded) == 0 || !m.DryRun && !s.HasTurn(m) {
 			continue
 		}
-		for _, base := range s.latestShared(s.Plan(m.ID)) {
+		bases, _ := s.latestShared(s.Plan(m.ID))
+		for _, base := range bases {
 			for n := s.node(base.View.Branch); unneeded[n]; n = n.parent {
 				unneeded[n] = false
 			}

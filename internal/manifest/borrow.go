@@ -80,7 +80,7 @@ func (s *State) keepBases(w consensus.Writer, plan *branch.Merge, given []receip
 	}
 	for _, r := range given {
 		switch id := r.Cut.Branch; {
-		case r.Plain || id == branch.Main || plan.Target.DescendsFrom(id):
+		case r.Plain || r.Restated || id == branch.Main || plan.Target.DescendsFrom(id):
 		case own[id] != nil && len(s.receipts.holders[id]) > 1:
 			for _, holder := range slices.Sorted(maps.Keys(s.receipts.holders[id])) {
 				if n := s.node(holder); !n.descendsFrom(s.node(id)) && !s.hasThroughMain(n, id) {
@@ -95,8 +95,9 @@ func (s *State) keepBases(w consensus.Writer, plan *branch.Merge, given []receip
 
 // hasThroughMain reports whether a branch's cut of main holds all that it has received of another.
 func (s *State) hasThroughMain(n *node, id branch.ID) bool {
-	has := s.receipts.memory(now(&n.view).Cuts())
-	return s.receipts.memory([]*branch.Cut{has(branch.Main)}).covers(has(id))
+	lineage := now(&n.view).Cuts()
+	main := []*branch.Cut{s.receipts.standing(lineage, branch.Main).floor()}
+	return s.receipts.standing(main, id).pasts().Any.Holds(s.receipts.standing(lineage, id).pasts().Any)
 }
 
 // lend adds to one of a branch's lists of lenders.

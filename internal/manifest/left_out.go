@@ -18,7 +18,7 @@ func (s *State) leftOut(id branch.ID, fromMain bool) bool {
 		if n.Reverted && (fromMain || !n.Bystander) {
 			return true
 		}
-		if list := s.receipts.of[branch.Main][n.ID]; len(list) > 0 && (list[len(list)-1].Gaps.Where(branch.Omission.Lost) != nil || !list[len(list)-1].Sure) {
+		if list := s.receipts.of[branch.Main][n.ID]; len(list) > 0 && (list[len(list)-1].Declined != nil || !list[len(list)-1].Sure) {
 			return true
 		}
 	}
@@ -26,29 +26,20 @@ func (s *State) leftOut(id branch.ID, fromMain bool) bool {
 	return n != nil && s.tookWhatMainLacks(now(&n.view).Cuts())
 }
 
-// tookWhatMainLacks reports whether main has a gap in some branch's work where a lineage that took that work has none like it.
+// tookWhatMainLacks reports whether main has declined some branch's work that a lineage has taken whole.
 func (s *State) tookWhatMainLacks(layers []*branch.Cut) bool {
 	for _, layer := range layers[:len(layers)-1] {
 		for of := range s.receipts.of[layer.Branch] {
-			took, mains := s.receipts.latest(layers, of), s.receipts.of[branch.Main][of]
-			if took == nil || len(mains) == 0 {
-				continue
-			}
-			for _, gap := range mains[len(mains)-1].Gaps.Where(branch.Omission.Lost) {
-				part, taken := gap.Within(branch.Gap{To: took.Cut})
-				if taken && !slices.ContainsFunc(took.Gaps, func(own branch.Gap) bool {
-					_, overlaps := own.Within(part)
-					return overlaps && own.Of.Lost() && (own.Of.All || !gap.Of.All)
-				}) {
-					return true
-				}
+			took, mains := s.receipts.standing(layers, of), s.receipts.of[branch.Main][of]
+			if len(mains) > 0 && mains[len(mains)-1].Declined.Shared(took.pasts().Any).Without(took.Declined) != nil {
+				return true
 			}
 		}
 	}
 	return false
 }
 
-// noteReverted marks the descendants whose work a revert has taken from its target, which leaves no gap in a receipt, and the others that have that work.
+// noteReverted marks the descendants whose work a revert has taken from its target, which changes no receipt, and the others that have that work.
 func (s *State) noteReverted(w consensus.Writer, revert *Merge) {
 	// Main's receipt goes when the source is reclaimed, but all that main takes is a descendant's.
 	receipts, taken := s.receipts.of[revert.Target], revert.Target == branch.Main

@@ -75,9 +75,11 @@ type Report struct {
 	Carries   []string             `cbor:"3,keyasint,omitempty"` // the source's ancestors whose changes it brings too
 	Written   branch.Written       `cbor:"4,keyasint"`
 	Joined    []branch.Joined      `cbor:"9,keyasint,omitempty"`
-	Omitted   branch.Omission      `cbor:"10,keyasint,omitempty"`
-	Overruled bool                 `cbor:"34,keyasint,omitempty"` // a choice took theirs
-	Idle      bool                 `cbor:"43,keyasint,omitempty"` // it found no version to bring, and left nothing out
+
+	// These are as in branch.Staging, until the receipts have them.
+	Gains   map[branch.Part]branch.Stretches `cbor:"50,keyasint,omitempty"`
+	LeftOut bool                             `cbor:"51,keyasint,omitempty"`
+	Omitted *omission                        `cbor:"10,keyasint,omitempty"` // in their place, in format 5
 }
 
 // Decide gives a merge its verdict. The first to reach the log stands.
@@ -90,6 +92,8 @@ type Decide struct {
 	Ended    int64          `cbor:"6,keyasint,omitempty"`
 	// Sure says that Report has all that is left out. The log may still hold decisions of earlier releases, which lack that.
 	Sure bool `cbor:"7,keyasint,omitempty"`
+	// Recorded says that the stores have the past of each key that the merge wrote, as none before format 6 did.
+	Recorded bool `cbor:"50,keyasint,omitempty"`
 }
 
 // NotKept is the error for a revert of a merge that keeps nothing for one.
@@ -247,20 +251,19 @@ func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
 	s.number(m)
 	plan := s.Plan(m.ID)
 	s.noteTaker(w, plan)
-	var given []receipt
-	if plan.Undo == nil {
-		given = s.receiptsFor(plan, d.Report)
-	} else { // a choice is void once its key changes, so the merge's own cut has every row that one replaces
-		given = s.receiptsForRevert(plan, d.Report, &branch.Cut{Branch: m.Target, Rows: m.Cut.Rows, Index: d.ClosedAt})
+	give := s.receiptsFor
+	if plan.Undo != nil {
+		give = s.receiptsForRevert
 	}
-	for _, r := range s.fill(plan, given, d.Report.Omitted.Filled) {
-		r.Target, r.At = m.Target, d.ClosedAt
+	given := give(plan, d.Report.upgraded())
+	for _, r := range given {
+		r.Target, r.At, r.Recorded = m.Target, d.ClosedAt, r.Recorded && d.Recorded
 		if !d.Sure {
 			r.Sure, r.Doubted, r.Plain = false, nil, false
 		}
 		s.addReceipt(w, r, d.Before != nil)
 	}
-	m.Report.Omitted = branch.Omission{} // the receipts have it now
+	m.Report.Gains, m.Report.Omitted = nil, nil
 	if d.Report.Written.Generation != "" {
 		s.borrow(w, plan, d.Sure)
 	}

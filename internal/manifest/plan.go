@@ -22,7 +22,7 @@ func (s *State) Plan(id branch.MergeID) *branch.Merge {
 	switch {
 	case m.Undoing != nil:
 		planRevert(plan, m.Undoing)
-		plan.Foreign, plan.Forgets = s.foreignWork(plan), s.forgets(plan)
+		s.findForeign(plan)
 	case m.Against != nil:
 		planComparison(plan, m)
 	default:
@@ -36,6 +36,7 @@ func planRevert(plan *branch.Merge, undo *branch.Undo) {
 	after := branch.Instant{View: plan.Target, Cut: undo.After()}
 	plan.Undo, plan.Layers, plan.Known = undo, []*branch.Cut{undo.Before}, knowledgeOf(after.Cuts())
 	plan.Base, plan.Left, plan.Agreed = after, after, []branch.Instant{after}
+	plan.Candidates, plan.Ours.Any = plan.Agreed, plan.Known.Stretches()
 }
 
 func planComparison(plan *branch.Merge, m *Merge) {
@@ -49,80 +50,76 @@ func now(view *branch.View) branch.Instant {
 	return branch.Instant{View: view, Cut: &branch.Cut{Branch: view.Branch, Index: math.MaxUint64}}
 }
 
+func isNow(cut *branch.Cut) bool { return cut.Index == math.MaxUint64 }
+
+func sourceCuts(plan *branch.Merge) []*branch.Cut {
+	return branch.Instant{View: plan.Source, Cut: plan.Layers[0]}.Cuts()
+}
+
 func (s *State) planMerge(plan *branch.Merge, m *Merge) {
 	source, target := branch.Instant{View: plan.Source, Cut: m.Cut}, now(plan.Target)
 	plan.Layers = unshared(source.Cuts(), target.Cuts())
 	// What both sides inherit has brought nothing that either could meet again, so its receipts are left out.
-	plan.Known = s.receipts.knowledge(plan.Layers)
+	plan.Known = s.receipts.knowledge(plan.Layers, (*receipt).reached)
 	for _, cut := range source.Cuts() {
 		plan.Known.Learn(cut)
 	}
 	plan.Left = latestIn(target, plan.Known)
 	if m.Diffing {
-		plan.Base, plan.Received = plan.Left, s.receipts.among(plan.Left.Cuts(), plan.Known)
-		s.findMainsNews(plan)
+		plan.Base, plan.Received = plan.Left, s.receipts.among(plan.Left.Cuts(), plan.Known, (*receipt).floor)
 		return
 	}
-	plan.Received = s.receipts.among(target.Cuts(), plan.Known)
-	if known := plan.Known[m.Target]; known != nil {
-		plan.Received[m.Target] = known
-	}
 	if m.Since != nil {
-		plan.Since, plan.Had = &branch.Instant{View: &s.node(m.Since.Branch).view, Cut: m.Since}, maps.Clone(plan.Received)
-		for _, cut := range s.receipts.among(plan.Since.Cuts(), plan.Known) {
-			plan.Received.Learn(cut)
+		plan.Since = &branch.Instant{View: &s.node(m.Since.Branch).view, Cut: m.Since}
+	}
+	plan.Received = s.settled(plan, (*receipt).floor)
+	s.findBase(plan)
+}
+
+// settled returns a reading of what a plan's target or its Since has of the branches that its source knows.
+func (s *State) settled(plan *branch.Merge, read reading) branch.Knowledge {
+	known := s.receipts.among(now(plan.Target).Cuts(), plan.Known, read)
+	if own := plan.Known[plan.Target.Branch]; own != nil {
+		known[own.Branch] = own
+	}
+	if plan.Since != nil {
+		for _, cut := range s.receipts.among(plan.Since.Cuts(), plan.Known, read) {
+			known.Learn(cut)
 		}
 	}
-	s.findBase(plan, latestIn(source, plan.Received))
-	s.findMainsNews(plan)
+	return known
 }
 
-// findMainsNews sets MainHad and MainHas, and their gaps.
-func (s *State) findMainsNews(plan *branch.Merge) {
-	if main := plan.Known[branch.Main]; !plan.Received[branch.Main].Covers(main) {
-		plan.MainHad = s.receipts.knowledge([]*branch.Cut{plan.Received[branch.Main]})
-		plan.MainHas = s.receipts.knowledge([]*branch.Cut{main})
-		delete(plan.MainHad, branch.Main)
-		delete(plan.MainHas, branch.Main)
-		plan.MainLacked = s.postponed([]*branch.Cut{plan.Received[branch.Main]}, plan.MainHad)
-		plan.MainLacks = s.postponed([]*branch.Cut{main}, plan.MainHas)
-	}
+func (s *State) reached(plan *branch.Merge) branch.Knowledge {
+	return s.settled(plan, (*receipt).reached)
 }
 
-// PlanToStage is Plan, with the rest of what staging reads.
+// PlanToStage is Plan, with the rest of what staging reads, but for its Reclaim.
 func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 	plan := s.Plan(id)
-	if plan != nil {
-		plan.Ancient = s.ancient()
-	}
-	if plan == nil || plan.Undo != nil || plan.Agreed == nil {
+	switch {
+	case plan == nil || plan.Undo != nil || plan.Comparing:
 		return plan
+	case plan.Agreed == nil: // a diff
+		s.findParts(plan, plan.Left.Cuts())
+	default:
+		s.findParts(plan, now(plan.Target).Cuts())
+		s.findDoubts(plan)
+		s.findSchemas(plan)
+		s.findCandidates(plan)
 	}
-	source, target := branch.Instant{View: plan.Source, Cut: plan.Layers[0]}, now(plan.Target)
-	s.findGaps(plan, source.Cuts(), target.Cuts())
-	s.findAstray(plan, source.Cuts())
-	s.findOwed(plan)
-	s.findBuried(plan)
-	f, shared := s.newFinder(plan, source, target, plan.Received)
-	plan.Common = f.common(shared)
-	plan.Unshared, plan.Lacking = f.findUnshared(plan.Unseen, shared), s.leftOutOf(plan.Common)
-	plan.Partway, plan.Entered = f.findPartway(plan.Unseen, shared)
-	if had := undeclined(plan); had != nil {
-		f, shared = s.newFinder(plan, source, target, had)
-		plan.HadCommon = f.common(shared)
-	}
-	if plan.HadCommon != nil || plan.Since != nil && slices.ContainsFunc(plan.Declined, branch.Gap.Postponed) {
-		f, shared = s.newFinder(plan, source, target, plan.Had)
-		plan.WithoutSince = f.common(shared)
-	}
-	plan.Candidates = s.candidates(plan)
-	s.untangle(plan)
+	s.findMainTook(plan)
 	return plan
 }
 
 // findBase chooses between the latest instant of the source's lineage that the target has, and the reverse.
-func (s *State) findBase(plan *branch.Merge, ours branch.Instant) {
-	holds := func(a, b branch.Instant) bool { return s.receipts.among(a.Cuts(), plan.Known).Covers(b.Cut) }
+func (s *State) findBase(plan *branch.Merge) {
+	reached := s.reached(plan)
+	ours := latestIn(branch.Instant{View: plan.Source, Cut: plan.Layers[0]}, reached)
+	has := func(at branch.Instant) branch.Knowledge {
+		return s.receipts.among(at.Cuts(), plan.Known, (*receipt).reached)
+	}
+	holds := func(a, b branch.Instant) bool { return has(a).Covers(b.Cut) }
 	switch {
 	case plan.Since != nil, holds(ours, plan.Left):
 		plan.Agreed = []branch.Instant{ours}
@@ -135,14 +132,11 @@ func (s *State) findBase(plan *branch.Merge, ours branch.Instant) {
 	if s.cuts[plan.Base.Cut.Rows.Marker] == nil { // a receipt of an earlier release
 		plan.Base, plan.Tangled = plan.Left, true
 	}
-	var cuts []*branch.Cut
+	rest := plan.Known.Stretches().Shared(reached.Stretches())
 	for _, instant := range plan.Agreed {
-		cuts = append(cuts, instant.Cuts()...)
+		rest = rest.Without(has(instant).Stretches())
 	}
-	common := s.receipts.among(cuts, plan.Known)
-	for id, received := range plan.Received {
-		plan.Tangled = plan.Tangled || !common.Covers(received) && !common.Covers(plan.Known[id])
-	}
+	plan.Tangled = plan.Tangled || rest != nil
 }
 
 // unshared returns the cuts of the source's lineage that hold more than the target's lineage does.
@@ -163,7 +157,7 @@ func latestIn(lineage branch.Instant, known branch.Knowledge) branch.Instant {
 	for known[lineage.View.Branch] == nil {
 		lineage = branch.Instant{View: lineage.View.Parent, Cut: lineage.View.Cut}
 	}
-	if cut := known[lineage.View.Branch]; lineage.Cut.Index == math.MaxUint64 || !cut.Covers(lineage.Cut) {
+	if cut := known[lineage.View.Branch]; isNow(lineage.Cut) || !cut.Covers(lineage.Cut) {
 		lineage.Cut = cut
 	}
 	return lineage

@@ -1,7 +1,6 @@
 package manifest
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -9,70 +8,106 @@ import (
 	"github.com/tinedb/tine/internal/consensus"
 )
 
-// receipt records that, from version At of its shard on, Target has taken in
-// every write that Cut holds. Receipts are what let a merge tell a version that
-// the target has already seen from a concurrent one.
+// receipt records what Target has of one other branch, from version At of its shard on. Mostly that is
+// every write that Cut holds. No merge offers those again, which is all that a receipt says of rows, files and objects.
 type receipt struct {
 	Target branch.ID      `cbor:"1,keyasint"`
 	At     branch.Version `cbor:"2,keyasint"`
 	Cut    *branch.Cut    `cbor:"3,keyasint"`
+	// Partial is set if some of that is yet to be offered, or is not in the past of every branch.Part.
+	Partial *partial `cbor:"50,keyasint,omitempty"`
+	// Declined are the writes that were offered by merges which left anything out, or were given back.
+	Declined branch.Stretches `cbor:"51,keyasint,omitempty"`
+
 	// Holds says that the receipt keeps Cut from reclaim, as the base of the next
 	// merge between the two. It does so for as long as Cut's branch has a record.
 	Holds bool `cbor:"4,keyasint,omitempty"`
-
-	Gaps branch.Gaps `cbor:"5,keyasint,omitempty"`
-	// Sure says that Gaps are all that there are. Before format 5 none was recorded.
-	Sure bool `cbor:"6,keyasint,omitempty"`
-	// Plain says that Cut's branch has itself changed no schema.
-	Plain bool `cbor:"7,keyasint,omitempty"`
-	// Took is the stretch of the branch that the merge brought or, if it was a revert, has Undone.
-	Took   *branch.Gap `cbor:"8,keyasint,omitempty"`
-	Undone bool        `cbor:"9,keyasint,omitempty"`
 	// Ends are the markers of the other cuts that it holds: reclaim would blur which writes lie between two that are not kept.
 	Ends []uint64 `cbor:"10,keyasint,omitempty"`
-	// Doubted is the last cut of the branch that came before format 5, if later ones have come since.
-	Doubted *branch.Cut `cbor:"11,keyasint,omitempty"`
+
+	// Plain says that Cut's branch has itself changed no schema.
+	Plain bool `cbor:"7,keyasint,omitempty"`
 	// Descendant means that the branch descends from the target, which nothing else says once it is forgotten.
 	Descendant bool `cbor:"20,keyasint,omitempty"`
-	// Restated means that the merge took nothing of the branch, and only filled some of Gaps.
-	Restated bool `cbor:"25,keyasint,omitempty"`
-	// Chosen ends with the last cut whose rows without a key met a choice on their way to the target. It holds no cut.
-	Chosen *branch.Gap `cbor:"30,keyasint,omitempty"`
-	// Mixed is all that a revert's gap leaves out of what it has Undone, if that gap is not whole.
-	Mixed *branch.Omission `cbor:"31,keyasint,omitempty"`
 	// Ancestors are the branch's, but for main. They tell a later target whether it is one.
 	Ancestors []branch.ID `cbor:"32,keyasint,omitempty"`
-	// Overruled are the merges that chose against some of what they brought of the branch, on its way to the target.
-	Overruled []branch.MergeID `cbor:"34,keyasint,omitempty"`
-	// Idle is a stretch that ends with Cut, and in which merges found no version to bring. It holds no cut.
-	Idle *branch.Gap `cbor:"43,keyasint,omitempty"`
+
+	// These describe the merge that gave the receipt, for its revert.
+	Gained   *branch.Pasts `cbor:"52,keyasint,omitempty"` // what it added to the pasts or, if Undone, took from them
+	Undone   bool          `cbor:"9,keyasint,omitempty"`
+	Picked   bool          `cbor:"53,keyasint,omitempty"` // it had a Since
+	Restated bool          `cbor:"25,keyasint,omitempty"` // it took nothing of the branch
+
+	// These are for earlier formats: see earlier.go.
+	Recorded bool        `cbor:"54,keyasint,omitempty"` // all of it came by merges of format 6, which store the past of each key
+	Sure     bool        `cbor:"6,keyasint,omitempty"`  // or at least of format 5
+	Doubted  *branch.Cut `cbor:"11,keyasint,omitempty"` // if not, the last cut that came before, if later ones have come since
+	Gaps     []gap       `cbor:"5,keyasint,omitempty"`
+	Took     *gap        `cbor:"8,keyasint,omitempty"`
 }
 
-// overruled returns Overruled. The receipt may be nil.
-func (r *receipt) overruled() []branch.MergeID {
-	if r == nil {
-		return nil
-	}
-	return r.Overruled
+type partial struct {
+	Floor *branch.Cut  `cbor:"1,keyasint,omitempty"`
+	Pasts branch.Pasts `cbor:"2,keyasint"`
 }
 
-// doubted returns the cut up to which anything may have been left out unrecorded, or nil. The receipt may be nil.
-func (r *receipt) doubted() *branch.Cut {
-	if r == nil || r.Sure {
+func (r *receipt) set(floor *branch.Cut, pasts branch.Pasts) {
+	r.Partial = &partial{floor, pasts}
+	if floor.Compare(r.Cut) == 0 && pasts.Own == nil && pasts.Any.Equal(branch.Through(r.Cut)) {
+		r.Partial = nil
+	}
+}
+
+// pasts returns the branch's share in that of each part.
+func (r *receipt) pasts() branch.Pasts {
+	if r.Partial != nil {
+		return r.Partial.Pasts
+	}
+	return branch.Pasts{Any: branch.Through(r.Cut)}
+}
+
+// A reading gives one of a receipt's cuts, or nil.
+type reading func(*receipt) *branch.Cut
+
+// last is the latest that any merge has dealt with.
+func (r *receipt) last() *branch.Cut { return r.Cut }
+
+// floor is the one up to which all has been offered.
+func (r *receipt) floor() *branch.Cut {
+	if r.Partial != nil {
+		return r.Partial.Floor
+	}
+	return r.Cut
+}
+
+// reached is the floor, or a later one that a merge with Since has brought.
+func (r *receipt) reached() *branch.Cut {
+	if p := r.Partial; p != nil && len(p.Pasts.Any) > 0 {
+		return later(p.Floor, p.Pasts.Any[len(p.Pasts.Any)-1].Through)
+	}
+	return r.floor()
+}
+
+// offered returns the writes that no merge brings to a part unasked.
+func (r *receipt) offered() branch.Stretches { return r.Declined.Union(branch.Through(r.floor())) }
+
+// plain returns those that are known to have changed no schema.
+func (r *receipt) plain() branch.Stretches {
+	if !r.Plain {
 		return nil
 	}
-	return cmp.Or(r.Doubted, r.Cut)
+	return branch.Through(r.Cut)
 }
 
 // markers returns those of the cuts that r holds.
-func (r receipt) markers() []uint64 {
+func (r *receipt) markers() []uint64 {
 	if !r.Holds {
 		return nil
 	}
 	return append([]uint64{r.Cut.Rows.Marker}, r.Ends...)
 }
 
-func (r receipt) key() []byte {
+func (r *receipt) key() []byte {
 	return key(receiptRecord, uint64(r.Target), uint64(r.Cut.Branch), uint64(r.At))
 }
 
@@ -106,18 +141,19 @@ func (s *State) linkReceipt(r receipt) {
 
 func (s *State) addReceipt(w consensus.Writer, r receipt, revertible bool) {
 	r.Holds, r.Ends = s.cuts[r.Cut.Rows.Marker] != nil, nil
-	ends := []*branch.Cut{r.Doubted}
-	if revertible && r.Target != branch.Main && r.Took != nil { // a revert would leave a gap from there
-		ends = append(ends, r.Took.From, r.Took.To)
+	held := []branch.Pasts{r.pasts(), {Any: r.offered()}, {Any: branch.Through(r.floor())}, {Any: branch.Through(r.Doubted)}}
+	if revertible && r.Gained != nil {
+		held = append(held, *r.Gained)
 	}
-	for _, gap := range r.Gaps {
-		ends = append(ends, gap.From, gap.To)
-	}
-	for _, end := range ends {
-		if end != nil && s.cuts[end.Rows.Marker] != nil {
-			r.Ends = append(r.Ends, end.Rows.Marker)
+	for _, pasts := range held {
+		for _, end := range endsOf(slices.Concat(append(slices.Collect(maps.Values(pasts.Own)), pasts.Any)...)) {
+			if marker := end.Rows.Marker; s.cuts[marker] != nil && marker != r.Cut.Rows.Marker {
+				r.Ends = append(r.Ends, marker)
+			}
 		}
 	}
+	slices.Sort(r.Ends)
+	r.Ends = slices.Compact(r.Ends)
 	s.linkReceipt(r)
 	put(w, r.key(), r)
 	s.thinReceipts(w, r.Target, r.Cut.Branch)
@@ -174,9 +210,13 @@ func (s *State) removeReceipts(w consensus.Writer, target, of branch.ID) {
 	}
 }
 
-// latest returns a lineage's last receipt for a branch, or nil.
-func (rs receipts) latest(layers []*branch.Cut, of branch.ID) *receipt {
+// standing returns a lineage's last receipt for a branch. Without one, it makes one up with no Target: for the cut that the lineage
+// inherits, or else for none.
+func (rs receipts) standing(layers []*branch.Cut, of branch.ID) *receipt {
 	for _, layer := range layers {
+		if layer.Branch == of {
+			return &receipt{Cut: layer, Sure: true, Recorded: true}
+		}
 		list := rs.of[layer.Branch][of]
 		for i := len(list) - 1; i >= 0; i-- {
 			if list[i].At <= layer.Index {
@@ -184,19 +224,18 @@ func (rs receipts) latest(layers []*branch.Cut, of branch.ID) *receipt {
 			}
 		}
 	}
-	return nil
+	return noReceipt
 }
 
-// knowledge returns what the given cuts hold, and what their branches had received by then.
-func (rs receipts) knowledge(layers []*branch.Cut) branch.Knowledge {
-	known := branch.Knowledge{}
-	for _, layer := range layers {
-		known.Learn(layer)
-		for _, list := range rs.of[layer.Branch] {
-			for _, r := range list {
-				if r.At <= layer.Index {
-					known.Learn(r.Cut)
-				}
+var noReceipt = &receipt{Sure: true, Recorded: true}
+
+// knowledge returns what the given cuts hold, and a reading of what their branches had received by then.
+func (rs receipts) knowledge(layers []*branch.Cut, read reading) branch.Knowledge {
+	known := knowledgeOf(layers)
+	for i, layer := range layers {
+		for of := range rs.of[layer.Branch] {
+			if cut := read(rs.standing(layers[:i+1], of)); cut != nil {
+				known.Learn(cut)
 			}
 		}
 	}
@@ -204,21 +243,11 @@ func (rs receipts) knowledge(layers []*branch.Cut) branch.Knowledge {
 }
 
 // among is knowledge, for only the branches that other has.
-func (rs receipts) among(layers []*branch.Cut, other branch.Knowledge) branch.Knowledge {
+func (rs receipts) among(layers []*branch.Cut, other branch.Knowledge, read reading) branch.Knowledge {
 	known := branch.Knowledge{}
-	for _, layer := range layers {
-		if other[layer.Branch] != nil {
-			known.Learn(layer)
-		}
-		if rs.of[layer.Branch] == nil {
-			continue
-		}
-		for of := range other {
-			for _, r := range rs.of[layer.Branch][of] {
-				if r.At <= layer.Index {
-					known.Learn(r.Cut)
-				}
-			}
+	for of := range other {
+		if cut := read(rs.standing(layers, of)); cut != nil {
+			known.Learn(cut)
 		}
 	}
 	return known

@@ -77,6 +77,6 @@ func LoadState(r consensus.Reader) (*State, error) {
 		}),
 		each(r, tokenRecord, s.tokens.link),
 		each(r, writerRecord, s.writers.Load),
-		each(r, receiptRecord, s.linkReceipt),
+		each(r, receiptRecord, s.loadReceipt),
 	)
 }

@@ -2,18 +2,13 @@ package manifest
 
 import (
 	"maps"
-	"reflect"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
 )
 
-// A revert of a descendant's work is the target's verdict on it, and travels like any write. What it undoes of other branches' work is a gap.
-// If a merge brought both, a descendant's version may hold such work too. So the revert asks those branches which of its keys they wrote,
-// and leaves a gap in the descendants at just those. Where it cannot ask, that gap is whole.
-//
-// A later version that a revert replaces was built on what it undoes, and another branch may hold it, or one in between. So at
-// those keys all since the merge is a gap as well. A branch has no receipt for itself, so its own part goes with the revert's gap.
+// A revert of a descendant's work is the target's verdict on it, and travels like any write. Any other branch's work the
+// target can only give back. It stays received, so nothing offers it again, and it leaves every past.
 
 // undone returns the receipts that a revert's merge gave.
 func (s *State) undone(plan *branch.Merge) (given []receipt) {
@@ -26,80 +21,61 @@ func (s *State) undone(plan *branch.Merge) (given []receipt) {
 	return given
 }
 
-// takenDuring returns a like gap in each branch of which a gap's own has taken more in that stretch.
-func (s *State) takenDuring(own branch.Gap) (gaps branch.Gaps) {
-	view := &s.node(own.To.Branch).view
-	had := s.receipts.memory(branch.Instant{View: view, Cut: own.From}.Cuts())
-	for _, id := range slices.Sorted(maps.Keys(s.receipts.of[view.Branch])) {
-		if r := s.receipts.latest([]*branch.Cut{own.To}, id); r != nil && !had.covers(r.Cut) {
-			gaps = append(gaps, branch.Gap{From: had(id), To: r.Cut, Of: own.Of})
+// findForeign sets a revert's Forgets and Foreign.
+func (s *State) findForeign(plan *branch.Merge) {
+	if plan.Target.Branch == branch.Main {
+		return
+	}
+	var foreign, redone []branch.ID
+	undone := s.undone(plan)
+	for _, r := range undone {
+		if r.Undone {
+			redone = append(redone, r.Cut.Branch)
+		} else if s.isForeign(r) {
+			foreign = append(foreign, r.Cut.Branch)
 		}
 	}
-	return gaps
+	plan.Forgets = foreign != nil || redone != nil
+	plan.Theirs = s.receipts.pasts(now(plan.Target).Cuts(), redone) // which another merge may have brought again
+	// Nothing says whose a change to the schema was, and rows must go with their schema.
+	if len(foreign) < len(undone) && plan.Undo.Rows.Generation == "" {
+		plan.Foreign = foreign
+	}
 }
 
-// withGaps adds some to the receipts that a target is given, or else to its own, which it restates.
-func (s *State) withGaps(target branch.ID, given []receipt, gaps branch.Gaps) []receipt {
-	for _, gap := range gaps {
-		i := slices.IndexFunc(given, func(r receipt) bool { return r.Cut.Branch == gap.To.Branch })
-		if i < 0 {
-			r := *s.receipts.latest(now(&s.node(target).view).Cuts(), gap.To.Branch)
-			r.Gaps, r.Took, r.Undone, r.Restated = slices.Clone(r.Gaps), nil, false, true
-			i, given = len(given), append(given, r)
+// receiptsForRevert returns those of one that gives work back, or takes it again.
+func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []receipt) {
+	if !plan.Forgets {
+		return nil
+	}
+	target := now(plan.Target).Cuts()
+	for _, earlier := range s.undone(plan) {
+		r := *s.receipts.standing(target, earlier.Cut.Branch)
+		gained := earlier.gained(knowledgeOf(target[1:]))
+		r.Gained, r.Picked, r.Undone, r.Restated = &gained, earlier.Picked, !earlier.Undone, false
+		switch {
+		case r.Picked:
+		case r.Undone:
+			r.Declined = r.Declined.Union(gained.Any)
+		case !report.LeftOut:
+			r.Declined = r.Declined.Without(gained.Any)
 		}
-		given[i].addGap(gap)
+		had := r.pasts()
+		r.set(r.floor(), branch.Derive(func(part branch.Part) branch.Stretches {
+			if _, stays := report.Gains[part]; stays {
+				return had.Of(part)
+			} else if r.Undone {
+				return had.Of(part).Without(gained.Of(part))
+			}
+			return had.Of(part).Union(gained.Of(part))
+		}, had, gained, branch.Pasts{Own: report.Gains}))
+		given = append(given, r)
 	}
 	return given
 }
 
-// withLater returns some gaps, and those that go with them in the branches of some knowledge.
-func withLater(gaps branch.Gaps, of branch.Knowledge) branch.Gaps {
-	var later branch.Gaps
-	for _, gap := range gaps {
-		for _, made := range gap.Of.Made {
-			if made.Later != nil && of[made.Branch] != nil && !slices.ContainsFunc(later, func(g branch.Gap) bool { return reflect.DeepEqual(g, *made.Later) }) {
-				later = append(later, *made.Later)
-			}
-		}
-	}
-	return append(gaps, later...)
-}
-
 // isForeign reports whether a receipt's branch is not known to descend from its target.
 func (s *State) isForeign(r receipt) bool {
-	return !r.Descendant && !s.descends(r.Cut.Branch, r.Target)
-}
-
-// foreignWork returns a revert's Foreign.
-func (s *State) foreignWork(plan *branch.Merge) (work []branch.Work) {
-	given := s.undone(plan)
-	if !slices.ContainsFunc(given, func(r receipt) bool { return !r.Undone && !s.isForeign(r) }) {
-		return nil
-	}
-	for _, r := range given {
-		if !s.isForeign(r) {
-			continue
-		}
-		if r.Took == nil {
-			return nil
-		}
-		until := s.instant(r.Took.To)
-		if until == nil || s.node(r.Cut.Branch).Phase != Live || r.Took.From != nil && s.instant(r.Took.From) == nil {
-			return nil
-		}
-		work = append(work, branch.Work{Since: r.Took.From, Until: *until})
-	}
-	return work
-}
-
-// ancestorsOf returns those of a branch, but for main. If it is forgotten, a receipt for it may say. That may be nil.
-func (s *State) ancestorsOf(id branch.ID, known *receipt) (ids []branch.ID) {
-	if n := s.node(id); n != nil {
-		for n = n.parent; n != nil && n.ID != branch.Main; n = n.parent {
-			ids = append(ids, n.ID)
-		}
-	} else if known != nil {
-		ids = known.Ancestors
-	}
-	return ids
+	n := s.node(r.Cut.Branch)
+	return !r.Descendant && r.Target != branch.Main && (n == nil || !n.descendsFrom(s.node(r.Target)))
 }

@@ -59,9 +59,6 @@ func (s *State) reachOf(m *Merge) reach {
 		for _, cut := range brought(plan) {
 			r.brings = append(r.brings, cut.Branch)
 		}
-		for _, gap := range slices.Concat(s.owed(plan), s.leftAgain(plan)) {
-			r.brings = append(r.brings, gap.To.Branch)
-		}
 	}
 	return r
 }

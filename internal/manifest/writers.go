@@ -1,19 +1,46 @@
 package manifest
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/branch/ancestry"
 	"github.com/tinedb/tine/internal/consensus"
 )
 
 // Fate says whether the past of a key must still name a branch.
-func (s *State) Fate(id branch.ID) ancestry.Fate {
-	if !s.Forgotten(id) {
-		return ancestry.Readable
-	}
-	return s.writers.Fate(id)
+func (m *Manifest) Fate(id branch.ID) (fate branch.Fate) {
+	m.Read(func(s *State) {
+		if s.Forgotten(id) {
+			fate = s.writers.Fate(id)
+		}
+	})
+	return fate
+}
+
+// sampledCuts is how many CutsOfMain returns beside the oldest.
+const sampledCuts = 32
+
+// CutsOfMain makes a Manifest a branch.Reclaim. The first is no real cut: it has the oldest instant of each store.
+func (m *Manifest) CutsOfMain() (cuts []*branch.Cut) {
+	oldest := &branch.Cut{Branch: branch.Main}
+	m.Read(func(s *State) {
+		oldest.Rows, oldest.Index = s.Horizon.Rows, s.Horizon.Index[branch.MainShard]
+		for _, held := range s.cuts {
+			if held.Branch != branch.Main {
+				continue
+			}
+			oldest.Index = min(oldest.Index, held.Index)
+			if oldest.Rows.Snapshot.Covers(held.Rows.Snapshot) {
+				oldest.Rows = held.Rows
+			}
+			if len(cuts) < sampledCuts {
+				cuts = append(cuts, held.Cut)
+			}
+		}
+	})
+	slices.SortFunc(cuts, func(a, b *branch.Cut) int { return cmp.Compare(a.Rows.Snapshot.Xmax, b.Rows.Snapshot.Xmax) })
+	return append([]*branch.Cut{oldest}, cuts...)
 }
 
 func (s *State) saveWriters(w consensus.Writer, changed []branch.ID) {
@@ -39,47 +66,4 @@ func (s *State) noteTaker(w consensus.Writer, plan *branch.Merge) {
 	} else if plan.Forgets {
 		s.saveWriters(w, s.writers.Forgot(plan.Target.Branch))
 	}
-}
-
-// forgets reports whether a revert gives back, or takes again, the work of a branch that does not descend from its target.
-func (s *State) forgets(plan *branch.Merge) bool {
-	return slices.ContainsFunc(s.undone(plan), func(r receipt) bool { return r.Undone || s.isForeign(r) })
-}
-
-// ancient returns the version of main's that every cut sees, kept or yet to come.
-func (s *State) ancient() branch.Version {
-	oldest := s.Horizon.Index[branch.MainShard]
-	for _, cut := range s.cuts {
-		if cut.Branch == branch.Main {
-			oldest = min(oldest, cut.Index)
-		}
-	}
-	return oldest
-}
-
-// candidates returns the instants at which a key's base may be, of those that stay readable throughout the merge.
-func (s *State) candidates(plan *branch.Merge) (instants []branch.Instant) {
-	add := func(at branch.Instant) {
-		if !slices.ContainsFunc(instants, func(other branch.Instant) bool { return sameCut(other.Cut, at.Cut) }) {
-			instants = append(instants, at)
-		}
-	}
-	for _, at := range slices.Concat([]branch.Instant{plan.Base, plan.Left}, plan.Agreed, s.latestShared(plan)) {
-		if s.instant(at.Cut) != nil {
-			add(at)
-		}
-	}
-	if plan.Since != nil {
-		add(*plan.Since)
-	}
-	for _, side := range []*branch.View{plan.Source, plan.Target} {
-		for view := side; view != nil; view = view.Parent {
-			for _, cut := range []*branch.Cut{plan.Known[view.Branch], plan.Holds()[view.Branch], view.Cut} {
-				if cut != nil && s.instant(cut) != nil {
-					add(*s.instant(cut))
-				}
-			}
-		}
-	}
-	return instants
 }

@@ -8,9 +8,25 @@ import (
 
 // Horizon is what reclaim has made needless. All the versions in one decision must be pruned by the same.
 type Horizon struct {
-	Fate func(branch.ID) Fate
+	Fate func(branch.ID) branch.Fate
 	// Ancient reports whether every cut that is kept sees a write of main's. A store need not remember its Position.
 	Ancient func(Position) bool
+}
+
+// NewHorizon returns one that gives each branch the same fate for as long as it is used. It must be made after the versions
+// that it prunes have been read, so that it takes from all of them whatever reclaim had taken from any.
+// Sees reports whether a cut of main holds a stamp.
+func NewHorizon(now branch.Reclaim, sees func(cut *branch.Cut, stamp uint64) bool) Horizon {
+	oldest, fates := now.CutsOfMain()[0], map[branch.ID]branch.Fate{}
+	return Horizon{
+		Ancient: func(at Position) bool { return sees(oldest, at.Stamp) },
+		Fate: func(id branch.ID) branch.Fate {
+			if _, asked := fates[id]; !asked {
+				fates[id] = now.Fate(id)
+			}
+			return fates[id]
+		},
+	}
 }
 
 func (h Horizon) isAncient(id branch.ID, at Position) bool { return id == branch.Main && h.Ancient(at) }
@@ -20,7 +36,7 @@ func (h Horizon) prune(p Past) (pruned Past) {
 		if h.isAncient(r.Branch, r.After) {
 			r.After = Position{}
 		}
-		if h.Fate(r.Branch) != Pruned && !h.isAncient(r.Branch, r.Through) {
+		if h.Fate(r.Branch) != branch.Pruned && !h.isAncient(r.Branch, r.Through) {
 			pruned = append(pruned, r)
 		}
 	}
@@ -29,11 +45,11 @@ func (h Horizon) prune(p Past) (pruned Past) {
 
 // Prune returns a version without the writes that need no naming.
 func (h Horizon) Prune(v Version) Version {
-	pruned := Version{Writer: v.Writer, Past: h.prune(v.Past)}
+	pruned := Version{Writer: v.Writer, Past: h.prune(v.Past), Origins: v.Origins, Shows: v.Shows}
 	by, chosen, again := v.Writer, false, false
 	for _, c := range v.Copies {
 		chosen, again = chosen || c.Chosen, again || c.Again
-		if h.Fate(c.Writer) == Pruned { // without its last write, its past would pass for an earlier version's
+		if h.Fate(c.Writer) == branch.Pruned { // without its last write, its past would pass for an earlier version's
 			by = c.Writer
 			continue
 		}
@@ -46,10 +62,19 @@ func (h Horizon) Prune(v Version) Version {
 	return pruned
 }
 
+// PruneAll returns a merge whose versions are pruned, and prunes some others in place.
+func (h Horizon) PruneAll(m Merge, others []Version) Merge {
+	for i, v := range others {
+		others[i] = h.Prune(v)
+	}
+	m.Source, m.Target, m.Since = h.Prune(m.Source), h.Prune(m.Target), h.Prune(m.Since)
+	return m
+}
+
 // holdsAncient reports whether a version, which a branch has chosen, certainly descends from each ancient write that the choice does.
 func (h Horizon) holdsAncient(c Copy, by branch.ID) bool {
 	if c.Writer != branch.Main {
-		return h.Fate(c.Writer) == Readable // so its cut of main is kept
+		return h.Fate(c.Writer) == branch.Readable // so its cut of main is kept
 	}
 	return by == branch.Main || slices.ContainsFunc(h.prune(c.Past), func(r Range) bool { return r.Branch == branch.Main })
 }

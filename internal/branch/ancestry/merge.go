@@ -24,7 +24,7 @@ type Merge struct {
 
 // leftOut returns the writes that the source has, and that must not reach the target.
 func (m Merge) leftOut() Past {
-	if m.Target.Past.Has(m.Since) {
+	if m.Since.In(m.Target.Past) {
 		return nil
 	}
 	return m.Since.Past.Without(m.Target.Past)
@@ -38,11 +38,11 @@ func (m Merge) settled() Past { return m.Target.Past.Union(m.leftOut()) }
 
 // Verdict applies the rule.
 func (m Merge) Verdict() Verdict {
-	whole, overwrites := m.leftOut() == nil, m.Source.Past.Has(m.Target)
+	whole, overwrites := m.leftOut() == nil, m.Target.In(m.Source.Past)
 	switch {
 	case m.Target.Past.Union(m.Since.Past).Holds(m.Source.Past):
 		return Skip
-	case m.settled().Has(m.Source), whole && m.Source.isCopyOfSame(m.Target):
+	case m.Source.In(m.settled()), whole && m.Source.isCopyOfSame(m.Target):
 		if whole && m.Source.hasChoiceUnknownTo(m.Target.Past) {
 			return Note
 		}
@@ -61,6 +61,9 @@ func (m Merge) copyOf(kept Version, chosen bool, past Past) Record {
 func (m Merge) Landed() Record {
 	return m.copyOf(m.Source, m.Target.hasChoiceUnknownTo(m.Source.Past), m.Target.Past.Union(m.Source.Past))
 }
+
+// Restated is for a key that a merge writes without changing it, as when it gives a file a new time.
+func (m Merge) Restated() Record { return m.copyOf(m.Target, false, m.Target.Past) }
 
 // Noted is for the verdict Note. It is a new choice only if the source has something to learn from it, so two branches that merge back and forth come to rest.
 func (m Merge) Noted() Record {
@@ -100,12 +103,10 @@ func (m Merge) Base(kept []Version) int {
 // CrossedBases is for two sides that have each taken the other, and so have no Base. It finds two versions that both have, and that
 // between them hold all that is shared. A join is right only if each of them gives the same result. The model does not cover that.
 func (m Merge) CrossedBases(kept []Version) (a, b int, found bool) {
-	settled := m.settled()
-	shared := m.Source.Past.Shared(settled)
-	had := func(v Version) bool { return m.Source.Past.Has(v) && settled.Has(v) }
+	shared := m.Source.Past.Shared(m.settled())
 	for a := range kept {
 		for b := range a {
-			if had(kept[a]) && had(kept[b]) && kept[a].Past.Union(kept[b].Past).Holds(shared) {
+			if m.BothHave(kept[a]) && m.BothHave(kept[b]) && kept[a].Past.Union(kept[b].Past).Holds(shared) {
 				return a, b, true
 			}
 		}
@@ -113,8 +114,11 @@ func (m Merge) CrossedBases(kept []Version) (a, b int, found bool) {
 	return 0, 0, false
 }
 
+// BothHave reports whether the source has a version, and the target all of it that the merge may bring.
+func (m Merge) BothHave(v Version) bool { return v.In(m.Source.Past) && v.In(m.settled()) }
+
 func (m Merge) isBase(v Version, settled Past) bool {
-	return m.Source.Past.Has(v) && settled.Has(v) && v.Past.Holds(m.Source.Past.Shared(settled))
+	return v.In(m.Source.Past) && v.In(settled) && v.Past.Holds(m.Source.Past.Shared(settled))
 }
 
 // Joined is for the target's value with the source's changes since the Base.
@@ -137,7 +141,7 @@ func (r Revert) Conflicts() bool {
 		}
 		later = c.Past
 	}
-	return !r.Merged.Past.Has(r.Now)
+	return !r.Now.In(r.Merged.Past)
 }
 
 // Unchanged is for a key at which the merge kept the target's value, and that has not changed since. It is the earlier version again.

@@ -12,18 +12,25 @@ type Version struct {
 	Past   Past // which includes the write itself
 	// Copies are the earlier versions whose value this one holds, latest first. Losing one can only cause a conflict.
 	Copies []Copy
+
+	// These two are for Key.Vouch.
+	Origins []Write // of the versions in its past that were landed without a record
+	Shows   Write   // its origin if it is one of those, and else its own write
 }
+
+// maxCopies bounds the Copies of a version.
+const maxCopies = 8
 
 // Copy names the version whose value the one before it holds.
 type Copy struct {
-	Writer branch.ID
-	Past   Past
-	Chosen bool // the writes between the two include some that a choice rejected
-	Again  bool // or rather, that made the same change again
+	Writer branch.ID `cbor:"1,keyasint,omitempty"`
+	Past   Past      `cbor:"2,keyasint,omitempty"`
+	Chosen bool      `cbor:"3,keyasint,omitempty"` // the writes between the two include some that a choice rejected
+	Again  bool      `cbor:"4,keyasint,omitempty"` // or rather, that made the same change again
 }
 
-// Has reports whether a side with that past has a version, or one that it is a copy of and nothing that was rejected for that.
-func (p Past) Has(v Version) bool {
+// In reports whether a side with some past has the version, or one that it is a copy of and nothing that was rejected for that.
+func (v Version) In(p Past) bool {
 	later := v.Past
 	for _, c := range v.Copies {
 		if p.Holds(later) || c.Chosen && len(p.Shared(later.Without(c.Past))) > 0 {
@@ -47,7 +54,7 @@ func (v Version) IsEqualChange() bool {
 // copied returns the Copies of a new version that holds this one's value.
 func (v Version) copied(chosen bool) []Copy {
 	line := v.line(chosen)
-	return line[:min(len(line), branch.MaxChoices)]
+	return line[:min(len(line), maxCopies)]
 }
 
 // isCopyOfSame reports whether two versions hold the value of one write.
@@ -72,9 +79,9 @@ func (v Version) hasChoiceUnknownTo(p Past) bool {
 // Record is what a merge stores with a key that it writes. A store must keep it, as of each of its cuts, after the
 // merge's version has been replaced, until the next merge of that key into that branch.
 type Record struct {
-	Past   Past // without the merge's own write
-	Copies []Copy
-	After  Position // of the version that the branch itself had written last, if any
+	Past   Past     `cbor:"1,keyasint,omitempty"` // without the merge's own write
+	Copies []Copy   `cbor:"2,keyasint,omitempty"`
+	After  Position `cbor:"3,keyasint,omitempty"` // of the version that the branch itself had written last, if any
 }
 
 // Layer is one branch's part of a key in some lineage.
@@ -83,6 +90,7 @@ type Layer struct {
 	Latest Position // of its last write; zero if it has none, or that is ancient
 	Record *Record  // its last, if a merge has written the key there
 	Merged bool     // Latest is the write of that merge
+	Origin Write    // in place of Record, if that merge stored none
 }
 
 // Resolve returns the version that a lineage shows. Its layers are nearest first.
@@ -92,17 +100,22 @@ func Resolve(layers []Layer) (v Version) {
 			continue
 		}
 		if v.Writer == 0 {
-			v.Writer = l.Branch
-			if l.Merged {
+			v.Writer, v.Shows = l.Branch, Write{l.Branch, l.Latest.Stamp}
+			if l.Merged && l.Record != nil {
 				v.Copies = l.Record.Copies
+			} else if l.Merged {
+				v.Shows = l.Origin
 			}
+		}
+		if l.Origin != (Write{}) {
+			v.Origins = append(v.Origins, l.Origin)
 		}
 		if l.Record == nil {
 			v.Past = v.Past.Union(Past{{Branch: l.Branch, Through: l.Latest}})
 			continue
 		}
 		if l.Latest != (Position{}) {
-			v.Past = v.Past.Union(Past{{l.Branch, l.Record.After, l.Latest}})
+			v.Past = v.Past.Union(Past{{Branch: l.Branch, After: l.Record.After, Through: l.Latest}})
 		}
 		v.Past = v.Past.Union(l.Record.Past) // which has all that the branch had inherited
 		break

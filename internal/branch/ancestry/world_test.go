@@ -100,9 +100,9 @@ func (at *instant) lineage() (ids []branch.ID) {
 	return ids
 }
 
-func (w *world) fate(id branch.ID) Fate {
+func (w *world) fate(id branch.ID) branch.Fate {
 	if slices.ContainsFunc(w.branches, func(f *fork) bool { return f.id == id }) {
-		return Readable
+		return branch.Readable
 	}
 	return w.writers.Fate(id)
 }

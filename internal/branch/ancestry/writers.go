@@ -8,16 +8,6 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 )
 
-// Fate says whether pasts must name a branch. It only ever moves down this list.
-type Fate int
-
-// The fates.
-const (
-	Readable Fate = iota // it has versions that a merge can read
-	Gone                 // it has none, but its work has reached others by more than one landing
-	Pruned
-)
-
 // Writer is what has to be remembered of one branch. One that has had no part in a merge needs nothing.
 type Writer struct {
 	ID      branch.ID `cbor:"1,keyasint"`
@@ -54,11 +44,11 @@ func (w Writers) Load(writer *Writer) {
 }
 
 // Fate returns that of a branch which has been removed.
-func (w Writers) Fate(id branch.ID) Fate {
+func (w Writers) Fate(id branch.ID) branch.Fate {
 	if w.all[id] != nil {
-		return Gone
+		return branch.Gone
 	}
-	return Pruned
+	return branch.Pruned
 }
 
 func (w Writers) writer(id branch.ID) *Writer {

@@ -61,13 +61,13 @@ func (m *Merger) attempt(call context.Context, r Request, do work) (*manifest.Me
 	}
 	fault.Point("merge.intended")
 
-	decision := manifest.Decide{ID: record.ID, Verdict: manifest.Refused, Sure: true}
+	decision := manifest.Decide{ID: record.ID, Verdict: manifest.Refused, Sure: true, Recorded: true}
 	before := &marker{Merger: m, wanted: r.Keep > 0}
 	step("waiting for its turn")
 	plan, failure := m.awaitTurn(ctx, record, r.After)
 	if failure == nil {
 		step("staging")
-		plan.Options = r.Options
+		plan.Options, plan.Reclaim = r.Options, m.Manifest
 		decision.Report, failure = do(ctx, plan, before)
 	}
 	var rows branch.RowCut

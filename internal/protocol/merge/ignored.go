@@ -30,26 +30,19 @@ type ignoreScope struct {
 	ignored  bool                 // the directory itself is
 }
 
-// splitIgnored takes from some of the source's versions those that git ignores, if the plan leaves them out.
-func (m *Merger) splitIgnored(ctx context.Context, plan *branch.Merge, space Space, news []index.Record) (kept, ignored []index.Record, _ error) {
+// withoutIgnored takes from some of the source's versions those that git ignores, if the plan leaves them out.
+func (m *Merger) withoutIgnored(ctx context.Context, plan *branch.Merge, space Space, news []index.Record) (kept []index.Record, _ error) {
 	if space.id != index.Files || len(news) == 0 || !slices.Contains(plan.Options.Exclude, branch.GitIgnored) {
-		return news, nil, nil
+		return news, nil
 	}
 	err := m.Index.ReadCut(ctx, plan.Source, plan.Layers[0], func(ours index.Reader) error {
 		return m.Index.ReadCut(ctx, plan.Base.View, plan.Base.Cut, func(base index.Reader) error {
 			g := ignorer{space: space, ours: ours, base: base, dirs: map[string]*ignoreScope{}}
-			kept, ignored = nil, nil
-			for _, record := range news {
-				if g.ignores(ctx, tree.Path(record.Key)) {
-					ignored = append(ignored, record)
-				} else {
-					kept = append(kept, record)
-				}
-			}
+			kept = slices.DeleteFunc(slices.Clone(news), func(r index.Record) bool { return g.ignores(ctx, tree.Path(r.Key)) })
 			return g.err
 		})
 	})
-	return kept, ignored, err
+	return kept, err
 }
 
 func (g *ignorer) ignores(ctx context.Context, path string) bool {

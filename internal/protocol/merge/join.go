@@ -41,6 +41,7 @@ type joiner struct {
 	txn   index.Txn
 	plan  *branch.Merge
 	space Space
+	pasts *pasts
 	keys  map[string]*judged
 
 	landing   map[string]index.Record
@@ -71,13 +72,12 @@ type outcome struct {
 }
 
 // settle takes from the outcome each conflict that is none, and with Combine each that can be joined.
-func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, pasts *pasts, keys map[string]*judged, o *outcome) error {
-	bases, err := pasts.bases(ctx, keys, o.contested)
-	if err != nil || len(news) == 0 {
-		return err
+func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, pasts *pasts, keys map[string]*judged, o *outcome) (err error) {
+	if len(news) == 0 {
+		return nil
 	}
 	j := &joiner{
-		Merger: m, txn: txn, plan: plan, space: space, keys: keys, repositories: map[string]bool{},
+		Merger: m, txn: txn, plan: plan, space: space, pasts: pasts, keys: keys, repositories: map[string]bool{},
 		landing: map[string]index.Record{}, conflicts: map[string]branch.Conflict{}, made: map[string][]byte{}, staged: map[*index.Entry]string{},
 	}
 	for _, record := range o.landing {
@@ -85,7 +85,7 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, 
 	}
 	for i, ours := range o.contested {
 		conflict := o.Conflicts[i]
-		settled, err := j.settleKey(ctx, ours, bases[ours.Key], &conflict)
+		settled, err := j.settleKey(ctx, ours, keys[ours.Key].bases, &conflict)
 		if err != nil {
 			return err
 		} else if !settled {

@@ -94,22 +94,11 @@ func (m *Merger) Merge(ctx context.Context, r Request) (*manifest.Merge, error) 
 	return m.run(ctx, r, m.stage)
 }
 
-// Main's writes may hold what Since leaves out. The target would get a receipt for them all the same, and could
-// then overwrite on main what it has never seen.
-var errSinceBringsMain = branch.ErrUnsupported.Withf(
-	"the source has writes of main's that the target lacks, and a merge with since cannot bring those; merge main into the target first")
-
 // stage puts the plan's changes in every store, unseen, or reports its conflicts.
 //
 // The rows are prepared once the files and objects have been judged, and before those are staged. A shard
 // stages one merge at a time, so that comes last, and what takes long holds up no other merge.
 func (m *Merger) stage(ctx context.Context, plan *branch.Merge, before *marker) (manifest.Report, error) {
-	if plan.SinceIsNews() && plan.MainHas != nil {
-		return manifest.Report{}, errSinceBringsMain
-	}
-	if conflicts := m.owedConflicts(plan); len(conflicts) > 0 {
-		return manifest.Report{Conflicts: conflicts}, nil
-	}
 	var staging branch.Staging
 	var rowsTried bool
 	report, carried, err := m.stageIndex(ctx, plan, func() (err error) {
@@ -134,11 +123,7 @@ func (m *Merger) stage(ctx context.Context, plan *branch.Merge, before *marker) 
 			err = nil
 		}
 	}
-	staging.Omitted.Names = report.Omitted.Names
-	report.Omitted = staging.Omitted
-	report.Omitted.Alone = plan.Since != nil && len(plan.Options.Exclude)+len(plan.Options.Choices) == 0
-	report.Overruled = slices.ContainsFunc(plan.Options.Choices, func(c branch.Choice) bool { return c.Take == branch.Theirs })
-	report.Idle = staging.Idle && carried == nil && plan.Since == nil && len(plan.Options.Exclude)+len(plan.Options.Choices) == 0
+	report.Gains, report.LeftOut = staging.Gains, report.LeftOut || staging.LeftOut
 	report.Counts[branch.Rows] = staging.Changes
 	if staging.Schema > 0 {
 		report.Counts[branch.Schema] = staging.Schema

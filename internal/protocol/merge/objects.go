@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
@@ -32,23 +31,20 @@ func (j *joiner) gitDir(path string) (dir string, object bool) {
 	return "", false
 }
 
-// partial reports whether the target may lack some of the source's writes to a git directory after the merge.
-func (r repository) partial() bool {
-	narrowed := func(o branch.Omission) bool {
-		return o.All || slices.ContainsFunc(o.Names, func(x branch.Exclusion) bool { return x.Store == branch.Files })
-	}
-	plan := r.plan
-	return plan.Undo != nil || plan.Since != nil || plan.Options.Choices != nil || plan.Declined.Where(narrowed) != nil || narrowed(branch.Omission{Names: plan.Options.Exclude})
-}
-
-// apart reports whether the merged git directory may differ from the source's.
-func (r repository) apart() (apart bool) {
-	apart = r.partial()
-	tree.Walk(r.txn, r.dir, func(record index.Record) bool {
-		apart = apart || record.Stamp != (index.Stamp{}) && !r.space.seenBy(r.plan.Known, r.plan.Unseen, record)
-		return !apart
+// apart reports whether the merged git directory may differ from the source's: whether any of its files ends up otherwise.
+func (r repository) apart(ctx context.Context) (apart bool, _ error) {
+	err := r.Index.ReadCut(ctx, r.plan.Source, r.plan.Layers[0], func(ours index.Reader) error {
+		apart = r.plan.Undo != nil
+		for _, side := range []index.Reader{r.txn, ours} {
+			tree.Walk(side, r.dir, func(record index.Record) bool {
+				own, merged := ours.Get(index.Files, record.Key).Entry, r.merged(record.Key)
+				apart = apart || (own == nil) != (merged == nil) || isRegular(own) && !sameContents(own, merged)
+				return !apart
+			})
+		}
+		return nil
 	})
-	return apart
+	return apart, err
 }
 
 // guardObjects keeps whole each repository that the merge writes to and has not joined.
@@ -90,7 +86,10 @@ func (r repository) occupied(key string) (occupied bool) {
 }
 
 func (r repository) guard(ctx context.Context) error {
-	apart := r.apart()
+	apart, err := r.apart(ctx)
+	if err != nil {
+		return err
+	}
 	for _, key := range r.written {
 		if r.landing[key].Entry == nil && r.theirs(key) != nil && (apart || r.occupied(key)) {
 			delete(r.landing, key)

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -8,31 +9,19 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/branch/ancestry"
 	"github.com/tinedb/tine/internal/index"
-	"github.com/tinedb/tine/internal/manifest"
 )
 
 // pasts reads and judges the pasts of one space's keys, for one merge. Package ancestry has the rule.
 type pasts struct {
 	*Merger
-	plan    *branch.Merge
-	space   Space
-	horizon ancestry.Horizon
+	plan  *branch.Merge
+	space Space
 
-	// For each of the merge's news. In a revert, ours is from before the merge that it undoes, and since is from after.
-	ours, since []ancestry.Version
+	ours, since []ancestry.Version // of each of the merge's news, as in ancestry.Key
 }
 
 func (m *Merger) readPasts(ctx context.Context, plan *branch.Merge, space Space, news []index.Record) (_ *pasts, err error) {
-	fates := map[branch.ID]ancestry.Fate{} // so that one answer serves the whole merge
-	p := &pasts{Merger: m, plan: plan, space: space, since: make([]ancestry.Version, len(news)), horizon: ancestry.Horizon{
-		Ancient: func(at ancestry.Position) bool { return at.Stamp <= uint64(plan.Ancient) },
-		Fate: func(id branch.ID) ancestry.Fate {
-			if _, asked := fates[id]; !asked {
-				m.Manifest.Read(func(s *manifest.State) { fates[id] = s.Fate(id) })
-			}
-			return fates[id]
-		},
-	}}
+	p := &pasts{Merger: m, plan: plan, space: space, since: make([]ancestry.Version, len(news))}
 	p.ours, err = p.at(ctx, branch.Instant{View: plan.Source, Cut: plan.Layers[0]}, news)
 	if err == nil && plan.Undo != nil {
 		p.since, err = p.at(ctx, plan.Base, news)
@@ -59,9 +48,8 @@ func (p *pasts) at(ctx context.Context, at branch.Instant, keys []index.Record) 
 
 // descent is one key on its way down a lineage.
 type descent struct {
-	key     string
-	layers  []ancestry.Layer
-	origins []index.Stamp // for each layer, if its version is a copy that has no record
+	key    string
+	layers []ancestry.Layer
 }
 
 // in is at, for a reader of the view. A reader shows only a key's nearest version. So it reads
@@ -79,7 +67,7 @@ func (p *pasts) in(ctx context.Context, top index.Reader, view *branch.View, key
 	}
 	versions := make([]ancestry.Version, len(keys))
 	for i, d := range all {
-		versions[i] = p.horizon.Prune(d.resolve())
+		versions[i] = d.resolve()
 	}
 	return versions, err
 }
@@ -91,102 +79,135 @@ func (p *pasts) descend(r index.Reader, keys []*descent, under map[branch.ID][]*
 			continue
 		}
 		layer := ancestry.Layer{Branch: version.Stamp.Branch, Latest: position(version.Stamp), Merged: note.Stamp == version.Stamp}
-		if layer.Merged {
-			version.Origin = index.Stamp{}
-		}
 		if note.Stamp.Branch != layer.Branch {
-			under[layer.Branch] = append(under[layer.Branch], d)
+			layer.Origin = ancestry.Write{Branch: version.Origin.Branch, Stamp: uint64(version.Origin.From)}
+			layer.Merged, under[layer.Branch] = version.Origin != index.Stamp{}, append(under[layer.Branch], d)
 		} else if err := codec.Unmarshal(note.Note, &layer.Record); err != nil {
 			return fmt.Errorf("the past of %q is damaged: %w", p.space.name(d.key), err)
 		}
-		d.layers, d.origins = append(d.layers, layer), append(d.origins, version.Origin)
+		d.layers = append(d.layers, layer)
 	}
 	return nil
 }
 
-// resolve takes a version that has an origin and no record for a copy of that. An earlier release landed it, or a merge gave it a new time.
+// resolve takes a version that an earlier release landed for a copy of its origin. Stamps here are in order, so that has a position.
 func (d *descent) resolve() ancestry.Version {
 	version := ancestry.Resolve(d.layers)
-	for i, origin := range d.origins {
-		if origin == (index.Stamp{}) {
-			continue
-		}
-		past := ancestry.Past{{Branch: origin.Branch, Through: position(origin)}}
+	for _, origin := range version.Origins {
+		past := ancestry.Past{{Branch: origin.Branch, Through: ancestry.Position{Stamp: origin.Stamp, Seen: origin.Stamp}}}
 		version.Past = version.Past.Union(past)
-		if i == 0 {
+		if origin == version.Shows {
 			version.Copies = []ancestry.Copy{{Writer: origin.Branch, Past: past}}
 		}
 	}
 	return version
 }
 
+func (p *pasts) horizon() ancestry.Horizon {
+	return ancestry.NewHorizon(p.plan.Reclaim, func(cut *branch.Cut, stamp uint64) bool { return stamp <= uint64(cut.Index) })
+}
+
+// after returns the position of the target's own last write of a key.
+func (p *pasts) after(txn index.Txn, key string) ancestry.Position {
+	if stamp := txn.Get(p.space.id, key).Stamp; stamp.Branch == p.plan.Target.Branch {
+		return position(stamp)
+	}
+	return ancestry.Position{}
+}
+
 // judged is one of a merge's news, beside what the target has now.
 type judged struct {
-	ancestry.Merge
+	ancestry.Key
 	verdict ancestry.Verdict
+	forgets bool
+	bases   []*index.Entry // of a conflict: one, or two after a criss-cross, or none
 	// record is what to store, if that does not follow from whether the key lands.
 	record *ancestry.Record
 	// absorbed means that the join of a git repository has settled the key, whether or not it wrote there.
 	absorbed bool
 }
 
-func (k *judged) revert() ancestry.Revert {
-	return ancestry.Revert{Before: k.Source, Merged: k.Since, Now: k.Target, After: k.After}
-}
-
 // judge applies the rule to each of news.
 func (p *pasts) judge(ctx context.Context, txn index.Txn, news []index.Record) (map[string]*judged, error) {
 	theirs, err := p.in(ctx, txn, p.plan.Target, news)
-	keys := make(map[string]*judged, len(news))
-	for i, ours := range news {
-		k := &judged{Merge: ancestry.Merge{Source: p.ours[i], Target: theirs[i], Since: p.since[i]}}
-		if stamp := txn.Get(p.space.id, ours.Key).Stamp; stamp.Branch == p.plan.Target.Branch {
-			k.After = position(stamp)
-		}
-		switch {
-		case p.plan.Undo == nil:
-			k.verdict = k.Verdict()
-		case k.revert().Conflicts():
-			k.verdict = ancestry.Conflict
-		default:
-			k.verdict = ancestry.Land
-		}
-		keys[ours.Key] = k
+	if err != nil || len(news) == 0 {
+		return nil, err
 	}
-	return keys, err
+	var contested []index.Record
+	horizon, keys, most := p.horizon(), make(map[string]*judged, len(news)), ancestry.ForgetNothing
+	for i, ours := range news {
+		k := &judged{Key: ancestry.Key{Plan: p.plan}}
+		k.Merge = horizon.PruneAll(ancestry.Merge{Source: p.ours[i], Target: theirs[i], Since: p.since[i], After: p.after(txn, ours.Key)}, nil)
+		forgetting := k.Forgetting(horizon)
+		k.verdict, k.forgets, most = k.Verdict(), forgetting != ancestry.ForgetNothing, max(most, forgetting)
+		if keys[ours.Key] = k; k.verdict == ancestry.Conflict {
+			contested = append(contested, ours)
+		}
+	}
+	for _, k := range keys {
+		k.forgets = k.forgets || most == ancestry.ForgetAll
+	}
+	return keys, p.findBases(ctx, keys, contested)
 }
 
-// bases returns the versions from which each record's key can be joined: one, or two after a criss-cross, or none.
-func (p *pasts) bases(ctx context.Context, keys map[string]*judged, contested []index.Record) (map[string][]*index.Entry, error) {
-	candidates := p.plan.Candidates
-	if p.plan.Undo != nil {
-		candidates = []branch.Instant{p.plan.Base}
+// findBases judges some keys again, beside their versions at the plan's Candidates.
+func (p *pasts) findBases(ctx context.Context, keys map[string]*judged, contested []index.Record) error {
+	if contested == nil {
+		return nil
 	}
 	versions, entries := make([][]ancestry.Version, len(contested)), make([][]*index.Entry, len(contested))
-	for _, at := range candidates {
+	for _, at := range p.plan.Candidates {
 		pasts, err := p.at(ctx, at, contested)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		found, err := p.read(ctx, at, p.space, contested)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for i := range contested {
 			versions[i], entries[i] = append(versions[i], pasts[i]), append(entries[i], found[i].Entry)
 		}
 	}
-	bases := map[string][]*index.Entry{}
+	horizon := p.horizon()
 	for i, ours := range contested {
-		if k := keys[ours.Key]; p.plan.Undo != nil {
-			bases[ours.Key] = entries[i]
-		} else if one := k.Base(versions[i]); one >= 0 {
-			bases[ours.Key] = entries[i][one : one+1]
-		} else if a, b, found := k.CrossedBases(versions[i]); found {
-			bases[ours.Key] = []*index.Entry{entries[i][a], entries[i][b]}
+		k := keys[ours.Key]
+		k.Merge = horizon.PruneAll(k.Merge, versions[i])
+		k.Vouch(false, versions[i]...)
+		k.verdict = k.Verdict()
+		for _, place := range k.Bases(versions[i]) {
+			k.bases = append(k.bases, entries[i][place])
 		}
 	}
-	return bases, nil
+	return nil
+}
+
+// bothHave reports whether both sides descend from an instant's version of a key, or from all of that which Since does not leave out.
+func (p *pasts) bothHave(ctx context.Context, txn index.Txn, base branch.Instant, key string) (bool, error) {
+	keys := []index.Record{{Key: key}}
+	versions, err := p.in(ctx, txn, p.plan.Target, keys)
+	for _, at := range []*branch.Instant{{View: p.plan.Source, Cut: p.plan.Layers[0]}, p.plan.Since, &base} {
+		found := make([]ancestry.Version, 1)
+		if err == nil && at != nil {
+			found, err = p.at(ctx, *at, keys)
+		}
+		versions = append(versions, found...)
+	}
+	if err != nil {
+		return false, err
+	}
+	m := p.horizon().PruneAll(ancestry.Merge{Target: versions[0], Source: versions[1], Since: versions[2]}, versions[3:])
+	return p.plan.Undo != nil || m.BothHave(versions[3]), nil
+}
+
+// restate stores the record of a key that is about to be written as it is.
+func (p *pasts) restate(ctx context.Context, txn index.Txn, key string) error {
+	theirs, err := p.in(ctx, txn, p.plan.Target, []index.Record{{Key: key}})
+	if err == nil {
+		m := ancestry.Merge{Target: p.horizon().Prune(theirs[0]), After: p.after(txn, key)}
+		txn.Note(p.space.id.Pasts(), key, codec.Marshal(m.Restated()))
+	}
+	return err
 }
 
 // store gives a record to each of news that has landed, and to each that the target has settled by keeping its own.
@@ -207,38 +228,21 @@ func (p *pasts) store(txn index.Txn, news []index.Record, keys map[string]*judge
 			}
 			continue
 		}
-		record, own := p.recordOf(k, lands, version.Origin == index.Stamp{})
+		outcome := ancestry.Kept
+		if lands && version.Origin == (index.Stamp{}) {
+			outcome = ancestry.Joined
+		} else if lands {
+			outcome = ancestry.Taken
+		}
+		record := cmp.Or(k.record, k.Record(outcome, k.forgets))
 		if record == nil {
+			o.LeftOut = o.LeftOut || k.verdict == ancestry.Land && isRegular(ours.Entry)
 			continue
 		}
-		if own { // so that no receipt for the version which it kept withholds it
+		// A choice is the target's own write, so that no receipt for the version which it kept withholds it.
+		if !lands || k.verdict != ancestry.Land {
 			txn.Put(p.space.id, ours.Key, txn.Get(p.space.id, ours.Key).Entry)
 		}
 		txn.Note(p.space.id.Pasts(), ours.Key, codec.Marshal(record))
 	}
-}
-
-// recordOf also reports whether the version must be made the target's own write.
-func (p *pasts) recordOf(k *judged, lands, made bool) (_ *ancestry.Record, own bool) {
-	switch undo := p.plan.Undo != nil; {
-	case k.record != nil:
-		return k.record, !lands
-	case undo && !lands:
-		return nil, false
-	case undo && p.plan.Forgets:
-		return new(k.revert().Forgotten()), false
-	case undo:
-		return new(k.revert().Overruled()), false
-	case k.verdict == ancestry.Note && !lands:
-		return new(k.Noted()), true
-	case k.verdict == ancestry.Conflict && !lands:
-		return new(k.Theirs()), true
-	case !lands:
-		return nil, false
-	case made:
-		return new(k.Joined()), false
-	case k.verdict == ancestry.Land:
-		return new(k.Landed()), false
-	}
-	return new(k.Ours()), true
 }

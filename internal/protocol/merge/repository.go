@@ -128,10 +128,14 @@ func (r repository) contested() bool {
 // merge returns the verdict on which every base agrees.
 func (r repository) merge(ctx context.Context, ours index.Reader) (all verdict, _ error) {
 	for i, base := range r.plan.Agreed {
+		shared, err := r.pasts.bothHave(ctx, r.txn, base, r.key("logs/HEAD"))
+		if err != nil {
+			return all, err
+		}
 		var v verdict
-		err := r.Index.ReadCut(ctx, base.View, base.Cut, func(base index.Reader) (err error) {
+		err = r.Index.ReadCut(ctx, base.View, base.Cut, func(base index.Reader) (err error) {
 			v, err = r.mergeFrom(ctx, base, ours)
-			if !r.space.shared(r.plan, base.Get(index.Files, r.key("logs/HEAD"))) {
+			if !shared {
 				v.refusal, v.Diverged, v.byFile = errUnshared, true, v.byFile || !r.plan.Options.Combine
 			}
 			return err

@@ -2,7 +2,6 @@ package merge
 
 import (
 	"context"
-	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -20,44 +19,13 @@ func (m *Merger) ours(ctx context.Context, plan *branch.Merge, space Space) (rec
 	case plan.Comparing:
 		records, err = m.differing(ctx, source, plan, space)
 	default:
-		records, err = m.beyond(ctx, source, floors(plan), space)
-		records = slices.DeleteFunc(records, func(ours index.Record) bool { return received(plan, ours) })
+		records, err = m.beyond(ctx, source, plan.Received, space)
+		records = slices.DeleteFunc(records, func(ours index.Record) bool { return has(plan.Received, ours) })
 	}
 	if err != nil {
 		return nil, err
 	}
-	records = slices.DeleteFunc(records, func(r index.Record) bool { return !space.mergeable(r.Key) })
-	return space.exclude(records, plan.Options.Exclude)
-}
-
-// floors returns the cuts in which the source has nothing to land. Any of its branches may hold a copy of what is reopened.
-func floors(plan *branch.Merge) branch.Knowledge {
-	if plan.Reopened == nil {
-		return plan.Received
-	}
-	known := maps.Clone(plan.Received)
-	for _, cut := range plan.Layers {
-		if cut.Branch != branch.Main {
-			delete(known, cut.Branch)
-		}
-	}
-	return known
-}
-
-// received reports whether the plan skips a version; see branch.Merge.
-func received(plan *branch.Merge, version index.Record) bool {
-	return hasBut(plan.Received, plan.Reopened, version)
-}
-
-// hasBut is has, but for the writes in some gaps and any copies of them.
-func hasBut(known branch.Knowledge, gaps branch.Gaps, version index.Record) bool {
-	missing := func(stamp index.Stamp) bool {
-		return slices.ContainsFunc(gaps, func(gap branch.Gap) bool { return lies(stamp, gap) })
-	}
-	if missing(version.Stamp) {
-		version.Stamp = index.Stamp{}
-	}
-	return has(known, version) && !missing(version.Origin)
+	return slices.DeleteFunc(records, func(r index.Record) bool { return !space.mergeable(r.Key) }), nil
 }
 
 // beyond returns the nearest version of at least each key that a lineage has written past some knowledge.
@@ -140,43 +108,6 @@ func (m *Merger) bases(ctx context.Context, plan *branch.Merge, space Space, rec
 		entries[i] = record.Entry
 	}
 	return entries, err
-}
-
-// builtOnOmitted returns the keys of news whose version before them is one that the plan leaves out, and what that holds.
-func (m *Merger) builtOnOmitted(ctx context.Context, plan *branch.Merge, space Space, news []index.Record) (map[string]*index.Entry, error) {
-	if plan.Since == nil {
-		return nil, nil
-	}
-	earlier, err := m.read(ctx, *plan.Since, space, news)
-	omitted, unseen := map[string]*index.Entry{}, plan.Declined.Whole()
-	for _, record := range earlier {
-		if record.Stamp != (index.Stamp{}) && (!hasBut(plan.Had, unseen, record) || !space.seenBy(plan.Had, plan.Declined, record)) {
-			omitted[record.Key] = record.Entry
-		}
-	}
-	return omitted, err
-}
-
-// hiding returns the source's versions that the plan's Buried makes conflicts.
-func (m *Merger) hiding(ctx context.Context, plan *branch.Merge, space Space) (upper []index.Record, err error) {
-	var buried []index.Record
-	for _, at := range plan.Buried {
-		records, err := m.beyond(ctx, at, floors(plan), space)
-		if err != nil {
-			return nil, err
-		}
-		buried = append(buried, slices.DeleteFunc(records, func(r index.Record) bool { return received(plan, r) || !space.mergeable(r.Key) })...)
-	}
-	if buried, err = space.exclude(nearest(buried), plan.Options.Exclude); err != nil {
-		return nil, err
-	}
-	shown, err := m.read(ctx, branch.Instant{View: plan.Source, Cut: plan.Layers[0]}, space, buried)
-	for _, ours := range shown {
-		if received(plan, ours) && !space.seenBy(plan.Received, plan.Declined, ours) {
-			upper = append(upper, ours)
-		}
-	}
-	return upper, err
 }
 
 // originOf returns the identity that a version keeps in the target. One that main

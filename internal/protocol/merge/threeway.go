@@ -30,26 +30,23 @@ func has(known branch.Knowledge, version index.Record) bool {
 // stageIndex stages files and objects in one transaction on the target's shard. It also returns the branches
 // that wrote them. It calls ready as index.Stage does, and stages nothing if that returns errUndo.
 func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func() error) (report manifest.Report, writers []branch.ID, err error) {
-	news, omitted := make([][]index.Record, len(m.Spaces)), make([]map[string]*index.Entry, len(m.Spaces))
-	pasts := make([]*pasts, len(m.Spaces))
+	news, pasts, excluded := make([][]index.Record, len(m.Spaces)), make([]*pasts, len(m.Spaces)), false
 	for i, space := range m.Spaces {
-		if news[i], err = m.ours(ctx, plan, space); err != nil {
+		offered, err := m.ours(ctx, plan, space)
+		if err == nil {
+			news[i], err = space.exclude(offered, plan.Options.Exclude)
+		}
+		if err == nil {
+			news[i], err = m.withoutIgnored(ctx, plan, space, news[i])
+		}
+		if err != nil {
 			return report, nil, err
 		}
-		if omitted[i], err = m.builtOnOmitted(ctx, plan, space, news[i]); err != nil {
-			return report, nil, err
-		}
+		excluded = excluded || len(news[i]) < len(offered)
 		for _, ours := range news[i] {
 			if !slices.Contains(writers, ours.Stamp.Branch) {
 				writers = append(writers, ours.Stamp.Branch)
 			}
-		}
-		if plan.Buried != nil {
-			var upper []index.Record
-			if upper, err = m.hiding(ctx, plan, space); err != nil {
-				return report, nil, err
-			}
-			news[i] = nearest(append(news[i], upper...))
 		}
 		if pasts[i], err = m.readPasts(ctx, plan, space, news[i]); err != nil {
 			return report, nil, err
@@ -60,7 +57,7 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 		spaces[i] = space.remembering()
 	}
 	threeWay := func(txn index.Txn) error {
-		report = manifest.Report{Counts: map[branch.Store]int{}, Omitted: branch.Omission{Names: omittedNames(plan)}}
+		report = manifest.Report{Counts: map[branch.Store]int{}, LeftOut: excluded}
 		made := make([]map[string][]byte, len(m.Spaces))
 		for i, space := range spaces {
 			if space.id == index.Files && len(news[i]) > 0 {
@@ -68,12 +65,12 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 					return err
 				}
 			}
-			staging, err := m.mergeSpace(ctx, txn, plan, space, news[i], omitted[i], pasts[i])
+			staging, err := m.mergeSpace(ctx, txn, plan, space, news[i], pasts[i])
 			if err != nil {
 				return err
 			}
 			report.Counts[space.store], made[i] = staging.Changes, staging.made
-			report.Omitted.Names = append(report.Omitted.Names, staging.Omitted.Names...)
+			report.LeftOut = report.LeftOut || staging.LeftOut
 			report.Joined = append(report.Joined, staging.Joined...)
 			report.Conflicts = append(report.Conflicts, staging.Conflicts[:min(len(staging.Conflicts), branch.MaxConflicts)]...)
 		}
@@ -101,7 +98,7 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 }
 
 // mergeSpace lands each of news in the target, or reports why it cannot.
-func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, omitted map[string]*index.Entry, pasts *pasts) (outcome, error) {
+func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, pasts *pasts) (outcome, error) {
 	choices := map[string]branch.Side{}
 	for _, choice := range plan.Options.Choices {
 		choices[choice.Conflict] = choice.Take
@@ -115,7 +112,7 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 		k, theirs := keys[ours.Key], txn.Get(space.id, ours.Key)
 		if plan.Undo != nil && ours.Note != nil { // see replaced
 			if k.verdict == ancestry.Land {
-				k.record = new(k.revert().Unchanged())
+				k.record = new(k.Revert().Unchanged())
 			}
 			continue
 		} else if k.verdict == ancestry.Skip || k.verdict == ancestry.Note {
@@ -157,8 +154,7 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 	if err := m.settle(ctx, txn, plan, space, news, pasts, keys, &staging); err != nil {
 		return staging, err
 	}
-	staging.Omitted.Names = space.partlyLanded(txn, omitted, staging)
-	misshapen, err := m.land(ctx, txn, plan, space, &staging)
+	misshapen, err := m.land(ctx, txn, pasts, &staging)
 	for _, conflict := range misshapen {
 		conflict.ID = cmp.Or(staging.misfits[conflict.Key].id, conflict.ID)
 		staging.Conflicts = append(staging.Conflicts, conflict)

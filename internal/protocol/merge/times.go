@@ -29,6 +29,8 @@ type timekeeper struct {
 	plan  *branch.Merge
 	space Space
 	ours  index.Reader
+	// restate is told of each key that gets a new time and nothing else, before it does.
+	restate func(key string)
 
 	replaced  map[string]*index.Entry // what the target had, at each key that has been written
 	made      map[string][]byte
@@ -42,7 +44,8 @@ type span struct{ oldest, newest int64 }
 const justNow = math.MaxInt64
 
 // land writes the outcome's records, and returns the conflicts in the result's shape.
-func (m *Merger) land(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, o *outcome) ([]branch.Conflict, error) {
+func (m *Merger) land(ctx context.Context, txn index.Txn, pasts *pasts, o *outcome) ([]branch.Conflict, error) {
+	plan, space := pasts.plan, pasts.space
 	if space.id != index.Files || plan.ID == 0 || len(o.landing) == 0 || len(o.Conflicts) > 0 {
 		return space.land(txn, o.landing), nil
 	}
@@ -53,10 +56,13 @@ func (m *Merger) land(ctx context.Context, txn index.Txn, plan *branch.Merge, sp
 	if conflicts := space.land(txn, o.landing); len(conflicts) > 0 {
 		return conflicts, nil
 	}
-	return nil, m.Index.ReadCut(ctx, plan.Source, plan.Layers[0], func(ours index.Reader) error {
+	var failure error
+	t.restate = func(key string) { failure = cmp.Or(failure, pasts.restate(ctx, txn, key)) }
+	err := m.Index.ReadCut(ctx, plan.Source, plan.Layers[0], func(ours index.Reader) error {
 		t.ours = ours
 		return t.setTimes(ctx, o.landing)
 	})
+	return nil, cmp.Or(err, failure)
 }
 
 func (t *timekeeper) merged(key string) *index.Entry { return t.txn.Get(index.Files, key).Entry }
@@ -187,6 +193,7 @@ func (t *timekeeper) rewrite(key string, entry *index.Entry) {
 	record := t.txn.Get(index.Files, key)
 	if _, written := t.replaced[key]; !written {
 		t.replaced[key], record.Origin = record.Entry, originOf(t.plan, record)
+		t.restate(key)
 	}
 	t.txn.Land(index.Files, key, entry, record.Origin)
 }

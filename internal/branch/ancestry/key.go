@@ -1,0 +1,106 @@
+package ancestry
+
+import (
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Key is the rule as a store applies it to one key of a plan, be that a merge or a revert.
+// In a revert, Source is from before the merge that it undoes, and Since is from just after.
+type Key struct {
+	Merge
+	Plan *branch.Merge
+}
+
+// Revert returns the key of one.
+func (k Key) Revert() Revert {
+	return Revert{Before: k.Source, Merged: k.Since, Now: k.Target, After: k.After}
+}
+
+// Verdict is Land or Conflict for a revert.
+func (k Key) Verdict() Verdict {
+	switch {
+	case k.Plan.Undo == nil:
+		return k.Merge.Verdict()
+	case k.Revert().Conflicts():
+		return Conflict
+	}
+	return Land
+}
+
+// LeavesOut is never true of a revert.
+func (k Key) LeavesOut() bool { return k.Plan.Undo == nil && k.Merge.LeavesOut() }
+
+// Bases returns the places of the versions from which the two sides can be joined, among those at the plan's Candidates.
+// There is one, or two after a criss-cross, or none.
+func (k Key) Bases(kept []Version) (bases []int) {
+	if k.Plan.Undo != nil {
+		return []int{0}
+	} else if one := k.Base(kept); one >= 0 {
+		bases = []int{one}
+	} else if a, b, found := k.CrossedBases(kept); found {
+		bases = []int{a, b}
+	}
+	if k.Plan.Unrecorded && k.mayShareMore(kept, bases) {
+		return nil
+	}
+	return bases
+}
+
+// Outcome is what has become of a key's value.
+type Outcome int
+
+// The outcomes.
+const (
+	Kept   Outcome = iota // it is the target's
+	Taken                 // it is the source's
+	Joined                // it has the changes of both
+)
+
+// Record returns what the target is to store for an outcome, or nil for nothing. Forgets is for a revert: see Forgetting.
+func (k Key) Record(outcome Outcome, forgets bool) *Record {
+	switch undo, verdict := k.Plan.Undo != nil, k.Verdict(); {
+	case outcome == Kept && (undo || verdict == Skip || verdict == Land):
+		return nil // what could have landed, and has not, is as if it were excluded
+	case undo && forgets:
+		return new(k.Revert().Forgotten())
+	case undo:
+		return new(k.Revert().Overruled())
+	case outcome == Kept && verdict == Note:
+		return new(k.Noted())
+	case outcome == Kept:
+		return new(k.Theirs())
+	case outcome == Joined:
+		return new(k.Joined())
+	case verdict == Land:
+		return new(k.Landed())
+	}
+	return new(k.Ours())
+}
+
+// Forgetting says how much a revert must give back for the sake of one key, where it would otherwise overrule.
+type Forgetting int
+
+// A branch may overrule only its descendants' work.
+const (
+	ForgetNothing Forgetting = iota
+	ForgetKey                // the merge brought the key a write of one of the plan's Foreign
+	ForgetAll                // and that was overwritten, so it may have moved to any other key
+)
+
+// Forgetting is for a key of a revert.
+func (k Key) Forgetting(h Horizon) Forgetting {
+	foreign := k.Plan.Foreign
+	switch {
+	case !k.Plan.Forgets:
+		return ForgetNothing
+	case foreign == nil, slices.ContainsFunc(foreign, func(id branch.ID) bool { return h.Fate(id) == branch.Pruned }): // whose writes no past names
+		return ForgetAll
+	case !slices.ContainsFunc(k.Since.Past.Without(k.Source.Past), func(r Range) bool { return slices.Contains(foreign, r.Branch) }):
+		return ForgetNothing
+	case slices.ContainsFunc(k.Since.Copies, func(c Copy) bool { return slices.Contains(foreign, c.Writer) }):
+		return ForgetKey
+	}
+	return ForgetAll
+}
