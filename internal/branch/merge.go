@@ -76,8 +76,8 @@ type Parts struct {
 	Omitted      Pasts     // at Since
 	Offered      Stretches // to the target, by earlier merges
 	Involved     Stretches // all that has had a part in the merges which led to the source, whatever became of it
-	// MainTook is what main gained by those of its own writes that the merge brings.
-	MainTook Pasts
+	// MainTook is what main gained by those of its own writes that the merge brings, and MainHad what it had before them.
+	MainTook, MainHad Pasts
 	// Schemas has AnyPart, and each definition whose bases may be others.
 	Schemas map[Part]SchemaBases
 

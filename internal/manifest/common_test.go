@@ -84,7 +84,7 @@ func (w *web) altered(name string) {
 
 func (w *web) merge(source, target string) {
 	id := w.do(Command{Intend: &Merge{Cut: w.cutOf(source), Target: w.ids[target], Attempt: fmt.Sprint(w.now)}}).Merge.ID
-	base := w.read(w.state.PlanToStage(id).Common)
+	base := w.read(w.state.PlanToStage(id).Schemas[branch.AnyPart].Shared)
 	maps.Copy(w.has[target], w.has[source])
 	require.ElementsMatch(w.t, w.has[target].things(), join(base, w.schemas[source], w.schemas[target]).things, "after %q", w.history)
 	w.now++

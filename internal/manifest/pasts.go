@@ -62,7 +62,7 @@ func (s *State) findParts(plan *branch.Merge, target []*branch.Cut) {
 	}
 }
 
-// findMainTook sets a plan's MainTook.
+// findMainTook sets a plan's MainTook and MainHad.
 func (s *State) findMainTook(plan *branch.Merge) {
 	ids, atEnds := branchesOf(plan.Involved), map[*branch.Cut]branch.Pasts{}
 	brought := branch.Derive(func(part branch.Part) branch.Stretches {
@@ -74,12 +74,19 @@ func (s *State) findMainTook(plan *branch.Merge) {
 		}
 		return own
 	}, plan.Ours, plan.Theirs, plan.Omitted)
+	inputs := append(slices.Collect(maps.Values(atEnds)), brought)
 	plan.MainTook = branch.Derive(func(part branch.Part) (took branch.Stretches) {
 		for _, stretch := range brought.Of(part) {
 			took = took.Union(atEnds[stretch.Through].Of(part).Without(atEnds[stretch.After].Of(part)))
 		}
 		return took
-	}, append(slices.Collect(maps.Values(atEnds)), brought)...)
+	}, inputs...)
+	plan.MainHad = branch.Derive(func(part branch.Part) branch.Stretches {
+		if own := brought.Of(part); len(own) > 0 {
+			return atEnds[own[0].After].Of(part)
+		}
+		return nil
+	}, inputs...)
 }
 
 func branchesOf(stretches branch.Stretches) (ids []branch.ID) {

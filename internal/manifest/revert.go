@@ -27,16 +27,18 @@ func (s *State) findForeign(plan *branch.Merge) {
 		return
 	}
 	var foreign, redone []branch.ID
-	undone := s.undone(plan)
+	var gone branch.Stretches
+	undone, target := s.undone(plan), now(plan.Target).Cuts()
 	for _, r := range undone {
 		if r.Undone {
-			redone = append(redone, r.Cut.Branch)
+			redone, gone = append(redone, r.Cut.Branch), append(gone, r.gained(knowledgeOf(target[1:])).Any...)
 		} else if s.isForeign(r) {
 			foreign = append(foreign, r.Cut.Branch)
 		}
 	}
 	plan.Forgets = foreign != nil || redone != nil
-	plan.Theirs = s.receipts.pasts(now(plan.Target).Cuts(), redone) // which another merge may have brought again
+	has := s.receipts.pasts(target, redone) // another merge may have brought some of that again
+	plan.Theirs = branch.Derive(func(part branch.Part) branch.Stretches { return gone.Shared(has.Of(part)) }, has)
 	// Nothing says whose a change to the schema was, and rows must go with their schema.
 	if len(foreign) < len(undone) && plan.Undo.Rows.Generation == "" {
 		plan.Foreign = foreign

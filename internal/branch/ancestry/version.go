@@ -2,6 +2,7 @@ package ancestry
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -39,6 +40,15 @@ func (v Version) In(p Past) bool {
 		later = c.Past
 	}
 	return p.Holds(later)
+}
+
+// Identity changes with each write. It is empty for one that is ancient.
+func (v Version) Identity() string {
+	own := v.Past.Of(v.Writer)
+	if len(own) == 0 {
+		return ""
+	}
+	return strconv.FormatUint(own[len(own)-1].Through.Stamp, 10)
 }
 
 // line returns the version itself, and then those that it is a copy of.
@@ -83,6 +93,9 @@ type Record struct {
 	Copies []Copy   `cbor:"2,keyasint,omitempty"`
 	After  Position `cbor:"3,keyasint,omitempty"` // of the version that the branch itself had written last, if any
 }
+
+// IsLanding reports whether the version only passes on another. It then keeps that one's origin, and any other is its branch's own.
+func (r *Record) IsLanding() bool { return len(r.Copies) > 0 && !r.Copies[0].Chosen }
 
 // Layer is one branch's part of a key in some lineage.
 type Layer struct {

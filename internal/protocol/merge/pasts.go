@@ -240,7 +240,7 @@ func (p *pasts) store(txn index.Txn, news []index.Record, keys map[string]*judge
 			continue
 		}
 		// A choice is the target's own write, so that no receipt for the version which it kept withholds it.
-		if !lands || k.verdict != ancestry.Land {
+		if !lands || !record.IsLanding() {
 			txn.Put(p.space.id, ours.Key, txn.Get(p.space.id, ours.Key).Entry)
 		}
 		txn.Note(p.space.id.Pasts(), ours.Key, codec.Marshal(record))

@@ -1,7 +1,6 @@
 package land
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -21,31 +20,24 @@ func (st *staging) readCatalogs(ctx context.Context) (err error) {
 		return known[layers[0]]
 	}
 	plan := st.plan
-	agreed, err := st.readCommon(ctx, cmp.Or(plan.Common, &branch.Common{At: &plan.Agreed[0]}))
 	st.ours, st.base, st.left = read(lineage.Of(plan.Source, plan.Layers[0])), read(lineage.At(plan.Base)), read(lineage.At(plan.Left))
 	if plan.Since != nil {
 		st.since = read(lineage.At(*plan.Since))
 	}
-	st.agreed, st.agreedAt = agreed.Catalog, agreed.at
-	if st.agreed == nil {
-		st.agreed, st.agreedAt = st.base, lineage.At(plan.Base)
-	}
-	if err == nil && agreed.inexact {
-		err = st.restoreUndone(ctx)
+	if err == nil {
+		st.agreement, err = st.readAgreement(ctx, plan, st.ours, st.base)
 	}
 	if err == nil {
-		err = st.findDoubts(ctx, agreed)
-	}
-	if err == nil {
-		st.agreed = st.doubts.Rebase(st.agreed, st.ours)
+		st.agreed = st.agreement.Catalog
 	}
 	return err
 }
 
 // descends reports whether the agreed schema is one that the source has had, and the target an ancestor. All three then store things alike.
 func (st *staging) descends() bool {
-	inherited := lineage.Of(st.plan.Source, st.plan.Layers[0]).Of(st.agreedAt[0].Branch).Cut
-	return st.plan.Undo != nil || st.plan.Upward() && st.agreed.Generation != joinedGeneration && inherited != nil && inherited.Covers(st.agreedAt[0].Cut)
+	at := st.agreement.at[branch.AnyPart][0]
+	inherited := lineage.Of(st.plan.Source, st.plan.Layers[0]).Of(at.Branch).Cut
+	return st.plan.Undo != nil || st.plan.Upward() && st.agreed.Generation != joinedGeneration && inherited != nil && inherited.Covers(at.Cut)
 }
 
 func (st *staging) altering() bool {
@@ -58,7 +50,7 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 	if len(st.Conflicts) > 0 {
 		return nil
 	}
-	m := &ddl.Merge{Base: st.agreed, Ours: st.ours, Theirs: st.found, Choices: st.choices, ToBranch: !st.target.IsMainNow(), Doubts: st.doubts}
+	m := &ddl.Merge{Base: st.agreed, Ours: st.ours, Theirs: st.found, Choices: st.choices, ToBranch: !st.target.IsMainNow(), Doubts: st.agreement.doubts}
 	if st.plan.Undo != nil {
 		m.Reverting = true
 		var err error
@@ -71,9 +63,7 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 	}
 	merged := m.Run(st.found)
 	st.Schema, st.Conflicts = len(m.Changes), m.Conflicts
-	if len(st.choices) > 0 && st.plan.Undo == nil {
-		st.unplaced = ddl.Unplaced(st.agreed, st.ours, merged)
-	}
+	st.unplaced = st.findUnplaced(merged)
 	if m.ToBranch && len(st.Conflicts) == 0 && st.plan.Undo == nil {
 		var err error
 		if merged.Sequences, err = st.rejoined(ctx, merged.Sequences); err != nil {
@@ -120,9 +110,7 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 	if err := st.checkRewrites(ctx); err != nil {
 		return err
 	}
-	if err := st.checkGaps(ctx, merged); err != nil {
-		return err
-	}
+	st.checkDeclined()
 	if err := st.checkLosses(ctx, merged); err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func cannotEvaluate(table *schema.Table) error {
 }
 
 func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, land func() error) error {
-	if st.found.Generation != st.agreed.Generation || st.doubts.Unseen != nil || len(st.excluded) > 0 { // the two sides' changes may not fit together
+	if st.found.Generation != st.agreed.Generation || st.agreement.doubts.Apart != nil || len(st.excluded) > 0 { // the two sides' changes may not fit together
 		merged.Moved = ddl.HeldCollations(st.found, merged)
 		err := st.awake(ctx, func() error { return st.tryOut(ctx, merged) })
 		if err = st.report(branch.Schema, err); err != nil || len(st.Conflicts) > 0 {
@@ -56,7 +56,7 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 	if st.plan.Undo != nil {
 		overtaken = ddl.Unrestored(st.agreed, st.ours, st.found, merged)
 		restored = ddl.Restored(st.agreed, st.ours, st.found, merged)
-	} else if st.plan.MainHas != nil {
+	} else if st.plan.BringsMain() {
 		overtaken = ddl.Overtaken(st.agreed, st.ours, st.found, merged)
 	}
 	parent := *st.found
@@ -85,10 +85,6 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 func (st *staging) tryOut(ctx context.Context, merged *schema.Catalog) error {
 	nothing := func(*pgx.Conn) error { return nil }
 	names, narrow := ddl.Changed(st.agreed, merged, nil)
-	if st.doubts.Unseen != nil { // the source never had those of the base's
-		more, narrower := ddl.Changed(st.ours, merged, nil)
-		names, narrow = append(names, more...), narrow && narrower
-	}
 	if !narrow {
 		return st.Inspect(ctx, merged, nothing)
 	}

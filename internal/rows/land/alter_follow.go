@@ -12,7 +12,7 @@ import (
 
 // withMainsTraits returns table with what only main can give one, if the merge brings a later main than the target has.
 func (st *staging) withMainsTraits(table, ours *schema.Table) *schema.Table {
-	if st.plan.MainHas == nil || ours == nil || st.excluded[table.Serial()] {
+	if !st.plan.BringsMain() || ours == nil || st.excluded[table.Serial()] {
 		return table
 	}
 	same := table.RowSecurity == ours.RowSecurity && table.HasRules == ours.HasRules && table.Inherited == ours.Inherited && table.Unlogged == ours.Unlogged &&

@@ -8,7 +8,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
@@ -89,7 +88,8 @@ func (st *staging) applyToBranch(ctx context.Context, l *landing) error {
 	if err == nil && len(l.Gone) > 0 {
 		_, err = st.conn.Exec(ctx, render("settle ledger", l))
 	}
-	return cmp.Or(err, st.count(l, "", changes))
+	st.count(l, changes)
+	return err
 }
 
 // steps returns the templates that write a landing to main, in order. Those that are to be nested hold no second write.
@@ -118,7 +118,7 @@ func (st *staging) applyToMain(ctx context.Context, l *landing) error {
 	if err := st.exec(ctx, before); err != nil {
 		return err
 	}
-	for _, step := range append(st.steps(l, false), st.lastSteps(l)...) {
+	for _, step := range st.steps(l, false) {
 		if err := st.applyStep(ctx, l, step); err != nil || len(st.Conflicts) > 0 {
 			return err
 		}
@@ -126,25 +126,9 @@ func (st *staging) applyToMain(ctx context.Context, l *landing) error {
 	return st.exec(ctx, switchTriggers(l.silenced, ""))
 }
 
-const recordOrigins = "record origins"
-
-// lastSteps returns the templates that follow a landing's writes to main.
-func (st *staging) lastSteps(l *landing) []string {
-	if len(l.Theirs.Key) == 0 || st.plan.ID == 0 {
-		return nil
-	}
-	return []string{recordOrigins}
-}
-
 // count takes in a step's row count.
-func (st *staging) count(l *landing, step string, rows int) error {
-	switch {
-	case step != recordOrigins:
-		st.Changes, l.changes = st.Changes+rows, l.changes+rows
-	case rows > 0 && !fault.Planted("skip-conflict-check"):
-		return branch.ErrBusy.Withf("a row of %s changed during the merge; try again", l.Theirs.Display())
-	}
-	return nil
+func (st *staging) count(l *landing, rows int) {
+	st.Changes, l.changes = st.Changes+rows, l.changes+rows
 }
 
 func (st *staging) applyStep(ctx context.Context, l *landing, step string) error {
@@ -157,15 +141,12 @@ func (st *staging) applyStep(ctx context.Context, l *landing, step string) error
 			return nil
 		}
 	}
-	owner := l.owner
-	if step == recordOrigins {
-		owner = ""
-	}
-	rows, err := st.write(ctx, owner, render(step, l))
+	rows, err := st.write(ctx, l.owner, render(step, l))
 	if err != nil {
 		return st.explain(l, step, err)
 	}
-	return st.count(l, step, rows)
+	st.count(l, rows)
+	return nil
 }
 
 // explain turns a step's error into a conflict or another try, if it is cause for one.

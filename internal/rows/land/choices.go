@@ -47,7 +47,7 @@ func (l *landing) AllLanded() bool { return l.declined == nil && !l.since }
 func (st *staging) checkResult(ctx context.Context) error {
 	contested := len(st.Conflicts)
 	for _, l := range st.landings {
-		l.chosen.settled = len(l.Skipped)
+		l.verdicts.settled = len(l.Skipped)
 	}
 	for again := true; again; {
 		st.Conflicts, again = st.Conflicts[:contested], false

@@ -36,9 +36,8 @@ type joins struct {
 	rows    map[string]joinedRow    // by key
 	refused map[string]string       // why each other key that both sides updated is not joined
 	fresh   map[*schema.Column]bool // the columns that the merge has just given the target
-	bases   []lineage.Table         // two after a criss-cross
-	partial []string                // the keys of those of rows that were built on a change that is left out
-	tangled bool                    // the plan has no base to join from
+	bases   []lineage.Table         // of the rows that are being compared; two after a criss-cross
+	keys    []string                // of those
 }
 
 type joinedRow struct {
@@ -70,11 +69,14 @@ func (*landing) Text(c *schema.Column, row string) string {
 	return fmt.Sprintf(`CASE num_nulls(%[1]s.%[2]s) WHEN 0 THEN format('%%s', %[1]s.%[2]s) COLLATE "C" END`, row, c.Field)
 }
 
-// Bases returns the table at each instant that both sides have.
+// Bases returns the table at the instants that are the bases of some rows.
 func (l *landing) Bases() []lineage.Table { return l.joins.bases }
 
-// OmittedDetail is SQL for the detail of such a conflict, which is part of its id.
-func (*landing) OmittedDetail() string { return schema.Literal(branch.BuiltOnOmitted) }
+// Compared returns the keys that have those.
+func (l *landing) Compared() []string { return l.joins.keys }
+
+// JoinedKeys returns the keys of the joined rows.
+func (l *landing) JoinedKeys() []string { return slices.Sorted(maps.Keys(l.joins.rows)) }
 
 // differs is SQL for whether a column of row o or t differs from the base. Where two
 // bases differ, or there is none, the sides must hold one value or both have changed it.
@@ -105,18 +107,69 @@ func (l *landing) Generated() []*schema.Column {
 	return slices.DeleteFunc(slices.Clone(l.Shared), func(c *schema.Column) bool { return c.Generated == "" })
 }
 
+// lockToJoin locks main's rows that some landings will write, if any may be joined.
+func (st *staging) lockToJoin(ctx context.Context, landings []*landing) error {
+	for _, l := range landings {
+		if st.plan.Options.Combine && st.target.IsMainNow() && st.plan.ID != 0 && !l.uncast && !l.whole {
+			if _, err := st.write(ctx, l.owner, render("lock our keys", l)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// based are some contested rows that have the same bases.
+type based struct {
+	bases []lineage.Table
+	keys  []string
+}
+
+// findBases groups a landing's contested rows that no choice settles. It refuses those that have no base.
+func (st *staging) findBases(ctx context.Context, l *landing) (groups map[string]*based, err error) {
+	var keys []string
+	for _, found := range l.verdicts.contested {
+		if st.choices[branch.ConflictID(branch.Rows, l.Theirs.Display(), found.Key, found.Identity)] == "" {
+			keys = append(keys, found.Key)
+		}
+	}
+	if keys == nil {
+		return groups, nil
+	}
+	query, err := st.withKept(ctx, l.verdicts.query, st.plan.Candidates)
+	if err != nil {
+		return nil, err
+	}
+	query.Keys, groups = keys, map[string]*based{}
+	result, _ := st.conn.Query(ctx, render("pasts", query))
+	return groups, query.each(result, func(row judgedRow) error {
+		group := cmp.Or(groups[fmt.Sprint(row.bases)], &based{})
+		if row.bases == nil {
+			l.joins.refused[row.key] = branch.NoSharedBase
+		} else if !slices.ContainsFunc(row.bases, func(place int) bool { return query.Kept[place].Of == nil }) {
+			for _, place := range row.bases[len(group.bases):] {
+				group.bases = append(group.bases, query.Kept[place].Rows)
+			}
+			group.keys, groups[fmt.Sprint(row.bases)] = append(group.keys, row.key), group
+		}
+		return nil
+	})
+}
+
 // joinRows joins what it can of a landing's contested rows.
 func (st *staging) joinRows(ctx context.Context, l *landing) error {
-	if !st.plan.Options.Combine || !l.HasBase() {
-		return nil
-	} else if st.plan.Tangled {
-		l.joins.tangled = true
+	if !st.plan.Options.Combine {
 		return nil
 	}
-	if ready, err := st.readyToJoin(ctx, l); !ready || err != nil {
+	l.joins = joins{refused: map[string]string{}, fresh: map[*schema.Column]bool{}}
+	groups, err := st.findBases(ctx, l)
+	if err != nil || len(groups) == 0 {
 		return err
 	}
-	found := joins{rows: map[string]joinedRow{}, refused: map[string]string{}}
+	before := schema.Counterpart(st.found.Tables, l.Theirs.Table)
+	for _, c := range l.Shared {
+		l.joins.fresh[c] = before == nil || before.ColumnByID(l.Theirs.ColumnID(c)) == nil
+	}
 	obstacle, err := st.obstacle(ctx, l)
 	if err != nil {
 		return err
@@ -125,24 +178,13 @@ func (st *staging) joinRows(ctx context.Context, l *landing) error {
 	if err != nil {
 		return err
 	}
-	unshared, err := st.unsharedBases(ctx, l)
-	if err != nil {
-		return err
-	}
-	var key, identity string
+	var key string
 	var text []byte
-	size := 0
-	result, _ := st.conn.Query(ctx, render("changed columns", l), maxJoinedRows+1)
-	_, err = pgx.ForEachRow(result, []any{&key, &identity, &text}, func() error {
+	rows, size := map[string]joinedRow{}, 0
+	compare := func() error {
 		size += len(key) + len(text)
-		if size > maxJoinedBytes || len(found.rows)+len(found.refused) == maxJoinedRows {
+		if size > maxJoinedBytes || len(rows)+len(l.joins.refused) >= maxJoinedRows {
 			obstacle = fmt.Sprintf("a merge joins at most %d rows of a table, and %d MiB of their values", maxJoinedRows, maxJoinedBytes>>20)
-		}
-		if st.choices[branch.ConflictID(branch.Rows, l.Theirs.Display(), key, identity)] != "" {
-			return nil
-		} else if unshared[key] {
-			found.refused[key] = branch.NoSharedBase
-			return nil
 		}
 		var changes columnChanges
 		if err := json.Unmarshal(text, &changes); err != nil {
@@ -153,64 +195,23 @@ func (st *staging) joinRows(ctx context.Context, l *landing) error {
 			clash = needsFunction
 		}
 		if clash == "" && obstacle == "" {
-			found.rows[key] = row
-			if strings.HasPrefix(identity, branch.BuiltOnOmitted) {
-				found.partial = append(found.partial, key)
-			}
+			rows[key] = row
 		} else {
-			found.refused[key] = cmp.Or(clash, obstacle)
+			l.joins.refused[key] = cmp.Or(clash, obstacle)
 		}
 		return nil
-	})
-	l.joins = found
-	if err != nil || !l.Joining() || l.uncast {
-		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(groups)) {
+		l.joins.bases, l.joins.keys = groups[name].bases, groups[name].keys
+		result, _ := st.conn.Query(ctx, render("changed columns", l))
+		if _, err := pgx.ForEachRow(result, []any{&key, &text}, compare); err != nil {
+			return err
+		}
+	}
+	if l.joins.rows = rows; !l.Joining() || l.uncast {
+		return nil
 	}
 	return st.generate(ctx, l)
-}
-
-// unlocked reports whether the target's rows can change while a landing is checked, as in a dry run or a preview on main.
-func (st *staging) unlocked(l *landing) bool {
-	return st.target.IsMainNow() && (st.plan.ID == 0 || l.uncast)
-}
-
-// joinLatecomers takes back the conflicts at rows that can be joined, and that main wrote only after joinRows had looked.
-func (st *staging) joinLatecomers(ctx context.Context, l *landing) error {
-	inTable := func(c branch.Conflict) bool { return c.Store == branch.Rows && c.Table == l.Theirs.Display() }
-	if !st.unlocked(l) || !slices.ContainsFunc(st.Conflicts, inTable) {
-		return nil
-	}
-	err := st.joinRows(ctx, l)
-	st.Conflicts = slices.DeleteFunc(st.Conflicts, func(c branch.Conflict) bool {
-		_, joined := l.joins.rows[c.Key]
-		return joined && inTable(c)
-	})
-	return err
-}
-
-// readyToJoin finds the landing's bases, and locks main's rows that it will write.
-func (st *staging) readyToJoin(ctx context.Context, l *landing) (ready bool, err error) {
-	l.joins = joins{fresh: map[*schema.Column]bool{}, bases: []lineage.Table{l.Base}}
-	for _, instant := range st.plan.Agreed[1:] {
-		catalog, err := st.CatalogAt(ctx, lineage.At(instant))
-		if err != nil {
-			return false, err
-		}
-		table := schema.Counterpart(catalog.Tables, l.Ours.Table)
-		if table == nil || table.Family != l.Base.Family {
-			return false, nil
-		}
-		l.joins.bases = append(l.joins.bases, lineage.Table{Table: table, Layers: lineage.At(instant)})
-	}
-	before := schema.Counterpart(st.found.Tables, l.Theirs.Table)
-	for _, c := range l.Shared {
-		l.joins.fresh[c] = before == nil || before.ColumnByID(l.Theirs.ColumnID(c)) == nil
-	}
-	st.findOmitted(l)
-	if st.target.IsMainNow() && !st.unlocked(l) {
-		_, err = st.write(ctx, l.owner, render("lock our keys", l))
-	}
-	return true, err
 }
 
 // join returns the joined row, or why there is none.
@@ -301,8 +302,8 @@ func (st *staging) generate(ctx context.Context, l *landing) error {
 	if len(l.Generated()) == 0 {
 		return nil
 	}
-	findings, err := st.search(ctx, l.owner, true, ddl.Realize(st.theirs, render("generated values", l)))
-	for _, found := range findings {
+	values, err := st.search(ctx, l.owner, true, ddl.Realize(st.theirs, render("generated values", l)))
+	for _, found := range values {
 		taken := l.joins.rows[found.Key].taken
 		if err := json.Unmarshal(found.Holder, &taken); err != nil {
 			return err
@@ -311,19 +312,19 @@ func (st *staging) generate(ctx context.Context, l *landing) error {
 	return err
 }
 
-// unjoined narrows a query of contested keys to those that are not joined.
-func (l *landing) unjoined(contested string) string {
-	if !l.Joining() {
-		return contested
-	}
-	return fmt.Sprintf("SELECT * FROM (%s) c (key) WHERE key <> ALL (%s)", contested, lineage.Texts(slices.Sorted(maps.Keys(l.joins.rows))))
+// unjoined returns the contested keys that are not joined.
+func (l *landing) unjoined() []finding {
+	return slices.DeleteFunc(slices.Clone(l.verdicts.contested), func(found finding) bool {
+		_, joined := l.joins.rows[found.Key]
+		return joined
+	})
 }
 
 // listJoins reports the joined rows.
 func (st *staging) listJoins(context.Context) error {
 	st.Joined = nil
 	for _, l := range st.landings {
-		for _, key := range slices.Sorted(maps.Keys(l.joins.rows)) {
+		for _, key := range l.JoinedKeys() {
 			if !slices.Contains(l.Skipped, key) && len(st.Joined) < branch.MaxConflicts {
 				st.Joined = append(st.Joined, branch.Joined{Store: branch.Rows, Kind: branch.Columns, Table: l.Theirs.Display(), Key: key, Detail: l.joins.rows[key].detail})
 			}

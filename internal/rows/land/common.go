@@ -26,10 +26,6 @@ func (c common) is(other common) bool {
 	return c.Catalog != nil && other.Catalog != nil && c.Generation == other.Generation && (c.Generation != joinedGeneration || c.Catalog == other.Catalog)
 }
 
-func (ld *Lander) readCommon(ctx context.Context, described *branch.Common) (common, error) {
-	return (&commonReader{ld, map[*branch.Common]common{}}).read(ctx, described)
-}
-
 // commonReader reads each part of a branch.Common once.
 type commonReader struct {
 	*Lander
@@ -50,8 +46,6 @@ func (r *commonReader) readPart(ctx context.Context, described *branch.Common) (
 		c.at = lineage.At(*described.At)
 		c.Catalog, err = r.CatalogAt(ctx, c.at)
 		return c, err
-	} else if described.Only != nil {
-		return r.readGraft(ctx, described)
 	} else if lost := described.Lost; lost != nil { // the history of a branch's own schemas outlasts its cuts
 		branches, snapshots := lineage.Layers{{Branch: lost.Branch, Cut: lost}}.Arrays()
 		c.inexact, err = ask.One[bool](ctx, r.Pool, `SELECT tine.inherited_generation($1, $2::text[]::pg_snapshot[]) IS NOT NULL`, branches, snapshots)
@@ -66,21 +60,6 @@ func (r *commonReader) readPart(ctx context.Context, described *branch.Common) (
 		}
 	}
 	return joinCommon(sides[0], sides[1], sides[2]), nil
-}
-
-func (r *commonReader) readGraft(ctx context.Context, described *branch.Common) (common, error) {
-	c, err := r.read(ctx, described.Theirs)
-	if err != nil {
-		return c, err
-	}
-	donor, err := r.read(ctx, described.Ours)
-	if err != nil {
-		return c, err
-	}
-	if grafted, changed := ddl.Graft(c.Catalog, donor.Catalog, described.Only); changed {
-		c.Catalog, grafted.Generation = grafted, joinedGeneration
-	}
-	return c, nil
 }
 
 // joinCommon returns theirs with the changes from base to ours.

@@ -21,26 +21,25 @@ type finding struct {
 
 // checkKeys reports the keys that both sides changed, unless the plan's choices settle them.
 func (st *staging) checkKeys(ctx context.Context) error {
+	keyed := slices.DeleteFunc(slices.Clone(st.landings), func(l *landing) bool { return len(l.Theirs.Key) == 0 })
+	if err := cmp.Or(st.lockToJoin(ctx, keyed), st.judgeRows(ctx, keyed)); err != nil {
+		return err
+	}
 	var rules []rule
 	for _, l := range st.landings {
 		if l.whole || l.uncast && len(l.Theirs.Key) == 0 || fault.Planted("skip-conflict-check") {
 			continue
-		}
-		if err := st.findNamed(ctx, l); err != nil {
-			return err
-		}
-		if err := st.weighChoices(ctx, l); err != nil {
-			return err
+		} else if len(l.Theirs.Key) == 0 {
+			rules = append(rules, rule{kind: branch.BothChanged, query: render("missing rows", l), detail: "the target no longer has this row", landing: l})
+			continue
 		}
 		if err := st.joinRows(ctx, l); err != nil {
 			return err
 		}
 		st.checkRejoined(l)
-		r := rule{kind: branch.BothChanged, query: l.unjoined(render("contested", l)), landing: l}
-		if len(l.Theirs.Key) == 0 {
-			r.detail = "the target no longer has this row"
+		if unjoined := l.unjoined(); len(unjoined) > 0 {
+			rules = append(rules, rule{kind: branch.BothChanged, query: findings(unjoined), landing: l})
 		}
-		rules = append(rules, r)
 	}
 	if hold, err := st.allHold(ctx, rules); hold || err != nil {
 		return err
@@ -49,13 +48,7 @@ func (st *staging) checkKeys(ctx context.Context) error {
 		if _, err := st.enforce(ctx, r); err != nil {
 			return err
 		}
-		if err := st.noteChoices(ctx, r.landing); err != nil {
-			return err
-		}
 		if err := st.checkOverruled(ctx, r); err != nil {
-			return err
-		}
-		if err := st.joinLatecomers(ctx, r.landing); err != nil {
 			return err
 		}
 	}
@@ -107,8 +100,8 @@ func (st *staging) enforce(ctx context.Context, r rule) (skipped bool, err error
 			return false, err
 		}
 	}
-	findings, err := st.search(ctx, owner, r.computes, r.first(branch.MaxConflicts+len(st.choices)))
-	for _, found := range findings {
+	all, err := st.search(ctx, owner, r.computes, r.first(branch.MaxConflicts+len(st.choices)))
+	for _, found := range all {
 		l := r.landing
 		if found.Identity == "parent" {
 			l = r.parent
@@ -131,10 +124,7 @@ func (st *staging) enforce(ctx context.Context, r rule) (skipped bool, err error
 func (r rule) conflict(l *landing, found finding) branch.Conflict {
 	conflict := branch.Conflict{Store: branch.Rows, Kind: r.kind, Table: l.Theirs.Display(), Key: found.Key, Theirs: found.Holder}
 	conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, found.Key, r.detail+found.Identity+string(found.Holder))
-	conflict.Detail = cmp.Or(r.detail, l.joins.refused[found.Key])
-	if conflict.Detail == "" && r.kind == branch.BothChanged && l.joins.tangled {
-		conflict.Detail = branch.BaseInDoubt
-	}
+	conflict.Detail = cmp.Or(r.detail, l.joins.refused[found.Key], l.verdicts.details[found.Key])
 	return conflict
 }
 

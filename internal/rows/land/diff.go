@@ -71,7 +71,7 @@ func (ld *Lander) diff(ctx context.Context, plan *branch.Merge, limit int, count
 // replaces reports whether a branch has rewritten or copied a table since base, so that its versions
 // do not say which rows are gone. A TRUNCATE is among the changes to the schema.
 func replaces(plan *branch.Merge, table, base *schema.Table) bool {
-	return base != nil && table.Private && table.ID != base.ID && table.Emptied == base.Emptied && (!ddl.Related(table, base) || plan.MainHas != nil)
+	return base != nil && table.Private && table.ID != base.ID && table.Emptied == base.Emptied && (!ddl.Related(table, base) || plan.BringsMain())
 }
 
 // A diff lists diffBytes of rows whole, shortens the next, and only counts those past maxDiffBytes.

@@ -10,5 +10,17 @@ import (
 func Statement(name string, plan *branch.Merge, table *schema.Table) string {
 	l := newLanding(plan, table, table, lineage.Table{Table: table, Layers: lineage.Of(plan.Target, nil)})
 	l.Began = plan.Layers[0].Rows.Snapshot.String()
+	switch name {
+	case "pasts":
+		plan.Reclaim = cutsOfMain{plan.Known[branch.Main]}
+		return render(name, (&staging{plan: plan, target: l.Theirs.Layers, xid: 3}).newPastsQuery(l))
+	case "record on main", "record in a branch":
+		return render(name, &recorder{Landing: l, rows: []recordedRow{{Key: []string{"1"}}}})
+	}
 	return render(name, l)
 }
+
+type cutsOfMain []*branch.Cut
+
+func (c cutsOfMain) CutsOfMain() []*branch.Cut { return c }
+func (cutsOfMain) Fate(branch.ID) branch.Fate  { return branch.Readable }

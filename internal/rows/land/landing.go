@@ -17,28 +17,20 @@ import (
 
 // landing is one table's part in a merge, and the argument of its templates.
 type landing struct {
-	Ours, Base, Theirs    lineage.Table // Ours has only the plan's layers; Base may have no Table
-	Source                lineage.Table // Ours with all its layers
-	Replaced              lineage.Table // see findReplaced; it may have no Table
-	Left                  lineage.Layer // the target, as far as the source knows it; without a cut if it does not
-	Known, Received       lineage.Layers
-	MainHad, MainHas      lineage.Layers // as in branch.Merge
-	Had                   taken          // likewise, but for what earlier merges left out whole
-	Omitted               stretch        // what the plan's Since leaves out
-	unseen, declined      branch.Gaps    // the source's and the target's, in this table
-	astray                branch.Gaps    // those of the plan's Astray that are in it
-	uncancelled           branch.Gaps    // the target's entries in these are not cancelled
-	reopened              branch.Gaps    // as in branch.Merge
-	mainLacked, mainLacks branch.Gaps
-	Buried                []stretch // as in branch.Merge
-	Undo                  *branch.Undo
-	Copies                bool     // ours is every row that the source shows
-	Skipped               []string // keys that stay as the target has them
-	overruled             []string // keys at which a choice takes ours, which settles every way in which both sides changed them
-	halves                []string // those of Skipped that follow from other choices, or that the target has as the source does
-	Gone                  []string // those of overruled that a ledger no longer has
-	Declined              bool     // a choice leaves all of ours out
-	Vacated               string   // true of a version v that goes with a partition of main's, and does not land
+	Ours, Base, Theirs lineage.Table // Ours has only the plan's layers; Base may have no Table
+	Source             lineage.Table // Ours with all its layers
+	Replaced           lineage.Table // see findReplaced; it may have no Table
+	Left               lineage.Layer // the target, as far as the source knows it; without a cut if it does not
+	Known, Received    lineage.Layers
+	Forgets            bool // as in branch.Merge
+	Undo               *branch.Undo
+	Copies             bool     // ours is every row that the source shows
+	Skipped            []string // keys that stay as the target has them
+	overruled          []string // keys at which a choice takes ours, which settles every way in which both sides changed them
+	halves             []string // those of Skipped that follow from other choices, or that the target has as the source does
+	Gone               []string // those of overruled that a ledger no longer has
+	Declined           bool     // a choice leaves all of ours out
+	Vacated            string   // true of a version v that goes with a partition of main's, and does not land
 
 	Shared   []*schema.Column          // the target's columns that the source has too
 	Added    []*schema.Column          // and the others
@@ -49,13 +41,11 @@ type landing struct {
 	// What becomes of the target's triggers that a replicated write would fire, and of its constraint triggers.
 	fired, silenced, checked []ddl.Trigger
 
-	wide  *landing // this one without the source's gaps that name their keys, if there are any
-	named []string // the keys of ours that those name
-
 	stored  []storedColumn // see findStored
 	Sparing []sparing
 
-	chosen   chosen
+	tablePasts
+	verdicts verdicts
 	joins    joins
 	greatest []string // as in branch.MergeOptions
 
@@ -77,20 +67,13 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 		Left:     lineage.Layer{Branch: plan.Target.Branch, Cut: plan.Known[plan.Target.Branch]},
 		Known:    lineage.Known(plan.Known),
 		Received: lineage.Known(plan.Received),
-		MainHad:  lineage.Known(plan.MainHad),
-		MainHas:  lineage.Known(plan.MainHas),
-		unseen:   plan.Unseen.InTable(ours.Serial()),
-		declined: plan.Declined.InTable(ours.Serial()),
-		astray: plan.Astray.Where(func(o branch.Omission) bool {
-			return o.HasTable(ours.Serial()) || slices.Contains(o.Chosen, ours.Serial())
-		}),
+		Forgets:  plan.Forgets,
 		since:    plan.Since != nil,
 		greatest: plan.Options.Greatest,
 		Undo:     plan.Undo,
 		source:   map[*schema.Column]*schema.Column{},
 	}
-	l.chosen = chosen{yield: plan.HasOneBase(), offered: hasMerged(plan)}
-	l.reopened, l.mainLacked, l.mainLacks = plan.Reopened, plan.MainLacked, plan.MainLacks
+	l.tablePasts = newTablePasts(plan, branch.RowsOf(ours.Serial()), len(ours.Key) > 0)
 	if plan.Undo != nil {
 		l.Ours = l.Source
 	}
@@ -188,13 +171,6 @@ func (l *landing) KeyOf(row string) string {
 // HasBase reports whether the rows that the source inherited can be found by key.
 func (l *landing) HasBase() bool {
 	return l.Base.Table != nil && len(l.Base.Key) > 0 && ddl.Related(l.Base.Table, l.Ours.Table) && len(l.Theirs.Key) > 0
-}
-
-// BothSides returns the landing, and a copy of it whose Saw and Seen speak of the target.
-func (l *landing) BothSides() []*landing {
-	target := *l
-	target.Known, target.unseen = l.Received, l.declined
-	return []*landing{l, &target}
 }
 
 // Writable returns the columns that an INSERT into main names.

@@ -109,17 +109,12 @@ func (st *staging) findReplaced(ctx context.Context, l *landing) error {
 	return nil
 }
 
-// Relays reports whether the source is a branch that brings main's writes to a ledger.
-func (l *landing) Relays() bool {
-	return len(l.MainHas) > 0 && len(l.Ours.Key) == 0 && len(l.Source.Layers.Branches()) > 0
-}
-
 // HasEntry is SQL for whether some knowledge holds a ledger's entry v, or both of the removals that it makes up for. See "settle ledger".
-func (*landing) HasEntry(known taken) string {
+func (*landing) HasEntry(known lineage.Writes) string {
 	settled := func(i int) string {
 		return known.Has(fmt.Sprintf("(v.tine_extra #>> '{tine_settles,%d}')::int8", i), fmt.Sprintf("(v.tine_extra #>> '{tine_settles,%d}')::xid8", i+1))
 	}
-	return fmt.Sprintf("(%s OR %s AND %s)", known.Has("coalesce(v.tine_origin_branch, v.tine_branch)", "coalesce(v.tine_origin_from, v.tine_from)"), settled(0), settled(2))
+	return fmt.Sprintf("(%s OR %s AND %s)", known.HasOrigin("v"), settled(0), settled(2))
 }
 
 // SettlingExtras is SQL for the tine_extra of an entry that has the values of row, and makes up for some removals unless they are NULL.
@@ -139,21 +134,15 @@ func (st *staging) hasUnreturned(ctx context.Context, l *landing) (bool, error) 
 	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("unreturned", l)+")")
 }
 
-// Muddled reports whether the source may bring less than all of main's writes to the ledger.
-func (l *landing) Muddled() bool {
-	return l.since || slices.ContainsFunc(l.astray, func(gap branch.Gap) bool { return gap.To.Branch == branch.Main })
+// IsCancelled is SQL for whether the target's entry v arrives again, as main's.
+func (l *landing) IsCancelled() string {
+	after := l.mainHad.Union(l.mainTook)
+	return fmt.Sprintf("%s AND NOT %s", l.HasEntry(lineage.Writes(after)), l.HasEntry(lineage.Writes(after.Without(l.mainTook))))
 }
 
-// IsAstray is SQL for whether main may have received entry v without applying it.
-func (l *landing) IsAstray() string {
-	return "(v.tine_extra ? 'tine_settles' OR " + entryIn(l.astray) + ")"
-}
-
-// IsUncancelled is SQL for whether the target's entry v stands although main has received it.
-func (l *landing) IsUncancelled() string { return "(" + entryIn(l.uncancelled) + ")" }
-
-func entryIn(gaps branch.Gaps) string {
-	return inAny(gaps, "coalesce(v.tine_origin_branch, v.tine_branch)", "coalesce(v.tine_origin_from, v.tine_from)")
+// Smuggled are the writes that Since leaves out, and that main took in those of its own which the merge brings.
+func (l *landing) Smuggled() lineage.Writes {
+	return lineage.Writes(l.mainTook.Shared(l.withheld).Without(l.declined))
 }
 
 // outlastsCancellations reports whether the source's writes to a table that the target has dropped or rebuilt are more than main's copies of the target's own.
@@ -166,9 +155,6 @@ func (st *staging) outlastsCancellations(ctx context.Context, ours *schema.Table
 		return wrote, nil
 	} else if ddl.Altered(had, ours) {
 		query = "cancellations"
-	}
-	if !wrote && !l.Muddled() { // main cannot have removed a row that was left out of it
-		l.uncancelled = l.astray.Where(func(o branch.Omission) bool { return slices.Contains(o.Tables, ours.Serial()) })
 	}
 	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render(query, l)+")")
 }

@@ -39,9 +39,6 @@ func (st *staging) checkLosses(ctx context.Context, merged *schema.Catalog) erro
 			}
 		}
 		agreed, ours := schema.Counterpart(st.agreed.Tables, theirs), schema.Counterpart(st.ours.Tables, theirs)
-		if table == nil && st.plan.Undo == nil && st.hasMoreValues(theirs) {
-			st.tableConflict(theirs, "the source drops this table, and an earlier merge left out the target's change to its columns or its rewrite", fmt.Sprint(theirs.Family), branch.Ours)
-		}
 		if table == nil || agreed == nil || ours == nil {
 			continue
 		}
@@ -311,7 +308,7 @@ func (st *staging) checkColumn(ctx context.Context, agreed *schema.Table, was *s
 	if c == nil || c.Generated != "" {
 		return nil
 	}
-	query := compareColumn(lineage.Table{Table: agreed, Layers: st.agreedAt}, was, w.at, c)
+	query := compareColumn(lineage.Table{Table: agreed, Layers: st.agreement.rowsAt(agreed)}, was, w.at, c)
 	l := newLanding(st.plan, w.at.Table, nil, w.at)
 	var wrote bool
 	var err error
@@ -389,9 +386,9 @@ func (st *staging) targetWrote(ctx context.Context, theirs *schema.Table) (bool,
 	if (st.target.IsMainNow() || l.Unknown().HasMain()) && base != nil && base.ID != theirs.ID && (len(theirs.Key) == 0 || agreed == nil || !theirs.Continues(agreed)) {
 		wrote = true // its history does not reach back far enough to tell
 	}
-	if err != nil || !wrote || !st.target.IsMainNow() || len(theirs.Key) > 0 || len(st.agreedAt) == 1 || agreed == nil || ddl.Altered(agreed, theirs) {
+	if err != nil || !wrote || !st.target.IsMainNow() || len(theirs.Key) > 0 || len(st.agreement.rowsAt(theirs)) == 1 || agreed == nil || ddl.Altered(agreed, theirs) {
 		return wrote, err
 	}
 	// Main's ledger does not say which entries the source's own merges made, so only the rows can tell.
-	return ask.One[bool](ctx, st.conn, render("ledgers differ", []lineage.Table{{Table: agreed, Layers: st.agreedAt}, {Table: theirs, Layers: st.target}}))
+	return ask.One[bool](ctx, st.conn, render("ledgers differ", []lineage.Table{{Table: agreed, Layers: st.agreement.rowsAt(agreed)}, {Table: theirs, Layers: st.target}}))
 }

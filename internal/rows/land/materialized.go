@@ -17,7 +17,7 @@ import (
 func (st *staging) findRefilled(ctx context.Context) (err error) {
 	for _, view := range st.ours.Views {
 		agreed := schema.Counterpart(st.agreed.Views, view)
-		if view.Rows == nil || agreed == nil || agreed.Rows == nil || st.plan.Undo == nil && (st.target.IsMainNow() || st.plan.MainHas == nil) {
+		if view.Rows == nil || agreed == nil || agreed.Rows == nil || st.plan.Undo == nil && (st.target.IsMainNow() || !st.plan.BringsMain()) {
 			continue
 		}
 		var refilled bool

@@ -14,7 +14,7 @@ func (st *staging) checkNumbers() {
 		return
 	}
 	withMain := st.target.IsMainNow() || st.plan.Source.Branch == branch.Main
-	mayBeOne := st.doubts.Unfit || !withMain && len(st.plan.Unseen)+len(st.plan.Declined) > 0
+	mayBeOne := st.agreement.doubts.Unfit || !withMain && st.agreement.doubts.Apart != nil
 	for _, pair := range ddl.Clashes(st.agreed, st.ours, st.found, mayBeOne) {
 		st.refuse("", pair[0], fmt.Sprintf("it has the same OID as the target's %s, since PostgreSQL's have wrapped around; make one of the two again, and drop the old one", pair[1]))
 	}

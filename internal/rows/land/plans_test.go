@@ -73,7 +73,7 @@ func TestAMergeFindsKeysByTheirIndex(t *testing.T) {
 		`ANALYZE`,
 	} {
 		run(skew)
-		for target, names := range map[*branch.View][]string{main: {"contested", "record origins", "overwrites a trigger", "diff"}, parent: {"contested", "write versions"}} {
+		for target, names := range map[*branch.View][]string{main: {"pasts", "record on main", "overwrites a trigger", "diff"}, parent: {"pasts", "write versions", "record in a branch"}} {
 			for _, name := range names {
 				statement := strings.ReplaceAll(land.Statement(name, plan(target), table), "$1", "1")
 				lines, err := ask.All[string](ctx, conn, "EXPLAIN (COSTS OFF) "+statement)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -13,20 +12,14 @@ import (
 // A branch's revert can bring back a table that main has dropped. Its rows are then no writes that main has yet to
 // receive, so it must land whole.
 
-// landReturned finds such tables. If the drop was main's own, the branch has no say in it, which is a conflict.
+// landReturned finds such tables.
 func (st *staging) landReturned(merged *schema.Catalog) {
 	if st.plan.Undo != nil {
 		return
 	}
 	for _, ours := range st.ours.Tables {
 		table, theirs := schema.Counterpart(merged.Tables, ours), schema.Counterpart(st.found.Tables, ours)
-		undone := st.plan.Unseen.Where(func(o branch.Omission) bool {
-			return o.All && slices.ContainsFunc(o.Pieces, func(p branch.Piece) bool { return p.Key == fmt.Sprint(ours.Serial()) })
-		})
-		switch {
-		case table == nil && theirs == nil && undone != nil && schema.Counterpart(st.agreed.Tables, ours) == nil:
-			st.tableConflict(ours, "the target has dropped this table, and the source has reverted that; to have it back, copy it to a new table", "", branch.Theirs)
-		case table != nil && theirs == nil && !ours.Private:
+		if table != nil && theirs == nil && !ours.Private {
 			st.landWhole(ours)
 		}
 	}

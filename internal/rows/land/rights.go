@@ -154,8 +154,9 @@ func (st *staging) grant(ctx context.Context, owner string, grants []schema.Gran
 // unreceived leaves out the grants that main has had from any branch. Its own schema has no record of them.
 func (st *staging) unreceived(ctx context.Context, grants []schema.Grant) ([]schema.Grant, error) {
 	main := lineage.Of(st.plan.Source, st.plan.Layers[0]).Main()
-	for id, cut := range st.plan.Received {
-		if len(grants) == 0 || id == branch.Main || cut == nil {
+	for _, stretch := range st.plan.Received.Stretches().Union(st.plan.Theirs.Any) {
+		id, cut := stretch.Branch, stretch.Through
+		if len(grants) == 0 || id == branch.Main {
 			continue
 		}
 		own := *cut

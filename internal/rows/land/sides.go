@@ -36,9 +36,6 @@ var beginning = lineage.Layer{Branch: branch.Main, Cut: &branch.Cut{Rows: branch
 
 // Unreceived are the layers of ours that may have something to land. The versions of the others are never listed.
 func (l *landing) Unreceived() lineage.Layers {
-	if l.reopened != nil { // any layer may hold a copy of that
-		return l.Ours.Layers
-	}
 	return l.Ours.Layers.Beyond(l.Received)
 }
 
@@ -68,13 +65,13 @@ func (l *landing) Unknown() stretch {
 
 // Cancels reports whether main may bring a ledger's entries back to the target.
 func (l *landing) Cancels() bool {
-	return len(l.MainHas) > 0 && len(l.Theirs.Key) == 0 && l.Theirs.Layers != nil
+	return l.mainTook != nil && len(l.Theirs.Key) == 0 && l.Theirs.Layers != nil
 }
 
 // copyWhole makes the landing bring every row that the source shows.
 func (l *landing) copyWhole(plan *branch.Merge) {
-	l.Copies, l.Received, l.MainHas = true, nil, nil
-	l.Ours.Layers = lineage.Of(plan.Source, plan.Layers[0])
+	l.Copies = true
+	l.offerBeyond(lineage.Of(plan.Source, plan.Layers[0]), nil)
 }
 
 // written returns the tables of catalog in which the plan's source may have something to land.
@@ -93,7 +90,7 @@ func (ld *Lander) written(ctx context.Context, plan *branch.Merge, catalog *sche
 	for _, table := range catalog.Tables {
 		var query string
 		switch {
-		case plan.Undo == nil && plan.MainHas == nil:
+		case plan.Undo == nil && !plan.BringsMain():
 			continue
 		case plan.Undo != nil:
 			query = "SELECT " + render("undone writes", newLanding(plan, table, nil, lineage.Table{Table: table}))
@@ -121,10 +118,10 @@ func (ld *Lander) written(ctx context.Context, plan *branch.Merge, catalog *sche
 	return slices.DeleteFunc(slices.Clone(catalog.Tables), func(t *schema.Table) bool { return !slices.Contains(ids, t.ID) }), err
 }
 
-// checkSides reports the keys that only a merge with something left out, or one that brings main's writes, can be refused for.
+// checkSides reports the rows of ledgers for which only a merge with something left out, or one that brings main's writes, can be refused.
 func (st *staging) checkSides(ctx context.Context) error {
 	for _, l := range st.landings {
-		if l.whole {
+		if l.whole || len(l.Theirs.Key) > 0 || l.Undo != nil {
 			continue
 		}
 		var rules []rule
@@ -133,17 +130,14 @@ func (st *staging) checkSides(ctx context.Context) error {
 		} else if unreturned {
 			rules = append(rules, rule{query: render("unreturned in doubt", l), detail: "main took this change from the target, and does not hold it now"})
 		}
-		if l.Gapped() && len(l.Theirs.Key) == 0 {
-			rules = append(rules, rule{query: render("undoes a gap", l), detail: "the source has reverted the merge that brought it the opposite change"})
+		if l.missed != nil {
+			rules = append(rules, rule{query: render("undoes what is missed", l), detail: "the source has reverted the merge that brought it the opposite change"})
 		}
-		if l.declined != nil && len(l.Theirs.Key) == 0 {
-			rules = append(rules, rule{query: render("undoes what is declined", l), detail: "an earlier merge left out the opposite change"})
+		if l.withheld != nil {
+			rules = append(rules, rule{query: render("undoes what is withheld", l), detail: "a merge has left out the opposite change"})
 		}
-		if st.findOmitted(l) {
-			rules = append(rules, rule{query: l.unjoined(render("built on omitted", l)), detail: branch.BuiltOnOmitted})
-		}
-		if l.Buried != nil {
-			rules = append(rules, rule{query: render("hides what is brought", l), detail: branch.HidesOmitted})
+		if l.Smuggled() != nil {
+			rules = append(rules, rule{query: render("arrives by way of main", l), detail: "the merge leaves this change out, and main's writes would bring it"})
 		}
 		for _, r := range rules {
 			r.kind, r.landing = branch.BothChanged, l
@@ -157,20 +151,6 @@ func (st *staging) checkSides(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// findOmitted gives a landing what the merge leaves out of its table, and reports whether rows can be built on that.
-func (st *staging) findOmitted(l *landing) bool {
-	if st.since == nil || len(l.Theirs.Key) == 0 {
-		return false
-	}
-	earlier := schema.Counterpart(st.since.Tables, l.Ours.Table)
-	if earlier == nil || !ddl.Related(earlier, l.Ours.Table) {
-		return false
-	}
-	l.Had = taken{lineage.Known(st.plan.Had), l.wideGaps(l.declined, map[uint64]bool{})}
-	l.Omitted = stretch{Rows: lineage.Table{Table: earlier, Layers: lineage.At(*st.plan.Since)}, Of: l.Theirs.Table, Floor: l.Had.floor()}
-	return true
 }
 
 // checkRewrites reports the tables that the source has rewritten, and so lands whole, although the plan leaves some of their rows out.
@@ -200,14 +180,14 @@ func (st *staging) omitsRows(ctx context.Context, table *schema.Table) (bool, er
 	}
 	earlier := schema.Counterpart(st.since.Tables, table)
 	l := newLanding(st.plan, earlier, nil, lineage.Table{Table: earlier})
-	l.Ours.Layers, l.Received, l.MainHas = lineage.At(*st.plan.Since), lineage.Known(st.plan.Had), nil
+	l.offerBeyond(lineage.At(*st.plan.Since), st.plan.Offered.Union(st.plan.Theirs.Of(branch.RowsOf(table.Serial()))))
 	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", l)+")")
 }
 
 // carried returns the source's ancestors whose rows or schema changes the merge brings.
 func (st *staging) carried(ctx context.Context) (ids []branch.ID, err error) {
 	ancestors := lineage.FromCuts(st.plan.Layers[1:]).Beyond(lineage.Known(st.plan.Received))
-	if len(ancestors) == 0 && st.plan.Reopened == nil {
+	if len(ancestors) == 0 {
 		return nil, nil
 	}
 	for _, table := range st.written {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -35,15 +34,13 @@ type staging struct {
 	target      lineage.Layers
 	base, ours  *schema.Catalog
 	agreed      *schema.Catalog // the latest that both sides have
-	doubts      ddl.Doubts      // about agreed
-	agreedAt    lineage.Layers
+	agreement   *agreement      // which has more about that
 	left, since *schema.Catalog // at the plan's Left, and its Since if it has one
 	written     []*schema.Table
 	refilled    []*schema.View  // see findRefilled
 	set         []uint32        // the sequences that the source has set, by OID
 	excluded    map[uint32]bool // tables, by serial
-	omitted     branch.Omission // by the plan, whatever the target holds
-	separable   bool            // its Since leaves out no change to the schema
+	omitted     []branch.Part   // by exclusions
 	choices     map[string]branch.Side
 	checkEra    func() error // see inOneEra
 
@@ -57,12 +54,13 @@ type staging struct {
 	conn       *pgxpool.Conn
 	xid        uint64
 	began      string             // its first snapshot
+	clock      uint64             // at which it had locked the target, if that is a branch
 	found      *schema.Catalog    // the target's, at the start
 	theirs     *schema.Catalog    // and now
 	whole      map[uint32]int64   // by serial, the family of each of our tables that replaces the target's rows
 	vacated    map[uint32]vacancy // by serial
 	joinable   map[uint32]int     // by serial, the rows that could be joined under the target's old schema
-	unplaced   []branch.Piece     // the source's tables and columns that choices keep out
+	unplaced   []branch.Part      // see findUnplaced
 	idle       map[uint32]bool    // by serial, the written tables that have no landing because they bring nothing
 	spared     map[uint32]bool    // by serial, those that have none because they keep a partition which the source drops
 	remade     ddl.Remade
@@ -86,14 +84,11 @@ func (ld *Lander) Stage(ctx context.Context, plan *branch.Merge) (staging branch
 
 func (ld *Lander) stage(ctx context.Context, plan *branch.Merge, checkEra func() error) (branch.Staging, error) {
 	st, err := ld.newStaging(ctx, plan)
-	if err == nil {
-		st.omitted.Mixed, err = st.findMixed(ctx)
-	}
 	if err != nil {
 		return branch.Staging{}, err
 	} else if len(st.written) == 0 && len(st.set) == 0 && !st.altering() && st.regrants() == nil && !st.rightsUnknown() && (plan.Undo == nil || plan.Undo.Rows.Ledgers == nil) {
-		st.omitted.Separable = st.separable
-		return branch.Staging{Omitted: st.omitted, Idle: true}, nil
+		st.reportGains()
+		return st.Staging, nil
 	}
 	st.checkEra = checkEra
 	carried, err := st.carried(ctx)
@@ -103,8 +98,8 @@ func (ld *Lander) stage(ctx context.Context, plan *branch.Merge, checkEra func()
 	for err = errAgain; errors.Is(err, errAgain); {
 		err = ld.Durably(ctx, func(conn *pgxpool.Conn) error { return st.try(ctx, conn) })
 	}
-	st.Carried, st.Omitted = carried, st.omissions()
-	st.Omitted.Separable = st.separable && !st.landsPartOfSince()
+	st.Carried = carried
+	st.reportGains()
 	return st.Staging, err
 }
 
@@ -132,9 +127,6 @@ func (ld *Lander) newStaging(ctx context.Context, plan *branch.Merge) (_ *stagin
 		return nil, err
 	}
 	if err := st.omit(ctx, offered); err != nil {
-		return nil, err
-	}
-	if st.separable, err = st.leavesSchemaWhole(ctx); err != nil {
 		return nil, err
 	}
 	return st, st.findRefilled(ctx)
@@ -214,12 +206,28 @@ func (st *staging) begin(ctx context.Context) error {
 	return err
 }
 
+// others returns the target without the merge's own writes.
+func (st *staging) others() lineage.Layers {
+	layers := slices.Clone(st.target)
+	layers[0].Cut = &branch.Cut{Rows: branch.RowCut{Snapshot: branch.Snapshot{Xmin: st.xid, Xmax: math.MaxInt64, Running: []uint64{st.xid}}}}
+	return layers
+}
+
+// lockBranch keeps the target's writers out.
+func (st *staging) lockBranch(ctx context.Context) error {
+	lock := fmt.Sprintf(`SELECT pg_advisory_xact_lock(tine.lock_key(%d)); SELECT pg_current_snapshot()`, st.plan.Target.Branch)
+	results, err := st.conn.Conn().PgConn().Exec(ctx, lock).ReadAll()
+	if err != nil {
+		return err
+	}
+	locked, err := branch.ParseSnapshot(string(results[1].Rows[0][0]))
+	st.clock = clockIn(locked, st.xid)
+	return err
+}
+
 // checkSchema returns errAgain if anyone else has changed the target's schema.
 func (st *staging) checkSchema(ctx context.Context) error {
-	layers := slices.Clone(st.target)
-	others := branch.Snapshot{Xmin: st.xid, Xmax: 1<<63 - 1, Running: []uint64{st.xid}}
-	layers[0].Cut = &branch.Cut{Rows: branch.RowCut{Snapshot: others}}
-	generation, err := layers.Generation(ctx, st.conn)
+	generation, err := st.others().Generation(ctx, st.conn)
 	if err == nil && generation != st.found.Generation {
 		st.overtaken++
 		return errAgain
@@ -228,9 +236,8 @@ func (st *staging) checkSchema(ctx context.Context) error {
 }
 
 func (st *staging) run(ctx context.Context) error {
-	var err error
 	if !st.target.IsMainNow() {
-		if _, err = st.conn.Exec(ctx, fmt.Sprintf(`SELECT pg_advisory_xact_lock(tine.lock_key(%d))`, st.plan.Target.Branch)); err != nil {
+		if err := st.lockBranch(ctx); err != nil {
 			return err
 		}
 	}
@@ -286,34 +293,17 @@ func (st *staging) land(ctx context.Context) error {
 	}
 	for _, l := range st.landings {
 		st.noteLedger(l)
-		if err := st.recordChoices(ctx, l); err != nil {
-			return err
-		}
 		if err := st.carryHistory(ctx, l); err != nil {
 			return err
 		}
 	}
+	if err := st.recordPasts(ctx); err != nil {
+		return err
+	}
 	if err := st.disownEdits(ctx); err != nil {
 		return err
 	}
-	if err := st.findIdle(ctx); err != nil {
-		return err
-	}
 	return st.closeCells(ctx)
-}
-
-// findIdle sets Idle for a merge between two branches. One that changes no row may still bring versions.
-func (st *staging) findIdle(ctx context.Context) error {
-	if st.Changes > 0 || st.target.IsMainNow() || st.plan.MainHas != nil || st.altering() || len(st.set) > 0 || len(st.landings) < len(st.written) {
-		return nil
-	}
-	for _, l := range st.landings {
-		if some, err := ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("versions", l.Whole())+")"); some || err != nil {
-			return err
-		}
-	}
-	st.Idle = true
-	return nil
 }
 
 // report adds err to the conflicts if it is the database's refusal of the merge, and returns it otherwise.
@@ -339,12 +329,11 @@ func (st *staging) pair(ctx context.Context) error {
 			l.whole, l.Began = whole, st.began
 			if whole && (!st.target.IsMainNow() || st.plan.Undo != nil || !ours.Private) {
 				l.copyWhole(st.plan)
+			} else if whole { // with what earlier merges left out of it
+				l.offerBeyond(l.Ours.Layers, nil)
 			}
 			if gone, ok := st.vacated[theirs.Serial()]; ok {
 				l.Vacated = gone.holds(ours, func(c *schema.Column) string { return c.FromVersion("v") })
-			}
-			if err := st.findBuried(ctx, l); err != nil {
-				return err
 			}
 			if err := st.findReplaced(ctx, l); err != nil {
 				return err

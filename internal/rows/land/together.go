@@ -56,15 +56,13 @@ func (st *staging) applyTogether(ctx context.Context) error {
 	var writes []write
 	var statements []string
 	for _, l := range st.landings {
-		for _, step := range append(st.steps(l, false), st.lastSteps(l)...) {
+		for _, step := range st.steps(l, false) {
 			writes, statements = append(writes, write{l, step}), append(statements, render(step, l))
 		}
 	}
 	counts, err := st.together(ctx, statements)
 	for i, count := range counts[:min(len(counts), len(writes))] {
-		if err := st.count(writes[i].landing, writes[i].step, count); err != nil {
-			return err
-		}
+		st.count(writes[i].landing, count)
 	}
 	if err != nil && len(counts) < len(writes) {
 		return st.explain(writes[len(counts)].landing, writes[len(counts)].step, err)

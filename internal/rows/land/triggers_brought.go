@@ -26,7 +26,7 @@ func (st *staging) checkBroughtTriggers(ctx context.Context, merged *schema.Cata
 		return nil
 	}
 	main := &schema.Catalog{}
-	if st.plan.MainHas != nil {
+	if st.plan.BringsMain() {
 		if main, err = st.mainAsKnown(ctx, st.plan.Known); err != nil {
 			return err
 		}
@@ -36,7 +36,7 @@ func (st *staging) checkBroughtTriggers(ctx context.Context, merged *schema.Cata
 		if _, whole := st.whole[table.Serial()]; whole || was == nil {
 			continue
 		}
-		if st.plan.MainHas != nil && table.HasRules && !was.HasRules {
+		if st.plan.BringsMain() && table.HasRules && !was.HasRules {
 			if write, err := st.targetWrite(ctx, was); err != nil {
 				return err
 			} else if write != "" {
@@ -71,7 +71,8 @@ func (st *staging) checkBroughtTrigger(ctx context.Context, merged *schema.Catal
 	events := ddl.Inserts | ddl.Updates | ddl.Deletes
 	if ours := schema.Counterpart(st.ours.Tables, theirs); ours != nil && ddl.Related(ours, theirs) {
 		back := newLanding(st.plan, theirs, nil, lineage.Table{Table: ours, Layers: lineage.Of(st.plan.Source, st.plan.Layers[0])})
-		back.Ours.Layers, back.Received, back.MainHas, back.uncast = st.target, back.Known, nil, true
+		back.offerBeyond(st.target, branch.Stretches(back.Seen))
+		back.uncast = true
 		events, err = ask.One[ddl.Events](ctx, st.conn, render("events", back))
 	}
 	if err != nil || g.Events&events == 0 {
@@ -81,7 +82,7 @@ func (st *staging) checkBroughtTrigger(ctx context.Context, merged *schema.Catal
 		return nil
 	}
 	unseen := newLanding(st.plan, theirs, nil, lineage.Table{Table: theirs})
-	unseen.Ours.Layers, unseen.Received, unseen.MainHas = st.target.Branches(), unseen.Known, nil
+	unseen.offerBeyond(st.target.Branches(), branch.Stretches(unseen.Seen))
 	lapse := schema.Lapse{Table: theirs.Serial(), Trigger: g.Name, Function: g.Function, Routine: g.Routine}
 	result, _ := st.conn.Query(ctx, render("last writes", unseen))
 	_, err = pgx.ForEachRow(result, []any{&lapse.Writer, &lapse.Xid}, func() error {
@@ -104,13 +105,12 @@ func (st *staging) heedLapses(table *schema.Table, triggers []ddl.Trigger) error
 	if len(st.ours.Lapses) == 0 || st.plan.Undo != nil {
 		return nil
 	}
+	settled := lineage.Writes(st.plan.Received.Stretches().Union(st.plan.Theirs.Of(branch.RowsOf(table.Serial()))))
 	inTarget, err := ddl.Triggers(st.theirs, table, st.found)
 	for i, g := range inTarget {
 		missed := func(lapse schema.Lapse) bool {
-			received := st.plan.Received[branch.ID(lapse.Writer)]
 			same := lapse.Trigger == g.Name || lapse.Function == g.Function || g.Routine != 0 && lapse.Routine == g.Routine
-			reopened := slices.ContainsFunc(st.plan.Reopened, func(gap branch.Gap) bool { return gap.To.Branch == branch.ID(lapse.Writer) })
-			return lapse.Table == table.Serial() && same && (received == nil || reopened || !received.Rows.Snapshot.Sees(lapse.Xid))
+			return lapse.Table == table.Serial() && same && !settled.Holds(branch.ID(lapse.Writer), lapse.Xid)
 		}
 		if g.Ran && slices.ContainsFunc(st.ours.Lapses, missed) {
 			triggers[i].Ran = false

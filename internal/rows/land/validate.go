@@ -145,7 +145,7 @@ func (st *staging) mergedRows(name schema.Name) string {
 func (st *staging) anyDiffers(ctx context.Context, tables map[*schema.Table]bool) (bool, error) {
 	for table := range tables {
 		skips := func(l *landing) bool { return l.Theirs.Table == table && len(l.Skipped) > 0 }
-		if st.excluded[table.Serial()] || len(st.plan.Declined.InTable(table.Serial())) > 0 || slices.ContainsFunc(st.landings, skips) {
+		if st.excluded[table.Serial()] || st.hasDeclined(table) || slices.ContainsFunc(st.landings, skips) {
 			return true, nil
 		}
 		if wrote, err := st.targetWrote(ctx, table); err != nil || wrote {

@@ -17,7 +17,7 @@ var scripts embed.FS
 var functions = template.FuncMap{
 	"aliased": Aliased, "collate": Collate, "columns": Columns, "digest": digest, "extras": Extras, "json": AsJSON,
 	"named": named, "names": Names, "numbered": numbered, "quote": schema.Quote, "same": SameKey, "within": withinKey, "historyOrder": historyOrder, "texts": Texts,
-	"withinOrigins": withinOrigins, "latestOrigin": latestOrigin,
+	"withinOrigins": withinOrigins, "latestOrigin": latestOrigin, "latestHistory": latestHistory,
 }
 
 // Templates returns those of rows.sql, and with them the ones that a package embeds in sql/templates.
@@ -111,6 +111,11 @@ func within(a *schema.Table, aRow string, b *schema.Table, bRow string) string {
 // historyOrder goes with withinKey.
 func historyOrder(t *schema.Table) string {
 	return "ORDER BY h." + t.Column(t.Key[len(t.Key)-1]).Field + ", h.tine_to"
+}
+
+// latestHistory is the reverse of historyOrder.
+func latestHistory(t *schema.Table) string {
+	return "ORDER BY h." + t.Column(t.Key[len(t.Key)-1]).Field + " DESC, h.tine_to DESC"
 }
 
 // latestOrigin goes with withinOrigins.

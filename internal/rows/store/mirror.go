@@ -197,12 +197,15 @@ func (s shipment) Value(field string) string { return cmp.Or(s.numbered[field], 
 // Replaces reports whether the mirror may have versions of the keys that arrive.
 func (s shipment) Replaces() bool { return len(s.Table.Key) > 0 && s.Since.Xmax > 1 }
 
-// Into returns the branch as which the versions arrive. Those that replace others wait under an id that nothing else has.
-func (s shipment) Into() int64 {
+// Records returns the id under which the branch has its records.
+func (s shipment) Records() int64 { return s.Branch + lineage.Records }
+
+// Aside returns what is added to the branch of the versions as they arrive. Those that replace others wait under ids that nothing else has.
+func (s shipment) Aside() int64 {
 	if s.Replaces() {
-		return s.Branch + 1<<62
+		return 1 << 62
 	}
-	return s.Branch
+	return 0
 }
 
 func (m *mirroring) copyVersions(ctx context.Context, s shipment) error {

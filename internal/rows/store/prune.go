@@ -229,7 +229,7 @@ func (s *Store) pruneTable(ctx context.Context, p *pruning, due dueTables) error
 	var batch pgx.Batch
 	table, cuts := *due.Sides, p.snapshotsOf(due.Branches)
 	if changed := slices.DeleteFunc(slices.Clone(due.Branches), func(id branch.ID) bool { return !slices.Contains(p.changed, id) }); len(changed) > 0 {
-		batch.Queue(render("prune branches", &table), p.horizon.String(), cuts, changed, p.retired)
+		batch.Queue(render("prune branches", &table), p.horizon.String(), cuts, withRecords(changed), withRecords(p.retired))
 	}
 	if len(table.Key) > 0 && len(due.Branches) > 0 {
 		for _, run := range batches(p.passed) {
@@ -258,6 +258,15 @@ func (s *Store) pruneTable(ctx context.Context, p *pruning, due dueTables) error
 		return nil
 	}
 	return s.pruneLedger(ctx, p, table)
+}
+
+// withRecords adds the ids under which some branches have their records.
+func withRecords(ids []branch.ID) []branch.ID {
+	all := slices.Clone(ids)
+	for _, id := range ids {
+		all = append(all, id+lineage.Records)
+	}
+	return all
 }
 
 // over returns the arguments of a statement that examines some of main's history.

@@ -1,10 +1,12 @@
 package rowstore
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -31,6 +33,7 @@ type world struct {
 	known    map[branch.ID]*branch.View     // not dropped yet
 	receipts map[branch.ID]branch.Knowledge // by target
 	received map[*branch.Cut]branch.Knowledge
+	oldest   atomic.Pointer[branch.Cut] // of main, at the last reclaim
 }
 
 func newWorld(t testing.TB, setup string) *world { return worldAt(t, newDatabase(t), setup) }
@@ -158,7 +161,15 @@ func (w *world) plan(source, target *branch.View) *branch.Merge {
 	for _, cut := range w.brought(plan) {
 		plan.Known.Learn(cut)
 	}
+	plan.Ours.Any, plan.Theirs.Any, plan.Candidates, plan.Reclaim = plan.Known.Stretches(), plan.Received.Stretches(), plan.Agreed, w
 	return plan
+}
+
+// Fate makes a world a branch.Reclaim.
+func (*world) Fate(branch.ID) branch.Fate { return branch.Readable }
+
+func (w *world) CutsOfMain() []*branch.Cut {
+	return []*branch.Cut{cmp.Or(w.oldest.Load(), &branch.Cut{})}
 }
 
 // brought returns the cuts that the plan's target takes in.
@@ -238,6 +249,13 @@ func (w *world) reclaim() {
 			}
 		}
 	}
+	oldest := &branch.Cut{Branch: branch.Main, Rows: horizon}
+	for _, cut := range keep.Cuts[branch.Main] {
+		if oldest.Covers(cut) {
+			oldest = cut
+		}
+	}
+	w.oldest.Store(oldest)
 	require.NoError(w, w.Drop(w.Context(), slices.Collect(maps.Keys(unneeded))))
 	maps.DeleteFunc(w.known, func(id branch.ID, _ *branch.View) bool { return unneeded[id] != nil })
 	require.NoError(w, w.Prune(w.Context(), keep))

@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"time"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
@@ -48,7 +47,7 @@ func (r *Router) Stage(ctx context.Context, plan *branch.Merge) (staging branch.
 func (r *Router) stage(ctx context.Context, plan *branch.Merge) (branch.Staging, error) {
 	home, err := r.gather(ctx, plan.Target.Host, plan.Source, plan.Layers[0])
 	for _, at := range plan.Bases() {
-		if err == nil && at.View.Branch != branch.Main { // a third branch, whose schema both sides have
+		if err == nil && at.View.Branch != branch.Main { // a third branch, whose work both sides have
 			err = r.bring(ctx, home, at.View, at.Cut)
 		}
 	}
@@ -59,24 +58,7 @@ func (r *Router) stage(ctx context.Context, plan *branch.Merge) (branch.Staging,
 		return branch.Staging{}, err
 	}
 	fault.Point("merge.gathered")
-	return home.Stage(ctx, r.withForeign(ctx, home, plan))
-}
-
-// foreignTimeout bounds how long a revert waits for the homes of its plan's Foreign.
-const foreignTimeout = 5 * time.Second
-
-// withForeign makes a revert's Foreign readable on a server, or else returns a plan that does without.
-func (r *Router) withForeign(ctx context.Context, home *server, plan *branch.Merge) *branch.Merge {
-	ctx, cancel := context.WithTimeout(ctx, foreignTimeout)
-	defer cancel()
-	for _, work := range plan.Foreign {
-		if r.bring(ctx, home, work.Until.View, work.Until.Cut) != nil {
-			without := *plan
-			without.Foreign = nil
-			return &without
-		}
-	}
-	return plan
+	return home.Stage(ctx, plan)
 }
 
 // Commit is rows.Store.Commit on the target's home.

@@ -117,23 +117,6 @@ DELETE FROM {{template "real table" .}} tine_row USING found
 WHERE found.copy <= ((SELECT copies FROM wanted) ->> found.digest)::int8 AND tine_row.ctid = found.tine_ctid AND tine_row.tableoid = found.tine_table
 {{end}}
 
-{{/* Records where main's new rows came from, and gives a row if anyone else has
-     changed one of their keys since the checks began.
-     A joined row came from nowhere else, and was locked before it was read. */}}
-{{define "record origins"}}
-WITH o AS (SELECT * FROM ({{template "ours" .}}) o {{if .Joining}}WHERE tine_origin_from IS NOT NULL{{end}}), recorded AS (
-    INSERT INTO {{.Theirs.Origins}} (tine_after, tine_origin_branch, tine_origin_from {{range .Theirs.KeyColumns}}, {{.Field}}{{end}})
-    SELECT coalesce(
-        (SELECT max(tine_order) FROM (SELECT tine_order {{template "their history" .}} AND {{template "own history"}} {{template "in key order" .}}) h),
-        (SELECT max(tine_order) FROM (SELECT tine_order {{template "their history" .}} {{template "in key order" .}}) h), 0),
-        tine_origin_branch, tine_origin_from {{range .Theirs.KeyColumns}}, {{.Field}}{{end}}
-    FROM o
-), announced AS ( -- a deletion may leave an origin and no history, which is all that row hosts watch
-    INSERT INTO tine.writes (side) SELECT {{.Theirs.ID}} WHERE EXISTS (SELECT FROM tine.followers) AND EXISTS (SELECT FROM o WHERE tine_deleted)
-)
-SELECT WHERE EXISTS (SELECT FROM o WHERE {{template "written meanwhile" .}})
-{{end}}
-
 {{define "written meanwhile"}}EXISTS (
     SELECT {{template "their history" .}} AND tine_to >= pg_snapshot_xmin('{{.Began}}')
       AND NOT pg_visible_in_snapshot(tine_to, '{{.Began}}') AND tine_to <> pg_current_xact_id() {{template "in key order" .}})

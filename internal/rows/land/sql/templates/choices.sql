@@ -6,8 +6,8 @@
 SELECT {{.KeyOf "o"}} FROM (
     SELECT {{range $i, $c := .Theirs.KeyColumns}}{{if $i}}, {{end}}{{$l.Value .}} AS {{.Field}}{{end}} FROM {{.Ours.Versions}} v
     WHERE {{.Unreceived.Holds "v"}} AND v.tine_extra ? '{{$mark}}'
-      AND {{.Skips.Lacks "v"}}
-      {{- if .AllLanded}} AND NOT {{.Skips.Has "v.tine_branch" (printf "(v.tine_extra ->> '%s')::xid8" $mark)}}{{end}}) o
+      AND {{.Offers}}
+      {{- if .AllLanded}} AND NOT {{.Settled.Has "v.tine_branch" (printf "(v.tine_extra ->> '%s')::xid8" $mark)}}{{end}}) o
 {{end}}{{end}}
 
 {{/* Whether that of row o is one. */}}

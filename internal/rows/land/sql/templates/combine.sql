@@ -8,29 +8,20 @@ SELECT CASE WHEN tine_taken IS NULL THEN tine_origin_branch END AS tine_origin_b
 FROM (SELECT *, {{.Taken}} -> {{.KeyOf "o"}} AS tine_taken FROM ({{template "unjoined versions" .}}) o OFFSET 0) o
 {{end}}
 
-{{/* The contested keys, and the others that are built on a change which the merge leaves out. */}}
-{{define "contested or omitted"}}
-SELECT key, identity FROM ({{template "contested" .}}) c (key, identity)
-{{- if .Omitted.Of}} UNION ALL SELECT key, {{.OmittedDetail}} || identity FROM ({{template "built on omitted" .}}) c (key, identity){{end}}
-{{end}}
-
 {{define "lock our keys"}}
 SELECT FROM ({{template "ours" .}}) o, LATERAL (
     SELECT FROM {{.Theirs.Live}} m WHERE {{same .Theirs.Table "m" .Theirs.Table "o"}} FOR NO KEY UPDATE) locked
 {{end}}
 
-{{/* Of each contested row that all three sides have: which columns each side changed, and the target's new values. */}}
+{{/* Of each compared row that all three sides have: which columns each side changed, and the target's new values. */}}
 {{define "changed columns"}}
-WITH contested AS (
-    SELECT jsonb_object_agg(key, identity) AS identities FROM ({{template "contested or omitted" .}} LIMIT $1) c)
-SELECT tine_key, tine_identity, json_build_object(
+SELECT tine_key, json_build_object(
     'ours', ARRAY[{{range $i, $c := .Shared}}{{if $i}}, {{end}}{{$.Changed . "o"}}{{end}}],
     'theirs', ARRAY[{{range $i, $c := .Shared}}{{if $i}}, {{end}}{{$.Changed . "t"}}{{end}}],
     'values', ARRAY[{{range $i, $c := .Shared}}{{if $i}}, {{end}}CASE WHEN {{$.Changed . "t"}} THEN {{$.Text . "t"}} END{{end}}])
 FROM (
-    SELECT * FROM (SELECT *, (SELECT identities FROM contested) ->> tine_key AS tine_identity
-        FROM (SELECT *, {{.KeyOf "o"}} AS tine_key FROM ({{template "ours" .}}) o WHERE NOT tine_deleted OFFSET 0) o) o
-    WHERE tine_identity IS NOT NULL OFFSET 0) o,
+    SELECT * FROM (SELECT *, {{.KeyOf "o"}} AS tine_key FROM ({{template "ours" .}}) o WHERE NOT tine_deleted OFFSET 0) o
+    WHERE tine_key = ANY ({{texts .Compared}}) OFFSET 0) o,
 {{- range $i, $base := .Bases}}
 LATERAL ({{template "row by key" .KeyedAs $.Theirs.Table}}) b{{$i}},
 {{- end}}

@@ -10,11 +10,9 @@ SELECT * FROM (
            coalesce(v.tine_origin_from, v.tine_from) AS tine_origin_from, v.tine_deleted
            {{- range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}}
     {{template "unreceived versions" .}}
-    {{- if .Buried}} UNION ALL {{template "hiding versions" .}}{{end}}
     {{- if .Replaced.Table}} UNION ALL {{template "news of a refilled ledger" .}}
     {{- else if .OnMain.HasMain}} UNION ALL {{template "news of main" .}}{{end}}
     {{- if .Cancels}} UNION ALL {{template "cancellations" .}}{{end}}
-    {{- if .Relays}} UNION ALL {{template "uncancelled" .}}{{end}}
 {{- end}}
 ) o {{if .Declined}}WHERE false{{else if .Staying}}WHERE {{.KeyOf "o"}} <> ALL ({{texts .Staying}}){{end}}
 {{end}}
@@ -25,7 +23,7 @@ SELECT 1, r.tine_to, NOT r.tine_absent {{template "found values" .}} FROM (
     SELECT *, sum(tine_weight) OVER same AS tine_replaced, count(*) FILTER (WHERE NOT tine_absent) OVER (same ORDER BY tine_order) AS tine_removal
     FROM (
         SELECT tine_to, tine_absent, tine_order, 0 AS tine_weight {{template "main values" .Ours}} FROM {{.Ours.History}} m
-        WHERE {{.OnMain.Floor.Misses "m.tine_to"}} AND {{.Ours.Layers.Main.Sees "m.tine_to"}}
+        WHERE {{template "is a new entry" .}}
         UNION ALL SELECT NULL, NULL, NULL, * FROM ({{template "rows" .Replaced}}) replaced
     ) o WINDOW same AS (PARTITION BY {{digest (columns .Ours.Table) "o"}})
 ) r WHERE tine_to IS NOT NULL AND (tine_absent OR tine_removal > tine_replaced)
@@ -35,8 +33,7 @@ SELECT 1, r.tine_to, NOT r.tine_absent {{template "found values" .}} FROM (
 {{define "unreceived versions"}}
     FROM {{.Ours.Versions}} v
     WHERE {{.Unreceived.Holds "v"}} {{template "is unshadowed" .Ours}}
-      AND {{.Skips.Lacks "v"}}
-      {{- if not .Ours.Key}} AND NOT {{.HasEntry .Skips}} AND NOT {{.HasEntry .MainAfter}}{{end}}
+      AND {{.Offers}}
       {{- with .Vacated}} AND NOT {{.}}{{end}}
 {{- end}}
 
@@ -116,9 +113,8 @@ SELECT {{.KeyOf "o"}}, {{template "base row" .}}, {{template "our row" .}},
 FROM ({{template "ours" .}}) o WHERE {{.KeyOf "o"}} = ANY ($1::text[])
 {{end}}
 
-{{/* Keys whose version in the target is not in the source's history, and that version's identity. */}}
-{{define "contested"}}
-{{- if not .Theirs.Key}}
+{{/* The rows of which a ledger has fewer copies than the source removes. */}}
+{{define "missing rows"}}
 WITH {{template "removals" .}}, held AS (
     SELECT {{digest (columns .Theirs.Table) "t"}} AS digest, sum(tine_weight) AS copies FROM ({{template "rows" .Theirs}}) t
     WHERE {{template "is removed" .}} GROUP BY 1
@@ -127,32 +123,7 @@ SELECT min(tine_key), '', NULL::json FROM (
     SELECT digest, copies, NULL AS tine_key FROM held
     UNION ALL SELECT {{digest (columns .Theirs.Table) "n"}}, -1, tine_key FROM removed n
 ) both_sides WHERE EXISTS (SELECT FROM removed) GROUP BY digest HAVING sum(copies) < 0
-{{- else if .Theirs.Layers.IsMainNow}}
-SELECT {{.KeyOf "o"}}, coalesce(m.tine_xid, h.tine_to)::text, NULL::json FROM ({{template "ours" .}}) o
-LEFT JOIN LATERAL (
-    SELECT * FROM (SELECT tine_to, tine_order {{template "their history" .}}
-        AND {{.Unknown.Floor.Misses "h.tine_to"}} AND h.tine_to IS DISTINCT FROM pg_current_xact_id_if_assigned() {{template "in key order" .}}) h
-    ORDER BY tine_order DESC LIMIT 1) h ON true
-LEFT JOIN LATERAL (
-    SELECT * FROM {{.Theirs.Origins}} m
-    WHERE {{withinOrigins .Theirs.Table .Theirs.Table "o"}} AND {{.Unknown.Floor.Misses "m.tine_xid"}} AND tine_after >= coalesce(h.tine_order, 0)
-    {{latestOrigin .Theirs.Table}} LIMIT 1) m ON true
-WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL AND NOT {{.SawKey "1" "coalesce(m.tine_xid, h.tine_to)" "m.tine_origin_branch" "m.tine_origin_from"}}
-  AND NOT {{template "gives way" .Choices "m"}}
-{{- else}}
-SELECT {{.KeyOf "o"}}, t.tine_from::text, NULL::json FROM ({{template "ours" .}}) o, LATERAL ({{template "stamp" .Unknown}}) t
-WHERE NOT {{.SawKey "t.tine_branch" "t.tine_from" "t.tine_origin_branch" "t.tine_origin_from"}} AND NOT {{template "gives way" .Choices "t"}}
-{{- if not .Theirs.Private}} OR {{template "may be older" .}}{{end}}
-{{- end}}{{end}}
-
-{{/* Format 3 kept only a key's latest origin, and its upgrade marks each of those. This is whether row o would replace
-     a branch's write t, and passes for main's own although a marked merge that the source has not seen may have
-     erased its origin. Then nothing shows that t was not written over it. */}}
-{{define "may be older"}}
-o.tine_origin_branch = 1 AND t.tine_branch <> 1 AND t.tine_origin_branch IS DISTINCT FROM 1 AND EXISTS (
-    SELECT FROM {{.Theirs.Origins}} m WHERE {{withinOrigins .Theirs.Table .Theirs.Table "o"}} AND m.tine_after < 0
-      AND m.tine_xid > o.tine_origin_from AND NOT {{.Unknown.Floor.Sees "m.tine_xid"}} {{latestOrigin .Theirs.Table}} OFFSET 0)
-{{- end}}
+{{end}}
 
 {{/* The rows that a ledger loses, and how many copies of each. */}}
 {{define "removals"}}
@@ -211,7 +182,7 @@ SELECT coalesce(sum(stamp)::text, '') FROM (
 {{define "target writes"}}
 {{- if not .Theirs.Layers.IsMainNow}}
 SELECT tine_branch, tine_from::text::int8 AS tine_stamp {{range .Theirs.KeyColumns}}, {{.Field}}{{end}} FROM {{.Theirs.Versions}} t
-WHERE {{(.Theirs.Layers.Beyond .Seen).Holds "t"}}
+WHERE {{(.Theirs.Layers.Beyond .Seen.Floors).Holds "t"}}
   AND NOT {{.Saw "t.tine_branch" "t.tine_from" "t.tine_origin_branch" "t.tine_origin_from"}}
 {{- if .Unknown.HasMain}} UNION ALL{{end}}{{end}}
 {{- if or .Theirs.Layers.IsMainNow .Unknown.HasMain}}
@@ -219,12 +190,12 @@ SELECT 1 AS tine_branch, {{if .Theirs.Key}}tine_order{{else}}CASE WHEN tine_abse
     (hashtextextended(ROW({{range $i, $c := .Theirs.Columns}}{{if $i}}, {{end}}{{.FromMain "h"}}{{end}})::text, 0) >> 1){{end}} AS tine_stamp
     {{- range .Theirs.KeyColumns}}, {{.Field}}{{end}} FROM {{.Theirs.History}} h
 WHERE {{.Unknown.Floor.Misses "h.tine_to"}} AND {{.Theirs.Layers.Main.Sees "h.tine_to"}} AND h.tine_to <> pg_current_xact_id()
-{{- if .Gapped}} AND (NOT {{.SawOrigin "1" "h.tine_to"}}{{if .MissesOthers}} OR EXISTS (
+{{- if .Missed}} AND (NOT {{.Seen.Has "1" "h.tine_to"}}{{if .MissesOthers}} OR EXISTS (
     SELECT FROM (SELECT {{range $i, $c := .Theirs.KeyColumns}}{{if $i}}, {{end}}h.{{.Field}}{{end}}) o, LATERAL ({{template "main's stamp" .Unknown}}) s
     WHERE s.tine_from <> pg_current_xact_id() AND NOT {{.Saw "1" "s.tine_from" "s.tine_origin_branch" "s.tine_origin_from"}}){{end}}){{end}}
 {{- if .Theirs.Key}} AND NOT EXISTS (
     SELECT FROM {{.Theirs.Origins}} m WHERE {{withinOrigins .Theirs.Table .Theirs.Table "h"}} AND {{.Theirs.Layers.Main.Sees "m.tine_xid"}}
-      AND tine_after >= h.tine_order AND {{.SawOrigin "m.tine_origin_branch" "m.tine_origin_from"}} {{latestOrigin .Theirs.Table}} OFFSET 0)
+      AND tine_after >= h.tine_order AND {{.Seen.Has "m.tine_origin_branch" "m.tine_origin_from"}} {{latestOrigin .Theirs.Table}} OFFSET 0)
 {{- end}}{{end}}{{end}}
 
 {{/* How many rows have a value that one side gave them, and a hash of those. The argument is a columnQuery.
@@ -251,9 +222,10 @@ SELECT EXISTS (SELECT FROM (
 {{- end}}) both_sides GROUP BY digest HAVING sum(weight) <> 0)
 {{end}}
 
-{{/* A transaction's second write of a row leaves no history, so only its values show that a trigger has edited it. */}}
+{{/* A transaction's second write of a row leaves no history, so only its values show that a trigger has edited it.
+     The origin then ends just before that write, and keeps the row's past. */}}
 {{define "disown edits"}}
-DELETE FROM {{.Theirs.Origins}} m USING ({{template "ours" .}}) o LEFT JOIN LATERAL ({{template "their row" .}}) t ON true
+UPDATE {{.Theirs.Origins}} m SET tine_after = greatest(tine_after - 1, 0) FROM ({{template "ours" .}}) o LEFT JOIN LATERAL ({{template "their row" .}}) t ON true
 WHERE {{same .Theirs.Table "m" .Theirs.Table "o"}} AND m.tine_xid = pg_current_xact_id()
   AND (o.tine_deleted <> (t.tine_weight IS NULL) OR NOT o.tine_deleted AND {{digest .Settable "o"}} <> {{digest .Settable "t"}})
 {{end}}

@@ -10,11 +10,10 @@ SELECT {{template "key fields" .Rows}} FROM {{.Rows.History}} WHERE {{.Floor.Mis
 UNION SELECT {{template "key fields" .Rows}} FROM {{.Rows.Origins}} WHERE {{.Floor.Misses "tine_xid"}} AND {{$main.Sees "tine_xid"}}
 {{- end}}{{end}}
 
-{{/* The stamp and origin of the last of those writes to the key of row o. Reclaim may have left only an earlier one, which
-     the same cuts see. The argument is a stretch. */}}
+{{/* The stamp and origin of the last of those writes to the key of row o. The argument is a stretch. */}}
 {{define "main's stamp"}}
 {{- $main := .Rows.Layers.Main}}{{$t := .Rows.Table}}
-SELECT 1::int8 AS tine_branch, coalesce(m.tine_xid, h.tine_to) AS tine_from, m.tine_origin_branch, m.tine_origin_from, m.tine_choices
+SELECT 1::int8 AS tine_branch, coalesce(m.tine_xid, h.tine_to) AS tine_from, m.tine_origin_branch, m.tine_origin_from
 FROM (SELECT) one
 LEFT JOIN LATERAL (
     SELECT * FROM (
@@ -26,14 +25,6 @@ LEFT JOIN LATERAL (
     WHERE {{withinOrigins $t .Of "o"}} AND {{.Floor.Misses "m.tine_xid"}} AND {{$main.Sees "m.tine_xid"}} AND tine_after >= coalesce(h.tine_order, 0)
     {{latestOrigin $t}} LIMIT 1) m ON true
 WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL
-{{end}}
-
-{{/* The stamp and origin of the version that a lineage shows at the key of row o, unless it is main's and no later than Floor. The argument is a stretch. */}}
-{{define "stamp"}}
-SELECT * FROM ((
-    SELECT tine_branch, tine_from, tine_origin_branch, tine_origin_from, tine_extra -> 'tine_choices' AS tine_choices FROM {{.Rows.Versions}} v
-    WHERE {{same .Rows.Table "v" .Of "o"}} AND {{.Rows.Layers.Holds "v"}} ORDER BY v.tine_branch DESC, v.tine_to DESC LIMIT 1)
-{{- if .HasMain}} UNION ALL ({{template "main's stamp" .}}){{end}}) nearest LIMIT 1
 {{end}}
 
 {{/* The values of row r, whose key is that of row o. */}}
@@ -49,15 +40,18 @@ SELECT CASE WHEN s.vouched THEN s.tine_origin_branch ELSE 1 END, CASE WHEN s.vou
 FROM ({{if .Copies}}SELECT {{template "key fields" .Ours}} FROM ({{template "rows" $main.Rows}}) r UNION {{end}}{{template "main's keys" $main}}) o
 LEFT JOIN LATERAL (SELECT *, {{.Vouches "s"}} AS vouched FROM ({{template "main's stamp" $main}}) s OFFSET 0) s ON true
 LEFT JOIN LATERAL ({{template "row by key" $main.Rows.KeyedAs .Ours.Table}}) r ON true
-WHERE NOT {{.Skips.Has "s.tine_origin_branch" "s.tine_origin_from"}}
+WHERE NOT {{.Settled.Has "s.tine_origin_branch" "s.tine_origin_from"}}
   AND NOT EXISTS (SELECT FROM {{.Ours.Versions}} v WHERE {{same .Ours.Table "v" .Ours.Table "o"}} AND {{.Ours.Layers.Holds "v"}} ORDER BY v.tine_branch, v.tine_to OFFSET 0)
 {{- else if .Copies}}
 SELECT 1, '3'::xid8, r.tine_weight < 0 {{template "found values" .}} FROM ({{template "rows" $main.Rows}}) r
 {{- else}}
 SELECT 1, r.tine_to, NOT r.tine_absent {{template "found values" .}} FROM (
     SELECT tine_to, tine_absent {{template "main values" .Ours}} FROM {{.Ours.History}} m
-    WHERE {{$main.Floor.Misses "m.tine_to"}} AND {{.Ours.Layers.Main.Sees "m.tine_to"}}) r
+    WHERE {{template "is a new entry" .}}) r
 {{- end}}{{end}}
+
+{{/* Whether the landing brings row m of the history of a ledger. */}}
+{{define "is a new entry"}}{{.OnMain.Floor.Misses "m.tine_to"}} AND {{.Ours.Layers.Main.Sees "m.tine_to"}} AND NOT {{.Settled.Has "1" "m.tine_to"}}{{end}}
 
 {{/* Main's ledger has no origins, so it brings back what it took from the target. These entries cancel the
      target's first copies. Their origin is one that every branch has received, so they travel no further. */}}
@@ -66,23 +60,7 @@ SELECT 1, '2'::xid8, NOT v.tine_deleted {{range .Shared}}, {{.FromVersion "v"}}{
 WHERE {{template "is cancelled" .}}
 {{end}}
 
-{{define "is cancelled"}}{{.Theirs.Layers.Holds "v"}} AND {{.HasEntry .MainAfter}} AND NOT {{.HasEntry .MainBefore}} AND NOT {{.IsUncancelled}}{{end}}
-
-{{/* The source's entries that main has received, and that do not arrive as main's after all. The source has no
-     cancellation of them, because the merge that brought it main's writes left them out. */}}
-{{define "uncancelled"}}
-SELECT tine_origin_branch, tine_origin_from, tine_deleted {{range .Shared}}, {{.Field}}{{end}} FROM (
-    SELECT *, sum(CASE WHEN tine_cancels THEN -1 ELSE 1 END) OVER same AS tine_left,
-        row_number() OVER (same ORDER BY tine_cancels, tine_origin_from, tine_origin_branch) AS tine_copy
-    FROM (
-        SELECT coalesce(v.tine_origin_branch, v.tine_branch) AS tine_origin_branch, coalesce(v.tine_origin_from, v.tine_from) AS tine_origin_from,
-            v.tine_deleted, tine_cancels {{range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}}
-        FROM {{.Source.Versions}} v, LATERAL (SELECT (v.tine_origin_branch = 1 AND v.tine_origin_from = '2') IS TRUE) kind (tine_cancels)
-        WHERE {{.Source.Layers.Holds "v"}}
-          AND CASE WHEN tine_cancels THEN NOT {{.MainBefore.Has "v.tine_branch" "v.tine_from"}} ELSE {{.HasEntry .MainAfter}} AND NOT {{.HasEntry .MainBefore}} END
-    ) o WINDOW same AS (PARTITION BY {{digest .Shared "o"}}, tine_deleted <> tine_cancels)
-) o WHERE tine_copy <= tine_left
-{{end}}
+{{define "is cancelled"}}{{.Theirs.Layers.Holds "v"}} AND {{.IsCancelled}}{{end}}
 
 {{/* The rows whose cancellation nothing makes up for: main either left them out, or has removed them since. */}}
 {{define "unreturned"}}
@@ -90,15 +68,9 @@ SELECT min({{.KeyOf "o"}}) AS key FROM (SELECT *, CASE WHEN tine_deleted THEN -1
 GROUP BY {{digest .Shared "o"}} HAVING sum(weight) * sum(weight) FILTER (WHERE tine_origin_branch = 1 AND tine_origin_from = '2') > 0
 {{end}}
 
-{{/* Those of them that main may have left out, or whose change the target has undone by itself. The others are later changes like any. */}}
+{{/* Those of them whose change the target has undone by itself. The others are later changes like any. */}}
 {{define "unreturned in doubt"}}
-SELECT key, '', NULL::json FROM (({{template "unreturned" .}})
-{{- if not .Muddled}} INTERSECT (
-    SELECT {{.KeyOf "o"}} FROM (
-        SELECT v.tine_deleted {{range .Shared}}, {{.FromVersion "v"}} AS {{.Field}}{{end}} FROM {{.Theirs.Versions}} v
-        WHERE {{template "is cancelled" .}} AND {{.IsAstray}}) o
-    UNION ALL SELECT key FROM ({{template "overshot" .}}) overshot)
-{{- end}}) doubtful
+SELECT key, '', NULL::json FROM (({{template "unreturned" .}}) INTERSECT SELECT key FROM ({{template "overshot" .}}) overshot) doubtful
 {{end}}
 
 {{/* The rows of a ledger of which ours would take the target past the source's number of copies, and whether it has reached that already. */}}
@@ -123,40 +95,54 @@ SELECT EXISTS (
 {{- end}})
 {{end}}
 
-{{/* The rows of a ledger at which ours undoes what a merge brought to the source, if that is among the source's gaps.
-     That merge's cancellations count with it. Its other entries do not: they may be the very undoing, passed on with it. */}}
-{{define "undoes a gap"}}
-{{- $gapped := printf "%s AND NOT %s" (.Known.Has "v.tine_origin_branch" "v.tine_origin_from") (.SawOrigin "v.tine_origin_branch" "v.tine_origin_from")}}
-SELECT key, '', NULL::json FROM (
-    SELECT {{.KeyOf "o"}} AS key, true AS ours, CASE WHEN tine_deleted THEN -1 ELSE 1 END AS weight FROM ({{template "ours" .}}) o
-    UNION ALL SELECT {{.KeyOf "o"}}, false, CASE WHEN tine_deleted THEN -1 ELSE 1 END FROM (
-        SELECT v.tine_deleted {{range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}} FROM {{.Source.Versions}} v
-        WHERE {{.Source.Layers.Holds "v"}} AND ({{$gapped}} OR v.tine_origin_branch = 1 AND v.tine_origin_from = '2' AND (tine_branch, tine_from) IN (
-            SELECT tine_branch, tine_from FROM {{.Source.Versions}} v WHERE {{.Source.Layers.Holds "v"}} AND {{$gapped}}))) o
+{{/* The rows of a ledger at which ours undoes entries that the source holds, and has not seen. Before 0.6.0, a revert undid those by
+     entries of its own. The merge's cancellations count with it. Its other entries do not: they may be the very undoing, passed on with it. */}}
+{{define "undoes what is missed"}}
+SELECT key, '', NULL::json FROM ({{template "our entries" .}}
+    UNION ALL SELECT {{.KeyOf "o"}}, false, CASE WHEN tine_deleted THEN -1 ELSE 1 END FROM ({{template "source's entries" .}}
+        AND ({{.Missed.HasOrigin "v"}} OR v.tine_origin_branch = 1 AND v.tine_origin_from = '2' AND (tine_branch, tine_from) IN (
+            SELECT tine_branch, tine_from FROM {{.Source.Versions}} v WHERE {{.Source.Layers.Holds "v"}} AND {{.Missed.HasOrigin "v"}}))) o
 ) entries GROUP BY key HAVING sum(weight) FILTER (WHERE ours) * sum(weight) FILTER (WHERE NOT ours) < 0
 {{end}}
 
-{{/* The rows of a ledger at which ours makes up for the source's own earlier entries, if those are among the target's gaps. */}}
-{{define "undoes what is declined"}}
-{{- $target := index .BothSides 1}}
-{{- $branch := "coalesce(v.tine_origin_branch, v.tine_branch)"}}{{$from := "coalesce(v.tine_origin_from, v.tine_from)"}}
-SELECT key, '', NULL::json FROM (
+{{define "our entries"}}
     SELECT {{.KeyOf "o"}} AS key, true AS ours, CASE WHEN tine_deleted THEN -1 ELSE 1 END AS weight FROM ({{template "ours" .}}) o
-    UNION ALL SELECT {{.KeyOf "o"}}, false, CASE WHEN tine_deleted THEN -1 ELSE 1 END FROM (
-        SELECT v.tine_deleted {{range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}} FROM {{.Source.Versions}} v
-        WHERE {{.Source.Layers.Holds "v"}} AND {{$branch}} <> 1 AND {{.Skips.Has $branch $from}} AND NOT {{$target.SawOrigin $branch $from}}) o
+{{- end}}
+
+{{/* It ends in a WHERE clause. */}}
+{{define "source's entries"}}
+        SELECT v.tine_deleted {{range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}} FROM {{.Source.Versions}} v WHERE {{.Source.Layers.Holds "v"}}
+{{- end}}
+
+{{/* Those at which ours makes up for the source's own earlier entries, which the target does not get. */}}
+{{define "undoes what is withheld"}}
+SELECT key, '', NULL::json FROM ({{template "our entries" .}}
+    UNION ALL SELECT {{.KeyOf "o"}}, false, CASE WHEN tine_deleted THEN -1 ELSE 1 END FROM ({{template "source's entries" .}} AND {{.Withheld.HasOrigin "v"}}) o
 ) entries GROUP BY key HAVING sum(weight) FILTER (WHERE ours) * sum(weight) FILTER (WHERE NOT ours) < 0
+{{end}}
+
+{{/* Those at which ours, being main's, repeats entries that the plan's Since leaves out. */}}
+{{define "arrives by way of main"}}
+SELECT key, '', NULL::json FROM ({{template "our entries" .}}
+    UNION ALL SELECT {{.KeyOf "o"}}, false, CASE WHEN tine_deleted THEN -1 ELSE 1 END FROM ({{template "source's entries" .}} AND {{.Smuggled.HasOrigin "v"}}) o
+) entries GROUP BY key HAVING sum(weight) FILTER (WHERE ours) * sum(weight) FILTER (WHERE NOT ours) > 0
 {{end}}
 
 {{/* What the merge that a revert undoes wrote, as history or as versions. */}}
 {{define "undone writes"}}
 {{- if .Ours.Layers.Branches}}FROM {{.Ours.Versions}} m WHERE tine_branch = {{.Left.Branch}} AND tine_from = '{{.Undo.Rows.Xid}}'
-    AND (m.tine_extra ? 'tine_kept') IS NOT TRUE
+    {{if not .Forgets}}AND (m.tine_extra ? 'tine_kept') IS NOT TRUE{{end}}
 {{- else}}FROM {{.Ours.History}} m WHERE tine_to = '{{.Undo.Rows.Xid}}'{{end}}
 {{- end}}
 
-{{/* What it replaced, as in "versions". These are new writes of the target's own. */}}
+{{/* What it replaced, as in "versions". These are new writes of the target's own. But a ledger gives an entry back, or takes it
+     again, under that entry's origin: whatever selects by origin then finds that the two come to nothing. */}}
 {{define "replaced"}}
+{{- if and .Forgets (not .Ours.Key) (not .Copies)}}
+SELECT tine_origin_branch, tine_origin_from, r.added AS tine_deleted {{template "found values" .}} FROM (
+    SELECT coalesce(tine_origin_branch, tine_branch) AS tine_origin_branch, coalesce(tine_origin_from, tine_from) AS tine_origin_from, NOT tine_deleted AS added
+        {{- range .Ours.Columns}}, {{.FromVersion "m"}} AS {{.Field}}{{end}} {{template "undone writes" .}} AND NOT {{.Regained.HasOrigin "m"}}) r
+{{- else}}
 SELECT {{.Left.Branch}}::int8 AS tine_origin_branch, pg_current_xact_id() AS tine_origin_from,
 {{- if .Copies}} r.tine_weight < 0 AS tine_deleted {{range .Shared}}, {{$.Copied .}} AS {{.Field}}{{end}} FROM ({{template "rows" .Ours}}) r
 {{- else if .Ours.Key}} r.tine_weight IS NULL AS tine_deleted {{template "found values" .}}
@@ -166,34 +152,7 @@ LEFT JOIN LATERAL ({{template "row by key" .Ours.KeyedAs .Ours.Table}}) r ON tru
 FROM (SELECT NOT tine_deleted AS added {{range .Ours.Columns}}, {{.FromVersion "m"}} AS {{.Field}}{{end}} {{template "undone writes" .}}) r
 {{- else}} r.added AS tine_deleted {{template "found values" .}}
 FROM (SELECT tine_absent AS added {{template "main values" .Ours}} {{template "undone writes" .}}) r
-{{- end}}{{end}}
-
-{{/* The keys whose version before ours is one that the merge leaves out, unless neither that nor the target has the row. */}}
-{{define "built on omitted"}}
-SELECT {{.KeyOf "o"}}, s.tine_from::text, NULL::json FROM ({{template "ours" .}}) o, LATERAL ({{template "stamp" .Omitted}}) s
-WHERE {{.Had.Lacks "s"}}
-  AND (EXISTS ({{template "row by key" .Omitted.Rows.KeyedAs .Theirs.Table}}) OR EXISTS ({{template "their row" .}}))
-{{end}}
-
-{{/* The source's versions that the target has received and never seen, and that hide one which it has not received. As in "versions". */}}
-{{define "hiding versions"}}
-{{- $target := index .BothSides 1}}
-SELECT * FROM (
-    SELECT coalesce(v.tine_origin_branch, v.tine_branch) AS tine_origin_branch, coalesce(v.tine_origin_from, v.tine_from) AS tine_origin_from,
-        v.tine_deleted {{range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}}
-    FROM {{.Ours.Versions}} v
-    WHERE {{.Ours.Layers.Holds "v"}} {{template "is unshadowed" .Ours}} AND NOT ({{.Skips.Lacks "v"}})
-      AND NOT {{$target.Saw "v.tine_branch" "v.tine_from" "v.tine_origin_branch" "v.tine_origin_from"}} OFFSET 0
-) o WHERE false {{range .Buried}} OR EXISTS (
-    SELECT FROM ({{template "stamp" .}}) s WHERE {{$.Skips.Lacks "s"}}
-      AND (EXISTS ({{template "row by key" .Rows.KeyedAs $.Theirs.Table}}) OR EXISTS ({{template "their row" $}}))){{end}}
-{{end}}
-
-{{/* Their keys. */}}
-{{define "hides what is brought"}}
-SELECT {{.KeyOf "o"}}, 'hiding ' || o.tine_origin_from, NULL::json FROM ({{template "hiding versions" .}}) o
-{{- if .Skipped}} WHERE {{.KeyOf "o"}} <> ALL ({{texts .Skipped}}){{end}}
-{{end}}
+{{- end}}{{end}}{{end}}
 
 {{/* The branches that wrote ours. */}}
 {{define "writers"}}SELECT DISTINCT v.tine_branch {{template "unreceived versions" .}}{{end}}

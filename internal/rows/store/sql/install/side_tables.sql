@@ -68,8 +68,7 @@ BEGIN
     $sql$, t.id, tine.each(t.columns, ', %1$s %3$s%4$s', ''));
     IF t.key <> '{}' THEN
         -- Each merge of a key leaves an origin, which holds until the key has history after tine_after, or a later origin.
-        -- Merges of one key have their ids in the order of their commits. Where reclaim deletes the history that
-        -- ended an origin, it deletes the origin too. A tine_after of -1 is no origin: see "may be older" in package land.
+        -- Its record of the key's past holds until the next. A tine_after of -1 is a mark that format 4 left, and no origin.
         EXECUTE format($sql$
             CREATE INDEX h%1$s_key ON tine_rows.h%1$s (%2$s, tine_to);
             CREATE TABLE tine_rows.o%1$s (
@@ -78,7 +77,7 @@ BEGIN
                 tine_origin_branch int8 NOT NULL,
                 tine_origin_from xid8 NOT NULL,
                 %3$s,
-                tine_choices jsonb, -- see chosen.go in package land
+                tine_past text, -- see pasts.go in package land; NULL before format 6
                 PRIMARY KEY (%2$s, tine_xid, tine_after));
             CREATE INDEX o%1$s_xid ON tine_rows.o%1$s (tine_xid)
         $sql$, t.id, array_to_string(t.key, ', '), tine.each(tine.key_columns(t), '%1$s %3$s%4$s'));

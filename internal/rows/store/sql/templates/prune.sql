@@ -5,9 +5,8 @@
 
 {{define "spans"}}unnest($1::int8[]::text[]::xid8[], $2::int8[]::text[]::xid8[]) span (low, high){{end}}
 
-{{/* A cut needs the first history row of a key that it does not see, and a merge
-     needs the last. The row before a span may have stayed only for being the last.
-     An origin goes with the history that ended it, unless a cut lies between them. */}}
+{{/* A cut needs the first history row of a key that it does not see. A merge needs the last one that it does see, by
+     which it knows that version. The row before a span may have stayed only for being the last. */}}
 {{define "prune history"}}
 WITH ended AS (
     SELECT low, h.* FROM {{template "spans"}}, LATERAL (
@@ -17,24 +16,23 @@ WITH ended AS (
     UNION
     SELECT earlier.ctid FROM (SELECT DISTINCT low, {{.Fields}} FROM ended WHERE {{template "epoch" "tine_to"}} > 0) h, LATERAL (
         SELECT ctid FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to < low ORDER BY other.tine_to DESC LIMIT 2) earlier
-), deleted AS (
+)
 DELETE FROM {{.History}} h WHERE ctid = ANY (ARRAY(TABLE examined)) AND CASE
     WHEN {{template "epoch" "tine_to"}} = 0 THEN true
     WHEN {{template "epoch" "tine_to"}} IS NULL THEN false
     WHEN {{template "epoch" "tine_from"}} < {{template "epoch" "tine_to"}} THEN false
-    WHEN NOT EXISTS (SELECT FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to >= h.tine_to AND other.tine_order > h.tine_order)
-     AND NOT EXISTS (SELECT FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_order > h.tine_order) THEN false
+    WHEN NOT EXISTS (
+        SELECT FROM (
+            SELECT tine_to FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to >= h.tine_to AND other.tine_order > h.tine_order ORDER BY other.tine_to LIMIT 1
+        ) other WHERE {{template "epoch" "other.tine_to"}} = {{template "epoch" "h.tine_to"}})
+     AND NOT EXISTS (
+        SELECT FROM (
+            SELECT tine_to, tine_order FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to < h.tine_to ORDER BY other.tine_to DESC LIMIT 16
+        ) other WHERE other.tine_order > h.tine_order AND {{template "epoch" "other.tine_to"}} = {{template "epoch" "h.tine_to"}}) THEN false
     WHEN NOT tine_absent THEN true
     ELSE EXISTS (
         SELECT FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_order < h.tine_order
         AND {{template "epoch" "other.tine_to"}} = {{template "epoch" "h.tine_to"}}) END
-RETURNING tine_to, tine_order, {{.Fields}}
-)
-DELETE FROM {{.Origins}} WHERE ctid = ANY (ARRAY(
-    SELECT ended.ctid FROM deleted h, LATERAL (
-        SELECT ctid FROM {{.Origins}} other WHERE {{.SameKey}} AND other.tine_after BETWEEN 0 AND h.tine_order - 1
-          AND {{template "epoch" "other.tine_xid"}} >= {{template "epoch" "h.tine_to"}} OFFSET 0) ended
-    WHERE {{template "epoch" "h.tine_to"}} > 0))
 {{end}}
 
 {{/* Within an epoch, an addition and a removal of the same row cancel: the latest of each, since a revert needs its merge's.
@@ -68,9 +66,12 @@ DELETE FROM {{.Origins}} WHERE ctid = ANY (ARRAY(
     WHERE epoch > 0 AND h.tine_after >= 0 AND {{template "epoch" "earlier.tine_xid"}} = epoch))
 {{end}}
 
+{{/* That of version v, which may be a record. See lineage.Records. */}}
+{{define "its branch"}}(v.tine_branch % (1::int8 << 61)){{end}}
+
 {{/* $1 is the horizon, and $2 maps each branch to the snapshots of its kept cuts. */}}
 {{define "unseen version"}}NOT EXISTS (
-    SELECT FROM jsonb_array_elements_text($2::jsonb -> v.tine_branch::text) cut
+    SELECT FROM jsonb_array_elements_text($2::jsonb -> {{template "its branch"}}::text) cut
     WHERE tine.current_in(cut::pg_snapshot, v.tine_from, v.tine_to))
 {{- end}}
 
@@ -79,7 +80,7 @@ DELETE FROM {{.Origins}} WHERE ctid = ANY (ARRAY(
 DELETE FROM {{.Versions}} v
 WHERE tine_to <> '9223372036854775807' AND tine_to >= $3::int8::text::xid8 AND tine_to < $4::int8::text::xid8
   AND pg_visible_in_snapshot(tine_to, $1::text::pg_snapshot) AND {{template "unseen version"}}
-  AND (tine_branch = ANY ($5::int8[])) IS TRUE AND NOT EXISTS (SELECT FROM tine.mirrors WHERE branch = v.tine_branch)
+  AND (tine_branch = ANY ($5::int8[])) IS TRUE AND NOT EXISTS (SELECT FROM tine.mirrors WHERE branch = {{template "its branch"}})
 {{end}}
 
 {{/* $3 are branches that have lost a cut or been retired, and $4 the retired among them. */}}

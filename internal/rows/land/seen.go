@@ -1,0 +1,89 @@
+package land
+
+import (
+	"fmt"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/lineage"
+)
+
+// tablePasts is what the past of a table's rows, as one branch.Part, says. It decides which of a ledger's entries land,
+// and whether one side may drop or rewrite a table. A row with a key has a past of its own: see verdicts.go.
+type tablePasts struct {
+	settled  branch.Stretches // a version that was first written in these is not offered
+	Seen     lineage.Writes   // by the source
+	missed   branch.Stretches // what its merges have left out or given back
+	declined branch.Stretches // what it has, and the target has left out
+	withheld branch.Stretches // that, and what Since leaves out
+	mainTook branch.Stretches // the entries that arrive as main's
+	mainHad  branch.Stretches // and those that main had before
+}
+
+func newTablePasts(plan *branch.Merge, part branch.Part, keyed bool) tablePasts {
+	ours, theirs := plan.Ours.Of(part), plan.Theirs.Of(part)
+	seen := ours.Without(plan.Doubted)
+	p := tablePasts{
+		settled: theirs, Seen: lineage.Writes(seen), missed: plan.Involved.Without(seen),
+		mainTook: plan.MainTook.Of(part), mainHad: plan.MainHad.Of(part),
+		declined: ours.Without(theirs).Shared(plan.Offered), withheld: ours.Without(theirs).Without(plan.Brings(part)),
+	}
+	if !keyed {
+		p.settled = theirs.Union(plan.Offered, plan.Omitted.Of(part))
+	}
+	return p
+}
+
+// offerBeyond makes the landing offer what some layers hold beyond some writes, in place of the plan's offers.
+func (l *landing) offerBeyond(layers lineage.Layers, had branch.Stretches) {
+	l.Ours.Layers, l.Received, l.settled, l.mainTook = layers, lineage.Writes(had).Floors(), had, nil
+}
+
+// Settled are the writes that the landing does not bring.
+func (l *landing) Settled() lineage.Writes {
+	if len(l.Ours.Key) == 0 {
+		return lineage.Writes(l.settled)
+	}
+	return lineage.Writes(l.settled.Union(l.Received.Stretches()))
+}
+
+// Offers is SQL for whether it brings a branch's version v.
+func (l *landing) Offers() string {
+	if len(l.Ours.Key) == 0 {
+		return "NOT " + l.HasEntry(lineage.Writes(l.settled.Union(l.mainTook)))
+	}
+	return fmt.Sprintf("NOT %s AND NOT %s", l.Received.Has("v.tine_branch", "v.tine_from"), l.Settled().HasOrigin("v"))
+}
+
+// Withheld is as the field.
+func (p tablePasts) Withheld() lineage.Writes { return lineage.Writes(p.withheld) }
+
+// Regained is for a revert that takes again what another gave back. It is the part of that which a merge has brought meanwhile.
+func (p tablePasts) Regained() lineage.Writes { return lineage.Writes(p.settled) }
+
+// Missed is as the field.
+func (p tablePasts) Missed() lineage.Writes { return lineage.Writes(p.missed) }
+
+// Saw is SQL for whether the source has seen the version of the table that has a stamp and an origin.
+func (p tablePasts) Saw(id, xid, originID, originXid string) string {
+	return fmt.Sprintf("(%s OR %s AND NOT %s)", p.Seen.Has(originID, originXid), p.Seen.Has(id, xid), p.Missed().Has(originID, originXid))
+}
+
+// floor returns a cut of main of which the source has seen every row. Main may have taken a third branch's write that the source
+// has left out, and no refresh offers that again. Then only what both sides inherit is certain.
+func (l *landing) floor() lineage.Layer {
+	floor := l.Seen.Floors().Of(branch.Main)
+	if !l.MissesOthers() {
+		return floor
+	}
+	for _, inherited := range []lineage.Layer{l.Source.Layers.Main(), l.Theirs.Layers.Main()} {
+		if inherited.Cut != nil && floor.Cut.Covers(inherited.Cut) {
+			floor = inherited
+		}
+	}
+	return floor
+}
+
+// MissesOthers reports whether the source has left out writes that main would hold under their origins.
+func (l *landing) MissesOthers() bool {
+	return len(l.Theirs.Key) > 0 && l.Theirs.Layers != nil && len(l.missed) > len(l.missed.Of(branch.Main))
+}

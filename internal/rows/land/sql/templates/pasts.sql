@@ -1,0 +1,97 @@
+{{/* Reading and storing the past of each row with a key. See pasts.go. */}}
+
+{{/* Each key that the source offers, its origin, and its versions in some lineages. The argument is a pastsQuery.
+     Row r has the key as the source stores it, and row o as the target does. */}}
+{{define "pasts"}}{{$l := .Landing}}
+SELECT {{$l.KeyOf "o"}}, ARRAY[{{range $i, $c := $l.Theirs.KeyColumns}}{{if $i}}, {{end}}format('%s', o.{{.Field}}) COLLATE "C"{{end}}],
+    r.tine_origin_branch, r.tine_origin_from::text::int8, json_build_object(
+        'sides', json_build_array({{range $i, $side := .Sides}}{{if $i}}, {{end}}{{template "past" .}}{{end}})
+        {{- if and .Since.Of (not $l.Undo)}},
+        'absent', NOT EXISTS ({{template "row by key" .Since.Rows.KeyedAs $l.Theirs.Table}}) AND NOT EXISTS ({{template "their row" $l}})
+        {{- end}})::text
+FROM ({{template "versions" .Offered}} OFFSET 0) r,
+    LATERAL (SELECT {{range $i, $c := $l.Theirs.KeyColumns}}{{if $i}}, {{end}}{{$l.Copied .}} AS {{.Field}}{{end}}) o
+{{- with .Keys}} WHERE {{$l.KeyOf "o"}} = ANY ({{texts .}})
+{{- else}}{{if and $l.Copies (not $l.Theirs.Layers.IsMainNow)}} WHERE (r.tine_origin_branch, r.tine_origin_from) <> (1, '3'){{end}}{{end}}
+{{end}}
+
+{{/* An array of storedLayers. The argument is a pastReader.
+     Main's last write need not have the greatest id, but committed no earlier than the one that has. Merges of one key have
+     their ids in order, unless one of two that overlap writes no row. */}}
+{{define "past"}}
+{{- if not .Of}}NULL{{else}}{{$t := .Rows.Table}}{{$main := .Rows.Layers.Main}}array_to_json(ARRAY(
+{{- if .Rows.Layers.Branches}}
+    SELECT json_build_object('b', tine_branch, 'x', tine_from, 'ob', tine_origin_branch, 'ox', tine_origin_from, 'r', tine_extra -> 'tine_past')
+    FROM (SELECT * FROM {{$t.Versions}} v WHERE {{same $t "v" .Of .Key}} AND {{.WithRecords.Holds "v"}} ORDER BY v.tine_branch, v.tine_to) v
+{{- if not $t.Private}} UNION ALL{{end}}{{end}}
+{{- if not $t.Private}}
+    SELECT json_build_object('b', 1, 'x', h.tine_to, 'n', h.tine_order, 'm', m.tine_xid, 'a', m.tine_after,
+        'ob', m.tine_origin_branch, 'ox', m.tine_origin_from, 'r', m.tine_past)
+    FROM (SELECT) one LEFT JOIN (
+        SELECT h.* FROM (
+            SELECT tine_to FROM {{$t.History}} h WHERE {{within $t .Of .Key}} AND h.tine_to < '{{$main.Cut.Rows.Snapshot.Xmax}}' AND {{$main.Sees "h.tine_to"}}
+            {{latestHistory $t}} LIMIT 1) greatest, LATERAL (
+            SELECT tine_to, tine_order FROM {{$t.History}} h
+            WHERE {{within $t .Of .Key}} AND h.tine_to BETWEEN {{.Earliest "greatest.tine_to"}} AND greatest.tine_to AND {{$main.Sees "h.tine_to"}}
+            {{historyOrder $t}} OFFSET 0) h
+        ORDER BY tine_order DESC LIMIT 1) h ON true
+    LEFT JOIN (
+        SELECT * FROM (
+            SELECT * FROM {{$t.Origins}} m
+            WHERE {{withinOrigins $t .Of .Key}} AND m.tine_xid < '{{$main.Cut.Rows.Snapshot.Xmax}}' AND {{$main.Sees "m.tine_xid"}} AND m.tine_after >= 0
+            {{latestOrigin $t}} LIMIT 8) m
+        ORDER BY tine_after DESC, tine_xid DESC LIMIT 1) m ON true
+{{- end}})){{end}}
+{{- end}}
+
+{{/* The rows of a recorder, which is the argument from here on. */}}
+{{define "recorded rows"}}
+SELECT *{{range $i, $c := .Landing.Theirs.KeyColumns}}, (tine_key ->> {{$i}})::{{.Stored}}{{collate .Collation}} AS {{.Field}}{{end}}
+FROM jsonb_to_recordset({{.Rows}}) r (tine_key jsonb, tine_origin_branch int8, tine_origin_from xid8, tine_past text, tine_kept bool, tine_follows int8)
+{{end}}
+
+{{/* A row that was to stay, and that a trigger has written, is no longer what its origin says. See "disown edits".
+     A joined row was locked before it was read. */}}
+{{define "record on main"}}{{$l := .Landing}}
+WITH o AS MATERIALIZED ({{template "recorded rows" .}}), recorded AS (
+    INSERT INTO {{$l.Theirs.Origins}} (tine_after, tine_origin_branch, tine_origin_from, tine_past, {{template "key fields" $l.Theirs}})
+    SELECT coalesce(
+        (SELECT max(tine_order) FROM (SELECT tine_order {{template "their history" $l}} AND {{template "own history"}} {{template "in key order" $l}}) h) - tine_kept::int,
+        tine_follows, 0),
+        coalesce(tine_origin_branch, 1), coalesce(tine_origin_from, pg_current_xact_id()), tine_past, {{template "key fields" $l.Theirs}}
+    FROM o RETURNING tine_after
+), announced AS ( -- a merge may leave an origin and no history, which is all that row hosts watch
+    INSERT INTO tine.writes (side) SELECT {{$l.Theirs.ID}}
+    WHERE EXISTS (SELECT FROM tine.followers) AND (SELECT min(tine_after) FROM recorded) <= (SELECT coalesce(max(tine_follows), 0) FROM o)
+)
+SELECT WHERE EXISTS (SELECT FROM o WHERE {{template "written meanwhile" $l}} {{with $l.JoinedKeys}}AND {{$l.KeyOf "o"}} <> ALL ({{texts .}}){{end}})
+{{end}}
+
+{{define "record in a branch"}}{{$l := .Landing}}{{$t := $l.Theirs.Table}}
+WITH recorded AS MATERIALIZED ({{template "recorded rows" .}}), owned AS (
+    UPDATE {{$t.Versions}} SET tine_origin_branch = NULL, tine_origin_from = NULL WHERE ctid = ANY (ARRAY(
+        SELECT t.tine_ctid FROM (SELECT * FROM recorded WHERE tine_origin_branch IS NULL AND NOT tine_kept) o, LATERAL ({{template "their version" $l}}) t
+        WHERE t.tine_origin_from <> pg_current_xact_id() OR t.tine_origin_branch <> t.tine_branch))
+), kept AS MATERIALIZED (
+    SELECT t.tine_weight IS NULL AS tine_deleted, own.tine_ctid, '{"tine_kept": true}' || coalesce((
+            SELECT jsonb_object_agg(key, value) FROM jsonb_each(own.tine_extra) WHERE key IN ('tine_moved', 'tine_arrived')), '{}') AS tine_marks
+        {{- range $t.Columns}}, {{if .Equal}}coalesce(t.{{.Field}}, o.{{.Field}}){{else}}t.{{.Field}}{{end}} AS {{.Field}}{{end}}
+    FROM recorded o LEFT JOIN LATERAL ({{template "their row" $l}}) t ON true LEFT JOIN LATERAL ({{template "their version" $l}}) own ON true
+    WHERE o.tine_kept
+), closed AS (
+    UPDATE {{$t.Versions}} SET tine_to = pg_current_xact_id() WHERE ctid = ANY (ARRAY(
+        SELECT tine_ctid FROM kept
+        UNION ALL SELECT t.ctid FROM recorded o, LATERAL (
+            SELECT ctid FROM {{$t.Versions}} t
+            WHERE tine_branch = {{.Records}} AND {{same $t "t" $t "o"}} AND tine_to >= '9223372036854775807' ORDER BY tine_to LIMIT 1) t))
+    RETURNING 1
+), copied AS (
+    INSERT INTO {{$t.Versions}} (tine_branch, tine_deleted, tine_extra {{range $t.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}})
+    SELECT {{$l.Left.Branch}}, tine_deleted, coalesce({{extras $t "o"}}, '{}'::jsonb) || tine_marks {{range $t.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}}
+    FROM kept o WHERE (SELECT count(*) FROM closed) >= 0
+), written AS (
+    INSERT INTO {{$t.Versions}} (tine_branch, tine_deleted, tine_extra, {{template "key fields" $t}})
+    SELECT {{.Records}}, true, jsonb_build_object('tine_past', tine_past), {{template "key fields" $t}} FROM recorded WHERE (SELECT count(*) FROM closed) >= 0
+)
+SELECT WHERE false
+{{end}}
