@@ -16,6 +16,7 @@ type Span[P Point[P]] struct {
 }
 
 // Spans is a set of writes. Its spans are in order, are not empty, and do not touch. It is never changed in place.
+// An empty one is nil.
 type Spans[P Point[P]] []Span[P]
 
 // Of returns one branch's.
@@ -24,7 +25,10 @@ func (s Spans[P]) Of(id ID) Spans[P] {
 		i, _ := slices.BinarySearchFunc(s, id, func(span Span[P], id ID) int { return cmp.Compare(span.Branch, id) })
 		return i
 	}
-	return slices.Clip(s[find(id):find(id+1)])
+	if from, to := find(id), find(id+1); from < to {
+		return s[from:to:to]
+	}
+	return nil
 }
 
 // Union returns the writes that are in any of them. The others need not be in order.

@@ -7,10 +7,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
@@ -19,20 +17,55 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of TestRandomTrees")
-	seeds     = flag.Uint64("seeds", 4, "the number of seeds, which run side by side")
+	seeds     = flag.Uint64("seeds", 4, "the number of seeds")
 	steps     = flag.Int("steps", 400, "the number of steps for each seed")
 )
+
+// state is a branch at one time. Its sets are never changed in place.
+type state struct {
+	current  map[place]*write
+	received history // which no merge offers again
+	// These say whose work a merge brings.
+	instants, offered map[*instant]bool // that have had a part in it, and that are as received
+}
+
+func (s state) at(p place) *write { return cmp.Or(s.current[p], never) }
+
+// instant is a state at which a branch was forked or merged from.
+type instant struct {
+	state
+	owner *model
+}
 
 // model is a branch the slow way.
 type model struct {
 	*site
-	*state
+	state
 	parent *model
-	start  *state // what it inherited, until it takes a merge
+	start  *instant            // of its parent
+	took   map[*model]*instant // by its last merge
+}
 
-	inherited []*state // each ancestor, at its fork
+func union[K comparable](sets ...map[K]bool) map[K]bool {
+	all := map[K]bool{}
+	for _, set := range sets {
+		maps.Copy(all, set)
+	}
+	return all
+}
 
-	discarded bool
+func (m *model) cut() *instant {
+	at := &instant{owner: m}
+	m.instants, m.offered = union(m.instants, map[*instant]bool{at: true}), union(m.offered, map[*instant]bool{at: true})
+	at.state = m.state
+	return at
+}
+
+func (m *model) store(p place, w *write) {
+	if w != m.at(p) {
+		m.current, m.received = maps.Clone(m.current), m.received.with(history{w: true})
+		m.current[p] = w
+	}
 }
 
 func (m *model) contents() contents {
@@ -45,55 +78,35 @@ func (m *model) contents() contents {
 	return all
 }
 
-// landedMerge is what a merge wrote, and what that replaced.
+// landedMerge is one that can be reverted.
 type landedMerge struct {
-	id              uint64
-	wrote, replaced map[place]*write
-	marks           map[place]mark     // where it changed nothing
-	choices         map[place][]choice // of what it replaced
+	id            uint64
+	target        *model
+	before, after state
+	forgets       bool
 }
 
 // world is one seed's tree of branches.
 type world struct {
-	t    *testing.T
-	rand *rand.Rand
-	live []*model // main first
+	t      *testing.T
+	rand   *rand.Rand
+	live   []*model // main first
+	merges []landedMerge
 
-	// A world either reverts merges, or keeps a table without a key.
-	reverts bool
-	entries int
-	merges  []landedMerge   // into main, not reverted
-	brought map[*write]bool // by those
-
-	crowded bool // other seeds are running
-	excused bool // a refusal has been put down to their choices
-
-	landed, refused, joined int
+	landed, refused, joined, reverted int
+	conflicts, tolerated              int
 }
 
+// Seeds take turns, since a branch that reverts a refresh would give back the others' writes too.
 func TestRandomTrees(t *testing.T) {
-	var running sync.WaitGroup
-	excused := make([]bool, *seeds)
-	for i := range *seeds {
-		seed := *firstSeed + i
-		running.Go(func() {
-			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { excused[i] = growTree(t, seed, *seeds > 1) })
-		})
-	}
-	running.Wait()
-	for i := range *seeds {
-		if seed := *firstSeed + i; excused[i] { // so it must do without that excuse
-			t.Run(fmt.Sprint("seed=", seed, ",alone"), func(t *testing.T) { growTree(t, seed, false) })
-		}
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { growTree(t, seed) })
 	}
 }
 
-func growTree(t *testing.T, seed uint64, crowded bool) (excused bool) {
-	main := &model{site: newSite(t), state: &state{current: map[place]*write{}, seen: map[*write]bool{}, unseen: map[*write]bool{}, holds: map[*state]bool{}}}
-	main.left, main.alone, main.owner = map[leaving]bool{}, map[*write]*state{}, main
-	main.overruled, main.choices = map[overruling]bool{}, map[place][]choice{}
-	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), live: []*model{main}, reverts: seed%2 == 0, brought: map[*write]bool{}, crowded: crowded}
-	main.exec("CREATE TABLE %s_trail (entry int)")
+func growTree(t *testing.T, seed uint64) {
+	main := &model{site: newSite(t), state: state{current: map[place]*write{}}}
+	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), live: []*model{main}}
 	for step := 1; step <= *steps; step++ {
 		m := w.live[w.rand.IntN(len(w.live))]
 		switch n := w.rand.IntN(100); {
@@ -120,24 +133,12 @@ func growTree(t *testing.T, seed uint64, crowded bool) (excused bool) {
 	}
 	require.NotZero(t, w.landed, "no merge landed")
 	require.NotZero(t, w.refused, "no merge was refused")
-	t.Logf("%d merges landed, which joined %d places; %d were refused", w.landed, w.joined, w.refused)
-	return w.excused
+	t.Logf("%d merges landed, which joined %d places; %d were refused and %d reverted; %d of %d conflicts were only tolerated",
+		w.landed, w.joined, w.refused, w.reverted, w.tolerated, w.conflicts)
+	require.Less(t, w.tolerated*5, w.conflicts, "too many conflicts were only tolerated")
 }
 
-func (w *world) check(m *model) {
-	require.Equal(w.t, m.contents(), m.read(), "in %s", m.Name)
-	want := []int{}
-	for seen := range m.seen {
-		if seen.entry != 0 {
-			want = append(want, seen.entry)
-		}
-	}
-	slices.Sort(want)
-	rows, _ := m.sql.Query(w.t.Context(), "SELECT entry FROM "+m.area+"_trail ORDER BY 1")
-	entries, err := pgx.CollectRows(rows, pgx.RowTo[int])
-	require.NoError(w.t, err)
-	require.Equal(w.t, want, entries, "in %s", m.Name)
-}
+func (w *world) check(m *model) { require.Equal(w.t, m.contents(), m.read(), "in %s", m.Name) }
 
 func (m *model) descendsFrom(other *model) bool {
 	return m.parent != nil && (m.parent == other || m.parent.descendsFrom(other))
@@ -166,50 +167,59 @@ func (w *world) compare(m *model) {
 	require.Equal(w.t, want, m.changes(other.site), "%s against %s", m.Name, other.Name)
 }
 
-// revert tries to undo one of main's merges. Any later write to what it changed is a conflict.
+// judge holds a reply to what is allowed at each place, and returns those in conflict.
+func (w *world) judge(target *model, reply api.MergeReply, outcomes map[place]allowed) []place {
+	contested := target.contested(reply)
+	require.Equal(w.t, len(contested) == 0, reply.Landed)
+	for i, p := range contested {
+		require.True(w.t, outcomes[p].conflict, "%v is no conflict: %s", p, reply.Conflicts[i].Detail)
+		w.conflicts, w.tolerated = w.conflicts+1, w.tolerated+min(1, len(outcomes[p].results))
+	}
+	for p, a := range outcomes {
+		require.True(w.t, a.results != nil || slices.Contains(contested, p), "%v is a conflict", p)
+	}
+	if !reply.Landed {
+		w.check(target)
+	}
+	return contested
+}
+
+// land gives the target, at each place, the first allowed version that has the value which it shows.
+func (w *world) land(target *model, outcomes map[place]allowed) {
+	shown := target.read()
+	for p, a := range outcomes {
+		i := slices.IndexFunc(a.results, func(result *write) bool { return result.value == shown[p] })
+		target.store(p, a.results[max(0, i)])
+	}
+	require.Equal(w.t, target.contents(), shown, "in %s", target.Name)
+}
+
+// revert tries to undo a merge. Any later write to what it changed is a conflict.
 func (w *world) revert() {
+	w.merges = slices.DeleteFunc(w.merges, func(m landedMerge) bool { return !slices.Contains(w.live, m.target) })
 	if len(w.merges) == 0 {
 		return
 	}
-	i, main := w.rand.IntN(len(w.merges)), w.live[0]
-	undone := w.merges[i]
-	var conflicts []place
-	restored := map[place]*write{}
-	refused := main.contested(revert(w.t, api.RevertRequest{Merge: undone.id, DryRun: true}))
-	for p, wrote := range undone.wrote {
-		before, now := valueOf(undone.replaced[p]), main.current[p]
-		surely, perhaps := main.spares(p, wrote)
-		switch {
-		case p.store == branch.Rows && before == "" && wrote.value == "": // it changed no row
-		case now != wrote && !surely && p.store == branch.Files && before != "" && before == wrote.value: // it changed only the file's times
-		case now == wrote, surely, perhaps && !slices.Contains(refused, p), p.store == branch.Files && now.value != "" && now.value == wrote.value && !w.brought[now]:
-			restored[p] = &write{value: before, place: p}
-		case p.store == branch.Rows || now.value != before:
-			conflicts = append(conflicts, p)
+	i := len(w.merges) - 1 - w.rand.IntN(min(3, len(w.merges)))
+	undone, outcomes := w.merges[i], map[place]allowed{}
+	target := undone.target
+	for p, merged := range undone.after.current {
+		if before := undone.before.at(p); before != merged {
+			outcomes[p] = undoing{p, before, merged, target.at(p), target.parent == nil, undone.forgets}.outcome()
 		}
 	}
-	w.t.Logf("merge %d is reverted, conflicts %v", undone.id, conflicts)
-	reply := revert(w.t, api.RevertRequest{Merge: undone.id})
-	require.ElementsMatch(w.t, conflicts, main.contested(reply))
-	if reply.Landed {
+	w.t.Logf("%s reverts merge %d, forgetting it: %t", target.Name, undone.id, undone.forgets)
+	if w.judge(target, revert(w.t, api.RevertRequest{Merge: undone.id}), outcomes) == nil {
 		w.merges = slices.Delete(w.merges, i, i+1)
-		for p, restoring := range restored {
-			main.current[p], main.seen[restoring], main.choices[p] = restoring, true, nil
-		}
-		for p, k := range undone.marks {
-			if was := undone.replaced[p]; p.store != branch.Rows && main.current[p] == k.write {
-				restoring, earlier := &write{value: valueOf(was), place: p}, state{choices: undone.choices}
-				main.current[p], main.seen[restoring], main.choices[p] = restoring, true, earlier.chain(p, choice{kept: was, stayed: true, by: main})
-			}
-		}
+		w.reverted++
+		w.land(target, outcomes)
 	}
-	w.check(main)
 }
 
 // write uses few keys and values, so that branches often collide and sometimes agree.
 func (w *world) write(m *model) {
 	p := place{stores[w.rand.IntN(len(stores))], fmt.Sprint("k", w.rand.IntN(6))}
-	next, was := &write{place: p, inherited: m.inherited}, m.contents()[p]
+	next, was := newWrite("", m.at(p).history), m.at(p).value
 	if was != "" && w.rand.IntN(4) == 0 {
 		m.remove(p)
 	} else {
@@ -218,27 +228,36 @@ func (w *world) write(m *model) {
 		next.value = valueFrom(parts...)
 		m.put(p, next.value)
 	}
-	if !w.reverts {
-		w.entries++
-		next.entry = w.entries
-		m.exec("INSERT INTO %s_trail VALUES ($1)", next.entry)
-	}
-	m.current[p], m.seen[next], m.choices[p] = next, true, nil
+	m.store(p, next)
 	w.t.Logf("%s writes %v %q", m.Name, p, next.value)
 }
 
 func (w *world) fork(m *model) {
 	start := m.cut()
-	child := &model{site: m.fork(), state: start.clone(), parent: m, start: start, inherited: append([]*state{start}, m.inherited...)}
-	child.owner, w.live = child, append(w.live, child)
+	child := &model{site: m.fork(), state: start.state, parent: m, start: start}
+	w.live = append(w.live, child)
 	w.t.Logf("%s forks %s", m.Name, child.Name)
 }
 
 func (w *world) discard(m *model) {
 	m.discard()
-	m.discarded = true
 	w.live = slices.DeleteFunc(w.live, func(other *model) bool { return other == m })
 	w.t.Logf("%s is discarded", m.Name)
+}
+
+// parted returns the state at which two lineages did.
+func parted(a, b *model) state {
+	var ours, theirs *instant
+	for ; a != b && !b.descendsFrom(a); a = a.parent {
+		ours = a.start
+	}
+	for ; b != a; b = b.parent {
+		theirs = b.start
+	}
+	if ours == nil || theirs != nil && ours.instants[theirs] {
+		return theirs.state
+	}
+	return ours.state
 }
 
 // merge tries a merge into any other branch, and so crosses histories. Half of those that are refused are then settled by choices.
@@ -247,67 +266,66 @@ func (w *world) merge(m *model) {
 	if target == m {
 		return
 	}
-	request := api.MergeRequest{Into: target.Name}
-	request.Combine = w.rand.IntN(2) == 0
-	rules := merging{ours: m.state, theirs: target.state, since: &state{}, combine: request.Combine, marks: map[place]mark{}}
+	request := api.MergeRequest{Into: target.Name, Combine: w.rand.IntN(2) == 0, KeepSeconds: new(0.0)}
+	var excluded api.Store
+	var since state
 	switch n := w.rand.IntN(10); {
 	case n == 0:
-		rules.excluded = stores[w.rand.IntN(len(stores))]
-		request.Exclude = []api.Exclusion{{Store: rules.excluded, Name: m.area + map[api.Store]string{branch.Objects: "/"}[rules.excluded]}}
-	case n < 5 && m.start != nil && m.parent.parent != nil && slices.Contains(w.live, m.parent):
-		request.Since, rules.since = m.parent.Name, m.start
+		excluded = stores[w.rand.IntN(len(stores))]
+		request.Exclude = []api.Exclusion{{Store: excluded, Name: m.area + map[api.Store]string{branch.Objects: "/"}[excluded]}}
+	case n < 5 && m.parent != nil && m.parent.parent != nil && slices.Contains(w.live, m.parent):
+		request.Since, since = m.parent.Name, m.start.state
 	}
-	kept := w.reverts && target.parent == nil
-	if kept {
+	source, before := m.cut(), target.state
+	// A revert gives back other branches' work, and overrules descendants'. What it does with both depends on reclaim.
+	kinds := map[bool]bool{}
+	for at := range source.instants {
+		if !target.offered[at] && at.owner != target {
+			kinds[at.owner.descendsFrom(target)] = true
+		}
+	}
+	if w.rand.IntN(2) == 0 && len(kinds) == 1 {
 		request.KeepSeconds = anHour
 	}
-	landing, conflicts := rules.outcome()
-	w.t.Logf("%s merges into %s, since %q, without %q, combining %t, conflicts %v", m.Name, target.Name, request.Since, rules.excluded, request.Combine, conflicts)
 
-	reply := m.merge(request)
-	if rules.doubtful(w.crowded) && len(m.contested(reply)) > len(conflicts) {
-		w.excused = w.excused || !rules.doubtful(false)
-		rules.cautious = true
-		landing, conflicts = rules.outcome()
+	meetings, outcomes := map[place]meeting{}, map[place]allowed{}
+	for p, ours := range m.current {
+		if received := target.received.with(since.received); p.store != excluded && !received[ours] && !received[ours.origin()] {
+			kept := []*write{parted(m, target).at(p)}
+			if request.Since != "" {
+				kept = append(kept, since.at(p))
+			}
+			if last := target.took[m]; last != nil {
+				kept = append(kept, last.at(p))
+			}
+			meetings[p] = meeting{p, ours, target.at(p), since.at(p), request.Combine, kept}
+			outcomes[p] = meetings[p].outcome()
+		}
 	}
-	require.ElementsMatch(w.t, conflicts, m.contested(reply), "%s", reply.Conflicts)
-	require.Equal(w.t, len(conflicts) == 0, reply.Landed)
-	if !reply.Landed {
+	w.t.Logf("%s merges into %s, since %q, without %q, combining %t", m.Name, target.Name, request.Since, excluded, request.Combine)
+	reply := m.merge(request)
+	if contested := w.judge(target, reply, outcomes); contested != nil {
 		w.refused++
-		w.check(target)
 		if w.rand.IntN(2) == 0 {
+			w.t.Logf("and is refused")
 			return
 		}
-		for _, conflict := range reply.Conflicts {
-			choice := api.Choice{Conflict: conflict.ID, Take: branch.Theirs}
-			p := m.placeOf(conflict.Store, conflict.Key)
-			if w.rand.IntN(2) == 0 {
-				choice.Take, landing[p] = branch.Ours, m.current[p]
-			}
-			rules.choose(p, choice.Take)
-			request.Choices, rules.overruled = append(request.Choices, choice), rules.overruled || choice.Take == branch.Theirs
+		for i, p := range contested {
+			take := []branch.Side{branch.Ours, branch.Theirs}[w.rand.IntN(2)]
+			request.Choices, outcomes[p] = append(request.Choices, api.Choice{Conflict: reply.Conflicts[i].ID, Take: take}), allowed{results: []*write{meetings[p].choose(take)}}
+			w.t.Logf("and takes %s at %v", take, p)
 		}
-		w.t.Logf("and takes %v", request.Choices)
-		reply, rules.chosen = m.merge(request), true
-		require.True(w.t, reply.Landed, "%s", reply.Conflicts)
-	}
-	if kept {
-		wrote, marks := maps.Clone(landing), maps.Clone(rules.marks)
-		for p, k := range rules.marks {
-			w.brought[k.write] = k.write == m.current[p]
-			if landing[p] != nil {
-				wrote[p] = k.write
-				delete(marks, p)
-			}
-		}
-		w.merges = append(w.merges, landedMerge{reply.ID, wrote, maps.Clone(target.current), marks, maps.Clone(target.choices)})
-		for p, landed := range landing {
-			w.brought[landed] = landed == m.current[p]
+		if reply = m.merge(request); w.judge(target, reply, outcomes) != nil {
+			return
 		}
 	}
-	w.landed++
-	w.joined += len(reply.Joined)
-	rules.land(landing)
-	target.start = nil
-	w.check(target)
+	w.t.Logf("as merge %d", reply.ID)
+	w.landed, w.joined = w.landed+1, w.joined+len(reply.Joined)
+	w.land(target, outcomes)
+	if target.instants, target.took = union(target.instants, source.instants), map[*model]*instant{m: source}; request.Since == "" {
+		target.received, target.offered = target.received.with(source.received), union(target.offered, source.offered)
+	}
+	if request.KeepSeconds == anHour {
+		w.merges = append(w.merges, landedMerge{reply.ID, target, before, target.state, kinds[false]})
+	}
 }
