@@ -15,13 +15,16 @@ type Part uint64
 const AnyPart Part = 0
 
 // DefinitionOf returns the part that defines the object with a serial. A table's includes the sequences that it owns.
-func DefinitionOf(serial uint32) Part { return Part(serial) << 1 }
+func DefinitionOf(serial uint32) Part { return Part(serial) << 2 }
 
 // RowsOf returns the part that is the rows of the table with a serial.
-func RowsOf(serial uint32) Part { return Part(serial)<<1 | 1 }
+func RowsOf(serial uint32) Part { return Part(serial)<<2 | 1 }
 
-// IsRows reports whether RowsOf made the part.
-func (p Part) IsRows() bool { return p&1 == 1 }
+// EntriesOf is RowsOf for a table without a key, but its past has only the writes that no choice or trigger may have kept out on their way.
+func EntriesOf(serial uint32) Part { return Part(serial)<<2 | 2 }
+
+// IsDefinition reports whether DefinitionOf made the part.
+func (p Part) IsDefinition() bool { return p&3 == 0 }
 
 // Stretches is a set of writes, between cuts.
 type Stretches = Spans[*Cut]

@@ -57,7 +57,7 @@ type foundCommon struct {
 func (f *commonFinder) note(all ...branch.Pasts) {
 	for _, pasts := range all {
 		for _, part := range slices.Sorted(maps.Keys(pasts.Own)) {
-			if !part.IsRows() && !slices.Contains(f.wanted, part) {
+			if part.IsDefinition() && !slices.Contains(f.wanted, part) {
 				f.wanted = append(f.wanted, part)
 			}
 		}

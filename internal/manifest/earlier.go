@@ -31,6 +31,7 @@ type omission struct {
 		Key string `cbor:"1,keyasint"` // which starts with a serial
 	} `cbor:"4,keyasint,omitempty"`
 	Over        []*branch.Cut `cbor:"24,keyasint,omitempty"` // set if the writes hide others, which were to be offered again
+	Chosen      []uint32      `cbor:"30,keyasint,omitempty"` // tables without a key that met a choice or a trigger
 	Definitions []uint32      `cbor:"25,keyasint,omitempty"`
 }
 
@@ -39,6 +40,9 @@ func (o *omission) parts(writes branch.Stretches) map[branch.Part]branch.Stretch
 	parts := map[branch.Part]branch.Stretches{}
 	for _, serial := range o.Tables {
 		parts[branch.RowsOf(serial)] = writes
+	}
+	for _, serial := range o.Chosen {
+		parts[branch.EntriesOf(serial)] = writes
 	}
 	for _, serial := range o.Definitions {
 		parts[branch.DefinitionOf(serial)] = writes
@@ -64,6 +68,9 @@ func (r Report) upgraded() Report {
 
 // loadReceipt links one that was stored, once its gaps have been taken out of its pasts.
 func (s *State) loadReceipt(r receipt) {
+	if r.Chosen != nil {
+		r.Gaps = append(r.Gaps, *r.Chosen)
+	}
 	for _, g := range r.Gaps {
 		had, floor, lacks := r.pasts(), r.floor(), branch.Pasts{Own: g.Of.parts(g.stretches())}
 		if g.Of.All {
@@ -79,7 +86,7 @@ func (s *State) loadReceipt(r receipt) {
 	if r.Took != nil {
 		r.Gained = &branch.Pasts{Any: r.Took.stretches()}
 	}
-	r.Gaps, r.Took = nil, nil
+	r.Gaps, r.Chosen, r.Took = nil, nil, nil
 	s.linkReceipt(r)
 }
 

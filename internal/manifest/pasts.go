@@ -116,7 +116,7 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 		}
 		return plan.Brings(part)
 	}, plan.Ours, plan.Theirs, plan.Omitted, branch.Pasts{Own: report.Gains})
-	altered := report.Written.Generation != "" || slices.ContainsFunc(slices.Collect(maps.Keys(report.Gains)), func(p branch.Part) bool { return !p.IsRows() })
+	altered := report.Written.Generation != "" || slices.ContainsFunc(slices.Collect(maps.Keys(report.Gains)), branch.Part.IsDefinition)
 
 	for _, involved := range plan.Involved {
 		id := involved.Branch

@@ -43,6 +43,7 @@ type receipt struct {
 	Sure     bool        `cbor:"6,keyasint,omitempty"`  // or at least of format 5
 	Doubted  *branch.Cut `cbor:"11,keyasint,omitempty"` // if not, the last cut that came before, if later ones have come since
 	Gaps     []gap       `cbor:"5,keyasint,omitempty"`
+	Chosen   *gap        `cbor:"30,keyasint,omitempty"`
 	Took     *gap        `cbor:"8,keyasint,omitempty"`
 }
 

@@ -65,6 +65,7 @@ func (m *model) store(p place, w *write) {
 	if w != m.at(p) {
 		m.current, m.received = maps.Clone(m.current), m.received.with(history{w: true})
 		m.current[p] = w
+		m.t.Logf("%s writes %v %v", m.Name, p, w)
 	}
 }
 
@@ -229,7 +230,6 @@ func (w *world) write(m *model) {
 		m.put(p, next.value)
 	}
 	m.store(p, next)
-	w.t.Logf("%s writes %v %q", m.Name, p, next.value)
 }
 
 func (w *world) fork(m *model) {

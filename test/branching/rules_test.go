@@ -1,6 +1,7 @@
 package branching_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -32,6 +33,7 @@ func (h history) shared(other history) history { return h.without(h.without(othe
 // write is one version of one place. An empty value is a deletion. Any other has two parts, which
 // are two columns of a row, and the first and last of three lines of a file or object.
 type write struct {
+	number  int
 	value   string
 	history history // with itself
 	copies  *write  // the one whose value it holds, if a merge wrote it without joining
@@ -43,8 +45,23 @@ type write struct {
 // never is the version of a place that nobody has written.
 var never = &write{}
 
+var written int
+
+func (w *write) String() string {
+	var numbers []int
+	for earlier := range w.history {
+		numbers = append(numbers, earlier.number)
+	}
+	text := fmt.Sprintf("%d %q %v", w.number, w.value, slices.Sorted(slices.Values(numbers)))
+	if w.copies != nil {
+		text += map[bool]string{false: ", a copy of ", true: ", a choice of "}[w.chosen] + w.copies.String()
+	}
+	return text
+}
+
 func newWrite(value string, past history) *write {
-	w := &write{value: value}
+	written++
+	w := &write{number: written, value: value}
 	w.history = past.with(history{w: true})
 	return w
 }
@@ -65,7 +82,7 @@ func (w *write) in(side history) bool {
 
 // origin returns the write by which receipts know this one.
 func (w *write) origin() *write {
-	for w.copies != nil && !w.chosen {
+	for w.copies != nil && !w.chosen && !w.stayed {
 		w = w.copies
 	}
 	return w
@@ -79,7 +96,13 @@ func (w *write) line() (line []*write) {
 	return line
 }
 
-func (w *write) isChoice() bool { return w.origin().chosen }
+// choice returns the latest in its line, or never.
+func (w *write) choice() *write {
+	line := append(w.line(), never)
+	return line[slices.IndexFunc(line, func(w *write) bool { return w.chosen || w == never })]
+}
+
+func (w *write) isChoice() bool { return w.choice() != never }
 
 func (w *write) isEqualChange() bool {
 	return slices.ContainsFunc(w.line(), func(w *write) bool { return w.again })
@@ -129,7 +152,7 @@ func (m meeting) choose(take branch.Side) *write {
 // made a choice forget what it kept, so that it no longer gives way. And it may have taken a base.
 func (m meeting) outcome() allowed {
 	ours, theirs, whole := m.ours, m.theirs, m.leftOut() == nil
-	unknownChoice := func(w *write, to history) bool { return w.isChoice() && !to.holds(w.origin().history) }
+	unknownChoice := func(w *write, to history) bool { return !to.holds(w.choice().history) }
 	landed := copyOf(ours, unknownChoice(theirs, ours.history), m.both())
 	var plain *write
 	switch {
@@ -178,7 +201,7 @@ func (m meeting) contested() (a allowed) {
 	for i, base := range versions {
 		if result := m.join(base.value); result != nil && (isBase(settled, base) || isBase(m.theirs.history.with(m.since.history), base)) {
 			a.results = append(a.results, result)
-			a.conflict = a.conflict && (!slices.Contains(m.kept, base) || base.isChoice())
+			a.conflict = a.conflict && (!slices.Contains(m.kept, base) || base.isChoice() || m.bothChoseSince(base))
 		}
 		for _, other := range versions[:i] {
 			if result := m.join(base.value, other.value); result != nil && isBase(settled, base, other) {
@@ -187,6 +210,14 @@ func (m meeting) contested() (a allowed) {
 		}
 	}
 	return a
+}
+
+// bothChoseSince reports whether each side has a choice that a base lacks. They may both have rejected what it holds.
+func (m meeting) bothChoseSince(base *write) bool {
+	chose := func(side *write) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(side.history.without(base.history))), func(w *write) bool { return w.chosen })
+	}
+	return chose(m.ours) && chose(m.theirs)
 }
 
 // join returns the target's next version, given the value at one base or two, or nil for a conflict.

@@ -138,13 +138,9 @@ func TestRefreshingATableWithoutAKey(t *testing.T) {
 	change(t, fork, `INSERT INTO trail VALUES (5)`)
 	landsWith(t, fork, main, excluding("trail"))
 	requireRows(t, fork, `TABLE trail`, "(2) (4) (5)")
-	conflicts := tryInto(t, main, fork).Conflicts
-	require.Len(t, conflicts, 1)
-	require.JSONEq(t, `{"n":5}`, conflicts[0].Key)
-	_, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: "main", Into: fork.Name, Choices: []api.Choice{{Conflict: conflicts[0].ID, Take: "ours"}}})
-	require.NoError(t, err)
+	landsIn(t, main, fork)
 	landsIn(t, fork, main)
-	requireRows(t, fork, `TABLE trail`, "(2) (4)")
+	requireRows(t, fork, `TABLE trail`, "(2) (4) (5)")
 	requireRows(t, main, `TABLE trail`, "(2) (4)")
 }
 

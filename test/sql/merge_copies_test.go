@@ -68,7 +68,7 @@ func TestUndoingARefreshSparesMainsKeylessRows(t *testing.T) {
 	_, err = shared.Client.Revert(t.Context(), api.RevertRequest{Merge: refresh.ID})
 	require.NoError(t, err)
 	change(t, fork, `DELETE FROM t WHERE n = 1`)
-	require.True(t, settle(t, fork, main, "theirs").Landed)
+	landsIn(t, fork, main)
 	requireRows(t, main, `TABLE t`, "(2) (3)")
 }
 

@@ -17,15 +17,22 @@ import (
 // ledgerWrite adds or removes copies of one row.
 type ledgerWrite struct{ value, copies int }
 
-// ledgerBranch holds the sum of the writes that it has received.
+type ledgerWrites = map[*ledgerWrite]bool
+
+// ledgerBranch holds the sum of the writes in its history. No merge offers it those that it has declined.
 type ledgerBranch struct {
 	client.Branch
-	writes map[*ledgerWrite]bool
+	writes, declined, inherited ledgerWrites
+	parent                      *ledgerBranch
+}
+
+func (b *ledgerBranch) descendsFrom(other *ledgerBranch) bool {
+	return b.parent != nil && (b.parent == other || b.parent.descendsFrom(other))
 }
 
 const ledgerValues = 3
 
-func copiesOf(writes map[*ledgerWrite]bool) []int {
+func copiesOf(writes ledgerWrites) []int {
 	copies := make([]int, ledgerValues)
 	for w := range writes {
 		copies[w.value] += w.copies
@@ -33,19 +40,19 @@ func copiesOf(writes map[*ledgerWrite]bool) []int {
 	return copies
 }
 
-// Branches write a table with no key, and merge in every direction. Each write must arrive once, and
-// a row is missing only if the two sides together have removed more copies than there were.
+// Branches write a table with no key, and merge in every direction, with exclusions, since and reverts.
+// Each write must arrive once, and a row is a conflict only for one of the reasons that the manual gives.
 func TestRandomLedgers(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*mergeSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			prepare(t, `CREATE TABLE trail (n int)`)
 			random := rand.New(rand.NewPCG(uint64(seed), 1))
-			branches := []*ledgerBranch{{shared.Branch(t, "main"), map[*ledgerWrite]bool{}}}
+			branches := []*ledgerBranch{{Branch: shared.Branch(t, "main"), writes: ledgerWrites{}, declined: ledgerWrites{}}}
 			for range 60 {
 				b, other := branches[random.IntN(len(branches))], branches[random.IntN(len(branches))]
 				switch n := random.IntN(12); {
 				case len(branches) < 3 || n == 0 && len(branches) < 6:
-					branches = append(branches, &ledgerBranch{shared.Fork(t, b.Name), maps.Clone(b.writes)})
+					branches = append(branches, &ledgerBranch{shared.Fork(t, b.Name), maps.Clone(b.writes), maps.Clone(b.declined), maps.Clone(b.writes), b})
 					t.Log(branches[len(branches)-1].Name, "is forked from", b.Name)
 				case n == 1 && b.Name != "main":
 					t.Log(b.Name, "is discarded")
@@ -54,7 +61,11 @@ func TestRandomLedgers(t *testing.T) {
 				case n < 6:
 					b.write(t, random.IntN(ledgerValues), random.IntN(3) == 0)
 				case b != other:
-					b.take(t, other)
+					how := []string{"whole", "whole", "whole", "since", "since", "excluding", "reverting"}[random.IntN(7)]
+					if how == "since" && slices.Index(branches, other.parent) <= 0 || seed%2 == 1 {
+						how = "whole"
+					}
+					b.take(t, other, how)
 				}
 			}
 		})
@@ -71,18 +82,51 @@ func (b *ledgerBranch) write(t *testing.T, value int, remove bool) {
 	b.writes[&write] = true
 }
 
-func (b *ledgerBranch) take(t *testing.T, source *ledgerBranch) {
-	merged := maps.Clone(b.writes)
-	maps.Copy(merged, source.writes)
-	reply := tryInto(t, source.Branch, b.Branch)
-	t.Log(b.Name, "takes", source.Name, reply.Landed)
+func (b *ledgerBranch) take(t *testing.T, source *ledgerBranch, how string) {
+	request := api.MergeRequest{Branch: source.Name, Into: b.Name}
+	var since ledgerWrites
+	switch how {
+	case "since":
+		request.Since, since = source.parent.Name, source.inherited
+	case "excluding":
+		request.Exclude = excluding("trail").Exclude
+	case "reverting":
+		request.KeepSeconds = new(60.0)
+	}
+	brought, withheld, merged := ledgerWrites{}, false, maps.Clone(b.writes)
+	for w := range source.writes {
+		if !b.writes[w] && !b.declined[w] && !since[w] {
+			brought[w] = true
+		}
+		withheld = withheld || !b.writes[w] && !brought[w]
+	}
+	if how != "excluding" {
+		maps.Copy(merged, brought)
+	}
+	reply, err := shared.Client.Merge(t.Context(), request)
+	require.NoError(t, err)
+	t.Log(b.Name, "takes", source.Name, how, reply.Landed)
 	for _, c := range reply.Conflicts {
-		if !strings.HasPrefix(c.Detail, "main took this change") || !b.wroteApartFrom(source) {
+		switch {
+		case strings.HasPrefix(c.Detail, "main took this change") && (withheld || b.wroteApartFrom(source)):
+		case withheld && (strings.Contains(c.Detail, "left out the opposite") || strings.Contains(c.Detail, "main's writes would bring it")):
+		default:
 			require.Negative(t, slices.Min(copiesOf(merged)), "%s: %s", c.Key, c.Detail)
 		}
 	}
 	if reply.Landed {
-		b.writes = merged
+		before := b.writes
+		for w := range source.declined {
+			b.declined[w] = b.declined[w] || how != "since" && source.declined[w]
+		}
+		if b.writes = merged; how != "since" {
+			maps.Copy(b.declined, brought) // if it lacks them, now or after a revert
+		}
+		// Nothing here says whether a descendant's merge has brought others' work too.
+		if how == "reverting" && (b.parent == nil || !source.descendsFrom(b)) {
+			b.revert(t, reply.ID, before, brought)
+		}
+		maps.DeleteFunc(b.declined, func(w *ledgerWrite, _ bool) bool { return b.writes[w] })
 	}
 	var want []string
 	for value, copies := range copiesOf(b.writes) {
@@ -90,6 +134,20 @@ func (b *ledgerBranch) take(t *testing.T, source *ledgerBranch) {
 		want = append(want, slices.Repeat([]string{fmt.Sprintf("(%d)", value)}, copies)...)
 	}
 	requireRows(t, b.Branch, `TABLE trail`, strings.Join(want, " "))
+}
+
+// revert undoes the last merge. On main that is a write of its own, and a branch gives back what it took.
+func (b *ledgerBranch) revert(t *testing.T, id uint64, before, brought ledgerWrites) {
+	reply, err := shared.Client.Revert(t.Context(), api.RevertRequest{Merge: id})
+	require.NoError(t, err)
+	require.True(t, reply.Landed, "%s", reply.Conflicts)
+	if b.parent != nil {
+		b.writes = before
+		return
+	}
+	for value, copies := range copiesOf(brought) {
+		b.writes[&ledgerWrite{value, -copies}] = true
+	}
 }
 
 // wroteApartFrom reports whether the branch has writes that another lacks.

@@ -72,7 +72,7 @@ func TestAChangeThatIsLeftOutStaysOnItsSide(t *testing.T) {
 	}
 }
 
-func TestSinceASnapshotDeclinesOnlyTheBranchsOwnChanges(t *testing.T) {
+func TestWhatSinceASnapshotLeftOutLandsWithAWholeMerge(t *testing.T) {
 	prepare(t, stock)
 	main, prepared := shared.Branch(t, "main"), shared.Fork(t, "main")
 	change(t, prepared, `CREATE TABLE fixtures AS SELECT 1 AS n`)
@@ -85,11 +85,14 @@ func TestSinceASnapshotDeclinesOnlyTheBranchsOwnChanges(t *testing.T) {
 	landsWith(t, winner, main, api.MergeRequest{Since: checkpoint.Name})
 	landsIn(t, main, winner)
 	requireRows(t, winner, `SELECT * FROM fixtures, scratch, results`, "(1,2,3)")
-	landsIn(t, winner, main)
-	requireRows(t, main, `SELECT *, to_regclass('scratch') FROM fixtures, results`, "(1,3,)")
+	requireRows(t, main, `SELECT *, to_regclass('fixtures'), to_regclass('scratch') FROM results`, "(3,,)")
 
-	change(t, main, `UPDATE stock SET price = 5 WHERE id = 1`)
-	require.Len(t, tryInto(t, main, winner).Conflicts, 1, "main never saw the winner's price")
+	editor := shared.Fork(t, "main")
+	change(t, editor, `UPDATE stock SET price = 5 WHERE id = 1`)
+	require.Len(t, tryInto(t, editor, winner).Conflicts, 1, "main never saw the winner's price")
+
+	landsIn(t, winner, main)
+	requireRows(t, main, `SELECT fixtures.*, scratch.*, results.*, price FROM fixtures, scratch, results, stock WHERE id = 1`, "(1,2,3,0)")
 }
 
 func TestSinceLeavesOutAnAncestorsSetval(t *testing.T) {

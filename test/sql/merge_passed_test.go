@@ -45,7 +45,7 @@ func TestASiblingsTriggerMissesOnlyTheRowsBeforeIt(t *testing.T) {
 }
 
 // A change to the schema cannot land out of order.
-func TestWhatSinceHasPassedOverIsAskedAboutOnce(t *testing.T) {
+func TestWhatSinceHasPassedOverLandsWithItsSchema(t *testing.T) {
 	prepare(t, `CREATE TABLE t (name text PRIMARY KEY)`)
 	main, library, prepared := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
 	change(t, library, `INSERT INTO t VALUES ('early'); CREATE TABLE early (n int)`)
@@ -57,10 +57,10 @@ func TestWhatSinceHasPassedOverIsAskedAboutOnce(t *testing.T) {
 		landsIn(t, library, winner)
 		landsWith(t, winner, main, api.MergeRequest{Since: prepared.Name})
 	}
-	require.False(t, settle(t, library, main, "ours").Landed)
-	require.True(t, settle(t, prepared, main, "theirs").Landed)
 	landsIn(t, library, main)
-	requireRows(t, main, `TABLE t`, "(first) (prepared) (second)")
+	landsIn(t, prepared, main)
+	requireRows(t, main, `TABLE t`, "(early) (first) (prepared) (second)")
+	requireRows(t, main, `TABLE early`, "")
 }
 
 // The rows have no key, so one that lands twice shows.
@@ -133,7 +133,7 @@ func TestWhatSinceHasPassedOverCanBeLeftOutOrReverted(t *testing.T) {
 
 func TestAChangeThatIsLeftOutHidesNoAncestors(t *testing.T) {
 	for _, c := range []struct{ how, side, want string }{
-		{"joined", "ours", "(1,1,1)"}, {"joined", "theirs", "(1,0,1)"}, {"excluded", "ours", "(1,1,1)"}, {"before a snapshot", "ours", "(1,1,1)"},
+		{"joined", "ours", "(1,1,1)"}, {"joined", "theirs", "(1,0,1)"}, {"excluded", "", "(1,1,1)"}, {"before a snapshot", "", "(1,1,1)"},
 	} {
 		t.Run(c.how+" "+c.side, func(t *testing.T) {
 			prepare(t, `CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 0, 0)`)

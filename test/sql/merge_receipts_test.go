@@ -61,6 +61,17 @@ func (m step) table() string {
 	return map[byte]string{'t': m.name, 'c': "wide", 'r': "wide"}[m.name[0]]
 }
 
+// key names the definition or the row that a step changes.
+func (m step) key() string {
+	switch m.name[0] {
+	case 'c':
+		return "wide"
+	case 't', 'f':
+		return fmt.Sprint(cmp.Or(m.drops, m.nth))
+	}
+	return m.name
+}
+
 // steps are those that a branch has received, and whether each of them landed there.
 type steps map[step]bool
 
@@ -76,6 +87,20 @@ func (all steps) things() (made []step) {
 	}
 	slices.SortFunc(made, func(a, b step) int { return a.nth - b.nth })
 	return made
+}
+
+// defines returns what some steps leave of one definition.
+func (all steps) defines(key string) []step {
+	return slices.DeleteFunc(all.things(), func(m step) bool { return m.key() != key })
+}
+
+// carry lands the steps of one key that a source has, but for some that are left out.
+func (all steps) carry(key string, source, since steps) {
+	for m, landed := range source {
+		if landed && m.key() == key && !since[m] {
+			all[m] = true
+		}
+	}
 }
 
 type migrated struct {
@@ -103,7 +128,7 @@ func TestRandomSchemaHistories(t *testing.T) {
 	}
 	for _, seed := range append(seeds, 4, 25) { // in those two, both sides settle one name, and one then drops its table
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			// On the shared cluster, the gaps that earlier tests left in main would add conflicts, whose lots make it another history.
+			// On the shared cluster, what earlier tests left out of main would add conflicts, whose lots make it another history.
 			options := cluster.Options{Nodes: 1, Flags: []string{"--postgres-set", "fsync=off"}}
 			if seed%3 == 0 {
 				options.RowHosts = 2
@@ -178,11 +203,17 @@ func (h *schemaHistory) merge(source, target *migrated) {
 			request.Since, since = source.parent.Name, source.inherited
 		}
 	}
-	after := maps.Clone(target.has)
+	after, offeredBefore := maps.Clone(target.has), maps.Clone(source.has)
 	for m, landed := range source.has {
-		_, received := after[m]
-		if _, left := since[m]; !received && !left {
+		if _, received := after[m]; !received && !since[m] && (since == nil || landed) {
 			after[m] = landed && m.table() != excluded
+			offeredBefore[m] = landed && !after[m]
+		}
+	}
+	// A definition that has changed since it was last offered lands with all that it was built on.
+	for m := range source.has {
+		if !slices.Equal(offeredBefore.defines(m.key()), source.has.defines(m.key())) {
+			after.carry(m.key(), source.has, since)
 		}
 	}
 	// A value that is new to the target lands, unless the source has not seen what it would replace.
@@ -190,6 +221,7 @@ func (h *schemaHistory) merge(source, target *migrated) {
 	for name, ours := range source.holds {
 		if _, received := target.has[ours]; !received && after[ours] {
 			theirs := target.holds[name]
+			after.carry(name, source.has, since)
 			contested[name] = !source.has[theirs] && !theirs.givesWay(source.has) && ours.nth != theirs.nth
 			if contested[name] && ours.givesWay(target.has) {
 				contested[name] = false
@@ -222,7 +254,9 @@ func (h *schemaHistory) merge(source, target *migrated) {
 					after[twin] = target.has[twin]
 				}
 			case take == branch.Ours:
-				holds[name] = source.holds[name]
+				if holds[name] = source.holds[name]; name == "r1" {
+					after.carry(name, source.has, nil)
+				}
 			default:
 				holds[name] = target.holds[name]
 			}

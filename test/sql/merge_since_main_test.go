@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,9 +29,15 @@ func TestSinceLandsNoKeylessRowThatMainHasTakenFromTheAncestor(t *testing.T) {
 			change(t, winner, `INSERT INTO trail VALUES ('winners')`)
 			landsIn(t, main, winner)
 			request := api.MergeRequest{Branch: winner.Name, Into: release.Name, Since: prepared.Name}
-			_, err := shared.Client.Merge(t.Context(), request)
-			require.ErrorContains(t, err, "merge main into the target first")
-			requireRows(t, release, `TABLE trail`, "")
+			if strings.HasSuffix(name, " first") {
+				reply, err := shared.Client.Merge(t.Context(), request)
+				require.NoError(t, err)
+				require.Len(t, reply.Conflicts, 1)
+				requireRows(t, release, `TABLE trail`, "")
+			} else {
+				landsWith(t, winner, release, request)
+				requireRows(t, release, `TABLE trail`, "(mains) (winners)")
+			}
 			if name == "the ancestor first" {
 				landsIn(t, prepared, release)
 			} else {
@@ -43,8 +50,8 @@ func TestSinceLandsNoKeylessRowThatMainHasTakenFromTheAncestor(t *testing.T) {
 	}
 }
 
-// A winner refreshes from its ancestor, and a later winner lands its work. Its own merge is a conflict only if that refresh brought a version.
-func TestSinceAsksAboutARefreshOnlyIfItBroughtSomething(t *testing.T) {
+// A winner refreshes from its ancestor, and a later winner lands its work. Its own merge still brings what that refresh did.
+func TestSinceBringsARefreshThatAnotherWinnerLeftOut(t *testing.T) {
 	for name, news := range map[string]string{"nothing": `SELECT`, "a row": `INSERT INTO t VALUES ('news')`, "a deletion": `INSERT INTO t VALUES ('news'); DELETE FROM t WHERE v = 'news'`} {
 		t.Run(name, func(t *testing.T) {
 			prepare(t, `CREATE TABLE t (v text PRIMARY KEY)`)
@@ -59,9 +66,8 @@ func TestSinceAsksAboutARefreshOnlyIfItBroughtSomething(t *testing.T) {
 			landsIn(t, first, second)
 			landsWith(t, second, main, api.MergeRequest{Since: prepared.Name})
 			change(t, first, `INSERT INTO t VALUES ('late')`)
-			reply, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: first.Name, Into: main.Name, Since: prepared.Name})
-			require.NoError(t, err)
-			require.Equal(t, name == "nothing", reply.Landed, "%s", reply.Conflicts)
+			landsWith(t, first, main, api.MergeRequest{Since: prepared.Name})
+			requireRows(t, main, `SELECT v FROM t WHERE v = 'news'`, map[bool]string{true: "(news)"}[name == "a row"])
 			landsIn(t, prepared, main)
 			landsIn(t, first, main)
 			requireRows(t, main, `SELECT v FROM t WHERE v <> 'news'`, "(early) (fixture) (late)")

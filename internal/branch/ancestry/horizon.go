@@ -45,7 +45,7 @@ func (h Horizon) prune(p Past) (pruned Past) {
 
 // Prune returns a version without the writes that need no naming.
 func (h Horizon) Prune(v Version) Version {
-	pruned := Version{Writer: v.Writer, Past: h.prune(v.Past), Origins: v.Origins, Shows: v.Shows}
+	pruned := Version{Writer: v.Writer, Past: h.prune(v.Past), Rejected: h.prune(v.Rejected), Origins: v.Origins, Shows: v.Shows}
 	by, chosen, again := v.Writer, false, false
 	for _, c := range v.Copies {
 		chosen, again = chosen || c.Chosen, again || c.Again

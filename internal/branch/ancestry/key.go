@@ -33,19 +33,27 @@ func (k Key) Verdict() Verdict {
 func (k Key) LeavesOut() bool { return k.Plan.Undo == nil && k.Merge.LeavesOut() }
 
 // Bases returns the places of the versions from which the two sides can be joined, among those at the plan's Candidates.
-// There is one, or two after a criss-cross, or none.
-func (k Key) Bases(kept []Version) (bases []int) {
+// There is one, or two after a criss-cross. If there is none, it says why.
+func (k Key) Bases(kept []Version) (bases []int, refusal string) {
 	if k.Plan.Undo != nil {
-		return []int{0}
+		return []int{0}, ""
 	} else if one := k.Base(kept); one >= 0 {
 		bases = []int{one}
 	} else if a, b, found := k.CrossedBases(kept); found {
 		bases = []int{a, b}
 	}
-	if k.Plan.Unrecorded && k.mayShareMore(kept, bases) {
-		return nil
+	var held, rejected Past
+	for _, i := range bases {
+		held, rejected = held.Union(kept[i].Past), rejected.Union(kept[i].Rejected)
 	}
-	return bases
+	switch {
+	case bases == nil, k.Plan.Unrecorded && k.mayShareMore(kept, held):
+		return nil, branch.NoSharedBase
+	case held.Without(rejected).Shared(k.Source.Rejected).Shared(k.Target.Rejected) != nil:
+		// Each side has by itself rejected a change that the base has. If one has since made it after all, that would look like no change.
+		return nil, branch.BaseInDoubt
+	}
+	return bases, ""
 }
 
 // Outcome is what has become of a key's value.

@@ -54,7 +54,26 @@ func (m Merge) Verdict() Verdict {
 }
 
 func (m Merge) copyOf(kept Version, chosen bool, past Past) Record {
-	return Record{Past: past, Copies: kept.copied(chosen), After: m.After}
+	return Record{Past: past, Copies: kept.copied(chosen), After: m.After, Rejected: m.rejected(nil)}
+}
+
+// rejected returns the Rejected of a new version, which overrules some more.
+func (m Merge) rejected(more Past) (hull Past) {
+	for _, r := range m.Source.Rejected.Union(m.Target.Rejected, more) {
+		if last := len(hull) - 1; last >= 0 && hull[last].Branch == r.Branch {
+			hull[last].Through = r.Through
+		} else {
+			hull = append(hull, r)
+		}
+	}
+	return hull
+}
+
+// choose returns the record of a choice of one side's version, over the rest of some past.
+func (m Merge) choose(kept Version, past Past) Record {
+	record := m.copyOf(kept, true, past)
+	record.Rejected = m.rejected(past.Without(kept.Past))
+	return record
 }
 
 // Landed is for the verdict Land. If the target's version was a choice, the new one stands by it.
@@ -75,18 +94,18 @@ func (m Merge) Noted() Record {
 
 // Ours is for a choice of the source's version, which brings along all that it was built on.
 func (m Merge) Ours() Record {
-	return m.copyOf(m.Source, true, m.Target.Past.Union(m.Source.Past))
+	return m.choose(m.Source, m.Target.Past.Union(m.Source.Past))
 }
 
 // Theirs is for a choice of the target's. It rejects only what was offered, so what Since leaves out can still come.
 func (m Merge) Theirs() Record {
-	return m.copyOf(m.Target, true, m.Joined().Past)
+	return m.choose(m.Target, m.Joined().Past)
 }
 
 // Equal is for two sides that have made the same change, where that is no conflict: in files and objects, but not in rows.
 // It is a choice of theirs, but for a revert, which must not undo what the source wants too.
 func (m Merge) Equal() Record {
-	record := m.Theirs()
+	record := m.copyOf(m.Target, true, m.Joined().Past)
 	record.Copies[0].Again = true
 	return record
 }
@@ -123,7 +142,7 @@ func (m Merge) isBase(v Version, settled Past) bool {
 
 // Joined is for the target's value with the source's changes since the Base.
 func (m Merge) Joined() Record {
-	return Record{Past: m.Target.Past.Union(m.Source.Past.Without(m.settled())), After: m.After}
+	return Record{Past: m.Target.Past.Union(m.Source.Past.Without(m.settled())), After: m.After, Rejected: m.rejected(nil)}
 }
 
 // Revert is one key of a revert.
@@ -146,11 +165,15 @@ func (r Revert) Conflicts() bool {
 
 // Unchanged is for a key at which the merge kept the target's value, and that has not changed since. It is the earlier version again.
 func (r Revert) Unchanged() Record {
-	return Record{Past: r.Now.Past.Union(r.Before.Past), Copies: r.Before.copied(true), After: r.After}
+	return Record{Past: r.Now.Past.Union(r.Before.Past), Copies: r.Before.copied(true), After: r.After, Rejected: r.Now.Rejected}
 }
 
 // Overruled is for a revert that is the target's verdict on the merged changes, as every one on main is.
-func (r Revert) Overruled() Record { return Record{Past: r.Now.Past, After: r.After} }
+func (r Revert) Overruled() Record {
+	return Record{Past: r.Now.Past, After: r.After, Rejected: r.Now.Rejected}
+}
 
 // Forgotten is for one after which the target has not seen them. Writers.Forgot must be told.
-func (r Revert) Forgotten() Record { return Record{Past: r.Before.Past, After: r.After} }
+func (r Revert) Forgotten() Record {
+	return Record{Past: r.Before.Past, After: r.After, Rejected: r.Before.Rejected}
+}

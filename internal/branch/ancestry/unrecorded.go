@@ -30,10 +30,6 @@ func (k *Key) Vouch(inherited bool, kept ...Version) {
 }
 
 // mayShareMore reports whether receipts say that both sides have a write which some bases lack. From those, its undoing would go unseen.
-func (k Key) mayShareMore(kept []Version, bases []int) bool {
-	var held Past
-	for _, i := range bases {
-		held = held.Union(kept[i].Past)
-	}
+func (k Key) mayShareMore(kept []Version, held Past) bool {
 	return k.Plan.Tangled || slices.ContainsFunc(kept[:len(k.Plan.Agreed)], func(v Version) bool { return !v.In(held) })
 }

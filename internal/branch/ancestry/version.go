@@ -13,6 +13,8 @@ type Version struct {
 	Past   Past // which includes the write itself
 	// Copies are the earlier versions whose value this one holds, latest first. Losing one can only cause a conflict.
 	Copies []Copy
+	// Rejected has at least the writes in Past that a choice has overruled, in one range for each branch.
+	Rejected Past
 
 	// These two are for Key.Vouch.
 	Origins []Write // of the versions in its past that were landed without a record
@@ -89,9 +91,10 @@ func (v Version) hasChoiceUnknownTo(p Past) bool {
 // Record is what a merge stores with a key that it writes. A store must keep it, as of each of its cuts, after the
 // merge's version has been replaced, until the next merge of that key into that branch.
 type Record struct {
-	Past   Past     `cbor:"1,keyasint,omitempty"` // without the merge's own write
-	Copies []Copy   `cbor:"2,keyasint,omitempty"`
-	After  Position `cbor:"3,keyasint,omitempty"` // of the version that the branch itself had written last, if any
+	Past     Past     `cbor:"1,keyasint,omitempty"` // without the merge's own write
+	Copies   []Copy   `cbor:"2,keyasint,omitempty"`
+	After    Position `cbor:"3,keyasint,omitempty"` // of the version that the branch itself had written last, if any
+	Rejected Past     `cbor:"4,keyasint,omitempty"`
 }
 
 // IsLanding reports whether the version only passes on another. It then keeps that one's origin, and any other is its branch's own.
@@ -131,6 +134,7 @@ func Resolve(layers []Layer) (v Version) {
 			v.Past = v.Past.Union(Past{{Branch: l.Branch, After: l.Record.After, Through: l.Latest}})
 		}
 		v.Past = v.Past.Union(l.Record.Past) // which has all that the branch had inherited
+		v.Rejected = l.Record.Rejected
 		break
 	}
 	return v

@@ -151,7 +151,7 @@ func (j *joiner) settleKey(ctx context.Context, ours index.Record, bases []*inde
 		return false, err
 	case bases == nil:
 		if j.plan.Options.Combine {
-			conflict.Detail = branch.NoSharedBase
+			conflict.Detail = k.noBase
 		}
 		return false, err
 	case j.plan.Undo == nil && k.Source.IsEqualChange() && untouched(ours.Entry):

@@ -120,7 +120,8 @@ type judged struct {
 	ancestry.Key
 	verdict ancestry.Verdict
 	forgets bool
-	bases   []*index.Entry // of a conflict: one, or two after a criss-cross, or none
+	bases   []*index.Entry // of a conflict: one, or two after a criss-cross
+	noBase  string         // or why it has none
 	// record is what to store, if that does not follow from whether the key lands.
 	record *ancestry.Record
 	// absorbed means that the join of a git repository has settled the key, whether or not it wrote there.
@@ -175,7 +176,9 @@ func (p *pasts) findBases(ctx context.Context, keys map[string]*judged, conteste
 		k.Merge = horizon.PruneAll(k.Merge, versions[i])
 		k.Vouch(false, versions[i]...)
 		k.verdict = k.Verdict()
-		for _, place := range k.Bases(versions[i]) {
+		var places []int
+		places, k.noBase = k.Bases(versions[i])
+		for _, place := range places {
 			k.bases = append(k.bases, entries[i][place])
 		}
 	}

@@ -21,6 +21,7 @@ type agreement struct {
 	at map[branch.Part]lineage.Layers
 	// carried are the definitions that the source has changed on top of a change which the target left out. That lands with them.
 	carried []branch.Part
+	shared  map[uint32]*schema.Catalog // for each of doubts.Apart, what both sides have of it
 }
 
 // rowsAt is at, for a table.
@@ -85,6 +86,7 @@ func (ld *Lander) readAgreement(ctx context.Context, plan *branch.Merge, ours, b
 // assemble gives each definition its own base.
 func (a *agreement) assemble(all map[branch.Part]*definitionBases, ours *schema.Catalog) {
 	var catalogs []*schema.Catalog
+	a.shared = map[uint32]*schema.Catalog{}
 	for _, part := range slices.Sorted(maps.Keys(all)) {
 		catalogs = append(catalogs, all[part].offered.Catalog, all[part].shared.Catalog)
 	}
@@ -99,6 +101,7 @@ func (a *agreement) assemble(all map[branch.Part]*definitionBases, ours *schema.
 			continue
 		}
 		a.at[part], a.doubts.Apart = base.at, append(a.doubts.Apart, serial)
+		a.shared[serial] = bases.shared.Catalog
 		if base.inexact {
 			a.doubts.Inexact = append(a.doubts.Inexact, serial)
 		}
@@ -120,9 +123,14 @@ func (ld *Lander) restoreUndone(ctx context.Context, plan *branch.Merge, a *agre
 	if err != nil {
 		return err
 	}
-	changed := ddl.Differences(a.Catalog, ours)
+	changed, unshared := ddl.Differences(a.Catalog, ours), map[*schema.Catalog][]ddl.Piece{}
+	for _, shared := range a.shared {
+		if _, known := unshared[shared]; !known {
+			unshared[shared] = ddl.Differences(shared, target)
+		}
+	}
 	pieces := slices.DeleteFunc(ddl.Differences(a.Catalog, target), func(p ddl.Piece) bool {
-		exact := !a.doubts.Unfit && !slices.Contains(a.doubts.Apart, p.Serial())
+		exact := !a.doubts.Unfit && !slices.ContainsFunc(unshared[a.shared[p.Serial()]], p.EndsAs)
 		return exact || p.After == "" || slices.ContainsFunc(changed, func(own ddl.Piece) bool { return own.Key == p.Key })
 	})
 	if len(pieces) == 0 {

@@ -145,7 +145,7 @@ func (st *staging) findBases(ctx context.Context, l *landing) (groups map[string
 	return groups, query.each(result, func(row judgedRow) error {
 		group := cmp.Or(groups[fmt.Sprint(row.bases)], &based{})
 		if row.bases == nil {
-			l.joins.refused[row.key] = branch.NoSharedBase
+			l.joins.refused[row.key] = row.noBase
 		} else if !slices.ContainsFunc(row.bases, func(place int) bool { return query.Kept[place].Of == nil }) {
 			for _, place := range row.bases[len(group.bases):] {
 				group.bases = append(group.bases, query.Kept[place].Rows)

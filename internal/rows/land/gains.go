@@ -29,6 +29,11 @@ func (st *staging) reportGains() {
 			st.Gains[part] = nil
 		}
 	}
+	for _, l := range st.landings {
+		if len(l.Theirs.Key) == 0 && st.plan.Undo == nil && (len(l.Skipped)+len(l.overruled)+len(l.fired) > 0 || l.Theirs.HasRules) {
+			st.Gains[branch.EntriesOf(l.Ours.Serial())] = nil
+		}
+	}
 	for serial := range st.whole {
 		if part := branch.RowsOf(serial); st.plan.Undo == nil && !st.lostRows(serial) {
 			st.Gains[part] = st.plan.Ours.Of(part).Without(st.plan.Theirs.Of(part))

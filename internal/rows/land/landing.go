@@ -73,7 +73,7 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 		Undo:     plan.Undo,
 		source:   map[*schema.Column]*schema.Column{},
 	}
-	l.tablePasts = newTablePasts(plan, branch.RowsOf(ours.Serial()), len(ours.Key) > 0)
+	l.tablePasts = newTablePasts(plan, ours.Serial(), len(ours.Key) > 0)
 	if plan.Undo != nil {
 		l.Ours = l.Source
 	}

@@ -386,6 +386,9 @@ func (st *staging) targetWrote(ctx context.Context, theirs *schema.Table) (bool,
 	if (st.target.IsMainNow() || l.Unknown().HasMain()) && base != nil && base.ID != theirs.ID && (len(theirs.Key) == 0 || agreed == nil || !theirs.Continues(agreed)) {
 		wrote = true // its history does not reach back far enough to tell
 	}
+	if l.missed != nil && agreed != nil && (!ddl.Related(agreed, theirs) || len(theirs.Key) == 0 && !theirs.Private && begunAnew(theirs, agreed)) {
+		wrote = true // so it is if the source has left out a rewrite
+	}
 	if err != nil || !wrote || !st.target.IsMainNow() || len(theirs.Key) > 0 || len(st.agreement.rowsAt(theirs)) == 1 || agreed == nil || ddl.Altered(agreed, theirs) {
 		return wrote, err
 	}

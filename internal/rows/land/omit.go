@@ -150,7 +150,7 @@ func (st *staging) undrawn(ctx context.Context, cuts []*branch.Cut) ([]uint32, e
 
 // hasDeclined reports whether the target has left out writes to a table's rows that the source has.
 func (st *staging) hasDeclined(table *schema.Table) bool {
-	return newTablePasts(st.plan, branch.RowsOf(table.Serial()), true).declined != nil
+	return newTablePasts(st.plan, table.Serial(), true).declined != nil
 }
 
 // checkDeclined reports the tables that land whole, and would bring along rows that an earlier merge left out.

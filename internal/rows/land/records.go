@@ -85,7 +85,7 @@ func (r *recorder) add(row judgedRow) error {
 	if l.Theirs.Layers.IsMainNow() {
 		recorded.After = row.After.Seen / 2
 	}
-	if record.IsLanding() {
+	if record.IsLanding() && !recorded.Kept {
 		recorded.OriginBranch, recorded.OriginXid = row.origin.Branch, row.origin.Stamp
 	}
 	r.rows = append(r.rows, recorded)

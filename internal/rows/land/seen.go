@@ -17,9 +17,11 @@ type tablePasts struct {
 	withheld branch.Stretches // that, and what Since leaves out
 	mainTook branch.Stretches // the entries that arrive as main's
 	mainHad  branch.Stretches // and those that main had before
+	Astray   lineage.Writes   // those of mainTook that main may never have held
 }
 
-func newTablePasts(plan *branch.Merge, part branch.Part, keyed bool) tablePasts {
+func newTablePasts(plan *branch.Merge, serial uint32, keyed bool) tablePasts {
+	part := branch.RowsOf(serial)
 	ours, theirs := plan.Ours.Of(part), plan.Theirs.Of(part)
 	seen := ours.Without(plan.Doubted)
 	p := tablePasts{
@@ -29,6 +31,7 @@ func newTablePasts(plan *branch.Merge, part branch.Part, keyed bool) tablePasts 
 	}
 	if !keyed {
 		p.settled = theirs.Union(plan.Offered, plan.Omitted.Of(part))
+		p.Astray = lineage.Writes(p.mainTook.Without(plan.MainTook.Of(branch.EntriesOf(serial))))
 	}
 	return p
 }

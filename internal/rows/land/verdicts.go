@@ -61,7 +61,8 @@ type judgment struct {
 	ancestry.Key
 	verdict ancestry.Verdict
 	forgets ancestry.Forgetting
-	bases   []int // places in Kept
+	bases   []int  // places in Kept
+	noBase  string // why there are none
 	// vacant says that ours is built on what Since leaves out, but that neither that nor the target has a row. It lands as a join.
 	vacant bool
 }
@@ -166,7 +167,7 @@ func (q pastsQuery) judge(text string, horizon ancestry.Horizon) (*judgment, err
 		j.verdict = j.Verdict()
 	}
 	if q.Keys != nil {
-		j.bases = j.Bases(kept)
+		j.bases, j.noBase = j.Bases(kept)
 	}
 	j.forgets = j.Forgetting(horizon)
 	j.vacant = j.verdict == ancestry.Conflict && stored.Absent && j.LeavesOut() && j.Target.In(j.Source.Past)

@@ -68,9 +68,13 @@ SELECT min({{.KeyOf "o"}}) AS key FROM (SELECT *, CASE WHEN tine_deleted THEN -1
 GROUP BY {{digest .Shared "o"}} HAVING sum(weight) * sum(weight) FILTER (WHERE tine_origin_branch = 1 AND tine_origin_from = '2') > 0
 {{end}}
 
-{{/* Those of them whose change the target has undone by itself. The others are later changes like any. */}}
+{{/* Those of them that a choice or a trigger may have kept from main, or whose change the target has undone by itself. The others are later changes like any. */}}
 {{define "unreturned in doubt"}}
-SELECT key, '', NULL::json FROM (({{template "unreturned" .}}) INTERSECT SELECT key FROM ({{template "overshot" .}}) overshot) doubtful
+SELECT key, '', NULL::json FROM (({{template "unreturned" .}}) INTERSECT (
+    SELECT {{.KeyOf "o"}} FROM (
+        SELECT v.tine_deleted {{range .Shared}}, {{.FromVersion "v"}} AS {{.Field}}{{end}} FROM {{.Theirs.Versions}} v
+        WHERE {{template "is cancelled" .}} AND (v.tine_extra ? 'tine_settles' OR {{.Astray.HasOrigin "v"}})) o
+    UNION ALL SELECT key FROM ({{template "overshot" .}}) overshot)) doubtful
 {{end}}
 
 {{/* The rows of a ledger of which ours would take the target past the source's number of copies, and whether it has reached that already. */}}
