@@ -65,14 +65,13 @@ func TestARefreshRemovesOnlyTheKeylessRowsThatMainTook(t *testing.T) {
 	}
 }
 
-func TestOursRepeatsNoChangeToKeylessRowsThatBothSidesUndid(t *testing.T) {
+func TestARefreshRepeatsNoChangeToKeylessRowsThatBothSidesUndid(t *testing.T) {
 	for _, c := range []struct {
 		name, sibling, then, want string
-		refused                   bool
 	}{
 		{name: "a removal", sibling: `DELETE FROM t`, want: "(1) (1)"},
 		{name: "an addition", sibling: `INSERT INTO t VALUES (1)`, want: "(1) (1)"},
-		{name: "a removal, in part", sibling: `DELETE FROM t`, then: `DELETE FROM t; INSERT INTO t VALUES (1)`, want: "(1)", refused: true},
+		{name: "a removal, in part", sibling: `DELETE FROM t`, then: `DELETE FROM t; INSERT INTO t VALUES (1)`, want: "(1)"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			prepare(t, `CREATE TABLE t (n int); INSERT INTO t VALUES (1), (1)`)
@@ -82,7 +81,7 @@ func TestOursRepeatsNoChangeToKeylessRowsThatBothSidesUndid(t *testing.T) {
 				takesBack(t, landsWith(t, sibling, target, api.MergeRequest{}))
 			}
 			change(t, fork, c.then)
-			require.Equal(t, !c.refused, settle(t, main, fork, "ours").Landed)
+			landsIn(t, main, fork)
 			requireRows(t, fork, `TABLE t`, c.want)
 		})
 	}

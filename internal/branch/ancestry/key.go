@@ -92,9 +92,10 @@ type Forgetting int
 
 // A branch may overrule only its descendants' work.
 const (
-	ForgetNothing Forgetting = iota
-	ForgetKey                // the merge brought the key a write of one of the plan's Foreign
-	ForgetAll                // and that was overwritten, so it may have moved to any other key
+	ForgetNothing     Forgetting = iota
+	ForgetKey                    // the merge brought the key a write of one of the plan's Foreign
+	ForgetOverwritten            // and that was written over. If it may have moved to another key, the store must forget all.
+	ForgetAll
 )
 
 // Forgetting is for a key of a revert.
@@ -110,5 +111,5 @@ func (k Key) Forgetting(h Horizon) Forgetting {
 	case slices.ContainsFunc(k.Since.Copies, func(c Copy) bool { return slices.Contains(foreign, c.Writer) }):
 		return ForgetKey
 	}
-	return ForgetAll
+	return ForgetOverwritten
 }

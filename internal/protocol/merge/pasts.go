@@ -146,7 +146,7 @@ func (p *pasts) judge(ctx context.Context, txn index.Txn, news []index.Record) (
 		}
 	}
 	for _, k := range keys {
-		k.forgets = k.forgets || most == ancestry.ForgetAll
+		k.forgets = k.forgets || most >= ancestry.ForgetOverwritten
 	}
 	return keys, p.findBases(ctx, keys, contested)
 }

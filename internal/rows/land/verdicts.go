@@ -148,7 +148,8 @@ func (q pastsQuery) each(result pgx.Rows, visit func(judgedRow) error) error {
 func (q pastsQuery) judge(text string, horizon ancestry.Horizon) (*judgment, error) {
 	var stored struct {
 		Sides  []json.RawMessage
-		Absent bool
+		Absent bool // at Since and in the target
+		Moved  bool // the reverted merge may have brought a change of the key
 	}
 	err := json.Unmarshal([]byte(text), &stored)
 	versions, own := make([]ancestry.Version, len(stored.Sides)), make([]ancestry.Position, len(stored.Sides))
@@ -169,7 +170,9 @@ func (q pastsQuery) judge(text string, horizon ancestry.Horizon) (*judgment, err
 	if q.Keys != nil {
 		j.bases, j.noBase = j.Bases(kept)
 	}
-	j.forgets = j.Forgetting(horizon)
+	if j.forgets = j.Forgetting(horizon); j.forgets == ancestry.ForgetOverwritten && stored.Moved {
+		j.forgets = ancestry.ForgetAll
+	}
 	j.vacant = j.verdict == ancestry.Conflict && stored.Absent && j.LeavesOut() && j.Target.In(j.Source.Past)
 	return j, nil
 }

@@ -8,6 +8,8 @@ SELECT {{$l.KeyOf "o"}}, ARRAY[{{range $i, $c := $l.Theirs.KeyColumns}}{{if $i}}
         'sides', json_build_array({{range $i, $side := .Sides}}{{if $i}}, {{end}}{{template "past" .}}{{end}})
         {{- if and .Since.Of (not $l.Undo)}},
         'absent', NOT EXISTS ({{template "row by key" .Since.Rows.KeyedAs $l.Theirs.Table}}) AND NOT EXISTS ({{template "their row" $l}})
+        {{- else if $l.Forgets}},
+        'moved', EXISTS (SELECT {{template "undone writes" .Offered}} AND {{same $l.Ours.Table "m" $l.Ours.Table "r"}} AND (m.tine_deleted OR m.tine_extra ? 'tine_moved'))
         {{- end}})::text
 FROM ({{template "versions" .Offered}} OFFSET 0) r,
     LATERAL (SELECT {{range $i, $c := $l.Theirs.KeyColumns}}{{if $i}}, {{end}}{{$l.Copied .}} AS {{.Field}}{{end}}) o
