@@ -17,7 +17,6 @@ sys.dont_write_bytecode = True
 import episodes
 import habits
 import moves
-import parts
 import snapshots
 
 NODE_SECONDS, DATABASE_SECONDS, HANG_SECONDS = 3, 15, 60
@@ -53,7 +52,7 @@ def judge(events):
     events = list(snapshots.without_merges_of_the_past(events, broke, n))
 
     episodes.judge_webs(events, broke, n)
-    episodes.judge_webs(events, broke, n, 'part', parts.Part)
+    episodes.judge_webs(events, broke, n, 'part')
     episodes.judge_ladders(of, broke, n)
     habits.judge_settings(of, broke, n)
     habits.judge_migrations(of, broke, n)

@@ -24,39 +24,30 @@ def planted(*steps, family='part', cell='r0'):
             add('read', on, got={cell: row})
     def merge(name, row, since=None, combine=True, into='target', take=None):
         land('merge', into, row, since=since, of_snapshot=since == 'snapshot', combine=combine, choices=take and {cell: take}, **{'from': name})
-    def decline(name, since): add('merge', 'target', id=0, dry=False, landed=False, conflicts=[], combine=False, since=since, of_snapshot=False, declined=SINCE_REFUSAL, **{'from': name})
     def revert(row): land('revert', 'target', row, merge=next(e['id'] for e in events if 'id' in e))
     def again(row): land('revert', 'target', row, merge=max(e['id'] for e in events if e['k'].endswith('revert')))
     start = [('fork', 'root', 'main'), ('write', 'root', '0|-|-|-'), ('fork', 'target', 'root'), ('fork', 'prepared', 'root'), ('write', 'prepared', '0|a|-|-'),
              ('fork', 'winner', 'prepared'), ('write', 'winner', '0|a|b|-')]
     for kind, *args in start * (cell[0] == 'r') + list(steps):
-        {'fork': fork, 'write': write, 'drop': lambda name: add('drop', name), 'merge': merge, 'decline': decline, 'revert': revert, 'again': again}[kind](*args)
+        {'fork': fork, 'write': write, 'drop': lambda name: add('drop', name), 'merge': merge, 'revert': revert, 'again': again}[kind](*args)
     return lambda ev: ev.extend(events)
 
 
 ALONE = 'merge', 'winner', '0|-|b|-', 'prepared'
-SINCE_REFUSAL = 'merge: 422 merge main into the target first'
 # `target` and `other` have both taken `winner`, and then changed different columns.
 BOTH_TOOK = (('fork', 'other', 'root'), ('merge', 'winner', '0|a|b|-'), ('merge', 'winner', '0|a|b|-', None, True, 'other'),
              ('write', 'target', '0|a|b|c'), ('write', 'other', '0|x|b|-'))
 PLANTED = [
     ('snapshot_from_the_past_lands', planted(('fork', 'snapshot', 'target'), ('merge', 'snapshot', '0|-|-|-'), family='web'), 'past'),
     ('third_branch_is_no_base', planted(*BOTH_TOOK, ('merge', 'other', None), family='web'), 'join'),
-    ('discarded_branch_is_a_base', planted(*BOTH_TOOK, ('drop', 'winner'), ('merge', 'other', '0|x|b|c'), family='web'), 'conflict'),
     ('join_undoes_what_was_reverted', planted(('merge', 'winner', '0|a|b|-'), ('revert', '0|-|-|-'), ('write', 'winner', '0|a|b|c'),
                                               ('merge', 'target', '0|-|-|c', None, True, 'winner'), family='web'), 'conflict'),
     ('revert_undoes_a_later_choice', planted(('write', 'target', '0|x|-|-'), ('fork', 'other', 'target'), ('merge', 'winner', '0|a|b|-', None, False, 'target', 'ours'),
                                              ('merge', 'winner', '0|a|b|-', None, False, 'other', 'ours'), ('merge', 'other', '0|a|b|-', None, False),
                                              ('revert', '0|x|-|-'), family='web'), 'conflict'),
-    ('choice_gives_way_with_two_bases', planted(('write', 'target', '0|x|-|-'), ('fork', 'editor', 'target'), ('fork', 'third', 'root'),
-                                                ('merge', 'prepared', '0|x|-|-', None, False, 'target', 'theirs'), ('merge', 'third', '0|x|-|-'),
-                                                ('merge', 'third', '0|x|-|-', None, True, 'editor'), ('write', 'editor', '0|y|-|-'),
-                                                ('merge', 'editor', '0|y|-|-'), family='web'), 'conflict'),
-    ('row_lands_whose_removal_was_reverted', planted(('fork', 'other', 'main'), ('fork', 'root', 'main'), ('write', 'root', '2'), ('fork', 'target', 'root'),
-                                                     ('fork', 'remover', 'root'), ('write', 'remover', '1'), ('merge', 'remover', '1'), ('revert', '2'),
-                                                     ('merge', 'target', '2', None, False, 'other'), family='web', cell='t0'), 'conflict'),
-    ('since_brings_main', planted(('merge', 'main', '0|a|b|-', None, False, 'winner'), ALONE), 'since'),
-    ('since_is_refused_for_nothing', planted(('decline', 'winner', 'prepared')), 'since'),
+    ('row_comes_back_whose_removal_was_reverted', planted(('fork', 'root', 'main'), ('write', 'root', '2'), ('fork', 'target', 'root'), ('fork', 'remover', 'root'),
+                                                          ('write', 'remover', '1'), ('merge', 'remover', '1'), ('revert', '2'),
+                                                          ('merge', 'target', '2', None, False, 'remover'), family='web', cell='t0'), 'state'),
     ('second_since_is_ignored', planted(ALONE, ('write', 'winner', '0|a|b|c'), ('fork', 'snapshot', 'winner'), ('write', 'winner', '1|a|b|c'),
                                         ('merge', 'winner', '1|-|b|c', 'snapshot')), 'partial'),
     ('plain_merge_skips_the_ancestor', planted(ALONE, ('merge', 'winner', '0|-|b|-', None, False)), 'partial'),

@@ -1,37 +1,27 @@
 """Judges the episodes of web.go and mounts.go."""
 import re
-from collections import defaultdict, namedtuple
-from collections.abc import Set as AbstractSet
-from itertools import takewhile
+from collections import defaultdict
 
-from routes import Event, Routes
+from pasts import NEVER, Event, Meeting, Past, Version
 
 
 def gist(message):
     return re.sub(r'p[0-9a-f]{5}[-/.]\S*|\b[0-9a-f]*\d[0-9a-f]*\b', '#', message)[:220].replace('\n', ' ')
 
 
-# A version of a cell. Its past is the ids of the versions that its writer had received. An empty value is an absence.
-# If it only chooses between others, its choices name them, latest first. A Chosen is such a version that a target is about to write.
-Version = namedtuple('Version', 'id value past on_main choices', defaults=[()])
-Choice = namedtuple('Choice', 'kept rejected again by')
-Chosen = namedtuple('Chosen', 'value choices')
-MAX_CHOICES = 8
-NEVER = Version(0, '', frozenset(), True)
 KEPT_SECONDS = 40
+Ends = dict[str, list[Version]]  # by cell, the versions that a merge may leave
 
 
 class Branch:
     def __init__(self, parent=None):
         self.now = defaultdict(lambda: NEVER, parent.now if parent else {})
-        self.received = defaultdict(lambda: frozenset([0]), parent.received if parent else {})
+        self.received = set(parent.received if parent else ())  # versions that no merge offers it again
         self.late = set(parent.late if parent else ())  # (cell, value) that a failed call may write at any time
-        self.merges, self.parent = [], parent
+        self.merges, self.parent, self.discarded = [], parent, False
         self.began = dict(self.now)
         self.cuts = parent.cuts if parent else frozenset()  # in its history, by forks and merges
-        self.unseen = set(parent.unseen if parent else ())  # versions that it has received, and that a revert has left out
-        self.twins = set(parent.twins if parent else ())  # versions of vague cells that a merge offered it again, perhaps as a new write of the same value
-        self.gaps = {}  # by merge, the versions that its revert would leave out, and whether it would put them back instead
+        self.inherited = {}  # by name, each ancestor as it was at the fork
 
     def descends_from(self, other):
         return self is other or bool(self.parent) and self.parent.descends_from(other)
@@ -40,27 +30,8 @@ class Branch:
         return {k: v.value for k, v in self.now.items() if v.value}
 
 
-def chosen(kept, rejected, by, again=False):
-    return Chosen(kept.value, (Choice(kept.id, rejected, again, by), *kept.choices)[:MAX_CHOICES])
-
-
-def joined(base, ours, theirs, greatest=False):
-    """What --combine makes of three values, or None. With --greatest, the first part is the column that it names."""
-    if not (base and ours and theirs):
-        return None
-    parts = list(zip(base.split('|'), ours.split('|'), theirs.split('|')))
-    if greatest and parts[0][0] not in parts[0][1:]:
-        parts[0] = (max(parts[0][1:], key=int),) * 3
-    return None if any(b != o != t != b for b, o, t in parts) else '|'.join(t if o == b else o for b, o, t in parts)
-
-
-def promised_join(e, cell, bases, ours, theirs):
-    """Whether docs/combining.md says that a merge joins two changes. Unlike lines, a column that both changed alike is a conflict."""
-    greatest = bool(e.get('greatest')) and cell[0] == 'r'
-    joins = {joined(base, ours, theirs, greatest) for base in bases}
-    if not e['combine'] or cell[0] not in 'rgfo' or cell == 'f/big' or 'dir' in (ours, theirs) or len(bases) > 2 or len(joins) != 1 or None in joins:
-        return False
-    return cell[0] in 'fo' or not any(o != b != t for base in bases for b, o, t in list(zip(*(v.split('|') for v in (base, ours, theirs))))[greatest:])
+def is_column(cell: str) -> bool:
+    return cell.startswith('sc')
 
 
 def orphans(values):
@@ -68,48 +39,44 @@ def orphans(values):
 
 
 class Web:
-    """Replays one web by the rules of docs/architecture.md, "Merge", and docs/merging.md."""
+    """Replays one web by the rule of docs/merging.md. Where that allows several outcomes, the next read says which it was."""
 
-    def __init__(self, broke, n):
+    def __init__(self, broke, n, family):
         self.broke, self.n, self.sound = broke, n, True
-        self.branches, self.versions, self.landed = defaultdict(Branch), [NEVER], {}
-        self.added = defaultdict(int)  # by version, to the number of equal rows in the table with no key
+        self.state = {'web': 'state', 'part': 'partial'}[family]
+        self.branches, self.landed = defaultdict(Branch), {}
+        self.added = {}  # by version, to the number of equal rows in the table with no key
         self.author = {}  # by version
-        self.offered = defaultdict(set)  # by cell and the versions received, the values with which a source has been merged
         self.cuts = []  # for each, the cuts before it, its cells and its branch
         self.vague = set()  # cells of which a version may have been written that changed no value
-        self.routes = Routes()
-        self.received_by = {}  # by merge, what its target had received once it landed
-        self.carried = {}  # by merge of a descendant, the other branches whose work it carried, and what its revert may leave out besides theirs
+        self.blurred = set()  # cells that a revert may have given back or overruled
+        self.foreign = {}  # by merge, the branches whose work its revert gives back, or takes again, and whether that is all of it
+        self.left_out = False  # whether a merge may have left out writes of main's
+        self.open = {}  # by branch and cell, the versions that the last merge may have left
 
     def step(self, e: Event) -> None:
-        kind = e['k'].split()[1]
-        if kind == 'merge':
-            refused, due = 'merge main into the target first' in e.get('declined', ''), self.routes.brings_main(e)
-            self.n['webs: merges whose --since would bring main'] += due
-            if refused != due:
-                return self.fail('since', e, f"a merge that would {'' if due else 'not '}bring main's writes past --since was {'' if refused else 'not '}refused for that")
-            if e['combine'] and (why := self.routes.doubt(e)):
-                self.n['webs: merges in which nothing may join, for ' + why] += 1
-                e = e | {'combine': False}
-        getattr(self, kind)(e, self.branches[e['on']])
-        if kind in ('merge', 'revert') and e['landed'] and not e['dry']:
-            getattr(self.routes, kind)(e)
+        getattr(self, e['k'].split()[1])(e, self.branches[e['on']])
 
     def fail(self, promise, e, why):
         self.sound = False  # what follows would only repeat it
         self.broke(promise, e, f"web {e['web']}: {why}")
 
-    def write(self, b, cell, value, choices=()):
-        self.versions.append(version := Version(len(self.versions), value, b.received[cell], b is self.branches['main'], choices))
-        self.author[version.id] = b
+    def store(self, b: Branch, cell: str, version: Version) -> None:
         if cell[0] == 't':
-            self.added[version.id] = int(value or 0) - self.count(b.received[cell])
-        b.now[cell], b.received[cell] = version, b.received[cell] | {version.id}
+            self.added[version] = int(version.value or 0) - self.count(version.earlier)
+        b.now[cell] = version
+        b.received.add(version)
+        self.author.setdefault(version, b)
 
-    def count(self, ids):
-        """A row with no key has no identity, so each write adds or removes some equal rows, and a branch has the sum of those that it has received."""
-        return sum(self.added[i] for i in ids)
+    def write(self, b, cell, value):
+        self.store(b, cell, Version(value, b.now[cell].past))
+
+    def count(self, versions: Past) -> int:
+        """A row with no key has no identity, so each write adds or removes some equal rows, and a branch has the sum of those in its past."""
+        return sum(self.added[v] for v in versions)
+
+    def counted(self, versions: Past) -> Version:
+        return Version(str(max(self.count(versions), 0) or ''), versions)
 
     def cut(self, b):
         self.cuts.append((b.cuts, dict(b.now), b))
@@ -117,9 +84,9 @@ class Web:
         return b.cuts
 
     def fork(self, e, _):
-        self.cut(self.branches[e['from']])
-        self.branches[e['on']] = Branch(self.branches[e['from']])
-        self.routes.fork(e['on'], e['from'], e.get('snapshot', False))
+        self.cut(parent := self.branches[e['from']])
+        self.branches[e['on']] = Branch(parent)
+        self.branches[e['on']].inherited = parent.inherited | {e['from']: Branch(parent)}
 
     def set(self, e, b):
         for cell, value in e['cells'].items():
@@ -128,8 +95,8 @@ class Web:
                 b.late.add((cell, value))
                 self.vague.add(cell)
 
-    def drop(self, e: Event, _: Branch) -> None:
-        self.routes.discarded.add(e['on'])
+    def drop(self, _: Event, b: Branch) -> None:
+        b.discarded = True
 
     def truncate(self, e, b):
         self.write(b, 'U', '')
@@ -138,10 +105,15 @@ class Web:
     def compare(self, e, b, want, what):
         got = e['got']
         if wrong := {k: (got.get(k, ''), want.get(k, '')) for k in {*got, *want} if got.get(k) != want.get(k) and (k, got.get(k, '')) not in b.late}:
-            self.fail('state', e, f'{what} (got, want): {dict(sorted(wrong.items())[:6])}')
+            self.fail(self.state, e, f'{what} (got, want): {dict(sorted(wrong.items())[:6])}')
 
     def read(self, e, b):
         self.n['webs: branches read whole'] += 1
+        for cell, ends in self.open.pop(b, {}).items():
+            if b.now[cell] is ends[0]:
+                self.store(b, cell, next((end for end in ends if end.value == e['got'].get(cell, '')), ends[0]))
+                if cell in (changes := self.landed[b.merges[-1]][2]):
+                    changes[cell] = changes[cell][0], b.now[cell]
         self.compare(e, b, b.values(), 'read')
 
     def ask(self, e, b):
@@ -176,211 +148,98 @@ class Web:
             if cell[0] not in 'sx' and got != (want if was.value != now.value else []):
                 return self.broke('diff', e, f"web {e['web']}: against {e['against']}, {cell} went from {was.value!r} to {now.value!r}, and is listed as {got}")
 
-    def bases(self, cell, source, target):
-        """What a merge's source showed when it had just the versions that both now have, since a choice may have kept an older one. Or else the latest of those."""
-        ids = source.received[cell] & target.received[cell]
-        common = [self.versions[i] for i in ids]
-        return self.offered[cell, ids] or {v.value for v in common if not any(v.id in w.past for w in common)}
+    def kept(self, source: Branch, target: Branch, since: Branch) -> list[dict[str, Version]]:
+        """The cells at the instants that docs/combining.md says are searched for a base: --since, and the latest cuts that both sides have."""
+        common = source.cuts & (target.cuts | since.cuts)
+        latest = [self.cuts[i] for i in common.difference(*(self.cuts[i][0] for i in common))]
+        return [since.now] + [cells for _, cells, b in latest if not b.discarded or source.descends_from(b) or target.descends_from(b)]
 
-    def shared(self, cell, source, target):
-        """A cell's version in each base of a merge: the latest cuts that both sides have."""
-        common = source.cuts & target.cuts
-        return [self.cuts[i][1].get(cell, NEVER) for i in common.difference(*(self.cuts[i][0] for i in common))]
+    def offers(self, e: Event, source: Branch, target: Branch, since: Branch) -> list[str]:
+        received = target.received | since.received
+        cells = [cell for cell in source.now if not cell.startswith(('x', *(e.get('exclude') or ())))]
+        new = [cell for cell in cells if cell[0] == 't' or not received & {source.now[cell], source.now[cell].origin}]
+        # All the columns are in one definition, which lands with the changes that it was built on.
+        made = lambda versions: sum(1 if v.value else -1 for v in versions if not v.copies) > 0
+        if any(is_column(cell) and made(source.now[cell].past & received) != bool(source.now[cell].value) for cell in new):
+            new += [cell for cell in cells if is_column(cell) and cell not in new]
+        return new
 
-    def gives_way(self, cell, version, other):
-        """By docs/merging.md, "Choices": a choice gives way to a branch that has seen what it kept, and nothing that it rejected."""
-        seen = other.received[cell] - other.unseen
-        for c in version.choices:
-            if c.rejected is not None and seen & ({c.rejected} | self.versions[c.rejected].past) - self.versions[c.kept].past - {c.kept}:
-                return False
-            if c.kept in seen:
-                return True
-        return False
-
-    def despite_choice(self, e: Event, cell: str, end: Version, other: Version) -> Version | str | None:
-        """What may become of a conflict with a choice that cannot give way. Every base must give the same join, unless a file or object is as in each, or equal on both sides."""
-        bases = {v.value for v in self.shared(cell, self.branches[e['from']], self.branches[e['on']])}
-        if cell[0] in 'fo' and (bases == {other.value} or end.value == other.value):
-            return end
-        joins = {joined(base, end.value, other.value, bool(e.get('greatest')) and cell[0] == 'r') for base in bases}
-        return end.value if e['combine'] and cell != 'f/big' and joins == {end.value} else None
-
-    def undoes_a_gap(self, cell: str, source: Branch, target: Branch) -> bool:
-        """By docs/merging.md, "Leaving things out": a merge would add a row with no key whose removal its source has left out, or the reverse.
-        That is a conflict whether or not the target has the change that was left out."""
-        received = source.received[cell]
-        return cell[0] == 't' and cell not in self.vague and self.count(received - target.received[cell]) * self.count(received & source.unseen) < 0
-
-    def demand_joins(self, e, target, cells, bases):
-        """Judges a merge's conflicts at those cells, given a function for a cell's bases."""
-        source = self.branches[e['from']]
-        for c in e['conflicts']:
-            if (cell := c['cell']) in cells and cell not in self.vague and c['kind'] == 'both_changed':
-                ours, theirs = source.now[cell].value, target.now[cell].value
-                self.n['webs: conflicts that --combine left'] += e['combine']
-                if promised_join(e, cell, values := bases(cell), ours, theirs):
-                    return self.broke('join', e, f"web {e['web']}: {cell} was not joined (bases, ours, theirs): {values, ours, theirs}: {c['said']}")
-
-    def plan(self, e, target, cells):
-        """Returns the versions that arrive, and what may become of each cell that both sides have changed."""
-        source, plan, met = self.branches[e['from']], {}, {}
-        # By docs/merging.md, "Leaving things out": nothing is joined on top of a change that one side has reverted.
-        unshared = lambda cell: any(v.id in source.unseen | target.unseen for v in self.shared(cell, source, target))
-        for cell in cells:
-            ours, theirs = source.now[cell], target.now[cell]
-            if cell[0] == 'x' or ours.id in target.received[cell]:
-                continue
-            if self.undoes_a_gap(cell, source, target):
-                self.n['webs: rows with no key whose opposite change was reverted'] += 1
-                met[cell] = None
-                continue
-            if theirs.id not in source.received[cell] - source.unseen:
-                if ours.choices and theirs.choices and ours.choices[-1].kept == theirs.choices[-1].kept:
-                    plan[cell] = chosen(theirs, ours.choices[0].rejected, target)
-                    continue
-                end = ours if self.gives_way(cell, theirs, source) else theirs if self.gives_way(cell, ours, target) else None
-                if end:
-                    if self.routes.has_one_base(e) and not unshared(cell):
-                        plan[cell] = end
-                    else:
-                        met[cell] = self.despite_choice(e | {'combine': e['combine'] and not unshared(cell)}, cell, end, theirs if end is ours else ours)
-                    continue
-            if theirs.id in source.unseen:
-                # A revert has left the target's version out. A merge back keeps the schema, and has a conflict at each row, file and object,
-                # but for equal files and objects, and rows with no key whose changes cancel.
-                self.n['webs: cells that met a reverted version'] += 1
-                if cell[0] == 's':
-                    continue
-                if ours.value != theirs.value or cell[0] not in 'fot':
-                    met[cell] = ours if theirs.id in source.twins else None
-                    continue
-            if theirs.id in source.received[cell]:
-                plan[cell] = ours
-                continue
+    def merge(self, e: Event, target: Branch) -> None:
+        source, choices = self.branches[e['from']], e.get('choices') or {}
+        since = source.inherited.get(e['since']) or self.branches[e['since']] if e.get('since') else Branch()
+        meet = lambda cell: Meeting(e, cell, source.now[cell], target.now[cell], since.now[cell])
+        passed = source.cuts - target.cuts if e.get('exclude') else since.cuts - target.cuts
+        self.left_out |= bool(e.get('exclude')) and not source.parent or any(not self.cuts[i][2].parent for i in passed)
+        plan: Ends = {}
+        met: Ends = {}  # those at which a conflict is allowed
+        for cell in self.offers(e, source, target, since):
+            m = meet(cell)
             if cell[0] == 't':
-                met[cell] = str(max(self.count(source.received[cell] | target.received[cell]), 0) or '')
-                continue
-            # Both changed it. That may be refused unless a join is promised, and may land only in a way that loses neither change.
-            bases = self.bases(cell, source, target)
-            joins = {joined(base, ours.value, theirs.value, e.get('greatest') and cell[0] == 'r') for base in bases} - {None} if e['combine'] and cell != 'f/big' else ()
-            if unshared(cell):
-                self.n['webs: cells built on a reverted version'] += 1
-                joins = ()
-            if cell[0] in 'fo' and ours.value == theirs.value:
-                # The same change is a later write too, which a revert must not overwrite. A removal or a directory stays the target's as well.
-                met[cell] = ours._replace(choices=chosen(theirs, None, target, again=True).choices if ours.value in ('', 'dir') else ())
-                continue
-            # A choice between two bases is no side's untouched version.
-            ours_same, theirs_same = ({v.value} == set(bases) if v.choices else v.value in bases for v in (ours, theirs))
-            met[cell] = theirs if ours_same or ours.value == theirs.value else ours if theirs_same else min(joins) if joins else None
-            if cell[0] in 'rg' and joins and isinstance(met[cell], Version):  # a joined row is the target's own write, even if it equals one side's
-                met[cell] = met[cell].value
-        seen = {cell for cell in met if target.now[cell].id not in source.unseen and not unshared(cell)}
-        self.demand_joins(e, target, seen, lambda cell: [v.value for v in self.shared(cell, source, target)])
-        return plan, met
+                if brought := m.ours.past - m.theirs.past - target.received - m.since.past:
+                    (plan if m.theirs.past | brought == m.ours.past else met)[cell] = [self.counted(m.theirs.past | brought)]
+            elif cell in self.blurred:
+                met[cell] = m.anything()
+            elif (end := m.plain()) and not m.has_choice():
+                plan[cell] = [end]
+            else:
+                met[cell] = [*filter(None, [end]), *m.settlements()]
+        met |= {cell: [meet(cell).choose(side)] for cell, side in choices.items()}
+        for c in e['conflicts']:
+            if (cell := c['cell']) in met.keys() - self.vague - self.blurred and c['kind'] == 'both_changed':
+                self.n['webs: conflicts that --combine left'] += e['combine']
+                if any(meet(cell).must_join(cells.get(cell, NEVER)) for cells in self.kept(source, target, since)):
+                    self.broke('join', e, f"web {e['web']}: {cell} was not joined (ours, theirs): {source.now[cell].value, target.now[cell].value}: {c['said']}")
+        if not self.land(e, target, plan, met, source.now, source.now['U'].origin != target.now['U'].origin):
+            return
+        brought_cuts = self.cut(source) - target.cuts - since.cuts
+        owners = {self.cuts[i][2] for i in brought_cuts}
+        self.foreign[e['id']] = (foreign := {b for b in owners if not b.descends_from(target)}), foreign == owners
+        target.cuts |= brought_cuts
+        target.received |= set() if e.get('since') else source.received
+        target.late |= {late for late in source.late if late[0][0] != 'x'}
+        self.apply(e, target, plan | met)
+        self.n['webs: merges that landed' + ' with since' * bool(e.get('since')) + ' with exclusions' * bool(e.get('exclude'))] += 1
 
-    def merge(self, e, target):
-        source = self.branches[e['from']]
-        plan, met = self.plan(e, target, list(source.now))
-        truncated = source.received['U'] != target.received['U']
-        if self.land(e, target, plan, met, source.now, truncated):
-            verdict, foreign = self.pass_gaps(e, source, target), self.foreign_work(source, target)
-            target.cuts |= self.cut(source)
-            for cell, ids in source.received.items():
-                if cell[0] != 'x':
-                    target.received[cell] |= ids
-                    self.offered[cell, ids].add(source.now[cell].value)
-            target.late |= {late for late in source.late if late[0][0] != 'x'}
-            self.apply(e, target, plan)
-            gap, _ = target.gaps[e['id']]  # a join holds the source's change, and is left out with it
-            gap |= {target.now[cell].id for cell, end in plan.items() if isinstance(end, str | Chosen) and cell[0] != 't' and source.now[cell].id in gap}
-            if foreign:
-                own = {cell: verdict & ids | {target.now[cell].id} for cell, ids in source.received.items() if verdict & ids}
-                self.carried[e['id']] = set(foreign), own, self.mixed(foreign, verdict, target)
-            self.n['webs: merges that landed'] += 1
-
-    def foreign_work(self, source: Branch, target: Branch) -> dict[Branch, dict[str, Version]]:
-        """For each branch that a merge carries and that does not descend from its target, what it wrote or took meanwhile."""
-        latest = lambda cuts: {self.cuts[i][2]: self.cuts[i][1] for i in sorted(cuts)}
-        had = latest(target.cuts)
-        return {b: {cell: v for cell, v in cells.items() if v != had.get(b, b.began).get(cell, NEVER)}
-                for b, cells in latest(source.cuts - target.cuts).items() if not b.descends_from(target)}
-
-    def mixed(self, foreign: dict[Branch, dict[str, Version]], descendants: AbstractSet[int], target: Branch) -> AbstractSet[str]:
-        """By docs/merging.md, "Revert": the cells, and the whole kinds, in which descendants' work counts as those branches'."""
-        work = [(cell, v) for cells in foreign.values() for cell, v in cells.items()]
-        over = [(cell, v, w) for cell, v in work for i in descendants & target.received[cell] if v.id in (w := self.versions[i]).past]
-        moved = {cell[0] for cell, v, w in over if (v.value not in ('', 'dir') if cell[0] in 'fo' else not w.value)}
-        return {cell for cell, _ in work} | moved | {'t'}
-
-    def left_by_revert(self, merge: int) -> AbstractSet[int]:
-        """The descendants' versions that a revert leaves out, since its merge carried others' work too."""
-        if merge not in self.carried:
-            return set()
-        foreign, own, mixed = self.carried[merge]
-        everything = any(cell[0] == 's' for cell in self.landed[merge][2]) or any(self.branches[name] in foreign for name in self.routes.discarded)
-        return {i for cell, ids in own.items() if everything or mixed & {cell, cell[0]} for i in ids}
-
-    def pass_gaps(self, e, source, target):
-        """By docs/merging.md, "Revert": a branch that reverts what it took from one that does not descend from it has left that out."""
-        new = {i for cell, ids in source.received.items() for i in ids - target.received[cell]}
-        target.unseen |= source.unseen & new
-        target.twins |= source.twins | {source.now[cell].id for cell in self.vague & source.now.keys()} - new - source.unseen
-        verdict = {i for i in new if source.descends_from(target) and self.author[i].descends_from(target)}
-        target.gaps[e['id']] = new - target.unseen - verdict, False
-        return verdict
-
-    def is_own(self, cell: str, version: int | None, b: Branch) -> bool:
-        """Whether a branch wrote a version, or inherited it from the ancestor that did."""
-        began, author = b.began.get(cell, NEVER), self.author.get(version)
-        return author is b or version in began.past | {began.id} and b.descends_from(author)
-
-    def revert(self, e, target):
+    def revert(self, e: Event, target: Branch) -> None:
         began, took, changes = self.landed[e['merge']]
         if 'cannot be reverted' in e.get('declined', '') and (e['e'] - began > KEPT_SECONDS - 1 or took > 1):
             return  # it is no longer kept, or could not get its cut within a second
-        plan, met, ours = {}, {}, defaultdict(lambda: NEVER)
+        foreign, wholly = self.foreign[e['merge']]
+        plan: Ends = {}
+        met: Ends = {}
+        ours = defaultdict(lambda: NEVER)
         for cell, (before, after) in changes.items():
-            ours[cell] = before.value
-            since = list(takewhile(lambda c, wrote=after.id: c.kept != wrote, later := target.now[cell].choices))
-            since = later[:len(since) + 1] if len(since) < len(later) else ()  # the choices that have only kept what the merge wrote
-            if before.value == after.value and after.choices:  # the merge changed nothing there
-                if target.now[cell] == after and cell[0] in 'fo':
-                    plan[cell] = chosen(before, None, target)
-            elif before.value == after.value:
-                self.vague.add(cell)
-            elif target.now[cell] == after:
-                plan[cell] = before.value
-            elif any(c.again or self.is_own(cell, c.rejected, target) for c in since):  # a later merge made the same change
-                met[cell] = None
-            elif since:  # another branch's choice may know the version by a name that the revert does not
-                (plan if all(c.by is target for c in since) else met)[cell] = before.value
-            elif cell[0] == 't':
-                met[cell] = str(max(int(target.now[cell].value or 0) + int(before.value or 0) - int(after.value or 0), 0) or '')
+            now = target.now[cell]
+            ours[cell] = restored = Version(before.value, before.past if foreign else now.past)
+            untouched = now.within(after.past) and not any(v.again and v not in after.past for v in now.line)
+            if cell[0] == 't':
+                past = now.past - (after.earlier - before.past) | before.past - after.earlier if foreign else now.past
+                ours[cell] = Version(str(max(int(now.value or 0) + int(before.value or 0) - int(after.value or 0), 0) or ''), past)
+                (plan if now is after else met)[cell] = [ours[cell]]
+            elif cell[0] == 's' and foreign and untouched:  # which is no change of the target's own
+                plan[cell] = [before]
+            elif after.stayed and not (foreign and (untouched or cell[0] not in 'fo')):
+                plan[cell] = [Version(now.value, now.past | before.past, before, chosen=True, stayed=True) if untouched and cell[0] in 'fo' else now]
+            elif before.value == after.value == '' and cell[0] not in 'fo' and not target.parent:  # main has no history of that
+                plan[cell] = [now]
+            elif untouched:
+                (plan if now is after else met)[cell] = [restored]
             else:
-                now = target.now[cell]
-                rewritten = now.value == after.value and (now.value in ('', 'dir') or self.author[now.id] is target)
-                met[cell] = now if now.value == before.value else before.value if rewritten else None
-        if self.land(e, target, plan, met, ours, 'U' in target.now):
-            self.apply(e, target, plan)
-            if e['merge'] in target.gaps:
-                ids, back = target.gaps[e['merge']]
-                ids = ids | self.left_by_revert(e['merge'])
-                target.unseen = target.unseen - ids if back else target.unseen | ids
-                if not back and (ids or self.routes.took[e['merge']] and e['merge'] not in self.carried):  # so are the later versions that ours replaces
-                    replaced = [cell for cell, side in (e.get('choices') or {}).items() if side == 'ours']
-                    target.unseen |= {i for cell in replaced for i in target.now[cell].past - self.received_by[e['merge']][cell]}
-                # What puts a gap's changes back holds them, as a join does, and is left out with them next time.
-                redone = {target.now[cell].id for cell, end in plan.items() if back and isinstance(end, str) and cell[0] != 't' and ids & target.received[cell]}
-                target.gaps[e['id']] = ids | redone, not back
-            self.n['webs: reverts that landed'] += 1
+                saved_again = now.value == after.value and (now.value in ('', 'dir') or not now.copies)
+                met[cell] = [now] if now.value == before.value else [restored] * (saved_again and cell[0] in 'fos')
+        for cell, side in (e.get('choices') or {}).items():
+            met[cell] = [ours[cell] if side == 'ours' else target.now[cell]]
+        if not self.land(e, target, plan, met, ours, 'U' in target.now):
+            return
+        self.apply(e, target, plan | met)
+        self.foreign[e['id']] = foreign, True
+        if foreign and not wholly:  # by docs/merging.md, "Revert", reclaim has a say in what becomes of the descendants' work
+            self.blurred |= {cell for cell, (before, after) in changes.items()
+                             if cell[0] not in 'st' and not foreign & {self.author[v] for v in after.past - before.past}}
+        self.n['webs: reverts that landed'] += 1
 
     def land(self, e, target, plan, met, ours, truncated):
-        """Judges a verdict. Returns whether the target changed, having added to the plan what became of each cell that both had changed."""
-        for cell, side in (e.get('choices') or {}).items():
-            kept, rejected = (ours[cell], target.now[cell])[::1 if side == 'ours' else -1]
-            is_write = e['k'].endswith('merge') and cell[0] in 'rgkfo' and (cell in met or cell in self.vague)
-            met[cell] = chosen(kept, rejected.id, target) if is_write else kept
+        """Judges a verdict, and returns whether the target changed."""
         if 'after' in e:
             self.n['webs: merges with --after-merge'] += 1
             latest = ([0] + target.merges)[-1]
@@ -394,47 +253,46 @@ class Web:
             if not re.search(r': 422 ', e['declined']):
                 self.fail('once', e, f"a sound call, or its repeat, was refused: {e['declined']}")
             return False
-        value = lambda v: getattr(v, 'value', v)
         if not e['landed']:
-            self.n['webs: refusals'] += 1
-            changed = {*met, *self.vague} - set(e.get('choices') or ())
-            # docs/merging.md lets a merge into a branch refuse a change to a table with no key that main took from it and has since undone.
-            changed |= {k for k, v in plan.items() if k[0] == 't' and e['on'] != 'main' and getattr(v, 'on_main', False) and not target.now[k].on_main}
-            ends = [target.values() | {k: value(v) for k, v in (plan | side).items()} for side in ({}, {k: ours[k] for k in met}, {k: v for k, v in met.items() if v is not None})]
-            for c in e['conflicts']:
-                row = re.search(r'"v":"([^"]*)"', c['said']) if c['cell'] == 't*' else None
-                cell = 't' + row[1] if row else c['cell']
-                fair = cell in changed or cell[-1] == '*' and any(k[0] == cell[0] for k in changed) or cell[0] == 'u' and truncated
-                if not fair and not (c['kind'] == 'tree_shape' and cell != '?' and any(map(orphans, ends))):
-                    self.broke('conflict', e, f"web {e['web']}: {e['k'].split()[1]} reports what the target had not changed: {c['kind']} {c['said']}")
-                    break
-            if not e['conflicts']:
-                self.broke('conflict', e, f"web {e['web']}: refused with no report")
+            self.judge_refusal(e, target, plan, met, ours, truncated)
             return False
-        if lost := [cell for cell, end in met.items() if end is None]:
-            self.fail('conflict', e, f"{e['k'].split()[1]} landed, though both sides had changed (ours, theirs): { {k: (value(ours[k]), target.now[k].value) for k in lost[:6]} }")
-        self.n['webs: cells joined'] += sum(isinstance(end, str) and cell[0] != 't' for cell, end in met.items()) * (e['k'] == 'web merge')
+        if lost := [cell for cell, ends in met.items() if not ends]:
+            self.fail(self.state.replace('state', 'conflict'), e,
+                      f"{e['k'].split()[1]} landed, though both sides had changed (ours, theirs): { {k: (ours[k].value, target.now[k].value) for k in lost[:6]} }")
+        self.n['webs: cells joined'] += sum(cell[0] != 't' and bool(ends) and not ends[0].copies for cell, ends in met.items()) * e['k'].endswith('merge')
         self.n['webs: conflicts settled by choice'] += len(e.get('choices') or ())
-        plan.update(met)
         return self.sound and not e['dry']
 
-    def apply(self, e, target, plan):
-        """A plan gives a version that arrives, or a value that the target writes as its own."""
-        before = {cell: target.now[cell] for cell in plan}
-        for cell, end in plan.items():
-            if isinstance(end, str):
-                self.write(target, cell, end)
-            elif isinstance(end, Chosen):
-                self.write(target, cell, *end)
-            else:
-                target.now[cell] = end
-        self.landed[e['id']] = e['s'], e['e'] - e['s'], {cell: (was, target.now[cell]) for cell, was in before.items() if was != target.now[cell]}
-        self.received_by[e['id']] = target.received.copy()
+    def judge_refusal(self, e, target, plan, met, ours, truncated):
+        self.n['webs: refusals'] += 1
+        changed = {*met, *self.vague} - set(e.get('choices') or ())
+        # docs/merging.md lets a merge into a branch refuse a change to a table with no key that main took from it and has since undone.
+        main = self.branches['main']
+        changed |= {k for k, ends in plan.items() if k[0] == 't' and target is not main and main in map(self.author.get, ends[0].past - target.now[k].past)}
+        first = lambda ends: {k: v[0].value for k, v in ends.items() if v}
+        shapes = [target.values() | first(plan) | side for side in ({}, {k: ours[k].value for k in met}, first(met))]
+        for c in e['conflicts']:
+            row = re.search(r'"v":"([^"]*)"', c['said']) if c['cell'] == 't*' else None
+            cell = 't' + row[1] if row else c['cell']
+            fair = cell in changed or cell[-1] == '*' and any(k[0] == cell[0] for k in changed) or cell[0] == 'u' and truncated
+            # With main in the web, a merge carries other clients' writes too, and one may have been left out.
+            fair = fair or cell == '?' and self.left_out
+            if not fair and not (c['kind'] == 'tree_shape' and cell != '?' and any(map(orphans, shapes))):
+                return self.broke('conflict', e, f"web {e['web']}: {e['k'].split()[1]} reports what the target had not changed: {c['kind']} {c['said']}")
+        if not e['conflicts']:
+            self.broke('conflict', e, f"web {e['web']}: refused with no report")
+
+    def apply(self, e: Event, target: Branch, ends: Ends) -> None:
+        before = {cell: target.now[cell] for cell in ends}
+        for cell, (first, *_) in ends.items():
+            self.store(target, cell, first)
+        self.open[target] = ends
+        self.landed[e['id']] = e['s'], e['e'] - e['s'], {cell: (was, target.now[cell]) for cell, was in before.items() if was is not target.now[cell]}
         target.merges.append(e['id'])
 
 
-def judge_webs(events, broke, n, family='web', rules=Web):
-    webs = defaultdict(lambda: rules(broke, n))
+def judge_webs(events, broke, n, family='web'):
+    webs = defaultdict(lambda: Web(broke, n, family))
     for e in events:
         if e['k'].startswith(family + ' ') and (web := webs[e['web']]).sound:
             web.step(e)

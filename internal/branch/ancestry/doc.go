@@ -41,7 +41,11 @@
 // A revert is a write. If it is to be the target's verdict, which other branches take like any change, it keeps the past. If the target
 // only gives back what it took, it returns to the earlier past, and so meets the merged changes again as if it had never seen them.
 //
-// A row of a table without a key is a key too: the row itself. Its value is the number of copies, and it is always joined.
+// Two sides may each have rejected one change, which the sum would take away twice. So a record also says what has been Rejected,
+// and a version that holds such a change is no base.
+//
+// A definition, and a table without a key, are keys whose values are always joined. Nothing says which write changed one, so the ends of
+// their ranges are cuts, and the manifest keeps their pasts: see branch.Part.
 //
 // # Why pasts stay small
 //

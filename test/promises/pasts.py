@@ -1,0 +1,127 @@
+"""What docs/merging.md, "The rule", allows to become of one cell. Every version keeps its whole past."""
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from itertools import combinations
+from typing import Any
+
+Event = dict[str, Any]
+Past = frozenset['Version']
+
+
+@dataclass(eq=False, frozen=True, repr=False)
+class Version:
+    """A version of a cell. An empty value is an absence."""
+    value: str = ''
+    earlier: Past = frozenset()  # those from which it descends
+    copies: 'Version | None' = None  # the one whose value it holds, if a merge wrote it without joining
+    chosen: bool = False  # over others
+    again: bool = False  # that had made the same change
+    stayed: bool = False  # its merge left the target's value alone
+
+    @property
+    def past(self) -> Past:
+        return frozenset() if self is NEVER else self.earlier | {self}
+
+    @property
+    def origin(self) -> 'Version':
+        """The version that a merge does not offer twice."""
+        return self.copies.origin if self.copies and not self.chosen and not self.stayed else self
+
+    @property
+    def line(self) -> list['Version']:
+        return [self, *(self.copies.line if self.copies else ())]
+
+    def within(self, side: Past) -> bool:
+        """Whether a side has this version, or has what it holds and nothing that it rejected."""
+        if self.past <= side or not self.copies:
+            return self.past <= side
+        return not (self.chosen and side & self.past - self.copies.past) and self.copies.within(side)
+
+    def has_choice_outside(self, side: Past) -> bool:
+        return not next((v for v in self.line if v.chosen), NEVER).past <= side
+
+
+NEVER = Version()
+
+
+def joined(base: str, ours: str, theirs: str, greatest: bool = False) -> str | None:
+    """What --combine makes of three values, or None. With --greatest, the first part is the column that it names."""
+    if not (base and ours and theirs):
+        return None
+    parts = list(zip(base.split('|'), ours.split('|'), theirs.split('|')))
+    if greatest and parts[0][0] not in parts[0][1:]:
+        parts[0] = (max(parts[0][1:], key=int),) * 3
+    return None if any(b != o != t != b for b, o, t in parts) else '|'.join(t if o == b else o for b, o, t in parts)
+
+
+@dataclass
+class Meeting:
+    """One row, file, object or definition of a merge."""
+    e: Event
+    cell: str
+    ours: Version
+    theirs: Version
+    since: Version
+
+    def __post_init__(self) -> None:
+        self.left_out: Past = frozenset() if self.since.within(self.theirs.past) else self.since.past - self.theirs.past
+        self.both = self.ours.past | self.theirs.past
+        self.picked = self.both - self.left_out
+        self.greatest = bool(self.e.get('greatest')) and self.cell[0] == 'r'
+
+    def choose(self, side: str) -> Version:
+        if side == 'ours':
+            return Version(self.ours.value, self.both, self.ours, chosen=True)
+        return Version(self.theirs.value, self.picked, self.theirs, chosen=True, stayed=True)
+
+    def plain(self) -> Version | None:
+        """The target's next version, unless both sides have changed the cell, or the source has built on what is left out."""
+        ours, theirs, whole = self.ours, self.theirs, not self.left_out
+        landed = Version(ours.value, self.both, ours, theirs.has_choice_outside(ours.past))
+        if ours.past <= theirs.past | self.since.past:
+            return theirs
+        if ours.within(theirs.past | self.left_out) or whole and ours.line[-1] is theirs.line[-1]:
+            if not whole or not ours.has_choice_outside(theirs.past):
+                return theirs
+            return replace(landed, stayed=True) if theirs.past <= ours.past else self.choose('theirs')
+        return landed if whole and theirs.within(ours.past) else None
+
+    def has_choice(self) -> bool:
+        """Whether `plain` may rest on a choice's giving way, which it no longer does once what it kept has been reclaimed."""
+        return self.ours.has_choice_outside(self.theirs.past) or self.theirs.has_choice_outside(self.ours.past)
+
+    def is_base(self, *bases: Version) -> bool:
+        held = frozenset().union(*(base.past for base in bases))
+        sides = self.theirs.past | self.left_out, self.theirs.past | self.since.past
+        return any(self.ours.past & side <= held and all(base.within(self.ours.past) and base.within(side) for base in bases) for side in sides)
+
+    def settlements(self) -> Iterator[Version]:
+        """The ways in which both sides' changes may land."""
+        ours, theirs, by_contents = self.ours.value, self.theirs.value, self.cell[0] in 'fo'
+        if by_contents and ours == theirs:
+            yield replace(self.choose('theirs'), again=True)
+        shared = [v for v in self.both | self.since.past | {NEVER} if v.within(self.ours.past) and v.within(self.theirs.past | self.since.past)]
+        single = [(v,) for v in shared if self.is_base(v)]
+        for values in {frozenset(v.value for v in bases) for bases in single or (pair for pair in combinations(shared, 2) if self.is_base(*pair))}:
+            joins = {joined(value, ours, theirs, self.greatest) for value in values}
+            if by_contents and values == {ours}:
+                yield self.choose('theirs')
+            elif values == {theirs} and (by_contents or self.left_out and not theirs):
+                yield Version(ours, self.picked) if self.left_out else self.choose('ours')
+            elif self.e['combine'] and self.cell != 'f/big' and len(joins) == 1 and (value := joins.pop()):
+                yield Version(value, self.picked)
+
+    def anything(self) -> list[Version]:
+        """For a cell whose past is not known."""
+        joins = (joined(v.value, self.ours.value, self.theirs.value, self.greatest) for v in self.both if self.e['combine'])
+        return [self.choose('theirs'), self.choose('ours'), *(Version(value, self.both) for value in joins if value)]
+
+    def must_join(self, base: Version) -> bool:
+        """Whether docs/combining.md says that a merge joins the two from a version that is kept. Unlike lines, a column that both changed alike is a conflict."""
+        values = base.value, self.ours.value, self.theirs.value
+        if not self.e['combine'] or self.cell[0] not in 'rgfo' or self.cell == 'f/big' or 'dir' in values or not joined(*values, self.greatest):
+            return False
+        both_chose = all(any(v.chosen for v in side.past - base.past) for side in (self.ours, self.theirs))
+        if not self.is_base(base) or both_chose or base.has_choice_outside(self.ours.past & self.theirs.past):
+            return False
+        return self.cell[0] in 'fo' or not any(o != b != t for b, o, t in list(zip(*(v.split('|') for v in values)))[self.greatest:])
