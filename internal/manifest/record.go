@@ -11,7 +11,7 @@ import (
 )
 
 // format is the version of the records and commands that this code reads and writes.
-// 2 adds row hosts; 3 inherited databases, the log of merges and tokens; 4 merges that overlap, and markers; 5 gaps in receipts; 6 losses.
+// 2 adds row hosts; 3 inherited databases, the log of merges and tokens; 4 merges that overlap, and markers; 5 gaps in receipts; 6 pasts in place of those, and losses.
 // An older manifest takes this version with its next row host, inherited database, merge or token.
 const format = 6
 

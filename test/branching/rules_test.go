@@ -154,13 +154,15 @@ func (m meeting) outcome() allowed {
 	ours, theirs, whole := m.ours, m.theirs, m.leftOut() == nil
 	unknownChoice := func(w *write, to history) bool { return !to.holds(w.choice().history) }
 	landed := copyOf(ours, unknownChoice(theirs, ours.history), m.both())
+	sameWrite := slices.Contains(theirs.line(), ours.line()[len(ours.line())-1])
 	var plain *write
 	switch {
 	case theirs.history.with(m.since.history).holds(ours.history):
 		return allowed{results: []*write{theirs}}
-	case ours.in(theirs.history.with(m.leftOut())), whole && slices.Contains(theirs.line(), ours.line()[len(ours.line())-1]):
+	case ours.in(theirs.history.with(m.leftOut())), whole && sameWrite:
 		if plain = theirs; whole && unknownChoice(ours, theirs.history) {
-			if plain = copyOf(theirs, true, m.both()); ours.history.holds(theirs.history) {
+			plain = copyOf(theirs, true, m.both())
+			if plain.again = sameWrite; ours.history.holds(theirs.history) {
 				plain = landed
 			}
 			plain.stayed = true
@@ -180,7 +182,9 @@ func (m meeting) outcome() allowed {
 func (m meeting) contested() (a allowed) {
 	if m.store != branch.Rows && m.ours.value == m.theirs.value {
 		same := m.choose(branch.Theirs)
-		same.again = true
+		if same.again = true; m.leftOut() != nil {
+			same = m.theirs
+		}
 		return allowed{results: []*write{same}}
 	}
 	if m.store == branch.Rows && m.leftOut() != nil && m.theirs.in(m.ours.history) && m.theirs.value+m.since.value == "" {

@@ -41,7 +41,7 @@ PLANTED = [
     ('snapshot_from_the_past_lands', planted(('fork', 'snapshot', 'target'), ('merge', 'snapshot', '0|-|-|-'), family='web'), 'past'),
     ('third_branch_is_no_base', planted(*BOTH_TOOK, ('merge', 'other', None), family='web'), 'join'),
     ('join_undoes_what_was_reverted', planted(('merge', 'winner', '0|a|b|-'), ('revert', '0|-|-|-'), ('write', 'winner', '0|a|b|c'),
-                                              ('merge', 'target', '0|-|-|c', None, True, 'winner'), family='web'), 'conflict'),
+                                              ('merge', 'target', '0|-|-|c', None, True, 'winner'), family='web'), 'state'),
     ('revert_undoes_a_later_choice', planted(('write', 'target', '0|x|-|-'), ('fork', 'other', 'target'), ('merge', 'winner', '0|a|b|-', None, False, 'target', 'ours'),
                                              ('merge', 'winner', '0|a|b|-', None, False, 'other', 'ours'), ('merge', 'other', '0|a|b|-', None, False),
                                              ('revert', '0|x|-|-'), family='web'), 'conflict'),

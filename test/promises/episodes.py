@@ -21,6 +21,7 @@ class Branch:
         self.merges, self.parent, self.discarded = [], parent, False
         self.began = dict(self.now)
         self.cuts = parent.cuts if parent else frozenset()  # in its history, by forks and merges
+        self.snapshot, self.began_cuts = False, self.cuts
         self.inherited = {}  # by name, each ancestor as it was at the fork
 
     def descends_from(self, other):
@@ -86,6 +87,7 @@ class Web:
     def fork(self, e, _):
         self.cut(parent := self.branches[e['from']])
         self.branches[e['on']] = Branch(parent)
+        self.branches[e['on']].snapshot = e.get('snapshot', False)
         self.branches[e['on']].inherited = parent.inherited | {e['from']: Branch(parent)}
 
     def set(self, e, b):
@@ -183,6 +185,8 @@ class Web:
                 plan[cell] = [end]
             else:
                 met[cell] = [*filter(None, [end]), *m.settlements()]
+        if source.snapshot and source.began_cuts <= target.cuts and not (e['landed'] or e['conflicts'] or 'declined' in e):
+            return  # by docs/merging.md, nothing lands from a snapshot in the target's own past
         met |= {cell: [meet(cell).choose(side)] for cell, side in choices.items()}
         for c in e['conflicts']:
             if (cell := c['cell']) in met.keys() - self.vague - self.blurred and c['kind'] == 'both_changed':

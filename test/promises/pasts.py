@@ -83,7 +83,7 @@ class Meeting:
         if ours.within(theirs.past | self.left_out) or whole and ours.line[-1] is theirs.line[-1]:
             if not whole or not ours.has_choice_outside(theirs.past):
                 return theirs
-            return replace(landed, stayed=True) if theirs.past <= ours.past else self.choose('theirs')
+            return replace(landed, stayed=True) if theirs.past <= ours.past else replace(self.choose('theirs'), again=ours.line[-1] is theirs.line[-1])
         return landed if whole and theirs.within(ours.past) else None
 
     def has_choice(self) -> bool:
@@ -99,29 +99,34 @@ class Meeting:
         """The ways in which both sides' changes may land."""
         ours, theirs, by_contents = self.ours.value, self.theirs.value, self.cell[0] in 'fo'
         if by_contents and ours == theirs:
-            yield replace(self.choose('theirs'), again=True)
+            yield self.theirs if self.left_out else replace(self.choose('theirs'), again=True)
         shared = [v for v in self.both | self.since.past | {NEVER} if v.within(self.ours.past) and v.within(self.theirs.past | self.since.past)]
         single = [(v,) for v in shared if self.is_base(v)]
         for values in {frozenset(v.value for v in bases) for bases in single or (pair for pair in combinations(shared, 2) if self.is_base(*pair))}:
-            joins = {joined(value, ours, theirs, self.greatest) for value in values}
+            joins = {self.join(value) for value in values}
             if by_contents and values == {ours}:
                 yield self.choose('theirs')
             elif values == {theirs} and (by_contents or self.left_out and not theirs):
                 yield Version(ours, self.picked) if self.left_out else self.choose('ours')
-            elif self.e['combine'] and self.cell != 'f/big' and len(joins) == 1 and (value := joins.pop()):
+            elif len(joins) == 1 and (value := joins.pop()):
                 yield Version(value, self.picked)
 
     def anything(self) -> list[Version]:
         """For a cell whose past is not known."""
-        joins = (joined(v.value, self.ours.value, self.theirs.value, self.greatest) for v in self.both if self.e['combine'])
+        joins = (self.join(v.value) for v in self.both)
         return [self.choose('theirs'), self.choose('ours'), *(Version(value, self.both) for value in joins if value)]
 
+    def join(self, base: str) -> str | None:
+        """What the merge makes of the two from some value. Unlike lines, a column that both changed alike is a conflict."""
+        values = base, self.ours.value, self.theirs.value
+        columns = list(zip(*(v.split('|') for v in values)))[self.greatest:]
+        if not self.e['combine'] or self.cell == 'f/big' or self.cell[0] not in 'fo' and any(o != b != t for b, o, t in columns):
+            return None
+        return joined(*values, self.greatest)
+
     def must_join(self, base: Version) -> bool:
-        """Whether docs/combining.md says that a merge joins the two from a version that is kept. Unlike lines, a column that both changed alike is a conflict."""
-        values = base.value, self.ours.value, self.theirs.value
-        if not self.e['combine'] or self.cell[0] not in 'rgfo' or self.cell == 'f/big' or 'dir' in values or not joined(*values, self.greatest):
+        """Whether docs/combining.md says that a merge joins the two from a version that is kept."""
+        if self.cell[0] not in 'rgfo' or 'dir' in (base.value, self.ours.value, self.theirs.value) or not self.join(base.value):
             return False
         both_chose = all(any(v.chosen for v in side.past - base.past) for side in (self.ours, self.theirs))
-        if not self.is_base(base) or both_chose or base.has_choice_outside(self.ours.past & self.theirs.past):
-            return False
-        return self.cell[0] in 'fo' or not any(o != b != t for b, o, t in list(zip(*(v.split('|') for v in values)))[self.greatest:])
+        return self.is_base(base) and not both_chose and not base.has_choice_outside(self.ours.past & self.theirs.past)

@@ -223,11 +223,15 @@ func (h *schemaHistory) merge(source, target *migrated) {
 			theirs := target.holds[name]
 			after.carry(name, source.has, since)
 			contested[name] = !source.has[theirs] && !theirs.givesWay(source.has) && ours.nth != theirs.nth
-			if contested[name] && ours.givesWay(target.has) {
-				contested[name] = false
-			} else {
+			switch { // a choice that gives way is made again
+			case contested[name] && ours.givesWay(target.has):
+				contested[name], holds[name] = false, step{name: name, nth: theirs.nth, kept: &theirs, rejected: ours.rejected}
+			case !source.has[theirs] && theirs.givesWay(source.has):
+				holds[name] = step{name: name, nth: ours.nth, kept: &ours, rejected: theirs.rejected}
+			default:
 				holds[name] = ours
 			}
+			after[holds[name]] = true
 		}
 	}
 	twins := slices.DeleteFunc(after.things(), func(m step) bool { return m.name != "t0" })

@@ -89,7 +89,9 @@ func (m Merge) Noted() Record {
 	if m.Source.Past.Holds(m.Target.Past) {
 		return m.Landed()
 	}
-	return m.copyOf(m.Target, true, m.Target.Past.Union(m.Source.Past))
+	record := m.copyOf(m.Target, true, m.Target.Past.Union(m.Source.Past))
+	record.Copies[0].Again = m.Source.isCopyOfSame(m.Target) // the source has chosen that value too
+	return record
 }
 
 // Ours is for a choice of the source's version, which brings along all that it was built on.
