@@ -46,6 +46,8 @@ type Merge struct {
 	// Candidates are the instants at which the base of a key is looked for. Agreed come first.
 	Candidates []Instant
 	Reclaim    Reclaim
+	// Untouched says that no merge has written to Source itself, so that it has no records.
+	Untouched bool
 	// Unrecorded says that the sides share work by way of a release before 0.6.0, which stored no pasts.
 	Unrecorded bool
 

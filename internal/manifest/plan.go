@@ -104,6 +104,7 @@ func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 		s.findParts(plan, plan.Left.Cuts())
 	default:
 		s.findParts(plan, now(plan.Target).Cuts())
+		plan.Untouched = s.receipts.of[plan.Source.Branch] == nil
 		s.findDoubts(plan)
 		s.findSchemas(plan)
 		s.findCandidates(plan)

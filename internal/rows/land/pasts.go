@@ -1,9 +1,11 @@
 package land
 
 import (
-	"encoding/json"
+	"cmp"
+	"encoding/base64"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/branch"
@@ -24,6 +26,11 @@ type pastReader struct {
 	Rows lineage.Table // every layer has a cut; without a Table, the key was never written
 	Key  string        // the row that has the key, in the types of Of
 	Of   *schema.Table
+	// Alone says that the offered version is all that the branches have: there is one, and it has taken no merge.
+	Alone bool
+	// Borrows says that main's part is not read, since it is the target's unless main has written the key in between.
+	Borrows bool
+
 	now  uint64        // if set, it places the first layer's writes, whose cut is no real one
 	cuts []*branch.Cut // see Earliest
 }
@@ -59,25 +66,43 @@ func clockIn(s branch.Snapshot, xid uint64) uint64 {
 
 // storedLayer is an element of what the template gives: a branch's version, its record, or all of main's part.
 type storedLayer struct {
-	Branch       branch.ID `json:"b"`
-	Xid          uint64    `json:"x,string"` // of main's, the last write in its history
-	OriginBranch branch.ID `json:"ob"`
-	OriginXid    uint64    `json:"ox,string"`
-	Record       []byte    `json:"r"`
+	Branch       branch.ID
+	Xid          uint64 // of main's, the last write in its history
+	OriginBranch branch.ID
+	OriginXid    uint64
+	Record       string // in base64
 
-	Order uint64 `json:"n"`        // of that write
-	Merge uint64 `json:"m,string"` // the last that left an origin
-	After uint64 `json:"a"`        // the order of the write which that made, or followed
+	Order uint64 // of that write
+	Merge uint64 // the last that left an origin
+	After uint64 // the order of the write which that made, or followed
 }
 
-// version decodes what the template gives. It also returns the position of the first layer's own last write.
-func (r pastReader) version(text []byte) (_ ancestry.Version, own ancestry.Position, err error) {
-	var stored []storedLayer
-	if text == nil {
-		return ancestry.Version{}, own, nil
-	} else if err := json.Unmarshal(text, &stored); err != nil {
-		return ancestry.Version{}, own, err
+// parseLayers reads one lineage's. Each ends with a semicolon, and has those fields in order. One that is empty or missing is zero.
+func parseLayers(text string) (layers []storedLayer) {
+	for layer := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ';' }) {
+		next := func() (field string) {
+			field, layer, _ = strings.Cut(layer, ",")
+			return field
+		}
+		number := func() (n uint64) {
+			for _, digit := range []byte(next()) {
+				n = n*10 + uint64(digit-'0')
+			}
+			return n
+		}
+		layers = append(layers, storedLayer{branch.ID(number()), number(), branch.ID(number()), number(), next(), number(), number(), number()})
 	}
+	return layers
+}
+
+// borrow adds the target's part of main to a lineage's layers, and reports whether that is its own too.
+func (r pastReader) borrow(own, targets []storedLayer) (_ []storedLayer, same bool) {
+	main, cut := targets[len(targets)-1], r.Rows.Layers.Main().Cut.Rows.Snapshot
+	return append(own, main), cut.Sees(main.Xid) && cut.Sees(main.Merge)
+}
+
+// version resolves a lineage's layers. It also returns the position of the first one's own last write.
+func (r pastReader) version(stored []storedLayer) (_ ancestry.Version, own ancestry.Position, _ error) {
 	var layers []ancestry.Layer
 	for i, at := range r.Rows.Layers {
 		layer, seen := ancestry.Layer{Branch: at.Branch}, clock(at.Cut.Rows.Snapshot)
@@ -120,8 +145,9 @@ const undated = 3
 
 func (s storedLayer) decode(layer *ancestry.Layer) error {
 	switch origin := (ancestry.Write{Branch: s.OriginBranch, Stamp: s.OriginXid}); {
-	case s.Record != nil:
-		return codec.Unmarshal(s.Record, &layer.Record)
+	case s.Record != "":
+		record, err := base64.StdEncoding.DecodeString(s.Record)
+		return cmp.Or(err, codec.Unmarshal(record, &layer.Record))
 	case origin == ancestry.Write{Branch: branch.Main, Stamp: undated}:
 		layer.Record = &ancestry.Record{Copies: []ancestry.Copy{{Writer: branch.Main}}}
 	default:

@@ -3,6 +3,7 @@ package land
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -109,7 +110,7 @@ func (st *staging) recordPasts(ctx context.Context) error {
 			continue
 		}
 		r := newRecorder(l)
-		if l.verdicts.count > heldRows {
+		if l.verdicts.many {
 			if err := st.recordMany(ctx, r); err != nil {
 				return err
 			}
@@ -132,12 +133,14 @@ func (st *staging) recordMany(ctx context.Context, r *recorder) error {
 		return err
 	}
 	for {
-		result, _ := st.conn.Query(ctx, fmt.Sprintf("FETCH %d FROM judged", heldRows))
-		if err := query.each(result, r.add); err != nil {
+		result, _ := st.conn.Query(ctx, fmt.Sprintf("FETCH %d FROM judged", fetchedRows))
+		if err := query.each(result, r.add); errors.Is(err, errNotQuick) {
+			return r.errRaced()
+		} else if err != nil {
 			return err
 		} else if err := st.store(ctx, r); err != nil {
 			return err
-		} else if result.CommandTag().RowsAffected() < heldRows {
+		} else if result.CommandTag().RowsAffected() < fetchedRows {
 			return st.exec(ctx, []string{"CLOSE judged"})
 		}
 	}

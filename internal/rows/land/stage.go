@@ -67,6 +67,7 @@ type staging struct {
 	reordering []branch.Conflict // for each table whose columns are made again to keep their order, in case that fails
 	lost       int               // rows that go with the tables which land whole
 	landings   []*landing
+	held       int      // see heldBytes
 	fired      *landing // the latest whose triggers have fired
 	cells      []cell
 	bringsCode bool // main may run what the source wrote

@@ -2,9 +2,10 @@ package land
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -18,8 +19,9 @@ import (
 // Package ancestry judges each row with a key that the source offers. Most land, so a landing lists only the others.
 
 const (
-	// heldRows is how many judged rows a merge holds at once. With more in a table, it reads them again to store their records.
-	heldRows = 10_000
+	// heldBytes bounds the judged rows that a merge holds, each of which counts judgedBytes beside its key.
+	// A table whose rows do not fit is read again, fetchedRows at a time, to store their records.
+	heldBytes, judgedBytes, fetchedRows = 96 << 20, 768, 10_000
 	// maxIdleBytes bounds the keys that are offered in one table and change nothing, since its statements carry them.
 	maxIdleBytes = 128 << 20
 )
@@ -27,8 +29,8 @@ const (
 // verdicts is a landing's part in that.
 type verdicts struct {
 	query     pastsQuery
-	all       []judgedRow // unless there are too many
-	count     int
+	all       []judgedRow // unless they do not fit
+	many      bool
 	idle      []string  // the keys that stay as they are, with no conflict
 	contested []finding // as many as can be joined or chosen, and one more
 	details   map[string]string
@@ -44,6 +46,8 @@ type pastsQuery struct {
 	Ours, Theirs, Since pastReader
 	Kept                []pastReader // at the plan's first Candidates
 	Keys                []string     // if not all
+	// Quick says that it reads only what a row needs that simply lands, as all do in most merges. See quickened.
+	Quick bool
 
 	plan *branch.Merge
 }
@@ -56,7 +60,7 @@ type judgedRow struct {
 	*judgment
 }
 
-// judgment is shared by the rows that have the same pasts, as those of one statement mostly do.
+// judgment is shared by neighbours that have the same pasts, as the rows of one statement may.
 type judgment struct {
 	ancestry.Key
 	verdict ancestry.Verdict
@@ -87,6 +91,7 @@ func (st *staging) newPastsQuery(l *landing) pastsQuery {
 		Landing: l, Offered: offered, plan: st.plan, Ours: pastReader{Rows: l.Source, Key: "r", Of: l.Ours.Table, cuts: cuts},
 		Theirs: pastReader{Rows: lineage.Table{Table: l.Theirs.Table, Layers: st.others()}, Key: "o", Of: l.Theirs.Table, now: st.clock, cuts: cuts},
 	}
+	q.Ours.Alone = st.plan.Undo == nil && len(l.Source.Layers) == 2 && !l.OnMain().HasMain() && st.plan.Untouched
 	if st.plan.Undo != nil {
 		q.Since = q.readerAt(st.agreed, st.plan.Base)
 	} else if st.plan.Since != nil && !l.whole {
@@ -122,44 +127,69 @@ func (st *staging) withKept(ctx context.Context, q pastsQuery, candidates []bran
 	return q, nil
 }
 
+// errNotQuick ends a quick query at a row that does not simply land.
+var errNotQuick = errors.New("a row needs all its pasts")
+
+// quickened returns a quick query if it can. The other lineages then borrow the target's part of main, so it must have all of theirs.
+func (q pastsQuery) quickened() pastsQuery {
+	theirs := q.Theirs.Rows
+	if theirs.Private || q.Kept != nil || q.plan.Undo != nil {
+		return q
+	}
+	quick := q
+	for _, side := range []*pastReader{&quick.Ours, &quick.Since} {
+		if side.Borrows = side.Of != nil; side.Borrows && (side.Rows.ID != theirs.ID || !theirs.Layers.Main().Cut.Rows.Snapshot.Covers(side.Rows.Layers.Main().Cut.Rows.Snapshot)) {
+			return q
+		}
+	}
+	quick.Quick = true
+	return quick
+}
+
 // each judges the rows of a result.
 func (q pastsQuery) each(result pgx.Rows, visit func(judgedRow) error) error {
 	var horizon ancestry.Horizon
 	var row judgedRow
-	var pasts string
-	known := map[string]*judgment{}
-	_, err := pgx.ForEachRow(result, []any{&row.key, &row.fields, &row.origin.Branch, &row.origin.Stamp, &pasts}, func() (err error) {
+	var found, last rowPasts
+	_, err := pgx.ForEachRow(result, []any{&row.key, &row.fields, &row.origin.Branch, &row.origin.Stamp, &found.sides, &found.gone}, func() (err error) {
 		if horizon.Fate == nil { // now that the statement has its snapshot
 			horizon = ancestry.NewHorizon(q.plan.Reclaim, func(cut *branch.Cut, xid uint64) bool { return cut.Rows.Snapshot.Sees(xid) })
-		} else if len(known) == heldRows {
-			clear(known)
 		}
-		if known[pasts] == nil {
-			if known[pasts], err = q.judge(pasts, horizon); err != nil {
+		if found != last {
+			if row.judgment, err = q.judge(found, horizon); err != nil {
 				return err
 			}
 		}
-		row.judgment = known[pasts]
+		if last = found; q.Quick && row.verdict != ancestry.Land {
+			return errNotQuick
+		}
 		return visit(row)
 	})
 	return err
 }
 
-func (q pastsQuery) judge(text string, horizon ancestry.Horizon) (*judgment, error) {
-	var stored struct {
-		Sides  []json.RawMessage
-		Absent bool // at Since and in the target
-		Moved  bool // the reverted merge may have brought a change of the key
+// rowPasts is all that a row's judgment rests on.
+type rowPasts struct {
+	sides string
+	// gone says that neither Since nor the target has the row. In a revert, it says that the merge took it from its key.
+	gone bool
+}
+
+func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment, err error) {
+	var stored [][]storedLayer
+	for side := range strings.SplitSeq(found.sides, "|") {
+		stored = append(stored, parseLayers(side))
 	}
-	err := json.Unmarshal([]byte(text), &stored)
-	versions, own := make([]ancestry.Version, len(stored.Sides)), make([]ancestry.Position, len(stored.Sides))
+	versions, own := make([]ancestry.Version, len(stored)), make([]ancestry.Position, len(stored))
 	for i, side := range q.Sides() {
-		if err == nil {
-			versions[i], own[i], err = side.version(stored.Sides[i])
+		if same := true; side.Borrows {
+			if stored[i], same = side.borrow(stored[i], stored[1]); !same {
+				return nil, errNotQuick
+			}
 		}
-	}
-	if err != nil {
-		return nil, err
+		if versions[i], own[i], err = side.version(stored[i]); err != nil {
+			return nil, err
+		}
 	}
 	j, kept := &judgment{Key: ancestry.Key{Plan: q.plan}}, versions[3:]
 	j.Merge = horizon.PruneAll(ancestry.Merge{Source: versions[0], Target: versions[1], Since: versions[2], After: own[1]}, kept)
@@ -170,10 +200,10 @@ func (q pastsQuery) judge(text string, horizon ancestry.Horizon) (*judgment, err
 	if q.Keys != nil {
 		j.bases, j.noBase = j.Bases(kept)
 	}
-	if j.forgets = j.Forgetting(horizon); j.forgets == ancestry.ForgetOverwritten && stored.Moved {
+	if j.forgets = j.Forgetting(horizon); j.forgets == ancestry.ForgetOverwritten && found.gone {
 		j.forgets = ancestry.ForgetAll
 	}
-	j.vacant = j.verdict == ancestry.Conflict && stored.Absent && j.LeavesOut() && j.Target.In(j.Source.Past)
+	j.vacant = j.verdict == ancestry.Conflict && found.gone && j.LeavesOut() && j.Target.In(j.Source.Past)
 	return j, nil
 }
 
@@ -182,45 +212,71 @@ func (q pastsQuery) Sides() []pastReader {
 	return append([]pastReader{q.Ours, q.Theirs, q.Since}, q.Kept...)
 }
 
-// judgeRows gives some landings their verdicts, in one round trip.
+// judgeRows gives some landings their verdicts. That takes one round trip, and another if any is not quick after all.
 func (st *staging) judgeRows(ctx context.Context, landings []*landing) (err error) {
-	var batch pgx.Batch
+	var first, second pgx.Batch
+	st.held = 0
 	for _, l := range landings {
-		v := &l.verdicts
-		*v = verdicts{query: st.newPastsQuery(l), details: map[string]string{}}
+		query := st.newPastsQuery(l)
 		if st.plan.Unrecorded {
-			if v.query, err = st.withKept(ctx, v.query, st.plan.Candidates); err != nil {
+			if query, err = st.withKept(ctx, query, st.plan.Candidates); err != nil {
 				return err
 			}
 		}
 		if l.whole { // all of it lands
-			v.count = heldRows + 1
+			l.verdicts = verdicts{query: query, many: true}
 			continue
 		}
+		quick := query
+		if len(st.choices) == 0 { // which name keys
+			quick = query.quickened()
+		}
+		st.queueJudging(&first, l, quick, func() { st.queueJudging(&second, l, query, nil) })
+	}
+	for _, batch := range []*pgx.Batch{&first, &second} {
+		if err == nil && batch.Len() > 0 {
+			err = st.conn.SendBatch(ctx, batch).Close()
+		}
+	}
+	return err
+}
+
+func (st *staging) queueJudging(batch *pgx.Batch, l *landing, query pastsQuery, notQuick func()) {
+	batch.Queue(render("pasts", query)).Query(func(result pgx.Rows) error {
+		l.verdicts = verdicts{query: query, details: map[string]string{}}
 		idleBytes := 0
-		batch.Queue(render("pasts", v.query)).Query(func(result pgx.Rows) error {
-			return v.query.each(result, func(row judgedRow) error {
-				if v.add(row, maxJoinedRows+len(st.choices)) {
-					idleBytes += len(row.key)
-				}
-				if idleBytes > maxIdleBytes {
-					return branch.ErrLimit.Withf("the source offers over %d MiB of keys of %s that the target has already; leave the table out", maxIdleBytes>>20, l.Theirs.Display())
-				}
-				return nil
-			})
+		err := query.each(result, func(row judgedRow) error {
+			st.hold(&l.verdicts, row)
+			if l.verdicts.add(row, maxJoinedRows+len(st.choices)) {
+				idleBytes += len(row.key)
+			}
+			if idleBytes > maxIdleBytes {
+				return branch.ErrLimit.Withf("the source offers over %d MiB of keys of %s that the target has already; leave the table out", maxIdleBytes>>20, l.Theirs.Display())
+			}
+			return nil
 		})
+		if errors.Is(err, errNotQuick) {
+			notQuick()
+			return nil
+		}
+		return err
+	})
+}
+
+func (st *staging) hold(v *verdicts, row judgedRow) {
+	st.held += judgedBytes + len(row.key)
+	for _, field := range row.fields {
+		st.held += len(field)
 	}
-	if batch.Len() == 0 {
-		return nil
+	if v.many = st.held > heldBytes; v.many {
+		v.all = nil
+	} else {
+		v.all = append(v.all, row)
 	}
-	return st.conn.SendBatch(ctx, &batch).Close()
 }
 
 // add takes in a row, and reports whether it is idle.
 func (v *verdicts) add(row judgedRow, mostContested int) (idle bool) {
-	if v.count++; v.count <= heldRows {
-		v.all = append(v.all, row)
-	}
 	v.leavesOut, v.forgets = v.leavesOut || row.LeavesOut(), max(v.forgets, row.forgets)
 	if idle = row.verdict == ancestry.Skip || row.verdict == ancestry.Note; idle {
 		v.idle = append(v.idle, row.key)

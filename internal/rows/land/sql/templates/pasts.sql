@@ -1,34 +1,34 @@
 {{/* Reading and storing the past of each row with a key. See pasts.go. */}}
 
 {{/* Each key that the source offers, its origin, and its versions in some lineages. The argument is a pastsQuery.
-     Row r has the key as the source stores it, and row o as the target does. */}}
+     Row r has the key as the source stores it, and row o as the target does. The last column is judgedRow's gone. */}}
 {{define "pasts"}}{{$l := .Landing}}
-SELECT {{$l.KeyOf "o"}}, ARRAY[{{range $i, $c := $l.Theirs.KeyColumns}}{{if $i}}, {{end}}format('%s', o.{{.Field}}) COLLATE "C"{{end}}],
-    r.tine_origin_branch, r.tine_origin_from::text::int8, json_build_object(
-        'sides', json_build_array({{range $i, $side := .Sides}}{{if $i}}, {{end}}{{template "past" .}}{{end}})
-        {{- if and .Since.Of (not $l.Undo)}},
-        'absent', NOT EXISTS ({{template "row by key" .Since.Rows.KeyedAs $l.Theirs.Table}}) AND NOT EXISTS ({{template "their row" $l}})
-        {{- else if $l.Forgets}},
-        'moved', EXISTS (SELECT {{template "undone writes" .Offered}} AND {{same $l.Ours.Table "m" $l.Ours.Table "r"}} AND (m.tine_deleted OR m.tine_extra ? 'tine_moved'))
-        {{- end}})::text
+SELECT {{if .Quick}}''{{else}}{{$l.KeyOf "o"}}{{end}},
+    ARRAY[{{range $i, $c := $l.Theirs.KeyColumns}}{{if $i}}, {{end}}format('%s', o.{{.Field}}) COLLATE "C"{{end}}],
+    r.tine_origin_branch, r.tine_origin_from::text::int8, concat({{range $i, $side := .Sides}}{{if $i}}, '|', {{end}}{{template "past" .}}{{end}}),
+    {{- if and .Since.Of (not $l.Undo) (not .Quick)}}
+    NOT EXISTS ({{template "row by key" .Since.Rows.KeyedAs $l.Theirs.Table}}) AND NOT EXISTS ({{template "their row" $l}})
+    {{- else if $l.Forgets}}
+    EXISTS (SELECT {{template "undone writes" .Offered}} AND {{same $l.Ours.Table "m" $l.Ours.Table "r"}} AND (m.tine_deleted OR m.tine_extra ? 'tine_moved'))
+    {{- else}} false{{end}}
 FROM ({{template "versions" .Offered}} OFFSET 0) r,
     LATERAL (SELECT {{range $i, $c := $l.Theirs.KeyColumns}}{{if $i}}, {{end}}{{$l.Copied .}} AS {{.Field}}{{end}}) o
 {{- with .Keys}} WHERE {{$l.KeyOf "o"}} = ANY ({{texts .}})
 {{- else}}{{if and $l.Copies (not $l.Theirs.Layers.IsMainNow)}} WHERE (r.tine_origin_branch, r.tine_origin_from) <> (1, '3'){{end}}{{end}}
 {{end}}
 
-{{/* An array of storedLayers. The argument is a pastReader.
+{{/* Arguments of concat that spell a lineage's storedLayers. The argument is a pastReader.
      Main's last write need not have the greatest id, but committed no earlier than the one that has. Merges of one key have
      their ids in order, unless one of two that overlap writes no row. */}}
-{{define "past"}}
-{{- if not .Of}}NULL{{else}}{{$t := .Rows.Table}}{{$main := .Rows.Layers.Main}}array_to_json(ARRAY(
-{{- if .Rows.Layers.Branches}}
-    SELECT json_build_object('b', tine_branch, 'x', tine_from, 'ob', tine_origin_branch, 'ox', tine_origin_from, 'r', tine_extra -> 'tine_past')
-    FROM (SELECT * FROM {{$t.Versions}} v WHERE {{same $t "v" .Of .Key}} AND {{.WithRecords.Holds "v"}} ORDER BY v.tine_branch, v.tine_to) v
-{{- if not $t.Private}} UNION ALL{{end}}{{end}}
-{{- if not $t.Private}}
-    SELECT json_build_object('b', 1, 'x', h.tine_to, 'n', h.tine_order, 'm', m.tine_xid, 'a', m.tine_after,
-        'ob', m.tine_origin_branch, 'ox', m.tine_origin_from, 'r', m.tine_past)
+{{define "past"}}''
+{{- if .Of}}{{$t := .Rows.Table}}{{$main := .Rows.Layers.Main}}
+{{- if .Alone}}, r.tine_origin_branch, ',', r.tine_origin_from, ';'
+{{- else if .Rows.Layers.Branches}}, array_to_string(ARRAY(
+    SELECT concat(tine_branch, ',', tine_from, ',', tine_origin_branch, ',', tine_origin_from, ',', tine_extra ->> 'tine_past', ';')
+    FROM {{$t.Versions}} v WHERE {{same $t "v" .Of .Key}} AND {{.WithRecords.Holds "v"}} ORDER BY v.tine_branch, v.tine_to), '')
+{{- end}}
+{{- if not (or $t.Private .Borrows)}}, (
+    SELECT concat('1,', h.tine_to, ',', m.tine_origin_branch, ',', m.tine_origin_from, ',', m.tine_past, ',', h.tine_order, ',', m.tine_xid, ',', m.tine_after, ';')
     FROM (SELECT) one LEFT JOIN (
         SELECT h.* FROM (
             SELECT tine_to FROM {{$t.History}} h WHERE {{within $t .Of .Key}} AND h.tine_to < '{{$main.Cut.Rows.Snapshot.Xmax}}' AND {{$main.Sees "h.tine_to"}}
@@ -42,8 +42,8 @@ FROM ({{template "versions" .Offered}} OFFSET 0) r,
             SELECT * FROM {{$t.Origins}} m
             WHERE {{withinOrigins $t .Of .Key}} AND m.tine_xid < '{{$main.Cut.Rows.Snapshot.Xmax}}' AND {{$main.Sees "m.tine_xid"}} AND m.tine_after >= 0
             {{latestOrigin $t}} LIMIT 8) m
-        ORDER BY tine_after DESC, tine_xid DESC LIMIT 1) m ON true
-{{- end}})){{end}}
+        ORDER BY tine_after DESC, tine_xid DESC LIMIT 1) m ON true)
+{{- end}}{{end}}
 {{- end}}
 
 {{/* The rows of a recorder, which is the argument from here on. */}}
