@@ -76,7 +76,7 @@ func TestSinceJoinsAgain(t *testing.T) {
 	require.Len(t, main.merge(api.MergeRequest{Into: winner.Name, Combine: true}).Conflicts, 3, "a refresh would undo the ancestor's work")
 }
 
-func TestSinceJoinsNothingOnTopOfAnExclusion(t *testing.T) {
+func TestSinceJoinsAChangeOnTopOfAnExclusion(t *testing.T) {
 	main := onMain(t).project()
 	prepared := main.fork().work(10, "prepared")
 	winner := prepared.fork().work(20, "one")
@@ -84,7 +84,8 @@ func TestSinceJoinsNothingOnTopOfAnExclusion(t *testing.T) {
 	require.True(t, winner.merge(request).Landed)
 	winner.sql(`UPDATE :T SET c30 = 'two'`)
 	request.Exclude = nil
-	require.Len(t, winner.merge(request).Conflicts, 1)
+	require.True(t, winner.merge(request).Landed)
+	require.Equal(t, "10|one|two\n", main.sql(`SELECT c10, c20, c30 FROM :T`))
 }
 
 // Each side takes a merge that the other lacks.
@@ -142,9 +143,8 @@ func TestACutThatLeftSharedWorkOutIsNoBase(t *testing.T) {
 	}
 	one.sql(`UPDATE :T SET c10 = '10'`)
 	two.sql(`UPDATE :T SET c20 = 'two'`)
-	conflicts := one.merge(api.MergeRequest{Into: two.Name, Combine: true}).Conflicts
-	require.Len(t, conflicts, 1)
-	require.Contains(t, conflicts[0].Detail, "base in doubt")
+	require.True(t, one.merge(api.MergeRequest{Into: two.Name, Combine: true}).Landed)
+	require.Equal(t, "10|two\n", two.sql(`SELECT c10, c20 FROM :T`), "the undoing is kept")
 }
 
 func TestAJoinIsReverted(t *testing.T) {

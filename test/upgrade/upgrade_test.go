@@ -54,11 +54,7 @@ func heedLeftOut(t *testing.T, c *cluster.Cluster) {
 			}
 			choices = append(choices, api.Choice{Conflict: conflict.ID, Take: "ours"})
 		}
-		want := map[api.Store]int{"rows": items, "files": items, "objects": items}
-		if from == "undone" { // its files are as they were at the base, so main keeps its own
-			delete(want, "files")
-		}
-		require.Equal(t, want, stores, "%s into %s", from, into)
+		require.Equal(t, map[api.Store]int{"rows": items, "files": items, "objects": items}, stores, "%s into %s", from, into)
 		return choices
 	}
 	contests("undone", "main", 2)

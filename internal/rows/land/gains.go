@@ -45,6 +45,9 @@ func (st *staging) reportGains() {
 	for _, part := range slices.Concat(st.omitted, st.unplaced) {
 		st.Gains[part], st.LeftOut = nil, true
 	}
+	if len(st.Gains) == 0 {
+		st.Gains = nil
+	}
 }
 
 // lostRows reports whether choices have kept any of a table's rows out.

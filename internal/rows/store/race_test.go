@@ -350,10 +350,11 @@ func TestAKeyKeepsOneOriginForEachCut(t *testing.T) {
 	require.Equal(t, "2", origins())
 	w.sql(`UPDATE t SET n = 2`)
 	w.sql(`UPDATE t SET n = 3`)
-	require.Equal(t, "1", origins(), "the second went with the write that ended it")
+	require.Equal(t, "2", origins(), "later writes descend from the second")
 	w.discard(between)
-	require.Equal(t, "0", origins())
+	require.Equal(t, "1", origins())
 	w.discard(oldest)
+	require.Equal(t, "0", origins())
 }
 
 // A rename describes every object again, and waits at a view that another transaction has locked.
