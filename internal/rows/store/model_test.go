@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -20,15 +21,28 @@ var seeds = flag.Int("seeds", 3, "how many random histories TestModel runs")
 type edit struct {
 	value   int
 	deleted bool
-	// A choice between two edits is one too.
-	kept, rejected *edit
+	past    map[*edit]bool // of its key, and with itself
+	kept    *edit          // if it only chose that over others
 }
 
-func chosen(kept, rejected *edit) *edit { return &edit{kept.value, kept.deleted, kept, rejected} }
+func chosen(kept, other *edit) *edit {
+	e := &edit{kept.value, kept.deleted, maps.Clone(kept.past), kept}
+	maps.Copy(e.past, other.past)
+	e.past[e] = true
+	return e
+}
 
-// givesWay reports whether an edit only chose one that a branch has seen, over others that it has not, or that it has inherited as settled.
-func (e *edit) givesWay(seen, settled map[*edit]bool) bool {
-	return e.kept != nil && (!seen[e.rejected] || settled[e.rejected]) && (seen[e.kept] || e.kept.givesWay(seen, settled))
+// givesWay reports whether an edit is in the past of another, or only chose one that is, over others that are not.
+func (e *edit) givesWay(to *edit) bool {
+	if to.past[e] || e.kept == nil {
+		return to.past[e]
+	}
+	for earlier := range e.past {
+		if !e.kept.past[earlier] && to.past[earlier] {
+			return false
+		}
+	}
+	return e.kept.givesWay(to)
 }
 
 // first returns the edit that was chosen, however often.
@@ -48,6 +62,10 @@ type copied struct {
 }
 
 func (c *copied) write(key int, e *edit, holder *branch.View) {
+	if e.past == nil {
+		e.past = map[*edit]bool{e: true}
+		maps.Copy(e.past, cmp.Or(c.items[key], e).past)
+	}
 	c.items[key], c.holder[key], c.seen[e] = e, holder.Branch, true
 }
 
@@ -79,8 +97,7 @@ func (c *copied) copies(value int) (n int) {
 type simulation struct {
 	*world
 	*rand.Rand
-	model     map[*branch.View]*copied
-	inherited map[*branch.View]map[*edit]bool // what each had seen when it was forked
+	model map[*branch.View]*copied
 }
 
 // TestModel runs random trees of forks, writes, merges, discards and reclaim.
@@ -92,7 +109,6 @@ func TestModel(t *testing.T) {
 				newWorld(t, `CREATE TABLE items (id int PRIMARY KEY, value int); CREATE TABLE ledger (value int)`),
 				rand.New(rand.NewPCG(seed, 0)),
 				map[*branch.View]*copied{main: {map[int]*edit{}, map[int]branch.ID{}, map[*edit]branch.ID{}, map[*edit]bool{}}},
-				map[*branch.View]map[*edit]bool{},
 			}
 			for range 400 {
 				s.step()
@@ -119,7 +135,6 @@ func (s simulation) step() {
 	case n < 65 && len(s.live) < 8:
 		c, child := s.model[view], s.fork(view)
 		s.model[child] = &copied{maps.Clone(c.items), maps.Clone(c.holder), maps.Clone(c.ledger), maps.Clone(c.seen)}
-		s.inherited[child] = maps.Clone(c.seen)
 	case n < 82 && view != main:
 		s.mergeUp(view)
 	case n < 89 && view != main:
@@ -185,20 +200,17 @@ func (s simulation) mergeUp(source *branch.View) {
 	ours, theirs := s.model[source], s.model[target]
 	after := &copied{maps.Clone(theirs.items), maps.Clone(theirs.holder), maps.Clone(theirs.ledger), maps.Clone(theirs.seen)}
 	var want []string
-	top := source
-	for top.Parent != target {
-		top = top.Parent
-	}
-	settled := s.inherited[top]
 	for key, e := range ours.items {
 		held := theirs.items[key]
-		switch unseen := held != nil && !ours.seen[held]; {
+		switch {
 		case ours.holder[key] <= target.Branch || theirs.seen[e]:
-		case unseen && e.kept != nil && held.kept != nil && e.first() == held.first():
-			after.write(key, chosen(held, e.rejected), target)
-		case !unseen || held.givesWay(ours.seen, settled):
+		case held == nil || e.past[held]:
 			after.write(key, e, target)
-		case !e.givesWay(theirs.seen, settled):
+		case e.givesWay(held) || e.first() == held.first():
+			after.write(key, chosen(held, e), target)
+		case held.givesWay(e):
+			after.write(key, chosen(e, held), target)
+		default:
 			want = append(want, fmt.Sprintf(`both_changed items {"id":%d}`, key))
 		}
 	}
