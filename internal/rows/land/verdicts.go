@@ -106,12 +106,11 @@ func (q pastsQuery) readerAt(catalog *schema.Catalog, at branch.Instant) pastRea
 	if table == nil || len(table.Key) != len(q.Ours.Of.Key) || !ddl.Related(table, q.Ours.Of) && !ddl.Related(table, q.Theirs.Of) {
 		return pastReader{}
 	}
-	r := q.Theirs
+	like := q.Theirs
 	if slices.EqualFunc(table.KeyColumns(), q.Ours.Of.KeyColumns(), func(a, b *schema.Column) bool { return a.Stored == b.Stored }) {
-		r = q.Ours
+		like = q.Ours
 	}
-	r.Rows, r.now = lineage.Table{Table: table, Layers: lineage.At(at)}, 0
-	return r
+	return pastReader{Rows: lineage.Table{Table: table, Layers: lineage.At(at)}, Key: like.Key, Of: like.Of, cuts: like.cuts}
 }
 
 // withKept returns a query that also reads the versions at some of the plan's Candidates.
