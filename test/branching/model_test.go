@@ -190,7 +190,8 @@ func (w *world) land(target *model, outcomes map[place]allowed) {
 	shown := target.read()
 	for p, a := range outcomes {
 		i := slices.IndexFunc(a.results, func(result *write) bool { return result.value == shown[p] })
-		target.store(p, a.results[max(0, i)])
+		require.GreaterOrEqual(w.t, i, 0, "%v shows %q, and may be only %v", p, shown[p], a.results)
+		target.store(p, a.results[i])
 	}
 	require.Equal(w.t, target.contents(), shown, "in %s", target.Name)
 }
@@ -290,7 +291,7 @@ func (w *world) merge(m *model) {
 
 	meetings, outcomes := map[place]meeting{}, map[place]allowed{}
 	for p, ours := range m.current {
-		if received := target.received.with(since.received); p.store != excluded && !received[ours] && !received[ours.origin()] {
+		if received := target.received.with(since.received); p.store != excluded && !received[ours] {
 			kept := []*write{parted(m, target).at(p)}
 			if request.Since != "" {
 				kept = append(kept, since.at(p))
@@ -299,7 +300,11 @@ func (w *world) merge(m *model) {
 				kept = append(kept, last.at(p))
 			}
 			meetings[p] = meeting{p, ours, target.at(p), since.at(p), request.Combine, kept}
-			outcomes[p] = meetings[p].outcome()
+			if a := meetings[p].outcome(); !received[ours.origin()] {
+				outcomes[p] = a
+			} else if meetings[p].isBlurred() { // it may be offered as a choice
+				outcomes[p] = allowed{true, append([]*write{target.at(p)}, a.results...)}
+			}
 		}
 	}
 	w.t.Logf("%s merges into %s, since %q, without %q, combining %t", m.Name, target.Name, request.Since, excluded, request.Combine)

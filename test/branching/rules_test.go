@@ -40,6 +40,8 @@ type write struct {
 	chosen  bool    // over others in its history
 	again   bool    // that had made the same change
 	stayed  bool    // its merge left the target's value alone
+	// blurred says that the merge may have come to this value in another way, and so have recorded less than its history.
+	blurred bool
 }
 
 // never is the version of a place that nobody has written.
@@ -151,6 +153,21 @@ func (m meeting) choose(take branch.Side) *write {
 // outcome tolerates a conflict that the histories do not call for in two cases. Reclaim may have
 // made a choice forget what it kept, so that it no longer gives way. And it may have taken a base.
 func (m meeting) outcome() allowed {
+	a := m.byHistories()
+	relies := m.since.isChoice() && m.leftOut() == nil && !m.theirs.history.holds(m.since.history) // on its giving way
+	for _, result := range a.results {
+		result.blurred = result.blurred || relies && result != m.theirs
+	}
+	a.conflict = a.conflict || relies || m.isBlurred()
+	return a
+}
+
+func (m meeting) isBlurred() bool {
+	unshared := m.both().with(m.since.history).without(m.ours.history.shared(m.theirs.history))
+	return slices.ContainsFunc(slices.Collect(maps.Keys(unshared)), func(w *write) bool { return w.blurred })
+}
+
+func (m meeting) byHistories() allowed {
 	ours, theirs, whole := m.ours, m.theirs, m.leftOut() == nil
 	unknownChoice := func(w *write, to history) bool { return !to.holds(w.choice().history) }
 	landed := copyOf(ours, unknownChoice(theirs, ours.history), m.both())
@@ -175,7 +192,11 @@ func (m meeting) outcome() allowed {
 	if !ours.isChoice() && !unknownChoice(theirs, ours.history) {
 		return allowed{results: []*write{plain}}
 	}
-	return allowed{conflict: true, results: append([]*write{plain}, m.contested().results...)}
+	others := m.contested().results
+	if slices.ContainsFunc(others, func(w *write) bool { return w.value == plain.value }) {
+		plain.blurred = plain != never
+	}
+	return allowed{conflict: true, results: append([]*write{plain}, others...)}
 }
 
 // contested is outcome for a place that both sides changed, or that ours changed on top of what is left out.
@@ -205,7 +226,7 @@ func (m meeting) contested() (a allowed) {
 	for i, base := range versions {
 		if result := m.join(base.value); result != nil && (isBase(settled, base) || isBase(m.theirs.history.with(m.since.history), base)) {
 			a.results = append(a.results, result)
-			a.conflict = a.conflict && (!slices.Contains(m.kept, base) || base.isChoice() || m.bothChoseSince(base))
+			a.conflict = a.conflict && (!slices.Contains(m.kept, base) || base.isChoice() || m.ours.isEqualChange() || m.theirs.isEqualChange() || m.bothChoseSince(base))
 		}
 		for _, other := range versions[:i] {
 			if result := m.join(base.value, other.value); result != nil && isBase(settled, base, other) {
@@ -291,7 +312,7 @@ func (u undoing) outcome() allowed {
 		restored = copyOf(u.before, true, u.now.history.with(u.before.history))
 	case untouched:
 		return allowed{conflict: u.now != u.merged, results: []*write{restored}}
-	case !isRow && u.now.value == u.before.value:
+	case !isRow && u.now.value == u.before.value, u.store == branch.Files && u.before.value == u.merged.value && u.before.value != "":
 		restored = u.now
 	case u.store == branch.Files && u.now.value == u.merged.value && u.now.value != "" && u.now.copies == nil: // it was only saved again
 	default:

@@ -113,7 +113,9 @@ class Web:
         self.n['webs: branches read whole'] += 1
         for cell, ends in self.open.pop(b, {}).items():
             if b.now[cell] is ends[0]:
-                self.store(b, cell, next((end for end in ends if end.value == e['got'].get(cell, '')), ends[0]))
+                shown = [end for end in ends if end.value == e['got'].get(cell, '')] or ends[:1]
+                self.store(b, cell, shown[0])
+                self.vague |= {cell for end in shown if end.earlier != shown[0].earlier}  # a merge may have recorded either
                 if cell in (changes := self.landed[b.merges[-1]][2]):
                     changes[cell] = changes[cell][0], b.now[cell]
         self.compare(e, b, b.values(), 'read')
@@ -230,7 +232,7 @@ class Web:
                 (plan if now is after else met)[cell] = [restored]
             else:
                 saved_again = now.value == after.value and (now.value in ('', 'dir') or not now.copies)
-                met[cell] = [now] if now.value == before.value else [restored] * (saved_again and cell[0] in 'fos')
+                met[cell] = [now] if now.value == before.value or cell[0] == 'f' and before.value == after.value != '' else [restored] * (saved_again and cell[0] in 'fos')
         for cell, side in (e.get('choices') or {}).items():
             met[cell] = [ours[cell] if side == 'ours' else target.now[cell]]
         if not self.land(e, target, plan, met, ours, 'U' in target.now):

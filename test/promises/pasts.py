@@ -88,7 +88,7 @@ class Meeting:
 
     def has_choice(self) -> bool:
         """Whether `plain` may rest on a choice's giving way, which it no longer does once what it kept has been reclaimed."""
-        return self.ours.has_choice_outside(self.theirs.past) or self.theirs.has_choice_outside(self.ours.past)
+        return self.ours.has_choice_outside(self.theirs.past) or self.theirs.has_choice_outside(self.ours.past) or self.since.has_choice_outside(self.theirs.past)
 
     def is_base(self, *bases: Version) -> bool:
         held = frozenset().union(*(base.past for base in bases))

@@ -126,6 +126,8 @@ type judged struct {
 	record *ancestry.Record
 	// absorbed means that the join of a git repository has settled the key, whether or not it wrote there.
 	absorbed bool
+	// postponed means that the two sides agree, and that nothing is to record that.
+	postponed bool
 }
 
 // judge applies the rule to each of news.
@@ -238,7 +240,7 @@ func (p *pasts) store(txn index.Txn, news []index.Record, keys map[string]*judge
 			outcome = ancestry.Taken
 		}
 		record := cmp.Or(k.record, k.Record(outcome, k.forgets))
-		if record == nil {
+		if record == nil || k.postponed && !lands {
 			o.LeftOut = o.LeftOut || k.verdict == ancestry.Land && isRegular(ours.Entry)
 			continue
 		}

@@ -128,7 +128,7 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 			name := space.name(ours.Key)
 			id := branch.ConflictID(space.store, "", name, fmt.Sprint(theirs.Stamp))
 			if same && k.LeavesOut() { // ours may undo what is left out, and must be offered again once that has come
-				k.verdict = ancestry.Skip
+				k.postponed = true
 			} else if same && plan.Undo == nil {
 				k.record = new(k.Equal())
 			}
