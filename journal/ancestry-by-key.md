@@ -1,12 +1,12 @@
 # Ancestry by key
 
-**The rule is built and modelled, and no store uses it yet.** Merges still run on receipts and gaps. A [first draft](#the-draft-for-files-and-objects) for files and objects is kept unapplied.
-[What remains](#what-remains) lists the stages, file by file.
+Every merge goes by one rule: only a key's own past permits an overwrite. Gaps, and choices as writes, are gone.
+[What remains](#what-remains) says where the code still falls short of that.
 
 ## Problem
 
-A receipt says that the target has seen all of a branch up to a cut, and that permits an overwrite. `--exclude`, `--since`, choices and reverts each make it false for some keys.
-Each fix recorded one more exception, and a missing one loses data. Ancestry made 131 of the 801 bugs up to 0.5.0, and 50 of the worst. A merge's plan grew from 17 fields to 37.
+A receipt said that the target had seen all of a branch up to a cut, and that permitted an overwrite. `--exclude`, `--since`, choices and reverts each made it false for some keys.
+Each fix recorded one more exception, and a missing one lost data. Ancestry made 131 of the 801 bugs up to 0.5.0, and 50 of the worst. A merge's plan grew from 17 fields to 37.
 
 ## The rule
 
@@ -46,93 +46,65 @@ The first draft was a version vector for each key: for each branch, the last wri
 | The revert of a merge that changed no value keeps the past | The model | If that merge had itself forgotten something, the copy's past was not within the new one's. | It has both |
 | A row without a key has a count for each writer | Reasoning | A pruned writer's count has to go somewhere, and its heir is not known where the record is read. | The count is the value, and is always joined from an exact base. Without one, that row is a conflict. |
 
-## What users will see change
+## Where the pasts are
 
-- `--since` gives no receipt. What a snapshot passed over is offered by a later whole merge, and so is what such a merge excluded.
-- `--combine` joins a later change on top of an excluded one, as a plain merge lands it today.
+A write and a fork store nothing new. A version's past is the record that the last merge of its key left, and the ordinary writes since.
+
+| Key | Its record | A write's position | Judged in |
+|---|---|---|---|
+| A file or object | A space of its own in the same shard. It counts against no limit of a merge's. | Its timestamp | `protocol/merge/pasts.go` |
+| A row with a key, in a branch | A version marked as deleted, under the branch's id plus `lineage.Records` | Its transaction id, and a clock read from the snapshot | `rows/land/pasts.go` |
+| The same, on main | Its origin | The order of main's history | The same |
+| A definition, or all of a table's rows: a `branch.Part` | The manifest's receipts | A cut | `manifest/pasts.go`, `rows/land/agreed.go` |
+
+For a branch's rows, the plan was to give main's origins a column for the branch. Mirrors, row hosts, reclaim and a table's copies would each have had to learn of them. Among the versions, most of that comes free.
+A record on the version itself was cheaper still, but an ordinary write would have had to copy it.
+
+Main's history used to keep only the first write that each cut misses. It now keeps the last that each cut sees as well, or two versions would pass for one.
+
+## Rows without a key, and schemas
+
+Neither has a write that can be named. A branch stores whole catalogs, and nothing says which row an entry of a ledger replaced.
+
+| Option | Why not |
+|---|---|
+| A row's key is its digest, and its value is a count | A new column changes every digest. A count is always joined, and its base is often reclaimed. |
+| A definition's past has the generations that really changed it | Main keeps no trace of a dropped object, and a rename changes the text of objects that nobody touched. |
+| **The key is larger, and every cut counts as a write of it** | Chosen. |
+
+Nearly all parts then share one past, which is what a receipt held before. A part that a merge leaves out keeps the past that it had, as a row does, and so gets one of its own until the two agree again.
+Entries add up, so a table without a key lands just those that the source's past has and the target's lacks. A definition is joined from a base that has what the two pasts share.
+If no kept instant has that, and the candidates differ, it is a conflict.
+
+## What users see change
+
+- `--since` gives no receipt. What it passed over is offered by a later whole merge. It is never refused for what the source has taken from main.
+- `--combine` finds a base for each key, so an exclusion or a choice at one key no longer stops a join at another.
+- A definition that the source changes again lands with its excluded change, as a row always did.
+- Rows without a key that were excluded or reverted make no later merge conflict.
 - A branch that is alive at the upgrade may meet one false conflict for a key that it took and then edited.
 
-## The draft for files and objects
+## Wrong guesses in the stores
 
-The commit "Judge files and objects by their own pasts" has most of stages 1 and 2: about 520 lines, for 370 deleted. Find it with `git log --all --grep`, and cherry-pick it.
-It is not applied, since rows would still go by gaps, and since no random test has met it.
-
-| Run on it | Result |
+| The guess | Now |
 |---|---|
-| `test/combine` | Passes |
-| The merge tests of `test/branching` and `test/files`; the manifest's and the index's; the upgrades from 0.4.0 and 0.5.0 | Passed before the last two fixes below. The upgrade expects one conflict fewer. |
-| The 51 cases of `test/bugs/merges` that write files or objects, and need no earlier release | 44 pass as before, and two stay open. Three open ones pass: `D-branches-cannot-combine-once-both-took-one-that-merged-with-since`, `D-forks-cannot-combine-once-a-branch-that-both-took-has-excluded-something` and `D-forks-cannot-combine-once-both-have-chosen-at-another-key`. Two fail, as follows. |
-| `TestRandomTrees`, the promise check, faults, and any measurement | Not run. The first two state the old rule for files, and must change. |
+| One exact base is enough | `TestCrissCross` failed. `Merge.CrossedBases` finds two, and each must give the same result. |
+| A version that has all that both sides share is a base | Not if both have since chosen against it, as `A-combine-loses-a-value-that-both-sides-had-chosen-against` showed. The model's sums hid that. A record lists what it `Rejected`. |
+| Equal contents are always worth a record | Not under `--since`, where the record hid a later undoing. |
+| A git join need not record the files that it leaves alone | The next plain merge conflicted at `COMMIT_EDITMSG`. They get a record, and keep their origin. |
+| An origin from 0.5.0 can stand for a record | It has no position, and lacks what the source had built on. See `Key.Vouch`. |
+| Most rows can be judged in SQL | That would state the rule twice, and each still needs its record. All are judged in Go, from a query that reads less if every row simply lands. |
 
-`A-combine-loses-a-value-that-both-sides-had-chosen-against` counts three conflicts whose base is in doubt, and gets only the row's. `A-ours-in-the-revert-of-a-refresh-undoes-mains-edit-of-a-file` wants a conflict
-at a file that a revert has put back as the base has it. The draft reports none, since that file is then no change. Both look like changes of expectation, but neither case was run past that point.
+`TestRandomTrees` and the row store's `TestModel` hold real stores to full histories. The first tolerates a conflict where reclaim may have taken a base, or made a choice forget what it kept, and fails if those are a fifth of all.
 
-What it taught:
+## Cost
 
-- **One exact base is not enough.** After a criss-cross no version has all that is shared, and `TestCrissCross` failed. `Merge.CrossedBases` finds two, and each must give the same result. The model does not cover that.
-- **A git join must record the files that it leaves alone,** such as `COMMIT_EDITMSG`, or the next plain merge conflicts there. That record must not travel as a choice, so the version keeps its origin.
-- **Some questions are about a whole tree,** and still go by receipts: `apart` in `objects.go`, the base of a repository, and `unseenFiles` in `renames.go`.
-
-It still lacks:
-
-- The takers of branches that merged before the upgrade. Without them a branch is pruned too early, and a join can take a wrong base.
-- A manifest format for its new records, and a check of the limit on a merge's size: records count against its bytes, and against its keys in the second store.
-- The gap for a file that theirs keeps out. The rule makes that needless, but `detach` reads it.
-- A way to read the versions that `--choose` stored in `Record.Choices`, once a release has written any. It drops that field.
-- The deletion of `builtOnOmitted`, `hiding` and `partlyLanded`. They choose offers for as long as `--since` gives receipts.
+NUMBERS
 
 ## What remains
 
-Stages 1 to 4 each leave two mechanisms, so release none of them alone. `--since` must go on giving receipts until stage 5, since ledgers and schemas rely on them.
-After each, `TestRandomTrees`, `TestRandomMerges`, `TestRandomLedgers`, `TestRandomSchemaHistories`, `test/combine`, `test/upgrade` and `test/bugs/merges` must pass.
-
-### 1. The manifest
-
-| File | Change |
-|---|---|
-| `manifest/writers.go`, new | Keep `ancestry.Writers` in records of its own. Its methods say which have changed. |
-| `manifest/discard.go` | `Remove` in `forget`. A fork stores nothing. |
-| `manifest/merge.go` | `Merged` at the commit. `withdraw` need not undo that, since a taker too many only puts off pruning. `Forgot` for a revert whose merge brought any branch that does not descend from the target; `isForeign` knows. |
-| `manifest/plan.go`, `branch/merge.go` | A plan needs a `Horizon` that holds still: main's oldest kept cut, and which branches are tracked. Asking the live state later is safe only if one answer serves all versions of a decision. It also needs the cuts that may be bases: both lineages, `Since`, and those that either side's receipts hold. |
-| The upgrade | A forgotten branch's takers are the holders of its receipts. |
-
-### 2. Files and objects
-
-| File | Change |
-|---|---|
-| `index/entry.go`, `reader.go`, `shard/version.go`, `shard/sweep.go` | A record must outlive an ordinary write of its key, so it needs a space of its own for each store. Forks inherit it (`inherits`), and cuts pin it (`review`). As a deletion with data, main's is swept once it is ancient. That can cost a false conflict if it named a tracked branch. |
-| `index/transaction.go` | Records must not count against a merge's 250,000 keys. Delete `Record.Choices`. |
-| `protocol/merge/pasts.go`, new | Build `[]ancestry.Layer` for a key: read its version and record, then read again at the cut under that version's branch, until the record's branch. A position is `{From, From}`. A version with an origin and no record is 0.5.0's: its record has that origin as its one copy. |
-| `threeway.go` | `mergeSpace` asks `Verdict` in place of `saw`, `weigh`, `omitted` and `buried`. Equal contents store `Equal`. Every key that lands stores a record, also those that `shape.go`, `renames.go` and `repository.go` add, which are `Joined`. What they take out stores none. |
-| `join.go` | Take each key's base from `Merge.Base`, or two after a criss-cross, and delete `Tangled`. A side whose contents are the base's yields without `--combine`, in objects and for absent files too, where a version is `Equal` or the merge leaves something out. A skip for that reason stores `Theirs`. |
-| `times.go` | A new time alone is a copy of the target's version. |
-| `renames.go`, `repository.go` | They need one base for a whole tree. Keep `plan.Base` for them. |
-| Delete | `choice.go`, `foreign.go`, `gaps.go` but for `owedConflicts`, and `builtOnOmitted` and `hiding` in `sides.go`. Keep `originOf`: receipts filter offers by origin. |
-
-### 3. Rows with a key
-
-| File | Change |
-|---|---|
-| `store/sql/install/side_tables.sql`, an upgrade | Origins become the records of every branch: add a branch and a past, and drop `tine_choices`. A branch's cannot stay on its version, which an ordinary write closes. |
-| `store/mirror.go`, `hosts/follow/sql/pull.sql` | Mirrors must copy a branch's records. Hosts already follow main's. |
-| `store/sql/templates/prune.sql` | A record must outlive the write that ends it, until the key's next record or until it is ancient. **Main's stamps must be exact.** Today a cut can read an earlier write's id once the cut before it is gone, and two versions would then pass for one. Keep the last write that each kept cut sees, as well as the first that it does not. |
-| A position | `Stamp` is the transaction id. `Seen` is the reading snapshot's `xmax` less its number of running transactions, which only rises. A branch's positions all come from its home. Main's must not depend on the server, so use its `tine_order` for both. |
-| `land/sql/templates/merge.sql`, `apply.sql` | Most keys have no record on either side. Decide those in SQL, as today: no write of the target's past the shared cut. Fetch the others' layers, decide them in Go, and pass the verdicts back by key, as `chosen.go` does. |
-| `land/combine.go`, `combine.sql` | One base for each key. |
-| `land/omit.go`, `losses.go` | A drop or rewrite of a table asks whether the target has any row that the source has not seen ("target writes"). Ask the rule for each such key. |
-| `land/alter_storage.go`, `sides.go`, `tine.succeed` | A table that is copied or refilled must take its records along. |
-| Delete | `land/chosen.go`, `unshared.go`, `foreign.go`, `copies.go`, `chosen.sql`, `gaps.sql`, and "may be older" |
-
-### 4. Tables without a key, and schemas
-
-A row's key is its digest, its value is its number of copies, and its position is that of its branch's last entry. Main then needs records for such tables, which ends the cancellations: delete `land/ledgers.go`, `manifest/ledgers.go`,
-and "cancellations", "uncancelled", "unreturned", "undoes a gap" and "settle ledger". **Not designed:** adding or dropping a column changes every digest.
-
-A piece of a schema is a key, by the identity in `branch.Piece`. **Not designed:** a branch stores whole catalogs, so nothing says which generation last wrote a piece, and a rename changes the text of pieces that nobody touched.
-Then delete `manifest/common.go`, `pieces.go`, `land/pieces.go`, `common.go` and `ddl/merge_omitted.go`.
-
-### 5. The deletions
-
-`--since` gives no receipt, and only holds its source's cut as the base of the next such merge. Delete `manifest/gap.go`, `owed.go`, `buried.go`, `bases.go` and `revert.go`, `branch/gap.go`, `land/owed.go`, most of `land/omit.go`,
-and `errSinceBringsMain` in `protocol/merge/merge.go`. `manifest/left_out.go` tells `detach` what main never got, so it needs one flag in a receipt. `test/branching/rules_test.go` and `test/promises/parts.py` state the gaps' rules, and shrink to this one.
-Replace "Choices", "Leaving things out" and "Leaving earlier changes out" in `docs/merging.md` with the rule, and rerun the open cases of `test/bugs/merges` whose names have `since` or `combine`.
+- **A merge of rows costs more than it did.** See above. Each row's past is read, judged and stored, where one statement used to copy an origin. A record that SQL could derive, for a row whose source has taken no merge, may save most of that.
+- **Ledgers still cancel.** Main's history of a table without a key has no origins, so a refresh brings back what main took from the target, and stores its opposite too. The templates "cancellations" and "settle ledger" remain, and so does `land/copies.go`.
+- **Some questions about a whole tree still go by one base for the merge:** a git repository's join, and which files a directory's rename had seen.
+- **No test of a running cluster shows that records level off.** `TestRecordsLevelOff` shows it for the rule, and `TestAKeyKeepsOneOriginForEachCut` for main's origins.
+- **`land.landing` and `land.staging` are still large.** Only `agreement`, `verdicts`, `tablePasts` and `recorder` were split from them.

@@ -1,5 +1,7 @@
 # A choice is a write
 
+This was never released: [ancestry by key](ancestry-by-key.md) replaced it. The counter-examples still hold.
+
 ## Problem
 
 A choice used to write no version of its own. Ours landed the source's version under its origin, and theirs wrote nothing. Either way the receipt then covered both versions.

@@ -199,7 +199,7 @@ A second reader found the line to be the plain webs' rule, and no less strict, b
 
 No run had passed, and most breaches were refusals that the manual names, so a real one could hide among them. Runs 24 to 27 were used to write these rules, and run 28 is the first that they had not seen.
 
-Excusing a refusal by its words would have been short, and would let Tine refuse whatever it liked. So [routes.py](../test/promises/routes.py) works out from the history alone which refusal is due,
+Excusing a refusal by its words would have been short, and would let Tine refuse whatever it liked. So `routes.py`, which went with [the gaps](ancestry-by-key.md), works out from the history alone which refusal is due,
 and the judge demands it there and forbids it elsewhere. For that, webs now record their discards, and which forks are snapshots. Its conditions were read from the manual, and made exact from Tine's code.
 So it can share a mistake with Tine about when to refuse. It cannot excuse a wrong value, since those rules are as they were.
 

@@ -27,7 +27,7 @@ func (s *State) findSchemas(plan *branch.Merge) {
 	}
 	f.note(plan.Ours, plan.Theirs, plan.Omitted)
 	plan.Schemas = map[branch.Part]branch.SchemaBases{}
-	for i := 0; i < len(f.wanted); i++ { // the search may add to them
+	for i := 0; i < len(f.wanted); i++ { //nolint:intrange // the search may add to them
 		f.part, f.found = f.wanted[i], nil
 		ours := plan.Ours.Of(f.part).Without(f.plain)
 		plan.Schemas[f.part] = branch.SchemaBases{Offered: f.find(ours.Without(plan.Brings(f.part))), Shared: f.find(ours.Without(plan.Lacks(f.part)))}

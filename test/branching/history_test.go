@@ -224,3 +224,41 @@ func TestARowKeepsItsOriginWhenMainMergesItAgain(t *testing.T) {
 		require.Equal(t, []place{row}, heir.contested(carrier.merge(api.MergeRequest{Into: heir.Name})))
 	}
 }
+
+// Each winner reaches one key by way of a trial, beside a branch that keeps taking main.
+func TestPastsLevelOff(t *testing.T) {
+	main := newSite(t)
+	follower := main.fork()
+	database, err := pgx.Connect(t.Context(), shared.Plan.DatabaseURL())
+	require.NoError(t, err)
+	defer database.Close(t.Context())
+	var origins string
+	require.NoError(t, database.QueryRow(t.Context(), `SELECT 'tine_rows.o' || id FROM tine.tables WHERE relation = $1::text::regclass`, main.area).Scan(&origins))
+
+	landed := 0
+	land := func() {
+		landed++
+		winner, trial := main.fork(), main.fork()
+		winner.set("k", fmt.Sprint(landed))
+		require.True(t, winner.merge(api.MergeRequest{Into: trial.Name, KeepSeconds: new(0.0)}).Landed)
+		require.True(t, trial.merge(api.MergeRequest{KeepSeconds: new(0.0)}).Landed)
+		require.True(t, main.merge(api.MergeRequest{Into: follower.Name, KeepSeconds: new(0.0)}).Landed)
+		winner.discard()
+		trial.discard()
+	}
+	// size returns the length of main's last record, once all but its own winner and trial are reclaimed.
+	size := func(winners int) (length int) {
+		for range winners {
+			land()
+		}
+		shared.AwaitReclaim(t)
+		shared.AwaitPruning(t)
+		land()
+		require.NoError(t, database.QueryRow(t.Context(), "SELECT length(tine_past) FROM "+origins+" ORDER BY tine_xid DESC LIMIT 1").Scan(&length))
+		return length
+	}
+	early, late := size(4), size(36)
+	t.Logf("the record has %d bytes after 5 winners, and %d after 42", early, late)
+	require.Less(t, late, early*3/2)
+	require.Equal(t, everywhere("k", fmt.Sprint(landed)), follower.read())
+}

@@ -158,8 +158,27 @@ func (m meeting) outcome() allowed {
 	for _, result := range a.results {
 		result.blurred = result.blurred || relies && result != m.theirs
 	}
-	a.conflict = a.conflict || relies || m.isBlurred()
+	if a.conflict = a.conflict || relies || m.isBlurred(); a.results == nil && m.isBlurred() {
+		a.results = m.byEdits()
+	}
 	return a
+}
+
+// byEdits lets a side win that has all the other's edits. What the model takes for the other's choice may have been a plain copy.
+func (m meeting) byEdits() (results []*write) {
+	lacksEdit := func(side, of history) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(of.without(side))), func(w *write) bool { return w.copies == nil || w.chosen && !w.blurred })
+	}
+	if !lacksEdit(m.theirs.history, m.ours.history) {
+		results = append(results, m.choose(branch.Theirs))
+	}
+	if !lacksEdit(m.ours.history, m.theirs.history) && m.leftOut() == nil {
+		results = append(results, m.choose(branch.Ours))
+	}
+	for _, result := range results {
+		result.blurred = true
+	}
+	return results
 }
 
 func (m meeting) isBlurred() bool {

@@ -181,7 +181,8 @@ func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment
 	}
 	versions, own := make([]ancestry.Version, len(stored)), make([]ancestry.Position, len(stored))
 	for i, side := range q.Sides() {
-		if same := true; side.Borrows {
+		if side.Borrows {
+			var same bool
 			if stored[i], same = side.borrow(stored[i], stored[1]); !same {
 				return nil, errNotQuick
 			}
