@@ -300,10 +300,14 @@ func (w *world) merge(m *model) {
 				kept = append(kept, last.at(p))
 			}
 			meetings[p] = meeting{p, ours, target.at(p), since.at(p), request.Combine, kept}
-			if a := meetings[p].outcome(); !received[ours.origin()] {
-				outcomes[p] = a
-			} else if meetings[p].isBlurred() { // it may be offered as a choice
+			switch a, origin := meetings[p].outcome(), ours.origin(); {
+			case received[origin] && meetings[p].isBlurred(): // it may be offered as a choice
 				outcomes[p] = allowed{true, append([]*write{target.at(p)}, a.results...)}
+			case received[origin]:
+			case origin.stayed && !origin.chosen && received[origin.copies.origin()]: // it landed as a plain copy, if reclaim hid that the values were one
+				outcomes[p] = allowed{a.conflict, append(a.results, target.at(p))}
+			default:
+				outcomes[p] = a
 			}
 		}
 	}
