@@ -99,11 +99,24 @@ If no kept instant has that, and the candidates differ, it is a conflict.
 
 ## Cost
 
-NUMBERS
+Three alternating runs on one node of a busy machine, with `fsync` off. Each cell is the median and the range, in seconds.
+
+| Merge | | PostgreSQL's CPU | The node's | Elapsed |
+|---|---|---|---|---|
+| 30 forks, each of 300 rows in five tables and an object, twice a run | Before | 1.0 (0.7 to 1.1) | 0.5 (0.3 to 0.6) | 2.0 (1.3 to 2.2) |
+| | Now | 1.0 (0.8 to 1.2) | 0.6 (0.4 to 0.8) | 2.0 (1.6 to 2.3) |
+| 100,000 rows into main | Before | 3.3 (2.4 to 4.1) | 0.2 | 3.0 (2.3 to 3.8) |
+| | Now | 3.9 (3.8 to 4.2) | 1.1 (0.9 to 1.3) | 4.1 (3.9 to 4.4) |
+| The same, from main into a fork | Before | 6.3 (4.6 to 6.9) | 0.3 (0.2 to 0.4) | 5.6 (3.9 to 6.0) |
+| | Now | 10.0 (9.5 to 11.1) | 3.5 (2.7 to 3.9) | 10.0 (9.5 to 11.1) |
+
+The small merges' medians hide a cost: each run took 7% to 30% more of PostgreSQL's CPU than the one before it.
+The first version took 1.5, 6.9 and 14.5 seconds of that. It read main's part of each past once for each side, as JSON, and spelled every key as users see it.
 
 ## What remains
 
 - **A merge of rows costs more than it did.** See above. Each row's past is read, judged and stored, where one statement used to copy an origin. A record that SQL could derive, for a row whose source has taken no merge, may save most of that.
+  A refresh also works out twice what main offers: once to judge it, and once to write it.
 - **Ledgers still cancel.** Main's history of a table without a key has no origins, so a refresh brings back what main took from the target, and stores its opposite too. The templates "cancellations" and "settle ledger" remain, and so does `land/copies.go`.
 - **Some questions about a whole tree still go by one base for the merge:** a git repository's join, and which files a directory's rename had seen.
 - **No test of a running cluster shows that records level off.** `TestRecordsLevelOff` shows it for the rule, and `TestAKeyKeepsOneOriginForEachCut` for main's origins.

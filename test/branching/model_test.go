@@ -324,14 +324,16 @@ func (w *world) merge(m *model) {
 			request.Choices, outcomes[p] = append(request.Choices, api.Choice{Conflict: reply.Conflicts[i].ID, Take: take}), allowed{results: []*write{meetings[p].choose(take)}}
 			w.t.Logf("and takes %s at %v", take, p)
 		}
-		if reply = m.merge(request); w.judge(target, reply, outcomes) != nil {
+		reply = m.merge(request)
+		if w.judge(target, reply, outcomes) != nil {
 			return
 		}
 	}
 	w.t.Logf("as merge %d", reply.ID)
 	w.landed, w.joined = w.landed+1, w.joined+len(reply.Joined)
 	w.land(target, outcomes)
-	if target.instants, target.took = union(target.instants, source.instants), map[*model]*instant{m: source}; request.Since == "" {
+	target.instants, target.took = union(target.instants, source.instants), map[*model]*instant{m: source}
+	if request.Since == "" {
 		target.received, target.offered = target.received.with(source.received), union(target.offered, source.offered)
 	}
 	if request.KeepSeconds == anHour {

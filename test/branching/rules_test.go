@@ -158,7 +158,8 @@ func (m meeting) outcome() allowed {
 	for _, result := range a.results {
 		result.blurred = result.blurred || relies && result != m.theirs
 	}
-	if a.conflict = a.conflict || relies || m.isBlurred(); a.results == nil && m.isBlurred() {
+	a.conflict = a.conflict || relies || m.isBlurred()
+	if a.results == nil && m.isBlurred() {
 		a.results = m.byEdits()
 	}
 	return a
@@ -196,9 +197,11 @@ func (m meeting) byHistories() allowed {
 	case theirs.history.with(m.since.history).holds(ours.history):
 		return allowed{results: []*write{theirs}}
 	case ours.in(theirs.history.with(m.leftOut())), whole && sameWrite:
-		if plain = theirs; whole && unknownChoice(ours, theirs.history) {
+		plain = theirs
+		if whole && unknownChoice(ours, theirs.history) {
 			plain = copyOf(theirs, true, m.both())
-			if plain.again = sameWrite; ours.history.holds(theirs.history) {
+			plain.again = sameWrite
+			if ours.history.holds(theirs.history) {
 				plain = landed
 			}
 			plain.stayed = true
@@ -222,7 +225,8 @@ func (m meeting) byHistories() allowed {
 func (m meeting) contested() (a allowed) {
 	if m.store != branch.Rows && m.ours.value == m.theirs.value {
 		same := m.choose(branch.Theirs)
-		if same.again = true; m.leftOut() != nil {
+		same.again = true
+		if m.leftOut() != nil {
 			same = m.theirs
 		}
 		return allowed{results: []*write{same}}
@@ -234,7 +238,8 @@ func (m meeting) contested() (a allowed) {
 	isBase := func(settled history, bases ...*write) bool {
 		var held history
 		for _, base := range bases {
-			if held = held.with(base.history); !base.in(m.ours.history) || !base.in(settled) {
+			held = held.with(base.history)
+			if !base.in(m.ours.history) || !base.in(settled) {
 				return false
 			}
 		}

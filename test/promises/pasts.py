@@ -98,7 +98,7 @@ class Meeting:
     def settlements(self) -> Iterator[Version]:
         """The ways in which both sides' changes may land."""
         ours, theirs, by_contents = self.ours.value, self.theirs.value, self.cell[0] in 'fo'
-        if by_contents and ours == theirs:
+        if ours == theirs and (by_contents or self.cell[0] == 's' and not ours):
             yield self.theirs if self.left_out else replace(self.choose('theirs'), again=True)
         shared = [v for v in self.both | self.since.past | {NEVER} if v.within(self.ours.past) and v.within(self.theirs.past | self.since.past)]
         single = [(v,) for v in shared if self.is_base(v)]

@@ -119,7 +119,8 @@ func (b *ledgerBranch) take(t *testing.T, source *ledgerBranch, how string) {
 		for w := range source.declined {
 			b.declined[w] = b.declined[w] || how != "since" && source.declined[w]
 		}
-		if b.writes = merged; how != "since" {
+		b.writes = merged
+		if how != "since" {
 			maps.Copy(b.declined, brought) // if it lacks them, now or after a revert
 		}
 		// Nothing here says whether a descendant's merge has brought others' work too.

@@ -258,7 +258,8 @@ func (h *schemaHistory) merge(source, target *migrated) {
 					after[twin] = target.has[twin]
 				}
 			case take == branch.Ours:
-				if holds[name] = source.holds[name]; name == "r1" {
+				holds[name] = source.holds[name]
+				if name == "r1" {
 					after.carry(name, source.has, nil)
 				}
 			default:

@@ -143,7 +143,8 @@ func (p *pasts) judge(ctx context.Context, txn index.Txn, news []index.Record) (
 		k.Merge = horizon.PruneAll(ancestry.Merge{Source: p.ours[i], Target: theirs[i], Since: p.since[i], After: p.after(txn, ours.Key)}, nil)
 		forgetting := k.Forgetting(horizon)
 		k.verdict, k.forgets, most = k.Verdict(), forgetting != ancestry.ForgetNothing, max(most, forgetting)
-		if keys[ours.Key] = k; k.verdict == ancestry.Conflict {
+		keys[ours.Key] = k
+		if k.verdict == ancestry.Conflict {
 			contested = append(contested, ours)
 		}
 	}

@@ -57,7 +57,8 @@ func (ld *Lander) readBases(ctx context.Context, plan *branch.Merge, ours, base 
 	all := map[branch.Part]*definitionBases{}
 	for part, described := range plan.Schemas {
 		bases := &definitionBases{offered: read(described.Offered), shared: read(described.Shared)}
-		if all[part] = bases; err == nil && described.Offered != described.Shared && !bases.offered.is(common{Catalog: ours}) {
+		all[part] = bases
+		if err == nil && described.Offered != described.Shared && !bases.offered.is(common{Catalog: ours}) {
 			for _, piece := range ddl.Differences(bases.offered.Catalog, ours) {
 				bases.changed = append(bases.changed, piece.Serial())
 			}
@@ -97,7 +98,8 @@ func (a *agreement) assemble(all map[branch.Part]*definitionBases, ours *schema.
 		if carried {
 			base, a.carried = bases.shared, append(a.carried, part)
 		}
-		if picked[serial] = base.Catalog; !carried && all[part] == nil {
+		picked[serial] = base.Catalog
+		if !carried && all[part] == nil {
 			continue
 		}
 		a.at[part], a.doubts.Apart = base.at, append(a.doubts.Apart, serial)

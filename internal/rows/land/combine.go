@@ -208,7 +208,8 @@ func (st *staging) joinRows(ctx context.Context, l *landing) error {
 			return err
 		}
 	}
-	if l.joins.rows = rows; !l.Joining() || l.uncast {
+	l.joins.rows = rows
+	if !l.Joining() || l.uncast {
 		return nil
 	}
 	return st.generate(ctx, l)

@@ -125,7 +125,8 @@ func (r pastReader) version(stored []storedLayer) (_ ancestry.Version, own ances
 		if err := s.decode(&layer); err != nil {
 			return ancestry.Version{}, own, fmt.Errorf("the past of a row of %s is damaged: %w", r.Rows.Display(), err)
 		}
-		if layers = append(layers, layer); i == 0 {
+		layers = append(layers, layer)
+		if i == 0 {
 			own = layer.Latest
 		}
 	}
@@ -134,7 +135,8 @@ func (r pastReader) version(stored []storedLayer) (_ ancestry.Version, own ances
 
 // onMain places main's last write. A merge that keeps main's row, or deletes one that main lacks, leaves an origin and no history.
 func (s storedLayer) onMain() (_ ancestry.Position, merged bool) {
-	if merged = s.Merge != 0 && s.After >= s.Order; merged && s.Merge != s.Xid {
+	merged = s.Merge != 0 && s.After >= s.Order
+	if merged && s.Merge != s.Xid {
 		return ancestry.Position{Stamp: s.Merge, Seen: 2*s.After + 1}, true
 	}
 	return ancestry.Position{Stamp: s.Xid, Seen: 2 * s.Order}, merged

@@ -137,7 +137,8 @@ func (q pastsQuery) quickened() pastsQuery {
 	}
 	quick := q
 	for _, side := range []*pastReader{&quick.Ours, &quick.Since} {
-		if side.Borrows = side.Of != nil; side.Borrows && (side.Rows.ID != theirs.ID || !theirs.Layers.Main().Cut.Rows.Snapshot.Covers(side.Rows.Layers.Main().Cut.Rows.Snapshot)) {
+		side.Borrows = side.Of != nil
+		if side.Borrows && (side.Rows.ID != theirs.ID || !theirs.Layers.Main().Cut.Rows.Snapshot.Covers(side.Rows.Layers.Main().Cut.Rows.Snapshot)) {
 			return q
 		}
 	}
@@ -159,7 +160,8 @@ func (q pastsQuery) each(result pgx.Rows, visit func(judgedRow) error) error {
 				return err
 			}
 		}
-		if last = found; q.Quick && row.verdict != ancestry.Land {
+		last = found
+		if q.Quick && row.verdict != ancestry.Land {
 			return errNotQuick
 		}
 		return visit(row)
@@ -183,7 +185,8 @@ func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment
 	for i, side := range q.Sides() {
 		if side.Borrows {
 			var same bool
-			if stored[i], same = side.borrow(stored[i], stored[1]); !same {
+			stored[i], same = side.borrow(stored[i], stored[1])
+			if !same {
 				return nil, errNotQuick
 			}
 		}
@@ -193,14 +196,16 @@ func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment
 	}
 	j, kept := &judgment{Key: ancestry.Key{Plan: q.plan}}, versions[3:]
 	j.Merge = horizon.PruneAll(ancestry.Merge{Source: versions[0], Target: versions[1], Since: versions[2], After: own[1]}, kept)
-	if j.verdict = j.Verdict(); j.verdict == ancestry.Conflict {
+	j.verdict = j.Verdict()
+	if j.verdict == ancestry.Conflict {
 		j.Vouch(q.Ours.inherits(j.Target.Shows), kept...)
 		j.verdict = j.Verdict()
 	}
 	if q.Keys != nil {
 		j.bases, j.noBase = j.Bases(kept)
 	}
-	if j.forgets = j.Forgetting(horizon); j.forgets == ancestry.ForgetOverwritten && found.gone {
+	j.forgets = j.Forgetting(horizon)
+	if j.forgets == ancestry.ForgetOverwritten && found.gone {
 		j.forgets = ancestry.ForgetAll
 	}
 	j.vacant = j.verdict == ancestry.Conflict && found.gone && j.LeavesOut() && j.Target.In(j.Source.Past)
@@ -268,7 +273,8 @@ func (st *staging) hold(v *verdicts, row judgedRow) {
 	for _, field := range row.fields {
 		st.held += len(field)
 	}
-	if v.many = st.held > heldBytes; v.many {
+	v.many = st.held > heldBytes
+	if v.many {
 		v.all = nil
 	} else {
 		v.all = append(v.all, row)
@@ -278,7 +284,8 @@ func (st *staging) hold(v *verdicts, row judgedRow) {
 // add takes in a row, and reports whether it is idle.
 func (v *verdicts) add(row judgedRow, mostContested int) (idle bool) {
 	v.leavesOut, v.forgets = v.leavesOut || row.LeavesOut(), max(v.forgets, row.forgets)
-	if idle = row.verdict == ancestry.Skip || row.verdict == ancestry.Note; idle {
+	idle = row.verdict == ancestry.Skip || row.verdict == ancestry.Note
+	if idle {
 		v.idle = append(v.idle, row.key)
 	} else if row.verdict == ancestry.Conflict && !row.vacant && len(v.contested) <= mostContested {
 		v.contested = append(v.contested, finding{Key: row.key, Identity: row.Target.Identity()})
