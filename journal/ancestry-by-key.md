@@ -110,12 +110,12 @@ Three alternating runs on one node of a busy machine, with `fsync` off. Each cel
 | The same, from main into a fork | Before | 6.3 (4.6 to 6.9) | 0.3 (0.2 to 0.4) | 5.6 (3.9 to 6.0) |
 | | Now | 10.0 (9.5 to 11.1) | 3.5 (2.7 to 3.9) | 10.0 (9.5 to 11.1) |
 
-The small merges' medians hide a cost: each run took 7% to 30% more of PostgreSQL's CPU than the one before it.
-The first version took 1.5, 6.9 and 14.5 seconds of that. It read main's part of each past once for each side, as JSON, and spelled every key as users see it.
+The small merges differ by less than the noise. By `pg_stat_statements`, reading the pasts takes 4 ms of each.
+The first version took 1.5, 6.9 and 14.5 seconds of PostgreSQL's CPU, in one run. It read main's part of each past once for each side, as JSON, and spelled every key as users see it.
 
 ## What remains
 
-- **A merge of rows costs more than it did.** See above. Each row's past is read, judged and stored, where one statement used to copy an origin. A record that SQL could derive, for a row whose source has taken no merge, may save most of that.
+- **A merge of many rows is slower than it was.** See above. Each row's past is read, judged and stored, where one statement used to copy an origin. A record that SQL could derive, for a row whose source has taken no merge, may save most of that.
   A refresh also works out twice what main offers: once to judge it, and once to write it.
 - **Ledgers still cancel.** Main's history of a table without a key has no origins, so a refresh brings back what main took from the target, and stores its opposite too. The templates "cancellations" and "settle ledger" remain, and so does `land/copies.go`.
 - **Some questions about a whole tree still go by one base for the merge:** a git repository's join, and which files a directory's rename had seen.
