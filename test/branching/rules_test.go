@@ -204,7 +204,7 @@ func (m meeting) byHistories() allowed {
 			if ours.history.holds(theirs.history) {
 				plain = landed
 			}
-			plain.stayed = true
+			plain.stayed, plain.blurred = true, theirs.in(ours.history) // it lands, once reclaim hides that the values are one
 		}
 	case whole && theirs.in(ours.history):
 		plain = landed
