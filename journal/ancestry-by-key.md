@@ -115,9 +115,12 @@ The first version took 1.5, 6.9 and 14.5 seconds of PostgreSQL's CPU, in one run
 
 ## What remains
 
+- **`TestRandomTrees` is not steady.** Seed 1 failed one run in five, and seed 11 its only run; seeds 2 to 10 and 12 to 16 passed. Each time the model demanded a conflict that Tine did not report.
+  One such failure was traced: reclaim had shortened a version's `Copies`, so Tine landed a plain copy where the model noted a choice, and a receipt later withheld it. The model now allows that. These two are not traced.
+  In seed 11 a branch reverts a merge, though a later one had brought the same value of an object by way of a choice. Trace both before the model is made to allow more.
 - **A merge of many rows is slower than it was.** See above. Each row's past is read, judged and stored, where one statement used to copy an origin. A record that SQL could derive, for a row whose source has taken no merge, may save most of that.
   A refresh also works out twice what main offers: once to judge it, and once to write it.
 - **Ledgers still cancel.** Main's history of a table without a key has no origins, so a refresh brings back what main took from the target, and stores its opposite too. The templates "cancellations" and "settle ledger" remain, and so does `land/copies.go`.
 - **Some questions about a whole tree still go by one base for the merge:** a git repository's join, and which files a directory's rename had seen.
-- **No test of a running cluster shows that records level off.** `TestRecordsLevelOff` shows it for the rule, and `TestAKeyKeepsOneOriginForEachCut` for main's origins.
+- **Only main's rows are shown to level off in a running cluster.** In `TestPastsLevelOff` a record has 184 bytes after 5 winners, and 192 after 42. Files and objects are pruned by the same code, but are not measured.
 - **`land.landing` and `land.staging` are still large.** Only `agreement`, `verdicts`, `tablePasts` and `recorder` were split from them.
