@@ -23,13 +23,12 @@ var (
 
 // state is a branch at one time. Its sets are never changed in place.
 type state struct {
-	current  map[place]*write
-	received history // which no merge offers again
+	current map[place]*event
 	// These say whose work a merge brings.
 	instants, offered map[*instant]bool // that have had a part in it, and that are as received
 }
 
-func (s state) at(p place) *write { return cmp.Or(s.current[p], never) }
+func (s state) at(p place) holding { return s.current[p].holding() }
 
 // instant is a state at which a branch was forked or merged from.
 type instant struct {
@@ -61,19 +60,11 @@ func (m *model) cut() *instant {
 	return at
 }
 
-func (m *model) store(p place, w *write) {
-	if w != m.at(p) {
-		m.current, m.received = maps.Clone(m.current), m.received.with(history{w: true})
-		m.current[p] = w
-		m.t.Logf("%s writes %v %v", m.Name, p, w)
-	}
-}
-
 func (m *model) contents() contents {
 	all := contents{}
-	for p, w := range m.current {
-		if w.value != "" {
-			all[p] = w.value
+	for p := range m.current {
+		if value := m.at(p).value; value != "" {
+			all[p] = value
 		}
 	}
 	return all
@@ -93,6 +84,7 @@ type world struct {
 	rand   *rand.Rand
 	live   []*model // main first
 	merges []landedMerge
+	trails map[place]trail
 
 	landed, refused, joined, reverted int
 	conflicts, tolerated              int
@@ -106,8 +98,8 @@ func TestRandomTrees(t *testing.T) {
 }
 
 func growTree(t *testing.T, seed uint64) {
-	main := &model{site: newSite(t), state: state{current: map[place]*write{}}}
-	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), live: []*model{main}}
+	main := &model{site: newSite(t), state: state{current: map[place]*event{}}}
+	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), live: []*model{main}, trails: map[place]trail{}}
 	for step := 1; step <= *steps; step++ {
 		m := w.live[w.rand.IntN(len(w.live))]
 		switch n := w.rand.IntN(100); {
@@ -168,32 +160,56 @@ func (w *world) compare(m *model) {
 	require.Equal(w.t, want, m.changes(other.site), "%s against %s", m.Name, other.Name)
 }
 
-// judge holds a reply to what is allowed at each place, and returns those in conflict.
-func (w *world) judge(target *model, reply api.MergeReply, outcomes map[place]allowed) []place {
-	contested := target.contested(reply)
-	require.Equal(w.t, len(contested) == 0, reply.Landed)
-	for i, p := range contested {
-		require.True(w.t, outcomes[p].conflict, "%v is no conflict: %s", p, reply.Conflicts[i].Detail)
-		w.conflicts, w.tolerated = w.conflicts+1, w.tolerated+min(1, len(outcomes[p].results))
+// record adds an event in a branch to a place's trail, and reports whether that still has a reading.
+func (w *world) record(m *model, p place, explain func() []holding) bool {
+	e, was := &event{explain: explain}, m.current[p]
+	w.trails[p] = append(w.trails[p], e)
+	if !w.trails[p].read() {
+		return false
 	}
-	for p, a := range outcomes {
-		require.True(w.t, a.results != nil || slices.Contains(contested, p), "%v is a conflict", p)
+	m.current = maps.Clone(m.current)
+	m.current[p] = e
+	if now := e.holding().write; now != was.holding().write {
+		w.t.Logf("%s writes %v %v", m.Name, p, now)
 	}
-	if !reply.Landed {
-		w.check(target)
-	}
-	return contested
+	return true
 }
 
-// land gives the target, at each place, the first allowed version that has the value which it shows.
-func (w *world) land(target *model, outcomes map[place]allowed) {
-	shown := target.read()
-	for p, a := range outcomes {
-		i := slices.IndexFunc(a.results, func(result *write) bool { return result.value == shown[p] })
-		require.GreaterOrEqual(w.t, i, 0, "%v shows %q, and may be only %v", p, shown[p], a.results)
-		target.store(p, a.results[i])
+// ruling is what may come of a merge or a revert at one place: an outcome for each thing that reclaim may have done, and first for nothing.
+// It also returns the writes that the target receives.
+type ruling func(place) ([]allowed, history)
+
+// judge holds a reply, and what the target then shows, to a ruling. It returns the places in conflict.
+func (w *world) judge(target *model, reply api.MergeReply, rule ruling) []place {
+	contested, shown, before := target.contested(reply), target.read(), target.state
+	require.Equal(w.t, len(contested) == 0, reply.Landed)
+	require.Subset(w.t, slices.Collect(maps.Keys(w.trails)), contested)
+	for p := range w.trails {
+		conflict := slices.Contains(contested, p)
+		expected, _ := rule(p)
+		if conflict {
+			w.conflicts++
+			w.tolerated += min(1, len(expected[0].results))
+		}
+		fits := w.record(target, p, func() (fitting []holding) {
+			outcomes, received := rule(p)
+			was := before.at(p)
+			for _, a := range outcomes {
+				if !reply.Landed && (conflict && a.conflict || !conflict && a.results != nil) {
+					return []holding{was}
+				}
+				for _, result := range a.results {
+					if reply.Landed && result.value == shown[p] {
+						fitting = append(fitting, holding{received: was.received.with(received)}.store(result))
+					}
+				}
+			}
+			return fitting
+		})
+		require.True(w.t, fits, "%v shows %q (conflict: %t), and the rule allows %+v", p, shown[p], conflict, expected)
 	}
 	require.Equal(w.t, target.contents(), shown, "in %s", target.Name)
+	return contested
 }
 
 // revert tries to undo a merge. Any later write to what it changed is a conflict.
@@ -203,34 +219,38 @@ func (w *world) revert() {
 		return
 	}
 	i := len(w.merges) - 1 - w.rand.IntN(min(3, len(w.merges)))
-	undone, outcomes := w.merges[i], map[place]allowed{}
-	target := undone.target
-	for p, merged := range undone.after.current {
-		if before := undone.before.at(p); before != merged {
-			outcomes[p] = undoing{p, before, merged, target.at(p), target.parent == nil, undone.forgets}.outcome()
+	undone := w.merges[i]
+	target, now := undone.target, undone.target.state
+	rule := func(p place) (outcomes []allowed, _ history) {
+		u := undoing{p, undone.before.at(p).write, undone.after.at(p).write, now.at(p).write, target.parent == nil, undone.forgets}
+		if u.before == u.merged {
+			return []allowed{only(u.now)}, nil
 		}
+		for _, line := range u.now.lines() {
+			outcomes = append(outcomes, u.outcome(line))
+		}
+		return outcomes, nil
 	}
 	w.t.Logf("%s reverts merge %d, forgetting it: %t", target.Name, undone.id, undone.forgets)
-	if w.judge(target, revert(w.t, api.RevertRequest{Merge: undone.id}), outcomes) == nil {
+	if w.judge(target, revert(w.t, api.RevertRequest{Merge: undone.id}), rule) == nil {
 		w.merges = slices.Delete(w.merges, i, i+1)
 		w.reverted++
-		w.land(target, outcomes)
 	}
 }
 
 // write uses few keys and values, so that branches often collide and sometimes agree.
 func (w *world) write(m *model) {
 	p := place{stores[w.rand.IntN(len(stores))], fmt.Sprint("k", w.rand.IntN(6))}
-	next, was := newWrite("", m.at(p).history), m.at(p).value
+	before, was, next := m.state, m.at(p).value, ""
 	if was != "" && w.rand.IntN(4) == 0 {
 		m.remove(p)
 	} else {
 		parts, i := partsOf(cmp.Or(was, valueFrom("a0", "b0"))), w.rand.IntN(2)
 		parts[i] = fmt.Sprint(parts[i][:1], w.rand.IntN(4))
-		next.value = valueFrom(parts...)
-		m.put(p, next.value)
+		next = valueFrom(parts...)
+		m.put(p, next)
 	}
-	m.store(p, next)
+	w.record(m, p, func() []holding { return []holding{before.at(p).store(newWrite(next, before.at(p).history))} })
 }
 
 func (w *world) fork(m *model) {
@@ -289,52 +309,61 @@ func (w *world) merge(m *model) {
 		request.KeepSeconds = anHour
 	}
 
-	meetings, outcomes := map[place]meeting{}, map[place]allowed{}
-	for p, ours := range m.current {
-		if received := target.received.with(since.received); p.store != excluded && !received[ours] {
-			kept := []*write{parted(m, target).at(p)}
-			if request.Since != "" {
-				kept = append(kept, since.at(p))
+	kept := []state{parted(m, target)}
+	if request.Since != "" {
+		kept = append(kept, since)
+	}
+	if last := target.took[m]; last != nil {
+		kept = append(kept, last.state)
+	}
+	rule := func(choices map[place]branch.Side) ruling {
+		return func(p place) (outcomes []allowed, received history) {
+			ours, theirs := source.at(p), before.at(p)
+			if request.Since == "" {
+				received = ours.received
 			}
-			if last := target.took[m]; last != nil {
-				kept = append(kept, last.at(p))
+			if had := theirs.received.with(since.at(p).received); p.store == excluded || had[ours.write] || had[ours.origin()] {
+				return []allowed{only(theirs.write)}, received
 			}
-			meetings[p] = meeting{p, ours, target.at(p), since.at(p), request.Combine, kept}
-			switch a, origin := meetings[p].outcome(), ours.origin(); {
-			case received[origin] && meetings[p].isBlurred(): // it may be offered as a choice
-				outcomes[p] = allowed{true, append([]*write{target.at(p)}, a.results...)}
-			case received[origin]:
-			case origin.stayed && !origin.chosen && received[origin.copies.origin()]: // it landed as a plain copy, if reclaim hid that the values were one
-				outcomes[p] = allowed{a.conflict, append(a.results, target.at(p))}
-			default:
-				outcomes[p] = a
+			whole := meeting{place: p, ours: ours.write, theirs: theirs.write, since: since.at(p).write, combine: request.Combine}
+			for _, at := range kept {
+				whole.kept = append(whole.kept, at.at(p).write)
 			}
+			for _, reading := range whole.readings() {
+				if take, chosen := choices[p]; chosen {
+					outcomes = append(outcomes, only(reading.choose(take)))
+				} else {
+					outcomes = append(outcomes, reading.outcome())
+				}
+			}
+			return outcomes, received
 		}
 	}
 	w.t.Logf("%s merges into %s, since %q, without %q, combining %t", m.Name, target.Name, request.Since, excluded, request.Combine)
 	reply := m.merge(request)
-	if contested := w.judge(target, reply, outcomes); contested != nil {
+	if contested := w.judge(target, reply, rule(nil)); contested != nil {
 		w.refused++
 		if w.rand.IntN(2) == 0 {
 			w.t.Logf("and is refused")
 			return
 		}
+		choices := map[place]branch.Side{}
 		for i, p := range contested {
 			take := []branch.Side{branch.Ours, branch.Theirs}[w.rand.IntN(2)]
-			request.Choices, outcomes[p] = append(request.Choices, api.Choice{Conflict: reply.Conflicts[i].ID, Take: take}), allowed{results: []*write{meetings[p].choose(take)}}
+			choices[p] = take
+			request.Choices = append(request.Choices, api.Choice{Conflict: reply.Conflicts[i].ID, Take: take})
 			w.t.Logf("and takes %s at %v", take, p)
 		}
 		reply = m.merge(request)
-		if w.judge(target, reply, outcomes) != nil {
+		if w.judge(target, reply, rule(choices)) != nil {
 			return
 		}
 	}
 	w.t.Logf("as merge %d", reply.ID)
 	w.landed, w.joined = w.landed+1, w.joined+len(reply.Joined)
-	w.land(target, outcomes)
 	target.instants, target.took = union(target.instants, source.instants), map[*model]*instant{m: source}
 	if request.Since == "" {
-		target.received, target.offered = target.received.with(source.received), union(target.offered, source.offered)
+		target.offered = union(target.offered, source.offered)
 	}
 	if request.KeepSeconds == anHour {
 		w.merges = append(w.merges, landedMerge{reply.ID, target, before, target.state, kinds[false]})

@@ -27,7 +27,15 @@ func (h history) without(other history) history {
 	return rest
 }
 
-func (h history) holds(other history) bool     { return len(other.without(h)) == 0 }
+func (h history) holds(other history) bool {
+	for w := range other {
+		if !h[w] {
+			return false
+		}
+	}
+	return true
+}
+
 func (h history) shared(other history) history { return h.without(h.without(other)) }
 
 // write is one version of one place. An empty value is a deletion. Any other has two parts, which
@@ -37,11 +45,14 @@ type write struct {
 	value   string
 	history history // with itself
 	copies  *write  // the one whose value it holds, if a merge wrote it without joining
-	chosen  bool    // over others in its history
-	again   bool    // that had made the same change
-	stayed  bool    // its merge left the target's value alone
-	// blurred says that the merge may have come to this value in another way, and so have recorded less than its history.
-	blurred bool
+	manner
+}
+
+// manner is how a copy came about.
+type manner struct {
+	chosen bool // over others in its history
+	again  bool // that had made the same change
+	stayed bool // its merge left the target's value alone
 }
 
 // never is the version of a place that nobody has written.
@@ -74,14 +85,6 @@ func copyOf(kept *write, chosen bool, past history) *write {
 	return w
 }
 
-// in reports whether a side has a write, or has what that holds and nothing which it rejected.
-func (w *write) in(side history) bool {
-	if side.holds(w.history) {
-		return true
-	}
-	return w.copies != nil && (!w.chosen || len(side.shared(w.history.without(w.copies.history))) == 0) && w.copies.in(side)
-}
-
 // origin returns the write by which receipts know this one.
 func (w *write) origin() *write {
 	for w.copies != nil && !w.chosen && !w.stayed {
@@ -90,24 +93,52 @@ func (w *write) origin() *write {
 	return w
 }
 
-// line returns a write, and those that it is a copy of.
-func (w *write) line() (line []*write) {
+// line is a write, and then those that it is known to be a copy of.
+type line []*write
+
+func (w *write) line() (l line) {
 	for ; w != nil; w = w.copies {
-		line = append(line, w)
+		l = append(l, w)
 	}
-	return line
+	return l
 }
 
-// choice returns the latest in its line, or never.
-func (w *write) choice() *write {
-	line := append(w.line(), never)
-	return line[slices.IndexFunc(line, func(w *write) bool { return w.chosen || w == never })]
+// rememberedCopies is how far a record is sure to reach.
+const rememberedCopies = 8
+
+// lines returns the whole line, and then all that reclaim may have left of it. That is the only doubt that the model has about a version:
+// a choice may have forgotten what it kept. It then passes for an ordinary write, and gives way to nobody.
+func (w *write) lines() []line {
+	whole := w.line()
+	all := []line{whole}
+	for i, each := range slices.Backward(whole[:len(whole)-1]) {
+		if each.chosen || i >= rememberedCopies {
+			all = append(all, whole[:i+1])
+		}
+	}
+	return all
 }
 
-func (w *write) isChoice() bool { return w.choice() != never }
+// in reports whether a side has the write, or has what that holds and nothing which it rejected.
+func (l line) in(side history) bool {
+	if side.holds(l[0].history) {
+		return true
+	}
+	return len(l) > 1 && (!l[0].chosen || len(side.shared(l[0].history.without(l[1].history))) == 0) && l[1:].in(side)
+}
 
-func (w *write) isEqualChange() bool {
-	return slices.ContainsFunc(w.line(), func(w *write) bool { return w.again })
+// hasChoiceUnknownTo reports whether a side lacks the latest choice in the line.
+func (l line) hasChoiceUnknownTo(side history) bool {
+	i := slices.IndexFunc(l[:len(l)-1], func(w *write) bool { return w.chosen })
+	return i >= 0 && !side.holds(l[i].history)
+}
+
+func (l line) isEqualChange() bool {
+	return slices.ContainsFunc(l[:len(l)-1], func(w *write) bool { return w.again })
+}
+
+func (l line) meets(other line) bool {
+	return slices.ContainsFunc(l, func(w *write) bool { return slices.Contains(other, w) })
 }
 
 func partsOf(value string) []string { return strings.Split(value, "\n\n") }
@@ -120,6 +151,8 @@ type meeting struct {
 	ours, theirs, since *write
 	combine             bool
 	kept                []*write // at the instants that the merge is sure to look at
+
+	ourLine, theirLine, sinceLine line // see readings
 }
 
 // allowed is what may come of a meeting.
@@ -128,9 +161,13 @@ type allowed struct {
 	results  []*write // the target's next version
 }
 
+func only(result *write) allowed { return allowed{results: []*write{result}} }
+
+func (a allowed) String() string { return fmt.Sprintf("(conflict: %t, or %v)", a.conflict, a.results) }
+
 // leftOut returns the writes that must not land.
 func (m meeting) leftOut() history {
-	if m.since.in(m.theirs.history) {
+	if m.sinceLine.in(m.theirs.history) {
 		return nil
 	}
 	return m.since.history.without(m.theirs.history)
@@ -150,75 +187,35 @@ func (m meeting) choose(take branch.Side) *write {
 	return kept
 }
 
-// outcome tolerates a conflict that the histories do not call for in two cases. Reclaim may have
-// made a choice forget what it kept, so that it no longer gives way. And it may have taken a base.
-func (m meeting) outcome() allowed {
-	a := m.byHistories()
-	relies := m.since.isChoice() && m.leftOut() == nil && !m.theirs.history.holds(m.since.history) // on its giving way
-	for _, result := range a.results {
-		result.blurred = result.blurred || relies && result != m.theirs
-	}
-	a.conflict = a.conflict || relies || m.isBlurred()
-	if a.results == nil && m.isBlurred() {
-		a.results = m.byEdits()
-	}
-	return a
-}
-
-// byEdits lets a side win that has all the other's edits. What the model takes for the other's choice may have been a plain copy.
-func (m meeting) byEdits() (results []*write) {
-	lacksEdit := func(side, of history) bool {
-		return slices.ContainsFunc(slices.Collect(maps.Keys(of.without(side))), func(w *write) bool { return w.copies == nil || w.chosen && !w.blurred })
-	}
-	if !lacksEdit(m.theirs.history, m.ours.history) {
-		results = append(results, m.choose(branch.Theirs))
-	}
-	if !lacksEdit(m.ours.history, m.theirs.history) && m.leftOut() == nil {
-		results = append(results, m.choose(branch.Ours))
-	}
-	for _, result := range results {
-		result.blurred = true
-	}
-	return results
-}
-
-func (m meeting) isBlurred() bool {
-	unshared := m.both().with(m.since.history).without(m.ours.history.shared(m.theirs.history))
-	return slices.ContainsFunc(slices.Collect(maps.Keys(unshared)), func(w *write) bool { return w.blurred })
-}
-
-func (m meeting) byHistories() allowed {
-	ours, theirs, whole := m.ours, m.theirs, m.leftOut() == nil
-	unknownChoice := func(w *write, to history) bool { return !to.holds(w.choice().history) }
-	landed := copyOf(ours, unknownChoice(theirs, ours.history), m.both())
-	sameWrite := slices.Contains(theirs.line(), ours.line()[len(ours.line())-1])
-	var plain *write
-	switch {
-	case theirs.history.with(m.since.history).holds(ours.history):
-		return allowed{results: []*write{theirs}}
-	case ours.in(theirs.history.with(m.leftOut())), whole && sameWrite:
-		plain = theirs
-		if whole && unknownChoice(ours, theirs.history) {
-			plain = copyOf(theirs, true, m.both())
-			plain.again = sameWrite
-			if ours.history.holds(theirs.history) {
-				plain = landed
+// readings returns the meeting with each set of lines that its versions may have. The first has the whole ones.
+func (m meeting) readings() (all []meeting) {
+	for _, m.ourLine = range m.ours.lines() {
+		for _, m.theirLine = range m.theirs.lines() {
+			for _, m.sinceLine = range m.since.lines() {
+				all = append(all, m)
 			}
-			plain.stayed, plain.blurred = true, theirs.in(ours.history) // it lands, once reclaim hides that the values are one
 		}
-	case whole && theirs.in(ours.history):
-		plain = landed
-	default:
+	}
+	return all
+}
+
+func (m meeting) outcome() allowed {
+	ours, theirs, whole := m.ours, m.theirs, m.leftOut() == nil
+	result := copyOf(ours, m.theirLine.hasChoiceUnknownTo(ours.history), m.both())
+	sameWrite, overwrites := m.ourLine.meets(m.theirLine), m.theirLine.in(ours.history)
+	hasValue := m.ourLine.in(theirs.history.with(m.leftOut())) || whole && sameWrite
+	switch {
+	case theirs.history.with(m.since.history).holds(ours.history), hasValue && (!whole || !m.ourLine.hasChoiceUnknownTo(theirs.history)):
+		result = theirs
+	case hasValue && overwrites:
+		result.stayed = true
+	case hasValue:
+		result = m.choose(branch.Theirs)
+		result.again = sameWrite
+	case !whole || !overwrites:
 		return m.contested()
 	}
-	if !ours.isChoice() && !unknownChoice(theirs, ours.history) {
-		return allowed{results: []*write{plain}}
-	}
-	others := m.contested().results
-	if slices.ContainsFunc(others, func(w *write) bool { return w.value == plain.value }) {
-		plain.blurred = plain != never
-	}
-	return allowed{conflict: true, results: append([]*write{plain}, others...)}
+	return only(result)
 }
 
 // contested is outcome for a place that both sides changed, or that ours changed on top of what is left out.
@@ -229,17 +226,17 @@ func (m meeting) contested() (a allowed) {
 		if m.leftOut() != nil {
 			same = m.theirs
 		}
-		return allowed{results: []*write{same}}
+		return only(same)
 	}
-	if m.store == branch.Rows && m.leftOut() != nil && m.theirs.in(m.ours.history) && m.theirs.value+m.since.value == "" {
-		return allowed{results: []*write{newWrite(m.ours.value, m.picked())}}
+	if m.store == branch.Rows && m.leftOut() != nil && m.theirLine.in(m.ours.history) && m.theirs.value+m.since.value == "" {
+		return only(newWrite(m.ours.value, m.picked()))
 	}
 	settled := m.theirs.history.with(m.leftOut())
 	isBase := func(settled history, bases ...*write) bool {
 		var held history
 		for _, base := range bases {
 			held = held.with(base.history)
-			if !base.in(m.ours.history) || !base.in(settled) {
+			if !base.line().in(m.ours.history) || !base.line().in(settled) {
 				return false
 			}
 		}
@@ -250,7 +247,7 @@ func (m meeting) contested() (a allowed) {
 	for i, base := range versions {
 		if result := m.join(base.value); result != nil && (isBase(settled, base) || isBase(m.theirs.history.with(m.since.history), base)) {
 			a.results = append(a.results, result)
-			a.conflict = a.conflict && (!slices.Contains(m.kept, base) || base.isChoice() || m.ours.isEqualChange() || m.theirs.isEqualChange() || m.bothChoseSince(base))
+			a.conflict = a.conflict && (!slices.Contains(m.kept, base) || len(base.lines()) > 1 || m.ourLine.isEqualChange() || m.theirLine.isEqualChange() || m.bothChoseSince(base))
 		}
 		for _, other := range versions[:i] {
 			if result := m.join(base.value, other.value); result != nil && isBase(settled, base, other) {
@@ -278,11 +275,11 @@ func (m meeting) join(bases ...string) *write {
 		return byContents && !slices.ContainsFunc(bases, func(base string) bool { return base != value })
 	}
 	switch {
-	case untouched(ours, m.ours.isEqualChange()):
+	case untouched(ours, m.ourLine.isEqualChange()):
 		return m.choose(branch.Theirs)
 	case leavesOut && untouched(theirs, true):
 		return newWrite(ours, m.picked())
-	case untouched(theirs, m.theirs.isEqualChange()):
+	case untouched(theirs, m.theirLine.isEqualChange()):
 		return m.choose(branch.Ours)
 	case !m.combine || ours == "" || theirs == "" || slices.Contains(bases, ""):
 		return nil
@@ -321,9 +318,10 @@ type undoing struct {
 	onMain, forgets     bool
 }
 
-func (u undoing) outcome() allowed {
-	later := u.now.line()[:max(0, slices.Index(u.now.line(), u.merged))]
-	untouched := u.now.in(u.merged.history) && !slices.ContainsFunc(later, func(w *write) bool { return w.again })
+// outcome is given one of the lines of now.
+func (u undoing) outcome(now line) allowed {
+	later := now[:max(0, slices.Index(now, u.merged))]
+	untouched := now.in(u.merged.history) && !slices.ContainsFunc(later, func(w *write) bool { return w.again })
 	restored := newWrite(u.before.value, u.now.history)
 	if u.forgets {
 		restored = newWrite(u.before.value, u.before.history)
@@ -335,12 +333,11 @@ func (u undoing) outcome() allowed {
 	case !isRow && u.merged.stayed && !u.forgets:
 		restored = copyOf(u.before, true, u.now.history.with(u.before.history))
 	case untouched:
-		return allowed{conflict: u.now != u.merged, results: []*write{restored}}
 	case !isRow && u.now.value == u.before.value, u.store == branch.Files && u.before.value == u.merged.value && u.before.value != "":
 		restored = u.now
-	case u.store == branch.Files && u.now.value == u.merged.value && u.now.value != "" && u.now.copies == nil: // it was only saved again
+	case u.store == branch.Files && u.now.value == u.merged.value && u.now.value != "" && len(now) == 1: // it was only saved again
 	default:
 		return allowed{conflict: true}
 	}
-	return allowed{results: []*write{restored}}
+	return only(restored)
 }

@@ -84,9 +84,10 @@ func (m Merge) Landed() Record {
 // Restated is for a key that a merge writes without changing it, as when it gives a file a new time.
 func (m Merge) Restated() Record { return m.copyOf(m.Target, false, m.Target.Past) }
 
-// Noted is for the verdict Note. It is a new choice only if the source has something to learn from it, so two branches that merge back and forth come to rest.
+// Noted is for the verdict Note. It is a new choice only if the source has something to learn from it, so two branches that merge back
+// and forth come to rest. Otherwise it is what Land would store, as it does once reclaim has hidden that the two hold one value.
 func (m Merge) Noted() Record {
-	if m.Source.Past.Holds(m.Target.Past) {
+	if m.Target.In(m.Source.Past) {
 		return m.Landed()
 	}
 	record := m.copyOf(m.Target, true, m.Target.Past.Union(m.Source.Past))
