@@ -44,6 +44,8 @@ The first draft was a version vector for each key: for each branch, the last wri
 | If the target has a copy of the version at `--since`, the merge is a plain one | The model | A base that came by the other route was missed. | Both are tried |
 | Equal contents are a choice of the target's | Reasoning | A revert of the first merge would take it for no change. | The copy says that it was made again |
 | The revert of a merge that changed no value keeps the past | The model | If that merge had itself forgotten something, the copy's past was not within the new one's. | It has both |
+| A revert has no conflict if the key's version is in the past that the merge left | The model | After a revert that forgets, a choice can bring back an earlier version, which that past has. The revert overwrote it. | Each must be in the other's past |
+| A choice stops giving way once the writer of what it kept is gone | The random trees | That is needed only if it rejected a write of main's. | Any other goes on, until that writer is pruned |
 | A row without a key has a count for each writer | Reasoning | A pruned writer's count has to go somewhere, and its heir is not known where the record is read. | The count is the value, and is always joined from an exact base. Without one, that row is a conflict. |
 
 ## Where the pasts are
@@ -97,6 +99,34 @@ If no kept instant has that, and the candidates differ, it is a conflict.
 
 `TestRandomTrees` and the row store's `TestModel` hold real stores to full histories. The first tolerates a conflict where reclaim may have taken a base, or made a choice forget what it kept, and fails if those are a fifth of all.
 
+## What the random trees disputed
+
+`TestRandomTrees` failed now and then, always by demanding a conflict that Tine did not report. Seed 11 was traced in the shard's records.
+Main had chosen a branch's version of an object, and that branch had been reclaimed, so the choice had no `Copies` left. It reached a branch that held the same value, and landed as a plain copy.
+The model, which never forgets, noted a new choice there. A receipt later withheld the copy, rightly, and the model expected its choice to arrive and stop a revert. Nothing was overwritten.
+
+The model's fault was to guess. A reply and a read do not say which of two versions with one value a merge has stored, and it took the first.
+
+| Option | Result |
+|---|---|
+| Mark a guess as blurred, and let a side win that has all the other's edits | It was widened three times, still failed, and no longer said exactly what may be overwritten. |
+| Wait for reclaim before each merge | Not tried. It would test one timing only, and main's oldest cut moves by itself. |
+| Name each value's first write in its record, for good | Not built. Main's ancient rows have no stamp to name. |
+| **Keep every guess open, and search for one reading of a place's whole history** | Chosen. The only doubt is whether a choice still knows what it kept. One that does not is an ordinary write, which is harder to overwrite. |
+
+The rule changed too. `Noted` made a new choice even where the source had the target's version, though `Land` would have stored a copy once reclaim had been. Both now store the same record.
+What still depends on reclaim is whether a choice gives way or is a conflict, and whether a base is still kept.
+
+## Three histories of reverts
+
+The promise check had left these undecided under the old mechanism. `test/branching/reverted_test.go` has each, cut down to the steps that touch the key.
+
+| History | By the rule |
+|---|---|
+| A branch takes a cousin's table and reverts that. The cousin drops it by a revert, and restores it by another. The branch merges back. | The table stays, with no conflict. The branch gave it back, and so has no removal to offer. |
+| The target keeps its version by a choice, and reverts that merge. The source has seen that version, and chosen the one that was rejected. | A conflict. The two have chosen differently, and the revert had nothing to put back. The old mechanism overwrote. |
+| The target reverts an addition, and then that revert. The source has meanwhile chosen the absence. | A conflict for a row or object, since the second revert is a write that the source has not seen. A file or directory that is as its base gives way. |
+
 ## Cost
 
 Three alternating runs on one node of a busy machine, with `fsync` off. Each cell is the median and the range, in seconds.
@@ -115,11 +145,9 @@ The first version took 1.5, 6.9 and 14.5 seconds of PostgreSQL's CPU, in one run
 
 ## What remains
 
-- **`TestRandomTrees` is not steady.** Seed 1 failed one run in five, and seed 11 its only run; seeds 2 to 10 and 12 to 16 passed. Each time the model demanded a conflict that Tine did not report.
-  One such failure was traced: reclaim had shortened a version's `Copies`, so Tine landed a plain copy where the model noted a choice, and a receipt later withheld it. The model now allows that. These two are not traced.
-  In seed 11 a branch reverts a merge, though a later one had brought the same value of an object by way of a choice. Trace both before the model is made to allow more.
 - **A merge of many rows is slower than it was.** See above. Each row's past is read, judged and stored, where one statement used to copy an origin. A record that SQL could derive, for a row whose source has taken no merge, may save most of that.
   A refresh also works out twice what main offers: once to judge it, and once to write it.
+- **An ancient record of main's is deleted, though a later one may name the same branch.** If that branch is gone but not pruned, a choice can fail to give way to a fork that was made between the two. `TestModel` shows it with `-seeds 7`, since its world prunes no branch.
 - **Ledgers still cancel.** Main's history of a table without a key has no origins, so a refresh brings back what main took from the target, and stores its opposite too. The templates "cancellations" and "settle ledger" remain, and so does `land/copies.go`.
 - **Some questions about a whole tree still go by one base for the merge:** a git repository's join, and which files a directory's rename had seen.
 - **Only main's rows are shown to level off in a running cluster.** In `TestPastsLevelOff` a record has 184 bytes after 5 winners, and 192 after 42. Files and objects are pruned by the same code, but are not measured.

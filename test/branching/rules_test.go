@@ -321,7 +321,7 @@ type undoing struct {
 // outcome is given one of the lines of now.
 func (u undoing) outcome(now line) allowed {
 	later := now[:max(0, slices.Index(now, u.merged))]
-	untouched := now.in(u.merged.history) && !slices.ContainsFunc(later, func(w *write) bool { return w.again })
+	untouched := now.in(u.merged.history) && u.merged.line().in(u.now.history) && !slices.ContainsFunc(later, func(w *write) bool { return w.again })
 	restored := newWrite(u.before.value, u.now.history)
 	if u.forgets {
 		restored = newWrite(u.before.value, u.before.history)

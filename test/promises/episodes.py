@@ -217,7 +217,7 @@ class Web:
         for cell, (before, after) in changes.items():
             now = target.now[cell]
             ours[cell] = restored = Version(before.value, before.past if foreign else now.past)
-            untouched = now.within(after.past) and not any(v.again and v not in after.past for v in now.line)
+            untouched = now.within(after.past) and after.within(now.past) and not any(v.again and v not in after.past for v in now.line)
             if cell[0] == 't':
                 past = now.past - (after.earlier - before.past) | before.past - after.earlier if foreign else now.past
                 ours[cell] = Version(str(max(int(now.value or 0) + int(before.value or 0) - int(after.value or 0), 0) or ''), past)

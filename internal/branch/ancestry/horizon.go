@@ -46,6 +46,7 @@ func (h Horizon) prune(p Past) (pruned Past) {
 // Prune returns a version without the writes that need no naming.
 func (h Horizon) Prune(v Version) Version {
 	pruned := Version{Writer: v.Writer, Past: h.prune(v.Past), Rejected: h.prune(v.Rejected), Origins: v.Origins, Shows: v.Shows}
+	later := v.Past
 	by, chosen, again := v.Writer, false, false
 	for _, c := range v.Copies {
 		chosen, again = chosen || c.Chosen, again || c.Again
@@ -53,10 +54,12 @@ func (h Horizon) Prune(v Version) Version {
 			by = c.Writer
 			continue
 		}
-		if chosen && !h.holdsAncient(c, by) { // everyone may have seen what was rejected, and no past says so any more
+		// If a write of main's that was rejected is now ancient, everyone has seen it, and no past says so any more.
+		if chosen && later.Without(c.Past).Of(branch.Main) != nil && !h.holdsAncient(c, by) {
 			break
 		}
 		pruned.Copies = append(pruned.Copies, Copy{c.Writer, h.prune(c.Past), chosen, again})
+		later = c.Past
 		by, chosen, again = c.Writer, false, false
 	}
 	return pruned

@@ -163,7 +163,8 @@ func (r Revert) Conflicts() bool {
 		}
 		later = c.Past
 	}
-	return !r.Now.In(r.Merged.Past)
+	// The second fails if the target has forgotten the merge, and then chosen a version from before it.
+	return !r.Now.In(r.Merged.Past) || !r.Merged.In(r.Now.Past)
 }
 
 // Unchanged is for a key at which the merge kept the target's value, and that has not changed since. It is the earlier version again.

@@ -128,7 +128,7 @@ func (s *scenario) revert(f *fork, options []string) string {
 	undone, now := s.merges[f][nth-1], s.cut(f)
 	rule := Revert{Before: s.version(undone.before), Merged: s.version(undone.after), Now: s.version(now), After: now.layer.Latest}
 	switch {
-	case rule.Conflicts():
+	case rule.Conflicts() && !slices.Contains(options, "ours"):
 		return "conflict"
 	case maps.Equal(undone.before.value, now.value):
 		s.store(f, now.value, new(rule.Unchanged()))

@@ -56,6 +56,7 @@ type landing struct {
 	whole  bool   // our rows are all that the target's table is to hold
 	uncast bool   // the target does not have our types yet
 	since  bool   // the plan has a Since
+	asIs   bool   // it reads the source's values in their own types, whose names the merge may have changed
 }
 
 func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Table) *landing {
@@ -108,7 +109,7 @@ func (l *landing) Copied(c *schema.Column) string { return l.convert(c, "r."+l.s
 func (l *landing) convert(c *schema.Column, value string) string {
 	value, stored := "("+value+")", c.Stored
 	switch {
-	case l.uncast && c.Equal == "":
+	case l.asIs, l.uncast && c.Equal == "":
 		return value
 	case l.source[c].Stored != c.Stored: // not every pair of types has a cast
 		if relabelled := relabel(c, l.source[c], value); relabelled != "" {

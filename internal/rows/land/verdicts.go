@@ -86,6 +86,7 @@ func (l *landing) keptOut() []string {
 func (st *staging) newPastsQuery(l *landing) pastsQuery {
 	offered := newLanding(st.plan, l.Ours.Table, nil, lineage.Table{Table: l.Ours.Table})
 	offered.Ours, offered.Received, offered.tablePasts, offered.Copies, offered.Vacated = l.Ours, l.Received, l.tablePasts, l.Copies, l.Vacated
+	offered.Shared, offered.asIs = l.Ours.KeyColumns(), true
 	cuts := st.plan.Reclaim.CutsOfMain()
 	q := pastsQuery{
 		Landing: l, Offered: offered, plan: st.plan, Ours: pastReader{Rows: l.Source, Key: "r", Of: l.Ours.Table, cuts: cuts},

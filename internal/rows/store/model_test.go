@@ -206,10 +206,10 @@ func (s simulation) mergeUp(source *branch.View) {
 		case ours.holder[key] <= target.Branch || theirs.seen[e]:
 		case held == nil || e.past[held]:
 			after.write(key, e, target)
-		case e.givesWay(held) || e.first() == held.first():
-			after.write(key, chosen(held, e), target)
 		case held.givesWay(e):
 			after.write(key, chosen(e, held), target)
+		case e.givesWay(held) || e.first() == held.first():
+			after.write(key, chosen(held, e), target)
 		default:
 			want = append(want, fmt.Sprintf(`both_changed items {"id":%d}`, key))
 		}
