@@ -25,6 +25,8 @@ type (
 	Choice = branch.Choice
 	// Usage is the storage that Tine holds in one store.
 	Usage = branch.Usage
+	// Scope limits credentials to a directory of the tree or a prefix of the bucket, or to reading.
+	Scope = branch.Scope
 )
 
 // Branch describes a live branch.
@@ -51,6 +53,15 @@ type Credentials struct {
 	Secret string `json:"secret"` // the SQL password and the S3 secret key
 	// SQLUser, which only main has, may stand for User at the SQL door. It is the role that its statements run as.
 	SQLUser string `json:"sql_user,omitempty"`
+}
+
+// Limit returns credentials that open no more than both c and the scope do. The scope's Path starts at the root that c sees.
+func (c Credentials) Limit(scope Scope) (Credentials, error) {
+	if scope == (Scope{}) {
+		return c, nil
+	}
+	user, secret, err := scope.Limit(c.User, c.Secret)
+	return Credentials{User: user, Secret: secret}, err
 }
 
 // Doors lists where branches can be opened. Addresses are host:port, with the answering node's first.
@@ -109,9 +120,10 @@ type ForkReply struct {
 	Doors    Doors  `json:"doors"`
 }
 
-// OpenRequest asks for an existing branch's credentials.
+// OpenRequest asks for an existing branch's credentials, limited to the Scope.
 type OpenRequest struct {
 	Branch string `json:"branch"`
+	Scope
 }
 
 // OpenReply is everything needed to connect to one branch.

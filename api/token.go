@@ -25,6 +25,7 @@ type TokenRequest struct {
 	Can       []string `json:"can,omitempty"`   // some of Rights
 	Under     string   `json:"under,omitempty"` // it reaches only this branch and its descendants; default main
 	Limits
+	Scope // of all the credentials and diffs that it is given
 }
 
 // Limits bound what a token can make. A zero field sets no bound.
@@ -44,6 +45,7 @@ type Token struct {
 	Under   string    `json:"under"`
 	Created time.Time `json:"created"`
 	Limits
+	Scope
 	Branches      int   `json:"branches"`       // that count against MaxBranches now
 	ReservedBytes int64 `json:"reserved_bytes"` // of MaxBytes
 }

@@ -33,6 +33,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [A fork's settings](settings-at-a-cut.md)
 - [Where a token's rights are checked](scoped-tokens.md)
 - [Bounding what a token can make](token-limits.md)
+- [Credentials for part of a branch](limited-credentials.md)
 - [Stepping back in place](reset.md)
 - [Moving on to today's main in place](rebase.md)
 - [Moving live branches off a row host](draining-a-row-host.md)

@@ -42,5 +42,6 @@ The limits of 100 GiB and 10 GiB were seldom met, which hid three faults.
 | Several nodes | One log decides | `TestRacingForksStopAtATokensLimit` |
 | Merge, `--combine`, `--since`, revert | Refused to a token with a limit on bytes | `TestLimitsThatCannotHoldAreRefused` |
 | Local mounts | `EDQUOT` at `write` | `TestAFullBranchKeepsWhatItsLocalMountAccepted` |
-| Row hosts | The limit is in the signed token of each statement | None of its own |
+| Row hosts, real databases | Limited | `TestMaxBytesHoldsOnARowHostAndInRealDatabases` |
+| Leaving a row host | Keeps the limit, and is never refused | `TestLimitsGoWithABranchToAnotherHost` |
 | Upgrade | Stored tokens and branches have no limits and no root | `TestAnEarlierTokensForksLiveOn` |

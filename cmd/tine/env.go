@@ -8,11 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/base/shell"
 )
 
 func init() {
+	var scope api.Scope
 	cmd := &cobra.Command{
 		Use:               "env BRANCH",
 		Short:             "Print the environment that points stock clients at a branch",
@@ -20,7 +22,7 @@ func init() {
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeBranches,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			b, err := openBranch(cmd.Context(), args[0])
+			b, err := openPart(cmd.Context(), args[0], scope)
 			if err != nil {
 				return err
 			}
@@ -43,6 +45,7 @@ func init() {
 			})
 		},
 	}
+	scopeFlags(cmd, &scope)
 	doorsFlag(cmd)
 	jsonFlag(cmd)
 	root.AddCommand(cmd)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/base/procs"
 	"github.com/tinedb/tine/internal/files/mount"
@@ -20,6 +21,7 @@ import (
 func init() {
 	var foreground bool
 	var flags mount.Request
+	var scope api.Scope
 	cmd := &cobra.Command{
 		Use:   "mount BRANCH DIR",
 		Short: "Mount a branch's tree",
@@ -34,7 +36,7 @@ func init() {
 			return completeBranches(cmd, args, prefix)
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
-			b, err := openBranch(cmd.Context(), args[0])
+			b, err := openPart(cmd.Context(), args[0], scope)
 			if err != nil {
 				return err
 			}
@@ -58,6 +60,7 @@ func init() {
 	// difference was not measured. Turn it on under a service manager, or in a container with one mount. See journal/mount-cpu.md for the shared
 	// process.
 	cmd.Flags().BoolVar(&foreground, "foreground", false, "serve the mount from this process, until it is unmounted or interrupted")
+	scopeFlags(cmd, &scope)
 	mountFlags(cmd, &flags)
 	jsonFlag(cmd)
 

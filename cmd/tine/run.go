@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/files/fsmonitor"
 	"github.com/tinedb/tine/internal/files/mount"
@@ -23,6 +24,7 @@ func init() {
 	var flags mount.Request
 	var command []string
 	var cwd, at string
+	var scope api.Scope
 	cmd := &cobra.Command{
 		Use:     "run BRANCH -- COMMAND...",
 		Short:   "Run a command in a branch's tree, with its environment and no admin token",
@@ -35,7 +37,7 @@ func init() {
 		},
 		ValidArgsFunction: completeBranches,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			b, err := openBranch(cmd.Context(), args[0])
+			b, err := openPart(cmd.Context(), args[0], scope)
 			if err != nil {
 				return err
 			}
@@ -60,6 +62,7 @@ func init() {
 		},
 	}
 	doorsFlag(cmd)
+	scopeFlags(cmd, &scope)
 	mountFlags(cmd, &flags)
 	placeFlag(cmd, &at)
 	cmd.Flags().StringVar(&cwd, "cwd", "", "where to start, from the tree's root; for the Python client")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/door/relay"
 	"github.com/tinedb/tine/internal/sandbox"
@@ -19,6 +20,7 @@ func init() { root.AddCommand(sandboxCommand(), bridgeCommand()) }
 func sandboxCommand() *cobra.Command {
 	var config sandbox.Config
 	var command []string
+	var scope api.Scope
 	cmd := &cobra.Command{
 		Use:   "sandbox BRANCH DIR [-- COMMAND...]",
 		Short: "Put a branch's tree, doors and credentials in a directory, for a container",
@@ -31,7 +33,7 @@ func sandboxCommand() *cobra.Command {
 		},
 		ValidArgsFunction: completeBranches,
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if config.Branch, err = openBranch(cmd.Context(), args[0]); err != nil {
+			if config.Branch, err = openPart(cmd.Context(), args[0], scope); err != nil {
 				return err
 			}
 			if config.Program, err = os.Executable(); err != nil {
@@ -47,6 +49,7 @@ func sandboxCommand() *cobra.Command {
 			return cmp.Or(box.Close(), ended)
 		},
 	}
+	scopeFlags(cmd, &scope)
 	ownerFlag(cmd, &config.Owner)
 	// --shared gains acknowledgement at close, and lets others write the branch's files. It is off because creating and removing files is then 30 to
 	// 50 times slower. Turn it on for main, or for a branch that several sandboxes write. See journal/local-mounts.md.

@@ -50,6 +50,7 @@ func createTokenCommand() *cobra.Command {
 	atLeast(cmd.Flags(), &request.MaxBranches, "max-branches", 0, 1, "how many of its forks and snapshots can be live at once")
 	cmd.Flags().Var((*ttl)(&request.MaxTTLSeconds), "max-ttl", "how long it can keep a branch, such as 1h")
 	cmd.Flags().Var((*byteCount)(&request.MaxBytes), "max-bytes", "what the --max-bytes of its forks can add up to, such as 20GB")
+	scopeFlags(cmd, &request.Scope)
 	jsonFlag(cmd)
 	return cmd
 }
@@ -83,6 +84,15 @@ func formatLimits(t api.Token) string {
 	}
 	if t.MaxTTLSeconds != 0 {
 		limits = append(limits, fmt.Sprint(time.Duration(t.MaxTTLSeconds*float64(time.Second)), " each"))
+	}
+	if t.Path != "" {
+		limits = append(limits, fmt.Sprintf("path %q", t.Path))
+	}
+	if t.Prefix != "" {
+		limits = append(limits, fmt.Sprintf("prefix %q", t.Prefix))
+	}
+	if t.ReadOnly {
+		limits = append(limits, "read-only")
 	}
 	return strings.Join(limits, ", ")
 }

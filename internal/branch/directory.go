@@ -26,6 +26,8 @@ type Access struct {
 	View   *View
 	Secret string          // the SQL password, S3 secret key and file door secret
 	Gone   <-chan struct{} // closed when this node learns of the branch's discard, or its handle's move
+	// Scope is what the user's name limits it to, which the door must enforce. Follow knows no user, so it gives the whole branch's Scope and Secret.
+	Scope Scope
 	// Doubted, if not nil, is true while a rebase could fence the branch's rows before Gone is closed.
 	Doubted *atomic.Bool
 }

@@ -88,7 +88,11 @@ func (*Driver) NodeGetCapabilities(context.Context, *spec.NodeGetCapabilitiesReq
 func (d *Driver) NodePublishVolume(ctx context.Context, r *spec.NodePublishVolumeRequest) (*spec.NodePublishVolumeResponse, error) {
 	v, err := requested(r)
 	if err == nil {
-		_, err = publishCall.Call(ctx, d.keeper, v)
+		call := publishCall
+		if v.scope() != (branch.Scope{}) {
+			call = publishPartCall
+		}
+		_, err = call.Call(ctx, d.keeper, v)
 	}
 	return &spec.NodePublishVolumeResponse{}, statusOf(err)
 }

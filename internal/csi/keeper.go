@@ -28,6 +28,8 @@ type none struct{}
 const (
 	publishCall   rpc.Method[volume, none] = "keeper/1/publish"
 	unpublishCall rpc.Method[volume, none] = "keeper/1/unpublish"
+	// publishPartCall is for a volume with a scope, which an earlier keeper must refuse and not pass over.
+	publishPartCall rpc.Method[volume, none] = "keeper/2/publish"
 )
 
 // Keeper serves one machine's volumes.
@@ -69,6 +71,7 @@ func (k *Keeper) Serve(ctx context.Context) error {
 
 	server := rpc.NewServer(rpc.Security{})
 	publishCall.Handle(server, k.alone(ctx, k.publish))
+	publishPartCall.Handle(server, k.alone(ctx, k.publish))
 	unpublishCall.Handle(server, k.alone(ctx, k.unpublish))
 	defer context.AfterFunc(ctx, server.Close)()
 	err = server.Serve(listener)
@@ -184,6 +187,9 @@ func (k *Keeper) releaseLeftovers(ctx context.Context) {
 // evict takes a branch from a local mount that is dead.
 func evict(ctx context.Context, b client.Branch) error {
 	released, err := client.OpenFiles(b.Doors, b.Credentials).ReleaseIfSilent(ctx)
+	if errors.Is(err, branch.ErrReadOnly) { // such credentials own nothing, and need nobody to leave
+		return nil
+	}
 	if released.From != "" {
 		slog.Warn("took a branch from a silent mount, without what it had not acknowledged", "branch", b.Name, "from", released.From)
 	}

@@ -28,11 +28,15 @@ func begin(ctx context.Context, url string, v *volume) (t *tenancy, err error) {
 	}
 	defer t.cluster.Close()
 	if v.From != "" {
-		return t, t.fork(ctx, v)
+		err = t.fork(ctx, v)
+	} else {
+		t.branch, err = t.cluster.Branch(ctx, v.Branch)
 	}
-	t.branch, err = t.cluster.Branch(ctx, v.Branch)
-	if err == nil && v.ReadOnly && !t.branch.Snapshot {
-		err = client.ErrInvalid.Withf(`%s can be written with the volume's credentials; for a readOnly volume name a snapshot, or use "from"`, v.Branch)
+	if err != nil {
+		return nil, err
+	}
+	if t.branch.Credentials, err = t.branch.Credentials.Limit(v.scope()); err != nil {
+		t.end(ctx)
 	}
 	return t, err
 }

@@ -34,6 +34,13 @@ type volume struct {
 	Owner    mount.User
 	TTL      time.Duration     // for which a fork outlives its machine
 	Labels   map[string]string // of a fork
+
+	Path, Prefix string // as in branch.Scope
+}
+
+// scope is what the volume's credentials are limited to. A read-only fork is a snapshot, and needs no limit for that.
+func (v *volume) scope() branch.Scope {
+	return branch.Scope{Path: v.Path, Prefix: v.Prefix, ReadOnly: v.ReadOnly && v.From == ""}
 }
 
 // podLabels are the labels that a fork gets from what the kubelet says of its pod.
@@ -55,7 +62,7 @@ func (v *volume) configure(attributes map[string]string) error {
 			v.Labels[label] = value
 		}
 	}
-	return nil
+	return v.scope().Check()
 }
 
 func (v *volume) set(key, value string) (err error) {
@@ -64,6 +71,12 @@ func (v *volume) set(key, value string) (err error) {
 	case key == "branch", key == "from", strings.HasPrefix(key, "csi.storage.k8s.io/"):
 	case key == "shared":
 		v.Shared, err = strconv.ParseBool(value)
+	case (key == "path" || key == "prefix") && value == "":
+		return fmt.Errorf("it is empty, and would limit nothing")
+	case key == "path":
+		v.Path = value
+	case key == "prefix":
+		v.Prefix = value
 	case key == "owner":
 		owner, err := mount.ParseUser(value)
 		if err != nil {
@@ -71,7 +84,7 @@ func (v *volume) set(key, value string) (err error) {
 		}
 		v.Owner = *owner
 	case key != "ttl" && !isLabel:
-		return fmt.Errorf("it is none of branch, from, owner, shared, ttl and label.KEY")
+		return fmt.Errorf("it is none of branch, from, path, prefix, owner, shared, ttl and label.KEY")
 	case v.From == "":
 		return fmt.Errorf(`it goes only with "from"`)
 	case isLabel:

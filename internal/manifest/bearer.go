@@ -17,6 +17,8 @@ import (
 type Bearer struct {
 	Token TokenID `cbor:"1,keyasint"`
 	Call  string  `cbor:"2,keyasint"`
+	// Scope is the token's, as read when the call began, since the token may be revoked before the reply is made.
+	Scope branch.Scope `cbor:"-"`
 }
 
 type bearerKey struct{}
@@ -118,7 +120,9 @@ func (s *State) authorize(c *Command) *branch.Error {
 		c.Fork.maker = c.Bearer.Token
 		if c.Fork.Reset != nil {
 			ids = append(ids, s.idsOf([]string{c.Fork.Reset.Name})...)
-		} else if c.Fork.Rebase != nil {
+			return cmp.Or(s.MayReach(*c.Bearer, ids...), s.mayReset(c.Bearer.Token, c.Fork.Reset.Name))
+		}
+		if c.Fork.Rebase != nil {
 			ids = append(ids, s.idsOf([]string{c.Fork.Rebase.Name})...)
 		}
 	case c.Renew != nil:
@@ -142,6 +146,15 @@ func (s *State) authorize(c *Command) *branch.Error {
 		return err
 	}
 	return s.checkVeils(*c.Bearer, c.Intend)
+}
+
+// mayReset keeps a token with a scope from undoing what it may not write, in a branch that is not its own.
+func (s *State) mayReset(id TokenID, name string) *branch.Error {
+	t, _ := s.tokens.byID.Get(id)
+	if n := s.names[name]; n != nil && n.Maker != id && t.Scope != (branch.Scope{}) {
+		return branch.ErrDenied.Withf("token %q is limited by --path, --prefix or --read-only, and a reset changes the whole branch; it can reset only the branches that it forked", t.Name)
+	}
+	return nil
 }
 
 func (s *State) idsOf(names []string) (ids []branch.ID) {

@@ -164,6 +164,13 @@ func (s *State) boundRebase(f *Fork, old *node) (err *branch.Error) {
 	return cmp.Or(err, s.afford(f.bounds, 1, 0))
 }
 
+// relocated returns the Bounds of the child that takes the branch's place on another host. It reserves
+// only what it may write, and does so even past its payer's limit, since no token may hold up the drain of a host.
+func (b Bounds) relocated() Bounds {
+	b.Reserved = min(b.Reserved, b.MaxBytes)
+	return b
+}
+
 // ofDatabase returns the Bounds of a database that the branch creates or inherits, whose rows are counted apart from the branch's own.
 func (b Bounds) ofDatabase() Bounds {
 	return Bounds{MaxBytes: b.MaxBytes, Payer: b.Payer, Reserved: min(b.Reserved, b.MaxBytes)}

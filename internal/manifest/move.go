@@ -134,7 +134,7 @@ func (s *State) successor(w consensus.Writer, f *Fork, old *node, by branch.Move
 	b := Branch{
 		ID: s.NextBranch, Name: old.Name, Parent: parent.ID, Marker: f.Cut.Rows.Marker, Depth: parent.Depth + 1, Losses: parent.Losses,
 		Shard: branch.Home(s.NextBranch, s.Shards), Created: old.Created, Maker: old.Maker, Moved: Moved{Handle: old.Handle(), From: old.ID, By: by},
-		RealDatabases: old.RealDatabases, Bounds: cmp.Or(f.bounds, old.Bounds),
+		RealDatabases: old.RealDatabases, Bounds: cmp.Or(f.bounds, old.Bounds.relocated()),
 	}
 	s.NextBranch++
 	for id := range s.Above(old.Branch) {

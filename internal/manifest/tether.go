@@ -66,7 +66,8 @@ func (s *State) withDescendants(names []string) []string {
 		path = path[:0]
 		verdict, known := false, false
 		for id := range s.Above(b) {
-			if verdict, known = under[id]; known || id < oldest {
+			verdict, known = under[id]
+			if known || id < oldest {
 				break
 			}
 			path = append(path, id)

@@ -34,6 +34,8 @@ type Token struct {
 	Limits Limits `cbor:"6,keyasint,omitzero"`
 	// Tethers says that its forks go with Under. Main is never discarded, and the tokens of earlier releases keep their old rule.
 	Tethers bool `cbor:"7,keyasint,omitempty"`
+	// Scope limits the credentials that it is given, and what it is told of files and objects.
+	Scope branch.Scope `cbor:"8,keyasint,omitzero"`
 }
 
 type tokens struct {

@@ -15,7 +15,13 @@ func (d directory) Open(ctx context.Context, user string) (branch.Access, error)
 	if err := d.plain.Ready(ctx); err != nil {
 		return branch.Access{}, err
 	}
-	return d.manifest.Open(ctx, user)
+	login, err := branch.ParseLogin(user)
+	if err != nil {
+		return branch.Access{}, err
+	}
+	access, err := d.manifest.Open(ctx, login.Handle.User())
+	access.Scope, access.Secret = login.Scope, login.Secret(access.Secret)
+	return access, err
 }
 
 // keepPlain attaches the stores and writes main back. Once Tine is detached, it ends the other duties.

@@ -95,7 +95,7 @@ func (n *node) Log(ctx context.Context, r api.LogRequest) (api.LogReply, error) 
 		default:
 			reply.Merges = append(reply.Merges, api.LogEntry{
 				ID: uint64(e.ID), Time: time.UnixMilli(e.Time).UTC(), Branch: e.Source, Into: reply.Branch, Since: e.Since, Actor: e.Actor,
-				Labels: e.Labels, Counts: orEmpty(e.Counts), Carries: e.Carries, Reverts: uint64(e.Reverts), RevertedBy: uint64(e.RevertedBy), Move: e.Move,
+				Labels: e.Labels, Counts: shownCounts(e.Counts, manifest.BearerOf(ctx).Scope), Carries: e.Carries, Reverts: uint64(e.Reverts), RevertedBy: uint64(e.RevertedBy), Move: e.Move,
 			})
 		}
 		return reply.Next == 0
@@ -110,9 +110,13 @@ func (n *node) Log(ctx context.Context, r api.LogRequest) (api.LogReply, error) 
 	return reply, err
 }
 
-func orEmpty(counts map[api.Store]int) map[api.Store]int {
-	if counts == nil {
-		return map[api.Store]int{}
+// shownCounts leaves out the stores of which a scope hides a part.
+func shownCounts(counts map[api.Store]int, scope api.Scope) map[api.Store]int {
+	shown := map[api.Store]int{}
+	for store, count := range counts {
+		if hidden := store == branch.Files && scope.Path != "" || store == branch.Objects && scope.Prefix != ""; !hidden {
+			shown[store] = count
+		}
 	}
-	return counts
+	return shown
 }

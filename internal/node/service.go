@@ -36,6 +36,11 @@ func (n *node) Fork(ctx context.Context, r api.ForkRequest) (api.ForkReply, erro
 			reply.Branches[i] = api.Fork{Branch: describe(s, b, from), Credentials: n.credentials(s, b.Handle()), Nearest: n.nearest(b, doors, fitting)}
 		}
 	})
+	for i := range reply.Branches {
+		if err := limit(ctx, &reply.Branches[i].Credentials, api.Scope{}); err != nil {
+			return api.ForkReply{}, err
+		}
+	}
 	return reply, nil
 }
 
@@ -49,9 +54,17 @@ func (n *node) Open(ctx context.Context, r api.OpenRequest) (api.OpenReply, erro
 			return err
 		}
 		reply.Fork = api.Fork{Branch: describe(s, b, s.NameOf(parentOf(s, b))), Credentials: n.credentials(s, b.Handle()), Nearest: n.nearest(b, doors, fitting)}
-		return nil
+		return limit(ctx, &reply.Credentials, r.Scope)
 	})
 	return reply, err
+}
+
+// limit narrows credentials to the scope of the caller's token, and within that to the one that it asked for.
+func limit(ctx context.Context, credentials *api.Credentials, asked api.Scope) (err error) {
+	if *credentials, err = credentials.Limit(manifest.BearerOf(ctx).Scope); err == nil {
+		*credentials, err = credentials.Limit(asked)
+	}
+	return err
 }
 
 // Renew implements api.Service.

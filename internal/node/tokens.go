@@ -25,7 +25,7 @@ func (n *node) CreateToken(ctx context.Context, r api.TokenRequest) (reply api.T
 	if err == nil {
 		token := manifest.Token{Name: r.Name, Can: slices.Compact(slices.Sorted(slices.Values(r.Can))), Under: under.Handle(), Created: time.Now().UnixMilli()}
 		token.Limits = manifest.Limits{Branches: r.MaxBranches, TTL: life(r.MaxTTLSeconds).TTL, Bytes: r.MaxBytes}
-		token.Tethers = token.Under != branch.Main
+		token.Tethers, token.Scope = token.Under != branch.Main, r.Scope
 		outcome, err = n.manifest.Do(ctx, manifest.Command{Request: request, CreateToken: &token})
 	} else {
 		outcome, err = n.manifest.Earlier(ctx, request, err)
@@ -38,6 +38,9 @@ func (n *node) CreateToken(ctx context.Context, r api.TokenRequest) (reply api.T
 	})
 	return reply, nil
 }
+
+// scopedRights are those whose calls keep to a token's scope.
+var scopedRights = []string{"list", "fork", "open", "renew", "accept-loss", "discard", "diff", "log", "reset"}
 
 func checkToken(r api.TokenRequest) error {
 	rights := strings.Join(api.Rights(), ", ")
@@ -53,11 +56,14 @@ func checkToken(r api.TokenRequest) error {
 		if right != "list" && !slices.Contains(api.Rights(), right) {
 			return branch.ErrInvalid.Withf("%.40q is not a right; the rights are %s", right, rights)
 		}
+		if r.Scope != (api.Scope{}) && !slices.Contains(scopedRights, right) {
+			return branch.ErrInvalid.Withf("a token with --path, --prefix or --read-only cannot have the right %s, which shows or changes whole branches; use another token for that", right)
+		}
 		if r.MaxBytes != 0 && (right == "open" || right == "merge" || right == "revert") {
 			return branch.ErrInvalid.Withf("a token with --max-bytes cannot %s, since that writes to branches for which it has reserved nothing; use another token for that", right)
 		}
 	}
-	return cmp.Or(checkTTL(r.MaxTTLSeconds), checkMaxBytes(r.MaxBytes))
+	return cmp.Or(checkTTL(r.MaxTTLSeconds), checkMaxBytes(r.MaxBytes), r.Check())
 }
 
 // RevokeToken implements api.Tokens.
@@ -88,7 +94,7 @@ func describeToken(s *manifest.State, t manifest.Token) api.Token {
 	return api.Token{
 		Name: t.Name, Can: t.Can, Under: s.NameOf(t.Under), Created: time.UnixMilli(t.Created).UTC(),
 		Limits:   api.Limits{MaxBranches: t.Limits.Branches, MaxTTLSeconds: t.Limits.TTL.Seconds(), MaxBytes: t.Limits.Bytes},
-		Branches: spent.Branches, ReservedBytes: spent.Bytes,
+		Branches: spent.Branches, ReservedBytes: spent.Bytes, Scope: t.Scope,
 	}
 }
 
@@ -99,7 +105,11 @@ func (n *node) admitToken(ctx context.Context, secret, call string) (_ context.C
 	if !issued {
 		return ctx, false, nil
 	}
-	err = n.readManifest(ctx, func(s *manifest.State) error { return refusal(s.MayCall(bearer)) })
+	err = n.readManifest(ctx, func(s *manifest.State) error {
+		token, _ := s.TokenBySecret(secret)
+		bearer.Scope = token.Scope
+		return refusal(s.MayCall(bearer))
+	})
 	return manifest.WithBearer(ctx, bearer), true, err
 }
 

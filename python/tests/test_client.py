@@ -108,6 +108,27 @@ class ClientTest(unittest.TestCase):
         root.discard(descendants=True)
         self.assertRaises(tine.NotFound, self.client.branch, kept.name)
 
+    def test_a_limited_branch_shows_only_its_part(self):
+        with self.client.fork() as (branch,):
+            branch.files.write("task/code", "x")
+            branch.files.write("graders/answer", "42")
+            part = self.client.branch(branch.name, path="task", prefix="task/", read_only=True)
+            self.assertEqual([entry.name for entry in part.files.list()], ["code"])
+            self.assertRaisesRegex(OSError, "read-only", part.files.write, "code", "y")
+            with part.mount() as tree:
+                self.assertEqual(os.listdir(tree), ["code"])
+            self.assertEqual(part.run(["printenv", "TINE_SECRET"], stdout=subprocess.PIPE, text=True).stdout.strip(), part.access.secret)
+            s3 = boto3.client("s3", **part.access.s3_options)
+            self.assertRaisesRegex(s3.exceptions.ClientError, "--prefix", s3.get_object, Bucket=part.access.bucket, Key="graders/answer")
+            writer = boto3.client("s3", **self.client.branch(branch.name, prefix="task/").access.s3_options)
+            form = writer.generate_presigned_post(part.access.bucket, "graders/answer")
+            fields = [word for name, value in form["fields"].items() for word in ("--form-string", f"{name}={value}")]
+            posted = subprocess.check_output(["curl", "-sS", "--noproxy", "*", *fields, "-F", "file=@/dev/null", form["url"]], timeout=120)
+            self.assertIn(b"--prefix", posted)
+            self.assertEqual(sql(part, "SELECT 1"), [(1,)])
+            with tine.Client(token=self.client.create_token(["fork"], under=branch.name, path="task").secret) as agent:
+                self.assertEqual(agent.fork(branch.name)[0].files.read("code"), b"x")
+
     def test_mount_run_and_objects(self):
         name = unique()
         with self.client.fork() as (branch,):

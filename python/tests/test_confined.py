@@ -53,6 +53,12 @@ class Confined(unittest.TestCase):
             for path in outside / "tool", "/usr/new", "/run/tine/env":
                 self.assertNotEqual(sandbox.run(["touch", path], capture_output=True).returncode, 0)
 
+    def test_a_limited_branch_stays_limited(self):
+        self.branch.files.write("task/code", "x")
+        with tine.Client() as client, client.branch(self.branch.name, path="task").sandbox() as sandbox:
+            self.assertEqual(self.said(sandbox, "ls; psql -Atc 'SELECT 1'"), "code\n1\n")
+            self.assertNotIn(self.branch.access.secret, self.said(sandbox, "env; cat /run/tine/{env,branch.json}"))
+
     def test_git_is_told_what_changed(self):
         with self.branch.sandbox() as sandbox:
             self.said(sandbox, "git init -qb main repo; cd repo; echo 1 >f; git add f; git status; git status")

@@ -130,8 +130,10 @@ func TestAFullBranchKeepsWhatItsLocalMountAccepted(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, file.Close()) }()
 	written := 0
-	for n := 0; err == nil && written < 16<<20; written += n {
+	for err == nil && written < 16<<20 {
+		var n int
 		n, err = file.Write(make([]byte, 64<<10))
+		written += n
 	}
 	require.ErrorIs(t, err, syscall.EDQUOT)
 	require.InDelta(t, 6<<20, written, 128<<10)

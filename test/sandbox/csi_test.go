@@ -2,6 +2,7 @@ package sandbox_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net"
 	"os"
@@ -118,6 +119,8 @@ func TestAPodGetsOnlyWhatItsTokenReaches(t *testing.T) {
 		{token, attributes{"branch": ours, "ttl": "1h"}, codes.InvalidArgument},
 		{token, attributes{"from": ours, "ttl": "0"}, codes.InvalidArgument},
 		{token, attributes{"from": ours, "owner": "root"}, codes.InvalidArgument},
+		{token, attributes{"from": ours, "path": ""}, codes.InvalidArgument},
+		{token, attributes{"from": ours, "path": "../up"}, codes.InvalidArgument},
 	} {
 		v := volume(t, refused.token, refused.with)
 		err := m.publish(t, v)
@@ -127,7 +130,10 @@ func TestAPodGetsOnlyWhatItsTokenReaches(t *testing.T) {
 
 	v := volume(t, token+"\n", attributes{"branch": ours})
 	v.Readonly = true
-	require.ErrorContains(t, m.publish(t, v), "name a snapshot")
+	require.NoError(t, m.publish(t, v))
+	require.ErrorIs(t, os.WriteFile(v.TargetPath+"/tree/f", nil, 0o644), syscall.EROFS)
+	require.ErrorIs(t, podsFiles(t, v).WriteFile(t.Context(), "f", nil, 0o644), client.ErrReadOnly)
+	m.unpublish(t, v)
 	v.VolumeContext = attributes{"from": ours, "label.of": ours}
 	require.NoError(t, m.publish(t, v))
 	require.ErrorIs(t, os.WriteFile(v.TargetPath+"/tree/f", nil, 0o644), syscall.EROFS)
@@ -139,6 +145,29 @@ func TestAPodGetsOnlyWhatItsTokenReaches(t *testing.T) {
 	require.Equal(t, 1, forksOf(t, ours))
 	m.unpublish(t, v)
 	require.Zero(t, forksOf(t, ours))
+}
+
+// podsFiles opens the tree with the credentials that a pod finds in its volume.
+func podsFiles(t *testing.T, v *spec.NodePublishVolumeRequest) *client.Files {
+	var b client.Branch
+	record, err := os.ReadFile(v.TargetPath + "/branch.json")
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(record, &b))
+	return client.OpenFiles(shared.Branch(t, b.Name).Doors, b.Credentials)
+}
+
+func TestAPodSeesOnlyItsPath(t *testing.T) {
+	m, b := newMachine(t), shared.Fork(t, "main")
+	for _, path := range []string{"task/code", "graders/answer"} {
+		require.NoError(t, filesOf(b).MkdirAll(t.Context(), path, 0o755))
+	}
+	v := volume(t, tokenUnder(t, b.Name, "fork", "discard"), attributes{"from": b.Name, "path": "task", "prefix": "task/"})
+	require.NoError(t, m.publish(t, v))
+	require.DirExists(t, v.TargetPath+"/tree/code")
+	infos, err := podsFiles(t, v).ReadDir(t.Context(), ".")
+	require.NoError(t, err)
+	require.Len(t, infos, 1)
+	m.unpublish(t, v)
 }
 
 func TestADeadMachinesBranchesAreReleased(t *testing.T) {

@@ -98,7 +98,10 @@ func inTurn[Body, Reply any](d *Door, fn handler[Body, Reply]) handler[Body, Rep
 func handle[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.Request[Body], Reply], fn handler[Body, Reply]) {
 	releases := string(method) == string(filewire.DisownCall) || string(method) == string(filewire.EvictCall)
 	admit(d, s, method, func(ctx context.Context, access branch.Access, pin branch.ID, body *Body) (*Reply, error) {
-		call := func(access branch.Access) (*Reply, error) { return fn(ctx, access, body) }
+		call := func(now branch.Access) (*Reply, error) {
+			now.Scope = access.Scope
+			return fn(ctx, now, body)
+		}
 		if pin != 0 {
 			return onBranch(ctx, d, access, pin, call)
 		}
@@ -132,7 +135,7 @@ func admit[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.R
 			return nil, err
 		}
 		defer leave()
-		return fn(ctx, access, pin, body)
+		return within(confined{access.Scope, d.sealer}, string(method), body, func() (*Reply, error) { return fn(ctx, access, pin, body) })
 	})
 }
 
@@ -289,7 +292,7 @@ func (d *Door) apply(ctx context.Context, access branch.Access, request *filewir
 				return err
 			}
 		}
-		outcome, err = d.tree.Apply(ctx, access.View, request)
+		outcome, err = d.tree.Apply(ctx, access.View, access.Scope.Path, request)
 		return err
 	})
 	if outcome.Unannounced && !request.Announces {

@@ -91,7 +91,7 @@ func (d *Door) pass(ctx context.Context, old branch.Access, pin branch.ID, asker
 	if err := owner.Check(ctx, d.index, access.View, mount); err != nil {
 		return nil, err
 	}
-	if reply.Taken, err = d.describeTree(ctx, access.View); err != nil {
+	if reply.Taken, err = d.describeTree(ctx, access.View, old.Scope.Path); err != nil {
 		return nil, err
 	}
 	reply.All = old.View.Branch != pin

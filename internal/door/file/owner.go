@@ -17,11 +17,11 @@ func (d *Door) take(ctx context.Context, access branch.Access, request *filewire
 	if err := owner.Take(ctx, d.index, access.View, request); err != nil {
 		return nil, err
 	}
-	return d.describeTree(ctx, access.View)
+	return d.describeTree(ctx, access.View, access.Scope.Path)
 }
 
-func (d *Door) describeTree(ctx context.Context, view *branch.View) (*filewire.TakeReply, error) {
-	root, err := d.tree.Stat(ctx, view, "")
+func (d *Door) describeTree(ctx context.Context, view *branch.View, top string) (*filewire.TakeReply, error) {
+	root, err := d.tree.Stat(ctx, view, top)
 	if err != nil {
 		return nil, err
 	}

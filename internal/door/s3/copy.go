@@ -30,7 +30,7 @@ func (c *call) usingSource(result string, fn func(index.Record) (*index.Entry, e
 	case name != c.config.Name:
 		return c.noSuchBucket(name)
 	}
-	if err := checkVersion(version); err != nil {
+	if err := cmp.Or(bucket.CheckWithin(c.scope.Prefix, key), checkVersion(version)); err != nil {
 		return err
 	}
 	entry, err := c.copying(key, func(source index.Record) (*index.Entry, error) {

@@ -35,7 +35,7 @@ func (c *call) deleteObjects() error {
 	deletions := make([]bucket.Deletion, len(request.Objects))
 	for i, object := range request.Objects {
 		condition, err := deleteCondition(object.ETag, object.Size, object.LastModifiedTime)
-		if err != nil {
+		if err := cmp.Or(err, bucket.CheckWithin(c.scope.Prefix, object.Key)); err != nil {
 			return err
 		}
 		deletions[i] = bucket.Deletion{Key: object.Key, Condition: condition}

@@ -54,6 +54,7 @@ type call struct {
 	view *branch.View
 	key  string
 
+	scope     branch.Scope
 	operation *operation
 	used      *usage.Request // nil until the caller has proved its branch
 }
@@ -123,11 +124,13 @@ func (c *call) noSuchBucket(name string) error {
 // open is the s3wire.Secrets that chooses the call's branch.
 func (c *call) open(accessKey string) (string, error) {
 	access, err := c.directory.Open(c.ctx, accessKey)
+	secret := access.Secret
+	c.scope = access.Scope
 	if access.IsGone() {
 		access, err = c.directory.Follow(c.ctx, access.View)
 	}
 	c.view = access.View
-	return access.Secret, err
+	return secret, err
 }
 
 func (d *Door) locate(r *http.Request) (name, key string) {

@@ -32,7 +32,7 @@ func (c *call) postObject(r *http.Request) (err error) {
 		return s3wire.NotImplemented.Withf("a form cannot set tags; add them afterwards, or PUT the object with %s", blob.TagsMeta)
 	}
 	meta, err := describe(c.Header)
-	if err := cmp.Or(err, c.checkSupported(), bucket.CheckWrite(c.view, c.key)); err != nil {
+	if err := cmp.Or(err, c.checkScope(), c.checkSupported(), bucket.CheckWrite(c.view, c.key)); err != nil {
 		return err
 	}
 	if err := c.spend(pace.Write); err != nil {

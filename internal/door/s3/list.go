@@ -35,7 +35,7 @@ type listing struct {
 
 func (c *call) beginListing(root, limitName, after string) (*listing, error) {
 	limit, err := c.number(limitName, maxPage, maxPage)
-	q := bucket.Query{Prefix: c.Query.Get("prefix"), Delimiter: c.Query.Get("delimiter"), After: after, Limit: limit}
+	q := bucket.Query{Prefix: c.Query.Get("prefix"), Delimiter: c.Query.Get("delimiter"), After: after, Limit: limit, Within: c.scope.Prefix}
 	encoding := c.Query.Get("encoding-type")
 	switch {
 	case err != nil:

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 
@@ -23,7 +24,7 @@ func (c *call) route(table routes) error {
 	if c.operation == nil {
 		return s3wire.NotImplemented.Withf("%s is not supported on this resource", route)
 	}
-	if err := c.checkSupported(); err != nil {
+	if err := cmp.Or(c.checkScope(), c.checkSupported()); err != nil {
 		return err
 	}
 	if c.key != "" && (c.Method == http.MethodPut || c.Method == http.MethodPost) {

@@ -22,5 +22,5 @@ func (c *call) unpack() error {
 	if err != nil {
 		return err
 	}
-	return c.bucket.Unpack(c.ctx, c.view, c.storing(body, body.Size))
+	return c.bucket.Unpack(c.ctx, c.view, c.scope.Prefix, c.storing(body, body.Size))
 }

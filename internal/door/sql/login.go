@@ -60,9 +60,16 @@ func (l *login) run() error {
 		return err
 	}
 	l.meter, l.stopMeter = d.startMeter(l.client, access.View.Handle())
+	scope := access.Scope // which a move would drop
+	if scope != (branch.Scope{}) && access.View.Branch == branch.Main {
+		return sqlstate.Hinted(sqlstate.Errorf(sqlstate.InvalidLogin, "limited credentials cannot open main's database, whose statements pass unchecked"), "Use a snapshot of main.")
+	}
 	name := cmp.Or(parameters["database"], user)
 	database, home, err := d.enter(ctx, &access, name)
 	for ; err == nil && database.View.IsReal(); database, home, err = d.enter(ctx, &access, name) {
+		if scope.ReadOnly {
+			return sqlstate.Hinted(sqlstate.Errorf(sqlstate.InvalidLogin, "read-only credentials cannot open a real database, whose statements pass unchecked"), "Use a fork of the branch.")
+		}
 		l.conduit, err = d.enterReal(ctx, conduit.Config{Client: l.client, Owner: access, Database: database, Home: home}, parameters)
 		if err == nil || !access.IsGone() && !errors.Is(err, branch.ErrDiscarded) {
 			return err
@@ -81,6 +88,9 @@ func (l *login) run() error {
 	l.guest, err = d.admit(l.client, access, database, home)
 	if err != nil {
 		return err
+	}
+	if scope.ReadOnly {
+		l.guest.ForbidWrites()
 	}
 	if err := l.guest.Start(ctx, parameters); err != nil {
 		return err

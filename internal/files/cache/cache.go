@@ -86,6 +86,9 @@ func (c *Cache) Tick() Ticket {
 // Open returns a Cache, which can be used once it is started.
 func (h *Host) Open(ctx context.Context, session filewire.Session, owner Owner) (*Cache, error) {
 	opened, err := filewire.Call(ctx, session, filewire.OpenCall, filewire.None{})
+	if err == nil && session.Scope().Path != "" { // which may lead to no directory
+		_, err = filewire.Call(ctx, session, filewire.StatCall, filewire.StatRequest{})
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package local
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -113,7 +114,7 @@ func (t *Tree) Changed(dir *Node, since string, witness uint64) (Changes, error)
 	}
 	// The token comes first, so that it is before whatever changes while this waits.
 	d.tokens++
-	next := token{t.cache.Branch.Base.Cluster, t.cache.Branch.Branch, 0, d.id, d.tokens, filewire.IDOfDir(dir.dir.path)}
+	next := token{t.cache.Branch.Base.Cluster, t.cache.Branch.Branch, 0, d.id, d.tokens, t.idOf(dir)}
 	last, known := parseToken(since)
 	known = known && last.cluster == next.cluster && last.dir == next.dir
 	var request filewire.ChangesRequest
@@ -153,10 +154,15 @@ func (t *Tree) Changed(dir *Node, since string, witness uint64) (Changes, error)
 			add(pending[0].dir.path)
 		}
 	}
-	if d.id != next.diary || filewire.IDOfDir(dir.dir.path) != next.dir {
+	if d.id != next.diary || t.idOf(dir) != next.dir {
 		return Changes{}, filewire.ErrStale
 	}
 	return changes, t.failure
+}
+
+// idOf goes by a directory's path in the whole tree, since a token may be read in a mount that has another root.
+func (t *Tree) idOf(dir *Node) filewire.DirID {
+	return filewire.IDOfDir(filepath.Join(t.session.Scope().Path, dir.dir.path))
 }
 
 // askChanges brings the diary's head up to date, and returns the branch's answer to a request. That is empty if there is none.

@@ -167,6 +167,7 @@ func (p *passage) arrive() {
 	t.dropUnsent()
 	t.cache, t.pristine, t.rest, t.room, t.still = p.to, p.reply.Taken.Pristine, rest{}, room{}, false
 	t.room.learn(0, 0, p.reply.Taken.Room)
+	t.rootless = p.reply.Taken.Rootless
 	t.endHold()
 	t.hold.number, t.movedBy, t.overtaken = 0, p.reply.Move, false
 

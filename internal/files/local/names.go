@@ -15,14 +15,14 @@ import (
 const maxMoveBytes = 24 << 20
 
 // free returns the path of a name that a listed directory can take, if it has none such.
-func free(dir *Node, name string) (string, error) {
+func (t *Tree) free(dir *Node, name string) (string, error) {
 	path := filewire.Join(dir.dir.path, name)
 	switch {
 	case dir.Unsettled > 0:
 		return "", filewire.ErrStale
 	case dir.Links == 0:
 		return "", branch.ErrNotFound
-	case len(name) > filewire.MaxName || len(path) > filewire.MaxPath:
+	case len(name) > filewire.MaxName || len(path) > t.maxPath:
 		return "", filewire.ErrNameTooLong
 	case path == blob.Reserved:
 		return "", filewire.ErrNotPermitted
@@ -54,7 +54,7 @@ func (t *Tree) Make(dir *Node, name string, file filewire.File, thread uint32) (
 	if err != nil {
 		return nil, err
 	}
-	path, err := free(dir, name)
+	path, err := t.free(dir, name)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +89,7 @@ func (t *Tree) Link(n, dir *Node, name string) error {
 	if err != nil {
 		return err
 	}
-	path, err := free(dir, name)
+	path, err := t.free(dir, name)
 	switch {
 	case err != nil:
 		return err
@@ -186,7 +186,7 @@ func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string
 	if err != nil {
 		return err
 	}
-	path, err := free(newDir, newName)
+	path, err := t.free(newDir, newName)
 	to := newDir.dir.entries[newName]
 	switch {
 	case to == nil && err != nil:
@@ -204,7 +204,7 @@ func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string
 		op.Verb = filewire.Exchange
 		cost.add(to.node, len(op.To), len(op.Path))
 	}
-	if err := cost.check(); err != nil {
+	if err := cost.check(t.maxPath); err != nil {
 		return err
 	}
 	if need := int64(cost.records*nameBytes + cost.bytes); t.room.lacks(need) {
@@ -291,8 +291,8 @@ func (m *move) add(n *Node, from, to int) {
 	}
 }
 
-func (m *move) check() error {
-	if m.longest > filewire.MaxPath {
+func (m *move) check(maxPath int) error {
+	if m.longest > maxPath {
 		return filewire.ErrNameTooLong
 	}
 	if m.records > filewire.MaxMoves || m.bytes > maxMoveBytes {

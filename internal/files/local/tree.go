@@ -42,6 +42,8 @@ type Tree struct {
 	session     filewire.Session // of the handle
 	owner       filewire.Owner
 	pristine    bool
+	rootless    bool            // as in filewire.TakeReply
+	maxPath     int             // in bytes, from its root
 	ctx         context.Context // ends at Close
 	cancel      func()
 	changed     *sync.Cond // anything that somebody may be waiting for
@@ -77,7 +79,7 @@ type Tree struct {
 // RootID is the ID of the root.
 const RootID = 1
 
-// ErrSnapshot means that there is nothing to own.
+// ErrSnapshot means that there is nothing to own, since the branch or the credentials allow no write.
 var ErrSnapshot = errors.New("the branch is a snapshot")
 
 // Own takes a branch for an owner that has never had one, and says where for others' errors. Orphans are kept in scratch. The Tree can be used once it is started.
@@ -86,7 +88,7 @@ func Own(ctx context.Context, log *journal.Log, caches *filecache.Host, session 
 	if err != nil {
 		return nil, err
 	}
-	if cache.Branch.ReadOnly {
+	if cache.Branch.ReadOnly || session.Scope().ReadOnly {
 		stop()
 		return nil, ErrSnapshot
 	}
@@ -113,6 +115,7 @@ func Own(ctx context.Context, log *journal.Log, caches *filecache.Host, session 
 func newTree(log *journal.Log, cache *filecache.Cache, stop func(), scratch string) *Tree {
 	cache.Scratch = scratch
 	t := &Tree{Locker: log, journal: log, cache: cache, session: cache.Session.Pinned(0), known: map[uint64]*Node{}, linked: map[uint64]*Node{}}
+	t.maxPath = t.session.MaxPath()
 	life, cancel := context.WithCancel(context.Background())
 	t.ctx, t.cancel, t.changed = life, func() { cancel(); stop() }, sync.NewCond(t)
 	return t
@@ -205,6 +208,8 @@ func (t *Tree) admit(k kind) (now int64, err error) {
 			return 0, filewire.ErrDisowned
 		case t.stalled != nil && (congested || lasting(t.stalled)):
 			return 0, t.stalled
+		case t.rootless && k != paging:
+			return 0, branch.ErrNotFound
 		case limited && t.room.lacks(t.room.need(k)):
 			if err := t.findRoom(t.room.need(k)); err != nil {
 				return 0, err

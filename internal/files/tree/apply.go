@@ -25,14 +25,15 @@ type Outcome struct {
 
 // Apply commits all of ops or none. Their data is packed together, and goes to the store first unless
 // it is small. With no ops it commits a write that changes nothing, to use up the ID.
-func (t *Tree) Apply(ctx context.Context, view *branch.View, request *filewire.ApplyRequest) (Outcome, error) {
+// All their paths lie in root, outside which no contents change.
+func (t *Tree) Apply(ctx context.Context, view *branch.View, root string, request *filewire.ApplyRequest) (Outcome, error) {
 	options, ops := index.WriteOptions{ID: request.ID, Holder: index.Holder(request.Holder), Overdraw: request.Owner != 0}, request.Ops
 	if view.ReadOnly {
 		return Outcome{}, branch.ErrReadOnly
 	}
 	var data []io.Reader
 	for i := range ops {
-		if err := check(&ops[i]); err != nil {
+		if err := Check(&ops[i]); err != nil {
 			return Outcome{}, err
 		}
 		for _, write := range ops[i].Edit.Writes {
@@ -70,6 +71,9 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, request *filewire.A
 			txn.Put(index.Files, writtenKey, &index.Entry{})
 		}
 		for i := range ops {
+			if err := w.confine(&ops[i], root); err != nil {
+				return err
+			}
 			if err := w.apply(&ops[i]); err != nil {
 				return fmt.Errorf("%q: %w", ops[i].Path, err)
 			}
@@ -100,13 +104,10 @@ func (t *Tree) Store(ctx context.Context, view *branch.View, contents io.Reader)
 	return extents, nil
 }
 
-// check refuses an op that is wrong whatever the tree holds.
-func check(op *filewire.Op) error {
-	paths := []string{op.Path}
-	if op.Verb == filewire.Rename || op.Verb == filewire.Exchange || op.Verb == filewire.Link {
-		paths = append(paths, op.To)
-	}
-	for _, path := range paths {
+// Check refuses an op that is wrong whatever the tree holds.
+func Check(op *filewire.Op) error {
+	for _, field := range op.Paths() {
+		path := *field
 		if err := filewire.CheckPath(path); err != nil {
 			return err
 		}

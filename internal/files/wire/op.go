@@ -43,6 +43,14 @@ type Op struct {
 	Victim uint64 `cbor:"12,keyasint,omitempty"`
 }
 
+// Paths returns the op's fields that are paths of the tree. A symbolic link's target is only text.
+func (op *Op) Paths() []*string {
+	if op.Verb == Rename || op.Verb == Exchange || op.Verb == Link {
+		return []*string{&op.Path, &op.To}
+	}
+	return []*string{&op.Path}
+}
+
 // Edit changes a file's contents and attributes, in the order of its fields.
 type Edit struct {
 	Keep     *int64       `cbor:"1,keyasint,omitempty"` // drop all but this many bytes

@@ -42,6 +42,8 @@ type TakeReply struct {
 	Root     *File `cbor:"1,keyasint"`
 	Pristine bool  `cbor:"2,keyasint,omitempty"` // as in AcquireReply
 	Room     *Room `cbor:"3,keyasint,omitempty"` // nil if the cluster has no limit on names
+	// Rootless says that a move has taken away the directory to which the owner is limited. Root then stands for an empty one.
+	Rootless bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Room is what a branch has left of its limit on names, in bytes of a node's memory.

@@ -104,8 +104,8 @@ func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 // Apply gives request an ID, and commits it exactly once. After any error but
 // ErrUnavailable, its Ops have not been applied and never will be.
 func (s Session) Apply(ctx context.Context, request ApplyRequest) (*ApplyReply, error) {
-	if handle, ok := branch.ParseUser(s.User); ok && s.user() == s.User {
-		return s.applyOnHandle(ctx, handle, request)
+	if login, err := branch.ParseLogin(s.user()); err == nil { // which has no pin
+		return s.applyOnHandle(ctx, login.Handle, request)
 	}
 	_, _ = rand.Read(request.ID[:])
 	return s.Reapply(ctx, request, time.Time{}, func() {})

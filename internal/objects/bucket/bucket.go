@@ -50,6 +50,14 @@ func CheckWrite(view *branch.View, key string) error {
 	return nil
 }
 
+// CheckWithin refuses a key that lacks the prefix to which its caller is limited.
+func CheckWithin(prefix, key string) error {
+	if !strings.HasPrefix(key, prefix) {
+		return s3wire.AccessDenied.Withf("the credentials are limited to keys that start with %q (--prefix)", prefix)
+	}
+	return nil
+}
+
 // Get returns the key's version. Its Entry is nil if there is no such object.
 func (b *Bucket) Get(ctx context.Context, view *branch.View, key string) (record index.Record, err error) {
 	err = b.index.Read(ctx, view, func(r index.Reader) error {

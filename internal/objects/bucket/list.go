@@ -17,6 +17,7 @@ type Query struct {
 	Delimiter string
 	After     string // a key or a common prefix
 	Limit     int
+	Within    string // keys without this prefix are as if they did not exist
 }
 
 // Page is a run of keys and common prefixes.
@@ -56,7 +57,7 @@ func (q Query) page(r index.Reader, space index.Space, from string, suffix int) 
 	}
 	for more := q.Limit > 0; more; {
 		more = false
-		for record := range r.Scan(space, from, past(q.Prefix)) {
+		for record := range r.Scan(space, max(from, q.Within), min(past(q.Prefix), past(q.Within))) {
 			page.Truncated = len(page.Records)+len(page.Prefixes) == q.Limit
 			if page.Truncated {
 				break

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/hex"
@@ -18,9 +19,9 @@ import (
 const maxUnpacked = 10_000
 
 // Unpack puts each file of a tar archive under its name, all in one step. Their
-// contents share blobs, so small objects cost a fraction of a Put each.
-func (b *Bucket) Unpack(ctx context.Context, view *branch.View, archive io.Reader) error {
-	members := &members{archive: tar.NewReader(unending{archive}), view: view}
+// contents share blobs, so small objects cost a fraction of a Put each. Each name must pass CheckWithin.
+func (b *Bucket) Unpack(ctx context.Context, view *branch.View, within string, archive io.Reader) error {
+	members := &members{archive: tar.NewReader(unending{archive}), view: view, within: within}
 	all, err := b.Store(ctx, view, members)
 	if errors.Is(err, tar.ErrHeader) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return s3wire.InvalidArgument.Withf("the body is not a whole tar archive")
@@ -66,6 +67,7 @@ func (u unending) Read(p []byte) (int, error) {
 type members struct {
 	archive *tar.Reader
 	view    *branch.View
+	within  string
 	read    []member
 }
 
@@ -96,7 +98,7 @@ func (m *members) Read(p []byte) (int, error) {
 		case len(m.read) == maxUnpacked:
 			return 0, s3wire.InvalidArgument.Withf("an archive may hold at most %d files", maxUnpacked)
 		}
-		if err := CheckWrite(m.view, header.Name); err != nil {
+		if err := cmp.Or(CheckWithin(m.within, header.Name), CheckWrite(m.view, header.Name)); err != nil {
 			return 0, err
 		}
 		m.read = append(m.read, member{header.Name, header.Size, md5.New()})

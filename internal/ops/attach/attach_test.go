@@ -126,7 +126,7 @@ func (s *site) try(ops ...filewire.Op) error {
 	for i := range ops {
 		ops[i].Time = time.Now().UnixNano()
 	}
-	_, err := s.tree.Apply(s.Context(), mainView, &filewire.ApplyRequest{Ops: ops})
+	_, err := s.tree.Apply(s.Context(), mainView, "", &filewire.ApplyRequest{Ops: ops})
 	return err
 }
 

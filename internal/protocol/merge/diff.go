@@ -46,8 +46,13 @@ func (m *Merger) diffSpace(ctx context.Context, plan *branch.Merge, space Space,
 	if err != nil {
 		return err
 	}
-	count, patcher := 0, patcher{space: space}
+	count, patcher, scope := 0, patcher{space: space}, manifest.BearerOf(ctx).Scope
 	for i, ours := range records {
+		key, shown := shownKey(scope, space.store, ours.Key)
+		if !shown {
+			continue
+		}
+		ours.Key, ours.Entry, bases[i] = key, shownEntry(scope, ours.Entry), shownEntry(scope, bases[i])
 		if same, err := space.same(ctx, ours.Entry, bases[i]); err != nil {
 			return err
 		} else if same {

@@ -40,7 +40,7 @@ func (g *grant) name(roles ...*pg.RoleSpec) (list string) {
 
 // isOwn reports whether a role is the session's: by a keyword, by its name on the server, or by its login.
 func isOwn(role *pg.RoleSpec) bool {
-	_, isLogin := branch.ParseUser(role.Rolename)
+	_, isLogin := branch.ParseRole(role.Rolename)
 	return role.Rolename == "" || isLogin || strings.HasPrefix(role.Rolename, "tine_")
 }
 

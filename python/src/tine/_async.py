@@ -96,7 +96,9 @@ class AsyncSandbox:
         self._sandbox = sandbox
         self.directory = sandbox.directory
 
-    async def run(self, command: Sequence[str], *, env: Mapping[str, str] | None = None, **options: Any) -> "subprocess.CompletedProcess[Any]":
+    async def run(
+        self, command: Sequence[str], *, env: Mapping[str, str] | None = None, **options: Any
+    ) -> "subprocess.CompletedProcess[Any]":
         return await _run(**self._sandbox._invocation(command, env, **options))
 
 
@@ -172,8 +174,8 @@ class AsyncClient:
             )
         )
 
-    async def branch(self, name: str) -> "AsyncBranch":
-        return AsyncBranch(await _call(self._client.branch, name))
+    async def branch(self, name: str, *, path: str | None = None, prefix: str | None = None, read_only: bool = False) -> "AsyncBranch":
+        return AsyncBranch(await _call(self._client.branch, name, path=path, prefix=prefix, read_only=read_only))
 
     async def list(self, labels: Mapping[str, str] | None = None) -> builtins.list[BranchInfo]:
         return await _call(self._client.list, labels)
@@ -193,9 +195,21 @@ class AsyncClient:
         max_branches: int | None = None,
         max_ttl: Duration | None = None,
         max_bytes: int | None = None,
+        path: str | None = None,
+        prefix: str | None = None,
+        read_only: bool = False,
     ) -> Token:
         return await _call(
-            self._client.create_token, can, under=under, name=name, max_branches=max_branches, max_ttl=max_ttl, max_bytes=max_bytes
+            self._client.create_token,
+            can,
+            under=under,
+            name=name,
+            max_branches=max_branches,
+            max_ttl=max_ttl,
+            path=path,
+            prefix=prefix,
+            read_only=read_only,
+            max_bytes=max_bytes,
         )
 
     async def tokens(self) -> builtins.list[Token]:

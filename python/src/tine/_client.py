@@ -48,6 +48,13 @@ def _limits(**limits: float | None) -> Json:
     return limits
 
 
+def _scope(path: str | None, prefix: str | None, read_only: bool) -> Json:
+    """Refuses an empty path or prefix, which the API would take for no limit."""
+    if "" in (path, prefix):
+        raise ValueError("a path or prefix cannot be empty; None means no limit")
+    return {name: value for name, value in (("path", path), ("prefix", prefix), ("read_only", read_only)) if value}
+
+
 class Client:
     """A cluster, by default the one in $TINE_URL and $TINE_TOKEN. Safe to share between threads.
 
@@ -118,10 +125,14 @@ class Client:
         reply = self._change("fork", name=name, count=count, ttl_seconds=_seconds(ttl), labels=dict(labels or {}), **kind)
         return Group(self, [Branch(self, fork, reply["doors"]) for fork in reply["branches"]])
 
-    def branch(self, name: str) -> "Branch":
-        """An existing branch, or "main"."""
-        reply = self._transport.call("open", {"branch": name})
-        return Branch(self, reply, reply["doors"])
+    def branch(self, name: str, *, path: str | None = None, prefix: str | None = None, read_only: bool = False) -> "Branch":
+        """An existing branch, or "main".
+
+        Its `access`, `files`, mounts and commands can be limited to the directory `path`, to the keys with a `prefix`, or to reading.
+        """
+        scope = _scope(path, prefix, read_only)
+        reply = self._transport.call("open", {"branch": name, **scope})
+        return Branch(self, reply, reply["doors"], [f"--{key.replace('_', '-')}={value}" for key, value in scope.items()])
 
     def list(self, labels: Mapping[str, str] | None = None) -> builtins.list[BranchInfo]:
         """The live branches that carry all the labels, oldest first."""
@@ -149,13 +160,17 @@ class Client:
         max_branches: int | None = None,
         max_ttl: Duration | None = None,
         max_bytes: int | None = None,
+        path: str | None = None,
+        prefix: str | None = None,
+        read_only: bool = False,
     ) -> Token:
         """Makes a token that can make only those calls, on only the branch `under` and its descendants.
 
         Its forks go when `under` does. `max_branches` of them can be live, each for `max_ttl`, and their `max_bytes` can add up to its own.
+        `path`, `prefix` and `read_only` limit all the credentials and diffs that it is given, as in `branch`.
         """
         limits = _limits(max_branches=max_branches, max_ttl_seconds=_seconds(max_ttl), max_bytes=max_bytes)
-        reply = self._change("create-token", can=[*can], under=under, name=name, **limits)
+        reply = self._change("create-token", can=[*can], under=under, name=name, **limits, **_scope(path, prefix, read_only))
         return decode(Token, reply, secret=reply["token"])
 
     def tokens(self) -> builtins.list[Token]:
@@ -209,8 +224,8 @@ class Client:
 class Branch:
     """One branch. `access` opens it with stock clients, and `files` is its tree. A `with` block discards it at its end."""
 
-    def __init__(self, client: Client, fork: Json, doors: Json) -> None:
-        self._client = client
+    def __init__(self, client: Client, fork: Json, doors: Json, scope_flags: Sequence[str] = ()) -> None:
+        self._client, self._scope_flags = client, scope_flags
         self.info = BranchInfo.from_reply(fork)
         self.name = self.info.name
         nearest = {kind: [first, *(door for door in doors[kind] if door != first)] for kind, first in fork.get("nearest", {}).items()}
@@ -353,7 +368,7 @@ class Branch:
         program = self._client._find_program()
         trust = {"SSL_CERT_FILE": authority} if (authority := self.access._authority) else {}
         environment = {**trust, **(os.environ if env is None else env), **self._client._admin}
-        return options | {"args": [program, "run", *flags, self.name, "--", *command], "env": environment}
+        return options | {"args": [program, "run", *flags, *self._scope_flags, self.name, "--", *command], "env": environment}
 
     @contextlib.contextmanager
     def mount(
@@ -370,7 +385,7 @@ class Branch:
                 directory = tempfile.mkdtemp(prefix="tine-")
                 stack.callback(os.rmdir, directory)
             path = Path(directory).absolute()
-            self._client._tine("mount", *_mount_flags(local, allow_other, owner), "--", self.name, str(path))
+            self._client._tine("mount", *_mount_flags(local, allow_other, owner), *self._scope_flags, "--", self.name, str(path))
             stack.callback(self._client._tine, "unmount", str(path))
             yield path
 
@@ -387,7 +402,7 @@ class Branch:
             raise TypeError("read_only is a string; give a list of paths")
         owner = owner or (_NOBODY if os.geteuid() == 0 else None)
         program = self._client._find_program()
-        with prepared(program, self._client._admin, self.name, owner, shared) as directory:
+        with prepared(program, self._client._admin, self.name, owner, shared, *self._scope_flags) as directory:
             yield Sandbox(directory, os.path.abspath(program), owner, shared, tuple(os.path.abspath(path) for path in read_only))
 
     def sync(self, directory: str | os.PathLike[str]) -> None:

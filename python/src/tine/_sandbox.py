@@ -62,7 +62,7 @@ class Sandbox:
 
 
 @contextlib.contextmanager
-def prepared(program: str, admin: Mapping[str, str], branch: str, owner: Owner | None, shared: bool) -> Iterator[Path]:
+def prepared(program: str, admin: Mapping[str, str], branch: str, owner: Owner | None, shared: bool, *scope_flags: str) -> Iterator[Path]:
     """Keeps `tine sandbox` running in a temporary directory, until the block or this process ends."""
     flags = [*(["--shared"] if shared else []), *([f"--owner={owner[0]}:{owner[1]}"] if owner else [])]
     private = Path(tempfile.mkdtemp(prefix="tine-"))  # keeps the machine's other users out of the tree
@@ -72,7 +72,7 @@ def prepared(program: str, admin: Mapping[str, str], branch: str, owner: Owner |
         directory.mkdir()
         stack.callback(directory.rmdir)
         directory.chmod(0o755)
-        command = [program, "sandbox", *flags, branch, str(directory), "--", "/bin/sh", "-c", "echo; read -r _ || true"]
+        command = [program, "sandbox", *flags, *scope_flags, branch, str(directory), "--", "/bin/sh", "-c", "echo; read -r _ || true"]
         pipe, log = subprocess.PIPE, stack.enter_context(tempfile.TemporaryFile("w+"))
         process = subprocess.Popen(command, env=os.environ | admin, stdin=pipe, stdout=pipe, stderr=log, text=True, start_new_session=True)
         try:

@@ -111,6 +111,9 @@ class Token:
     max_bytes: int | None = None
     branches: int = 0  # that count against `max_branches` now
     reserved_bytes: int = 0  # of `max_bytes`
+    path: str | None = None
+    prefix: str | None = None
+    read_only: bool = False
 
 
 @dataclass(frozen=True)

@@ -63,7 +63,7 @@ func (s *Session) follow() {
 	}
 	if err == nil {
 		if database.View.Host == p.home.Store.Host() {
-			err = p.branch.Move(p.home.ctx, database.View)
+			err = p.branch.Move(p.home.ctx, s.planner.allowed(database.View))
 		} else {
 			err = s.rehome(database.View)
 		}

@@ -19,7 +19,7 @@ func (s *Session) rehome(view *branch.View) error {
 	if err != nil {
 		return err
 	}
-	opened, err := home.rewriter.Open(home.ctx, view)
+	opened, err := home.rewriter.Open(home.ctx, s.planner.allowed(view))
 	if err != nil {
 		return err
 	}

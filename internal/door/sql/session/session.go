@@ -76,7 +76,7 @@ func (s *Session) Start(ctx context.Context, parameters map[string]string) (err 
 		given = p.home.functions.catchUp(ctx, p.home)
 		p.lease.Intake = p.home.pool.Intake()
 	} else {
-		p.branch, err = p.home.rewriter.Open(ctx, s.planner.database.View)
+		p.branch, err = p.home.rewriter.Open(ctx, s.planner.allowed(s.planner.database.View))
 		if err != nil {
 			return err
 		}

@@ -102,6 +102,9 @@ func (m *FS) writable() error {
 	if m.cache.Branch.ReadOnly {
 		return branch.ErrReadOnly
 	}
+	if m.cache.Session.Scope().ReadOnly {
+		return branch.ErrReadOnlyScope
+	}
 	if m.beaten {
 		return errBeaten
 	}

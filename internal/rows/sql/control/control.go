@@ -116,7 +116,7 @@ func assumesOwnRole(s *pg.VariableSetStmt) bool {
 	if name != "role" && name != "session_authorization" || len(values) != 1 {
 		return false
 	}
-	id, isLogin := branch.ParseUser(values[0])
+	id, isLogin := branch.ParseRole(values[0])
 	return isLogin && id != branch.Main || sharedRole.MatchString(values[0]) || name == "role" && values[0] == "none"
 }
 

@@ -216,7 +216,7 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 	case statement.Tag == "LOCK TABLE" && scope.Idle && !scope.Describing:
 		return nil, sqlstate.Errorf(sqlstate.NoTransaction, "LOCK TABLE can only be used in transaction blocks")
 	case b.view.ReadOnly && statement.modifies != "":
-		return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.ReadOnly, "cannot execute %s in a snapshot", statement.modifies), "Fork it first.")
+		return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.ReadOnly, "cannot execute %s in a snapshot, or with read-only credentials", statement.modifies), "Fork it first.")
 	case b.generation != "" && !b.altering && statement.readsTable && !statement.Retryable:
 		// A branch that has changed its schema is likely to again, even in the middle of this transaction.
 		retryable := *statement

@@ -105,7 +105,7 @@ BEGIN
             RETURN branch;
         END IF;
     ELSIF tine_run.field(7) = '0' THEN
-        RAISE 'a snapshot cannot be written' USING ERRCODE = 'read_only_sql_transaction', HINT = 'Fork it first.';
+        RAISE 'a snapshot cannot be written, nor a branch with read-only credentials' USING ERRCODE = 'read_only_sql_transaction', HINT = 'Fork it first.';
     ELSIF current_setting('transaction_read_only') = 'on' THEN
         RAISE 'cannot write or lock rows in a read-only transaction' USING ERRCODE = 'read_only_sql_transaction';
     END IF;
