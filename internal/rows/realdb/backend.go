@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"maps"
 	"strings"
@@ -51,7 +52,8 @@ func (s *Server) Connect(ctx context.Context, l Login) (*Backend, error) {
 		return nil, err
 	}
 	backend, err := retry.WhileBusy(ctx, func() (*Backend, error) {
-		b := &Backend{Name: at.name(l.Database.Database.Real), Owner: at.Role, server: s, at: at, login: at.Role + "_" + strings.ToLower(rand.Text()[:16])}
+		login := fmt.Sprintf("%s_b%d_%s", at.Role, l.Database.Owner(), strings.ToLower(rand.Text()[:16])) // so that pg_stat_activity shows the branch
+		b := &Backend{Name: at.name(l.Database.Database.Real), Owner: at.Role, server: s, at: at, login: login}
 		conn, err := b.dial(ctx, l)
 		if err != nil {
 			return nil, err

@@ -23,6 +23,15 @@ func (r *Runtime) Seal(mark, sql string) string {
 	return fmt.Sprintf("%s%x*/ %s", mark, signature, sql)
 }
 
+// Prefix puts a comment before a statement, inside its seal if it has one. A client's text that only looks sealed gains no seal.
+func (r *Runtime) Prefix(comment, sql string) string {
+	const markEnds, sealEnds = 26, 93
+	if len(sql) > sealEnds && r.Seal(sql[:markEnds], sql[sealEnds:]) == sql {
+		return r.Seal(sql[:markEnds], comment+sql[sealEnds:])
+	}
+	return comment + sql
+}
+
 // Window names the layers, the history or the versions, for a query that has the rights of the role or of a view.
 func (t table) Window(s source, kind string) string {
 	switch {

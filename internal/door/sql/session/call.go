@@ -43,6 +43,8 @@ type call struct {
 
 	copied copied
 
+	labelled int32 // the length of the comment that its text was sent with; see label.go
+
 	census        string // for rewrite.SessionsSQL, if the attempt needs it
 	lacksSessions bool   // an attempt has failed without
 

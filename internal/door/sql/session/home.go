@@ -50,6 +50,7 @@ type Home struct {
 	greetings greetings
 	functions functions
 	sightings sightings
+	quick     quickTexts
 	kept      tally
 
 	descriptions *otter.Cache[pool.Key, *pool.Prepared] // nil if answers is

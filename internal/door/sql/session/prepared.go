@@ -41,6 +41,7 @@ func (pl *planner) prepare(c *call) *pool.Prepared {
 	// Only a branch's text names its schema generation. Main's tables can change
 	// under the same text, and a client's Parse must then see the change.
 	reusable := p.branch != nil && key.Private == nil && p.status != aborted && !st.borrowsColumns()
+	labelled := p.label(c, &key)
 	prepared := p.backend.Find(key)
 	switch {
 	case st.alias != "" && c.parse != nil:
@@ -53,7 +54,7 @@ func (pl *planner) prepare(c *call) *pool.Prepared {
 			prepared = pl.prepareAgain(c, key)
 		}
 	case reusable && prepared != nil:
-	case reusable && p.home.sightings.again(key.SQL):
+	case reusable && p.home.sightings.again(c.plan.SQL) && !labelled:
 		prepared = p.parseNamed(key, c)
 	default:
 		prepared = pl.prepareUnnamed(c, key)

@@ -321,6 +321,7 @@ func (p *pipe) translate(c *call, e *pgproto3.ErrorResponse) {
 		var plan *rewrite.Statement
 		if c != nil {
 			plan = c.plan
+			e.Position = max(e.Position-c.labelled, 0)
 		}
 		p.home.rewriter.Translate(plan, e)
 		if e.Code == sqlstate.Unsupported {

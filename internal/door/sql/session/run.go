@@ -154,6 +154,7 @@ func (s *Session) attempt(c *call) guard {
 			p.backend.Begin('E').String(c.portal).Int32(c.limit).End()
 			p.expect(reply{to: 'E', call: c})
 		}
+		p.timeLabelled(c)
 		t.dropPortal(c)
 		t.after(c)
 		s.planner.after(c)

@@ -36,6 +36,7 @@ func (h *Home) Watch() {
 	for _, holder := range h.pool.Holders() {
 		p := holder.(*pipe)
 		h.police(p)
+		p.noticeSlow()
 		holders = append(holders, p)
 		if p.temporary.Load() {
 			temporary = append(temporary, p)
