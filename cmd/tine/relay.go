@@ -21,6 +21,12 @@ func init() {
 			go procs.Follow(cmd.Context())
 			return relay.Serve(cmd.Context())
 		},
+	}, &cobra.Command{
+		Use: relay.StandbyCommand, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			logToCache()
+			return relay.StandBy(cmd.Context(), os.Args[0])
+		},
 	})
 }
 

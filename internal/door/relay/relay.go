@@ -44,6 +44,7 @@ type Route struct {
 	FileDoors []string // which tell of the cluster's other nodes, and of new ones
 	TLS       bool
 	Authority []byte // in PEM; empty for the system's
+	At        string // if set, the address that an earlier relay gave it
 }
 
 // RoutesTo returns the routes to a branch's doors, with the authority that this process trusts.
@@ -76,9 +77,10 @@ type Relay struct {
 
 // entrance is the way to one first door.
 type entrance struct {
-	address string // on loopback, once one has been asked for; guarded by Relay.mu
-	doors   atomic.Pointer[[]*door]
-	forget  context.CancelFunc // stops following the nodes of the latest route; guarded by Relay.mu
+	address   string   // on loopback, once one has been asked for; guarded by Relay.mu
+	listening []string // that and its earlier addresses; likewise
+	doors     atomic.Pointer[[]*door]
+	forget    context.CancelFunc // stops following the nodes of the latest route; guarded by Relay.mu
 }
 
 // New returns a Relay that works until ctx ends.
@@ -104,13 +106,14 @@ func (r *Relay) Open(route Route) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if e.address == "" {
-		listener, err := listen(route.Doors[0])
+	if e.address == "" || route.At != "" && !slices.Contains(e.listening, route.At) {
+		listener, err := listen(route)
 		if err != nil {
 			return "", err
 		}
 		context.AfterFunc(r.ctx, func() { _ = listener.Close() })
 		e.address = listener.Addr().String()
+		e.listening = append(e.listening, e.address)
 		go r.accept(r.ctx, listener, e)
 	}
 	return e.address, nil
@@ -224,8 +227,11 @@ func (r *Relay) door(route Route, address string) (*door, error) {
 }
 
 // listen takes any port once the door's own are all in use, as by the relays of other sandboxes.
-func listen(door string) (net.Listener, error) {
-	start := crc32.ChecksumIEEE([]byte(door)) % ports
+func listen(route Route) (net.Listener, error) {
+	if route.At != "" {
+		return net.Listen("tcp", route.At)
+	}
+	start := crc32.ChecksumIEEE([]byte(route.Doors[0])) % ports
 	for try := range uint32(portTries) {
 		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", firstPort+(start+try)%ports))
 		if !errors.Is(err, syscall.EADDRINUSE) {

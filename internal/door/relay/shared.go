@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -28,6 +29,7 @@ const (
 type reply struct {
 	Addresses []string
 	Error     string
+	PID       int
 }
 
 // The name has the version of the messages, since the process outlives an upgrade. Only those who would be killed with it share it.
@@ -38,32 +40,47 @@ func socket() *net.UnixAddr {
 // Ask returns a local address for each route, from this user's relay process.
 // If none is running it starts one from program, the tine binary, with env.
 func Ask(program string, env []string, routes ...Route) ([]string, error) {
-	conn, err := net.DialUnix("unix", nil, socket())
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		err = daemon.Start(socket(), env, program, ServerCommand)
-		if err == nil || errors.Is(err, syscall.EADDRINUSE) {
-			conn, err = dialStarted()
+	answer, err := consult(socket(), program, ServerCommand, env, routes)
+	if err == nil && answer.elsewhere() {
+		routes = slices.Clone(routes)
+		for i := range routes {
+			routes[i].At = answer.Addresses[i]
 		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	if _, err := daemon.CheckPeer(conn, advice); err != nil {
-		return nil, err
-	}
-	var answer reply
-	err = errors.Join(conn.SetDeadline(time.Now().Add(answerWait)), json.NewEncoder(conn).Encode(routes), json.NewDecoder(conn).Decode(&answer))
-	if err == nil && answer.Error != "" {
-		err = errors.New(answer.Error)
+		_, err = consult(standbySocket(), program, StandbyCommand, env, routes)
+		if err != nil { // it may have been leaving
+			_, err = consult(standbySocket(), program, StandbyCommand, env, routes)
+		}
 	}
 	return answer.Addresses, err
 }
 
+// consult sends routes to the process at addr, which it starts with command if need be.
+func consult(addr *net.UnixAddr, program, command string, env []string, routes []Route) (answer reply, _ error) {
+	conn, err := net.DialUnix("unix", nil, addr)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		err = daemon.Start(addr, env, program, command)
+		if err == nil || errors.Is(err, syscall.EADDRINUSE) {
+			conn, err = dialStarted(addr)
+		}
+	}
+	if err != nil {
+		return answer, err
+	}
+	defer conn.Close()
+	if _, err := daemon.CheckPeer(conn, advice); err != nil {
+		return answer, err
+	}
+	err = errors.Join(conn.SetDeadline(time.Now().Add(answerWait)), json.NewEncoder(conn).Encode(routes), json.NewDecoder(conn).Decode(&answer))
+	if err == nil && answer.Error != "" {
+		err = errors.New(answer.Error)
+	}
+	return answer, err
+}
+
 // dialStarted waits out the moment between another command's binding the socket and its listening there.
-func dialStarted() (conn *net.UnixConn, err error) {
+func dialStarted(addr *net.UnixAddr) (conn *net.UnixConn, err error) {
 	for range 100 {
-		conn, err = net.DialUnix("unix", nil, socket())
+		conn, err = net.DialUnix("unix", nil, addr)
 		if !errors.Is(err, syscall.ECONNREFUSED) {
 			break
 		}
@@ -74,21 +91,10 @@ func dialStarted() (conn *net.UnixConn, err error) {
 
 // Serve answers Ask on the socket that the process was started with, until ctx ends or it has long been unused.
 func Serve(ctx context.Context) error {
-	listener, err := net.FileListener(os.NewFile(3, "socket"))
-	if err != nil {
+	r := New(ctx)
+	if err := answerAll(ctx, r.Open); err != nil {
 		return err
 	}
-	r := New(ctx)
-	go func() {
-		for r.ctx.Err() == nil {
-			conn, err := listener.Accept()
-			if err != nil {
-				retry.Sleep(ctx, 100*time.Millisecond)
-				continue
-			}
-			go r.answer(conn.(*net.UnixConn))
-		}
-	}()
 	for r.Idle() < lifetime {
 		if !retry.Sleep(ctx, time.Minute) {
 			break
@@ -97,15 +103,34 @@ func Serve(ctx context.Context) error {
 	return nil
 }
 
-func (r *Relay) answer(conn *net.UnixConn) {
+// answerAll starts passing to open the routes that arrive on the socket that the process was started with.
+func answerAll(ctx context.Context, open func(Route) (string, error)) error {
+	listener, err := net.FileListener(os.NewFile(3, "socket"))
+	if err != nil {
+		return err
+	}
+	go func() {
+		for ctx.Err() == nil {
+			conn, err := listener.Accept()
+			if err != nil {
+				retry.Sleep(ctx, 100*time.Millisecond)
+				continue
+			}
+			go answerOne(conn.(*net.UnixConn), open)
+		}
+	}()
+	return nil
+}
+
+func answerOne(conn *net.UnixConn, open func(Route) (string, error)) {
 	defer conn.Close()
 	var routes []Route
 	if _, err := daemon.CheckPeer(conn, advice); err != nil || json.NewDecoder(conn).Decode(&routes) != nil {
 		return
 	}
-	var answer reply
+	answer := reply{PID: os.Getpid()}
 	for _, route := range routes {
-		address, err := r.Open(route)
+		address, err := open(route)
 		if err != nil {
 			answer.Error = err.Error()
 		}
