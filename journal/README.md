@@ -76,6 +76,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Databases in a branch](branch-databases.md)
 - [Real databases for tests](real-databases.md)
 - [Codes for refusals](refusal-codes.md)
+- [Seeing each rollout](usage.md)
 - [Reading large tables in a branch](large-queries.md)
 - [PostgreSQL's regression suite, in a fork](regression-suite.md)
 - [Names that come to mean other things](late-names.md)

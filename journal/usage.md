@@ -1,0 +1,57 @@
+# Seeing each rollout
+
+**Problem.** With a nine-second query running in one fork, nothing said which fork: not the metrics, the log, the status page or the server's `pg_stat_activity`. And a refusal looked to a trainer like the agent's own failure, so a policy was punished for Tine's limits.
+
+## Where the counts live
+
+Only the last of these was built. The others were rejected on reasoning.
+
+| Option | Why not |
+|---|---|
+| A label for each branch in Prometheus | 20,000 live branches that last minutes, times some twenty series |
+| In the branch's shard | A Raft write for reads. Sent in batches, the last batch is lost with the node, so a sum would still need to say that it may be low. |
+| In each node's memory, by handle, gathered on request | Chosen |
+
+So the work is in saying when a share is missing. A silent node is easy. A restarted one answers with zeros, and a removed one is not asked at all: both would have given a low figure that looked whole.
+Each node therefore notes the manifest's next branch number as it starts, and again when it sees a node leave. Any handle below that has a gap, with no clock involved.
+A node that has only just joined gives a gap too, since it cannot tell itself from one whose disk was wiped. A rolling restart thus makes every live episode's verdict `unknown`.
+
+`top` takes every branch's score from every node, and then the winners' details. Asking each node for its own top twenty would miss a branch that is spread over nodes.
+
+An account takes 381 bytes, and 893 with as many refusal codes as it will hold: 38 to 89 MB for 100,000 branches on one node. Scoring those took 275 ms, at a load of 100.
+
+## SQL is counted at the socket
+
+A statement can be answered by a backend, a convoy, a shared commit, a kept answer or a real database, and an error that is queued can be taken back when the statement is repeated. Hooks in each of those would miss some and count others twice.
+The socket sees just what the client was told. A refusal is counted before it is written, so a trainer that has seen the error finds it counted.
+
+Timing from the first message to `ReadyForQuery` looks right and is not: a driver that prepares with `Flush` sends no `Sync`, and would seem busy while idle. A pooled session is timed from one read of its client to the next.
+
+The price is that Tine's errors are told from PostgreSQL's by SQLSTATE and wording, which a test holds to a sample of the real errors. A branch can raise a look-alike, but it can as easily cause a true one.
+
+Lock waits are sampled, for statements over half a second old, so quick work costs the server nothing.
+
+## The branch in `pg_stat_activity`
+
+| Option | Why not |
+|---|---|
+| `application_name` | The client reads it by `SHOW`, `current_setting`, `pg_settings` and `ParameterStatus`, and audit triggers store it. Each would need disguising. It also costs a `SET` whenever a backend changes hands. |
+| A role for each branch | Ends the pool |
+| A comment on every statement | Ends the sharing of plans between branches |
+| A comment until the text has run quickly, and again once it has run slowly | Chosen. About one more parse for each text on a node. |
+
+Its gap is the first slow run of a text that is usually quick. `server_pid` in `usage` and `top` covers that. The comment is at the start because the server cuts the text at 1 kB, so it goes inside the seal, and errors' positions are moved back.
+Sealing whatever began with `/*sealed` would have let a client get its own text signed, so the old seal is checked first.
+
+## Cost
+
+`tine bench --mount --rollouts 64 --live 32 --think 300ms --main-rate 200` on 20,000 rows, 2,000 files and 1,000 objects, each run on a new cluster, alternately, at a load of about 100. The first run with usage was also being profiled.
+
+| Servers' CPU for each rollout, ms | 1 | 2 | 3 |
+|---|---|---|---|
+| With all of this | 876 | 861 | 817 |
+| Before | 844 | 877 | 882 |
+
+The runs differ by more than 2% among themselves, so they show only that there is no large cost. In the nodes' profile the new code has 6 samples of 874, or 0.7%. One file request's accounting takes 0.69 µs by itself; a rollout makes about 2,300 calls, so even 2 µs each is 0.5%.
+The mount process is not in that table. Its metrics take 128 ns for each of the kernel's requests, measured alone on one thread.
+All 34 branches that `top` listed in the middle of a run were clean, with no `retried` refusal either.
