@@ -43,7 +43,8 @@ func TestTheServerShowsASlowStatementsBranch(t *testing.T) {
 		}
 	}
 	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
-		rows, _ := server.Query(ctx, `SELECT concat(substring(query FROM '/\* branch (\S+) \*/'), ' ', application_name) FROM pg_stat_activity WHERE wait_event = 'PgSleep'`)
+		rows, _ := server.Query(ctx, `SELECT concat(substring(query FROM '/\* branch (\S+) \*/'), ' ', application_name)
+			FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND usename ~ '^tine_branch'`)
 		got, err := pgx.CollectRows(rows, pgx.RowTo[string])
 		assert.NoError(attempt, err)
 		assert.ElementsMatch(attempt, want, got)
