@@ -49,4 +49,4 @@ Main and real databases have no rewriter, so those logins are refused.
 | Leaving a row host | A session stays read-only | `TestLimitsGoWithABranchToAnotherHost` |
 | Pods | Confined; a keeper of an earlier release refuses the volume | `TestAPodSeesOnlyItsPath`, for the first |
 | Backup, reclaim, a node's death | Nothing is stored | None needed |
-| The mount process's death | Its successor has the same credentials | None of its own |
+| The mount process's death | Its successor has the same credentials | None of its own; tried once, with both kinds of mount |

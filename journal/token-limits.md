@@ -17,7 +17,7 @@ Bytes are written to many shards and to PostgreSQL, and never through the manife
 | Add up the stores' counters every few seconds, and then stop the token's branches | A thousand forks can write for those seconds, or for as long as the adder is down. Which rollout fails depends on its siblings' timing, which is noise in a reward. |
 | **Reserve each fork's limit when it is made** | A fork pays for what it does not write |
 
-Reserving adds nothing to a write, since both stores already kept a count for each branch.
+Reserving adds no call to a write, since both stores already kept a count for each branch.
 
 A reservation first looked as if it could end at discard. But "fork, fill, snapshot, discard, fork the snapshot" keeps every byte with two live branches. Ending it at reclaim is safe, but makes a fork fail for some seconds after a discard.
 So each record counts its live descendants, and the refund comes in the entry that discards the last.
@@ -30,6 +30,7 @@ The limits of 100 GiB and 10 GiB were seldom met, which hid three faults.
 
 - **Small rows were never stopped.** A row is charged with a chance in proportion to its size. Past the limit the charged row failed, and took its charge with it as it rolled back, while the other 99 in 100 went in.
   A branch with its own limit now also checks at each write's start that there is room for one more charge. The [direct form](direct-writes.md) has the node's limit built into a shared view, so such a branch does not use it.
+  That has a price. One client's 1,000 updates by key averaged 1.69, 1.27, 1.67 and 2.30 ms with a limit, against 1.13, 0.95, 1.07 and 1.16 without, in alternate runs on a loaded machine. Passing the limit as a parameter should win it back; that was not tried.
 - **A full branch could not be read.** A reader asks a local mount for its changes by writing a record, which counted as bytes. Records of locks and mounts are no longer refused.
 - **A local mount accepted what it could never send,** and then every fork and diff failed. It already asked how much room was left for names; bytes now go through the same question and overdraft.
 

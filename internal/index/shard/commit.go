@@ -108,7 +108,7 @@ func (s *step) admit(b *Branch, c *Commit) error {
 // CheckLimit refuses to take a branch's Written past a limit, unless that is zero.
 func CheckLimit(limit, written, more int64) error {
 	if limit != 0 && more > limit-written {
-		return branch.ErrLimit.Withf("the branch has written %d bytes, and may write %d (--max-bytes); go on in a fork of it", written, limit)
+		return branch.ErrLimit.Withf("the branch has written %d bytes, and may write %d (--max-bytes), so %d more do not fit; go on in a fork of it", written, limit, more)
 	}
 	return nil
 }
