@@ -100,6 +100,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Texts that miss the cache](first-runs.md)
 - [Writes as sets](writes-as-sets.md)
 - [Plans for a fork's own rows](plans-for-a-forks-rows.md)
+- [Indexes that a fork adds](added-indexes.md)
 - [One-row writes: no triggers, and shared commits](shared-commits.md)
 
 ## Main's database, and row hosts

@@ -34,6 +34,8 @@ The check still reads the branch's own versions of the table, and so does any lo
 - One for "the next added column" needs fields that siblings name alike. They are random, so that merges can tell columns apart.
 - One GIN index on all added columns would serve equality. It must be built concurrently, and each backfill would pay for it. It looks the best.
 
+[A later change](added-indexes.md) copies the versions into the side index instead.
+
 ## A second reader
 
 Forks on a row host added a plain unique index to 40,000 rows, and a partial one on an expression. Single rows and sets then tried values that a parent had written, and that main had changed before and after the index, a refresh and a rebase.

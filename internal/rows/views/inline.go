@@ -39,10 +39,18 @@ type Search struct {
 type Order struct {
 	Alias, Where, By string
 	Count            string         // of the rows wanted, as an int8
-	Column           *schema.Column // the first of By; never null
+	Column           *schema.Column // the first of By; never null, but in an Aside
 	Descending       bool
+	NullsFirst       bool             // and Column may be null
 	Home             string           // the schema of the operators that order Column
 	Columns          []*schema.Column // all that Where and By name
+}
+
+// Direction is that of Column, and NotAfter the operator that is true if its first value does not follow its second.
+func (o *Order) Direction() string { return map[bool]string{false: "ASC", true: "DESC"}[o.Descending] }
+
+func (o *Order) NotAfter() string {
+	return fmt.Sprintf("OPERATOR(%s.%s)", schema.Quote(o.Home), map[bool]string{false: "<=", true: ">="}[o.Descending])
 }
 
 // End is a value that no other follows in this order, or empty if the type has none.
@@ -160,7 +168,13 @@ func (b *Builder) Visible(t *schema.Table, read Read, alias string) string {
 	if read.Key != nil {
 		form = "nearest"
 	}
-	return render(form, b.table(t).With(read.Of(schema.Quote(alias), "@name")))
+	visible := render(form, b.table(t).With(read.Of(schema.Quote(alias), "@name")))
+	if read.Aside == nil {
+		return visible
+	}
+	key := t.KeyColumns()[0]
+	keys := b.table(t).Joined(read, Join{Table: t, Given: key, By: *read.Aside})
+	return fmt.Sprintf("%s AND %s.%s %s ANY (%s)", visible, schema.Quote(alias), schema.Quote(key.Name), key.Equal, keys)
 }
 
 // Inline returns a query for the rows of a keyed table. It may leave out those that the Read does not want.

@@ -96,12 +96,22 @@ func (u unique) Listable() bool {
 func (u unique) Value() string { return u.values("tine_new")[0] }
 
 // Holders asks whether a row has one of the values $1. After an UPDATE, it passes over those that keep theirs in the rows $2.
-func (u unique) Holders() string {
+func (u unique) Holders() string { return u.holdersIn(u.t.searched(u.Seek())) }
+
+// HoldersAside is Holders given also the keys, $3, that a side index has found. It is empty if there is none.
+func (u unique) HoldersAside() string {
+	if _, added := u.aside(); !added {
+		return ""
+	}
+	return u.holdersIn(u.Candidates(u.Search(), "$3"))
+}
+
+func (u unique) holdersIn(rows string) string {
 	value := u.values("tine_t")[0]
 	entries := func(from string) string {
 		return fmt.Sprintf("SELECT %s %s FROM %s tine_t WHERE (%s)", value, each(u.t.Keys(), ", tine_t.@name", ""), from, u.Covered())
 	}
-	query := fmt.Sprintf("%s AND (%s) %s ANY ($1)", entries(u.t.searched(u.Seek())), value, plainEqual)
+	query := fmt.Sprintf("%s AND (%s) %s ANY ($1)", entries(rows), value, plainEqual)
 	if u.t.IsInPlace() {
 		query += " EXCEPT " + entries("pg_catalog.unnest($2)")
 	}

@@ -2,7 +2,9 @@ package views
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -10,36 +12,119 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// An index that a branch adds cannot be built on main's table, whose writers would pay for it. So the indexed
-// columns of main's rows are copied, with their keys, into a table that has that index and that siblings share.
+// An index that a branch adds cannot be built on main's table or on the shared versions, whose other writers would pay for it. So the
+// indexed columns are copied, with their keys, into a table that has that index and that siblings share: main's rows and history
+// once for a cut, and a branch's versions whenever it has committed many more.
 //
-// What must hold: a side index only says where to look. It has an entry for every live row of the snapshot that it
-// records, and so for every live row that an earlier cut still sees. Stale entries lead to rows that the query's own
-// conditions reject. A statement checks that snapshot against its cut, and does without the index if it falls short.
+// What must hold: a side index only says where to look. It has an entry for every row of main's that a cut sees, up to the snapshot that
+// it records, and for every version of a branch, but for those of the transactions that it records as that branch's gaps.
+// Stale entries lead to rows that the query's own conditions reject. A statement reads the gaps from the versions themselves.
+// It checks the snapshot against its cut, and does without the index if that falls short.
 
 // A SideIndex is the definition of one.
 type SideIndex struct {
-	Columns []*schema.Column // that it names; none is Extra
+	Columns []*schema.Column // that it names
 	Using   string           // what follows the table in CREATE INDEX, with fields for names
+	Layered bool             // it is a b-tree that begins with the branch. No other holds versions.
+	First   *schema.Column   // the first key of such a one, if that is a column
 }
+
+// Sparse reports whether rows with no First value are left out. In a column that a branch has just added, those are all of main's.
+func (s SideIndex) Sparse() bool { return s.First != nil && s.First.Extra }
+
+// Lag is the number of a branch's versions from which they are copied. Reading so many costs about as much as the rest of a lookup.
+func (SideIndex) Lag() int { return 500 }
 
 func (s SideIndex) identity() string { return s.Using }
 
 // Room is the number of bytes, in all of a server's, beyond which none is filled. They count against no branch's limit.
 func (SideIndex) Room() int64 { return 10 << 30 }
 
-// An Aside is a condition that a side index can answer, on a row u with the fields of its columns.
+// An Aside is a search that a side index can answer. Its conditions are on a row tine_u, with the fields of the index's columns.
 type Aside struct {
-	Index     SideIndex
-	Condition string
+	Index   SideIndex
+	Safe    []string // conditions that are harmless on any row
+	Unsafe  []string // those that are so only on a row for which the index's keys can be computed
+	Partial bool     // which a row that the branch sees may not be
+	Joins   []Join
+	Order   *Order // by the index's First
+	Leads   bool   // a condition is on the first key
+	Equates bool   // and is a Safe equality, or one of Joins
 }
+
+// A Join says that a column has one of the values that a few rows of another table have.
+type Join struct {
+	Column, Given *schema.Column
+	Table         *schema.Table
+	By            Aside // which finds those rows. It has no Index if one of main's serves.
+}
+
+// Harmless is all of the conditions but the Unsafe, inside the template "indexed aside". Where is all of them.
+func (a *Aside) Harmless() string {
+	terms := append([]string{"true"}, a.Safe...)
+	for n, join := range a.Joins {
+		terms = append(terms, fmt.Sprintf("tine_u.%s = ANY ((TABLE tine_joined%d)::%s[])", join.Column.Field, n, join.Given.Stored))
+	}
+	return strings.Join(terms, " AND ")
+}
+
+func (a *Aside) Where() string {
+	return strings.Join(append([]string{a.Harmless()}, a.Unsafe...), " AND ")
+}
+
+// Risky is the rest of the conditions, if they can be tested on any row that the branch sees.
+func (a *Aside) Risky() string {
+	if a.Partial {
+		return ""
+	}
+	return strings.Join(a.Unsafe, " AND ")
+}
+
+// Ranges are conditions that the index can answer, of which each of the first rows in Order meets one.
+func (a *Aside) Ranges() []string {
+	o := a.Order
+	if o == nil {
+		return []string{"true"}
+	}
+	ranges := []string{fmt.Sprintf("tine_u.%s %s (TABLE tine_bound)", o.Column.Field, o.NotAfter())}
+	if o.NullsFirst {
+		ranges = append(ranges, fmt.Sprintf("tine_u.%s IS NOT DISTINCT FROM NULL", o.Column.Field))
+	}
+	if a.Leads { // as on the last page
+		ranges = append(ranges, "NOT EXISTS (TABLE tine_bound)")
+	}
+	return ranges
+}
+
+// Joined is an array of the values that a Join gives, in a statement that has a Read.
+func (t table) Joined(in Read, join Join) string {
+	read, terms := Read{Params: in.Params, Few: true}, append([]string{"true"}, join.By.Safe...)
+	if join.By.Index.Using != "" {
+		read.Aside = &join.By
+	}
+	for _, further := range join.By.Joins {
+		terms = append(terms, fmt.Sprintf("tine_u.%s = ANY (%s)", further.Column.Field, t.Joined(in, further)))
+	}
+	return fmt.Sprintf("ARRAY(SELECT tine_u.%s FROM (%s) tine_u (%s) WHERE %s)",
+		join.Given.Field, t.b.Inline(join.Table, read), each(t.b.table(join.Table).All(), "@field", ", "), strings.Join(terms, " AND "))
+}
+
+// ByKeys is the Read of a few rows by a condition on their keys, in the same statement. ByKey is that of one.
+func (r Read) ByKeys() Read { return Read{Params: r.Params, Few: true} }
+
+func (r Read) ByKey(value string) Read { return Read{Params: r.Params, Key: []string{value}} }
 
 // Most is the number of rows from which a scan is as quick as finding each by its key.
 func (Aside) Most() int { return 5000 }
 
 // SideIndex names one, which is empty until Fill has been called.
 func (t table) SideIndex(index SideIndex) string {
-	name := t.Need("side index", index)
+	narrowed := *t.Table // so that it outlasts a change to other columns
+	narrowed.Columns = nil
+	found := t.b.share(fmt.Sprint("side_index", t.ID), index.identity(), &narrowed, func(self string) string {
+		return render("side index", table{Table: t.Table, b: t.b, Self: self, Arg: index})
+	})
+	name := found.Schema + "." + found.Name
 	t.b.needs[need{table: t.ID, sideIndex: name}] = true
 	return name
 }
@@ -71,19 +156,22 @@ func (u unique) aside() (_ uniqueAside, ok bool) {
 	return uniqueAside{u, side}, ok
 }
 
-// Barrier ends a query of rows on which the index's expressions may be evaluated only once they are known to be visible.
-func (u unique) Barrier() string {
-	if u.Predicate == "" && !slices.ContainsFunc(u.Keys, func(k schema.IndexKey) bool { return k.Column == "" }) {
-		return ""
+// Candidates is a subquery for the rows that may have an entry, given the "probe aside" and the keys that it has found.
+func (u unique) Candidates(probe, keys string) string {
+	key, barrier := u.t.Keys()[0], ""
+	if u.Predicate != "" || slices.ContainsFunc(u.Keys, func(k schema.IndexKey) bool { return k.Column == "" }) {
+		barrier = "OFFSET 0" // the index's expressions may be evaluated only on rows that are known to be visible
 	}
-	return "OFFSET 0"
+	return fmt.Sprintf("(SELECT * FROM %s_fresh UNION ALL SELECT * FROM %s tine_t WHERE pg_catalog.cardinality(%s) > 0 AND tine_t.%s %s ANY (%[3]s) %[6]s)",
+		probe, u.t.ByKey(), keys, schema.Quote(key.Name), key.Equal, barrier)
 }
 
 // longestFill bounds the time for which a copy holds back the server's oldest transaction.
 const longestFill = 10 * time.Minute
 
-// Fill makes a side index cover a cut, unless someone else is filling it. It gives up once the branch that wants it is discarded.
-func (r *Runtime) Fill(ctx context.Context, user branch.ID, name, cut string) error {
+// Fill makes a side index cover what a branch sees, unless someone else is filling it, or the lineage has written
+// fewer versions than least. It gives up once the branch is discarded.
+func (r *Runtime) Fill(ctx context.Context, user branch.ID, name string, l Lineage, least int64) error {
 	ctx, cancel := context.WithTimeout(ctx, longestFill)
 	defer cancel()
 	go func() {
@@ -97,6 +185,6 @@ func (r *Runtime) Fill(ctx context.Context, user branch.ID, name, cut string) er
 			}
 		}
 	}()
-	_, err := r.store.Pool().Exec(ctx, "CALL "+name+"_fill($1::text::pg_snapshot)", cut)
+	_, err := r.store.Pool().Exec(ctx, "CALL "+name+"_fill($1::text::pg_snapshot, $2::text::int8[], $3::text::pg_snapshot[], $4)", l.Cut, l.Branches, l.Snapshots, least)
 	return err
 }

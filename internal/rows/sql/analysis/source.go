@@ -120,7 +120,7 @@ func (src *Source) Pinned(sources []*Source, position int) map[string]*pg.Node {
 				pinned[c.Name] = sides[1]
 			}
 			for _, earlier := range sources[:position] {
-				if other := earlier.ColumnOf(sides[1], sources); other != nil && earlier.Few && pinned[c.Name] == nil && earlier.Alias != "r" && alike(c, other) {
+				if other := earlier.ColumnOf(sides[1], sources); other != nil && earlier.Few && pinned[c.Name] == nil && earlier.Alias != "r" && Alike(c, other) {
 					pinned[c.Name] = syntax.Column(earlier.Alias, other.Name)
 				}
 			}
@@ -132,8 +132,8 @@ func (src *Source) Pinned(sources []*Source, position int) map[string]*pg.Node {
 // Integers are the names of those types.
 var Integers = []string{"smallint", "integer", "bigint", "int2", "int4", "int8"}
 
-// alike reports whether two columns are equal exactly when a key of either would be.
-func alike(a, b *schema.Column) bool {
+// Alike reports whether two columns are equal exactly when a key of either would be.
+func Alike(a, b *schema.Column) bool {
 	return a.Stored == b.Stored && a.Collation == b.Collation || slices.Contains(Integers, a.Stored) && slices.Contains(Integers, b.Stored)
 }
 

@@ -79,7 +79,7 @@ type Rewriter struct {
 	statements *otter.Cache[statementKey, *Statement]
 	shapes     *otter.Cache[shapeKey, []lift.Way] // which literals can be lifted
 	sizes      *otter.Cache[int64, int64]         // by the table's ID
-	fills      *otter.Cache[fillKey, bool]
+	fills      *otter.Cache[fillKey, time.Duration]
 	arbiters   *otter.Cache[arbitersKey, []string]
 	filling    sync.Mutex
 	evictions  atomic.Int64 // of spaces

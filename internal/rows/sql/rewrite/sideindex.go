@@ -8,24 +8,34 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/shape"
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
-// A statement that can use a side index is right without it. So the first to come for each cut fills it, once the
+// A statement that can use a side index is right without it. So one that comes fills it, once the
 // table is large, and a failure only costs speed. See views.SideIndex.
 
-// fillLifetime is how long a node takes a side index to cover a cut, or to be past filling, before it asks again.
-const fillLifetime = time.Minute
+const (
+	// fillLifetime is how long a node takes a side index to cover what a branch has written, before it asks again.
+	fillLifetime = time.Second
+	// failureLifetime is the same for one that could not be filled.
+	failureLifetime = time.Minute
+)
 
 // fillPatience is how long a statement waits for a side index, before it runs without.
 const fillPatience = 2 * time.Second
 
-type fillKey struct{ name, cut string }
+type fillKey struct {
+	name   string
+	branch branch.ID
+}
 
-func newFills() *otter.Cache[fillKey, bool] {
-	return otter.Must(&otter.Options[fillKey, bool]{MaximumSize: 1 << 14, ExpiryCalculator: otter.ExpiryWriting[fillKey, bool](fillLifetime)})
+// newFills returns a cache whose values are their own lifetimes.
+func newFills() *otter.Cache[fillKey, time.Duration] {
+	lifetime := otter.ExpiryWritingFunc(func(e otter.Entry[fillKey, time.Duration]) time.Duration { return e.Value })
+	return otter.Must(&otter.Options[fillKey, time.Duration]{MaximumSize: 1 << 14, ExpiryCalculator: lifetime})
 }
 
 // mainsCatalog returns the schema that main had at the branch's cut.
@@ -58,18 +68,27 @@ func (x translator) SideIndex(of *schema.Table, index schema.Index) (views.SideI
 func (b *Branch) fill(ctx context.Context, indexes map[string]int64) {
 	r, id := b.rewriter, b.view.Branch
 	for name, table := range indexes {
-		key := fillKey{name, b.lineage.Cut}
-		if _, done := r.fills.GetIfPresent(key); done || !r.isLarge(ctx, table) || !r.filling.TryLock() {
+		key := fillKey{name, id}
+		if _, done := r.fills.GetIfPresent(key); done {
 			continue
 		}
-		ended := make(chan struct{})
+		least := r.options.LargeTable
+		if r.isLarge(ctx, table) {
+			least = 0
+		}
+		if !r.filling.TryLock() {
+			continue
+		}
+		ended, lineage := make(chan struct{}), b.lineage
 		go func() {
 			defer close(ended)
 			defer r.filling.Unlock()
-			if err := r.runtime.Fill(ctx, id, name, key.cut); err != nil {
+			lifetime := fillLifetime
+			if err := r.runtime.Fill(ctx, id, name, lineage, least); err != nil {
 				slog.Info("a branch's index is left unbuilt", "table", table, "error", err)
+				lifetime = failureLifetime
 			}
-			r.fills.Set(key, true)
+			r.fills.Set(key, lifetime)
 		}()
 		select {
 		case <-ended:

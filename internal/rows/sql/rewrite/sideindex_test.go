@@ -1,8 +1,11 @@
 package rewrite
 
 import (
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,4 +53,102 @@ func TestAnIndexThatABranchAddsServesItsQueries(t *testing.T) {
 	// Entries that were made before the cut are not trusted.
 	w.main.script(`DELETE FROM ` + name + `_covered; INSERT INTO ` + name + `_covered VALUES ('3:3:')`)
 	require.Equal(t, "0; 7; 8", s.must(queries[3], "7"))
+}
+
+const asideTables = `CREATE TABLE t (id int PRIMARY KEY, n int, at int NOT NULL, mail text, meta jsonb); CREATE TABLE u (id int8 PRIMARY KEY, n int8, name text);
+	INSERT INTO t SELECT i, nullif(i % 1500, 7), i * 7 % 6007, 'M' || i, jsonb_build_object('rank', i) FROM generate_series(1, 6000) i;
+	INSERT INTO u SELECT i, i % 1600, 'u' || i FROM generate_series(1, 3000) i; ANALYZE t, u`
+
+var asideMigration = []string{
+	`CREATE INDEX ON t (n)`, `CREATE INDEX ON t (at DESC)`, `CREATE UNIQUE INDEX ON t (lower(mail))`, `CREATE INDEX ON t (((meta ->> 'rank')::int))`, `CREATE INDEX ON u (name)`,
+	`ALTER TABLE t ADD tag int`, `UPDATE t SET tag = id WHERE id % 3 > 0`, `CREATE UNIQUE INDEX ON t (tag)`,
+}
+
+// In each, # stands for a number.
+var asideQueries = []string{
+	`SELECT * FROM t WHERE n = # ORDER BY id`,
+	`SELECT * FROM t WHERE tag IN (#, 2) ORDER BY id`,
+	`SELECT * FROM t WHERE tag BETWEEN # AND # + 9 ORDER BY id`,
+	`SELECT * FROM t WHERE lower(mail) = 'm#'`,
+	`SELECT * FROM t WHERE (meta ->> 'rank')::int = # ORDER BY id`,
+	`SELECT * FROM t WHERE id <> # ORDER BY at DESC, id LIMIT 7`,
+	`SELECT * FROM t WHERE at > # ORDER BY at, id DESC LIMIT 5 OFFSET 3`,
+	`SELECT * FROM t WHERE at < 9 AND id <> # ORDER BY at DESC, id LIMIT 30`,
+	`SELECT * FROM t WHERE id <> # ORDER BY n DESC, id LIMIT 9`,
+	`SELECT * FROM t WHERE id <> # ORDER BY n NULLS FIRST, id LIMIT 9`,
+	`SELECT * FROM t WHERE id <> # ORDER BY tag DESC NULLS LAST, id LIMIT 9`,
+	`SELECT max(at) FROM t WHERE at < #`,
+	`SELECT min(tag) FROM t WHERE tag > #`,
+	`SELECT t.*, u.name FROM u JOIN t ON t.n = u.n WHERE u.id = # ORDER BY t.id`,
+	`SELECT t.*, u.name FROM t JOIN u ON t.tag = u.id WHERE u.name = 'u#' ORDER BY t.id`,
+	`SELECT t.id, u.id FROM u LEFT JOIN t ON t.tag = u.id WHERE u.id IN (#, 3, 4) ORDER BY 2`,
+	`SELECT t.id, r.id FROM u, t, t r WHERE r.tag = t.id AND t.n = u.n AND u.id = # ORDER BY 1`,
+}
+
+// Main's rows, its history, and the versions of a branch and of its parent are each too many to read.
+func TestAddedIndexesSpareEveryLayer(t *testing.T) {
+	w := newWorld(t, asideTables, Options{LargeTable: 100})
+	view := w.fork(w.root)
+	parent := w.open(view)
+	w.main.script(`UPDATE t SET n = 750, mail = 'later ' || mail WHERE id % 2 = 0`)
+	for _, sql := range asideMigration {
+		parent.must(sql)
+	}
+	s := w.open(w.fork(view))
+	s.must(`UPDATE t SET meta = meta || '{"seen": true}' WHERE id > 100`)
+	w.main.script(`ANALYZE`)
+	w.rewriter.fills.InvalidateAll()
+	for _, sql := range append(asideQueries, `UPDATE t SET at = 1 WHERE tag = #`, `DELETE FROM t WHERE n = # RETURNING id`, `INSERT INTO t VALUES (-#, 1, 1, 'new#', NULL, -#)`) {
+		s.must(strings.ReplaceAll(sql, "#", "200"))
+		require.Less(t, s.reading(`^(t|t_pkey|[vh]1(_.*)?|side_index.*)$`, strings.ReplaceAll(sql, "#", "302")), 400, sql)
+	}
+	load := `INSERT INTO t SELECT -1000 - i, 1, 1, 'set' || i, NULL, -1000 - i FROM generate_series(1, 100) i`
+	require.Less(t, s.reading(`^(t|t_pkey|h1(_.*)?)$`, load), 400)
+	for _, taken := range []string{`'m1000', NULL`, `'m5', NULL`, `'SET5', NULL`, `NULL, 4`, `NULL, 1000`, `NULL, -302`} {
+		require.Equal(t, "23505", s.outcome(`INSERT INTO t (id, at, mail, tag) VALUES (-1, 1, `+taken+`)`), taken)
+		require.Equal(t, "23505", s.outcome(`INSERT INTO t (id, at, mail, tag) SELECT -i, 1, 'z' || i, -i FROM generate_series(1, 99) i UNION ALL SELECT -100, 1, `+taken), taken)
+	}
+}
+
+// A query's tables are read through the general views if it has WITH queries of their names.
+func TestAddedIndexesChangeNoAnswer(t *testing.T) {
+	const unaided = `WITH t AS MATERIALIZED (TABLE t), u AS MATERIALIZED (TABLE u) `
+	w, random := newWorld(t, asideTables, Options{LargeTable: 100}), rand.New(rand.NewPCG(1, 1))
+	view := w.fork(w.root)
+	sessions := []*session{w.open(view)}
+	for _, sql := range asideMigration {
+		sessions[0].must(sql)
+	}
+	queries := append(slices.Clone(asideQueries),
+		`SELECT * FROM t WHERE id <> # ORDER BY tag DESC, id LIMIT 9`,
+		`SELECT * FROM t WHERE id < 9 AND id <> # ORDER BY tag, id LIMIT 20`,
+		`SELECT count(*) FROM t WHERE tag IS DISTINCT FROM #`,
+		`SELECT count(*) FROM t LEFT JOIN u ON t.n = u.n AND u.id = # WHERE t.at = 5 OR true`)
+	for round := range 4 {
+		write := fmt.Sprintf(`UPDATE t SET n = (n + %d) %% 1500, at = (at * 3 + 1) %% 6007, meta = jsonb_build_object('rank', id + 1) WHERE id %% %d = 0`, round+1, []int{3, 50}[round%2])
+		w.main.script(write + fmt.Sprintf(`; DELETE FROM t WHERE id %% 41 = %d`, round))
+		s := sessions[len(sessions)-1]
+		s.must(fmt.Sprintf(`DELETE FROM t WHERE id %% 37 = %d`, round))
+		s.script("BEGIN") // which is open while another session fills
+		s.must(write)
+		other := w.open(view)
+		other.must(fmt.Sprintf(`INSERT INTO t SELECT i, i %% 1500, i %% 6007, 'M' || i, NULL, i FROM generate_series(%d001, %[1]d600) i`, round+10))
+		for _, reader := range append([]*session{other, nil, other}, sessions...) {
+			if reader == nil {
+				sql := strings.ReplaceAll(queries[round], "#", "30")
+				require.Equal(t, s.must(unaided+sql), s.must(sql), sql)
+				s.script("COMMIT")
+				continue
+			}
+			for _, n := range random.Perm(len(queries))[:8] {
+				sql := strings.ReplaceAll(queries[n], "#", fmt.Sprint(random.IntN(1600)))
+				require.Equal(t, reader.must(unaided+sql), reader.must(sql), "round %d: %s", round, sql)
+			}
+		}
+		w.rewriter.fills.InvalidateAll()
+		if round%2 == 0 {
+			view = w.fork(view)
+			sessions = append(sessions, w.open(view))
+		}
+	}
 }

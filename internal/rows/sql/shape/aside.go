@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
@@ -14,34 +15,76 @@ import (
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
-// aside returns the conditions on a table that an index of the branch's own can answer, or nil. See views.SideIndex.
-func (p *planner) aside(src *analysis.Source, where *pg.Node, pinned map[string]*pg.Node) *views.Aside {
+// chooseAside returns the search by which an index of the branch's own serves a query or a write best, or nil. See views.SideIndex.
+func (p *planner) chooseAside(j joins, src *analysis.Source, pinned map[string]*pg.Node, order *views.Order) *views.Aside {
 	added, inherited := p.splitIndexes(src.Table)
-	if len(added) == 0 || (&analysis.Source{Table: inherited}).Indexed(pinned) {
+	if mains := (&analysis.Source{Table: inherited}); len(added) == 0 || fault.Slow("aside") || mains.Indexed(pinned) || mains.Indexed(src.Listed(j.sources)) {
 		return nil
 	}
+	found := p.aside(j, src)
+	if order == nil || found != nil && found.Equates || len(src.Table.Key) > 1 || !src.ByPlainKey() {
+		return found
+	}
+	for _, index := range added {
+		if side, ok := p.sideIndex(src.Table, index); ok && side.First == order.Column && (!side.Sparse() || !order.NullsFirst) {
+			found = p.conditions(j, src, index.Keys)
+			found.Index, found.Partial, found.Order = side, index.Predicate != "", order
+			break
+		}
+	}
+	return found
+}
+
+// aside returns conditions that one of those indexes can answer, or nil. It prefers an equality.
+func (p *planner) aside(j joins, src *analysis.Source) (best *views.Aside) {
+	added, _ := p.splitIndexes(src.Table)
 	for _, index := range added {
 		side, ok := p.sideIndex(src.Table, index)
 		if !ok {
 			continue
 		}
-		var conditions []string
-		leads := false
-		for _, term := range syntax.Conjuncts(where) {
-			serves := func(key schema.IndexKey) bool { return p.serves(src, key, term) }
-			if !slices.Contains(src.Terms, term) || !slices.ContainsFunc(index.Keys, serves) {
-				continue
-			}
-			for _, search := range p.search(src, term, index.Keys[0]) {
-				conditions, leads = append(conditions, "("+search.Condition+")"), leads || serves(index.Keys[0])
-			}
-		}
-		if leads {
-			return &views.Aside{Index: side, Condition: strings.Join(conditions, " AND ")}
+		if found := p.conditions(j, src, index.Keys); found.Leads && (best == nil || found.Equates && !best.Equates) {
+			found.Index, found.Partial, best = side, index.Predicate != "", found
 		}
 	}
-	return nil
+	return best
 }
+
+// conditions returns all that a query says of the keys of an index.
+func (p *planner) conditions(j joins, src *analysis.Source, keys []schema.IndexKey) *views.Aside {
+	found := &views.Aside{}
+	for n, key := range keys {
+		equates := false
+		for _, term := range src.Terms {
+			if !p.serves(src, key, term) {
+				continue
+			}
+			condition, columns := p.onFields(src, term, "tine_u")
+			if columns == nil {
+				continue
+			}
+			found.Leads = found.Leads || n == 0
+			if p.Guards.Safe(term) {
+				found.Safe, equates = append(found.Safe, "("+condition+")"), equates || syntax.Qualified(term.GetAExpr().Name).Name == "="
+			} else {
+				found.Unsafe = append(found.Unsafe, "("+condition+")")
+			}
+		}
+		if n > 0 {
+			continue
+		}
+		found.Equates = equates
+		if equates {
+			continue
+		}
+		if join, ok := p.joined(j, src, src.Table.Column(key.Column)); ok {
+			found.Joins, found.Leads, found.Equates = []views.Join{join}, true, true
+		}
+	}
+	return found
+}
+
+func isArray(c *schema.Column) bool { return strings.HasSuffix(c.Stored, "]") }
 
 // SideIndex returns what stands in for an index of a keyed table, if a branch has added it and it can have one.
 func SideIndex(in Input, table *schema.Table, index schema.Index) (views.SideIndex, bool) {
@@ -55,7 +98,7 @@ func SideIndex(in Input, table *schema.Table, index schema.Index) (views.SideInd
 
 // splitIndexes returns the indexes of a table that main lacked at the cut, and the table with just the others.
 func (p *planner) splitIndexes(table *schema.Table) (added []schema.Index, inherited *schema.Table) {
-	if table.Private || strings.HasSuffix(table.KeyColumns()[0].Stored, "]") { // it can have no side index
+	if table.Private || isArray(table.KeyColumns()[0]) || table.KeyColumns()[0].Extra { // it can have no side index
 		return nil, table
 	}
 	original := p.OnMain(table)
@@ -80,17 +123,22 @@ func (p *planner) splitIndexes(table *schema.Table) (added []schema.Index, inher
 	return added, &rest
 }
 
-// serves reports whether a term compares one key of an index with constants, and is harmless on any of its entries.
+var takeNulls = []pg.A_Expr_Kind{pg.A_Expr_Kind_AEXPR_DISTINCT, pg.A_Expr_Kind_AEXPR_NOT_DISTINCT, pg.A_Expr_Kind_AEXPR_NULLIF, pg.A_Expr_Kind_AEXPR_OP_ALL}
+
+// serves reports whether a term compares one key of an index with constants, rejects a null, and is harmless on any of its entries.
 func (p *planner) serves(src *analysis.Source, key schema.IndexKey, term *pg.Node) bool {
 	e := term.GetAExpr()
-	if e == nil || syntax.Qualified(e.Name).Name == "<>" || p.Guards.Volatile(term) {
+	if e == nil || syntax.Qualified(e.Name).Name == "<>" || p.Guards.Volatile(term) || slices.Contains(takeNulls, e.Kind) {
 		return false
 	}
 	expression, bound := p.BindOver(src.Table, key.Expression)
 	return p.Guards.Compares(term, expression, bound)
 }
 
-// sideIndex reports false for an index of a column that main lacks, or one that would run the user's code with Tine's rights.
+// mostKeys is what PostgreSQL allows an index.
+const mostKeys = 32
+
+// sideIndex reports false for an index that would run the user's code with Tine's rights, as reading an added column of the user's type may.
 func (p *planner) sideIndex(table *schema.Table, index schema.Index) (side views.SideIndex, ok bool) {
 	for _, key := range index.Keys {
 		expression, bound := p.BindOver(table, key.Expression)
@@ -114,7 +162,7 @@ func (p *planner) sideIndex(table *schema.Table, index schema.Index) (side views
 	ok = true
 	field := func(name string) string {
 		c := table.Column(name)
-		if c == nil || c.Extra {
+		if c == nil || c.Extra && (c.Was != nil || strings.Contains(c.Stored, ".")) {
 			ok = false
 			return name
 		}
@@ -131,7 +179,11 @@ func (p *planner) sideIndex(table *schema.Table, index schema.Index) (side views
 		}
 		return true
 	})
-	own := syntax.Parse("CREATE INDEX ON t (c)")
+	own := syntax.Parse("CREATE INDEX ON t (tine_branch)")
+	if index.Method == "btree" && len(index.Keys) < mostKeys {
+		side.Layered, side.First = true, table.Column(index.Keys[0].Column)
+		given.IndexParams = append(own.GetIndexStmt().IndexParams, given.IndexParams...)
+	}
 	own.GetIndexStmt().AccessMethod, own.GetIndexStmt().IndexParams = given.AccessMethod, given.IndexParams
 	side.Using = strings.TrimPrefix(syntax.Deparse(own), "CREATE INDEX ON t")
 	return side, ok && len(side.Columns) > 0

@@ -67,14 +67,21 @@ func (p *planner) query(statement *pg.Node) {
 		if read.Key == nil {
 			read.Searches = p.searches(src, s.WhereClause)
 			read.Few = src.Few || len(read.Searches) > 0 || src.Indexed(src.Listed(sources)) || p.stopsEarly(s)
+			var order *views.Order
 			if len(sources) == 1 && !src.Few {
-				read.Order = p.order(p.asOrdered(s, src, limit), src)
+				order = p.order(p.asOrdered(s, src, limit), src)
+			}
+			if order != nil && order.Column.NeverNull() && !order.Column.Extra {
+				read.Order = order
 			}
 			if !src.Few {
 				read.Appended = p.appended(src, sources, read.Order)
 			}
-			if read.Order == nil && !p.Form.MainOnly {
-				read.Aside = p.aside(src, s.WhereClause, pinned)
+			if !p.Form.MainOnly {
+				read.Aside = p.chooseAside(joins{query: s, sources: sources}, src, pinned, order)
+			}
+			if a := read.Aside; a != nil && (a.Order != nil || a.Equates && src.Indexed(src.Listed(sources))) {
+				read.Order = nil
 			}
 		}
 		reads[src.Item], notes, tables = read, append(notes, p.noteRead(src, pinned)), append(tables, src.Table)
@@ -156,6 +163,9 @@ func (p *planner) write(n *pg.Node) {
 	}
 	pinned := src.Pinned(sources, 0)
 	read.Key = src.Key(pinned)
+	if aside := p.chooseAside(joins{query: query, sources: sources}, src, pinned, nil); read.Key == nil && aside != nil && aside.Equates {
+		read.Aside = aside
+	}
 	p.plan.Write, p.plan.Params = &Write{Table: src.Table, Alias: src.Alias, Read: read, Bare: r}, read.Params
 	p.plan.conditions = []*pg.Node{p.noteRead(src, pinned)}
 	p.plan.gate(where, read, src.Table)

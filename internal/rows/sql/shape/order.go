@@ -97,6 +97,7 @@ func (p *planner) order(s *pg.SelectStmt, src *analysis.Source) *views.Order {
 		}
 		if i == 0 {
 			order.Column, order.Descending = c, sort.SortbyDir == pg.SortByDir_SORTBY_DESC
+			order.NullsFirst = !c.NeverNull() && (sort.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_FIRST || order.Descending && sort.SortbyNulls != pg.SortByNulls_SORTBY_NULLS_LAST)
 			kind := p.TypeOf(c.Stored).Type
 			if kind == nil { // such as a type of the user's in C, whose operators are not known
 				return nil
@@ -106,7 +107,7 @@ func (p *planner) order(s *pg.SelectStmt, src *analysis.Source) *views.Order {
 		by = append(by, strings.TrimPrefix(syntax.Deparse(syntax.SelectNode(&pg.SelectStmt{SortClause: []*pg.Node{n}})), "SELECT ORDER BY "))
 	}
 	count := &schema.Column{Stored: "bigint"}
-	if !order.Column.NeverNull() || order.Column.Extra || !analysis.PlainValue(s.LimitCount, count) || s.LimitOffset != nil && !analysis.PlainValue(s.LimitOffset, count) {
+	if !analysis.PlainValue(s.LimitCount, count) || s.LimitOffset != nil && !analysis.PlainValue(s.LimitOffset, count) {
 		return nil
 	}
 	order.By, order.Count = strings.Join(by, ", "), "least("+syntax.DeparseExpression(s.LimitCount)+"::int8, 1::int8 << 61)"

@@ -35,21 +35,29 @@ func (p *planner) searches(src *analysis.Source, where *pg.Node) (found []views.
 
 // search returns nothing if the term names a column that is another table's, or that main does not store as it is.
 func (p *planner) search(src *analysis.Source, term *pg.Node, key schema.IndexKey) []views.Search {
-	search, condition, stored := views.Search{Expression: key.Expression}, p.Twin(term), true
+	condition, columns := p.onFields(src, term, "u")
+	if columns == nil || slices.ContainsFunc(columns, func(c *schema.Column) bool { return c.Extra }) {
+		return nil
+	}
+	return []views.Search{{Condition: condition, Expression: key.Expression, Columns: columns}}
+}
+
+// onFields translates a term for a row of the layers, and lists the columns that it names. It gives none if one is another table's.
+func (p *planner) onFields(src *analysis.Source, term *pg.Node, row string) (_ string, columns []*schema.Column) {
+	condition, own := p.Twin(term), true
 	syntax.Inspect(condition, func(n *pg.Node) bool {
 		if reference := n.GetColumnRef(); reference != nil {
 			c := src.Table.Column(syntax.Qualified(reference.Fields).Name)
-			stored = stored && p.Bound.Of(n).From == src.Alias && c != nil && !c.Extra
-			if stored {
-				search.Columns, n.Node = append(search.Columns, c), syntax.Column("u", c.Field).Node
+			own = own && p.Bound.Of(n).From == src.Alias && c != nil
+			if own {
+				columns, n.Node = append(columns, c), syntax.Column(row, c.Field).Node
 			}
 		}
 		return true
 	})
-	if !stored {
-		return nil
+	if !own {
+		return "", nil
 	}
 	p.Translate(condition)
-	search.Condition = syntax.DeparseExpression(condition)
-	return []views.Search{search}
+	return syntax.DeparseExpression(condition), columns
 }

@@ -119,7 +119,7 @@ WITH tine_first AS MATERIALIZED (
 SELECT {{list .All "@name"}} FROM tine_first WHERE tine_unchanged
 UNION ALL
 {{$last := printf "(SELECT %s FROM tine_first OFFSET greatest(%s, 1) - 1)" (quote $o.Column.Name) $o.Count -}}
-SELECT * FROM ({{template "few" .}} AND u.{{$o.Column.Field}} OPERATOR({{quote $o.Home}}.{{if $o.Descending}}>={{else}}<={{end}})
+SELECT * FROM ({{template "few" .}} AND u.{{$o.Column.Field}} {{$o.NotAfter}}
     {{if $o.End}}coalesce({{$last}}, {{$o.End}}){{else}}{{$last}}{{end}}) bounded
 {{- if not $o.End}}
 UNION ALL

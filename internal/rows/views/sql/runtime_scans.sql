@@ -54,6 +54,18 @@ BEGIN
     RETURN pg_snapshot_xmax(earlier) <= pg_snapshot_xmax(later) AND NOT EXISTS (SELECT FROM pg_snapshot_xip(later) running WHERE pg_visible_in_snapshot(running, earlier));
 END $$;
 
+-- The transactions that had ended at a snapshot.
+CREATE OR REPLACE FUNCTION tine_run.ended(snapshot pg_snapshot) RETURNS int8multirange
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN int8multirange(int8range(0, pg_snapshot_xmax(snapshot)::text::int8))
+        - (SELECT coalesce(range_agg(int8range(running::text::int8, running::text::int8, '[]')), '{}') FROM pg_snapshot_xip(snapshot) running);
+END $$;
+
+-- The transactions whose versions a side index lacks, given what it has noted of their branch.
+CREATE OR REPLACE FUNCTION tine_run.gaps(noted int8multirange) RETURNS int8multirange
+LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN coalesce(noted, '{[0,9223372036854775807)}');
+
 -- See seek.go.
 CREATE OR REPLACE FUNCTION tine_run.detour(int8) RETURNS bool
 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE COST 100000 AS $$ BEGIN RETURN true; END $$;

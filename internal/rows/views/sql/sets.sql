@@ -163,7 +163,16 @@ A list that EXECUTE passes is a constant, which PostgreSQL hashes if there is no
         tine_hashes := ARRAY(SELECT {{$u.Hash}} {{template "of set"}} WHERE {{$u.Applies}});
         IF NOT (tine_run.all_differ(tine_hashes) AND tine_run.lock_all({{.ID}}, tine_hashes, true)) THEN {{template "doubt"}}
     {{- if $u.Listable}}
-        EXECUTE {{literal $u.Holders}} INTO tine_doubt USING ARRAY(SELECT {{$u.Value}} {{template "of set"}} WHERE {{$u.Applies}}) {{if .IsInPlace}}, tine_rows{{end}};
+    {{- $values := printf "ARRAY(SELECT %s FROM unnest(tine_rows) tine_new WHERE %s)" $u.Value $u.Applies}}
+    {{- with $u.HoldersAside}}
+        DECLARE
+            tine_keys {{(index $.Keys 0).Stored}}[] := {{$u.Search}}_keys(ARRAY(SELECT ROW(tine_new.*)::{{$.Row}} {{template "of set"}} WHERE {{$u.Applies}}));
+        BEGIN
+            EXECUTE CASE WHEN tine_keys IS NULL THEN {{literal $u.Holders}} ELSE {{literal .}} END INTO tine_doubt USING {{$values}}, tine_rows, tine_keys;
+        END;
+    {{- else}}
+        EXECUTE {{literal $u.Holders}} INTO tine_doubt USING {{$values}} {{if $.IsInPlace}}, tine_rows{{end}};
+    {{- end}}
     {{- else}}
         tine_doubt := EXISTS (SELECT {{template "of set"}} WHERE CASE WHEN {{$u.Applies}} THEN {{$u.IsHeld}} END);
     {{- end}}

@@ -48,6 +48,8 @@ BEGIN
         tine.each(tine.key_columns(t), '%s,', ' '));
     IF t.key = '{}' THEN
         EXECUTE format('CREATE INDEX v%1$s_removed ON tine_rows.v%1$s (tine_branch, tine_from) WHERE tine_deleted', t.id);
+    ELSIF t.branch = 1 THEN -- for what a side index has yet to copy. No other search implies the second condition, and so none can take this index by mistake.
+        EXECUTE format($sql$CREATE INDEX v%1$s_written ON tine_rows.v%1$s (tine_branch, tine_from) WHERE NOT tine_deleted AND tine_from < '9223372036854775807'$sql$, t.id);
     END IF;
     PERFORM tine.seclude('tine_rows.v' || t.id);
 END $$;

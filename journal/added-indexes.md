@@ -1,0 +1,54 @@
+# Indexes that a fork adds
+
+## The problem
+
+An agent's migration adds a column, fills it and indexes it. `scripts/bench-statements` showed that everything after that cost a scan: 100 to 1,000 times PostgreSQL's time at 100,000 rows, and growing with the table.
+The side index held only main's live rows, only of main's columns, and served only a `SELECT` with constants. After a backfill, even a lookup by an old column read all the fork's versions.
+
+The floor is a lookup by one of main's indexes through the door, about half a millisecond.
+
+## Where the fork's own rows are indexed
+
+| Option | Against it |
+|---|---|
+| A partial index on the shared versions, for each fork's index | Every sibling's write tests every such predicate, and each build waits for all open writers. Not built. |
+| One GIN index on all added columns | It serves equality of text only, and nothing for old columns. Each backfill pays, indexed or not. Not built. |
+| Maintain the side index in each write | Six write paths and the merge would all have to know it, and one that forgot would give a wrong answer. Not built. |
+| **Copy committed versions in batches, and read the rest** | Kept. No write knows of it. What is missing is known exactly, so a late or failed copy costs only time. |
+
+What has been copied of a branch is a set of transaction ids, kept as ranges. One horizon would not do: some rollout always has a transaction open, so the backfill would stay beyond it. Ids are the branch's own server's, so a mirror needs nothing special.
+The rest is found by a new index on the versions, `(tine_branch, tine_from)`. That is this design's price, and every version pays it.
+
+Main's history is copied too. So once the keys are known, all three layers are read by key.
+
+## Order and joins
+
+| Option | Against it |
+|---|---|
+| Show the planner a view that is driven by the entries | A join's value is not passed into a union's arm that has a join or a condition, and the arm for an unfilled index counts in every cost. Not built. |
+| Search the entries for each outer row | While the index is unfilled, that is a scan for each row. Not built. |
+| **List the outer table's values first, and search once** | Kept. The outer table is read twice. |
+
+For `ORDER BY … LIMIT n`, any n rows that the query wants give a bound. Each layer's entries are walked in order until they have given so many, and the bound then becomes one more condition.
+
+## Results
+
+RESULTS
+
+## Wrong guesses
+
+- The first fill after a bulk write found nothing to copy, since that write had itself just asked. A node asks once a second, so a lookup can read all the new versions for that long.
+- A walk for first rows passes over all that main has since written ahead of them. Past 5,000 entries it gives up, and the query scans as before.
+
+## With each other feature
+
+The tests are in `rewrite/sideindex_test.go`.
+
+| Feature | Outcome |
+|---|---|
+| Fork, snapshot, reset | A child uses what was copied of its ancestors. Tested for forks. |
+| Merge, revert, rebase | What lands has a new transaction's id, which is in a gap. No test of its own. |
+| Row hosts | Each has its own. `scripts/bench-statements` with `DEV_FLAGS=--row-hosts=1` compares the answers. |
+| Reclaim | A dropped branch's entries go at the next fill, and the table with its schema. |
+| A crash, a failover, a restore | The tables are unlogged, and an empty one covers nothing. Tested by emptying them. |
+| Upgrade | Format 6 adds the index on the versions. |
