@@ -14,12 +14,12 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
 import psycopg
 from compare import servers_cpu
 
-Connection = psycopg.Connection[Any]
+Connection: TypeAlias = psycopg.Connection[Any]
 COPIED = "".join(f"{-n}\t{n}\tcopied {n}\t{n}\t{n}\n" for n in range(1, 10001))
 
 

@@ -167,6 +167,9 @@ func (t table) Breaches() (breaches []string) {
 			breaches = append(breaches, rule.Broken)
 		}
 	}
+	if t.PartitionBy != "" {
+		breaches = append(breaches, t.Holder("tine_new")+" IS NULL")
+	}
 	for _, required := range t.Required() {
 		breaches = append(breaches, required.Broken)
 	}

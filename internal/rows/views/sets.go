@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -23,7 +24,7 @@ func (b *Builder) WritesSets(of *schema.Table, command string, set []string) boo
 	t := b.table(of).With(Variant{Sets: command, Set: set})
 	narrowed := t.InSets()
 	switch {
-	case b.Singly < 0, t.PartitionBy != "", t.HasRules, len(t.Unverifiable()) > 0,
+	case b.Singly < 0, t.PartitionBy != "" && !t.partitionsAgree(), t.HasRules, len(t.Unverifiable()) > 0,
 		slices.ContainsFunc(t.triggers(), func(g trigger) bool { return slices.Contains(g.Operations, command) }),
 		slices.ContainsFunc(t.Keys(), func(c *schema.Column) bool { return c.Extra || c.Equal != plainEqual }),
 		(command != "INSERT" || len(t.Key) > 0) && !slices.ContainsFunc(t.Uniques(), unique.IsKey):
@@ -37,6 +38,46 @@ func (b *Builder) WritesSets(of *schema.Table, command string, set []string) boo
 	runsCode := func(expression string) bool { return strings.Contains(expression, Prefix) }
 	return !slices.ContainsFunc(t.Breaches(), runsCode) &&
 		!slices.ContainsFunc(t.Columns, func(c schema.Column) bool { return c.Generated != "" || runsCode(t.Default(c)) })
+}
+
+// partitionsAgree reports whether a row's partition decides nothing but whether the row by itself is allowed.
+func (t table) partitionsAgree() bool {
+	apart := func(f foreignKey) bool {
+		return f.Deferrable || f.ChildName != f.Child.Name || f.ParentName != f.Parent.Name
+	}
+	return len(t.triggers()) == 0 && !slices.ContainsFunc(slices.Concat(t.References(), t.Referrers()), apart) &&
+		!slices.ContainsFunc(t.Uniques(), func(u unique) bool { return u.part.Name != t.Name })
+}
+
+const nextval = "tine_run.nextval("
+
+var sequenceWords = lazy.Compile(`(next|curr|last|set)val|pg_\w*sequence`)
+
+// UsesSequence reports whether an expression, or a function or view of that name, may see or move a sequence.
+func UsesSequence(text string) bool { return sequenceWords.MatchString(text) }
+
+// DrawsInSets returns the column of which the default is just a sequence's next value, if nothing else in the table's definition uses a sequence.
+func (b *Builder) DrawsInSets(of *schema.Table) (name string) {
+	t := b.table(of)
+	for _, c := range t.Columns {
+		if !UsesSequence(t.Default(c)) {
+			continue
+		}
+		plain := c.Identity != "" || strings.HasPrefix(c.Default, "nextval('") && strings.Index(c.Default, "'::regclass)") == len(c.Default)-len("'::regclass)")
+		if name != "" || !plain || !strings.HasPrefix(t.Default(c), nextval) || !slices.Contains([]string{"integer", "bigint"}, c.Type) {
+			return ""
+		}
+		name = c.Name
+	}
+	if slices.ContainsFunc(t.Breaches(), UsesSequence) {
+		return ""
+	}
+	return name
+}
+
+// Draws is an array of so many values of a column that DrawsInSets has returned.
+func (t table) Draws(name, count string) string {
+	return "tine_run.nextvals(" + count + ", " + strings.TrimPrefix(t.Default(*t.Column(name)), nextval)
 }
 
 // InSets narrows the table to the constraints that its Variant's command can break.

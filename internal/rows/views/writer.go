@@ -29,6 +29,7 @@ type Variant struct {
 	// Sets is the command, if all but its first Singly rows go as sets. See Builder.WritesSets.
 	Sets   string
 	Singly int
+	Draws  string // a column that such an INSERT leaves to its sequence, whose keys a set may draw together. See Builder.DrawsInSets.
 }
 
 // Repeat says what happens when one statement comes to a row twice. By default
@@ -43,7 +44,7 @@ const (
 )
 
 func (v Variant) identity() string {
-	return fmt.Sprintf("%q %q %q %q %q %t %t %t %q %t %t %s %s %d", v.relation(), v.Set, v.Repeat, v.Commands, v.Arbiters, v.Upsert, v.Bare, v.Placed, v.Probed, v.Barrier, v.Cascade, v.InPlace, v.Sets, v.Singly)
+	return fmt.Sprintf("%q %q %q %q %q %t %t %t %q %t %t %s %s %d %q", v.relation(), v.Set, v.Repeat, v.Commands, v.Arbiters, v.Upsert, v.Bare, v.Placed, v.Probed, v.Barrier, v.Cascade, v.InPlace, v.Sets, v.Singly, v.Draws)
 }
 
 func (v Variant) relation() schema.Name {

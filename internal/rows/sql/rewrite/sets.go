@@ -7,7 +7,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -19,6 +21,7 @@ const defaultSingly = 64
 type setWrite struct {
 	target  *pg.RangeVar
 	command string
+	draws   string // see views.Variant
 
 	// Known once the target has been pointed at its writer.
 	table   *schema.Table
@@ -53,10 +56,39 @@ func (t *Translation) planSets(n *pg.Node) {
 		contains(n, func(part *pg.Node) bool { return part != n && syntax.ReturningOf(part) != nil }) { // another write
 		return
 	}
-	if relation := t.Among(nil).Resolve(r); relation.Table != nil && !t.mayLookMeanwhile(n) && t.builder.WritesSets(relation.Table, command, set) {
-		t.sets = setWrite{target: r, command: command}
+	if relation := t.Among(nil).Resolve(r); relation.Table != nil && relation.Partition == nil && !t.mayLookMeanwhile(n) && t.builder.WritesSets(relation.Table, command, set) {
+		t.sets = setWrite{target: r, command: command, draws: t.drawnInSets(n, relation.Table)}
 		t.result.Retryable = true // see CodeGathers
 	}
+}
+
+// drawnInSets returns the column whose keys may be drawn after the rows have been computed, or "". The statement must give it no value, and have no way to tell.
+func (t *Translation) drawnInSets(n *pg.Node, table *schema.Table) string {
+	var given []string
+	if s := n.GetInsertStmt(); s != nil && len(s.ReturningList) == 0 {
+		given = targetNames(s.Cols)
+	} else if s := n.GetCopyStmt(); s != nil && s.WhereClause == nil {
+		given = nameParts(s.Attlist)
+	}
+	mayTell := func(f *bind.Function) bool { return f.Users || views.UsesSequence(f.Name.Name) }
+	if len(given) == 0 || fault.Slow("draws") || slices.ContainsFunc(slices.Concat(t.Bound.Named, t.Bound.Implied), mayTell) ||
+		len(reachedIn(t.Catalog, append(calledIn(n), impliedIn(t)...))) > 0 || contains(n, t.isComputedRelation) {
+		return ""
+	}
+	if name := t.builder.DrawsInSets(table); !slices.Contains(given, name) {
+		return name
+	}
+	return ""
+}
+
+// isComputedRelation reports whether a node names a sequence, or anything that may read one.
+func (t *Translation) isComputedRelation(n *pg.Node) bool {
+	r := n.GetRangeVar()
+	if r == nil {
+		return false
+	}
+	relation := t.Find(schema.Name{Schema: r.Schemaname, Name: r.Relname})
+	return relation.View != nil || relation.Sequence != nil || relation.Temp || relation.Table == nil && views.UsesSequence(r.Relname)
 }
 
 func namesSystemColumn(n *pg.Node) bool {
@@ -87,7 +119,7 @@ func (t *Translation) mayLookMeanwhile(write *pg.Node) bool {
 // pointAt makes a variant that of the write, if r is its target.
 func (w *setWrite) pointAt(r *pg.RangeVar, table *schema.Table, variant *views.Variant, singly int) {
 	if r == w.target {
-		variant.Sets, variant.Singly = w.command, singly
+		variant.Sets, variant.Singly, variant.Draws = w.command, singly, w.draws
 		w.table, w.variant = table, *variant
 	}
 }

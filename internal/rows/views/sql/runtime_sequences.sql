@@ -52,11 +52,11 @@ BEGIN
     EXECUTE format('CREATE SEQUENCE IF NOT EXISTS tine_run.peak_%s', sequence);
 END $$;
 
--- Counts a draw, unless the branch has had its allowance of a sequence that it shares.
+-- Counts some draws, unless they take the branch past its allowance of a sequence that it shares.
 --
 -- Draws outlast a rollback, so they are counted in sequences. Each holds a tag for a branch and a sequence, and a count
 -- in the low 31 bits. Another's draw counts down, and takes the tally over at zero. So no count is ever too high.
-CREATE OR REPLACE FUNCTION tine_run.allow_draw(sequence oid, allowance numeric) RETURNS bool
+CREATE OR REPLACE FUNCTION tine_run.allow_draws(sequence oid, draws int, allowance numeric) RETURNS bool
 LANGUAGE plpgsql AS $$
 DECLARE
     branch int8 := tine_run.branch();
@@ -66,13 +66,13 @@ DECLARE
     count int8 := state & 2147483647;
 BEGIN
     IF state - count <> tag THEN
-        state := CASE WHEN count > 1 THEN state - 1 ELSE tag + 1 END;
-    ELSIF count >= least(allowance, 2147483647) THEN
+        state := CASE WHEN count > draws THEN state - draws ELSE tag + draws - greatest(count - 1, 0) END;
+    ELSIF count + draws > 2147483647 THEN
         RETURN false;
     ELSE
-        state := state + 1;
+        state := state + draws;
     END IF;
-    RETURN setval(tally, state) > 0;
+    RETURN CASE WHEN state - tag BETWEEN ceil(allowance) + 1 AND 2147483647 THEN false ELSE setval(tally, state) > 0 END;
 END $$;
 
 -- Gives the branch a position after the last key that it may hold, unless another of its transactions just has.
@@ -163,10 +163,9 @@ BEGIN
     RETURN tine.draw(sequence);
 END $$;
 
--- Draws from source, which stands for sequence in a branch. columns are as tine.last_held takes them, and empty
--- only if a branch made the sequence. ceiling ends branches' share of the sequence as described, and bound any position.
--- Each is NULL if it is out of reach.
-CREATE OR REPLACE FUNCTION tine_run.draw(sequence oid, name name, shape int8[], columns text[], ceiling int8, bound int8, source oid) RETURNS int8
+-- Fails unless the branch may draw so many keys from source, which stands for sequence in it. ceiling ends branches' share
+-- of the sequence as described, and bound any position. Each is NULL if it is out of reach.
+CREATE OR REPLACE FUNCTION tine_run.take_share(sequence oid, name name, shape int8[], ceiling int8, bound int8, source oid, draws int) RETURNS bool
 LANGUAGE plpgsql AS $$
 DECLARE
     remaining numeric;
@@ -177,15 +176,24 @@ BEGIN
         ceiling := (SELECT bound FROM tine.sequences s WHERE s.sequence = source AND owner IS DISTINCT FROM tine_run.branch());
     END IF;
     IF ceiling IS NOT NULL AND (ceiling = bound OR tine.sequence_file(source) IS NOT NULL) THEN
-        remaining := (ceiling - tine.last_drawn(source)::numeric) / shape[1];
+        remaining := (ceiling - tine.last_drawn(source)::numeric) / shape[1] - (draws - 1);
         IF remaining <= 0 AND ceiling IS DISTINCT FROM bound AND (tine.sequence_options(source)).seqincrement = shape[1] THEN
             RAISE 'nextval: branches have used their share of sequence "%"', name
             USING ERRCODE = 'sequence_generator_limit_exceeded', HINT = 'Widen the sequence on main, with ALTER SEQUENCE ... AS bigint, and fork again.';
-        ELSIF NOT tine_run.allow_draw(source, greatest(remaining / 64, 1000)) THEN
+        ELSIF NOT tine_run.allow_draws(source, draws, greatest(remaining / 64, 1000)) THEN
             RAISE 'nextval: this branch has used its share of sequence "%"', name
             USING ERRCODE = 'sequence_generator_limit_exceeded', HINT = 'Set the sequence with setval, which gives the branch one of its own.';
         END IF;
     END IF;
+    RETURN true;
+END $$;
+
+-- Draws one such key. columns are as tine.last_held takes them, and empty only if a branch made the sequence.
+CREATE OR REPLACE FUNCTION tine_run.draw(sequence oid, name name, shape int8[], columns text[], ceiling int8, bound int8, source oid) RETURNS int8
+LANGUAGE plpgsql AS $$
+DECLARE
+    allowed bool := num_nulls(ceiling, bound) = 2 OR tine_run.take_share(sequence, name, shape, ceiling, bound, source, 1);
+BEGIN
     RETURN CASE source WHEN sequence THEN tine_run.draw_inherited(sequence, name, shape, columns) ELSE tine.draw(source) END;
 END $$;
 
@@ -211,6 +219,41 @@ BEGIN
         source := tine_run.position(sequence);
     END IF;
     RETURN tine_run.note_use(sequence, source, value, true, false);
+END $$;
+
+-- tine_run.nextval so many times. Only the first key and the last are checked and reported. Those between are
+-- right if they rise from one to the other, since nothing can then have set the sequence back.
+CREATE OR REPLACE FUNCTION tine_run.nextvals(wanted int, sequence oid, name name, shape int8[], columns text[], ceiling int8, bound int8) RETURNS int8[]
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    keys int8[] := '{}';
+    source oid;
+    run int8[];
+BEGIN
+    IF wanted > 2 AND shape[1] > 0 AND shape[4] = 0 THEN
+        keys := keys || tine_run.nextval(sequence, name, shape, columns, ceiling, bound);
+        source := tine_run.position(sequence);
+        BEGIN
+            IF keys[1] + wanted::numeric * shape[1] <= shape[3] AND tine_run.take_share(sequence, name, shape, ceiling, bound, source, wanted - 2) THEN
+                run := keys || tine_run.draw_unchecked(source, wanted - 2);
+                IF run[wanted - 1] <= shape[3] AND run = ARRAY(SELECT DISTINCT unnest(run) ORDER BY 1) THEN
+                    keys := run;
+                    PERFORM tine_run.note_use(sequence, source, keys[wanted - 1], true, false); -- the last key is checked against this one
+                END IF;
+            END IF;
+        EXCEPTION WHEN sequence_generator_limit_exceeded THEN -- which one of the draws below meets again, if it should
+        END;
+    END IF;
+    RETURN keys || ARRAY(SELECT tine_run.nextval(sequence, name, shape, columns, ceiling, bound) FROM generate_series(cardinality(keys) + 1, wanted));
+END $$;
+
+-- A row host draws from blocks that main lends it.
+CREATE OR REPLACE FUNCTION tine_run.draw_unchecked(source oid, wanted int) RETURNS int8[]
+LANGUAGE plpgsql AS $$
+DECLARE
+    local CONSTANT regclass := CASE WHEN to_regclass('tine.following') IS NULL THEN tine.local_sequence(source) END;
+BEGIN
+    RETURN ARRAY(SELECT coalesce(nextval(local), tine.draw(source)) FROM generate_series(1, wanted));
 END $$;
 
 -- On a row host, a new position draws its OID from a sequence.
@@ -300,3 +343,4 @@ END $$;
 DROP FUNCTION IF EXISTS tine_run.note_drawn; -- of format 3
 DROP FUNCTION IF EXISTS tine_run.nextval(oid, int8, bool), tine_run.setval(oid, int8, int8, bool), tine_run.draw_past CASCADE; -- of format 1
 DROP FUNCTION IF EXISTS tine_run.nextval(oid, name, int8, int8, int8) CASCADE; -- of format 2
+DROP FUNCTION IF EXISTS tine_run.allow_draw; -- of format 5

@@ -4,7 +4,7 @@
 {{define "staging writer"}}
 CREATE UNLOGGED TABLE {{.Self}} (LIKE {{.Row}});
 {{range .Columns}}{{$default := $.Default .}}{{if $default}}
-ALTER TABLE {{$.Self}} ALTER {{quote .Name}} SET DEFAULT {{$default}};
+ALTER TABLE {{$.Self}} ALTER {{quote .Name}} SET DEFAULT {{if eq .Name $.Arg.Draws}}CASE WHEN NOT tine_run.is_left() THEN {{$default}} END{{else}}{{$default}}{{end}};
 {{end}}{{end}}
 GRANT SELECT, INSERT, DELETE ON {{.Self}} TO {{.Role}};
 {{template "set functions" .}}
@@ -124,6 +124,17 @@ DECLARE
     tine_doubt bool;
     tine_done bool := tine_run.held() <> '' AND tine_run.join_writers(tine_run.table_key(tine_run.branch(), {{.ID}}, 0), 'w');
 BEGIN
+{{- with $v.Draws}}
+    DECLARE -- only the first row that was left has its key
+        tine_keyed CONSTANT int := num_nonnulls(tine_rows[1].{{quote .}});
+        tine_keys CONSTANT int8[] := {{$.Draws . "cardinality(tine_rows) - tine_keyed"}};
+    BEGIN
+        tine_rows := ARRAY(
+            SELECT ROW({{range $i, $c := $.Columns}}{{if $i}}, {{end}}
+                {{- if eq .Name $v.Draws}}coalesce((tine_new).{{quote .Name}}, tine_key){{else}}(tine_new).{{quote .Name}}{{end}}{{end}})::{{$.Row}}
+            FROM (SELECT unnest(tine_rows) AS tine_new, unnest(array_fill(0::int8, ARRAY[tine_keyed]) || tine_keys) AS tine_key) tine_t);
+    END;
+{{- end}}
     PERFORM tine_run.note_gathering(false);
 {{- if not $inserts}}
     tine_hashes := ARRAY(SELECT {{.Hash "tine_new"}} {{template "of set"}});
