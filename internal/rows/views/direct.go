@@ -28,8 +28,7 @@ func (l byteLimit) identity() string { return fmt.Sprint(int64(l)) }
 
 type directWrite struct {
 	Read  Read
-	Row   string // the alias of Rows
-	Rows  string
+	Row   string // the alias of the rows that it reads
 	Limit byteLimit
 	set   []string
 }
@@ -57,7 +56,8 @@ const NewRow = "tine_new"
 
 // A Direct is the frame of a direct write.
 type Direct struct {
-	SQL string
+	SQL  string
+	Rows string // the query for the empty subquery from which an UPDATE or DELETE reads. It is apart so that it need not be parsed.
 	// Check, if there is one, must be evaluated for the row. It fails or is NULL.
 	Check string
 	// Defers means that PostgreSQL might put a check off, which a block must note: see runtime_pending.sql.
@@ -76,8 +76,8 @@ func (b *Builder) DirectUpdate(of *schema.Table, set []string, read Read, alias 
 		return nil
 	}
 	read.Own = true
-	write := directWrite{read, schema.Quote(alias), b.Inline(of, read), byteLimit(maxBytes), set}
-	direct := &Direct{SQL: render("direct update", t.With(write)), Defers: narrowed.NotesPending()}
+	write := directWrite{read, schema.Quote(alias), byteLimit(maxBytes), set}
+	direct := &Direct{SQL: render("direct update", t.With(write)), Rows: b.Inline(of, read), Defers: narrowed.NotesPending()}
 	if narrowed.HasConstraints() {
 		direct.Check = render("direct check", narrowed.With(write))
 	}
@@ -91,7 +91,7 @@ func (b *Builder) DirectInsert(of *schema.Table, read Read, alias string, maxByt
 		return nil
 	}
 	write := t.With(directWrite{Read: read, Row: schema.Quote(alias), Limit: byteLimit(maxBytes)})
-	return &Direct{render("direct insert", write), render("direct check", write), t.NotesPending()}
+	return &Direct{SQL: render("direct insert", write), Check: render("direct check", write), Defers: t.NotesPending()}
 }
 
 // DirectDelete returns a SELECT of the row that it deletes, or nil. The row comes from its first WITH query.
@@ -101,8 +101,8 @@ func (b *Builder) DirectDelete(of *schema.Table, read Read, alias string, maxByt
 		return nil
 	}
 	read.Own = true
-	write := directWrite{Read: read, Row: schema.Quote(alias), Rows: b.Inline(of, read), Limit: byteLimit(maxBytes)}
-	return &Direct{render("direct delete", t.With(write)), "NULL", false}
+	write := directWrite{Read: read, Row: schema.Quote(alias), Limit: byteLimit(maxBytes)}
+	return &Direct{SQL: render("direct delete", t.With(write)), Rows: b.Inline(of, read), Check: "NULL"}
 }
 
 // DirectDefault returns a column's default, which is empty if it has none, and whether a direct write can evaluate it.

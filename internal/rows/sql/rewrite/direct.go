@@ -103,7 +103,7 @@ func (t *Translation) updateDirectly(s *pg.UpdateStmt, table *schema.Table, read
 	if insert.WithClause != nil {
 		query = firstWithQuery(insert.WithClause)
 	}
-	narrow(query, s.FromClause, s.WhereClause)
+	narrow(query, frame, s.FromClause, s.WhereClause)
 	insert.ReturningList = s.ReturningList
 	t.setDirect(statement, &insert.ReturningList, frame, read, alias, directForm{tag: "UPDATE", scans: read.Scan != 0, oneRow: read.Key != nil})
 }
@@ -115,7 +115,7 @@ func (t *Translation) deleteDirectly(s *pg.DeleteStmt, table *schema.Table, read
 	}
 	statement := parse(frame.SQL)
 	query := statement.GetSelectStmt()
-	narrow(firstWithQuery(query.WithClause), s.UsingClause, s.WhereClause)
+	narrow(firstWithQuery(query.WithClause), frame, s.UsingClause, s.WhereClause)
 	query.TargetList = s.ReturningList
 	t.setDirect(statement, &query.TargetList, frame, read, alias, directForm{tag: "DELETE", oneRow: true})
 }
@@ -124,8 +124,9 @@ func firstWithQuery(with *pg.WithClause) *pg.SelectStmt {
 	return with.Ctes[0].GetCommonTableExpr().Ctequery.GetSelectStmt()
 }
 
-// narrow gives a query a write's guards and its condition.
-func narrow(query *pg.SelectStmt, guards []*pg.Node, where *pg.Node) {
+// narrow gives a frame's query its rows, and a write's guards and condition.
+func narrow(query *pg.SelectStmt, frame *views.Direct, guards []*pg.Node, where *pg.Node) {
+	query.FromClause[0].GetRangeSubselect().Subquery = syntax.Verbatim(frame.Rows)
 	query.FromClause, query.WhereClause = append(query.FromClause, guards...), and(where, query.WhereClause)
 }
 

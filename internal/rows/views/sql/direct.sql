@@ -90,7 +90,7 @@ END $$
 {{define "typed"}}CREATE FUNCTION {{.Self}}({{.Arg}}) RETURNS {{.Arg}} LANGUAGE sql IMMUTABLE RETURN $1{{end}}
 
 {{define "direct source"}}
-FROM ({{.Arg.Rows}}) {{.Arg.Row}} WHERE (SELECT {{template "direct gate" .}})
+FROM (SELECT) {{.Arg.Row}} WHERE (SELECT {{template "direct gate" .}})
 {{end}}
 
 {{/* It gives every parameter of the lineage its type. */}}
