@@ -27,6 +27,9 @@ type SideIndex struct {
 	Using   string           // what follows the table in CREATE INDEX, with fields for names
 	Layered bool             // it is a b-tree that begins with the branch. No other holds versions.
 	First   *schema.Column   // the first key of such a one, if that is a column
+	// Common means that it is of just one of main's columns. Main's schema bounds their number, so they are kept with its generation, where
+	// siblings that each ran the same migration find them. They count their users, and are emptied when they have none and room is short.
+	Common bool
 }
 
 // Sparse reports whether rows with no First value are left out. In a column that a branch has just added, those are all of main's.
@@ -119,11 +122,16 @@ func (Aside) Most() int { return 5000 }
 
 // SideIndex names one, which is empty until Fill has been called.
 func (t table) SideIndex(index SideIndex) string {
-	narrowed := *t.Table // so that it outlasts a change to other columns
-	narrowed.Columns = nil
-	found := t.b.share(fmt.Sprint("side_index", t.ID), index.identity(), &narrowed, func(self string) string {
+	define := func(self string) string {
 		return render("side index", table{Table: t.Table, b: t.b, Self: self, Arg: index})
-	})
+	}
+	var found schema.Name
+	if index.Common {
+		found = schema.Name{Schema: t.b.Inherited, Name: fmt.Sprint("side_index", t.ID, "_", digest(strings.ReplaceAll(define(""), bodyQuote, "")))}
+		t.b.require(found, func(o *object) { o.definition = define(found.Schema + "." + found.Name) })
+	} else { // it outlasts a change to the table's other columns
+		found = t.b.share(fmt.Sprint("side_index", t.ID), index.identity(), &schema.Table{ID: t.ID}, define)
+	}
 	name := found.Schema + "." + found.Name
 	t.b.needs[need{table: t.ID, sideIndex: name}] = true
 	return name

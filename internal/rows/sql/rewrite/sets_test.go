@@ -107,3 +107,20 @@ func TestSetsEqualRows(t *testing.T) {
 	require.Greater(t, failures, steps/10)
 	require.Less(t, failures, steps)
 }
+
+func TestASetDrawsItsKeysTogetherAndSpansPartitions(t *testing.T) {
+	w := newWorld(t, `CREATE TABLE t (id serial PRIMARY KEY, n int) PARTITION BY RANGE (id);
+		CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (500); CREATE TABLE high PARTITION OF t DEFAULT;
+		CREATE TABLE scarce (id int GENERATED ALWAYS AS IDENTITY (MAXVALUE 20000), n int)`, Options{Singly: 1})
+	s := w.open(w.fork(w.root))
+	s.script("BEGIN")
+	s.must(`INSERT INTO t (n) SELECT generate_series(1, 1000)`)
+	require.Equal(t, []string{"t", "t"}, s.scope.Ask(`SELECT split_part(current_setting('tine.locks'), ',', 1)::int < 30,
+		(SELECT sum(pg_stat_get_xact_numscans(oid)) FROM pg_class WHERE relname ^@ 'positions') BETWEEN 1 AND 100`)[0], "each single draw looks for a position")
+	s.script("COMMIT")
+	require.Equal(t, "1000", s.must(`SELECT count(*) FROM t WHERE id = n`))
+
+	s.must(`INSERT INTO scarce (n) SELECT generate_series(1, 900)`)
+	require.Equal(t, "2200H", s.outcome(`INSERT INTO scarce (n) SELECT generate_series(1, 900)`), "past the branch's share")
+	require.Equal(t, "1000", w.main.must(`SELECT last_value FROM scarce_id_seq`))
+}

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/branch"
 )
 
 func TestAnIndexThatABranchAddsServesItsQueries(t *testing.T) {
@@ -151,4 +153,25 @@ func TestAddedIndexesChangeNoAnswer(t *testing.T) {
 			sessions = append(sessions, w.open(view))
 		}
 	}
+}
+
+func TestSiblingsThatAddOneIndexBuildItOnce(t *testing.T) {
+	const filled = `SELECT count(*) FROM pg_class WHERE relname ~ '^side_index.*entries$' AND pg_relation_size(oid) > 0`
+	w := newWorld(t, asideTables, Options{LargeTable: 100})
+	migrate := func() branch.ID {
+		view := w.fork(w.root)
+		s := w.open(view)
+		s.must(`ALTER TABLE t ADD tag int`)
+		s.must(`CREATE UNIQUE INDEX ON t (mail)`)
+		require.Equal(t, "5", s.must(`SELECT id FROM t WHERE mail = 'M5'`))
+		require.Equal(t, "23505", s.outcome(`INSERT INTO t VALUES (0, 0, 0, 'M6')`))
+		require.Equal(t, "1", w.main.must(filled))
+		return view.Branch
+	}
+	for n, user := range []branch.ID{migrate(), migrate()} {
+		require.NoError(t, w.rewriter.store.Fence(t.Context(), []branch.ID{user}))
+		w.main.must(`SELECT tine_run.room_aside(1, 0)`)
+		require.Equal(t, fmt.Sprint(1-n), w.main.must(filled), "it is emptied once its last user has gone")
+	}
+	migrate()
 }

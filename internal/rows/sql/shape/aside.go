@@ -182,6 +182,8 @@ func (p *planner) sideIndex(table *schema.Table, index schema.Index) (side views
 	own := syntax.Parse("CREATE INDEX ON t (tine_branch)")
 	if index.Method == "btree" && len(index.Keys) < mostKeys {
 		side.Layered, side.First = true, table.Column(index.Keys[0].Column)
+		key := given.IndexParams[0].GetIndexElem()
+		side.Common = len(index.Keys) == 1 && side.First != nil && !side.First.Extra && len(key.Collation)+len(key.Opclass) == 0 && !fault.Slow("inherited")
 		given.IndexParams = append(own.GetIndexStmt().IndexParams, given.IndexParams...)
 	}
 	own.GetIndexStmt().AccessMethod, own.GetIndexStmt().IndexParams = given.AccessMethod, given.IndexParams

@@ -54,6 +54,34 @@ BEGIN
     RETURN pg_snapshot_xmax(earlier) <= pg_snapshot_xmax(later) AND NOT EXISTS (SELECT FROM pg_snapshot_xip(later) running WHERE pg_visible_in_snapshot(running, earlier));
 END $$;
 
+-- Whether all side indexes would hold at most so many bytes if one grew. If not, it empties some that no live branch uses, for the next attempt: this
+-- one would hold their locks throughout. Every snapshot then finds them empty, and so takes them to cover nothing.
+CREATE OR REPLACE FUNCTION tine_run.room_aside(growth numeric, most numeric) RETURNS bool
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
+DECLARE
+    tables CONSTANT regclass[] := ARRAY(SELECT oid FROM pg_class WHERE relname ~ '^side_index.*_entries$' AND relkind = 'r' AND relpersistence = 'u'
+        AND relnamespace::regnamespace::text ^@ 'tine_g_' ORDER BY oid);
+    total numeric := growth + (SELECT coalesce(sum(pg_total_relation_size(entries)), 0) FROM unnest(tables) entries);
+    fits CONSTANT bool := total <= most;
+    name text;
+    bytes int8;
+    used bool;
+BEGIN
+    FOR name, bytes IN SELECT left(entries::text, -length('_entries')), pg_total_relation_size(entries) FROM unnest(tables) entries
+        WHERE total > most AND pg_relation_size(entries) > 0
+    LOOP
+        BEGIN
+            EXECUTE format('SELECT EXISTS (SELECT FROM %s_users WHERE NOT tine.fenced(branch))', name) INTO used;
+            CONTINUE WHEN used OR NOT pg_try_advisory_xact_lock(hashtext('tine side index'), name::regclass::int);
+            EXECUTE format('TRUNCATE %1$s_covered, %1$s_lacks, %1$s_entries', name);
+            total := total - bytes;
+        EXCEPTION WHEN lock_not_available OR undefined_table OR invalid_schema_name THEN
+        END;
+        EXIT WHEN total <= most;
+    END LOOP;
+    RETURN fits;
+END $$;
+
 -- The transactions that had ended at a snapshot.
 CREATE OR REPLACE FUNCTION tine_run.ended(snapshot pg_snapshot) RETURNS int8multirange
 LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$

@@ -11,6 +11,7 @@ CREATE VIEW {{.Self}}_source AS SELECT * FROM (
 CREATE UNLOGGED TABLE {{.Self}}_entries AS SELECT tine_branch, tine_key {{each $columns ", @field"}} FROM {{.Self}}_source WITH NO DATA;
 CREATE UNLOGGED TABLE {{.Self}}_covered (snapshot pg_snapshot NOT NULL, branch int8 PRIMARY KEY DEFAULT 0); -- with no index, its scan's penalty would swamp a plan's costs
 CREATE UNLOGGED TABLE {{.Self}}_lacks (branch int8 PRIMARY KEY, gaps int8multirange NOT NULL);
+CREATE UNLOGGED TABLE {{.Self}}_users (branch int8 NOT NULL);
 CREATE VIEW {{.Self}} AS SELECT * FROM {{.Self}}_entries WHERE tine_run.sealed();
 CREATE VIEW {{.Self}}_gaps AS SELECT * FROM {{.Self}}_lacks WHERE tine_run.sealed();
 GRANT SELECT ON {{.Self}}, {{.Self}}_covered, {{.Self}}_gaps TO {{.Role}};
@@ -48,6 +49,10 @@ DECLARE
     plan jsonb;
     wanted numeric; -- bytes, of the entries and their index, as the planner estimates them
 BEGIN
+    IF NOT EXISTS (SELECT FROM {{.Self}}_users WHERE branch = branches[1]) THEN
+        INSERT INTO {{.Self}}_users VALUES (branches[1]);
+        DELETE FROM {{.Self}}_users WHERE ctid = ANY (ARRAY(SELECT ctid FROM {{.Self}}_users WHERE tine.fenced(branch) FOR UPDATE SKIP LOCKED));
+    END IF;
     IF NOT pg_try_advisory_xact_lock(hashtext('tine side index'), '{{.Self}}'::regclass::int) THEN
         RETURN;
     END IF;
@@ -73,7 +78,7 @@ BEGIN
     EXPLAIN (FORMAT JSON) SELECT {{$entry}} FROM {{.Self}}_source WHERE tine_layer = 0 INTO plan;
     wanted := 2 * (plan #>> '{0,Plan,Plan Rows}')::numeric * (32 + (plan #>> '{0,Plan,Plan Width}')::numeric);
     wanted := greatest(wanted - pg_total_relation_size('{{.Self}}_entries'), 0) + 128 * coalesce(written, 0);
-    IF wanted + (SELECT sum(pg_total_relation_size(oid)) FROM pg_class WHERE relname ^@ 'side_index' AND relkind = 'r' AND relpersistence = 'u') > {{.Arg.Room}} THEN
+    IF NOT tine_run.room_aside(wanted, {{.Arg.Room}}) THEN
         RETURN;
     END IF;
     IF NOT covers THEN

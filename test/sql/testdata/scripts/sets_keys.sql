@@ -39,7 +39,7 @@ INSERT /* @message */ INTO readings SELECT -n, n / 10, 1, 1 FROM generate_series
 INSERT /* @message */ INTO readings SELECT -n, n % 10, 1, n * 10 FROM generate_series(1, 100) n;
 INSERT /* @message */ INTO readings SELECT -n, n % 10, 1, nullif(n, 97) FROM generate_series(1, 100) n;
 INSERT /* @message */ INTO early SELECT -n, n / 20, 1, 1 FROM generate_series(1, 100) n;
-INSERT INTO readings SELECT 300 - n, 0, 1, 1 FROM generate_series(1, 100) n;
+DO $$ BEGIN INSERT INTO readings SELECT 300 - n, 0, 1, 1 FROM generate_series(1, 100) n; EXCEPTION WHEN unique_violation THEN RAISE NOTICE 'taken'; END $$;
 INSERT INTO readings SELECT -n, 0, n + 530, 1 FROM generate_series(1, 100) n;
 BEGIN;
 UPDATE readings SET value = value + 1;
