@@ -33,7 +33,28 @@ For `ORDER BY … LIMIT n`, any n rows that the query wants give a bound. Each l
 
 ## Results
 
-RESULTS
+Milliseconds for a statement at 100,000 rows, on PostgreSQL 18: the best and worst of three rounds, with the two builds side by side at a load of about 130. No other change touches these steps.
+
+| | PostgreSQL | Before | After |
+|---|---|---|---|
+| A lookup | 0.09 | 0.4–0.7 | 0.3–0.5 |
+| A first page | 0.1 | 114–118 | 0.7–2.0 |
+| A join | 0.3 | 98–131 | 1.0–4.2 |
+| An update, with its commit | 1 | 13–17 | 1.8–2.7 |
+| After a backfill: a lookup by the added column | 0.2 | 36–60 | 0.6–0.7 |
+| By an old one | 0.1 | 20–29 | 0.6–1.3 |
+| An insert under both, with its commit | 1.5 | 53–237 | 2.1–102 |
+| The first lookup, which copies main's rows | 2 | 181–298 | 142–247 |
+| The first after the backfill, which copies those | 1 | 40–68 | 348–386 |
+
+In the worst round the inserts stalled on both builds, which was not explained. The medians are 74 and 3.0.
+Two times PostgreSQL is out of reach for such short statements: they are now within a millisecond of it, of which the door's hop is about half.
+
+## Siblings
+
+Each sibling that ran the migration had a schema of its own, and so copied main's column again: 1.5 s for a million rows, and 10 GiB in all would soon be spent. An index of just one of main's columns is now kept with main's generation.
+Main's schema bounds the number of those, so no object need ever be dropped. Their users are counted, and one with none is emptied when room is short.
+Other indexes stay each lineage's own, since untrusted forks could define any number of them.
 
 ## Wrong guesses
 
@@ -49,6 +70,6 @@ The tests are in `rewrite/sideindex_test.go`.
 | Fork, snapshot, reset | A child uses what was copied of its ancestors. Tested for forks. |
 | Merge, revert, rebase | What lands has a new transaction's id, which is in a gap. No test of its own. |
 | Row hosts | Each has its own. `scripts/bench-statements` with `DEV_FLAGS=--row-hosts=1` compares the answers. |
-| Reclaim | A dropped branch's entries go at the next fill, and the table with its schema. |
+| Reclaim | A dropped branch's entries go at the next fill, and the table with its schema. A shared one gives way once its users have gone, which is tested. |
 | A crash, a failover, a restore | The tables are unlogged, and an empty one covers nothing. Tested by emptying them. |
 | Upgrade | Format 6 adds the index on the versions. |

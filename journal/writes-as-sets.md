@@ -76,3 +76,23 @@ The same comparison showed that a `COPY`'s context named the generated writer in
 
 About 80 other bulk statements on a row host met domains, composites, generated columns, swapped values, and foreign keys that are deferred or refer to their own table. None that was accepted gave a wrong row, nor did the merge.
 Four writers committed 1,176 transactions of sets, single rows and savepoints in 20 seconds. No increment was lost, and none of 34 cuts had a duplicate or an orphan.
+
+## Serial keys and partitions
+
+A branch's `nextval` finds its position, counts its share, checks that main has not set the sequence back, and tells the door. That is 50 µs, and 140 on a row host.
+
+| Option | Against it |
+|---|---|
+| Remember the last draw in a setting, and skip the lookups | The notice, the peak and the tally remain, at about 18 µs by the profile. Not built. |
+| Draw a block ahead | The unused end is a gap that PostgreSQL would not leave. Not built. |
+| **Leave the key out until the set is known, and draw just so many** | Kept. The first and the last take the old way. A statement that could see its keys early, as by `RETURNING`, cannot use it. |
+
+Partitioned tables had been left out only for caution. One more check, that each row has a partition, was all that they lacked.
+
+Milliseconds for 10,000 rows, as the best and worst of three. Each line has just one of the two changes.
+
+| | PostgreSQL | Before | After |
+|---|---|---|---|
+| A `serial` key | 25 | 512–816 | 109–201 |
+| A `bigint` identity | 27 | 448–663 | 69–154 |
+| Into partitions | 23 | 619–948 | 102–182 |

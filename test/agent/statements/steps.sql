@@ -89,7 +89,11 @@ CREATE UNIQUE INDEX ON buyers (handle)
 -- The first lookup by it
 SELECT id, name FROM buyers WHERE handle = 'h0'
 
-SELECT id, name FROM buyers WHERE email = ''
+--  × 30
+SELECT id, name FROM buyers WHERE handle = '{n}'
+
+--  × 30
+SELECT id, name FROM buyers WHERE email = '{n}'
 
 -- Lookups by the added column × 20
 SELECT id, name FROM buyers WHERE handle = 'h{n}'
