@@ -52,11 +52,13 @@ func (t *turn) alter(ctx context.Context) error {
 	if err := t.thawed(thawing); err != nil {
 		return fmt.Errorf("a change of main's schema waits for a backup to end, or for a quorum: %w", err)
 	}
-	t.hauls.cancel()
 	a, err := t.describe(ctx)
 	if err != nil {
 		return err
 	}
+	t.hauls.cancel(func(id int64) bool {
+		return !slices.Contains(a.tables, id) || slices.ContainsFunc(a.layouts, func(l layout) bool { return l.ID == id })
+	})
 	if t.described == nil {
 		if err := t.copySettings(ctx, t.host); err != nil {
 			return err

@@ -10,6 +10,7 @@ package follow
 //   - The floor, and what the host serves in full, go no further than the table that is furthest behind.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
@@ -96,6 +98,10 @@ func (t *turn) leaveBehind(ctx context.Context, ids []int64) error {
 			return err
 		}
 	}
+	return t.putBehind(ctx, ids)
+}
+
+func (t *turn) putBehind(ctx context.Context, ids []int64) error {
 	for _, id := range ids {
 		t.behind[id] = t.pulled
 	}
@@ -103,11 +109,57 @@ func (t *turn) leaveBehind(ctx context.Context, ids []int64) error {
 	return err
 }
 
-// stillBehind returns the tables that a pull must leave out. It leaves out none across a change of the schema.
-func (t *turn) stillBehind(ctx context.Context, s *sight) (ids []int64, _ error) {
+// passOverLocked puts behind the tables that a pull must read and that main's DDL has locked, which may be for hours, and reports whether it has found a new one.
+func (t *turn) passOverLocked(ctx context.Context) (more bool, _ error) {
+	known := t.locked
+	if t.locked = nil; !t.steady() {
+		return false, nil
+	}
+	if t.main.PgConn().TxStatus() != 'I' {
+		if _, err := t.main.Exec(ctx, `ROLLBACK`); err != nil {
+			return false, err
+		}
+	}
+	var searched, locked []int64
+	for id, table := range t.tables.copied {
+		if !table.Announced {
+			searched = append(searched, id)
+		}
+	}
+	written := slices.AppendSeq(slices.Clone(t.hot), maps.Keys(t.behind))
+	if err := t.main.QueryRow(ctx, script("main/locked"), written, searched).Scan(&locked); err != nil {
+		return false, err
+	}
+	fresh := slices.DeleteFunc(slices.Clone(locked), func(id int64) bool { return t.behind[id] != nil || t.tables.copied[id] == nil })
+	if err := t.putBehind(ctx, fresh); err != nil {
+		return false, err
+	}
+	t.locked = locked
+	t.hot = slices.DeleteFunc(t.hot, t.isLocked)
+	return slices.ContainsFunc(locked, func(id int64) bool { return !slices.Contains(known, id) }), nil
+}
+
+func (t *turn) isLocked(id int64) bool { return slices.Contains(t.locked, id) }
+
+// writtenSQL is tables.written, but for those that are locked.
+func (t *turn) writtenSQL() string {
+	if len(t.locked) == 0 {
+		return t.tables.written
+	}
+	free := maps.Clone(t.tables.copied)
+	maps.DeleteFunc(free, func(id int64, _ *table) bool { return t.isLocked(id) })
+	return render("written", free)
+}
+
+// stillBehind returns the tables that a pull must leave out.
+func (t *turn) stillBehind(ctx context.Context) (ids []int64, _ error) {
 	for id := range t.behind {
 		table := t.tables.copied[id]
-		if table == nil || s.altered || t.hauls.hasFailed(id) {
+		if t.tables.uncopied(id) != nil || table != nil && t.isLocked(id) {
+			ids = append(ids, id)
+			continue
+		}
+		if table == nil || t.hauls.hasFailed(id) {
 			continue
 		}
 		var rows int
@@ -121,10 +173,10 @@ func (t *turn) stillBehind(ctx context.Context, s *sight) (ids []int64, _ error)
 	return ids, nil
 }
 
-// takeIn has the pull end the time behind of every table but some, and those that wait for a copy.
+// takeIn has the pull end the time behind of every table but some.
 func (a *applier) takeIn(but []int64) (ids []int64) {
 	for id, since := range a.behind {
-		if slices.Contains(but, id) || slices.ContainsFunc(a.tables.all, func(t *table) bool { return t.ID == id && t.copied == nil }) {
+		if slices.Contains(but, id) {
 			continue
 		}
 		ids = append(ids, id)
@@ -144,6 +196,7 @@ func oneRow(done pgconn.CommandTag) error {
 type hauls struct {
 	mu      sync.Mutex
 	running map[int64]context.CancelFunc
+	copying bool           // one of those is a copy, which takes many connections
 	failed  map[int64]bool // a pull must take the table in, and so meet whatever is wrong with it
 }
 
@@ -161,25 +214,28 @@ func (h *hauls) keepOnly(behind map[int64]*branch.Snapshot) {
 }
 
 // cancel spares a change of the schema the wait for hauls that it would undo.
-func (h *hauls) cancel() {
+func (h *hauls) cancel(undoes func(table int64) bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, cancel := range h.running {
-		cancel()
+	for id, cancel := range h.running {
+		if undoes(id) {
+			cancel()
+		}
 	}
 }
 
-// startHaul does nothing if this node has one for the table, or has too many.
+// startHaul brings a table along, by a copy if it needs one. It does nothing if this node is at that already, or at too many.
 func (t *turn) startHaul(id int64) {
-	f, h, table, revision, since := t.Follower, &t.hauls, *t.tables.copied[id], t.tables.revision, t.behind[id]
+	f, h, table, described, since := t.Follower, &t.hauls, *cmp.Or(t.tables.copied[id], t.tables.uncopied(id)), t.described, t.behind[id]
+	copies := table.copied == nil
 	table.statements = map[string]string{} // the turn goes on using its own
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.running[id] != nil || len(h.running) >= mostHauls {
+	if h.running[id] != nil || len(h.running) >= mostHauls || copies && h.copying {
 		return
 	}
 	ctx, cancel := context.WithCancel(f.life)
-	h.running[id] = cancel
+	h.running[id], h.copying = cancel, h.copying || copies
 	f.background.Go(func() {
 		defer cancel()
 		_ = f.pulse(ctx) // which ends a haul whose server has fallen silent
@@ -188,22 +244,30 @@ func (t *turn) startHaul(id int64) {
 		defer cancel()
 		err := using(ctx, f.main, func(main *pgx.Conn) error {
 			return using(ctx, f.host, func(host *pgx.Conn) error {
-				own := &turn{Follower: f, main: main, host: host, behind: map[int64]*branch.Snapshot{id: since}}
-				return (&applier{turn: own}).haul(ctx, &table, revision)
+				own := &turn{Follower: f, main: main, host: host, described: described, behind: map[int64]*branch.Snapshot{id: since}}
+				if copies {
+					return own.recopy(ctx, &table)
+				}
+				return (&applier{turn: own}).haul(ctx, &table)
 			})
 		})
+		if copies {
+			f.noteRecopy(ctx, id, err)
+		}
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		delete(h.running, id)
-		if err != nil && !errors.Is(err, errAgain) {
+		if copies {
+			h.copying = false
+		} else if err != nil && ctx.Err() == nil && !errors.Is(err, errAgain) && !failedWith(err, codeRestamped) && !failedWith(err, sqlstate.LockNotAvailable) {
 			slog.Debug("a table that is behind is left to the next pull", "host", f.id, "side tables", id, "error", err)
 			h.failed[id] = true
 		}
 	})
 }
 
-// haul brings one table up to main's present, unless another node is at it, or the host's schema changes meanwhile.
-func (a *applier) haul(ctx context.Context, table *table, revision string) error {
+// haul brings one table up to main's present, unless another node is at it, or its schema changes meanwhile.
+func (a *applier) haul(ctx context.Context, table *table) error {
 	const claimSQL = `SELECT FROM tine.behind WHERE id = $1 AND since::text = $2 FOR UPDATE SKIP LOCKED`
 	if free, err := a.host.Exec(ctx, claimSQL, table.ID, text(a.behind[table.ID])); err != nil || free.RowsAffected() == 0 {
 		return err
@@ -238,7 +302,8 @@ func (a *applier) haul(ctx context.Context, table *table, revision string) error
 	}
 	fault.Point("follow-hauled")
 	a.batch.Queue(`UPDATE tine.behind SET since = $2::text::pg_snapshot WHERE id = $1`, table.ID, text(now))
-	a.batch.Queue(`SELECT FROM tine.following WHERE revision::text = $1 AND tine.covers(pulled, $2::text::pg_snapshot) FOR SHARE`, revision, text(now)).Exec(oneRow)
+	a.batch.Queue(`SELECT tine.require_stamp($1, $2)`, table.ID, table.stamp)
+	a.batch.Queue(`SELECT FROM tine.following WHERE tine.covers(pulled, $1::text::pg_snapshot)`, text(now)).Exec(oneRow)
 	if err := a.flush(ctx); err != nil {
 		return err
 	}

@@ -154,3 +154,30 @@ func BenchmarkCopy(b *testing.B) {
 	b.ReportMetric(float64(*benchRows)/b.Elapsed().Seconds(), "rows/s")
 	b.ReportMetric(ask[float64](w, w.onMain, `SELECT pg_total_relation_size('items') / 1e6`)/b.Elapsed().Seconds(), "MB/s")
 }
+
+// BenchmarkSeed adds a second host, from the first and from main in turn.
+func BenchmarkSeed(b *testing.B) {
+	w := benchWorld(b, 0)
+	w.join()
+	w.reach(w.fork().Cut.Rows)
+	for i := range 6 {
+		b.Run([]string{"from a host", "from main"}[i%2], func(b *testing.B) {
+			first := *w
+			first.TB = b
+			other := first.second(postgrestest.StartWith(b, map[string]string{"fsync": *benchFsync, "shared_buffers": "1GB"}))
+			other.donors = other.donors[:1-i%2]
+			before := w.busy(w.onMain, followers)
+			for b.Loop() {
+				other.join()
+				other.reach(other.fork().Cut.Rows)
+			}
+			b.ReportMetric((w.busy(w.onMain, followers) - before).Seconds(), "main-cpu-s")
+			b.ReportMetric(other.busy(other.onHost, followers).Seconds(), "host-cpu-s")
+			b.ReportMetric(ask[float64](w, w.onMain, `SELECT pg_total_relation_size('items') / 1e6`)/b.Elapsed().Seconds(), "MB/s")
+			other.Close()
+			if err := Dismiss(b.Context(), w.main, other.host.Host()); err != nil {
+				b.Fatal(err)
+			}
+		})
+	}
+}

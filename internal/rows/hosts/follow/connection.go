@@ -37,10 +37,13 @@ var (
 // unplanned lets one transaction's statements have the plans that suit whole tables.
 const unplanned = `SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on; SET LOCAL enable_sort = on; SET LOCAL plan_cache_mode = auto`
 
+// yielding has a host's transaction give way to a change of the schema.
+const yielding = `SET LOCAL application_name = 'tine indexer'`
+
 // connect returns a pool with the Store's rights and checks, and a follower's settings.
 func connect(ctx context.Context, store *rowstore.Store, more map[string]string) *pgxpool.Pool {
 	config := store.PoolConfig()
-	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = 6+streams, 20*time.Second, 10*time.Second
+	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = 8+2*streams, 20*time.Second, 10*time.Second
 	maps.Copy(config.ConnConfig.RuntimeParams, settings)
 	maps.Copy(config.ConnConfig.RuntimeParams, more)
 	pool, err := pgxpool.NewWithConfig(ctx, config)

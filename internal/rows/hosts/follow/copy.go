@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
@@ -22,14 +23,23 @@ import (
 // Each table is copied in a snapshot of its own, later than the last pull. That
 // harms no cut, since rows and their history show every earlier cut as well.
 func (t *turn) complete(ctx context.Context) error {
-	if _, err := t.host.Exec(ctx, `SELECT tine.clear_stages()`); err != nil {
+	if _, err := t.host.Exec(ctx, `SELECT tine.clear_stages(NULL)`); err != nil {
 		return err
+	}
+	var donor *Follower
+	if !t.wasSteady { // or the others lack the same tables
+		donor = t.findDonor(ctx)
 	}
 	for _, table := range t.tables.all {
 		var err error
-		if table.copied == nil {
-			err = t.copyOrRefuse(ctx, table.ID)
-		} else if !table.indexed {
+		if table.copied == nil && t.behind[table.ID] == nil {
+			if donor != nil {
+				err = t.seed(ctx, donor, table)
+			}
+			if donor == nil || errors.Is(err, errNoGift) {
+				err = t.copy(ctx, table.ID)
+			}
+		} else if table.copied != nil && !table.indexed {
 			_, err = t.host.Exec(ctx, `SELECT tine.build_indexes($1, $2)`, table.ID, largeTable)
 		}
 		if err != nil {
@@ -45,19 +55,16 @@ func (t *turn) complete(ctx context.Context) error {
 	return t.commit(ctx)
 }
 
-// copyOrRefuse gives up a table whose values the host cannot read, so that it can follow the others.
-func (t *turn) copyOrRefuse(ctx context.Context, id int64) error {
-	var altered bool
-	err := t.copy(ctx, id, &altered)
-	unreadable, ok := errors.AsType[*unreadableError](err)
-	if !ok || altered { // the next pull may bring what they need, such as an enum's label
-		return err
+// refuse gives up a table whose values the host cannot read, so that it can follow the others. guard is as in fill.
+func (t *turn) refuse(ctx context.Context, id int64, why *unreadableError, guard string) error {
+	slog.Warn("a row host refuses a table that it cannot copy", "host", t.id, "side tables", id, "error", why)
+	_, err := t.host.Exec(ctx, `ROLLBACK; BEGIN; `+guard)
+	if err == nil {
+		_, err = t.host.Exec(ctx, `SELECT tine.refuse_copy($1, $2)`, id, why.Message)
 	}
-	slog.Warn("a row host refuses a table that it cannot copy", "host", t.id, "side tables", id, "error", unreadable)
-	if _, err := t.host.Exec(ctx, `ROLLBACK`); err != nil {
-		return err
+	if err == nil {
+		_, err = t.host.Exec(ctx, `COMMIT`)
 	}
-	_, err = t.host.Exec(ctx, `SELECT tine.refuse_copy($1, $2)`, id, unreadable.Message)
 	return errors.Join(err, errAgain)
 }
 
@@ -74,20 +81,54 @@ func asUnreadable(err error) error {
 	return err
 }
 
-// copy replaces a table's rows and history in one transaction, so that its readers notice nothing.
-// It sets altered if the rows are of a later schema than the host has.
-func (t *turn) copy(ctx context.Context, id int64, altered *bool) error {
-	var snapshot, floor *branch.Snapshot
-	var announced bool
-	if err := t.main.QueryRow(ctx, `SELECT tine.announce_writes($1)`, id).Scan(&announced); err != nil {
-		return err
+// A source is an open transaction that has locked a table, on main or on a donor.
+type source struct {
+	pool         *pgxpool.Pool
+	conn         *pgx.Conn
+	begin, pages string // what began it, and the script that sizes the table
+
+	snapshot  *branch.Snapshot // main's, as of which it shows the table
+	announced bool             // as in tine.copies
+	// end commits it, and fails unless all that it has given holds.
+	end func(context.Context) error
+}
+
+// changed says what main has changed since the schema that the host has.
+type changed struct{ schema, table bool }
+
+func (t *turn) openMain(ctx context.Context, id int64) (_ *source, altered changed, _ error) {
+	from := &source{pool: t.Follower.main, conn: t.main, begin: beginSQL(id), pages: "main/pages"}
+	if err := t.main.QueryRow(ctx, `SELECT tine.announce_writes($1)`, id).Scan(&from.announced); err != nil {
+		return nil, altered, err
 	}
-	if _, err := t.main.Exec(ctx, beginSQL(id)+"; "+unplanned); err != nil {
-		return err
+	if _, err := t.main.Exec(ctx, from.begin+"; "+unplanned); err != nil {
+		return nil, altered, err
 	}
-	err := t.main.QueryRow(ctx, `SELECT pg_current_snapshot()::text, floor::text,
-		EXISTS (SELECT FROM tine.changes WHERE NOT pg_visible_in_snapshot(xid, $2::text::pg_snapshot))
-		FROM tine.followers WHERE host = $1`, t.id, text(t.described)).Scan(into(&snapshot), into(&floor), altered)
+	var floor *branch.Snapshot
+	err := t.main.QueryRow(ctx, `WITH news AS (SELECT side FROM tine.changes WHERE NOT pg_visible_in_snapshot(xid, $2::text::pg_snapshot))
+		SELECT pg_current_snapshot()::text, floor::text, EXISTS (TABLE news), EXISTS (SELECT FROM news WHERE side = $3) FROM tine.followers WHERE host = $1`,
+		t.id, text(t.described), id).Scan(into(&from.snapshot), into(&floor), &altered.schema, &altered.table)
+	if err == nil && floor == nil {
+		err = errAgain
+	}
+	from.end = func(ctx context.Context) error {
+		// Attaching a partition waits for no reader, and a plan made since would have taken its rows. Nor can a
+		// materialized view be locked before the snapshot is taken, so a refresh may have come between.
+		var same bool
+		err := t.main.QueryRow(ctx, `SELECT leaves @> tine.leaves(relation) AND tine.sees_rewrites() FROM tine.tables WHERE id = $1`, id).Scan(&same)
+		if err != nil {
+			return err
+		} else if !same {
+			return errAgain
+		}
+		return confirm(ctx, t.main)
+	}
+	return from, altered, err
+}
+
+// copy gives the host a table as main has it now, or refuses it.
+func (t *turn) copy(ctx context.Context, id int64) error {
+	from, altered, err := t.openMain(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -96,41 +137,39 @@ func (t *turn) copy(ctx context.Context, id int64, altered *bool) error {
 		return err
 	}
 	var table table
-	if len(layouts) == 0 || floor == nil {
+	if len(layouts) == 0 {
 		return errAgain
 	} else if err := json.Unmarshal(layouts[0].JSON, &table); err != nil {
 		return err
 	}
-	if _, err := t.host.Exec(ctx, `SELECT tine.reshape($1, true)`, layouts[0].JSON); err != nil {
-		return err
+	if _, err = t.host.Exec(ctx, `SELECT tine.reshape($1, true)`, layouts[0].JSON); err == nil {
+		err = t.fill(ctx, from, &table, "")
 	}
-	stage, err := t.stageFor(ctx, &table)
+	if unreadable, ok := errors.AsType[*unreadableError](err); ok && !altered.schema { // or the next pull may bring what they need, such as an enum's label
+		return t.refuse(ctx, id, unreadable, "")
+	}
+	return err
+}
+
+// fill replaces a table's rows and history in one transaction, so that its readers notice nothing. That commits only if the statement guard succeeds.
+func (t *turn) fill(ctx context.Context, from *source, table *table, guard string) error {
+	stage, err := t.stageFor(ctx, from, table)
 	if err != nil {
 		return err
 	}
-
 	if _, err := t.host.Exec(ctx, `BEGIN; `+unplanned); err != nil {
 		return err
 	}
-	pourSides := func(ctx context.Context) error { return t.pourSides(ctx, &table) }
+	pourSides := func(ctx context.Context) error { return t.pourSides(ctx, from, table) }
 	if stage != nil {
 		err = stage.fill(ctx, pourSides)
-	} else if err = t.replace(ctx, fmt.Sprint("tine_main.t", id), render("copy live", &table)); err == nil {
+	} else if err = t.replace(ctx, from, fmt.Sprint("tine_main.t", table.ID), render("copy live", table)); err == nil {
 		err = pourSides(ctx)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = from.end(ctx)
 	}
-	// Attaching a partition waits for no reader, and a plan made since would have taken its rows. Nor can a
-	// materialized view be locked before the snapshot is taken, so a refresh may have come between.
-	var same bool
-	err = t.main.QueryRow(ctx, `SELECT leaves @> tine.leaves(relation) AND tine.sees_rewrites() FROM tine.tables WHERE id = $1`, id).Scan(&same)
 	if err != nil {
-		return err
-	} else if !same {
-		return errAgain
-	}
-	if err := confirm(ctx, t.main); err != nil {
 		return err
 	}
 	fault.Point("follow-copied")
@@ -139,43 +178,43 @@ func (t *turn) copy(ctx context.Context, id int64, altered *bool) error {
 			return err
 		}
 	}
-	if _, err := t.host.Exec(ctx, render("vet copy", &table)); err != nil {
+	if _, err := t.host.Exec(ctx, render("vet copy", table)); err != nil {
 		return asUnreadable(err)
 	}
-	_, err = t.host.Exec(ctx, fmt.Sprintf(`%s; SELECT tine.accept_copy(%[4]d); UPDATE tine.copies SET snapshot = '%[2]s', announced = %[3]t WHERE id = %[4]d; COMMIT`,
-		render("finish copy", &table), snapshot, announced, id))
+	_, err = t.host.Exec(ctx, fmt.Sprintf(`%s; %s SELECT tine.accept_copy(%[5]d); UPDATE tine.copies SET snapshot = '%[3]s', announced = %[4]t, indexed = true WHERE id = %[5]d; COMMIT`,
+		render("finish copy", table), guard, from.snapshot, from.announced, table.ID))
 	return err
 }
 
 // pourSides replaces a table's history and origins.
-func (t *turn) pourSides(ctx context.Context, table *table) error {
+func (t *turn) pourSides(ctx context.Context, from *source, table *table) error {
 	sides := []string{fmt.Sprint("tine_rows.h", table.ID)}
 	if len(table.Key) > 0 {
 		sides = append(sides, fmt.Sprint("tine_rows.o", table.ID))
 	}
 	for _, side := range sides {
-		if err := t.replace(ctx, side, "COPY "+side+" TO STDOUT"); err != nil {
+		if err := t.replace(ctx, from, side, "COPY "+side+" TO STDOUT"); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// replace gives one of the host's tables the rows of a COPY on main, in place of its own.
-func (t *turn) replace(ctx context.Context, table, from string) error {
+// replace gives one of the host's tables the rows of a COPY, in place of its own.
+func (t *turn) replace(ctx context.Context, from *source, table, copySQL string) error {
 	if _, err := t.host.Exec(ctx, "DELETE FROM "+table); err != nil {
 		return err
 	}
-	return pour(ctx, t.main, t.host, from, table)
+	return pour(ctx, from.conn, t.host, copySQL, table)
 }
 
-// pour runs a COPY on main into a table on the host.
-func pour(ctx context.Context, main, host *pgx.Conn, from, to string) error {
+// pour runs a COPY on a source into a table on the host.
+func pour(ctx context.Context, source, host *pgx.Conn, from, to string) error {
 	reader, writer := io.Pipe()
 	read := make(chan error)
 	go func() {
 		buffer := bufio.NewWriterSize(writer, 1<<16)
-		_, err := main.PgConn().CopyTo(ctx, buffer, from)
+		_, err := source.PgConn().CopyTo(ctx, buffer, from)
 		err = errors.Join(err, buffer.Flush())
 		writer.CloseWithError(err)
 		read <- err

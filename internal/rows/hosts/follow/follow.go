@@ -47,6 +47,7 @@ type Follower struct {
 	defaults   func(context.Context) (map[string]string, error) // main's
 	share      Share
 	thawed     Thawed
+	donors     Donors
 
 	mainStore, hostStore *rowstore.Store
 
@@ -65,9 +66,12 @@ type Follower struct {
 	// The rest belongs to the goroutine that takes turns.
 	tables    *tables
 	hot       []int64 // the tables that pulls have lately found written
+	locked    []int64 // see passOverLocked; each that has been copied is behind
 	advanced  time.Time
 	sequences sequences
 	carried   uint64 // the last of main's cuts whose readings this node has pulled
+
+	donorFailures int
 
 	hauls      hauls
 	life       context.Context
@@ -83,7 +87,7 @@ type Share func() (seek bool, hosts int)
 type Thawed func(context.Context) error
 
 // Open starts following main on a host that has been enlisted. It does not wait for either.
-func Open(ctx context.Context, main, host *rowstore.Store, share Share, thawed Thawed) *Follower {
+func Open(ctx context.Context, main, host *rowstore.Store, share Share, thawed Thawed, donors Donors) *Follower {
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	f := &Follower{
 		id:       host.Host(),
@@ -92,7 +96,7 @@ func Open(ctx context.Context, main, host *rowstore.Store, share Share, thawed T
 		host:     connect(ctx, host, onHost),
 
 		mainStore: main, hostStore: host,
-		moved: make(chan struct{}), due: make(chan struct{}, 1), stop: stop, share: share, thawed: thawed,
+		moved: make(chan struct{}), due: make(chan struct{}, 1), stop: stop, share: share, thawed: thawed, donors: donors,
 		life: ctx, hauls: hauls{running: map[int64]context.CancelFunc{}, failed: map[int64]bool{}},
 	}
 	f.background.Go(func() { f.takeTurns(ctx) })

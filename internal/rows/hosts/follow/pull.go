@@ -50,16 +50,20 @@ func (t *turn) pull(ctx context.Context, insist bool) error {
 		return err
 	}
 	t.idle.Store(len(s.written) == 0)
-	if !insist && !s.altered && len(s.written) == 0 && t.tables.whole() && time.Since(t.advanced) < advanceEvery {
+	if !insist && !s.altered && len(s.written) == 0 && t.whole() && time.Since(t.advanced) < advanceEvery {
 		_, err := t.main.Exec(ctx, `ROLLBACK`)
 		return err
 	}
 	fault.Point("follow-looked")
-	left, err := t.stillBehind(ctx, s)
+	if err := t.deferCopies(ctx); err != nil {
+		return err
+	}
+	t.wasSteady = t.steady()
+	left, err := t.stillBehind(ctx)
 	if err != nil {
 		return err
 	}
-	a := &applier{turn: t, bounded: !s.altered && t.tables.whole() && t.opened != nil}
+	a := &applier{turn: t, bounded: t.wasSteady}
 	a.batch.Queue(`BEGIN`)
 	taken := a.takeIn(left)
 	if time.Since(t.sequences.listed) > sweepEvery {
@@ -91,6 +95,7 @@ func (t *turn) pull(ctx context.Context, insist bool) error {
 		return t.spoil(ctx, a.astray)
 	}
 	t.pulled, t.advanced = s.snapshot, time.Now()
+	t.described = s.snapshot
 	for _, id := range taken {
 		delete(t.behind, id)
 	}
@@ -98,7 +103,7 @@ func (t *turn) pull(ctx context.Context, insist bool) error {
 		return err
 	}
 	t.hauls.keepOnly(t.behind)
-	for _, id := range left {
+	for _, id := range slices.DeleteFunc(left, t.isLocked) {
 		t.startHaul(id)
 	}
 	t.sequences.note(a.moved, a.lasts)
@@ -115,7 +120,7 @@ func (t *turn) spoil(ctx context.Context, ids []int64) error {
 // commit ends the host's transaction, and lets it serve what has been pulled if nothing is lacking.
 func (t *turn) commit(ctx context.Context) error {
 	var batch pgx.Batch
-	if t.tables.whole() {
+	if t.whole() {
 		t.opened, t.served = t.pulled, earliest(t.pulled, t.behind)
 		batch.Queue(`UPDATE tine.following SET opened = pulled, served = $1::text::pg_snapshot,
 			served_at = CASE WHEN $2 AND served::text = $1 THEN served_at ELSE clock_timestamp() END`, text(t.served), len(t.behind) > 0)
@@ -134,8 +139,27 @@ func (t *turn) commit(ctx context.Context) error {
 // rows from a snapshot that is older than its lock.
 func (t *turn) settle(ctx context.Context) (*sight, error) {
 	t.hot = t.hot[max(0, len(t.hot)-mostHot):]
+	if len(t.locked) > 0 {
+		if _, err := t.passOverLocked(ctx); err != nil {
+			return nil, err
+		}
+	}
+	guessed := len(t.hot) > 0
 	for search := t.pulled != nil; ; search = t.pulled != nil {
 		s, err := t.look(ctx, search)
+		if failedWith(err, sqlstate.LockNotAvailable) && guessed { // perhaps only for a table that has not been written
+			if _, err := t.main.Exec(ctx, `ROLLBACK`); err != nil {
+				return nil, err
+			}
+			t.hot, guessed = nil, false
+			continue
+		} else if failedWith(err, sqlstate.LockNotAvailable) {
+			if more, err := t.passOverLocked(ctx); err != nil {
+				return nil, err
+			} else if more {
+				continue
+			}
+		}
 		if failedWith(err, sqlstate.UndefinedTable) {
 			if _, err = t.main.Exec(ctx, `ROLLBACK`); err == nil { // main has dropped some side tables
 				t.hot, search = nil, false
@@ -162,13 +186,13 @@ func (t *turn) settle(ctx context.Context) (*sight, error) {
 			t.described = s.snapshot
 		}
 		if (s.altered || !search) && t.pulled != nil {
-			if err := t.main.QueryRow(ctx, t.tables.written, text(t.pulled)).Scan(&s.written); err != nil {
+			if err := t.main.QueryRow(ctx, t.writtenSQL(), text(t.pulled)).Scan(&s.written); err != nil {
 				return nil, err
 			}
 		}
 		s.written = slices.AppendSeq(s.written, maps.Keys(t.behind))
 		slices.Sort(s.written)
-		s.written = slices.DeleteFunc(slices.Compact(s.written), func(id int64) bool { return t.tables.copied[id] == nil })
+		s.written = slices.DeleteFunc(slices.Compact(s.written), func(id int64) bool { return t.tables.copied[id] == nil || t.isLocked(id) })
 		cold := slices.DeleteFunc(slices.Clone(s.written), func(id int64) bool { return slices.Contains(t.hot, id) })
 		if len(cold) == 0 {
 			return s, nil
@@ -195,7 +219,7 @@ func (t *turn) look(ctx context.Context, search bool) (*sight, error) {
 		FROM tine.followers WHERE host = $1`, t.id, text(t.described), text(cmp.Or(t.pulled, t.served))).
 		QueryRow(func(row pgx.Row) error { return row.Scan(into(&s.snapshot), into(&s.floor), &s.vouched, &s.altered) })
 	if search {
-		batch.Queue(t.tables.written, text(t.pulled)).QueryRow(func(row pgx.Row) error { return row.Scan(&s.written) })
+		batch.Queue(t.writtenSQL(), text(t.pulled)).QueryRow(func(row pgx.Row) error { return row.Scan(&s.written) })
 	}
 	err := t.main.SendBatch(ctx, &batch).Close()
 	if errors.Is(err, pgx.ErrNoRows) {
@@ -224,6 +248,7 @@ func (t *turn) rejoin(ctx context.Context) error {
 	}
 	t.described, t.pulled, t.opened = nil, nil, t.served
 	clear(t.behind)
+	t.locked = nil
 	_, err = t.main.Exec(ctx, fmt.Sprintf(`ROLLBACK; UPDATE tine.followers SET floor = pg_current_snapshot(), heard = now() WHERE host = %d`, t.id))
 	return errors.Join(err, t.reload(ctx))
 }

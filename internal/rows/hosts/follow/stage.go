@@ -10,7 +10,7 @@ import (
 )
 
 // One COPY keeps one core busy on each server. So a large table that no cut reads on the host yet is copied by several
-// pairs of sessions, each taking ranges of its pages in the turn's snapshot of main.
+// pairs of sessions, each taking ranges of its pages in one snapshot of its source.
 //
 // Only the turn's own session may change what the host has. The others fill a table in a schema of its own, the stage,
 // which the turn then puts in place. Sessions that outlive their turn can spoil only a stage that nobody will use.
@@ -25,18 +25,19 @@ var rangePages int64 = 2048
 type stage struct {
 	*turn
 	*table
+	from     *source
 	schema   string
-	snapshot string // exported by main
+	snapshot string // exported by the source
 	pages    int64  // of the table, or of its largest partition
 }
 
-// stageFor returns nil if the turn is to copy the rows itself. The turn must have locked the table on main.
-func (t *turn) stageFor(ctx context.Context, table *table) (*stage, error) {
+// stageFor returns nil if the turn is to copy the rows itself.
+func (t *turn) stageFor(ctx context.Context, from *source, table *table) (*stage, error) {
 	if table.Lost || table.Materialized { // which that lock does not keep from being rewritten
 		return nil, nil
 	}
-	s := &stage{turn: t, table: table}
-	if err := t.main.QueryRow(ctx, script("main/pages"), table.ID).Scan(&s.pages, &s.snapshot); err != nil || s.pages <= rangePages {
+	s := &stage{turn: t, table: table, from: from}
+	if err := from.conn.QueryRow(ctx, script(from.pages), table.ID).Scan(&s.pages, &s.snapshot); err != nil || s.pages <= rangePages {
 		return nil, err
 	}
 	if err := t.host.QueryRow(ctx, `SELECT tine.set_stage($1)`, table.ID).Scan(&s.schema); err != nil || s.schema == "" {
@@ -58,16 +59,16 @@ func (s *stage) fill(ctx context.Context, beside func(context.Context) error) er
 }
 
 func (s *stage) fillRange(ctx context.Context, first, end int64) error {
-	return using(ctx, s.Follower.main, func(main *pgx.Conn) error {
-		if _, err := main.Exec(ctx, fmt.Sprintf(`%s; SET TRANSACTION SNAPSHOT '%s'; %s`, beginSQL(s.ID), s.snapshot, unplanned)); err != nil {
+	return using(ctx, s.from.pool, func(source *pgx.Conn) error {
+		if _, err := source.Exec(ctx, fmt.Sprintf(`%s; SET TRANSACTION SNAPSHOT '%s'; %s`, s.from.begin, s.snapshot, unplanned)); err != nil {
 			return err
 		}
 		err := using(ctx, s.Follower.host, func(host *pgx.Conn) error {
 			from := render("copy range", map[string]any{"Table": s.table, "First": first, "End": end})
-			return pour(ctx, main, host, from, fmt.Sprintf("%s.t%d", s.schema, s.ID))
+			return pour(ctx, source, host, from, fmt.Sprintf("%s.t%d", s.schema, s.ID))
 		})
 		if err == nil {
-			_, err = main.Exec(ctx, `COMMIT`)
+			_, err = source.Exec(ctx, `COMMIT`)
 		}
 		return err
 	})

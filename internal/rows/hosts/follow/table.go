@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -20,6 +21,7 @@ type table struct {
 
 	copied     *branch.Snapshot // nil while it needs a copy
 	indexed    bool
+	stamp      string // see tine.require_stamp
 	statements map[string]string
 }
 
@@ -65,11 +67,12 @@ func readTables(ctx context.Context, host *pgx.Conn) (*tables, error) {
 	if err := host.QueryRow(ctx, `SELECT revision::text FROM tine.following`).Scan(&set.revision); err != nil {
 		return nil, err
 	}
-	result, _ := host.Query(ctx, `SELECT layout - '{entry,indexes,versions}'::text[], snapshot::text, indexed, announced, refused IS NOT NULL FROM tine.copies ORDER BY id`)
+	result, _ := host.Query(ctx, `SELECT layout - '{entry,indexes,versions}'::text[], snapshot::text, indexed, announced, refused IS NOT NULL,
+		concat(xmin, ' ', (SELECT tine.types_stamp())) FROM tine.copies ORDER BY id`)
 	all, err := pgx.CollectRows(result, func(row pgx.CollectableRow) (*table, error) {
 		t := new(table)
 		var refused bool
-		err := row.Scan(t, into(&t.copied), &t.indexed, &t.Announced, &refused)
+		err := row.Scan(t, into(&t.copied), &t.indexed, &t.Announced, &refused, &t.stamp)
 		t.statements = map[string]string{}
 		if t.copied != nil && !refused {
 			set.copied[t.ID] = t
@@ -80,12 +83,20 @@ func readTables(ctx context.Context, host *pgx.Conn) (*tables, error) {
 	return set, err
 }
 
-// whole reports whether the host has every table, with its indexes.
-func (set *tables) whole() bool {
-	for _, t := range set.all {
-		if t.copied == nil || !t.indexed {
+// whole reports whether the host has every table with its indexes, but for those that are being copied beside the pulls.
+func (t *turn) whole() bool {
+	for _, table := range t.tables.all {
+		if table.copied == nil && t.behind[table.ID] == nil || table.copied != nil && !table.indexed {
 			return false
 		}
 	}
 	return true
+}
+
+// uncopied returns a table if it needs a copy.
+func (set *tables) uncopied(id int64) *table {
+	if i := slices.IndexFunc(set.all, func(t *table) bool { return t.ID == id && t.copied == nil }); i >= 0 {
+		return set.all[i]
+	}
+	return nil
 }

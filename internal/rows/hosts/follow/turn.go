@@ -26,6 +26,7 @@ type turn struct {
 
 	described, pulled, opened, served *branch.Snapshot // see tine.following
 	behind                            map[int64]*branch.Snapshot
+	wasSteady                         bool // before this turn's pull
 }
 
 // takeTurn pulls once, unless another node has reached wanted meanwhile.
@@ -83,7 +84,7 @@ func (t *turn) work(ctx context.Context, revision string, insist bool) error {
 	defer t.working.Store(false)
 	return using(ctx, t.Follower.main, func(main *pgx.Conn) error {
 		t.main = main
-		if err := t.pull(ctx, insist); err != nil || t.tables.whole() {
+		if err := t.pull(ctx, insist); err != nil || t.whole() {
 			return err
 		}
 		return t.complete(ctx)

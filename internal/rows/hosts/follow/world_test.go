@@ -45,7 +45,7 @@ func TestMain(m *testing.M) {
 	}
 	defer host.Crash()
 	hostURL, largeTable = config.URL(), 1<<20
-	bulk = 8 // so that all tests have tables fall behind
+	bulk, smallPages = 8, 0 // so that all tests have tables fall behind
 	postgrestest.Main(m, nil, &mainURL)
 }
 
@@ -58,6 +58,7 @@ type world struct {
 	mainURL, hostURL string
 	forks            []*branch.View
 	last             branch.ID
+	donors           []*Follower
 }
 
 func newWorld(t testing.TB, setup string) *world {
@@ -108,7 +109,7 @@ func (w *world) join() {
 
 // node returns another node's Follower.
 func (w *world) node() *Follower {
-	f := Open(w.Context(), w.main, w.host, func() (bool, int) { return true, 1 }, func(context.Context) error { return nil })
+	f := Open(w.Context(), w.main, w.host, func() (bool, int) { return true, 1 }, func(context.Context) error { return nil }, func() []*Follower { return w.donors })
 	w.Cleanup(f.Close)
 	return f
 }

@@ -52,7 +52,8 @@ func (r *Router) attend(ctx context.Context, host manifest.Host) {
 			return
 		}
 	}
-	s.follower = follow.Open(ctx, r.main.Store, store, func() (bool, int) { return r.watches(host.ID), len(*r.teams.Load()) }, r.manifest.Thawed)
+	s.follower = follow.Open(ctx, r.main.Store, store, func() (bool, int) { return r.watches(host.ID), len(*r.teams.Load()) }, r.manifest.Thawed,
+		func() []*follow.Follower { return r.donors(host.ID) })
 	defer s.follower.Close()
 	close(s.opened)
 	var reserving sync.WaitGroup
@@ -114,4 +115,20 @@ func (r *Router) open(ctx context.Context, host manifest.Host) (*rowstore.Store,
 		Latest:    func() branch.RowCut { return r.record(host.ID).Latest },
 		Watches:   func() bool { return r.watches(host.ID) },
 	})
+}
+
+// donors implements follow.Donors for one host.
+func (r *Router) donors(but branch.HostID) (donors []*follow.Follower) {
+	for _, id := range r.present() {
+		host, s := r.record(id), r.lookup(id)
+		if id == but || s == nil || host.Unwell || host.State != manifest.Active && host.State != manifest.Draining {
+			continue
+		}
+		select {
+		case <-s.opened:
+			donors = append(donors, s.follower)
+		default:
+		}
+	}
+	return donors
 }

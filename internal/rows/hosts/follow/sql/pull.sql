@@ -97,6 +97,6 @@ SELECT count(*) FROM tine_rows.h{{.ID}} r WHERE {{.Vetted "r"}}
 UPDATE tine_main.t{{.ID}} l SET tine_xmin = h.tine_to
 FROM (SELECT {{list .Key "@"}}, max(tine_to) AS tine_to FROM tine_rows.h{{.ID}} GROUP BY {{list .Key "@"}}) h WHERE {{.SameKey "l" "h"}};
 {{- end}}
-SELECT tine.build_indexes({{.ID}}, NULL);
+SELECT tine.create_indexes({{.ID}}, NULL);
 ANALYZE tine_main.t{{.ID}}, tine_rows.h{{.ID}}
 {{end}}

@@ -116,7 +116,7 @@ BEGIN
 END $$;
 
 -- It leaves out the user's indexes of a copy that is larger than large bytes.
-CREATE OR REPLACE FUNCTION tine.build_indexes(id int8, large int8) RETURNS void
+CREATE OR REPLACE FUNCTION tine.create_indexes(id int8, large int8) RETURNS void
 LANGUAGE plpgsql AS $$
 #variable_conflict use_variable
 DECLARE
@@ -133,13 +133,19 @@ BEGIN
             END IF; -- reads do without it
         END;
     END LOOP;
-    UPDATE tine.copies c SET indexed = true WHERE c.id = id;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.build_indexes(id int8, large int8) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM tine.create_indexes($1, large);
+    UPDATE tine.copies c SET indexed = true WHERE c.id = $1;
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.drop_copy(id int8) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
 BEGIN
-    PERFORM tine.drop_side_tables(id);
+    PERFORM tine.clear_stages(id), tine.drop_side_tables(id);
     EXECUTE format('DROP TABLE IF EXISTS tine_main.t%s CASCADE', id);
     DELETE FROM tine.copies c WHERE c.id = drop_copy.id;
 END $$;

@@ -1,5 +1,5 @@
 SELECT served::text, coalesce(clock_timestamp() - served_at, '0'), coalesce(nullif(problem, ''), (
-    SELECT 'applying a bulk write to ' || string_agg(name, ', ' ORDER BY name) FROM tine.behind JOIN tine.tables USING (id)), (
+    SELECT 'catching up with ' || string_agg(name, ', ' ORDER BY name) FROM tine.behind JOIN tine.tables USING (id)), (
     SELECT format('%s of %s tables copied', count(*) FILTER (WHERE snapshot IS NOT NULL AND indexed), count(*))
     FROM tine.copies WHERE served IS NULL OR NOT tine.covers(served, pulled) HAVING count(*) > 0), '')
 FROM tine.following
