@@ -7,10 +7,12 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/socket"
 )
 
@@ -196,14 +198,25 @@ func (f *Follower) idle() bool {
 	return !f.givenUp && len(f.open) == 0 && time.Since(f.dialed) > 5*checkTimeout
 }
 
-// find tries every server at once, and returns a connection to the primary or nil.
+// find tries every server at once, and returns a connection to the primary or nil. While
+// any has yet to answer, those that have refused are asked again, since one may be promoted meanwhile.
 func (f *Follower) find(ctx context.Context) (found *pgconn.PgConn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan *pgconn.PgConn)
+	var silent atomic.Int32
+	silent.Store(int32(len(f.servers)))
+	waiting, allAnswered := context.WithCancel(ctx)
+	defer allAnswered()
 	for _, config := range f.servers {
 		go func() {
 			conn, _ := pgconn.ConnectConfig(ctx, config)
+			if silent.Add(-1) == 0 {
+				allAnswered()
+			}
+			for conn == nil && retry.Sleep(waiting, checkEvery) {
+				conn, _ = pgconn.ConnectConfig(ctx, config)
+			}
 			results <- conn
 		}()
 	}

@@ -66,11 +66,12 @@ func (k *keeper) promote(ctx context.Context, now *record, term *term) error {
 	}
 	defer conn.Close(ctx)
 	var promoted bool
+	began := time.Now()
 	if err := conn.QueryRow(ctx, "SELECT pg_promote(true, 3600)").Scan(&promoted); err != nil || !promoted {
 		return errors.Join(errors.New("the server was not promoted"), err)
 	}
 	term.promoted.Store(true)
-	slog.Info("this server is now the primary", "epoch", now.Epoch)
+	slog.Info("this server is now the primary", "replay", time.Since(began), "epoch", now.Epoch)
 
 	goals, enlisted := map[string]uint64{}, []string{}
 	for {
@@ -86,7 +87,9 @@ func (k *keeper) promote(ctx context.Context, now *record, term *term) error {
 				}
 			}
 			enlisted = standbys
-			term.replicated.Store(true)
+			if !term.replicated.Swap(true) {
+				slog.Info("a standby has caught up, so clients are let in", "since the election", time.Since(began))
+			}
 		}
 		interval := renewEvery
 		if len(enlisted) == 0 {
