@@ -408,10 +408,11 @@ func grow() {
 		nap(500)
 		if rand.IntN(3) == 0 {
 			t.move("rebase", M{})
-		} else if len(hosts) > 1 && rand.IntN(3) == 0 {
-			t.relocate()
 		} else {
 			t.reset()
+		}
+		if len(hosts) > 1 && rand.IntN(2) == 0 {
+			t.relocate()
 		}
 	}
 	copiers.stop()
