@@ -54,3 +54,19 @@ Single runs on a loaded machine. The first three are from `TestFailoverKeepsEver
 
 The fence has a price. Relaying costs the keeper 110 to 120 µs of CPU for each query (`pgbench -S -M prepared -c 8`, two runs of 80,000, on an overloaded
 machine), which is why `tine dev` runs a single server unless it is given `--failover`.
+
+## A row host's primary at peak
+
+On twelve machines, rows once waited 34 s for a row host. That was not reproduced on one. Here the primary's keeper was frozen, and a write of a fork's was timed:
+
+| Load on the cluster | Machine's load | Wait, s |
+|---|---|---|
+| Four bulk writers | 80 to 110 | 7.2, 7.1, 7.1 |
+| 48 writers on four cores, and the host's steward frozen too | 130 to 150 | 7.8, 8.4 |
+| `tine bench` with 192 live, and the steward killed | 165 | 12.3, 9.3; the benchmark's longest, 13.0 and 13.6 |
+
+The 12.3 s were 5.1 to depose, 1.2 to elect, 4.0 to promote, 1.4 to enlist the standby and 0.6 in Tine. Two guesses were wrong here: no standby had log to replay, and none was copied afresh.
+The promotion spent 2.5 s between the end of redo and the new timeline. There PostgreSQL resets the unlogged relations, of which the host had 36, and syncs them one after another. So I infer that a failover's time follows the latency of a busy disk. That was not traced.
+
+Tine's own part was up to 2 s: a node asked all three servers at once, and then waited out the dead one before it asked the others again. One log shows 1.4 s lost so. It now asks them four times a second.
+The keeper logs how long promotion and enlisting took, so the next run on real machines will say where the time goes. A shorter lease would depose slow primaries, and was not tried.

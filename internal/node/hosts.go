@@ -31,7 +31,8 @@ func (n *node) EvacuateHost(ctx context.Context, r api.EvacuateRequest) (api.Eva
 	names := r.Branches
 	err := n.readManifest(ctx, func(s *manifest.State) error {
 		var unknown *branch.Error
-		if host, unknown = s.NamedHost(r.Name); unknown == nil && len(names) == 0 {
+		host, unknown = s.NamedHost(r.Name)
+		if unknown == nil && len(names) == 0 {
 			names = s.Residents(host.ID)
 		}
 		for _, name := range r.Branches {

@@ -249,7 +249,8 @@ func (t *tree) relocate() {
 	ev["e"] = now()
 	must(control("open", M{"branch": t.Name}, &opened, false))
 	why, stays := reply.Stay[t.Name]
-	if ev["ok"], ev["to"] = !stays, opened.Host; stays {
+	ev["ok"], ev["to"] = !stays, opened.Host
+	if stays {
 		ev["err"] = why
 	}
 	t.note("calls", ev, nil)

@@ -71,7 +71,7 @@ func (k *keeper) promote(ctx context.Context, now *record, term *term) error {
 		return errors.Join(errors.New("the server was not promoted"), err)
 	}
 	term.promoted.Store(true)
-	slog.Info("this server is now the primary", "replay", time.Since(began), "epoch", now.Epoch)
+	slog.Info("this server is now the primary", "promotion took", time.Since(began), "epoch", now.Epoch)
 
 	goals, enlisted := map[string]uint64{}, []string{}
 	for {

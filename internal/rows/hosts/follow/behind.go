@@ -112,7 +112,8 @@ func (t *turn) putBehind(ctx context.Context, ids []int64) error {
 // passOverLocked puts behind the tables that a pull must read and that main's DDL has locked, which may be for hours, and reports whether it has found a new one.
 func (t *turn) passOverLocked(ctx context.Context) (more bool, _ error) {
 	known := t.locked
-	if t.locked = nil; !t.steady() {
+	t.locked = nil
+	if !t.steady() {
 		return false, nil
 	}
 	if t.main.PgConn().TxStatus() != 'I' {

@@ -81,7 +81,8 @@ func (t *turn) seed(ctx context.Context, donor *Follower, table *table) error {
 		from.end = func(ctx context.Context) error { _, err := conn.Exec(ctx, `COMMIT`); return err }
 		return t.fill(ctx, from, table, "")
 	})
-	if t.donorFailures++; err == nil || errors.Is(err, errNoGift) {
+	t.donorFailures++
+	if err == nil || errors.Is(err, errNoGift) {
 		t.donorFailures = 0
 		return err
 	}
