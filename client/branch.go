@@ -175,7 +175,7 @@ func WithoutAdmin(environ []string) []string {
 		"PGPASSFILE", "PGSERVICEFILE", "PGSSLCERT", "PGSSLKEY", "PGSSLPASSWORD",
 		"AWS_SHARED_CREDENTIALS_FILE", "AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_ROLE_ARN",
 	}
-	harmless := []string{"TINE_URL", "TINE_DEV_DIR", "TINE_POSTGRES_BIN", "TINE_MOUNT_NO_EPOCHS"}
+	harmless := []string{"TINE_URL", "TINE_DEV_DIR", "TINE_POSTGRES_BIN", "TINE_MOUNT_NO_EPOCHS", "TINE_MOUNT_MEMORY_BYTES"}
 	dropped := append(credentials, Overriding()...)
 	return slices.DeleteFunc(slices.Clone(environ), func(entry string) bool {
 		name, _, _ := strings.Cut(entry, "=")
