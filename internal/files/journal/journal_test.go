@@ -90,8 +90,9 @@ func TestAnHeirFindsTheStateAtTheLastUnlock(t *testing.T) {
 		require.Equal(t, before, inherited())
 		log.Unlock()
 		require.Equal(t, x.now, inherited())
-		require.Less(t, store.Bytes(), int64(2*len(x.now)+2*slack))
+		require.Less(t, log.end, 16*len(x.now)+2*slack)
 	}
 	log.Close()
-	require.Zero(t, store.Bytes())
+	require.Len(t, store.warm, int(store.made), "every block is free again")
+	require.Less(t, store.Bytes(), int64(4<<20))
 }

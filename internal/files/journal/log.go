@@ -7,13 +7,11 @@ package journal
 
 import (
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"os"
 	"sync"
 	"sync/atomic"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // Format must change with any record of any Part. A process takes mounts over only from one with the same.
@@ -39,30 +37,38 @@ type Part interface {
 	RecordedBytes() int
 }
 
-// header begins each of a slot's two halves. The one with the higher generation is the log.
-type header struct{ generation, length atomic.Uint64 }
+// header is each of a slot's two halves. The one with the higher generation is the log, whose bytes are in first and then in the blocks.
+type header struct {
+	generation, length atomic.Uint64
+	first              [blockSize]byte
+	blocks             [1 << 17]block
+}
+
+// half is one that is mapped.
+type half struct {
+	memory []byte // nil if nothing is recorded
+	header *header
+	pieces [][]byte // first and the blocks
+	end    int      // of the records, which passes the header's length while the lock is held
+}
 
 const (
-	headerSize = int(unsafe.Sizeof(header{}))
 	recordHead = 1 + 4 // its kind and length
-	firstSize  = 256 << 10
 	// slack is how far a log may pass twice its live bytes before it is written afresh.
 	slack = 64 << 10
 )
 
-func headerOf(memory []byte) *header { return (*header)(unsafe.Pointer(&memory[0])) }
-
 // Log is one mount's. The zero Log is only a lock, and records nothing.
 type Log struct {
-	mu     sync.Mutex
-	store  *Store
-	slot   Slot
-	parts  []Part
-	files  Files
-	given  map[uint64]*os.File // by the last process, and not claimed yet
-	memory []byte              // nil if nothing is recorded
-	end    int                 // of the records, which passes the header's length while the lock is held
-	excess int                 // of the last RecordAll over its estimate
+	mu    sync.Mutex
+	store *Store
+	slot  Slot
+	parts []Part
+	files Files
+	given map[uint64]*os.File // by the last process, and not claimed yet
+	half
+	excess int // of the last RecordAll over its estimate
+	tidyAt int // the end, when half of the log was last live
 	coder  Coder
 
 	// Resumed means that another process began the log.
@@ -86,11 +92,15 @@ func (l *Log) Unlock() {
 	for _, p := range l.parts {
 		p.RecordChanges()
 	}
-	if l.memory == nil || headerOf(l.memory).length.Load() == uint64(l.end) {
+	if l.memory == nil || l.header.length.Load() == uint64(l.end) {
 		return
 	}
-	headerOf(l.memory).length.Store(uint64(l.end))
-	if l.end > 2*max(l.estimate()+l.excess, 0)+slack {
+	l.header.length.Store(uint64(l.end))
+	// While a mount only sends its writes, the log does not grow, and the longer it waits the less there is to copy.
+	switch live := max(l.estimate()+l.excess, 0); {
+	case l.end <= 2*live+slack:
+		l.tidyAt = l.end
+	case l.end > l.tidyAt+l.tidyAt/16 || l.end > 16*live:
 		l.rewrite()
 	}
 }
@@ -104,24 +114,23 @@ func (l *Log) estimate() (bytes int) {
 
 // rewrite records the whole state in the other half, and frees this one.
 func (l *Log) rewrite() {
-	old := l.memory
-	generation := headerOf(old).generation.Load()
+	old := l.half
+	generation := old.header.generation.Load()
 	fresh, err := l.store.begin(l.slot, generation+1)
 	if err != nil {
 		l.GiveUp(err)
 		return
 	}
-	l.memory, l.end = fresh, headerSize
+	l.half = fresh
 	for _, p := range l.parts {
 		p.RecordAll()
 	}
 	if l.memory != nil {
-		headerOf(l.memory).length.Store(uint64(l.end))
-		headerOf(l.memory).generation.Store(generation + 1)
+		l.header.length.Store(uint64(l.end))
+		l.header.generation.Store(generation + 1)
 		l.excess = l.end - l.estimate()
 	}
-	_ = unix.Munmap(old)                 // it fails only for what is no mapping
-	_ = l.store.free(l.slot, generation) // or begin fails
+	l.store.leave(old, func() { _ = l.store.free(l.slot, generation) }) // or begin fails
 }
 
 // Put adds a record: what code writes, and then the tail.
@@ -134,28 +143,49 @@ func (l *Log) Put(kind Kind, code func(*Coder), tail ...byte) {
 	code(c)
 	size := len(c.buf) + len(tail)
 	binary.NativeEndian.PutUint32(c.buf[1:], uint32(size))
-	if l.end+size > len(l.memory) {
-		grown, err := unix.Mremap(l.memory, 2*(l.end+size), unix.MREMAP_MAYMOVE)
-		if err != nil {
-			l.GiveUp(err)
-			return
-		}
-		l.memory = grown
-	}
-	l.end += copy(l.memory[l.end:], c.buf)
-	l.end += copy(l.memory[l.end:], tail)
+	l.write(c.buf)
+	l.write(tail)
 	if cap(c.buf) > slack {
 		c.buf = nil
 	}
 }
 
+func (l *Log) write(data []byte) {
+	for len(data) > 0 && l.memory != nil {
+		if at := l.end / blockSize; at < len(l.pieces) {
+			n := copy(l.pieces[at][l.end%blockSize:], data)
+			l.end, data = l.end+n, data[n:]
+		} else if at > len(l.header.blocks) {
+			l.GiveUp(errors.New("its journal is full"))
+		} else if b, memory, err := l.store.take(); err != nil {
+			l.GiveUp(err)
+		} else {
+			l.header.blocks[at-1], l.pieces = b, append(l.pieces, memory)
+		}
+	}
+}
+
+// read returns bytes of the log, or a copy if they lie in several blocks.
+func (l *Log) read(off, size int) []byte {
+	piece := l.pieces[off/blockSize][off%blockSize:]
+	if size <= len(piece) {
+		return piece[:size:size]
+	}
+	joined := make([]byte, size)
+	for n := 0; n < size; {
+		n += copy(joined[n:], l.pieces[(off+n)/blockSize][(off+n)%blockSize:])
+	}
+	return joined
+}
+
 // Records yields those that the last process made, in order.
 func (l *Log) Records(yield func(Kind, *Coder) bool) {
 	c := &Coder{Reads: true}
-	for rest := l.memory[headerSize:l.end]; len(rest) > 0; {
-		kind, size := Kind(rest[0]), binary.NativeEndian.Uint32(rest[1:])
-		c.buf, rest = rest[recordHead:size:size], rest[size:]
-		if !yield(kind, c) {
+	for off := 0; off < l.end; {
+		head := l.read(off, recordHead)
+		size := int(binary.NativeEndian.Uint32(head[1:]))
+		c.buf, off = l.read(off, size)[recordHead:], off+size
+		if !yield(Kind(head[0]), c) {
 			return
 		}
 	}
@@ -171,9 +201,10 @@ func (l *Log) GiveUp(cause error) {
 }
 
 func (l *Log) empty() {
-	_ = unix.Munmap(l.memory) // it fails only for what is no mapping
-	l.memory = nil
-	l.store.void(l.slot)
+	if l.memory != nil {
+		l.store.leave(l.half, func() { l.store.void(l.slot) })
+		l.half = half{}
+	}
 }
 
 // Close frees the log, once no heir would read it. It stays usable as a lock, which it takes itself.

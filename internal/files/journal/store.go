@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,6 +29,7 @@ type Store struct {
 	mu    sync.Mutex
 	inUse map[Slot]bool
 	last  Slot
+	blocks
 
 	flawed atomic.Bool
 }
@@ -45,7 +48,7 @@ func NewStore() (*Store, error) {
 
 // StoreIn returns the Store whose File another process has passed on.
 func StoreIn(fd int) *Store {
-	return &Store{File: os.NewFile(uintptr(fd), "journal"), fd: fd, inUse: map[Slot]bool{0: true}}
+	return &Store{File: os.NewFile(uintptr(fd), "journal"), fd: fd, inUse: map[Slot]bool{0: true}, blocks: blocks{claimed: map[block]bool{}}}
 }
 
 // Bytes is the memory that all the logs take. The Store may be nil.
@@ -64,27 +67,27 @@ func (s *Store) Create(files Files) (*Log, Slot, error) {
 	for s.inUse[s.last] {
 		s.last = (s.last + 1) % slots
 	}
-	l := &Log{store: s, slot: s.last, files: files, end: headerSize}
+	l := &Log{store: s, slot: s.last, files: files}
 	s.inUse[l.slot] = true
 	s.mu.Unlock()
 	var err error
 	if err = s.free(l.slot, 0); err == nil { // a killed process may have left something there
-		l.memory, err = s.begin(l.slot, 1)
+		l.half, err = s.begin(l.slot, 1)
 	}
 	if err != nil {
 		s.release(l.slot)
 		return nil, 0, err
 	}
-	headerOf(l.memory).generation.Store(1)
+	l.header.generation.Store(1)
 	return l, l.slot, nil
 }
 
 // Resume returns the Log that a process which has died kept in a slot, given the files that it passed on.
 func (s *Store) Resume(slot Slot, files Files, given map[uint64]*os.File) (*Log, error) {
 	var generation, length uint64
-	for half := range uint64(2) {
-		var head [headerSize]byte
-		if _, err := unix.Pread(s.fd, head[:], offset(slot, half)); err != nil {
+	for parity := range uint64(2) {
+		var head [16]byte
+		if _, err := unix.Pread(s.fd, head[:], offset(slot, parity)); err != nil {
 			return nil, err
 		}
 		if found := binary.NativeEndian.Uint64(head[:]); found > generation {
@@ -94,14 +97,21 @@ func (s *Store) Resume(slot Slot, files Files, given map[uint64]*os.File) (*Log,
 	if length == 0 {
 		return nil, errors.New("the mount has no journal")
 	}
-	memory, err := s.view(slot, generation, int(length)+firstSize)
+	h, err := s.view(slot, generation)
 	if err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.inUse[slot] = true
-	return &Log{store: s, slot: slot, files: files, given: given, memory: memory, end: int(length), Resumed: true}, nil
+	s.inUse[slot], h.end = true, int(length)
+	for _, b := range h.header.blocks[:(length-1)/blockSize] {
+		memory, err := s.memoryOf(b)
+		if err != nil {
+			return nil, err
+		}
+		h.pieces, s.claimed[b], s.made = append(h.pieces, memory), true, max(s.made, b+1)
+	}
+	return &Log{store: s, slot: slot, files: files, given: given, half: h, Resumed: true}, nil
 }
 
 func (s *Store) release(slot Slot) {
@@ -115,16 +125,29 @@ func offset(slot Slot, generation uint64) int64 {
 	return (2*int64(slot) + int64(generation%2)) * halfSize
 }
 
-func (s *Store) view(slot Slot, generation uint64, size int) ([]byte, error) {
-	return unix.Mmap(s.fd, offset(slot, generation), size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+func (s *Store) view(slot Slot, generation uint64) (half, error) {
+	memory, err := unix.Mmap(s.fd, offset(slot, generation), int(unsafe.Sizeof(header{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return half{}, err
+	}
+	head := (*header)(unsafe.Pointer(&memory[0]))
+	return half{memory: memory, header: head, pieces: [][]byte{head.first[:]}}, nil
+}
+
+// leave undoes view, for a half that is no longer the log.
+func (s *Store) leave(h half, void func()) {
+	blocks := slices.Clone(h.header.blocks[:len(h.pieces)-1])
+	_ = unix.Munmap(h.memory) // it fails only for what is no mapping
+	void()
+	s.giveBack(blocks)
 }
 
 // begin returns an empty half.
-func (s *Store) begin(slot Slot, generation uint64) ([]byte, error) {
+func (s *Store) begin(slot Slot, generation uint64) (half, error) {
 	if err := s.free(slot, generation); err != nil {
-		return nil, err
+		return half{}, err
 	}
-	return s.view(slot, generation, firstSize)
+	return s.view(slot, generation)
 }
 
 func (s *Store) free(slot Slot, generation uint64) error {

@@ -122,6 +122,7 @@ func (h *Host) Succeed(ctx context.Context, left Inheritance) error {
 		}
 		lodgings = append(lodgings, l)
 	}
+	s.store.Settle()
 	slog.Warn("taking over from a mount process that has ended", "mounts", len(lodgings), "pid", os.Getpid())
 	for _, l := range lodgings {
 		s.host(func(bool) { s.resume(ctx, l) })
