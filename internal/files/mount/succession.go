@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"runtime/debug"
 	"strconv"
 	"sync"
 	"time"
@@ -124,9 +125,17 @@ func (h *Host) Succeed(ctx context.Context, left Inheritance) error {
 	}
 	s.store.Settle()
 	slog.Warn("taking over from a mount process that has ended", "mounts", len(lodgings), "pid", os.Getpid())
+	// Nearly all that is read from the journals stays, so collecting meanwhile would only lengthen the pause.
+	var reading sync.WaitGroup
+	usual := debug.SetGCPercent(-1)
+	reading.Add(len(lodgings))
 	for _, l := range lodgings {
-		s.host(func(bool) { s.resume(ctx, l) })
+		s.host(func(bool) { s.resume(ctx, l, reading.Done) })
 	}
+	go func() {
+		reading.Wait()
+		debug.SetGCPercent(usual)
+	}()
 	s.run(ctx)
 	return nil
 }
@@ -150,10 +159,11 @@ func (s *server) relodge(slot journal.Slot, legacy heir.Legacy, files map[uint64
 	return l, nil
 }
 
-func (s *server) resume(ctx context.Context, l *lodging) {
+func (s *server) resume(ctx context.Context, l *lodging, read func()) {
 	defer s.lodgings.remove(l)
 	var m served
 	if err := mishap.Contain(func() (err error) {
+		defer read()
 		m, err = s.open(ctx, &l.handed, l.share, l.journal)
 		return err
 	}); err != nil {
