@@ -17,6 +17,7 @@ import (
 type Coder struct {
 	Reads   bool
 	Context any // the reader's own
+	shared  *sharedFiles
 	buf     []byte
 }
 
@@ -136,12 +137,21 @@ func (c *Coder) Errors(errs ...*error) {
 	}
 }
 
-// File codes one that is not nil. It reads into a new one, since files are shared.
+// File codes one that is not nil. What it reads may be shared with other mounts, and so must not be changed.
 func (c *Coder) File(file **filewire.File) {
+	const lengthSize = 4
 	if c.Reads {
-		*file = &filewire.File{}
+		end := binary.NativeEndian.Uint32(c.buf)
+		*file, c.buf = c.shared.read(c.buf[lengthSize:end]), c.buf[end:]
+		return
 	}
-	f := *file
+	start := len(c.buf)
+	c.buf = append(c.buf, make([]byte, lengthSize)...)
+	c.fields(*file)
+	binary.NativeEndian.PutUint32(c.buf[start:], uint32(len(c.buf)-start))
+}
+
+func (c *Coder) fields(f *filewire.File) {
 	c.Strings(&f.Name, &f.Target)
 	Ints(c, (*uint32)(&f.Mode), &f.UID, &f.GID)
 	Ints(c, &f.Inode)

@@ -180,7 +180,7 @@ func (l *Log) read(off, size int) []byte {
 
 // Records yields those that the last process made, in order.
 func (l *Log) Records(yield func(Kind, *Coder) bool) {
-	c := &Coder{Reads: true}
+	c := &Coder{Reads: true, shared: l.store.shared.Load()}
 	for off := 0; off < l.end; {
 		head := l.read(off, recordHead)
 		size := int(binary.NativeEndian.Uint32(head[1:]))

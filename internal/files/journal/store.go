@@ -31,6 +31,7 @@ type Store struct {
 	last  Slot
 	blocks
 
+	shared atomic.Pointer[sharedFiles]
 	flawed atomic.Bool
 }
 

@@ -63,6 +63,9 @@ func (n *Node) Code(c *journal.Coder) {
 	} else if c.Reads {
 		n.base = n.File
 	}
+	if c.Reads && !n.shared {
+		n.File = new(*n.File)
+	}
 	journal.List(c, (*[]uint64)(&n.aliases), func(inode *uint64) { journal.Ints(c, inode) })
 	journal.List(c, &n.falseNames, func(name *string) { c.Strings(name) })
 	journal.List(c, &n.names, func(e **entry) {

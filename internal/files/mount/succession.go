@@ -127,13 +127,14 @@ func (h *Host) Succeed(ctx context.Context, left Inheritance) error {
 	slog.Warn("taking over from a mount process that has ended", "mounts", len(lodgings), "pid", os.Getpid())
 	// Nearly all that is read from the journals stays, so collecting meanwhile would only lengthen the pause.
 	var reading sync.WaitGroup
-	usual := debug.SetGCPercent(-1)
+	usual, stopSharing := debug.SetGCPercent(-1), s.store.Share()
 	reading.Add(len(lodgings))
 	for _, l := range lodgings {
 		s.host(func(bool) { s.resume(ctx, l, reading.Done) })
 	}
 	go func() {
 		reading.Wait()
+		stopSharing()
 		debug.SetGCPercent(usual)
 	}()
 	s.run(ctx)

@@ -49,6 +49,9 @@ func (m *FS) expire(in map[uint64]map[string]uint64, grace time.Duration) {
 	}
 	m.kernel.progress = now
 	go m.inBackground(func() {
+		if wait := time.Until(m.kernel.lull); wait > 0 && grace == 0 {
+			m.Unlocked(func() { time.Sleep(wait) })
+		}
 		for _, b := range batches {
 			if !b.begun {
 				b.begun = true

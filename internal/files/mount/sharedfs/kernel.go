@@ -36,6 +36,7 @@ type kernelCache struct {
 	namesUntil time.Time           // when the last of those that are not kept for ever expires
 	names      names
 	stale      map[uint64][]*staleNames // by directory
+	lull       time.Time                // until when names are expired only for callers
 	progress   time.Time                // when some last expired, or became stale
 	leaving    bool                     // the mount's work is done, so an epoch does no harm
 	unopened   int                      // files described since one was last opened

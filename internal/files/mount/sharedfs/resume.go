@@ -155,6 +155,9 @@ func (m *FS) takeOver() {
 	}()
 }
 
+// takeOverLull keeps the expiry of a million names, which nobody is waiting for, from holding up the process's other mounts.
+const takeOverLull = 3 * time.Second
+
 func (m *FS) endLastLease() {
 	for _, n := range m.nodes {
 		if n.inUse() {
@@ -164,6 +167,7 @@ func (m *FS) endLastLease() {
 	if !m.kernel.epochs {
 		m.kernel.namesUntil = time.Now().Add(nameLife + jiffies)
 	}
+	m.kernel.lull = time.Now().Add(takeOverLull)
 	m.LeaseEnded(0)
 	m.keep(m.exposed())
 	m.follow()
