@@ -141,6 +141,7 @@ def corruptions():
         got.update({k: '2' for k in got if k[0] == 't'})
     def logged_twice(ev): (got := some(ev, lambda e: e['k'] == 'web log' and e['got'])['got']).append(got[0])
     def cut_skips_a_step(ev): some([c for e in ev if e['k'] == 'ladder' for c in e['cuts']], lambda c: len(c['got'].get('o', [])) > 1)['got']['o'].pop(0)
+    def dies_with_its_process(ev): some(ev, lambda e: e['k'] == 'ladder' and e.get('kills'))['kills'][0].update(survived=False)
     def synced_file_lost(ev): some(ev, lambda e: e['k'] == 'ladder' and e['ending'] == 'kill' and any(c['got'].get('f') for c in e['cuts']))['last']['got'].update(f=[], p=[], n=[-1], partial=[])
     marked = lambda e: e['k'] == 'ladder' and e.get('loss', {}).get('marked')
     def loss_is_not_marked(ev):
@@ -188,6 +189,7 @@ def corruptions():
              damaged_file: 'whole', both_land: 'conflict', false_conflict: 'conflict', lost_cell: 'chain', lost_money: 'invariant', own_write_missing: 'read',
              answers_after_discard: 'discard', live_branch_gone: 'discard', repeat_differs: 'once', key_twice: 'keys', append_twice: 'append', torn_append: 'append',
              unsound_answer: 'answer', never_reclaimed: 'leak', never_recovers: 'recovery', unlogged_merge: 'log', logged_twice: 'log', guard_gives_way: 'access',
+             dies_with_its_process: 'heir',
              crashes: 'crash', logs_a_secret: 'secret', hangs: 'hang', rollouts_fail: 'rollouts', slow_recovery: 'time', refuses_unchanged: 'conflict',
              stale_answer: 'state', trigger_runs_twice: 'state', cut_skips_a_step: 'instant', synced_file_lost: 'local',
              loss_is_not_marked: 'loss', marked_branch_merges: 'loss'}

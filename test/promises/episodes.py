@@ -343,6 +343,13 @@ def judge_ladders(of, broke, n):
                 broke('instant', e, f'another mount did not see file {i}, which had been closed')
             if 'err' in s and s['e'] < (e['s'] if e['ending'] == 'kill' else given_up):
                 broke('local', e, f"step {i} failed in a mount that nobody had stopped: {s['err']}")
+        for kill in e.get('kills') or []:
+            n['ladders: mount processes killed, with an heir'] += 1
+            pause = kill['e'] - kill['s']
+            if not kill['survived']:
+                broke('heir', e, 'a mount ended with its process')
+            elif e['local'] and pause > 3:  # a default mount may be waiting for the cluster
+                broke('time', e, f'a local mount paused for {pause:.1f} s after its process was killed')
         if 'failed' in e:
             broke('local', e, f"a mount that nobody had stopped could not send its changes: {e['failed']}")
         for cut in e['cuts']:

@@ -209,8 +209,11 @@ func climb() {
 	must(b.write(b.Name+"/pages", blank()))
 	start, _, _ := forkAs(b.Name, b.Name+"-start", true)
 	defer start.discard()
-	ending := "unmount"
-	if local {
+	ending, hunted := "unmount", func() []M { return nil }
+	if rand.IntN(3) == 0 {
+		l.mount = b.huntedMount(sf("--local=%t", local))
+		hunted = l.mount.hunt()
+	} else if local {
 		l.mount, ending = b.ownMount("--local"), pick([]string{"unmount", "kill", "kill", "pause", "pause and release", "release"})
 		emit(M{"k": "guard", "what": "another mount writes an owned branch", "s": now(), "allowed": os.WriteFile(b.dir+"/guard", []byte("x"), 0o644) == nil})
 	} else {
@@ -218,6 +221,7 @@ func climb() {
 	}
 	unmount := sync.OnceFunc(l.mount.close)
 	defer unmount()
+	defer hunted()
 
 	var steps []M
 	var stop atomic.Bool
@@ -241,7 +245,7 @@ func climb() {
 	}
 	nap(1500)
 
-	ev := M{"k": "ladder", "on": b.Name, "local": local, "ending": ending, "s": now()}
+	ev := M{"k": "ladder", "on": b.Name, "local": local, "ending": ending, "kills": hunted(), "s": now()}
 	release := func() {
 		var said struct{ Synced bool }
 		ev["releasing"] = now()
