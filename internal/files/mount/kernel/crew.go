@@ -34,6 +34,7 @@ type hands struct {
 	waiting  bool              // one of those is in await
 	looks    int               // for requests, since the watch last came round
 	watching bool
+	begun    bool            // the first hand has been called
 	idle     []chan struct{} // the last has the warmest stack
 }
 
@@ -46,7 +47,8 @@ func newHands() (*hands, error) {
 func (h *hands) add(d *Device) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.present == 0 {
+	if !h.begun { // present cannot tell, since a mount's background work may have gone away already
+		h.begun = true
 		h.call()
 	}
 	return d.control(func(fd int) error {
