@@ -17,47 +17,56 @@ import (
 	"github.com/tinedb/tine/internal/files/mount"
 )
 
-func TestProgramsLoseNothingInARebase(t *testing.T) {
-	inBothMounts(t, func(t *testing.T, b client.Branch, dir string) {
-		ctx, main, news := t.Context(), filesOf(shared.Branch(t, "main")), "news-for-"+b.Name
-		sh(t, dir, "mkdir rebased; echo start > rebased/log")
-		log := open(t, dir+"/rebased/log", os.O_WRONLY|os.O_APPEND)
-		workingDirectory, err := os.OpenRoot(dir + "/rebased")
-		require.NoError(t, err)
-		defer workingDirectory.Close()
-		var done atomic.Bool
-		var writer sync.WaitGroup
-		written := 0
-		writer.Go(func() {
-			for ; !done.Load(); written++ {
-				_, err := log.WriteString("line\n")
-				if !assert.NoError(t, err) || !assert.NoError(t, workingDirectory.WriteFile(fmt.Sprint(written), []byte("whole"), 0o644)) {
-					return
-				}
-				time.Sleep(2 * time.Millisecond)
-			}
-		})
-		defer writer.Wait()
-		defer done.Store(true)
-		for i := range 6 {
-			require.NoError(t, main.WriteFile(ctx, news, fmt.Append(nil, i), 0o644))
-			reply, err := shared.Client.Rebase(ctx, api.RebaseRequest{Branch: b.Name})
-			require.NoError(t, err)
-			require.True(t, reply.Landed)
-			require.Equal(t, fmt.Sprint(i), read(t, dir+"/"+news))
-			time.Sleep(30 * time.Millisecond)
-		}
-		require.NoError(t, main.Remove(ctx, news))
-		done.Store(true)
-		writer.Wait()
-		require.NoError(t, log.Close())
-		require.NoError(t, mount.Sync(dir))
+func TestProgramsLoseNothingInARebase(t *testing.T) { inBothMounts(t, writeThroughRebases) }
 
-		want, kept := "start\n"+strings.Repeat("line\n", written), mounted(t, shared.Snapshot(t, b.Name))+"/rebased"
-		require.Equal(t, want, read(t, kept+"/log"))
-		require.Equal(t, strings.Repeat("whole", written), sh(t, kept, "cat [0-9]*"))
-		require.Equal(t, survey(t, kept), survey(t, dir+"/rebased"))
+func TestKilledMountsLoseNothingInARebase(t *testing.T) {
+	eachKind(t, func(t *testing.T, local bool) {
+		v, b := newVictim(t), fork(t, "main")
+		dir := v.mount(b, local)
+		v.hunt(1, 60*time.Millisecond)
+		writeThroughRebases(t, b, dir)
 	})
+}
+
+func writeThroughRebases(t *testing.T, b client.Branch, dir string) {
+	ctx, main, news := t.Context(), filesOf(shared.Branch(t, "main")), "news-for-"+b.Name
+	sh(t, dir, "mkdir rebased; echo start > rebased/log")
+	log := open(t, dir+"/rebased/log", os.O_WRONLY|os.O_APPEND)
+	workingDirectory, err := os.OpenRoot(dir + "/rebased")
+	require.NoError(t, err)
+	defer workingDirectory.Close()
+	var done atomic.Bool
+	var writer sync.WaitGroup
+	written := 0
+	writer.Go(func() {
+		for ; !done.Load(); written++ {
+			_, err := log.WriteString("line\n")
+			if !assert.NoError(t, err) || !assert.NoError(t, workingDirectory.WriteFile(fmt.Sprint(written), []byte("whole"), 0o644)) {
+				return
+			}
+			time.Sleep(2 * time.Millisecond)
+		}
+	})
+	defer writer.Wait()
+	defer done.Store(true)
+	for i := range 6 {
+		require.NoError(t, main.WriteFile(ctx, news, fmt.Append(nil, i), 0o644))
+		reply, err := shared.Client.Rebase(ctx, api.RebaseRequest{Branch: b.Name})
+		require.NoError(t, err)
+		require.True(t, reply.Landed)
+		require.Equal(t, fmt.Sprint(i), read(t, dir+"/"+news))
+		time.Sleep(30 * time.Millisecond)
+	}
+	require.NoError(t, main.Remove(ctx, news))
+	done.Store(true)
+	writer.Wait()
+	require.NoError(t, log.Close())
+	require.NoError(t, mount.Sync(dir))
+
+	want, kept := "start\n"+strings.Repeat("line\n", written), mounted(t, shared.Snapshot(t, b.Name))+"/rebased"
+	require.Equal(t, want, read(t, kept+"/log"))
+	require.Equal(t, strings.Repeat("whole", written), sh(t, kept, "cat [0-9]*"))
+	require.Equal(t, survey(t, kept), survey(t, dir+"/rebased"))
 }
 
 func TestOpenFilesOutlastAResetAcrossRebases(t *testing.T) {

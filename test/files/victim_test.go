@@ -29,7 +29,7 @@ type victim struct {
 func newVictim(t *testing.T, env ...string) *victim {
 	t.Helper()
 	home := t.TempDir()
-	v := &victim{t: t, program: filepath.Join(home, "tine"), faults: t.TempDir()} // another program gets a mount process of its own
+	v := &victim{t: t, program: filepath.Join(t.TempDir(), "tine"), faults: t.TempDir()} // another program gets a mount process of its own
 	require.NoError(t, os.Symlink(shared.Bin, v.program))
 	v.env = append(os.Environ(), "TINE_FAULT_DIR="+v.faults, "XDG_CACHE_HOME="+home, "TINE_PLANTED_BUGS=audit-journal")
 	v.env = append(v.env, env...)

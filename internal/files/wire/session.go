@@ -135,6 +135,12 @@ func (s Session) Reapply(ctx context.Context, request ApplyRequest, sent time.Ti
 	refused()
 	request.Ops, request.Claims, request.Absent, request.Expect = nil, nil, nil, nil
 	reply, lost, err := call(ctx, s, ApplyCall, request)
+	if errors.Is(err, branch.ErrMoved) && !sent.IsZero() { // the branch that has the handle now knows what the last one applied
+		lostBefore := lost
+		request.Unpinned = true
+		reply, lost, err = call(ctx, s.Pinned(0), ApplyCall, request)
+		lost = lost || lostBefore
+	}
 	switch {
 	case errors.Is(err, branch.ErrDiscarded) || errors.Is(err, ErrDisowned):
 		return nil, err
