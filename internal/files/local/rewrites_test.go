@@ -2,6 +2,7 @@ package local
 
 import (
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,7 +16,7 @@ type idleKernel struct{ Kernel }
 func (idleKernel) Away(slow func()) { slow() }
 
 func TestAFileIsAwaitedBeforeItsOpenHasReturned(t *testing.T) {
-	tree, n := &Tree{kernel: idleKernel{}}, &Node{Links: 1, File: &filewire.File{Inode: 1 << 62}} // which this process has not got open
+	tree, n := &Tree{Locker: new(sync.Mutex), kernel: idleKernel{}}, &Node{Links: 1, File: &filewire.File{Inode: 1 << 62}} // which this process has not got open
 	tree.Lock()
 	defer tree.Unlock()
 	tree.rewrites.begin(n, uint32(os.Getpid()))

@@ -77,7 +77,8 @@ func (d *Device) inherit(request uint64) (p progress, found bool) {
 	}
 	d.unanswered.mu.Lock()
 	defer d.unanswered.mu.Unlock()
-	if p, found = d.unanswered.requests[request&^resent]; found {
+	p, found = d.unanswered.requests[request&^resent]
+	if found {
 		p.inherited = false
 		d.unanswered.requests[request&^resent] = p
 	}
