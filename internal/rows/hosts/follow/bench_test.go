@@ -160,6 +160,8 @@ func BenchmarkSeed(b *testing.B) {
 	w := benchWorld(b, 0)
 	w.join()
 	w.reach(w.fork().Cut.Rows)
+	w.sql(`UPDATE items SET n = 1 WHERE id % 5 = 0`)
+	w.reach(w.fork().Cut.Rows)
 	for i := range 6 {
 		b.Run([]string{"from a host", "from main"}[i%2], func(b *testing.B) {
 			first := *w

@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -89,8 +90,16 @@ type source struct {
 
 	snapshot  *branch.Snapshot // main's, as of which it shows the table
 	announced bool             // as in tine.copies
+	dated     bool             // each live row has its tine_xmin, as on a host
 	// end commits it, and fails unless all that it has given holds.
 	end func(context.Context) error
+}
+
+// A cargo is a table's live rows, or those in a range of its pages, as a source gives them.
+type cargo struct {
+	*table
+	Dated      bool
+	First, End int64
 }
 
 // changed says what main has changed since the schema that the host has.
@@ -163,7 +172,7 @@ func (t *turn) fill(ctx context.Context, from *source, table *table, guard strin
 	pourSides := func(ctx context.Context) error { return t.pourSides(ctx, from, table) }
 	if stage != nil {
 		err = stage.fill(ctx, pourSides)
-	} else if err = t.replace(ctx, from, fmt.Sprint("tine_main.t", table.ID), render("copy live", table)); err == nil {
+	} else if err = t.replace(ctx, from, fmt.Sprint("tine_main.t", table.ID), render("copy live", cargo{table: table, Dated: from.dated}), formatOf(table.Live)); err == nil {
 		err = pourSides(ctx)
 	}
 	if err == nil {
@@ -182,7 +191,7 @@ func (t *turn) fill(ctx context.Context, from *source, table *table, guard strin
 		return asUnreadable(err)
 	}
 	_, err = t.host.Exec(ctx, fmt.Sprintf(`%s; %s SELECT tine.accept_copy(%[5]d); UPDATE tine.copies SET snapshot = '%[3]s', announced = %[4]t, indexed = true WHERE id = %[5]d; COMMIT`,
-		render("finish copy", table), guard, from.snapshot, from.announced, table.ID))
+		render("finish copy", cargo{table: table, Dated: from.dated}), guard, from.snapshot, from.announced, table.ID))
 	return err
 }
 
@@ -193,7 +202,7 @@ func (t *turn) pourSides(ctx context.Context, from *source, table *table) error 
 		sides = append(sides, fmt.Sprint("tine_rows.o", table.ID))
 	}
 	for _, side := range sides {
-		if err := t.replace(ctx, from, side, "COPY "+side+" TO STDOUT"); err != nil {
+		if err := t.replace(ctx, from, side, "COPY "+side+" TO STDOUT", ""); err != nil {
 			return err
 		}
 	}
@@ -201,25 +210,37 @@ func (t *turn) pourSides(ctx context.Context, from *source, table *table) error 
 }
 
 // replace gives one of the host's tables the rows of a COPY, in place of its own.
-func (t *turn) replace(ctx context.Context, from *source, table, copySQL string) error {
+func (t *turn) replace(ctx context.Context, from *source, table, copySQL, format string) error {
 	if _, err := t.host.Exec(ctx, "DELETE FROM "+table); err != nil {
 		return err
 	}
-	return pour(ctx, from.conn, t.host, copySQL, table)
+	return pour(ctx, from.conn, t.host, copySQL, table, format)
 }
 
 // pour runs a COPY on a source into a table on the host.
-func pour(ctx context.Context, source, host *pgx.Conn, from, to string) error {
+func pour(ctx context.Context, source, host *pgx.Conn, from, to, format string) error {
 	reader, writer := io.Pipe()
 	read := make(chan error)
 	go func() {
 		buffer := bufio.NewWriterSize(writer, 1<<16)
-		_, err := source.PgConn().CopyTo(ctx, buffer, from)
+		_, err := source.PgConn().CopyTo(ctx, buffer, from+format)
 		err = errors.Join(err, buffer.Flush())
 		writer.CloseWithError(err)
 		read <- err
 	}()
-	_, err := host.PgConn().CopyFrom(ctx, reader, "COPY "+to+" FROM STDIN")
+	_, err := host.PgConn().CopyFrom(ctx, reader, "COPY "+to+" FROM STDIN"+format)
 	reader.CloseWithError(err)
 	return errors.Join(<-read, asUnreadable(err))
+}
+
+// plainType matches the built-in types whose binary form means the same on every server.
+var plainType = lazy.Compile(`^(boolean|smallint|integer|bigint|real|double precision|numeric|text|character|character varying|bytea|uuid|jsonb?|date|timestamp)` +
+	`(\([-\d,]+\))?( with(out)? time zone)?(\[\])?( COLLATE .*)?$`)
+
+// formatOf returns the options of a COPY of some fields.
+func formatOf(fields []field) string {
+	if fault.Slow("binary-copy") || slices.ContainsFunc(fields, func(f field) bool { return !plainType.MatchString(f.Type) }) {
+		return ""
+	}
+	return " (FORMAT binary)"
 }

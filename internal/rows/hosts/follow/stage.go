@@ -64,8 +64,8 @@ func (s *stage) fillRange(ctx context.Context, first, end int64) error {
 			return err
 		}
 		err := using(ctx, s.Follower.host, func(host *pgx.Conn) error {
-			from := render("copy range", map[string]any{"Table": s.table, "First": first, "End": end})
-			return pour(ctx, source, host, from, fmt.Sprintf("%s.t%d", s.schema, s.ID))
+			from := render("copy live", cargo{s.table, s.from.dated, first, end})
+			return pour(ctx, source, host, from, fmt.Sprintf("%s.t%d", s.schema, s.ID), formatOf(s.Live))
 		})
 		if err == nil {
 			_, err = source.Exec(ctx, `COMMIT`)

@@ -75,14 +75,20 @@ DELETE FROM tine_main.t{{.ID}} WHERE ctid = ANY (ARRAY(
     LATERAL (SELECT ctid FROM tine_main.t{{.ID}} WHERE tine_digest = digest LIMIT copies) found))
 {{end}}
 
-{{define "live rows"}}SELECT {{if .Key}}0{{else}}{{template "digest" (list .Live "@")}}{{end}} {{each .Live ", @"}} FROM tine_rows.l{{.ID}}{{end}}
+{{/* These three take a cargo. */}}
+{{define "live rows"}}SELECT {{if not .Key}}{{template "digest" (list .Live "@")}}{{else if .Dated}}tine_xmin{{else}}'0'::xid8{{end}} {{each .Live ", @"}} FROM tine_rows.l{{.ID}}{{end}}
 
 {{define "copy live"}}
-COPY ({{template "live rows" .}} {{if .Lost}}WHERE false{{end}}) TO STDOUT
+COPY ({{template "live rows" .}} {{if .Lost}}WHERE false{{else if .End}}WHERE tine_ctid >= '({{.First}},0)' AND tine_ctid < '({{.End}},0)'{{end}}) TO STDOUT
 {{end}}
 
-{{define "copy range"}}
-COPY ({{template "live rows" .Table}} WHERE tine_ctid >= '({{.First}},0)' AND tine_ctid < '({{.End}},0)') TO STDOUT
+{{define "finish copy"}}
+{{- if and .Key (not .Dated)}}
+UPDATE tine_main.t{{.ID}} l SET tine_xmin = h.tine_to
+FROM (SELECT {{list .Key "@"}}, max(tine_to) AS tine_to FROM tine_rows.h{{.ID}} GROUP BY {{list .Key "@"}}) h WHERE {{.SameKey "l" "h"}};
+{{- end}}
+SELECT tine.create_indexes({{.ID}}, NULL);
+ANALYZE tine_main.t{{.ID}}, tine_rows.h{{.ID}}
 {{end}}
 
 {{define "vet copy"}}
@@ -90,13 +96,4 @@ COPY ({{template "live rows" .Table}} WHERE tine_ctid >= '({{.First}},0)' AND ti
 SELECT count(*) FROM tine_main.t{{.ID}} r WHERE {{.Vetted "r"}};
 SELECT count(*) FROM tine_rows.h{{.ID}} r WHERE {{.Vetted "r"}}
 {{- end}}
-{{end}}
-
-{{define "finish copy"}}
-{{- if .Key}}
-UPDATE tine_main.t{{.ID}} l SET tine_xmin = h.tine_to
-FROM (SELECT {{list .Key "@"}}, max(tine_to) AS tine_to FROM tine_rows.h{{.ID}} GROUP BY {{list .Key "@"}}) h WHERE {{.SameKey "l" "h"}};
-{{- end}}
-SELECT tine.create_indexes({{.ID}}, NULL);
-ANALYZE tine_main.t{{.ID}}, tine_rows.h{{.ID}}
 {{end}}
