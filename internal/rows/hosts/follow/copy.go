@@ -15,7 +15,6 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/base/fault"
-	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -172,7 +171,7 @@ func (t *turn) fill(ctx context.Context, from *source, table *table, guard strin
 	pourSides := func(ctx context.Context) error { return t.pourSides(ctx, from, table) }
 	if stage != nil {
 		err = stage.fill(ctx, pourSides)
-	} else if err = t.replace(ctx, from, fmt.Sprint("tine_main.t", table.ID), render("copy live", cargo{table: table, Dated: from.dated}), formatOf(table.Live)); err == nil {
+	} else if err = t.replace(ctx, from, fmt.Sprint("tine_main.t", table.ID), render("copy live", cargo{table: table, Dated: from.dated})); err == nil {
 		err = pourSides(ctx)
 	}
 	if err == nil {
@@ -202,7 +201,7 @@ func (t *turn) pourSides(ctx context.Context, from *source, table *table) error 
 		sides = append(sides, fmt.Sprint("tine_rows.o", table.ID))
 	}
 	for _, side := range sides {
-		if err := t.replace(ctx, from, side, "COPY "+side+" TO STDOUT", ""); err != nil {
+		if err := t.replace(ctx, from, side, "COPY "+side+" TO STDOUT"); err != nil {
 			return err
 		}
 	}
@@ -210,37 +209,25 @@ func (t *turn) pourSides(ctx context.Context, from *source, table *table) error 
 }
 
 // replace gives one of the host's tables the rows of a COPY, in place of its own.
-func (t *turn) replace(ctx context.Context, from *source, table, copySQL, format string) error {
+func (t *turn) replace(ctx context.Context, from *source, table, copySQL string) error {
 	if _, err := t.host.Exec(ctx, "DELETE FROM "+table); err != nil {
 		return err
 	}
-	return pour(ctx, from.conn, t.host, copySQL, table, format)
+	return pour(ctx, from.conn, t.host, copySQL, table)
 }
 
 // pour runs a COPY on a source into a table on the host.
-func pour(ctx context.Context, source, host *pgx.Conn, from, to, format string) error {
+func pour(ctx context.Context, source, host *pgx.Conn, from, to string) error {
 	reader, writer := io.Pipe()
 	read := make(chan error)
 	go func() {
 		buffer := bufio.NewWriterSize(writer, 1<<16)
-		_, err := source.PgConn().CopyTo(ctx, buffer, from+format)
+		_, err := source.PgConn().CopyTo(ctx, buffer, from)
 		err = errors.Join(err, buffer.Flush())
 		writer.CloseWithError(err)
 		read <- err
 	}()
-	_, err := host.PgConn().CopyFrom(ctx, reader, "COPY "+to+" FROM STDIN"+format)
+	_, err := host.PgConn().CopyFrom(ctx, reader, "COPY "+to+" FROM STDIN")
 	reader.CloseWithError(err)
 	return errors.Join(<-read, asUnreadable(err))
-}
-
-// plainType matches the built-in types whose binary form means the same on every server.
-var plainType = lazy.Compile(`^(boolean|smallint|integer|bigint|real|double precision|numeric|text|character|character varying|bytea|uuid|jsonb?|date|timestamp)` +
-	`(\([-\d,]+\))?( with(out)? time zone)?(\[\])?( COLLATE .*)?$`)
-
-// formatOf returns the options of a COPY of some fields.
-func formatOf(fields []field) string {
-	if fault.Slow("binary-copy") || slices.ContainsFunc(fields, func(f field) bool { return !plainType.MatchString(f.Type) }) {
-		return ""
-	}
-	return " (FORMAT binary)"
 }

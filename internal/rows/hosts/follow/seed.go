@@ -15,7 +15,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -58,7 +57,7 @@ func (t *turn) seed(ctx context.Context, donor *Follower, table *table) error {
 	go func() { _ = donor.pulse(ctx); cancel() }()
 
 	err := using(ctx, donor.host, func(conn *pgx.Conn) error {
-		from := &source{pool: donor.host, conn: conn, begin: beginSQL(table.ID) + "; " + yielding, pages: "host/pages", dated: !fault.Slow("dated-seed")}
+		from := &source{pool: donor.host, conn: conn, begin: beginSQL(table.ID) + "; " + yielding, pages: "host/pages", dated: true}
 		var fields string
 		if err := t.host.QueryRow(ctx, `SELECT tine.fields_copied(layout) FROM tine.copies WHERE id = $1`, table.ID).Scan(&fields); err != nil {
 			return err

@@ -65,7 +65,7 @@ func (s *stage) fillRange(ctx context.Context, first, end int64) error {
 		}
 		err := using(ctx, s.Follower.host, func(host *pgx.Conn) error {
 			from := render("copy live", cargo{s.table, s.from.dated, first, end})
-			return pour(ctx, source, host, from, fmt.Sprintf("%s.t%d", s.schema, s.ID), formatOf(s.Live))
+			return pour(ctx, source, host, from, fmt.Sprintf("%s.t%d", s.schema, s.ID))
 		})
 		if err == nil {
 			_, err = source.Exec(ctx, `COMMIT`)
