@@ -43,4 +43,10 @@ What is left: a fork's DDL, merges and user code still wait for every table. Sma
 | Main | 0.90, 0.96, 0.87 | 98, 112, 85 |
 | A host | 0.09, 0.08, 0.08 | 91, 117, 87 |
 
-So main is spared, and the host is no quicker: it still parses rows, logs them and builds indexes.
+So main is spared, and by itself this makes the host no quicker: it still parses rows, logs them and builds indexes. That table had no history. With 600,000 rows, of which a fifth have, and the three builds side by side:
+
+| From a host | The new host's CPU, s | MB a second |
+|---|---|---|
+| As from main | 5.6, 4.1, 4.3 | 27, 44, 35 |
+| **Each row's transaction id copied,** and not worked out from the history | 2.1, 2.3, 2.5 | 63, 80, 54 |
+| And built-in types in binary (`c9df8c84`; removed) | 2.2, 1.6, 2.2 | 63, 76, 60 |
