@@ -37,6 +37,21 @@ With 10,000 cuts, four rounds in which 198 tables were each written once cost th
 
 The look is still paid for each table that holds anything. The server's counts of writes could spare it, but they come late and a crash resets them, so each table would need a horizon of its own. That was not built.
 
+## An idle round at 90,000 cuts
+
+The cuts were snapshots of eight forks, and each table had one row of history. Each figure is the least of four to six rounds, from `pg_stat_statements`.
+
+| ms in PostgreSQL | 20 tables | 20 tables, 90,000 cuts | 2,000 tables, 90,000 cuts |
+|---|---|---|---|
+| `tine.due` | 2 | 2 | 223 |
+| `tine.prune_markers` | 1 | 52 | 58 |
+| Looking for tables to vacuum or empty | 1 | 1 | 40 |
+| The audit's `tine.suspects` | 5 | 5 | 307 |
+| Rounds in 12 s | 6 | 5 | 4 |
+
+So rounds end, and cuts and tables add where they used to multiply. The largest part was not pruning but the audit, which started a query for each table. With that function inlined, three alternate runs of it
+took 464, 447 and 350 ms before, and 100, 108 and 113 after. A round still costs about 0.2 ms for each table that holds anything.
+
 ## A row host searched all of Tine's objects for each table
 
 After each migration a host lists main's types, and that read `pg_depend` without `ONLY`, and so all of the unindexed table that [inherits from it](../internal/rows/store/sql/install/conceal.sql). It also asked of every relation whether an extension owns it.

@@ -12,16 +12,21 @@ BEGIN
 END $$;
 
 -- Whether every table that some side tables stand for still reports to them. It takes no lock.
-CREATE OR REPLACE FUNCTION tine.is_watched(t tine.tables) RETURNS bool
-LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM pg_class WHERE oid = t.relation AND NOT relispartition)
+-- It returns one row, since only such a function is inlined, and each round asks it of every table.
+CREATE OR REPLACE FUNCTION tine.watching(t tine.tables) RETURNS TABLE (watched bool)
+LANGUAGE sql STABLE AS $$
+    SELECT EXISTS (SELECT FROM pg_class WHERE oid = t.relation AND NOT relispartition)
     AND EXISTS (SELECT FROM pg_class WHERE relname = ('l' || t.id)::name AND relnamespace = to_regnamespace('tine_rows'))
     AND 2 * cardinality(t.leaves) = (
         SELECT count(*) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
-        WHERE tgrelid = ANY (t.leaves) AND tgname IN ('tine_history', 'tine_truncate') AND tgenabled = 'A' AND proname = ('record' || t.id)::name);
+        WHERE tgrelid = ANY (t.leaves) AND tgname IN ('tine_history', 'tine_truncate') AND tgenabled = 'A' AND proname = ('record' || t.id)::name)
+$$;
 
 -- Whether the history of a table can have a gap.
 CREATE OR REPLACE FUNCTION tine.has_gap(t tine.tables) RETURNS bool
-LANGUAGE sql STABLE RETURN NOT tine.is_watched(t) OR (SELECT NOT (now @> t.leaves AND now <@ t.leaves) FROM tine.leaves(t.relation) now);
+LANGUAGE sql STABLE RETURN (SELECT NOT watched FROM tine.watching(t))
+    OR (SELECT NOT (now @> t.leaves AND now <@ t.leaves) FROM tine.leaves(t.relation) now);
+DROP FUNCTION IF EXISTS tine.is_watched;
 
 -- The objects that are plainly out of step.
 CREATE OR REPLACE FUNCTION tine.suspects() RETURNS TABLE (kind text, object int8)
@@ -30,8 +35,8 @@ LANGUAGE sql STABLE SET enable_seqscan = on AS $$
     FULL JOIN (SELECT id, kind, object FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default', 'subject', 'move')) o USING (kind, object)
     WHERE p.object IS NULL OR id IS NULL OR kind = 'table' AND object NOT IN (SELECT relation::int8 FROM tine.tables WHERE relation IS NOT NULL)
     UNION
-    SELECT CASE relkind WHEN 'm' THEN 'view' ELSE 'table' END, relation::int8 FROM tine.tables t LEFT JOIN pg_class c ON c.oid = relation
-    WHERE relation IS NOT NULL AND NOT tine.is_watched(t)
+    SELECT CASE relkind WHEN 'm' THEN 'view' ELSE 'table' END, relation::int8 FROM tine.tables t LEFT JOIN pg_class c ON c.oid = relation, tine.watching(t)
+    WHERE relation IS NOT NULL AND NOT watched
 $$;
 
 CREATE OR REPLACE FUNCTION tine.is_present(kind text, object int8) RETURNS bool
