@@ -89,6 +89,28 @@ func TestWorkIsReused(t *testing.T) {
 		}
 	})
 
+	t.Run("a long lineage", func(t *testing.T) {
+		deep := c.Fork(t, "main")
+		for level := range 3 {
+			connect(t, deep.DatabaseURL()).must(fmt.Sprintf(
+				`INSERT INTO stock SELECT id, 0, %d FROM generate_series(100, 2100) id ON CONFLICT (id) DO UPDATE SET n = excluded.n; DELETE FROM stock WHERE id = 100 + %[1]d`, level))
+			deep = c.Fork(t, deep.Name)
+		}
+		reader := connect(t, deep.DatabaseURL())
+		read := func() {
+			for id := 100; id < 150; id++ {
+				if found := reader.column(fmt.Sprint(`SELECT n FROM stock WHERE id = `, id)); id == 102 {
+					require.Empty(t, found)
+				} else {
+					require.Equal(t, []string{"2"}, found)
+				}
+			}
+		}
+		for tries := 0; counting("tine_sql_composed_total", read) < 50; tries++ {
+			require.Less(t, tries, 500, "the door never composed all the answers")
+		}
+	})
+
 	// Two sessions write different rows, so neither waits, and both read all of them.
 	t.Run("transactions", func(t *testing.T) {
 		var plain, tine [2]*session

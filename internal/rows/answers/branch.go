@@ -184,6 +184,9 @@ func (b *Branch) weigh(t *written) {
 		if s.own != nil {
 			bytes += s.own.bytes
 		}
+		if s.long && s.heritage != nil { // likewise
+			bytes += int(s.heritage.bytes())
+		}
 	}
 	if bytes != t.bytes {
 		b.cache.room.Add(int64(t.bytes - bytes))

@@ -89,6 +89,7 @@ type standing struct {
 	own       *layer
 	ownAt     epoch // own has all that the branch had written by then
 	outgrown  bool
+	long      bool // of its heritage
 }
 
 // A source is a step's table, for as long as the branch's lock is held.
@@ -243,24 +244,27 @@ func (b *Branch) stand(table *Table, t *written, style Style, load bool) *standi
 		i, t.standings = 0, slices.Insert(t.standings[:min(len(t.standings), mostStyles-1)], 0, &standing{style: style, ownAt: always.after})
 	}
 	s, c := t.standings[i], b.cache
+	if s.heritage != nil && s.heritage.missed != nil && s.heritage.missed.Add(1) > readsBeforeLong && c.room.Load() > 0 {
+		s.heritage, s.long = nil, true
+	}
 	if s.heritage != nil || s.loading != nil || time.Now().Before(s.notBefore) {
 		return s
 	}
-	key := heritageKey{familyOf(b.access.View), copyKey{table.key(), style}}
+	key := heritageKey{familyOf(b.access.View), copyKey{table.key(), style}, s.long}
 	s.heritage, _ = c.heritages.GetIfPresent(key)
 	if s.heritage == nil && load {
 		s.loading = make(chan struct{})
-		go b.inheritRows(s, key, table)
+		go b.inheritRows(s, key, table, t)
 	}
 	return s
 }
 
-func (b *Branch) inheritRows(s *standing, key heritageKey, table *Table) {
+func (b *Branch) inheritRows(s *standing, key heritageKey, table *Table, t *written) {
 	c := b.cache
 	ctx, cancel := context.WithTimeout(c.ctx, loadTimeout)
 	defer cancel()
 	fetch := func(ctx context.Context, _ heritageKey) (*heritage, error) {
-		return mishap.Value(func() (*heritage, error) { return c.fetchHeritage(ctx, b.access.View, table, s.style) })
+		return mishap.Value(func() (*heritage, error) { return c.fetchHeritage(ctx, b.access.View, table, s.style, key.long) })
 	}
 	inherited, err := c.heritages.Get(ctx, key, otter.LoaderFunc[heritageKey, *heritage](fetch))
 	b.mu.Lock()
@@ -273,6 +277,9 @@ func (b *Branch) inheritRows(s *standing, key heritageKey, table *Table) {
 		return
 	}
 	s.heritage = inherited
+	if s.long && b.tables[table.ID] == t {
+		b.weigh(t)
+	}
 }
 
 // fetch gets what a walker lacked.
@@ -284,7 +291,7 @@ func (b *Branch) fetch(w *walker) error {
 	if w.lack == aPage {
 		return c.fetchPage(ctx, inherited, b.lineage(), &w.probe)
 	}
-	own, err := c.fetchLayer(ctx, inherited.main, b.lineage(), []int64{int64(b.access.View.Branch)}, true)
+	own, err := c.fetchLayer(ctx, inherited.main, b.lineage(), []int64{int64(b.access.View.Branch)}, maxOwn)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	switch {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -24,6 +25,8 @@ const (
 	maxFetched, maxFetchedBytes = 2048, 256 << 10
 	maxStep, maxStepBytes       = 1 << 15, 16 << 20
 	maxInherited, maxOwn        = 4096, 512
+	// A long lineage's rows cost more to fetch than a short rollout would save. So that waits until its family has made some reads without them.
+	maxLongInherited, readsBeforeLong = 1 << 16, 128
 	// widest is the stored size above which a value stays in PostgreSQL.
 	widest = 1024
 
@@ -38,8 +41,9 @@ var (
 
 // rowQueries are a table's.
 type rowQueries struct {
-	page                                  map[place]string
-	step, own, inherited, estimate, whole string
+	page                  map[place]string
+	versions              map[int]string // by the most that it fetches
+	step, estimate, whole string
 }
 
 // rowQuery is what a template is given.
@@ -66,12 +70,13 @@ func rowQueriesOf(table *Table) rowQueries {
 	atCut := func(param, most int) rowQuery {
 		return rowQuery{Table: table, Source: views.Read{Params: param - 1, MainOnly: true}.Source(), Most: most, Widest: widest}
 	}
-	versions := func(most int) string {
-		return sqlfile.Render(queries, "versions", rowQuery{Table: table, Source: views.Read{}.Source(), Most: most, Widest: widest})
+	versions := map[int]string{}
+	for _, most := range []int{maxOwn, maxInherited, maxLongInherited} {
+		versions[most] = sqlfile.Render(queries, "versions", rowQuery{Table: table, Source: views.Read{}.Source(), Most: most, Widest: widest})
 	}
 	step := atCut(4, maxStep)
 	step.Earlier = atCut(3, maxStep)
-	all := rowQueries{page: map[place]string{}, step: sqlfile.Render(queries, "step", step), own: versions(maxOwn), inherited: versions(maxInherited)}
+	all := rowQueries{page: map[place]string{}, step: sqlfile.Render(queries, "step", step), versions: versions}
 	all.estimate, all.whole = sqlfile.Render(queries, "estimate", step), sqlfile.Render(queries, "whole", atCut(2, 0))
 	for _, column := range table.Searched {
 		page := atCut(4, maxFetched)
@@ -149,13 +154,13 @@ func (c *Cache) fetchPage(ctx context.Context, from *heritage, l *views.Lineage,
 }
 
 // fetchLayer gets what some of a lineage's branches have written.
-func (c *Cache) fetchLayer(ctx context.Context, held *tableCopy, l *views.Lineage, writers []int64, own bool) (*layer, error) {
-	sql, most := held.queries.inherited, maxInherited
-	if own {
-		sql, most = held.queries.own, maxOwn
+func (c *Cache) fetchLayer(ctx context.Context, held *tableCopy, l *views.Lineage, writers []int64, most int) (*layer, error) {
+	if most == maxLongInherited {
+		c.loads <- struct{}{}
+		defer func() { <-c.loads }()
 	}
 	var versions []version
-	err := c.scan(ctx, held.style, sql, most, most*widest/4, func(r row, deleted bool) {
+	err := c.scan(ctx, held.style, held.queries.versions[most], most, most*widest/4, func(r row, deleted bool) {
 		versions = append(versions, version{slices.Clone(r), deleted})
 	}, l.Branch, l.Branches, l.Snapshots, l.Cut, writers)
 	if err != nil {
@@ -232,11 +237,13 @@ type heritage struct {
 	main      *tableCopy // nil if there is too much of something
 	at        epoch
 	ancestors *layer
+	missed    *atomic.Int64 // counts the reads that it fails, if a long one might serve them
 }
 
 type heritageKey struct {
 	family family
 	copy   copyKey
+	long   bool // see maxLongInherited
 }
 
 func (h *heritage) bytes() uint32 {
@@ -246,10 +253,16 @@ func (h *heritage) bytes() uint32 {
 	return uint32(256 + h.ancestors.bytes)
 }
 
-func (c *Cache) fetchHeritage(ctx context.Context, view *branch.View, table *Table, style Style) (_ *heritage, err error) {
-	h, l := &heritage{main: c.copies.of(table, style)}, views.LineageOf(view)
+func (c *Cache) fetchHeritage(ctx context.Context, view *branch.View, table *Table, style Style, long bool) (_ *heritage, err error) {
+	h, l, most := &heritage{main: c.copies.of(table, style)}, views.LineageOf(view), maxInherited
+	if long {
+		most = maxLongInherited
+	}
 	if writers := ancestorsOf(view); len(writers) > 0 {
-		h.ancestors, err = c.fetchLayer(ctx, h.main, &l, writers, false)
+		h.ancestors, err = c.fetchLayer(ctx, h.main, &l, writers, most)
+	}
+	if errors.Is(err, errTooMany) && !long {
+		return &heritage{missed: new(atomic.Int64)}, nil
 	}
 	if err == nil {
 		h.at, err = c.place(ctx, h.main, &l)
