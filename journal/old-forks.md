@@ -34,7 +34,7 @@ After two million, and 27 s for reclaim to pass them, those five took 0.32, 0.28
 
 With a second bound PostgreSQL takes a range for narrow, and reads it by the index however wide it is. That is why only columns that tend to follow the heap's order get one. One stray row with a huge value defeats the end, and costs only time.
 
-## A hot row's versions: not solved
+## A hot row's versions
 
 The history keeps a version of a hot row for each cut, and its copies of main's indexes hold them all under one value. Ten such rows, 3,000 cuts:
 
@@ -48,6 +48,47 @@ and new forks are the common ones. It also had a first page read 3,000 rows in `
 
 This is a search for the intervals that hold a point. A b-tree can do that if it has, for each version, the smallest aligned block of transaction ids that holds both its ends, and the query lists the dozen blocks round its cut.
 That was not built. It would put an expression into each of main's writes, and a dozen descents into every fork's index read.
+
+### Both ends in the index
+
+That trial had only hot rows in the history, so the planner used the index on `tine_to`. Once main writes other rows too it uses the mirror, and then a *new* fork pays for every version as well. And what costs is fetching each from the heap, not its index entry.
+On a plain table, with 10,000 versions of each of ten rows among 200,000 others; the best of 40:
+
+| The mirror ends with | Oldest cut, ms | Middle | Newest | Bytes an entry |
+|---|---|---|---|---|
+| Nothing | 8.31 | 7.12 | 6.23 | 10 |
+| `tine_from, tine_to` | 0.11 | 0.31 | 0.54 | 16 |
+| **`tine_to, tine_from`** | 0.66 | 0.32 | 0.06 | 16 |
+| The aligned block | 0.10 | 0.10 | 0.08 | 12 |
+
+Blocks are flat, but a cut must list those of each transaction that was open at it, which may be thousands, so every fork's read would pay for other rollouts' open writes. The cost to an insert was lost in the noise for all four.
+Rows that one transaction wrote share an entry there. Without that an entry has 16 bytes more, and none is shared.
+
+Through a door, with 10,000 cuts. Each is the best of 20, in three runs of one build and then three of the other, at a load of 100 to 200.
+
+| ms | Oldest fork | Middle | Newest |
+|---|---|---|---|
+| By an integer index, before | 10.8–12.0 | 10.9–11.5 | 10.3–16.1 |
+| After | 0.72–0.78 | 0.38–0.56 | 0.32–0.41 |
+| Ten cold rows, before and after | 0.11 | 0.11 | 0.11 |
+| By an index on `text`, before; after | 11.3–11.5; 14.8–20.5 | 10.5–10.9; 14.4–19.3 | 9.8–14.7; 11.7–18.1 |
+| A range of the key, before; after | 22–57; 19 | 9–11; 8–9 | 0.2; 0.15 |
+
+**The last two are not solved.** A `text` value may fill main's index entry to the last byte, so a wider mirror could fail main's write. `varchar(600)` and less are served. The key's own index lacks `tine_from`, and cannot be dropped while it is rebuilt.
+
+## A deep fork's keys
+
+Zipf reads by key at depth 30 were slow because the door composed no answers for a lineage with over 4,096 versions of a table. Fetching more at once would tax every short rollout.
+So once a family has made 128 reads without them, it fetches up to 65,536, which each branch is charged for.
+
+500,000 rows, with up to 300 written at each level. Fresh forks took turns at 10,000 prepared reads. Each figure is the mean of the fastest 95%, against depth 1 in the same run.
+
+| | Before | After |
+|---|---|---|
+| Depth 30 | 2.97, 2.60, 2.72 | 1.04, 1.01, 1.04 |
+| After 1,000 checkpoints and resets, with one write between each | 1.05, 1.00, 1.02 | 1.01, 1.00, 1.00 |
+
+Past 65,536 versions of one table, reads go to PostgreSQL as before.
 
 ## A second reader
 

@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 
@@ -79,6 +80,24 @@ func TestAPageCostsWhatItReturns(t *testing.T) {
 		before := read()
 		require.Equal(t, want, s.must(sql))
 		assert.Less(t, read()-before, 100, sql)
+	}
+}
+
+func TestAnIndexReadFetchesNoOtherCutsVersions(t *testing.T) {
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, shelf int, n int); CREATE INDEX ON t (shelf);
+		INSERT INTO t SELECT n, n / 2, 0 FROM generate_series(0, 9999) n; ANALYZE`, Options{})
+	forks := map[int]*session{}
+	for round := range 101 {
+		if round%50 == 0 {
+			forks[round] = w.open(w.fork(w.root))
+		}
+		w.main.script(`UPDATE t SET n = n + 1 WHERE id < 2 OR id % 100 = ` + strconv.Itoa(round))
+	}
+	w.main.script(`ANALYZE`)
+	for round, s := range forks {
+		s.script(`BEGIN`)
+		require.Equal(t, fmt.Sprintf("%d; %[1]d", round), s.must(`SELECT n FROM t WHERE shelf = 0`))
+		require.Equal(t, "t", plainOutcome(s, `SELECT sum(pg_stat_get_xact_tuples_fetched(oid)) < 20 FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace`))
 	}
 }
 

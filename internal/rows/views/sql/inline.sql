@@ -58,7 +58,7 @@ NOT {{$u}}.tine_deleted AND CASE {{$u}}.tine_layer
 {{- if not .Private}}
     WHEN 0 THEN {{if .Arg.Order}}false{{else}}{{$c.Old $u}}
         OR NOT {{.Need "changed"}}({{.Arg.Key .Keys "" ", "}}, {{$c.Cut}}){{end}}
-    WHEN 1 THEN ({{$c.Kept $u}}){{with .Arg.Order}}{{if not .Column.Equal}} IS TRUE{{end}}{{end}}{{/* or a bitmap of all that main has changed is made */}}
+    WHEN 1 THEN {{with .Arg.Order}}({{$c.Kept $u}}){{if not .Column.Equal}} IS TRUE{{end}}{{else}}{{$c.AllKept $u}}{{end}}{{/* or a bitmap of all that main has changed is made */}}
 {{- end}}
 {{- if .Arg.MainOnly}} ELSE false END{{else}}
     WHEN 2 THEN {{$c.Sees $u}}{{.Arg.Steer .}} END

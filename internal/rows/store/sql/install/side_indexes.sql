@@ -11,6 +11,17 @@ LANGUAGE sql IMMUTABLE RETURN CASE
     WHEN first = ANY (key) OR seeks_nulls THEN ' WHERE NOT tine_deleted'
     ELSE ' WHERE ' || first || ' IS NOT NULL' END;
 
+-- Whether an index's values are of a fixed or small size, and so fit with room to spare, whichever rows they are in.
+CREATE OR REPLACE FUNCTION tine.is_narrow(index oid, keys int) RETURNS bool
+LANGUAGE sql STABLE RETURN NOT EXISTS (
+    SELECT FROM pg_attribute WHERE attrelid = index AND attlen < 0
+    AND NOT (atttypid IN ('varchar'::regtype, 'bpchar'::regtype) AND atttypmod BETWEEN 0 AND 600 / keys));
+
+-- The history keeps a version of a hot row for each cut. A mirror that ends with their intervals goes straight past those
+-- that ended before a cut, and passes over later ones without reading them. A wide one has no room: main's write could fail.
+CREATE OR REPLACE FUNCTION tine.has_interval(mirror oid) RETURNS bool
+LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM pg_attribute WHERE attrelid = mirror AND attname = 'tine_from');
+
 -- The mirrors that a table should have. Versions get only plain columns: an expression that main adds later must
 -- not fail on an earlier fork's rows. Nor may one of the user's functions run with the rights of the history's trigger.
 CREATE OR REPLACE FUNCTION tine.wanted_mirrors(t tine.tables) RETURNS TABLE (name text, side text, keys text, predicate text)
@@ -24,11 +35,8 @@ LANGUAGE sql STABLE AS $$
                     CASE WHEN indoption[n] & 2 = 2 THEN 'NULLS FIRST' ELSE 'NULLS LAST' END), ', ' ORDER BY n)
                 FROM generate_series(0, indnkeyatts - 1) n JOIN pg_opclass o ON o.oid = indclass[n])
             ELSE '(' || pg_get_expr(indexprs, 'tine.fields'::regclass) || ')' END AS keys,
-            -- Values of a fixed or small size fit whichever rows they are in.
-            CASE WHEN EXISTS (
-                SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0
-                AND NOT (atttypid IN ('varchar'::regtype, 'bpchar'::regtype) AND atttypmod BETWEEN 0 AND 600 / indnkeyatts)
-            ) THEN ' WHERE ' || pg_get_expr(indpred, 'tine.fields'::regclass) END AS fitting
+            CASE WHEN NOT tine.is_narrow(indexrelid, indnkeyatts) THEN ' WHERE ' || pg_get_expr(indpred, 'tine.fields'::regclass) END AS fitting,
+            CASE WHEN tine.is_narrow(indexrelid, indnkeyatts) AND indnkeyatts <= 30 AND t.key <> '{}' THEN ', tine_to, tine_from' END AS "interval"
         FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam, LATERAL (
             SELECT NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid
                                AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass))) d (built_in)
@@ -37,7 +45,7 @@ LANGUAGE sql STABLE AS $$
           AND (indexprs IS NULL OR indpred IS NULL AND indnkeyatts = 1 AND built_in)
           AND (indpred IS NULL OR built_in OR NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0))
     )
-    SELECT format('h%s_i%s', t.id, indexrelid), 'tine_rows.h' || t.id, keys, coalesce(fitting, '') FROM source
+    SELECT format('h%s_i%s', t.id, indexrelid), 'tine_rows.h' || t.id, concat(keys, "interval"), coalesce(fitting, '') FROM source
     UNION ALL
     SELECT format('v%s_i%s', t.id, indexrelid), 'tine_rows.v' || t.id, 'tine_branch, ' || keys,
         coalesce(fitting || replace(unless_by_key, 'WHERE', 'AND'), unless_by_key)
@@ -81,9 +89,7 @@ END $$;
 -- Whether an index takes every row, so that no write fails if it outlives the one that it mirrors.
 CREATE OR REPLACE FUNCTION tine.takes_all(index regclass) RETURNS bool
 LANGUAGE sql STABLE RETURN (
-    SELECT indexprs IS NULL AND indpred IS NULL AND NOT EXISTS (
-        SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0
-        AND NOT (atttypid IN ('varchar'::regtype, 'bpchar'::regtype) AND atttypmod BETWEEN 0 AND 600 / indnkeyatts))
+    SELECT indexprs IS NULL AND indpred IS NULL AND tine.is_narrow(indexrelid, indnkeyatts - 2 * tine.has_interval(indexrelid)::int)
     FROM pg_index WHERE indexrelid = index);
 
 -- Keeps writers and plans from a mirror, with no lock, so that it rejects no row until it can be dropped. The caller has excluded its readers.
@@ -99,13 +105,14 @@ EXCEPTION WHEN insufficient_privilege THEN
 END $$;
 
 -- The mirrors that a table lacks, and with no side those that it should not have. One whose concurrent build has not finished is lacking, and exists.
+-- So is one that an earlier release made without its interval.
 CREATE OR REPLACE FUNCTION tine.mirrors_amiss(t tine.tables) RETURNS TABLE (name text, side text, keys text, predicate text, "exists" bool)
 LANGUAGE sql STABLE AS $$
-    WITH existing (name, valid) AS (
-        SELECT relname::text, indisvalid FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+    WITH existing (name, valid, index) AS (
+        SELECT relname::text, indisvalid, indexrelid FROM pg_index JOIN pg_class c ON c.oid = indexrelid
         WHERE indrelid IN (('tine_rows.h' || t.id)::regclass, ('tine_rows.v' || t.id)::regclass) AND relname ~ '_i\d+$')
     SELECT name, side, keys, predicate, valid IS NOT NULL FROM tine.wanted_mirrors(t) wanted FULL JOIN existing USING (name)
-    WHERE wanted.name IS NULL OR valid IS NOT TRUE ORDER BY name DESC
+    WHERE wanted.name IS NULL OR valid IS NOT TRUE OR keys LIKE '%, tine_from' AND NOT tine.has_interval(index) ORDER BY name DESC
 $$;
 
 -- The record of an absent row holds NULLs, which main's index may never have met. Nor can a mirror be of the whole row. Reads do without it.
