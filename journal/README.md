@@ -168,6 +168,8 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Stock clients and a machine that dies](dead-machines.md)
 - [A node that is up and cannot work](sick-nodes.md)
 - [A node that has too much to do](overload.md)
+- [Refusing forks under overload](rationing-forks.md)
+- [A node that joins a busy shard](joining-once.md)
 - [A node that comes back with an empty or old disk](lost-disks.md)
 - [A database that has lost something](lost-commits.md)
 - [Commits that no standby has confirmed](unconfirmed-commits.md)
