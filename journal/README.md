@@ -102,6 +102,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Writes as sets](writes-as-sets.md)
 - [Plans for a fork's own rows](plans-for-a-forks-rows.md)
 - [Indexes that a fork adds](added-indexes.md)
+- [Applications that nobody tuned to](applications.md)
 - [One-row writes: no triggers, and shared commits](shared-commits.md)
 
 ## Main's database, and row hosts

@@ -47,6 +47,9 @@ Milliseconds for a statement at 100,000 rows, on PostgreSQL 18: the best and wor
 | The first lookup, which copies main's rows | 2 | 181–298 | 142–247 |
 | The first after the backfill, which copies those | 1 | 40–68 | 348–386 |
 
+At a million rows the old times grow tenfold: 1,011 ms for a page, 982 for a join, 98 for an update, 415 and 188 for the two lookups, and 641 for an insert. The new ones, at three times the load, were 2.7, 3.6, 7.2, 1.0, 4.2 and 5.1.
+Each copy then takes about two seconds or more, and statements scan meanwhile.
+
 In the worst round the inserts stalled on both builds, which was not explained. The medians are 74 and 3.0.
 Two times PostgreSQL is out of reach for such short statements: they are now within a millisecond of it, of which the door's hop is about half.
 

@@ -39,3 +39,9 @@ PostgreSQL's own parsing and planning are not in these. A write still parses and
 
 The stand-in for an unparsed condition was at first a string constant. A later pass took that for a condition which the planner might fold away, and had every read confirm its schema first.
 Every answer was right, and the branches' CPU nearly doubled. Only the tests that count showed it. The stand-in is now a column.
+
+## A direct write's subquery
+
+An update's first run took 10.5 ms, of which 3.8 were in its direct form, mostly in parsing and printing the subquery that reads the row. That is now passed over, as a query's is.
+Medians of three in `scripts/bench-statements`, at a load of 130, went from 12.0 to 10.6 ms, which is less than the profile promised and within the spread.
+A read by key takes 3 to 4 ms and a join 5 to 7, so only writes miss their 4 ms. They make two forms, and PostgreSQL plans a larger one.

@@ -36,3 +36,18 @@ One answer was wrong with a fresh translation too. An operator runs main's own f
 Such a statement is no longer taken over from main's schema, which would have skipped the refusal. The test is `TestMainsFunctionNeverPassesOverABranchsOverload`.
 
 When main renamed a type while a fork had a deferred check waiting, the commit failed with `3F000` and a generated schema's name. It now gives `40001`.
+
+## What siblings still build
+
+Django's hundred tests ran on a fork's own rows, after a migration that adds an indexed column. A child of a fork that had already run them shares everything, and so bounds what sharing among siblings could save.
+
+| Three runs by turns | Seconds | The servers' CPU seconds |
+|---|---|---|
+| PostgreSQL | 4.0, 4.8, 4.0 | 1.9, 2.2, 1.7 |
+| A fork that has migrated itself | 7.7, 8.0, 7.2 | 4.9, 5.2, 4.8 |
+| The child | 6.3, 7.3, 7.2 | 3.9, 4.4, 4.2 |
+
+That is about 0.7 s of CPU for each sibling, half of it in the node. To save it, equal migrations must give equal fields and one generation, and merges tell two siblings' columns apart by those. It was not built.
+The one definition whose cost grows with the data, [an added index](added-indexes.md#siblings), is shared.
+
+The rest is in inserts of single rows, at about a millisecond each. A fifth of the statements' time is `nextval`, and no other function has a tenth.

@@ -96,3 +96,10 @@ Milliseconds for 10,000 rows, as the best and worst of three. Each line has just
 | A `serial` key | 25 | 512–816 | 109–201 |
 | A `bigint` identity | 27 | 448–663 | 69–154 |
 | Into partitions | 23 | 619–948 | 102–182 |
+
+## Triggers that only edit their row
+
+Many tables have a trigger that sets `updated_at`, and it sent each backfill row by row. A body that has only `IF`, assignments to `NEW` and `RETURN NEW`, with no query and none of the user's functions, cannot tell a set from single rows.
+It runs as each row is gathered, and the columns that it may assign count as the statement's own when constraints are chosen. Any other body keeps the old way.
+
+For 10,000 rows, the servers' CPU for an insert fell from 640 to 160 ms, and for an update from 1,170 to 400. Those are medians of three, in two runs of which the later was the more loaded.

@@ -6,8 +6,8 @@ package views
 //
 // What must hold: a set is stored only if its rows, taken singly and in order, would have been stored without an error or an
 // event. On any doubt it is undone and they are taken so, which is also where every error comes from. Nothing may
-// look at the table between a statement's rows, so a table with a trigger for the command, or with the user's functions in its
-// definition, has no such writer. The caller sees to the functions that the statement itself calls,
+// look at the table between a statement's rows, so a table has no such writer if a trigger for the command does more than edit its row, or if
+// the user's functions are in its definition. The caller sees to the functions that the statement itself calls,
 // and the door to an error that comes while rows are being gathered: see tine_run.note_gathering.
 
 import (
@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -25,13 +26,15 @@ func (b *Builder) WritesSets(of *schema.Table, command string, set []string) boo
 	narrowed := t.InSets()
 	switch {
 	case b.Singly < 0, t.PartitionBy != "" && !t.partitionsAgree(), t.HasRules, len(t.Unverifiable()) > 0,
-		slices.ContainsFunc(t.triggers(), func(g trigger) bool { return slices.Contains(g.Operations, command) }),
+		slices.ContainsFunc(t.triggers(), func(g trigger) bool {
+			return slices.Contains(g.Operations, command) && (command == "DELETE" || !g.onlyEdits())
+		}),
 		slices.ContainsFunc(t.Keys(), func(c *schema.Column) bool { return c.Extra || c.Equal != plainEqual }),
 		(command != "INSERT" || len(t.Key) > 0) && !slices.ContainsFunc(t.Uniques(), unique.IsKey):
 		return false
 	case command == "DELETE":
 		return !slices.ContainsFunc(t.Referrers(), func(f foreignKey) bool { return f.Period || f.ActsOnNone() })
-	case command == "UPDATE" && (overlap(set, t.Key) || len(narrowed.Referrers()) > 0),
+	case command == "UPDATE" && (overlap(narrowed.inPlace.Set, t.Key) || len(narrowed.Referrers()) > 0),
 		slices.ContainsFunc(narrowed.Uniques(), func(u unique) bool { return u.Excludes() || u.NullsNotDistinct }):
 		return false
 	}
@@ -69,7 +72,7 @@ func (b *Builder) DrawsInSets(of *schema.Table) (name string) {
 		}
 		name = c.Name
 	}
-	if slices.ContainsFunc(t.Breaches(), UsesSequence) {
+	if slices.ContainsFunc(t.Breaches(), UsesSequence) || b.MaySkipInserts(of) { // a trigger may read the key
 		return ""
 	}
 	return name
@@ -83,9 +86,36 @@ func (t table) Draws(name, count string) string {
 // InSets narrows the table to the constraints that its Variant's command can break.
 func (t table) InSets() table {
 	if v := t.Arg.(Variant); v.Sets != "INSERT" {
-		return t.Assigning(Variant{InPlace: v.Sets, Set: v.Set})
+		return t.Assigning(Variant{InPlace: v.Sets, Set: slices.Concat(v.Set, t.edited())})
 	}
 	return t
+}
+
+func (g trigger) onlyEdits() bool {
+	if !g.Row || g.Timing != "BEFORE" || fault.Slow("edits") {
+		return false
+	}
+	_, only := g.t.b.translator.Edits(g.stored.Function)
+	return only && !strings.Contains(g.Fires(), Prefix) && !UsesSequence(g.Fires())
+}
+
+// Editors are the triggers that its Variant's command fires, all of which only edit their row.
+func (t table) Editors() []trigger {
+	v := t.Arg.(Variant)
+	return slices.DeleteFunc(t.Triggers(v, "BEFORE", true), func(g trigger) bool { return !slices.Contains(g.Operations, v.Sets) })
+}
+
+// edited lists the columns that those may assign.
+func (t table) edited() (names []string) {
+	for _, g := range t.Editors() {
+		assigned, _ := t.b.translator.Edits(g.stored.Function)
+		for _, c := range t.Columns {
+			if slices.Contains(assigned, strings.ToLower(c.Name)) || len(c.Name) > 59 { // a longer name is cut short
+				names = append(names, c.Name)
+			}
+		}
+	}
+	return names
 }
 
 // setWrite is the argument of the template "write in sets".

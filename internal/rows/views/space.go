@@ -77,6 +77,8 @@ type Translator interface {
 	SideIndex(of *schema.Table, index schema.Index) (SideIndex, bool)
 	// Trigger reads the definition of one of a table's triggers.
 	Trigger(trigger schema.Trigger) Trigger
+	// Edits reports whether a trigger function does nothing but assign columns of its row, with no query, and returns their names in lower case.
+	Edits(function schema.Name) (columns []string, only bool)
 	// TriggerFunction names a copy of a trigger function that takes TriggerParameters.
 	TriggerFunction(function schema.Name, row string, tables Transitions) string
 }

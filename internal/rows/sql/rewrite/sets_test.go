@@ -124,3 +124,16 @@ func TestASetDrawsItsKeysTogetherAndSpansPartitions(t *testing.T) {
 	require.Equal(t, "2200H", s.outcome(`INSERT INTO scarce (n) SELECT generate_series(1, 900)`), "past the branch's share")
 	require.Equal(t, "1000", w.main.must(`SELECT last_value FROM scarce_id_seq`))
 }
+
+func TestATriggerThatOnlyEditsItsRowAllowsSets(t *testing.T) {
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, n int, at timestamptz); INSERT INTO t SELECT generate_series(1, 300);
+		CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF NEW IS DISTINCT FROM OLD THEN NEW.at = now(); END IF; RETURN NEW; END';
+		CREATE TRIGGER stamp BEFORE INSERT OR UPDATE ON t FOR EACH ROW EXECUTE FUNCTION stamp()`, Options{Singly: 1})
+	s := w.open(w.fork(w.root))
+	s.script("BEGIN")
+	s.must(`UPDATE t SET n = 1`)
+	s.must(`INSERT INTO t SELECT generate_series(301, 600)`)
+	require.Equal(t, "t", s.scope.Ask(`SELECT split_part(current_setting('tine.locks'), ',', 1)::int < 30`)[0][0])
+	s.script("COMMIT")
+	require.Equal(t, "600", s.must(`SELECT count(at) FROM t`))
+}

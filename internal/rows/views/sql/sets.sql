@@ -93,7 +93,23 @@ SELECT pg_catalog.array_agg(tine_row) AS tine_rows FROM (
 
 {{define "set functions"}}{{$v := .Arg}}{{$t := .InSets}}{{$inserts := eq $v.Sets "INSERT"}}{{$deletes := eq $v.Sets "DELETE"}}
 CREATE TRIGGER "0 begin" BEFORE {{$v.Sets}} ON {{.Self}} EXECUTE FUNCTION tine_run.begin_singly({{$v.Singly}});
-
+{{with .Editors}}
+CREATE FUNCTION {{$.Self}}_edit() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+    tine_old {{$.Row}} := OLD;
+    tine_new {{$.Row}} := NEW;
+    tine_op text := TG_OP;
+BEGIN
+{{- range .}}
+    IF {{.Fires}} THEN
+        tine_new := {{.Call}};
+    END IF;
+{{- end}}
+    NEW := tine_new;
+    RETURN NEW;
+END $$;
+CREATE TRIGGER "1 edit" {{if $inserts}}BEFORE INSERT{{else}}INSTEAD OF UPDATE{{end}} ON {{$.Self}} FOR EACH ROW EXECUTE FUNCTION {{$.Self}}_edit();
+{{end}}
 CREATE FUNCTION {{.Self}}_one(tine_old {{.Row}}, tine_new {{.Row}}) RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
     tine_had CONSTANT bool := {{not $inserts}};
