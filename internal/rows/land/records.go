@@ -22,17 +22,28 @@ import (
 type recorder struct {
 	Landing                   *landing
 	chosen, keptOut, overrule map[string]bool // by key
-	rows                      []recordedRow
+	runs                      []*recordedRun
 }
 
-type recordedRow struct {
-	Key []string `json:"tine_key"`
+// recordedRun is some neighbours that get one record and one origin, as the rows of one statement mostly do.
+type recordedRun struct {
+	Keys [][]string `json:"tine_keys"`
 	// Without an origin it is the target's own write, which no receipt withholds.
 	OriginBranch branch.ID `json:"tine_origin_branch,omitempty"`
 	OriginXid    uint64    `json:"tine_origin_from,omitempty"`
 	Record       []byte    `json:"tine_past"`
 	Kept         bool      `json:"tine_kept"`
-	After        uint64    `json:"tine_follows,omitempty"` // on main, the order of the write before it
+	After        uint64    `json:"tine_follows,omitempty"`  // on main, the order of the write before it
+	Replaces     bool      `json:"tine_replaces,omitempty"` // in a branch, it has a version of its own, and so may have a record
+
+	cause cause
+}
+
+// cause is all that a row's record follows from.
+type cause struct {
+	*judgment
+	origin  ancestry.Write
+	outcome ancestry.Outcome
 }
 
 func newRecorder(l *landing) *recorder {
@@ -48,7 +59,7 @@ func newRecorder(l *landing) *recorder {
 
 // Rows is SQL for those that have been gathered.
 func (r *recorder) Rows() string {
-	text, _ := json.Marshal(r.rows) //nolint:errchkjson // numbers and strings always marshal
+	text, _ := json.Marshal(r.runs) //nolint:errchkjson // numbers and strings always marshal
 	return schema.Literal(string(text))
 }
 
@@ -78,24 +89,31 @@ func (r *recorder) add(row judgedRow) error {
 	case !r.overrule[row.key]:
 		return r.errRaced()
 	}
+	why := cause{row.judgment, row.origin, outcome}
+	if last := len(r.runs) - 1; last >= 0 && r.runs[last].cause == why {
+		r.runs[last].Keys = append(r.runs[last].Keys, row.fields)
+		return nil
+	}
 	record := row.Record(outcome, row.forgets != ancestry.ForgetNothing || l.verdicts.forgets == ancestry.ForgetAll)
 	if record == nil {
 		return nil
 	}
-	recorded := recordedRow{Key: row.fields, Record: codec.Marshal(record), Kept: outcome == ancestry.Kept}
+	recorded := &recordedRun{Keys: [][]string{row.fields}, cause: why, Record: codec.Marshal(record), Kept: outcome == ancestry.Kept}
 	if l.Theirs.Layers.IsMainNow() {
 		recorded.After = row.After.Seen / 2
+	} else {
+		recorded.Replaces = l.whole || row.After != ancestry.Position{}
 	}
 	if record.IsLanding() && !recorded.Kept {
 		recorded.OriginBranch, recorded.OriginXid = row.origin.Branch, row.origin.Stamp
 	}
-	r.rows = append(r.rows, recorded)
+	r.runs = append(r.runs, recorded)
 	return nil
 }
 
 // statement returns one that stores what has been gathered, and gives a row if anyone else has written one of those keys since the checks began.
 func (r *recorder) statement() string {
-	defer func() { r.rows = nil }()
+	defer func() { r.runs = nil }()
 	if r.Landing.Theirs.Layers.IsMainNow() {
 		return render("record on main", r)
 	}
@@ -147,7 +165,7 @@ func (st *staging) recordMany(ctx context.Context, r *recorder) error {
 }
 
 func (st *staging) store(ctx context.Context, recorders ...*recorder) error {
-	recorders = slices.DeleteFunc(recorders, func(r *recorder) bool { return r.rows == nil })
+	recorders = slices.DeleteFunc(recorders, func(r *recorder) bool { return r.runs == nil })
 	var statements []string
 	for _, r := range recorders {
 		statements = append(statements, r.statement())

@@ -48,8 +48,11 @@ FROM ({{template "versions" .Offered}} OFFSET 0) r,
 
 {{/* The rows of a recorder, which is the argument from here on. */}}
 {{define "recorded rows"}}
-SELECT *{{range $i, $c := .Landing.Theirs.KeyColumns}}, (tine_key ->> {{$i}})::{{.Stored}}{{collate .Collation}} AS {{.Field}}{{end}}
-FROM jsonb_to_recordset({{.Rows}}) r (tine_key jsonb, tine_origin_branch int8, tine_origin_from xid8, tine_past text, tine_kept bool, tine_follows int8)
+SELECT tine_origin_branch, tine_origin_from, tine_past, tine_kept, tine_follows, tine_replaces
+    {{- range $i, $c := .Landing.Theirs.KeyColumns}}, (tine_key ->> {{$i}})::{{.Stored}}{{collate .Collation}} AS {{.Field}}{{end}}
+FROM jsonb_to_recordset({{.Rows}})
+    r (tine_keys jsonb, tine_origin_branch int8, tine_origin_from xid8, tine_past text, tine_kept bool, tine_follows int8, tine_replaces bool),
+    LATERAL (SELECT jsonb_array_elements(tine_keys)) k (tine_key)
 {{end}}
 
 {{/* A row that was to stay, and that a trigger has written, is no longer what its origin says. See "disown edits".
@@ -83,7 +86,7 @@ WITH recorded AS MATERIALIZED ({{template "recorded rows" .}}), owned AS (
 ), closed AS (
     UPDATE {{$t.Versions}} SET tine_to = pg_current_xact_id() WHERE ctid = ANY (ARRAY(
         SELECT tine_ctid FROM kept
-        UNION ALL SELECT t.ctid FROM recorded o, LATERAL (
+        UNION ALL SELECT t.ctid FROM (SELECT * FROM recorded WHERE tine_replaces) o, LATERAL (
             SELECT ctid FROM {{$t.Versions}} t
             WHERE tine_branch = {{.Records}} AND {{same $t "t" $t "o"}} AND tine_to >= '9223372036854775807' ORDER BY tine_to LIMIT 1) t))
     RETURNING 1
