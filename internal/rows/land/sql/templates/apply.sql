@@ -117,11 +117,6 @@ DELETE FROM {{template "real table" .}} tine_row USING found
 WHERE found.copy <= ((SELECT copies FROM wanted) ->> found.digest)::int8 AND tine_row.ctid = found.tine_ctid AND tine_row.tableoid = found.tine_table
 {{end}}
 
-{{define "written meanwhile"}}EXISTS (
-    SELECT {{template "their history" .}} AND tine_to >= pg_snapshot_xmin('{{.Began}}')
-      AND NOT pg_visible_in_snapshot(tine_to, '{{.Began}}') AND tine_to <> pg_current_xact_id() {{template "in key order" .}})
-{{- end}}
-
 {{/* Into a branch. A ledger takes every entry, so that each keeps its origin. */}}
 {{define "write versions"}}
 WITH o AS ({{template "versions" .}}), n AS ({{template "complete" .}}),

@@ -58,18 +58,21 @@ FROM jsonb_to_recordset({{.Rows}})
 {{/* A row that was to stay, and that a trigger has written, is no longer what its origin says. See "disown edits".
      A joined row was locked before it was read. */}}
 {{define "record on main"}}{{$l := .Landing}}
-WITH o AS MATERIALIZED ({{template "recorded rows" .}}), recorded AS (
+WITH o AS MATERIALIZED (
+    SELECT * FROM ({{template "recorded rows" .}} OFFSET 0) o, LATERAL (
+        SELECT max(tine_order) FILTER (WHERE tine_to = pg_current_xact_id()) AS tine_order,
+            bool_or(tine_to <> pg_current_xact_id() AND NOT pg_visible_in_snapshot(tine_to, '{{$l.Began}}')) AS tine_raced
+        FROM (SELECT tine_to, tine_order {{template "their history" $l}} AND tine_to >= pg_snapshot_xmin('{{$l.Began}}') {{template "in key order" $l}}) h) h
+), recorded AS (
     INSERT INTO {{$l.Theirs.Origins}} (tine_after, tine_origin_branch, tine_origin_from, tine_past, {{template "key fields" $l.Theirs}})
-    SELECT coalesce(
-        (SELECT max(tine_order) FROM (SELECT tine_order {{template "their history" $l}} AND {{template "own history"}} {{template "in key order" $l}}) h) - tine_kept::int,
-        tine_follows, 0),
+    SELECT coalesce(tine_order - tine_kept::int, tine_follows, 0),
         coalesce(tine_origin_branch, 1), coalesce(tine_origin_from, pg_current_xact_id()), tine_past, {{template "key fields" $l.Theirs}}
     FROM o RETURNING tine_after
 ), announced AS ( -- a merge may leave an origin and no history, which is all that row hosts watch
     INSERT INTO tine.writes (side) SELECT {{$l.Theirs.ID}}
     WHERE EXISTS (SELECT FROM tine.followers) AND (SELECT min(tine_after) FROM recorded) <= (SELECT coalesce(max(tine_follows), 0) FROM o)
 )
-SELECT WHERE EXISTS (SELECT FROM o WHERE {{template "written meanwhile" $l}} {{with $l.JoinedKeys}}AND {{$l.KeyOf "o"}} <> ALL ({{texts .}}){{end}})
+SELECT WHERE EXISTS (SELECT FROM o WHERE tine_raced {{with $l.JoinedKeys}}AND {{$l.KeyOf "o"}} <> ALL ({{texts .}}){{end}})
 {{end}}
 
 {{define "record in a branch"}}{{$l := .Landing}}{{$t := $l.Theirs.Table}}
