@@ -18,17 +18,17 @@ import (
 )
 
 // aliasRules keep out the rows with a regclass, or the like, that would name its object no longer. A revert must land all the same.
-func (st *staging) aliasRules(l *landing) (rules []rule) {
+func (tx *transaction) aliasRules(l *landing) (rules []rule) {
 	for _, column := range l.Shared {
 		madeUp := column.NamesMadeUp("tine_row")
-		if madeUp == "" || st.plan.Undo != nil {
+		if madeUp == "" || tx.plan.Undo != nil {
 			continue
 		}
 		var stale []string
-		if st.target.IsMainNow() {
+		if tx.target.IsMainNow() {
 			stale = append(stale, madeUp)
 		}
-		if numbers := st.renumbered(strings.TrimSuffix(column.Stored, "[]")); numbers != nil {
+		if numbers := tx.renumbered(strings.TrimSuffix(column.Stored, "[]")); numbers != nil {
 			stale = append(stale, fmt.Sprintf("ARRAY[%s]::pg_catalog.oid[] && ARRAY[%s]::pg_catalog.oid[]", schema.Quote(column.Name), strings.Join(numbers, ", ")))
 		}
 		if stale != nil {
@@ -41,17 +41,17 @@ func (st *staging) aliasRules(l *landing) (rules []rule) {
 }
 
 // checkNamed reports the columns in which a regclass, or the like, named an object that a revert makes again on main, under another OID.
-func (st *staging) checkNamed(ctx context.Context, merged *schema.Catalog) error {
-	returning := st.returning(merged)
+func (ck *checker) checkNamed(ctx context.Context, merged *schema.Catalog) error {
+	returning := ck.returning(merged)
 	if len(returning) == 0 {
 		return nil
 	}
-	for _, table := range st.ours.Tables {
+	for _, table := range ck.ours.Tables {
 		if schema.Counterpart(merged.Tables, table) == nil {
 			continue
 		}
 		for _, column := range table.Columns {
-			named, err := st.namesAny(ctx, table, column, returning)
+			named, err := ck.namesAny(ctx, table, column, returning)
 			if err != nil {
 				return err
 			}
@@ -59,8 +59,8 @@ func (st *staging) checkNamed(ctx context.Context, merged *schema.Catalog) error
 			conflict := bareConflict(branch.Schema, branch.Constraint, table.Display(), part,
 				"its values name objects that come back under new OIDs, and would read as numbers; take ours, and write them again")
 			conflict.ID = branch.ConflictID(branch.Schema, table.Display(), part+": "+conflict.Detail, "")
-			if named && st.choices[conflict.ID] != branch.Ours {
-				st.Conflicts = append(st.Conflicts, conflict)
+			if named && ck.choices[conflict.ID] != branch.Ours {
+				ck.Conflicts = append(ck.Conflicts, conflict)
 			}
 		}
 	}
@@ -68,10 +68,10 @@ func (st *staging) checkNamed(ctx context.Context, merged *schema.Catalog) error
 }
 
 // returning has a condition for each type, such as regclass, that can name something which a revert makes again. It holds if tine_oid may have named it.
-func (st *staging) returning(merged *schema.Catalog) map[string]string {
+func (tx *transaction) returning(merged *schema.Catalog) map[string]string {
 	conditions := map[string]string{}
 	for _, kind := range []string{"regclass", "regtype", "regproc", "regprocedure", "regnamespace"} {
-		if oids := lacking(merged, st.found, kind); len(oids) > 0 {
+		if oids := lacking(merged, tx.found, kind); len(oids) > 0 {
 			conditions[kind] = "tine_oid = ANY (" + oidArray(oids) + ")"
 		}
 	}
@@ -79,11 +79,11 @@ func (st *staging) returning(merged *schema.Catalog) map[string]string {
 	undescribed := func(kind, catalog string, relations []uint32) {
 		if len(relations) > 0 {
 			conditions[kind] = fmt.Sprintf("%s OR tine_oid > '%d' AND tine_oid <> ALL (%s) AND NOT EXISTS (SELECT FROM pg_catalog.%s c WHERE c.oid = tine_oid)",
-				cmp.Or(conditions[kind], "false"), slices.Min(relations), oidArray(lacking(st.ours, &schema.Catalog{}, kind)), catalog)
+				cmp.Or(conditions[kind], "false"), slices.Min(relations), oidArray(lacking(tx.ours, &schema.Catalog{}, kind)), catalog)
 		}
 	}
-	undescribed("regclass", "pg_class", reindexed(merged, st.found))
-	undescribed("regtype", "pg_type", lacking(merged, st.found, "regclass"))
+	undescribed("regclass", "pg_class", reindexed(merged, tx.found))
+	undescribed("regtype", "pg_type", lacking(merged, tx.found, "regclass"))
 	return conditions
 }
 
@@ -133,23 +133,23 @@ func oidArray(oids []uint32) string {
 }
 
 // namesAny reports whether a column had a value, before the merge that is reverted, with an OID at any depth that meets the condition for its type.
-func (st *staging) namesAny(ctx context.Context, table *schema.Table, column schema.Column, conditions map[string]string) (bool, error) {
+func (tx *transaction) namesAny(ctx context.Context, table *schema.Table, column schema.Column, conditions map[string]string) (bool, error) {
 	type place struct{ Kind, OIDs string }
 	places := []place{{strings.TrimSuffix(column.Stored, "[]"), "ARRAY[r." + column.Field + "]::pg_catalog.oid[]"}}
 	if strings.Contains(column.Stored, ".") { // it is not built in
-		result, _ := st.conn.Query(ctx, `SELECT kind, oids FROM pg_catalog.pg_attribute, tine.aliases_in(atttypid, 'r.' || attname)
+		result, _ := tx.conn.Query(ctx, `SELECT kind, oids FROM pg_catalog.pg_attribute, tine.aliases_in(atttypid, 'r.' || attname)
 			WHERE attrelid = pg_catalog.to_regclass($1) AND attname = $2`, table.Versions(), column.Field)
 		var err error
 		if places, err = pgx.CollectRows(result, pgx.RowToStructByPos[place]); err != nil {
 			return false, err
 		}
 	}
-	before := lineage.Table{Table: table, Layers: lineage.Of(st.plan.Source, st.plan.Layers[0])}
+	before := lineage.Table{Table: table, Layers: lineage.Of(tx.plan.Source, tx.plan.Layers[0])}
 	for _, p := range places {
 		if conditions[p.Kind] == "" {
 			continue
 		}
-		named, err := ask.One[bool](ctx, st.conn, fmt.Sprintf("SELECT EXISTS (SELECT FROM (%s) r, pg_catalog.unnest(%s) tine_oid WHERE %s GROUP BY tine_oid HAVING sum(tine_weight) > 0)",
+		named, err := ask.One[bool](ctx, tx.conn, fmt.Sprintf("SELECT EXISTS (SELECT FROM (%s) r, pg_catalog.unnest(%s) tine_oid WHERE %s GROUP BY tine_oid HAVING sum(tine_weight) > 0)",
 			render("rows", before), p.OIDs, conditions[p.Kind]))
 		if named || err != nil {
 			return named, err
@@ -159,32 +159,32 @@ func (st *staging) namesAny(ctx context.Context, table *schema.Table, column sch
 }
 
 // renumbered returns SQL for the source's OIDs, for a type's values, of the objects that the target has under others. Main gives its own to all that it is brought.
-func (st *staging) renumbered(kind string) (numbers []string) {
+func (tx *transaction) renumbered(kind string) (numbers []string) {
 	if kind != "regclass" && kind != "regtype" { // a branch's catalogs give functions and schemas main's, or make some up
 		return nil
 	}
-	ours, found, agreed := st.ours.Numbered(kind), st.found.Numbered(kind), st.agreed.Numbered(kind)
+	ours, found, agreed := tx.ours.Numbered(kind), tx.found.Numbered(kind), tx.agreed.Numbered(kind)
 	kept := map[uint32]bool{}
 	for _, object := range found {
 		kept[object.OID] = true
 	}
 	for _, object := range ours {
 		same := func(other *schema.Object) bool { // a partition has no serial that lasts
-			return other.Serial() == object.Serial() || st.target.IsMainNow() && other.Name == object.Name
+			return other.Serial() == object.Serial() || tx.target.IsMainNow() && other.Name == object.Name
 		}
 		isNew := func() bool {
 			return !slices.ContainsFunc(agreed, func(other *schema.Object) bool { return other.OID == object.OID })
 		}
-		if !kept[object.OID] && (st.target.IsMainNow() && isNew() || slices.ContainsFunc(found, same)) {
+		if !kept[object.OID] && (tx.target.IsMainNow() && isNew() || slices.ContainsFunc(found, same)) {
 			numbers = append(numbers, strconv.FormatUint(uint64(object.OID), 10))
 		}
 	}
 	if kind != "regtype" {
 		return numbers
 	}
-	for _, own := range st.ours.Types {
-		theirs := schema.Counterpart(st.found.Types, own)
-		if !own.Inherited() && (st.target.IsMainNow() || theirs != nil && theirs.Home() != own.Home()) {
+	for _, own := range tx.ours.Types {
+		theirs := schema.Counterpart(tx.found.Types, own)
+		if !own.Inherited() && (tx.target.IsMainNow() || theirs != nil && theirs.Home() != own.Home()) {
 			numbers = append(numbers, own.HomeOID())
 		}
 	}

@@ -10,40 +10,6 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// readCatalogs reads the schema at each of the plan's instants.
-func (st *staging) readCatalogs(ctx context.Context) (err error) {
-	known := map[lineage.Layer]*schema.Catalog{} // the instants are mostly the same few
-	read := func(layers lineage.Layers) *schema.Catalog {
-		if err == nil && known[layers[0]] == nil {
-			known[layers[0]], err = st.CatalogAt(ctx, layers)
-		}
-		return known[layers[0]]
-	}
-	plan := st.plan
-	st.ours, st.base, st.left = read(lineage.Of(plan.Source, plan.Layers[0])), read(lineage.At(plan.Base)), read(lineage.At(plan.Left))
-	if plan.Since != nil {
-		st.since = read(lineage.At(*plan.Since))
-	}
-	if err == nil {
-		st.agreement, err = st.readAgreement(ctx, plan, st.ours, st.base)
-	}
-	if err == nil {
-		st.agreed = st.agreement.Catalog
-	}
-	return err
-}
-
-// descends reports whether the agreed schema is one that the source has had, and the target an ancestor. All three then store things alike.
-func (st *staging) descends() bool {
-	at := st.agreement.at[branch.AnyPart][0]
-	inherited := lineage.Of(st.plan.Source, st.plan.Layers[0]).Of(at.Branch).Cut
-	return st.plan.Undo != nil || st.plan.Upward() && st.agreed.Generation != joinedGeneration && inherited != nil && inherited.Covers(at.Cut)
-}
-
-func (st *staging) altering() bool {
-	return st.ours.Generation != st.agreed.Generation || st.refilled != nil
-}
-
 // alter changes the target's schema around the landing of the rows.
 func (st *staging) alter(ctx context.Context, land func() error) error {
 	st.checkNumbers()

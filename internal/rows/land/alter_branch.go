@@ -18,12 +18,12 @@ import (
 
 // mustEvaluate reports whether the user's expression must be evaluated on the rows of a
 // branch's table. Only its own sessions can run the branch's functions.
-func (st *staging) mustEvaluate(ctx context.Context, table *schema.Table, expression string) (bool, error) {
-	if pure, err := ddl.Pure(ctx, st.conn, st.theirs, expression); err != nil || pure {
+func (tx *transaction) mustEvaluate(ctx context.Context, table *schema.Table, expression string) (bool, error) {
+	if pure, err := ddl.Pure(ctx, tx.conn, tx.theirs, expression); err != nil || pure {
 		return pure, err
 	}
-	wrote, err := st.targetWrote(ctx, table)
-	altered := !reflect.DeepEqual(schema.Counterpart(st.found.Tables, table), schema.Counterpart(st.agreed.Tables, table))
+	wrote, err := tx.targetWrote(ctx, table)
+	altered := !reflect.DeepEqual(schema.Counterpart(tx.found.Tables, table), schema.Counterpart(tx.agreed.Tables, table))
 	if err == nil && (wrote || altered) {
 		err = cannotEvaluate(table)
 	}
@@ -82,13 +82,13 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 }
 
 // tryOut makes an empty copy of what either side has changed, and of what that touches.
-func (st *staging) tryOut(ctx context.Context, merged *schema.Catalog) error {
+func (of *offer) tryOut(ctx context.Context, merged *schema.Catalog) error {
 	nothing := func(*pgx.Conn) error { return nil }
-	names, narrow := ddl.Changed(st.agreed, merged, nil)
+	names, narrow := ddl.Changed(of.agreed, merged, nil)
 	if !narrow {
-		return st.Inspect(ctx, merged, nothing)
+		return of.Inspect(ctx, merged, nothing)
 	}
-	part, err := st.Part(ctx, merged, names)
+	part, err := of.Part(ctx, merged, names)
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (st *staging) tryOut(ctx context.Context, merged *schema.Catalog) error {
 }
 
 // awake runs work that does not use the merge's connection, whose transaction the server would otherwise end as a silent node's.
-func (st *staging) awake(ctx context.Context, work func() error) error {
+func (tx *transaction) awake(ctx context.Context, work func() error) error {
 	var pinging sync.WaitGroup
 	done := make(chan struct{})
 	defer pinging.Wait()
@@ -107,7 +107,7 @@ func (st *staging) awake(ctx context.Context, work func() error) error {
 			case <-done:
 				return
 			case <-time.After(time.Second):
-				alive = st.conn.Ping(ctx) == nil // the next statement reports a failure
+				alive = tx.conn.Ping(ctx) == nil // the next statement reports a failure
 			}
 		}
 	})
@@ -115,21 +115,21 @@ func (st *staging) awake(ctx context.Context, work func() error) error {
 }
 
 // checkDomains refuses a merge into a branch if one side has changed a domain, and the other has written to a table that uses it.
-func (st *staging) checkDomains(ctx context.Context) (err error) {
-	for _, table := range st.theirs.Tables {
+func (tx *transaction) checkDomains(ctx context.Context) (err error) {
+	for _, table := range tx.theirs.Tables {
 		var write string
-		if st.target.IsMainNow() { // whose own domains see every row
+		if tx.target.IsMainNow() { // whose own domains see every row
 			return nil
-		} else if ddl.Unchecked(table, st.found, st.theirs) {
-			write, err = st.targetWrite(ctx, table)
+		} else if ddl.Unchecked(table, tx.found, tx.theirs) {
+			write, err = tx.targetWrite(ctx, table)
 		}
-		if err == nil && (write != "" || schema.Counterpart(st.written, table) != nil && ddl.Unchecked(table, st.ours, st.theirs)) {
+		if err == nil && (write != "" || schema.Counterpart(tx.written, table) != nil && ddl.Unchecked(table, tx.ours, tx.theirs)) {
 			err = branch.ErrUnsupported.Withf("one branch has changed a domain of %s, and the other has written to that table; merge into main, or leave the table out", table.Display())
 		}
 		if err != nil {
 			return err
 		}
-		if st.altering() && (ddl.Tightened(columnsBeyond(table, st.found), st.ours, st.theirs) || ddl.Tightened(columnsBeyond(table, st.ours), st.found, st.theirs)) {
+		if tx.altering() && (ddl.Tightened(columnsBeyond(table, tx.found), tx.ours, tx.theirs) || ddl.Tightened(columnsBeyond(table, tx.ours), tx.found, tx.theirs)) {
 			return branch.ErrUnsupported.Withf("one branch has changed a domain, and the other has given %s a column of it; merge into main, or leave the table out", table.Display())
 		}
 	}

@@ -11,13 +11,13 @@ import (
 // Schemas are merged by their definitions. A table of a branch's has more in its description, which must follow main too.
 
 // withMainsTraits returns table with what only main can give one, if the merge brings a later main than the target has.
-func (st *staging) withMainsTraits(table, ours *schema.Table) *schema.Table {
-	if !st.plan.BringsMain() || ours == nil || st.excluded[table.Serial()] {
+func (of *offer) withMainsTraits(table, ours *schema.Table) *schema.Table {
+	if !of.plan.BringsMain() || ours == nil || of.excluded[table.Serial()] {
 		return table
 	}
 	same := table.RowSecurity == ours.RowSecurity && table.HasRules == ours.HasRules && table.Inherited == ours.Inherited && table.Unlogged == ours.Unlogged &&
 		slices.Equal(table.Inherits, ours.Inherits) && slices.Equal(table.Trimmings, ours.Trimmings)
-	agreed := schema.Counterpart(st.agreed.Tables, ours)
+	agreed := schema.Counterpart(of.agreed.Tables, ours)
 	if same || agreed == nil {
 		return table
 	}

@@ -52,37 +52,37 @@ func (st *staging) copyDropped(ctx context.Context, merged *schema.Catalog) erro
 }
 
 // altered returns the target's tables that these changes, or our rows, replace or alter.
-func (st *staging) altered(changes []branch.Change) []*schema.Table {
-	return slices.DeleteFunc(slices.Clone(st.found.Tables), func(theirs *schema.Table) bool {
-		ours := schema.Counterpart(st.ours.Tables, theirs)
+func (ck *checker) altered(changes []branch.Change) []*schema.Table {
+	return slices.DeleteFunc(slices.Clone(ck.found.Tables), func(theirs *schema.Table) bool {
+		ours := schema.Counterpart(ck.ours.Tables, theirs)
 		if ours == nil {
-			return schema.Counterpart(st.agreed.Tables, theirs) == nil
+			return schema.Counterpart(ck.agreed.Tables, theirs) == nil
 		}
-		_, whole := st.whole[ours.Serial()]
+		_, whole := ck.whole[ours.Serial()]
 		return !whole && !slices.ContainsFunc(changes, func(c branch.Change) bool { return c.Table == ours.Display() })
 	})
 }
 
 // checkChildren reports the tables that have gained children by INHERITS, which the source's changes would reach too.
-func (st *staging) checkChildren(changes []branch.Change) {
-	for _, theirs := range st.altered(changes) {
-		agreed, ours := schema.Counterpart(st.agreed.Tables, theirs), schema.Counterpart(st.ours.Tables, theirs)
+func (ck *checker) checkChildren(changes []branch.Change) {
+	for _, theirs := range ck.altered(changes) {
+		agreed, ours := schema.Counterpart(ck.agreed.Tables, theirs), schema.Counterpart(ck.ours.Tables, theirs)
 		if theirs.Inherited && agreed != nil && !agreed.Inherited && ours != nil && ddl.ReachesChildren(agreed, ours) {
-			st.refuse(theirs.Display(), "table "+theirs.Display(),
+			ck.refuse(theirs.Display(), "table "+theirs.Display(),
 				"the target has given this table children by INHERITS, which the source's change would reach too; make that change on main, or leave the table out")
 		}
 	}
 }
 
 // checkCollations reports the columns that would land with the copy that main kept of a collation. It lasts only as long as Tine does.
-func (st *staging) checkCollations(merged *schema.Catalog) {
+func (ck *checker) checkCollations(merged *schema.Catalog) {
 	for _, table := range merged.Tables {
-		theirs := schema.Counterpart(st.found.Tables, table)
+		theirs := schema.Counterpart(ck.found.Tables, table)
 		for _, c := range table.Columns {
 			held, _ := schema.SplitName(c.Collation)
 			if strings.HasPrefix(held.Schema, "tine_was_") &&
 				(theirs == nil || !slices.ContainsFunc(theirs.Columns, func(had schema.Column) bool { return had.Collation == c.Collation })) {
-				st.refuse(table.Display(), "column "+c.Name,
+				ck.refuse(table.Display(), "column "+c.Name,
 					"main has renamed or dropped this column's collation, "+held.Name+"; give the column another in the source, or leave the table out")
 			}
 		}
@@ -90,10 +90,10 @@ func (st *staging) checkCollations(merged *schema.Catalog) {
 }
 
 // refuse reports a conflict in the schema that no choice settles.
-func (st *staging) refuse(table, key, detail string) {
+func (ck *checker) refuse(table, key, detail string) {
 	conflict := bareConflict(branch.Schema, branch.BothChanged, table, key, detail)
 	conflict.ID = branch.ConflictID(branch.Schema, table, key, detail)
-	st.Conflicts = append(st.Conflicts, conflict)
+	ck.Conflicts = append(ck.Conflicts, conflict)
 }
 
 // alterMain changes main's schema and rights around the landing of the rows.
@@ -233,8 +233,8 @@ func (st *staging) migrate(ctx context.Context, owner string, m *ddl.Merge, merg
 }
 
 // followRenames has the source's rows read with the names that the merge has just given to main's types.
-func (st *staging) followRenames() {
-	era := schema.Renames(st.found, st.theirs)
+func (tx *transaction) followRenames() {
+	era := schema.Renames(tx.found, tx.theirs)
 	readable := func(tables []*schema.Table) []*schema.Table {
 		tables = slices.Clone(tables)
 		for i, table := range tables {
@@ -243,81 +243,81 @@ func (st *staging) followRenames() {
 		return tables
 	}
 	if era.Moves != nil {
-		base := *st.base
+		base := *tx.base
 		base.Tables = readable(base.Tables)
-		st.base, st.written = &base, readable(st.written)
+		tx.base, tx.written = &base, readable(tx.written)
 	}
 }
 
-func (st *staging) refresh(ctx context.Context, owner string, views []*schema.View) error {
+func (tx *transaction) refresh(ctx context.Context, owner string, views []*schema.View) error {
 	var refreshes []string
 	for _, view := range views {
 		refreshes = append(refreshes, "REFRESH MATERIALIZED VIEW "+view.SQL()+map[bool]string{true: " WITH NO DATA"}[view.Unfilled])
 	}
-	return st.change(ctx, owner, refreshes)
+	return tx.change(ctx, owner, refreshes)
 }
 
 // change runs DDL on main as an engineer would, so that the event triggers follow it.
-func (st *staging) change(ctx context.Context, owner string, statements []string) error {
+func (tx *transaction) change(ctx context.Context, owner string, statements []string) error {
 	if len(statements) == 0 {
 		return nil
 	}
 	for _, statement := range statements {
-		if _, err := st.confine(ctx, owner, kindDDL, statement); err != nil {
+		if _, err := tx.confine(ctx, owner, kindDDL, statement); err != nil {
 			return err
 		}
 	}
-	if err := st.closeCells(ctx); err != nil {
+	if err := tx.closeCells(ctx); err != nil {
 		return err
 	}
-	return st.describeMain(ctx)
+	return tx.describeMain(ctx)
 }
 
 // describeMain reads what the merge has made of main. Its next steps would undo anyone else's change that showed there, so they are not taken.
-func (st *staging) describeMain(ctx context.Context) (err error) {
-	st.theirs, err = ask.One[*schema.Catalog](ctx, st.conn, `SELECT tine.catalog(tine.main_objects(tine.now()))`)
+func (tx *transaction) describeMain(ctx context.Context) (err error) {
+	tx.theirs, err = ask.One[*schema.Catalog](ctx, tx.conn, `SELECT tine.catalog(tine.main_objects(tine.now()))`)
 	if err != nil {
 		return err
 	}
-	return st.checkSchema(ctx)
+	return tx.checkSchema(ctx)
 }
 
 // tie records which of main's objects are those of merged.
-func (st *staging) tie(ctx context.Context, merged *schema.Catalog, families map[uint32]int64) error {
-	return st.setOrigins(ctx, ddl.Origins(st.theirs, merged, families))
+func (tx *transaction) tie(ctx context.Context, merged *schema.Catalog, families map[uint32]int64) error {
+	return tx.setOrigins(ctx, ddl.Origins(tx.theirs, merged, families))
 }
 
-func (st *staging) setOrigins(ctx context.Context, origins map[uint32]*schema.Origin) error {
+func (tx *transaction) setOrigins(ctx context.Context, origins map[uint32]*schema.Origin) error {
 	if len(origins) == 0 {
 		return nil
 	}
 	for oid, origin := range origins {
-		if _, err := st.conn.Exec(ctx, `SELECT tine.set_origin($1, $2)`, oid, origin); err != nil {
+		if _, err := tx.conn.Exec(ctx, `SELECT tine.set_origin($1, $2)`, oid, origin); err != nil {
 			return err
 		}
 	}
-	return st.describeMain(ctx)
+	return tx.describeMain(ctx)
 }
 
 const codeUnsafeLabel = "55P04"
 
 // refuseLabels reports the source's new enum labels. PostgreSQL lets no transaction use
 // a label that it has added, and one committed ahead would outlast a merge that failed.
-func (st *staging) refuseLabels() error {
-	for _, ours := range st.ours.Types {
-		theirs := schema.Counterpart(st.found.Types, ours)
+func (ck *checker) refuseLabels() error {
+	for _, ours := range ck.ours.Types {
+		theirs := schema.Counterpart(ck.found.Types, ours)
 		if theirs == nil {
 			continue
 		}
 		if statements := strings.Join(ddl.NewLabels(theirs, ours), "; "); statements != "" {
-			st.Conflicts = append(st.Conflicts, branch.Conflict{
+			ck.Conflicts = append(ck.Conflicts, branch.Conflict{
 				ID: branch.ConflictID(branch.Schema, "", theirs.Display(), statements), Store: branch.Schema, Kind: branch.Constraint, Key: "type " + theirs.Display(),
 				Detail: "PostgreSQL cannot add an enum label and use it in one transaction; run this on main, then merge again: " + statements,
 				Base:   orNull(nil), Ours: orNull(nil), Theirs: orNull(nil),
 			})
 		}
 	}
-	if len(st.Conflicts) == 0 {
+	if len(ck.Conflicts) == 0 {
 		return branch.ErrUnsupported.Withf("the merge uses an enum label that it cannot add")
 	}
 	return nil

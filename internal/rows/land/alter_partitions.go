@@ -14,15 +14,15 @@ import (
 )
 
 // detach makes tables of main's partitions that the source has detached.
-func (st *staging) detach(ctx context.Context, owner string, m *ddl.Merge, merged *schema.Catalog) error {
-	statements, detached := m.Detach(st.theirs, merged)
+func (tx *transaction) detach(ctx context.Context, owner string, m *ddl.Merge, merged *schema.Catalog) error {
+	statements, detached := m.Detach(tx.theirs, merged)
 	if statements == nil {
 		return nil
 	}
-	if err := st.change(ctx, owner, statements); err != nil {
+	if err := tx.change(ctx, owner, statements); err != nil {
 		return err
 	}
-	return st.tie(ctx, detached, nil)
+	return tx.tie(ctx, detached, nil)
 }
 
 // A ledger removes rows by their values, and nets a removal against the addition of an equal row. So where the merge takes

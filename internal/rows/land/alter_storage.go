@@ -48,25 +48,25 @@ func (st *staging) fitStorage(ctx context.Context, merged *schema.Catalog) error
 }
 
 // fitColumns returns table with every column readable from the side tables of theirs, or nil if there is no way.
-func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.Table) (*schema.Table, error) {
+func (tx *transaction) fitColumns(ctx context.Context, table, ours, theirs *schema.Table) (*schema.Table, error) {
 	if ours.Private && ours.ID == theirs.ID {
 		return table, nil
 	} else if !ddl.Related(ours, theirs) {
 		// Main's table continues only the latest branch's that it was made from. Neither side has rebuilt it, yet no row can pass.
-		if agreed := schema.Counterpart(st.agreed.Tables, ours); agreed != nil && ddl.Related(agreed, ours) && ddl.Related(agreed, theirs) {
+		if agreed := schema.Counterpart(tx.agreed.Tables, ours); agreed != nil && ddl.Related(agreed, ours) && ddl.Related(agreed, theirs) {
 			return nil, nil
 		}
 		return table, nil
 	}
-	l := newLanding(st.plan, ours, nil, lineage.Table{Table: ours})
-	if hides, err := st.copyHidesMain(ctx, l.Source, st.plan.Known, st.plan.Received); err != nil || hides {
+	l := newLanding(tx.plan, ours, nil, lineage.Table{Table: ours})
+	if hides, err := tx.copyHidesMain(ctx, l.Source, tx.plan.Known, tx.plan.Received); err != nil || hides {
 		return nil, err
 	}
-	if agreed := schema.Counterpart(st.agreed.Tables, ours); len(ours.Key) == 0 && l.OnMain().HasMain() && begunAnew(ours, agreed) {
+	if agreed := schema.Counterpart(tx.agreed.Tables, ours); len(ours.Key) == 0 && l.OnMain().HasMain() && begunAnew(ours, agreed) {
 		if agreed == nil || !agreed.Private || agreed.ID != theirs.ID || l.declined != nil {
 			return nil, nil
 		}
-		known, err := st.mainAsKnown(ctx, st.plan.Received) // agreed is the target's copy, which may be of this very ledger
+		known, err := tx.mainAsKnown(ctx, tx.plan.Received) // agreed is the target's copy, which may be of this very ledger
 		if err != nil {
 			return nil, err
 		} else if had := schema.Counterpart(known.Tables, ours); had == nil || had.ID != ours.ID {
@@ -86,7 +86,7 @@ func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.T
 		if had != nil || c != root || c.Generated != "" || c.Identity != "" || c.Equal != "" {
 			return nil, nil
 		}
-		missing, ok, err := st.restingValue(ctx, l, ours.ColumnByID(id))
+		missing, ok, err := tx.restingValue(ctx, l, ours.ColumnByID(id))
 		if err != nil || !ok {
 			return nil, err
 		}
@@ -108,7 +108,7 @@ func begunAnew(ours, agreed *schema.Table) bool {
 }
 
 // makeCopy returns table in new side tables of the target's, which the rows of ours are to fill.
-func (st *staging) makeCopy(ctx context.Context, table, ours *schema.Table) (*schema.Table, error) {
+func (tx *transaction) makeCopy(ctx context.Context, table, ours *schema.Table) (*schema.Table, error) {
 	copied := *table
 	copied.Private, copied.Family, copied.Origin, copied.OID, copied.Columns = true, ours.Family, ours.Origin, ours.OID, slices.Clone(table.Columns)
 	for i := range copied.Columns {
@@ -118,22 +118,22 @@ func (st *staging) makeCopy(ctx context.Context, table, ours *schema.Table) (*sc
 			c.Extra, c.Missing, c.Was, c.Convert = false, "", nil, nil
 		}
 	}
-	return &copied, st.conn.QueryRow(ctx, `SELECT tine.create_private($1, $2)`, st.plan.Target.Branch, &copied).Scan(&copied.ID)
+	return &copied, tx.conn.QueryRow(ctx, `SELECT tine.create_private($1, $2)`, tx.plan.Target.Branch, &copied).Scan(&copied.ID)
 }
 
 // checkFills reports the columns that the target, a branch, has from main and the source lacks, if only the branch could compute their defaults.
-func (st *staging) checkFills(ctx context.Context) error {
-	for _, l := range st.landings {
+func (ck *checker) checkFills(ctx context.Context) error {
+	for _, l := range ck.landings {
 		for _, c := range l.Added {
-			if st.target.IsMainNow() || !hasMainsDefault(c) {
+			if ck.target.IsMainNow() || !hasMainsDefault(c) {
 				continue
 			}
-			if harmless, err := st.fillsHarmlessly(ctx, l, c); err != nil {
+			if harmless, err := ck.fillsHarmlessly(ctx, l, c); err != nil {
 				return err
 			} else if harmless {
 				continue
 			}
-			events, err := ask.One[ddl.Events](ctx, st.conn, render("events", l))
+			events, err := ask.One[ddl.Events](ctx, ck.conn, render("events", l))
 			if err != nil {
 				return err
 			} else if events&ddl.Inserts != 0 || c.Generated != "" && events != 0 {
@@ -147,20 +147,20 @@ func (st *staging) checkFills(ctx context.Context) error {
 }
 
 // fillsHarmlessly reports whether Tine itself can compute a column's default. In a ledger, entries that cancel must get the same.
-func (st *staging) fillsHarmlessly(ctx context.Context, l *landing, c *schema.Column) (bool, error) {
+func (tx *transaction) fillsHarmlessly(ctx context.Context, l *landing, c *schema.Column) (bool, error) {
 	switch {
 	case c.Default != randomDefault:
-		return st.fillsAlike(ctx, c)
+		return tx.fillsAlike(ctx, c)
 	case len(l.Theirs.Key) > 0:
 		return true, nil
 	}
-	return ask.One[bool](ctx, st.conn, "SELECT NOT EXISTS (SELECT FROM ("+render("versions", l)+") o WHERE tine_deleted)")
+	return ask.One[bool](ctx, tx.conn, "SELECT NOT EXISTS (SELECT FROM ("+render("versions", l)+") o WHERE tine_deleted)")
 }
 
 // inertDefault reports whether a column's default is immutable, and runs none of the user's code.
-func (st *staging) inertDefault(ctx context.Context, catalog *schema.Catalog, c *schema.Column) (bool, error) {
+func (tx *transaction) inertDefault(ctx context.Context, catalog *schema.Catalog, c *schema.Column) (bool, error) {
 	alone := &schema.Table{Columns: []schema.Column{*c}}
-	return ddl.Inert(ctx, st.conn, catalog, alone, lineage.Columns(alone))
+	return ddl.Inert(ctx, tx.conn, catalog, alone, lineage.Columns(alone))
 }
 
 // These defaults are not immutable, but run no code of the user's.

@@ -35,31 +35,31 @@ func (st *staging) lockTables(ctx context.Context) error {
 // needsWholeTable reports whether main's writers must wait at the table. One
 // who waits at a row that is deleted and inserted anew would skip it; and a
 // merge's session does not recheck deferrable constraints.
-func (st *staging) needsWholeTable(ctx context.Context, l *landing) (_ bool, err error) {
+func (tx *transaction) needsWholeTable(ctx context.Context, l *landing) (_ bool, err error) {
 	if len(l.Theirs.Key) == 0 {
-		st.replace[l.Theirs.OID], err = ask.One[bool](ctx, st.conn, render("has removals", l))
+		tx.replace[l.Theirs.OID], err = ask.One[bool](ctx, tx.conn, render("has removals", l))
 	} else if len(l.Settable()) == 0 {
-		st.replace[l.Theirs.OID] = true
-	} else if !st.replace[l.Theirs.OID] && slices.ContainsFunc(l.Shared, func(c *schema.Column) bool { return c.Identity == "a" && c.Equal == "" }) {
+		tx.replace[l.Theirs.OID] = true
+	} else if !tx.replace[l.Theirs.OID] && slices.ContainsFunc(l.Shared, func(c *schema.Column) bool { return c.Identity == "a" && c.Equal == "" }) {
 		var changed int
-		changed, err = st.write(ctx, l.owner, render("changes identity", l))
-		st.replace[l.Theirs.OID] = changed > 0
+		changed, err = tx.write(ctx, l.owner, render("changes identity", l))
+		tx.replace[l.Theirs.OID] = changed > 0
 	}
 	deferrable := slices.ContainsFunc(l.Theirs.Parts(), func(part schema.Partition) bool {
 		return slices.ContainsFunc(part.Indexes, func(index schema.Index) bool { return index.Deferrable })
 	})
-	if whole := st.replace[l.Theirs.OID] || deferrable; err != nil || whole || len(l.Theirs.Key) == 0 {
+	if whole := tx.replace[l.Theirs.OID] || deferrable; err != nil || whole || len(l.Theirs.Key) == 0 {
 		return whole, err
 	}
-	return st.changesKeys(ctx, l)
+	return tx.changesKeys(ctx, l)
 }
 
 // changesKeys reports whether a row may land under another key than it has, and so as a delete and an insert.
-func (st *staging) changesKeys(ctx context.Context, l *landing) (bool, error) {
+func (tx *transaction) changesKeys(ctx context.Context, l *landing) (bool, error) {
 	if l.Undo == nil {
-		return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("marked keys", l.Moved())+")")
+		return ask.One[bool](ctx, tx.conn, "SELECT EXISTS ("+render("marked keys", l.Moved())+")")
 	}
-	events, err := ask.One[ddl.Events](ctx, st.conn, render("events", l))
+	events, err := ask.One[ddl.Events](ctx, tx.conn, render("events", l))
 	return events&ddl.Inserts != 0 && events&ddl.Deletes != 0, err
 }
 
@@ -93,8 +93,8 @@ func (st *staging) applyToBranch(ctx context.Context, l *landing) error {
 }
 
 // steps returns the templates that write a landing to main, in order. Those that are to be nested hold no second write.
-func (st *staging) steps(l *landing, nested bool) []string {
-	keyed, replace := len(l.Theirs.Key) > 0, st.replace[l.Theirs.OID]
+func (tx *transaction) steps(l *landing, nested bool) []string {
+	keyed, replace := len(l.Theirs.Key) > 0, tx.replace[l.Theirs.OID]
 	switch {
 	case keyed && replace && nested:
 		return []string{"delete all", "insert all"}
@@ -168,9 +168,9 @@ func (st *staging) explain(l *landing, step string, err error) error {
 	return err
 }
 
-func (st *staging) exec(ctx context.Context, statements []string) error {
+func (tx *transaction) exec(ctx context.Context, statements []string) error {
 	for _, statement := range statements {
-		if _, err := st.conn.Exec(ctx, statement); err != nil {
+		if _, err := tx.conn.Exec(ctx, statement); err != nil {
 			return err
 		}
 	}

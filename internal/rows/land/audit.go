@@ -52,8 +52,8 @@ func (f fact) identities() []fact {
 
 func (f fact) column() fact { return fact{Holder: f.Holder, Kind: "column", Column: f.Column} }
 
-func (st *staging) takeInventory(ctx context.Context) (*inventory, error) {
-	result, _ := st.conn.Query(ctx, script("audit"))
+func (tx *transaction) takeInventory(ctx context.Context) (*inventory, error) {
+	result, _ := tx.conn.Query(ctx, script("audit"))
 	facts, err := pgx.CollectRows(result, pgx.RowToStructByPos[fact])
 	in := &inventory{facts, map[fact]bool{}, map[int64]fact{}, map[fact]string{}}
 	for _, f := range facts {

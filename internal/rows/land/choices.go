@@ -44,18 +44,18 @@ func (l *landing) Arrived() markQuery { return markQuery{l, "tine_arrived"} }
 func (l *landing) AllLanded() bool { return l.declined == nil && !l.since }
 
 // checkResult reports the rows that would break a constraint, or that choices would tear from their other halves.
-func (st *staging) checkResult(ctx context.Context) error {
-	contested := len(st.Conflicts)
-	for _, l := range st.landings {
+func (ck *checker) checkResult(ctx context.Context) error {
+	contested := len(ck.Conflicts)
+	for _, l := range ck.landings {
 		l.verdicts.settled = len(l.Skipped)
 	}
 	for again := true; again; {
-		st.Conflicts, again = st.Conflicts[:contested], false
-		if err := st.checkConstraints(ctx); err != nil {
+		ck.Conflicts, again = ck.Conflicts[:contested], false
+		if err := ck.checkConstraints(ctx); err != nil {
 			return err
 		}
-		for _, l := range st.landings {
-			skipped, err := st.checkHalves(ctx, l)
+		for _, l := range ck.landings {
+			skipped, err := ck.checkHalves(ctx, l)
 			if err != nil {
 				return err
 			}
@@ -66,7 +66,7 @@ func (st *staging) checkResult(ctx context.Context) error {
 }
 
 // checkHalves does the second for one table, and reports whether a choice has left more out.
-func (st *staging) checkHalves(ctx context.Context, l *landing) (skipped bool, err error) {
+func (ck *checker) checkHalves(ctx context.Context, l *landing) (skipped bool, err error) {
 	if len(l.Skipped) == 0 || l.whole || l.Declined {
 		return false, nil
 	}
@@ -75,45 +75,45 @@ func (st *staging) checkHalves(ctx context.Context, l *landing) (skipped bool, e
 	query := halvesQuery{&all, l.Skipped, slices.DeleteFunc(slices.Clone(l.Skipped), func(key string) bool { return slices.Contains(l.halves, key) })}
 	if len(l.Theirs.Key) > 0 {
 		const detail = "the source may have changed a row's key between this and one that a choice leaves out; take theirs to leave this out too, or ours to land it alone"
-		skipped, err = st.enforce(ctx, rule{kind: branch.BothChanged, detail: detail, query: render("other halves", query), landing: l})
+		skipped, err = ck.enforce(ctx, rule{kind: branch.BothChanged, detail: detail, query: render("other halves", query), landing: l})
 		l.halves = append(l.halves, l.Skipped[len(query.Skipped):]...)
 		return skipped, err
 	}
 	if len(query.Chosen) == 0 {
 		return false, nil
-	} else if splits, err := ask.One[bool](ctx, st.conn, render("splits an update", query)); err != nil || !splits {
+	} else if splits, err := ask.One[bool](ctx, ck.conn, render("splits an update", query)); err != nil || !splits {
 		return false, err
 	}
 	const detail = "this table has no key, so a row that a choice leaves out may be half of an update; " +
 		"take theirs to leave out all of the source's changes to its rows, or ours to land the others as they are"
 	conflict := bareConflict(branch.Rows, branch.BothChanged, l.Theirs.Display(), "rows", detail)
 	conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, conflict.Key, strings.Join(slices.Sorted(slices.Values(l.Skipped)), " "))
-	if st.choices[conflict.ID] == "" {
-		st.Conflicts = append(st.Conflicts, conflict)
+	if ck.choices[conflict.ID] == "" {
+		ck.Conflicts = append(ck.Conflicts, conflict)
 	}
-	l.Declined = st.choices[conflict.ID] == branch.Theirs
+	l.Declined = ck.choices[conflict.ID] == branch.Theirs
 	return l.Declined, nil
 }
 
 // checkRepeated keeps a choice of ours for some rows of a ledger from repeating a change that the target has made by itself.
 // A row stays if the target has the source's number of copies already. One that the target lacks is left to checkOverruled.
-func (st *staging) checkRepeated(ctx context.Context, r rule, keys []string) error {
+func (ck *checker) checkRepeated(ctx context.Context, r rule, keys []string) error {
 	l := r.landing
 	if len(l.Theirs.Key) > 0 || len(keys) == 0 {
 		return nil
 	}
 	var key string
 	var reached bool
-	result, _ := st.conn.Query(ctx, "SELECT key, reached FROM ("+render("overshot", l)+") o WHERE key = ANY ($1) ORDER BY key", keys)
+	result, _ := ck.conn.Query(ctx, "SELECT key, reached FROM ("+render("overshot", l)+") o WHERE key = ANY ($1) ORDER BY key", keys)
 	_, err := pgx.ForEachRow(result, []any{&key, &reached}, func() error {
 		switch {
 		case slices.Contains(l.Gone, key):
 		case reached:
 			l.Skipped, l.halves = append(l.Skipped, key), append(l.halves, key)
-		case len(st.Conflicts) < branch.MaxConflicts:
+		case len(ck.Conflicts) < branch.MaxConflicts:
 			conflict := r.conflict(l, finding{Key: key})
 			conflict.Detail += ", and ours cannot be taken, since the target has made that change to some of the equal rows by itself; take theirs, or leave the table out"
-			st.Conflicts = append(st.Conflicts, conflict)
+			ck.Conflicts = append(ck.Conflicts, conflict)
 		}
 		return nil
 	})
@@ -121,19 +121,19 @@ func (st *staging) checkRepeated(ctx context.Context, r rule, keys []string) err
 }
 
 // checkOverruled takes back each choice of ours over a row that a ledger has lost, if the target may have updated it.
-func (st *staging) checkOverruled(ctx context.Context, r rule) error {
+func (ck *checker) checkOverruled(ctx context.Context, r rule) error {
 	l := r.landing
 	if len(l.Theirs.Key) > 0 || len(l.overruled) == 0 {
 		return nil
 	}
 	l.Gone = slices.Clone(l.overruled)
-	if replaced, err := ask.One[bool](ctx, st.conn, render("may be replaced", l)); err != nil || !replaced {
+	if replaced, err := ask.One[bool](ctx, ck.conn, render("may be replaced", l)); err != nil || !replaced {
 		return err
 	}
-	for _, key := range l.Gone[:min(len(l.Gone), max(branch.MaxConflicts-len(st.Conflicts), 0))] {
+	for _, key := range l.Gone[:min(len(l.Gone), max(branch.MaxConflicts-len(ck.Conflicts), 0))] {
 		conflict := r.conflict(l, finding{Key: key})
 		conflict.Detail += ", and ours cannot be taken, since any of the target's new rows may be what it made of this one; take theirs, or leave the table out"
-		st.Conflicts = append(st.Conflicts, conflict)
+		ck.Conflicts = append(ck.Conflicts, conflict)
 	}
 	return nil
 }

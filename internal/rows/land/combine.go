@@ -108,10 +108,10 @@ func (l *landing) Generated() []*schema.Column {
 }
 
 // lockToJoin locks main's rows that some landings will write, if any may be joined.
-func (st *staging) lockToJoin(ctx context.Context, landings []*landing) error {
+func (tx *transaction) lockToJoin(ctx context.Context, landings []*landing) error {
 	for _, l := range landings {
-		if st.plan.Options.Combine && st.target.IsMainNow() && st.plan.ID != 0 && !l.uncast && !l.whole {
-			if _, err := st.write(ctx, l.owner, render("lock our keys", l)); err != nil {
+		if tx.plan.Options.Combine && tx.target.IsMainNow() && tx.plan.ID != 0 && !l.uncast && !l.whole {
+			if _, err := tx.write(ctx, l.owner, render("lock our keys", l)); err != nil {
 				return err
 			}
 		}
@@ -126,22 +126,22 @@ type based struct {
 }
 
 // findBases groups a landing's contested rows that no choice settles. It refuses those that have no base.
-func (st *staging) findBases(ctx context.Context, l *landing) (groups map[string]*based, err error) {
+func (tx *transaction) findBases(ctx context.Context, l *landing) (groups map[string]*based, err error) {
 	var keys []string
 	for _, found := range l.verdicts.contested {
-		if st.choices[branch.ConflictID(branch.Rows, l.Theirs.Display(), found.Key, found.Identity)] == "" {
+		if tx.choices[branch.ConflictID(branch.Rows, l.Theirs.Display(), found.Key, found.Identity)] == "" {
 			keys = append(keys, found.Key)
 		}
 	}
 	if keys == nil {
 		return groups, nil
 	}
-	query, err := st.withKept(ctx, l.verdicts.query, st.plan.Candidates)
+	query, err := tx.withKept(ctx, l.verdicts.query, tx.plan.Candidates)
 	if err != nil {
 		return nil, err
 	}
 	query.Keys, groups = keys, map[string]*based{}
-	result, _ := st.conn.Query(ctx, render("pasts", query))
+	result, _ := tx.conn.Query(ctx, render("pasts", query))
 	return groups, query.each(result, func(row judgedRow) error {
 		group := cmp.Or(groups[fmt.Sprint(row.bases)], &based{})
 		if row.bases == nil {
@@ -157,24 +157,24 @@ func (st *staging) findBases(ctx context.Context, l *landing) (groups map[string
 }
 
 // joinRows joins what it can of a landing's contested rows.
-func (st *staging) joinRows(ctx context.Context, l *landing) error {
-	if !st.plan.Options.Combine {
+func (tx *transaction) joinRows(ctx context.Context, l *landing) error {
+	if !tx.plan.Options.Combine {
 		return nil
 	}
 	l.joins = joins{refused: map[string]string{}, fresh: map[*schema.Column]bool{}}
-	groups, err := st.findBases(ctx, l)
+	groups, err := tx.findBases(ctx, l)
 	if err != nil || len(groups) == 0 {
 		return err
 	}
-	before := schema.Counterpart(st.found.Tables, l.Theirs.Table)
+	before := schema.Counterpart(tx.found.Tables, l.Theirs.Table)
 	for _, c := range l.Shared {
 		l.joins.fresh[c] = before == nil || before.ColumnByID(l.Theirs.ColumnID(c)) == nil
 	}
-	obstacle, err := st.obstacle(ctx, l)
+	obstacle, err := tx.obstacle(ctx, l)
 	if err != nil {
 		return err
 	}
-	indexed, err := st.opaqueIndexes(ctx, l)
+	indexed, err := tx.opaqueIndexes(ctx, l)
 	if err != nil {
 		return err
 	}
@@ -203,7 +203,7 @@ func (st *staging) joinRows(ctx context.Context, l *landing) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		l.joins.bases, l.joins.keys = groups[name].bases, groups[name].keys
-		result, _ := st.conn.Query(ctx, render("changed columns", l))
+		result, _ := tx.conn.Query(ctx, render("changed columns", l))
 		if _, err := pgx.ForEachRow(result, []any{&key, &text}, compare); err != nil {
 			return err
 		}
@@ -212,7 +212,7 @@ func (st *staging) joinRows(ctx context.Context, l *landing) error {
 	if !l.Joining() || l.uncast {
 		return nil
 	}
-	return st.generate(ctx, l)
+	return tx.generate(ctx, l)
 }
 
 // join returns the joined row, or why there is none.
@@ -242,14 +242,14 @@ func (l *landing) join(changes columnChanges) (row joinedRow, clash string) {
 const needsFunction = "the joined row needs a function that only a merge into main can run"
 
 // opaqueIndexes returns, for each index that a merge into a branch cannot compute, the places of the shared columns that it may depend on.
-func (st *staging) opaqueIndexes(ctx context.Context, l *landing) (all [][]int, err error) {
+func (tx *transaction) opaqueIndexes(ctx context.Context, l *landing) (all [][]int, err error) {
 	for _, part := range l.Theirs.Parts() {
 		for _, index := range part.Indexes {
 			text := index.Computable()
-			if text == "" || st.target.IsMainNow() {
+			if text == "" || tx.target.IsMainNow() {
 				continue
 			}
-			if pure, err := ddl.Pure(ctx, st.conn, st.theirs, text); err != nil {
+			if pure, err := ddl.Pure(ctx, tx.conn, tx.theirs, text); err != nil {
 				return nil, err
 			} else if pure {
 				continue
@@ -272,8 +272,8 @@ func (c columnChanges) mixes(places []int) bool {
 }
 
 // obstacle says why no joined row could be checked in the landing's table. A branch's functions run only in its own sessions.
-func (st *staging) obstacle(ctx context.Context, l *landing) (string, error) {
-	if st.target.IsMainNow() {
+func (tx *transaction) obstacle(ctx context.Context, l *landing) (string, error) {
+	if tx.target.IsMainNow() {
 		return "", nil
 	}
 	expressions := []string{sqlfile.Join(l.Generated(), " ", func(c *schema.Column) string { return c.Default })}
@@ -287,11 +287,11 @@ func (st *staging) obstacle(ctx context.Context, l *landing) (string, error) {
 			}
 		}
 	}
-	triggers, err := ddl.Triggers(st.theirs, l.Theirs.Table)
+	triggers, err := ddl.Triggers(tx.theirs, l.Theirs.Table)
 	if err != nil {
 		return "", err
 	}
-	pure, err := ddl.Pure(ctx, st.conn, st.theirs, strings.Join(expressions, " "))
+	pure, err := ddl.Pure(ctx, tx.conn, tx.theirs, strings.Join(expressions, " "))
 	if !pure || slices.ContainsFunc(triggers, func(g ddl.Trigger) bool { return g.Constraint }) {
 		return needsFunction, err
 	}
@@ -299,11 +299,11 @@ func (st *staging) obstacle(ctx context.Context, l *landing) (string, error) {
 }
 
 // generate computes the generated columns of the joined rows.
-func (st *staging) generate(ctx context.Context, l *landing) error {
+func (tx *transaction) generate(ctx context.Context, l *landing) error {
 	if len(l.Generated()) == 0 {
 		return nil
 	}
-	values, err := st.search(ctx, l.owner, true, ddl.Realize(st.theirs, render("generated values", l)))
+	values, err := tx.search(ctx, l.owner, true, ddl.Realize(tx.theirs, render("generated values", l)))
 	for _, found := range values {
 		taken := l.joins.rows[found.Key].taken
 		if err := json.Unmarshal(found.Holder, &taken); err != nil {
@@ -322,12 +322,12 @@ func (l *landing) unjoined() []finding {
 }
 
 // listJoins reports the joined rows.
-func (st *staging) listJoins(context.Context) error {
-	st.Joined = nil
-	for _, l := range st.landings {
+func (ck *checker) listJoins(context.Context) error {
+	ck.Joined = nil
+	for _, l := range ck.landings {
 		for _, key := range l.JoinedKeys() {
-			if !slices.Contains(l.Skipped, key) && len(st.Joined) < branch.MaxConflicts {
-				st.Joined = append(st.Joined, branch.Joined{Store: branch.Rows, Kind: branch.Columns, Table: l.Theirs.Display(), Key: key, Detail: l.joins.rows[key].detail})
+			if !slices.Contains(l.Skipped, key) && len(ck.Joined) < branch.MaxConflicts {
+				ck.Joined = append(ck.Joined, branch.Joined{Store: branch.Rows, Kind: branch.Columns, Table: l.Theirs.Display(), Key: key, Detail: l.joins.rows[key].detail})
 			}
 		}
 	}
@@ -336,12 +336,12 @@ func (st *staging) listJoins(context.Context) error {
 
 // checkRejoined refuses a table in which rows that could be joined before its schema changed no longer are.
 // The change may have hidden that they were contested, and the source's versions would then land whole.
-func (st *staging) checkRejoined(l *landing) {
+func (ck *checker) checkRejoined(l *landing) {
 	if l.uncast {
-		st.joinable[l.Ours.Serial()] = len(l.joins.rows)
-	} else if len(l.joins.rows)+len(l.joins.refused) < st.joinable[l.Ours.Serial()] {
+		ck.joinable[l.Ours.Serial()] = len(l.joins.rows)
+	} else if len(l.joins.rows)+len(l.joins.refused) < ck.joinable[l.Ours.Serial()] {
 		conflict := bareConflict(branch.Rows, branch.BothChanged, l.Theirs.Display(), "rows", "rows that both sides changed cannot be joined across this change to their table; merge without combining")
 		conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, conflict.Key, conflict.Detail)
-		st.Conflicts = append(st.Conflicts, conflict)
+		ck.Conflicts = append(ck.Conflicts, conflict)
 	}
 }

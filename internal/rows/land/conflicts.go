@@ -20,35 +20,35 @@ type finding struct {
 }
 
 // checkKeys reports the keys that both sides changed, unless the plan's choices settle them.
-func (st *staging) checkKeys(ctx context.Context) error {
-	keyed := slices.DeleteFunc(slices.Clone(st.landings), func(l *landing) bool { return len(l.Theirs.Key) == 0 })
-	if err := cmp.Or(st.lockToJoin(ctx, keyed), st.judgeRows(ctx, keyed)); err != nil {
+func (ck *checker) checkKeys(ctx context.Context) error {
+	keyed := slices.DeleteFunc(slices.Clone(ck.landings), func(l *landing) bool { return len(l.Theirs.Key) == 0 })
+	if err := cmp.Or(ck.lockToJoin(ctx, keyed), ck.judgeRows(ctx, keyed)); err != nil {
 		return err
 	}
 	var rules []rule
-	for _, l := range st.landings {
+	for _, l := range ck.landings {
 		if l.whole || l.uncast && len(l.Theirs.Key) == 0 || fault.Planted("skip-conflict-check") {
 			continue
 		} else if len(l.Theirs.Key) == 0 {
 			rules = append(rules, rule{kind: branch.BothChanged, query: render("missing rows", l), detail: "the target no longer has this row", landing: l})
 			continue
 		}
-		if err := st.joinRows(ctx, l); err != nil {
+		if err := ck.joinRows(ctx, l); err != nil {
 			return err
 		}
-		st.checkRejoined(l)
+		ck.checkRejoined(l)
 		if unjoined := l.unjoined(); len(unjoined) > 0 {
 			rules = append(rules, rule{kind: branch.BothChanged, query: findings(unjoined), landing: l})
 		}
 	}
-	if hold, err := st.allHold(ctx, rules); hold || err != nil {
+	if hold, err := ck.allHold(ctx, rules); hold || err != nil {
 		return err
 	}
 	for _, r := range rules {
-		if _, err := st.enforce(ctx, r); err != nil {
+		if _, err := ck.enforce(ctx, r); err != nil {
 			return err
 		}
-		if err := st.checkOverruled(ctx, r); err != nil {
+		if err := ck.checkOverruled(ctx, r); err != nil {
 			return err
 		}
 	}
@@ -57,64 +57,64 @@ func (st *staging) checkKeys(ctx context.Context) error {
 
 // checkConstraints reports the rows that would break one. Taking theirs leaves
 // our row out, which may break another that had held.
-func (st *staging) checkConstraints(ctx context.Context) error {
-	contested, rules := len(st.Conflicts), st.rules()
-	for _, l := range st.landings {
+func (ck *checker) checkConstraints(ctx context.Context) error {
+	contested, rules := len(ck.Conflicts), ck.rules()
+	for _, l := range ck.landings {
 		rules = append(rules, regeneratedRules(l)...)
 	}
-	if hold, err := st.allHold(ctx, rules); hold || err != nil {
+	if hold, err := ck.allHold(ctx, rules); hold || err != nil {
 		return err
 	}
 	for _, r := range rules {
-		if r.expression != "" && !st.target.IsMainNow() {
+		if r.expression != "" && !ck.target.IsMainNow() {
 			var needed bool
 			var err error
 			if r.optional {
-				needed, err = ddl.Pure(ctx, st.conn, st.theirs, r.expression)
+				needed, err = ddl.Pure(ctx, ck.conn, ck.theirs, r.expression)
 			} else {
-				needed, err = st.mustEvaluate(ctx, r.landing.Theirs.Table, r.expression)
+				needed, err = ck.mustEvaluate(ctx, r.landing.Theirs.Table, r.expression)
 			}
 			if err != nil {
 				return err
 			} else if !needed {
 				continue
 			}
-			r.query = ddl.Realize(st.theirs, r.query)
+			r.query = ddl.Realize(ck.theirs, r.query)
 		}
-		skipped, err := st.enforce(ctx, r)
+		skipped, err := ck.enforce(ctx, r)
 		if err != nil {
 			return err
 		} else if skipped {
-			st.Conflicts = st.Conflicts[:contested]
-			return st.checkConstraints(ctx)
+			ck.Conflicts = ck.Conflicts[:contested]
+			return ck.checkConstraints(ctx)
 		}
 	}
 	return nil
 }
 
 // enforce adds the conflicts with one rule, and reports whether a choice has left a row out.
-func (st *staging) enforce(ctx context.Context, r rule) (skipped bool, err error) {
+func (ck *checker) enforce(ctx context.Context, r rule) (skipped bool, err error) {
 	owner := r.owner()
 	if r.lock != "" {
-		if _, err := st.write(ctx, owner, r.lock); err != nil {
+		if _, err := ck.write(ctx, owner, r.lock); err != nil {
 			return false, err
 		}
 	}
-	all, err := st.search(ctx, owner, r.computes, r.first(branch.MaxConflicts+len(st.choices)))
+	all, err := ck.search(ctx, owner, r.computes, r.first(branch.MaxConflicts+len(ck.choices)))
 	for _, found := range all {
 		l := r.landing
 		if found.Identity == "parent" {
 			l = r.parent
 		}
 		conflict := r.conflict(l, found)
-		reported := slices.ContainsFunc(st.Conflicts, func(c branch.Conflict) bool { return c.Table == conflict.Table && c.Key == conflict.Key })
-		switch choice := st.choices[conflict.ID]; {
+		reported := slices.ContainsFunc(ck.Conflicts, func(c branch.Conflict) bool { return c.Table == conflict.Table && c.Key == conflict.Key })
+		switch choice := ck.choices[conflict.ID]; {
 		case choice == branch.Theirs:
 			l.Skipped, skipped = append(l.Skipped, found.Key), true
 		case r.kind == branch.BothChanged && (choice == branch.Ours || slices.Contains(l.overruled, found.Key)):
 			l.overruled = append(l.overruled, found.Key)
-		case !reported && len(st.Conflicts) < branch.MaxConflicts:
-			st.Conflicts = append(st.Conflicts, conflict)
+		case !reported && len(ck.Conflicts) < branch.MaxConflicts:
+			ck.Conflicts = append(ck.Conflicts, conflict)
 		}
 	}
 	return skipped, err
@@ -129,14 +129,14 @@ func (r rule) conflict(l *landing, found finding) branch.Conflict {
 }
 
 // describeConflicts fills in the rows of each side.
-func (st *staging) describeConflicts(ctx context.Context) error {
+func (ck *checker) describeConflicts(ctx context.Context) error {
 	room := branch.ReportBytes
-	for _, l := range st.landings {
+	for _, l := range ck.landings {
 		var keys []string
 		conflicts := map[string]*branch.Conflict{}
-		for i, conflict := range st.Conflicts {
+		for i, conflict := range ck.Conflicts {
 			if conflict.Store == branch.Rows && conflict.Table == l.Theirs.Display() {
-				keys, conflicts[conflict.Key] = append(keys, conflict.Key), &st.Conflicts[i]
+				keys, conflicts[conflict.Key] = append(keys, conflict.Key), &ck.Conflicts[i]
 			}
 		}
 		if len(keys) == 0 {
@@ -144,7 +144,7 @@ func (st *staging) describeConflicts(ctx context.Context) error {
 		}
 		var key string
 		var base, ours, theirs []byte
-		result, _ := st.conn.Query(ctx, render("sides", l), keys)
+		result, _ := ck.conn.Query(ctx, render("sides", l), keys)
 		_, err := pgx.ForEachRow(result, []any{&key, &base, &ours, &theirs}, func() error {
 			conflict := conflicts[key]
 			conflict.Base, conflict.Ours = orNull(base), orNull(ours)

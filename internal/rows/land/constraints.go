@@ -69,19 +69,19 @@ func (e foreignKeyEnd) IsBranchsKey() bool {
 }
 
 // rules returns the target's constraints that the merge could break.
-func (st *staging) rules() (rules []rule) {
-	for _, l := range st.landings {
-		rules = append(append(rules, checkRules(l)...), st.aliasRules(l)...)
+func (ck *checker) rules() (rules []rule) {
+	for _, l := range ck.landings {
+		rules = append(append(rules, checkRules(l)...), ck.aliasRules(l)...)
 		for _, part := range l.Theirs.Parts() {
 			for _, index := range part.Indexes {
-				rules = append(rules, st.indexRules(l, part, index)...)
+				rules = append(rules, ck.indexRules(l, part, index)...)
 			}
 		}
 	}
-	for _, table := range st.theirs.Tables {
+	for _, table := range ck.theirs.Tables {
 		for _, part := range table.Parts() {
 			for _, key := range part.ForeignKeys {
-				rules = append(rules, st.foreignKeyRules(table, part, key)...)
+				rules = append(rules, ck.foreignKeyRules(table, part, key)...)
 			}
 		}
 	}
@@ -158,7 +158,7 @@ func checkRules(l *landing) (rules []rule) {
 	return rules
 }
 
-func (st *staging) indexRules(l *landing, part schema.Partition, index schema.Index) []rule {
+func (tx *transaction) indexRules(l *landing, part schema.Partition, index schema.Index) []rule {
 	query := indexQuery{l, fmt.Sprintf("(%s) AND (%s)", cmp.Or(part.Constraint, "true"), cmp.Or(index.Predicate, "true")), index}
 	isKey := len(l.Theirs.Key) > 0 && slices.EqualFunc(index.Keys, l.Theirs.KeyColumns(), func(key schema.IndexKey, c *schema.Column) bool {
 		return key.Column == c.Name && key.Collation == c.Collation && key.Operator == c.Equal && key.As == ""
@@ -182,20 +182,20 @@ func (st *staging) indexRules(l *landing, part schema.Partition, index schema.In
 			return nil
 		}
 		check := checkQuery{Landing: l, Scope: "true", Expression: fmt.Sprintf("CASE WHEN %s THEN %s END", cmp.Or(part.Constraint, "true"), index.Computable())}
-		known := ddl.HasComputed(st.ours, st.theirs, l.Theirs.Table, index)
+		known := ddl.HasComputed(tx.ours, tx.theirs, l.Theirs.Table, index)
 		return []rule{{kind: branch.Constraint, query: render("check", check), expression: expression, computes: true, optional: known, landing: l}}
 	}
 	return nil
 }
 
-func (st *staging) foreignKeyRules(table *schema.Table, part schema.Partition, key schema.ForeignKey) []rule {
-	parent := st.theirs.Table(key.Parent)
+func (ck *checker) foreignKeyRules(table *schema.Table, part schema.Partition, key schema.ForeignKey) []rule {
+	parent := ck.theirs.Table(key.Parent)
 	if parent == nil {
 		return nil // an extension's table, which no branch writes and in which the source found its parents
 	}
 	query := foreignKeyQuery{
-		Child:     st.foreignKeyEnd(table, part.Name, key.Columns),
-		Parent:    st.foreignKeyEnd(parent, key.Parent, key.ParentColumns),
+		Child:     ck.foreignKeyEnd(table, part.Name, key.Columns),
+		Parent:    ck.foreignKeyEnd(parent, key.Parent, key.ParentColumns),
 		Operators: key.Operators,
 	}
 	if query.Child.Landing == nil && query.Parent.Landing == nil {
@@ -206,13 +206,13 @@ func (st *staging) foreignKeyRules(table *schema.Table, part schema.Partition, k
 		query.Equalities = append(query.Equalities, parent.Equality(column))
 	}
 	query.Child.Referenced, query.Parent.Referenced = query.Parent.Columns, query.Parent.Columns
-	query.Sparing = st.sparingParent(query, key)
+	query.Sparing = ck.sparingParent(query, key)
 	r := rule{
 		kind: branch.ForeignKey, query: render("foreign key", query), landing: query.Child.Landing, parent: query.Parent.Landing,
 		computes: query.Child.Scope+query.Parent.Scope != "",
 		detail:   fmt.Sprintf("would leave a row of %s without its row of %s (foreign key %q)", part.Display(), key.Parent.Display(), key.Name),
 	}
-	if st.target.IsMainNow() && query.Parent.Landing != nil {
+	if ck.target.IsMainNow() && query.Parent.Landing != nil {
 		r.lock = render("lock parents", query)
 	}
 	return []rule{r}
@@ -220,10 +220,10 @@ func (st *staging) foreignKeyRules(table *schema.Table, part schema.Partition, k
 
 // sparingParent returns a query's Sparing. A key that is NOT VALID on both sides has spared the source's older rows, and spares them again.
 // But main takes none from a branch, which could have dropped the key to write them.
-func (st *staging) sparingParent(query foreignKeyQuery, key schema.ForeignKey) *foreignKeyEnd {
-	child, parent := query.Child.Landing, schema.Counterpart(st.ours.Tables, query.Parent.Rows.Table)
-	if !strings.HasSuffix(key.Definition, " NOT VALID") || st.target.IsMainNow() && st.plan.Undo == nil || child == nil || child.Joining() ||
-		parent == nil || st.excluded[parent.Serial()] || query.Parent.Scope != "" {
+func (of *offer) sparingParent(query foreignKeyQuery, key schema.ForeignKey) *foreignKeyEnd {
+	child, parent := query.Child.Landing, schema.Counterpart(of.ours.Tables, query.Parent.Rows.Table)
+	if !strings.HasSuffix(key.Definition, " NOT VALID") || of.target.IsMainNow() && of.plan.Undo == nil || child == nil || child.Joining() ||
+		parent == nil || of.excluded[parent.Serial()] || query.Parent.Scope != "" {
 		return nil
 	}
 	if !slices.ContainsFunc(child.Ours.Parts(), func(part schema.Partition) bool {
@@ -242,16 +242,16 @@ func (st *staging) sparingParent(query foreignKeyQuery, key schema.ForeignKey) *
 	return end
 }
 
-func (st *staging) foreignKeyEnd(table *schema.Table, name schema.Name, columns []string) foreignKeyEnd {
-	end := foreignKeyEnd{Rows: lineage.Table{Table: table, Layers: st.target}}
+func (ck *checker) foreignKeyEnd(table *schema.Table, name schema.Name, columns []string) foreignKeyEnd {
+	end := foreignKeyEnd{Rows: lineage.Table{Table: table, Layers: ck.target}}
 	if partition := table.Partition(name); partition != nil {
 		end.Scope = partition.Constraint
 	}
 	for _, column := range columns {
 		end.Columns = append(end.Columns, table.Column(column))
 	}
-	if i := slices.IndexFunc(st.landings, func(l *landing) bool { return l.Theirs.Table == table }); i >= 0 {
-		end.Landing = st.landings[i]
+	if i := slices.IndexFunc(ck.landings, func(l *landing) bool { return l.Theirs.Table == table }); i >= 0 {
+		end.Landing = ck.landings[i]
 	}
 	return end
 }

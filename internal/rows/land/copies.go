@@ -15,14 +15,14 @@ import (
 // keys that were gone. So it can hold writes of main's that another branch lacks, and show none of them as versions.
 
 // copyHidesMain reports whether a table is such a copy, given what its own side and the other know.
-func (st *staging) copyHidesMain(ctx context.Context, table lineage.Table, own, other branch.Knowledge) (bool, error) {
-	agreed := schema.Counterpart(st.agreed.Tables, table.Table)
+func (tx *transaction) copyHidesMain(ctx context.Context, table lineage.Table, own, other branch.Knowledge) (bool, error) {
+	agreed := schema.Counterpart(tx.agreed.Tables, table.Table)
 	if !table.Private || other[branch.Main].Covers(own[branch.Main]) || agreed != nil && agreed.ID == table.ID {
 		return false, nil
 	}
 	var onMain [2]*schema.Table
 	for i, side := range []branch.Knowledge{other, own} {
-		catalog, err := st.mainAsKnown(ctx, side)
+		catalog, err := tx.mainAsKnown(ctx, side)
 		if err != nil {
 			return false, err
 		}
@@ -36,36 +36,36 @@ func (st *staging) copyHidesMain(ctx context.Context, table lineage.Table, own, 
 		return true, nil
 	}
 	rows := lineage.Table{Table: has, Layers: lineage.Layers{lineage.Known(own).Of(branch.Main)}}
-	return ask.One[bool](ctx, st.conn, render("hidden by a copy", struct {
+	return ask.One[bool](ctx, tx.conn, render("hidden by a copy", struct {
 		Copy lineage.Table
 		Main stretch
 	}{table, stretch{Rows: rows, Of: has, Floor: lineage.Known(other).Of(branch.Main)}}))
 }
 
 // mainAsKnown returns main's schema at the cut of it that one side knows.
-func (st *staging) mainAsKnown(ctx context.Context, known branch.Knowledge) (*schema.Catalog, error) {
-	return st.CatalogAt(ctx, lineage.Layers{{Branch: branch.Main, Cut: known[branch.Main]}})
+func (of *offer) mainAsKnown(ctx context.Context, known branch.Knowledge) (*schema.Catalog, error) {
+	return of.CatalogAt(ctx, lineage.Layers{{Branch: branch.Main, Cut: known[branch.Main]}})
 }
 
 // checkCopies reports the tables in which one side's copy hides writes that go because the other has dropped or rewritten it.
 // Where that side has versions to lose as well, the usual checks report it.
-func (st *staging) checkCopies(ctx context.Context, merged *schema.Catalog) error {
-	for _, agreed := range st.agreed.Tables {
-		ours, theirs := schema.Counterpart(st.ours.Tables, agreed), schema.Counterpart(st.found.Tables, agreed)
+func (ck *checker) checkCopies(ctx context.Context, merged *schema.Catalog) error {
+	for _, agreed := range ck.agreed.Tables {
+		ours, theirs := schema.Counterpart(ck.ours.Tables, agreed), schema.Counterpart(ck.found.Tables, agreed)
 		table := schema.Counterpart(merged.Tables, agreed)
-		_, whole := st.whole[agreed.Serial()]
-		side, own, other, wrote, name, keep := lineage.Table{Table: theirs, Layers: st.target}, st.plan.Received, st.plan.Known, st.targetWrote, "target", branch.Ours
+		_, whole := ck.whole[agreed.Serial()]
+		side, own, other, wrote, name, keep := lineage.Table{Table: theirs, Layers: ck.target}, ck.plan.Received, ck.plan.Known, ck.targetWrote, "target", branch.Ours
 		switch {
-		case st.excluded[agreed.Serial()]:
+		case ck.excluded[agreed.Serial()]:
 			continue
 		case theirs != nil && (table == nil || whole || !ddl.Related(theirs, table)):
 		case ours != nil && (table == nil || !ddl.Related(ours, table)):
-			side = lineage.Table{Table: ours, Layers: lineage.Of(st.plan.Source, st.plan.Layers[0])}
-			own, other, wrote, name, keep = other, own, st.sourceWrote, "source", branch.Theirs
+			side = lineage.Table{Table: ours, Layers: lineage.Of(ck.plan.Source, ck.plan.Layers[0])}
+			own, other, wrote, name, keep = other, own, ck.sourceWrote, "source", branch.Theirs
 		default:
 			continue
 		}
-		hides, err := st.copyHidesMain(ctx, side, own, other)
+		hides, err := ck.copyHidesMain(ctx, side, own, other)
 		if err != nil {
 			return err
 		} else if !hides {
@@ -74,7 +74,7 @@ func (st *staging) checkCopies(ctx context.Context, merged *schema.Catalog) erro
 		if listed, err := wrote(ctx, side.Table); err != nil {
 			return err
 		} else if !listed {
-			st.tableConflict(side.Table, "the "+name+" has taken main's writes to this table, and the other side drops or rewrites it", fmt.Sprint(side.ID), keep)
+			ck.tableConflict(side.Table, "the "+name+" has taken main's writes to this table, and the other side drops or rewrites it", fmt.Sprint(side.ID), keep)
 		}
 	}
 	return nil

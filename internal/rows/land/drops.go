@@ -83,18 +83,18 @@ func (st *staging) dropDue(ctx context.Context, owner string, drops []ddl.Drop, 
 }
 
 // tryDrop returns PostgreSQL's refusal if something depends on what is to be dropped.
-func (st *staging) tryDrop(ctx context.Context, owner string, drop ddl.Drop) (*pgconn.PgError, error) {
-	if _, err := st.conn.Exec(ctx, "SAVEPOINT dropping"); err != nil {
+func (tx *transaction) tryDrop(ctx context.Context, owner string, drop ddl.Drop) (*pgconn.PgError, error) {
+	if _, err := tx.conn.Exec(ctx, "SAVEPOINT dropping"); err != nil {
 		return nil, err
 	}
-	cells, end := slices.Clone(st.cells), "RELEASE dropping"
-	_, err := st.confine(ctx, owner, kindDDL, drop.Statement)
+	cells, end := slices.Clone(tx.cells), "RELEASE dropping"
+	_, err := tx.confine(ctx, owner, kindDDL, drop.Statement)
 	refusal, _ := errors.AsType[*pgconn.PgError](err)
 	if sqlstate.Of(err) == sqlstate.DependentObjects {
-		st.cells, end = cells, "ROLLBACK TO dropping; "+end
+		tx.cells, end = cells, "ROLLBACK TO dropping; "+end
 	} else if err != nil {
 		return nil, err
 	}
-	_, err = st.conn.Exec(ctx, end)
+	_, err = tx.conn.Exec(ctx, end)
 	return refusal, err
 }

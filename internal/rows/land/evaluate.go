@@ -12,38 +12,38 @@ import (
 )
 
 // search is find for a query that may compute the user's expressions. Into a branch, it then runs with no rights.
-func (st *staging) search(ctx context.Context, owner string, computes bool, query string) ([]finding, error) {
-	if computes && !st.target.IsMainNow() {
-		return st.evaluate(ctx, query)
+func (tx *transaction) search(ctx context.Context, owner string, computes bool, query string) ([]finding, error) {
+	if computes && !tx.target.IsMainNow() {
+		return tx.evaluate(ctx, query)
 	}
-	return st.find(ctx, owner, query)
+	return tx.find(ctx, owner, query)
 }
 
 // evaluate runs a query for findings that holds expressions of a branch's, and needs no cell. The query becomes a view, through which
 // it reads side tables, while whatever it calls has no rights. All of it lasts only as long as a savepoint.
-func (st *staging) evaluate(ctx context.Context, query string) (findings []finding, err error) {
-	if _, err := st.conn.Exec(ctx, `SAVEPOINT evaluating; SELECT tine.enter(), tine.begin_making(); `+ddl.FindOperators); err != nil {
+func (tx *transaction) evaluate(ctx context.Context, query string) (findings []finding, err error) {
+	if _, err := tx.conn.Exec(ctx, `SAVEPOINT evaluating; SELECT tine.enter(), tine.begin_making(); `+ddl.FindOperators); err != nil {
 		return nil, err
 	}
-	view := fmt.Sprint("findings_", st.xid)
+	view := fmt.Sprint("findings_", tx.xid)
 	create := "CREATE VIEW tine." + view + " (key, identity, holder) AS " + query
-	err = st.conn.Conn().PgConn().ExecParams(ctx, create, nil, nil, nil, nil).Read().Err // which takes only one statement
+	err = tx.conn.Conn().PgConn().ExecParams(ctx, create, nil, nil, nil, nil).Read().Err // which takes only one statement
 	if err == nil {
-		_, err = st.conn.Exec(ctx, render("lend findings", view))
+		_, err = tx.conn.Exec(ctx, render("lend findings", view))
 	}
 	if err == nil {
-		result, _ := st.conn.Query(ctx, "SELECT * FROM tine."+view+"()", pgx.QueryExecModeExec)
+		result, _ := tx.conn.Query(ctx, "SELECT * FROM tine."+view+"()", pgx.QueryExecModeExec)
 		findings, err = pgx.CollectRows(result, pgx.RowToStructByPos[finding])
 	}
-	if _, failed := st.conn.Exec(ctx, `ROLLBACK TO evaluating; RELEASE evaluating`); failed != nil {
+	if _, failed := tx.conn.Exec(ctx, `ROLLBACK TO evaluating; RELEASE evaluating`); failed != nil {
 		return nil, errors.Join(err, failed)
 	}
 	return findings, err
 }
 
 // evaluateDefault returns the text of a column's default value, or nil.
-func (st *staging) evaluateDefault(ctx context.Context, catalog *schema.Catalog, c *schema.Column) (*string, error) {
-	findings, err := st.evaluate(ctx, fmt.Sprintf("SELECT value, '', NULL::json FROM (SELECT (%s)::%s::text OFFSET 0) v (value) WHERE value IS NOT NULL",
+func (tx *transaction) evaluateDefault(ctx context.Context, catalog *schema.Catalog, c *schema.Column) (*string, error) {
+	findings, err := tx.evaluate(ctx, fmt.Sprintf("SELECT value, '', NULL::json FROM (SELECT (%s)::%s::text OFFSET 0) v (value) WHERE value IS NOT NULL",
 		ddl.Realize(catalog, c.Default), c.Stored))
 	if len(findings) == 0 {
 		return nil, err

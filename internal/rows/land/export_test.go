@@ -13,9 +13,9 @@ func Statement(name string, plan *branch.Merge, table *schema.Table) string {
 	switch name {
 	case "pasts":
 		plan.Reclaim = cutsOfMain{plan.Known[branch.Main]}
-		return render(name, (&staging{plan: plan, target: l.Theirs.Layers, xid: 3}).newPastsQuery(l))
+		return render(name, (&transaction{offer: offer{plan: plan, target: l.Theirs.Layers}, xid: 3}).newPastsQuery(l))
 	case "record on main", "record in a branch":
-		return render(name, &recorder{Landing: l, rows: []recordedRow{{Key: []string{"1"}}}})
+		return render(name, &recorder{Landing: l, runs: []*recordedRun{{Keys: [][]string{{"1"}}, Replaces: true}}})
 	}
 	return render(name, l)
 }

@@ -57,21 +57,21 @@ func (st *staging) lostRows(serial uint32) bool {
 
 // findUnplaced returns the definitions of which merged does not have all the source's changes, although nobody has rejected those:
 // a choice has kept a new table or column out, or the source drops something that only Since has.
-func (st *staging) findUnplaced(merged *schema.Catalog) (parts []branch.Part) {
-	if st.plan.Undo != nil || len(st.choices) == 0 && st.plan.Since == nil {
+func (tx *transaction) findUnplaced(merged *schema.Catalog) (parts []branch.Part) {
+	if tx.plan.Undo != nil || len(tx.choices) == 0 && tx.plan.Since == nil {
 		return nil
 	}
-	pieces := ddl.Unplaced(st.agreed, st.ours, merged)
-	if st.plan.Since != nil {
-		theirs := ddl.Differences(st.agreed, st.found)
-		for _, p := range ddl.Differences(st.agreed, st.ours) {
+	pieces := ddl.Unplaced(tx.agreed, tx.ours, merged)
+	if tx.plan.Since != nil {
+		theirs := ddl.Differences(tx.agreed, tx.found)
+		for _, p := range ddl.Differences(tx.agreed, tx.ours) {
 			part := branch.DefinitionOf(p.Serial())
-			if p.After == "" && slices.Contains(theirs, p) && !st.plan.Theirs.Of(part).Holds(st.plan.Omitted.Of(part)) {
+			if p.After == "" && slices.Contains(theirs, p) && !tx.plan.Theirs.Of(part).Holds(tx.plan.Omitted.Of(part)) {
 				pieces = append(pieces, p)
 			}
 		}
 	}
-	definitions := ddl.Definitions(st.agreed, st.ours)
+	definitions := ddl.Definitions(tx.agreed, tx.ours)
 	for _, p := range pieces {
 		if part, isObject := definitions[p.Serial()]; isObject {
 			parts = append(parts, part)

@@ -22,12 +22,12 @@ func namesColumn(name string, table *schema.Table, c *schema.Column) bool {
 }
 
 // checkGreatest refuses a name that could settle nothing, which is likely to be a mistake.
-func (st *staging) checkGreatest() error {
-	for _, name := range st.plan.Options.Greatest {
+func (of *offer) checkGreatest() error {
+	for _, name := range of.plan.Options.Greatest {
 		has := func(table *schema.Table) bool {
 			return slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return namesColumn(name, table, &c) && ordered.MatchString(c.Stored) })
 		}
-		if !slices.ContainsFunc(st.ours.Tables, has) {
+		if !slices.ContainsFunc(of.ours.Tables, has) {
 			return branch.ErrInvalid.Withf("cannot keep the greatest %q: the branch has no such column of timestamps, dates or numbers", name)
 		}
 	}

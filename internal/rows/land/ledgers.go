@@ -35,19 +35,19 @@ func (l *landing) Unmatched() []*schema.Column {
 }
 
 // matchRemovals finds those values. Where there is no single one, the removals do not match, and are conflicts.
-func (st *staging) matchRemovals(ctx context.Context) error {
-	for _, l := range st.landings {
+func (ck *checker) matchRemovals(ctx context.Context) error {
+	for _, l := range ck.landings {
 		columns := l.Unmatched()
 		if len(l.Theirs.Key) > 0 || len(columns) == 0 || l.whole || l.Theirs.Private {
 			continue
 		}
-		events, err := ask.One[ddl.Events](ctx, st.conn, render("events", l))
+		events, err := ask.One[ddl.Events](ctx, ck.conn, render("events", l))
 		if err != nil {
 			return err
 		} else if events&ddl.Deletes == 0 {
 			continue
 		}
-		found, err := st.unmatchedValues(ctx, l)
+		found, err := ck.unmatchedValues(ctx, l)
 		if err != nil {
 			return err
 		} else if len(found) != 1 {
@@ -55,7 +55,7 @@ func (st *staging) matchRemovals(ctx context.Context) error {
 		}
 		l.matched = map[*schema.Column]string{}
 		for i, c := range columns {
-			shared, err := st.fillsAlike(ctx, c)
+			shared, err := ck.fillsAlike(ctx, c)
 			switch {
 			case err != nil:
 				return err
@@ -72,34 +72,34 @@ func (st *staging) matchRemovals(ctx context.Context) error {
 
 // unmatchedValues returns up to two sets of them. The cut lacks the rows that the source has merged since, and all of
 // them once main has dropped a column. Those are matched only if they still hold what the columns were added with.
-func (st *staging) unmatchedValues(ctx context.Context, l *landing) ([][]*string, error) {
-	if left := schema.Counterpart(st.left.Tables, l.Theirs.Table); left != nil && left.ID == l.Theirs.ID {
-		if found, err := ask.All[[]*string](ctx, st.conn, render("inherited values", l)); err != nil || len(found) > 0 {
+func (tx *transaction) unmatchedValues(ctx context.Context, l *landing) ([][]*string, error) {
+	if left := schema.Counterpart(tx.left.Tables, l.Theirs.Table); left != nil && left.ID == l.Theirs.ID {
+		if found, err := ask.All[[]*string](ctx, tx.conn, render("inherited values", l)); err != nil || len(found) > 0 {
 			return found, err
 		}
 	}
-	if st.plan.Target.Host != branch.MainHost {
-		return ask.All[[]*string](ctx, st.conn, render("first values on a host", l))
+	if tx.plan.Target.Host != branch.MainHost {
+		return ask.All[[]*string](ctx, tx.conn, render("first values on a host", l))
 	}
-	return ask.All[[]*string](ctx, st.conn, render("first values", l))
+	return ask.All[[]*string](ctx, tx.conn, render("first values", l))
 }
 
 // fillsAlike reports whether the rows that one statement inserts all get the same default in one of the target's columns.
-func (st *staging) fillsAlike(ctx context.Context, c *schema.Column) (bool, error) {
+func (tx *transaction) fillsAlike(ctx context.Context, c *schema.Column) (bool, error) {
 	if c.Identity != "" || c.Default == "" || slices.Contains(clockDefaults, c.Default) {
 		return c.Identity == "", nil
 	}
-	return st.inertDefault(ctx, st.theirs, c)
+	return tx.inertDefault(ctx, tx.theirs, c)
 }
 
 // findReplaced gives a landing the rows that main removed when the target's rewritten ledger landed there whole, if the merge brings that.
 // The target's table began empty, so those removals must not come back to it.
-func (st *staging) findReplaced(ctx context.Context, l *landing) error {
+func (of *offer) findReplaced(ctx context.Context, l *landing) error {
 	main := l.OnMain()
 	if len(l.Ours.Key) > 0 || l.whole || l.Undo != nil || !main.HasMain() || !l.Theirs.Private || l.Theirs.Family == l.Ours.Family {
 		return nil
 	}
-	known, err := st.mainAsKnown(ctx, st.plan.Received)
+	known, err := of.mainAsKnown(ctx, of.plan.Received)
 	if err != nil {
 		return err
 	}
@@ -127,11 +127,11 @@ func (l *landing) SettlingExtras(row, removals string) string {
 func (l *landing) LandingExtras() string { return l.SettlingExtras("o", render("settled removals", l)) }
 
 // hasUnreturned reports whether a landing cancels entries that main does not bring back.
-func (st *staging) hasUnreturned(ctx context.Context, l *landing) (bool, error) {
+func (tx *transaction) hasUnreturned(ctx context.Context, l *landing) (bool, error) {
 	if !l.Cancels() {
 		return false, nil
 	}
-	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("unreturned", l)+")")
+	return ask.One[bool](ctx, tx.conn, "SELECT EXISTS ("+render("unreturned", l)+")")
 }
 
 // IsCancelled is SQL for whether the target's entry v arrives again, as main's.
@@ -147,14 +147,14 @@ func (l *landing) Smuggled() lineage.Writes {
 
 // outlastsCancellations reports whether the source's writes to a table that the target has dropped or rebuilt are more than main's copies of the target's own.
 // They can be so even if it wrote nothing on balance: main may have removed a row that it took from the target.
-func (st *staging) outlastsCancellations(ctx context.Context, ours *schema.Table, wrote bool) (bool, error) {
-	had := schema.Counterpart(st.agreed.Tables, ours)
-	l := newLanding(st.plan, ours, nil, lineage.Table{Table: had, Layers: st.target})
+func (tx *transaction) outlastsCancellations(ctx context.Context, ours *schema.Table, wrote bool) (bool, error) {
+	had := schema.Counterpart(tx.agreed.Tables, ours)
+	l := newLanding(tx.plan, ours, nil, lineage.Table{Table: had, Layers: tx.target})
 	query := "ours"
 	if !l.Cancels() || !ddl.Related(had, ours) || wrote && ddl.Altered(had, ours) {
 		return wrote, nil
 	} else if ddl.Altered(had, ours) {
 		query = "cancellations"
 	}
-	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render(query, l)+")")
+	return ask.One[bool](ctx, tx.conn, "SELECT EXISTS ("+render(query, l)+")")
 }

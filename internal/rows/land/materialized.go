@@ -14,41 +14,41 @@ import (
 // A branch's REFRESH gives a materialized view new side tables, and so is a change to its schema. Main's leaves only history.
 
 // findRefilled notes the views whose rows the merge must bring or take back, although the schemas may not say so.
-func (st *staging) findRefilled(ctx context.Context) (err error) {
-	for _, view := range st.ours.Views {
-		agreed := schema.Counterpart(st.agreed.Views, view)
-		if view.Rows == nil || agreed == nil || agreed.Rows == nil || st.plan.Undo == nil && (st.target.IsMainNow() || !st.plan.BringsMain()) {
+func (of *offer) findRefilled(ctx context.Context) (err error) {
+	for _, view := range of.ours.Views {
+		agreed := schema.Counterpart(of.agreed.Views, view)
+		if view.Rows == nil || agreed == nil || agreed.Rows == nil || of.plan.Undo == nil && (of.target.IsMainNow() || !of.plan.BringsMain()) {
 			continue
 		}
 		var refilled bool
-		switch main := newLanding(st.plan, view.Rows, nil, lineage.Table{Table: view.Rows}).OnMain(); {
-		case st.plan.Undo != nil && st.target.IsMainNow():
-			refilled, err = ask.One[bool](ctx, st.Pool, "SELECT EXISTS (SELECT "+render("undone writes", newLanding(st.plan, agreed.Rows, nil, lineage.Table{Table: agreed.Rows}))+")")
-		case st.plan.Undo != nil || view.Rows.Private:
+		switch main := newLanding(of.plan, view.Rows, nil, lineage.Table{Table: view.Rows}).OnMain(); {
+		case of.plan.Undo != nil && of.target.IsMainNow():
+			refilled, err = ask.One[bool](ctx, of.Pool, "SELECT EXISTS (SELECT "+render("undone writes", newLanding(of.plan, agreed.Rows, nil, lineage.Table{Table: agreed.Rows}))+")")
+		case of.plan.Undo != nil || view.Rows.Private:
 			refilled = view.Rows.ID != agreed.Rows.ID
 		case main.HasMain():
-			refilled, err = ask.One[bool](ctx, st.Pool, "SELECT EXISTS ("+render("main's keys", main)+")")
+			refilled, err = ask.One[bool](ctx, of.Pool, "SELECT EXISTS ("+render("main's keys", main)+")")
 		}
 		if err != nil {
 			return err
 		} else if refilled {
-			st.refilled = append(st.refilled, view)
+			of.refilled = append(of.refilled, view)
 		}
 	}
 	return nil
 }
 
 // fillViews gives the target the rows of each materialized view that the source has refreshed, and leaves it its own of the others.
-func (st *staging) fillViews(ctx context.Context, m *ddl.Merge, merged *schema.Catalog) error {
-	refreshed := m.Refreshed(merged, st.refilled)
+func (tx *transaction) fillViews(ctx context.Context, m *ddl.Merge, merged *schema.Catalog) error {
+	refreshed := m.Refreshed(merged, tx.refilled)
 	for i, view := range merged.Views {
-		theirs, filled := schema.Counterpart(st.found.Views, view), *view
+		theirs, filled := schema.Counterpart(tx.found.Views, view), *view
 		switch {
 		case slices.Contains(refreshed, view):
-			if ours := schema.Counterpart(st.refilled, view); ours != nil {
+			if ours := schema.Counterpart(tx.refilled, view); ours != nil {
 				filled.Rows, filled.Unfilled = ours.Rows, false
 			}
-			if err := st.fillView(ctx, &filled, theirs); err != nil {
+			if err := tx.fillView(ctx, &filled, theirs); err != nil {
 				return err
 			}
 		case view.Kind == "m" && theirs != nil && theirs != view && slices.Equal(theirs.Columns, view.Columns) && rowsID(theirs) != rowsID(view):
@@ -66,20 +66,20 @@ func (st *staging) fillViews(ctx context.Context, m *ddl.Merge, merged *schema.C
 }
 
 // fillView writes a view's rows to the target, in new side tables if they are main's. The target still has those that a revert brings back.
-func (st *staging) fillView(ctx context.Context, view, theirs *schema.View) (err error) {
+func (tx *transaction) fillView(ctx context.Context, view, theirs *schema.View) (err error) {
 	source := view.Rows
-	if source == nil || st.plan.Undo != nil || source.Private && rowsID(theirs) == source.ID {
+	if source == nil || tx.plan.Undo != nil || source.Private && rowsID(theirs) == source.ID {
 		return nil
 	}
 	if !source.Private {
-		if view.Rows, err = st.makeCopy(ctx, source, source); err != nil {
+		if view.Rows, err = tx.makeCopy(ctx, source, source); err != nil {
 			return err
 		}
 		view.Rows.Family = source.ID
 	}
-	l := newLanding(st.plan, source, nil, lineage.Table{Table: view.Rows, Layers: st.target})
-	l.copyWhole(st.plan)
-	_, err = st.conn.Exec(ctx, render("write versions", l))
+	l := newLanding(tx.plan, source, nil, lineage.Table{Table: view.Rows, Layers: tx.target})
+	l.copyWhole(tx.plan)
+	_, err = tx.conn.Exec(ctx, render("write versions", l))
 	return err
 }
 
@@ -92,9 +92,9 @@ func rowsID(view *schema.View) int64 {
 }
 
 // validateViews holds the rows of each materialized view, which are all one side's, to the unique indexes that only the other side had.
-func (st *staging) validateViews(ctx context.Context) error {
-	for _, view := range st.theirs.Views {
-		ours, theirs := schema.Counterpart(st.ours.Views, view), schema.Counterpart(st.found.Views, view)
+func (ck *checker) validateViews(ctx context.Context) error {
+	for _, view := range ck.theirs.Views {
+		ours, theirs := schema.Counterpart(ck.ours.Views, view), schema.Counterpart(ck.found.Views, view)
 		if view.Rows == nil || view.Layout == nil || view.Unfilled || ours == nil || theirs == nil || ours.Layout == nil || theirs.Layout == nil {
 			continue
 		}
@@ -102,37 +102,37 @@ func (st *staging) validateViews(ctx context.Context) error {
 		if rowsID(view) != rowsID(theirs) {
 			filler = ours
 		}
-		if err := st.validateView(ctx, view, filler.Layout.Indexes, rowsID(ours) == rowsID(theirs) && filler == theirs); err != nil {
-			return st.report(branch.Schema, err)
+		if err := ck.validateView(ctx, view, filler.Layout.Indexes, rowsID(ours) == rowsID(theirs) && filler == theirs); err != nil {
+			return ck.report(branch.Schema, err)
 		}
 	}
 	return nil
 }
 
 // validateView does that for one, whose rows have passed some indexes. If shared, both sides keep them in the same side tables.
-func (st *staging) validateView(ctx context.Context, view *schema.View, passed []schema.Index, shared bool) error {
+func (ck *checker) validateView(ctx context.Context, view *schema.View, passed []schema.Index, shared bool) error {
 	before := *view.Layout
 	before.Indexes = passed
-	rows := "(" + render("plain rows", lineage.Table{Table: view.Rows, Layers: st.target}) + ")"
-	queries := ddl.Validations(st.theirs, &before, view.Layout, func(schema.Name) string { return rows })
+	rows := "(" + render("plain rows", lineage.Table{Table: view.Rows, Layers: ck.target}) + ")"
+	queries := ddl.Validations(ck.theirs, &before, view.Layout, func(schema.Name) string { return rows })
 	if len(queries) == 0 {
 		return nil
 	}
 	if shared {
-		if differs, err := st.anyDiffers(ctx, map[*schema.Table]bool{view.Rows: true}); err != nil || !differs {
+		if differs, err := ck.anyDiffers(ctx, map[*schema.Table]bool{view.Rows: true}); err != nil || !differs {
 			return err
 		}
 	}
-	for i, step := range ddl.Validations(st.theirs, &before, view.Layout, schema.Name.SQL) {
+	for i, step := range ddl.Validations(ck.theirs, &before, view.Layout, schema.Name.SQL) {
 		if step.Fail == nil {
 			continue
 		}
-		if pure, err := ddl.Pure(ctx, st.conn, st.theirs, step.SQL); err != nil {
+		if pure, err := ddl.Pure(ctx, ck.conn, ck.theirs, step.SQL); err != nil {
 			return err
 		} else if !pure {
 			return branch.ErrUnsupported.Withf("the branches differ in the rows of %s, and a unique index on it calls a function that a merge between branches cannot run; drop the index, and make it again after the merge", view.Display())
 		}
-		if broken, err := st.evaluate(ctx, "SELECT '', '', NULL::json WHERE EXISTS ("+ddl.Realize(st.theirs, queries[i].SQL)+")"); err != nil {
+		if broken, err := ck.evaluate(ctx, "SELECT '', '', NULL::json WHERE EXISTS ("+ddl.Realize(ck.theirs, queries[i].SQL)+")"); err != nil {
 			return err
 		} else if len(broken) > 0 {
 			return step.Fail

@@ -9,13 +9,13 @@ import (
 
 // checkNumbers refuses a merge whose two sides have each given one number to another object, as PostgreSQL can once its OIDs have
 // wrapped around. It would take the two for one.
-func (st *staging) checkNumbers() {
-	if st.plan.Undo != nil {
+func (ck *checker) checkNumbers() {
+	if ck.plan.Undo != nil {
 		return
 	}
-	withMain := st.target.IsMainNow() || st.plan.Source.Branch == branch.Main
-	mayBeOne := st.agreement.doubts.Unfit || !withMain && st.agreement.doubts.Apart != nil
-	for _, pair := range ddl.Clashes(st.agreed, st.ours, st.found, mayBeOne) {
-		st.refuse("", pair[0], fmt.Sprintf("it has the same OID as the target's %s, since PostgreSQL's have wrapped around; make one of the two again, and drop the old one", pair[1]))
+	withMain := ck.target.IsMainNow() || ck.plan.Source.Branch == branch.Main
+	mayBeOne := ck.agreement.doubts.Unfit || !withMain && ck.agreement.doubts.Apart != nil
+	for _, pair := range ddl.Clashes(ck.agreed, ck.ours, ck.found, mayBeOne) {
+		ck.refuse("", pair[0], fmt.Sprintf("it has the same OID as the target's %s, since PostgreSQL's have wrapped around; make one of the two again, and drop the old one", pair[1]))
 	}
 }

@@ -87,48 +87,48 @@ func (st *staging) limitLocking(ctx context.Context, m *ddl.Merge, merged *schem
 	return cmp.Or(st.buildIndexes(ctx), errAgain)
 }
 
-func (st *staging) canPrepare(ctx context.Context, p *ddl.Preparation, size int64) (bool, error) {
-	if p == nil || size < worthPreparing || st.online.unfit[p.Statement] {
+func (tx *transaction) canPrepare(ctx context.Context, p *ddl.Preparation, size int64) (bool, error) {
+	if p == nil || size < worthPreparing || tx.online.unfit[p.Statement] {
 		return false, nil
 	}
 	if p.Proves() {
-		if may, err := ask.One[bool](ctx, st.conn, `SELECT NOT tine.managed()`); err != nil || !may {
+		if may, err := ask.One[bool](ctx, tx.conn, `SELECT NOT tine.managed()`); err != nil || !may {
 			return false, err
 		}
 	}
-	return ddl.Pure(ctx, st.conn, st.found, p.Computes)
+	return ddl.Pure(ctx, tx.conn, tx.found, p.Computes)
 }
 
 // keepPrepared makes another try of a wait for a lock that has timed out. Another attempt would have to build the indexes again.
-func (st *staging) keepPrepared(err error) error {
-	if sqlstate.Of(err) != sqlstate.LockNotAvailable || len(st.online.ahead) == 0 || st.plan.ID == 0 || st.online.lockWaits == lockTries {
+func (tx *transaction) keepPrepared(err error) error {
+	if sqlstate.Of(err) != sqlstate.LockNotAvailable || len(tx.online.ahead) == 0 || tx.plan.ID == 0 || tx.online.lockWaits == lockTries {
 		return err
 	}
-	st.online.lockWaits++
+	tx.online.lockWaits++
 	time.Sleep(time.Second) // for those who queued behind it
 	return errAgain
 }
 
 // finish runs the statements that follow the rows, and adopts what has been prepared in place of theirs.
-func (st *staging) finish(ctx context.Context, owner string, statements []string) error {
+func (tx *transaction) finish(ctx context.Context, owner string, statements []string) error {
 	for {
 		var p *ddl.Preparation
 		i := slices.IndexFunc(statements, func(statement string) bool {
-			j := slices.IndexFunc(st.online.ahead, func(p *ddl.Preparation) bool { return p.Statement == statement })
+			j := slices.IndexFunc(tx.online.ahead, func(p *ddl.Preparation) bool { return p.Statement == statement })
 			if j >= 0 {
-				p = st.online.ahead[j]
+				p = tx.online.ahead[j]
 			}
 			return j >= 0
 		})
 		if i < 0 {
-			return st.change(ctx, owner, statements)
+			return tx.change(ctx, owner, statements)
 		}
-		if err := st.change(ctx, owner, statements[:i]); err != nil {
+		if err := tx.change(ctx, owner, statements[:i]); err != nil {
 			return err
 		}
-		adopt := st.adoptConstraint
+		adopt := tx.adoptConstraint
 		if p.Index != nil {
-			adopt = st.adoptIndex
+			adopt = tx.adoptIndex
 		}
 		if err := adopt(ctx, owner, p); err != nil {
 			return err

@@ -22,8 +22,8 @@ import (
 const PreparingMerges = `SELECT split_part(relname, '_', 3)::int8 FROM pg_class WHERE relname LIKE 'tine\_prepared\_%' AND relkind = 'i' AND tine.is_prepared(relname)`
 
 // preparedName is that of the index on one of the tables that hold the rows.
-func (st *staging) preparedName(p *ddl.Preparation, leaf schema.Partition) string {
-	return fmt.Sprintf("tine_prepared_%d_%.8x", st.plan.ID, sha256.Sum256(fmt.Append(nil, leaf.OID, p.Statement, p.Index.Built())))
+func (of *offer) preparedName(p *ddl.Preparation, leaf schema.Partition) string {
+	return fmt.Sprintf("tine_prepared_%d_%.8x", of.plan.ID, sha256.Sum256(fmt.Append(nil, leaf.OID, p.Statement, p.Index.Built())))
 }
 
 func leavesOf(table *schema.Table) (leaves []schema.Partition) {
@@ -36,32 +36,32 @@ func leavesOf(table *schema.Table) (leaves []schema.Partition) {
 }
 
 // buildIndexes builds those that are missing, between two transactions. It keeps the merge's tag, by which another node can end it.
-func (st *staging) buildIndexes(ctx context.Context) (err error) {
-	if _, err := st.conn.Exec(ctx, "ROLLBACK"); err != nil {
+func (tx *transaction) buildIndexes(ctx context.Context) (err error) {
+	if _, err := tx.conn.Exec(ctx, "ROLLBACK"); err != nil {
 		return err
 	}
 	defer func() {
-		_, failed := st.conn.Exec(ctx, "RESET lock_timeout; RESET enable_sort; SELECT pg_advisory_unlock_shared("+st.tag()+"); BEGIN")
+		_, failed := tx.conn.Exec(ctx, "RESET lock_timeout; RESET enable_sort; SELECT pg_advisory_unlock_shared("+tx.tag()+"); BEGIN")
 		if failed != nil {
-			err = errors.Join(failed, st.conn.Conn().Close(ctx))
+			err = errors.Join(failed, tx.conn.Conn().Close(ctx))
 		}
 	}()
-	if _, err := st.conn.Exec(ctx, "SET lock_timeout = 0; SET enable_sort = on; SELECT pg_advisory_lock_shared("+st.tag()+")"); err != nil {
+	if _, err := tx.conn.Exec(ctx, "SET lock_timeout = 0; SET enable_sort = on; SELECT pg_advisory_lock_shared("+tx.tag()+")"); err != nil {
 		return err
 	}
-	for _, p := range st.online.ahead {
+	for _, p := range tx.online.ahead {
 		if p.Index == nil {
 			continue
 		}
 		for _, leaf := range leavesOf(p.Was) {
-			statement := fmt.Sprintf("CREATE INDEX CONCURRENTLY IF NOT EXISTS %s ON %s %s", st.preparedName(p, leaf), leaf.SQL(), p.Index.Using)
+			statement := fmt.Sprintf("CREATE INDEX CONCURRENTLY IF NOT EXISTS %s ON %s %s", tx.preparedName(p, leaf), leaf.SQL(), p.Index.Using)
 			if built := p.Index.Built(); built != "" {
 				statement += " WHERE " + built
 			}
-			err := st.conn.Conn().PgConn().ExecParams(ctx, statement, nil, nil, nil, nil).Read().Err
+			err := tx.conn.Conn().PgConn().ExecParams(ctx, statement, nil, nil, nil, nil).Read().Err
 			if refusalBy(err) != nil {
-				slog.Warn("a merge could not build an index ahead of its transaction", "merge", st.plan.ID, "index", p.Name, "error", err)
-				return st.online.giveUp(p)
+				slog.Warn("a merge could not build an index ahead of its transaction", "merge", tx.plan.ID, "index", p.Name, "error", err)
+				return tx.online.giveUp(p)
 			} else if err != nil {
 				return err
 			}
@@ -72,27 +72,27 @@ func (st *staging) buildIndexes(ctx context.Context) (err error) {
 }
 
 // revealIndex lets the merge's own transaction use an index that has been built. See prepared.sql in package rowstore.
-func (st *staging) revealIndex(ctx context.Context, p *ddl.Preparation) error {
+func (tx *transaction) revealIndex(ctx context.Context, p *ddl.Preparation) error {
 	var names []string
 	for _, leaf := range leavesOf(p.Was) {
-		names = append(names, schema.Literal(st.preparedName(p, leaf)))
+		names = append(names, schema.Literal(tx.preparedName(p, leaf)))
 	}
-	_, err := st.conn.Exec(ctx, render("reveal index", strings.Join(names, ", ")))
+	_, err := tx.conn.Exec(ctx, render("reveal index", strings.Join(names, ", ")))
 	return err
 }
 
-func (st *staging) tag() string { return fmt.Sprintf("%d, %d", TagClass, Tag(st.plan.ID)) }
+func (of *offer) tag() string { return fmt.Sprintf("%d, %d", TagClass, Tag(of.plan.ID)) }
 
 // adoptIndex makes what has been built into the index that the source has.
-func (st *staging) adoptIndex(ctx context.Context, owner string, p *ddl.Preparation) error {
+func (tx *transaction) adoptIndex(ctx context.Context, owner string, p *ddl.Preparation) error {
 	// The merge has this lock already. No statement below would take it, and the proofs are worth nothing without it.
-	if _, err := st.conn.Exec(ctx, "LOCK TABLE "+p.Table.SQL()); err != nil {
+	if _, err := tx.conn.Exec(ctx, "LOCK TABLE "+p.Table.SQL()); err != nil {
 		return err
 	}
-	if err := st.revealIndex(ctx, p); err != nil {
+	if err := tx.revealIndex(ctx, p); err != nil {
 		return err
 	}
-	if err := st.confirm(ctx, p); err != nil {
+	if err := tx.confirm(ctx, p); err != nil {
 		return err
 	}
 	table, now := p.Table, leavesOf(p.Table)
@@ -101,14 +101,14 @@ func (st *staging) adoptIndex(ctx context.Context, owner string, p *ddl.Preparat
 		if table.PartitionBy == "" {
 			holder = now[i].Name
 		}
-		built := schema.Name{Schema: holder.Schema, Name: st.preparedName(p, leaf)}
-		if valid, err := ask.One[bool](ctx, st.conn, `SELECT EXISTS (SELECT FROM pg_index WHERE indexrelid = to_regclass($1) AND indisvalid)`, built.SQL()); err != nil {
+		built := schema.Name{Schema: holder.Schema, Name: tx.preparedName(p, leaf)}
+		if valid, err := ask.One[bool](ctx, tx.conn, `SELECT EXISTS (SELECT FROM pg_index WHERE indexrelid = to_regclass($1) AND indisvalid)`, built.SQL()); err != nil {
 			return err
 		} else if !valid { // someone has dropped it
-			return st.online.giveUp(p)
+			return tx.online.giveUp(p)
 		}
 		if p.Proves() {
-			if _, err := st.conn.Exec(ctx, render("complete index", map[string]any{"Index": p.Index, "Table": holder.SQL(), "Built": schema.Literal(built.SQL())})); err != nil {
+			if _, err := tx.conn.Exec(ctx, render("complete index", map[string]any{"Index": p.Index, "Table": holder.SQL(), "Built": schema.Literal(built.SQL())})); err != nil {
 				return err
 			}
 		}
@@ -116,7 +116,7 @@ func (st *staging) adoptIndex(ctx context.Context, owner string, p *ddl.Preparat
 		for tried, taken := 0, table.PartitionBy != ""; taken; tried++ {
 			name = p.Index.PartitionIndexName(holder.Name, tried)
 			var err error
-			if taken, err = ask.One[bool](ctx, st.conn, `SELECT to_regclass($1) IS NOT NULL`, schema.Name{Schema: holder.Schema, Name: name}.SQL()); err != nil {
+			if taken, err = ask.One[bool](ctx, tx.conn, `SELECT to_regclass($1) IS NOT NULL`, schema.Name{Schema: holder.Schema, Name: name}.SQL()); err != nil {
 				return err
 			}
 		}
@@ -124,13 +124,13 @@ func (st *staging) adoptIndex(ctx context.Context, owner string, p *ddl.Preparat
 		if p.Index.Constraint != "" {
 			statements = append(statements, fmt.Sprintf("ALTER TABLE %s ADD CONSTRAINT %s UNIQUE USING INDEX %[2]s", holder.SQL(), schema.Quote(name)))
 		}
-		if err := st.change(ctx, owner, statements); err != nil {
+		if err := tx.change(ctx, owner, statements); err != nil {
 			return err
 		}
 	}
 	fault.Point("merge.index-adopted")
 	if table.PartitionBy != "" { // PostgreSQL finds those of the partitions, and only attaches them
-		return st.change(ctx, owner, []string{p.Statement})
+		return tx.change(ctx, owner, []string{p.Statement})
 	}
 	return nil
 }

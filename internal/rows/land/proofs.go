@@ -89,50 +89,50 @@ func (q proofQuery) Referred(i int) *schema.Column {
 func (q proofQuery) Condition() string { return render(q.Rule, q) }
 
 // prove reads the tables for which the last try made preparations.
-func (st *staging) prove(ctx context.Context) error {
-	st.online.proofs = nil
-	if st.online.generation != st.found.Generation {
+func (tx *transaction) prove(ctx context.Context) error {
+	tx.online.proofs = nil
+	if tx.online.generation != tx.found.Generation {
 		return nil
 	}
 	proofs := map[string][]*proof{}
-	for _, p := range st.online.ahead {
+	for _, p := range tx.online.ahead {
 		proofs[p.Statement] = proofsOf(p)
 		for _, proof := range proofs[p.Statement] {
-			if err := st.establish(ctx, proof); refusalBy(err) != nil { // it may fail on a row that the source corrects
-				return st.online.giveUp(p)
+			if err := tx.establish(ctx, proof); refusalBy(err) != nil { // it may fail on a row that the source corrects
+				return tx.online.giveUp(p)
 			} else if err != nil {
-				return st.keepPrepared(err)
+				return tx.keepPrepared(err)
 			}
 		}
 	}
-	st.online.proofs = proofs
+	tx.online.proofs = proofs
 	fault.Point("merge.proved")
 	return nil
 }
 
-func (st *staging) establish(ctx context.Context, p *proof) (err error) {
-	if _, err := st.conn.Exec(ctx, fmt.Sprintf("LOCK TABLE %s, %s IN ACCESS SHARE MODE", p.Was.SQL(), cmp.Or(p.Parent, p.Was).SQL())); err != nil {
+func (tx *transaction) establish(ctx context.Context, p *proof) (err error) {
+	if _, err := tx.conn.Exec(ctx, fmt.Sprintf("LOCK TABLE %s, %s IN ACCESS SHARE MODE", p.Was.SQL(), cmp.Or(p.Parent, p.Was).SQL())); err != nil {
 		return err
 	}
-	if p.files, err = st.filesOf(ctx, p.Was); err != nil {
+	if p.files, err = tx.filesOf(ctx, p.Was); err != nil {
 		return err
 	}
 	if p.Index != nil && p.Index.Unique { // twins are looked up in it
-		if _, err := st.conn.Exec(ctx, "SAVEPOINT revealed"); err != nil {
+		if _, err := tx.conn.Exec(ctx, "SAVEPOINT revealed"); err != nil {
 			return err
 		}
 		defer func() {
 			if err == nil {
-				_, err = st.conn.Exec(ctx, "ROLLBACK TO revealed; RELEASE revealed")
+				_, err = tx.conn.Exec(ctx, "ROLLBACK TO revealed; RELEASE revealed")
 			}
 		}()
-		if err := st.revealIndex(ctx, p.Preparation); err != nil {
+		if err := tx.revealIndex(ctx, p.Preparation); err != nil {
 			return err
 		}
 	}
 	for round := range mostRounds {
 		began := time.Now()
-		since, err := ask.One[string](ctx, st.conn, `SELECT pg_current_snapshot()::text`)
+		since, err := ask.One[string](ctx, tx.conn, `SELECT pg_current_snapshot()::text`)
 		if err != nil {
 			return err
 		}
@@ -142,16 +142,16 @@ func (st *staging) establish(ctx context.Context, p *proof) (err error) {
 		}
 		q := proofQuery{proof: p, On: p.Was, OnParent: p.Parent, Whole: round == 0}
 		if !q.Whole {
-			if q.Whole, err = st.needsScan(ctx, q); err != nil {
+			if q.Whole, err = tx.needsScan(ctx, q); err != nil {
 				return err
 			}
 		}
-		count, err := st.findSuspects(ctx, q)
+		count, err := tx.findSuspects(ctx, q)
 		p.Since = since
 		if err != nil {
 			return err
 		} else if count > mostSuspects || count > 0 && len(p.Was.Key) == 0 {
-			return st.online.giveUp(p.Preparation)
+			return tx.online.giveUp(p.Preparation)
 		} else if time.Since(began) < quickRound || len(p.Was.Key) == 0 {
 			break
 		}
@@ -160,62 +160,62 @@ func (st *staging) establish(ctx context.Context, p *proof) (err error) {
 }
 
 // needsScan reports whether parents have gone whose children no index finds. Catching up would read the whole table for each of them.
-func (st *staging) needsScan(ctx context.Context, q proofQuery) (bool, error) {
+func (tx *transaction) needsScan(ctx context.Context, q proofQuery) (bool, error) {
 	if q.Parent == nil || slices.ContainsFunc(q.On.Indexes, func(index schema.Index) bool {
 		return index.Method == "btree" && index.Predicate == "" &&
 			slices.ContainsFunc(q.Reads, func(c *schema.Column) bool { return q.Value(c, false) == schema.Quote(index.Keys[0].Column) })
 	}) {
 		return false, nil
 	}
-	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("gone parents", q)+")")
+	return ask.One[bool](ctx, tx.conn, "SELECT EXISTS ("+render("gone parents", q)+")")
 }
 
-func (st *staging) filesOf(ctx context.Context, table *schema.Table) (string, error) {
-	return ask.One[string](ctx, st.conn, `SELECT ARRAY(SELECT pg_relation_filenode(leaf) FROM unnest(tine.leaves($1::text::regclass)) leaf ORDER BY 1)::text`, table.SQL())
+func (tx *transaction) filesOf(ctx context.Context, table *schema.Table) (string, error) {
+	return ask.One[string](ctx, tx.conn, `SELECT ARRAY(SELECT pg_relation_filenode(leaf) FROM unnest(tine.leaves($1::text::regclass)) leaf ORDER BY 1)::text`, table.SQL())
 }
 
 // findSuspects replaces a proof's, and counts them.
-func (st *staging) findSuspects(ctx context.Context, q proofQuery) (count int, err error) {
+func (tx *transaction) findSuspects(ctx context.Context, q proofQuery) (count int, err error) {
 	if q.Whole {
-		if _, err := st.conn.Exec(ctx, render("plan for a whole table", nil)); err != nil {
+		if _, err := tx.conn.Exec(ctx, render("plan for a whole table", nil)); err != nil {
 			return 0, err
 		}
 		defer func() {
 			if err == nil {
-				_, err = st.conn.Exec(ctx, "ROLLBACK TO proving; RELEASE proving")
+				_, err = tx.conn.Exec(ctx, "ROLLBACK TO proving; RELEASE proving")
 			}
 		}()
 	}
 	// The limit must not reach the planner, which would count on finding them soon.
 	query := fmt.Sprintf("WITH found AS MATERIALIZED (%s) SELECT coalesce(array_agg(tine_ctid), '{}')::text, count(*) FROM (TABLE found LIMIT %d) first",
 		render("suspects", q), mostSuspects+1)
-	err = st.conn.QueryRow(ctx, query).Scan(&q.Suspects, &count)
+	err = tx.conn.QueryRow(ctx, query).Scan(&q.Suspects, &count)
 	return count, err
 }
 
 // confirm completes a preparation's proofs, once the rows have landed and nobody else can write. It fails as PostgreSQL would.
-func (st *staging) confirm(ctx context.Context, p *ddl.Preparation) error {
-	for _, proof := range st.online.proofs[p.Statement] {
-		q := proofQuery{proof: proof, On: st.theirs.Table(p.Table.Name), altered: true}
+func (tx *transaction) confirm(ctx context.Context, p *ddl.Preparation) error {
+	for _, proof := range tx.online.proofs[p.Statement] {
+		q := proofQuery{proof: proof, On: tx.theirs.Table(p.Table.Name), altered: true}
 		if p.Key != nil {
-			q.OnParent = st.theirs.Table(p.Key.Parent)
+			q.OnParent = tx.theirs.Table(p.Key.Parent)
 		}
-		if files, err := st.filesOf(ctx, q.On); err != nil {
+		if files, err := tx.filesOf(ctx, q.On); err != nil {
 			return err
 		} else if files != proof.files || q.On.ID != p.Was.ID || p.Parent != nil && q.OnParent.ID != p.Parent.ID { // so its history has ended
-			return st.online.giveUp(p)
+			return tx.online.giveUp(p)
 		}
-		if slow, err := st.needsScan(ctx, q); err != nil {
+		if slow, err := tx.needsScan(ctx, q); err != nil {
 			return err
 		} else if slow {
-			return st.online.giveUp(p)
+			return tx.online.giveUp(p)
 		}
-		count, err := st.findSuspects(ctx, q)
+		count, err := tx.findSuspects(ctx, q)
 		switch {
 		case err != nil:
 			return err
 		case count > 0 && proof.code == "":
-			return st.online.giveUp(p)
+			return tx.online.giveUp(p)
 		case count > 0:
 			return proof.broken()
 		}
@@ -240,7 +240,7 @@ func (p *proof) broken() error {
 }
 
 // adoptConstraint adds one without PostgreSQL's reading the table. For NOT NULL, that trusts a valid check which says the same.
-func (st *staging) adoptConstraint(ctx context.Context, owner string, p *ddl.Preparation) error {
+func (tx *transaction) adoptConstraint(ctx context.Context, owner string, p *ddl.Preparation) error {
 	alter, name := "ALTER TABLE "+p.Table.SQL(), p.Name
 	add, validate := p.Statement, []string{alter + " VALIDATE CONSTRAINT " + schema.Quote(name)} // which only has it described anew
 	if p.NotNull != nil {
@@ -248,14 +248,14 @@ func (st *staging) adoptConstraint(ctx context.Context, owner string, p *ddl.Pre
 		add = fmt.Sprintf("%s ADD CONSTRAINT %s CHECK (%s IS DISTINCT FROM NULL)", alter, name, schema.Quote(p.NotNull.Name))
 		validate = []string{p.Statement, alter + " DROP CONSTRAINT " + name}
 	}
-	if err := st.change(ctx, owner, []string{add + " NOT VALID"}); err != nil {
+	if err := tx.change(ctx, owner, []string{add + " NOT VALID"}); err != nil {
 		return err
 	}
-	if err := st.confirm(ctx, p); err != nil {
+	if err := tx.confirm(ctx, p); err != nil {
 		return err
 	}
-	if _, err := st.conn.Exec(ctx, render("mark valid", map[string]string{"Table": schema.Literal(p.Table.SQL()), "Name": schema.Literal(name)})); err != nil {
+	if _, err := tx.conn.Exec(ctx, render("mark valid", map[string]string{"Table": schema.Literal(p.Table.SQL()), "Name": schema.Literal(name)})); err != nil {
 		return err
 	}
-	return st.change(ctx, owner, validate)
+	return tx.change(ctx, owner, validate)
 }

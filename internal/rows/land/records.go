@@ -145,26 +145,26 @@ func (st *staging) recordPasts(ctx context.Context) error {
 }
 
 // recordMany judges a landing's rows again, a few at a time. The target's versions are read without the merge's own writes.
-func (st *staging) recordMany(ctx context.Context, r *recorder) error {
+func (tx *transaction) recordMany(ctx context.Context, r *recorder) error {
 	query := r.Landing.verdicts.query
-	if _, err := st.conn.Exec(ctx, "DECLARE judged NO SCROLL CURSOR FOR "+render("pasts", query)); err != nil {
+	if _, err := tx.conn.Exec(ctx, "DECLARE judged NO SCROLL CURSOR FOR "+render("pasts", query)); err != nil {
 		return err
 	}
 	for {
-		result, _ := st.conn.Query(ctx, fmt.Sprintf("FETCH %d FROM judged", fetchedRows))
+		result, _ := tx.conn.Query(ctx, fmt.Sprintf("FETCH %d FROM judged", fetchedRows))
 		if err := query.each(result, r.add); errors.Is(err, errNotQuick) {
 			return r.errRaced()
 		} else if err != nil {
 			return err
-		} else if err := st.store(ctx, r); err != nil {
+		} else if err := tx.store(ctx, r); err != nil {
 			return err
 		} else if result.CommandTag().RowsAffected() < fetchedRows {
-			return st.exec(ctx, []string{"CLOSE judged"})
+			return tx.exec(ctx, []string{"CLOSE judged"})
 		}
 	}
 }
 
-func (st *staging) store(ctx context.Context, recorders ...*recorder) error {
+func (tx *transaction) store(ctx context.Context, recorders ...*recorder) error {
 	recorders = slices.DeleteFunc(recorders, func(r *recorder) bool { return r.runs == nil })
 	var statements []string
 	for _, r := range recorders {
@@ -173,7 +173,7 @@ func (st *staging) store(ctx context.Context, recorders ...*recorder) error {
 	if statements == nil {
 		return nil
 	}
-	counts, err := st.together(ctx, statements)
+	counts, err := tx.together(ctx, statements)
 	for i, count := range counts {
 		if count > 0 && err == nil {
 			err = recorders[i].errRaced()

@@ -30,17 +30,17 @@ func agreesWithExpression(c *schema.Column) string {
 }
 
 // findRegenerated returns those of merged in the tables to which the target, a branch, has written. It runs before any row lands.
-func (st *staging) findRegenerated(ctx context.Context, merged *schema.Catalog) (found []regenerated, err error) {
+func (ck *checker) findRegenerated(ctx context.Context, merged *schema.Catalog) (found []regenerated, err error) {
 	for _, table := range merged.Tables {
-		was := schema.Counterpart(st.found.Tables, table)
-		if _, whole := st.whole[table.Serial()]; whole || was == nil || was == table {
+		was := schema.Counterpart(ck.found.Tables, table)
+		if _, whole := ck.whole[table.Serial()]; whole || was == nil || was == table {
 			continue
 		}
 		for _, c := range lineage.Columns(table) {
 			if !regenerates(c, was.ColumnByID(table.ColumnID(c))) {
 				continue
 			}
-			if wrote, err := st.targetWrote(ctx, was); err != nil {
+			if wrote, err := ck.targetWrote(ctx, was); err != nil {
 				return nil, err
 			} else if wrote {
 				found = append(found, regenerated{table, c})
@@ -51,17 +51,17 @@ func (st *staging) findRegenerated(ctx context.Context, merged *schema.Catalog) 
 }
 
 // checkRegenerated reports each of them that a merged row disagrees with, or whose expression a merge cannot run.
-func (st *staging) checkRegenerated(ctx context.Context, all []regenerated) error {
+func (ck *checker) checkRegenerated(ctx context.Context, all []regenerated) error {
 	for _, r := range all {
-		pure, err := ddl.Pure(ctx, st.conn, st.theirs, r.column.Default)
+		pure, err := ddl.Pure(ctx, ck.conn, ck.theirs, r.column.Default)
 		if err != nil {
 			return err
 		}
 		detail := "the target has written to its table; leave the table out"
 		if pure {
-			query := fmt.Sprintf("SELECT '', '', NULL::json FROM %s t WHERE NOT (%s) LIMIT 1", st.mergedRows(r.table.Name), agreesWithExpression(r.column))
-			if broken, err := st.evaluate(ctx, ddl.Realize(st.theirs, query)); err != nil {
-				return st.report(branch.Schema, err)
+			query := fmt.Sprintf("SELECT '', '', NULL::json FROM %s t WHERE NOT (%s) LIMIT 1", ck.mergedRows(r.table.Name), agreesWithExpression(r.column))
+			if broken, err := ck.evaluate(ctx, ddl.Realize(ck.theirs, query)); err != nil {
+				return ck.report(branch.Schema, err)
 			} else if len(broken) == 0 {
 				continue
 			}
@@ -69,7 +69,7 @@ func (st *staging) checkRegenerated(ctx context.Context, all []regenerated) erro
 		}
 		conflict := bareConflict(branch.Schema, branch.Constraint, r.table.Display(), "column "+r.column.Name, "this column becomes generated again, and "+detail)
 		conflict.ID = branch.ConflictID(branch.Schema, conflict.Table, conflict.Key, conflict.Detail)
-		st.Conflicts = append(st.Conflicts, conflict)
+		ck.Conflicts = append(ck.Conflicts, conflict)
 	}
 	return nil
 }

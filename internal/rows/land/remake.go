@@ -71,20 +71,20 @@ func lastPlace(table *schema.Table) branch.Conflict {
 	return conflict
 }
 
-func (st *staging) reorder(merged *schema.Catalog) {
+func (of *offer) reorder(merged *schema.Catalog) {
 	for i, table := range merged.Tables {
-		if before := schema.Counterpart(st.ours.Tables, table); st.plan.Undo != nil && before != nil {
+		if before := schema.Counterpart(of.ours.Tables, table); of.plan.Undo != nil && before != nil {
 			merged.Tables[i] = ddl.Reordered(before, table)
 		}
 	}
 }
 
 // keepLabels has a revert leave the labels that its merge added to main's enums, since PostgreSQL cannot remove one.
-func (st *staging) keepLabels(restored *schema.Catalog) {
+func (of *offer) keepLabels(restored *schema.Catalog) {
 	restored.Types = slices.Clone(restored.Types)
 	for i, before := range restored.Types {
-		after := schema.Counterpart(st.agreed.Types, before)
-		if !st.target.IsMainNow() || after == nil || slices.Equal(before.Labels, after.Labels) {
+		after := schema.Counterpart(of.agreed.Types, before)
+		if !of.target.IsMainNow() || after == nil || slices.Equal(before.Labels, after.Labels) {
 			continue
 		}
 		kept := *before

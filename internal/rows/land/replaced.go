@@ -18,13 +18,13 @@ const retestRows = 20_000
 
 // checkReplaced holds the rows that land in a branch to its own functions, where an index or a check calls one that the source has otherwise.
 // A branch's functions exist only in its sessions and in a scratch database, so the values go there. Main's own tables do this for main.
-func (st *staging) checkReplaced(ctx context.Context) error {
-	if st.target.IsMainNow() || st.plan.Undo != nil || len(st.Conflicts) > 0 { // a revert puts back rows that the branch has had
+func (ck *checker) checkReplaced(ctx context.Context) error {
+	if ck.target.IsMainNow() || ck.plan.Undo != nil || len(ck.Conflicts) > 0 { // a revert puts back rows that the branch has had
 		return nil
 	}
-	for _, l := range st.landings {
-		for _, r := range ddl.Retests(st.ours, st.theirs, l.Theirs.Table) {
-			if err := st.retest(ctx, l, r); err != nil {
+	for _, l := range ck.landings {
+		for _, r := range ddl.Retests(ck.ours, ck.theirs, l.Theirs.Table) {
+			if err := ck.retest(ctx, l, r); err != nil {
 				return err
 			}
 		}
@@ -32,19 +32,19 @@ func (st *staging) checkReplaced(ctx context.Context) error {
 	return nil
 }
 
-func (st *staging) retest(ctx context.Context, l *landing, r ddl.Retest) error {
-	if _, err := st.conn.Exec(ctx, "DECLARE retested CURSOR FOR "+render("landing values", map[string]any{"Landing": l, "Columns": r.Columns})); err != nil {
+func (ck *checker) retest(ctx context.Context, l *landing, r ddl.Retest) error {
+	if _, err := ck.conn.Exec(ctx, "DECLARE retested CURSOR FOR "+render("landing values", map[string]any{"Landing": l, "Columns": r.Columns})); err != nil {
 		return err
 	}
 	for {
-		result, _ := st.conn.Query(ctx, fmt.Sprintf("FETCH %d FROM retested", retestRows))
+		result, _ := ck.conn.Query(ctx, fmt.Sprintf("FETCH %d FROM retested", retestRows))
 		rows, err := pgx.CollectRows(result, pgx.RowTo[[]*string])
 		if err != nil {
 			return err
 		}
 		var refusal string
 		if len(rows) > 0 {
-			if refusal, err = st.rejection(ctx, l.Theirs.Table, r, rows); err != nil {
+			if refusal, err = ck.rejection(ctx, l.Theirs.Table, r, rows); err != nil {
 				return err
 			}
 		}
@@ -52,16 +52,16 @@ func (st *staging) retest(ctx context.Context, l *landing, r ddl.Retest) error {
 			conflict := bareConflict(branch.Rows, branch.Constraint, l.Theirs.Display(), r.Name,
 				fmt.Sprintf("the target has another version of a function that %q calls, which rejects a row of the source's (%s); correct the row or the function, or leave the table out", r.Name, refusal))
 			conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, conflict.Key, conflict.Detail)
-			st.Conflicts = append(st.Conflicts, conflict)
+			ck.Conflicts = append(ck.Conflicts, conflict)
 		}
 		if refusal != "" || len(rows) < retestRows {
-			return st.exec(ctx, []string{"CLOSE retested"})
+			return ck.exec(ctx, []string{"CLOSE retested"})
 		}
 	}
 }
 
 // rejection says why one of some rows fails, if one does.
-func (st *staging) rejection(ctx context.Context, table *schema.Table, r ddl.Retest, rows [][]*string) (reason string, err error) {
+func (tx *transaction) rejection(ctx context.Context, table *schema.Table, r ddl.Retest, rows [][]*string) (reason string, err error) {
 	if r.Query == "" {
 		return "", cannotEvaluate(table)
 	}
@@ -73,8 +73,8 @@ func (st *staging) rejection(ctx context.Context, table *schema.Table, r ddl.Ret
 		}
 		arrays[i] = values
 	}
-	err = st.awake(ctx, func() error {
-		return st.Inspect(ctx, st.theirs, func(conn *pgx.Conn) error {
+	err = tx.awake(ctx, func() error {
+		return tx.Inspect(ctx, tx.theirs, func(conn *pgx.Conn) error {
 			if _, err := conn.Exec(ctx, `SET LOCAL search_path = public; SET LOCAL DateStyle = ISO; SET LOCAL IntervalStyle = postgres`); err != nil {
 				return err
 			}

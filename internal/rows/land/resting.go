@@ -21,21 +21,21 @@ type fillQuery struct {
 
 // restingValue returns the literal that a new column has in every row which does not land, if there is one.
 // The default cannot tell: a migration often drops it once it has filled the table.
-func (st *staging) restingValue(ctx context.Context, l *landing, c *schema.Column) (literal string, ok bool, err error) {
+func (tx *transaction) restingValue(ctx context.Context, l *landing, c *schema.Column) (literal string, ok bool, err error) {
 	type counted struct {
 		Value *string
 		Rows  int64
 	}
-	query := fillQuery{Landing: l, Rows: lineage.Table{Table: l.Ours.Table, Layers: lineage.Of(st.plan.Source, st.plan.Layers[0])}, Column: c}
-	if query.Sampled, err = st.canSample(ctx, query); err != nil {
+	query := fillQuery{Landing: l, Rows: lineage.Table{Table: l.Ours.Table, Layers: lineage.Of(tx.plan.Source, tx.plan.Layers[0])}, Column: c}
+	if query.Sampled, err = tx.canSample(ctx, query); err != nil {
 		return "", false, err
 	}
-	result, _ := st.conn.Query(ctx, render("resting values", query))
+	result, _ := tx.conn.Query(ctx, render("resting values", query))
 	values, err := pgx.CollectRows(result, pgx.RowToStructByPos[counted])
 	if err != nil || len(values) > 1 {
 		return "", false, err
 	}
-	constant, err := st.inertDefault(ctx, st.ours, c)
+	constant, err := tx.inertDefault(ctx, tx.ours, c)
 	switch {
 	case err != nil:
 		return "", false, err
@@ -43,7 +43,7 @@ func (st *staging) restingValue(ctx context.Context, l *landing, c *schema.Colum
 		return "", !c.NotNull, nil
 	case len(values) == 0 && constant:
 		values = make([]counted, 1)
-		values[0].Value, err = st.evaluateDefault(ctx, st.ours, c)
+		values[0].Value, err = tx.evaluateDefault(ctx, tx.ours, c)
 	case len(values) == 0 || values[0].Rows == 1 && !constant:
 		return "", false, nil
 	}
@@ -55,12 +55,12 @@ func (st *staging) restingValue(ctx context.Context, l *landing, c *schema.Colum
 
 // canSample reports whether main has added the column since the target's cut of it, and has rewritten no table
 // since. The rows that it has left alone then all have the value with which the column was added.
-func (st *staging) canSample(ctx context.Context, query fillQuery) (bool, error) {
+func (tx *transaction) canSample(ctx context.Context, query fillQuery) (bool, error) {
 	table, main := query.Rows.Table, query.Landing.OnMain()
-	if st.plan.Undo != nil || len(table.Key) == 0 || query.Column.Extra || !main.HasMain() {
+	if tx.plan.Undo != nil || len(table.Key) == 0 || query.Column.Extra || !main.HasMain() {
 		return false, nil
 	}
-	catalog, err := st.CatalogAt(ctx, lineage.Layers{main.Floor})
+	catalog, err := tx.CatalogAt(ctx, lineage.Layers{main.Floor})
 	if err != nil {
 		return false, err
 	}
@@ -68,8 +68,8 @@ func (st *staging) canSample(ctx context.Context, query fillQuery) (bool, error)
 		return false, nil
 	}
 	unrewritten := "unrewritten on main"
-	if st.plan.Target.Host != branch.MainHost {
+	if tx.plan.Target.Host != branch.MainHost {
 		unrewritten = "unrewritten on a host"
 	}
-	return ask.One[bool](ctx, st.conn, "SELECT "+render(unrewritten, main)+" AND (SELECT count(*) = 2 FROM ("+render("sample", query)+") sampled)")
+	return ask.One[bool](ctx, tx.conn, "SELECT "+render(unrewritten, main)+" AND (SELECT count(*) = 2 FROM ("+render("sample", query)+") sampled)")
 }

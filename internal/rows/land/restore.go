@@ -45,7 +45,7 @@ func (st *staging) restoring(ctx context.Context) (*schema.Catalog, error) {
 }
 
 // restoreColumns returns before with the value that each dropped column takes in the rows which do not land, or nil if one has none.
-func (st *staging) restoreColumns(ctx context.Context, before, after *schema.Table) (*schema.Table, error) {
+func (tx *transaction) restoreColumns(ctx context.Context, before, after *schema.Table) (*schema.Table, error) {
 	table := *before
 	table.Columns = slices.Clone(before.Columns)
 	for i, c := range lineage.Columns(before) {
@@ -56,8 +56,8 @@ func (st *staging) restoreColumns(ctx context.Context, before, after *schema.Tab
 		if now != nil || c != ddl.Root(c) || c.Generated != "" || c.Identity != "" || len(before.Key) == 0 {
 			return nil, nil
 		}
-		missing, ok, err := st.restingValue(ctx, newLanding(st.plan, before, nil, lineage.Table{Table: before}), c)
-		if err != nil || !ok || !st.target.IsMainNow() && !c.Extra {
+		missing, ok, err := tx.restingValue(ctx, newLanding(tx.plan, before, nil, lineage.Table{Table: before}), c)
+		if err != nil || !ok || !tx.target.IsMainNow() && !c.Extra {
 			return nil, err
 		}
 		table.Columns[i].Missing = missing
@@ -67,17 +67,17 @@ func (st *staging) restoreColumns(ctx context.Context, before, after *schema.Tab
 
 // carryHistory tells earlier forks of the keys that are gone from a table which a revert has refilled under new side tables.
 // Those forks count as continuing it, and the refill itself leaves history only of the keys that it writes.
-func (st *staging) carryHistory(ctx context.Context, l *landing) error {
-	if st.plan.Undo == nil || !l.whole || len(l.Theirs.Key) == 0 {
+func (tx *transaction) carryHistory(ctx context.Context, l *landing) error {
+	if tx.plan.Undo == nil || !l.whole || len(l.Theirs.Key) == 0 {
 		return nil
 	}
 	carried := map[int64]bool{l.Theirs.ID: true}
-	for _, earlier := range []*schema.Table{l.Ours.Table, schema.Counterpart(st.found.Tables, l.Ours.Table)} {
+	for _, earlier := range []*schema.Table{l.Ours.Table, schema.Counterpart(tx.found.Tables, l.Ours.Table)} {
 		if earlier == nil || carried[earlier.ID] || !ddl.Related(earlier, l.Ours.Table) {
 			continue
 		}
 		carried[earlier.ID] = true
-		if _, err := st.conn.Exec(ctx, render("carry history", l.Theirs.KeyedAs(earlier))); err != nil {
+		if _, err := tx.conn.Exec(ctx, render("carry history", l.Theirs.KeyedAs(earlier))); err != nil {
 			return err
 		}
 	}

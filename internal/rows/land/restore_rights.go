@@ -15,17 +15,17 @@ import (
 )
 
 // regrants returns what the merge that is being reverted, if any, did to rights.
-func (st *staging) regrants() []branch.Regrant {
-	if st.plan.Undo == nil {
+func (of *offer) regrants() []branch.Regrant {
+	if of.plan.Undo == nil {
 		return nil
 	}
-	return st.plan.Undo.Rows.Rights
+	return of.plan.Undo.Rows.Rights
 }
 
 // rightsUnknown reports whether this is the revert of a merge that may have changed rights on main, and noted none.
-func (st *staging) rightsUnknown() bool {
-	undo := st.plan.Undo
-	return undo != nil && st.target.IsMainNow() && undo.Rows.Generation != "" && !undo.Rows.HasRights
+func (of *offer) rightsUnknown() bool {
+	undo := of.plan.Undo
+	return undo != nil && of.target.IsMainNow() && undo.Rows.Generation != "" && !undo.Rows.HasRights
 }
 
 func (st *staging) checkRightsKnown() {
@@ -35,21 +35,21 @@ func (st *staging) checkRightsKnown() {
 }
 
 // restoreTrimmings brings back the policies, row security, rules and statistics of what has been made again.
-func (st *staging) restoreTrimmings(ctx context.Context, owner string, found holders) error {
-	if st.plan.Undo == nil {
+func (tx *transaction) restoreTrimmings(ctx context.Context, owner string, found holders) error {
+	if tx.plan.Undo == nil {
 		return nil
 	}
-	statements := ddl.LostTrimmings(st.ours, st.agreed, st.found, st.theirs)
-	now, err := st.readRights(ctx)
+	statements := ddl.LostTrimmings(tx.ours, tx.agreed, tx.found, tx.theirs)
+	now, err := tx.readRights(ctx)
 	if err != nil {
 		return err
 	}
-	for _, r := range st.regrants() {
+	for _, r := range tx.regrants() {
 		if r.After == nil && found[r.Holder] == nil && now[r.Holder] != nil {
 			statements = append(statements, ddl.Restorable(r.Before.Trimmings)...)
 		}
 	}
-	return st.change(ctx, owner, statements)
+	return tx.change(ctx, owner, statements)
 }
 
 // A goal is the rights that an object is to have.
@@ -151,10 +151,10 @@ func (h *holder) isPartOf(t *schema.Table) bool {
 }
 
 // leftOut reports whether an object is an excluded table, or belongs to one.
-func (st *staging) leftOut(id branch.Holder, h *holder) bool {
-	return len(st.excluded) > 0 && slices.ContainsFunc(st.theirs.Tables, func(t *schema.Table) bool {
-		return st.excluded[t.Serial()] && (h.isPartOf(t) ||
-			slices.ContainsFunc(st.theirs.Sequences, func(s *schema.Sequence) bool {
+func (tx *transaction) leftOut(id branch.Holder, h *holder) bool {
+	return len(tx.excluded) > 0 && slices.ContainsFunc(tx.theirs.Tables, func(t *schema.Table) bool {
+		return tx.excluded[t.Serial()] && (h.isPartOf(t) ||
+			slices.ContainsFunc(tx.theirs.Sequences, func(s *schema.Sequence) bool {
 				return s.Serial() == id.Serial && s.OwnerTable != nil && *s.OwnerTable == t.Name
 			}))
 	})
@@ -195,62 +195,62 @@ func (st *staging) choose(key, detail string, either bool) branch.Side {
 	return side
 }
 
-func (st *staging) spellHolder(ctx context.Context, h *holder) (string, error) {
-	return ask.One[string](ctx, st.conn, `SELECT identity FROM pg_identify_object($1, $2, 0)`, h.catalog, h.oid)
+func (tx *transaction) spellHolder(ctx context.Context, h *holder) (string, error) {
+	return ask.One[string](ctx, tx.conn, `SELECT identity FROM pg_identify_object($1, $2, 0)`, h.catalog, h.oid)
 }
 
 // spellColumn returns what follows a privilege's name, unless the object no longer has that column.
-func (st *staging) spellColumn(id branch.Holder, column string) (string, bool) {
+func (tx *transaction) spellColumn(id branch.Holder, column string) (string, bool) {
 	if column == "" {
 		return "", true
 	}
 	name, exists := strings.CutPrefix(column, "=")
 	head := schema.Object{OID: id.Serial}
-	if view := schema.Counterpart(st.theirs.Views, &schema.View{Object: head}); view != nil {
+	if view := schema.Counterpart(tx.theirs.Views, &schema.View{Object: head}); view != nil {
 		exists = slices.Contains(view.Columns, name)
-	} else if table := schema.Counterpart(st.theirs.Tables, &schema.Table{Object: head}); table != nil && table.ColumnByID(column) != nil {
+	} else if table := schema.Counterpart(tx.theirs.Tables, &schema.Table{Object: head}); table != nil && table.ColumnByID(column) != nil {
 		name, exists = table.ColumnByID(column).Name, true
 	}
 	return " (" + schema.Quote(name) + ")", exists
 }
 
-func (st *staging) giveTable(ctx context.Context, g goal, h *holder) error {
+func (tx *transaction) giveTable(ctx context.Context, g goal, h *holder) error {
 	if h.noun != "TABLE" {
 		return nil
 	}
-	return st.give(ctx, g, h)
+	return tx.give(ctx, g, h)
 }
 
-func (st *staging) give(ctx context.Context, g goal, h *holder) error {
+func (tx *transaction) give(ctx context.Context, g goal, h *holder) error {
 	if h.Owner == g.owner {
 		return nil
 	}
-	name, err := st.spellHolder(ctx, h)
+	name, err := tx.spellHolder(ctx, h)
 	if err != nil {
 		return err
 	}
-	return st.exec(ctx, []string{"ALTER " + h.noun + " " + name + " OWNER TO " + schema.Quote(g.owner)})
+	return tx.exec(ctx, []string{"ALTER " + h.noun + " " + name + " OWNER TO " + schema.Quote(g.owner)})
 }
 
-func (st *staging) revoke(ctx context.Context, g goal, h *holder) error {
+func (tx *transaction) revoke(ctx context.Context, g goal, h *holder) error {
 	extra := without(privilegesOf(&h.Rights), g.privileges)
 	slices.SortFunc(extra, func(a, b privilege) int { return grantsFirst(b, a) })
-	return st.setPrivileges(ctx, g, h, extra, false)
+	return tx.setPrivileges(ctx, g, h, extra, false)
 }
 
-func (st *staging) regrant(ctx context.Context, g goal, h *holder) error {
+func (tx *transaction) regrant(ctx context.Context, g goal, h *holder) error {
 	lacking := without(g.privileges, privilegesOf(&h.Rights))
 	slices.SortFunc(lacking, grantsFirst)
-	if err := st.setPrivileges(ctx, g, h, lacking, true); err != nil || g.publications == nil {
+	if err := tx.setPrivileges(ctx, g, h, lacking, true); err != nil || g.publications == nil {
 		return err
 	}
-	name, err := st.spellHolder(ctx, h)
+	name, err := tx.spellHolder(ctx, h)
 	if err != nil {
 		return err
 	}
-	publications, err := ask.All[string](ctx, st.conn, `SELECT pubname::text FROM pg_publication WHERE pubname = ANY ($1)`, slices.Collect(maps.Keys(g.publications)))
+	publications, err := ask.All[string](ctx, tx.conn, `SELECT pubname::text FROM pg_publication WHERE pubname = ANY ($1)`, slices.Collect(maps.Keys(g.publications)))
 	for _, publication := range publications {
-		if err := st.exec(ctx, []string{"ALTER PUBLICATION " + schema.Quote(publication) + " ADD TABLE ONLY " + name + g.publications[publication]}); err != nil {
+		if err := tx.exec(ctx, []string{"ALTER PUBLICATION " + schema.Quote(publication) + " ADD TABLE ONLY " + name + g.publications[publication]}); err != nil {
 			return err
 		}
 	}
@@ -258,21 +258,21 @@ func (st *staging) regrant(ctx context.Context, g goal, h *holder) error {
 }
 
 // setPrivileges grants or revokes each in its grantor's name. What Tine does counts as the owner's.
-func (st *staging) setPrivileges(ctx context.Context, g goal, h *holder, privileges []privilege, grant bool) error {
+func (tx *transaction) setPrivileges(ctx context.Context, g goal, h *holder, privileges []privilege, grant bool) error {
 	if len(privileges) == 0 {
 		return nil
 	}
-	name, err := st.spellHolder(ctx, h)
+	name, err := tx.spellHolder(ctx, h)
 	for _, p := range privileges {
 		if err != nil {
 			return err
 		}
-		column, _ := st.spellColumn(g.id, p.column)
+		column, _ := tx.spellColumn(g.id, p.column)
 		statement := p.spell(grant, h.noun+" "+name, column, g.owner)
 		if p.grantor == theOwner {
-			_, err = st.conn.Exec(ctx, statement)
+			_, err = tx.conn.Exec(ctx, statement)
 		} else {
-			_, err = st.confine(ctx, p.grantor, kindDDL, statement)
+			_, err = tx.confine(ctx, p.grantor, kindDDL, statement)
 		}
 	}
 	return err

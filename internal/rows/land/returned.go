@@ -26,20 +26,20 @@ func (st *staging) landReturned(merged *schema.Catalog) {
 }
 
 // passKeys moves each sequence that has come back to main that way past the keys in its table. Its position went with it.
-func (st *staging) passKeys(ctx context.Context) error {
-	inOurs, inFound := schema.Counterparts(st.ours.Sequences), schema.Counterparts(st.found.Sequences)
-	for _, made := range st.theirs.Sequences {
+func (tx *transaction) passKeys(ctx context.Context) error {
+	inOurs, inFound := schema.Counterparts(tx.ours.Sequences), schema.Counterparts(tx.found.Sequences)
+	for _, made := range tx.theirs.Sequences {
 		ours := inOurs(made)
 		if ours == nil || ours.Real != nil || made.OwnerTable == nil || inFound(made) != nil {
 			continue
 		}
-		if c := st.theirs.Table(*made.OwnerTable).Column(made.OwnerColumn); !slices.Contains([]string{"smallint", "integer", "bigint"}, c.Type) {
+		if c := tx.theirs.Table(*made.OwnerTable).Column(made.OwnerColumn); !slices.Contains([]string{"smallint", "integer", "bigint"}, c.Type) {
 			continue
 		}
-		last, err := ask.One[*int64](ctx, st.conn, fmt.Sprintf(`SELECT %s(%s)::int8 FROM %s`,
+		last, err := ask.One[*int64](ctx, tx.conn, fmt.Sprintf(`SELECT %s(%s)::int8 FROM %s`,
 			map[bool]string{true: "max", false: "min"}[made.Shape().Increment > 0], schema.Quote(made.OwnerColumn), made.OwnerTable.SQL()))
 		if err == nil && last != nil {
-			err = st.movePast(ctx, made, *last)
+			err = tx.movePast(ctx, made, *last)
 		}
 		if err != nil {
 			return err

@@ -42,12 +42,12 @@ func (st *staging) noteLedger(l *landing) {
 }
 
 // checkRevertible refuses to undo what a merge did to the schema, if that has been changed again.
-func (st *staging) checkRevertible(ctx context.Context) error {
-	made := st.plan.Undo.Rows
-	if made.Generation == "" || made.Generation == st.agreed.Generation {
+func (of *offer) checkRevertible(ctx context.Context) error {
+	made := of.plan.Undo.Rows
+	if made.Generation == "" || made.Generation == of.agreed.Generation {
 		return nil
 	}
-	if left, err := describedBy(ctx, st.Pool, made.Xid); err != nil || left == made.Generation {
+	if left, err := describedBy(ctx, of.Pool, made.Xid); err != nil || left == made.Generation {
 		return err
 	}
 	return branch.ErrUnsupported.Withf("what this merge did to the schema has been changed again, so it can no longer be reverted")

@@ -41,11 +41,11 @@ func (all holders) find(id branch.Holder, other *holder) *holder {
 	return all[id]
 }
 
-func (st *staging) readRights(ctx context.Context) (holders, error) {
+func (tx *transaction) readRights(ctx context.Context) (holders, error) {
 	all := holders{}
 	var id branch.Holder
 	var h holder
-	result, _ := st.conn.Query(ctx, script("rights"))
+	result, _ := tx.conn.Query(ctx, script("rights"))
 	_, err := pgx.ForEachRow(result, []any{&id.Serial, &id.Name, &h.noun, &h.catalog, &h.oid, &h.Owner, &h.ACL, &h.Columns}, func() error {
 		all[id], h = new(h), holder{}
 		return nil
@@ -54,10 +54,10 @@ func (st *staging) readRights(ctx context.Context) (holders, error) {
 }
 
 // readLosing is readRights, with what else goes with the tables that merged lacks.
-func (st *staging) readLosing(ctx context.Context, merged *schema.Catalog) (holders, error) {
-	all, err := st.readRights(ctx)
+func (tx *transaction) readLosing(ctx context.Context, merged *schema.Catalog) (holders, error) {
+	all, err := tx.readRights(ctx)
 	var going []uint32
-	for _, table := range st.found.Tables {
+	for _, table := range tx.found.Tables {
 		if schema.Counterpart(merged.Tables, table) == nil {
 			for _, p := range table.Parts() {
 				going = append(going, p.OID)
@@ -75,7 +75,7 @@ func (st *staging) readLosing(ctx context.Context, merged *schema.Catalog) (hold
 	}
 	var oid uint32
 	var more branch.Rights
-	result, _ := st.conn.Query(ctx, script("undescribed"), going)
+	result, _ := tx.conn.Query(ctx, script("undescribed"), going)
 	_, err = pgx.ForEachRow(result, []any{&oid, &more.Publications, &more.Trimmings}, func() error {
 		if h := relations[oid]; h != nil {
 			h.Publications, h.Trimmings = more.Publications, more.Trimmings
@@ -117,29 +117,29 @@ func compareHolders(a, b branch.Holder) int {
 
 // grant repeats the source's grants and changes of owner, and adds their objects to granted.
 // One on a relation runs as its owner, since another's would only draw a warning.
-func (st *staging) grant(ctx context.Context, owner string, grants []schema.Grant, granted map[uint32]bool) error {
-	grants, err := st.unreceived(ctx, grants)
+func (tx *transaction) grant(ctx context.Context, owner string, grants []schema.Grant, granted map[uint32]bool) error {
+	grants, err := tx.unreceived(ctx, grants)
 	if err != nil || len(grants) == 0 {
 		return err
 	}
-	before, err := st.readRights(ctx)
+	before, err := tx.readRights(ctx)
 	if err != nil {
 		return err
 	}
 	for _, g := range grants {
-		statement, oid := ddl.SpellGrant(st.theirs, g)
-		if statement == "" || st.excluded[g.Serial] {
+		statement, oid := ddl.SpellGrant(tx.theirs, g)
+		if statement == "" || tx.excluded[g.Serial] {
 			continue
 		}
-		grantor, err := ask.One[string](ctx, st.conn, `SELECT coalesce((SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = $1), $2)`, oid, owner)
+		grantor, err := ask.One[string](ctx, tx.conn, `SELECT coalesce((SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = $1), $2)`, oid, owner)
 		if err != nil {
 			return err
 		}
-		if _, err := st.confine(ctx, grantor, kindDDL, statement); err != nil {
+		if _, err := tx.confine(ctx, grantor, kindDDL, statement); err != nil {
 			return err
 		}
 	}
-	after, err := st.readRights(ctx)
+	after, err := tx.readRights(ctx)
 	if err != nil {
 		return err
 	}
@@ -148,20 +148,20 @@ func (st *staging) grant(ctx context.Context, owner string, grants []schema.Gran
 			granted[now.oid] = true
 		}
 	}
-	return st.closeCells(ctx)
+	return tx.closeCells(ctx)
 }
 
 // unreceived leaves out the grants that main has had from any branch. Its own schema has no record of them.
-func (st *staging) unreceived(ctx context.Context, grants []schema.Grant) ([]schema.Grant, error) {
-	main := lineage.Of(st.plan.Source, st.plan.Layers[0]).Main()
-	for _, stretch := range st.plan.Received.Stretches().Union(st.plan.Theirs.Any) {
+func (of *offer) unreceived(ctx context.Context, grants []schema.Grant) ([]schema.Grant, error) {
+	main := lineage.Of(of.plan.Source, of.plan.Layers[0]).Main()
+	for _, stretch := range of.plan.Received.Stretches().Union(of.plan.Theirs.Any) {
 		id, cut := stretch.Branch, stretch.Through
 		if len(grants) == 0 || id == branch.Main {
 			continue
 		}
 		own := *cut
 		own.Rows.Marker = 0 // these layers lack its ancestors, so what they show must not be remembered as its schema
-		had, err := st.CatalogAt(ctx, lineage.Layers{{Branch: id, Cut: &own}, main})
+		had, err := of.CatalogAt(ctx, lineage.Layers{{Branch: id, Cut: &own}, main})
 		if err != nil {
 			return nil, err
 		}

@@ -19,17 +19,17 @@ func (ld *Lander) setSequences(ctx context.Context, layers lineage.Layers) ([]ui
 
 // rejoined returns the sequences of the target, a branch, with main's in place of each that a branch made and main has since
 // been given, if the source has that. It refuses if one is further ahead than a branch may draw from main's, since both would go on to draw the same.
-func (st *staging) rejoined(ctx context.Context, sequences []*schema.Sequence) ([]*schema.Sequence, error) {
+func (tx *transaction) rejoined(ctx context.Context, sequences []*schema.Sequence) ([]*schema.Sequence, error) {
 	sequences = slices.Clone(sequences)
 	for i, own := range sequences {
-		if own.Real == nil || st.plan.Undo != nil || st.target.IsMainNow() {
+		if own.Real == nil || tx.plan.Undo != nil || tx.target.IsMainNow() {
 			continue
 		}
-		mains := schema.Counterpart(st.ours.Sequences, own)
+		mains := schema.Counterpart(tx.ours.Sequences, own)
 		if mains == nil || mains.Real != nil || mains.Shape() != own.Shape() {
 			continue
 		}
-		lead, err := st.leadOf(ctx, own, mains)
+		lead, err := tx.leadOf(ctx, own, mains)
 		if err != nil {
 			return nil, err
 		} else if lead.allowed(own.Shape()) {
@@ -50,13 +50,13 @@ type lead struct {
 	most   float64 // that a merge may draw, to take main's copy past it
 }
 
-func (st *staging) leadOf(ctx context.Context, own, mains *schema.Sequence) (l lead, err error) {
-	targets, cuts := st.target.Arrays()
-	err = st.conn.QueryRow(ctx, `
+func (tx *transaction) leadOf(ctx context.Context, own, mains *schema.Sequence) (l lead, err error) {
+	targets, cuts := tx.target.Arrays()
+	err = tx.conn.QueryRow(ctx, `
 		SELECT own.last_value, own.is_called, ((own.last_value::numeric - mains.last_value) / $1::int8 + own.is_called::int - mains.is_called::int)::float8,
 			tine.most_skipped()
 		FROM tine.sequence_state($2) mains, tine.state_in(tine.position($3, $4, $5::text[]::pg_snapshot[]), tine.own_readings($6), $7) own`,
-		own.Shape().Increment, mains.OID, own.OID, targets, cuts, st.plan.Target.Branch, []uint64(lineage.MarkersOf(st.plan.Target))).Scan(&l.value, &l.called, &l.keys, &l.most)
+		own.Shape().Increment, mains.OID, own.OID, targets, cuts, tx.plan.Target.Branch, []uint64(lineage.MarkersOf(tx.plan.Target))).Scan(&l.value, &l.called, &l.keys, &l.most)
 	return l, err
 }
 
@@ -76,19 +76,19 @@ func (l lead) allowed(shape schema.Shape) bool {
 }
 
 // passOwn takes main's copy of a sequence past the keys that the target drew from its own, which it has just given up.
-func (st *staging) passOwn(ctx context.Context, own, mains *schema.Sequence) error {
-	l, err := st.leadOf(ctx, own, mains)
+func (tx *transaction) passOwn(ctx context.Context, own, mains *schema.Sequence) error {
+	l, err := tx.leadOf(ctx, own, mains)
 	if err != nil || l.keys == nil || own.Shape().Cycle && *l.keys <= 0 {
 		return err
 	}
 	keys := int64(max(0, min(*l.keys, l.most)))
-	if _, err := st.conn.Exec(ctx, `SELECT tine.skip_keys($1, $2)`, mains.OID, keys-1); err != nil {
+	if _, err := tx.conn.Exec(ctx, `SELECT tine.skip_keys($1, $2)`, mains.OID, keys-1); err != nil {
 		return err
 	}
 	// The last key that it draws is the last that the target has used, or a later one.
-	_, err = st.conn.Exec(ctx, `SELECT tine.note_use($1, $2, 0, $3, $4, tine.next_order()),
+	_, err = tx.conn.Exec(ctx, `SELECT tine.note_use($1, $2, 0, $3, $4, tine.next_order()),
 		CASE WHEN $6::int8 > 0 THEN tine.draw_beyond($2, $5, $3::int8::numeric - $5::int8 * (NOT $4)::int - sign($5::int8::numeric), $6) END`,
-		st.plan.Target.Branch, mains.OID, l.value, l.called, own.Shape().Increment, keys)
+		tx.plan.Target.Branch, mains.OID, l.value, l.called, own.Shape().Increment, keys)
 	return err
 }
 
@@ -154,12 +154,12 @@ func (st *staging) passReplaced(ctx context.Context) error {
 }
 
 // movePast has a sequence that the merge has made, and nobody else sees yet, go on from a value unless it is beyond that.
-func (st *staging) movePast(ctx context.Context, made *schema.Sequence, last int64) error {
+func (tx *transaction) movePast(ctx context.Context, made *schema.Sequence, last int64) error {
 	shape := made.Shape()
 	if last < shape.Min || last > shape.Max {
 		return nil
 	}
-	_, err := st.conn.Exec(ctx, `SELECT setval($1::oid, $2::int8) FROM tine.sequence_state($1) WHERE sign($2::numeric - last_value) <> -sign($3::int8)`,
+	_, err := tx.conn.Exec(ctx, `SELECT setval($1::oid, $2::int8) FROM tine.sequence_state($1) WHERE sign($2::numeric - last_value) <> -sign($3::int8)`,
 		made.OID, last, shape.Increment)
 	return err
 }

@@ -119,13 +119,13 @@ func (ld *Lander) written(ctx context.Context, plan *branch.Merge, catalog *sche
 }
 
 // checkSides reports the rows of ledgers for which only a merge with something left out, or one that brings main's writes, can be refused.
-func (st *staging) checkSides(ctx context.Context) error {
-	for _, l := range st.landings {
+func (ck *checker) checkSides(ctx context.Context) error {
+	for _, l := range ck.landings {
 		if l.whole || len(l.Theirs.Key) > 0 || l.Undo != nil {
 			continue
 		}
 		var rules []rule
-		if unreturned, err := st.hasUnreturned(ctx, l); err != nil {
+		if unreturned, err := ck.hasUnreturned(ctx, l); err != nil {
 			return err
 		} else if unreturned {
 			rules = append(rules, rule{query: render("unreturned in doubt", l), detail: "main took this change from the target, and does not hold it now"})
@@ -142,10 +142,10 @@ func (st *staging) checkSides(ctx context.Context) error {
 		for _, r := range rules {
 			r.kind, r.landing = branch.BothChanged, l
 			earlier := len(l.overruled)
-			if _, err := st.enforce(ctx, r); err != nil {
+			if _, err := ck.enforce(ctx, r); err != nil {
 				return err
 			}
-			if err := st.checkRepeated(ctx, r, l.overruled[earlier:]); err != nil {
+			if err := ck.checkRepeated(ctx, r, l.overruled[earlier:]); err != nil {
 				return err
 			}
 		}
@@ -154,63 +154,63 @@ func (st *staging) checkSides(ctx context.Context) error {
 }
 
 // checkRewrites reports the tables that the source has rewritten, and so lands whole, although the plan leaves some of their rows out.
-func (st *staging) checkRewrites(ctx context.Context) error {
-	if st.since == nil {
+func (ck *checker) checkRewrites(ctx context.Context) error {
+	if ck.since == nil {
 		return nil
 	}
-	for _, earlier := range st.since.Tables {
-		if _, whole := st.whole[earlier.Serial()]; !whole {
+	for _, earlier := range ck.since.Tables {
+		if _, whole := ck.whole[earlier.Serial()]; !whole {
 			continue
 		}
-		omits, err := st.omitsRows(ctx, earlier)
-		theirs := schema.Counterpart(st.found.Tables, earlier)
+		omits, err := ck.omitsRows(ctx, earlier)
+		theirs := schema.Counterpart(ck.found.Tables, earlier)
 		if err != nil {
 			return err
 		} else if omits || theirs != nil && earlier.Private && !ddl.Related(earlier, theirs) { // a large TRUNCATE leaves no rows to find
-			st.tableConflict(earlier, "the source has rewritten this table, with changes in it that the merge leaves out", "", branch.Ours)
+			ck.tableConflict(earlier, "the source has rewritten this table, with changes in it that the merge leaves out", "", branch.Ours)
 		}
 	}
 	return nil
 }
 
 // omitsRows reports whether the plan's Since leaves out any write to a table.
-func (st *staging) omitsRows(ctx context.Context, table *schema.Table) (bool, error) {
-	if st.since == nil || schema.Counterpart(st.since.Tables, table) == nil {
+func (tx *transaction) omitsRows(ctx context.Context, table *schema.Table) (bool, error) {
+	if tx.since == nil || schema.Counterpart(tx.since.Tables, table) == nil {
 		return false, nil
 	}
-	earlier := schema.Counterpart(st.since.Tables, table)
-	l := newLanding(st.plan, earlier, nil, lineage.Table{Table: earlier})
-	l.offerBeyond(lineage.At(*st.plan.Since), st.plan.Offered.Union(st.plan.Theirs.Of(branch.RowsOf(table.Serial()))))
-	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", l)+")")
+	earlier := schema.Counterpart(tx.since.Tables, table)
+	l := newLanding(tx.plan, earlier, nil, lineage.Table{Table: earlier})
+	l.offerBeyond(lineage.At(*tx.plan.Since), tx.plan.Offered.Union(tx.plan.Theirs.Of(branch.RowsOf(table.Serial()))))
+	return ask.One[bool](ctx, tx.conn, "SELECT EXISTS ("+render("ours", l)+")")
 }
 
 // carried returns the source's ancestors whose rows or schema changes the merge brings.
-func (st *staging) carried(ctx context.Context) (ids []branch.ID, err error) {
-	ancestors := lineage.FromCuts(st.plan.Layers[1:]).Beyond(lineage.Known(st.plan.Received))
+func (of *offer) carried(ctx context.Context) (ids []branch.ID, err error) {
+	ancestors := lineage.FromCuts(of.plan.Layers[1:]).Beyond(lineage.Known(of.plan.Received))
 	if len(ancestors) == 0 {
 		return nil, nil
 	}
-	for _, table := range st.written {
-		l := newLanding(st.plan, table, nil, lineage.Table{Table: table})
+	for _, table := range of.written {
+		l := newLanding(of.plan, table, nil, lineage.Table{Table: table})
 		query := render("writers", l)
 		if l.OnMain().HasMain() {
 			query += " UNION SELECT 1 WHERE EXISTS (" + render("news of main", l) + ")"
 		}
-		writers, err := ask.All[branch.ID](ctx, st.Pool, query)
+		writers, err := ask.All[branch.ID](ctx, of.Pool, query)
 		if err != nil {
 			return nil, err
 		}
 		ids = append(ids, writers...)
 	}
-	later, whole := st.agreed, lineage.Of(st.plan.Source, st.plan.Layers[0])
-	for i := len(ancestors); i > 0 && st.altering(); i-- {
+	later, whole := of.agreed, lineage.Of(of.plan.Source, of.plan.Layers[0])
+	for i := len(ancestors); i > 0 && of.altering(); i-- {
 		earlier := later
-		if later, err = st.CatalogAt(ctx, whole[i:]); err != nil {
+		if later, err = of.CatalogAt(ctx, whole[i:]); err != nil {
 			return nil, err
 		} else if later.Generation != earlier.Generation {
 			ids = append(ids, whole[i].Branch)
 		}
 	}
 	slices.Sort(ids)
-	return slices.DeleteFunc(slices.Compact(ids), func(id branch.ID) bool { return id == st.plan.Source.Branch }), nil
+	return slices.DeleteFunc(slices.Compact(ids), func(id branch.ID) bool { return id == of.plan.Source.Branch }), nil
 }

@@ -38,21 +38,21 @@ type sparing struct {
 }
 
 // findStored sets the Sparing of each landing in main. A table with rules takes no update inside a WITH.
-func (st *staging) findStored(ctx context.Context) error {
-	for _, l := range st.landings {
+func (ck *checker) findStored(ctx context.Context) error {
+	for _, l := range ck.landings {
 		stores := slices.ContainsFunc(l.Theirs.Columns, func(c schema.Column) bool { return c.Generated == "s" })
-		if !stores || !st.target.IsMainNow() {
+		if !stores || !ck.target.IsMainNow() {
 			continue
 		}
-		spares := !l.whole && !l.Theirs.HasRules && slices.Contains(st.steps(l, false), "update")
-		if err := st.readStored(ctx, l); err != nil {
+		spares := !l.whole && !l.Theirs.HasRules && slices.Contains(ck.steps(l, false), "update")
+		if err := ck.readStored(ctx, l); err != nil {
 			return err
-		} else if err := st.checkKept(ctx, l, spares); err != nil {
+		} else if err := ck.checkKept(ctx, l, spares); err != nil {
 			return err
 		} else if l.stored == nil || !spares {
 			continue
 		}
-		findings, err := st.find(ctx, l.owner, "SELECT DISTINCT ON (tine_states) tine_states, '', NULL::json FROM ("+render("stored states", l)+") n")
+		findings, err := ck.find(ctx, l.owner, "SELECT DISTINCT ON (tine_states) tine_states, '', NULL::json FROM ("+render("stored states", l)+") n")
 		if err != nil {
 			return err
 		}
@@ -75,7 +75,7 @@ type keptQuery struct {
 
 // checkKept refuses a landing that takes a row out and puts one in with the same stored value and inputs, if main would compute another value.
 // Where rows are to land just as they were, any such value is a conflict instead: nobody can change a revert's rows, so a choice must be able to let them in.
-func (st *staging) checkKept(ctx context.Context, l *landing, spares bool) error {
+func (ck *checker) checkKept(ctx context.Context, l *landing, spares bool) error {
 	for _, s := range l.stored {
 		if !slices.Contains(l.Shared, s.column) {
 			continue
@@ -86,15 +86,15 @@ func (st *staging) checkKept(ctx context.Context, l *landing, spares bool) error
 				agrees = fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", cmp.Or(p.Constraint, "true"), agreesWithExpression(&own), agrees)
 			}
 		}
-		template, verbatim := "recomputed", st.plan.Undo != nil || l.whole
+		template, verbatim := "recomputed", ck.plan.Undo != nil || l.whole
 		if verbatim {
 			template = "outdated"
 		}
-		if found, err := st.find(ctx, l.owner, render(template, keptQuery{l, spares, append(slices.Clone(s.reads), s.column), agrees})); err != nil {
+		if found, err := ck.find(ctx, l.owner, render(template, keptQuery{l, spares, append(slices.Clone(s.reads), s.column), agrees})); err != nil {
 			return err
 		} else if len(found) > 0 && verbatim {
 			detail := fmt.Sprintf("main would compute column %q again, and its function now gives other values, which ours accepts", s.column.Name)
-			st.schemaConflict(l.Theirs.Table, "values of "+s.column.Name, detail, "", branch.Ours)
+			ck.schemaConflict(l.Theirs.Table, "values of "+s.column.Name, detail, "", branch.Ours)
 		} else if len(found) > 0 {
 			return branch.ErrUnsupported.Withf("main would compute column %q of %s again in rows that the branch has changed, and its function now gives other values; "+
 				"take main and set an input of that column to itself in those rows, or leave the table out", s.column.Name, l.Theirs.Display())
@@ -104,10 +104,10 @@ func (st *staging) checkKept(ctx context.Context, l *landing, spares bool) error
 }
 
 // readStored finds a landing's stored columns, and their inputs in any partition.
-func (st *staging) readStored(ctx context.Context, l *landing) error {
+func (tx *transaction) readStored(ctx context.Context, l *landing) error {
 	var name string
 	var inputs []string
-	result, _ := st.conn.Query(ctx, `
+	result, _ := tx.conn.Query(ctx, `
 		SELECT stored.attname::text, array_remove(array_agg(input.attname::text), NULL) FROM pg_attribute stored
 		JOIN pg_attrdef e ON (e.adrelid, e.adnum) = (stored.attrelid, stored.attnum)
 		JOIN pg_depend d ON (d.classid, d.objid) = ('pg_attrdef'::regclass, e.oid)

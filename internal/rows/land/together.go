@@ -10,8 +10,8 @@ import (
 // "none", so they travel together: one round trip for the keys, one for the constraints, one for the writes.
 
 // together runs statements in one round trip, each in a snapshot of its own. It returns the row count of each that succeeded.
-func (st *staging) together(ctx context.Context, statements []string) (counts []int, err error) {
-	results := st.conn.Conn().PgConn().Exec(ctx, strings.Join(statements, "\n;\n"))
+func (tx *transaction) together(ctx context.Context, statements []string) (counts []int, err error) {
+	results := tx.conn.Conn().PgConn().Exec(ctx, strings.Join(statements, "\n;\n"))
 	for results.NextResult() {
 		done, err := results.ResultReader().Close()
 		if err != nil {
@@ -23,11 +23,11 @@ func (st *staging) together(ctx context.Context, statements []string) (counts []
 }
 
 // allHold reports whether no row breaks any of the rules. If it says no, they have to be enforced one by one.
-func (st *staging) allHold(ctx context.Context, rules []rule) (bool, error) {
+func (tx *transaction) allHold(ctx context.Context, rules []rule) (bool, error) {
 	needsMore := func(r rule) bool {
-		return r.owner() != "" || (r.expression != "" || r.computes) && !st.target.IsMainNow()
+		return r.owner() != "" || (r.expression != "" || r.computes) && !tx.target.IsMainNow()
 	}
-	if len(rules) < 2 || len(st.choices) > 0 || slices.ContainsFunc(rules, needsMore) {
+	if len(rules) < 2 || len(tx.choices) > 0 || slices.ContainsFunc(rules, needsMore) {
 		return false, nil
 	}
 	var statements []string
@@ -38,7 +38,7 @@ func (st *staging) allHold(ctx context.Context, rules []rule) (bool, error) {
 		}
 		statements, queries = append(statements, r.first(1)), append(queries, len(statements))
 	}
-	counts, err := st.together(ctx, statements)
+	counts, err := tx.together(ctx, statements)
 	return err == nil && !slices.ContainsFunc(queries, func(i int) bool { return counts[i] > 0 }), err
 }
 

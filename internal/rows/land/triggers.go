@@ -26,43 +26,43 @@ import (
 // main runs it again on the merged ones, and takes back whatever it wrote.
 
 // sortTriggers decides what becomes of each trigger of the tables that the merge writes.
-func (st *staging) sortTriggers(ctx context.Context) error {
-	for _, l := range st.landings {
-		triggers, err := ddl.Triggers(st.theirs, l.Theirs.Table, st.agreed, st.ours)
+func (ck *checker) sortTriggers(ctx context.Context) error {
+	for _, l := range ck.landings {
+		triggers, err := ddl.Triggers(ck.theirs, l.Theirs.Table, ck.agreed, ck.ours)
 		if err == nil {
-			err = st.heedLapses(l.Theirs.Table, triggers)
+			err = ck.heedLapses(l.Theirs.Table, triggers)
 		}
 		if err != nil {
 			return err
 		}
 		if l.Theirs.HasRules && !l.Ours.HasRules {
-			if wrote, err := st.sourceWrote(ctx, l.Ours.Table); err != nil {
+			if wrote, err := ck.sourceWrote(ctx, l.Ours.Table); err != nil {
 				return err
 			} else if wrote {
-				st.schemaConflict(l.Theirs.Table, "rules", "the target has given this table rules, which have not seen the source's rows", "", branch.Ours)
+				ck.schemaConflict(l.Theirs.Table, "rules", "the target has given this table rules, which have not seen the source's rows", "", branch.Ours)
 			}
 		}
 		var events ddl.Events
 		if slices.ContainsFunc(triggers, func(g ddl.Trigger) bool { return !g.Ran || g.Constraint }) {
-			if events, err = ask.One[ddl.Events](ctx, st.conn, render("events", l)); err != nil {
+			if events, err = ask.One[ddl.Events](ctx, ck.conn, render("events", l)); err != nil {
 				return err
 			}
 		}
 		for _, g := range triggers {
-			if err := st.sortTrigger(ctx, l, g, g.Events&events != 0); err != nil {
+			if err := ck.sortTrigger(ctx, l, g, g.Events&events != 0); err != nil {
 				return err
 			}
 		}
 	}
 	// What a trigger writes must come after the rows that would overwrite it.
-	slices.SortStableFunc(st.landings, func(a, b *landing) int { return min(len(a.fired), 1) - min(len(b.fired), 1) })
+	slices.SortStableFunc(ck.landings, func(a, b *landing) int { return min(len(a.fired), 1) - min(len(b.fired), 1) })
 	return nil
 }
 
-func (st *staging) sortTrigger(ctx context.Context, l *landing, g ddl.Trigger, concerned bool) error {
-	toMain, replicated := st.target.IsMainNow(), g.Enabled != "O"
-	fires := toMain && replicated && st.plan.Undo == nil
-	if fires && concerned && (g.Enabled == "R" || !g.Known) && st.choices[firingConflict(l, "").ID] != branch.Ours {
+func (ck *checker) sortTrigger(ctx context.Context, l *landing, g ddl.Trigger, concerned bool) error {
+	toMain, replicated := ck.target.IsMainNow(), g.Enabled != "O"
+	fires := toMain && replicated && ck.plan.Undo == nil
+	if fires && concerned && (g.Enabled == "R" || !g.Known) && ck.choices[firingConflict(l, "").ID] != branch.Ours {
 		l.fired = append(l.fired, g)
 		return nil
 	} else if toMain && replicated {
@@ -71,52 +71,52 @@ func (st *staging) sortTrigger(ctx context.Context, l *landing, g ddl.Trigger, c
 	switch {
 	case !concerned || g.Enabled == "R":
 	case g.Constraint:
-		return st.sortConstraintTrigger(ctx, l, g)
+		return ck.sortConstraintTrigger(ctx, l, g)
 	case !g.Ran && (g.Known || !fires):
-		st.schemaConflict(l.Theirs.Table, "trigger "+g.Name, "the target has added or changed this trigger, which has not seen the source's rows", g.Definition, branch.Ours)
+		ck.schemaConflict(l.Theirs.Table, "trigger "+g.Name, "the target has added or changed this trigger, which has not seen the source's rows", g.Definition, branch.Ours)
 	}
 	return nil
 }
 
 // sortConstraintTrigger has a constraint trigger checked, unless it has run in the source on all the rows that it can read.
-func (st *staging) sortConstraintTrigger(ctx context.Context, l *landing, g ddl.Trigger) error {
-	reads, stale := g.Reads(st.theirs), !g.Ran
-	if st.target.IsMainNow() { // no writer may pass the same check at the same time, as the trigger's own locks will be let go
+func (ck *checker) sortConstraintTrigger(ctx context.Context, l *landing, g ddl.Trigger) error {
+	reads, stale := g.Reads(ck.theirs), !g.Ran
+	if ck.target.IsMainNow() { // no writer may pass the same check at the same time, as the trigger's own locks will be let go
 		locked := slices.DeleteFunc(slices.Clone(reads), func(t *schema.Table) bool {
-			triggers, _ := ddl.Triggers(st.theirs, t)
+			triggers, _ := ddl.Triggers(ck.theirs, t)
 			return !slices.ContainsFunc(triggers, func(other ddl.Trigger) bool { return other.Constraint })
 		})
-		if _, err := st.conn.Exec(ctx, "LOCK TABLE "+sqlfile.Join(append(locked, l.Theirs.Table), ", ", (*schema.Table).SQL)+" IN SHARE ROW EXCLUSIVE MODE"); err != nil {
+		if _, err := ck.conn.Exec(ctx, "LOCK TABLE "+sqlfile.Join(append(locked, l.Theirs.Table), ", ", (*schema.Table).SQL)+" IN SHARE ROW EXCLUSIVE MODE"); err != nil {
 			return err
 		}
 	}
-	stale = stale || st.target.IsMainNow() && (st.plan.Options.Combine || st.sourceTookMerges()) // it has seen no row that a merge joined or brought
+	stale = stale || ck.target.IsMainNow() && (ck.plan.Options.Combine || ck.sourceTookMerges()) // it has seen no row that a merge joined or brought
 	for ; !stale && len(reads) > 0; reads = reads[1:] {
-		wrote, err := st.targetWrote(ctx, reads[0])
+		wrote, err := ck.targetWrote(ctx, reads[0])
 		if err != nil {
 			return err
 		}
 		stale = wrote
 	}
-	if stale && st.target.IsMainNow() {
+	if stale && ck.target.IsMainNow() {
 		l.checked = append(l.checked, g)
 	} else if stale {
 		conflict := triggerConflict(l, g.Name, "the target has changed this constraint trigger or rows that it reads, and only main can run it again; "+
 			"take ours to leave the check to the merge that brings these rows to main, or leave the table out")
-		if st.choices[conflict.ID] != branch.Ours {
-			st.Conflicts = append(st.Conflicts, conflict)
+		if ck.choices[conflict.ID] != branch.Ours {
+			ck.Conflicts = append(ck.Conflicts, conflict)
 		}
 	}
 	return nil
 }
 
 // sourceTookMerges reports whether the source knows more than its own lineage.
-func (st *staging) sourceTookMerges() bool {
-	return st.plan.Undo == nil && len(lineage.Known(st.plan.Known).Beyond(lineage.Of(st.plan.Source, st.plan.Layers[0]))) > 0
+func (of *offer) sourceTookMerges() bool {
+	return of.plan.Undo == nil && len(lineage.Known(of.plan.Known).Beyond(lineage.Of(of.plan.Source, of.plan.Layers[0]))) > 0
 }
 
-func (st *staging) refuseTrigger(l *landing, name, detail string) {
-	st.Conflicts = append(st.Conflicts, triggerConflict(l, name, detail))
+func (ck *checker) refuseTrigger(l *landing, name, detail string) {
+	ck.Conflicts = append(ck.Conflicts, triggerConflict(l, name, detail))
 }
 
 func triggerConflict(l *landing, name, detail string) branch.Conflict {
@@ -134,18 +134,18 @@ func firingConflict(l *landing, reason string) branch.Conflict {
 }
 
 // checkTriggerEvents reports the triggers that would miss an update, because it lands as a delete and an insert.
-func (st *staging) checkTriggerEvents(context.Context) error {
-	for _, l := range st.landings {
-		if !st.replace[l.Theirs.OID] || l.whole {
+func (ck *checker) checkTriggerEvents(context.Context) error {
+	for _, l := range ck.landings {
+		if !ck.replace[l.Theirs.OID] || l.whole {
 			continue
 		}
 		const reason = "updates must land as deletes and inserts"
 		misses := func(g ddl.Trigger) bool { return g.Events&(ddl.Inserts|ddl.Updates) == ddl.Updates }
 		if len(l.fired) > 0 && (len(l.Theirs.Key) > 0 || slices.ContainsFunc(l.fired, misses)) {
-			st.Conflicts = append(st.Conflicts, firingConflict(l, reason))
+			ck.Conflicts = append(ck.Conflicts, firingConflict(l, reason))
 		}
 		if i := slices.IndexFunc(l.checked, misses); i >= 0 {
-			st.refuseTrigger(l, l.checked[i].Name, "this constraint trigger cannot be checked, because "+reason)
+			ck.refuseTrigger(l, l.checked[i].Name, "this constraint trigger cannot be checked, because "+reason)
 		}
 	}
 	return nil

@@ -19,31 +19,31 @@ import (
 
 // checkBroughtTriggers finds the triggers and rules that the merge brings, and that the target's writes would have fired.
 // It reports main's, and gives merged a lapse for each of the others.
-func (st *staging) checkBroughtTriggers(ctx context.Context, merged *schema.Catalog) (err error) {
-	merged.Lapses = slices.Clone(st.found.Lapses)
-	addLapses(merged, st.ours.Lapses)
-	if st.plan.Undo != nil {
+func (ck *checker) checkBroughtTriggers(ctx context.Context, merged *schema.Catalog) (err error) {
+	merged.Lapses = slices.Clone(ck.found.Lapses)
+	addLapses(merged, ck.ours.Lapses)
+	if ck.plan.Undo != nil {
 		return nil
 	}
 	main := &schema.Catalog{}
-	if st.plan.BringsMain() {
-		if main, err = st.mainAsKnown(ctx, st.plan.Known); err != nil {
+	if ck.plan.BringsMain() {
+		if main, err = ck.mainAsKnown(ctx, ck.plan.Known); err != nil {
 			return err
 		}
 	}
 	for _, table := range merged.Tables {
-		was := schema.Counterpart(st.found.Tables, table)
-		if _, whole := st.whole[table.Serial()]; whole || was == nil {
+		was := schema.Counterpart(ck.found.Tables, table)
+		if _, whole := ck.whole[table.Serial()]; whole || was == nil {
 			continue
 		}
-		if st.plan.BringsMain() && table.HasRules && !was.HasRules {
-			if write, err := st.targetWrite(ctx, was); err != nil {
+		if ck.plan.BringsMain() && table.HasRules && !was.HasRules {
+			if write, err := ck.targetWrite(ctx, was); err != nil {
 				return err
 			} else if write != "" {
-				st.schemaConflict(was, "rules", "main has given this table rules, which would never see the rows that the target has written", write, branch.Ours)
+				ck.schemaConflict(was, "rules", "main has given this table rules, which would never see the rows that the target has written", write, branch.Ours)
 			}
 		}
-		inTarget, err := ddl.Triggers(merged, table, st.found)
+		inTarget, err := ddl.Triggers(merged, table, ck.found)
 		if err != nil {
 			return err
 		}
@@ -55,7 +55,7 @@ func (st *staging) checkBroughtTriggers(ctx context.Context, merged *schema.Cata
 			if g.Ran {
 				continue
 			}
-			if err := st.checkBroughtTrigger(ctx, merged, was, g, onMain[i].Ran); err != nil {
+			if err := ck.checkBroughtTrigger(ctx, merged, was, g, onMain[i].Ran); err != nil {
 				return err
 			}
 		}
@@ -63,28 +63,28 @@ func (st *staging) checkBroughtTriggers(ctx context.Context, merged *schema.Cata
 	return nil
 }
 
-func (st *staging) checkBroughtTrigger(ctx context.Context, merged *schema.Catalog, theirs *schema.Table, g ddl.Trigger, mains bool) error {
-	write, err := st.targetWrite(ctx, theirs)
+func (ck *checker) checkBroughtTrigger(ctx context.Context, merged *schema.Catalog, theirs *schema.Table, g ddl.Trigger, mains bool) error {
+	write, err := ck.targetWrite(ctx, theirs)
 	if err != nil || write == "" {
 		return err
 	}
 	events := ddl.Inserts | ddl.Updates | ddl.Deletes
-	if ours := schema.Counterpart(st.ours.Tables, theirs); ours != nil && ddl.Related(ours, theirs) {
-		back := newLanding(st.plan, theirs, nil, lineage.Table{Table: ours, Layers: lineage.Of(st.plan.Source, st.plan.Layers[0])})
-		back.offerBeyond(st.target, branch.Stretches(back.Seen))
+	if ours := schema.Counterpart(ck.ours.Tables, theirs); ours != nil && ddl.Related(ours, theirs) {
+		back := newLanding(ck.plan, theirs, nil, lineage.Table{Table: ours, Layers: lineage.Of(ck.plan.Source, ck.plan.Layers[0])})
+		back.offerBeyond(ck.target, branch.Stretches(back.Seen))
 		back.uncast = true
-		events, err = ask.One[ddl.Events](ctx, st.conn, render("events", back))
+		events, err = ask.One[ddl.Events](ctx, ck.conn, render("events", back))
 	}
 	if err != nil || g.Events&events == 0 {
 		return err
 	} else if mains {
-		st.schemaConflict(theirs, "trigger "+g.Name, "main has added or changed this trigger, which would never see the rows that the target has written", g.Definition+write, branch.Ours)
+		ck.schemaConflict(theirs, "trigger "+g.Name, "main has added or changed this trigger, which would never see the rows that the target has written", g.Definition+write, branch.Ours)
 		return nil
 	}
-	unseen := newLanding(st.plan, theirs, nil, lineage.Table{Table: theirs})
-	unseen.offerBeyond(st.target.Branches(), branch.Stretches(unseen.Seen))
+	unseen := newLanding(ck.plan, theirs, nil, lineage.Table{Table: theirs})
+	unseen.offerBeyond(ck.target.Branches(), branch.Stretches(unseen.Seen))
 	lapse := schema.Lapse{Table: theirs.Serial(), Trigger: g.Name, Function: g.Function, Routine: g.Routine}
-	result, _ := st.conn.Query(ctx, render("last writes", unseen))
+	result, _ := ck.conn.Query(ctx, render("last writes", unseen))
 	_, err = pgx.ForEachRow(result, []any{&lapse.Writer, &lapse.Xid}, func() error {
 		addLapses(merged, []schema.Lapse{lapse})
 		return nil
@@ -101,18 +101,18 @@ func addLapses(c *schema.Catalog, lapses []schema.Lapse) {
 }
 
 // heedLapses takes back that some of a table's triggers ran in the source, if the target had them already and has yet to receive rows that they missed.
-func (st *staging) heedLapses(table *schema.Table, triggers []ddl.Trigger) error {
-	if len(st.ours.Lapses) == 0 || st.plan.Undo != nil {
+func (tx *transaction) heedLapses(table *schema.Table, triggers []ddl.Trigger) error {
+	if len(tx.ours.Lapses) == 0 || tx.plan.Undo != nil {
 		return nil
 	}
-	settled := lineage.Writes(st.plan.Received.Stretches().Union(st.plan.Theirs.Of(branch.RowsOf(table.Serial()))))
-	inTarget, err := ddl.Triggers(st.theirs, table, st.found)
+	settled := lineage.Writes(tx.plan.Received.Stretches().Union(tx.plan.Theirs.Of(branch.RowsOf(table.Serial()))))
+	inTarget, err := ddl.Triggers(tx.theirs, table, tx.found)
 	for i, g := range inTarget {
 		missed := func(lapse schema.Lapse) bool {
 			same := lapse.Trigger == g.Name || lapse.Function == g.Function || g.Routine != 0 && lapse.Routine == g.Routine
 			return lapse.Table == table.Serial() && same && !settled.Holds(branch.ID(lapse.Writer), lapse.Xid)
 		}
-		if g.Ran && slices.ContainsFunc(st.ours.Lapses, missed) {
+		if g.Ran && slices.ContainsFunc(tx.ours.Lapses, missed) {
 			triggers[i].Ran = false
 		}
 	}

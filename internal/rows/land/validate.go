@@ -14,66 +14,66 @@ import (
 
 // validateBranch holds the merged rows to the source's new constraints, and to those that a table
 // can break by landing whole or losing a partition. Main's own DDL does that for main.
-func (st *staging) validateBranch(ctx context.Context) error {
-	if _, err := st.conn.Exec(ctx, `SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on`); err != nil {
+func (ck *checker) validateBranch(ctx context.Context) error {
+	if _, err := ck.conn.Exec(ctx, `SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on`); err != nil {
 		return err
 	}
-	for _, table := range st.theirs.Tables {
-		if err := st.validateTable(ctx, table); err != nil {
-			return st.report(branch.Schema, err)
+	for _, table := range ck.theirs.Tables {
+		if err := ck.validateTable(ctx, table); err != nil {
+			return ck.report(branch.Schema, err)
 		}
 	}
 	return nil
 }
 
-func (st *staging) validateTable(ctx context.Context, table *schema.Table) error {
-	was := schema.Counterpart(st.found.Tables, table)
-	_, whole := st.whole[table.Serial()]
+func (ck *checker) validateTable(ctx context.Context, table *schema.Table) error {
+	was := schema.Counterpart(ck.found.Tables, table)
+	_, whole := ck.whole[table.Serial()]
 	if was == table && !whole {
 		return nil
 	}
 	validations := func(rows func(schema.Name) string) []ddl.Step {
 		if was == nil {
-			return ddl.Validations(st.theirs, &schema.Table{}, table, rows)
+			return ddl.Validations(ck.theirs, &schema.Table{}, table, rows)
 		} else if whole || dropsPartition(was, table) {
-			return append(ddl.Validations(st.theirs, was, table, rows), ddl.Remainders(st.theirs, table, rows)...)
+			return append(ddl.Validations(ck.theirs, was, table, rows), ddl.Remainders(ck.theirs, table, rows)...)
 		}
-		return ddl.Validations(st.theirs, was, table, rows)
+		return ddl.Validations(ck.theirs, was, table, rows)
 	}
 	read := map[*schema.Table]bool{}
 	queries := validations(func(name schema.Name) string {
-		read[st.theirs.Table(name)] = true
-		return st.mergedRows(name)
+		read[ck.theirs.Table(name)] = true
+		return ck.mergedRows(name)
 	})
-	needed, err := st.anyDiffers(ctx, read)
+	needed, err := ck.anyDiffers(ctx, read)
 	if err != nil {
 		return err
 	}
 	if needed && was != nil {
-		if err := st.checkNewIndexes(ctx, table); err != nil {
+		if err := ck.checkNewIndexes(ctx, table); err != nil {
 			return err
 		}
 	}
 	for i, step := range validations(schema.Name.SQL) {
 		if step.Fail == nil && needed {
-			if err := st.compute(ctx, step.SQL, queries[i].SQL); err != nil {
+			if err := ck.compute(ctx, step.SQL, queries[i].SQL); err != nil {
 				return err
 			}
 		}
-		if step.Fail == nil || !needed && !st.sourceLacksKey(step) {
+		if step.Fail == nil || !needed && !ck.sourceLacksKey(step) {
 			continue
 		}
-		if pure, err := ddl.Pure(ctx, st.conn, st.theirs, step.SQL); err != nil {
+		if pure, err := ddl.Pure(ctx, ck.conn, ck.theirs, step.SQL); err != nil {
 			return err
 		} else if !pure {
-			if differs, err := st.anyDiffers(ctx, map[*schema.Table]bool{table: true}); err != nil {
+			if differs, err := ck.anyDiffers(ctx, map[*schema.Table]bool{table: true}); err != nil {
 				return err
 			} else if differs || step.Fail.Code == sqlstate.ForeignKeyViolation { // the only kind that reads another table
 				return cannotEvaluate(table)
 			}
 			continue
 		}
-		if broken, err := st.evaluate(ctx, "SELECT '', '', NULL::json WHERE EXISTS ("+ddl.Realize(st.theirs, queries[i].SQL)+")"); err != nil {
+		if broken, err := ck.evaluate(ctx, "SELECT '', '', NULL::json WHERE EXISTS ("+ddl.Realize(ck.theirs, queries[i].SQL)+")"); err != nil {
 			return err
 		} else if len(broken) > 0 {
 			return step.Fail
@@ -83,18 +83,18 @@ func (st *staging) validateTable(ctx context.Context, table *schema.Table) error
 }
 
 // checkNewIndexes refuses to bring an index of the user's function to rows on which nobody has computed it.
-func (st *staging) checkNewIndexes(ctx context.Context, table *schema.Table) error {
+func (tx *transaction) checkNewIndexes(ctx context.Context, table *schema.Table) error {
 	for _, part := range table.Parts() {
 		for _, index := range part.Indexes {
-			if index.Computable() == "" || ddl.HasComputed(st.found, st.theirs, table, index) {
+			if index.Computable() == "" || ddl.HasComputed(tx.found, tx.theirs, table, index) {
 				continue
 			}
-			if pure, err := ddl.Pure(ctx, st.conn, st.theirs, index.Computable()); err != nil {
+			if pure, err := ddl.Pure(ctx, tx.conn, tx.theirs, index.Computable()); err != nil {
 				return err
 			} else if pure {
 				continue
 			}
-			if wrote, err := st.targetWrote(ctx, table); err != nil || !wrote {
+			if wrote, err := tx.targetWrote(ctx, table); err != nil || !wrote {
 				return err
 			}
 			return cannotEvaluate(table)
@@ -104,16 +104,16 @@ func (st *staging) checkNewIndexes(ctx context.Context, table *schema.Table) err
 }
 
 // compute runs the query that counts the rows of an index on expressions, to see whether one fails. It passes over the user's functions.
-func (st *staging) compute(ctx context.Context, plain, query string) error {
-	pure, err := ddl.Pure(ctx, st.conn, st.theirs, plain)
+func (tx *transaction) compute(ctx context.Context, plain, query string) error {
+	pure, err := ddl.Pure(ctx, tx.conn, tx.theirs, plain)
 	if err == nil && pure {
-		_, err = st.evaluate(ctx, "SELECT '', '', NULL::json FROM ("+ddl.Realize(st.theirs, query)+") counted (n) WHERE n < 0")
+		_, err = tx.evaluate(ctx, "SELECT '', '', NULL::json FROM ("+ddl.Realize(tx.theirs, query)+") counted (n) WHERE n < 0")
 	}
 	return err
 }
 
 // sourceLacksKey reports whether a step is for a foreign key that the source's rows have not been held to.
-func (st *staging) sourceLacksKey(step ddl.Step) bool {
+func (tx *transaction) sourceLacksKey(step ddl.Step) bool {
 	if step.Fail.Code != sqlstate.ForeignKeyViolation {
 		return false
 	}
@@ -127,14 +127,14 @@ func (st *staging) sourceLacksKey(step ddl.Step) bool {
 		}
 		return all
 	}
-	child := st.theirs.Table(schema.Name{Schema: step.Fail.SchemaName, Name: step.Fail.TableName})
-	return !slices.Equal(definitions(child), definitions(schema.Counterpart(st.ours.Tables, child)))
+	child := tx.theirs.Table(schema.Name{Schema: step.Fail.SchemaName, Name: step.Fail.TableName})
+	return !slices.Equal(definitions(child), definitions(schema.Counterpart(tx.ours.Tables, child)))
 }
 
 // mergedRows is SQL for those of one of the target's tables or partitions.
-func (st *staging) mergedRows(name schema.Name) string {
-	table := st.theirs.Table(name)
-	query := "(" + render("plain rows", lineage.Table{Table: table, Layers: st.target}) + ")"
+func (tx *transaction) mergedRows(name schema.Name) string {
+	table := tx.theirs.Table(name)
+	query := "(" + render("plain rows", lineage.Table{Table: table, Layers: tx.target}) + ")"
 	if partition := table.Partition(name); partition != nil && partition.Constraint != "" {
 		return "(SELECT * FROM " + query + " t WHERE " + partition.Constraint + ")"
 	}
@@ -142,16 +142,16 @@ func (st *staging) mergedRows(name schema.Name) string {
 }
 
 // anyDiffers reports whether one of the tables may hold other rows than the source's, which have passed the source's own constraints.
-func (st *staging) anyDiffers(ctx context.Context, tables map[*schema.Table]bool) (bool, error) {
+func (ck *checker) anyDiffers(ctx context.Context, tables map[*schema.Table]bool) (bool, error) {
 	for table := range tables {
 		skips := func(l *landing) bool { return l.Theirs.Table == table && len(l.Skipped) > 0 }
-		if st.excluded[table.Serial()] || st.hasDeclined(table) || slices.ContainsFunc(st.landings, skips) {
+		if ck.excluded[table.Serial()] || ck.hasDeclined(table) || slices.ContainsFunc(ck.landings, skips) {
 			return true, nil
 		}
-		if wrote, err := st.targetWrote(ctx, table); err != nil || wrote {
+		if wrote, err := ck.targetWrote(ctx, table); err != nil || wrote {
 			return wrote, err
 		}
-		if omits, err := st.omitsRows(ctx, table); err != nil || omits {
+		if omits, err := ck.omitsRows(ctx, table); err != nil || omits {
 			return omits, err
 		}
 	}

@@ -83,20 +83,20 @@ func (l *landing) keptOut() []string {
 	return l.Skipped[l.verdicts.settled:]
 }
 
-func (st *staging) newPastsQuery(l *landing) pastsQuery {
-	offered := newLanding(st.plan, l.Ours.Table, nil, lineage.Table{Table: l.Ours.Table})
+func (tx *transaction) newPastsQuery(l *landing) pastsQuery {
+	offered := newLanding(tx.plan, l.Ours.Table, nil, lineage.Table{Table: l.Ours.Table})
 	offered.Ours, offered.Received, offered.tablePasts, offered.Copies, offered.Vacated = l.Ours, l.Received, l.tablePasts, l.Copies, l.Vacated
 	offered.Shared, offered.asIs = l.Ours.KeyColumns(), true
-	cuts := st.plan.Reclaim.CutsOfMain()
+	cuts := tx.plan.Reclaim.CutsOfMain()
 	q := pastsQuery{
-		Landing: l, Offered: offered, plan: st.plan, Ours: pastReader{Rows: l.Source, Key: "r", Of: l.Ours.Table, cuts: cuts},
-		Theirs: pastReader{Rows: lineage.Table{Table: l.Theirs.Table, Layers: st.others()}, Key: "o", Of: l.Theirs.Table, now: st.clock, cuts: cuts},
+		Landing: l, Offered: offered, plan: tx.plan, Ours: pastReader{Rows: l.Source, Key: "r", Of: l.Ours.Table, cuts: cuts},
+		Theirs: pastReader{Rows: lineage.Table{Table: l.Theirs.Table, Layers: tx.others()}, Key: "o", Of: l.Theirs.Table, now: tx.clock, cuts: cuts},
 	}
-	q.Ours.Alone = st.plan.Undo == nil && len(l.Source.Layers) == 2 && !l.OnMain().HasMain() && st.plan.Untouched
-	if st.plan.Undo != nil {
-		q.Since = q.readerAt(st.agreed, st.plan.Base)
-	} else if st.plan.Since != nil && !l.whole {
-		q.Since = q.readerAt(st.since, *st.plan.Since)
+	q.Ours.Alone = tx.plan.Undo == nil && len(l.Source.Layers) == 2 && !l.OnMain().HasMain() && tx.plan.Untouched
+	if tx.plan.Undo != nil {
+		q.Since = q.readerAt(tx.agreed, tx.plan.Base)
+	} else if tx.plan.Since != nil && !l.whole {
+		q.Since = q.readerAt(tx.since, *tx.plan.Since)
 	}
 	return q
 }
@@ -115,10 +115,10 @@ func (q pastsQuery) readerAt(catalog *schema.Catalog, at branch.Instant) pastRea
 }
 
 // withKept returns a query that also reads the versions at some of the plan's Candidates.
-func (st *staging) withKept(ctx context.Context, q pastsQuery, candidates []branch.Instant) (pastsQuery, error) {
+func (of *offer) withKept(ctx context.Context, q pastsQuery, candidates []branch.Instant) (pastsQuery, error) {
 	q.Kept = nil
 	for _, at := range candidates {
-		catalog, err := st.CatalogAt(ctx, lineage.At(at))
+		catalog, err := of.CatalogAt(ctx, lineage.At(at))
 		if err != nil {
 			return q, err
 		}
@@ -217,13 +217,13 @@ func (q pastsQuery) Sides() []pastReader {
 }
 
 // judgeRows gives some landings their verdicts. That takes one round trip, and another if any is not quick after all.
-func (st *staging) judgeRows(ctx context.Context, landings []*landing) (err error) {
+func (ck *checker) judgeRows(ctx context.Context, landings []*landing) (err error) {
 	var first, second pgx.Batch
-	st.held = 0
+	ck.held = 0
 	for _, l := range landings {
-		query := st.newPastsQuery(l)
-		if st.plan.Unrecorded {
-			if query, err = st.withKept(ctx, query, st.plan.Candidates); err != nil {
+		query := ck.newPastsQuery(l)
+		if ck.plan.Unrecorded {
+			if query, err = ck.withKept(ctx, query, ck.plan.Candidates); err != nil {
 				return err
 			}
 		}
@@ -232,26 +232,26 @@ func (st *staging) judgeRows(ctx context.Context, landings []*landing) (err erro
 			continue
 		}
 		quick := query
-		if len(st.choices) == 0 { // which name keys
+		if len(ck.choices) == 0 { // which name keys
 			quick = query.quickened()
 		}
-		st.queueJudging(&first, l, quick, func() { st.queueJudging(&second, l, query, nil) })
+		ck.queueJudging(&first, l, quick, func() { ck.queueJudging(&second, l, query, nil) })
 	}
 	for _, batch := range []*pgx.Batch{&first, &second} {
 		if err == nil && batch.Len() > 0 {
-			err = st.conn.SendBatch(ctx, batch).Close()
+			err = ck.conn.SendBatch(ctx, batch).Close()
 		}
 	}
 	return err
 }
 
-func (st *staging) queueJudging(batch *pgx.Batch, l *landing, query pastsQuery, notQuick func()) {
+func (ck *checker) queueJudging(batch *pgx.Batch, l *landing, query pastsQuery, notQuick func()) {
 	batch.Queue(render("pasts", query)).Query(func(result pgx.Rows) error {
 		l.verdicts = verdicts{query: query, details: map[string]string{}}
 		idleBytes := 0
 		err := query.each(result, func(row judgedRow) error {
-			st.hold(&l.verdicts, row)
-			if l.verdicts.add(row, maxJoinedRows+len(st.choices)) {
+			ck.hold(&l.verdicts, row)
+			if l.verdicts.add(row, maxJoinedRows+len(ck.choices)) {
 				idleBytes += len(row.key)
 			}
 			if idleBytes > maxIdleBytes {
@@ -267,12 +267,12 @@ func (st *staging) queueJudging(batch *pgx.Batch, l *landing, query pastsQuery, 
 	})
 }
 
-func (st *staging) hold(v *verdicts, row judgedRow) {
-	st.held += judgedBytes + len(row.key)
+func (ck *checker) hold(v *verdicts, row judgedRow) {
+	ck.held += judgedBytes + len(row.key)
 	for _, field := range row.fields {
-		st.held += len(field)
+		ck.held += len(field)
 	}
-	v.many = st.held > heldBytes
+	v.many = ck.held > heldBytes
 	if v.many {
 		v.all = nil
 	} else {
