@@ -50,7 +50,9 @@ func (ck *checker) pair(ctx context.Context) error {
 			} else if whole { // with what earlier merges left out of it
 				l.offerBeyond(l.Ours.Layers, nil)
 			}
-			if gone, ok := ck.vacated[theirs.Serial()]; ok {
+			if gone, ok := ck.vacated[theirs.Serial()]; ok && ck.plan.Undo != nil {
+				l.Vacated = gone.holds(ours, func(c *schema.Column) string { return c.FromMain("m") })
+			} else if ok {
 				l.Vacated = gone.holds(ours, func(c *schema.Column) string { return c.FromVersion("v") })
 			}
 			if err := ck.findReplaced(ctx, l); err != nil {

@@ -31,7 +31,7 @@ type landing struct {
 	halves             []string // those of Skipped that follow from other choices, or that the target has as the source does
 	Gone               []string // those of overruled that a ledger no longer has
 	Declined           bool     // a choice leaves all of ours out
-	Vacated            string   // true of a version v that goes with a partition of main's, and does not land
+	Vacated            string   // true of a version v, or in a revert a row m of main's history, that goes with a partition of main's, and does not land
 
 	Shared   []*schema.Column          // the target's columns that the source has too
 	Added    []*schema.Column          // and the others

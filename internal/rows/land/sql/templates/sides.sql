@@ -155,7 +155,7 @@ LEFT JOIN LATERAL ({{template "row by key" .Ours.KeyedAs .Ours.Table}}) r ON tru
 {{- else if .Ours.Layers.Branches}} r.added AS tine_deleted {{template "found values" .}}
 FROM (SELECT NOT tine_deleted AS added {{range .Ours.Columns}}, {{.FromVersion "m"}} AS {{.Field}}{{end}} {{template "undone writes" .}}) r
 {{- else}} r.added AS tine_deleted {{template "found values" .}}
-FROM (SELECT tine_absent AS added {{template "main values" .Ours}} {{template "undone writes" .}}) r
+FROM (SELECT tine_absent AS added {{template "main values" .Ours}} {{template "undone writes" .}} {{with .Vacated}}AND NOT {{.}}{{end}}) r
 {{- end}}{{end}}{{end}}
 
 {{/* The branches that wrote ours. */}}
