@@ -25,7 +25,6 @@ type landing struct {
 	Forgets            bool // as in branch.Merge
 	Undo               *branch.Undo
 	Copies             bool     // ours is every row that the source shows
-	KeysOnly           bool     // any spelling of a key will do, and nothing else of ours is needed, so main's rows are not read
 	Skipped            []string // keys that stay as the target has them
 	overruled          []string // keys at which a choice takes ours, which settles every way in which both sides changed them
 	halves             []string // those of Skipped that follow from other choices, or that the target has as the source does

@@ -130,19 +130,21 @@ func (of *offer) withKept(ctx context.Context, q pastsQuery, candidates []branch
 // errNotQuick ends a quick query at a row that does not simply land.
 var errNotQuick = errors.New("a row needs all its pasts")
 
-// quickened returns a quick query if it can. It spells no key as users see it, and a lineage that has no more of main than the target borrows the target's part.
+// quickened returns a quick query if it can. The other lineages then borrow the target's part of main, so it must have all of theirs.
 func (q pastsQuery) quickened() pastsQuery {
-	if q.Kept != nil || q.plan.Undo != nil {
+	theirs := q.Theirs.Rows
+	if theirs.Private || q.Kept != nil || q.plan.Undo != nil {
 		return q
 	}
-	theirs, offered := q.Theirs.Rows, *q.Offered
-	for _, side := range []*pastReader{&q.Ours, &q.Since} {
-		alike := side.Of != nil && !theirs.Private && side.Rows.ID == theirs.ID
-		side.Borrows = alike && theirs.Layers.Main().Cut.Rows.Snapshot.Covers(side.Rows.Layers.Main().Cut.Rows.Snapshot)
+	quick := q
+	for _, side := range []*pastReader{&quick.Ours, &quick.Since} {
+		side.Borrows = side.Of != nil
+		if side.Borrows && (side.Rows.ID != theirs.ID || !theirs.Layers.Main().Cut.Rows.Snapshot.Covers(side.Rows.Layers.Main().Cut.Rows.Snapshot)) {
+			return q
+		}
 	}
-	offered.KeysOnly = true
-	q.Offered, q.Quick = &offered, true
-	return q
+	quick.Quick = true
+	return quick
 }
 
 // each judges the rows of a result.
