@@ -143,12 +143,31 @@ Three alternating runs on one node of a busy machine, with `fsync` off. Each cel
 The small merges differ by less than the noise. By `pg_stat_statements`, reading the pasts takes 4 ms of each.
 The first version took 1.5, 6.9 and 14.5 seconds of PostgreSQL's CPU, in one run. It read main's part of each past once for each side, as JSON, and spelled every key as users see it.
 
+### Winning it back
+
+A fork updates all 100,000 rows of a table. It merges into a fresh fork, as a trial or a rebase does, and then into main, which then refreshes an older fork.
+Three runs of each build in mixed order, at a load of 150 to 400 on 32 cores. Each cell is the seconds of CPU of PostgreSQL, with their range, plus the node's median. Each row adds to the one above.
+
+| Build | Into main | Into a fork | Refresh |
+|---|---|---|---|
+| Receipts and gaps | 4.1 (3.1 to 4.6) + 0.2 | 1.9 (1.7 to 2.2) + 0.2 | 6.0 (4.6 to 6.7) + 0.3 |
+| A record sent for each row | 5.4 (4.0 to 5.4) + 1.0 | 3.1 (2.6 to 3.4) + 1.0 | 11.1 (9.3 to 11.4) + 2.9 |
+| One for each run of rows with the same past | 3.6 (3.1 to 3.8) + 0.4 | 2.5 (2.4 to 2.5) + 0.6 | 8.9 (8.6 to 10.5) + 3.0 |
+| **One search of main's history for each record, not two** | 3.9 (3.3 to 4.1) + 0.4 | 2.3 (2.2 to 2.3) + 0.4 | 9.2 (8.9 to 9.7) + 3.1 |
+| A refresh is judged without reading main's rows | 3.0 (2.9 to 4.1) + 0.3 | 2.6 (2.4 to 2.8) + 0.5 | 9.2 (7.4 to 9.6) + 3.0 |
+
+Only the runs gain more than the noise. The single search stays, since it is less code. The last change does not touch the first two columns, which so show that noise.
+It was taken out again, and is the commit "Judge a refresh without reading the rows of main".
+
+A refresh has no runs: main's writes are placed by the order of its history, which differs for each row. Placing them by the snapshot that reads them, as a branch's are, should give it runs too. That was not tried.
+
+With 2,000 tables a merge of one row took 91 ms. The statements that grow with the tables are `tine.written` (15 ms), four digests of the schema (10 ms) and the source's cut (9 ms). See [many-tables.md](many-tables.md).
+
 ## What remains
 
-- **A merge of many rows is slower than it was.** See above. Each row's past is read, judged and stored, where one statement used to copy an origin. A record that SQL could derive, for a row whose source has taken no merge, may save most of that.
-  A refresh also works out twice what main offers: once to judge it, and once to write it.
+- **A refresh of many rows costs about twice the CPU that it did,** and a merge into a fork a third more. See above.
 - **An ancient record of main's is deleted, though a later one may name the same branch.** If that branch is gone but not pruned, a choice can fail to give way to a fork that was made between the two. `TestModel` shows it with `-seeds 7`, since its world prunes no branch.
 - **Ledgers still cancel.** Main's history of a table without a key has no origins, so a refresh brings back what main took from the target, and stores its opposite too. The templates "cancellations" and "settle ledger" remain, and so does `land/copies.go`.
 - **Some questions about a whole tree still go by one base for the merge:** a git repository's join, and which files a directory's rename had seen.
 - **Only main's rows are shown to level off in a running cluster.** In `TestPastsLevelOff` a record has 184 bytes after 5 winners, and 192 after 42. Files and objects are pruned by the same code, but are not measured.
-- **`land.landing` and `land.staging` are still large.** Only `agreement`, `verdicts`, `tablePasts` and `recorder` were split from them.
+- **`land.staging` is split into layers, but not into passes.** Only the `offer` is a value that one step returns. The `checker` still adds to a list of conflicts that the writes read, and a revert has no type of its own.

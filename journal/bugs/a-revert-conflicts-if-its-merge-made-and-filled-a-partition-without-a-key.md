@@ -4,8 +4,8 @@
 
 **Found by.** Whoever tried reverts of [a renamed partition](a-revert-left-a-partition-that-main-had-renamed.md).
 
-**Cause.** The revert drops the partition, and then finds its rows missing. A merge leaves out the removals that go with a partition, by `Vacated`. The template `replaced`, which gives a revert its rows, does not heed that.
+**Cause.** The revert drops the partition, and then finds its rows missing. A merge leaves out the removals that go with a partition, by `Vacated`. The template `replaced`, which gives a revert its rows, did not heed that.
 
-**Open.** `replaced` needs that condition over the columns of main's history, where `Vacated` is written for a branch's versions. That was not tried. Taking theirs for each row completes the revert, with the right rows.
+**Fix.** In a revert, `Vacated` is written over the columns of main's history, and `replaced` heeds it.
 
 **Test.** The script of this name in `test/bugs/merges`.
