@@ -4,6 +4,7 @@ import (
 	"math/rand"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -83,6 +84,7 @@ func TestAnHeirFindsTheStateAtTheLastUnlock(t *testing.T) {
 	log.Unlock()
 	for range 200 {
 		before := x.now
+		log.restUntil = time.Time{}
 		log.Lock()
 		x.now = make([]byte, 1+random.Intn(1<<random.Intn(20)))
 		random.Read(x.now)

@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Format must change with any record of any Part. A process takes mounts over only from one with the same.
@@ -56,6 +57,10 @@ const (
 	recordHead = 1 + 4 // its kind and length
 	// slack is how far a log may pass twice its live bytes before it is written afresh.
 	slack = 64 << 10
+	// A mount that knows many files is slow to record, and a large write fills its log quickly. So a rewrite is followed by
+	// a rest so many times as long, unless the log gains maxDeferred bytes meanwhile.
+	rest        = 50
+	maxDeferred = 64 << 20
 )
 
 // Log is one mount's. The zero Log is only a lock, and records nothing.
@@ -67,9 +72,10 @@ type Log struct {
 	files Files
 	given map[uint64]*os.File // by the last process, and not claimed yet
 	half
-	excess int // of the last RecordAll over its estimate
-	tidyAt int // the end, when half of the log was last live
-	coder  Coder
+	excess    int // of the last RecordAll over its estimate
+	tidyAt    int // the end, when half of the log was last live
+	restUntil time.Time
+	coder     Coder
 
 	// Resumed means that another process began the log.
 	Resumed bool
@@ -100,8 +106,11 @@ func (l *Log) Unlock() {
 	switch live := max(l.estimate()+l.excess, 0); {
 	case l.end <= 2*live+slack:
 		l.tidyAt = l.end
+	case l.end < 2*live+maxDeferred && time.Now().Before(l.restUntil):
 	case l.end > l.tidyAt+l.tidyAt/16 || l.end > 16*live:
+		began := time.Now()
 		l.rewrite()
+		l.restUntil = time.Now().Add(rest * time.Since(began))
 	}
 }
 
