@@ -25,6 +25,13 @@ func (ls *lodgings) arrive(key uint64) {
 	}
 }
 
+// vacate undoes arrive. The caller holds the lock.
+func (ls *lodgings) vacate(key uint64) {
+	if e := ls.expected[key]; e != nil {
+		e.lodged = false
+	}
+}
+
 // disregard is for a mount that goes to another process.
 func (ls *lodgings) disregard(key uint64) {
 	ls.mu.Lock()

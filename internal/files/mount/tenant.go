@@ -102,8 +102,8 @@ func (ls *lodgings) remove(l *lodging) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	delete(ls.all, l)
-	if e := ls.expected[l.Key]; e != nil && (l.share != nil || ls.byKey[l.Key] == nil) {
-		e.lodged = false
+	if l.share != nil || ls.byKey[l.Key] == nil { // or it was only a message about a mount
+		ls.vacate(l.Key)
 	}
 	if ls.byKey[l.Key] == l {
 		delete(ls.byKey, l.Key)
@@ -182,6 +182,7 @@ func (ls *lodgings) watch(ctx context.Context) {
 			delete(ls.all, l)
 			if l.Temporary {
 				l.Ending = true
+				ls.vacate(l.Key) // another mount namespace may keep the mount itself for long
 				go func() { _ = mishap.Run(l.evict) }()
 			}
 		}
