@@ -29,6 +29,10 @@ The risk is a change that nobody notes. In tests, `audit-journal` encodes every 
 
 - **The heir died of the signal that told it.** `SIGUSR1` kills a program that has yet to catch signals. Two seeds of two lost their mount when kills came 10 ms apart. It is now `SIGWINCH`.
 - **A read of the device can fail a request.** By reading: the kernel does not fault a page in for a process that is being killed. So requests are read into memory that has been touched.
+- **A process that took over a local mount sometimes served nothing.** The mount went to wait for a scout before any goroutine served devices, which took their count below zero. Kills during resets and rebases showed it.
+- **A commit that a kill and a rebase both overtook failed as unknown,** at the first try of that test. The branch that has the handle now is asked.
+- **Locks ran out under a storm of kills.** SQLite across two mounts failed three runs of four, with `EIO` or a lock that nobody held. A takeover now renews and drops claims before all else. It then passed five of five, but slowly: with five kills a second, the mounts hardly advance.
+- **A directory outlived a killed `tine run`, and a process its mounts,** when another mount namespace had copied the mount. The process now removes the directory once the run's last tenant has gone, which ends the copies too.
 
 ## The pause
 
@@ -39,6 +43,46 @@ From `kill -9` until every mount has answered, at a load of 100 to 180 on 32 cor
 | One or two, under the seeded comparison; about 900 kills | Medians of 12 to 34 ms. The longest was 1.05 s, in a default mount, which waits up to a second for pages to drop. |
 | 1,000 local; 1,000 default | 0.37 s; 0.49 s |
 | 18,976 local | 4.7 s |
-| 34 local, whose kernel knows a million files | 1.1 to 1.3 s; with two million, 2.4 to 3.0 s |
+| 34 local, whose kernel knows a million files | 1.1 to 1.3 s |
+| 34 default, likewise | 1.9 to 2.2 s |
 
 So a process takes 8,192 mounts, and the next goes to another. 21,000 mounts took 1.1 GB in all.
+
+| Change, at a million files; three kills each | Before | After |
+|---|---|---|
+| No collection while journals are read: CPU of the local takeover | 5.8 to 6.3 s | 4.7 to 5.2 s |
+| Siblings' files are decoded once: CPU, and memory | 4.7 to 5.2 s; 1.09 GB | 3.0 to 3.6 s; 0.77 GB |
+| Names that nobody waits for expire 3 s later: the default mounts' first pause | 1.7 and 8.7 s | 1.9 to 2.2 s |
+
+The last two were measured in one build. The pause still grows with the files, so several million would pass 3 s on a busy machine. To read each journal only at its first request would bound it; that was not built.
+
+## What it costs
+
+CPU of the mount process in ms, old and new in turn, in forks of 30,000 files, at a load of 250 to 450. The share is of one profile's samples that were in the journal's code.
+
+| | Without | With | Share |
+|---|---|---|---|
+| Local: first scan | 332, 186, 254 | 405, 392, 390 | 6% |
+| Local: untar 10,000 files | 2354, 1911, 1777 | 2321, 2687, 2421 | 7% |
+| Local: `rm -r` | 366, 315, 418 | 407, 415, 308 | |
+| Local: 30,000 small writes | 446, 493, 500 | 415, 536, 500 | 4% |
+| Local: 200 MB | 3619, 1576, 1565 | 1424, 1626, 1631 | 12% |
+| Default: first scan | 401, 414, 517 | 410, 429, 453 | 3% |
+| Default: small writes | 615, 533, 801 | 787, 515, 475 | 4% |
+| Default: 200 MB | 1194, 1397, 1168 | 1634, 1502, 1440 | 4% |
+
+The noise is as large as the cost: in a second run the local untar took 4415, 2123 and 2335 without, and 4351, 1758 and 2064 with.
+A journal takes about 140 bytes for each file of a local mount, and 220 for each of a default one.
+
+Large writes were dearer at first, for two reasons. Filling 200 MB took 240 ms in new pages, 220 to 265 with `MADV_POPULATE_WRITE`, 140 by `pwrite`, and 13 in pages that had been used; so journals are in blocks that are used again.
+That did not help a default mount that knew 30,000 files (2344 to 2984 ms, against 1257 to 1431 with no journal), because it recorded them all afresh every few commits. A rewrite is now followed by a rest.
+
+## Memory
+
+Most of the 14 GB is taken to be the files that mounts remember, and the collector's slack; it was not profiled again. The process now sets the collector's limit, and past three quarters of its budget has the kernel prune what is not in use.
+A local mount then forgets each directory that the kernel has, if the branch has it all. To refuse calls at the budget would let one rollout's scan fail the others.
+
+| 34 mounts scan a million files; one run each | No pressure | A budget of 300 MB |
+|---|---|---|
+| Local: peak resident, and time | 615 MB; 9 s | 417 MB; 14 s |
+| Default | 938 MB; 17 s | 357 MB; 38 s |

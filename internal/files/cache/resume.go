@@ -3,6 +3,7 @@ package filecache
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -79,15 +80,19 @@ func (c *Cache) Succeed(ctx context.Context) {
 
 // ReleaseForPredecessors saves the branch's writers, this client among them, from waiting for the leases of processes that have died.
 func (c *Cache) ReleaseForPredecessors() {
-	for _, holder := range c.predecessors {
-		c.owner.Unlocked(func() { c.release(holder, 0) })
-	}
+	c.endAll(c.release)
 }
 
 // UnfollowForPredecessors follows that, once the owner has taken in the edits that they were to hear of.
 func (c *Cache) UnfollowForPredecessors() {
-	for _, holder := range c.predecessors {
-		c.owner.Unlocked(func() { c.unfollow(holder, 0) })
-	}
+	c.endAll(c.unfollow)
 	c.predecessors = nil
+}
+
+func (c *Cache) endAll(end func(holder, lease uint64)) {
+	var calls sync.WaitGroup
+	for _, holder := range c.predecessors {
+		calls.Go(func() { end(holder, 0) })
+	}
+	c.owner.Unlocked(calls.Wait)
 }

@@ -20,6 +20,7 @@ const (
 	// AskProcess is answered with the id of the process that serves the mount.
 	AskProcess = "system.tine.process"
 
+	// MaxAnswer bounds the answers.
 	MaxAnswer = 8 << 10
 )
 

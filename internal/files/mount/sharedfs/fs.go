@@ -71,6 +71,7 @@ type FS struct {
 	journal  *journal.Log
 	noted    journal.Changed[kept]
 	recorded standing
+	unsure   []filewire.Claim // that the last process was taking or dropping
 }
 
 // Open readies a branch to be served on a FUSE device.

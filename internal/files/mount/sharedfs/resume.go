@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -102,6 +103,9 @@ func (n *node) replayedDraft() *draft {
 
 // revive rebuilds what follows from a node's record. It takes the kernel to have stale pages and attributes of it.
 func (m *FS) revive(n *node) {
+	if l := n.locks; l != nil && l.unsure.Owner != 0 && l.unsure != m.claims[l] {
+		m.unsure = append(m.unsure, l.unsure)
+	}
 	if n.draft != nil {
 		m.edited[n] = true
 		m.charge(n.draft, int64(n.draft.bytes))
@@ -127,6 +131,7 @@ func (m *FS) revive(n *node) {
 func (m *FS) takeOver() {
 	m.committing = true
 	m.cache.BeginCommit()
+	m.renewClaims()
 	m.cache.Succeed(m.ctx)
 	for n := range m.edited {
 		m.flushLater(n)
@@ -142,11 +147,6 @@ func (m *FS) takeOver() {
 	}
 	for l := range m.claims {
 		m.tendIn(l, 0)
-	}
-	for _, n := range m.nodes {
-		if l := n.locks; l != nil && l.unsure.Owner != 0 && l.unsure != m.claims[l] {
-			go m.disclaim(l.unsure)
-		}
 	}
 	m.Unlocked(func() { m.cache.Start(m.ctx) })
 	go func() {
@@ -211,5 +211,27 @@ func (m *FS) finishLastCommit() {
 	}
 	if err == nil {
 		m.takeIn(reply, asked)
+	}
+}
+
+// renewClaims comes first, since the claims have been running out while nobody tended them.
+func (m *FS) renewClaims() {
+	var renewals sync.WaitGroup
+	for l, claim := range m.claims {
+		request := filewire.ClaimRequest{Verb: filewire.RenewClaim, Claim: claim, Shared: l.shared}
+		renewals.Go(func() { _, _ = filewire.Call(m.ctx, m.cache.Session, filewire.ClaimCall, request) }) // if it is lost, writes say so
+	}
+	for _, claim := range m.unsure {
+		renewals.Go(func() { m.disclaim(claim) })
+		go m.disclaimAgain(claim)
+	}
+	m.Unlocked(renewals.Wait)
+}
+
+// disclaimAgain drops a claim several times, since the last process's call to take it may still be on its way.
+func (m *FS) disclaimAgain(claim filewire.Claim) {
+	for pause := 50 * time.Millisecond; pause < filewire.ClaimTerm; pause *= 4 {
+		time.Sleep(pause)
+		m.disclaim(claim)
 	}
 }
