@@ -157,9 +157,11 @@ Three runs of each build in mixed order, at a load of 150 to 400 on 32 cores. Ea
 | A refresh is judged without reading main's rows | 3.0 (2.9 to 4.1) + 0.3 | 2.6 (2.4 to 2.8) + 0.5 | 9.2 (7.4 to 9.6) + 3.0 |
 
 Only the runs gain more than the noise. The single search stays, since it is less code. The last change does not touch the first two columns, which so show that noise.
-It was taken out again, and is the commit "Judge a refresh without reading the rows of main".
+It was taken out again, and is commit `9ac40f08`.
 
 A refresh has no runs: main's writes are placed by the order of its history, which differs for each row. Placing them by the snapshot that reads them, as a branch's are, should give it runs too. That was not tried.
+
+In one run of `tine bench merges --count 100 --files 2000 --objects 2000`, on three nodes at a load of about 300, a standard merge took 246 ms at the median, 766 at p99 and 922 at most.
 
 With 2,000 tables a merge of one row took 91 ms. The statements that grow with the tables are `tine.written` (15 ms), four digests of the schema (10 ms) and the source's cut (9 ms). See [many-tables.md](many-tables.md).
 
