@@ -83,7 +83,7 @@ class Meeting:
         if ours.within(theirs.past | self.left_out) or whole and ours.line[-1] is theirs.line[-1]:
             if not whole or not ours.has_choice_outside(theirs.past):
                 return theirs
-            return replace(landed, stayed=True) if theirs.past <= ours.past else replace(self.choose('theirs'), again=ours.line[-1] is theirs.line[-1])
+            return replace(landed, stayed=True) if theirs.within(ours.past) else replace(self.choose('theirs'), again=ours.line[-1] is theirs.line[-1])
         return landed if whole and theirs.within(ours.past) else None
 
     def has_choice(self) -> bool:
