@@ -61,7 +61,8 @@ func (g *Group) apply(entries []*pb.Entry) {
 	}
 	outcomes := make([]outcome, 0, len(entries))
 	at := g.position()
-	w := newStaging(g.host.state.db, g.ID())
+	defer g.host.state.joinEra().leave()
+	w := newStaging(g.host.state.db, g.ID(), g.host.state.annex)
 	for _, e := range entries {
 		if e.GetIndex() <= at.Index { // a snapshot has overtaken it
 			continue

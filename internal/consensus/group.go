@@ -58,7 +58,7 @@ func openGroup(h *Host, spec GroupSpec) (*Group, error) {
 	g.stored = at
 	g.log = loadLog(g, at)
 	g.machine = spec.New(g)
-	if err := g.machine.Load(reader{h.state.db, spec.ID}, at.Index); err != nil {
+	if err := g.machine.Load(g.reader(h.state.db), at.Index); err != nil {
 		return nil, fmt.Errorf("load group %d: %w", spec.ID, err)
 	}
 	return g, nil
@@ -200,7 +200,7 @@ func (g *Group) View() *View {
 	g.commit.RLock()
 	defer g.commit.RUnlock()
 	if g.parted != nil {
-		return &View{reader{g.parted, g.ID()}, g.stored, func() {
+		return &View{g.reader(g.parted), g.stored, func() {
 			state.views.Done()
 			runtime.KeepAlive(g)
 		}}
@@ -208,8 +208,12 @@ func (g *Group) View() *View {
 	return g.viewOf(state.capture(g))
 }
 
+func (g *Group) reader(source pebble.Reader) reader {
+	return reader{source, g.ID(), g.host.state.annex}
+}
+
 func (g *Group) viewOf(i *instant) *View {
-	return &View{reader{i.snapshot, g.ID()}, i.at, func() {
+	return &View{g.reader(i.snapshot), i.at, func() {
 		g.host.state.leave(i)
 		g.host.state.views.Done()
 	}}
@@ -233,7 +237,7 @@ func (g *Group) announce(at position) { close(g.at.Swap(&applied{at, make(chan s
 // replace moves to a state that did not come from the log; write makes it durable.
 func (g *Group) replace(to position, write func()) {
 	g.advance(to, write)
-	check(g.machine.Load(reader{g.host.state.db, g.ID()}, to.Index))
+	check(g.machine.Load(g.reader(g.host.state.db), to.Index))
 	g.announce(to)
 	fault.Point("consensus.state-replaced")
 	g.log.restart(to)
@@ -253,6 +257,6 @@ func (g *Group) detach() {
 func (g *Group) part() {
 	g.commit.Lock()
 	defer g.commit.Unlock()
-	g.parted = g.host.state.keep()
+	g.parted = g.host.state.keep(g.ID())
 	runtime.AddCleanup(g, g.host.state.release, g.parted)
 }

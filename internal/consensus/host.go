@@ -130,7 +130,7 @@ func Start(ctx context.Context, config Config) (*Host, error) {
 	})
 	pageMethod.Handle(h, func(ctx context.Context, g *Group, req *pageRequest) (*Page, error) { return g.page(ctx, req) })
 	joinMethod.Handle(config.Server, h.letIn)
-	for _, task := range []func(){h.clock, h.membership, h.steward, h.acceptInvitations, h.compact, h.watchRoom} {
+	for _, task := range []func(){h.clock, h.membership, h.steward, h.acceptInvitations, h.compact, h.watchRoom, h.sweepAnnex} {
 		h.tasks.Go(task)
 	}
 	return h, nil
@@ -216,7 +216,7 @@ func (h *Host) openStores() (err error) {
 	if err != nil {
 		return err
 	}
-	h.state, err = openState(fs, fs.PathJoin(h.config.Dir, "state"), h.config.CacheBytes)
+	h.state, err = openState(fs, fs.PathJoin(h.config.Dir, "state"), h.config.CacheBytes, h.specs)
 	if err != nil {
 		return err
 	}

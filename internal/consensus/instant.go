@@ -10,6 +10,7 @@ import "github.com/cockroachdb/pebble/v2"
 type instant struct {
 	snapshot *pebble.Snapshot
 	at       position
+	era      *era
 	users    int // counting the store itself while it is current
 }
 
@@ -29,7 +30,7 @@ func (s *stateStore) capture(g *Group) *instant {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.current[g] == nil {
-		s.current[g] = &instant{snapshot: s.db.NewSnapshot(), at: g.stored, users: 1}
+		s.current[g] = &instant{snapshot: s.db.NewSnapshot(), at: g.stored, era: s.era.join(), users: 1}
 	}
 	s.current[g].users++
 	return s.current[g]
@@ -42,6 +43,7 @@ func (s *stateStore) leave(i *instant) {
 	s.mu.Unlock()
 	if last {
 		check(i.snapshot.Close())
+		i.era.leave()
 	}
 }
 

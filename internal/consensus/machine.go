@@ -53,6 +53,8 @@ type GroupSpec struct {
 	ID GroupID
 	// Everywhere makes the nodes that do not vote follow as learners.
 	Everywhere bool
+	// Bulky, unless it is zero, is the first byte of the keys whose values are large and short-lived. Those are stored apart, at less cost. It must never change.
+	Bulky byte
 	// New is called whenever this node gets a copy of the group.
 	New func(*Group) Machine
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
@@ -16,34 +15,38 @@ import (
 type staging struct {
 	db     *pebble.DB
 	group  GroupID
+	annex  *annex
 	batch  *pebble.Batch     // indexed; nil until a range needs it
-	writes map[string][]byte // nil for a deletion
+	writes map[string][]byte // in their stored form; nil for a deletion
 }
 
-func newStaging(db *pebble.DB, group GroupID) *staging {
-	return &staging{db: db, group: group, writes: map[string][]byte{}}
+func newStaging(db *pebble.DB, group GroupID, annex *annex) *staging {
+	return &staging{db: db, group: group, annex: annex, writes: map[string][]byte{}}
 }
 
 func (s *staging) Get(key []byte) ([]byte, bool) {
 	if value, ok := s.writes[string(key)]; ok {
-		return value, value != nil
+		return s.annex.value(s.group, key, value), value != nil
 	}
 	if s.batch != nil {
-		return reader{s.batch, s.group}.Get(key)
+		return reader{s.batch, s.group, s.annex}.Get(key)
 	}
-	return reader{s.db, s.group}.Get(key)
+	return reader{s.db, s.group, s.annex}.Get(key)
 }
 
 func (s *staging) Set(key, value []byte) {
-	if value == nil {
-		value = []byte{}
+	if len(value) >= leastAnnexed && s.annex.covers(s.group, key) {
+		s.writes[string(key)] = s.annex.put(value)
+	} else {
+		s.writes[string(key)] = append([]byte{}, s.annex.inline(s.group, key, value)...)
 	}
-	s.writes[string(key)] = bytes.Clone(value)
 }
 
 func (s *staging) Delete(key []byte) { s.writes[string(key)] = nil }
 
-func (s *staging) Cursor(lo, hi []byte) Cursor { return s.indexed().Cursor(lo, hi) }
+func (s *staging) Cursor(lo, hi []byte) Cursor {
+	return reader{s.indexed().batch, s.group, s.annex}.Cursor(lo, hi)
+}
 
 func (s *staging) DeleteRange(lo, hi []byte) { s.indexed().DeleteRange(lo, hi) }
 

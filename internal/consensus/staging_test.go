@@ -22,7 +22,7 @@ func TestStagingAgreesWithMemory(t *testing.T) {
 	}
 	random, model := rand.New(rand.NewPCG(1, 2)), NewMemory()
 	for range 200 {
-		s := newStaging(db, 3)
+		s := newStaging(db, 3, nil)
 		for range random.IntN(30) {
 			key, value := []byte{byte(random.IntN(20))}, []byte("abc")[:random.IntN(4)]
 			switch n := random.IntN(40); {
@@ -47,6 +47,6 @@ func TestStagingAgreesWithMemory(t *testing.T) {
 		b := s.finish()
 		require.NoError(t, b.Commit(pebble.NoSync))
 		require.NoError(t, b.Close())
-		require.Equal(t, all(model), all(reader{db, 3}))
+		require.Equal(t, all(model), all(reader{db, 3, nil}))
 	}
 }

@@ -21,16 +21,22 @@ type position struct {
 type stateStore struct {
 	db      *pebble.DB
 	options *pebble.Options
+	annex   *annex
 
 	mu      sync.Mutex
 	closed  bool
-	parted  map[*pebble.Snapshot]struct{} // the last states of removed copies
+	era     *era
+	parted  map[*pebble.Snapshot]GroupID // the last states of removed copies
 	current map[*Group]*instant
 	views   sync.WaitGroup
 }
 
-func openState(fs vfs.FS, dir string, cacheBytes int64) (*stateStore, error) {
-	options := pebbleOptions(fs)
+func openState(fs vfs.FS, dir string, cacheBytes int64, specs map[GroupID]GroupSpec) (*stateStore, error) {
+	annex := &annex{fs: fs, dir: dir, bulky: map[GroupID]byte{}, grown: newSignal(), files: map[int]*annexFile{}}
+	for id, spec := range specs {
+		annex.bulky[id] = spec.Bulky
+	}
+	options := pebbleOptions(annexFirst{fs, annex})
 	options.DisableWAL = true
 	options.CacheSize = cacheBytes
 	options.MemTableSize = 32 << 20
@@ -42,7 +48,9 @@ func openState(fs vfs.FS, dir string, cacheBytes int64) (*stateStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &stateStore{db: db, options: options, parted: map[*pebble.Snapshot]struct{}{}, current: map[*Group]*instant{}}, nil
+	s := &stateStore{db: db, options: options, annex: annex, era: newEra(), parted: map[*pebble.Snapshot]GroupID{}, current: map[*Group]*instant{}}
+	annex.load(s.livePages())
+	return s, nil
 }
 
 // reset durably empties some groups' state, and then runs fill, if any.
@@ -69,12 +77,12 @@ func (s *stateStore) enter() bool {
 	return !s.closed
 }
 
-// keep returns a snapshot that lasts until release or close.
-func (s *stateStore) keep() *pebble.Snapshot {
+// keep returns a snapshot of a group, which lasts until release or close.
+func (s *stateStore) keep(group GroupID) *pebble.Snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	snapshot := s.db.NewSnapshot()
-	s.parted[snapshot] = struct{}{}
+	s.parted[snapshot] = group
 	return snapshot
 }
 
@@ -121,6 +129,7 @@ func (v *View) Close() {
 type reader struct {
 	source pebble.Reader
 	group  GroupID
+	annex  *annex // nil for values in their stored form
 }
 
 func (r reader) key(key []byte) []byte { return diskKey(r.group, tagData, key) }
@@ -132,27 +141,32 @@ func (r reader) end(hi []byte) []byte {
 	return r.key(hi)
 }
 
-func (r reader) Get(key []byte) ([]byte, bool) { return get(r.source, r.key(key)) }
+func (r reader) Get(key []byte) ([]byte, bool) {
+	stored, ok := get(r.source, r.key(key))
+	return r.annex.value(r.group, key, stored), ok
+}
 
 func (r reader) Cursor(lo, hi []byte) Cursor {
 	iter := must(r.source.NewIter(&pebble.IterOptions{LowerBound: r.key(lo), UpperBound: r.end(hi)}))
-	c := &cursor{iter: iter}
+	c := &cursor{of: r, iter: iter}
 	c.target = append(c.space[:0], r.key(nil)...)
 	return c
 }
 
+// writer takes values in their stored form.
 type writer struct {
 	reader
 	batch *pebble.Batch
 }
 
-func newWriter(b *pebble.Batch, group GroupID) writer { return writer{reader{b, group}, b} }
+func newWriter(b *pebble.Batch, group GroupID) writer { return writer{reader{b, group, nil}, b} }
 
 func (w writer) Set(key, value []byte)     { check(w.batch.Set(w.key(key), value, nil)) }
 func (w writer) Delete(key []byte)         { check(w.batch.Delete(w.key(key), nil)) }
 func (w writer) DeleteRange(lo, hi []byte) { check(w.batch.DeleteRange(w.key(lo), w.end(hi), nil)) }
 
 type cursor struct {
+	of     reader
 	iter   *pebble.Iterator
 	target []byte
 	space  [96]byte
@@ -175,5 +189,7 @@ func (c *cursor) SeekLT(key []byte) bool { return c.landed(c.iter.SeekLT(c.aim(k
 func (c *cursor) First() bool            { return c.landed(c.iter.First()) }
 func (c *cursor) Next() bool             { return c.landed(c.iter.Next()) }
 func (c *cursor) Key() []byte            { return c.iter.Key()[prefixSize:] }
-func (c *cursor) Value() []byte          { return must(c.iter.ValueAndErr()) }
-func (c *cursor) Close()                 { check(c.iter.Close()) }
+func (c *cursor) Value() []byte {
+	return c.of.annex.value(c.of.group, c.Key(), must(c.iter.ValueAndErr()))
+}
+func (c *cursor) Close() { check(c.iter.Close()) }

@@ -96,6 +96,7 @@ func (x *Index) Groups() []consensus.GroupSpec {
 		groups[i] = consensus.GroupSpec{
 			ID:         GroupOf(home.Shard),
 			Everywhere: home.Shard == branch.MainShard,
+			Bulky:      shard.Bulky,
 			New:        func(g *consensus.Group) consensus.Machine { return newReplica(x, g, home) },
 		}
 	}

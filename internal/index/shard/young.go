@@ -33,6 +33,9 @@ type Shed struct {
 	Moved bool      `cbor:"3,keyasint,omitempty"`
 }
 
+// Bulky is the shards' consensus.GroupSpec.Bulky.
+const Bulky = byte(youngs)
+
 func youngKey(space byte, id blob.ID) []byte { return append(append(youngs.key(), space), id...) }
 
 // HeldBytes returns Meta.Young as this copy has last applied it.
