@@ -38,12 +38,13 @@ type Space struct {
 
 	runtime *Runtime
 	suffix  string
-	built   sync.Map // each object, without its definition, by the name under which it was required
+	built   sync.Map      // each object, without its definition, by the name under which it was required
+	turn    chan struct{} // held to create objects
 }
 
 // Space returns a space in which nothing is known to exist yet.
 func (r *Runtime) Space(catalog *schema.Catalog, inheritance *Inheritance, path []string) *Space {
-	s := &Space{Catalog: catalog, Inheritance: inheritance, runtime: r, suffix: "_" + digest(templatesRevision(), path, catalog.Era)}
+	s := &Space{Catalog: catalog, Inheritance: inheritance, runtime: r, turn: make(chan struct{}, 1), suffix: "_" + digest(templatesRevision(), path, catalog.Era)}
 	s.Name, s.Shared = s.NameFor(catalog.Generation), s.NameFor(cmp.Or(catalog.Series.First, catalog.Generation))
 	s.Inherited = s.Shared
 	if inheritance != nil {
@@ -218,18 +219,41 @@ func (b *Builder) Build(ctx context.Context) error {
 	if len(b.objects) == 0 {
 		return nil
 	}
-	err := b.create(ctx)
+	err := b.createInTurn(ctx)
 	for start := time.Now(); isLocked(err) && time.Since(start) < buildPatience; {
-		err = b.create(ctx)
+		err = b.createInTurn(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("generating a branch's views: %w", err)
 	}
+	b.objects = nil
+	return nil
+}
+
+// createInTurn lets one of a node's sessions ask the server. Siblings come to a table together,
+// and each would otherwise open a connection, only to queue there and find the work done.
+func (b *Builder) createInTurn(ctx context.Context) error {
+	select {
+	case b.turn <- struct{}{}:
+		defer func() { <-b.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if !slices.ContainsFunc(b.objects, b.mayLack) {
+		return nil
+	}
+	if err := b.create(ctx); err != nil {
+		return err
+	}
 	for _, o := range b.objects {
 		b.built.Store(o.required, &object{Name: o.Name, needs: o.needs})
 	}
-	b.objects = nil
 	return nil
+}
+
+func (s *Space) mayLack(o *object) bool {
+	built, ok := s.built.Load(o.required)
+	return !ok || built.(*object).Name != o.Name
 }
 
 const buildPatience = 30 * time.Second
