@@ -111,6 +111,38 @@ func TestWorkIsReused(t *testing.T) {
 		}
 	})
 
+	// Over every run of a type's values, so that each is met with and without those that the door declines.
+	t.Run("totals and orders", func(t *testing.T) {
+		const within = ` WHERE a.id >= %d AND a.id < %d`
+		const sum, order = `SELECT count(*), count(v), sum(v) FROM "of %s" a` + within, `SELECT id FROM "of %s" a` + within + ` ORDER BY v DESC, id`
+		const product = `SELECT sum(a.v * b.v), count(b.v) FROM "of %s" a LEFT JOIN "of numeric" b ON b.id = a.id` + within
+		for kind, queries := range map[string][]string{
+			"int2": {sum}, "int4": {sum, product}, "int8": {sum, product}, "numeric": {sum, product, order}, "numeric(6,-2)": {sum},
+			"date": {order}, "timestamp": {order}, "timestamptz": {order},
+		} {
+			plain, tine := both(t)
+			plain.extended, tine.extended = true, true
+			for _, query := range queries {
+				compare := func() {
+					for end := range strings.Count(heldValues[kind], "|") + 4 {
+						for start := max(end-5, 0); start <= end; start++ {
+							for _, formats := range [][]int16{{1}, nil} {
+								plain.formats, tine.formats = formats, formats
+								require.True(t, agree(t, plain, tine, fmt.Sprintf(query, kind, start, end)), "in %v", formats)
+							}
+						}
+					}
+				}
+				agree(t, plain, tine, `SET datestyle = ISO`)
+				for tries := 0; counting("tine_sql_composed_total", compare) < 8; tries++ {
+					require.Less(t, tries, 200, "%s: %s", kind, query)
+				}
+				agree(t, plain, tine, `SET datestyle = 'Postgres, DMY'`)
+				compare()
+			}
+		}
+	})
+
 	// Two sessions write different rows, so neither waits, and both read all of them.
 	t.Run("transactions", func(t *testing.T) {
 		var plain, tine [2]*session

@@ -37,8 +37,11 @@ type Sender func(to, text []byte, style Style) (_ []byte, ok bool)
 
 var modifier = lazy.Compile(`\(.*\)`)
 
+// TypeOf returns a column's type, without its length or precision.
+func TypeOf(c *schema.Column) string { return modifier.ReplaceAllString(c.Stored, "") }
+
 // SenderOf returns nil for a column whose type has none.
-func SenderOf(c *schema.Column) Sender { return senders[modifier.ReplaceAllString(c.Stored, "")] }
+func SenderOf(c *schema.Column) Sender { return senders[TypeOf(c)] }
 
 var senders = map[string]Sender{
 	"smallint": sendInteger(2), "integer": sendInteger(4), "bigint": sendInteger(8), "real": sendFloat(32), "double precision": sendFloat(64),

@@ -16,14 +16,15 @@ const (
 	maxWalked, maxRange, maxVisited = 256, 32, 4096
 )
 
-// A Walk is a query that only looks rows up, compares values of a Kind, and returns columns as they are.
+// A Walk is a query that only looks rows up, compares values of a Kind, and returns columns as they are or their totals.
 // Nothing in it can fail, or depends on a setting but for its Style, so the door can carry it out itself.
 type Walk struct {
 	Params        int // that the Givens take, every one
 	Givens        []Given
 	Steps         []Step // one for each of the Read's Sources
 	Results       []Cell
-	Senders       []Sender // for each of those
+	Totals        []Total  // in place of those
+	Senders       []Sender // for each result of either kind
 	Order         []Sort
 	Ordered       bool // Order starts with the column that the first step searches
 	Limit, Offset int  // of Givens, counting from 1
@@ -75,13 +76,6 @@ const (
 	Null
 	NotNull
 )
-
-// A Sort orders by an Integer or a UUID.
-type Sort struct {
-	Cell
-	Kind                   Kind
-	Descending, NullsFirst bool
-}
 
 // A value is NULL if it has no text. That is as PostgreSQL would print it.
 type value struct {
@@ -314,12 +308,18 @@ func (k Kind) compare(a, b []byte) int {
 // arrange sorts what has been found, and leaves the rows that the client is to have.
 func (w *walker) arrange() {
 	w.order = w.order[:0]
+	if w.Totals != nil { // which make one row
+		w.order = append(w.order, 0)
+		return
+	}
 	for i := range w.count() {
 		w.order = append(w.order, i*len(w.Steps))
 	}
 	slices.SortFunc(w.order, func(a, b int) int {
 		for _, by := range w.Order {
-			if order := by.compare(w.cell(w.found[a:], by.Cell), w.cell(w.found[b:], by.Cell)); order != 0 {
+			if order, ok := by.compare(w.cell(w.found[a:], by.Cell), w.cell(w.found[b:], by.Cell)); !ok {
+				w.lack = aWay
+			} else if order != 0 {
 				return order
 			}
 		}
@@ -331,22 +331,11 @@ func (w *walker) arrange() {
 	}
 }
 
-func (s Sort) compare(a, b []byte) int {
-	switch {
-	case a == nil && b == nil:
-		return 0
-	case a == nil && s.NullsFirst, b == nil && !s.NullsFirst:
-		return -1
-	case a == nil, b == nil:
-		return 1
-	case s.Descending:
-		a, b = b, a
-	}
-	return s.Kind.compare(a, b)
-}
-
 // emit reports whether the answer was small, and had no value that was withheld or that its Sender declined.
 func (w *walker) emit(to Sink, formats Formats, style Style) bool {
+	if w.Totals != nil {
+		return w.emitTotals(to, formats, style)
+	}
 	size := 0
 	for _, at := range w.order {
 		w.cells, w.binary = w.cells[:0], slices.Grow(w.binary[:0], 1) // nil would be NULL

@@ -18,7 +18,7 @@ func (c *call) walk() (*answers.Walk, answers.Asking) {
 	if w == nil || c.values.Count() != c.plan.Params || c.plan.Params+len(c.plan.Literals()) != w.Params {
 		return nil, answers.Asking{}
 	}
-	formats, ok := c.values.ResultFormats(len(w.Results))
+	formats, ok := c.values.ResultFormats(len(w.Senders))
 	told := cmp.Or(c.statement.origin, unnamed)
 	asking := answers.Asking{Types: told.Types, Columns: told.Columns, Described: c.describe, Formats: answers.Formats(formats)}
 	if !ok || !w.Gives(asking.Formats) {

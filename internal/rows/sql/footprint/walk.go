@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
@@ -33,7 +34,7 @@ func (n *needs) walkOf() *answers.Walk {
 		w.tables = append(w.tables, answers.TableOf(n.Catalog.Generation, src.Table))
 	}
 	w.Steps = make([]answers.Step, len(w.tables))
-	if w.addJoins() && w.addWhere(s.WhereClause) && w.addResults() && w.addOrder() &&
+	if w.addJoins() && w.addWhere(s.WhereClause) && w.addAnswer() &&
 		w.addCount(s.LimitCount, &w.Limit) && w.addCount(s.LimitOffset, &w.Offset) && w.usesEveryParam() && w.chooseSearches() {
 		for _, c := range w.Results {
 			w.Senders = append(w.Senders, answers.SenderOf(w.tables[c.Step].Held[c.Column]))
@@ -184,6 +185,13 @@ func (w *walking) usesEveryParam() bool {
 	return true
 }
 
+func (w *walking) addAnswer() bool {
+	if results := w.query.TargetList; len(results) > 0 && results[0].GetResTarget().Val.GetFuncCall() != nil {
+		return w.addTotals()
+	}
+	return w.addResults() && w.addOrder()
+}
+
 func (w *walking) addResults() bool {
 	for _, result := range w.query.TargetList {
 		value := result.GetResTarget().Val
@@ -217,9 +225,9 @@ func (w *walking) addOrder() bool {
 		if !ok || len(by.UseOp) > 0 || syntax.Renames(w.query.TargetList, c.Name) {
 			return false
 		}
-		sort := answers.Sort{Cell: cell, Kind: answers.KindOf(c), Descending: by.SortbyDir == pg.SortByDir_SORTBY_DESC}
+		sort := answers.Sort{Cell: cell, By: answers.OrderingOf(c), Descending: by.SortbyDir == pg.SortByDir_SORTBY_DESC}
 		sort.NullsFirst = by.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_FIRST || sort.Descending && by.SortbyNulls != pg.SortByNulls_SORTBY_NULLS_LAST
-		if sort.Kind != answers.Integer && sort.Kind != answers.UUID {
+		if sort.By == nil || answers.KindOf(c) == answers.Unwatched && fault.Slow("orders") {
 			return false
 		}
 		w.Order = append(w.Order, sort)
@@ -227,7 +235,7 @@ func (w *walking) addOrder() bool {
 	// Rows that the query leaves in any order come in that of their keys, and not of where the door had them.
 	for step, table := range w.tables {
 		for column := range min(len(table.Key), len(table.Held)) {
-			w.Order = append(w.Order, answers.Sort{Cell: answers.Cell{Step: step, Column: column}, Kind: table.Kinds[column]})
+			w.Order = append(w.Order, answers.Sort{Cell: answers.Cell{Step: step, Column: column}, By: table.Kinds[column].Ordering})
 		}
 	}
 	return true
