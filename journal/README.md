@@ -123,6 +123,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [How blobs are laid out](blob-layout.md)
 - [The ceilings of real stores](lanes.md)
 - [What dies young never reaches the stores](young-blobs.md)
+- [Young blobs' contents, outside Pebble](annex.md)
 - [When a blob can go](blob-reclaim.md)
 - [Counting held bytes](held-bytes.md)
 - [Many small edits to a large file](patches.md)
