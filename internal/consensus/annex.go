@@ -97,13 +97,13 @@ func (a *annex) inline(group GroupID, key, value []byte) []byte {
 	return value
 }
 
-var pageBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // put writes a value, and returns its stored form. The caller has joined an era, and stays in it until Pebble has that.
 func (a *annex) put(value []byte) []byte {
 	pages := a.take((len(value) + pageBytes - 1) / pageBytes)
-	buffer := pageBuffers.Get().(*[]byte)
-	defer pageBuffers.Put(buffer)
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
 	*buffer = append(append((*buffer)[:0], value...), make([]byte, len(pages)*pageBytes-len(value))...) // or the kernel would first read the last page
 	a.eachRun(pages, *buffer, func(file *annexFile, part []byte, offset int64) {
 		must(file.WriteAt(part, offset))

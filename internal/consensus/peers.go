@@ -112,7 +112,7 @@ func (p *peers) close() {
 // envelope begins a notice about a group with the node's stamp.
 func (h *Host) envelope(group GroupID) []byte {
 	s := h.stamp()
-	body := make([]byte, 0, 512)
+	body := make([]byte, 0, 2*envelopeSize)
 	for _, field := range []uint64{s.Cluster, uint64(s.Node), s.Boot, s.Started, s.Writes} {
 		body = binary.BigEndian.AppendUint64(body, field)
 	}
@@ -134,7 +134,9 @@ func (r *replica) send(to replicaID, messages []*pb.Message) {
 	if r.host.log.stalled() || r.host.witness.rewound.Load() {
 		return
 	}
-	body, client := r.host.envelope(r.group.ID()), r.host.peers.notifierOf(to.node())
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	body, client := append((*buffer)[:0], r.host.envelope(r.group.ID())...), r.host.peers.notifierOf(to.node())
 	defer r.host.peers.unflushed.add(client)
 	heard := r.host.witness.markOf(to.node())
 	body = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(body, heard.Boot), heard.Writes)
@@ -148,6 +150,9 @@ func (r *replica) send(to replicaID, messages []*pb.Message) {
 			r.chores.put(func() { r.raft.ReportUnreachable(uint64(to)) })
 		}
 		body = body[:envelopeSize+markSize]
+	}
+	if cap(body) <= maxSpareBytes {
+		*buffer = body
 	}
 }
 

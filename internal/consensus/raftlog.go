@@ -115,7 +115,11 @@ func (l *raftLog) InitialState() (*pb.HardState, *pb.ConfState, error) {
 func (l *raftLog) Snapshot() (*pb.Snapshot, error) { return l.group.position().snapshot(), nil }
 
 func (l *raftLog) put(b *pebble.Batch, e *pb.Entry) {
-	check(b.Set(entryKey(l.group.ID(), e.GetIndex()), must(proto.Marshal(e)), nil))
+	key := entryKey(l.group.ID(), e.GetIndex())
+	set := b.SetDeferred(len(key), proto.Size(e)) // so that the entry is encoded in place
+	copy(set.Key, key)
+	must(proto.MarshalOptions{}.MarshalAppend(set.Value[:0], e))
+	check(set.Finish())
 }
 
 func (l *raftLog) erase(b *pebble.Batch, from, to uint64) {

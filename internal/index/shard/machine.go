@@ -71,7 +71,7 @@ func (c *Command) Alters() []branch.ID {
 }
 
 // Encode returns the command as Apply takes it.
-func (c *Command) Encode() []byte { return append([]byte{format}, codec.Marshal(c)...) }
+func (c *Command) Encode() []byte { return codec.Append([]byte{format}, c) }
 
 // Result is what Apply returns.
 type Result struct {
