@@ -23,7 +23,7 @@ func (s *Session) tryDirectly(c *call) {
 	}
 	direct := c.plan.Directly()
 	if inBlock && direct != nil {
-		if !direct.OneRow || direct.Defers {
+		if !direct.OneRow || direct.Draws || direct.Defers {
 			return
 		}
 		direct.NeedsContext, direct.Retryable = true, true

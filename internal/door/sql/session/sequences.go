@@ -62,11 +62,11 @@ func (d *draws) hear(c *call, message string) {
 	if d.uses == nil {
 		d.uses = map[useKey]use{}
 	}
-	direct := c != nil && c.plan.Draws
+	direct := c != nil && c.plan.Draws // which records the use unless it fails
 	if direct {
 		c.spare = text
 	}
-	d.uses[useKey{source, set}] = use{text, direct && !c.plan.NeedsContext} // as a whole transaction, it records the use unless it fails
+	d.uses[useKey{source, set}] = use{text, direct}
 	if called == "t" {
 		d.note(sequence, value, set == "f")
 	}
@@ -138,7 +138,7 @@ func (d *draws) before(c *call) {
 	if c.plan.Writes && !c.plan.Direct || c.plan.Draws || c.plan.NeedsContext || c.statement.Has(sqltext.ReadsDrawn) {
 		d.claim(c.statement)
 	}
-	if c.spare != "" && (!c.plan.Direct || c.plan.NeedsContext) {
+	if c.spare != "" && !c.plan.Direct {
 		d.pipe.own(spareSQL, c.spare)
 	}
 }

@@ -68,8 +68,7 @@ END $$;
 -- the caller's snapshot is taken, so they announce all that it can see. It is inlined.
 CREATE OR REPLACE FUNCTION tine_run.undisturbed(branch int8, generation text, discards int8) RETURNS bool
 LANGUAGE sql RETURN pg_sequence_last_value('tine.last_fence') <= discards AND tine_run.read_committed()
-    AND (pg_sequence_last_value('tine.last_rewrite') IS NULL -- pg_current_snapshot sorts the ids of all open writes
-         OR (pg_sequence_last_value('tine.last_rewrite') >= pg_snapshot_xmin(pg_current_snapshot())::text::int8) IS NOT TRUE)
+    AND (pg_sequence_last_value('tine.last_rewrite') >= pg_snapshot_xmin(pg_current_snapshot())::text::int8) IS NOT TRUE
     AND (generation = '' AND pg_sequence_last_value('tine.last_altered') < branch OR tine_run.generation(branch) = generation);
 
 CREATE OR REPLACE FUNCTION tine_run.gate() RETURNS bool

@@ -32,24 +32,19 @@ LANGUAGE sql RETURN pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, 
 -- may follow in its transaction. A failure would waste the value, so the door hands that to the next attempt as spare.
 CREATE OR REPLACE FUNCTION tine_run.draw_directly(sequence oid, name name, shape int8[], columns text[], ceiling int8, bound int8, token text, spare text) RETURNS int8
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    context text := set_config('tine.context', split_part(token, E'\n', 1), true);
+    branch CONSTANT int8 := tine_run.verified_branch();
+    source oid := tine_run.position(sequence);
+    value CONSTANT int8 := coalesce(tine_run.spared(spare, source), tine_run.draw(sequence, name, shape, columns, ceiling, bound, source));
+    at CONSTANT int8 := tine.next_order();
 BEGIN
-    IF tine_run.recall('tine.context') <> '' THEN -- it is in a block, which may yet roll the record of the draw back
-        RETURN tine_run.nextval(sequence, name, shape, columns, ceiling, bound);
+    IF source = sequence THEN -- it may just have got a position
+        source := tine_run.position(sequence);
     END IF;
-    DECLARE
-        context text := set_config('tine.context', split_part(token, E'\n', 1), true);
-        branch CONSTANT int8 := tine_run.verified_branch();
-        source oid := tine_run.position(sequence);
-        value CONSTANT int8 := coalesce(tine_run.spared(spare, source), tine_run.draw(sequence, name, shape, columns, ceiling, bound, source));
-        at CONSTANT int8 := tine.next_order();
-    BEGIN
-        IF source = sequence THEN -- it may just have got a position
-            source := tine_run.position(sequence);
-        END IF;
-        RAISE INFO '% % % t f %', sequence, source, value, at USING ERRCODE = 'TN011';
-        context := set_config('tine.context', '', true);
-        RETURN CASE WHEN tine.note_use(branch, source, pg_backend_pid(), value, true, at) IS NOT NULL THEN value END;
-    END;
+    RAISE INFO '% % % t f %', sequence, source, value, at USING ERRCODE = 'TN011';
+    context := set_config('tine.context', '', true);
+    RETURN CASE WHEN tine.note_use(branch, source, pg_backend_pid(), value, true, at) IS NOT NULL THEN value END;
 END $$;
 
 CREATE OR REPLACE FUNCTION tine_run.account_directly(branch int8, bytes int, allowed int8) RETURNS bool
