@@ -16,6 +16,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 import episodes
 import habits
+import limits
 import moves
 import snapshots
 
@@ -59,6 +60,7 @@ def judge(events):
     habits.judge_git(events, broke, n)
     habits.judge_real(of, broke, n)
     moves.judge_moves(of, broke, n)
+    limits.judge_limits(of, broke, n)
 
     # Main is linearizable if each write, merge, read and fork can be given one instant in its interval,
     # with every write before the reads that show it and after those that do not. A fork is one read of
@@ -246,7 +248,7 @@ def judge(events):
     elif left := {what: count for what, count in of['left'][0]['got'].items() if count}:
         broke('leak', of['left'][0], left)
     for work, evidence in {'base': 'put', 'webs': 'web merge', 'ladders': 'ladder', 'appends': 'entries',
-                           'parts': 'part merge', 'settings': 'setting', 'migrations': 'migrated', 'git': 'git read', 'moves': 'tree'}.items():
+                           'parts': 'part merge', 'settings': 'setting', 'migrations': 'migrated', 'git': 'git read', 'moves': 'tree', 'limits': 'allowance'}.items():
         if work in of['plan'][0]['work'] and not of[evidence]:
             broke('recovery', of['plan'][0], f'the clients of {work} got nothing done')
     return bad, n, of

@@ -169,9 +169,11 @@ func refusable(name string, req M, reply any, lose bool) error {
 }
 
 func call(door, name string, req M, reply any, lose bool) error {
-	post := func(ctx Ctx, url string, reply any) error {
-		return post(ctx, url, os.Getenv("TINE_TOKEN"), name, req, reply)
-	}
+	return callAs(os.Getenv("TINE_TOKEN"), door, name, req, reply, lose)
+}
+
+func callAs(token, door, name string, req M, reply any, lose bool) error {
+	post := func(ctx Ctx, url string, reply any) error { return post(ctx, url, token, name, req, reply) }
 	for i := rand.IntN(3); lose && i >= 0; i-- {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Duration(1+rand.IntN(1<<rand.IntN(10)))*time.Millisecond)
 		if post(ctx, pick(urls), nil) != nil {

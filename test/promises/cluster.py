@@ -23,7 +23,8 @@ KINDS = [f'{kind}:node' for kind in ['kill', 'vanish', 'pause', 'freeze', 'resta
         [f'{kind}:{victim}' for victim in ('main', 'host') for kind in ['kill', 'pause', 'partition', 'mute', 'empty-disk', 'old-disk']] + \
         ['ambush:main', 'kill:standby', 'kill:all', 'kill:two', 'pause:two', 'kill:both', 'pause:both', 'adrift:both']
 # One process of the recorder for each entry. A paused mount holds up any process that has one of its files open and starts a program.
-WORK = {'base': 1, 'webs': 1, 'ladders': 2, 'appends': 1, 'parts': 1, 'settings': 1, 'migrations': 1, 'git': 1, 'moves': 1, 'probes': 1, 'mount-probes': 1}
+WORK = {'base': 1, 'webs': 1, 'ladders': 2, 'appends': 1, 'parts': 1, 'settings': 1, 'migrations': 1, 'git': 1, 'moves': 1, 'limits': 1,
+        'probes': 1, 'mount-probes': 1}
 CLIENTS = '10.77.0.254'
 SETTLE_SECONDS = 180
 SERVICE = Path(__file__).parents[2] / 'internal/standin/postgres/managed.sql'

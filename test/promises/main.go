@@ -147,7 +147,8 @@ func main() {
 	}
 	map[string]func(){
 		"base": base, "webs": webs, "ladders": ladders, "appends": appends, "probes": probes, "mount-probes": mountProbes,
-		"parts": parts, "settings": settings, "migrations": migrations, "git": repositories, "moves": moves, "real": writtenBack, "end": end,
+		"parts": parts, "settings": settings, "migrations": migrations, "git": repositories, "moves": moves, "limits": limits,
+		"real": writtenBack, "end": end,
 	}[*work]()
 	outMu.Lock()
 	must(out.Encode(M{"k": "end", "ops": ops, "s": now()}))

@@ -680,14 +680,29 @@ func throng() {
 	nap(12000)
 }
 
+// denied records whether a call that must be refused was allowed.
+func denied(what string, f func(Ctx) error) {
+	ctx, cancel := context.WithTimeout(background, 2*time.Second)
+	defer cancel()
+	s := now()
+	emit(M{"k": "guard", "what": what, "s": s, "allowed": f(ctx) == nil})
+}
+
+func deniedWrites(what string, b *branch) {
+	denied(what+" writes rows", func(ctx Ctx) error {
+		c, err := b.connect(ctx, rand.IntN(3))
+		if err == nil {
+			defer c.Close(ctx)
+			_, err = c.Exec(ctx, in("INSERT INTO @once VALUES ('%s')", nonce()))
+		}
+		return err
+	})
+	b.tries = 1
+	denied(what+" writes objects", func(Ctx) error { return b.put(run+"/guard", []byte("x")) })
+}
+
 // guards makes calls that must be refused.
 func guards() {
-	denied := func(what string, f func(Ctx) error) {
-		ctx, cancel := context.WithTimeout(background, 2*time.Second)
-		defer cancel()
-		s := now()
-		emit(M{"k": "guard", "what": what, "s": s, "allowed": f(ctx) == nil})
-	}
 	b, _, _ := fork("main", run+"-g"+nonce())
 	defer b.discard()
 	snapshot, _, _ := forkAs(b.Name, b.Name+"-snapshot", true)
@@ -700,25 +715,13 @@ func guards() {
 			denied(what, func(ctx Ctx) error { return post(ctx, url, token.Token, name, req, nil) })
 		}
 	}
-	write := func(what string, b *branch) {
-		denied(what+" writes rows", func(ctx Ctx) error {
-			c, err := b.connect(ctx, rand.IntN(3))
-			if err == nil {
-				defer c.Close(ctx)
-				_, err = c.Exec(ctx, in("INSERT INTO @once VALUES ('%s')", nonce()))
-			}
-			return err
-		})
-		b.tries = 1
-		denied(what+" writes objects", func(Ctx) error { return b.put(run+"/guard", []byte("x")) })
-	}
 	emit(M{"k": "raced", "on": b.Name, "guard": true})
 	emit(M{"k": "raced", "on": snapshot.Name, "guard": true})
-	write("a snapshot", snapshot)
+	deniedWrites("a snapshot", snapshot)
 	denied("a snapshot writes files", func(Ctx) error { return os.WriteFile(snapshot.dir+"/guard", nil, 0o644) })
 	borrowed := b.database(b.Doors.Database)
 	borrowed.Credentials.Secret = snapshot.Credentials.Secret
-	write("another branch's secret", borrowed)
+	deniedWrites("another branch's secret", borrowed)
 	everywhere("a token opens main", "open", M{"branch": "main"})
 	everywhere("a token forks what it is not under", "fork", M{"from": "main", "ttl_seconds": 1})
 	everywhere("a token makes a call that it cannot", "diff", M{"branch": snapshot.Name})
@@ -727,7 +730,7 @@ func guards() {
 	}
 	everywhere("a revoked token is used", "log", M{"branch": b.Name})
 	b.discard()
-	write("a discarded branch", b)
+	deniedWrites("a discarded branch", b)
 	nap(3000)
 }
 
