@@ -53,7 +53,7 @@ func init() {
 	atLeast(flags, &rollouts.Think, "think", 500*time.Millisecond, 0, "the mean pause before each of a rollout's 20 turns")
 	atLeast(flags, &rollouts.MergeEvery, "merge-every", 70, 0, "merge one rollout in this many, and at most one of a group; 0 for none")
 	atLeast(flags, &rollouts.Connections, "connections", 2, 1, "SQL connections for each rollout")
-	atLeast(flags, &rollouts.SampleEvery, "sample", 0, 0, "note storage, memory and read times this often")
+	atLeast(flags, &rollouts.SampleEvery, "sample", 0, 0, "note storage, memory and waits this often")
 	cmd.MarkFlagsMutuallyExclusive("rollouts", "duration")
 	shared.declare(cmd)
 	cmd.AddCommand(benchLoad(&shared), benchForks(&shared), benchMerges(&shared), benchReads(&shared), benchQueries(&shared), benchMigrations(&shared), benchCommands(&shared), benchPlain(&shared), benchSum(&shared))

@@ -67,13 +67,13 @@ func formatHeld(stores []api.StoreStatus) string {
 	return fmt.Sprintf("%s in %s", plural(int(held.Versions), "version"), formatBytes(held.Bytes))
 }
 
-func sampleCells(s bench.Sample) []any {
+func sampleCells(s *bench.Sample) []any {
 	var memory uint64
 	for _, bytes := range s.Servers.Resident {
 		memory += bytes
 	}
 	p50 := map[string]float64{}
-	for _, wait := range s.Waits {
+	for _, wait := range s.Waits.Waits() {
 		p50[wait.Name] = wait.P50
 	}
 	return []any{int(s.Seconds), s.Verified, s.Discarded, formatHeld(s.Held), formatBytes(int64(memory)), p50["row by key"], p50["file read"], p50["object get"]}

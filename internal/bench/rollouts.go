@@ -47,15 +47,13 @@ type Result struct {
 	ReclaimSeconds float64 `json:"reclaim_seconds"`
 	// Held is Tine's storage before the run, at its end, and after reclaim.
 	Held    [3][]api.StoreStatus `json:"held"`
-	Samples []Sample             `json:"samples,omitempty"`
+	Samples []*Sample            `json:"samples,omitempty"`
 }
 
 type rolloutRun struct {
 	*Bench
 	Rollouts
 	started, verified, merged, live, peak atomic.Int64
-	// recent also gets the reads and writes, until the next sample.
-	recent atomic.Pointer[Times]
 }
 
 func (r Rollouts) groups(rollouts int) int { return (rollouts + r.Group - 1) / r.Group }
@@ -221,7 +219,7 @@ func (r *rolloutRun) rollout(ctx context.Context, s *session, due time.Time) err
 		if err := s.finish(ctx); err != nil {
 			return err
 		}
-		s.turn, s.recent = s.turn+1, r.recent.Load()
+		s.turn++
 		if err := play(ctx, turn); err != nil {
 			return err
 		}

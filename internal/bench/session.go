@@ -57,8 +57,7 @@ type session struct {
 	branch client.Branch
 	state  *model.Branch
 	random *rand.Rand
-	times  *Times // nil if its operations are not timed
-	recent *Times
+	times  *Times    // nil if its operations are not timed
 	due    time.Time // if set, when the next operation should have started
 	lane   *lane     // set if the branch is to be merged
 
@@ -176,9 +175,7 @@ func (s *session) do(ctx context.Context, name string, op func(ctx context.Conte
 			err = op(ctx, attempt > 0 || s.unchecked)
 		}
 		if err == nil || s.unchecked && errors.As(err, new(mismatch)) {
-			wait := time.Since(start)
-			s.times.Add(name, wait)
-			s.recent.Add(name, wait)
+			s.times.Add(name, time.Since(start))
 			return nil
 		}
 		err = fmt.Errorf("%s: %s: %w", s.name, name, err)

@@ -5,13 +5,18 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 )
 
 // Times holds a histogram of waits for each kind of operation. A nil Times keeps nothing.
-type Times struct{ kinds sync.Map }
+type Times struct {
+	kinds sync.Map
+	// recent, if set, also gets each wait. A sample takes it, and leaves an empty one.
+	recent atomic.Pointer[Times]
+}
 
 type histogram struct {
 	sync.Mutex
@@ -40,10 +45,18 @@ func (t *Times) Add(name string, wait time.Duration) {
 	if t == nil {
 		return
 	}
+	t.recent.Load().Add(name, wait)
 	h := t.of(name)
 	h.Lock()
 	defer h.Unlock()
 	_ = h.micros.RecordValue(wait.Microseconds())
+}
+
+// merge adds the waits of another. Neither may be in use.
+func (t *Times) merge(other *Times) {
+	for name, found := range other.kinds.Range {
+		t.of(name.(string)).micros.Merge(found.(*histogram).micros)
+	}
 }
 
 // Waits returns a summary of each kind, by name.
