@@ -25,12 +25,13 @@ type planner struct {
 	known  map[nodeID]nodeRecord
 	health func(nodeID) health
 	takers []nodeID // the nodes that may be given copies and leadership
-	copies map[nodeID]int
+	// Of the groups that are being spread, how many each node holds, and how many it leads.
+	copies, leads map[nodeID]int
 }
 
 // place updates r.Voters.
 func (r *registry) place(specs map[GroupID]GroupSpec, healthOf func(nodeID) health) {
-	p := planner{registry: r, known: map[nodeID]nodeRecord{}, health: healthOf, copies: map[nodeID]int{}}
+	p := planner{registry: r, known: map[nodeID]nodeRecord{}, health: healthOf}
 	for _, name := range slices.Sorted(maps.Keys(r.Nodes)) {
 		node := r.Nodes[name]
 		p.known[node.ID] = node
@@ -38,29 +39,51 @@ func (r *registry) place(specs map[GroupID]GroupSpec, healthOf func(nodeID) heal
 			p.takers = append(p.takers, node.ID)
 		}
 	}
-	for _, voters := range r.Voters {
-		for _, id := range voters {
-			p.copies[id]++
-		}
+	// The groups that only their voters hold carry most of the load, so they are spread among themselves.
+	// The others' votes then go to the nodes that have least.
+	those := func(everywhere bool) []GroupID {
+		return slices.DeleteFunc(r.groups(), func(id GroupID) bool { return specs[id].Everywhere != everywhere })
 	}
-	for _, group := range r.groups() {
+	p.spread(those(false), those(false))
+	p.spread(those(true), r.groups())
+}
+
+// spread moves some groups a step towards an even share of their leaders, and of the copies of all that are counted.
+// Repeated steps come to an end: each evens out the leaders, or evens out the copies and leaves the leaders as even.
+func (p *planner) spread(groups, counted []GroupID) {
+	p.count(groups, counted)
+	for _, group := range groups {
 		p.repair(group)
 	}
-	for _, group := range r.groups() {
-		p.spreadCopies(group)
+	p.count(groups, counted)
+	for _, group := range groups {
+		p.passLead(group)
 	}
-	// The other groups carry most of the load, so they are spread among themselves.
-	for _, everywhere := range []bool{true, false} {
-		p.spreadLeaders(slices.DeleteFunc(r.groups(), func(id GroupID) bool { return specs[id].Everywhere != everywhere }))
+	for _, group := range groups {
+		p.moveCopy(group)
+	}
+}
+
+func (p *planner) count(groups, counted []GroupID) {
+	p.copies, p.leads = map[nodeID]int{}, map[nodeID]int{}
+	for _, group := range counted {
+		for i, id := range p.Voters[group] {
+			p.copies[id]++
+			if i == 0 && slices.Contains(groups, group) {
+				p.leads[id]++
+			}
+		}
 	}
 }
 
 func (p *planner) unfit(id nodeID) bool { return p.known[id].Draining || p.health(id) == healthDead }
 
 // emptiest returns the taker with the fewest copies that is not among voters, or 0.
-func (p *planner) emptiest(voters []nodeID) (best nodeID) {
+func (p *planner) emptiest(voters []nodeID) nodeID { return p.least(p.copies, voters) }
+
+func (p *planner) least(counts map[nodeID]int, but []nodeID) (best nodeID) {
 	for _, id := range p.takers {
-		if !slices.Contains(voters, id) && (best == 0 || p.copies[id] < p.copies[best]) {
+		if !slices.Contains(but, id) && (best == 0 || counts[id] < counts[best]) {
 			best = id
 		}
 	}
@@ -70,6 +93,10 @@ func (p *planner) emptiest(voters []nodeID) (best nodeID) {
 func (p *planner) move(voters []nodeID, i int, to nodeID) {
 	p.copies[voters[i]]--
 	p.copies[to]++
+	if i == 0 {
+		p.leads[voters[0]]--
+		p.leads[to]++
+	}
 	voters[i] = to
 }
 
@@ -94,34 +121,36 @@ func (p *planner) repair(group GroupID) {
 	p.Voters[group] = voters
 }
 
-// spreadCopies moves at most one of a group's copies, and none while it is short of one.
-func (p *planner) spreadCopies(group GroupID) {
+// passLead gives a group to another of its voters, if that leads fewer. It costs no copying.
+func (p *planner) passLead(group GroupID) {
+	voters := p.Voters[group]
+	for i, id := range voters {
+		if first := voters[0]; slices.Contains(p.takers, id) && (p.unfit(first) || p.leads[first] > p.leads[id]+1) {
+			p.leads[first]--
+			p.leads[id]++
+			voters[0], voters[i] = id, first
+		}
+	}
+}
+
+// moveCopy moves at most one of a group's copies, and none while it is short of one. A node that
+// leads too few may share no group with one that leads too many, and then gets the leader's copy.
+func (p *planner) moveCopy(group GroupID) {
 	voters := p.Voters[group]
 	to := p.emptiest(voters)
 	if to == 0 || slices.ContainsFunc(voters, func(id nodeID) bool { return p.health(id) != healthUp }) {
 		return
 	}
-	from := slices.MaxFunc(voters, func(a, b nodeID) int { return cmp.Compare(p.copies[a], p.copies[b]) })
+	if idlest := p.least(p.leads, voters); p.leads[voters[0]] > p.leads[idlest]+1 {
+		p.move(voters, 0, idlest)
+		return
+	}
+	movable := voters[1:]
+	if p.leads[to] < p.leads[voters[0]] {
+		movable = voters
+	}
+	from := slices.MaxFunc(movable, func(a, b nodeID) int { return cmp.Compare(p.copies[a], p.copies[b]) })
 	if p.copies[from] > p.copies[to]+1 {
 		p.move(voters, slices.Index(voters, from), to)
-	}
-}
-
-func (p *planner) spreadLeaders(groups []GroupID) {
-	leads := map[nodeID]int{}
-	for _, group := range groups {
-		if voters := p.Voters[group]; len(voters) > 0 {
-			leads[voters[0]]++
-		}
-	}
-	for _, group := range groups {
-		voters := p.Voters[group]
-		for i, id := range voters {
-			if first := voters[0]; slices.Contains(p.takers, id) && (p.unfit(first) || leads[first] > leads[id]+1) {
-				leads[first]--
-				leads[id]++
-				voters[0], voters[i] = id, first
-			}
-		}
 	}
 }

@@ -1,0 +1,55 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+// A branch's files and objects go to the node that leads its shard, so the cluster is as slow as the node that leads most.
+func TestLeadersAreEvenHoweverTheClusterGrew(t *testing.T) {
+	const everywhere = 3
+	for _, size := range []int{4, 6, 12, 25, 48} {
+		for _, shards := range []int{6, size, 2*size + 1} {
+			r := &registry{Nodes: map[NodeName]nodeRecord{}, Voters: map[GroupID][]nodeID{}}
+			specs := map[GroupID]GroupSpec{}
+			for id := range GroupID(everywhere + shards) {
+				specs[id], r.Voters[id] = GroupSpec{Everywhere: id < everywhere}, nil
+			}
+			// Nodes are numbered from 1, and those above up are dead.
+			settle := func(up int) {
+				t.Helper()
+				healthOf := func(id nodeID) health {
+					if int(id) > up {
+						return healthDead
+					}
+					return healthUp
+				}
+				for rounds, before := 0, new(registry); !before.equal(r); rounds++ {
+					if rounds > 10 {
+						t.Fatalf("%d shards never settle on %d nodes", shards, up)
+					}
+					before = r.clone()
+					r.place(specs, healthOf)
+				}
+				leads, copies := make([]int, up), make([]int, up)
+				for _, group := range r.groups()[everywhere:] {
+					leads[r.Voters[group][0]-1]++
+					for _, id := range r.Voters[group] {
+						copies[id-1]++
+					}
+				}
+				if slices.Max(leads) > slices.Min(leads)+1 || slices.Max(copies) > slices.Min(copies)+1 {
+					t.Fatalf("%d shards on %d nodes: they lead %v, and hold %v", shards, up, leads, copies)
+				}
+			}
+			for n := 1; n <= size; n++ {
+				r.Nodes[NodeName(fmt.Sprint("n", n))] = nodeRecord{ID: nodeID(n)}
+				if n >= votersPerGroup {
+					settle(n)
+				}
+			}
+			settle(size - 1)
+		}
+	}
+}
