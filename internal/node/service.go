@@ -33,7 +33,7 @@ func (n *node) Fork(ctx context.Context, r api.ForkRequest) (api.ForkReply, erro
 	reply := api.ForkReply{Doors: doors, Branches: make([]api.Fork, len(made))}
 	n.manifest.Read(func(s *manifest.State) {
 		for i, b := range made {
-			reply.Branches[i] = api.Fork{Branch: describe(s, b, from), Credentials: n.credentials(s, b.Handle()), Nearest: n.nearest(b, doors, fitting)}
+			reply.Branches[i] = api.Fork{Branch: describe(s, b, from), Credentials: n.credentials(s, b.Handle()), Nearest: n.nearest(b, fitting)}
 		}
 	})
 	for i := range reply.Branches {
@@ -53,7 +53,7 @@ func (n *node) Open(ctx context.Context, r api.OpenRequest) (api.OpenReply, erro
 		if err := cmp.Or(err, mayReach(ctx, s, b.ID)); err != nil {
 			return err
 		}
-		reply.Fork = api.Fork{Branch: describe(s, b, s.NameOf(parentOf(s, b))), Credentials: n.credentials(s, b.Handle()), Nearest: n.nearest(b, doors, fitting)}
+		reply.Fork = api.Fork{Branch: describe(s, b, s.NameOf(parentOf(s, b))), Credentials: n.credentials(s, b.Handle()), Nearest: n.nearest(b, fitting)}
 		return limit(ctx, &reply.Credentials, r.Scope)
 	})
 	return reply, err

@@ -103,27 +103,27 @@ func seesBothSides(ctx context.Context, s *manifest.State, m manifest.Merge) boo
 }
 
 // doors lists this node's doors, then those of a few others for a client to move
-// to. Nodes that are drained, down or standing aside come last.
-func (n *node) doors() (doors api.Doors, fitting int) {
+// to. Nodes that are drained, down or standing aside come last. It also returns all the nodes that are none of those.
+func (n *node) doors() (doors api.Doors, fitting []consensus.NodeInfo) {
 	const most = 3
 	doors = api.Doors{Database: n.rows.Database(), Bucket: n.config.Bucket, Region: n.config.Region, TLS: n.tls != nil}
 	doors.Cluster = strconv.FormatUint(n.index.Cluster(), 16)
 	peers := n.host.Roster()
+	fitting = slices.DeleteFunc(slices.Clone(peers), func(peer consensus.NodeInfo) bool { return !takesClients(peer) })
 	self := max(0, slices.IndexFunc(peers, func(peer consensus.NodeInfo) bool { return peer.Name == n.host.Name() }))
 	peers = slices.Concat(peers[self:], peers[:self])
 	for _, fit := range []bool{true, false} {
 		for _, peer := range peers {
 			a := n.advertised
-			if len(doors.SQL) < most && fit == (peer.Serving() && !peer.Draining) && (peer.Name == n.host.Name() || codec.Unmarshal(peer.Info, &a) == nil) {
+			if len(doors.SQL) < most && fit == takesClients(peer) && (peer.Name == n.host.Name() || codec.Unmarshal(peer.Info, &a) == nil) {
 				doors.SQL, doors.S3, doors.File = append(doors.SQL, a.SQL), append(doors.S3, a.S3), append(doors.File, a.File)
 			}
-		}
-		if fit {
-			fitting = len(doors.SQL)
 		}
 	}
 	return doors, fitting
 }
+
+func takesClients(peer consensus.NodeInfo) bool { return peer.Serving() && !peer.Draining }
 
 // allDoors lists every node, for clients that outlast the few that they were given.
 func (n *node) allDoors(context.Context, *filewire.None) (*[]filewire.Node, error) {
@@ -137,8 +137,8 @@ func (n *node) allDoors(context.Context, *filewire.None) (*[]filewire.Node, erro
 }
 
 // nearest returns the doors that are best for a branch. Its SQL goes to a node that looks after its row host, if it has one.
-func (n *node) nearest(b manifest.Branch, doors api.Doors, fitting int) api.Nearest {
-	nearest := n.nearestShard(b, doors, fitting)
+func (n *node) nearest(b manifest.Branch, fitting []consensus.NodeInfo) api.Nearest {
+	nearest := n.nearestShard(b, fitting)
 	var a Addresses
 	if team := n.router.Team(b.Host); len(team) > 0 && codec.Unmarshal(team[rand.IntN(len(team))].Info, &a) == nil {
 		nearest.SQL = a.SQL
@@ -147,16 +147,15 @@ func (n *node) nearest(b manifest.Branch, doors api.Doors, fitting int) api.Near
 }
 
 // nearestShard returns the doors of the node that leads a branch's shard, where nothing
-// is forwarded. Where that would leave some nodes without work, it deals out doors in turn.
-func (n *node) nearestShard(b manifest.Branch, doors api.Doors, fitting int) api.Nearest {
+// is forwarded. Where that would leave some nodes without work, all nodes take turns.
+func (n *node) nearestShard(b manifest.Branch, fitting []consensus.NodeInfo) api.Nearest {
 	var a Addresses
-	if leader, ok := n.host.Leader(index.GroupOf(b.Shard)); ok && b.ID != branch.Main && leader.Serving() && !leader.Draining &&
+	if leader, ok := n.host.Leader(index.GroupOf(b.Shard)); ok && b.ID != branch.Main && takesClients(leader) &&
 		n.host.Size() <= n.config.Shards && codec.Unmarshal(leader.Info, &a) == nil {
 		return api.Nearest{SQL: a.SQL, S3: a.S3, File: a.File}
 	}
-	if fitting == 0 || b.ID == branch.Main {
+	if len(fitting) == 0 || b.ID == branch.Main || codec.Unmarshal(fitting[uint64(b.ID)%uint64(len(fitting))].Info, &a) != nil {
 		return api.Nearest{}
 	}
-	turn := uint64(b.ID) % uint64(fitting)
-	return api.Nearest{SQL: doors.SQL[turn], S3: doors.S3[turn], File: doors.File[turn]}
+	return api.Nearest{SQL: a.SQL, S3: a.S3, File: a.File}
 }

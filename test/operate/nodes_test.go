@@ -41,6 +41,14 @@ func TestNodesComeAndGoUnderLoad(t *testing.T) {
 	s.tine("cluster", "wait", "--nodes", "4")
 	require.Positive(t, s.nodes()[name(3)].Groups)
 	l.progress("adding a node")
+	siblings, err := s.Branches(t.Context(), api.ForkRequest{Count: 4})
+	require.NoError(t, err)
+	firstDoors := map[string]bool{}
+	for _, b := range siblings {
+		firstDoors[b.Doors.File[0]] = true
+		s.tine("discard", b.Name)
+	}
+	require.Len(t, firstDoors, 4, "every node gets clients, though there are only three shards")
 
 	s.tine("cluster", "drain", name(0))
 	s.tine("cluster", "wait")
