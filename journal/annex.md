@@ -20,3 +20,22 @@ Two orders matter. Pebble makes no table until the annex is synced, so a state t
 So a long backup holds pages, as it already held Pebble's tables.
 
 `TestAnnexedValuesOutlastSweepsAndLostPower` sweeps without pause beside random writes, old readers and losses of power.
+
+## What it gains
+
+Two clusters ran side by side, each on its own stores, with ten million attached rows. Two of one build differed by under 1%. The machine had 32 cores and a load of 200 to 300 from other work.
+
+```sh
+tine bench --fair --mount --rows 10000000 --files 100000 --objects 100000 --rate 14000 --burst 16 --think 1s --main-rate 400 --merge-every 0 --rollouts N
+```
+
+| For a rollout: without, with | Nodes, CPU ms | Written by the nodes, MiB |
+|---|---|---|
+| 160 rollouts, in which two merges failed on each side, on a database of an outdated build | 926, 860 | 27.7, 25.7 |
+| 160 | 936, 867 | 28.2, 26.4 |
+| 512, with the sides swapped | 863, 725 | 33.7, 26.1 |
+
+The gain grows with what is held, since Pebble's rewriting did. The full size, with 1,000 live, was not run again.
+
+The bytes written hardly fell, which was a surprise. By reading, most are the log's: its journal pads with zeros, and its own Pebble flushes and compacts the same entries.
+In a profile, flushes and compactions went from 14% of the nodes to 6%, and the annex took 1.5%. The next step is a log whose entries stay in the journal.

@@ -41,7 +41,7 @@ The fair run is `scripts/bench-fair` at its full size, with `pg_stat_statements`
 | Scheduler | 2% | 8% |
 
 **The rise is [young blobs](young-blobs.md).** A rollout writes 2 MB of contents. Each node put them in its log's tables and in its state, and compactions then compressed and rewrote them: 38 MB in all.
-They also pushed the versions out of Pebble's cache. On their way they are copied about twenty times, which is half of all that the nodes allocate.
+They probably also pushed the versions out of Pebble's cache. On their way they are copied about twenty times, which is half of all that the nodes allocate.
 
 ## PostgreSQL
 
@@ -59,14 +59,40 @@ No statement has a tenth. By their time in `pg_stat_statements`, which includes 
 
 - Each open write holds a backend, so 330 of them take turns and every one runs cold. Each vacuum of a side table makes all of them plan again.
 - With 250 writes open, `pg_current_snapshot()` took 4% of the server, since it sorts their ids, and each statement called it twice.
-- Four times the memory for the nodes took fetches from 370 to 220. But each brought more rows, and PostgreSQL's time for them did not fall. Most misses in such a run are a page's first.
+- Four times the memory for the nodes took fetches from 370 to 220. But each brought more rows, and PostgreSQL's time for them did not fall. Most misses in such a run are probably a page's first.
 
 ## The rest
 
-Three quarters of the relay and half of the mount process are the kernel, mostly in waking the other side. Most of SeaweedFS's work is write-back of main's objects, at about ten requests each.
+Three quarters of the relay and half of the mount process are the kernel, mostly in waking the other side. By estimate, most of SeaweedFS's work is write-back of main's objects, at about ten requests each.
 Each of those requests guards against a loss, so none was removed.
 
 ## A fresh cluster's first rollouts
 
 Ready p99 at the main number's first rate was over 220 ms in every run. The server's log shows why. A table's views are made when a statement first needs them, under a lock.
 On a node that had yet to hear of them, each of the group's sessions opened a new connection, queued for that lock, and looked them up in catalogs that its backend had yet to load.
+
+Now one session of a node makes them, and the others wait for it in the node. A new cluster's first 32 rollouts, in turn at a load of 100 to 160:
+
+| Ready, ms | p50 | p99 |
+|---|---|---|
+| Before | 338; 291; 383 | 440; 438; 451 |
+| After | 389; 228; 246 | 528; 250; 344 |
+
+The queue is gone from the server's log, but one pair of three came out worse, and no quiet machine has been tried. What remains there is about fifteen new connections, each with cold catalogs.
+The first mount also starts the mount process. Keeping a few backends warm was not built.
+
+## What was tried next
+
+Each row is one change, in pairs of clusters side by side, [as for the annex](annex.md#what-it-gains), at a load of 250 to 530. Figures are CPU ms for a fair rollout, without and with.
+
+| Change | PostgreSQL | Nodes | Kept |
+|---|---|---|---|
+| [Young blobs outside Pebble](annex.md) | The same | 926, 860; 936, 867; 863, 725 | Yes |
+| Counts, exact sums, and orders by numbers and times, composed by the door | 711, 662; 644, 596; 646, 617 | 939, 940; 843, 831; 861, 843 | Yes |
+| Three fewer copies of a command's contents, timed together with the next | | 970, 960, which is near the noise | Yes: it is a few lines |
+| Direct inserts with a generated key, in a block (`9fab02b6`) | 674, 675 | | No |
+| No `pg_current_snapshot()` unless main has had a rewrite (`910e195e`) | 667, 669 | 925, 935 | No |
+
+- Composing took the door's answers from 831 of 1,000 to 930, for 80 more fetches. Order by text still goes to PostgreSQL, since it needs a collation.
+- The insert's trigger was thought to be its cost. But the direct form took the same 1.6 ms, so the time must be in the draw, which is a dozen PL/pgSQL functions on a cold backend.
+- The snapshot's pair had only some tens of writes open, where the profile had 250. It may yet pay with thousands.
