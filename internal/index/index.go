@@ -61,6 +61,7 @@ type Index struct {
 	probes    []share.Round // by shard
 	// unrepeated has some of the branches whose predecessors applied only first attempts.
 	unrepeated *otter.Cache[branch.ID, struct{}]
+	intakes    *otter.Cache[branch.ID, *atomic.Int64]
 }
 
 // New returns an Index, which can be used once it is started.
@@ -73,6 +74,7 @@ func New(config Config) *Index {
 	config.YoungLife = cmp.Or(config.YoungLife, config.UploadLife/2)
 	x := &Index{config: config, cache: newCache(), probes: make([]share.Round, 1+config.Shards)}
 	x.unrepeated = otter.Must(&otter.Options[branch.ID, struct{}]{MaximumSize: unrepeatedBranches})
+	x.intakes = newIntakes(config.UploadLife)
 	x.SetCacheBytes(config.CacheBytes)
 	x.watches.byBranch = map[branch.ID]*watch{}
 	x.ctx, x.cancel = context.WithCancel(context.Background())

@@ -20,6 +20,7 @@ import (
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/files/mount"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/test/cluster"
 )
 
@@ -142,6 +143,40 @@ func TestAFullBranchKeepsWhatItsLocalMountAccepted(t *testing.T) {
 	info, err := child.files.Stat(t.Context(), own.path("large"))
 	require.NoError(t, err)
 	require.EqualValues(t, written, info.Size())
+}
+
+func TestUploadsThatAreNeverCommittedAreBounded(t *testing.T) {
+	ctx, own := t.Context(), newSite(t).forkWith("--max-bytes", "2MiB")
+	dir, piece := own.mountWith("--local"), make([]byte, 1<<20)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, own.path("accepted")), piece[:100], 0o644))
+	var err error
+	for sent := 0; err == nil || !strings.Contains(err.Error(), "QuotaExceeded"); sent++ {
+		require.Less(t, sent, 16, "no put was refused for its size: %v", err)
+		_, err = own.s3.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: &own.Doors.Bucket, Key: new(own.path("k")), Body: bytes.NewReader(piece), ContentMD5: new("AAAAAAAAAAAAAAAAAAAAAA=="),
+		})
+	}
+	child := own.fork()
+	_, err = child.files.Stat(ctx, own.path("accepted"))
+	require.NoError(t, err)
+
+	session := filewire.Open(child.Doors.File, child.Doors.TLS, child.Credentials.User, child.Credentials.Secret)
+	for sent := 0; err == nil; sent++ {
+		require.Less(t, sent, 32, "no contents were refused")
+		_, err = filewire.Call(ctx, session, filewire.StoreCall, piece)
+	}
+	require.ErrorContains(t, err, "--max-bytes")
+}
+
+func TestTemporaryTablesAndDefinitionsCountAgainstMaxBytes(t *testing.T) {
+	own := newSite(t).forkWith("--max-bytes", "1MiB")
+	var err error
+	for i := 0; err == nil && i < 8; i++ {
+		_, err = own.sql.Exec(t.Context(), fmt.Sprintf("CREATE FUNCTION f%d() RETURNS text LANGUAGE sql AS $$SELECT '%s'$$", i, strings.Repeat("x", 270<<10)))
+	}
+	require.ErrorContains(t, err, "53400")
+	_, err = own.fork().sql.Exec(t.Context(), "CREATE TEMP TABLE big AS SELECT repeat('x', 1000) FROM generate_series(1, 3000)")
+	require.ErrorContains(t, err, "53400")
 }
 
 func TestLimitsThatCannotHoldAreRefused(t *testing.T) {

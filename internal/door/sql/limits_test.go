@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/setting"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -111,4 +112,30 @@ func TestASessionThatTakesTooMuchMemoryEnds(t *testing.T) {
 		requireCode(t, "53200", resting.PgConn().WaitForNotification(t.Context()))
 	}
 	exec(t, bystander, "FETCH small; COMMIT")
+}
+
+func TestSmallRowsStopAtTheLimit(t *testing.T) {
+	door := startDoor(t, Config{Limits: Limits{Bytes: 1 << 20}})
+	exec(t, door.connect(t, branch.Main), "CREATE TABLE crumbs (id int PRIMARY KEY, body text)")
+	defer exec(t, door.connect(t, branch.Main), "DROP TABLE crumbs")
+	id := fork(t)
+	conn, other := door.connect(t, id), door.connect(t, id)
+	const insert = "INSERT INTO crumbs VALUES ($1, repeat('x', $2))"
+	must(other.Exec(t.Context(), insert, -1, 1))
+	_, err := conn.Exec(t.Context(), `DO $$ BEGIN FOR i IN 1..400 LOOP
+		BEGIN INSERT INTO crumbs VALUES (i, repeat('x', 32000)); EXCEPTION WHEN OTHERS THEN END;
+	END LOOP; END $$`)
+	requireCode(t, sqlstate.ConfigurationLimit, err)
+
+	err = nil
+	for i := 0; err == nil && i < 400; i++ {
+		_, err = conn.Exec(t.Context(), insert, i, 32000)
+	}
+	requireCode(t, sqlstate.ConfigurationLimit, err)
+	for _, each := range []*pgx.Conn{conn, other, door.connect(t, id)} {
+		_, err = each.Exec(t.Context(), insert, -2, 1)
+		requireCode(t, sqlstate.ConfigurationLimit, err)
+		require.Positive(t, value[int](t, each, "SELECT count(*) FROM crumbs"))
+	}
+	must(door.connect(t, fork(t)).Exec(t.Context(), insert, -2, 1))
 }

@@ -43,7 +43,7 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, root string, reques
 	var stored []blob.Extent
 	if len(data) > 0 {
 		var err error
-		if stored, err = t.blobs.Carry(ctx, view.Branch, io.MultiReader(data...)); err != nil {
+		if stored, err = t.blobs.Carry(ctx, view.Branch, t.index.Intake(view, index.Files, io.MultiReader(data...))); err != nil {
 			return Outcome{}, fmt.Errorf("storing file contents: %w", err)
 		}
 		defer t.blobs.Release(stored)
@@ -97,7 +97,7 @@ func (t *Tree) Store(ctx context.Context, view *branch.View, contents io.Reader)
 	if view.ReadOnly {
 		return nil, branch.ErrReadOnly
 	}
-	extents, err := t.blobs.Write(ctx, view.Branch, contents)
+	extents, err := t.blobs.Write(ctx, view.Branch, t.index.Intake(view, index.Files, contents))
 	if err != nil {
 		return nil, fmt.Errorf("storing file contents: %w", err)
 	}

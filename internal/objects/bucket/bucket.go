@@ -102,12 +102,12 @@ func (b *Bucket) CheckUpload(ctx context.Context, view *branch.View, size int64)
 
 // Store makes contents durable, and returns an entry for them that nothing refers to yet.
 func (b *Bucket) Store(ctx context.Context, view *branch.View, contents io.Reader) (*index.Entry, error) {
-	return entryOf(b.blobs.Write(ctx, view.Branch, contents))
+	return entryOf(b.blobs.Write(ctx, view.Branch, b.index.Intake(view, index.Objects, contents)))
 }
 
 // Carry is Store for contents that this node commits next, and which may be durable only then. The caller must Release the entry.
 func (b *Bucket) Carry(ctx context.Context, view *branch.View, contents io.Reader) (*index.Entry, error) {
-	return entryOf(b.blobs.Carry(ctx, view.Branch, contents))
+	return entryOf(b.blobs.Carry(ctx, view.Branch, b.index.Intake(view, index.Objects, contents)))
 }
 
 // Release ends a Carry, committed or not.

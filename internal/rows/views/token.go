@@ -26,7 +26,7 @@ const present = schema.Open + ":" + schema.Open + ":"
 
 // Lineage is a view, as the text of the values that its queries take.
 type Lineage struct {
-	Limited bool // the branch has a MaxBytes of its own
+	Limited bool // the branch has a MaxBytes of its own, or has met the node's
 
 	Branch    string
 	Branches  string // itself and its ancestors short of main, nearest first

@@ -46,7 +46,7 @@ func Crashed(bug error) error {
 
 func errOvergrown(limit int64) error {
 	return sqlstate.Hinted(sqlstate.Errorf(sqlstate.ConfigurationLimit, "terminating connection: its temporary tables took the branch past its limit of %d MB", limit>>20),
-		"Keep less in temporary tables, or raise the node's limit.")
+		"Keep less in temporary tables, or raise its --max-bytes or the node's limit.")
 }
 
 func errStrangeSetting(name string) error {

@@ -323,6 +323,7 @@ func (p *pipe) translate(c *call, e *pgproto3.ErrorResponse) {
 			plan = c.plan
 			e.Position = max(e.Position-c.labelled, 0)
 		}
+		p.branch.NoteFailure(e)
 		p.home.rewriter.Translate(plan, e)
 		if e.Code == sqlstate.Unsupported {
 			e.Detail = refusal.Detail(e.Message, e.Detail)

@@ -156,7 +156,8 @@ func (t *transaction) beforeCommit() {
 		locked = true
 	}
 	if s.mayHaveTemp() {
-		p.own("SELECT tine_run.check_temporary($1, $2)", strconv.FormatInt(int64(p.current.Load().Branch), 10), strconv.FormatInt(p.home.Limits.Bytes, 10))
+		view := p.current.Load()
+		p.own("SELECT tine_run.check_temporary($1, $2)", strconv.FormatInt(int64(view.Branch), 10), strconv.FormatInt(view.Allowance(p.home.Limits.Bytes), 10))
 	}
 	if s.touched || s.unsettled || s.pinned || s.settings.hidesWarnings {
 		p.own(forceDurabilitySQL)

@@ -136,23 +136,24 @@ func (h *Home) measureTemporary(pipes []*pipe) {
 
 func (h *Home) endOvergrown(pipes []*pipe) {
 	backends := make([]*pool.Backend, len(pipes))
-	slots, branches := make([]string, len(pipes)), make([]int64, len(pipes))
+	slots, branches, limits := make([]string, len(pipes)), make([]int64, len(pipes)), make([]int64, len(pipes))
 	for i, p := range pipes {
-		backends[i], branches[i] = p.held(), int64(p.current.Load().Branch)
+		view := p.current.Load()
+		backends[i], branches[i], limits[i] = p.held(), int64(view.Branch), view.Allowance(h.Limits.Bytes)
 		if backends[i] != nil {
 			slots[i] = backends[i].Slot
 		}
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, 10*time.Second)
 	defer cancel()
-	rows, _ := h.Store.Pool().Query(ctx, overgrownSQL, slots, branches, h.Limits.Bytes)
+	rows, _ := h.Store.Pool().Query(ctx, overgrownSQL, slots, branches, limits)
 	positions, err := pgx.CollectRows(rows, pgx.RowTo[int])
 	if err != nil && h.ctx.Err() == nil {
 		slog.Warn("cannot measure branches' temporary tables", "error", err)
 	}
 	for _, position := range positions {
 		if p := pipes[position-1]; p.held() == backends[position-1] {
-			p.Interrupt(errOvergrown(h.Limits.Bytes))
+			p.Interrupt(errOvergrown(limits[position-1]))
 		}
 	}
 }

@@ -3,6 +3,7 @@ package rewrite
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -113,6 +114,10 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 	}
 	if dropsTemp != "" {
 		steps = append(steps, step{SQL: dropsTemp})
+	}
+	if b.lineage.Limited { // definitions take room too
+		charge := fmt.Sprintf("SELECT tine_run.charge(%d)", len(t.SQL))
+		steps = append(steps, step{SQL: charge, Signature: b.rewriter.runtime.Sign(b.lineage, charge)})
 	}
 	call, counts := t.takeSteps(steps, change)
 	t.result.SQL, t.result.Tag = "INSERT INTO tine_run.tally SELECT FROM pg_catalog.generate_series(1, "+call+")", change.Tag

@@ -160,6 +160,9 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 		b.lineage = b.shortcuts.Take()
 		b.Identify(session)
 	}
+	if scope.Idle {
+		b.heedLimit()
+	}
 	if b.lineage.Discards != scope.Discards {
 		b.lineage.Discards = scope.Discards
 		b.args = b.lineage.Args(b.generation)

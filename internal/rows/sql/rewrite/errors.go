@@ -30,6 +30,7 @@ const (
 	// CodeCommits is a notice that a procedure is about to commit.
 	CodeCommits  = "TN006"
 	codeAwaits   = "TN007" // a notice; see Awaits
+	codeFull     = "TN053" // the client sees sqlstate.ConfigurationLimit
 	codeOwnClass = "TN000"
 )
 
@@ -55,6 +56,8 @@ func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 		e.Code, e.Detail = sqlstate.Serialization, ""
 	case codeRefused, codeUntranslated:
 		e.Code, e.Detail = sqlstate.Unsupported, ""
+	case codeFull:
+		e.Code = sqlstate.ConfigurationLimit
 	case sqlstate.ReadOnly:
 		if s != nil && s.Tag != "" { // the server has run an INSERT in its place
 			e.Message = strings.Replace(e.Message, "cannot execute INSERT", "cannot execute "+s.Tag, 1)

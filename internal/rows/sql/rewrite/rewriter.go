@@ -81,6 +81,7 @@ type Rewriter struct {
 	sizes      *otter.Cache[int64, int64]         // by the table's ID
 	fills      *otter.Cache[fillKey, time.Duration]
 	arbiters   *otter.Cache[arbitersKey, []string]
+	full       *otter.Cache[branch.ID, struct{}]
 	filling    sync.Mutex
 	evictions  atomic.Int64 // of spaces
 
@@ -125,7 +126,7 @@ type statementKey struct {
 	given        shape.Params // see Statement.optional
 	types        string
 	tempOIDs     bool
-	limited      bool // the branch has a MaxBytes, which the direct form does not check
+	limited      bool // as in views.Lineage
 }
 
 // New does no I/O.
@@ -139,7 +140,7 @@ func New(store *rowstore.Store, options Options) *Rewriter {
 		options.Singly = -1
 	}
 	r := &Rewriter{
-		sizes: newSizes(), fills: newFills(), arbiters: newArbiters(),
+		sizes: newSizes(), fills: newFills(), arbiters: newArbiters(), full: newFull(),
 		store: store, runtime: views.NewRuntime(store), options: options,
 		shapes: otter.Must(&otter.Options[shapeKey, []lift.Way]{
 			MaximumWeight: cacheBytes / 4,

@@ -95,7 +95,7 @@ DECLARE
     branch int8 := tine_run.verified_branch();
     actual text := tine_run.field(6);
 BEGIN
-    -- A sign marks a limit of the branch's own. Once that has no room for another sample, rows that would go free are refused too.
+    -- A sign marks Lineage.Limited. Once such a branch has no room for another sample, rows that would go free are refused too.
     IF starts_with(tine_run.field(7), '+') THEN
         PERFORM tine_run.has_room(branch, tine_run.field(7)::int8);
     END IF;
@@ -131,12 +131,13 @@ BEGIN
     RETURN tine_run.within_limit((SELECT sum(w.bytes) + 262144 FROM tine_run.written w WHERE branch = own), allowed);
 END $$;
 
+-- No handler may catch this, or a loop could go on writing the rows that are not sampled.
 CREATE OR REPLACE FUNCTION tine_run.within_limit(bytes numeric, allowed int8) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
     IF bytes > allowed THEN
         RAISE 'this branch is at its limit of % of rows written', pg_size_pretty(allowed)
-        USING ERRCODE = 'configuration_limit_exceeded', HINT = 'Fork it and go on in the fork, or raise its --max-bytes or the node''s limit.';
+        USING ERRCODE = 'TN053', HINT = 'Fork it and go on in the fork, or raise its --max-bytes or the node''s limit.';
     END IF;
     RETURN true;
 END $$;

@@ -234,7 +234,7 @@ DECLARE
 BEGIN
     IF used > 0 AND used + (SELECT coalesce(sum(w.bytes), 0) FROM tine_run.written w WHERE w.branch = $1) > most THEN
         RAISE 'this branch is at its limit of % of rows written and temporary tables', pg_size_pretty(most)
-        USING ERRCODE = 'configuration_limit_exceeded', HINT = 'Drop a temporary table, or raise the node''s limit.';
+        USING ERRCODE = 'configuration_limit_exceeded', HINT = 'Drop a temporary table, or raise its --max-bytes or the node''s limit.';
     END IF;
 END $$;
 
