@@ -55,3 +55,13 @@ Sealing whatever began with `/*sealed` would have let a client get its own text 
 The runs differ by more than 2% among themselves, so they show only that there is no large cost. In the nodes' profile the new code has 6 samples of 874, or 0.7%. One file request's accounting takes 0.69 µs by itself; a rollout makes about 2,300 calls, so even 2 µs each is 0.5%.
 The mount process is not in that table. Its metrics take 128 ns for each of the kernel's requests, measured alone on one thread.
 All 34 branches that `top` listed in the middle of a run were clean, with no `retried` refusal either.
+
+## What a second reader found
+
+`clean` stayed true in two kinds of case.
+
+- **What a mount refuses by itself.** A sandbox's mount is local, so an agent that filled its branch got `EDQUOT` and a clean verdict. So would one whose mount gave up after a minute of `busy`. Mounts now report such errnos, at the one place where an error becomes one.
+  `ENOTSUP` is left out, since programs probe for features that way. The report goes in the background, because the mount's lock is held; a mount that exits during an outage loses it.
+- **SQL errors that no rule matched,** found by listing what Tine raises: several reasons for `40001`, a used-up share of a sequence, an oversized message, and some `42501`. `40001` is now Tine's unless it has PostgreSQL's own words, so a new reason is safe by default.
+
+The label did not show in `current_query()`, `pg_stat_activity`, `pg_prepared_statements` or `pg_cursors`, and errors had the same positions on a text's first and second run.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -32,4 +33,14 @@ func TestAMountHasMetricsAndShowsInUsage(t *testing.T) {
 	assert.Positive(t, used.Files.BytesIn)
 	assert.True(t, used.Clean, used.Refusals)
 	awaitUsage(t, b.Name, "an idle mount to have no request running", func(u api.BranchUsage) bool { return len(u.Running) == 0 })
+}
+
+func TestWhatAMountRefusesByItselfIsCounted(t *testing.T) {
+	t.Parallel()
+	b, dir := fork(t, api.ForkRequest{MaxBytes: 1 << 20}), t.TempDir()
+	shared.Tine(t, "mount", "--local", b.Name, dir)
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+	require.ErrorIs(t, os.WriteFile(filepath.Join(dir, "large"), make([]byte, 8<<20), 0o644), unix.EDQUOT)
+	used := awaitUsage(t, b.Name, "the mount's complaint", func(u api.BranchUsage) bool { return !u.Clean })
+	assert.True(t, slices.ContainsFunc(used.Refusals, func(r api.Refusal) bool { return r.Code == "EDQUOT" && r.Kind == api.RefusalLimit }), used.Refusals)
 }

@@ -64,6 +64,7 @@ func (d *Door) Register(s *rpc.Server) {
 	handle(d, s, filewire.FollowCall, inTurn(d, d.follow))
 	handle(d, s, filewire.ClaimCall, inTurn(d, d.claim))
 	handle(d, s, filewire.RoomCall, inTurn(d, d.room))
+	admit(d, s, filewire.ComplainCall, complain)
 	// These are cheap, and if they were late a client would lose its leases or leave for another node.
 	admit(d, s, filewire.ProbeCall, d.probe) // which waits for no move, since other branches' mounts share its answer
 	handle(d, s, filewire.WatchCall, d.watch)

@@ -70,7 +70,8 @@ func init() {
 	allow(filewire.RunsCall, reads, nil, nil)
 	allow(filewire.StoreCall, writes, nil, nil)
 	allow(filewire.PackCall, writes, nil, nil)
-	// Leases, locks and ownership name no path.
+	// Complaints, leases, locks and ownership name no path.
+	allow(filewire.ComplainCall, reads, nil, nil)
 	allow(filewire.ProbeCall, reads, nil, nil)
 	allow(filewire.WatchCall, reads, nil, nil)
 	allow(filewire.AcquireCall, reads, nil, nil)

@@ -6,6 +6,8 @@ import (
 	"path"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
@@ -46,4 +48,15 @@ func account(ctx context.Context, request *usage.Request, err error) {
 		}
 	}
 	request.End()
+}
+
+func complain(ctx context.Context, _ branch.Access, _ branch.ID, number *uint32) (*filewire.None, error) {
+	errno := unix.Errno(*number)
+	kinds := map[unix.Errno]api.RefusalKind{
+		unix.EBUSY: api.RefusalUnsupported, unix.EDQUOT: api.RefusalLimit, unix.EIO: api.RefusalFailure, unix.ESTALE: api.RefusalFailure,
+	}
+	if kind, ok := kinds[errno]; ok {
+		usage.From(ctx).Refuse(kind, unix.ErrnoName(errno))
+	}
+	return &filewire.None{}, nil
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
+const sequenceLimit = "2200H"
+
 // refusals tells Tine's errors from those that a client would have had from PostgreSQL too. They are raised in Go and in
 // SQL alike, so they are known by what the client is told. Where both use a code, a part of the message decides. The first match stands.
 var refusals = []struct {
@@ -15,7 +17,15 @@ var refusals = []struct {
 	kind       api.RefusalKind
 }{
 	{sqlstate.Unsupported, "a branch", api.RefusalUnsupported},
-	{sqlstate.Denied, "in a branch", api.RefusalUnsupported},
+	{sqlstate.Denied, "a branch", api.RefusalUnsupported},
+	{sqlstate.Denied, "other branches", api.RefusalUnsupported},
+	{sqlstate.Denied, "COPY to or from a file", api.RefusalUnsupported},
+	{sqlstate.Denied, "a schema in search_path", api.RefusalUnsupported},
+	{sqlstate.Denied, "belongs to no branch", api.RefusalFailure},
+	{sqlstate.InvalidLogin, "credentials cannot open", api.RefusalUnsupported},
+	{sqlstate.ProtocolViolation, "may hold at most", api.RefusalLimit},
+	{sequenceLimit, "share of sequence", api.RefusalLimit},
+	{sequenceLimit, "for branches", api.RefusalLimit},
 	{sqlstate.TooManyConnections, "at its limit", api.RefusalLimit},
 	{sqlstate.ConfigurationLimit, "", api.RefusalLimit},
 	{sqlstate.OutOfMemory, "", api.RefusalLimit},
@@ -32,8 +42,11 @@ var refusals = []struct {
 	{sqlstate.CannotConnectNow, "", api.RefusalFailure},
 	{"57P02", "", api.RefusalFailure}, // the server has crashed
 	{sqlstate.AdminShutdown, "", api.RefusalFailure},
-	{sqlstate.Serialization, "generated views", api.RefusalFailure},
-	{sqlstate.Serialization, "on main", api.RefusalFailure},
+	// Tine has many reasons to have a transaction repeated, and PostgreSQL only these.
+	{sqlstate.Serialization, "due to concurrent update", ""},
+	{sqlstate.Serialization, "due to concurrent delete", ""},
+	{sqlstate.Serialization, "due to read/write dependencies", ""},
+	{sqlstate.Serialization, "", api.RefusalFailure},
 }
 
 // classify takes the start of an ErrorResponse's body. It returns no kind for an error that is the client's own.

@@ -30,9 +30,15 @@ func TestRefusalsAreToldFromAClientsOwnErrors(t *testing.T) {
 		api.RefusalLimit: {
 			outlasted(realdb.Vitals{Running: long}), outlasted(realdb.Vitals{Idle: long}), outlasted(realdb.Vitals{Open: long}),
 			branch.ErrLimit, bind.ErrTooComplex, syntax.ErrTooDeep,
+			sqlstate.Errorf(sequenceLimit, `nextval: this branch has used its share of sequence "s"`),
 		},
-		api.RefusalFailure: {pool.ErrBusy, session.ErrLost, errShutdown, branch.ErrUnavailable, branch.ErrInternal},
+		api.RefusalFailure: {
+			pool.ErrBusy, session.ErrLost, errShutdown, branch.ErrUnavailable, branch.ErrInternal,
+			sqlstate.Errorf(sqlstate.Serialization, "no keys have come from main"),
+			sqlstate.Errorf(sqlstate.Serialization, "could not serialize access due to a concurrent change of the schema"),
+		},
 		"": {
+			sqlstate.Errorf(sequenceLimit, `nextval: reached maximum value of sequence "s" (9)`),
 			sqlstate.Errorf(sqlstate.Unsupported, "cached plan must not change result type"),
 			sqlstate.Errorf(sqlstate.Unsupported, "cannot use subquery in check constraint"),
 			sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to statement timeout"),

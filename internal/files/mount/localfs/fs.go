@@ -29,11 +29,11 @@ type FS struct {
 	host   *setup.Host
 	users  kernel.Users
 	device *kernel.Device
-	user   string
 	guide  guide
 	lost   atomic.Bool // the branch is no longer this mount's
 
-	unread map[uint64]string // answers to askChanges, by the number of the question
+	session filewire.Session
+	unread  map[uint64]string // answers to askChanges, by the number of the question
 
 	pagedWrites int // so far, from mappings
 	syncedAt    int // that count, at the last fsync of a directory
@@ -50,7 +50,7 @@ var localOptions = fuse.MountOptions{
 
 // Open takes a branch, and readies it to be served on a FUSE device.
 func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
-	m := &FS{RawFileSystem: fuse.NewDefaultRawFileSystem(), host: r.Host, users: r.Users, user: r.Session.User, guide: guide{at: &r.Place}}
+	m := &FS{RawFileSystem: fuse.NewDefaultRawFileSystem(), host: r.Host, users: r.Users, session: r.Session, guide: guide{at: &r.Place}}
 	if !r.Journal.Resumed {
 		machine, _ := os.Hostname()
 		var err error
@@ -114,7 +114,7 @@ func (m *FS) Lost() {
 	_ = m.device.ForgetAttributes(local.RootID)
 }
 
-func (m *FS) status(err error) fuse.Status { return kernel.StatusOf(err, m.user) }
+func (m *FS) status(err error) fuse.Status { return kernel.StatusOf(err, &m.session) }
 
 func (*FS) String() string { return "tine" }
 

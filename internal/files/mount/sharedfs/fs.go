@@ -185,7 +185,7 @@ func (m *FS) inBackground(work func()) { m.device.InBackground(work) }
 // wait returns after the next commit, or when the last late scout is back.
 func (m *FS) wait() { m.device.Away(m.changed.Wait) }
 
-func (m *FS) status(err error) fuse.Status { return kernel.StatusOf(err, m.cache.Session.User) }
+func (m *FS) status(err error) fuse.Status { return kernel.StatusOf(err, &m.cache.Session) }
 
 func (*FS) String() string { return "tine" }
 
