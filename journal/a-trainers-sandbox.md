@@ -31,3 +31,8 @@ one was merged, and no sandbox was left. No real model was run. The tests cannot
 | Git's hook | `test_git_is_told_what_changed` |
 | Main | Refused unless `shared`: `test_a_refusal_is_raised` |
 | Cancellation; the trainer's death | `test_a_timeout_ends_all_that_a_command_started`; `test_it_ends_with_a_trainer_that_is_killed`. Two empty directories stay in the second case. |
+
+## What a second reader found
+
+The sandbox worked with TLS, with a path and with read-only credentials. As a user who is not root only `run` was tried, in a directory that root had prepared: that machine let only root open `/dev/fuse`.
+A model's command with a NUL, or of 128 KiB, raised and so ended the episode. The model is now told.

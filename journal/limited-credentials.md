@@ -50,3 +50,11 @@ Main and real databases have no rewriter, so those logins are refused.
 | Pods | Confined; a keeper of an earlier release refuses the volume | `TestAPodSeesOnlyItsPath`, for the first |
 | Backup, reclaim, a node's death | Nothing is stored | None needed |
 | The mount process's death | Its successor has the same credentials | None of its own; tried once, with both kinds of mount |
+
+## What a second reader found
+
+The doors held. Fifty statements with read-only credentials, with functions, dynamic DDL and sequences among them, left an empty diff and no sequence moved; the session still saw others' writes, DDL and a reset.
+So did four kinds of listing, copies, another key's upload id, links, patches, checkouts, joins and releases with other limits, and a killed mount process. A hard link that had been split merged as two files.
+
+The faults were in clients. In Python, `client.branch(name, path=…).fork()` returned a whole fork, since the admin's token made it, and that fork's sandbox would have shown the graders. It now has its parent's limits.
+And `tine log` printed a hidden count as "0 files".

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -56,5 +57,11 @@ func logCells(e api.LogEntry) []any {
 	} else if !e.RevertibleUntil.IsZero() {
 		revert = "within " + max(0, time.Until(e.RevertibleUntil)).Round(time.Second).String()
 	}
-	return []any{e.ID, e.Time.Format(time.RFC3339), from, e.Actor, formatCounts(e.Counts), revert, cmp.Or(formatPairs(e.Labels), "-")}
+	changes := formatCounts(e.Counts)
+	for _, store := range []api.Store{"files", "objects"} {
+		if _, shown := e.Counts[store]; !shown && len(e.Counts) > 0 { // a part of it is hidden from the token
+			changes = strings.Replace(changes, " 0 "+string(store), " ? "+string(store), 1)
+		}
+	}
+	return []any{e.ID, e.Time.Format(time.RFC3339), from, e.Actor, changes, revert, cmp.Or(formatPairs(e.Labels), "-")}
 }

@@ -115,6 +115,8 @@ class ClientTest(unittest.TestCase):
             part = self.client.branch(branch.name, path="task", prefix="task/", read_only=True)
             self.assertEqual([entry.name for entry in part.files.list()], ["code"])
             self.assertRaisesRegex(OSError, "read-only", part.files.write, "code", "y")
+            with part.fork() as (fork,), part.snapshot() as snapshot:
+                self.assertEqual([entry.name for each in (fork, snapshot) for entry in each.files.list()], ["code", "code"])
             with part.mount() as tree:
                 self.assertEqual(os.listdir(tree), ["code"])
             self.assertEqual(part.run(["printenv", "TINE_SECRET"], stdout=subprocess.PIPE, text=True).stdout.strip(), part.access.secret)

@@ -106,6 +106,8 @@ class Confined(unittest.TestCase):
             self.assertEqual(done, {"output": "fix it\ufffd", "returncode": 3, "exception_info": ""})
             late = environment.execute({"command": "sleep 3000"}, timeout=0.5)
             self.assertEqual((late["returncode"], late["exception_info"]), (-1, "The command was killed after 0.5 seconds."))
+            for command in ("echo \0", "echo " + "x" * 200_000):
+                self.assertIn("must have under", environment.execute({"command": command})["exception_info"])
             self.assertEqual(environment.serialize()["info"]["branch"], fork.name)
             environment.cleanup()
             self.assertEqual([branch.files.read("task/text") for branch in (fork, self.branch)], [b"me\n", b"fix it"])

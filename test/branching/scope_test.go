@@ -289,6 +289,8 @@ func TestATokensScopeHoldsInAllThatItIsGiven(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 1, log.Merges[0].Counts[branch.Rows])
 	require.NotContains(t, log.Merges[0].Counts, branch.Files)
+	require.Contains(t, tine("log", whole.Name).Stdout, "1 row, ? files")
+	require.NotContains(t, shared.Tine(t, "log", whole.Name), "?")
 
 	require.Contains(t, tine("reset", whole.Name, "--to", snapshots[0].Name).Stderr, "only the branches that it forked")
 	require.Zero(t, tine("reset", forks[0].Name, "--to", snapshots[0].Name).Status)

@@ -132,7 +132,7 @@ class Client:
         """
         scope = _scope(path, prefix, read_only)
         reply = self._transport.call("open", {"branch": name, **scope})
-        return Branch(self, reply, reply["doors"], [f"--{key.replace('_', '-')}={value}" for key, value in scope.items()])
+        return Branch(self, reply, reply["doors"], scope)
 
     def list(self, labels: Mapping[str, str] | None = None) -> builtins.list[BranchInfo]:
         """The live branches that carry all the labels, oldest first."""
@@ -224,8 +224,9 @@ class Client:
 class Branch:
     """One branch. `access` opens it with stock clients, and `files` is its tree. A `with` block discards it at its end."""
 
-    def __init__(self, client: Client, fork: Json, doors: Json, scope_flags: Sequence[str] = ()) -> None:
-        self._client, self._scope_flags = client, scope_flags
+    def __init__(self, client: Client, fork: Json, doors: Json, scope: Json | None = None) -> None:
+        self._client, self._scope = client, scope or {}
+        self._scope_flags = [f"--{key.replace('_', '-')}={value}" for key, value in self._scope.items()]
         self.info = BranchInfo.from_reply(fork)
         self.name = self.info.name
         nearest = {kind: [first, *(door for door in doors[kind] if door != first)] for kind, first in fork.get("nearest", {}).items()}
@@ -252,14 +253,18 @@ class Branch:
         real_databases: bool | None = None,
         max_bytes: int | None = None,
     ) -> "Group":
-        """As `Client.fork`, from this branch."""
-        return self._client.fork(
+        """As `Client.fork`, from this branch. If it was opened with a `path`, a `prefix` or `read_only`, so are the forks."""
+        forks = self._client.fork(
             self.name, name=name, count=count, ttl=ttl, labels=labels, real_databases=real_databases, max_bytes=max_bytes
         )
+        return self._limited(forks)
 
     def snapshot(self, *, name: str | None = None, ttl: Duration | None = None) -> "Branch":
         """A read-only fork."""
-        return self._client.fork(self.name, name=name, ttl=ttl, snapshot=True)[0]
+        return self._limited(self._client.fork(self.name, name=name, ttl=ttl, snapshot=True))[0]
+
+    def _limited(self, forks: "Group") -> "Group":
+        return Group(self._client, [self._client.branch(fork.name, **self._scope) for fork in forks]) if self._scope else forks
 
     def diff(self, against: str | None = None, *, limit: int | None = None, patch: bool = False) -> Diff:
         """What this branch has changed since it left an ancestor, by default the nearest, or how it differs from any other."""

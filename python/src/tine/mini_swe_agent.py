@@ -10,6 +10,7 @@ from typing import Any
 from ._client import Client
 
 _DONE = "COMPLETE_TASK_AND_SUBMIT_FINAL_OUTPUT"  # the framework's prompts tell the model to print this first
+_MAX_ARGUMENT = 128 << 10  # Linux's
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -41,11 +42,14 @@ class Environment:
             failed.pop_all()
 
     def execute(self, action: dict[str, Any], cwd: str = "", *, timeout: float | None = None) -> dict[str, Any]:
-        """Runs the action's command in bash. The model is told of a timeout, while a failure of Tine's is raised."""
+        """Runs the action's command in bash. The model is told of a timeout or a command that cannot be passed, while a failure of Tine's is raised."""
         self.branch.renew(self.config.ttl)
+        command = action.get("command", "").encode(errors="replace")
+        if b"\0" in command or len(command) >= _MAX_ARGUMENT:
+            return {"output": "", "returncode": -1, "exception_info": f"A command must have under {_MAX_ARGUMENT} bytes, and no NUL."}
         try:
             done = self._sandbox.run(
-                ["bash", "-c", action.get("command", "")],
+                ["bash", "-c", command.decode()],
                 cwd=cwd or self.config.cwd,
                 env=self.config.env,
                 timeout=timeout or self.config.timeout,
