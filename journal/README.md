@@ -152,6 +152,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What the kernel does not let a mount do](limits-of-fuse.md)
 - [A branch in a container](sandbox-doors.md)
 - [A trainer's sandbox](a-trainers-sandbox.md)
+- [A lab's first day, from the manual alone](a-labs-trial.md)
 - [A branch in a pod](csi.md)
 - [Files with no FUSE](checkouts.md)
 - [Branches that may have lost writes](incomplete-branches.md)
