@@ -62,14 +62,15 @@ func (s *State) findParts(plan *branch.Merge, target []*branch.Cut) {
 	}
 }
 
-// findMainTook sets a plan's MainTook and MainHad.
+// findMainTook sets a plan's MainTook and MainHad. They go beyond the branches that are Involved: main's writes also bring back
+// the work of one whose receipt both sides inherit.
 func (s *State) findMainTook(plan *branch.Merge) {
-	ids, atEnds := branchesOf(plan.Involved), map[*branch.Cut]branch.Pasts{}
+	atEnds := map[*branch.Cut]branch.Pasts{}
 	brought := branch.Derive(func(part branch.Part) branch.Stretches {
 		own := plan.Brings(part).Of(branch.Main)
 		for _, end := range endsOf(own) {
 			if _, known := atEnds[end]; !known {
-				atEnds[end] = s.receipts.pasts([]*branch.Cut{end}, ids[1:]) // main comes first
+				atEnds[end] = s.receipts.pasts([]*branch.Cut{end}, slices.Sorted(maps.Keys(s.receipts.of[branch.Main])))
 			}
 		}
 		return own

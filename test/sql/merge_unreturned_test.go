@@ -86,3 +86,18 @@ func TestARefreshRepeatsNoChangeToKeylessRowsThatBothSidesUndid(t *testing.T) {
 		})
 	}
 }
+
+// Both sides inherit the author's changes, which main has taken too. They come back as main's, by way of a refreshed fork.
+func TestKeylessRowsThatBothSidesInheritComeBackOnce(t *testing.T) {
+	prepare(t, `CREATE TABLE t (v text); INSERT INTO t VALUES ('twice'), ('twice')`)
+	main, author, release := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+	change(t, author, `DELETE FROM t; INSERT INTO t VALUES ('twice'), ('added')`)
+	landsIn(t, author, release)
+	landsIn(t, release, main)
+	refreshed, sibling := shared.Fork(t, release.Name), shared.Fork(t, release.Name)
+	landsIn(t, main, refreshed)
+	for _, target := range []client.Branch{release, sibling, main} {
+		landsIn(t, refreshed, target)
+		requireRows(t, target, `TABLE t`, "(added) (twice)")
+	}
+}
