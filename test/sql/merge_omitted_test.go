@@ -123,3 +123,20 @@ func TestRevertingTheRevertOfARefreshSeesMainAgain(t *testing.T) {
 	landsIn(t, fork, main)
 	requireRows(t, main, `SELECT price, to_regclass('later') FROM stock WHERE id = 1`, "(12,)")
 }
+
+// A fork gives back main's change to a view, and takes a later one that was built on it. It has then seen all of that view's past.
+func TestADefinitionThatWasGivenBackAndTakenAgainCanBeChanged(t *testing.T) {
+	prepare(t, `CREATE VIEW v AS SELECT 0 AS n`)
+	main, fork := shared.Branch(t, "main"), shared.Fork(t, "main")
+	change(t, main, `CREATE OR REPLACE VIEW v AS SELECT 1 AS n`)
+	takesBack(t, landsWith(t, main, fork, api.MergeRequest{}))
+	change(t, main, `CREATE OR REPLACE VIEW v AS SELECT 2 AS n`)
+	landsIn(t, main, fork)
+	change(t, fork, `CREATE OR REPLACE VIEW v AS SELECT 3 AS n`)
+	landsIn(t, fork, main)
+	requireRows(t, main, `TABLE v`, "(3)")
+
+	change(t, main, `CREATE OR REPLACE VIEW v AS SELECT 4 AS n`)
+	change(t, fork, `CREATE OR REPLACE VIEW v AS SELECT 5 AS n`)
+	require.Len(t, tryInto(t, fork, main).Conflicts, 1)
+}

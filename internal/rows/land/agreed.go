@@ -107,8 +107,11 @@ func (a *agreement) assemble(all map[branch.Part]*definitionBases, ours *schema.
 		if base.inexact {
 			a.doubts.Inexact = append(a.doubts.Inexact, serial)
 		}
+		// What is contested in the other definitions' base says nothing of this one's.
+		isOwn := func(key string) bool { return ddl.Piece{Key: key}.Serial() == serial }
+		a.doubts.Contested = slices.DeleteFunc(a.doubts.Contested, isOwn)
 		for _, key := range base.contested {
-			if (ddl.Piece{Key: key}).Serial() == serial {
+			if isOwn(key) {
 				a.doubts.Contested = append(a.doubts.Contested, key)
 			}
 		}
