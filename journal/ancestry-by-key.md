@@ -127,6 +127,30 @@ The promise check had left these undecided under the old mechanism. `test/branch
 | The target keeps its version by a choice, and reverts that merge. The source has seen that version, and chosen the one that was rejected. | A conflict. The two have chosen differently, and the revert had nothing to put back. The old mechanism overwrote. |
 | The target reverts an addition, and then that revert. The source has meanwhile chosen the absence. | A conflict for a row or object, since the second revert is a write that the source has not seen. A file or directory that is as its base gives way. |
 
+## A second reader
+
+Someone who had not read the code wrote a model from the manual, and ran random histories through psycopg, boto3 and the Python client. It kept every reading that the manual allows for each key, and reported a step that fitted none.
+About 250 histories made 6,500 merges and 1,600 reverts, with resets, rebases, reclaim, row hosts and moves between them. Another 70 began on 0.5.0 and were upgraded halfway. No keyed row, file or object was overwritten unseen.
+Histories that share a main write each other's keys, by reverts and choices, so a report counted only if it was reproduced alone. That cost more time than it saved.
+
+| Found | Cause | Now |
+|---|---|---|
+| A row without a key landed twice, by plain merges alone. A branch takes another's row and lands. Its fork takes main, and merges into it. 0.5.0 was right. | What main took was worked out only for the branches involved in the merge. Those leave out one whose receipt both sides inherit, so its rows were not cancelled. | Fixed: `TestKeylessRowsThatBothSidesInheritComeBackOnce` |
+| After a branch gave back main's change to a view and took a later one, each of its own changes to that view was a conflict. | The view had an exact base, but kept the doubts of the other definitions' base. | Fixed: `TestADefinitionThatWasGivenBackAndTakenAgainCanBeChanged` |
+| Two branches hold one choice, and each takes a later edit. One's next edit conflicts with the other. 0.5.0 landed it. | `Landed` stands by a choice by making a new one, which the other side lacks. A record cannot say that it only repeats one. | Open: `merges/D-an-edit-conflicts-once-both-sides-took-a-later-version-over-one-choice` |
+| A row that was given back conflicts with main's next change, as in 0.5.0. An exclusion is not remembered under `--since`. | The rule | The manual says so |
+
+The same reader checked the tests whose expectations changed.
+
+| Test | Verdict |
+|---|---|
+| The cases and SQL tests of `--since`, of rows without a key, and of `--combine` | Rightly outdated. Each demands the exact values that land. |
+| `TestRandomTrees` | As strict about overwrites: one reading must fit every step. It is looser about conflicts, since any choice may have forgotten what it kept, reclaimed or not. Only its limit of a fifth, and `TestAChoiceIsNoChange`, bound that. It restates the rule, so it demands the false conflict above. It no longer has rows without a key, or seeds side by side. |
+| `TestRandomLedgers`, `TestRandomSchemaHistories` | Rightly outdated. The first's six seeds did not reach the doubled row. |
+| The promise check's judge | As strict about values. Like the random trees, it always allows a conflict where a choice should give way. |
+| `since_brings_main`, `since_is_refused_for_nothing` | Rightly removed, with the refusal. |
+| `discarded_branch_is_a_base`, `choice_gives_way_with_two_bases` | Rightly removed: each planted what is now the right value. Two that plant a wrong one there have taken their places. |
+
 ## Cost
 
 Three alternating runs on one node of a busy machine, with `fsync` off. Each cell is the median and the range, in seconds.
