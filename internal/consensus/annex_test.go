@@ -68,7 +68,8 @@ func TestAnnexedValuesOutlastSweepsAndLostPower(t *testing.T) {
 				}
 				removes := random.IntN(5) == 0
 				for _, to := range []Writer{w, model} {
-					if to.Set(key, value); removes {
+					to.Set(key, value)
+					if removes {
 						to.DeleteRange(key, []byte{key[0], key[1] + 2})
 					}
 				}

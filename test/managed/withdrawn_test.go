@@ -67,7 +67,7 @@ func TestAWithdrawnVerdictLeavesNothingBehind(t *testing.T) {
 
 	var landed api.MergeReply
 	require.NoError(t, json.Unmarshal([]byte(shared.Tine(t, append(merge, "--json")...)), &landed))
-	revert := []string{"revert", fmt.Sprint(landed.ID), "--request-id", rand.Text()}
+	revert := []string{"revert", fmt.Sprint(landed.ID), "--keep", "1h", "--request-id", rand.Text()} // or its entry would change
 	withdrawn(t, revert...)
 	requireState("(1,fork,main) (2,main,b) 2", after, log)
 	require.Empty(t, conflicts())

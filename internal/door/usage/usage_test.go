@@ -46,6 +46,7 @@ func TestAnAccountIsSmallAndGoesWithItsHandle(t *testing.T) {
 	t.Log("with many codes:", each())
 	require.Less(t, each(), int64(1000))
 	l.Trim(func(handle branch.ID) bool { return handle == 7 })
+	l.Pulse() // as a node does all the time
 	require.Less(t, each(), int64(20))
 
 	used := l.Read([]branch.ID{7})[7]
