@@ -62,4 +62,4 @@ A limit of 2 MB stopped `CREATE TABLE AS`, materialized views, added columns, up
 An exact count of uploads needs a replicated write before each. A count in each node's memory is enough for a bound, which is all that a store needs. Objects meet it before files do, and a local mount is told what is left,
 so that failed puts cannot strand what the mount has accepted.
 
-Left: a client that rolls each refusal back to a savepoint keeps its transaction's token, and can write small rows until `transaction_seconds`.
+A client could also roll each refusal back to a savepoint, since a transaction looks at its count only once. The door now refuses that transaction's later writes.

@@ -137,5 +137,16 @@ func TestSmallRowsStopAtTheLimit(t *testing.T) {
 		requireCode(t, sqlstate.ConfigurationLimit, err)
 		require.Positive(t, value[int](t, each, "SELECT count(*) FROM crumbs"))
 	}
-	must(door.connect(t, fork(t)).Exec(t.Context(), insert, -2, 1))
+
+	conn = door.connect(t, fork(t))
+	exec(t, conn, "CREATE FUNCTION crumb() RETURNS void LANGUAGE sql AS 'INSERT INTO crumbs VALUES (1)'")
+	exec(t, conn, "BEGIN; INSERT INTO crumbs VALUES (0); SAVEPOINT s")
+	for _, sql := range []string{"INSERT INTO crumbs VALUES (1, repeat('x', 2000000))", "INSERT INTO crumbs VALUES (1)", "SELECT crumb()", "DO 'BEGIN INSERT INTO crumbs VALUES (1); END'"} {
+		_, err = conn.Exec(t.Context(), sql)
+		require.ErrorContains(t, err, sqlstate.ConfigurationLimit, sql)
+		exec(t, conn, "ROLLBACK TO s")
+	}
+	exec(t, conn, "COMMIT")
+	exec(t, conn, "SELECT crumb()")
+	require.Equal(t, 2, value[int](t, conn, "SELECT count(*) FROM crumbs"))
 }

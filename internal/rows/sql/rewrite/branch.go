@@ -44,6 +44,7 @@ type Branch struct {
 	tempOIDs     bool   // a temporary table may hold OIDs
 	mayReplicate bool   // the session may have set its replication role
 	altering     bool   // the open transaction may have changed the schema
+	wasRefused   bool   // it has met the limit on bytes; see full.go
 
 	tempUsers    map[tempUser]*schema.Catalog // for which each was translated; see temporary_age.go
 	outdated     string                       // likewise
@@ -220,6 +221,8 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 		return nil, sqlstate.Errorf(sqlstate.NoTransaction, "LOCK TABLE can only be used in transaction blocks")
 	case b.view.ReadOnly && statement.modifies != "":
 		return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.ReadOnly, "cannot execute %s in a snapshot, or with read-only credentials", statement.modifies), "Fork it first.")
+	case b.wasRefused && (statement.modifies != "" || statement.RunsCode):
+		return nil, errWasRefused()
 	case b.generation != "" && !b.altering && statement.readsTable && !statement.Retryable:
 		// A branch that has changed its schema is likely to again, even in the middle of this transaction.
 		retryable := *statement

@@ -9,7 +9,13 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
+
+// errWasRefused is for a transaction that has rolled a refusal back to a savepoint, and so will not look at its count again.
+func errWasRefused() error {
+	return sqlstate.Hinted(sqlstate.Errorf(sqlstate.ConfigurationLimit, "this transaction has met the branch's limit on rows written"), "End it before writing more.")
+}
 
 func newFull() *otter.Cache[branch.ID, struct{}] {
 	return otter.Must(&otter.Options[branch.ID, struct{}]{MaximumSize: 1 << 16})
@@ -17,6 +23,7 @@ func newFull() *otter.Cache[branch.ID, struct{}] {
 
 // NoteFailure takes each of the server's errors, before Translate.
 func (b *Branch) NoteFailure(e *pgproto3.ErrorResponse) {
+	b.wasRefused = b.wasRefused || e.Code == codeFull
 	if e.Code == codeFull && !b.lineage.Limited {
 		b.rewriter.full.Set(b.view.Branch, struct{}{})
 	}
@@ -24,6 +31,7 @@ func (b *Branch) NoteFailure(e *pgproto3.ErrorResponse) {
 
 // heedLimit is called between transactions, since each keeps its token.
 func (b *Branch) heedLimit() {
+	b.wasRefused = false
 	if _, full := b.rewriter.full.GetIfPresent(b.view.Branch); full && !b.lineage.Limited {
 		b.lineage.Limited = true
 		b.sign()
