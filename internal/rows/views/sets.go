@@ -105,6 +105,11 @@ func (t table) Editors() []trigger {
 	return slices.DeleteFunc(t.Triggers(v, "BEFORE", true), func(g trigger) bool { return !slices.Contains(g.Operations, v.Sets) })
 }
 
+// EditsUpdates reports whether an UPDATE that WritesSets allows fires a trigger.
+func (b *Builder) EditsUpdates(of *schema.Table, set []string) bool {
+	return len(b.table(of).With(Variant{Sets: "UPDATE", Set: set}).Editors()) > 0
+}
+
 // edited lists the columns that those may assign.
 func (t table) edited() (names []string) {
 	for _, g := range t.Editors() {
@@ -169,12 +174,13 @@ func (u unique) Value() string { return u.values("tine_new")[0] }
 // Holders asks whether a row has one of the values $1. After an UPDATE, it passes over those that keep theirs in the rows $2.
 func (u unique) Holders() string { return u.holdersIn(u.t.searched(u.Seek())) }
 
-// HoldersAside is Holders given also the keys, $3, that a side index has found. It is empty if there is none.
+// HoldersAside is Holders by a side index, given also the rows, $3, that have those values. It gives no row if the index cannot tell, and is empty if there is none.
+// The entries and the gaps must be read in one snapshot, since a fill moves versions from one to the other.
 func (u unique) HoldersAside() string {
 	if _, added := u.aside(); !added {
 		return ""
 	}
-	return u.holdersIn(u.Candidates(u.Search(), "$3"))
+	return fmt.Sprintf("SELECT (%s) FROM %s_keys($3) tine_keys WHERE tine_keys IS NOT NULL", u.holdersIn(u.Candidates(u.Search(), "tine_keys")), u.Search())
 }
 
 func (u unique) holdersIn(rows string) string {

@@ -18,7 +18,7 @@ import (
 //
 // What must hold: a side index only says where to look. It has an entry for every row of main's that a cut sees, up to the snapshot that
 // it records, and for every version of a branch, but for those of the transactions that it records as that branch's gaps.
-// Stale entries lead to rows that the query's own conditions reject. A statement reads the gaps from the versions themselves.
+// Stale entries lead to rows that the query's own conditions reject. A statement reads the gaps from the versions themselves, in the entries' snapshot.
 // It checks the snapshot against its cut, and does without the index if that falls short.
 
 // A SideIndex is the definition of one.

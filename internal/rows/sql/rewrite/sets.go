@@ -56,10 +56,15 @@ func (t *Translation) planSets(n *pg.Node) {
 		contains(n, func(part *pg.Node) bool { return part != n && syntax.ReturningOf(part) != nil }) { // another write
 		return
 	}
-	if relation := t.Among(nil).Resolve(r); relation.Table != nil && relation.Partition == nil && !t.mayLookMeanwhile(n) && t.builder.WritesSets(relation.Table, command, set) {
-		t.sets = setWrite{target: r, command: command, draws: t.drawnInSets(n, relation.Table)}
-		t.result.Retryable = true // see CodeGathers
+	relation := t.Among(nil).Resolve(r)
+	if relation.Table == nil || relation.Partition != nil || t.mayLookMeanwhile(n) || !t.builder.WritesSets(relation.Table, command, set) {
+		return
 	}
+	if len(n.GetUpdateStmt().GetFromClause()) > 0 && t.builder.EditsUpdates(relation.Table, set) {
+		return // a join may come to a row twice, and a set drops the second only after the trigger has run for it
+	}
+	t.sets = setWrite{target: r, command: command, draws: t.drawnInSets(n, relation.Table)}
+	t.result.Retryable = true // see CodeGathers
 }
 
 // drawnInSets returns the column whose keys may be drawn after the rows have been computed, or "". The statement must give it no value, and have no way to tell.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -174,4 +175,33 @@ func TestSiblingsThatAddOneIndexBuildItOnce(t *testing.T) {
 		require.Equal(t, fmt.Sprint(1-n), w.main.must(filled), "it is emptied once its last user has gone")
 	}
 	migrate()
+}
+
+// A fill moves versions from the gaps to the entries. A check that read the entries before that, and the gaps after, would miss them.
+func TestASetFindsADuplicateThatIsBeingCopied(t *testing.T) {
+	w := newWorld(t, asideTables, Options{LargeTable: 100})
+	s := w.open(w.fork(w.root))
+	s.must(`CREATE UNIQUE INDEX ON t (mail)`)
+	s.must(`SELECT id FROM t WHERE mail = 'M5'`)
+	w.rewriter.filling.Lock() // from here on only the test fills
+	s.must(`INSERT INTO t (id, at, mail) SELECT -i, 1, 'own' || i FROM generate_series(1, 600) i`)
+
+	name, l := w.main.must(`SELECT left(oid::regclass::text, -length('_lacks')) FROM pg_class WHERE relname ~ '^side_index.*_lacks$'`), s.branch.lineage
+	fill, err := w.rewriter.store.Pool().Begin(t.Context())
+	require.NoError(t, err)
+	defer fill.Rollback(t.Context())
+	_, err = fill.Exec(t.Context(), fmt.Sprintf(`CALL %s_fill('%s', '%s', '%s', 0); LOCK %[1]s_lacks`, name, l.Cut, l.Branches, l.Snapshots))
+	require.NoError(t, err)
+	failed := make(chan error, 1)
+	go func() { // only its last row has a value to check
+		_, err := s.query(`INSERT INTO t (id, at, mail) SELECT -1000 - i, 1, CASE i WHEN 100 THEN 'own7' END FROM generate_series(1, 100) i`)
+		failed <- err
+	}()
+	require.Eventually(t, func() (waits bool) {
+		const waiter = `SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid)) AND relation = $1::regclass)`
+		return fill.QueryRow(t.Context(), waiter, name+"_lacks").Scan(&waits) == nil && waits
+	}, time.Minute, 10*time.Millisecond, "the insert never came to read the gaps")
+	require.NoError(t, fill.Commit(t.Context()))
+	require.ErrorContains(t, <-failed, "23505")
+	require.Equal(t, "600", w.main.must(`SELECT count(*) FROM `+name+`_entries WHERE tine_branch <> 0`))
 }

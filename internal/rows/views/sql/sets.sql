@@ -192,11 +192,10 @@ A list that EXECUTE passes is a constant, which PostgreSQL hashes if there is no
     {{- if $u.Listable}}
     {{- $values := printf "ARRAY(SELECT %s FROM unnest(tine_rows) tine_new WHERE %s)" $u.Value $u.Applies}}
     {{- with $u.HoldersAside}}
-        DECLARE
-            tine_keys {{(index $.Keys 0).Stored}}[] := {{$u.Search}}_keys(ARRAY(SELECT ROW(tine_new.*)::{{$.Row}} {{template "of set"}} WHERE {{$u.Applies}}));
-        BEGIN
-            EXECUTE CASE WHEN tine_keys IS NULL THEN {{literal $u.Holders}} ELSE {{literal .}} END INTO tine_doubt USING {{$values}}, tine_rows, tine_keys;
-        END;
+        EXECUTE {{literal .}} INTO tine_doubt USING {{$values}}, tine_rows, ARRAY(SELECT ROW(tine_new.*)::{{$.Row}} {{template "of set"}} WHERE {{$u.Applies}});
+        IF tine_doubt IS NULL THEN
+            EXECUTE {{literal $u.Holders}} INTO tine_doubt USING {{$values}}, tine_rows;
+        END IF;
     {{- else}}
         EXECUTE {{literal $u.Holders}} INTO tine_doubt USING {{$values}} {{if $.IsInPlace}}, tine_rows{{end}};
     {{- end}}

@@ -25,6 +25,10 @@ CREATE FUNCTION sum_up() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n := tot
 CREATE TRIGGER shift BEFORE UPDATE ON moved FOR EACH ROW EXECUTE FUNCTION shift();
 CREATE TRIGGER count_up BEFORE INSERT ON counted FOR EACH ROW EXECUTE FUNCTION count_up();
 CREATE TRIGGER sum_up BEFORE INSERT ON summed FOR EACH ROW EXECUTE FUNCTION sum_up();
+CREATE TABLE numbered (id int PRIMARY KEY, n int); INSERT INTO numbered SELECT generate_series(1, 100);
+CREATE FUNCTION number() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN NEW.n := set_config('app.n', (coalesce(nullif(current_setting('app.n', true), ''), '0')::int + 1)::text, true); RETURN NEW; END $$;
+CREATE TRIGGER number BEFORE UPDATE ON numbered FOR EACH ROW EXECUTE FUNCTION number();
 -- fork
 INSERT INTO pages (body, owner) SELECT 'Page ' || n, n FROM generate_series(1, 100) n RETURNING *;
 INSERT INTO pages (body, owner) SELECT 'Page ' || n, n FROM generate_series(101, 200) n;
@@ -41,3 +45,5 @@ UPDATE moved SET n = -1;
 INSERT INTO counted SELECT generate_series(1, 100);
 INSERT INTO summed SELECT generate_series(1, 100);
 SELECT * FROM counted c JOIN summed USING (id) FULL JOIN moved m ON m.id = -c.id ORDER BY 1;
+UPDATE numbered SET n = 0 FROM generate_series(2, 201) twice WHERE id = twice / 2;
+SELECT max(n) FROM numbered;
