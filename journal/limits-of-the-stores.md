@@ -73,4 +73,7 @@ Two siblings each have a database called `test` on one server. A function in eac
 - The statement cannot be refused. Its text exists only inside the backend, no event trigger fires for a query, and the hooks that see one need a C extension.
 - Nothing shows it afterwards. The name may be compared, hashed or stored, and never reach the door.
 
-What is left is to refuse `EXECUTE` and `query_to_xml` altogether, which nearly every application's migrations use. The door refuses the word wherever it can see that it is code: in a quoted body, and in a string that begins as a statement. A parameter is taken for data.
+What is left is to refuse `EXECUTE` and `query_to_xml` altogether, which nearly every application's migrations use. The door refuses the word wherever it can see that it is code: in a quoted body, and in a string that parses as a statement. A parameter is taken for data.
+
+A second reader agrees with the three points. They cover a text that the server computes or reads from a table. They do not cover a parameter, or a piece such as `'SELECT ' || 'CURRENT_CATALOG'`: the door sees those, and chooses not to refuse what may be data.
+Strings were at first judged by their first word. That refused prose such as `'Update the current_catalog page'`, and missed a statement after a comment, or with `\n` before the word.

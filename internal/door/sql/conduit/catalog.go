@@ -15,16 +15,22 @@ import (
 
 var errQuotedCatalog = sqlstate.Hinted(syntax.Unsupported("CURRENT_CATALOG in a quoted body in a real database"), "Call current_database().")
 
-var currentCatalog = lazy.Compile(`(?i)"?\bcurrent_catalog\b`)
+// currentCatalog finds the word, also after an escape such as \n.
+var currentCatalog = lazy.Compile(`(?i)(?:"|\\[a-z]|\b)current_catalog\b`)
 
-// quotesCatalog reports whether a text has CURRENT_CATALOG where rename does not reach, and the server would give its own name for the database.
-func (a *admission) quotesCatalog(text string) bool {
-	count := 0
+// countCatalog leaves out the quoted names.
+func countCatalog(text string) (count int) {
 	for _, found := range currentCatalog.FindAllString(text, -1) {
 		if found[0] != '"' {
 			count++
 		}
 	}
+	return count
+}
+
+// quotesCatalog reports whether a text has CURRENT_CATALOG where rename does not reach, and the server would give its own name for the database.
+func (a *admission) quotesCatalog(text string) bool {
+	count := countCatalog(text)
 	for word := range sqltext.Words(text, a.backslashes) {
 		if word.Is("current_catalog") {
 			count--
@@ -38,17 +44,31 @@ func (a *admission) handsOverCatalog(text string) bool {
 	if !mentionsCatalog(text) {
 		return false
 	}
+	isCode := func(st sqltext.Statement) bool {
+		return countCatalog(st.Text) > 0 && syntax.Attempt(func() { syntax.Parse(st.Text) }) == nil
+	}
 	for word := range sqltext.Words(text, a.backslashes) {
-		written := text[word.Start:word.End]
-		if first := quotedCommand.FindStringSubmatch(written); first != nil && currentCatalog.MatchString(written) &&
-			slices.Contains(slices.Concat(commands, definitions), strings.ToLower(first[1])) {
+		if written := text[word.Start:word.End]; mentionsCatalog(written) &&
+			slices.ContainsFunc(sqltext.Split(nil, formatPlace.ReplaceAllString(a.stringOf(written), "x"), a.backslashes), isCode) {
 			return true
 		}
 	}
 	return false
 }
 
-var quotedCommand = lazy.Compile(`^(?:[eE]?'|\$\w*\$)[\s(]*(\w+)\s`)
+// formatPlace is where the function format puts an argument.
+var formatPlace = lazy.Compile(`%(?:\d+\$)?[ILs]`)
+
+// stringOf returns the value of a token that is a string, or "".
+func (a *admission) stringOf(token string) (value string) {
+	if a.backslashes && token[0] == '\'' {
+		token = "E" + token
+	}
+	_ = syntax.Attempt(func() {
+		value = syntax.Parse("SELECT " + token).GetSelectStmt().TargetList[0].GetResTarget().Val.GetAConst().GetSval().GetSval()
+	}) // the server reports a bad one
+	return value
+}
 
 // mentionsCatalog is quick enough for every statement.
 func mentionsCatalog(text string) bool {
