@@ -76,3 +76,10 @@ The tests are in `rewrite/sideindex_test.go`.
 | Reclaim | A dropped branch's entries go at the next fill, and the table with its schema. A shared one gives way once its users have gone, which is tested. |
 | A crash, a failover, a restore | The tables are unlogged, and an empty one covers nothing. Tested by emptying them. |
 | Upgrade | Format 6 adds the index on the versions. |
+
+## A second reader
+
+A set's unique check read the entries in one statement and the gaps in the next. A fill that committed between them moved versions out of the second's sight, and **a duplicate was stored**. They are now one statement: `TestASetFindsADuplicateThatIsBeingCopied`.
+
+About 80 statements agreed with PostgreSQL over collations, `citext`, enums, arrays, nulls, outer joins, partitions, descending and partial indexes, and changes of an indexed column's type.
+Answers stayed those of a plain scan through merges, a refresh, a reset, a rebase, the draining of row hosts, and main's `TRUNCATE` and changes of type.

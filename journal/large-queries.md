@@ -74,6 +74,29 @@ The constants were chosen on these same queries, so others may fare worse. Costs
 Three reports are still above 3. An estimate can be lowered but not raised, so a column with 25 values is taken for one with 200, and the planner starts from the wrong table.
 A `GROUP BY` is still thought to have 200 groups. And a probe costs three descents, one for each layer.
 
+### Statistics that do not know a branch
+
+A fork took 100,000 rows from main by a merge, and `SELECT sum(v)` then ran for over four minutes. The versions had been analyzed when all were a sibling's, so the planner expected one of this fork's.
+With one row on each side, a search by branch looks no dearer than one by branch and key, and it read all the fork's versions for each of them. Any second sibling's backfill could meet this, and the hashed form had it too, in its search for what a child hides of its parent.
+
+| Option | Verdict |
+|---|---|
+| Analyze sooner | Not built. It leaves a window, and a sample can miss a branch. |
+| Add an empty arm that is expected to be large | Not built. Beside a large table's scan, the difference is within the 1% that the planner ignores. |
+| Make the list of branches depend on the outer row | Chosen for the versions and the history. No plan can then read by branch alone, whatever the statistics. |
+| Also spell the key as `= ANY (ARRAY[…])`, to forbid a hash | PostgreSQL 15 then left the key out of the index's condition, and was quadratic again. |
+| Hide the lineage from the estimate, and make the hiding keys a flat union | Chosen for main's live rows, which are too many to search for one by one. Hiding it in a subquery lost the parallel plan on PostgreSQL 15. |
+
+The sum now takes 0.4 s. With fresh statistics, in a fork that had changed 60,000 of 300,000 rows, by turns at a load of 165:
+
+| Siblings that did the same | Before, ms | After |
+|---|---|---|
+| 6 | 95–136 | 109–138 |
+| 30 | 92–122 | 191–252 |
+
+That is the price: the planner no longer knows how small a share of the versions is this fork's.
+One quadratic plan is left. It needs both a condition that is wrongly expected to leave one of main's rows, and side tables that were last analyzed while nearly all their rows were dead. Reclaim analyzes those again once they have grown.
+
 ## First pages
 
 After main had rewritten a table, `ORDER BY id LIMIT 20` tested every live row and found none visible. A second search, of the history, would have bounded the first, but each scan costs a short read about a tenth more to set up.

@@ -103,3 +103,6 @@ Many tables have a trigger that sets `updated_at`, and it sent each backfill row
 It runs as each row is gathered, and the columns that it may assign count as the statement's own when constraints are chosen. Any other body keeps the old way.
 
 For 10,000 rows, the servers' CPU for an insert fell from 640 to 160 ms, and for an update from 1,170 to 400. Those are medians of three, in two runs of which the later was the more loaded.
+
+A second reader found that an `UPDATE … FROM` which came to a row twice fired such a trigger twice, since a set drops the second only once it is gathered. That showed as a false error, or a counter that ran double. Those statements go row by row again.
+Loads that raced `setval`, in the fork and on main, drew no key twice.

@@ -64,6 +64,20 @@ func (s source) AllKept(row string) string {
 	return fmt.Sprintf("%s AND %s.tine_from < pg_catalog.pg_snapshot_xmax(%s)", s.Kept(row), row, s.Cut)
 }
 
+// Beside is the same source, but the planner can know its branches only once it has a value that is never null.
+func (s source) Beside(value string) source {
+	s.Branches = fmt.Sprintf("CASE pg_catalog.num_nulls(%s) WHEN 0 THEN %s END", value, s.Branches)
+	return s
+}
+
+// Typical is the same source, but the planner takes it for an average one, and not for one of which its statistics have no row.
+// It never folds a comparison of rows. A subquery would hide the values too, but would keep the union from being read in parallel.
+func (s source) Typical() source {
+	const hidden = "CASE WHEN (0, 0) OPERATOR(pg_catalog.<) (1, 1) THEN %s END"
+	s.Branches, s.Horizon = fmt.Sprintf(hidden, s.Branches), fmt.Sprintf(hidden, s.Horizon)
+	return s
+}
+
 // compared are the columns by which a query filters and orders.
 type compared []*schema.Column
 

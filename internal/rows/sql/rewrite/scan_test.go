@@ -152,3 +152,36 @@ func cascadeAfterVacuum(t *testing.T, versions int) {
 	require.Less(t, read, 20*1600)
 	require.Equal(t, "400 0", s.must(`SELECT sum(n), (SELECT count(*) FROM child) FROM totals`))
 }
+
+// The statistics know only a sibling's versions, or none, so the planner expects one row of the branch's.
+func TestAScanStaysLinearWhateverThePlannerExpects(t *testing.T) {
+	const rows = 1000
+	for name, few := range map[string]int64{"hashed": 10 * rows, "joined": 10} {
+		for statistics, stale := range map[string]string{"a sibling's": `ANALYZE`, "emptied": `DELETE FROM tine_rows.v1; ANALYZE`} {
+			t.Run(name+" "+statistics, func(t *testing.T) {
+				w := newWorld(t, fmt.Sprintf(`CREATE TABLE t (id int PRIMARY KEY, n int, a int, b int, c int); INSERT INTO t SELECT generate_series(1, %d), 0, 1, 1, 1`, rows),
+					Options{LargeTable: -1, FewChanges: few})
+				w.open(w.fork(w.root)).must(`UPDATE t SET n = 7`)
+				w.main.script(`UPDATE t SET n = 0`)
+				w.main.script(stale)
+				view := w.fork(w.root)
+				w.main.script(`UPDATE t SET n = 1`)
+				w.open(view).must(`UPDATE t SET n = 1`)
+				s := w.open(w.fork(view))
+				s.must(`UPDATE t SET n = 1 WHERE id % 2 = 0`)
+				check := func(sql string) {
+					s.script(`BEGIN; SELECT tine_run.plan_for('layered')`) // reading ends it
+					assert.Less(t, s.reading(`^(t|t_pkey|[vh]1(_.*)?)$`, sql), 30*rows, sql)
+					require.Equal(t, strconv.Itoa(rows), s.must(sql))
+				}
+				check(`SELECT sum(n) FROM t`)
+				if statistics != "emptied" || name == "hashed" { // see "Statistics that do not know a branch" in journal/large-queries.md
+					check(`SELECT sum(n) FROM t WHERE n = 1`)
+				}
+				check(`SELECT sum(t.n) FROM t JOIN t other USING (id)`)
+				w.main.script(`ANALYZE`)
+				check(`SELECT sum(n) FROM t WHERE n = a AND b = c`) // of which it expects one row of main's
+			})
+		}
+	}
+}

@@ -189,7 +189,7 @@ func TestASetFindsADuplicateThatIsBeingCopied(t *testing.T) {
 	name, l := w.main.must(`SELECT left(oid::regclass::text, -length('_lacks')) FROM pg_class WHERE relname ~ '^side_index.*_lacks$'`), s.branch.lineage
 	fill, err := w.rewriter.store.Pool().Begin(t.Context())
 	require.NoError(t, err)
-	defer fill.Rollback(t.Context())
+	defer func() { _ = fill.Rollback(t.Context()) }()
 	_, err = fill.Exec(t.Context(), fmt.Sprintf(`CALL %s_fill('%s', '%s', '%s', 0); LOCK %[1]s_lacks`, name, l.Cut, l.Branches, l.Snapshots))
 	require.NoError(t, err)
 	failed := make(chan error, 1)

@@ -80,24 +80,27 @@ AND CASE {{$u}}.tine_layer
 {{- end}}
 {{end}}
 
-{{/* A table that is read from end to end. Each layer is joined with the keys that hide
-its rows, which PostgreSQL can do by hashing, in several processes, and on disk if need be.
+{{/* A table that is read from end to end. Main's rows are joined with the keys that hide them, which PostgreSQL can do by hashing, in several
+processes, and on disk if need be. Those keys are a flat union, so that it can search their indexes instead if it expects few rows.
 The coalesce keeps it from reading main's rows in the order of their key, for a merge join. */}}
-{{define "whole"}}{{$c := .Arg.Source}}{{$same := all .Keys "s.@field @equal r.@field"}}
-{{- $written := printf "FROM %s s WHERE %s" (.Need "sealed versions") ($c.Sees "s")}}
+{{define "whole"}}{{$c := .Arg.Source}}
 SELECT {{list .All "@version AS @name"}} FROM {{.Need "sealed versions"}} r
-WHERE {{$c.Sees "r"}} AND NOT r.tine_deleted AND NOT EXISTS (SELECT {{$written}} AND {{$same}} AND s.tine_branch > r.tine_branch)
+WHERE {{$c.Sees "r"}} AND NOT r.tine_deleted AND NOT EXISTS ({{template "versions of row" .With $c}} AND s.tine_branch > r.tine_branch)
 {{- if not .Private}}
 UNION ALL
-SELECT {{.Recorded}} FROM {{.Need "sealed history"}} r WHERE {{$c.AllKept "r"}} AND NOT r.tine_absent AND NOT EXISTS (SELECT {{$written}} AND {{$same}})
+SELECT {{.Recorded}} FROM {{.Need "sealed history"}} r WHERE {{$c.AllKept "r"}} AND NOT r.tine_absent AND NOT EXISTS ({{template "versions of row" .With $c}})
 UNION ALL
 SELECT {{list .All "@main"}} FROM {{.Need "sealed live"}} r WHERE NOT EXISTS (
-    SELECT FROM (
-        SELECT {{list .Keys "@field"}} {{$written}}
-        UNION ALL SELECT {{list .Keys "@field"}} FROM {{.Need "sealed history"}} h WHERE {{$c.After "h"}}
-    ) s WHERE {{all .Keys "s.@field @equal coalesce(r.@field, r.@field)"}})
+    SELECT FROM {{.Need "sealed layers"}} s WHERE CASE s.tine_layer WHEN 0 THEN false WHEN 1 THEN {{$c.Typical.After "s"}} ELSE {{$c.Typical.Sees "s"}} END
+      AND {{all .Keys "s.@field @equal coalesce(r.@field, r.@field)"}})
 {{- end}}
 {{end}}
+
+{{/* The lineage's versions that have the key of a row r, for a join. The statistics may not know the lineage's branches. The planner would then expect one
+version of theirs, and read them all for each row. So the branches are made to depend on r, which leaves it a search by branch and key, or one hash of the table. */}}
+{{define "versions of row"}}{{$c := .Arg.Beside (printf "r.%s" (index .Keys 0).Field)}}
+SELECT FROM {{.Window $c "versions"}} s WHERE {{$c.Sees "s"}} AND {{all .Keys "s.@field @equal r.@field"}}
+{{- end}}
 
 {{define "many"}}{{template "keyed rows" .With .Arg.Source}}{{template "layers within end" .}}{{end}}
 
