@@ -37,6 +37,9 @@ type keeper struct {
 	ledger *ledger
 	gate   *gate
 	local  *local
+
+	// founder is true of the server that was listed first. So databases that share machines can each have their primary on another.
+	founder bool
 }
 
 // Keep runs one of the three servers in config.Peers until ctx ends. One is the
@@ -46,9 +49,10 @@ func Keep(ctx context.Context, config Config) error {
 	if err := config.check(); err != nil {
 		return err
 	}
-	config.Peers = slices.Compact(slices.Sorted(slices.Values(config.Peers)))
 	self := cmp.Or(config.Advertise, config.Listen)
-	k := &keeper{config: config, me: slices.Index(config.Peers, self), ledger: new(ledger)}
+	founder := slices.Index(config.Peers, self) == 0
+	config.Peers = slices.Compact(slices.Sorted(slices.Values(config.Peers)))
+	k := &keeper{config: config, me: slices.Index(config.Peers, self), founder: founder, ledger: new(ledger)}
 	if len(config.Peers) != servers || k.me < 0 {
 		return fmt.Errorf("the peers must be %d different addresses, one of them this server's own (%s)", servers, self)
 	}
@@ -142,7 +146,7 @@ func (k *keeper) takePart(ctx context.Context) error {
 
 // stand takes part in an election. The first server also founds the database.
 func (k *keeper) stand(ctx context.Context, now *record, life uint64) error {
-	founding := now.Epoch == 0 && k.me == 0
+	founding := now.Epoch == 0 && k.founder
 	if founding {
 		if err := k.local.create(ctx, k.config); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -53,7 +54,11 @@ func startTrio(t *testing.T) *trio {
 	for i := range c.configs {
 		c.configs[i], err = postgrestest.Config(filepath.Join(dir, strconv.Itoa(i)))
 		require.NoError(t, err)
-		peers = append(peers, c.configs[i].Listen)
+	}
+	// The keepers sort their peers, so the order of the list must be another to show that it counts.
+	slices.SortFunc(c.configs[:], func(a, b postgres.Config) int { return strings.Compare(b.Listen, a.Listen) })
+	for _, config := range c.configs {
+		peers = append(peers, config.Listen)
 	}
 	for i := range c.configs {
 		config := &c.configs[i]
@@ -129,6 +134,7 @@ func TestFailoverKeepsEveryAcknowledgedCommit(t *testing.T) {
 	c := startTrio(t)
 	ctx := t.Context()
 	primary, conn := c.await(2)
+	require.Zero(t, primary, "the server that is listed first founds the database")
 	_, err := conn.Exec(ctx, "CREATE TABLE t (n int8 PRIMARY KEY); COMMIT; BEGIN; CREATE TABLE staged (); PREPARE TRANSACTION 'x'")
 	require.NoError(t, err)
 	var acknowledged atomic.Int64
