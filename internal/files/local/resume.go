@@ -115,7 +115,7 @@ func (r *replay) linkNodes() {
 		if n.lookups > 0 {
 			r.known[n.ID], n.Paged = n, n.File.Mode.IsRegular()
 		}
-		if n.Links > len(n.names) && n.dir == nil {
+		if len(n.names) > 0 && n.Links > len(n.names) && n.dir == nil { // one with no name has been unlisted, and may be of any age
 			r.linked[n.File.Inode] = n
 		}
 		r.diary.closed = r.diary.closed || n.Unsettled > 0

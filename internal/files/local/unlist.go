@@ -1,5 +1,7 @@
 package local
 
+import "github.com/tinedb/tine/internal/base/fault"
+
 // Names is how many the Tree keeps in memory.
 func (t *Tree) Names() int { return t.names }
 
@@ -38,6 +40,7 @@ func (t *Tree) unlist(n *Node, sent bool) bool {
 		t.noted.Note(e.node)
 		delete(t.linked, e.node.File.Inode)
 	}
+	fault.Point("local.unlisted")
 	t.names -= len(d.entries)
 	*d = directory{path: d.path, diverged: diverged}
 	t.noted.Note(n)
