@@ -37,7 +37,7 @@ func Await() (map[Key]Legacy, error) {
 	if self := statusOf("/proc/self/stat"); self != nil {
 		go hangUpIfStuck(orphaned, self[parentField])
 	}
-	estate := map[Key]Legacy{}
+	estate := &bequest{kept: map[Key]Legacy{}}
 	for message, control := make([]byte, 2*maxNote), make([]byte, unix.CmsgSpace(4)); ; {
 		n, controlSize, _, _, err := unix.Recvmsg(socket, message, control, unix.MSG_CMSG_CLOEXEC)
 		switch {
@@ -45,16 +45,24 @@ func Await() (map[Key]Legacy, error) {
 			continue
 		case err != nil:
 			return nil, fmt.Errorf("this command is started by the mount process: %w", err)
+		case n == 0 && estate.standingBy:
+			return nil, nil
 		case n == 0:
-			return estate, nil
+			return estate.kept, nil
 		}
-		if err := takeIn(estate, message[:n], control[:controlSize]); err != nil {
+		if err := estate.takeIn(message[:n], control[:controlSize]); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func takeIn(estate map[Key]Legacy, message, control []byte) error {
+// bequest is what an heir has been sent.
+type bequest struct {
+	kept       map[Key]Legacy
+	standingBy bool
+}
+
+func (b *bequest) takeIn(message, control []byte) error {
 	var h head
 	size, err := binary.Decode(message, binary.NativeEndian, &h)
 	if err != nil {
@@ -67,12 +75,14 @@ func takeIn(estate map[Key]Legacy, message, control []byte) error {
 		if !ok {
 			return errors.New("a descriptor did not arrive; check the limit on open files")
 		}
-		estate[h.Key] = Legacy{fd, note}
+		b.kept[h.Key] = Legacy{fd, note}
 	case annotate:
-		estate[h.Key] = Legacy{estate[h.Key].FD, note}
+		b.kept[h.Key] = Legacy{b.kept[h.Key].FD, note}
 	case drop:
-		_ = unix.Close(estate[h.Key].FD)
-		delete(estate, h.Key)
+		_ = unix.Close(b.kept[h.Key].FD)
+		delete(b.kept, h.Key)
+	case standBy, stepUp:
+		b.standingBy = h.Verb == standBy
 	case confirm:
 		_, err = unix.Write(socket, []byte{journal.Format})
 	}
@@ -94,14 +104,14 @@ func DescriptorIn(control []byte) (fd int, ok bool) {
 func hangUpIfStuck(orphaned <-chan os.Signal, parent string) {
 	const pause = 100 * time.Millisecond
 	<-orphaned
-	for running := true; running; running = anyRuns(parent) {
+	for alive := true; alive; alive = canAct(parent) {
 		time.Sleep(pause)
 	}
 	_ = unix.Shutdown(socket, unix.SHUT_RD) // what was sent can still be read
 }
 
 // The fields of a thread's status in /proc, after its name.
-const stateField, parentField, flagsField = 0, 1, 6
+const stateField, parentField, flagsField, pendingField = 0, 1, 6, 28
 
 func statusOf(path string) []string {
 	status, err := os.ReadFile(path)
@@ -111,13 +121,15 @@ func statusOf(path string) []string {
 	return strings.Fields(string(status[strings.LastIndexByte(string(status), ')')+1:]))
 }
 
-// anyRuns reports whether a killed process has a thread that is neither asleep nor exiting.
-func anyRuns(pid string) bool {
-	const exiting = 4
+// canAct reports whether a process has a thread that is neither exiting, nor asleep and killed. Anybody may have sent orphanSignal, so that proves nothing.
+func canAct(pid string) bool {
+	const exiting, killed = 4, 1 << (unix.SIGKILL - 1)
 	threads, _ := filepath.Glob("/proc/" + pid + "/task/*/stat") // the pattern is valid
 	for _, path := range threads {
-		if status := statusOf(path); status != nil && status[stateField] == "R" {
-			if flags, _ := strconv.Atoi(status[flagsField]); flags&exiting == 0 {
+		if status := statusOf(path); status != nil {
+			flags, _ := strconv.Atoi(status[flagsField])
+			pending, _ := strconv.Atoi(status[pendingField])
+			if flags&exiting == 0 && (status[stateField] == "R" || pending&killed == 0) {
 				return true
 			}
 		}

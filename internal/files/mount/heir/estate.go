@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/base/child"
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/files/journal"
 )
 
@@ -44,12 +45,16 @@ const (
 	annotate
 	drop
 	confirm // by replying with journal.Format, once all before this has been taken in
+	standBy // and inherit nothing, until
+	stepUp
 )
 
 const (
 	maxNote = 64 << 10
 	// patience is how long an heir may take no message, before it is replaced.
 	patience = 2 * time.Second
+	// startWait is how long a new program may take to start, while the mounts go on.
+	startWait = 30 * time.Second
 	// restartPause is the least time between the starts of two heirs.
 	restartPause = 100 * time.Millisecond
 	thisProgram  = "/proc/self/exe"
@@ -110,7 +115,7 @@ func (e *Estate) tell(h head, a asset) {
 
 // replace starts an heir, and sees to it that another follows its end, after the pause.
 func (e *Estate) replace(pause time.Duration) {
-	heir, err := e.appoint(thisProgram)
+	heir, err := e.appoint()
 	if err != nil {
 		slog.Warn("this process has no heir, so its mounts would not outlive it", "error", err)
 	}
@@ -128,37 +133,55 @@ func (e *Estate) replace(pause time.Duration) {
 	}()
 }
 
-// appoint starts a program as an heir, and sends it everything. Devices come last, so that an heir which has one has all that goes with it.
-func (e *Estate) appoint(program string) (*process, error) {
-	heir, err := start(program)
+// appoint starts this program as an heir.
+func (e *Estate) appoint() (*process, error) {
+	heir, err := start(thisProgram)
 	if err != nil {
 		return nil, err
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(e.assets), func(a, b Key) int { return cmp.Compare(b.Item, a.Item) }) {
-		if err := heir.send(head{keep, key}, e.assets[key]); err != nil {
-			heir.kill()
-			return nil, err
-		}
+	if err := e.endow(heir); err != nil {
+		heir.kill()
+		return nil, err
 	}
 	return heir, nil
 }
 
+// endow sends an heir everything. Devices come last, so that an heir which has one has all that goes with it.
+func (e *Estate) endow(heir *process) error {
+	for _, key := range slices.SortedFunc(maps.Keys(e.assets), func(a, b Key) int { return cmp.Compare(b.Item, a.Item) }) {
+		if err := heir.send(head{keep, key}, e.assets[key]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // PassTo makes another program the heir, and ends this process as a kill would. It returns only if that program cannot take over.
+//
+// Two heirs that both took over would serve each mount from two states. So the new one stands by until the old one is dead.
 func (e *Estate) PassTo(program string) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	next, err := e.appoint(program)
+	next, err := start(program)
 	if err != nil {
 		return err
 	}
-	if err := next.confirm(); err != nil {
-		next.kill()
+	defer next.kill()
+	if err := cmp.Or(next.send(head{Verb: standBy}, asset{}), next.confirm(startWait)); err != nil {
 		return err
 	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if err := cmp.Or(e.endow(next), next.confirm(patience)); err != nil {
+		return err
+	}
+	fault.Point("mount.upgrade")
 	if e.heir != nil {
 		e.heir.kill()
 	}
-	return unix.Kill(unix.Getpid(), unix.SIGKILL)
+	if err := next.send(head{Verb: stepUp}, asset{}); err != nil {
+		return err
+	}
+	_ = unix.Kill(unix.Getpid(), unix.SIGKILL) // which a process may always do
+	select {}
 }
 
 // process is an heir, as the mount process sees it.
@@ -200,11 +223,12 @@ func (p *process) send(h head, a asset) error {
 	return cmp.Or(closed, err)
 }
 
-func (p *process) confirm() error {
+func (p *process) confirm(wait time.Duration) error {
 	if err := p.send(head{Verb: confirm}, asset{}); err != nil {
 		return err
 	}
 	format := make([]byte, 1)
+	_ = p.conn.SetReadDeadline(time.Now().Add(wait))
 	if _, err := p.conn.Read(format); err != nil {
 		return err
 	}

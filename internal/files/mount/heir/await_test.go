@@ -1,0 +1,22 @@
+package heir
+
+import (
+	"os/exec"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Otherwise a stray signal would have an heir take over from a process that is only idle.
+func TestAProcessCanActUntilItIsKilled(t *testing.T) {
+	idle := exec.CommandContext(t.Context(), "sleep", "600")
+	require.NoError(t, idle.Start())
+	pid := strconv.Itoa(idle.Process.Pid)
+	require.Eventually(t, func() bool { return statusOf("/proc/" + pid + "/stat")[stateField] == "S" }, time.Minute, time.Millisecond, "it never slept")
+	require.True(t, canAct(pid))
+	require.NoError(t, idle.Process.Kill())
+	require.Eventually(t, func() bool { return !canAct(pid) }, time.Minute, time.Millisecond, "it was killed")
+	require.Error(t, idle.Wait())
+}
