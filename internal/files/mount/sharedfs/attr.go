@@ -82,7 +82,7 @@ func (m *FS) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) f
 		n.noteIdle(in.Pid)
 		err := m.flush(n)
 		if resize {
-			err = m.announced(err)
+			err = m.announcedTruncation(n, err)
 		}
 		if err != nil {
 			return m.status(err)

@@ -23,6 +23,28 @@ func (m *FS) follow() {
 // for the other's kernel. So only a call that acknowledges contents may come here: none of those has a directory or a page locked.
 func (m *FS) announced(err error) error { return cmp.Or(err, m.cache.Announce(m.Unlocked)) }
 
+// announcedTruncation is announced for truncate(2). Until that returns, the kernel neither takes in the file's size nor writes
+// its pages, so a wait for either would be one for the other mounts. None is needed, since the reply has the size.
+func (m *FS) announcedTruncation(n *node, err error) error {
+	n.nextTruncation().begin()
+	defer func() { n.truncation = nil }()
+	return m.announced(err)
+}
+
+// truncation is one that is being announced, or the next. The kernel allows a file one at a time.
+type truncation struct {
+	begun context.Context
+	begin context.CancelFunc
+}
+
+func (n *node) nextTruncation() *truncation {
+	if n.truncation == nil {
+		n.truncation = &truncation{}
+		n.truncation.begun, n.truncation.begin = context.WithCancel(context.Background())
+	}
+	return n.truncation
+}
+
 // catchUp is the cache's Edited. However long it takes, the writer waits or fails.
 func (m *FS) catchUp() {
 	m.inBackground(func() {
@@ -44,11 +66,14 @@ func (m *FS) resize(nodes []*node) {
 	}
 }
 
-// lengthen makes sure that the kernel takes an open file to be no shorter than it is, unless ctx ends first.
+// lengthen makes sure that the kernel takes an open file to be no shorter than it is, unless ctx ends or a truncation begins first.
 func (m *FS) lengthen(ctx context.Context, n *node) {
-	if n.removed || !n.readable {
+	if n.removed || !n.readable || n.nextTruncation().begun.Err() != nil {
 		return
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.nextTruncation().begun, cancel)()
 	version := n.version
 	if n.uncovered { // its last page would show zeros past the old end
 		m.vacatePages([]*node{n})

@@ -50,6 +50,7 @@ type node struct {
 	readable       bool   // some descriptor was opened to read it, since it last had none
 	sized          uint64 // while it is open: the latest version whose size it is known to have had
 	commits        int    // of its drafts
+	truncation     *truncation
 
 	readFrom, readTo, fetchedTo int64 // a run of sequential reads, and how far it is fetched
 }

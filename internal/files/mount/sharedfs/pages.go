@@ -117,18 +117,15 @@ func (m *FS) dropPages(n *node) {
 	n.paged = max(n.paged, version)
 }
 
-// vacatePages drops those of some open files.
+// vacatePages drops those of some open files. None waits for another, whose pages a truncation may be holding back.
 func (m *FS) vacatePages(nodes []*node) {
 	if len(nodes) == 0 {
 		return
 	}
-	dropped, began := make(chan struct{}), time.Now()
+	dropped, began, left := make(chan struct{}), time.Now(), len(nodes)
 	for _, n := range nodes {
 		m.pages.vacating[n]++
-	}
-	go m.inBackground(func() {
-		defer close(dropped)
-		for _, n := range nodes {
+		go m.inBackground(func() {
 			for again := true; again; again = n.refilled && time.Since(began) < pagesLimit {
 				n.refilled, n.uncovered = false, false
 				m.dropPages(n)
@@ -137,8 +134,12 @@ func (m *FS) vacatePages(nodes []*node) {
 			if m.pages.vacating[n] == 0 {
 				delete(m.pages.vacating, n)
 			}
-		}
-	})
+			left--
+			if left == 0 {
+				close(dropped)
+			}
+		})
+	}
 	m.Unlocked(func() {
 		select {
 		case <-dropped:
