@@ -17,15 +17,22 @@ import (
 	"github.com/tinedb/tine/internal/files/mount"
 )
 
-func TestProgramsLoseNothingInARebase(t *testing.T) { inBothMounts(t, writeThroughRebases) }
-
-func TestKilledMountsLoseNothingInARebase(t *testing.T) {
-	eachKind(t, func(t *testing.T, local bool) {
-		v, b := newVictim(t), fork(t, "main")
-		dir := v.mount(b, local)
-		v.hunt(1, 60*time.Millisecond)
-		writeThroughRebases(t, b, dir)
-	})
+// It writes to main, so it must not run beside the tests that expect main's forks to be empty.
+func TestProgramsLoseNothingInARebase(t *testing.T) {
+	for kind, local := range map[string]bool{"default": false, "local": true} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			b := fork(t, "main")
+			writeThroughRebases(t, b, mountWith(t, b, local).Dir)
+		})
+		t.Run(kind+" killed", func(t *testing.T) {
+			t.Parallel()
+			v, b := newVictim(t), fork(t, "main")
+			dir := v.mount(b, local)
+			v.hunt(1, 60*time.Millisecond)
+			writeThroughRebases(t, b, dir)
+		})
+	}
 }
 
 func writeThroughRebases(t *testing.T, b client.Branch, dir string) {
