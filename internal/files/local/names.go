@@ -207,7 +207,7 @@ func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string
 	if err := cost.check(t.maxPath); err != nil {
 		return err
 	}
-	if need := int64(cost.records*nameBytes + cost.bytes); t.room.lacks(need) {
+	if need := int64(cost.records*nameBytes + cost.bytes); t.room.lacks(need) && !t.overtaken { // as in admit
 		if err := t.findRoom(need); err != nil {
 			return err
 		}
