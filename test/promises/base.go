@@ -292,6 +292,22 @@ func idle() {
 	b.audit()
 }
 
+// dryRun must get an answer. By docs/schema-changes.md, one with schema changes cannot tell while main's locks are taken, so that one is asked again.
+func (b *branch) dryRun(changesSchema bool) {
+	req := M{"branch": b.Name, "into": "main", "dry_run": true}
+	if !changesSchema {
+		must(control("merge", req, nil, false))
+		return
+	}
+	must(try("control", "merge", 0, 0, func(Ctx) error {
+		err := refusable("merge", req, nil, false)
+		if refused(err) && strings.Contains(err.Error(), "a dry run cannot tell") {
+			return errors.New("a dry run cannot tell yet")
+		}
+		return err
+	}))
+}
+
 func rollout(stream string) {
 	i := int(counter(stream).Add(1)) - 1
 	b, s, e := fork("main", sf("%s-%s-%d", run, stream, i))
@@ -321,7 +337,7 @@ func rollout(stream string) {
 		counter("merging").Store(int64(lane)) // draws the readers
 		b.merge("main", ev)
 	} else if token, ok := ev["token"]; ok { // a dry run leaves no trace; reads race the discard, and must stop once it has returned
-		must(control("merge", M{"branch": b.Name, "into": "main", "dry_run": true}, nil, false))
+		b.dryRun(ev["stores"] == "rfos")
 		b.tries = 1
 		var gone atomic.Bool
 		go func() { _ = guard(func() { nap(100); b.discard(); gone.Store(true) }) }()

@@ -103,13 +103,20 @@ class Meeting:
         shared = [v for v in self.both | self.since.past | {NEVER} if v.within(self.ours.past) and v.within(self.theirs.past | self.since.past)]
         single = [(v,) for v in shared if self.is_base(v)]
         for values in {frozenset(v.value for v in bases) for bases in single or (pair for pair in combinations(shared, 2) if self.is_base(*pair))}:
-            joins = {self.join(value) for value in values}
+            joins = {self.join(self.caught_up(value, values)) for value in values}
             if by_contents and values == {ours}:
                 yield self.choose('theirs')
             elif values == {theirs} and (by_contents or self.left_out and not theirs):
                 yield Version(ours, self.picked) if self.left_out else self.choose('ours')
             elif len(joins) == 1 and (value := joins.pop()):
                 yield Version(value, self.picked)
+
+    def caught_up(self, base: str, bases: frozenset[str]) -> str:
+        """One of two bases of a row, with each column that both sides have as the other does. That is one change, which each has taken."""
+        if self.cell[0] not in 'rg' or not all((self.ours.value, self.theirs.value, *bases)):
+            return base
+        columns = zip(*(v.split('|') for v in (base, self.ours.value, self.theirs.value, *bases)))
+        return '|'.join(o if o == t and o in either else b for b, o, t, *either in columns)
 
     def anything(self) -> list[Version]:
         """For a cell whose past is not known."""
