@@ -55,6 +55,7 @@ func (h *Host) sendBeacons(all bool) {
 		return
 	}
 	b := beacon{Sender: h.stamp(), Name: h.config.Name, Addr: h.config.Addr, Fitness: h.Fitness(), Cramped: h.cramped.Load()}
+	b.Fitness.Aside = b.Fitness.Aside || h.stopping.Load() // or its heirs would hand its groups back
 	for _, g := range h.groups() {
 		s, at := *g.status.Load(), g.position()
 		s.Applied = at.Index

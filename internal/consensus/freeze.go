@@ -82,9 +82,10 @@ func (r *replica) frozen() bool {
 // holding reports whether proposals have to wait.
 func (r *replica) holding() bool { return r.frozen() || r.swamped && r.status.leads() }
 
-// park keeps m if it is a proposal that has to wait.
+// park keeps m if it is a proposal that has to wait. So must one that comes during a hand-over: Raft would drop it,
+// and if the hand-over then failed, nothing would tell its sender.
 func (r *replica) park(m *pb.Message) bool {
-	if m.GetType() != pb.MsgProp || !r.holding() {
+	if m.GetType() != pb.MsgProp || !r.holding() && r.raft.BasicStatus().LeadTransferee == 0 {
 		return false
 	}
 	if size := entriesSize(m.GetEntries()); r.parkedBytes+size <= maxProposedBytes {

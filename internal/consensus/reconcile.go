@@ -181,6 +181,7 @@ func (r *replica) handOver(reg *registry, now members, caughtUp func(replicaID) 
 // out its silence when it stops. It returns when that is done or ctx ends.
 func (h *Host) StepDown(ctx context.Context) {
 	h.stopping.Store(true)
+	h.news.raise()
 	for {
 		handing := false
 		for _, g := range h.groups() {

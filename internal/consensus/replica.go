@@ -55,7 +55,7 @@ type replica struct {
 	outbox     *outbox
 
 	freeze      *freeze
-	parked      []*pb.Message // proposals that wait for its end
+	parked      []*pb.Message // proposals that wait; see park
 	parkedBytes int64
 }
 
@@ -161,10 +161,11 @@ func (r *replica) submit() {
 		r.group.proposals.send(0, func([][]byte) bool { return false })
 		return
 	}
-	for _, m := range r.parked {
-		r.step(m)
-	}
+	parked := r.parked
 	r.parked, r.parkedBytes = nil, 0
+	for _, m := range parked {
+		r.step(m) // which may park it again
+	}
 	deadline := r.now + forwardTicks
 	if r.status.leads() {
 		deadline = 0
