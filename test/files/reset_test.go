@@ -144,6 +144,49 @@ with open("mapped", "r+b") as f, mmap.mmap(f.fileno(), 0) as m:
 	})
 }
 
+// The kernel shows an overwrite to readers while the mount is still keeping its writer waiting.
+func TestAWriteThatWasSeenBeforeAResetDoesNotLandAfterIt(t *testing.T) {
+	t.Parallel()
+	b, faults := fork(t, "main"), t.TempDir()
+	dir, _ := mountedAloneWith(t, b, []string{"--local"}, "TINE_FAULT_DIR="+faults)
+	write(t, dir+"/marks", "--")
+	checkpoint, stall := shared.Snapshot(t, b.Name), filepath.Join(faults, "local.passing")
+	file := open(t, dir+"/marks", os.O_RDWR)
+	seen := make([]byte, 2)
+	for attempt := 0; string(seen) != "ab"; attempt++ {
+		require.Less(t, attempt, 10, "the write never came during the stall")
+		_, err := file.WriteAt([]byte("a-"), 0)
+		require.NoError(t, err)
+		require.Equal(t, "a-", read(t, dir+"/marks"))
+		require.NoError(t, os.Symlink("2s", stall))
+		var calls sync.WaitGroup
+		calls.Go(func() {
+			_, err := shared.Client.Reset(t.Context(), api.ResetRequest{Branch: b.Name, To: checkpoint.Name})
+			assert.NoError(t, err)
+		})
+		require.Eventually(t, func() bool { _, err := os.Lstat(stall); return err != nil }, patience, time.Millisecond, "waiting for the mount to hear of the reset")
+		var returned atomic.Bool
+		calls.Go(func() {
+			_, err = file.WriteAt([]byte("b"), 1)
+			returned.Store(true)
+		})
+		require.Eventually(t, func() bool {
+			_, _ = file.ReadAt(seen, 0)
+			return seen[1] == 'b' || returned.Load()
+		}, patience, time.Millisecond, "waiting for the write to show")
+		calls.Wait()
+		if string(seen) == "ab" {
+			require.Equal(t, "--", read(t, dir+"/marks"))
+			require.Equal(t, "--", committed(t, b, "marks"))
+			require.ErrorIs(t, err, syscall.ESTALE)
+		}
+	}
+	_, err := file.WriteAt([]byte("c"), 1)
+	require.NoError(t, err)
+	require.NoError(t, file.Sync())
+	require.Equal(t, "-c", committed(t, b, "marks"))
+}
+
 // Each snapshot has its number in every file, and the branch is reset to them in order. So no reader may see the number fall.
 func TestNoProgramSeesPartOfAReset(t *testing.T) {
 	inBothMounts(t, func(t *testing.T, b client.Branch, dir string) {

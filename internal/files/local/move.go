@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -52,7 +53,10 @@ func (t *Tree) pass() (err error) {
 		t.passing = false
 		t.changed.Broadcast()
 	}()
-	t.unlocked(func() { p.to, p.reply, err = from.Successor(t.ctx, t.owner) })
+	t.unlocked(func() {
+		fault.Point("local.passing")
+		p.to, p.reply, err = from.Successor(t.ctx, t.owner)
+	})
 	for err == nil && t.failure == nil {
 		if unlisted := p.unlisted(); len(unlisted) > 0 {
 			err = p.list(unlisted)
