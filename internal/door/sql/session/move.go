@@ -43,10 +43,13 @@ func (s *Session) successor() (*branch.View, branch.Access, error) {
 	return home.Follow(ctx, s.planner.owner, s.planner.database.View)
 }
 
+// hasMoved ends the session if it cannot find out, lest its client be told that a live branch is discarded.
 func (s *Session) hasMoved() bool {
 	owner, _, err := s.successor()
 	if err == nil {
 		s.pipe.metMove = owner.Move
+	} else if !errors.Is(err, branch.ErrDiscarded) {
+		s.pipe.end(err)
 	}
 	return err == nil
 }
