@@ -47,9 +47,9 @@ func (h Horizon) prune(p Past) (pruned Past) {
 func (h Horizon) Prune(v Version) Version {
 	pruned := Version{Writer: v.Writer, Past: h.prune(v.Past), Rejected: h.prune(v.Rejected), Origins: v.Origins, Shows: v.Shows}
 	later := v.Past
-	by, chosen, again := v.Writer, false, false
+	by, chosen, again, rejects := v.Writer, false, false, false
 	for _, c := range v.Copies {
-		chosen, again = chosen || c.Chosen, again || c.Again
+		chosen, again, rejects = chosen || c.Chosen, again || c.Again, rejects || c.Chosen && !c.Absorbed
 		if h.Fate(c.Writer) == branch.Pruned { // without its last write, its past would pass for an earlier version's
 			by = c.Writer
 			continue
@@ -58,9 +58,9 @@ func (h Horizon) Prune(v Version) Version {
 		if chosen && later.Without(c.Past).Of(branch.Main) != nil && !h.holdsAncient(c, by) {
 			break
 		}
-		pruned.Copies = append(pruned.Copies, Copy{c.Writer, h.prune(c.Past), chosen, again})
+		pruned.Copies = append(pruned.Copies, Copy{c.Writer, h.prune(c.Past), chosen, again, chosen && !rejects})
 		later = c.Past
-		by, chosen, again = c.Writer, false, false
+		by, chosen, again, rejects = c.Writer, false, false, false
 	}
 	return pruned
 }

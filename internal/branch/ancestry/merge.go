@@ -105,6 +105,16 @@ func (m Merge) Theirs() Record {
 	return m.choose(m.Target, m.Joined().Past)
 }
 
+// Absorbed is Theirs for a file of a git repository, whose join has put the source's change elsewhere.
+func (m Merge) Absorbed() Record {
+	record := m.Theirs()
+	record.Copies[0].Absorbed = true
+	if earlier := m.Target.Copies; len(earlier) == maxCopies && earlier[0].Absorbed {
+		record.Copies = earlier // the oldest may be the only one that other branches have
+	}
+	return record
+}
+
 // Equal is for two sides that have made the same change, where that is no conflict: in files and objects, but not in rows.
 // It is a choice of theirs, but for a revert, which must not undo what the source wants too.
 func (m Merge) Equal() Record {

@@ -30,6 +30,8 @@ type Copy struct {
 	Past   Past      `cbor:"2,keyasint,omitempty"`
 	Chosen bool      `cbor:"3,keyasint,omitempty"` // the writes between the two include some that a choice rejected
 	Again  bool      `cbor:"4,keyasint,omitempty"` // or rather, that made the same change again
+	// Absorbed means that what those writes meant has landed at other keys. The rule ignores that.
+	Absorbed bool `cbor:"5,keyasint,omitempty"`
 }
 
 // In reports whether a side with some past has the version, or one that it is a copy of and nothing that was rejected for that.
@@ -42,6 +44,15 @@ func (v Version) In(p Past) bool {
 		later = c.Past
 	}
 	return p.Holds(later)
+}
+
+// AsWhole returns the version as it stands for all the keys of a git repository, which has rejected nothing that it has absorbed.
+func (v Version) AsWhole() Version {
+	v.Copies = slices.Clone(v.Copies)
+	for i, c := range v.Copies {
+		v.Copies[i].Chosen = c.Chosen && !c.Absorbed
+	}
+	return v
 }
 
 // Identity changes with each write. It is empty for one that is ancient.

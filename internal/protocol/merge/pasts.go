@@ -202,6 +202,7 @@ func (p *pasts) bothHave(ctx context.Context, txn index.Txn, base branch.Instant
 	if err != nil {
 		return false, err
 	}
+	versions[3] = versions[3].AsWhole() // no merge offers the record of an absorption, so only one side may have that
 	m := p.horizon().PruneAll(ancestry.Merge{Target: versions[0], Source: versions[1], Since: versions[2]}, versions[3:])
 	return p.plan.Undo != nil || m.BothHave(versions[3]), nil
 }
@@ -230,7 +231,7 @@ func (p *pasts) store(txn index.Txn, news []index.Record, keys map[string]*judge
 			// That is no choice for other branches to take, so the version keeps the identity by which receipts know it.
 			if theirs := txn.Get(p.space.id, ours.Key); theirs.Stamp != (index.Stamp{}) {
 				txn.Land(p.space.id, ours.Key, theirs.Entry, originOf(p.plan, theirs))
-				txn.Note(p.space.id.Pasts(), ours.Key, codec.Marshal(k.Theirs()))
+				txn.Note(p.space.id.Pasts(), ours.Key, codec.Marshal(k.Absorbed()))
 			}
 			continue
 		}
