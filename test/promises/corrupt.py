@@ -2,6 +2,7 @@
 import pickle
 import re
 
+import corrupt_limits
 import corrupt_moves
 
 
@@ -197,7 +198,7 @@ def corruptions():
              crashes: 'crash', logs_a_secret: 'secret', hangs: 'hang', rollouts_fail: 'rollouts', slow_recovery: 'time', refuses_unchanged: 'conflict',
              stale_answer: 'state', trigger_runs_twice: 'state', cut_skips_a_step: 'instant', synced_file_lost: 'local',
              loss_is_not_marked: 'loss', marked_branch_merges: 'loss'}
-    return [(f.__name__, f, name) for f, name in names.items()] + PLANTED + corrupt_moves.CORRUPTIONS + [
+    return [(f.__name__, f, name) for f, name in names.items()] + PLANTED + corrupt_moves.CORRUPTIONS + corrupt_limits.CORRUPTIONS + [
         ('merge_brings_nothing', undone('web merge'), 'state'), ('revert_undoes_nothing', undone('web revert'), 'state'),
         ('crossing_merge_overwrites', overwrites('web merge'), 'conflict'), ('revert_overwrites', overwrites('web revert'), 'conflict'),
         ('merge_back_undoes_what_it_reverted', undoes_what_it_reverted('rgfo'), 'conflict')]
