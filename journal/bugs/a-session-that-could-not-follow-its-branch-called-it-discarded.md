@@ -8,4 +8,4 @@
 
 **Fix.** The session ends with that failure, which is `57P03` or `08006` after a fault.
 
-**Test.** None but the promise check. The fault was not replayed.
+**Test.** `TestAFenceMeansADiscardOnlyIfThereIsNoSuccessor`. The fault was not replayed.
