@@ -264,7 +264,7 @@ func classify(doing string, err error) error {
 		return branch.ErrDiscarded
 	case state == "55P03", state == "40P01", state == "40001":
 		return branch.ErrBusy.Withf("%s: %v; try again", doing, err)
-	case state == "", state == "25006", state[:2] == "08", state[:2] == "53", state[:2] == "57":
+	case state == "", state == "25006", state == sqlstate.IdleTimeout, state[:2] == "08", state[:2] == "53", state[:2] == "57":
 		return fmt.Errorf("%w: %w", branch.ErrUnavailable.Withf("%s", doing), err)
 	}
 	return fmt.Errorf("%s: %w", doing, err)
