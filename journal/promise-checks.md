@@ -42,6 +42,12 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 31a, `moves`, one row host | `5ff0207` | 6107 | 5 | 73,892 | 19, of 19 kinds | 76 to 174 | **Broken**: 8 `discard`, 5 `answer` |
 | 32, all the work | `b639c71` | 6108 | 5 | 218,116 | 16, of 16 kinds | 19 to 234 | **Broken**: 1 `conflict`, 1 `time` |
 | 33, all the work | `cc6942d` | 6109 | 12 | 690,224 | 37, of all 33 kinds | 38 to 109 | **Broken**: 1 `state`, 3 `conflict`, 1 `handle`, 1 `answer`, 1 `time`. See [below](#run-33). |
+| 34, all the work before `limits` | `e9f83c1` | 7101 | 3 | 78,206 | 8, of 8 kinds | 202 to 290 | **Broken**: 1 `move`, 1 `once`, 1 `rollouts`. See [below](#runs-34-and-later). |
+| 34a, `limits`, one row host | `e9f83c1` | 7103 | 1 | 6,339 | 3 | 232 to 268 | Held |
+| 34b, `webs` and `parts`, one row host | `e9f83c1` | 7104 | 4 | 72,881 | None | About 260 | Held |
+| 35, all the work | `feb1982` | 7105 | 5 | 182,625 | 16, of 16 kinds | 159 to 198 | **Broken**: 1 `git`, 1 `answer`, 1 `discard`, 1 `time` |
+| 35a, `webs` and `parts` | `feb1982` | 7106 | 7 | 139,585 | None | About 180 at the start | **Broken**, by that commit's judge: 1 `partial`. By today's: none. |
+| 36, all the work | `feb1982`, with the fixes of `move` and `time` | 7108 | 6 | 212,732 | 16, of 16 kinds | 113 to 172 | Held |
 
 In run 23 none of 664 rollouts failed. Clients waited at most 2.7 s after one node's fault, 11.7 s after a primary's, and 21.5 s when every server was killed.
 
@@ -366,3 +372,32 @@ All seven breaches are open and have no case. Each was read from the record, and
 | `handle` (P94) | A merge into a live branch was told "branch discarded". Two rebases had overtaken it while a node was frozen. | **A bug of Tine's**: `overtaken` is due. Nothing landed. |
 | `answer` (P46) | A login to a branch's other database got `XX000`, "the keeper's connection was lost", just as its node regained the databases. | **A bug of Tine's**: a code that clients repeat is due. |
 | `time` (P49) | A control call took 3.5 s after a node's restart, at a load of 109. | **Not traced** |
+
+## Runs 34 and later
+
+These are the first with ancestry by key, and from 34a with `limits`. Their builds had the tag `faults`, with nothing armed. Each had a new seed.
+
+| Run | Check | What happened | Outcome |
+|---|---|---|---|
+| 34 | `move` (P93) | An overwrite in a local mount was seen before a reset, and landed after it. | [Fixed](bugs/a-write-showed-on-both-sides-of-a-reset.md), but for a request that has yet to reach the mount |
+| 35 | `time` (P49) | Control calls took 5.4 s after a node's restart. Run 33's 3.5 s also followed a restart, and was not traced. | [Fixed](bugs/a-restart-stalled-other-nodes-changes-for-five-seconds.md). It was not the load. |
+| 35 | `git` (P34) | After `git gc`, two branches could never join their repository again. | [Fixed](bugs/a-repository-stopped-joining-after-git-gc.md) |
+| 35 | `answer`, `discard` (P94) | A session of a branch that had changed hosts was told that it was discarded. | [Fixed](bugs/a-session-that-could-not-follow-its-branch-called-it-discarded.md), by reading |
+
+Two rules changed. No limit or timing did.
+
+| Run | Before | Now |
+|---|---|---|
+| 34 | A rollout's dry run that "cannot tell" was `once`, and a failed rollout. The manual allows that answer if there are schema changes, and so did `answer` and the webs. | A rollout that changed the schema asks again, and must have its answer within the minute of `hang`. For any other it is still a breach. |
+| 35a | Two branches had each joined the same two changes of a row, and one then took the other. From either base one column has changed on both sides, so the judge demanded a conflict. | With two bases, a column that both sides have as one of those does counts as unchanged. Tine's code meant that, and the manual now says it. The value is both sides' own, so nothing is overwritten. |
+
+Run 36 is the first of all the work to hold by the judge that it ran with. After one node's fault its clients waited up to 2.9 s of the 3, so a busy machine leaves little room.
+
+### Young blobs' files, with power lost
+
+| `make chaos` | Seed | Minutes | Operations | Faults | Violations |
+|---|---|---|---|---|---|
+| With one row host, and faults of power and disks | 7102 | 5 | 152,338 | 30, of which 13 cut the power, 6 of them to every server | None |
+| With the annex's `fsync` taken out, to see whether that shows | 7107 | 2.5 | 103,933 | 16, of which 4 cut every server's power | **None** |
+
+So the first run says little about that `fsync`. A node seldom flushes its state, and until then its log brings the contents back.
