@@ -131,10 +131,10 @@ func (s *State) authorize(c *Command) *branch.Error {
 		ids = s.idsOf(c.AcceptLoss)
 	case c.Discard != nil:
 		ids = s.idsOf(c.Discard)
-	case c.Intend != nil && c.Bearer.Call == "diff" && (s.inherits(c.Intend.Cut.Branch, c.Intend.Target) || s.diffsFormerAncestor(c.Intend)):
+	case c.Intend != nil && c.Bearer.Call == "diff" && (s.StemsFrom(c.Intend.Cut.Branch, c.Intend.Target) || s.diffsFormerAncestor(c.Intend)):
 		// It shows only what the branches below the target wrote, and what that replaced. Any of them may have removed a secret.
 		ids = []branch.ID{c.Intend.Cut.Branch}
-		for n := s.node(ids[0]); n != nil && n.ID != c.Intend.Target && n.ID != branch.Main; n = n.parent {
+		for n, target := s.node(ids[0]), s.node(c.Intend.Target).origin(); n.origin() != target && n.ID != branch.Main; n = n.parent {
 			ids = append(ids, n.ID)
 		}
 	case c.Intend != nil:
@@ -164,9 +164,4 @@ func (s *State) idsOf(names []string) (ids []branch.ID) {
 		}
 	}
 	return ids
-}
-
-func (s *State) inherits(id, ancestor branch.ID) bool {
-	n := s.node(id)
-	return n != nil && n.descendsFrom(s.node(ancestor))
 }

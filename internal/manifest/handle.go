@@ -96,14 +96,22 @@ func (s *State) isUnder(n *node, handle branch.ID) bool {
 }
 
 // AncestorUnder returns the nearest of a branch's ancestors that has had a handle, or zero.
+// If that has been relocated, and the branch has taken its changes since, it returns the last from which it took them.
 func (s *State) AncestorUnder(view *branch.View, handle branch.ID) branch.ID {
 	for ancestor := range view.Ancestors() {
-		if ancestor.Handle() == handle {
-			return ancestor.Branch
+		if ancestor.Handle() != handle {
+			continue
 		}
+		left := s.node(ancestor.Branch)
+		for moved := range left.relocations {
+			if moved.ID > left.ID && moved.origin() == left.origin() && s.receipts.standing(now(view).Cuts(), moved.ID).reached() != nil {
+				return moved.ID
+			}
+		}
+		return left.ID
 	}
 	return 0
 }
 
 // diffsAncestor reports whether a merge only reads its target as the source inherited it. That need not be live, since its handle may have moved.
-func (s *State) diffsAncestor(m *Merge) bool { return m.Diffing && s.inherits(m.Cut.Branch, m.Target) }
+func (s *State) diffsAncestor(m *Merge) bool { return m.Diffing && s.StemsFrom(m.Cut.Branch, m.Target) }

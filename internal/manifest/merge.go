@@ -229,7 +229,7 @@ func (s *State) decide(w consensus.Writer, d *Decide) Outcome {
 	}
 	if d.Before != nil { // a merge that is to be kept does not land without its cut
 		_, err = s.admit(d.Before)
-	} else if s.diffsAncestor(m) {
+	} else if s.diffsAncestor(m) || s.diffsFormerAncestor(m) {
 		err = nil
 	}
 	if err != nil || m.Overtaken || d.Sure && m.Verdict == Committed && d.Report.Written.Generation != "" && s.borrowsFromDeparting(s.Plan(m.ID)) {

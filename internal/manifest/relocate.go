@@ -136,6 +136,34 @@ func (n *node) relocated() *node {
 	return n
 }
 
+// origin returns the branch of which relocations have made this one, which may be itself.
+func (n *node) origin() *node {
+	for n.Moved.By == branch.Relocation {
+		n = n.parent
+	}
+	return n
+}
+
+// stemsFrom is descendsFrom, as it would be if no branch had been relocated: a parent that moves leaves its children with its former self.
+func (n *node) stemsFrom(above *node) bool {
+	return above != nil && (n.descendsFrom(above) || n.handle != above.handle && n.descendsFrom(above.origin()))
+}
+
+// StemsFrom reports whether a branch descends from another, or from one that has since been relocated to become that.
+func (s *State) StemsFrom(id, above branch.ID) bool {
+	n := s.node(id)
+	return n != nil && n.stemsFrom(s.node(above))
+}
+
+// relocations yields the branches in a handle's lineage that got it by a relocation, latest first.
+func (h *handle) relocations(yield func(*node) bool) {
+	for at := h.holder; at != nil && at.ID > h.holder.Handle(); at = at.parent {
+		if at.handle == h && at.Moved.By == branch.Relocation && !yield(at) {
+			return
+		}
+	}
+}
+
 // A branch that has left a row host still reads what its ancestors wrote there. So before the host is removed, those are archived: mirrored on
 // main's server, which other servers then copy them from. Only a retired branch is, since it gains no later cut.
 

@@ -78,6 +78,7 @@ func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []re
 
 // isForeign reports whether a receipt's branch is not known to descend from its target.
 func (s *State) isForeign(r receipt) bool {
-	n := s.node(r.Cut.Branch)
-	return !r.Descendant && r.Target != branch.Main && (n == nil || !n.descendsFrom(s.node(r.Target)))
+	target := s.node(r.Target)
+	leftBehind := target != nil && slices.Contains(r.Ancestors, target.origin().ID)
+	return !r.Descendant && !leftBehind && r.Target != branch.Main && !s.StemsFrom(r.Cut.Branch, r.Target)
 }

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -58,7 +59,7 @@ func (v Veils) lower(base, to branch.ID) {
 	}
 }
 
-// basesOf returns a branch's ancestors, and the branches that have the handles above its own.
+// basesOf returns a branch's ancestors, and the branches that have the handles above its own, or had them around a relocation. It may repeat some.
 func (s *State) basesOf(n *node) (bases []*node) {
 	for at := n.parent; at != nil; at = at.parent {
 		bases = append(bases, at)
@@ -66,6 +67,9 @@ func (s *State) basesOf(n *node) (bases []*node) {
 	for id := range s.Above(n.Branch) {
 		if holder := s.handleOf(id).holder; holder != nil {
 			bases = append(bases, holder)
+			for moved := range holder.relocations {
+				bases = append(bases, moved, moved.parent)
+			}
 		}
 	}
 	return bases
@@ -149,14 +153,18 @@ func (s *State) checkVeils(b Bearer, m *Merge) *branch.Error {
 // TakenBeforeRebase returns the latest cut that a rebased lineage has of a branch from which it was forked, or nil if that is not kept.
 func (s *State) TakenBeforeRebase(source, base branch.ID) *branch.Cut {
 	n, above := s.node(source), s.node(base)
-	if n == nil || above == nil || n.descendsFrom(above) {
+	if n == nil || above == nil || n.stemsFrom(above) {
 		return nil
 	}
 	top := n
 	for top.Depth > 1 {
 		top = top.parent
 	}
-	if held := s.cuts[s.lastTaken(n, base)]; held != nil && top.Moved.Left[base] != 0 {
+	var marker, left uint64
+	for at, end := above, above.origin().parent; at != end; at = at.parent {
+		marker, left = cmp.Or(marker, s.lastTaken(n, at.ID)), cmp.Or(left, top.Moved.Left[at.ID])
+	}
+	if held := s.cuts[marker]; held != nil && left != 0 {
 		return held.Cut
 	}
 	return nil
@@ -164,10 +172,13 @@ func (s *State) TakenBeforeRebase(source, base branch.ID) *branch.Cut {
 
 // lastTaken returns the marker of the latest cut of a base that a lineage has had, by a fork or a merge, or zero.
 func (s *State) lastTaken(n *node, base branch.ID) uint64 {
-	for ; n.parent != nil; n = n.parent {
-		if list := s.receipts.of[n.ID][base]; len(list) > 0 {
-			return list[len(list)-1].Cut.Rows.Marker
-		} else if n.Parent == base {
+	for seen := now(&n.view).Cut; n.parent != nil; n, seen = n.parent, n.view.Cut {
+		for _, r := range slices.Backward(s.receipts.of[n.ID][base]) {
+			if r.At <= seen.Index {
+				return r.Cut.Rows.Marker
+			}
+		}
+		if n.Parent == base {
 			return n.Marker
 		} else if marker := n.Moved.Left[base]; marker != 0 {
 			return marker

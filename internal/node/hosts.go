@@ -75,12 +75,14 @@ func (n *node) RemoveHost(ctx context.Context, r api.HostRequest) error {
 	return n.manifest.Await(ctx, func(s *manifest.State) bool { return !new(s.Host(id)).Departing() })
 }
 
-// archiveHost precedes a removal, unless the host is lost, or the removal is bound to be refused.
+// archiveHost precedes a removal, unless that is bound to be refused.
 func (n *node) archiveHost(ctx context.Context, r api.HostRequest) error {
 	var host manifest.Host
 	err := n.readManifest(ctx, func(s *manifest.State) error { host, _ = s.NamedHost(r.Name); return nil })
-	if err != nil || host.ID == branch.MainHost || host.Departing() || r.Lost || host.Live > 0 && !r.Discard {
+	if err != nil || host.ID == branch.MainHost || host.Departing() || host.Live > 0 && !r.Discard {
 		return err
+	} else if r.Lost {
+		return n.router.Salvage(ctx, host.ID)
 	}
 	return n.router.Archive(ctx, host.ID)
 }

@@ -239,6 +239,7 @@ func TestADeferredCheckThatMainsRenameStopsInvitesARetry(t *testing.T) {
 	require.Equal(t, "BEGIN [T]", fork.outcome("BEGIN; INSERT INTO nodes VALUES (1, 2)"))
 	require.Equal(t, "INSERT 0 1 [T]", fork.outcome("INSERT INTO nodes VALUES (2)"))
 	change(t, shared.Branch(t, "main"), "ALTER TYPE unused RENAME TO still_unused")
+	laterSnapshot(t).must("TABLE nodes")
 	require.Equal(t, "error 40001 [I]", fork.outcome("COMMIT"))
 	require.Empty(t, fork.column("SELECT id FROM nodes"))
 

@@ -170,9 +170,11 @@ func (m *Merger) cutSides(ctx context.Context, r Request, record *manifest.Merge
 	sides := []*branch.View{source, target}
 	defer func() { err = m.explainMove(ctx, r, err, sides...) }()
 	record.Target = target.Branch
+	var stems bool
+	m.Manifest.Read(func(s *manifest.State) { stems = s.StemsFrom(source.Branch, target.Branch) })
 	if record.Against != nil {
 		err = m.Rows.Gather(ctx, source.Host, target, record.Against)
-	} else if r.readOnly && !source.DescendsFrom(target.Branch) {
+	} else if r.readOnly && !stems {
 		record.Against, err = m.gather(ctx, target, source.Host)
 	}
 	if err != nil {
@@ -212,6 +214,9 @@ func (m *Merger) sides(ctx context.Context, r Request, record *manifest.Merge) (
 			record.Since, err = findSince(s, source, r)
 		} else if err == nil && r.readOnly {
 			record.Against = s.TakenBeforeRebase(source.Branch, id)
+		}
+		if record.Against != nil { // whose branch may have been relocated since
+			id = record.Against.Branch
 		}
 		target = s.View(id)
 		if err == nil && source.ReadOnly && !r.readOnly && s.Precedes(source.Branch, target) != nil && s.MayReach(manifest.BearerOf(ctx), source.Branch, id) == nil {

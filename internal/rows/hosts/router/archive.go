@@ -29,10 +29,14 @@ func (r *Router) Archive(ctx context.Context, host branch.HostID) error {
 			copying.Go(func() error { return mishap.Contain(func() error { return r.bring(copyCtx, r.main, view, cut) }) })
 		}
 	}
-	err := copying.Wait()
-	if err == nil {
-		err = r.main.Record(ctx) // so that no server which lacks the copies can pass for main's
+	if err := copying.Wait(); err != nil {
+		return err
 	}
+	return r.noteArchived(ctx, ids)
+}
+
+func (r *Router) noteArchived(ctx context.Context, ids []branch.ID) error {
+	err := r.main.Record(ctx) // so that no server which lacks the copies can pass for main's
 	if err == nil {
 		_, err = r.manifest.Do(ctx, manifest.Command{Archive: ids})
 	}

@@ -14,8 +14,8 @@ func (r *Router) Diff(ctx context.Context, plan *branch.Merge, limit int) (chang
 		return nil, nil, err
 	}
 	err = home.WithMirrors(ctx, func() error {
-		if home.Managed() && plan.Comparing {
-			if err := r.bring(ctx, r.main, plan.Base.View, plan.Base.Cut); err != nil {
+		if home.Managed() && plan.Comparing || !plan.Comparing && !plan.Upward() { // or the base is an ancestor that has been relocated
+			if err := r.Gather(ctx, plan.Source.Host, plan.Base.View, plan.Base.Cut); err != nil {
 				return err
 			}
 		}

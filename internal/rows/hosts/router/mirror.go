@@ -77,23 +77,7 @@ func (m *mirror) holds(ctx context.Context, to *server, id branch.ID, cut *branc
 
 // copy outlives its callers, so that a branch too large for their patience still arrives.
 func (r *Router) copy(to *server, view *branch.View, m *mirror, cut *branch.Cut) {
-	send := func(ctx context.Context, home *server) error {
-		return to.while(ctx, func(ctx context.Context) error {
-			owners, err := r.owners(ctx, view)
-			if err != nil {
-				return err
-			}
-			return to.Mirror(ctx, home.Store, view, cut, owners, func(ctx context.Context) error {
-				if err := home.surrender(ctx, owners, cut); err != nil {
-					return err
-				}
-				if err := r.catchUp(ctx, to); err != nil {
-					return err
-				}
-				return to.borrow(ctx, owners)
-			})
-		})
-	}
+	send := func(ctx context.Context, home *server) error { return r.send(ctx, home, to, view, cut) }
 	keeper := r.keeperOf(view)
 	err := mishap.Contain(func() error { return r.on(r.ctx, keeper, send) })
 	if r.keeperOf(view) != keeper {
@@ -109,6 +93,25 @@ func (r *Router) copy(to *server, view *branch.View, m *mirror, cut *branch.Cut)
 	m.copying.err = err
 	close(m.copying.done)
 	m.copying = nil
+}
+
+// send copies a cut of a branch from its home, or from a server that has a mirror of it.
+func (r *Router) send(ctx context.Context, from, to *server, view *branch.View, cut *branch.Cut) error {
+	return to.while(ctx, func(ctx context.Context) error {
+		owners, err := r.owners(ctx, view)
+		if err != nil {
+			return err
+		}
+		return to.Mirror(ctx, from.Store, view, cut, owners, func(ctx context.Context) error {
+			if err := from.surrender(ctx, owners, cut); err != nil {
+				return err
+			}
+			if err := r.catchUp(ctx, to); err != nil {
+				return err
+			}
+			return to.borrow(ctx, owners)
+		})
+	})
 }
 
 // catchUp has a row host follow main as far as any recorded cut. A branch that has

@@ -1,0 +1,102 @@
+package hosts_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/test/cluster"
+)
+
+func (s *site) requireChangedRows(against *site, want int) {
+	s.t.Helper()
+	diff, err := s.cluster.Client.Diff(s.t.Context(), api.DiffRequest{Branch: s.Name, Against: against.Name})
+	require.NoError(s.t, err)
+	require.Equal(s.t, want, diff.Counts[branch.Rows])
+}
+
+func TestADiffLeavesOutWhatABranchTookFromAParentThatHasMoved(t *testing.T) {
+	parent := newSite(t, shared, notes).fork("host1")
+	child := parent.fork("host1")
+	child.exec(`UPDATE notes SET v = 'child' WHERE k = 1`)
+	for _, key := range []string{"2", "3"} {
+		parent.leave()
+		parent.exec(`UPDATE notes SET v = 'parent' WHERE k = ` + key)
+		child.requireChangedRows(parent, 1)
+		parent.land(child)
+		parent.exec(`INSERT INTO notes VALUES (1` + key + `, 'later')`)
+		child.requireChangedRows(parent, 1)
+		child.fork("host2").requireChangedRows(parent, 1)
+	}
+}
+
+func TestAParentThatHasMovedStillOverrulesItsChild(t *testing.T) {
+	parent := newSite(t, shared, notes+`; CREATE TABLE bare (v text)`).fork("host1")
+	child := parent.fork("host1")
+	child.exec(`UPDATE notes SET v = 'child' WHERE k = 1; INSERT INTO bare VALUES ('child')`)
+	parent.exec(`UPDATE notes SET v = 'parent' WHERE k = 2`)
+	parent.leave()
+	merged, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: child.Name, KeepSeconds: new(3600.0)})
+	require.NoError(t, err)
+	_, err = shared.Client.Revert(t.Context(), api.RevertRequest{Merge: merged.ID})
+	require.NoError(t, err)
+	parent.land(child)
+	child.requireRows("notes", "(1,main) (2,parent) (3,main)")
+	child.requireRows("bare", "")
+}
+
+func TestARebasedBranchsDiffStartsWhereItLastTookItsParent(t *testing.T) {
+	parent := newSite(t, shared, notes).fork("host1")
+	child := parent.fork("host1")
+	child.exec(`UPDATE notes SET v = 'child' WHERE k = 1`)
+	_, err := shared.Client.Rebase(t.Context(), api.RebaseRequest{Branch: child.Name})
+	require.NoError(t, err)
+	earlier := child.fork("")
+	for _, key := range []string{"2", "3"} {
+		parent.exec(`UPDATE notes SET v = 'parent' WHERE k = ` + key)
+		child.requireChangedRows(parent, 1)
+		parent.land(child)
+		earlier.requireChangedRows(parent, 1)
+		parent.leave()
+		child.requireChangedRows(parent, 1)
+	}
+}
+
+func TestBranchesThatHaveLeftAHostOutliveIt(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Nodes: 1, RowHosts: 3, Flags: quick})
+	main := newSite(t, c, notes)
+	c.Tine(t, "host", "drain", "host3")
+	parent, stayed := main.fork("host1"), main.fork("host1")
+	parent.exec(`UPDATE notes SET v = 'parent' WHERE k = 1; CREATE TYPE mood AS ENUM ('glad'); CREATE TABLE own (id serial PRIMARY KEY, m mood)`)
+	parent.exec(`INSERT INTO own (m) VALUES ('glad')`)
+	taken, err := c.Client.Branches(t.Context(), api.ForkRequest{From: parent.Name, Snapshot: true, Host: "host1"})
+	require.NoError(t, err)
+	snapshot := parent.adopt(taken[0])
+	parent.exec(`INSERT INTO own (m) VALUES ('glad'); DELETE FROM notes WHERE k = 2`)
+	unopened := parent.fork("host2")
+	parent.exec(`INSERT INTO own (m) VALUES ('glad'); UPDATE notes SET v = 'again' WHERE k = 1`)
+	parent.leave()
+	snapshot.leave()
+
+	c.Down(t, "host1")
+	refuses(t, c, "--discard", "host", "remove", "host1", "--lost")
+	c.Tine(t, "host", "remove", "host1", "--lost", "--discard")
+	_, err = c.Client.Branch(t.Context(), stayed.Name)
+	require.ErrorIs(t, err, branch.ErrNotFound)
+	c.Tine(t, "host", "resume", "host3")
+	c.AwaitPruning(t)
+	for from, want := range map[*site][2]string{
+		snapshot: {"(1,parent) (2,main) (3,main)", "2"}, unopened: {"(1,parent) (3,main)", "3"}, parent: {"(1,again) (3,main)", "4"},
+	} {
+		from.requireRows("notes", want[0])
+		far := from.fork("host3")
+		far.requireRows("notes", want[0])
+		require.Equal(t, want[1], far.exec(`INSERT INTO own (m) VALUES ('glad'); SELECT count(*) FROM own`))
+	}
+	parent.land(main)
+	main.requireRows("notes", "(1,again) (3,main)")
+	require.Equal(t, "4", main.exec(`INSERT INTO own (m) VALUES ('glad'); SELECT count(*) FROM own`))
+}
