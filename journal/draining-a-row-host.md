@@ -46,5 +46,26 @@ Tests are in `test/hosts/drain_test.go`. The promise check's `moves` relocates i
 | Reset, rebase, both mounts | One move at a time. Mounts take it for a rebase. | The promise check |
 | Death of the node | It has happened or not. | `TestADrainedHostCanBeRemoved` |
 | Reclaim | The archive goes with its last descendant. | The same |
-| `--combine`, DDL on main, backup | As for any fork on another host than its parent's. | No test of their own |
+| Backup | The archive is in main's. | `TestRowHostsAreRestoredAndDetached` |
+| `--combine`, DDL on main | As for any fork on another host than its parent's. | No test of their own |
 | Upgrade | Nothing moves until a drain is asked for. | |
+
+## A second reading
+
+A move should change no answer. So two trees took the same random writes, DDL, forks, merges, reverts, resets, rebases and diffs, and only one was ever moved.
+In about a hundred histories they always showed the same rows and files. They differed in these, whose tests are in `test/hosts/left_behind_test.go`.
+
+| What differed | Why | Now |
+|---|---|---|
+| A child's diff listed what it had taken from a moved parent. A rebased child's compared it with the parent's present. | The child descends from the parent's former self, and has its receipts for the later one. | The base is the last of them that it took. |
+| A moved parent's revert gave the child's work back, and did not overrule it. | The same. | `stemsFrom` looks through relocations. |
+| A moved child's diff read a stale base. | Its new home had the parent only as of the fork, and not of the last merge. | A diff or a merge first brings each base, main's too. |
+
+Two differences are left, and neither loses anything. One history had one more conflict, on a file for which a choice had been made. And a branch that takes
+a moved parent's changes gets a veil over it, so a token that reaches only the branch must then diff against a snapshot. Veils go by handle, and the former self may hold what the later one removed.
+
+**A lost host took the branches that had left it,** although each new home had a whole mirror. `--lost` now archives from those mirrors. Archiving at each
+move would have covered it too, but would make every drain write to main's server.
+
+No read was stale while a table was held behind, by views, partitions, inheritance, functions, defaults, checks, foreign keys, cursors or `MERGE`.
+A host was seeded rightly through renamed labels, a bulk update, a rewrite and the death of its donor.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/test/cluster"
 )
@@ -30,6 +31,17 @@ func TestADiffLeavesOutWhatABranchTookFromAParentThatHasMoved(t *testing.T) {
 		child.requireChangedRows(parent, 1)
 		child.fork("host2").requireChangedRows(parent, 1)
 	}
+}
+
+func TestADiffFindsTheBaseThatABranchTookBeforeItMoved(t *testing.T) {
+	parent := newSite(t, shared, notes).fork("host1")
+	child := parent.fork("host1")
+	parent.exec(`UPDATE notes SET v = 'parent' WHERE k = 1`)
+	_, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: parent.Name, Into: child.Name, KeepSeconds: new(0.0)})
+	require.NoError(t, err)
+	child.exec(`UPDATE notes SET v = 'main' WHERE k = 1`)
+	child.leave()
+	child.requireChangedRows(parent, 1)
 }
 
 func TestAParentThatHasMovedStillOverrulesItsChild(t *testing.T) {
@@ -80,6 +92,7 @@ func TestBranchesThatHaveLeftAHostOutliveIt(t *testing.T) {
 	parent.exec(`INSERT INTO own (m) VALUES ('glad'); UPDATE notes SET v = 'again' WHERE k = 1`)
 	parent.leave()
 	snapshot.leave()
+	parent.exec(`TABLE notes`) // after which its session has left too
 
 	c.Down(t, "host1")
 	refuses(t, c, "--discard", "host", "remove", "host1", "--lost")
@@ -99,4 +112,23 @@ func TestBranchesThatHaveLeftAHostOutliveIt(t *testing.T) {
 	parent.land(main)
 	main.requireRows("notes", "(1,again) (3,main)")
 	require.Equal(t, "4", main.exec(`INSERT INTO own (m) VALUES ('glad'); SELECT count(*) FROM own`))
+}
+
+func TestAMovedParentShowsAnAgentNothingThatWasHiddenOnTheWay(t *testing.T) {
+	parent := newSite(t, shared, notes).fork("host1")
+	untouched, merged := parent.fork(""), parent.fork("")
+	parent.leave()
+	parent.exec(`INSERT INTO notes VALUES (4, 'secret')`)
+	hider := parent.fork("")
+	hider.exec(`UPDATE notes SET v = 'hidden' WHERE k = 4`)
+	parent.leave()
+	hider.land(merged)
+	for b, want := range map[*site]error{untouched: nil, merged: client.ErrDenied} {
+		token, err := shared.Client.CreateToken(t.Context(), api.TokenRequest{Can: api.Rights(), Under: b.Name})
+		require.NoError(t, err)
+		agent, err := client.New(client.Config{URL: shared.Plan.URL(), Token: token.Secret})
+		require.NoError(t, err)
+		_, err = agent.Diff(t.Context(), api.DiffRequest{Branch: b.Name})
+		require.ErrorIs(t, err, want)
+	}
 }

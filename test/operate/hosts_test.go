@@ -40,7 +40,13 @@ func TestRowHostsAreRestoredAndDetached(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { server.Crash() }()
 	s.tine("host", "add", "saved", host.URL())
-	s.tine("host", "add", "forgotten", postgrestest.Start(t))
+	other := postgrestest.Start(t)
+	s.tine("host", "add", "retired", other)
+	s.tine("fork", "moved", "--host", "retired")
+	require.NoError(t, write(ctx, s.branch("moved"), "task", "archived"))
+	await(t, "the branch to move", func() bool { return strings.Contains(s.tine("host", "drain", "retired"), " 0 left") })
+	s.tine("host", "remove", "retired")
+	s.tine("host", "add", "forgotten", other)
 	for _, name := range []string{"saved", "forgotten"} {
 		s.tine("fork", name, "--host", name, "--real-databases")
 		require.NoError(t, write(ctx, s.branch(name), "task", name))
@@ -86,6 +92,14 @@ func TestRowHostsAreRestoredAndDetached(t *testing.T) {
 	_, err = read(ctx, s.branch("forgotten"), "task")
 	require.ErrorContains(t, err, "not from the backup")
 	s.tine("host", "remove", "forgotten", "--lost", "--discard")
+
+	// What a retired host left on main's server is in the backup, and a new host can copy it.
+	s.tine("host", "add", "new", postgrestest.Start(t))
+	s.tine("fork", "far", "--from", "moved", "--host", "new")
+	for _, name := range []string{"far", "moved"} {
+		requireNote(t, s.branch(name), "task", "archived")
+		s.tine("discard", name)
+	}
 
 	s.refuses("would be lost in saved", "detach")
 	merge, err := s.Merge(ctx, api.MergeRequest{Branch: "saved"})

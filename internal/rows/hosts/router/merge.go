@@ -7,14 +7,14 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 )
 
-// Diff runs on the source's home, which has both sides.
+// Diff runs on the source's home.
 func (r *Router) Diff(ctx context.Context, plan *branch.Merge, limit int) (changes []branch.Change, counts map[branch.Store]int, err error) {
 	home, err := r.Reach(ctx, plan.Source)
 	if err != nil {
 		return nil, nil, err
 	}
 	err = home.WithMirrors(ctx, func() error {
-		if home.Managed() && plan.Comparing || !plan.Comparing && !plan.Upward() { // or the base is an ancestor that has been relocated
+		if home.Managed() || !plan.Comparing { // the source may have taken its base on another server, and inherit only an earlier cut
 			if err := r.Gather(ctx, plan.Source.Host, plan.Base.View, plan.Base.Cut); err != nil {
 				return err
 			}
@@ -47,7 +47,7 @@ func (r *Router) Stage(ctx context.Context, plan *branch.Merge) (staging branch.
 func (r *Router) stage(ctx context.Context, plan *branch.Merge) (branch.Staging, error) {
 	home, err := r.gather(ctx, plan.Target.Host, plan.Source, plan.Layers[0])
 	for _, at := range plan.Bases() {
-		if err == nil && at.View.Branch != branch.Main { // a third branch, whose work both sides have
+		if err == nil { // main or a third branch, whose work both sides may have taken on other servers
 			err = r.bring(ctx, home, at.View, at.Cut)
 		}
 	}
