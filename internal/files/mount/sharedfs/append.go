@@ -2,6 +2,7 @@ package sharedfs
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/files/mount/kernel"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 // The kernel may cut one write into several requests, and does not say which is the
@@ -149,6 +151,31 @@ func (m *FS) awaitSequel(n *node) {
 			d.unfinished = nil
 		}
 	}
+}
+
+// writeAround writes a mapping's pages without committing n's draft, whose last append cannot end before they are written.
+// What falls in the draft replaces its bytes, and the rest is committed ahead of it.
+func (m *FS) writeAround(request uint64, n *node, off int64, data []byte) error {
+	d := n.draft
+	_, origin := d.kept(n.file)
+	upTo := func(end int64) int64 { return min(max(end-off, 0), int64(len(data))) }
+	below, within := data[:upTo(origin)], data[upTo(origin):upTo(origin+d.end)]
+	if at := max(off-origin, 0); len(within) > 0 {
+		m.recordWrite(n, at, within, false)
+		d.write(at, within, false)
+		d.edit.Append = true
+	}
+	if len(below) == 0 {
+		return nil
+	}
+	err := m.amendBase(request, n, filewire.Edit{Writes: []filewire.Write{{Offset: off, Data: below}}}, func() error {
+		_, err := n.scratch.WriteAt(below, off)
+		return err
+	})
+	if err != nil && !n.removed && !errors.Is(err, errSteppedOver) {
+		m.losses.note(n.path, err)
+	}
+	return err
 }
 
 // noteIdle notes that a thread is in some other call, and so not in a write.

@@ -31,6 +31,7 @@ type draft struct {
 
 	unfinished *writeCall // that made its last append, if there may be a sequel
 	cut        bool       // and that is likely
+	syncs      bool       // before it ends, for which the kernel first waits for the file's pages to be written
 	filledBy   uint64     // the process whose last piece filled a request, which all but proves a sequel, until it closes the file
 	probe      *probe     // that finds out when it has ended, if /proc cannot
 	due        bool       // somebody is waiting to commit it

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -206,9 +207,13 @@ func (m *FS) write(n *node, in *fuse.WriteIn, data [][]byte, appending bool) err
 	} else if n.draft != nil && in.WriteFlags&fuse.WRITE_CACHE == 0 {
 		n.draft.unfinished = nil
 	}
-	d, err := m.edit(n, func(d *draft) bool { return d.takes(appending) })
+	awaited := func(d *draft) bool { return in.WriteFlags&fuse.WRITE_CACHE != 0 && d.held() && d.syncs }
+	d, err := m.edit(n, func(d *draft) bool { return d.takes(appending) || awaited(d) })
 	if err != nil {
 		return err
+	}
+	if awaited(d) {
+		return m.writeAround(in.Unique, n, off, slices.Concat(data...))
 	}
 	if appending && off != d.over(n.file).Size {
 		n.version++ // the kernel has put the bytes in the wrong place
@@ -220,7 +225,7 @@ func (m *FS) write(n *node, in *fuse.WriteIn, data [][]byte, appending bool) err
 	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		d.unprivilege(n.file)
 	}
-	d.unfinished, d.cut = unfinished, looksCut(in)
+	d.unfinished, d.cut, d.syncs = unfinished, looksCut(in), in.Flags&syscall.O_DSYNC != 0
 	d.filledBy = 0
 	if in.Size == kernel.MaxPiece {
 		d.filledBy = in.LockOwner

@@ -150,11 +150,19 @@ func (m *FS) amend(request uint64, n *node, edit filewire.Edit, local func() err
 	if err := cmp.Or(m.writable(), m.flush(n)); err != nil {
 		return err
 	}
+	return m.amendBase(request, n, edit, local)
+}
+
+// amendBase is amend for what lies beneath the draft, which stays.
+func (m *FS) amendBase(request uint64, n *node, edit filewire.Edit, local func() error) error {
+	resetAt := m.resetAt
 	prepare := func() ([]filewire.Op, error) {
 		switch {
 		case n.removed:
 			m.note(n)
 			return nil, local()
+		case edit.Writes != nil && resetAt != m.resetAt: // they are pages of the old contents
+			return nil, errSteppedOver
 		case n.nameless:
 			return nil, filewire.ErrStale
 		}

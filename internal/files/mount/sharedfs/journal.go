@@ -116,7 +116,7 @@ func (m *FS) codeLocks(c *journal.Coder, l *locks) {
 func (d *draft) codeWrite(c *journal.Coder, off *int64, appending *bool) {
 	journal.Ints(c, off)
 	journal.Ints(c, &d.filledBy)
-	c.Flags(appending, &d.cut)
+	c.Flags(appending, &d.cut, &d.syncs)
 	journal.Optional(c, &d.unfinished, func(call *writeCall) {
 		journal.Ints(c, &call.thread)
 		journal.Ints(c, &call.number)
