@@ -39,7 +39,9 @@ func openState(fs vfs.FS, dir string, cacheBytes int64, specs map[GroupID]GroupS
 	options := pebbleOptions(annexFirst{fs, annex})
 	options.DisableWAL = true
 	options.CacheSize = cacheBytes
-	options.MemTableSize = 32 << 20
+	options.MemTableSize = uint64(min(32<<20, cacheBytes/4)) // two or three come out of the cache, and must leave room for blocks
+	// A key can be as long as a default block. The top of a table's index, which every read needs, would then have all its keys.
+	options.Levels[0].IndexBlockSize = 64 << 10
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
