@@ -14,6 +14,11 @@ const (
 	backlog = 8
 	// stall is how long no hand may have looked for requests before another is called.
 	stall = 2 * time.Millisecond
+	// On a busy machine, a hand that yields its core between looks waits out other programs' turns, while one that sleeps is woken ahead
+	// of them. So after it has lost a timeSlice that way, it only sleeps, for crowdedRest times as long.
+	timeSlice      = time.Millisecond
+	crowdedRest    = 100
+	maxCrowdedRest = 2 * time.Second
 )
 
 // crew is the goroutines that serve all of a process's devices.
@@ -25,7 +30,8 @@ var crew = sync.OnceValues(newHands)
 // One hand waits at a time, and others come only for a backlog. Some hand is always present. One that is
 // held up without going away, by a lock, a disk or a single busy mount, is relieved after stall.
 type hands struct {
-	epoll int
+	epoll   int
+	crowded time.Time // until when no hand yields; only the one that is waiting uses it
 
 	mu       sync.Mutex
 	devices  map[int32]*Device // by descriptor
@@ -114,9 +120,14 @@ func (h *hands) await(events []unix.EpollEvent, hurried bool) {
 	h.waiting = true
 	h.mu.Unlock()
 	n := 0
-	for start := time.Now(); hurried && n == 0 && time.Since(start) < patienceForNext; {
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the program may be waiting for this very core
-		n, _ = unix.EpollWait(h.epoll, events, 0)
+	if start := time.Now(); hurried && start.After(h.crowded) {
+		for n == 0 && time.Since(start) < patienceForNext {
+			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the program may be waiting for this very core
+			n, _ = unix.EpollWait(h.epoll, events, 0)
+		}
+		if lost := time.Since(start); lost > timeSlice {
+			h.crowded = time.Now().Add(min(crowdedRest*lost, maxCrowdedRest))
+		}
 	}
 	if n == 0 {
 		n, _ = unix.EpollWait(h.epoll, events, -1) // only a signal makes it fail
