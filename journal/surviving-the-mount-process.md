@@ -86,3 +86,24 @@ A local mount then forgets each directory that the kernel has, if the branch has
 |---|---|---|
 | Local: peak resident, and time | 615 MB; 9 s | 417 MB; 14 s |
 | Default | 938 MB; 17 s | 357 MB; 38 s |
+
+## What a second reader tried
+
+| Found | Cause | Fix, and test |
+|---|---|---|
+| **A local mount lost synced writes** if it had shed files for memory and was then killed. Three appends, a kill and a fourth left only the first and the last. | The journal keeps shed nodes until it is rewritten. Having fewer names than links, they were taken for hard-linked files, which stand in for what a listing says. | A node with no name is left behind. `TestAKilledMountDoesNotReviveFilesThatItHadShed` |
+| A kill during an upgrade had **two processes take the same mounts over.** | The new program had the whole estate while the old heir lived. | It stands by until that one is dead. `TestOneHeirTakesOverFromAProcessThatIsKilledInAnUpgrade` |
+| By reading, a stray `SIGWINCH` did the same. | The heir took a process with no running thread for a killed one. | Each thread must be exiting, or have `SIGKILL` pending. `TestAProcessCanActUntilItIsKilled` |
+| Two mounts that truncated a file which both had mapped waited for each other for 121 s, and got `EIO`. | The kernel holds a file's pages back during `truncate(2)`, and each mount had to drop them to take in the other's edit. | A mount does not wait for a file that it is truncating, since the reply carries the size. `TestMountsTruncateAFileThatBothHaveMapped` |
+| An `O_DSYNC` append to a file with a dirty mapping hung for ever, in one mount and with no kill. | The call waits for the file's pages to be written, and they waited for the call to end, so as not to split it. | Such pages are written around the draft. `TestSynchronousAppendsMeetAMappingsWrites` |
+
+`TestTheJournalsFormatChangesWithItsRecords` now fails when the code of any record changes. It does not see the fields of what is kept as CBOR.
+
+Nothing was wrong after 100 s with 92 kills, nodes killed, forks, and a budget of 2 MB: appends, renames, hard links, removed files that were open and dirty mappings in both kinds of mount,
+and `O_TMPFILE` and a counter under `flock` in default ones. Nor after killing the heir a second before its process.
+
+Left as they are:
+
+- SQLite across two default mounts stayed whole under five kills a second, but 36 transactions outlasted all 150 kills.
+- With the cluster gone, three closes of written files took 60, 120 and 0 s. After a takeover, a file that was merely open for writing took 60 s too, to announce the last process's edits.
+  To fail at once after the first minute would drop writes that a slightly longer outage spares.

@@ -80,6 +80,7 @@ Others are [sequences](../generated-keys.md), which no transaction covers, git's
 - [tine env with a bad argument left the shell on main](../bugs/tine-env-with-a-bad-argument-left-the-shell-on-main.md)
 - [A choice over a directory deleted a file outside it](../bugs/tree-shape-choices-over-hard-links.md)
 - [No choice settled a tree_shape conflict](../bugs/tree-shape-conflict-ignores-every-choice.md)
+- [Two cases ran out of time on a busy machine](../bugs/two-cases-ran-out-of-time-on-a-busy-machine.md)
 - [Two consensus tests blamed Raft for their own faults](../bugs/two-consensus-tests-blamed-raft-for-their-own-faults.md)
 - [A multipart upload ignored tine-unpack](../bugs/unpack-is-ignored-in-a-multipart-upload.md)
 - [tine-unpack refused what git archive makes](../bugs/unpack-refused-what-git-archive-makes.md)
