@@ -104,6 +104,7 @@ and `O_TMPFILE` and a counter under `flock` in default ones. Nor after killing t
 
 Left as they are:
 
-- SQLite across two default mounts stayed whole under five kills a second, but 36 transactions outlasted all 150 kills.
+- SQLite across two default mounts stayed whole under five kills a second, but 36 transactions outlasted all 150 kills. A default mount answers nothing until it has dropped its open files' pages,
+  or a second has passed, and to write a dirty page takes an answer. So with a dirty mapping, as SQLite has, the pause is 1.03 s and not 0.03. To serve first would give the lease back before the pages had gone.
 - With the cluster gone, three closes of written files took 60, 120 and 0 s. After a takeover, a file that was merely open for writing took 60 s too, to announce the last process's edits.
   To fail at once after the first minute would drop writes that a slightly longer outage spares.
