@@ -53,11 +53,11 @@ Tests are in `test/hosts/drain_test.go`. The promise check's `moves` relocates i
 ## A second reading
 
 A move should change no answer. So two trees took the same random writes, DDL, forks, merges, reverts, resets, rebases and diffs, and only one was ever moved.
-In about a hundred histories they always showed the same rows and files. They differed in these, whose tests are in `test/hosts/left_behind_test.go`.
+In about sixty histories they always showed the same rows and files. They differed in these, whose tests are in `test/hosts/left_behind_test.go`.
 
 | What differed | Why | Now |
 |---|---|---|
-| A child's diff listed what it had taken from a moved parent. A rebased child's compared it with the parent's present. | The child descends from the parent's former self, and has its receipts for the later one. | The base is the last of them that it took. |
+| A child's diff listed what it had taken from a moved parent. Reading showed that a rebased child had a like fault. | The child descends from the parent's former self, and has its receipts for the later one. | The base is the last of them that it took. |
 | A moved parent's revert gave the child's work back, and did not overrule it. | The same. | `stemsFrom` looks through relocations. |
 | A moved child's diff read a stale base. | Its new home had the parent only as of the fork, and not of the last merge. | A diff or a merge first brings each base, main's too. |
 
