@@ -126,9 +126,7 @@ func (p *planner) passLead(group GroupID) {
 	voters := p.Voters[group]
 	for i, id := range voters {
 		if first := voters[0]; slices.Contains(p.takers, id) && (p.unfit(first) || p.leads[first] > p.leads[id]+1) {
-			p.leads[first]--
-			p.leads[id]++
-			voters[0], voters[i] = id, first
+			p.promote(voters, i)
 		}
 	}
 }
@@ -145,12 +143,24 @@ func (p *planner) moveCopy(group GroupID) {
 		p.move(voters, 0, idlest)
 		return
 	}
-	movable := voters[1:]
-	if p.leads[to] < p.leads[voters[0]] {
+	// The leader's copy moves only if the lead can go to a node that leads fewer: the new voter, or else another.
+	leadsFewer := func(id nodeID) bool { return slices.Contains(p.takers, id) && p.leads[id] < p.leads[voters[0]] }
+	movable, heir := voters[1:], slices.IndexFunc(voters, leadsFewer)
+	if leadsFewer(to) || heir > 0 {
 		movable = voters
 	}
 	from := slices.MaxFunc(movable, func(a, b nodeID) int { return cmp.Compare(p.copies[a], p.copies[b]) })
-	if p.copies[from] > p.copies[to]+1 {
-		p.move(voters, slices.Index(voters, from), to)
+	if p.copies[from] <= p.copies[to]+1 {
+		return
 	}
+	if from == voters[0] && !leadsFewer(to) {
+		p.promote(voters, heir)
+	}
+	p.move(voters, slices.Index(voters, from), to)
+}
+
+func (p *planner) promote(voters []nodeID, i int) {
+	p.leads[voters[0]]--
+	p.leads[voters[i]]++
+	voters[0], voters[i] = voters[i], voters[0]
 }

@@ -53,3 +53,28 @@ func TestLeadersAreEvenHoweverTheClusterGrew(t *testing.T) {
 		}
 	}
 }
+
+func TestVotesAreEvenWhetherNodesJoinTogetherOrInTurn(t *testing.T) {
+	for stepsApart := range 4 {
+		r := &registry{Nodes: map[NodeName]nodeRecord{}, Voters: map[GroupID][]nodeID{}}
+		specs := map[GroupID]GroupSpec{}
+		for id := range GroupID(5) {
+			specs[id], r.Voters[id] = GroupSpec{Everywhere: id < 2}, nil
+		}
+		for n, steps := range []int{0, 0, 3, stepsApart, 10} {
+			r.Nodes[NodeName(fmt.Sprint("n", n))] = nodeRecord{ID: nodeID(n + 1)}
+			for range steps {
+				r.place(specs, func(nodeID) health { return healthUp })
+			}
+		}
+		votes := make([]int, 5)
+		for _, voters := range r.Voters {
+			for _, id := range voters {
+				votes[id-1]++
+			}
+		}
+		if slices.Max(votes) != slices.Min(votes) {
+			t.Errorf("with %d steps between the joins, the nodes have %v votes", stepsApart, votes)
+		}
+	}
+}
