@@ -54,3 +54,11 @@ A run of 20,000 an hour in bursts of 128 was meant to fit. The machine then serv
 | The merge queue, CSI | Their forks are refused and retried like any |
 | Row hosts | Their pools' queues count |
 | Upgrade, or a node's death | Nothing is stored. A node that has just started admits all for five seconds. |
+
+## Rationing that never ended
+
+A second reader modelled a load that fits, after an overload. The ration was only a part of the working branches, and short rollouts leave few of those for each fork.
+So it stayed below the demand, somebody was always refused, and rationing went on: for rollouts of 1, 2 and 5 s whose queue would be 0.4 or 0.7 of the bearable.
+
+While the queues are bearable, the ration is now at least what the last period used, and up to a quarter more. All those cases end (`TestRationingEndsUnderALoadThatFits`).
+In a model of three times the load that fits, the most alive rose from 1,136 to 1,186 for rollouts of 10 s, and from 1,114 to 1,118 for those of 100 s. No real cluster was run with the change.

@@ -47,6 +47,7 @@ func (r Reading) Matters() bool { return r.Branches >= fewest || r.Asked > 0 }
 type Valve struct {
 	mu        sync.Mutex
 	rationing bool
+	ration    float64 // of this period
 	credit    float64
 	wait      time.Duration
 
@@ -102,6 +103,11 @@ func (v *Valve) Observe(own Reading, others []Reading) bool {
 	// The nodes divide the ration as their clients have divided the asking.
 	most := growth * float64(max(branches, fewest)) * float64(own.Asked+1) / float64(asked+len(others)+1)
 	ration := math.Ldexp(most*max(1-pressure, 0), min(max(v.idle-slackPeriods, 0), 20))
+	if pressure < 1 { // or short rollouts, which leave few working branches, would be held below what fits for ever
+		used := min(v.ration, float64(v.asked))
+		ration = max(ration, used*(1+growth*(1-pressure)))
+	}
+	v.ration = ration
 	v.credit = min(max(v.credit, -longestDebt*growth*float64(max(branches, fewest))), 0) + ration
 	// The more are refused, the longer they stay away, so that refusing them costs little.
 	v.wait = time.Duration(min(2+v.refused/50, 15)) * time.Second

@@ -57,3 +57,29 @@ func TestRationingKeepsTheNodeBusyAndThenEnds(t *testing.T) {
 		require.False(t, v.rationing)
 	}
 }
+
+// Short rollouts leave few working branches for each fork, and it is by those that a ration starts.
+func TestRationingEndsUnderALoadThatFits(t *testing.T) {
+	const fits, bearable = 1000.0, 100
+	for _, life := range []float64{1, 2, 5, 30} {
+		for _, pressure := range []float64{0.1, 0.4, 0.7} { // at the full load
+			var v Valve
+			for range onset {
+				v.Observe(Reading{Cores: 8, Branches: 3000, Waiting: 2000}, nil)
+			}
+			var live float64
+			for range 120 {
+				live -= live / life
+				for range int(fits / life) {
+					if v.Admit(1) == 0 {
+						live++
+					}
+				}
+				v.Observe(Reading{Cores: 8, Branches: int(live), Waiting: pressure * bearable * (live / fits) * (live / fits), Asked: v.Asked()}, nil)
+			}
+			if v.rationing {
+				t.Errorf("rollouts of %v s, at %v of the bearable queue, are still held to %.0f of %v", life, pressure, live, fits)
+			}
+		}
+	}
+}
