@@ -19,3 +19,6 @@ Only the last was built.
 They are on disk already, so nothing more is written. They may take four times the room of the shard itself, after which another copy costs less. A restart forgets them.
 
 In `TestANodeThatJoinsABusyGroupCopiesItOnce`, six times the log's limit is written while the joiner loads its copy. It needed two copies in each of 3 runs without the change, and one in each of 35 with it. The large case was not run again.
+
+A second reader saw that test fail in 22 of 132 runs. The leader kept its log only for nodes whose beacon it had heard, and a new node's first may take 0.8 s.
+A follower that has just answered, or is being sent a snapshot, now counts too. None of 150 runs failed.

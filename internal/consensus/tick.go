@@ -70,7 +70,8 @@ func (r *replica) watchFollowers() {
 	if r.status.leads() {
 		needed = r.status.Commit + 1
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-			if r.host.peers.up(replicaID(id).node()) {
+			// A node that has just joined can be sent its snapshot before its first beacon has come.
+			if r.host.peers.up(replicaID(id).node()) || p.RecentActive || p.State == tracker.StateSnapshot {
 				needed = min(needed, max(p.Next-1, 1), max(p.Match, p.PendingSnapshot)+1)
 			}
 			lagging = lagging || !r.group.spec.Everywhere && r.lags(p)
