@@ -39,3 +39,14 @@ The gain grows with what is held, since Pebble's rewriting did. The full size, w
 
 The bytes written hardly fell, which was a surprise. By reading, most are the log's: its journal pads with zeros, and its own Pebble flushes and compacts the same entries.
 In a profile, flushes and compactions went from 14% of the nodes to 6%, and the annex took 1.5%. The next step is a log whose entries stay in the journal.
+
+## What a second reader found
+
+| Fault | Now |
+|---|---|
+| A node that was started with too few `shards` took the other shards' pages for free, and deleted their files before it refused to start. Acknowledged contents were lost. | The annex is loaded only once the disk's name, format and groups have been checked. |
+| A damaged page raised a panic in a client's goroutine, which contains it. The node lived on and failed those reads. | The node exits, and the other copies answer. |
+| The directory's format had not been raised, although 0.5.0 cannot read a pointer. | It is 3. |
+| The log that is kept for a joining node went by the size of Pebble's tables alone. | It counts the shard's pages too. |
+
+Objects in the annex were whole after killing all nodes, refilling one, and a backup and restore. `tine dev` holds no young blobs without `--young-bytes`, so most tests never reach the annex.

@@ -141,9 +141,17 @@ func (a *annex) value(group GroupID, key, stored []byte) []byte {
 		return stored[len(formMark)+1:]
 	}
 	value := make([]byte, length)
-	a.eachRun(pages, value, func(file *annexFile, part []byte, offset int64) { must(file.ReadAt(part, offset)) })
-	if crc32.Checksum(value, castagnoli) != sum {
-		check(fmt.Errorf("%s is damaged; empty the node's directory, and the others will refill it", a.path(pages[0]/pagesPerFile)))
+	var err error
+	a.eachRun(pages, value, func(file *annexFile, part []byte, offset int64) {
+		if err == nil {
+			_, err = file.ReadAt(part, offset)
+		}
+	})
+	if err == nil && crc32.Checksum(value, castagnoli) != sum {
+		err = errors.New("a checksum is wrong")
+	}
+	if err != nil {
+		checkOnRead(fmt.Errorf("%s is damaged (%w); empty the node's directory, and the others will refill it", a.path(pages[0]/pagesPerFile), err))
 	}
 	return value
 }

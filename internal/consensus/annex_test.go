@@ -14,7 +14,9 @@ import (
 const bulkyGroup, bulkyByte = 3, 'y'
 
 func openBulky(fs vfs.FS) *stateStore {
-	return must(openState(fs, "state", 1<<20, map[GroupID]GroupSpec{bulkyGroup: {Bulky: bulkyByte}}))
+	s := must(openState(fs, "state", 1<<20, map[GroupID]GroupSpec{bulkyGroup: {Bulky: bulkyByte}}))
+	s.loadAnnex()
+	return s
 }
 
 func digests(r Reader) map[string]uint32 {
@@ -106,6 +108,7 @@ func TestTheAnnexReusesPagesAndRemovesEmptyFiles(t *testing.T) {
 		s.sweep(t.Context())
 	}
 	require.EqualValues(t, 6*pageBytes, must(fs.Stat(s.annex.path(0))).Size())
+	require.GreaterOrEqual(t, s.size(bulkyGroup), int64(3*pageBytes), "the log that is kept for a joining node goes by this")
 
 	removed := s.keep(bulkyGroup)
 	s.reset([]GroupID{bulkyGroup}, nil)

@@ -15,8 +15,8 @@ import (
 )
 
 // diskFormat versions the layout of both stores. It is kept in the identity.
-// Format 1 had no journal, and is otherwise the same.
-const diskFormat = 2
+// Format 1 had no journal, and format 2 no annex. They are otherwise the same.
+const diskFormat = 3
 
 // Every key is a group id, one of these tags, and a suffix.
 const (
@@ -94,6 +94,15 @@ func setRecord(b *pebble.Batch, group GroupID, tag byte, record any) {
 func check(err error) {
 	if err != nil {
 		panic(fmt.Errorf("consensus: cannot go on with this node's disk: %w", err))
+	}
+}
+
+// checkOnRead is check for a failure that only readers would ever meet. A client's goroutine contains
+// its panics, so the node would live on and fail those reads, although the other copies are sound.
+func checkOnRead(err error) {
+	if err != nil {
+		go check(err)
+		select {}
 	}
 }
 

@@ -184,6 +184,7 @@ func (h *Host) open() error {
 	if err := h.loadIdentity(); err != nil {
 		return err
 	}
+	h.state.loadAnnex()
 	h.cleared = h.identity.Load().Founding == nil
 	if h.identity.Load().Founding == nil && h.config.Restore != nil {
 		var err error

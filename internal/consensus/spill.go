@@ -18,10 +18,8 @@ const spillFactor = 4
 
 // drop takes the entries up to an index from memory, and from the disk unless a follower needs them.
 func (l *raftLog) drop(index uint64, size int64) {
-	id := l.group.ID()
-	state := must(l.group.host.state.db.EstimateDiskUsage(diskKey(id, tagData, nil), diskKey(id, tagData+1, nil)))
 	start, needed := must(l.FirstIndex())-1, l.needed.Load()
-	if needed != 0 && needed <= index && l.spilledBytes+size <= spillFactor*int64(state) {
+	if needed != 0 && needed <= index && l.spilledBytes+size <= spillFactor*l.group.host.state.size(l.group.ID()) {
 		l.spilledBytes += size
 		l.store.write(logWrite{fill: func(b *pebble.Batch) { l.erase(b, 0, start) }}) // so that db shows them all
 		l.cutting.Lock()

@@ -50,9 +50,19 @@ func openState(fs vfs.FS, dir string, cacheBytes int64, specs map[GroupID]GroupS
 	if err != nil {
 		return nil, err
 	}
-	s := &stateStore{db: db, options: options, annex: annex, era: newEra(), parted: map[*pebble.Snapshot]GroupID{}, current: map[*Group]*instant{}}
-	annex.load(s.livePages())
-	return s, nil
+	return &stateStore{db: db, options: options, annex: annex, era: newEra(), parted: map[*pebble.Snapshot]GroupID{}, current: map[*Group]*instant{}}, nil
+}
+
+// loadAnnex comes before any command is applied. It deletes what no group of the specs points to,
+// so the caller must first have made sure that the disk has those groups and this format.
+func (s *stateStore) loadAnnex() { s.annex.load(s.livePages()) }
+
+// size estimates the disk that a group's state takes. It reads all of the group's bulky keys.
+func (s *stateStore) size(group GroupID) int64 {
+	var pages pageSet
+	s.addPages(&pages, s.db, group)
+	tables := must(s.db.EstimateDiskUsage(diskKey(group, tagData, nil), diskKey(group, tagData+1, nil)))
+	return int64(tables) + int64(pages.count())*pageBytes
 }
 
 // reset durably empties some groups' state, and then runs fill, if any.

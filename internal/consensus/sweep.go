@@ -76,29 +76,30 @@ func (s *stateStore) sweep(ctx context.Context) {
 
 // livePages are those of the present state, and of removed copies' last states.
 func (s *stateStore) livePages() (live pageSet) {
-	note := func(source pebble.Reader, group GroupID) {
-		first := s.annex.bulky[group]
-		if first == 0 {
-			return
-		}
-		c := reader{source, group, nil}.Cursor([]byte{first}, nil)
-		defer c.Close()
-		for ok := c.First(); ok && c.Key()[0] == first; ok = c.Next() {
-			_, _, pages := locate(c.Value())
-			for _, page := range pages {
-				live.add(page)
-			}
-		}
-	}
 	for group := range s.annex.bulky {
-		note(s.db, group)
+		s.addPages(&live, s.db, group)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for snapshot, group := range s.parted {
-		note(snapshot, group)
+		s.addPages(&live, snapshot, group)
 	}
 	return live
+}
+
+func (s *stateStore) addPages(to *pageSet, source pebble.Reader, group GroupID) {
+	first := s.annex.bulky[group]
+	if first == 0 {
+		return
+	}
+	c := reader{source, group, nil}.Cursor([]byte{first}, nil)
+	defer c.Close()
+	for ok := c.First(); ok && c.Key()[0] == first; ok = c.Next() {
+		_, _, pages := locate(c.Value())
+		for _, page := range pages {
+			to.add(page)
+		}
+	}
 }
 
 func (h *Host) sweepAnnex() {
