@@ -118,7 +118,7 @@ func (l *loose) follow(c *call) {
 	case sqltext.RollbackTo:
 		l.saved = l.saved[:l.find(st.Name)+1]
 		l.abort()
-	case sqltext.Query:
+	default: // DECLARE too, which reads nothing yet
 		for _, lock := range c.plan.Locks {
 			l.add(lock)
 		}
