@@ -90,6 +90,8 @@ type Result struct {
 	Printed []*Type
 	// Blind is set if such a column may be converted to the type of another, and neither is known.
 	Blind bool
+	// Overloads are the arguments whose domain may decide what is called.
+	Overloads []Overload
 
 	nodes      map[any]*Expression
 	columns    map[proto.Message][]Column

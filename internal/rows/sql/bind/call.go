@@ -41,6 +41,7 @@ func (b *binder) call(f *pg.FuncCall, e *Expression, in *level) Value {
 	positional := !f.AggWithinGroup && !slices.ContainsFunc(f.Args, func(n *pg.Node) bool { return n.GetNamedArgExpr() != nil })
 	switch {
 	case len(e.Routines) > 0:
+		b.noteOverloadedCall(f, e.Routines, candidates)
 		e.Runs = union(e.Runs, Unknown)
 		return b.ownResult(e.Routines, slices.ContainsFunc(candidates, func(c candidate) bool { return !c.function.Users }))
 	case !positional, len(args) == 1 && b.mayCast(name, args[0], candidates):

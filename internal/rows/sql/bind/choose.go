@@ -16,7 +16,8 @@ import (
 type candidate struct {
 	schema   string
 	function *Function
-	args     []*Type // nil for one of the user's types
+	args     []*Type       // nil for one of the user's types
+	domains  []schema.Name // of those arguments that have one; see noteOverloads
 }
 
 // choose returns the candidates that PostgreSQL may pick for these arguments. With all their types known, that is one.

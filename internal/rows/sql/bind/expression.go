@@ -289,6 +289,7 @@ func (b *binder) visible(name schema.Name, all []candidate) (found []candidate) 
 // operator binds one use of an operator. See apply for nodes.
 func (b *binder) operator(e *Expression, name schema.Name, nodes []*pg.Node, args []Value) Value {
 	candidates := slices.DeleteFunc(b.visible(name, b.operators[name.Name]), func(c candidate) bool { return len(c.args) != len(args) })
+	b.noteOverloads(name.Name, candidates, nodes, args, true)
 	chosen := b.choose(candidates, args, true)
 	for _, c := range chosen {
 		b.result.Implied = union(b.result.Implied, c.function)

@@ -107,6 +107,7 @@ type serverRows struct {
 		schema.Name
 		Left, Right, Function uint32
 		Orders                bool
+		Domains               map[uint32]schema.Name
 	}
 	Casts []struct {
 		Source, Target, Function uint32
@@ -192,8 +193,9 @@ func (r *serverRows) linkCallers(functions map[uint32]*Function) {
 	r.implicitTo = map[*Type][]*Function{}
 	for _, row := range r.Operators {
 		c := candidate{schema: row.Schema, function: orUnknown(functions[row.Function]), args: []*Type{r.argument(row.Left), r.argument(row.Right)}}
+		c.domains = []schema.Name{row.Domains[row.Left], row.Domains[row.Right]}
 		if row.Left == 0 {
-			c.args = c.args[1:]
+			c.args, c.domains = c.args[1:], c.domains[1:]
 		}
 		if row.Orders && c.function != Unknown {
 			c.function.Orders = true

@@ -148,6 +148,7 @@ func (t *Translation) prepare(statement *pg.Node) {
 func (t *Translation) admit() {
 	check(policy.Functions(t.Bound))
 	t.admitImplied()
+	t.admitOverloads()
 }
 
 // checkLater follows the walk.

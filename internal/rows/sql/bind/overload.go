@@ -1,0 +1,100 @@
+package bind
+
+// PostgreSQL prefers a function or operator that takes exactly a value's domain. It cannot when it is given a branch's
+// column, which has the base type. So the binder lists the places where that would change the choice.
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
+)
+
+// An Overload is an argument for which one function or operator takes a domain, and another the base type. It may be of another domain.
+type Overload struct {
+	Callee string
+	Domain schema.Name
+	Node   *pg.Node // nil if the argument has none of its own
+	Origin Origin
+}
+
+func ofDomain(v Value) bool { return v.Own }
+
+func (b *binder) noteOverloads(callee string, candidates []candidate, nodes []*pg.Node, args []Value, operator bool) {
+	if !slices.ContainsFunc(args, ofDomain) {
+		return
+	}
+	for _, c := range candidates {
+		for i, domain := range c.domains {
+			rival := func(other candidate) bool { return other.args[i] != nil && b.fits(other, args) }
+			if domain != (schema.Name{}) && args[i].Own && mayMatchExactly(c, args, operator) && slices.ContainsFunc(candidates, rival) {
+				b.result.Overloads = append(b.result.Overloads, Overload{callee, domain, nodes[i], args[i].Origin})
+			}
+		}
+	}
+}
+
+// mayMatchExactly is the only step of PostgreSQL's choice in which a domain counts.
+func mayMatchExactly(c candidate, args []Value, operator bool) bool {
+	for i, v := range args {
+		switch wanted := c.args[i]; {
+		case v.Untyped:
+			if !operator || wanted != nil {
+				return false
+			}
+		case v.Type == nil, v.Type == wanted:
+		case wanted != nil, !v.Own && !v.Type.Own:
+			return false
+		}
+	}
+	return true
+}
+
+// noteOverloadedCall takes the candidates of the server, and adds those of the catalog.
+func (b *binder) noteOverloadedCall(call *pg.FuncCall, own []*schema.Function, others []candidate) {
+	var nodes []*pg.Node
+	var args []Value
+	for _, n := range call.Args {
+		n = cmp.Or(n.GetNamedArgExpr().GetArg(), n)
+		nodes, args = append(nodes, n), append(args, b.at(n).Value)
+	}
+	if len(own)+len(others) < 2 || call.AggWithinGroup || !slices.ContainsFunc(args, ofDomain) {
+		return
+	}
+	all := slices.Clone(others)
+	for _, f := range own {
+		if c, ok := b.ownCandidate(f, call.Args); ok {
+			all = append(all, c)
+		}
+	}
+	b.noteOverloads(own[0].Name.Name, all, nodes, args, false)
+}
+
+// ownCandidate has the types that one of the catalog's functions wants, in the order of a call's arguments.
+func (b *binder) ownCandidate(f *schema.Function, given []*pg.Node) (c candidate, _ bool) {
+	if f.Kind == "a" && strings.Contains(f.Arguments, "ORDER BY") {
+		return c, false
+	}
+	inputs := slices.DeleteFunc(syntax.Parse("CREATE FUNCTION f("+f.Arguments+")").GetCreateFunctionStmt().Parameters, func(n *pg.Node) bool {
+		return n.GetFunctionParameter().Mode == pg.FunctionParameterMode_FUNC_PARAM_OUT
+	})
+	for at, arg := range given {
+		if named := arg.GetNamedArgExpr(); named != nil {
+			at = slices.IndexFunc(inputs, func(n *pg.Node) bool { return n.GetFunctionParameter().Name == named.Name })
+		}
+		if at < 0 || at >= len(inputs) {
+			return c, false
+		}
+		name := inputs[at].GetFunctionParameter().ArgType
+		if wanted := (Scope{Names: b.Names}).Type(name); wanted.Own && len(name.ArrayBounds) == 0 {
+			c.args, c.domains = append(c.args, nil), append(c.domains, syntax.Qualified(name.Names))
+		} else {
+			c.args, c.domains = append(c.args, wanted.Type), append(c.domains, schema.Name{})
+		}
+	}
+	return c, len(given) == len(inputs) || strings.Contains(f.Definition, " DEFAULT ")
+}

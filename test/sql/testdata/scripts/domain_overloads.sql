@@ -1,0 +1,36 @@
+CREATE DOMAIN usd AS numeric;
+CREATE DOMAIN eur AS numeric;
+CREATE DOMAIN email AS text;
+CREATE DOMAIN label AS text;
+CREATE TABLE t (id int PRIMARY KEY, u usd, e eur, m email, l label);
+INSERT INTO t VALUES (1, 1.25, 2.25, 'A@b', 'A');
+CREATE FUNCTION kind(v usd) RETURNS text LANGUAGE sql AS $$ SELECT 'usd' $$;
+CREATE FUNCTION kind(v numeric) RETURNS text LANGUAGE sql AS $$ SELECT 'numeric' $$;
+CREATE FUNCTION apart(usd) RETURNS text LANGUAGE sql AS $$ SELECT 'usd' $$;
+CREATE FUNCTION apart(date) RETURNS text LANGUAGE sql AS $$ SELECT 'date' $$;
+CREATE FUNCTION apart(numeric, int) RETURNS text LANGUAGE sql AS $$ SELECT 'two' $$;
+CREATE FUNCTION round(usd) RETURNS numeric LANGUAGE sql AS 'SELECT round($1, 1)';
+CREATE FUNCTION add_cents(numeric, usd) RETURNS numeric IMMUTABLE LANGUAGE sql AS 'SELECT $1 + 100 * $2';
+CREATE AGGREGATE sum(usd) (sfunc = add_cents, stype = numeric, initcond = 0);
+CREATE FUNCTION alike(email, email) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT lower($1) = lower($2)';
+CREATE OPERATOR = (leftarg = email, rightarg = email, function = alike);
+CREATE VIEW found AS SELECT id FROM t WHERE m = 'a@b';
+CREATE FUNCTION passed(v usd) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN kind(v); END $$;
+-- fork
+-- The server sees a domain's column in its base type, and would choose by that.
+SELECT kind(u) FROM t /* @refused */;
+SELECT kind(v => u) FROM t /* @refused */;
+SELECT kind(coalesce(u, u)) FROM t /* @refused */;
+SELECT kind(x) FROM (SELECT u AS x FROM t) s /* @refused */;
+SELECT kind(u) FROM (SELECT u FROM t UNION ALL SELECT u FROM t) s /* @refused */;
+SELECT kind((SELECT u FROM t)) /* @refused */;
+SELECT round(u) FROM t /* @refused */;
+SELECT sum(u) FROM t WHERE id = 1 /* @refused */;
+SELECT id FROM t WHERE m = 'a@b' /* @refused */;
+SELECT CASE m WHEN 'a@b' THEN 1 END FROM t /* @refused */;
+DELETE FROM t WHERE m = 'a@b' /* @refused */;
+SELECT kind(u::usd), round(u::usd), m::email = 'a@b', kind(1::usd), passed(u) FROM t;
+SELECT sum(u::usd), sum(e) FROM t WHERE id = 1;
+SELECT kind(x) FROM (SELECT 1::usd AS x) s;
+SELECT kind(e), kind(u + 1), apart(u), round(e), round(u, 1), l = 'a', m = 'a@b'::text, m <> 'a@b' FROM t;
+TABLE found;
