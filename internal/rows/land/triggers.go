@@ -245,7 +245,7 @@ func (st *staging) disownEdits(ctx context.Context) error {
 // refusalBy returns the error that a trigger may have raised, unless it is one that could pass or that the merge handles itself.
 func refusalBy(err error) *pgconn.PgError {
 	refusal, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok || slices.Contains([]string{"08", "40", "53", "57", "58", "TN"}, refusal.Code[:2]) || slices.Contains([]string{"55P03", codeUnsafeLabel}, refusal.Code) {
+	if !ok || slices.Contains([]string{"08", "40", "53", "57", "58", "TN"}, refusal.Code[:2]) || slices.Contains([]string{"55P03", sqlstate.IdleTimeout, codeUnsafeLabel}, refusal.Code) {
 		return nil
 	}
 	return refusal
