@@ -48,6 +48,8 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 35, all the work | `feb1982` | 7105 | 5 | 182,625 | 16, of 16 kinds | 159 to 198 | **Broken**: 1 `git`, 1 `answer`, 1 `discard`, 1 `time` |
 | 35a, `webs` and `parts` | `feb1982` | 7106 | 7 | 139,585 | None | About 180 at the start | **Broken**, by that commit's judge: 1 `partial`. By today's: none. |
 | 36, all the work | `feb1982`, with the fixes of `move` and `time` | 7108 | 6 | 212,732 | 16, of 16 kinds | 113 to 172 | Held |
+| 37, all the work | Just before `3f2d656` | 7109 | 6 | 263,721 | 19, of 19 kinds | 86 to 145 | **Broken**: 1 `answer`, 1 `conflict` |
+| 38, all the work, with the three kinds of fault that had found bugs | `3f2d656` | 7111 | 3 | 193,386 | 14 | 40 to 75 | **Broken**: 1 `conflict`. Its five restarts cost 0.6 s at most. |
 
 In run 23 none of 664 rollouts failed. Clients waited at most 2.7 s after one node's fault, 11.7 s after a primary's, and 21.5 s when every server was killed.
 
@@ -375,7 +377,7 @@ All seven breaches are open and have no case. Each was read from the record, and
 
 ## Runs 34 and later
 
-These are the first with ancestry by key, and from 34a with `limits`. Their builds had the tag `faults`, with nothing armed. Each had a new seed.
+These are the first with ancestry by key, and from 34a with `limits`. Up to run 37 their builds had the tag `faults`, with nothing armed. Each had a new seed.
 
 | Run | Check | What happened | Outcome |
 |---|---|---|---|
@@ -383,6 +385,9 @@ These are the first with ancestry by key, and from 34a with `limits`. Their buil
 | 35 | `time` (P49) | Control calls took 5.4 s after a node's restart. Run 33's 3.5 s also followed a restart, and was not traced. | [Fixed](bugs/a-restart-stalled-other-nodes-changes-for-five-seconds.md). It was not the load. |
 | 35 | `git` (P34) | After `git gc`, two branches could never join their repository again. | [Fixed](bugs/a-repository-stopped-joining-after-git-gc.md) |
 | 35 | `answer`, `discard` (P94) | A session of a branch that had changed hosts was told that it was discarded. | [Fixed](bugs/a-session-that-could-not-follow-its-branch-called-it-discarded.md), by reading |
+| 37 | `answer` (P46) | A merge got 500, since the server had ended its transaction as idle while its node was paused for 13 s. | Fixed: it gets 503. `TestATransactionThatTimedOutIdleIsUnavailable` |
+| 37 | `conflict` (P29) | In web 371, columns that the target had reverted and restored conflicted with their author, who had taken the revert. Nothing changed. | **Open**: `D-a-column-that-was-reverted-and-restored-conflicts-with-its-author`. It takes a third branch's table, which the source gave back and the target has. The base then has to be assembled, and has the columns. |
+| 38 | `conflict` (P35) | In web 7 a branch took the removal of a file that it never had, reverted that, and later got the file. The revert of that revert then landed, and left the file. The judge demands a conflict. | **Not settled**, and not replayed. Nothing was overwritten. It turns on whether a revert from absent to absent counts as a write. |
 
 Two rules changed. No limit or timing did.
 
@@ -401,3 +406,11 @@ Run 36 is the first of all the work to hold by the judge that it ran with. After
 | With the annex's `fsync` taken out, to see whether that shows | 7107 | 2.5 | 103,933 | 16, of which 4 cut every server's power | **None** |
 
 So the first run says little about that `fsync`. A node seldom flushes its state, and until then its log brings the contents back.
+Two more runs therefore had nodes that were patched to sweep and flush every second, and no fault but lost power:
+
+| With that patch | Seed | Minutes | Operations | Faults | Violations |
+|---|---|---|---|---|---|
+| With the `fsync` taken out | 7110 | 0.7 | 31,363 | 7 | 22. Every node found its annex damaged after the first cut. |
+| With it in | 7110 | 2 | 103,084 | 19, of which 10 cut every server's power | None |
+
+The patch was not kept, so `make chaos` as it stands would probably miss the loss of that `fsync`.
