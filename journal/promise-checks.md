@@ -49,7 +49,7 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 35a, `webs` and `parts` | `feb1982` | 7106 | 7 | 139,585 | None | About 180 at the start | **Broken**, by that commit's judge: 1 `partial`. By today's: none. |
 | 36, all the work | `feb1982`, with the fixes of `move` and `time` | 7108 | 6 | 212,732 | 16, of 16 kinds | 113 to 172 | Held |
 | 37, all the work | Just before `3f2d656` | 7109 | 6 | 263,721 | 19, of 19 kinds | 86 to 145 | **Broken**: 1 `answer`, 1 `conflict` |
-| 38, all the work, with the three kinds of fault that had found bugs | `3f2d656` | 7111 | 3 | 193,386 | 14 | 40 to 75 | **Broken**: 1 `conflict`. Its five restarts cost 0.6 s at most. |
+| 38, all the work, with the three kinds of fault that had found bugs | `3f2d656` | 7111 | 3 | 193,386 | 14 | 40 to 75 | **Broken**, by that commit's judge: 1 `conflict`. By today's: none. Its five restarts cost 0.6 s at most. |
 
 In run 23 none of 664 rollouts failed. Clients waited at most 2.7 s after one node's fault, 11.7 s after a primary's, and 21.5 s when every server was killed.
 
@@ -387,14 +387,15 @@ These are the first with ancestry by key, and from 34a with `limits`. Up to run 
 | 35 | `answer`, `discard` (P94) | A session of a branch that had changed hosts was told that it was discarded. | [Fixed](bugs/a-session-that-could-not-follow-its-branch-called-it-discarded.md), by reading |
 | 37 | `answer` (P46) | A merge got 500, since the server had ended its transaction as idle while its node was paused for 13 s. | Fixed: it gets 503. `TestATransactionThatTimedOutIdleIsUnavailable` |
 | 37 | `conflict` (P29) | In web 371, columns that the target had reverted and restored conflicted with their author, who had taken the revert. Nothing changed. | **Open**: `D-a-column-that-was-reverted-and-restored-conflicts-with-its-author`. It takes a third branch's table, which the source gave back and the target has. The base then has to be assembled, and has the columns. |
-| 38 | `conflict` (P35) | In web 7 a branch took the removal of a file that it never had, reverted that, and later got the file. The revert of that revert then landed, and left the file. The judge demands a conflict. | **Not settled**, and not replayed. Nothing was overwritten. It turns on whether a revert from absent to absent counts as a write. |
+| 38 | `conflict` (P35) | In web 7 a branch took the removal of a file that it never had, reverted that, and later got the file. The revert of that revert then landed, and left the file. The judge demanded a conflict. | The judge was wrong; see below. |
 
-Two rules changed. No limit or timing did.
+Three rules changed. No limit or timing did.
 
 | Run | Before | Now |
 |---|---|---|
 | 34 | A rollout's dry run that "cannot tell" was `once`, and a failed rollout. The manual allows that answer if there are schema changes, and so did `answer` and the webs. | A rollout that changed the schema asks again, and must have its answer within the minute of `hang`. For any other it is still a breach. |
 | 35a | Two branches had each joined the same two changes of a row, and one then took the other. From either base one column has changed on both sides, so the judge demanded a conflict. | With two bases, a column that both sides have as one of those does counts as unchanged. Tine's code meant that, and the manual now says it. The value is both sides' own, so nothing is overwritten. |
+| 38 | A revert that left a file or object absent, as it was, had written it. So its own revert had to conflict with a later write there. | That later write must stay, with no conflict. Tine's code meant that (`replaced`), and the manual now says it. |
 
 Run 36 is the first of all the work to hold by the judge that it ran with. After one node's fault its clients waited up to 2.9 s of the 3, so a busy machine leaves little room.
 

@@ -52,6 +52,7 @@ class Web:
         self.vague = set()  # cells of which a version may have been written that changed no value
         self.blurred = set()  # cells that a revert may have given back or overruled
         self.foreign = {}  # by merge, the branches whose work its revert gives back, or takes again, and whether that is all of it
+        self.reverts = set()  # the ids of those that landed
         self.left_out = False  # whether a merge may have left out writes of main's
         self.open = {}  # by branch and cell, the versions that the last merge may have left
 
@@ -230,6 +231,8 @@ class Web:
                 plan[cell] = [now]
             elif untouched:
                 (plan if now is after else met)[cell] = [restored]
+            elif before.value == after.value == '' and cell[0] in 'fo' and e['merge'] in self.reverts:  # that revert changed nothing there
+                plan[cell] = [now]
             else:
                 saved_again = now.value == after.value and (now.value in ('', 'dir') or not now.copies)
                 met[cell] = [now] if now.value == before.value or cell[0] == 'f' and before.value == after.value != '' else [restored] * (saved_again and cell[0] in 'fos')
@@ -239,6 +242,7 @@ class Web:
             return
         self.apply(e, target, plan | met)
         self.foreign[e['id']] = foreign, True
+        self.reverts.add(e['id'])
         if foreign and not wholly:  # by docs/merging.md, "Revert", reclaim has a say in what becomes of the descendants' work
             self.blurred |= {cell for cell, (before, after) in changes.items()
                              if cell[0] not in 'st' and not foreign & {self.author[v] for v in after.past - before.past}}
