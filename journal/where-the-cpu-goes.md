@@ -96,3 +96,17 @@ Each row is one change, in pairs of clusters side by side, [as for the annex](an
 - Composing took the door's answers from 831 of 1,000 to 930, for 80 more fetches. Order by text still goes to PostgreSQL, since it needs a collation.
 - The insert's trigger was thought to be its cost. But the direct form took the same 1.6 ms, so the time must be in the draw, which is a dozen PL/pgSQL functions on a cold backend.
 - The snapshot's pair had only some tens of writes open, where the profile had 250. It may yet pay with thousands.
+
+## What the later features cost
+
+Two comparisons with 0.5.0, on machines that ran nothing else, hours apart. Between them came mounts that outlive their process, accounts of usage, limited credentials, locks across nodes and ancestry by key.
+
+| | Per hour per core, in each run | CPU ms at 100,000 an hour: PostgreSQL; nodes; mounts; stand-ins |
+|---|---|---|
+| First: 0.5.0 | 4,798; 3,676; none | 184; 299; 153; 49 |
+| First: `e284542` | 6,046; none; 6,270 | 118–121; 298–301; 136–137; 42–43 |
+| Second: 0.5.0 | 3,045; none; 4,976 | 176; 285; 137; 47 |
+| Second: `0a3b829` | 4,538; 5,551; 4,868 | 129; 304; 171; 44, and on a busy host 145; 342; 205; 52 |
+
+The mounts went from a tenth under 0.5.0's to a quarter over. Their journal is the suspect, though a profile gave it only 3 to 7%: it has not been timed alone on this workload.
+Ready p99 at the first rate fell from 223–485 ms to 145–222, so every run now has a figure.
