@@ -139,13 +139,16 @@ func (p *Planner) allowCustom(ctx context.Context, conn *pgx.Conn, catalog *sche
 
 const noticesKey = "notices"
 
+// takeTurn waits for whoever is using the database, and so has locked that table. It comes first, since they may yet read what the set-up replaces.
+const takeTurn = `CREATE SCHEMA IF NOT EXISTS tine; CREATE TABLE IF NOT EXISTS tine.turn (extensions text[]); LOCK tine.turn;`
+
 func (p *Planner) furnish(ctx context.Context, config *pgx.ConnConfig, role string, extensions []string) error {
 	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return err
 	}
 	defer conn.Close(ctx)
-	if _, err := conn.Exec(ctx, "CREATE SCHEMA IF NOT EXISTS tine;"+p.Describe+scratchSQL+"GRANT SELECT ON tine.present TO "+role); err != nil {
+	if _, err := conn.Exec(ctx, takeTurn+p.Describe+scratchSQL+"GRANT SELECT ON tine.present TO "+role); err != nil {
 		return err
 	}
 	var current bool

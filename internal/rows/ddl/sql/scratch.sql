@@ -1,5 +1,4 @@
 -- Sets up a scratch database. Statements run there as its owner, who has no other right.
-CREATE TABLE IF NOT EXISTS tine.turn (extensions text[]); -- locked by whoever is using the database
 GRANT USAGE ON SCHEMA tine TO pg_database_owner;
 GRANT SELECT, UPDATE ON tine.turn TO pg_database_owner;
 
