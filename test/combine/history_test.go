@@ -111,6 +111,17 @@ func TestCrissCross(t *testing.T) {
 		main.work(20, "20")
 		require.Len(t, winner.merge(api.MergeRequest{Into: main.Name, Combine: true}).Conflicts, 3)
 	})
+	t.Run("two equal changes do not count as one", func(t *testing.T) { // each side may have taken one from a count
+		for column, earlier := range map[string]string{"c10": "10", "c20": "20"} {
+			main, prepared := cross(t)
+			for _, side := range []*desk{main, prepared} {
+				side.sql(fmt.Sprintf(`UPDATE :T SET %s = '%s'`, column, earlier))
+			}
+			conflicts := prepared.merge(api.MergeRequest{Into: main.Name, Combine: true}).Conflicts
+			require.Len(t, conflicts, 1)
+			require.Contains(t, conflicts[0].Detail, fmt.Sprintf("both sides changed %q", column))
+		}
+	})
 }
 
 // Both sides take a change from a branch that is neither of them, and one undoes it.

@@ -56,6 +56,16 @@ func (k Key) Bases(kept []Version) (bases []int, refusal string) {
 	return bases, ""
 }
 
+// WithRoot adds to two bases their own base, if that is kept. Only it can tell which of the two changed what they differ in.
+func WithRoot(bases []int, kept []Version) []int {
+	if len(bases) == 2 {
+		if root := (Merge{Source: kept[bases[0]], Target: kept[bases[1]]}).Base(kept); root >= 0 {
+			return append(bases, root)
+		}
+	}
+	return bases
+}
+
 // Outcome is what has become of a key's value.
 type Outcome int
 

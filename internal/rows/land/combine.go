@@ -36,7 +36,7 @@ type joins struct {
 	rows    map[string]joinedRow    // by key
 	refused map[string]string       // why each other key that both sides updated is not joined
 	fresh   map[*schema.Column]bool // the columns that the merge has just given the target
-	bases   []lineage.Table         // of the rows that are being compared; two after a criss-cross
+	bases   []lineage.Table         // of the rows that are being compared; two after a criss-cross, and then their root if it is kept
 	keys    []string                // of those
 }
 
@@ -80,11 +80,15 @@ func (l *landing) JoinedKeys() []string { return slices.Sorted(maps.Keys(l.joins
 
 // differs is SQL for whether a column of row o or t differs from the base. Where two
 // bases differ, or there is none, the sides must hold one value or both have changed it.
+// That must be the value which one base changed the root's to: both may have set it back.
 func (l *landing) differs(c *schema.Column, row string) string {
 	differs := func(a, b string) string { return fmt.Sprintf("(%s IS DISTINCT FROM %s)", a, b) }
 	var was []string
+	var root string
 	for i, base := range l.joins.bases {
-		if column := base.ColumnByID(l.Theirs.ColumnID(c)); column != nil {
+		if column := base.ColumnByID(l.Theirs.ColumnID(c)); column != nil && i == 2 {
+			root = l.Text(column, "b2")
+		} else if column != nil {
 			was = append(was, l.Text(column, fmt.Sprint("b", i)))
 		}
 	}
@@ -99,7 +103,11 @@ func (l *landing) differs(c *schema.Column, row string) string {
 	case len(was) == 1:
 		return differs(l.Text(c, row), was[0])
 	}
-	return fmt.Sprintf("(%s AND %s OR %s AND %s)", differs(l.Text(c, row), was[0]), differs(l.Text(c, row), was[1]), differs(was[0], was[1]), apart)
+	doubt := "true"
+	if root != "" {
+		doubt = fmt.Sprintf("(%s OR NOT %s OR %s AND %s)", apart, differs(l.Text(c, row), root), differs(was[0], root), differs(was[1], root))
+	}
+	return fmt.Sprintf("(%s AND %s OR %s AND %s)", differs(l.Text(c, row), was[0]), differs(l.Text(c, row), was[1]), differs(was[0], was[1]), doubt)
 }
 
 // Generated returns the shared columns that are computed from the others.

@@ -204,6 +204,7 @@ func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment
 	}
 	if q.Keys != nil {
 		j.bases, j.noBase = j.Bases(kept)
+		j.bases = ancestry.WithRoot(j.bases, kept)
 	}
 	j.forgets = j.Forgetting(horizon)
 	if j.forgets == ancestry.ForgetOverwritten && found.gone {
