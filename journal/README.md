@@ -182,6 +182,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 ## Checks
 
 - [Runs of the promise check](promise-checks.md)
+- [A second reading of the checks that changed for 0.6.0](changed-checks-of-0.6.0.md)
 - [The checker's runs](checker-runs.md)
 - [Bugs that the checker found](bugs-found.md)
 - [CI in a quarter of an hour](quick-ci.md)

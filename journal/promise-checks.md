@@ -394,7 +394,7 @@ Three rules changed. No limit or timing did.
 | Run | Before | Now |
 |---|---|---|
 | 34 | A rollout's dry run that "cannot tell" was `once`, and a failed rollout. The manual allows that answer if there are schema changes, and so did `answer` and the webs. | A rollout that changed the schema asks again, and must have its answer within the minute of `hang`. For any other it is still a breach. |
-| 35a | Two branches had each joined the same two changes of a row, and one then took the other. From either base one column has changed on both sides, so the judge demanded a conflict. | With two bases, a column that both sides have as one of those does counts as unchanged. Tine's code meant that, and the manual now says it. The value is both sides' own, so nothing is overwritten. |
+| 35a | Two branches had each joined the same two changes of a row, and one then took the other. From either base one column has changed on both sides, so the judge demanded a conflict. | With two bases, a column that both sides have as one of those does counts as unchanged. Tine's code meant that, and the manual now says it. The value is both sides' own, so nothing seemed to be overwritten. [That was too wide](bugs/two-equal-changes-counted-as-one-after-crossed-merges.md). |
 | 38 | A revert that left a file or object absent, as it was, had written it. So its own revert had to conflict with a later write there. | That later write must stay, with no conflict. Tine's code meant that (`replaced`), and the manual now says it. |
 
 Run 36 is the first of all the work to hold by the judge that it ran with. After one node's fault its clients waited up to 2.9 s of the 3, so a busy machine leaves little room.

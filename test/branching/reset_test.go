@@ -190,13 +190,22 @@ func TestASessionOutlastsAResetAndItsTransactionDoesNot(t *testing.T) {
 	}
 	require.True(t, scalar[bool](t, idle, "SELECT pg_advisory_unlock(7)"))
 
-	var sleeper sync.WaitGroup
-	sleeper.Go(func() { requireState(t, "40001", fresh, "BEGIN; SELECT pg_sleep(50)") })
-	require.Eventually(t, func() bool {
-		return scalar[bool](t, idle, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')")
-	}, time.Minute, 10*time.Millisecond)
-	b.reset(checkpoint)
-	sleeper.Wait()
+	resetDuring := func(sleep func()) {
+		var sleeper sync.WaitGroup
+		sleeper.Go(sleep)
+		require.Eventually(t, func() bool {
+			return scalar[bool](t, idle, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')")
+		}, time.Minute, 10*time.Millisecond)
+		b.reset(checkpoint)
+		sleeper.Wait()
+	}
+	b.set("k", "after")
+	resetDuring(func() { // a lone read is repeated, on the new state
+		var got string
+		assert.NoError(t, fresh.QueryRow(ctx, "SELECT v FROM "+b.area+", pg_sleep(CASE v WHEN 'after' THEN 50 ELSE 0 END) WHERE k = 'k'").Scan(&got))
+		assert.Equal(t, "before", got)
+	})
+	resetDuring(func() { requireState(t, "40001", fresh, "BEGIN; SELECT pg_sleep(50)") })
 
 	b.discard()
 	_, err := idle.Exec(ctx, "SELECT 1")

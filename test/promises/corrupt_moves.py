@@ -54,6 +54,17 @@ def overtaken_merge_lands(tree: Event) -> None:
     next(w for w in tree['writes'] if 'refused' in w and w['marks'][0] in shown)['refused'] = True
 
 
+def no_host_takes_a_branch(events: list[Event]) -> None:
+    calls = [c for tree in events if tree['k'] == 'tree' for c in tree['calls'] if c['call'] == 'relocation' and c['ok']]
+    if not calls:
+        raise IndexError
+    for tree in events:
+        if tree['k'] == 'tree':
+            tree['last identity'] = tree['identity']
+    for c in calls:
+        c.update(ok=False, to=c['from'], err='no other row host is active and well')
+
+
 def first(events: list[Event], **has: object) -> Event:
     return next(e for e in events if all(e.get(k) == v for k, v in has.items()))
 
@@ -88,4 +99,4 @@ DAMAGES: list[tuple[str, Damage, str]] = [
     ('write_fails_for_nothing', lambda t: t['writes'].append({'marks': ['r-1'], 's': -1, 'e': -1, 'err': 'SQLSTATE 40001'}), 'handle'),
     ('repeated_reset_moves_twice', lambda t: t['log'].append({'Move': 'reset'}), 'log'),
 ]
-CORRUPTIONS = [(name, in_a_sound_tree(damage), want) for name, damage, want in DAMAGES]
+CORRUPTIONS = [(name, in_a_sound_tree(damage), want) for name, damage, want in DAMAGES] + [('no_host_takes_a_branch', no_host_takes_a_branch, 'handle')]

@@ -10,6 +10,7 @@ def gist(message):
 
 
 KEPT_SECONDS = 40
+REMEMBERED_COPIES = 8  # how far a version's record is sure to reach
 Ends = dict[str, list[Version]]  # by cell, the versions that a merge may leave
 
 
@@ -159,6 +160,11 @@ class Web:
         latest = [self.cuts[i] for i in common.difference(*(self.cuts[i][0] for i in common))]
         return [since.now] + [cells for _, cells, b in latest if not b.discarded or source.descends_from(b) or target.descends_from(b)]
 
+    def may_be_reclaimed(self, m: Meeting) -> bool:
+        """Whether a choice may have stopped giving way, which by docs/merging.md takes a writer that is gone."""
+        too_long = any(len(side.line) > REMEMBERED_COPIES for side in (m.ours, m.theirs, m.since))
+        return too_long or any(self.author[v].discarded for v in m.both | m.since.past)
+
     def offers(self, e: Event, source: Branch, target: Branch, since: Branch) -> list[str]:
         received = target.received | since.received
         cells = [cell for cell in source.now if not cell.startswith(('x', *(e.get('exclude') or ())))]
@@ -184,7 +190,7 @@ class Web:
                     (plan if m.theirs.past | brought == m.ours.past else met)[cell] = [self.counted(m.theirs.past | brought)]
             elif cell in self.blurred:
                 met[cell] = m.anything()
-            elif (end := m.plain()) and not m.has_choice():
+            elif (end := m.plain()) and not (m.has_choice() and self.may_be_reclaimed(m)):
                 plan[cell] = [end]
             else:
                 met[cell] = [*filter(None, [end]), *m.settlements()]

@@ -204,6 +204,11 @@ def ended_by_move(e: Event, trees: list[Event]) -> bool:
 def judge_moves(of: dict[str, list[Event]], broke: Callable[[str, Event, str], None], n: Counter[str]) -> None:
     faults = [{'s': f['s'], 'e': f['e'] + AFTERMATH_SECONDS} for f in of['fault']]
     reverted = reverted_on_main(of)
+    # A host that lags takes no branch, even with no fault. That must be the exception.
+    tried = [c for tree in of['tree'] for c in relocations(tree) if tree['side'] != 'real']
+    done, no_host = sum(c['ok'] for c in tried), sum('no other row host' in c.get('err', '') and not meets(c, faults) for c in tried)
+    if tried and done <= no_host:
+        broke('handle', of['plan'][0], f'{done} of {len(tried)} relocations were done, and {no_host} found no host though there was no fault')
     for tree in of['tree']:
         moves = landed_moves(tree)
         n[f"moves: under {tree['mounted']} mounts"] += len(moves)

@@ -102,8 +102,12 @@ class Meeting:
             yield self.theirs if self.left_out else replace(self.choose('theirs'), again=True)
         shared = [v for v in self.both | self.since.past | {NEVER} if v.within(self.ours.past) and v.within(self.theirs.past | self.since.past)]
         single = [(v,) for v in shared if self.is_base(v)]
-        for values in {frozenset(v.value for v in bases) for bases in single or (pair for pair in combinations(shared, 2) if self.is_base(*pair))}:
-            joins = {self.join(self.caught_up(value, values)) for value in values}
+        roots: dict[frozenset[str], set[str]] = {}  # by the values of some bases, those of their own base
+        for bases in single or (pair for pair in combinations(shared, 2) if self.is_base(*pair)):
+            between = Meeting(self.e, self.cell, bases[0], bases[-1], NEVER)
+            roots.setdefault(frozenset(v.value for v in bases), set()).update(v.value for v in self.both if v.value and between.is_base(v))
+        for values, earlier in roots.items():
+            joins = {self.join(self.caught_up(value, values, earlier)) for value in values}
             if by_contents and values == {ours}:
                 yield self.choose('theirs')
             elif values == {theirs} and (by_contents or self.left_out and not theirs):
@@ -111,12 +115,14 @@ class Meeting:
             elif len(joins) == 1 and (value := joins.pop()):
                 yield Version(value, self.picked)
 
-    def caught_up(self, base: str, bases: frozenset[str]) -> str:
-        """One of two bases of a row, with each column that both sides have as the other does. That is one change, which each has taken."""
+    def caught_up(self, base: str, bases: frozenset[str], roots: set[str]) -> str:
+        """One of two bases of a row, with each column that both sides have as the other changed it. That is one change, which each has taken."""
         if self.cell[0] not in 'rg' or not all((self.ours.value, self.theirs.value, *bases)):
             return base
         columns = zip(*(v.split('|') for v in (base, self.ours.value, self.theirs.value, *bases)))
-        return '|'.join(o if o == t and o in either else b for b, o, t, *either in columns)
+        one_write = self.ours.line[-1] is self.theirs.line[-1]
+        return '|'.join(o if o == t and o in either and (one_write or any(root.split('|')[i] != o for root in roots)) else b
+                        for i, (b, o, t, *either) in enumerate(columns))
 
     def anything(self) -> list[Version]:
         """For a cell whose past is not known."""

@@ -48,6 +48,18 @@ var migration = []struct {
 
 func TestEveryForkKeepsItsSchema(t *testing.T) {
 	t.Parallel()
+	forkAtEachStep(t)
+}
+
+// TestMain has every table that has rows copied beside the pulls. This one runs alone, since it changes that.
+func TestSmallTablesAreCopiedInTheTurn(t *testing.T) {
+	pages := smallPages
+	t.Cleanup(func() { smallPages = pages }) // once the follower has stopped
+	smallPages = 128
+	forkAtEachStep(t)
+}
+
+func forkAtEachStep(t *testing.T) {
 	w := newWorld(t, awkwardSchema(t))
 	w.check()
 	for _, step := range migration {
