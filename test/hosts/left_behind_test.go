@@ -2,6 +2,7 @@ package hosts_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,8 +96,13 @@ func TestBranchesThatHaveLeftAHostOutliveIt(t *testing.T) {
 	parent.exec(`TABLE notes`) // after which its session has left too
 
 	c.Down(t, "host1")
+	c.Down(t, "host2")
+	refuses(t, c, "does not answer, and may have", "host", "remove", "host1", "--lost", "--discard")
+	c.Up(t, "host2")
 	refuses(t, c, "--discard", "host", "remove", "host1", "--lost")
-	c.Tine(t, "host", "remove", "host1", "--lost", "--discard")
+	require.Eventually(t, func() bool {
+		return c.Command(t, "host", "remove", "host1", "--lost", "--discard").Run() == nil
+	}, 2*time.Minute, 100*time.Millisecond, "the node never heard from host2 again")
 	_, err = c.Client.Branch(t.Context(), stayed.Name)
 	require.ErrorIs(t, err, branch.ErrNotFound)
 	c.Tine(t, "host", "resume", "host3")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -52,16 +53,18 @@ func (s *Store) Mirror(ctx context.Context, home *Store, view *branch.View, cut 
 }
 
 // Mirrored reports whether a cut of a branch is durably readable here already. Its home is not asked.
-func (s *Store) Mirrored(ctx context.Context, id branch.ID, cut *branch.Cut) bool {
+func (s *Store) Mirrored(ctx context.Context, id branch.ID, cut *branch.Cut) (bool, error) {
 	var through string
 	err := durably(ctx, s.imports, func(conn *pgxpool.Conn) error { // a write, so that the copy's own commit is confirmed with it
-		return conn.QueryRow(ctx, `UPDATE tine.mirrors SET through = through WHERE branch = $1 RETURNING through::text`, id).Scan(&through)
+		return conn.QueryRow(ctx, `UPDATE tine.mirrors SET through = through WHERE branch = $1 RETURNING coalesce(through::text, '')`, id).Scan(&through)
 	})
-	if err != nil {
-		return false
+	if errors.Is(err, pgx.ErrNoRows) {
+		return false, nil
+	} else if err != nil || through == "" {
+		return false, err
 	}
 	held, err := branch.ParseSnapshot(through)
-	return err == nil && held.Covers(cut.Rows.Snapshot)
+	return err == nil && held.Covers(cut.Rows.Snapshot), err
 }
 
 func (m *mirroring) run(ctx context.Context, s *Store) error {

@@ -63,9 +63,9 @@ func (r *Router) mirror(ctx context.Context, to *server, view *branch.View, cut 
 
 // holds asks the server whether it has a cut already: another node may have made the copy before the branch's home went down.
 func (m *mirror) holds(ctx context.Context, to *server, id branch.ID, cut *branch.Cut) (held bool) {
-	_ = to.while(ctx, func(ctx context.Context) error { // one that does not answer holds nothing
-		held = to.Mirrored(ctx, id, cut)
-		return nil
+	_ = to.while(ctx, func(ctx context.Context) (err error) { // one that does not answer holds nothing
+		held, err = to.Mirrored(ctx, id, cut)
+		return err
 	})
 	m.mu.Lock()
 	defer m.mu.Unlock()

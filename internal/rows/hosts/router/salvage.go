@@ -20,24 +20,34 @@ func (r *Router) Salvage(ctx context.Context, host branch.HostID) error {
 	if len(needed) == 0 || r.Managed() {
 		return nil
 	}
-	var survivors []*server
-	for _, id := range r.present() {
-		if id == host {
-			continue
-		}
-		if s, err := r.server(ctx, id); err == nil { // another may be lost too
-			survivors = append(survivors, s)
-		}
-	}
+	silent := map[branch.HostID]error{} // another may be lost too
 	for _, view := range slices.SortedFunc(maps.Keys(needed), func(a, b *branch.View) int { return cmp.Compare(a.Branch, b.Branch) }) {
 		if r.inheritsFrom(host, view) {
 			continue
 		}
-		if err := r.salvage(ctx, survivors, view, needed[view]); err != nil {
+		if err := r.salvage(ctx, view, needed[view], silent); err != nil {
 			return err
 		}
 	}
-	return ctx.Err()
+	return cmp.Or(ctx.Err(), r.checkStranded(host, silent))
+}
+
+// checkStranded refuses to give a branch up if its home, which may have all that it inherits, could not be asked.
+func (r *Router) checkStranded(host branch.HostID, silent map[branch.HostID]error) error {
+	doubtful := map[string]*branch.View{}
+	r.manifest.Read(func(s *manifest.State) {
+		for b := range s.Live(0) {
+			if silent[b.Host] != nil {
+				doubtful[b.Name] = s.View(b.ID)
+			}
+		}
+	})
+	for _, name := range slices.Sorted(maps.Keys(doubtful)) {
+		if view := doubtful[name]; r.inheritsFrom(host, view) {
+			return branch.ErrInvalid.Withf("row host %q does not answer, and may have all that %q inherits from the lost host; try again once it does, or discard that branch", r.record(view.Host).Name, name)
+		}
+	}
+	return nil
 }
 
 // inheritsFrom reports whether only a host has one of a branch's ancestors.
@@ -50,16 +60,16 @@ func (r *Router) inheritsFrom(host branch.HostID, view *branch.View) bool {
 	return false
 }
 
-func (r *Router) salvage(ctx context.Context, survivors []*server, view *branch.View, cuts []*branch.Cut) error {
+func (r *Router) salvage(ctx context.Context, view *branch.View, cuts []*branch.Cut, silent map[branch.HostID]error) error {
 	if len(cuts) > 0 && !view.ReadOnly {
 		slices.SortFunc(cuts, func(a, b *branch.Cut) int { return b.Compare(a) })
-		at := slices.IndexFunc(survivors, func(s *server) bool { return new(mirror).holds(ctx, s, view.Branch, cuts[0]) })
-		if at < 0 {
+		survivors, holder := r.askForMirror(ctx, view, cuts[0], silent)
+		if holder == nil {
 			return nil
 		}
 		err := r.bring(ctx, r.main, view.Parent, view.Cut)
 		if err == nil {
-			err = survivors[at].while(ctx, func(ctx context.Context) error { return r.send(ctx, survivors[at], r.main, view, cuts[0]) })
+			err = holder.while(ctx, func(ctx context.Context) error { return r.send(ctx, holder, r.main, view, cuts[0]) })
 		}
 		if err == nil {
 			err = r.salvageReadings(ctx, survivors, cuts)
@@ -69,6 +79,26 @@ func (r *Router) salvage(ctx context.Context, survivors []*server, view *branch.
 		}
 	}
 	return r.noteArchived(ctx, []branch.ID{view.Branch})
+}
+
+// askForMirror returns the other servers that answer, and one that has a cut of a branch, if any does. It notes the rest in silent.
+func (r *Router) askForMirror(ctx context.Context, view *branch.View, cut *branch.Cut, silent map[branch.HostID]error) (survivors []*server, holder *server) {
+	for _, id := range r.present() {
+		if id == view.Host || silent[id] != nil {
+			continue
+		}
+		silent[id] = r.on(ctx, id, func(ctx context.Context, s *server) error {
+			held, err := s.Mirrored(ctx, view.Branch, cut)
+			if err == nil {
+				survivors = append(survivors, s)
+			}
+			if held {
+				holder = cmp.Or(holder, s)
+			}
+			return err
+		})
+	}
+	return survivors, holder
 }
 
 var errNoReadings = errors.New("the server has no readings of that cut")
