@@ -26,6 +26,7 @@ type Variables struct {
 	types   map[string]*bind.Type // of the innermost, or else the last, of each name; nil if not known
 	untyped map[string]bool       // some declaration of the name has a type that is not known, or is polymorphic
 	spelled map[string]string     // the types of those, and of records' fields, that are a regclass or the like
+	columns map[string]string     // see LikeColumn
 	blocks  []block               // that are open, outermost first
 	Result  *bind.Type
 
@@ -57,7 +58,9 @@ func (v *Variables) Leave() {
 
 // NewVariables has those that any routine may.
 func NewVariables() *Variables {
-	return &Variables{names: []string{"new", "old", "found"}, types: map[string]*bind.Type{}, spelled: map[string]string{}, untyped: map[string]bool{}}
+	return &Variables{
+		names: []string{"new", "old", "found"}, types: map[string]*bind.Type{}, spelled: map[string]string{}, untyped: map[string]bool{}, columns: map[string]string{},
+	}
 }
 
 // Declare takes nil for a type that is not known.
@@ -71,6 +74,23 @@ func (v *Variables) Declare(name string, kind *bind.Type) {
 	}
 	v.untyped[name] = v.untyped[name] || kind == nil || kind.Kind == "p"
 	v.names, v.types[name], v.spelled[name] = append(v.names, name), kind, Of(kind)
+}
+
+// NoteLike takes the variable, column or field from which a declaration copies its type, if any.
+func (v *Variables) NoteLike(name string, like []string) {
+	if last := len(like) - 1; last > 0 {
+		v.columns[name] = like[last]
+	} else if last == 0 {
+		v.columns[name] = cmp.Or(v.columns[like[0]], v.columns[name])
+	}
+}
+
+// LikeColumn returns the name of the column whose %TYPE a variable of that name has been given, or "".
+func (v *Variables) LikeColumn(name string) string {
+	if v == nil {
+		return ""
+	}
+	return v.columns[name]
 }
 
 // All returns their names.

@@ -183,7 +183,7 @@ func (b *binder) choice(c *pg.CaseExpr, e *Expression, in *level) Value {
 		if c.Arg == nil {
 			b.conditions(in, when.Expr)
 		} else {
-			b.operator(e, schema.Name{Name: "="}, []*pg.Node{nil, when.Expr}, []Value{subject, b.expression(when.Expr, in)})
+			b.compareSubject(e, c.Arg, when.Expr, []Value{subject, b.expression(when.Expr, in)})
 		}
 		arms = append(arms, when.Result)
 	}

@@ -20,21 +20,37 @@ type Overload struct {
 	Domain schema.Name
 	Node   *pg.Node // nil if the argument has none of its own
 	Origin Origin
+	Opaque bool // it is in a routine, and its type shows only at run time
 }
 
-func ofDomain(v Value) bool { return v.Own }
+func (b *binder) mayBeOfDomain(v Value) bool { return v.Own || b.Routine && v.Opaque() }
 
 func (b *binder) noteOverloads(callee string, candidates []candidate, nodes []*pg.Node, args []Value, operator bool) {
-	if !slices.ContainsFunc(args, ofDomain) {
+	if !slices.ContainsFunc(args, b.mayBeOfDomain) {
 		return
 	}
 	for _, c := range candidates {
 		for i, domain := range c.domains {
-			rival := func(other candidate) bool { return other.args[i] != nil && b.fits(other, args) }
-			if domain != (schema.Name{}) && args[i].Own && mayMatchExactly(c, args, operator) && slices.ContainsFunc(candidates, rival) {
-				b.result.Overloads = append(b.result.Overloads, Overload{callee, domain, nodes[i], args[i].Origin})
+			if domain == (schema.Name{}) || !b.mayBeOfDomain(args[i]) || !mayMatchExactly(c, args, operator) {
+				continue
+			}
+			seen := slices.Clone(args) // by the server, if the argument is of that domain
+			if seen[i].Opaque() {
+				seen[i] = Scope{Names: b.Names}.namedType(domain)
+			}
+			if slices.ContainsFunc(candidates, func(other candidate) bool { return other.args[i] != nil && b.fits(other, seen) }) {
+				b.result.Overloads = append(b.result.Overloads, Overload{callee, domain, nodes[i], args[i].Origin, b.Routine && args[i].Opaque()})
 			}
 		}
+	}
+}
+
+// compareSubject binds one WHEN of a CASE that has a subject, which can hold no cast but may decide an overload.
+func (b *binder) compareSubject(e *Expression, subject, when *pg.Node, values []Value) {
+	before := len(b.result.Overloads)
+	b.operator(e, schema.Name{Name: "="}, []*pg.Node{nil, when}, values)
+	for i, o := range b.result.Overloads[before:] {
+		b.result.Overloads[before+i].Node = cmp.Or(o.Node, subject)
 	}
 }
 
@@ -62,7 +78,7 @@ func (b *binder) noteOverloadedCall(call *pg.FuncCall, own []*schema.Function, o
 		n = cmp.Or(n.GetNamedArgExpr().GetArg(), n)
 		nodes, args = append(nodes, n), append(args, b.at(n).Value)
 	}
-	if len(own)+len(others) < 2 || call.AggWithinGroup || !slices.ContainsFunc(args, ofDomain) {
+	if len(own)+len(others) < 2 || call.AggWithinGroup || !slices.ContainsFunc(args, b.mayBeOfDomain) {
 		return
 	}
 	all := slices.Clone(others)

@@ -40,6 +40,8 @@ type Translator interface {
 
 	// Expression translates one. If prints is set, the statement turns it into text.
 	Expression(text string, prints bool) string
+	// Subject is Expression for the value that a CASE statement compares.
+	Subject(text string) string
 	// Assigned is Expression for the value of a variable or field, or with no target, of RETURN.
 	Assigned(text string, prints bool, target []string) string
 	// Rows translates the query of a cursor or of RETURN QUERY, or, if it fills a record, of a loop.

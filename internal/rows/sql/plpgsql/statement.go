@@ -182,7 +182,9 @@ func (p *program) command(first string) {
 	case "case":
 		p.keep(1)
 		p.searched = append(p.searched, p.at("when"))
-		p.expression("when")
+		if text := p.take(p.find("when")); text != "" {
+			p.write(p.Subject(text))
+		}
 	case "for":
 		p.forLoop()
 	case "foreach":

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -48,9 +49,7 @@ func (t *Translation) declaredType(e *pg.Node) string {
 		}
 		return ""
 	case *pg.Node_FuncCall:
-		passesType := slices.Contains(typePassers, qualified(v.FuncCall.Funcname).Name) ||
-			slices.ContainsFunc(known.Routines, func(f *schema.Function) bool { return polymorphic.MatchString(f.Result) })
-		if passesType && t.givesDomain(v.FuncCall.Args...) {
+		if passesType(v.FuncCall, known) && t.givesDomain(v.FuncCall.Args...) {
 			panic(errComputedDomain)
 		}
 		return ""
@@ -68,6 +67,12 @@ var typePassers = []string{
 }
 
 var polymorphic = lazy.Compile(`\bany(compatible)?(element|array|nonarray|enum|range|multirange)?\b`)
+
+// passesType reports whether a call's result may take its type from an argument.
+func passesType(call *pg.FuncCall, known bind.Expression) bool {
+	return slices.Contains(typePassers, qualified(call.Funcname).Name) ||
+		slices.ContainsFunc(known.Routines, func(f *schema.Function) bool { return polymorphic.MatchString(f.Result) })
+}
 
 // givesDomain reports whether any of the arguments has a domain that the server does not see.
 func (t *Translation) givesDomain(arguments ...*pg.Node) bool {
@@ -102,6 +107,9 @@ func (t *Translation) admitOverloads() {
 		doubtful := o.Node != nil && attempt(func() { declared = t.declaredType(o.Node) }) != nil
 		if domain, rest := schema.SplitName(declared); doubtful || domain == o.Domain && rest == "" {
 			panic(sqlstate.Hinted(unsupported("giving a domain's column to %s, which is overloaded for that domain,", o.Callee), "Cast the value to the domain."))
+		}
+		if o.Opaque && o.Node != nil && t.mayBeFieldOf(o.Domain, o.Node) {
+			panic(sqlstate.Hinted(unsupported("giving a record's field to %s, which is overloaded for a domain that it may have,", o.Callee), "Cast the field to its type."))
 		}
 	}
 }

@@ -125,6 +125,7 @@ func (p *program) Declare(name, kind string, like []string) {
 		declared = declared.Array()
 	}
 	v.Declare(name, declared)
+	v.NoteLike(name, like)
 }
 
 func (p *program) Enter(label string) { p.t.objects.Variables.Enter(label) }
@@ -180,6 +181,16 @@ func (p *program) RowType(parts []string) string {
 }
 
 func (p *program) Expression(text string, prints bool) string { return p.value(text, prints, nil) }
+
+func (p *program) Subject(text string) string {
+	t := p.sql()
+	if attempt(func() { t.Bind(parse("SELECT (" + text + ") = NULL")) }) == nil { // otherwise it fails below
+		if err := attempt(t.admitOverloads); err != nil {
+			return refusal(err)
+		}
+	}
+	return p.Expression(text, false)
+}
 
 func (p *program) Assigned(text string, prints bool, target []string) string {
 	if target == nil {

@@ -1,0 +1,51 @@
+CREATE DOMAIN usd AS numeric;
+CREATE DOMAIN email AS text;
+CREATE DOMAIN unstored AS int;
+CREATE TABLE t (id int PRIMARY KEY, u usd, n numeric, m email, note text);
+CREATE TABLE marked (id int PRIMARY KEY, u usd, note text);
+INSERT INTO t VALUES (1, 1.25, 2, 'A@b');
+CREATE FUNCTION kind(v usd) RETURNS text RETURN 'usd';
+CREATE FUNCTION kind(v numeric) RETURNS text RETURN 'numeric';
+CREATE FUNCTION apart(usd) RETURNS text RETURN 'usd';
+CREATE FUNCTION apart(date) RETURNS text RETURN 'date';
+CREATE FUNCTION spare(unstored) RETURNS text RETURN 'unstored';
+CREATE FUNCTION spare(int) RETURNS text RETURN 'int';
+CREATE FUNCTION alike(email, email) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT lower($1) = lower($2)';
+CREATE OPERATOR = (leftarg = email, rightarg = email, function = alike);
+CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.note := kind(NEW.u); RETURN NEW; END $$;
+CREATE TRIGGER mark BEFORE INSERT ON marked FOR EACH ROW EXECUTE FUNCTION mark();
+CREATE FUNCTION plain() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  NEW.note := concat(kind(NEW.u::usd), kind(NEW.n), kind(NEW.u + 1), apart(NEW.u), NEW.id = OLD.id, NEW.m::email = 'a@b', lower(NEW.m) = 'a@b',
+    TG_OP = 'INSERT', TG_OP IN ('INSERT', 'UPDATE'), CASE TG_OP WHEN 'INSERT' THEN 1 END);
+  RETURN NEW;
+END $$;
+CREATE TRIGGER plain BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION plain();
+CREATE VIEW renamed AS SELECT id, u AS cost FROM t;
+CREATE FUNCTION instead() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM kind(NEW.cost); RETURN NEW; END $$;
+CREATE TRIGGER instead INSTEAD OF INSERT ON renamed FOR EACH ROW EXECUTE FUNCTION instead();
+CREATE FUNCTION by_name(p t) RETURNS text LANGUAGE sql AS 'SELECT kind(p.u)';
+CREATE FUNCTION by_number(t) RETURNS text LANGUAGE sql AS 'SELECT kind($1.u)';
+CREATE FUNCTION allowed() RETURNS text LANGUAGE plpgsql AS $$ DECLARE r record; w t; v usd; BEGIN
+  SELECT * INTO r FROM t WHERE id = 1;
+  SELECT * INTO w FROM t WHERE id = 1;
+  v := r.u;
+  RETURN concat(kind(r.u::usd), kind(r.n::numeric), kind(w.n), kind(v), apart(r.u), spare(r.id), r.id = 1);
+END $$;
+-- fork
+INSERT INTO marked VALUES (1, 5) /* @refused */;
+INSERT INTO renamed VALUES (1, 5) /* @refused */;
+SELECT by_name(t) FROM t /* @refused */;
+SELECT by_number(t) FROM t /* @refused */;
+DO $$ DECLARE r record; BEGIN SELECT u AS x INTO r FROM t; PERFORM kind(r.x); END $$ /* @refused */;
+DO $$ DECLARE r record; BEGIN FOR r IN TABLE t LOOP IF r.m = 'a@b' THEN END IF; END LOOP; END $$ /* @refused */;
+DO $$ DECLARE r t%ROWTYPE; BEGIN PERFORM kind(v => r.u); END $$ /* @refused */;
+DO $$ DECLARE r t%ROWTYPE; BEGIN PERFORM kind((r).u); END $$ /* @refused */;
+DO $$ DECLARE r t%ROWTYPE; BEGIN PERFORM kind(coalesce(r.u, r.u)); END $$ /* @refused */;
+DO $$ DECLARE r t%ROWTYPE; BEGIN PERFORM kind((SELECT r.u)); END $$ /* @refused */;
+DO $$ DECLARE r t%ROWTYPE; BEGIN PERFORM kind(x) FROM (SELECT r.u AS x) s; END $$ /* @refused */;
+DO $$ DECLARE r t%ROWTYPE; BEGIN PERFORM CASE r.m WHEN 'a@b' THEN 1 END; END $$ /* @refused */;
+DO $$ DECLARE v t.u%TYPE; BEGIN PERFORM kind(v); END $$ /* @refused */;
+DO $$ DECLARE r t; BEGIN CASE r.m WHEN 'a@b' THEN NULL; ELSE NULL; END CASE; END $$ /* @refused */;
+DO $$ DECLARE r t; v t.n%TYPE; BEGIN CASE r.note WHEN 'a' THEN NULL; ELSE PERFORM kind(v); END CASE; END $$;
+INSERT INTO t VALUES (2, 5, 6, 'A@b') RETURNING note;
+SELECT allowed();
