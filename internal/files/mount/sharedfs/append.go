@@ -155,22 +155,32 @@ func (m *FS) awaitSequel(n *node) {
 
 // writeAround writes a mapping's pages without committing n's draft, whose last append cannot end before they are written.
 // What falls in the draft replaces its bytes, and the rest is committed ahead of it.
-func (m *FS) writeAround(request uint64, n *node, off int64, data []byte) error {
+func (m *FS) writeAround(request uint64, n *node, parts []filewire.Write) error {
 	d := n.draft
 	_, origin := d.kept(n.file)
-	upTo := func(end int64) int64 { return min(max(end-off, 0), int64(len(data))) }
-	below, within := data[:upTo(origin)], data[upTo(origin):upTo(origin+d.end)]
-	if at := max(off-origin, 0); len(within) > 0 {
-		m.recordWrite(n, at, within, false)
-		d.write(at, within, false)
-		d.edit.Append = true
+	var ahead []filewire.Write
+	for _, part := range parts {
+		upTo := func(end int64) int64 { return min(max(end-part.Offset, 0), int64(len(part.Data))) }
+		below, within := part.Data[:upTo(origin)], part.Data[upTo(origin):upTo(origin+d.end)]
+		if at := max(part.Offset-origin, 0); len(within) > 0 {
+			m.recordWrite(n, at, within, false)
+			d.write(at, within, false)
+			d.edit.Append = true
+		}
+		if len(below) > 0 {
+			ahead = append(ahead, filewire.Write{Offset: part.Offset, Data: below})
+		}
 	}
-	if len(below) == 0 {
+	if len(ahead) == 0 {
 		return nil
 	}
-	err := m.amendBase(request, n, filewire.Edit{Writes: []filewire.Write{{Offset: off, Data: below}}}, func() error {
-		_, err := n.scratch.WriteAt(below, off)
-		return err
+	err := m.amendBase(request, n, filewire.Edit{Writes: ahead}, func() error {
+		for _, part := range ahead {
+			if _, err := n.scratch.WriteAt(part.Data, part.Offset); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	if err != nil && !n.removed && !errors.Is(err, errSteppedOver) {
 		m.losses.note(n.path, err)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -153,6 +152,9 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 		if n.draft != nil {
 			n.draft.overlay(file, buf, off)
 		}
+		if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+			buf = n.fillPages(off, buf[:in.Size], int64(len(buf)))
+		}
 		return fuse.ReadResultData(buf), fuse.OK
 	}
 }
@@ -178,6 +180,8 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 		return 0, m.status(filewire.ErrTooLarge)
 	}
 	fault.Point("mount.write")
+	parts, written := n.contents.receive(in, data)
+	defer written()
 	m.makeRoom(n)
 	appending := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
 	durable := in.Fh&uncachedHandle != 0 && in.Flags&syscall.O_DSYNC != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0 // by RWF_DSYNC, and no FSYNC follows
@@ -186,8 +190,8 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 		return 0, fuse.ENOTSUP
 	}
 	var err error
-	if _, written := m.device.Noted(in.Unique); !written {
-		err = m.write(n, in, data, appending)
+	if _, repeated := m.device.Noted(in.Unique); !repeated {
+		err = m.write(n, in, parts, appending)
 	}
 	if durable && err == nil {
 		m.device.Note(in.Unique, kernel.Progress{})
@@ -199,8 +203,7 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 	return in.Size, m.status(err)
 }
 
-func (m *FS) write(n *node, in *fuse.WriteIn, data [][]byte, appending bool) error {
-	off := int64(in.Offset)
+func (m *FS) write(n *node, in *fuse.WriteIn, parts []filewire.Write, appending bool) error {
 	var unfinished *writeCall
 	if appending {
 		unfinished = n.beginAppend(in)
@@ -212,10 +215,13 @@ func (m *FS) write(n *node, in *fuse.WriteIn, data [][]byte, appending bool) err
 	if err != nil {
 		return err
 	}
-	if awaited(d) {
-		return m.writeAround(in.Unique, n, off, slices.Concat(data...))
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		parts = n.contents.unpadded(parts[0])
 	}
-	if appending && off != d.over(n.file).Size {
+	if awaited(d) {
+		return m.writeAround(in.Unique, n, parts)
+	}
+	if appending && int64(in.Offset) != d.over(n.file).Size {
 		n.version++ // the kernel has put the bytes in the wrong place
 	}
 	d.author = in.Pid
@@ -230,10 +236,9 @@ func (m *FS) write(n *node, in *fuse.WriteIn, data [][]byte, appending bool) err
 	if in.Size == kernel.MaxPiece {
 		d.filledBy = in.LockOwner
 	}
-	for _, part := range data {
-		m.recordWrite(n, off, part, appending)
-		d.write(off, part, appending)
-		off += int64(len(part))
+	for _, part := range parts {
+		m.recordWrite(n, part.Offset, part.Data, appending)
+		d.write(part.Offset, part.Data, appending)
 	}
 	m.charge(d, max(int64(d.bytes)-d.charged, 0))
 	return nil

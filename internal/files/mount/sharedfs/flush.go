@@ -48,6 +48,7 @@ func (m *FS) flushLater(n *node) {
 // truncate is for a draft that edit has just returned.
 func (m *FS) truncate(n *node, size int64) {
 	n.draft.truncate(size)
+	n.contents.reached = size
 	m.recordNumbers(truncateRecord, n.id, uint64(size))
 }
 

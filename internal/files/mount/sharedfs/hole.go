@@ -30,6 +30,7 @@ func (m *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	d, err := m.edit(n, func(d *draft) bool { return !d.edit.Append })
 	if err == nil { // even if it seems long enough, since another client may have shortened it
 		d.edit.Extend, d.edit.Modified = max(d.edit.Extend, off+length), new(d.changed)
+		n.contents.reached = max(n.contents.reached, off+length)
 	}
 	return m.status(err)
 }

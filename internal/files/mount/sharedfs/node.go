@@ -51,6 +51,7 @@ type node struct {
 	sized          uint64 // while it is open: the latest version whose size it is known to have had
 	commits        int    // of its drafts
 	truncation     *truncation
+	contents       pageContents
 
 	readFrom, readTo, fetchedTo int64 // a run of sequential reads, and how far it is fetched
 }

@@ -40,6 +40,8 @@ func (m *FS) preload(n *node) error {
 	// With no other handle, no read is under way for the store to wait for.
 	if err == nil && n.file == file && n.draft == nil && !n.used && n.paged == n.version && m.calm() {
 		_ = m.device.Store(n.id, buf)
+		n.contents.reached = file.Size
+		n.notePadding(0, file.Size, file.Size)
 	}
 	if errors.Is(err, filewire.ErrStale) {
 		return err
