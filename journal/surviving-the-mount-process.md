@@ -108,5 +108,5 @@ Left as they are:
   or a second has passed, and to write a dirty page takes an answer. So with a dirty mapping, as SQLite has, the pause is 1.03 s and not 0.03. To serve first would give the lease back before the pages had gone.
 - With the cluster gone, three closes of written files took 60, 120 and 0 s. After a takeover, a file that was merely open for writing took 60 s too, to announce the last process's edits.
   To fail at once after the first minute would drop writes that a slightly longer outage spares.
-- **Open: a mapping of a file's last page can zero bytes that were appended and synced.** It needs no kill, and 0.5.0 does it too. The likely cause, not traced: a recall drops the page while the append is on its way,
-  a fault reads it again without the new bytes, and the mapping later writes all of it. See `test/bugs/files/A-a-mapping-of-the-last-page-zeroes-appends-while-another-mount-writes`.
+
+The same runs showed that [a mapping of the last page zeroed appends](bugs/a-mapping-of-the-last-page-zeroes-appends.md), which needed no kill.
