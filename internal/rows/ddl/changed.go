@@ -186,7 +186,7 @@ func (p *Part) Inspect(ctx context.Context, fn func(*pgx.Conn) error) error {
 
 // Part selects one.
 func (p *Planner) Part(ctx context.Context, catalog *schema.Catalog, names []schema.Name) (*Part, error) {
-	around, err := p.surroundings(ctx, true)
+	around, err := p.surroundings(ctx, false) // recent ones may be older than the catalog, and nobody tries a part again
 	if err != nil {
 		return nil, err
 	}
