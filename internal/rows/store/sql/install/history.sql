@@ -213,8 +213,9 @@ END $$;
 -- Records the rows of source, whose columns are named by field, as deleted. Virtual columns, which may fail,
 -- are left for readers to compute, unless they help to tell the rows apart.
 -- Under a deferred key, a row's writer need not have left the key's last record. It is found as a recorder finds it.
+-- The statement reads the history that it fills. Planned while that is empty, a scan would read all of it for each row.
 CREATE OR REPLACE FUNCTION tine.record_removed(t tine.tables, source text) RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
 DECLARE
     columns CONSTANT jsonb := CASE WHEN t.key = '{}' THEN t.columns ELSE jsonb_path_query_array(t.columns, '$[*] ? (!(@.generated == "v" && @.name != null))') END;
 BEGIN
