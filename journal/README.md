@@ -202,3 +202,4 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [The relay's CPU](relay-cpu.md)
 - [From a fork to its first writes](readiness.md)
 - [Forty-eight machines](scaling-out.md)
+- [Twenty thousand rollouts on separate machines](twenty-thousand.md)
