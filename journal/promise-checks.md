@@ -50,6 +50,7 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 36, all the work | `feb1982`, with the fixes of `move` and `time` | 7108 | 6 | 212,732 | 16, of 16 kinds | 113 to 172 | Held |
 | 37, all the work | Just before `3f2d656` | 7109 | 6 | 263,721 | 19, of 19 kinds | 86 to 145 | **Broken**: 1 `answer`, 1 `conflict` |
 | 38, all the work, with the three kinds of fault that had found bugs | `3f2d656` | 7111 | 3 | 193,386 | 14 | 40 to 75 | **Broken**, by that commit's judge: 1 `conflict`. By today's: none. Its five restarts cost 0.6 s at most. |
+| 39, all the work | `bd439e9` | 7112 | 12 | 918,345 | 41, of all 33 kinds | 22 to 46 | Held. See [below](#run-39). |
 
 In run 23 none of 664 rollouts failed. Clients waited at most 2.7 s after one node's fault, 11.7 s after a primary's, and 21.5 s when every server was killed.
 
@@ -415,3 +416,13 @@ Two more runs therefore had nodes that were patched to sweep and flush every sec
 | With it in | 7110 | 2 | 103,084 | 19, of which 10 cut every server's power | None |
 
 The patch was not kept, so `make chaos` as it stands would probably miss the loss of that `fsync`.
+
+## Run 39
+
+It ran once, on the ordinary build, with a seed that was chosen beforehand and the judge as [a second reading](changed-checks-of-0.6.0.md) had tightened it. It is the first run with all 33 kinds of fault to have no breach.
+None of 2,074 rollouts failed, through 268 resets, 166 rebases and 144 moves between row hosts. Clients waited at most 2.6 s after one node's fault, 6.4 s after a primary's, and 14.0 s after several servers'.
+
+The `stock` rollouts repeat nothing, so the bound on failures does not count them. Of 244, 26 failed, each across a fault: 22 lost their SQL connection, and in 4 the S3 SDK ran out of attempts.
+
+The load was far below that of runs 34 to 37, so this says little about recovery times on a busy machine. Run 37's false conflict is still open, and was not met.
+Two fixes came after it: `39dc9ba`, to how main's extensions are read, and `5b3c3c1`, to how a migration copies rows into the history.
