@@ -18,6 +18,7 @@ func inside(statement string) string {
 }
 
 func TestNoCatalogShowsASibling(t *testing.T) {
+	server(t).awaitNone(stored) // an earlier test's may be half dropped, which PostgreSQL reports before it checks any right
 	sibling := withDatabase(t)
 	once(t, sibling, "postgres", `CREATE DATABASE zebra`)
 	theirs := open(t, sibling, "zebra")
