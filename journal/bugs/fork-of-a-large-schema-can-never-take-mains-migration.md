@@ -6,7 +6,7 @@
 
 **Cause.** Two things kept the merge's transaction idle for over 12 seconds: validation listed every table's parts for each table, and the merged schema was tried out whole in a scratch database.
 
-**Fix.** Validation skips the tables that are unchanged. Only what either side has changed is tried out, where that can be narrowed down, and the transaction is pinged meanwhile (`awake`).
+**Fix.** Validation skips the tables that are unchanged. Only what either side has changed is tried out, where that can be narrowed down, and the transaction [is pinged](a-slow-merge-was-taken-for-a-stopped-nodes.md) meanwhile.
 
 **Test.** `test/bugs/scale/D-fork-of-a-large-schema-can-never-take-mains-migration`.
 

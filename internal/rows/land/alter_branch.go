@@ -5,8 +5,6 @@ import (
 	"context"
 	"reflect"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -37,8 +35,7 @@ func cannotEvaluate(table *schema.Table) error {
 func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, land func() error) error {
 	if st.found.Generation != st.agreed.Generation || st.agreement.doubts.Apart != nil || len(st.excluded) > 0 { // the two sides' changes may not fit together
 		merged.Moved = ddl.HeldCollations(st.found, merged)
-		err := st.awake(ctx, func() error { return st.tryOut(ctx, merged) })
-		if err = st.report(branch.Schema, err); err != nil || len(st.Conflicts) > 0 {
+		if err := st.report(branch.Schema, st.tryOut(ctx, merged)); err != nil || len(st.Conflicts) > 0 {
 			return err
 		}
 	}
@@ -93,25 +90,6 @@ func (of *offer) tryOut(ctx context.Context, merged *schema.Catalog) error {
 		return err
 	}
 	return part.Inspect(ctx, nothing)
-}
-
-// awake runs work that does not use the merge's connection, whose transaction the server would otherwise end as a silent node's.
-func (tx *transaction) awake(ctx context.Context, work func() error) error {
-	var pinging sync.WaitGroup
-	done := make(chan struct{})
-	defer pinging.Wait()
-	defer close(done)
-	pinging.Go(func() {
-		for alive := true; alive; {
-			select {
-			case <-done:
-				return
-			case <-time.After(time.Second):
-				alive = tx.conn.Ping(ctx) == nil // the next statement reports a failure
-			}
-		}
-	})
-	return work()
 }
 
 // checkDomains refuses a merge into a branch if one side has changed a domain, and the other has written to a table that uses it.

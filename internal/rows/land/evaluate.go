@@ -27,7 +27,7 @@ func (tx *transaction) evaluate(ctx context.Context, query string) (findings []f
 	}
 	view := fmt.Sprint("findings_", tx.xid)
 	create := "CREATE VIEW tine." + view + " (key, identity, holder) AS " + query
-	err = tx.conn.Conn().PgConn().ExecParams(ctx, create, nil, nil, nil, nil).Read().Err // which takes only one statement
+	err = tx.conn.execOne(ctx, create)
 	if err == nil {
 		_, err = tx.conn.Exec(ctx, render("lend findings", view))
 	}

@@ -44,6 +44,9 @@ type Lander struct {
 	Suspend func(context.Context, *pgxpool.Conn, branch.MergeID) (held bool, err error)
 	// Managed reports whether the server is a main on which Tine is no superuser.
 	Managed func() bool
+	// Starved reports whether CatalogAt would have to wait for a connection. All of those may be waiting for a merge's locks,
+	// which the server cannot see to be a deadlock. So a merge sends no pings meanwhile, and the idle timeout ends that.
+	Starved func() bool
 	// Terminate ends a backend.
 	Terminate func(ctx context.Context, pid uint32) error
 

@@ -43,7 +43,7 @@ func (tx *transaction) buildIndexes(ctx context.Context) (err error) {
 	defer func() {
 		_, failed := tx.conn.Exec(ctx, "RESET lock_timeout; RESET enable_sort; SELECT pg_advisory_unlock_shared("+tx.tag()+"); BEGIN")
 		if failed != nil {
-			err = errors.Join(failed, tx.conn.Conn().Close(ctx))
+			err = errors.Join(failed, tx.conn.close(ctx))
 		}
 	}()
 	if _, err := tx.conn.Exec(ctx, "SET lock_timeout = 0; SET enable_sort = on; SELECT pg_advisory_lock_shared("+tx.tag()+")"); err != nil {
@@ -58,7 +58,7 @@ func (tx *transaction) buildIndexes(ctx context.Context) (err error) {
 			if built := p.Index.Built(); built != "" {
 				statement += " WHERE " + built
 			}
-			err := tx.conn.Conn().PgConn().ExecParams(ctx, statement, nil, nil, nil, nil).Read().Err
+			err := tx.conn.execOne(ctx, statement)
 			if refusalBy(err) != nil {
 				slog.Warn("a merge could not build an index ahead of its transaction", "merge", tx.plan.ID, "index", p.Name, "error", err)
 				return tx.online.giveUp(p)

@@ -12,11 +12,11 @@ import (
 // rehearse runs a dry run's DDL and rows on main, whose users wait for its locks, for no longer than the Lander allows.
 // It then ends the session, because a function can catch a cancellation.
 func (tx *transaction) rehearse(ctx context.Context, run func() error) error {
-	pid, ended := tx.conn.Conn().PgConn().PID(), make(chan error, 1)
+	pid, ended := tx.conn.pid(), make(chan error, 1)
 	timer := time.AfterFunc(tx.Rehearsal, func() { ended <- tx.Terminate(context.WithoutCancel(ctx), pid) })
 	err := run()
 	if !timer.Stop() {
-		err = errors.Join(<-ended, tx.conn.Conn().Close(ctx))
+		err = errors.Join(<-ended, tx.conn.close(ctx))
 	} else if sqlstate.Of(err) != "55P03" {
 		return err
 	}

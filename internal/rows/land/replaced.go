@@ -73,20 +73,18 @@ func (tx *transaction) rejection(ctx context.Context, table *schema.Table, r ddl
 		}
 		arrays[i] = values
 	}
-	err = tx.awake(ctx, func() error {
-		return tx.Inspect(ctx, tx.theirs, func(conn *pgx.Conn) error {
-			if _, err := conn.Exec(ctx, `SET LOCAL search_path = public; SET LOCAL DateStyle = ISO; SET LOCAL IntervalStyle = postgres`); err != nil {
-				return err
-			}
-			var rejected bool
-			err := conn.QueryRow(ctx, r.Query, append([]any{pgx.QueryExecModeDescribeExec}, arrays...)...).Scan(&rejected)
-			if failure, ok := errors.AsType[*pgconn.PgError](err); ok && refusalBy(err) != nil {
-				reason, err = failure.Message, nil
-			} else if rejected {
-				reason = "the check is false"
-			}
+	err = tx.Inspect(ctx, tx.theirs, func(conn *pgx.Conn) error {
+		if _, err := conn.Exec(ctx, `SET LOCAL search_path = public; SET LOCAL DateStyle = ISO; SET LOCAL IntervalStyle = postgres`); err != nil {
 			return err
-		})
+		}
+		var rejected bool
+		err := conn.QueryRow(ctx, r.Query, append([]any{pgx.QueryExecModeDescribeExec}, arrays...)...).Scan(&rejected)
+		if failure, ok := errors.AsType[*pgconn.PgError](err); ok && refusalBy(err) != nil {
+			reason, err = failure.Message, nil
+		} else if rejected {
+			reason = "the check is false"
+		}
+		return err
 	})
 	return reason, err
 }

@@ -62,7 +62,9 @@ func (ld *Lander) stage(ctx context.Context, plan *branch.Merge, checkEra func()
 	}
 	var staged branch.Staging
 	for err = errAgain; errors.Is(err, errAgain); {
-		err = ld.Durably(ctx, func(conn *pgxpool.Conn) error {
+		err = ld.Durably(ctx, func(raw *pgxpool.Conn) error {
+			conn := ld.keepAwake(ctx, raw)
+			defer conn.stopPinging()
 			st := newStaging(offered, learned, conn)
 			err := st.try(ctx, checkEra)
 			st.reportGains()
@@ -75,7 +77,7 @@ func (ld *Lander) stage(ctx context.Context, plan *branch.Merge, checkEra func()
 }
 
 // newStaging copies the offer, since a try respells it for the types that it renames, and may then be rolled back.
-func newStaging(offered *offer, learned *lessons, conn *pgxpool.Conn) *staging {
+func newStaging(offered *offer, learned *lessons, conn *connection) *staging {
 	return &staging{checker: checker{
 		transaction: transaction{offer: *offered, lessons: learned, conn: conn},
 		whole:       map[uint32]int64{}, joinable: map[uint32]int{}, spared: map[uint32]bool{},
@@ -110,7 +112,7 @@ func (st *staging) try(ctx context.Context, checkEra func() error) error {
 
 // prepare gives the transaction up. Deferred triggers fire now, and PostgreSQL cannot prepare one in which a trigger has sent a notification.
 func (st *staging) prepare(ctx context.Context) (err error) {
-	st.Written.Held, err = st.Suspend(ctx, st.conn, st.plan.ID)
+	st.Written.Held, err = st.Suspend(ctx, st.conn.stopPinging(), st.plan.ID)
 	if sqlstate.Of(err) == sqlstate.OutOfMemory { // other merges have all of max_prepared_transactions
 		return branch.ErrBusy.Withf("%v; try again", err)
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"strings"
+
+	"github.com/jackc/pgx/v5"
 )
 
 // Most merges break no rule and fire no trigger. Their statements depend on no answer but
@@ -11,15 +13,18 @@ import (
 
 // together runs statements in one round trip, each in a snapshot of its own. It returns the row count of each that succeeded.
 func (tx *transaction) together(ctx context.Context, statements []string) (counts []int, err error) {
-	results := tx.conn.Conn().PgConn().Exec(ctx, strings.Join(statements, "\n;\n"))
-	for results.NextResult() {
-		done, err := results.ResultReader().Close()
-		if err != nil {
-			break
+	err = tx.conn.use(func(conn *pgx.Conn) error {
+		results := conn.PgConn().Exec(ctx, strings.Join(statements, "\n;\n"))
+		for results.NextResult() {
+			done, err := results.ResultReader().Close()
+			if err != nil {
+				break
+			}
+			counts = append(counts, int(done.RowsAffected()))
 		}
-		counts = append(counts, int(done.RowsAffected()))
-	}
-	return counts, results.Close()
+		return results.Close()
+	})
+	return counts, err
 }
 
 // allHold reports whether no row breaks any of the rules. If it says no, they have to be enforced one by one.

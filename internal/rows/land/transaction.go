@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/jackc/pgx/v5/pgxpool"
-
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -18,7 +16,7 @@ import (
 type transaction struct {
 	offer
 	*lessons
-	conn       *pgxpool.Conn
+	conn       *connection
 	xid        uint64
 	began      string          // its first snapshot
 	clock      uint64          // at which it had locked the target, if that is a branch
@@ -55,7 +53,7 @@ func (tx *transaction) begin(ctx context.Context) error {
 	if tx.plan.ID != 0 {
 		begin += fmt.Sprintf("; SELECT pg_advisory_xact_lock_shared(%d, %d)", TagClass, Tag(tx.plan.ID))
 	}
-	results, err := tx.conn.Conn().PgConn().Exec(ctx, begin+"; SELECT pg_current_xact_id(), pg_current_snapshot()").ReadAll()
+	results, err := tx.conn.readAll(ctx, begin+"; SELECT pg_current_xact_id(), pg_current_snapshot()")
 	if err != nil {
 		return err
 	}
@@ -79,7 +77,7 @@ func (tx *transaction) others() lineage.Layers {
 // lockBranch keeps the target's writers out.
 func (tx *transaction) lockBranch(ctx context.Context) error {
 	lock := fmt.Sprintf(`SELECT pg_advisory_xact_lock(tine.lock_key(%d)); SELECT pg_current_snapshot()`, tx.plan.Target.Branch)
-	results, err := tx.conn.Conn().PgConn().Exec(ctx, lock).ReadAll()
+	results, err := tx.conn.readAll(ctx, lock)
 	if err != nil {
 		return err
 	}

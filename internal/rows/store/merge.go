@@ -14,6 +14,10 @@ func (s *Store) newLander() *land.Lander {
 	return &land.Lander{
 		Pool: s.merges, Rehearsal: 2 * time.Second, CatalogAt: s.catalogAt, CatalogOf: s.CatalogOf, Inspect: s.Inspect, Part: s.Part, Suspend: s.suspend, Managed: s.Managed,
 		Durably: func(ctx context.Context, fn func(*pgxpool.Conn) error) error { return s.witnessed(ctx, s.merges, fn) },
+		Starved: func() bool {
+			now := s.admin.Stat()
+			return now.AcquiredConns() == now.MaxConns()
+		},
 		Terminate: func(ctx context.Context, pid uint32) error {
 			_, err := s.decisions.Exec(ctx, `SELECT pg_terminate_backend($1)`, pid)
 			return err
