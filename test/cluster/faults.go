@@ -4,10 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/internal/dev"
@@ -74,9 +76,19 @@ func (c *Cluster) Pause(t testing.TB, process string) (resume func()) {
 	t.Helper()
 	pid := c.PID(t, process)
 	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
-	resume = func() { _ = syscall.Kill(pid, syscall.SIGCONT) }
+	resume = sync.OnceFunc(func() { _ = syscall.Kill(pid, syscall.SIGCONT) }) // later the id may be another's
 	t.Cleanup(resume)
+	await(t, process+" to stop", func() bool { return stopped(pid) })
 	return resume
+}
+
+// stopped reports whether no thread of a process runs. SIGSTOP stops one, which then stops the others. Until it has, they can still answer.
+func stopped(pid int) bool {
+	threads, _ := procfs.AllThreads(pid)
+	return !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && (stat.State == "R" || stat.State == "S")
+	})
 }
 
 // Arm makes the first process to reach a fault point obey action: "kill", or a
@@ -91,6 +103,16 @@ func (c *Cluster) Arm(t testing.TB, point, action string) (reached func() bool) 
 		_, err := os.Lstat(link)
 		return err != nil
 	}
+}
+
+// Stall keeps the first process to reach a fault point there, until release is called or the test ends.
+func (c *Cluster) Stall(t testing.TB, point string) (reached func() bool, release func()) {
+	t.Helper()
+	held := filepath.Join(c.faultDir(), point+".held")
+	require.NoError(t, os.WriteFile(held, nil, 0o600))
+	release = func() { _ = os.Remove(held) }
+	t.Cleanup(release)
+	return c.Arm(t, point, "hold"), release
 }
 
 // FaultEnv is the variable with which a process outside the cluster obeys Arm too.

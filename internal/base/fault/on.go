@@ -24,8 +24,8 @@ var (
 
 // Point marks a step of a protocol. A test arms it by making a symbolic link
 // $TINE_FAULT_DIR/name. The first process to get there removes the link and obeys
-// its target: "kill", "pause" until SIGCONT, "abandon" the goroutine's work, "panic", or a
-// duration to stall for.
+// its target: "kill", "pause" until SIGCONT, "abandon" the goroutine's work, "panic",
+// "hold" while the file name.held exists, or a duration to stall for.
 func Point(name string) {
 	if dir == "" {
 		return
@@ -39,6 +39,10 @@ func Point(name string) {
 	switch stall, err := time.ParseDuration(action); {
 	case err == nil:
 		time.Sleep(stall)
+	case action == "hold":
+		for syscall.Access(link+".held", syscall.F_OK) == nil {
+			time.Sleep(2 * time.Millisecond)
+		}
 	case action == "abandon":
 		runtime.Goexit()
 	case action == "panic":
