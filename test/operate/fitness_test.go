@@ -7,22 +7,51 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/test/cluster"
 )
+
+// awaitView waits until each founder but one gives such a status. Each has only what it last heard of the others, and any may take the next call.
+func (s *site) awaitView(what string, except int, holds func([]api.NodeStatus) bool) {
+	s.t.Helper()
+	var viewers []*client.Client
+	for i := range 3 {
+		if i != except {
+			viewer, err := client.New(client.Config{URL: s.url(i), Token: s.token, RetryFor: time.Millisecond})
+			require.NoError(s.t, err)
+			defer viewer.Close()
+			viewers = append(viewers, viewer)
+		}
+	}
+	await(s.t, what, func() bool {
+		return !slices.ContainsFunc(viewers, func(viewer *client.Client) bool {
+			status, err := viewer.Status(s.t.Context())
+			return err != nil || !holds(status.Nodes)
+		})
+	})
+}
+
+const nobody = -1
+
+// restart runs a node with other flags. One that stops says that it stands aside, and counts as up for two seconds more,
+// so it starts again only once that cannot be taken for the new process's word.
+func (s *site) restart(i int, flags ...string) {
+	s.stop(i)
+	s.awaitView(name(i)+" to be missed", i, func(nodes []api.NodeStatus) bool { return !nodes[i].Up })
+	s.start(i, flags...)
+}
 
 // standsAside waits until a node has handed over, and then uses the cluster without it.
 func (s *site) standsAside(i int) {
 	t, ctx := s.t, s.t.Context()
-	await(t, name(i)+" to hand over", func() bool {
-		status, err := s.Status(ctx)
-		return err == nil && status.Nodes[i].Up && status.Nodes[i].Aside && status.Nodes[i].Leads == 0
-	})
-	code, _ := get(t, s.url(i)+"/readyz", "")
-	require.Equal(t, http.StatusServiceUnavailable, code)
+	s.awaitView(name(i)+" to hand over", i, func(nodes []api.NodeStatus) bool { return nodes[i].Up && nodes[i].Aside && nodes[i].Leads == 0 })
+	code, why := get(t, s.url(i)+"/readyz", "")
+	require.Equal(t, http.StatusServiceUnavailable, code, why)
 
 	forks, err := s.Branches(ctx, api.ForkRequest{Count: 6})
 	require.NoError(t, err)
@@ -38,9 +67,8 @@ func (s *site) standsAside(i int) {
 }
 
 func (s *site) awaitServing() {
-	await(s.t, "every node to serve", func() bool {
-		status, err := s.Status(s.t.Context())
-		return err == nil && !slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return !n.Up || len(n.Lacks) > 0 })
+	s.awaitView("every node to serve", nobody, func(nodes []api.NodeStatus) bool {
+		return len(nodes) == 3 && !slices.ContainsFunc(nodes, func(n api.NodeStatus) bool { return !n.Up || len(n.Lacks) > 0 })
 	})
 	s.tine("cluster", "wait")
 }
@@ -77,8 +105,7 @@ func TestANodeThatStartsWithoutTheDatabaseIsGivenNothing(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
 	s.createNotes()
-	s.stop(2)
-	s.start(2, "--database", "postgres:///app?host="+t.TempDir())
+	s.restart(2, "--database", "postgres:///app?host="+t.TempDir())
 	s.standsAside(2)
 }
 
@@ -86,9 +113,8 @@ func TestNoNodeStandsAsideWhenAllLoseTheDatabase(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
 	s.server.Crash()
-	await(t, "every node to miss the database, and carry on", func() bool {
-		status, err := s.Status(t.Context())
-		return err == nil && !slices.ContainsFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Aside || len(n.Lacks) == 0 })
+	s.awaitView("every node to miss the database, and carry on", nobody, func(nodes []api.NodeStatus) bool {
+		return !slices.ContainsFunc(nodes, func(n api.NodeStatus) bool { return n.Aside || len(n.Lacks) == 0 })
 	})
 	s.tine("run", "main", "--", "sh", "-c", "echo kept > file")
 	s.startDatabase()
@@ -102,8 +128,7 @@ func TestANodeWhoseTreeIsNotMountedHandsOver(t *testing.T) {
 	s := startSite(t)
 	s.createNotes()
 	s.tine("run", "main", "--", "sh", "-c", "echo kept > file")
-	s.stop(2)
-	s.start(2, "--files", t.TempDir())
+	s.restart(2, "--files", t.TempDir())
 	await(t, "the node to miss its tree", func() bool {
 		_, why := get(t, s.url(2)+"/readyz", "")
 		return strings.Contains(why, "cannot reach the file tree")
