@@ -44,6 +44,8 @@ const (
 	prepared = `SELECT oid FROM pg_class WHERE relname ~ '^tine_prepared' ORDER BY 1`
 )
 
+const patience = 2 * time.Minute
+
 var schemas atomic.Int64
 
 // A site is a schema of main's that one test uses.
@@ -60,15 +62,17 @@ func newSite(t *testing.T, setup string) site {
 
 // query runs statements on a new connection, and returns the first value of each row.
 func (s site) query(url, statements string) (string, error) {
-	conn, err := pgx.Connect(s.t.Context(), url)
+	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+	defer cancel()
+	conn, err := pgx.Connect(ctx, url)
 	if err != nil {
 		return "", err
 	}
 	defer conn.Close(context.Background())
-	if _, err := conn.Exec(s.t.Context(), "SET search_path = "+s.schema+", public"); err != nil {
+	if _, err := conn.Exec(ctx, "SET search_path = "+s.schema+", public"); err != nil {
 		return "", err
 	}
-	results, err := conn.PgConn().Exec(s.t.Context(), statements).ReadAll()
+	results, err := conn.PgConn().Exec(ctx, statements).ReadAll()
 	var values []string
 	for _, result := range results {
 		for _, row := range result.Rows {
@@ -90,6 +94,21 @@ func (s site) onMain(statements string) string {
 	return s.must(shared.Plan.DatabaseURL(), statements)
 }
 
+// begin opens a transaction on main with some statements. commit ends it with more.
+func (s site) begin(first string) (commit func(last string)) {
+	conn, err := pgx.Connect(s.t.Context(), shared.Plan.DatabaseURL())
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { _ = conn.Close(context.Background()) })
+	run := func(statements string) {
+		ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+		defer cancel()
+		_, err := conn.Exec(ctx, statements)
+		require.NoError(s.t, err, statements)
+	}
+	run("BEGIN; SET search_path = " + s.schema + "; " + first)
+	return func(last string) { run(last + "; COMMIT") }
+}
+
 func (s site) inNewFork(statements string) string {
 	s.t.Helper()
 	return s.must(shared.Fork(s.t, "main").FailoverDatabaseURL(), statements)
@@ -105,7 +124,9 @@ func (s site) migrate(statements string) api.MergeRequest {
 
 func (s site) land(request api.MergeRequest) api.MergeReply {
 	s.t.Helper()
-	reply, err := shared.Client.Merge(s.t.Context(), request)
+	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+	defer cancel()
+	reply, err := shared.Client.Merge(ctx, request)
 	require.NoError(s.t, err)
 	require.Empty(s.t, reply.Conflicts)
 	return reply
@@ -116,15 +137,26 @@ type outcome struct {
 	err error
 }
 
-// interrupt begins a merge, and returns once that has obeyed a fault.
-func (s site) interrupt(ctx context.Context, c *client.Client, request api.MergeRequest, point, action string) <-chan outcome {
-	reached, ended := shared.Arm(s.t, point, action), make(chan outcome, 1)
+// interrupt begins a merge, and returns once that has reached a fault.
+func (s site) interrupt(ctx context.Context, c *client.Client, request api.MergeRequest, reached func() bool) <-chan outcome {
+	ended := make(chan outcome, 1)
 	go func() {
 		reply, err := c.Merge(ctx, request)
 		ended <- outcome{reply, err}
 	}()
 	require.Eventually(s.t, reached, time.Minute, time.Millisecond)
 	return ended
+}
+
+// stall begins a merge, and holds it at a point until finish is called.
+func (s site) stall(request api.MergeRequest, point string) (finish func() outcome) {
+	reached, release := shared.Stall(s.t, point)
+	ended := s.interrupt(s.t.Context(), shared.Client, request, reached)
+	return func() outcome {
+		require.Empty(s.t, ended, "the merge was not held")
+		release()
+		return <-ended
+	}
 }
 
 func (s site) requireSwept() {

@@ -55,10 +55,10 @@ func TestWhatIsAdoptedIsEnforced(t *testing.T) {
 		return err
 	}
 	request := s.migrate(`CREATE UNIQUE INDEX once ON orders (code);` + checks + keys)
-	ended := s.interrupt(t.Context(), shared.Client, request, "merge.proved", "2s")
+	finish := s.stall(request, "merge.proved")
 	require.NoError(t, write(`(6000, 1, 'new', 1)`))
 	built := s.onMain(prepared)
-	result := <-ended
+	result := finish()
 	require.NoError(t, result.err)
 	require.True(t, result.Landed)
 	require.Equal(t, built, s.onMain(`SELECT 'once'::regclass::oid`), "the index was built again")
@@ -82,9 +82,9 @@ func TestNobodyIsRejectedBeforeTheVerdict(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, plain)
 			before := s.onMain(definitions)
-			ended := s.interrupt(t.Context(), shared.Client, s.migrate(c.migration), "merge.proved", "2s")
+			finish := s.stall(s.migrate(c.migration), "merge.proved")
 			s.onMain("SET lock_timeout = '500ms'; " + c.write)
-			result := <-ended
+			result := finish()
 			require.False(t, result.Landed)
 			require.Contains(t, fmt.Sprint(result.err, result.Conflicts), c.refusal)
 			s.requireSwept()
@@ -109,11 +109,11 @@ func TestNoForkInheritsAPreparedIndex(t *testing.T) {
 	s := newSite(t, plain)
 	before := s.inNewFork(definitions)
 	// Main's own DDL has the table described anew.
-	ended := s.interrupt(t.Context(), shared.Client, s.migrate(`CREATE INDEX by_n ON orders (n)`), "merge.index-built", "4s")
+	finish := s.stall(s.migrate(`CREATE INDEX by_n ON orders (n)`), "merge.index-built")
 	s.onMain(`COMMENT ON TABLE orders IS 'described anew'`)
 	fork := shared.Fork(t, "main")
 	require.NotEmpty(t, s.onMain(prepared))
-	require.True(t, (<-ended).Landed)
+	require.True(t, finish().Landed)
 	require.Equal(t, before, s.must(fork.FailoverDatabaseURL(), definitions))
 	require.Contains(t, s.inNewFork(definitions), "by_n")
 }
@@ -129,7 +129,7 @@ func TestACrashRemovesWhatWasPrepared(t *testing.T) {
 			shared.Hold(t, coordinator)
 			defer shared.Up(t, coordinator)
 			ctx, abandon := context.WithCancel(t.Context())
-			ended := s.interrupt(ctx, direct, request, "merge."+point, "kill")
+			ended := s.interrupt(ctx, direct, request, shared.Arm(t, "merge."+point, "kill"))
 			abandon()
 			<-ended
 			s.requireSwept()
@@ -194,32 +194,34 @@ func TestARevertPreparesToo(t *testing.T) {
 func TestOtherMergesLandDuringABuild(t *testing.T) {
 	s := newSite(t, plain)
 	rows := s.migrate(`UPDATE orders SET code = 'other' WHERE id = 1`)
-	ended := s.interrupt(t.Context(), shared.Client, s.migrate(`CREATE UNIQUE INDEX ON orders (code)`), "merge.index-built", "5s")
+	finish := s.stall(s.migrate(`CREATE UNIQUE INDEX ON orders (code)`), "merge.index-built")
 	s.land(rows)
-	require.Empty(t, ended, "the rows waited for the index")
-	require.True(t, (<-ended).Landed)
+	require.True(t, finish().Landed)
 }
 
 // A reader outlasts the merge's patience for its lock.
 func TestAnIndexOutlivesAWaitForTheLock(t *testing.T) {
 	s := newSite(t, plain)
-	ended := s.interrupt(t.Context(), shared.Client, s.migrate(`CREATE INDEX by_n ON orders (n)`), "merge.proved", "1s")
+	reached, release := shared.Stall(t, "merge.proved")
+	ended := s.interrupt(t.Context(), shared.Client, s.migrate(`CREATE INDEX by_n ON orders (n)`), reached)
 	built := s.onMain(prepared)
-	s.onMain(`BEGIN; LOCK orders IN ACCESS SHARE MODE; SELECT pg_sleep(5); COMMIT`)
+	commit := s.begin(`LOCK orders IN ACCESS SHARE MODE`)
+	release()
+	commit(`SELECT pg_sleep(4)`)
 	require.True(t, (<-ended).Landed)
 	require.Equal(t, built, s.onMain(`SELECT 'by_n'::regclass::oid`))
 }
 
 func TestNothingMadeFromMainHasAPreparedIndex(t *testing.T) {
 	s := newSite(t, plain+`; CREATE INDEX ON orders (parent); CREATE TABLE other (n int); CREATE INDEX ON other (n)`)
-	ended := s.interrupt(t.Context(), shared.Client, s.migrate(`CREATE UNIQUE INDEX by_n ON orders (n)`), "merge.index-built", "4s")
+	finish := s.stall(s.migrate(`CREATE UNIQUE INDEX by_n ON orders (n)`), "merge.index-built")
 	s.onMain(`CREATE TABLE twin (LIKE orders INCLUDING ALL); CREATE TABLE split (LIKE orders INCLUDING INDEXES) PARTITION BY HASH (id)`)
 	_, err := s.query(shared.Plan.DatabaseURL(), `TABLE other; CREATE TABLE unclear (LIKE orders INCLUDING ALL)`)
 	assert.ErrorContains(t, err, "55006")
 	dump, err := exec.CommandContext(t.Context(), "pg_dump", "--schema-only", "--schema", s.schema, shared.Plan.DatabaseURL()).CombinedOutput()
 	require.NoError(t, err, "%s", dump)
 	require.NotEmpty(t, s.onMain(prepared))
-	require.True(t, (<-ended).Landed)
+	require.True(t, finish().Landed)
 	assert.Contains(t, string(dump), "orders_parent_idx")
 	assert.NotContains(t, string(dump), "tine_prepared")
 	const copies = `SELECT indexname FROM pg_indexes WHERE schemaname = current_schema() AND tablename IN ('twin', 'split') ORDER BY 1`

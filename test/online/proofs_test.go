@@ -89,11 +89,13 @@ func TestAnIndexIsAdoptedUnderItsTablesLock(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, plain)
-			merge, reached, landed := prepare(s), shared.Arm(t, "merge.index-built", "1s"), make(chan bool, 1)
-			proved := shared.Arm(t, "merge.proved", "1s")
+			merge, reached, landed := prepare(s), shared.Arm(t, "merge.index-built", "0s"), make(chan bool, 1)
+			proved, release := shared.Stall(t, "merge.proved")
 			go func() { landed <- merge() }()
-			require.Eventually(t, func() bool { return reached() && proved() }, 20*time.Second, time.Millisecond)
-			s.onMain(`BEGIN; UPDATE sales SET code = 'c1' WHERE id = 2; SELECT pg_sleep(2.5); COMMIT`)
+			require.Eventually(t, func() bool { return reached() && proved() }, patience, time.Millisecond)
+			commit := s.begin(`UPDATE sales SET code = 'c1' WHERE id = 2`)
+			release()
+			commit(`SELECT pg_sleep(1.5)`)
 			require.False(t, <-landed)
 			s.requireSwept()
 		})
@@ -120,9 +122,9 @@ func TestWritesThatGoAroundTheUsualPath(t *testing.T) {
 			s := newSite(t, c.setup)
 			request := s.migrate(c.migration)
 			request.LockLimitMiB = 0
-			ended := s.interrupt(t.Context(), shared.Client, request, "merge."+c.point, "1s")
+			finish := s.stall(request, "merge."+c.point)
 			s.onMain(c.write)
-			result := <-ended
+			result := finish()
 			require.NoError(t, result.err)
 			require.Len(t, result.Conflicts, 1)
 			require.Regexp(t, "violate|could not create unique index", result.Conflicts[0].Detail)
@@ -136,9 +138,9 @@ func TestAMergeThatLandsLeavesNoSpareIndex(t *testing.T) {
 	s := newSite(t, plain)
 	request := s.migrate(`CREATE INDEX by_code ON orders (code)`)
 	request.LockLimitMiB = 0
-	ended := s.interrupt(t.Context(), shared.Client, request, "merge.proved", "1s")
+	finish := s.stall(request, "merge.proved")
 	s.onMain(`UPDATE orders SET code = repeat('long', 5000) WHERE id = 2`)
-	require.True(t, (<-ended).Landed)
+	require.True(t, finish().Landed)
 	s.requireSwept()
 	s.onMain(`CREATE EXTENSION IF NOT EXISTS amcheck SCHEMA public; SELECT bt_index_check('by_code', heapallindexed => true)`)
 }
@@ -150,9 +152,9 @@ func TestParentsThatGoNeedAnIndex(t *testing.T) {
 	require.ErrorContains(t, err, "--lock-limit")
 
 	s := newSite(t, plain+`; CREATE INDEX ON orders (parent)`)
-	ended := s.interrupt(t.Context(), shared.Client, s.migrate(migration), "merge.proved", "1s")
+	finish := s.stall(s.migrate(migration), "merge.proved")
 	s.onMain(`DELETE FROM parents WHERE id = 2`)
-	require.Contains(t, fmt.Sprint((<-ended).Conflicts), "violates foreign key")
+	require.Contains(t, fmt.Sprint(finish().Conflicts), "violates foreign key")
 	s.onMain(`INSERT INTO parents VALUES (2)`)
 	s.land(s.migrate(migration))
 }
