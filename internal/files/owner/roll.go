@@ -36,6 +36,7 @@ type Roll struct {
 type sign struct {
 	at      time.Time
 	commits int64 // negative until the owner is overdue
+	marked  bool  // by this roll
 }
 
 type search struct {
@@ -49,7 +50,7 @@ func (r *Roll) Run(ctx context.Context) {
 	for retry.Sleep(ctx, rollEvery) {
 		r.search()
 		for _, id := range r.Index.Attendance() {
-			r.heard[id] = &sign{time.Now(), -1}
+			r.heard[id] = &sign{at: time.Now(), commits: -1}
 		}
 		round, cancel := context.WithTimeout(ctx, rollTimeout)
 		for id, last := range r.heard {
@@ -86,7 +87,7 @@ func (r *Roll) search() {
 	})
 	for _, view := range views {
 		if owned, _ := r.Index.HasOwn(view, index.Claims, ownerKey, 0); owned {
-			r.heard[view.Branch] = &sign{time.Now(), -1}
+			r.heard[view.Branch] = &sign{at: time.Now(), commits: -1}
 		}
 	}
 }
@@ -113,7 +114,22 @@ func (r *Roll) call(ctx context.Context, id branch.ID, last *sign) error {
 				fmt.Sprintf("the local mount at %q has fallen silent, and may have files that it has not sent; if it is gone for good, run 'tine release'", now.owner.Target))
 		}
 	}
-	return r.Manifest.MarkSilence(ctx, id, silence)
+	return r.mark(ctx, id, last, silence)
+}
+
+// mark does not at once put back a mark that has gone. A release replaces it a moment before it removes the owner.
+func (r *Roll) mark(ctx context.Context, id branch.ID, last *sign, silence *branch.Loss) error {
+	if silence != nil && last.marked {
+		r.Manifest.Read(func(s *manifest.State) {
+			if s.Branch(id).Silence == nil {
+				*last = sign{at: time.Now(), commits: -1}
+			}
+		})
+		return nil
+	}
+	err := r.Manifest.MarkSilence(ctx, id, silence)
+	last.marked = silence != nil && err == nil
+	return err
 }
 
 // silent takes in an overdue owner's records, and reports whether it may be holding changes back.
