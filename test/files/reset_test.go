@@ -230,6 +230,21 @@ func TestNoProgramSeesPartOfAReset(t *testing.T) {
 	})
 }
 
+func TestAChangeOutwaitsAMountThatIsSlowToShowAReset(t *testing.T) {
+	t.Parallel()
+	b, faults := fork(t, "main"), t.TempDir()
+	dir, _ := mountedAloneWith(t, b, []string{"--local"}, "TINE_FAULT_DIR="+faults)
+	checkpoint, stall := shared.Snapshot(t, b.Name), filepath.Join(faults, "local.arrived")
+	write(t, dir+"/undone", "")
+	require.NoError(t, os.Symlink("3s", stall))
+	var resetting sync.WaitGroup
+	defer resetting.Wait()
+	resetting.Go(func() { reset(t, b, checkpoint) })
+	require.Eventually(t, func() bool { _, err := os.Lstat(stall); return err != nil }, patience, time.Millisecond, "waiting for the mount to move")
+	require.NoError(t, os.Mkdir(dir+"/later", 0o755))
+	require.True(t, stored(t, b, "later").Mode.IsDir())
+}
+
 func TestCachedFilesFollowAReset(t *testing.T) {
 	t.Parallel()
 	ctx, b := t.Context(), fork(t, "main")

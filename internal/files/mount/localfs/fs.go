@@ -35,6 +35,8 @@ type FS struct {
 	session filewire.Session
 	unread  map[uint64]string // answers to askChanges, by the number of the question
 
+	retrying map[uint32]bool // threads whose changes a move has refused; nil once its notices are sent
+
 	pagedWrites int // so far, from mappings
 	syncedAt    int // that count, at the last fsync of a directory
 }
@@ -156,7 +158,7 @@ func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse
 func (m *FS) Forget(id, count uint64) { m.tree.Forget(id, count) }
 
 func (m *FS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	out.SetTimeout(m.passGuard(m.tree.Node(in.NodeId)))
+	out.SetTimeout(m.passGuard(m.tree.Node(in.NodeId), in.Pid))
 	m.describe(m.tree.Node(in.NodeId), &out.Attr)
 	return m.status(m.tree.Gone())
 }
@@ -197,7 +199,7 @@ func (m *FS) make(in *fuse.InHeader, name string, mode fs.FileMode, target strin
 	if err == nil {
 		m.introduce(n, out)
 	}
-	return m.status(err)
+	return m.changeStatus(in, err)
 }
 
 func (m *FS) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -227,15 +229,15 @@ func (m *FS) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.Ent
 	if err == nil {
 		m.introduce(n, out)
 	}
-	return m.status(err)
+	return m.changeStatus(&in.InHeader, err)
 }
 
 func (m *FS) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return m.status(m.tree.Remove(m.tree.Node(in.NodeId), name))
+	return m.changeStatus(in, m.tree.Remove(m.tree.Node(in.NodeId), name))
 }
 
 func (m *FS) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return m.status(m.tree.Remove(m.tree.Node(in.NodeId), name))
+	return m.changeStatus(in, m.tree.Remove(m.tree.Node(in.NodeId), name))
 }
 
 // Rename leaves RENAME_NOREPLACE to the kernel, which knows whether the name is taken.
@@ -243,7 +245,7 @@ func (m *FS) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName strin
 	if in.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL
 	}
-	return m.status(m.tree.Rename(m.tree.Node(in.NodeId), oldName, m.tree.Node(in.Newdir), newName, in.Flags == unix.RENAME_EXCHANGE))
+	return m.changeStatus(&in.InHeader, m.tree.Rename(m.tree.Node(in.NodeId), oldName, m.tree.Node(in.Newdir), newName, in.Flags == unix.RENAME_EXCHANGE))
 }
 
 func (*FS) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.ENOSYS }

@@ -1,14 +1,18 @@
 package localfs
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/files/local"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 // After a move the kernel still has old names and pages, and the notices that drop them take time, and locks that callers may hold.
@@ -17,7 +21,9 @@ import (
 
 const (
 	// guardWait bounds that wait, since the caller may hold the lock that a notice needs. It then changes no name; see local.Node.Unsettled.
-	guardWait     = 200 * time.Millisecond
+	guardWait = 200 * time.Millisecond
+	// retryWait bounds it for a thread whose change has been refused so. The kernel makes that call again only once, and begins with no lock.
+	retryWait     = 10 * time.Second
 	noticesAtOnce = 8
 )
 
@@ -31,6 +37,8 @@ func (m *FS) Forsake(outdated map[*local.Node]*local.Outdated) {
 		}
 	}
 	nodes = slices.DeleteFunc(nodes, func(n *local.Node) bool { return !outdated[n].Pages && outdated[n].Names == nil })
+	m.retrying = map[uint32]bool{}
+	defer func() { m.retrying = nil }()
 	m.unlocked(func() {
 		if len(nodes) > 0 {
 			fault.Point("local.arrived")
@@ -58,12 +66,24 @@ func (m *FS) settle(n *local.Node, names []string) {
 	m.tree.Settle(n)
 }
 
+// changeStatus is status for a change of names.
+func (m *FS) changeStatus(in *fuse.InHeader, err error) fuse.Status {
+	if m.retrying != nil && in.Pid != 0 && errors.Is(err, filewire.ErrStale) { // zero is any thread that this process cannot see
+		m.retrying[in.Pid] = true
+	}
+	return m.status(err)
+}
+
 // passGuard waits for a node's notices, and returns for how long the kernel may then keep its attributes.
-func (m *FS) passGuard(n *local.Node) time.Duration {
+func (m *FS) passGuard(n *local.Node, thread uint32) time.Duration {
 	if n.Unsettled == 0 {
 		return kernel.Forever
 	}
-	for began := time.Now(); n.Unsettled > 0 && time.Since(began) < guardWait; {
+	limit := guardWait
+	if m.retrying[thread] {
+		limit = retryWait
+	}
+	for began := time.Now(); n.Unsettled > 0 && time.Since(began) < limit; {
 		m.unlocked(func() { time.Sleep(100 * time.Microsecond) })
 	}
 	return attrLife(n)
