@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -102,12 +103,19 @@ func DescriptorIn(control []byte) (fd int, ok bool) {
 // hangUpIfStuck ends Await if the mount process has been killed, and is slow to close its socket: because it has much
 // memory to free, or a thread that waits for a request to be answered. Such a thread never returns from the kernel.
 func hangUpIfStuck(orphaned <-chan os.Signal, parent string) {
+	awaitKill(orphaned, parent)
+	_ = unix.Shutdown(socket, unix.SHUT_RD) // what was sent can still be read
+}
+
+// awaitKill returns once a process can do nothing more. If it was killed while the heir was starting, the signal has been lost.
+func awaitKill(orphaned <-chan os.Signal, pid string) {
 	const pause = 100 * time.Millisecond
-	<-orphaned
-	for alive := true; alive; alive = canAct(parent) {
+	if !slices.ContainsFunc(threadsOf(pid), thread.isKilled) && canAct(pid) {
+		<-orphaned
+	}
+	for alive := true; alive; alive = canAct(pid) {
 		time.Sleep(pause)
 	}
-	_ = unix.Shutdown(socket, unix.SHUT_RD) // what was sent can still be read
 }
 
 // The fields of a thread's status in /proc, after its name.
@@ -121,20 +129,32 @@ func statusOf(path string) []string {
 	return strings.Fields(string(status[strings.LastIndexByte(string(status), ')')+1:]))
 }
 
-// canAct reports whether a process has a thread that is neither exiting, nor asleep and killed. Anybody may have sent orphanSignal, so that proves nothing.
-func canAct(pid string) bool {
-	const exiting, killed = 4, 1 << (unix.SIGKILL - 1)
-	threads, _ := filepath.Glob("/proc/" + pid + "/task/*/stat") // the pattern is valid
-	for _, path := range threads {
+// thread is one's status.
+type thread []string
+
+func threadsOf(pid string) (threads []thread) {
+	paths, _ := filepath.Glob("/proc/" + pid + "/task/*/stat") // the pattern is valid
+	for _, path := range paths {
 		if status := statusOf(path); status != nil {
-			flags, _ := strconv.Atoi(status[flagsField])
-			pending, _ := strconv.Atoi(status[pendingField])
-			if flags&exiting == 0 && (status[stateField] == "R" || pending&killed == 0) {
-				return true
-			}
+			threads = append(threads, status)
 		}
 	}
-	return false
+	return threads
+}
+
+// isKilled is true until the thread takes the signal, which one that is stuck never does.
+func (t thread) isKilled() bool {
+	pending, _ := strconv.Atoi(t[pendingField])
+	return pending&(1<<(unix.SIGKILL-1)) != 0
+}
+
+// canAct reports whether a process has a thread that is neither exiting, nor asleep and killed. Anybody may have sent orphanSignal, so that proves nothing.
+func canAct(pid string) bool {
+	return slices.ContainsFunc(threadsOf(pid), func(t thread) bool {
+		const exiting = 4
+		flags, _ := strconv.Atoi(t[flagsField])
+		return flags&exiting == 0 && (t[stateField] == "R" || !t.isKilled())
+	})
 }
 
 // Gone reports whether the mount process has closed its descriptors, after Await.
