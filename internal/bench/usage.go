@@ -13,6 +13,8 @@ type Usage struct {
 	CPU map[string]float64 `json:"cpu_seconds"`
 	// Resident is memory in bytes, by program. Shared pages are divided among their users.
 	Resident map[string]uint64 `json:"resident_bytes,omitempty"`
+
+	byRoot map[int]map[string]float64 // CPU again
 }
 
 // Total returns the sum of CPU.
@@ -23,9 +25,12 @@ func (u Usage) Total() (seconds float64) {
 	return seconds
 }
 
+// since leaves out a root that has ended, whose earlier use would otherwise be taken off the others'.
 func (u Usage) since(before Usage) Usage {
-	for program, seconds := range before.CPU {
-		u.CPU[program] -= seconds
+	for root := range u.byRoot {
+		for program, seconds := range before.byRoot[root] {
+			u.CPU[program] -= seconds
+		}
 	}
 	return u
 }
@@ -34,7 +39,7 @@ const ticksPerSecond = 100 // USER_HZ
 
 // measure reads /proc for the roots and all their descendants.
 func measure(roots []int) Usage {
-	usage := Usage{map[string]float64{}, map[string]uint64{}}
+	usage := Usage{map[string]float64{}, map[string]uint64{}, map[int]map[string]float64{}}
 	if len(roots) == 0 {
 		return usage
 	}
@@ -50,7 +55,7 @@ func measure(roots []int) Usage {
 		for ancestor != 0 && !slices.Contains(roots, ancestor) {
 			ancestor = stats[ancestor].PPID
 		}
-		if ancestor == 0 {
+		if root, found := stats[ancestor]; !found || root.State == "Z" {
 			continue
 		}
 		stat := stats[p.PID]
@@ -58,7 +63,12 @@ func measure(roots []int) Usage {
 		if args, _ := p.CmdLine(); program == "tine" && len(args) > 1 {
 			program += " " + args[1]
 		}
-		usage.CPU[program] += stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond
+		if usage.byRoot[ancestor] == nil {
+			usage.byRoot[ancestor] = map[string]float64{}
+		}
+		seconds := stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond
+		usage.CPU[program] += seconds
+		usage.byRoot[ancestor][program] += seconds
 		if memory, err := p.ProcSMapsRollup(); err == nil {
 			usage.Resident[program] += memory.Pss
 		}
