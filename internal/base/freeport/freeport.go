@@ -10,8 +10,8 @@ import (
 )
 
 // Linux gives outgoing connections ports from 32768 up. One of those could be
-// taken while its server restarts, so the range lies below.
-const first, count = 10000, 22000
+// taken while its server restarts, so the range lies below. It lies above a relay's for the same reason.
+const first, count = 20000, 12000
 
 // claims holds an abstract socket named after each port that this process was
 // given. Only one process can have it, and the kernel frees it when that one ends.
