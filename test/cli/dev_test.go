@@ -18,6 +18,15 @@ import (
 	"github.com/tinedb/tine/test/cluster"
 )
 
+// processOf returns a handle on a running process. Once that has ended, its number may soon be another's.
+func processOf(t *testing.T, pid int) *os.Process {
+	t.Helper()
+	process, err := os.FindProcess(pid)
+	require.NoError(t, err)
+	require.NoError(t, process.Signal(syscall.Signal(0)))
+	return process
+}
+
 func TestDevRestartsProcessesAndKeepsItsData(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{})
 	kept := c.Fork(t, "main")
@@ -28,14 +37,14 @@ func TestDevRestartsProcessesAndKeepsItsData(t *testing.T) {
 	require.Contains(t, c.Tine(t, "list"), kept.Name, "the command moves on to another node")
 	c.Up(t, "node1")
 
-	var pids []int
+	var processes []*os.Process
 	for _, name := range c.Plan.Processes() {
-		pids = append(pids, c.PID(t, name))
+		processes = append(processes, processOf(t, c.PID(t, name)))
 	}
-	require.Len(t, pids, 10)
+	require.Len(t, processes, 10)
 	c.RestartAll(t, syscall.SIGTERM)
-	for _, pid := range pids {
-		require.ErrorIs(t, syscall.Kill(pid, 0), syscall.ESRCH)
+	for _, process := range processes {
+		require.ErrorIs(t, process.Signal(syscall.Signal(0)), os.ErrProcessDone)
 	}
 	c.RestartAll(t, syscall.SIGKILL)
 
@@ -63,12 +72,13 @@ func TestDevWaitsForTheLastCheckpoint(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{})
 	const find = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
 	out := cluster.Run(t, exec.Command("psql", "-XAtc", find, c.Branch(t, "main").DatabaseURL()))
-	checkpointer, err := strconv.Atoi(strings.TrimSpace(out.Stdout))
+	pid, err := strconv.Atoi(strings.TrimSpace(out.Stdout))
 	require.NoError(t, err)
-	require.NoError(t, syscall.Kill(checkpointer, syscall.SIGSTOP))
-	time.AfterFunc(8*time.Second, func() { _ = syscall.Kill(checkpointer, syscall.SIGCONT) })
+	checkpointer := processOf(t, pid)
+	require.NoError(t, checkpointer.Signal(syscall.SIGSTOP))
+	time.AfterFunc(8*time.Second, func() { _ = checkpointer.Signal(syscall.SIGCONT) })
 	c.Stop(syscall.SIGTERM)
-	require.ErrorIs(t, syscall.Kill(checkpointer, 0), syscall.ESRCH)
+	require.ErrorIs(t, checkpointer.Signal(syscall.Signal(0)), os.ErrProcessDone)
 }
 
 func TestDevLeavesOtherFilesAlone(t *testing.T) {

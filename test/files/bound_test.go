@@ -24,7 +24,7 @@ func TestWhatIsBoundInsideOutlastsALostLease(t *testing.T) {
 	time.Sleep(time.Second) // for a lease
 	sh(t, dir, `stat repo/file other/gone; ! stat other/new; ls repo`)
 
-	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	suspend(t, pid)
 	defer func() { _ = syscall.Kill(pid, syscall.SIGCONT) }()
 	made := make(chan error, 1)
 	go func() { made <- os.Mkdir(dir+"/repo/made", 0o755) }()

@@ -61,7 +61,7 @@ func staleness(t *testing.T, pause bool, env ...string) {
 		}
 	}
 	if pause {
-		require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+		suspend(t, pid)
 		defer func() { _ = syscall.Kill(pid, syscall.SIGCONT) }()
 	}
 	// A child of this process would close its copy of held on the paused mount, which needs no answer.

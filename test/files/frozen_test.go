@@ -18,7 +18,7 @@ func TestAMountWhoseClocksStoodStillLearnsThatItsLeaseHasEnded(t *testing.T) {
 	for range 10 { // by when it has a lease
 		require.Equal(t, "old", sh(t, dir, "cat f; sleep 0.1"))
 	}
-	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	suspend(t, pid)
 	time.Sleep(2 * time.Second) // or the renewal that is waiting would carry the recall
 	err := filesOf(b).WriteFile(t.Context(), "f", []byte("new"), 0o644)
 	require.NoError(t, syscall.Kill(pid, syscall.SIGCONT))

@@ -37,7 +37,7 @@ func TestWhatIsAcknowledgedIsReadWhileTheMountIsPaused(t *testing.T) {
 	require.NoError(t, errors.Join(err, synced.Sync()))
 	want := survey(t, dir)
 
-	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	suspend(t, pid)
 	defer func() { _ = syscall.Kill(pid, syscall.SIGCONT) }()
 	require.Equal(t, "synced", committed(t, b, "synced"))
 	require.Equal(t, "closed\n", committed(t, b, "d/y"))

@@ -82,7 +82,8 @@ func TestLocalWriteThroughALinkWhoseOtherNameWasNeverListed(t *testing.T) {
 // A writer puts a number in a file, a row, an object and another file, in turn. Any instant has them within one of each other, in that order.
 func TestLocalCutsAreOneInstant(t *testing.T) {
 	b := fork(t, "main")
-	db, dir := cluster.SQL(t, b), owned(t, b)
+	db := cluster.SQL(t, b)
+	dir, _ := mountedAloneWith(t, b, []string{"--local"}, "TINE_WAIT_REWRITE=5s") // a cut finds the file empty if its writer stalls for longer
 	_, err := db.Exec(t.Context(), `CREATE TABLE turn AS SELECT 0 AS n`)
 	require.NoError(t, err)
 	writer := exec.Command("bash", "-euc", `coproc psql -Atq
@@ -98,7 +99,7 @@ func TestLocalCutsAreOneInstant(t *testing.T) {
 	require.Eventually(t, func() bool { _, err := os.Lstat(dir + "/last"); return err == nil }, patience, time.Millisecond)
 
 	seen := map[int]bool{}
-	for range 15 {
+	for cuts, deadline := 0, time.Now().Add(patience); cuts < 15 || len(seen) <= 5 && time.Now().Before(deadline); cuts++ {
 		cut := shared.Snapshot(t, b.Name)
 		var row int
 		require.NoError(t, cluster.SQL(t, cut).QueryRow(t.Context(), `SELECT n FROM turn`).Scan(&row))
@@ -152,7 +153,7 @@ func TestLocalMountThatRestsIsReadWithoutBeingAsked(t *testing.T) {
 			require.Equal(t, want, read(t, other+"/f"))
 			time.Sleep(100 * time.Millisecond)
 		}
-		require.NoError(t, syscall.Kill(process.PID(), syscall.SIGSTOP))
+		suspend(t, process.PID())
 		got, err := filesOf(b).ReadFile(t.Context(), "f")
 		require.NoError(t, errors.Join(syscall.Kill(process.PID(), syscall.SIGCONT), err))
 		require.Equal(t, want, string(got))
@@ -221,7 +222,7 @@ func TestLocalMountThatIsPausedOrDead(t *testing.T) {
 		}
 	}
 	sh(t, dir, "echo closed > closed")
-	require.NoError(t, syscall.Kill(process.PID(), syscall.SIGSTOP))
+	suspend(t, process.PID())
 	refused()
 	require.NoError(t, syscall.Kill(process.PID(), syscall.SIGCONT))
 	require.Equal(t, "closed\n", committed(t, fork(t, b.Name), "closed"))
@@ -342,4 +343,5 @@ func TestLocalMountOutlivesANode(t *testing.T) {
 	sh(t, dir, `mkdir d; for i in $(seq 300); do echo $i > d/$i; done; mv d e; sync .; echo more >> e/7`)
 	require.True(t, reached())
 	require.Equal(t, survey(t, dir), survey(t, mounted(t, fork(t, b.Name))))
+	awaitNodes(t)
 }

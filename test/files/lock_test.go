@@ -79,7 +79,7 @@ func TestMountThatLosesALockCannotWrite(t *testing.T) {
 	held := open(t, dir+"/lock", os.O_RDONLY)
 	require.NoError(t, unix.Flock(int(held.Fd()), unix.LOCK_EX))
 
-	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	suspend(t, pid)
 	defer func() { _ = syscall.Kill(pid, syscall.SIGCONT) }()
 	sh(t, mounted(t, b), `flock lock sh -c 'echo second > data'`)
 	require.NoError(t, syscall.Kill(pid, syscall.SIGCONT))

@@ -91,7 +91,7 @@ func TestABranchIsMarkedWhileItsMountIsSilent(t *testing.T) {
 	for _, dir := range []string{owned(t, idle), pausedDir, deadDir} {
 		sh(t, dir, "echo unsent > unsent")
 	}
-	require.NoError(t, syscall.Kill(pausedMount.PID(), syscall.SIGSTOP))
+	suspend(t, pausedMount.PID())
 	deadMount.Stop(syscall.SIGKILL, 0)
 
 	kinds := func(b client.Branch) (kinds string) {

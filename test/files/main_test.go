@@ -8,9 +8,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,6 +72,19 @@ func mountedAloneWith(t testing.TB, b client.Branch, flags []string, env ...stri
 	_, err = bufio.NewReader(ready).ReadByte()
 	require.NoError(t, err)
 	return dir, process.PID()
+}
+
+// suspend returns once a process has begun to stop. One thread takes the signal, and the others work on until that one has run.
+func suspend(t testing.TB, pid int) {
+	t.Helper()
+	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	require.Eventually(t, func() bool {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+		return slices.ContainsFunc(threads, func(path string) bool {
+			status, _ := os.ReadFile(path)
+			return strings.Contains(string(status), ") T ")
+		})
+	}, patience, time.Millisecond, "the process did not stop")
 }
 
 // sh runs a script that must succeed, and returns what it printed.

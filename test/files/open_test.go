@@ -247,7 +247,7 @@ func TestMountThatIsBeatenToAReservedNameWritesNoMore(t *testing.T) {
 		require.Less(t, i, 1000, "no name was ever reserved")
 		name := fmt.Sprint(i)
 		file := open(t, dir+"/"+name, os.O_CREATE|os.O_EXCL|os.O_WRONLY)
-		require.NoError(t, unix.Kill(pid, unix.SIGSTOP))
+		suspend(t, pid)
 		_, err := filesOf(b).Stat(t.Context(), name)
 		beaten := err != nil && filesOf(b).Symlink(t.Context(), "theirs", name) == nil
 		require.NoError(t, unix.Kill(pid, unix.SIGCONT))

@@ -77,7 +77,7 @@ func TestScanThatRacesAWriterLeavesNothingStale(t *testing.T) {
 
 func TestStalledScoutHoldsUpNoWriterAndHidesNoWrite(t *testing.T) {
 	b := scannable(t)
-	dir, pid := mountedAlone(t, b, shared.FaultEnv())
+	dir, pid := mountedAlone(t, b, shared.FaultEnv(), "TINE_WAIT_SCOUT=5s") // a scout that the scan has overtaken is given no names
 	reached := shared.Arm(t, "mount.scouted", "1h")
 	scan(dir)
 	require.True(t, reached())

@@ -152,7 +152,7 @@ func TestAJournalIsNotReplayedIntoABranchThatWasTaken(t *testing.T) {
 			pid := v.pid()
 			require.NoError(t, os.Symlink("1h", v.faults+"/local.send"))
 			write(t, dir+"/unsent", "x")
-			require.NoError(t, unix.Kill(pid, unix.SIGSTOP))
+			suspend(t, pid)
 			defer unix.Kill(pid, unix.SIGCONT) //nolint:errcheck // it is dead unless the test has failed
 			shared.Tine(t, "release", b.Name)
 			switch then {

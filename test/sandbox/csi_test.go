@@ -59,7 +59,10 @@ func (m *machine) boot(t *testing.T) {
 	m.keeper.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID}
 	require.NoError(t, m.keeper.Start())
 	t.Cleanup(m.die)
-	require.Eventually(t, func() bool { return unix.Access(socket, unix.F_OK) == nil }, patience, poll)
+	require.Eventually(t, func() bool {
+		conn, err := net.Dial("unix", socket)
+		return err == nil && conn.Close() == nil
+	}, patience, poll, "the keeper never listened")
 	m.Driver = csi.NewDriver("machine", m.dir)
 }
 

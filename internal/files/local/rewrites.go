@@ -8,14 +8,17 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/tinedb/tine/internal/base/fault"
 )
 
 // A file that has been made or emptied, and is not closed yet, is truly part written. But to whoever forks at that instant
 // it looks torn. So a batch that others will read waits a little for such files to be closed, and lets no more begin.
 // No promise rests on this. The kernel is told not to report closes, which would cost every reader a request, so /proc is asked.
 
+var rewritePatience = fault.Wait("REWRITE", 500*time.Millisecond)
+
 const (
-	rewritePatience = 500 * time.Millisecond
 	// longestLook bounds a look at /proc, and what it counts for, so that a pause of the whole process does not use patience up.
 	longestLook = 100 * time.Millisecond
 	settleStep  = time.Millisecond

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
 	"github.com/tinedb/tine/internal/files/mount/scout"
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -63,7 +64,7 @@ func (m *FS) scout(dir *node, name string) {
 		}
 		select {
 		case <-back:
-		case <-time.After(scout.Wait):
+		case <-time.After(fault.Wait("SCOUT", scout.Wait)):
 		}
 	})
 }
