@@ -194,9 +194,10 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [The baseline](baseline.md)
 - [The figures of 0.2.0](figures-of-0.2.0.md)
 - [The figures of 0.3.0](figures-of-0.3.0.md)
-- [The main number at 0.4.0](figures-of-0.4.0.md)
+- [The figures of 0.4.0](figures-of-0.4.0.md)
 - [What the fixes of 0.5.0 cost](cost-of-the-fixes.md)
 - [The figures of 0.6.0 before its speed work](figures-before-the-speed-work.md)
+- [Taking the figures of 0.6.0](figures-of-0.6.0.md)
 - [Cutting a rollout's CPU in the nodes](rollout-cpu.md)
 - [Where a rollout's CPU goes](where-the-cpu-goes.md)
 - [The relay's CPU](relay-cpu.md)

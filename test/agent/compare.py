@@ -110,7 +110,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="bench-agent")
     parser.add_argument("--siblings", type=int, default=16)
     parser.add_argument("--rounds", type=int, default=3, help="timed, after one that warms the caches")
+    # --shared-mounts shows what these programs cost where several mounts may write one branch, and makes nothing faster. It is off because a
+    # sandbox has its branch to itself, and mounts it locally. Turn it on to judge a change to default mounts. See journal/local-mounts.md.
     parser.add_argument("--shared-mounts", action="store_true", help="use default mounts, and not local ones")
+    # --forked-databases shows what the tests cost where forks may not make real databases, and makes nothing faster. It is off because real ones
+    # are the way to run a test suite. Turn it on to judge a change to forks' migrations. See journal/real-databases.md.
     parser.add_argument("--forked-databases", action="store_true", help="run the tests in a hidden fork, and not in a real database")
     for name in ("work", "tree", "server", "template", "stores", "cluster"):
         parser.add_argument(f"--{name}", required=True, help=argparse.SUPPRESS)
