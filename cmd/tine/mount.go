@@ -96,13 +96,19 @@ func init() {
 		Args:   cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			left, err := mount.Inherit()
-			if left == nil {
-				return err
+			if left == nil && err == nil {
+				return nil
 			}
 			logToCache()
-			go procs.Follow(cmd.Context())
-			go mount.ServeMetrics(cmd.Context())
-			return mount.NewHost().Succeed(cmd.Context(), left)
+			if err == nil {
+				go procs.Follow(cmd.Context())
+				go mount.ServeMetrics(cmd.Context())
+				err = mount.NewHost().Succeed(cmd.Context(), left)
+			}
+			if err != nil { // nobody reads this process's output
+				slog.Error("cannot take the mounts over", "error", err)
+			}
+			return err
 		},
 	})
 }
