@@ -22,8 +22,9 @@ import (
 func TestKilledMountsMatchADirectory(t *testing.T) {
 	eachKind(t, func(t *testing.T, local bool) {
 		eachSeed(t, func(t *testing.T, seed uint64) {
-			v, b, plain := newVictim(t), fork(t, "main"), t.TempDir()
+			b, plain := fork(t, "main"), t.TempDir()
 			for round := range uint64(2) { // the second starts with directories that it has not listed
+				v := newVictim(t)
 				dir := v.mount(b, local)
 				stop := v.hunt(seed, map[bool]time.Duration{true: 20 * time.Millisecond, false: 100 * time.Millisecond}[local])
 				differIn(t, plain, seed<<8|round, *steps/3, *steps, dir)

@@ -83,6 +83,7 @@ func (v *victim) killAt(point string) {
 // hunt kills each process after a random time, until stop is called.
 func (v *victim) hunt(seed uint64, most time.Duration) (stop func()) {
 	const limit = 150 // the mounts are given up if 200 in a row die young
+	require.Empty(v.t, v.pauses, "earlier kills would count towards those")
 	random, stopped := rand.New(rand.NewPCG(seed, 2)), make(chan struct{})
 	var hunter sync.WaitGroup
 	hunter.Go(func() {
