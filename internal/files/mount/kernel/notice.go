@@ -1,7 +1,10 @@
 package kernel
 
 import (
+	"bytes"
 	"encoding/binary"
+	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -50,6 +53,33 @@ func (d *Device) ForgetPages(id uint64) error {
 	d.awaitHolders(id)
 	fault.Point("mount.notice")
 	return d.ForgetListing(id)
+}
+
+// StartForgetting drops some of a file's pages, for a write that has yet to be answered. The write may have one of them locked, and its request
+// does not say so. This therefore returns once they are gone, or the notice has unmapped them and sleeps on a page. It is called without the lock.
+func (d *Device) StartForgetting(id uint64, off, length int64) {
+	const looks, pause = 3, time.Millisecond
+	thread, done := make(chan string, 1), make(chan struct{})
+	go func() {
+		defer close(done)
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		self, _ := os.Readlink("/proc/thread-self")
+		thread <- self
+		_ = d.writeSlowly(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, uint64(off), uint64(length))) // it fails if the mount has ended
+	}()
+	path := "/proc/" + <-thread + "/status"
+	for asleep := 0; asleep < looks; {
+		select {
+		case <-done:
+			return
+		case <-time.After(pause):
+		}
+		asleep++
+		if status, err := os.ReadFile(path); err == nil && !bytes.Contains(status, []byte("\nState:\tD")) {
+			asleep = 0
+		}
+	}
 }
 
 // ForgetListing is forgetPages for a directory, whose pages no request holds.

@@ -44,6 +44,7 @@ func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fu
 	fault.Point("mount.write")
 	if paged {
 		m.pagedWrites++
+		m.passed[in.NodeId].CopyTo(data, int64(in.Offset))
 	}
 	appends := !paged && in.Flags&syscall.O_APPEND != 0
 	var err error
@@ -64,7 +65,11 @@ func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fu
 	case !direct:
 		n.Paged = true
 	case n.Paged: // older kernels drop its pages only before the write, and a reader may have come in between
+		if !appends {
+			m.passed[n.ID] = filewire.Write{Offset: int64(in.Offset), Data: data}
+		}
 		m.unlocked(func() { _ = m.device.ForgetPages(n.ID) })
+		delete(m.passed, n.ID)
 	}
 	if err == nil && direct && in.Flags&syscall.O_DSYNC != 0 { // for the others the kernel sends FSYNC
 		err = m.tree.Sync()

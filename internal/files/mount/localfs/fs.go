@@ -39,6 +39,8 @@ type FS struct {
 
 	pagedWrites int // so far, from mappings
 	syncedAt    int // that count, at the last fsync of a directory
+	// passed has, by node, a write that has gone past the page cache, until the pages that may lack it are gone. If one is dirty, it must not undo the write.
+	passed map[uint64]filewire.Write
 }
 
 var localOptions = fuse.MountOptions{
@@ -53,6 +55,7 @@ var localOptions = fuse.MountOptions{
 // Open takes a branch, and readies it to be served on a FUSE device.
 func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
 	m := &FS{RawFileSystem: fuse.NewDefaultRawFileSystem(), host: r.Host, users: r.Users, session: r.Session, guide: guide{at: &r.Place}}
+	m.passed = map[uint64]filewire.Write{}
 	if !r.Journal.Resumed {
 		machine, _ := os.Hostname()
 		var err error

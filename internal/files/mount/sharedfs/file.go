@@ -153,7 +153,7 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 			n.draft.overlay(file, buf, off)
 		}
 		if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
-			buf = n.fillPages(off, buf[:in.Size], int64(len(buf)))
+			buf = m.fillPages(n, in.Pid, off, buf[:in.Size], int64(len(buf)))
 		}
 		return fuse.ReadResultData(buf), fuse.OK
 	}
@@ -180,18 +180,22 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 		return 0, m.status(filewire.ErrTooLarge)
 	}
 	fault.Point("mount.write")
-	parts, written := n.contents.receive(in, data)
+	parts, written := m.receive(n, in, data)
 	defer written()
 	m.makeRoom(n)
 	appending := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
-	durable := in.Fh&uncachedHandle != 0 && in.Flags&syscall.O_DSYNC != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0 // by RWF_DSYNC, and no FSYNC follows
-	if appending && durable && mayHaveSequel(in) {                                                               // it must be committed now, and nothing says whether it is all of its call
+	uncached := in.Fh&uncachedHandle != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
+	durable := uncached && in.Flags&syscall.O_DSYNC != 0 // by RWF_DSYNC, and no FSYNC follows
+	if appending && durable && mayHaveSequel(in) {       // it must be committed now, and nothing says whether it is all of its call
 		slog.Error("an append of 256 bytes or more with RWF_DSYNC cannot be kept whole; open the file with O_DSYNC, or call fdatasync", "user", m.cache.Session.User, "path", n.path)
 		return 0, fuse.ENOTSUP
 	}
 	var err error
 	if _, repeated := m.device.Noted(in.Unique); !repeated {
 		err = m.write(n, in, parts, appending)
+	}
+	if uncached && !appending && err == nil {
+		m.dropPassed(n, parts)
 	}
 	if durable && err == nil {
 		m.device.Note(in.Unique, kernel.Progress{})
@@ -214,9 +218,6 @@ func (m *FS) write(n *node, in *fuse.WriteIn, parts []filewire.Write, appending 
 	d, err := m.edit(n, func(d *draft) bool { return d.takes(appending) || awaited(d) })
 	if err != nil {
 		return err
-	}
-	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		parts = n.contents.unpadded(parts[0])
 	}
 	if awaited(d) {
 		return m.writeAround(in.Unique, n, parts)
@@ -293,5 +294,6 @@ func (m *FS) close(n *node, handle uint64) {
 	if n.opens == 0 {
 		delete(m.opened, n)
 		n.readable = false
+		n.contents.shed()
 	}
 }

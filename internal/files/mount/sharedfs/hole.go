@@ -21,6 +21,7 @@ func (m *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 		if err := m.announced(m.punch(in.Unique, n, min(off, filewire.MaxSize), min(length, filewire.MaxSize))); err != nil {
 			return m.status(err)
 		}
+		n.contents.noteHole(off, length)
 	default:
 		return fuse.ENOTSUP
 	}

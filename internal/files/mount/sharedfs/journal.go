@@ -67,6 +67,11 @@ func (k kept) Code(c *journal.Coder) {
 		include(m.unborn, n, unborn)
 		include(m.opened, n, opened)
 	}
+	if n.writers > 0 {
+		journal.List(c, &n.contents.ends, func(p *endPage) { p.code(c) })
+	} else if c.Reads {
+		n.contents.ends = nil
+	}
 	if drafted {
 		m.codeDraft(c, n.replayedDraft())
 	}

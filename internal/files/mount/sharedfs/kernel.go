@@ -124,6 +124,9 @@ func (m *FS) tell(n *node, out *fuse.Attr) {
 		told := [3]uint64{out.Size, out.Mtime, uint64(out.Mtimensec)}
 		if n.paged == n.version || n.told != told {
 			n.told = told
+			if c := &n.contents; c.waiting == nil { // another client may have shortened the file
+				c.reached = min(c.reached, int64(out.Size))
+			}
 			return
 		}
 		m.dropPages(n)

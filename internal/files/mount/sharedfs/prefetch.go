@@ -41,7 +41,7 @@ func (m *FS) preload(n *node) error {
 	if err == nil && n.file == file && n.draft == nil && !n.used && n.paged == n.version && m.calm() {
 		_ = m.device.Store(n.id, buf)
 		n.contents.reached = file.Size
-		n.notePadding(0, file.Size, file.Size)
+		m.fillPages(n, 0, 0, buf[kernel.NoticeRoom:], file.Size)
 	}
 	if errors.Is(err, filewire.ErrStale) {
 		return err

@@ -124,6 +124,7 @@ func (m *FS) revive(n *node) {
 	var shown fuse.Attr
 	m.describe(n, &shown)
 	n.told = [3]uint64{shown.Size, shown.Mtime, uint64(shown.Mtimensec)}
+	n.contents.reached = int64(shown.Size)
 	n.version, n.unguarded, n.used = 1, true, true
 }
 
