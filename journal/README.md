@@ -186,6 +186,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [The checker's runs](checker-runs.md)
 - [Bugs that the checker found](bugs-found.md)
 - [CI in a quarter of an hour](quick-ci.md)
+- [Rare failures among the cases](steady-cases.md)
 
 ## Measurements
 
