@@ -187,6 +187,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Bugs that the checker found](bugs-found.md)
 - [CI in a quarter of an hour](quick-ci.md)
 - [Rare failures among the cases](steady-cases.md)
+- [Rare failures among the tests of mounts](steady-mount-tests.md)
 
 ## Measurements
 

@@ -1,0 +1,29 @@
+# Rare failures among the tests of mounts
+
+## Problem
+
+Whole runs of the suite failed on a different test each time. To run the tests again finds few such faults: three passes over halves of `test/files`, at loads of 100 to 260, failed nothing.
+
+## What was tried
+
+| Way | Found |
+|---|---|
+| Read each test beside the waits in the code that it drives, and put a pause just longer than the wait at each suspect step | Three faults in four trials: [a mark that came back](bugs/a-released-branch-is-marked-silent-again.md), [`ESTALE` after a reset](bugs/a-slow-reset-fails-a-local-mounts-mkdir.md), and a scan that overtook its scout. [The heir's lost signal](bugs/an-heir-that-was-starting-missed-the-kill.md) did not show. |
+| Stop a random process of the test for up to 0.9 or 1.6 s, about once a second | Nothing in `test/files`, `sandbox` and `objects`, or in `consensus` and `index` under the race detector. A stop halts a whole process, and two of those faults need one thread or one commit to be late. |
+| The whole suite | The limit on kills, below. |
+
+The stops at first failed six subtests that kill the mount process. That was the method's fault: the kernel sends `SIGHUP` to a stopped process whose group loses its parent, which ended the heir.
+
+## Faults of the tests
+
+| Test | Race | Now |
+|---|---|---|
+| `TestKilledMountsMatchADirectory` | Each of two rounds killed up to 150 times, and the mounts are given up after 200 short lives in a row. Only a slow machine fits so many in. With longer rounds, 9 seeds of 10 failed. | Each round has its own process, and none of the 10 fails. An heir that gives up says so in the log. |
+| `TestStalledScoutHoldsUpNoWriterAndHidesNoWrite` | A scan waits 20 ms for a scout. One that comes later may be given no names, and is then rightly not killed. | The test's mount waits 5 s. |
+| `TestLocalCutsAreOneInstant`, by reading | A cut waits half a second for a file that is being rewritten. And 15 cuts could outrun six turns of the writer. | It waits 5 s, and cuts go on until six turns have been seen. |
+| Those that pause a mount, by reading | `kill` returns before any thread has taken `SIGSTOP`. | They wait until one has. |
+| Two tests of `tine dev`, by reading | They asked whether a dead process's number was in use. With 32,768 numbers, the suite can go round in about half a minute. | They hold a descriptor of the process. |
+| The tests of the CSI driver, by reading | They waited for the keeper's socket to exist, and not for it to listen. | They connect. |
+| Any cluster, by reading | The relay chose from 10,000 of the same ports, and would keep one whose server was down. | Clusters take 20000 to 31999. |
+
+A wrong guess: that the work between the two rounds always takes over a second, and so ends the row of short lives. It often takes less.
