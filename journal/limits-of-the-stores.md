@@ -73,7 +73,14 @@ Two siblings each have a database called `test` on one server. A function in eac
 - The statement cannot be refused. Its text exists only inside the backend, no event trigger fires for a query, and the hooks that see one need a C extension.
 - Nothing shows it afterwards. The name may be compared, hashed or stored, and never reach the door.
 
-What is left is to refuse `EXECUTE` and `query_to_xml` altogether, which nearly every application's migrations use. The door refuses the word wherever it can see that it is code: in a quoted body, and in a string that parses as a statement. A parameter is taken for data.
+What is left is to refuse `EXECUTE` and `query_to_xml` altogether, which nearly every application's migrations use. The door refuses the word where a statement's own text shows that it is code: in a quoted body, and in a string that parses as a statement,
+alone or with those that `||` joins to it, as in `'SELECT ' || 'CURRENT_CATALOG'`.
 
-A second reader agrees with the three points. They cover a text that the server computes or reads from a table. They do not cover a parameter, or a piece such as `'SELECT ' || 'CURRENT_CATALOG'`: the door sees those, and chooses not to refuse what may be data.
+A second reader agrees with the three points, for a text that the server computes or reads from a table. The second point fails for a parameter, whose bytes do pass the door. In its place:
+
+- The door cannot tell whether a parameter is code. `SELECT handle($1)` with `SELECT CURRENT_CATALOG` is the same bytes whether `handle` executes its argument or logs it, and a row of a table may decide which. `INSERT INTO log VALUES ($1)` is no different, since a trigger may execute the value.
+- So a rule on the bytes also refuses the value as data. For a literal there is a way on, which is to pass a parameter. For a parameter there would be none short of changing the data, and a log of queries could not be kept.
+
+This shows that no refusal of parameters is narrow. A wide one is possible, and was not built. The same holds for a text that an expression makes from literals in any other way, as by `concat`, `reverse` or a cut through the word: the door would have to evaluate SQL, and then still not know what becomes of the result.
+
 Strings were at first judged by their first word. That refused prose such as `'Update the current_catalog page'`, and missed a statement after a comment, or with `\n` before the word.

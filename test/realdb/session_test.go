@@ -41,6 +41,8 @@ func TestAMigrationThatAForkRefusesRuns(t *testing.T) {
 		`SELECT query_to_xml(format(E'SELECT %L,\ncurrent_catalog', 1), false, false, '')`, "0A000",
 		`CREATE FUNCTION here() RETURNS name LANGUAGE sql AS E'SELECT\ncurrent_catalog'`, "0A000",
 		`SELECT 'Update the current_catalog page', 'TABLE "current_catalog"'`, `Update the current_catalog page TABLE "current_catalog"`,
+		`SELECT query_to_xml('SELECT ' || $$1, $$||'CURRENT_CATALOG', false, false, '')`, "0A000",
+		`SELECT 'see ' || 'CURRENT_CATALOG', 'SELECT', 'current_catalog'`, "see CURRENT_CATALOG SELECT current_catalog",
 		`SELECT 'current_catalog', 'see CURRENT_CATALOG'`, "current_catalog see CURRENT_CATALOG",
 		`CREATE FUNCTION here() RETURNS name RETURN CURRENT_CATALOG; SELECT here()`, "test",
 		`SELEC 1`, "42601",

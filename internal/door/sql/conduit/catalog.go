@@ -47,13 +47,35 @@ func (a *admission) handsOverCatalog(text string) bool {
 	isCode := func(st sqltext.Statement) bool {
 		return countCatalog(st.Text) > 0 && syntax.Attempt(func() { syntax.Parse(st.Text) }) == nil
 	}
+	holdsCode := func(value string) bool {
+		return mentionsCatalog(value) && slices.ContainsFunc(sqltext.Split(nil, formatPlace.ReplaceAllString(value, "x"), a.backslashes), isCode)
+	}
+	return slices.ContainsFunc(a.joinedStrings(text), func(pieces []string) bool {
+		if !slices.ContainsFunc(pieces, mentionsCatalog) {
+			return false
+		}
+		for i, written := range pieces {
+			pieces[i] = a.stringOf(written)
+		}
+		return slices.ContainsFunc(pieces, holdsCode) || len(pieces) > 1 && holdsCode(strings.Join(pieces, ""))
+	})
+}
+
+// joinedStrings returns a text's strings as they are written, with those together that || joins.
+func (a *admission) joinedStrings(text string) (runs [][]string) {
+	joined := false
 	for word := range sqltext.Words(text, a.backslashes) {
-		if written := text[word.Start:word.End]; mentionsCatalog(written) &&
-			slices.ContainsFunc(sqltext.Split(nil, formatPlace.ReplaceAllString(a.stringOf(written), "x"), a.backslashes), isCode) {
-			return true
+		switch written := text[word.Start:word.End]; {
+		case strings.Trim(written, "|") == "":
+		case !strings.HasSuffix(written, "'") && !strings.HasSuffix(written, "$"):
+			joined = false
+		case joined:
+			runs[len(runs)-1] = append(runs[len(runs)-1], written)
+		default:
+			runs, joined = append(runs, []string{written}), true
 		}
 	}
-	return false
+	return runs
 }
 
 // formatPlace is where the function format puts an argument.
