@@ -41,6 +41,16 @@ func (s *ownServer) start(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// awaitStandbyRule returns once a commit waits for a standby. A cut that merely runs out of time does not show that.
+func (w *world) awaitStandbyRule() {
+	for began := time.Now(); len(w.query(`SELECT '' FROM pg_stat_activity WHERE wait_event = 'SyncRep'`)) == 0; {
+		require.Less(w, time.Since(began), 2*time.Minute, "no commit waited for a standby")
+		ctx, cancel := context.WithTimeout(w.Context(), time.Second)
+		_, _ = w.Cut(ctx)
+		cancel()
+	}
+}
+
 func TestUnreplicatedCommitsAreNotAcknowledged(t *testing.T) {
 	t.Parallel()
 	w := worldAt(t, newServer(t).URL(), shop+`ALTER ROLE postgres SET synchronous_commit = off`)
@@ -93,9 +103,7 @@ func TestMergeThatIsGivenUpOnStaysHiddenUntilAStandbyHasIt(t *testing.T) {
 		defer cancel()
 		return commit(ctx)
 	}
-	for err == nil { // until the setting has taken effect
-		err = briefly(func(ctx context.Context) error { _, err := w.Cut(ctx); return err })
-	}
+	w.awaitStandbyRule()
 	require.Error(t, briefly(func(ctx context.Context) error { return w.Commit(ctx, plan.ID) }))
 	for range 20 {
 		orders, err := ask.One[int](t.Context(), w.conn, `SELECT count(*) FROM orders`)

@@ -68,9 +68,8 @@ func TestHeldMerges(t *testing.T) {
 		defer cancel()
 		return commit(ctx)
 	}
-	for standbys("absent"); err == nil; { // until the setting has taken effect
-		err = briefly(func(ctx context.Context) error { _, err := w.Cut(ctx); return err })
-	}
+	standbys("absent")
+	w.awaitStandbyRule()
 	for _, s := range []*Store{w.Store, other} {
 		require.Error(t, briefly(func(ctx context.Context) error { _, err := s.Settle(ctx, id, xid, id); return err }))
 	}

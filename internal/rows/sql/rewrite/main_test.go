@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -24,8 +25,10 @@ var (
 	databases atomic.Int64
 )
 
+// Tests count the rows that a statement reads, which must depend neither on when autovacuum comes round nor on how long a side index takes to fill.
 func TestMain(m *testing.M) {
-	postgrestest.Main(m, map[string]string{"shared_buffers": "1GB"}, &serverURL)
+	fillPatience = 2 * time.Minute
+	postgrestest.Main(m, map[string]string{"shared_buffers": "1GB", "autovacuum": "off"}, &serverURL)
 }
 
 // A world is a database under Tine, with no cluster around it.

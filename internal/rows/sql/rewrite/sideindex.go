@@ -24,8 +24,8 @@ const (
 	failureLifetime = time.Minute
 )
 
-// fillPatience is how long a statement waits for a side index, before it runs without.
-const fillPatience = 2 * time.Second
+// fillPatience is how long a statement waits for a side index, before it runs without. Only tests change it.
+var fillPatience = 2 * time.Second
 
 type fillKey struct {
 	name   string
