@@ -17,7 +17,7 @@ import (
 // TestScripts runs each script of testdata/scripts on plain PostgreSQL and on a
 // fork, merges the fork, and compares the results too.
 //
-// What precedes the line "-- fork" sets main up, and may start with "-- since 18" or "-- fast paths only". A statement's comment may say:
+// What precedes the line "-- fork" sets main up, and may start with "-- since 18". A statement's comment may say:
 //
 //	@b        run it on a second connection to the same branch
 //	@waits    it waits for a lock; compare it once that connection is next needed
@@ -37,9 +37,6 @@ func TestScripts(t *testing.T) {
 			whole[t.Name()] = recent // the older server cannot take its half
 			if recent && connect(t, shared.Plan.DatabaseURL()).column("SHOW server_version_num")[0] < "180000" {
 				t.Skip("the server is older than the script's syntax")
-			}
-			if strings.HasPrefix(setup, "-- fast paths only\n") && os.Getenv("TINE_SLOW_PATHS") != "" {
-				t.Skip("without them it meets the open bug that it names")
 			}
 			inBothShapes(t, setup, func(r *run) {
 				for _, statement := range sqltext.Split(nil, body, false) {
@@ -192,16 +189,17 @@ func (r *run) start(s *session, sql string) <-chan string {
 		defer observer.close()
 		observers = append(observers, observer)
 	}
-	waiting := func() (n int) {
+	waiting := func() (pids []string) {
 		for _, observer := range observers {
-			n += len(observer.column("SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND application_name !~ '^tine( |$)'"))
+			pids = append(pids, observer.column(`SELECT pid FROM pg_stat_activity
+				WHERE wait_event_type = 'Lock' AND backend_type = 'client backend' AND application_name !~ '^tine( |$)'`)...)
 		}
-		return n
+		return pids
 	}
 	before := waiting()
 	outcome := make(chan string, 1)
 	go func() { outcome <- s.outcome(sql) }()
-	for waiting() <= before {
+	for len(without(waiting(), before)) == 0 { // an earlier waiter may leave meanwhile
 		if len(outcome) > 0 {
 			r.t.Errorf("did not wait: %s", sql)
 			break
