@@ -47,8 +47,20 @@ The holder meets that row when it hands its locks to the server, and gets `40001
 
 - The answer came back through a table. Above `READ COMMITTED` seeing it takes a write, so a read-only transaction there could not ask. It now comes as an advisory lock.
 - The door cannot see a function's write of no row, and a listed lock waits for nobody. A statement trigger now takes `ROW EXCLUSIVE`, and a subquery `ROW SHARE`.
-- A session lists every table that its statements name, which covers `LIMIT 0` and `WHERE false`. Such a read does not itself wait for `ACCESS EXCLUSIVE`: it sees no row.
+- A session lists every table that its statements name, which covers `LIMIT 0` and `WHERE false`.
 - A lock that the server refused at the first try was never offered again. `ROLLBACK; BEGIN; …` in one text carried the old transaction's locks into the new.
 - Locks were matched by the handle, so after a reset `TRUNCATE` waited for ever for a transaction that had been left behind. They go by the branch.
 
 With a row host, at a load of about 110, `TRUNCATE` of an empty table took 4.8 ms. Beside a node that had just been paused the first took 2.0 and 1.8 s, and the next ten 3.5 to 6.4 ms.
+
+## A read that never comes to its table
+
+PostgreSQL locks a table as it parses. A fork takes the lock as the table's view runs, so `LIMIT 0` did not wait for `ACCESS EXCLUSIVE`, and in a function took no lock. Only the last way was built.
+
+| Way | Against it |
+|---|---|
+| The door locks before each statement | Any plan can fold, as `id = $1` does for a null. So every statement would pay, and functions are still left. |
+| It does so only once it has heard of a lock on the branch | Tests truncate all the time, and would lose shared trips for good. A door that starts later has not heard. |
+| **The locks go in the query's `OFFSET`, which the server always works out** | It keeps a subquery from being merged into the outer plan, so it suits only a query that gives no rows anyway. |
+
+That covers `LIMIT 0`, `WHERE false` and `WHERE 1 = 0` over tables, in functions too. A fold that the text does not show, a subquery that no row reaches and a view's tables are still open. None reads a row of the table.

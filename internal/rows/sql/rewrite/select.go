@@ -17,6 +17,7 @@ import (
 // selection translates a SELECT. exposed says that an enclosing query may put
 // conditions on its columns.
 func (t *Translation) selection(s *pg.SelectStmt, exposed bool) {
+	defer t.lockUnread(s)()
 	defer t.with(s.WithClause)()
 	if s.Larg != nil {
 		t.selection(s.Larg, exposed)
@@ -145,6 +146,7 @@ func (t *Translation) relation(n *pg.Node) {
 		t.checkUsable(relation)
 		t.result.readsTable = true
 		t.noteLock(relation.Table, AccessShare)
+		t.tablesRead = append(t.tablesRead, relation.Table.ID)
 		if inline {
 			read.Seek = t.probed[r]
 			syntax.Replace(n, syntax.Verbatim(t.builder.Inline(relation.Table, read)))
