@@ -13,4 +13,10 @@ The binder does not know the type of a field of `NEW` or of a `record`, and one 
 A cast to either type is the way on. `domain_overloads_fields.sql` has both sides, and `domain_overloads_absent.sql` shows that plain domains over `citext` and `text` meet neither refusal.
 The subject of PL/pgSQL's `CASE` needed a check of its own, because its `=` is in no expression's text.
 
-Other ways on which the domain is lost are still open: `sql/B-an-overload-for-a-domain-is-missed-where-its-column-comes-indirectly`.
+## By other routes
+
+The first rule asked which table's column an argument is. That missed fields of rows, `unnest`, `lag`, a view's computed column, and functions of arrays or with `VARIADIC`. Now each value carries the column whose domain it has lost, by PostgreSQL's rules for when a domain survives.
+A value that the binder cannot trace is refused if it could be such a column's: a parameter of `EXECUTE` or of a polymorphic function, or a temporary table's column. That refuses some calls that would have been right, but only where both overloads exist and a table stores the domain. See `domain_overloads_indirect.sql`.
+
+A generated column, a check, a unique index and a trigger's `WHEN` all chose wrongly too, and so stored wrong rows. No user can add a cast there, since PostgreSQL drops one that changes nothing. Tine adds it, only on an overloaded call's own arguments.
+It runs the domain's checks, as a call with no overload always has. A fork's own `ALTER TABLE` or `CREATE INDEX` that would apply such a call to existing rows is refused. A merge's check of stored values had the same fault, and took the right ones for a conflict. See `domain_overloads_stored.sql`.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -90,7 +91,7 @@ func (ck *checker) checkKept(ctx context.Context, l *landing, spares bool) error
 		if verbatim {
 			template = "outdated"
 		}
-		if found, err := ck.find(ctx, l.owner, render(template, keptQuery{l, spares, append(slices.Clone(s.reads), s.column), agrees})); err != nil {
+		if found, err := ck.find(ctx, l.owner, render(template, keptQuery{l, spares, append(slices.Clone(s.reads), s.column), orWithDomains(agrees, s.reads)})); err != nil {
 			return err
 		} else if len(found) > 0 && verbatim {
 			detail := fmt.Sprintf("main would compute column %q again, and its function now gives other values, which ours accepts", s.column.Name)
@@ -101,6 +102,20 @@ func (ck *checker) checkKept(ctx context.Context, l *landing, spares bool) error
 		}
 	}
 	return nil
+}
+
+// orWithDomains tries a failed condition again with the columns in their domains, as main has them, since that may choose another overload.
+func orWithDomains(condition string, columns []*schema.Column) string {
+	var casts []string
+	for _, c := range columns {
+		if c.Type != c.Stored {
+			casts = append(casts, fmt.Sprintf("%s::%s AS %[1]s", schema.Quote(c.Name), cmp.Or(c.Declared, c.Type)))
+		}
+	}
+	if casts == nil {
+		return condition
+	}
+	return fmt.Sprintf("CASE WHEN %s THEN true ELSE (SELECT %[1]s FROM (SELECT %s) tine_typed) END", condition, strings.Join(casts, ", "))
 }
 
 // readStored finds a landing's stored columns, and their inputs in any partition.

@@ -92,6 +92,8 @@ type Result struct {
 	Blind bool
 	// Overloads are the arguments whose domain may decide what is called.
 	Overloads []Overload
+	// MeetsRows is set if the statement may have values from the user's tables.
+	MeetsRows bool
 
 	nodes      map[any]*Expression
 	columns    map[proto.Message][]Column
@@ -114,7 +116,9 @@ func (r *Result) Of(n *pg.Node) Expression {
 func (r *Result) Columns(statement proto.Message) []Column { return r.columns[statement] }
 
 // Row returns the type of a relation's rows.
-func (r *Result) Row(name *pg.RangeVar) Value { return (&binder{Scope: r.Scope}).stored(name).row }
+func (r *Result) Row(name *pg.RangeVar) Value {
+	return (&binder{Scope: r.Scope, result: new(Result)}).stored(name).row
+}
 
 // Correlated reports whether a subquery may name a column of an enclosing query.
 func (r *Result) Correlated(s *pg.SelectStmt) bool {

@@ -16,8 +16,8 @@ import (
 type candidate struct {
 	schema   string
 	function *Function
-	args     []*Type       // nil for one of the user's types
-	domains  []schema.Name // of those arguments that have one; see noteOverloads
+	args     []*Type  // nil for one of the user's types
+	domains  []domain // of those arguments that have one; see noteOverloads
 }
 
 // choose returns the candidates that PostgreSQL may pick for these arguments. With all their types known, that is one.
@@ -273,6 +273,10 @@ func (b *binder) common(values ...Value) Value {
 	if result.Type == nil {
 		return b.core("text")
 	}
+	result.Lost = lostBy(values)
+	if slices.ContainsFunc(values, func(v Value) bool { return !v.Own && v.Lost == nil }) { // a domain stays only if all have it
+		result.Lost = nil
+	}
 	result.Bounded = result.Bounded && !slices.ContainsFunc(values, func(v Value) bool { return v.Untyped })
 	return result
 }
@@ -381,6 +385,7 @@ func (b *binder) apply(e *Expression, chosen []candidate, nodes []*pg.Node, args
 		v := b.returned(c.function.result, b.outputs(c, args))
 		if v.Type != nil && v.Type.Kind == "p" && v.Fields == nil {
 			v = valueOf(b.actual(v.Type, c, args))
+			v.Lost = lostBy(args)
 		}
 		if n == 0 {
 			result = v

@@ -19,6 +19,7 @@ func (b *binder) expression(n *pg.Node, in *level) Value {
 	}
 	e := b.at(n)
 	e.Value = b.value(n, e, in)
+	b.result.MeetsRows = b.result.MeetsRows || e.Type != nil && e.Type.Own || e.Opaque() && len(e.Routines) > 0
 	return e.Value
 }
 
@@ -61,7 +62,9 @@ func (b *binder) value(n *pg.Node, e *Expression, in *level) Value {
 	case *pg.Node_MinMaxExpr:
 		b.walkAll(in, v.MinMaxExpr.Args)
 		result := b.unify(v.MinMaxExpr.Args...)
+		before := b.result.Overloads
 		b.operator(e, schema.Name{Name: "<"}, make([]*pg.Node, 2), []Value{result, result})
+		b.result.Overloads = before // these go by the base type's order
 		return result
 	case *pg.Node_AArrayExpr:
 		b.walkAll(in, v.AArrayExpr.Elements)
@@ -69,7 +72,7 @@ func (b *binder) value(n *pg.Node, e *Expression, in *level) Value {
 		if element.Type == nil || element.Type.Category == "A" { // their dimensions must agree
 			e.Runs = union(e.Runs, Unknown)
 		}
-		return Value{Type: element.Type.Array(), Own: element.Own}
+		return Value{Type: element.Type.Array(), Own: element.Own, Lost: element.Lost}
 	case *pg.Node_RowExpr:
 		return b.row(v.RowExpr, in)
 	case *pg.Node_SqlvalueFunction:
@@ -188,7 +191,11 @@ func (b *binder) choice(c *pg.CaseExpr, e *Expression, in *level) Value {
 		arms = append(arms, when.Result)
 	}
 	b.walkAll(in, arms)
-	return b.unify(arms...)
+	result := b.unify(arms...)
+	if c.Defresult == nil { // its NULL has no domain
+		result.Lost = nil
+	}
+	return result
 }
 
 func (b *binder) cast(c *pg.TypeCast, e *Expression, in *level) Value {
@@ -260,7 +267,7 @@ func subscripted(v Value, steps []*pg.Node) Value {
 		return v
 	}
 	element := valueOf(v.Type.Element)
-	element.Own = v.Own
+	element.Own, element.Lost = v.Own, v.Lost
 	return element
 }
 
@@ -334,7 +341,7 @@ func (b *binder) operation(x *pg.A_Expr, e *Expression, in *level) Value {
 	case pg.A_Expr_Kind_AEXPR_OP_ANY, pg.A_Expr_Kind_AEXPR_OP_ALL:
 		element := right
 		if right.Type != nil {
-			element = Value{Type: right.Type.Element, Own: right.Own}
+			element = Value{Type: right.Type.Element, Own: right.Own, Lost: right.Lost}
 		}
 		b.operator(e, name, []*pg.Node{x.Lexpr, x.Rexpr}, []Value{left, element})
 		array := b.at(x.Rexpr)
@@ -393,7 +400,7 @@ func (b *binder) subLink(link *pg.SubLink, e *Expression, in *level) Value {
 		if len(results) != 1 {
 			return Value{}
 		} else if link.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK {
-			return Value{Type: results[0].Type.Array(), Own: results[0].Own}
+			return Value{Type: results[0].Type.Array(), Own: results[0].Own, Lost: results[0].Lost}
 		}
 		return results[0].Value
 	}

@@ -290,6 +290,9 @@ func (n *Names) tableColumns(table *schema.Table) []Column {
 	for i, c := range table.Columns {
 		columns[i] = Column{c.Name, n.TypeOf(c.Stored)}
 		columns[i].Own, columns[i].Stores = columns[i].Own || c.Type != c.Stored, n.stores(&table.Columns[i])
+		if c.Type != c.Stored {
+			columns[i].Lost = &table.Columns[i]
+		}
 	}
 	return columns
 }

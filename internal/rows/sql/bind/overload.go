@@ -16,30 +16,52 @@ import (
 
 // An Overload is an argument for which one function or operator takes a domain, and another the base type. It may be of another domain.
 type Overload struct {
+	Value
 	Callee string
 	Domain schema.Name
+	Array  bool     // they take arrays of those
 	Node   *pg.Node // nil if the argument has none of its own
-	Origin Origin
-	Opaque bool // it is in a routine, and its type shows only at run time
 }
 
-func (b *binder) mayBeOfDomain(v Value) bool { return v.Own || b.Routine && v.Opaque() }
+// A domain is the type of a candidate's argument, or that of its elements.
+type domain struct {
+	schema.Name
+	Array bool
+}
+
+// AnyColumn is what a column of a temporary relation has Lost, since it may have been made from any other.
+var AnyColumn = new(schema.Column)
+
+func mayHaveLost(v Value) bool { return v.Lost != nil || v.Opaque() }
+
+func lostBy(values []Value) (lost *schema.Column) {
+	for _, v := range values {
+		lost = cmp.Or(lost, v.Lost)
+	}
+	return lost
+}
 
 func (b *binder) noteOverloads(callee string, candidates []candidate, nodes []*pg.Node, args []Value, operator bool) {
-	if !slices.ContainsFunc(args, b.mayBeOfDomain) {
+	if !slices.ContainsFunc(args, mayHaveLost) {
 		return
 	}
 	for _, c := range candidates {
-		for i, domain := range c.domains {
-			if domain == (schema.Name{}) || !b.mayBeOfDomain(args[i]) || !mayMatchExactly(c, args, operator) {
+		for i, wanted := range c.domains {
+			if wanted == (domain{}) || !mayHaveLost(args[i]) || !mayMatchExactly(c, args, operator) {
 				continue
+			}
+			base := Scope{Names: b.Names}.namedType(wanted.Name).Type
+			if wanted.Array {
+				base = base.Array()
 			}
 			seen := slices.Clone(args) // by the server, if the argument is of that domain
 			if seen[i].Opaque() {
-				seen[i] = Scope{Names: b.Names}.namedType(domain)
+				seen[i] = Value{Type: base, Own: true}
+			} else if base != nil && seen[i].Type != base {
+				continue
 			}
 			if slices.ContainsFunc(candidates, func(other candidate) bool { return other.args[i] != nil && b.fits(other, seen) }) {
-				b.result.Overloads = append(b.result.Overloads, Overload{callee, domain, nodes[i], args[i].Origin, b.Routine && args[i].Opaque()})
+				b.result.Overloads = append(b.result.Overloads, Overload{args[i], callee, wanted.Name, wanted.Array, nodes[i]})
 			}
 		}
 	}
@@ -63,7 +85,7 @@ func mayMatchExactly(c candidate, args []Value, operator bool) bool {
 				return false
 			}
 		case v.Type == nil, v.Type == wanted:
-		case wanted != nil, !v.Own && !v.Type.Own:
+		case wanted != nil, !v.Own && v.Lost == nil && !v.Type.Own:
 			return false
 		}
 	}
@@ -78,12 +100,12 @@ func (b *binder) noteOverloadedCall(call *pg.FuncCall, own []*schema.Function, o
 		n = cmp.Or(n.GetNamedArgExpr().GetArg(), n)
 		nodes, args = append(nodes, n), append(args, b.at(n).Value)
 	}
-	if len(own)+len(others) < 2 || call.AggWithinGroup || !slices.ContainsFunc(args, b.mayBeOfDomain) {
+	if len(own)+len(others) < 2 || call.AggWithinGroup || !slices.ContainsFunc(args, mayHaveLost) {
 		return
 	}
 	all := slices.Clone(others)
 	for _, f := range own {
-		if c, ok := b.ownCandidate(f, call.Args); ok {
+		if c, ok := b.ownCandidate(f, call); ok {
 			all = append(all, c)
 		}
 	}
@@ -91,14 +113,19 @@ func (b *binder) noteOverloadedCall(call *pg.FuncCall, own []*schema.Function, o
 }
 
 // ownCandidate has the types that one of the catalog's functions wants, in the order of a call's arguments.
-func (b *binder) ownCandidate(f *schema.Function, given []*pg.Node) (c candidate, _ bool) {
+func (b *binder) ownCandidate(f *schema.Function, call *pg.FuncCall) (c candidate, _ bool) {
 	if f.Kind == "a" && strings.Contains(f.Arguments, "ORDER BY") {
 		return c, false
 	}
 	inputs := slices.DeleteFunc(syntax.Parse("CREATE FUNCTION f("+f.Arguments+")").GetCreateFunctionStmt().Parameters, func(n *pg.Node) bool {
 		return n.GetFunctionParameter().Mode == pg.FunctionParameterMode_FUNC_PARAM_OUT
 	})
-	for at, arg := range given {
+	last := len(inputs) - 1
+	spread := last >= 0 && inputs[last].GetFunctionParameter().Mode == pg.FunctionParameterMode_FUNC_PARAM_VARIADIC && !call.FuncVariadic
+	for at, arg := range call.Args {
+		if spread {
+			at = min(at, last)
+		}
 		if named := arg.GetNamedArgExpr(); named != nil {
 			at = slices.IndexFunc(inputs, func(n *pg.Node) bool { return n.GetFunctionParameter().Name == named.Name })
 		}
@@ -106,11 +133,14 @@ func (b *binder) ownCandidate(f *schema.Function, given []*pg.Node) (c candidate
 			return c, false
 		}
 		name := inputs[at].GetFunctionParameter().ArgType
-		if wanted := (Scope{Names: b.Names}).Type(name); wanted.Own && len(name.ArrayBounds) == 0 {
-			c.args, c.domains = append(c.args, nil), append(c.domains, syntax.Qualified(name.Names))
+		if spread && at == last {
+			name.ArrayBounds = nil
+		}
+		if wanted := (Scope{Names: b.Names}).Type(name); wanted.Own {
+			c.args, c.domains = append(c.args, nil), append(c.domains, domain{syntax.Qualified(name.Names), len(name.ArrayBounds) > 0})
 		} else {
-			c.args, c.domains = append(c.args, wanted.Type), append(c.domains, schema.Name{})
+			c.args, c.domains = append(c.args, wanted.Type), append(c.domains, domain{})
 		}
 	}
-	return c, len(given) == len(inputs) || strings.Contains(f.Definition, " DEFAULT ")
+	return c, len(call.Args) >= len(inputs) || strings.Contains(f.Definition, " DEFAULT ")
 }

@@ -378,8 +378,12 @@ func (b *binder) stored(r *pg.RangeVar) *item {
 	if relation.Temp && b.TempColumns != nil {
 		for _, c := range b.TempColumns(relation.Name.Name) {
 			it.row.Fields = append(it.row.Fields, Column{c[0], b.Type(syntax.Expression("NULL::" + c[1]).GetTypeCast().TypeName)})
+			if added := &it.row.Fields[len(it.row.Fields)-1]; !added.Own {
+				added.Lost = AnyColumn
+			}
 		}
 	}
+	b.result.MeetsRows = b.result.MeetsRows || relation.Table != nil || relation.View != nil || relation.Temp
 	if r.Alias == nil {
 		it.schema = relation.Name.Schema
 	}

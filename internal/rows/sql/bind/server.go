@@ -107,7 +107,7 @@ type serverRows struct {
 		schema.Name
 		Left, Right, Function uint32
 		Orders                bool
-		Domains               map[uint32]schema.Name
+		Domains               map[uint32]domain
 	}
 	Casts []struct {
 		Source, Target, Function uint32
@@ -193,7 +193,7 @@ func (r *serverRows) linkCallers(functions map[uint32]*Function) {
 	r.implicitTo = map[*Type][]*Function{}
 	for _, row := range r.Operators {
 		c := candidate{schema: row.Schema, function: orUnknown(functions[row.Function]), args: []*Type{r.argument(row.Left), r.argument(row.Right)}}
-		c.domains = []schema.Name{row.Domains[row.Left], row.Domains[row.Right]}
+		c.domains = []domain{row.Domains[row.Left], row.Domains[row.Right]}
 		if row.Left == 0 {
 			c.args, c.domains = c.args[1:], c.domains[1:]
 		}

@@ -60,6 +60,8 @@ type Value struct {
 	Fickle bool
 	// Own marks a value of a domain.
 	Own bool
+	// Lost is the column whose domain the value, or its elements, would have on main. The server sees only the base type.
+	Lost *schema.Column
 	// Bounded marks a numeric whose modifier lets it fit any float.
 	Bounded bool
 	// Fields are those of a row, if they are known.

@@ -45,14 +45,17 @@ func Spell(definition *pg.Node, scope bind.Scope, arguments Arguments) (needed [
 }
 
 // SpellIn is Spell for an expression over a table's columns, or over a trigger's OLD and NEW. table may be nil.
-func SpellIn(e *pg.Node, table *schema.Table, scope bind.Scope) {
+func SpellIn(e *pg.Node, table *schema.Table, scope bind.Scope) { Spell(Over(e, table), scope, nil) }
+
+// Over returns a query in which one of a table's expressions can be bound.
+func Over(e *pg.Node, table *schema.Table) *pg.Node {
 	query := &pg.SelectStmt{TargetList: []*pg.Node{syntax.Target("", e)}}
 	for _, alias := range []string{"new", "old"} {
 		if table != nil {
 			query.FromClause = append(query.FromClause, pg.MakeFullRangeVarNode(table.Schema, table.Name.Name, alias, -1))
 		}
 	}
-	Spell(syntax.SelectNode(query), scope, nil)
+	return syntax.SelectNode(query)
 }
 
 func hidesOperator(n *pg.Node) bool {

@@ -100,20 +100,6 @@ func (t *Translation) checkDomains(call *pg.FuncCall, candidates []*schema.Funct
 	}
 }
 
-// admitOverloads refuses to give such a value to what is overloaded for its domain, since the server would choose by the base type.
-func (t *Translation) admitOverloads() {
-	for _, o := range t.Bound.Overloads {
-		declared := o.Origin.Declared
-		doubtful := o.Node != nil && attempt(func() { declared = t.declaredType(o.Node) }) != nil
-		if domain, rest := schema.SplitName(declared); doubtful || domain == o.Domain && rest == "" {
-			panic(sqlstate.Hinted(unsupported("giving a domain's column to %s, which is overloaded for that domain,", o.Callee), "Cast the value to the domain."))
-		}
-		if o.Opaque && o.Node != nil && t.mayBeFieldOf(o.Domain, o.Node) {
-			panic(sqlstate.Hinted(unsupported("giving a record's field to %s, which is overloaded for a domain that it may have,", o.Callee), "Cast the field to its type."))
-		}
-	}
-}
-
 // commonDeclaredType keeps a domain only if every value has it, as PostgreSQL does.
 func (t *Translation) commonDeclaredType(values []*pg.Node) string {
 	var declared []string

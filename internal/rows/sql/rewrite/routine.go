@@ -205,6 +205,7 @@ func (x translator) Statement(sql string, given *schema.Table) string {
 	t.Given = given
 	statement := parse(sql)
 	identity.Spell(statement, t.Scope, nil) // it holds a table's expressions
+	t.restoreDomains(statement)
 	t.inner(statement)
 	return deparse(statement)
 }
@@ -213,7 +214,14 @@ func (x translator) Expression(sql string, of *schema.Table, column func(referen
 	e := expression(sql)
 	t := x.t.nested(nil)
 	identity.SpellIn(e, of, t.Scope)
+	if of != nil && slices.ContainsFunc(of.Columns, func(c schema.Column) bool { return c.Type != c.Stored }) {
+		t.restoreDomains(identity.Over(e, of))
+	}
 	t.Bind(e)
+	if of == nil {
+		t.admitDomainsCheck(sql)
+	}
+	t.Bound.Overloads = nil // those have been judged, with the columns' types known
 	for _, c := range cmp.Or(of, &schema.Table{}).Columns {
 		if c.Default == sql { // whose text does not show its last cast
 			t.Bound.NoteAssigned(e, t.Scope, of, c.Name)

@@ -217,9 +217,6 @@ func (t *Translation) survey(statement *pg.Node) {
 		return true
 	})
 	t.surveyed.versioned, t.surveyed.writes, t.surveyed.severalWrites = t.surveyed.versioned || writes > 0, writes > 0, writes > 1
-	if t.surveyed.readsDomain { // so a value of unknown origin may be such a column's too
-		t.admitOverloads()
-	}
 	if t.surveyed.severalWrites {
 		rules.UnreadCascades(&t.Statement, statement)
 	}

@@ -48,8 +48,9 @@ SELECT json_build_object(
         SELECT json_agg(json_build_object('Schema', nspname, 'Name', oprname, 'Left', oprleft::int8, 'Right', oprright::int8, 'Function', oprcode::oid::int8,
             'Orders', o.oid IN (TABLE ordering) OR oprnegate IN (TABLE ordering),
             'Domains', CASE WHEN o.oid >= 16384 THEN (
-                SELECT json_object_agg(t.oid, json_build_object('Schema', home.nspname, 'Name', typname))
-                FROM pg_type t JOIN pg_namespace home ON home.oid = typnamespace WHERE t.oid IN (oprleft, oprright) AND typtype = 'd') END))
+                SELECT json_object_agg(t.oid, json_build_object('Schema', home.nspname, 'Name', d.typname, 'Array', d.oid <> t.oid))
+                FROM pg_type t JOIN pg_type d ON d.oid IN (t.oid, t.typelem) JOIN pg_namespace home ON home.oid = d.typnamespace
+                WHERE t.oid IN (oprleft, oprright) AND d.typtype = 'd') END))
         FROM pg_operator o JOIN pg_namespace n ON n.oid = oprnamespace WHERE oprcode <> 0),
     'Casts', (
         SELECT json_agg(json_build_object('Source', castsource::int8, 'Target', casttarget::int8, 'Function', castfunc::int8,

@@ -1,0 +1,40 @@
+-- A table's own expressions choose by the domain.
+CREATE DOMAIN usd AS numeric NOT NULL CHECK (VALUE >= 0);
+CREATE FUNCTION kind(usd) RETURNS text IMMUTABLE RETURN 'usd';
+CREATE FUNCTION kind(numeric) RETURNS text IMMUTABLE RETURN 'numeric';
+CREATE FUNCTION whole(usd) RETURNS numeric IMMUTABLE RETURN floor($1);
+CREATE FUNCTION whole(numeric) RETURNS numeric IMMUTABLE RETURN $1;
+CREATE OPERATOR ### (rightarg = usd, function = whole);
+CREATE OPERATOR ### (rightarg = numeric, function = whole);
+CREATE TABLE price (id int PRIMARY KEY, amount usd CHECK (whole(amount) <> 13), n numeric,
+  made text GENERATED ALWAYS AS (kind(amount) || kind(n) || kind(amount::numeric) || kind(coalesce(amount, amount)) || (### amount)::text) STORED);
+CREATE UNIQUE INDEX ON price (whole(amount)) WHERE kind(amount) = 'usd';
+INSERT INTO price VALUES (1, 5.5), (2, 7.5);
+CREATE FUNCTION veto() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+CREATE TRIGGER veto BEFORE UPDATE ON price FOR EACH ROW WHEN (whole(NEW.amount) = whole(OLD.amount)) EXECUTE FUNCTION veto();
+CREATE TABLE bare (id int PRIMARY KEY, amount usd, n numeric);
+INSERT INTO bare VALUES (1, 5.5);
+CREATE DOMAIN fee AS usd CHECK (whole(VALUE) = VALUE);
+CREATE TABLE fees (id int PRIMARY KEY, fee fee);
+-- fork
+INSERT INTO price VALUES (3, 8.5) RETURNING made;
+INSERT INTO price VALUES (4, 13.5);
+INSERT INTO price VALUES (4, 5.25);
+INSERT INTO price VALUES (4, 8.25);
+INSERT INTO price VALUES (4, 8.25) ON CONFLICT DO NOTHING;
+UPDATE price SET amount = 5.75 WHERE id = 1;
+UPDATE price SET amount = 6.75 WHERE id = 1 RETURNING made;
+UPDATE price SET amount = 6.25 WHERE id = 2;
+INSERT INTO price SELECT n, n + 0.5 FROM generate_series(100, 300) n;
+INSERT INTO price SELECT n + 1000, n + 0.25 FROM generate_series(500, 300, -1) n;
+INSERT INTO fees VALUES (1, 1.5) /* @refused */;
+CREATE DOMAIN eur AS numeric;
+CREATE FUNCTION coin(eur) RETURNS text IMMUTABLE RETURN 'eur';
+CREATE FUNCTION coin(numeric) RETURNS text IMMUTABLE RETURN 'numeric';
+CREATE TABLE cost (id int PRIMARY KEY, e eur, u usd, made text GENERATED ALWAYS AS (coin(e) || kind(u)) STORED);
+INSERT INTO cost VALUES (1, 1, 1.5), (2, 1, 1.25) RETURNING made;
+SELECT coin(e) FROM cost /* @refused */;
+ALTER TABLE cost ADD CHECK (whole(u) <> 1) /* @refused */;
+CREATE UNIQUE INDEX ON cost (whole(u)) /* @refused */;
+ALTER TABLE price ADD later text GENERATED ALWAYS AS (kind(amount)) STORED /* @refused */;
+ALTER TABLE bare ALTER n TYPE numeric USING whole(amount) /* @refused */;
