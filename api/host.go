@@ -21,7 +21,7 @@ type HostRequest struct {
 	RequestID string `json:"request_id,omitempty"` // of a removal
 	Name      string `json:"name"`
 	URL       string `json:"url,omitempty"` // to add it: a superuser's, of an empty database
-	// Discard lets a removal discard the live branches on the host, and their descendants.
+	// Discard lets a removal discard the live branches on the host, and their descendants. It is refused if one of those has moved away.
 	Discard bool `json:"discard,omitempty"`
 	// Lost removes a host that will not answer again.
 	Lost bool `json:"lost,omitempty"`

@@ -67,5 +67,8 @@ a moved parent's changes gets a veil over it, so a token that reaches only the b
 **A lost host took the branches that had left it,** although each new home had a whole mirror. `--lost` now archives from those mirrors. Archiving at each
 move would have covered it too, but would make every drain write to main's server.
 
+That left two ways for `--discard` to take a moved branch: a managed main, and an ancestor that is still live on the host. Archiving a live ancestor would need a verdict for each of its cuts,
+since no mirror has its latest. So the manifest refuses, in the entry that would discard, and a rebase is the way on: it reads only the new home's mirrors. The test is `TestARemovalDiscardsNoBranchThatHasLeft`.
+
 No read was stale while a table was held behind, by views, partitions, inheritance, functions, defaults, checks, foreign keys, cursors or `MERGE`.
 A host was seeded rightly through renamed labels, a bulk update, a rewrite and the death of its donor.

@@ -58,7 +58,7 @@ func (h *Host) save(w consensus.Writer) { put(w, key(hostRecord, uint64(h.ID)), 
 type MoveHost struct {
 	ID branch.HostID `cbor:"1,keyasint"`
 	To HostState     `cbor:"2,keyasint"`
-	// Discard allows a host to depart although live branches depend on it, and discards them.
+	// Discard allows a host to depart although live branches depend on it, and discards them; but see movedAway.
 	Discard bool `cbor:"3,keyasint,omitempty"`
 }
 
@@ -161,6 +161,10 @@ func (s *State) moveHost(w consensus.Writer, m *MoveHost) Outcome {
 			return Outcome{Err: branch.ErrInvalid.Withf("%d live branches, such as %q, are on row host %q, or descend from or have taken schema changes from one that is; "+
 				"drain it and let them end, or remove it with --discard", len(dependants), dependants[0].Name, h.Name)}
 		}
+		if away := movedAway(dependants, h.ID); len(away) > 0 {
+			return Outcome{Err: branch.ErrInvalid.Withf("%d live branches, such as %q, may have been moved off row host %q, and still need it; "+
+				"rebase them, and export and discard any that this does not free", len(away), away[0].Name, h.Name)}
+		}
 		for _, n := range dependants {
 			s.discardHandle(w, n)
 		}
@@ -179,6 +183,12 @@ func (s *State) dependingOn(id branch.HostID) (live []*node) {
 		}
 	}
 	return live
+}
+
+// movedAway returns those of a host's dependants that its removal must not discard, since a drain may have reported them as safe.
+// A later reset or rebase can leave no trace of a relocation, so any move of the handle counts.
+func movedAway(dependants []*node, host branch.HostID) []*node {
+	return slices.DeleteFunc(slices.Clone(dependants), func(n *node) bool { return n.Host == host || n.holder != n || n.Moved.By == "" })
 }
 
 // needing returns the branches that need some hosts: true for those that have from the start, by their home or their parent,

@@ -138,3 +138,34 @@ func TestAMovedParentShowsAnAgentNothingThatWasHiddenOnTheWay(t *testing.T) {
 		require.ErrorIs(t, err, want)
 	}
 }
+
+// Neither can be archived: a managed main keeps no mirror, and a parent that has stayed is still live.
+func TestARemovalDiscardsNoBranchThatHasLeft(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string][]string{"managed": append([]string{"--managed"}, quick...), "stayed": quick} {
+		t.Run(name, func(t *testing.T) {
+			c := cluster.Start(t, cluster.Options{Nodes: 1, RowHosts: 2, Flags: flags})
+			main := newSite(t, c, notes)
+			parent := main.fork("host1")
+			parent.exec(`UPDATE notes SET v = 'parent' WHERE k = 1`)
+			moved := parent.fork("host1")
+			moved.exec(`UPDATE notes SET v = 'moved' WHERE k = 2`)
+			if name == "managed" {
+				parent.discard()
+			}
+			moved.leave()
+			const want = "(1,parent) (2,moved) (3,main)"
+			moved.requireRows("notes", want)
+
+			refuses(t, c, "may have been moved off", "host", "remove", "host1", "--discard")
+			c.Down(t, "host1")
+			refuses(t, c, "may have been moved off", "host", "remove", "host1", "--lost", "--discard")
+			moved.requireRows("notes", want)
+			c.Tine(t, "rebase", moved.Name)
+			c.Tine(t, "host", "remove", "host1", "--lost", "--discard")
+			moved.requireRows("notes", want)
+			moved.land(main)
+			main.requireRows("notes", want)
+		})
+	}
+}
