@@ -382,7 +382,7 @@ These are the first with ancestry by key, and from 34a with `limits`. Up to run 
 
 | Run | Check | What happened | Outcome |
 |---|---|---|---|
-| 34 | `move` (P93) | An overwrite in a local mount was seen before a reset, and landed after it. | [Fixed](bugs/a-write-showed-on-both-sides-of-a-reset.md), but for a request that has yet to reach the mount |
+| 34 | `move` (P93) | An overwrite in a local mount was seen before a reset, and landed after it. | [Fixed](bugs/a-write-showed-on-both-sides-of-a-reset.md), but for a writer that stalls in the kernel |
 | 35 | `time` (P49) | Control calls took 5.4 s after a node's restart. Run 33's 3.5 s also followed a restart, and was not traced. | [Fixed](bugs/a-restart-stalled-other-nodes-changes-for-five-seconds.md). It was not the load. |
 | 35 | `git` (P34) | After `git gc`, two branches could never join their repository again. | [Fixed](bugs/a-repository-stopped-joining-after-git-gc.md) |
 | 35 | `answer`, `discard` (P94) | A session of a branch that had changed hosts was told that it was discarded. | [Fixed](bugs/a-session-that-could-not-follow-its-branch-called-it-discarded.md), by reading |

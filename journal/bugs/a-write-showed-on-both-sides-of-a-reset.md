@@ -8,6 +8,13 @@
 
 **Fix.** An overwrite of a cached file that has waited across a reset fails with `ESTALE`. Dropping it silently would tear a call that the kernel has cut into several requests. Appends are not visible until they return, and go on as before.
 
-**Test.** `TestAWriteThatWasSeenBeforeAResetDoesNotLandAfterIt`
+So does one that comes after the mount has taken the new branch, until the kernel has dropped its old pages and the mount has read all that was queued by then. The reset has not returned yet, so no later write is refused.
 
-**Left.** A request that is still on its way to the mount at the instant of the reset looks like a later one, and lands, though a reader may have seen its bytes. Nothing in it says when the page was changed. This has no case.
+**Tests.** `TestAWriteThatWasSeenBeforeAResetDoesNotLandAfterIt`, `TestAWriteIntoAPageFromBeforeAResetDoesNotLandAfterIt`
+
+**Left.** A writer can lose its CPU in the kernel, between the copy and the queueing, for all of that time. Its request then equals that of a write made after the reset, so no rule on requests
+can refuse one and take the other. So does one that the kernel sends again to the heir of a killed mount process. Neither has a case. The ways round it were not taken:
+
+- Refusing each cached file's first overwrite after a reset would fail sound programs every time.
+- Writes that bypass the page cache need a request for each `open`, which a local mount exists to avoid.
+- The writer holds its file's lock, but FUSE cannot freeze a file system, so every cached file would have to be opened and locked in turn.

@@ -102,7 +102,7 @@ func (t *Tree) Write(n *Node, w Write) error {
 		t.paging++
 		defer t.paged()
 	}
-	// The kernel has put an overwrite into its pages already, so readers may see that one while it waits.
+	// The kernel has put an overwrite into its pages already, so readers may see that one while it waits, here or in the kernel's queue.
 	shown, before := n.Paged && !w.Paged && !w.Appends && w.Offset < n.File.Size, t.cache
 	now, err := t.admit(k)
 	if err != nil {
@@ -114,7 +114,7 @@ func (t *Tree) Write(n *Node, w Write) error {
 	switch {
 	case n.lost:
 		return filewire.ErrStale
-	case shown && t.cache != before && t.movedBy == branch.Reset && n.Links > 0:
+	case shown && (t.cache != before || t.arriving) && t.movedBy == branch.Reset && n.Links > 0:
 		return filewire.ErrStale // to drop it silently would let the rest of a long call land
 	case w.Paged && n.Unsettled > 0: // the page is of contents that a move has replaced
 		if t.movedBy == branch.Rebase {

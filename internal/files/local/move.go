@@ -64,11 +64,11 @@ func (t *Tree) pass() (err error) {
 			t.wait()
 		} else {
 			p.arrive()
-			t.passing = false
+			t.passing, t.arriving = false, true
 			t.changed.Broadcast()
 			t.diary = diary{closed: true}
 			t.kernel.Forsake(p.outdated)
-			t.diary.closed = false
+			t.diary.closed, t.arriving = false, false
 			time.AfterFunc(orphanGrace, t.guard(p.preserveRemoved))
 			break
 		}

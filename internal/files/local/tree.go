@@ -66,6 +66,7 @@ type Tree struct {
 	rest      rest
 	room      room
 	passing   bool        // to another branch
+	arriving  bool        // it has passed, and the kernel has yet to catch up
 	overtaken bool        // its branch has been fenced for a move, which it has yet to follow
 	movedBy   branch.Move // the latest
 	still     bool        // as the desk says

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -59,6 +60,7 @@ type Device struct {
 
 	storm      storm   // guarded by lock
 	holders    holders // likewise
+	begun      int     // requests so far; likewise
 	init       []byte  // the INIT request
 	unanswered unanswered
 	crashed    atomic.Bool
@@ -136,6 +138,21 @@ func (d *Device) Away(wait func()) {
 	wait()
 }
 
+// AwaitQueued returns once the requests that the kernel has queued so far have begun. It takes the lock itself.
+// A busy queue may never be empty, so it also returns once more have begun than a mount has callers.
+func (d *Device) AwaitQueued() {
+	const most = 1 << 12
+	look := func() (begun int, queued bool) {
+		d.lock.Lock()
+		defer d.lock.Unlock()
+		return d.begun, d.queued()
+	}
+	first, queued := look()
+	for begun := first; queued && begun-first < most; begun, queued = look() {
+		time.Sleep(100 * time.Microsecond)
+	}
+}
+
 // next returns a request with the lock held, or nil if there is none yet.
 func (d *Device) next() (request []byte, hurried bool) {
 	d.lock.Lock()
@@ -143,6 +160,7 @@ func (d *Device) next() (request []byte, hurried bool) {
 	n, err := d.read(large[:])
 	d.storm.note(err == nil)
 	if err == nil {
+		d.begun++
 		return large[:n], false
 	}
 	hurried = d.storm.run >= stormLength

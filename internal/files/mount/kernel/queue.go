@@ -72,6 +72,17 @@ func (q *Queue) read(buf []byte) (int, error) {
 	}
 }
 
+// queued reports whether a request is waiting to be read. None is once the mount has ended.
+func (q *Queue) queued() bool {
+	var asked [1]unix.PollFd
+	err := q.control(func(fd int) error {
+		asked[0] = unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}
+		_, err := unix.Poll(asked[:], 0) // a signal interrupts it only if there is none
+		return err
+	})
+	return err == nil && asked[0].Revents == unix.POLLIN
+}
+
 // write sends a reply, or a notice that cannot block.
 func (q *Queue) write(message []byte) error {
 	_, err := q.transfer(unix.SYS_WRITE, message)

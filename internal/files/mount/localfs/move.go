@@ -52,6 +52,7 @@ func (m *FS) Forsake(outdated map[*local.Node]*local.Outdated) {
 			})
 		}
 		senders.Wait()
+		m.device.AwaitQueued() // an overwrite among those may have been read before the move
 	})
 }
 
