@@ -51,7 +51,8 @@ const (
 	RefusalUnsupported RefusalKind = "unsupported" // a branch cannot do that
 	RefusalLimit       RefusalKind = "limit"       // the branch was over one of its limits
 	RefusalFailure     RefusalKind = "failure"     // overload, or a fault of a node or a store
-	RefusalRetried     RefusalKind = "retried"     // likewise, but at the file door, whose clients try again by themselves
+	RefusalDoubtful    RefusalKind = "doubtful"    // Tine cannot tell whether it or the program was the cause
+	RefusalRetried     RefusalKind = "retried"     // a failure at the file door, whose clients try again by themselves
 )
 
 // Refusal counts a branch's refusals with one code.

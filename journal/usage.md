@@ -65,3 +65,15 @@ All 34 branches that `top` listed in the middle of a run were clean, with no `re
 - **SQL errors that no rule matched,** found by listing what Tine raises: several reasons for `40001`, a used-up share of a sequence, an oversized message, and some `42501`. `40001` is now Tine's unless it has PostgreSQL's own words, so a new reason is safe by default.
 
 The label did not show in `current_query()`, `pg_stat_activity`, `pg_prepared_statements` or `pg_cursors`, and errors had the same positions on a text's first and second run.
+
+## Where a node cannot tell
+
+`clean` still stayed true after failures that a node had seen, and could not lay at anyone's door. Dropping a sound episode costs a trainer less than learning from a spoiled one, so each now ends `clean`.
+
+| What the node sees | Now | Not chosen |
+|---|---|---|
+| A deadlock, a timeout, one of PostgreSQL's limits, `permission denied` | The kind `doubtful` | Finding who held the lock takes a query after the fact, when the lock is gone. Calling them `failure` would hide which counts are certain. |
+| A client that it turns away before login | A gap for every branch that existed | Reading the login first would keep a node that has no descriptors, or no quorum, talking to clients that should move on. |
+| A session that a relay cut while the node was frozen | The relay resets it, and a reset counts as `doubtful` | A gap after each stall of the node would void the verdicts of branches that had no client there. |
+
+What reaches no node cannot be counted by one, and the manual puts it outside the word's meaning. The test is `TestAClientThatIsCutOffOrTurnedAwayLeavesNoCleanBranch`.

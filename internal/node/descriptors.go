@@ -28,5 +28,8 @@ func (n *node) bound(name string, listener net.Listener) (net.Listener, error) {
 	case "SQL":
 		refusal = sqldoor.Crowded()
 	}
-	return n.sockets.clients.Listener(listener, limit-reserve, refusal), nil
+	return n.sockets.clients.Listener(listener, limit-reserve, func() []byte {
+		n.books.noteTurnedAway(name)
+		return refusal
+	}), nil
 }

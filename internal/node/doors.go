@@ -97,10 +97,10 @@ func (n *node) openDoors() error {
 	if err := cmp.Or(sqlErr, s3Err, fileErr); err != nil {
 		return err
 	}
-	sqlSocket, s3Socket, fileSocket = gated{sqlSocket, n}, gated{s3Socket, n}, gated{fileSocket, n}
+	sqlSocket, s3Socket, fileSocket = gated{sqlSocket, n, "SQL"}, gated{s3Socket, n, "S3"}, gated{fileSocket, n, "file"}
 
 	sql := sqldoor.New(sqldoor.Config{
-		Directory: directory{n}, Databases: fork.Databases{Cutter: n.cutter}, Node: n.config.Name, Others: otherDoors{n},
+		Directory: stockDirectory{directory{n}}, Databases: fork.Databases{Cutter: n.cutter}, Node: n.config.Name, Others: otherDoors{n},
 		Real: fork.Databases{Cutter: n.cutter}, RealConnections: int(cmp.Or(n.config.SQLLimits.RealConnections, defaultRealConnections)),
 		Rows: n.rows, Homes: n.router, TLS: n.tls, PoolSize: n.config.PoolSize, Limits: n.config.SQLLimits.door(),
 		Writers: n.index, AnswerBytes: n.config.MemoryBytes / 8, KeptBytes: n.config.MemoryBytes / 8, Room: rewrite.NewRoom(n.config.MemoryBytes / 2),
@@ -120,7 +120,7 @@ func (n *node) openDoors() error {
 	n.onStop(files.Close)
 	n.serve("file", func() error { return files.Serve(fileSocket) })
 
-	objects := s3door.New(directory{n}, n.bucket, s3door.Config{
+	objects := s3door.New(stockDirectory{directory{n}}, n.bucket, s3door.Config{
 		Name: n.config.Bucket, Region: n.config.Region, Host: n.config.Advertise, Memory: n.config.MemoryBytes / 8, Pacer: pacer, Usage: n.books.Ledger,
 	})
 	n.onStop(n.serveHTTP("S3", s3Socket, filedoor.Web(files, metric.HTTP("s3", s3Op, objects))))

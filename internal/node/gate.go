@@ -19,6 +19,7 @@ const quorumEvery, adriftAfter = 500 * time.Millisecond, 4 * time.Second
 type gated struct {
 	net.Listener
 	node *node
+	name string
 }
 
 func (g gated) Accept() (net.Conn, error) {
@@ -27,6 +28,7 @@ func (g gated) Accept() (net.Conn, error) {
 		if err != nil || !g.node.open.Load() || !g.node.host.Fitness().Aside && !g.node.adrift.Load() && !g.node.alone.Load() {
 			return conn, err
 		}
+		g.node.books.noteTurnedAway(g.name)
 		_ = conn.Close()
 	}
 }

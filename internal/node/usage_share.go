@@ -6,15 +6,19 @@ package node
 // Or it began counting after the branch was forked. Or it has left the cluster, which every node that has run since
 // before the fork remembers, while any other has a gap of its own. Handles are numbered in order of forking, so
 // "after the fork" is a comparison of numbers, and needs no clock.
+//
+// A node that turns a client away before it knows the branch cannot count that. This too is a gap, of every branch that there was.
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinedb/tine/api"
@@ -55,11 +59,31 @@ type usageGap struct {
 // books are what a node keeps in order to give its share.
 type books struct {
 	*usage.Ledger
-	opened usageGap
+	opened     usageGap
+	turnedAway atomic.Bool // since unheard was last moved
 
 	mu       sync.Mutex
 	roster   []string
 	departed []usageGap
+	unheard  branch.ID // the handles below it may have had a client turned away
+}
+
+// noteTurnedAway takes the name of a listener. The clients of the file door and the control API are Tine's own, which try another node.
+func (b *books) noteTurnedAway(at string) {
+	if at == "SQL" || at == "S3" {
+		b.turnedAway.Store(true)
+	}
+}
+
+// stockDirectory is the directory of the SQL and S3 doors.
+type stockDirectory struct{ directory }
+
+func (d stockDirectory) Open(ctx context.Context, user string) (branch.Access, error) {
+	access, err := d.directory.Open(ctx, user)
+	if (errors.Is(err, branch.ErrUnavailable) || errors.Is(err, branch.ErrBusy)) && !errors.Is(ctx.Err(), context.Canceled) {
+		d.books.turnedAway.Store(true)
+	}
+	return access, err
 }
 
 // openBooks precedes the opening of the doors.
@@ -90,7 +114,7 @@ func (n *node) openBooks(ctx context.Context) error {
 func (n *node) keepBooks(ctx context.Context) {
 	const trimEvery = 30
 	for turn := 1; retry.Sleep(ctx, time.Second); turn++ {
-		_, _ = n.departures(ctx) // the next turn tries again
+		_, _ = n.laterGaps(ctx) // the next turn tries again
 		if turn%trimEvery == 0 {
 			n.books.Trim(func(handle branch.ID) (live bool) {
 				n.manifest.Read(func(s *manifest.State) { live = s.Holder(handle).ID != 0 || handle >= s.NextBranch })
@@ -116,11 +140,20 @@ func (n *node) rosterNames() (names []string) {
 	return names
 }
 
-// departures returns the gaps left by the nodes that this one has seen removed.
-func (n *node) departures(ctx context.Context) ([]usageGap, error) {
+// laterGaps returns those left by the clients that this node has turned away, and by the nodes that it has seen removed.
+func (n *node) laterGaps(ctx context.Context) ([]usageGap, error) {
 	b := &n.books
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.turnedAway.Swap(false) {
+		next, err := n.nextHandle(ctx)
+		if err != nil {
+			b.turnedAway.Store(true)
+			return nil, err
+		}
+		b.unheard = next
+	}
+	unheard := usageGap{api.UsageGap{Node: n.config.Name, Reason: "it has turned clients away before it knew their branches"}, b.unheard}
 	roster := n.rosterNames()
 	for _, name := range b.roster {
 		if _, stays := slices.BinarySearch(roster, name); stays {
@@ -133,12 +166,12 @@ func (n *node) departures(ctx context.Context) ([]usageGap, error) {
 		b.departed = append(b.departed, usageGap{api.UsageGap{Node: name, Reason: "it has been removed, and its counts with it"}, next})
 	}
 	b.roster, b.departed = roster, b.departed[max(len(b.departed)-maxDeparted, 0):]
-	return slices.Clone(b.departed), nil
+	return append(slices.Clone(b.departed), unheard), nil
 }
 
 func (n *node) ownShare(ctx context.Context, r *shareRequest) (*usageShare, error) {
-	departed, err := n.departures(ctx)
-	own := &usageShare{Used: n.books.Read(r.Handles), Gaps: append(departed, n.books.opened), Roster: n.rosterNames()}
+	later, err := n.laterGaps(ctx)
+	own := &usageShare{Used: n.books.Read(r.Handles), Gaps: append(later, n.books.opened), Roster: n.rosterNames()}
 	if by, ok := usage.Orders[r.By]; ok {
 		own.Scores = n.books.Scores(by)
 	}

@@ -14,16 +14,16 @@ type Room struct {
 	warned atomic.Int64 // Unix seconds
 }
 
-// Listener is the package's Listener, but while the room holds limit connections it sends each new one the refusal and hangs up.
-func (r *Room) Listener(l net.Listener, limit int64, refusal []byte) net.Listener {
-	return bounded{Listener(l), r, limit, refusal}
+// Listener is the package's Listener, but while the room holds limit connections it sends each new one what refuse returns, and hangs up.
+func (r *Room) Listener(l net.Listener, limit int64, refuse func() []byte) net.Listener {
+	return bounded{Listener(l), r, limit, refuse}
 }
 
 type bounded struct {
 	net.Listener
-	room    *Room
-	limit   int64
-	refusal []byte
+	room   *Room
+	limit  int64
+	refuse func() []byte
 }
 
 func (b bounded) Accept() (net.Conn, error) {
@@ -37,7 +37,7 @@ func (b bounded) Accept() (net.Conn, error) {
 		if b.room.open.Add(1) <= b.limit {
 			return c, nil
 		}
-		_, _ = c.Write(b.refusal) // a new socket has room for it
+		_, _ = c.Write(b.refuse()) // a new socket has room for it
 		_ = c.Close()
 		if last, now := b.room.warned.Load(), time.Now().Unix(); now-last >= 60 && b.room.warned.CompareAndSwap(last, now) {
 			slog.Warn("turning new clients away; raise the limit on open files", "connections", b.limit)

@@ -181,6 +181,9 @@ func (d *door) review(answers, cut, forgotten bool) bool {
 			if tlsConn, ok := conn.(*tls.Conn); ok { // whose Close would wait to say goodbye
 				conn = tlsConn.NetConn()
 			}
+			if tcp, ok := conn.(*net.TCPConn); ok && d.protocol == protocols[SQL] {
+				_ = tcp.SetLinger(0) // by the reset, a node that wakes can tell that the session did not end by choice
+			}
 			_ = conn.Close()
 		}
 	}

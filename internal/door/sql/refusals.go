@@ -45,8 +45,15 @@ var refusals = []struct {
 	// Tine has many reasons to have a transaction repeated, and PostgreSQL only these.
 	{sqlstate.Serialization, "due to concurrent update", ""},
 	{sqlstate.Serialization, "due to concurrent delete", ""},
-	{sqlstate.Serialization, "due to read/write dependencies", ""},
+	{sqlstate.Serialization, "due to read/write dependencies", api.RefusalDoubtful}, // branches share the pages that it locks
 	{sqlstate.Serialization, "", api.RefusalFailure},
+	// These read the same whoever caused them. Tine takes locks and time of its own, makes index entries longer, and withholds rights.
+	{"40P01", "", api.RefusalDoubtful}, // a deadlock
+	{sqlstate.LockNotAvailable, "", api.RefusalDoubtful},
+	{sqlstate.Canceled, "timeout", api.RefusalDoubtful},
+	{sqlstate.TransactionTimeout, "", api.RefusalDoubtful},
+	{"54", "", api.RefusalDoubtful}, // PostgreSQL's limits
+	{sqlstate.Denied, "", api.RefusalDoubtful},
 }
 
 // classify takes the start of an ErrorResponse's body. It returns no kind for an error that is the client's own.

@@ -37,11 +37,19 @@ func TestRefusalsAreToldFromAClientsOwnErrors(t *testing.T) {
 			sqlstate.Errorf(sqlstate.Serialization, "no keys have come from main"),
 			sqlstate.Errorf(sqlstate.Serialization, "could not serialize access due to a concurrent change of the schema"),
 		},
+		api.RefusalDoubtful: {
+			sqlstate.Errorf("40P01", "deadlock detected"),
+			sqlstate.Errorf(sqlstate.LockNotAvailable, "canceling statement due to lock timeout"),
+			sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to statement timeout"),
+			sqlstate.Errorf("54000", `index row size 2712 exceeds btree version 4 maximum 2704 for index "t_pkey"`),
+			sqlstate.Errorf(sqlstate.Denied, "permission denied for table t"),
+			sqlstate.Errorf(sqlstate.Serialization, "could not serialize access due to read/write dependencies among transactions"),
+		},
 		"": {
 			sqlstate.Errorf(sequenceLimit, `nextval: reached maximum value of sequence "s" (9)`),
 			sqlstate.Errorf(sqlstate.Unsupported, "cached plan must not change result type"),
 			sqlstate.Errorf(sqlstate.Unsupported, "cannot use subquery in check constraint"),
-			sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to statement timeout"),
+			sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to user request"),
 			sqlstate.Errorf(sqlstate.Serialization, "could not serialize access due to concurrent update"),
 		},
 	} {

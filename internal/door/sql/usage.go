@@ -10,11 +10,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/door/sql/wire"
 	"github.com/tinedb/tine/internal/door/usage"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
@@ -37,6 +39,7 @@ type meter struct {
 	runner  atomic.Value
 	settled func() bool // set for a conduit, before it serves
 	excused bool        // the error that ends the session is of the branch's own making
+	broken  atomic.Bool
 }
 
 // startMeter counts the rest of a login and its session, until the caller stops it.
@@ -74,6 +77,13 @@ func (m *meter) Writing(b []byte) {
 func (m *meter) failed(start []byte) {
 	if kind, code := classify(start); kind != "" && !m.excused {
 		m.Refuse(kind, code)
+	}
+}
+
+// Broken cannot tell a client that was killed from one that the network, a relay or its own timeout has cut off.
+func (m *meter) Broken() {
+	if !m.broken.Swap(true) {
+		m.Refuse(api.RefusalDoubtful, sqlstate.ConnectionFailure)
 	}
 }
 

@@ -27,7 +27,7 @@ class Refusal:
     """How often Tine failed a request with one code, where the store itself might have served it."""
 
     door: Door
-    kind: Literal["unsupported", "limit", "failure", "retried"]
+    kind: Literal["unsupported", "limit", "failure", "doubtful", "retried"]
     code: str
     count: int
 

@@ -90,6 +90,7 @@ func (c *Conn) fill(n int) error {
 		}
 		c.in = c.in[:len(c.in)+got]
 		if err != nil && c.Buffered() < n {
+			c.noteFailure(err)
 			return err
 		}
 	}
@@ -212,6 +213,7 @@ func (c *Conn) Flush() error {
 		c.Tap.Writing(c.out)
 	}
 	_, err := c.Write(c.out)
+	c.noteFailure(err)
 	c.flushed += int64(len(c.out))
 	giveBack(c.out)
 	c.out = nil

@@ -7,6 +7,7 @@ type Tap interface {
 	Reading()         // precedes each wait for the peer
 	Read(bytes int)   // follows one that has brought some
 	Writing(b []byte) // precedes the peer's seeing them
+	Broken()          // the peer may have lost a request or its answer; any goroutine may call it, and more than once
 }
 
 // maxErrorStart is how much a Follower keeps of an ErrorResponse. Its code and message come first.
