@@ -23,7 +23,7 @@ import tine
 
 
 def sql(branch, statement):
-    with contextlib.closing(psycopg2.connect(branch.access.database_url)) as connection, connection, connection.cursor() as cursor:
+    with contextlib.closing(psycopg2.connect(branch.access.direct.database_url)) as connection, connection, connection.cursor() as cursor:
         cursor.execute(statement)
         return cursor.fetchall() if cursor.description else None
 
@@ -34,6 +34,11 @@ def unique():
 
 class LosesReplies(http.server.BaseHTTPRequestHandler):
     """Passes each call to the cluster, and hangs up instead of giving the first reply."""
+
+    def do_GET(self) -> None:
+        """Passes the health check that a slow call brings, or the client would give up on a second reply too."""
+        self.send_response(200)
+        self.end_headers()
 
     def do_POST(self):
         body = self.rfile.read(int(self.headers["Content-Length"]))
@@ -120,9 +125,9 @@ class ClientTest(unittest.TestCase):
             with part.mount() as tree:
                 self.assertEqual(os.listdir(tree), ["code"])
             self.assertEqual(part.run(["printenv", "TINE_SECRET"], stdout=subprocess.PIPE, text=True).stdout.strip(), part.access.secret)
-            s3 = boto3.client("s3", **part.access.s3_options)
+            s3 = boto3.client("s3", **part.access.direct.s3_options)
             self.assertRaisesRegex(s3.exceptions.ClientError, "--prefix", s3.get_object, Bucket=part.access.bucket, Key="graders/answer")
-            writer = boto3.client("s3", **self.client.branch(branch.name, prefix="task/").access.s3_options)
+            writer = boto3.client("s3", **self.client.branch(branch.name, prefix="task/").access.direct.s3_options)
             form = writer.generate_presigned_post(part.access.bucket, "graders/answer")
             fields = [word for name, value in form["fields"].items() for word in ("--form-string", f"{name}={value}")]
             posted = subprocess.check_output(["curl", "-sS", "--noproxy", "*", *fields, "-F", "file=@/dev/null", form["url"]], timeout=120)
@@ -139,7 +144,7 @@ class ClientTest(unittest.TestCase):
             self.assertFalse(tree.exists())
             ran = branch.run(["sh", "-c", f'cat {name}; echo ", token [$TINE_TOKEN]"; exit 7'], stdout=subprocess.PIPE, text=True)
             self.assertEqual((ran.returncode, ran.stdout), (7, "from the mount, token []\n"))
-            boto3.client("s3", **branch.access.s3_options).put_object(Bucket=branch.access.bucket, Key=name, Body=b"abc")
+            boto3.client("s3", **branch.access.direct.s3_options).put_object(Bucket=branch.access.bucket, Key=name, Body=b"abc")
             changes = [(c.store, c.op, c.key, c.after["size"]) for c in branch.diff().changes]
             self.assertEqual(changes, [("files", "added", name, 14), ("objects", "added", name, 3)])
 
@@ -215,7 +220,7 @@ class ClientTest(unittest.TestCase):
             self.assertRaises(tine.Denied, stranger.list)
 
     def test_a_lost_reply_forks_once(self):
-        proxy = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), LosesReplies))
+        proxy = self.enterContext(http.server.ThreadingHTTPServer(("127.0.0.1", 0), LosesReplies))
         proxy.calls, labels = 0, {"run": unique()}
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         self.addCleanup(proxy.shutdown)

@@ -30,7 +30,7 @@ func TestEveryDoorHasTLS(t *testing.T) {
 	t.Run("so does Python", func(t *testing.T) {
 		cmd := exec.Command("python3", "-B", "-c", `
 import boto3, psycopg2, tine
-access = tine.Client().branch("b").access
+access = tine.Client().branch("b").access.direct
 cursor = psycopg2.connect(access.database_url).cursor()
 cursor.execute("SELECT note FROM notes")
 print(*cursor.fetchone(), boto3.client("s3", **access.s3_options).get_object(Bucket=access.bucket, Key="key")["Body"].read())`)

@@ -42,7 +42,9 @@ func TestPython(t *testing.T) {
 	require.Contains(t, run(work+"/venv/bin/tine", "--version"), api.Version)
 
 	require.Regexp(t, `Ran [1-9]\d* tests`, run("sh", "-c", ". venv/bin/activate && python3 -m unittest discover -v tests"))
-	require.Regexp(t, `scores \[-200, -100, 0, -100\]\n\S+ landed`, python("examples/training_step.py"))
+	// This one starts a relay, which ends with a namespace of process ids.
+	step := run("unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", "venv/bin/python3 examples/training_step.py; exit $?")
+	require.Regexp(t, `scores \[-200, -100, 0, -100\]\n\S+ landed`, step)
 	require.Regexp(t, `scores \[10, 40, 70, 100\]\nmain has 100 in the row and 100 in the file`, python("examples/search.py"))
 	checkQueueExample(t, c, python("examples/merge_queue.py"))
 }

@@ -3,10 +3,8 @@
 import builtins
 import contextlib
 import os
-import shutil
 import ssl
 import subprocess
-import sysconfig
 import tempfile
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -15,7 +13,7 @@ from datetime import timedelta
 from pathlib import Path
 from typing import Any, Self
 
-from ._command import Owner, in_tree
+from ._command import Owner, find_program, in_tree
 from ._errors import TineError
 from ._files import Files
 from ._sandbox import Sandbox, prepared
@@ -93,8 +91,7 @@ class Client:
         return self._transport.call(call, request | {"request_id": uuid.uuid4().hex})
 
     def _find_program(self) -> str:
-        """On PATH, or else where pip has put it, as in a virtualenv that is not activated."""
-        return shutil.which(self._program, path=os.pathsep.join([*os.get_exec_path(), sysconfig.get_path("scripts")])) or self._program
+        return find_program(self._program) or self._program
 
     def _tine(self, *arguments: str) -> None:
         command = [self._find_program(), *arguments]
@@ -230,7 +227,7 @@ class Branch:
         self.info = BranchInfo.from_reply(fork)
         self.name = self.info.name
         nearest = {kind: [first, *(door for door in doors[kind] if door != first)] for kind, first in fork.get("nearest", {}).items()}
-        self.access = decode(Access, doors | nearest | fork["credentials"], branch=self.name)
+        self.access = decode(Access, doors | nearest | fork["credentials"], branch=self.name, _program=client._program)
         urls = [f"{'https' if self.access.tls else 'http'}://{door}" for door in self.access.s3]
         self.files = Files(urls, self.access.user, self.access.secret, retry_for=client._retry_for, tls=client._tls)
 

@@ -1,10 +1,17 @@
 """What the ways of running a command share."""
 
 import os
+import shutil
+import sysconfig
 from collections.abc import Sequence
 
 Owner = tuple[int, int]
 """A user and a group, by number."""
+
+
+def find_program(name: str) -> str | None:
+    """On PATH, or else where pip has put it, as in a virtualenv that is not activated."""
+    return shutil.which(name, path=os.pathsep.join([*os.get_exec_path(), sysconfig.get_path("scripts")]))
 
 
 def in_tree(command: Sequence[str], shell: bool, executable: str | None) -> list[str]:

@@ -8,6 +8,9 @@ from datetime import datetime
 from typing import Any, Literal, TypeVar
 from urllib.parse import quote
 
+from . import _relay
+from ._command import find_program
+
 Store = Literal["rows", "schema", "files", "objects"]
 Json = dict[str, Any]
 T = TypeVar("T")
@@ -54,7 +57,11 @@ class BranchInfo:
 
 @dataclass(frozen=True)
 class Access:
-    """What opens one branch, and nothing else. Addresses are host:port, one for each of a few nodes."""
+    """What opens one branch, and nothing else. Addresses are host:port, one for each of a few nodes.
+
+    Where the `tine` program is installed, `database_url` and `s3_options` lead through this machine's relay, so that
+    no client waits on a frozen node. For a URL that goes to another machine or a container, take them from `direct`.
+    """
 
     branch: str
     user: str
@@ -67,23 +74,39 @@ class Access:
     region: str
     tls: bool = False
     sql_user: str | None = None
+    _program: str | None = field(default=None, repr=False, compare=False)
+
+    @property
+    def direct(self) -> "Access":
+        """The same, but its clients go straight to the first node, and wait for as long as that is frozen."""
+        return dataclasses.replace(self, _program=None)
+
+    def _reached(self) -> "Access":
+        """As stock clients see it. The program is looked for only now, since this may have been sent to another machine."""
+        program = self._program and find_program(self._program)
+        if not program:
+            return self
+        sql, s3 = _relay.addresses(program, self.sql, self.s3, self.file, self.tls)
+        return dataclasses.replace(self, sql=[sql], s3=[s3], tls=False)
 
     @property
     def database_url(self) -> str:
-        """For psycopg, SQLAlchemy or any other PostgreSQL client. Connecting fails if the node is silent for 35 s."""
+        """For psycopg, SQLAlchemy or any other PostgreSQL client. Connecting fails if no answer comes for 35 s."""
+        way = self._reached()
         user = quote(self.sql_user or self.user, safe="")
         database = quote(self.database, safe="")
-        return f"postgresql://{user}:{self.secret}@{self.sql[0]}/{database}?{self._ssl}&connect_timeout=35"
+        return f"postgresql://{user}:{self.secret}@{way.sql[0]}/{database}?{way._ssl}&connect_timeout=35"
 
     @property
     def s3_options(self) -> dict[str, str]:
         """Keyword arguments for `boto3.client("s3", ...)`."""
+        way = self._reached()
         return {
-            "endpoint_url": f"{'https' if self.tls else 'http'}://{self.s3[0]}",
+            "endpoint_url": f"{'https' if way.tls else 'http'}://{way.s3[0]}",
             "region_name": self.region,
             "aws_access_key_id": self.user,
             "aws_secret_access_key": self.secret,
-            **({"verify": self._authority} if self._authority else {}),
+            **({"verify": way._authority} if way._authority else {}),
         }
 
     @property
