@@ -188,6 +188,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [CI in a quarter of an hour](quick-ci.md)
 - [Rare failures among the cases](steady-cases.md)
 - [Rare failures among the tests of mounts](steady-mount-tests.md)
+- [Rare failures in the tests of row hosts, usage and Python](steady-hosts-and-python.md)
 
 ## Measurements
 

@@ -3,6 +3,7 @@ package hosts_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -125,9 +126,9 @@ func TestADrainedHostCanBeRemoved(t *testing.T) {
 
 	// The node dies at each step of a move, which has then happened or not.
 	for _, step := range []string{"rebase.held", "rebase.merged", "rebase.decided", "move.fenced"} {
-		request := api.EvacuateRequest{Name: child.home(), Branches: []string{child.Name}}
 		reached := c.Arm(t, step, "kill")
 		await(t, step, func() bool {
+			request := api.EvacuateRequest{Name: child.home(), Branches: []string{child.Name}} // an abandoned call may yet move it
 			ctx, abandon := context.WithTimeout(t.Context(), 5*time.Second)
 			defer abandon()
 			_, _ = c.Client.EvacuateHost(ctx, request)
@@ -141,20 +142,20 @@ func TestADrainedHostCanBeRemoved(t *testing.T) {
 		b.conn = nil // it has died with the node
 	}
 	snapshot.requireRows("notes", "(1,parent) (2,main) (3,main)")
-	drain := func(host string, stay int, flags ...string) (said string) {
+	// While the other hosts lag, branches stay for that reason.
+	drain := func(host string, stay int, why string, flags ...string) {
 		await(t, host+" to be drained", func() bool {
-			said = c.Tine(t, append([]string{"host", "drain", host}, flags...)...)
+			said := c.Tine(t, append([]string{"host", "drain", host}, flags...)...)
 			var moved, left int
 			_, err := fmt.Sscanf(said, "%d moved, %d left", &moved, &left)
 			require.NoError(t, err)
-			return left == stay
+			return left == stay && strings.Contains(said, why)
 		})
-		return said
 	}
-	drain("host3", 0)
-	require.Contains(t, drain("host1", 1), target.Name+" stays: a merge into it can still be reverted")
+	drain("host3", 0, "")
+	drain("host1", 1, target.Name+" stays: a merge into it can still be reverted")
 	refuses(t, c, "live branches", "host", "remove", "host1")
-	drain("host1", 0, "--end-reverts")
+	drain("host1", 0, "", "--end-reverts")
 	c.Tine(t, "host", "remove", "host1")
 	c.Tine(t, "host", "resume", "host3")
 

@@ -45,7 +45,11 @@ func (l *load) rollout(ctx context.Context) error {
 		return err
 	}
 	s := &site{Branch: forks[0], t: l.main.t, schema: l.main.schema}
-	notes, err := s.try(`INSERT INTO ledger (note) VALUES ('rollout'); SELECT note FROM ledger ORDER BY id`)
+	// Each goes by itself, since a drain may move the branch, and that fails a transaction of several statements.
+	if _, err := s.try(`INSERT INTO ledger (note) VALUES ('rollout')`); err != nil {
+		return fmt.Errorf("%s on %q: %w", s.Name, s.Host, err)
+	}
+	notes, err := s.try(`SELECT note FROM ledger ORDER BY id`)
 	if err != nil || notes != "prepared rollout" {
 		return fmt.Errorf("%s on %q read %q: %w", s.Name, s.Host, notes, err)
 	}

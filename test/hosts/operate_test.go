@@ -1,6 +1,7 @@
 package hosts_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -78,12 +79,12 @@ func TestAHostThatIsDownHoldsUpOnlyItsOwn(t *testing.T) {
 	down := func() {
 		c.Down(t, "host1")
 		await(t, "the host to be passed over", func() bool {
-			forks, err := c.Client.Branches(t.Context(), api.ForkRequest{Count: 2, TTLSeconds: 60})
+			forks, err := c.Client.Branches(t.Context(), api.ForkRequest{Count: 2})
 			return err == nil && forks[0].Host == "host2" && forks[1].Host == "host2"
 		})
 	}
 	down()
-	require.Contains(t, c.Tine(t, "status"), `row host "host1" does not answer`)
+	await(t, "the status to say so", func() bool { return strings.Contains(c.Tine(t, "status"), `row host "host1" does not answer`) })
 	main.exec(`UPDATE notes SET v = 'later'`)
 	other := main.fork("host2")
 	other.exec(`INSERT INTO notes VALUES (4, 'other')`)
