@@ -123,9 +123,11 @@ func (s *site) writtenBack() bool {
 // The node dies after it has replaced a real path, and before it has recorded that.
 func (s *site) replaceOriginalsThroughACrash(node *child.Process) *child.Process {
 	s.await("write-back", s.writtenBack)
-	s.killAt("attach.written")
+	written, release := s.stallAt("attach.written") // to die there could be to die before the write's reply
 	require.NoError(s, s.tineFiles("main").WriteFile(s.Context(), "README", []byte("rewritten"), 0o644))
-	<-node.Done()
+	s.await("the real path", written)
+	node.Stop(syscall.SIGKILL, patience)
+	release()
 	require.Contains(s, s.files(s.tree)["README"], "rewritten")
 	node = s.startNode()
 

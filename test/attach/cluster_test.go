@@ -39,6 +39,9 @@ func TestOnThreeNodes(t *testing.T) {
 		})
 		require.Contains(t, s.files(s.tree)[name], "rewritten")
 	}
+	for _, node := range c.Plan.NodeNames() { // an S3 client has only one of them
+		c.Up(t, node)
+	}
 
 	large := strings.Repeat("large ", 2<<20)
 	_, err := cluster.SQL(t, fork).Exec(ctx, "INSERT INTO orders (item) VALUES ('pot')")

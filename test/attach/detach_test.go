@@ -1,8 +1,6 @@
 package attach_test
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -50,20 +48,20 @@ func TestDetachLosesNoAcknowledgedWrite(t *testing.T) {
 	conn = cluster.SQL(t, late)
 	require.NoError(t, exec("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM orders"))
 
-	gap := filepath.Join(s.faults, "attach.checked")
-	require.NoError(t, os.Symlink("2s", gap))
+	checked, release := s.stallAt("attach.checked")
 	detached := make(chan error, 1)
 	go func() {
 		_, err := s.client.Detach(ctx, api.DetachRequest{})
 		detached <- err
 	}()
-	s.await("the check", func() bool { _, err := os.Lstat(gap); return err != nil || len(detached) > 0 })
+	s.await("the check", func() bool { return checked() || len(detached) > 0 })
 	assert.Error(t, exec("INSERT INTO orders VALUES (3); COMMIT"))
 	for _, b := range []client.Branch{late, main} {
 		assert.Error(t, writeFile(b, "lost"), b.Name)
 		assert.Error(t, putObject(b, "lost"), b.Name)
 		assert.Contains(t, s.refused("fork", "--from", b.Name), "detached")
 	}
+	release()
 	require.NoError(t, <-detached)
 
 	require.Equal(t, "1\n2", s.sql("SELECT id FROM orders ORDER BY id"))

@@ -96,6 +96,14 @@ func (s *site) killAt(point string) {
 	require.NoError(s, os.Symlink("kill", filepath.Join(s.faults, point)))
 }
 
+// stallAt keeps the node at a fault point until release is called.
+func (s *site) stallAt(point string) (reached func() bool, release func()) {
+	link := filepath.Join(s.faults, point)
+	require.NoError(s, os.WriteFile(link+".held", nil, 0o600))
+	require.NoError(s, os.Symlink("hold", link))
+	return func() bool { _, err := os.Lstat(link); return err != nil }, func() { require.NoError(s, os.Remove(link+".held")) }
+}
+
 func (s *site) startNode() *child.Process {
 	cmd := s.command(s.bin, "node", "--config", s.config)
 	var log bytes.Buffer
