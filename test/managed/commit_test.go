@@ -51,11 +51,10 @@ func prepareMerge(t *testing.T) *interrupted {
 	return m
 }
 
-// begin sends the merge to the coordinator alone, and returns once it has obeyed the fault at step.
-func (m *interrupted) begin(step, fault string) (landed <-chan bool, abandon func()) {
+// begin sends the merge to the coordinator alone, and returns once it has reached a fault.
+func (m *interrupted) begin(reached func() bool) (landed <-chan bool, abandon func()) {
 	direct, err := client.New(client.Config{URL: "http://" + shared.Plan.Nodes[0].Control, Token: shared.Plan.Token, RetryFor: patience})
 	require.NoError(m.t, err)
-	reached := shared.Arm(m.t, "merge."+step, fault)
 	ctx, abandon := context.WithCancel(m.t.Context())
 	replies := make(chan bool, 1)
 	go func() {
@@ -99,7 +98,7 @@ func TestCoordinatorDies(t *testing.T) {
 			m := prepareMerge(t)
 			shared.Hold(t, coordinator)
 			defer shared.Up(t, coordinator)
-			_, abandon := m.begin(step.name, "kill")
+			_, abandon := m.begin(shared.Arm(t, "merge."+step.name, "kill"))
 			abandon()
 			m.requireEnded(step.leaves)
 			m.requireLandsOnce()
@@ -112,8 +111,10 @@ func TestCoordinatorIsPaused(t *testing.T) {
 	for _, step := range slices.Concat(steps[:2], steps[4:6]) {
 		t.Run(step.name, func(t *testing.T) {
 			m := prepareMerge(t)
-			landed, _ := m.begin(step.name, "2s")
+			reached, release := shared.Stall(t, "merge."+step.name)
+			landed, _ := m.begin(reached)
 			resume := shared.Pause(t, coordinator)
+			release()
 			m.requireEnded(step.leaves)
 			resume()
 			require.True(t, <-landed)
@@ -128,7 +129,7 @@ func TestMainFailsOverDuringTheCommit(t *testing.T) {
 		t.Run(step.name, func(t *testing.T) {
 			primary := shared.Primary(t, 2)
 			m := prepareMerge(t)
-			landed, _ := m.begin(step.name, "1s")
+			landed, _ := m.begin(shared.Arm(t, "merge."+step.name, "1s"))
 			shared.Down(t, primary)
 			defer shared.Up(t, primary)
 			require.Contains(t, []string{step.leaves, after}, m.forked())

@@ -64,7 +64,7 @@ func TestAMergeOutlivesItsMirror(t *testing.T) {
 		_, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: m.request.Branch, DryRun: true})
 		require.NoError(t, err)
 		if during {
-			landed, _ := m.begin("gathered", "9s") // longer than the failover
+			landed, _ := m.begin(shared.Arm(t, "merge.gathered", "9s")) // longer than the failover
 			shared.Down(t, primary)
 			require.True(t, <-landed) // a repeat of the call any sooner would fill the mirror again
 		} else {
