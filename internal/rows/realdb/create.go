@@ -21,8 +21,8 @@ import (
 var Options = []string{"encoding", "locale", "lc_collate", "lc_ctype", "locale_provider", "icu_locale", "icu_rules", "builtin_locale"}
 
 const (
-	// leaveWait is how long a copy waits for sessions that are on their way out.
-	leaveWait    = time.Second
+	// leaveWait is how long a copy waits for sessions that are on their way out, as PostgreSQL's own does.
+	leaveWait    = 5 * time.Second
 	incompatible = "22023" // with the template
 )
 
