@@ -27,6 +27,7 @@ func TestForksCarryIt(t *testing.T) {
 	require.Equal(t, "0A000", loginCode(t, snapshot, "test"))
 	once(t, parent, "test", `DELETE FROM seen`)
 	child, plain := forkIn(t, shared, api.ForkRequest{From: snapshot.Name}), forkIn(t, shared, api.ForkRequest{From: snapshot.Name, RealDatabases: new(false)})
+	server(t).awaitNone(stored + ` OFFSET 2`) // a fork that had to try again leaves a spare copy for a while
 	require.Equal(t, "2", server(t).must(`SELECT count(*) FROM (`+stored+`) s`), "forks that have not connected share one copy")
 	_, err = shared.Client.Fork(t.Context(), api.ForkRequest{From: snapshot.Name, Host: "host2"})
 	require.ErrorContains(t, err, "only on its own server")

@@ -3,6 +3,7 @@ package realdb_test
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,9 +16,8 @@ import (
 	"github.com/tinedb/tine/test/cluster"
 )
 
-// restartWith runs a cluster's only node again, with leave to use main's server and with these limits.
-func restartWith(t *testing.T, c *cluster.Cluster, limits node.SQLLimits) {
-	c.Down(t, "node1")
+// runWith runs a cluster's only node, which is down, with leave to use main's server and with these limits.
+func runWith(t *testing.T, c *cluster.Cluster, limits node.SQLLimits) (kill func()) {
 	file := filepath.Join(string(c.Dir), "node1", "node.toml")
 	text, err := os.ReadFile(file)
 	require.NoError(t, err)
@@ -29,8 +29,10 @@ func restartWith(t *testing.T, c *cluster.Cluster, limits node.SQLLimits) {
 	require.NoError(t, os.WriteFile(file, text, 0o600))
 	process := c.Command(t, "node", "--config", file)
 	require.NoError(t, process.Start())
-	t.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
+	kill = sync.OnceFunc(func() { _, _ = process.Process.Kill(), process.Wait() })
+	t.Cleanup(kill)
 	require.Eventually(t, func() bool { return dev.Healthy(t.Context(), c.Plan.Nodes[0].Control) }, time.Minute, 50*time.Millisecond)
+	return kill
 }
 
 func TestOnMainsServerWithinTheOperatorsLimits(t *testing.T) {
@@ -39,29 +41,37 @@ func TestOnMainsServerWithinTheOperatorsLimits(t *testing.T) {
 		"--row-hosts=0", "--node-flag=--real-databases-on-main=false", "--postgres-set", "fsync=off", "--postgres-set", "max_connections=100",
 	}})
 	require.Contains(t, cluster.Run(t, c.Command(t, "fork", "--real-databases")).Stderr, "not allowed on main's server")
-	restartWith(t, c, node.SQLLimits{RealDatabases: 2, RealConnections: 4, Megabytes: 30, MemoryMegabytes: 100, StatementSeconds: 3, IdleTransactionSeconds: 1})
+	c.Down(t, "node1")
+	kill := runWith(t, c, node.SQLLimits{RealDatabases: 2, RealConnections: 4, Megabytes: 30, MemoryMegabytes: 100, IdleTransactionSeconds: 1})
 	c.Tine(t, "fork", "work", "--real-databases")
 	b := c.Branch(t, "work")
 	admin := open(t, b, "postgres")
 	admin.expect(`CREATE DATABASE test`, "", `CREATE DATABASE other`, "", `CREATE DATABASE third`, "53400")
 
-	idle, slow, locking, heavy := open(t, b, "test"), open(t, b, "test"), open(t, b, "other"), open(t, b, "test")
+	idle, growing, locking, heavy := open(t, b, "test"), open(t, b, "test"), open(t, b, "other"), open(t, b, "test")
 	require.Equal(t, "53300", loginCode(t, b, "test"))
 	idle.must(`BEGIN`)
-	slow.expect(`SET statement_timeout = 0; SELECT pg_sleep(600)`, "57014")
 	locking.expect(`SELECT count(pg_advisory_lock(n)) FROM generate_series(1, current_setting('max_locks_per_transaction')::int
 		* (100 + current_setting('max_prepared_transactions')::int) / 3) n; SELECT pg_sleep(600)`, "53400")
 	heavy.expect(`DO $$ DECLARE held text := repeat('x', 150000000); BEGIN PERFORM pg_sleep(600); END $$`, "53200")
 	_, err := idle.WaitForNotification(t.Context())
 	require.Equal(t, "25P03", codeOf(err))
 
-	_, _ = slow.run(`CREATE TABLE large AS SELECT repeat('x', 1000) FROM generate_series(1, 20000)`)
+	// The session may be ended before it commits. The table then keeps its size, as one made in that transaction would not.
+	growing.must(`CREATE TABLE large (t text) WITH (autovacuum_enabled = false)`)
+	_, _ = growing.run(`INSERT INTO large SELECT repeat('x', 1000) FROM generate_series(1, 20000)`)
 	require.Equal(t, "53400", loginCode(t, b, "other"))
 	admin.expect(`DROP DATABASE test`, "") // which waits for the session to be ended
 	open(t, b, "other").must(`CREATE TABLE kept ()`)
 	open(t, b, "other").expect(
 		`SELECT count(*) FROM generate_series(1, 5000000)`, "53400", // which spills to a file
 		`CREATE TEMP TABLE large AS SELECT repeat('x', 1000) FROM generate_series(1, 30000); SELECT pg_sleep(600)`, "53400")
+
+	// The limit on time comes alone, or on a slow machine it would end those statements first.
+	kill()
+	connect(t, c.Plan.DatabaseURL()).awaitNone(`SELECT pid FROM pg_stat_activity WHERE datname ^@ 'tine_real_'`) // and so no temporary table
+	runWith(t, c, node.SQLLimits{StatementSeconds: 3})
+	open(t, b, "other").expect(`SET statement_timeout = 0; SELECT pg_sleep(600)`, "57014")
 }
 
 // The server has room for 12,800 locks.
@@ -127,7 +137,8 @@ func TestCrashesLoseAndLeaveNothing(t *testing.T) {
 func TestAutovacuumKeepsToTheBranchsLimits(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{Nodes: 1, Faults: true, Flags: []string{"--row-hosts=0", "--postgres-set", "fsync=off", "--postgres-set", "autovacuum_naptime=1"}})
-	restartWith(t, c, node.SQLLimits{Megabytes: 30, MemoryMegabytes: 100})
+	c.Down(t, "node1")
+	runWith(t, c, node.SQLLimits{Megabytes: 30, MemoryMegabytes: 100})
 	admin := connect(t, c.Plan.DatabaseURL())
 	for name, excess := range map[string]string{
 		"memory": `held := repeat('x', 150000000)`,
