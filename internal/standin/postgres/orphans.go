@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,19 +22,38 @@ func (h *home) outwaitOrphans(ctx context.Context) {
 	}
 }
 
-// hasOrphans reads the lock file, whose first line is the server's process, and whose seventh has the key and id of its memory.
 func (h *home) hasOrphans() bool {
-	stored, _ := os.ReadFile(h.path("data", "postmaster.pid"))
+	pid, attached := h.readLock()
+	return attached && errors.Is(unix.Kill(pid, 0), unix.ESRCH)
+}
+
+func (h *home) lockFile() string { return h.path("data", "postmaster.pid") }
+
+// readLock returns the last server's process, or zero, and whether any process has its memory.
+// The first is on the lock file's first line, and the key and id of the memory are on its seventh.
+func (h *home) readLock() (pid int, attached bool) {
+	stored, _ := os.ReadFile(h.lockFile())
 	lines := strings.Split(string(stored), "\n")
-	if len(lines) < 7 {
-		return false
+	if pid, _ = strconv.Atoi(lines[0]); len(lines) < 7 {
+		return pid, false
 	}
-	var pid, id int
+	var id int
 	var key uint64
-	if _, err := fmt.Sscan(lines[0]+" "+lines[6], &pid, &key, &id); err != nil || !errors.Is(unix.Kill(pid, 0), unix.ESRCH) {
-		return false
+	if _, err := fmt.Sscan(lines[6], &key, &id); err != nil {
+		return pid, false
 	}
 	var memory unix.SysvShmDesc
 	_, err := unix.SysvShmCtl(id, unix.IPC_STAT, &memory)
-	return err == nil && uint32(memory.Perm.Key) == uint32(key) && memory.Nattch > 0
+	return pid, err == nil && uint32(memory.Perm.Key) == uint32(key) && memory.Nattch > 0
+}
+
+// dropStaleLock removes the lock file of a server that was killed, if its id has since been given to another process.
+// PostgreSQL would take that for the server, and refuse to start. A real one works in its data directory.
+func (h *home) dropStaleLock() {
+	pid, attached := h.readLock()
+	theirs, unknown := os.Stat(fmt.Sprintf("/proc/%d/cwd", pid))
+	ours, err := os.Stat(h.path("data"))
+	if !attached && unknown == nil && err == nil && !os.SameFile(theirs, ours) {
+		_ = os.Remove(h.lockFile()) // or the server says that it is in its way
+	}
 }

@@ -111,6 +111,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 // launch starts the server, and returns once connect succeeds.
 func (h *home) launch(ctx context.Context, config Config, connect func(context.Context) (*pgx.Conn, error), args ...string) (*Server, error) {
 	h.outwaitOrphans(ctx)
+	h.dropStaleLock()
 	settings := maps.Clone(defaultSettings)
 	maps.Copy(settings, config.Settings)
 	args = append(args, "-D", inherited+"/data")

@@ -1,7 +1,10 @@
 package postgres_test
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -62,6 +65,35 @@ func TestStartsOnceAKilledServersCheckpointerHasEnded(t *testing.T) {
 	server, err = postgres.Start(ctx, config)
 	require.NoError(t, err)
 	server.Crash()
+}
+
+func TestStartsThoughAKilledServersIDIsAnothers(t *testing.T) {
+	t.Parallel()
+	start := func() (postgres.Config, *postgres.Server) {
+		config, err := postgrestest.Config(t.TempDir())
+		require.NoError(t, err)
+		server, err := postgres.Start(t.Context(), config)
+		require.NoError(t, err)
+		t.Cleanup(server.Crash)
+		return config, server
+	}
+	config, killed := start()
+	_, other := start()
+	killed.Stop(syscall.SIGKILL, time.Minute)
+	lock := filepath.Join(config.Dir, "data", "postmaster.pid")
+	stored, err := os.ReadFile(lock)
+	require.NoError(t, err)
+	_, rest, _ := strings.Cut(string(stored), "\n")
+	require.NoError(t, os.WriteFile(lock, fmt.Appendf(nil, "%d\n%s", other.PID(), rest), 0o600))
+
+	server, err := postgres.Start(t.Context(), config)
+	require.NoError(t, err)
+	defer server.Crash()
+	second, err := postgrestest.Config(config.Dir)
+	require.NoError(t, err)
+	_, err = postgres.Start(t.Context(), second)
+	require.ErrorContains(t, err, "stopped while starting", "a running server keeps its lock")
+	require.FileExists(t, lock)
 }
 
 func TestExplainsAMissingServer(t *testing.T) {
