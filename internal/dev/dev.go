@@ -57,6 +57,12 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 
+	waiting, cancel := context.WithTimeout(ctx, leftoverWait)
+	defer cancel()
+	for _, name := range plan.Processes() {
+		dir.outwait(waiting, name)
+	}
+
 	if err := publish(dir.pidFile(Supervisor), fmt.Appendln(nil, os.Getpid())); err != nil {
 		return err
 	}

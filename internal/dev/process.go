@@ -19,6 +19,8 @@ const (
 	// A process that fails this often before it is first ready will not get there.
 	startAttempts = 4
 	stopGrace     = 5 * time.Second
+	// leftoverWait bounds the wait for the processes of an earlier run.
+	leftoverWait = 30 * time.Second
 )
 
 // process is one member of the cluster, across its restarts.
@@ -71,16 +73,31 @@ func (d Dir) held(name string) bool {
 	return err == nil
 }
 
+// outwait waits for the process that a killed `tine dev` has left dying, since that has its ports and files until it has ended.
+// It and its children share a lock with their open log. If ctx ends first, its successor says what is in its way.
+func (d Dir) outwait(ctx context.Context, name string) {
+	log, err := os.Open(d.Log(name))
+	if err != nil {
+		return
+	}
+	defer log.Close()
+	for errors.Is(syscall.Flock(int(log.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) && retry.Sleep(ctx, pollEvery) {
+	}
+}
+
 // runOnce returns when the process has ended, and says how.
 func (d Dir) runOnce(ctx context.Context, p process, onReady func()) error {
 	if err := os.MkdirAll(d.Data(p.name), 0o700); err != nil {
 		return err
 	}
-	log, err := os.OpenFile(d.Log(p.name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	log, err := os.OpenFile(d.Log(p.name), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
+	if err := syscall.Flock(int(log.Fd()), syscall.LOCK_SH); err != nil { // for outwait
+		return err
+	}
 	running, err := p.start(ctx, log)
 	if err != nil {
 		return err
