@@ -11,6 +11,7 @@ package cluster
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
@@ -28,6 +29,7 @@ import (
 
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/base/child"
+	"github.com/tinedb/tine/internal/base/freeport"
 	"github.com/tinedb/tine/internal/dev"
 )
 
@@ -159,7 +161,12 @@ func (c *Cluster) Stop(signal syscall.Signal) { c.dev.Stop(signal, patience) }
 // RestartAll ends `tine dev` with the signal, and runs it again in the same directory.
 func (c *Cluster) RestartAll(t testing.TB, signal syscall.Signal) {
 	t.Helper()
+	plan, err := json.Marshal(c.Plan)
+	require.NoError(t, err)
 	c.Stop(signal)
+	for _, address := range loopback.FindAllString(string(plan), -1) { // or another test's cluster could be given one
+		_ = freeport.Claim(address) // this process may have it already
+	}
 	require.NoError(t, c.launch())
 }
 

@@ -22,17 +22,23 @@ func Address() (address string, err error) {
 	for range 1000 {
 		port := first + rand.IntN(count)
 		address = fmt.Sprintf("127.0.0.1:%d", port)
-		var claim net.Listener
-		claim, err = net.Listen("unix", "@tine-port-"+address)
-		if err != nil {
+		if err = Claim(address); err != nil {
 			continue
 		}
-		claims.Store(address, claim)
 		if err = try(port); err == nil {
 			return address, nil
 		}
 	}
 	return "", fmt.Errorf("no free loopback port: %w", err)
+}
+
+// Claim keeps Address from giving this one out, until the process ends. It fails if a running process has claimed it.
+func Claim(address string) error {
+	claim, err := net.Listen("unix", "@tine-port-"+address)
+	if err == nil {
+		claims.Store(address, claim)
+	}
+	return err
 }
 
 // try binds the port as a server would, and does not listen. A child that starts meanwhile has a copy of
