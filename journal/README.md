@@ -185,6 +185,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [A second reading of the checks that changed for 0.6.0](changed-checks-of-0.6.0.md)
 - [The checker's runs](checker-runs.md)
 - [Bugs that the checker found](bugs-found.md)
+- [Rare failures in the tests of whole clusters](steady-clusters.md)
 - [CI in a quarter of an hour](quick-ci.md)
 - [Rare failures among the cases](steady-cases.md)
 - [Rare failures among the tests of mounts](steady-mount-tests.md)

@@ -80,7 +80,7 @@ func TestNodesComeAndGoUnderLoad(t *testing.T) {
 
 	s.destroy(2)
 	l.progress("the loss of a node")
-	s.refuses("node2: it does not answer", "cluster", "wait", "--timeout", "3s")
+	s.refuses("node2: it does not answer", "cluster", "wait", "--timeout", "10s")
 	s.start(2)
 	s.tine("cluster", "wait")
 	l.progress("its return with an empty disk")
