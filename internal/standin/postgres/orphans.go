@@ -34,7 +34,8 @@ func (h *home) lockFile() string { return h.path("data", "postmaster.pid") }
 func (h *home) readLock() (pid int, attached bool) {
 	stored, _ := os.ReadFile(h.lockFile())
 	lines := strings.Split(string(stored), "\n")
-	if pid, _ = strconv.Atoi(lines[0]); len(lines) < 7 {
+	pid, _ = strconv.Atoi(lines[0])
+	if len(lines) < 7 {
 		return pid, false
 	}
 	var id int
