@@ -97,6 +97,11 @@ func (p *Parts) Lacks(part Part) Stretches {
 // Brings returns those of them that are offered for the first time.
 func (p *Parts) Brings(part Part) Stretches { return p.Lacks(part).Without(p.Offered) }
 
+// KeepsUp reports whether, on each side, a part's past has all that the others' has. No merge has then left any of it out.
+func (p *Parts) KeepsUp(part Part) bool {
+	return p.Ours.Of(part).Holds(p.Ours.Any) && p.Theirs.Of(part).Holds(p.Theirs.Any)
+}
+
 // Upward reports whether the target is an ancestor of the source.
 func (m *Merge) Upward() bool { return m.Source.DescendsFrom(m.Target.Branch) }
 

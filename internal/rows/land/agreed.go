@@ -21,7 +21,7 @@ type agreement struct {
 	at map[branch.Part]lineage.Layers
 	// carried are the definitions that the source has changed on top of a change which the target left out. That lands with them.
 	carried []branch.Part
-	shared  map[uint32]*schema.Catalog // for each of doubts.Apart, what both sides have of it
+	shared  map[uint32]*schema.Catalog // what both sides have of each of doubts.Apart, if either may hold more than its past says
 }
 
 // rowsAt is at, for a table.
@@ -36,6 +36,10 @@ func (a *agreement) rowsAt(table *schema.Table) lineage.Layers {
 type definitionBases struct {
 	offered, shared common
 	changed         []uint32 // the serials of the objects in which the source differs from offered
+}
+
+func (b *definitionBases) areOneAndExact() bool {
+	return b.offered.is(b.shared) && !b.offered.inexact && !b.shared.inexact && len(b.offered.contested)+len(b.shared.contested) == 0
 }
 
 // readBases reads a plan's Schemas. Where nothing is known of one, base stands in, which is the schema at the plan's Base.
@@ -76,7 +80,7 @@ func (ld *Lander) readAgreement(ctx context.Context, plan *branch.Merge, ours, b
 	a := &agreement{Catalog: rest.Catalog, at: map[branch.Part]lineage.Layers{branch.AnyPart: rest.at}}
 	a.doubts = ddl.Doubts{Unsure: plan.Unsure, Unfit: rest.inexact, Contested: slices.Clone(rest.contested)}
 	if len(all) > 1 || all[branch.AnyPart].changed != nil {
-		a.assemble(all, ours)
+		a.assemble(plan, all, ours)
 	}
 	if a.doubts.Unfit || a.doubts.Apart != nil {
 		err = ld.restoreUndone(ctx, plan, a, ours)
@@ -85,7 +89,7 @@ func (ld *Lander) readAgreement(ctx context.Context, plan *branch.Merge, ours, b
 }
 
 // assemble gives each definition its own base.
-func (a *agreement) assemble(all map[branch.Part]*definitionBases, ours *schema.Catalog) {
+func (a *agreement) assemble(plan *branch.Merge, all map[branch.Part]*definitionBases, ours *schema.Catalog) {
 	var catalogs []*schema.Catalog
 	a.shared = map[uint32]*schema.Catalog{}
 	for _, part := range slices.Sorted(maps.Keys(all)) {
@@ -103,7 +107,9 @@ func (a *agreement) assemble(all map[branch.Part]*definitionBases, ours *schema.
 			continue
 		}
 		a.at[part], a.doubts.Apart = base.at, append(a.doubts.Apart, serial)
-		a.shared[serial] = bases.shared.Catalog
+		if !bases.areOneAndExact() || !plan.KeepsUp(part) {
+			a.shared[serial] = bases.shared.Catalog
+		}
 		if base.inexact {
 			a.doubts.Inexact = append(a.doubts.Inexact, serial)
 		}
