@@ -45,6 +45,7 @@ type write struct {
 	value   string
 	history history // with itself
 	copies  *write  // the one whose value it holds, if a merge wrote it without joining
+	repeats history // the writes that decided an earlier choice, if this one only stands by that
 	manner
 }
 
@@ -127,6 +128,24 @@ func (l line) in(side history) bool {
 	return len(l) > 1 && (!l[0].chosen || len(side.shared(l[0].history.without(l[1].history))) == 0) && l[1:].in(side)
 }
 
+// followsFrom is in, for a side that may have the choices which the line only repeats.
+func (l line) followsFrom(side history) bool {
+	if len(l) == 1 || side.holds(l[0].history) {
+		return l.in(side)
+	}
+	disputed := l[0].chosen && len(side.shared(l[0].history.without(l[1].history))) > 0
+	return (!disputed || l[0].repeats != nil && side.holds(l[0].repeats)) && l[1:].followsFrom(side)
+}
+
+// choice returns the writes that decided the latest in the line.
+func (l line) choice() history {
+	latest := l[slices.IndexFunc(l, func(w *write) bool { return w.chosen })]
+	if latest.repeats != nil {
+		return latest.repeats.with(latest.copies.history)
+	}
+	return latest.history
+}
+
 // hasChoiceUnknownTo reports whether a side lacks the latest choice in the line.
 func (l line) hasChoiceUnknownTo(side history) bool {
 	i := slices.IndexFunc(l[:len(l)-1], func(w *write) bool { return w.chosen })
@@ -202,6 +221,9 @@ func (m meeting) readings() (all []meeting) {
 func (m meeting) outcome() allowed {
 	ours, theirs, whole := m.ours, m.theirs, m.leftOut() == nil
 	result := copyOf(ours, m.theirLine.hasChoiceUnknownTo(ours.history), m.both())
+	if result.chosen {
+		result.repeats = m.theirLine.choice()
+	}
 	sameWrite, overwrites := m.ourLine.meets(m.theirLine), m.theirLine.in(ours.history)
 	hasValue := m.ourLine.in(theirs.history.with(m.leftOut())) || whole && sameWrite
 	switch {
@@ -213,7 +235,14 @@ func (m meeting) outcome() allowed {
 		result = m.choose(branch.Theirs)
 		result.again = sameWrite
 	case !whole || !overwrites:
-		return m.contested()
+		a := m.contested() // as it is if reclaim has made a choice forget which it repeats
+		if kept, lands := m.ourLine.followsFrom(theirs.history), m.theirLine.followsFrom(ours.history); whole && kept != lands {
+			if kept {
+				result = m.choose(branch.Theirs)
+			}
+			a.results = append([]*write{result}, a.results...)
+		}
+		return a
 	}
 	return only(result)
 }

@@ -17,6 +17,7 @@ class Version:
     chosen: bool = False  # over others
     again: bool = False  # that had made the same change
     stayed: bool = False  # its merge left the target's value alone
+    repeats: Past = frozenset()  # the versions that decided an earlier choice, if this one only stands by that
 
     @property
     def past(self) -> Past:
@@ -36,6 +37,19 @@ class Version:
         if self.past <= side or not self.copies:
             return self.past <= side
         return not (self.chosen and side & self.past - self.copies.past) and self.copies.within(side)
+
+    def follows_from(self, side: Past) -> bool:
+        """As `within`, for a side that may have the choices which this version only repeats."""
+        if self.past <= side or not self.copies:
+            return self.past <= side
+        disputed = self.chosen and side & self.past - self.copies.past and not (self.repeats and self.repeats <= side)
+        return not disputed and self.copies.follows_from(side)
+
+    @property
+    def choice(self) -> Past:
+        """The versions that decided its latest."""
+        latest = next((v for v in self.line if v.chosen), NEVER)
+        return latest.repeats | latest.line[1].past if latest.repeats else latest.past
 
     def has_choice_outside(self, side: Past) -> bool:
         return not next((v for v in self.line if v.chosen), NEVER).past <= side
@@ -77,14 +91,19 @@ class Meeting:
     def plain(self) -> Version | None:
         """The target's next version, unless both sides have changed the cell, or the source has built on what is left out."""
         ours, theirs, whole = self.ours, self.theirs, not self.left_out
-        landed = Version(ours.value, self.both, ours, theirs.has_choice_outside(ours.past))
+        landed = Version(ours.value, self.both, ours)
+        if theirs.has_choice_outside(ours.past):
+            landed = replace(landed, chosen=True, repeats=theirs.choice)
         if ours.past <= theirs.past | self.since.past:
             return theirs
         if ours.within(theirs.past | self.left_out) or whole and ours.line[-1] is theirs.line[-1]:
             if not whole or not ours.has_choice_outside(theirs.past):
                 return theirs
             return replace(landed, stayed=True) if theirs.within(ours.past) else replace(self.choose('theirs'), again=ours.line[-1] is theirs.line[-1])
-        return landed if whole and theirs.within(ours.past) else None
+        if whole and theirs.within(ours.past):
+            return landed
+        kept, lands = ours.follows_from(theirs.past), theirs.follows_from(ours.past)
+        return None if not whole or kept == lands else landed if lands else self.choose('theirs')
 
     def has_choice(self) -> bool:
         """Whether `plain` may rest on a choice's giving way, which it no longer does once what it kept has been reclaimed."""

@@ -27,6 +27,7 @@
 // version that it is a Copy of, and what was rejected for that. Whoever has the original and nothing that was rejected has
 // the copy too. So one write can arrive by two routes, and the loser of a choice does not stand in the way of the winner's
 // next edit. But two branches that chose differently have each seen what the other rejected, and meet in a conflict.
+// When that edit lands, the target repeats its choice. A side that has the first choice and the edit learns nothing from the repeat.
 //
 // Two files with equal contents are settled in the same way, as a choice of the target's.
 //

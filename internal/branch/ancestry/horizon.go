@@ -49,6 +49,10 @@ func (h Horizon) Prune(v Version) Version {
 	later := v.Past
 	by, chosen, again, rejects := v.Writer, false, false, false
 	for _, c := range v.Copies {
+		// Without a pruned branch's writes, the past of a choice might pass for that of what it rejected.
+		if chosen || slices.ContainsFunc(c.Repeats, func(r Range) bool { return h.Fate(r.Branch) == branch.Pruned }) {
+			c.Repeats = nil
+		}
 		chosen, again, rejects = chosen || c.Chosen, again || c.Again, rejects || c.Chosen && !c.Absorbed
 		if h.Fate(c.Writer) == branch.Pruned { // without its last write, its past would pass for an earlier version's
 			by = c.Writer
@@ -58,7 +62,7 @@ func (h Horizon) Prune(v Version) Version {
 		if chosen && later.Without(c.Past).Of(branch.Main) != nil && !h.holdsAncient(c, by) {
 			break
 		}
-		pruned.Copies = append(pruned.Copies, Copy{c.Writer, h.prune(c.Past), chosen, again, chosen && !rejects})
+		pruned.Copies = append(pruned.Copies, Copy{c.Writer, h.prune(c.Past), chosen, again, chosen && !rejects, h.prune(c.Repeats)})
 		later = c.Past
 		by, chosen, again, rejects = c.Writer, false, false, false
 	}

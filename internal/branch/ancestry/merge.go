@@ -47,10 +47,18 @@ func (m Merge) Verdict() Verdict {
 			return Note
 		}
 		return Skip
-	case whole && overwrites:
+	case !whole:
+		return Conflict
+	case overwrites:
 		return Land
 	}
-	return Conflict
+	switch ours, theirs := m.Source.followsFrom(m.Target.Past), m.Target.followsFrom(m.Source.Past); {
+	case ours == theirs:
+		return Conflict
+	case ours:
+		return Note
+	}
+	return Land
 }
 
 func (m Merge) copyOf(kept Version, chosen bool, past Past) Record {
@@ -78,7 +86,11 @@ func (m Merge) choose(kept Version, past Past) Record {
 
 // Landed is for the verdict Land. If the target's version was a choice, the new one stands by it.
 func (m Merge) Landed() Record {
-	return m.copyOf(m.Source, m.Target.hasChoiceUnknownTo(m.Source.Past), m.Target.Past.Union(m.Source.Past))
+	record := m.copyOf(m.Source, m.Target.hasChoiceUnknownTo(m.Source.Past), m.Target.Past.Union(m.Source.Past))
+	if record.Copies[0].Chosen {
+		record.Copies[0].Repeats = m.Target.choice()
+	}
+	return record
 }
 
 // Restated is for a key that a merge writes without changing it, as when it gives a file a new time.

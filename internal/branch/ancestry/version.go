@@ -32,13 +32,24 @@ type Copy struct {
 	Again  bool      `cbor:"4,keyasint,omitempty"` // or rather, that made the same change again
 	// Absorbed means that what those writes meant has landed at other keys. The rule ignores that.
 	Absorbed bool `cbor:"5,keyasint,omitempty"`
+	// Repeats is the past of an earlier choice, if this one was made only to stand by that. Losing it can only cause a conflict.
+	Repeats Past `cbor:"6,keyasint,omitempty"`
 }
 
 // In reports whether a side with some past has the version, or one that it is a copy of and nothing that was rejected for that.
 func (v Version) In(p Past) bool {
+	return v.in(p, func(c Copy) bool { return c.Chosen })
+}
+
+// followsFrom is In, but that the side may have what a repeated choice rejected, if it has the first choice too.
+func (v Version) followsFrom(p Past) bool {
+	return v.in(p, func(c Copy) bool { return c.Chosen && (c.Repeats == nil || !p.Holds(c.Repeats)) })
+}
+
+func (v Version) in(p Past, rejects func(Copy) bool) bool {
 	later := v.Past
 	for _, c := range v.Copies {
-		if p.Holds(later) || c.Chosen && len(p.Shared(later.Without(c.Past))) > 0 {
+		if p.Holds(later) || rejects(c) && len(p.Shared(later.Without(c.Past))) > 0 {
 			break
 		}
 		later = c.Past
@@ -97,6 +108,20 @@ func (v Version) hasChoiceUnknownTo(p Past) bool {
 		later = c.Past
 	}
 	return false
+}
+
+// choice returns the writes that decided the latest choice of which the version is a copy.
+func (v Version) choice() Past {
+	later := v.Past
+	for _, c := range v.Copies {
+		if c.Chosen && c.Repeats != nil {
+			return c.Repeats.Union(c.Past)
+		} else if c.Chosen {
+			break
+		}
+		later = c.Past
+	}
+	return later
 }
 
 // Record is what a merge stores with a key that it writes. A store must keep it, as of each of its cuts, after the
