@@ -57,17 +57,23 @@ func prepareMerge(t *testing.T) *interrupted {
 
 // begin sends the merge to the coordinator alone, and returns once it has obeyed the fault at step.
 func (m *interrupted) begin(step, fault string) (reply <-chan api.MergeReply, abandon func()) {
-	return m.beginCall(step, fault, m.merge)
+	return m.beginCall(shared.Arm(m.t, "merge."+step, fault), m.merge)
+}
+
+// stall is begin for a coordinator that stays at step until release.
+func (m *interrupted) stall(step string) (reply <-chan api.MergeReply, abandon, release func()) {
+	reached, release := shared.Stall(m.t, "merge."+step)
+	reply, abandon = m.beginCall(reached, m.merge)
+	return reply, abandon, release
 }
 
 func (m *interrupted) merge(ctx context.Context, c *client.Client) (api.MergeReply, error) {
 	return c.Merge(ctx, m.request)
 }
 
-func (m *interrupted) beginCall(step, fault string, call func(context.Context, *client.Client) (api.MergeReply, error)) (reply <-chan api.MergeReply, abandon func()) {
+func (m *interrupted) beginCall(reached func() bool, call func(context.Context, *client.Client) (api.MergeReply, error)) (reply <-chan api.MergeReply, abandon func()) {
 	direct, err := client.New(client.Config{URL: "http://" + shared.Plan.Nodes[0].Control, Token: shared.Plan.Token, RetryFor: time.Minute})
 	require.NoError(m.t, err)
-	reached := shared.Arm(m.t, "merge."+step, fault)
 	ctx, abandon := context.WithCancel(m.t.Context())
 	replies := make(chan api.MergeReply, 1)
 	go func() {
@@ -121,8 +127,11 @@ func TestCoordinatorDies(t *testing.T) {
 
 func TestAMergeThatNobodyWaitsForDoesNotLand(t *testing.T) {
 	m := prepareMerge(t)
-	_, abandon := m.begin("rows-staged", "2s")
+	reply, abandon, release := m.stall("rows-staged")
 	abandon()
+	<-reply
+	time.Sleep(2 * time.Second) // nothing shows when the node has seen the connection close
+	release()
 	m.requireEnded(false)
 	m.requireLandsOnce()
 }
@@ -132,8 +141,9 @@ func TestCoordinatorIsPaused(t *testing.T) {
 	for _, step := range mergeSteps[:5] {
 		t.Run(step.name, func(t *testing.T) {
 			m := prepareMerge(t)
-			reply, _ := m.begin(step.name, "2s")
+			reply, _, release := m.stall(step.name)
 			resume := shared.Pause(t, coordinator)
+			release()
 			m.requireEnded(step.decided)
 			resume()
 			require.True(t, (<-reply).Landed)
@@ -154,7 +164,7 @@ func TestRefreshAndRevertSurviveTheirCoordinator(t *testing.T) {
 			interrupt := func(call func(context.Context, *client.Client) (api.MergeReply, error)) api.MergeReply {
 				shared.Hold(t, coordinator)
 				defer shared.Up(t, coordinator)
-				_, abandon := m.beginCall(step.name, "kill", call)
+				_, abandon := m.beginCall(shared.Arm(t, "merge."+step.name, "kill"), call)
 				abandon()
 				m.requireEnded(step.decided)
 				reply, err := call(t.Context(), shared.Client)

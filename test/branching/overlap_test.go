@@ -2,6 +2,7 @@ package branching_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,13 +18,14 @@ func TestASlowMergeHoldsUpOnlyThoseThatMeetIt(t *testing.T) {
 	rival.set("changed", "rival")
 	child.set("added", "edited")
 	m.request.KeepSeconds = anHour
-	slow, _ := m.begin("rows-staged", "4s")
+	slow, _, release := m.stall("rows-staged")
 
 	passed := unrelated.merge(api.MergeRequest{})
 	require.True(t, passed.Landed)
 	require.Empty(t, slow)
 	require.Equal(t, everywhere("changed", "old", "other", "1"), m.main.read())
 
+	defer time.AfterFunc(time.Second, release).Stop() // the next two queue meanwhile, and end alike if they come later
 	followed := make(chan api.MergeReply)
 	go func() {
 		reply, _ := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: child.Name, Into: m.main.Name})

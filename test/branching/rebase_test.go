@@ -237,15 +237,18 @@ func TestARebaseOutlivesItsCoordinator(t *testing.T) {
 func TestARebaseThatLosesItsLockStartsAgain(t *testing.T) {
 	main := newSite(t)
 	b := main.fork()
-	reached := shared.Arm(t, "rebase.merged", "2s")
+	reached, release := shared.Stall(t, "rebase.merged")
 	var rebasing sync.WaitGroup
 	rebasing.Go(func() { require.True(t, b.rebase(api.RebaseRequest{}).Landed) })
 	require.Eventually(t, reached, time.Minute, time.Millisecond)
 	if b.Host == "" { // or the lock is on a row host, and the write only waits
 		require.Equal(t, 1, scalar[int](t, main.sql, `SELECT count(pg_catalog.pg_terminate_backend(pid)) FROM pg_locks
 			WHERE locktype = 'advisory' AND mode = 'ExclusiveLock' AND classid::int8 << 32 | objid::int8 = tine.lock_key(`+fmt.Sprint(b.ID)+`)`))
+	} else {
+		release()
 	}
 	b.put(place{branch.Rows, "late"}, "v")
+	release()
 	rebasing.Wait()
 	require.Equal(t, contents{{branch.Rows, "late"}: "v"}, b.read())
 }

@@ -12,14 +12,16 @@ import (
 	"github.com/tinedb/tine/api"
 )
 
+// measured reports whether reclaim has ended, and each store has said what it holds. One that is slow to answer is reported with an error.
+func measured(status api.Status) bool {
+	return status.Discarded == 0 && !slices.ContainsFunc(status.Stores, func(s api.StoreStatus) bool { return s.Error != "" })
+}
+
 // settled returns what the stores hold once reclaim has nothing left to do.
 func settled(t *testing.T) map[api.Store]api.Usage {
 	shared.AwaitReclaim(t)
 	shared.AwaitPruning(t)
 	held := map[api.Store]api.Usage{}
-	measured := func(status api.Status) bool { // a store that is slow to answer is reported with an error
-		return status.Discarded == 0 && !slices.ContainsFunc(status.Stores, func(s api.StoreStatus) bool { return s.Error != "" })
-	}
 	for _, store := range awaitStatus(t, measured).Stores {
 		held[store.Store] = store.Held
 	}

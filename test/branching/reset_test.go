@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -294,13 +295,18 @@ func TestAResetFailsTheMergesThatItOvertakes(t *testing.T) {
 	checkpoints := map[*site]*site{target: target.checkpoint(), source: source.checkpoint()}
 	for _, moved := range []*site{target, source} {
 		source.set("k", "v")
-		reached, outcome := shared.Arm(t, "merge.files-staged", "1s"), make(chan error)
+		reached, release := shared.Stall(t, "merge.files-staged")
+		decided, outcome := shared.Arm(t, "move.decided", "0s"), make(chan error)
 		go func() {
 			_, err := shared.Client.Merge(ctx, api.MergeRequest{Branch: source.Name})
 			outcome <- err
 		}()
 		require.Eventually(t, reached, time.Minute, time.Millisecond)
-		moved.reset(checkpoints[moved])
+		var resetting sync.WaitGroup
+		resetting.Go(func() { moved.reset(checkpoints[moved]) }) // which may wait for the merge's locks
+		require.Eventually(t, decided, time.Minute, time.Millisecond)
+		release()
+		resetting.Wait()
 		require.ErrorIs(t, <-outcome, client.ErrOvertaken)
 		require.Empty(t, target.read())
 	}
@@ -321,7 +327,7 @@ func TestWhatAResetStepsOverIsReclaimed(t *testing.T) {
 	b.set("k", "kept")
 	checkpoint := b.checkpoint()
 	held := func() (sum int64) {
-		for _, store := range shared.AwaitReclaim(t).Stores {
+		for _, store := range awaitStatus(t, measured).Stores {
 			if store.Store != branch.Rows { // whose count is an estimate
 				sum += store.Held.Versions
 			}
@@ -344,22 +350,38 @@ func TestWhatAResetStepsOverIsReclaimed(t *testing.T) {
 func TestAResetOutlivesItsCoordinator(t *testing.T) {
 	for _, step := range []string{"decided", "rows-fenced", "fenced"} {
 		main := newSite(t)
-		b := elsewhere(main, shared.Fork(t, main.Name))
+		// The manifest's leader helps with a move that is slow, and may be the first at the step. So there are clients of two nodes.
+		via := byAddress(shared.Fork(t, main.Name))
+		b, spare := elsewhere(main, via[1]), elsewhere(main, via[2])
 		b.set("k", "before")
 		checkpoint := shared.Snapshot(t, b.Name)
 		b.set("k", "after")
 		direct, err := client.New(client.Config{URL: "http://" + shared.Plan.Nodes[0].Control, Token: shared.Plan.Token})
 		require.NoError(t, err)
-		shared.Hold(t, coordinator)
+		nodes, pids := shared.Plan.NodeNames(), map[string]int{}
+		for _, node := range nodes {
+			pids[node] = shared.PID(t, node)
+			shared.Hold(t, node)
+		}
 		reached := shared.Arm(t, "move."+step, "kill")
 		ctx, abandon := context.WithCancel(t.Context())
 		go func() { _, _ = direct.Reset(ctx, api.ResetRequest{Branch: b.Name, To: checkpoint.Name}) }()
 		require.Eventually(t, reached, time.Minute, time.Millisecond)
 		abandon()
+		died := func(node string) bool {
+			pid, _ := shared.Dir.PID(node)
+			return pid != pids[node]
+		}
+		require.Eventually(t, func() bool { return slices.ContainsFunc(nodes, died) }, time.Minute, time.Millisecond)
+		if died(nodes[1]) {
+			b = spare
+		}
 		if step == "decided" { // nothing is fenced or acknowledged, so the old state may show until recovery. Once one store shows the new, all must.
 			require.Eventually(t, func() bool { return scalar[string](t, b.sql, "SELECT v FROM "+b.area) == "before" }, time.Minute, time.Millisecond)
 		}
 		require.Equal(t, everywhere("k", "before"), b.read(), step)
-		shared.Up(t, coordinator)
+		for _, node := range nodes {
+			shared.Up(t, node)
+		}
 	}
 }
