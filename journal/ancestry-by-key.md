@@ -42,6 +42,7 @@ The first draft was a version vector for each key: for each branch, the last wri
 | A winner is pruned once it is forgotten | Reasoning | If two branches took it, their landings differ, and a join applies its change twice. | Not until at most one taker is left |
 | Main's ancient writes are pruned everywhere | The model | A choice against an ancient write then seemed to have rejected nothing, and a join lost a change. | Such a choice no longer gives way |
 | If the target has a copy of the version at `--since`, the merge is a plain one | The model | A base that came by the other route was missed. | Both are tried |
+| Both routes always give a base | The model, after 25,000 histories | Not if the source has given back a choice that `--since` holds. The join claimed what that had rejected, and did not land it. | Then only the target's own route counts |
 | Equal contents are a choice of the target's | Reasoning | A revert of the first merge would take it for no change. | The copy says that it was made again |
 | The revert of a merge that changed no value keeps the past | The model | If that merge had itself forgotten something, the copy's past was not within the new one's. | It has both |
 | A revert has no conflict if the key's version is in the past that the merge left | The model | After a revert that forgets, a choice can bring back an earlier version, which that past has. The revert overwrote it. | Each must be in the other's past |
@@ -137,7 +138,7 @@ Histories that share a main write each other's keys, by reverts and choices, so 
 |---|---|---|
 | A row without a key landed twice, by plain merges alone. A branch takes another's row and lands. Its fork takes main, and merges into it. 0.5.0 was right. | What main took was worked out only for the branches involved in the merge. Those leave out one whose receipt both sides inherit, so its rows were not cancelled. | Fixed: `TestKeylessRowsThatBothSidesInheritComeBackOnce` |
 | After a branch gave back main's change to a view and took a later one, each of its own changes to that view was a conflict. | The view had an exact base, but kept the doubts of the other definitions' base. | Fixed: `TestADefinitionThatWasGivenBackAndTakenAgainCanBeChanged` |
-| Two branches hold one choice, and each takes a later edit. One's next edit conflicts with the other. 0.5.0 landed it. | `Landed` stands by a choice by making a new one, which the other side lacks. A record cannot say that it only repeats one. | Open: `merges/D-an-edit-conflicts-once-both-sides-took-a-later-version-over-one-choice` |
+| Two branches hold one choice, and each takes a later edit. One's next edit conflicts with the other. 0.5.0 landed it. | `Landed` stands by a choice by making a new one, which the other side lacks. A record could not say that it only repeats one. | [Fixed](#a-choice-that-is-only-repeated): `merges/D-an-edit-conflicts-once-both-sides-took-a-later-version-over-one-choice` |
 | A row that was given back conflicts with main's next change, as in 0.5.0. An exclusion is not remembered under `--since`. | The rule | The manual says so |
 
 The same reader checked the tests whose expectations changed.
@@ -150,6 +151,18 @@ The same reader checked the tests whose expectations changed.
 | The promise check's judge | As strict about values. Like the random trees, it always allows a conflict where a choice should give way. |
 | `since_brings_main`, `since_is_refused_for_nothing` | Rightly removed, with the refusal. |
 | `discarded_branch_is_a_base`, `choice_gives_way_with_two_bases` | Rightly removed: each planted what is now the right value. Two that plant a wrong one there have taken their places. |
+
+## A choice that is only repeated
+
+When an edit lands over a choice that gave way, the target chooses again, or a branch that preferred the loser would overwrite it. Two branches that did so by themselves each had what the other had rejected, and lacked the other's choice.
+
+| Option | Result |
+|---|---|
+| Store a plain landing | It would give way to a side that had chosen the loser. |
+| Let `In` pass a side that has the first choice | That changes which versions are bases and when a revert conflicts, too. |
+| **The copy names the past that it `Repeats`, which is read only where the verdict would be a conflict** | Chosen. A side that has the first choice and the edit has everything from which the repeat was made. |
+
+Pruning any branch in that past drops all of it, since the rest might pass for the loser's. The conflict then comes back, so the random trees allow both outcomes.
 
 ## Cost
 

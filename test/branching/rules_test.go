@@ -272,9 +272,10 @@ func (m meeting) contested() (a allowed) {
 		return held.holds(m.ours.history.shared(settled))
 	}
 	versions := slices.AppendSeq(append([]*write{never}, m.kept...), maps.Keys(m.both().with(m.since.history)))
+	undoesSince := m.sinceLine.hasChoiceUnknownTo(m.theirs.history) && !m.ours.history.holds(m.since.history) && m.leftOut() == nil
 	a.conflict = true
 	for i, base := range versions {
-		if result := m.join(base.value); result != nil && (isBase(settled, base) || isBase(m.theirs.history.with(m.since.history), base)) {
+		if result := m.join(base.value); result != nil && (isBase(settled, base) || !undoesSince && isBase(m.theirs.history.with(m.since.history), base)) {
 			a.results = append(a.results, result)
 			a.conflict = a.conflict && (!slices.Contains(m.kept, base) || len(base.lines()) > 1 || m.ourLine.isEqualChange() || m.theirLine.isEqualChange() || m.bothChoseSince(base))
 		}

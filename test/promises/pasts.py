@@ -111,7 +111,9 @@ class Meeting:
 
     def is_base(self, *bases: Version) -> bool:
         held = frozenset().union(*(base.past for base in bases))
-        sides = self.theirs.past | self.left_out, self.theirs.past | self.since.past
+        sides = [self.theirs.past | self.left_out]
+        if self.since.past <= self.ours.past or not self.since.has_choice_outside(self.theirs.past):  # else the source has given a choice back
+            sides.append(self.theirs.past | self.since.past)
         return any(self.ours.past & side <= held and all(base.within(self.ours.past) and base.within(side) for base in bases) for side in sides)
 
     def settlements(self) -> Iterator[Version]:

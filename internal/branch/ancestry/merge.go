@@ -140,8 +140,14 @@ func (m Merge) Equal() Record {
 func (m Merge) Base(kept []Version) int {
 	return slices.IndexFunc(kept, func(v Version) bool {
 		// If the target has a copy of what Since holds, the base may have come by either route.
-		return m.isBase(v, m.settled()) || m.isBase(v, m.Target.Past.Union(m.Since.Past))
+		return m.isBase(v, m.settled()) || !m.undoesSince() && m.isBase(v, m.Target.Past.Union(m.Since.Past))
 	})
+}
+
+// undoesSince reports whether the source has given back a choice that Since holds, and of which the target has only what was kept.
+// A version with what that rejected is then no base: the join would claim those writes, and not land them.
+func (m Merge) undoesSince() bool {
+	return m.Since.hasChoiceUnknownTo(m.Target.Past) && !m.Source.Past.Holds(m.Since.Past) && !m.LeavesOut()
 }
 
 // CrossedBases is for two sides that have each taken the other, and so have no Base. It finds two versions that both have, and that

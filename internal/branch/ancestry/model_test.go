@@ -242,6 +242,9 @@ func (m *model) mergeInto(source *instant, target *fork, since *instant) {
 	default:
 		if how == "join" {
 			shared := ours.history.without(offered)
+			if rule.undoesSince() {
+				shared = ours.history.without(ours.history.without(theirs.history))
+			}
 			require.False(m.t, slices.ContainsFunc(m.kept(), func(at *instant) bool { return maps.Equal(m.shown(at).history, shared) }), "a base was missed")
 		}
 		return
