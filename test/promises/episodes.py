@@ -231,6 +231,8 @@ class Web:
                 (plan if now is after else met)[cell] = [ours[cell]]
             elif cell[0] == 's' and foreign and untouched:  # which is no change of the target's own
                 plan[cell] = [before]
+            elif cell[0] == 's' and foreign and now.value == before.value == '':  # it gives back what it has dropped, and so has no drop to offer
+                met[cell] = [before]
             elif after.stayed and not (foreign and (untouched or cell[0] not in 'fo')):
                 plan[cell] = [Version(now.value, now.past | before.past, before, chosen=True, stayed=True) if untouched and cell[0] in 'fo' else now]
             elif before.value == after.value == '' and cell[0] not in 'fo' and not target.parent:  # main has no history of that

@@ -129,9 +129,10 @@ class Meeting:
             roots.setdefault(frozenset(v.value for v in bases), set()).update(v.value for v in self.both if v.value and between.is_base(v))
         for values, earlier in roots.items():
             joins = {self.join(self.caught_up(value, values, earlier)) for value in values}
-            if by_contents and values == {ours}:
+            gives_way = by_contents or self.cell[0] == 's'  # definitions are always joined
+            if gives_way and values == {ours}:
                 yield self.choose('theirs')
-            elif values == {theirs} and (by_contents or self.left_out and not theirs):
+            elif values == {theirs} and (gives_way or self.left_out and not theirs):
                 yield Version(ours, self.picked) if self.left_out else self.choose('ours')
             elif len(joins) == 1 and (value := joins.pop()):
                 yield Version(value, self.picked)
