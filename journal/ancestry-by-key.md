@@ -210,3 +210,4 @@ With 2,000 tables a merge of one row took 91 ms. The statements that grow with t
 - **Some questions about a whole tree still go by one base for the merge:** a git repository's join, and which files a directory's rename had seen.
 - **Only main's rows are shown to level off in a running cluster.** In `TestPastsLevelOff` a record has 184 bytes after 5 winners, and 192 after 42. Files and objects are pruned by the same code, but are not measured.
 - **`land.staging` is split into layers, but not into passes.** Only the `offer` is a value that one step returns. The `checker` still adds to a list of conflicts that the writes read, and a revert has no type of its own.
+- **Random histories of schemas and reverts found two faults that are open:** `merges/B-a-column-that-was-given-back-does-not-land-with-a-childs-change` and `merges/D-a-drop-conflicts-with-a-sibling-that-took-the-tables-restoration`. The first is probably there because a receipt that both sides inherit is not among those involved, although one has given it back.
