@@ -194,6 +194,9 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 	if _, repeated := m.device.Noted(in.Unique); !repeated {
 		err = m.write(n, in, parts, appending)
 	}
+	if appending && err == nil { // written may let go of the lock, and any other write can be made again
+		m.device.Note(in.Unique, kernel.Progress{})
+	}
 	if uncached && !appending && err == nil {
 		m.dropPassed(n, parts)
 	}
