@@ -41,7 +41,7 @@ A local mount is its branch's only writer, and has no recalls, so only 4 arose t
 | Nor past where a page's write ended, and no bypass | 3 of 467 | 0 of 247 | |
 | Nor past the size that the kernel was told, and reads include the waiting write | 0 of 3,380, and then one | 0 of 313 | Most |
 | Keep the bytes past the settled ones | | | 15 of 20 |
-| And an append unsettles its place: the kernel chooses that, asks about capabilities, and may learn a new size before it copies | 0 of 57,120 | 1 of 7,140 | 0 of 25 |
+| And an append unsettles its place: the kernel chooses that, asks about capabilities, and may learn a new size before it copies | 0 of 168,000 | 3 of 21,000 | 0 of 25 |
 
 Cause 4 undid 156 of 3,000 overwrites in a local mount and 170 in a default one, and none after the fix.
 
@@ -56,7 +56,7 @@ Cause 4 undid 156 of 3,000 overwrites in a local mount and 170 in a default one,
 
 - Another client's appends can still be lost while a program keeps storing, which is why two racing cases are open.
   `fuse_change_attributes` sets the size, and clears the page past it after letting go of the lock. If that thread stalls until the file has grown again, it clears bytes of a new page.
-  Writeback does the same if the kernel has ignored the reply that told it the size, and takes the next before it sends the page.
+  Writeback does the same if the kernel has ignored the reply that told it the size, and takes the next before it sends the page. The one loss that was traced fits this.
   And a page can be written with a misplaced append in it before that append's own request.
 - Settled bytes are written as they come, so a page that lacks an overwrite undoes it: `A-a-mapping-undoes-an-overwrite-that-stalls`. This can be mended, at a price.
   The kernel does not say which files are mapped, so it takes a copy of every page that is read from a file with a writer, and a dropped page after many ordinary writes.
