@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -30,9 +31,13 @@ func TestAConcurrentIndexLeavesABusyHistoryToTheAudit(t *testing.T) {
 
 func TestALargeHistoryIsIndexedLater(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, `CREATE TABLE item (id int PRIMARY KEY, v int, note text, pad text);
+	w := worldAt(t, newServer(t).URL(), `CREATE TABLE item (id int PRIMARY KEY, v int, note text, pad text);
 		INSERT INTO item SELECT n, n, CASE n WHEN 1 THEN (SELECT string_agg(md5(g::text), '') FROM generate_series(1, 200) g) END, repeat('x', 1000) FROM generate_series(1, 9000) n`)
 	w.sql(`UPDATE item SET note = ''`)
+	// While any transaction on the server is older than that update, CREATE INDEX may take in the large note too. So the server is the test's own.
+	require.Eventually(t, func() bool {
+		return len(w.query(`SELECT '' FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND coalesce(backend_xid, backend_xmin) IS NOT NULL`)) == 0
+	}, 2*time.Minute, 10*time.Millisecond, "waiting for older snapshots to end")
 	w.sql(`VACUUM item`)
 	w.sql(`CREATE INDEX ON item (v); CREATE INDEX ON item (note)`) // the history has a note that is too large
 	const mirrors = `SELECT indisvalid::text FROM pg_index WHERE indexrelid::regclass::text ~ '^tine_rows.h\d+_i\d+$'`
