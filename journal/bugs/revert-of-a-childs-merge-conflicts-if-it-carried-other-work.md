@@ -16,6 +16,7 @@ So the revert asks each such branch which of the revert's keys it wrote (`manife
 **Cost.** Such a revert looks its keys up in each of the other branches, and may copy them to its row host. It waits 5 s for each store before it does without. One optional field in a receipt.
 
 **What is left.** The gaps are whole, as before, if the merge changed the schema or one of the other branches is discarded. A key that another branch only took from the child counts as written by it.
-`D-revert-of-a-childs-merge-conflicts-if-it-carried-a-discarded-cousins-work` shows one of these, and is expected to fail: nothing then says which keys the cousin wrote.
+`D-revert-of-a-childs-merge-conflicts-if-it-carried-a-reclaimed-cousins-work` shows one of these, and is expected to fail: nothing then says which keys the cousin wrote.
+[Ancestry by key](../ancestry-by-key.md) seemed to have fixed that case, but it passed only by outrunning reclaim, and once did not. Its twin for a discarded cousin now keeps that from being reclaimed.
 
 **Tried afterwards.** It did not hold where the child had [moved the other branch's work](reverting-a-childs-merge-removes-mains-work-that-the-child-had-moved.md), which is now fixed. It held for edits in place of main's and a cousin's new rows, after main's `TRUNCATE`, and for a discarded cousin's row that came by way of main. Row hosts were not tried.
