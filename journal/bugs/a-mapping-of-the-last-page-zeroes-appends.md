@@ -64,3 +64,6 @@ Cause 4 undid 156 of 3,000 overwrites in a local mount and 170 in a default one,
 - A page with more than 64 separate changes has the rest written as one piece.
 - A Linux patch, "fuse: update i_size before unlocking the EOF folio in write-through writes", says that from 6.17 a page's writeback can zero an append in the request itself, which no mount could mend.
   On 7.3, writeback leaves the page alone while a write extends the file: tried with that write's reply held back.
+
+**A second reader** compared 744 files with a plain directory's, each after up to 60 random stores, writes, appends, truncations and holes, of three byte values so that old ones recur.
+Some had a second mount writing in turn, and the mount process was killed 45 times. None differed. SQLite in WAL mode with `mmap_size`, git and two linkers were right too.
