@@ -20,3 +20,6 @@ A value that the binder cannot trace is refused if it could be such a column's: 
 
 A generated column, a check, a unique index and a trigger's `WHEN` all chose wrongly too, and so stored wrong rows. No user can add a cast there, since PostgreSQL drops one that changes nothing. Tine adds it, only on an overloaded call's own arguments.
 It runs the domain's checks, as a call with no overload always has. A fork's own `ALTER TABLE` or `CREATE INDEX` that would apply such a call to existing rows is refused. A merge's check of stored values had the same fault, and took the right ones for a conflict. See `domain_overloads_stored.sql`.
+
+A second reader met no refusal without both overloads, with `citext`, `earthdistance`, `information_schema` and `pg_dump`. Rows that 0.5.0 stored merge with the right generated values, and those that it wrongly let in are conflicts.
+Three cases are open: an extension's own overloads, a temporary copy of a column, and a unique index over an old value that breaks a `NOT VALID` check. The added cast brings the last to overloaded functions too, where 0.5.0 accepted the write.
