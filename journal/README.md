@@ -187,6 +187,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Bugs that the checker found](bugs-found.md)
 - [Rare failures in the tests of whole clusters](steady-clusters.md)
 - [CI in a quarter of an hour](quick-ci.md)
+- [A suite that passes every time](a-suite-that-passes.md)
 - [Rare failures among the cases](steady-cases.md)
 - [Rare failures among the tests of mounts](steady-mount-tests.md)
 - [Rare failures in the tests of row hosts, usage and Python](steady-hosts-and-python.md)
@@ -202,6 +203,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What the fixes of 0.5.0 cost](cost-of-the-fixes.md)
 - [The figures of 0.6.0 before its speed work](figures-before-the-speed-work.md)
 - [Taking the figures of 0.6.0](figures-of-0.6.0.md)
+- [What 0.6.0 added and removed](size-of-0.6.0.md)
 - [Cutting a rollout's CPU in the nodes](rollout-cpu.md)
 - [Where a rollout's CPU goes](where-the-cpu-goes.md)
 - [The relay's CPU](relay-cpu.md)
