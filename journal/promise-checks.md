@@ -51,6 +51,8 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 37, all the work | Just before `3f2d656` | 7109 | 6 | 263,721 | 19, of 19 kinds | 86 to 145 | **Broken**: 1 `answer`, 1 `conflict` |
 | 38, all the work, with the three kinds of fault that had found bugs | `3f2d656` | 7111 | 3 | 193,386 | 14 | 40 to 75 | **Broken**, by that commit's judge: 1 `conflict`. By today's: none. Its five restarts cost 0.6 s at most. |
 | 39, all the work | `bd439e9` | 7112 | 12 | 918,345 | 41, of all 33 kinds | 22 to 46 | Held. See [below](#run-39). |
+| 40, all the work, beside the whole test suite | `8bc4216` | 8101 | 12 | 194,521 | 25, of 25 kinds | 117 to 261 | **Broken**: 49 `hang`, 5 `time`, 2 `discard`, 1 `rollouts`, 1 `recovery`. See [below](#runs-40-and-41). |
+| 41, all the work | `459bd3f` | 8102 | 12 | 943,348 | 39, of all 33 kinds | 12 to 32 | **Broken**: 1 `state` |
 
 In run 23 none of 664 rollouts failed. Clients waited at most 2.7 s after one node's fault, 11.7 s after a primary's, and 21.5 s when every server was killed.
 
@@ -426,3 +428,23 @@ The `stock` rollouts repeat nothing, so the bound on failures does not count the
 
 The load was far below that of runs 34 to 37, so this says little about recovery times on a busy machine. Run 37's false conflict is still open, and was not met.
 Two fixes came after it: `39dc9ba`, to how main's extensions are read, and `5b3c3c1`, to how a migration copies rows into the history.
+
+## Runs 40 and 41
+
+Each ran once, with a seed that was chosen beforehand. The program is the same in both. No breach was traced to its cause or fixed.
+The judge had just been loosened in two places about definitions, by `41642be`, and no second reading of that is on record.
+
+**Run 40** shared the machine with the whole suite. It found no wrong value.
+
+- Most of its hangs are merges that met several faults in a row, and took up to 157 s.
+- One reset waited for a row host that was down, until the recorder's 90 s ran out and it ended the local mount's process. One file call there never returned, and three new mounts of the branch got no answer.
+- Twice a live branch's session was ended with the `57P01` of a discard, reset or rebase. The first was during a rebase, so the judge may be at fault.
+
+**Run 41** had the machine to itself, and none of those came back. It has one wrong read, in web 541:
+
+1. A branch makes a table, and forks two children, on different row hosts. Each child drops the table.
+2. The children merge into each other several times. One also takes a third sibling and the parent, which both still have the table, and reverts two merges and one revert.
+3. That child merges into the parent, with `--combine`. It lands, and the parent still has the table.
+
+The drop should have landed, or been a conflict. It looks like the kind of `merges/B-a-column-that-was-given-back-does-not-land-with-a-childs-change`, but was not cut down to a case.
+A candidate fix for that one made `involved` in `manifest/pasts.go` count inherited receipts that were given back. It passed its case, and was held back since it also changes the pasts of rows without a key.
