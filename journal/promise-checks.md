@@ -432,7 +432,7 @@ Two fixes came after it: `39dc9ba`, to how main's extensions are read, and `5b3c
 ## Runs 40 and 41
 
 Each ran once, with a seed that was chosen beforehand. The program is the same in both. No breach was traced to its cause or fixed.
-The judge had just been loosened in two places about definitions, by `41642be`, and no second reading of that is on record.
+The judge had just been loosened in two places about definitions, by `41642be`, and a second reader found that it agrees with the manual. The judge from before that reports run 41's breach too.
 
 **Run 40** shared the machine with the whole suite. It found no wrong value.
 
@@ -446,5 +446,5 @@ The judge had just been loosened in two places about definitions, by `41642be`, 
 2. The children merge into each other several times. One also takes a third sibling and the parent, which both still have the table, and reverts two merges and one revert.
 3. That child merges into the parent, with `--combine`. It lands, and the parent still has the table.
 
-The drop should have landed, or been a conflict. It looks like the kind of `merges/B-a-column-that-was-given-back-does-not-land-with-a-childs-change`, but was not cut down to a case.
+The drop should have landed. The parent had received the other child's drop and its revert by way of the third, so one drop was probably taken for the other. A row host's fault overlapped the last merge, and is not ruled out. It looks like the kind of `merges/B-a-column-that-was-given-back-does-not-land-with-a-childs-change`, but was not cut down to a case.
 A candidate fix for that one made `involved` in `manifest/pasts.go` count inherited receipts that were given back. It passed its case, and was held back since it also changes the pasts of rows without a key.
