@@ -59,8 +59,8 @@ BEGIN
     END IF;
     BEGIN
         PERFORM tine_run.acquire(key, exclusive, wait);
-        RAISE SQLSTATE 'TN000';
-    EXCEPTION WHEN SQLSTATE 'TN000' THEN
+        RAISE SQLSTATE 'TN0RB';
+    EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
         RETURN true;
     END;
 END $$;
@@ -261,8 +261,8 @@ BEGIN
             IF tine_run.acquire(crowded, false, 'w') AND tine_run.acquire(sharing, false, 'w') AND tine_run.vacant(writing, true) THEN
                 RETURN true;
             END IF;
-            RAISE SQLSTATE 'TN000';
-        EXCEPTION WHEN SQLSTATE 'TN000' THEN -- a writer came in between
+            RAISE SQLSTATE 'TN0RB';
+        EXCEPTION WHEN SQLSTATE 'TN0RB' THEN -- a writer came in between
         END;
     END LOOP;
     RETURN false;

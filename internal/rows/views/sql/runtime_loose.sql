@@ -25,8 +25,8 @@ BEGIN
         PERFORM pg_sleep(least(0.0005 + extract(epoch FROM clock_timestamp() - began) / 10, 0.05));
         held := CASE WHEN NOT tine_run.vacant(ticket + 1, false) THEN false WHEN NOT tine_run.vacant(ticket + 2, false) THEN true END;
     END LOOP;
-    RAISE SQLSTATE 'TN000';
-EXCEPTION WHEN SQLSTATE 'TN000' THEN
+    RAISE SQLSTATE 'TN0RB';
+EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
     RETURN held;
 END $$;
 
@@ -56,8 +56,8 @@ BEGIN
             ELSIF NOT tine_run.ask_doors(wanted) THEN
                 RETURN set_config('tine.excluded', (excluded || wanted)::text, true) IS NOT NULL;
             END IF;
-            RAISE SQLSTATE 'TN000';
-        EXCEPTION WHEN SQLSTATE 'TN000' THEN
+            RAISE SQLSTATE 'TN0RB';
+        EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
         END;
         IF wait <> 'w' THEN
             RETURN false;

@@ -83,9 +83,9 @@ BEGIN
                 PERFORM tine_run.note_lock(key, exclusive, 1);
                 PERFORM CASE WHEN exclusive THEN pg_catalog.pg_advisory_lock(key) ELSE pg_catalog.pg_advisory_lock_shared(key) END;
             END IF;
-            RAISE SQLSTATE 'TN000'; -- which gives up the transaction's lock
+            RAISE SQLSTATE 'TN0RB'; -- which gives up the transaction's lock
         EXCEPTION
-            WHEN SQLSTATE 'TN000' THEN
+            WHEN SQLSTATE 'TN0RB' THEN
             WHEN lock_not_available THEN
                 IF clock_timestamp() - began >= nullif(current_setting('lock_timeout'), '0')::interval THEN
                     RAISE;

@@ -84,8 +84,8 @@ BEGIN
                     RETURN true;
                 END IF;
             END IF;
-            RAISE SQLSTATE 'TN000';
-        EXCEPTION WHEN SQLSTATE 'TN000' THEN -- another came in between
+            RAISE SQLSTATE 'TN0RB';
+        EXCEPTION WHEN SQLSTATE 'TN0RB' THEN -- another came in between
         END;
     END IF;
     PERFORM tine_run.lock(tbl, hash, exclusive, 'w') FROM unnest(hashes) hash;
@@ -98,8 +98,8 @@ LANGUAGE plpgsql AS $$
 BEGIN
     INSERT INTO tine_run.lock_sets
     VALUES (tine_run.spot(crowded), multirange(tine_run.spot(hash)), CASE WHEN exclusive THEN int4range(2, 3) ELSE int4range(0, 1) END) ON CONFLICT DO NOTHING;
-    RAISE SQLSTATE 'TN000';
-EXCEPTION WHEN SQLSTATE 'TN000' THEN
+    RAISE SQLSTATE 'TN0RB';
+EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
     RETURN true;
 END $$;
 

@@ -182,7 +182,7 @@ END $$;
 {{end}}
 
 {{define "of set"}}FROM unnest(tine_rows) tine_new{{end}}
-{{define "doubt"}}RAISE SQLSTATE 'TN000'; END IF;{{end}}
+{{define "doubt"}}RAISE SQLSTATE 'TN0RB'; END IF;{{end}}
 
 {{/* No two rows of the set have one value, and no other row has any before the set is stored. So the order of the rows cannot matter.
 A list that EXECUTE passes is a constant, which PostgreSQL hashes if there is no index to search. */}}

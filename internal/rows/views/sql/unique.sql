@@ -15,8 +15,8 @@ BEGIN
             IF NOT tine_run.row_vacant({{.ID}}, {{.Hash "tine_found"}}) AND tine_run.held() <> '' THEN
                 BEGIN
                     PERFORM {{if .Key}}{{.Need "store"}}(tine_found, false){{else}}tine_run.lock_row({{.ID}}, {{.Hash "tine_found"}}, 2, 'w'){{end}};
-                    RAISE SQLSTATE 'TN000';
-                EXCEPTION WHEN SQLSTATE 'TN000' OR SQLSTATE 'TN001' OR serialization_failure THEN
+                    RAISE SQLSTATE 'TN0RB';
+                EXCEPTION WHEN SQLSTATE 'TN0RB' OR SQLSTATE 'TN001' OR serialization_failure THEN
                 END;
             END IF;
             tine_found := {{$u.Probe}};

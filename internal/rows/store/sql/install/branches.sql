@@ -11,8 +11,8 @@ BEGIN
     END IF;
     BEGIN
         drawn := lo_create(0); -- from the same counter
-        RAISE SQLSTATE 'TN000';
-    EXCEPTION WHEN SQLSTATE 'TN000' THEN
+        RAISE SQLSTATE 'TN0RB';
+    EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
         RETURN drawn;
     END;
 END $$;
@@ -126,8 +126,8 @@ BEGIN
     BEGIN -- The block's rollback frees the lock, and leaves the sequence set.
         PERFORM pg_advisory_xact_lock('tine.last_altered'::regclass::int4, 0);
         PERFORM setval('tine.last_altered', greatest(owner, pg_sequence_last_value('tine.last_altered')));
-        RAISE SQLSTATE 'TN000';
-    EXCEPTION WHEN SQLSTATE 'TN000' THEN NULL;
+        RAISE SQLSTATE 'TN0RB';
+    EXCEPTION WHEN SQLSTATE 'TN0RB' THEN NULL;
     END;
     UPDATE tine.schemas SET to_xid = pg_current_xact_id()
     WHERE branch = owner AND to_xid = '9223372036854775807' AND from_xid <> pg_current_xact_id();

@@ -103,9 +103,9 @@ BEGIN
         BEGIN
             PERFORM pg_advisory_xact_lock(hashint8extended(tine.lock_key(branch), 0));
             INSERT INTO tine.fences VALUES (int8range(branch, branch, '[]'));
-            RAISE SQLSTATE 'TN000';
+            RAISE SQLSTATE 'TN0RB';
         EXCEPTION
-            WHEN SQLSTATE 'TN000' THEN RETURN true;
+            WHEN SQLSTATE 'TN0RB' THEN RETURN true;
             WHEN exclusion_violation THEN NULL;
         END;
     END IF;

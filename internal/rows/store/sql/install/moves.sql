@@ -182,8 +182,8 @@ BEGIN
         UNION ALL
         SELECT tine.define_cast(c) FROM pg_cast c
         WHERE castmethod = 'i' AND (castsource = ANY (types) AND casttarget < 16384 OR casttarget = ANY (types) AND castsource < 16384));
-    RAISE SQLSTATE 'TN000';
-EXCEPTION WHEN SQLSTATE 'TN000' THEN
+    RAISE SQLSTATE 'TN0RB';
+EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
     NULL;
 END $$;
 

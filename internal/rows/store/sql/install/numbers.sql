@@ -13,7 +13,7 @@ DECLARE
 BEGIN
     PERFORM pg_advisory_xact_lock(hashtextextended('tine ids', ids::oid::int8));
     id := setval(ids, coalesce(pg_sequence_last_value(ids), 0) + 1);
-    RAISE SQLSTATE 'TN000'; -- which gives up the lock
-EXCEPTION WHEN SQLSTATE 'TN000' THEN
+    RAISE SQLSTATE 'TN0RB'; -- which gives up the lock
+EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
     RETURN id;
 END $$;

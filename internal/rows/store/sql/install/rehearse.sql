@@ -164,8 +164,8 @@ BEGIN
         PERFORM set_config('tine.step', (step - 'busy')::text, true); -- the user's event triggers may run DDL too
         BEGIN
             PERFORM FROM ONLY pg_depend WHERE ctid = busy FOR UPDATE;
-            RAISE SQLSTATE 'TN000';
-        EXCEPTION WHEN SQLSTATE 'TN000' THEN
+            RAISE SQLSTATE 'TN0RB';
+        EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
             PERFORM pg_sleep(pg_backend_pid() % 16 / 1000.0); -- lest two keep meeting
         END;
     END IF;
@@ -278,8 +278,8 @@ BEGIN
         END;
         BEGIN
             EXECUTE format('LOCK TABLE ONLY %s IN %s MODE', busy, mode);
-            RAISE SQLSTATE 'TN000';
-        EXCEPTION WHEN SQLSTATE 'TN000' THEN
+            RAISE SQLSTATE 'TN0RB';
+        EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
             NULL;
         END;
     END LOOP;
@@ -325,8 +325,8 @@ BEGIN
         END IF;
         EXECUTE format('CREATE INDEX ON tine_rows.h%s ((tine_order / 0)) WHERE tine_to <> %L AND NOT pg_visible_in_snapshot(tine_to, %L)',
             t.id, pg_current_xact_id(), pg_current_snapshot());
-        RAISE SQLSTATE 'TN000';
-    EXCEPTION WHEN SQLSTATE 'TN000' THEN
+        RAISE SQLSTATE 'TN0RB';
+    EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
         NULL;
     WHEN division_by_zero THEN
         RAISE 'could not serialize access due to a concurrent change of %', t.name USING ERRCODE = 'serialization_failure',

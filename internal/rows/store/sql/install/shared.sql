@@ -61,8 +61,8 @@ DECLARE
 BEGIN
     PERFORM pg_advisory_xact_lock(noted::int4, 0);
     PERFORM setval(noted, greatest(writer, pg_sequence_last_value(noted)));
-    RAISE SQLSTATE 'TN000'; -- The block's rollback frees the lock, and leaves the sequence set.
-EXCEPTION WHEN SQLSTATE 'TN000' THEN
+    RAISE SQLSTATE 'TN0RB'; -- The block's rollback frees the lock, and leaves the sequence set.
+EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
     RETURN writer;
 END $$;
 
