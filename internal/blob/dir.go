@@ -35,8 +35,8 @@ const (
 )
 
 // dir keeps each blob in a file of its own in a directory tree that every node
-// mounts. A blob is written in place: nothing points to it until Put returns,
-// and a second Put writes the same bytes over it.
+// mounts. A blob is written in place: nobody relies on the file until Put returns, and a
+// second Put writes the same bytes over it. That is not so of an original's copy; see dir_copy.go.
 type dir struct {
 	root  string
 	lanes [treeLanes]struct {
@@ -72,11 +72,9 @@ func (id ID) PathIn(root string) string {
 }
 
 func (d *dir) Put(_ context.Context, id ID, stored []byte) error {
-	path := d.path(id)
-	parent := filepath.Dir(path)
 	lane := &d.lanes[id.lane(treeLanes)]
 	lane.creating.Lock()
-	file, err := d.create(path)
+	file, err := d.create(d.path(id))
 	lane.creating.Unlock()
 	if err != nil {
 		return err
@@ -85,7 +83,16 @@ func (d *dir) Put(_ context.Context, id ID, stored []byte) error {
 	if fault.Planted("skip-blob-fsync") {
 		return errors.Join(err, file.Close())
 	}
-	if err := errors.Join(err, file.Sync(), file.Close(), SyncDir(parent)); err != nil {
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return d.syncName(id)
+}
+
+// syncName makes a blob's path durable.
+func (d *dir) syncName(id ID) error {
+	parent, lane := filepath.Dir(d.path(id)), &d.lanes[id.lane(treeLanes)]
+	if err := SyncDir(parent); err != nil {
 		return err
 	}
 	busy := time.Since(id.Created()) < dirBusyFor/2
@@ -103,15 +110,23 @@ func (d *dir) Put(_ context.Context, id ID, stored []byte) error {
 	return nil
 }
 
-// create makes a file and its directories, which Delete may remove meanwhile.
-func (d *dir) create(path string) (*os.File, error) {
+// create makes a file and its directories.
+func (d *dir) create(path string) (file *os.File, err error) {
+	err = d.withDirs(path, func() error {
+		file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+		return err
+	})
+	return file, err
+}
+
+// withDirs has add make a path, whose directories may be missing, or be removed by Delete meanwhile.
+func (d *dir) withDirs(path string, add func() error) error {
 	for tries := 0; ; tries++ {
-		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-		if !errors.Is(err, fs.ErrNotExist) || tries == 5 {
-			return file, err
+		if err := add(); !errors.Is(err, fs.ErrNotExist) || tries == 5 {
+			return err
 		}
 		if err := d.makeDirs(filepath.Dir(path)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+			return err
 		}
 	}
 }

@@ -57,13 +57,8 @@ func (d *dir) ReadRecord(_ context.Context, name Record) ([]byte, error) {
 
 func (d *dir) WriteRecord(_ context.Context, name Record, contents []byte, replace bool) error {
 	temp := d.reserved(tempPrefix(Reserved+"/"+string(name)) + rand.Text())
-	file, err := d.create(temp)
-	if err != nil {
-		return err
-	}
 	defer os.Remove(temp)
-	_, err = file.Write(contents)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := d.writeTemp(temp, contents); err != nil {
 		return err
 	}
 	move := moveIfFree

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -52,8 +53,11 @@ func (s *Store) Preserve(ctx context.Context, extents []Extent, meta map[string]
 			return err
 		}
 		driver := s.driver
-		if bucket, ok := driver.(Encrypting); ok {
-			driver = bucket.EncryptingAs(cmp.Or(version, &Item{Meta: meta}).Meta)
+		switch store := driver.(type) {
+		case Encrypting:
+			driver = store.EncryptingAs(cmp.Or(version, &Item{Meta: meta}).Meta)
+		case *dir:
+			driver = copying{store, e.Original.Path}
 		}
 		if err := s.put(ctx, driver, e.Blob, framed(contents.Bytes())); err != nil {
 			return err
@@ -107,12 +111,12 @@ func (s *Store) fetchOriginal(ctx context.Context, e Extent) (piece, *Item, erro
 		}
 		tag, retagErr := "", ErrChanged
 		preserved, err := s.fetchPreserved(ctx, e)
-		if errors.Is(err, ErrMissing) && s.Retag != nil {
+		if noSoundCopy(err) && s.Retag != nil {
 			tag, retagErr = s.Retag(ctx, e)
 			preserved, err = s.fetchPreserved(ctx, e) // write-back may have come in between
 		}
 		switch {
-		case !errors.Is(err, ErrMissing):
+		case !noSoundCopy(err):
 			return preserved, nil, err
 		case retagErr == nil && tag != original.Tag:
 			original.Tag = tag
@@ -120,15 +124,20 @@ func (s *Store) fetchOriginal(ctx context.Context, e Extent) (piece, *Item, erro
 			continue
 		case retagErr != nil && !errors.Is(retagErr, ErrChanged):
 			return nil, nil, retagErr
+		case errors.Is(err, ErrCorrupt):
+			return nil, nil, err
 		case s.OnChanged != nil:
 			s.OnChanged(original.Path)
 		}
-		if earlier, version, err := s.fetchEarlier(ctx, e); !errors.Is(err, ErrChanged) {
+		if earlier, version, err := s.fetchEarlier(ctx, e); !errors.Is(err, ErrChanged) || errors.Is(err, fs.ErrPermission) {
 			return earlier, version, err
 		}
 		return nil, nil, fmt.Errorf("%q was %w, and its earlier contents are gone; rescan to adopt the change", original.Path, ErrChanged)
 	}
 }
+
+// noSoundCopy covers a copy that was begun and never finished, as a full disk or a crash left one under 0.6.0.
+func noSoundCopy(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrCorrupt) }
 
 // Preserved reports whether the piece of an original that an extent points into has a sound copy.
 func (s *Store) Preserved(ctx context.Context, e Extent) bool {

@@ -8,6 +8,7 @@ import (
 // Versioned is a bucket, which may keep what a put replaces or a delete removes. See journal/bucket-versions.md.
 type Versioned interface {
 	// Earlier describes a version that has an original's contents, or returns ErrChanged.
+	// That is also fs.ErrPermission if the bucket would not say, and so may have one.
 	Earlier(ctx context.Context, original Original) (Item, error)
 	// ReadVersion is ReadOriginal for what Earlier has found.
 	ReadVersion(ctx context.Context, version Item, off, n int64) ([]byte, error)

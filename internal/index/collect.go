@@ -267,6 +267,17 @@ var probe = onAnyCopy("probe", func(r *replica, ctx context.Context, req *probeR
 	return &probeReply{now.version(), now.Probe(req.Blobs, req.Since)}, nil
 })
 
+// NeedsAny reports whether something refers to one of the blobs, or yet may.
+func (x *Index) NeedsAny(ctx context.Context, ids []blob.ID) (bool, error) {
+	for batch := range slices.Chunk(ids, blobBatch) {
+		uses, err := x.judge(ctx, batch)
+		if err != nil || slices.ContainsFunc(uses, func(use shard.Use) bool { return use != shard.Unused }) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // judge returns shard.Unused for each blob that nothing can refer to again, and no reader has pinned.
 //
 // One look at each shard is not enough, since a reference can be copied into a

@@ -96,7 +96,6 @@ func OpenDoor(c S3Config) blob.Driver {
 
 func tuneTransport(t *http.Transport) {
 	t.MaxIdleConns, t.MaxIdleConnsPerHost = 256, 256
-	t.ResponseHeaderTimeout = time.Minute
 	t.WriteBufferSize, t.ReadBufferSize = 32<<10, 32<<10
 	t.DisableCompression = true
 }
@@ -105,6 +104,7 @@ func newS3Bucket(settings aws.Config, name string) *s3Bucket {
 	client := s3.NewFromConfig(settings, func(o *s3.Options) {
 		o.UsePathStyle = o.BaseEndpoint != nil
 		o.Retryer = patientRetryer()
+		o.HTTPClient = watchful{o.HTTPClient, sendingStall, receivingStall}
 		o.APIOptions = append(o.APIOptions, classifyErrors, unsignEncoding)
 		// Blobs carry their own checksums, and not every S3 server knows the newer ones.
 		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
@@ -144,23 +144,22 @@ func isCode(err error, codes ...string) bool {
 }
 
 func (b *s3Bucket) Put(ctx context.Context, id blob.ID, stored []byte) error {
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: b.keyOf(id), Body: bytes.NewReader(stored)})
+	_, err := b.put(ctx, &s3.PutObjectInput{Key: b.keyOf(id)}, bytes.NewReader(stored))
 	return err
 }
 
-func (b *s3Bucket) Get(ctx context.Context, id blob.ID, off, n int64) ([]byte, error) {
-	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: b.keyOf(id), Range: byteRange(off, n)})
+func (b *s3Bucket) Get(ctx context.Context, id blob.ID, off, n int64) (stored []byte, _ error) {
+	err := b.get(ctx, &s3.GetObjectInput{Bucket: b.name, Key: b.keyOf(id), Range: byteRange(off, n)}, func(out *s3.GetObjectOutput) error {
+		stored = make([]byte, min(n, aws.ToInt64(out.ContentLength)))
+		_, err := io.ReadFull(out.Body, stored)
+		return err
+	})
 	switch {
 	case isCode(err, "NoSuchKey"):
 		return nil, blob.ErrMissing
 	case isCode(err, "InvalidRange"):
 		return nil, nil
-	case err != nil:
-		return nil, err
 	}
-	defer out.Body.Close()
-	stored := make([]byte, min(n, aws.ToInt64(out.ContentLength)))
-	_, err = io.ReadFull(out.Body, stored)
 	return stored, err
 }
 

@@ -20,7 +20,7 @@ var wrongTag = quote(strings.Repeat("0", 32))
 func (b *s3Bucket) requireConditionalPuts(ctx context.Context) error {
 	put := func(ifMatch, ifNoneMatch *string) func(*string) error {
 		return func(key *string) error {
-			_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: key, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch})
+			_, err := b.put(ctx, &s3.PutObjectInput{Key: key, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch}, nil)
 			return err
 		}
 	}
@@ -40,7 +40,7 @@ func (b *s3Bucket) requireRefusal(ctx context.Context, known *atomic.Bool, verb 
 		return nil
 	}
 	key := new(KeyPrefix + blob.ProbePrefix + rand.Text())
-	if _, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: key}); err != nil {
+	if _, err := b.put(ctx, &s3.PutObjectInput{Key: key}, nil); err != nil {
 		return err
 	}
 	defer func() {

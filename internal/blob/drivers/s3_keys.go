@@ -107,8 +107,7 @@ func (b *s3Bucket) keeps(ctx context.Context, names ...string) (kept bool, err e
 	prefix := KeyPrefix + blob.ProbePrefix + rand.Text() + "/"
 	defer func() { err = cmp.Or(err, b.deleteUnder(ctx, prefix, func(string) bool { return true })) }()
 	for _, name := range names {
-		put := &s3.PutObjectInput{Bucket: b.name, Key: new(prefix + name), Body: strings.NewReader(name)}
-		if _, err := b.client.PutObject(ctx, put); refusesKey(err) {
+		if _, err := b.put(ctx, &s3.PutObjectInput{Key: new(prefix + name)}, strings.NewReader(name)); refusesKey(err) {
 			return false, nil
 		} else if err != nil {
 			return false, err

@@ -159,17 +159,19 @@ func (b *s3Bucket) read(ctx context.Context, original blob.Original, version *st
 	if version == nil { // SeaweedFS would test the current version, whichever is asked for
 		request.IfMatch = quote(original.Tag)
 	}
-	out, err := b.client.GetObject(ctx, request)
-	if err != nil {
-		return nil, changed(original.Path, err)
-	}
-	defer out.Body.Close()
-	if unquote(out.ETag) != original.Tag || aws.ToInt64(out.ContentLength) != n {
+	var contents []byte
+	var same bool
+	err := b.get(ctx, request, func(out *s3.GetObjectOutput) (err error) {
+		if same = unquote(out.ETag) == original.Tag && aws.ToInt64(out.ContentLength) == n; same {
+			contents = make([]byte, n)
+			_, err = io.ReadFull(out.Body, contents)
+		}
+		return err
+	})
+	if err == nil && !same {
 		return nil, blob.Changed(original.Path)
 	}
-	contents := make([]byte, n)
-	_, err = io.ReadFull(out.Body, contents)
-	return contents, err
+	return contents, changed(original.Path, err)
 }
 
 func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, contents io.ReaderAt) (string, error) {
@@ -206,10 +208,9 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 	}
 	replaced := blob.Original{Path: item.Path, Tag: old}
 	if item.Size <= b.maxWhole {
-		out, err := b.client.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: b.name, Key: &item.Path, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
-			Body: blob.NewSection(contents, 0, item.Size), ContentLength: &item.Size, ChecksumAlgorithm: checksum,
-		}, headers)
+		out, err := b.put(ctx, &s3.PutObjectInput{
+			Key: &item.Path, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch, ContentLength: &item.Size, ChecksumAlgorithm: checksum,
+		}, blob.NewSection(contents, 0, item.Size), headers)
 		if err != nil {
 			return "", changed(item.Path, err)
 		}
@@ -262,9 +263,14 @@ func (b *s3Bucket) uploadParts(ctx context.Context, item blob.Item, upload *stri
 	partSize := max(blob.MaxSize, item.Size/maxParts+1)
 	for off := int64(0); off < item.Size; off += partSize {
 		number, size := int32(len(parts)+1), min(partSize, item.Size-off)
+		body := blob.NewSection(contents, off, size)
+		sum, err := contentMD5(body, checksum)
+		if err != nil {
+			return nil, err
+		}
 		out, err := b.client.UploadPart(ctx, &s3.UploadPartInput{
 			Bucket: b.name, Key: &item.Path, UploadId: upload, PartNumber: &number,
-			Body: blob.NewSection(contents, off, size), ContentLength: &size, ChecksumAlgorithm: checksum,
+			Body: body, ContentLength: &size, ContentMD5: sum, ChecksumAlgorithm: checksum,
 		})
 		if err != nil {
 			return nil, err

@@ -166,6 +166,6 @@ func (b encryptedBucket) Put(ctx context.Context, id blob.ID, stored []byte) err
 	if err := b.addContext(headers); err != nil {
 		return err
 	}
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: b.keyOf(id), Body: bytes.NewReader(stored)}, withHeaders(headers))
+	_, err := b.put(ctx, &s3.PutObjectInput{Key: b.keyOf(id)}, bytes.NewReader(stored), withHeaders(headers))
 	return err
 }

@@ -26,23 +26,23 @@ func (b *s3Bucket) Reserved(ctx context.Context) iter.Seq2[string, error] {
 	}
 }
 
-func (b *s3Bucket) ReadRecord(ctx context.Context, name blob.Record) ([]byte, error) {
-	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: recordKey(name)})
+func (b *s3Bucket) ReadRecord(ctx context.Context, name blob.Record) (contents []byte, _ error) {
+	err := b.get(ctx, &s3.GetObjectInput{Bucket: b.name, Key: recordKey(name)}, func(out *s3.GetObjectOutput) (err error) {
+		contents, err = io.ReadAll(io.LimitReader(out.Body, blob.MaxRecord))
+		return err
+	})
 	if isCode(err, "NoSuchKey") {
 		return nil, blob.ErrMissing
-	} else if err != nil {
-		return nil, err
 	}
-	defer out.Body.Close()
-	return io.ReadAll(io.LimitReader(out.Body, blob.MaxRecord))
+	return contents, err
 }
 
 func (b *s3Bucket) WriteRecord(ctx context.Context, name blob.Record, contents []byte, replace bool) error {
-	put := &s3.PutObjectInput{Bucket: b.name, Key: recordKey(name), Body: bytes.NewReader(contents)}
+	put := &s3.PutObjectInput{Key: recordKey(name)}
 	if !replace {
 		put.IfNoneMatch = new("*")
 	}
-	_, err := b.client.PutObject(ctx, put)
+	_, err := b.put(ctx, put, bytes.NewReader(contents))
 	switch {
 	case replace:
 	case isCode(err, "PreconditionFailed"):

@@ -25,16 +25,14 @@ func withheld(err error) bool {
 }
 
 // versions lists a page of a key's versions and delete markers, the newest first, from after one if that is given.
-// It has no others' keys, and is empty if the listing is withheld. Its NextVersionIdMarker is nil at the key's end.
+// It has no others' keys. Its NextVersionIdMarker is nil at the key's end.
 func (b *s3Bucket) versions(ctx context.Context, key string, after *string) (*s3.ListObjectVersionsOutput, error) {
 	request := &s3.ListObjectVersionsInput{Bucket: b.name, Prefix: &key, EncodingType: types.EncodingTypeUrl, MaxKeys: new(int32(versionsPage))}
 	if after != nil {
 		request.KeyMarker, request.VersionIdMarker = &key, after
 	}
 	page, err := b.client.ListObjectVersions(ctx, request)
-	if withheld(err) {
-		return new(s3.ListObjectVersionsOutput), nil
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	other := func(listed *string) bool {
@@ -57,23 +55,40 @@ func unseen(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission)
 }
 
+// mayHave reports whether a listed version is worth a HEAD. SeaweedFS lists a large object
+// from before versioning with an ETag that it never had.
+func mayHave(version types.ObjectVersion, tag string) bool {
+	return unquote(version.ETag) == tag || aws.ToString(version.VersionId) == "null"
+}
+
 // Earlier takes the newest version that has the original's ETag.
 func (b *s3Bucket) Earlier(ctx context.Context, original blob.Original) (blob.Item, error) {
+	none := blob.Changed(original.Path)
+	untold := fmt.Errorf("%w, and the bucket would not show its earlier versions: %w", none, fs.ErrPermission)
 	for after := (*string)(nil); ; {
 		page, err := b.versions(ctx, original.Path, after)
-		if err != nil {
+		switch {
+		case isCode(err, "AccessDenied"):
+			return blob.Item{}, untold
+		case withheld(err):
+			return blob.Item{}, none
+		case err != nil:
 			return blob.Item{}, err
 		}
 		for _, version := range page.Versions {
-			if unquote(version.ETag) != original.Tag {
+			if !mayHave(version, original.Tag) {
 				continue
 			}
-			if item, err := b.head(ctx, original.Path, version.VersionId); !unseen(err) {
+			switch item, err := b.head(ctx, original.Path, version.VersionId); {
+			case errors.Is(err, fs.ErrPermission):
+				none = untold
+			case errors.Is(err, fs.ErrNotExist):
+			case err != nil, item.Tag == original.Tag:
 				return item, err
 			}
 		}
 		if page.NextVersionIdMarker == nil {
-			return blob.Item{}, blob.Changed(original.Path)
+			return blob.Item{}, none
 		}
 		after = page.NextVersionIdMarker
 	}
@@ -94,7 +109,9 @@ func (b *s3Bucket) reconsider(ctx context.Context, old blob.Original, made *stri
 		return nil
 	}
 	page, err := b.versions(ctx, old.Path, nil)
-	if err != nil {
+	if withheld(err) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	isMade := func(version *string, latest *bool) bool { return aws.ToString(version) == id && aws.ToBool(latest) }
@@ -106,11 +123,11 @@ func (b *s3Bucket) reconsider(ctx context.Context, old blob.Original, made *stri
 	default: // somebody has written since, which would have displaced the old one anyway
 		return nil
 	}
-	if len(below) == 0 || unquote(below[0].ETag) != old.Tag {
+	if len(below) == 0 || !mayHave(below[0], old.Tag) {
 		return nil
 	}
 	displaced, err := b.head(ctx, old.Path, below[0].VersionId)
-	if unseen(err) {
+	if unseen(err) || err == nil && displaced.Tag != old.Tag {
 		return nil
 	} else if err != nil {
 		return err

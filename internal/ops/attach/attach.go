@@ -84,6 +84,9 @@ func (s *Stores) Run(ctx context.Context, duty Duty) error {
 		afterwards("digest", followPause, m.digestAll)
 		afterwards("retry", retryPause, m.retry)
 		afterwards("audit", auditPause, m.audit)
+		if m.blobs.Versioned() != nil {
+			afterwards("copy overwritten", retryPause, m.copyOwed)
+		}
 	}
 	if s.index.AwaitDetached(ctx) == nil {
 		s.detached.Store(true)

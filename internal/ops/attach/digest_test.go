@@ -129,3 +129,19 @@ func TestUnmountedTreeIsLeftAlone(t *testing.T) {
 	require.NoError(t, os.Rename(away, s.root))
 	s.agrees(contents{"a": "1", "b": "2"})
 }
+
+func TestHalfWrittenCopyOfAnEarlierReleaseIsReplaced(t *testing.T) {
+	t.Parallel()
+	want := contents{"model": strings.Repeat("weights", 100_000)}
+	s := attached(t, want)
+	fork := s.cluster.Fork(mainView)
+	entry, err := s.tree.Stat(t.Context(), mainView, "model")
+	require.NoError(t, err)
+	require.NoError(t, s.driver.Put(t.Context(), entry.Extents[0].Blob, []byte("weig")))
+	require.NoError(t, exec.Command("sh", "-ec", `cp -a "$1" "$1~"; mv "$1~" "$1"`, "sh", filepath.Join(s.root, "model")).Run())
+
+	s.shows(fork, want)
+	s.apply(writeOp("model", "new"))
+	s.agrees(contents{"model": "new"})
+	s.shows(fork, want)
+}

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/maypok86/otter/v2"
-
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
@@ -34,7 +32,7 @@ type mirror struct {
 	attached atomic.Bool
 	digests  digests
 	digested atomic.Bool
-	rescued  *otter.Cache[blob.ID, struct{}] // originals, by their first blob, that rescue need not try again
+	rescues  rescues
 	warnings warnings
 	listed   atomic.Int64 // bytes, towards smallTree
 	owner    atomic.Pointer[owner]
@@ -45,7 +43,7 @@ type mirror struct {
 
 func newMirror(x *index.Index, space index.Space, blobs *blob.Store) *mirror {
 	m := &mirror{index: x, space: space, blobs: blobs, plain: blobs.Plain(), reserve: blobs.Plain(), reported: make(chan string, stepPaths), digests: newDigests()}
-	m.rescued = otter.Must(&otter.Options[blob.ID, struct{}]{MaximumSize: counted})
+	m.rescues = newRescues()
 	if space == index.Objects && m.plain.Mounted() {
 		m.plain = objectDir{m.plain}
 	}
@@ -70,6 +68,8 @@ const (
 	linked kind = "l"
 	// waiting has, by a handle on some contents and then by path, a write that has failed. See order.go.
 	waiting kind = "w"
+	// owed is by an original's first blob. Its extents are encoded in Target, so that they keep nothing. See rescue.go.
+	owed kind = "o"
 	// state has the keys with which the first listing and the digests keep their places, and the store's owner.
 	state kind = "s"
 )

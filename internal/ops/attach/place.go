@@ -28,7 +28,7 @@ func (m *mirror) examine(ctx context.Context, j *job) error {
 		return err
 	}
 	old := j.placed.Entry
-	if err := cmp.Or(m.rescue(ctx, old, item), m.outsideChange(ctx, old, item)); err != nil || item == nil {
+	if err := cmp.Or(m.rescueNowAndThen(ctx, old, item), m.outsideChange(ctx, old, item)); err != nil || item == nil {
 		return err
 	}
 	if err := m.secureLate(ctx, j.path); err != nil {

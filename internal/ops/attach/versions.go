@@ -3,38 +3,14 @@ package attach
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tinedb/tine/internal/blob"
-	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index"
 )
-
-// rescue copies an original object that has been replaced or removed outside Tine, if the bucket still has
-// that version. Reads find the version by themselves, but only until a lifecycle rule expires it.
-// It returns only errors that may pass: what cannot be copied holds up no write-back or rescan.
-func (m *mirror) rescue(ctx context.Context, record *index.Entry, found *blob.Item) error {
-	if m.blobs.Versioned() == nil || record == nil || len(record.Extents) == 0 || found != nil && found.Tag == record.ETag {
-		return nil
-	}
-	first := record.Extents[0].Blob
-	if _, done := m.rescued.GetIfPresent(first); done { // a diverged path is looked at every few seconds
-		return nil
-	}
-	err := m.secure(ctx, record)
-	for _, lasting := range []error{nil, blob.ErrChanged, blob.ErrArchived, branch.ErrInvalid, fs.ErrPermission} {
-		if errors.Is(err, lasting) {
-			m.rescued.Set(first, struct{}{})
-			return nil
-		}
-	}
-	return fmt.Errorf("keeping the contents that it had: %w", err)
-}
 
 // sameLabels returns the check that an object had, up to the moment when it was replaced or removed, the tags and headers that it was seen with.
 func (m *mirror) sameLabels(seen *blob.Item) func(blob.Item) error {

@@ -40,6 +40,7 @@ type versioned struct {
 	client  *s3.Client
 	name    *string
 	before  atomic.Pointer[func(*http.Request)] // each request of Tine's
+	denies  atomic.Pointer[string]              // the requests that have this parameter
 }
 
 func attachVersioned(t *testing.T, keys ...string) *versioned {
@@ -59,6 +60,10 @@ func attachVersioned(t *testing.T, keys ...string) *versioned {
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if hook := v.before.Load(); hook != nil {
 			(*hook)(r)
+		}
+		if denied := v.denies.Load(); denied != nil && r.URL.Query().Has(*denied) {
+			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+			return
 		}
 		forward.ServeHTTP(w, r)
 	}))
@@ -138,6 +143,27 @@ func TestForkReadsAnObjectThatWasChangedOutside(t *testing.T) {
 		require.Equal(t, "original", v.read(fork, notice.key))
 	}
 	require.Equal(t, "outside!", v.read(mainView, busy))
+}
+
+func TestCopyThatWasDeniedOutlastsARescan(t *testing.T) {
+	parameters := []string{"versions", "versionId"}
+	v, ctx := attachVersioned(t, parameters...), t.Context()
+	fork := v.cluster.Fork(v.cluster.Main)
+	for _, key := range parameters {
+		v.denies.Store(&key)
+		v.outside(key, "outside!")
+		_, err := (&Stores{index: v.index, mirrors: []*mirror{v.mirror}}).Rescan(ctx, false, nil)
+		require.NoError(t, errors.Join(err, v.copyOwed(ctx)))
+
+		v.denies.Store(nil)
+		v.rescues = newRescues() // as on another node
+		require.NoError(t, v.copyOwed(ctx))
+		v.expire(key)
+		require.Equal(t, "original", v.read(fork, key))
+		debts, err := v.page(ctx, owed, "")
+		require.NoError(t, err)
+		require.Empty(t, debts)
+	}
 }
 
 func TestWriteBackIsTakenBackIfATagWasSetOnItsWay(t *testing.T) {
