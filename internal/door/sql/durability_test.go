@@ -136,3 +136,27 @@ func TestSessionsOutliveTheDatabase(t *testing.T) {
 	require.Equal(t, "kept", value[string](t, resting, "SELECT note FROM t WHERE id = $1", 1))
 	require.Equal(t, "7MB", value[string](t, resting, "SHOW work_mem"))
 }
+
+// The server is told to flush its log seldom, unless a commit asks, so a row's place in the log shows whether one has.
+func TestWhatCodeCommitsWithoutWaitingIsFlushed(t *testing.T) {
+	config, _, store := startServer(t)
+	admin := connect(t, config.URL())
+	exec(t, admin, `CREATE TABLE places (place pg_lsn); CREATE TABLE late (LIKE places);
+		CREATE FUNCTION hurry() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN SET LOCAL synchronous_commit = off; RETURN NULL; END $$;
+		CREATE CONSTRAINT TRIGGER hurry AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION hurry()`)
+	door := startDoor(t, Config{Rows: store})
+	exec(t, admin, "ALTER SYSTEM SET wal_writer_delay = '10s'")
+	exec(t, admin, "SELECT pg_reload_conf()")
+
+	const write = "INSERT INTO places VALUES ('0/0'); INSERT INTO places VALUES (pg_current_wal_insert_lsn()); "
+	for _, c := range []struct{ sql, code string }{
+		{"DO $$ BEGIN " + write + "SET LOCAL synchronous_commit = off; COMMIT; END $$", ""},
+		{"DO $$ BEGIN " + write + "SET LOCAL synchronous_commit = off; COMMIT; RAISE 'late'; END $$", "P0001"},
+		{write + "INSERT INTO late VALUES (NULL)", ""},
+		{"BEGIN; " + write + "INSERT INTO late VALUES (NULL); COMMIT AND CHAIN", ""},
+		{"BEGIN; " + write + "DECLARE c CURSOR WITH HOLD FOR SELECT set_config('synchronous_commit', 'off', true); COMMIT", ""},
+	} {
+		require.Equal(t, c.code, sqlstate.Of(door.connect(t, branch.Main).PgConn().Exec(t.Context(), c.sql).Close()), c.sql)
+		require.True(t, value[bool](t, admin, "SELECT max(place) < pg_current_wal_flush_lsn() FROM places"), c.sql)
+	}
+}

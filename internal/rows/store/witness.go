@@ -29,6 +29,7 @@ const (
 type witness struct {
 	record   func(context.Context, branch.RowCut) error
 	rounds   share.Round
+	flushes  share.Round
 	timeline atomic.Uint32
 	excused  atomic.Pointer[time.Time] // when the server was asked, if it said that commits need none
 }
@@ -56,6 +57,16 @@ func (s *Store) Witness(ctx context.Context, on Timeline) error {
 		err = errors.New("the database failed over first")
 	}
 	return classify("recording a commit in the manifest", err)
+}
+
+// Flush returns once all that the server has committed is as durable as a commit that waits. The log is flushed and sent in order.
+func (s *Store) Flush(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	return classify("making a commit durable", s.witness.flushes.Do(ctx, func(ctx context.Context) error {
+		_, err := s.markIf(ctx, s.witnesses, "true", nil)
+		return err
+	}))
 }
 
 func (s *Store) witnessRound(ctx context.Context) error {

@@ -66,6 +66,7 @@ type Session struct {
 	status      atomic.Int32 // in the last of them
 	backslashes atomic.Bool  // standard_conforming_strings is off
 	stirred     atomic.Bool  // a message has passed since the session was last watched
+	leaving     atomic.Bool  // the client has sent Terminate, so the server will hang up
 	notified    atomic.Bool  // it has listened, and so can stall while it is at rest
 	sent        clock.Mark   // when the first message since the last ReadyForQuery went up
 	latest      atomic.Value // see show
@@ -121,7 +122,11 @@ func (s *Session) Serve() error {
 	_ = s.Client.SetReadDeadline(clock.Past)
 	_ = s.Client.SetWriteDeadline(time.Now().Add(time.Second))
 	running.Wait()
-	return context.Cause(s.ctx)
+	reason := context.Cause(s.ctx)
+	if errors.Is(reason, session.ErrLost) && s.leaving.Load() && s.Settled() {
+		return session.ErrClientGone
+	}
+	return reason
 }
 
 // Interrupt ends the session from another goroutine.
@@ -154,7 +159,7 @@ func (s *Session) Activity(ctx context.Context) (a session.Activity, _ error) {
 	if err == nil {
 		err = json.Unmarshal(row, &a)
 	}
-	a.Database, a.Address, a.Port = s.Database.View.Database.Name, "", 0
+	a.Database, a.Real, a.Address, a.Port = s.Database.View.Database.Name, true, "", 0
 	return a, err
 }
 

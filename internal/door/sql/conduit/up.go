@@ -47,6 +47,7 @@ func (u *up) run() error {
 			return errGone
 		}
 		u.stirred.Store(true)
+		u.leaving.Store(kind == 'X')
 		if u.sent.Get() == 0 {
 			u.sent.Start()
 		}

@@ -40,6 +40,8 @@ type Activity struct {
 	Xid           string    `json:"backend_xid,omitempty"`
 	Xmin          string    `json:"backend_xmin,omitempty"`
 	Locks         []Lock    `json:"locks,omitempty"`
+	Real          bool      `json:"real,omitempty"`      // it is in a real database
+	Protected     bool      `json:"protected,omitempty"` // the asker may not signal it
 	Unlisted
 	// Backend is the process that it holds, if any. Blockers are processes too, until nameBlockers.
 	Backend  uint32   `json:"backend,omitempty"`

@@ -57,6 +57,7 @@ func (t *transaction) takeCensus(c *call) {
 		return
 	}
 	nameBlockers(sessions)
+	p.shield(sessions)
 	encoded, _ := json.Marshal(sessions)
 	c.census, t.counted = string(encoded), true
 }
@@ -102,7 +103,7 @@ func nameBlockers(sessions []Activity) {
 // hearSignal takes in a codeSignal notice. Anybody can raise one, and it can do no more than the function.
 func (p *pipe) hearSignal(notice *pgproto3.ErrorResponse) {
 	signal := Signal{Owner: p.owner}
-	if _, err := fmt.Sscan(notice.Message, &signal.PID, &signal.Terminate); err != nil {
+	if _, err := fmt.Sscan(notice.Message, &signal.PID, &signal.Terminate); err != nil || !p.maySignal(signal.PID) {
 		return
 	}
 	if signal.PID == p.id && signal.Terminate {

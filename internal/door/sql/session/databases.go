@@ -48,7 +48,7 @@ func (pl *planner) planDatabase(st *statement) *rewrite.Statement {
 		err = sqlstate.Errorf(sqlstate.ActiveTransaction, "%s cannot run inside a transaction block", plan.Tag)
 	case pl.database.View.ReadOnly:
 		err = sqlstate.Hinted(sqlstate.Errorf(sqlstate.ReadOnly, "cannot execute %s in a snapshot", plan.Tag), "Fork it first.")
-	case pl.readOnly || p.readOnly():
+	case p.watches || p.readOnly():
 		err = sqlstate.Errorf(sqlstate.ReadOnly, "cannot execute %s in a read-only transaction", plan.Tag)
 	case create != nil:
 		err = databases.Create(ctx, pl.currentOwner(ctx), create, func(option, value string) bool { return len(p.query(databaseOptionSQL, option, value)) > 0 })

@@ -22,7 +22,6 @@ type planner struct {
 	serial   *serial
 	owner    *branch.View  // the branch that logged in
 	database branch.Access // its own, or one that it has created
-	readOnly bool          // see ForbidWrites
 
 	statements  kept[statement]
 	sqlPrepared kept[sqlPrepared]

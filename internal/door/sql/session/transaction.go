@@ -15,10 +15,11 @@ import (
 // transaction puts round the client's statements what a branch and a durable commit need.
 // Like the pipe's status, it describes the backend as it will be if all that is queued succeeds.
 type transaction struct {
-	pipe   *pipe
-	state  *state
-	serial serial
-	began  began
+	pipe     *pipe
+	state    *state
+	serial   serial
+	began    began
+	unwaited unwaited
 
 	wrote     bool
 	direct    bool           // its one statement has taken the commit lock
@@ -159,30 +160,13 @@ func (t *transaction) beforeCommit() {
 		view := p.current.Load()
 		p.own("SELECT tine_run.check_temporary($1, $2)", strconv.FormatInt(int64(view.Branch), 10), strconv.FormatInt(view.Allowance(p.home.Limits.Bytes), 10))
 	}
-	if s.touched || s.unsettled || s.pinned || s.settings.hidesWarnings {
+	if s.mayNotWait() {
 		p.own(forceDurabilitySQL)
 	}
 	if !locked {
 		p.own(p.home.commitLockSQL)
 	}
 	fault.Point("sql.commit")
-}
-
-// afterCommit follows the message that commits, and keeps its answer from the client until the commit has its witness.
-func (t *transaction) afterCommit() {
-	if t.wrote && !t.pipe.failed() {
-		t.pipe.awaitWitness()
-	}
-}
-
-func (p *pipe) awaitWitness() {
-	on := p.home.Store.Timeline()
-	p.expect(reply{then: func() {
-		if err := p.home.Store.Witness(p.home.ctx, on); err != nil {
-			p.client.Retract(p.answered)
-			p.end(sqlstate.Hinted(sqlstate.Errorf(sqlstate.OutcomeUnknown, "%v", err), errUnreplicated.Hint))
-		}
-	}})
 }
 
 // after follows a call's Execute.
@@ -192,6 +176,7 @@ func (t *transaction) after(c *call) {
 		p.openSince.Start()
 	}
 	s.note(c)
+	t.noteUnwaited(c)
 	if s.mayHaveTemp() {
 		p.temporary.Store(true)
 		p.stirred.Store(true)
@@ -199,6 +184,9 @@ func (t *transaction) after(c *call) {
 	s.listens.follow(st)
 	if st.Kind == sqltext.Commit {
 		t.afterCommit()
+		if t.unwaited.possible && (!c.last || st.Has(sqltext.Chains)) { // or else sync does
+			p.expect(reply{then: t.flushUnwaited})
+		}
 	}
 	t.advance(c)
 	if st.Kind == sqltext.Copy || st.Kind.Controls() && p.implicit || st.Kind == sqltext.Commit && !c.last {
@@ -287,6 +275,10 @@ func (t *transaction) sync() {
 	p := t.pipe
 	t.queueSync()
 	succeeded := p.drain()
+	if p.status == idle && !p.ended() {
+		t.flushUnwaited()
+		t.unwaited = unwaited{}
+	}
 	if p.ended() {
 		return
 	}

@@ -130,6 +130,9 @@ BEGIN
     IF NOT tine_run.told_sessions() @> jsonb_build_array(jsonb_build_object('pid', pid)) THEN
         RAISE WARNING 'PID % is not a PostgreSQL backend process', pid;
         RETURN false;
+    ELSIF tine_run.told_sessions() @> jsonb_build_array(jsonb_build_object('pid', pid, 'protected', true)) THEN
+        RAISE 'permission denied to %', CASE WHEN terminate THEN 'terminate process' ELSE 'cancel query' END
+        USING ERRCODE = 'insufficient_privilege', DETAIL = 'Read-only credentials may signal only their own session.';
     ELSIF pid = tine_run.pg_backend_pid() AND NOT terminate THEN
         RAISE 'canceling statement due to user request' USING ERRCODE = 'query_canceled';
     END IF;

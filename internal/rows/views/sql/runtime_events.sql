@@ -46,7 +46,8 @@ LANGUAGE plpgsql AS $$
 BEGIN
     IF tine_run.recall('tine.drained') <> 'after ' || tine_run.recall('tine.events') THEN
         PERFORM tine_run.drain(0, 1000000, NULL, 0);
-        PERFORM set_config('tine.drained', 'after ' || tine_run.recall('tine.events'), true);
+        PERFORM set_config('tine.drained', 'after ' || tine_run.recall('tine.events'), true),
+            set_config('synchronous_commit', 'on', true); -- a deferred trigger may have undone the door's
     END IF;
     RETURN NULL;
 END $$;
