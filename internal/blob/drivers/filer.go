@@ -16,6 +16,8 @@ const (
 	FilerGet    rpc.Method[Piece, Fetched]      = "blob.get" // branch.ErrNotFound for a missing blob
 	FilerDelete rpc.Method[[]blob.ID, struct{}] = "blob.delete"
 	FilerList   rpc.Method[Stretch, []blob.ID]  = "blob.list"
+
+	FilerArrivals rpc.Method[Bookmark, Arrivals] = "blob.arrivals"
 )
 
 // Piece names some of a blob's stored bytes, or carries them.
@@ -90,6 +92,10 @@ func (f filer) page(ctx context.Context, stretch *Stretch) ([]blob.ID, error) {
 		return nil, err
 	}
 	return *ids, nil
+}
+
+func (f filer) arrivals(ctx context.Context, since *Bookmark) (*Arrivals, error) {
+	return FilerArrivals.Call(ctx, f.client, since)
 }
 
 func (f filer) Close() error {

@@ -55,6 +55,7 @@ type standin interface {
 	blob.Driver
 	PutAll(context.Context, []Piece) error
 	page(context.Context, *Stretch) ([]blob.ID, error)
+	arrivals(context.Context, *Bookmark) (*Arrivals, error)
 }
 
 type member struct {
@@ -264,14 +265,9 @@ func (r *Replicas) merged(ctx context.Context, stretch Stretch) iter.Seq2[blob.I
 		heads := make([]blob.ID, len(r.members)) // "" once a list has ended
 		advance := make([]func(), len(r.members))
 		for i, m := range r.members {
-			calls, cancel := context.WithCancel(ctx)
-			defer cancel()
-			late := time.AfterFunc(CallTimeout, cancel)
-			next, stop := iter.Pull2(list(calls, m, stretch))
+			next, stop := iter.Pull2(list(ctx, m, stretch))
 			defer stop()
 			advance[i] = func() {
-				late.Reset(CallTimeout)
-				defer late.Stop()
 				var err error
 				heads[i], err, _ = next()
 				if err != nil {

@@ -62,7 +62,9 @@ func (r *Replicas) Shared(ctx context.Context, i, other int, from, to blob.ID) i
 func list(ctx context.Context, server standin, all Stretch) iter.Seq2[blob.ID, error] {
 	return func(yield func(blob.ID, error) bool) {
 		for rest := all; ; {
-			page, err := server.page(ctx, &rest)
+			call, cancel := context.WithTimeout(ctx, CallTimeout)
+			page, err := server.page(call, &rest)
+			cancel()
 			if err != nil {
 				yield("", err)
 				return
@@ -78,4 +80,25 @@ func list(ctx context.Context, server standin, all Stretch) iter.Seq2[blob.ID, e
 			}
 		}
 	}
+}
+
+// Bookmark is one server's place in another's list of the blobs that have reached it.
+type Bookmark struct {
+	For  int    // the server that keeps it
+	Run  uint64 // of the other's process, which keeps its list in memory
+	Next uint64
+}
+
+// Arrivals is the next few in such a list that belong on the bookmark's server too.
+type Arrivals struct {
+	IDs  []blob.ID
+	Then Bookmark
+	Gap  bool // some that came before Then are no longer listed
+}
+
+// Arrivals asks the i-th server what has reached it since a bookmark.
+func (r *Replicas) Arrivals(ctx context.Context, i int, since Bookmark) (*Arrivals, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	return r.members[i].arrivals(ctx, &since)
 }

@@ -73,19 +73,29 @@ func (s s3Standin) Put(ctx context.Context, id blob.ID, stored []byte) error {
 	return accepted(s.call(ctx, http.MethodPut, KeyPrefix+string(id), http.Header{}, stored, 0))
 }
 
-// The queries of two POSTs, in CBOR, that a stand-in needs as one of a set, and a real bucket does not have.
+// The queries of three POSTs, in CBOR, that a stand-in needs as one of a set, and a real bucket does not have.
 const (
-	StandinBatch   = "blobs"   // puts several
-	StandinStretch = "stretch" // lists a Stretch
+	StandinBatch    = "blobs"    // puts several
+	StandinStretch  = "stretch"  // lists a Stretch
+	StandinArrivals = "arrivals" // lists what follows a Bookmark
 )
 
-func (s s3Standin) page(ctx context.Context, stretch *Stretch) (ids []blob.ID, _ error) {
-	status, answer, err := s.call(ctx, http.MethodPost, "?"+StandinStretch, http.Header{}, codec.Marshal(stretch), blob.MaxSize)
+func (s s3Standin) ask(ctx context.Context, query string, question, into any) error {
+	status, answer, err := s.call(ctx, http.MethodPost, "?"+query, http.Header{}, codec.Marshal(question), blob.MaxSize)
 	if err := accepted(status, answer, err); err != nil {
-		return nil, err
+		return err
 	}
-	err = codec.Unmarshal(answer, &ids)
+	return codec.Unmarshal(answer, into)
+}
+
+func (s s3Standin) page(ctx context.Context, stretch *Stretch) (ids []blob.ID, err error) {
+	err = s.ask(ctx, StandinStretch, stretch, &ids)
 	return ids, err
+}
+
+func (s s3Standin) arrivals(ctx context.Context, since *Bookmark) (*Arrivals, error) {
+	arrivals := new(Arrivals)
+	return arrivals, s.ask(ctx, StandinArrivals, since, arrivals)
 }
 
 func (s s3Standin) PutAll(ctx context.Context, blobs []Piece) error {

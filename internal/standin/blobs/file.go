@@ -24,6 +24,9 @@ func (s *server) serveFiles(filer *rpc.Server) {
 	drivers.FilerDelete.Handle(filer, func(ctx context.Context, ids *[]blob.ID) (*struct{}, error) {
 		return &struct{}{}, s.delete(ctx, *ids)
 	})
+	drivers.FilerArrivals.Handle(filer, func(_ context.Context, since *drivers.Bookmark) (*drivers.Arrivals, error) {
+		return s.arrivedSince(*since), nil
+	})
 	drivers.FilerList.Handle(filer, func(ctx context.Context, stretch *drivers.Stretch) (*[]blob.ID, error) {
 		ids, err := s.page(ctx, *stretch)
 		return &ids, err

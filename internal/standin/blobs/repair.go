@@ -3,7 +3,9 @@ package blobs
 import (
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,34 +24,45 @@ const (
 	scrubRate = 4 << 20
 )
 
-// follow copies from one peer the blobs that belong here and are missing. IDs
-// sort by age, so it mostly looks only at those made since it last succeeded. It
-// looks at all when it starts, which refills an empty disk, and now and then after.
+// follow copies from one peer the blobs that belong here and are missing. It mostly looks only at those that have reached the
+// peer since it last succeeded. It looks at all if the peer cannot say which those are, as when either has just started, and now and then besides.
 func (s *server) follow(ctx context.Context, peer int) {
-	every := s.config.RepairEvery
-	var done, nextFull time.Time
+	every, mark := s.config.RepairEvery, drivers.Bookmark{For: s.self}
+	var nextFull time.Time
 	for wait := every / 10; retry.Sleep(ctx, wait); {
-		start, from := time.Now(), done
-		if start.After(nextFull) {
-			from = time.Time{}
+		start := time.Now()
+		arrived, err := s.set.Arrivals(ctx, peer, mark)
+		full := err == nil && (arrived.Gap || start.After(nextFull))
+		if full {
+			err = s.pull(ctx, s.set.Shared(ctx, peer, s.self, "", blob.FirstNote))
+		} else if err == nil {
+			err = s.pull(ctx, listing(arrived.IDs))
 		}
-		to := start.Add(-every) // younger blobs may still be on their way here
-		if err := s.pull(ctx, peer, blob.FirstID(from), blob.FirstID(to)); err != nil {
+		if err != nil {
 			slog.Debug("could not compare blobs with a peer", "peer", s.config.Peers[peer], "error", err)
-			wait = min(2*wait, every)
+			wait = min(max(2*wait, every/10), every)
 			continue
 		}
-		done, wait = to, every
-		if from.IsZero() {
-			nextFull = start.Add(restFactor * max(every, time.Since(start)))
+		mark, wait = arrived.Then, every
+		if len(arrived.IDs) == drivers.PageSize {
+			wait = 0
+		}
+		if full {
+			nextFull = start.Add(max(s.config.CompareAllEvery, restFactor*time.Since(start)))
 		}
 	}
 }
 
-func (s *server) pull(ctx context.Context, peer int, from, to blob.ID) error {
+func listing(ids []blob.ID) iter.Seq2[blob.ID, error] {
+	return func(yield func(blob.ID, error) bool) {
+		slices.Values(ids)(func(id blob.ID) bool { return yield(id, nil) })
+	}
+}
+
+func (s *server) pull(ctx context.Context, ids iter.Seq2[blob.ID, error]) error {
 	var copies errgroup.Group
 	copies.SetLimit(copiesAtOnce)
-	for id, err := range s.set.Shared(ctx, peer, s.self, from, to) {
+	for id, err := range ids {
 		if err != nil {
 			return errors.Join(err, copies.Wait())
 		}

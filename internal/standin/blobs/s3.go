@@ -54,6 +54,8 @@ func (s *server) serveS3(w http.ResponseWriter, raw *http.Request) error {
 		return s.putObjects(r)
 	case r.Method == http.MethodPost && key == "" && r.Query.Has(drivers.StandinStretch):
 		return s.listStretch(w, r)
+	case r.Method == http.MethodPost && key == "" && r.Query.Has(drivers.StandinArrivals):
+		return s.listArrivals(w, r)
 	}
 	return s3wire.NotImplemented.Withf("a stand-in only puts, gets, lists and deletes the blobs under %s", drivers.KeyPrefix)
 }
@@ -93,11 +95,24 @@ func (s *server) listStretch(w http.ResponseWriter, r *s3wire.Request) error {
 	}
 	ids, err := s.page(r.Context(), stretch)
 	if err == nil {
-		answer := codec.Marshal(ids)
-		w.Header().Set("Content-Length", strconv.Itoa(len(answer)))
-		_, _ = w.Write(answer)
+		sendCBOR(w, ids)
 	}
 	return err
+}
+
+func (s *server) listArrivals(w http.ResponseWriter, r *s3wire.Request) error {
+	var since drivers.Bookmark
+	err := readCBOR(r, &since)
+	if err == nil {
+		sendCBOR(w, s.arrivedSince(since))
+	}
+	return err
+}
+
+func sendCBOR(w http.ResponseWriter, value any) {
+	answer := codec.Marshal(value)
+	w.Header().Set("Content-Length", strconv.Itoa(len(answer)))
+	_, _ = w.Write(answer)
 }
 
 var bodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}

@@ -31,6 +31,8 @@ type Config struct {
 
 	// RepairEvery is the time between comparisons with the peers; 5 s.
 	RepairEvery time.Duration
+	// CompareAllEvery is the least time between unprompted comparisons of whole disks; 60 times that.
+	CompareAllEvery time.Duration
 }
 
 type server struct {
@@ -39,13 +41,15 @@ type server struct {
 	disk    *pack.Disk
 	set     *drivers.Replicas
 	deleted recent
+	arrived *arrivals
 }
 
 // Serve answers on l, and closes it, when ctx ends or the listener fails.
 func Serve(ctx context.Context, l net.Listener, config Config) error {
 	defer l.Close()
 	config.RepairEvery = cmp.Or(config.RepairEvery, 5*time.Second)
-	s := &server{config: config, self: slices.Index(config.Peers, config.Self)}
+	config.CompareAllEvery = cmp.Or(config.CompareAllEvery, restFactor*config.RepairEvery)
+	s := &server{config: config, self: slices.Index(config.Peers, config.Self), arrived: newArrivals(config.RepairEvery)}
 	if s.self < 0 {
 		return branch.ErrInvalid.Withf("the stand-in's own address, %s, is not among its peers", config.Self)
 	}
@@ -100,6 +104,7 @@ func (s *server) put(ctx context.Context, blobs ...drivers.Piece) error {
 	if err := s.disk.PutAll(ctx, blobs); err != nil {
 		return err
 	}
+	s.arrived.add(blobs)
 	var overtaken []blob.ID
 	for _, b := range blobs {
 		if s.deleted.has(b.ID) {

@@ -41,7 +41,7 @@ func startSet(t testing.TB, kind string, servers int, repairEvery time.Duration)
 	for i := range addrs {
 		addrs[i], err = freeport.Address()
 		require.NoError(t, err)
-		s.configs = append(s.configs, blobs.Config{Kind: kind, Dir: t.TempDir(), Secret: secret, Self: addrs[i], Peers: addrs, RepairEvery: repairEvery})
+		s.configs = append(s.configs, blobs.Config{Kind: kind, Dir: t.TempDir(), Secret: secret, Self: addrs[i], Peers: addrs, RepairEvery: repairEvery, CompareAllEvery: never})
 	}
 	for i := range addrs {
 		s.start(i)
@@ -232,6 +232,20 @@ func TestAServerCatchesUpOnPutsAndDeletes(t *testing.T) {
 		s.start(0)
 		for i := range 3 {
 			s.awaitHolds(i, kept)
+		}
+	})
+}
+
+func TestAMissedPutIsRepairedWhateverTheTimeInItsID(t *testing.T) {
+	eachKind(t, 3, eager, func(t *testing.T, s *set) {
+		ctx := t.Context()
+		for i := range 6 { // the first comparison with each of the two peers can account for one
+			id, stored := blobtest.Dated(time.Now().Add([]time.Duration{-time.Hour, time.Hour}[i%2]))
+			require.NoError(t, errors.Join(s.Member(1).Put(ctx, id, stored), s.Member(2).Put(ctx, id, stored)))
+			s.await("the third copy", func() bool {
+				_, err := blob.GetVerified(t.Context(), s.Member(0), id, 0, id.StoredSize())
+				return err == nil
+			})
 		}
 	})
 }
