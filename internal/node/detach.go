@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/manifest"
 )
 
@@ -36,6 +38,7 @@ type departure struct {
 	reply   api.DetachReply
 	names   []string            // of every fork, once they are held
 	spare   map[branch.ID]error // for each snapshot that was compared, nil if it can go
+	main    branch.Version      // of main's files and objects, before those comparisons
 }
 
 func (d *departure) Hold(ctx context.Context, hold branch.Hold) error {
@@ -64,7 +67,7 @@ func (d *departure) Check(ctx context.Context) error {
 	if err := d.node.checkMerged(ctx, d.names); err != nil {
 		return err
 	}
-	return d.checkSnapshots()
+	return d.checkSnapshots(ctx)
 }
 
 func (d *departure) Discard(ctx context.Context) error {
@@ -206,6 +209,11 @@ func (d *departure) compareSnapshots(ctx context.Context) {
 	if d.node.manifest.Sync(ctx) != nil {
 		return
 	}
+	var err error
+	if d.main, err = d.node.index.Head(ctx, mainView); err != nil {
+		return
+	}
+	defer fault.Point("detach.compared")
 	for _, snapshot := range d.node.snapshots() {
 		diff, err := d.node.Diff(ctx, api.DiffRequest{Branch: branch.MainName, Against: snapshot.Name, Limit: maxDiff})
 		switch {
@@ -223,12 +231,26 @@ func (d *departure) compareSnapshots(ctx context.Context) {
 	}
 }
 
-func (d *departure) checkSnapshots() error {
-	for _, snapshot := range d.node.snapshots() {
+var mainView = &branch.View{Branch: branch.Main, Shard: branch.MainShard}
+
+// checkSnapshots believes the comparisons only if main's files and objects have stood still from then until the freeze.
+func (d *departure) checkSnapshots(ctx context.Context) error {
+	snapshots := d.node.snapshots()
+	if len(snapshots) == 0 {
+		return nil
+	}
+	for _, snapshot := range snapshots {
 		if err, compared := d.spare[snapshot.ID]; err != nil {
 			return err
 		} else if !compared {
 			return branch.ErrInvalid.Withf("the snapshot %s has not been compared with main; try again", snapshot.Name)
+		}
+	}
+	for _, space := range []index.Space{index.Files, index.Objects} {
+		if written, err := d.node.index.WrittenSince(ctx, mainView, space, d.main); err != nil {
+			return err
+		} else if len(written) > 0 {
+			return branch.ErrInvalid.Withf("main was written while the snapshot %s was compared with it; stop its writers, and try again", snapshots[0].Name)
 		}
 	}
 	return nil

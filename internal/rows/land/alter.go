@@ -44,6 +44,7 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 			st.whole[table.Serial()] = table.Family
 		}
 	}
+	st.Schema += len(ddl.Refreshes(m.Refreshed(merged, st.refilled), m.Changes))
 	if err := st.planRemakes(ctx, merged); err != nil {
 		return err
 	}

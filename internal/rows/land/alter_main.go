@@ -252,7 +252,7 @@ func (tx *transaction) followRenames() {
 func (tx *transaction) refresh(ctx context.Context, owner string, views []*schema.View) error {
 	var refreshes []string
 	for _, view := range views {
-		refreshes = append(refreshes, "REFRESH MATERIALIZED VIEW "+view.SQL()+map[bool]string{true: " WITH NO DATA"}[view.Unfilled])
+		refreshes = append(refreshes, ddl.Refresh(view))
 	}
 	return tx.change(ctx, owner, refreshes)
 }

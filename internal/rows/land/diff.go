@@ -33,7 +33,12 @@ func (ld *Lander) diff(ctx context.Context, plan *branch.Merge, limit int, count
 	if err != nil {
 		return nil, err
 	}
-	if altered := ddl.Diff(base, ours); len(altered) > 0 {
+	refreshed, err := ld.refreshedViews(ctx, plan, base, ours)
+	if err != nil {
+		return nil, err
+	}
+	altered := ddl.Diff(base, ours)
+	if altered = append(altered, ddl.Refreshes(refreshed, altered)...); len(altered) > 0 {
 		counts[branch.Schema] = len(altered)
 		defer func() { changes = slices.Concat(altered[:min(len(altered), limit)], changes) }()
 	}
