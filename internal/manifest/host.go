@@ -140,6 +140,11 @@ func (s *State) noteHealth(w consensus.Writer, news *HostHealth) {
 
 func (s *State) moveHost(w consensus.Writer, m *MoveHost) Outcome {
 	h, ok := s.hosts.Get(m.ID)
+	if ok && (m.To == Leaving || m.To == Lost) { // also if it is on its way out, as 0.6.0 let it be
+		if err := s.checkDatabases(h, m.Discard); err != nil {
+			return Outcome{Err: err}
+		}
+	}
 	switch {
 	case !ok, h.State == m.To, h.Departing() && m.To == Leaving:
 		return Outcome{}
@@ -174,15 +179,37 @@ func (s *State) moveHost(w consensus.Writer, m *MoveHost) Outcome {
 	return Outcome{}
 }
 
-// dependingOn returns the live branches that need a host.
+// dependingOn returns the live branches that need a host, themselves or for one of their databases.
 func (s *State) dependingOn(id branch.HostID) (live []*node) {
-	depends := s.needing(func(home branch.HostID) bool { return home == id })
+	needs := s.needs(id)
 	for _, n := range s.branches.Values() {
-		if _, needs := depends[n]; needs && n.Phase == Live && n.Database == nil {
+		if n.Phase == Live && n.Database == nil && (needs(n) || n.holder == n && slices.ContainsFunc(n.databases, needs)) {
 			live = append(live, n)
 		}
 	}
 	return live
+}
+
+func (s *State) needs(id branch.HostID) func(*node) bool {
+	depends := s.needing(func(home branch.HostID) bool { return home == id })
+	return func(n *node) bool { _, needs := depends[n]; return needs }
+}
+
+// checkDatabases names a database that keeps a host although its owner does not.
+// A rebase gives the owner a lineage from main, while its databases keep theirs.
+func (s *State) checkDatabases(h *Host, discard bool) *branch.Error {
+	needs, owners := s.needs(h.ID), s.dependingOn(h.ID)
+	if discard && !h.Departing() {
+		owners = movedAway(owners, h.ID)
+	}
+	for _, owner := range owners {
+		if !needs(owner) {
+			database := owner.databases[slices.IndexFunc(owner.databases, needs)]
+			return branch.ErrInvalid.Withf("the database %q of the live branch %q still needs row host %q; dump and drop that database, or discard the branch",
+				database.Database.Name, owner.Name, h.Name)
+		}
+	}
+	return nil
 }
 
 // movedAway returns those of a host's dependants that its removal must not discard, since a drain may have reported them as safe.

@@ -34,17 +34,17 @@ func (r *Router) Salvage(ctx context.Context, host branch.HostID) error {
 
 // checkStranded refuses to give a branch up if its home, which may have all that it inherits, could not be asked.
 func (r *Router) checkStranded(host branch.HostID, silent map[branch.HostID]error) error {
-	doubtful := map[string]*branch.View{}
+	doubtful := map[string][]*branch.View{} // each branch, and its databases
 	r.manifest.Read(func(s *manifest.State) {
 		for b := range s.Live(0) {
 			if silent[b.Host] != nil {
-				doubtful[b.Name] = s.View(b.ID)
+				doubtful[b.Name] = append([]*branch.View{s.View(b.ID)}, s.Databases(b.ID)...)
 			}
 		}
 	})
 	for _, name := range slices.Sorted(maps.Keys(doubtful)) {
-		if view := doubtful[name]; r.inheritsFrom(host, view) {
-			return branch.ErrInvalid.Withf("row host %q does not answer, and may have all that %q inherits from the lost host; try again once it does, or discard that branch", r.record(view.Host).Name, name)
+		if views := doubtful[name]; slices.ContainsFunc(views, func(view *branch.View) bool { return r.inheritsFrom(host, view) }) {
+			return branch.ErrInvalid.Withf("row host %q does not answer, and may have all that %q inherits from the lost host; try again once it does, or discard that branch", r.record(views[0].Host).Name, name)
 		}
 	}
 	return nil
