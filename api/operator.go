@@ -1,6 +1,9 @@
 package api
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // Operator is the part of the control API that is about the cluster itself.
 type Operator interface {
@@ -78,6 +81,7 @@ type BackupStep string
 const (
 	BackupFreeze BackupStep = "freeze" // hold every change to Tine's state
 	BackupRenew  BackupStep = "renew"  // once a second, while the stores are backed up
+	BackupClock  BackupStep = "clock"  // at any time; see BackupReply.BucketTime
 	BackupThaw   BackupStep = "thaw"   // fails unless nothing has changed since the freeze
 	BackupRead   BackupStep = "read"   // until the reply has no Cursor
 	BackupEnd    BackupStep = "end"    // also after a failure
@@ -94,4 +98,7 @@ type BackupRequest struct {
 type BackupReply struct {
 	Data   []byte `json:"data,omitempty"`
 	Cursor []byte `json:"cursor,omitempty"`
+	// BucketTime is the second that a real bucket's clock showed during the step "clock". The bucket can be restored to a
+	// second that is at least two after a reading that follows the freeze, and is earlier than one that precedes the thaw.
+	BucketTime time.Time `json:"bucket_time,omitzero"`
 }

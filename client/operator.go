@@ -63,6 +63,13 @@ func (c *Client) WriteBackup(ctx context.Context, w io.Writer, backUpStores func
 		_, _ = step(ctx, api.BackupEnd, nil) // or else it lapses
 	}()
 
+	clock := bucketClock(func(ctx context.Context) (time.Time, error) {
+		reply, err := c.Backup(ctx, api.BackupRequest{ID: id, Step: api.BackupClock})
+		return reply.BucketTime, err
+	})
+	if _, err := clock.read(ctx); err != nil { // so that a refusal holds nobody up
+		return err
+	}
 	if _, err := step(ctx, api.BackupFreeze, nil); err != nil {
 		return err
 	}
@@ -70,7 +77,7 @@ func (c *Client) WriteBackup(ctx context.Context, w io.Writer, backUpStores func
 	done := make(chan struct{})
 	frozen.Go(func() error {
 		defer close(done)
-		return backUpStores(during)
+		return clock.surround(during, backUpStores)
 	})
 	frozen.Go(func() (err error) {
 		for err == nil {

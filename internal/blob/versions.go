@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"errors"
+	"time"
 )
 
 // Versioned is a bucket, which may keep what a put replaces or a delete removes. See journal/bucket-versions.md.
@@ -14,6 +15,8 @@ type Versioned interface {
 	ReadVersion(ctx context.Context, version Item, off, n int64) ([]byte, error)
 	// RemoveChecked is Remove with a check that works as Item.Unchanged does.
 	RemoveChecked(ctx context.Context, key, old string, unchanged func(Item) error) error
+	// Clock returns the second by which the bucket now dates its versions.
+	Clock(ctx context.Context) (time.Time, error)
 	// Lifecycle judges the bucket's rules for the reserved prefix.
 	Lifecycle(ctx context.Context) (Lifecycle, error)
 }

@@ -174,7 +174,7 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 	case c.Found != nil:
 		s.found(w, c.Found)
 	case c.Skip != nil:
-		s.skip(c.Skip)
+		s.skip(w, c.Skip)
 	case c.Tick != nil:
 		s.tick(w, c.Tick)
 	case c.Fork != nil:

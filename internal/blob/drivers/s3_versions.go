@@ -8,8 +8,10 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
@@ -97,6 +99,18 @@ func (b *s3Bucket) Earlier(ctx context.Context, original blob.Original) (blob.It
 func (b *s3Bucket) ReadVersion(ctx context.Context, version blob.Item, off, n int64) ([]byte, error) {
 	contents, err := b.read(ctx, blob.Original{Path: version.Path, Tag: version.Tag}, &version.Version, off, n)
 	return contents, denied(err)
+}
+
+// Clock takes this node's time for that of a server which, against HTTP's rule, sends no Date.
+func (b *s3Bucket) Clock(ctx context.Context) (time.Time, error) {
+	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.name, Key: recordKey(blob.OwnerRecord)})
+	if err != nil {
+		return time.Time{}, err
+	}
+	if now, told := awsmiddleware.GetServerTime(out.ResultMetadata); told {
+		return now, nil
+	}
+	return time.Now().Truncate(time.Second), nil
 }
 
 // reconsider shows check the version that a put or a delete has just displaced. If check objects, the

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/rows/hosts/router"
@@ -49,6 +50,10 @@ func Step(ctx context.Context, host *consensus.Host, servers *router.Router, sto
 	case api.BackupRenew:
 		err = host.StepFreeze(ctx, r.ID, consensus.Renew)
 		excuse(ctx, servers, excuseFor)
+	case api.BackupClock:
+		if bucket, ok := stores[branch.Objects].(blob.Versioned); ok {
+			reply.BucketTime, err = bucket.Clock(ctx)
+		}
 	case api.BackupThaw:
 		if markers, err = servers.Mark(ctx); err == nil {
 			err = host.StepFreeze(ctx, r.ID, consensus.Thaw)
@@ -63,7 +68,7 @@ func Step(ctx context.Context, host *consensus.Host, servers *router.Router, sto
 	case api.BackupEnd:
 		err = host.StepFreeze(ctx, r.ID, consensus.Forget)
 	default:
-		err = branch.ErrInvalid.Withf("a backup's step is freeze, renew, thaw, read or end, not %q", r.Step)
+		err = branch.ErrInvalid.Withf("a backup's step is freeze, renew, clock, thaw, read or end, not %q", r.Step)
 	}
 	return reply, err
 }
