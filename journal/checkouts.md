@@ -37,8 +37,29 @@ The commit names the version that it expects at each path: mode, inode, size and
 That version also changes when nothing that matters has: a touch, a rewrite with the same bytes, a change to another of the file's links. So after a refusal the client reads
 those files, and tries again if each has the contents that it had, or those that are being sent.
 
-A sync that dies after its commit would meet its own changes as conflicts. Worse, a file that was then put back as it had been would look unchanged, and stay wrong in the branch. So the state notes what is about to be sent, first.
-The first version kept that note after a plain refusal too. A replaced file's note includes "nothing here", so another client's removal then passed for the checkout's own. A refusal now takes the note back.
+## What the branch has of a checkout's commits
+
+A sync that dies after its commit would meet its own changes as conflicts. Worse, a file that was then put back as it had been would look unchanged, and stay wrong in the branch.
+A reset or a restore poses the same question of commits that were acknowledged.
+
+| Option | Outcome |
+|---|---|
+| Note the contents that are about to be sent, and compare | What 0.6.0 did. A commit that another client took back looks like one that never landed, and nothing stops one that is still on its way. Four cases failed. |
+| Save the commit's id, and use it up as a mount does | A shard forgets ids after five minutes, and a killed sync may be run again the next day. It says nothing of resets. Not built. |
+| One counter in the branch for each checkout | Bounded, but a checkout that is copied or restored from an image shares it with its twin, and neither can then tell whose commit the number means. Not built. |
+| Note the branch's id, and compare every path that was ever sent once it changes | A rebase changes it too, so main's later edit of a path that the checkout had landed would be a conflict. Not built. |
+| A record among the files for each commit: its postmark | Chosen. It is written by the commit, and goes back with it. Barring a late commit is writing its postmark first. |
+
+The state is then a log, and what the branch has is that log replayed for the postmarks that it shows. Nothing is saved after a commit.
+A postmark takes about 60 bytes, and lasts as long as its branch, so on main for ever. Deleting old ones would let a very late copy of their commit land again.
+
+## Renames
+
+A merge traces a rename by inode number, so the branch's file must move when the directory's does. A number alone does not identify a file here: ext4 gives a new file the number of the one just removed.
+With the time of birth it does. Where there is none, or the move was a copy, as out of an overlay's lower layer, a file is paired with the only one that has gone and had the same contents and time.
+
+The planner plays its steps on a model of the branch's tree. Setting every moved file aside first would have been simpler, but leaves a deleted name for each, and a tree that is not whole between the parts of `--in-parts`.
+So a file is set aside only when another needs its name first. A renamed directory names how many entries it has, or it would take along a file that another client had added.
 
 ## Whose branch
 
@@ -47,6 +68,7 @@ The state names its branch, and the agent can edit it. A trainer who ran `tine s
 ## Finding changes
 
 As git does: by size, inode and times, and by contents when those differ or are too recent to trust. Times alone would send a whole tree again after a sandbox is restored from an image, which gives new inodes.
+Unlike git, it does not trust times where [a mapping](bugs/a-sync-left-out-stores-through-a-mapping.md) could get past them.
 
 ## With a node frozen
 

@@ -76,6 +76,9 @@ func syncCommand() *cobra.Command {
 	// --in-parts gains any number of names, where one commit holds 100,000. It is off because others can see some of the changes without the rest.
 	// Turn it on when a sync is refused for its size. See journal/checkouts.md.
 	cmd.Flags().BoolVar(&options.InParts, "in-parts", false, "for a checkout: send several commits, if one cannot hold all the names")
+	// --moved gains a way on for a checkout that was copied and then edited, away from its state; there is nothing to measure. It is off because
+	// in any other directory the branch loses every file. Turn it on once, when you know that this is the copy. See journal/checkouts.md.
+	cmd.Flags().BoolVar(&options.Moved, "moved", false, "for a checkout with --state: take this directory for it, after a copy or a restore")
 	jsonFlag(cmd)
 	return cmd
 }

@@ -48,7 +48,7 @@ func Get(ctx context.Context, b client.Branch, path string, p Place) (int, error
 	if p.Exists() {
 		return 0, fmt.Errorf("another checkout has just been made in %s", p.Dir)
 	}
-	c.state = state{Format: format, Branch: b.Name, Proof: proofOf(b), Path: path, Remote: map[string]remote{}, Local: map[string]local{}}
+	c.state = state{Format: format, Branch: b.Name, Proof: proofOf(b), Path: path, Base: paths{}, Local: map[string]local{}}
 	c.connect(b)
 	if err := c.fill(ctx); err != nil {
 		entries, _ := os.ReadDir(p.Dir)
@@ -68,7 +68,11 @@ func (c *Checkout) fill(ctx context.Context) error {
 	if top == nil || !top.Mode.IsDir() {
 		return fmt.Errorf("%s has no directory %q", c.Branch, c.Path)
 	}
-	c.Remote[""] = remoteOf(top, bare(top.Mode, ""))
+	_, root, err := c.lookAt("")
+	if err != nil {
+		return err
+	}
+	c.Base[""], c.Root = remoteOf(top, bare(top.Mode, "")), root.File
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
 	copying := &copier{Checkout: c, group: group, dirs: map[string]*filewire.File{}}
@@ -82,11 +86,26 @@ func (c *Checkout) fill(ctx context.Context) error {
 			return err
 		}
 	}
-	c.Looked = time.Now().UnixNano()
-	if err := c.save(); err != nil {
+	if err := errors.Join(c.trustCopies(), c.stateDir.WriteFile(ignoreName, []byte("*\n"), 0o666)); err != nil {
 		return err
 	}
-	return c.stateDir.WriteFile(".gitignore", []byte("*\n"), 0o666)
+	return c.save()
+}
+
+// trustCopies spares the first sync from reading them, where it can. Nobody has mapped them yet.
+func (c *Checkout) trustCopies() error {
+	root, err := c.root.Open(".")
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if timesStores(root) {
+		for path, made := range c.Local {
+			made.Sure = made.Stamp.aged()
+			c.Local[path] = made
+		}
+	}
+	return nil
 }
 
 // copier is the work of one Get.
@@ -126,12 +145,13 @@ func (c *copier) copy(ctx context.Context, path string, file *filewire.File) err
 	if err != nil {
 		return fmt.Errorf("copying %q: %w", c.inBranch(path), err)
 	}
-	info, err := c.root.Lstat(path)
+	_, twin, err := c.lookAt(path)
 	if err != nil {
 		return err
 	}
 	c.mu.Lock()
-	c.Remote[path], c.Local[path] = remoteOf(file, made), local{Content: made, Stamp: stampOf(info)}
+	c.Base[path], c.Local[path] = remoteOf(file, made), local{Content: made, Stamp: twin}
+	c.Base[path].pair(twin)
 	if file.Mode.IsDir() {
 		c.dirs[path] = file
 	}

@@ -2,6 +2,7 @@ package checkout
 
 import (
 	"cmp"
+	"crypto/rand"
 	"io/fs"
 	"maps"
 	"slices"
@@ -10,136 +11,191 @@ import (
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// changes returns the paths at which the directory differs from the branch, or may, with each directory before its entries.
-func (c *Checkout) changes() []string {
-	changed := map[string]bool{}
-	for path, was := range c.Remote {
-		if path != "" && (was.Content != c.Local[path].Content || len(was.Sent) > 0) {
-			changed[path] = true
-		}
-	}
-	for path := range c.Local {
-		if !c.Remote[path].Content.exists() {
-			changed[path] = true
-		}
-	}
-	return slices.Sorted(maps.Keys(changed))
-}
-
-// editable reports whether what the branch has at a path can be changed in place, and so keeps its inode, owner and extended attributes.
-// A file with several names cannot: they are separate files here, and only this one has changed.
-func (c *Checkout) editable(path string) bool {
-	was, now := c.Remote[path], c.Local[path].Content
-	return was.Content.exists() && now.exists() && was.Content.Mode.Type() == now.Mode.Type() && now.Mode.Type() != fs.ModeSymlink && !was.Linked
-}
-
-func (c *Checkout) needsBytes(path string) bool {
-	was, now := c.Remote[path].Content, c.Local[path].Content
-	return now.exists() && now.Mode.IsRegular() && now != was && (now.Sum != was.Sum || !c.editable(path))
-}
-
-// step is one op, and what the branch then has at its path.
+// step is one op, and what the branch then has at each path that it changes.
 type step struct {
-	path  string
 	op    filewire.Op
-	after remote
+	after paths
 }
 
-// plan returns the steps that make the branch like the directory. The tree is whole after each, so they can be sent in parts.
-func (c *Checkout) plan(changed []string, stored uploads) ([]step, error) {
-	p := planner{Checkout: c, stored: stored, now: time.Now().UnixNano(), made: map[string]remote{}}
-	changed = slices.DeleteFunc(slices.Clone(changed), func(path string) bool { return c.Remote[path].Content == c.Local[path].Content })
-	var steps []step
-	for _, path := range slices.Backward(changed) {
-		if c.Remote[path].Content.exists() && !c.editable(path) && !c.replacesFile(path) {
-			steps = append(steps, p.remove(path))
-		}
+// node is one of the branch's files, where the steps so far have left it.
+type node struct {
+	remote
+	parent  *node
+	name    string
+	entries map[string]*node
+	stays   bool // the directory has it, here or elsewhere
+}
+
+func (n *node) path() string {
+	if n.parent == nil {
+		return ""
 	}
-	for _, path := range changed {
-		switch {
-		case !c.Local[path].Content.exists():
-		case c.editable(path):
-			steps = append(steps, p.edit(path))
-		default:
-			if c.replacesFile(path) {
-				steps = append(steps, p.remove(path))
-			}
-			made, err := p.create(path)
-			if err != nil {
-				return nil, err
-			}
-			steps = append(steps, made)
-		}
+	return filewire.Join(n.parent.path(), n.name)
+}
+
+func (n *node) moveTo(dir *node, name string) {
+	if n.parent != nil {
+		delete(n.parent.entries, n.name)
 	}
-	return steps, nil
+	if dir.entries == nil {
+		dir.entries = map[string]*node{}
+	}
+	n.parent, n.name, dir.entries[name] = dir, name, n
 }
 
-// replacesFile reports whether a path's removal needs no other first, and so can stand beside what takes its place.
-func (c *Checkout) replacesFile(path string) bool {
-	was := c.Remote[path].Content
-	return was.exists() && !was.Mode.IsDir() && c.Local[path].Content.exists()
+// all returns what is in n, and then n.
+func (n *node) all() (nodes []*node) {
+	for _, name := range slices.Sorted(maps.Keys(n.entries)) {
+		nodes = append(nodes, n.entries[name].all()...)
+	}
+	return append(nodes, n)
 }
 
+// planner plays the steps on a model of the branch's tree, which is whole after each. So they can be sent in parts.
 type planner struct {
-	*Checkout
-	stored uploads
-	now    int64
-	made   map[string]remote // new directories
+	*tracing
+	stored  uploads
+	largest int // of the directories that one step renames, in names
+	now     int64
+	steps   []step
 }
 
-func (p planner) op(verb filewire.Verb, path string) filewire.Op {
-	return filewire.Op{Verb: verb, Path: p.inBranch(path), Time: p.now}
+// plan returns the steps that make the branch like the directory. It puts each file in its place, from the top down, and then removes what is left over.
+func (t *tracing) plan(stored uploads, largest int) ([]step, error) {
+	p := &planner{tracing: t, stored: stored, largest: largest, now: time.Now().UnixNano()}
+	root := &node{remote: t.remote.at(""), stays: true}
+	before, placed := map[string]*node{"": root}, map[string]*node{"": root}
+	for _, path := range slices.Sorted(maps.Keys(t.remote)) {
+		if dir, name := filewire.Split(path); path != "" && before[dir] != nil {
+			before[path] = &node{remote: t.remote.at(path), stays: t.claimed[path]}
+			before[path].moveTo(before[dir], name)
+		}
+	}
+	delete(before, "")
+	for _, path := range t.paths {
+		dir, name := filewire.Split(path)
+		var err error
+		if placed[path], err = p.place(before[t.origin[path]], placed[dir], name, path); err != nil {
+			return nil, err
+		}
+	}
+	for _, n := range root.all() {
+		if !n.stays {
+			p.remove(n)
+		}
+	}
+	return p.steps, nil
 }
 
-func (p planner) remove(path string) step { return step{path: path, op: p.op(filewire.Remove, path)} }
+// place gives a name in dir what the directory has at a path. That comes from n, unless it is nil.
+func (p *planner) place(n, dir *node, name, path string) (*node, error) {
+	if n == nil || dir.entries[name] != n {
+		if n != nil && len(n.all()) > p.largest { // its entries go one by one
+			n.stays, n = false, nil
+		}
+		p.vacate(dir, name)
+		if n == nil {
+			return p.create(dir, name, path)
+		}
+		p.rename(n, dir, name)
+	}
+	if p.Local[path].differs(n.remote) {
+		p.edit(n, path)
+	}
+	return n, nil
+}
 
-func (p planner) edit(path string) step {
-	s, now := step{path, p.op(filewire.Update, path), p.Remote[path]}, p.Local[path]
+// vacate frees a name. What has it is removed, or set aside if some of it has yet to be placed.
+func (p *planner) vacate(dir *node, name string) {
+	n := dir.entries[name]
+	if n == nil {
+		return
+	}
+	all := n.all()
+	if slices.ContainsFunc(all, func(each *node) bool { return each.stays }) {
+		p.rename(n, dir, ".tine-"+rand.Text())
+		return
+	}
+	for _, each := range all {
+		p.remove(each)
+	}
+}
+
+func (p *planner) op(verb filewire.Verb, n *node) filewire.Op {
+	return filewire.Op{Verb: verb, Path: p.inBranch(n.path()), Time: p.now}
+}
+
+func (p *planner) remove(n *node) {
+	p.steps = append(p.steps, step{p.op(filewire.Remove, n), paths{n.path(): nil}})
+	delete(n.parent.entries, n.name)
+}
+
+func (p *planner) rename(n, dir *node, name string) {
+	s, all := step{p.op(filewire.Rename, n), paths{}}, n.all()
+	for _, each := range all {
+		s.after[each.path()] = nil
+	}
+	n.moveTo(dir, name)
+	for _, each := range all {
+		if each.Linked {
+			each.Version.Changed = p.now
+		}
+		s.after[each.path()] = new(each.remote)
+	}
+	s.op.To, s.op.Exclusive = p.inBranch(n.path()), true
+	p.steps = append(p.steps, s)
+}
+
+// edit keeps a file's owner and extended attributes. It becomes another file if it has here, or if it has other names, which are separate files here.
+func (p *planner) edit(n *node, path string) {
+	op, now := p.op(filewire.Update, n), p.Local[path]
 	mode := now.Content.Mode
-	if mode.IsDir() {
-		mode |= s.after.Version.Mode & (fs.ModeSetgid | fs.ModeSticky)
-	} else {
-		s.after.Version.Changed = p.now
+	switch {
+	case mode.IsDir():
+		mode |= n.Version.Mode & (fs.ModeSetgid | fs.ModeSticky)
+	case n.Linked || n.Twin != now.Stamp.File:
+		op.Verb, op.Inode = filewire.Replace, filewire.NewInode()
+		n.Version.Inode, n.Linked = op.Inode, false
+		fallthrough
+	default:
+		n.Version.Changed = p.now
 	}
-	s.op.Edit.Mode, s.after.Version.Mode, s.after.Content, s.after.Sent = &mode, mode, now.Content, nil
-	if p.needsBytes(path) {
-		p.fill(&s)
+	if now.Content != n.Content {
+		op.Edit.Mode, n.Version.Mode = &mode, mode
 	}
-	return s
+	p.finish(op, n, path)
 }
 
 // create gives a new file its directory's owner, since this user's number means nothing in the branch.
-func (p planner) create(path string) (s step, err error) {
-	dirPath, _ := filewire.Split(path)
-	dir, isNew := p.made[dirPath]
-	if !isNew {
-		dir = p.Remote[dirPath]
-	}
-	now := p.Local[path].Content
-	s = step{path, p.op(filewire.Create, path), remote{Content: now, UID: dir.UID, GID: dir.GID}}
-	s.op.Exclusive, s.op.Inode, s.op.Mode, s.op.UID, s.op.GID = true, filewire.NewInode(), now.Mode, dir.UID, dir.GID
+func (p *planner) create(dir *node, name, path string) (_ *node, err error) {
+	n, now := &node{remote: remote{UID: dir.UID, GID: dir.GID}, stays: true}, p.Local[path].Content
+	n.moveTo(dir, name)
+	op := p.op(filewire.Create, n)
+	op.Exclusive, op.Inode, op.Mode, op.UID, op.GID = true, filewire.NewInode(), now.Mode, n.UID, n.GID
 	if now.Mode.Type() == fs.ModeSymlink {
-		if s.op.To, err = p.root.Readlink(path); err != nil || bare(now.Mode, s.op.To) != now {
-			return s, cmp.Or(err, errMoving(path))
+		if op.To, err = p.root.Readlink(path); err != nil || bare(now.Mode, op.To) != now {
+			return nil, cmp.Or(err, errMoving(path))
 		}
 	}
-	s.after.Version = (&filewire.File{Mode: now.Mode, Inode: s.op.Inode, Size: int64(len(s.op.To)), Modified: p.now, Changed: p.now}).Version()
-	switch {
-	case now.Mode.IsDir():
-		p.made[path] = s.after
-	case now.Mode.IsRegular():
-		p.fill(&s)
-	}
-	return s, nil
+	n.Version = (&filewire.File{Mode: now.Mode, Inode: op.Inode, Size: int64(len(op.To)), Modified: p.now, Changed: p.now}).Version()
+	p.finish(op, n, path)
+	return n, nil
 }
 
-// fill gives a step the bytes that were stored for its path.
-func (p planner) fill(s *step) {
-	writes := slices.SortedFunc(slices.Values(p.stored[s.path]), func(a, b filewire.Write) int { return cmp.Compare(a.Offset, b.Offset) })
-	modified := p.Local[s.path].Stamp.Modified
-	s.op.Edit.Keep, s.op.Edit.Writes, s.op.Edit.Modified = new(int64), writes, &modified
-	s.after.Version.Modified, s.after.Version.Size = modified, 0
-	for _, write := range writes {
-		s.after.Version.Size += write.Stored.Size
+// finish gives an op a regular file's time, and the bytes that were stored for it, and makes it a step.
+func (p *planner) finish(op filewire.Op, n *node, path string) {
+	now := p.Local[path]
+	if now.Content.Mode.IsRegular() {
+		op.Edit.Modified, n.Version.Modified = &now.Stamp.Modified, now.Stamp.Modified
 	}
+	if p.needsBytes(path) {
+		op.Edit.Keep, n.Version.Size = new(int64), 0
+		op.Edit.Writes = slices.SortedFunc(slices.Values(p.stored[path]), func(a, b filewire.Write) int { return cmp.Compare(a.Offset, b.Offset) })
+		for _, write := range op.Edit.Writes {
+			n.Version.Size += write.Stored.Size
+		}
+	}
+	n.Content = now.Content
+	n.pair(now.Stamp)
+	p.steps = append(p.steps, step{op, paths{path: new(n.remote)}})
 }

@@ -1,16 +1,14 @@
 package checkout
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
+	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/branch"
@@ -22,26 +20,15 @@ const (
 	maxSteps = 100_000
 	// partSteps leaves room for the longest paths.
 	partSteps = 2000
-	// maxTries bounds the commits of a sync while others keep rewriting the same files as they were.
-	maxTries = 4
+	// maxTries bounds the commits of a sync while others keep rewriting the same files as they were, or moving the branch.
+	maxTries = 10
 )
 
 // Options vary a sync.
 type Options struct {
 	Overwrite bool // replace what others have changed at the same paths
 	InParts   bool // send several commits
-}
-
-// Conflict refuses a sync. It lists the paths that both the directory and the branch have changed.
-type Conflict []string
-
-func (c Conflict) Error() string {
-	const most = 20
-	more := ""
-	if len(c) > most {
-		more = fmt.Sprintf(" and %d more", len(c)-most)
-	}
-	return fmt.Sprintf("the branch has changed since the checkout at %q%s; check it out afresh beside this one, or sync with --overwrite", []string(c[:min(len(c), most)]), more)
+	Moved     bool // take the directory for the checkout's, though nothing shows that it is
 }
 
 // Sync sends the directory's changes to the branch as one commit, and returns how many paths it changed.
@@ -51,27 +38,24 @@ func (c *Checkout) Sync(ctx context.Context, b client.Branch, options Options) (
 		return 0, fmt.Errorf("this is a checkout of another branch than the one that is now called %s, or was made with other credentials", c.Branch)
 	}
 	c.connect(b)
-	if err := c.scan(); err != nil {
+	if err := c.survey(options.Moved); err != nil {
 		return 0, err
 	}
-	doubted := slices.DeleteFunc(c.changes(), func(path string) bool { return len(c.Remote[path].Sent) == 0 })
-	stored, sent := uploads{}, map[string]bool{}
-	for try := 1; ; try++ {
-		if err := c.reconcile(ctx, doubted, options.Overwrite); err != nil {
-			return 0, err
+	err := (&syncer{Checkout: c, Options: options}).run(ctx)
+	var sent []string
+	for _, each := range c.Commits {
+		if each.Shown {
+			sent = append(sent, each.sent...)
 		}
-		err := c.send(ctx, stored, sent, options.InParts)
-		if try == maxTries || !errors.Is(err, filewire.ErrStale) && !errors.Is(err, branch.ErrExists) && !errors.Is(err, branch.ErrNotFound) && !errors.Is(err, filewire.ErrNotDir) {
-			return len(sent), explain(err, options)
-		}
-		doubted = c.changes()
 	}
+	slices.Sort(sent)
+	return len(slices.Compact(sent)), explain(err, options)
 }
 
 func explain(err error, options Options) error {
 	switch {
 	case errors.Is(err, filewire.ErrNotEmpty):
-		return fmt.Errorf("%w: the branch has gained a file there since the checkout; make the directory again here, or remove that file from the branch", err)
+		return fmt.Errorf("%w: the branch has gained a file there since the checkout; put the directory back here, or remove that file from the branch", err)
 	case errors.Is(err, branch.ErrUnavailable):
 		return fmt.Errorf("%w; sync again, which finds out what was sent", err)
 	case errors.Is(err, branch.ErrLimit) && !options.InParts:
@@ -80,154 +64,147 @@ func explain(err error, options Options) error {
 	return err
 }
 
-// send commits the changes, and adds their paths to sent.
-func (c *Checkout) send(ctx context.Context, stored uploads, sent map[string]bool, inParts bool) error {
-	changed, limit := c.changes(), maxSteps
-	tooMany := branch.ErrLimit.Withf("%d paths have changed, and a commit holds %d, counting twice one that is replaced", len(changed), maxSteps)
-	if inParts {
+// syncer is the work of one Sync.
+type syncer struct {
+	*Checkout
+	Options
+	stored   uploads
+	storedIn [2]uint64 // the branch that has them, and the cluster's life
+	refused  *commit   // the last, if the try ended with it
+}
+
+func isAny(err error, kinds ...error) bool {
+	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
+}
+
+// run tries until the branch has the changes, or is sure never to get them. A refusal does not show that, since an earlier copy of the
+// commit may be on its way. So it is reported only once the commit has been barred.
+func (s *syncer) run(ctx context.Context) error {
+	var failure error
+	for try := 0; ; try++ {
+		doubted, err := s.settle(ctx)
+		refused := s.refused
+		switch {
+		case isAny(err, branch.ErrMoved, filewire.ErrDisowned) && try < maxTries:
+			continue
+		case err != nil:
+			return err
+		case slices.Contains(s.Commits, refused) && refused.Shown:
+		case try >= maxTries:
+			return cmp.Or(failure, error(branch.ErrMoved))
+		case failure == nil, isAny(failure, branch.ErrMoved, filewire.ErrDisowned):
+		case refused != nil && isAny(failure, filewire.ErrStale, branch.ErrExists, branch.ErrNotFound, filewire.ErrNotDir):
+			doubted = slices.AppendSeq(doubted, maps.Keys(refused.After))
+		default:
+			return failure
+		}
+		if s.copied {
+			s.pairCopies()
+		}
+		s.refused = nil
+		if failure = s.reconcile(ctx, doubted, s.Overwrite); failure == nil {
+			failure = s.send(ctx, len(doubted) > 0)
+		}
+		if failure == nil || errors.Is(failure, branch.ErrUnavailable) || ctx.Err() != nil {
+			return failure
+		}
+	}
+}
+
+// send commits the changes. If some paths were in doubt it commits even with none, to record what the branch had there.
+func (s *syncer) send(ctx context.Context, doubted bool) error {
+	traced := s.trace()
+	changed := traced.changes()
+	if len(changed) == 0 && !doubted {
+		return s.save()
+	}
+	parts, err := s.prepare(ctx, traced, len(changed))
+	for _, part := range parts {
+		if err == nil {
+			err = s.commit(ctx, part, changed)
+		}
+	}
+	return err
+}
+
+// prepare stores the bytes, and returns the steps of each commit.
+func (s *syncer) prepare(ctx context.Context, traced *tracing, changed int) ([][]step, error) {
+	limit := maxSteps
+	tooMany := branch.ErrLimit.Withf("%d paths have changed, and a commit holds %d, counting twice one that changes its kind", changed, maxSteps)
+	if s.InParts {
 		limit = partSteps
-	} else if len(changed) > limit {
-		return tooMany
+	} else if changed > limit {
+		return nil, tooMany
 	}
-	if err := c.upload(ctx, changed, stored); err != nil {
-		return err
+	if in := [2]uint64{s.session.Pin.Load(), s.session.Life}; in != s.storedIn {
+		s.stored, s.storedIn = uploads{}, in
 	}
-	steps, err := c.plan(changed, stored)
+	needed := slices.DeleteFunc(slices.Clone(traced.paths), func(path string) bool { return !traced.needsBytes(path) })
+	if err := s.upload(ctx, needed, s.stored); err != nil {
+		s.stored = uploads{} // some are not whole
+		return nil, err
+	}
+	steps, err := traced.plan(s.stored, limit/2)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if len(steps) > limit && !inParts {
-		return tooMany
-	}
-	retract := c.announce(steps)
-	if err := c.save(); err != nil {
-		return err
-	}
-	for part := range slices.Chunk(steps, limit) {
-		if err = c.commit(ctx, part); err != nil {
-			break
+	parts, size := [][]step{nil}, 0
+	for _, each := range steps {
+		if size += len(each.after); size > limit && !s.InParts {
+			return nil, tooMany
+		} else if size > limit {
+			parts, size = append(parts, nil), len(each.after)
 		}
-		for _, s := range part {
-			sent[s.path] = true
-		}
+		parts[len(parts)-1] = append(parts[len(parts)-1], each)
 	}
-	if err == nil {
-		c.forgetSent()
-	} else if !errors.Is(err, branch.ErrUnavailable) { // the rest will never land
-		retract()
-	}
-	return errors.Join(err, c.save())
-}
-
-// announce notes what is about to be sent. If this process then dies, or never hears the outcome, the next can tell its own changes from others'.
-func (c *Checkout) announce(steps []step) (retract func()) {
-	earlier := map[string][]content{}
-	for _, s := range steps {
-		earlier[s.path] = c.Remote[s.path].Sent
-	}
-	for _, s := range steps {
-		if was := c.Remote[s.path]; !slices.Contains(was.Sent, s.after.Content) {
-			was.Sent = append(was.Sent, s.after.Content)
-			c.Remote[s.path] = was
-		}
-	}
-	return func() {
-		for path, sent := range earlier {
-			was := c.Remote[path]
-			was.Sent = sent
-			c.Remote[path] = was
-		}
-	}
-}
-
-// forgetSent is for when the branch is known to be like the directory.
-func (c *Checkout) forgetSent() {
-	for path, was := range c.Remote {
-		was.Sent = nil
-		c.Remote[path] = was
-		if !was.Content.exists() {
-			delete(c.Remote, path)
-		}
-	}
+	return parts, nil
 }
 
 // commit applies steps, provided that the branch still has at each path what this checkout last saw.
-func (c *Checkout) commit(ctx context.Context, steps []step) error {
-	var request filewire.ApplyRequest
-	for _, s := range steps {
-		request.Ops = append(request.Ops, s.op)
-		if s.op.Verb != filewire.Create { // which is exclusive
-			request.Expect = append(request.Expect, filewire.Expected{Path: s.op.Path, Version: c.Remote[s.path].Version})
+func (s *syncer) commit(ctx context.Context, steps []step, changed map[string]bool) error {
+	next := &commit{Branch: branch.ID(s.session.Pin.Load()), Life: s.session.Life, Shown: true, After: s.learned}
+	_, _ = rand.Read(next.ID[:])
+	request := filewire.ApplyRequest{ID: next.ID, Postmark: true, Expect: s.expectations(steps)}
+	for _, each := range steps {
+		request.Ops = append(request.Ops, each.op)
+		for path, now := range each.after {
+			if next.After[path] = now; changed[path] {
+				next.sent = append(next.sent, path)
+			}
 		}
 	}
-	if _, err := c.session.Apply(ctx, request); err != nil {
+	s.joinOldest()
+	s.Commits, s.learned = append(s.Commits, next), paths{}
+	if err := s.save(); err != nil {
 		return err
 	}
-	for _, s := range steps {
-		s.after.Sent = c.Remote[s.path].Sent
-		c.Remote[s.path] = s.after
+	if _, err := filewire.Call(ctx, s.session, filewire.ApplyCall, request); err != nil {
+		s.refused = next
+		return err
 	}
+	s.remote.update(next.After)
 	return nil
 }
 
-// reconcile looks at what the branch has now at some changed paths. A new version is no conflict if its content is what
-// was there before, what this checkout sent, or what it is about to send: overwriting that loses nothing.
-func (c *Checkout) reconcile(ctx context.Context, paths []string, overwrite bool) error {
-	found, err := c.lookAgain(ctx, paths)
-	if err != nil {
-		return err
-	}
-	var conflict Conflict
-	for _, path := range slices.Sorted(maps.Keys(found)) {
-		was, now := c.Remote[path], found[path]
-		switch harmless := now.Content == was.Content || now.Content == c.Local[path].Content || slices.Contains(was.Sent, now.Content); {
-		case path == "":
-			return fmt.Errorf("%s no longer has the directory %q that was checked out", c.Branch, c.Path)
-		case harmless || overwrite:
-			now.Sent = was.Sent
-			c.Remote[path] = now
-		default:
-			conflict = append(conflict, path)
+// expectations returns what some steps replace or move. A path with nothing at it needs none, since the ops that fill one are exclusive.
+func (s *syncer) expectations(steps []step) (all []filewire.Expected) {
+	touched, entries := map[string]bool{}, map[string]*int{} // of the directories that are renamed, which must take nothing unseen along
+	for _, each := range steps {
+		for path, now := range each.after {
+			was := s.remote[path]
+			if touched[path] = was != nil; was != nil && was.Content.Mode.IsDir() && now == nil && each.op.Verb == filewire.Rename {
+				entries[path] = new(int)
+			}
 		}
 	}
-	if conflict != nil {
-		return conflict
-	}
-	return nil
-}
-
-// lookAgain returns what the branch has at those of the paths where it has another version, and at any directory above them that it has lost.
-func (c *Checkout) lookAgain(ctx context.Context, paths []string) (map[string]remote, error) {
-	changed := map[string]bool{} // false for a directory that is only above one
-	for _, path := range paths {
-		for dir, _ := filewire.Split(path); ; dir, _ = filewire.Split(dir) {
-			if _, met := changed[dir]; met {
-				break
-			}
-			changed[dir] = false
+	for path, existed := range touched {
+		if !existed {
+			continue
 		}
-		changed[path] = true
+		if dir, _ := filewire.Split(path); entries[dir] != nil {
+			*entries[dir]++
+		}
+		all = append(all, filewire.Expected{Path: s.inBranch(path), Version: s.remote[path].Version, Entries: entries[path]})
 	}
-	var mu sync.Mutex
-	found := map[string]remote{}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(atOnce)
-	for path, itself := range changed {
-		group.Go(func() error {
-			file, err := c.stat(ctx, path)
-			if err != nil || file.Version() == c.Remote[path].Version || !itself && file != nil && file.Mode.IsDir() {
-				return err
-			}
-			var now remote
-			if file != nil {
-				now = remoteOf(file, content{})
-				now.Content, err = c.read(ctx, file, io.Discard)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			found[path] = now
-			return err
-		})
-	}
-	return found, group.Wait()
+	return all
 }

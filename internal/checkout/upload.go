@@ -18,21 +18,21 @@ const maxPieces, packsAtOnce = 2000, 4
 // Nobody sees them until a commit points into them, so their size does not bound the commit's.
 type uploads map[string][]filewire.Write
 
-// upload stores the bytes of those changes that need it, and notes what it read in Local.
+// upload stores the bytes of some files, and notes what it read in Local.
 func (c *Checkout) upload(ctx context.Context, paths []string, done uploads) error {
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(packsAtOnce)
 	p := &packer{ctx: running, session: c.session, group: group, done: done}
 	for _, path := range paths {
-		if !c.needsBytes(path) || !p.begin(path) {
+		if !p.begin(path) {
 			continue
 		}
 		now := c.Local[path]
-		read, err := c.readLocal(path, p)
+		read, _, err := c.readLocal(path, p)
 		if err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
-		now.Content = read // if that is news, the stamp is old, and the next scan reads the file again
+		now.Content, now.Sure = read, now.Sure && read == now.Content
 		c.Local[path] = now
 	}
 	p.send()

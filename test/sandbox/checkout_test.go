@@ -97,7 +97,7 @@ func TestWhatACheckoutRefuses(t *testing.T) {
 		refused 'cannot be written' tine sync work
 		tine discard $B-s; tine fork $B-s --ttl 1m >/dev/null
 		refused 'another branch' tine sync work
-		printf '\xa1\x01\x02' >work/.tine/checkout
+		printf '\xa1\x01\x03' >work/.tine/checkout
 		refused format tine sync work`))
 }
 
@@ -213,4 +213,33 @@ func TestMoreNamesThanOneCommitHolds(t *testing.T) {
 		tine sync . 2>&1 | grep -o -- --in-parts; tine run $B -- ls | wc -l
 		rm 100001; for f in *; do echo >$f; done; tine sync . | grep -o '[0-9]*$'
 		find . -maxdepth 1 -type f -delete; tine sync --in-parts . | grep -o '[0-9]*$'; same .`))
+}
+
+func TestARenamedDirectoryTakesNothingUnseenAlong(t *testing.T) {
+	require.Equal(t, "not empty\n./d/deep/theirs\nsame\n", inFork(t, `
+		tine run $B -- sh -c 'mkdir -p d/deep; echo >d/deep/f; stat -c %i d d/deep/f' >numbers; tine checkout $B work
+		tine run $B -- touch d/deep/theirs; mv work/d work/e
+		tine sync work --overwrite 2>&1 | grep -o 'not empty'
+		tine run $B -- find . -name theirs -print -delete
+		tine sync work >/dev/null; tine run $B -- stat -c %i e e/deep/f | cmp numbers && echo same`))
+}
+
+func TestAFileThatWasOnlyTouchedGivesWay(t *testing.T) {
+	require.Equal(t, "theirs\n", inFork(t, `
+		tine run $B -- sh -c 'echo base >f'; tine checkout $B work
+		tine run $B -- sh -c 'echo theirs >f'; touch work/f; tine sync work >/dev/null; tine run $B -- cat f`))
+}
+
+func TestASyncAfterARebaseLeavesOthersChangesAlone(t *testing.T) {
+	require.Equal(t, "paths changed in B: 0\n", inFork(t, `
+		tine checkout $B work; echo >work/f; tine sync work >/dev/null
+		tine run $B -- rm f; tine rebase $B >/dev/null; tine sync work | sed s/$B/B/; tine run $B -- test ! -e f`))
+}
+
+func TestACheckoutThatIsCopiedAwayFromItsState(t *testing.T) {
+	require.Equal(t, "0\n0\n--moved\n1\n", inFork(t, `
+		changed() { tine sync --state state "$@" | grep -o '[0-9]*$'; }
+		tine run $B -- sh -c 'echo a >a; echo b >b'; tine checkout $B work --state state
+		mv work renamed; changed renamed; cp -r renamed copy; changed copy
+		cp -a copy edited; rm edited/a; changed edited 2>&1 | grep -o -- --moved; changed edited --moved; same edited`))
 }

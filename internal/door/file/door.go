@@ -56,6 +56,7 @@ func (d *Door) Register(s *rpc.Server) {
 	handle(d, s, filewire.GatherCall, inTurn(d, d.gather))
 	handle(d, s, filewire.RunsCall, inTurn(d, d.runs))
 	handle(d, s, filewire.ApplyCall, inTurn(d, d.apply))
+	handle(d, s, filewire.SettleCall, inTurn(d, d.settle))
 	handle(d, s, filewire.StoreCall, inTurn(d, d.store))
 	handle(d, s, filewire.PackCall, inTurn(d, d.pack))
 	handle(d, s, filewire.ChangesCall, inTurn(d, d.changes))

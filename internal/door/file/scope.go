@@ -70,7 +70,8 @@ func init() {
 	allow(filewire.RunsCall, reads, nil, nil)
 	allow(filewire.StoreCall, writes, nil, nil)
 	allow(filewire.PackCall, writes, nil, nil)
-	// Complaints, leases, locks and ownership name no path.
+	// Postmarks, complaints, leases, locks and ownership name no path.
+	allow(filewire.SettleCall, reads, nil, nil)
 	allow(filewire.ComplainCall, reads, nil, nil)
 	allow(filewire.ProbeCall, reads, nil, nil)
 	allow(filewire.WatchCall, reads, nil, nil)

@@ -57,6 +57,11 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, root string, reques
 			slices.ContainsFunc(request.Absent, func(path string) bool { return get(txn, path) != nil }) {
 			return filewire.ErrLockLost
 		}
+		if request.Postmark {
+			if err := leavePostmark(txn, view, request.ID); err != nil {
+				return err
+			}
+		}
 		if len(ops) > 0 && view.Branch != branch.Main {
 			if err := owner.Advance(txn, request.Owner, request.Number); err != nil {
 				return err
@@ -122,8 +127,8 @@ func Check(op *filewire.Op) error {
 		return filewire.ErrNameTooLong
 	}
 	edit := &op.Edit
-	if op.Verb != filewire.Create && op.Verb != filewire.Update && edit.ChangesContents() {
-		return branch.ErrInvalid.Withf("only Create and Update take an edit")
+	if op.Verb != filewire.Create && op.Verb != filewire.Update && op.Verb != filewire.Replace && edit.ChangesContents() {
+		return branch.ErrInvalid.Withf("only Create, Update and Replace take an edit")
 	}
 	offsets := []int64{edit.Extend}
 	if edit.Keep != nil {

@@ -1,6 +1,8 @@
 package tree
 
 import (
+	"fmt"
+
 	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
 )
@@ -18,6 +20,23 @@ func expect(r index.Reader, all []filewire.Expected) error {
 		if file.Version() != expected.Version {
 			return filewire.ErrStale.Withf("another client has changed %q", expected.Path)
 		}
+		if expected.Entries != nil && hasMore(r, expected.Path, *expected.Entries) {
+			return fmt.Errorf("%q: %w", expected.Path, filewire.ErrNotEmpty)
+		}
 	}
 	return nil
+}
+
+// hasMore reports whether a directory has more than so many entries.
+func hasMore(r index.Reader, dir string, most int) bool {
+	from, to := entryRange(dir, "")
+	for record := range r.Scan(index.Files, from, to) {
+		if Mergeable(record.Key) {
+			most--
+		}
+		if most < 0 {
+			return true
+		}
+	}
+	return false
 }

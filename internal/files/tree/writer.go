@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"io/fs"
 	"slices"
 	"strings"
@@ -31,6 +32,9 @@ func (w *writer) apply(op *filewire.Op) error {
 	w.now = op.Time
 	if op.Verb == filewire.Create {
 		return w.create(op)
+	}
+	if op.Verb == filewire.Replace {
+		return w.replace(op)
 	}
 	entry := get(w.txn, op.Path)
 	if op.Inode != 0 && (entry == nil || entry.Inode != op.Inode) {
@@ -106,6 +110,20 @@ func (w *writer) create(op *filewire.Op) error {
 		return w.edit(op.Path, entry, &op.Edit)
 	}
 	return nil
+}
+
+// replace gives a name a file of its own, which starts with the contents and attributes of the one that it had.
+func (w *writer) replace(op *filewire.Op) error {
+	old := get(w.txn, op.Path)
+	if old == nil {
+		return branch.ErrNotFound
+	}
+	if err := w.remove(op.Path, old, filewire.Unlink); err != nil {
+		return err
+	}
+	entry := *old
+	entry.Inode, entry.Links = cmp.Or(op.Inode, filewire.NewInode()), nil
+	return w.edit(op.Path, &entry, &op.Edit)
 }
 
 func (w *writer) edit(path string, old *index.Entry, edit *filewire.Edit) error {

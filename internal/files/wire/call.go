@@ -95,6 +95,7 @@ type ApplyRequest struct {
 	Claims    []Claim    `cbor:"4,keyasint,omitempty"`  // that must all still stand
 	Absent    []string   `cbor:"5,keyasint,omitempty"`  // paths that must all be free beforehand
 	Expect    []Expected `cbor:"30,keyasint,omitempty"` // fails with ErrStale unless all of it holds beforehand
+	Postmark  bool       `cbor:"31,keyasint,omitempty"` // SettleCall may ask after it
 	Owner     Owner      `cbor:"20,keyasint,omitempty"`
 	Number    int64      `cbor:"21,keyasint,omitempty"` // of the commit, among its Owner's
 	Announces bool       `cbor:"6,keyasint,omitempty"`  // the client will make the AnnounceCall, if one is needed

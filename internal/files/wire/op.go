@@ -18,6 +18,7 @@ const (
 	Rename
 	Exchange
 	Link
+	Replace // as if a copy, numbered Inode, were renamed over a file; then the Edit
 )
 
 // Op is one change to a tree. No symbolic link is followed.
@@ -28,7 +29,7 @@ type Op struct {
 	// Time is the client's clock in Unix nanoseconds, so that a file's times are
 	// the same before and after it is committed.
 	Time int64 `cbor:"4,keyasint"`
-	// Inode numbers the file that Create makes. If Update or Link has one, and
+	// Inode numbers the file that Create or Replace makes. If Update or Link has one, and
 	// finds another at Path, it fails with ErrStale.
 	Inode uint64      `cbor:"5,keyasint,omitempty"`
 	Mode  fs.FileMode `cbor:"6,keyasint,omitempty"` // of a new file

@@ -27,4 +27,6 @@ func (f *File) Version() Version {
 type Expected struct {
 	Path    string  `cbor:"1,keyasint"`
 	Version Version `cbor:"2,keyasint"`
+	// Entries, if set, is the most that a directory may have. With more, the commit fails with ErrNotEmpty.
+	Entries *int `cbor:"3,keyasint,omitempty"`
 }

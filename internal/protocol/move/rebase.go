@@ -22,6 +22,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/files/owner"
+	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/manifest"
 	"github.com/tinedb/tine/internal/protocol/merge"
 )
@@ -108,8 +109,14 @@ func (m *Mover) merge(ctx context.Context, heir manifest.Branch, options merge.R
 	deciding, err = m.whileHeld(ctx, heir, old, nil, func(ctx context.Context) (err error) {
 		if record, err = m.Merger.Merge(ctx, options); err == nil && record.Verdict != manifest.Committed {
 			return errRefused
+		} else if err != nil {
+			return err
 		}
-		return err
+		view, err := m.Manifest.View(ctx, heir.ID)
+		if err != nil {
+			return err
+		}
+		return tree.CarryPostmarks(ctx, m.Index, old, view)
 	})
 	if errors.Is(err, errRefused) {
 		err = nil

@@ -1,0 +1,113 @@
+package checkout
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// Conflict refuses a sync. It lists the paths that both the directory and the branch have changed.
+type Conflict []string
+
+func (c Conflict) Error() string {
+	const most = 20
+	more := ""
+	if len(c) > most {
+		more = fmt.Sprintf(" and %d more", len(c)-most)
+	}
+	return fmt.Sprintf("the branch has changed since the checkout at %q%s; check it out afresh beside this one, or sync with --overwrite", []string(c[:min(len(c), most)]), more)
+}
+
+// reconcile looks at what the branch has now at some paths. A new version is no conflict if its content is what
+// was there before, or what is about to be sent: overwriting that loses nothing. A file that was only touched here gives way.
+func (c *Checkout) reconcile(ctx context.Context, doubted []string, overwrite bool) error {
+	found, err := c.lookAgain(ctx, doubted)
+	if err != nil {
+		return err
+	}
+	var conflict Conflict
+	for _, path := range slices.Sorted(maps.Keys(found)) {
+		was, theirs, ours := c.remote.at(path), found.at(path).Content, c.Local[path]
+		switch {
+		case path == "":
+			return fmt.Errorf("%s no longer has the directory %q that was checked out", c.Branch, c.Path)
+		case theirs == ours.Content, c.earlier.sent(path, theirs), theirs == was.Content && !c.earlier.undone(path, was.Content, theirs):
+		case ours.Content == was.Content && ours.differs(was):
+			c.remote[path].pair(ours.Stamp)
+			delete(found, path)
+		case !overwrite:
+			conflict = append(conflict, path)
+		}
+	}
+	if conflict != nil {
+		return conflict
+	}
+	c.learn(found)
+	return nil
+}
+
+// learn takes what was found at some paths for what the changes replace. Whatever was in a directory that has gone has gone too.
+func (c *Checkout) learn(found paths) {
+	for path, now := range found {
+		if was := c.remote.at(path); now != nil {
+			now.Twin, now.Modified = was.Twin, now.Version.Modified
+		}
+	}
+	if len(found) > 0 {
+		for _, path := range slices.Sorted(maps.Keys(c.remote)) {
+			dir, _ := filewire.Split(path)
+			if above, ok := found[dir]; ok && (above == nil || !above.Content.Mode.IsDir()) {
+				found[path] = nil
+			}
+		}
+	}
+	c.remote.update(found)
+	if c.earlier != nil { // whose doubts the next state will not have, even if its commit does not land
+		c.Base.update(found)
+		c.earlier = nil
+	}
+	maps.Copy(c.learned, found)
+}
+
+// lookAgain returns what the branch has at those of the paths where it has another version, and at any directory above them that it has lost.
+func (c *Checkout) lookAgain(ctx context.Context, doubted []string) (paths, error) {
+	changed := map[string]bool{} // false for a directory that is only above one
+	for _, path := range doubted {
+		for dir, _ := filewire.Split(path); ; dir, _ = filewire.Split(dir) {
+			if _, met := changed[dir]; met {
+				break
+			}
+			changed[dir] = false
+		}
+		changed[path] = true
+	}
+	var mu sync.Mutex
+	found := paths{}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for path, itself := range changed {
+		group.Go(func() error {
+			file, err := c.stat(ctx, path)
+			if err != nil || file.Version() == c.remote.at(path).Version || !itself && file != nil && file.Mode.IsDir() {
+				return err
+			}
+			var now *remote
+			if file != nil {
+				now = remoteOf(file, content{})
+				now.Content, err = c.read(ctx, file, io.Discard)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			found[path] = now
+			return err
+		})
+	}
+	return found, group.Wait()
+}
