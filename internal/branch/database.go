@@ -2,6 +2,7 @@ package branch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 )
 
@@ -37,6 +38,9 @@ func (v *View) IsReal() bool { return v.Database != nil && v.Database.Real.IsSet
 
 // ErrRealOnMain refuses real databases on main's server.
 var ErrRealOnMain = ErrUnsupported.Withf("real databases are not allowed on main's server; add a row host, or give every node real_databases_on_main")
+
+// ErrUndecided means that a database may have been made or dropped after all, or may yet be.
+var ErrUndecided = errors.New("the change may still take effect")
 
 // Databases keeps the databases that branches have created. Every call sees all that were acknowledged before it.
 type Databases interface {

@@ -38,6 +38,7 @@ type status struct {
 	Commit  uint64
 	Applied uint64   // only in beacons
 	Members *members // only in a leader's beacons and answers
+	Frozen  bool     // by a backup; only a leader knows
 }
 
 func (s *status) leads() bool { return s.Replica != 0 && s.Lead == s.Replica }

@@ -164,6 +164,7 @@ func (r *replica) stepFreeze(req *freezeRequest) error {
 		return errThawed
 	}
 	r.freeze.until, r.freeze.used, r.freeze.thawed = r.now+freezeTicks, r.now, req.Step == Thaw
+	r.publish()
 	return nil
 }
 

@@ -68,6 +68,8 @@ type Host struct {
 	closed sync.Once
 	ticks  atomic.Int64
 
+	service service
+
 	log    *logStore
 	state  *stateStore
 	logged atomic.Int64 // bytes, since the logs were last cut
@@ -309,6 +311,7 @@ func (h *Host) clock() {
 				h.witness.save(h.log)
 			}
 			h.stirAll(func(*Group) bool { return true })
+			h.noteService()
 		}
 	}
 }

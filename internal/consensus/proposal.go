@@ -132,6 +132,17 @@ func (ps *proposals) hurry(deadline int64) {
 	}
 }
 
+// postpone puts off the deadlines that have not been hurried.
+func (ps *proposals) postpone(now, deadline int64) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for _, p := range ps.open {
+		if p.deadline > now+settleTicks {
+			p.deadline = deadline
+		}
+	}
+}
+
 func (ps *proposals) expire(now int64) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()

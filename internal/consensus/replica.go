@@ -252,7 +252,11 @@ func (r *replica) persist(m *pb.Message) {
 func (r *replica) publish() {
 	s, before := r.raft.BasicStatus(), r.status
 	r.status = status{Group: r.group.ID(), Replica: r.id, Term: s.GetTerm(), Lead: replicaID(s.Lead), Commit: s.GetCommit()}
+	r.status.Frozen = r.frozen()
 	r.group.status.Store(new(r.status))
+	if r.status.Frozen != before.Frozen {
+		r.host.news.raise()
+	}
 	if r.status.Term == before.Term && r.status.Lead == before.Lead {
 		return
 	}

@@ -13,6 +13,12 @@ import (
 // own messages are slow.
 func (r *replica) tick() {
 	r.watchForwarding()
+	if r.status.Frozen != r.frozen() {
+		r.publish()
+	}
+	if r.vouched() && r.host.leadersWord(r.group.ID()).Frozen { // so it has parked what it was sent
+		r.group.proposals.postpone(r.now, r.now+forwardTicks)
+	}
 	r.group.proposals.expire(r.now)
 	r.group.askAgain()
 	if r.freeze != nil && r.now-r.freeze.used > imageTicks {

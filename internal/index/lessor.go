@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,7 @@ type lessor struct {
 	holders map[shard.Holder]*tenant
 	wanted  map[branch.ID]int // the number of writes that wait for a recall
 	pruned  time.Time
+	vacant  atomic.Uint64 // the term of Raft in which the shard is known to have no lease
 }
 
 type tenant struct {
@@ -90,7 +92,7 @@ func (r *replica) lost(req *renewRequest) []Recall {
 	defer now.Close()
 	return slices.DeleteFunc(slices.Clone(req.Check), func(c Recall) bool {
 		b := now.Branch(c.Branch)
-		return c.Follows || b.Holds(shard.Lease{Branch: c.Branch, Holder: req.Holder, Granted: branch.Version(c.Lease)})
+		return b.Holds(shard.Lease{Branch: c.Branch, Holder: req.Holder, Granted: branch.Version(c.Lease), Follows: c.Follows})
 	})
 }
 
@@ -135,6 +137,7 @@ var grantLease = onLeader("grant", func(r *replica, ctx context.Context, lease *
 		return nil, branch.ErrBusy.Withf("a write to the branch is waiting for a lease to end")
 	}
 	result, err := r.propose(ctx, shard.Command{Grant: lease})
+	r.lessor.vacant.Store(0)
 	now := r.applied()
 	defer now.Close()
 	leases := slices.DeleteFunc(slices.Clone(now.Branch(lease.Branch).Leases), func(l shard.Lease) bool { return l.Follows })

@@ -118,6 +118,9 @@ type pruneRequest struct {
 
 var prune = onLeader("prune", func(r *replica, ctx context.Context, req *pruneRequest) (*struct{}, error) {
 	r.reigning() // so that a quiet shard's first write does not wait for it
+	if err := r.endLapsed(ctx); err != nil {
+		return nil, err
+	}
 	now := r.applied()
 	var commands []shard.Command
 	if req.Horizon != 0 {

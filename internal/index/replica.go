@@ -175,9 +175,14 @@ func (m *method[Req, Resp]) call(ctx context.Context, x *Index, id branch.ShardI
 }
 
 func (m *method[Req, Resp]) callLeader(ctx context.Context, x *Index, id branch.ShardID, req *Req) (*Resp, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := x.host.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return m.remote.Call(ctx, x.host, GroupOf(id), req)
+}
+
+// Served returns for how much of the last while a shard is known to have been taking commits.
+func (x *Index) Served(id branch.ShardID, while time.Duration) time.Duration {
+	return x.host.Served(GroupOf(id), while)
 }
 
 // replica returns nil if this node has no copy of the shard.

@@ -85,7 +85,7 @@ func (n *node) Log(ctx context.Context, r api.LogRequest) (api.LogReply, error) 
 		return reply, err
 	}
 	reply.Last = uint64(target.LastMerge)
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := n.host.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	err = n.manifest.Log(ctx, target.Handle(), branch.MergeID(r.Before), func(e manifest.Entry) bool {
 		switch {

@@ -14,7 +14,7 @@ func (n *node) AddHost(ctx context.Context, r api.HostRequest) error {
 	if !validName(r.Name) || r.URL == "" {
 		return branch.ErrInvalid.Withf("a row host needs a URL, and a name of up to 200 letters, digits and _ . / : @ + = -")
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := n.host.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return n.router.Add(ctx, r.Name, r.URL)
 }
@@ -88,7 +88,7 @@ func (n *node) archiveHost(ctx context.Context, r api.HostRequest) error {
 }
 
 func (n *node) moveHost(ctx context.Context, r api.HostRequest, to manifest.HostState) (branch.HostID, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := n.host.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if err := n.manifest.Sync(ctx); err != nil {
 		return 0, err

@@ -13,7 +13,7 @@ func (n *node) AcceptLoss(ctx context.Context, r api.AcceptLossRequest) error {
 	if err := checkNames(r.Branches); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := n.host.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	_, err := n.manifest.Do(ctx, manifest.Command{Request: manifest.NewRequest(r.RequestID, r), AcceptLoss: r.Branches})
 	return err

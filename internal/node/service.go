@@ -19,7 +19,7 @@ func (n *node) Fork(ctx context.Context, r api.ForkRequest) (api.ForkReply, erro
 	if err := cmp.Or(checkFork(r), n.plain.Ready(ctx)); err != nil {
 		return api.ForkReply{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := n.host.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	from := cmp.Or(r.From, branch.MainName)
 	made, err := n.forkIfAdmitted(ctx, manifest.NewRequest(r.RequestID, r), from, manifest.Fork{
@@ -72,7 +72,7 @@ func (n *node) Renew(ctx context.Context, r api.RenewRequest) error {
 	if err := cmp.Or(checkNames(r.Branches), checkTTL(r.TTLSeconds)); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := n.host.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	_, err := n.manifest.Do(ctx, manifest.Command{
 		Request: manifest.NewRequest(r.RequestID, r),
@@ -86,7 +86,7 @@ func (n *node) Discard(ctx context.Context, r api.DiscardRequest) error {
 	if err := checkNames(r.Branches); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := n.host.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return n.reclaimer.Discard(ctx, manifest.NewRequest(r.RequestID, r), r.Branches, r.Descendants)
 }
@@ -124,7 +124,7 @@ func (n *node) Diff(ctx context.Context, r api.DiffRequest) (api.DiffReply, erro
 
 // readManifest runs fn on a state that includes every call acknowledged so far.
 func (n *node) readManifest(ctx context.Context, fn func(*manifest.State) error) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := n.host.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	err := n.manifest.Sync(ctx)
 	if err == nil {

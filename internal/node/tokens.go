@@ -17,7 +17,7 @@ func (n *node) CreateToken(ctx context.Context, r api.TokenRequest) (reply api.T
 	if err := checkToken(r); err != nil {
 		return reply, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := n.host.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	request := manifest.NewRequest(r.RequestID, r)
 	var outcome manifest.Outcome
@@ -71,7 +71,7 @@ func (n *node) RevokeToken(ctx context.Context, r api.TokenRequest) error {
 	if r.Name == "" {
 		return branch.ErrInvalid.Withf("name the token to revoke")
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := n.host.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	_, err := n.manifest.Do(ctx, manifest.Command{Request: manifest.NewRequest(r.RequestID, r), RevokeToken: r.Name})
 	return err

@@ -94,6 +94,14 @@ func (ds databases) Create(ctx context.Context, owner *branch.View, create *pg.C
 	if errors.Is(err, branch.ErrExists) {
 		return sqlstate.Errorf(sqlstate.DuplicateDatabase, "database %q already exists", database.Name)
 	}
+	return admitDoubt(err)
+}
+
+// admitDoubt gives a change whose outcome is unknown the code of a commit that is.
+func admitDoubt(err error) error {
+	if errors.Is(err, branch.ErrUndecided) {
+		return sqlstate.Hinted(sqlstate.Errorf(sqlstate.OutcomeUnknown, "%v", err), "Look in pg_database once the cluster answers.")
+	}
 	return err
 }
 
@@ -126,7 +134,7 @@ func (ds databases) Drop(ctx context.Context, owner, current *branch.View, drop 
 			return sqlstate.Errorf(sqlstate.InUse, "database %q is being accessed by other users", drop.Dbname)
 		}
 	}
-	return ds.door.config.Databases.Drop(ctx, view.Branch)
+	return admitDoubt(ds.door.config.Databases.Drop(ctx, view.Branch))
 }
 
 // Others are the cluster's other doors.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tinedb/tine/internal/branch"
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -17,6 +18,7 @@ type follower struct {
 	held     map[uint64]bool // true once Edited has been called for it
 	asking   chan struct{}   // closed once the call for the next has ended
 	leaving  sync.WaitGroup
+	standing atomic.Uint64 // latest, until it is recalled; for the tenancy to check
 }
 
 func (f *follower) stands() bool { return f.latest > f.recalled && f.term.left() > 0 }
@@ -48,6 +50,7 @@ func (c *Cache) askToFollow() (granted bool) {
 		go c.unfollow(tenancy.holder, *id)
 	case *id > f.recalled: // or its recall has overtaken it
 		f.latest, f.term, f.held[*id] = *id, term, false
+		f.standing.Store(*id)
 	}
 	return err == nil
 }
@@ -59,6 +62,7 @@ func (c *Cache) catchUp(holder, id uint64) {
 		begun, f.held[id] = f.held[id], true
 		if holder == c.tenancy.holder { // or the number may be another shard's
 			f.recalled = max(f.recalled, id)
+			f.standing.CompareAndSwap(id, 0)
 		}
 	})
 	if begun {
@@ -79,6 +83,7 @@ func (c *Cache) stopFollowing() {
 	}
 	clear(f.held)
 	f.latest = 0
+	f.standing.Store(0)
 }
 
 // unfollow saves writers from waiting for the term to run out.

@@ -47,7 +47,7 @@ type tenancy struct {
 	stop   context.CancelFunc
 
 	// checked are the leases that the shard has vouched for since its number last changed. Only renew uses it.
-	checked map[branch.ID]uint64
+	checked, checkedFollows map[branch.ID]uint64
 	// heard are the last reply's recalls, likewise.
 	heard []filewire.Recall
 
@@ -69,7 +69,7 @@ func (h *Host) join(c *Cache) *tenancy {
 	ctx, stop := context.WithCancel(context.Background())
 	t := &tenancy{
 		holder: filewire.NewSecret(), shard: shard, begun: make(chan struct{}), stop: stop,
-		caches: map[branch.ID]*Cache{id: c}, barred: map[branch.ID]bool{}, checked: map[branch.ID]uint64{},
+		caches: map[branch.ID]*Cache{id: c}, barred: map[branch.ID]bool{}, checked: map[branch.ID]uint64{}, checkedFollows: map[branch.ID]uint64{},
 	}
 	h.tenancies[shard] = append(h.tenancies[shard], t)
 	go h.renew(ctx, t)
@@ -131,8 +131,13 @@ func (h *Host) renewOnce(ctx context.Context, t *tenancy, after uint64) uint64 {
 		if lease := c.lease.latest.Load(); c.term.Load() != nil && t.checked[id] != lease && len(request.Check) < filewire.MaxCheck {
 			request.Check = append(request.Check, filewire.Recall{Branch: id, Lease: lease})
 		}
+		if lease := c.follower.standing.Load(); lease != 0 && t.checkedFollows[id] != lease && len(request.Check) < filewire.MaxCheck {
+			request.Check = append(request.Check, filewire.Recall{Branch: id, Lease: lease, Follows: true})
+		}
 	}
-	maps.DeleteFunc(t.checked, func(id branch.ID, _ uint64) bool { return t.caches[id] == nil })
+	left := func(id branch.ID, _ uint64) bool { return t.caches[id] == nil }
+	maps.DeleteFunc(t.checked, left)
+	maps.DeleteFunc(t.checkedFollows, left)
 	h.mu.Unlock()
 	if session.Cluster == nil {
 		return 0
@@ -143,16 +148,19 @@ func (h *Host) renewOnce(ctx context.Context, t *tenancy, after uint64) uint64 {
 		return 0
 	}
 	// Recalls come first: the new term is not for what they end.
-	h.tell(t, reply.Lost, (*Cache).lose)
+	h.tell(t, slices.DeleteFunc(reply.Lost, func(l filewire.Recall) bool { return l.Follows && slices.Contains(t.heard, l) }), (*Cache).lose)
 	h.tell(t, reply.Recalls, (*Cache).recall)
 	for _, lease := range request.Check {
-		if !lease.Follows {
+		if lease.Follows {
+			t.checkedFollows[lease.Branch] = lease.Lease
+		} else {
 			t.checked[lease.Branch] = lease.Lease
 		}
 	}
 	t.heard = reply.Recalls
 	if reply.Seq != after {
 		clear(t.checked)
+		clear(t.checkedFollows)
 	}
 	current := t.term.Load()
 	if current == nil || current.left() <= 0 {

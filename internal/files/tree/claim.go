@@ -41,6 +41,12 @@ func rivals(r index.Reader, request *filewire.ClaimRequest) []index.Record {
 	})
 }
 
+// lapsed counts only the time in which a claim could have been renewed, which takes a commit.
+func (t *Tree) lapsed(view *branch.View, claim index.Record) bool {
+	age := time.Since(time.Unix(0, claim.Entry.Modified)).Abs()
+	return t.index.Served(view.Shard, age) > filewire.ClaimTerm
+}
+
 // Claim takes, renews, drops or probes a claim.
 func (t *Tree) Claim(ctx context.Context, view *branch.View, request *filewire.ClaimRequest) (outcome filewire.ClaimOutcome, err error) {
 	verb, claim := request.Verb, request.Claim
@@ -49,9 +55,7 @@ func (t *Tree) Claim(ctx context.Context, view *branch.View, request *filewire.C
 	}
 	err = t.index.Update(ctx, view, index.WriteOptions{Passes: true}, func(txn index.Txn) error {
 		held, others := heldAt(txn, claim), rivals(txn, request)
-		live := slices.IndexFunc(others, func(other index.Record) bool {
-			return time.Since(time.Unix(0, other.Entry.Modified)).Abs() <= filewire.ClaimTerm
-		})
+		live := slices.IndexFunc(others, func(other index.Record) bool { return !t.lapsed(view, other) })
 		outcome = filewire.ClaimFree
 		switch {
 		case held == "" && (verb == filewire.RenewClaim || verb == filewire.DropClaim):

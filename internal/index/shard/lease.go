@@ -59,3 +59,11 @@ func (s *step) release(l *Lease) {
 		s.save(l.Branch, &b)
 	}
 }
+
+// Leases returns those of all the shard's branches.
+func (s State) Leases() (leases []Lease) {
+	for _, value := range s.between(branches.key(), end(branches.key())) {
+		leases = append(leases, decode[Branch](value).Leases...)
+	}
+	return leases
+}

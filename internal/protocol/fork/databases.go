@@ -2,6 +2,9 @@ package fork
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"time"
 
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
@@ -25,6 +28,8 @@ func (d Databases) Create(ctx context.Context, database branch.Database, from *b
 }
 
 func (d Databases) create(ctx context.Context, create manifest.CreateDatabase, from *branch.View) error {
+	ctx, cancel := d.outlasting(ctx)
+	defer cancel()
 	request := manifest.NewRequest("", create.Database)
 	_, err := retry.WhileBusy(ctx, func() (manifest.Outcome, error) {
 		cut, err := d.Take(ctx, from)
@@ -32,15 +37,38 @@ func (d Databases) create(ctx context.Context, create manifest.CreateDatabase, f
 			return manifest.Outcome{}, err
 		}
 		create.Cut = cut
-		return d.manifest.Do(ctx, manifest.Command{Request: request, CreateDatabase: &create})
+		return d.decide(ctx, manifest.Command{Request: request, CreateDatabase: &create})
 	})
 	return err
 }
 
 // Drop implements branch.Databases.
 func (d Databases) Drop(ctx context.Context, id branch.ID) error {
-	_, err := d.manifest.Do(ctx, manifest.Command{DropDatabase: id})
+	ctx, cancel := d.outlasting(ctx)
+	defer cancel()
+	_, err := d.decide(ctx, manifest.Command{DropDatabase: id})
 	return err
+}
+
+const decideTimeout = 10 * time.Second
+
+// outlasting replaces a statement's deadline with one that waits for a backup.
+func (d Databases) outlasting(statement context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := d.host.WithTimeout(context.WithoutCancel(statement), decideTimeout)
+	stop := context.AfterFunc(statement, func() {
+		if errors.Is(statement.Err(), context.Canceled) {
+			cancel()
+		}
+	})
+	return ctx, func() { stop(); cancel() }
+}
+
+func (d Databases) decide(ctx context.Context, command manifest.Command) (manifest.Outcome, error) {
+	outcome, err := d.manifest.Do(ctx, command)
+	if errors.Is(err, branch.ErrUnavailable) {
+		err = fmt.Errorf("%w: %w", branch.ErrUndecided, err)
+	}
+	return outcome, err
 }
 
 // takeWithDatabases returns a cut of a branch, and what makes its forks inherit its databases as of the same instant.

@@ -95,7 +95,7 @@ func (m *Merger) attempt(call context.Context, r Request, do work) (*manifest.Me
 	}
 
 	step("concluding")
-	finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), concludeTimeout)
+	finishing, cancel := m.Host.WithTimeout(context.WithoutCancel(ctx), concludeTimeout)
 	defer cancel()
 	switch record, err = m.conclude(finishing, decision); {
 	case err != nil:

@@ -106,7 +106,7 @@ func (m *Mover) settle(ctx context.Context, from branch.ID) error {
 
 // conclude is settle for the call that asked for the move, which stands whatever becomes of that call.
 func (m *Mover) conclude(ctx context.Context, moved manifest.Branch) error {
-	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	ctx, cancel := m.Host.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	if err := m.settle(ctx, moved.Moved.From); err != nil {
 		return branch.ErrUnavailable.Withf("the %s of %q is decided, and its clients wait until it can be carried out: %v", moved.Moved.By, moved.Name, err)

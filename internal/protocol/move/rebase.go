@@ -74,14 +74,14 @@ func (m *Mover) attempt(ctx context.Context, asked manifest.Rebase, options merg
 	if err := m.decide(ctx, heir, deciding, record, err); err != nil {
 		return manifest.Outcome{}, err
 	}
-	finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), decideTimeout)
+	finishing, cancel := m.Host.WithTimeout(context.WithoutCancel(ctx), decideTimeout)
 	defer cancel()
 	return m.Manifest.Do(finishing, manifest.Command{Request: rebase.Request})
 }
 
 // decide ends an attempt, given what whileHeld has returned. A merge that was refused becomes the request's outcome.
 func (m *Mover) decide(ctx context.Context, heir manifest.Branch, deciding bool, record *manifest.Merge, err error) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), decideTimeout)
+	ctx, cancel := m.Host.WithTimeout(context.WithoutCancel(ctx), decideTimeout)
 	defer cancel()
 	switch {
 	case deciding && err == nil:

@@ -15,7 +15,7 @@ const decideTimeout = 10 * time.Second
 
 // Reset moves a handle to a new fork of a snapshot.
 func (m *Mover) Reset(ctx context.Context, request *manifest.Request, reset manifest.Reset, snapshot string) (manifest.Branch, error) {
-	deciding, cancel := context.WithTimeout(ctx, decideTimeout)
+	deciding, cancel := m.Host.WithTimeout(ctx, decideTimeout)
 	defer cancel()
 	outcome, err := retry.WhileBusy(deciding, func() (outcome manifest.Outcome, _ error) {
 		view, err := m.find(deciding, reset.Name)
