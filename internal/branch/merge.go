@@ -48,6 +48,10 @@ type Merge struct {
 	Reclaim    Reclaim
 	// Untouched says that no merge has written to Source itself, so that it has no records.
 	Untouched bool
+	// Unmerged says that no merge has taken any of Source's own writes anywhere.
+	Unmerged bool
+	// Rebasing says that Target is an heir: a new fork of main, which is to take Source's place under its programs.
+	Rebasing bool
 	// Unrecorded says that the sides share work by way of a release before 0.6.0, which stored no pasts.
 	Unrecorded bool
 

@@ -2,6 +2,8 @@ package index
 
 import (
 	"context"
+	"iter"
+	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index/shard"
@@ -23,30 +25,53 @@ func (x *Index) Between(ctx context.Context, a, b *branch.View, space Space, vis
 	if err != nil {
 		return false, err
 	}
-	atA, atB := *end, shard.Latest
-	layer := func(view *branch.View, since, at branch.Version) (bool, error) {
-		if view.ReadOnly || since == at {
-			return true, nil
+	for part := range apart(a, *end, b) {
+		if part.view.Branch == branch.Main {
+			return x.MainChanges(ctx, space, part.after, part.through, func(key string, _ branch.Version) bool { return visit(key) })
 		}
-		if view.Branch == branch.Main {
-			return x.MainChanges(ctx, space, since, at, func(key string, _ branch.Version) bool { return visit(key) })
-		}
-		records, err := x.WrittenBetween(ctx, view, since, at, space)
-		for _, record := range records {
-			if !visit(record.Key) {
-				return false, nil
-			}
-		}
-		return err == nil, err
-	}
-	for a.Branch != b.Branch {
-		if a.Branch < b.Branch { // ids rise, so the greater is not the other's ancestor
-			a, b, atA, atB = b, a, atB, atA
-		}
-		if complete, err := layer(a, 0, atA); !complete {
+		records, err := x.WrittenBetween(ctx, part.view, part.after, part.through, space)
+		if err != nil || slices.ContainsFunc(records, func(record Record) bool { return !visit(record.Key) }) {
 			return false, err
 		}
-		a, atA = a.Parent, a.Cut.Index
 	}
-	return layer(a, min(atA, atB), max(atA, atB))
+	return true, nil
+}
+
+// Apart returns, in order, all the keys in which a cut of one branch may differ from another branch as it is now.
+func (x *Index) Apart(ctx context.Context, a branch.Instant, b *branch.View, space Space) (keys []string, _ error) {
+	for part := range apart(a.View, a.Cut.Index, b) {
+		records, err := x.WrittenBetween(ctx, part.view, part.after, part.through, space)
+		if err != nil {
+			return nil, err
+		}
+		for _, record := range records {
+			keys = append(keys, record.Key)
+		}
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys), nil
+}
+
+// stretch is what one branch has written between two of its versions.
+type stretch struct {
+	view           *branch.View
+	after, through branch.Version
+}
+
+// apart yields what only one of two lineages has: a's up to a version, or b's. Main's comes last.
+func apart(a *branch.View, atA branch.Version, b *branch.View) iter.Seq[stretch] {
+	return func(yield func(stretch) bool) {
+		visit := func(s stretch) bool { return s.view.ReadOnly || s.after == s.through || yield(s) }
+		atB := shard.Latest
+		for a.Branch != b.Branch {
+			if a.Branch < b.Branch { // ids rise, so the greater is not the other's ancestor
+				a, b, atA, atB = b, a, atB, atA
+			}
+			if !visit(stretch{a, 0, atA}) {
+				return
+			}
+			a, atA = a.Parent, a.Cut.Index
+		}
+		visit(stretch{a, min(atA, atB), max(atA, atB)})
+	}
 }

@@ -105,6 +105,8 @@ func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 	default:
 		s.findParts(plan, now(plan.Target).Cuts())
 		plan.Untouched = s.receipts.of[plan.Source.Branch] == nil
+		plan.Unmerged = s.receipts.holders[plan.Source.Branch] == nil
+		plan.Rebasing = s.heirs[plan.Target.Branch] != nil
 		s.findDoubts(plan)
 		s.findSchemas(plan)
 		s.findCandidates(plan)

@@ -104,7 +104,8 @@ func (t *Tree) Write(n *Node, w Write) error {
 	}
 	// The kernel has put an overwrite into its pages already, so readers may see that one while it waits, here or in the kernel's queue.
 	shown, before := n.Paged && !w.Paged && !w.Appends && w.Offset < n.File.Size, t.cache
-	now, err := t.admit(k)
+	refills := n.refills
+	now, err := t.admitTo(n, k)
 	if err != nil {
 		if w.Paged && n.Links > 0 {
 			t.dropped = err
@@ -112,15 +113,14 @@ func (t *Tree) Write(n *Node, w Write) error {
 		return err
 	}
 	switch {
-	case n.lost:
-		return filewire.ErrStale
 	case shown && (t.cache != before || t.arriving) && t.movedBy == branch.Reset && n.Links > 0:
 		return filewire.ErrStale // to drop it silently would let the rest of a long call land
-	case w.Paged && n.Unsettled > 0: // the page is of contents that a move has replaced
-		if t.movedBy == branch.Rebase {
-			t.dropped = filewire.ErrStale
+	case w.Paged && (n.Unsettled > 0 || n.refills != refills): // the page is of contents that a move has replaced
+		if t.movedBy != branch.Rebase {
+			return nil
 		}
-		return nil
+		t.dropped = filewire.ErrStale
+		return t.dropped // the kernel keeps it for the file's next msync or fsync
 	case w.Appends && n.Resized:
 		w.Offset = n.File.Size
 	}
@@ -138,7 +138,7 @@ func (t *Tree) Allocate(n *Node, r filewire.Range, punch, grow bool) error {
 	if grow && end > filewire.MaxSize {
 		return filewire.ErrTooLarge
 	}
-	now, err := t.admit(ordinary)
+	now, err := t.admitTo(n, ordinary)
 	if err != nil || !punch && !grow {
 		return err
 	}

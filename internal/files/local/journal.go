@@ -66,7 +66,6 @@ func (n *Node) Code(c *journal.Coder) {
 	if c.Reads && !n.shared {
 		n.File = new(*n.File)
 	}
-	journal.List(c, (*[]uint64)(&n.aliases), func(inode *uint64) { journal.Ints(c, inode) })
 	journal.List(c, &n.falseNames, func(name *string) { c.Strings(name) })
 	journal.List(c, &n.names, func(e **entry) {
 		if c.Reads {

@@ -19,7 +19,7 @@ import (
 // When its handle moves, the Tree becomes the new branch's, in place and at one instant. It drops what it has not sent, and compares with the new
 // branch only the directories that may differ: those that the door names, and those with unsent changes. So the kernel keeps all else that it knows.
 //
-// A file that has the same name in both, and is the same by filewire.Aliases, stays the same node, with the new contents. Any other is as if removed, or made.
+// A file that has the same name and number in both stays the same node, with the new contents. Any other is as if removed, or made.
 
 // orphanGrace gives the kernel time to forget the files that a move has removed. It keeps only those that are in use.
 const orphanGrace = 100 * time.Millisecond
@@ -180,7 +180,7 @@ func (p *passage) arrive() {
 	p.renew(t.root, p.reply.Taken.Root)
 	for _, dir := range dirs {
 		for name, e := range dir.dir.entries {
-			if file := p.find(dir, name); file != nil && p.survives(e.node, file, e.path()) {
+			if file := p.find(dir, name); file != nil && survives(e.node, file) {
 				p.renew(e.node, file)
 			} else {
 				p.remove(e.node)
@@ -215,15 +215,14 @@ func (t *Tree) dropUnsent() {
 }
 
 // survives reports whether a node is to stand for what the new branch has under its name.
-func (p *passage) survives(n *Node, file *filewire.File, path string) bool {
-	switch {
-	case n.File.Mode.Type() != file.Mode.Type() || n.File.Target != file.Target:
+func survives(n *Node, file *filewire.File) bool {
+	if !n.File.Outlasts(file) {
 		return false
-	case n.Links > 1 || file.Links != nil: // if any of its names differs, each is in a directory that is compared
-		differs := func(e *entry) bool { return !slices.Contains(file.Links, e.path()) }
-		return n.aliases.Match(n.File, file, path) && n.Links == len(file.Links) && !slices.ContainsFunc(n.names, differs)
+	} else if n.Links <= 1 && file.Links == nil {
+		return true
 	}
-	return n.aliases.Match(n.File, file, path) || p.reply.Move == branch.Rebase && sameContents(n, file)
+	// If any of its names differs, each is in a directory that is compared.
+	return n.Links == len(file.Links) && !slices.ContainsFunc(n.names, func(e *entry) bool { return !slices.Contains(file.Links, e.path()) })
 }
 
 func sameContents(n *Node, file *filewire.File) bool {
@@ -238,14 +237,10 @@ func (p *passage) renew(n *Node, file *filewire.File) {
 	}
 	if n.File.Mode.IsRegular() && !sameContents(n, file) {
 		p.note(n).Pages = true
+		n.refills++
 	} else if !reflect.DeepEqual(shown(*n.File), shown(*file)) {
 		p.note(n)
 	}
-	if p.linked[n.File.Inode] == n {
-		delete(p.linked, n.File.Inode)
-		p.linked[file.Inode] = n
-	}
-	n.aliases.Note(n.File, file)
 	n.File, n.base, n.drafts, n.shared, n.inherited = file, file, nil, true, p.pristine
 	p.noted.Note(n)
 	p.recordDrafts(n)

@@ -50,7 +50,7 @@ func (t *Tree) Make(dir *Node, name string, file filewire.File, thread uint32) (
 	if err := t.list(dir); err != nil {
 		return nil, err
 	}
-	now, err := t.admit(k)
+	now, err := t.admitTo(dir, k)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +85,7 @@ func (t *Tree) Link(n, dir *Node, name string) error {
 	if err := t.list(dir); err != nil {
 		return err
 	}
-	now, err := t.admit(ordinary)
+	now, err := t.admitTo(n, ordinary)
 	if err != nil {
 		return err
 	}

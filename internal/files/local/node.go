@@ -25,10 +25,10 @@ type Node struct {
 	shared     bool     // File is a listing's, and must be copied before a change
 	inherited  bool     // base is an ancestor's, which is kept for as long as the branch
 	dirty      bool     // the open batch will send its attributes
-	lost       bool     // a rebase has removed it, and so it takes no writes, which would not have been lost without that
+	lost       bool     // a rebase has removed it, and so it takes no change; see admitTo
 	preserved  bool     // it has a scratch file, which the journal keeps
 	falseNames []string // that the kernel may have in it, while it is unsettled
-	aliases    filewire.Aliases
+	refills    int      // how many moves have given it other contents
 	lookups    uint64
 	names      []*entry // those in listed directories
 	dir        *directory
@@ -175,7 +175,7 @@ func (t *Tree) Set(n *Node, a Attributes, thread uint32) error {
 	if a.Size != nil && *a.Size > filewire.MaxSize {
 		return filewire.ErrTooLarge
 	}
-	now, err := t.admit(k)
+	now, err := t.admitTo(n, k)
 	if err != nil {
 		return err
 	}
@@ -210,7 +210,7 @@ func (t *Tree) Set(n *Node, a Attributes, thread uint32) error {
 
 // SetXattr changes one extended attribute.
 func (t *Tree) SetXattr(n *Node, change *filewire.Xattr) error {
-	now, err := t.admit(ordinary)
+	now, err := t.admitTo(n, ordinary)
 	if err != nil {
 		return err
 	}

@@ -227,3 +227,12 @@ func (t *Tree) admit(k kind) (now int64, err error) {
 		t.wait()
 	}
 }
+
+// admitTo is admit for a change of one node. If a rebase has taken that away, perhaps during the wait, the change would be lost with it.
+// It is refused as stale, after which the kernel makes a call by path again, on whatever has that path now.
+func (t *Tree) admitTo(n *Node, k kind) (now int64, err error) {
+	if now, err = t.admit(k); err == nil && n.lost {
+		return 0, filewire.ErrStale
+	}
+	return now, err
+}

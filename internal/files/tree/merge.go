@@ -1,11 +1,11 @@
 package tree
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -32,16 +32,17 @@ func sameAttributes(a, b *index.Entry) bool {
 
 // Land writes a merge's records, sets the times of the directories that gain or
 // lose a name, and reports each record that breaks an invariant of the tree.
-func Land(txn index.Txn, records []index.Record) []branch.Conflict {
+// Unused are those of the records' NewNumbers that the tree is known not to have.
+func Land(txn index.Txn, records []index.Record, unused map[uint64]bool) []branch.Conflict {
 	if len(records) == 0 {
 		return nil
 	}
-	txn.Put(index.Files, writtenKey, &index.Entry{})
+	MarkWritten(txn)
 	replaced := make([]index.Record, len(records))
 	for i, record := range records {
 		replaced[i] = txn.Get(index.Files, record.Key)
 	}
-	records = renumber(records, replaced)
+	records = renumber(records, replaced, unused)
 	// The tree is judged only once it is whole: a subdirectory's times lie among its parent's entries.
 	for i, record := range records {
 		txn.Land(index.Files, record.Key, record.Entry, record.Origin)
@@ -65,41 +66,6 @@ func Land(txn index.Txn, records []index.Record) []branch.Conflict {
 		}
 	}
 	return conflicts
-}
-
-// renumber keeps inode numbers unique in the merged tree. The target may have
-// renamed a file that the source renamed too, so a file keeps its number only if
-// the merge takes that number out of the target, and leaves it to no other file. A directory that both sides
-// have keeps the target's, since programs may be working in it.
-func renumber(records, replaced []index.Record) []index.Record {
-	freed, landing := map[uint64]bool{}, map[uint64]bool{}
-	had, salt := map[string]uint64{}, filewire.NewSecret()
-	stays := map[uint64]string{} // the first name of the file that keeps a number where it is
-	for i, record := range records {
-		freed[inode(replaced[i].Entry)], landing[inode(record.Entry)] = true, true
-		had[Path(record.Key)] = inode(replaced[i].Entry)
-		if record.Entry != nil && record.Entry.Inode == inode(replaced[i].Entry) {
-			stays[record.Entry.Inode] = PathsOf(Path(record.Key), record.Entry)[0]
-		}
-	}
-	records = slices.Clone(records)
-	for i, record := range records {
-		if record.Entry == nil || Path(record.Key) == "" {
-			continue
-		}
-		entry, theirs := *record.Entry, replaced[i].Entry
-		switch path := PathsOf(Path(record.Key), &entry)[0]; {
-		case freed[entry.Inode] && cmp.Or(stays[entry.Inode], path) == path:
-		case isDir(&entry) && isDir(theirs) && !landing[theirs.Inode]:
-			entry.Inode = theirs.Inode
-		case filewire.Derived(had[path], entry.Inode, path) && !landing[had[path]]: // an earlier merge brought the same file here
-			entry.Inode = had[path]
-		default:
-			entry.Inode = filewire.DeriveInode(entry.Inode, path, salt)
-		}
-		records[i].Entry = &entry
-	}
-	return records
 }
 
 // flaw says what is wrong with the merged tree in which ours has replaced theirs.
@@ -149,3 +115,38 @@ func Describe(entry *index.Entry) json.RawMessage {
 	}{entry.Mode.String(), entry.Size, time.Unix(0, entry.Modified).UTC(), entry.Target, entry.Links})
 	return described
 }
+
+// KeepDirTimes is for the same two trees as KeepNumbers, and follows it. A directory has its old times if it lists what it did, and otherwise later ones.
+func KeepDirTimes(txn index.Txn, old index.Reader, keys []string) {
+	differs := map[string]bool{}
+	for _, key := range keys {
+		if key = strings.TrimSuffix(key, "\x00"); !Mergeable(key) { // the root's own key has no name to end in
+			key = Key("")
+		}
+		path := Path(key)
+		dir, _ := filewire.Split(path)
+		differs[dir] = differs[dir] || inode(get(txn, path)) != inode(get(old, path))
+		if _, met := differs[path]; !met {
+			differs[path] = false
+		}
+	}
+	now := time.Now().UnixNano()
+	for dir, changed := range differs {
+		is, was := stat(txn, dir), stat(old, dir)
+		var times *index.Entry
+		switch {
+		case !isDir(is) || !isDir(was):
+		case changed && is.Modified <= was.Modified:
+			times = &index.Entry{Modified: now, Changed: now}
+		case !changed && sameAttributes(is, was) && (is.Modified != was.Modified || is.Changed != was.Changed):
+			times = &index.Entry{Modified: was.Modified, Changed: was.Changed}
+		}
+		if times != nil {
+			MarkWritten(txn)
+			txn.Put(index.Files, timesKey(dir), times)
+		}
+	}
+}
+
+// MarkWritten goes with each write of a merge to a tree.
+func MarkWritten(txn index.Txn) { txn.Put(index.Files, writtenKey, &index.Entry{}) }

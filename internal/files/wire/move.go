@@ -69,3 +69,14 @@ func (s Session) applyOnHandle(ctx context.Context, handle branch.ID, request Ap
 		s.latest.Store(uint64(next.Branch.Branch))
 	}
 }
+
+// Is reports whether two versions are of one file.
+func (f *File) Is(other *File) bool {
+	return other != nil && f.Inode == other.Inode && f.Mode.Type() == other.Mode.Type() && f.Target == other.Target
+}
+
+// Outlasts reports whether what a move has left at a file's path is still that file. A snapshot's directory
+// stands for any other of its path, so that programs can go on working in it. A file never changes its number.
+func (f *File) Outlasts(now *File) bool {
+	return f.Is(now) || now != nil && f.Mode.IsDir() && now.Mode.IsDir()
+}

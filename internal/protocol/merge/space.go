@@ -25,7 +25,6 @@ type Space struct {
 	under     func(name, prefix string) bool
 	describe  func(*index.Entry) json.RawMessage
 	same      func(ctx context.Context, a, b *index.Entry) (bool, error)
-	land      func(index.Txn, []index.Record) []branch.Conflict
 	blobs     *blob.Store
 	joinEntry func(base, ours, theirs *index.Entry, contents []byte) *index.Entry
 	joins     map[string]joinedText // by key; see remembering
@@ -54,7 +53,7 @@ func (s Space) remembering() Space {
 func Files(t *tree.Tree) Space {
 	return Space{
 		id: index.Files, store: branch.Files,
-		mergeable: tree.Mergeable, name: tree.Path, describe: tree.Describe, same: t.Same, land: tree.Land,
+		mergeable: tree.Mergeable, name: tree.Path, describe: tree.Describe, same: t.Same,
 		under: underPath, blobs: t.Blobs(), joinEntry: tree.Join,
 	}
 }
@@ -65,17 +64,18 @@ func Objects(b *bucket.Bucket) Space {
 		id: index.Objects, store: branch.Objects,
 		mergeable: func(string) bool { return true }, name: func(key string) string { return key },
 		under: strings.HasPrefix, describe: describeObject, same: b.Same, blobs: b.Blobs(), joinEntry: bucket.Join,
-		land: func(txn index.Txn, records []index.Record) []branch.Conflict {
-			now := time.Now().UnixNano()
-			for _, record := range records {
-				if record.Entry != nil { // the target's readers ask whether it has changed since they last saw it
-					record.Entry = new(*record.Entry)
-					record.Entry.Modified = now
-				}
-				txn.Land(index.Objects, record.Key, record.Entry, record.Origin)
-			}
-			return nil
-		},
+	}
+}
+
+// landObjects gives each the time of landing: the target's readers ask whether it has changed since they last saw it.
+func landObjects(txn index.Txn, records []index.Record) {
+	now := time.Now().UnixNano()
+	for _, record := range records {
+		if record.Entry != nil {
+			record.Entry = new(*record.Entry)
+			record.Entry.Modified = now
+		}
+		txn.Land(index.Objects, record.Key, record.Entry, record.Origin)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
@@ -23,18 +22,14 @@ import (
 // See journal/file-times.md.
 
 // timekeeper sets the times of one run of a merge, after its files have landed in the transaction.
+// Theirs is the tree that programs have been using, and ours the one whose changes come to it. In a rebase, that is main.
 type timekeeper struct {
-	*Merger
-	txn   index.Txn
-	plan  *branch.Merge
-	space Space
-	ours  index.Reader
-	// restate is told of each key that gets a new time and nothing else, before it does.
-	restate func(key string)
+	*landed
+	ours index.Reader
+	used func(read func(index.Reader) error) error // reads theirs, outside the transaction
 
-	replaced  map[string]*index.Entry // what the target had, at each key that has been written
-	made      map[string][]byte
-	worktrees map[string]*worktree // by each directory in them
+	replaced  map[string]*index.Entry // what theirs had, at each key that has been written
+	worktrees map[string]*worktree    // by each directory in them
 }
 
 // span has the oldest time that some files had in the source, and the newest that they have once landed.
@@ -42,30 +37,6 @@ type span struct{ oldest, newest int64 }
 
 // justNow stands for the time of landing, until that is known.
 const justNow = math.MaxInt64
-
-// land writes the outcome's records, and returns the conflicts in the result's shape.
-func (m *Merger) land(ctx context.Context, txn index.Txn, pasts *pasts, o *outcome) ([]branch.Conflict, error) {
-	plan, space := pasts.plan, pasts.space
-	if space.id != index.Files || plan.ID == 0 || len(o.landing) == 0 || len(o.Conflicts) > 0 {
-		return space.land(txn, o.landing), nil
-	}
-	t := timekeeper{Merger: m, txn: txn, plan: plan, space: space, made: o.made, replaced: map[string]*index.Entry{}, worktrees: map[string]*worktree{}}
-	for _, record := range o.landing {
-		t.replaced[record.Key] = t.merged(record.Key)
-	}
-	if conflicts := space.land(txn, o.landing); len(conflicts) > 0 {
-		return conflicts, nil
-	}
-	var failure error
-	t.restate = func(key string) { failure = cmp.Or(failure, pasts.restate(ctx, txn, key)) }
-	err := m.Index.ReadCut(ctx, plan.Source, plan.Layers[0], func(ours index.Reader) error {
-		t.ours = ours
-		return t.setTimes(ctx, o.landing)
-	})
-	return nil, cmp.Or(err, failure)
-}
-
-func (t *timekeeper) merged(key string) *index.Entry { return t.txn.Get(index.Files, key).Entry }
 
 // theirs returns what the target had before the merge.
 func (t *timekeeper) theirs(key string) *index.Entry {
@@ -75,11 +46,12 @@ func (t *timekeeper) theirs(key string) *index.Entry {
 	return t.merged(key)
 }
 
-func (t *timekeeper) setTimes(ctx context.Context, landing []index.Record) error {
+func (t *timekeeper) setTimes(ctx context.Context, keys []string) error {
+	t.worktrees = map[string]*worktree{}
 	var inputs []string
 	built := map[*worktree]span{} // the times of the untracked files that land in each
-	for _, record := range landing {
-		name, ours, theirs := tree.Path(record.Key), record.Entry, t.replaced[record.Key]
+	for _, key := range keys {
+		name, ours, theirs := tree.Path(key), t.merged(key), t.replaced[key]
 		if dir, inside := splitGit(name); inside == "index" {
 			if _, err := t.worktreeOf(ctx, dir); err != nil { // to be mended
 				return err
@@ -93,14 +65,14 @@ func (t *timekeeper) setTimes(ctx context.Context, landing []index.Record) error
 			return err
 		} else if w != nil && w.tracks(name) {
 			if !sameContents(ours, theirs) || ours.Modified < theirs.Modified {
-				inputs = append(inputs, record.Key)
+				inputs = append(inputs, key)
 			}
 			continue
 		}
 		landsAt := ours.Modified
 		// All that the target has built from the merge's contents is newer than what a revert restores.
 		if t.plan.Undo != nil && theirs != nil && !sameContents(ours, theirs) {
-			inputs, landsAt = append(inputs, record.Key), justNow
+			inputs, landsAt = append(inputs, key), justNow
 		}
 		for ; w != nil; w = w.outer {
 			built[w] = span{min(cmp.Or(built[w].oldest, ours.Modified), ours.Modified), max(built[w].newest, landsAt)}
@@ -131,7 +103,7 @@ func (t *timekeeper) setTimes(ctx context.Context, landing []index.Record) error
 // run again for any edit in the working tree. An edit that it misses is newer than what lands.
 func (t *timekeeper) hiddenInputs(ctx context.Context, w *worktree, built span) (keys []string, _ error) {
 	var submodules []string
-	err := t.Index.Read(ctx, t.plan.Target, func(target index.Reader) error {
+	err := t.used(func(target index.Reader) error {
 		keys, submodules = nil, nil
 		for _, entry := range w.merged.Entries {
 			key := tree.Key(filewire.Join(w.root, entry.Name))
@@ -188,12 +160,8 @@ func (t *timekeeper) renew(groups ...[]string) {
 	}
 }
 
-// rewrite changes nothing that anyone chose, so the version keeps its identity and later merges see no new write.
+// rewrite is restate, which also remembers what theirs had.
 func (t *timekeeper) rewrite(key string, entry *index.Entry) {
-	record := t.txn.Get(index.Files, key)
-	if _, written := t.replaced[key]; !written {
-		t.replaced[key], record.Origin = record.Entry, originOf(t.plan, record)
-		t.restate(key)
-	}
-	t.txn.Land(index.Files, key, entry, record.Origin)
+	t.replaced[key] = t.theirs(key)
+	t.restate(key, entry)
 }

@@ -184,9 +184,7 @@ func (t *timekeeper) mendIndex(w *worktree) {
 		mended = t.mendEntry(w, entry) || mended
 	}
 	if key, file := w.indexKey(), *w.merged.file; mended && file.Links == nil {
-		if _, lands := t.replaced[key]; !lands {
-			file.Inode = filewire.NewInode() // as git replaces it, and never writes it in place
-		}
+		file.Inode = filewire.NewInode() // as git replaces it, and never writes it in place
 		t.made[key] = w.merged.Bytes()
 		file.Size, file.Extents, file.Modified = int64(len(t.made[key])), nil, w.doubtFrom
 		t.rewrite(key, &file)

@@ -60,9 +60,8 @@ func (k kept) Code(c *journal.Coder) {
 	c.Strings(&n.path)
 	c.File(&n.file)
 	c.Errors(&n.failed, &n.voided)
-	journal.List(c, (*[]uint64)(&n.aliases), func(inode *uint64) { journal.Ints(c, inode) })
 	unborn, opened, drafted, locked := m.unborn[n], m.opened[n], n.draft != nil, n.locks != nil
-	c.Flags(&n.nameless, &n.reserved, &n.moved, &n.rebased, &n.removed, &n.preserved, &n.readable, &unborn, &opened, &drafted, &locked)
+	c.Flags(&n.nameless, &n.reserved, &n.moved, &n.removed, &n.preserved, &n.readable, &unborn, &opened, &drafted, &locked)
 	if c.Reads {
 		include(m.unborn, n, unborn)
 		include(m.opened, n, opened)

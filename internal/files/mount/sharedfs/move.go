@@ -22,7 +22,7 @@ func (m *FS) moved(by branch.Move, warned filecache.Ticket) {
 	}
 	go m.catchUp()
 	for _, n := range m.nodes {
-		n.moved, n.rebased = true, n.rebased || by == branch.Rebase
+		n.moved = true
 		m.note(n)
 	}
 	if by != branch.Reset {
@@ -59,36 +59,7 @@ func (m *FS) report(n *node, err error) error {
 	return err
 }
 
-// is reports whether a file at the node's path is the node's. A move may have given it another number.
+// is reports whether a file at the node's path is the node's.
 func (n *node) is(file *filewire.File) bool {
-	if same := sameFile(n.file, file); same || !n.moved || file == nil {
-		return same
-	}
-	alike := n.file.Mode.Type() == file.Mode.Type() && n.file.Target == file.Target && n.file.Size == file.Size && string(n.file.Seals) == string(file.Seals)
-	return n.aliases.Match(n.file, file, n.path) || n.rebased && alike
-}
-
-// renumber precedes a node's learning of a file.
-func (m *FS) renumber(n *node, file *filewire.File, asked filecache.Ticket) {
-	if !n.moved {
-		return
-	}
-	n.aliases.Note(n.file, file)
-	if m.inodes[n.file.Inode] == n {
-		delete(m.inodes, n.file.Inode)
-		m.inodes[file.Inode] = n
-	}
-	if asked >= m.movedAt { // or the file is the old branch's
-		n.moved, n.rebased = false, false
-	}
-}
-
-// findRenumbered learns the new numbers of open files, by which a door can then find them.
-func (m *FS) findRenumbered(nodes []*node) (err error) {
-	for _, n := range nodes {
-		if n.moved && !m.unborn[n] {
-			err = cmp.Or(err, m.lookAgain(n))
-		}
-	}
-	return err
+	return n.file.Is(file) || n.moved && n.file.Outlasts(file)
 }

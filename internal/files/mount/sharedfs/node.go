@@ -28,8 +28,7 @@ type node struct {
 	draft          *draft
 	busy           bool  // in a commit, so it may not be edited or opened
 	failed         error // why a draft was lost; stands until the last writer closes
-	moved, rebased bool  // the handle has been, since file was learned; see is
-	aliases        filewire.Aliases
+	moved          bool  // the handle has been, since file was learned; see is
 	voided         error // see noteSteppedOver
 	// A file that this mount removed lives on in scratch while it is open.
 	removed   bool
@@ -68,10 +67,6 @@ func (m *FS) known(path string, file *filewire.File) *node {
 	return nil
 }
 
-func sameFile(a, b *filewire.File) bool {
-	return b != nil && a.Inode == b.Inode && a.Mode.Type() == b.Mode.Type() && a.Target == b.Target
-}
-
 // learn takes in what a door said is at path, and returns its node.
 func (m *FS) learn(path string, file *filewire.File, asked filecache.Ticket) *node {
 	n := m.known(path, file)
@@ -105,7 +100,10 @@ func (m *FS) update(n *node, file *filewire.File, asked filecache.Ticket) {
 	if n.file != file || n.moved {
 		m.note(n)
 	}
-	m.renumber(n, file, asked)
+	if n.file.Inode != file.Inode && m.inodes[n.file.Inode] == n { // a directory, after a reset
+		delete(m.inodes, n.file.Inode)
+	}
+	n.moved = n.moved && asked < m.movedAt // the file is then the old branch's
 	n.file, n.asked = file, asked
 }
 

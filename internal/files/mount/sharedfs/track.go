@@ -1,7 +1,6 @@
 package sharedfs
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -115,7 +114,7 @@ func (m *FS) locate(nodes ...*node) error {
 	}
 	for in := branch.ID(0); in != m.cache.Branch.Branch; {
 		in = m.cache.Branch.Branch
-		if err := cmp.Or(m.findRenumbered(nodes), m.askWhere(nodes, in)); err != nil {
+		if err := m.askWhere(nodes, in); err != nil {
 			return err
 		}
 	}
