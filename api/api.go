@@ -112,6 +112,8 @@ type ForkRequest struct {
 	// MaxBytes is how much each fork may write to files and objects together, and how much to rows, within the nodes' own limits.
 	// The default is the parent's, or an equal share of the token's if that is less.
 	MaxBytes int64 `json:"max_bytes,omitempty"`
+	// FitTTL is as in RenewRequest.
+	FitTTL bool `json:"fit_ttl,omitempty"`
 }
 
 // ForkReply lists the new branches.
@@ -137,6 +139,9 @@ type RenewRequest struct {
 	RequestID  string   `json:"request_id,omitempty"`
 	Branches   []string `json:"branches"`
 	TTLSeconds float64  `json:"ttl_seconds"`
+	// FitTTL shortens a time to live to what the token allows, where the call would be refused. It is off so that nobody counts on time
+	// that they have not got. Turn it on to keep a branch alive while it is in use. See journal/bugs/a-fork-in-use-expired-under-a-tokens-max-ttl.md.
+	FitTTL bool `json:"fit_ttl,omitempty"`
 }
 
 // DiscardRequest discards branches. Names that do not exist are ignored.

@@ -29,17 +29,15 @@ type File struct {
 }
 
 // WriteFile sets a file's contents. If need be it makes the file, with perm, and
-// its directories. Up to 8 MiB are written atomically; for more, see Upload.
+// its directories. It is atomic at any size.
 func (f *Files) WriteFile(ctx context.Context, path string, data []byte, perm fs.FileMode) error {
-	if len(data) > filewire.MaxWrite {
-		return f.Upload(ctx, path, bytes.NewReader(data), perm)
-	}
 	return f.apply(ctx, "write", writeOp(path, data, perm))
 }
 
-// Upload is WriteFile from a stream. As on a disk, readers see the file grow:
-// to hide that, upload to another name and Rename. It fails if the file is renamed or replaced meanwhile.
+// Upload is WriteFile from a stream. As on a disk, readers see the file grow: to hide that, upload to another name
+// and Rename. It fails if the file is renamed, replaced or written meanwhile, or a reset takes back some of it.
 func (f *Files) Upload(ctx context.Context, path string, r io.Reader, perm fs.FileMode) error {
+	var written int64 // the time of the last part
 	var part bytes.Buffer
 	var inode uint64
 	for off := int64(0); ; off += filewire.MaxWrite {
@@ -52,6 +50,7 @@ func (f *Files) Upload(ctx context.Context, path string, r io.Reader, perm fs.Fi
 		switch {
 		case off > 0:
 			op.Verb, op.Inode, op.Edit.Keep, op.Edit.Writes[0].Offset = filewire.Update, inode, nil, off
+			op.Follows = written
 			err = f.apply(ctx, "write", op)
 		case last:
 			err = f.apply(ctx, "write", op)
@@ -61,6 +60,7 @@ func (f *Files) Upload(ctx context.Context, path string, r io.Reader, perm fs.Fi
 		if err != nil || last {
 			return err
 		}
+		written = op.Time
 	}
 }
 
@@ -157,7 +157,7 @@ func (f *Files) Remove(ctx context.Context, path string) error {
 }
 
 func (f *Files) apply(ctx context.Context, name string, op filewire.Op) error {
-	op.Path, op.Time = treePath(op.Path), time.Now().UnixNano()
+	op.Path, op.Time = treePath(op.Path), cmp.Or(op.Time, time.Now().UnixNano())
 	return pathError(name, op.Path, f.commit(ctx, []filewire.Op{op}))
 }
 
@@ -169,6 +169,7 @@ func (f *Files) commit(ctx context.Context, ops []filewire.Op) error {
 	for i := range ops {
 		size += int64(ops[i].Edit.Bytes())
 	}
+	size = min(size, filewire.MaxWrite) // the rest is stored ahead, a part at a time
 	if err := f.room.Acquire(ctx, size); err != nil {
 		return err
 	}

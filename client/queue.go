@@ -292,7 +292,7 @@ func (q *Queue) fork(ctx context.Context, from string, snapshot bool) (Branch, e
 		role = "winner"
 	}
 	forks, err := q.client.Branches(ctx, api.ForkRequest{
-		Name: role + "-" + rand.Text()[:12], From: from, Snapshot: snapshot, TTLSeconds: trialLife.Seconds(), Labels: map[string]string{"queue": q.target},
+		Name: role + "-" + rand.Text()[:12], From: from, Snapshot: snapshot, TTLSeconds: trialLife.Seconds(), FitTTL: true, Labels: map[string]string{"queue": q.target},
 	})
 	if err != nil {
 		return Branch{}, err

@@ -13,6 +13,7 @@ spec:
   volumeLifecycleModes: [Ephemeral]
   attachRequired: false
   podInfoOnMount: true
+  requiresRepublish: true # which brings the keeper a rotated token
   fsGroupPolicy: None # or the kubelet would change the group of every file in the branch
 ---
 # Answers the kubelet. Restarting it breaks no pod.

@@ -99,6 +99,7 @@ func (k *Keeper) alone(ctx context.Context, work func(context.Context, *volume) 
 	}
 }
 
+// publish is repeated for as long as the pod runs, so that a rotated token arrives.
 func (k *Keeper) publish(ctx context.Context, v *volume) error {
 	if earlier, ok := k.published.Load(v.ID); ok {
 		was := earlier.(*published).volume
@@ -106,6 +107,9 @@ func (k *Keeper) publish(ctx context.Context, v *volume) error {
 		if !reflect.DeepEqual(&was, v) {
 			return branch.ErrExists.Withf("the volume is published already, at another path or with other attributes")
 		}
+		return earlier.(*published).tenancy.useToken(k.URL, v)
+	}
+	if k.isLeftover(v) {
 		return nil
 	}
 	t, err := begin(ctx, k.URL, v)
@@ -119,8 +123,17 @@ func (k *Keeper) publish(ctx context.Context, v *volume) error {
 	}
 	k.published.Store(v.ID, &published{*v, t, box})
 	slog.Info("published a volume", "branch", t.branch.Name, "dir", v.Dir)
-	return nil
+	return os.WriteFile(k.inUse(v), nil, 0o600)
 }
+
+// isLeftover reports whether an earlier keeper gave a pod the volume, and the machine has not restarted since. See releaseLeftovers.
+func (k *Keeper) isLeftover(v *volume) bool {
+	var dir, parent unix.Stat_t
+	_, err := os.Stat(k.inUse(v))
+	return errors.Join(err, unix.Lstat(v.Dir, &dir), unix.Stat(filepath.Dir(v.Dir), &parent)) == nil && dir.Dev != parent.Dev
+}
+
+func (k *Keeper) inUse(v *volume) string { return filepath.Join(k.Dir, v.name()+".used") }
 
 // fill puts a branch at the volume's path. That is a small tmpfs, since a pod that runs as root can write there.
 func (k *Keeper) fill(ctx context.Context, v *volume, b client.Branch) (*sandbox.Sandbox, error) {
@@ -157,7 +170,7 @@ func (k *Keeper) unpublish(ctx context.Context, v *volume) (err error) {
 // clear removes whatever this keeper, or one that died, has made for a volume.
 func (k *Keeper) clear(v *volume) error {
 	_ = unix.Unmount(v.Dir, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW) // if it stays, so does the directory
-	for _, path := range []string{v.Dir, k.record(v)} {
+	for _, path := range []string{k.inUse(v), v.Dir, k.record(v)} {
 		if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}

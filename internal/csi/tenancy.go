@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
@@ -15,22 +16,21 @@ import (
 // renewed from here. So it ends by itself if the machine dies, with nobody else needing the pod's token.
 type tenancy struct {
 	branch       client.Branch
-	cluster      *client.Client
-	stopRenewing context.CancelFunc // nil for a branch that outlives the pod
+	cluster      atomic.Pointer[client.Client] // with the latest token
+	stopRenewing context.CancelFunc            // nil for a branch that outlives the pod
 }
 
 // begin opens or makes a volume's branch, with the volume's token.
 func begin(ctx context.Context, url string, v *volume) (t *tenancy, err error) {
 	t = &tenancy{}
-	// A secret that was made from a file often ends in a newline.
-	if t.cluster, err = client.New(client.Config{URL: url, Token: strings.TrimSpace(v.Token)}); err != nil {
+	if err := t.useToken(url, v); err != nil {
 		return nil, err
 	}
-	defer t.cluster.Close()
+	defer t.cluster.Load().Close()
 	if v.From != "" {
 		err = t.fork(ctx, v)
 	} else {
-		t.branch, err = t.cluster.Branch(ctx, v.Branch)
+		t.branch, err = t.cluster.Load().Branch(ctx, v.Branch)
 	}
 	if err != nil {
 		return nil, err
@@ -41,13 +41,25 @@ func begin(ctx context.Context, url string, v *volume) (t *tenancy, err error) {
 	return t, err
 }
 
+// useToken makes later calls with the token that the volume's secret has now.
+func (t *tenancy) useToken(url string, v *volume) error {
+	cluster, err := client.New(client.Config{URL: url, Token: strings.TrimSpace(v.Token)}) // a secret that was made from a file often ends in a newline
+	if err != nil {
+		return err
+	}
+	if old := t.cluster.Swap(cluster); old != nil {
+		old.Close()
+	}
+	return nil
+}
+
 func (t *tenancy) fork(ctx context.Context, v *volume) error {
-	forks, err := t.cluster.Branches(ctx, api.ForkRequest{Name: v.name(), From: v.From, Snapshot: v.ReadOnly, TTLSeconds: v.TTL.Seconds(), Labels: v.Labels})
+	forks, err := t.cluster.Load().Branches(ctx, api.ForkRequest{Name: v.name(), From: v.From, Snapshot: v.ReadOnly, TTLSeconds: v.TTL.Seconds(), FitTTL: true, Labels: v.Labels})
 	switch {
 	case err == nil:
 		t.branch = forks[0]
 	case errors.Is(err, client.ErrExists): // the machine has restarted, or an earlier call got this far
-		t.branch, err = t.cluster.Branch(ctx, v.name())
+		t.branch, err = t.cluster.Load().Branch(ctx, v.name())
 	}
 	if err != nil {
 		return err
@@ -55,7 +67,7 @@ func (t *tenancy) fork(ctx context.Context, v *volume) error {
 	ctx, t.stopRenewing = context.WithCancel(ctx)
 	go func() {
 		for again := true; again; again = retry.Sleep(ctx, v.TTL/4) {
-			err := t.cluster.Renew(ctx, api.RenewRequest{Branches: []string{t.branch.Name}, TTLSeconds: v.TTL.Seconds()})
+			err := t.cluster.Load().Renew(ctx, api.RenewRequest{Branches: []string{t.branch.Name}, TTLSeconds: v.TTL.Seconds(), FitTTL: true})
 			if err != nil && ctx.Err() == nil {
 				slog.Warn("could not renew a pod's fork", "branch", t.branch.Name, "error", err)
 			}
@@ -72,7 +84,7 @@ func (t *tenancy) pause() {
 	if t.stopRenewing != nil {
 		t.stopRenewing()
 	}
-	t.cluster.Close()
+	t.cluster.Load().Close()
 }
 
 // end discards a fork that goes with the pod. If the cluster is away, or the token may not, its time to live does.
@@ -81,7 +93,7 @@ func (t *tenancy) end(ctx context.Context) {
 	if t.stopRenewing == nil {
 		return
 	}
-	if err := t.cluster.Discard(ctx, api.DiscardRequest{Branches: []string{t.branch.Name}}); err != nil {
+	if err := t.cluster.Load().Discard(ctx, api.DiscardRequest{Branches: []string{t.branch.Name}}); err != nil {
 		slog.Warn("a pod's fork is left to expire", "branch", t.branch.Name, "error", err)
 	}
 }

@@ -54,7 +54,7 @@ func (b Bearer) own(request *Request) *Request {
 		return nil
 	}
 	own := sha256.Sum256(binary.BigEndian.AppendUint64(request.ID[:], uint64(b.Token)))
-	return &Request{ID: [16]byte(own[:]), Digest: request.Digest}
+	return &Request{ID: [16]byte(own[:]), Digest: request.Digest, AsGiven: request.AsGiven}
 }
 
 // ErrRevoked refuses a token that no longer exists.

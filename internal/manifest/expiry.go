@@ -14,6 +14,13 @@ const TickInterval = 500 * time.Millisecond
 type Life struct {
 	Now int64         `cbor:"1,keyasint"` // Unix milliseconds
 	TTL time.Duration `cbor:"2,keyasint,omitempty"`
+	Fit bool          `cbor:"3,keyasint,omitempty"` // a token's limit shortens it, and does not refuse it
+}
+
+// Fitted returns the Life with Fit set so.
+func (l Life) Fitted(fit bool) Life {
+	l.Fit = fit
+	return l
 }
 
 // NewLife returns a Life of ttl from now. Zero means for ever.
@@ -29,6 +36,8 @@ type Tick struct {
 type Renew struct {
 	Names []string `cbor:"1,keyasint"`
 	Life  Life     `cbor:"2,keyasint"`
+
+	by Token // see checkRenewal
 }
 
 // maxTick bounds one step of the clock, and so how far behind it can be. A
@@ -69,7 +78,7 @@ func (s *State) renew(w consensus.Writer, r *Renew) Outcome {
 	for _, name := range r.Names {
 		n := s.names[name]
 		s.expiring.Delete(n)
-		n.Expires, n.Deadline = s.expiry(r.Life)
+		n.Expires, n.Deadline = s.expiry(r.by.fit(n.Created, r.Life))
 		if n.Deadline != 0 {
 			s.expiring.Set(n)
 		}

@@ -103,7 +103,7 @@ func (s *State) boundFork(f *Fork, parent *node) *branch.Error {
 		return branch.ErrLimit.Withf("token %q is limited to %d live branches and snapshots (--max-branches), and has %d; discard some before making %d more",
 			t.Name, t.Limits.Branches, live, f.Count)
 	}
-	f.Life.TTL = cmp.Or(f.Life.TTL, t.Limits.TTL)
+	f.Life.TTL = cmp.Or(t.fit(f.Life.Now, f.Life).TTL, t.Limits.TTL)
 	maxBytes, err := t.allowance(f, parent)
 	f.bounds = Bounds{MaxBytes: maxBytes}
 	if t.Tethers {
@@ -178,18 +178,31 @@ func (b Bounds) ofDatabase() Bounds {
 
 // checkLife refuses a life that would keep a branch, made at that Unix millisecond, for longer than the token may.
 func (t Token) checkLife(created int64, life Life) *branch.Error {
-	age := time.Duration(max(0, life.Now-created)) * time.Millisecond
-	if t.Limits.TTL == 0 || life.TTL != 0 && age+life.TTL <= t.Limits.TTL {
+	left := t.left(created, life)
+	if t.Limits.TTL == 0 || life.Fit && left > 0 || life.TTL != 0 && life.TTL <= left {
 		return nil
 	}
-	return branch.ErrLimit.Withf("token %q can keep a branch for %v from when it was made (--max-ttl), which leaves at most %v", t.Name, t.Limits.TTL, max(0, t.Limits.TTL-age))
+	return branch.ErrLimit.Withf("token %q can keep a branch for %v from when it was made (--max-ttl), which leaves at most %v", t.Name, t.Limits.TTL, max(0, left))
 }
 
-// checkRenewal is checkLife for each branch that a token renews.
+// left returns how much longer the token may keep a branch.
+func (t Token) left(created int64, life Life) time.Duration {
+	return t.Limits.TTL - time.Duration(max(0, life.Now-created))*time.Millisecond
+}
+
+// fit returns the life that a branch gets, once checkLife has passed it.
+func (t Token) fit(created int64, life Life) Life {
+	if left := t.left(created, life); life.Fit && t.Limits.TTL != 0 {
+		life.TTL = min(cmp.Or(life.TTL, left), left)
+	}
+	return life
+}
+
+// checkRenewal is checkLife for each branch that a token renews. It tells r of that token.
 func (s *State) checkRenewal(id TokenID, r *Renew) *branch.Error {
-	t, _ := s.tokens.byID.Get(id)
+	r.by, _ = s.tokens.byID.Get(id)
 	for _, id := range s.idsOf(r.Names) {
-		if err := t.checkLife(s.node(id).Created, r.Life); err != nil {
+		if err := r.by.checkLife(s.node(id).Created, r.Life); err != nil {
 			return err
 		}
 	}

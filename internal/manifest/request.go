@@ -1,10 +1,13 @@
 package manifest
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"reflect"
+	"sort"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/codec"
@@ -17,8 +20,9 @@ const OutcomeLifetime = time.Hour
 
 // Request identifies one control call across its retries.
 type Request struct {
-	ID     [16]byte `cbor:"1,keyasint"`
-	Digest [8]byte  `cbor:"2,keyasint"` // of the call, to catch an id used for two
+	ID      [16]byte `cbor:"1,keyasint"`
+	Digest  [8]byte  `cbor:"2,keyasint"` // of the call, to catch an id used for two
+	AsGiven [8]byte  `cbor:"3,keyasint"` // the same with its lists in their own order, which is what 0.6.0 stored
 }
 
 // NewRequest identifies call by the client's id, or by a random one if that is empty.
@@ -26,9 +30,37 @@ func NewRequest(id string, call any) *Request {
 	if id == "" {
 		id = rand.Text()
 	}
-	body, _ := json.Marshal(call) // sorts map keys, and cannot fail on a decoded call
-	name, digest := sha256.Sum256([]byte(id)), sha256.Sum256(fmt.Appendf(body, "%T", call))
-	return &Request{ID: [16]byte(name[:]), Digest: [8]byte(digest[:])}
+	name := sha256.Sum256([]byte(id))
+	return &Request{ID: [16]byte(name[:]), Digest: digestOf(withListsSorted(call)), AsGiven: digestOf(call)}
+}
+
+func jsonOf(value any) []byte {
+	encoded, _ := json.Marshal(value) // sorts map keys, and cannot fail on a decoded call
+	return encoded
+}
+
+func digestOf(call any) [8]byte {
+	digest := sha256.Sum256(fmt.Appendf(jsonOf(call), "%T", call))
+	return [8]byte(digest[:])
+}
+
+// withListsSorted returns a copy of a call. Its lists are sets, which a client may give in another order each time.
+func withListsSorted(call any) any {
+	given := reflect.ValueOf(call)
+	if given.Kind() != reflect.Struct {
+		return call
+	}
+	sorted := reflect.New(given.Type()).Elem()
+	sorted.Set(given)
+	for i := range sorted.NumField() {
+		if list := sorted.Field(i); list.Kind() == reflect.Slice && list.Len() > 1 {
+			list.Set(reflect.AppendSlice(reflect.Zero(list.Type()), list))
+			sort.Slice(list.Interface(), func(a, b int) bool {
+				return bytes.Compare(jsonOf(list.Index(a).Interface()), jsonOf(list.Index(b).Interface())) < 0
+			})
+		}
+	}
+	return sorted.Interface()
 }
 
 type remembered struct {
@@ -54,7 +86,7 @@ func recall(r consensus.Reader, request *Request) (Outcome, bool) {
 	if err := codec.Unmarshal(stored, &record); err != nil {
 		panic(fmt.Errorf("manifest outcome: %w", err))
 	}
-	if record.Digest != request.Digest {
+	if record.Digest != request.Digest && record.Digest != request.AsGiven {
 		return Outcome{Err: errRequestReused}, true
 	}
 	return record.Outcome, true

@@ -23,7 +23,7 @@ func (n *node) Fork(ctx context.Context, r api.ForkRequest) (api.ForkReply, erro
 	defer cancel()
 	from := cmp.Or(r.From, branch.MainName)
 	made, err := n.forkIfAdmitted(ctx, manifest.NewRequest(r.RequestID, r), from, manifest.Fork{
-		Name: r.Name, Count: max(r.Count, 1), ReadOnly: r.Snapshot, Host: r.Host, AtHome: r.AtHome && r.Snapshot && r.Host == "", Labels: r.Labels, Life: life(r.TTLSeconds),
+		Name: r.Name, Count: max(r.Count, 1), ReadOnly: r.Snapshot, Host: r.Host, AtHome: r.AtHome && r.Snapshot && r.Host == "", Labels: r.Labels, Life: life(r.TTLSeconds).Fitted(r.FitTTL),
 		RealDatabases: r.RealDatabases, MaxBytes: r.MaxBytes,
 	})
 	if err != nil {
@@ -76,7 +76,7 @@ func (n *node) Renew(ctx context.Context, r api.RenewRequest) error {
 	defer cancel()
 	_, err := n.manifest.Do(ctx, manifest.Command{
 		Request: manifest.NewRequest(r.RequestID, r),
-		Renew:   &manifest.Renew{Names: r.Branches, Life: life(r.TTLSeconds)},
+		Renew:   &manifest.Renew{Names: r.Branches, Life: life(r.TTLSeconds).Fitted(r.FitTTL)},
 	})
 	return err
 }

@@ -51,3 +51,17 @@ func TestUploadInPartsReplacesAFileInPlace(t *testing.T) {
 	require.Equal(t, digest(data, nil), digest(files.ReadFile(ctx, "link")))
 	require.Error(t, files.Upload(ctx, "d", bytes.NewReader(data), 0o644))
 }
+
+func TestUploadFailsIfAnotherClientRewritesItsFile(t *testing.T) {
+	files, ctx := filesOf(fork(t, "main")), t.Context()
+	source, feed := io.Pipe()
+	done := make(chan error, 1)
+	go func() { done <- files.Upload(ctx, "model", source, 0o644) }()
+	_, err := feed.Write(make([]byte, 8<<20+1))
+	require.NoError(t, err)
+	other := bytes.Repeat([]byte("other"), 9<<20)
+	require.NoError(t, files.WriteFile(ctx, "model", other, 0o644))
+	require.NoError(t, feed.Close())
+	require.Error(t, <-done)
+	require.Equal(t, digest(other, nil), digest(files.ReadFile(ctx, "model")))
+}

@@ -195,12 +195,26 @@ func TestADeadMachinesBranchesAreReleased(t *testing.T) {
 	require.Equal(t, "synced", string(data))
 	require.Eventually(t, func() bool { return filesOf(stayed).WriteFile(t.Context(), "f", nil, 0o644) == nil }, patience, poll)
 	require.Eventually(t, func() bool { return forksOf(t, parent) == 0 }, patience, poll)
+	require.NoError(t, doomed.publish(t, kept), "as the kubelet does while the pod runs")
 	require.ErrorIs(t, os.Mkdir(kept.TargetPath+"/tree/d", 0o755), syscall.ENOTCONN)
 	doomed.unpublish(t, kept)
 
 	require.NoError(t, os.WriteFile(second.TargetPath+"/tree/f", []byte("closed"), 0o644))
 	other.unpublish(t, second)
 	require.Equal(t, "closed", committed(t, moved, "f"))
+}
+
+func TestAPodsForkIsKeptWithItsLatestToken(t *testing.T) {
+	m, parent := newMachine(t), shared.Fork(t, "main").Name
+	first, err := shared.Client.CreateToken(t.Context(), api.TokenRequest{Can: []string{"fork", "discard"}, Under: parent, Limits: api.Limits{MaxTTLSeconds: 300}})
+	require.NoError(t, err)
+	v := volume(t, first.Secret, attributes{"from": parent, "label.of": parent})
+	require.NoError(t, m.publish(t, v), "the default time to live is over the token's")
+	v.Secrets["TINE_TOKEN"] = tokenUnder(t, parent, "fork", "discard")
+	require.NoError(t, m.publish(t, v))
+	shared.Tine(t, "token", "revoke", first.Name)
+	m.unpublish(t, v)
+	require.Zero(t, forksOf(t, parent))
 }
 
 func TestAKeeperThatIsStoppedSendsItsChanges(t *testing.T) {

@@ -1,12 +1,15 @@
 package s3
 
 import (
+	"context"
 	"encoding/xml"
+	"errors"
 	"io"
 	"strconv"
 	"strings"
 
 	"github.com/tinedb/tine/internal/base/s3wire"
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/objects/bucket"
 )
@@ -59,7 +62,9 @@ func (c *call) putPart() error {
 		return err
 	}
 	upload, _, err := c.bucket.Parts(c.ctx, c.view, c.upload(), 0, 0)
-	if err != nil {
+	if bucket.MayBeDone(c.ctx, err) {
+		return c.repeatPart(err)
+	} else if err != nil {
 		return err
 	}
 	algorithm := bucket.ChecksumOf(upload).Algorithm
@@ -69,10 +74,22 @@ func (c *call) putPart() error {
 	entry, err := storePart(algorithm, func(also io.Writer) (*index.Entry, error) {
 		return c.store(c.bucket.Store, nil, algorithm, also)
 	})
-	if err != nil {
+	if err == nil {
+		_, err = c.bucket.PutPart(c.ctx, c.view, c.upload(), number, entry, nil)
+	}
+	if err != nil && !errors.Is(err, errDone) {
 		return err
 	}
-	if _, err := c.bucket.PutPart(c.ctx, c.view, c.upload(), number, entry, nil); err != nil {
+	return c.stored(entry)
+}
+
+// repeatPart answers a repeated request for a part of an upload that has ended.
+func (c *call) repeatPart(refusal error) error {
+	if c.Header.Get(copySourceHeader) != "" {
+		return c.usingSource("CopyPartResult", func(index.Record) (*index.Entry, error) { return nil, refusal })
+	}
+	entry, err := c.store(func(context.Context, *branch.View, io.Reader) (*index.Entry, error) { return nil, refusal }, nil, nil, io.Discard)
+	if !errors.Is(err, errDone) {
 		return err
 	}
 	return c.stored(entry)

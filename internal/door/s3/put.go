@@ -1,8 +1,10 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -87,11 +89,11 @@ func (c *call) putObject() error {
 
 func (c *call) put(meta map[string]string, condition bucket.Condition) (*index.Entry, error) {
 	entry, err := c.store(c.bucket.Carry, meta, s3wire.DefaultAlgorithm, io.Discard)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		defer c.bucket.Release(entry)
+		err = c.bucket.Put(c.ctx, c.view, c.key, entry, condition)
 	}
-	defer c.bucket.Release(entry)
-	if err := c.bucket.Put(c.ctx, c.view, c.key, entry, condition); err != nil {
+	if err != nil && !errors.Is(err, errDone) {
 		return nil, err
 	}
 	return entry, c.stored(entry)
@@ -110,9 +112,6 @@ func (c *call) store(keep keeper, meta map[string]string, fallback *s3wire.Algor
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkRoom(body.Size); err != nil {
-		return nil, err
-	}
 	md5, err := body.MD5(c.Header)
 	if err != nil {
 		return nil, err
@@ -121,21 +120,34 @@ func (c *call) store(keep keeper, meta map[string]string, fallback *s3wire.Algor
 	if err != nil {
 		return nil, err
 	}
-	entry, err := keep(c.ctx, c.view, c.storing(io.TeeReader(body, also), body.Size))
-	if err != nil {
+	var entry *index.Entry
+	contents := c.storing(io.TeeReader(body, also), body.Size)
+	if err = c.checkRoom(body.Size); err == nil {
+		entry, err = keep(c.ctx, c.view, contents)
+	}
+	if bucket.MayBeDone(c.ctx, err) {
+		if _, err := io.Copy(io.Discard, contents); err != nil {
+			return nil, err
+		}
+		entry, err = &index.Entry{}, cmp.Or(c.bucket.Refuse(c.ctx, c.view, hex.EncodeToString(md5.Sum(nil)), err), errDone)
+	}
+	if err != nil && !errors.Is(err, errDone) {
 		return nil, err
 	}
 	entry.ETag, entry.Meta = hex.EncodeToString(md5.Sum(nil)), meta
 	if algorithm != nil {
 		bucket.SetChecksum(entry, bucket.Checksum{Algorithm: algorithm, Value: s3wire.Encode(sum)})
 	}
-	return entry, nil
+	return entry, err
 }
+
+// errDone comes with the entry of a body that was not stored, since an earlier attempt at its request has succeeded.
+var errDone = errors.New("an earlier attempt has succeeded")
 
 // checkRoom refuses a body that the branch has no room for, before any of it is stored.
 func (c *call) checkRoom(size int64) error {
 	err := c.bucket.CheckUpload(c.ctx, c.view, size)
-	if err != nil && c.Header.Get("Expect") == "" {
+	if err != nil && c.Header.Get("Expect") == "" && !bucket.MayBeDone(c.ctx, err) {
 		_, _ = io.Copy(io.Discard, c.Body) // a client that is still sending would miss the answer
 	}
 	return err

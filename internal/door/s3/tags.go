@@ -81,7 +81,8 @@ func (c *call) deleteTags() error {
 func (c *call) retag(tags url.Values) error {
 	_, err := c.copying(c.key, func(record index.Record) (*index.Entry, error) {
 		entry := *record.Entry
-		entry.Meta = bucket.Redescribed(entry.Meta, entry.Meta)
+		entry.Meta = map[string]string{}
+		maps.Copy(entry.Meta, record.Entry.Meta)
 		if err := setTags(entry.Meta, tags); err != nil {
 			return nil, err
 		}

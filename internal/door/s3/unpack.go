@@ -11,9 +11,6 @@ func (c *call) unpack() error {
 	}
 	body, err := c.OpenBody()
 	if err == nil {
-		err = c.checkRoom(body.Size)
-	}
-	if err == nil {
 		_, err = body.MD5(c.Header)
 	}
 	if err == nil {
@@ -22,5 +19,5 @@ func (c *call) unpack() error {
 	if err != nil {
 		return err
 	}
-	return c.bucket.Unpack(c.ctx, c.view, c.scope.Prefix, c.storing(body, body.Size))
+	return c.bucket.Unpack(c.ctx, c.view, c.scope.Prefix, c.storing(body, body.Size), c.checkRoom(body.Size))
 }

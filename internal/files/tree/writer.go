@@ -54,6 +54,9 @@ func (w *writer) apply(op *filewire.Op) error {
 	}
 	switch op.Verb {
 	case filewire.Update:
+		if op.Follows != 0 && op.Follows != entry.Modified {
+			return filewire.ErrStale.Withf("the file was written by another client, or its branch reset, between two parts of this write")
+		}
 		w.edited = w.edited || op.Edit.ChangesContents()
 		return w.edit(op.Path, entry, &op.Edit)
 	case filewire.Unlink, filewire.Rmdir, filewire.Remove:

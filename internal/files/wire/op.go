@@ -42,6 +42,8 @@ type Op struct {
 	Edit    Edit `cbor:"11,keyasint,omitzero"`
 	// Victim, if not zero, is the inode whose last name Unlink or Rename takes. If it would not, it fails with ErrStale.
 	Victim uint64 `cbor:"12,keyasint,omitempty"`
+	// Follows, if not zero, is the Time of the write that an Update goes on from. If the file's last is another, it fails with ErrStale.
+	Follows int64 `cbor:"13,keyasint,omitempty"`
 }
 
 // Paths returns the op's fields that are paths of the tree. A symbolic link's target is only text.

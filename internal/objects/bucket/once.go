@@ -94,3 +94,16 @@ func (b *Bucket) RefuseCopy(ctx context.Context, view *branch.View, refusal erro
 	a, err := b.update(ctx, view, "", func(index.Txn) (answer, error) { return answer{}, refusal })
 	return a.Entry, err
 }
+
+// MayBeDone reports whether a write that has been refused before its commit is a repeat, whose earlier attempt may have
+// succeeded and so used up the room or the upload. Its body must then be read to the end, and Refuse has the last word.
+func MayBeDone(ctx context.Context, refusal error) bool {
+	request, _ := ctx.Value(requestKey{}).(Request)
+	return request.Repeat && (errors.Is(refusal, branch.ErrLimit) || errors.Is(refusal, s3wire.NoSuchUpload))
+}
+
+// Refuse returns the answer of an earlier attempt at a write with some body, or else the refusal.
+func (b *Bucket) Refuse(ctx context.Context, view *branch.View, body any, refusal error) error {
+	_, err := b.update(ctx, view, body, func(index.Txn) (answer, error) { return answer{}, refusal })
+	return err
+}

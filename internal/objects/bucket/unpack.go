@@ -20,9 +20,17 @@ const maxUnpacked = 10_000
 
 // Unpack puts each file of a tar archive under its name, all in one step. Their
 // contents share blobs, so small objects cost a fraction of a Put each. Each name must pass CheckWithin.
-func (b *Bucket) Unpack(ctx context.Context, view *branch.View, within string, archive io.Reader) error {
+// With a refusal it stores nothing, and succeeds only if an earlier attempt has.
+func (b *Bucket) Unpack(ctx context.Context, view *branch.View, within string, archive io.Reader, refusal error) error {
 	members := &members{archive: tar.NewReader(unending{archive}), view: view, within: within}
-	all, err := b.Store(ctx, view, members)
+	var all *index.Entry
+	if refusal == nil {
+		all, refusal = b.Store(ctx, view, members)
+	}
+	err := refusal
+	if MayBeDone(ctx, refusal) {
+		_, err = io.Copy(io.Discard, members)
+	}
 	if errors.Is(err, tar.ErrHeader) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return s3wire.InvalidArgument.Withf("the body is not a whole tar archive")
 	}
@@ -35,6 +43,9 @@ func (b *Bucket) Unpack(ctx context.Context, view *branch.View, within string, a
 	var contents []string
 	for _, m := range members.read {
 		contents = append(contents, m.key, string(m.sum.Sum(nil)))
+	}
+	if refusal != nil {
+		return b.Refuse(ctx, view, contents, refusal)
 	}
 	_, err = b.update(ctx, view, contents, func(txn index.Txn) (answer, error) {
 		var off int64

@@ -3,19 +3,23 @@
 import asyncio
 import builtins
 import contextlib
+import contextvars
 import functools
 import os
+import queue
 import ssl
 import subprocess
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator, Iterable, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Generic, ParamSpec, Self, TypeVar
 
 from ._client import Branch, Client, Duration, Group, _mount_flags
 from ._command import Owner
+from ._connection import cancellation
 from ._files import Entry, Files, TreePath
+from ._process import Bubblewrap, Process, run
 from ._queue import Landing, Queue
 from ._sandbox import Sandbox
 from ._types import BranchInfo, Choice, Diff, Exclusion, Json, LogEntry, Loss, MergeResult, Token
@@ -36,7 +40,13 @@ os.register_at_fork(after_in_child=_threads.cache_clear)  # a forked process has
 
 
 async def _call(function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
-    return await asyncio.wrap_future(_threads().submit(function, *args, **kwargs))
+    """Once this is cancelled, its thread sends nothing more."""
+    context, cancelled = contextvars.Context(), threading.Event()
+    context.run(cancellation.set, cancelled)
+    try:
+        return await asyncio.wrap_future(_threads().submit(lambda: context.run(function, *args, **kwargs)))
+    finally:
+        cancelled.set()
 
 
 async def _acquire(make: Callable[[], T], undo: Callable[[T], object]) -> T:
@@ -60,33 +70,24 @@ async def _entered(manager: contextlib.AbstractContextManager[T]) -> AsyncIterat
         await asyncio.shield(_call(stack.close))
 
 
-async def _run(
-    *, input: Any = None, capture_output: bool = False, timeout: float | None = None, check: bool = False, **options: Any
-) -> "subprocess.CompletedProcess[Any]":
-    """As `subprocess.run`, which does not give out its process. A cancellation kills it, as a timeout does."""
-    for stream, piped in ("stdin", input is not None), ("stdout", capture_output), ("stderr", capture_output):
-        if piped:
-            if options.get(stream) is not None:
-                raise ValueError(f"{stream} cannot be used with {'input' if stream == 'stdin' else 'capture_output'}")
-            options[stream] = subprocess.PIPE
-    over: Future[None] = Future()
+async def _run(kind: type[Process], **options: Any) -> "subprocess.CompletedProcess[Any]":
+    """A cancellation kills the process, as a timeout does, and returns once it is dead."""
+    started: queue.SimpleQueue[Process | None] = queue.SimpleQueue()
+    running = _threads().submit(run, kind, started.put, **options)
+    running.add_done_callback(lambda _: started.put(None))
 
-    def run() -> "subprocess.CompletedProcess[Any]":
-        with subprocess.Popen(**options) as process:
-            over.add_done_callback(lambda _: process.kill())
-            try:
-                output = process.communicate(input, timeout)
-            finally:
-                process.kill()
-        return subprocess.CompletedProcess(process.args, process.returncode, *output)
+    def end() -> None:
+        if process := started.get():
+            process.end()
 
     try:
-        done = await _call(run)
-    finally:
-        over.set_result(None)
-    if check:
-        done.check_returncode()
-    return done
+        return await asyncio.wrap_future(running)
+    except asyncio.CancelledError:
+        ending = asyncio.wrap_future(_threads("tine-end").submit(end))  # the commands may have all the other threads
+        while not ending.done():
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.shield(ending)
+        raise
 
 
 class AsyncSandbox:
@@ -99,7 +100,7 @@ class AsyncSandbox:
     async def run(
         self, command: Sequence[str], *, env: Mapping[str, str] | None = None, **options: Any
     ) -> "subprocess.CompletedProcess[Any]":
-        return await _run(**self._sandbox._invocation(command, env, **options))
+        return await _run(Bubblewrap, **self._sandbox._invocation(command, env, **options))
 
 
 class Pending(Generic[Made]):
@@ -359,7 +360,7 @@ class AsyncBranch:
         at: str | os.PathLike[str] | None = None,
         **options: Any,
     ) -> "subprocess.CompletedProcess[Any]":
-        return await _run(**self._branch._invocation(command, env, _mount_flags(local, allow_other, owner, at), **options))
+        return await _run(Process, **self._branch._invocation(command, env, _mount_flags(local, allow_other, owner, at), **options))
 
     @contextlib.asynccontextmanager
     async def mount(

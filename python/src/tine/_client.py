@@ -119,7 +119,18 @@ class Client:
         if count < 1:
             raise ValueError(f"count must be at least 1, not {count}")
         kind = {"from": parent, "snapshot": snapshot, "real_databases": real_databases, **_limits(max_bytes=max_bytes)}
-        reply = self._change("fork", name=name, count=count, ttl_seconds=_seconds(ttl), labels=dict(labels or {}), **kind)
+        return self._fork(name=name, count=count, ttl_seconds=_seconds(ttl), labels=dict(labels or {}), **kind)
+
+    def _fork_for(self, parent: str, ttl: Duration | None, **request: Any) -> "Branch":
+        """One fork that lives so long, or as long as the token allows."""
+        return self._fork(**{"from": parent}, ttl_seconds=_seconds(ttl), fit_ttl=True, **request)[0]
+
+    def _keep(self, name: str, ttl: Duration | None) -> None:
+        """Renews a branch for so long, or as long as the token allows."""
+        self._change("renew", branches=[name], ttl_seconds=_seconds(ttl), fit_ttl=True)
+
+    def _fork(self, **request: Any) -> "Group":
+        reply = self._change("fork", **request)
         return Group(self, [Branch(self, fork, reply["doors"]) for fork in reply["branches"]])
 
     def branch(self, name: str, *, path: str | None = None, prefix: str | None = None, read_only: bool = False) -> "Branch":

@@ -18,6 +18,7 @@ from dataclasses import dataclass
 from typing import Literal
 from urllib.parse import unquote_to_bytes, urlencode, urlsplit
 
+from ._connection import Connection, SecureConnection
 from ._errors import Busy, TineError, Unavailable, from_reply
 
 TreePath = str | os.PathLike[str]
@@ -59,6 +60,18 @@ class _NoRedirects(urllib.request.HTTPRedirectHandler):
 
     def redirect_request(self, *_: object) -> None:
         return None
+
+
+class _Connector(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):
+    def __init__(self, tls: ssl.SSLContext | None) -> None:
+        urllib.request.AbstractHTTPHandler.__init__(self)
+        self._tls = tls
+
+    def http_open(self, req: urllib.request.Request) -> http.client.HTTPResponse:
+        return self.do_open(Connection, req)
+
+    def https_open(self, req: urllib.request.Request) -> http.client.HTTPResponse:
+        return self.do_open(SecureConnection, req, context=self._tls)
 
 
 class Files:
@@ -146,7 +159,7 @@ class Files:
         node = urlsplit(request.full_url)
         # Loopback is never proxied. None takes the proxies from the environment.
         proxies: dict[str, str] | None = {} if node.hostname in ("localhost", "127.0.0.1", "::1") else None
-        handlers = urllib.request.ProxyHandler(proxies), urllib.request.HTTPSHandler(context=self._tls), _NoRedirects()
+        handlers = urllib.request.ProxyHandler(proxies), _Connector(self._tls), _NoRedirects()
         try:
             with urllib.request.build_opener(*handlers).open(request, timeout=_SILENCE) as response:
                 answer: bytes = response.read()

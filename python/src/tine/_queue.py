@@ -210,4 +210,4 @@ class Queue:
 
     def _fork(self, parent: str, role: str, *, snapshot: bool = False) -> Branch:
         name = f"{role}-{uuid.uuid4().hex[:12]}"
-        return self._client.fork(parent, name=name, ttl=_LIFE, labels={"queue": self._target}, snapshot=snapshot)[0]
+        return self._client._fork_for(parent, _LIFE, name=name, labels={"queue": self._target}, snapshot=snapshot)

@@ -11,6 +11,7 @@ from typing import Any
 
 from ._command import Owner, in_tree
 from ._errors import TineError
+from ._process import Bubblewrap, run
 
 _HOME = PurePosixPath("/run/tine")
 _PROGRAM = "/opt/tine/tine"
@@ -39,7 +40,7 @@ class Sandbox:
 
         `env` adds variables, and `options` are those of `subprocess.run`. All that the command starts ends with it.
         """
-        return subprocess.run(**self._invocation(command, env, **options))  # noqa: PLW1510
+        return run(Bubblewrap, **self._invocation(command, env, **options))
 
     def _invocation(self, command: Sequence[str], env: Mapping[str, str] | None, **options: Any) -> dict[str, Any]:
         command = in_tree(command, options.pop("shell", False), options.pop("executable", None))

@@ -17,6 +17,7 @@ from collections.abc import Sequence
 from decimal import Decimal
 from urllib.parse import urlsplit
 
+from ._connection import Connection, SecureConnection
 from ._errors import Busy, TineError, Unavailable, from_reply
 from ._types import Json
 
@@ -46,8 +47,8 @@ class _Node:
 
     def connect(self) -> http.client.HTTPConnection:
         if self.url.scheme == "https":
-            return http.client.HTTPSConnection(self.url.netloc, timeout=_CONNECT, context=self.tls)
-        return http.client.HTTPConnection(self.url.netloc, timeout=_CONNECT)
+            return SecureConnection(self.url.netloc, timeout=_CONNECT, context=self.tls)
+        return Connection(self.url.netloc, timeout=_CONNECT)
 
     def post(self, name: str, body: bytes, headers: dict[str, str], rivals: Sequence["_Node"]) -> tuple[int, bytes]:
         """Has no deadline, since a large merge may take minutes. It gives up when the node is unhealthy."""

@@ -18,7 +18,7 @@ class Config:
     """The keys of the framework's `environment` section."""
 
     parent: str = "main"
-    ttl: float = 3600  # renewed at each command
+    ttl: float = 3600  # after the last command
     labels: dict[str, str] = field(default_factory=dict)
     real_databases: bool | None = None
     read_only: list[str] = field(default_factory=list)
@@ -32,10 +32,9 @@ class Environment:
 
     def __init__(self, *, client: Client | None = None, **config: Any) -> None:
         self.config = c = Config(**config)
+        self._client = client or Client()
         with contextlib.ExitStack() as failed:
-            (self.branch,) = failed.enter_context(
-                (client or Client()).fork(c.parent, ttl=c.ttl, labels=c.labels, real_databases=c.real_databases)
-            )
+            self.branch = failed.enter_context(self._client._fork_for(c.parent, c.ttl, labels=c.labels, real_databases=c.real_databases))
             held = contextlib.ExitStack()
             self._sandbox = held.enter_context(self.branch.sandbox(read_only=c.read_only))
             self._close = weakref.finalize(self, held.close)  # the framework's runners only drop an environment
@@ -43,8 +42,18 @@ class Environment:
 
     def execute(self, action: dict[str, Any], cwd: str = "", *, timeout: float | None = None) -> dict[str, Any]:
         """Runs the action's command in bash. The model is told of a timeout or a command that cannot be passed, while a failure of Tine's is raised."""
-        self.branch.renew(self.config.ttl)
-        command = action.get("command", "").encode(errors="replace")
+        timeout = timeout or self.config.timeout
+        self._keep(timeout)
+        try:
+            return self._execute(action.get("command", "").encode(errors="replace"), cwd, timeout)
+        finally:
+            self._keep(0)
+
+    def _keep(self, longer: float) -> None:
+        if self.config.ttl:
+            self._client._keep(self.branch.name, self.config.ttl + longer)
+
+    def _execute(self, command: bytes, cwd: str, timeout: float) -> dict[str, Any]:
         if b"\0" in command or len(command) >= _MAX_ARGUMENT:
             return {"output": "", "returncode": -1, "exception_info": f"A command must have under {_MAX_ARGUMENT} bytes, and no NUL."}
         try:
@@ -52,7 +61,7 @@ class Environment:
                 ["bash", "-c", command.decode()],
                 cwd=cwd or self.config.cwd,
                 env=self.config.env,
-                timeout=timeout or self.config.timeout,
+                timeout=timeout,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.STDOUT,
             )
