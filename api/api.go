@@ -114,7 +114,11 @@ type ForkRequest struct {
 	MaxBytes int64 `json:"max_bytes,omitempty"`
 	// FitTTL is as in RenewRequest.
 	FitTTL bool `json:"fit_ttl,omitempty"`
+	IDs    IDs  `json:"ids,omitempty"`
 }
+
+// IDs has the id of the branch that a call means by each of some names. If another has taken such a name, the call fails as not found, and a discard leaves it alone.
+type IDs = map[string]uint64
 
 // ForkReply lists the new branches.
 type ForkReply struct {
@@ -142,6 +146,7 @@ type RenewRequest struct {
 	// FitTTL shortens a time to live to what the token allows, where the call would be refused. It is off so that nobody counts on time
 	// that they have not got. Turn it on to keep a branch alive while it is in use. See journal/bugs/a-fork-in-use-expired-under-a-tokens-max-ttl.md.
 	FitTTL bool `json:"fit_ttl,omitempty"`
+	IDs    IDs  `json:"ids,omitempty"`
 }
 
 // DiscardRequest discards branches. Names that do not exist are ignored.
@@ -150,6 +155,7 @@ type DiscardRequest struct {
 	Branches  []string `json:"branches"`
 	// Descendants also discards all that was forked from them, at any remove, in the same step.
 	Descendants bool `json:"descendants,omitempty"`
+	IDs         IDs  `json:"ids,omitempty"`
 }
 
 // ListRequest asks for live branches that carry all of Labels, oldest first.
@@ -171,6 +177,7 @@ type DiffRequest struct {
 	Against string `json:"against,omitempty"` // default: the nearest live ancestor
 	Limit   int    `json:"limit,omitempty"`   // changes listed for each store; default 1,000
 	Patch   bool   `json:"patch,omitempty"`   // give each listed file and object its unified diff
+	IDs     IDs    `json:"ids,omitempty"`
 }
 
 // DiffReply lists changes up to the limit, and counts them all.
@@ -202,6 +209,7 @@ type MergeRequest struct {
 	KeepSeconds *float64 `json:"keep_seconds,omitempty"`
 	// LockLimitMiB is how much of main's tables a change of schema may read or write while it has them locked. Zero means 256.
 	LockLimitMiB int64 `json:"lock_limit_mib,omitempty"`
+	IDs          IDs   `json:"ids,omitempty"`
 }
 
 // MergeReply is the outcome of a merge. A dry run never lands; it would have if Conflicts is empty.

@@ -12,4 +12,5 @@ const MaxIncomplete = 100
 type AcceptLossRequest struct {
 	RequestID string   `json:"request_id,omitempty"`
 	Branches  []string `json:"branches"`
+	IDs       IDs      `json:"ids,omitempty"`
 }

@@ -10,6 +10,7 @@ type ResetRequest struct {
 	RequestID string `json:"request_id,omitempty"`
 	Branch    string `json:"branch"`
 	To        string `json:"to"` // the snapshot
+	IDs       IDs    `json:"ids,omitempty"`
 }
 
 // RebaseRequest puts a branch's changes on today's main, in place. It is a merge of the branch into a new fork of main, which then
@@ -26,4 +27,5 @@ type RebaseRequest struct {
 	Labels    map[string]string `json:"labels,omitempty"`
 	// DropLeftOut allows it although the branch then loses the changes that a merge into main left out, or that main has reverted.
 	DropLeftOut bool `json:"drop_left_out,omitempty"`
+	IDs         IDs  `json:"ids,omitempty"`
 }

@@ -62,7 +62,7 @@ func (f *Files) list(ctx context.Context, dir string) ([]*filewire.File, error) 
 	if f.cache.usable() {
 		return f.cache.list(ctx, dir)
 	}
-	all, err := filewire.ListAll(filewire.ListRequest{Dir: dir}, true, func(request filewire.ListRequest) (*filewire.ListReply, error) {
+	all, err := filewire.ListWhole(filewire.ListRequest{Dir: dir}, func(request filewire.ListRequest) (*filewire.ListReply, error) {
 		return filewire.Call(ctx, f.session, filewire.ListCall, request)
 	})
 	if err != nil {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"strings"
 	"time"
@@ -21,7 +22,11 @@ func openBranch(ctx context.Context, name string) (client.Branch, error) {
 	if err != nil {
 		return client.Branch{}, err
 	}
-	return c.Branch(ctx, name)
+	b, err := c.Branch(ctx, name)
+	if id, meant := strings.CutPrefix(os.Getenv("TINE_MEANT"), name+"="); err == nil && meant && id != fmt.Sprint(b.ID) { // as api.IDs, from Python
+		return client.Branch{}, client.ErrNotFound.Withf("the branch %q that was meant is gone, and another has taken its name", name)
+	}
+	return b, err
 }
 
 func connect() (*client.Client, error) {

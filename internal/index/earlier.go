@@ -53,12 +53,8 @@ func (x *Index) Earlier(ctx context.Context, view *branch.View, attempt Attempt)
 	}
 	repeated := false
 	for _, reply := range replies {
-		// A sandbox that is put back beside a reset may draw its ids again. So a first attempt is a new request, unless its repeat overtook it.
-		switch {
-		case reply.Applied && (attempt.Repeat || view.Move != branch.Reset):
+		if reply.Applied {
 			return reply.Answer, ErrApplied
-		case reply.Applied && reply.Repeated:
-			return nil, branch.ErrInvalid.Withf("a write from before the branch was reset had this request's id, and nothing was written; send it as a new request")
 		}
 		repeated = repeated || reply.Repeated
 	}

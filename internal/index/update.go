@@ -113,7 +113,7 @@ func (u *updater) attempt(ctx context.Context) (again bool, err error) {
 		current = r == nil
 	}
 	if r == nil {
-		r, err = x.openLatest(ctx, u.view, c.Request)
+		r, err = x.openLatest(ctx, u.view, c.Repeats())
 		if err != nil {
 			return false, err
 		}
@@ -150,7 +150,7 @@ func (u *updater) attempt(ctx context.Context) (again bool, err error) {
 		return false, err
 	}
 	// The outcome came from a cached view, and stands if that was current.
-	latest, openErr := x.openLatest(ctx, u.view, c.Request)
+	latest, openErr := x.openLatest(ctx, u.view, c.Repeats())
 	if openErr != nil {
 		return false, openErr
 	}

@@ -90,6 +90,7 @@ func NewState() *State {
 type Command struct {
 	Request *Request `cbor:"1,keyasint,omitempty"`
 	Bearer  *Bearer  `cbor:"30,keyasint,omitempty"` // nil for the admin, and for the cluster itself
+	Meant   Meant    `cbor:"131,keyasint,omitempty"`
 
 	Found   *Found          `cbor:"2,keyasint,omitempty"`
 	Tick    *Tick           `cbor:"3,keyasint,omitempty"`
@@ -167,6 +168,9 @@ func (s *State) Apply(w consensus.Writer, c *Command) Outcome {
 }
 
 func (s *State) run(w consensus.Writer, c *Command) Outcome {
+	if err := s.checkMeant(c); err != nil {
+		return Outcome{Err: err}
+	}
 	if err := s.authorize(c); err != nil {
 		return Outcome{Err: err}
 	}

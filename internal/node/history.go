@@ -20,6 +20,7 @@ const (
 
 // Merge implements api.Service.
 func (n *node) Merge(ctx context.Context, r api.MergeRequest) (api.MergeReply, error) {
+	ctx = manifest.Meaning(ctx, r.IDs)
 	request := merge.Request{
 		ID: manifest.NewRequest(r.RequestID, r), Source: r.Branch, Target: r.Into, Since: r.Since, DryRun: r.DryRun,
 		After: (*branch.MergeID)(r.AfterMerge), Labels: r.Labels,

@@ -10,6 +10,7 @@ import (
 
 // AcceptLoss implements api.Service.
 func (n *node) AcceptLoss(ctx context.Context, r api.AcceptLossRequest) error {
+	ctx = manifest.Meaning(ctx, r.IDs)
 	if err := checkNames(r.Branches); err != nil {
 		return err
 	}

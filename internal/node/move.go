@@ -13,6 +13,7 @@ import (
 
 // Reset implements api.Service.
 func (n *node) Reset(ctx context.Context, r api.ResetRequest) (reply api.Branch, _ error) {
+	ctx = manifest.Meaning(ctx, r.IDs)
 	if r.Branch == "" || r.To == "" {
 		return reply, branch.ErrInvalid.Withf("name a branch, and the snapshot to reset it to")
 	}
@@ -30,6 +31,7 @@ func (n *node) Reset(ctx context.Context, r api.ResetRequest) (reply api.Branch,
 
 // Rebase implements api.Service.
 func (n *node) Rebase(ctx context.Context, r api.RebaseRequest) (api.MergeReply, error) {
+	ctx = manifest.Meaning(ctx, r.IDs)
 	options := branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices, Combine: r.Combine, Greatest: r.Greatest}
 	if err := cmp.Or(checkMerge(options), checkLabels(r.Labels), n.plain.Ready(ctx)); err != nil {
 		return api.MergeReply{}, err

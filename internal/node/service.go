@@ -16,6 +16,7 @@ const callTimeout = 10 * time.Second
 
 // Fork implements api.Service.
 func (n *node) Fork(ctx context.Context, r api.ForkRequest) (api.ForkReply, error) {
+	ctx = manifest.Meaning(ctx, r.IDs)
 	if err := cmp.Or(checkFork(r), n.plain.Ready(ctx)); err != nil {
 		return api.ForkReply{}, err
 	}
@@ -69,6 +70,7 @@ func limit(ctx context.Context, credentials *api.Credentials, asked api.Scope) (
 
 // Renew implements api.Service.
 func (n *node) Renew(ctx context.Context, r api.RenewRequest) error {
+	ctx = manifest.Meaning(ctx, r.IDs)
 	if err := cmp.Or(checkNames(r.Branches), checkTTL(r.TTLSeconds)); err != nil {
 		return err
 	}
@@ -83,6 +85,7 @@ func (n *node) Renew(ctx context.Context, r api.RenewRequest) error {
 
 // Discard implements api.Service.
 func (n *node) Discard(ctx context.Context, r api.DiscardRequest) error {
+	ctx = manifest.Meaning(ctx, r.IDs)
 	if err := checkNames(r.Branches); err != nil {
 		return err
 	}
@@ -115,6 +118,7 @@ func (n *node) List(ctx context.Context, r api.ListRequest) (api.ListReply, erro
 
 // Diff implements api.Service.
 func (n *node) Diff(ctx context.Context, r api.DiffRequest) (api.DiffReply, error) {
+	ctx = manifest.Meaning(ctx, r.IDs)
 	if err := checkLimit(r.Limit, maxDiff); err != nil {
 		return api.DiffReply{}, err
 	}

@@ -51,3 +51,17 @@ class UnderAMaxTTL(unittest.TestCase):
             winner.files.write("answer", "42")
             self.assertTrue(tine.Queue(client, target.name).land(winner, lambda _: True).landed)
             self.assertRaises(tine.OverLimit, winner.renew, 601)
+
+
+class AnotherTakesTheName(unittest.TestCase):
+    def test_no_call_reaches_it(self) -> None:
+        client = tine.Client()
+        with client.fork(name=f"job-{uuid.uuid4().hex}") as (late,):
+            start = late.snapshot(ttl=600)
+        with client.fork(name=late.name) as (retry,):
+            retry.files.write("result", "done")
+            for call in late.merge, late.rebase, late.diff, late.fork, late.accept_loss, lambda: late.renew(1), lambda: late.reset(start):
+                self.assertRaises(tine.NotFound, call)
+            self.assertNotEqual(late.run(["rm", "result"], capture_output=True).returncode, 0)
+            late.discard()
+            self.assertEqual(retry.files.read("result"), b"done")

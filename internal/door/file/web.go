@@ -216,6 +216,9 @@ type webEntry struct {
 	Target   string `json:"target,omitempty"`
 }
 
+// escape encodes a name so that it can be put in a query as it is.
+func escape(name string) string { return strings.ReplaceAll(url.QueryEscape(name), "+", "%20") }
+
 var webKinds = map[fs.FileMode]string{0: "file", fs.ModeDir: "dir", fs.ModeSymlink: "symlink", fs.ModeNamedPipe: "pipe", fs.ModeSocket: "socket"}
 
 // list sends one page of a directory. Its marks let the client see that a merge has come between two, as filewire.ListAll does.
@@ -226,7 +229,7 @@ func (*web) list(r *webRequest) error {
 	}
 	entries := make([]webEntry, len(page.Files))
 	for i, f := range page.Files {
-		entries[i] = webEntry{url.PathEscape(f.Name), webKinds[f.Mode.Type()], uint32(f.Mode.Perm()), f.Size, f.Modified, url.PathEscape(f.Target)}
+		entries[i] = webEntry{escape(f.Name), webKinds[f.Mode.Type()], uint32(f.Mode.Perm()), f.Size, f.Modified, escape(f.Target)}
 	}
 	r.bePatient()
 	_ = json.NewEncoder(r.out).Encode(map[string]any{"entries": entries, "more": page.More, "merged": page.Marks.Merged, "named": page.Marks.Named})

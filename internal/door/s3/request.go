@@ -17,6 +17,7 @@ func (c *call) nameWrite() {
 	c.ctx = bucket.WithRequest(c.ctx, bucket.Request{
 		ID:     fmt.Sprintf("%q", []string{id, c.operation.name, c.key, c.Query.Get("uploadId"), c.Query.Get("partNumber"), c.Header.Get(copySourceHeader)}),
 		Repeat: !c.isFirstAttempt(),
+		Signed: c.Header.Get("X-Amz-Date"),
 	})
 }
 

@@ -76,6 +76,8 @@ type ListReply struct {
 	// Inherited means that the page is exactly as in the branch's Base.
 	Inherited bool  `cbor:"3,keyasint,omitempty"`
 	Marks     Marks `cbor:"4,keyasint,omitzero"` // of a directory that takes several pages
+	// Mixed, from ListAll, means that a merge came between two pages. It changed no name, but may have edited files.
+	Mixed bool `cbor:"-"`
 }
 
 // ReadRequest asks for at most MaxWrite bytes of one extent of a File.

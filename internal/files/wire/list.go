@@ -1,6 +1,10 @@
 package filewire
 
-import "github.com/tinedb/tine/internal/branch"
+import (
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+)
 
 // maxListings is how often a listing is begun before merges are taken to be too frequent for it.
 const maxListings = 10
@@ -28,6 +32,7 @@ func ListAll(request ListRequest, whole bool, call func(ListRequest) (*ListReply
 			if page.Marks.Merged != all.Marks.Merged && page.Marks.Named != all.Marks.Named {
 				break
 			}
+			all.Mixed = all.Mixed || page.Marks.Merged != all.Marks.Merged
 			all.Files, all.More, all.Marks = append(all.Files, page.Files...), page.More, page.Marks
 			all.Inherited = all.Inherited && page.Inherited
 		}
@@ -35,5 +40,23 @@ func ListAll(request ListRequest, whole bool, call func(ListRequest) (*ListReply
 			return all, nil
 		}
 	}
-	return nil, branch.ErrBusy.Withf("merges keep changing %q while it is listed; try again, or list it in a fork", request.Dir)
+	return nil, errKeepsChanging(request.Dir)
+}
+
+// ListWhole is ListAll for a client with no lease, which needs the files' attributes too from one side of each merge.
+// If one came between the pages, it takes two listings that agree.
+func ListWhole(request ListRequest, call func(ListRequest) (*ListReply, error)) (*ListReply, error) {
+	var earlier []*File
+	for range maxListings {
+		all, err := ListAll(request, true, call)
+		if err != nil || !all.Mixed || slices.EqualFunc(all.Files, earlier, func(a, b *File) bool { return a.Name == b.Name && a.Version() == b.Version() }) {
+			return all, err
+		}
+		earlier = all.Files
+	}
+	return nil, errKeepsChanging(request.Dir)
+}
+
+func errKeepsChanging(dir string) error {
+	return branch.ErrBusy.Withf("merges keep changing %q while it is listed; try again, or list it in a fork", dir)
 }

@@ -32,6 +32,7 @@ type Commit struct {
 
 	Passes bool `cbor:"80,keyasint,omitempty"` // see Still
 	Repeat bool `cbor:"81,keyasint,omitempty"` // an earlier attempt at Request may still be on its way
+	Anew   bool `cbor:"82,keyasint,omitempty"` // its answer replaces that of an earlier request with the same id
 }
 
 func (s *step) commit(c *Commit) Result {
@@ -49,7 +50,7 @@ func (s *step) commit(c *Commit) Result {
 	switch {
 	case earlier != nil:
 		return *earlier
-	case !b.wrote.lacks(c.Request) && s.applied(c.Branch, &b, c.Request):
+	case !b.wrote.lacks(c.Request) && s.applied(c.Branch, &b, c.Repeats()):
 		result.Err = ErrApplied
 	case b.Fenced:
 		result.Err = branch.ErrDiscarded

@@ -21,6 +21,14 @@ func answerKey(id branch.ID, generation uint64, request string) []byte {
 	return append(answers.key(uint64(id), generation), request...)
 }
 
+// Repeats returns the request that refuses the commit if it has been applied, or nothing.
+func (c *Commit) Repeats() string {
+	if c.Anew {
+		return ""
+	}
+	return c.Request
+}
+
 func (s State) applied(id branch.ID, b *Branch, request string) bool {
 	return request != "" && (s.has(requestKey(id, request)) || s.answerIn(id, b, request) != nil)
 }

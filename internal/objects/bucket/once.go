@@ -16,11 +16,15 @@ import (
 
 // A client that hears nothing sends its write again, and the network may deliver the attempts in any order. So the
 // first to be committed stands, with its answer, and the others get that answer. See journal/repeated-writes.md.
+//
+// Some SDKs draw ids from a generator that a forked process, or a restored sandbox, has a copy of. So an id can come again with a new
+// call. A first attempt is taken for a repeat only if a later one has overtaken it, which cannot have been signed before it.
 
 // Request names a write whose client gives all its attempts one id.
 type Request struct {
 	ID     string
-	Repeat bool // as in index.Attempt
+	Repeat bool   // as in index.Attempt
+	Signed string // when, by the client's clock, in a form that sorts
 }
 
 type requestKey struct{}
@@ -36,6 +40,12 @@ type answer struct {
 	Entry    *index.Entry          `cbor:"2,keyasint,omitempty"` // from summary
 	Upload   string                `cbor:"3,keyasint,omitempty"`
 	Refusals map[int]*s3wire.Error `cbor:"4,keyasint,omitempty"` // of some of a batch
+	Repeated *string               `cbor:"5,keyasint,omitempty"` // Request.Signed, if it was a repeat that was committed
+}
+
+func (r Request) follows(stored []byte) bool {
+	var a answer
+	return !r.Repeat && codec.Unmarshal(stored, &a) == nil && (a.Repeated == nil || *a.Repeated < r.Signed)
 }
 
 // summary keeps what a reply says of the entry that was written.
@@ -68,10 +78,14 @@ func (b *Bucket) update(ctx context.Context, view *branch.View, body any, fn fun
 		return a, err
 	}
 	id := sha256.Sum256(fmt.Appendf(nil, "%q %q", request.ID, body))
-	stored, err := b.index.Once(ctx, view, index.Attempt{Request: [16]byte(id[:]), Repeat: request.Repeat}, func(txn index.Txn) ([]byte, error) {
+	attempt := index.Attempt{Request: [16]byte(id[:]), Repeat: request.Repeat, Follows: request.follows}
+	stored, err := b.index.Once(ctx, view, attempt, func(txn index.Txn) ([]byte, error) {
 		err := run(txn)
 		if refusal := final(err); refusal != nil {
 			a, err = answer{Refusal: refusal}, nil
+		}
+		if request.Repeat {
+			a.Repeated = &request.Signed
 		}
 		return codec.Marshal(a), err
 	})

@@ -341,7 +341,7 @@ class AsyncBranch:
         return await _call(rebase, dry_run=dry_run, combine=combine, greatest=greatest, exclude=exclude, choices=choices)
 
     async def reset(self, to: "AsyncBranch | str") -> None:
-        await _call(self._branch.reset, to if isinstance(to, str) else to.name)
+        await _call(self._branch.reset, to if isinstance(to, str) else to._branch)
 
     async def renew(self, ttl: Duration | None) -> None:
         await _call(self._branch.renew, ttl)

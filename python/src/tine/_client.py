@@ -2,6 +2,7 @@
 
 import builtins
 import contextlib
+import copy
 import os
 import ssl
 import subprocess
@@ -76,6 +77,7 @@ class Client:
         self._program = program
         self._retry_for, self._tls = retry_for, tls
         self._admin = {"TINE_URL": url, "TINE_TOKEN": token}
+        self._ids: dict[str, int] | None = None
 
     def __enter__(self) -> Self:
         return self
@@ -88,7 +90,14 @@ class Client:
         self._transport.close()
 
     def _change(self, call: str, **request: Any) -> Json:
-        return self._transport.call(call, request | {"request_id": uuid.uuid4().hex})
+        return self._transport.call(call, request | {"request_id": uuid.uuid4().hex, "ids": self._ids})
+
+    def _meaning(self, *branches: BranchInfo) -> "Client":
+        """A client for calls on those very branches, and not on later ones of their names."""
+        exact = copy.copy(self)
+        exact._ids = {branch.name: branch.id for branch in branches}
+        exact._admin = self._admin | {"TINE_MEANT": f"{branches[0].name}={branches[0].id}" if branches else ""}
+        return exact
 
     def _find_program(self) -> str:
         return find_program(self._program) or self._program
@@ -233,9 +242,9 @@ class Branch:
     """One branch. `access` opens it with stock clients, and `files` is its tree. A `with` block discards it at its end."""
 
     def __init__(self, client: Client, fork: Json, doors: Json, scope: Json | None = None) -> None:
-        self._client, self._scope = client, scope or {}
-        self._scope_flags = [f"--{key.replace('_', '-')}={value}" for key, value in self._scope.items()]
         self.info = BranchInfo.from_reply(fork)
+        self._client, self._scope = client._meaning(self.info), scope or {}
+        self._scope_flags = [f"--{key.replace('_', '-')}={value}" for key, value in self._scope.items()]
         self.name = self.info.name
         nearest = {kind: [first, *(door for door in doors[kind] if door != first)] for kind, first in fork.get("nearest", {}).items()}
         self.access = decode(Access, doors | nearest | fork["credentials"], branch=self.name, _program=client._program)
@@ -276,7 +285,8 @@ class Branch:
 
     def diff(self, against: str | None = None, *, limit: int | None = None, patch: bool = False) -> Diff:
         """What this branch has changed since it left an ancestor, by default the nearest, or how it differs from any other."""
-        reply = self._client._transport.call("diff", {"branch": self.name, "against": against, "limit": limit, "patch": patch or None})
+        request = {"branch": self.name, "against": against, "limit": limit, "patch": patch or None, "ids": self._client._ids}
+        reply = self._client._transport.call("diff", request)
         return decode(Diff, reply, changes=[decode(Change, change) for change in reply["changes"]])
 
     def merge(
@@ -342,7 +352,8 @@ class Branch:
 
     def reset(self, to: "Branch | str") -> None:
         """Makes the branch show just what a snapshot does. Its connections and mounts go on working, and open transactions fail."""
-        self.info = BranchInfo.from_reply(self._client._change("reset", branch=self.name, to=to if isinstance(to, str) else to.name))
+        client = self._client if isinstance(to, str) else self._client._meaning(self.info, to.info)
+        self.info = BranchInfo.from_reply(client._change("reset", branch=self.name, to=to if isinstance(to, str) else to.name))
 
     def renew(self, ttl: Duration | None) -> None:
         """Gives the branch a new time to live, counted from now. None means for ever."""
@@ -446,7 +457,7 @@ class Group(tuple[Branch, ...]):
 
     def __new__(cls, client: Client, branches: Iterable[Branch]) -> Self:
         group = super().__new__(cls, branches)
-        group._client = client
+        group._client = client._meaning(*(branch.info for branch in group))
         return group
 
     def __enter__(self) -> Self:

@@ -111,9 +111,10 @@ class Files:
 
     def list(self, path: TreePath = "") -> list[Entry]:
         """A directory's entries, in byte order of their names. They never show part of a merge."""
+        earlier = None
         for _ in range(_LISTINGS):
             page = json.loads(self._call("GET", "dir", path))
-            entries = page["entries"]
+            entries, merged = page["entries"], page["merged"]
             while page["more"]:
                 last = page
                 page = json.loads(self._call("GET", "dir", path, query={"after": unquote_to_bytes(entries[-1]["name"])}))
@@ -121,10 +122,12 @@ class Files:
                     break
                 entries += page["entries"]
             else:
-                return [
-                    Entry(_unquoted(e["name"]), e["kind"], e["mode"], e["size"], e["modified_ns"], _unquoted(e.get("target", "")))
-                    for e in entries
-                ]
+                if page["merged"] == merged or entries == earlier:
+                    return [
+                        Entry(_unquoted(e["name"]), e["kind"], e["mode"], e["size"], e["modified_ns"], _unquoted(e.get("target", "")))
+                        for e in entries
+                    ]
+                earlier = entries  # a merge may have edited some of them, unless the next listing is the same
         raise Busy(f"merges keep changing {path!r} while it is listed; try again, or list it in a fork")
 
     def _call(self, method: str, kind: str, path: TreePath, body: bytes | None = None, query: Mapping[str, str | bytes] = {}) -> bytes:

@@ -32,9 +32,9 @@ class Environment:
 
     def __init__(self, *, client: Client | None = None, **config: Any) -> None:
         self.config = c = Config(**config)
-        self._client = client or Client()
+        client = client or Client()
         with contextlib.ExitStack() as failed:
-            self.branch = failed.enter_context(self._client._fork_for(c.parent, c.ttl, labels=c.labels, real_databases=c.real_databases))
+            self.branch = failed.enter_context(client._fork_for(c.parent, c.ttl, labels=c.labels, real_databases=c.real_databases))
             held = contextlib.ExitStack()
             self._sandbox = held.enter_context(self.branch.sandbox(read_only=c.read_only))
             self._close = weakref.finalize(self, held.close)  # the framework's runners only drop an environment
@@ -51,7 +51,7 @@ class Environment:
 
     def _keep(self, longer: float) -> None:
         if self.config.ttl:
-            self._client._keep(self.branch.name, self.config.ttl + longer)
+            self.branch._client._keep(self.branch.name, self.config.ttl + longer)
 
     def _execute(self, command: bytes, cwd: str, timeout: float) -> dict[str, Any]:
         if b"\0" in command or len(command) >= _MAX_ARGUMENT:
