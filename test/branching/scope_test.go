@@ -242,6 +242,17 @@ func TestAMountOutlastsAResetThatTakesItsPathAway(t *testing.T) {
 	shared.Tine(t, "sync", dir)
 }
 
+func TestALocalMountSendsAllThatItAcceptsOfTheReservedName(t *testing.T) {
+	own := newSite(t).fork()
+	require.NoError(t, own.files.MkdirAll(t.Context(), own.path("task/.tine"), 0o755))
+	run := func(script string) string {
+		return shared.Tine(t, "run", "--local", "--path", own.path("task"), own.Name, "--", "sh", "-ec", script)
+	}
+	require.Equal(t, "refused\n", run("mkdir other; mv -T other .tine || echo refused"))
+	run("echo a >.tine/a; ln .tine/a b; chmod 700 .tine; mv other .tine; mv .tine moved")
+	require.Equal(t, "refused\na\nother\n", run("mkdir .tine || ln b .tine || mv moved .tine || echo refused; ls moved"))
+}
+
 func TestGitsHookKeepsToAMountsPath(t *testing.T) {
 	prepared, scope := newTask(t)
 	run := func(s *site, script string) string {

@@ -349,3 +349,32 @@ func TestAMountThatIsBeingReadFollowsAReset(t *testing.T) {
 		require.Equal(t, "before\n", committed(t, b, "state"))
 	})
 }
+
+// A mount sends its changes after a second, so nearly every reset here steps over some that the door knows nothing of.
+func TestAResetUndoesWhatALocalMountHasNotSent(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		v, b := newVictim(t), fork(t, "main")
+		dir := v.mount(b, true)
+		a := &actor{Rand: rand.New(rand.NewPCG(seed, 3)), root: dir + "/shuffled"}
+		require.NoError(t, os.Mkdir(a.root, 0o755))
+		shuffle := func(most int) {
+			for range a.IntN(most) {
+				a.shuffle()
+			}
+		}
+		for round := range 30 {
+			shuffle(20)
+			checkpoint, want := shared.Snapshot(t, b.Name), survey(t, a.root)
+			shuffle(4)
+			require.NoError(t, mount.Sync(dir), round)
+			shuffle(8)
+			if round%5 == 0 {
+				v.killAt("local.passing")
+			}
+			reset(t, b, checkpoint)
+			require.Equal(t, want, survey(t, a.root), round)
+		}
+		require.Equal(t, survey(t, a.root), survey(t, mounted(t, shared.Snapshot(t, b.Name))+"/shuffled"))
+	})
+}

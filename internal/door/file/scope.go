@@ -239,6 +239,9 @@ func (c confined) apply(request *filewire.ApplyRequest) error {
 		if err := tree.Check(op); err != nil { // which keeps the caller's root from being removed or moved
 			return err
 		}
+		if makesReserved(op) {
+			return tree.ErrReserved
+		}
 		if op.Path == "" && op.Inode == filewire.RootInode {
 			op.Inode = 0
 		}
@@ -253,6 +256,15 @@ func (c confined) apply(request *filewire.ApplyRequest) error {
 		request.Expect[i].Path = c.whole(request.Expect[i].Path)
 	}
 	return nil
+}
+
+// makesReserved reports whether an op may give the caller's root the reserved name. To the branch that is an ordinary one, so the root may
+// have it already. It can then be changed or removed like any other: a local mount accepts that, and could send nothing after a refusal.
+func makesReserved(op *filewire.Op) bool {
+	if op.Verb == filewire.Create {
+		return op.Path == blob.Reserved || op.Parents && filewire.Within(op.Path, blob.Reserved)
+	}
+	return (op.Verb == filewire.Rename || op.Verb == filewire.Link) && op.To == blob.Reserved
 }
 
 func (c confined) applied(_ *filewire.ApplyRequest, reply *filewire.ApplyReply) error {

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -80,6 +81,10 @@ func (t *Tree) attend() {
 // answer does what the desk asks. It may be shown the same desk again.
 func (t *Tree) answer(desk *filewire.Desk) error {
 	answer, err := t.prepare(desk)
+	if err != nil && desk.Hailed { // a reset needs none of the changes, and is the way out for a mount that cannot send them
+		_, unheard := filewire.Call(t.ctx, t.cache.Session, filewire.AnswerCall, filewire.Answer{Owner: t.owner})
+		return cmp.Or(unheard, err)
+	}
 	if err != nil || answer.Answered == 0 && answer.Stage == 0 && !desk.Hailed {
 		return err
 	}

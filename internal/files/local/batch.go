@@ -2,6 +2,7 @@ package local
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -62,6 +63,9 @@ type outbox struct {
 	attempts int   // that have failed
 	paging   int   // writes from mappings that are waiting
 }
+
+// batches returns all that have not landed, oldest first.
+func (t *Tree) batches() []*batch { return append(slices.Clip(t.queue), &t.open) }
 
 func (t *Tree) log(op filewire.Op, weight int) {
 	t.open.ops = append(t.open.ops, op)

@@ -99,6 +99,9 @@ func (t *Tree) Write(n *Node, w Write) error {
 	k := ordinary
 	if w.Paged {
 		k = paging
+		if n.Links == 0 {
+			k = scratching
+		}
 		t.paging++
 		defer t.paged()
 	}

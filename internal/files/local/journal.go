@@ -2,7 +2,6 @@ package local
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/journal"
@@ -224,7 +223,7 @@ func (t *Tree) all(yield func(*Node) bool) {
 	for n := range t.Known {
 		note(n)
 	}
-	for _, b := range append(slices.Clip(t.queue), &t.open) {
+	for _, b := range t.batches() {
 		note(b.dirty...)
 		note(b.orphans...)
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 // When its handle moves, the Tree becomes the new branch's, in place and at one instant. It drops what it has not sent, and compares with the new
-// branch only the directories that may differ: those that the door names, and those with unsent changes. So the kernel keeps all else that it knows.
+// branch only the directories that may differ: those that the door names, and those that unsent changes have made, moved or changed. So the kernel keeps all else that it knows.
 //
 // A file that has the same name and number in both stays the same node, with the new contents. Any other is as if removed, or made.
 
@@ -101,20 +101,38 @@ func (p *passage) suspects() map[*Node]bool {
 			found[n] = true
 		}
 	}
-	for pending := []*Node{p.root}; p.reply.All && len(pending) > 0; pending = append(pending[1:], pending[0].Subdirs()...) {
-		add(pending[0])
+	var addBelow func(*Node)
+	addBelow = func(n *Node) {
+		if n != nil && n.dir != nil && !found[n] {
+			add(n)
+			for _, sub := range n.Subdirs() {
+				addBelow(sub)
+			}
+		}
 	}
+	if p.reply.All {
+		addBelow(p.root)
+	}
+	// The door compares what the two branches have at a path. That says nothing of a directory which an unsent op has put there, or of any below it.
+	for _, b := range p.batches() {
+		for i := range b.ops {
+			if op := &b.ops[i]; op.Verb != filewire.Update {
+				for _, path := range op.Paths() {
+					addBelow(p.listedAt(*path))
+				}
+			}
+		}
+	}
+	// Single directories come last, since addBelow stops at one that has been found.
 	for _, path := range p.reply.Changed {
 		add(p.listedAt(path))
 	}
-	unsent := slices.Clone(p.open.dirty)
-	for _, b := range p.queue {
-		unsent = append(unsent, b.dirty...)
-	}
-	for _, n := range unsent {
-		add(n)
-		for _, e := range n.names {
-			add(e.parent)
+	for _, b := range p.batches() {
+		for _, n := range b.dirty {
+			add(n)
+			for _, e := range n.names {
+				add(e.parent)
+			}
 		}
 	}
 	return found
@@ -168,10 +186,13 @@ func (p *passage) list(dirs []*Node) (err error) {
 // arrive is the instant of the move.
 func (p *passage) arrive() {
 	t := p.Tree
-	t.dropUnsent()
+	p.dropUnsent()
 	t.cache, t.pristine, t.rest, t.room, t.still = p.to, p.reply.Taken.Pristine, rest{}, room{}, false
 	t.room.learn(0, 0, p.reply.Taken.Room)
 	t.rootless = p.reply.Taken.Rootless
+	if p.reply.Move == branch.Reset { // which would have dropped those stores anyway
+		t.dropped = nil
+	}
 	t.endHold()
 	t.hold.number, t.movedBy, t.overtaken = 0, p.reply.Move, false
 
@@ -207,8 +228,14 @@ func (p *passage) find(dir *Node, name string) *filewire.File {
 }
 
 // dropUnsent empties the outbox. To whoever is waiting for its changes they have landed, before the move.
-func (t *Tree) dropUnsent() {
+func (p *passage) dropUnsent() {
+	t := p.Tree
 	t.seal()
+	for _, b := range t.queue {
+		for _, n := range b.orphans {
+			p.strand(n)
+		}
+	}
 	t.release(t.unsent)
 	t.recordNumber(dropRecord, 0)
 	t.queue, t.landed, t.earlier, t.stalled = nil, t.sealed, t.sealed, nil
@@ -265,7 +292,13 @@ func (p *passage) remove(n *Node) {
 		for _, e := range n.dir.entries {
 			p.remove(e.node)
 		}
-	} else if n.File.Mode.IsRegular() && n.lookups > 0 {
+	}
+	p.strand(n)
+}
+
+// strand is for a node with no name, whose drafts and removal will never be sent.
+func (p *passage) strand(n *Node) {
+	if n.File.Mode.IsRegular() && n.lookups > 0 {
 		n.drafts = joined(n.drafts)
 		p.recordDrafts(n)
 		p.removed = append(p.removed, n)

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"errors"
 	"io/fs"
 
 	"github.com/tinedb/tine/internal/blob"
@@ -189,7 +190,7 @@ func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string
 	path, err := t.free(newDir, newName)
 	to := newDir.dir.entries[newName]
 	switch {
-	case to == nil && err != nil:
+	case err != nil && !errors.Is(err, branch.ErrExists):
 		return err
 	case to == nil && exchange:
 		return branch.ErrNotFound

@@ -139,7 +139,7 @@ func (r *replay) linkNodes() {
 // fillBatches gives the sealed batches their drafts' bytes, and all of them their sizes.
 func (r *replay) fillBatches() {
 	used := map[*Node]int{}
-	for _, b := range append(slices.Clip(r.queue), &r.open) {
+	for _, b := range r.batches() {
 		b.bytes = len(b.ops) * opBytes
 		for _, e := range b.edits {
 			d := e.node.drafts[used[e.node]]

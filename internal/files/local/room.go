@@ -39,12 +39,17 @@ func (r *room) learn(spent, need int64, told *filewire.Room) {
 // lacks reports whether a change that needs so many bytes might not fit.
 func (r *room) lacks(need int64) bool { return r.spent+need > r.allowed }
 
-// need is what must be left for a kind of change to begin.
+// need is what must be left for a kind of change to begin. A mapping's stores were made some time before they come, so they
+// get half of the spare room. The rest is for removals.
 func (r *room) need(k kind) int64 {
-	if k == removing {
+	switch k {
+	case removing:
 		return -r.spare
+	case paging:
+		return -r.spare / 2
+	default:
+		return 0
 	}
-	return 0
 }
 
 // findRoom sends all changes, and fails unless the branch then has so many bytes left.

@@ -104,7 +104,7 @@ func Own(ctx context.Context, log *journal.Log, caches *filecache.Host, session 
 		t.cancel()
 		return nil, err
 	}
-	t.pristine, t.root = taken.Pristine, t.newNode(taken.Root)
+	t.pristine, t.rootless, t.root = taken.Pristine, taken.Rootless, t.newNode(taken.Root)
 	t.room.learn(0, 0, taken.Room)
 	t.root.lookups, t.known[RootID] = 1, t.root
 	t.Lock()
@@ -191,17 +191,19 @@ func lasting(err error) bool {
 type kind int
 
 const (
-	ordinary  kind = iota
-	rewriting      // it makes a file or empties one
-	removing       // it takes a name away, which may be to make room
-	paging         // the kernel is writing back a mapping, which a flush may be waiting for
+	ordinary   kind = iota
+	rewriting       // it makes a file or empties one
+	removing        // it takes a name away, which may be to make room
+	paging          // the kernel is writing back a mapping, which a flush may be waiting for
+	scratching      // likewise, but of an orphan, which takes no room in the branch
 )
 
 // admit returns once a change may be made, with the time to give it. Nothing may let go of the lock between this and the change.
 func (t *Tree) admit(k kind) (now int64, err error) {
+	paged := k == paging || k == scratching
 	for {
-		limited := k != paging && !t.overtaken // or the change is about to be dropped
-		congested := limited && t.congested()
+		limited := k != scratching && !t.overtaken // or the change is about to be dropped
+		congested := limited && !paged && t.congested()
 		switch {
 		case t.failure != nil:
 			return 0, t.failure
@@ -209,7 +211,7 @@ func (t *Tree) admit(k kind) (now int64, err error) {
 			return 0, filewire.ErrDisowned
 		case t.stalled != nil && (congested || lasting(t.stalled)):
 			return 0, t.stalled
-		case t.rootless && k != paging:
+		case t.rootless && !paged:
 			return 0, branch.ErrNotFound
 		case limited && t.room.lacks(t.room.need(k)):
 			if err := t.findRoom(t.room.need(k)); err != nil {

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -33,7 +34,7 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, root string, reques
 	}
 	var data []io.Reader
 	for i := range ops {
-		if err := Check(&ops[i]); err != nil {
+		if err := cmp.Or(Check(&ops[i]), checkUnreserved(&ops[i])); err != nil {
 			return Outcome{}, err
 		}
 		for _, write := range ops[i].Edit.Writes {
@@ -109,7 +110,19 @@ func (t *Tree) Store(ctx context.Context, view *branch.View, contents io.Reader)
 	return extents, nil
 }
 
-// Check refuses an op that is wrong whatever the tree holds.
+// ErrReserved refuses the name that no root may be given.
+var ErrReserved = filewire.ErrNotPermitted.Withf("%q at the root is reserved for Tine; choose another name", blob.Reserved)
+
+func checkUnreserved(op *filewire.Op) error {
+	for _, path := range op.Paths() {
+		if filewire.Within(*path, blob.Reserved) {
+			return ErrReserved
+		}
+	}
+	return nil
+}
+
+// Check refuses an op that is wrong whatever the tree holds, and whichever directory is its root.
 func Check(op *filewire.Op) error {
 	for _, field := range op.Paths() {
 		path := *field
@@ -118,9 +131,6 @@ func Check(op *filewire.Op) error {
 		}
 		if path == "" && op.Verb != filewire.Create && op.Verb != filewire.Update {
 			return branch.ErrInvalid.Withf("the root cannot be removed, renamed, replaced or linked")
-		}
-		if filewire.Within(path, blob.Reserved) {
-			return filewire.ErrNotPermitted.Withf("%q at the root is reserved for Tine; choose another name", blob.Reserved)
 		}
 	}
 	if len(op.To) > filewire.MaxPath {
