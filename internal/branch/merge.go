@@ -52,6 +52,8 @@ type Merge struct {
 	Unmerged bool
 	// Rebasing says that Target is an heir: a new fork of main, which is to take Source's place under its programs.
 	Rebasing bool
+	// Rebased says that Layers may hold the work of ancestors as copies, which a rebase has made.
+	Rebased bool
 	// Unrecorded says that the sides share work by way of a release before 0.6.0, which stored no pasts.
 	Unrecorded bool
 

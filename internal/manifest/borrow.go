@@ -120,7 +120,7 @@ func (s *State) spareLenders(unneeded map[*node]bool) {
 	// Once nothing reads what needs a departing host, only those are left whose earlier forks do not.
 	over := len(departing) > 0 && !s.inUse(departing)
 	for spared := true; spared; {
-		spared = false
+		spared = s.spareAncestors(unneeded, departing)
 		for _, borrower := range s.borrowers {
 			bases := slices.DeleteFunc(slices.Clone(borrower.Bases), func(id branch.ID) bool { _, needs := departing[s.node(id)]; return needs })
 			borrows := slices.DeleteFunc(slices.Clone(borrower.Borrows), func(id branch.ID) bool { return over && departing[s.node(id)] })

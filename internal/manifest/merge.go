@@ -76,6 +76,10 @@ type Report struct {
 	Written   branch.Written       `cbor:"4,keyasint"`
 	Joined    []branch.Joined      `cbor:"9,keyasint,omitempty"`
 
+	// These are for a rebase.
+	Settled bool `cbor:"60,keyasint,omitempty"` // it had joins or choices
+	Dropped bool `cbor:"61,keyasint,omitempty"` // it left something out, which main must not take itself to have been offered
+
 	// These are as in branch.Staging, until the receipts have them.
 	Gains   map[branch.Part]branch.Stretches `cbor:"50,keyasint,omitempty"`
 	LeftOut bool                             `cbor:"51,keyasint,omitempty"`
@@ -124,8 +128,16 @@ func (s *State) linkMerge(m *Merge) {
 	for _, cut := range m.cuts() {
 		s.holdCut(cut.Rows.Marker)
 	}
-	s.node(m.Cut.Branch).dependants++
-	s.node(m.Target).dependants++
+	s.depend(m, 1)
+}
+
+// depend counts a merge among the dependants of the branches that it reads, or takes it off again.
+func (s *State) depend(m *Merge, by int) {
+	s.node(m.Cut.Branch).dependants += by
+	s.node(m.Target).dependants += by
+	if m.Since != nil { // which a rebased source does not descend from
+		s.node(m.Since.Branch).dependants += by
+	}
 }
 
 // intend queues m. If an attempt for the same request is under way, it returns that one instead.
@@ -163,7 +175,7 @@ func (s *State) intend(w consensus.Writer, m *Merge, request *Request) Outcome {
 		return Outcome{Err: branch.ErrDetaching}
 	case m.Reverts != 0 && s.Kept(m.Reverts) == nil:
 		return Outcome{Err: NotKept(m.Reverts)}
-	case m.Since != nil && s.cuts[m.Since.Rows.Marker] == nil:
+	case m.Since != nil && !s.Keeps(m.Since):
 		return Outcome{Err: branch.ErrDiscarded.Withf("%q has been discarded", m.SinceName)}
 	case source == target && m.Reverts == 0:
 		return Outcome{Err: branch.ErrInvalid.Withf("%q is on both sides; name another branch", source.Name)}
@@ -256,6 +268,10 @@ func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
 		give = s.receiptsForRevert
 	}
 	given := give(plan, d.Report.upgraded())
+	if heir := s.heirs[m.Target]; heir != nil && heir.Moved.Forked != nil {
+		heir.Moved.Forked = s.stillForked(heir, given)
+		heir.save(w)
+	}
 	for _, r := range given {
 		r.Target, r.At, r.Recorded = m.Target, d.ClosedAt, r.Recorded && d.Recorded
 		if !d.Sure {
@@ -297,8 +313,7 @@ func (s *State) finish(w consensus.Writer, id branch.MergeID, revealed branch.Ve
 	for _, cut := range m.cuts() {
 		s.releaseCut(w, cut.Rows.Marker)
 	}
-	s.node(m.Cut.Branch).dependants--
-	s.node(m.Target).dependants--
+	s.depend(m, -1)
 	if m.Verdict != Aborted {
 		s.remember(w, m.Request, m.outcome())
 	}

@@ -26,6 +26,9 @@ type Moved struct {
 
 	// Left has, after a rebase, the markers of the cuts at which it had left the branches above it. It does not hold them.
 	Left map[branch.ID]uint64 `cbor:"7,keyasint,omitempty"`
+	// Forked has, after a rebase, the marker of the cut that it had inherited of each handle among its ancestors. Its receipts hold those.
+	// A marker is zero once the branch has nothing of that cut but what main has.
+	Forked map[branch.ID]uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // Reset goes with a Fork of a snapshot, and moves a handle to the new branch.

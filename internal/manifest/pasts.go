@@ -126,7 +126,7 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 			continue
 		}
 		gained := branch.Derive(func(part branch.Part) branch.Stretches { return gains.Of(part).Of(id) }, gains)
-		r := receipt{Cut: later(earlier.Cut, passed.Cut), Declined: earlier.Declined, Picked: plan.Since != nil}
+		r := receipt{Cut: later(earlier.Cut, passed.Cut), Declined: earlier.Declined, Picked: plan.Since != nil || report.Dropped}
 		floor := earlier.floor()
 		if !r.Picked {
 			floor = later(floor, passed.floor())
@@ -152,7 +152,7 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 			r.Plain = !altered && (earlier.Cut == nil || earlier.Plain) && gained.Any.Holds(branch.Through(r.Cut).Without(branch.Through(earlier.Cut)))
 		}
 		r.inheritDoubts(earlier, passed)
-		r.Ancestors = s.ancestorsOf(id, passed)
+		r.Ancestors, r.kinship = s.ancestorsOf(id, passed), s.kinshipFor(plan, report, id, earlier, passed)
 		r.Descendant = plan.Target.Branch == branch.Main || slices.Contains(r.Ancestors, plan.Target.Branch)
 		given = append(given, r)
 	}

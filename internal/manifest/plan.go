@@ -106,7 +106,7 @@ func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 		s.findParts(plan, now(plan.Target).Cuts())
 		plan.Untouched = s.receipts.of[plan.Source.Branch] == nil
 		plan.Unmerged = s.receipts.holders[plan.Source.Branch] == nil
-		plan.Rebasing = s.heirs[plan.Target.Branch] != nil
+		plan.Rebasing, plan.Rebased = s.heirs[plan.Target.Branch] != nil, s.hasCopies(plan)
 		s.findDoubts(plan)
 		s.findSchemas(plan)
 		s.findCandidates(plan)

@@ -60,7 +60,7 @@ func (s *State) beginRebase(w consensus.Writer, f *Fork) Outcome {
 		return Outcome{Err: err}
 	}
 	b := s.successor(w, f, old, branch.Rebase)
-	b.Moved.Pending = r
+	b.Moved.Pending, b.Moved.Forked = r, s.forkedAt(old)
 	s.link(b).save(w)
 	return Outcome{Branches: []Branch{b}}
 }

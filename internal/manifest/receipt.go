@@ -31,11 +31,12 @@ type receipt struct {
 	Descendant bool `cbor:"20,keyasint,omitempty"`
 	// Ancestors are the branch's, but for main. They tell a later target whether it is one.
 	Ancestors []branch.ID `cbor:"32,keyasint,omitempty"`
+	kinship
 
 	// These describe the merge that gave the receipt, for its revert.
 	Gained   *branch.Pasts `cbor:"52,keyasint,omitempty"` // what it added to the pasts or, if Undone, took from them
 	Undone   bool          `cbor:"9,keyasint,omitempty"`
-	Picked   bool          `cbor:"53,keyasint,omitempty"` // it had a Since
+	Picked   bool          `cbor:"53,keyasint,omitempty"` // it had a Since, or was a rebase that dropped something
 	Restated bool          `cbor:"25,keyasint,omitempty"` // it took nothing of the branch
 
 	// These are for earlier formats: see earlier.go.
@@ -145,6 +146,9 @@ func (s *State) addReceipt(w consensus.Writer, r receipt, revertible bool) {
 	held := []branch.Pasts{r.pasts(), {Any: r.offered()}, {Any: branch.Through(r.floor())}, {Any: branch.Through(r.Doubted)}}
 	if revertible && r.Gained != nil {
 		held = append(held, *r.Gained)
+	}
+	for _, cut := range s.forkCuts(s.node(r.Target), r.Cut.Branch) {
+		held = append(held, branch.Pasts{Any: branch.Through(cut)})
 	}
 	for _, pasts := range held {
 		for _, end := range endsOf(slices.Concat(append(slices.Collect(maps.Values(pasts.Own)), pasts.Any)...)) {

@@ -187,11 +187,11 @@ func (s *State) lastTaken(n *node, base branch.ID) uint64 {
 	return 0
 }
 
-// diffsFormerAncestor reports whether a merge only compares its source with what TakenBeforeRebase returns.
+// diffsFormerAncestor reports whether a merge only compares its source with what TakenSinceMove or TakenBeforeRebase returns.
 func (s *State) diffsFormerAncestor(m *Merge) bool {
-	if m.Against == nil {
+	if m.Against == nil || s.node(m.Target) == nil {
 		return false
 	}
-	taken := s.TakenBeforeRebase(m.Cut.Branch, m.Target)
-	return taken != nil && taken.Rows.Marker == m.Against.Rows.Marker
+	taken := cmp.Or(s.TakenSinceMove(m.Cut.Branch, s.node(m.Target).Handle()), s.TakenBeforeRebase(m.Cut.Branch, m.Target))
+	return taken != nil && s.Keeps(taken) && taken.Rows.Marker == m.Against.Rows.Marker
 }

@@ -171,7 +171,13 @@ func (m *Merger) cutSides(ctx context.Context, r Request, record *manifest.Merge
 	defer func() { err = m.explainMove(ctx, r, err, sides...) }()
 	record.Target = target.Branch
 	var stems bool
-	m.Manifest.Read(func(s *manifest.State) { stems = s.StemsFrom(source.Branch, target.Branch) })
+	var since *branch.View
+	m.Manifest.Read(func(s *manifest.State) {
+		stems = s.StemsFrom(source.Branch, target.Branch)
+		if record.Since != nil {
+			since = s.View(record.Since.Branch)
+		}
+	})
 	if record.Against != nil {
 		err = m.Rows.Gather(ctx, source.Host, target, record.Against)
 	} else if r.readOnly && !stems {
@@ -186,6 +192,11 @@ func (m *Merger) cutSides(ctx context.Context, r Request, record *manifest.Merge
 	// The target's server may not yet have what the target inherits, if nobody has connected to it.
 	if err := m.Rows.Gather(ctx, target.Host, target.Parent, target.Cut); err != nil {
 		return err
+	}
+	if since != nil && since.Branch != source.Branch && !source.DescendsFrom(since.Branch) {
+		if err := m.Rows.Gather(ctx, target.Host, since, record.Since); err != nil {
+			return err
+		}
 	}
 	record.Cut, err = m.gather(ctx, source, target.Host)
 	return err
@@ -213,7 +224,7 @@ func (m *Merger) sides(ctx context.Context, r Request, record *manifest.Merge) (
 		if id, err = chooseTarget(s, source, r); err == nil && r.Since != "" {
 			record.Since, err = findSince(s, source, r)
 		} else if err == nil && r.readOnly {
-			record.Against = s.TakenBeforeRebase(source.Branch, id)
+			id, record.Against = findAgainst(s, source, id)
 		}
 		if record.Against != nil { // whose branch may have been relocated since
 			id = record.Against.Branch
@@ -226,17 +237,25 @@ func (m *Merger) sides(ctx context.Context, r Request, record *manifest.Merge) (
 	return source, target, err
 }
 
+// findAgainst returns the cut of a base with which a diff compares its source. Without one, that is the source's own cut of an ancestor, or else the branch as it is now.
+func findAgainst(s *manifest.State, source *branch.View, base branch.ID) (branch.ID, *branch.Cut) {
+	handle := s.Branch(base).Handle()
+	switch taken := s.TakenSinceMove(source.Branch, handle); {
+	case taken == nil:
+		return base, s.TakenBeforeRebase(source.Branch, base)
+	case s.Keeps(taken):
+		return taken.Branch, taken
+	}
+	return s.Holder(handle).ID, nil
+}
+
 func findSince(s *manifest.State, source *branch.View, r Request) (*branch.Cut, error) {
 	base, err := s.Named(r.Since)
 	if err != nil {
 		return nil, err
 	}
-	for ; base.ID != 0; base = s.Branch(base.Parent) {
-		if cut := s.Precedes(base.ID, source); cut != nil {
-			return cut, nil
-		} else if base.Moved.By != branch.Relocation || base.Handle() == source.Handle() {
-			break
-		}
+	if cut := s.Since(base, source); cut != nil {
+		return cut, nil
 	}
 	return nil, branch.ErrInvalid.Withf("%q is not in the history of %q; name one of its ancestors, or a snapshot taken of it", r.Since, r.Source)
 }

@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -128,24 +127,12 @@ func (m *Merger) stage(ctx context.Context, plan *branch.Merge, before *marker) 
 	if staging.Schema > 0 {
 		report.Counts[branch.Schema] = staging.Schema
 	}
-	report.Written, report.Carries = staging.Written, m.ancestors(plan, append(carried, staging.Carried...))
+	report.Written = staging.Written
+	m.Manifest.Read(func(s *manifest.State) { report.Carries = s.Carries(plan, append(carried, staging.Carried...)) })
 	report.Conflicts = append(staging.Conflicts, report.Conflicts...)
 	report.Joined = append(staging.Joined, report.Joined...)
-	return report, err
-}
-
-// ancestors names the source's ancestors among some branches, nearest first. A snapshot stands for the branch that it is of.
-func (m *Merger) ancestors(plan *branch.Merge, ids []branch.ID) (names []string) {
-	source := plan.Source
-	for source.ReadOnly {
-		source = source.Parent
+	if plan.Rebasing {
+		report.Settled, report.Dropped = len(report.Joined)+len(plan.Options.Choices) > 0, report.LeftOut
 	}
-	m.Manifest.Read(func(s *manifest.State) {
-		for _, cut := range plan.Layers {
-			if b := s.Branch(cut.Branch); b.Handle() != source.Handle() && slices.Contains(ids, b.ID) && !slices.Contains(names, b.Name) {
-				names = append(names, b.Name)
-			}
-		}
-	})
-	return names
+	return report, err
 }

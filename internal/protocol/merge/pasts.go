@@ -204,7 +204,8 @@ func (p *pasts) bothHave(ctx context.Context, txn index.Txn, base branch.Instant
 	}
 	versions[3] = versions[3].AsWhole() // no merge offers the record of an absorption, so only one side may have that
 	m := p.horizon().PruneAll(ancestry.Merge{Target: versions[0], Source: versions[1], Since: versions[2]}, versions[3:])
-	return p.plan.Undo != nil || m.BothHave(versions[3]), nil
+	lacksSince := m.LeavesOut() && m.Source.Past.Holds(m.Since.Past) && !versions[3].Past.Holds(m.Since.Past) // as main does, for a rebased source
+	return p.plan.Undo != nil || m.BothHave(versions[3]) && !lacksSince, nil
 }
 
 // restate stores the record of a key that is about to be written as it is.

@@ -44,8 +44,10 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 		}
 		excluded = excluded || len(news[i]) < len(offered)
 		for _, ours := range news[i] {
-			if !slices.Contains(writers, ours.Stamp.Branch) {
-				writers = append(writers, ours.Stamp.Branch)
+			for _, id := range []branch.ID{ours.Stamp.Branch, ours.Origin.Branch} {
+				if !slices.Contains(writers, id) {
+					writers = append(writers, id)
+				}
 			}
 		}
 		if pasts[i], err = m.readPasts(ctx, plan, space, news[i]); err != nil {

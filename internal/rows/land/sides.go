@@ -184,15 +184,18 @@ func (tx *transaction) omitsRows(ctx context.Context, table *schema.Table) (bool
 	return ask.One[bool](ctx, tx.conn, "SELECT EXISTS ("+render("ours", l)+")")
 }
 
-// carried returns the source's ancestors whose rows or schema changes the merge brings.
+// carried returns the source's ancestors whose rows or schema changes the merge brings. After a rebase it adds all who first wrote those rows.
 func (of *offer) carried(ctx context.Context) (ids []branch.ID, err error) {
 	ancestors := lineage.FromCuts(of.plan.Layers[1:]).Beyond(lineage.Known(of.plan.Received))
-	if len(ancestors) == 0 {
+	if len(ancestors) == 0 && !of.plan.Rebased {
 		return nil, nil
 	}
 	for _, table := range of.written {
 		l := newLanding(of.plan, table, nil, lineage.Table{Table: table})
 		query := render("writers", l)
+		if of.plan.Rebased {
+			query += " UNION SELECT id FROM (" + render("last writes", l) + ") origins (id, xid)"
+		}
 		if l.OnMain().HasMain() {
 			query += " UNION SELECT 1 WHERE EXISTS (" + render("news of main", l) + ")"
 		}
