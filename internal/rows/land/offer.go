@@ -91,5 +91,5 @@ func (of *offer) altering() bool {
 // isEmpty reports whether there is nothing to write or check, so that no transaction is needed.
 func (of *offer) isEmpty() bool {
 	ledgers := of.plan.Undo != nil && of.plan.Undo.Rows.Ledgers != nil
-	return len(of.written) == 0 && len(of.set) == 0 && !of.altering() && of.regrants() == nil && !of.rightsUnknown() && !ledgers
+	return len(of.written) == 0 && !of.drawsApart() && !of.altering() && of.regrants() == nil && !of.rightsUnknown() && !ledgers
 }

@@ -17,6 +17,11 @@ func (ld *Lander) setSequences(ctx context.Context, layers lineage.Layers) ([]ui
 	return ask.All[uint32](ctx, ld.Pool, `SELECT DISTINCT sequence FROM tine.positions WHERE branch = ANY ($1)`, branches)
 }
 
+// drawsApart reports whether the source may have drawn numbers that the target's sequences know nothing of: it has set one, or made one.
+func (of *offer) drawsApart() bool {
+	return len(of.set) > 0 || of.plan.Undo == nil && slices.ContainsFunc(of.ours.Sequences, func(s *schema.Sequence) bool { return s.Real != nil })
+}
+
 // rejoined returns the sequences of the target, a branch, with main's in place of each that a branch made and main has since
 // been given, if the source has that. It refuses if one is further ahead than a branch may draw from main's, since both would go on to draw the same.
 func (tx *transaction) rejoined(ctx context.Context, sequences []*schema.Sequence) ([]*schema.Sequence, error) {
@@ -92,7 +97,7 @@ func (tx *transaction) passOwn(ctx context.Context, own, mains *schema.Sequence)
 	return err
 }
 
-// advanceSequences moves the target's sequences past what the source may have drawn elsewhere. It moves none back.
+// advanceSequences moves the target's sequences past what the source may have drawn elsewhere. It moves none back, but see keepBehind.
 func (st *staging) advanceSequences(ctx context.Context) error {
 	sources, sourceCuts := lineage.Of(st.plan.Source, st.plan.Layers[0]).Arrays()
 	targets, targetCuts := st.target.Arrays()
@@ -103,6 +108,11 @@ func (st *staging) advanceSequences(ctx context.Context) error {
 		set := slices.Contains(st.set, ours.OID)
 		if theirs == nil || !set && ours.OID == theirs.OID && (st.target.IsMainNow() || !slices.ContainsFunc(st.written, owns)) ||
 			slices.ContainsFunc(st.ours.Tables, func(t *schema.Table) bool { return owns(t) && st.excluded[t.Serial()] }) {
+			continue
+		}
+		if kept, err := st.keepBehind(ctx, ours, theirs); err != nil {
+			return err
+		} else if kept {
 			continue
 		}
 		shape := theirs.Shape().SQL()
