@@ -88,6 +88,8 @@ END $$;
 
 CREATE OR REPLACE FUNCTION tine.begin_write(branch int8) RETURNS bool
 LANGUAGE plpgsql AS $$
+DECLARE
+    reason text;
 BEGIN
     PERFORM pg_advisory_xact_lock_shared(tine.lock_key(branch));
     IF pg_sequence_last_value('tine.last_hold') % 2 = 1 THEN
@@ -100,13 +102,21 @@ BEGIN
         END IF;
     ELSE
         -- The exclusion constraint sees fences that the snapshot does not. Two such inserts at once could deadlock.
+        -- So could one and that of tine.fence, were it not for ON CONFLICT, which has no row of its own in the way while it waits.
         BEGIN
             PERFORM pg_advisory_xact_lock(hashint8extended(tine.lock_key(branch), 0));
-            INSERT INTO tine.fences VALUES (int8range(branch, branch, '[]'));
+            INSERT INTO tine.fences VALUES (int8range(branch, branch, '[]')) ON CONFLICT DO NOTHING;
+            IF NOT FOUND THEN
+                RAISE serialization_failure;
+            END IF;
             RAISE SQLSTATE 'TN0RB';
         EXCEPTION
             WHEN SQLSTATE 'TN0RB' THEN RETURN true;
-            WHEN exclusion_violation THEN NULL;
+            WHEN serialization_failure THEN -- for a fence beyond the snapshot too. A conflict with other transactions gives its reason.
+                GET STACKED DIAGNOSTICS reason = PG_EXCEPTION_DETAIL;
+                IF reason <> '' THEN
+                    RAISE;
+                END IF;
         END;
     END IF;
     RAISE 'branch discarded' USING ERRCODE = 'TN002';
