@@ -29,10 +29,11 @@ type PathStatus struct {
 
 // RescanRequest adopts into main what was changed outside Tine.
 type RescanRequest struct {
-	DryRun bool `json:"dry_run,omitempty"`
+	DryRun    bool   `json:"dry_run,omitempty"`
+	RequestID string `json:"request_id,omitempty"`
 }
 
-// RescanReply lists the first hundred paths, and counts them all.
+// RescanReply lists the first hundred paths, and counts them all. It includes the work of earlier calls that failed.
 type RescanReply struct {
 	Counts map[Store]int `json:"counts"`
 	Paths  []PathStatus  `json:"paths"`

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"io"
 
 	"github.com/tinedb/tine/api"
@@ -9,6 +11,7 @@ import (
 
 // Rescan adopts into main what has been changed at the real paths outside Tine.
 func (c *Client) Rescan(ctx context.Context, request api.RescanRequest) (api.RescanReply, error) {
+	request.RequestID = cmp.Or(request.RequestID, rand.Text())
 	return call[api.RescanReply](ctx, c, "rescan", request)
 }
 

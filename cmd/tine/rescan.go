@@ -18,7 +18,9 @@ func init() {
 		Args:  arguments(0, 0),
 		RunE: withClient(func(cmd *cobra.Command, c *client.Client, _ []string) error {
 			reply, err := c.Rescan(cmd.Context(), request)
-			if err != nil {
+			if err != nil && !request.DryRun {
+				return fmt.Errorf("%w; the next rescan lists whatever this one adopted", err)
+			} else if err != nil {
 				return err
 			}
 			return report(cmd, reply, func(w io.Writer) {

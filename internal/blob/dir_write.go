@@ -26,6 +26,9 @@ func (d *dir) Replace(_ context.Context, item Item, old string, contents io.Read
 		return "", err
 	}
 	defer parent.Close()
+	if item, err = governed(parent, name, item); err != nil {
+		return "", err
+	}
 	if item.Mode.IsDir() {
 		return dirTag, replaceDir(parent, name, item, old)
 	}

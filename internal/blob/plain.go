@@ -35,6 +35,12 @@ func Identity(tag string) string {
 	return identity
 }
 
+// SameInode reports whether two tags of files name one inode.
+func SameInode(a, b string) bool {
+	inode := func(tag string) string { return Identity(tag[strings.LastIndexByte(Identity(tag), '-')+1:]) }
+	return inode(a) == inode(b)
+}
+
 // Item is a file, directory, symbolic link or object at its real path.
 type Item struct {
 	Path     string // relative to the tree's root, or an object key
@@ -52,6 +58,8 @@ type Item struct {
 	LinkOf *Original
 	// KeepOwner and KeepAttributes make Replace fail if it may not set them, where it would go on without.
 	KeepOwner, KeepAttributes bool
+	// Inherits says that whoever made the item could see no ACL. Replace then applies those that govern its path.
+	Inherits bool
 
 	// Nested says that an object's key, read as a path, lies above or below another's. Some servers cannot hold both.
 	Nested bool

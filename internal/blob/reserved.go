@@ -20,6 +20,8 @@ const (
 
 	// MaxRecord bounds what is read of one.
 	MaxRecord = 4096
+	// PulsePrefix and a random text name a record that tells the live store from its earlier copies.
+	PulsePrefix = "pulse-"
 	// ProbePrefix and a random text begin the name of an object with which a server is tested.
 	ProbePrefix = "probe-"
 )
@@ -49,7 +51,7 @@ const (
 )
 
 var (
-	scratchName = regexp.MustCompile(`^((` + asideDir + `|` + replacedDir + `)/)?tmp-[0-9a-f]{16}-[A-Z2-7]{26}(\` + noteSuffix + `)?$|^` + ProbePrefix + `[A-Z2-7]{26}(/|$)`)
+	scratchName = regexp.MustCompile(`^((` + asideDir + `|` + replacedDir + `)/)?tmp-[0-9a-f]{16}-[A-Z2-7]{26}(\` + noteSuffix + `)?$|^(` + ProbePrefix + `|` + PulsePrefix + `)[A-Z2-7]{26}(/|$)`)
 	timeDirs    = formatVersion + `[0-9a-f]{5}(/` + formatVersion + `[0-9a-f]{7,8})?`
 	blobDirName = regexp.MustCompile(`^(` + timeDirs + `|` + lanePrefix + `[0-9a-f]{2}(/` + timeDirs + `)?)$`)
 )

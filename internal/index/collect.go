@@ -267,15 +267,19 @@ var probe = onAnyCopy("probe", func(r *replica, ctx context.Context, req *probeR
 	return &probeReply{now.version(), now.Probe(req.Blobs, req.Since)}, nil
 })
 
-// NeedsAny reports whether something refers to one of the blobs, or yet may.
-func (x *Index) NeedsAny(ctx context.Context, ids []blob.ID) (bool, error) {
+// Needed returns those of the blobs to which something refers, or yet may.
+func (x *Index) Needed(ctx context.Context, ids []blob.ID) (map[blob.ID]bool, error) {
+	needed := map[blob.ID]bool{}
 	for batch := range slices.Chunk(ids, blobBatch) {
 		uses, err := x.judge(ctx, batch)
-		if err != nil || slices.ContainsFunc(uses, func(use shard.Use) bool { return use != shard.Unused }) {
-			return err == nil, err
+		if err != nil {
+			return nil, err
+		}
+		for i, use := range uses {
+			needed[batch[i]] = use != shard.Unused
 		}
 	}
-	return false, nil
+	return needed, nil
 }
 
 // judge returns shard.Unused for each blob that nothing can refer to again, and no reader has pinned.

@@ -34,7 +34,7 @@ func (n *node) keepPlain(ctx context.Context, endDuties func()) {
 
 // Rescan implements api.Service.
 func (n *node) Rescan(ctx context.Context, r api.RescanRequest) (api.RescanReply, error) {
-	return n.plain.Rescan(ctx, r.DryRun, func(ctx context.Context) (name string, version branch.Version, err error) {
+	return n.plain.Rescan(ctx, r, func(ctx context.Context) (name string, version branch.Version, err error) {
 		made, err := n.Fork(ctx, api.ForkRequest{Snapshot: true, Labels: map[string]string{"before": "rescan"}})
 		if err != nil {
 			return "", 0, err

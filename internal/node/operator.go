@@ -51,7 +51,11 @@ func (n *node) Backup(ctx context.Context, r api.BackupRequest) (api.BackupReply
 			return api.BackupReply{}, err
 		}
 	}
-	return backup.Step(ctx, n.host, n.router, n.drivers, r)
+	reply, err := backup.Step(ctx, n.host, n.router, n.drivers, r)
+	if err == nil && r.Step == api.BackupThaw {
+		err = n.plain.Outdate(ctx)
+	}
+	return reply, err
 }
 
 // restorer returns what a new cluster starts from, or nil.

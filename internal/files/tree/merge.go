@@ -16,6 +16,7 @@ import (
 // Same reports whether two entries differ at most in times and inode numbers,
 // so that it is no conflict for each side of a merge to have written one.
 func (t *Tree) Same(ctx context.Context, a, b *index.Entry) (bool, error) {
+	a, b = withRoots(a, b)
 	if a == nil || b == nil {
 		return a == b, nil
 	}

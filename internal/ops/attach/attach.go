@@ -84,6 +84,8 @@ func (s *Stores) Run(ctx context.Context, duty Duty) error {
 		afterwards("digest", followPause, m.digestAll)
 		afterwards("retry", retryPause, m.retry)
 		afterwards("audit", auditPause, m.audit)
+		afterwards("pulse", pulsePause, m.beat)
+		afterwards("forget originals", formerPause, m.forgetFormers)
 		if m.blobs.Versioned() != nil {
 			afterwards("copy overwritten", retryPause, m.copyOwed)
 		}

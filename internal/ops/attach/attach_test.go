@@ -208,7 +208,7 @@ func (s *site) diverged() (paths []string) {
 
 func (s *site) rescan(dryRun bool) api.RescanReply {
 	stores := &Stores{index: s.index, mirrors: []*mirror{s.mirror}}
-	reply, err := stores.Rescan(s.Context(), dryRun, func(context.Context) (string, branch.Version, error) {
+	reply, err := stores.Rescan(s.Context(), api.RescanRequest{DryRun: dryRun}, func(context.Context) (string, branch.Version, error) {
 		view := s.cluster.Fork(mainView)
 		s.snapshots = append(s.snapshots, view)
 		return "snapshot", view.Cut.Index, nil

@@ -130,7 +130,10 @@ func (m *mirror) flush(ctx context.Context) error {
 			return err
 		}
 		if len(page) == 0 {
-			return m.eachPage(ctx, placed, insist)
+			if err := m.eachPage(ctx, placed, insist); err != nil {
+				return err
+			}
+			return m.compare(ctx, 0, false, func(names []string) error { return m.checkStillThere(ctx, names) })
 		}
 		var keys []string
 		for _, record := range page {
@@ -140,6 +143,34 @@ func (m *mirror) flush(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// checkStillThere names a path that has lost main's contents since they were written there, while Tine still has them.
+func (m *mirror) checkStillThere(ctx context.Context, names []string) error {
+	for _, name := range names {
+		var p *path
+		if err := m.index.Read(ctx, mainView, func(r index.Reader) error { p = m.load(r, name); return nil }); err != nil {
+			return err
+		}
+		if p.placed.Entry == nil || p.wanted() == nil || len(p.wanted().Extents) == 0 {
+			continue
+		}
+		item, err := m.look(ctx, name)
+		there := false
+		if err == nil && item != nil {
+			if there, err = m.sameContents(ctx, p.placed.Entry, item); !there && err == nil {
+				there, err = m.holds(ctx, item, p.wanted())
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if !there && !m.lost(ctx, p.wanted()) {
+			return branch.ErrInvalid.Withf("main's version of %q would be lost, because that path was changed or removed outside Tine. "+
+				"'tine rescan --dry-run' lists all such paths; copy what you need from main, and then run 'tine rescan'", name)
+		}
+	}
+	return nil
 }
 
 // insist tries some paths once more, and names one that is still not written.

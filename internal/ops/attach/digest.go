@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"sync"
 
 	"github.com/maypok86/otter/v2"
@@ -130,11 +129,11 @@ func (m *mirror) retag(ctx context.Context, e blob.Extent) (string, error) {
 		return "", err
 	}
 	name := e.Original.Path
-	record, err := m.state(ctx, m.key(placed, name))
+	record, err := m.recordOf(ctx, e)
 	if err != nil {
 		return "", err
 	}
-	if record == nil || !slices.ContainsFunc(record.Extents, func(kept blob.Extent) bool { return kept.Blob == e.Blob }) {
+	if record == nil {
 		return "", blob.ErrChanged
 	}
 	// The tag may move again while the file is read, as write-back takes its other names away.

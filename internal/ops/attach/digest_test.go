@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -122,7 +123,7 @@ func TestUnmountedTreeIsLeftAlone(t *testing.T) {
 		_, err := m.blobs.Write(t.Context(), 2, strings.NewReader("lost"))
 		require.ErrorIs(t, err, branch.ErrUnavailable)
 		require.ErrorIs(t, m.follow(t.Context()), branch.ErrUnavailable)
-		_, err = (&Stores{index: s.index, mirrors: []*mirror{m}}).Rescan(t.Context(), false, nil)
+		_, err = (&Stores{index: s.index, mirrors: []*mirror{m}}).Rescan(t.Context(), api.RescanRequest{}, nil)
 		require.ErrorIs(t, err, branch.ErrUnavailable)
 	}
 	require.NoError(t, os.Remove(s.root), "nothing was put there")
@@ -144,4 +145,34 @@ func TestHalfWrittenCopyOfAnEarlierReleaseIsReplaced(t *testing.T) {
 	s.apply(writeOp("model", "new"))
 	s.agrees(contents{"model": "new"})
 	s.shows(fork, want)
+}
+
+func TestOriginalThatComesBackIsKept(t *testing.T) {
+	t.Parallel()
+	want := contents{"rescanned": "one", "rewritten": "two"}
+	s := attached(t, want)
+	fork := s.cluster.Fork(mainView)
+	formers := func(forks map[*branch.View]contents) []string {
+		s.reclaim(forks)
+		require.NoError(t, s.forgetFormers(t.Context()))
+		names, err := s.page(t.Context(), former, "")
+		require.NoError(t, err)
+		return names
+	}
+	s.outside("rescanned", "damaged")
+	s.outside("rewritten", "")
+	s.apply(writeOp("rewritten", "main's"))
+	s.diverged()
+	s.rescan(false)
+	require.Len(t, formers(map[*branch.View]contents{fork: want}), 2)
+	for name, text := range want { // as from a backup
+		s.outside(name, text)
+	}
+	s.rescan(false)
+	s.shows(fork, want)
+
+	s.apply(writeOp("rescanned", "1"), writeOp("rewritten", "2"))
+	s.agrees(contents{"rescanned": "1", "rewritten": "2"})
+	s.shows(fork, want)
+	require.Empty(t, formers(nil))
 }

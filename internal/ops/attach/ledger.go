@@ -36,9 +36,12 @@ type mirror struct {
 	warnings warnings
 	listed   atomic.Int64 // bytes, towards smallTree
 	owner    atomic.Pointer[owner]
+	pulse    atomic.Pointer[blob.Record]
 	seen     atomic.Bool // the owner record was in the store at the last look
 	writing  sync.Mutex  // keeps this node's jobs off each other's paths
 	retried  string      // the last mark that was tried again
+
+	nextFormer string // the key at which forgetFormers goes on
 }
 
 func newMirror(x *index.Index, space index.Space, blobs *blob.Store) *mirror {
@@ -68,7 +71,9 @@ const (
 	linked kind = "l"
 	// waiting has, by a handle on some contents and then by path, a write that has failed. See order.go.
 	waiting kind = "w"
-	// owed is by an original's first blob. Its extents are encoded in Target, so that they keep nothing. See rescue.go.
+	// former has, by path and then by first blob, the wrapped record of an original that has left. See former.go.
+	former kind = "f"
+	// owed has, by first blob, that of an original whose version has yet to be copied. See rescue.go.
 	owed kind = "o"
 	// state has the keys with which the first listing and the digests keep their places, and the store's owner.
 	state kind = "s"

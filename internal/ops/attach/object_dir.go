@@ -39,7 +39,7 @@ func (d objectDir) Stat(ctx context.Context, key string) (blob.Item, error) {
 
 // Replace keeps the mode, owner and attributes of the file that it replaces.
 func (d objectDir) Replace(ctx context.Context, item blob.Item, old string, contents io.ReaderAt) (string, error) {
-	file := blob.Item{Path: item.Path, Mode: 0o644, UID: uint32(os.Getuid()), GID: uint32(os.Getgid())}
+	file := blob.Item{Path: item.Path, Mode: 0o644, UID: uint32(os.Getuid()), GID: uint32(os.Getgid()), Inherits: true}
 	switch found, err := d.Plain.Stat(ctx, item.Path); {
 	case err == nil && found.Mode.IsRegular():
 		file = blob.Unprivileged(found)
@@ -53,7 +53,7 @@ func (d objectDir) Replace(ctx context.Context, item blob.Item, old string, cont
 		}
 		if _, err := d.Plain.Stat(ctx, item.Path[:i]); errors.Is(err, fs.ErrNotExist) {
 			// Another write may be making it too. If neither can, the file's own write fails.
-			_, _ = d.Plain.Replace(ctx, blob.Item{Path: item.Path[:i], Mode: fs.ModeDir | 0o755, UID: file.UID, GID: file.GID}, "", nil)
+			_, _ = d.Plain.Replace(ctx, blob.Item{Path: item.Path[:i], Mode: fs.ModeDir | 0o755, UID: file.UID, GID: file.GID, Inherits: true}, "", nil)
 		}
 	}
 	file.Size, file.Modified = item.Size, item.Modified

@@ -96,12 +96,15 @@ func (m *mirror) owned(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ours := found != nil && *found == *want
-	m.seen.Store(ours)
-	switch {
-	case ours:
+	if found != nil && *found == *want {
+		if err := m.checkPulse(ctx); err != nil {
+			return err
+		}
+		m.seen.Store(true)
 		return nil
-	case found != nil && found.Store == want.Store:
+	}
+	m.seen.Store(false)
+	if found != nil && found.Store == want.Store {
 		return branch.ErrUnavailable.Withf("the store of %s belongs to a cluster that was restored from this one, or from which this one was; stop this one, or restore everything", m.store())
 	}
 	return m.errAbsent()
@@ -276,6 +279,9 @@ func (m *mirror) defend(ctx context.Context) {
 		if _, err := m.reserve.ReadRecord(round, blob.ClaimRecord); m.owned(round) == nil && err == nil {
 			_ = m.reserve.RemoveRecord(round, blob.ClaimRecord) // the next round tries again
 		}
+		cancel()
+		round, cancel = context.WithTimeout(ctx, defendPause)
+		_, _ = m.recallPulse(round) // likewise
 		cancel()
 	}
 }

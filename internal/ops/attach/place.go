@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/blob"
@@ -65,6 +66,9 @@ func (m *mirror) claim(ctx context.Context, j *job, item *blob.Item) error {
 	if done, err := m.holds(ctx, item, j.intent.Entry); !done {
 		return err
 	}
+	if m.space == index.Files && item != nil && item.UID != j.intent.Entry.UID && !ownsAsNode(item) {
+		return nil // no step of Tine's would have given it that owner
+	}
 	record := m.ownSighting(item, j.intent.Entry)
 	if record != nil {
 		digest, err := m.digestOfEntry(ctx, j.intent.Entry)
@@ -106,6 +110,17 @@ func (m *mirror) holds(ctx context.Context, item *blob.Item, entry *index.Entry)
 	return same, err
 }
 
+// opensNothing reports whether writing an entry over a file or directory that may be another's would let nobody new at it.
+func (m *mirror) opensNothing(item *blob.Item, entry *index.Entry) bool {
+	return m.space != index.Files || item.UID == entry.UID && item.GID == entry.GID && item.Mode == entry.Mode
+}
+
+// ownsAsNode reports whether an item has the owner that this node's own files get, which a file server may map to nobody.
+func ownsAsNode(item *blob.Item) bool {
+	const nobody = 65534
+	return int(item.UID) == os.Geteuid() || item.UID == nobody
+}
+
 // clear returns what is at the path, if anything, once nothing would be lost with it.
 func (m *mirror) clear(ctx context.Context, j *job) (blob.Item, error) {
 	defer fault.Point("attach.cleared")
@@ -120,6 +135,7 @@ func (m *mirror) clear(ctx context.Context, j *job) (blob.Item, error) {
 		err = m.rescue(ctx, j.placed.Entry, item)
 	}
 	if err != nil || item == nil {
+		j.uncopied = true
 		return blob.Item{}, err
 	}
 	old := j.placed.Entry
@@ -128,15 +144,18 @@ func (m *mirror) clear(ctx context.Context, j *job) (blob.Item, error) {
 	case !isOutside(changed), old != nil && blob.Identity(old.ETag) == blob.Identity(item.Tag):
 		return blob.Item{}, changed
 	default: // another node may have written it a moment ago
-		if same, err := m.holds(ctx, item, j.intent.Entry); !same {
+		if same, err := m.holds(ctx, item, j.intent.Entry); !same || !m.opensNothing(item, j.intent.Entry) {
 			return blob.Item{}, cmp.Or(err, changed)
 		}
+	}
+	if err := m.secureFormers(ctx, item); err != nil {
+		return blob.Item{}, err
 	}
 	if old == nil || old.Extents == nil || fault.Planted("skip-preserve") {
 		return *item, nil
 	}
 	intact, err := m.sameContents(ctx, old, item)
-	if intact {
+	if j.uncopied = !intact; intact {
 		err = m.blobs.Preserve(ctx, old.Extents, item.Meta)
 		fault.Point("attach.preserved")
 	}
@@ -179,7 +198,7 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 	}
 	entry := j.intent.Entry
 	item := m.itemOf(j.name, entry)
-	item.Nested = j.nested
+	item.Nested, item.Inherits = j.nested, !entry.Owned
 	switch {
 	case old.Tag == "":
 	case m.space == index.Objects:

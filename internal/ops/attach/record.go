@@ -19,6 +19,8 @@ type job struct {
 	nested  bool  // as in blob.Item
 	unsure  bool  // the path may have been changed, or yet be
 	err     error
+
+	uncopied bool // the path's original, if it had one, was not there to be copied
 }
 
 func (j *job) place(record *index.Entry, origin index.Stamp) {
@@ -60,6 +62,9 @@ func (m *mirror) record(ctx context.Context, jobs []*job, through branch.Version
 }
 
 func (m *mirror) note(txn index.Txn, j *job, now *path, through branch.Version) {
+	if j.moved && j.uncopied {
+		m.keepFormer(txn, j.name, j.placed.Entry)
+	}
 	if j.moved {
 		m.set(txn, placed, j.name, j.now, j.origin)
 	}

@@ -1,7 +1,9 @@
 package attach
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
 	"time"
@@ -31,19 +33,20 @@ var errContested = errors.New("contested")
 type rescan struct {
 	*mirror
 	dryRun   bool
+	id       string
 	snapshot Snapshot
-	kept     branch.Version // of the latest snapshot
-	reply    *api.RescanReply
+	kept     branch.Version   // of the latest snapshot
+	reply    *api.RescanReply // a dry run's findings, or else only the snapshots
 }
 
 // Rescan adopts into main what has been added, changed or removed outside Tine.
 // Before it replaces a write to main that never reached its path, it takes a snapshot.
-func (s *Stores) Rescan(ctx context.Context, dryRun bool, snapshot Snapshot) (api.RescanReply, error) {
-	reply := api.RescanReply{Counts: map[api.Store]int{}, Paths: []api.PathStatus{}}
+func (s *Stores) Rescan(ctx context.Context, request api.RescanRequest, snapshot Snapshot) (api.RescanReply, error) {
+	reply, dryRun := newTally().RescanReply, request.DryRun
 	if err := s.Ready(ctx); err != nil {
 		return reply, err
 	}
-	r := rescan{dryRun: dryRun, snapshot: snapshot, reply: &reply}
+	r := rescan{dryRun: dryRun, id: cmp.Or(request.RequestID, rand.Text()), snapshot: snapshot, reply: &reply}
 	for _, r.mirror = range s.mirrors {
 		if r.space != index.Objects && !dryRun {
 			if err := r.eachPage(ctx, placed, func(names []string) error { return r.noteMoved(ctx, names) }); err != nil {
@@ -72,7 +75,10 @@ func (s *Stores) Rescan(ctx context.Context, dryRun bool, snapshot Snapshot) (ap
 			return reply, err
 		}
 	}
-	return reply, nil
+	if dryRun || len(s.mirrors) == 0 {
+		return reply, nil
+	}
+	return r.conclude(ctx)
 }
 
 // finding is what was at a path after its records were read.
@@ -101,10 +107,11 @@ func (r *rescan) adopt(ctx context.Context, names []string, last bool) (later []
 				return f.why == nil
 			})
 			step = nil
-			if !r.dryRun {
-				findings, step, err = r.commit(ctx, findings)
+			if r.dryRun {
+				r.report(r.reply, findings)
+			} else {
+				step, err = r.commit(ctx, findings)
 			}
-			r.report(findings)
 			if err == nil && len(step) > 0 {
 				if tries == patience {
 					return nil, branch.ErrBusy.Withf("%q is being written back; try again", step[0])
@@ -117,15 +124,6 @@ func (r *rescan) adopt(ctx context.Context, names []string, last bool) (later []
 		}
 	}
 	return later, nil
-}
-
-func (r *rescan) report(findings []finding) {
-	for _, f := range findings {
-		r.reply.Counts[r.store()]++
-		if len(r.reply.Paths) < listed {
-			r.reply.Paths = append(r.reply.Paths, api.PathStatus{Store: r.store(), Path: f.name, Reason: f.why.Error(), Unwritten: !f.written()})
-		}
-	}
 }
 
 func (r *rescan) find(ctx context.Context, names []string) ([]finding, error) {
@@ -175,12 +173,13 @@ func (r *rescan) judge(ctx context.Context, f *finding) (err error) {
 	return err
 }
 
-// commit returns the findings that it adopted. The paths on which write-back has
+// commit adopts some findings. The paths on which write-back has
 // been at work are busy: what was found there may be Tine's own.
-func (r *rescan) commit(ctx context.Context, findings []finding) (adopted []finding, busy []string, err error) {
+func (r *rescan) commit(ctx context.Context, findings []finding) (busy []string, err error) {
 	for {
 		err = r.update(ctx, func(txn index.Txn) error {
-			adopted, busy = nil, nil
+			var adopted []finding
+			busy = nil
 			// Taking one path rewrites the records of its hard links, so all are checked first.
 			calm := slices.DeleteFunc(slices.Clone(findings), func(f finding) bool {
 				now := r.load(txn, f.name)
@@ -200,14 +199,14 @@ func (r *rescan) commit(ctx context.Context, findings []finding) (adopted []find
 				}
 				adopted = append(adopted, f)
 			}
-			return nil
+			return r.count(txn, adopted)
 		})
 		if !errors.Is(err, errContested) {
-			return adopted, busy, err
+			return busy, err
 		}
 		var name string
 		if name, r.kept, err = r.snapshot(ctx); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		r.reply.Snapshots = append(r.reply.Snapshots, name)
 	}
@@ -219,6 +218,9 @@ func (r *rescan) take(txn index.Txn, f finding) error {
 	p, item := f.path, f.item
 	if p.main.Entry != nil && !p.written() && p.main.Stamp.From > r.kept {
 		return errContested
+	}
+	if !f.intact {
+		r.keepFormer(txn, p.name, p.placed.Entry)
 	}
 	var entry, record *index.Entry
 	if item != nil {
@@ -254,6 +256,9 @@ func (r *rescan) takeFile(txn index.Txn, p *path, item *blob.Item, entry, record
 	}
 	if isDir(entry) && isDir(p.main.Entry) {
 		entry.Inode = p.main.Entry.Inode
+	} else if entry != nil && p.placed.Entry != nil && p.written() && entry.Mode.Type() == p.main.Entry.Mode.Type() && blob.SameInode(p.placed.Entry.ETag, item.Tag) {
+		// It was changed in place, so it stays the file that programs have open and locked.
+		entry.Inode, record.Inode, entry.Changed = p.main.Entry.Inode, p.main.Entry.Inode, time.Now().UnixNano()
 	}
 	r.part(txn, p)
 	if item != nil {

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"time"
 
 	"github.com/maypok86/otter/v2"
 
-	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index"
@@ -54,7 +52,7 @@ func (m *mirror) rescue(ctx context.Context, record *index.Entry, found *blob.It
 		m.rescues.copied.Set(first, struct{}{})
 		return nil
 	case awaitsOperator(err):
-		if err := m.owe(ctx, string(first), &index.Entry{Target: string(codec.Marshal(record.Extents))}); err != nil {
+		if err := m.owe(ctx, string(first), wrapped(record)); err != nil {
 			return err
 		}
 	case !errors.Is(err, blob.ErrChanged):
@@ -111,12 +109,12 @@ func (m *mirror) copyOwed(ctx context.Context) (failure error) {
 
 // pay ends a debt once the copy is made, or can never be, or no branch needs it.
 func (m *mirror) pay(ctx context.Context, debt index.Record) error {
-	original := new(index.Entry)
-	if err := codec.Unmarshal([]byte(debt.Entry.Target), &original.Extents); err != nil {
+	original, err := unwrapped(debt.Entry)
+	if err != nil {
 		return err
 	}
-	needed, err := m.index.NeedsAny(ctx, slices.Collect(blob.Needs(original.Extents)))
-	if needed {
+	spent, err := m.unneeded(ctx, []index.Record{debt})
+	if err == nil && len(spent) == 0 {
 		err = m.secure(ctx, original)
 	}
 	if errors.Is(err, blob.ErrChanged) && !awaitsOperator(err) {

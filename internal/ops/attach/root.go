@@ -1,6 +1,7 @@
 package attach
 
 import (
+	"cmp"
 	"context"
 	"io/fs"
 	"maps"
@@ -37,9 +38,7 @@ func (m *mirror) adoptRoot(ctx context.Context) error {
 			// Main keeps what was set through an earlier release, which wrote nothing back. What that release only
 			// made up (root as the owner, the mode 0755, no attributes) must never replace what the real root has.
 			kept := *changed
-			if kept.UID == 0 && kept.GID == 0 {
-				kept.UID, kept.GID = entry.UID, entry.GID
-			}
+			kept.UID, kept.GID = cmp.Or(kept.UID, entry.UID), cmp.Or(kept.GID, entry.GID)
 			if kept.Mode == fs.ModeDir|0o755 {
 				kept.Mode = entry.Mode
 			}

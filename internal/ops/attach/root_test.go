@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/blob"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
@@ -41,7 +42,7 @@ func TestRootIsAttachedAndWrittenBackLikeAnyDirectory(t *testing.T) {
 
 	require.NoError(t, os.Chmod(s.root, 0o755))
 	require.Equal(t, []string{blob.Root}, s.diverged())
-	_, err := (&Stores{index: s.index, mirrors: []*mirror{s.mirror}}).Rescan(ctx, false, nil)
+	_, err := (&Stores{index: s.index, mirrors: []*mirror{s.mirror}}).Rescan(ctx, api.RescanRequest{}, nil)
 	require.NoError(t, err)
 	require.Empty(t, s.diverged())
 	requireRoot(0o755, 0o755)

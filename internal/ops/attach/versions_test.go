@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/blob/blobtest"
@@ -135,7 +136,7 @@ func TestForkReadsAnObjectThatWasChangedOutside(t *testing.T) {
 	}{
 		{"audited", v.audit},
 		{"rewritten", func(ctx context.Context) error { v.write("rewritten", "main's"); return v.follow(ctx) }},
-		{"rescanned", func(ctx context.Context) error { _, err := stores.Rescan(ctx, false, nil); return err }},
+		{"rescanned", func(ctx context.Context) error { _, err := stores.Rescan(ctx, api.RescanRequest{}, nil); return err }},
 	} {
 		remove(notice.key)
 		require.NoError(t, notice.run(ctx))
@@ -152,7 +153,7 @@ func TestCopyThatWasDeniedOutlastsARescan(t *testing.T) {
 	for _, key := range parameters {
 		v.denies.Store(&key)
 		v.outside(key, "outside!")
-		_, err := (&Stores{index: v.index, mirrors: []*mirror{v.mirror}}).Rescan(ctx, false, nil)
+		_, err := (&Stores{index: v.index, mirrors: []*mirror{v.mirror}}).Rescan(ctx, api.RescanRequest{}, nil)
 		require.NoError(t, errors.Join(err, v.copyOwed(ctx)))
 
 		v.denies.Store(nil)
@@ -328,7 +329,7 @@ func TestAHotOriginalIsFetchedOnceAndStaysRight(t *testing.T) {
 
 	v.outside("hot", "outside!")
 	require.Equal(t, "original", v.read(mainView, "hot"))
-	_, err := (&Stores{index: v.index, mirrors: []*mirror{v.mirror}}).Rescan(t.Context(), false, nil)
+	_, err := (&Stores{index: v.index, mirrors: []*mirror{v.mirror}}).Rescan(t.Context(), api.RescanRequest{}, nil)
 	require.NoError(t, err)
 	require.Equal(t, "outside!", v.read(mainView, "hot"))
 	require.Equal(t, "original", v.read(fork, "hot"))
@@ -347,7 +348,7 @@ func TestTakingBackKeepsAnObjectThatWasUploadedInParts(t *testing.T) {
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{ETag: part.ETag, PartNumber: new(int32(1))}}},
 	})
 	require.NoError(t, err)
-	_, err = (&Stores{index: v.index, mirrors: []*mirror{v.mirror}}).Rescan(ctx, false, nil)
+	_, err = (&Stores{index: v.index, mirrors: []*mirror{v.mirror}}).Rescan(ctx, api.RescanRequest{}, nil)
 	require.NoError(t, err)
 	fork := v.cluster.Fork(v.cluster.Main)
 

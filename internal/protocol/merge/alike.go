@@ -11,8 +11,10 @@ import (
 // alike reports whether two entries exist, and differ in nothing that anyone chose: only in
 // their times, or in the stat data that git keeps in its index and renews on every git status.
 func (j *joiner) alike(ctx context.Context, name string, a, b *index.Entry) (bool, error) {
-	if a == nil || b == nil {
+	if a == nil && b == nil {
 		return false, nil
+	} else if a == nil || b == nil { // the root exists without an entry
+		return j.space.same(ctx, a, b)
 	}
 	same, err := j.space.same(ctx, a, b)
 	if same || err != nil || j.space.id != index.Files || !isGitIndex(name) || max(a.Size, b.Size) > gitrepo.MaxIndex {

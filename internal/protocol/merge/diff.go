@@ -5,6 +5,8 @@ import (
 	"context"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/tree"
+	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/manifest"
 )
 
@@ -51,6 +53,9 @@ func (m *Merger) diffSpace(ctx context.Context, plan *branch.Merge, space Space,
 		key, shown := shownKey(scope, space.store, ours.Key)
 		if !shown {
 			continue
+		}
+		if space.id == index.Files {
+			ours.Entry, bases[i] = tree.AsDiffed(ours.Entry, bases[i])
 		}
 		ours.Key, ours.Entry, bases[i] = key, shownEntry(scope, ours.Entry), shownEntry(scope, bases[i])
 		if same, err := space.same(ctx, ours.Entry, bases[i]); err != nil {
