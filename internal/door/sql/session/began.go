@@ -77,6 +77,7 @@ func (t *transaction) keepTime(c *call) {
 	}
 	inCode := c.plan.CodeClock || c.plan.CodeDay && b.misread("today")
 	if c.plan.RealClock || inCode || c.values.Any(b.misread) || st.Has(sqltext.ReadsClock) && sqltext.AnyLiteral(st.Text, b.misread) {
+		t.runsClock = true
 		t.pipe.fail(errClockMoved)
 	}
 	if t.wrote || st.Kind != sqltext.Set && !st.Kind.Controls() { // else SET TRANSACTION may yet come

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"bytes"
+
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/door/sql/wire"
@@ -67,3 +69,16 @@ func (c *call) resumes() bool { return c.execute && c.values == nil }
 func (c *call) looks() bool { return c.plan.NeedsContext || len(c.args) > 0 }
 
 func (c *call) isInert() bool { return c.statement.Kind == sqltext.Query && c.plan.Inert() }
+
+// needsEntry is rewrite.Statement.NeedsEntry, given the call's values.
+func (c *call) needsEntry() bool {
+	n := c.plan.LimitParam
+	if c.values == nil || c.plan.NeedsEntry() || n == 0 {
+		return c.values != nil && c.plan.NeedsEntry()
+	}
+	limit, inBinary := c.Param(n)
+	if inBinary {
+		return len(bytes.Trim(limit, "\x00")) == 0
+	}
+	return len(limit) == 0 || limit[0] < '1' || limit[0] > '9'
+}

@@ -57,7 +57,10 @@ const ownPortal = "tine's own"
 // own queues a statement of the door's, whose results the client does not see.
 func (p *pipe) own(sql string, args ...string) { p.ownInto(nil, sql, args...) }
 
-func (p *pipe) ownInto(rows *[][]string, sql string, args ...string) {
+func (p *pipe) ownInto(rows *[][]string, sql string, args ...string) { p.ownFor(nil, rows, sql, args) }
+
+// ownFor makes the statement's failure the call's.
+func (p *pipe) ownFor(c *call, rows *[][]string, sql string, args []string) {
 	if !p.acquire() {
 		return
 	}
@@ -76,7 +79,7 @@ func (p *pipe) ownInto(rows *[][]string, sql string, args ...string) {
 	bind.Int16(0).End()
 	b.Begin('E').String(ownPortal).Int32(0).End()
 	p.expect(reply{to: 'B', hidden: true})
-	p.expect(reply{to: 'E', hidden: true, rows: rows})
+	p.expect(reply{to: 'E', hidden: true, call: c, rows: rows})
 	p.closeOwnPortal()
 }
 

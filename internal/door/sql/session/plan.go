@@ -154,7 +154,7 @@ func (pl *planner) planExecute(st *statement) *rewrite.Statement {
 	}
 	plan := *execute
 	plan.Tag, plan.Spelled = inner.ExecuteTag, inner.ExecuteSpelled
-	plan.Writes, plan.Retryable, plan.Opaque = true, true, true
+	plan.Writes, plan.Retryable, plan.Opaque, plan.Locks = true, true, true, inner.Locks
 	return &plan
 }
 

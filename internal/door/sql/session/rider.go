@@ -53,7 +53,7 @@ func (r *rider) barred() bool {
 // isShort reports whether a call is a short read that is a whole transaction, and could run on any backend.
 func (s *Session) isShort(c *call) bool {
 	p := &s.pipe
-	return !p.failed() && p.backend == nil && p.status == idle && c.values != nil && c.plan.Short && s.state.portable() &&
+	return !p.failed() && p.backend == nil && p.status == idle && c.values != nil && c.plan.Short && !c.needsEntry() && s.state.portable() &&
 		c.execute && c.last && c.limit == 0 && c.portal == "" && (c.parse == nil || c.statement.alias == "") && !c.statement.Has(sqltext.ReadsClock)
 }
 

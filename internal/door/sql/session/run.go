@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -101,6 +102,7 @@ func (s *Session) hasRoom(c *call) bool {
 
 func (s *Session) plan(c *call) {
 	if s.pipe.branch != nil {
+		s.transaction.renew(c)
 		s.transaction.lowerIsolation(c)
 	}
 	if !c.resumes() {
@@ -202,6 +204,7 @@ func (s *Session) queueBind(c *call) {
 		p.expect(reply{to: 'B', hidden: c.simple, call: c})
 		if c.plan.Scans {
 			p.own(rewrite.ScansSQL, "off")
+			s.transaction.enter(c) // again, now that it has its snapshot: a scan's subqueries have no gates of their own
 		}
 		s.transaction.notePortal(c)
 		if c.describe {
@@ -220,6 +223,7 @@ func (s *Session) queueBind(c *call) {
 type tries struct {
 	stale   int
 	races   int
+	schemas []string      // the generations that have overtaken it
 	since   clock.Instant // the first failed
 	timeout time.Duration // the client's own statement_timeout, if asked
 	asked   bool
@@ -241,8 +245,11 @@ func (s *Session) mayRepeat(c *call, tries *tries) bool {
 	} else if c.wantsCensus(p.failure) {
 		tries.stale++
 	} else if p.branch.Stale(p.translating(false), p.failure) {
-		if !rewrite.Overtaken(p.failure) { // each time, another session's change has got through
+		// Each new schema means that another session's change has got through. One that comes round again does not.
+		if !rewrite.Overtaken(p.failure) || slices.Contains(tries.schemas, p.failure.Detail) {
 			tries.stale++
+		} else {
+			tries.schemas = append(tries.schemas, p.failure.Detail)
 		}
 	} else if p.patience.lost != nil {
 		p.failure = response("ERROR", p.patience.lost)

@@ -62,10 +62,10 @@ func (t *transaction) lowerIsolation(c *call) {
 		return
 	}
 	s.decided, s.lowered = true, map[string]string{"on": "READ ONLY", "off": "READ WRITE"}[shown[1][0]]
-	p.own("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ WRITE")
-	p.own(rewrite.NoteReadsSQL)
-	p.own(`SAVEPOINT "tine serial"`)
-	p.own("SET TRANSACTION " + s.lowered)
+	for _, sql := range []string{"SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ WRITE", rewrite.NoteReadsSQL, `SAVEPOINT "tine serial"`, "SET TRANSACTION " + s.lowered} {
+		p.own(sql)
+		t.prologue.add(step{sql: sql})
+	}
 }
 
 // certify fails the commit that follows, if it would break serializability.

@@ -20,6 +20,7 @@ type transaction struct {
 	serial   serial
 	began    began
 	unwaited unwaited
+	prologue prologue
 
 	wrote     bool
 	direct    bool           // its one statement has taken the commit lock
@@ -102,6 +103,7 @@ func (t *transaction) bindAhead(c *call) {
 // before queues what must precede a call's own messages.
 func (t *transaction) before(c *call) {
 	t.keepTime(c)
+	t.beginStep(c)
 	t.state.checkStrange(c.statement)
 	if c.execute {
 		t.beforeExecute(c)
@@ -118,8 +120,16 @@ func (t *transaction) before(c *call) {
 	if c.plan.NeedsContext {
 		t.bindContext()
 	}
+	t.enter(c)
 	if c.census != "" {
 		t.pipe.own(rewrite.SessionsSQL, c.census)
+	}
+}
+
+// enter locks a call's tables and checks its schema, unless its own plan is sure to.
+func (t *transaction) enter(c *call) {
+	if p := t.pipe; c.needsEntry() && p.status != aborted && (!c.plan.Commits || !c.opens) { // see bindAhead
+		p.ownFor(c, nil, rewrite.EnterSQL, p.branch.EnterArgs(c.plan))
 	}
 }
 
@@ -177,6 +187,7 @@ func (t *transaction) after(c *call) {
 	}
 	s.note(c)
 	t.noteUnwaited(c)
+	t.endStep(c)
 	if s.mayHaveTemp() {
 		p.temporary.Store(true)
 		p.stirred.Store(true)
@@ -315,6 +326,7 @@ func (t *transaction) settle(committed bool) {
 	t.portals.clear()
 	t.unnamed, t.began, t.counted = nil, began{}, false
 	t.fresh, t.recalled, t.directs = false, false, 0
+	t.prologue = prologue{}
 	t.pipe.loose.end()
 	t.pipe.openSince.Clear()
 	t.serial.forget()
@@ -415,6 +427,7 @@ func (t *transaction) rewind(g guard, c *call) {
 		p.status, t.opening, t.begun, t.wrote = open, g.opening, g.begun, false
 		t.began.move()
 		t.serial.forget()
+		t.prologue = prologue{}
 	default:
 		t.wrote = false
 		t.state.locks.restore(c)

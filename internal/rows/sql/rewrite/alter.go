@@ -16,18 +16,19 @@ import (
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
-// step is an element of the argument of tine_run.alter. Without SQL it is a notice.
+// step is an element of the argument of tine_run.alter. Without SQL or Alters it is a notice.
 type step struct {
-	SQL        string `json:"sql,omitempty"`
-	Signature  string `json:"signature,omitempty"`
-	Token      string `json:"token,omitempty"`
-	Counts     bool   `json:"counts,omitempty"`
-	Moves      int64  `json:"moves,omitempty"`
-	Code       string `json:"code,omitempty"`
-	Message    string `json:"message,omitempty"`
-	Detail     string `json:"detail,omitempty"`
-	Table      string `json:"table,omitempty"`
-	Constraint string `json:"constraint,omitempty"`
+	SQL        string  `json:"sql,omitempty"`
+	Signature  string  `json:"signature,omitempty"`
+	Token      string  `json:"token,omitempty"`
+	Counts     bool    `json:"counts,omitempty"`
+	Moves      int64   `json:"moves,omitempty"`
+	Alters     []int64 `json:"alters,omitempty"`
+	Code       string  `json:"code,omitempty"`
+	Message    string  `json:"message,omitempty"`
+	Detail     string  `json:"detail,omitempty"`
+	Table      string  `json:"table,omitempty"`
+	Constraint string  `json:"constraint,omitempty"`
 }
 
 const alterSettingsSQL = `SELECT name, setting
@@ -180,6 +181,9 @@ func (t *Translation) evaluate(expression string, began *string, settings map[st
 // takeSteps returns the call that takes some steps and then those of a change, and whether its result is the tag's count.
 func (t *Translation) takeSteps(steps []step, change *ddl.Change) (call string, counts bool) {
 	b := t.branch
+	if altered := alteredTables(t.Catalog, change.Catalog); altered != nil {
+		steps = append([]step{{Alters: altered}}, steps...)
+	}
 	later := *b // the branch as each step finds it
 	for _, s := range change.Steps {
 		next := step{SQL: s.SQL, Counts: s.Counts, Moves: s.Moves}

@@ -36,6 +36,8 @@ const (
 	BindSessionSQL = views.BindSessionSQL
 	// CatchUpSQL takes a new lock. Until then, a transaction does not hear of overloads that Tine has since created.
 	CatchUpSQL = "SELECT pg_catalog.pg_relation_size('pg_catalog.pg_seclabel')"
+	// EnterSQL takes Branch.EnterArgs. It locks a statement's tables, and fails unless the branch is live and has the statement's schema.
+	EnterSQL = "SELECT tine_run.enter($1, $2, $3, $4, $5)"
 	// ScansSQL takes Statement.ScanMode, and then "off". In between, a run has a plan for its own parameters, which may read whole tables.
 	ScansSQL = "SELECT tine_run.plan_for($1)"
 	// HoldWritersSQL takes Statement.Bulk, and keeps that table's other writers out of the transaction's way if they leave soon.
@@ -280,10 +282,12 @@ type Statement struct {
 	ListsDatabases bool  // its code may read pg_database, and so needs DatabasesSQL
 	ListsSessions  bool  // it needs SessionsSQL; if only its code does, it fails: see LacksSessions
 	ListsLocks     bool  // it is a LOCK, and pg_locks shows all that it takes
+	LimitParam     int   // see shape.Plan
 	Bulk           int64 // the ID of the table that it updates or deletes from, unless it finds its row by the key
 	CreatesTemp    []string
 
 	Locks []TableLock // that PostgreSQL would take for its own text, whether or not it comes to the tables
+	Takes []TableLock // it is a LOCK, of these
 
 	literals   []string // lifted out of the text, as the first parameters
 	original   string
@@ -293,6 +297,7 @@ type Statement struct {
 	modifies   string       // the command that a snapshot refuses
 	target     string       // the table that it writes
 	inline     bool
+	gated      bool // see shape.Plan
 	tempOIDs   bool // it may make a temporary table that holds OIDs
 	readsTable bool
 	writesTemp bool

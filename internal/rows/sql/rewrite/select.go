@@ -161,6 +161,10 @@ func (t *Translation) relation(n *pg.Node) {
 			point(r, t.builder.Rows(relation.Table))
 		}
 	case relation.View != nil:
+		for _, table := range t.TablesOf(r) {
+			t.noteLock(table, AccessShare)
+			t.tablesRead = append(t.tablesRead, table.ID)
+		}
 		point(r, t.view(relation.View))
 	case relation.Sequence != nil:
 		t.uses.token = true

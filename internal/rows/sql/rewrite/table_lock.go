@@ -3,7 +3,9 @@ package rewrite
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -15,9 +17,10 @@ import (
 
 // The modes in which statements lock their tables, as tine_run.lock_table numbers them.
 const (
-	AccessShare  = 1
-	RowShare     = 2
-	RowExclusive = 3
+	AccessShare     = 1
+	RowShare        = 2
+	RowExclusive    = 3
+	accessExclusive = 8
 )
 
 // TableLock is one mode of a table's lock.
@@ -73,3 +76,56 @@ func matchesNothing(s *pg.SelectStmt) bool {
 
 // falseWhen lists the comparisons that fail, by the order of their operands.
 var falseWhen = map[int][]string{-1: {"=", ">", ">="}, 0: {"<>", "<", ">"}, 1: {"=", "<", "<="}}
+
+// alteredTables returns the tables that a change drops, renames, rewrites, or gives other columns. Even ACCESS SHARE keeps that out.
+func alteredTables(before, after *schema.Catalog) (ids []int64) {
+	if after == nil {
+		return nil
+	}
+	kept := make(map[int64]*schema.Table, len(after.Tables))
+	for _, table := range after.Tables {
+		kept[table.ID] = table
+	}
+	for _, was := range before.Tables {
+		if now := kept[was.ID]; now != was && (now == nil || now.Name != was.Name || !reflect.DeepEqual(now.Columns, was.Columns)) {
+			ids = append(ids, was.ID)
+		}
+	}
+	return ids
+}
+
+// LockArgs spells the tables and the modes of some locks, as two arrays.
+func LockArgs(locks []TableLock) (tables, modes string) {
+	var ids, numbers []string
+	for _, lock := range locks {
+		ids, numbers = append(ids, strconv.FormatInt(lock.Table, 10)), append(numbers, strconv.Itoa(lock.Mode))
+	}
+	return "{" + strings.Join(ids, ",") + "}", "{" + strings.Join(numbers, ",") + "}"
+}
+
+// NeedsEntry reports whether EnterSQL must precede the statement. Its gates are conditions, which a plan need not come to.
+func (s *Statement) NeedsEntry() bool {
+	return (s.readsTable || len(s.Locks) > 0) && !s.gated && !(s.Direct && s.OneRow)
+}
+
+// EnterArgs returns those of EnterSQL.
+func (b *Branch) EnterArgs(s *Statement) []string {
+	locks := s.Locks
+	if b.view.ReadOnly { // it may still prepare a write
+		locks = slices.DeleteFunc(slices.Clone(locks), func(lock TableLock) bool { return lock.Mode != AccessShare })
+	}
+	tables, modes := LockArgs(locks)
+	return []string{b.lineage.Branch, b.generation, strconv.FormatInt(b.lineage.Discards, 10), tables, modes}
+}
+
+// The statements by which a transaction begins again, and keeps its tables locked. See runtime_table_locks.sql in package views.
+const (
+	// LockedInTimeSQL takes the tables of LockArgs, and needs the context.
+	LockedInTimeSQL = "SELECT tine_run.locked_in_time($1)"
+	// HoistSQL takes a branch and LockArgs.
+	HoistSQL = "SELECT tine_run.hoist($1, $2, $3)"
+	// RetakeSQL takes the same, and the result of HoistSQL.
+	RetakeSQL = "SELECT tine_run.retake($1, $2, $3, $4)"
+	// UnhoistSQL takes that result.
+	UnhoistSQL = "SELECT tine_run.unhoist($1)"
+)

@@ -204,6 +204,7 @@ func (t *Translation) adopt(plan shape.Plan) {
 	t.plan = plan
 	r := &t.result
 	r.Params, r.inline, r.Short, r.optional = plan.Params, plan.Inline(), plan.Short, plan.Optional
+	r.gated, r.LimitParam = plan.Gated, plan.LimitParam
 	if plan.ScanMode != "" {
 		r.Retryable, r.Scans, r.ScanMode = true, true, plan.ScanMode
 	}

@@ -40,7 +40,7 @@ func (t *Translation) utility(n *pg.Node) bool {
 	case *pg.Node_PrepareStmt:
 		t.walkAll(v.PrepareStmt.Argtypes)
 		t.query(v.PrepareStmt.Query)
-		t.result = Statement{ExecuteTag: t.result.Tag, ExecuteSpelled: t.result.Spelled}
+		t.result = Statement{ExecuteTag: t.result.Tag, ExecuteSpelled: t.result.Spelled, Locks: t.result.Locks}
 		return !t.Routine
 	case *pg.Node_ExecuteStmt:
 		t.walkAll(v.ExecuteStmt.Params)
@@ -103,11 +103,15 @@ func (t *Translation) vacuum(n *pg.Node) {
 
 // perform replaces a statement by one that evaluates expressions and returns nothing.
 func (t *Translation) perform(n *pg.Node, tag string, expressions ...string) {
+	t.block(n, tag, performing(expressions))
+}
+
+func performing(expressions []string) []string {
 	statements := make([]string, len(expressions))
 	for i, e := range expressions {
 		statements[i] = "PERFORM " + e
 	}
-	t.block(n, tag, statements)
+	return statements
 }
 
 // block replaces a statement by one that runs statements of PL/pgSQL.
@@ -197,7 +201,7 @@ func (t *Translation) truncate(n *pg.Node) {
 	for i, relation := range relations {
 		tables[i] = relation.Table
 	}
-	const accessExclusive = 8
+	t.result.Locks = nil // a weaker lock, taken ahead, would deadlock with another TRUNCATE's
 	steps := []string{lockCall(tables, accessExclusive, "w")}
 	for _, relation := range relations {
 		if s.RestartSeqs {
@@ -205,22 +209,22 @@ func (t *Translation) truncate(n *pg.Node) {
 		}
 	}
 	replaced := t.replaceable(relations)
+	var instead []string // of replacing them
 	for _, stage := range views.TruncateStages {
 		for _, relation := range relations {
-			if stage != "BEFORE" && slices.Contains(replaced, relation.Table) { // which takes the lock
-				continue
+			calls := []string{checkSettled(relation.Table, "TRUNCATE"), t.builder.Truncate(relation.Table, relation.Partition).SQL() + "('" + stage + "')"}
+			if stage != "BEFORE" && slices.Contains(replaced, relation.Table) {
+				instead = append(instead, calls...)
+			} else {
+				steps = append(steps, calls...)
 			}
-			steps = append(steps, checkSettled(relation.Table, "TRUNCATE"), t.builder.Truncate(relation.Table, relation.Partition).SQL()+"('"+stage+"')")
 		}
 	}
+	statements := performing(steps)
 	if replaced != nil {
-		steps = append(steps, t.emptied(replaced))
+		statements = append(statements, fmt.Sprintf("IF tine_run.may_replace() THEN PERFORM %s; ELSE %s; END IF", t.emptied(replaced), strings.Join(performing(instead), "; ")))
 	}
 	t.noteWrite("TRUNCATE TABLE")
-	var statements []string
-	for _, step := range steps {
-		statements = append(statements, "PERFORM "+step)
-	}
 	if temporary.Relations != nil {
 		statements = append(statements, deparse(&pg.Node{Node: &pg.Node_TruncateStmt{TruncateStmt: temporary}}))
 	}
@@ -258,8 +262,8 @@ func (t *Translation) lockTables(n *pg.Node) {
 	s := n.GetLockStmt()
 	wait := map[bool]string{true: "n", false: "w"}[s.Nowait]
 	var steps []string
-	const rowExclusive = 3 // which has the same key as FOR UPDATE
-	t.result.ListsLocks = s.Mode != rowExclusive
+	t.result.ListsLocks = s.Mode != RowExclusive // which has the same key as FOR UPDATE
+	t.result.Retryable = true
 	for _, item := range s.Relations {
 		r := item.GetRangeVar()
 		if table := t.Existing(r).Table; table == nil || table.PartitionBy != "" || table.Private {
@@ -268,6 +272,9 @@ func (t *Translation) lockTables(n *pg.Node) {
 		busy := refusal(sqlstate.Errorf(sqlstate.LockNotAvailable, `could not obtain lock on relation "%s"`, r.Relname))
 		if tables := t.TablesOf(r); len(tables) > 0 {
 			steps = append(steps, lockCall(tables, s.Mode, wait)+" OR "+busy)
+			for _, table := range tables {
+				t.result.Takes = append(t.result.Takes, TableLock{table.ID, int(s.Mode)})
+			}
 		}
 	}
 	t.perform(n, "LOCK TABLE", steps...)

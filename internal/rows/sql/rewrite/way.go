@@ -100,7 +100,7 @@ func (t *Translation) translate(statement *pg.Node) {
 	r.NeedsContext = !r.inline || t.needsToken() || t.uses.code || r.Writes
 	r.Short = r.Short && !r.NeedsContext
 	// One that may never pass a gate cannot find out by itself that the schema has changed.
-	r.final = r.final || t.Meter.NamedObjects && (!r.readsTable || query != nil && shape.MayFoldAway(query))
+	r.final = r.final || r.Commits || t.Meter.NamedObjects && (!r.readsTable || query != nil && shape.MayFoldAway(query))
 }
 
 // inner is translate for a statement of a routine or a definition. It reads through the general views.

@@ -90,6 +90,7 @@ func (p *planner) query(statement *pg.Node) {
 		return
 	}
 	p.plan.Reads, p.plan.Params, p.plan.Short = reads, params, !p.Serializable && where == &s.WhereClause && isShort(s, sources, reads)
+	p.plan.Gated, p.plan.LimitParam = p.plan.Short && keepsGate(s, tables), int(s.LimitCount.GetParamRef().GetNumber())
 	p.plan.conditions = notes
 	p.plan.gate(where, gate, tables...)
 }
@@ -112,6 +113,23 @@ func isShort(s *pg.SelectStmt, sources []*analysis.Source, reads map[*pg.Node]vi
 	}
 	return s.WithClause == nil && !slices.ContainsFunc(sources, long) && !syntax.Contains(s, func(n *pg.Node) bool {
 		return n.GetFuncCall() != nil || n.GetSubLink() != nil || n.GetSqlvalueFunction() != nil
+	})
+}
+
+// keepsGate reports whether a short query has none of the rarer things by which PostgreSQL finds that it need not run it:
+// a NULL, a test of a key for one, a condition of a join that names no column, HAVING, or a LIMIT that is worked out.
+func keepsGate(s *pg.SelectStmt, tables []*schema.Table) bool {
+	isColumn := func(n *pg.Node) bool { return n.GetColumnRef() != nil }
+	isKey := func(n *pg.Node) bool {
+		return isColumn(n) && slices.ContainsFunc(tables, func(t *schema.Table) bool {
+			return slices.ContainsFunc(t.KeyColumns(), func(c *schema.Column) bool { return c.Name == syntax.Qualified(n.GetColumnRef().Fields).Name })
+		})
+	}
+	has := func(n *pg.Node, is func(*pg.Node) bool) bool { return is(n) || syntax.Contains(n, is) }
+	plainLimit := s.LimitCount == nil || s.LimitCount.GetAConst() != nil || s.LimitCount.GetParamRef() != nil
+	return plainLimit && s.HavingClause == nil && !syntax.Contains(s, func(n *pg.Node) bool {
+		return n.GetAConst().GetIsnull() || n.GetNullTest() != nil && has(n, isKey) ||
+			slices.ContainsFunc(syntax.Conjuncts(n.GetJoinExpr().GetQuals()), func(term *pg.Node) bool { return !has(term, isColumn) })
 	})
 }
 

@@ -40,8 +40,11 @@ type Plan struct {
 	Write  *Write
 	Params int // the client's, if the plan is Inline
 
-	Short    bool   // it only reads a few rows, and calls nothing
-	ScanMode string // for tine_run.plan_for, if it reads whole tables
+	Short bool // it only reads a few rows, and calls nothing
+	// Gated says that it is Short, and that its plan begins with its gate, unless the parameter LimitParam is zero.
+	Gated      bool
+	LimitParam int
+	ScanMode   string // for tine_run.plan_for, if it reads whole tables
 
 	// These two ask for further Forms.
 	Optional Params          // parameters that switch a condition off by being NULL
@@ -101,5 +104,5 @@ func (p *Plan) Finish(builder *views.Builder) {
 	if w := p.Write; w != nil {
 		visible = syntax.VerbatimCondition(builder.Visible(w.Table, w.Read, w.Alias))
 	}
-	*p.where = syntax.And(*p.where, syntax.And(p.conditions...), visible, syntax.VerbatimCondition(p.admission))
+	*p.where = syntax.And(syntax.VerbatimCondition(p.admission), *p.where, syntax.And(p.conditions...), visible) // filters of equal cost keep their order
 }

@@ -41,6 +41,10 @@ BEGIN
     RETURN written;
 END $$;
 
+-- Whether the transaction's snapshot lacks a committed write of the branch's table.
+CREATE OR REPLACE FUNCTION tine_run.misses_writes(id int8) RETURNS bool
+LANGUAGE sql RETURN NOT tine_run.read_committed() AND tine_run.latest(format('SELECT tine_run.written_after(%s, %L)::text', id, pg_current_snapshot()))::bool;
+
 -- For tine.is_registered.
 CREATE OR REPLACE FUNCTION tine_run.is_registered(name text) RETURNS bool
 LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp RETURN EXISTS (SELECT FROM tine.generations WHERE generation = name);
@@ -54,9 +58,11 @@ DECLARE
     failed bool;
 BEGIN
     FOR step IN SELECT * FROM jsonb_to_recordset(steps)
-        AS s (sql text, signature text, token text, counts bool, moves int8, code text, message text, detail text, "table" text, "constraint" text)
+        AS s (sql text, signature text, token text, counts bool, moves int8, alters int8[], code text, message text, detail text, "table" text, "constraint" text)
     LOOP
-        IF step.sql IS NULL AND step.code ^@ '01' THEN
+        IF step.alters IS NOT NULL THEN
+            PERFORM tine_run.begin_change(step.alters);
+        ELSIF step.sql IS NULL AND step.code ^@ '01' THEN
             RAISE WARNING USING MESSAGE = step.message, ERRCODE = step.code;
         ELSIF step.sql IS NULL AND step.detail IS NULL THEN
             RAISE NOTICE USING MESSAGE = step.message;
@@ -66,10 +72,8 @@ BEGIN
             PERFORM tine_run.trusted(step.sql, step.signature);
             PERFORM tine_run.bind(step.token) WHERE step.token IS NOT NULL;
         ELSIF step.code IS NULL THEN
-            IF step.moves IS NOT NULL AND NOT tine_run.read_committed() THEN
-                IF tine_run.latest(format('SELECT tine_run.written_after(%s, %L)::text', step.moves, pg_current_snapshot()))::bool THEN
-                    RAISE 'could not serialize access due to concurrent update' USING ERRCODE = 'serialization_failure';
-                END IF;
+            IF step.moves IS NOT NULL AND tine_run.misses_writes(step.moves) THEN
+                RAISE 'could not serialize access due to concurrent update' USING ERRCODE = 'serialization_failure';
             END IF;
             EXECUTE step.sql;
             IF step.counts THEN

@@ -94,6 +94,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     branch int8 := tine_run.verified_branch();
     actual text := tine_run.field(6);
+    newest text;
 BEGIN
     -- A sign marks Lineage.Limited. Once such a branch has no room for another sample, rows that would go free are refused too.
     IF starts_with(tine_run.field(7), '+') THEN
@@ -109,11 +110,14 @@ BEGIN
     ELSIF current_setting('transaction_read_only') = 'on' THEN
         RAISE 'cannot write or lock rows in a read-only transaction' USING ERRCODE = 'read_only_sql_transaction';
     END IF;
-    IF tine.begin_write(branch) THEN -- which keeps others from changing the schema
-        actual := CASE WHEN tine_run.read_committed() THEN tine.own_generation(branch)
-                       ELSE tine_run.latest(format('SELECT tine_run.generation(%s)', branch)) END;
+    PERFORM tine.begin_write(branch); -- which keeps others from changing the schema
+    actual := coalesce(tine.own_generation(branch), '');
+    IF NOT tine_run.read_committed() THEN
+        -- Reads go by the snapshot's schema, and writes must go by the latest. No translation suits both.
+        newest := coalesce(tine_run.latest(format('SELECT tine_run.generation(%s)', branch)), '');
+        PERFORM tine_run.outdated(newest) WHERE newest <> actual;
     END IF;
-    RETURN CASE WHEN coalesce(actual, '') = tine_run.field(6) OR tine_run.outdated(coalesce(actual, '')) THEN branch END;
+    RETURN CASE WHEN actual = tine_run.field(6) OR tine_run.outdated(actual) THEN branch END;
 END $$;
 
 -- Counts a row against the branch's limit. A row stands for 256 kB with a
@@ -152,14 +156,25 @@ LANGUAGE sql RETURN tine_run.goes_free(bytes) OR tine_run.account(tine_run.branc
 CREATE OR REPLACE FUNCTION tine_run.recall(name text) RETURNS text
 LANGUAGE sql STABLE RETURN coalesce(current_setting(name, true), '');
 
+DO $$ BEGIN
+    IF (SELECT atttypid = 'int'::regtype FROM pg_attribute WHERE attrelid = 'tine_run.latch'::regclass AND attnum = 1) THEN -- up to 0.6.0
+        ALTER TABLE tine_run.latch ALTER id TYPE int8;
+        ALTER TABLE tine_run.spring ALTER id TYPE int8;
+    END IF;
+END $$;
+
 -- Evaluates a query on all that is committed, whatever the isolation level.
 -- PostgreSQL lends that snapshot to a foreign key's cascade, and so to its triggers.
+-- Each call has a key of its own, or it would pass over the dead rows of all earlier ones. A key that another open
+-- transaction had used would make it wait, so the key begins with the process's number.
 CREATE OR REPLACE FUNCTION tine_run.latest(query text) RETURNS text
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+    place tid;
 BEGIN
     PERFORM set_config('tine.latest', query, true);
-    INSERT INTO tine_run.latch VALUES (pg_backend_pid());
-    DELETE FROM tine_run.latch WHERE id = pg_backend_pid();
+    INSERT INTO tine_run.latch VALUES (pg_backend_pid()::int8 << 32 | (timestamp_hash(clock_timestamp()::timestamp) & 2147483647)) RETURNING ctid INTO place;
+    DELETE FROM tine_run.latch WHERE ctid = place;
     RETURN nullif(current_setting('tine.latest'), '');
 END $$;
 

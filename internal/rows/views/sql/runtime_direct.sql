@@ -4,20 +4,16 @@
 CREATE OR REPLACE FUNCTION tine_run.admit_now(branch int8, generation text) RETURNS bool
 LANGUAGE plpgsql AS $$ BEGIN RETURN tine_run.admit(branch, generation); END $$;
 
-DO $$ BEGIN -- the role cannot call tine.lock_key
-    EXECUTE format($sql$
-        CREATE OR REPLACE FUNCTION tine_run.begin_directly(branch int8, tbl int8, generation text, discards int8) RETURNS bool
-        LANGUAGE sql RETURN tine_run.read_committed() AND pg_try_advisory_xact_lock_shared(%1$L::int8 - branch)
-            AND pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 3)) AND tine_run.vacant(tine_run.table_key(branch, tbl, 5), true)
-            AND (pg_sequence_last_value('tine.last_hold') %% 2 = 1) IS NOT TRUE
-            AND (pg_sequence_last_value('tine.last_fence') <= discards AND generation = '' AND pg_sequence_last_value('tine.last_altered') < branch
-                 OR tine_run.admit_now(branch, generation));
+CREATE OR REPLACE FUNCTION tine_run.begin_directly(branch int8, tbl int8, generation text, discards int8) RETURNS bool
+LANGUAGE sql RETURN tine_run.read_committed() AND pg_try_advisory_xact_lock_shared(tine_run.writers_key(branch))
+    AND pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 3)) AND tine_run.vacant(tine_run.table_key(branch, tbl, 5), true)
+    AND (pg_sequence_last_value('tine.last_hold') % 2 = 1) IS NOT TRUE
+    AND (pg_sequence_last_value('tine.last_fence') <= discards AND generation = '' AND pg_sequence_last_value('tine.last_altered') < branch
+         OR tine_run.admit_now(branch, generation));
 
-        -- Whether no other open transaction has written to the branch, or locked a row of it. None can until this one ends.
-        CREATE OR REPLACE FUNCTION tine_run.write_alone(branch int8) RETURNS bool
-        LANGUAGE sql RETURN pg_try_advisory_xact_lock(%1$L::int8 - branch)
-    $sql$, tine.lock_key(0));
-END $$;
+-- Whether no other open transaction has written to the branch, or locked a row of it. None can until this one ends.
+CREATE OR REPLACE FUNCTION tine_run.write_alone(branch int8) RETURNS bool
+LANGUAGE sql RETURN pg_try_advisory_xact_lock(tine_run.writers_key(branch));
 
 -- NO KEY UPDATE, if the table is not crowded and nobody holds the row.
 CREATE OR REPLACE FUNCTION tine_run.lock_directly(branch int8, tbl int8, hash int8) RETURNS bool

@@ -27,7 +27,8 @@ END $$;
 CREATE OR REPLACE FUNCTION tine_run.address(key int8) RETURNS inet
 LANGUAGE sql STABLE RETURN format('%s:%s:%s:%s::', to_hex(key >> 48 & 65535), to_hex(key >> 32 & 65535), to_hex(key >> 16 & 65535), to_hex(key & 65535))::inet;
 
--- A table's own keys. 1 to 5 are held for the first five modes of LOCK TABLE, 0 marks it as crowded, and 6 is for runtime_sets.sql.
+-- A table's own keys. 1 to 5 are held for the first five modes of LOCK TABLE, 0 marks it as crowded, 6 is for runtime_sets.sql,
+-- and 7 is shared by every LOCK TABLE, against a schema change.
 CREATE OR REPLACE FUNCTION tine_run.table_key(branch int8, tbl int8, mode int) RETURNS int8
 LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN hashint8extended(tbl, branch) # (mode::int8 << 32);
 
@@ -65,6 +66,25 @@ BEGIN
     END;
 END $$;
 
+-- The branch's writers share this lock, and a schema change or a merge takes it whole. The role cannot call tine.lock_key.
+--
+-- PostgreSQL has no such lock, so it must close no cycle that can be avoided. A transaction that lacks it waits
+-- for it before it locks a table to write, and takes it only once it has the first table or row that it waited for.
+DO $$ BEGIN
+    EXECUTE format('CREATE OR REPLACE FUNCTION tine_run.writers_key(branch int8) RETURNS int8
+        LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN %L::int8 - branch', tine.lock_key(0));
+END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.may_write() RETURNS bool
+LANGUAGE sql STABLE RETURN tine_run.field(7) <> '0' AND current_setting('transaction_read_only') = 'off';
+
+-- Precedes a table's lock that only a writer may have.
+CREATE OR REPLACE FUNCTION tine_run.await_turn() RETURNS bool
+LANGUAGE sql RETURN CASE
+    WHEN current_setting('tine.locks', true) <> '' THEN true
+    WHEN tine_run.field(7) = '0' THEN tine_run.begin_write() > 0 -- which refuses
+    ELSE tine_run.outwait(tine_run.writers_key(tine_run.branch()), false, 'w') END;
+
 -- The number of the transaction's locks, then the tables that it holds whole, with * for all.
 CREATE OR REPLACE FUNCTION tine_run.held() RETURNS text
 LANGUAGE sql RETURN coalesce(nullif(current_setting('tine.locks', true), ''),
@@ -76,11 +96,18 @@ LANGUAGE sql STABLE RETURN strpos(held, concat(',', tbl, ',')) > 0 OR strpos(hel
 CREATE OR REPLACE FUNCTION tine_run.lock(tbl int8, value int8, exclusive bool, wait "char") RETURNS bool
 LANGUAGE plpgsql AS $$
 DECLARE
-    held text := tine_run.held();
-    taken int := split_part(held, ',', 1);
+    held text := tine_run.recall('tine.locks');
+    taken int;
     crowded int8 := tine_run.table_key(tine_run.branch(), tbl, 0);
     key int8 := tine_run.row_key(crowded, value);
 BEGIN
+    IF held = '' THEN
+        IF wait = 'w' AND NOT (tine_run.vacant(key, exclusive) AND tine_run.vacant(crowded, true)) AND tine_run.may_write() THEN
+            RETURN tine_run.contend(crowded, value, key, exclusive, wait, '0,') AND tine_run.begin_write() > 0;
+        END IF;
+        held := tine_run.held();
+    END IF;
+    taken := split_part(held, ',', 1);
     -- Each transaction compiles the expressions that it reaches, so the usual case gets a short one.
     IF taken < 256 AND pg_try_advisory_lock(crowded) AND pg_advisory_unlock(crowded)
        AND pg_try_advisory_xact_lock_shared(crowded # (2::int8 + exclusive::int << 32))
@@ -108,7 +135,7 @@ DECLARE
     crowded CONSTANT int8 := tine_run.table_key(tine_run.branch(), tbl, 0);
     waits bool;
 BEGIN
-    IF (NOT exclusive OR tine_run.vacant(crowded # (5::int8 << 32), true))
+    IF tine_run.await_turn() AND (NOT exclusive OR tine_run.vacant(crowded # (5::int8 << 32), true))
        AND pg_try_advisory_xact_lock_shared(crowded # (2::int8 + exclusive::int << 32))
        AND (NOT exclusive OR tine_run.vacant(crowded # (5::int8 << 32), true)) THEN
         RETURN true;
@@ -125,7 +152,7 @@ DECLARE
     done bool;
 BEGIN
     IF TG_OP = 'INSERT' THEN
-        done := tine_run.join_writers(tine_run.table_key(tine_run.branch(), TG_ARGV[0]::int8, 0), 'w');
+        done := tine_run.await_turn() AND tine_run.join_writers(tine_run.table_key(tine_run.branch(), TG_ARGV[0]::int8, 0), 'w');
     ELSE
         done := tine_run.join_first(TG_ARGV[0]::int8, true);
     END IF;
@@ -224,7 +251,6 @@ LANGUAGE plpgsql AS $$
 DECLARE
     crowded int8 := tine_run.table_key(tine_run.branch(), tbl, 0);
     key int8[] := ARRAY(SELECT tine_run.table_key(tine_run.branch(), tbl, m) FROM generate_series(1, 5) m);
-    held text := CASE WHEN mode > 5 AND tine_run.field(7) <> '0' AND current_setting('transaction_read_only') = 'off' THEN tine_run.held() END;
 BEGIN
     IF NOT (tine_run.acquire(key[1], mode = 8, wait)
             AND (mode < 2 OR tine_run.acquire(key[2], mode >= 7, wait))
@@ -232,23 +258,24 @@ BEGIN
             AND (mode < 4 OR tine_run.acquire(key[4], mode <> 5, wait))
             AND (mode < 6 OR tine_run.acquire(key[3], true, wait))) THEN
         RETURN false;
-    ELSIF mode = 5 THEN
-        RETURN tine_run.share_table(crowded, key[3], key[5], wait);
-    ELSIF mode >= 7 AND held <> '' THEN
-        PERFORM set_config('tine.locks', held || tbl::text || ',', true);
     END IF;
-    RETURN true;
+    RETURN mode <> 5 OR tine_run.share_table(crowded, key[3], key[5], wait);
 END $$;
+
+-- Follows a lock from EXCLUSIVE up, under which rows need none.
+CREATE OR REPLACE FUNCTION tine_run.hold_whole(tbl int8) RETURNS bool
+LANGUAGE sql RETURN tine_run.holds_whole(tine_run.held(), tbl) OR set_config('tine.locks', concat(tine_run.held(), tbl, ','), true) <> '';
+
+-- For a function with a SET of lock_timeout, whose end undoes this.
+CREATE OR REPLACE FUNCTION tine_run.be_impatient() RETURNS text
+LANGUAGE sql RETURN set_config('lock_timeout', greatest(1, extract(epoch FROM current_setting('deadlock_timeout')::interval) * 500)::int::text, true);
 
 -- For a write that keeps losing races. It gives up before the server would look for a deadlock, since it can do without.
 CREATE OR REPLACE FUNCTION tine_run.hold_writers(tbl int8) RETURNS bool
-LANGUAGE plpgsql AS $$
-DECLARE
-    patience CONSTANT text := current_setting('lock_timeout');
+LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 BEGIN
-    PERFORM set_config('lock_timeout', greatest(1, extract(epoch FROM current_setting('deadlock_timeout')::interval) * 500)::int::text, true);
-    PERFORM tine_run.lock_table(tbl, 7, 'w');
-    RETURN set_config('lock_timeout', patience, true) IS NOT NULL;
+    PERFORM tine_run.be_impatient();
+    RETURN tine_run.lock_table(tbl, 7, 'w') AND tine_run.hold_whole(tbl);
 EXCEPTION WHEN lock_not_available THEN
     RETURN false;
 END $$;
@@ -278,6 +305,23 @@ BEGIN
     PERFORM pg_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 1));
     -- The statement's snapshot is from before the wait, and PostgreSQL would take it after.
     RETURN NOT tine_run.read_committed() OR tine_run.lost_race();
+END $$;
+
+-- The door runs this ahead of a statement whose plan might not come to its gates. As on PostgreSQL, the tables are then
+-- locked before the statement's snapshot is taken. The check has a snapshot of its own, which follows the locks.
+CREATE OR REPLACE FUNCTION tine_run.enter(branch int8, generation text, discards int8, tables int8[], modes int[]) RETURNS bool
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    done bool := 1 = ALL (modes) OR tine_run.outwait(tine_run.writers_key(branch), false, 'w');
+BEGIN
+    FOR i IN 1..cardinality(tables) LOOP
+        IF modes[i] = 3 THEN
+            done := tine_run.join_writers(tine_run.table_key(branch, tables[i], 0), 'w');
+        ELSE
+            done := tine_run.acquire(tine_run.table_key(branch, tables[i], modes[i]), false, 'w');
+        END IF;
+    END LOOP;
+    RETURN tine_run.undisturbed(branch, generation, discards) OR tine_run.admit(branch, generation);
 END $$;
 
 -- For a row that another transaction changed after this statement read it. The

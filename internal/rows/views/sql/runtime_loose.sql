@@ -30,44 +30,6 @@ EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
     RETURN held;
 END $$;
 
--- tine_run.lock_table for TRUNCATE and LOCK TABLE. It asks the doors once it has the server's locks, so that no read can slip in
--- after the answer. If they have any it lets go, and asks again to have the holders take them here, where it can wait as usual.
--- tine.excluded lists what the transaction has shut out already.
-CREATE OR REPLACE FUNCTION tine_run.lock_tables(tables int8[], mode int, wait "char") RETURNS bool
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    began CONSTANT timestamptz := clock_timestamp();
-    excluded CONSTANT jsonb := coalesce(nullif(tine_run.recall('tine.excluded'), ''), '[]');
-    wanted CONSTANT jsonb := (
-        SELECT jsonb_agg(lock)
-        FROM unnest(tables) tbl, (VALUES (1, 8), (2, 7), (3, 5)) conflicts (weak, strong), jsonb_build_object('tbl', tbl, 'mode', weak) lock
-        WHERE mode >= strong AND NOT excluded @> jsonb_build_array(lock) AND tine_run.field(11) <> '0'); -- 0 is no door's session
-    id int8;
-BEGIN
-    LOOP
-        BEGIN
-            FOREACH id IN ARRAY tables LOOP
-                IF NOT tine_run.lock_table(id, mode, wait) THEN
-                    RETURN false;
-                END IF;
-            END LOOP;
-            IF wanted IS NULL THEN
-                RETURN true;
-            ELSIF NOT tine_run.ask_doors(wanted) THEN
-                RETURN set_config('tine.excluded', (excluded || wanted)::text, true) IS NOT NULL;
-            END IF;
-            RAISE SQLSTATE 'TN0RB';
-        EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
-        END;
-        IF wait <> 'w' THEN
-            RETURN false;
-        ELSIF clock_timestamp() - began > nullif(current_setting('lock_timeout'), '0')::interval THEN
-            RAISE 'canceling statement due to lock timeout' USING ERRCODE = 'lock_not_available';
-        END IF;
-        PERFORM pg_sleep(least(0.002 + extract(epoch FROM clock_timestamp() - began) / 10, 0.2)) WHERE tine_run.ask_doors(wanted);
-    END LOOP;
-END $$;
-
 -- Takes those of a transaction's loose locks that are to be had at once, and returns whether that was all. Waiting would put it
 -- behind whoever waits for it. began is empty unless the door has begun the transaction again. With an empty node it cannot fail.
 CREATE OR REPLACE FUNCTION tine_run.fasten(own int8, locks json, own_node text, began text) RETURNS bool

@@ -6,7 +6,8 @@
 -- has an A that missed B and a B that missed C, with C the first to commit. A
 -- may be C. Whichever of A and B commits later finds the others here, and fails.
 --
--- An item is the hash of a table, or of a table and a key. Zero is everything.
+-- An item is the hash of a table, or of a table and a key. Zero is in every write, so to read it is to read everything.
+-- One is in every read, and is written by a change of a table's definition.
 
 CREATE UNLOGGED TABLE IF NOT EXISTS tine_run.certified (
     branch   int8,
@@ -100,6 +101,8 @@ DECLARE
     writes int8[] := CASE WHEN pg_current_xact_id_if_assigned() IS NULL THEN '{}' ELSE tine_run.items_written() END;
     first xid8;
 BEGIN
+    reads := reads || CASE WHEN reads <> '{}' THEN '{1}'::int8[] END;
+    writes := writes || CASE WHEN tine_run.recall('tine.altered') <> '' THEN '{1}'::int8[] END;
     IF tine_run.field(7) <> '0' AND reads || writes <> '{}' THEN
         PERFORM pg_advisory_xact_lock(tine_run.table_key(own, 0, 0));
         INSERT INTO tine_run.certified (branch, position, reads, writes) OVERRIDING SYSTEM VALUE -- an identity until format 4

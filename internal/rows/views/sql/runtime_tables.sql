@@ -28,5 +28,5 @@ CREATE INDEX ON tine_run.written (branch);
 CREATE TABLE tine_run.ceilings (sequence oid, maximum int8, ceiling int8 NOT NULL, PRIMARY KEY (sequence, maximum));
 
 -- See tine_run.latest.
-CREATE UNLOGGED TABLE tine_run.latch (id int PRIMARY KEY);
-CREATE UNLOGGED TABLE tine_run.spring (id int REFERENCES tine_run.latch ON DELETE CASCADE);
+CREATE UNLOGGED TABLE tine_run.latch (id int8 PRIMARY KEY);
+CREATE UNLOGGED TABLE tine_run.spring (id int8 REFERENCES tine_run.latch ON DELETE CASCADE);

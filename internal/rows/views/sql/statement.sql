@@ -46,7 +46,7 @@ BEGIN
 END $$;
 {{end}}
 
-{{/* One of the three stages of a TRUNCATE, each of which covers all its tables before the next. */}}
+{{/* One of the three stages of a TRUNCATE, each of which covers all its tables before the next. The caller has locked them. */}}
 {{define "truncate"}}
 CREATE FUNCTION {{.Self}}(tine_stage text) RETURNS void LANGUAGE plpgsql AS $$
 #variable_conflict use_column
@@ -55,7 +55,7 @@ DECLARE
     tine_new {{.Row}};
     tine_op text := 'TRUNCATE';
 BEGIN
-    PERFORM tine_run.held(), tine_run.lock_table({{.ID}}, 8, 'w') WHERE tine_stage = 'BEFORE';
+    PERFORM tine_run.held() WHERE tine_stage = 'BEFORE';
 {{- range $timing := words "BEFORE AFTER"}}{{range $.TruncateTriggers $.Arg $timing}}
     PERFORM {{.Call}} WHERE tine_stage = '{{$timing}}' AND {{.Fires}};
 {{- end}}{{end}}

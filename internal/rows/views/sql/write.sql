@@ -52,7 +52,7 @@ DECLARE
 {{- end}}
 BEGIN
     IF tine_op = 'INSERT' THEN -- nothing has checked the fence or the schema yet
-        tine_done := tine_run.held() <> '';
+        tine_done := tine_run.recall('tine.locks') <> '' OR tine_run.gate();
     END IF;
 {{- range .Triggers $v "BEFORE" true}}
     IF {{.Fires}} THEN
@@ -88,6 +88,9 @@ BEGIN
     {{- end}}
     END IF;
 {{- end}}
+    IF tine_op = 'INSERT' THEN -- after any wait for a rival: see tine_run.writers_key
+        tine_done := tine_run.held() <> '';
+    END IF;
 {{- if or .Computations .Trials}}
     IF tine_op <> 'DELETE' THEN
     {{- template "compute indexes" .}}

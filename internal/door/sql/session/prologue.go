@@ -1,0 +1,146 @@
+package session
+
+// On PostgreSQL, LOCK TABLE takes no snapshot. So a transaction above READ COMMITTED that begins with it sees all that was
+// committed while it waited. In a branch it is a call of a function, which does take one.
+//
+// A transaction's prologue is all before its first query: settings, savepoints and table locks. If that has locked a table,
+// the door begins the transaction again just before the next lock or query, and repeats the prologue. The backend's
+// session holds the locks in between, so nobody else gets them.
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+// maxPrologue bounds the bytes that are kept of one.
+const maxPrologue = 1 << 20
+
+var errLongPrologue = sqlstate.Hinted(sqlstate.Errorf(sqlstate.TooComplex, "a branch's transaction has too many settings, savepoints and locks before its first query"),
+	"Lock the tables in one statement, and make a query next.")
+
+// prologue changes only as replies come, so that a statement which the server skips changes nothing.
+type prologue struct {
+	over  bool
+	stale bool // a LOCK has taken the backend's snapshot
+	steps []step
+	bytes int
+}
+
+// A step is a statement to repeat, or else the locks to take again.
+type step struct {
+	sql   string
+	binds bool // it needs the context
+	locks []rewrite.TableLock
+}
+
+func (l *prologue) add(s step) {
+	l.bytes += 64 + len(s.sql) + 16*len(s.locks)
+	last := len(l.steps) - 1
+	switch {
+	case l.over || l.bytes > maxPrologue:
+	case s.locks != nil && last >= 0 && l.steps[last].locks != nil:
+		l.steps[last].locks = slices.Concat(l.steps[last].locks, s.locks)
+	default:
+		l.steps = append(l.steps, s)
+	}
+}
+
+func takesNoSnapshot(kind sqltext.Kind) bool {
+	return kind.Controls() || kind == sqltext.Set || kind == sqltext.Listen || kind == sqltext.Notify
+}
+
+// beginStep precedes each attempt at a call.
+func (t *transaction) beginStep(c *call) {
+	l := &t.prologue
+	switch {
+	case t.pipe.branch == nil, takesNoSnapshot(c.statement.Kind):
+	case c.plan.Takes != nil:
+		t.pipe.expect(reply{then: func() { l.stale = !l.over }})
+	default:
+		t.pipe.expect(reply{then: func() { *l = prologue{over: true} }})
+	}
+}
+
+// endStep follows a call's Execute.
+func (t *transaction) endStep(c *call) {
+	l, plan := &t.prologue, c.plan
+	switch kind := c.statement.Kind; {
+	case t.pipe.branch == nil, kind == sqltext.Begin, plan.SQL == "":
+	case kind == sqltext.Commit, kind == sqltext.Rollback:
+		t.pipe.expect(reply{then: func() { *l = prologue{} }})
+	case plan.Takes != nil:
+		t.pipe.expect(reply{then: func() { l.add(step{locks: plan.Takes}) }})
+	case takesNoSnapshot(kind):
+		t.pipe.expect(reply{then: func() { l.add(step{sql: plan.SQL, binds: plan.NeedsContext}) }})
+	}
+}
+
+// renew precedes the planning of each call in a branch.
+func (t *transaction) renew(c *call) {
+	p, l := t.pipe, &t.prologue
+	if !l.stale || takesNoSnapshot(c.statement.Kind) || !p.drain() || !l.stale || p.status != open {
+		return
+	}
+	level := p.query("SHOW transaction_isolation")
+	var locks []rewrite.TableLock
+	for _, s := range l.steps {
+		locks = append(locks, s.locks...)
+	}
+	switch {
+	case level == nil:
+	case strings.HasPrefix(level[0][0], "read "):
+		*l = prologue{over: true}
+	case l.bytes > maxPrologue:
+		p.fail(errLongPrologue)
+	case (t.runsClock || c.namesClock() || t.state.scopeHasTemp) && t.lockedInTime(locks): // beginning again would move the server's clock
+		l.stale = false
+	case !p.failed():
+		t.beginAgain(locks)
+		l.stale = false
+	}
+}
+
+func (t *transaction) lockedInTime(locks []rewrite.TableLock) bool {
+	tables, _ := rewrite.LockArgs(locks)
+	t.bindContext()
+	answer := t.pipe.query(rewrite.LockedInTimeSQL, tables)
+	return locks != nil && answer != nil && answer[0][0] == "t"
+}
+
+// beginAgain ends the session if it fails, and closes the backend, which may hold the locks still.
+func (t *transaction) beginAgain(locks []rewrite.TableLock) {
+	p := t.pipe
+	id := strconv.FormatInt(int64(p.current.Load().Branch), 10)
+	p.backend.AllowCancel(nil)
+	t.began.ask(p)
+	tables, modes := rewrite.LockArgs(locks)
+	if hoisted := p.query(rewrite.HoistSQL, id, tables, modes); hoisted != nil {
+		p.own("ROLLBACK AND CHAIN")
+		t.bound, t.looked = "", false
+		for _, s := range t.prologue.steps {
+			if s.binds {
+				t.bindContext()
+			}
+			if s.locks == nil {
+				p.own(s.sql)
+			} else {
+				tables, modes := rewrite.LockArgs(s.locks)
+				p.own(rewrite.RetakeSQL, id, tables, modes, hoisted[0][0])
+			}
+			t.bound = "" // a step may roll back to a savepoint
+		}
+		p.own(rewrite.UnhoistSQL, hoisted[0][0])
+		t.began.move()
+	}
+	if !p.drain() {
+		p.synced = false
+		p.end(p.why())
+		return
+	}
+	p.backend.AllowCancel(p)
+}
