@@ -264,6 +264,19 @@ func TestSessionsOfOneBranchAlterItAtOnce(t *testing.T) {
 	require.Contains(t, stale.outcome(`INSERT INTO notes (id) VALUES (20)`), "23514")
 }
 
+// The insert has the door adopt the new schema, and the update the snapshot's, whose table is no longer the branch's.
+func TestAnOvertakenTransactionWritesNothingUnderItsOldSchema(t *testing.T) {
+	prepare(t, `CREATE TABLE log (n int); CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)`)
+	for _, write := range []string{`UPDATE t SET n = 1`, `TRUNCATE t`, `DO 'BEGIN DELETE FROM t; END'`} {
+		url := shared.Fork(t, "main").DatabaseURL()
+		s := connect(t, url)
+		s.must(`BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE log`)
+		connect(t, url).must(`ALTER TABLE t ALTER n TYPE text`)
+		s.must(`INSERT INTO log VALUES (1)`)
+		require.Equal(t, "error 40001 [E]", s.outcome(write), write)
+	}
+}
+
 func TestValuesThatTheTargetsTypeCannotHold(t *testing.T) {
 	inBothTargets(t, func(t *testing.T, target client.Branch) {
 		for column, c := range map[string]struct{ wider, value string }{"name": {"text", "'a long, long name'"}, "age": {"bigint", "5000000000"}} {

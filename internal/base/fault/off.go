@@ -18,3 +18,6 @@ func Wait(_ string, usual time.Duration) time.Duration { return usual }
 
 // Environ returns the variables by which a test arms faults, for the processes that this one starts.
 func Environ() []string { return nil }
+
+// Threshold returns the usual one.
+func Threshold[N int | int64](usual, _ N) N { return usual }

@@ -71,10 +71,18 @@ func Planted(name string) bool { return slices.Contains(planted, name) }
 // Slow reports whether $TINE_SLOW_PATHS, a comma-separated list, turns off a fast path: by its name, or by "all".
 func Slow(name string) bool { return slices.Contains(slow, name) || slow[0] == "all" }
 
+// Threshold returns the size from which a shortcut is taken: the lowest, if $TINE_LOW_THRESHOLDS is set.
+func Threshold[N int | int64](usual, lowest N) N {
+	if os.Getenv("TINE_LOW_THRESHOLDS") != "" {
+		return lowest
+	}
+	return usual
+}
+
 // Environ returns the variables by which a test arms faults, for the processes that this one starts.
 func Environ() []string {
 	return slices.DeleteFunc(os.Environ(), func(entry string) bool {
 		name, _, _ := strings.Cut(entry, "=")
-		return name != "TINE_FAULT_DIR" && name != "TINE_PLANTED_BUGS" && name != "TINE_SLOW_PATHS" && !strings.HasPrefix(name, "TINE_WAIT_")
+		return !slices.Contains([]string{"TINE_FAULT_DIR", "TINE_PLANTED_BUGS", "TINE_SLOW_PATHS", "TINE_LOW_THRESHOLDS"}, name) && !strings.HasPrefix(name, "TINE_WAIT_")
 	})
 }

@@ -134,7 +134,11 @@ func (v *validator) foreignKey(p part) {
 	var columns, matches []string
 	for i, name := range p.key.Columns {
 		columns = append(columns, "child."+schema.Quote(name))
-		matches = append(matches, fmt.Sprintf("parent.%s %s %s", schema.Quote(p.key.ParentColumns[i]), p.key.Operators[i], columns[i]))
+		value := columns[i]
+		if child, parent := v.catalog.Table(p.on), v.catalog.Table(p.key.Parent); child != nil && parent != nil {
+			value += child.Column(name).Referring(parent.Column(p.key.ParentColumns[i]))
+		}
+		matches = append(matches, fmt.Sprintf("parent.%s %s %s", schema.Quote(p.key.ParentColumns[i]), p.key.Operators[i], value))
 	}
 	mostNulls := 0
 	if p.key.MatchFull {

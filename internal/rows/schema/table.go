@@ -379,3 +379,22 @@ type Partition struct {
 	ForeignKeys []ForeignKey `json:"foreign_keys"`
 	Triggers    []Trigger    `json:"triggers"`
 }
+
+// Referring returns the cast, if any, under which a foreign key compares the column with its parent. The key takes
+// the parent's own equality, where SQL's rules would choose another for the two types.
+func (c *Column) Referring(parent *Column) string {
+	kind := func(c *Column) string {
+		name, _, _ := strings.Cut(c.Stored, "(")
+		return strings.Replace(name, "bpchar", "character", 1)
+	}
+	switch own, theirs := kind(c), kind(parent); {
+	case own == theirs:
+	case theirs == "character":
+		return "::pg_catalog.bpchar"
+	case own == "character" && theirs == "character varying":
+		return "::pg_catalog.text"
+	case theirs == "real" && own != "double precision":
+		return "::pg_catalog.float4"
+	}
+	return ""
+}

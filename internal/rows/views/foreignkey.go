@@ -99,7 +99,7 @@ func (f foreignKey) kind(deleted bool) string {
 	return f.OnUpdate
 }
 
-// Pairs fills in pattern for each pair of columns. @equal compares the two, and @=parents and @=children two at one end.
+// Pairs fills in pattern for each pair of columns. @equal compares @parent with @referring, which is @child in the key's type, and @=parents and @=children two at one end.
 func (f foreignKey) Pairs(pattern, separator string) string {
 	parts := make([]string, len(f.Columns))
 	for i := range parts {
@@ -112,6 +112,7 @@ func (f foreignKey) Pairs(pattern, separator string) string {
 			children = parents
 		}
 		parts[i] = strings.NewReplacer("@=parents", parents, "@=children", children,
+			"@referring", schema.Quote(child.Name)+child.Referring(parent),
 			"@child", schema.Quote(child.Name), "@parent", schema.Quote(parent.Name), "@equal", equal).Replace(pattern)
 	}
 	return strings.Join(parts, separator)
@@ -168,11 +169,11 @@ func unchanged(columns []*schema.Column) string {
 // These four name functions that find a row at one end, given a row at either.
 
 func (f foreignKey) ParentOfChild() string {
-	return f.Parent.probe(f.Child, f.ParentName, f.Pairs("t.@parent @equal ($1).@child", " AND "))
+	return f.Parent.probe(f.Child, f.ParentName, f.Pairs("t.@parent @equal ($1).@referring", " AND "))
 }
 
 func (f foreignKey) ChildOfParent() string {
-	return f.Child.probe(f.Parent, f.ChildName, f.Pairs("($1).@parent @equal t.@child", " AND "))
+	return f.Child.probe(f.Parent, f.ChildName, f.Pairs("($1).@parent @equal t.@referring", " AND "))
 }
 
 func (f foreignKey) Successor() string {
@@ -206,7 +207,7 @@ func (f foreignKey) Action(deleted bool) action {
 		set = f.SetColumns
 	}
 	defer f.Child.b.AsOwnerOf(&f.Child.Object)()
-	b, children := f.Child.b, f.Pairs("tine_old.@parent @equal tine_t.@child", " AND ")
+	b, children := f.Child.b, f.Pairs("tine_old.@parent @equal tine_t.@referring", " AND ")
 	if deleted && a.Kind == "c" && b.WritesSets(f.Child.Table, "DELETE", nil) { // one parent may have many children
 		v := f.setAction()
 		v.Singly = b.Singly

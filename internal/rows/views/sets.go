@@ -12,6 +12,7 @@ package views
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -241,7 +242,50 @@ func (f foreignKey) setAction() Variant {
 // ActsOnSets reports whether it can.
 func (f foreignKey) ActsOnSets() bool {
 	v := f.setAction()
-	return (f.OnDelete == "c" || f.OnDelete == "n") && f.Listable() && f.Child.b.WritesSets(f.Child.Table, v.Sets, v.Set)
+	return (f.OnDelete == "c" || f.OnDelete == "n") && f.Listable() && f.Parent.actsInAnyOrder() && f.Child.b.WritesSets(f.Child.Table, v.Sets, v.Set)
+}
+
+// actsInAnyOrder reports whether nothing can tell in which order a delete's actions run. PostgreSQL takes all keys for one
+// parent, and sets take all parents for one key. A trigger could tell, and so could a row that one action changes and another meets.
+func (t table) actsInAnyOrder() bool {
+	known, ok := t.b.orders[t.ID]
+	if !ok {
+		outer := t.b.needs
+		t.b.needs = Needs{}
+		known.free = t.traceActions()
+		known.needs, t.b.needs = t.b.needs, outer
+		t.b.orders[t.ID] = known
+	}
+	maps.Copy(t.b.needs, known.needs)
+	return known.free
+}
+
+// actionOrder is a result of actsInAnyOrder, with what it took from the schema.
+type actionOrder struct {
+	free  bool
+	needs Needs
+}
+
+func (t table) traceActions() bool {
+	reached, changed := map[int64]int{}, map[int64]bool{}
+	for parents := []table{t}; len(parents) > 0; parents = parents[1:] {
+		for _, f := range parents[0].Referrers() {
+			if f.OnDelete == "a" || f.OnDelete == "r" {
+				continue
+			}
+			id, v := f.Child.ID, f.setAction()
+			t.b.needs[need{table: id}] = true
+			reached[id]++
+			changed[id] = changed[id] || f.OnDelete != "c"
+			if changed[id] && reached[id] > 1 || !t.b.WritesSets(f.Child.Table, v.Sets, v.Set) && (changed[id] || len(f.Child.triggers()) > 0) {
+				return false
+			}
+			if !changed[id] && reached[id] == 1 && id != t.ID {
+				parents = append(parents, f.Child)
+			}
+		}
+	}
+	return true
 }
 
 // SetAction takes that action on the children of the values $1.

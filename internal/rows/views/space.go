@@ -94,6 +94,7 @@ type Builder struct {
 	translator Translator
 	started    map[schema.Name]*object // by the name under which each was required
 	objects    []*object               // each after those that it names outside a function body
+	orders     map[int64]actionOrder   // by the table's ID
 	needs      Needs                   // of the object that is being defined, or else of the statement
 }
 
@@ -107,7 +108,7 @@ type object struct {
 
 // Builder starts on a statement.
 func (s *Space) Builder(translator Translator) *Builder {
-	return &Builder{Space: s, translator: translator, started: map[schema.Name]*object{}, needs: Needs{}}
+	return &Builder{Space: s, translator: translator, started: map[schema.Name]*object{}, orders: map[int64]actionOrder{}, needs: Needs{}}
 }
 
 // Role names the role that must be granted what a statement uses.

@@ -186,39 +186,6 @@ func (a *admission) set(text string) string {
 	return syntax.Deparse(parsed)
 }
 
-// rename replaces the words that mean something else on the server. If the statement grants, it also notes those that may be roles.
-func (a *admission) rename(st sqltext.Statement, grants bool) {
-	var previous sqltext.Word
-	dumps, grantees := false, false
-	for word := range sqltext.Words(st.Text, a.backslashes) {
-		var instead string
-		beforeRole := st.Kind != sqltext.Query && (previous.Is("authorization") || previous.Is("role") || previous.Is("to") || grants && previous.Is("from"))
-		grantees = grantees || grants && beforeRole
-		switch {
-		case word.Is("tableoid"):
-			dumps = true
-		case word.Is("current_catalog") && !previous.Is("as"):
-			instead = `pg_catalog."current_catalog"()`
-		case (beforeRole || grantees) && word.Spells(a.User):
-			instead = a.backend.Owner
-		case grantees && word.Name() != "" && len(word.Name()) < 64 && !word.Is("public") && len(a.roles) < mostRoles:
-			a.roles = append(a.roles, strings.Clone(word.Name()))
-		case slices.ContainsFunc(sharedCatalogs, word.Spells):
-			instead = "tn" + word.Name()[2:]
-			if word.Spells("pg_database") {
-				a.lists = true
-				if dumps {
-					instead = "to_database"
-				}
-			}
-		}
-		if instead != "" {
-			a.edits = append(a.edits, edit{st.Offset + word.Start, st.Offset + word.End, instead})
-		}
-		previous = word
-	}
-}
-
 // failing returns a statement that fails with err, in its turn.
 func failing(err error) string {
 	said := session.Response(err)

@@ -369,13 +369,18 @@ func (t *transaction) guard(c *call) guard {
 			t.began.ask(p)
 		}
 		return guard{follows, t.opening, t.begun}
-	case c.execute && !c.resumes() && (c.plan.Retryable || !t.looked):
+	case c.execute && !c.resumes() && (c.plan.Retryable || !t.looked || t.mayBeOvertaken(c)):
 		t.openImplicit()
 		p.own("SAVEPOINT tine")
 		return guard{kind: saves}
 	default:
 		return guard{}
 	}
+}
+
+// mayBeOvertaken reports whether a later statement of a block may wait for a table, or meet another's change of the schema. None can follow a write.
+func (t *transaction) mayBeOvertaken(c *call) bool {
+	return t.pipe.status == open && c.plan.ReadsTable() && (!t.wrote || !c.plan.Writes && !c.needsEntry())
 }
 
 // mayWaitLong reports whether a first statement may wait for a row and then be run again. Beginning again would move the server's clock by that wait.

@@ -39,9 +39,9 @@ func (b *binder) call(f *pg.FuncCall, e *Expression, in *level) Value {
 		b.result.Named = union(b.result.Named, c.function)
 	}
 	positional := !f.AggWithinGroup && !slices.ContainsFunc(f.Args, func(n *pg.Node) bool { return n.GetNamedArgExpr() != nil })
+	b.noteOverloadedCall(f, e.Routines, candidates)
 	switch {
 	case len(e.Routines) > 0:
-		b.noteOverloadedCall(f, e.Routines, candidates)
 		e.Runs = union(e.Runs, Unknown)
 		return b.ownResult(e.Routines, slices.ContainsFunc(candidates, func(c candidate) bool { return !c.function.Users }))
 	case !positional, len(args) == 1 && b.mayCast(name, args[0], candidates):
@@ -82,7 +82,7 @@ func (f *Function) taking(count int, packed bool) (candidate, bool) {
 	case f.variadic != nil && !packed && count >= len(f.args):
 		c.args = slices.Concat(f.args[:len(f.args)-1], slices.Repeat([]*Type{f.variadic}, count-len(f.args)+1))
 	case count <= len(f.args) && count >= len(f.args)-f.defaults:
-		c.args = f.args[:count]
+		c.args, c.domains = f.args[:count], f.domains[:min(count, len(f.domains))]
 	default:
 		return c, false
 	}

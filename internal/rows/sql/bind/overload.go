@@ -109,7 +109,7 @@ func (b *binder) noteOverloadedCall(call *pg.FuncCall, own []*schema.Function, o
 			all = append(all, c)
 		}
 	}
-	b.noteOverloads(own[0].Name.Name, all, nodes, args, false)
+	b.noteOverloads(syntax.Qualified(call.Funcname).Name, all, nodes, args, false)
 }
 
 // ownCandidate has the types that one of the catalog's functions wants, in the order of a call's arguments.

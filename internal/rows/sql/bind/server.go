@@ -102,6 +102,7 @@ type serverRows struct {
 		ArgTypes, SupportOIDs         []uint32
 		Defaults                      int
 		OutTypes                      []fieldRow
+		Domains                       map[uint32]domain
 	}
 	Operators []struct {
 		schema.Name
@@ -170,6 +171,9 @@ func (r *serverRows) linkFunctions() map[uint32]*Function {
 		f.defaults, f.variadic, f.result, f.out = row.Defaults, r.byOID[row.VariadicType].Type, r.byOID[row.ResultType], r.columns(row.OutTypes)
 		for _, oid := range row.ArgTypes {
 			f.args = append(f.args, r.argument(oid))
+			if row.Domains != nil {
+				f.domains = append(f.domains, row.Domains[oid])
+			}
 		}
 		byOID[row.OID], r.functions[f.Name.Name] = f, append(r.functions[f.Name.Name], f)
 	}

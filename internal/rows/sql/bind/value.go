@@ -117,7 +117,8 @@ type Function struct {
 
 	Support []*Function // what an aggregate calls, unless it is PostgreSQL's own
 
-	args     []*Type // nil for one of the user's types
+	args     []*Type  // nil for one of the user's types
+	domains  []domain // nil, or one for each of args
 	defaults int
 	variadic *Type
 	result   Value

@@ -136,8 +136,9 @@ func New(store *rowstore.Store, options Options) *Rewriter {
 	if options.MaxBytes == 0 {
 		options.MaxBytes = DefaultMaxBytes
 	}
-	options.LargeTable, options.FewChanges = cmp.Or(options.LargeTable, defaultLargeTable), cmp.Or(options.FewChanges, defaultFewChanges)
-	options.Singly = cmp.Or(options.Singly, defaultSingly)
+	options.LargeTable = cmp.Or(options.LargeTable, fault.Threshold[int64](defaultLargeTable, -1))
+	options.FewChanges = cmp.Or(options.FewChanges, fault.Threshold[int64](defaultFewChanges, 3)) // which leaves each form of a scan its turn
+	options.Singly = cmp.Or(options.Singly, fault.Threshold(defaultSingly, 1))
 	if fault.Slow("sets") {
 		options.Singly = -1
 	}

@@ -121,6 +121,7 @@ func (t *Translation) inner(statement *pg.Node) {
 func (t *Translation) prepare(statement *pg.Node) {
 	check(policy.Syntax(statement))
 	t.Bind(statement)
+	t.nameDomains(statement)
 
 	in := fields.Input{Statement: &t.Statement, Variables: t.objects.Variables.All(), OnServer: t.usersFunctions}
 	settled := in.Settle(statement)

@@ -23,6 +23,7 @@ import (
 //     first. In case there are more, text is parsed again if it has any such name, and must still have them all.
 //   - It never prints NOT DEFERRABLE, without which PostgreSQL 18's ALTER CONSTRAINT changes nothing. A clause that
 //     cannot stand there is printed in its place, and replaced.
+//   - It prints pg_catalog.bpchar as char, which is one character long. Another name is printed and replaced likewise.
 
 // Deparse prints a statement.
 func Deparse(statement *pg.Node) string {
@@ -37,6 +38,7 @@ func Deparse(statement *pg.Node) string {
 	if p.undefers {
 		sql = strings.ReplaceAll(sql, "USING INDEX "+notDeferrable, "NOT DEFERRABLE")
 	}
+	sql = strings.ReplaceAll(sql, anyLength, "bpchar")
 	if len(odd) == 0 {
 		return spellVerbatim(sql)
 	}
@@ -97,7 +99,7 @@ type printer struct {
 	undefers  bool
 }
 
-var notDeferrable = "tine_" + strings.ToLower(rand.Text())
+var notDeferrable, anyLength = "tine_" + strings.ToLower(rand.Text()), "tine_" + strings.ToLower(rand.Text())
 
 func (p *printer) prepare(m proto.Message) {
 	EachChild(m, p.prepare)
@@ -114,6 +116,10 @@ func (p *printer) prepare(m proto.Message) {
 	if command, ok := m.(*pg.AlterTableCmd); ok && command.Subtype == pg.AlterTableType_AT_AlterConstraint && !command.Def.GetConstraint().Deferrable {
 		place := &command.Def.GetConstraint().Indexname
 		p.quoted[place], *place, p.undefers = "", notDeferrable, true
+	}
+	if kind, ok := m.(*pg.TypeName); ok && len(kind.Typmods) == 0 && Qualified(kind.Names) == (schema.Name{Schema: "pg_catalog", Name: "bpchar"}) {
+		place := &kind.Names[len(kind.Names)-1].GetString_().Sval
+		p.quoted[place], *place = *place, anyLength
 	}
 	for _, name := range bareNames(m) {
 		if _, done := p.quoted[name]; *name != "" && !done { // a tree may have one part in two places

@@ -113,9 +113,10 @@ BEGIN
     PERFORM tine.begin_write(branch); -- which keeps others from changing the schema
     actual := coalesce(tine.own_generation(branch), '');
     IF NOT tine_run.read_committed() THEN
-        -- Reads go by the snapshot's schema, and writes must go by the latest. No translation suits both.
+        -- Reads go by the snapshot's schema, and writes must go by the latest. tine.ahead keeps later writes to it.
         newest := coalesce(tine_run.latest(format('SELECT tine_run.generation(%s)', branch)), '');
-        PERFORM tine_run.outdated(newest) WHERE newest <> actual;
+        PERFORM set_config('tine.ahead', '=' || newest, true) WHERE newest <> actual;
+        actual := newest;
     END IF;
     RETURN CASE WHEN actual = tine_run.field(6) OR tine_run.outdated(actual) THEN branch END;
 END $$;

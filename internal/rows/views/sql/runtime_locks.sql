@@ -81,6 +81,7 @@ LANGUAGE sql STABLE RETURN tine_run.field(7) <> '0' AND current_setting('transac
 -- Precedes a table's lock that only a writer may have.
 CREATE OR REPLACE FUNCTION tine_run.await_turn() RETURNS bool
 LANGUAGE sql RETURN CASE
+    WHEN current_setting('tine.ahead', true) <> '' THEN tine_run.begin_write() > 0
     WHEN current_setting('tine.locks', true) <> '' THEN true
     WHEN tine_run.field(7) = '0' THEN tine_run.begin_write() > 0 -- which refuses
     ELSE tine_run.outwait(tine_run.writers_key(tine_run.branch()), false, 'w') END;
@@ -163,6 +164,29 @@ END $$;
 CREATE OR REPLACE FUNCTION tine_run.locks_alone(crowded int8) RETURNS bool
 LANGUAGE sql RETURN tine_run.vacant(crowded # (2::int8 << 32), true) AND tine_run.vacant(crowded # (3::int8 << 32), true);
 
+-- Waits for another's spilled lock, and keeps nothing. Once the savepoint in which a row was made has been released, the server waits for its whole
+-- transaction, though a rollback to an earlier savepoint may free it. So this looks again, each time that the server has looked for a deadlock.
+CREATE OR REPLACE FUNCTION tine_run.outwait_spilled(wanted inet, patience interval) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+DECLARE
+    deadline CONSTANT timestamptz := clock_timestamp() + patience;
+    spell CONSTANT interval := current_setting('deadlock_timeout')::interval + '100ms';
+BEGIN
+    LOOP
+        BEGIN
+            PERFORM set_config('lock_timeout', greatest(1, extract(epoch FROM least(spell, deadline - clock_timestamp())) * 1000)::int::text, true);
+            INSERT INTO tine_run.spilled VALUES (wanted) ON CONFLICT DO NOTHING;
+            RAISE SQLSTATE 'TN0RB';
+        EXCEPTION
+            WHEN SQLSTATE 'TN0RB' THEN RETURN;
+            WHEN lock_not_available THEN
+                IF clock_timestamp() >= deadline THEN
+                    RAISE;
+                END IF;
+        END;
+    END LOOP;
+END $$;
+
 -- The rest of tine_run.lock. Unless it may wait, its caller undoes a failure and sets a short lock_timeout.
 DROP FUNCTION IF EXISTS tine_run.contend(int8, int8, bool, "char", text);
 CREATE OR REPLACE FUNCTION tine_run.contend(crowded int8, value int8, key int8, exclusive bool, wait "char", held text) RETURNS bool
@@ -194,6 +218,9 @@ BEGIN
         ELSIF NOT tine_run.outwait(key, exclusive, wait) THEN
             RETURN false;
         END IF;
+    END IF;
+    IF taken < 256 AND wait = 'w' THEN
+        PERFORM tine_run.outwait_spilled(wanted, nullif(current_setting('lock_timeout'), '0')::interval);
     END IF;
     INSERT INTO tine_run.spilled VALUES (wanted) ON CONFLICT DO NOTHING;
     IF exclusive AND NOT FOUND THEN
@@ -321,7 +348,12 @@ BEGIN
             done := tine_run.acquire(tine_run.table_key(branch, tables[i], modes[i]), false, 'w');
         END IF;
     END LOOP;
-    RETURN tine_run.undisturbed(branch, generation, discards) OR tine_run.admit(branch, generation);
+    IF tine_run.undisturbed(branch, generation, discards) THEN
+        RETURN true;
+    ELSIF modes = '{3}' AND NOT tine_run.read_committed() AND tine_run.generation(branch) <> generation THEN
+        RETURN tine_run.begin_write() > 0; -- one that only writes can go by a schema that its snapshot lacks
+    END IF;
+    RETURN tine_run.admit(branch, generation);
 END $$;
 
 -- For a row that another transaction changed after this statement read it. The

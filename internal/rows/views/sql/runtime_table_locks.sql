@@ -76,7 +76,7 @@ BEGIN
 
     -- The tables may have been replaced by now.
     IF writes THEN
-        RETURN tine_run.held() <> '' AND (mode < 7 OR (SELECT bool_and(tine_run.hold_whole(id)) FROM unnest(tables) id));
+        RETURN tine_run.await_turn() AND tine_run.held() <> '' AND (mode < 7 OR (SELECT bool_and(tine_run.hold_whole(id)) FROM unnest(tables) id));
     ELSIF trying = 'w' AND NOT tine_run.read_committed() THEN -- only another attempt can have a snapshot that tells
         RAISE 'could not serialize access due to concurrent update' USING ERRCODE = 'TN001';
     END IF;

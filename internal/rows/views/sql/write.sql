@@ -52,7 +52,7 @@ DECLARE
 {{- end}}
 BEGIN
     IF tine_op = 'INSERT' THEN -- nothing has checked the fence or the schema yet
-        tine_done := tine_run.recall('tine.locks') <> '' OR tine_run.gate();
+        tine_done := tine_run.recall('tine.locks') <> '' OR tine_run.read_committed() AND tine_run.gate() OR tine_run.held() <> '';
     END IF;
 {{- range .Triggers $v "BEFORE" true}}
     IF {{.Fires}} THEN

@@ -18,16 +18,16 @@ CREATE VIEW found AS SELECT id FROM t WHERE m = 'a@b';
 CREATE FUNCTION passed(v usd) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN kind(v); END $$;
 -- fork
 -- The server sees a domain's column in its base type, and would choose by that.
-SELECT kind(u) FROM t /* @refused */;
-SELECT kind(v => u) FROM t /* @refused */;
+SELECT kind(u) FROM t;
+SELECT kind(v => u) FROM t;
 SELECT kind(coalesce(u, u)) FROM t /* @refused */;
-SELECT kind(x) FROM (SELECT u AS x FROM t) s /* @refused */;
+SELECT kind(x) FROM (SELECT u AS x FROM t) s;
 SELECT kind(u) FROM (SELECT u FROM t UNION ALL SELECT u FROM t) s /* @refused */;
 SELECT kind((SELECT u FROM t)) /* @refused */;
-SELECT round(u) FROM t /* @refused */;
-SELECT sum(u) FROM t WHERE id = 1 /* @refused */;
+SELECT round(u) FROM t;
+SELECT sum(u) FROM t WHERE id = 1;
 SELECT id FROM t WHERE m = 'a@b' /* @refused */;
-SELECT CASE m WHEN 'a@b' THEN 1 END FROM t /* @refused */;
+SELECT CASE m WHEN 'a@b' THEN 1 END FROM t;
 DELETE FROM t WHERE m = 'a@b' /* @refused */;
 SELECT kind(u::usd), round(u::usd), m::email = 'a@b', kind(1::usd), passed(u) FROM t;
 SELECT sum(u::usd), sum(e) FROM t WHERE id = 1;

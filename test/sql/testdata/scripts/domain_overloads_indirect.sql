@@ -35,7 +35,7 @@ SELECT kind(u) FROM json_populate_record(NULL::t, '{}') /* @refused */;
 SELECT kind(u) FROM computed /* @refused */;
 SELECT kind(same(u)) FROM t /* @refused */;
 SELECT kind((same(t)).u) FROM t /* @refused */;
-SELECT kinds(u, u) FROM t /* @refused */;
+SELECT kinds(u, u) FROM t;
 SELECT kinds(VARIADIC ARRAY[u]) FROM t /* @refused */;
 SELECT ### ARRAY[u] FROM t /* @refused */;
 SELECT 'a@b'::email IN (SELECT same(m) FROM t) /* @refused */;

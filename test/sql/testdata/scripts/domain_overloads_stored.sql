@@ -33,7 +33,7 @@ CREATE FUNCTION coin(eur) RETURNS text IMMUTABLE RETURN 'eur';
 CREATE FUNCTION coin(numeric) RETURNS text IMMUTABLE RETURN 'numeric';
 CREATE TABLE cost (id int PRIMARY KEY, e eur, u usd, made text GENERATED ALWAYS AS (coin(e) || kind(u)) STORED);
 INSERT INTO cost VALUES (1, 1, 1.5), (2, 1, 1.25) RETURNING made;
-SELECT coin(e) FROM cost /* @refused */;
+SELECT coin(e) FROM cost;
 ALTER TABLE cost ADD CHECK (whole(u) <> 1) /* @refused */;
 CREATE UNIQUE INDEX ON cost (whole(u)) /* @refused */;
 ALTER TABLE price ADD later text GENERATED ALWAYS AS (kind(amount)) STORED /* @refused */;

@@ -39,7 +39,7 @@ WHERE CASE WHEN tine_weight > 0 THEN (SELECT coalesce(sum(tine_weight), 0) {{tem
 {{/* The values of one end of a foreign key that the merge adds or removes. */}}
 {{define "touched"}}
 SELECT {{.IsChild}} AS is_child, tine_key, sum(tine_weight) AS weight
-    {{- range $i, $c := .Columns}}, d.{{.Field}}{{collate (index $.Referenced $i).Collation}} AS k{{$i}}{{end}}
+    {{- range $i, $c := .Columns}}, d.{{.Field}}{{.Referring (index $.Referenced $i)}}{{collate (index $.Referenced $i).Collation}} AS k{{$i}}{{end}}
 FROM ({{template "delta" .Landing}}) d WHERE {{template "in scope" .}}
 GROUP BY tine_key {{range .Columns}}, d.{{.Field}}{{end}} HAVING sum(tine_weight) <> 0
 {{end}}
@@ -73,7 +73,7 @@ WHEN is_child AND (SELECT coalesce(sum(tine_weight), 0) FROM ({{template "rows" 
 {{- end}}
 ELSE children + (
     SELECT coalesce(sum(tine_weight), 0) FROM ({{template "rows" .Child.Rows}}) d WHERE {{template "in scope" .Child}}
-    {{- range $i, $c := .Child.Columns}} AND tine_new.k{{$i}}{{collate .Collation}} {{index $.Operators $i}} d.{{.Field}}{{end}}) > 0 END
+    {{- range $i, $c := .Child.Columns}} AND tine_new.k{{$i}}{{collate .Collation}} {{index $.Operators $i}} d.{{.Field}}{{.Referring (index $.Parent.Columns $i)}}{{end}}) > 0 END
 {{end}}
 
 {{/* Locks main's rows whose referenced values go, so that no child can appear after the check. */}}

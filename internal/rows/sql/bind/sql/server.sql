@@ -5,6 +5,9 @@ WITH members AS (
 ), attributes AS NOT MATERIALIZED (
     SELECT attrelid, jsonb_agg(jsonb_build_object('Name', attname, 'Type', atttypid::int8) ORDER BY attnum) AS columns
     FROM pg_attribute WHERE attnum > 0 AND NOT attisdropped GROUP BY attrelid
+), domains AS NOT MATERIALIZED (
+    SELECT t.oid, json_build_object('Schema', home.nspname, 'Name', d.typname, 'Array', d.oid <> t.oid) AS domain
+    FROM pg_type t JOIN pg_type d ON d.oid IN (t.oid, t.typelem) JOIN pg_namespace home ON home.oid = d.typnamespace WHERE d.typtype = 'd'
 ), ordering AS (
     SELECT amopopr FROM pg_amop WHERE amopmethod = (SELECT oid FROM pg_am WHERE amname = 'btree')
 )
@@ -35,6 +38,7 @@ SELECT json_build_object(
             'Library', regexp_replace(probin, '^.*/|\.so$', '', 'g'), 'Symbol', CASE WHEN lanname IN ('c', 'internal') THEN prosrc END,
             'Extension', extname, 'Users', p.oid >= 16384 AND objid IS NULL,
             'Source', CASE WHEN p.oid >= 16384 AND objid IS NULL AND lanname IN ('sql', 'plpgsql') THEN coalesce(pg_get_function_sqlbody(p.oid), prosrc) END,
+            'Domains', CASE WHEN 16384 <= ANY (proargtypes) THEN (SELECT json_object_agg(oid, domain) FROM domains WHERE oid = ANY (proargtypes)) END,
             'OutTypes', CASE WHEN proargmodes IS NOT NULL THEN (
                 SELECT json_agg(json_build_object('Name', name, 'Type', type::int8))
                 FROM unnest(proargnames, proallargtypes, proargmodes) a (name, type, mode) WHERE mode IN ('o', 'b', 't')) END,
@@ -47,10 +51,7 @@ SELECT json_build_object(
     'Operators', (
         SELECT json_agg(json_build_object('Schema', nspname, 'Name', oprname, 'Left', oprleft::int8, 'Right', oprright::int8, 'Function', oprcode::oid::int8,
             'Orders', o.oid IN (TABLE ordering) OR oprnegate IN (TABLE ordering),
-            'Domains', CASE WHEN o.oid >= 16384 THEN (
-                SELECT json_object_agg(t.oid, json_build_object('Schema', home.nspname, 'Name', d.typname, 'Array', d.oid <> t.oid))
-                FROM pg_type t JOIN pg_type d ON d.oid IN (t.oid, t.typelem) JOIN pg_namespace home ON home.oid = d.typnamespace
-                WHERE t.oid IN (oprleft, oprright) AND d.typtype = 'd') END))
+            'Domains', CASE WHEN o.oid >= 16384 THEN (SELECT json_object_agg(oid, domain) FROM domains WHERE oid IN (oprleft, oprright)) END))
         FROM pg_operator o JOIN pg_namespace n ON n.oid = oprnamespace WHERE oprcode <> 0),
     'Casts', (
         SELECT json_agg(json_build_object('Source', castsource::int8, 'Target', casttarget::int8, 'Function', castfunc::int8,
