@@ -28,7 +28,7 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 		m.Restate()
 	}
 	merged := m.Run(st.found)
-	st.Schema, st.Conflicts = len(m.Changes), m.Conflicts
+	st.merged, st.Schema, st.Conflicts = merged, len(m.Changes), m.Conflicts
 	st.unplaced = st.findUnplaced(merged)
 	if m.ToBranch && len(st.Conflicts) == 0 && st.plan.Undo == nil {
 		var err error

@@ -34,10 +34,7 @@ func (st *staging) fitStorage(ctx context.Context, merged *schema.Catalog) error
 		}
 		if err == nil && fitted == nil {
 			fitted, err = st.makeCopy(ctx, table, ours)
-			st.whole[table.Serial()] = ours.Family
-			if schema.Counterpart(st.written, ours) == nil {
-				st.written = append(st.written, ours)
-			}
+			st.landWhole(ours)
 		}
 		if err != nil {
 			return err

@@ -56,8 +56,8 @@ func (tx *transaction) needsWholeTable(ctx context.Context, l *landing) (_ bool,
 
 // changesKeys reports whether a row may land under another key than it has, and so as a delete and an insert.
 func (tx *transaction) changesKeys(ctx context.Context, l *landing) (bool, error) {
-	if l.Undo == nil {
-		return ask.One[bool](ctx, tx.conn, "SELECT EXISTS ("+render("marked keys", l.Moved())+")")
+	if l.Undo == nil || l.Marks.has(moved) {
+		return l.Marks.has(moved), nil
 	}
 	events, err := ask.One[ddl.Events](ctx, tx.conn, render("events", l))
 	return events&ddl.Inserts != 0 && events&ddl.Deletes != 0, err
@@ -94,6 +94,13 @@ func (st *staging) applyToBranch(ctx context.Context, l *landing) error {
 
 // steps returns the templates that write a landing to main, in order. Those that are to be nested hold no second write.
 func (tx *transaction) steps(l *landing, nested bool) []string {
+	if l.Returning != nil && !nested {
+		return append(tx.rowSteps(l, nested), "return to main")
+	}
+	return tx.rowSteps(l, nested)
+}
+
+func (tx *transaction) rowSteps(l *landing, nested bool) []string {
 	keyed, replace := len(l.Theirs.Key) > 0, tx.replace[l.Theirs.OID]
 	switch {
 	case keyed && replace && nested:

@@ -24,31 +24,32 @@ type halvesQuery struct {
 }
 
 // Rest returns the shared columns that a change of key leaves alone.
-func (q halvesQuery) Rest() []*schema.Column {
-	return slices.DeleteFunc(slices.Clone(q.All.Shared), func(c *schema.Column) bool { return c.Generated != "" || slices.Contains(q.All.Theirs.Key, c.Name) })
+func (l *landing) Rest() []*schema.Column {
+	return slices.DeleteFunc(slices.Clone(l.Shared), func(c *schema.Column) bool { return c.Generated != "" || slices.Contains(l.Theirs.Key, c.Name) })
 }
 
-// markQuery is the argument of the templates that read the marks which a branch leaves on a change of key.
-type markQuery struct {
-	Landing *landing
-	Mark    string
+// Overruled is as the field.
+func (l *landing) Overruled() []string { return l.overruled }
+
+// unchosen returns the landing with nothing left out.
+func (l *landing) unchosen() *landing {
+	all := *l
+	all.Skipped, all.Declined = nil, false
+	return &all
 }
-
-// Moved asks for the keys that a row has left.
-func (l *landing) Moved() markQuery { return markQuery{l, "tine_moved"} }
-
-// Arrived asks for those that one has taken.
-func (l *landing) Arrived() markQuery { return markQuery{l, "tine_arrived"} }
-
-// AllLanded reports whether the target has seen all the writes to the table that count as received.
-func (l *landing) AllLanded() bool { return l.declined == nil && !l.since }
 
 // checkResult reports the rows that would break a constraint, or that choices would tear from their other halves.
 func (ck *checker) checkResult(ctx context.Context) error {
-	contested := len(ck.Conflicts)
 	for _, l := range ck.landings {
+		if err := ck.checkDoubled(ctx, l); err != nil {
+			return err
+		}
 		l.verdicts.settled = len(l.Skipped)
+		if err := ck.carryValues(ctx, l); err != nil {
+			return err
+		}
 	}
+	contested := len(ck.Conflicts)
 	for again := true; again; {
 		ck.Conflicts, again = ck.Conflicts[:contested], false
 		if err := ck.checkConstraints(ctx); err != nil {
@@ -65,14 +66,22 @@ func (ck *checker) checkResult(ctx context.Context) error {
 	return nil
 }
 
-// checkHalves does the second for one table, and reports whether a choice has left more out.
+// checkDoubled reports each choice of ours that undoes half of the target's change of a key.
+func (ck *checker) checkDoubled(ctx context.Context, l *landing) error {
+	if len(l.Theirs.Key) == 0 || len(l.overruled) == 0 {
+		return nil
+	}
+	const detail = "the target has given this row another key; take ours to have it under both, or theirs to keep only the target's"
+	_, err := ck.enforce(ctx, rule{kind: branch.BothChanged, detail: detail, query: render("doubled", l), landing: l, further: true})
+	return err
+}
+
+// checkHalves looks for other halves in one table, and reports whether a choice has left more out.
 func (ck *checker) checkHalves(ctx context.Context, l *landing) (skipped bool, err error) {
 	if len(l.Skipped) == 0 || l.whole || l.Declined {
 		return false, nil
 	}
-	all := *l
-	all.Skipped = nil
-	query := halvesQuery{&all, l.Skipped, slices.DeleteFunc(slices.Clone(l.Skipped), func(key string) bool { return slices.Contains(l.halves, key) })}
+	query := halvesQuery{l.unchosen(), l.Skipped, slices.DeleteFunc(slices.Clone(l.Skipped), func(key string) bool { return slices.Contains(l.halves, key) })}
 	if len(l.Theirs.Key) > 0 {
 		const detail = "the source may have changed a row's key between this and one that a choice leaves out; take theirs to leave this out too, or ours to land it alone"
 		skipped, err = ck.enforce(ctx, rule{kind: branch.BothChanged, detail: detail, query: render("other halves", query), landing: l})

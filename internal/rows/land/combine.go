@@ -49,6 +49,7 @@ type joinedRow struct {
 type columnChanges struct {
 	Ours, Theirs []bool
 	Values       []*string
+	Replaced     bool // one side has another row at the key than the base had
 }
 
 // Joining reports whether any of the landing's rows is joined.
@@ -225,6 +226,9 @@ func (tx *transaction) joinRows(ctx context.Context, l *landing) error {
 
 // join returns the joined row, or why there is none.
 func (l *landing) join(changes columnChanges) (row joinedRow, clash string) {
+	if changes.Replaced {
+		return row, "one side has deleted this row or changed its key, and another has taken its place"
+	}
 	row.taken = map[string]*string{}
 	var ours, theirs, both []*schema.Column
 	for i, c := range l.Shared {

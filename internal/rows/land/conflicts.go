@@ -111,7 +111,7 @@ func (ck *checker) enforce(ctx context.Context, r rule) (skipped bool, err error
 		switch choice := ck.choices[conflict.ID]; {
 		case choice == branch.Theirs:
 			l.Skipped, skipped = append(l.Skipped, found.Key), true
-		case r.kind == branch.BothChanged && (choice == branch.Ours || slices.Contains(l.overruled, found.Key)):
+		case r.kind == branch.BothChanged && (choice == branch.Ours || !r.further && slices.Contains(l.overruled, found.Key)):
 			l.overruled = append(l.overruled, found.Key)
 		case !reported && len(ck.Conflicts) < branch.MaxConflicts:
 			ck.Conflicts = append(ck.Conflicts, conflict)

@@ -22,6 +22,7 @@ type rule struct {
 	expression string   // the user's, if the query evaluates any
 	computes   bool     // it evaluates more of the user's text than the names of columns
 	optional   bool     // it is passed over if it calls a function that the merge cannot run
+	further    bool     // it needs a choice of its own, even at a key for which another has taken ours
 	landing    *landing // whose keys the query lists
 	parent     *landing // or, for a foreign key, those that it marks as a parent's
 }

@@ -32,6 +32,10 @@ type landing struct {
 	Declined           bool     // a choice leaves all of ours out
 	Vacated            string   // true of a version v, or in a revert a row m of main's history, that goes with a partition of main's, and does not land
 
+	Marks     marks       // of all its rows together. Unless it is zero, each has its own in tine_marks
+	Returning []returning // see returning.go
+	carrying
+
 	Shared   []*schema.Column          // the target's columns that the source has too
 	Added    []*schema.Column          // and the others
 	unfilled []*schema.Column          // those of Added whose defaults cannot run, and need not
@@ -73,6 +77,7 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 		greatest: plan.Options.Greatest,
 		Undo:     plan.Undo,
 		source:   map[*schema.Column]*schema.Column{},
+		matched:  map[*schema.Column]string{},
 	}
 	l.tablePasts = newTablePasts(plan, ours.Serial(), len(ours.Key) > 0)
 	if plan.Undo != nil {
@@ -158,7 +163,8 @@ func (l *landing) Fill(c *schema.Column) string {
 	if len(l.Theirs.Key) == 0 {
 		return fmt.Sprintf("(%s)::%s", value, c.Stored)
 	}
-	return fmt.Sprintf("CASE WHEN t.tine_weight IS NULL AND NOT o.tine_deleted THEN (%s)::%s ELSE t.%s END", value, c.Stored, c.Field)
+	value = fmt.Sprintf("(%s)::%s", value, c.Stored)
+	return fmt.Sprintf("CASE WHEN o.tine_deleted THEN t.%[1]s %[2]s WHEN t.tine_weight IS NULL THEN %[3]s ELSE t.%[1]s END", c.Field, l.carriedCases(c, value), value)
 }
 
 // KeyOf is SQL for the key of a row as users see it. Without one, that is the whole row.

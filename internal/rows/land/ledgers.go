@@ -53,17 +53,14 @@ func (ck *checker) matchRemovals(ctx context.Context) error {
 		} else if len(found) != 1 {
 			continue
 		}
-		l.matched = map[*schema.Column]string{}
 		for i, c := range columns {
 			shared, err := ck.fillsAlike(ctx, c)
 			switch {
 			case err != nil:
 				return err
 			case !shared && events&ddl.Inserts != 0: // one row's value must not pass to another
-			case found[0][i] == nil:
-				l.matched[c] = "NULL"
 			default:
-				l.matched[c] = schema.Literal(*found[0][i])
+				l.matched[c] = literalOf(found[0][i])
 			}
 		}
 	}

@@ -9,9 +9,14 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// landWhole has one of our tables replace the target's rows, whether or not the source has written to it.
+// landWhole has one of our tables replace the target's rows.
 func (st *staging) landWhole(ours *schema.Table) {
 	st.whole[ours.Serial()] = ours.Family
+	st.giveLanding(ours)
+}
+
+// giveLanding has one of our tables take part, whether or not the source has written to it.
+func (st *staging) giveLanding(ours *schema.Table) {
 	if schema.Counterpart(st.written, ours) == nil {
 		st.written = append(st.written, ours)
 	}

@@ -37,6 +37,9 @@ func (st *staging) restoring(ctx context.Context) (*schema.Catalog, error) {
 			return nil, branch.ErrUnsupported.Withf("the merge dropped or rewrote part of %s, which a revert cannot bring back; leave the table out to revert the rest", before.Display())
 		case table != nil:
 			restored.Tables[i] = table
+			if slices.ContainsFunc(lineage.Columns(before), func(c *schema.Column) bool { return after.ColumnByID(before.ColumnID(c)) == nil }) {
+				st.giveLanding(before) // see returning.go
+			}
 		default:
 			st.landWhole(before)
 		}

@@ -159,8 +159,8 @@ func (st *staging) run(ctx context.Context) error {
 // land checks the source's rows and writes them.
 func (st *staging) land(ctx context.Context) error {
 	steps := []func(context.Context) error{
-		st.pair, st.checkFills, st.matchRemovals, st.checkDomains, st.sortTriggers, st.findOwners, st.lockTables, st.checkKeys, st.checkSides, st.checkResult, st.checkReplaced,
-		st.listJoins, st.describeConflicts, st.checkTriggerEvents, st.checkConstraintTriggers,
+		st.pair, st.checkFills, st.matchRemovals, st.checkDomains, st.sortTriggers, st.findOwners, st.findMarks, st.lockTables, st.checkKeys, st.checkSides,
+		st.checkResult, st.checkReturning, st.checkReplaced, st.listJoins, st.describeConflicts, st.checkTriggerEvents, st.checkConstraintTriggers,
 	}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
@@ -184,8 +184,14 @@ func (st *staging) land(ctx context.Context) error {
 		if err := st.carryHistory(ctx, l); err != nil {
 			return err
 		}
+		if err := st.markMain(ctx, l); err != nil {
+			return err
+		}
 	}
 	if err := st.recordPasts(ctx); err != nil {
+		return err
+	}
+	if err := st.returnToBranch(ctx); err != nil {
 		return err
 	}
 	if err := st.disownEdits(ctx); err != nil {

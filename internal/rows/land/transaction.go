@@ -22,6 +22,7 @@ type transaction struct {
 	clock      uint64          // at which it had locked the target, if that is a branch
 	found      *schema.Catalog // the target's, at the start
 	theirs     *schema.Catalog // and now
+	merged     *schema.Catalog // and at the end, if the merge alters it
 	cells      []cell
 	bringsCode bool // main may run what the source wrote
 }

@@ -19,7 +19,7 @@ import (
 )
 
 // format numbers the layout of Tine's tables. sql/upgrade has the steps to each from the one before.
-const format = 6
+const format = 7
 
 // installLock is the advisory lock of whoever is installing. See tine.lock_key.
 const installLock = -1<<62 + 1

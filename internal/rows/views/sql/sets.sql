@@ -265,15 +265,23 @@ BEGIN
 END $$
 {{end}}
 
-{{/* "store" for a set, given its "own places". It is false if one of those has marks, and the caller must then undo it. */}}
+{{/* "store" for a set, given its "own places". It is false if one of those is no longer open, and the caller must then undo it. */}}
 {{define "store set"}}
 CREATE FUNCTION {{.Self}}(tine_rows {{.Row}}[], tine_gone bool, tine_places tid[]) RETURNS bool {{template "storing definer" .}} AS $$
 DECLARE
     tine_own int8 := tine_run.verified_branch();
     tine_closed int8;
     tine_dropped int8;
+    tine_marks jsonb; -- by key
 BEGIN
     IF tine_places <> '{}' THEN
+    {{- if .Key}}
+        IF EXISTS (SELECT FROM {{.Versions}} r WHERE ctid = ANY (tine_places) AND {{template "leaves marks"}}) THEN
+            SELECT jsonb_object_agg({{template "key of row" .}}, {{template "marks after" "true"}}) INTO tine_marks
+            FROM unnest(tine_rows) tine_row, LATERAL (SELECT r.tine_deleted, r.tine_extra FROM {{.Versions}} r WHERE {{template "own version" .}} OFFSET 0) r
+            WHERE {{template "leaves marks"}};
+        END IF;
+    {{- end}}
         UPDATE {{.Versions}} SET tine_to = pg_current_xact_id() WHERE {{template "is replaced"}} AND tine_from <> pg_current_xact_id();
         GET DIAGNOSTICS tine_closed = ROW_COUNT;
         DELETE FROM {{.Versions}} WHERE {{template "is replaced"}} AND (tine_from = pg_current_xact_id()) IS TRUE;
@@ -284,14 +292,20 @@ BEGIN
     END IF;
     IF tine_gone THEN
         INSERT INTO {{.Versions}} (tine_branch, tine_deleted, tine_extra {{each .Keys ", @field"}})
-        SELECT tine_own, true, {{with .Extras}}jsonb_object(ARRAY[{{list . "'@field', NULL"}}]){{else}}NULL{{end}} {{each .Keys ", tine_row.@name"}} FROM unnest(tine_rows) tine_row;
+        SELECT tine_own, true, {{with .Extras}}jsonb_object(ARRAY[{{list . "'@field', NULL"}}]){{end}} {{template "and marks" .}} {{each .Keys ", tine_row.@name"}} FROM unnest(tine_rows) tine_row;
     ELSE
         INSERT INTO {{.Versions}} (tine_branch, tine_deleted, tine_extra {{each .Fields ", @field"}})
-        SELECT tine_own, false, {{if .Extras}}{{template "extras" .}}{{else}}NULL{{end}} {{each .Fields ", tine_row.@name"}} FROM unnest(tine_rows) tine_row;
+        SELECT tine_own, false, {{if .Extras}}{{template "extras" .}}{{end}} {{template "and marks" .}} {{each .Fields ", tine_row.@name"}} FROM unnest(tine_rows) tine_row;
     END IF;
     RETURN tine_run.charge(128 * cardinality(tine_rows) + pg_column_size(tine_rows));
 END $$
 {{end}}
 
 {{/* IS TRUE leaves the planner no index to choose. */}}
-{{define "is replaced"}}ctid = ANY (tine_places) AND (tine_branch = tine_own AND tine_to = '{{open}}') IS TRUE AND {{template "is unmarked"}}{{end}}
+{{define "is replaced"}}ctid = ANY (tine_places) AND (tine_branch = tine_own AND tine_to = '{{open}}') IS TRUE{{end}}
+
+{{define "leaves marks"}}(r.tine_deleted OR r.tine_extra ?| {{template "marks"}}){{end}}
+{{define "key of row"}}record_out(ROW({{list .Keys "tine_row.@name"}}))::text{{end}}
+
+{{/* Ends the tine_extra of a row of the set. */}}
+{{define "and marks"}}{{if .Extras}}|| coalesce({{end}}CASE WHEN tine_marks IS NOT NULL THEN tine_marks -> {{template "key of row" .}} END{{if .Extras}}, '{}'){{end}}{{end}}

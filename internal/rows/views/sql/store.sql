@@ -2,7 +2,8 @@
 It may give the tine_place of the row that it read: the race is then lost if the branch
 has made another version since, and the result is false if this transaction has.
 A merge must know of a change of key. So the key that a row leaves is marked tine_moved, the one that it takes
-tine_arrived, both with the transaction's id, and each of the branch's versions keeps the marks of the one that it replaces. */}}
+tine_arrived, and one that is deleted and inserted again tine_renewed. Each has the transaction's id, and each of the branch's
+versions keeps the marks of the one that it replaces. See marks.go in package land. */}}
 {{define "store"}}
 CREATE FUNCTION {{.Self}}(tine_row {{.Row}}, tine_gone bool, tine_seen tid DEFAULT NULL, tine_moved bool DEFAULT false) RETURNS bool {{template "storing definer" .}} AS $$
 DECLARE
@@ -10,7 +11,7 @@ DECLARE
     tine_kept {{.Row}};
     tine_place tid;
     tine_more jsonb;
-    tine_was jsonb;
+    tine_marks jsonb;
 BEGIN
 {{- if .HeldByExtensions}}
     IF tine_gone THEN
@@ -30,8 +31,8 @@ BEGIN
         tine_more := coalesce(tine_more, '{}') || jsonb_build_object(CASE WHEN tine_gone THEN 'tine_moved' ELSE 'tine_arrived' END, pg_current_xact_id()::text);
     END IF;
     LOOP
-        IF tine_was ?| {{template "marks"}} THEN
-            tine_more := (SELECT jsonb_object_agg(tine_mark, tine_was -> tine_mark) FROM unnest({{template "marks"}}) tine_mark WHERE tine_was ? tine_mark) || coalesce(tine_more, '{}');
+        IF tine_marks <> '{}' THEN
+            tine_more := tine_marks || coalesce(tine_more, '{}');
         END IF;
         INSERT INTO {{.Versions}} (tine_branch, tine_deleted, tine_extra {{each .Fields ", @field"}})
         VALUES (tine_own, tine_gone, tine_more {{each .Fields ", tine_row.@name"}})
@@ -46,9 +47,11 @@ BEGIN
         END IF;
     {{- if .Key}}
         UPDATE {{.Versions}} r SET tine_to = pg_current_xact_id()
-        WHERE {{template "own version" .}} AND r.tine_from <> pg_current_xact_id() AND (r.ctid <> tine_seen) IS NOT TRUE RETURNING r.tine_extra INTO tine_was;
+        WHERE {{template "own version" .}} AND r.tine_from <> pg_current_xact_id() AND (r.ctid <> tine_seen) IS NOT TRUE
+        RETURNING {{template "marks after" "NOT tine_moved"}} INTO tine_marks;
         CONTINUE WHEN FOUND;
-        DELETE FROM {{.Versions}} r WHERE {{template "own version" .}} AND r.tine_from = pg_current_xact_id() RETURNING r.ctid, r.tine_extra INTO tine_place, tine_was;
+        DELETE FROM {{.Versions}} r WHERE {{template "own version" .}} AND r.tine_from = pg_current_xact_id()
+        RETURNING r.ctid, {{template "marks after" "NOT tine_moved"}} INTO tine_place, tine_marks;
         IF NOT FOUND THEN
             RETURN tine_run.lost_race();
         ELSIF tine_place <> tine_seen THEN
@@ -64,7 +67,14 @@ END $$
 {{define "storing definer"}}{{template "definer"}}
 {{if .Extras}}SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 SET lc_monetary = 'C'{{end}}{{end}}
 
-{{define "marks"}}'{tine_moved,tine_arrived}'::text[]{{end}}
+{{define "marks"}}'{tine_moved,tine_arrived,tine_renewed}'::text[]{{end}}
+
+{{/* Those of the version that replaces r. The argument is SQL for whether that is no change of key. */}}
+{{define "marks after"}}jsonb_strip_nulls(jsonb_build_object(
+    'tine_renewed', CASE WHEN r.tine_deleted AND {{.}} THEN to_jsonb(pg_current_xact_id()::text) ELSE r.tine_extra -> 'tine_renewed' END))
+    || CASE WHEN r.tine_extra ? 'tine_moved' THEN jsonb_build_object('tine_moved', r.tine_extra -> 'tine_moved') ELSE '{}' END
+    || CASE WHEN r.tine_extra ? 'tine_arrived' THEN jsonb_build_object('tine_arrived', r.tine_extra -> 'tine_arrived') ELSE '{}' END
+{{- end}}
 
 {{define "own version" -}}
 r.tine_branch = tine_own AND {{all .Keys "r.@field @equal tine_row.@name"}} AND r.tine_to = '{{open}}'

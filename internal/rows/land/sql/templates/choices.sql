@@ -1,44 +1,25 @@
 {{/* What a choice does to the rows beside its own. See choices.go. The argument is a landing, unless it says otherwise. */}}
 
-{{/* The keys that have a mark: the source's rows have left them by an update, or taken them. A nearer layer hides no mark.
-     One that names a transaction is spent once that has landed. The argument is a markQuery. */}}
-{{define "marked keys"}}{{$mark := .Mark}}{{with $l := .Landing}}
-SELECT {{.KeyOf "o"}} FROM (
-    SELECT {{range $i, $c := .Theirs.KeyColumns}}{{if $i}}, {{end}}{{$l.Value .}} AS {{.Field}}{{end}} FROM {{.Ours.Versions}} v
-    WHERE {{.Unreceived.Holds "v"}} AND v.tine_extra ? '{{$mark}}'
-      AND {{.Offers}}
-      {{- if .AllLanded}} AND NOT {{.Settled.Has "v.tine_branch" (printf "(v.tine_extra ->> '%s')::xid8" $mark)}}{{end}}) o
-{{end}}{{end}}
-
-{{/* Whether that of row o is one. */}}
-{{define "is marked"}}
-{{- if .Landing.Undo}}false{{else -}}
-CASE WHEN EXISTS ({{template "marked keys" .}}) THEN {{.Landing.KeyOf "o"}} IN ({{template "marked keys" .}}) ELSE false END
-{{- end}}{{end}}
-
-{{/* The tine_extra with which row o lands in a branch. It has the marks of both sides. */}}
-{{define "marked extras"}}(
-    SELECT CASE WHEN marks IS NULL THEN {{extras .Theirs.Table "o"}} ELSE coalesce({{extras .Theirs.Table "o"}}, '{}'::jsonb) || marks END FROM (
-        SELECT jsonb_object_agg(mark, NULL::jsonb) AS marks
-        FROM (VALUES ('tine_moved', {{template "is marked" .Moved}}), ('tine_arrived', {{template "is marked" .Arrived}})) ours (mark, has)
-        WHERE has OR (SELECT tine_extra FROM ({{template "their version" .}}) t) ? mark) both_sides)
-{{- end}}
-
-{{/* The rows that may be one update with a row that a choice leaves out. Main's history, and so a revert,
-     marks no key: there the two share a transaction and their other values. The argument is a halvesQuery. */}}
+{{/* The rows that may be one update with a row that is left out. So may a deletion and an insertion that
+     share a transaction and their other values. The argument is a halvesQuery. */}}
 {{define "other halves"}}
 WITH changes AS (
     SELECT {{.All.KeyOf "o"}} AS key, o.tine_deleted AS deleted, t.tine_weight IS NOT NULL AS held, o.tine_origin_from AS writer,
-        {{template "is marked" .All.Moved}} AS moved, NOT o.tine_deleted AND {{template "is marked" .All.Arrived}} AS arrived,
-        {{digest .Rest "t"}} AS before, CASE WHEN o.tine_deleted THEN {{digest .Rest "t"}} ELSE {{digest .Rest "o"}} END AS rest,
-        {{if .All.Undo}}true{{else}}o.tine_origin_branch = 1{{end}} AS markless
-    FROM ({{template "ours" .All}}) o LEFT JOIN LATERAL ({{template "their row" .All}}) t ON true
-), left_out AS MATERIALIZED (SELECT * FROM changes WHERE key = ANY ({{texts .Chosen}}))
+        tine_marks & 1 > 0 AS moved, NOT o.tine_deleted AND tine_marks & 2 > 0 AS arrived,
+        CASE WHEN o.tine_deleted THEN {{digest .All.Rest "t"}} ELSE {{digest .All.Rest "o"}} END AS rest
+    FROM ({{template "ours" .All.WithMarks}} OFFSET 0) o LEFT JOIN LATERAL ({{template "their row" .All}}) t ON true
+), left_out AS MATERIALIZED (SELECT * FROM changes WHERE key = ANY ({{texts .Skipped}}))
 SELECT key, '', NULL::json FROM changes c WHERE key <> ALL ({{texts .Skipped}}) AND EXISTS (
     SELECT FROM left_out l
     WHERE l.moved AND c.arrived OR l.arrived AND c.moved AND c.held
-       OR c.held = c.deleted AND l.deleted <> c.deleted AND (l.deleted AND l.moved OR c.deleted AND c.moved OR l.writer = c.writer AND l.rest = c.rest)
-       OR c.markless AND c.held AND NOT l.deleted AND l.writer = c.writer AND l.rest = c.before AND c.rest <> c.before)
+       OR c.held = c.deleted AND l.deleted <> c.deleted AND l.writer = c.writer AND l.rest = c.rest AND l.key = ANY ({{texts .Chosen}}::text[]))
+{{end}}
+
+{{/* The keys at which ours brings back a row that the target has under another. */}}
+{{define "doubled"}}
+SELECT {{.KeyOf "o"}}, '', NULL::json FROM (
+    SELECT * FROM ({{template "ours" .WithMarks}}) o WHERE {{.KeyOf "o"}} = ANY ({{texts .Overruled}}) OFFSET 0) o
+WHERE (NOT tine_deleted OR tine_marks & 1 > 0) AND {{template "marks" .TheirMarks}} & 1 > 0
 {{end}}
 
 {{/* Whether a ledger would lose a removal and keep an addition, or the reverse. The argument is a halvesQuery. */}}

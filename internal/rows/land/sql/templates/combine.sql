@@ -3,7 +3,7 @@
 {{/* The source's versions, with the values that joined rows take from elsewhere. Those rows have no origin. */}}
 {{define "joined versions"}}
 SELECT CASE WHEN tine_taken IS NULL THEN tine_origin_branch END AS tine_origin_branch,
-       CASE WHEN tine_taken IS NULL THEN tine_origin_from END AS tine_origin_from, tine_deleted
+       CASE WHEN tine_taken IS NULL THEN tine_origin_from END AS tine_origin_from, tine_deleted {{if .Marks}}, tine_marks{{end}}
        {{- range .Shared}}, CASE WHEN tine_taken ? '{{.Field}}' THEN (tine_taken ->> '{{.Field}}')::{{.Stored}}{{collate .Collation}} ELSE {{.Field}} END AS {{.Field}}{{end}}
 FROM (SELECT *, {{.Taken}} -> {{.KeyOf "o"}} AS tine_taken FROM ({{template "unjoined versions" .}}) o OFFSET 0) o
 {{end}}
@@ -16,11 +16,12 @@ SELECT FROM ({{template "ours" .}}) o, LATERAL (
 {{/* Of each compared row that all three sides have: which columns each side changed, and the target's new values. */}}
 {{define "changed columns"}}
 SELECT tine_key, json_build_object(
+    'replaced', tine_marks | {{template "marks" .TheirMarks}} > 0,
     'ours', ARRAY[{{range $i, $c := .Shared}}{{if $i}}, {{end}}{{$.Changed . "o"}}{{end}}],
     'theirs', ARRAY[{{range $i, $c := .Shared}}{{if $i}}, {{end}}{{$.Changed . "t"}}{{end}}],
     'values', ARRAY[{{range $i, $c := .Shared}}{{if $i}}, {{end}}CASE WHEN {{$.Changed . "t"}} THEN {{$.Text . "t"}} END{{end}}])
 FROM (
-    SELECT * FROM (SELECT *, {{.KeyOf "o"}} AS tine_key FROM ({{template "ours" .}}) o WHERE NOT tine_deleted OFFSET 0) o
+    SELECT * FROM (SELECT *, {{.KeyOf "o"}} AS tine_key FROM ({{template "ours" .WithMarks}}) o WHERE NOT tine_deleted OFFSET 0) o
     WHERE tine_key = ANY ({{texts .Compared}}) OFFSET 0) o,
 {{- range $i, $base := .Bases}}
 LATERAL ({{template "row by key" .KeyedAs $.Theirs.Table}}) b{{$i}},

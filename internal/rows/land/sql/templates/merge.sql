@@ -9,6 +9,7 @@ SELECT * FROM (
     SELECT coalesce(v.tine_origin_branch, v.tine_branch) AS tine_origin_branch,
            coalesce(v.tine_origin_from, v.tine_from) AS tine_origin_from, v.tine_deleted
            {{- range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}}
+           {{- if .Marks}}, {{template "marks of a version" .OurMarks}} AS tine_marks{{end}}
     {{template "unreceived versions" .}}
     {{- if .Replaced.Table}} UNION ALL {{template "news of a refilled ledger" .}}
     {{- else if .OnMain.HasMain}} UNION ALL {{template "news of main" .}}{{end}}
@@ -52,8 +53,9 @@ FROM (
 SELECT o.tine_origin_branch, o.tine_origin_from, o.tine_deleted, {{.KeyOf "o"}} AS tine_key
     {{- range .Shared}}, o.{{.Field}}{{end}}
     {{- range .Added}}, {{$.Fill .}} AS {{.Field}}{{end}}
-{{- if .Theirs.Key}}, t.tine_weight IS NOT NULL AS tine_existed
+{{- if .Theirs.Key}}, t.tine_weight IS NOT NULL AS tine_existed {{if .Marks}}, o.tine_marks{{end}}
 FROM o LEFT JOIN LATERAL ({{template "their row" .}}) t ON true
+{{- if .Former.Table}} LEFT JOIN LATERAL ({{template "row by key" .Former.KeyedAs .Theirs.Table}}) former ON true{{end}}
 {{- else}} FROM o{{end}}
 {{end}}
 
@@ -226,7 +228,7 @@ SELECT EXISTS (SELECT FROM (
      The origin then ends just before that write, and keeps the row's past. */}}
 {{define "disown edits"}}
 UPDATE {{.Theirs.Origins}} m SET tine_after = greatest(tine_after - 1, 0) FROM ({{template "ours" .}}) o LEFT JOIN LATERAL ({{template "their row" .}}) t ON true
-WHERE {{same .Theirs.Table "m" .Theirs.Table "o"}} AND m.tine_xid = pg_current_xact_id()
+WHERE {{same .Theirs.Table "m" .Theirs.Table "o"}} AND m.tine_xid = pg_current_xact_id() AND tine_after >= 0
   AND (o.tine_deleted <> (t.tine_weight IS NULL) OR NOT o.tine_deleted AND {{digest .Settable "o"}} <> {{digest .Settable "t"}})
 {{end}}
 

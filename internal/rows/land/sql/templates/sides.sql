@@ -7,7 +7,7 @@
 {{- $main := .Rows.Layers.Main}}
 SELECT {{template "key fields" .Rows}} FROM {{.Rows.History}} WHERE {{.Floor.Misses "tine_to"}} AND {{$main.Sees "tine_to"}}
 {{- if .Rows.Key}}
-UNION SELECT {{template "key fields" .Rows}} FROM {{.Rows.Origins}} WHERE {{.Floor.Misses "tine_xid"}} AND {{$main.Sees "tine_xid"}}
+UNION SELECT {{template "key fields" .Rows}} FROM {{.Rows.Origins}} WHERE {{.Floor.Misses "tine_xid"}} AND {{$main.Sees "tine_xid"}} AND tine_after >= -1
 {{- end}}{{end}}
 
 {{/* The stamp and origin of the last of those writes to the key of row o. The argument is a stretch. */}}
@@ -36,7 +36,7 @@ WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL
 {{- $main := .OnMain}}
 {{- if .Ours.Key}}
 SELECT CASE WHEN s.vouched THEN s.tine_origin_branch ELSE 1 END, CASE WHEN s.vouched THEN s.tine_origin_from ELSE coalesce(s.tine_from, '3') END,
-    r.tine_weight IS NULL {{template "found values" .}}
+    r.tine_weight IS NULL {{template "found values" .}} {{if .Marks}}, {{template "marks of main" .OurMarks}}{{end}}
 FROM ({{if .Copies}}SELECT {{template "key fields" .Ours}} FROM ({{template "rows" $main.Rows}}) r UNION {{end}}{{template "main's keys" $main}}) o
 LEFT JOIN LATERAL (SELECT *, {{.Vouches "s"}} AS vouched FROM ({{template "main's stamp" $main}}) s OFFSET 0) s ON true
 LEFT JOIN LATERAL ({{template "row by key" $main.Rows.KeyedAs .Ours.Table}}) r ON true
@@ -149,7 +149,7 @@ SELECT tine_origin_branch, tine_origin_from, r.added AS tine_deleted {{template 
 {{- else}}
 SELECT {{.Left.Branch}}::int8 AS tine_origin_branch, pg_current_xact_id() AS tine_origin_from,
 {{- if .Copies}} r.tine_weight < 0 AS tine_deleted {{range .Shared}}, {{$.Copied .}} AS {{.Field}}{{end}} FROM ({{template "rows" .Ours}}) r
-{{- else if .Ours.Key}} r.tine_weight IS NULL AS tine_deleted {{template "found values" .}}
+{{- else if .Ours.Key}} r.tine_weight IS NULL AS tine_deleted {{template "found values" .}} {{if .Marks}}, {{template "marks of a revert" .}} AS tine_marks{{end}}
 FROM (SELECT DISTINCT {{template "key fields" .Ours}} {{template "undone writes" .}}) o
 LEFT JOIN LATERAL ({{template "row by key" .Ours.KeyedAs .Ours.Table}}) r ON true
 {{- else if .Ours.Layers.Branches}} r.added AS tine_deleted {{template "found values" .}}

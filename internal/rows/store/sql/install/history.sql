@@ -41,13 +41,44 @@ LANGUAGE sql STABLE RETURN coalesce((
     FROM tine.columns(t.columns), unnest('{OLD,NEW}'::text[]) source
     WHERE generated = 'v' AND name IS NOT NULL AND (source = 'OLD' OR t.key = '{}')), body);
 
+CREATE OR REPLACE FUNCTION tine.is_partitioned(t tine.tables) RETURNS bool
+LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM pg_class WHERE oid = t.relation AND relkind = 'p');
+
+-- How a recorder ends: it marks the key that a row leaves, and the one that it takes. See marks.go in package land.
+-- A row that changes partition fires a DELETE and then an INSERT. So a deletion leaves its command's id and the place of its
+-- record in a setting. The id of one that deletes the transaction's own row cannot be read, and any of that statement will do.
+CREATE OR REPLACE FUNCTION tine.move_records(t tine.tables) RETURNS text
+LANGUAGE sql STABLE RETURN (SELECT format($sql$
+    IF TG_OP = 'UPDATE' AND NOT (%3$s) THEN
+        %2$s VALUES (-2, 1, pg_current_xact_id() %4$s), (-3, 1, pg_current_xact_id() %5$s) ON CONFLICT DO NOTHING;
+    END IF;
+$sql$ || CASE WHEN tine.is_partitioned(t) THEN $sql$
+    DECLARE
+        tine_statement text := concat(%1$s, '@', extract(epoch FROM statement_timestamp()));
+        tine_deleted text[] := string_to_array(current_setting('tine.deleted', true), ' ');
+    BEGIN
+        IF TG_OP = 'INSERT' AND tine_deleted[1] = tine_statement AND tine_deleted[2] IN ('any', NEW.cmin::text) THEN
+            %2$s SELECT -2, 1, pg_current_xact_id() %6$s FROM tine_rows.h%1$s h WHERE h.ctid = tine_deleted[3]::tid
+            UNION ALL SELECT -3, 1, pg_current_xact_id() %5$s ON CONFLICT DO NOTHING;
+        END IF;
+        PERFORM set_config('tine.deleted', CASE WHEN TG_OP = 'DELETE' THEN concat_ws(' ', tine_statement,
+            CASE WHEN age(OLD.xmin) > 0 THEN OLD.cmax::text ELSE 'any' END,
+            (SELECT h.ctid FROM tine_rows.h%1$s h WHERE %7$s AND h.tine_to >= pg_current_xact_id() AND (h.tine_to = pg_current_xact_id()) IS TRUE LIMIT 1))
+            ELSE '' END, true);
+    END;
+$sql$ ELSE '' END,
+    t.id, format('INSERT INTO tine_rows.o%s (tine_after, tine_origin_branch, tine_origin_from %s)', t.id, tine.each(key, ', %s', '')),
+    tine.each(key, 'NEW.%2$s::%3$s %5$s OLD.%2$s::%3$s', ' AND '), tine.trigger_values(key, 'OLD'), tine.trigger_values(key, 'NEW'),
+    tine.each(key, ', h.%s', ''), tine.each(key, 'h.%1$s %5$s OLD.%2$s::%3$s', ' AND '))
+FROM tine.key_columns(t) key);
+
 -- How a recorder begins. PL/pgSQL compiles each expression that it reaches again in every transaction, so the usual
 -- writes get one test and one statement: an insertion, and the update in place or the deletion of a committed row. For
 -- those it does what tine.create_recorder's would, if the key has no history or its greatest transaction wrote the row.
 -- The key's last column is searched as a range, for an order that only the key's index has.
 CREATE OR REPLACE FUNCTION tine.usual_records(t tine.tables) RETURNS text
 LANGUAGE sql STABLE RETURN (SELECT format($sql$
-    IF (CASE TG_OP WHEN 'UPDATE' THEN %5$s WHEN 'DELETE' THEN true END) AND age(OLD.xmin) > 0 AND %8$s THEN
+    IF (CASE TG_OP WHEN 'UPDATE' THEN %5$s WHEN 'DELETE' THEN %10$s END) AND age(OLD.xmin) > 0 AND %8$s THEN
         INSERT INTO tine_rows.h%1$s (tine_from, tine_file, tine_place, tine_absent %2$s)
         SELECT tine_latest, pg_relation_filenode(TG_RELID), NEW.ctid, false %3$s FROM (SELECT coalesce((
             SELECT CASE WHEN h.xmin = OLD.xmin AND h.tine_to <> pg_current_xact_id()
@@ -57,14 +88,15 @@ LANGUAGE sql STABLE RETURN (SELECT format($sql$
         IF FOUND THEN
             RETURN NULL;
         END IF;
-    ELSIF TG_OP = 'INSERT' AND %8$s THEN
+    ELSIF TG_OP = 'INSERT' AND %8$s AND (%10$s OR coalesce(current_setting('tine.deleted', true), '') = '') THEN
         INSERT INTO tine_rows.h%1$s (tine_file, tine_place, tine_absent %6$s) VALUES (pg_relation_filenode(TG_RELID), NEW.ctid, true %7$s);
         RETURN NULL;
     END IF;
 $sql$, t.id, tine.each(t.columns, ', %s', ''), tine.trigger_values(t.columns, 'OLD'),
     concat(tine.each(key - -1, 'h.%1$s %5$s OLD.%2$s::%3$s AND ', ''), tine.each(bounds, 'h.%1$s %5$s OLD.%2$s::%3$s', ' AND ')),
     tine.each(key, 'NEW.%2$s::%3$s %5$s OLD.%2$s::%3$s', ' AND '), tine.each(key, ', %s', ''), tine.trigger_values(key, 'NEW'),
-    $sql$NOT starts_with(session_user, 'tine_branch') AND current_setting('tine.doubting', true) IS DISTINCT FROM 'on'$sql$, key -> -1 ->> 'field')
+    $sql$NOT starts_with(session_user, 'tine_branch') AND current_setting('tine.doubting', true) IS DISTINCT FROM 'on'$sql$, key -> -1 ->> 'field',
+    (NOT tine.is_partitioned(t))::text) -- see tine.move_records
 FROM tine.key_columns(t) key, LATERAL (
     SELECT jsonb_agg(key -> -1 || jsonb_build_object('equal', tine.operator(amopopr)) ORDER BY amopstrategy DESC)
     FROM pg_index JOIN pg_opclass c ON c.oid = indclass[indnkeyatts - 2]
@@ -142,7 +174,7 @@ BEGIN
             tine.each(key, 'h.%1$s %5$s OLD.%2$s::%3$s', ' AND '), tine.each(key, 'NEW.%2$s::%3$s %5$s OLD.%2$s::%3$s', ' AND '),
             tine.each(key, ', %s', ''), tine.trigger_values(key, 'NEW'), tine.each(key, 'h.%1$s %5$s NEW.%2$s::%3$s', ' AND '),
             -- By a plain equality, the index on tine_to would seem as good as the key's, though it holds all that the transaction wrote.
-            'h.tine_to >= pg_current_xact_id() AND (h.tine_to = pg_current_xact_id()) IS TRUE');
+            'h.tine_to >= pg_current_xact_id() AND (h.tine_to = pg_current_xact_id()) IS TRUE') || tine.move_records(t);
         usual := tine.usual_records(t);
     END IF;
     -- Without enable_seqscan, a plan made while the history was empty would scan it for ever. Without

@@ -71,6 +71,7 @@ BEGIN
     IF t.key <> '{}' THEN
         -- Each merge of a key leaves an origin, which holds until the key has history after tine_after, or a later origin.
         -- Its record of the key's past holds until the next. A tine_after of -1 is a mark that format 4 left, and no origin.
+        -- Nor is one below that: see marks.go in package land.
         EXECUTE format($sql$
             CREATE INDEX h%1$s_key ON tine_rows.h%1$s (%2$s, tine_to);
             CREATE TABLE tine_rows.o%1$s (
@@ -172,7 +173,14 @@ BEGIN
             INSERT INTO tine_rows.h%1$s (tine_to, tine_order, tine_absent, %3$s)
             SELECT DISTINCT ON (%3$s) tine_to, tine_order, true, %3$s FROM tine_rows.h%2$s
             WHERE tine_order < %4$s ORDER BY %3$s, tine_order DESC;
-            INSERT INTO tine_rows.o%1$s SELECT * FROM tine_rows.o%2$s
+            INSERT INTO tine_rows.o%1$s SELECT * FROM tine_rows.o%2$s;
+            -- The new history does not say which keys were deleted and inserted again, so marks must.
+            INSERT INTO tine_rows.o%1$s (tine_xid, tine_after, tine_origin_branch, tine_origin_from, %3$s)
+            SELECT tine_to, -5, 1, tine_to, %3$s FROM ((
+                SELECT DISTINCT ON (%3$s) tine_to, %3$s FROM (
+                    SELECT tine_to, tine_order, tine_absent, min(tine_order) OVER (PARTITION BY %3$s) AS tine_first, %3$s FROM tine_rows.h%2$s WHERE tine_order < %4$s) h
+                WHERE tine_absent AND tine_order > tine_first ORDER BY %3$s, tine_order DESC)
+                EXCEPT SELECT tine_xid, %3$s FROM tine_rows.o%2$s WHERE tine_after < -2) renewed
         $sql$, t.id, before.id, array_to_string(t.key, ', '), before.copied);
     END IF;
     UPDATE tine.tables SET family = coalesce(before.family, before.id) WHERE id = t.id;

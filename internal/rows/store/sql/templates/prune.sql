@@ -6,7 +6,7 @@
 {{define "spans"}}unnest($1::int8[]::text[]::xid8[], $2::int8[]::text[]::xid8[]) span (low, high){{end}}
 
 {{/* A cut needs the first history row of a key that it does not see. A merge needs the last one that it does see, by
-     which it knows that version. The row before a span may have stayed only for being the last. */}}
+     which it knows that version, and the last insertion, by which it knows that the key has another row. The row before a span may have stayed only for being the last. */}}
 {{define "prune history"}}
 WITH ended AS (
     SELECT low, h.* FROM {{template "spans"}}, LATERAL (
@@ -15,7 +15,7 @@ WITH ended AS (
     SELECT tine_ctid FROM ended
     UNION
     SELECT earlier.ctid FROM (SELECT DISTINCT low, {{.Fields}} FROM ended WHERE {{template "epoch" "tine_to"}} > 0) h, LATERAL (
-        SELECT ctid FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to < low ORDER BY other.tine_to DESC LIMIT 2) earlier
+        SELECT ctid FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to < low ORDER BY other.tine_to DESC LIMIT 3) earlier
 )
 DELETE FROM {{.History}} h WHERE ctid = ANY (ARRAY(TABLE examined)) AND CASE
     WHEN {{template "epoch" "tine_to"}} = 0 THEN true
@@ -32,6 +32,9 @@ DELETE FROM {{.History}} h WHERE ctid = ANY (ARRAY(TABLE examined)) AND CASE
     WHEN NOT tine_absent THEN true
     ELSE EXISTS (
         SELECT FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_order < h.tine_order
+        AND {{template "epoch" "other.tine_to"}} = {{template "epoch" "h.tine_to"}})
+     AND EXISTS (
+        SELECT FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to >= h.tine_to AND other.tine_order > h.tine_order AND other.tine_absent
         AND {{template "epoch" "other.tine_to"}} = {{template "epoch" "h.tine_to"}}) END
 {{end}}
 
@@ -50,7 +53,8 @@ WITH ended AS (
 SELECT count(*), count(*) FILTER (WHERE NOT tine_absent) FROM judged WHERE NOT goes
 {{end}}
 
-{{/* A cut needs the last origin of a key that it sees, unless every cut sees that. */}}
+{{/* A cut needs the last origin of a key that it sees, unless every cut sees that. So it is with each kind of mark,
+     of which a revert also needs the first that its cut does not see. */}}
 {{define "prune origins"}}
 WITH ended AS (
     SELECT h.* FROM {{template "spans"}}, LATERAL (
@@ -63,7 +67,12 @@ DELETE FROM {{.Origins}} WHERE ctid = ANY (ARRAY(
     SELECT earlier.ctid FROM ended h, LATERAL (
         SELECT ctid, tine_xid FROM {{.Origins}} other WHERE {{.SameKey}} AND other.tine_xid < h.tine_xid AND other.tine_after BETWEEN 0 AND h.tine_after
         ORDER BY other.tine_xid DESC LIMIT 1) earlier
-    WHERE epoch > 0 AND h.tine_after >= 0 AND {{template "epoch" "earlier.tine_xid"}} = epoch))
+    WHERE epoch > 0 AND h.tine_after >= 0 AND {{template "epoch" "earlier.tine_xid"}} = epoch
+    UNION ALL
+    SELECT earlier.ctid FROM (SELECT * FROM ended WHERE epoch > 0 AND tine_after < -1) h, LATERAL (
+        SELECT ctid, tine_xid, lead(tine_xid) OVER (ORDER BY tine_xid DESC) AS tine_before FROM {{.Origins}} other
+        WHERE {{.SameKey}} AND other.tine_xid < h.tine_xid AND other.tine_after = h.tine_after ORDER BY other.tine_xid DESC LIMIT 1) earlier
+    WHERE {{template "epoch" "earlier.tine_xid"}} = epoch AND {{template "epoch" "earlier.tine_before"}} = epoch))
 {{end}}
 
 {{/* That of version v, which may be a record. See lineage.Records. */}}

@@ -1,0 +1,182 @@
+package land
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// The target may have a column that the source lacks. ADD COLUMN fills one and writes no history, so no conflict protects
+// its values. A row that is updated in place keeps them. One that is inserted again, under a new key or because its table
+// lands whole, must be given them.
+
+// carrying is a landing's part in that.
+type carrying struct {
+	carried []*schema.Column
+	Former  lineage.Table // the target's rows from before the merge, if the table lands whole and they are found by key
+	follows followed      // otherwise
+}
+
+// carryQuery is the argument of the templates that read those values.
+type carryQuery struct {
+	Landing *landing
+	Rows    lineage.Table
+	Columns []*schema.Column // as Rows has them
+}
+
+// carriedCases is SQL for the part of a CASE that gives row o such a value, or the default if it is new at another row's key.
+func (l *landing) carriedCases(c *schema.Column, byDefault string) string {
+	i := slices.Index(l.carried, c)
+	if i < 0 {
+		return ""
+	} else if l.Former.Table != nil {
+		return fmt.Sprintf("WHEN former.tine_weight IS NOT NULL THEN former.%s", l.Former.ColumnByID(l.Theirs.ColumnID(c)).Field)
+	}
+	values := fmt.Sprintf("CASE WHEN o.tine_marks & %d > 0 THEN %s::jsonb END", arrived, schema.Literal(l.follows.common))
+	if l.follows.common == "" {
+		byKey, _ := json.Marshal(l.follows.byKey) //nolint:errchkjson // the server wrote each
+		values = fmt.Sprintf("%s::jsonb -> %s", schema.Literal(string(byKey)), l.KeyOf("o"))
+	}
+	cases := fmt.Sprintf("WHEN %[1]s IS NOT NULL THEN (%[1]s ->> %[2]d)::%[3]s", values, i, c.Stored)
+	if l.follows.certain {
+		cases += fmt.Sprintf(" WHEN o.tine_marks & %d = %d THEN %s", moved|arrived, moved, byDefault)
+	}
+	return cases
+}
+
+// carryValues has a landing keep those values, and reports a conflict where it cannot tell which row had which.
+func (ck *checker) carryValues(ctx context.Context, l *landing) error {
+	former, final := schema.Counterpart(ck.found.Tables, l.Theirs.Table), schema.Counterpart(cmp.Or(ck.merged, ck.theirs).Tables, l.Theirs.Table)
+	if former == nil || final == nil {
+		return nil
+	}
+	columns := slices.Clone(l.Added)
+	if l.whole { // a branch's own columns are filled by their definitions, or by versions
+		columns = l.Unmatched()
+	}
+	columns = slices.DeleteFunc(columns, func(c *schema.Column) bool {
+		id := l.Theirs.ColumnID(c)
+		return c.Generated != "" || former.ColumnByID(id) == nil || final.ColumnByID(id) == nil
+	})
+	switch {
+	case len(columns) == 0:
+	case l.whole:
+		return ck.carryThroughRefill(ctx, l, lineage.Table{Table: former, Layers: ck.others()}, columns)
+	case l.Marks.has(moved) && l.Marks.has(arrived):
+		return ck.carryToNewKeys(ctx, l, columns)
+	}
+	return nil
+}
+
+func (ck *checker) carryThroughRefill(ctx context.Context, l *landing, former lineage.Table, columns []*schema.Column) error {
+	if same, err := ck.keysNameTheSameRows(ctx, l, former.Table); err != nil {
+		return err
+	} else if same {
+		l.carried, l.Former = columns, former
+		return nil
+	}
+	for _, c := range columns {
+		query := carryQuery{l, former, []*schema.Column{former.ColumnByID(l.Theirs.ColumnID(c))}}
+		values, err := ask.All[*string](ctx, ck.conn, render("former values", query))
+		if err != nil {
+			return err
+		} else if len(values) == 1 {
+			l.matched[c] = literalOf(values[0])
+		} else if len(values) > 1 {
+			ck.schemaConflict(l.Theirs.Table, "column "+c.Name,
+				"the merge fills this table again from rows that lack this column, so each would lose its value there and get the default", "", branch.Ours)
+		}
+	}
+	return nil
+}
+
+// keysNameTheSameRows reports whether each key of a table that lands whole has the same row in the source and the target.
+// Only a revert can tell: the target's own marks then say all that has happened between the two.
+func (tx *transaction) keysNameTheSameRows(ctx context.Context, l *landing, former *schema.Table) (bool, error) {
+	if l.Undo == nil || len(l.Theirs.Key) == 0 || !ddl.Related(former, l.Ours.Table) ||
+		!slices.EqualFunc(former.KeyColumns(), l.Theirs.KeyColumns(), func(a, b *schema.Column) bool { return a.Stored == b.Stored }) {
+		return false, nil
+	}
+	return ask.One[bool](ctx, tx.conn, render("no key has changed", stretch{Rows: lineage.Table{Table: former}, Floor: l.Source.Layers.Main()}))
+}
+
+func (ck *checker) carryToNewKeys(ctx context.Context, l *landing, columns []*schema.Column) (err error) {
+	f := follower{unsure: l.marksLast()}
+	if f.byDefault, err = ck.constantDefaults(ctx, columns); err != nil {
+		return err
+	}
+	var row movedRow
+	result, _ := ck.conn.Query(ctx, render("moved rows", carryQuery{l.unchosen(), l.Theirs, columns}))
+	_, err = pgx.ForEachRow(result, []any{&row.key, &row.marks, &row.ours, &row.theirs, &row.values}, func() error {
+		f.add(row)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	l.carried, l.follows = columns, f.follow()
+	if f.displaces && ck.target.IsMainNow() { // an update would leave the values with the key
+		ck.replace[l.Theirs.OID] = true
+	}
+	var doubtful []finding
+	for _, row := range l.follows.doubtful {
+		if !slices.Contains(l.Skipped, row.key) {
+			doubtful = append(doubtful, finding{Key: row.key})
+		}
+	}
+	if doubtful == nil {
+		return nil
+	}
+	detail := fmt.Sprintf("the source has changed keys, and lacks %s, so nothing says which values this row has there", lineage.Names(columns))
+	if f.overflows() {
+		ck.schemaConflict(l.Theirs.Table, "rows", detail, "", branch.Ours)
+		return nil
+	}
+	detail += "; take ours to land it with those that its key has in the target, or else the defaults"
+	_, err = ck.enforce(ctx, rule{kind: branch.BothChanged, detail: detail, query: findings(doubtful), landing: l, further: true})
+	return err
+}
+
+// constantDefaults returns what a new row gets in some of the target's columns, as a movedRow's values. It is nil unless all get the same.
+func (tx *transaction) constantDefaults(ctx context.Context, columns []*schema.Column) (values []*string, err error) {
+	for _, c := range columns {
+		filled := *c
+		if !tx.target.IsMainNow() && !hasMainsDefault(c) { // see Fill
+			filled.Default = c.Missing
+		}
+		value, constant, err := tx.constantDefault(ctx, tx.theirs, &filled)
+		if err != nil || !constant {
+			return nil, err
+		}
+		values = append(values, value)
+	}
+	return values, nil
+}
+
+// constantDefault returns the text of a column's default, or nil, if that is the same whenever it is computed.
+func (tx *transaction) constantDefault(ctx context.Context, catalog *schema.Catalog, c *schema.Column) (value *string, constant bool, err error) {
+	if c.Identity != "" || c.Default == "" {
+		return nil, c.Identity == "", nil
+	}
+	if constant, err = tx.inertDefault(ctx, catalog, c); constant && err == nil {
+		value, err = tx.evaluateDefault(ctx, catalog, c)
+	}
+	return value, constant, err
+}
+
+func literalOf(text *string) string {
+	if text == nil {
+		return "NULL"
+	}
+	return schema.Literal(*text)
+}

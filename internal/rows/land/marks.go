@@ -1,0 +1,123 @@
+package land
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/rows/lineage"
+)
+
+// A merge pairs rows by key, and a key need not keep its row. Marks say where it has not.
+//
+// A branch has them in the tine_extra of its versions, under their names. Each holds the id of the transaction that made it,
+// and after a merge also the origin of the version that brought it. Those that a merge stored before format 7 hold null.
+// Main has them among its origins, with a tine_after of -1 less the mark. Its history tells which keys it has renewed itself.
+type marks int
+
+const (
+	moved   marks = 1 << iota // a row has left the key, for another
+	arrived                   // a row has come to it, from another
+	renewed                   // its row was deleted, so one that it has now is another
+
+	anyMarks = moved | arrived | renewed
+)
+
+var markNames = map[marks]string{moved: "tine_moved", arrived: "tine_arrived", renewed: "tine_renewed"}
+
+func (m marks) has(some marks) bool { return m&some != 0 }
+
+// markReader reads the marks that one side has and the other has not seen. It is the argument of the templates in marks.sql.
+type markReader struct {
+	stretch
+	Seen lineage.Writes
+	// Lasting says that Seen may hold writes which never landed, so that a mark counts for as long as its version does.
+	Lasting bool
+	OnMain  bool // the side may have such writes of main's
+}
+
+// OurMarks returns the source's reader.
+func (l *landing) OurMarks() markReader {
+	main := l.OnMain()
+	r := markReader{stretch: main, Seen: l.Settled(), Lasting: l.marksLast(), OnMain: main.HasMain()}
+	r.Rows.Layers = l.Ours.Layers
+	return r
+}
+
+func (l *landing) marksLast() bool { return l.declined != nil || l.since }
+
+// TheirMarks returns the target's.
+func (l *landing) TheirMarks() markReader {
+	return markReader{stretch: l.Unknown(), Seen: l.Seen, OnMain: l.Theirs.Layers.IsMainNow() || l.Unknown().HasMain()}
+}
+
+// Unseen returns the layers of branches that may have some.
+func (r markReader) Unseen() lineage.Layers { return r.Rows.Layers.Branches().Beyond(r.Seen.Floors()) }
+
+// MainsRows returns what the side has of main.
+func (r markReader) MainsRows() lineage.Table {
+	return lineage.Table{Table: r.Rows.Table, Layers: lineage.Layers{r.Rows.Layers.Main()}}
+}
+
+// In is SQL for those of one version.
+func (r markReader) In(version string) string {
+	return marksIn(version, func(field func(int) string) string {
+		if r.Lasting {
+			return "true"
+		}
+		return fmt.Sprintf("NOT %s AND NOT %s", r.Seen.Has(version+".tine_branch", field(1)+"::xid8"), r.Seen.Has(field(2)+"::int8", field(3)+"::xid8"))
+	})
+}
+
+// UndoneMarks is SQL for those that the merge which a revert undoes gave to its version m.
+func (l *landing) UndoneMarks() string {
+	return marksIn("m", func(field func(int) string) string {
+		return fmt.Sprintf("(%s = '%d') IS NOT FALSE", field(1), l.Undo.Rows.Xid)
+	})
+}
+
+// marksIn is SQL for the marks of a version that count, given SQL for each field of what one holds.
+func marksIn(version string, counts func(field func(int) string) string) string {
+	var terms []string
+	for _, mark := range []marks{moved, arrived, renewed} {
+		field := func(i int) string {
+			return fmt.Sprintf("nullif(split_part(%s.tine_extra ->> '%s', ' ', %d), '')", version, markNames[mark], i)
+		}
+		terms = append(terms, fmt.Sprintf("CASE WHEN %s.tine_extra ? '%s' THEN (%s)::int * %d ELSE 0 END", version, markNames[mark], counts(field), mark))
+	}
+	return "(" + strings.Join(terms, " | ") + ")"
+}
+
+// MarkNames returns the name of each mark.
+func (*landing) MarkNames() map[marks]string { return markNames }
+
+// WithMarks returns the landing with a column tine_marks in each of its rows, whether or not any is marked.
+func (l *landing) WithMarks() *landing {
+	with := *l
+	with.Marks = anyMarks
+	return &with
+}
+
+// findMarks notes which marks each landing brings.
+func (ck *checker) findMarks(ctx context.Context) error {
+	var batch pgx.Batch
+	for _, l := range ck.landings {
+		if len(l.Theirs.Key) > 0 && !l.whole {
+			batch.Queue(render("all marks", l.WithMarks())).QueryRow(func(row pgx.Row) error { return row.Scan(&l.Marks) })
+		}
+	}
+	if batch.Len() == 0 {
+		return nil
+	}
+	return ck.conn.use(func(conn *pgx.Conn) error { return conn.SendBatch(ctx, &batch).Close() })
+}
+
+// markMain stores the marks that a landing brings to main. A branch gets them with its versions.
+func (tx *transaction) markMain(ctx context.Context, l *landing) error {
+	if l.Marks == 0 || !tx.target.IsMainNow() {
+		return nil
+	}
+	return tx.exec(ctx, []string{render("mark main", l)})
+}

@@ -1,0 +1,68 @@
+{{/* Where a key has not kept its row. See marks.go: 1 is moved, 2 arrived and 4 renewed. The argument is a markReader. */}}
+
+{{/* The marks of the key of row o. A nearer layer hides none, and one that hides a deletion has renewed the key. */}}
+{{define "marks"}}({{template "marks of branches" .}} | {{template "marks of main" .}}){{end}}
+
+{{define "marks of branches"}}{{if not .Unseen}}0{{else}}(
+    SELECT coalesce(bit_or({{.In "w"}}), 0) | CASE WHEN max(tine_branch) FILTER (WHERE NOT tine_deleted) > least(
+        min(tine_branch) FILTER (WHERE tine_deleted)
+        {{- if .OnMain}}, CASE WHEN count(*) > 0 AND EXISTS (SELECT {{template "unseen history" .}})
+            AND NOT EXISTS ({{template "row by key" .MainsRows.KeyedAs .Of}}) THEN 1 END{{end}}) THEN 4 ELSE 0 END
+    FROM (
+        SELECT * FROM {{.Rows.Versions}} w WHERE {{same .Rows.Table "w" .Of "o"}} AND {{.Unseen.Holds "w"}}
+          AND NOT {{.Seen.Has "w.tine_branch" "w.tine_from"}} AND NOT {{.Seen.HasOrigin "w"}} ORDER BY w.tine_branch, w.tine_to OFFSET 0) w)
+{{- end}}{{end}}
+
+{{define "unseen history"}}
+FROM {{.Rows.History}} h WHERE {{within .Rows.Table .Of "o"}} AND {{.Floor.Misses "h.tine_to"}} AND {{.Rows.Layers.Main.Sees "h.tine_to"}}
+  AND h.tine_to <> pg_current_xact_id() {{historyOrder .Rows.Table}} OFFSET 0
+{{- end}}
+
+{{/* An insertion that follows another write renews the key, unless a mark says what it was. */}}
+{{define "marks of main"}}{{if not .OnMain}}0{{else}}(
+    SELECT coalesce(bit_or(tine_mark) FILTER (WHERE NOT tine_seen), 0) | CASE WHEN (
+        SELECT tine_to FROM (
+            SELECT *, min(tine_order) OVER () AS tine_first, max(tine_order) FILTER (WHERE tine_absent) OVER () AS tine_last
+            FROM (SELECT tine_to, tine_order, tine_absent {{template "unseen history" .}}) h) h
+        WHERE tine_order = tine_last AND tine_order > tine_first LIMIT 1
+    ) <> ALL (coalesce(array_agg(tine_xid) FILTER (WHERE tine_mark > 1), '{0}')) THEN 4 ELSE 0 END
+    FROM (
+        SELECT tine_xid, (-1 - tine_after)::int AS tine_mark, {{.Seen.Has "m.tine_origin_branch" "m.tine_origin_from"}} AS tine_seen
+        FROM {{.Rows.Origins}} m WHERE {{withinOrigins .Rows.Table .Of "o"}} AND {{.Floor.Misses "m.tine_xid"}} AND {{.Rows.Layers.Main.Sees "m.tine_xid"}}
+          AND tine_after < -1 AND m.tine_xid <> pg_current_xact_id() {{latestOrigin .Rows.Table}} OFFSET 0) m)
+{{- end}}{{end}}
+
+{{/* Those of the key of version v, which is the nearest. */}}
+{{define "marks of a version"}}
+{{- if and (le (len .Unseen) 1) (not .OnMain)}}{{.In "v"}}
+{{- else}}(SELECT {{template "marks" .}} FROM (SELECT {{range $i, $c := .Of.KeyColumns}}{{if $i}}, {{end}}v.{{.Field}}{{end}}) o){{end}}
+{{- end}}
+
+{{/* From here on the argument is a landing. A revert takes each row back the way that it came. */}}
+{{define "marks of a revert"}}(
+    SELECT coalesce(bit_or(tine_marks & 4 | (tine_marks & 1) * 2 | (tine_marks & 2) / 2), 0) FROM (
+    {{- if .Ours.Layers.Branches}}
+        SELECT {{.UndoneMarks}} {{template "undone writes" .}} AND {{same .Ours.Table "m" .Ours.Table "o"}} ORDER BY m.tine_to OFFSET 0
+    {{- else}}
+        SELECT (-1 - tine_after)::int FROM {{.Ours.Origins}} m WHERE {{withinOrigins .Ours.Table .Ours.Table "o"}}
+          AND m.tine_xid BETWEEN '{{.Undo.Rows.Xid}}' AND '{{.Undo.Rows.Xid}}' AND tine_after < -1 {{latestOrigin .Ours.Table}} OFFSET 0
+    {{- end}}) undone (tine_marks))
+{{- end}}
+
+{{define "all marks"}}SELECT coalesce(bit_or(tine_marks), 0) FROM ({{template "ours" .}}) o{{end}}
+
+{{define "mark main"}}
+INSERT INTO {{.Theirs.Origins}} (tine_after, tine_origin_branch, tine_origin_from, {{template "key fields" .Theirs}})
+SELECT -1 - tine_mark, coalesce(tine_origin_branch, 1), coalesce(tine_origin_from, pg_current_xact_id()), {{template "key fields" .Theirs}}
+FROM ({{template "ours" .}} OFFSET 0) o, unnest('{1,2,4}'::int[]) tine_mark WHERE tine_marks & tine_mark > 0
+ON CONFLICT DO NOTHING
+{{end}}
+
+{{/* The tine_extra with which row o lands in a branch. It has the marks of both sides. */}}
+{{define "marked extras"}}(
+    SELECT CASE WHEN marks IS NULL THEN {{extras .Theirs.Table "o"}} ELSE coalesce({{extras .Theirs.Table "o"}}, '{}'::jsonb) || marks END FROM (
+        SELECT jsonb_object_agg(name, CASE WHEN ours THEN to_jsonb(concat_ws(' ', pg_current_xact_id(), o.tine_origin_branch, o.tine_origin_from)) ELSE theirs -> name END) AS marks
+        FROM (SELECT (SELECT tine_extra FROM ({{template "their version" .}}) t) OFFSET 0) own (theirs),
+            LATERAL (VALUES {{range $mark, $name := .MarkNames}}{{if gt $mark 1}}, {{end}}('{{$name}}', {{if $.Marks}}o.tine_marks & {{$mark}} > 0{{else}}false{{end}}){{end}}) mark (name, ours)
+        WHERE ours OR theirs ? name) both_sides)
+{{- end}}
