@@ -1,0 +1,34 @@
+# Rows and their keys
+
+**The problem.** A merge pairs rows by key, and protects what history records. Eight cases lost or misplaced values with no fault, for two reasons.
+A key need not keep its row, and only a branch's own writes said so. And `ADD COLUMN` fills every row without writing one, so those values had no protection wherever a merge inserts a row again.
+
+## How to know that a key has another row
+
+| Option | Why not, or what it costs |
+|---|---|
+| Pair halves that share a transaction and their other values, as 0.6.0 did on main | An `updated_at` defeats it. It also took `SET n = n + 1` for a shift of keys. |
+| Pair on the transaction alone | Needs nothing stored. But a merge is one transaction, so theirs for one row that it inserted would make a conflict of each that it deleted. The upgrade uses it for 0.6.0's history, which has nothing better. |
+| Give each row an identity, or log each move with both keys | Exact. But the user's tables have no room for an identity, and a log must be composed across every route between two branches. Not built. |
+| **Marks: left, arrived, renewed** | They do not say which row went where. A choice therefore asks about every marked key, and values follow only where the answer does not matter or the other columns give it. |
+
+Main keeps its marks among its origins, under negative places. Row hosts copy those, new side tables take them over and reclaim thins them, so no new table was needed.
+A change of key on main writes two more rows. Its deletion and insertion of one key writes nothing more: history shows that, once reclaim keeps each key's last insertion.
+
+PostgreSQL reports a row that changes partition as a deletion and an insertion. The recorder pairs them by command id, through a setting. A deletion from a partitioned table of main's so takes the recorder's general path.
+A statement trigger would have been cheaper, but is one more object on the user's tables.
+
+## Values that only one side has
+
+| Where a row is inserted again | Its values come from |
+|---|---|
+| It has changed its key | The rows that left their keys, if they agree, or if each arrived with its other columns unchanged. Otherwise it is a conflict. |
+| A revert fills its table again | The same key, read from the history that the merge's own `TRUNCATE` has just written. Otherwise one value that all rows share, or a conflict. |
+
+A column that comes back is still added with the value of the unwritten rows, which writes none of them. Only the rows that were written since are then corrected. Updating every row from the cut would be simpler, but would make
+the revert of a revert of `ADD COLUMN` cost the whole table.
+
+## What failed
+
+The first build updated a row in place when it arrived at a key that the target held, which left the old row's values there. The model of cells found that in its first ten histories, and a panic in a branch's revert too.
+None of the eight cases did. Such a merge now deletes and inserts its rows. Those then count as renewed, so a later `--combine` of an older fork refuses them.
