@@ -46,6 +46,7 @@ type write struct {
 	history history // with itself
 	copies  *write  // the one whose value it holds, if a merge wrote it without joining
 	repeats history // the writes that decided an earlier choice, if this one only stands by that
+	follows *write  // the last deletion before its value came about, if any
 	manner
 }
 
@@ -80,9 +81,18 @@ func newWrite(value string, past history) *write {
 	return w
 }
 
+// edit returns the write that gives a version's place another value.
+func (w *write) edit(value string) *write {
+	next := newWrite(value, w.history)
+	if next.follows = w.follows; value == "" {
+		next.follows = next
+	}
+	return next
+}
+
 func copyOf(kept *write, chosen bool, past history) *write {
 	w := newWrite(kept.value, past)
-	w.copies, w.chosen = kept, chosen
+	w.copies, w.chosen, w.follows = kept, chosen, kept.follows
 	return w
 }
 
@@ -276,8 +286,10 @@ func (m meeting) contested() (a allowed) {
 	a.conflict = true
 	for i, base := range versions {
 		if result := m.join(base.value); result != nil && (isBase(settled, base) || !undoesSince && isBase(m.theirs.history.with(m.since.history), base)) {
-			a.results = append(a.results, result)
-			a.conflict = a.conflict && (!slices.Contains(m.kept, base) || len(base.lines()) > 1 || m.ourLine.isEqualChange() || m.theirLine.isEqualChange() || m.bothChoseSince(base))
+			if !m.hasAnotherRow(base) {
+				a.results = append(a.results, result)
+			}
+			a.conflict = a.conflict && (m.hasHadAnotherRow() || !slices.Contains(m.kept, base) || len(base.lines()) > 1 || m.ourLine.isEqualChange() || m.theirLine.isEqualChange() || m.bothChoseSince(base))
 		}
 		for _, other := range versions[:i] {
 			if result := m.join(base.value, other.value); result != nil && isBase(settled, base, other) {
@@ -286,6 +298,16 @@ func (m meeting) contested() (a allowed) {
 		}
 	}
 	return a
+}
+
+// hasAnotherRow reports whether one side has deleted a base's row, and inserted its own. The two must not be joined.
+func (m meeting) hasAnotherRow(base *write) bool {
+	return m.store == branch.Rows && slices.ContainsFunc([]*write{m.ours.follows, m.theirs.follows}, func(w *write) bool { return w != nil && !base.history[w] })
+}
+
+// hasHadAnotherRow reports whether either past has a deletion of a row. A merge cannot always tell whether that preceded the base.
+func (m meeting) hasHadAnotherRow() bool {
+	return m.store == branch.Rows && slices.ContainsFunc(slices.Collect(maps.Keys(m.both())), func(w *write) bool { return w.value == "" })
 }
 
 // bothChoseSince reports whether each side has a choice that a base lacks. They may both have rejected what it holds.

@@ -163,5 +163,7 @@ class Meeting:
         """Whether docs/combining.md says that a merge joins the two from a version that is kept."""
         if self.cell[0] not in 'rgfo' or 'dir' in (base.value, self.ours.value, self.theirs.value) or not self.join(base.value):
             return False
+        if self.cell[0] in 'rg' and any(not v.value for v in self.both - base.past):  # the key may have another row
+            return False
         both_chose = all(any(v.chosen for v in side.past - base.past) for side in (self.ours, self.theirs))
         return self.is_base(base) and not both_chose and not base.has_choice_outside(self.ours.past & self.theirs.past)

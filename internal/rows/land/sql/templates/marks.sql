@@ -58,11 +58,13 @@ FROM ({{template "ours" .}} OFFSET 0) o, unnest('{1,2,4}'::int[]) tine_mark WHER
 ON CONFLICT DO NOTHING
 {{end}}
 
-{{/* The tine_extra with which row o lands in a branch. It has the marks of both sides. */}}
+{{/* The tine_extra with which row o lands in a branch. It has the marks of both sides, and renews a key that the target had deleted. */}}
 {{define "marked extras"}}(
     SELECT CASE WHEN marks IS NULL THEN {{extras .Theirs.Table "o"}} ELSE coalesce({{extras .Theirs.Table "o"}}, '{}'::jsonb) || marks END FROM (
         SELECT jsonb_object_agg(name, CASE WHEN ours THEN to_jsonb(concat_ws(' ', pg_current_xact_id(), o.tine_origin_branch, o.tine_origin_from)) ELSE theirs -> name END) AS marks
-        FROM (SELECT (SELECT tine_extra FROM ({{template "their version" .}}) t) OFFSET 0) own (theirs),
-            LATERAL (VALUES {{range $mark, $name := .MarkNames}}{{if gt $mark 1}}, {{end}}('{{$name}}', {{if $.Marks}}o.tine_marks & {{$mark}} > 0{{else}}false{{end}}){{end}}) mark (name, ours)
+        FROM (
+            SELECT t.tine_extra, brought | CASE WHEN t.tine_deleted AND NOT o.tine_deleted AND brought & 2 = 0 THEN 4 ELSE 0 END
+            FROM (SELECT {{if .Marks}}o.tine_marks{{else}}0{{end}}) source (brought) LEFT JOIN ({{template "their version" .}}) t ON true OFFSET 0) sides (theirs, gained),
+            LATERAL (VALUES {{range $mark, $name := .MarkNames}}{{if gt $mark 1}}, {{end}}('{{$name}}', gained & {{$mark}} > 0){{end}}) mark (name, ours)
         WHERE ours OR theirs ? name) both_sides)
 {{- end}}
