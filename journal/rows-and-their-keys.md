@@ -31,4 +31,7 @@ the revert of a revert of `ADD COLUMN` cost the whole table.
 ## What failed
 
 The first build updated a row in place when it arrived at a key that the target held, which left the old row's values there. The model of cells found that in its first ten histories, and a panic in a branch's revert too.
-None of the eight cases did. Such a merge now deletes and inserts its rows. Those then count as renewed, so a later `--combine` of an older fork refuses them.
+None of the eight cases did. Such a merge now deletes and inserts its rows.
+
+It also took each insertion in main's history for a renewal, even that of a row which a revert had brought back. `TestRandomTrees` found the false conflict. Such an insertion now gets a mark that everyone has seen.
+A mark that passes through a merge has the origin of the version that brought it, which may be later than its own. So one that comes by two routes can still refuse a join that it need not.

@@ -37,7 +37,7 @@ type follower struct {
 	departures, arrivals int
 	first                string // the values of the first that leaves
 	varied               bool   // another has others
-	displaces bool // a row lands on a key at which the target has another
+	displaces            bool   // a row lands on a key at which the target has another
 	mixed                bool   // a row that arrives may be none of those that leave
 }
 

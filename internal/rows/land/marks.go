@@ -116,8 +116,15 @@ func (ck *checker) findMarks(ctx context.Context) error {
 
 // markMain stores the marks that a landing brings to main. A branch gets them with its versions.
 func (tx *transaction) markMain(ctx context.Context, l *landing) error {
-	if l.Marks == 0 || !tx.target.IsMainNow() {
+	if !tx.target.IsMainNow() {
 		return nil
 	}
-	return tx.exec(ctx, []string{render("mark main", l)})
+	var statements []string
+	if l.Marks != 0 {
+		statements = append(statements, render("mark main", l))
+	}
+	if len(l.Theirs.Key) > 0 && !l.whole && (l.Undo != nil || tx.replace[l.Theirs.OID]) {
+		statements = append(statements, render("mark the same rows", l))
+	}
+	return tx.exec(ctx, statements)
 }

@@ -58,12 +58,30 @@ FROM ({{template "ours" .}} OFFSET 0) o, unnest('{1,2,4}'::int[]) tine_mark WHER
 ON CONFLICT DO NOTHING
 {{end}}
 
-{{/* The tine_extra with which row o lands in a branch. It has the marks of both sides, and renews a key that the target had deleted. */}}
+{{/* A row that a merge deletes and inserts again, or that a revert brings back, is the same one. So its insertion gets a mark
+     with the origin of the key's last renewal, or else with one that every branch has seen. */}}
+{{define "mark the same rows"}}{{$t := .Theirs.Table}}
+INSERT INTO {{$t.Origins}} (tine_after, tine_origin_branch, tine_origin_from, {{template "key fields" $t}})
+SELECT -5, last.tine_writer, last.tine_stamp, {{template "key fields" $t}} FROM ({{template "ours" .WithMarks}} OFFSET 0) o, LATERAL (
+    SELECT * FROM (
+        (SELECT tine_origin_branch, tine_origin_from, tine_xid, true FROM {{$t.Origins}} m WHERE {{withinOrigins $t $t "o"}} AND tine_after < -2 {{latestOrigin $t}} LIMIT 1)
+        UNION ALL (
+            SELECT 1, tine_to, tine_to, false {{template "their history" .}} AND tine_absent AND tine_to <> pg_current_xact_id()
+              AND tine_order > (SELECT min(tine_order) FROM (SELECT tine_order {{template "their history" .}} {{template "in key order" .}}) h)
+            {{latestHistory $t}} LIMIT 1)
+        UNION ALL SELECT 1, '2', '2', false
+    ) renewals (tine_writer, tine_stamp, tine_xid, tine_marked) ORDER BY tine_xid DESC, tine_marked DESC LIMIT 1) last
+WHERE NOT tine_deleted AND tine_marks & 6 = 0
+  AND EXISTS (SELECT {{template "their history" .}} AND {{template "own history"}} AND tine_absent {{template "in key order" .}})
+ON CONFLICT DO NOTHING
+{{end}}
+
+{{/* The tine_extra with which row o lands in a branch. It has the marks of both sides, and renews a key that the target had deleted, unless it is the same row. */}}
 {{define "marked extras"}}(
     SELECT CASE WHEN marks IS NULL THEN {{extras .Theirs.Table "o"}} ELSE coalesce({{extras .Theirs.Table "o"}}, '{}'::jsonb) || marks END FROM (
         SELECT jsonb_object_agg(name, CASE WHEN ours THEN to_jsonb(concat_ws(' ', pg_current_xact_id(), o.tine_origin_branch, o.tine_origin_from)) ELSE theirs -> name END) AS marks
         FROM (
-            SELECT t.tine_extra, brought | CASE WHEN t.tine_deleted AND NOT o.tine_deleted AND brought & 2 = 0 THEN 4 ELSE 0 END
+            SELECT t.tine_extra, brought {{if not .Undo}}| CASE WHEN t.tine_deleted AND NOT o.tine_deleted AND brought & 2 = 0 THEN 4 ELSE 0 END{{end}}
             FROM (SELECT {{if .Marks}}o.tine_marks{{else}}0{{end}}) source (brought) LEFT JOIN ({{template "their version" .}}) t ON true OFFSET 0) sides (theirs, gained),
             LATERAL (VALUES {{range $mark, $name := .MarkNames}}{{if gt $mark 1}}, {{end}}('{{$name}}', gained & {{$mark}} > 0){{end}}) mark (name, ours)
         WHERE ours OR theirs ? name) both_sides)
