@@ -115,6 +115,19 @@ func (c *Cluster) Stall(t testing.TB, point string) (reached func() bool, releas
 	return c.Arm(t, point, "hold"), release
 }
 
+// StallAll is Stall for everyone who comes there, so that no other node can finish the work.
+func (c *Cluster) StallAll(t testing.TB, point string) (reached func() bool, release func()) {
+	t.Helper()
+	link := filepath.Join(c.faultDir(), point)
+	require.NoError(t, os.WriteFile(link+".held", nil, 0o600))
+	c.Arm(t, point, "bar")
+	reached = func() bool {
+		_, err := os.Lstat(link + ".held")
+		return err != nil
+	}
+	return reached, func() { _ = os.Remove(link) }
+}
+
 // FaultEnv is the variable with which a process outside the cluster obeys Arm too.
 func (c *Cluster) FaultEnv() string { return "TINE_FAULT_DIR=" + c.faultDir() }
 

@@ -26,12 +26,17 @@ var (
 // $TINE_FAULT_DIR/name. The first process to get there removes the link and obeys
 // its target: "kill", "pause" until SIGCONT, "abandon" the goroutine's work, "panic",
 // "hold" while the file name.held exists, or a duration to stall for.
+// "Bar" stays, and holds all who come until the test removes it. They remove name.held.
 func Point(name string) {
 	if dir == "" {
 		return
 	}
 	link := filepath.Join(dir, name)
 	action, err := os.Readlink(link)
+	for ; action == "bar"; action, err = os.Readlink(link) {
+		_ = os.Remove(link + ".held") // another may have come first
+		time.Sleep(2 * time.Millisecond)
+	}
 	if err != nil || os.Remove(link) != nil {
 		return
 	}

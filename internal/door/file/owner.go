@@ -2,6 +2,7 @@ package filedoor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -79,7 +80,22 @@ func (d *Door) disown(ctx context.Context, access branch.Access, leaving *filewi
 	if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read); err != nil {
 		return nil, err
 	}
-	return owner.Disown(ctx, d.index, access.View, *leaving, d.lossMarker(ctx, access))
+	if *leaving == 0 {
+		return owner.Release(ctx, d.index, access.View, d.lossMarker(ctx, access))
+	}
+	for {
+		if err := owner.Leave(ctx, d.index, access.View, *leaving); !errors.Is(err, branch.ErrMoved) {
+			return &filewire.DisownReply{}, err
+		}
+		next, err := d.successor(ctx, access)
+		if err == nil { // or the move's own hand-over could come later, and bring the owner back
+			err = owner.HandOver(ctx, d.index, access.View, next.View)
+		}
+		if err != nil {
+			return nil, err
+		}
+		access = next
+	}
 }
 
 func (d *Door) lossMarker(ctx context.Context, access branch.Access) func(where string) error {

@@ -41,6 +41,7 @@ type Part interface {
 // header is each of a slot's two halves. The one with the higher generation is the log, whose bytes are in first and then in the blocks.
 type header struct {
 	generation, length atomic.Uint64
+	slate              [256]byte
 	first              [blockSize]byte
 	blocks             [1 << 17]block
 }
@@ -87,6 +88,15 @@ func (l *Log) Add(p Part) {
 	if !l.Resumed {
 		p.RecordAll()
 	}
+}
+
+// Slate returns a little memory that outlives the process, or nil if the log records nothing. What a system call puts there
+// is kept at once, where a record would come an instant too late. It lasts until the lock is let go.
+func (l *Log) Slate() []byte {
+	if l.memory == nil {
+		return nil
+	}
+	return l.header.slate[:]
 }
 
 // Lock implements sync.Locker.

@@ -56,7 +56,7 @@ func (t *Tree) attend() {
 	request := filewire.AttendRequest{Owner: t.owner}
 	for {
 		desk, err := filewire.Call(t.ctx, t.cache.Session, filewire.AttendCall, request)
-		if err == nil {
+		if t.noteReach(err); err == nil {
 			err = t.answer(desk)
 		}
 		if err == nil {
@@ -65,7 +65,7 @@ func (t *Tree) attend() {
 		}
 		if errors.Is(err, branch.ErrMoved) {
 			request.Seen, err = 0, t.pass()
-			if err == nil {
+			if t.noteReach(err); err == nil {
 				continue
 			}
 		}
@@ -75,6 +75,17 @@ func (t *Tree) attend() {
 		if ended || !retry.Sleep(t.ctx, time.Second) {
 			return
 		}
+	}
+}
+
+// noteReach follows one of attend's calls. Those who wait for a move make none of their own, and must not wait for ever. It takes the lock itself.
+func (t *Tree) noteReach(err error) {
+	t.Lock()
+	defer t.Unlock()
+	t.cutOff = nil
+	if errors.Is(err, branch.ErrUnavailable) {
+		t.cutOff = err
+		t.changed.Broadcast()
 	}
 }
 

@@ -46,6 +46,14 @@ func (t *Tree) verdict(err error) error {
 // Dropped returns why a store to a mapping was refused, if one was. Its program may never have heard.
 func (t *Tree) Dropped() error { return t.dropped }
 
+// StopWaiting fails the changes that a rebase holds up, from now on. It is for a mount that must end, and takes the lock itself.
+func (t *Tree) StopWaiting() {
+	t.Lock()
+	defer t.Unlock()
+	t.hurried = true
+	t.changed.Broadcast()
+}
+
 // yield is for a user who is taking the branch. It stops all changes for good, so that the next flush is the last.
 func (t *Tree) yield() {
 	if t.yielded {

@@ -87,7 +87,7 @@ func (t *Tree) noteMove(from *filecache.Cache, err error) {
 // awaitPassage is for a caller whose call to a door began with a cache, and reports whether it must be made again because the handle has moved.
 func (t *Tree) awaitPassage(from *filecache.Cache, err error) bool {
 	t.noteMove(from, err)
-	for errors.Is(err, branch.ErrMoved) && t.cache == from && t.failure == nil && t.ctx.Err() == nil {
+	for errors.Is(err, branch.ErrMoved) && t.cache == from && t.failure == nil && t.cutOff == nil && t.ctx.Err() == nil {
 		t.wait()
 	}
 	return t.cache != from

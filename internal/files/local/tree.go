@@ -70,9 +70,11 @@ type Tree struct {
 	overtaken bool        // its branch has been fenced for a move, which it has yet to follow
 	movedBy   branch.Move // the latest
 	still     bool        // as the desk says
+	cutOff    error       // why the desk or a move's branch has not been reached, after a minute of trying
 
 	leaving int  // reasons to take no more changes, since the branch is about to be given up
 	yielded bool // one of them is for good
+	hurried bool // see StopWaiting
 	dropped error
 	failure error // once the branch is gone or another's, or the mount has ended
 }
@@ -207,10 +209,12 @@ func (t *Tree) admit(k kind) (now int64, err error) {
 		switch {
 		case t.failure != nil:
 			return 0, t.failure
-		case t.leaving > 0:
+		case t.leaving > 0 || t.hurried && t.still:
 			return 0, filewire.ErrDisowned
 		case t.stalled != nil && (congested || lasting(t.stalled)):
 			return 0, t.stalled
+		case t.cutOff != nil && t.still:
+			return 0, t.cutOff
 		case t.rootless && !paged:
 			return 0, branch.ErrNotFound
 		case limited && t.room.lacks(t.room.need(k)):

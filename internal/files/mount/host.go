@@ -56,6 +56,7 @@ func (h *Host) open(ctx context.Context, r *handed, share *share, log *journal.L
 		}
 		r.Local = false
 	}
+	m.Session = m.Session.SharingPatience()
 	sharer, err := sharedfs.Open(ctx, m)
 	if err != nil {
 		return nil, err

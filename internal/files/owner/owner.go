@@ -115,23 +115,39 @@ func WhenFree(ctx context.Context, ix *index.Index, view *branch.View, write fun
 	return write()
 }
 
-// Disown ends the ownership of a mount, or of any if leaving is zero. In that case it first gives the mount a moment to send what it has.
+// Leave ends the ownership of a mount at its own wish. It waits for no move, since that may be stuck for longer than the mount
+// lasts, and would then wait for it in turn. It returns ErrMoved if the mount is to be handed to the next branch, and must leave that.
+func Leave(ctx context.Context, ix *index.Index, view *branch.View, leaving filewire.Owner) error {
+	return desk{ix, view}.update(ctx, func(txn index.Txn) error {
+		if txn.Get(index.Claims, movingKey).Entry != nil {
+			return branch.ErrMoved
+		}
+		if Admit(txn, leaving) == nil {
+			removeOwner(txn)
+		}
+		return nil
+	})
+}
+
+func removeOwner(txn index.Txn) {
+	txn.Put(index.Claims, ownerKey, nil)
+	txn.Put(index.Claims, deskKey, nil)
+}
+
+// Release ends the ownership of whichever mount has the branch. It first gives the mount a moment to send what it has.
 // If the mount may still have something, markLoss must succeed before anyone can see the branch without that.
-func Disown(ctx context.Context, ix *index.Index, view *branch.View, leaving filewire.Owner, markLoss func(where string) error) (*filewire.DisownReply, error) {
-	reply, d := &filewire.DisownReply{}, desk{ix, view}
-	if leaving == 0 {
-		now, err := d.read(ctx)
-		if err != nil || now.owner == nil {
-			return reply, err
-		}
-		leaving, reply.Where = filewire.Owner(now.owner.Inode), now.owner.Target
-		reply.Synced = d.hear(ctx, toLeave, lastCall) == nil
-		if !reply.Synced {
-			return d.seize(ctx, leaving, reply.Where, markLoss)
-		}
+func Release(ctx context.Context, ix *index.Index, view *branch.View, markLoss func(where string) error) (*filewire.DisownReply, error) {
+	d := desk{ix, view}
+	now, err := d.read(ctx)
+	if err != nil || now.owner == nil {
+		return &filewire.DisownReply{}, err
 	}
-	_, err := d.end(ctx, leaving, true)
-	return reply, err
+	leaving, where := filewire.Owner(now.owner.Inode), now.owner.Target
+	if d.hear(ctx, toLeave, lastCall) != nil {
+		return d.seize(ctx, leaving, where, markLoss)
+	}
+	_, err = d.end(ctx, leaving, true)
+	return &filewire.DisownReply{Where: where, Synced: true}, err
 }
 
 // seize removes an owner that does not answer.
@@ -157,8 +173,7 @@ func (d desk) end(ctx context.Context, leaving filewire.Owner, force bool) (ende
 		case ended && !force && !stateOf(txn).Rest.Stands():
 			return errUnsent
 		case ended:
-			txn.Put(index.Claims, ownerKey, nil)
-			txn.Put(index.Claims, deskKey, nil)
+			removeOwner(txn)
 		}
 		return nil
 	})

@@ -8,12 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
 )
 
 // patience is how long a call goes on trying after its first failure.
-const patience = time.Minute
+var patience = fault.Wait("FILE_CALL", time.Minute)
 
 // resendLimit is how old a commit may be when it is sent again. A shard remembers its ID for five minutes.
 var resendLimit = 3 * time.Minute
@@ -34,6 +35,7 @@ type Session struct {
 	Life   uint64
 	Pin    *atomic.Uint64 // see Pinned; a session's copies share it
 	latest *atomic.Uint64 // the last branch that it knows to have had the handle
+	outage *outage        // see SharingPatience
 	first  int            // the door to try first
 }
 
@@ -58,7 +60,7 @@ func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 	}
 	request := &Request[Body]{User: s.user(), Secret: s.Secret, Life: s.Life, Body: body}
 	var deadline time.Time
-	turn, untrusted, began := s.first, 0, time.Now()
+	turn, untrusted, failures, began := s.first, 0, 0, time.Now()
 	for pause := time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
 		if lost && string(method) == string(ApplyCall) && tooOld(began) {
 			return nil, lost, ErrUnknown
@@ -86,11 +88,15 @@ func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 			}
 		} else if !errors.Is(err, branch.ErrBusy) || string(method) == string(AcquireCall) {
 			opened.Cluster.known.Store(true)
+			s.outage.end()
 			return reply, lost, err
 		}
 		if deadline.IsZero() {
 			deadline = time.Now().Add(patience)
-		} else if time.Now().After(deadline) {
+		}
+		failures++
+		if time.Now().After(deadline) || failures >= len(doors) && s.outage.covers(began) {
+			s.outage.note(string(method))
 			return nil, lost, err
 		}
 		select {

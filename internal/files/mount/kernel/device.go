@@ -157,7 +157,7 @@ func (d *Device) AwaitQueued() {
 func (d *Device) next() (request []byte, hurried bool) {
 	d.lock.Lock()
 	large := requestBuffers.Get().(*[MaxTransfer + headroom]byte)
-	n, err := d.read(large[:])
+	n, err := d.receive(large[:])
 	d.storm.note(err == nil)
 	if err == nil {
 		d.begun++
@@ -191,12 +191,16 @@ func (d *Device) answer(request []byte) {
 	default:
 		defer requestBuffers.Put(large)
 	}
+	if op == opInit {
+		fault.Point("mount.greeted")
+	}
 	n, noted := d.handleTimed(op, request, reply)
 	if noted {
 		defer d.answered(at[fuse.InHeader](request).Unique)
 	}
 	if op == opInit {
 		amendInit(request, reply[outHeaderSize:])
+		fault.Point("mount.greeting")
 	}
 	// Requests begin in order, so an interrupt that finds none need not be sent again.
 	if n > 0 && op != opInterrupt {
@@ -233,17 +237,6 @@ func (d *Device) dispatch(request, reply []byte) int {
 	return n
 }
 
-// amendInit sets what go-fuse has no option for. It ties the size of a write to the number
-// of pages. And to a shared mount READDIRPLUS is of use only with epochs, before which it gets a single page.
-func amendInit(request, reply []byte) {
-	const firstWithEpochs = 44
-	out := at[fuse.InitOut](reply)
-	out.MaxWrite = MaxPiece
-	if at[fuse.InitIn](request).Minor < firstWithEpochs && out.Flags&fuse.CAP_READDIRPLUS_AUTO != 0 {
-		out.Flags &^= fuse.CAP_READDIRPLUS | fuse.CAP_READDIRPLUS_AUTO
-	}
-}
-
 // Closed is closed once no more requests will come.
 func (d *Device) Closed() <-chan struct{} { return d.closed }
 
@@ -261,17 +254,4 @@ func (d *Device) InBackground(work func()) {
 			work()
 		}
 	})
-}
-
-// Greet answers the request that mounting has queued, before which the kernel takes no notice. It returns the capabilities on offer.
-func (d *Device) Greet() (offered uint64) {
-	if d.init == nil {
-		if init, _ := d.next(); init != nil {
-			d.answer(init)
-		}
-	}
-	if d.init == nil {
-		return 0
-	}
-	return at[fuse.InitIn](append(d.init, make([]byte, headroom)...)).Flags64() // an old kernel's is short
 }

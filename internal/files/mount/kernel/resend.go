@@ -152,9 +152,7 @@ func (d *Device) resume() {
 			d.unanswered.requests[request], d.unanswered.sifting = p, true
 		}
 	}
-	if d.init != nil { // for go-fuse to learn the protocol's version
-		d.protocol.HandleRequest([][]byte{slices.Clone(d.init)}, [][]byte{make([]byte, headroom)})
-	}
+	d.greetAgain()
 	_ = d.write(notice(nil, fuse.NOTIFY_RESEND, 0)) // it fails if the mount has ended
 }
 

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -96,6 +97,8 @@ func (m *FS) Serve(ctx context.Context) error {
 
 // Abandon stops serving a branch that is still mounted. Every call that reaches the mount then fails.
 func (m *FS) Abandon() {
+	const lastWrites = 10 * time.Second // for which mappings' pages wait for a rebase
+	defer time.AfterFunc(lastWrites, m.tree.StopWaiting).Stop()
 	m.WriteBack()
 	m.Lost()
 	m.device.Close()
