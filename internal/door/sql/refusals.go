@@ -42,6 +42,7 @@ var refusals = []struct {
 	{sqlstate.CannotConnectNow, "", api.RefusalFailure},
 	{"57P02", "", api.RefusalFailure}, // the server has crashed
 	{sqlstate.AdminShutdown, "", api.RefusalFailure},
+	{sqlstate.Prerequisite, "reset or rebased", api.RefusalFailure},
 	// Tine has many reasons to have a transaction repeated, and PostgreSQL only these.
 	{sqlstate.Serialization, "due to concurrent update", ""},
 	{sqlstate.Serialization, "due to concurrent delete", ""},

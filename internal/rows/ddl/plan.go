@@ -124,7 +124,10 @@ func (p *Planner) Plan(ctx context.Context, r Request) (*Change, error) {
 	}
 	return change, pgx.BeginTxFunc(ctx, p.Admin, Making, func(tx pgx.Tx) error {
 		e.tx = tx
-		return e.run(ctx)
+		if err := e.run(ctx); err != nil {
+			return err
+		}
+		return checkOverloads(r.Catalog, change.Catalog)
 	})
 }
 

@@ -62,6 +62,9 @@ func (at *site) create(ctx context.Context, conn *pgx.Conn, r Request, template 
 	} else if count >= r.Most {
 		return branch.ErrLimit.Withf("the branch's server is at its limit of %d real databases; discard branches that have some, or raise real_databases", r.Most)
 	}
+	if err := checkUnlogged(ctx, conn, template); err != nil {
+		return err
+	}
 	name := at.name(r.ID)
 	if _, err := conn.Exec(ctx, creation(name, template, r.Options)); err != nil {
 		return err
@@ -133,6 +136,11 @@ func (s *Server) CopyAt(ctx context.Context, owner branch.ID, copies []Request, 
 		}
 		if err := instant(); err != nil {
 			return err
+		}
+		for _, r := range copies {
+			if err := s.markUnlogged(ctx, conn, at.name(r.ID)); err != nil {
+				return err
+			}
 		}
 		_, err := conn.Exec(ctx, `SELECT pg_advisory_unlock(`+lockKey(owner)+`)`) // which shows that it was held all along
 		return err

@@ -117,7 +117,9 @@ func (p *Pool) Get(l *Lease, wait func() (context.Context, context.CancelFunc)) 
 	}
 	ctx, done := wait()
 	defer done()
+	var failure error
 	if granted != nil {
+		failure = ErrBusy
 		select {
 		case <-granted:
 		case <-ctx.Done():
@@ -125,7 +127,7 @@ func (p *Pool) Get(l *Lease, wait func() (context.Context, context.CancelFunc)) 
 			return nil, context.Cause(ctx)
 		}
 	}
-	b, err := p.open(ctx, l)
+	b, err := p.open(ctx, l, failure)
 	if err != nil {
 		p.end(l, nil)
 	}
@@ -145,21 +147,23 @@ func (p *Pool) request(l *Lease) (*Backend, chan struct{}) {
 }
 
 // open finds or dials a backend for a granted lease. It outlasts a restart or
-// failover of the database, and a full house there.
-func (p *Pool) open(ctx context.Context, l *Lease) (*Backend, error) {
+// failover of the database, and a full house there. failure is what has held the lease up so far, if anything.
+func (p *Pool) open(ctx context.Context, l *Lease, failure error) (*Backend, error) {
 	for {
 		b, err := p.findOrDial(ctx, l)
 		if err == nil {
 			return b, nil
+		} else if failure == nil || ctx.Err() == nil { // an attempt that was cut short says nothing of the server
+			failure = err
 		}
 		select {
 		case <-time.After(redialPause):
 		case <-p.returned:
 		case <-ctx.Done():
-			if cause := context.Cause(ctx); !errors.Is(cause, ErrBusy) {
+			if cause := context.Cause(ctx); !errors.Is(cause, ErrBusy) || sqlstate.Of(failure) == sqlstate.TooManyConnections {
 				return nil, cause
 			}
-			return nil, Unreachable(err)
+			return nil, Unreachable(failure)
 		}
 	}
 }

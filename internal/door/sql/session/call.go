@@ -13,12 +13,13 @@ import (
 // on whichever backend comes to run it.
 type statement struct {
 	sqltext.Statement
-	types  string // the parameters' type OIDs, as they are on the wire
-	alias  string // the client's name for it
-	whole  string // the Parse's text, of which Text is part
-	recent rewrite.Recent
-	parsed bool           // the client has been told so
-	origin *pool.Prepared // what the client was told that it takes and returns
+	types   string // the parameters' type OIDs, as they are on the wire
+	alias   string // the client's name for it
+	whole   string // the Parse's text, of which Text is part
+	recent  rewrite.Recent
+	rehomed bool           // since origin was made, so the branch's own types have other OIDs
+	parsed  bool           // the client has been told so
+	origin  *pool.Prepared // what the client was told that it takes and returns
 }
 
 // A call is a run of client messages about one statement. The door handles it

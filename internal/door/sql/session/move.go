@@ -21,6 +21,10 @@ const moveWait = time.Minute
 
 var errMoved = sqlstate.Hinted(sqlstate.Errorf(sqlstate.Serialization, "could not serialize access, since the branch has been reset or rebased"), "Repeat the transaction.")
 
+// errMovedHalfway takes its place once a procedure has committed, since a repeat would do that part twice.
+var errMovedHalfway = sqlstate.Hinted(sqlstate.Errorf(sqlstate.Prerequisite, "the procedure was stopped after a commit, since the branch has been reset or rebased"),
+	"A rebase keeps what it had committed. Check that before calling it again.")
+
 // Follow returns what has replaced a session's branch and database, or ErrDiscarded if nothing has.
 type Follow func(ctx context.Context, owner, database *branch.View) (newOwner *branch.View, newDatabase branch.Access, err error)
 

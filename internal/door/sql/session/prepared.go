@@ -80,8 +80,12 @@ func (pl *planner) prepareUnnamed(c *call, key pool.Key) *pool.Prepared {
 func (pl *planner) prepareAgain(c *call, key pool.Key) *pool.Prepared {
 	p, st := pl.pipe, c.statement
 	prepared := p.parseNamed(key, c)
+	if p.drain() && st.rehomed && differInUsersTypes(prepared.Types, st.origin.Types) {
+		st.origin = &pool.Prepared{Types: prepared.Types, Columns: st.origin.Columns}
+		st.rehomed = false
+	}
 	switch {
-	case !p.drain():
+	case p.failed():
 	case prepared.Types != st.origin.Types && st.types != st.origin.Types:
 		st.types, key.Types = st.origin.Types, st.origin.Types
 		return pl.prepareAgain(c, key)
@@ -89,4 +93,18 @@ func (pl *planner) prepareAgain(c *call, key pool.Key) *pool.Prepared {
 		p.fail(errResultChanged)
 	}
 	return prepared
+}
+
+// differInUsersTypes reports whether two lists of OIDs differ, and only where neither has a type of PostgreSQL's own.
+func differInUsersTypes(a, b string) bool {
+	const firstUsers = "\x00\x00\x40\x00" // 16384
+	if len(a) != len(b) {
+		return false
+	}
+	for i := 0; i < len(a); i += 4 {
+		if x, y := a[i:i+4], b[i:i+4]; x != y && min(x, y) < firstUsers {
+			return false
+		}
+	}
+	return a != b
 }

@@ -27,6 +27,9 @@ func (s *Session) rehome(view *branch.View) error {
 		p.release(true)
 	}
 	opened.Succeed(p.branch)
+	for _, entry := range s.planner.statements.entries {
+		entry.value.rehomed = true
+	}
 	p.branch, p.early, p.lease.Share = opened, false, s.tenant.shareOf(home)
 	s.state.start(p, home.Keeper.Account(p))
 	p.shown.Lock()

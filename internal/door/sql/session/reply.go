@@ -306,6 +306,9 @@ func (p *pipe) report() {
 			// But nothing may invite one that would repeat what is committed, or fail in the same way.
 			if c := p.culprit; c != nil && (c.committed || c.statement.Kind == sqltext.Copy) {
 				*p.failure = said
+				if c.committed && said.Message == errMoved.Message {
+					p.failure = response("ERROR", errMovedHalfway)
+				}
 			}
 		}
 		p.translate(p.culprit, p.failure)

@@ -76,6 +76,9 @@ func (s *Session) run(c *call) {
 			break
 		}
 		s.transaction.rewind(g, c)
+		if c.opens && s.state.touched && s.planner.database.IsGone() && p.finish() {
+			s.state.settle() // to learn whether it has really left something there
+		}
 		s.follow()
 		if c.parse != nil {
 			s.planner.remember(c.statement) // the failure may have made the session forget it

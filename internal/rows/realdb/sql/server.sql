@@ -99,3 +99,13 @@ FROM pg_stat_activity WHERE backend_type = 'autovacuum worker' AND starts_with(d
 SELECT format('SET LOCAL lock_timeout = 100; DROP ROLE %I', rolname) FROM pg_roles r
 WHERE starts_with(rolname, $1 || '_') AND rolvaliduntil < now() AND oid NOT IN (SELECT usesysid FROM pg_stat_get_activity(NULL) WHERE usesysid IS NOT NULL)
 {{end}}
+
+{{define "mark unlogged"}}
+SET LOCAL search_path = pg_catalog, pg_temp;
+DO $$ BEGIN
+    IF EXISTS (SELECT FROM pg_class WHERE relpersistence = 'u'
+               AND CASE relkind WHEN 'r' THEN pg_relation_size(oid) > 0 WHEN 'S' THEN pg_sequence_last_value(oid) IS NOT NULL END) THEN
+        COMMENT ON DATABASE {{.Name}} IS {{.Life}};
+    END IF;
+END $$
+{{end}}

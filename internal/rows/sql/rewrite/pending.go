@@ -8,9 +8,9 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// checkSettled returns a call that fails if the transaction has put off a check of the table. See runtime_pending.sql.
+// checkSettled returns a call that fails if the transaction has put off a check of the table, or has a cursor open on it. See runtime_pending.sql.
 func checkSettled(table *schema.Table, command string) string {
-	return fmt.Sprintf("tine_run.check_settled(%d, %s, '%s')", table.OID, schema.Literal(table.Name.Name), command)
+	return fmt.Sprintf("tine_run.check_settled(%d, %d, %s, '%s')", table.OID, table.ID, schema.Literal(table.Name.Name), command)
 }
 
 // settledSteps returns such a step for each table that a change needs to be left alone.

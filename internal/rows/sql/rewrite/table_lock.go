@@ -37,8 +37,10 @@ func (t *Translation) noteLock(table *schema.Table, mode int) {
 
 // lockUnread serves a query that can match no row. The server would never run the views that take its tables' locks, but it always
 // works out an OFFSET, so the result puts them there once the query has been walked. A view must stay without, or it could not be written through.
+// No EnterSQL precedes a query of PL/pgSQL, so each gets the same, unless it has a LIMIT, which the planner would then ignore.
 func (t *Translation) lockUnread(s *pg.SelectStmt) (finish func()) {
-	if t.Site == analysis.Definition || !matchesNothing(s) {
+	unentered := t.Site == analysis.Piece && s == t.outermost && s.LimitCount == nil && s.FromClause != nil
+	if t.Site == analysis.Definition || !unentered && !matchesNothing(s) {
 		return func() {}
 	}
 	before := len(t.tablesRead)

@@ -56,6 +56,7 @@ type Translation struct {
 	clause      clause
 	namesakes   map[schema.Name]string // the aliases of tables that share a name
 	judgedLocks []*pg.RangeVar         // see judgeLocks
+	outermost   *pg.SelectStmt         // of a routine's statement
 	tablesRead  []int64                // see lockUnread
 	uses        uses
 	result      Statement

@@ -107,6 +107,7 @@ func (t *Translation) translate(statement *pg.Node) {
 func (t *Translation) inner(statement *pg.Node) {
 	t.prepare(statement)
 	t.planSets(statement)
+	t.outermost = statement.GetSelectStmt()
 	if !t.passes(statement) && !t.statement(statement) {
 		panic(unsupported("%s inside a function", commandOf(statement)))
 	}

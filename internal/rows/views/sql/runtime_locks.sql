@@ -81,9 +81,8 @@ LANGUAGE sql STABLE RETURN tine_run.field(7) <> '0' AND current_setting('transac
 -- Precedes a table's lock that only a writer may have.
 CREATE OR REPLACE FUNCTION tine_run.await_turn() RETURNS bool
 LANGUAGE sql RETURN CASE
-    WHEN current_setting('tine.ahead', true) <> '' THEN tine_run.begin_write() > 0
+    WHEN current_setting('tine.ahead', true) <> '' OR NOT tine_run.may_write() THEN tine_run.begin_write() > 0 -- which may refuse
     WHEN current_setting('tine.locks', true) <> '' THEN true
-    WHEN tine_run.field(7) = '0' THEN tine_run.begin_write() > 0 -- which refuses
     ELSE tine_run.outwait(tine_run.writers_key(tine_run.branch()), false, 'w') END;
 
 -- The number of the transaction's locks, then the tables that it holds whole, with * for all.

@@ -18,10 +18,18 @@ CREATE OR REPLACE FUNCTION tine_run.forget_pending(rules text[]) RETURNS text
 LANGUAGE sql RETURN set_config('tine.pending', coalesce((
     SELECT jsonb_object_agg(key, value)::text FROM jsonb_each_text(nullif(tine_run.recall('tine.pending'), '')::jsonb) WHERE value <> ALL (rules)), ''), true);
 
-CREATE OR REPLACE FUNCTION tine_run.check_settled(relation oid, name text, command text) RETURNS void
-LANGUAGE plpgsql AS $$
+DROP FUNCTION IF EXISTS tine_run.check_settled(oid, text, text); -- up to 0.6.0
+CREATE OR REPLACE FUNCTION tine_run.check_settled(relation oid, id int8, name text, command text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF EXISTS (SELECT FROM jsonb_object_keys(nullif(tine_run.recall('tine.pending'), '')::jsonb) key WHERE key ^@ (relation || ' ')) THEN
         RAISE 'cannot % "%" because it has pending trigger events', command, name USING ERRCODE = 'object_in_use';
+    END IF;
+    -- A query names the generated views of each table that it reads. A held cursor of an earlier transaction reads none any more.
+    IF EXISTS (SELECT FROM pg_cursors c
+               WHERE c.name <> '' AND c.creation_time >= transaction_timestamp() AND c.statement <> current_query()
+                 AND c.statement !~ '^(/\*[^*]*\*/\s*)*(INSERT|UPDATE|DELETE|DO) '
+                 AND c.statement ~ format('(FROM|JOIN|,) \(*tine_g_\w+\.(rows|probed|placed|sealed_[a-z]+)%s_', id)) THEN
+        RAISE 'cannot % "%" because it is being used by active queries in this session', command, name USING ERRCODE = 'object_in_use';
     END IF;
 END $$;

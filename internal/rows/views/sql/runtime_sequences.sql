@@ -1,6 +1,6 @@
 -- Stand-ins for nextval and its kin. See tine.position.
 
-CREATE OR REPLACE FUNCTION tine_run.position(sequence oid) RETURNS oid
+CREATE OR REPLACE FUNCTION tine_run.position_seen(sequence oid) RETURNS oid
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF NOT EXISTS (SELECT FROM tine.positions p WHERE p.sequence = $1) THEN
@@ -8,6 +8,11 @@ BEGIN
     END IF;
     RETURN tine.position(sequence, tine_run.field(3)::int8[], tine_run.field(4)::pg_snapshot[]);
 END $$;
+
+-- No snapshot hides a sequence's value, so none may hide that another session has given the branch a position.
+CREATE OR REPLACE FUNCTION tine_run.position(sequence oid) RETURNS oid
+LANGUAGE sql RETURN CASE WHEN tine_run.read_committed() OR NOT tine_run.may_write() THEN tine_run.position_seen(sequence)
+    ELSE tine_run.latest(format('SELECT tine_run.position_seen(%s::oid)', sequence))::oid END;
 
 -- For tine.annexed.
 CREATE OR REPLACE FUNCTION tine_run.annexed(sequence oid) RETURNS oid

@@ -125,13 +125,15 @@ LANGUAGE sql STRICT RETURN CASE
     WHEN CASE WHEN exclusive THEN pg_catalog.pg_advisory_unlock(key) ELSE pg_catalog.pg_advisory_unlock_shared(key) END
     THEN tine_run.note_lock(key, exclusive, -1) ELSE false END;
 
+-- A function in SQL would give NULL for void.
 CREATE OR REPLACE FUNCTION tine_run.pg_advisory_unlock_all() RETURNS void
-LANGUAGE sql BEGIN ATOMIC
-    SELECT count(tine_run.note_lock(key, exclusive, -tine_run.advisory_shed(key, exclusive)))
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM count(tine_run.note_lock(key, exclusive, -tine_run.advisory_shed(key, exclusive)))
     FROM (SELECT classid::int8 << 32 | objid::int8, mode = 'ExclusiveLock' FROM pg_catalog.pg_locks
           WHERE locktype = 'advisory' AND objsubid = 1 AND pid = pg_catalog.pg_backend_pid()) held (key, exclusive);
-    SELECT pg_catalog.pg_advisory_unlock_all();
-END;
+    PERFORM pg_catalog.pg_advisory_unlock_all();
+END $$;
 
 -- Reverses what tine_run.note_lock has told of a statement that is to be run again.
 CREATE OR REPLACE FUNCTION tine_run.advisory_undo(key int8, exclusive bool, times int) RETURNS int8

@@ -1,0 +1,27 @@
+CREATE SEQUENCE s;
+CREATE FUNCTION fmt(anyelement) RETURNS text LANGUAGE sql AS $$ SELECT 'any' $$;
+CREATE TABLE t (id int PRIMARY KEY, note text DEFAULT fmt(1));
+INSERT INTO t VALUES (1);
+-- fork
+BEGIN ISOLATION LEVEL REPEATABLE READ;
+TABLE t;
+/* @b */ SELECT setval('s', 500);
+SELECT nextval('s');
+COMMIT;
+BEGIN;
+TABLE t;
+/* @b */ CREATE TABLE other (id int);
+SELECT * FROM t WHERE id = 1;
+/* @b */ DROP TABLE other;
+INSERT INTO t VALUES (2);
+SET TRANSACTION READ ONLY;
+SELECT id FROM t FOR UPDATE;
+ROLLBACK;
+BEGIN READ ONLY;
+SELECT id FROM t WHERE id = 9 FOR UPDATE;
+ROLLBACK;
+SELECT pg_advisory_unlock_all();
+/* @refused */ CREATE FUNCTION fmt(int) RETURNS text RETURN 'int';
+CREATE FUNCTION fmt(int, int) RETURNS text RETURN 'two';
+INSERT INTO t VALUES (3) RETURNING note;
+DO $$ DECLARE r record; BEGIN FOR r IN TABLE t LOOP TRUNCATE t; END LOOP; END $$;
