@@ -9,8 +9,15 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// MayEmpty reports whether Empty can take a table.
-func MayEmpty(t *schema.Table) bool {
+// MayEmpty reports whether Empty can take a table. The rows of one to which an extension's table refers cannot be removed at all.
+func MayEmpty(c *schema.Catalog, t *schema.Table) bool {
+	for _, child := range c.Views {
+		for _, key := range child.References {
+			if key.Table == t.OID {
+				return false
+			}
+		}
+	}
 	return !t.RowSecurity && !t.HasRules && !t.Inherited && len(t.Inherits) == 0
 }
 

@@ -27,7 +27,7 @@ func (t *Translation) replaceable(relations []Relation) (tables []*schema.Table)
 				return nil
 			}
 		}
-		if table := relation.Table; relation.Partition == nil && ddl.MayEmpty(table) && !slices.Contains(tables, table) && t.branch.rewriter.isLarge(t.Context, table.ID) {
+		if table := relation.Table; relation.Partition == nil && ddl.MayEmpty(t.Catalog, table) && !slices.Contains(tables, table) && t.branch.rewriter.isLarge(t.Context, table.ID) {
 			tables = append(tables, table)
 		}
 	}

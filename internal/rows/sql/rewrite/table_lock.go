@@ -54,6 +54,7 @@ func (t *Translation) lockUnread(s *pg.SelectStmt) (finish func()) {
 		}
 		s.LimitOffset = expression("CASE WHEN (SELECT "+strings.Join(locks, " AND ")+") THEN $1 ELSE 0::pg_catalog.int8 END", cmp.Or(s.LimitOffset, expression("0")))
 		s.LimitOption = max(s.LimitOption, pg.LimitOption_LIMIT_OPTION_COUNT)
+		t.uses.token = true
 		t.result.Retryable = true // one that has waited is run again
 	}
 }
