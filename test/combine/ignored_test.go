@@ -17,7 +17,7 @@ func TestAMergeLeavesOutWhatGitIgnores(t *testing.T) {
 		touch a.o keep.o top secret x '{x,y}' 'sp ' '#c' logs/{a,b} build/{new,keep.o} src/{top,b.o,build/c} only/{a.c,b,sub/c.c,sub/d}
 		echo edit >build/forced; git -C inner init -q; touch inner/own.o`)
 	const files = `find . -name .git -prune -o -type f -printf '%P\n' | sort`
-	wanted := source.sh(`(git ls-files -co --exclude-standard | grep -v ^inner; echo inner/own.o; echo build/stale) | sort`)
+	wanted := source.sh(`(git ls-files -co --exclude-standard | grep -v ^inner; echo inner/own.o; echo build/stale; echo old/a.o) | sort`)
 	shared.Tine(t, "merge", source.Name, "--exclude", "gitignored")
 	require.Equal(t, wanted, target.sh(files))
 	require.Equal(t, "edit\n", target.sh(`cat build/forced`))
@@ -27,6 +27,38 @@ func TestAMergeLeavesOutWhatGitIgnores(t *testing.T) {
 	back := target.merge(api.MergeRequest{Into: source.Name})
 	require.Len(t, back.Conflicts, 1)
 	require.True(t, target.merge(api.MergeRequest{Into: source.Name, Exclude: []api.Exclusion{api.GitIgnored}}).Landed)
+}
+
+func TestLeavingOutWhatGitIgnoresRemovesNoneOfIt(t *testing.T) {
+	for _, c := range []struct{ name, ours, want string }{
+		{"with its directory", `git rm -qr api; rm -r api`, "api/.env api/up/1 own/.gitignore own/data"},
+		{"with its patterns", `git clean -qfdx; git rm -q .gitignore`, "api/.env api/app api/up/1 own/.gitignore own/data"},
+		{"with its repository", `rm -rf .git .gitignore *`, "api/.env api/up/1 own/.gitignore own/data"},
+		{"by a rename", `git mv api server; mv own other`, "api/.env api/up/1 own/.gitignore own/data server/app"},
+		{"but for a source that was copied there", `cp api/app api/up/; git rm -q api/app`, "api/.env api/up/1 own/.gitignore own/data"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			target := onMain(t).fork()
+			target.sh(`git init -q; mkdir -p api/up own; printf '.env\nup/\n' >.gitignore; echo '*' >own/.gitignore
+				for f in api/{app,.env,up/1} own/data; do echo $f >$f; done; save first`)
+			source := target.fork()
+			source.sh(c.ours)
+			require.Empty(t, source.merge(api.MergeRequest{Exclude: []api.Exclusion{api.GitIgnored}}).Conflicts)
+			require.Equal(t, c.want+"\n", target.sh(`find * -type f | LC_ALL=C sort | xargs`))
+		})
+	}
+}
+
+func TestAnIgnoredDirectoryLandsOnceGitTracksIt(t *testing.T) {
+	target := onMain(t).fork()
+	target.sh(`git init -q; echo vendor/ >.gitignore; save first`)
+	source := target.fork()
+	for _, turn := range []string{`mkdir -p vendor/lib; echo a >vendor/lib/a; echo b >vendor/b`, `git add -f vendor/lib; save second`} {
+		source.sh(turn)
+		require.Empty(t, source.merge(api.MergeRequest{Exclude: []api.Exclusion{api.GitIgnored}}).Conflicts)
+	}
+	require.Equal(t, "vendor/lib/a\n", target.sh(`git status -s; find * -type f`))
 }
 
 func TestADiffListsOnlyWhatDiffers(t *testing.T) {

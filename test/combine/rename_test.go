@@ -34,6 +34,11 @@ func TestTwoRenamesOfOneFileConflict(t *testing.T) {
 		{"a directory", `mv d a`, `mv d b`, "d"},
 		{"an empty directory", `mv empty a`, `mv empty b`, "empty"},
 		{"inside one new directory", `mv d a; mv a/g a/one`, `mv d a; mv a/g a/two`, "d/g"},
+		{"by copies", `cp f a; rm f`, `cp f b; rm f`, "f"},
+		{"removed by the target", `rm f`, `mv f b`, "f"},
+		{"removed by the source", `mv f a`, `rm f`, "f"},
+		{"a directory that the target removed", `rm -r d`, `mv d b`, "d"},
+		{"a directory that the source removed", `mv d a`, `rm -r d`, "d"},
 		{"both of its names", `mv k1 a1; mv k2 a2`, `mv k1 b1; mv k2 b2`, "k1"},
 	} {
 		for _, side := range []branch.Side{branch.Ours, branch.Theirs} {
@@ -96,7 +101,8 @@ func TestRenamesThatAgreeMerge(t *testing.T) {
 		{"equal", renamable, `mv f a; mv d b`, `mv f a; mv d b`, `test -f a -a -f b/e/h`},
 		{"equal, with hard links", renamable, `mv k1 a`, `mv k1 a`, `test a -ef k2`},
 		{"one hard link goes", renamable, `rm k1`, `rm k1`, `test -f k2`},
-		{"different files", renamable, `mv f a; rm blank`, `rm f; mv blank b`, `test -f a -a -f b`},
+		{"different files", renamable, `mv f a; rm link`, `rm link; mv blank b`, `test -f a -a -f b`},
+		{"equal, by a copy", renamable, `mv f a; mv d b`, `cp f a; cp -r d b; rm -r f d`, `test -f a -a -f b/e/h`},
 		{"a copy", renamable, `mv f a`, `mv f a; cp a b`, `test -f a -a -f b`},
 		{"git's own", repository + `echo x >.git/note`, `mv .git/note .git/a`, `mv .git/note .git/b`, `git fsck`},
 	} {
@@ -107,4 +113,52 @@ func TestRenamesThatAgreeMerge(t *testing.T) {
 			target.sh(c.check)
 		})
 	}
+}
+
+// settle merges, and takes one side of each conflict until none is left. It returns how many times it was refused.
+func (d *desk) settle(request api.MergeRequest, side branch.Side) (refusals int) {
+	d.t.Helper()
+	for reply := d.merge(request); !reply.Landed; reply = d.merge(request) {
+		refusals++
+		require.Less(d.t, refusals, 5, "%s", reply.Conflicts)
+		for _, conflict := range reply.Conflicts {
+			request.Choices = append(request.Choices, api.Choice{Conflict: conflict.ID, Take: side})
+		}
+	}
+	return refusals
+}
+
+func TestNoOptionLandsHalfOfARename(t *testing.T) {
+	for _, c := range []struct {
+		name, theirs, ours, excluded string
+		refusals                     int
+	}{
+		{"into a directory that is gone", `rmdir empty`, `mv f empty/`, "", 1},
+		{"a directory into one that is gone", `rmdir empty`, `mv d empty/; sed -i s/g/G/ empty/d/g`, "", 1},
+		{"a link into one that is gone", `rmdir empty`, `mv link k1 empty/`, "", 1},
+		{"onto a new file", `echo new >a`, `mv f a`, "", 1},
+		{"onto a new file, by a copy", `echo new >a`, `cp f a; rm f`, "", 2},
+		{"in a chain", `echo new >a`, `mv f a; mv d/g f`, "", 2},
+		{"of an edited file", `echo more >>f`, `mv f a`, "", 1},
+		{"of a file that both edited", `echo more >>f`, `mv f a; echo other >>a`, "", 2},
+		{"into an excluded directory", `:`, `mv f d empty/`, "empty", 1},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			target, source := winners(t, renamable, c.theirs, c.ours)
+			const state = listAll + `; grep -r . | sort`
+			before, request := target.sh(state), api.MergeRequest{}
+			if c.excluded != "" {
+				request.Exclude = []api.Exclusion{{Store: branch.Files, Name: target.area + "/" + c.excluded}}
+			}
+			require.Equal(t, c.refusals, source.settle(request, branch.Theirs))
+			require.Equal(t, before, target.sh(state))
+		})
+	}
+}
+
+func TestWhatMovesOutOfSightCanStillLand(t *testing.T) {
+	target, source := winners(t, `echo f >f; echo g >g`, `:`, `sed -i.bak s/f/saved/ f; mv g g.bak`)
+	require.Equal(t, 1, source.settle(api.MergeRequest{Exclude: []api.Exclusion{{Store: branch.Files, Name: "*.bak"}}}, branch.Ours))
+	require.Equal(t, "f:saved\n", target.sh(`grep -r .`))
 }

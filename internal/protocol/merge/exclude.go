@@ -9,12 +9,14 @@ import (
 	"github.com/bmatcuk/doublestar/v4"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
 )
 
 // An exclusion of files or objects is taken both literally and as a glob, so a
 // name that holds a bracket needs no escaping. A glob with no slash matches at
 // any depth, as in .gitignore. A literal name counts from the root.
+// So does any other glob, and one that ends in a slash matches only directories.
 
 // exclude drops the records that the exclusions name. It refuses an exclusion that
 // leaves nothing out and looks like a mistake, since that would land what was meant to stay.
@@ -25,7 +27,7 @@ func (s Space) exclude(records []index.Record, exclusions []branch.Exclusion) ([
 			continue
 		}
 		excludes := s.excluder(x.Name)
-		excluded := func(r index.Record) bool { return excludes(r.Key) }
+		excluded := func(r index.Record) bool { return excludes(r.Key, isDir(r.Entry)) }
 		if slices.ContainsFunc(records, excluded) {
 			kept = slices.DeleteFunc(kept, excluded)
 		} else if err := s.checkIdle(records, x.Name); err != nil {
@@ -36,12 +38,51 @@ func (s Space) exclude(records []index.Record, exclusions []branch.Exclusion) ([
 }
 
 // excluder returns a test for the keys that an exclusion names.
-func (s Space) excluder(exclusion string) func(key string) bool {
+func (s Space) excluder(exclusion string) func(key string, isDir bool) bool {
 	glob := globOf(exclusion)
-	return func(key string) bool {
+	return func(key string, isDir bool) bool {
 		name := s.name(key)
-		return s.under(name, exclusion) || glob != "" && underGlob(name, glob)
+		return s.under(name, exclusion) || glob != "" && underGlob(matchable(name, isDir, exclusion), glob)
 	}
+}
+
+// excludes reports whether the plan names a file, given what either side has there.
+func (j *joiner) excludes(key string, entry *index.Entry) bool {
+	return slices.ContainsFunc(j.plan.Options.Exclude, func(x branch.Exclusion) bool {
+		return x.Store == branch.Files && j.space.excluder(x.Name)(key, isDir(entry))
+	})
+}
+
+// spareDirectories keeps two kinds that the source has removed, which only the target can tell: those that an exclusion names as
+// directories, and those that hold nothing but what git ignores, and so stay after a pull too.
+func (j *joiner) spareDirectories() {
+	if j.plan.Options.Exclude == nil {
+		return
+	}
+	spared := map[string]bool{}
+	for _, ours := range slices.Backward(j.news) { // a directory's key precedes those of its entries
+		if record, lands := j.landing[ours.Key]; !lands || record.Entry != nil || !isDir(j.theirs(ours.Key)) {
+			continue
+		}
+		var holds, strands bool
+		tree.Walk(j.txn, tree.Path(ours.Key), func(below index.Record) bool {
+			if tree.Mergeable(below.Key) && j.merged(below.Key) != nil {
+				holds, strands = true, strands || !j.ignored[below.Key] && !spared[below.Key]
+			}
+			return false
+		})
+		if spared[ours.Key] = holds && !strands; spared[ours.Key] || j.excludes(ours.Key, j.theirs(ours.Key)) {
+			delete(j.landing, ours.Key)
+		}
+	}
+}
+
+// matchable returns the part of a name that an exclusion may match.
+func matchable(name string, isDir bool, exclusion string) string {
+	if isDir || !strings.HasSuffix(exclusion, "/") {
+		return name
+	}
+	return name[:max(0, strings.LastIndexByte(name, '/'))]
 }
 
 // checkIdle judges an exclusion that matches none of the records.
@@ -57,7 +98,7 @@ func (s Space) checkIdle(records []index.Record, exclusion string) error {
 		return nil
 	}
 	for _, record := range records {
-		if name := s.name(record.Key); record.Entry != nil && underGlob(name, "**/"+bare) {
+		if name := s.name(record.Key); record.Entry != nil && underGlob(matchable(name, isDir(record.Entry), exclusion), "**/"+bare) {
 			return branch.ErrInvalid.Withf("the exclusion %q counts from the root, and would let %q land; write %q for any depth, or %q for the root alone",
 				exclusion, name, "**/"+exclusion, "./"+exclusion)
 		}
@@ -90,7 +131,7 @@ func underGlob(name, glob string) bool {
 		}
 		name = name[:slash]
 	}
-	return true
+	return name != ""
 }
 
 func underPath(name, dir string) bool {

@@ -3,6 +3,7 @@ package merge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -14,51 +15,109 @@ import (
 	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
 )
 
-// ignorer finds the files that git ignores in a merge's source. It asks the base too, since the source has no trace of what it removed.
+// ignorer finds the files that git ignores in one tree.
 type ignorer struct {
-	space      Space
-	ours, base index.Reader
-	dirs       map[string]*ignoreScope
-	err        error // the first
+	space Space
+	side  index.Reader
+	dirs  map[string]*ignoreScope
+	err   error // the first
 }
 
 // ignoreScope is what applies to the names in one directory.
 type ignoreScope struct {
 	patterns gitrepo.Ignores
-	root     string               // of the working tree
-	indexes  []*gitrepo.IndexFile // of that, on either side
-	ignored  bool                 // the directory itself is
+	root     string             // of the working tree
+	index    *gitrepo.IndexFile // of that, if it has one
+	ignored  bool               // the directory itself is
 }
 
-// withoutIgnored takes from some of the source's versions those that git ignores, if the plan leaves them out.
-func (m *Merger) withoutIgnored(ctx context.Context, plan *branch.Merge, space Space, news []index.Record) (kept []index.Record, _ error) {
-	if space.id != index.Files || len(news) == 0 || !slices.Contains(plan.Options.Exclude, branch.GitIgnored) {
-		return news, nil
-	}
-	err := m.Index.ReadCut(ctx, plan.Source, plan.Layers[0], func(ours index.Reader) error {
-		return m.Index.ReadCut(ctx, plan.Base.View, plan.Base.Cut, func(base index.Reader) error {
-			g := ignorer{space: space, ours: ours, base: base, dirs: map[string]*ignoreScope{}}
-			kept = slices.DeleteFunc(slices.Clone(news), func(r index.Record) bool { return g.ignores(ctx, tree.Path(r.Key)) })
-			return g.err
+// askGit gives a function the ignorers of a plan's source and base.
+func (m *Merger) askGit(ctx context.Context, plan *branch.Merge, space Space, ask func(ours, base *ignorer)) error {
+	return m.Index.ReadCut(ctx, plan.Source, plan.Layers[0], func(source index.Reader) error {
+		return m.Index.ReadCut(ctx, plan.Base.View, plan.Base.Cut, func(earlier index.Reader) error {
+			ours := &ignorer{space: space, side: source, dirs: map[string]*ignoreScope{}}
+			base := &ignorer{space: space, side: earlier, dirs: map[string]*ignoreScope{}}
+			ask(ours, base)
+			return cmp.Or(ours.err, base.err)
 		})
 	})
-	return kept, err
 }
 
-func (g *ignorer) ignores(ctx context.Context, path string) bool {
+// dropIgnored takes from an offer's news those that git ignores. The source has no trace of what it has removed, and
+// may have removed the patterns too. So a removal is also left out if git ignored the file in the base.
+func (m *Merger) dropIgnored(ctx context.Context, plan *branch.Merge, space Space, o *offer) error {
+	err := m.askGit(ctx, plan, space, func(ours, base *ignorer) {
+		o.ignored, o.tracked = map[string]bool{}, map[string]bool{}
+		for _, record := range o.news {
+			path, removed := tree.Path(record.Key), record.Entry == nil
+			dir := isDir(record.Entry) || removed && isDir(base.side.Get(index.Files, record.Key).Entry)
+			matches := ours.matches(ctx, path, dir) || removed && base.matches(ctx, path, dir)
+			o.ignored[record.Key] = matches && !ours.tracks(ctx, path) && !base.tracks(ctx, path)
+			o.tracked[record.Key] = removed && base.tracks(ctx, path)
+		}
+	})
+	o.news = slices.DeleteFunc(o.news, func(record index.Record) bool { return o.ignored[record.Key] })
+	return err
+}
+
+// withNewlyTracked adds to the source's changes the files that git ignored in the base and tracks now. An earlier
+// merge may have left them out, and git add does not write them. Their pasts tell whether the target has them.
+func (m *Merger) withNewlyTracked(ctx context.Context, plan *branch.Merge, space Space, changes []index.Record) ([]index.Record, error) {
+	var roots []string
+	offered := map[string]bool{}
+	for _, record := range changes {
+		offered[record.Key] = true
+		if dir, inside := splitGit(tree.Path(record.Key)); inside == "index" {
+			roots = append(roots, tree.Path(parentKey(tree.Key(dir))))
+		}
+	}
+	if roots == nil || plan.Undo != nil || plan.Offered == nil {
+		return changes, nil
+	}
+	var more []index.Record
+	err := m.askGit(ctx, plan, space, func(ours, base *ignorer) {
+		more = nil
+		for _, root := range roots {
+			x := ours.scope(ctx, root).index
+			for i := 0; x != nil && i < len(x.Entries); i++ {
+				for path := filewire.Join(root, x.Entries[i].Name); len(path) > len(root) && !base.tracks(ctx, path); path, _ = filewire.Split(path) {
+					if offered[tree.Key(path)] {
+						continue
+					} else if record := ours.side.Get(index.Files, tree.Key(path)); record.Entry != nil && base.matches(ctx, path, isDir(record.Entry)) {
+						more = append(more, record)
+					}
+				}
+			}
+		}
+	})
+	if errors.Is(err, branch.ErrInvalid) { // git's files cannot be read, so it tracks nothing
+		return changes, nil
+	}
+	return nearest(append(changes, more...)), err
+}
+
+// matches reports whether git would ignore a path, unless it tracked it.
+func (g *ignorer) matches(ctx context.Context, path string, isDir bool) bool {
+	dir, name := filewire.Split(path)
+	scope := g.scope(ctx, dir)
+	return path != "" && (scope.ignored || name != ".git" && scope.patterns.Match(path, isDir))
+}
+
+// tracks reports whether git tracks a path, or any below it.
+func (g *ignorer) tracks(ctx context.Context, path string) bool {
 	dir, _ := filewire.Split(path)
 	scope := g.scope(ctx, dir)
-	return path != "" && g.matches(scope, path) && !slices.ContainsFunc(scope.indexes, func(x *gitrepo.IndexFile) bool {
-		return x.Tracks(strings.TrimPrefix(path[len(scope.root):], "/"))
-	})
+	return scope.index != nil && scope.index.Tracks(scope.inside(path))
 }
 
-// matches is for a path in the scope's directory. What goes because that directory goes is not ignored, or it would be left with none.
-func (g *ignorer) matches(scope *ignoreScope, path string) bool {
-	dir, name := filewire.Split(path)
-	entry := cmp.Or(g.ours.Get(index.Files, tree.Key(path)).Entry, g.base.Get(index.Files, tree.Key(path)).Entry)
-	stays := dir == "" || isDir(g.ours.Get(index.Files, tree.Key(dir)).Entry)
-	return scope.ignored || stays && name != ".git" && scope.patterns.Match(path, isDir(entry))
+func (s *ignoreScope) inside(path string) string { return strings.TrimPrefix(path[len(s.root):], "/") }
+
+// hasSubmodule reports whether the index has a directory itself.
+func (s *ignoreScope) hasSubmodule(dir string) (has bool) {
+	if s.index != nil {
+		_, has = s.index.Find(s.inside(dir))
+	}
+	return has
 }
 
 func (g *ignorer) scope(ctx context.Context, dir string) *ignoreScope {
@@ -69,41 +128,40 @@ func (g *ignorer) scope(ctx context.Context, dir string) *ignoreScope {
 	parent, name := filewire.Split(dir)
 	if dir != "" {
 		*scope = *g.scope(ctx, parent)
-		scope.ignored = g.matches(scope, dir)
+		scope.ignored = g.matches(ctx, dir, true)
 	}
 	g.dirs[dir] = scope
-	if scope.ignored || name == ".git" {
+	if scope.ignored && !scope.hasSubmodule(dir) || name == ".git" {
 		scope.patterns = nil
 		return scope
 	}
-	gitDir, err := g.space.gitDirOf(ctx, g.ours, dir)
+	gitDir, err := g.space.gitDirOf(ctx, g.side, dir)
 	g.err = cmp.Or(g.err, err)
 	if gitDir != "" {
-		*scope = ignoreScope{root: dir, patterns: gitrepo.Ignores{}.With(dir, g.read(ctx, g.ours, gitDir+"/info/exclude", combine.MaxText))}
-		scope.indexes = slices.Concat(g.index(ctx, g.ours, gitDir), g.index(ctx, g.base, gitDir))
+		*scope = ignoreScope{root: dir, index: g.index(ctx, gitDir)}
+		scope.patterns = scope.patterns.With(dir, g.read(ctx, gitDir+"/info/exclude", combine.MaxText))
 	}
-	scope.patterns = scope.patterns.With(dir, g.read(ctx, g.ours, filewire.Join(dir, ".gitignore"), combine.MaxText))
+	scope.patterns = scope.patterns.With(dir, g.read(ctx, filewire.Join(dir, ".gitignore"), combine.MaxText))
 	return scope
 }
 
 // index returns that of a git directory, if it has one.
-func (g *ignorer) index(ctx context.Context, side index.Reader, gitDir string) []*gitrepo.IndexFile {
-	contents := g.read(ctx, side, gitDir+"/index", gitrepo.MaxIndex)
+func (g *ignorer) index(ctx context.Context, gitDir string) *gitrepo.IndexFile {
+	contents := g.read(ctx, gitDir+"/index", gitrepo.MaxIndex)
 	if contents == nil {
 		return nil
 	}
-	dir := tree.NewFS(ctx, side, g.space.blobs, gitDir)
+	dir := tree.NewFS(ctx, g.side, g.space.blobs, gitDir)
 	x, err := gitrepo.ReadIndex(contents, dir)
 	if err != nil {
 		g.err = cmp.Or(g.err, dir.Err(), cannotIgnore(gitDir+"/index", err.Error()))
-		return nil
 	}
-	return []*gitrepo.IndexFile{x}
+	return x
 }
 
 // read returns nil if there is no regular file at a path.
-func (g *ignorer) read(ctx context.Context, side index.Reader, path string, limit int64) []byte {
-	file := side.Get(index.Files, tree.Key(path)).Entry
+func (g *ignorer) read(ctx context.Context, path string, limit int64) []byte {
+	file := g.side.Get(index.Files, tree.Key(path)).Entry
 	if !isRegular(file) {
 		return nil
 	} else if file.Size > limit {

@@ -38,6 +38,7 @@ var (
 // a side's undoing of that change would go unseen. So a key is settled only if every base gives one result.
 type joiner struct {
 	*Merger
+	offer
 	txn   index.Txn
 	plan  *branch.Merge
 	space Space
@@ -51,7 +52,8 @@ type joiner struct {
 	size      int                     // of made
 	staged    map[*index.Entry]string // the digests of the git indexes that have been read
 
-	repositories map[string]bool // the git directories that have been joined or refused
+	repositories map[string]bool        // the git directories that have been joined or refused
+	decided      map[string]branch.Side // the keys that choices for renames, or for the tree's shape, have settled
 }
 
 // joinedText is what came of joining a key's lines with one version of the target's.
@@ -69,46 +71,20 @@ type outcome struct {
 	contested []index.Record // ours, for each of the conflicts
 	made      map[string][]byte
 	misfits   map[string]misfit
+	decided   map[string]branch.Side // as in joiner
 }
 
 // settle takes from the outcome each conflict that is none, and with Combine each that can be joined.
-func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, pasts *pasts, keys map[string]*judged, o *outcome) (err error) {
-	if len(news) == 0 {
+func (m *Merger) settle(ctx context.Context, txn index.Txn, offer offer, pasts *pasts, keys map[string]*judged, o *outcome) error {
+	if len(offer.news) == 0 {
 		return nil
 	}
-	j := &joiner{
-		Merger: m, txn: txn, plan: plan, space: space, pasts: pasts, keys: keys, repositories: map[string]bool{},
-		landing: map[string]index.Record{}, conflicts: map[string]branch.Conflict{}, made: map[string][]byte{}, staged: map[*index.Entry]string{},
+	j := &joiner{Merger: m, offer: offer, txn: txn, plan: pasts.plan, space: pasts.space, pasts: pasts, keys: keys, staged: map[*index.Entry]string{}}
+	misfits, err := j.join(ctx, o)
+	if err != nil {
+		return err
 	}
-	for _, record := range o.landing {
-		j.landing[record.Key] = record
-	}
-	for i, ours := range o.contested {
-		conflict := o.Conflicts[i]
-		settled, err := j.settleKey(ctx, ours, keys[ours.Key].bases, &conflict)
-		if err != nil {
-			return err
-		} else if !settled {
-			j.conflicts[ours.Key] = conflict
-		}
-	}
-	if space.id == index.Files && !plan.Tangled {
-		if err := j.joinRepositories(ctx, news); err != nil {
-			return err
-		}
-	}
-	*o = outcome{Staging: branch.Staging{Joined: j.joined[:min(len(j.joined), branch.MaxConflicts)]}, made: j.made}
-	if space.id == index.Files {
-		if err := j.traceRenames(ctx, news); err != nil {
-			return err
-		}
-		if err := j.guardObjects(ctx); err != nil {
-			return err
-		}
-		if o.misfits, err = j.reshape(ctx); err != nil {
-			return err
-		}
-	}
+	*o = outcome{Staging: branch.Staging{Joined: j.joined[:min(len(j.joined), branch.MaxConflicts)]}, made: j.made, misfits: misfits, decided: j.decided}
 	for _, key := range slices.Sorted(maps.Keys(j.conflicts)) {
 		o.Conflicts = append(o.Conflicts, j.conflicts[key])
 	}
@@ -119,6 +95,40 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, 
 		}
 	}
 	return nil
+}
+
+// join begins afresh from what the rule has made of each key. It returns the misfits that remain.
+func (j *joiner) join(ctx context.Context, o *outcome) (map[string]misfit, error) {
+	j.landing, j.conflicts, j.joined = map[string]index.Record{}, map[string]branch.Conflict{}, nil
+	j.made, j.size, j.repositories, j.decided = map[string][]byte{}, 0, map[string]bool{}, map[string]branch.Side{}
+	for _, record := range o.landing {
+		j.landing[record.Key] = record
+	}
+	for i, ours := range o.contested {
+		conflict := o.Conflicts[i]
+		settled, err := j.settleKey(ctx, ours, j.keys[ours.Key].bases, &conflict)
+		if err != nil {
+			return nil, err
+		} else if !settled {
+			j.conflicts[ours.Key] = conflict
+		}
+	}
+	if j.space.id != index.Files {
+		return nil, nil
+	}
+	if !j.plan.Tangled {
+		if err := j.joinRepositories(ctx, j.news); err != nil {
+			return nil, err
+		}
+	}
+	if err := j.traceRenames(ctx); err != nil {
+		return nil, err
+	}
+	if err := j.guardObjects(ctx); err != nil {
+		return nil, err
+	}
+	j.spareDirectories()
+	return j.reshape(ctx)
 }
 
 func (j *joiner) theirs(key string) *index.Entry { return j.txn.Get(j.space.id, key).Entry }
@@ -268,7 +278,20 @@ func (j *joiner) chosen(key string) branch.Side {
 	if _, refused := j.conflicts[key]; refused {
 		return branch.Theirs
 	}
-	return j.choice(branch.ConflictID(j.space.store, "", j.space.name(key), fmt.Sprint(j.txn.Get(j.space.id, key).Stamp)))
+	return j.sideAt(key)
+}
+
+// sideAt returns the side that a choice has taken at a key, or "".
+func (j *joiner) sideAt(key string) branch.Side {
+	if j.plan.Options.Choices == nil {
+		return ""
+	}
+	return cmp.Or(j.decided[key], j.choice(j.conflictID(key)))
+}
+
+// conflictID is that of a conflict between the two sides' versions of a key.
+func (j *joiner) conflictID(key string) string {
+	return branch.ConflictID(j.space.store, "", j.space.name(key), fmt.Sprint(j.txn.Get(j.space.id, key).Stamp))
 }
 
 func (j *joiner) choice(conflict string) (side branch.Side) {

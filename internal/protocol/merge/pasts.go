@@ -244,7 +244,7 @@ func (p *pasts) store(txn index.Txn, news []index.Record, keys map[string]*judge
 		}
 		record := cmp.Or(k.record, k.Record(outcome, k.forgets))
 		if record == nil || k.postponed && !lands {
-			o.LeftOut = o.LeftOut || k.verdict == ancestry.Land && isRegular(ours.Entry)
+			o.LeftOut = o.LeftOut || k.verdict == ancestry.Land && (isRegular(ours.Entry) || o.decided[ours.Key] == branch.Theirs)
 			continue
 		}
 		// A choice is the target's own write, so that no receipt for the version which it kept withholds it.

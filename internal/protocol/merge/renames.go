@@ -1,14 +1,12 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"path"
 	"slices"
 
-	"github.com/tinedb/tine/internal/base/codec"
-	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/branch/ancestry"
 	"github.com/tinedb/tine/internal/files/tree"
@@ -16,110 +14,96 @@ import (
 	"github.com/tinedb/tine/internal/index"
 )
 
-// By paths alone, two renames of one file are two equal removals and two additions, and both copies would land.
-// So where both sides have taken a file from its path, it is looked for among what each has written.
+// By paths alone, a rename is a removal and an addition. If the other side has renamed the file too, both copies would land, and if it
+// has removed the file, that would be undone. So where both sides have taken a file from its path, it is looked for among what each has written.
 
 // move is a file or directory that neither side has where the base has it.
 type move struct {
 	base         index.Record
 	ours, theirs []string // the keys at which only that side has it
+	removed      bool     // one side has it nowhere, and has nothing in its place
 	inner        []*move  // of a directory: the entries that went with it on both sides
 }
 
-// moves finds them by what a rename leaves alone. A merge gives a file a new inode number, but not new extents.
-type moves struct {
-	all       []*move // shortest path first, so a directory precedes its entries
-	byInode   map[uint64]*move
-	byExtents map[string]*move
-}
-
-// maxDerived is how many moves are also tried against each derived inode number, which takes a hash for every pair.
-const maxDerived = 64
-
-func (ms moves) of(entry *index.Entry) *move {
-	if entry == nil {
-		return nil
-	} else if m := ms.byInode[entry.Inode]; m != nil {
-		return m
-	} else if m := ms.byExtents[extentsOf(entry)]; m != nil {
-		return m
-	}
-	for _, m := range ms.all[:min(len(ms.all), maxDerived)] {
-		if filewire.Derived(entry.Inode, m.base.Entry.Inode, tree.Path(m.base.Key)) {
-			return m
-		}
-	}
-	return nil
-}
-
-func extentsOf(entry *index.Entry) string { return string(codec.Marshal(entry.Extents)) }
-
 // findMoves returns the base's files at the keys that both sides have emptied, or one has and the other has given to another file.
-// Git's own mean nothing one at a time.
-func (j *joiner) findMoves(ctx context.Context, news []index.Record) (moves, error) {
-	both := slices.DeleteFunc(slices.Clone(news), func(ours index.Record) bool {
-		if j.keys[ours.Key].verdict != ancestry.Conflict {
-			return true
-		}
-		dir, _ := splitGit(tree.Path(ours.Key))
-		bare, _ := j.gitDir(tree.Path(ours.Key))
-		return dir != "" || bare != ""
+// A directory precedes its entries.
+func (j *joiner) findMoves(ctx context.Context) (*tracer, error) {
+	both := slices.DeleteFunc(slices.Clone(j.news), func(ours index.Record) bool {
+		return j.keys[ours.Key].verdict != ancestry.Conflict || j.isGits(ours.Key)
 	})
 	slices.SortFunc(both, func(a, b index.Record) int { return len(a.Key) - len(b.Key) })
 	bases, err := j.read(ctx, j.plan.Base, j.space, both)
-	ms := moves{byInode: map[uint64]*move{}, byExtents: map[string]*move{}}
+	moved := newTracer(j.space)
 	for i, base := range bases {
-		stays := func(e *index.Entry) bool {
-			return e != nil && (e.Inode == base.Entry.Inode || filewire.Derived(e.Inode, base.Entry.Inode, tree.Path(base.Key)) || sameContents(e, base.Entry))
-		}
-		if base.Entry == nil || ms.byInode[base.Entry.Inode] != nil || stays(both[i].Entry) || stays(j.theirs(base.Key)) {
-			continue
-		}
-		if isRegular(both[i].Entry) && isRegular(j.theirs(base.Key)) { // each has saved it, and the other names are backups
-			continue
-		}
-		m := &move{base: base}
-		ms.all, ms.byInode[base.Entry.Inode] = append(ms.all, m), m
-		if slices.ContainsFunc(base.Entry.Extents, func(e blob.Extent) bool { return !e.Hole() }) {
-			ms.byExtents[extentsOf(base.Entry)] = m
+		ours, theirs := both[i].Entry, j.theirs(both[i].Key)
+		saved := isRegular(ours) && isRegular(theirs) // by each, and the other names are backups
+		if base.Entry != nil && !stays(base, ours) && !stays(base, theirs) && !saved {
+			moved.add(base)
 		}
 	}
-	return ms, err
+	return moved, err
 }
 
-// traceRenames makes a conflict of each file that the two sides have renamed differently, or carries out the choice for it.
-func (j *joiner) traceRenames(ctx context.Context, news []index.Record) error {
-	ms, err := j.findMoves(ctx, news)
-	if err != nil || len(ms.all) == 0 {
-		return err
-	}
-	renamed, written := false, map[string]bool{}
-	for _, ours := range news {
-		m := ms.of(ours.Entry)
-		written[ours.Key] = ours.Entry != nil
-		if _, lands := j.landing[ours.Key]; m != nil && lands && !j.unmoved(ms, m, ours) {
-			m.ours, renamed = append(m.ours, ours.Key), true
+// whereabouts returns, by the old key of each moved file, the keys of those records that have it. Equal contents count
+// only for a file that is not found otherwise.
+func whereabouts(ctx context.Context, moved *tracer, records []index.Record) (map[string][]string, error) {
+	found := map[string][]string{}
+	var others []index.Record
+	for _, record := range records {
+		if old := moved.identify(record.Entry); old != "" {
+			found[old] = append(found[old], record.Key)
+		} else {
+			others = append(others, record)
 		}
 	}
-	if !renamed {
-		return nil
+	for _, record := range others {
+		if len(found) == len(moved.all) {
+			break
+		}
+		equal, err := moved.equals(ctx, record)
+		if err != nil {
+			return nil, err
+		} else if i := slices.IndexFunc(equal, func(old string) bool { return found[old] == nil }); i >= 0 {
+			found[equal[i]] = []string{record.Key}
+		}
+	}
+	return found, nil
+}
+
+// traceRenames makes a conflict of each file that one side has renamed and the other has renamed differently or removed, or carries out the choice for it.
+func (j *joiner) traceRenames(ctx context.Context) error {
+	moved, err := j.findMoves(ctx)
+	if err != nil || len(moved.all) == 0 {
+		return err
+	}
+	offered, written := slices.Concat(j.news, j.leftOut), map[string]bool{}
+	for _, record := range offered {
+		written[record.Key] = record.Entry != nil
+	}
+	ours, err := whereabouts(ctx, moved, offered)
+	if err != nil {
+		return err
 	}
 	unseen, err := j.unseenFiles(ctx, j.plan)
 	if err != nil {
 		return err
 	}
-	for _, key := range slices.Sorted(maps.Keys(unseen)) {
-		if later := unseen[key].Entry; written[key] || later != nil && ms.of(later) == nil {
-			continue
-		}
-		if m := ms.of(j.merged(key)); m != nil {
-			m.theirs = append(m.theirs, key)
-		}
+	theirs, err := whereabouts(ctx, moved, unseen)
+	if err != nil {
+		return err
 	}
-	for _, m := range ms.all {
-		m.ours, m.theirs = j.successors(m, m.ours), j.successors(m, m.theirs)
+	var all []*move
+	for _, base := range moved.all {
+		m := &move{base: base}
+		m.removed = ours[base.Key] == nil && !written[base.Key] || theirs[base.Key] == nil && j.theirs(base.Key) == nil
+		m.ours = j.successors(m, slices.DeleteFunc(ours[base.Key], func(key string) bool { return !j.arrivesAt(key, moved, base.Key) }))
+		m.theirs = j.successors(m, slices.DeleteFunc(theirs[base.Key], func(key string) bool {
+			_, replaced := j.landing[key]
+			return written[key] || replaced || j.theirs(key) == nil
+		}))
+		all = append(all, m)
 	}
-	for _, m := range outermost(ms.all) {
+	for _, m := range outermost(all) {
 		j.settleMove(m)
 	}
 	return nil
@@ -144,70 +128,94 @@ func (j *joiner) successors(m *move, keys []string) []string {
 	return keys[:min(len(keys), max(1, len(m.base.Entry.Links)))]
 }
 
-// unmoved reports whether the target has the file, or a copy of it, under the source's name already.
-func (j *joiner) unmoved(ms moves, m *move, ours index.Record) bool {
-	theirs := j.theirs(ours.Key)
-	return ms.of(theirs) == m || isDir(theirs) && isDir(ours.Entry) || j.landing[ours.Key].Entry == theirs
+// arrivesAt reports whether the source's name for a moved file lands, and the target does not have the file there already.
+func (j *joiner) arrivesAt(key string, moved *tracer, old string) bool {
+	ours, theirs := j.landing[key].Entry, j.theirs(key)
+	return ours != nil && ours != theirs && moved.identify(theirs) != old && (!isDir(theirs) || !isDir(ours))
 }
 
 // outermost returns the moves on which the sides differ. Those that only went with their directory become its inner ones.
 func outermost(all []*move) (outer []*move) {
 	type route struct{ from, ours, theirs string }
 	carriers := map[route]*move{}
-	parent := func(key string) string {
-		dir, _ := filewire.Split(tree.Path(key))
-		return tree.Key(dir)
+	parent := func(keys []string) string {
+		if len(keys) == 0 {
+			return ""
+		}
+		return parentKey(keys[0])
 	}
 	for _, m := range all {
-		if m.ours == nil || m.theirs == nil {
+		if ours, theirs := len(m.ours) > 0, len(m.theirs) > 0; !ours && !theirs || ours != theirs && !m.removed {
 			continue
 		}
-		carrier := carriers[route{parent(m.base.Key), parent(m.ours[0]), parent(m.theirs[0])}]
+		carrier := carriers[route{parentKey(m.base.Key), parent(m.ours), parent(m.theirs)}]
 		if carrier == nil {
 			carrier, outer = m, append(outer, m)
 		} else {
 			carrier.inner = append(carrier.inner, m)
 		}
-		carriers[route{m.base.Key, m.ours[0], m.theirs[0]}] = carrier
+		carriers[route{m.base.Key, cmp.Or(m.ours...), cmp.Or(m.theirs...)}] = carrier
 	}
-	return outer
+	// A side may have moved a directory's files one by one, as git does. So only a file counts as removed.
+	return slices.DeleteFunc(outer, func(m *move) bool {
+		return m.removed && !slices.ContainsFunc(append(m.inner, m), func(part *move) bool { return !isDir(part.base.Entry) })
+	})
 }
 
 // settleMove keeps the chosen side's names. Whatever else a side has put in a directory that goes is then a conflict of the tree's shape.
 func (j *joiner) settleMove(m *move) {
-	var ours, theirs []string
+	var old, ours, theirs []string
 	var stamps []index.Stamp
 	for _, part := range append(m.inner, m) {
-		ours, theirs = append(ours, part.ours...), append(theirs, part.theirs...)
+		old, ours, theirs = append(old, part.base.Key), append(ours, part.ours...), append(theirs, part.theirs...)
 	}
 	for _, key := range theirs {
 		stamps = append(stamps, j.txn.Get(index.Files, key).Stamp)
 	}
-	name, here, there := tree.Path(m.base.Key), tree.Path(m.ours[0]), tree.Path(m.theirs[0])
-	id := branch.ConflictID(branch.Files, "renamed", name, fmt.Sprint(here, there, stamps))
-	switch _, reported := j.conflicts[m.base.Key]; {
-	case j.choice(id) == branch.Ours:
+	name, here, there := tree.Path(m.base.Key), cmp.Or(m.ours...), cmp.Or(m.theirs...)
+	id := branch.ConflictID(branch.Files, "renamed", name, fmt.Sprint(tree.Path(here), tree.Path(there), stamps))
+	switch j.choice(id) {
+	case branch.Ours:
 		for _, key := range theirs {
 			j.unlink(key)
 		}
-	case j.choice(id) == branch.Theirs:
+	case branch.Theirs:
 		for _, key := range ours {
 			j.forgetLink(key, j.merged(key), func(link string) bool { return j.landing[link].Entry != nil })
-			delete(j.landing, key)
-			delete(j.made, key)
+			j.reject(key)
 		}
-	case !reported:
-		j.conflicts[m.base.Key] = branch.Conflict{
-			ID: id, Store: branch.Files, Kind: branch.BothChanged, Key: name,
-			Detail: fmt.Sprintf("the source renamed it to %q, and the target to %q", here, there),
-			Base:   tree.Describe(m.base.Entry), Ours: tree.Describe(j.merged(m.ours[0])), Theirs: tree.Describe(j.theirs(m.theirs[0])),
+	default:
+		if _, reported := j.conflicts[m.base.Key]; !reported {
+			j.conflicts[m.base.Key] = j.moveConflict(id, m.base, here, there)
 		}
+		return
+	}
+	for _, key := range slices.Concat(ours, theirs, slices.DeleteFunc(old, func(key string) bool { return j.merged(key) != nil })) {
+		j.decided[key] = j.choice(id)
 	}
 }
 
-// unseenFiles returns, by key, the latest version of each file that the target's lineage has written past what the source knows.
+// moveConflict takes the key at which each side has the file, or "".
+func (j *joiner) moveConflict(id string, base index.Record, ours, theirs string) branch.Conflict {
+	null := tree.Describe(nil)
+	c := branch.Conflict{ID: id, Store: branch.Files, Kind: branch.BothChanged, Key: tree.Path(base.Key), Base: tree.Describe(base.Entry), Ours: null, Theirs: null}
+	switch {
+	case ours == "":
+		c.Theirs = tree.Describe(j.theirs(theirs))
+		c.Detail = fmt.Sprintf("the source removed it, and the target renamed it to %q", tree.Path(theirs))
+	case theirs == "":
+		c.Ours = tree.Describe(j.merged(ours))
+		c.Detail = fmt.Sprintf("the source renamed it to %q, and the target removed it", tree.Path(ours))
+	default:
+		c.Ours, c.Theirs = tree.Describe(j.merged(ours)), tree.Describe(j.theirs(theirs))
+		c.Detail = fmt.Sprintf("the source renamed it to %q, and the target to %q", tree.Path(ours), tree.Path(theirs))
+	}
+	return c
+}
+
+// unseenFiles returns the latest version of each file that the target's lineage has written past what the source knows.
 // They may be later than what a transaction reads, and are no part of it.
-func (m *Merger) unseenFiles(ctx context.Context, plan *branch.Merge) (map[string]index.Record, error) {
+func (m *Merger) unseenFiles(ctx context.Context, plan *branch.Merge) ([]index.Record, error) {
 	known := func(view *branch.View) branch.Version {
 		if cut := plan.Known[view.Branch]; cut != nil {
 			return cut.Index
@@ -222,11 +230,5 @@ func (m *Merger) unseenFiles(ctx context.Context, plan *branch.Merge) (map[strin
 			records = append(records, inherited...)
 		}
 	}
-	unseen := map[string]index.Record{}
-	for _, record := range records {
-		if _, hidden := unseen[record.Key]; !hidden && tree.Mergeable(record.Key) {
-			unseen[record.Key] = record
-		}
-	}
-	return unseen, err
+	return slices.DeleteFunc(nearest(records), func(record index.Record) bool { return !tree.Mergeable(record.Key) }), err
 }

@@ -85,28 +85,47 @@ func (j *joiner) reshape(ctx context.Context) (map[string]misfit, error) {
 				return nil, err
 			}
 		}
-		if len(done) == before {
-			return misfits, nil
+		if len(done) > before {
+			continue
+		}
+		if more, err := j.keepRenamesWhole(ctx); !more {
+			return misfits, err
 		}
 	}
 }
 
 func (j *joiner) leaveOut(path string, m misfit) {
 	for _, key := range append(m.links, tree.Key(path)) {
-		delete(j.landing, key)
-		delete(j.made, key)
-		for dir, _ := filewire.Split(tree.Path(key)); j.theirs(key) != nil && dir != "" && !isDir(j.merged(tree.Key(dir))); dir, _ = filewire.Split(dir) {
-			delete(j.landing, tree.Key(dir))
-		}
+		j.reject(key)
 	}
 	if m.above == nil {
 		return
 	}
 	for key := range j.landing {
 		if strings.HasPrefix(tree.Path(key), path+"/") {
-			delete(j.landing, key)
+			j.reject(key)
 		}
 	}
+}
+
+// reject carries out a choice of theirs at a key.
+func (j *joiner) reject(key string) {
+	for _, kept := range j.keep(key) {
+		j.decided[kept] = branch.Theirs
+	}
+}
+
+// keep leaves the target what it has at a key, with the directories above that. It returns their keys.
+func (j *joiner) keep(key string) []string {
+	keys := []string{key}
+	for dir := parentKey(key); j.theirs(key) != nil && tree.Path(dir) != "" && !isDir(j.merged(dir)); dir = parentKey(dir) {
+		keys = append(keys, dir)
+	}
+	for _, key := range keys {
+		delete(j.landing, key)
+		delete(j.made, key)
+	}
+	return keys
 }
 
 // makeWay lands the source's entries around a misfit, as the target's own writes.
@@ -117,7 +136,7 @@ func (j *joiner) makeWay(ctx context.Context, m misfit) error {
 	return j.Index.ReadCut(ctx, j.plan.Source, j.plan.Layers[0], func(ours index.Reader) error {
 		for _, key := range slices.Concat(m.above, m.links) {
 			if _, lands := j.landing[key]; !lands {
-				j.landing[key] = index.Record{Key: key, Entry: ours.Get(index.Files, key).Entry}
+				j.landing[key], j.decided[key] = index.Record{Key: key, Entry: ours.Get(index.Files, key).Entry}, branch.Ours
 			}
 		}
 		return nil
@@ -127,7 +146,7 @@ func (j *joiner) makeWay(ctx context.Context, m misfit) error {
 // unlink removes one of the target's names. The file keeps those that the source has not changed.
 func (j *joiner) unlink(key string) {
 	entry := j.merged(key)
-	j.landing[key] = index.Record{Key: key}
+	j.landing[key], j.decided[key] = index.Record{Key: key}, branch.Ours
 	j.forgetLink(key, entry, func(link string) bool { return j.landing[link].Origin == (index.Stamp{}) })
 }
 

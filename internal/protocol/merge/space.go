@@ -28,13 +28,14 @@ type Space struct {
 	blobs     *blob.Store
 	joinEntry func(base, ours, theirs *index.Entry, contents []byte) *index.Entry
 	joins     map[string]joinedText // by key; see remembering
+	digests   map[string]digest     // by extents
 }
 
 // remembering returns a copy for one merge. Its transaction runs again whenever the target
 // writes a key that it has read, and would never end if each run read all the contents anew.
 func (s Space) remembering() Space {
 	same, compared := s.same, map[[sha256.Size]byte]bool{}
-	s.joins = map[string]joinedText{}
+	s.joins, s.digests = map[string]joinedText{}, map[string]digest{}
 	s.same = func(ctx context.Context, a, b *index.Entry) (bool, error) {
 		pair := sha256.Sum256(codec.Marshal([]*index.Entry{a, b}))
 		if equal, known := compared[pair]; known {

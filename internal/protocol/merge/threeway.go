@@ -30,44 +30,37 @@ func has(known branch.Knowledge, version index.Record) bool {
 // stageIndex stages files and objects in one transaction on the target's shard. It also returns the branches
 // that wrote them. It calls ready as index.Stage does, and stages nothing if that returns errUndo.
 func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func() error) (report manifest.Report, writers []branch.ID, err error) {
-	news, pasts, excluded := make([][]index.Record, len(m.Spaces)), make([]*pasts, len(m.Spaces)), false
+	offers, pasts, excluded := make([]offer, len(m.Spaces)), make([]*pasts, len(m.Spaces)), false
+	spaces := make([]Space, len(m.Spaces))
 	for i, space := range m.Spaces {
-		offered, err := m.ours(ctx, plan, space)
-		if err == nil {
-			news[i], err = space.exclude(offered, plan.Options.Exclude)
-		}
-		if err == nil {
-			news[i], err = m.withoutIgnored(ctx, plan, space, news[i])
-		}
-		if err != nil {
+		spaces[i] = space.remembering()
+	}
+	for i, space := range spaces {
+		if offers[i], err = m.offer(ctx, plan, space); err != nil {
 			return report, nil, err
 		}
-		excluded = excluded || len(news[i]) < len(offered)
-		for _, ours := range news[i] {
+		excluded = excluded || len(offers[i].leftOut) > 0
+		for _, ours := range offers[i].news {
 			for _, id := range []branch.ID{ours.Stamp.Branch, ours.Origin.Branch} {
 				if !slices.Contains(writers, id) {
 					writers = append(writers, id)
 				}
 			}
 		}
-		if pasts[i], err = m.readPasts(ctx, plan, space, news[i]); err != nil {
+		if pasts[i], err = m.readPasts(ctx, plan, space, offers[i].news); err != nil {
 			return report, nil, err
 		}
-	}
-	spaces := make([]Space, len(m.Spaces))
-	for i, space := range m.Spaces {
-		spaces[i] = space.remembering()
 	}
 	threeWay := func(txn index.Txn) error {
 		report = manifest.Report{Counts: map[branch.Store]int{}, LeftOut: excluded}
 		made := make([]map[string][]byte, len(m.Spaces))
 		for i, space := range spaces {
-			if space.id == index.Files && len(news[i]) > 0 {
+			if space.id == index.Files && len(offers[i].news) > 0 {
 				if err := owner.Admit(txn, 0); err != nil {
 					return err
 				}
 			}
-			staging, err := m.mergeSpace(ctx, txn, plan, space, news[i], pasts[i])
+			staging, err := m.mergeSpace(ctx, txn, plan, space, offers[i], pasts[i])
 			if err != nil {
 				return err
 			}
@@ -99,13 +92,13 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 	return report, writers, err
 }
 
-// mergeSpace lands each of news in the target, or reports why it cannot.
-func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, pasts *pasts) (outcome, error) {
+// mergeSpace lands each of an offer's news in the target, or reports why it cannot.
+func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, offer offer, pasts *pasts) (outcome, error) {
 	choices := map[string]branch.Side{}
 	for _, choice := range plan.Options.Choices {
 		choices[choice.Conflict] = choice.Take
 	}
-	staging := outcome{}
+	staging, news := outcome{}, offer.news
 	keys, err := pasts.judge(ctx, txn, news)
 	if err != nil {
 		return staging, err
@@ -157,7 +150,7 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 		ours.Origin = originOf(plan, ours)
 		staging.landing = append(staging.landing, ours)
 	}
-	if err := m.settle(ctx, txn, plan, space, news, pasts, keys, &staging); err != nil {
+	if err := m.settle(ctx, txn, offer, pasts, keys, &staging); err != nil {
 		return staging, err
 	}
 	misshapen, err := m.land(ctx, txn, pasts, &staging)
