@@ -27,7 +27,6 @@ require github.com/bmatcuk/doublestar/v4 v4.10.7
 
 require (
 	github.com/KimMachineGun/automemlimit v1.0.2
-	github.com/aymanbagabas/go-udiff v0.4.2
 	github.com/container-storage-interface/spec v1.14.0
 	github.com/go-git/go-git/v5 v5.19.4
 	github.com/lib/pq v1.12.3

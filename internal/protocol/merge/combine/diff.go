@@ -1,13 +1,9 @@
 package combine
 
-import "github.com/aymanbagabas/go-udiff/lcs"
+import "math/bits"
 
 // edit replaces lines [Start, End) of one text with lines [ReplStart, ReplEnd) of another.
-type edit = lcs.Diff
-
-// searches bounds the calls of the library for one diff. Each finds about fifty edits from
-// either end, and gives the rest as one. What is left after them stays one edit, which joins with less.
-const searches = 64
+type edit struct{ Start, End, ReplStart, ReplEnd int }
 
 // marked is a text, and which of its lines the other text does not keep.
 type marked struct {
@@ -18,8 +14,10 @@ type marked struct {
 // diff returns the edits that turn a into b, in order, with a kept line between each two.
 func diff(a, b []string) (edits []edit) {
 	old, now := marked{a, make([]bool, len(a)+1)}, marked{b, make([]bool, len(b)+1)}
-	budget := searches
-	mark(old, now, edit{End: len(a), ReplEnd: len(b)}, &budget)
+	numbers := map[string]int{}
+	wholeA, wholeB := number(a, numbers), number(b, numbers)
+	restA, restB := trim(wholeA, wholeB)
+	(&search{old: old, now: now}).mark(old.sift(restA, wholeB), now.sift(restB, wholeA))
 	old.slide(now)
 	now.slide(old)
 	for i, j := 0, 0; i <= len(a); i, j = i+1, j+1 {
@@ -32,40 +30,62 @@ func diff(a, b []string) (edits []edit) {
 	return edits
 }
 
-// mark finds the changed lines within a stretch of two texts.
-func mark(old, now marked, within edit, budget *int) {
-	*budget--
-	a, aAt := old.shared(within.Start, within.End, now.lines[within.ReplStart:within.ReplEnd])
-	b, bAt := now.shared(within.ReplStart, within.ReplEnd, old.lines[within.Start:within.End])
-	for _, e := range lcs.DiffLines(a, b) {
-		if e.End-e.Start > 1 && e.ReplEnd-e.ReplStart > 1 && e.End-e.Start < len(a) && *budget > 0 {
-			mark(old, now, edit{Start: aAt[e.Start], End: aAt[e.End-1] + 1, ReplStart: bAt[e.ReplStart], ReplEnd: bAt[e.ReplEnd-1] + 1}, budget)
-			continue
+func number(texts []string, numbers map[string]int) []line {
+	lines := make([]line, len(texts))
+	for i, text := range texts {
+		if numbers[text] == 0 {
+			numbers[text] = len(numbers) + 1
 		}
-		old.markAll(aAt[e.Start:e.End])
-		now.markAll(bAt[e.ReplStart:e.ReplEnd])
+		lines[i] = line{numbers[text], i}
 	}
+	return lines
 }
 
-// shared marks the lines in [from, to) that others lack, which spares the search most
-// edits. It returns the rest, and where each is.
-func (m marked) shared(from, to int, others []string) (lines []string, at []int) {
-	known := make(map[string]bool, len(others))
-	for _, line := range others {
-		known[line] = true
+// As in git, a line is common if the other text has it about as often as the root of this one's length, or maxRare times.
+// It counts as changed amid lines that the other text lacks, as a blank line does in a rewritten function.
+const (
+	maxRare = 1024
+	amid    = 100 // lines in each direction
+)
+
+// sift marks those of some lines that the search is not to keep, and returns the rest.
+func (m marked) sift(lines, other []line) (rest []line) {
+	counts := map[int]int{}
+	for _, l := range other {
+		counts[l.text]++
 	}
-	for i := from; i < to; i++ {
-		m.changed[i] = !known[m.lines[i]]
-		if !m.changed[i] {
-			lines, at = append(lines, m.lines[i]), append(at, i)
+	matches := make([]int, len(lines))
+	for i, l := range lines {
+		matches[i] = counts[l.text]
+	}
+	often := min(maxRare, 1<<((bits.Len(uint(len(m.lines)))+1)/2))
+	beside := func(at, step int) (lacked, common int) {
+		for i := at + step; i >= 0 && i < len(lines) && lacked+common < amid && (matches[i] == 0 || matches[i] >= often); i += step {
+			if matches[i] == 0 {
+				lacked++
+			} else {
+				common++
+			}
+		}
+		return lacked, common
+	}
+	for i, l := range lines {
+		m.changed[l.at] = matches[i] == 0
+		if matches[i] >= often {
+			above, commonAbove := beside(i, -1)
+			below, commonBelow := beside(i, 1)
+			m.changed[l.at] = above > 0 && below > 0 && above+below > 3*(commonAbove+commonBelow+2)
+		}
+		if !m.changed[l.at] {
+			rest = append(rest, l)
 		}
 	}
-	return lines, at
+	return rest
 }
 
-func (m marked) markAll(at []int) {
-	for _, i := range at {
-		m.changed[i] = true
+func (m marked) markAll(lines []line) {
+	for _, l := range lines {
+		m.changed[l.at] = true
 	}
 }
 

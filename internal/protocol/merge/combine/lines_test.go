@@ -1,6 +1,7 @@
 package combine
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 )
+
+var lists = flag.Int("lists", 1500, "how many random lists of records to join")
 
 // author writes random texts, in which a share of the lines are a few that recur, as braces and blank lines do.
 type author struct {
@@ -60,10 +63,10 @@ func mergeFile(t *testing.T, dir string, base, ours, theirs []byte) (joined []by
 	return joined, err == nil
 }
 
-// Where lines recur, two shortest diffs can differ, and so can the verdicts. The joined text never may.
+// Where lines recur, two shortest diffs can differ, and so can what they join to.
 func TestLinesAgreeWithGit(t *testing.T) {
 	const rounds = 1000
-	for _, recurring := range []float64{0, 0.3} {
+	for _, recurring := range []float64{0, 0.3, 0.7, 1} {
 		t.Run(fmt.Sprint(recurring), func(t *testing.T) {
 			t.Parallel()
 			a, dir := author{rand.New(rand.NewPCG(1, 2)), recurring}, t.TempDir()
@@ -82,8 +85,44 @@ func TestLinesAgreeWithGit(t *testing.T) {
 			t.Logf("[git joined, we joined]: %v", verdicts)
 			require.Greater(t, verdicts[[2]bool{true, true}], rounds/4)
 			require.Greater(t, verdicts[[2]bool{false, false}], rounds/4)
-			require.LessOrEqual(t, float64(verdicts[[2]bool{true, false}]+verdicts[[2]bool{false, true}]), recurring*rounds/30)
+			require.Zero(t, verdicts[[2]bool{true, false}]+verdicts[[2]bool{false, true}])
 		})
+	}
+}
+
+func TestListsOfSimilarRecordsJoinAsInGit(t *testing.T) {
+	t.Parallel()
+	random, dir := rand.New(rand.NewPCG(5, 6)), t.TempDir()
+	field := func(i int) string { return fmt.Sprintf("field%d: %d\n", i%5, random.IntN(5)/4) }
+	record := func() []string {
+		return []string{fmt.Sprintln("- name:", random.Uint32()), field(1), field(2), field(3), "\n"}
+	}
+	change := func(lines []string) []byte {
+		lines = slices.Clone(lines)
+		for range 1 + random.IntN(3) {
+			switch at := random.IntN(len(lines)); random.IntN(5) {
+			case 0, 1:
+				lines = slices.Insert(lines, (at+4)/5*5, record()...)
+			case 2:
+				lines = slices.Delete(lines, at/5*5, at/5*5+5)
+			default:
+				lines[at] = field(at)
+			}
+		}
+		return []byte(strings.Join(lines, ""))
+	}
+	for range *lists {
+		var was []string
+		for range 4 + random.IntN(5) {
+			was = append(was, record()...)
+		}
+		base, ours, theirs := []byte(strings.Join(was, "")), change(was), change(was)
+		want, clean := mergeFile(t, dir, base, ours, theirs)
+		got, err := Lines(base, ours, theirs)
+		require.Equal(t, clean, err == nil, "base %q\nours %q\ntheirs %q", base, ours, theirs)
+		if clean {
+			require.Equal(t, string(want), string(got), "base %q\nours %q\ntheirs %q", base, ours, theirs)
+		}
 	}
 }
 
