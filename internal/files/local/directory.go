@@ -245,6 +245,9 @@ func (n *Node) Parent() *Node {
 	return n.names[0].parent
 }
 
+// Path returns one of those of a node that has a name.
+func (n *Node) Path() string { return n.path() }
+
 // Listed returns a directory's path, and how many entries it is known to have.
 func (n *Node) Listed() (path string, entries int) { return n.dir.path, len(n.dir.entries) }
 

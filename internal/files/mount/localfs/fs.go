@@ -16,6 +16,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/local"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
 	"github.com/tinedb/tine/internal/files/mount/setup"
@@ -37,6 +38,8 @@ type FS struct {
 	unread  map[uint64]string // answers to askChanges, by the number of the question
 
 	retrying map[uint32]bool // threads whose changes a move has refused; nil once its notices are sent
+	// replacedIndexes has, by the node of a git directory, the tick in which a move last changed its index.
+	replacedIndexes map[uint64]uint64
 
 	pagedWrites int // so far, from mappings
 	syncedAt    int // that count, at the last fsync of a directory
@@ -57,6 +60,7 @@ var localOptions = fuse.MountOptions{
 func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
 	m := &FS{RawFileSystem: fuse.NewDefaultRawFileSystem(), host: r.Host, users: r.Users, session: r.Session, guide: guide{at: &r.Place}}
 	m.passed = map[uint64]filewire.Write{}
+	m.replacedIndexes = map[uint64]uint64{}
 	if !r.Journal.Resumed {
 		machine, _ := os.Hostname()
 		var err error
@@ -201,7 +205,11 @@ func (m *FS) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status
 func (m *FS) make(in *fuse.InHeader, name string, mode fs.FileMode, target string, out *fuse.EntryOut) fuse.Status {
 	dir := m.tree.Node(in.NodeId)
 	mode, uid, gid := m.users.Creation(dir.File, in, mode)
+	before := m.replacedIndexes[dir.ID]
 	n, err := m.tree.Make(dir, name, filewire.File{Mode: mode, UID: uid, GID: gid, Target: target}, in.Pid)
+	if err == nil && name == gitIndexLock && m.isOvertaken(dir.ID, in.Pid, before) { // only now has the call stopped waiting
+		err = cmp.Or(m.tree.Remove(dir, name), error(branch.ErrExists))
+	}
 	if err == nil {
 		m.introduce(n, out)
 	}

@@ -37,6 +37,7 @@ func (m *FS) Forsake(outdated map[*local.Node]*local.Outdated) {
 		}
 	}
 	nodes = slices.DeleteFunc(nodes, func(n *local.Node) bool { return !outdated[n].Pages && outdated[n].Names == nil })
+	defer m.confirmIndexes(m.noteIndexes(outdated))
 	m.retrying = map[uint32]bool{}
 	defer func() { m.retrying = nil }()
 	m.unlocked(func() {

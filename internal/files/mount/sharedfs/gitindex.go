@@ -5,8 +5,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
@@ -25,9 +27,10 @@ const (
 	maxReadings  = 1024
 )
 
-// gitIndex is what a mount knows of one. Each version is a file of its own, renamed from the lock.
+// gitIndex is what a mount knows of one. Git makes each version as a file of its own, renamed from the lock. A checkout sends it as an edit.
 type gitIndex struct {
 	seen, lock uint64             // the inodes of the latest version, and of this mount's latest lock
+	contents   uint64             // a hash of the latest version's extents
 	readings   map[uint32]reading // by thread
 }
 
@@ -36,14 +39,15 @@ type reading struct {
 	overtaken bool
 }
 
-// see notes the inode that the index has now.
-func (g *gitIndex) see(inode uint64) {
-	if inode != g.seen && inode != g.lock {
+// see notes what the index is now.
+func (g *gitIndex) see(file *filewire.File) {
+	contents := xxhash.Sum64(codec.Marshal(file.Extents))
+	if file.Inode == g.seen && contents != g.contents || file.Inode != g.seen && file.Inode != g.lock {
 		for thread, r := range g.readings {
 			g.readings[thread] = reading{r.at, true}
 		}
 	}
-	g.seen = inode
+	g.seen, g.contents = file.Inode, contents
 }
 
 // noteReading records that a thread opens a file, if that is a git index.
@@ -59,7 +63,7 @@ func (m *FS) noteReading(thread uint32, n *node) {
 		m.gitIndexes[dir] = &gitIndex{readings: map[uint32]reading{}}
 	}
 	g := m.gitIndexes[dir]
-	g.see(n.file.Inode)
+	g.see(n.file)
 	if len(g.readings) >= maxReadings {
 		maps.DeleteFunc(g.readings, func(_ uint32, r reading) bool { return time.Since(r.at) > time.Second })
 	}
@@ -76,7 +80,7 @@ func (m *FS) lockIndex(in *fuse.CreateIn, g *gitIndex) (*node, error) {
 	}
 	err = m.cache.Look(m.ctx, func() (string, error) { return dir.child("index") }, func(_ string, file *filewire.File, _ filecache.Ticket) {
 		if file != nil {
-			g.see(file.Inode)
+			g.see(file)
 		}
 	})
 	r := g.readings[in.Pid]

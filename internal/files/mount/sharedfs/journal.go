@@ -175,7 +175,7 @@ func (m *FS) recordReader(handle uint64, r *dirReader) {
 }
 
 func (g *gitIndex) code(c *journal.Coder) {
-	journal.Ints(c, &g.seen, &g.lock)
+	journal.Ints(c, &g.seen, &g.lock, &g.contents)
 	threads := slices.Collect(maps.Keys(g.readings))
 	journal.List(c, &threads, func(thread *uint32) {
 		r := g.readings[*thread]
