@@ -33,7 +33,15 @@ type work func(context.Context, *branch.Merge, *marker) (manifest.Report, error)
 
 // run makes attempts at the request until one is not interrupted.
 func (m *Merger) run(ctx context.Context, r Request, do work) (*manifest.Merge, error) {
-	return retry.WhileBusy(ctx, func() (*manifest.Merge, error) { return m.attempt(ctx, r, do) })
+	var held error
+	record, err := retry.WhileBusy(ctx, func() (*manifest.Merge, error) {
+		record, err := m.attempt(ctx, r, do)
+		if errors.Is(err, errHeldGit) { // only the rebase can try again
+			held, err = err, nil
+		}
+		return record, err
+	})
+	return record, cmp.Or(held, err)
 }
 
 func (m *Merger) attempt(call context.Context, r Request, do work) (*manifest.Merge, error) {

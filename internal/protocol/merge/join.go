@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/blob"
@@ -54,6 +52,8 @@ type joiner struct {
 
 	repositories map[string]bool        // the git directories that have been joined or refused
 	decided      map[string]branch.Side // the keys that choices for renames, or for the tree's shape, have settled
+	foreseen     map[string]branch.Side // the same, from an earlier pass
+	apart        []index.Record         // in a rebase; see gitApart
 }
 
 // joinedText is what came of joining a key's lines with one version of the target's.
@@ -75,12 +75,25 @@ type outcome struct {
 }
 
 // settle takes from the outcome each conflict that is none, and with Combine each that can be joined.
-func (m *Merger) settle(ctx context.Context, txn index.Txn, offer offer, pasts *pasts, keys map[string]*judged, o *outcome) error {
-	if len(offer.news) == 0 {
+func (m *Merger) settle(ctx context.Context, txn index.Txn, offer offer, pasts *pasts, keys map[string]*judged, o *outcome) (err error) {
+	rebasesFiles := pasts.plan.Rebasing && pasts.space.id == index.Files
+	if len(offer.news) == 0 && !rebasesFiles {
 		return nil
 	}
 	j := &joiner{Merger: m, offer: offer, txn: txn, plan: pasts.plan, space: pasts.space, pasts: pasts, keys: keys, staged: map[*index.Entry]string{}}
+	if rebasesFiles {
+		if j.apart, err = j.gitApart(ctx); err != nil {
+			return err
+		}
+	}
 	misfits, err := j.join(ctx, o)
+	if err == nil && len(j.decided) > 0 && len(j.repositories) > 0 { // their commits and indexes must follow those choices
+		j.foreseen = j.decided
+		misfits, err = j.join(ctx, o)
+	}
+	if err == nil && rebasesFiles {
+		err = j.respell(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -101,6 +114,9 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, offer offer, pasts *
 func (j *joiner) join(ctx context.Context, o *outcome) (map[string]misfit, error) {
 	j.landing, j.conflicts, j.joined = map[string]index.Record{}, map[string]branch.Conflict{}, nil
 	j.made, j.size, j.repositories, j.decided = map[string][]byte{}, 0, map[string]bool{}, map[string]branch.Side{}
+	for _, k := range j.keys {
+		k.absorbed, k.overruled = false, false
+	}
 	for _, record := range o.landing {
 		j.landing[record.Key] = record
 	}
@@ -116,8 +132,14 @@ func (j *joiner) join(ctx context.Context, o *outcome) (map[string]misfit, error
 	if j.space.id != index.Files {
 		return nil, nil
 	}
+	if err := j.settleLocks(); err != nil {
+		return nil, err
+	}
+	if j.plan.Undo != nil {
+		j.spareTouchedObjects()
+	}
 	if !j.plan.Tangled {
-		if err := j.joinRepositories(ctx, j.news); err != nil {
+		if err := j.joinRepositories(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -127,8 +149,13 @@ func (j *joiner) join(ctx context.Context, o *outcome) (map[string]misfit, error
 	if err := j.guardObjects(ctx); err != nil {
 		return nil, err
 	}
+	j.keepOwnObjects()
 	j.spareDirectories()
-	return j.reshape(ctx)
+	misfits, err := j.reshape(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return misfits, j.respectLocks(ctx)
 }
 
 func (j *joiner) theirs(key string) *index.Entry { return j.txn.Get(j.space.id, key).Entry }
@@ -137,9 +164,6 @@ func (j *joiner) theirs(key string) *index.Entry { return j.txn.Get(j.space.id, 
 func (j *joiner) settleKey(ctx context.Context, ours index.Record, bases []*index.Entry, conflict *branch.Conflict) (settled bool, err error) {
 	theirs, name, k := j.theirs(ours.Key), conflict.Key, j.keys[ours.Key]
 	conflict.Base = j.space.describe(cmp.Or(bases...))
-	if dir, _ := splitGit(name); dir != "" && j.space.id == index.Files && strings.HasSuffix(name, ".lock") && ours.Entry == nil {
-		return false, awaitGit(dir, name, time.Unix(0, theirs.Modified)) // the source has let go of a lock that the target now holds
-	}
 	resembles := func(entry *index.Entry, others ...*index.Entry) (alike bool) {
 		for _, other := range others {
 			if err == nil {

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
@@ -31,8 +30,8 @@ func (j *joiner) gitDir(path string) (dir string, object bool) {
 	return "", false
 }
 
-// apart reports whether the merged git directory may differ from the source's: whether any of its files ends up otherwise.
-func (r repository) apart(ctx context.Context) (apart bool, _ error) {
+// differs reports whether the merged git directory may differ from the source's: whether any of its files ends up otherwise.
+func (r repository) differs(ctx context.Context) (apart bool, _ error) {
 	err := r.Index.ReadCut(ctx, r.plan.Source, r.plan.Layers[0], func(ours index.Reader) error {
 		apart = r.plan.Undo != nil
 		for _, side := range []index.Reader{r.txn, ours} {
@@ -47,6 +46,15 @@ func (r repository) apart(ctx context.Context) (apart bool, _ error) {
 	return apart, err
 }
 
+// spareTouchedObjects is for a revert, which removes no object, and so need not ask about those that git has used again.
+func (j *joiner) spareTouchedObjects() {
+	for key := range j.conflicts {
+		if _, object := j.gitDir(tree.Path(key)); object {
+			delete(j.conflicts, key)
+		}
+	}
+}
+
 // guardObjects keeps whole each repository that the merge writes to and has not joined.
 func (j *joiner) guardObjects(ctx context.Context) error {
 	objects := map[string][]string{}
@@ -57,13 +65,8 @@ func (j *joiner) guardObjects(ctx context.Context) error {
 			objects[dir] = []string{}
 		}
 	}
-	for key := range j.conflicts {
-		if _, object := j.gitDir(tree.Path(key)); j.plan.Undo != nil && object { // git has touched it since
-			delete(j.conflicts, key)
-		}
-	}
 	for _, dir := range slices.Sorted(maps.Keys(objects)) {
-		r := repository{j, dir, objects[dir], time.Now()}
+		r := j.repository(dir, objects[dir])
 		if j.repositories[dir] || r.theirs(r.key("HEAD")) == nil {
 			continue
 		}
@@ -86,7 +89,7 @@ func (r repository) occupied(key string) (occupied bool) {
 }
 
 func (r repository) guard(ctx context.Context) error {
-	apart, err := r.apart(ctx)
+	apart, err := r.differs(ctx)
 	if err != nil {
 		return err
 	}

@@ -126,6 +126,8 @@ type judged struct {
 	record *ancestry.Record
 	// absorbed means that the join of a git repository has settled the key, whether or not it wrote there.
 	absorbed bool
+	// overruled means that the key could have landed, and that what git has committed has kept the target's version.
+	overruled bool
 	// postponed means that the two sides agree, and that nothing is to record that.
 	postponed bool
 }
@@ -243,6 +245,9 @@ func (p *pasts) store(txn index.Txn, news []index.Record, keys map[string]*judge
 			outcome = ancestry.Taken
 		}
 		record := cmp.Or(k.record, k.Record(outcome, k.forgets))
+		if k.overruled && !lands {
+			record = new(k.Theirs())
+		}
 		if record == nil || k.postponed && !lands {
 			o.LeftOut = o.LeftOut || k.verdict == ancestry.Land && (isRegular(ours.Entry) || o.decided[ours.Key] == branch.Theirs)
 			continue

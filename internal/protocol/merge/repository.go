@@ -20,17 +20,6 @@ import (
 	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
 )
 
-// lockPatience is how long after git took a lock in the target a merge still waits for it, and does not refuse.
-const lockPatience = 10 * time.Second
-
-// awaitGit has the merge tried again if a lock in the target is new enough to be a running command's.
-func awaitGit(dir, lock string, locked time.Time) error {
-	if time.Since(locked).Abs() < lockPatience {
-		return &index.Obstacle{Space: index.Files, Key: tree.Key(lock), Err: branch.ErrBusy.Withf("git is at work in the target's %q; try again", dir)}
-	}
-	return nil
-}
-
 // splitGit splits a path inside a git directory into that directory and the rest. Both are empty for any other.
 func splitGit(name string) (dir, inside string) {
 	before, after, found := strings.Cut("/"+name, "/.git/")
@@ -54,15 +43,36 @@ type repository struct {
 	now     time.Time
 }
 
-func (j *joiner) joinRepositories(ctx context.Context, news []index.Record) error {
-	written := map[string][]string{}
-	for _, record := range news {
-		if dir, inside := splitGit(tree.Path(record.Key)); gitrepo.Managed(inside) {
-			written[dir] = append(written[dir], record.Key)
+func (j *joiner) repository(dir string, written []string) repository {
+	return repository{j, dir, written, time.Now()}
+}
+
+// gitDirs returns those that the merge may have to join, each with the keys among news that gitrepo decides.
+func (j *joiner) gitDirs() map[string][]string {
+	written, seen := map[string][]string{}, map[string]bool{}
+	for _, record := range j.apart {
+		if dir, inside := splitGit(tree.Path(record.Key)); gitrepo.Managed(inside) && isOwn(record) {
+			written[dir] = nil
 		}
 	}
+	for _, record := range j.news {
+		if dir, inside := splitGit(tree.Path(record.Key)); gitrepo.Managed(inside) && !j.isLock(record.Key) {
+			written[dir] = append(written[dir], record.Key)
+		}
+		for key := parentKey(record.Key); j.plan.Options.Combine && !seen[key]; key = parentKey(key) {
+			seen[key] = true
+			if dir := filewire.Join(tree.Path(key), ".git"); written[dir] == nil && isDir(j.theirs(tree.Key(dir))) {
+				written[dir] = nil
+			}
+		}
+	}
+	return written
+}
+
+func (j *joiner) joinRepositories(ctx context.Context) error {
+	written := j.gitDirs()
 	for _, dir := range slices.Sorted(maps.Keys(written)) {
-		r := repository{j, dir, written[dir], time.Now()}
+		r := j.repository(dir, written[dir])
 		if !j.plan.Options.Combine && r.userDecides() {
 			continue
 		}
@@ -83,7 +93,7 @@ type verdict struct {
 
 var errNeedsCombine = errors.New("file by file, the source's commits or refs would not arrive whole; merge with combine")
 
-func (r repository) mergeFrom(ctx context.Context, base, ours index.Reader) (v verdict, _ error) {
+func (r repository) mergeFrom(ctx context.Context, base, ours index.Reader) (v verdict, failure error) {
 	var sides [3]*tree.FS
 	for i, reader := range []index.Reader{base, ours, r.txn} {
 		if reader.Get(index.Files, r.key("HEAD")).Entry == nil {
@@ -91,13 +101,12 @@ func (r repository) mergeFrom(ctx context.Context, base, ours index.Reader) (v v
 		}
 		sides[i] = tree.NewFS(ctx, reader, r.space.blobs, r.dir)
 	}
-	request := gitrepo.Request{Base: sides[0], Ours: sides[1], Theirs: sides[2], Now: r.now}
-	request.Choice = func(name string) branch.Side { return r.chosen(tree.Key(filewire.Join(r.root(), name))) }
-	request.Lands = r.arrives
-	r.Manifest.Read(func(s *manifest.State) { request.Source = s.Branch(r.plan.Source.Branch).Name })
-	if !r.plan.Options.Combine {
-		plain, unreadable := gitrepo.Plain(request)
-		v.byFile = plain || unreadable != nil
+	request := r.request(sides)
+	if r.plan.Options.Combine && r.plan.Undo == nil {
+		request.Worktree = r.worktree(ctx, base, ours, &failure)
+	} else {
+		found, unreadable := gitrepo.Judge(request)
+		v.byFile = found.Plain && found.KeepsLog || unreadable != nil
 	}
 	if !v.byFile {
 		v.Result, v.refusal = gitrepo.Merge(request)
@@ -105,7 +114,28 @@ func (r repository) mergeFrom(ctx context.Context, base, ours index.Reader) (v v
 	if v.Joined != nil && !r.plan.Options.Combine {
 		v.refusal = errNeedsCombine
 	}
-	return v, cmp.Or(sides[0].Err(), sides[1].Err(), sides[2].Err())
+	return v, cmp.Or(failure, sides[0].Err(), sides[1].Err(), sides[2].Err())
+}
+
+// request takes the base, the source and the target.
+func (r repository) request(sides [3]*tree.FS) gitrepo.Request {
+	request := gitrepo.Request{
+		Base: sides[0], Ours: sides[1], Theirs: sides[2], Source: branch.MainName, Now: r.now,
+		Undo: r.plan.Undo != nil, Own: r.own(), Lands: r.arrives, Decided: map[string]branch.Side{},
+		Choice: func(name string) branch.Side {
+			return cmp.Or(r.foreseen[r.fileKey(name)], r.sideAt(r.fileKey(name)))
+		},
+		Refused: func(name string) bool { return r.conflicts[r.fileKey(name)].ID != "" },
+	}
+	for key, side := range r.foreseen {
+		if name, inside := r.inWorktree(key); inside {
+			request.Decided[name] = side
+		}
+	}
+	if !r.plan.Rebasing {
+		r.Manifest.Read(func(s *manifest.State) { request.Source = s.Branch(r.plan.Source.Branch).Name })
+	}
+	return request
 }
 
 // arrives reports whether a file of the git directory is to be as the source has it, if nothing is joined.
@@ -115,8 +145,13 @@ func (r repository) arrives(inside string) bool {
 }
 
 // userDecides reports whether a merge without Combine has a conflict, a choice or an exclusion among the repository's files.
+// A ref whose file the target has removed may only have been packed, which gitrepo can tell.
 func (r repository) userDecides() bool {
-	return r.plan.Undo != nil || r.contested() || slices.ContainsFunc(r.plan.Options.Exclude, func(x branch.Exclusion) bool {
+	disputed := func(key string) bool {
+		packed := r.theirs(key) == nil && strings.HasPrefix(tree.Path(key), r.dir+"/refs/") && r.theirs(r.key("packed-refs")) != nil
+		return r.sideAt(key) != "" || r.chosen(key) != "" && !packed
+	}
+	return slices.ContainsFunc(r.written, disputed) || slices.ContainsFunc(r.plan.Options.Exclude, func(x branch.Exclusion) bool {
 		return x.Store == branch.Files && strings.Contains("/"+x.Name, "/.git/")
 	})
 }
@@ -136,7 +171,7 @@ func (r repository) merge(ctx context.Context, ours index.Reader) (all verdict, 
 		err = r.Index.ReadCut(ctx, base.View, base.Cut, func(base index.Reader) (err error) {
 			v, err = r.mergeFrom(ctx, base, ours)
 			if !shared {
-				v.refusal, v.Diverged, v.byFile = errUnshared, true, v.byFile || !r.plan.Options.Combine
+				v.refusal, v.Diverged, v.byFile = errUnshared, true, v.byFile || !r.plan.Options.Combine || r.written == nil
 			}
 			return err
 		})
@@ -147,7 +182,9 @@ func (r repository) merge(ctx context.Context, ours index.Reader) (all verdict, 
 		if i > 0 && v.refusal == nil && !v.Equal(all.Result) {
 			v.refusal = errCrossed
 		}
-		v.Diverged = v.Diverged || all.Diverged
+		if i > 0 {
+			v.Diverged, v.Plain, v.KeepsLog = v.Diverged || all.Diverged, v.Plain && all.Plain, v.KeepsLog && all.KeepsLog
+		}
 		all = v
 	}
 	return all, nil
@@ -161,13 +198,13 @@ func (r repository) join(ctx context.Context, ours index.Reader) error {
 		return err
 	}
 	result, refusal := v.Result, v.refusal
-	if !r.contested() && !result.Diverged {
-		return nil // the source's files land as they are
+	if refusal == nil {
+		r.followFates(result.Files, ours)
 	}
-	if locked, ok := errors.AsType[*gitrepo.LockedError](refusal); ok {
-		if err := awaitGit(r.dir, filewire.Join(r.root(), locked.Name), locked.Since); err != nil {
-			return err
-		}
+	needed := r.contested() || !result.Plain || result.Diverged && r.plan.Options.Combine && r.written != nil
+	refusal = cmp.Or(refusal, r.checkRest())
+	if !needed && (result.KeepsLog || refusal != nil) || r.written == nil && len(r.own()) == 0 {
+		return nil // the source's files land as they are
 	}
 	if errors.Is(refusal, gitrepo.ErrFormat) {
 		r.explain(refusal)
@@ -178,12 +215,11 @@ func (r repository) join(ctx context.Context, ours index.Reader) error {
 		delete(r.landing, key)
 		delete(r.conflicts, key)
 	}
-	refusal = cmp.Or(refusal, r.checkRest())
 	if refusal == nil {
 		refusal = r.land(result, ours)
 	}
 	for _, key := range r.written {
-		r.keys[key].absorbed = refusal == nil
+		r.keys[key].absorbed = r.plan.Undo == nil
 	}
 	if refusal != nil {
 		r.refuse(refusal)
@@ -219,7 +255,7 @@ func (r repository) others() []string {
 func (r repository) checkRest() error {
 	for _, key := range r.others() {
 		_, inside := splitGit(tree.Path(key))
-		if (strings.HasPrefix(inside, "worktrees/") || inside == "shallow") && r.landing[key].Entry != nil {
+		if (strings.HasPrefix(inside, "worktrees/") && !r.plan.Rebasing || inside == "shallow") && r.landing[key].Entry != nil {
 			return errors.New("the source has changed a linked working tree, or the depth of a shallow history")
 		}
 	}
@@ -233,6 +269,11 @@ func (r repository) refuse(refusal error) {
 		delete(r.conflicts, key)
 		delete(r.made, key)
 	}
+	inside := func(name string) bool { return strings.HasPrefix(name, r.dir+"/") }
+	for key, k := range r.keys {
+		k.absorbed = k.absorbed && !inside(tree.Path(key))
+	}
+	r.joined = slices.DeleteFunc(r.joined, func(joined branch.Joined) bool { return inside(joined.Key) })
 	id := branch.ConflictID(branch.Files, string(branch.Commits), r.dir, fmt.Sprint(r.txn.Get(index.Files, r.key("logs/HEAD")).Stamp))
 	if r.choice(id) != branch.Theirs {
 		null := tree.Describe(nil)

@@ -13,6 +13,7 @@ import (
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/objects/bucket"
+	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
 )
 
 // Space is what a merge must be told about one of the index's maps. Files and
@@ -29,13 +30,14 @@ type Space struct {
 	joinEntry func(base, ours, theirs *index.Entry, contents []byte) *index.Entry
 	joins     map[string]joinedText // by key; see remembering
 	digests   map[string]digest     // by extents
+	hashes    gitrepo.Hashes
 }
 
 // remembering returns a copy for one merge. Its transaction runs again whenever the target
 // writes a key that it has read, and would never end if each run read all the contents anew.
 func (s Space) remembering() Space {
 	same, compared := s.same, map[[sha256.Size]byte]bool{}
-	s.joins, s.digests = map[string]joinedText{}, map[string]digest{}
+	s.joins, s.digests, s.hashes = map[string]joinedText{}, map[string]digest{}, gitrepo.Hashes{}
 	s.same = func(ctx context.Context, a, b *index.Entry) (bool, error) {
 		pair := sha256.Sum256(codec.Marshal([]*index.Entry{a, b}))
 		if equal, known := compared[pair]; known {

@@ -3,63 +3,75 @@ package gitrepo
 import (
 	"cmp"
 	"fmt"
-	"path"
 	"slices"
-	"sort"
 	"strings"
 
 	"github.com/go-git/go-git/v5/plumbing"
-	"github.com/go-git/go-git/v5/plumbing/filemode"
 	"github.com/go-git/go-git/v5/plumbing/object"
-
-	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/protocol/merge/combine"
 )
 
 // Who makes a merge commit.
-const committer, address = "Tine", "tine@localhost"
+const (
+	committer, address = "Tine", "tine@localhost"
+	signature          = committer + " <" + address + ">"
+)
 
-// chooser is Request.Choice, or nil where the working tree has no say.
-type chooser func(path string) branch.Side
-
-// mergeCommits returns a commit that holds what both sides have done to a ref since base.
-func (m *merger) mergeCommits(ref string, base, ours, theirs plumbing.Hash, choice chooser) (plumbing.Hash, error) {
-	if tip, ok := choose(base, ours, theirs); ok {
-		return tip, nil
-	}
-	var failed error
+// mergeCommits returns a commit that holds what both sides have done to a ref since base, and the tree from which that counts.
+// That is git's own merge base, unless a side has left the base's history: an amend must not look like new work.
+func (m *merger) mergeCommits(ref string, base, ours, theirs plumbing.Hash, p purpose) (tip plumbing.Hash, shared item, failed error) {
 	precedes := func(a, b plumbing.Hash) bool {
 		is, err := m.objects.isAncestor(a, b)
 		failed = cmp.Or(failed, err)
 		return is
 	}
+	var err error
 	switch {
+	case ours == theirs:
+		tip, base = ours, ours
+	case ours == base:
+		tip = theirs
+	case theirs == base:
+		tip = ours
 	case theirs.IsZero() || !precedes(base, ours):
-		return theirs, cmp.Or(failed, fmt.Errorf("the source has rewritten or left the history of %q, to which the target has added", ref))
+		err = fmt.Errorf("the source has rewritten or left the history of %q, to which the target has added", ref)
 	case precedes(ours, theirs):
-		return theirs, failed
+		tip, base = theirs, ours
 	case !precedes(base, theirs):
-		tip, err := m.replay(ref, base, ours, theirs, choice)
-		return tip, cmp.Or(failed, err)
+		tip, err = m.replay(ref, base, ours, theirs, p)
 	case precedes(theirs, ours):
-		return ours, failed
+		tip, base = ours, theirs
+	case failed == nil:
+		return m.commitMerge(ref, ours, theirs, p)
 	}
-	tree, err := m.mergeSnapshots(base, ours, theirs, choice)
-	if err = cmp.Or(failed, err); err != nil {
-		return theirs, err
+	if err = cmp.Or(failed, err); err == nil && p == ofCheckout && m.Worktree != nil {
+		shared, err = m.objects.root(base)
 	}
-	who := object.Signature{Name: committer, Email: address, When: m.Now.UTC()}
-	tip, err := m.objects.encode(&object.Commit{
-		Author: who, Committer: who, TreeHash: tree, ParentHashes: []plumbing.Hash{theirs, ours},
+	return tip, shared, err
+}
+
+func (m *merger) commitMerge(ref string, ours, theirs plumbing.Hash, p purpose) (tip plumbing.Hash, shared item, err error) {
+	if shared, err = m.sharedTree([]plumbing.Hash{theirs}, ours); err != nil {
+		return tip, shared, err
+	}
+	tree, err := m.mergeSnapshots(shared, ours, theirs, p)
+	if err != nil {
+		return tip, shared, err
+	}
+	who, parents := object.Signature{Name: committer, Email: address, When: m.Now.UTC()}, []plumbing.Hash{theirs, ours}
+	if m.Own != nil {
+		slices.Reverse(parents)
+	}
+	tip, err = m.objects.encode(&object.Commit{
+		Author: who, Committer: who, TreeHash: tree, ParentHashes: parents,
 		Message: fmt.Sprintf("Merge %s into %s\n", m.Source, strings.TrimPrefix(ref, "refs/heads/")),
 	})
-	m.Joined = append(m.Joined, Joined{ref, fmt.Sprintf("merged %.12s into %.12s", ours, theirs)})
-	return tip, err
+	m.Joined = append(m.Joined, Joined{ref, fmt.Sprintf("merged %.12s into %.12s", parents[1], parents[0])})
+	return tip, shared, err
 }
 
 // replay makes the source's commits again on top of a target that lacks their base. The target has amended
 // or dropped that commit, or the merge leaves it out, and a merge commit would bring it into the history.
-func (m *merger) replay(ref string, base, ours, tip plumbing.Hash, choice chooser) (plumbing.Hash, error) {
+func (m *merger) replay(ref string, base, ours, tip plumbing.Hash, p purpose) (plumbing.Hash, error) {
 	m.replayed = true
 	var commits []*object.Commit
 	for at := ours; at != base; {
@@ -71,7 +83,11 @@ func (m *merger) replay(ref string, base, ours, tip plumbing.Hash, choice choose
 	}
 	m.Joined = append(m.Joined, Joined{ref, fmt.Sprintf("replayed %.12s..%.12s onto %.12s", base, ours, tip)})
 	for _, commit := range slices.Backward(commits) {
-		tree, err := m.mergeSnapshots(commit.ParentHashes[0], commit.Hash, tip, choice)
+		before, err := m.objects.root(commit.ParentHashes[0])
+		if err != nil {
+			return tip, err
+		}
+		tree, err := m.mergeSnapshots(before, commit.Hash, tip, p)
 		if err != nil {
 			return tip, err
 		}
@@ -87,20 +103,16 @@ func (m *merger) replay(ref string, base, ours, tip plumbing.Hash, choice choose
 	return tip, nil
 }
 
-// mergeSnapshots merges the trees of three commits.
-func (m *merger) mergeSnapshots(base, ours, theirs plumbing.Hash, choice chooser) (plumbing.Hash, error) {
-	var roots [3]item
-	for i, hash := range []plumbing.Hash{base, ours, theirs} {
-		if hash.IsZero() {
-			continue
-		}
-		commit, err := m.objects.commit(hash)
-		if err != nil {
-			return hash, err
-		}
-		roots[i] = item{filemode.Dir, commit.TreeHash}
+// mergeSnapshots merges the trees of two commits.
+func (m *merger) mergeSnapshots(base item, ours, theirs plumbing.Hash, p purpose) (_ plumbing.Hash, err error) {
+	roots := trio{base: base}
+	if roots.ours, err = m.objects.root(ours); err != nil {
+		return ours, err
 	}
-	root, err := m.mergeItem("", roots[0], roots[1], roots[2], choice)
+	if roots.theirs, err = m.objects.root(theirs); err != nil {
+		return theirs, err
+	}
+	root, err := m.mergeItem("", roots, p)
 	if err != nil {
 		return root.hash, fmt.Errorf("in the two sides' commits, %w", err)
 	} else if root == (item{}) {
@@ -109,87 +121,41 @@ func (m *merger) mergeSnapshots(base, ours, theirs plumbing.Hash, choice chooser
 	return root.hash, nil
 }
 
-// item is what a tree or an index holds under a name. The zero item is nothing.
-type item struct {
-	mode filemode.FileMode
-	hash plumbing.Hash
+// checkout has the trees of the commits that are checked out.
+type checkout struct {
+	trio
+	shared, merged item
 }
 
-func (i item) isFile() bool { return i.mode.IsRegular() || i.mode == filemode.Executable }
-
-func (i item) isDirOrNothing() bool { return i.mode == filemode.Dir || i == item{} }
-
-func (m *merger) mergeItem(name string, base, ours, theirs item, choice chooser) (item, error) {
-	if merged, ok := choose(base, ours, theirs); ok {
-		return merged, nil
+// noteCheckout reads them, and notes the paths at which the source's or the shared one differs from the base's.
+func (m *merger) noteCheckout(tip plumbing.Hash, shared item) (err error) {
+	if m.Worktree == nil {
+		return nil
 	}
-	if base.isDirOrNothing() && ours.isDirOrNothing() && theirs.isDirOrNothing() {
-		return m.mergeDirs(name, [3]item{base, ours, theirs}, choice)
+	c := &m.checkout
+	c.shared = shared
+	commits := []plumbing.Hash{resolve(m.base.refs, head), resolve(m.ours.refs, head), resolve(m.theirs.refs, head), tip}
+	for i, tree := range []*item{&c.base, &c.ours, &c.theirs, &c.merged} {
+		if *tree, err = m.objects.root(commits[i]); err != nil {
+			return err
+		}
 	}
-	merged, err := m.mergeFiles(base, ours, theirs)
-	switch {
-	case err == nil:
-		return merged, nil
-	case choice != nil && choice(name) == branch.Ours:
-		return ours, nil
-	case choice != nil && choice(name) == branch.Theirs:
-		return theirs, nil
+	for name := range m.Decided {
+		m.stirred[name] = true
 	}
-	return item{}, fmt.Errorf("%q cannot be joined: %w", name, err)
+	return m.stir("", trio{c.base, c.ours, c.shared})
 }
 
-func (m *merger) mergeDirs(dir string, sides [3]item, choice chooser) (item, error) {
-	if strings.Count(dir, "/") > maxDepth {
-		return item{}, errTooLarge
-	}
-	var items [3]map[string]item
-	for i, side := range sides {
-		entries, err := m.objects.entries(side.hash)
-		if err != nil {
-			return item{}, err
-		}
-		items[i] = map[string]item{}
-		for _, entry := range entries {
-			items[i][entry.Name] = item{entry.Mode, entry.Hash}
+// committed returns a layer with what the checked out commits have at a path below it.
+func (m *merger) committed(name string) (l layer, err error) {
+	var shared item
+	c := m.checkout
+	trees := []item{c.base, c.ours, c.theirs, c.merged, c.shared}
+	for i, leaf := range []*item{&l.below.base, &l.below.ours, &l.below.theirs, &l.merged, &shared} {
+		if *leaf, err = m.objects.leaf(trees[i], name); err != nil {
+			return l, err
 		}
 	}
-	var tree object.Tree
-	for _, name := range keys(items[:]...) {
-		merged, err := m.mergeItem(path.Join(dir, name), items[0][name], items[1][name], items[2][name], choice)
-		if err != nil {
-			return item{}, err
-		} else if merged != (item{}) {
-			tree.Entries = append(tree.Entries, object.TreeEntry{Name: name, Mode: merged.mode, Hash: merged.hash})
-		}
-	}
-	if len(tree.Entries) == 0 {
-		return item{}, nil
-	}
-	sort.Sort(object.TreeEntrySorter(tree.Entries))
-	hash, err := m.objects.encode(&tree)
-	return item{filemode.Dir, hash}, err
-}
-
-func (m *merger) mergeFiles(base, ours, theirs item) (item, error) {
-	if !base.isFile() || !ours.isFile() || !theirs.isFile() {
-		return item{}, combine.ErrNotEdited
-	}
-	mode, _ := choose(base.mode, ours.mode, theirs.mode) // of two values, both sides cannot differ from the base and each other
-	if hash, ok := choose(base.hash, ours.hash, theirs.hash); ok {
-		return item{mode, hash}, nil
-	}
-	var texts [3][]byte
-	for i, side := range []item{base, ours, theirs} {
-		blob, err := m.objects.read(side.hash)
-		if err != nil {
-			return item{}, err
-		}
-		texts[i] = blob.contents
-	}
-	joined, err := combine.Lines(texts[0], texts[1], texts[2])
-	if err != nil {
-		return item{}, err
-	}
-	hash, err := m.objects.add(loaded{plumbing.BlobObject, joined})
-	return item{mode, hash}, err
+	l.pulled = shared != l.below.base
+	return l, nil
 }

@@ -3,8 +3,7 @@
 // A git directory's files mean nothing one at a time: a ref may move between a file of its own and
 // packed-refs, and an object between a file and a pack. So this package reads what they mean on each
 // side, merges that, and returns the files to write to the target. It only ever adds to the target's
-// objects. The working tree is the caller's to merge. Commits, the index and the working tree all
-// merge from the same instant by the same rule, so what was clean on both sides is clean afterwards.
+// objects. The working tree is the caller's to merge, but for the files to which layers.go gives another fate.
 //
 // It runs no program, and reads neither the repository's config nor its hooks or attributes.
 package gitrepo
@@ -15,7 +14,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 	"time"
@@ -26,10 +24,18 @@ import (
 // Request asks for a merge. Each file system is a git directory, whose files are io.ReaderAts.
 type Request struct {
 	Base, Ours, Theirs fs.FS
-	Source             string // the name by which messages call ours
+	Source             string // the name by which messages call the side that is pulled
 	Now                time.Time
-	// Choice returns the side that the working tree takes at a path that cannot be joined, or "".
+	Undo               bool      // the merge is a revert
+	Worktree           *Worktree // if set, the index and the files are merged in layers
+	// Own, if set, makes the merge a rebase, in which it is the source that pulls. It has each file that the source has ever written.
+	Own map[string]bool
+	// Choice returns the side that has been chosen at a path of the working tree, or "". It counts where both sides have changed that.
 	Choice func(path string) branch.Side
+	// Decided has the choices that count in any case, since the other side's change is at another path.
+	Decided map[string]branch.Side
+	// Refused reports whether a path of the working tree has a conflict.
+	Refused func(path string) bool
 	// Lands reports whether the source's file, or its removal, would land if the directory merged file by file.
 	Lands func(name string) bool
 }
@@ -40,14 +46,15 @@ type Result struct {
 	Copy   []string // from the source
 	Delete []string
 	Joined []Joined
-	// Diverged says that the target's refs, index or packs have changed, or that the merge is not Plain.
-	// Otherwise the source's files can land as they are.
+	Files  map[string]Fate // of the working tree
+	Verdict
+	// Diverged says that the target's refs, index or packs have changed.
 	Diverged bool
 }
 
 // Equal reports whether two results write the same files.
 func (r Result) Equal(other Result) bool {
-	return maps.EqualFunc(r.Write, other.Write, bytes.Equal) && slices.Equal(r.Delete, other.Delete) &&
+	return maps.EqualFunc(r.Write, other.Write, bytes.Equal) && slices.Equal(r.Delete, other.Delete) && maps.EqualFunc(r.Files, other.Files, Fate.equal) &&
 		slices.Equal(slices.Sorted(slices.Values(r.Copy)), slices.Sorted(slices.Values(other.Copy)))
 }
 
@@ -56,16 +63,6 @@ type Joined struct{ Ref, Detail string }
 
 // ErrFormat is a kind of repository that this package does not read.
 var ErrFormat = errors.New("the repository's format is not supported")
-
-// LockedError says that git is at work in the target, or was killed there.
-type LockedError struct {
-	Name  string
-	Since time.Time
-}
-
-func (e *LockedError) Error() string {
-	return fmt.Sprintf("the target holds %s; remove it if no git command is running", e.Name)
-}
 
 // notes are files in which git keeps what its last command did, or hints that it can do without.
 var notes = []string{"COMMIT_EDITMSG", "ORIG_HEAD", "FETCH_HEAD", "AUTO_MERGE", "REBASE_HEAD", "MERGE_RR", "TAG_EDITMSG", "gc.log", "gc.pid", "info/refs"}
@@ -80,11 +77,15 @@ func Managed(name string) bool {
 		slices.Contains([]string{"HEAD", "index", "packed-refs", "refs", "logs", "objects"}, strings.TrimSuffix(top, ".lock"))
 }
 
+// HoldsObjects reports whether a file of a git directory is an object or part of a pack, or is about to be, and no summary of all of them.
+func HoldsObjects(name string) bool {
+	return strings.HasPrefix(name, "objects/") && !strings.HasPrefix(name, "objects/info/") && !strings.Contains(name, "multi-pack-index")
+}
+
 // state is what one side's git directory means.
 type state struct {
 	dir    fs.FS
 	refs   map[string]string // HEAD too; a hash, or "ref: " and a name
-	locks  []string          // among the refs
 	index  *stage
 	stash  []byte // the stash's log, which is its list
 	packs  []string
@@ -98,44 +99,59 @@ type merger struct {
 	objects            *objects
 	left               budget
 	replayed           bool // the target has copies of the source's commits, and not those themselves
+
+	checkout checkout
+	index    *stage // as merged
+	// These are by path in the working tree.
+	stirred      map[string]bool // the source has committed or staged a change
+	unjoined     map[string]bool // the target's stands in for a conflict
+	aboveDecided map[string]bool
 }
 
 // Merge returns the changes to the target, or why there are none that keep both sides' work.
-func Merge(r Request) (Result, error) {
-	m := &merger{Request: r, Result: Result{Write: map[string][]byte{}}, left: maxBytes}
-	var err error
+func Merge(r Request) (_ Result, err error) {
+	m := &merger{
+		Request: r, Result: Result{Write: map[string][]byte{}, Files: map[string]Fate{}}, left: maxBytes,
+		stirred: map[string]bool{}, unjoined: map[string]bool{}, aboveDecided: above(r.Decided),
+	}
+	unreadable := Result{Verdict: Verdict{Plain: true, KeepsLog: true}}
 	for dir, s := range map[*fs.FS]*state{&r.Base: &m.base, &r.Ours: &m.ours, &r.Theirs: &m.theirs} {
 		if *s, err = m.load(*dir); err != nil {
-			return Result{}, err
+			return unreadable, err
 		}
+	}
+	if m.Verdict, err = m.judge(); err != nil {
+		return unreadable, err
 	}
 	m.Diverged = !m.theirs.same(m.base) || !slices.Equal(m.theirs.packs, m.base.packs) || !bytes.Equal(m.theirs.packed, m.base.packed)
-	if !m.Diverged {
-		plain, err := m.plain()
-		if err != nil {
-			return Result{}, err
-		}
-		m.Diverged = !plain
-	}
-	if err = m.ours.checkIdle("source"); err == nil && !m.ours.same(m.base) {
-		err = m.merge()
-	}
+	err = m.merge()
 	return m.Result, err
 }
 
 func (m *merger) merge() error {
-	if err := errors.Join(m.theirs.checkUnlocked(), m.theirs.checkIdle("target")); err != nil {
+	if err := m.ours.checkIdle("source"); err != nil {
 		return err
+	}
+	brings, busy := !m.ours.same(m.base) || m.Own != nil, m.theirs.checkIdle("target")
+	if brings && busy != nil {
+		return busy
+	} else if busy != nil {
+		return nil
 	}
 	m.objects = newObjects(m.ours, m.theirs, &m.left)
 	refs, err := m.mergeRefs()
+	for _, step := range []func(map[string]string) error{m.checkNotElsewhere, m.writeRefs, m.writeLogs} {
+		if err == nil {
+			err = step(refs)
+		}
+	}
+	for _, step := range []func() error{m.mergeIndex, m.mergeFiles, m.mergeStash, m.keepAbandoned} {
+		if err == nil {
+			err = step()
+		}
+	}
 	if err != nil {
 		return err
-	}
-	for _, step := range []func() error{m.mergeIndex, m.mergeStash, m.keepAbandoned, func() error { return m.writeRefs(refs) }} {
-		if err := step(); err != nil {
-			return err
-		}
 	}
 	return m.objects.deliver(&m.Result)
 }
@@ -173,16 +189,6 @@ func (s state) checkIdle(side string) error {
 	}
 	if s.index.unmerged {
 		return fmt.Errorf("the %s's index has unmerged paths; resolve them", side)
-	}
-	return nil
-}
-
-// checkUnlocked honours git's locks. Their holder would rename its own file over the merged one.
-func (s state) checkUnlocked() error {
-	for _, name := range append([]string{"index.lock", "HEAD.lock", "packed-refs.lock"}, s.locks...) {
-		if info, err := fs.Stat(s.dir, name); err == nil {
-			return &LockedError{Name: path.Join(".git", name), Since: info.ModTime()}
-		}
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha1" //nolint:gosec // git's format
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -30,6 +31,14 @@ func stagedOf(e *index.Entry) staged {
 		return staged{}
 	}
 	return staged{item{e.Mode, e.Hash}, e.IntentToAdd, e.SkipWorktree}
+}
+
+// item returns what a commit would have at a path.
+func (s *stage) item(name string) item {
+	if entry := stagedOf(s.entries[name]); !entry.intended {
+		return entry.item
+	}
+	return item{}
 }
 
 func (s *stage) same(other *stage) bool {
@@ -97,22 +106,17 @@ func (m *merger) loadIndex(dir fs.FS) (*stage, error) {
 // mergeIndex merges what each side has staged. Only the target's own entries keep their stat data.
 func (m *merger) mergeIndex() error {
 	base, ours, theirs := m.base.index, m.ours.index, m.theirs.index
-	if ours.same(base) {
+	m.index = theirs
+	if ours.same(base) && len(m.stirred) == 0 {
 		return nil
 	}
-	merged := stage{version: max(ours.version, theirs.version), entries: map[string]*index.Entry{}}
+	merged := &stage{version: max(ours.version, theirs.version), entries: map[string]*index.Entry{}}
 	written, _ := fs.Stat(m.Theirs, "index") // if it has entries, it is there
 	for _, name := range keys(base.entries, ours.entries, theirs.entries) {
-		b, o, t := stagedOf(base.entries[name]), stagedOf(ours.entries[name]), stagedOf(theirs.entries[name])
-		now, ok := choose(b, o, t)
-		if !ok {
-			joined, err := m.mergeItem(name, b.item, o.item, t.item, m.Choice)
-			if err != nil {
-				return fmt.Errorf("in what the two sides have staged, %w", err)
-			}
-			now.item = joined
-			now.intended, _ = choose(b.intended, o.intended, t.intended)
-			now.skipped, _ = choose(b.skipped, o.skipped, t.skipped)
+		t := stagedOf(theirs.entries[name])
+		now, err := m.mergeEntry(name)
+		if err != nil {
+			return fmt.Errorf("in what the two sides have staged, %w", err)
 		}
 		switch {
 		case now.item == item{}:
@@ -130,7 +134,53 @@ func (m *merger) mergeIndex() error {
 	if name := nested(merged.entries); name != "" {
 		return fmt.Errorf("one side has staged %q as a file, and the other as a directory", name)
 	}
+	if m.index = merged; merged.same(theirs) {
+		return nil
+	}
 	var err error
 	m.Write["index"], err = merged.encode()
 	return err
+}
+
+func (m *merger) mergeEntry(name string) (now staged, err error) {
+	b, o, t := stagedOf(m.base.index.entries[name]), stagedOf(m.ours.index.entries[name]), stagedOf(m.theirs.index.entries[name])
+	if o == b && !m.stirred[name] {
+		return t, nil
+	}
+	m.stirred[name] = true
+	now.skipped, _ = choose(b.skipped, o.skipped, t.skipped)
+	if now.item, err = m.mergeStaged(name); err != nil || now.item != (item{}) {
+		return now, err
+	}
+	if intent, _ := choose(b, o, t); intent.intended {
+		return intent, nil
+	}
+	return staged{}, nil
+}
+
+func (m *merger) mergeStaged(name string) (item, error) {
+	s := trio{m.base.index.item(name), m.ours.index.item(name), m.theirs.index.item(name)}
+	if m.Worktree == nil {
+		return m.mergeItem(name, s, ofCheckout)
+	}
+	l, err := m.committed(name)
+	if err != nil || l.below == (trio{l.below.base, s.ours, s.theirs}) {
+		return l.merged, err
+	}
+	l.trio = s
+	merged, err := m.mergeLayer(name, l)
+	_, unopposed := choose(s.base, s.ours, s.theirs)
+	switch side := m.Choice(name); {
+	case side != "" && (err != nil || !unopposed || m.Decided[name] != ""):
+		return s.of(side), nil
+	case err == nil:
+		return merged, nil
+	case m.Refused(name):
+		m.unjoined[name] = true
+	case errors.Is(err, errDiscarded) || errors.Is(err, errOutdated):
+		m.Files[name] = Fate{Refusal: err.Error()}
+	default:
+		return item{}, fmt.Errorf("%q cannot be joined: %w", name, err)
+	}
+	return s.theirs, nil
 }

@@ -29,12 +29,17 @@ type objects struct {
 	packs        map[string]*pack // by the name of their index, which is a hash of their contents
 	cache        map[plumbing.Hash]loaded
 	made         map[plumbing.Hash]bool
+	listings     map[item]map[string]item
+	files        map[plumbing.Hash]*File // of the working trees, which stand for blobs
 	wanted       []wish
 	coming       func(*pack) bool // if set, whether the target gets a pack of the source's anyway
 }
 
 func newObjects(ours, theirs state, left *budget) *objects {
-	return &objects{ours: ours, theirs: theirs, left: left, packs: map[string]*pack{}, cache: map[plumbing.Hash]loaded{}, made: map[plumbing.Hash]bool{}}
+	return &objects{
+		ours: ours, theirs: theirs, left: left, packs: map[string]*pack{}, cache: map[plumbing.Hash]loaded{},
+		made: map[plumbing.Hash]bool{}, listings: map[item]map[string]item{}, files: map[plumbing.Hash]*File{},
+	}
 }
 
 func looseName(hash plumbing.Hash) string {
@@ -83,6 +88,9 @@ func (o *objects) read(hash plumbing.Hash) (loaded, error) {
 		}
 		o.cache[hash] = got
 		return got, nil
+	}
+	if file := o.files[hash]; file != nil {
+		return file.read()
 	}
 	return loaded{}, fmt.Errorf("git object %s %w", hash, errMissing)
 }

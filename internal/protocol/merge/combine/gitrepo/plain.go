@@ -6,20 +6,36 @@ import (
 	"slices"
 )
 
-// Plain reports whether landing the source's files as they are gives the target the right refs.
+// Verdict says whether the source's files may land as they are.
 //
-// It may not after an earlier Merge, which took in the meaning of the source's files and not the files. The two
+// They may not after an earlier Merge, which took in the meaning of the source's files and not the files. The two
 // sides then spell one state differently, by another HEAD or with other refs packed, and what
-// one of them writes next means something else beside the files of the other.
-func Plain(r Request) (bool, error) {
+// one of them writes next means something else beside the files of the other. The same goes for a revert after git gc.
+type Verdict struct {
+	Plain    bool // that gives the right refs
+	KeepsLog bool // and takes no entry from the reflog
+}
+
+// Judge returns the Verdict alone, for which it reads no index and no object.
+func Judge(r Request) (Verdict, error) {
+	m, err := readRefs(r)
+	if err != nil {
+		return Verdict{}, err
+	}
+	return m.judge()
+}
+
+func readRefs(r Request) (*merger, error) {
 	m := &merger{Request: r, left: maxBytes}
 	m.base.dir, m.ours.dir, m.theirs.dir = r.Base, r.Ours, r.Theirs
-	for _, s := range []*state{&m.base, &m.ours, &m.theirs} {
-		if err := m.loadRefs(s); err != nil {
-			return false, err
-		}
+	return m, errors.Join(m.loadRefs(&m.base), m.loadRefs(&m.ours), m.loadRefs(&m.theirs))
+}
+
+func (m *merger) judge() (v Verdict, err error) {
+	if v.Plain, err = m.plain(); err == nil {
+		v.KeepsLog, err = m.keepsLog()
 	}
-	return m.plain()
+	return v, err
 }
 
 func (m *merger) plain() (bool, error) {
@@ -32,6 +48,9 @@ func (m *merger) plain() (bool, error) {
 		if want, ok := choose(base[name], ours[name], theirs[name]); name != head && (!ok || want != landed.refs[name]) {
 			return false, nil
 		}
+	}
+	if m.Own != nil && m.takesOurHead() && landed.refs[head] != ours[head] {
+		return false, nil
 	}
 	// Whichever branch is checked out, it must hold the commit that the index and the working tree go with.
 	want, ok := choose(resolve(base, head), resolve(ours, head), resolve(theirs, head))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"path"
 	"strings"
 
 	"github.com/go-git/go-git/v5/plumbing"
@@ -28,12 +29,8 @@ func (m *merger) loadRefs(s *state) error {
 		}
 	}
 	loose := func(name string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil || entry.IsDir():
+		if err != nil || entry.IsDir() || strings.HasSuffix(name, ".lock") {
 			return err
-		case strings.HasSuffix(name, ".lock"):
-			s.locks = append(s.locks, name)
-			return nil
 		}
 		value, err := m.left.read(s.dir, name)
 		s.refs[name] = strings.TrimSpace(string(value))
@@ -80,20 +77,30 @@ func resolve(refs map[string]string, name string) plumbing.Hash {
 	return plumbing.NewHash(refs[name])
 }
 
-// mergeRefs returns the target's refs as they are to be.
-//
-// The working tree will hold both sides' changes, so whatever is checked out must too. The target stays
-// on its branch, which takes in the source's HEAD, unless the source has switched and the target has not moved.
+// takesOurHead reports whether the source's branch is to be checked out. The side that is at home
+// stays on its own, unless the other has switched and it has not moved.
+func (m *merger) takesOurHead() bool {
+	home, _ := m.home()
+	moved := home.refs[head] != m.base.refs[head] || resolve(home.refs, head) != resolve(m.base.refs, head)
+	if m.Own != nil {
+		return m.Own[head] || moved
+	}
+	return m.Lands(head) && !moved
+}
+
+// mergeRefs returns the target's refs as they are to be. The working tree will hold both
+// sides' changes, so whatever is checked out must too: it takes in both sides' HEADs.
 func (m *merger) mergeRefs() (map[string]string, error) {
 	base, ours, theirs := m.base.refs, m.ours.refs, m.theirs.refs
 	refs := maps.Clone(theirs)
-	current := checkedOut(ours)
-	if !m.Lands(head) || theirs[head] != base[head] || resolve(theirs, head) != resolve(base, head) {
-		current = checkedOut(theirs)
-	} else {
+	if m.takesOurHead() {
 		refs[head] = ours[head]
 	}
-	tip, err := m.mergeCommits(current, resolve(base, head), resolve(ours, head), resolve(theirs, head), m.Choice)
+	current := checkedOut(refs)
+	tip, shared, err := m.mergeCommits(current, resolve(base, head), resolve(ours, head), resolve(theirs, head), ofCheckout)
+	if err == nil {
+		err = m.noteCheckout(tip, shared)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +144,7 @@ func (m *merger) mergeRef(name string) (string, error) {
 	switch {
 	case !plumbing.IsHash(m.ours.refs[name]) || !plumbing.IsHash(m.theirs.refs[name]):
 	case strings.HasPrefix(name, "refs/heads/"):
-		tip, err := m.mergeCommits(name, cmp.Or(resolve(m.base.refs, name), resolve(m.base.refs, head)), ours, theirs, nil)
+		tip, _, err := m.mergeCommits(name, cmp.Or(resolve(m.base.refs, name), resolve(m.base.refs, head)), ours, theirs, ofOtherRef)
 		return tip.String(), err
 	case strings.HasPrefix(name, "refs/remotes/"): // both have fetched, and the later fetch stands
 		for _, pair := range [][2]plumbing.Hash{{ours, theirs}, {theirs, ours}} {
@@ -149,56 +156,39 @@ func (m *merger) mergeRef(name string) (string, error) {
 	return "", fmt.Errorf("both sides changed %q", name)
 }
 
-// writeRefs writes each ref that moves as a file, which overrides packed-refs, and adds the move to its log.
+// writeRefs writes each ref that moves as a file, which overrides packed-refs.
 func (m *merger) writeRefs(refs map[string]string) error {
 	for _, name := range keys(m.theirs.refs, refs) {
-		old, now := resolve(m.theirs.refs, name), resolve(refs, name)
-		switch value := refs[name]; {
-		case value == "":
+		if value := refs[name]; value == "" {
 			if err := m.deleteRef(name); err != nil {
 				return err
 			}
-			continue
-		case value != m.theirs.refs[name]:
+		} else if value != m.theirs.refs[name] {
 			m.Write[name] = []byte(value + "\n")
-		case name != head || old == now:
-			continue
+			m.objects.want(resolve(refs, name))
 		}
-		if err := m.checkNotElsewhere(name); err != nil {
-			return err
-		}
-		m.objects.want(now)
-		if name == head && !old.IsZero() && old != now {
-			m.Write["ORIG_HEAD"] = []byte(old.String() + "\n")
-		}
-		if now.IsZero() || name == stashRef || strings.HasPrefix(name, "refs/tags/") || !m.theirs.has("logs") && !m.ours.has("logs") {
-			continue
-		}
-		log, err := m.left.read(m.Theirs, "logs/"+name)
-		if err != nil {
-			return err
-		}
-		m.Write["logs/"+name] = fmt.Appendf(log, "%s %s %s <%s> %d +0000\tmerge %s\n", old, now, committer, address, m.Now.Unix(), m.Source)
 	}
 	return nil
 }
 
-// checkNotElsewhere refuses to move a branch under a linked working tree of the target's, whose files and index would stay behind.
-func (m *merger) checkNotElsewhere(name string) error {
-	heads, err := fs.Glob(m.Theirs, "worktrees/*/HEAD")
-	for _, file := range heads {
-		value, err := m.left.read(m.Theirs, file)
-		if err != nil || strings.TrimSpace(string(value)) == symbolic+name {
-			return cmp.Or(err, fmt.Errorf("%q is checked out in a linked working tree", name))
+// checkNotElsewhere refuses to move a branch under a linked working tree, whose files and index would stay behind.
+func (m *merger) checkNotElsewhere(refs map[string]string) error {
+	for i, side := range []state{m.theirs, m.ours} {
+		heads, _ := fs.Glob(side.dir, "worktrees/*/HEAD") // the pattern is valid
+		for _, file := range heads {
+			if isOurs := m.Own[path.Join(path.Dir(file), "index")]; isOurs != (i == 1) {
+				continue
+			}
+			value, err := m.left.read(side.dir, file)
+			if name := strings.TrimPrefix(strings.TrimSpace(string(value)), symbolic); err != nil || refs[name] != side.refs[name] {
+				return cmp.Or(err, fmt.Errorf("%q is checked out in a linked working tree", name))
+			}
 		}
 	}
-	return err
+	return nil
 }
 
 func (m *merger) deleteRef(name string) error {
-	if err := m.checkNotElsewhere(name); err != nil {
-		return err
-	}
 	m.Delete = append(m.Delete, name, "logs/"+name)
 	packed, edited := m.Write["packed-refs"]
 	if !edited {
@@ -220,38 +210,4 @@ func (m *merger) deleteRef(name string) error {
 		m.Write["packed-refs"] = kept
 	}
 	return nil
-}
-
-// mergeStash takes the source's stash, if the target has left its own alone.
-func (m *merger) mergeStash() error {
-	list, ok := choose(string(m.base.stash), string(m.ours.stash), string(m.theirs.stash))
-	switch {
-	case !ok:
-		return fmt.Errorf("both sides changed %q", stashRef)
-	case list == "" || list == string(m.theirs.stash):
-		return nil
-	}
-	m.Write[stashLog] = []byte(list)
-	m.wantLogged(list)
-	return nil
-}
-
-// keepAbandoned brings the commits that the source made and then amended or reset. They count
-// as received, and a later merge may land its log, or a ref to one of them, as a plain file.
-func (m *merger) keepAbandoned() error {
-	before, err := m.left.read(m.Base, "logs/"+head)
-	if err != nil || m.replayed {
-		return err
-	}
-	log, err := m.left.read(m.Ours, "logs/"+head)
-	m.wantLogged(string(bytes.TrimPrefix(log, before)))
-	return err
-}
-
-func (m *merger) wantLogged(log string) {
-	for line := range strings.Lines(log) {
-		if fields := strings.Fields(line); len(fields) > 1 {
-			m.objects.wanted = append(m.objects.wanted, wish{hash: plumbing.NewHash(fields[1]), optional: true})
-		}
-	}
 }

@@ -1,0 +1,113 @@
+package gitrepo
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/tinedb/tine/internal/protocol/merge/combine"
+)
+
+// A path has three layers: what is committed, what is staged, and the file. A layer's own work is how it differs from the one below.
+//
+// To merge each layer from the base's by itself is right only while work stays in its layer. But git add and git commit move
+// work down without writing the layer above, and a pull on both sides moves the commits' base and no other. One side's
+// reset would then be unopposed above, and undo what the other has committed. So each layer is merged on top of the merged
+// one below it, and what is clean on both sides is clean afterwards. See journal/git-in-layers.md.
+
+// layer is one path's index or file, and what lies below that.
+type layer struct {
+	trio
+	below  trio
+	merged item // of below
+	// pulled says that both sides have the same later commits at this path, so that the base is too old to merge from.
+	pulled bool
+}
+
+var (
+	errDiscarded = errors.New("the source has discarded a change that the target still has, and has not committed")
+	errOutdated  = errors.New("one side has discarded a change that the other has not committed, and both have pulled another since")
+)
+
+// isOrdinary reports whether the three-way rule is right for a layer, whatever the two sides have in it.
+func (l layer) isOrdinary() bool {
+	only := func(changed, other item) bool { return other == l.below.base && changed == l.merged }
+	return !l.pulled && l.base == l.below.base && (only(l.below.ours, l.below.theirs) || only(l.below.theirs, l.below.ours))
+}
+
+// mergeLayer returns what a layer is to hold.
+func (m *merger) mergeLayer(name string, l layer) (item, error) {
+	switch {
+	case l.ours == l.below.ours && l.theirs == l.below.theirs:
+		return l.merged, nil
+	case l.ours == l.theirs || l.isOrdinary():
+		return m.join(l.trio)
+	case l.base == l.below.base:
+		return m.reapply(l)
+	}
+	// Both sides have inherited work in this layer.
+	var lacks [4]bool
+	for i, version := range []item{l.ours, l.theirs, l.below.ours, l.below.theirs} {
+		var err error
+		if lacks[i], err = m.lacks(version, l.below.base, l.base); err != nil {
+			return item{}, err
+		}
+	}
+	oursDropped, theirsDropped := lacks[0], lacks[1]
+	switch {
+	case !oursDropped && !theirsDropped && !l.pulled:
+		return m.join(l.trio)
+	case oursDropped == theirsDropped, oursDropped && !lacks[3], theirsDropped && !lacks[2]: // the other has moved it down
+		return m.reapply(l)
+	case oursDropped && m.Diverged && m.Worktree.Guarded(name):
+		return item{}, errDiscarded
+	case l.pulled:
+		return item{}, errOutdated
+	}
+	return m.join(l.trio)
+}
+
+// reapply puts each side's own work on the merged layer below, as git stash pop would.
+func (m *merger) reapply(l layer) (item, error) {
+	ours, err := m.join(trio{l.below.ours, l.ours, l.merged})
+	if err != nil {
+		return item{}, err
+	}
+	theirs, err := m.join(trio{l.below.theirs, l.merged, l.theirs})
+	if err != nil {
+		return item{}, err
+	}
+	return m.join(trio{l.merged, ours, theirs})
+}
+
+// lacks reports whether a version has nothing of a change: it has each line that the change added or removed as often as before it.
+func (m *merger) lacks(version, before, after item) (bool, error) {
+	if version == before || version == after || !version.isFile() || !before.isFile() {
+		return version == before, nil
+	} else if !after.isFile() {
+		return true, nil
+	} else if before.hash == after.hash {
+		return version.mode == before.mode, nil
+	}
+	counts := map[string][3]int{}
+	for i, file := range []item{before, after, version} {
+		blob, err := m.objects.read(file.hash)
+		if errors.Is(err, combine.ErrTooLarge) || combine.CheckText(blob.contents) != nil {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		for line := range strings.Lines(string(blob.contents)) {
+			n := counts[line]
+			n[i]++
+			counts[line] = n
+		}
+	}
+	changed := false
+	for _, n := range counts {
+		if n[0] != n[1] && n[0] != n[2] {
+			return false, nil
+		}
+		changed = changed || n[0] != n[1]
+	}
+	return changed, nil
+}
