@@ -71,7 +71,8 @@ func (j *joiner) spareDirectories() {
 			}
 			return false
 		})
-		if spared[ours.Key] = holds && !strands; spared[ours.Key] || j.excludes(ours.Key, j.theirs(ours.Key)) {
+		spared[ours.Key] = holds && !strands
+		if spared[ours.Key] || j.excludes(ours.Key, j.theirs(ours.Key)) {
 			delete(j.landing, ours.Key)
 		}
 	}
@@ -116,7 +117,7 @@ func globOf(exclusion string) string {
 		return fromRoot(glob)
 	case !strings.ContainsAny(glob, `*?[{\`):
 		return ""
-	case !strings.Contains(glob, "/"):
+	case !strings.Contains(exclusion, "/"):
 		return "**/" + glob
 	}
 	return fromRoot(glob)

@@ -134,7 +134,8 @@ func (m *merger) mergeIndex() error {
 	if name := nested(merged.entries); name != "" {
 		return fmt.Errorf("one side has staged %q as a file, and the other as a directory", name)
 	}
-	if m.index = merged; merged.same(theirs) {
+	m.index = merged
+	if merged.same(theirs) {
 		return nil
 	}
 	var err error
