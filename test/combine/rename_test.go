@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	renamable = `mkdir -p d/e empty; echo f >f; echo g >d/g; echo h >d/e/h; : >blank; ln -s f link; echo k >k1; ln k1 k2`
+	renamable = `mkdir -p d/e empty; seq 20 >f; echo g >d/g; echo h >d/e/h; : >blank; ln -s f link; echo k >k1; ln k1 k2`
 	listAll   = `find . -mindepth 1 -printf '%P\n' | sort | xargs`
 )
 

@@ -90,7 +90,7 @@ func (j *joiner) lonelyRemovals(ctx context.Context, rejected []index.Record) (m
 				return nil, err
 			}
 			// A build may have copied what git has since removed, and still has.
-			from = slices.DeleteFunc(slices.Clone(equal), func(key string) bool { return j.ignored[ours.Key] && j.tracked[key] })
+			from = slices.DeleteFunc(equal, func(key string) bool { return j.ignored[ours.Key] && j.tracked[key] })
 		}
 		_, chosen := j.keys[ours.Key]
 		for _, key := range from {

@@ -63,7 +63,10 @@ func (t *tracer) identify(entry *index.Entry) string {
 	return ""
 }
 
-// equals returns the old keys of the files that have a record's contents. If any of them has its name too, it returns only those.
+// minTelling is the size below which files are often equal by chance, as counts and flags are.
+const minTelling = 16
+
+// equals returns the old keys of the files that have a record's contents. If any of them has its name too, or the contents tell little, it returns only those.
 func (t *tracer) equals(ctx context.Context, now index.Record) ([]string, error) {
 	if !isRegular(now.Entry) || now.Entry.Extents == nil {
 		return nil, nil
@@ -81,9 +84,9 @@ func (t *tracer) equals(ctx context.Context, now index.Record) ([]string, error)
 	}
 	t.unread[now.Entry.Size] = nil
 	sum, err := t.space.digest(ctx, now.Entry)
-	keys := t.byDigest[sum]
+	keys := slices.DeleteFunc(slices.Clone(t.byDigest[sum]), func(key string) bool { return key == now.Key })
 	named := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return path.Base(tree.Path(key)) != path.Base(tree.Path(now.Key)) })
-	if len(named) > 0 {
+	if len(named) > 0 || now.Entry.Size < minTelling {
 		return named, err
 	}
 	return keys, err
