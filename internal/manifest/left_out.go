@@ -26,12 +26,20 @@ func (s *State) leftOut(id branch.ID, fromMain bool) bool {
 	return n != nil && s.tookWhatMainLacks(now(&n.view).Cuts())
 }
 
-// tookWhatMainLacks reports whether main has declined some branch's work that a lineage has taken whole.
+// tookWhatMainLacks reports whether main has declined some branch's work that a lineage may hold.
 func (s *State) tookWhatMainLacks(layers []*branch.Cut) bool {
 	for _, layer := range layers[:len(layers)-1] {
 		for of := range s.receipts.of[layer.Branch] {
 			took, mains := s.receipts.standing(layers, of), s.receipts.of[branch.Main][of]
-			if len(mains) > 0 && mains[len(mains)-1].Declined.Shared(took.pasts().Any).Without(took.Declined) != nil {
+			if len(mains) == 0 {
+				continue
+			}
+			// That both have declined some of the same writes does not mean that they lack the same, unless one has it from the other.
+			main, alike := mains[len(mains)-1], s.receipts.standing(layers[len(layers)-1:], of).Declined
+			if main.Decliner == took.Target || took.Decliner == branch.Main {
+				alike = took.Declined
+			}
+			if main.Declined.Shared(took.pasts().Any).Without(alike) != nil {
 				return true
 			}
 		}

@@ -135,6 +135,11 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 		if !r.Picked && report.LeftOut {
 			r.Declined = r.Declined.Union(gained.Any)
 		}
+		if r.Declined.Equal(earlier.Declined) {
+			r.Decliner = earlier.Decliner
+		} else if !report.LeftOut && (earlier.Declined == nil || earlier.Decliner == passed.Target) {
+			r.Decliner = passed.Target
+		}
 		r.Restated = id != plan.Source.Branch && floor == earlier.floor() && gained.Any == nil && gained.Own == nil && r.Declined.Equal(earlier.Declined)
 		if r.Restated && earlier.Cut != nil {
 			continue

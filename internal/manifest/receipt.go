@@ -18,6 +18,8 @@ type receipt struct {
 	Partial *partial `cbor:"50,keyasint,omitempty"`
 	// Declined are the writes that were offered by merges which left anything out, or were given back.
 	Declined branch.Stretches `cbor:"51,keyasint,omitempty"`
+	// Decliner is the branch whose receipt has passed all of those on, if there is one. The target then lacks no more of them than that does.
+	Decliner branch.ID `cbor:"63,keyasint,omitempty"`
 
 	// Holds says that the receipt keeps Cut from reclaim, as the base of the next
 	// merge between the two. It does so for as long as Cut's branch has a record.
