@@ -37,6 +37,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Stepping back in place](reset.md)
 - [Moving on to today's main in place](rebase.md)
 - [A file keeps its identity through merges and rebases](a-file-keeps-its-identity.md)
+- [One instant for a move in a local mount](one-instant-in-a-local-mount.md)
 - [A name that has moved is still the ancestor](moved-ancestors.md)
 - [Moving live branches off a row host](draining-a-row-host.md)
 - [Seeding a row host, and migrations that hold up one table](seeding-and-migrations.md)

@@ -107,7 +107,8 @@ func (t *Tree) Write(n *Node, w Write) error {
 	}
 	// The kernel has put an overwrite into its pages already, so readers may see that one while it waits, here or in the kernel's queue.
 	shown, before := n.Paged && !w.Paged && !w.Appends && w.Offset < n.File.Size, t.cache
-	refills := n.refills
+	refills, arriving := n.refills, t.arriving
+	outdated := arriving && n.Unsettled > 0
 	now, err := t.admitTo(n, k)
 	if err != nil {
 		if w.Paged && n.Links > 0 {
@@ -115,11 +116,12 @@ func (t *Tree) Write(n *Node, w Write) error {
 		}
 		return err
 	}
+	outdated = outdated || n.refills != refills
 	switch {
-	case shown && (t.cache != before || t.arriving) && t.movedBy == branch.Reset && n.Links > 0:
+	case shown && (t.cache != before || arriving) && t.movedBy == branch.Reset && n.Links > 0:
 		return filewire.ErrStale // to drop it silently would let the rest of a long call land
-	case w.Paged && (n.Unsettled > 0 || n.refills != refills): // the page is of contents that a move has replaced
-		if t.movedBy != branch.Rebase {
+	case w.Paged && (outdated || n.Unsettled > 0): // the page is of contents that a move has replaced, or has an append in the wrong place
+		if outdated && t.movedBy != branch.Rebase {
 			return nil
 		}
 		t.dropped = filewire.ErrStale

@@ -204,7 +204,7 @@ func (t *Tree) Lookup(dir *Node, name string) (*Node, error) {
 
 // existing returns an entry of a directory that has been listed.
 func existing(dir *Node, name string) (*entry, error) {
-	if dir.Unsettled > 0 {
+	if dir.misnames(name) {
 		return nil, filewire.ErrStale
 	}
 	if e := dir.dir.entries[name]; e != nil {
@@ -247,6 +247,15 @@ func (n *Node) Parent() *Node {
 
 // Path returns one of those of a node that has a name.
 func (n *Node) Path() string { return n.path() }
+
+// Names yields the node's in listed directories, each with its directory.
+func (n *Node) Names(yield func(*Node, string) bool) {
+	for _, e := range n.names {
+		if !yield(e.parent, e.name) {
+			return
+		}
+	}
+}
 
 // Listed returns a directory's path, and how many entries it is known to have.
 func (n *Node) Listed() (path string, entries int) { return n.dir.path, len(n.dir.entries) }

@@ -35,19 +35,19 @@ type standing struct {
 	room                     room
 	sealed, earlier, hold    int64
 	pristine, still, yielded bool
-	rootless                 bool
+	rootless, arriving       bool
 	dropped, failure         error
 }
 
 func (t *Tree) standing() standing {
-	return standing{t.owner, t.rest.count, t.movedBy, t.room, t.sealed, t.earlier, t.hold.number, t.pristine, t.still, t.yielded, t.rootless, t.dropped, t.failure}
+	return standing{t.owner, t.rest.count, t.movedBy, t.room, t.sealed, t.earlier, t.hold.number, t.pristine, t.still, t.yielded, t.rootless, t.arriving, t.dropped, t.failure}
 }
 
 func (s *standing) code(c *journal.Coder) {
 	journal.Ints(c, (*uint64)(&s.owner), (*uint64)(&s.rest))
 	c.Strings((*string)(&s.movedBy))
 	journal.Ints(c, &s.room.spent, &s.room.allowed, &s.room.spare, &s.sealed, &s.earlier, &s.hold)
-	c.Flags(&s.pristine, &s.still, &s.yielded, &s.room.contents, &s.rootless)
+	c.Flags(&s.pristine, &s.still, &s.yielded, &s.room.contents, &s.rootless, &s.arriving)
 	c.Errors(&s.dropped, &s.failure)
 }
 

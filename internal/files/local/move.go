@@ -28,6 +28,7 @@ const orphanGrace = 100 * time.Millisecond
 type Outdated struct {
 	Names []string // of a directory, whose listing has then changed too
 	Pages bool
+	Was   *Node // a copy, from which what those had can be read; nil if another process made the move
 }
 
 // passage is one move, as the Tree carries it out.
@@ -263,10 +264,14 @@ func (p *passage) renew(n *Node, file *filewire.File) {
 		return f
 	}
 	if n.File.Mode.IsRegular() && !sameContents(n, file) {
-		p.note(n).Pages = true
+		o := p.note(n)
+		o.Pages, o.Was = true, &Node{File: n.File, base: n.base, drafts: n.drafts}
 		n.refills++
 	} else if !reflect.DeepEqual(shown(*n.File), shown(*file)) {
 		p.note(n)
+	}
+	if n.File.Inode != file.Inode && n != p.root { // a directory's listing has its entries' numbers
+		p.note(n.Parent()).Pages = true
 	}
 	n.File, n.base, n.drafts, n.shared, n.inherited = file, file, nil, true, p.pristine
 	p.noted.Note(n)

@@ -19,7 +19,7 @@ const maxMoveBytes = 24 << 20
 func (t *Tree) free(dir *Node, name string) (string, error) {
 	path := filewire.Join(dir.dir.path, name)
 	switch {
-	case dir.Unsettled > 0:
+	case dir.misnames(name):
 		return "", filewire.ErrStale
 	case dir.Links == 0:
 		return "", branch.ErrNotFound
@@ -180,7 +180,7 @@ func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string
 	if err != nil {
 		return err
 	}
-	if t.cache != in || newDir.Unsettled > 0 { // a move has undone what was listed, or what the kernel has checked
+	if t.cache != in { // a move has undone what was listed
 		return filewire.ErrStale
 	}
 	from, err := existing(oldDir, oldName)

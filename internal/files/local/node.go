@@ -17,8 +17,7 @@ type Node struct {
 
 	// These are the mount's own notes: the kernel may have its pages; a scout has been sent for it.
 	Paged, Marked bool
-	// Unsettled is above zero while the kernel may have names or pages of it from before a move. The kernel's checks
-	// of a call may then rest on false names, so a change of one is refused as stale, after which the kernel makes the call again.
+	// Unsettled is above zero while the kernel may have names or pages of it from before a move.
 	Unsettled int
 	Resized   bool // by a move, since the kernel was last known to have its size
 
@@ -102,6 +101,10 @@ func (t *Tree) Settle(n *Node) {
 	}
 	t.noted.Note(n)
 }
+
+// misnames reports whether the kernel may have a name in a directory from before a move. Its checks of a call
+// may rest on that, so a change of the name is refused as stale, after which the kernel makes the call again.
+func (n *Node) misnames(name string) bool { return slices.Contains(n.falseNames, name) }
 
 // Sized notes that the kernel has a node's size.
 func (t *Tree) Sized(n *Node) {

@@ -26,7 +26,7 @@ func Resume(log *journal.Log, caches *filecache.Host, session filewire.Session, 
 	t.owner, t.rest.count, t.movedBy, t.room, t.hold.number = s.owner, s.rest, s.movedBy, s.room, s.hold
 	t.sealed, t.landed, t.earlier = s.sealed, s.sealed-int64(len(t.queue)), s.earlier
 	t.pristine, t.still, t.yielded, t.dropped, t.failure = s.pristine, s.still, s.yielded, s.dropped, s.failure
-	t.rootless = s.rootless
+	t.rootless, t.arriving = s.rootless, s.arriving
 	t.diary.partial = true // so git's hook takes no token of the last process's for known
 	r.linkNodes()
 	r.fillBatches()
@@ -194,5 +194,5 @@ func (t *Tree) resettle(nodes []*Node) {
 		t.Settle(n)
 	}
 	t.kernel.Forsake(outdated)
-	t.diary.closed = false
+	t.diary.closed, t.arriving = false, false
 }

@@ -207,6 +207,8 @@ func (d *Device) answer(request []byte) {
 		d.beforeReply()
 		if noted {
 			fault.Point("mount.reply")
+		} else if op == opLookup {
+			fault.Point("mount.looked")
 		}
 		_ = d.write(reply[:n]) // fails if the caller has gone
 	}

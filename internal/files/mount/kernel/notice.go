@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 // NoticeRoom is what a notice with three words takes before its data.
@@ -53,6 +54,18 @@ func (d *Device) ForgetPages(id uint64) error {
 	d.awaitHolders(id)
 	fault.Point("mount.notice")
 	return d.ForgetListing(id)
+}
+
+// ForgetPagesAround is ForgetPages for a file with reads that are being kept waiting. It leaves out their ranges, which are in order.
+func (d *Device) ForgetPagesAround(id uint64, reads []filewire.Range) {
+	var from int64
+	for _, r := range reads {
+		if r.Offset > from {
+			_ = d.writeSlowly(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, uint64(from), uint64(r.Offset-from)))
+		}
+		from = max(from, r.Offset+r.Length)
+	}
+	_ = d.writeSlowly(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, uint64(from), 0)) // they fail if the kernel has forgotten the file
 }
 
 // StartForgetting drops some of a file's pages, for a write that has yet to be answered. The write may have one of them locked, and its request

@@ -35,7 +35,7 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 		_ = m.device.ForgetAttributes(n.ID)
 	}
 	n.Paged = true
-	buf, err := m.tree.ReadAt(n, buf, off)
+	buf, err := m.readAfterMove(n, in, buf)
 	return fuse.ReadResultData(buf), m.status(err)
 }
 

@@ -41,6 +41,9 @@ type FS struct {
 	// replacedIndexes has, by the node of a git directory, the tick in which a move last changed its index.
 	replacedIndexes map[uint64]uint64
 
+	oldPages map[*local.Node]*oldPages                  // that a move has outdated; nil once all are gone
+	noticed  map[*local.Node]*atomic.Pointer[time.Time] // by directory: when the notice that is under way began
+
 	pagedWrites int // so far, from mappings
 	syncedAt    int // that count, at the last fsync of a directory
 	// passed has, by node, a write that has gone past the page cache, until the pages that may lack it are gone. If one is dirty, it must not undo the write.
@@ -59,6 +62,7 @@ var localOptions = fuse.MountOptions{
 // Open takes a branch, and readies it to be served on a FUSE device.
 func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
 	m := &FS{RawFileSystem: fuse.NewDefaultRawFileSystem(), host: r.Host, users: r.Users, session: r.Session, guide: guide{at: &r.Place}}
+	m.noticed = map[*local.Node]*atomic.Pointer[time.Time]{}
 	m.passed = map[uint64]filewire.Write{}
 	m.replacedIndexes = map[uint64]uint64{}
 	if !r.Journal.Resumed {
@@ -149,8 +153,12 @@ func (m *FS) introduce(n *local.Node, out *fuse.EntryOut) {
 }
 
 func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	defer m.awaitOldPages()
 	dir := m.tree.Node(in.NodeId)
 	n, err := m.tree.Lookup(dir, name)
+	if n != nil && (m.awaitScout(dir, n) || m.awaitOnTheWay(n, in.Pid)) { // without the lock
+		n, err = m.tree.Lookup(dir, name)
+	}
 	if err == nil {
 		err = m.tree.Gone()
 	}
@@ -159,7 +167,6 @@ func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse
 	}
 	out.SetEntryTimeout(kernel.Forever) // of its absence too
 	if n != nil {
-		m.awaitScout(dir, n)
 		m.introduce(n, out)
 	}
 	return fuse.OK
@@ -168,9 +175,12 @@ func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse
 func (m *FS) Forget(id, count uint64) { m.tree.Forget(id, count) }
 
 func (m *FS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	out.SetTimeout(m.passGuard(m.tree.Node(in.NodeId), in.Pid))
-	m.describe(m.tree.Node(in.NodeId), &out.Attr)
-	return m.status(m.tree.Gone())
+	m.awaitOldPages()
+	n := m.tree.Node(in.NodeId)
+	err := m.passGuard(n, in.Pid)
+	out.SetTimeout(kernel.Forever)
+	m.describe(n, &out.Attr)
+	return m.changeStatus(&in.InHeader, cmp.Or(m.tree.Gone(), err))
 }
 
 func (m *FS) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -195,7 +205,7 @@ func (m *FS) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) f
 	err := m.tree.Set(n, change, in.Pid)
 	m.describe(n, &out.Attr)
 	out.SetTimeout(attrLife(n))
-	return m.status(err)
+	return m.changeStatus(&in.InHeader, err)
 }
 
 func (m *FS) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
@@ -265,6 +275,7 @@ func (m *FS) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName strin
 func (*FS) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.ENOSYS }
 
 func (m *FS) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	defer m.awaitOldPages()
 	dir := m.tree.Node(in.NodeId)
 	parent := dir.Parent()
 	if parent == nil {
@@ -299,11 +310,11 @@ func (m *FS) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, buf []byte) (uint32
 }
 
 func (m *FS) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return m.status(m.tree.SetXattr(m.tree.Node(in.NodeId), kernel.XattrToSet(in, name, value)))
+	return m.changeStatus(&in.InHeader, m.tree.SetXattr(m.tree.Node(in.NodeId), kernel.XattrToSet(in, name, value)))
 }
 
 func (m *FS) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return m.status(m.tree.SetXattr(m.tree.Node(in.NodeId), &filewire.Xattr{Name: name, Remove: true}))
+	return m.changeStatus(in, m.tree.SetXattr(m.tree.Node(in.NodeId), &filewire.Xattr{Name: name, Remove: true}))
 }
 
 func (m *FS) acknowledge(question string) error {

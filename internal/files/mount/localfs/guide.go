@@ -26,11 +26,11 @@ type guide struct {
 	arrived map[*local.Node]chan struct{} // by directory: closed once a scout has listed it
 }
 
-// awaitScout has the kernel learn a directory's other files at once, if a scan has come to one of them.
-func (m *FS) awaitScout(dir, n *local.Node) {
+// awaitScout has the kernel learn a directory's other files at once, if a scan has come to one of them. It reports whether it has waited.
+func (m *FS) awaitScout(dir, n *local.Node) bool {
 	g := &m.guide
 	if n.File.Mode.IsDir() {
-		return
+		return false
 	}
 	g.unread++
 	if path, entries := dir.Listed(); g.unread >= scout.LongScan && g.at != nil && entries >= worthScouting && !dir.Marked {
@@ -38,7 +38,7 @@ func (m *FS) awaitScout(dir, n *local.Node) {
 	}
 	arrived := g.arrived[dir]
 	if arrived == nil {
-		return
+		return false
 	}
 	g.awaited[n] = true
 	m.unlocked(func() {
@@ -48,6 +48,7 @@ func (m *FS) awaitScout(dir, n *local.Node) {
 		}
 	})
 	delete(g.awaited, n)
+	return true
 }
 
 // sendScout marks a directory, unless all scouts are busy. The next lookup in it then tries again.

@@ -1,37 +1,30 @@
 package localfs
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/files/local"
-	"github.com/tinedb/tine/internal/files/mount/kernel"
-	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// After a move the kernel still has old names and pages, and the notices that drop them take time, and locks that callers may hold.
-// But the kernel checks a node's attributes before it looks inside it or opens it, and those can be voided at once. So a move voids them
-// all before the mount answers anything, and whoever asks for them waits for the node's notices. Only a file that is already open gets past that.
+// After a move the kernel still has old names and pages, and the notices that drop them take time. No program may meet one of those once it has seen the new branch.
+//
+//  1. Attributes can be voided at once, so all are before the mount answers anything.
+//  2. Open files and mappings use pages without asking. So the mount shows nothing of the new branch until those are gone; see pages.go.
+//  3. The kernel checks a directory's attributes before it uses a name there. So whoever asks for them waits until its names are gone; see guard.go.
 
-const (
-	// guardWait bounds that wait, since the caller may hold the lock that a notice needs. It then changes no name; see local.Node.Unsettled.
-	guardWait = 200 * time.Millisecond
-	// retryWait bounds it for a thread whose change has been refused so. The kernel makes that call again only once, and begins with no lock.
-	retryWait     = 10 * time.Second
-	noticesAtOnce = 8
-)
+const noticesAtOnce = 8
 
 // Forsake implements local.Kernel.
 func (m *FS) Forsake(outdated map[*local.Node]*local.Outdated) {
 	nodes := slices.Collect(maps.Keys(outdated))
+	var unmet []*local.Node
 	for _, n := range nodes {
-		_ = m.device.ForgetAttributes(n.ID)
+		if m.device.ForgetAttributes(n.ID) != nil {
+			unmet = append(unmet, n)
+		}
 		if o := outdated[n]; o.Pages || o.Names != nil {
 			m.tree.Unsettle(n, o.Names, o.Pages)
 		}
@@ -40,62 +33,58 @@ func (m *FS) Forsake(outdated map[*local.Node]*local.Outdated) {
 	defer m.confirmIndexes(m.noteIndexes(outdated))
 	m.retrying = map[uint32]bool{}
 	defer func() { m.retrying = nil }()
+	if len(nodes) > 0 {
+		m.dropOldPages(nodes, outdated)
+	}
+	nodes = slices.DeleteFunc(nodes, func(n *local.Node) bool { return outdated[n].Names == nil })
+	m.inShares(nodes, func(dir *local.Node) { m.dropNames(dir, outdated[dir].Names) })
+	m.inShares(unmet, m.dropIntroduction)
+	m.unlocked(m.device.AwaitQueued) // an overwrite among those may have been read before the move
+}
+
+// dropIntroduction is for a node that the kernel did not know at the move. A reply may have been bringing it, with its old attributes.
+// Its caller has the directory locked until it has taken those in, which a notice for the name waits out. It takes the lock itself.
+func (m *FS) dropIntroduction(n *local.Node) {
+	var names map[*local.Node]string
+	m.locked(func() { names = maps.Collect(n.Names) })
+	for dir, name := range names {
+		_ = m.device.ForgetName(dir.ID, name, true)
+	}
+	_ = m.device.ForgetAttributes(n.ID)
+}
+
+// inShares sends some nodes' notices, without the lock. They fail only if the kernel has nothing to drop.
+func (m *FS) inShares(nodes []*local.Node, send func(*local.Node)) {
 	m.unlocked(func() {
-		if len(nodes) > 0 {
-			fault.Point("local.arrived")
-		}
 		var senders sync.WaitGroup
 		for share := range slices.Chunk(nodes, 1+len(nodes)/noticesAtOnce) {
 			senders.Go(func() {
 				for _, n := range share {
-					m.device.Guarded(func() { m.settle(n, outdated[n].Names) })
+					m.device.Guarded(func() { send(n) })
 				}
 			})
 		}
 		senders.Wait()
-		m.device.AwaitQueued() // an overwrite among those may have been read before the move
 	})
 }
 
-// settle sends an unsettled node's notices, which fail only if the kernel has nothing to drop. It takes the lock itself.
-func (m *FS) settle(n *local.Node, names []string) {
-	for _, name := range names {
-		_ = m.device.ForgetName(n.ID, name, false)
-	}
-	_ = m.device.ForgetPages(n.ID)
+func (m *FS) locked(work func()) {
 	m.tree.Lock()
 	defer m.tree.Unlock()
-	m.tree.Settle(n)
+	work()
 }
 
-// changeStatus is status for a change of names.
-func (m *FS) changeStatus(in *fuse.InHeader, err error) fuse.Status {
-	if m.retrying != nil && in.Pid != 0 && errors.Is(err, filewire.ErrStale) { // zero is any thread that this process cannot see
-		m.retrying[in.Pid] = true
+// await returns true once something holds that notices bring about, or false if the mount has ended.
+func (m *FS) await(holds func() bool) bool {
+	for pause := 50 * time.Microsecond; !holds(); pause = min(pause+pause/4, 2*time.Millisecond) {
+		select {
+		case <-m.device.Closed():
+			return false
+		default:
+			m.unlocked(func() { time.Sleep(pause) })
+		}
 	}
-	return m.status(err)
-}
-
-// passGuard waits for a node's notices, and returns for how long the kernel may then keep its attributes.
-func (m *FS) passGuard(n *local.Node, thread uint32) time.Duration {
-	if n.Unsettled == 0 {
-		return kernel.Forever
-	}
-	limit := guardWait
-	if m.retrying[thread] {
-		limit = retryWait
-	}
-	for began := time.Now(); n.Unsettled > 0 && time.Since(began) < limit; {
-		m.unlocked(func() { time.Sleep(100 * time.Microsecond) })
-	}
-	return attrLife(n)
-}
-
-func attrLife(n *local.Node) time.Duration {
-	if n.Unsettled > 0 {
-		return 0
-	}
-	return kernel.Forever
+	return true
 }
 
 // checkAppend follows an append. The kernel puts one at the size that it last heard of, without asking, and a move may have changed that.
@@ -106,6 +95,9 @@ func (m *FS) checkAppend(n *local.Node, end int64) {
 	if n.Resized { // its pages have the bytes in the wrong place
 		m.tree.Unsettle(n, nil, true)
 		_ = m.device.ForgetAttributes(n.ID)
-		go m.device.Guarded(func() { m.settle(n, nil) })
+		go m.device.Guarded(func() {
+			_ = m.device.ForgetPages(n.ID)
+			m.locked(func() { m.tree.Settle(n) })
+		})
 	}
 }

@@ -71,10 +71,8 @@ func (c writeCall) ringed() bool {
 // stalled reports whether the thread, which has sent nothing for so long, is asleep in a write.
 func (c writeCall) stalled(quiet time.Duration) bool {
 	ringed := c.ringed()
-	if call, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", c.thread)); err == nil && !ringed {
-		digits, _, _ := bytes.Cut(call, []byte(" "))
-		number, err := strconv.Atoi(string(digits))
-		return err == nil && slices.Contains([]int{unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2}, number)
+	if number, known := kernel.CallOf(c.thread); known && !ringed {
+		return slices.Contains([]int{unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2}, number)
 	}
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.thread))
 	return quiet < sleepWait && (bytes.Contains(status, []byte("\nState:\tD")) || ringed && bytes.Contains(status, []byte("\nState:\tR")))
