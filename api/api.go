@@ -105,6 +105,8 @@ type ForkRequest struct {
 	// AtHome gains a snapshot with the tables that a row host refuses; its cost was not measured. It is off so that snapshots spread over the hosts.
 	// Turn it on to read all of a branch, as an export does. See journal/bugs/main-cannot-be-exported-while-a-row-host-refuses-a-table.md.
 	AtHome bool `json:"at_home,omitempty"` // for a snapshot with no Host: it stays on the server of its parent's rows, if that takes new branches
+	// FirstDatabaseOnly leaves out the parent's other databases, as an export does, so that no real one has to be copied.
+	FirstDatabaseOnly bool `json:"first_database_only,omitempty"`
 	// RealDatabases has the branch's CREATE DATABASE make real ones, in which a framework's tests run at nearly PostgreSQL's own speed.
 	// Nil takes the parent's choice. It is off for main's forks because it needs a row host or the operator's leave, and a branch cannot be
 	// forked while a session is connected to such a database. Turn it on for rollouts that run tests. See journal/real-databases.md.

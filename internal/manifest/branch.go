@@ -159,11 +159,14 @@ type Fork struct {
 	ReadOnly bool              `cbor:"4,keyasint,omitempty"`
 	Labels   map[string]string `cbor:"5,keyasint,omitempty"`
 	Life     Life              `cbor:"6,keyasint"`
-	Host     string            `cbor:"7,keyasint,omitempty"`  // the only row host to use
-	AtHome   bool              `cbor:"8,keyasint,omitempty"`  // a snapshot that is to stay where its parent writes
-	OffMain  bool              `cbor:"20,keyasint,omitempty"` // main's server can be no branch's home
-	Reset    *Reset            `cbor:"80,keyasint,omitempty"`
-	Rebase   *Rebase           `cbor:"81,keyasint,omitempty"`
+	Host     string            `cbor:"7,keyasint,omitempty"` // the only row host to use
+	AtHome   bool              `cbor:"8,keyasint,omitempty"` // a snapshot that is to stay where its parent writes
+
+	FirstDatabaseOnly bool `cbor:"-"` // so the command has no Inherit
+
+	OffMain bool    `cbor:"20,keyasint,omitempty"` // main's server can be no branch's home
+	Reset   *Reset  `cbor:"80,keyasint,omitempty"`
+	Rebase  *Rebase `cbor:"81,keyasint,omitempty"`
 
 	RealDatabases *bool `cbor:"90,keyasint,omitempty"` // nil for the parent's choice
 	RealOnMain    bool  `cbor:"91,keyasint,omitempty"` // main's server may have such databases

@@ -206,7 +206,7 @@ func (n *node) openStores(ctx context.Context) error {
 	}
 	n.rows, err = rowstore.Open(ctx, rowstore.Config{
 		URL: n.config.Database, Secret: secret, Latest: latest, Record: n.manifest.RecordMarker, Discards: n.manifest.Discards,
-		Horizon: n.horizon, Committed: n.manifest.Committed,
+		Cluster: n.host.Cluster(), Horizon: n.horizon, Committed: n.manifest.Committed,
 	})
 	if err != nil {
 		return fmt.Errorf("database: %w", err)

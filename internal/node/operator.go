@@ -51,7 +51,7 @@ func (n *node) Backup(ctx context.Context, r api.BackupRequest) (api.BackupReply
 			return api.BackupReply{}, err
 		}
 	}
-	reply, err := backup.Step(ctx, n.host, n.router, n.drivers, r)
+	reply, err := backup.Step(ctx, n.host, n.rows, n.router, n.drivers, r)
 	if err == nil && r.Step == api.BackupThaw {
 		err = n.plain.Outdate(ctx)
 	}

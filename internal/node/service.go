@@ -25,7 +25,7 @@ func (n *node) Fork(ctx context.Context, r api.ForkRequest) (api.ForkReply, erro
 	from := cmp.Or(r.From, branch.MainName)
 	made, err := n.forkIfAdmitted(ctx, manifest.NewRequest(r.RequestID, r), from, manifest.Fork{
 		Name: r.Name, Count: max(r.Count, 1), ReadOnly: r.Snapshot, Host: r.Host, AtHome: r.AtHome && r.Snapshot && r.Host == "", Labels: r.Labels, Life: life(r.TTLSeconds).Fitted(r.FitTTL),
-		RealDatabases: r.RealDatabases, MaxBytes: r.MaxBytes,
+		RealDatabases: r.RealDatabases, FirstDatabaseOnly: r.FirstDatabaseOnly, MaxBytes: r.MaxBytes,
 	})
 	if err != nil {
 		return api.ForkReply{}, err

@@ -32,7 +32,7 @@ type cursor struct {
 }
 
 // Step takes one step of a backup. It keeps nothing, so any node can take the next.
-func Step(ctx context.Context, host *consensus.Host, servers *router.Router, stores Stores, r api.BackupRequest) (reply api.BackupReply, err error) {
+func Step(ctx context.Context, host *consensus.Host, database *rowstore.Store, servers *router.Router, stores Stores, r api.BackupRequest) (reply api.BackupReply, err error) {
 	if r.ID == "" {
 		return reply, branch.ErrInvalid.Withf("a backup needs an id")
 	}
@@ -55,9 +55,13 @@ func Step(ctx context.Context, host *consensus.Host, servers *router.Router, sto
 			reply.BucketTime, err = bucket.Clock(ctx)
 		}
 	case api.BackupThaw:
-		if markers, err = servers.Mark(ctx); err == nil {
+		var drawn rowstore.Drawn
+		if markers, err = servers.Mark(ctx); err == nil && len(markers) > 1 {
+			drawn, err = database.LastDrawn(ctx)
+		}
+		if err == nil {
 			err = host.StepFreeze(ctx, r.ID, consensus.Thaw)
-			reply.Data = frame{Thawed: new(markers[branch.MainHost]), Hosts: markers}.encode()
+			reply.Data = frame{Thawed: new(markers[branch.MainHost]), Hosts: markers, Drawn: drawn}.encode()
 			excuse(ctx, servers, 0)
 		}
 		if err == nil {
@@ -106,12 +110,13 @@ func read(ctx context.Context, host *consensus.Host, groups []consensus.GroupID,
 func Open(ctx context.Context, path string, groups []consensus.GroupID, database *rowstore.Store, stores Stores, copied bool) (backup consensus.Backup, err error) {
 	var first head
 	var thawed branch.RowCut
+	var drawn rowstore.Drawn
 	var from, to map[branch.HostID]branch.RowCut
 	if err := scan(path, func(f *frame) {
 		if f.Head != nil {
 			first, from = *f.Head, f.Hosts
 		} else if f.Thawed != nil {
-			thawed, to = *f.Thawed, f.Hosts
+			thawed, to, drawn = *f.Thawed, f.Hosts, f.Drawn
 		}
 	}); err != nil {
 		return backup, err
@@ -131,7 +136,10 @@ func Open(ctx context.Context, path string, groups []consensus.GroupID, database
 	if err := stores.checkCopies(ctx, first, copied); err != nil {
 		return backup, err
 	}
-	if err := database.AcceptRecovery(ctx); err != nil {
+	if err := database.Inherit(ctx); err != nil {
+		return backup, err
+	}
+	if err := database.PassDrawn(ctx, drawn); err != nil { // now, since a host may come back after main is in use
 		return backup, err
 	}
 	for host := range from { // which is checked before its first use, since it may be elsewhere now, or lost

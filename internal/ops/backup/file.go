@@ -13,6 +13,7 @@ import (
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 const format = 1
@@ -26,6 +27,8 @@ type frame struct {
 	Last   bool            `cbor:"4,keyasint,omitempty"`
 	// Hosts has each row host's marker, beside Head and again beside Thawed.
 	Hosts map[branch.HostID]branch.RowCut `cbor:"5,keyasint,omitempty"`
+	// Drawn is beside Thawed if there are row hosts, which may have been lent keys after main's own backup.
+	Drawn rowstore.Drawn `cbor:"6,keyasint,omitempty"`
 }
 
 type head struct {

@@ -47,7 +47,7 @@ type Progress struct {
 // The script gets its name last, so an export that has one is complete.
 func Run(ctx context.Context, c *client.Client, request Request, progress *Progress) error {
 	snapshots, err := c.Branches(ctx, api.ForkRequest{
-		From: request.Branch, Snapshot: true, AtHome: true, TTLSeconds: snapshotLife.Seconds(), FitTTL: true, Labels: map[string]string{"for": "export"},
+		From: request.Branch, Snapshot: true, AtHome: true, FirstDatabaseOnly: true, TTLSeconds: snapshotLife.Seconds(), FitTTL: true, Labels: map[string]string{"for": "export"},
 	})
 	if err != nil {
 		return err

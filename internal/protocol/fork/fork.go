@@ -16,7 +16,11 @@ func (c *Cutter) Fork(ctx context.Context, request *manifest.Request, from strin
 		var inherit *manifest.Inherit
 		parent, err := c.manifest.Lookup(ctx, from)
 		if err == nil {
-			spec.Cut, inherit, err = c.takeWithDatabases(ctx, parent)
+			if spec.FirstDatabaseOnly {
+				spec.Cut, err = c.Take(ctx, parent)
+			} else {
+				spec.Cut, inherit, err = c.takeWithDatabases(ctx, parent)
+			}
 			err = c.manifest.ExplainMove(ctx, err, parent)
 		}
 		if err != nil {

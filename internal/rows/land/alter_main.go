@@ -219,6 +219,9 @@ func (st *staging) migrate(ctx context.Context, owner string, m *ddl.Merge, merg
 			return err
 		}
 	}
+	if err := st.announceSeized(ctx); err != nil {
+		return err
+	}
 	st.followRenames()
 	if err := land(); err != nil || len(st.Conflicts) > 0 {
 		return err

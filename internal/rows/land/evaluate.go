@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -41,10 +42,19 @@ func (tx *transaction) evaluate(ctx context.Context, query string) (findings []f
 	return findings, err
 }
 
-// evaluateDefault returns the text of a column's default value, or nil.
+// evaluateDefault returns the text of a column's inert default, or nil. A managed main can make no role for
+// that. It relies on the default being inert, as it does when the same default is added to one of its tables.
 func (tx *transaction) evaluateDefault(ctx context.Context, catalog *schema.Catalog, c *schema.Column) (*string, error) {
-	findings, err := tx.evaluate(ctx, fmt.Sprintf("SELECT value, '', NULL::json FROM (SELECT (%s)::%s::text OFFSET 0) v (value) WHERE value IS NOT NULL",
-		ddl.Realize(catalog, c.Default), c.Stored))
+	value := fmt.Sprintf("SELECT (%s)::%s::text", ddl.Realize(catalog, c.Default), c.Stored)
+	if tx.Managed() {
+		if _, err := tx.conn.Exec(ctx, `SAVEPOINT evaluating; SET LOCAL transaction_read_only = on; `+ddl.FindOperators); err != nil {
+			return nil, err
+		}
+		text, err := ask.One[*string](ctx, tx.conn, value, pgx.QueryExecModeExec)
+		_, failed := tx.conn.Exec(ctx, `ROLLBACK TO evaluating; RELEASE evaluating`)
+		return text, errors.Join(err, failed)
+	}
+	findings, err := tx.evaluate(ctx, "SELECT value, '', NULL::json FROM ("+value+" OFFSET 0) v (value) WHERE value IS NOT NULL")
 	if len(findings) == 0 {
 		return nil, err
 	}

@@ -27,6 +27,7 @@ var Settings = map[string]string{
 // Lander merges on one server. Its errors are the server's own.
 type Lander struct {
 	Pool      *pgxpool.Pool
+	Aside     *pgxpool.Pool // for short statements, which must not queue behind merges
 	Rehearsal time.Duration // how long a dry run may hold main's tables for DDL
 
 	// CatalogAt returns the schema of a whole lineage.

@@ -31,6 +31,9 @@ func (s *Store) prepareConnection(ctx context.Context, conn *pgx.Conn) error {
 	if err := s.checkMemory(ctx, conn); err != nil {
 		return err
 	}
+	if err := s.checkWhose(ctx, conn); err != nil {
+		return err
+	}
 	if _, err := conn.Exec(ctx, script("connection")); err != nil {
 		return err
 	}

@@ -3,8 +3,10 @@ package rowstore
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -109,8 +111,23 @@ func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, ou
 	if err := export(ctx, tx, exportable, layers, view, extensions, out); err != nil {
 		return err
 	}
+	if err := s.exportDefaults(ctx, view, out); err != nil {
+		return err
+	}
 	// Last, so that it also sees a table that main rewrote while this snapshot was in use.
 	_, err = tx.Exec(ctx, `SELECT tine.check_open($1)`, view.Branch)
+	return err
+}
+
+// exportDefaults gives the loaded database the settings by which the branch's sessions read its rows, and the custom ones.
+func (s *Store) exportDefaults(ctx context.Context, view *branch.View, out *bufio.Writer) error {
+	defaults, err := s.Defaults(ctx, view)
+	maps.DeleteFunc(defaults, func(name, _ string) bool { return !slices.Contains(shaping, name) && !strings.Contains(name, ".") })
+	if err != nil || len(defaults) == 0 {
+		return err
+	}
+	encoded, _ := json.Marshal(defaults)
+	_, err = fmt.Fprintf(out, "DO %s;\n", schema.Literal(render("set defaults", schema.Literal(string(encoded)))))
 	return err
 }
 

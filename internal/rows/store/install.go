@@ -96,6 +96,9 @@ func (s *Store) Install(ctx context.Context) error {
 	}
 	return classify("installing Tine in the database", s.exclusively(ctx, func(conn *pgx.Conn) error {
 		ready, err := s.installFunctions(ctx, conn)
+		if err == nil {
+			err = s.claim(ctx, conn)
+		}
 		if err == nil && !ready {
 			err = adoptObjects(ctx, conn)
 		}
@@ -155,7 +158,7 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready bool, err error) {
 	owner := s.owner()
 	var functions string
-	for _, name := range []string{"signals", "cuts", "unseen", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "truncate", "branches", "cells", "sequences", "tallies", "draws", "reclaim", "due", "ends", "mirrors", "statements", "holds", "moves", "rehearse", "materialized", "shared", "follow", "planned", "vet", "crashes", "audit", "followers", "defaults", "subjects", "prepared", "conceal", "seclusion"} {
+	for _, name := range []string{"signals", "cuts", "unseen", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "truncate", "branches", "cells", "sequences", "tallies", "draws", "reclaim", "due", "ends", "mirrors", "statements", "holds", "moves", "rehearse", "materialized", "shared", "follow", "planned", "vet", "crashes", "audit", "followers", "defaults", "subjects", "prepared", "seized", "cluster", "privacy", "conceal", "seclusion"} {
 		functions += script("install/" + name)
 	}
 	first := script("install/managed") + script("add_event_trigger") + obstaclesView() + script("install/publications") + script("install/numbers")

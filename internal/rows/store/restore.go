@@ -88,7 +88,7 @@ func (s *Store) CheckRestored(ctx context.Context, host *Store, restart func() e
 		case !reached || passed:
 			return branch.ErrUnavailable.Withf("it is not from the backup that the cluster was restored from; restore it too, or remove it with --lost")
 		}
-		if err := host.AcceptRecovery(ctx); err != nil {
+		if err := host.Inherit(ctx); err != nil {
 			return err
 		}
 		return restart()

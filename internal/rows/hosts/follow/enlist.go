@@ -181,12 +181,7 @@ func passLentKeys(ctx context.Context, main, host *rowstore.Store) error {
 	var last int64
 	lent, _ := host.Pool().Query(ctx, script("host/lent"))
 	_, err := pgx.ForEachRow(lent, []any{&sequence, &last}, func() error {
-		if sequence == 0 {
-			_, err := main.Pool().Exec(ctx, script("main/pass_oids"), last)
-			return err
-		}
-		_, err := main.Pool().Exec(ctx, `SELECT tine.draw_up_to($1, $2) WHERE (tine.sequence_options($1)).seqrelid IS NOT NULL`, sequence, last)
-		return err
+		return main.PassDrawn(ctx, rowstore.Drawn{sequence: last})
 	})
 	return err
 }

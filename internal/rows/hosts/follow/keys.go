@@ -33,6 +33,7 @@ func (s *sequences) note(moved []uint32, lasts []*int64) {
 type want struct {
 	Sequence  uint32
 	Increment int64
+	Drawn     *int64
 	Unused    *int64
 	Size      int64
 	Used      *int64
@@ -56,7 +57,7 @@ func (f *Follower) supplyKeys(ctx context.Context, host *pgx.Conn, wait time.Dur
 		if w.Used != nil {
 			lending.Queue(`SELECT tine.draw_up_to($1, $2)`, w.Sequence, w.Used)
 		}
-		lending.Queue(`SELECT * FROM tine.lend_keys($1, $2, $3, $4)`, w.Sequence, w.Increment, w.Unused, w.Size).QueryRow(func(row pgx.Row) error {
+		lending.Queue(`SELECT * FROM tine.lend_keys($1, $2, $3, $4, $5)`, w.Sequence, w.Increment, w.Drawn, w.Unused, w.Size).QueryRow(func(row pgx.Row) error {
 			var first, last, since, until *int64
 			err := row.Scan(&first, &last, &since, &until)
 			refills.Queue(`SELECT tine.refill($1, $2, $3, $4, $5, $6)`, w.Sequence, w.Increment, first, last, since, until)

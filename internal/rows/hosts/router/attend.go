@@ -111,7 +111,8 @@ func (r *Router) publish(ctx context.Context, id branch.HostID, well bool) {
 func (r *Router) open(ctx context.Context, host manifest.Host) (*rowstore.Store, error) {
 	return rowstore.Open(ctx, rowstore.Config{
 		URL: host.URL, Secret: r.main.Secret(), Host: host.ID, Discards: r.manifest.Discards, Record: r.manifest.RecordMarker,
-		Committed: r.manifest.Committed,
+		Committed: r.manifest.Committed, Cluster: r.cluster.Cluster(),
+		Restoring: func(ctx context.Context) (bool, error) { return r.main.ExpectsRestoredHost(ctx, host.ID) },
 		Latest:    func() branch.RowCut { return r.record(host.ID).Latest },
 		Watches:   func() bool { return r.watches(host.ID) },
 	})

@@ -54,6 +54,7 @@ SELECT format('the comment on %s %s', o.type, o.identity) FROM pg_description d,
 WHERE objoid >= 16384 AND (classoid, objoid) IN (
     SELECT tableoid, oid FROM pg_constraint WHERE contypid <> 0 AND connamespace IN (TABLE users) AND NOT tine.in_extension('pg_type'::regclass, contypid)
     UNION ALL SELECT tableoid, oid FROM pg_class WHERE relkind = 'c' AND relnamespace IN (TABLE users) AND NOT tine.in_extension('pg_type'::regclass, reltype)
+    UNION ALL SELECT tableoid, oid FROM pg_collation WHERE collnamespace IN (TABLE users) AND NOT tine.in_extension(tableoid, oid)
     UNION ALL SELECT tableoid, oid FROM pg_proc WHERE prokind = 'a' AND pronamespace IN (TABLE users) AND NOT tine.in_extension(tableoid, oid))
 UNION ALL
 SELECT format('OPERATOR CLASS %s.%I', opcnamespace::regnamespace, opcname) FROM pg_opclass c

@@ -110,7 +110,7 @@ GRANT SELECT, UPDATE ON {{.Self}} TO {{.Role}}
 {{/* Takes versions from a sealed statement. The check option runs once the row has its columns' types.
 A statement that has lost a race names no branch, and must fail here: a row host's side tables have no NOT NULL. */}}
 {{define "direct"}}
-CREATE VIEW {{.Self}}_named AS SELECT tine_branch, tine_extra {{each .All ", @version AS @name"}} FROM {{.Versions}} r;
+CREATE VIEW {{.Self}}_named AS SELECT tine_branch, tine_extra {{each .All ", @version AS @name"}} FROM {{.Versions}} r WHERE tine_rows.guard();
 CREATE VIEW {{.Self}} AS SELECT * FROM {{.Self}}_named tine_new
 WHERE tine_run.sealed() AND tine_branch IS NOT NULL {{range .Breaches}} AND ({{.}}) IS NOT TRUE{{end}}
   {{- $bytes := printf "128 + pg_column_size(ROW(%s))" (list .All "tine_new.@name")}}

@@ -7,7 +7,7 @@ CREATE VIEW {{.Self}}_source AS SELECT * FROM (
     SELECT 2 AS tine_layer, tine_branch, tine_from, {{$key.Field}} AS tine_key {{each $columns ", @version AS @field"}} FROM {{.Versions}} r WHERE {{template "is written" "r"}}
     UNION ALL SELECT 1, 0, NULL, {{$key.Field}} {{each $columns ", @main"}} FROM {{.History}} r WHERE NOT tine_absent
     UNION ALL SELECT 0, 0, NULL, {{$key.Field}} {{each $columns ", @main"}} FROM {{.Live}} r
-) r {{if .Arg.Sparse}}WHERE {{.Arg.First.Field}} IS DISTINCT FROM NULL{{end}};
+) r WHERE tine_rows.guard() {{if .Arg.Sparse}}AND {{.Arg.First.Field}} IS DISTINCT FROM NULL{{end}};
 CREATE UNLOGGED TABLE {{.Self}}_entries AS SELECT tine_branch, tine_key {{each $columns ", @field"}} FROM {{.Self}}_source WITH NO DATA;
 CREATE UNLOGGED TABLE {{.Self}}_covered (snapshot pg_snapshot NOT NULL, branch int8 PRIMARY KEY DEFAULT 0); -- with no index, its scan's penalty would swamp a plan's costs
 CREATE UNLOGGED TABLE {{.Self}}_lacks (branch int8 PRIMARY KEY, gaps int8multirange NOT NULL);

@@ -110,6 +110,7 @@ BEGIN
     ON CONFLICT (classid, objid) DO UPDATE SET made = DEFAULT;
     -- Decoding skips the writes to what it takes for the scratch copy of a table's rewrite.
     UPDATE pg_class SET relrewrite = oid WHERE oid = ANY (objects) AND relkind = 'r' AND relrewrite = 0 AND tine.is_own(relnamespace::regnamespace::text);
+    PERFORM tine.close_tables(objects);
     PERFORM tine.conceal_grants();
 END $$;
 

@@ -129,9 +129,33 @@ LANGUAGE sql AS $$
        AND EXISTS (SELECT FROM tine.followers f WHERE f.host = $1 AND tine.covers(floor, pulled))
 $$;
 
+-- Whether a table whose key takes its values from a sequence has one in a range. One that is locked may have.
+CREATE OR REPLACE FUNCTION tine.has_keys(sequence oid, one_end int8, other_end int8) RETURNS bool
+LANGUAGE plpgsql AS $$
+DECLARE
+    fed record;
+BEGIN
+    FOR fed IN SELECT t.id, t.key[1] AS field FROM (
+            SELECT refobjid, refobjsubid FROM ONLY pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, sequence, 'pg_class'::regclass)
+            UNION SELECT adrelid, adnum FROM ONLY pg_depend JOIN pg_attrdef d ON (classid, objid) = (d.tableoid, d.oid) WHERE (refclassid, refobjid) = ('pg_class'::regclass, sequence)
+        ) users (holder, place) JOIN pg_attribute ON (attrelid, attnum) = (holder, place) JOIN tine.tables t ON t.relation = holder, tine.columns(t.columns) c
+        WHERE (c.field, c.name) = (t.key[1], attname::text) AND c.stored IN ('smallint', 'integer', 'bigint')
+    LOOP
+        IF tine.glance(format('SELECT true FROM tine_rows.l%s WHERE %s BETWEEN %L::int8 AND %L::int8 LIMIT 1',
+            fed.id, fed.field, least(one_end, other_end), greatest(one_end, other_end)))::bool THEN
+            RETURN true;
+        END IF;
+    END LOOP;
+    RETURN false;
+EXCEPTION WHEN lock_not_available OR insufficient_privilege THEN
+    RETURN true;
+END $$;
+
 -- Draws up to size keys in a row for a host, and no more than branches' share. Sequence 0 gives OIDs.
--- If nobody has drawn since the host's unused key, it needs none. See keys.sql for since and until.
-CREATE OR REPLACE FUNCTION tine.lend_keys(sequence oid, increment int8, unused int8, size int8, OUT first int8, OUT last int8, OUT since int8, OUT until int8)
+-- It needs none if the sequence still stands at its last unused key, unless that has been set back and
+-- has come there again, so that rows have the keys after the last that the host has drawn. See keys.sql for since and until.
+DROP FUNCTION IF EXISTS tine.lend_keys(oid, int8, int8, int8);
+CREATE OR REPLACE FUNCTION tine.lend_keys(sequence oid, increment int8, drawn int8, unused int8, size int8, OUT first int8, OUT last int8, OUT since int8, OUT until int8)
 LANGUAGE plpgsql AS $$
 DECLARE
     ceiling int8;
@@ -140,7 +164,7 @@ BEGIN
     since := pg_snapshot_xmax(pg_current_snapshot())::text;
     IF sequence <> 0 AND NOT EXISTS (SELECT FROM tine.readable_state(sequence) WHERE last_value IS NOT NULL) THEN
         RETURN;
-    ELSIF sequence <> 0 AND tine.last_drawn(sequence) = unused THEN
+    ELSIF sequence <> 0 AND (CASE WHEN tine.last_drawn(sequence) = unused THEN NOT tine.has_keys(sequence, drawn + increment, unused) END) THEN
         last := unused;
         RETURN;
     ELSIF to_regproc('tine_run.ceiling') IS NOT NULL AND EXISTS (SELECT FROM tine.objects WHERE (to_xid, kind, object) = ('9223372036854775807', 'sequence', sequence::int8)) THEN

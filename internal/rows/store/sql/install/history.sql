@@ -247,7 +247,7 @@ END $$;
 -- Under a deferred key, a row's writer need not have left the key's last record. It is found as a recorder finds it.
 -- The statement reads the history that it fills. Planned while that is empty, a scan would read all of it for each row.
 CREATE OR REPLACE FUNCTION tine.record_removed(t tine.tables, source text) RETURNS void
-LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
+LANGUAGE plpgsql SET enable_seqscan = off SET jit = off SET row_security = off AS $$
 DECLARE
     columns CONSTANT jsonb := CASE WHEN t.key = '{}' THEN t.columns ELSE jsonb_path_query_array(t.columns, '$[*] ? (!(@.generated == "v" && @.name != null))') END;
 BEGIN
@@ -299,7 +299,7 @@ END $$;
 -- Records the rows of a newly attached partition as inserted. Readers take a row
 -- older than their cut to be in it, so the rows are written afresh too.
 CREATE OR REPLACE FUNCTION tine.record_leaf_added(t tine.tables, leaf regclass) RETURNS void
-LANGUAGE plpgsql SET jit = off SET constraint_exclusion = off AS $$
+LANGUAGE plpgsql SET jit = off SET constraint_exclusion = off SET row_security = off AS $$
 BEGIN
     PERFORM tine.note_rewrite(t.id);
     PERFORM tine.run_as_owner(leaf, format('UPDATE ONLY %s SET %2$I = %2$I', leaf, attname))

@@ -30,7 +30,7 @@ CREATE OR REPLACE FUNCTION tine.seclude(versions text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     IF tine.managed() THEN
-        EXECUTE format('ALTER TABLE %1$s SET UNLOGGED; ALTER EXTENSION tsm_system_time ADD TABLE %1$s', versions);
+        EXECUTE format('ALTER TABLE %1$s SET UNLOGGED, ENABLE ROW LEVEL SECURITY; ALTER EXTENSION tsm_system_time ADD TABLE %1$s', versions);
     END IF;
 END $$;
 

@@ -80,10 +80,20 @@ CREATE OR REPLACE FUNCTION tine.respell_fields(ids int8[]) RETURNS void
 LANGUAGE sql AS $$
     UPDATE tine.tables t SET columns = (
         SELECT jsonb_agg(c || CASE WHEN attname IS NULL THEN '{}' ELSE
-            jsonb_build_object('stored', format_type(atttypid, atttypmod), 'collation', nullif(attcollation, 0)::regcollation) END ORDER BY n)
+            jsonb_build_object('stored', format_type(atttypid, atttypmod), 'collation', nullif(attcollation, 0)::regcollation) END
+            -- An extension's operators go with its type.
+            || CASE WHEN atttypid = 'text'::regtype AND c ->> 'equal' IS NOT NULL AND c ->> 'stored' <> 'text'
+                    THEN jsonb_build_object('equal', tine.operator('=(text,text)'::regoperator)) ELSE '{}' END ORDER BY n)
         FROM jsonb_array_elements(columns) WITH ORDINALITY e (c, n) LEFT JOIN pg_attribute ON attrelid = ('tine_rows.v' || id)::regclass AND attname = c ->> 'field')
     WHERE id = ANY (ids) AND relation IS NULL
 $$;
+
+-- Those keys that an earlier release left with an operator of the extension's.
+UPDATE tine.tables t SET columns = mended FROM (
+    SELECT id, jsonb_agg(c || CASE WHEN c ->> 'stored' = 'text' AND c ->> 'equal' IS NOT NULL
+        THEN jsonb_build_object('equal', tine.operator('=(text,text)'::regoperator)) ELSE '{}' END ORDER BY n)
+    FROM tine.tables, jsonb_array_elements(columns) WITH ORDINALITY e (c, n) WHERE relation IS NULL GROUP BY id
+) now (id, mended) WHERE t.id = now.id AND columns <> mended;
 
 -- Converts the columns that some moves concern, and returns the ids of their side tables, which then lack a live view.
 CREATE OR REPLACE FUNCTION tine.convert_columns(moves jsonb) RETURNS int8[]

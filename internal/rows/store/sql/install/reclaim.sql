@@ -15,9 +15,11 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.written(tables int8[], branches int8[]) RETURNS SETOF int8
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
+    spared CONSTANT int8[] := tine.seized_without(branches);
     id int8;
 BEGIN
     FOREACH id IN ARRAY tables LOOP
+        CONTINUE WHEN id = ANY (spared);
         CONTINUE WHEN NOT tine.is_filled('v', id);
         IF tine.glance(format('SELECT true FROM tine_rows.v%s WHERE tine_branch = ANY (%L::int8[]) LIMIT 1', id, branches))::bool THEN
             RETURN NEXT id;

@@ -74,6 +74,31 @@ BEGIN
     END IF;
 END $$;
 
+-- A managed main's dumps have Tine's triggers. On a clone of a table, one would write the clone's rows to that table's history.
+CREATE OR REPLACE VIEW tine.stray_triggers AS
+    SELECT g.oid, tgname AS name, tgrelid AS relation FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid
+    WHERE pronamespace = 'tine_rows'::text::regnamespace AND proname ~ '^record' AND tgname NOT IN ('tine_history', 'tine_truncate');
+
+CREATE OR REPLACE FUNCTION tine.vet_triggers() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() JOIN tine.stray_triggers ON oid = objid WHERE object_type = 'trigger') THEN
+        RAISE 'that trigger''s function records another table''s rows for Tine' USING ERRCODE = 'reserved_name', HINT = 'Leave the trigger out: each table gets its own.';
+    END IF;
+END $$;
+
+-- Those that an earlier release let in.
+DO $$
+DECLARE
+    stray record;
+BEGIN
+    FOR stray IN SELECT * FROM tine.stray_triggers s WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname = 'tine_history')
+        AND (SELECT tgparentid = 0 FROM pg_trigger WHERE oid = s.oid)
+    LOOP
+        EXECUTE format('DROP TRIGGER %I ON %s', stray.name, stray.relation::regclass);
+    END LOOP;
+END $$;
+
 -- It runs before a statement too, since that may be inside one whose index is being built.
 CREATE OR REPLACE FUNCTION tine.vet_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
@@ -84,6 +109,7 @@ BEGIN
     PERFORM pg_advisory_xact_lock_shared(tine.functions_lock()) WHERE tine.managed() AND TG_TAG ~ '^(CREATE|ALTER) (FUNCTION|ROUTINE)$';
     PERFORM tine.vet_planned() WHERE pg_current_xact_id_if_assigned() IS NOT NULL;
     PERFORM tine.vet_temporary() WHERE TG_EVENT = 'ddl_command_end' AND pg_my_temp_schema() <> 0 AND NOT starts_with(session_user, 'tine_branch');
+    PERFORM tine.vet_triggers() WHERE TG_EVENT = 'ddl_command_end' AND TG_TAG IN ('CREATE TRIGGER', 'CREATE SCHEMA');
     IF (TG_EVENT, TG_TAG) = ('ddl_command_start', 'CREATE INDEX') AND current_query() ~* 'concurrently' AND NOT current_setting('transaction_read_only')::bool THEN
         INSERT INTO tine.index_builds VALUES (pg_backend_pid());
         DELETE FROM tine.index_builds WHERE backend = pg_backend_pid();

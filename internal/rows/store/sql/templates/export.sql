@@ -28,3 +28,22 @@ CASE WHEN cardinality({{.Array}}) > 0 THEN format(
     VARIADIC ARRAY(SELECT coalesce('"' || regexp_replace({{.Element}}, E'["\\\\]', E'\\\\\\&', 'g') || '"', 'NULL') FROM (SELECT unnest({{.Array}}) AS element) e))
 ELSE {{.Array}}::text END
 {{- end}}
+
+{{/* Makes the settings in a JSON literal the database's own, where they would not hold anyway. What the loading client has asked for shows nothing of that. */}}
+{{define "set defaults"}}
+DECLARE
+    wanted record;
+BEGIN
+    FOR wanted IN SELECT key, value, format('ALTER DATABASE %I SET %I FROM CURRENT', current_database(), key) AS statement
+        FROM jsonb_each_text({{.}}) LEFT JOIN pg_settings ON lower(name) = key WHERE value IS DISTINCT FROM reset_val OR source IN ('client', 'user')
+        ORDER BY key = 'search_path', key
+    LOOP
+        BEGIN
+            PERFORM set_config(wanted.key, wanted.value, true);
+            EXECUTE wanted.statement;
+        EXCEPTION WHEN insufficient_privilege OR invalid_parameter_value OR invalid_name OR undefined_object THEN
+            RAISE WARNING 'the branch had % = %, which cannot be set here: %', wanted.key, wanted.value, SQLERRM;
+        END;
+    END LOOP;
+END
+{{end}}

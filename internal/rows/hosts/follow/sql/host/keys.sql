@@ -226,8 +226,9 @@ LANGUAGE sql AS $$
 $$;
 
 -- Waits up to wait milliseconds, looking every step, for a branch to want keys. For each sequence wanted, it gives
--- the last key of a block that is not used up, and twice as many keys as were used of it, and any last key drawn before it moved to main's server.
-CREATE OR REPLACE FUNCTION tine.await_wants(wait int, step int) RETURNS TABLE (sequence oid, increment int8, unused int8, size int8, used int8)
+-- the last key drawn, the last of a block that is not used up, and twice as many keys as were used of it, and any last key drawn before it moved to main's server.
+DROP FUNCTION IF EXISTS tine.await_wants;
+CREATE FUNCTION tine.await_wants(wait int, step int) RETURNS TABLE (sequence oid, increment int8, drawn int8, unused int8, size int8, used int8)
 LANGUAGE plpgsql AS $$
 #variable_conflict use_column
 DECLARE
@@ -249,7 +250,7 @@ BEGIN
         RETURN;
     END IF;
     RETURN QUERY
-    SELECT sequence, increment, CASE WHEN (last - drawn::numeric) * increment > 0 THEN last END,
+    SELECT sequence, increment, drawn, CASE WHEN (last - drawn::numeric) * increment > 0 THEN last END,
         least(greatest(2 * ((drawn::numeric - first) / increment + 1), CASE sequence WHEN 0 THEN 256 ELSE 8 END), 8192)::int8, tine.drawn_here(sequence)
     FROM tine.borrowed LEFT JOIN tine.blocks USING (sequence, increment),
         pg_sequence_last_value(to_regclass(tine.block('last', sequence, increment))) last,
