@@ -101,6 +101,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Composing answers from rows](composed-answers.md)
 - [Sending short reads together](convoys.md)
 - [What PostgreSQL spends on writes](direct-writes.md)
+- [Table locks and schema changes in a fork](locks-and-schema-changes.md)
 - [What real clients do to the SQL door](real-clients.md)
 - [Texts that miss the cache](first-runs.md)
 - [Writes as sets](writes-as-sets.md)

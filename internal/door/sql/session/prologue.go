@@ -87,14 +87,19 @@ func (t *transaction) renew(c *call) {
 		return
 	}
 	level := p.query("SHOW transaction_isolation")
+	if level == nil {
+		return
+	} else if strings.HasPrefix(level[0][0], "read ") {
+		*l = prologue{over: true}
+		return
+	}
 	var locks []rewrite.TableLock
 	for _, s := range l.steps {
 		locks = append(locks, s.locks...)
 	}
-	switch {
-	case level == nil:
-	case strings.HasPrefix(level[0][0], "read "):
-		*l = prologue{over: true}
+	switch err := p.branch.CheckLocked(p.home.ctx, locks); {
+	case err != nil:
+		p.fail(err)
 	case l.bytes > maxPrologue:
 		p.fail(errLongPrologue)
 	case (t.runsClock || c.namesClock() || t.state.scopeHasTemp) && t.lockedInTime(locks): // beginning again would move the server's clock

@@ -68,15 +68,7 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 	if dropsTemp != "" {
 		request.SQL, t.result.Opaque = deparse(statement), true
 	}
-	request.Committed = func() (*schema.Catalog, error) {
-		generation, _, err := b.rewriter.runtime.Generation(t.Context, b.view.Branch)
-		if err != nil {
-			return nil, err
-		} else if generation == "" {
-			return b.rewriter.store.Catalog(t.Context, b.view)
-		}
-		return b.rewriter.store.CatalogOf(t.Context, generation)
-	}
+	request.Committed = func() (*schema.Catalog, error) { return b.committed(t.Context) }
 	for _, setting := range t.Ask(alterSettingsSQL) {
 		request.Settings[setting[0]] = setting[1]
 	}

@@ -108,14 +108,24 @@ func (r *Rewriter) Open(ctx context.Context, view *branch.View) (*Branch, error)
 	return b, b.adopt(ctx, "")
 }
 
-func (b *Branch) adopt(ctx context.Context, generation string) (err error) {
-	r := b.rewriter
-	var catalog *schema.Catalog
+func (b *Branch) catalogOf(ctx context.Context, generation string) (*schema.Catalog, error) {
 	if generation == "" {
-		catalog, err = r.store.Catalog(ctx, b.view)
-	} else {
-		catalog, err = r.store.CatalogOf(ctx, generation)
+		return b.rewriter.store.Catalog(ctx, b.view)
 	}
+	return b.rewriter.store.CatalogOf(ctx, generation)
+}
+
+// committed returns the branch's schema as it is outside the session's transaction.
+func (b *Branch) committed(ctx context.Context) (*schema.Catalog, error) {
+	generation, _, err := b.rewriter.runtime.Generation(ctx, b.view.Branch)
+	if err != nil {
+		return nil, err
+	}
+	return b.catalogOf(ctx, generation)
+}
+
+func (b *Branch) adopt(ctx context.Context, generation string) error {
+	catalog, err := b.catalogOf(ctx, generation)
 	if err == nil {
 		b.catalog, b.generation, b.space, b.translations = catalog, generation, nil, translations{}
 		b.sign()

@@ -2,6 +2,7 @@ package rewrite
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"reflect"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // The modes in which statements lock their tables, as tine_run.lock_table numbers them.
@@ -108,7 +110,7 @@ func LockArgs(locks []TableLock) (tables, modes string) {
 
 // NeedsEntry reports whether EnterSQL must precede the statement. Its gates are conditions, which a plan need not come to.
 func (s *Statement) NeedsEntry() bool {
-	return (s.readsTable || len(s.Locks) > 0) && !s.gated && !(s.Direct && s.OneRow)
+	return (s.readsTable || len(s.Locks) > 0) && !s.gated && (!s.Direct || !s.OneRow)
 }
 
 // EnterArgs returns those of EnterSQL.
@@ -119,6 +121,20 @@ func (b *Branch) EnterArgs(s *Statement) []string {
 	}
 	tables, modes := LockArgs(locks)
 	return []string{b.lineage.Branch, b.generation, strconv.FormatInt(b.lineage.Discards, 10), tables, modes}
+}
+
+// CheckLocked fails if a table was replaced or dropped while the transaction waited to lock it. That lock then keeps nobody out.
+func (b *Branch) CheckLocked(ctx context.Context, locks []TableLock) error {
+	catalog, err := b.committed(ctx)
+	if err != nil {
+		return err
+	}
+	for _, lock := range locks {
+		if !slices.ContainsFunc(catalog.Tables, func(t *schema.Table) bool { return t.ID == lock.Table }) {
+			return sqlstate.Errorf(sqlstate.Serialization, "could not serialize access due to a concurrent change of the schema")
+		}
+	}
+	return nil
 }
 
 // The statements by which a transaction begins again, and keeps its tables locked. See runtime_table_locks.sql in package views.

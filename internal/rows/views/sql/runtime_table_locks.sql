@@ -77,10 +77,8 @@ BEGIN
     -- The tables may have been replaced by now.
     IF writes THEN
         RETURN tine_run.await_turn() AND tine_run.held() <> '' AND (mode < 7 OR (SELECT bool_and(tine_run.hold_whole(id)) FROM unnest(tables) id));
-    ELSIF trying = 'w' AND NOT tine_run.read_committed() THEN -- only another attempt can have a snapshot that tells
-        RAISE 'could not serialize access due to concurrent update' USING ERRCODE = 'TN001';
     END IF;
-    RETURN tine_run.gate();
+    RETURN tine_run.gate(); -- above READ COMMITTED only the door can tell
 END $$;
 
 -- Begins a schema change, which alters or drops some tables. It waits for whoever has locked one, and for the branch's

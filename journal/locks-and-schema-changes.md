@@ -1,0 +1,39 @@
+# Table locks and schema changes in a fork
+
+A fork's table locks are advisory locks, and a session only guesses its branch's schema. Independent tests (models') showed three faults in how those met: a statement could skip its check,
+`LOCK TABLE` took a snapshot, and DDL ignored table locks while it deadlocked with waiters. No option below was timed. Those marked "not built" were judged by reading.
+
+## The check comes first
+
+| Option | Outcome |
+|---|---|
+| Put the gate first among the conditions | Kept for short reads. Not enough: a join's constant condition comes earlier, and a false constant drops the gate. |
+| Put it in an `OFFSET` | Kept for PL/pgSQL. Beside a `LIMIT` the planner would assume a tenth of the rows, and writes have no `OFFSET`. |
+| A statement of the door's, in the same trip | Chosen. It serves every kind of statement, and takes the locks before the snapshot, as PostgreSQL does. |
+
+The gates stay, since a change can commit between that statement and the snapshot. A scan's subqueries have none, so a scan is checked again once it is bound.
+
+## LOCK TABLE takes no snapshot
+
+Any call of a function takes one, so it cannot be avoided, only replaced.
+
+| Option | Outcome |
+|---|---|
+| `40001` if the table has changed | Not built. People lock first just to avoid that, and it misses other tables that the lock guards. |
+| Begin again as soon as the lock is held | Not built. The snapshot would still precede the first query, and a second `LOCK` could wait. |
+| Begin again before the next lock or query | Chosen. The session holds the locks in between, and settings and savepoints are repeated. |
+
+Beginning again moves the server's clock, which `'now'` and temporary tables' defaults read. Such a session keeps its snapshot if the lock did not wait and its tables have not changed.
+
+## DDL and the writers' lock
+
+A schema change takes one lock that all the branch's writers share. Making it wait for plain readers too, as PostgreSQL does, was not built: a reader that then wrote any table would deadlock with the
+migration's second statement. So only `LOCK TABLE` holds it off. For the rest, the order of waits is chosen so that nobody holds one kind of lock while waiting for the other, where that can be helped.
+Two transactions that have both written still deadlock over DDL. Ending that needs schema changes that commute, which was not tried.
+
+A wrong guess: failing every write whose snapshot lacks the latest schema. An existing test showed that PostgreSQL checks such an insert against the new constraint. It may now go ahead, and pins later writes to that schema.
+
+## How it is checked
+
+`TestInterleavedSessions` compares rows, errors and who waits with plain PostgreSQL. Seventy seeds passed, and CI runs six.
+The first run of the scripts at the lowest thresholds found [two more bugs](bugs/two-shortcuts-of-large-tables-were-wrong.md).
