@@ -64,6 +64,21 @@ func TestAResetDoesNotDiscardTheTargetsWorkUnasked(t *testing.T) {
 	}
 }
 
+func TestAPlainMergeDoesNotUndoWhatTheTargetHasCommitted(t *testing.T) {
+	for side, want := range map[branch.Side]string{branch.Ours: "M code M sub/x\n", branch.Theirs: "M sub/x\n"} {
+		t.Run(string(side), func(t *testing.T) {
+			t.Parallel()
+			target := onMain(t).fork()
+			target.sh(repository + `put 1 draft`)
+			source := target.fork()
+			source.sh(`git checkout -q .; echo ours >sub/x`)
+			target.sh(`save draft`)
+			require.Equal(t, 1, source.settle(api.MergeRequest{}, side))
+			require.Equal(t, want, target.sh(`git status -s | xargs`))
+		})
+	}
+}
+
 func (d *desk) rebase(combine bool) {
 	d.t.Helper()
 	reply, err := shared.Client.Rebase(d.t.Context(), api.RebaseRequest{Branch: d.Name, Combine: combine})

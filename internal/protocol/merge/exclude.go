@@ -11,6 +11,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
 )
 
 // An exclusion of files or objects is taken both literally and as a glob, so a
@@ -42,7 +43,14 @@ func (s Space) excluder(exclusion string) func(key string, isDir bool) bool {
 	glob := globOf(exclusion)
 	return func(key string, isDir bool) bool {
 		name := s.name(key)
-		return s.under(name, exclusion) || glob != "" && underGlob(matchable(name, isDir, exclusion), glob)
+		if s.under(name, exclusion) {
+			return true
+		}
+		// Whoever leaves out **/logs or **/build means neither git's reflogs, nor its branch of that name.
+		if dir, inside := splitGit(name); s.id == index.Files && gitrepo.Managed(inside) && !strings.Contains(exclusion, ".git") {
+			name, isDir = dir, true
+		}
+		return glob != "" && underGlob(matchable(name, isDir, exclusion), glob)
 	}
 }
 

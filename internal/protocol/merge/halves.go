@@ -102,7 +102,12 @@ func (j *joiner) lonelyRemovals(ctx context.Context, rejected []index.Record) (m
 			}
 		}
 	}
-	return halves, nil
+	rest := slices.DeleteFunc(lost.all, func(old index.Record) bool { return !unclaimed[old.Key] || halves[old.Key].other != "" })
+	similar, err := j.findSimilar(ctx, rest, slices.DeleteFunc(out, func(ours index.Record) bool { return origins[ours.Key] != "" }), nil)
+	for old, key := range similar {
+		halves[old] = half{other: key}
+	}
+	return halves, err
 }
 
 // lonelyAdditions returns the keys at which a file is to land that a choice has kept at its old path.

@@ -90,10 +90,15 @@ func (m *Merger) withNewlyTracked(ctx context.Context, plan *branch.Merge, space
 			}
 		}
 	})
-	if errors.Is(err, branch.ErrInvalid) { // git's files cannot be read, so it tracks nothing
-		return changes, nil
+	return nearest(append(changes, more...)), unlessUnreadable(err)
+}
+
+// unlessUnreadable is for a caller of askGit to whom a repository that cannot be read tracks nothing.
+func unlessUnreadable(err error) error {
+	if errors.Is(err, branch.ErrInvalid) {
+		return nil
 	}
-	return nearest(append(changes, more...)), err
+	return err
 }
 
 // matches reports whether git would ignore a path, unless it tracked it.

@@ -143,6 +143,9 @@ func (j *joiner) join(ctx context.Context, o *outcome) (map[string]misfit, error
 			return nil, err
 		}
 	}
+	if err := j.checkSparse(ctx); err != nil {
+		return nil, err
+	}
 	if err := j.traceRenames(ctx); err != nil {
 		return nil, err
 	}

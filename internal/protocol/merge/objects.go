@@ -1,12 +1,14 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
@@ -57,7 +59,7 @@ func (j *joiner) spareTouchedObjects() {
 
 // guardObjects keeps whole each repository that the merge writes to and has not joined.
 func (j *joiner) guardObjects(ctx context.Context) error {
-	objects := map[string][]string{}
+	objects, doubtful := map[string][]string{}, map[string]bool{}
 	for key := range j.landing {
 		if dir, object := j.gitDir(tree.Path(key)); object {
 			objects[dir] = append(objects[dir], key)
@@ -65,16 +67,49 @@ func (j *joiner) guardObjects(ctx context.Context) error {
 			objects[dir] = []string{}
 		}
 	}
+	for _, record := range j.news { // nothing need land for a ref to be wrong
+		if j.plan.Undo == nil && j.sideAt(record.Key) == "" {
+			continue
+		} else if dir, object := j.gitDir(tree.Path(record.Key)); dir != "" && !object {
+			objects[dir], doubtful[dir] = slices.Grow(objects[dir], 1), true
+		}
+	}
 	for _, dir := range slices.Sorted(maps.Keys(objects)) {
 		r := j.repository(dir, objects[dir])
 		if j.repositories[dir] || r.theirs(r.key("HEAD")) == nil {
 			continue
+		}
+		if doubtful[dir] {
+			if err := r.mendRefs(ctx); err != nil {
+				return err
+			}
 		}
 		if err := r.guard(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// mendRefs carries out a revert, or choices, by what the refs' files mean. It leaves a repository alone if any of those is excluded.
+func (r repository) mendRefs(ctx context.Context) error {
+	inside := func(record index.Record) bool { return strings.HasPrefix(tree.Path(record.Key), r.dir+"/") }
+	if r.plan.Tangled || slices.ContainsFunc(r.leftOut, inside) || slices.ContainsFunc(r.others(), func(key string) bool { return r.conflicts[key].ID != "" }) {
+		return nil
+	}
+	return r.Index.ReadCut(ctx, r.plan.Source, r.plan.Layers[0], func(ours index.Reader) error {
+		return r.Index.ReadCut(ctx, r.plan.Base.View, r.plan.Base.Cut, func(base index.Reader) error {
+			sides := r.sides(ctx, base, ours)
+			result, refusal := gitrepo.MendRefs(r.request(sides), func(file string) branch.Side { return r.sideAt(r.key(file)) })
+			if refusal == nil {
+				refusal = r.land(result, ours)
+			}
+			if refusal != nil && !errors.Is(refusal, gitrepo.ErrFormat) {
+				r.refuse(refusal)
+			}
+			return cmp.Or(sides[0].Err(), sides[1].Err(), sides[2].Err())
+		})
+	})
 }
 
 // occupied reports whether anything stays below a key. After a join the target has loose objects that the source has only packed.

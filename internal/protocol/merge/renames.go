@@ -45,10 +45,10 @@ func (j *joiner) findMoves(ctx context.Context) (*tracer, error) {
 }
 
 // whereabouts returns, by the old key of each moved file, the keys of those records that have it. Equal contents count
-// only for a file that is not found otherwise.
-func whereabouts(ctx context.Context, moved *tracer, records []index.Record) (map[string][]string, error) {
+// only for a file that is not found otherwise, and then similar ones. Target is as in findSimilar.
+func (j *joiner) whereabouts(ctx context.Context, moved *tracer, records []index.Record, target index.Reader) (map[string][]string, error) {
 	found := map[string][]string{}
-	var others []index.Record
+	var others, strangers []index.Record
 	for _, record := range records {
 		if old := moved.identify(record.Entry); old != "" {
 			found[old] = append(found[old], record.Key)
@@ -65,9 +65,16 @@ func whereabouts(ctx context.Context, moved *tracer, records []index.Record) (ma
 			return nil, err
 		} else if i := slices.IndexFunc(equal, func(old string) bool { return found[old] == nil }); i >= 0 {
 			found[equal[i]] = []string{record.Key}
+		} else {
+			strangers = append(strangers, record)
 		}
 	}
-	return found, nil
+	missing := slices.DeleteFunc(slices.Clone(moved.all), func(old index.Record) bool { return found[old.Key] != nil })
+	similar, err := j.findSimilar(ctx, missing, strangers, target)
+	for old, key := range similar {
+		found[old] = []string{key}
+	}
+	return found, err
 }
 
 // traceRenames makes a conflict of each file that one side has renamed and the other has renamed differently or removed, or carries out the choice for it.
@@ -80,7 +87,7 @@ func (j *joiner) traceRenames(ctx context.Context) error {
 	for _, record := range offered {
 		written[record.Key] = record.Entry != nil
 	}
-	ours, err := whereabouts(ctx, moved, offered)
+	ours, err := j.whereabouts(ctx, moved, offered, nil)
 	if err != nil {
 		return err
 	}
@@ -88,7 +95,7 @@ func (j *joiner) traceRenames(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	theirs, err := whereabouts(ctx, moved, unseen)
+	theirs, err := j.whereabouts(ctx, moved, unseen, j.txn)
 	if err != nil {
 		return err
 	}

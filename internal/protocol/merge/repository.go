@@ -59,7 +59,7 @@ func (j *joiner) gitDirs() map[string][]string {
 		if dir, inside := splitGit(tree.Path(record.Key)); gitrepo.Managed(inside) && !j.isLock(record.Key) {
 			written[dir] = append(written[dir], record.Key)
 		}
-		for key := parentKey(record.Key); j.plan.Options.Combine && !seen[key]; key = parentKey(key) {
+		for key := parentKey(record.Key); j.plan.Undo == nil && !seen[key]; key = parentKey(key) {
 			seen[key] = true
 			if dir := filewire.Join(tree.Path(key), ".git"); written[dir] == nil && isDir(j.theirs(tree.Key(dir))) {
 				written[dir] = nil
@@ -94,19 +94,22 @@ type verdict struct {
 var errNeedsCombine = errors.New("file by file, the source's commits or refs would not arrive whole; merge with combine")
 
 func (r repository) mergeFrom(ctx context.Context, base, ours index.Reader) (v verdict, failure error) {
-	var sides [3]*tree.FS
-	for i, reader := range []index.Reader{base, ours, r.txn} {
+	for _, reader := range []index.Reader{base, ours, r.txn} {
 		if reader.Get(index.Files, r.key("HEAD")).Entry == nil {
 			return verdict{byFile: true}, nil
 		}
-		sides[i] = tree.NewFS(ctx, reader, r.space.blobs, r.dir)
 	}
+	sides := r.sides(ctx, base, ours)
 	request := r.request(sides)
-	if r.plan.Options.Combine && r.plan.Undo == nil {
+	joins := r.plan.Options.Combine && r.plan.Undo == nil
+	// Git may have moved the target's work down to where the rule of files does not see it.
+	staged := r.plan.Undo == nil && !sameContents(base.Get(index.Files, r.key("index")).Entry, r.theirs(r.key("index")))
+	if joins || staged {
 		request.Worktree = r.worktree(ctx, base, ours, &failure)
-	} else {
+	}
+	if !joins || r.written == nil {
 		found, unreadable := gitrepo.Judge(request)
-		v.byFile = found.Plain && found.KeepsLog || unreadable != nil
+		v.byFile = found.Plain && found.KeepsLog && !staged || unreadable != nil
 	}
 	if !v.byFile {
 		v.Result, v.refusal = gitrepo.Merge(request)
@@ -117,7 +120,14 @@ func (r repository) mergeFrom(ctx context.Context, base, ours index.Reader) (v v
 	return v, cmp.Or(failure, sides[0].Err(), sides[1].Err(), sides[2].Err())
 }
 
-// request takes the base, the source and the target.
+// sides returns the git directory in the base, the source and the target.
+func (r repository) sides(ctx context.Context, base, ours index.Reader) (sides [3]*tree.FS) {
+	for i, reader := range []index.Reader{base, ours, r.txn} {
+		sides[i] = tree.NewFS(ctx, reader, r.space.blobs, r.dir)
+	}
+	return sides
+}
+
 func (r repository) request(sides [3]*tree.FS) gitrepo.Request {
 	request := gitrepo.Request{
 		Base: sides[0], Ours: sides[1], Theirs: sides[2], Source: branch.MainName, Now: r.now,
@@ -201,7 +211,8 @@ func (r repository) join(ctx context.Context, ours index.Reader) error {
 	if refusal == nil {
 		r.followFates(result.Files, ours)
 	}
-	needed := r.contested() || !result.Plain || result.Diverged && r.plan.Options.Combine && r.written != nil
+	pulls := r.plan.Options.Combine && r.written != nil
+	needed := !result.Plain || pulls && (r.contested() || result.Diverged || result.Unfinished && !r.plan.Rebasing)
 	refusal = cmp.Or(refusal, r.checkRest())
 	if !needed && (result.KeepsLog || refusal != nil) || r.written == nil && len(r.own()) == 0 {
 		return nil // the source's files land as they are
@@ -264,6 +275,20 @@ func (r repository) checkRest() error {
 
 // refuse reports the repository as one conflict, since a choice for each of its files would break it.
 func (r repository) refuse(refusal error) {
+	r.withhold()
+	id := branch.ConflictID(branch.Files, string(branch.Commits), r.dir, fmt.Sprint(r.txn.Get(index.Files, r.key("logs/HEAD")).Stamp))
+	if r.choice(id) != branch.Theirs {
+		r.report(id, refusal.Error()+"; take theirs to land the source's files without its commits")
+	}
+}
+
+func (r repository) report(id, detail string) {
+	null := tree.Describe(nil)
+	r.conflicts[tree.Key(r.dir)] = branch.Conflict{ID: id, Store: branch.Files, Kind: branch.BothChanged, Key: r.dir, Base: null, Ours: null, Theirs: null, Detail: detail}
+}
+
+// withhold lands nothing in the git directory.
+func (r repository) withhold() {
 	for _, key := range r.others() {
 		delete(r.landing, key)
 		delete(r.conflicts, key)
@@ -274,20 +299,12 @@ func (r repository) refuse(refusal error) {
 		k.absorbed = k.absorbed && !inside(tree.Path(key))
 	}
 	r.joined = slices.DeleteFunc(r.joined, func(joined branch.Joined) bool { return inside(joined.Key) })
-	id := branch.ConflictID(branch.Files, string(branch.Commits), r.dir, fmt.Sprint(r.txn.Get(index.Files, r.key("logs/HEAD")).Stamp))
-	if r.choice(id) != branch.Theirs {
-		null := tree.Describe(nil)
-		r.conflicts[tree.Key(r.dir)] = branch.Conflict{
-			ID: id, Store: branch.Files, Kind: branch.BothChanged, Key: r.dir, Base: null, Ours: null, Theirs: null,
-			Detail: refusal.Error() + "; take theirs to land the source's files without its commits",
-		}
-	}
 }
 
 // land adds the result to what lands. New files are owned like the git directory, and as open to others as its HEAD.
 func (r repository) land(result gitrepo.Result, ours index.Reader) (refusal error) {
 	for _, name := range result.Delete {
-		if key := r.key(name); r.theirs(key) != nil {
+		if key := r.key(name); r.merged(key) != nil {
 			r.landing[key] = index.Record{Key: key}
 		}
 	}

@@ -135,7 +135,7 @@ func (j *joiner) makeWay(ctx context.Context, m misfit) error {
 	}
 	return j.Index.ReadCut(ctx, j.plan.Source, j.plan.Layers[0], func(ours index.Reader) error {
 		for _, key := range slices.Concat(m.above, m.links) {
-			if _, lands := j.landing[key]; !lands {
+			if _, lands := j.landing[key]; !lands || j.decided[key] == branch.Ours { // for which it was only removed
 				j.landing[key], j.decided[key] = index.Record{Key: key, Entry: ours.Get(index.Files, key).Entry}, branch.Ours
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/objects/bucket"
+	"github.com/tinedb/tine/internal/protocol/merge/combine"
 	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
 )
 
@@ -28,8 +29,9 @@ type Space struct {
 	same      func(ctx context.Context, a, b *index.Entry) (bool, error)
 	blobs     *blob.Store
 	joinEntry func(base, ours, theirs *index.Entry, contents []byte) *index.Entry
-	joins     map[string]joinedText // by key; see remembering
-	digests   map[string]digest     // by extents
+	joins     map[string]joinedText    // by key; see remembering
+	digests   map[string]digest        // by extents
+	tallies   map[string]combine.Tally // the same
 	hashes    gitrepo.Hashes
 }
 
@@ -38,6 +40,7 @@ type Space struct {
 func (s Space) remembering() Space {
 	same, compared := s.same, map[[sha256.Size]byte]bool{}
 	s.joins, s.digests, s.hashes = map[string]joinedText{}, map[string]digest{}, gitrepo.Hashes{}
+	s.tallies = map[string]combine.Tally{}
 	s.same = func(ctx context.Context, a, b *index.Entry) (bool, error) {
 		pair := sha256.Sum256(codec.Marshal([]*index.Entry{a, b}))
 		if equal, known := compared[pair]; known {

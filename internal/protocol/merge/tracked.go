@@ -18,7 +18,10 @@ import (
 	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
 )
 
-// With Combine, what git has committed and staged has a say in the files that it tracks. Package gitrepo has that rule.
+// What git has committed and staged has a say in the files that it tracks. Package gitrepo has that rule.
+// Without Combine it can only make a conflict.
+
+const undoesCommitted = "one side has committed or staged what the other has undone in the file; merge with combine"
 
 // worktree returns the three sides of the repository's working tree.
 func (r repository) worktree(ctx context.Context, base, ours index.Reader, failure *error) *gitrepo.Worktree {
@@ -60,7 +63,7 @@ func (s Space) gitFile(ctx context.Context, entry *index.Entry, failure *error) 
 
 // isGuarded reports whether the target's version of a file is neither the source's own work nor that of a branch which it pulls from.
 func (r repository) isGuarded(name string) (guarded bool) {
-	if r.plan.Rebasing || r.plan.Target.DescendsFrom(r.plan.Source.Branch) {
+	if !r.plan.Options.Combine || r.plan.Rebasing || r.plan.Target.DescendsFrom(r.plan.Source.Branch) {
 		return false
 	}
 	writer := originOf(r.plan, r.txn.Get(index.Files, r.fileKey(name))).Branch
@@ -80,6 +83,9 @@ func (r repository) followFates(fates map[string]gitrepo.Fate, source index.Read
 		ours, theirs := source.Get(index.Files, key), r.theirs(key)
 		if linked := ours.Entry != nil && ours.Entry.Links != nil || theirs != nil && theirs.Links != nil; linked && r.sideAt(key) == "" {
 			fate.Refusal = errAttributes.Error()
+		}
+		if !r.plan.Options.Combine && r.sideAt(key) == "" {
+			fate.Refusal = undoesCommitted
 		}
 		delete(r.conflicts, key)
 		delete(r.made, key)

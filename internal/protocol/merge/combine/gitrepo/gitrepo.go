@@ -50,6 +50,8 @@ type Result struct {
 	Verdict
 	// Diverged says that the target's refs, index or packs have changed.
 	Diverged bool
+	// Unfinished says that the source has begun an operation that waits for its user.
+	Unfinished bool
 }
 
 // Equal reports whether two results write the same files.
@@ -124,6 +126,7 @@ func Merge(r Request) (_ Result, err error) {
 		return unreadable, err
 	}
 	m.Diverged = !m.theirs.same(m.base) || !slices.Equal(m.theirs.packs, m.base.packs) || !bytes.Equal(m.theirs.packed, m.base.packed)
+	m.Unfinished = m.ours.checkIdle("source") != nil && m.base.checkIdle("base") == nil
 	err = m.merge()
 	return m.Result, err
 }

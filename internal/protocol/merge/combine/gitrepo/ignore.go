@@ -1,6 +1,7 @@
 package gitrepo
 
 import (
+	"path"
 	"slices"
 	"strings"
 
@@ -63,4 +64,14 @@ func (x *IndexFile) Tracks(name string) bool {
 	_, found := x.Find(name)
 	i, _ := slices.BinarySearchFunc(x.Entries, name+"/", func(e IndexEntry, name string) int { return strings.Compare(e.Name, name) })
 	return found || i < len(x.Entries) && strings.HasPrefix(x.Entries[i].Name, name+"/")
+}
+
+// Skips reports whether a sparse checkout leaves a path out. A sparse index has one entry for a whole directory.
+func (x *IndexFile) Skips(name string) bool {
+	const skipWorktree = 0x40 // in the first byte of the extended flags
+	if entry, found := x.Find(name); found {
+		return x.flags(entry)&extendedFlag != 0 && entry.fixed[len(entry.fixed)-2]&skipWorktree != 0
+	}
+	dir, _ := path.Split(strings.TrimSuffix(name, "/"))
+	return dir != "" && x.Skips(dir)
 }

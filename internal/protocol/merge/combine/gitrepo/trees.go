@@ -46,13 +46,13 @@ const (
 func (m *merger) mergeItem(name string, s trio, p purpose) (item, error) {
 	dirs := s.base.isDirOrNothing() && s.ours.isDirOrNothing() && s.theirs.isDirOrNothing()
 	if side := m.Decided[name]; p == ofCheckout && side != "" && !dirs {
-		return s.of(side), nil
+		return m.takeSide(name, s, side)
 	} else if merged, ok := choose(s.base, s.ours, s.theirs); ok && (p != ofCheckout || !dirs || !m.aboveDecided[name]) {
 		return merged, nil
 	} else if dirs {
 		return m.mergeDirs(name, s, p)
 	} else if p == ofCheckout && m.Choice != nil && m.Choice(name) != "" {
-		return s.of(m.Choice(name)), nil
+		return m.takeSide(name, s, m.Choice(name))
 	}
 	merged, err := m.join(s)
 	switch {
@@ -65,6 +65,19 @@ func (m *merger) mergeItem(name string, s trio, p purpose) (item, error) {
 		return s.theirs, nil
 	}
 	return item{}, fmt.Errorf("%q cannot be joined: %w", name, err)
+}
+
+// takeSide carries out a choice. One for a directory says nothing of its entries, which the other side has removed.
+func (m *merger) takeSide(name string, s trio, side branch.Side) (item, error) {
+	if s.of(side).mode != filemode.Dir {
+		return s.of(side), nil
+	}
+	for _, version := range []*item{&s.base, &s.ours, &s.theirs} {
+		if version.mode != filemode.Dir {
+			*version = item{}
+		}
+	}
+	return m.mergeDirs(name, s, ofCheckout)
 }
 
 func (m *merger) mergeDirs(dir string, s trio, p purpose) (item, error) {
