@@ -65,6 +65,7 @@ type Merge struct {
 	Agreed  []Instant
 	Base    Instant // the first of them, unless reclaim has taken it
 	Tangled bool    // both sides also have writes that none of them holds
+	Shift   *Shift  // if set, what the two sides share is Base with this change
 
 	// Undo makes the merge a revert. Ours is what Target had before another merge, at the keys which that wrote.
 	Undo *Undo
@@ -76,6 +77,20 @@ type Merge struct {
 
 	// Comparing makes a diff one between two states, Source's and Base. Known and Received are then just their lineages.
 	Comparing bool
+}
+
+// Shift is the change between two instants: an ancestor's work, or the undoing of it. A merge with Since has kept that work from the target, or does so now.
+type Shift struct {
+	From, To Instant
+	Adds     bool // To is the ancestor
+}
+
+// Shifted returns the three instants whose join is what the two sides share, as its base, ours and theirs. It is nil unless the merge joins from that.
+func (m *Merge) Shifted() []Instant {
+	if m.Shift == nil || !m.Options.Combine {
+		return nil
+	}
+	return []Instant{m.Shift.From, m.Shift.To, m.Base}
 }
 
 // Parts is what a merge knows of the past of each Part. It leaves out the branches whose writes both sides inherit alike.

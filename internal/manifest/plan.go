@@ -109,7 +109,9 @@ func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 		plan.Rebasing, plan.Rebased = s.heirs[plan.Target.Branch] != nil, s.hasCopies(plan)
 		s.findDoubts(plan)
 		s.findSchemas(plan)
+		agreed := plan.Agreed
 		s.findCandidates(plan)
+		s.findShift(plan, agreed)
 	}
 	s.findMainTook(plan)
 	return plan

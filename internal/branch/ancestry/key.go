@@ -56,6 +56,26 @@ func (k Key) Bases(kept []Version) (bases []int, refusal string) {
 	return bases, ""
 }
 
+// Shift returns the version that a join of a key's three at a plan's Shifted would be, and whether that differs from the last of them.
+func Shift(from, to, base Version) (_ Version, shifts bool) {
+	return Version{Past: base.Past.Without(from.Past.Without(to.Past)).Union(to.Past.Without(from.Past))}, !from.Past.Equal(to.Past)
+}
+
+// ShiftedBases returns the places of those three among the Candidates' versions, if their join is the key's base and no one version is.
+func (k Key) ShiftedBases(kept []Version) (places []int) {
+	for _, at := range k.Plan.Shifted() {
+		places = append(places, slices.Index(k.Plan.Candidates, at))
+	}
+	if places == nil || k.Plan.Unrecorded || k.Base(kept) >= 0 {
+		return nil
+	}
+	base, shifts := Shift(kept[places[0]], kept[places[1]], kept[places[2]])
+	if !shifts || k.Base([]Version{base}) < 0 || base.Past.Shared(k.Source.Rejected).Shared(k.Target.Rejected) != nil {
+		return nil
+	}
+	return places
+}
+
 // WithRoot adds to two bases their own base, if that is kept. Only it can tell which of the two changed what they differ in.
 func WithRoot(bases []int, kept []Version) []int {
 	if len(bases) == 2 {

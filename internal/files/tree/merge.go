@@ -121,7 +121,8 @@ func Describe(entry *index.Entry) json.RawMessage {
 func KeepDirTimes(txn index.Txn, old index.Reader, keys []string) {
 	differs := map[string]bool{}
 	for _, key := range keys {
-		if key = strings.TrimSuffix(key, "\x00"); !Mergeable(key) { // the root's own key has no name to end in
+		key = strings.TrimSuffix(key, "\x00")
+		if !Mergeable(key) { // the root's own key has no name to end in
 			key = Key("")
 		}
 		path := Path(key)

@@ -49,6 +49,7 @@ type joiner struct {
 	made      map[string][]byte       // the contents of landing entries that have no extents yet
 	size      int                     // of made
 	staged    map[*index.Entry]string // the digests of the git indexes that have been read
+	unstored  map[*index.Entry][]byte // the contents of a base that joinShifted has made
 
 	repositories map[string]bool        // the git directories that have been joined or refused
 	decided      map[string]branch.Side // the keys that choices for renames, or for the tree's shape, have settled
@@ -167,6 +168,11 @@ func (j *joiner) theirs(key string) *index.Entry { return j.txn.Get(j.space.id, 
 func (j *joiner) settleKey(ctx context.Context, ours index.Record, bases []*index.Entry, conflict *branch.Conflict) (settled bool, err error) {
 	theirs, name, k := j.theirs(ours.Key), conflict.Key, j.keys[ours.Key]
 	conflict.Base = j.space.describe(cmp.Or(bases...))
+	if k.shifted != nil && j.space.joinable(name) {
+		if settled, err := j.joinShifted(ctx, k.shifted, ours, theirs); settled || err != nil {
+			return settled, err
+		}
+	}
 	resembles := func(entry *index.Entry, others ...*index.Entry) (alike bool) {
 		for _, other := range others {
 			if err == nil {
@@ -257,7 +263,9 @@ func (j *joiner) joinText(ctx context.Context, bases []*index.Entry, ours, their
 		} else if side.Size > combine.MaxText {
 			return joinedText{refusal: combine.ErrTooLarge}, nil
 		}
-		if texts[i], err = j.space.contents(ctx, side); err != nil {
+		if text, unstored := j.unstored[side]; unstored {
+			texts[i] = text
+		} else if texts[i], err = j.space.contents(ctx, side); err != nil {
 			return joinedText{}, err
 		}
 	}

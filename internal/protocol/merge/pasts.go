@@ -122,6 +122,7 @@ type judged struct {
 	forgets bool
 	bases   []*index.Entry // of a conflict: one, or two after a criss-cross
 	noBase  string         // or why it has none
+	shifted []*index.Entry // three whose join is a better base; see shift.go
 	// record is what to store, if that does not follow from whether the key lands.
 	record *ancestry.Record
 	// absorbed means that the join of a git repository has settled the key, whether or not it wrote there.
@@ -186,6 +187,9 @@ func (p *pasts) findBases(ctx context.Context, keys map[string]*judged, conteste
 		for _, place := range places {
 			k.bases = append(k.bases, entries[i][place])
 		}
+		for _, place := range k.ShiftedBases(versions[i]) {
+			k.shifted = append(k.shifted, entries[i][place])
+		}
 	}
 	return nil
 }
@@ -205,6 +209,11 @@ func (p *pasts) bothHave(ctx context.Context, txn index.Txn, base branch.Instant
 		return false, err
 	}
 	versions[3] = versions[3].AsWhole() // no merge offers the record of an absorption, so only one side may have that
+	if shifted, shifts, err := p.shiftedBase(ctx, key); err != nil {
+		return false, err
+	} else if shifts {
+		versions[3] = shifted
+	}
 	m := p.horizon().PruneAll(ancestry.Merge{Target: versions[0], Source: versions[1], Since: versions[2]}, versions[3:])
 	lacksSince := m.LeavesOut() && m.Source.Past.Holds(m.Since.Past) && !versions[3].Past.Holds(m.Since.Past) // as main does, for a rebased source
 	return p.plan.Undo != nil || m.BothHave(versions[3]) && !lacksSince, nil

@@ -112,7 +112,11 @@ func (r repository) mergeFrom(ctx context.Context, base, ours index.Reader) (v v
 		v.byFile = found.Plain && found.KeepsLog && !staged || unreadable != nil
 	}
 	if !v.byFile {
-		v.Result, v.refusal = gitrepo.Merge(request)
+		err := r.withShift(ctx, &failure, func(shift *gitrepo.Shift) {
+			request.Shift = shift
+			v.Result, v.refusal = gitrepo.Merge(request)
+		})
+		failure = cmp.Or(failure, err)
 	}
 	if v.Joined != nil && !r.plan.Options.Combine {
 		v.refusal = errNeedsCombine

@@ -38,6 +38,7 @@ type joins struct {
 	fresh   map[*schema.Column]bool // the columns that the merge has just given the target
 	bases   []lineage.Table         // of the rows that are being compared; two after a criss-cross, and then their root if it is kept
 	keys    []string                // of those
+	shifted bool                    // the bases are instead three whose join is the base
 }
 
 type joinedRow struct {
@@ -94,6 +95,14 @@ func (l *landing) differs(c *schema.Column, row string) string {
 		}
 	}
 	apart := differs(l.Text(c, "o"), l.Text(c, "t"))
+	switch shifted := l.joins.shifted; {
+	case shifted && len(was) == 2 && root != "" && c.Generated == "": // if the three do not join, the column counts as changed
+		return fmt.Sprintf("CASE WHEN NOT %s THEN %s ELSE %s OR %s END", differs(was[0], was[1]), differs(l.Text(c, row), root), differs(was[0], root), differs(l.Text(c, row), was[1]))
+	case shifted && len(was) == 0 && root != "":
+		was = []string{root}
+	case shifted:
+		was = nil
+	}
 	switch {
 	case c.Generated != "":
 		return "false"
@@ -130,8 +139,9 @@ func (tx *transaction) lockToJoin(ctx context.Context, landings []*landing) erro
 
 // based are some contested rows that have the same bases.
 type based struct {
-	bases []lineage.Table
-	keys  []string
+	bases   []lineage.Table
+	keys    []string
+	shifted bool
 }
 
 // findBases groups a landing's contested rows that no choice settles. It refuses those that have no base.
@@ -152,14 +162,15 @@ func (tx *transaction) findBases(ctx context.Context, l *landing) (groups map[st
 	query.Keys, groups = keys, map[string]*based{}
 	result, _ := tx.conn.Query(ctx, render("pasts", query))
 	return groups, query.each(result, func(row judgedRow) error {
-		group := cmp.Or(groups[fmt.Sprint(row.bases)], &based{})
+		name := fmt.Sprint(row.bases, row.shifted)
+		group := cmp.Or(groups[name], &based{shifted: row.shifted})
 		if row.bases == nil {
 			l.joins.refused[row.key] = row.noBase
 		} else if !slices.ContainsFunc(row.bases, func(place int) bool { return query.Kept[place].Of == nil }) {
 			for _, place := range row.bases[len(group.bases):] {
 				group.bases = append(group.bases, query.Kept[place].Rows)
 			}
-			group.keys, groups[fmt.Sprint(row.bases)] = append(group.keys, row.key), group
+			group.keys, groups[name] = append(group.keys, row.key), group
 		}
 		return nil
 	})
@@ -211,7 +222,7 @@ func (tx *transaction) joinRows(ctx context.Context, l *landing) error {
 		return nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
-		l.joins.bases, l.joins.keys = groups[name].bases, groups[name].keys
+		l.joins.bases, l.joins.keys, l.joins.shifted = groups[name].bases, groups[name].keys, groups[name].shifted
 		result, _ := tx.conn.Query(ctx, render("changed columns", l))
 		if _, err := pgx.ForEachRow(result, []any{&key, &text}, compare); err != nil {
 			return err

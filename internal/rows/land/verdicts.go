@@ -67,6 +67,7 @@ type judgment struct {
 	forgets ancestry.Forgetting
 	bases   []int  // places in Kept
 	noBase  string // why there are none
+	shifted bool   // they are the plan's Shifted
 	// vacant says that ours is built on what Since leaves out, but that neither that nor the target has a row. It lands as a join.
 	vacant bool
 }
@@ -205,6 +206,9 @@ func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment
 	if q.Keys != nil {
 		j.bases, j.noBase = j.Bases(kept)
 		j.bases = ancestry.WithRoot(j.bases, kept)
+		if places := j.ShiftedBases(kept); places != nil {
+			j.bases, j.shifted = places, true
+		}
 	}
 	j.forgets = j.Forgetting(horizon)
 	if j.forgets == ancestry.ForgetOverwritten && found.gone {

@@ -19,6 +19,9 @@ const (
 // mergeCommits returns a commit that holds what both sides have done to a ref since base, and the tree from which that counts.
 // That is git's own merge base, unless a side has left the base's history: an amend must not look like new work.
 func (m *merger) mergeCommits(ref string, base, ours, theirs plumbing.Hash, p purpose) (tip plumbing.Hash, shared item, failed error) {
+	if _, made := m.madeBases[base]; made && ours != theirs {
+		return m.mergeShifted(ref, base, ours, theirs, p)
+	}
 	precedes := func(a, b plumbing.Hash) bool {
 		is, err := m.objects.isAncestor(a, b)
 		failed = cmp.Or(failed, err)
@@ -53,9 +56,15 @@ func (m *merger) commitMerge(ref string, ours, theirs plumbing.Hash, p purpose) 
 	if shared, err = m.sharedTree([]plumbing.Hash{theirs}, ours); err != nil {
 		return tip, shared, err
 	}
+	tip, err = m.commitFrom(ref, shared, ours, theirs, p)
+	return tip, shared, err
+}
+
+// commitFrom returns a merge commit whose tree counts from shared.
+func (m *merger) commitFrom(ref string, shared item, ours, theirs plumbing.Hash, p purpose) (tip plumbing.Hash, _ error) {
 	tree, err := m.mergeSnapshots(shared, ours, theirs, p)
 	if err != nil {
-		return tip, shared, err
+		return tip, err
 	}
 	who, parents := object.Signature{Name: committer, Email: address, When: m.Now.UTC()}, []plumbing.Hash{theirs, ours}
 	if m.Own != nil {
@@ -66,7 +75,7 @@ func (m *merger) commitMerge(ref string, ours, theirs plumbing.Hash, p purpose) 
 		Message: fmt.Sprintf("Merge %s into %s\n", m.Source, strings.TrimPrefix(ref, "refs/heads/")),
 	})
 	m.Joined = append(m.Joined, Joined{ref, fmt.Sprintf("merged %.12s into %.12s", parents[1], parents[0])})
-	return tip, shared, err
+	return tip, err
 }
 
 // replay makes the source's commits again on top of a target that lacks their base. The target has amended
@@ -91,16 +100,21 @@ func (m *merger) replay(ref string, base, ours, tip plumbing.Hash, p purpose) (p
 		if err != nil {
 			return tip, err
 		}
-		again := &object.Commit{
-			Author: commit.Author, Committer: commit.Committer, Message: commit.Message, Encoding: commit.Encoding,
-			TreeHash: tree, ParentHashes: []plumbing.Hash{tip},
-		}
-		again.Committer.When = m.Now.UTC()
-		if tip, err = m.objects.encode(again); err != nil {
+		if tip, err = m.commitAgain(commit, tree, tip); err != nil {
 			return tip, err
 		}
 	}
 	return tip, nil
+}
+
+// commitAgain returns a copy of a commit, with another tree and parent.
+func (m *merger) commitAgain(commit *object.Commit, tree, parent plumbing.Hash) (plumbing.Hash, error) {
+	again := &object.Commit{
+		Author: commit.Author, Committer: commit.Committer, Message: commit.Message, Encoding: commit.Encoding,
+		TreeHash: tree, ParentHashes: []plumbing.Hash{parent},
+	}
+	again.Committer.When = m.Now.UTC()
+	return m.objects.encode(again)
 }
 
 // mergeSnapshots merges the trees of two commits.

@@ -107,7 +107,7 @@ func (m *merger) mergeFile(name string) error {
 		return err
 	}
 	l := layer{below: trio{m.base.index.item(name), m.ours.index.item(name), m.theirs.index.item(name)}, merged: m.index.item(name), pulled: committed.pulled}
-	if l.base, err = m.itemOf(m.Worktree.Base(name), m.base.index.entries[name]); err != nil || l.isOrdinary() {
+	if l.base, err = m.baseFile(name); err != nil || l.isOrdinary() {
 		return err
 	}
 	ours, theirs := m.Worktree.Ours(name), m.Worktree.Theirs(name)

@@ -18,6 +18,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-git/go-git/v5/plumbing"
+
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -28,6 +30,7 @@ type Request struct {
 	Now                time.Time
 	Undo               bool      // the merge is a revert
 	Worktree           *Worktree // if set, the index and the files are merged in layers
+	Shift              *Shift    // goes with a Worktree
 	// Own, if set, makes the merge a rebase, in which it is the source that pulls. It has each file that the source has ever written.
 	Own map[string]bool
 	// Choice returns the side that has been chosen at a path of the working tree, or "". It counts where both sides have changed that.
@@ -102,6 +105,9 @@ type merger struct {
 	left               budget
 	replayed           bool // the target has copies of the source's commits, and not those themselves
 
+	from, to  state // of the Shift
+	madeBases map[plumbing.Hash]madeBase
+
 	checkout checkout
 	index    *stage // as merged
 	// These are by path in the working tree.
@@ -114,12 +120,18 @@ type merger struct {
 func Merge(r Request) (_ Result, err error) {
 	m := &merger{
 		Request: r, Result: Result{Write: map[string][]byte{}, Files: map[string]Fate{}}, left: maxBytes,
-		stirred: map[string]bool{}, unjoined: map[string]bool{}, aboveDecided: above(r.Decided),
+		stirred: map[string]bool{}, unjoined: map[string]bool{}, aboveDecided: above(r.Decided), madeBases: map[plumbing.Hash]madeBase{},
 	}
 	unreadable := Result{Verdict: Verdict{Plain: true, KeepsLog: true}}
 	for dir, s := range map[*fs.FS]*state{&r.Base: &m.base, &r.Ours: &m.ours, &r.Theirs: &m.theirs} {
 		if *s, err = m.load(*dir); err != nil {
 			return unreadable, err
+		}
+	}
+	m.objects = newObjects(m.ours, m.theirs, &m.left)
+	if r.Shift != nil {
+		if err := m.shiftBase(); err != nil {
+			return Result{}, err
 		}
 	}
 	if m.Verdict, err = m.judge(); err != nil {
@@ -141,7 +153,6 @@ func (m *merger) merge() error {
 	} else if busy != nil {
 		return nil
 	}
-	m.objects = newObjects(m.ours, m.theirs, &m.left)
 	refs, err := m.mergeRefs()
 	for _, step := range []func(map[string]string) error{m.checkNotElsewhere, m.writeRefs, m.writeLogs} {
 		if err == nil {

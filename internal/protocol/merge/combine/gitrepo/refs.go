@@ -106,7 +106,11 @@ func (m *merger) mergeRefs() (map[string]string, error) {
 	}
 	// Either side may have moved that branch while it had another checked out. If one has deleted it, it stays.
 	for _, side := range []map[string]string{ours, theirs} {
-		if current == checkedOut(side) || side[current] == base[current] || side[current] == "" {
+		if current == checkedOut(side) || side[current] == "" {
+			continue
+		} else if idle, err := m.isIdle(side, current); err != nil {
+			return nil, err
+		} else if idle {
 			continue
 		}
 		held, err := m.objects.isAncestor(resolve(side, current), tip)
