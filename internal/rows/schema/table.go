@@ -383,6 +383,9 @@ type Partition struct {
 // Referring returns the cast, if any, under which a foreign key compares the column with its parent. The key takes
 // the parent's own equality, where SQL's rules would choose another for the two types.
 func (c *Column) Referring(parent *Column) string {
+	if c == nil || parent == nil { // the server will say which is missing
+		return ""
+	}
 	kind := func(c *Column) string {
 		name, _, _ := strings.Cut(c.Stored, "(")
 		return strings.Replace(name, "bpchar", "character", 1)
