@@ -37,6 +37,15 @@ func TestGitIsToldOnlyWhatChanged(t *testing.T) {
 	require.Equal(t, "a/d/f\nb/g\nc/e/linked\n", withHook(t, child.Name, "echo outside >x; cd r; echo 3 >>a/d/f; "+told))
 }
 
+// From 2.36 on git looks at every submodule anyway, so this checks what it is told.
+func TestGitIsToldOfACommitInASubmodule(t *testing.T) {
+	t.Parallel()
+	told := withHook(t, fork(t, "main").Name, `git init -q r; cd r; git init -q deep/inner; git -C deep/inner commit -q --allow-empty -m 1
+		git submodule -q add --name other ./deep/inner deep/inner; git submodule -q absorbgitdirs; git commit -qm outer; git status -s; git status -s
+		git -C deep/inner commit -q --allow-empty -m 2; agree; GIT_TRACE_FSMONITOR=1 git status 2>&1`)
+	require.Contains(t, told, "refresh_callback 'deep/inner'")
+}
+
 func TestGitHasNoWarningOnceTheHookIsGone(t *testing.T) {
 	t.Parallel()
 	b := fork(t, "main")

@@ -378,3 +378,16 @@ func TestAResetUndoesWhatALocalMountHasNotSent(t *testing.T) {
 		require.Equal(t, survey(t, a.root), survey(t, mounted(t, shared.Snapshot(t, b.Name))+"/shuffled"))
 	})
 }
+
+func TestALockOutlastsAResetThatChangesItsFilesOtherNames(t *testing.T) {
+	inBothMounts(t, func(t *testing.T, b client.Branch, dir string) {
+		sh(t, dir, "mkdir other; touch held; ln held other/early")
+		checkpoint := shared.Snapshot(t, b.Name)
+		require.NoError(t, syscall.Flock(int(open(t, dir+"/held", os.O_RDWR).Fd()), syscall.LOCK_EX))
+		for _, change := range []string{"ln held late", "rm other/early", "mv other moved"} {
+			sh(t, dir, change)
+			reset(t, b, checkpoint)
+			require.Equal(t, "2\n2\n", sh(t, dir, "for f in held other/early; do flock -n $f echo free || stat -c %h $f; done"), change)
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -62,7 +63,7 @@ func Answer(token string) string {
 	}
 	var paths []string
 	if !changes.Unknown {
-		paths = forGit(changes.Paths)
+		paths = append(forGit(changes.Paths), submodules()...)
 	} else if paths, err = spellOut(changes.Paths); err != nil {
 		return everything
 	}
@@ -78,6 +79,20 @@ func spellOut(dirs []string) ([]string, error) {
 		paths = append(paths, dir+"/"+anyName)
 	}
 	return paths, err
+}
+
+// submodules returns the paths of all, since a commit in one may change nothing below its directory. Git 2.35 would then take it for unchanged.
+func submodules() (paths []string) {
+	if _, err := os.Lstat(".gitmodules"); err != nil {
+		return nil
+	}
+	settings, _ := exec.Command("git", "config", "-z", "--file", ".gitmodules", "--get-regexp", `^submodule\..*\.path$`).Output() // it fails if there is none
+	for setting := range strings.SplitSeq(string(settings), "\x00") {
+		if _, dir, _ := strings.Cut(setting, "\n"); filepath.IsLocal(dir) {
+			paths = append(paths, dir)
+		}
+	}
+	return paths
 }
 
 // forGit adds the inner repositories that changed paths lie in, since the outer one knows each by its directory alone. Git ignores any path through a .git.

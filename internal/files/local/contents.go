@@ -91,10 +91,13 @@ type Write struct {
 	Unprivilege bool // as in Attributes
 }
 
-// Write copies data into a file. Spill must follow.
+// Write copies data into a file.
 func (t *Tree) Write(n *Node, w Write) error {
 	if w.Offset+int64(len(w.Data)) > filewire.MaxSize {
 		return filewire.ErrTooLarge
+	}
+	if err := t.spill(n); err != nil { // first, so that a write that fails has had no effect
+		return err
 	}
 	k := ordinary
 	if w.Paged {

@@ -202,10 +202,10 @@ func (p *passage) arrive() {
 	p.renew(t.root, p.reply.Taken.Root)
 	for _, dir := range dirs {
 		for name, e := range dir.dir.entries {
-			if file := p.find(dir, name); file != nil && survives(e.node, file) {
-				p.renew(e.node, file)
+			if p.keeps(e) {
+				p.renew(e.node, p.find(dir, name))
 			} else {
-				p.remove(e.node)
+				p.remove(e)
 			}
 		}
 	}
@@ -242,16 +242,8 @@ func (p *passage) dropUnsent() {
 	t.queue, t.landed, t.earlier, t.stalled = nil, t.sealed, t.sealed, nil
 }
 
-// survives reports whether a node is to stand for what the new branch has under its name.
-func survives(n *Node, file *filewire.File) bool {
-	if !n.File.Outlasts(file) {
-		return false
-	} else if n.Links <= 1 && file.Links == nil {
-		return true
-	}
-	// If any of its names differs, each is in a directory that is compared.
-	return n.Links == len(file.Links) && !slices.ContainsFunc(n.names, func(e *entry) bool { return !slices.Contains(file.Links, e.path()) })
-}
+// keeps reports whether the new branch has an entry's node under that name.
+func (p *passage) keeps(e *entry) bool { return e.node.File.Outlasts(p.find(e.parent, e.name)) }
 
 func sameContents(n *Node, file *filewire.File) bool {
 	return len(n.drafts) == 0 && n.File.Size == file.Size && string(n.base.Seals) == string(file.Seals)
@@ -267,26 +259,33 @@ func (p *passage) renew(n *Node, file *filewire.File) {
 		o := p.note(n)
 		o.Pages, o.Was = true, &Node{File: n.File, base: n.base, drafts: n.drafts}
 		n.refills++
-	} else if !reflect.DeepEqual(shown(*n.File), shown(*file)) {
+	} else if n.Links != max(1, len(file.Links)) || !reflect.DeepEqual(shown(*n.File), shown(*file)) {
 		p.note(n)
 	}
 	if n.File.Inode != file.Inode && n != p.root { // a directory's listing has its entries' numbers
 		p.note(n.Parent()).Pages = true
+	}
+	n.Links = max(1, len(file.Links))
+	if file.Links != nil {
+		p.linked[file.Inode] = n
 	}
 	n.File, n.base, n.drafts, n.shared, n.inherited = file, file, nil, true, p.pristine
 	p.noted.Note(n)
 	p.recordDrafts(n)
 }
 
-// remove takes all of a node's names, and all that is below it. What is open lives on as an orphan.
-func (p *passage) remove(n *Node) {
-	for _, e := range slices.Clone(n.names) {
-		p.noteName(e.parent, e.name)
-		e.leave()
-		p.names--
-	}
+// remove takes a name away, and all that is below it. A file that keeps no other lives on as an orphan, if it is open.
+// If any of a file's names differs, each that is listed is in a directory that is compared.
+func (p *passage) remove(e *entry) {
+	n := e.node
+	p.noteName(e.parent, e.name)
+	e.leave()
+	p.names--
 	p.note(n)
-	n.Links, n.lost = 0, p.reply.Move == branch.Rebase
+	if len(n.names) > 0 {
+		return
+	}
+	n.Links, n.lost, n.undone = 0, p.reply.Move == branch.Rebase, p.reply.Move == branch.Reset
 	if p.linked[n.File.Inode] == n {
 		delete(p.linked, n.File.Inode)
 	}
@@ -295,7 +294,7 @@ func (p *passage) remove(n *Node) {
 			n.dir.entries = map[string]*entry{}
 		}
 		for _, e := range n.dir.entries {
-			p.remove(e.node)
+			p.remove(e)
 		}
 	}
 	p.strand(n)

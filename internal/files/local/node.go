@@ -25,6 +25,7 @@ type Node struct {
 	inherited  bool     // base is an ancestor's, which is kept for as long as the branch
 	dirty      bool     // the open batch will send its attributes
 	lost       bool     // a rebase has removed it, and so it takes no change; see admitTo
+	undone     bool     // a reset has removed it; see SyncFile
 	preserved  bool     // it has a scratch file, which the journal keeps
 	falseNames []string // that the kernel may have in it, while it is unsettled
 	refills    int      // how many moves have given it other contents

@@ -66,8 +66,8 @@ func (t *Tree) preserveAll(orphans []*Node) {
 	}
 }
 
-// Spill moves an orphan's writes out of memory, once they are many.
-func (t *Tree) Spill(n *Node) error {
+// spill moves an orphan's writes out of memory, once they are many.
+func (t *Tree) spill(n *Node) error {
 	if d := n.openDraft(); n.Links > 0 || d == nil || d.bytes < 8*filecache.ChunkSize {
 		return nil
 	}

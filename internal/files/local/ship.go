@@ -134,6 +134,15 @@ func (t *Tree) Sync() error {
 	return cmp.Or(err, t.cache.Announce(t.unlocked), t.failure)
 }
 
+// SyncFile is Sync for a program that asks about one file. If a reset has removed that, its program does not know, and would take its
+// writes for saved. A database would also go on to copy such a log into a file that the snapshot has, and so bring back what was stepped over.
+func (t *Tree) SyncFile(n *Node) error {
+	if n.undone {
+		return filewire.ErrStale
+	}
+	return t.Sync()
+}
+
 func (t *Tree) awaitPaging() {
 	for t.paging > 0 && t.failure == nil {
 		t.wait()

@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -63,6 +64,10 @@ func Advance(txn index.Txn, writer filewire.Owner, number int64) error {
 	}
 	entry.Size = number
 	txn.Put(index.Claims, ownerKey, &entry)
+	// The owner's programs have not heard of other mounts' locks. So those are lost, or their holders would write over what they have not read.
+	for _, claim := range slices.Collect(txn.Scan(index.Claims, firstClaim, "")) {
+		txn.Put(index.Claims, claim.Key, nil)
+	}
 	return nil
 }
 

@@ -54,9 +54,6 @@ func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fu
 	if appends && err == nil { // any other write can be made again
 		m.device.Note(in.Unique, kernel.Progress{})
 	}
-	if err == nil {
-		err = m.tree.Spill(n)
-	}
 	if appends && err == nil {
 		m.checkAppend(n, int64(in.Offset)+int64(len(data)))
 	}
@@ -72,7 +69,7 @@ func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fu
 		delete(m.passed, n.ID)
 	}
 	if err == nil && direct && in.Flags&syscall.O_DSYNC != 0 { // for the others the kernel sends FSYNC
-		err = m.tree.Sync()
+		err = m.tree.SyncFile(n)
 	}
 	return in.Size, m.status(err)
 }
@@ -87,7 +84,9 @@ func (m *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 }
 
 // Fsync acknowledges every change so far, to whichever file, since they are sent in order.
-func (m *FS) Fsync(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return m.status(m.tree.Sync()) }
+func (m *FS) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return m.status(m.tree.SyncFile(m.tree.Node(in.NodeId)))
+}
 
 // FsyncDir may follow a syncfs, which may have returned before its writes had arrived.
 func (m *FS) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status {

@@ -217,6 +217,9 @@ func (m *FS) write(n *node, in *fuse.WriteIn, parts []filewire.Write, appending 
 	} else if n.draft != nil && in.WriteFlags&fuse.WRITE_CACHE == 0 {
 		n.draft.unfinished = nil
 	}
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		n.resumeStores()
+	}
 	awaited := func(d *draft) bool { return in.WriteFlags&fuse.WRITE_CACHE != 0 && d.held() && d.syncs }
 	d, err := m.edit(n, func(d *draft) bool { return d.takes(appending) || awaited(d) })
 	if err != nil {

@@ -2,6 +2,7 @@ package sharedfs
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
@@ -47,6 +48,14 @@ func (n *node) noteSteppedOver(d *draft) {
 		n.voided = errSteppedOver
 	default:
 		n.failed = errSteppedOver
+	}
+}
+
+// resumeStores precedes a write from a mapping, and ends that failure but for one report. A store cannot be refused: it
+// would show for a while and then vanish, and with it the commits that a database counts in its shared memory.
+func (n *node) resumeStores() {
+	if errors.Is(n.failed, errSteppedOver) {
+		n.voided, n.failed = n.failed, nil
 	}
 }
 
