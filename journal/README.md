@@ -47,6 +47,8 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Ancestry by key](ancestry-by-key.md)
 - [A choice is a write](choices-as-writes.md)
 - [Rows and their keys](rows-and-their-keys.md)
+- [Equal changes to a schema](equal-changes.md)
+- [What reclaim may change](reclaim-and-reverts.md)
 - [Merging](merge.md)
 - [Merging into any branch, and reverting](merging-anywhere.md)
 - [What a merge may take for the same thing](merge-identity.md)

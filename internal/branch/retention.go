@@ -29,6 +29,9 @@ type Retention struct {
 	// Retired holds branches that are discarded and fenced, but kept for
 	// descendants. Their versions count as closed: only Cuts see them.
 	Retired map[ID]bool
+	// Revertible lists, in order, the transactions of the merges into main that can be reverted. A revert reads what its merge
+	// wrote, rows and definitions, which no cut may see.
+	Revertible []uint64
 }
 
 // On returns the part that concerns the branches whose home is host, with that server's horizon as Rows.

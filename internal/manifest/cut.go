@@ -1,6 +1,8 @@
 package manifest
 
 import (
+	"slices"
+
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 )
@@ -102,9 +104,11 @@ func (s *State) Retention() *branch.Retention {
 		after.Rows.Marker = undo.Before.Rows.Marker
 		if after.Branch == branch.Main {
 			after.Rows = undo.Before.Rows // main's history has the merge's keys, and needs cuts that are in one order
+			r.Revertible = append(r.Revertible, undo.Rows.Xid)
 		}
 		r.Cuts[after.Branch] = append(r.Cuts[after.Branch], after)
 	}
+	slices.Sort(r.Revertible)
 	for id := range s.retired {
 		r.Retired[id] = true
 	}

@@ -24,11 +24,14 @@ func (rs receipts) pasts(layers []*branch.Cut, ids []branch.ID) branch.Pasts {
 	}, each...)
 }
 
-// involved returns the last cut of each branch that has had a part in making a plan's source, but for the receipts that both sides inherit.
+// involved returns the last cut of each branch that has had a part in making a plan's source, but for the receipts that both sides inherit and still have.
 func (s *State) involved(plan *branch.Merge) branch.Knowledge {
 	source := sourceCuts(plan)
 	all := s.receipts.knowledge(plan.Layers, (*receipt).last)
 	for _, cut := range source {
+		all.Learn(cut)
+	}
+	for _, cut := range s.givenBack(source, now(plan.Target).Cuts()) {
 		all.Learn(cut)
 	}
 	for _, id := range slices.Sorted(maps.Keys(all)) {
@@ -43,6 +46,22 @@ func (s *State) involved(plan *branch.Merge) branch.Knowledge {
 		}
 	}
 	return all
+}
+
+// givenBack returns the source's last cut of each branch of which the target may have less than both inherited, as after a revert.
+func (s *State) givenBack(source, target []*branch.Cut) (cuts []*branch.Cut) {
+	inherited := knowledgeOf(source)
+	for _, layer := range target {
+		if layer.Branch == branch.Main || !isNow(layer) && inherited.Covers(layer) { // main gives nothing back
+			break
+		}
+		for id := range s.receipts.of[layer.Branch] {
+			if ours, theirs := s.receipts.standing(source, id), s.receipts.standing(target, id); ours.Cut != nil && ours != theirs && theirs.Partial != nil {
+				cuts = append(cuts, ours.Cut)
+			}
+		}
+	}
+	return cuts
 }
 
 // findParts gives a plan the pasts of its source, of its Since and of a target.

@@ -45,6 +45,15 @@ func (s *State) findForeign(plan *branch.Merge) {
 	}
 }
 
+// findEchoed sets the Echoed of the plan that reverts a merge.
+func (s *State) findEchoed(plan *branch.Merge, reverted branch.MergeID) {
+	for _, k := range s.kept.Values() {
+		if k.ID > reverted && k.Undo.Before.Branch == plan.Target.Branch {
+			plan.Echoed = append(plan.Echoed, k.Undo.Rows.Echoed...)
+		}
+	}
+}
+
 // receiptsForRevert returns those of one that gives work back, or takes it again.
 func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []receipt) {
 	if !plan.Forgets {

@@ -106,12 +106,36 @@ func (w Writers) Remove(id branch.ID) (changed []branch.ID) {
 	}
 	changed = append(changed, id)
 	for _, each := range changed {
-		if writer := w.all[each]; writer.Gone && len(writer.Takers) <= 1 {
-			delete(w.all, each)
-			for _, t := range writer.Takers {
-				delete(w.sources[t.Branch], each)
-			}
+		switch writer := w.all[each]; {
+		case writer == nil || !writer.isSpent():
+		case len(writer.Takers) == 0 || writer.Takers[0].Branch == branch.Main:
+			w.prune(writer)
+		default:
+			changed = append(changed, w.pruneOldest(writer.Takers[0].Branch)...)
 		}
 	}
 	return changed
+}
+
+// isSpent reports whether its work can no longer reach any key by two routes, so that no merge needs its name.
+func (writer *Writer) isSpent() bool { return writer.Gone && len(writer.Takers) <= 1 }
+
+func (w Writers) prune(writer *Writer) {
+	delete(w.all, writer.ID)
+	for _, t := range writer.Takers {
+		delete(w.sources[t.Branch], writer.ID)
+	}
+}
+
+// maxSpent bounds the spent writers that stay named for one taker. A revert in a branch still asks whose work it gives back,
+// and gives back all of a merge that brought any pruned writer's: see Key.Forgetting. Main gives nothing back.
+const maxSpent = 32
+
+func (w Writers) pruneOldest(taker branch.ID) (pruned []branch.ID) {
+	spent := slices.DeleteFunc(slices.Sorted(maps.Keys(w.sources[taker])), func(id branch.ID) bool { return !w.all[id].isSpent() })
+	pruned = spent[:max(len(spent)-maxSpent, 0)]
+	for _, id := range pruned {
+		w.prune(w.all[id])
+	}
+	return pruned
 }

@@ -250,11 +250,24 @@ func (e *evolution) carryColumn(r rebuild, c, original, before *schema.Column, n
 		return false
 	}
 	if retyped {
-		c.Field, c.Extra, c.Was, c.Convert = newField(), true, original, []string{"", ""}
+		readThrough(c, original)
 	} else {
 		c.Field, c.Extra, c.Was, c.Convert, c.Stored = original.Field, original.Extra, original.Was, original.Convert, original.Stored
 	}
 	return true
+}
+
+// readThrough has a column read the values of a narrower one in the rows that were written before it.
+func readThrough(c, narrower *schema.Column) {
+	c.Field, c.Extra, c.Was, c.Convert = newField(), true, narrower, []string{"", ""}
+}
+
+// Widened returns main's column as a branch stores it that has had a narrower one. It is false if it is no such column.
+func Widened(c schema.Column, had *schema.Column) (schema.Column, bool) {
+	fits := c.Was == nil && c.Equal == "" && c.Generated+had.Generated == "" && c.Converted == had.Converted &&
+		declared(had) != declared(&c) && widens(declared(had), declared(&c))
+	readThrough(&c, had)
+	return c, fits
 }
 
 // carryKey keeps the columns by which the side tables know a row, and reports whether they still can.

@@ -38,6 +38,7 @@ type Delta struct {
 
 // Register names a catalog that was derived from parent, and records it for as long as the branch is kept.
 func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog *schema.Catalog) error {
+	catalog.Echoes = parent.Echoes
 	return RegisterMerged(ctx, db, owner, parent, catalog, nil, nil)
 }
 
@@ -75,7 +76,7 @@ func RegisterMerged(ctx context.Context, db Database, owner branch.ID, parent, c
 	delta.Changed = schema.Catalog{
 		Generation: catalog.Generation, Era: catalog.Era, Series: catalog.Series, Schemas: catalog.Schemas, Named: catalog.Named, Subjects: catalog.Subjects,
 		Tables: among(catalog.Tables, fresh), Views: among(catalog.Views, fresh), Functions: among(catalog.Functions, fresh),
-		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh), Grants: grantsSince(parent, catalog), Lapses: catalog.Lapses,
+		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh), Grants: grantsSince(parent, catalog), Lapses: catalog.Lapses, Echoes: catalog.Echoes,
 	}
 	var current, room bool
 	err := db.QueryRow(ctx, `SELECT * FROM tine.register($1, $2, $3, $4, $5, $6)`, catalog.Generation, owner, parent.Generation, delta, parent.Era, MaxGenerations).Scan(&current, &room)

@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
@@ -87,6 +88,20 @@ func (m *Merge) Refreshed(merged *schema.Catalog, refilled []*schema.View) (view
 		}
 	}
 	return views
+}
+
+// KeepsRefresh reports whether the target, a branch, keeps its rows of a view that the source has refreshed.
+// If it has refreshed that too, only a choice decides.
+func (m *Merge) KeepsRefresh(view *schema.View) bool {
+	base, ours, theirs := schema.Counterpart(m.Base.Views, view), schema.Counterpart(m.Ours.Views, view), schema.Counterpart(m.Theirs.Views, view)
+	if base == nil || theirs == nil || theirs.Rows != nil && !theirs.Rows.Private || !refreshed(base, theirs) || !refreshed(ours, theirs) {
+		return false
+	}
+	rows := func(v *schema.View) string {
+		return fmt.Sprintf("%s -- with rows %d", define(v), cmp.Or(v.Rows, &schema.Table{}).ID)
+	}
+	return m.conflict("", "rows of view "+view.Display(), "both sides have refreshed this view", rows(base), rows(ours), rows(theirs),
+		slices.Equal(theirs.Columns, view.Columns), true) != branch.Ours
 }
 
 // Filled returns the materialized views that hold rows, each after those that it reads.

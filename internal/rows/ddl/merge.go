@@ -24,11 +24,16 @@ type Merge struct {
 	// Reverting says that Ours is what the target once had, which nobody can change any more.
 	Reverting bool
 	Doubts
+	// ID is the merge's, for its echoes. LaterEchoes are those of the target's that its schema cannot hold, since it is main.
+	ID          uint64
+	LaterEchoes []schema.Echo
 
 	Changes   []branch.Change
 	Conflicts []branch.Conflict
+	Echoed    []schema.Echo // the changes that both sides have made
 
-	unfit []string // what Restate could not put in the target's terms
+	ourEchoes, theirEchoes []schema.Echo
+	unfit                  []string // what Restate could not put in the target's terms
 }
 
 // Diff lists how ours differs from base.
@@ -45,7 +50,8 @@ func Diff(base, ours *schema.Catalog) []branch.Change {
 // Run returns the merged schema, and sets Changes and Conflicts. What the target
 // keeps is taken from current: Theirs, or what the drops and renames have left of it.
 func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
-	m.Changes, m.Conflicts = nil, nil
+	m.Changes, m.Conflicts, m.Echoed = nil, nil, nil
+	earlierEchoes := m.mergeEchoes()
 	views := objects[*schema.View]("view", nil)
 	views.rebuilt = refreshed
 	merged := &schema.Catalog{
@@ -92,6 +98,7 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 	}
 	m.checkUnfinished()
 	m.grants(merged)
+	merged.Echoes = slices.Concat(earlierEchoes, m.Echoed)
 	return merged
 }
 
@@ -181,11 +188,12 @@ func mergeOne[T comparable](m *Merge, k kind[T], s *sides[T]) T {
 	if k.divisible {
 		m.within = k.id(cmp.Or(s.ours, s.theirs, s.base, s.current))
 	}
+	s.base = heedEchoes(m, k, s)
 	s.base = trueBase(m, k, s)
 	weChanged, theyChanged := !k.same(s.base, s.ours), !k.same(s.base, s.theirs)
 	weChanged = weChanged || s.base != none && s.ours != none && k.rebuilt != nil && k.rebuilt(s.base, s.ours)
 	present := s.ours != none && s.theirs != none && s.current != none
-	if present && k.settle != nil && (weChanged && theyChanged || k.divisible && (weChanged || s.current != s.theirs)) {
+	if present && k.settle != nil && (weChanged && theyChanged || k.divisible && (weChanged || s.current != s.theirs || m.echoesWithin(m.within))) {
 		if item, ok := k.settle(s.base, s.ours, s.theirs, s.current); ok {
 			return item
 		}

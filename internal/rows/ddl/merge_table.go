@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -163,6 +164,11 @@ func (m *Merge) routing(merged, base, ours, theirs *schema.Table) {
 		switch {
 		case our == nil || their == nil:
 			fits = ours.PartitionBy == theirs.PartitionBy || our == nil && !weRekeyed || their == nil && !theyRekeyed
+			own := ours
+			if our == nil {
+				own = theirs
+			}
+			fits = narrow(p, own, merged) && fits
 		case was == nil || our.Constraint == their.Constraint:
 		case our.Constraint == was.Constraint:
 			p.Constraint = their.Constraint
@@ -182,6 +188,31 @@ func (m *Merge) routing(merged, base, ours, theirs *schema.Table) {
 			}
 		}
 	}
+}
+
+// narrow keeps a partition that only one side has from the rows which the other has given to new ones. That concerns a default partition,
+// and all below one. It reports whether that is enough: the partition may instead have rows to gain.
+func narrow(p *schema.Partition, own, merged *schema.Table) (fits bool) {
+	for above := p; above != nil; above = merged.Partition(above.Parent) {
+		if above.Bound != "DEFAULT" {
+			continue
+		}
+		lacks := func(t *schema.Table, sibling schema.Partition) bool {
+			return sibling.Parent == above.Parent &&
+				!slices.ContainsFunc(t.Partitions, func(other schema.Partition) bool {
+					return other.Parent == sibling.Parent && other.Bound == sibling.Bound
+				})
+		}
+		if slices.ContainsFunc(own.Partitions, func(sibling schema.Partition) bool { return lacks(merged, sibling) }) {
+			return false
+		}
+		for _, sibling := range merged.Partitions {
+			if sibling.Bound != "DEFAULT" && lacks(own, sibling) {
+				p.Constraint = fmt.Sprintf("(%s) AND (%s) IS NOT TRUE", cmp.Or(p.Constraint, "true"), sibling.Constraint)
+			}
+		}
+	}
+	return true
 }
 
 func byName[T any](table, noun string, describe func(*T) (name, definition string)) kind[*T] {

@@ -158,7 +158,7 @@ func (c comparison) prepareKey(made part) *Preparation {
 	var restsNull bool
 	for i, name := range key.Columns {
 		column, target := c.table.Column(name), parent.Column(key.ParentColumns[i])
-		if !comparesPlainly(column, target) {
+		if column == nil || target == nil || !comparesPlainly(column, target) { // main may have renamed either
 			return nil
 		}
 		reads, referred = append(reads, column), append(referred, parent.ColumnID(target))

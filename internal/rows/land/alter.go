@@ -17,8 +17,12 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 		return nil
 	}
 	m := &ddl.Merge{Base: st.agreed, Ours: st.ours, Theirs: st.found, Choices: st.choices, ToBranch: !st.target.IsMainNow(), Doubts: st.agreement.doubts}
+	m.ID = uint64(st.plan.ID)
 	if st.plan.Undo != nil {
 		m.Reverting = true
+		for _, key := range st.plan.Echoed {
+			m.LaterEchoes = append(m.LaterEchoes, schema.Echo{Key: key})
+		}
 		var err error
 		if m.Ours, err = st.restoring(ctx); err != nil {
 			return err
@@ -30,6 +34,11 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 	merged := m.Run(st.found)
 	st.merged, st.Schema, st.Conflicts = merged, len(m.Changes), m.Conflicts
 	st.unplaced = st.findUnplaced(merged)
+	for _, echo := range m.Echoed {
+		if !m.ToBranch {
+			st.Written.Echoed = append(st.Written.Echoed, echo.Key)
+		}
+	}
 	if m.ToBranch && len(st.Conflicts) == 0 && st.plan.Undo == nil {
 		var err error
 		if merged.Sequences, err = st.rejoined(ctx, merged.Sequences); err != nil {

@@ -39,7 +39,8 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 			return err
 		}
 	}
-	if err := st.fillViews(ctx, m, merged); err != nil {
+	if err := st.fillViews(ctx, m, merged); err != nil || len(m.Conflicts) > 0 {
+		st.Conflicts = m.Conflicts
 		return err
 	}
 	if err := st.checkBroughtTriggers(ctx, merged); err != nil {

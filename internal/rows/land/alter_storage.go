@@ -71,6 +71,12 @@ func (tx *transaction) fitColumns(ctx context.Context, table, ours, theirs *sche
 		}
 	}
 	fitted := table
+	store := func(i int, c schema.Column) {
+		copied := *fitted
+		copied.Columns = slices.Clone(fitted.Columns)
+		c.ID = table.ColumnID(&table.Columns[i])
+		copied.Columns[i], fitted = c, &copied
+	}
 	for i, c := range lineage.Columns(table) {
 		id, root := table.ColumnID(c), ddl.Root(c)
 		had := theirs.ColumnByID(id)
@@ -80,6 +86,12 @@ func (tx *transaction) fitColumns(ctx context.Context, table, ours, theirs *sche
 		if root.Extra || had != nil && ddl.Root(had).Field == root.Field && ddl.Root(had).Stored == root.Stored && !ddl.Root(had).Extra {
 			continue
 		}
+		if had != nil {
+			if wider, ok := ddl.Widened(*c, had); ok {
+				store(i, wider)
+				continue
+			}
+		}
 		if had != nil || c != root || c.Generated != "" || c.Identity != "" || c.Equal != "" {
 			return nil, nil
 		}
@@ -87,10 +99,9 @@ func (tx *transaction) fitColumns(ctx context.Context, table, ours, theirs *sche
 		if err != nil || !ok {
 			return nil, err
 		}
-		copied := *fitted
-		copied.Columns = slices.Clone(fitted.Columns)
-		copied.Columns[i].ID, copied.Columns[i].Extra, copied.Columns[i].Missing = id, true, missing
-		fitted = &copied
+		added := *c
+		added.Extra, added.Missing = true, missing
+		store(i, added)
 	}
 	return fitted, nil
 }

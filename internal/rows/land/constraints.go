@@ -216,7 +216,7 @@ func (ck *checker) foreignKeyRules(table *schema.Table, part schema.Partition, k
 	if ck.target.IsMainNow() && query.Parent.Landing != nil {
 		r.lock = render("lock parents", query)
 	}
-	return []rule{r}
+	return append([]rule{r}, ck.referenceRules(r, query, key)...)
 }
 
 // sparingParent returns a query's Sparing. A key that is NOT VALID on both sides has spared the source's older rows, and spares them again.

@@ -79,3 +79,15 @@ func (ck *checker) checkCopies(ctx context.Context, merged *schema.Catalog) erro
 	}
 	return nil
 }
+
+// clearCopies empties the tables of a branch that land whole. It keeps its versions of side tables that it has dropped or replaced,
+// and would show them again beside the source's.
+func (ck *checker) clearCopies(ctx context.Context) error {
+	var statements []string
+	for _, l := range ck.landings {
+		if l.Copies && l.Theirs.Private && l.Theirs.ID == l.Ours.ID {
+			statements = append(statements, render("clear versions", l))
+		}
+	}
+	return ck.exec(ctx, statements)
+}

@@ -1,6 +1,7 @@
 package land
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -143,6 +144,17 @@ func (comparison) Identity(side stretch) []*schema.Column {
 		return lineage.Columns(side.Rows.Table)
 	}
 	return side.Rows.KeyColumns()
+}
+
+// Alike returns one side's columns that have the same type on the other. Those are compared by their text too, since JSON
+// takes a NULL for its own null, and has no bounds of arrays.
+func (c comparison) Alike(side stretch) []*schema.Column {
+	return slices.DeleteFunc(lineage.Columns(side.Rows.Table), func(column *schema.Column) bool {
+		return slices.ContainsFunc(c.Sides, func(other stretch) bool {
+			same := other.Rows.Column(column.Name)
+			return same == nil || cmp.Or(same.Declared, same.Type) != cmp.Or(column.Declared, column.Type)
+		})
+	})
 }
 
 func orNull(document []byte) []byte {

@@ -44,7 +44,7 @@ func (tx *transaction) fillViews(ctx context.Context, m *ddl.Merge, merged *sche
 	for i, view := range merged.Views {
 		theirs, filled := schema.Counterpart(tx.found.Views, view), *view
 		switch {
-		case slices.Contains(refreshed, view):
+		case slices.Contains(refreshed, view) && !m.KeepsRefresh(view):
 			if ours := schema.Counterpart(tx.refilled, view); ours != nil {
 				filled.Rows, filled.Unfilled = ours.Rows, false
 			}
@@ -79,8 +79,7 @@ func (tx *transaction) fillView(ctx context.Context, view, theirs *schema.View) 
 	}
 	l := newLanding(tx.plan, source, nil, lineage.Table{Table: view.Rows, Layers: tx.target})
 	l.copyWhole(tx.plan)
-	_, err = tx.conn.Exec(ctx, render("write versions", l))
-	return err
+	return tx.exec(ctx, []string{render("clear versions", l), render("write versions", l)})
 }
 
 // rowsID identifies the side tables of a view, which may be nil. It is zero if there are none.

@@ -41,7 +41,7 @@ func (st *staging) noteLedger(l *landing) {
 	st.Written.Ledgers[l.Theirs.Serial()] = l.changes
 }
 
-// checkRevertible refuses to undo what a merge did to the schema, if that has been changed again.
+// checkRevertible refuses to undo what a merge did to the schema, if reclaim has taken its description. It did so before format 7.
 func (of *offer) checkRevertible(ctx context.Context) error {
 	made := of.plan.Undo.Rows
 	if made.Generation == "" || made.Generation == of.agreed.Generation {
@@ -50,7 +50,7 @@ func (of *offer) checkRevertible(ctx context.Context) error {
 	if left, err := describedBy(ctx, of.Pool, made.Xid); err != nil || left == made.Generation {
 		return err
 	}
-	return branch.ErrUnsupported.Withf("what this merge did to the schema has been changed again, so it can no longer be reverted")
+	return branch.ErrUnsupported.Withf("what this merge did to the schema was changed again under an earlier release, so it can no longer be reverted")
 }
 
 // checkLedgers reports main's tables without a key in which a later write has undone some of the merge's.

@@ -62,6 +62,7 @@ type Catalog struct {
 	Types      []*Type
 	Grants     []Grant // that branches have made, oldest first
 	Lapses     []Lapse `json:",omitempty"`
+	Echoes     []Echo  `json:",omitempty"`
 	// Defaults holds the settings of main's sessions, at most once, and only in a generation of main's.
 	Defaults []map[string]string `json:",omitempty"`
 	// Named lists main's collations, range types and text search objects, each by kind and bare name. It is nil if they are not known.
@@ -80,6 +81,13 @@ type Catalog struct {
 type Series struct {
 	Owner       uint64
 	From, First string
+}
+
+// An Echo says that a merge has met one change twice, made by each side by itself. The schema shows it once, so one
+// that has only the first would pass for having both. See merge_echoes.go in package ddl.
+type Echo struct {
+	Key   string // of the piece
+	Merge uint64
 }
 
 // A Lapse says that a merge has brought a branch a trigger, which has not seen rows that the branch had by then.

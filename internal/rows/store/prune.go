@@ -28,6 +28,7 @@ type pruning struct {
 	epochs  epochs          // of main's cuts
 	history []span          // since the last round's horizon, and what stayed for a cut that has gone
 	endless []branch.RowCut // on main's server
+	merges  []uint64        // the Retention's Revertible
 
 	// Versions have this server's.
 	horizon          branch.Snapshot
@@ -87,7 +88,7 @@ func (s *Store) prune(ctx context.Context, keep *branch.Retention) error {
 		start := branch.RowCut{Snapshot: branch.Snapshot{Xmin: oldest, Xmax: oldest}}
 		before = &branch.Retention{Horizon: branch.Horizon{Rows: start, Hosts: map[branch.HostID]branch.RowCut{s.host: start}}}
 	}
-	p := &pruning{}
+	p := &pruning{merges: append([]uint64{}, keep.Revertible...)}
 	p.planHistory(before, keep)
 	if s.host == branch.MainHost { // the others pull its ends
 		p.endless = endless(keep.Cuts[branch.Main], before.Horizon.Rows.Snapshot)
@@ -138,7 +139,7 @@ func (s *Store) prune(ctx context.Context, keep *branch.Retention) error {
 	if s.host != branch.MainHost { // which drops main's side tables as it follows main
 		return nil
 	}
-	return s.whenFree(ctx, script("obsolete"), p.epochs.starts, p.epochs.counts)
+	return s.whenFree(ctx, script("obsolete"), p.epochs.starts, p.epochs.counts, p.merges)
 }
 
 // released returns the cuts that were kept before and are no longer.
@@ -272,7 +273,7 @@ func withRecords(ids []branch.ID) []branch.ID {
 // over returns the arguments of a statement that examines some of main's history.
 func (p *pruning) over(run []span) []any {
 	lows, highs := bounds(run)
-	return []any{lows, highs, p.epochs.starts, p.epochs.counts}
+	return []any{lows, highs, p.epochs.starts, p.epochs.counts, p.merges}
 }
 
 func bounds(spans []span) (lows, highs []int64) {

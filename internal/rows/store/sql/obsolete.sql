@@ -1,10 +1,14 @@
 -- Statements that drop the descriptions, generations and side tables of main's
 -- that no kept cut sees. $1 and $2 give the epoch of a transaction id.
+-- What one of the merges in $3 has made stays, for its revert.
 WITH epochs AS (
     SELECT $1::int8[]::text[]::xid8[] AS starts, $2::int4[] AS epoch
+), revertible AS (
+    SELECT unnest($3::int8[]::text[]::xid8[])
 ), gone AS (
     SELECT id FROM tine.objects, epochs
     WHERE to_xid < '9223372036854775807' AND epoch[width_bucket(from_xid, starts)] = epoch[width_bucket(to_xid, starts)]
+      AND from_xid NOT IN (TABLE revertible)
 )
 SELECT format('SELECT tine.drop_generation(%L)', generation) FROM tine.generations WHERE branch = 1 AND objects && ARRAY(TABLE gone)
 UNION ALL
@@ -23,7 +27,7 @@ WHERE relname BETWEEN 'k0' AND 'k:' AND relnamespace = 'tine_rows'::regnamespace
   AND (relfilenode = oid OR age(xmin) > age(pg_snapshot_xmin(pg_current_snapshot())::xid))
 UNION ALL
 SELECT format('SELECT tine.drop_side_tables(%s)', id) FROM tine.tables, epochs
-WHERE epoch[width_bucket(created, starts)] = epoch[width_bucket(retired, starts)]
+WHERE epoch[width_bucket(created, starts)] = epoch[width_bucket(retired, starts)] AND created NOT IN (TABLE revertible)
 UNION ALL
 SELECT format('SELECT tine.forget_copies(%L)', nspname) FROM epochs, pg_namespace
 JOIN tine.objects ON (to_xid, kind) = ('9223372036854775807', 'move') AND nspname ^@ format('tine_was_%s_', object)

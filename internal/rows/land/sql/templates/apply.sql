@@ -135,3 +135,23 @@ written AS (
 )
 SELECT count(*) FROM {{if .Theirs.Key}}n WHERE tine_existed OR NOT tine_deleted{{else}}({{template "ours" .}}) net{{end}}
 {{end}}
+
+{{/* Takes away the rows that a copy will not replace. A ledger's entries are cancelled under their own origins, so that whatever selects by origin finds neither. */}}
+{{define "clear versions"}}
+{{- if .Theirs.Key}}
+WITH o AS MATERIALIZED (
+    SELECT {{template "key fields" .Theirs}} FROM ({{template "rows" .Theirs}}) o WHERE NOT EXISTS ({{template "row by key" .Source.KeyedAs .Theirs.Table}})
+), closed AS (
+    UPDATE {{.Theirs.Versions}} SET tine_to = pg_current_xact_id()
+    WHERE ctid = ANY (ARRAY(SELECT t.tine_ctid FROM o, LATERAL ({{template "their version" .}}) t)) RETURNING 1)
+INSERT INTO {{.Theirs.Versions}} (tine_branch, tine_deleted, {{template "key fields" .Theirs}})
+SELECT {{.Left.Branch}}, true, * FROM o WHERE (SELECT count(*) FROM closed) >= 0
+{{- else}}
+INSERT INTO {{.Theirs.Versions}} (tine_branch, tine_origin_branch, tine_origin_from, tine_deleted, tine_extra {{range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}})
+SELECT {{.Left.Branch}}, tine_origin_branch, tine_origin_from, NOT tine_deleted, {{.SettlingExtras "o" "tine_settles"}}
+    {{- range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}}
+FROM (
+    SELECT coalesce(tine_origin_branch, tine_branch) AS tine_origin_branch, coalesce(tine_origin_from, tine_from) AS tine_origin_from, tine_deleted,
+        tine_extra -> 'tine_settles' AS tine_settles {{range .Theirs.Columns}}, {{.FromVersion "v"}} AS {{.Field}}{{end}}
+    FROM {{.Theirs.Versions}} v WHERE {{.Theirs.Layers.Holds "v"}}) o
+{{- end}}{{end}}

@@ -201,7 +201,7 @@ WITH {{if .Keyed}}keys AS ({{range $i, $side := .Sides}}{{if $i}} UNION {{end}}
 net AS (
     SELECT key, value, sum(weight) AS weight FROM ({{range $i, $side := .Sides}}{{if $i}} UNION ALL{{end}}
         SELECT {{json ($.Identity .) "r"}}::text AS key, {{json (columns .Rows.Table) "r"}}::text AS value,
-            {{if $i}}-{{end}}tine_weight AS weight
+            {{digest ($.Alike .) "r"}} AS exactly, {{if $i}}-{{end}}tine_weight AS weight
         FROM {{if $.Keyed}}keys o, LATERAL ({{template "row by key" .Rows.KeyedAs (index $.Sides 0).Rows.Table}})
         {{- else if $.Ledger}}(
             SELECT CASE WHEN v.tine_deleted THEN -1 ELSE 1 END AS tine_weight {{range .Rows.Columns}}, {{.FromVersion "v"}} AS {{.Field}}{{end}}
@@ -210,7 +210,7 @@ net AS (
             UNION ALL SELECT CASE WHEN m.tine_absent THEN 1 ELSE -1 END {{template "main values" .Rows}} FROM {{.Rows.History}} m
             WHERE {{.Floor.Misses "m.tine_to"}} AND {{.Rows.Layers.Main.Sees "m.tine_to"}}{{end}})
         {{- else}}({{template "rows" .Rows}}){{end}} r{{end}}
-    ) sides GROUP BY 1, 2 HAVING sum(weight) <> 0
+    ) sides GROUP BY key, value, exactly HAVING sum(weight) <> 0
 )
 SELECT key, before::json, after::json, count(*) OVER () FROM (
     SELECT key, max(value) FILTER (WHERE weight < 0) AS before, max(value) FILTER (WHERE weight > 0) AS after, max(abs(weight)) AS copies FROM net GROUP BY key

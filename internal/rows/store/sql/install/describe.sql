@@ -275,7 +275,8 @@ LANGUAGE plpgsql STABLE AS $$
 BEGIN
     IF NOT EXISTS (
         SELECT FROM pg_class WHERE oid = relation AND (relrowsecurity OR relforcerowsecurity OR relhasrules OR relkind = 'p' OR relreplident <> 'd')
-        UNION ALL SELECT FROM pg_index WHERE indrelid = relation AND indisclustered
+        UNION ALL SELECT FROM pg_class WHERE oid = (SELECT reltoastrelid FROM pg_class WHERE oid = relation) AND reloptions IS NOT NULL
+        UNION ALL SELECT FROM pg_index WHERE indrelid = relation AND (indisclustered OR (SELECT reloptions FROM pg_class WHERE oid = indexrelid) IS NOT NULL)
         UNION ALL SELECT FROM pg_constraint WHERE conrelid = relation AND NOT convalidated
         UNION ALL SELECT FROM pg_statistic_ext WHERE stxrelid = relation
         UNION ALL SELECT FROM pg_policy WHERE polrelid = relation
@@ -308,6 +309,12 @@ BEGIN
             'COMPRESSION ' || CASE attcompression WHEN 'p' THEN 'pglz' WHEN 'l' THEN 'lz4' END,
             'STORAGE ' || CASE nullif(attstorage, typstorage) WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' WHEN 'x' THEN 'EXTENDED' END]) clause
         WHERE attrelid = relation AND attnum > 0 AND clause IS NOT NULL AND (SELECT relkind IN ('r', 'p') FROM pg_class WHERE oid = relation)
+        UNION ALL
+        SELECT format('ALTER TABLE ONLY %s SET (toast.%I = %L)', relation, option_name, option_value)
+        FROM pg_class, pg_options_to_table(reloptions) WHERE oid = (SELECT reltoastrelid FROM pg_class WHERE oid = relation AND relkind = 'r')
+        UNION ALL -- a key's definition lacks the options of its index
+        SELECT format('ALTER INDEX %s SET (%I = %L)', conindid::regclass, option_name, option_value)
+        FROM pg_constraint JOIN pg_class i ON i.oid = conindid, pg_options_to_table(reloptions) WHERE conrelid = relation AND contype IN ('p', 'u') AND relkind = 'i'
         UNION ALL -- partitioned indexes that some partition still lacks
         SELECT string_agg(step, E';\n' ORDER BY attaches, indexrelid, step)
         FROM pg_partition_tree(relation) JOIN pg_index ON indrelid = relid AND NOT indisvalid AND NOT isleaf, LATERAL (

@@ -265,7 +265,7 @@ CREATE OR REPLACE FUNCTION tine.let_go() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off SET constraint_exclusion = off
 SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
 DECLARE
-    schema name;
+    schema oid;
 BEGIN
     IF tine.any_cut() THEN
         RETURN;
@@ -273,8 +273,8 @@ BEGIN
     PERFORM tine.disturb(relation), tine.retire(t) FROM tine.tables t
     WHERE CASE WHEN relation IS NOT NULL AND columns @> '[{"name": null}]' THEN NOT tine.must_preserve(name) END;
     PERFORM tine.drop_side_tables(id) FROM tine.tables WHERE CASE WHEN retired <> pg_current_xact_id() THEN NOT tine.must_preserve(name) END;
-    FOR schema IN SELECT nspname FROM pg_namespace WHERE starts_with(nspname, 'tine_g_') LOOP
-        EXECUTE format('DROP SCHEMA %I CASCADE', schema);
+    FOR schema IN SELECT oid FROM pg_namespace WHERE starts_with(nspname, 'tine_g_') LOOP -- reclaim may rename or drop one meanwhile
+        EXECUTE coalesce('DROP SCHEMA IF EXISTS ' || (pg_identify_object('pg_namespace'::regclass, schema, 0)).identity || ' CASCADE', '');
     END LOOP;
 END $$;
 

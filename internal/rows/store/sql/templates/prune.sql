@@ -1,5 +1,7 @@
 {{/* Each statement examines what ended in the spans of transaction ids [$1[i], $2[i]).
-     $3 and $4 give the epoch of an id: the number of main's kept cuts that do not see it. */}}
+     $3 and $4 give the epoch of an id: the number of main's kept cuts that do not see it. $5 are the merges that can be reverted. */}}
+
+{{define "is revertible"}}coalesce(($5::int8[])[width_bucket({{.}}::text::int8, $5::int8[])] = nullif({{.}}::text::int8, 0), false){{end}}
 
 {{define "epoch"}}($4::int4[])[width_bucket({{.}}, $3::int8[]::text[]::xid8[])]{{end}}
 
@@ -20,7 +22,7 @@ WITH ended AS (
 DELETE FROM {{.History}} h WHERE ctid = ANY (ARRAY(TABLE examined)) AND CASE
     WHEN {{template "epoch" "tine_to"}} = 0 THEN true
     WHEN {{template "epoch" "tine_to"}} IS NULL THEN false
-    WHEN {{template "epoch" "tine_from"}} < {{template "epoch" "tine_to"}} THEN false
+    WHEN {{template "epoch" "tine_from"}} < {{template "epoch" "tine_to"}} OR {{template "is revertible" "tine_from"}} THEN false
     WHEN NOT EXISTS (
         SELECT FROM (
             SELECT tine_to FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to >= h.tine_to AND other.tine_order > h.tine_order ORDER BY other.tine_to LIMIT 1
@@ -38,23 +40,23 @@ DELETE FROM {{.History}} h WHERE ctid = ANY (ARRAY(TABLE examined)) AND CASE
         AND {{template "epoch" "other.tine_to"}} = {{template "epoch" "h.tine_to"}}) END
 {{end}}
 
-{{/* Within an epoch, an addition and a removal of the same row cancel: the latest of each, since a revert needs its merge's.
+{{/* Within an epoch, an addition and a removal of the same row cancel, unless a revert needs one of them.
      It counts the entries that stay, and the removals among them. */}}
 {{define "prune ledger"}}
 WITH ended AS (
     SELECT h.* FROM {{template "spans"}}, LATERAL (
-        SELECT ctid AS tine_ctid, tine_absent, tine_to, {{template "epoch" "tine_to"}} AS epoch, sha256(textsend(ROW({{.Fields}})::text)) AS digest
+        SELECT ctid AS tine_ctid, tine_absent, tine_to, {{template "epoch" "tine_to"}} AS epoch, sha256(textsend(ROW({{.Fields}})::text)) AS digest,
+            {{template "is revertible" "tine_to"}} AS held
         FROM {{.History}} WHERE tine_to >= low AND tine_to < high OFFSET 0) h
 ), judged AS (
-    SELECT tine_ctid, tine_absent, epoch = 0 OR row_number() OVER (PARTITION BY epoch, digest, tine_absent ORDER BY tine_to DESC)
+    SELECT tine_ctid, tine_absent, epoch = 0 OR NOT held AND row_number() OVER (PARTITION BY epoch, digest, held, tine_absent ORDER BY tine_to DESC)
         <= least(count(*) FILTER (WHERE tine_absent) OVER same, count(*) FILTER (WHERE NOT tine_absent) OVER same) AS goes
-    FROM ended WHERE epoch IS NOT NULL WINDOW same AS (PARTITION BY epoch, digest)
+    FROM ended WHERE epoch IS NOT NULL WINDOW same AS (PARTITION BY epoch, digest, held)
 ), deleted AS (DELETE FROM {{.History}} WHERE ctid = ANY (ARRAY(SELECT tine_ctid FROM judged WHERE goes)))
 SELECT count(*), count(*) FILTER (WHERE NOT tine_absent) FROM judged WHERE NOT goes
 {{end}}
 
-{{/* A cut needs the last origin of a key that it sees, unless every cut sees that. So it is with each kind of mark,
-     of which a revert also needs the first that its cut does not see. */}}
+{{/* A cut needs the last origin of a key that it sees, unless every cut sees that. So it is with each kind of mark. */}}
 {{define "prune origins"}}
 WITH ended AS (
     SELECT h.* FROM {{template "spans"}}, LATERAL (
@@ -67,12 +69,12 @@ DELETE FROM {{.Origins}} WHERE ctid = ANY (ARRAY(
     SELECT earlier.ctid FROM ended h, LATERAL (
         SELECT ctid, tine_xid FROM {{.Origins}} other WHERE {{.SameKey}} AND other.tine_xid < h.tine_xid AND other.tine_after BETWEEN 0 AND h.tine_after
         ORDER BY other.tine_xid DESC LIMIT 1) earlier
-    WHERE epoch > 0 AND h.tine_after >= 0 AND {{template "epoch" "earlier.tine_xid"}} = epoch
+    WHERE epoch > 0 AND h.tine_after >= 0 AND {{template "epoch" "earlier.tine_xid"}} = epoch AND NOT {{template "is revertible" "earlier.tine_xid"}}
     UNION ALL
     SELECT earlier.ctid FROM (SELECT * FROM ended WHERE epoch > 0 AND tine_after < -1) h, LATERAL (
-        SELECT ctid, tine_xid, lead(tine_xid) OVER (ORDER BY tine_xid DESC) AS tine_before FROM {{.Origins}} other
+        SELECT ctid, tine_xid FROM {{.Origins}} other
         WHERE {{.SameKey}} AND other.tine_xid < h.tine_xid AND other.tine_after = h.tine_after ORDER BY other.tine_xid DESC LIMIT 1) earlier
-    WHERE {{template "epoch" "earlier.tine_xid"}} = epoch AND {{template "epoch" "earlier.tine_before"}} = epoch))
+    WHERE {{template "epoch" "earlier.tine_xid"}} = epoch AND NOT {{template "is revertible" "earlier.tine_xid"}}))
 {{end}}
 
 {{/* That of version v, which may be a record. See lineage.Records. */}}

@@ -1,0 +1,61 @@
+package land
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// A foreign key can hold in the merged rows, and yet say what neither side meant. A parent that a choice keeps may lose its
+// children to the cascade of its deletion. And a child that one side wrote may find another parent under the key that it names.
+
+// referenceQuery is the argument of the templates in references.sql.
+type referenceQuery struct {
+	foreignKeyQuery
+	// The two tables, whether or not the merge writes them. Parents has nothing left out.
+	Parents, Children *landing
+}
+
+// AllParents is the parent's end, with nothing left out.
+func (q referenceQuery) AllParents() foreignKeyEnd {
+	end := q.Parent
+	end.Landing = q.Parents
+	return end
+}
+
+// referenceRules returns the rules that report those for one key, given its own rule.
+func (ck *checker) referenceRules(own rule, query foreignKeyQuery, key schema.ForeignKey) (rules []rule) {
+	parent, child := query.Parent, query.Child
+	ours := schema.Counterpart(ck.ours.Tables, parent.Rows.Table)
+	if ours == nil || !ddl.Related(ours, parent.Rows.Table) || parent.Landing != nil && parent.Landing.whole || child.Landing != nil && child.Landing.whole {
+		return nil
+	}
+	q := referenceQuery{query, newLanding(ck.plan, ours, nil, parent.Rows), newLanding(ck.plan, child.Rows.Table, nil, child.Rows)}
+	add := func(template, detail string) {
+		r := own
+		r.kind, r.lock, r.query, r.detail = branch.BothChanged, "", render(template, q), fmt.Sprintf(detail, child.Rows.Display(), parent.Rows.Display())
+		rules = append(rules, r)
+	}
+	if l := parent.Landing; l != nil {
+		q.Parents = l.unchosen()
+		if (len(l.Skipped) > 0 || l.Declined) && child.Landing != nil && ck.plan.Undo == nil && key.OnDelete != "a" && key.OnDelete != "r" {
+			add("cascaded", "the source's change to this row of %s may follow from its deletion of a row of %s that a choice keeps; "+
+				"take theirs to keep this one too, or ours to land the change")
+		}
+	}
+	sameTypes := slices.EqualFunc(ours.KeyColumns(), parent.Rows.KeyColumns(), func(a, b *schema.Column) bool { return a.Stored == b.Stored })
+	if !sameTypes || !slices.Equal(parent.Columns, parent.Rows.KeyColumns()) || schema.Counterpart(ck.found.Tables, parent.Rows.Table) == nil {
+		return rules
+	}
+	if parent.Landing != nil && parent.Landing.Marks != 0 {
+		add("displaced parents", "the target has written rows of %s that refer to this row of %s, and the source has another row under its key; "+
+			"take ours to have them refer to that")
+	}
+	if child.Landing != nil && !ck.excluded[ours.Serial()] && ck.theirs.Era == ck.found.Era {
+		add("strayed children", "this row of %s refers to a key of %s under which the target has another row than the source; take ours to have it refer to that")
+	}
+	return rules
+}

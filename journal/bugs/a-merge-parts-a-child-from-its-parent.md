@@ -1,0 +1,13 @@
+# A merge parted a child from its parent
+
+**Showed.** Theirs kept a parent that the fork had deleted, and the cascade still deleted its children. After a swap of two parents' keys, the other side's new child belonged to the wrong one.
+
+**Found by.** An independent test of what a landing does to main (a model's).
+
+**Cause.** A foreign key was checked only for a parent's existence.
+
+**Fix.** Each is a further conflict (`land/references.go`).
+
+**Test.** `TestAMergeAsksBeforeItPartsAChildFromItsParent`.
+
+**Cost.** One more query for each foreign key whose children a merge writes, with three look-ups for each new reference. Only references to a primary key are checked for another parent.

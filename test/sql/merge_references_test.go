@@ -1,0 +1,57 @@
+package sql
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAMergeAsksBeforeItPartsAChildFromItsParent(t *testing.T) {
+	const (
+		remove = `DELETE FROM p WHERE id = 1`
+		edit   = `UPDATE p SET name = 'anne' WHERE id = 1`
+		swap   = `UPDATE p SET id = 9 WHERE id = 1; UPDATE p SET id = 1 WHERE id = 2; UPDATE p SET id = 2 WHERE id = 9`
+		renew  = `DELETE FROM p WHERE id = 2; INSERT INTO p VALUES (2, 'eve')`
+		adopt  = `INSERT INTO c VALUES (20, 2)`
+	)
+	for _, c := range []struct{ name, action, ours, theirs, sides, want string }{
+		{"a cascade is kept out", "CASCADE", remove, edit, "theirs theirs", "(10,anne)"},
+		{"a cascade lands", "CASCADE", remove, edit, "theirs ours", ""},
+		{"a null is kept out", "SET NULL", remove, edit, "theirs theirs", "(10,anne)"},
+		{"the parent goes too", "CASCADE", remove, edit, "ours", ""},
+		{"the source swaps parents", "CASCADE", swap, adopt, "ours", "(10,ann) (20,ann)"},
+		{"the target swaps parents", "CASCADE", adopt, swap, "theirs", "(10,ann)"},
+		{"the source renews a parent", "CASCADE", renew, adopt, "theirs", "(10,ann) (20,bob)"},
+		{"the target renews a parent", "CASCADE", adopt, renew, "ours", "(10,ann) (20,eve)"},
+		{"the target loads a parent again", "CASCADE", adopt, `DELETE FROM p WHERE id = 2; INSERT INTO p VALUES (2, 'bob')`, "", "(10,ann) (20,bob)"},
+	} {
+		for _, name := range []string{"main", "branch"} {
+			t.Run(c.name+"/"+name, func(t *testing.T) {
+				prepare(t, `CREATE TABLE p (id int PRIMARY KEY, name text); INSERT INTO p VALUES (1, 'ann'), (2, 'bob');
+					CREATE TABLE c (id int PRIMARY KEY, p int8 REFERENCES p ON UPDATE CASCADE ON DELETE `+c.action+`); INSERT INTO c VALUES (10, 1)`)
+				target, source := shared.Branch(t, "main"), shared.Fork(t, "main")
+				if name == "branch" {
+					target = shared.Fork(t, "main")
+				}
+				change(t, source, c.ours)
+				change(t, target, c.theirs)
+				reply := settle(t, source, target, c.sides)
+				require.True(t, reply.Landed, "%v", reply.Conflicts)
+				requireRows(t, target, `SELECT c.id, name FROM c LEFT JOIN p ON p.id = c.p`, c.want)
+			})
+		}
+	}
+}
+
+func TestTwoRefreshesOfOneViewConflict(t *testing.T) {
+	for side, want := range map[string]string{"ours": "(1)", "theirs": "(2)"} {
+		t.Run(side, func(t *testing.T) {
+			prepare(t, `CREATE TABLE t (id int PRIMARY KEY); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t`)
+			source, target := shared.Fork(t, "main"), shared.Fork(t, "main")
+			change(t, source, `INSERT INTO t VALUES (1); REFRESH MATERIALIZED VIEW total`)
+			change(t, target, `INSERT INTO t VALUES (2), (3); REFRESH MATERIALIZED VIEW total`)
+			require.True(t, settle(t, source, target, side).Landed)
+			requireRows(t, target, `TABLE total`, want)
+		})
+	}
+}
