@@ -144,8 +144,11 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 		if id == plan.Target.Branch || passed.Cut == nil {
 			continue
 		}
+		if s.node(plan.Target.Branch).Moved.Pending == nil { // the heir of a rebase is the same branch
+			passed = passed.passedOn()
+		}
 		gained := branch.Derive(func(part branch.Part) branch.Stretches { return gains.Of(part).Of(id) }, gains)
-		r := receipt{Cut: later(earlier.Cut, passed.Cut), Declined: earlier.Declined, Picked: plan.Since != nil || report.Dropped}
+		r := receipt{Cut: later(earlier.Cut, passed.Cut), Declined: earlier.Declined, GivenBack: earlier.GivenBack.Union(passed.GivenBack), Picked: plan.Since != nil || report.Dropped}
 		floor := earlier.floor()
 		if !r.Picked {
 			floor = later(floor, passed.floor())

@@ -21,6 +21,8 @@ type receipt struct {
 	// Decliner is the branch whose receipt has passed all of those on, if there is one. The target then lacks no more of them than that does.
 	Decliner branch.ID `cbor:"63,keyasint,omitempty"`
 
+	// GivenBack are those of them that a revert took out of its past.
+	GivenBack branch.Stretches `cbor:"55,keyasint,omitempty"`
 	// Holds says that the receipt keeps Cut from reclaim, as the base of the next
 	// merge between the two. It does so for as long as Cut's branch has a record.
 	Holds bool `cbor:"4,keyasint,omitempty"`
@@ -94,6 +96,21 @@ func (r *receipt) reached() *branch.Cut {
 
 // offered returns the writes that no merge brings to a part unasked.
 func (r *receipt) offered() branch.Stretches { return r.Declined.Union(branch.Through(r.floor())) }
+
+// passedOn returns the receipt as another branch takes it over. What its target has tried and given back is yet to be offered to that one.
+func (r *receipt) passedOn() *receipt {
+	lacked := r.GivenBack.Without(r.pasts().Any)
+	if len(lacked) == 0 {
+		return r
+	}
+	passed, floor := *r, r.floor()
+	if floor.Compare(lacked[0].After) > 0 {
+		floor = lacked[0].After
+	}
+	passed.Declined, passed.GivenBack = r.Declined.Without(lacked), nil
+	passed.set(floor, r.pasts())
+	return &passed
+}
 
 // plain returns those that are known to have changed no schema.
 func (r *receipt) plain() branch.Stretches {

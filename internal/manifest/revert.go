@@ -67,7 +67,7 @@ func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []re
 		switch {
 		case r.Picked:
 		case r.Undone:
-			r.Declined = r.Declined.Union(gained.Any)
+			r.Declined, r.GivenBack = r.Declined.Union(gained.Any), r.GivenBack.Union(gained.Any)
 		case !report.LeftOut:
 			r.Declined = r.Declined.Without(gained.Any)
 		}

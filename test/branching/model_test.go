@@ -176,8 +176,8 @@ func (w *world) record(m *model, p place, explain func() []holding) bool {
 }
 
 // ruling is what may come of a merge or a revert at one place: an outcome for each thing that reclaim may have done, and first for nothing.
-// It also returns the writes that the target receives.
-type ruling func(place) ([]allowed, history)
+// It also returns the writes that the target receives and gives back.
+type ruling func(place) ([]allowed, holding)
 
 // judge holds a reply, and what the target then shows, to a ruling. It returns the places in conflict.
 func (w *world) judge(target *model, reply api.MergeReply, rule ruling) []place {
@@ -192,7 +192,7 @@ func (w *world) judge(target *model, reply api.MergeReply, rule ruling) []place 
 			w.tolerated += min(1, len(expected[0].results))
 		}
 		fits := w.record(target, p, func() (fitting []holding) {
-			outcomes, received := rule(p)
+			outcomes, more := rule(p)
 			was := before.at(p)
 			for _, a := range outcomes {
 				if !reply.Landed && (conflict && a.conflict || !conflict && a.results != nil) {
@@ -200,7 +200,7 @@ func (w *world) judge(target *model, reply api.MergeReply, rule ruling) []place 
 				}
 				for _, result := range a.results {
 					if reply.Landed && result.value == shown[p] {
-						fitting = append(fitting, holding{received: was.received.with(received)}.store(result))
+						fitting = append(fitting, holding{received: was.received.with(more.received), givenBack: was.givenBack.with(more.givenBack)}.store(result))
 					}
 				}
 			}
@@ -221,15 +221,18 @@ func (w *world) revert() {
 	i := len(w.merges) - 1 - w.rand.IntN(min(3, len(w.merges)))
 	undone := w.merges[i]
 	target, now := undone.target, undone.target.state
-	rule := func(p place) (outcomes []allowed, _ history) {
+	rule := func(p place) (outcomes []allowed, more holding) {
+		if after := undone.after.at(p); undone.forgets {
+			more.givenBack = after.received.without(undone.before.at(p).received).without(history{after.write: true})
+		}
 		u := undoing{p, undone.before.at(p).write, undone.after.at(p).write, now.at(p).write, target.parent == nil, undone.forgets}
 		if u.before == u.merged {
-			return []allowed{only(u.now)}, nil
+			return []allowed{only(u.now)}, more
 		}
 		for _, line := range u.now.lines() {
 			outcomes = append(outcomes, u.outcome(line))
 		}
-		return outcomes, nil
+		return outcomes, more
 	}
 	w.t.Logf("%s reverts merge %d, forgetting it: %t", target.Name, undone.id, undone.forgets)
 	if w.judge(target, revert(w.t, api.RevertRequest{Merge: undone.id}), rule) == nil {
@@ -317,13 +320,13 @@ func (w *world) merge(m *model) {
 		kept = append(kept, last.state)
 	}
 	rule := func(choices map[place]branch.Side) ruling {
-		return func(p place) (outcomes []allowed, received history) {
+		return func(p place) (outcomes []allowed, more holding) {
 			ours, theirs := source.at(p), before.at(p)
 			if request.Since == "" {
-				received = ours.received
+				more.received = ours.received.without(ours.givenBack)
 			}
 			if had := theirs.received.with(since.at(p).received); p.store == excluded || had[ours.write] || had[ours.origin()] {
-				return []allowed{only(theirs.write)}, received
+				return []allowed{only(theirs.write)}, more
 			}
 			whole := meeting{place: p, ours: ours.write, theirs: theirs.write, since: since.at(p).write, combine: request.Combine}
 			for _, at := range kept {
@@ -336,7 +339,7 @@ func (w *world) merge(m *model) {
 					outcomes = append(outcomes, reading.outcome())
 				}
 			}
-			return outcomes, received
+			return outcomes, more
 		}
 	}
 	w.t.Logf("%s merges into %s, since %q, without %q, combining %t", m.Name, target.Name, request.Since, excluded, request.Combine)

@@ -11,10 +11,13 @@ import (
 // holding is what a branch has at one place.
 type holding struct {
 	*write
-	received history // which no merge offers again
+	received  history // which no merge offers again
+	givenBack history // those of them that a merge from this branch does not pass on
 }
 
-func (h holding) store(w *write) holding { return holding{w, h.received.with(history{w: true})} }
+func (h holding) store(w *write) holding {
+	return holding{w, h.received.with(history{w: true}), h.givenBack}
+}
 
 // event is one step of a trail.
 type event struct {

@@ -18,6 +18,7 @@ class Branch:
     def __init__(self, parent=None):
         self.now = defaultdict(lambda: NEVER, parent.now if parent else {})
         self.received = set(parent.received if parent else ())  # versions that no merge offers it again
+        self.given_back = set(parent.given_back if parent else ())  # those that it does not pass on as received
         self.late = set(parent.late if parent else ())  # (cell, value) that a failed call may write at any time
         self.merges, self.parent, self.discarded = [], parent, False
         self.began = dict(self.now)
@@ -208,7 +209,7 @@ class Web:
         owners = {self.cuts[i][2] for i in brought_cuts}
         self.foreign[e['id']] = (foreign := {b for b in owners if not b.descends_from(target)}), foreign == owners
         target.cuts |= brought_cuts
-        target.received |= set() if e.get('since') else source.received
+        target.received |= set() if e.get('since') else source.received - source.given_back
         target.late |= {late for late in source.late if late[0][0] != 'x'}
         self.apply(e, target, plan | met)
         self.n['webs: merges that landed' + ' with since' * bool(e.get('since')) + ' with exclusions' * bool(e.get('exclude'))] += 1
@@ -250,6 +251,8 @@ class Web:
             return
         self.apply(e, target, plan | met)
         self.foreign[e['id']] = foreign, True
+        for before, after in changes.values() if foreign else ():
+            target.given_back = (target.given_back | {v for v in after.earlier - before.past if self.author[v] in foreign}) - before.past
         self.reverts.add(e['id'])
         if foreign and not wholly:  # by docs/merging.md, "Revert", reclaim has a say in what becomes of the descendants' work
             self.blurred |= {cell for cell, (before, after) in changes.items()

@@ -23,6 +23,7 @@ type ledgerWrites = map[*ledgerWrite]bool
 type ledgerBranch struct {
 	client.Branch
 	writes, declined, inherited ledgerWrites
+	givenBack                   ledgerWrites // those of declined that a merge of it does not pass on
 	parent                      *ledgerBranch
 }
 
@@ -47,12 +48,12 @@ func TestRandomLedgers(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			prepare(t, `CREATE TABLE trail (n int)`)
 			random := rand.New(rand.NewPCG(uint64(seed), 1))
-			branches := []*ledgerBranch{{Branch: shared.Branch(t, "main"), writes: ledgerWrites{}, declined: ledgerWrites{}}}
+			branches := []*ledgerBranch{{Branch: shared.Branch(t, "main"), writes: ledgerWrites{}, declined: ledgerWrites{}, givenBack: ledgerWrites{}}}
 			for range 60 {
 				b, other := branches[random.IntN(len(branches))], branches[random.IntN(len(branches))]
 				switch n := random.IntN(12); {
 				case len(branches) < 3 || n == 0 && len(branches) < 6:
-					branches = append(branches, &ledgerBranch{shared.Fork(t, b.Name), maps.Clone(b.writes), maps.Clone(b.declined), maps.Clone(b.writes), b})
+					branches = append(branches, &ledgerBranch{shared.Fork(t, b.Name), maps.Clone(b.writes), maps.Clone(b.declined), maps.Clone(b.writes), maps.Clone(b.givenBack), b})
 					t.Log(branches[len(branches)-1].Name, "is forked from", b.Name)
 				case n == 1 && b.Name != "main":
 					t.Log(b.Name, "is discarded")
@@ -117,7 +118,7 @@ func (b *ledgerBranch) take(t *testing.T, source *ledgerBranch, how string) {
 	if reply.Landed {
 		before := b.writes
 		for w := range source.declined {
-			b.declined[w] = b.declined[w] || how != "since" && source.declined[w]
+			b.declined[w] = b.declined[w] || how != "since" && source.declined[w] && !source.givenBack[w]
 		}
 		b.writes = merged
 		if how != "since" {
@@ -144,6 +145,7 @@ func (b *ledgerBranch) revert(t *testing.T, id uint64, before, brought ledgerWri
 	require.True(t, reply.Landed, "%s", reply.Conflicts)
 	if b.parent != nil {
 		b.writes = before
+		maps.Copy(b.givenBack, brought)
 		return
 	}
 	for value, copies := range copiesOf(brought) {

@@ -86,7 +86,11 @@ func TestMainsRefreshOfAViewTravelsAndIsReverted(t *testing.T) {
 	landsIn(t, main, first)
 	change(t, main, `UPDATE stock SET price = 15 WHERE id = 1; REFRESH MATERIALIZED VIEW total`)
 	landsIn(t, main, first)
-	merged, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: first.Name, Into: second.Name, KeepSeconds: new(20.0)})
+	conflicts := tryInto(t, first, second).Conflicts
+	require.Len(t, conflicts, 1, "the second has refreshed it too")
+	requireRows(t, second, `TABLE total`, "(31)")
+	ours := []api.Choice{{Conflict: conflicts[0].ID, Take: branch.Ours}}
+	merged, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: first.Name, Into: second.Name, Choices: ours, KeepSeconds: new(20.0)})
 	require.NoError(t, err)
 	requireRows(t, second, `TABLE total`, "(35)")
 	_, err = shared.Client.Revert(t.Context(), api.RevertRequest{Merge: merged.ID})

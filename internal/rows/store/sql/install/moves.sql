@@ -237,8 +237,9 @@ DECLARE
     temporaries CONSTANT jsonb := tine.temporaries();
 BEGIN
     -- Waits for the statements that name types: see eraQuery in package rewrite. A rename ends an era without waiting for those.
+    -- Nobody uses a schema that reclaim is dismantling, and that may go during the wait.
     EXECUTE coalesce((SELECT 'LOCK TABLE ' || string_agg(c.oid::regclass::text, ', ' ORDER BY c.oid) FROM pg_class c
-        WHERE relname = 'era' AND relkind = 'v' AND relnamespace::regnamespace::text ^@ 'tine_g_'), '');
+        WHERE relname = 'era' AND relkind = 'v' AND relnamespace::regnamespace::text ~ '^tine_g_(?!.*_past0)'), '');
     SELECT tine.plan_moves(coalesce(array_agg(object) FILTER (WHERE catalog = 'pg_type'::regclass), '{}'), coalesce(array_agg(object) FILTER (WHERE catalog = 'pg_collation'::regclass), '{}'), era)
     INTO moves FROM jsonb_to_recordset(changed) AS (catalog oid, object oid);
     FOR home IN SELECT DISTINCT "to" ->> 'schema' FROM tine.moves_in(moves) WHERE NOT lost LOOP
