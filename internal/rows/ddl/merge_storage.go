@@ -45,9 +45,42 @@ func storedAs(t, base, like *schema.Table) *schema.Table {
 		was, l := base.ColumnByID(c.ID), like.ColumnByID(c.ID)
 		if (sameValues(t, c, base, was) || bypasses(c, was)) && sameValues(base, was, like, l) {
 			storeAs(c, l)
+		} else if sameValues(base, was, like, l) {
+			c.Was = computedFrom(c.Was, was, l)
 		}
 	}
 	return &stored
+}
+
+// computedFrom returns a chain of Was with like in the place of was, if it has that.
+func computedFrom(chain, was, like *schema.Column) *schema.Column {
+	if chain == nil {
+		return nil
+	} else if chain.Field == was.Field {
+		return like
+	}
+	link := *chain
+	link.Was = computedFrom(chain.Was, was, like)
+	return &link
+}
+
+// Reading returns a merged column as it must be stored to read what a branch has written under another definition of it.
+// It is false if there is no way. A type of a branch's own is left to rebind.
+func Reading(c schema.Column, had *schema.Column) (schema.Column, bool) {
+	for link := &c; link != nil; link = link.Was {
+		if link.Field == had.Field {
+			return c, true
+		}
+	}
+	switch {
+	case c.Declared != "" || had.Declared != "":
+		return c, Root(&c).Field == Root(had).Field
+	case c.Type == had.Type && c.Collation == had.Collation:
+		storeAs(&c, had)
+		return c, true
+	}
+	readThrough(&c, had)
+	return c, c.Equal == "" && widens(had.Type, c.Type)
 }
 
 func storeAs(c, like *schema.Column) {

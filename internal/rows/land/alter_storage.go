@@ -46,7 +46,7 @@ func (st *staging) fitStorage(ctx context.Context, merged *schema.Catalog) error
 
 // fitColumns returns table with every column readable from the side tables of theirs, or nil if there is no way.
 func (tx *transaction) fitColumns(ctx context.Context, table, ours, theirs *schema.Table) (*schema.Table, error) {
-	if ours.Private && ours.ID == theirs.ID {
+	if table = keepingValues(table, theirs); table == nil || ours.Private && ours.ID == theirs.ID {
 		return table, nil
 	} else if !ddl.Related(ours, theirs) {
 		// Main's table continues only the latest branch's that it was made from. Neither side has rebuilt it, yet no row can pass.
@@ -104,6 +104,29 @@ func (tx *transaction) fitColumns(ctx context.Context, table, ours, theirs *sche
 		store(i, added)
 	}
 	return fitted, nil
+}
+
+// keepingValues returns table with each column reading the values that theirs has in it, or nil if one cannot.
+func keepingValues(table, theirs *schema.Table) *schema.Table {
+	kept := *table
+	kept.Columns = slices.Clone(table.Columns)
+	for i, c := range lineage.Columns(table) {
+		had := theirs.ColumnByID(table.ColumnID(c))
+		if had == nil {
+			continue
+		}
+		reading, ok := ddl.Reading(*c, had)
+		if !ok {
+			return nil
+		} else if reading.Field != c.Field {
+			reading.ID = table.ColumnID(c)
+		}
+		kept.Columns[i] = reading
+	}
+	if slices.Equal(fieldsOf(&kept), fieldsOf(table)) {
+		return table
+	}
+	return &kept
 }
 
 // begunAnew reports whether main's ledger of a table lacks what has happened since agreed, which may be nil.
