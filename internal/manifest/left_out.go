@@ -39,7 +39,7 @@ func (s *State) tookWhatMainLacks(layers []*branch.Cut) bool {
 			if main.Decliner == took.Target || took.Decliner == branch.Main {
 				alike = took.Declined
 			}
-			if main.Declined.Shared(took.pasts().Any).Without(alike) != nil {
+			if main.Declined.Union(main.stillGivenBack()).Shared(took.pasts().Any).Without(alike) != nil {
 				return true
 			}
 		}

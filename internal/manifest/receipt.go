@@ -21,7 +21,7 @@ type receipt struct {
 	// Decliner is the branch whose receipt has passed all of those on, if there is one. The target then lacks no more of them than that does.
 	Decliner branch.ID `cbor:"63,keyasint,omitempty"`
 
-	// GivenBack are those of them that a revert took out of its past.
+	// GivenBack are the writes that a revert took out of the target's past, or out of that of a branch which it then took.
 	GivenBack branch.Stretches `cbor:"55,keyasint,omitempty"`
 	// Holds says that the receipt keeps Cut from reclaim, as the base of the next
 	// merge between the two. It does so for as long as Cut's branch has a record.
@@ -97,9 +97,11 @@ func (r *receipt) reached() *branch.Cut {
 // offered returns the writes that no merge brings to a part unasked.
 func (r *receipt) offered() branch.Stretches { return r.Declined.Union(branch.Through(r.floor())) }
 
+func (r *receipt) stillGivenBack() branch.Stretches { return r.GivenBack.Without(r.pasts().Any) }
+
 // passedOn returns the receipt as another branch takes it over. What its target has tried and given back is yet to be offered to that one.
 func (r *receipt) passedOn() *receipt {
-	lacked := r.GivenBack.Without(r.pasts().Any)
+	lacked := r.stillGivenBack()
 	if len(lacked) == 0 {
 		return r
 	}
@@ -107,7 +109,7 @@ func (r *receipt) passedOn() *receipt {
 	if floor.Compare(lacked[0].After) > 0 {
 		floor = lacked[0].After
 	}
-	passed.Declined, passed.GivenBack = r.Declined.Without(lacked), nil
+	passed.Declined = r.Declined.Without(lacked)
 	passed.set(floor, r.pasts())
 	return &passed
 }

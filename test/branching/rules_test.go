@@ -84,7 +84,8 @@ func newWrite(value string, past history) *write {
 // edit returns the write that gives a version's place another value.
 func (w *write) edit(value string) *write {
 	next := newWrite(value, w.history)
-	if next.follows = w.follows; value == "" {
+	next.follows = w.follows
+	if value == "" {
 		next.follows = next
 	}
 	return next

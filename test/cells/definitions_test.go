@@ -56,7 +56,8 @@ func playDefinitions(h *history) {
 	sides := []*side{main}
 	for i := range 3 {
 		fork := &side{h.Fork(h.t, "main"), fmt.Sprint("fork", i), writes{}, writes{}}
-		if sides = append(sides, fork); i < 2 {
+		sides = append(sides, fork)
+		if i < 2 {
 			h.note("%s: %s", fork.name, thing.drop)
 			h.run(fork.Branch, thing.drop)
 			fork.seen[fork.name] = true

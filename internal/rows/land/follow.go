@@ -58,7 +58,8 @@ func (f *follower) overflows() bool { return len(f.rows) > maxJoinedRows }
 
 func (f *follower) add(row movedRow) {
 	if row.leaves() {
-		if f.departures++; f.departures == 1 {
+		f.departures++
+		if f.departures == 1 {
 			f.first = spellValues(row.values)
 		}
 		f.varied = f.varied || spellValues(row.values) != f.first
