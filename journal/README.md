@@ -57,6 +57,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Overlapping merges](overlapping-merges.md)
 - [Merging an index or a constraint without stopping main](online-merges.md)
 - [Joining what both sides changed](combining.md)
+- [Git's commits, index and files merge on top of each other](git-in-layers.md)
 - [Two renames of one file](renames.md)
 - [The times of merged files](file-times.md)
 - [Checking winners before they land](merge-queue.md)
