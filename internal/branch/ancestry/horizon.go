@@ -78,6 +78,16 @@ func (h Horizon) PruneAll(m Merge, others []Version) Merge {
 	return m
 }
 
+// TrimAncient takes from each ancient version of main's, among some that are pruned, the writes that either side no longer names.
+// Both descend from such a version, but a store may drop its record, and so the rest of its past.
+func (m Merge) TrimAncient(kept []Version) {
+	for i, v := range kept {
+		if v.Writer == branch.Main && len(v.Past.Of(branch.Main)) == 0 {
+			kept[i].Past = v.Past.Shared(m.Source.Past).Shared(m.Target.Past)
+		}
+	}
+}
+
 // holdsAncient reports whether a version, which a branch has chosen, certainly descends from each ancient write that the choice does.
 func (h Horizon) holdsAncient(c Copy, by branch.ID) bool {
 	if c.Writer != branch.Main {

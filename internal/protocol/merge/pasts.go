@@ -182,6 +182,7 @@ func (p *pasts) findBases(ctx context.Context, keys map[string]*judged, conteste
 		k.Merge = horizon.PruneAll(k.Merge, versions[i])
 		k.Vouch(false, versions[i]...)
 		k.verdict = k.Verdict()
+		k.TrimAncient(versions[i])
 		var places []int
 		places, k.noBase = k.Bases(versions[i])
 		for _, place := range places {

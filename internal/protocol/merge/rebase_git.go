@@ -40,7 +40,7 @@ func (r repository) own() (names map[string]bool) {
 	if r.plan.Rebasing {
 		names = map[string]bool{}
 	}
-	for _, record := range r.joiner.apart {
+	for _, record := range r.apart {
 		if inside, ok := strings.CutPrefix(tree.Path(record.Key), r.dir+"/"); ok && isOwn(record) {
 			names[inside] = true
 		}
