@@ -1,0 +1,64 @@
+"""Holds what a sandbox's servers do: databases, a lock, a mapping and a socket, all in the working directory.
+
+A line of input is a turn's number, which it records in each, or empty. It answers with all that it can observe.
+"""
+
+import fcntl
+import mmap
+import os
+import socket
+import sqlite3
+import sys
+from contextlib import closing
+
+MODES = ("wal", "delete")
+
+
+def connect(mode: str) -> sqlite3.Connection:
+    db = sqlite3.connect(f"{mode}.db", isolation_level=None, timeout=60)
+    db.execute(f"PRAGMA journal_mode = {mode}")
+    db.execute("CREATE TABLE IF NOT EXISTS turns (n)")
+    return db
+
+
+pools = {mode: [connect(mode) for _ in range(3)] for mode in MODES}
+lock, mapped = (os.open(name, os.O_RDWR) for name in ("lock", "mapped"))
+fcntl.flock(lock, fcntl.LOCK_EX)
+pages = mmap.mmap(mapped, 0)
+server = socket.socket(socket.AF_UNIX)
+server.bind("socket")
+server.listen()
+
+
+def record(turn: int) -> None:
+    for mode, pool in pools.items():
+        with closing(connect(mode)) as visitor:
+            [*pool, visitor][turn % 4].execute("INSERT INTO turns VALUES (?)", [turn])
+    pages[turn] = 1
+    pages.flush()
+
+
+def is_locked() -> bool:
+    with open("lock") as rival:
+        try:
+            fcntl.flock(rival, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
+
+
+def observe() -> str:
+    with socket.socket(socket.AF_UNIX) as client:
+        client.connect("socket")
+        server.accept()[0].close()
+    turns = [n for n, stored in enumerate(pages[:]) if stored]
+    rows = [(mode, [n for (n,) in db.execute("SELECT n FROM turns ORDER BY n")]) for mode, pool in pools.items() for db in pool]
+    others = [seen for seen in rows if seen[1] != turns]
+    same = os.path.samestat(os.fstat(mapped), os.stat("mapped")) and os.path.samefile(".", os.getcwd())
+    return f"[{' '.join(map(str, turns))}] others={others} locked={is_locked()} same={same}"
+
+
+for line in sys.stdin:
+    if line.strip():
+        record(int(line))
+    print(observe(), flush=True)
