@@ -253,7 +253,7 @@ func (w *world) write(m *model) {
 		next = valueFrom(parts...)
 		m.put(p, next)
 	}
-	w.record(m, p, func() []holding { return []holding{before.at(p).store(before.at(p).write.edit(next))} })
+	w.record(m, p, func() []holding { return []holding{before.at(p).store(before.at(p).edit(next))} })
 }
 
 func (w *world) fork(m *model) {
