@@ -51,6 +51,22 @@ func (n otherDoors) Evict(ctx context.Context, database branch.ID, force bool) b
 	return found.Load() || ctx.Err() != nil
 }
 
+// failedAfter is how long a node has been silent once its groups have other leaders, and its clients other doors.
+const failedAfter = 2 * time.Second
+
+func (n otherDoors) Failed() (names []string) {
+	roster := n.host.Roster()
+	for _, peer := range roster {
+		if peer.Silence >= failedAfter && peer.Name != n.host.Name() {
+			names = append(names, string(peer.Name))
+		}
+	}
+	if 2*len(names) >= len(roster) { // so this is the one that is cut off
+		return nil
+	}
+	return names
+}
+
 func (n otherDoors) answer(own *sqldoor.Door) {
 	n.answerCensus(own)
 	obstructsMethod.Handle(n.peers, func(_ context.Context, w *session.Wanted) (*bool, error) { return new(own.Obstructs(w)), nil })

@@ -146,6 +146,8 @@ type Others interface {
 	Signal(ctx context.Context, signal session.Signal) error
 	// Obstructs calls that of each, and names those that have not answered in time.
 	Obstructs(ctx context.Context, wanted *session.Wanted) (held bool, silent []string)
+	// Failed names those that have fallen silent, while most have not.
+	Failed() []string
 }
 
 func (ds databases) inUse(ctx context.Context, database branch.ID, force bool) bool {

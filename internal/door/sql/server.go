@@ -46,7 +46,7 @@ func (d *Door) homeOf(ctx context.Context, view *branch.View) (_ *session.Home, 
 
 func (d *Door) newServer(store *rowstore.Store) *server {
 	config := session.HomeConfig{
-		Node: d.config.Node, Store: store, Keeper: pool.NewKeeper(store.Pool()), PoolSize: d.config.PoolSize, Limits: d.config.Limits, Discards: d.config.Rows.Discards,
+		Node: d.config.Node, Store: store, Keeper: d.newKeeper(store), PoolSize: d.config.PoolSize, Limits: d.config.Limits, Discards: d.config.Rows.Discards,
 		Writers: d.config.Writers, AnswerBytes: d.config.AnswerBytes, KeptBytes: d.config.KeptBytes, Room: d.config.Room, Census: census{d}, Follow: d.follow,
 	}
 	if store.Host() != branch.MainHost {
@@ -86,4 +86,12 @@ func (d *Door) liveServers() (live []*server) {
 		s.close()
 	}
 	return live
+}
+
+func (d *Door) newKeeper(store *rowstore.Store) *pool.Keeper {
+	keeper := pool.NewKeeper(store.Pool())
+	if keeper.Node = d.config.Node; d.config.Others != nil {
+		keeper.Failed = d.config.Others.Failed
+	}
+	return keeper
 }

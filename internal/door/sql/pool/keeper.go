@@ -30,6 +30,10 @@ const (
 // other, to free the locks of one that is frozen or cut off, and the length of a
 // transaction does not come into it.
 type Keeper struct {
+	// Node and Failed, if set before use, name this node and those that the cluster has given up. See makeRoom.
+	Node   string
+	Failed func() []string
+
 	admin   *pgxpool.Pool
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -115,7 +119,7 @@ func (k *Keeper) watch(l *line) {
 	for {
 		conn, err := pgconn.ConnectConfig(l.ctx, k.config())
 		if err == nil {
-			err = conn.Exec(l.ctx, fmt.Sprintf("CALL tine.watch_door(%d, %d)", l.pid, silence/time.Second)).Close()
+			err = conn.Exec(l.ctx, fmt.Sprintf("CALL tine.watch_door(%d, %d) -- %x", l.pid, silence/time.Second, k.Node)).Close()
 			_ = conn.Close(l.ctx)
 		}
 		if !retry.Sleep(l.ctx, beatEvery) {

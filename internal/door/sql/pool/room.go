@@ -5,8 +5,10 @@ package pool
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/tinedb/tine/internal/door/sql/clock"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -49,6 +51,9 @@ func (p *Pool) claimRoom(ctx context.Context) error {
 			for _, holder := range p.Holders() {
 				holder.Yield()
 			}
+			if err := p.keeper.makeRoom(ctx); err != nil {
+				return err
+			}
 		}
 		if room <= dialing*dialWeight {
 			return errCrowded
@@ -69,6 +74,26 @@ func (k *Keeper) room(ctx context.Context, spares, further float64) (int64, erro
 		return 0, err
 	}
 	return strconv.ParseInt(row[0], 10, 64)
+}
+
+// endRollsSQL takes nodes' names in hexadecimal, by which Keeper.watch signs its call.
+const endRollsSQL = `SELECT tine.end_roll(call[1]::int) FROM pg_stat_activity, regexp_match(query, '^CALL tine.watch_door[(]([0-9]+), [0-9]+[)] -- (.*)$') call
+	WHERE (datname, usename) = (current_database(), current_user) AND call[2] = ANY ('{%s}')`
+
+// makeRoom ends the backends of failed nodes. Their clients have come here, and cannot wait for the server to notice the silence.
+func (k *Keeper) makeRoom(ctx context.Context) error {
+	if k.Failed == nil {
+		return nil
+	}
+	var names []string
+	for _, name := range k.Failed() {
+		names = append(names, hex.EncodeToString([]byte(name)))
+	}
+	l, err := k.open(ctx)
+	if err == nil && names != nil {
+		_, err = l.ask(ctx, nil, func() string { return fmt.Sprintf(endRollsSQL, strings.Join(names, ",")) })
+	}
+	return err
 }
 
 // InUse reports whether the pool has any backend.

@@ -22,8 +22,18 @@ BEGIN
     RETURN FOUND AND CASE WHEN terminate THEN pg_terminate_backend(target) ELSE pg_cancel_backend(target) END;
 END $$;
 
+-- Ends the backends on a keeper's roll, which are its locks with two keys, and tells whether there were any.
+CREATE OR REPLACE FUNCTION tine.end_roll(keeper int4) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM tine.signal(backend.pid, true) FROM pg_locks roll JOIN pg_stat_get_activity(NULL) backend
+        ON backend.pid = roll.classid::int8 AND floor(extract(epoch FROM backend_start))::int8 % 2147483648 = roll.objid::int8
+    WHERE roll.pid = keeper AND locktype = 'advisory' AND objsubid = 2;
+    RETURN FOUND;
+END $$;
+
 -- Runs for as long as a door's keeper is connected. Once that has said nothing for some seconds, it ends the
--- backends on the keeper's roll, which are its locks with two keys, and then the keeper. See package pool.
+-- backends on the keeper's roll, and then the keeper. See package pool.
 -- It counts its own pauses, so a server that was stopped blames no node, and it commits to hold back no vacuum.
 CREATE OR REPLACE PROCEDURE tine.watch_door(keeper int4, seconds int)
 LANGUAGE plpgsql AS $$
@@ -38,12 +48,7 @@ BEGIN
         silent := CASE WHEN spoke = heard THEN silent + 1 ELSE 0 END;
         heard := spoke;
         IF silent >= seconds THEN
-            PERFORM tine.signal(backend.pid, true) FROM pg_locks roll JOIN pg_stat_get_activity(NULL) backend
-                ON backend.pid = roll.classid::int8 AND floor(extract(epoch FROM backend_start))::int8 % 2147483648 = roll.objid::int8
-            WHERE roll.pid = keeper AND locktype = 'advisory' AND objsubid = 2;
-            IF NOT FOUND THEN
-                PERFORM pg_terminate_backend(keeper);
-            END IF;
+            PERFORM pg_terminate_backend(keeper) WHERE NOT tine.end_roll(keeper);
         END IF;
         FOR tenth IN 1..10 LOOP
             COMMIT;
