@@ -148,7 +148,7 @@ BEGIN
         furthest := CASE WHEN furthest & 65535 = file & 65535 THEN furthest >> 16 END;
         value := tine.draw(sequence);
         held := direction * greatest(CASE WHEN (inherited ->> 1)::bool THEN direction * (inherited ->> 0)::int8 END, direction * latest);
-        IF tine.sequence_file(sequence) IS DISTINCT FROM file THEN -- the draw waited for a restart
+        IF value IS NULL OR tine.sequence_file(sequence) IS DISTINCT FROM file THEN -- the draw met a drop, or waited for a restart
             furthest := NULL;
         ELSIF (direction * value > greatest(direction * held, furthest)) IS NOT FALSE AND direction * value BETWEEN 1 AND 1::int8 << 46 AND peak IS NOT NULL THEN
             furthest := setval(peak, (abs(value) << 16) | (file & 65535));

@@ -3,7 +3,8 @@
 --
 -- A block is kept in sequences, so that every snapshot sees it at once: next, last, and the xmax of main just before (since)
 -- and just after (until) it was drawn. A branch draws only from a block that is newer than its cut, so its keys
--- lie above all that it sees. since is 0 while the block changes, and negative if main refused.
+-- lie above all that it sees. since is 0 while the block changes, and negative if main refused. It is -1
+-- if main has dropped the sequence. A draw then gives NULL, and the branch goes on alone.
 
 CREATE OR REPLACE FUNCTION tine.block(part text, sequence oid, increment int8) RETURNS text
 LANGUAGE sql STABLE RETURN format('tine_main."%s %s by %s"', part, sequence, increment);
@@ -87,6 +88,8 @@ BEGIN
                     RETURN key;
                 END IF;
             END IF;
+        ELSIF stamp = -1 THEN
+            RETURN NULL;
         ELSIF stamp < 0 AND attempt > 1 AND stamp IS DISTINCT FROM refused THEN
             RAISE 'nextval: main has no more of this sequence for branches' USING ERRCODE = 'sequence_generator_limit_exceeded',
                 HINT = 'Widen the sequence on main, with ALTER SEQUENCE ... AS bigint, and fork again.';
