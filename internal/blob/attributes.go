@@ -100,7 +100,7 @@ func setAttributes(path string, item Item) error {
 
 // dropInheritedACL takes from a new file the rights that the directory in which it is built gave it.
 func dropInheritedACL(path string) error {
-	return attributeError(path, unix.Lremovexattr(path, accessACL))
+	return attributeError(path, unix.Lremovexattr(path, AccessACL))
 }
 
 // dropAttributes removes those of the user's attributes that kept lacks.

@@ -10,7 +10,7 @@ import (
 
 // The attributes that hold POSIX ACLs. See acl(5).
 const (
-	accessACL  = "system.posix_acl_access"
+	AccessACL  = "system.posix_acl_access"
 	defaultACL = "system.posix_acl_default"
 )
 
@@ -18,7 +18,7 @@ const (
 // bits. So a file that replaces another keeps that one's ACL, without which the mask would become the group's rights. A new one takes its
 // directory's default ACL, which also bounds the mode that a umask has made.
 func governed(parent *os.File, name string, item Item) (Item, error) {
-	if !item.Inherits || name == Root || item.Mode.Type() == fs.ModeSymlink || item.Meta[accessACL] != "" {
+	if !item.Inherits || name == Root || item.Mode.Type() == fs.ModeSymlink {
 		return item, nil
 	}
 	above, err := attributes(inside(parent, "."))
@@ -29,17 +29,22 @@ func governed(parent *os.File, name string, item Item) (Item, error) {
 	allowed := modeOfACL(acl) | 0o700
 	switch old, err := statAt(parent, name, item.Path, fromServer); {
 	case err == nil && old.Mode.Type() == item.Mode.Type():
-		acl, allowed = old.Meta[accessACL], allowed|old.Mode.Perm()
+		acl, allowed = old.Meta[AccessACL], allowed|old.Mode.Perm()
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return item, err
 	}
 	item.Mode &^= fs.ModePerm &^ allowed
 	if acl != "" {
-		meta := map[string]string{accessACL: acl}
-		maps.Copy(meta, item.Meta)
-		item.Meta = meta
+		item.Meta = WithACL(item.Meta, acl)
 	}
 	return item, nil
+}
+
+// WithACL returns a copy of a file's attributes that has that ACL, unless they have their own.
+func WithACL(attributes map[string]string, acl string) map[string]string {
+	with := map[string]string{AccessACL: acl}
+	maps.Copy(with, attributes)
+	return with
 }
 
 // modeOfACL returns the group's and others' bits that an ACL stands for, and all bits for none.

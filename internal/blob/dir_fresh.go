@@ -27,7 +27,7 @@ const (
 // lstat describes a directory's entry, or with an empty name the open file itself.
 func lstat(fd int, name string, source int) (*unix.Statx_t, error) {
 	stat := new(unix.Statx_t)
-	return stat, statx(fd, name, source|unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT|unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS, stat)
+	return stat, statx(fd, name, source|unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT|unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME, stat)
 }
 
 // open opens a path below the root. It returns fs.ErrNotExist only on the server's word.

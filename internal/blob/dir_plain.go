@@ -61,7 +61,7 @@ func fileTag(stat *unix.Statx_t) string {
 	if stat.Mode&unix.S_IFMT == unix.S_IFDIR {
 		return dirTag
 	}
-	return fmt.Sprintf("%x-%x-%x%s%x", stat.Size, timeOf(stat.Mtime).UnixNano(), stat.Ino, changeMark, timeOf(stat.Ctime).UnixNano())
+	return fmt.Sprintf(tagFormat, stat.Size, timeOf(stat.Mtime).UnixNano(), stat.Ino, timeOf(stat.Ctime).UnixNano())
 }
 
 func timeOf(t unix.StatxTimestamp) time.Time { return time.Unix(t.Sec, int64(t.Nsec)) }
@@ -76,6 +76,9 @@ func statAt(parent *os.File, name, path string, source int) (Item, error) {
 	item := Item{
 		Path: path, Tag: fileTag(stat), Modified: timeOf(stat.Mtime), Mode: fs.FileMode(stat.Mode).Perm(),
 		Device: unix.Mkdev(stat.Dev_major, stat.Dev_minor), Inode: stat.Ino, Links: uint64(stat.Nlink), UID: stat.Uid, GID: stat.Gid,
+	}
+	if stat.Mask&unix.STATX_BTIME != 0 && stat.Btime.Sec != 0 {
+		item.Born = timeOf(stat.Btime)
 	}
 	if stat.Mode&(unix.S_ISUID|unix.S_ISGID|unix.S_ISVTX) != 0 {
 		for bit, mode := range modeBits {

@@ -26,7 +26,10 @@ func Changed(path string) error { return fmt.Errorf("%q was %w", path, ErrChange
 // Root is the path by which Stat and Replace know a tree's root.
 const Root = "."
 
-const changeMark = "@"
+const (
+	changeMark = "@"
+	tagFormat  = "%x-%x-%x" + changeMark + "%x" // of a file: its size, mtime, inode and ctime
+)
 
 // Identity is the part of a file's tag that renaming or linking it leaves alone: its size,
 // modification time and inode. Releases before 0.3.0 stored only that. An object's is its whole tag.
@@ -35,10 +38,15 @@ func Identity(tag string) string {
 	return identity
 }
 
-// SameInode reports whether two tags of files name one inode.
-func SameInode(a, b string) bool {
-	inode := func(tag string) string { return Identity(tag[strings.LastIndexByte(Identity(tag), '-')+1:]) }
-	return inode(a) == inode(b)
+// Had reports whether a file is the very one that once had a tag. A disk soon gives a removed file's number
+// to another, so it must have been born by then. If that is not known, its size and time must be the same.
+func (item *Item) Had(tag string) bool {
+	var size, modified, changed int64
+	var inode uint64
+	if _, err := fmt.Sscanf(tag, tagFormat, &size, &modified, &inode, &changed); err != nil || item.Born.IsZero() {
+		return Identity(tag) == Identity(item.Tag)
+	}
+	return inode == item.Inode && item.Born.UnixNano() <= changed
 }
 
 // Item is a file, directory, symbolic link or object at its real path.
@@ -51,6 +59,7 @@ type Item struct {
 	// Files only.
 	Mode          fs.FileMode
 	Device, Inode uint64
+	Born          time.Time // zero if the file system does not say
 	Links         uint64
 	UID, GID      uint32
 	Target        string

@@ -8,6 +8,6 @@
 
 **Fix.** It walks the store, and stops at a path that lacks contents which main can still read.
 
-**Test.** `test/bugs/operating/A-detach-deletes-the-only-copy-of-a-file-whose-real-path-was-removed`.
+**Test.** `test/bugs/operating/A-detach-deletes-the-only-copy-of-a-file-whose-real-path-was-removed`, `test/bugs/operating/B-detach-drops-mains-link-and-empty-file-that-were-removed-outside`.
 
 **Cost.** A detach lists both stores once.

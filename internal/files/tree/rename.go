@@ -31,6 +31,7 @@ func (w *writer) rename(from, to string, entry *index.Entry, exclusive bool) err
 		if err := w.remove(to, victim, verb); err != nil {
 			return err
 		}
+		w.passACL(from, entry, victim)
 	}
 	return w.move(move{from, to})
 }

@@ -152,7 +152,7 @@ func (m *mirror) checkStillThere(ctx context.Context, names []string) error {
 		if err := m.index.Read(ctx, mainView, func(r index.Reader) error { p = m.load(r, name); return nil }); err != nil {
 			return err
 		}
-		if p.placed.Entry == nil || p.wanted() == nil || len(p.wanted().Extents) == 0 {
+		if p.placed.Entry == nil || p.wanted() == nil {
 			continue
 		}
 		item, err := m.look(ctx, name)

@@ -256,7 +256,7 @@ func (r *rescan) takeFile(txn index.Txn, p *path, item *blob.Item, entry, record
 	}
 	if isDir(entry) && isDir(p.main.Entry) {
 		entry.Inode = p.main.Entry.Inode
-	} else if entry != nil && p.placed.Entry != nil && p.written() && entry.Mode.Type() == p.main.Entry.Mode.Type() && blob.SameInode(p.placed.Entry.ETag, item.Tag) {
+	} else if entry != nil && p.placed.Entry != nil && p.written() && entry.Mode.Type() == p.main.Entry.Mode.Type() && item.Had(p.placed.Entry.ETag) {
 		// It was changed in place, so it stays the file that programs have open and locked.
 		entry.Inode, record.Inode, entry.Changed = p.main.Entry.Inode, p.main.Entry.Inode, time.Now().UnixNano()
 	}

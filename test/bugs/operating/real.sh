@@ -1,4 +1,4 @@
-# shellcheck shell=bash
+# shellcheck shell=bash disable=SC2034
 # Starts a cluster on the real tree $STORE/tree and the directory $STORE/objects, which the case has filled.
 DEV_FLAGS="${DEV_FLAGS:---nodes=1} --node-flag=--files=$STORE/tree --node-flag=--objects=$STORE/objects"
 . "$(dirname "$0")/../lib.sh"
