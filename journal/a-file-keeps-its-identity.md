@@ -28,7 +28,7 @@ Mounts now know a file by its number alone. Only a directory may change its numb
 
 ## What it costs
 
-- A rebase reads the entry of each file that main has changed, while the branch's writers wait. It still reads none of main's rows or objects.
+- A rebase reads the entry of each file that main has changed, while the branch's writers wait. With 50,000 new files on main it took 3.8 s, against 0.08 s before: one run each, on a machine with a load of over 100. It still reads none of main's rows or objects.
 - A branch keeps an entry for each object and tracked file whose time differs from main's, and each rebase copies those. They count towards a merge's 250,000.
 - A merge that brings new files, other than a fork's first, reads the entries that the target has changed since the two parted.
 - A file that 0.6.0 renumbered counts as replaced in a reset to a snapshot from before that.
