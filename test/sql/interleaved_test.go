@@ -52,6 +52,7 @@ type twins struct {
 	next []string // statements that must follow at once
 
 	level            string // empty outside a block
+	locked           string // the table of its last LOCK
 	queried, writing bool
 	overtaken        bool // another has changed the schema since its snapshot
 }
@@ -119,11 +120,15 @@ func (w *interleaving) next(c *twins) []string {
 	ending := []string{w.oneOf("COMMIT", "COMMIT", "ROLLBACK")}
 	alone := !w.another(c, func(other *twins) bool { return other.writing })
 	lock := "LOCK $t IN " + w.oneOf("ACCESS SHARE", "ROW SHARE", "ROW EXCLUSIVE", "SHARE UPDATE EXCLUSIVE", "SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE", "ACCESS EXCLUSIVE") + " MODE"
+	unread := !w.another(c, func(other *twins) bool { return other.queried })
+	locker := slices.IndexFunc(w.clients, func(other *twins) bool { return other.locked != "" })
 	switch roll := w.random.IntN(100); {
 	case w.waiter != nil && alone && c.writing && roll < 50 && !changesSchema(w.awaited) && !w.waiter.keepsSnapshot():
 		return []string{"CREATE TABLE made$n (id int)", "COMMIT"}
 	case w.waiter != nil, c.overtaken, c.ends[0].TxStatus() == 'E', c.level != "" && roll < 18:
 		return ending
+	case c.level == "" && alone && unread && locker >= 0:
+		return []string{"ALTER TABLE " + w.clients[locker].locked + " ADD c$n int"}
 	case c.level == "" && roll < 45:
 		level := w.oneOf("READ COMMITTED", "READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE")
 		if level == "SERIALIZABLE" && w.another(c, func(other *twins) bool { return other.level == level }) {
@@ -134,7 +139,7 @@ func (w *interleaving) next(c *twins) []string {
 		return []string{lock + w.oneOf("", "", " NOWAIT")}
 	case roll < 60 && alone && !c.keepsSnapshot():
 		change := w.oneOf("TRUNCATE $t", "CREATE TABLE made$n (id int)")
-		if !w.another(c, func(other *twins) bool { return other.queried }) {
+		if unread {
 			change = w.oneOf(change, "ALTER TABLE $t ADD c$n int DEFAULT $n", "ALTER TABLE $u ALTER n TYPE bigint USING n + 1000")
 		}
 		return append([]string{change}, ending...)
@@ -204,6 +209,7 @@ func (w *interleaving) note(c *twins, sql string) {
 		c.level = strings.TrimPrefix(sql, "BEGIN ISOLATION LEVEL ")
 	case "SET", "SAVEPOINT":
 	case "LOCK":
+		c.locked = strings.Fields(sql)[1]
 		c.writing = c.writing || !strings.Contains(sql, "IN ACCESS SHARE") && !strings.Contains(sql, "IN ROW SHARE")
 	default:
 		c.queried, c.writing = true, c.writing || command != "TABLE" && (command != "SELECT" || strings.HasSuffix(sql, "FOR SHARE"))
@@ -212,6 +218,6 @@ func (w *interleaving) note(c *twins, sql string) {
 		other.overtaken = other.overtaken || other != c && changesSchema(sql) && other.keepsSnapshot() && other.queried
 	}
 	if c.ends[0].TxStatus() == 'I' {
-		c.level, c.queried, c.writing, c.overtaken = "", false, false, false
+		c.level, c.locked, c.queried, c.writing, c.overtaken = "", "", false, false, false
 	}
 }
