@@ -18,7 +18,14 @@ Only the last was built. The others were rejected by argument.
 Only a stuck notice refuses anybody; a slow mount just makes callers wait. A thread that has been refused once, or that `/proc` shows in `fstat` or `fchdir`, holds no lock and waits on.
 A change is now refused only if its own name is false, so fewer calls use up their one repeat.
 
-A thread in a PID namespace that the mount process cannot see has no id. Its repeat is held at the lookup of the directory instead. If the directory is where its path starts, there is no such lookup, and the call can fail with `ESTALE`.
+A thread in a PID namespace that the mount process cannot see has no id. Its repeat is held at the lookup of the directory instead. If the directory is where its path starts, there is no such lookup, and the call can fail with `ESTALE`. So can its `fstat` of the directory.
+
+Ten rebases each replaced a file in two directories, while six threads made files there and four read, each every 2 ms. One run of each, at a load near 90:
+
+| | 0.6.0 | Now |
+|---|---|---|
+| Callers that the process can see | 18 mixed reads | None, and no error |
+| Callers that it cannot | 16 mixed reads, and 22 failures of those that made files | No mixed read. 33 failed `openat`s from the directory, and 42 failed `fstat`s of it |
 
 ## Pages
 

@@ -118,3 +118,28 @@ func TestNoOpenFilesOfALocalMountShowPartOfAReset(t *testing.T) {
 		highest.Store(int64(i))
 	}
 }
+
+// The large writes make the mount move the file from memory to its disk.
+func TestARemovedFileKeepsItsUnsentWritesThroughAReset(t *testing.T) {
+	t.Parallel()
+	b, faults := fork(t, "main"), t.TempDir()
+	dir, _ := mountedAloneWith(t, b, []string{"--local"}, "TINE_FAULT_DIR="+faults)
+	checkpoint, file := shared.Snapshot(t, b.Name), open(t, dir+"/removed", os.O_RDWR|os.O_CREATE)
+	require.NoError(t, file.Sync())
+	send := holdMount(t, faults, "local.send", func() {
+		_, err := file.WriteString("unsent")
+		assert.NoError(t, err)
+	})
+	require.NoError(t, os.Remove(dir+"/removed"))
+	finish := holdMount(t, faults, "local.passing", resetter(t, b, checkpoint))
+	send()
+	finish()
+
+	_, err := file.WriteAt(make([]byte, 16<<20), 1<<20)
+	require.NoError(t, err)
+	require.NoError(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+	start := make([]byte, len("unsent"))
+	_, err = file.ReadAt(start, 0)
+	require.NoError(t, err)
+	require.Equal(t, "unsent", string(start))
+}
