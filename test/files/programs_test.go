@@ -91,7 +91,7 @@ func newWorkshop(t *testing.T, local bool) *workshop {
 	w.branch = fork(t, "main")
 	w.dir = w.victim.mount(w.branch, local) + "/" + w.area
 	write(t, w.dir+"/Makefile", workMakefile)
-	w.sh("touch lock source; head -c 256 /dev/zero >mapped; git init -qb feature; git add source news; git commit -qm start; make -s")
+	w.sh("mkdir deps; touch deps/library lock source; head -c 256 /dev/zero >mapped; git init -qb feature; git add source news; git commit -qm start; make -s")
 
 	script, err := filepath.Abs("testdata/resident.py")
 	require.NoError(t, err)
@@ -158,6 +158,7 @@ func (w *workshop) checkpoint() {
 func (w *workshop) stepBack() {
 	last := w.checkpoints[len(w.checkpoints)-1]
 	w.checkpoints = w.checkpoints[:max(len(w.checkpoints)-1, 1)]
+	w.sh("rm -r deps; mkdir deps") // which no turn touches, so a local mount has sent no change of it
 	reset(w.t, w.branch, last.snapshot)
 	w.workState = last.workState
 	require.Equal(w.t, last.observed, w.observe(), "after a reset")
