@@ -10,6 +10,6 @@
 
 The same oversight left out a file whose removal was unsent and that was still open. It kept drafts that would never land, and got no copy of its contents. It is now treated as one that the reset removed.
 
-**Test.** `TestAResetUndoesWhatALocalMountHasNotSent`, `test/bugs/files/B-a-reset-leaves-a*-in-a-local-mount` and `C-a-local-mount-can-send-nothing-after-a-reset-over-a-swapped-directory`
+**Test.** `TestAResetUndoesWhatALocalMountHasNotSent`, `TestARemovedFileKeepsItsUnsentWritesThroughAReset`, `test/bugs/files/B-a-reset-leaves-a*-in-a-local-mount` and `C-a-local-mount-can-send-nothing-after-a-reset-over-a-swapped-directory`
 
 **Cost.** A reset lists each directory that was made or moved in the last second.

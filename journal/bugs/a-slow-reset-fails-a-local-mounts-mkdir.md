@@ -11,5 +11,5 @@ That wait was 200 ms for everyone, since a caller may hold the lock that a notic
 
 **Test.** `TestAChangeOutwaitsAMountThatIsSlowToShowAReset`
 
-**What is left.** A reader still goes on after 200 ms for each node on its path, and may then see a file from before a reset that has not yet returned.
+**What was left,** [until later](a-reset-shows-half-done-in-a-local-mount.md). A reader still goes on after 200 ms for each node on its path, and may then see a file from before a reset that has not yet returned.
 With the notices delayed by 5 s, one `cat` read a file from after the reset and then a cached one from before it. Both were right once the reset had returned.
