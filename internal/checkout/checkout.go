@@ -64,8 +64,10 @@ type Checkout struct {
 	lock           *os.File
 	session        filewire.Session
 
-	remote  paths   // Base, with the commits that the branch shows, and what has been learned
-	learned paths   // by looking at the branch since the last commit, which the next records
+	remote  paths // Base, with the commits that the branch shows, and what has been learned
+	learned paths // by looking at the branch since the last commit, which the next records
+	// unshown is what was last sent to some paths, by commits that the branch does not show. It may have that all the same, as by way of main.
+	unshown map[string][]content
 	earlier *legacy // until a state of format 1 has been replaced
 	copied  bool    // the directory is another than at the last sync
 }

@@ -24,7 +24,7 @@ type commit struct {
 	Life   uint64    `cbor:"3,keyasint"`
 	Shown  bool      `cbor:"4,keyasint,omitempty"` // when the branch was last asked, or if this is newer
 	After  paths     `cbor:"5,keyasint,omitempty"`
-	// Joined means that After is that of all commits up to this one. A branch that does not show it may show some of those.
+	// Joined means that After is that of all commits up to this one.
 	Joined bool `cbor:"6,keyasint,omitempty"`
 
 	sent []string // the changes that it carries, if this process made it
@@ -32,6 +32,7 @@ type commit struct {
 
 // settle finds out which commits the branch shows, and pins the session to that branch. It returns the paths of which it still cannot tell.
 func (c *Checkout) settle(ctx context.Context) (doubted []string, _ error) {
+	c.unshown = map[string][]content{}
 	c.session.Pin, c.session.Life = nil, 0
 	latest := c.Commits[max(len(c.Commits)-1, 0):]
 	reply, err := c.ask(ctx, latest, true)
@@ -44,33 +45,38 @@ func (c *Checkout) settle(ctx context.Context) (doubted []string, _ error) {
 		if last := latest[0]; !reply.Shown[0] && last.Branch == reply.Branch && last.Life == reply.Life { // so no snapshot has it either
 			c.Commits = c.Commits[:len(c.Commits)-1]
 		}
-		if doubted, err = c.askAfterAll(ctx); err != nil {
+		if err := c.askAfterAll(ctx); err != nil {
 			return nil, err
 		}
 	}
 	c.remote, c.learned = c.replay(c.Commits), paths{}
 	if c.earlier != nil {
-		doubted = c.earlier.doubted(reply.Moved)
+		return c.earlier.doubted(reply.Move), nil
 	}
-	return doubted, nil
+	for path := range c.unshown {
+		c.learned[path] = c.remote[path] // unless a look finds otherwise
+	}
+	return slices.Collect(maps.Keys(c.unshown)), nil
 }
 
-func (c *Checkout) askAfterAll(ctx context.Context) (doubted []string, _ error) {
+func (c *Checkout) askAfterAll(ctx context.Context) error {
 	var shown []bool
 	for some := range slices.Chunk(c.Commits, filewire.MaxSettled) {
 		reply, err := c.ask(ctx, some, false)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		shown = append(shown, reply.Shown...)
 	}
 	for i, each := range c.Commits {
 		each.Shown = shown[i]
-		if each.Joined && !each.Shown {
-			doubted = slices.AppendSeq(doubted, maps.Keys(each.After))
+		for path := range each.After {
+			if c.unshown[path] = append(c.unshown[path], each.After.at(path).Content); each.Shown {
+				delete(c.unshown, path)
+			}
 		}
 	}
-	return doubted, nil
+	return nil
 }
 
 func (c *Checkout) ask(ctx context.Context, commits []*commit, bar bool) (*filewire.SettleReply, error) {

@@ -146,14 +146,14 @@ func (p *planner) rename(n, dir *node, name string) {
 	p.steps = append(p.steps, s)
 }
 
-// edit keeps a file's owner and extended attributes. It becomes another file if it has here, or if it has other names, which are separate files here.
+// edit keeps a file's owner and extended attributes. It becomes another file if it has here, or if it is to differ from its other names.
 func (p *planner) edit(n *node, path string) {
 	op, now := p.op(filewire.Update, n), p.Local[path]
 	mode := now.Content.Mode
 	switch {
 	case mode.IsDir():
 		mode |= n.Version.Mode & (fs.ModeSetgid | fs.ModeSticky)
-	case n.Linked || n.Twin != now.Stamp.File:
+	case n.Linked && now.Content != n.Content || n.Twin != now.Stamp.File:
 		op.Verb, op.Inode = filewire.Replace, filewire.NewInode()
 		n.Version.Inode, n.Linked = op.Inode, false
 		fallthrough

@@ -26,11 +26,14 @@ func (c Conflict) Error() string {
 }
 
 // reconcile looks at what the branch has now at some paths. A new version is no conflict if its content is what
-// was there before, or what is about to be sent: overwriting that loses nothing. A file that was only touched here gives way.
+// was there before, or what this checkout has sent or is about to: overwriting that loses nothing.
 func (c *Checkout) reconcile(ctx context.Context, doubted []string, overwrite bool) error {
 	found, err := c.lookAgain(ctx, doubted)
 	if err != nil {
 		return err
+	}
+	if rest := c.giveWay(doubted, found); len(rest) < len(doubted) { // whose directories may no longer matter
+		return c.reconcile(ctx, rest, overwrite)
 	}
 	var conflict Conflict
 	for _, path := range slices.Sorted(maps.Keys(found)) {
@@ -38,10 +41,8 @@ func (c *Checkout) reconcile(ctx context.Context, doubted []string, overwrite bo
 		switch {
 		case path == "":
 			return fmt.Errorf("%s no longer has the directory %q that was checked out", c.Branch, c.Path)
-		case theirs == ours.Content, c.earlier.sent(path, theirs), theirs == was.Content && !c.earlier.undone(path, was.Content, theirs):
-		case ours.Content == was.Content && ours.differs(was):
-			c.remote[path].pair(ours.Stamp)
-			delete(found, path)
+		case theirs == ours.Content, slices.Contains(c.unshown[path], theirs), c.earlier.sent(path, theirs):
+		case theirs == was.Content && !c.earlier.undone(path, was.Content, theirs):
 		case !overwrite:
 			conflict = append(conflict, path)
 		}
@@ -53,11 +54,28 @@ func (c *Checkout) reconcile(ctx context.Context, doubted []string, overwrite bo
 	return nil
 }
 
+// giveWay leaves to another client each path that it has changed, and that was at most touched here. It returns the other paths.
+func (c *Checkout) giveWay(doubted []string, found paths) (rest []string) {
+	for _, path := range doubted {
+		was, theirs, ours := c.remote.at(path), found.at(path), c.Local[path]
+		_, differs := found[path]
+		edited := ours.Content != was.Content || slices.ContainsFunc(c.unshown[path], func(sent content) bool { return sent != was.Content })
+		if !differs || edited || theirs.Content == was.Content || !was.Content.exists() || !ours.differs(was) && !c.earlier.overtaken(path, was, theirs) {
+			rest = append(rest, path)
+		} else {
+			c.remote[path].pair(ours.Stamp)
+		}
+	}
+	return rest
+}
+
 // learn takes what was found at some paths for what the changes replace. Whatever was in a directory that has gone has gone too.
 func (c *Checkout) learn(found paths) {
 	for path, now := range found {
-		if was := c.remote.at(path); now != nil {
-			now.Twin, now.Modified = was.Twin, now.Version.Modified
+		if ours := c.Local[path]; now != nil && now.Content == ours.Content { // then only a later time is worth sending
+			now.Twin, now.Modified = ours.Stamp.File, min(now.Version.Modified, ours.Stamp.Modified)
+		} else if now != nil {
+			now.Twin, now.Modified = c.remote.at(path).Twin, now.Version.Modified
 		}
 	}
 	if len(found) > 0 {

@@ -71,6 +71,7 @@ type syncer struct {
 	stored   uploads
 	storedIn [2]uint64 // the branch that has them, and the cluster's life
 	refused  *commit   // the last, if the try ended with it
+	crowded  bool      // some directory has a file that this checkout has not seen, so only entries are moved
 }
 
 func isAny(err error, kinds ...error) bool {
@@ -95,6 +96,8 @@ func (s *syncer) run(ctx context.Context) error {
 		case failure == nil, isAny(failure, branch.ErrMoved, filewire.ErrDisowned):
 		case refused != nil && isAny(failure, filewire.ErrStale, branch.ErrExists, branch.ErrNotFound, filewire.ErrNotDir):
 			doubted = slices.AppendSeq(doubted, maps.Keys(refused.After))
+		case errors.Is(failure, filewire.ErrNotEmpty) && !s.crowded:
+			s.crowded = true
 		default:
 			return failure
 		}
@@ -113,7 +116,7 @@ func (s *syncer) run(ctx context.Context) error {
 
 // send commits the changes. If some paths were in doubt it commits even with none, to record what the branch had there.
 func (s *syncer) send(ctx context.Context, doubted bool) error {
-	traced := s.trace()
+	traced := s.trace(!s.crowded)
 	changed := traced.changes()
 	if len(changed) == 0 && !doubted {
 		return s.save()

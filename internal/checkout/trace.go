@@ -20,8 +20,8 @@ type likeness struct {
 	modified int64
 }
 
-// trace pairs files by the surest sign first.
-func (c *Checkout) trace() *tracing {
+// trace pairs files by the surest sign first. Without renameDirs, directories go by their paths alone.
+func (c *Checkout) trace(renameDirs bool) *tracing {
 	t := &tracing{Checkout: c, paths: slices.Sorted(maps.Keys(c.Local)), origin: map[string]string{}, claimed: map[string]bool{"": true}}
 	t.claim(func(path string, now local) (string, bool) { return path, c.remote.at(path).Twin == now.Stamp.File })
 
@@ -30,7 +30,7 @@ func (c *Checkout) trace() *tracing {
 		if t.claimed[path] {
 			continue
 		}
-		if was.Twin.Born != 0 {
+		if was.Twin.Born != 0 && (renameDirs || !was.Content.Mode.IsDir()) {
 			twins[was.Twin] = max(twins[was.Twin], path)
 		}
 		if like := (likeness{was.Content, was.Modified}); was.Content.Mode.IsRegular() && !c.Local[path].Content.exists() {

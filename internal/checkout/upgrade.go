@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/branch"
 )
 
 // legacy is what a state of format 1 had in place of its commits and its root. That was the format of 0.6.0.
@@ -23,7 +24,8 @@ type legacy struct {
 	} `cbor:"6,keyasint"`
 	Looked int64 `cbor:"7,keyasint"` // when Local was made
 
-	made int64 // when the checkout was, or zero
+	made int64       // when the checkout was, or zero
+	move branch.Move // the branch's last
 }
 
 // upgrade fills in a state from one of format 1. No stamp of that is sure, since it knew nothing of mappings.
@@ -62,9 +64,10 @@ func (l *legacy) isRoot(root identity, found map[string]local) bool {
 }
 
 // doubted returns the paths of commits with no known outcome. If the branch has moved, that is any which has changed since the checkout.
-func (l *legacy) doubted(moved bool) (paths []string) {
+func (l *legacy) doubted(move branch.Move) (paths []string) {
+	l.move = move
 	for path, was := range l.Remote {
-		if len(was.Sent) > 0 || moved && path != "" && l.Local[path].Stamp.Changed > l.made {
+		if len(was.Sent) > 0 || move != "" && path != "" && l.Local[path].Stamp.Changed > l.made {
 			paths = append(paths, path)
 		}
 	}
@@ -74,6 +77,11 @@ func (l *legacy) doubted(moved bool) (paths []string) {
 // sent reports whether some content may be the checkout's own.
 func (l *legacy) sent(path string, found content) bool {
 	return l != nil && slices.Contains(l.Remote[path].Sent, found)
+}
+
+// overtaken reports whether what the branch has at a path came after what was synced there. A reset would have left something older.
+func (l *legacy) overtaken(path string, was, found remote) bool {
+	return l != nil && len(l.Remote[path].Sent) == 0 && l.move != branch.Reset && (found.Version.Changed == 0 || found.Version.Changed > was.Version.Changed)
 }
 
 // undone reports whether the branch may have taken a commit with no known outcome, and another client have put back what was there.

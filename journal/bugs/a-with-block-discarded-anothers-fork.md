@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/A-a-with-block-discards-anothers-fork-that-has-taken-its-name` and `python/tests/test_stopping.py`.
 
 **Cost.** A field in eight calls, which a node of 0.6.0 refuses.
+
+**Tried afterwards.** A reader found three calls that still went by name: the queue's snapshot of its winner, `usage` and `losses`. They are mended, with `A-a-queue-lands-anothers-fork-that-has-taken-the-winners-name` and `D-an-old-branchs-usage-and-losses-are-those-of-anothers-fork`.

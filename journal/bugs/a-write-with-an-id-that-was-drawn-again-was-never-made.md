@@ -6,10 +6,11 @@
 
 **Cause.** That SDK draws `amz-sdk-invocation-id` from a generator that a fork copies, and a branch keeps its answers for life. The second copy got the first's.
 
-**Fix.** A first attempt is a repeat only if a later attempt was committed, and was not signed before it. Otherwise it is a new write, and its answer replaces the old. A first try covered only resets, which the forked workers did not need.
+**Fix.** A first attempt that was signed after the committed one is a new write, and its answer replaces the old. One of the same second gets the old answer if it would change no object, and is refused otherwise.
+A first try covered only resets, which the forked workers did not need. A second took every first attempt for new, and a reader showed that a proxy's copy then overwrote a later write.
 
-Two ways remain, and both need a lost request as well as a reused id: the new call's first attempt never arrives, or it is signed in the same second as the old call's retry. Nothing in those requests tells them from repeats.
+Ways remain, in which nothing tells a new call from a repeat: its first attempt never arrives, or it is signed in the same second as the old call's retry.
 
 **Test.** `test/bugs/assorted/A-a-write-whose-sdk-draws-an-id-again-is-acknowledged-and-never-made`.
 
-**Cost.** A first attempt that a gateway delivers twice is applied twice, as on S3.
+**Cost.** 18 bytes in each stored answer. A second worker within one second gets a 409.

@@ -19,5 +19,5 @@ func (d *Door) settle(ctx context.Context, access branch.Access, request *filewi
 		return nil, err
 	}
 	shown, err := d.tree.Settle(ctx, view, request)
-	return &filewire.SettleReply{Shown: shown, Branch: view.Branch, Life: d.index.Cluster(), Moved: view.Branch != view.Handle()}, err
+	return &filewire.SettleReply{Shown: shown, Branch: view.Branch, Life: d.index.Cluster(), Move: view.Move}, err
 }

@@ -20,8 +20,8 @@ type SettleRequest struct {
 
 // SettleReply is true of one branch in one life of the cluster. A client that builds on it pins its calls to those.
 type SettleReply struct {
-	Shown  []bool    `cbor:"1,keyasint,omitempty"`
-	Branch branch.ID `cbor:"2,keyasint"`
-	Life   uint64    `cbor:"3,keyasint"`
-	Moved  bool      `cbor:"4,keyasint,omitempty"` // the handle has had another branch
+	Shown  []bool      `cbor:"1,keyasint,omitempty"`
+	Branch branch.ID   `cbor:"2,keyasint"`
+	Life   uint64      `cbor:"3,keyasint"`
+	Move   branch.Move `cbor:"4,keyasint,omitempty"` // by which the handle came to it, if any
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 
 	"github.com/tinedb/tine/internal/base/codec"
@@ -18,7 +19,7 @@ import (
 // first to be committed stands, with its answer, and the others get that answer. See journal/repeated-writes.md.
 //
 // Some SDKs draw ids from a generator that a forked process, or a restored sandbox, has a copy of. So an id can come again with a new
-// call. A first attempt is taken for a repeat only if a later one has overtaken it, which cannot have been signed before it.
+// call. A first attempt that was signed after the committed one is such a call. One of the same second may be that, or a proxy's copy.
 
 // Request names a write whose client gives all its attempts one id.
 type Request struct {
@@ -40,12 +41,8 @@ type answer struct {
 	Entry    *index.Entry          `cbor:"2,keyasint,omitempty"` // from summary
 	Upload   string                `cbor:"3,keyasint,omitempty"`
 	Refusals map[int]*s3wire.Error `cbor:"4,keyasint,omitempty"` // of some of a batch
-	Repeated *string               `cbor:"5,keyasint,omitempty"` // Request.Signed, if it was a repeat that was committed
-}
-
-func (r Request) follows(stored []byte) bool {
-	var a answer
-	return !r.Repeat && codec.Unmarshal(stored, &a) == nil && (a.Repeated == nil || *a.Repeated < r.Signed)
+	Signed   string                `cbor:"5,keyasint,omitempty"` // these two are of the Request that was committed
+	Repeat   bool                  `cbor:"6,keyasint,omitempty"`
 }
 
 // summary keeps what a reply says of the entry that was written.
@@ -78,25 +75,66 @@ func (b *Bucket) update(ctx context.Context, view *branch.View, body any, fn fun
 		return a, err
 	}
 	id := sha256.Sum256(fmt.Appendf(nil, "%q %q", request.ID, body))
-	attempt := index.Attempt{Request: [16]byte(id[:]), Repeat: request.Repeat, Follows: request.follows}
+	var twin bool
+	attempt := index.Attempt{Request: [16]byte(id[:]), Repeat: request.Repeat, Follows: func(stored []byte) bool {
+		var first answer
+		if request.Repeat || codec.Unmarshal(stored, &first) != nil {
+			return false
+		}
+		twin = !first.Repeat && first.Signed >= request.Signed
+		return first.Signed < request.Signed
+	}}
 	stored, err := b.index.Once(ctx, view, attempt, func(txn index.Txn) ([]byte, error) {
 		err := run(txn)
 		if refusal := final(err); refusal != nil {
 			a, err = answer{Refusal: refusal}, nil
 		}
-		if request.Repeat {
-			a.Repeated = &request.Signed
-		}
+		a.Signed, a.Repeat = request.Signed, request.Repeat
 		return codec.Marshal(a), err
 	})
 	var first answer
 	if err == nil {
 		err = codec.Unmarshal(stored, &first)
 	}
+	if err == nil && twin {
+		err = b.checkTwin(ctx, view, fn)
+	}
 	if first.Refusal != nil {
 		return answer{}, first.Refusal
 	}
 	return first, err
+}
+
+var (
+	errTwin = &s3wire.Error{Status: http.StatusConflict, Code: "OperationAborted", Message: "an identical request, with the same invocation id and time, " +
+		"has been applied, and the object or its source has changed since; nothing was written now, so send it again if it is a new one"}
+	errRehearsed = errors.New("the write was only rehearsed")
+)
+
+// checkTwin refuses a first attempt that cannot be told from one that was committed, unless it would succeed and change no object.
+func (b *Bucket) checkTwin(ctx context.Context, view *branch.View, fn func(index.Txn) (answer, error)) error {
+	err := b.index.Update(ctx, view, index.WriteOptions{}, func(txn index.Txn) error {
+		rehearsal := &rehearsal{Txn: txn}
+		if _, err := fn(rehearsal); err != nil || rehearsal.changes {
+			return errTwin
+		}
+		return errRehearsed
+	})
+	if errors.Is(err, errRehearsed) {
+		return nil
+	}
+	return err
+}
+
+type rehearsal struct {
+	index.Txn
+	changes bool
+}
+
+func (r *rehearsal) Put(space index.Space, key string, entry *index.Entry) {
+	if now := r.Get(space, key).Entry; space == index.Objects && now != entry {
+		r.changes = r.changes || now == nil || entry == nil || now.ETag != entry.ETag || !maps.Equal(now.Meta, entry.Meta)
+	}
 }
 
 // RefuseCopy ends a Copy, or a PutPart from a source, that the source as it is now rules out. An

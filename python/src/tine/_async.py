@@ -49,6 +49,11 @@ async def _call(function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> 
         cancelled.set()
 
 
+async def _finish(cleanup: Callable[[], object]) -> None:
+    """As `_call`, but it goes on to its end whatever is cancelled."""
+    await asyncio.shield(asyncio.wrap_future(_threads().submit(cleanup)))
+
+
 async def _acquire(make: Callable[[], T], undo: Callable[[T], object]) -> T:
     """As `_call`, but what is made for a task that has been cancelled meanwhile is undone."""
     future = _threads().submit(make)
@@ -67,7 +72,7 @@ async def _entered(manager: contextlib.AbstractContextManager[T]) -> AsyncIterat
     try:
         yield value
     finally:
-        await asyncio.shield(_call(stack.close))
+        await _finish(stack.close)
 
 
 async def _run(kind: type[Process], **options: Any) -> "subprocess.CompletedProcess[Any]":
@@ -117,7 +122,7 @@ class Pending(Generic[Made]):
         return self._made
 
     async def __aexit__(self, *_: object) -> None:
-        await asyncio.shield(self._made.discard())
+        await self._made.discard()
 
 
 def _fork(make: Callable[[], Group]) -> "Pending[AsyncGroup]":
@@ -347,7 +352,7 @@ class AsyncBranch:
         await _call(self._branch.renew, ttl)
 
     async def discard(self, *, descendants: bool = False) -> None:
-        await _call(self._branch.discard, descendants=descendants)
+        await _finish(lambda: self._branch.discard(descendants=descendants))
 
     async def run(
         self,
@@ -406,7 +411,7 @@ class AsyncGroup(tuple[AsyncBranch, ...]):
         await _call(self._group.renew, ttl)
 
     async def discard(self, *, descendants: bool = False) -> None:
-        await _call(self._group.discard, descendants=descendants)
+        await _finish(lambda: self._group.discard(descendants=descendants))
 
 
 class AsyncQueue:

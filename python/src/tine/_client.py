@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from ._command import Owner, find_program, in_tree
-from ._errors import TineError
+from ._errors import NotFound, TineError
 from ._files import Files
 from ._sandbox import Sandbox, prepared
 from ._transport import Transport
@@ -92,6 +92,12 @@ class Client:
     def _change(self, call: str, **request: Any) -> Json:
         return self._transport.call(call, request | {"request_id": uuid.uuid4().hex, "ids": self._ids})
 
+    def _ask(self, call: str, name: str, **request: Any) -> Json:
+        reply = self._transport.call(call, {"branch": name, **request})
+        if (self._ids or {}).get(name, reply["id"]) != reply["id"]:
+            raise NotFound(f"the branch {name!r} that was meant is gone, and another has taken its name")
+        return reply
+
     def _meaning(self, *branches: BranchInfo) -> "Client":
         """A client for calls on those very branches, and not on later ones of their names."""
         exact = copy.copy(self)
@@ -148,7 +154,7 @@ class Client:
         Its `access`, `files`, mounts and commands can be limited to the directory `path`, to the keys with a `prefix`, or to reading.
         """
         scope = _scope(path, prefix, read_only)
-        reply = self._transport.call("open", {"branch": name, **scope})
+        reply = self._ask("open", name, **scope)
         return Branch(self, reply, reply["doors"], scope)
 
     def list(self, labels: Mapping[str, str] | None = None) -> builtins.list[BranchInfo]:
@@ -227,7 +233,7 @@ class Client:
 
     def usage(self, name: str) -> Usage:
         """What a live branch has asked of all nodes, and what they refused it."""
-        return Usage.from_reply(self._transport.call("usage", {"branch": name}))
+        return Usage.from_reply(self._ask("usage", name))
 
     def top(self, by: Order = "time", *, labels: Mapping[str, str] | None = None, limit: int | None = None) -> Top:
         """The forks that carry all the labels and have used the most: up to `limit`, by default 20."""

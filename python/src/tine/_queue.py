@@ -120,7 +120,7 @@ class Queue:
             checks += 1
             return check(trial)
 
-        with self._fork(winner.name, "winner", snapshot=True) as frozen, self._window:
+        with self._fork(winner._client, winner.name, "winner", snapshot=True) as frozen, self._window:
             labels = {**(labels or {}), "winner": winner.name}
             merge = functools.partial(
                 frozen.merge,
@@ -183,7 +183,7 @@ class Queue:
         """Returns a winner ahead instead, if its merge fails. That may have landed all the same, and its failure is its own to report."""
         with contextlib.ExitStack() as undo:
             base = max([0, *(entry.id for entry in self._client.log(self._target, limit=1))])
-            branch = undo.enter_context(self._fork(self._target, "trial"))
+            branch = undo.enter_context(self._fork(self._client, self._target, "trial"))
             guesses = dict.fromkeys((place.landed for place in self._waiting), False)
             for place in self._waiting:
                 try:
@@ -208,6 +208,6 @@ class Queue:
                 if behind.guesses.get(own.landed) == (merge is None):
                     self._settle(behind, None)
 
-    def _fork(self, parent: str, role: str, *, snapshot: bool = False) -> Branch:
+    def _fork(self, client: Client, parent: str, role: str, *, snapshot: bool = False) -> Branch:
         name = f"{role}-{uuid.uuid4().hex[:12]}"
-        return self._client._fork_for(parent, _LIFE, name=name, labels={"queue": self._target}, snapshot=snapshot)
+        return client._fork_for(parent, _LIFE, name=name, labels={"queue": self._target}, snapshot=snapshot)

@@ -136,8 +136,9 @@ DECLARE
     held int8;
     value int8;
 BEGIN
-    IF inherited IS NULL AND columns = '{}' AND tine.sequence_file(sequence) IS NULL THEN -- a branch made it
-        RETURN tine.draw(sequence);
+    IF inherited IS NULL AND columns = '{}' AND tine.sequence_file(sequence) IS NULL
+       AND (tine.annexed(sequence) IS NOT NULL OR NOT tine.was_mains(sequence)) THEN -- a branch made it
+        RETURN coalesce(tine.draw(sequence), tine_run.draw_brought(sequence, name, shape, columns));
     ELSIF inherited IS NULL THEN
         RETURN tine_run.draw_brought(sequence, name, shape, columns);
     END IF;

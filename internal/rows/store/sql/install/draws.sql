@@ -22,6 +22,13 @@ BEGIN
     RETURN (tine.sequence_options(sequence)).seqcache - 1;
 END $$;
 
+-- Whether main has a sequence, or has had it since the oldest cut.
+CREATE OR REPLACE FUNCTION tine.was_mains(sequence oid) RETURNS bool
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM tine.objects WHERE (kind, object) = ('sequence', sequence::int8));
+END $$;
+
 -- Draws until a key is beyond held, and returns the last. It gives up after what was set aside, one fresh key, and spare more.
 CREATE OR REPLACE FUNCTION tine.draw_beyond(sequence oid, increment int8, held numeric, spare int8) RETURNS int8
 LANGUAGE plpgsql AS $$

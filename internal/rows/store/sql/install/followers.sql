@@ -163,7 +163,7 @@ DECLARE
 BEGIN
     since := pg_snapshot_xmax(pg_current_snapshot())::text;
     IF sequence <> 0 AND NOT EXISTS (SELECT FROM tine.readable_state(sequence) WHERE last_value IS NOT NULL) THEN
-        IF NOT EXISTS (SELECT FROM pg_sequence WHERE seqrelid = sequence) AND EXISTS (SELECT FROM tine.objects WHERE (kind, object) = ('sequence', sequence::int8)) THEN
+        IF NOT EXISTS (SELECT FROM pg_sequence WHERE seqrelid = sequence) AND tine.was_mains(sequence) THEN
             since := 1; -- main has dropped it, which the host may have yet to pull
         END IF;
         RETURN;
