@@ -71,7 +71,8 @@ func (c *Checkout) askAfterAll(ctx context.Context) error {
 	for i, each := range c.Commits {
 		each.Shown = shown[i]
 		for path := range each.After {
-			if c.unshown[path] = append(c.unshown[path], each.After.at(path).Content); each.Shown {
+			c.unshown[path] = append(c.unshown[path], each.After.at(path).Content)
+			if each.Shown {
 				delete(c.unshown, path)
 			}
 		}

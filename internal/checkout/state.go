@@ -83,7 +83,8 @@ func (p paths) at(path string) remote {
 // update lays changes over a whole tree.
 func (p paths) update(changes paths) {
 	for path, now := range changes {
-		if p[path] = now; now == nil {
+		p[path] = now
+		if now == nil {
 			delete(p, path)
 		}
 	}

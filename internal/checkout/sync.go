@@ -105,7 +105,8 @@ func (s *syncer) run(ctx context.Context) error {
 			s.pairCopies()
 		}
 		s.refused = nil
-		if failure = s.reconcile(ctx, doubted, s.Overwrite); failure == nil {
+		failure = s.reconcile(ctx, doubted, s.Overwrite)
+		if failure == nil {
 			failure = s.send(ctx, len(doubted) > 0)
 		}
 		if failure == nil || errors.Is(failure, branch.ErrUnavailable) || ctx.Err() != nil {
@@ -153,7 +154,8 @@ func (s *syncer) prepare(ctx context.Context, traced *tracing, changed int) ([][
 	}
 	parts, size := [][]step{nil}, 0
 	for _, each := range steps {
-		if size += len(each.after); size > limit && !s.InParts {
+		size += len(each.after)
+		if size > limit && !s.InParts {
 			return nil, tooMany
 		} else if size > limit {
 			parts, size = append(parts, nil), len(each.after)
@@ -171,7 +173,8 @@ func (s *syncer) commit(ctx context.Context, steps []step, changed map[string]bo
 	for _, each := range steps {
 		request.Ops = append(request.Ops, each.op)
 		for path, now := range each.after {
-			if next.After[path] = now; changed[path] {
+			next.After[path] = now
+			if changed[path] {
 				next.sent = append(next.sent, path)
 			}
 		}
@@ -195,7 +198,8 @@ func (s *syncer) expectations(steps []step) (all []filewire.Expected) {
 	for _, each := range steps {
 		for path, now := range each.after {
 			was := s.remote[path]
-			if touched[path] = was != nil; was != nil && was.Content.Mode.IsDir() && now == nil && each.op.Verb == filewire.Rename {
+			touched[path] = was != nil
+			if was != nil && was.Content.Mode.IsDir() && now == nil && each.op.Verb == filewire.Rename {
 				entries[path] = new(int)
 			}
 		}

@@ -162,7 +162,8 @@ func (b *s3Bucket) read(ctx context.Context, original blob.Original, version *st
 	var contents []byte
 	var same bool
 	err := b.get(ctx, request, func(out *s3.GetObjectOutput) (err error) {
-		if same = unquote(out.ETag) == original.Tag && aws.ToInt64(out.ContentLength) == n; same {
+		same = unquote(out.ETag) == original.Tag && aws.ToInt64(out.ContentLength) == n
+		if same {
 			contents = make([]byte, n)
 			_, err = io.ReadFull(out.Body, contents)
 		}

@@ -90,7 +90,8 @@ func (d *Door) liveServers() (live []*server) {
 
 func (d *Door) newKeeper(store *rowstore.Store) *pool.Keeper {
 	keeper := pool.NewKeeper(store.Pool())
-	if keeper.Node = d.config.Node; d.config.Others != nil {
+	keeper.Node = d.config.Node
+	if d.config.Others != nil {
 		keeper.Failed = d.config.Others.Failed
 	}
 	return keeper

@@ -195,6 +195,7 @@ func (c *Coder) Op(op *filewire.Op) {
 	c.Strings(&op.Path, &op.To)
 	Ints(c, &op.Time)
 	Ints(c, &op.Inode, &op.Victim)
+	Ints(c, &op.Follows)
 	Ints(c, (*uint32)(&op.Mode), &op.UID, &op.GID)
 	c.Flags(&op.Exclusive, &op.Parents)
 	c.Edit(&op.Edit)

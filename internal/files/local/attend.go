@@ -56,7 +56,8 @@ func (t *Tree) attend() {
 	request := filewire.AttendRequest{Owner: t.owner}
 	for {
 		desk, err := filewire.Call(t.ctx, t.cache.Session, filewire.AttendCall, request)
-		if t.noteReach(err); err == nil {
+		t.noteReach(err)
+		if err == nil {
 			err = t.answer(desk)
 		}
 		if err == nil {
@@ -65,7 +66,8 @@ func (t *Tree) attend() {
 		}
 		if errors.Is(err, branch.ErrMoved) {
 			request.Seen, err = 0, t.pass()
-			if t.noteReach(err); err == nil {
+			t.noteReach(err)
+			if err == nil {
 				continue
 			}
 		}

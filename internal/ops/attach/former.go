@@ -90,7 +90,8 @@ func (m *mirror) forgetFormers(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	if m.nextFormer = ""; len(page) == pageSize {
+	m.nextFormer = ""
+	if len(page) == pageSize {
 		m.nextFormer = page[pageSize-1].Key
 	}
 	spent, err := m.unneeded(ctx, page)

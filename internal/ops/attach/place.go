@@ -155,7 +155,8 @@ func (m *mirror) clear(ctx context.Context, j *job) (blob.Item, error) {
 		return *item, nil
 	}
 	intact, err := m.sameContents(ctx, old, item)
-	if j.uncopied = !intact; intact {
+	j.uncopied = !intact
+	if intact {
 		err = m.blobs.Preserve(ctx, old.Extents, item.Meta)
 		fault.Point("attach.preserved")
 	}

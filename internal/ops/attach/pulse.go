@@ -48,7 +48,8 @@ func (m *mirror) beat(ctx context.Context) error {
 		}
 		var overtaken bool
 		err = m.update(ctx, func(txn index.Txn) error {
-			if overtaken = m.pulseOf(txn.Get(m.space.Ledger(), pulseKey).Entry) != last; !overtaken {
+			overtaken = m.pulseOf(txn.Get(m.space.Ledger(), pulseKey).Entry) != last
+			if !overtaken {
 				txn.Put(m.space.Ledger(), pulseKey, &index.Entry{Target: string(next), Inode: m.index.Cluster()})
 			}
 			return nil

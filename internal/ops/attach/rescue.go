@@ -98,7 +98,8 @@ func (m *mirror) copyOwed(ctx context.Context) (failure error) {
 			if !awaitsOperator(err) {
 				failure = err
 			}
-			if failures++; failures == owedFailures {
+			failures++
+			if failures == owedFailures {
 				return failure
 			}
 		}

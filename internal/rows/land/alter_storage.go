@@ -46,7 +46,8 @@ func (st *staging) fitStorage(ctx context.Context, merged *schema.Catalog) error
 
 // fitColumns returns table with every column readable from the side tables of theirs, or nil if there is no way.
 func (tx *transaction) fitColumns(ctx context.Context, table, ours, theirs *schema.Table) (*schema.Table, error) {
-	if table = keepingValues(table, theirs); table == nil || ours.Private && ours.ID == theirs.ID {
+	table = keepingValues(table, theirs)
+	if table == nil || ours.Private && ours.ID == theirs.ID {
 		return table, nil
 	} else if !ddl.Related(ours, theirs) {
 		// Main's table continues only the latest branch's that it was made from. Neither side has rebuilt it, yet no row can pass.

@@ -39,7 +39,8 @@ func (ld *Lander) diff(ctx context.Context, plan *branch.Merge, limit int, count
 		return nil, err
 	}
 	altered := ddl.Diff(base, ours)
-	if altered = append(altered, ddl.Refreshes(refreshed, altered)...); len(altered) > 0 {
+	altered = append(altered, ddl.Refreshes(refreshed, altered)...)
+	if len(altered) > 0 {
 		counts[branch.Schema] = len(altered)
 		defer func() { changes = slices.Concat(altered[:min(len(altered), limit)], changes) }()
 	}

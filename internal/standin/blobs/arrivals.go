@@ -60,7 +60,8 @@ func (a *arrivals) since(mark drivers.Bookmark, wanted func(blob.ID) bool) *driv
 		if len(page.IDs) == drivers.PageSize || time.Since(next.at) < a.every {
 			break
 		}
-		if page.Then.Next++; wanted(next.id) {
+		page.Then.Next++
+		if wanted(next.id) {
 			page.IDs = append(page.IDs, next.id)
 		}
 	}

@@ -105,10 +105,7 @@ DECLARE
     value int8;
 BEGIN
     IF tine.sequence_file(sequence) IS NOT NULL AND ((tine.sequence_options(sequence)).seqincrement = shape[1]) IS NOT FALSE THEN
-        BEGIN
-            value := tine.draw_beyond(sequence, shape[1], CASE shape[4] WHEN 0 THEN held END, 0);
-        EXCEPTION WHEN sequence_generator_limit_exceeded THEN -- as when main has dropped it, and a row host has yet to hear
-        END;
+        value := tine.draw_beyond(sequence, shape[1], CASE shape[4] WHEN 0 THEN held END, 0);
     END IF;
     IF value BETWEEN shape[2] AND shape[3] AND (shape[4] = 1 OR (value::numeric - held) * shape[1] > 0) IS NOT FALSE THEN
         RETURN value;
