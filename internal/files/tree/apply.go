@@ -77,7 +77,7 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, root string, reques
 			txn.Put(index.Files, writtenKey, &index.Entry{})
 		}
 		for i := range ops {
-			if err := w.confine(&ops[i], root); err != nil {
+			if err := w.confine(&ops[i], root, request.Claims); err != nil {
 				return err
 			}
 			if err := w.apply(&ops[i]); err != nil {

@@ -47,6 +47,15 @@ func (t *Tree) lapsed(view *branch.View, claim index.Record) bool {
 	return t.index.Served(view.Shard, age) > filewire.ClaimTerm
 }
 
+// dropClaims ends those on a number that some of its names are losing, bar the writer's own. Or a second mount could lock the file under its new one.
+func dropClaims(txn index.Txn, inode uint64, own []filewire.Claim) {
+	for _, held := range rivals(txn, &filewire.ClaimRequest{Claim: filewire.Claim{Inode: inode}}) {
+		if !slices.Contains(own, filewire.Claim{Inode: inode, Owner: held.Entry.Inode}) {
+			txn.Put(index.Claims, held.Key, nil)
+		}
+	}
+}
+
 // Claim takes, renews, drops or probes a claim.
 func (t *Tree) Claim(ctx context.Context, view *branch.View, request *filewire.ClaimRequest) (outcome filewire.ClaimOutcome, err error) {
 	verb, claim := request.Verb, request.Claim

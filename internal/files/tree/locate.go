@@ -2,6 +2,7 @@ package tree
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -17,6 +18,7 @@ type Located struct {
 
 // Locate finds where a file is now. Nothing is indexed by inode number, but a
 // rename writes the file's entry, so it is among what the branch has written since.
+// One that confine has made two files stays with its name.
 func (t *Tree) Locate(ctx context.Context, view *branch.View, file filewire.Tracked) (Located, error) {
 	head, err := t.index.Head(ctx, view)
 	if err != nil {
@@ -25,16 +27,22 @@ func (t *Tree) Locate(ctx context.Context, view *branch.View, file filewire.Trac
 	same := func(entry *index.Entry) bool {
 		return entry != nil && entry.Inode == file.File.Inode && entry.Mode.IsRegular()
 	}
+	parted := func(entry *index.Entry) bool {
+		return entry != nil && filewire.Parted(entry.Inode, file.File.Inode) && entry.Mode.IsRegular()
+	}
 	entry, err := t.Stat(ctx, view, file.Path)
 	switch {
 	case err != nil:
 		return Located{}, err
-	case same(entry):
+	case same(entry) || parted(entry):
 		return Located{Item{file.Path, entry}, head}, nil
 	case file.Since == 0:
 		return Located{}, nil
 	}
 	written, err := t.index.WrittenSince(ctx, view, index.Files, file.Since)
+	if file.File.Links != nil && slices.ContainsFunc(written, func(record index.Record) bool { return parted(record.Entry) }) {
+		return Located{}, err // its name has gone, so nothing says which of the two it is
+	}
 	for _, record := range written {
 		if Mergeable(record.Key) && same(record.Entry) {
 			return Located{Item{Path(record.Key), record.Entry}, head}, nil

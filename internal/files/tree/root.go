@@ -12,7 +12,7 @@ func NoRoot(path string) error {
 
 // confine precedes each op of a writer who sees only what is in root. A file that the op names, and that has hard links
 // elsewhere, first becomes two files. Refusing instead would stop a local mount, which has accepted the change and cannot see those links.
-func (w *writer) confine(op *filewire.Op, root string) error {
+func (w *writer) confine(op *filewire.Op, root string, own []filewire.Claim) error {
 	if root == "" {
 		return nil
 	}
@@ -34,7 +34,8 @@ func (w *writer) confine(op *filewire.Op, root string) error {
 		}
 		if outside != nil {
 			other := *entry
-			other.Inode = filewire.NewInode() // the writer knows its own by number
+			other.Inode = filewire.PartInode(entry.Inode) // the writer knows its own by number; see Locate
+			dropClaims(w.txn, entry.Inode, own)
 			w.now = entry.Changed
 			w.relink(&other, outside)
 			w.relink(entry, inside)

@@ -46,6 +46,15 @@ func Derived(number, inode uint64, path string) bool {
 	return number != inode && number != 0 && (family(number, path) == family(inode, path) || derivedOnce(number, inode, path))
 }
 
+// parting stands in for a path, and is none.
+const parting = "\x00"
+
+// PartInode returns a number for those names of a file that are being made a file of their own.
+func PartInode(inode uint64) uint64 { return DeriveInode(inode, parting, NewSecret()) }
+
+// Parted reports whether two numbers differ only through PartInode.
+func Parted(a, b uint64) bool { return a != b && family(a, parting) == family(b, parting) }
+
 // derivedOnce knows the numbers that merges stored up to 0.5.0, which have no family.
 func derivedOnce(number, inode uint64, path string) bool {
 	hash := xxhash.Sum64(fmt.Appendf(nil, "%d %d %s", inode, number%(1<<saltBits), path))

@@ -70,5 +70,5 @@ func (m *FS) report(n *node, err error) error {
 
 // is reports whether a file at the node's path is the node's.
 func (n *node) is(file *filewire.File) bool {
-	return n.file.Is(file) || n.moved && n.file.Outlasts(file)
+	return n.file.Is(file) || file != nil && n.file.Links != nil && filewire.Parted(n.file.Inode, file.Inode) || n.moved && n.file.Outlasts(file)
 }

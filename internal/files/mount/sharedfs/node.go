@@ -100,8 +100,11 @@ func (m *FS) update(n *node, file *filewire.File, asked filecache.Ticket) {
 	if n.file != file || n.moved {
 		m.note(n)
 	}
-	if n.file.Inode != file.Inode && m.inodes[n.file.Inode] == n { // a directory, after a reset
+	if n.file.Inode != file.Inode && m.inodes[n.file.Inode] == n { // a directory after a reset, or a file that has been parted from its other names
 		delete(m.inodes, n.file.Inode)
+		if file.Links != nil && m.inodes[file.Inode] == nil {
+			m.inodes[file.Inode] = n
+		}
 	}
 	n.moved = n.moved && asked < m.movedAt // the file is then the old branch's
 	n.file, n.asked = file, asked
