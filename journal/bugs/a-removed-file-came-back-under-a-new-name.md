@@ -6,7 +6,7 @@
 
 **Cause.** The two removals were equal, and the addition was unopposed.
 
-**Fix.** A rename against a removal is a conflict, in either direction. Renames are traced by contents too (`merge/renames.go`).
+**Fix.** A rename against a removal is a conflict, in either direction. Renames are traced by contents too (`merge/renames.go`). The seeded comparison with git then found the same for a file that both sides had pulled (`gitrepo/renames.go`).
 
 **Test.** `test/bugs/merges/B-a-file-that-main-removed-comes-back-*`, `TestTwoRenamesOfOneFileConflict`
 

@@ -55,6 +55,19 @@ func TestARevertFindsRefsThatABareRepositoryHasPacked(t *testing.T) {
 	require.Equal(t, before, target.sh(refs))
 }
 
+func TestARevertOutlastsTheExpiryOfReflogs(t *testing.T) {
+	target := onMain(t).fork()
+	target.sh(repository)
+	source := target.fork()
+	source.sh(`put 1 ours; save ours`)
+	merged := source.merge(api.MergeRequest{KeepSeconds: new(600.0)})
+	target.sh(`git reflog expire --expire=all --all; git gc -q`)
+	shared.Tine(t, "revert", fmt.Sprint(merged.ID))
+	status, subjects := target.sound()
+	require.Empty(t, status)
+	require.Equal(t, "first second", subjects)
+}
+
 func TestAGlobLeavesOutNoneOfGitsOwnFiles(t *testing.T) {
 	target := onMain(t).fork()
 	target.sh(repository)

@@ -48,6 +48,15 @@ func TestWorkThatChangesItsLayerStays(t *testing.T) {
 	}
 }
 
+func TestAPulledFileThatOneSideRemovedDoesNotComeBackRenamed(t *testing.T) {
+	target := onMain(t).fork()
+	target.sh(repository + `git checkout -qb up; seq 9 >job; save up; git checkout -q trunk`)
+	source := target.fork()
+	source.sh(`git merge -q up; git mv job task; save ours`)
+	target.sh(`git merge -q up; git rm -q job; save theirs`)
+	source.refused(`renamed it to "task"`)
+}
+
 func TestAResetDoesNotDiscardTheTargetsWorkUnasked(t *testing.T) {
 	for side, want := range map[branch.Side]string{branch.Ours: "1\n", branch.Theirs: "draft\nM  code\n"} {
 		t.Run(string(side), func(t *testing.T) {

@@ -79,6 +79,10 @@ func (h *twinHistory) pull(home, guest pair, rebase bool) bool {
 		return false
 	}
 	home.disk.sh(fmt.Sprintf("git stash -qu; git pull -q --no-rebase --no-edit %s/$0 HEAD", guest.disk.root))
+	const current = `git branch --show-current`
+	if name := guest.disk.sh(current); name == home.tine.sh(current) { // only a side with no commit of its own may follow the other's switch
+		home.disk.sh(`test $(git rev-parse HEAD) != $(git rev-parse FETCH_HEAD) || git checkout -qB ` + name)
+	}
 	if cluster.Run(h.t, home.disk.command(`test -z "$(git stash list)" || git stash pop -q --index`)).Status != 0 {
 		require.Equal(h.t, home.disk.sh(`git ls-tree -r HEAD`), home.tine.sh(`git ls-tree -r HEAD`))
 		return false
@@ -124,12 +128,12 @@ func TestLandingsEndAsAPullOnADiskOrAreRefused(t *testing.T) {
 			upstream := onDisk()
 			upstream.sh(h.script([]string{`git init -qb trunk; mkdir sub; seq 30 >code; seq 101 130 >sub/x; save first`}))
 			main.disk = onDisk()
-			h.work(main, []string{fmt.Sprintf("git clone -q --template= --no-local %s/$0 .", upstream.root)})
+			h.work(main, []string{fmt.Sprintf("git clone -q --template= --no-local %s/$0 .; mkdir .git/info", upstream.root)})
 			h.work(main, unsaved[:2], unsaved[3:], saved[:1])
 			fork := pair{main.tine.fork(), onDisk()}
 			main.disk.sh(fmt.Sprintf("cp -a . %s/$0", fork.disk.root))
 			for range 2 {
-				upstream.sh(h.script(saved))
+				upstream.sh(h.script(saved) + ` || git commit -q --allow-empty -m c$n`)
 				for _, p := range []pair{main, fork} {
 					h.work(p, cleaning)
 					h.work(p, chores)

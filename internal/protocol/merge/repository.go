@@ -109,7 +109,7 @@ func (r repository) mergeFrom(ctx context.Context, base, ours index.Reader) (v v
 	}
 	if !joins || r.written == nil {
 		found, unreadable := gitrepo.Judge(request)
-		v.byFile = found.Plain && found.KeepsLog && !staged || unreadable != nil
+		v.byFile = found.Plain && found.KeepsLog && !staged && !slices.ContainsFunc(r.written, r.mayHaveExpired) || unreadable != nil
 	}
 	if !v.byFile {
 		err := r.withShift(ctx, &failure, func(shift *gitrepo.Shift) {
@@ -163,11 +163,16 @@ func (r repository) arrives(inside string) bool {
 func (r repository) userDecides() bool {
 	disputed := func(key string) bool {
 		packed := r.theirs(key) == nil && strings.HasPrefix(tree.Path(key), r.dir+"/refs/") && r.theirs(r.key("packed-refs")) != nil
-		return r.sideAt(key) != "" || r.chosen(key) != "" && !packed
+		return r.sideAt(key) != "" || r.chosen(key) != "" && !packed && !r.mayHaveExpired(key)
 	}
 	return slices.ContainsFunc(r.written, disputed) || slices.ContainsFunc(r.plan.Options.Exclude, func(x branch.Exclusion) bool {
 		return x.Store == branch.Files && strings.Contains("/"+x.Name, "/.git/")
 	})
+}
+
+// mayHaveExpired reports whether a key is a reflog over which a revert has a conflict. Git gc may only have dropped its old entries.
+func (r repository) mayHaveExpired(key string) bool {
+	return r.plan.Undo != nil && r.chosen(key) != "" && strings.HasPrefix(tree.Path(key), r.dir+"/logs/")
 }
 
 func (r repository) contested() bool {
@@ -217,6 +222,9 @@ func (r repository) join(ctx context.Context, ours index.Reader) error {
 	}
 	pulls := r.plan.Options.Combine && r.written != nil
 	needed := !result.Plain || pulls && (r.contested() || result.Diverged || result.Unfinished && !r.plan.Rebasing)
+	if slices.ContainsFunc(r.written, r.mayHaveExpired) {
+		needed = !result.Moved
+	}
 	refusal = cmp.Or(refusal, r.checkRest())
 	if !needed && (result.KeepsLog || refusal != nil) || r.written == nil && len(r.own()) == 0 {
 		return nil // the source's files land as they are

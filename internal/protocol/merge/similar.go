@@ -43,7 +43,7 @@ func (j *joiner) findSimilar(ctx context.Context, old, records []index.Record, t
 			share, err := j.space.similarity(ctx, was.Entry, now.Entry)
 			if err != nil {
 				return nil, err
-			} else if share >= 0.5 && share > max(most, best[was.Key]) {
+			} else if share >= combine.Renamed && share > max(most, best[was.Key]) {
 				from, most = was.Key, share
 			}
 		}
@@ -80,5 +80,5 @@ func (s Space) similarity(ctx context.Context, a, b *index.Entry) (float64, erro
 		}
 		tallies[i] = s.tallies[extents]
 	}
-	return float64(tallies[0].Shared(tallies[1])) / float64(max(a.Size, b.Size)), nil
+	return tallies[0].Similarity(tallies[1]), nil
 }

@@ -18,10 +18,17 @@ func TallyOf(contents []byte) Tally {
 	return t
 }
 
-// Shared returns how many bytes of lines two texts both have, in any order, or a few more.
-func (t Tally) Shared(other Tally) (size int) {
+// Renamed is the Similarity from which git takes a new file for a removed one.
+const Renamed = 0.5
+
+// Similarity returns the share of the longer text that is lines of both, in any order, or a little more.
+func (t Tally) Similarity(other Tally) float64 {
+	var shared, size, otherSize int32
 	for line, own := range t {
-		size += int(min(own, other[line]))
+		shared, size = shared+min(own, other[line]), size+own
 	}
-	return size
+	for _, own := range other {
+		otherSize += own
+	}
+	return float64(shared) / float64(max(size, otherSize, 1))
 }

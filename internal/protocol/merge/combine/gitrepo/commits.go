@@ -157,7 +157,10 @@ func (m *merger) noteCheckout(tip plumbing.Hash, shared item) (err error) {
 	for name := range m.Decided {
 		m.stirred[name] = true
 	}
-	return m.stir("", trio{c.base, c.ours, c.shared})
+	if err := m.eachChange("", trio{c.base, c.ours, c.shared}, func(name string, _ trio) { m.stirred[name] = true }); err != nil {
+		return err
+	}
+	return m.checkPulledRenames()
 }
 
 // committed returns a layer with what the checked out commits have at a path below it.

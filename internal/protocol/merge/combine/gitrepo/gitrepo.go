@@ -53,6 +53,8 @@ type Result struct {
 	Verdict
 	// Diverged says that the target's refs, index or packs have changed.
 	Diverged bool
+	// Moved says that the target's refs or index have changed in what they mean.
+	Moved bool
 	// Unfinished says that the source has begun an operation that waits for its user.
 	Unfinished bool
 }
@@ -137,7 +139,8 @@ func Merge(r Request) (_ Result, err error) {
 	if m.Verdict, err = m.judge(); err != nil {
 		return unreadable, err
 	}
-	m.Diverged = !m.theirs.same(m.base) || !slices.Equal(m.theirs.packs, m.base.packs) || !bytes.Equal(m.theirs.packed, m.base.packed)
+	m.Moved = !m.theirs.same(m.base)
+	m.Diverged = m.Moved || !slices.Equal(m.theirs.packs, m.base.packs) || !bytes.Equal(m.theirs.packed, m.base.packed)
 	m.Unfinished = m.ours.checkIdle("source") != nil && m.base.checkIdle("base") == nil
 	err = m.merge()
 	return m.Result, err

@@ -147,14 +147,14 @@ func (o *objects) leaf(at item, name string) (item, error) {
 	return at, nil
 }
 
-// stir notes each path at which three trees differ.
-func (m *merger) stir(name string, s trio) error {
+// eachChange visits each path at which three trees differ, unless all have only directories there.
+func (m *merger) eachChange(name string, s trio, visit func(name string, s trio)) error {
 	if s.base == s.ours && s.base == s.theirs {
 		return nil
 	} else if !s.base.isDirOrNothing() || !s.ours.isDirOrNothing() || !s.theirs.isDirOrNothing() {
-		m.stirred[name] = true
+		visit(name, s)
 	}
-	return m.eachEntry(name, s, m.stir)
+	return m.eachEntry(name, s, func(name string, s trio) error { return m.eachChange(name, s, visit) })
 }
 
 // above returns the directories above some paths, with "" for the root.
