@@ -46,9 +46,13 @@ func (h *history) read(b client.Branch) cellTable {
 // edit makes some changes in a branch.
 func (h *history) edit(who string, b client.Branch, changes int) {
 	for range changes {
-		sql := h.statement(h.read(b))
+		before := h.read(b)
+		sql := h.statement(before)
 		h.note("%s: %s", who, sql)
 		h.run(b, sql)
+		for tag, row := range h.read(b).rows {
+			h.hasMoved[tag] = h.hasMoved[tag] || before.rows[tag] != nil && before.rows[tag]["id"] != row["id"]
+		}
 	}
 }
 
@@ -67,7 +71,7 @@ func (h *history) statement(now cellTable) string {
 	move := func(from, to int) string { return fmt.Sprintf(`UPDATE t SET id = %d WHERE id = %d;`, to, from) }
 	remove := func(id int) string { return fmt.Sprintf(`DELETE FROM t WHERE id = %d;`, id) }
 	add := func(filler string) string {
-		return fmt.Sprintf(`ALTER TABLE t ADD %[1]s text DEFAULT %[2]s; ALTER TABLE t ALTER %[1]s DROP DEFAULT`, h.fresh("c"), filler)
+		return fmt.Sprintf(`ALTER TABLE t ADD %[1]s varchar(40) DEFAULT %[2]s; ALTER TABLE t ALTER %[1]s DROP DEFAULT`, h.fresh("c"), filler)
 	}
 	switch {
 	case len(used) < 2:
@@ -83,7 +87,7 @@ func (h *history) statement(now cellTable) string {
 		update, update, update + move(used[0], free[0]), insert(free[0]), remove(used[0]), move(used[0], free[0]),
 		move(used[0], free[0]) + insert(used[0]), remove(used[0]) + move(used[1], used[0]),
 		move(used[0], free[0]) + move(used[1], used[0]) + move(free[0], used[1]),
-		add("gen_random_uuid()"), add("'filler'"),
+		add("gen_random_uuid()"), add("'filler'"), fmt.Sprintf(`ALTER TABLE t ALTER %s TYPE varchar(%d)`, column, 40+h.made),
 		`ALTER TABLE t DROP ` + column, `ALTER TABLE t DROP ` + now.columns[len(now.columns)-1],
 	}
 	return all[h.IntN(len(all))]
@@ -140,8 +144,8 @@ func (h *history) judge(s cellSides, named []string, revert bool) {
 					right = value == their
 				case inTheirs:
 					right = value == our && (their == was || their == our) || value == their && kept
-				case inOurs: // a merge's choice keeps all of the source's row out, but a revert still returns its values
-					right = value == our || kept && !revert
+				case inOurs: // in a merge, a row that a choice keeps under another key may get the filler
+					right = value == our || kept && !revert && (theirs["id"] != ours["id"] || h.hasMoved[tag])
 				default:
 					right = value == "" || value == "default" || value == "filler" && (!revert || slices.Contains(s.theirs.columns, column)) || !s.ours.holds(column, value) && !s.theirs.holds(column, value)
 				}
@@ -159,14 +163,18 @@ func (t cellTable) holds(column, value string) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(t.rows)), func(row map[string]string) bool { return row[column] == value })
 }
 
-// playCells has both sides change the table, merges them, changes the target again, and reverts the merge and that revert.
-func playCells(h *history) {
-	create := `CREATE TABLE t (id int PRIMARY KEY, tag text, own text, flag text DEFAULT 'default');`
+func (h *history) create() {
+	create := `CREATE TABLE t (id int PRIMARY KEY, tag text, own varchar(40), flag varchar(40) DEFAULT 'default');`
 	if h.seed%5 == 0 {
 		create = strings.TrimSuffix(create, ";") + ` PARTITION BY RANGE (id);
 			CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (3); CREATE TABLE high PARTITION OF t DEFAULT;`
 	}
 	h.run(h.main, create+`INSERT INTO t SELECT id, 'first' || id, 'own' || id, 'set' FROM generate_series(1, 4) id`)
+}
+
+// playCells has both sides change the table, merges them, changes the target again, and reverts the merge and that revert.
+func playCells(h *history) {
+	h.create()
 	source, target := h.Fork(h.t, "main"), h.main
 	switch h.seed % 4 {
 	case 0:
@@ -196,5 +204,37 @@ func playCells(h *history) {
 		id = h.land(what, target, after, ours, func(choices []api.Choice) (api.MergeReply, error) {
 			return h.Client.Revert(h.t.Context(), api.RevertRequest{Merge: id, Choices: choices, KeepSeconds: new(map[string]float64{"revert": keepSeconds}[what])})
 		})
+	}
+}
+
+// playRounds has main and a fork change the table again and again. In between the fork lands, takes main, or goes on in a fresh fork of it.
+// That ends with the first choice, after which the two have no one base.
+func playRounds(h *history) {
+	h.create()
+	fork := h.Fork(h.t, "main")
+	base := h.read(fork)
+	for range 4 {
+		h.edit("fork", fork, 1+h.IntN(2))
+		h.edit("main", h.main, h.IntN(2))
+		source, target, way := fork, h.main, []string{"lands", "lands", "takes main", "moves on"}[h.IntN(4)]
+		switch way {
+		case "takes main":
+			source, target = h.main, fork
+		case "moves on":
+			fork = h.Fork(h.t, "main")
+			target = fork
+		}
+		h.note("the fork %s", way)
+		ours, chose := h.read(source), false
+		id := h.land("merge", target, base, ours, func(choices []api.Choice) (api.MergeReply, error) {
+			chose = choices != nil
+			return h.Client.Merge(h.t.Context(), api.MergeRequest{Branch: source.Name, Into: target.Name, Choices: choices, Combine: true, KeepSeconds: new(0.0)})
+		})
+		if id == 0 || chose {
+			return
+		}
+		if base = ours; way == "moves on" {
+			base = h.read(h.main)
+		}
 	}
 }

@@ -33,7 +33,8 @@ type history struct {
 	main     client.Branch
 	reclaims bool
 	made     int
-	story    []string // all that was done and answered
+	hasMoved map[string]bool // the tags of the rows whose keys have changed
+	story    []string        // all that was done and answered
 }
 
 func (h *history) fresh(prefix string) string {
@@ -71,7 +72,7 @@ func (h *history) pause() {
 var uuid = regexp.MustCompile(`[0-9a-f]{8}(-[0-9a-f]{4,12}){4}`)
 
 func TestHistories(t *testing.T) {
-	for name, model := range map[string]func(*history){"cells": playCells, "definitions": playDefinitions} {
+	for name, model := range map[string]func(*history){"cells": playCells, "rounds": playRounds, "definitions": playDefinitions} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			start := func(interval string) *cluster.Cluster {
@@ -81,7 +82,7 @@ func TestHistories(t *testing.T) {
 			for seed := range *seeds {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					play := func(c *cluster.Cluster) string {
-						h := &history{Rand: rand.New(rand.NewPCG(seed, 0)), Cluster: c, t: t, seed: seed, main: c.Branch(t, "main"), reclaims: c == eager}
+						h := &history{Rand: rand.New(rand.NewPCG(seed, 0)), Cluster: c, t: t, seed: seed, main: c.Branch(t, "main"), reclaims: c == eager, hasMoved: map[string]bool{}}
 						h.run(h.main, `DROP TABLE IF EXISTS t`)
 						model(h)
 						return uuid.ReplaceAllString(strings.Join(h.story, "\n"), "random")

@@ -69,3 +69,19 @@ func TestARowThatTookAnothersKeyIsNotJoined(t *testing.T) {
 		}
 	}
 }
+
+func TestARowThatTheirsKeepsGetsItsValueInANewColumn(t *testing.T) {
+	for _, name := range []string{"main", "branch"} {
+		t.Run(name, func(t *testing.T) {
+			prepare(t, `CREATE TABLE t (id int PRIMARY KEY, name text, euros int); INSERT INTO t VALUES (1, 'a', 7), (2, 'b', 2)`)
+			target, source := shared.Branch(t, "main"), shared.Fork(t, "main")
+			if name == "branch" {
+				target = shared.Fork(t, "main")
+			}
+			change(t, source, `ALTER TABLE t ADD cents int; UPDATE t SET cents = euros * 100; ALTER TABLE t DROP euros, ALTER cents SET NOT NULL`)
+			change(t, target, `UPDATE t SET name = 'later' WHERE id = 1`)
+			require.True(t, settle(t, source, target, "theirs").Landed)
+			requireRows(t, target, `TABLE t`, "(1,later,700) (2,b,200)")
+		})
+	}
+}

@@ -75,6 +75,8 @@ func Reading(c schema.Column, had *schema.Column) (schema.Column, bool) {
 	switch {
 	case c.Declared != "" || had.Declared != "":
 		return c, Root(&c).Field == Root(had).Field
+	case c.Generated != "":
+		return c, false
 	case c.Type == had.Type && c.Collation == had.Collation:
 		storeAs(&c, had)
 		return c, true

@@ -1,6 +1,7 @@
 package land
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -45,26 +46,26 @@ func (st *staging) fitStorage(ctx context.Context, merged *schema.Catalog) error
 }
 
 // fitColumns returns table with every column readable from the side tables of theirs, or nil if there is no way.
-func (tx *transaction) fitColumns(ctx context.Context, table, ours, theirs *schema.Table) (*schema.Table, error) {
+func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.Table) (*schema.Table, error) {
 	table = keepingValues(table, theirs)
 	if table == nil || ours.Private && ours.ID == theirs.ID {
 		return table, nil
 	} else if !ddl.Related(ours, theirs) {
 		// Main's table continues only the latest branch's that it was made from. Neither side has rebuilt it, yet no row can pass.
-		if agreed := schema.Counterpart(tx.agreed.Tables, ours); agreed != nil && ddl.Related(agreed, ours) && ddl.Related(agreed, theirs) {
+		if agreed := schema.Counterpart(st.agreed.Tables, ours); agreed != nil && ddl.Related(agreed, ours) && ddl.Related(agreed, theirs) {
 			return nil, nil
 		}
 		return table, nil
 	}
-	l := newLanding(tx.plan, ours, nil, lineage.Table{Table: ours})
-	if hides, err := tx.copyHidesMain(ctx, l.Source, tx.plan.Known, tx.plan.Received); err != nil || hides {
+	l := newLanding(st.plan, ours, nil, lineage.Table{Table: ours})
+	if hides, err := st.copyHidesMain(ctx, l.Source, st.plan.Known, st.plan.Received); err != nil || hides {
 		return nil, err
 	}
-	if agreed := schema.Counterpart(tx.agreed.Tables, ours); len(ours.Key) == 0 && l.OnMain().HasMain() && begunAnew(ours, agreed) {
+	if agreed := schema.Counterpart(st.agreed.Tables, ours); len(ours.Key) == 0 && l.OnMain().HasMain() && begunAnew(ours, agreed) {
 		if agreed == nil || !agreed.Private || agreed.ID != theirs.ID || l.declined != nil {
 			return nil, nil
 		}
-		known, err := tx.mainAsKnown(ctx, tx.plan.Received) // agreed is the target's copy, which may be of this very ledger
+		known, err := st.mainAsKnown(ctx, st.plan.Received) // agreed is the target's copy, which may be of this very ledger
 		if err != nil {
 			return nil, err
 		} else if had := schema.Counterpart(known.Tables, ours); had == nil || had.ID != ours.ID {
@@ -96,13 +97,18 @@ func (tx *transaction) fitColumns(ctx context.Context, table, ours, theirs *sche
 		if had != nil || c != root || c.Generated != "" || c.Identity != "" || c.Equal != "" {
 			return nil, nil
 		}
-		missing, ok, err := tx.restingValue(ctx, l, ours.ColumnByID(id))
+		missing, ok, err := st.restingValue(ctx, l, ours.ColumnByID(id))
 		if err != nil || !ok {
 			return nil, err
 		}
 		added := *c
 		added.Extra, added.Missing = true, missing
 		store(i, added)
+		if later, err := st.laterValue(ctx, ours.ColumnByID(id)); err != nil {
+			return nil, err
+		} else if later != "" && later != cmp.Or(missing, "NULL") && c.Default != "" && len(ours.Key) > 0 {
+			st.giveLanding(ours) // see returning.go
+		}
 	}
 	return fitted, nil
 }

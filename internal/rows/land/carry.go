@@ -103,8 +103,7 @@ func (ck *checker) carryThroughRefill(ctx context.Context, l *landing, former li
 // keysNameTheSameRows reports whether each key of a table that lands whole has the same row in the source and the target.
 // Only a revert can tell: the target's own marks then say all that has happened between the two.
 func (tx *transaction) keysNameTheSameRows(ctx context.Context, l *landing, former *schema.Table) (bool, error) {
-	if l.Undo == nil || len(l.Theirs.Key) == 0 || !ddl.Related(former, l.Ours.Table) ||
-		!slices.EqualFunc(former.KeyColumns(), l.Theirs.KeyColumns(), func(a, b *schema.Column) bool { return a.Stored == b.Stored }) {
+	if l.Undo == nil || len(l.Theirs.Key) == 0 || !ddl.Related(former, l.Ours.Table) || !sameKeyTypes(former, l.Theirs.Table) {
 		return false, nil
 	}
 	return ask.One[bool](ctx, tx.conn, render("no key has changed", stretch{Rows: lineage.Table{Table: former}, Floor: l.Source.Layers.Main()}))

@@ -206,3 +206,7 @@ func (l *landing) holds(refusal *pgconn.PgError) bool {
 	name := schema.Name{Schema: refusal.SchemaName, Name: refusal.TableName}
 	return l.Theirs.Name == name || l.Theirs.Partition(name) != nil
 }
+
+func sameKeyTypes(a, b *schema.Table) bool {
+	return slices.EqualFunc(a.KeyColumns(), b.KeyColumns(), func(a, b *schema.Column) bool { return a.Stored == b.Stored })
+}

@@ -46,8 +46,7 @@ func (ck *checker) referenceRules(own rule, query foreignKeyQuery, key schema.Fo
 				"take theirs to keep this one too, or ours to land the change")
 		}
 	}
-	sameTypes := slices.EqualFunc(ours.KeyColumns(), parent.Rows.KeyColumns(), func(a, b *schema.Column) bool { return a.Stored == b.Stored })
-	if !sameTypes || !slices.Equal(parent.Columns, parent.Rows.KeyColumns()) || schema.Counterpart(ck.found.Tables, parent.Rows.Table) == nil {
+	if !sameKeyTypes(ours, parent.Rows.Table) || !slices.Equal(parent.Columns, parent.Rows.KeyColumns()) || schema.Counterpart(ck.found.Tables, parent.Rows.Table) == nil {
 		return rules
 	}
 	if parent.Landing != nil && parent.Landing.Marks != 0 {

@@ -11,15 +11,16 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// A column that a revert brings back by itself is added with the value of the rows that nobody has written. That is wrong
-// for the others which do not land. One that a choice keeps, or that has changed its key, gets the value that it had.
-// One that was inserted since gets the default.
+// A column that a merge adds, or that a revert brings back by itself, is filled with the value of the rows that nobody has written.
+// That is wrong for the others which do not land. One that a choice keeps, or whose key the target has changed, gets the value
+// that it has in the source. One that the source never had gets the default, unless the column is a branch's new one: its
+// migration runs as it lands, after that row was inserted.
 
 // returning is such a column, as the target now has it.
 type returning struct {
 	*schema.Column
 	Before *schema.Column
-	Later  string // SQL for its value in a row that never had it; empty if a revert cannot compute one
+	Later  string // SQL for its value in a row that never had it; empty if that keeps the filler
 }
 
 // IsNotLater is SQL for whether the text of a value may not be that.
@@ -35,27 +36,30 @@ func (l *landing) Returns(c *schema.Column) bool {
 	return slices.ContainsFunc(l.Returning, func(r returning) bool { return r.Column == c })
 }
 
-// Undone returns the landing with every row that the reverted merge wrote.
-func (l *landing) Undone() *landing {
+// Offered returns the landing with every row that it offers.
+func (l *landing) Offered() *landing {
 	all := l.unchosen()
 	all.verdicts.idle = nil
 	return all
 }
 
-// MarksSinceCut reads the target's marks from the reverted merge on.
+// MarksSinceCut reads the target's marks that the source's rows lack. In a revert those include its merge's.
 func (l *landing) MarksSinceCut() markReader {
+	if l.Undo == nil {
+		return l.TheirMarks()
+	}
 	return markReader{
 		stretch: stretch{Rows: l.Theirs, Of: l.Theirs.Table, Floor: l.Source.Layers.Main()},
 		Seen:    lineage.Writes(l.Source.Layers.Stretches()), OnMain: l.Theirs.Layers.IsMainNow(),
 	}
 }
 
-// checkReturning finds those columns, and reports a conflict where some row's value cannot be told.
+// checkReturning finds those columns, and in a revert reports a conflict where some row's value cannot be told.
 func (ck *checker) checkReturning(ctx context.Context) error {
 	for _, l := range ck.landings {
 		if err := ck.findReturning(ctx, l); err != nil {
 			return err
-		} else if l.Returning == nil {
+		} else if l.Returning == nil || l.Undo == nil {
 			continue
 		}
 		key, err := ask.One[*string](ctx, ck.conn, fmt.Sprintf("SELECT min(%s) FROM (%s) o WHERE tine_doubt", l.KeyOf("o"), render("returning rows", l)))
@@ -71,7 +75,7 @@ func (ck *checker) checkReturning(ctx context.Context) error {
 
 func (tx *transaction) findReturning(ctx context.Context, l *landing) error {
 	found := schema.Counterpart(tx.found.Tables, l.Theirs.Table)
-	if l.Undo == nil || l.whole || found == nil || len(l.Theirs.Key) == 0 {
+	if l.whole || found == nil || len(l.Theirs.Key) == 0 || l.Undo == nil && (!l.HasBase() || !sameKeyTypes(l.Ours.Table, l.Theirs.Table)) {
 		return nil
 	}
 	for _, c := range l.Shared {
@@ -79,17 +83,29 @@ func (tx *transaction) findReturning(ctx context.Context, l *landing) error {
 			continue
 		}
 		r := returning{Column: c, Before: l.source[c]}
-		switch value, constant, err := tx.constantDefault(ctx, tx.ours, r.Before); {
-		case err != nil:
-			return err
-		case constant && (value != nil || !r.Before.NotNull):
-			r.Later = literalOf(value)
-		case slices.Contains(clockDefaults, r.Before.Default), r.Before.Default == randomDefault:
-			r.Later = r.Before.Default
+		if l.Undo != nil || !r.Before.Extra && r.Before.Default != "" && !tx.target.IsMainNow() {
+			var err error
+			if r.Later, err = tx.laterValue(ctx, r.Before); err != nil {
+				return err
+			}
 		}
-		l.Returning = append(l.Returning, r)
+		if l.Undo != nil || len(l.Skipped) > 0 || r.Later != "" && r.Later != c.Missing {
+			l.Returning = append(l.Returning, r)
+		}
 	}
 	return nil
+}
+
+// laterValue returns the Later of one of the source's columns.
+func (tx *transaction) laterValue(ctx context.Context, c *schema.Column) (string, error) {
+	if slices.Contains(clockDefaults, c.Default) && tx.plan.Undo != nil || c.Default == randomDefault {
+		return c.Default, nil
+	}
+	value, constant, err := tx.constantDefault(ctx, tx.ours, c)
+	if err != nil || !constant || value == nil && c.NotNull {
+		return "", err
+	}
+	return literalOf(value), nil
 }
 
 // returnToBranch writes those values, once the rows that choices keep have their records. On main that is one of a landing's steps.

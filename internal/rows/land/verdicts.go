@@ -109,7 +109,7 @@ func (q pastsQuery) readerAt(catalog *schema.Catalog, at branch.Instant) pastRea
 		return pastReader{}
 	}
 	like := q.Theirs
-	if slices.EqualFunc(table.KeyColumns(), q.Ours.Of.KeyColumns(), func(a, b *schema.Column) bool { return a.Stored == b.Stored }) {
+	if sameKeyTypes(table, q.Ours.Of) {
 		like = q.Ours
 	}
 	return pastReader{Rows: lineage.Table{Table: table, Layers: lineage.At(at)}, Key: like.Key, Of: like.Of, cuts: like.cuts}

@@ -18,17 +18,18 @@ SELECT {{.Landing.Text (index .Columns 0) "t"}} FROM ({{template "rows" .Rows}})
 SELECT NOT EXISTS (SELECT FROM {{.Rows.Origins}} WHERE {{.Floor.Misses "tine_xid"}} AND tine_after = -2)
 {{end}}
 
-{{/* From here on the argument is a landing. The target's rows that a revert does not write, and that the merge or anyone since has.
-     Each has the values that its returning columns should have, and whether those are in doubt. Row b is its key's from before the merge. */}}
+{{/* From here on the argument is a landing. The target's rows that do not land, and that either side has written.
+     Each has the values that its returning columns should have, and whether those are in doubt. Row b is the source's at its key.
+     In a merge, 8 marks a key at which the source may have another row than the base. */}}
 {{define "returning rows"}}
 WITH written AS MATERIALIZED (
-    SELECT *, {{template "marks" .MarksSinceCut}} AS tine_marks FROM (
-        SELECT {{template "key fields" .Theirs}}, bool_or(tine_lands) AS tine_lands FROM (
-            SELECT {{template "key fields" .Theirs}}, false AS tine_lands FROM ({{template "target writes" .}}) later
-            UNION ALL SELECT {{template "key fields" .Theirs}}, {{.KeyOf "o"}} <> ALL ({{texts .Staying}}::text[]) FROM ({{template "ours" .Undone}}) o
+    SELECT *, {{template "marks" .MarksSinceCut}} {{if not .Undo}}| tine_other::int * 8{{end}} AS tine_marks FROM (
+        SELECT {{template "key fields" .Theirs}}, bool_or(tine_lands) AS tine_lands, bool_or(tine_other) AS tine_other FROM (
+            SELECT {{template "key fields" .Theirs}}, false AS tine_lands, false AS tine_other FROM ({{template "target writes" .}}) later
+            UNION ALL SELECT {{template "key fields" .Theirs}}, {{.KeyOf "o"}} <> ALL ({{texts .Staying}}::text[]), tine_marks > 0 FROM ({{template "ours" .Offered.WithMarks}}) o
         ) keys GROUP BY {{template "key fields" .Theirs}}) o
 ), departed AS MATERIALIZED (
-    SELECT count(*) > 0 AND bool_and(b.tine_weight IS NOT NULL AND (tine_marks & 4 = 0 OR t.tine_weight IS NOT NULL))
+    SELECT count(*) > 0 AND bool_and(b.tine_weight IS NOT NULL AND tine_marks & 8 = 0 AND (tine_marks & 4 = 0 OR t.tine_weight IS NOT NULL))
         {{- range .Returning}} AND count(DISTINCT ARRAY[{{$.Text .Before "b"}}]) = 1{{end}} AS tine_alike
         {{- range .Returning}}, min({{$.Text .Before "b"}}) AS {{.Field}}{{end}}
     FROM (SELECT * FROM written WHERE tine_marks & 1 > 0) o
@@ -38,14 +39,15 @@ WITH written AS MATERIALIZED (
 SELECT {{range .Theirs.Columns}}t.{{.Field}}, {{end}}
     {{- range .Returning}}
     CASE WHEN tine_marks & 2 > 0 AND tine_alike THEN departed.{{.Field}}::{{.Stored}} WHEN tine_same THEN ({{$.Text .Before "b"}})::{{.Stored}}
-    ELSE {{with .Later}}({{.}}){{else}}t.{{.Field}}{{end}}::{{.Stored}} END AS tine_new_{{.Field}},
+    WHEN tine_marks & 10 > 0 THEN t.{{.Field}} ELSE {{with .Later}}({{.}}){{else}}t.{{.Field}}{{end}}::{{.Stored}} END AS tine_new_{{.Field}},
     {{- end}}
     CASE WHEN tine_marks & 2 > 0 THEN NOT tine_alike OR tine_marks & 4 > 0 AND (false {{range .Returning}} OR {{.IsNotLater (print "departed." .Field)}}{{end}})
     WHEN tine_same THEN tine_marks > 0 AND (false {{range .Returning}} OR {{.IsNotLater ($.Text .Before "b")}}{{end}})
     ELSE false {{range .Returning}}{{if not .Later}} OR true{{end}}{{end}} END AS tine_doubt
 FROM departed, (SELECT * FROM written WHERE NOT tine_lands) o CROSS JOIN LATERAL ({{template "their row" .}}) t
 LEFT JOIN LATERAL ({{template "row by key" .Source.KeyedAs .Theirs.Table}}) b ON true,
-LATERAL (SELECT b.tine_weight IS NOT NULL AND tine_marks & 3 = 0) identity (tine_same)
+LATERAL (SELECT b.tine_weight IS NOT NULL AND {{if .Undo}}tine_marks & 3 = 0
+    {{- else}}tine_marks = 0 AND EXISTS ({{template "row by key" .Base.KeyedAs .Theirs.Table}}){{end}}) identity (tine_same)
 {{end}}
 
 {{/* Those of them that the columns' definitions give other values. */}}

@@ -21,8 +21,9 @@ WHERE {{digest $p.Rest "o"}} <> {{digest $p.Rest "t"}} AND (
 
 {{/* A parent that lands is the source's, whatever the target had. */}}
 {{define "strayed children"}}{{$p := .Parents}}
-SELECT tine_key, 'child', NULL::json FROM (
-    SELECT tine_key {{range $i, $c := .Parent.Columns}}, k{{$i}} AS {{.Field}}{{end}} FROM ({{template "touched" .Child}}) child WHERE weight > 0 OFFSET 0) child,
+SELECT unnest(tine_keys), 'child', NULL::json FROM (
+    SELECT array_agg(tine_key) AS tine_keys {{range $i, $c := .Parent.Columns}}, k{{$i}} AS {{.Field}}{{end}}
+    FROM ({{template "touched" .Child}}) child WHERE weight > 0 GROUP BY {{numbered "k" (len .Operators)}} OFFSET 0) child,
     LATERAL (SELECT t.* FROM (SELECT child.*) o, LATERAL ({{template "their row" $p}}) t OFFSET 0) o
 WHERE CASE WHEN {{template "marks" $p.TheirMarks}} > 0 THEN EXISTS (
     SELECT FROM (SELECT 1 {{range $p.Rest}}, {{$p.Copied .}} AS {{.Field}}{{end}} FROM ({{template "row by key" $p.Source.KeyedAs $p.Theirs.Table}}) r) r
