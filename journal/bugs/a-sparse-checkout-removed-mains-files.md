@@ -6,8 +6,8 @@
 
 **Cause.** To a merge those were removals like any other.
 
-**Fix.** It is a conflict on the git directory (`merge/sparse.go`).
+**Fix.** It is a conflict on the git directory (`merge/sparse.go`). The first fix waited for `info/sparse-checkout` to land, and a second independent test got past it with a submodule, and by excluding `.git`. It now starts from the removals.
 
-**Test.** `TestChoicesLeaveARepositoryInOneState`
+**Test.** `test/bugs/merges/A-*sparse-checkout*`, `TestChoicesLeaveARepositoryInOneState`
 
 **Cost.** The fork runs `git sparse-checkout disable` first, or takes ours.

@@ -1,11 +1,15 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
 )
 
@@ -14,30 +18,52 @@ func (j *joiner) checkSparse(ctx context.Context) error {
 	if j.plan.Rebasing || j.plan.Undo != nil || j.plan.Target.DescendsFrom(j.plan.Source.Branch) {
 		return nil
 	}
-	for _, record := range j.news {
-		if dir, inside := splitGit(tree.Path(record.Key)); inside == "info/sparse-checkout" && record.Entry != nil {
-			if err := j.repository(dir, nil).keepUnchecked(ctx); err != nil {
-				return err
-			}
-		}
+	removals := slices.DeleteFunc(slices.Clone(j.news), func(record index.Record) bool {
+		dir, _ := splitGit(tree.Path(record.Key))
+		return record.Entry != nil || dir != "" || j.theirs(record.Key) == nil
+	})
+	if len(removals) == 0 {
+		return nil
 	}
-	return nil
-}
-
-func (r repository) keepUnchecked(ctx context.Context) error {
-	var keys []string
-	err := r.askGit(ctx, r.plan, r.space, func(ours, _ *ignorer) {
-		keys = nil
-		x := ours.scope(ctx, r.root()).index
-		for _, record := range r.news {
-			if name, inside := r.inWorktree(record.Key); inside && record.Entry == nil && r.theirs(record.Key) != nil && x != nil && x.Skips(name) {
-				keys = append(keys, record.Key)
+	var skipped map[string][]string // by git directory
+	err := j.askGit(ctx, j.plan, j.space, func(ours, _ *ignorer) {
+		skipped = map[string][]string{}
+		known := map[string]string{}
+		for _, record := range removals {
+			dir := tree.Path(parentKey(record.Key))
+			if gitDir := ours.sparseGitDir(ctx, dir, known); gitDir != "" {
+				if scope := ours.scope(ctx, dir); scope.index != nil && scope.index.Skips(scope.inside(tree.Path(record.Key))) {
+					skipped[gitDir] = append(skipped[gitDir], record.Key)
+				}
 			}
 		}
 	})
+	for _, dir := range slices.Sorted(maps.Keys(skipped)) {
+		j.repository(dir, nil).keepSkipped(skipped[dir])
+	}
+	return unlessUnreadable(err)
+}
+
+// sparseGitDir returns the git directory of the working tree that holds a directory, if that may be sparse. It reads no index.
+func (g *ignorer) sparseGitDir(ctx context.Context, dir string, known map[string]string) string {
+	if gitDir, asked := known[dir]; asked {
+		return gitDir
+	}
+	gitDir, err := g.space.gitDirOf(ctx, g.side, dir)
+	g.err = cmp.Or(g.err, err)
+	if parent, _ := filewire.Split(dir); gitDir == "" && dir != "" {
+		gitDir = g.sparseGitDir(ctx, parent, known)
+	} else if g.side.Get(index.Files, tree.Key(gitDir+"/info/sparse-checkout")).Entry == nil {
+		gitDir = ""
+	}
+	known[dir] = gitDir
+	return gitDir
+}
+
+func (r repository) keepSkipped(keys []string) {
 	id := branch.ConflictID(branch.Files, "sparse", r.dir, fmt.Sprint(r.txn.Get(index.Files, r.key("logs/HEAD")).Stamp))
-	if keys == nil || r.choice(id) == branch.Ours {
-		return unlessUnreadable(err)
+	if r.choice(id) == branch.Ours {
+		return
 	}
 	r.withhold()
 	for _, key := range keys {
@@ -48,5 +74,4 @@ func (r repository) keepUnchecked(ctx context.Context) error {
 		r.report(id, fmt.Sprintf("the source's sparse checkout would remove the target's files, such as %q; run git sparse-checkout disable in the source, "+
 			"or take ours to make the target sparse too, or theirs to land its other files without its commits", tree.Path(keys[0])))
 	}
-	return err
 }
