@@ -35,3 +35,6 @@ None of the eight cases did. Such a merge now deletes and inserts its rows.
 
 It also took each insertion in main's history for a renewal, even that of a row which a revert had brought back. `TestRandomTrees` found the false conflict. Such an insertion now gets a mark that everyone has seen.
 A mark that passes through a merge has the origin of the version that brought it, which may be later than its own. So one that comes by two routes can still refuse a join that it need not.
+
+A revert adds marks, and cancels none of its merge's. So a fork that is older than both takes the row for another: `merges/D-a-reverted-change-of-key-makes-earlier-forks-children-conflict` is open, and 0.6.0 passes it.
+A revert's mark could name its merge's, and readers pass over a pair that they have seen neither of. But reclaim keeps only a key's last mark and last insertion, and would have to keep the ones before such a pair too. That was not built.

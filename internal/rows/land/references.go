@@ -17,6 +17,15 @@ type referenceQuery struct {
 	foreignKeyQuery
 	// The two tables, whether or not the merge writes them. Parents has nothing left out.
 	Parents, Children *landing
+	// Withheld says that an exclusion or a choice keeps some of the source's changes to the parents out.
+	Withheld bool
+}
+
+// WithheldMarks reads the source's marks of the parents, by the target's keys.
+func (q referenceQuery) WithheldMarks() markReader {
+	r := q.Parents.OurMarks()
+	r.Of = q.Parent.Rows.Table
+	return r
 }
 
 // AllParents is the parent's end, with nothing left out.
@@ -33,7 +42,8 @@ func (ck *checker) referenceRules(own rule, query foreignKeyQuery, key schema.Fo
 	if ours == nil || !ddl.Related(ours, parent.Rows.Table) || parent.Landing != nil && parent.Landing.whole || child.Landing != nil && child.Landing.whole {
 		return nil
 	}
-	q := referenceQuery{query, newLanding(ck.plan, ours, nil, parent.Rows), newLanding(ck.plan, child.Rows.Table, nil, child.Rows)}
+	withheld := ck.plan.Undo == nil && (ck.excluded[ours.Serial()] || parent.Landing != nil && len(parent.Landing.Skipped) > 0)
+	q := referenceQuery{query, newLanding(ck.plan, ours, nil, parent.Rows), newLanding(ck.plan, child.Rows.Table, nil, child.Rows), withheld}
 	add := func(template, detail string) {
 		r := own
 		r.kind, r.lock, r.query, r.detail = branch.BothChanged, "", render(template, q), fmt.Sprintf(detail, child.Rows.Display(), parent.Rows.Display())
@@ -53,7 +63,7 @@ func (ck *checker) referenceRules(own rule, query foreignKeyQuery, key schema.Fo
 		add("displaced parents", "the target has written rows of %s that refer to this row of %s, and the source has another row under its key; "+
 			"take ours to have them refer to that")
 	}
-	if child.Landing != nil && !ck.excluded[ours.Serial()] && ck.theirs.Era == ck.found.Era {
+	if child.Landing != nil && ck.theirs.Era == ck.found.Era {
 		add("strayed children", "this row of %s refers to a key of %s under which the target has another row than the source; take ours to have it refer to that")
 	}
 	return rules

@@ -25,7 +25,7 @@ SELECT unnest(tine_keys), 'child', NULL::json FROM (
     SELECT array_agg(tine_key) AS tine_keys {{range $i, $c := .Parent.Columns}}, k{{$i}} AS {{.Field}}{{end}}
     FROM ({{template "touched" .Child}}) child WHERE weight > 0 GROUP BY {{numbered "k" (len .Operators)}} OFFSET 0) child,
     LATERAL (SELECT t.* FROM (SELECT child.*) o, LATERAL ({{template "their row" $p}}) t OFFSET 0) o
-WHERE CASE WHEN {{template "marks" $p.TheirMarks}} > 0 THEN EXISTS (
+WHERE CASE WHEN {{template "marks" $p.TheirMarks}} {{if .Withheld}}| {{template "marks" .WithheldMarks}} {{end}}> 0 THEN EXISTS (
     SELECT FROM (SELECT 1 {{range $p.Rest}}, {{$p.Copied .}} AS {{.Field}}{{end}} FROM ({{template "row by key" $p.Source.KeyedAs $p.Theirs.Table}}) r) r
     WHERE {{digest $p.Rest "r"}} <> {{digest $p.Rest "o"}})
     {{- with .Parent.Landing}} AND {{$p.KeyOf "o"}} NOT IN (SELECT {{$p.KeyOf "o"}} FROM ({{template "ours" .}}) o){{end}} END
