@@ -2,7 +2,7 @@
 
 **The problem.** A revert read more than its merge held. Each reader that found something gone had a fallback, so a revert could land, be refused or give back more, by the timing of reclaim. Three cases had been given an extra fork to keep reclaim away.
 
-**The rule.** Reclaim may turn a landing into a conflict over a discarded branch's work, and may change nothing else. `test/cells` plays histories with reclaim stopped, and with it run to its end before each landing, and compares every answer.
+**The rule.** Reclaim may turn a landing into a conflict over a discarded branch's work, and may change nothing else. `test/cells` plays histories with reclaim stopped, and with it run to its end before each landing, and compares every answer. On 0.6.0 its models fail in 9 of 40 histories of cells, and in 4 of 40 of definitions.
 
 | A revert reads | Now held by |
 |---|---|

@@ -8,6 +8,6 @@
 
 **Fix.** [Marks](../rows-and-their-keys.md) on main, through merges and in reverts. Halves are sought for all that is left out. Ours for a key that the target's row has left is a further conflict.
 
-**Test.** `A-theirs-in-a-revert-deletes-a-row-whose-key-the-merge-had-changed`, `B-theirs-lands-half-of-mains-update-of-a-key-and-another-column`, `B-theirs-for-a-row-that-main-deleted-doubles-another-whose-key-the-fork-changed`, and `TestOursAsksBeforeItLeavesARowUnderTwoKeys`.
+**Test.** `A-theirs-in-a-revert-deletes-a-row-whose-key-the-merge-had-changed`, `B-theirs-lands-half-of-mains-update-of-a-key-and-another-column`, `B-theirs-for-a-row-that-main-deleted-doubles-another-whose-key-the-fork-changed`, `A-theirs-in-a-revert-deletes-a-row-whose-key-0-6-0-had-changed`, and `TestOursAsksBeforeItLeavesARowUnderTwoKeys`.
 
 **Cost.** Format 7. A change of key on main writes two more rows.
