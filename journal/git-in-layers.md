@@ -27,6 +27,9 @@ only if both sides' files equal their blobs, so no filter is ever needed. Files 
 
 A wrong guess was that only `--combine` had this. `git checkout .` writes no reflog, so a plain merge had no conflict either. It now asks the same rule whenever the target has written its index, and refuses.
 
+`TestLandingsEndAsAPullOnADiskOrAreRefused` compares random histories with git on a disk. 0.6.0 fails 12 of the 16 that CI runs. The first run of 200 found one more
+wrong landing, a pulled file that both sides then renamed, and reverts that were refused over expired reflogs. With those mended, and three mistakes of the test's own, all 200 pass.
+
 ## A rebase
 
 To swap the two sides was the obvious fix, and was rejected on paper: after a landing with `--since`, main has copies of the branch's commits, and would look like a source that has rewritten history.
