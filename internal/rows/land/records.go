@@ -104,7 +104,10 @@ func (r *recorder) add(row judgedRow) error {
 	} else {
 		recorded.Replaces = l.whole || row.After != ancestry.Position{}
 	}
-	if record.IsLanding() && !recorded.Kept {
+	// A branch's rewritten table has none of main's past, so its rows pass for choices wherever main still remembers a write.
+	// They are the source's all the same.
+	rewritten := l.whole && l.Undo == nil && l.Theirs.Layers.IsMainNow()
+	if (record.IsLanding() || rewritten) && !recorded.Kept {
 		recorded.OriginBranch, recorded.OriginXid = row.origin.Branch, row.origin.Stamp
 	}
 	r.runs = append(r.runs, recorded)
