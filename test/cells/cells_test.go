@@ -233,7 +233,8 @@ func playRounds(h *history) {
 		if id == 0 || chose {
 			return
 		}
-		if base = ours; way == "moves on" {
+		base = ours
+		if way == "moves on" {
 			base = h.read(h.main)
 		}
 	}
