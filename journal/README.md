@@ -173,11 +173,13 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [A bucket that keeps versions](bucket-versions.md)
 - [What the stores give no means to prevent](limits-of-the-stores.md)
 - [Backing up Tine's own state](backup.md)
+- [What a restore cannot know](after-a-restore.md)
 
 ## Faults
 
 - [Stock clients and a machine that dies](dead-machines.md)
 - [A node that is up and cannot work](sick-nodes.md)
+- [Time that nobody could use does not count](time-in-service.md)
 - [A node that has too much to do](overload.md)
 - [Refusing forks under overload](rationing-forks.md)
 - [A node that joins a busy shard](joining-once.md)
