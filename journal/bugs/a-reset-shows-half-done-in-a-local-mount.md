@@ -8,6 +8,6 @@
 
 **Fix.** Old pages go first, and nothing new is shown until then. A caller who may be in a notice's way is refused as stale, and the kernel repeats its call. See [the decision](../one-instant-in-a-local-mount.md).
 
-**Test.** `test/bugs/files/B-a-reset-shows-half-done-while-programs-make-files-in-a-local-mount`, `TestNoOpenFilesOfALocalMountShowPartOfAReset`
+**Test.** `test/bugs/files/B-a-reset-shows-half-done-while-programs-make-files-in-a-local-mount`, `TestNoOpenFilesOfALocalMountShowPartOfAReset`, and `test/bugs/files/B-a-local-mount-shows-a-resets-extended-attribute-and-then-old-contents`, by which a second tester (a model) showed that extended attributes did not wait at first
 
 **Cost.** During a move, every call that needs an answer about names or attributes waits until all old pages are gone.

@@ -8,8 +8,9 @@
 
 **Fix.** That `fsync` fails with `ESTALE`, as in a default mount. SQLite syncs its log at each commit and before it copies it. Plain writes still succeed, so a program's log file does not stop it.
 
-With `synchronous = OFF` SQLite never asks, and nothing tells its copy from any other write.
+That was not enough, as a second tester (a model) showed. A rollback reads its journal with no sync, and so does the copy with `synchronous = OFF`. So in both kinds of mount, a file that a move has removed cannot be read if its name ends in `-journal` or `-wal`.
+Refusing reads of every such file would kill a program that was built since the checkpoint. Another database's log is therefore not covered.
 
-**Test.** `test/bugs/files/A-sqlite-in-a-local-mount-brings-back-rows-that-a-reset-stepped-over`
+**Test.** `test/bugs/files/A-sqlite-in-a-local-mount-brings-back-rows-that-a-reset-stepped-over`, `test/bugs/files/A-sqlite-*-writes-stepped-over-pages-after-a-reset`
 
 **Cost.** None.

@@ -11,6 +11,9 @@ import (
 // ReadAt fills buf from off on, and returns as much of it as the file has.
 func (t *Tree) ReadAt(n *Node, buf []byte, off int64) ([]byte, error) {
 	for {
+		if n.unreadable {
+			return nil, filewire.ErrStale
+		}
 		base, scratch, shown := n.base, n.scratch, n.File.Size
 		for _, d := range n.drafts {
 			shown = min(shown, d.keep)

@@ -55,7 +55,7 @@ func (s *standing) code(c *journal.Coder) {
 func (n *Node) Code(c *journal.Coder) {
 	journal.Ints(c, &n.ID, &n.lookups)
 	journal.Ints(c, &n.Links, &n.born, &n.Unsettled)
-	c.Flags(&n.Resized, &n.shared, &n.inherited, &n.dirty, &n.lost, &n.undone, &n.preserved)
+	c.Flags(&n.Resized, &n.shared, &n.inherited, &n.dirty, &n.lost, &n.undone, &n.unreadable, &n.preserved)
 	c.File(&n.File)
 	if c.Has(n.base != n.File) {
 		c.File(&n.base)

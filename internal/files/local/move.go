@@ -286,6 +286,9 @@ func (p *passage) remove(e *entry) {
 		return
 	}
 	n.Links, n.lost, n.undone = 0, p.reply.Move == branch.Rebase, p.reply.Move == branch.Reset
+	if n.File.Mode.IsRegular() && filewire.IsDatabaseLog(e.name) {
+		n.unreadable, p.note(n).Pages = true, true
+	}
 	if p.linked[n.File.Inode] == n {
 		delete(p.linked, n.File.Inode)
 	}

@@ -26,6 +26,7 @@ type Node struct {
 	dirty      bool     // the open batch will send its attributes
 	lost       bool     // a rebase has removed it, and so it takes no change; see admitTo
 	undone     bool     // a reset has removed it; see SyncFile
+	unreadable bool     // see filewire.IsDatabaseLog
 	preserved  bool     // it has a scratch file, which the journal keeps
 	falseNames []string // that the kernel may have in it, while it is unsettled
 	refills    int      // how many moves have given it other contents

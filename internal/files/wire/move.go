@@ -80,3 +80,9 @@ func (f *File) Is(other *File) bool {
 func (f *File) Outlasts(now *File) bool {
 	return f.Is(now) || now != nil && f.Mode.IsDir() && now.Mode.IsDir()
 }
+
+// IsDatabaseLog reports whether a path is that of an SQLite journal or log. Once a move has removed one, it must not be read: SQLite would
+// copy its pages into a database that they no longer belong to. Any other removed file stays readable, since a program may be running from it.
+func IsDatabaseLog(path string) bool {
+	return strings.HasSuffix(path, "-journal") || strings.HasSuffix(path, "-wal")
+}

@@ -302,10 +302,14 @@ func (m *FS) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, buf []b
 	if strings.HasPrefix(name, askChanges) {
 		return m.tellChanges(in, name, buf)
 	}
+	if name != "security.capability" { // which the kernel asks for itself, in the middle of a write
+		m.awaitOldPages()
+	}
 	return kernel.GetXattr(m.tree.Node(in.NodeId).File, name, buf)
 }
 
 func (m *FS) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, buf []byte) (uint32, fuse.Status) {
+	m.awaitOldPages()
 	return kernel.ListXattrs(m.tree.Node(in.NodeId).File, buf)
 }
 

@@ -161,6 +161,9 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 
 // readBase reads what lies beneath n's draft.
 func (m *FS) readBase(n *node, buf []byte, off int64) error {
+	if n.moved && n.nameless && !n.removed && filewire.IsDatabaseLog(n.path) {
+		return filewire.ErrStale
+	}
 	if n.removed && n.scratch != nil {
 		if _, err := n.scratch.ReadAt(buf, off); !errors.Is(err, io.EOF) {
 			return err
