@@ -164,6 +164,9 @@ func (m *FS) readBase(n *node, buf []byte, off int64) error {
 	if n.moved && n.nameless && !n.removed && filewire.IsDatabaseLog(n.path) {
 		return filewire.ErrStale
 	}
+	if n.spoiled != nil {
+		return n.spoiled
+	}
 	if n.removed && n.scratch != nil {
 		if _, err := n.scratch.ReadAt(buf, off); !errors.Is(err, io.EOF) {
 			return err

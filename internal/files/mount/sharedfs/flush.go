@@ -186,6 +186,7 @@ func (m *FS) flushed(n *node, reply *filewire.ApplyReply, err error) {
 	d, born := n.draft, m.unborn[n]
 	if n.removed && err == nil {
 		err = n.editScratch()
+		n.spoiled = cmp.Or(n.spoiled, err)
 	}
 	m.beaten = m.beaten || born && n.reserved && errors.Is(err, filewire.ErrLockLost)
 	d.timer.Stop()

@@ -59,7 +59,7 @@ func (k kept) Code(c *journal.Coder) {
 	journal.Ints(c, &n.opens, &n.writers)
 	c.Strings(&n.path)
 	c.File(&n.file)
-	c.Errors(&n.failed, &n.voided)
+	c.Errors(&n.failed, &n.voided, &n.spoiled)
 	unborn, opened, drafted, locked := m.unborn[n], m.opened[n], n.draft != nil, n.locks != nil
 	c.Flags(&n.nameless, &n.reserved, &n.moved, &n.removed, &n.preserved, &n.readable, &unborn, &opened, &drafted, &locked)
 	if c.Reads {

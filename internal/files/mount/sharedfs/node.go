@@ -33,7 +33,8 @@ type node struct {
 	// A file that this mount removed lives on in scratch while it is open.
 	removed   bool
 	scratch   *os.File
-	preserved bool // the journal keeps that
+	preserved bool  // the journal keeps that
+	spoiled   error // why that lacks some of what was written
 
 	links   uint32 // of a directory, counted when its Changed was counted
 	counted int64
