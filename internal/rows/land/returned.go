@@ -3,7 +3,6 @@ package land
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -33,7 +32,7 @@ func (tx *transaction) passKeys(ctx context.Context) error {
 		if ours == nil || ours.Real != nil || made.OwnerTable == nil || inFound(made) != nil {
 			continue
 		}
-		if c := tx.theirs.Table(*made.OwnerTable).Column(made.OwnerColumn); !slices.Contains([]string{"smallint", "integer", "bigint"}, c.Type) {
+		if !isInteger(tx.theirs.Table(*made.OwnerTable).Column(made.OwnerColumn)) {
 			continue
 		}
 		last, err := ask.One[*int64](ctx, tx.conn, fmt.Sprintf(`SELECT %s(%s)::int8 FROM %s`,
