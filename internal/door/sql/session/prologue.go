@@ -73,7 +73,7 @@ func (t *transaction) endStep(c *call) {
 	case t.pipe.branch == nil, kind == sqltext.Begin, plan.SQL == "":
 	case kind == sqltext.Commit, kind == sqltext.Rollback:
 		t.pipe.expect(reply{then: func() { *l = prologue{} }})
-	case plan.Takes != nil:
+	case len(plan.Takes) > 0:
 		t.pipe.expect(reply{then: func() { l.add(step{locks: plan.Takes}) }})
 	case takesNoSnapshot(kind):
 		t.pipe.expect(reply{then: func() { l.add(step{sql: plan.SQL, binds: plan.NeedsContext}) }})
@@ -102,7 +102,7 @@ func (t *transaction) renew(c *call) {
 		p.fail(err)
 	case l.bytes > maxPrologue:
 		p.fail(errLongPrologue)
-	case (t.runsClock || c.namesClock() || t.state.scopeHasTemp) && t.lockedInTime(locks): // beginning again would move the server's clock
+	case (t.runsClock || c.namesClock() || t.state.scopeHasTemp) && t.lockedInTime(): // beginning again would move the server's clock
 		l.stale = false
 	case !p.failed():
 		t.beginAgain(locks)
@@ -110,11 +110,18 @@ func (t *transaction) renew(c *call) {
 	}
 }
 
-func (t *transaction) lockedInTime(locks []rewrite.TableLock) bool {
-	tables, _ := rewrite.LockArgs(locks)
+// lockedInTime reports whether the snapshot still shows all of the branch. A lock may guard other tables than its own.
+func (t *transaction) lockedInTime() bool {
+	tables, current, err := t.pipe.branch.AllTables(t.pipe.home.ctx)
+	if err != nil {
+		t.pipe.fail(err)
+	}
+	if !current {
+		return false
+	}
 	t.bindContext()
 	answer := t.pipe.query(rewrite.LockedInTimeSQL, tables)
-	return locks != nil && answer != nil && answer[0][0] == "t"
+	return answer != nil && answer[0][0] == "t"
 }
 
 // beginAgain ends the session if it fails, and closes the backend, which may hold the locks still.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -92,11 +91,17 @@ func alteredTables(before, after *schema.Catalog) (ids []int64) {
 		kept[table.ID] = table
 	}
 	for _, was := range before.Tables {
-		if now := kept[was.ID]; now != was && (now == nil || now.Name != was.Name || !reflect.DeepEqual(now.Columns, was.Columns)) {
+		if now := kept[was.ID]; now != was && (now == nil || now.Name != was.Name || !slices.EqualFunc(now.Columns, was.Columns, sameColumn)) {
 			ids = append(ids, was.ID)
 		}
 	}
 	return ids
+}
+
+// sameColumn compares what ALTER TABLE sets. A comment is no part of that, nor is how Tine describes and stores the column.
+func sameColumn(a, b schema.Column) bool {
+	return a.Name == b.Name && a.Field == b.Field && a.Type == b.Type && a.Collation == b.Collation && a.Converted == b.Converted &&
+		a.NotNull == b.NotNull && a.Default == b.Default && a.Generated == b.Generated && a.Identity == b.Identity
 }
 
 // LockArgs spells the tables and the modes of some locks, as two arrays.
@@ -137,9 +142,26 @@ func (b *Branch) CheckLocked(ctx context.Context, locks []TableLock) error {
 	return nil
 }
 
+// AllTables spells the branch's tables as an array, unless the session's schema is no longer current.
+func (b *Branch) AllTables(ctx context.Context) (tables string, current bool, err error) {
+	generation, _, err := b.rewriter.runtime.Generation(ctx, b.view.Branch)
+	if err != nil || generation != b.generation {
+		return "", false, err
+	}
+	return tableIDs(b.catalog.Tables), true, nil
+}
+
+func tableIDs(tables []*schema.Table) string {
+	ids := make([]string, len(tables))
+	for i, table := range tables {
+		ids[i] = strconv.FormatInt(table.ID, 10)
+	}
+	return "{" + strings.Join(ids, ",") + "}"
+}
+
 // The statements by which a transaction begins again, and keeps its tables locked. See runtime_table_locks.sql in package views.
 const (
-	// LockedInTimeSQL takes the tables of LockArgs, and needs the context.
+	// LockedInTimeSQL takes the array of AllTables, and needs the context.
 	LockedInTimeSQL = "SELECT tine_run.locked_in_time($1)"
 	// HoistSQL takes a branch and LockArgs.
 	HoistSQL = "SELECT tine_run.hoist($1, $2, $3)"

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -264,6 +263,7 @@ func (t *Translation) lockTables(n *pg.Node) {
 	var steps []string
 	t.result.ListsLocks = s.Mode != RowExclusive // which has the same key as FOR UPDATE
 	t.result.Retryable = true
+	t.result.Takes = []TableLock{} // a temporary table needs none
 	for _, item := range s.Relations {
 		r := item.GetRangeVar()
 		if table := t.Existing(r).Table; table == nil || table.PartitionBy != "" || table.Private {
@@ -282,11 +282,7 @@ func (t *Translation) lockTables(n *pg.Node) {
 
 // lockCall returns a call of tine_run.lock_tables.
 func lockCall(tables []*schema.Table, mode int32, wait string) string {
-	ids := make([]string, len(tables))
-	for i, table := range tables {
-		ids[i] = strconv.FormatInt(table.ID, 10)
-	}
-	return fmt.Sprintf("tine_run.lock_tables('{%s}', %d, '%s')", strings.Join(ids, ","), mode, wait)
+	return fmt.Sprintf("tine_run.lock_tables('%s', %d, '%s')", tableIDs(tables), mode, wait)
 }
 
 func (t *Translation) control() control.Session {

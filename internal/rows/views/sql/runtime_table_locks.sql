@@ -138,7 +138,7 @@ LANGUAGE sql RETURN (
     SELECT bool_and(CASE WHEN exclusive THEN pg_advisory_unlock(key) ELSE pg_advisory_unlock_shared(key) END)
     FROM jsonb_to_recordset(hoisted) AS l (key int8, exclusive bool));
 
--- Whether the transaction's snapshot surely is as good, for some tables that it has locked, as one taken after the locks.
+-- Whether the transaction's snapshot surely is as good, for some tables, as one taken after its locks.
 CREATE OR REPLACE FUNCTION tine_run.locked_in_time(tables int8[]) RETURNS bool
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
