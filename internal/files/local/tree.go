@@ -96,11 +96,12 @@ func Own(ctx context.Context, log *journal.Log, caches *filecache.Host, session 
 		return nil, ErrSnapshot
 	}
 	t := newTree(log, cache, stop, scratch)
-	t.owner = owner
+	// The number differs with the branch, so that a late leaving of one cannot end the next. It is the same in a process that takes this attempt over.
+	t.owner = owner + filewire.Owner(cache.Branch.Branch)
 	taken, err := cache.Session.Take(ctx, filewire.TakeRequest{Owner: t.owner, Where: where})
 	if errors.Is(err, branch.ErrMoved) && t.disown() == nil { // it may have been taken, and handed on
 		t.cancel()
-		return Own(ctx, log, caches, session, owner+1, scratch, where)
+		return Own(ctx, log, caches, session, owner, scratch, where)
 	}
 	if err != nil {
 		t.cancel()
