@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"time"
 
@@ -65,6 +66,9 @@ func (c *Client) WriteBackup(ctx context.Context, w io.Writer, backUpStores func
 
 	clock := bucketClock(func(ctx context.Context) (time.Time, error) {
 		reply, err := c.Backup(ctx, api.BackupRequest{ID: id, Step: api.BackupClock})
+		if errors.Is(err, ErrInvalid) { // nodes that have yet to be upgraded do not know the step
+			return time.Now().Truncate(time.Second), nil
+		}
 		return reply.BucketTime, err
 	})
 	if _, err := clock.read(ctx); err != nil { // so that a refusal holds nobody up
