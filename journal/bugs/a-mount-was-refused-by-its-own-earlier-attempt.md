@@ -9,6 +9,6 @@ The first guesses were a deadlock in the new code for moves, and a mount that le
 
 **Fix.** The number follows from the mount's key and the branch, so the heir's is the same. One way remains: a mount takes the branch in the instant in which a reset is being decided, and its process dies before it has left again. `tine release` ends that.
 
-**Test.** `test/bugs/files/C-a-mount-that-meets-a-rebase-and-then-a-kill-is-refused-by-itself`.
+**Test.** `TestAMountThatMeetsARebaseAndThenAKillStillStarts`.
 
 **Cost.** None.

@@ -305,3 +305,18 @@ func TestMountsThatShedFilesMatchADirectory(t *testing.T) {
 		require.Equal(t, survey(t, plain.root), survey(t, mounted(t, fork(t, b.Name))+"/work"))
 	})
 }
+
+// The mount takes the branch at its second try, and its process dies before it has recorded that.
+func TestAMountThatMeetsARebaseAndThenAKillStillStarts(t *testing.T) {
+	v, b := newVictim(t), fork(t, "main")
+	v.mount(fork(t, "main"), false)
+	v.pid()
+	held, release := shared.Stall(t, "rebase.held")
+	rebase := shared.Command(t, "rebase", b.Name)
+	require.NoError(t, rebase.Start())
+	require.Eventually(t, held, patience, time.Millisecond)
+	v.killAt("mount.opened")
+	time.AfterFunc(time.Second, release)
+	sh(t, v.mount(b, true), "echo done >answer; sync answer")
+	require.NoError(t, rebase.Wait())
+}

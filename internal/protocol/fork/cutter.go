@@ -130,6 +130,10 @@ func (c *Cutter) start(id branch.ID) *batch {
 func (c *Cutter) cut(view *branch.View) (cut *branch.Cut, err error) {
 	err = owner.Cut(context.Background(), c.index, view, func() (_ branch.Version, err error) {
 		cut, err = c.mark(view)
+		for errors.Is(err, branch.ErrUnavailable) && c.host.FrozenWithin(cutTimeout) { // a writer ahead of it is waiting for a backup
+			time.Sleep(cutTimeout / 50)
+			cut, err = c.mark(view)
+		}
 		return cut.Index, err
 	})
 	return cut, err

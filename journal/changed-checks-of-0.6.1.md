@@ -1,0 +1,64 @@
+# Checks that changed after 0.6.0
+
+A fix can pass because its check gave way. So a reader who wrote none of these changes (a model) read every change to a test, case, judge or bound that 0.6.0 had, from `281837d` to `65d88a66`.
+The verdicts come from reading, except where a run is mentioned.
+
+No time limit, seed or count of rounds was relaxed, and no test was removed. Two judges accept more refusals than they did.
+
+## Tests and judges
+
+| Check | Change | Verdict |
+|---|---|---|
+| `test/branching/rules_test.go`, `hasAnotherRow` | A row that was deleted and inserted again must not be joined | Right replaces wrong |
+| The same, `hasHadAnotherRow` | `--combine` may conflict if either past has any deletion of the key, even one before the base | **Looser.** It excuses a false conflict that [the fix brought](rows-and-their-keys.md), for a mark that comes by two routes, and with it every other at a key that was ever deleted. `pasts.py` excuses only deletions since the base. In twelve simple runs with a deletion before the base, the product did join |
+| `test/promises/pasts.py` | A join is not required if the key was deleted since the base | **Looser.** The fix needs that refusal, but nothing was added to forbid the wrong join. Only the Go model does |
+| `test/branching/{model,trail}_test.go`, `test/sql/merge_ledger_test.go`, `test/promises/episodes.py` | Work that a branch gave back is not passed on as received | Right replaces wrong: the old rule let a merge land nothing |
+| `test/combine/rename_test.go` | "Different files" no longer has a rename against a removal; five rows more must conflict; `f` grows from 2 bytes to 51 | Right replaces wrong: the dropped input must now conflict. A rename by copy is not traced under 16 bytes, and the larger file avoids that |
+| `test/combine/ignored_test.go` | The target's ignored `old/a.o` must stay | Right replaces wrong |
+| `test/sql/merge_refresh_test.go` | Two refreshes must conflict, and ours gives the earlier result | Right replaces wrong |
+| `test/sql/testdata/scripts/domain_overloads*.sql` | Eight statements lose `@refused` | Stricter: they must answer as PostgreSQL does |
+| `combine/lines_test.go` | No verdict may differ from git's, at two more shares of recurring lines | Stricter |
+| `standin/blobs/server_test.go` | Periodic full comparisons are off | Stricter: they can no longer hide a missed put. These tests no longer exercise them |
+| `test/upgrade/upgrade_test.go` | From 0.6.0's archive, files that were given back must neither conflict nor land | As strict: older archives keep their expectation, and nothing is overwritten |
+| `test/layout/journal_test.go`, `test/sandbox/checkout_test.go` | Format numbers rise with the formats | As strict |
+| `test/sandbox/csi_test.go` | A volume is published again before it must fail | As strict, and as a kubelet now does |
+| `manifest/epoch_test.go`; `attach/{attach,digest,root,versions}_test.go` | New signatures, and new tests | As strict |
+| `door/sql/durability_test.go`, `merge/exclude_test.go`, `test/branching/scope_test.go`, `test/files/{fsmonitor,reset,upload}_test.go`, `test/sql/alter_test.go`, `test/cluster/faults.go` | Additions only | Stricter |
+| `scripts/test`, `test/sql/main_test.go` | Two more jobs, with the lowest thresholds | Stricter |
+| `docs/guarantees.md` | Names one more test | As strict |
+
+## Cases
+
+| In `test/bugs` | Change | Verdict |
+|---|---|---|
+| `B-a-drop-is-missed-if-the-target-has-attached-…`, `B-a-revert-leaves-a-partition-…`, `D-revert-of-a-childs-merge-…-discarded-cousins-work` | The forks that held reclaim off are gone | Stricter in what they demand. Whether reclaim comes first is now left to timing |
+| `B-a-drop-is-missed-once-an-attached-tables-description-is-reclaimed` | Merges with `--keep 0` | As strict: a merge that can be reverted now keeps that description |
+| `A-credentials-from-after-a-backup-…` | Its functions move to `restore.sh`, word for word | As strict |
+| `release` | Knows 0.6.0 | As strict |
+| Seven `.open` marks | Removed, and their cases unchanged | Stricter: they must pass |
+| `no-case.md` | Four entries and one sentence go; six entries come | No check. Two that went were seen only once, so no run can show that their cause is the one that was fixed |
+
+Of the 119 cases that were reported against 0.6.0, 114 are in `test/bugs` byte for byte, and none is marked open. Two differ only for the linter, as does `bucket.sh`, and are as strict.
+**Three were in neither `test/bugs` nor the known issues at `65d88a66`, and each failed when run at `d656e7db`:**
+
+| Case | Result | Note |
+|---|---|---|
+| `B-a-removed-open-file-reads-zeros-when-the-local-disk-is-full` | 2 MiB read as zeros, with no error | It uses a default mount. The fix with a like name is for local mounts |
+| `B-an-open-file-is-cut-at-its-old-size-after-a-reset-has-returned` | 5,000 of 20,000 bytes | Likewise |
+| `D-a-reset-kills-a-program-that-has-an-sqlite-database-in-wal-mode` | `SIGBUS` | |
+
+## Sentences that promise less
+
+| Page | What it now says | The promise that it narrows | Verdict |
+|---|---|---|---|
+| reset | A rebase *copies*, where it *cost*, only what the branch changed. It reads an entry for each file that main changed, and those that it writes count towards a merge's limit | P145: a rebase costs what the branch changed | **Weaker.** The price of keeping inode numbers and times |
+| limits | When a change inside a path parts a hard link, other mounts lose their locks on it | P20: locks hold across mounts | **Weaker:** a lock is lost with no fault |
+| local-mounts | A default mount loses its locks when a local mount writes anything | P20 | The same, but an error replaces a lost update |
+| reset | A sequence that the branch set stays, *unless* main has since drawn from it and written to its table | P156: a branch shows each where it last set it | **Weaker** than the promise, though better than 0.6.0 |
+| schema-changes | Two transactions that each write and then change the schema deadlock | P18, P19: as PostgreSQL would | **Weaker.** An open bug, whose case fails on 0.6.0 too |
+| compatibility | A lock on a partition is one on its table. After another's schema change, a transaction above `READ COMMITTED` reads by the old schema, and most of its writes fail | P18, P19 | **Weaker:** waits and failures that PostgreSQL does not have |
+| compatibility | A rebase or drain stops a procedure that has committed, with `55000` | P99, P117: a statement that is its own transaction goes on | An exception. It replaces advice to repeat committed work |
+| real-databases | A copy whose unlogged rows a crash emptied is refused | P106: each is exactly as it was | An exception. A refusal replaces a wrong answer |
+| operating | A restore revokes every scoped token. A backup is refused if clocks are a minute apart | P57 | None lost for branches; both are costs of fixes |
+| combining, files, merging, schema-changes, refusals, objects | New conflicts, `R140`, and a 409 for a reused invocation id | P33, P34, P83, P146 | More is refused, each for a listed reason, in place of a silent wrong result |
+| known-issues | Once a change of key is reverted and the row edited, an earlier fork's children conflict, and `--combine` does not join it | P29, P33 | An open bug, probably from the new marks. Not run on 0.6.0 |
