@@ -187,3 +187,8 @@ The longest wait of such a client, in seconds, in the two runs at `370d79a`: wit
 | Every server loses power | 4.6, 6.3 | 5.0, 6.5 | 4.8, 6.3 | 4.6, 7.4 | |
 
 On six machines, cutting off a node and a database server together held rows up for 13.3 s at most.
+
+## Seed 8103, after the stand-ins' repair
+
+0.6.0's run of that seed ended with a blob that had two copies. On `99f52ed`, which repairs by order of arrival, it ran once: 431,093 operations, 33 faults and no violation. The 32nd fault, before which the earlier run had given up, came on time.
+That seed also passed three times on 0.6.0, so this run alone does not show the fix. The stand-ins' own tests do.

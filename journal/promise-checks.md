@@ -448,3 +448,15 @@ The judge had just been loosened in two places about definitions, by `41642be`, 
 
 The drop should have landed. The parent had received the other child's drop and its revert by way of the third, so one drop was probably taken for the other. A row host's fault overlapped the last merge, and is not ruled out. It looks like the kind of `merges/B-a-column-that-was-given-back-does-not-land-with-a-childs-change`, but was not cut down to a case.
 A candidate fix for that one made `involved` in `manifest/pasts.go` count inherited receipts that were given back. It passed its case, and was held back since it also changes the pasts of rows without a key.
+
+## Run 42
+
+`d656e7d`, seed 10101, five minutes, once. It was started by one who had written some of the fixes, on a machine at a load of 20 to 114. It recorded 337,547 calls under 17 faults, met every recovery time, and failed.
+
+| Breaches | Cause |
+|---|---|
+| 20 `hang`, 1 `rollouts`, 1 `recovery` | One bug, met twice: [a mount was refused by its own earlier attempt](bugs/a-mount-was-refused-by-its-own-earlier-attempt.md). The code is as in 0.6.0, so run 40's mounts that got no answer may have met it too. Fixed. |
+| `state`, web 134 | The judge. One branch removed a directory that another had renamed. That is now a conflict, and ours removes the new name. `web.go` knows only the conflict in which the source renamed, and applied the choice to the old path alone. Ours there also removes a file that the target edited, which is listed as a known issue. |
+| `state`, web 225 | The judge. A branch took another's work, gave it back, and merged a row into its parent, which reverted that and merged into it. Given-back work no longer counts as carried, so the revert travels, as the manual says. `Web.merge` in `episodes.py` still counted it as foreign. |
+
+A reader who wrote neither the fixes nor the judge (a model) cut both webs down, and ran them on this code and on 0.6.0. The judge has not been mended for them, so it can report both again.
