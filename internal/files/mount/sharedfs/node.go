@@ -156,7 +156,7 @@ func (m *FS) lookAgain(n *node) error {
 		case path == "" || n.is(file):
 			m.place(n, path)
 			m.update(n, file, asked)
-		default:
+		case path == n.path: // or it has been found under another name meanwhile
 			m.displace(n)
 		}
 	}
