@@ -41,3 +41,16 @@ The caches of nodes and mounts stay warm from one rate to the next, so the first
 | 100,000 | 5,604 (5,329–5,720); one missed | 5,661 (5,453–5,667) |
 
 It is 1 to 6% lower at every rate but the last. Its runs also waited 1.6 times as long for the host's cores, so a small cost cannot be told from noise.
+
+## The first fixes after 0.6.0
+
+Rollouts an hour for each core, at 100,000 arrivals an hour through default mounts, on 32 cores, in turn.
+
+| Pair | `281837d` | `ad6cb19` | Waits |
+|---|---|---|---|
+| 1 | 4,462 | 4,838 | Missed by both, on a busy host |
+| 2 | 5,894 | 5,503 | Held |
+| 3 | 4,813 | 4,059 | Missed by both, on a busy host |
+
+Only the second pair is a main number. It is 6.6% lower: a rollout took 113 ms of PostgreSQL's CPU against 103, 315 of the nodes' against 293, and 180 of the mount process's against 171. One pair does not settle that, so it must be taken again.
+A rebase over 50,000 files that main had changed took 3.8 s against 0.08 s, in one run each on a loaded machine.
