@@ -56,6 +56,34 @@ func TestTwoRenamesOfOneFileConflict(t *testing.T) {
 	}
 }
 
+func TestAChoiceForARenamedDirectoryDropsNoEditUnasked(t *testing.T) {
+	for _, c := range []struct {
+		name, theirs, ours string
+		side               branch.Side
+	}{
+		{"removed by the source", `mv d a; echo more >>a/e/h`, `rm -r d`, branch.Ours},
+		{"removed by the target", `rm -r d`, `mv d b; echo more >>b/e/h`, branch.Theirs},
+		{"renamed by both", `mv d a; echo more >>a/e/h`, `mv d b`, branch.Ours},
+		{"a new mode", `chmod +x d/e/h; mv d a`, `mv d b`, branch.Ours},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			target, source := winners(t, renamable, c.theirs, c.ours)
+			want := map[branch.Side]string{branch.Ours: source.sh(listAll), branch.Theirs: target.sh(listAll)}
+			conflicts := source.merge(api.MergeRequest{}).Conflicts
+			require.Equal(t, target.area+"/d", conflicts[0].Key)
+			request := api.MergeRequest{Choices: []api.Choice{{Conflict: conflicts[0].ID, Take: c.side}}}
+			var asked []string
+			for _, conflict := range source.merge(request).Conflicts {
+				asked = append(asked, conflict.Key)
+			}
+			require.Contains(t, asked, target.area+"/d/e/h")
+			source.settle(request, c.side)
+			require.Equal(t, want[c.side], target.sh(listAll))
+		})
+	}
+}
+
 func TestAChoiceOfRenamesKeepsNewLinks(t *testing.T) {
 	for _, c := range []struct {
 		name, theirs, ours string

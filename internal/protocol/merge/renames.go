@@ -22,7 +22,8 @@ type move struct {
 	base         index.Record
 	ours, theirs []string // the keys at which only that side has it
 	removed      bool     // one side has it nowhere, and has nothing in its place
-	inner        []*move  // of a directory: the entries that went with it on both sides
+	edited       bool     // by a side too, so a choice for its directory does not cover it
+	inner        []*move  // of a directory: the entries that only went with it, on both sides
 }
 
 // findMoves returns the base's files at the keys that both sides have emptied, or one has and the other has given to another file.
@@ -108,12 +109,30 @@ func (j *joiner) traceRenames(ctx context.Context) error {
 			_, replaced := j.landing[key]
 			return written[key] || replaced || j.theirs(key) == nil
 		}))
+		if m.edited, err = j.isEdited(ctx, m); err != nil {
+			return err
+		}
 		all = append(all, m)
 	}
 	for _, m := range outermost(all) {
 		j.settleMove(m)
 	}
 	return nil
+}
+
+// isEdited reports whether a side has changed more of a file than its names.
+func (j *joiner) isEdited(ctx context.Context, m *move) (bool, error) {
+	if isDir(m.base.Entry) {
+		return false, nil
+	}
+	for _, key := range slices.Concat(m.ours, m.theirs) {
+		now := *j.merged(key)
+		now.Links = m.base.Entry.Links
+		if same, err := j.space.same(ctx, m.base.Entry, &now); !same {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // successors returns the keys that took the place of a file's names. Any more are new links, which no choice may remove.
@@ -156,7 +175,7 @@ func outermost(all []*move) (outer []*move) {
 			continue
 		}
 		carrier := carriers[route{parentKey(m.base.Key), parent(m.ours), parent(m.theirs)}]
-		if carrier == nil {
+		if carrier == nil || m.edited {
 			carrier, outer = m, append(outer, m)
 		} else {
 			carrier.inner = append(carrier.inner, m)
