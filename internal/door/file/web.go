@@ -93,6 +93,9 @@ func (w *web) serve(r *webRequest, route func(*webRequest) error) {
 	_ = json.NewEncoder(r.out).Encode(failure)
 }
 
+// unheededHeaders would narrow a change. To make it without them could overwrite what its client meant to keep.
+var unheededHeaders = []string{"Content-Range", "If-Match", "If-None-Match", "If-Unmodified-Since"}
+
 // admit checks the credentials before anything is held for a request.
 func (w *web) admit(r *webRequest) (err error) {
 	r.user, r.secret, _ = r.BasicAuth()
@@ -101,6 +104,11 @@ func (w *web) admit(r *webRequest) (err error) {
 	}
 	if r.query, err = url.ParseQuery(r.URL.RawQuery); err != nil || len(r.query["path"]) != 1 {
 		return branch.ErrInvalid.Withf("give one path, percent-encoded, as in ?path=src/main.go")
+	}
+	for _, name := range unheededHeaders {
+		if r.Method != http.MethodGet && r.Header.Get(name) != "" {
+			return branch.ErrInvalid.Withf("a change of a file takes no %s header: it replaces or removes all of it, with no condition", name)
+		}
 	}
 	r.path = r.query.Get("path")
 	if w.count(r.user, 1) > maxTransfers {
