@@ -18,7 +18,7 @@ from dataclasses import dataclass
 from typing import Literal
 from urllib.parse import unquote_to_bytes, urlencode, urlsplit
 
-from ._connection import Connection, SecureConnection
+from ._connection import Connection, Repeats, SecureConnection, TooLate
 from ._errors import Busy, TineError, Unavailable, from_reply
 
 TreePath = str | os.PathLike[str]
@@ -63,15 +63,15 @@ class _NoRedirects(urllib.request.HTTPRedirectHandler):
 
 
 class _Connector(urllib.request.HTTPHandler, urllib.request.HTTPSHandler):
-    def __init__(self, tls: ssl.SSLContext | None) -> None:
+    def __init__(self, tls: ssl.SSLContext | None, repeats: Repeats | None) -> None:
         urllib.request.AbstractHTTPHandler.__init__(self)
-        self._tls = tls
+        self._tls, self._repeats = tls, repeats
 
     def http_open(self, req: urllib.request.Request) -> http.client.HTTPResponse:
-        return self.do_open(Connection, req)
+        return self.do_open(Connection, req, repeats=self._repeats)
 
     def https_open(self, req: urllib.request.Request) -> http.client.HTTPResponse:
-        return self.do_open(SecureConnection, req, context=self._tls)
+        return self.do_open(SecureConnection, req, repeats=self._repeats, context=self._tls)
 
 
 class Files:
@@ -137,15 +137,20 @@ class Files:
         headers = {"Authorization": self._authorization, "Tine-Request-Id": uuid.uuid4().hex, "Content-Type": "application/octet-stream"}
         failing: float | None = None
         lost: Unavailable | None = None  # an attempt that may have changed something
+        repeats = None if method == "GET" else Repeats()
         for attempt in itertools.count():
             url = self._urls[0]
             try:
-                return self._attempt(urllib.request.Request(url + target, body, headers, method=method))
+                return self._attempt(urllib.request.Request(url + target, body, headers, method=method), repeats)
+            except TooLate:
+                raise Unavailable("a node failed during the change, which may have been made, and it is too late to repeat it") from lost
             except (Busy, Unavailable) as error:
                 if isinstance(error, Unavailable):
                     self._urls = [*(other for other in self._urls if other != url), url]
                     refused = isinstance(error.__cause__, ConnectionRefusedError)
                     lost = lost if refused or method == "GET" else error
+                if repeats and not lost:  # no attempt so far has changed anything
+                    repeats = Repeats()
                 failing = failing or time.monotonic()
                 if time.monotonic() - failing >= self._retry_for:
                     raise lost or error from None
@@ -158,11 +163,11 @@ class Files:
             time.sleep(random.uniform(0.5, 1) * min(0.01 * 2 ** min(attempt, 7), 1))
         raise AssertionError
 
-    def _attempt(self, request: urllib.request.Request) -> bytes:
+    def _attempt(self, request: urllib.request.Request, repeats: Repeats | None) -> bytes:
         node = urlsplit(request.full_url)
         # Loopback is never proxied. None takes the proxies from the environment.
         proxies: dict[str, str] | None = {} if node.hostname in ("localhost", "127.0.0.1", "::1") else None
-        handlers = urllib.request.ProxyHandler(proxies), _Connector(self._tls), _NoRedirects()
+        handlers = urllib.request.ProxyHandler(proxies), _Connector(self._tls, repeats), _NoRedirects()
         try:
             with urllib.request.build_opener(*handlers).open(request, timeout=_SILENCE) as response:
                 answer: bytes = response.read()
