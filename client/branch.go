@@ -88,9 +88,12 @@ func (b Branch) Env() []string { return slices.Concat(b.stockEnv(), b.ownEnv(), 
 
 // RelayedEnv is Env for stock clients that reach the doors through two local addresses, without TLS.
 func (b Branch) RelayedEnv(sql, s3 string) []string {
-	relayed := b
-	relayed.Doors.SQL, relayed.Doors.S3, relayed.Doors.TLS = []string{sql}, []string{s3}, false
-	return slices.Concat(relayed.stockEnv(), b.ownEnv(), b.trust())
+	return slices.Concat(b.through(sql, s3).stockEnv(), b.ownEnv(), b.trust())
+}
+
+func (b Branch) through(sql, s3 string) Branch {
+	b.Doors.SQL, b.Doors.S3, b.Doors.TLS = []string{sql}, []string{s3}, false
+	return b
 }
 
 func (b Branch) stockEnv() []string {

@@ -2,7 +2,8 @@
 //
 //	c, err := client.FromEnv()
 //	forks, err := c.Branches(ctx, api.ForkRequest{From: "prepared", Count: 16})
-//	conn, err := pgx.Connect(ctx, forks[0].DatabaseURL())
+//	near, err := forks[0].Relay(ctx)
+//	conn, err := pgx.Connect(ctx, near.DatabaseURL)
 package client
 
 import (

@@ -3,6 +3,7 @@ package operate_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"os"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -64,6 +66,29 @@ func TestRelayedClientsLeaveAFrozenNode(t *testing.T) {
 	got, err := io.ReadAll(object.Body)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(large, got))
+}
+
+func TestTheGoClientsRelayLeavesAFrozenNode(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	forks, err := s.Branches(ctx, api.ForkRequest{})
+	require.NoError(t, err)
+	near, err := forks[0].Relay(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, near.Env, "AWS_ENDPOINT_URL="+near.S3Endpoint)
+	conn, err := pgx.Connect(ctx, near.DatabaseURL)
+	require.NoError(t, err)
+
+	first := s.running[slices.IndexFunc(s.addresses, func(a node.Addresses) bool { return a.SQL == forks[0].Doors.SQL[0] })].PID()
+	require.NoError(t, syscall.Kill(first, syscall.SIGSTOP))
+	require.NoError(t, unix.Waitid(unix.P_PID, first, new(unix.Siginfo), unix.WSTOPPED|unix.WNOWAIT, nil))
+	require.Error(t, conn.Ping(ctx))
+	require.NoError(t, ctx.Err(), "the statement hung")
+	conn, err = pgx.Connect(ctx, near.DatabaseURL)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(conn.Ping(ctx), conn.Close(ctx)))
 }
 
 func TestEnvStartsTheRelay(t *testing.T) {
