@@ -82,11 +82,15 @@ func (c *Checkout) fill(ctx context.Context) error {
 	}
 	// Directories get their modes last, and from the bottom up, since one may forbid what is left to do in it.
 	for _, path := range slices.Backward(slices.Sorted(maps.Keys(copying.dirs))) {
-		if err := c.setAttributes(path, copying.dirs[path]); err != nil {
+		dir, err := c.openDir(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(c.setAttributes(path, copying.dirs[path]), dir.Sync(), dir.Close()); err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(c.trustCopies(), c.stateDir.WriteFile(ignoreName, []byte("*\n"), 0o666)); err != nil {
+	if err := errors.Join(c.flush(""), c.trustCopies(), c.stateDir.WriteFile(ignoreName, []byte("*\n"), 0o666)); err != nil {
 		return err
 	}
 	return c.save()
@@ -174,7 +178,7 @@ func (c *Checkout) make(ctx context.Context, path string, file *filewire.File) (
 	case fs.ModeSocket:
 		err = c.mknod(path, unix.S_IFSOCK)
 	default:
-		made, err = c.download(ctx, path, file)
+		return c.download(ctx, path, file)
 	}
 	if err != nil {
 		return made, err
@@ -203,7 +207,7 @@ func (c *Checkout) download(ctx context.Context, path string, file *filewire.Fil
 		return content{}, err
 	}
 	read, err := c.read(ctx, file, sparse{out})
-	return read, errors.Join(err, out.Truncate(file.Size), out.Close())
+	return read, errors.Join(err, out.Truncate(file.Size), c.setAttributes(path, file), out.Sync(), out.Close())
 }
 
 // sparse leaves a hole where a whole write is zeros.

@@ -123,6 +123,9 @@ func (s *syncer) send(ctx context.Context, doubted bool) error {
 		return s.save()
 	}
 	parts, err := s.prepare(ctx, traced, len(changed))
+	if err == nil {
+		err = s.flushChanges(changed)
+	}
 	for _, part := range parts {
 		if err == nil {
 			err = s.commit(ctx, part, changed)

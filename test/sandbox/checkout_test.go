@@ -48,6 +48,16 @@ func TestACheckoutCarriesEveryKindOfChange(t *testing.T) {
 		tine run $B -- sh -c 'cat app/link? | xargs; stat -c %Y app/large; test -d beside'`))
 }
 
+// After a loss of power, a file that the disk never got would pass for an edit or a removal.
+func TestWhatACheckoutRemembersIsOnItsDiskFirst(t *testing.T) {
+	require.Equal(t, "work work/d work/d/f work/gone\nwork work/d work/d/new work/d/new/g\n", inFork(t, `
+		flushed() { strace -f -y -o trace -e trace=fsync tine "$@" >/dev/null; sed '/checkout.next/,$d' trace | grep -oP "<$PWD/\K[^>]*" | sort -u | xargs; }
+		tine run $B -- sh -c 'mkdir d; echo f >d/f; echo >gone'
+		flushed checkout $B work
+		rm work/gone; mkdir work/d/new; echo g >work/d/new/g
+		flushed sync work`))
+}
+
 func TestSyncOverwritesNothingThatChangedMeanwhile(t *testing.T) {
 	for name, clash := range map[string][2]string{
 		"both edit":            {"echo theirs >d/f", "echo ours >d/f"},
