@@ -206,12 +206,12 @@ func (q *Queue) tryTrial(ctx context.Context, own *place, omitted []*place) (t t
 	return t, nil, nil
 }
 
-// offer merges into a trial. Only main can run a constraint trigger again, so that check is left to the landing.
+// offer merges into a trial. Only main can run a constraint trigger again, or refresh a view from the merged rows, so those are left to the landing.
 func (q *Queue) offer(ctx context.Context, merge api.MergeRequest) (api.MergeReply, error) {
 	took, err := q.client.Merge(ctx, merge)
 	var waived []api.Choice
 	for _, c := range took.Conflicts {
-		if c.Store == "rows" && c.Kind == "constraint" && strings.HasPrefix(c.Key, "trigger ") {
+		if c.Store == "rows" && c.Kind == "constraint" && strings.HasPrefix(c.Key, "trigger ") || c.Store == "schema" && strings.HasPrefix(c.Key, "rows of view ") {
 			waived = append(waived, api.Choice{Conflict: c.ID, Take: "ours"})
 		}
 	}

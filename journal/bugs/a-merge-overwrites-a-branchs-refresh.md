@@ -10,4 +10,4 @@
 
 **Test.** `TestTwoRefreshesOfOneViewConflict`.
 
-**Cost.** None. Rows that the target only inherited from main still give way, as in a rebase.
+**Cost.** None. Rows that the target only inherited from main were [another bug](a-rebase-kept-the-branchs-older-materialized-view.md).

@@ -1,9 +1,13 @@
 package sql
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
 )
 
 func TestAMergeAsksBeforeItPartsAChildFromItsParent(t *testing.T) {
@@ -52,6 +56,68 @@ func TestTwoRefreshesOfOneViewConflict(t *testing.T) {
 			change(t, target, `INSERT INTO t VALUES (2), (3); REFRESH MATERIALIZED VIEW total`)
 			require.True(t, settle(t, source, target, side).Landed)
 			requireRows(t, target, `TABLE total`, want)
+		})
+	}
+}
+
+func TestAChildKeepsAParentThatItNamesByAUniqueValue(t *testing.T) {
+	const (
+		pass  = `UPDATE p SET code = 3 WHERE id = 1; UPDATE p SET code = 1 WHERE id = 2`
+		reuse = `UPDATE p SET code = 3 WHERE id = 1; INSERT INTO p VALUES (5, 1, 'eve')`
+		renew = `DELETE FROM p WHERE id = 1; INSERT INTO p VALUES (1, 1, 'eve')`
+		adopt = `INSERT INTO c VALUES (20, 1)`
+	)
+	for _, c := range []struct{ name, key, change, sides, want string }{
+		{"it passes to another row", "PRIMARY KEY", pass, "ours", "bob"},
+		{"it passes to a new row", "PRIMARY KEY", reuse, "ours", "eve"},
+		{"it passes to an equal row", "PRIMARY KEY", pass + `; UPDATE p SET name = 'ann'`, "ours", "ann"},
+		{"its row is renewed", "PRIMARY KEY", renew, "ours", "eve"},
+		{"its row is edited", "PRIMARY KEY", `UPDATE p SET name = 'anne'`, "", "anne"},
+		{"its row changes key", "PRIMARY KEY", `UPDATE p SET id = 9 WHERE id = 1; UPDATE p SET id = 1 WHERE id = 2`, "", "ann"},
+		{"it passes to another row without a key", "", pass, "ours", "bob"},
+		{"it passes to a new row without a key", "", reuse, "ours", "eve"},
+		{"its row without a key is edited", "", `UPDATE p SET name = upper(name)`, "", "ANN"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			for _, way := range [][2]string{{"changer", "main"}, {"adopter", "main"}, {"main", "changer"}, {"main", "adopter"}} {
+				t.Run(way[0]+" into "+way[1], func(t *testing.T) {
+					prepare(t, `CREATE TABLE p (id int `+c.key+`, code int UNIQUE, name text); INSERT INTO p VALUES (1, 1, 'ann'), (2, 2, 'bob');
+						CREATE TABLE c (id int PRIMARY KEY, p int8 REFERENCES p (code) ON UPDATE CASCADE)`)
+					source, target, ours, theirs := shared.Fork(t, "main"), shared.Branch(t, "main"), c.change, adopt
+					if way[0] == "main" {
+						source, target = target, source
+					}
+					if way[0] == "adopter" || way[1] == "changer" {
+						ours, theirs = theirs, ours
+					}
+					change(t, source, ours)
+					change(t, target, theirs)
+					reply := settle(t, source, target, c.sides)
+					require.True(t, reply.Landed, "%v", reply.Conflicts)
+					requireRows(t, target, `SELECT name FROM c JOIN p ON code = c.p`, "("+c.want+")")
+				})
+			}
+		})
+	}
+}
+
+func TestARefreshOfAViewConflictsWithOneThatTheTargetInherited(t *testing.T) {
+	for side, want := range map[string]string{"ours": "(1)", "theirs": "(2)"} {
+		t.Run(side, func(t *testing.T) {
+			prepare(t, `CREATE TABLE t (id int PRIMARY KEY); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t`)
+			main, source := shared.Branch(t, "main"), shared.Fork(t, "main")
+			change(t, source, `INSERT INTO t VALUES (1); REFRESH MATERIALIZED VIEW total`)
+			change(t, main, `INSERT INTO t VALUES (2), (3)`)
+			landsIn(t, source, shared.Fork(t, "main"))
+			change(t, main, `REFRESH MATERIALIZED VIEW total`)
+			target := shared.Fork(t, "main")
+			require.True(t, settle(t, source, target, side).Landed)
+			requireRows(t, target, `TABLE total`, want)
+
+			landing, err := shared.Client.Queue("main").Land(t.Context(), api.MergeRequest{Branch: source.Name}, func(context.Context, client.Branch) error { return nil })
+			require.NoError(t, err)
+			require.True(t, landing.Landed, "main refreshes it again, so a trial is no obstacle: %v", landing.Conflicts)
+			requireRows(t, main, `TABLE total`, "(3)")
 		})
 	}
 }

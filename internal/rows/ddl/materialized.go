@@ -91,16 +91,20 @@ func (m *Merge) Refreshed(merged *schema.Catalog, refilled []*schema.View) (view
 }
 
 // KeepsRefresh reports whether the target, a branch, keeps its rows of a view that the source has refreshed.
-// If it has refreshed that too, only a choice decides.
-func (m *Merge) KeepsRefresh(view *schema.View) bool {
+// If it has refreshed that too, only a choice decides. So it is if it has inherited a refresh of main's, which inherited then identifies.
+func (m *Merge) KeepsRefresh(view *schema.View, inherited string) bool {
 	base, ours, theirs := schema.Counterpart(m.Base.Views, view), schema.Counterpart(m.Ours.Views, view), schema.Counterpart(m.Theirs.Views, view)
-	if base == nil || theirs == nil || theirs.Rows != nil && !theirs.Rows.Private || !refreshed(base, theirs) || !refreshed(ours, theirs) {
+	if base == nil || theirs == nil {
+		return false
+	}
+	own := (theirs.Rows == nil || theirs.Rows.Private) && refreshed(base, theirs)
+	if !own && inherited == "" || !refreshed(ours, theirs) {
 		return false
 	}
 	rows := func(v *schema.View) string {
 		return fmt.Sprintf("%s -- with rows %d", define(v), cmp.Or(v.Rows, &schema.Table{}).ID)
 	}
-	return m.conflict("", "rows of view "+view.Display(), "both sides have refreshed this view", rows(base), rows(ours), rows(theirs),
+	return m.conflict("", "rows of view "+view.Display(), "both sides have refreshed this view", rows(base), rows(ours), rows(theirs)+inherited,
 		slices.Equal(theirs.Columns, view.Columns), true) != branch.Ours
 }
 

@@ -1,6 +1,7 @@
 package land
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -43,8 +44,16 @@ func (tx *transaction) fillViews(ctx context.Context, m *ddl.Merge, merged *sche
 	refreshed := m.Refreshed(merged, tx.refilled)
 	for i, view := range merged.Views {
 		theirs, filled := schema.Counterpart(tx.found.Views, view), *view
+		brings := slices.Contains(refreshed, view)
+		if brings {
+			inherited, err := tx.inheritedRefresh(ctx, theirs)
+			if err != nil {
+				return err
+			}
+			brings = !m.KeepsRefresh(view, inherited)
+		}
 		switch {
-		case slices.Contains(refreshed, view) && !m.KeepsRefresh(view):
+		case brings:
 			if ours := schema.Counterpart(tx.refilled, view); ours != nil {
 				filled.Rows, filled.Unfilled = ours.Rows, false
 			}
@@ -63,6 +72,26 @@ func (tx *transaction) fillViews(ctx context.Context, m *ddl.Merge, merged *sche
 		merged.Views[i] = &filled
 	}
 	return nil
+}
+
+// inheritedRefresh identifies the rows that the target has from main in a view, if they are not those that the source has seen. The view may be nil.
+func (tx *transaction) inheritedRefresh(ctx context.Context, theirs *schema.View) (string, error) {
+	if rowsID(theirs) == 0 || theirs.Rows.Private || tx.plan.Undo != nil {
+		return "", nil
+	}
+	rows := lineage.Table{Table: theirs.Rows, Layers: tx.target}
+	state, err := ask.One[string](ctx, tx.conn, render("target's state", newLanding(tx.plan, theirs.Rows, nil, rows)))
+	if err != nil || cmp.Or(state, "0") == "0" && rowsID(schema.Counterpart(tx.left.Views, theirs)) == rows.ID {
+		return "", err
+	}
+	// The source's own merge has refreshed the view too, and mostly to the rows that the source had.
+	if agreed := schema.Counterpart(tx.agreed.Views, theirs); rowsID(agreed) != 0 {
+		had := lineage.Table{Table: agreed.Rows, Layers: tx.agreement.rowsAt(agreed.Rows)}
+		if differ, err := ask.One[bool](ctx, tx.conn, render("ledgers differ", []lineage.Table{had, rows})); err != nil || !differ {
+			return "", err
+		}
+	}
+	return ", in state " + cmp.Or(state, "0"), nil
 }
 
 // fillView writes a view's rows to the target, in new side tables if they are main's. The target still has those that a revert brings back.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -35,6 +36,24 @@ func (q referenceQuery) AllParents() foreignKeyEnd {
 	return end
 }
 
+// Unreferenced returns the parents' other columns that both sides write.
+func (q referenceQuery) Unreferenced() []*schema.Column {
+	return slices.DeleteFunc(q.Parents.Rest(), func(c *schema.Column) bool { return slices.Contains(q.Parent.Columns, c) })
+}
+
+// holderQuery looks for one side's parent by the values to which a child refers.
+type holderQuery struct {
+	referenceQuery
+	Ours bool
+	Rows lineage.Table
+}
+
+// OurHolder is the source's.
+func (q referenceQuery) OurHolder() holderQuery { return holderQuery{q, true, q.Parents.Source} }
+
+// TheirHolder is the target's.
+func (q referenceQuery) TheirHolder() holderQuery { return holderQuery{q, false, q.Parent.Rows} }
+
 // referenceRules returns the rules that report those for one key, given its own rule.
 func (ck *checker) referenceRules(own rule, query foreignKeyQuery, key schema.ForeignKey) (rules []rule) {
 	parent, child := query.Parent, query.Child
@@ -56,14 +75,25 @@ func (ck *checker) referenceRules(own rule, query foreignKeyQuery, key schema.Fo
 				"take theirs to keep this one too, or ours to land the change")
 		}
 	}
-	if !sameKeyTypes(ours, parent.Rows.Table) || !slices.Equal(parent.Columns, parent.Rows.KeyColumns()) || schema.Counterpart(ck.found.Tables, parent.Rows.Table) == nil {
+	unshared := slices.ContainsFunc(parent.Columns, func(c *schema.Column) bool { return !slices.Contains(q.Parents.Shared, c) })
+	if unshared || !sameKeyTypes(ours, parent.Rows.Table) || schema.Counterpart(ck.found.Tables, parent.Rows.Table) == nil {
 		return rules
 	}
-	if parent.Landing != nil && parent.Landing.Marks != 0 {
+	byKey := slices.Equal(parent.Columns, parent.Rows.KeyColumns())
+	switch {
+	case parent.Landing == nil:
+	case !byKey:
+		add("displaced holders", "the target has written rows of %s that refer to a value which the source has given to this row of %s, from another; "+
+			"take ours to have them refer to this")
+	case parent.Landing.Marks != 0:
 		add("displaced parents", "the target has written rows of %s that refer to this row of %s, and the source has another row under its key; "+
 			"take ours to have them refer to that")
 	}
-	if child.Landing != nil && ck.theirs.Era == ck.found.Era {
+	switch {
+	case child.Landing == nil || ck.theirs.Era != ck.found.Era:
+	case !byKey:
+		add("children of other holders", "this row of %s refers to a value that another row of %s has in the target than in the source; take ours to have it refer to that")
+	default:
 		add("strayed children", "this row of %s refers to a key of %s under which the target has another row than the source; take ours to have it refer to that")
 	}
 	return rules

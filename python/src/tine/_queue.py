@@ -39,6 +39,12 @@ class Landing:
         return self.merge is not None
 
 
+def _is_left_to_landing(conflict: Conflict) -> bool:
+    if conflict.store == "schema":
+        return conflict.key.startswith("rows of view ")
+    return (conflict.store, conflict.kind) == ("rows", "constraint") and conflict.key.startswith("trigger ")
+
+
 @dataclass(eq=False)
 class _Place:
     """One attempt of a winner."""
@@ -49,9 +55,9 @@ class _Place:
     guesses: dict["Future[int | None]", bool] = field(default_factory=dict)  # its trial's
 
     def offer(self, trial: Branch) -> MergeResult:
-        """Merges into a trial. Only main can run a constraint trigger again, so that check is left to the landing."""
+        """Merges into a trial. Only main can run a constraint trigger again, or refresh a view from the merged rows, so those are left to the landing."""
         took = self.merge(trial.name, keep=0)
-        waived = [c.take("ours") for c in took.conflicts if (c.store, c.kind) == ("rows", "constraint") and c.key.startswith("trigger ")]
+        waived = [c.take("ours") for c in took.conflicts if _is_left_to_landing(c)]
         return self.merge(trial.name, keep=0, choices=waived) if waived else took
 
 

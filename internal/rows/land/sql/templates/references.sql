@@ -9,14 +9,22 @@ WHERE weight < 0 AND EXISTS (SELECT FROM kept WHERE true {{range $i, $equal := .
 {{end}}
 
 {{/* A ledger does not say which of its rows the target has written, so there any will do. */}}
-{{define "displaced parents"}}{{$p := .Parents}}{{$key := .Child.Rows.KeyColumns}}
-WITH written AS MATERIALIZED (SELECT jsonb_object_agg({{digest $key "w"}}, true) AS keys FROM ({{template "target writes" .Children}}) w)
+{{define "written children"}}
+written AS MATERIALIZED (SELECT jsonb_object_agg({{digest .Child.Rows.KeyColumns "w"}}, true) AS keys FROM ({{template "target writes" .Children}}) w)
+{{- end}}
+
+{{/* Whether one of those refers to parent o. */}}
+{{define "has written children"}}(
+    SELECT sum(tine_weight) FROM ({{template "rows" .Child.Rows}}) d
+    WHERE {{template "in scope" .Child}} AND (SELECT keys FROM written) ? {{digest .Child.Rows.KeyColumns "d"}}
+    {{- range $i, $c := .Child.Columns}} AND o.{{(index $.Parent.Columns $i).Field}}{{collate .Collation}} {{index $.Operators $i}} d.{{.Field}}{{end}}) > 0
+{{- end}}
+
+{{define "displaced parents"}}{{$p := .Parents}}
+WITH {{template "written children" .}}
 SELECT {{$p.KeyOf "o"}}, 'parent', NULL::json
 FROM (SELECT * FROM ({{template "ours" .Parent.Landing}} OFFSET 0) o WHERE tine_marks > 0 AND NOT tine_deleted) o, LATERAL ({{template "their row" $p}}) t
-WHERE {{digest $p.Rest "o"}} <> {{digest $p.Rest "t"}} AND (
-    SELECT sum(tine_weight) FROM ({{template "rows" .Child.Rows}}) d
-    WHERE {{template "in scope" .Child}} AND (SELECT keys FROM written) ? {{digest $key "d"}}
-    {{- range $i, $c := .Child.Columns}} AND o.{{(index $.Parent.Columns $i).Field}}{{collate .Collation}} {{index $.Operators $i}} d.{{.Field}}{{end}}) > 0
+WHERE {{digest $p.Rest "o"}} <> {{digest $p.Rest "t"}} AND {{template "has written children" .}}
 {{end}}
 
 {{/* A parent that lands is the source's, whatever the target had. */}}
@@ -25,8 +33,70 @@ SELECT unnest(tine_keys), 'child', NULL::json FROM (
     SELECT array_agg(tine_key) AS tine_keys {{range $i, $c := .Parent.Columns}}, k{{$i}} AS {{.Field}}{{end}}
     FROM ({{template "touched" .Child}}) child WHERE weight > 0 GROUP BY {{numbered "k" (len .Operators)}} OFFSET 0) child,
     LATERAL (SELECT t.* FROM (SELECT child.*) o, LATERAL ({{template "their row" $p}}) t OFFSET 0) o
-WHERE CASE WHEN {{template "marks" $p.TheirMarks}} {{if .Withheld}}| {{template "marks" .WithheldMarks}} {{end}}> 0 THEN EXISTS (
+WHERE CASE WHEN {{template "holder's marks" .TheirHolder}} > 0 THEN EXISTS (
     SELECT FROM (SELECT 1 {{range $p.Rest}}, {{$p.Copied .}} AS {{.Field}}{{end}} FROM ({{template "row by key" $p.Source.KeyedAs $p.Theirs.Table}}) r) r
     WHERE {{digest $p.Rest "r"}} <> {{digest $p.Rest "o"}})
     {{- with .Parent.Landing}} AND {{$p.KeyOf "o"}} NOT IN (SELECT {{$p.KeyOf "o"}} FROM ({{template "ours" .}}) o){{end}} END
 {{end}}
+
+{{/* The same two, for a foreign key that refers to other columns than the parents' key. Such a value can pass to another row by an ordinary update. */}}
+{{define "displaced holders"}}
+WITH {{template "written children" .}} {{if not .Parent.Rows.Key}}, {{template "unshared parents" .}}{{end}}
+SELECT {{.Parents.KeyOf "o"}}, 'parent', NULL::json
+FROM (SELECT * FROM ({{template "ours" .Parent.Landing}} OFFSET 0) o WHERE NOT tine_deleted) o,
+    LATERAL (SELECT {{range $i, $c := .Parent.Columns}}{{if $i}}, {{end}}o.{{.Field}} AS k{{$i}}{{end}}) wanted, LATERAL ({{template "holder" .TheirHolder}}) other
+WHERE CASE WHEN {{template "is another holder" .OurHolder}} THEN {{template "has written children" .}} END
+{{end}}
+
+{{define "children of other holders"}}{{$p := .Parents}}
+{{if not .Parent.Rows.Key}}WITH {{template "unshared parents" .}}{{end}}
+SELECT unnest(tine_keys), 'child', NULL::json FROM (
+    SELECT array_agg(tine_key) AS tine_keys, {{numbered "k" (len .Operators)}}
+    FROM ({{template "touched" .Child}}) child WHERE weight > 0 GROUP BY {{numbered "k" (len .Operators)}} OFFSET 0) wanted,
+    LATERAL ({{template "holder" .TheirHolder}}) o, LATERAL ({{template "holder" .OurHolder}}) other
+WHERE CASE WHEN {{template "is another holder" .TheirHolder}} THEN true
+    {{- with .Parent.Landing}} AND {{$p.KeyOf "other"}} || {{digest $.Parent.Columns "other"}} NOT IN (
+        SELECT {{$p.KeyOf "o"}} || {{digest $.Parent.Columns "o"}} FROM ({{template "ours" .}}) o WHERE NOT tine_deleted){{end}} END
+{{end}}
+
+{{/* The other values of the parents without a key that only one side has. */}}
+{{define "unshared parents"}}
+unshared AS MATERIALIZED (
+    SELECT rest, sum(weight) > 0 AS ours FROM (
+        SELECT {{digest .Parent.Columns "d"}}, {{digest .Unreferenced "d"}}, tine_weight FROM ({{template "parents" .OurHolder}}) d
+        UNION ALL SELECT {{digest .Parent.Columns "d"}}, {{digest .Unreferenced "d"}}, -tine_weight FROM ({{template "parents" .TheirHolder}}) d
+    ) sides (referenced, rest, weight) GROUP BY referenced, rest HAVING sum(weight) <> 0)
+{{- end}}
+
+{{/* From here on the argument is a holderQuery. One side's parents, by the target's fields. */}}
+{{define "parents"}}{{$p := .Parents}}
+{{- if not .Ours}}{{template "rows" .Parent.Rows}}{{else}}
+SELECT tine_weight {{range $p.Shared}}, {{$p.Copied .}} AS {{.Field}}{{end}} {{range $p.Added}}, NULL::{{.Stored}} AS {{.Field}}{{end}}
+FROM ({{template "rows" $p.Source}}) r
+{{- end}}{{end}}
+
+{{/* The one that has the values of row wanted. */}}
+{{define "holder"}}
+SELECT * FROM (
+    SELECT *, {{if .Parent.Rows.Key}}1{{else}}sum(tine_weight) OVER (PARTITION BY {{digest .Parents.Shared "d"}}){{end}} AS tine_net
+    FROM ({{template "parents" .}}) d WHERE {{template "in scope" .Parent}}
+    {{- range $i, $c := .Parent.Columns}} AND d.{{.Field}} {{index $.Equalities $i}} wanted.k{{$i}}{{end}}) d
+WHERE tine_net > 0 LIMIT 1
+{{- end}}
+
+{{/* Whether that side's parent o is another row than the other side's. With the same values under a new key it is the same, unless both keys have kept their rows.
+     Without a key it is taken for an update, unless the other values of either row have gone with another referenced value. */}}
+{{define "is another holder"}}{{$p := .Parents}}
+{{- if not $p.Theirs.Key}}
+CASE WHEN {{digest .Unreferenced "o"}} <> {{digest .Unreferenced "other"}} THEN
+    {{digest .Unreferenced "other"}} IN (SELECT rest FROM unshared WHERE ours = {{.Ours}}) OR {{digest .Unreferenced "o"}} IN (SELECT rest FROM unshared WHERE ours <> {{.Ours}}) END
+{{- else}}
+CASE WHEN {{same $p.Theirs.Table "o" $p.Theirs.Table "other"}} THEN CASE WHEN {{digest $p.Rest "o"}} <> {{digest $p.Rest "other"}} THEN {{template "holder's marks" .}} > 0 END
+ELSE {{digest $p.Rest "o"}} <> {{digest $p.Rest "other"}} OR {{template "holder's marks" .}} = 0
+    AND EXISTS (SELECT FROM (SELECT other.*) o, LATERAL ({{template "row by key" .Rows.KeyedAs $p.Theirs.Table}}) stayed) END
+{{- end}}{{end}}
+
+{{define "holder's marks"}}
+{{- if .Ours}}{{if .Parent.Landing.Marks}}o.tine_marks{{else}}0{{end}}
+{{- else}}({{template "marks" .Parents.TheirMarks}} {{if .Withheld}}| {{template "marks" .WithheldMarks}}{{end}}){{end}}
+{{- end}}
