@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -231,6 +232,29 @@ func TestARebaseOutlivesItsCoordinator(t *testing.T) {
 		require.True(t, b.rebase(request).Landed)
 		require.Equal(t, everywhere("own", "v", "main", "v", "after", "v"), b.read())
 	}
+}
+
+// The caller hangs up once the branch has landed in its heir. That merge is no outcome of the rebase, which a repeat must make.
+func TestARebaseThatIsCutOffAfterItsMergeIsMadeByItsRepeat(t *testing.T) {
+	main := newSite(t)
+	main.put(place{branch.Files, "old"}, "v")
+	b, dir := main.fork(), t.TempDir()
+	shared.Tine(t, "checkout", b.Name, dir, "--path", b.area) // whose commit gives the rebase more to write after its merge
+	require.NoError(t, os.Chmod(dir+"/old", 0o700))
+	shared.Tine(t, "sync", dir)
+	main.put(place{branch.Rows, "news"}, "v")
+	request := api.RebaseRequest{Branch: b.Name, RequestID: b.Name}
+	reached, release := shared.Stall(t, "rebase.landed")
+	ctx, hangUp := context.WithCancel(t.Context())
+	var rebasing sync.WaitGroup
+	rebasing.Go(func() { _, _ = shared.Client.Rebase(ctx, request) })
+	require.Eventually(t, reached, time.Minute, time.Millisecond)
+	hangUp()
+	rebasing.Wait()
+	want := main.read() // by when the node has noticed
+	release()
+	require.True(t, b.rebase(request).Landed)
+	require.Equal(t, want, b.read())
 }
 
 // The server ends the transaction that holds the branch's writers, and one of them commits after the cut.

@@ -90,10 +90,12 @@ func (m *Mover) decide(ctx context.Context, heir manifest.Branch, deciding bool,
 		return err
 	case deciding:
 		return m.resolve(ctx, heir)
+	case err == nil:
+		return m.abandon(ctx, heir, record)
 	case errors.Is(err, branch.ErrDiscarded): // the next attempt finds out whether that was the heir
 		err = errInterrupted
 	}
-	return cmp.Or(m.abandon(ctx, heir, record), err)
+	return cmp.Or(m.abandon(ctx, heir, nil), err) // the merge may have landed, but only in the heir
 }
 
 // merge lands the branch in its heir.
@@ -112,6 +114,7 @@ func (m *Mover) merge(ctx context.Context, heir manifest.Branch, options merge.R
 		} else if err != nil {
 			return err
 		}
+		fault.Point("rebase.landed")
 		view, err := m.Manifest.View(ctx, heir.ID)
 		if err != nil {
 			return err
