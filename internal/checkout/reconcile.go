@@ -60,7 +60,8 @@ func (c *Checkout) giveWay(doubted []string, found paths) (rest []string) {
 		was, theirs, ours := c.remote.at(path), found.at(path), c.Local[path]
 		_, differs := found[path]
 		edited := ours.Content != was.Content || slices.ContainsFunc(c.unshown[path], func(sent content) bool { return sent != was.Content })
-		if !differs || edited || theirs.Content == was.Content || !was.Content.exists() || !ours.differs(was) && !c.earlier.overtaken(path, was, theirs) {
+		touched := ours.differs(was) || c.unshown[path] != nil || c.earlier.overtaken(path, was, theirs)
+		if !differs || edited || theirs.Content == was.Content || !was.Content.exists() || !touched {
 			rest = append(rest, path)
 		} else {
 			c.remote[path].pair(ours.Stamp)
