@@ -109,7 +109,7 @@ func (s *State) forkedAt(old *node) map[branch.ID]uint64 {
 	for handle, marker := range n.Moved.Forked {
 		note(handle, marker)
 	}
-	if len(forked) == 0 {
+	if len(forked) == 0 || s.replaying {
 		return nil
 	}
 	return forked

@@ -64,6 +64,7 @@ func (w *web) cutOf(name string) *branch.Cut {
 }
 
 func (w *web) do(c Command) Outcome {
+	c.Format = format
 	outcome := w.state.Apply(w.records, &c)
 	require.Nil(w.t, outcome.Err)
 	return outcome

@@ -136,7 +136,7 @@ func (s *State) forget(w consensus.Writer, ids []branch.ID) {
 			s.tokens.forgetUnder(w, n.Handle())
 			s.forgetLog(w, n)
 		}
-		s.saveWriters(w, s.writers.Remove(id))
+		s.saveWriters(w, s.writers.Remove(id, !s.replaying))
 		delete(s.borrowers, id)
 	}
 	s.forgetMainsReceipts(w)

@@ -140,7 +140,7 @@ func (s *State) noteHealth(w consensus.Writer, news *HostHealth) {
 
 func (s *State) moveHost(w consensus.Writer, m *MoveHost) Outcome {
 	h, ok := s.hosts.Get(m.ID)
-	if ok && (m.To == Leaving || m.To == Lost) { // also if it is on its way out, as 0.6.0 let it be
+	if ok && !s.replaying && (m.To == Leaving || m.To == Lost) { // also if it is on its way out, as 0.6.0 let it be
 		if err := s.checkDatabases(h, m.Discard); err != nil {
 			return Outcome{Err: err}
 		}
@@ -183,7 +183,7 @@ func (s *State) moveHost(w consensus.Writer, m *MoveHost) Outcome {
 func (s *State) dependingOn(id branch.HostID) (live []*node) {
 	needs := s.needs(id)
 	for _, n := range s.branches.Values() {
-		if n.Phase == Live && n.Database == nil && (needs(n) || n.holder == n && slices.ContainsFunc(n.databases, needs)) {
+		if n.Phase == Live && n.Database == nil && (needs(n) || !s.replaying && n.holder == n && slices.ContainsFunc(n.databases, needs)) {
 			live = append(live, n)
 		}
 	}

@@ -36,7 +36,7 @@ func (s *State) tookWhatMainLacks(layers []*branch.Cut) bool {
 			}
 			// That both have declined some of the same writes does not mean that they lack the same, unless one has it from the other.
 			main, alike := mains[len(mains)-1], s.receipts.standing(layers[len(layers)-1:], of).Declined
-			if main.Decliner == took.Target || took.Decliner == branch.Main {
+			if s.replaying || main.Decliner == took.Target || took.Decliner == branch.Main {
 				alike = took.Declined
 			}
 			if main.Declined.Union(main.stillGivenBack()).Shared(took.pasts().Any).Without(alike) != nil {

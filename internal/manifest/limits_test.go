@@ -85,7 +85,7 @@ func TestLimitsHoldInRandomHistories(t *testing.T) {
 				require.LessOrEqual(t, b.Expires-b.Created, limits.TTL.Milliseconds())
 			}
 		}
-		s.state.Apply(s.records, &Command{Discard: []string{"root"}})
+		s.state.Apply(s.records, &Command{Format: format, Discard: []string{"root"}})
 		require.Equal(t, []string{"main"}, s.liveNames())
 		require.Empty(t, s.state.tokens.spent)
 		require.Empty(t, s.state.tokens.tethered)

@@ -148,6 +148,7 @@ func (m *Manifest) Sync(ctx context.Context) error {
 // Do commits a command and applies it here. The error is the outcome's own, or
 // ErrUnavailable if the outcome is unknown.
 func (m *Manifest) Do(ctx context.Context, command Command) (Outcome, error) {
+	command.Format = format
 	command.Meant, _ = ctx.Value(meantKey{}).(Meant)
 	data := codec.Marshal(BearerOf(ctx).sign(command))
 	var outcome Outcome

@@ -175,7 +175,7 @@ func (s *State) intend(w consensus.Writer, m *Merge, request *Request) Outcome {
 		return Outcome{Err: branch.ErrDetaching}
 	case m.Reverts != 0 && s.Kept(m.Reverts) == nil:
 		return Outcome{Err: NotKept(m.Reverts)}
-	case m.Since != nil && !s.Keeps(m.Since):
+	case m.Since != nil && (s.cuts[m.Since.Rows.Marker] == nil || !s.replaying && !s.Keeps(m.Since)):
 		return Outcome{Err: branch.ErrDiscarded.Withf("%q has been discarded", m.SinceName)}
 	case source == target && m.Reverts == 0:
 		return Outcome{Err: branch.ErrInvalid.Withf("%q is on both sides; name another branch", source.Name)}
@@ -276,6 +276,9 @@ func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
 		r.Target, r.At, r.Recorded = m.Target, d.ClosedAt, r.Recorded && d.Recorded
 		if !d.Sure {
 			r.Sure, r.Doubted, r.Plain = false, nil, false
+		}
+		if s.replaying {
+			r.kinship, r.Decliner, r.GivenBack = kinship{}, 0, nil
 		}
 		s.addReceipt(w, r, d.Before != nil)
 	}

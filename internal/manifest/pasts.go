@@ -31,8 +31,10 @@ func (s *State) involved(plan *branch.Merge) branch.Knowledge {
 	for _, cut := range source {
 		all.Learn(cut)
 	}
-	for _, cut := range s.givenBack(source, now(plan.Target).Cuts()) {
-		all.Learn(cut)
+	if !s.replaying {
+		for _, cut := range s.givenBack(source, now(plan.Target).Cuts()) {
+			all.Learn(cut)
+		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(all)) {
 		// Before format 6, what a merge's Since left out got no receipt.

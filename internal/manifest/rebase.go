@@ -18,8 +18,6 @@ type Rebase struct {
 	Actor       string            `cbor:"5,keyasint,omitempty"`
 	Labels      map[string]string `cbor:"6,keyasint,omitempty"`
 	DropLeftOut bool              `cbor:"7,keyasint,omitempty"`
-	// Patient says that it waits for a revert which main may show already. The log may still hold those of earlier releases, which did not.
-	Patient bool `cbor:"10,keyasint,omitempty"`
 
 	Merged  *Merge `cbor:"8,keyasint,omitempty"` // once that has landed
 	Stopped bool   `cbor:"9,keyasint,omitempty"` // no merge into the heir can land any more
@@ -54,7 +52,7 @@ func (s *State) beginRebase(w consensus.Writer, f *Fork) Outcome {
 		return Outcome{Err: branch.CheckWhole(old.Name, old.Losses)}
 	case len(s.queue(old.ID)) > 0:
 		return Outcome{Err: branch.ErrBusy.Withf("a merge into %q is under way; try again", old.Name)}
-	case r.Patient && slices.ContainsFunc(s.queue(branch.Main), func(m *Merge) bool { return m.Reverts != 0 && m.Verdict == Committed }):
+	case !s.replaying && slices.ContainsFunc(s.queue(branch.Main), func(m *Merge) bool { return m.Reverts != 0 && m.Verdict == Committed }):
 		return Outcome{Err: branch.ErrBusy.Withf("a revert on main has yet to say whose work it took back; try again")}
 	case !r.DropLeftOut && s.leftOut(old.ID, false):
 		return Outcome{Err: branch.ErrInvalid.Withf("%[1]q may hold changes that a merge into main left out, or that main has reverted, and a rebase would drop them; "+

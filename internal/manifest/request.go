@@ -21,8 +21,8 @@ const OutcomeLifetime = time.Hour
 // Request identifies one control call across its retries.
 type Request struct {
 	ID      [16]byte `cbor:"1,keyasint"`
-	Digest  [8]byte  `cbor:"2,keyasint"` // of the call, to catch an id used for two
-	AsGiven [8]byte  `cbor:"3,keyasint"` // the same with its lists in their own order, which is what 0.6.0 stored
+	Digest  [8]byte  `cbor:"2,keyasint"`          // of the call, to catch an id used for two
+	AsGiven [8]byte  `cbor:"3,keyasint,omitzero"` // the same with its lists in their own order, which is what 0.6.0 stored
 }
 
 // NewRequest identifies call by the client's id, or by a random one if that is empty.

@@ -43,6 +43,10 @@ type State struct {
 	borrowers map[branch.ID]*node
 
 	onDiscard func(branch.ID) // may be nil
+
+	// replaying is set while a command from before format 7 is applied. Its outcome may have been acknowledged, and other copies may have
+	// applied it before the upgrade, so it must write just what it did then. See journal/logs-of-earlier-releases.md.
+	replaying bool
 }
 
 // root is the record that holds the manifest's counters.
@@ -91,6 +95,7 @@ type Command struct {
 	Request *Request `cbor:"1,keyasint,omitempty"`
 	Bearer  *Bearer  `cbor:"30,keyasint,omitempty"` // nil for the admin, and for the cluster itself
 	Meant   Meant    `cbor:"131,keyasint,omitempty"`
+	Format  int      `cbor:"132,keyasint,omitempty"` // of its proposer, by whose rules it is applied; zero before 7
 
 	Found   *Found          `cbor:"2,keyasint,omitempty"`
 	Tick    *Tick           `cbor:"3,keyasint,omitempty"`
@@ -159,7 +164,9 @@ func (s *State) Apply(w consensus.Writer, c *Command) Outcome {
 	if outcome, ok := recall(w, c.Request); ok {
 		return outcome
 	}
+	s.replaying = c.Format == 0
 	outcome := s.run(w, c)
+	s.replaying = false
 	if c.Intend == nil && outcome.Merge == nil && (outcome.Err == nil || !outcome.Err.Is(branch.ErrBusy)) {
 		s.remember(w, c.Request, outcome)
 	}

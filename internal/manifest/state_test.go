@@ -52,6 +52,7 @@ func TestScripts(t *testing.T) {
 
 func (s *script) apply(c Command) Outcome {
 	var decoded Command
+	c.Format = format
 	require.NoError(s.t, codec.Unmarshal(codec.Marshal(c), &decoded))
 	outcome := s.state.Apply(s.records, &decoded)
 	before := append(s.show(), s.hosts())

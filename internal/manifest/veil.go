@@ -189,9 +189,12 @@ func (s *State) lastTaken(n *node, base branch.ID) uint64 {
 
 // diffsFormerAncestor reports whether a merge only compares its source with what TakenSinceMove or TakenBeforeRebase returns.
 func (s *State) diffsFormerAncestor(m *Merge) bool {
-	if m.Against == nil || s.node(m.Target) == nil {
+	if m.Against == nil || !s.replaying && s.node(m.Target) == nil {
 		return false
 	}
-	taken := cmp.Or(s.TakenSinceMove(m.Cut.Branch, s.node(m.Target).Handle()), s.TakenBeforeRebase(m.Cut.Branch, m.Target))
-	return taken != nil && s.Keeps(taken) && taken.Rows.Marker == m.Against.Rows.Marker
+	taken := s.TakenBeforeRebase(m.Cut.Branch, m.Target)
+	if !s.replaying {
+		taken = cmp.Or(s.TakenSinceMove(m.Cut.Branch, s.node(m.Target).Handle()), taken)
+	}
+	return taken != nil && (s.replaying || s.Keeps(taken)) && taken.Rows.Marker == m.Against.Rows.Marker
 }

@@ -173,7 +173,7 @@ func (w *world) discard(f *fork) {
 	f.discarded = true
 	for f.discarded && !w.inherits(func(at *instant) bool { return at.of == f }) {
 		w.branches = slices.DeleteFunc(w.branches, func(other *fork) bool { return other == f })
-		w.writers.Remove(f.id)
+		w.writers.Remove(f.id, true)
 		f = f.now.parent.of
 	}
 }

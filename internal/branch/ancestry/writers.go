@@ -92,7 +92,8 @@ func (w Writers) Forgot(target branch.ID) (changed []branch.ID) {
 }
 
 // Remove notes that no version of a branch's can be read any more, and so none of its descendants'.
-func (w Writers) Remove(id branch.ID) (changed []branch.ID) {
+// Without keepSpent, it prunes every writer that this leaves spent.
+func (w Writers) Remove(id branch.ID, keepSpent bool) (changed []branch.ID) {
 	if w.all[id] == nil && w.sources[id] == nil {
 		return nil
 	}
@@ -108,7 +109,7 @@ func (w Writers) Remove(id branch.ID) (changed []branch.ID) {
 	for _, each := range changed {
 		switch writer := w.all[each]; {
 		case writer == nil || !writer.isSpent():
-		case len(writer.Takers) == 0 || writer.Takers[0].Branch == branch.Main:
+		case !keepSpent || len(writer.Takers) == 0 || writer.Takers[0].Branch == branch.Main:
 			w.prune(writer)
 		default:
 			changed = append(changed, w.pruneOldest(writer.Takers[0].Branch)...)

@@ -51,7 +51,7 @@ func (m *Mover) Rebase(ctx context.Context, rebase manifest.Rebase, options merg
 
 // begin makes this node the coordinator of an attempt. After end, recovery ends the attempt, if this node has not.
 func (m *Mover) begin(rebase manifest.Rebase) (_ *manifest.Rebase, end func()) {
-	rebase.Coordinator, rebase.Attempt, rebase.Patient = string(m.Host.Name()), rand.Text(), true
+	rebase.Coordinator, rebase.Attempt = string(m.Host.Name()), rand.Text()
 	m.running.Store(rebase.Attempt, nil)
 	return &rebase, func() { m.running.Delete(rebase.Attempt) }
 }
