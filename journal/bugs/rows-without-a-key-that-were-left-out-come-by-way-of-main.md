@@ -6,8 +6,12 @@
 
 **Cause.** Main's entries have no origins, so receipts cannot hold any back.
 
-**Fix.** None yet. A conflict over the table was tried, wherever main had taken work that the target had left out. The case passed, but `TestRandomLedgers` found false conflicts: a receipt does not say whether that work had rows in the table. The merge that leaves it out would have to record that.
+**Fix.** A merge into main now stores whose entries it brought to each such table, in origins that row hosts copy and reclaim deletes as it does a keyed table's.
+Each row of a merge that brought work which the target has left out or given back is a conflict, and theirs keeps it out.
 
-**Test.** `B-excluded-rows-without-a-key-come-in-by-way-of-main`, which is open.
+A conflict over the whole table was tried first, wherever main had taken work that the target had left out. `TestRandomLedgers` found false conflicts: a receipt does not say whether that work had rows in the table.
+To drop those entries unasked would be wrong too. One merge can bring several branches' work, and reclaim cancels equal entries whoever wrote them.
 
-**Cost.** None.
+**Test.** `B-excluded-rows-without-a-key-come-in-by-way-of-main`, the same `-on-a-row-host`, and `TestEntriesThatWereLeftOutDoNotComeByWayOfMain`.
+
+**Cost.** One more side table for each table without a key. A merge into main stores a row there for each transaction of the source's that wrote the table. Merges of earlier releases stored none, so their rows still come.

@@ -157,3 +157,41 @@ func (b *ledgerBranch) revert(t *testing.T, id uint64, before, brought ledgerWri
 func (b *ledgerBranch) wroteApartFrom(other *ledgerBranch) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(b.writes)), func(w *ledgerWrite) bool { return !other.writes[w] })
 }
+
+func TestEntriesThatWereLeftOutDoNotComeByWayOfMain(t *testing.T) {
+	for _, how := range []string{"excluded", "given back"} {
+		for _, route := range []string{"main", "a later fork", "a fork that took main"} {
+			t.Run(how+"/"+route, func(t *testing.T) {
+				prepare(t, `CREATE TABLE trail (n int); CREATE TABLE other (n int)`)
+				main, work, target, source := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+				change(t, work, `INSERT INTO trail VALUES (1)`)
+				request := api.MergeRequest{Branch: work.Name, Into: target.Name, KeepSeconds: new(600.0)}
+				if how == "excluded" {
+					request.Exclude = excluding("trail").Exclude
+				}
+				reply, err := shared.Client.Merge(t.Context(), request)
+				if err == nil && how == "given back" {
+					reply, err = shared.Client.Revert(t.Context(), api.RevertRequest{Merge: reply.ID})
+				}
+				require.NoError(t, err)
+				require.True(t, reply.Landed)
+				landsIn(t, work, main)
+				change(t, work, `INSERT INTO trail VALUES (2)`)
+				landsIn(t, work, main)
+				change(t, main, `INSERT INTO trail VALUES (3); INSERT INTO other VALUES (1)`)
+				switch route {
+				case "main":
+					source = main
+				case "a later fork":
+					source = shared.Fork(t, "main")
+				default:
+					landsIn(t, main, source)
+				}
+				reply = settle(t, source, target, "theirs")
+				require.True(t, reply.Landed, "%v", reply.Conflicts)
+				requireRows(t, target, `TABLE trail`, "(2) (3)")
+				requireRows(t, target, `TABLE other`, "(1)")
+			})
+		}
+	}
+}

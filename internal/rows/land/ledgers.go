@@ -142,6 +142,17 @@ func (l *landing) Smuggled() lineage.Writes {
 	return lineage.Writes(l.mainTook.Shared(l.withheld).Without(l.declined))
 }
 
+// Unwanted are those that main took in the same way, and that the target has left out or given back.
+func (l *landing) Unwanted() lineage.Writes { return lineage.Writes(l.mainTook.Shared(l.declined)) }
+
+// recordWriters stores whose entries a landing has brought to a ledger of main's. A receipt does not say which tables its writes are in.
+func (tx *transaction) recordWriters(ctx context.Context, l *landing) error {
+	if !tx.target.IsMainNow() || len(l.Theirs.Key) > 0 || l.changes == 0 || l.whole || l.Undo != nil {
+		return nil
+	}
+	return tx.exec(ctx, []string{render("record a ledger's writers", l)})
+}
+
 // outlastsCancellations reports whether the source's writes to a table that the target has dropped or rebuilt are more than main's copies of the target's own.
 // They can be so even if it wrote nothing on balance: main may have removed a row that it took from the target.
 func (tx *transaction) outlastsCancellations(ctx context.Context, ours *schema.Table, wrote bool) (bool, error) {

@@ -139,6 +139,10 @@ func (ck *checker) checkSides(ctx context.Context) error {
 		if l.Smuggled() != nil {
 			rules = append(rules, rule{query: render("arrives by way of main", l), detail: "the merge leaves this change out, and main's writes would bring it"})
 		}
+		if l.Unwanted() != nil && !l.Ours.Private {
+			rules = append(rules, rule{query: render("came with what is unwanted", l),
+				detail: "this change landed on main with work that the target has left out or given back, and main's writes would bring it"})
+		}
 		for _, r := range rules {
 			r.kind, r.landing = branch.BothChanged, l
 			earlier := len(l.overruled)

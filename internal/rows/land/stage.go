@@ -187,6 +187,9 @@ func (st *staging) land(ctx context.Context) error {
 		if err := st.markMain(ctx, l); err != nil {
 			return err
 		}
+		if err := st.recordWriters(ctx, l); err != nil {
+			return err
+		}
 	}
 	if err := st.recordPasts(ctx); err != nil {
 		return err

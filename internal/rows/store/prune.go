@@ -250,6 +250,11 @@ func (s *Store) pruneTable(ctx context.Context, p *pruning, due dueTables) error
 			}
 		}
 	}
+	if len(table.Key) == 0 && due.Origins {
+		for _, run := range batches(p.history) {
+			batch.Queue(render("prune a ledger's origins", &table), p.over(run)[:4]...)
+		}
+	}
 	for _, query := range batch.QueuedQueries {
 		if _, err := s.reclaim.Exec(ctx, query.SQL, query.Arguments...); err != nil {
 			return err

@@ -196,11 +196,7 @@ func (t *turn) fill(ctx context.Context, from *source, table *table, guard strin
 
 // pourSides replaces a table's history and origins.
 func (t *turn) pourSides(ctx context.Context, from *source, table *table) error {
-	sides := []string{fmt.Sprint("tine_rows.h", table.ID)}
-	if len(table.Key) > 0 {
-		sides = append(sides, fmt.Sprint("tine_rows.o", table.ID))
-	}
-	for _, side := range sides {
+	for _, side := range []string{fmt.Sprint("tine_rows.h", table.ID), fmt.Sprint("tine_rows.o", table.ID)} {
 		if err := t.replace(ctx, from, side, "COPY "+side+" TO STDOUT"); err != nil {
 			return err
 		}

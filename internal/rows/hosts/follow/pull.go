@@ -318,11 +318,11 @@ func (a *applier) fetchRows(ctx context.Context, batch *pgx.Batch, table *table)
 	}
 	if len(table.Key) > 0 {
 		batch.Queue(table.sql("fetch"), since, most).Query(a.carry(ctx, table, "apply", most))
-		batch.Queue(table.sql("fetch origins"), since).Query(a.carry(ctx, table, "add origins", math.MaxInt))
 	} else {
 		batch.Queue(table.sql("fetch ledger"), since, true, most).Query(a.carry(ctx, table, "add to ledger", most))
 		batch.Queue(table.sql("fetch ledger"), since, false, most).Query(a.carry(ctx, table, "remove from ledger", most))
 	}
+	batch.Queue(table.sql("fetch origins"), since).Query(a.carry(ctx, table, "add origins", math.MaxInt))
 }
 
 // carry returns what gives the rows of one of main's results to a statement on the host.

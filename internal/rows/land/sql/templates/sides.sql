@@ -53,7 +53,7 @@ SELECT 1, r.tine_to, NOT r.tine_absent {{template "found values" .}} FROM (
 {{/* Whether the landing brings row m of the history of a ledger. */}}
 {{define "is a new entry"}}{{.OnMain.Floor.Misses "m.tine_to"}} AND {{.Ours.Layers.Main.Sees "m.tine_to"}} AND NOT {{.Settled.Has "1" "m.tine_to"}}{{end}}
 
-{{/* Main's ledger has no origins, so it brings back what it took from the target. These entries cancel the
+{{/* Main's entries have no origins of their own, so it brings back what it took from the target. These entries cancel the
      target's first copies. Their origin is one that every branch has received, so they travel no further. */}}
 {{define "cancellations"}}
 SELECT 1, '2'::xid8, NOT v.tine_deleted {{range .Shared}}, {{.FromVersion "v"}}{{end}} FROM {{.Theirs.Versions}} v
@@ -130,6 +130,22 @@ SELECT key, '', NULL::json FROM ({{template "our entries" .}}
 SELECT key, '', NULL::json FROM ({{template "our entries" .}}
     UNION ALL SELECT {{.KeyOf "o"}}, false, CASE WHEN tine_deleted THEN -1 ELSE 1 END FROM ({{template "source's entries" .}} AND {{.Smuggled.HasOrigin "v"}}) o
 ) entries GROUP BY key HAVING sum(weight) FILTER (WHERE ours) * sum(weight) FILTER (WHERE NOT ours) > 0
+{{end}}
+
+{{/* Those at which it has entries of a merge into main that brought some which the target does not want. */}}
+{{define "came with what is unwanted"}}
+SELECT key, '', NULL::json FROM ({{template "our entries" .}}
+    UNION ALL SELECT {{.KeyOf "o"}}, false, CASE WHEN tine_deleted THEN -1 ELSE 1 END FROM ({{template "versions" .}}) o
+    WHERE tine_origin_branch = 1 AND tine_origin_from = ANY (ARRAY(
+        SELECT DISTINCT m.tine_xid FROM {{.Ours.Origins}} m
+        WHERE {{.Theirs.Layers.Main.Misses "m.tine_xid"}} AND {{.Unwanted.Has "m.tine_origin_branch" "m.tine_origin_from"}}))
+) entries GROUP BY key HAVING sum(weight) FILTER (WHERE ours) * sum(weight) FILTER (WHERE NOT ours) > 0
+{{end}}
+
+{{define "record a ledger's writers"}}
+INSERT INTO {{.Theirs.Origins}} (tine_origin_branch, tine_origin_from)
+SELECT DISTINCT coalesce(v.tine_origin_branch, v.tine_branch), coalesce(v.tine_origin_from, v.tine_from)
+{{template "unreceived versions" .}} AND v.tine_origin_branch IS DISTINCT FROM 1
 {{end}}
 
 {{/* What the merge that a revert undoes wrote, as history or as versions. */}}

@@ -84,6 +84,11 @@ BEGIN
                 PRIMARY KEY (%2$s, tine_xid, tine_after));
             CREATE INDEX o%1$s_xid ON tine_rows.o%1$s (tine_xid)
         $sql$, t.id, array_to_string(t.key, ', '), tine.each(tine.key_columns(t), '%1$s %3$s%4$s'));
+    ELSE -- A ledger's say whose entries each merge brought, but not which entry was whose.
+        EXECUTE format($sql$
+            CREATE TABLE tine_rows.o%1$s (tine_xid xid8 NOT NULL DEFAULT pg_current_xact_id(), tine_origin_branch int8 NOT NULL, tine_origin_from xid8 NOT NULL);
+            CREATE INDEX o%1$s_xid ON tine_rows.o%1$s (tine_xid)
+        $sql$, t.id);
     END IF;
 END $$;
 

@@ -77,6 +77,12 @@ DELETE FROM {{.Origins}} WHERE ctid = ANY (ARRAY(
     WHERE {{template "epoch" "earlier.tine_xid"}} = epoch AND NOT {{template "is revertible" "earlier.tine_xid"}}))
 {{end}}
 
+{{define "prune a ledger's origins"}}
+DELETE FROM {{.Origins}} WHERE ctid = ANY (ARRAY(
+    SELECT h.ctid FROM {{template "spans"}}, LATERAL (
+        SELECT ctid FROM {{.Origins}} WHERE tine_xid >= low AND tine_xid < high AND {{template "epoch" "tine_xid"}} = 0 OFFSET 0) h))
+{{end}}
+
 {{/* That of version v, which may be a record. See lineage.Records. */}}
 {{define "its branch"}}(v.tine_branch % (1::int8 << 61)){{end}}
 
