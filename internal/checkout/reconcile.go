@@ -36,12 +36,13 @@ func (c *Checkout) reconcile(ctx context.Context, doubted []string, overwrite bo
 		return c.reconcile(ctx, rest, overwrite)
 	}
 	var conflict Conflict
+	renamed := c.renamedOnlyHere(found)
 	for _, path := range slices.Sorted(maps.Keys(found)) {
 		was, theirs, ours := c.remote.at(path), found.at(path).Content, c.Local[path]
 		switch {
 		case path == "":
 			return fmt.Errorf("%s no longer has the directory %q that was checked out", c.Branch, c.Path)
-		case theirs == ours.Content, slices.Contains(c.unshown[path], theirs), c.earlier.sent(path, theirs):
+		case theirs == ours.Content && !renamed[path], slices.Contains(c.unshown[path], theirs), c.earlier.sent(path, theirs):
 		case theirs == was.Content && !c.earlier.undone(path, was.Content, theirs):
 		case !overwrite:
 			conflict = append(conflict, path)
@@ -52,6 +53,19 @@ func (c *Checkout) reconcile(ctx context.Context, doubted []string, overwrite bo
 	}
 	c.learn(found)
 	return nil
+}
+
+// renamedOnlyHere returns the old paths of the files that the directory has under a name which the branch lacks. To send one
+// would undo another client's removal or rename.
+func (c *Checkout) renamedOnlyHere(found paths) map[string]bool {
+	if len(found) == 0 {
+		return nil
+	}
+	renamed := map[string]bool{}
+	for path, from := range c.trace(false).origin {
+		renamed[from] = from != path && found[path] == nil
+	}
+	return renamed
 }
 
 // giveWay leaves to another client each path that it has changed, and that was at most touched here. It returns the other paths.

@@ -94,6 +94,11 @@ func TestACheckoutEndsAsAMountDoes(t *testing.T) {
 					snapshots = append(snapshots, shared.Snapshot(t, copied.Name))
 					continue
 				case 1:
+					run(copied, "tine sync work --state state; echo >work/brief") // whose commit nothing later would contradict
+					late = append(late, killedSync(t, dir, copied))
+					run(copied, "rm work/brief")
+					continue
+				case 5:
 					late = append(late, killedSync(t, dir, copied))
 					continue
 				case 2, 3:
