@@ -1,6 +1,7 @@
 package combine_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
@@ -24,6 +25,7 @@ func TestWorkThatChangesItsLayerStays(t *testing.T) {
 		{"only cleaned", draft, `git clean -qf`, `save draft`, "draft 30 new x y"},
 		{"reset, and then edited", draft + `git add -A`, `git reset -q --hard; put 30 other`, `save draft`, "draft other new x y M code"},
 		{"reset, and staged by the target", `put 1 draft`, `git reset -q --hard;` + other, `git add -A`, "draft other x y M code"},
+		{"reverted, and only uncommitted by the target", `put 1 draft; save draft`, `git revert --no-edit HEAD;` + other, `git reset -q HEAD~`, "1 other x y"},
 		{"built on", draft, `put 1 better; echo more >sub/new`, `save draft`, "better 30 new x y M code M sub/new"},
 		{"kept, and discarded by the target", `put 1 draft`, `echo z >sub/z; git add sub; git commit -qm z`, `git reset -q --hard;` + other, "1 other x y z"},
 		{"pulled, and renamed by the target", upstream, pull, `git merge -q up`, "up 30 renamed x y"},
@@ -84,6 +86,56 @@ func TestAPlainMergeDoesNotUndoWhatTheTargetHasCommitted(t *testing.T) {
 			target.sh(`save draft`)
 			require.Equal(t, 1, source.settle(api.MergeRequest{}, side))
 			require.Equal(t, want, target.sh(`git status -s | xargs`))
+		})
+	}
+}
+
+func TestNoKindOfWorkingTreeLosesWhatTheOtherSideHasCommitted(t *testing.T) {
+	const cleans, commits, edits = `git checkout -q -- code`, `git commit -qam draft`, `put 30 more`
+	for kind, setup := range map[string]string{
+		"its own":   `mv r w`,
+		"linked":    `git -C r worktree add -q ../w; echo gitdir: ../r/.git/worktrees/w >w/.git`,
+		"submodule": `mv r w; git init -q; git submodule -q add ./w w; git submodule -q absorbgitdirs; save outer`,
+		"split":     `mv r w; git -C w update-index --split-index`,
+	} {
+		for _, c := range []struct {
+			name, ours, theirs string
+			keeps              branch.Side // if there is a conflict
+		}{
+			{"the source cleans", cleans, commits, branch.Theirs},
+			{"the target cleans", commits, `put 1 1`, branch.Ours},
+			{"the source builds on it", edits, commits, ""},
+			{"the target builds on it", commits, edits, ""},
+		} {
+			t.Run(kind+"/"+c.name, func(t *testing.T) {
+				t.Parallel()
+				target := onMain(t).fork()
+				target.sh(`mkdir r; (cd r;` + repository + `);` + setup + `; put 1 draft w/code`)
+				source := target.fork()
+				source.sh(`cd w;` + c.ours)
+				target.sh(`cd w;` + c.theirs)
+				refusals := source.settle(api.MergeRequest{}, cmp.Or(c.keeps, branch.Theirs))
+				require.Equal(t, c.keeps != "" || kind == "split", refusals > 0)
+				require.Equal(t, "draft\n", target.sh(`sed -n 1p w/code`))
+			})
+		}
+	}
+}
+
+func TestASwitchOfBranchesRewindsNone(t *testing.T) {
+	for name, ours := range map[string]string{
+		"to the target's": `git checkout -q trunk; put 9 fix; save fix`,
+		"to a commit":     `git checkout -q --detach trunk~`,
+		"by a reset":      `git checkout -qB work trunk; put 9 fix; save fix`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			target := onMain(t).fork()
+			target.sh(repository + `git checkout -qb work; put 1 feature; save feature`)
+			source := target.fork()
+			source.sh(ours)
+			target.sh(`git checkout -q trunk; git merge -q work`)
+			source.refused("lacks some of its history")
 		})
 	}
 }

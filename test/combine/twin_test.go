@@ -31,8 +31,9 @@ var (
 		anyFile + `put $l e$n $f; save c$n`, anyFile + `put $l e$n $f; save c$n`, anyFile + `put $l e$n $f; save c$n`,
 		`seq $n 3 99 >n$n; save c$n`, anyFile + `git mv $f m$n; save c$n`, anyFile + `git rm -qf $f; echo $n >n$n; save c$n`,
 	}
-	cleaning = []string{`git add -A; git commit -q --allow-empty -m c$n`, `git add -A; git commit -q --allow-empty -m c$n`, `git reset -q --hard; git clean -qfd`, `git stash -qu; git stash clear`}
-	chores   = []string{
+	contested = []string{`git mv sub/x m$n; save c$n`, `git mv sub d$n; save c$n`, `git rm -qf sub/x; save c$n`}
+	cleaning  = []string{`git add -A; git commit -q --allow-empty -m c$n`, `git add -A; git commit -q --allow-empty -m c$n`, `git reset -q --hard; git clean -qfd`, `git stash -qu; git stash clear`}
+	chores    = []string{
 		`git pull -q --no-rebase --no-edit origin trunk || git merge --abort`, `git pull -q --no-rebase --no-edit origin trunk || git merge --abort`,
 		`git pull -q --no-rebase --no-edit origin trunk && git revert --no-edit origin/trunk || git reset -q --hard`,
 		`git gc -q`, `git checkout -qb b$n`,
@@ -116,7 +117,7 @@ func (h *twinHistory) choose(home *desk, reply api.MergeReply, land func([]api.C
 }
 
 func TestLandingsEndAsAPullOnADiskOrAreRefused(t *testing.T) {
-	for seed := range *twins {
+	for seed := range *twins * 3 / 2 { // in the last third, both sides take one file from its path
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			h, main := &twinHistory{Rand: rand.New(rand.NewPCG(seed, 1)), t: t}, pair{tine: onMain(t)}
 			rebases := seed%4 == 0
@@ -134,10 +135,15 @@ func TestLandingsEndAsAPullOnADiskOrAreRefused(t *testing.T) {
 			main.disk.sh(fmt.Sprintf("cp -a . %s/$0", fork.disk.root))
 			for range 2 {
 				upstream.sh(h.script(saved) + ` || git commit -q --allow-empty -m c$n`)
+				contest := seed >= *twins
 				for _, p := range []pair{main, fork} {
 					h.work(p, cleaning)
 					h.work(p, chores)
-					h.work(p, saved, chores, unsaved)
+					if contest {
+						h.work(p, contested)
+					} else {
+						h.work(p, saved, chores, unsaved)
+					}
 				}
 				home, guest := main, fork
 				if h.IntN(2) == 0 {

@@ -47,7 +47,7 @@ func (s Space) excluder(exclusion string) func(key string, isDir bool) bool {
 			return true
 		}
 		// Whoever leaves out **/logs or **/build means neither git's reflogs, nor its branch of that name.
-		if dir, inside := splitGit(name); s.id == index.Files && gitrepo.Managed(inside) && !strings.Contains(exclusion, ".git") {
+		if dir, inside := splitGit(name); s.id == index.Files && (gitrepo.Managed(inside) || isInner(inside)) && !strings.Contains(exclusion, ".git") {
 			name, isDir = dir, true
 		}
 		return glob != "" && underGlob(matchable(name, isDir, exclusion), glob)

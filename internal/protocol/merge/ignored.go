@@ -52,8 +52,8 @@ func (m *Merger) dropIgnored(ctx context.Context, plan *branch.Merge, space Spac
 			path, removed := tree.Path(record.Key), record.Entry == nil
 			dir := isDir(record.Entry) || removed && isDir(base.side.Get(index.Files, record.Key).Entry)
 			matches := ours.matches(ctx, path, dir) || removed && base.matches(ctx, path, dir)
-			o.ignored[record.Key] = matches && !ours.tracks(ctx, path) && !base.tracks(ctx, path)
 			o.tracked[record.Key] = removed && base.tracks(ctx, path)
+			o.ignored[record.Key] = matches && !ours.tracks(ctx, path) && !o.tracked[record.Key]
 		}
 	})
 	o.news = slices.DeleteFunc(o.news, func(record index.Record) bool { return o.ignored[record.Key] })
@@ -144,7 +144,7 @@ func (g *ignorer) scope(ctx context.Context, dir string) *ignoreScope {
 	g.err = cmp.Or(g.err, err)
 	if gitDir != "" {
 		*scope = ignoreScope{root: dir, index: g.index(ctx, gitDir)}
-		scope.patterns = scope.patterns.With(dir, g.read(ctx, gitDir+"/info/exclude", combine.MaxText))
+		scope.patterns = scope.patterns.With(dir, g.read(ctx, commonDir(gitDir)+"/info/exclude", combine.MaxText))
 	}
 	scope.patterns = scope.patterns.With(dir, g.read(ctx, filewire.Join(dir, ".gitignore"), combine.MaxText))
 	return scope

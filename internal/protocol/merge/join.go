@@ -52,6 +52,7 @@ type joiner struct {
 	unstored  map[*index.Entry][]byte // the contents of a base that joinShifted has made
 
 	repositories map[string]bool        // the git directories that have been joined or refused
+	layered      map[string]bool        // those whose working trees have been merged in layers
 	decided      map[string]branch.Side // the keys that choices for renames, or for the tree's shape, have settled
 	foreseen     map[string]branch.Side // the same, from an earlier pass
 	apart        []index.Record         // in a rebase; see gitApart
@@ -115,6 +116,7 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, offer offer, pasts *
 func (j *joiner) join(ctx context.Context, o *outcome) (map[string]misfit, error) {
 	j.landing, j.conflicts, j.joined = map[string]index.Record{}, map[string]branch.Conflict{}, nil
 	j.made, j.size, j.repositories, j.decided = map[string][]byte{}, 0, map[string]bool{}, map[string]branch.Side{}
+	j.layered = map[string]bool{}
 	for _, k := range j.keys {
 		k.absorbed, k.overruled = false, false
 	}
@@ -143,8 +145,14 @@ func (j *joiner) join(ctx context.Context, o *outcome) (map[string]misfit, error
 		if err := j.joinRepositories(ctx); err != nil {
 			return nil, err
 		}
+		if err := j.checkUndone(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if err := j.checkSparse(ctx); err != nil {
+		return nil, err
+	}
+	if err := j.withholdDanglingLinks(ctx); err != nil {
 		return nil, err
 	}
 	if err := j.traceRenames(ctx); err != nil {

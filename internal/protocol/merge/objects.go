@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
 )
@@ -55,6 +56,50 @@ func (j *joiner) spareTouchedObjects() {
 			delete(j.conflicts, key)
 		}
 	}
+}
+
+// partFromClones makes a file of their own of the names that a landing object has outside the repository, as in a local clone.
+// A join decides by itself which objects land.
+func (r repository) partFromClones(key string) {
+	entry := r.landing[key].Entry
+	if entry == nil || entry.Links == nil {
+		return
+	}
+	apart := *entry
+	outside := slices.DeleteFunc(slices.Clone(entry.Links), func(link string) bool { return strings.HasPrefix(link, r.dir+"/") })
+	apart.Inode, apart.Links = filewire.NewInode(), outside
+	if len(outside) == 1 {
+		apart.Links = nil
+	}
+	for _, link := range outside {
+		if record := r.landing[tree.Key(link)]; record.Entry != nil {
+			record.Entry = &apart
+			r.landing[record.Key] = record
+		}
+	}
+}
+
+// withholdDanglingLinks keeps out each .git file whose git directory stays out. Git would fail in every working tree around it.
+func (j *joiner) withholdDanglingLinks(ctx context.Context) error {
+	for _, record := range j.news {
+		root, name := filewire.Split(tree.Path(record.Key))
+		if name != ".git" || !isRegular(j.landing[record.Key].Entry) {
+			continue
+		}
+		err := j.Index.ReadCut(ctx, j.plan.Source, j.plan.Layers[0], func(ours index.Reader) error {
+			dir, err := j.space.gitDirOf(ctx, ours, root)
+			if head := tree.Key(dir + "/HEAD"); dir == "" || ours.Get(index.Files, head).Entry == nil || j.merged(head) != nil {
+				return err
+			}
+			j.keep(record.Key)
+			j.repository(tree.Path(record.Key), nil).withhold() // which the source may have moved there
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // guardObjects keeps whole each repository that the merge writes to and has not joined.

@@ -21,7 +21,8 @@ type patcher struct {
 // patch returns the unified diff of one key. Directories have none, and nor have git's own files, which git apply would refuse.
 func (p *patcher) patch(ctx context.Context, key string, before, after *index.Entry) (_ string, err error) {
 	name := p.space.name(key)
-	if dir, _ := splitGit(name + "/"); dir != "" && p.space.id == index.Files {
+	gitDir, _ := splitGit(name + "/")
+	if gitDir != "" && p.space.id == index.Files {
 		return "", nil
 	}
 	if same, err := p.space.same(ctx, before, after); same || err != nil {
@@ -31,6 +32,8 @@ func (p *patcher) patch(ctx context.Context, key string, before, after *index.En
 	for i, entry := range []*index.Entry{before, after} {
 		switch {
 		case entry == nil:
+		case !fs.ValidPath(name) || name == "." || gitDir != "":
+			sides[i].Omitted = "has a name that no patch can hold"
 		case entry.Mode.Type() == fs.ModeSymlink:
 			sides[i] = combine.File{Mode: 0o120000, Contents: []byte(entry.Target)}
 		case !entry.Mode.IsRegular():

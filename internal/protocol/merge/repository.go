@@ -32,19 +32,26 @@ func splitGit(name string) (dir, inside string) {
 // isGitIndex reports whether a path is the index of a repository, of a submodule or of a linked working tree.
 func isGitIndex(name string) bool {
 	_, inside := splitGit(name)
-	return inside == "index" || path.Base(inside) == "index" && (strings.HasPrefix(inside, "modules/") || strings.HasPrefix(inside, "worktrees/"))
+	return inside == "index" || path.Base(inside) == "index" && isInner(inside)
+}
+
+// isInner reports whether a path in a git directory is a submodule's, or a linked working tree's.
+func isInner(inside string) bool {
+	return strings.HasPrefix(inside, "modules/") || strings.HasPrefix(inside, "worktrees/")
 }
 
 // repository is one git directory that the source has written in.
 type repository struct {
 	*joiner
 	dir     string
+	root    string   // of its working tree
 	written []string // the keys of those files that gitrepo decides
 	now     time.Time
 }
 
 func (j *joiner) repository(dir string, written []string) repository {
-	return repository{j, dir, written, time.Now()}
+	root, _ := filewire.Split(dir)
+	return repository{j, dir, root, written, time.Now()}
 }
 
 // gitDirs returns those that the merge may have to join, each with the keys among news that gitrepo decides.
@@ -88,6 +95,7 @@ func (j *joiner) joinRepositories(ctx context.Context) error {
 type verdict struct {
 	gitrepo.Result
 	refusal error
+	layered bool // its working tree has had a say
 	byFile  bool // a side has made or removed the repository, or there is no reason to join it
 }
 
@@ -105,7 +113,7 @@ func (r repository) mergeFrom(ctx context.Context, base, ours index.Reader) (v v
 	// Git may have moved the target's work down to where the rule of files does not see it.
 	staged := r.plan.Undo == nil && !sameContents(base.Get(index.Files, r.key("index")).Entry, r.theirs(r.key("index")))
 	if joins || staged {
-		request.Worktree = r.worktree(ctx, base, ours, &failure)
+		request.Worktree, v.layered = r.worktree(ctx, base, ours, &failure), true
 	}
 	if !joins || r.written == nil {
 		found, unreadable := gitrepo.Judge(request)
@@ -218,7 +226,8 @@ func (r repository) join(ctx context.Context, ours index.Reader) error {
 	}
 	result, refusal := v.Result, v.refusal
 	if refusal == nil {
-		r.followFates(result.Files, ours)
+		r.followFates(result.Files, ours, r.plan.Options.Combine)
+		r.layered[r.dir] = v.layered
 	}
 	pulls := r.plan.Options.Combine && r.written != nil
 	needed := !result.Plain || pulls && (r.contested() || result.Diverged || result.Unfinished && !r.plan.Rebasing)
@@ -235,6 +244,7 @@ func (r repository) join(ctx context.Context, ours index.Reader) error {
 	}
 	r.repositories[r.dir] = true
 	for _, key := range r.written {
+		r.partFromClones(key)
 		delete(r.landing, key)
 		delete(r.conflicts, key)
 	}
@@ -251,12 +261,6 @@ func (r repository) join(ctx context.Context, ours index.Reader) error {
 }
 
 func (r repository) key(inside string) string { return tree.Key(r.dir + "/" + inside) }
-
-// root returns the path of the working tree.
-func (r repository) root() string {
-	root, _ := filewire.Split(r.dir)
-	return root
-}
 
 // explain tells each conflict over one of the repository's files why it was not joined.
 func (r repository) explain(refusal error) {
@@ -278,8 +282,9 @@ func (r repository) others() []string {
 func (r repository) checkRest() error {
 	for _, key := range r.others() {
 		_, inside := splitGit(tree.Path(key))
-		if (strings.HasPrefix(inside, "worktrees/") && !r.plan.Rebasing || inside == "shallow") && r.landing[key].Entry != nil {
-			return errors.New("the source has changed a linked working tree, or the depth of a shallow history")
+		written, excuses := r.landing[key].Entry != nil, inside == "shallow" || inside == "objects/info/alternates" // the lack of objects
+		if written && inside == "shallow" || !r.plan.Rebasing && (written && strings.HasPrefix(inside, "worktrees/") || excuses && r.theirs(key) != nil) {
+			return errors.New("the source has changed a linked working tree, the depth of a shallow history, or where objects are borrowed from")
 		}
 	}
 	return nil

@@ -19,9 +19,6 @@ import (
 )
 
 // What git has committed and staged has a say in the files that it tracks. Package gitrepo has that rule.
-// Without Combine it can only make a conflict.
-
-const undoesCommitted = "one side has committed or staged what the other has undone in the file; merge with combine"
 
 // worktree returns the three sides of the repository's working tree.
 func (r repository) worktree(ctx context.Context, base, ours index.Reader, failure *error) *gitrepo.Worktree {
@@ -39,10 +36,10 @@ func (r repository) worktree(ctx context.Context, base, ours index.Reader, failu
 	return w
 }
 
-func (r repository) fileKey(name string) string { return tree.Key(filewire.Join(r.root(), name)) }
+func (r repository) fileKey(name string) string { return tree.Key(filewire.Join(r.root, name)) }
 
 func (r repository) inWorktree(key string) (name string, inside bool) {
-	return strings.CutPrefix(tree.Path(key), strings.TrimSuffix(r.dir, ".git"))
+	return strings.CutPrefix(tree.Path(key), strings.TrimPrefix(r.root+"/", "/"))
 }
 
 // gitFile notes the store's failures apart, since they say nothing of the repository.
@@ -71,8 +68,8 @@ func (r repository) isGuarded(name string) (guarded bool) {
 	return guarded
 }
 
-// followFates overrules what has been made of some files.
-func (r repository) followFates(fates map[string]gitrepo.Fate, source index.Reader) {
+// followFates overrules what has been made of some files. Unless it joins, it only makes conflicts and carries out the choices for them.
+func (r repository) followFates(fates map[string]gitrepo.Fate, source index.Reader, joins bool) {
 	for _, name := range slices.Sorted(maps.Keys(fates)) {
 		fate, key := fates[name], r.fileKey(name)
 		if !fs.ValidPath(name) || strings.Contains(name, "\x00") || r.isGits(key) || r.excludes(key, nil) {
@@ -84,7 +81,7 @@ func (r repository) followFates(fates map[string]gitrepo.Fate, source index.Read
 		if linked := ours.Entry != nil && ours.Entry.Links != nil || theirs != nil && theirs.Links != nil; linked && r.sideAt(key) == "" {
 			fate.Refusal = errAttributes.Error()
 		}
-		if !r.plan.Options.Combine && r.sideAt(key) == "" {
+		if !joins && r.sideAt(key) == "" {
 			fate.Refusal = undoesCommitted
 		}
 		delete(r.conflicts, key)

@@ -102,6 +102,14 @@ func (s Space) gitDirOf(ctx context.Context, side index.Reader, root string) (st
 	return "", nil
 }
 
+// commonDir returns the git directory that has another's refs and objects: itself, unless it is a linked working tree's.
+func commonDir(gitDir string) string {
+	if list := path.Dir(gitDir); path.Base(list) == "worktrees" {
+		return path.Dir(list)
+	}
+	return gitDir
+}
+
 func (t *timekeeper) readIndexes(ctx context.Context, w *worktree) error {
 	key := w.indexKey()
 	read := func(file *index.Entry, side index.Reader) (x gitIndex, err error) {

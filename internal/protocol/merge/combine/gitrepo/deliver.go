@@ -69,13 +69,13 @@ func (o *objects) deliver(result *Result) error {
 		if o.coming != nil && o.coming(pack) {
 			continue
 		}
-		err := errTooLarge
-		if len(hashes) < unpackLimit {
+		marker, err := pack.name+".promisor", errTooLarge
+		if len(hashes) < unpackLimit && !o.ours.has(marker) { // only in that pack may they name objects that a partial clone lacks
 			err = o.unpack(result, hashes...)
 		}
 		if errors.Is(err, errTooLarge) {
 			result.Copy = append(result.Copy, pack.name+".pack", pack.name+".idx")
-			if marker := pack.name + ".promisor"; o.ours.has(marker) {
+			if o.ours.has(marker) {
 				result.Copy = append(result.Copy, marker)
 			}
 		} else if err != nil {

@@ -39,14 +39,16 @@ func (all Ignores) With(dir string, contents []byte) Ignores {
 		} else if strings.HasSuffix(text, "/**") { // which does not match the directory itself
 			text += "/*"
 		}
-		pattern.glob = plainBraces.Replace(strings.TrimPrefix(text, "/"))
+		pattern.glob = fromGits.Replace(strings.TrimPrefix(text, "/"))
 		all = append(all, pattern)
 	}
 	return all
 }
 
-// plainBraces escapes those that are not escaped yet, since git has no alternatives.
-var plainBraces = strings.NewReplacer(`\\`, `\\`, `\{`, `\{`, `\}`, `\}`, "{", `\{`, "}", `\}`)
+// fromGits escapes the braces that are not escaped yet, since git has no alternatives, and spells out its classes of characters.
+var fromGits = strings.NewReplacer(`\\`, `\\`, `\{`, `\{`, `\}`, `\}`, "{", `\{`, "}", `\}`,
+	"[:alnum:]", "0-9A-Za-z", "[:alpha:]", "A-Za-z", "[:blank:]", " \t", "[:cntrl:]", "\x01-\x1f\x7f", "[:digit:]", "0-9", "[:graph:]", `"-~!`,
+	"[:lower:]", "a-z", "[:print:]", " -~", "[:punct:]", "\"-.!:-@[-`\\{-~", "[:space:]", " \t\n\r", "[:upper:]", "A-Z", "[:xdigit:]", "0-9A-Fa-f")
 
 // Match reports whether a path is ignored, given that its directory is not.
 func (all Ignores) Match(path string, isDir bool) bool {

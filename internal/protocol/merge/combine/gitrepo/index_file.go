@@ -193,6 +193,31 @@ func (x *IndexFile) Find(name string) (IndexEntry, bool) {
 	return x.Entries[i], true
 }
 
+// StagesSameAt reports whether two indexes, either of which may be nil, stage the same at a path.
+func (x *IndexFile) StagesSameAt(name string, y *IndexFile) bool {
+	a, inX := cmp.Or(x, &IndexFile{}).Find(name)
+	b, inY := cmp.Or(y, &IndexFile{}).Find(name)
+	return inX == inY && (!inX || a.StagesSame(b))
+}
+
+// Differences returns the paths at which they do not.
+func (x *IndexFile) Differences(y *IndexFile) map[string]bool {
+	names := map[string]bool{}
+	for a, b := cmp.Or(x, &IndexFile{}).Entries, cmp.Or(y, &IndexFile{}).Entries; len(a)+len(b) > 0; a = a[1:] {
+		if len(a) == 0 || len(b) > 0 && b[0].Name < a[0].Name {
+			a, b = b, a
+		}
+		paired := len(b) > 0 && a[0].Name == b[0].Name
+		if !paired || !a[0].StagesSame(b[0]) {
+			names[a[0].Name] = true
+		}
+		if paired {
+			b = b[1:]
+		}
+	}
+	return names
+}
+
 // Bytes returns the file with its entries as they are now.
 func (x *IndexFile) Bytes() []byte {
 	hash := sha256.New()

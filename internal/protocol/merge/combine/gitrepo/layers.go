@@ -42,6 +42,11 @@ func (m *merger) mergeLayer(name string, l layer) (item, error) {
 	case l.ours == l.theirs || l.isOrdinary():
 		return m.join(l.trio)
 	case l.base == l.below.base:
+		if raised, err := m.hasRaised(l); err != nil {
+			return item{}, err
+		} else if raised {
+			return m.join(l.trio)
+		}
 		return m.reapply(l)
 	}
 	// Both sides have inherited work in this layer.
@@ -64,6 +69,19 @@ func (m *merger) mergeLayer(name string, l layer) (item, error) {
 		return item{}, errOutdated
 	}
 	return m.join(l.trio)
+}
+
+// hasRaised reports whether a side has left a layer as it was, and changed the one below. Such a difference between the two is
+// the base's work, and not that side's own: it has run git reset, or has taken the other's files without their commits.
+func (m *merger) hasRaised(l layer) (bool, error) {
+	for _, side := range [][2]item{{l.ours, l.below.ours}, {l.theirs, l.below.theirs}} {
+		if l.pulled || side[1] == l.below.base {
+			continue
+		} else if stayed, err := m.lacks(side[0], l.below.base, side[1]); stayed || err != nil {
+			return stayed, err
+		}
+	}
+	return false, nil
 }
 
 // reapply puts each side's own work on the merged layer below, as git stash pop would.

@@ -54,7 +54,10 @@ func (m *merger) plain() (bool, error) {
 	}
 	// Whichever branch is checked out, it must hold the commit that the index and the working tree go with.
 	want, ok := choose(resolve(base, head), resolve(ours, head), resolve(theirs, head))
-	return ok && want == resolve(landed.refs, head), nil
+	if !ok || want != resolve(landed.refs, head) {
+		return false, nil
+	}
+	return m.linkedStayWhole(landed)
 }
 
 // overlay is the target's git directory once the source's files have landed as they are.

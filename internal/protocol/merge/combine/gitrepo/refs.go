@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"path"
 	"strings"
 
 	"github.com/go-git/go-git/v5/plumbing"
@@ -99,6 +98,9 @@ func (m *merger) mergeRefs() (map[string]string, error) {
 	current := checkedOut(refs)
 	tip, shared, err := m.mergeCommits(current, resolve(base, head), resolve(ours, head), resolve(theirs, head), ofCheckout)
 	if err == nil {
+		err = m.checkNoSwitchRewinds(current, tip)
+	}
+	if err == nil {
 		err = m.noteCheckout(tip, shared)
 	}
 	if err != nil {
@@ -138,6 +140,23 @@ func (m *merger) mergeRefs() (map[string]string, error) {
 	return refs, nil
 }
 
+// checkNoSwitchRewinds refuses to take commits from the branch that a side has checked out, unless the other has taken them from that very branch.
+// A HEAD also leaves commits behind when it goes to another branch, and that is no reset.
+func (m *merger) checkNoSwitchRewinds(current string, tip plumbing.Hash) error {
+	for _, sides := range [][2]state{{m.theirs, m.ours}, {m.ours, m.theirs}} {
+		stays, other := sides[0].refs, checkedOut(sides[1].refs)
+		rewrites := other == checkedOut(m.base.refs) && (other == current || m.replayed)
+		if m.Undo || checkedOut(stays) != current || rewrites || resolve(stays, head) == tip {
+			continue
+		}
+		held, err := m.objects.isAncestor(resolve(stays, head), tip)
+		if err != nil || !held {
+			return cmp.Or(err, fmt.Errorf("one side has %q checked out, and the other has gone to a branch or commit that lacks some of its history", current))
+		}
+	}
+	return nil
+}
+
 // mergeRef merges one that is not checked out.
 func (m *merger) mergeRef(name string) (string, error) {
 	value, ok := choose(m.base.refs[name], m.ours.refs[name], m.theirs.refs[name])
@@ -170,23 +189,6 @@ func (m *merger) writeRefs(refs map[string]string) error {
 		} else if value != m.theirs.refs[name] {
 			m.Write[name] = []byte(value + "\n")
 			m.objects.want(resolve(refs, name))
-		}
-	}
-	return nil
-}
-
-// checkNotElsewhere refuses to move a branch under a linked working tree, whose files and index would stay behind.
-func (m *merger) checkNotElsewhere(refs map[string]string) error {
-	for i, side := range []state{m.theirs, m.ours} {
-		heads, _ := fs.Glob(side.dir, "worktrees/*/HEAD") // the pattern is valid
-		for _, file := range heads {
-			if isOurs := m.Own[path.Join(path.Dir(file), "index")]; isOurs != (i == 1) {
-				continue
-			}
-			value, err := m.left.read(side.dir, file)
-			if name := strings.TrimPrefix(strings.TrimSpace(string(value)), symbolic); err != nil || refs[name] != side.refs[name] {
-				return cmp.Or(err, fmt.Errorf("%q is checked out in a linked working tree", name))
-			}
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package gitrepo
 
 import (
+	"errors"
 	"io/fs"
 	"slices"
 	"strings"
@@ -27,6 +28,17 @@ func Supply(ours, theirs fs.FS, lands func(name string) bool) (_ Result, err err
 		if lands("index") && entry.Mode != filemode.Submodule && !entry.IntentToAdd && stagedOf(entry) != stagedOf(m.theirs.index.entries[name]) {
 			m.objects.wantBlob(entry.Hash)
 		}
+	}
+	err = fs.WalkDir(ours, "logs", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || !lands(name) {
+			return err
+		}
+		log, err := m.left.read(ours, name)
+		m.wantLogged(string(log))
+		return err
+	})
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Result{}, err
 	}
 	m.objects.coming = func(p *pack) bool { return lands(p.name + ".pack") }
 	err = m.objects.deliver(&m.Result)
