@@ -36,5 +36,15 @@ None of the eight cases did. Such a merge now deletes and inserts its rows.
 It also took each insertion in main's history for a renewal, even that of a row which a revert had brought back. `TestRandomTrees` found the false conflict. Such an insertion now gets a mark that everyone has seen.
 A mark that passes through a merge has the origin of the version that brought it, which may be later than its own. So one that comes by two routes can still refuse a join that it need not.
 
-A revert adds marks, and cancels none of its merge's. So a fork that is older than both takes the row for another: `merges/D-a-reverted-change-of-key-makes-earlier-forks-children-conflict` is open, and 0.6.0 passes it.
-A revert's mark could name its merge's, and readers pass over a pair that they have seen neither of. But reclaim keeps only a key's last mark and last insertion, and would have to keep the ones before such a pair too. That was not built.
+## Reverts
+
+A revert adds marks of its own. At first it cancelled none of its merge's, so [a fork that was older than both took the row for another](bugs/a-reverted-change-of-key-made-earlier-forks-children-conflict.md).
+
+| Option | Verdict |
+|---|---|
+| Delete the merge's marks | Wrong for a fork from between the two. Row hosts would not hear of it either. |
+| Have the revert restore the row's date of birth, and compare those | Reclaim forgets old dates. A fork from between the two then has none, like the restored row, and the two pass for one. |
+| Cancel a pair wherever marks are read | A third branch would get no marks, and so could join with the reverted source's row. |
+| **Cancel a pair only where a merge decides, and pass both on** | The revert names its merge and the key's earlier marks, so reclaim need keep nothing more. The other side must have seen those, and have had the change by no route. |
+
+A key whose change was merged and reverted twice still counts as another's, and so does one whose marks came by way of a third branch. Both are conflicts that ours settles.

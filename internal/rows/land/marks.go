@@ -15,6 +15,9 @@ import (
 // A branch has them in the tine_extra of its versions, under their names. Each holds the id of the transaction that made it,
 // and after a merge also the origin of the version that brought it. Those that a merge stored before format 7 hold null.
 // Main has them among its origins, with a tine_after of -1 less the mark. Its history tells which keys it has renewed itself.
+//
+// A revert takes each row back, and marks that too. To a side that has seen neither it nor its merge, the key has kept its row.
+// So a branch's revert adds to each mark its merge's transaction, and that of the mark before. Main's stores those with a tine_after of -9.
 type marks int
 
 const (
@@ -33,15 +36,20 @@ func (m marks) has(some marks) bool { return m&some != 0 }
 type markReader struct {
 	stretch
 	Seen lineage.Writes
-	// Lasting says that Seen may hold writes which never landed, so that a mark counts for as long as its version does.
-	Lasting bool
-	OnMain  bool // the side may have such writes of main's
+	// Lasting says that Seen may hold writes which never landed, so that a mark counts for as long as its version does, unless it is Inherited.
+	Lasting   bool
+	Inherited lineage.Layers
+	OnMain    bool // the side may have such writes of main's
+	// Other, if it has a Table, is the other side. The marks of a merge and of its revert then cancel, where that side has had neither.
+	// They must still be passed on, for the sake of one that has had only the merge.
+	Other lineage.Table
+	Own   lineage.Layers // all of this side's, if so
 }
 
 // OurMarks returns the source's reader.
 func (l *landing) OurMarks() markReader {
 	main := l.OnMain()
-	r := markReader{stretch: main, Seen: l.Settled(), Lasting: l.marksLast(), OnMain: main.HasMain()}
+	r := markReader{stretch: main, Seen: l.Settled(), Lasting: l.marksLast(), Inherited: l.Theirs.Layers, OnMain: main.HasMain()}
 	r.Rows.Layers = l.Ours.Layers
 	return r
 }
@@ -51,6 +59,20 @@ func (l *landing) marksLast() bool { return l.declined != nil || l.since }
 // TheirMarks returns the target's.
 func (l *landing) TheirMarks() markReader {
 	return markReader{stretch: l.Unknown(), Seen: l.Seen, OnMain: l.Theirs.Layers.IsMainNow() || l.Unknown().HasMain()}
+}
+
+// OurNetMarks is OurMarks by the target's keys, without those that cancel.
+func (l *landing) OurNetMarks() markReader {
+	r := l.OurMarks()
+	r.Of, r.Other, r.Own = l.Theirs.Table, l.Theirs, l.Source.Layers
+	return r
+}
+
+// TheirNetMarks is TheirMarks without them.
+func (l *landing) TheirNetMarks() markReader {
+	r := l.TheirMarks()
+	r.Other, r.Own = l.Source, l.Theirs.Layers
+	return r
 }
 
 // Unseen returns the layers of branches that may have some.
@@ -65,9 +87,17 @@ func (r markReader) MainsRows() lineage.Table {
 func (r markReader) In(version string) string {
 	return marksIn(version, func(field func(int) string) string {
 		if r.Lasting {
-			return "true"
+			return "NOT " + r.Inherited.Has(version+".tine_branch", field(1)+"::xid8")
 		}
 		return fmt.Sprintf("NOT %s AND NOT %s", r.Seen.Has(version+".tine_branch", field(1)+"::xid8"), r.Seen.Has(field(2)+"::int8", field(3)+"::xid8"))
+	})
+}
+
+// Unreverted is In without the marks of a revert whose merge the other side has not seen, if it has seen the mark before that.
+func (r markReader) Unreverted(version string) string {
+	return r.In(version) + " & " + marksIn(version, func(field func(int) string) string {
+		seen := func(i int) string { return r.Seen.Has(version+".tine_branch", field(i)+"::xid8") }
+		return fmt.Sprintf("%s IS NULL OR %s OR %s IS NOT NULL AND NOT %s", field(4), seen(4), field(5), seen(5))
 	})
 }
 
@@ -122,6 +152,9 @@ func (tx *transaction) markMain(ctx context.Context, l *landing) error {
 	var statements []string
 	if l.Marks != 0 {
 		statements = append(statements, render("mark main", l))
+	}
+	if l.Marks != 0 && l.Undo != nil {
+		statements = append(statements, render("mark what is restored", l))
 	}
 	if len(l.Theirs.Key) > 0 && !l.whole && (l.Undo != nil || tx.replace[l.Theirs.OID]) {
 		statements = append(statements, render("mark the same rows", l))

@@ -16,7 +16,7 @@ SELECT FROM ({{template "ours" .}}) o, LATERAL (
 {{/* Of each compared row that all three sides have: which columns each side changed, and the target's new values. */}}
 {{define "changed columns"}}
 SELECT tine_key, json_build_object(
-    'replaced', tine_marks | {{template "marks" .TheirMarks}} > 0,
+    'replaced', {{template "is our other row" .}} OR {{template "marks" .TheirNetMarks}} > 0,
     'ours', ARRAY[{{range $i, $c := .Shared}}{{if $i}}, {{end}}{{$.Changed . "o"}}{{end}}],
     'theirs', ARRAY[{{range $i, $c := .Shared}}{{if $i}}, {{end}}{{$.Changed . "t"}}{{end}}],
     'values', ARRAY[{{range $i, $c := .Shared}}{{if $i}}, {{end}}CASE WHEN {{$.Changed . "t"}} THEN {{$.Text . "t"}} END{{end}}])

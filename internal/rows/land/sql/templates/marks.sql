@@ -4,7 +4,8 @@
 {{define "marks"}}({{template "marks of branches" .}} | {{template "marks of main" .}}){{end}}
 
 {{define "marks of branches"}}{{if not .Unseen}}0{{else}}(
-    SELECT coalesce(bit_or({{.In "w"}}), 0) | CASE WHEN max(tine_branch) FILTER (WHERE NOT tine_deleted) > least(
+    SELECT coalesce(bit_or({{if .Other.Table}}CASE WHEN {{.In "w"}} > 0 AND {{template "other side kept its row" .}} THEN {{.Unreverted "w"}} ELSE {{.In "w"}} END
+        {{- else}}{{.In "w"}}{{end}}), 0) | CASE WHEN max(tine_branch) FILTER (WHERE NOT tine_deleted) > least(
         min(tine_branch) FILTER (WHERE tine_deleted)
         {{- if .OnMain}}, CASE WHEN count(*) > 0 AND EXISTS (SELECT {{template "unseen history" .}})
             AND NOT EXISTS ({{template "row by key" .MainsRows.KeyedAs .Of}}) THEN 1 END{{end}}) THEN 4 ELSE 0 END
@@ -27,10 +28,35 @@ FROM {{.Rows.History}} h WHERE {{within .Rows.Table .Of "o"}} AND {{.Floor.Misse
         WHERE tine_order = tine_last AND tine_order > tine_first LIMIT 1
     ) <> ALL (coalesce(array_agg(tine_xid) FILTER (WHERE tine_mark > 1), '{0}')) THEN 4 ELSE 0 END
     FROM (
-        SELECT tine_xid, (-1 - tine_after)::int AS tine_mark, {{.Seen.Has "m.tine_origin_branch" "m.tine_origin_from"}} AS tine_seen
+        SELECT tine_xid, (-1 - tine_after)::int AS tine_mark, {{.Seen.Has "m.tine_origin_branch" "m.tine_origin_from"}}
+            {{- if .Other.Table}} OR tine_xid = ANY ({{template "reverted pairs" .}}) AND {{template "other side kept its row" .}}{{end}} AS tine_seen
         FROM {{.Rows.Origins}} m WHERE {{withinOrigins .Rows.Table .Of "o"}} AND {{.Floor.Misses "m.tine_xid"}} AND {{.Rows.Layers.Main.Sees "m.tine_xid"}}
-          AND tine_after < -1 AND m.tine_xid <> pg_current_xact_id() {{latestOrigin .Rows.Table}} OFFSET 0) m)
+          AND tine_after BETWEEN -5 AND -2 AND m.tine_xid <> pg_current_xact_id() {{latestOrigin .Rows.Table}} OFFSET 0) m)
 {{- end}}{{end}}
+
+{{/* Main's merges and their reverts that have left the key of row o with the row that it had at Floor. See "mark what is restored". */}}
+{{define "reverted pairs"}}ARRAY(
+    SELECT unnest(ARRAY[tine_origin_from, tine_xid]) FROM (
+        SELECT * FROM {{.Rows.Origins}} m WHERE {{withinOrigins .Rows.Table .Of "o"}} AND {{.Floor.Misses "m.tine_xid"}} AND {{.Rows.Layers.Main.Sees "m.tine_xid"}}
+          AND tine_after = -9 {{latestOrigin .Rows.Table}} OFFSET 0) m
+    WHERE NOT {{.Floor.Sees "tine_origin_from"}} AND NOT EXISTS (SELECT FROM unnest(tine_past::xid8[]) earlier WHERE NOT {{.Floor.Sees "earlier"}}))
+{{- end}}
+
+{{/* It may instead have taken the reverted change by another route. */}}
+{{define "other side kept its row"}}{{$t := .Other.Table}}{{$main := .Other.Layers.Main}}
+NOT EXISTS (
+    SELECT FROM {{$t.Versions}} x WHERE {{same $t "x" .Of "o"}} AND {{.Other.Layers.Holds "x"}} AND NOT {{.Own.Has "x.tine_branch" "x.tine_from"}}
+      AND (x.tine_deleted OR x.tine_extra ?| '{tine_moved,tine_arrived,tine_renewed}') ORDER BY x.tine_branch, x.tine_to OFFSET 0)
+{{- if and .Own.Main.Cut (not $t.Private)}}
+AND NOT EXISTS (
+    SELECT FROM {{$t.History}} h WHERE {{within $t .Of "o"}} AND {{.Own.Main.Misses "h.tine_to"}} AND {{$main.Sees "h.tine_to"}} AND tine_absent {{historyOrder $t}} OFFSET 0)
+AND NOT EXISTS (
+    SELECT FROM {{$t.Origins}} m WHERE {{withinOrigins $t .Of "o"}} AND {{.Own.Main.Misses "m.tine_xid"}} AND {{$main.Sees "m.tine_xid"}}
+      AND tine_after < -1 {{latestOrigin $t}} OFFSET 0)
+{{- end}}{{end}}
+
+{{/* Whether the source's row o is another than the target has known under its key. The argument is a landing. */}}
+{{define "is our other row"}}{{if .Undo}}o.tine_marks > 0{{else}}CASE WHEN o.tine_marks > 0 THEN {{template "marks" .OurNetMarks}} > 0 ELSE false END{{end}}{{end}}
 
 {{/* Those of the key of version v, which is the nearest. */}}
 {{define "marks of a version"}}
@@ -58,13 +84,24 @@ FROM ({{template "ours" .}} OFFSET 0) o, unnest('{1,2,4}'::int[]) tine_mark WHER
 ON CONFLICT DO NOTHING
 {{end}}
 
+{{/* A revert names its merge, and the key's other transactions that may have given it another row. Reclaim may take their marks for the sake of the revert's. */}}
+{{define "mark what is restored"}}{{$t := .Theirs.Table}}
+INSERT INTO {{$t.Origins}} (tine_after, tine_origin_branch, tine_origin_from, tine_past, {{template "key fields" $t}})
+SELECT -9, 1, '{{.Undo.Rows.Xid}}', ARRAY(
+    SELECT tine_xid FROM (
+        (SELECT tine_xid FROM {{$t.Origins}} m WHERE {{withinOrigins $t $t "o"}} AND tine_after < -1 {{latestOrigin $t}} OFFSET 0)
+        UNION ALL (SELECT tine_to {{template "their history" .}} AND tine_absent {{template "in key order" .}})
+    ) others WHERE tine_xid NOT IN ('{{.Undo.Rows.Xid}}', pg_current_xact_id()))::text, {{template "key fields" $t}}
+FROM ({{template "ours" .}} OFFSET 0) o WHERE tine_marks > 0 AND NOT tine_deleted
+{{end}}
+
 {{/* A row that a merge deletes and inserts again, or that a revert brings back, is the same one. So its insertion gets a mark
      with the origin of the key's last renewal, or else with one that every branch has seen. */}}
 {{define "mark the same rows"}}{{$t := .Theirs.Table}}
 INSERT INTO {{$t.Origins}} (tine_after, tine_origin_branch, tine_origin_from, {{template "key fields" $t}})
 SELECT -5, last.tine_writer, last.tine_stamp, {{template "key fields" $t}} FROM ({{template "ours" .WithMarks}} OFFSET 0) o, LATERAL (
     SELECT * FROM (
-        (SELECT tine_origin_branch, tine_origin_from, tine_xid, true FROM {{$t.Origins}} m WHERE {{withinOrigins $t $t "o"}} AND tine_after < -2 {{latestOrigin $t}} LIMIT 1)
+        (SELECT tine_origin_branch, tine_origin_from, tine_xid, true FROM {{$t.Origins}} m WHERE {{withinOrigins $t $t "o"}} AND tine_after IN (-3, -5) {{latestOrigin $t}} LIMIT 1)
         UNION ALL (
             SELECT 1, tine_to, tine_to, false {{template "their history" .}} AND tine_absent AND tine_to <> pg_current_xact_id()
               AND tine_order > (SELECT min(tine_order) FROM (SELECT tine_order {{template "their history" .}} {{template "in key order" .}}) h)
@@ -79,10 +116,19 @@ ON CONFLICT DO NOTHING
 {{/* The tine_extra with which row o lands in a branch. It has the marks of both sides, and renews a key that the target had deleted, unless it is the same row. */}}
 {{define "marked extras"}}(
     SELECT CASE WHEN marks IS NULL THEN {{extras .Theirs.Table "o"}} ELSE coalesce({{extras .Theirs.Table "o"}}, '{}'::jsonb) || marks END FROM (
-        SELECT jsonb_object_agg(name, CASE WHEN ours THEN to_jsonb(concat_ws(' ', pg_current_xact_id(), o.tine_origin_branch, o.tine_origin_from)) ELSE theirs -> name END) AS marks
+        SELECT jsonb_object_agg(name, CASE
+            {{- if .Undo}} WHEN gained > 0
+            THEN to_jsonb(concat_ws(' ', pg_current_xact_id(), {{.Left.Branch}}, pg_current_xact_id(), {{.Undo.Rows.Xid}}, ({{template "marked before" .}}))){{end}}
+            WHEN ours THEN to_jsonb(concat_ws(' ', pg_current_xact_id(), o.tine_origin_branch, o.tine_origin_from)) ELSE theirs -> name END) AS marks
         FROM (
             SELECT t.tine_extra, brought {{if not .Undo}}| CASE WHEN t.tine_deleted AND NOT o.tine_deleted AND brought & 2 = 0 THEN 4 ELSE 0 END{{end}}
             FROM (SELECT {{if .Marks}}o.tine_marks{{else}}0{{end}}) source (brought) LEFT JOIN ({{template "their version" .}}) t ON true OFFSET 0) sides (theirs, gained),
             LATERAL (VALUES {{range $mark, $name := .MarkNames}}{{if gt $mark 1}}, {{end}}('{{$name}}', gained & {{$mark}} > 0){{end}}) mark (name, ours)
         WHERE ours OR theirs ? name) both_sides)
+{{- end}}
+
+{{/* The transaction of the mark with that name which the branch had before the reverted merge. If format 6 left none, one that nobody has seen. */}}
+{{define "marked before"}}
+SELECT coalesce(split_part(x.tine_extra ->> name, ' ', 1), pg_current_xact_id()::text) FROM {{.Source.Versions}} x
+WHERE {{same .Source.Table "x" .Theirs.Table "o"}} AND {{(slice .Source.Layers 0 1).Holds "x"}} AND x.tine_extra ? name ORDER BY x.tine_branch, x.tine_to LIMIT 1
 {{- end}}

@@ -82,7 +82,7 @@ WITH recorded AS MATERIALIZED ({{template "recorded rows" .}}), owned AS (
         WHERE t.tine_origin_from <> pg_current_xact_id() OR t.tine_origin_branch <> t.tine_branch))
 ), kept AS MATERIALIZED (
     SELECT t.tine_weight IS NULL AS tine_deleted, own.tine_ctid, '{"tine_kept": true}' || coalesce((
-            SELECT jsonb_object_agg(key, value) FROM jsonb_each(own.tine_extra) WHERE key IN ('tine_moved', 'tine_arrived')), '{}') AS tine_marks
+            SELECT jsonb_object_agg(key, value) FROM jsonb_each(own.tine_extra) WHERE key IN ('' {{range $l.MarkNames}}, '{{.}}'{{end}})), '{}') AS tine_marks
         {{- range $t.Columns}}, {{if .Equal}}coalesce(t.{{.Field}}, o.{{.Field}}){{else}}t.{{.Field}}{{end}} AS {{.Field}}{{end}}
     FROM recorded o LEFT JOIN LATERAL ({{template "their row" $l}}) t ON true LEFT JOIN LATERAL ({{template "their version" $l}}) own ON true
     WHERE o.tine_kept

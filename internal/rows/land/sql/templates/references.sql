@@ -23,7 +23,7 @@ written AS MATERIALIZED (SELECT jsonb_object_agg({{digest .Child.Rows.KeyColumns
 {{define "displaced parents"}}{{$p := .Parents}}
 WITH {{template "written children" .}}
 SELECT {{$p.KeyOf "o"}}, 'parent', NULL::json
-FROM (SELECT * FROM ({{template "ours" .Parent.Landing}} OFFSET 0) o WHERE tine_marks > 0 AND NOT tine_deleted) o, LATERAL ({{template "their row" $p}}) t
+FROM (SELECT * FROM ({{template "ours" .Parent.Landing}} OFFSET 0) o WHERE {{template "is our other row" .Parent.Landing}} AND NOT tine_deleted) o, LATERAL ({{template "their row" $p}}) t
 WHERE {{digest $p.Rest "o"}} <> {{digest $p.Rest "t"}} AND {{template "has written children" .}}
 {{end}}
 
@@ -97,6 +97,6 @@ ELSE {{digest $p.Rest "o"}} <> {{digest $p.Rest "other"}} OR {{template "holder'
 {{- end}}{{end}}
 
 {{define "holder's marks"}}
-{{- if .Ours}}{{if .Parent.Landing.Marks}}o.tine_marks{{else}}0{{end}}
-{{- else}}({{template "marks" .Parents.TheirMarks}} {{if .Withheld}}| {{template "marks" .WithheldMarks}}{{end}}){{end}}
+{{- if .Ours}}{{if .Parent.Landing.Marks}}({{template "is our other row" .Parent.Landing}})::int{{else}}0{{end}}
+{{- else}}({{template "marks" .Parents.TheirNetMarks}} {{if .Withheld}}| {{template "marks" .WithheldMarks}}{{end}}){{end}}
 {{- end}}
