@@ -141,7 +141,7 @@ func (s *State) noteHealth(w consensus.Writer, news *HostHealth) {
 func (s *State) moveHost(w consensus.Writer, m *MoveHost) Outcome {
 	h, ok := s.hosts.Get(m.ID)
 	if ok && !s.replaying && (m.To == Leaving || m.To == Lost) { // also if it is on its way out, as 0.6.0 let it be
-		if err := s.checkDatabases(h, m.Discard); err != nil {
+		if err := s.checkDatabases(h); err != nil {
 			return Outcome{Err: err}
 		}
 	}
@@ -196,13 +196,11 @@ func (s *State) needs(id branch.HostID) func(*node) bool {
 }
 
 // checkDatabases names a database that keeps a host although its owner does not.
-// A rebase gives the owner a lineage from main, while its databases keep theirs.
-func (s *State) checkDatabases(h *Host, discard bool) *branch.Error {
-	needs, owners := s.needs(h.ID), s.dependingOn(h.ID)
-	if discard && !h.Departing() {
-		owners = movedAway(owners, h.ID)
-	}
-	for _, owner := range owners {
+// A rebase gives the owner a lineage from main, while its databases keep theirs, and its forks inherit those.
+// None of them descends from a branch of the host, so a removal has no leave to discard them.
+func (s *State) checkDatabases(h *Host) *branch.Error {
+	needs := s.needs(h.ID)
+	for _, owner := range s.dependingOn(h.ID) {
 		if !needs(owner) {
 			database := owner.databases[slices.IndexFunc(owner.databases, needs)]
 			return branch.ErrInvalid.Withf("the database %q of the live branch %q still needs row host %q; dump and drop that database, or discard the branch",
