@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -57,6 +58,11 @@ type Page struct {
 	Term  uint64  `cbor:"3,keyasint"`
 	Pairs []pair  `cbor:"4,keyasint"`
 	Next  []byte  `cbor:"5,keyasint"` // where the next page starts; nil on the last
+}
+
+// Omit drops the records whose keys have a prefix.
+func (p *Page) Omit(prefix []byte) {
+	p.Pairs = slices.DeleteFunc(p.Pairs, func(record pair) bool { return bytes.HasPrefix(record.Key, prefix) })
 }
 
 // freeze lives in a leader's memory alone, so a change of leader ends it, and

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/consensus"
 )
 
 // A manifest that goes back in time has forgotten ids that clients and stores still hold. So it
@@ -22,8 +21,6 @@ const maxSkip = 1<<40 - 1<<36
 type Skip struct {
 	To      uint64 `cbor:"1,keyasint"`
 	Cluster uint64 `cbor:"2,keyasint,omitempty"` // after a restore, the number that the cluster got by it
-	// Revoke ends every token, since nothing in a backup says which were revoked after it.
-	Revoke bool `cbor:"3,keyasint,omitempty"`
 }
 
 // epoch is the time since a restore, by its first ids.
@@ -33,17 +30,12 @@ type epoch struct {
 	Token   TokenID   `cbor:"3,keyasint"`
 }
 
-func (s *State) skip(w consensus.Writer, c *Skip) {
+func (s *State) skip(c *Skip) {
 	if slices.ContainsFunc(s.Epochs, func(e epoch) bool { return e.Cluster == c.Cluster }) {
 		return
 	}
 	s.Format = format
 	s.NextBranch, s.LastToken = max(s.NextBranch, branch.ID(c.To)), max(s.LastToken, TokenID(c.To))
-	if c.Revoke {
-		for _, id := range s.tokens.byID.Keys() {
-			s.tokens.remove(w, id)
-		}
-	}
 	if c.Cluster != 0 {
 		s.NextMerge = max(s.NextMerge, branch.MergeID(c.To))
 		s.Epochs = append(s.Epochs, epoch{c.Cluster, s.NextBranch, s.LastToken + 1})
@@ -63,6 +55,6 @@ func (s *State) signingKey(began func(epoch) bool) []byte {
 // SkipIDs commits a Skip. For each restored cluster only the first has any effect.
 func (m *Manifest) SkipIDs(ctx context.Context, restored uint64) error {
 	to := min(max(time.Since(idsBegan).Milliseconds(), 0), maxSkip)
-	_, err := m.Do(ctx, Command{Skip: &Skip{To: uint64(to), Cluster: restored, Revoke: restored != 0}})
+	_, err := m.Do(ctx, Command{Skip: &Skip{To: uint64(to), Cluster: restored}})
 	return err
 }

@@ -13,8 +13,8 @@ func TestTwoRestoresOfOneBackupShareOnlyItsSecrets(t *testing.T) {
 		s := NewState()
 		s.root = root{Secret: "secret", NextBranch: 5, NextMerge: 3, LastToken: 2}
 		if cluster != 0 {
-			s.skip(nil, &Skip{To: 1000, Cluster: cluster}) // by a clock that stands still
-			s.skip(nil, &Skip{To: 2000, Cluster: cluster}) // as each later start asks
+			s.skip(&Skip{To: 1000, Cluster: cluster}) // by a clock that stands still
+			s.skip(&Skip{To: 2000, Cluster: cluster}) // as each later start asks
 		}
 		return s
 	}

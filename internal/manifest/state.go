@@ -185,7 +185,7 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 	case c.Found != nil:
 		s.found(w, c.Found)
 	case c.Skip != nil:
-		s.skip(w, c.Skip)
+		s.skip(c.Skip)
 	case c.Tick != nil:
 		s.tick(w, c.Tick)
 	case c.Fork != nil:

@@ -71,6 +71,14 @@ func (ts *tokens) remove(w consensus.Writer, id TokenID) {
 	w.Delete(key(tokenRecord, uint64(id)))
 }
 
+// WithoutTokens strips a page of a backup that is being restored, since nothing says which tokens were revoked after it was made.
+func WithoutTokens(page *consensus.Page) *consensus.Page {
+	if page.Group == GroupID {
+		page.Omit(key(tokenRecord))
+	}
+	return page
+}
+
 func (ts *tokens) forgetUnder(w consensus.Writer, gone branch.ID) {
 	for _, id := range slices.Clone(ts.under[gone]) {
 		ts.remove(w, id)

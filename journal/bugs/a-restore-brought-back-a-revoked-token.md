@@ -6,7 +6,7 @@
 
 **Cause.** Tokens are in the manifest, which the restore takes back in time.
 
-**Fix.** A restore revokes every token, in the entry that begins its epoch, before any node serves. Nothing narrower is safe: the nodes' directories and all three stores go back too, so no record of a revocation is sure to survive.
+**Fix.** A restore revokes every token, by leaving them out as it loads the backup. Nothing narrower is safe: the nodes' directories and all three stores go back too, so no record of a revocation is sure to survive.
 
 **Test.** `test/bugs/operating/A-a-token-that-was-revoked-after-a-backup-works-after-the-restore`.
 

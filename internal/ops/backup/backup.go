@@ -16,6 +16,7 @@ import (
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/manifest"
 	"github.com/tinedb/tine/internal/rows/hosts/router"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
@@ -152,7 +153,7 @@ func Open(ctx context.Context, path string, groups []consensus.GroupID, database
 	return consensus.Backup{ID: first.ID, Pages: func(fn func(*consensus.Page)) error {
 		return scan(path, func(f *frame) {
 			if f.Page != nil {
-				fn(f.Page)
+				fn(manifest.WithoutTokens(f.Page))
 			}
 		})
 	}}, nil
