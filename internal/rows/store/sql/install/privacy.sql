@@ -27,7 +27,7 @@ GRANT EXECUTE ON FUNCTION tine_rows.guard, tine_rows.guard_against_reader TO PUB
 CREATE OR REPLACE FUNCTION tine.close_tables(objects oid[]) RETURNS void
 LANGUAGE sql AS $$
     UPDATE pg_class SET relrowsecurity = true WHERE oid = ANY (objects) AND relkind = 'r' AND NOT relrowsecurity
-      AND concat(relnamespace::regnamespace, '.', relname) ~ '^(tine_rows[.]|tine_main[.]|tine_run[.]installed$|tine_g_.*_entries$)'
+      AND concat(relnamespace::regnamespace, '.', relname) ~ '^(tine_rows[.]|tine_main[.]|tine_stage_|tine_run[.]installed$|tine_g_.*_entries$)'
 $$;
 
 CREATE OR REPLACE FUNCTION tine.has_row_security(id int8) RETURNS bool

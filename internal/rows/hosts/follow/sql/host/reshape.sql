@@ -40,8 +40,16 @@ LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE format('CREATE OR REPLACE VIEW tine_rows.l%1$s AS SELECT %2$s AS tine_xmin, ctid AS tine_ctid %3$s FROM tine_main.t%1$s', (layout ->> 'id')::int8,
         CASE WHEN layout -> 'key' <> 'null' THEN 'tine_xmin' ELSE 'NULL::xid8' END,
-        (SELECT string_agg(', ' || name, '' ORDER BY ordinal) FROM tine.fields_of(layout -> 'live')));
+        (SELECT string_agg(format(CASE WHEN layout -> 'guarded' = 'true' THEN ', CASE WHEN tine_rows.guard() THEN %1$s ELSE %1$s END AS %1$s' ELSE ', %s' END, name), '' ORDER BY ordinal)
+         FROM tine.fields_of(layout -> 'live')));
 END $$;
+
+-- The layouts of releases up to 0.6.0 do not say which tables have row security.
+WITH marked AS (
+    UPDATE tine.copies SET layout = layout || '{"guarded": true}'
+    WHERE NOT layout ? 'guarded' AND id IN (SELECT (description ->> 'id')::int8 FROM tine.objects WHERE description -> 'row_security' = 'true') RETURNING *
+)
+SELECT tine.show_copy(layout) FROM marked WHERE refused IS NULL AND layout -> 'lost' <> 'true';
 
 -- Fails if a value names any relation but PostgreSQL's own. A branch knows the others by main's OIDs, and not by the host's.
 CREATE OR REPLACE FUNCTION tine.names_alike(relations oid[]) RETURNS bool
@@ -98,7 +106,8 @@ BEGIN
     IF to_regclass('tine_rows.l' || id) IS NOT NULL AND jsonb_path_query_array(was, '$.live[*].name') <> jsonb_path_query_array(layout, '$.live[*].name') THEN
         EXECUTE format('LOCK tine_rows.l%s', id); -- the view before its table, as readers do
     END IF;
-    IF tine.refit('tine_main.t' || id, was -> 'live', layout -> 'live') OR to_regclass('tine_rows.l' || id) IS NULL THEN
+    IF tine.refit('tine_main.t' || id, was -> 'live', layout -> 'live') OR to_regclass('tine_rows.l' || id) IS NULL
+       OR layout -> 'guarded' = 'true' AND was -> 'guarded' IS DISTINCT FROM 'true' THEN
         PERFORM tine.show_copy(layout);
     END IF;
     PERFORM tine.refit('tine_rows.h' || id, was -> 'history', layout -> 'history'), tine.refit('tine_rows.v' || id, was -> 'versions', layout -> 'versions');

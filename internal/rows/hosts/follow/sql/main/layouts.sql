@@ -11,6 +11,8 @@ SELECT id, jsonb_build_object(
     'files', (SELECT coalesce(jsonb_object_agg(oid, relfilenode), '{}') FROM pg_class WHERE oid = ANY (leaves)),
     'materialized', EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind = 'm'),
     'lost', EXISTS (SELECT FROM tine.losses l WHERE l.id = sides.id),
+    'guarded', EXISTS (SELECT FROM pg_rewrite r JOIN ONLY pg_depend ON (classid, objid) = (r.tableoid, r.oid) -- see privacy.sql
+                       WHERE ev_class = live AND (refclassid, refobjid) = ('pg_proc'::regclass, 'tine_rows.guard'::regproc) OFFSET 0),
     'indexes', (
         SELECT coalesce(jsonb_object_agg(name, definition) FILTER (WHERE definition IS NOT NULL), '{}') FROM (
             SELECT indexrelid::regclass::text, pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid IN (history, versions, origins) AND indisvalid
