@@ -56,7 +56,7 @@ A limit of 2 MB stopped `CREATE TABLE AS`, materialized views, added columns, up
 | Small rows, under the node's `megabytes` | A node that has seen a branch refused treats it as one with `--max-bytes`. So each node lets about one more sample through, and others' writes pay one lookup in a map. Checking in every transaction would have cost all branches the direct form. | `TestSmallRowsStopAtTheLimit` |
 | A loop with `EXCEPTION WHEN OTHERS`, under either limit. It skipped the sampled rows and kept the rest. | The error is of Tine's own class, which no handler catches | The same |
 | Temporary tables had only the node's 10 GiB | They have the branch's limit | `TestTemporaryTablesAndDefinitionsCountAgainstMaxBytes` |
-| Definitions: eight functions of 0.9 MB each | A limited branch is charged for the text of each schema change. What Tine makes for a new table or index is not counted. | The same |
+| Definitions: eight functions of 0.9 MB each | A limited branch is charged for the text of each schema change. What Tine makes for a new table or index [was added later](bugs/tables-and-indexes-escaped-max-bytes.md). | The same |
 | Uploads that are never committed, such as puts with a wrong digest | Each node takes about 2N from a branch in an hour | `TestUploadsThatAreNeverCommittedAreBounded` |
 
 An exact count of uploads needs a replicated write before each. A count in each node's memory is enough for a bound, which is all that a store needs. Objects meet it before files do, and a local mount is told what is left,

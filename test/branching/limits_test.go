@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
@@ -177,6 +178,40 @@ func TestTemporaryTablesAndDefinitionsCountAgainstMaxBytes(t *testing.T) {
 	require.ErrorContains(t, err, "53400")
 	_, err = own.fork().sql.Exec(t.Context(), "CREATE TEMP TABLE big AS SELECT repeat('x', 1000) FROM generate_series(1, 3000)")
 	require.ErrorContains(t, err, "53400")
+}
+
+// An empty table takes over 32 kB, which stay until the branch goes, even if its transaction rolls back.
+func TestEmptyTablesCountAgainstMaxBytes(t *testing.T) {
+	for _, end := range []string{"COMMIT", "ROLLBACK"} {
+		own := newSite(t).forkWith("--max-bytes", "1MiB")
+		var err error
+		made := 0
+		for ; err == nil && made < 32; made++ {
+			_, err = own.sql.Exec(t.Context(), fmt.Sprintf("BEGIN; CREATE TABLE t%d (id int PRIMARY KEY, v text); %s", made, end))
+		}
+		require.ErrorContains(t, err, "53400", end)
+		require.Greater(t, made, 8, end)
+	}
+}
+
+func TestAnIndexOnMainsTableCountsAgainstMaxBytes(t *testing.T) {
+	trunk := newSite(t)
+	trunk.exec("INSERT INTO %s SELECT n, md5(n::text) FROM generate_series(1, 30000) n")
+	trunk.exec("ANALYZE %s")
+	built := func() (bytes int64) {
+		require.NoError(t, trunk.sql.QueryRow(t.Context(), `SELECT coalesce(sum(pg_total_relation_size(c.oid)), 0) FROM pg_class c, tine.tables t
+			WHERE relation = $1::text::regclass AND relname ~ ('^side_index' || id || '_.*_entries$')`, trunk.area).Scan(&bytes))
+		return bytes
+	}
+	const index, search = "CREATE INDEX ON %s (lower(v))", "SELECT k FROM %s WHERE lower(v) = $1"
+	small, large := trunk.forkWith("--max-bytes", "1MiB"), trunk.forkWith("--max-bytes", "100MiB")
+	small.exec(index)
+	small.exec(search, rand.Text())
+	require.Less(t, built(), int64(1<<20))
+	large.exec(index)
+	for began := time.Now(); built() < 1<<20; large.exec(search, rand.Text()) { // another test's build may have the turn
+		require.Less(t, time.Since(began), 5*time.Minute, "the index of a branch that has room was not built")
+	}
 }
 
 func TestLimitsThatCannotHoldAreRefused(t *testing.T) {

@@ -36,7 +36,7 @@ func (p *Planner) Empty(ctx context.Context, r Request, tables []*schema.Table) 
 			empty.Emptied = empty.ID
 			next.Tables[slices.Index(next.Tables, table)] = &empty
 		}
-		return Register(ctx, tx, r.Branch, r.Catalog, &next)
+		return r.register(ctx, tx, &next)
 	})
 	return &Change{Catalog: &next, Steps: []Step{entering(r.Branch, r.Own, &next)}}, err
 }

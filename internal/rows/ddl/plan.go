@@ -53,6 +53,7 @@ func New(config Config) *Planner {
 // Request is one statement of a branch's session.
 type Request struct {
 	Branch   branch.ID
+	Payer    Payer
 	Catalog  *schema.Catalog
 	Own      string // the branch's own generation; empty if Catalog is inherited
 	SQL      string
@@ -127,7 +128,10 @@ func (p *Planner) Plan(ctx context.Context, r Request) (*Change, error) {
 		if err := e.run(ctx); err != nil {
 			return err
 		}
-		return checkOverloads(r.Catalog, change.Catalog)
+		if err := checkOverloads(r.Catalog, change.Catalog); err != nil {
+			return err
+		}
+		return r.Payer.buy(ctx, tx, r.SQL)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -68,7 +69,7 @@ func (p *Planner) planSwitches(ctx context.Context, r Request, s *statement) (*C
 	if slices.Equal(next.Tables, r.Catalog.Tables) {
 		return change, nil
 	}
-	if err := Register(ctx, p.Admin, r.Branch, r.Catalog, &next); err != nil {
+	if err := pgx.BeginTxFunc(ctx, p.Admin, Making, func(tx pgx.Tx) error { return r.register(ctx, tx, &next) }); err != nil {
 		return nil, err
 	}
 	change.Catalog, change.Steps = &next, []Step{entering(r.Branch, r.Own, &next)}

@@ -121,7 +121,7 @@ func (c *Catalogs) copyFor(t *rewrite.Translation) (*stack, error) {
 		}
 		var err error
 		found, err, _ = c.making.Do(t.Space()+t.PathTag(), func() (any, error) {
-			return (&stacker{Catalogs: c, path: t.RunningPath(), tag: t.PathTag(), spaceOf: t.SpaceOf}).stackFor(t.Context, t.Catalog)
+			return (&stacker{Catalogs: c, path: t.RunningPath(), tag: t.PathTag(), spaceOf: t.SpaceOf, payer: t.Payer()}).stackFor(t.Context, t.Catalog)
 		})
 		if err != nil {
 			return nil, err
@@ -138,7 +138,7 @@ func (c *Catalogs) copyFor(t *rewrite.Translation) (*stack, error) {
 // ensure makes a base from the dump that take returns, unless it exists. While take runs, it holds one of the Store's connections.
 // So only apart may need others, or as many callers as the Store has would wait for each other. It runs if take returns errMainDiffers,
 // and then take runs again.
-func (c *Catalogs) ensure(ctx context.Context, name string, take func(*pgx.Conn) (*dump, error), apart func() error) error {
+func (c *Catalogs) ensure(ctx context.Context, payer ddl.Payer, name string, take func(*pgx.Conn) (*dump, error), apart func() error) error {
 	attempt := func(pooled *pgxpool.Conn) error {
 		conn := pooled.Conn()
 		if found, err := exists(ctx, conn, name); err != nil || found {
@@ -148,7 +148,12 @@ func (c *Catalogs) ensure(ctx context.Context, name string, take func(*pgx.Conn)
 		if err != nil {
 			return err
 		}
-		return createOnce(ctx, conn, ddl.Making, name, func() error { return c.load(ctx, conn, name, d) })
+		return createOnce(ctx, conn, ddl.Making, name, func() error {
+			if err := c.load(ctx, conn, name, d); err != nil {
+				return err
+			}
+			return payer.Pay(ctx, conn)
+		})
 	}
 	_, err, _ := c.making.Do("base "+name, func() (any, error) {
 		if err := c.store.Pool().AcquireFunc(ctx, attempt); !errors.Is(err, errMainDiffers) {
@@ -163,9 +168,9 @@ func (c *Catalogs) ensure(ctx context.Context, name string, take func(*pgx.Conn)
 }
 
 // ensureWhole makes a base from main's catalogs, or else from those of a scratch database.
-func (c *Catalogs) ensureWhole(ctx context.Context, name string, users *schema.Catalog, path []string) error {
+func (c *Catalogs) ensureWhole(ctx context.Context, payer ddl.Payer, name string, users *schema.Catalog, path []string) error {
 	var scratch *dump
-	return c.ensure(ctx, name, func(conn *pgx.Conn) (*dump, error) {
+	return c.ensure(ctx, payer, name, func(conn *pgx.Conn) (*dump, error) {
 		if scratch == nil {
 			return c.dumpMain(ctx, conn, users, path)
 		}

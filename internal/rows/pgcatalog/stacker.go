@@ -32,6 +32,7 @@ type stacker struct {
 	path    []string
 	tag     string // of a path that a function has set, and that is not the space's
 	spaceOf func(generation string) string
+	payer   ddl.Payer
 }
 
 // stackFor starts from the latest stack of the catalog's Series, or else from that of the generation before the Series.
@@ -73,7 +74,9 @@ func (k *stacker) earlier(ctx context.Context, catalog *schema.Catalog, shared s
 	if _, narrow := ddl.Changed(from, catalog, k.path); !narrow {
 		return nil, nil
 	}
-	return k.stackFor(ctx, from)
+	inherited := *k
+	inherited.payer = ddl.Payer{}
+	return inherited.stackFor(ctx, from)
 }
 
 func (k *stacker) whole(ctx context.Context, catalog *schema.Catalog) (*stack, error) {
@@ -85,7 +88,7 @@ func (k *stacker) whole(ctx context.Context, catalog *schema.Catalog) (*stack, e
 		}
 		name += fmt.Sprintf("_%.4x", sha256.Sum256(fmt.Append(nil, extensions)))
 	}
-	return &stack{catalog: catalog, base: name}, k.ensureWhole(ctx, name, catalog, k.path)
+	return &stack{catalog: catalog, base: name}, k.ensureWhole(ctx, k.payer, name, catalog, k.path)
 }
 
 func (k *stacker) baseName(catalog *schema.Catalog) string {
@@ -111,7 +114,7 @@ func (k *stacker) extend(ctx context.Context, earlier *stack, catalog *schema.Ca
 		return next, nil
 	}
 	flat := &stack{catalog: catalog, base: k.baseName(catalog)}
-	return flat, k.ensure(ctx, flat.base, func(conn *pgx.Conn) (*dump, error) { return k.flatten(ctx, conn, next) }, nil)
+	return flat, k.ensure(ctx, k.payer, flat.base, func(conn *pgx.Conn) (*dump, error) { return k.flatten(ctx, conn, next) }, nil)
 }
 
 // mainsFunctions returns main's counterparts of the functions that have no OID yet. A row that a refresh brings may name one.

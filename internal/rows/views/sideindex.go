@@ -40,7 +40,7 @@ func (SideIndex) Lag() int { return 500 }
 
 func (s SideIndex) identity() string { return s.Using }
 
-// Room is the number of bytes, in all of a server's, beyond which none is filled. They count against no branch's limit.
+// Room is the number of bytes, in all of a server's, beyond which none is filled. One that is not Common also counts against the limit of the branch that fills it.
 func (SideIndex) Room() int64 { return 10 << 30 }
 
 // An Aside is a search that a side index can answer. Its conditions are on a row tine_u, with the fields of the index's columns.
@@ -178,8 +178,8 @@ func (u unique) Candidates(probe, keys string) string {
 const longestFill = 10 * time.Minute
 
 // Fill makes a side index cover what a branch sees, unless someone else is filling it, or the lineage has written
-// fewer versions than least. It gives up once the branch is discarded.
-func (r *Runtime) Fill(ctx context.Context, user branch.ID, name string, l Lineage, least int64) error {
+// fewer versions than least. It gives up once the branch is discarded. Unless allowed is zero, it is the branch's limit on bytes.
+func (r *Runtime) Fill(ctx context.Context, user branch.ID, name string, l Lineage, least, allowed int64) error {
 	ctx, cancel := context.WithTimeout(ctx, longestFill)
 	defer cancel()
 	go func() {
@@ -193,6 +193,7 @@ func (r *Runtime) Fill(ctx context.Context, user branch.ID, name string, l Linea
 			}
 		}
 	}()
-	_, err := r.store.Pool().Exec(ctx, "CALL "+name+"_fill($1::text::pg_snapshot, $2::text::int8[], $3::text::pg_snapshot[], $4)", l.Cut, l.Branches, l.Snapshots, least)
+	_, err := r.store.Pool().Exec(ctx, "CALL "+name+"_fill($1::text::pg_snapshot, $2::text::int8[], $3::text::pg_snapshot[], $4, $5, nullif($6::int8, 0))",
+		l.Cut, l.Branches, l.Snapshots, least, user, allowed)
 	return err
 }

@@ -91,6 +91,7 @@ type Builder struct {
 	Lookup     Lookup          // for what is being translated
 	Tables     []*schema.Table // that it has been asked about; an object that was built before may read others
 	Singly     int             // the rows that a statement writes before the rest go as sets, or negative if none do
+	Payer      ddl.Payer
 	translator Translator
 	started    map[schema.Name]*object // by the name under which each was required
 	objects    []*object               // each after those that it names outside a function body
@@ -296,8 +297,10 @@ func (b *Builder) create(ctx context.Context) error {
 		if script.Len() == 0 {
 			return nil
 		}
-		_, err = tx.Exec(ctx, "SET LOCAL lock_timeout = '100ms';"+script.String())
-		return err
+		if _, err := tx.Exec(ctx, "SET LOCAL lock_timeout = '100ms';"+script.String()); err != nil {
+			return err
+		}
+		return b.Payer.Pay(ctx, tx)
 	})
 }
 

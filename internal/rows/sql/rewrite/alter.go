@@ -3,7 +3,6 @@ package rewrite
 import (
 	"cmp"
 	"encoding/json"
-	"fmt"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -62,7 +61,7 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 		panic(sqlstate.Errorf(sqlstate.ActiveTransaction, "%s cannot run inside a transaction block", alone))
 	}
 	t.refuseLaterInDefinition(statement)
-	request := ddl.Request{Branch: b.view.Branch, Catalog: t.Catalog, Own: b.generation, SQL: t.SQL, Fresh: b.view.Database != nil, Path: t.Path, Settings: map[string]string{}}
+	request := ddl.Request{Branch: b.view.Branch, Payer: b.payer(), Catalog: t.Catalog, Own: b.generation, SQL: t.SQL, Fresh: b.view.Database != nil, Path: t.Path, Settings: map[string]string{}}
 	request.Temporary = temporary.Sources(&t.Statement, statement, t.Ask)
 	dropsTemp := temporary.SplitDrop(&t.Statement, statement)
 	if dropsTemp != "" {
@@ -107,10 +106,6 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 	}
 	if dropsTemp != "" {
 		steps = append(steps, step{SQL: dropsTemp})
-	}
-	if b.lineage.Limited { // definitions take room too
-		charge := fmt.Sprintf("SELECT tine_run.charge(%d)", len(t.SQL))
-		steps = append(steps, step{SQL: charge, Signature: b.rewriter.runtime.Sign(b.lineage, charge)})
 	}
 	call, counts := t.takeSteps(steps, change)
 	t.result.SQL, t.result.Tag = "INSERT INTO tine_run.tally SELECT FROM pg_catalog.generate_series(1, "+call+")", change.Tag

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tinedb/tine/internal/base/lazy"
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 	"github.com/tinedb/tine/internal/rows/views"
@@ -29,8 +30,8 @@ const (
 	CodeGathers = "TN008"
 	// CodeCommits is a notice that a procedure is about to commit.
 	CodeCommits  = "TN006"
-	codeAwaits   = "TN007" // a notice; see Awaits
-	codeFull     = "TN053" // the client sees sqlstate.ConfigurationLimit
+	codeAwaits   = "TN007"      // a notice; see Awaits
+	codeFull     = ddl.CodeFull // the client sees sqlstate.ConfigurationLimit
 	codeOwnClass = "TN000"
 )
 

@@ -9,6 +9,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -36,4 +37,19 @@ func (b *Branch) heedLimit() {
 		b.lineage.Limited = true
 		b.sign()
 	}
+}
+
+func (b *Branch) payer() ddl.Payer {
+	if !b.lineage.Limited {
+		return ddl.Payer{}
+	}
+	return ddl.Payer{Branch: b.view.Branch, Allowed: b.view.Allowance(b.rewriter.options.MaxBytes)}
+}
+
+// Payer returns who pays for the views and catalogs that the statement needs. Those of an inherited schema are free, as its rows are.
+func (t *Translation) Payer() ddl.Payer {
+	if t.branch.generation == "" {
+		return ddl.Payer{}
+	}
+	return t.branch.payer()
 }

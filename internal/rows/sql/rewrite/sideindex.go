@@ -79,12 +79,12 @@ func (b *Branch) fill(ctx context.Context, indexes map[string]int64) {
 		if !r.filling.TryLock() {
 			continue
 		}
-		ended, lineage := make(chan struct{}), b.lineage
+		ended, lineage, allowed := make(chan struct{}), b.lineage, b.payer().Allowed
 		go func() {
 			defer close(ended)
 			defer r.filling.Unlock()
 			lifetime := fillLifetime
-			if err := r.runtime.Fill(ctx, id, name, lineage, least); err != nil {
+			if err := r.runtime.Fill(ctx, id, name, lineage, least, allowed); err != nil {
 				slog.Info("a branch's index is left unbuilt", "table", table, "error", err)
 				lifetime = failureLifetime
 			}

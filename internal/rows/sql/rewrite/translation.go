@@ -132,7 +132,7 @@ func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Tra
 	}
 	t.builder = b.space.Builder(translator{t})
 	t.builder.Lookup.Role, t.builder.Singly = scope.role, b.rewriter.options.Singly
-	t.builder.Lookup.Hiding = t.hiding(scope.Temp)
+	t.builder.Lookup.Hiding, t.builder.Payer = t.hiding(scope.Temp), t.Payer()
 	return t
 }
 

@@ -39,7 +39,7 @@ BEGIN
 END $$;
 
 {{/* Nothing is copied until the lineage has written so many versions, which is none if main's table is large. */}}
-CREATE PROCEDURE {{.Self}}_fill(cut pg_snapshot, branches int8[], snapshots pg_snapshot[], least_written int8)
+CREATE PROCEDURE {{.Self}}_fill(cut pg_snapshot, branches int8[], snapshots pg_snapshot[], least_written int8, payer int8, allowed int8)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' SET jit = off AS $$
 DECLARE
     covers bool;
@@ -48,7 +48,11 @@ DECLARE
     written numeric;
     plan jsonb;
     wanted numeric; -- bytes, of the entries and their index, as the planner estimates them
+    had int8;
 BEGIN
+{{- if .Arg.Common}}
+    allowed := NULL; -- or whichever sibling came first would pay for all
+{{- end}}
     IF NOT EXISTS (SELECT FROM {{.Self}}_users WHERE branch = branches[1]) THEN
         INSERT INTO {{.Self}}_users VALUES (branches[1]);
         DELETE FROM {{.Self}}_users WHERE ctid = ANY (ARRAY(SELECT ctid FROM {{.Self}}_users WHERE tine.fenced(branch) FOR UPDATE SKIP LOCKED));
@@ -77,19 +81,25 @@ BEGIN
     DELETE FROM {{.Self}}_entries WHERE EXISTS (TABLE gone) AND tine_branch = ANY (ARRAY(TABLE gone));
     EXPLAIN (FORMAT JSON) SELECT {{$entry}} FROM {{.Self}}_source WHERE tine_layer = 0 INTO plan;
     wanted := 2 * (plan #>> '{0,Plan,Plan Rows}')::numeric * (32 + (plan #>> '{0,Plan,Plan Width}')::numeric);
-    wanted := greatest(wanted - pg_total_relation_size('{{.Self}}_entries'), 0) + 128 * coalesce(written, 0);
-    IF NOT tine_run.room_aside(wanted, {{.Arg.Room}}) THEN
+    had := pg_total_relation_size('{{.Self}}_entries');
+    wanted := greatest(wanted - had, 0) + 128 * coalesce(written, 0);
+    IF tine_run.spent(payer) + wanted > allowed OR NOT tine_run.room_aside(wanted, {{.Arg.Room}}) THEN
         RETURN;
     END IF;
-    IF NOT covers THEN
-        DELETE FROM {{.Self}}_covered;
-        INSERT INTO {{.Self}}_covered VALUES (tine.main_shown()); -- first: a row that this sees is still live for the entries, or by then is history
-        PERFORM tine.run_as('{{.Role}}_indexes', 'CALL {{.Self}}_write(0, NULL)');
-    END IF;
-    FOR n IN 1 .. coalesce(cardinality(lagging), 0) LOOP
-        PERFORM tine.run_as('{{.Role}}_indexes', format('CALL {{.Self}}_write(%s, %L)', lagging[n], writers[n]));
-        INSERT INTO {{.Self}}_lacks AS l VALUES (lagging[n], tine_run.gaps(NULL) - writers[n]) ON CONFLICT (branch) DO UPDATE SET gaps = l.gaps - writers[n];
-    END LOOP;
+    BEGIN
+        IF NOT covers THEN
+            DELETE FROM {{.Self}}_covered;
+            INSERT INTO {{.Self}}_covered VALUES (tine.main_shown()); -- first: a row that this sees is still live for the entries, or by then is history
+            PERFORM tine.run_as('{{.Role}}_indexes', 'CALL {{.Self}}_write(0, NULL)');
+        END IF;
+        FOR n IN 1 .. coalesce(cardinality(lagging), 0) LOOP
+            PERFORM tine.run_as('{{.Role}}_indexes', format('CALL {{.Self}}_write(%s, %L)', lagging[n], writers[n]));
+            INSERT INTO {{.Self}}_lacks AS l VALUES (lagging[n], tine_run.gaps(NULL) - writers[n]) ON CONFLICT (branch) DO UPDATE SET gaps = l.gaps - writers[n];
+        END LOOP;
+        PERFORM tine_run.within_limit(tine_run.spent(payer) + pg_total_relation_size('{{.Self}}_entries') - had, allowed);
+    EXCEPTION WHEN SQLSTATE 'TN053' THEN -- the estimate was too low, and the dead entries still take room
+    END;
+    PERFORM tine_run.bill(payer, pg_total_relation_size('{{.Self}}_entries') - had) WHERE allowed IS NOT NULL;
     PERFORM tine.check_open(branches[1]); -- or reclaim may have taken what was to be copied
 END $$
 {{end}}

@@ -180,18 +180,27 @@ BEGIN
         CASE WHEN current_setting('event_triggers', true) IS NOT NULL AND current_setting('is_superuser')::bool THEN set_config('event_triggers', 'off', true) END;
 END $$;
 
-CREATE OR REPLACE FUNCTION tine.end_making() RETURNS void
-LANGUAGE plpgsql SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
-DECLARE
-    since oid := current_setting('tine.making');
-    until oid := pg_nextoid('pg_class', 'oid', 'pg_class_oid_index');
-    catalogs oid[];
-    objects oid[];
+-- The range of OIDs in which those objects lie, among other transactions'.
+CREATE OR REPLACE FUNCTION tine.made_oids(OUT since oid, OUT until oid)
+LANGUAGE plpgsql AS $$
 BEGIN
+    since := current_setting('tine.making');
+    until := pg_nextoid('pg_class', 'oid', 'pg_class_oid_index');
     IF until < since THEN -- the counter has wrapped around
         since := 16384;
         until := 4294967295;
     END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.end_making() RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    since oid;
+    until oid;
+    catalogs oid[];
+    objects oid[];
+BEGIN
+    SELECT * INTO since, until FROM tine.made_oids();
     SELECT array_agg(tableoid), array_agg(oid) INTO catalogs, objects FROM (
         SELECT tableoid, oid, xmin, oid AS home FROM pg_namespace
         UNION ALL SELECT tableoid, oid, xmin, relnamespace FROM pg_class WHERE relkind NOT IN ('i', 'c', 't')
