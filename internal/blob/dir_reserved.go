@@ -56,6 +56,12 @@ func (d *dir) ReadRecord(_ context.Context, name Record) ([]byte, error) {
 }
 
 func (d *dir) WriteRecord(_ context.Context, name Record, contents []byte, replace bool) error {
+	if len(contents) == 0 { // so that no file vanishes under a backup's copy, during which a pulse may be made
+		if err := d.writeTemp(d.reserved(string(name)), nil); err != nil {
+			return err
+		}
+		return d.syncReserved()
+	}
 	temp := d.reserved(tempPrefix(Reserved+"/"+string(name)) + rand.Text())
 	defer os.Remove(temp)
 	if err := d.writeTemp(temp, contents); err != nil {
@@ -68,8 +74,10 @@ func (d *dir) WriteRecord(_ context.Context, name Record, contents []byte, repla
 	if err := move(temp, d.reserved(string(name))); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return errors.Join(SyncDir(d.reserved("")), SyncDir(d.root))
+	return d.syncReserved()
 }
+
+func (d *dir) syncReserved() error { return errors.Join(SyncDir(d.reserved("")), SyncDir(d.root)) }
 
 func (d *dir) RemoveRecord(_ context.Context, name Record) error {
 	return removeIfThere(d.reserved(string(name)))

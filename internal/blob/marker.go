@@ -40,3 +40,10 @@ func (s *Store) guardPuts(ctx context.Context) error {
 	}
 	return s.GuardPuts(ctx)
 }
+
+func (s *Store) change(ctx context.Context, write func() error) error {
+	if s.Change == nil {
+		return write()
+	}
+	return s.Change(ctx, write)
+}

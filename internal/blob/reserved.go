@@ -33,6 +33,7 @@ type Reserve interface {
 	// ReadRecord returns ErrMissing if there is none.
 	ReadRecord(ctx context.Context, name Record) ([]byte, error)
 	// WriteRecord is atomic and durable. Unless it is to replace one, it leaves a record that is there, and succeeds.
+	// An empty one must have a new name.
 	WriteRecord(ctx context.Context, name Record, contents []byte, replace bool) error
 	// RemoveRecord succeeds if there is none.
 	RemoveRecord(ctx context.Context, name Record) error

@@ -48,6 +48,8 @@ type Store struct {
 	GuardDeletes func(context.Context) error
 	// GuardPuts, if set before use, must let each blob be stored.
 	GuardPuts func(context.Context) error
+	// Change, if set before use, makes each write to the driver, unless that would go to another store.
+	Change func(ctx context.Context, write func() error) error
 	// Trusted, if set before use, reports whether Guard passed at its last look. Only then are blobs young.
 	Trusted func() bool
 	// Shards, if set before use, holds young blobs.
@@ -182,16 +184,15 @@ func (s *Store) put(ctx context.Context, driver Driver, id ID, stored []byte) er
 }
 
 func (s *Store) putSealed(ctx context.Context, driver Driver, id ID, stored []byte) error {
-	if err := s.guard(ctx); err != nil {
-		return err
-	}
 	if err := s.guardPuts(ctx); err != nil {
 		return err
 	}
-	if err := driver.Put(ctx, id, stored); err != nil {
-		return fmt.Errorf("storing blob %s: %w", id, err)
-	}
-	return s.guard(ctx) // a tree can be unmounted at any time
+	return s.change(ctx, func() error {
+		if err := driver.Put(ctx, id, stored); err != nil {
+			return fmt.Errorf("storing blob %s: %w", id, err)
+		}
+		return nil
+	})
 }
 
 // Delete removes blobs and gives their space back. Missing ones are no error.

@@ -78,3 +78,11 @@ func (n *node) awaitRestoredHosts(ctx context.Context) {
 		}
 	}
 }
+
+// giveWayToRestored stops a node whose database has gone to a restored cluster. It could otherwise go on answering from
+// its memory, and taking writes that need no store. One that is still starting serves nobody, and waits in install.
+func (n *node) giveWayToRestored(why error) {
+	if n.open.Load() {
+		n.fail(why)
+	}
+}

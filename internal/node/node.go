@@ -99,6 +99,7 @@ func RunWhile(ctx context.Context, config Config, task func(context.Context, api
 		fail(task(running, n))
 	}
 	if n.open.Swap(false) {
+		n.beatLast()
 		leaving, cancel := context.WithTimeout(context.Background(), stepDownGrace)
 		n.host.StepDown(leaving)
 		cancel()
@@ -206,13 +207,14 @@ func (n *node) openStores(ctx context.Context) error {
 	}
 	n.rows, err = rowstore.Open(ctx, rowstore.Config{
 		URL: n.config.Database, Secret: secret, Latest: latest, Record: n.manifest.RecordMarker, Discards: n.manifest.Discards,
-		Cluster: n.host.Cluster(), Horizon: n.horizon, Committed: n.manifest.Committed,
+		Cluster: n.host.Cluster(), Superseded: n.giveWayToRestored, Horizon: n.horizon, Committed: n.manifest.Committed,
 	})
 	if err != nil {
 		return fmt.Errorf("database: %w", err)
 	}
 	n.onStop(n.rows.Close)
 	n.plain = attach.New(n.index, n.blobs)
+	n.shareBeats()
 	detached, err := n.plain.Detached(ctx)
 	for err != nil && ctx.Err() == nil { // main's shard may have no quorum yet
 		detached, err = n.plain.Detached(ctx)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/consensus"
 )
 
 // A timeout alone cannot tell a broken route to the database from a slow database, so it has to be long. A node
@@ -57,14 +58,19 @@ func isCutOff(ctx context.Context, own route, another func(context.Context) bool
 func (n *node) anotherReaches(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
-	const most = 3 // each costs the database a connection
+	return anotherAffirms(ctx, n.host, reachMethod, &struct{}{})
+}
+
+// anotherAffirms puts a question to a few of the other nodes that serve, and reports whether any says yes.
+func anotherAffirms[Q any](ctx context.Context, host *consensus.Host, method rpc.Method[Q, bool], question *Q) bool {
+	const most = 3 // each costs a store some work
 	answers, asked := make(chan bool, most), 0
-	for _, peer := range n.host.Roster() {
-		if asked < most && peer.Serving() && peer.Name != n.host.Name() {
+	for _, peer := range host.Roster() {
+		if asked < most && peer.Serving() && peer.Name != host.Name() {
 			asked++
 			go func() {
-				reaches, err := reachMethod.Call(ctx, n.host.Client(peer.Name), &struct{}{})
-				answers <- err == nil && *reaches
+				yes, err := method.Call(ctx, host.Client(peer.Name), question)
+				answers <- err == nil && *yes
 			}()
 		}
 	}

@@ -33,6 +33,7 @@ type mirror struct {
 	digests  digests
 	digested atomic.Bool
 	rescues  rescues
+	changes  changes
 	warnings warnings
 	listed   atomic.Int64 // bytes, towards smallTree
 	owner    atomic.Pointer[owner]
@@ -46,12 +47,12 @@ type mirror struct {
 
 func newMirror(x *index.Index, space index.Space, blobs *blob.Store) *mirror {
 	m := &mirror{index: x, space: space, blobs: blobs, plain: blobs.Plain(), reserve: blobs.Plain(), reported: make(chan string, stepPaths), digests: newDigests()}
-	m.rescues = newRescues()
+	m.rescues, m.changes = newRescues(), newChanges()
 	if space == index.Objects && m.plain.Mounted() {
 		m.plain = objectDir{m.plain}
 	}
 	blobs.OnChanged, blobs.Retag, blobs.Guard, blobs.GuardDeletes = m.report, m.retag, m.present, m.owned
-	blobs.Trusted = m.seen.Load
+	blobs.Trusted, blobs.Change = m.seen.Load, m.change
 	return m
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // A copy of a store has its owner record too. What a node wrote to one would be lost once the right volume was back.
-// So the live store also has a pulse: an empty record whose name is in the ledger, and which is replaced now and then.
+// So the live store also has a pulse: an empty record whose name is in the ledger, and which is replaced now and then (see change.go).
 // The next is made before the ledger names it, and the last removed afterwards. No name comes twice, so a late step does no harm.
 
 const (
@@ -23,11 +23,18 @@ const (
 // Outdate makes nodes refuse every copy of the stores that was made before the call.
 func (s *Stores) Outdate(ctx context.Context) error {
 	for _, m := range s.mirrors {
-		if err := m.beat(ctx); err != nil {
+		if err := m.outdate(ctx); err != nil {
 			return m.wrap(err)
 		}
 	}
 	return nil
+}
+
+func (m *mirror) outdate(ctx context.Context) error {
+	if err := m.moveIn(ctx); err != nil {
+		return err
+	}
+	return m.beat(ctx)
 }
 
 func (m *mirror) beat(ctx context.Context) error {
@@ -40,11 +47,11 @@ func (m *mirror) beat(ctx context.Context) error {
 		if err == nil {
 			err = m.reserve.WriteRecord(ctx, next, nil, true)
 		}
-		if err == nil {
-			err = m.owned(ctx) // a tree can be unmounted at any time
-		}
 		if err != nil {
 			return err
+		}
+		if err := m.owned(ctx); err != nil { // a tree can be unmounted at any time
+			return errors.Join(err, m.reserve.RemoveRecord(ctx, next))
 		}
 		var overtaken bool
 		err = m.update(ctx, func(txn index.Txn) error {

@@ -74,6 +74,9 @@ func (s *Stores) Rescan(ctx context.Context, request api.RescanRequest, snapshot
 		if err != nil {
 			return reply, err
 		}
+		if !dryRun {
+			r.oweBeat() // earlier copies lack what was adopted
+		}
 	}
 	if dryRun || len(s.mirrors) == 0 {
 		return reply, nil

@@ -169,11 +169,7 @@ func (m *mirror) work(ctx context.Context, names []string, through branch.Versio
 
 // runStep neither acts on nor believes a directory that is not the tree.
 func (m *mirror) runStep(ctx context.Context, pass pass, jobs []*job, through branch.Version) error {
-	if err := m.present(ctx); err != nil {
-		return err
-	}
-	m.runAll(ctx, pass, jobs)
-	if err := m.present(ctx); err != nil {
+	if err := m.change(ctx, func() error { m.runAll(ctx, pass, jobs); return nil }); err != nil {
 		return err
 	}
 	return m.record(ctx, jobs, through)

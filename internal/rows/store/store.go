@@ -39,6 +39,8 @@ type Config struct {
 	// has another, unless Restoring is set, and says that it has yet to be checked against a backup.
 	Cluster   uint64
 	Restoring func(context.Context) (bool, error)
+	// Superseded, if set, is told whenever a database is refused for that.
+	Superseded func(error)
 	// Latest, if set, returns the latest cut or horizon that the manifest has
 	// recorded. The Store connects only to a database that has it.
 	Latest func() branch.RowCut
@@ -56,16 +58,17 @@ type Config struct {
 
 // Store is one node's handle on the database. It holds no durable state of its own.
 type Store struct {
-	secret    string
-	host      branch.HostID
-	latest    func() branch.RowCut
-	cluster   uint64
-	restoring func(context.Context) (bool, error)
-	detached  atomic.Bool
-	managed   atomic.Bool
-	discards  func() int64
-	horizon   func(context.Context) (branch.RowCut, error)
-	decide    func(context.Context, branch.MergeID) (bool, error)
+	secret     string
+	host       branch.HostID
+	latest     func() branch.RowCut
+	cluster    uint64
+	restoring  func(context.Context) (bool, error)
+	superseded func(error)
+	detached   atomic.Bool
+	managed    atomic.Bool
+	discards   func() int64
+	horizon    func(context.Context) (branch.RowCut, error)
+	decide     func(context.Context, branch.MergeID) (bool, error)
 	// Each kind of work has connections of its own, so that none can starve
 	// another. Decisions never queue behind the merges that wait for their locks.
 	admin, cuts, merges, decisions, reclaim, imports, exports, witnesses, holds *pgxpool.Pool
@@ -144,7 +147,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	s := &Store{secret: config.Secret, host: config.Host, latest: config.Latest, discards: config.Discards, catalogs: newCatalogs(), stop: stop, life: ctx}
 	s.witness.record, s.horizon, s.decide = config.Record, config.Horizon, config.Committed
-	s.cluster, s.restoring = config.Cluster, config.Restoring
+	s.cluster, s.restoring, s.superseded = config.Cluster, config.Restoring, config.Superseded
 	s.exporting = semaphore.NewWeighted(mostExports)
 	s.readings = otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000})
 	if config.Watches != nil {

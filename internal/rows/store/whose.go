@@ -28,11 +28,13 @@ func (s *Store) checkWhose(ctx context.Context, conn *pgx.Conn) error {
 		return branch.ErrUnavailable.Withf("the database is that of another server, main's or a row host's; check its URL")
 	case cluster == 0 || uint64(cluster) == s.cluster:
 		return nil
-	case s.restoring == nil:
-		return errSuperseded
+	case s.restoring != nil:
+		if restoring, err := s.restoring(ctx); restoring || err != nil {
+			return err
+		}
 	}
-	if restoring, err := s.restoring(ctx); restoring || err != nil {
-		return err
+	if s.superseded != nil {
+		s.superseded(errSuperseded)
 	}
 	return errSuperseded
 }
