@@ -79,7 +79,7 @@ func (s *Stores) Run(ctx context.Context, duty Duty) error {
 		})
 		jobs.Go(func() { m.examineReported(ctx) })
 		jobs.Go(func() { m.defend(ctx) })
-		jobs.Go(func() { m.keepPulse(ctx, s.isAttached) })
+		jobs.Go(func() { m.keepPulse(ctx) })
 		jobs.Go(func() { m.watchRules(ctx) })
 		afterwards("write back", followPause, m.follow)
 		afterwards("digest", followPause, m.digestAll)

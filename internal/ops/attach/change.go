@@ -43,15 +43,21 @@ func (s *Stores) AskOthersBy(ask func(context.Context, index.Space) bool) {
 	}
 }
 
-// Beat makes a pulse for a newcomer to find, and reports whether it did. A node that is one itself does not.
+// Beat makes a pulse for a newcomer to find, and reports whether it did. A node that is one itself makes only the first.
 func (s *Stores) Beat(ctx context.Context, space index.Space) bool {
 	for _, m := range s.mirrors {
 		if m.space == space {
 			now, err := m.volume(ctx)
-			return err == nil && m.changes.livesOn(now) && m.beat(ctx) == nil
+			return err == nil && (m.changes.livesOn(now) || !m.hasPulse()) && m.beat(ctx) == nil
 		}
 	}
 	return false
+}
+
+// hasPulse goes by this node's last look at the ledger. A store without one has yet to be written.
+func (m *mirror) hasPulse() bool {
+	pulse := m.pulse.Load()
+	return pulse != nil && *pulse != ""
 }
 
 func (m *mirror) volume(ctx context.Context) (volume, error) {
@@ -116,13 +122,10 @@ func (m *mirror) oweBeat() {
 }
 
 // keepPulse moves in, so that this node can answer newcomers. Until ctx ends, it then sees to it that a beat follows each of its writes.
-func (m *mirror) keepPulse(ctx context.Context, attached func(context.Context) (bool, error)) {
-	for pause := followPause; retry.Sleep(ctx, pause); {
-		if is, _ := attached(ctx); is && m.moveIn(ctx) == nil {
-			break
-		} else if is {
-			pause = retryPause
-		}
+func (m *mirror) keepPulse(ctx context.Context) {
+	for !m.hasPulse() && retry.Sleep(ctx, followPause) {
+	}
+	for ctx.Err() == nil && m.moveIn(ctx) != nil && retry.Sleep(ctx, retryPause) {
 	}
 	for {
 		select {
