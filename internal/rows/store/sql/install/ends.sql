@@ -58,7 +58,7 @@ DECLARE
     noted_at int := -close_behind;
 BEGIN
     remaining := 0;
-    IF below IS NULL AND tine.end_for(side, field, type, cuts[1]) IS NOT NULL THEN
+    IF below IS NULL AND tine.end_for(side, field, type, cuts[1]) IS NOT NULL OR tine.managed() AND tine.has_row_security(side) THEN -- there dumps have the ends
         RETURN;
     END IF;
     -- A cut sees a row only if it sees the transaction "since": for a live row, any that has changed its key.

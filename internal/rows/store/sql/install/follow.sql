@@ -89,6 +89,7 @@ BEGIN
     END LOOP;
 
     PERFORM tine.guard_table(t) WHERE tine.has_row_security(t.id);
+    PERFORM tine.guard_history(t) WHERE tine.managed();
     PERFORM tine.mirror_indexes(t);
     UPDATE tine.tables SET name = target::regclass, columns = columns_now, leaves = leaves_now
     WHERE id = t.id AND (name, columns, leaves) <> (target::regclass::text, columns_now, leaves_now);

@@ -31,13 +31,14 @@ BEGIN
     END IF;
     PERFORM tine.forget_column(t.id, field);
     PERFORM pg_advisory_xact_lock_shared(tine.keeping_lock()); -- the history must stay, for the catching up
-    -- These types read the same under any settings.
-    IF (SELECT stored ~ '^(boolean|smallint|integer|bigint|numeric|text|character varying|jsonb)\M' FROM tine.columns(t.columns) c WHERE c.field = field) THEN
+    -- These types read the same under any settings. The value goes into a function's body, which anyone can read.
+    IF NOT tine.has_row_security(t.id) AND (SELECT stored ~ '^(boolean|smallint|integer|bigint|numeric|text|character varying|jsonb)\M' FROM tine.columns(t.columns) c WHERE c.field = field) THEN
         EXECUTE format('SELECT value FROM (SELECT %s::text FROM tine_rows.l%s LIMIT 1000) sample (value) GROUP BY 1 ORDER BY count(*) DESC LIMIT 1', field, t.id) INTO usual;
     END IF;
     INSERT INTO tine.kept VALUES (t.id, field, usual, pg_current_snapshot());
     EXECUTE format('CREATE TABLE tine_rows.k%1$s_%2$s AS %3$s; ALTER TABLE tine_rows.k%1$s_%2$s ADD PRIMARY KEY (%4$s)',
         t.id, field, tine.unusual_rows(t, field, usual), array_to_string(t.key, ', '));
+    PERFORM tine.guard_history(t) WHERE tine.managed();
 END $$;
 
 -- Defines the function that gives a kept field's value for a key.
@@ -49,6 +50,23 @@ BEGIN
         SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS %L;
         GRANT EXECUTE ON FUNCTION tine_rows.kept%1$s_%2$s TO PUBLIC
     $sql$, t.id, field, tine.each(tine.key_columns(t), 'tine_%1$s %3$s'), (SELECT stored FROM tine.columns(t.columns) c WHERE c.field = $2), body);
+END $$;
+
+-- Has that function read the field's copy. Whoever may use Tine's schema can call it directly: see privacy.sql.
+CREATE OR REPLACE FUNCTION tine.look_up_kept(t tine.tables, k tine.kept) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM tine.create_lookup(t, k.field, format($sql$
+        DECLARE
+            value tine_rows.k%1$s_%2$s.%2$s%%TYPE;
+        BEGIN
+            IF %5$L AND pg_has_role(session_user, 'pg_read_all_data', 'MEMBER') AND NOT pg_has_role(session_user, current_user, 'USAGE') THEN
+                RAISE insufficient_privilege;
+            END IF;
+            SELECT %2$s INTO value FROM tine_rows.k%1$s_%2$s WHERE %3$s;
+            RETURN CASE WHEN FOUND THEN value ELSE %4$L END;
+        END
+    $sql$, t.id, k.field, tine.each(tine.key_columns(t), '%1$s %5$s tine_%1$s%4$s', ' AND '), k.usual, tine.has_row_security(t.id)));
 END $$;
 
 -- A table's columns as described, with some of its side tables' fields kept among them.
@@ -90,14 +108,7 @@ BEGIN
             tine.each(tine.key_columns(t), 'h.%1$s %5$s r.%1$s', ' AND '), t.id, k.as_of);
         EXECUTE format('DELETE FROM tine_rows.k%1$s_%2$s r WHERE %3$s; INSERT INTO tine_rows.k%1$s_%2$s SELECT * FROM (%4$s) r WHERE %3$s',
             t.id, k.field, changed, tine.unusual_rows(t, k.field, k.usual));
-        PERFORM tine.create_lookup(t, k.field, format($sql$
-            DECLARE
-                value tine_rows.k%1$s_%2$s.%2$s%%TYPE;
-            BEGIN
-                SELECT %2$s INTO value FROM tine_rows.k%1$s_%2$s WHERE %3$s;
-                RETURN CASE WHEN FOUND THEN value ELSE %4$L END;
-            END
-        $sql$, t.id, k.field, tine.each(tine.key_columns(t), '%1$s %5$s tine_%1$s%4$s', ' AND '), k.usual));
+        PERFORM tine.look_up_kept(t, k);
     END LOOP;
     t.columns := tine.with_kept(t, t.columns, fields);
     UPDATE tine.tables SET columns = t.columns WHERE id = t.id;

@@ -27,30 +27,44 @@ GRANT EXECUTE ON FUNCTION tine_rows.guard, tine_rows.guard_against_reader TO PUB
 CREATE OR REPLACE FUNCTION tine.close_tables(objects oid[]) RETURNS void
 LANGUAGE sql AS $$
     UPDATE pg_class SET relrowsecurity = true WHERE oid = ANY (objects) AND relkind = 'r' AND NOT relrowsecurity
-      AND concat(relnamespace::regnamespace, '.', relname) ~ '^(tine_rows[.]|tine_main[.]|tine_stage_|tine_run[.]installed$|tine_g_.*_entries$)'
+      AND concat(relnamespace::regnamespace, '.', relname) ~ '^(tine_rows[.]|tine_main[.]|tine_stage_|tine[.](kept|ends)$|tine_run[.]installed$|tine_g_.*_entries$)'
 $$;
 
 CREATE OR REPLACE FUNCTION tine.has_row_security(id int8) RETURNS bool
 LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM tine.tables t JOIN pg_class c ON c.oid = relation WHERE t.id = $1 AND relrowsecurity);
 
--- Follows a table that has gained row security. A managed main's history is in dumps,
--- and so is closed only to those who could not dump the table either.
+-- Follows a table that has gained row security.
 CREATE OR REPLACE FUNCTION tine.guard_table(t tine.tables) RETURNS void
 LANGUAGE plpgsql AS $$
-DECLARE
-    side regclass;
 BEGIN
     IF pg_get_viewdef('tine_rows.l' || t.id) !~ 'tine_rows[.](guard|lost)[(]|WHERE false;$' THEN
         PERFORM tine.exclude_readers(t.id);
         PERFORM tine.create_live(t);
+        PERFORM tine.look_up_kept(t, k) FROM tine.kept k WHERE k.id = t.id AND dropped;
     END IF;
-    FOR side IN SELECT oid FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relname IN ('h' || t.id, 'o' || t.id) AND NOT relrowsecurity AND tine.managed() LOOP
-        EXECUTE format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY', side);
+END $$;
+
+-- A managed main's history is in dumps, and so is closed just while those who may read all data could not dump the table either.
+-- That goes for its kept columns too, and for the side tables that it had before, which may hold all of its rows.
+CREATE OR REPLACE FUNCTION tine.guard_history(t tine.tables) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    closed CONSTANT bool := tine.has_row_security(t.id);
+    side regclass;
+BEGIN
+    FOR side IN SELECT c.oid FROM tine.tables s,
+        LATERAL (VALUES ('h' || s.id), ('o' || s.id) UNION ALL SELECT format('k%s_%s', id, field) FROM tine.kept WHERE id = s.id) part (name),
+        LATERAL (SELECT oid FROM pg_class WHERE oid = to_regclass('tine_rows.' || part.name) AND relrowsecurity <> closed OFFSET 0) c
+        WHERE s.id = t.id OR s.retired IS NOT NULL AND (t.family IN (s.id, s.family)
+            OR s.id IN (SELECT (description ->> 'id')::int8 FROM tine.objects WHERE kind = 'table' AND object = t.relation::int8))
+        ORDER BY s.id, part.name
+    LOOP
+        EXECUTE format('ALTER TABLE %s %s ROW LEVEL SECURITY', side, CASE WHEN closed THEN 'ENABLE' ELSE 'DISABLE' END);
     END LOOP;
 END $$;
 
 -- Those of an earlier release.
-SELECT tine.guard_table(t) FROM tine.tables t WHERE tine.has_row_security(id);
+SELECT tine.guard_table(t), CASE WHEN tine.managed() THEN tine.guard_history(t) END FROM tine.tables t WHERE tine.has_row_security(id);
 DO $$
 DECLARE
     versions regclass;

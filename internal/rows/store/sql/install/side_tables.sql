@@ -100,7 +100,7 @@ BEGIN
         RETURN;
     END IF;
     EXECUTE format('CREATE OR REPLACE VIEW tine_rows.l%s AS SELECT xmin AS tine_xmin, ctid AS tine_ctid %s FROM %s %s %s',
-        t.id, tine.each(t.columns, CASE WHEN tine.has_row_security(t.id) -- see privacy.sql; a WHERE would keep a union from being flattened
+        t.id, tine.each(t.columns, CASE WHEN tine.has_row_security(t.id) OR t.retired IS NOT NULL -- see privacy.sql; a WHERE would keep a union from being flattened
             THEN ', CASE WHEN tine_rows.guard() THEN %2$s::%3$s ELSE %2$s::%3$s END%4$s AS %1$s' ELSE ', %2$s::%3$s%4$s AS %1$s' END, ''),
         (SELECT 'ONLY' FROM pg_class WHERE oid = t.relation AND relkind = 'r'), t.relation::regclass, 'WHERE tableoid <> ALL (' || quote_literal(hidden) || ')');
 END $$;
