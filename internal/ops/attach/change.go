@@ -26,8 +26,8 @@ const beatAfter = 2 * time.Second
 type volume struct{ device, inode uint64 }
 
 type changes struct {
-	home   atomic.Pointer[volume]
-	moving  *semaphore.Weighted
+	home     atomic.Pointer[volume]
+	moving   *semaphore.Weighted
 	unbeaten chan struct{}
 	askOther func(context.Context, index.Space) bool
 }
