@@ -6,6 +6,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -123,4 +124,20 @@ func TestClosingAnyDescriptorEndsRecordLocks(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The move has handed the branch's locks over, and has yet to fence it.
+func TestALockThatIsTakenInTheMiddleOfAMoveHolds(t *testing.T) {
+	b := fork(t, "main")
+	one, two := mounted(t, b), mounted(t, b)
+	write(t, one+"/lock", "")
+	held := open(t, one+"/lock", os.O_RDWR)
+	finish := stallMove(t, "move.rows-fenced", "rebase", b.Name)
+	locked := make(chan error, 1)
+	go func() { locked <- unix.Flock(int(held.Fd()), unix.LOCK_EX|unix.LOCK_NB) }()
+	time.Sleep(300 * time.Millisecond) // a call that comes later still must hold too
+	finish()
+	require.NoError(t, <-locked)
+	require.Equal(t, "refused\n", sh(t, two, `flock -n lock echo got || echo refused`))
+	write(t, one+"/guarded", "written")
 }

@@ -22,10 +22,20 @@ const (
 	firstClaim = "!"
 )
 
+var errMoving = branch.ErrBusy.Withf("the branch is being reset or rebased; try again")
+
 // staying refuses what would outlast a branch whose handle is moving. A later try of the caller's goes to the new branch.
 func staying(r index.Reader) error {
-	if r.Get(index.Claims, movingKey).Entry != nil || holdOf(r).Stands() {
-		return branch.ErrBusy.Withf("the branch is being reset or rebased; try again")
+	if holdOf(r).Stands() {
+		return errMoving
+	}
+	return AdmitClaim(r)
+}
+
+// AdmitClaim refuses a new claim once HandOver has copied the branch's, since the next branch would not have it.
+func AdmitClaim(r index.Reader) error {
+	if r.Get(index.Claims, movingKey).Entry != nil {
+		return errMoving
 	}
 	return nil
 }

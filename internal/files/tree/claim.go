@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/owner"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
 )
@@ -76,6 +77,9 @@ func (t *Tree) Claim(ctx context.Context, view *branch.View, request *filewire.C
 		case live >= 0:
 			outcome = filewire.ClaimShared
 		case verb != filewire.ProbeClaim:
+			if err := owner.AdmitClaim(txn); err != nil && held != claimKey(claim, request.Shared) {
+				return err
+			}
 			for _, expired := range others {
 				txn.Put(index.Claims, expired.Key, nil)
 			}
