@@ -11,11 +11,6 @@ async function visit(page) {
     await page.getByLabel('Admin token').fill(token);
     await page.getByRole('button', {name: 'Show status'}).click();
   };
-  // A table may be redrawn between a mouse button's press and its release. The keyboard's focus outlasts that.
-  const press = async button => {
-    await button.click({trial: true});
-    await button.press('Enter');
-  };
   const timed = async (what, step) => {
     const began = Date.now();
     await step();
@@ -32,14 +27,14 @@ async function visit(page) {
   });
 
   await page.request.post(`${PAGE}/v1/merge`, {headers: {Authorization: `Bearer ${TOKEN}`}, data: {branch: 'loser'}});
-  await press(page.locator('#merges tr', {hasText: 'loser'}).first().getByRole('button'));
+  await page.locator('#merges tr', {hasText: 'loser'}).first().getByRole('button').click();
   await shows('.conflict', MARKUP);
   assert.equal(await page.locator('.conflict').count(), 3);
   await shows('.conflict', '"note":"theirs"');
 
   await shows('#tree tr', 'orphansnapshotnote=<b>bold</b>');
   await timed('opening 10,000 children', async () => {
-    await press(page.getByRole('button', {name: 'Children of task-7'}));
+    await page.getByRole('button', {name: 'Children of task-7'}).click();
     await shows('#tree tr', 'task-7/rollout-10000');
   });
   await shows('#verdict', 'Healthy');
@@ -47,7 +42,7 @@ async function visit(page) {
   await shows('#rates tr', /controlfork[\d.]+[\d.]+ [µm]?s/);
   if (SCREENSHOTS) await page.waitForTimeout(10000);
   await picture('light');
-  await press(page.getByRole('button', {name: '9,990 more…'}));
+  await page.getByRole('button', {name: '9,990 more…'}).click({delay: 5000}); // which a redraw must not lose
   await shows('#tree button', '9,890 more…');
 
   await timed('search', async () => {

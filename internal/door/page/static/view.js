@@ -17,6 +17,11 @@ export function button(key, text, onclick) {
   return node;
 }
 
+// A button that is redrawn between the pointer's press and its release gets no click. So its table waits for the next poll.
+let pressed = null;
+addEventListener('pointerdown', event => { pressed = event.button === 0 ? event.target.closest('button') : null; });
+for (const end of ['pointerup', 'pointercancel', 'contextmenu']) addEventListener(end, () => { pressed = null; });
+
 // fill draws rows of cells under headings; a heading that starts with # is over numbers.
 // A row that is one node spans the table. An unchanged table is left alone, with its selection.
 export function fill(table, headings, rows, whenEmpty) {
@@ -27,7 +32,7 @@ export function fill(table, headings, rows, whenEmpty) {
   const next = el('table',
     el('thead', el('tr', headings.map((text, i) => el('th' + kind(i), text.replace('#', ''))))),
     el('tbody', (rows.length ? rows : [el('span.quiet', whenEmpty)]).map(line)));
-  if (next.innerHTML === table.innerHTML) return;
+  if (next.innerHTML === table.innerHTML || table.contains(pressed)) return;
   const focused = document.activeElement?.dataset.key;
   table.replaceChildren(...next.children);
   [...table.querySelectorAll('button')].find(node => node.dataset.key === focused)?.focus({preventScroll: true});
