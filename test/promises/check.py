@@ -8,14 +8,18 @@ import glob
 import json
 import math
 import os
-import re
 import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
 sys.dont_write_bytecode = True
+import answers
+import checkouts
+import counters
 import episodes
 import habits
+import ladders
+import large
 import limits
 import moves
 import snapshots
@@ -38,7 +42,8 @@ def waits(of):
     for f in of['fault']:
         bound = {'node': NODE_SECONDS, 'standby': NODE_SECONDS, 'main': DATABASE_SECONDS, 'host': DATABASE_SECONDS}.get(f['fault'].split(':')[1], HANG_SECONDS)
         met = [e for e in probes if e['e'] > f['s'] and e['s'] < f['e']]
-        yield f, bound, {d: max((e['e'] - max(e['s'], f['s']) for e in met if e['door'] == 'probe ' + d), default=0) for d in DOORS}
+        down = {e['on'] for e in of['probed'] if f['fault'] == 'outage:host' and f['on'].startswith(e['host'])}  # these wait for their host's return
+        yield f, bound, {d: max((e['e'] - max(e['s'], f['healed' if e.get('on') in down else 's']) for e in met if e['door'] == 'probe ' + d), default=0) for d in DOORS}
 
 
 def judge(events):
@@ -54,13 +59,16 @@ def judge(events):
 
     episodes.judge_webs(events, broke, n)
     episodes.judge_webs(events, broke, n, 'part')
-    episodes.judge_ladders(of, broke, n)
+    ladders.judge_ladders(of, broke, n)
     habits.judge_settings(of, broke, n)
     habits.judge_migrations(of, broke, n)
     habits.judge_git(events, broke, n)
     habits.judge_real(of, broke, n)
     moves.judge_moves(of, broke, n)
     limits.judge_limits(of, broke, n)
+    large.judge_large(of, broke, n)
+    counters.judge_counters(of, broke, n)
+    checkouts.judge_checkouts(events, of['fault'], broke, n)
 
     # Main is linearizable if each write, merge, read and fork can be given one instant in its interval,
     # with every write before the reads that show it and after those that do not. A fork is one read of
@@ -217,17 +225,7 @@ def judge(events):
         n['calls that must be refused'] += 1
         if e['allowed']:
             broke('access', e, e['what'])
-    raced = {e['on'] for e in of['raced']}
-    for e in of['err']:
-        code = re.search(r'SQLSTATE (\w+)', e['err'])
-        if code and code[1][:2] not in ('08', '40', '53', '57') and e['on'] not in raced and 'a dry run cannot tell' not in e['err']:  # as docs/schema-changes.md allows
-            broke('answer', e, e['err'])
-        if e['door'] == 'control' and re.match(r'[\w-]+: 4(0\d|1\d|22) ', e['err']):
-            broke('once', e, f"a sound call, or its repeat, was refused: {e['err']}")
-        # A discard that has to be repeated says that its own branch is discarded.
-        gone = e['err'].replace('the branches are discarded, but not every store', '') if e['err'].startswith('discard: 503 ') else e['err']
-        if re.search('discarded|stale file', gone) and e['on'] not in raced | {'main'} and e['door'] != 'refusable' and not moves.ended_by_move(e, of['tree']):
-            broke('discard', e, f"a live branch answered: {e['err']}")
+    answers.judge_answers(of, broke, n)
     for e in of['op']:
         if e['e'] - e['s'] > HANG_SECONDS:
             broke('hang', e, f"{e['door']} waited {e['e'] - e['s']:.0f} s" + ', and never returned' * ('hung' in e))
@@ -247,8 +245,12 @@ def judge(events):
         broke('recovery', of['plan'][0], 'the last reads did not finish')
     elif left := {what: count for what, count in of['left'][0]['got'].items() if count}:
         broke('leak', of['left'][0], left)
+    for e in of['census']:
+        if left := {what: count for what, count in e['got'].items() if count}:
+            broke('leak', e, f"{e['when']}, the database servers hold: {left}")
     for work, evidence in {'base': 'put', 'webs': 'web merge', 'ladders': 'ladder', 'appends': 'entries',
-                           'parts': 'part merge', 'settings': 'setting', 'migrations': 'migrated', 'git': 'git read', 'moves': 'tree', 'limits': 'allowance'}.items():
+                           'parts': 'part merge', 'settings': 'setting', 'migrations': 'migrated', 'git': 'git read', 'moves': 'tree', 'limits': 'allowance',
+                           'checkouts': 'checkout synced', 'counters': 'added', 'large': 'large'}.items():
         if work in of['plan'][0]['work'] and not of[evidence]:
             broke('recovery', of['plan'][0], f'the clients of {work} got nothing done')
     return bad, n, of

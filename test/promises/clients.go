@@ -69,7 +69,9 @@ func must(err error) {
 
 func guard(f func()) (err error) {
 	defer func() {
-		if p := recover(); p != nil {
+		p := recover()
+		err, _ = p.(error)
+		if err == nil && p != nil {
 			err = fmt.Errorf("%v", p)
 		}
 	}()
@@ -113,6 +115,23 @@ func timed(door, on string, f func() error) error {
 
 type final struct{ error }
 
+// sessionError is one on a connection, which a fault may have ended at any time since it last answered.
+type sessionError struct {
+	error
+	since float64
+}
+
+func (e sessionError) Unwrap() error { return e.error }
+
+// failed adds an error to the record of a call.
+func failed(ev M, err error) M {
+	ev["err"] = err.Error()
+	if e := (sessionError{}); errors.As(err, &e) {
+		ev["since"] = e.since
+	}
+	return ev
+}
+
 var attemptLimit = 6 * time.Second // of a control call
 
 // try is a careful client: it limits each attempt, and repeats up to n times or until its patience ends.
@@ -125,7 +144,7 @@ func try(door, on string, n int, limit time.Duration, f func(Ctx) error) error {
 			if err == nil {
 				return nil
 			}
-			emit(M{"k": "err", "door": door, "on": on, "s": s, "e": now(), "err": err.Error()})
+			emit(failed(M{"k": "err", "door": door, "on": on, "s": s, "e": now()}, err))
 			n--
 			if n == 0 || refused(err) || time.Since(start) > patience {
 				return err
@@ -197,7 +216,8 @@ type branch struct {
 	}
 	dir         string
 	conn        *pgx.Conn
-	tries       int // 0 for no limit
+	answered    float64 // when the last call began that conn answered
+	tries       int     // 0 for no limit
 	sqlAt, s3At atomic.Int64
 }
 
@@ -377,17 +397,22 @@ func (b *branch) createDatabase(table string) {
 
 func (b *branch) sql(f func(Ctx, *pgx.Conn) error) error {
 	return try("sql", b.Name, b.tries, 8*time.Second, func(ctx Ctx) (err error) {
+		began := now()
 		if b.conn == nil {
+			b.answered = began
 			b.conn, err = b.connect(ctx, int(b.sqlAt.Add(1)))
 		}
 		if err == nil {
 			err = f(ctx, b.conn)
 		}
-		if err != nil && b.conn != nil {
+		if err == nil {
+			b.answered = began
+			return nil
+		} else if b.conn != nil {
 			b.conn.PgConn().Conn().Close()
 			b.conn = nil
 		}
-		return err
+		return sessionError{err, b.answered}
 	})
 }
 

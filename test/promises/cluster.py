@@ -21,12 +21,16 @@ from pathlib import Path
 # Or it is two nodes, or both a node and a primary, which can still reach each other.
 KINDS = [f'{kind}:node' for kind in ['kill', 'vanish', 'pause', 'freeze', 'restart', 'empty-disk', 'old-disk', 'partition', 'adrift', 'deaf', 'mute', 'no-database', 'ambush']] + \
         [f'{kind}:{victim}' for victim in ('main', 'host') for kind in ['kill', 'pause', 'partition', 'mute', 'empty-disk', 'old-disk']] + \
-        ['ambush:main', 'kill:standby', 'kill:all', 'kill:two', 'pause:two', 'kill:both', 'pause:both', 'adrift:both']
+        ['ambush:main', 'kill:standby', 'kill:all', 'kill:two', 'pause:two', 'kill:both', 'pause:both', 'adrift:both', 'outage:host']
 # One process of the recorder for each entry. A paused mount holds up any process that has one of its files open and starts a program.
 WORK = {'base': 1, 'webs': 1, 'ladders': 2, 'appends': 1, 'parts': 1, 'settings': 1, 'migrations': 1, 'git': 1, 'moves': 1, 'limits': 1,
-        'probes': 1, 'mount-probes': 1}
+        'checkouts': 1, 'counters': 1, 'large': 1, 'probes': 1, 'mount-probes': 1}
 CLIENTS = '10.77.0.254'
-SETTLE_SECONDS = 180
+SETTLE_SECONDS, RECLAIM_SECONDS = 180, 90
+BRANCHES_WITH_ROWS = '''
+SELECT (xpath('//ids/text()', query_to_xml(format('SELECT string_agg(DISTINCT tine_branch::text, %L) ids FROM %s', ',', oid::regclass), false, false, '')))[1]
+FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND oid IN (SELECT attrelid FROM pg_attribute WHERE attname = 'tine_branch')'''
+REAL_DATABASES = "SELECT count(*) FROM pg_database WHERE datname ~ '^tine_real_[0-9]+_[0-9]+x'"
 SERVICE = Path(__file__).parents[2] / 'internal/standin/postgres/managed.sql'
 STOCK_LIMITS = ['--set', 'max_connections=100', '--set', 'max_locks_per_transaction=64', '--set', 'max_prepared_transactions=10']
 
@@ -256,7 +260,7 @@ class Rig:
         standby = self.random.choice([m for m in self.databases[database] if m is not self.primaries[database]])
         second = self.random.choice([m for m in self.nodes if m is not node])
         m = node if role == 'node' else second if role == 'two' else standby if role == 'standby' else self.primaries[database]
-        victims = self.machines if role == 'all' else [m, node] if role in ('two', 'both') else [m]
+        victims = self.machines if role == 'all' else [m, node] if role in ('two', 'both') else self.databases[database] if kind == 'outage' else [m]
         others = [other for other in self.machines if other not in victims]
         disks = [s.disk for s in (m.servers if role != 'node' or m is self.loses_blobs else m.servers[:1])]
         event = {'k': 'fault', 'fault': fault, 'on': ' and '.join(v.name for v in victims) if others else 'all', 's': self.now()}
@@ -276,6 +280,8 @@ class Rig:
             except subprocess.SubprocessError:
                 pass
             kind, whole, event['s'] = 'kill' if whole else 'pause', False, self.now()
+        if kind == 'outage':  # for longer than any lease, or the wait for a dead coordinator
+            kind, hold = 'kill', hold + 12
         if kind == 'old-disk':
             m.signal(signal.SIGSTOP)
             for disk in disks:
@@ -345,6 +351,23 @@ class Rig:
                 self.note(k='unsettled', why=f'the clients of {name} did not finish within {seconds} s; see {name}.log')
                 recorder.send_signal(signal.SIGQUIT)
 
+    def census(self) -> dict[str, int]:
+        """Counts what the database servers hold for branches that are gone. It asks them, and not Tine, whose counts could be wrong too."""
+        live = {str(b['id']) for b in json.loads(self.tine('list', '--json'))['branches']}
+        left = {}
+        for name in self.databases:
+            left[f'branches with rows on {name}'] = len({*self.psql(name, BRANCHES_WITH_ROWS).replace(',', ' ').split()} - live)
+            left[f'prepared on {name}'] = int(self.psql(name, 'SELECT count(*) FROM pg_prepared_xacts'))
+            left[f'real databases on {name}'] = int(self.psql(name, REAL_DATABASES))
+        return left
+
+    def await_reclaim(self, when: str) -> None:
+        self.note(k='held', when=when, got=self.patiently(self.census))
+        deadline = time.time() + RECLAIM_SECONDS
+        while any((left := self.patiently(self.census)).values()) and time.time() < deadline:
+            time.sleep(2)
+        self.note(k='census', when=when, got=left)
+
     def search_logs(self):
         for path in glob.glob(self.results + '/**/*.log', recursive=True):
             text, name = Path(path).read_text(errors='replace'), os.path.relpath(path, self.results)
@@ -356,11 +379,13 @@ class Rig:
 
 def main(options):
     chosen = lambda name, wanted: wanted == 'all' or any(w in (name, *name.split(':')) for w in wanted.split(','))
-    kinds, work = [k for k in KINDS if chosen(k, options.faults)], [w for w in WORK if chosen(w, options.work) or w.endswith('probes')]
+    kinds = [k for k in KINDS if chosen(k, options.faults) and (options.hosts or k != 'outage:host')]
+    work = [w for w in WORK if chosen(w, options.work) or w.endswith('probes')]
     if not kinds and options.faults != 'none' or any(w not in [*WORK, 'all'] for w in options.work.split(',')):
         raise SystemExit('no such fault or work; see --help')
     rig = Rig(options)
-    rig.note(k='plan', work=work, seed=options.seed, real=options.real, stock_limits=options.stock_limits, managed=options.managed, cores=os.cpu_count(), version=rig.tine('--version').strip())
+    rig.note(k='plan', work=work, seed=options.seed, real=options.real, stock_limits=options.stock_limits, managed=options.managed, cores=os.cpu_count(),
+             version=rig.tine('--version').strip(), doors={f'{m.address}:7402': m.name for m in rig.nodes})
     if options.real:
         rig.use_real_stores(options)
     for machine in rig.machines:
@@ -399,6 +424,8 @@ def main(options):
     rig.note(k='shortcuts', got=rig.metrics)
     if options.real:
         rig.finish({'real': rig.recorder(options, 'real', 'real')}, 240)
-    rig.finish({'end': rig.recorder(options, 'end', 'end')}, 150)
+    for last, when in ('thin', 'while the probes\' forks live'), ('end', 'once only main is left'):
+        rig.finish({last: rig.recorder(options, last, last)}, 150)
+        rig.await_reclaim(when)
     rig.search_logs()
     rig.note(k='finished')

@@ -99,11 +99,11 @@ def corruptions():
     def damaged_file(ev): some(ev, lambda e: e['k'] == 'see' and 'host' in e)['lanes'][0]['got']['file'].append('DAMAGED')
     def own_write_missing(ev): some(ev, lambda e: e['k'] == 'own')['want'] = 'other'
     def answers_after_discard(ev): some(ev, lambda e: e['k'] == 'own')['discarded'] = True
-    def live_branch_gone(ev): ev.append({'k': 'err', 'door': 's3', 'on': 'live', 'err': 'branch discarded'})
+    def live_branch_gone(ev): ev.append({'k': 'err', 'door': 's3', 'on': 'live', 's': -1, 'e': -1, 'err': 'branch discarded'})
     def repeat_differs(ev): some(ev, lambda e: 'again' in e)['again'] = 'other'
     def key_twice(ev): some(ev, lambda e: e['k'] == 'keys')['got'] += next(e for e in ev if e['k'] == 'keys')['got']
     def append_twice(ev): (got := some(ev, lambda e: e['k'] == 'appended')['got']).insert(0, got[0])
-    def unsound_answer(ev): ev.append({'k': 'err', 'door': 'sql', 'on': 'live', 'err': 'no such table (SQLSTATE 42P01)'})
+    def unsound_answer(ev): ev.append({'k': 'err', 'door': 'sql', 'on': 'live', 's': -1, 'e': -1, 'err': 'no such table (SQLSTATE 42P01)'})
     def never_reclaimed(ev): some(ev, lambda e: e['k'] == 'left')['got']['discarded'] = 1
     def never_recovers(ev): ev[:] = [e for e in ev if not (e['k'] == 'see' and e.get('last'))]
     def lost_table(ev): next(m for m in some(ev, lambda e: e['k'] == 'see' and e.get('last'))['marks'] if m['store'] == 's' and m['got'])['got'] = ''
@@ -206,7 +206,7 @@ def corruptions():
 
 def main(record, judge):
     before, missed = set(judge(record)[0]), 0
-    # A web is judged no further once it has gone wrong, so damage to it could not show.
+    # A web's cell is judged no further once it has gone wrong, so damage to it could not show.
     wrong = {int(found[1]) for _, why in before if (found := re.search(r': web (\d+): ', why))}
     frozen = pickle.dumps([e for e in record if e.get('web') not in wrong])
     for name, damage, want in corruptions():

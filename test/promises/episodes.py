@@ -1,6 +1,7 @@
-"""Judges the episodes of web.go and mounts.go."""
+"""Judges the webs of web.go."""
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterator
 
 from pasts import NEVER, Event, Meeting, Past, Version
 
@@ -12,6 +13,8 @@ def gist(message):
 KEPT_SECONDS = 40
 REMEMBERED_COPIES = 8  # how far a version's record is sure to reach
 Ends = dict[str, list[Version]]  # by cell, the versions that a merge may leave
+Guesses = dict[str, tuple[int, ...]]  # by cell, which way each doubt about its past went
+MOST_DOUBTS = 10  # about one cell, whose every outcome is tried
 
 
 class Branch:
@@ -23,6 +26,9 @@ class Branch:
         self.merges, self.parent, self.discarded = [], parent, False
         self.began = dict(self.now)
         self.cuts = parent.cuts if parent else frozenset()  # in its history, by forks and merges
+        self.offered = parent.offered if parent else frozenset()  # those whose work it has been offered
+        self.returned = parent.returned if parent else frozenset()  # and has given back
+        self.gaps = parent.gaps if parent else frozenset()  # patterns for the conflicts that may come of other clients' writes that it lacks
         self.snapshot, self.began_cuts = False, self.cuts
         self.inherited = {}  # by name, each ancestor as it was at the fork
 
@@ -31,6 +37,30 @@ class Branch:
 
     def values(self):
         return {k: v.value for k, v in self.now.items() if v.value}
+
+    def late_values(self, cell: str) -> set[str]:
+        return {value for k, value in self.late if k == cell}
+
+
+def listing(cell: str, was: str, now: str) -> list[list[str]]:
+    """What options.go records of a right diff."""
+    op = 'modified' if was and now else 'added' if now else 'deleted'
+    if was == now or cell[0] == 'x':
+        return []
+    if cell[0] == 't':
+        more = int(now or 0) - int(was or 0)
+        return [['added' if more > 0 else 'deleted']] * abs(more)
+    if cell[0] == 's':
+        return [[op, 'rows']] * (op == 'added' and not is_column(cell)) + [[op, 'schema']]
+    return [[op, *((was, now) if cell[0] in 'rg' else ())]]
+
+
+def shared_value(ours: dict[str, Version], theirs: dict[str, Version], cell: str) -> str:
+    return max(ours.get(cell, NEVER).past & theirs.get(cell, NEVER).past, key=lambda v: len(v.past), default=NEVER).value
+
+
+def at_or_below(top: str, cells: Collection[str]) -> list[str]:
+    return [cell for cell in cells if cell == top or cell.startswith(top + '/')]
 
 
 def is_column(cell: str) -> bool:
@@ -44,26 +74,40 @@ def orphans(values):
 class Web:
     """Replays one web by the rule of docs/merging.md. Where that allows several outcomes, the next read says which it was."""
 
-    def __init__(self, broke, n, family):
-        self.broke, self.n, self.sound = broke, n, True
+    def __init__(self, family: str, guesses: Guesses) -> None:
+        self.breaches, self.n = [], Counter()
         self.state = {'web': 'state', 'part': 'partial'}[family]
         self.branches, self.landed = defaultdict(Branch), {}
         self.added = {}  # by version, to the number of equal rows in the table with no key
         self.author = {}  # by version
         self.cuts = []  # for each, the cuts before it, its cells and its branch
-        self.vague = set()  # cells of which a version may have been written that changed no value
-        self.blurred = set()  # cells that a revert may have given back or overruled
-        self.foreign = {}  # by merge, the branches whose work its revert gives back, or takes again, and whether that is all of it
+        self.wrong = set()  # cells whose past is no longer known, after a breach
+        self.guesses, self.doubts = guesses, defaultdict(list)  # by cell, in how many ways each could go
+        self.renamed = {}  # by the version that a rename made, the old cell and its removal
+        self.foreign = {}  # by merge, the cuts whose work its revert gives back, or takes again, and whether that is all of it
+        self.returned = set()  # the cuts that any branch has given back
+        self.overruled = defaultdict(set)  # by the revert of a merge with both kinds of work, the cells that it did not give back
         self.reverts = set()  # the ids of those that landed
-        self.left_out = False  # whether a merge may have left out writes of main's
         self.open = {}  # by branch and cell, the versions that the last merge may have left
 
     def step(self, e: Event) -> None:
         getattr(self, e['k'].split()[1])(e, self.branches[e['on']])
 
-    def fail(self, promise, e, why):
-        self.sound = False  # what follows would only repeat it
-        self.broke(promise, e, f"web {e['web']}: {why}")
+    def object(self, promise: str, e: Event, why: str, cells: Collection[str] = ()) -> None:
+        self.breaches.append((promise, e, why, cells))
+
+    def fail(self, promise: str, e: Event, why: str, cells: Collection[str]) -> None:
+        """The cells are judged no further, since that would only repeat it. All others are."""
+        self.wrong.update(cells)
+        self.object(promise, e, why, cells)
+
+    def guess(self, cell: str, ways: int) -> int:
+        if ways == 1:
+            return 0
+        made, at = self.guesses.get(cell, ()), len(self.doubts[cell])
+        self.doubts[cell].append(ways)
+        self.n['webs: doubts about a past'] += 1
+        return made[at] % ways if at < len(made) else 0
 
     def store(self, b: Branch, cell: str, version: Version) -> None:
         if cell[0] == 't':
@@ -73,7 +117,8 @@ class Web:
         self.author.setdefault(version, b)
 
     def write(self, b, cell, value):
-        self.store(b, cell, Version(value, b.now[cell].past))
+        old = b.now[cell]
+        self.store(b, cell, Version(value, old.past, row=old.identity if old.value else object()))
 
     def count(self, versions: Past) -> int:
         """A row with no key has no identity, so each write adds or removes some equal rows, and a branch has the sum of those in its past."""
@@ -85,6 +130,7 @@ class Web:
     def cut(self, b):
         self.cuts.append((b.cuts, dict(b.now), b))
         b.cuts |= {len(self.cuts) - 1}
+        b.offered |= {len(self.cuts) - 1}
         return b.cuts
 
     def fork(self, e, _):
@@ -98,7 +144,15 @@ class Web:
             self.write(b, cell, value)
             if e['unsure']:
                 b.late.add((cell, value))
-                self.vague.add(cell)
+        gone, made = (sorted(cell for cell, value in e['cells'].items() if cell[0] == 'f' and bool(value) == there) for there in (False, True))
+        self.renamed |= {b.now[new]: (old, b.now[old]) for old, new in zip(gone, made)}
+
+    def old_names(self, version: Version) -> dict[str, Version]:
+        """The cells from which a file came by renames, each with its removal."""
+        names = {}
+        for old, removal in filter(None, map(self.renamed.get, version.past)):
+            names |= self.old_names(removal) | {old: removal}
+        return names
 
     def drop(self, _: Event, b: Branch) -> None:
         b.discarded = True
@@ -109,16 +163,16 @@ class Web:
 
     def compare(self, e, b, want, what):
         got = e['got']
-        if wrong := {k: (got.get(k, ''), want.get(k, '')) for k in {*got, *want} if got.get(k) != want.get(k) and (k, got.get(k, '')) not in b.late}:
-            self.fail(self.state, e, f'{what} (got, want): {dict(sorted(wrong.items())[:6])}')
+        if wrong := {k: (got.get(k, ''), want.get(k, '')) for k in {*got, *want} - self.wrong if got.get(k) != want.get(k) and (k, got.get(k, '')) not in b.late}:
+            self.fail(self.state, e, f'{what} (got, want): {dict(sorted(wrong.items())[:6])}', wrong)
 
     def read(self, e, b):
         self.n['webs: branches read whole'] += 1
         for cell, ends in self.open.pop(b, {}).items():
             if b.now[cell] is ends[0]:
                 shown = [end for end in ends if end.value == e['got'].get(cell, '')] or ends[:1]
-                self.store(b, cell, shown[0])
-                self.vague |= {cell for end in shown if end.earlier != shown[0].earlier}  # a merge may have recorded either
+                shown = shown[:1] + [end for end in shown if end.earlier != shown[0].earlier]  # a merge may have recorded any
+                self.store(b, cell, shown[self.guess(cell, len(shown))])
                 if cell in (changes := self.landed[b.merges[-1]][2]):
                     changes[cell] = changes[cell][0], b.now[cell]
         self.compare(e, b, b.values(), 'read')
@@ -129,31 +183,39 @@ class Web:
         group = lambda k: int(rows[k].split('|')[0]) % 100 if k in rows else None
         keys = {'key': [f'r{n}'], 'group': [k for k in rows if group(k) == n], 'page': [k for k in rows if int(k[1:]) >= n][:3],
                 'join': [f"r{group(f'r{n}')}"], 'peers': [k for k in rows if group(k) == group(f'r{n}')]}[e['form']]
-        if e['form'] == 'key' or all(b.now[k].value == v for k, v in b.late if k[0] == 'r'):
+        if e['form'] == 'key' or all(b.now[k].value == v for k, v in b.late if k[0] == 'r') and not any(k[0] == 'r' for k in self.wrong):
             self.compare(e, b, {k: rows[k] for k in keys if k in rows}, f"{e['form']} {n} through {e['door']}")
 
     def log(self, e, b):
         if e['got'] != b.merges[::-1]:
-            self.fail('log', e, f"lists {e['got']}, and took {b.merges[::-1]}")
+            self.object('log', e, f"lists {e['got']}, and took {b.merges[::-1]}")
 
-    def diff(self, e, b):
+    def last_taken(self, b: Branch, ancestor: Branch) -> list[dict[str, Version]]:
+        """An ancestor's cells as a branch last took them. Work that was given back on its way may count as taken, or not."""
+        taken = [i for i in sorted(b.cuts) if self.cuts[i][2] is ancestor]
+        sure = max(i for i in taken if i not in self.returned or i == taken[0])
+        return [self.cuts[i][1] for i in taken if i >= sure]
+
+    def misfits(self, e: Event, b: Branch, other: Branch, before: dict[str, Version]) -> dict[str, str]:
+        wrong = {}
+        for cell in sorted({*before, *b.now, *e['got']} - self.wrong):
+            was, now, got = before.get(cell, NEVER), b.now.get(cell, NEVER), sorted(e['got'].get(cell, []))
+            right = [listing(cell, old, new) for old in {was.value} | other.late_values(cell) for new in {now.value} | b.late_values(cell)]
+            # What a branch has left out or given back need not count as its change.
+            behind = b.descends_from(other) and not was.past <= now.past and now.value in {'', *(v.value for v in was.past)}
+            # Nor need a change that the ancestor had left out by the time that the branch took it.
+            passed_over = b.descends_from(other) and b.merges and now in other.received and now not in other.now.get(cell, NEVER).past | was.past
+            if got not in right + [[]] * bool(behind or passed_over):
+                wrong[cell] = f'{cell} went from {was.value!r} to {now.value!r}, and is listed as {got}'
+        return wrong
+
+    def diff(self, e: Event, b: Branch) -> None:
         """By docs/merging.md, "Diffs"."""
         other = self.branches[e['against']]
         own = b.descends_from(other)
-        if own and (other is not b.parent or b.merges):
-            return
-        self.n['webs: diffs against ' + ('the parent' if own else 'another branch')] += 1
-        before = b.began if own else other.now
-        for cell in {*before, *b.now, *e['got']} - self.vague:
-            was, now = before.get(cell, NEVER), b.now.get(cell, NEVER)
-            op = 'modified' if was.value and now.value else 'added' if now.value else 'deleted'
-            want = [[op, *((was.value, now.value) if cell[0] in 'rg' else ())]]
-            if cell[0] == 't':
-                more = int(now.value or 0) - int(was.value or 0)
-                want = [['added' if more > 0 else 'deleted']] * abs(more)
-            got = e['got'].get(cell, [])
-            if cell[0] not in 'sx' and got != (want if was.value != now.value else []):
-                return self.broke('diff', e, f"web {e['web']}: against {e['against']}, {cell} went from {was.value!r} to {now.value!r}, and is listed as {got}")
+        self.n['webs: diffs against ' + ('an ancestor' + ', after a merge' * bool(b.merges) if own else 'another branch')] += 1
+        if wrong := min((self.misfits(e, b, other, before) for before in (self.last_taken(b, other) if own else [other.now])), key=len):
+            self.object('diff', e, f"against {e['against']}, {'; '.join([*wrong.values()][:3])}", wrong)
 
     def kept(self, source: Branch, target: Branch, since: Branch) -> list[dict[str, Version]]:
         """The cells at the instants that docs/combining.md says are searched for a base: --since, and the latest cuts that both sides have."""
@@ -180,8 +242,6 @@ class Web:
         source, choices = self.branches[e['from']], e.get('choices') or {}
         since = source.inherited.get(e['since']) or self.branches[e['since']] if e.get('since') else Branch()
         meet = lambda cell: Meeting(e, cell, source.now[cell], target.now[cell], since.now[cell])
-        passed = source.cuts - target.cuts if e.get('exclude') else since.cuts - target.cuts
-        self.left_out |= bool(e.get('exclude')) and not source.parent or any(not self.cuts[i][2].parent for i in passed)
         plan: Ends = {}
         met: Ends = {}  # those at which a conflict is allowed
         for cell in self.offers(e, source, target, since):
@@ -189,51 +249,92 @@ class Web:
             if cell[0] == 't':
                 if brought := m.ours.past - m.theirs.past - target.received - m.since.past:
                     (plan if m.theirs.past | brought == m.ours.past else met)[cell] = [self.counted(m.theirs.past | brought)]
-            elif cell in self.blurred:
-                met[cell] = m.anything()
             elif (end := m.plain()) and not (m.has_choice() and self.may_be_reclaimed(m)):
                 plan[cell] = [end]
             else:
-                met[cell] = [*filter(None, [end]), *m.settlements()]
+                ends = [*filter(None, [end]), *m.settlements()]
+                (plan if ends and cell[0] == 's' else met)[cell] = ends  # definitions are always joined
         if source.snapshot and source.began_cuts <= target.cuts and not (e['landed'] or e['conflicts'] or 'declined' in e):
             return  # by docs/merging.md, nothing lands from a snapshot in the target's own past
         met |= {cell: [meet(cell).choose(side)] for cell, side in choices.items()}
+        self.follow_renames(e, source, target, plan, met)
         for c in e['conflicts']:
-            if (cell := c['cell']) in met.keys() - self.vague - self.blurred and c['kind'] == 'both_changed':
+            if (cell := c['cell']) in met.keys() - self.wrong - {k for k, _ in source.late | target.late} and c['kind'] == 'both_changed':
                 self.n['webs: conflicts that --combine left'] += e['combine']
                 if any(meet(cell).must_join(cells.get(cell, NEVER)) for cells in self.kept(source, target, since)):
-                    self.broke('join', e, f"web {e['web']}: {cell} was not joined (ours, theirs): {source.now[cell].value, target.now[cell].value}: {c['said']}")
-        if not self.land(e, target, plan, met, source.now, source.now['U'].origin != target.now['U'].origin):
+                    self.object('join', e, f"{cell} was not joined (ours, theirs): {source.now[cell].value, target.now[cell].value}: {c['said']}", [cell])
+        has_mains = lambda cuts: any(not self.cuts[i][2].parent for i in cuts - target.cuts)
+        excludes_mains = 'r' in (e.get('exclude') or ()) and (not source.parent or has_mains(source.cuts))
+        gaps = target.gaps | source.gaps | {*[''] * has_mains(since.cuts), *[r'rows \w+\.r '] * excludes_mains}
+        if not self.land(e, target, plan, met, source.now, source.now['U'].origin != target.now['U'].origin, gaps):
             return
         brought_cuts = self.cut(source) - target.cuts - since.cuts
-        owners = {self.cuts[i][2] for i in brought_cuts}
-        self.foreign[e['id']] = (foreign := {b for b in owners if not b.descends_from(target)}), foreign == owners
+        target.gaps = gaps
+        work = source.offered - source.returned - target.offered - since.cuts
+        self.foreign[e['id']] = (foreign := {i for i in work if not self.cuts[i][2].descends_from(target)}), foreign == work
         target.cuts |= brought_cuts
+        target.offered |= work
         target.received |= set() if e.get('since') else source.received - source.given_back
         target.late |= {late for late in source.late if late[0][0] != 'x'}
         self.apply(e, target, plan | met)
         self.n['webs: merges that landed' + ' with since' * bool(e.get('since')) + ' with exclusions' * bool(e.get('exclude'))] += 1
 
+    def follow_renames(self, e: Event, source: Branch, target: Branch, plan: Ends, met: Ends) -> None:
+        """Amends a merge by docs/files.md, "Renames"."""
+        choices, settled = e.get('choices') or {}, e.get('renamed') or {}
+        for old, names in settled.items():
+            if choices[old] == 'ours' and names['theirs']:
+                plan |= {cell: [Version('', target.now[cell].past)] for cell in at_or_below(names['theirs'], target.values())}
+            for cell in at_or_below(names['ours'], plan) if choices[old] == 'theirs' and names['ours'] else ():
+                del plan[cell]
+        for mover, other in (source, target), (target, source):
+            for cell, version in list(mover.now.items()):
+                if version.value in ('', 'dir') or other.now.get(cell, NEVER) is not NEVER or mover is source and cell not in plan:
+                    continue
+                for old, removal in self.old_names(version).items():
+                    ours, theirs = mover.now[old], other.now.get(old, NEVER)
+                    if old not in met or ours.value or shared_value(mover.now, other.now, old) != version.value:
+                        continue
+                    if theirs.value and mover is source and choices.get(old) == 'theirs':
+                        plan.pop(cell, None)
+                    elif not theirs.value and ours is removal and not choices:  # the other side has removed it, or renamed it differently
+                        self.n['webs: renames that must conflict'] += 1
+                        met[old] = []
+
+    def strands_an_entry(self, e: Event, ours: dict[str, Version], theirs: dict[str, Version]) -> bool:
+        """Whether a choice takes away a directory's new name, under which its side has more than the rename put there."""
+        for old, names in e.get('renamed', {}).items():
+            top, side = (names['theirs'], theirs) if e['choices'][old] == 'ours' else (names['ours'], ours)
+            for cell in at_or_below(top, side) if top else ():
+                if side[cell].value not in ('', shared_value(ours, theirs, old + cell[len(top):])):
+                    return True
+        return False
+
     def revert(self, e: Event, target: Branch) -> None:
         began, took, changes = self.landed[e['merge']]
         if 'cannot be reverted' in e.get('declined', '') and (e['e'] - began > KEPT_SECONDS - 1 or took > 1):
             return  # it is no longer kept, or could not get its cut within a second
-        foreign, wholly = self.foreign[e['merge']]
+        work, wholly = self.foreign[e['merge']]
+        others = {self.cuts[i][2] for i in work}
+        overruled = set(self.overruled[e['merge']])
         plan: Ends = {}
         met: Ends = {}
         ours = defaultdict(lambda: NEVER)
         for cell, (before, after) in changes.items():
             now = target.now[cell]
-            ours[cell] = restored = Version(before.value, before.past if foreign else now.past)
+            # By docs/merging.md, "Revert", reclaim has a say in what becomes of the descendants' work.
+            descendants = work and not wholly and cell[0] not in 'st' and not others & {self.author[v] for v in after.past - before.past}
+            if descendants and e['landed'] and not e['dry'] and self.guess(cell, 2):
+                overruled.add(cell)
+            foreign = work and cell not in overruled
+            ours[cell] = restored = Version(before.value, before.past if foreign else now.past, row=before.identity)
             untouched = now.within(after.past) and after.within(now.past) and not any(v.again and v not in after.past for v in now.line)
             if cell[0] == 't':
                 past = now.past - (after.earlier - before.past) | before.past - after.earlier if foreign else now.past
                 ours[cell] = Version(str(max(int(now.value or 0) + int(before.value or 0) - int(after.value or 0), 0) or ''), past)
                 (plan if now is after else met)[cell] = [ours[cell]]
-            elif cell[0] == 's' and foreign and untouched:  # which is no change of the target's own
+            elif cell[0] == 's' and foreign and (untouched or now.value == before.value == ''):  # it has no change to offer then, even if it had dropped that
                 plan[cell] = [before]
-            elif cell[0] == 's' and foreign and now.value == before.value == '':  # it gives back what it has dropped, and so has no drop to offer
-                met[cell] = [before]
             elif after.stayed and not (foreign and (untouched or cell[0] not in 'fo')):
                 plan[cell] = [Version(now.value, now.past | before.past, before, chosen=True, stayed=True) if untouched and cell[0] in 'fo' else now]
             elif before.value == after.value == '' and cell[0] not in 'fo' and not target.parent:  # main has no history of that
@@ -247,63 +348,73 @@ class Web:
                 met[cell] = [now] if now.value == before.value or cell[0] == 'f' and before.value == after.value != '' else [restored] * (saved_again and cell[0] in 'fos')
         for cell, side in (e.get('choices') or {}).items():
             met[cell] = [ours[cell] if side == 'ours' else target.now[cell]]
-        if not self.land(e, target, plan, met, ours, 'U' in target.now):
+        restores_column = any(is_column(cell) and (before.value and not after.value or cell in self.wrong) for cell, (before, after) in changes.items())
+        if target.parent and restores_column and 'which a revert cannot bring back' in e.get('declined', ''):
+            self.n['webs: reverts declined, since a column cannot come back in a branch'] += 1
+            return
+        if not self.land(e, target, plan, met, ours, 'U' in target.now, target.gaps):
             return
         self.apply(e, target, plan | met)
-        self.foreign[e['id']] = foreign, True
-        for before, after in changes.values() if foreign else ():
-            target.given_back = (target.given_back | {v for v in after.earlier - before.past if self.author[v] in foreign}) - before.past
+        self.foreign[e['id']], self.overruled[e['id']] = (work, True), overruled
+        target.returned ^= work
+        self.returned |= work
+        for before, after in changes.values() if work else ():
+            target.given_back = (target.given_back | {v for v in after.earlier - before.past if self.author[v] in others}) - before.past
         self.reverts.add(e['id'])
-        if foreign and not wholly:  # by docs/merging.md, "Revert", reclaim has a say in what becomes of the descendants' work
-            self.blurred |= {cell for cell, (before, after) in changes.items()
-                             if cell[0] not in 'st' and not foreign & {self.author[v] for v in after.past - before.past}}
         self.n['webs: reverts that landed'] += 1
 
-    def land(self, e, target, plan, met, ours, truncated):
+    def land(self, e, target, plan, met, ours, truncated, gaps):
         """Judges a verdict, and returns whether the target changed."""
         if 'after' in e:
             self.n['webs: merges with --after-merge'] += 1
             latest = ([0] + target.merges)[-1]
             if (overtaken := '"overtaken"' in e.get('declined', '')) != (e['after'] != latest):
-                self.fail('after', e, f"a merge after {e['after']} was {'' if overtaken else 'not '}overtaken, and the target's latest is {latest}")
+                self.object('after', e, f"a merge after {e['after']} was {'' if overtaken else 'not '}overtaken, and the target's latest is {latest}")
             if overtaken:
                 return False
         self.n['webs: choices that a write made void'] += 'voided' in e
         if 'declined' in e:
             self.n['webs: declined: ' + gist(e['declined'])] += 1
-            if not re.search(r': 422 ', e['declined']):
-                self.fail('once', e, f"a sound call, or its repeat, was refused: {e['declined']}")
+            if not (e['dry'] and not target.parent and 'a dry run cannot tell' in e['declined'] and any(cell[0] in 'su' for cell in plan | met)):
+                self.object('once', e, f"a sound call, or its repeat, was refused: {e['declined']}")
             return False
         if not e['landed']:
-            self.judge_refusal(e, target, plan, met, ours, truncated)
+            self.judge_refusal(e, target, plan, met, ours, truncated, gaps)
             return False
-        if lost := [cell for cell, ends in met.items() if not ends]:
+        if lost := [cell for cell, ends in met.items() if not ends and cell not in self.wrong]:
             self.fail(self.state.replace('state', 'conflict'), e,
-                      f"{e['k'].split()[1]} landed, though both sides had changed (ours, theirs): { {k: (ours[k].value, target.now[k].value) for k in lost[:6]} }")
+                      f"{e['k'].split()[1]} landed, though both sides had changed (ours, theirs): { {k: (ours[k].value, target.now[k].value) for k in lost[:6]} }", lost)
         self.n['webs: cells joined'] += sum(cell[0] != 't' and bool(ends) and not ends[0].copies for cell, ends in met.items()) * e['k'].endswith('merge')
         self.n['webs: conflicts settled by choice'] += len(e.get('choices') or ())
-        return self.sound and not e['dry']
+        return not e['dry']
 
-    def judge_refusal(self, e, target, plan, met, ours, truncated):
+    def judge_refusal(self, e, target, plan, met, ours, truncated, gaps):
         self.n['webs: refusals'] += 1
-        changed = {*met, *self.vague} - set(e.get('choices') or ())
+        sides = [target, *(self.branches[e[name]] for name in ('from', 'since') if e.get(name))]
+        choices = e.get('choices') or {}
+        changed = {*met, *(cell for side in sides for cell, _ in side.late)} - {*choices} | self.wrong
         # docs/merging.md lets a merge into a branch refuse a change to a table with no key that main took from it and has since undone.
         main = self.branches['main']
         changed |= {k for k, ends in plan.items() if k[0] == 't' and target is not main and main in map(self.author.get, ends[0].past - target.now[k].past)}
         first = lambda ends: {k: v[0].value for k, v in ends.items() if v}
         shapes = [target.values() | first(plan) | side for side in ({}, {k: ours[k].value for k in met}, first(met))]
+        misshapen = any(map(orphans, shapes)) or any(k[0] == 'f' for k in self.wrong) or self.strands_an_entry(e, ours, target.now)
         for c in e['conflicts']:
             row = re.search(r'"v":"([^"]*)"', c['said']) if c['cell'] == 't*' else None
             cell = 't' + row[1] if row else c['cell']
-            fair = cell in changed or cell[-1] == '*' and any(k[0] == cell[0] for k in changed) or cell[0] == 'u' and truncated
+            fair = cell in changed or cell[-1] == '*' and any(k.startswith(cell[:-1]) for k in changed) or cell[0] == 'u' and truncated
             # With main in the web, a merge carries other clients' writes too, and one may have been left out.
-            fair = fair or cell == '?' and self.left_out
-            if not fair and not (c['kind'] == 'tree_shape' and cell != '?' and any(map(orphans, shapes))):
-                return self.broke('conflict', e, f"web {e['web']}: {e['k'].split()[1]} reports what the target had not changed: {c['kind']} {c['said']}")
+            fair = fair or cell == '?' and any(re.match(gap, c['said']) for gap in gaps)
+            # The choice for a path's contents does not settle a rename from that path.
+            fair = fair or 'renamed it' in c['said'] and cell in choices and cell not in e.get('renamed', ()) and any(old == cell for old, _ in self.renamed.values())
+            half = 'one half of a rename' in c['said'] and any(choices.get(old) == 'theirs' for old in self.old_names(ours[cell]))
+            if not fair and not (c['kind'] == 'tree_shape' and cell != '?' and (misshapen or half)):
+                return self.object('conflict', e, f"{e['k'].split()[1]} reports what the target had not changed: {c['kind']} {c['said']}", [cell])
         if not e['conflicts']:
-            self.broke('conflict', e, f"web {e['web']}: refused with no report")
+            self.object('conflict', e, 'refused with no report')
 
     def apply(self, e: Event, target: Branch, ends: Ends) -> None:
+        ends = {cell: versions for cell, versions in ends.items() if versions}
         before = {cell: target.now[cell] for cell in ends}
         for cell, (first, *_) in ends.items():
             self.store(target, cell, first)
@@ -312,82 +423,33 @@ class Web:
         target.merges.append(e['id'])
 
 
-def judge_webs(events, broke, n, family='web'):
-    webs = defaultdict(lambda: Web(broke, n, family))
+def replay(events: list[Event], guesses: Guesses) -> Web:
+    web = Web(events[0]['k'].split()[0], guesses)
     for e in events:
-        if e['k'].startswith(family + ' ') and (web := webs[e['web']]).sound:
-            web.step(e)
+        web.step(e)
+    return web
+
+
+def guesses_that_fit(events: list[Event], cell: str, made: tuple[int, ...] = ()) -> Iterator[tuple[int, ...]]:
+    web = replay(events, {cell: made})
+    if not any(cell in cells for *_, cells in web.breaches):
+        yield made
+    for at, ways in list(enumerate(web.doubts[cell]))[len(made):MOST_DOUBTS]:
+        for way in range(1, ways):
+            yield from guesses_that_fit(events, cell, (*made, *[0] * (at - len(made)), way))
+
+
+def judge_webs(events: list[Event], broke: Callable[[str, Event, str], None], n: Counter[str], family: str = 'web') -> None:
+    """A cell that may have either of two pasts must fit one of them throughout."""
+    webs = defaultdict(list)
+    for e in events:
+        if e['k'].startswith(family + ' '):
+            webs[e['web']].append(e)
     n[family + 's'] = len(webs)
-
-
-def shown(steps, got, places, counts):
-    """Returns the first of the counts for which a branch shows that many steps in those places, and no other."""
-    have = {(p, i) for p in places if p != 'n' for i in got.get(p, [])}
-    for count in counts:
-        taken = [(s['place'], i) for i, s in enumerate(steps[:count]) if s['place'] in places]
-        names = [max([-1] + [i for p, i in taken if p == 'n'])]
-        unfinished = [[], [count] * (count < len(steps) and steps[count]['place'] == 'f')]
-        if have == {t for t in taken if t[0] != 'n'} and not got.get('damaged') and ('n' not in places or got.get('n') == names and got.get('partial', []) in unfinished):
-            return count
-
-
-def wrong_mark(loss: Event, lost: bool, whole: bool) -> str | None:
-    """By docs/local-mounts.md. A branch is whole if its mount was not released, or `release` said that it had sent everything."""
-    if lost and not loss['marked']:
-        return 'a branch that lacks a closed file is not marked'
-    if whole and loss['marked']:
-        return 'a branch whose mount sent everything is marked'
-    if loss['fork'] != loss['marked']:
-        return 'a branch and its new fork are not marked alike'
-    if loss['marked'] and '"incomplete"' not in loss['before']:
-        return 'a merge of a marked branch was not refused as incomplete'
-    if loss['marked'] and (loss['marked after'] or loss['after'] or not loss['fork after']):
-        return 'accepting the loss did not clear that one branch'
-    return None
-
-
-def judge_ladders(of, broke, n):
-    tips = lambda got: {place: (len(steps), max(steps)) for place, steps in got.items() if steps}
-    for e in of['ladder']:
-        steps, given_up = e['steps'] or [], e.get('releasing', float('inf'))
-        n[f"ladders: {'local' if e['local'] else 'default'} mounts, ended by {e['ending']}"] += 1
-        done = lambda t, steps=steps: sum(s['e'] < t and 'err' not in s for s in steps)
-        sure = max([i + 1 for i, s in enumerate(steps) if (s.get('synced') or s.get('seen')) and 'err' not in s], default=0)
-        for i, s in enumerate(steps):
-            if s.get('seen') is False and s['e'] < (e['s'] if e['ending'] == 'kill' else given_up):
-                broke('instant', e, f'another mount did not see file {i}, which had been closed')
-            if 'err' in s and s['e'] < (e['s'] if e['ending'] == 'kill' else given_up):
-                broke('local', e, f"step {i} failed in a mount that nobody had stopped: {s['err']}")
-        for kill in e.get('kills') or []:
-            n['ladders: mount processes killed, with an heir'] += 1
-            pause = kill['e'] - kill['s']
-            if not kill['survived']:
-                broke('heir', e, 'a mount ended with its process')
-            elif e['local'] and pause > 3:  # a default mount may be waiting for the cluster
-                broke('time', e, f'a local mount paused for {pause:.1f} s after its process was killed')
-        if 'failed' in e:
-            broke('local', e, f"a mount that nobody had stopped could not send its changes: {e['failed']}")
-        for cut in e['cuts']:
-            n['ladders: forks and merges read whole'] += 1
-            least, most = done(cut['s']), sum(s['s'] < cut['e'] for s in steps)
-            if (count := shown(steps, cut['got'], set(cut['places']) | set('rofpn'), range(least, most + 1))) is None:
-                broke('instant', e, f"{cut['on']} should show the first {least} to {most} steps, and shows (how many, last): {tips(cut['got'])}")
-            elif any(other['s'] == cut['s'] and other['got'] != cut['got'] for other in e['cuts']):
-                broke('instant', e, f"{cut['on']} differs from another fork of the same call")
-            sure = max(sure, count or 0)
-        # Rows and objects are all there. Files are as the mount once had them, since its last acknowledgement.
-        got, every = e['last']['got'], range(done(float('inf')), len(steps) + 1)
-        least = every[0] if 'released' not in e else max(sure, done(given_up) * e['synced'])
-        if shown(steps, got, 'rxo', every) is None or shown(steps, got, 'fpn', range(least, len(steps) + 1)) is None:
-            broke('local' if e['local'] else 'instant', e, f"after {e['ending']}, {least} to {len(steps)} steps should be left, and these are (how many, last): {tips(got)}")
-        if loss := e.get('loss'):
-            n['ladders: marked as incomplete'] += loss['marked']
-            lost = shown(steps, got, 'fpn', range(done(given_up), len(steps) + 1)) is None
-            if why := wrong_mark(loss, lost, whole='released' not in e or e['synced']):
-                broke('loss', e, f"after {e['ending']}, {why}: {loss}")
-    for e in of['ladder refusal']:
-        n['ladders: refused as owned'] += 1
-        if '"owned"' not in e['err']:
-            broke('once', e, f"a sound call, or its repeat, was refused: {e['err']}")
-    for e in of['ladder conflict']:
-        broke('conflict', e, f"refused though the target had not changed: {e['got'][:3]}")
+    for steps in webs.values():
+        web = replay(steps, {})
+        if doubted := {cell for *_, cells in web.breaches for cell in cells if web.doubts[cell]}:
+            web = replay(steps, {cell: next(guesses_that_fit(steps, cell), ()) for cell in doubted})
+        n.update(web.n)
+        for promise, e, why, _ in web.breaches:
+            broke(promise, e, f"web {e['web']}: {why}")

@@ -1,5 +1,4 @@
 """Judges the records of settings.go, migrations.go, git.go and real.go."""
-import re
 from collections import defaultdict
 
 from episodes import KEPT_SECONDS, gist
@@ -27,7 +26,7 @@ def judge_migrations(of, broke, n):
     for e in of['migration']:
         expired = e['e'] - began.setdefault(e['table'], e['s']) > KEPT_SECONDS - 1 and 'cannot be reverted' in e.get('declined', '')
         n[f"migrations: {e['what']} " + ('landed' if e['landed'] else 'declined: ' + gist(e['declined']) if 'declined' in e else 'refused')] += 1
-        if 'declined' in e and not expired and not re.search(': 422 ', e['declined']):
+        if 'declined' in e and not expired:
             broke('once', e, f"a sound call, or its repeat, was refused: {e['declined']}")
         elif 'declined' not in e and not e['landed']:
             broke('conflict', e, f"the {e['what']} of {e['steps']} was refused though the target had not changed: {e['conflicts'][:2]}")

@@ -2,7 +2,7 @@
 from collections import Counter
 from collections.abc import Callable, Iterator
 
-from moves import Event, meets
+from faults import Event, meets
 
 SHOWN = {'files': ['own'], 'objects': ['task/own']}
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	random "math/rand/v2"
 	"os"
+	"path"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -85,15 +86,22 @@ func logOf(name string, labels M) []uint64 {
 	return ids
 }
 
-// end discards every branch, and waits for their storage to come back.
-func end() {
+func discardAllBut(kept string) {
 	var list struct{ Branches []*branch }
 	must(control("list", M{}, &list, false))
 	for _, b := range list.Branches {
-		if b.Name != "main" {
+		if keep, _ := path.Match(kept, b.Name); !keep && b.Name != "main" {
 			b.discard()
 		}
 	}
+}
+
+// thin leaves the probes' forks, which are older than all others, and depend on none of them.
+func thin() { discardAllBut("*-probe-?") }
+
+// end discards every branch, and waits for their storage to come back.
+func end() {
+	discardAllBut("main")
 	main := open("main")
 	for until := time.Now().Add(90 * time.Second); ; time.Sleep(2 * time.Second) {
 		type holder struct {
@@ -140,7 +148,7 @@ func main() {
 	for _, h := range reply.Hosts {
 		hosts = append(hosts, h.Name)
 	}
-	if *work != "end" {
+	if *work != "thin" && *work != "end" {
 		main := open("main")
 		must(main.exec(in("CREATE SCHEMA IF NOT EXISTS %s; CREATE TABLE IF NOT EXISTS @once (id text PRIMARY KEY)", run)))
 		main.close()
@@ -148,7 +156,7 @@ func main() {
 	map[string]func(){
 		"base": base, "webs": webs, "ladders": ladders, "appends": appends, "probes": probes, "mount-probes": mountProbes,
 		"parts": parts, "settings": settings, "migrations": migrations, "git": repositories, "moves": moves, "limits": limits,
-		"real": writtenBack, "end": end,
+		"checkouts": checkouts, "counters": tallies, "large": large, "real": writtenBack, "thin": thin, "end": end,
 	}[*work]()
 	outMu.Lock()
 	must(out.Encode(M{"k": "end", "ops": ops, "s": now()}))

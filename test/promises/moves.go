@@ -44,7 +44,7 @@ func (t *tree) note(list string, ev M, err error) {
 		ev["e"] = now()
 	}
 	if err != nil {
-		ev["err"] = err.Error()
+		failed(ev, err)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -164,7 +164,7 @@ func (t *tree) settle(c *treeCopy) {
 // visitIdle asks the idle session for all that it must keep, or starts another if that one was lost.
 func (t *tree) visitIdle() {
 	if t.idle.conn != nil {
-		ev := M{"s": now()}
+		ev := M{"s": now(), "door": t.idle.conn.PgConn().Conn().RemoteAddr().String()}
 		t.note("idle", ev, guard(func() { ev["got"] = t.idle.query("EXECUTE kept") }))
 		return
 	}
@@ -366,6 +366,7 @@ func (t *tree) plant(main *branch) {
 		req["host"] = pick(hosts)
 	}
 	must(control("fork", req, nil, false))
+	emit(M{"k": "planted", "on": name})
 	t.branch = open(name)
 }
 

@@ -5,15 +5,12 @@ A read must fit an era in which it may have run. What it shows narrows when the 
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
-from typing import Any
 
 from episodes import gist
+from faults import Event, excused, meets, timed_out
 
-Event = dict[str, Any]
 Breach = tuple[str, str]
 FILES, OBJECTS, MAINS = 'nfpe', 'ojw', 'mw'
-# How long a fault's effects may outlast the cluster's repair: the longest of the leases, and of the waits for a dead coordinator.
-AFTERMATH_SECONDS = 15
 
 
 class Write:
@@ -127,10 +124,6 @@ def relocations(tree: Event) -> list[Event]:
     return [c for c in tree['calls'] if c['call'] == 'relocation']
 
 
-def meets(e: Event, others: list[Event]) -> bool:
-    return any(o['s'] < e['e'] and e['s'] < o['e'] for o in others)
-
-
 def reverted_on_main(of: dict[str, list[Event]]) -> list[Event]:
     """For each merge that main has reverted, the time for which main may have shown it, and when the revert began."""
     webs = [e for kind in ('web merge', 'web revert', 'part merge', 'part revert') for e in of[kind] if e['on'] == 'main' and e['landed'] and not e['dry']]
@@ -146,8 +139,8 @@ def judge_answers(tree: Event, faults: list[Event], reverted: list[Event], n: Co
         n[f"moves: {c['call']} " + ('done' if c['ok'] else 'declined: ' + gist(c['err']) if 'err' in c else 'refused')] += 1
         if c['call'] == 'relocation':
             why = c.get('err', '')
-            excused = 'real databases' in why and tree['side'] == 'real' or 'no other row host' in why or meets(c, faults)
-            if c['ok'] and c['to'] == c['from'] or why and not excused:
+            explained = 'real databases' in why and tree['side'] == 'real' or 'no other row host' in why or meets(c, faults)
+            if c['ok'] and c['to'] == c['from'] or why and not explained:
                 yield 'handle', f"{describe(c)} left it on {c['to']}: {why}"
         elif 'err' in c:
             overtaken = c['call'] == 'merge' and 'overtaken' in c['err'] and meets(c, resets + rebases)
@@ -163,20 +156,25 @@ def judge_answers(tree: Event, faults: list[Event], reverted: list[Event], n: Co
             yield 'conflict', f"{describe(c)} was refused though only one side had changed: {c['conflicts'][:3]}"
     for e in tree['writes'] + tree['reads']:
         place, error = (e.get('marks') or [e['places']])[0][0], e.get('err', '')
-        if 'dropped after' in e and place == 't' and 'SQLSTATE 40001' not in error and not (error and meets(e, faults)):
+        if 'dropped after' in e and place == 't' and 'SQLSTATE 40001' not in error and not (error and excused(e, faults)):
             yield 'handle', f"{describe(e)} was open across a reset, and its commit gave {error or 'no error'}"
-        if not error or meets(e, faults):
+        if not error or excused(e, faults):
             continue
-        if 'deadline exceeded' in error or 'timeout' in error:  # the probes judge times
-            n['moves: calls given up with no fault'] += 1
+        if timed_out(error):
+            yield 'time', f'{describe(e)} got no answer, though there was no fault'
             continue
         said = 'StatusCode: 503' if place in OBJECTS else 'tale file' if place in FILES else 'SQLSTATE 40001'
         ended = place == 'x' and tree['side'] == 'real' and meets(e, landed_moves(tree))
         if place in MAINS or not (ended or said in error and meets(e, resets + (rebases + relocations(tree)) * (place in 'to'))):
-            yield 'handle', f'{describe(e)} failed with no fault: {error}'
+            yield 'handle', f'{describe(e)} failed, and no fault or move explains how: {error}'
 
 
-def judge_handle(tree: Event, faults: list[Event], n: Counter[str]) -> Iterator[Breach]:
+def may_end(fault: Event, session_door: str | None) -> bool:
+    """A fault of nodes alone ends only the sessions at their doors."""
+    return fault['fault'].split(':')[1] not in ('node', 'two', 'standby') or (session_door or 'node') in fault['on']
+
+
+def judge_handle(tree: Event, faults: list[Event], doors: dict[str, str], n: Counter[str]) -> Iterator[Breach]:
     identity = tree['identity']
     for c in relocations(tree):
         identity = identity.replace(f" {c['from']} ", f" {c['to']} ", 1)
@@ -185,7 +183,8 @@ def judge_handle(tree: Event, faults: list[Event], n: Counter[str]) -> Iterator[
     if (logged := [m['Move'] for m in reversed(tree['log'] or []) if m['Move']]) != (made := [m['call'] for m in landed_moves(tree)]):
         yield 'log', f'its log has {logged}, and not {made}'
     for last, visit in zip(tree['idle'], tree['idle'][1:]):
-        if 'new' not in visit and not ('err' in visit and meets({'s': last['s'], 'e': visit['e']}, faults)):
+        near = [f for f in faults if may_end(f, doors.get(visit.get('door')))]
+        if 'new' not in visit and not ('err' in visit and excused(visit | {'since': last['s']}, near)):
             n['moves: idle sessions asked afterwards'] += 1
             left = '57P01' in visit.get('err', '') and meets({'s': last['s'], 'e': visit['e']}, [c for c in relocations(tree) if c['ok']])
             if visit.get('got') != ['setting table t t'] and not left:
@@ -202,7 +201,7 @@ def ended_by_move(e: Event, trees: list[Event]) -> bool:
 
 
 def judge_moves(of: dict[str, list[Event]], broke: Callable[[str, Event, str], None], n: Counter[str]) -> None:
-    faults = [{'s': f['s'], 'e': f['e'] + AFTERMATH_SECONDS} for f in of['fault']]
+    faults = of['fault']
     reverted = reverted_on_main(of)
     # A host that lags takes no branch, even with no fault. That must be the exception.
     tried = [c for tree in of['tree'] for c in relocations(tree) if tree['side'] != 'real']
@@ -217,5 +216,5 @@ def judge_moves(of: dict[str, list[Event]], broke: Callable[[str, Event, str], N
         for what in 'reads', 'writes':
             n[f'moves: {what}'] += len(tree[what])
             n[f'moves: {what} that race one'] += sum(meets(e, moves) for e in tree[what])
-        for promise, why in *History(tree).breaches(), *judge_answers(tree, faults, reverted, n), *judge_handle(tree, faults, n):
+        for promise, why in *History(tree).breaches(), *judge_answers(tree, faults, reverted, n), *judge_handle(tree, faults, of['plan'][0].get('doors', {}), n):
             broke(promise, tree, f"{tree['mounted']} mounts: {why}")

@@ -71,6 +71,8 @@ func (w *webOf) diff(m, against *member) {
 				}
 				listed = append(listed, value)
 			}
+		case 's':
+			listed = append(listed, c.Store)
 		case '?':
 			if strings.HasPrefix(w.dir(), c.Key+"/") { // the web's directory, or one above it
 				continue

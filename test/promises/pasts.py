@@ -2,9 +2,9 @@
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from itertools import combinations
-from typing import Any
 
-Event = dict[str, Any]
+from faults import Event
+
 Past = frozenset['Version']
 
 
@@ -18,6 +18,11 @@ class Version:
     again: bool = False  # that had made the same change
     stayed: bool = False  # its merge left the target's value alone
     repeats: Past = frozenset()  # the versions that decided an earlier choice, if this one only stands by that
+    row: object = None  # the same in all versions of one row, from its insertion to its deletion
+
+    @property
+    def identity(self) -> object:
+        return self.line[-1].row
 
     @property
     def past(self) -> Past:
@@ -133,9 +138,9 @@ class Meeting:
             if gives_way and values == {ours}:
                 yield self.choose('theirs')
             elif values == {theirs} and (gives_way or self.left_out and not theirs):
-                yield Version(ours, self.picked) if self.left_out else self.choose('ours')
+                yield Version(ours, self.picked, row=self.ours.identity) if self.left_out else self.choose('ours')
             elif len(joins) == 1 and (value := joins.pop()):
-                yield Version(value, self.picked)
+                yield Version(value, self.picked, row=(self.ours if value == ours else self.theirs).identity)
 
     def caught_up(self, base: str, bases: frozenset[str], roots: set[str]) -> str:
         """One of two bases of a row, with each column that both sides have as the other changed it. That is one change, which each has taken."""
@@ -146,16 +151,13 @@ class Meeting:
         return '|'.join(o if o == t and o in either and (one_write or any(root.split('|')[i] != o for root in roots)) else b
                         for i, (b, o, t, *either) in enumerate(columns))
 
-    def anything(self) -> list[Version]:
-        """For a cell whose past is not known."""
-        joins = (self.join(v.value) for v in self.both)
-        return [self.choose('theirs'), self.choose('ours'), *(Version(value, self.both) for value in joins if value)]
-
     def join(self, base: str) -> str | None:
         """What the merge makes of the two from some value. Unlike lines, a column that both changed alike is a conflict."""
         values = base, self.ours.value, self.theirs.value
         columns = list(zip(*(v.split('|') for v in values)))[self.greatest:]
         if not self.e['combine'] or self.cell == 'f/big' or self.cell[0] not in 'fo' and any(o != b != t for b, o, t in columns):
+            return None
+        if self.cell[0] not in 'fo' and base not in values[1:] and self.ours.identity is not self.theirs.identity:  # another row has taken the key
             return None
         return joined(*values, self.greatest)
 
@@ -163,7 +165,7 @@ class Meeting:
         """Whether docs/combining.md says that a merge joins the two from a version that is kept."""
         if self.cell[0] not in 'rgfo' or 'dir' in (base.value, self.ours.value, self.theirs.value) or not self.join(base.value):
             return False
-        if self.cell[0] in 'rg' and any(not v.value for v in self.both - base.past):  # the key may have another row
+        if self.cell[0] in 'rg' and any(not v.value for v in self.both - base.past):  # even if a revert has brought the row back
             return False
         both_chose = all(any(v.chosen for v in side.past - base.past) for side in (self.ours, self.theirs))
         return self.is_base(base) and not both_chose and not base.has_choice_outside(self.ours.past & self.theirs.past)

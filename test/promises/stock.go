@@ -118,8 +118,14 @@ func probeDoors(name string) {
 func probes() {
 	probeDoors("main")
 	for i := range 3 {
-		b, _, _ := fork("main", sf("%s-probe-%d", run, i))
-		probeDoors(b.Name)
+		name := sf("%s-probe-%d", run, i)
+		req := M{"name": name, "request_id": nonce(), "ttl_seconds": 7200}
+		if len(hosts) > 0 { // so that each has one
+			req["host"] = hosts[i%len(hosts)]
+		}
+		must(control("fork", req, nil, false))
+		emit(M{"k": "probed", "on": name, "host": req["host"]})
+		probeDoors(name)
 	}
 	probe("control", "main", func() error {
 		_, err := cli("fork", run+"-probe-"+nonce(), "--ttl", "2s")

@@ -13,6 +13,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -23,6 +24,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,8 +57,9 @@ type member struct {
 	snapshot, roams bool
 	state           map[string]string // as last read
 	doors           [3]*pgx.Conn
-	merges          []uint64 // that can be reverted
-	latest          uint64   // in its log
+	asked           [3]float64 // when each last began a query that it answered
+	merges          []uint64   // that can be reverted
+	latest          uint64     // in its log
 }
 
 type webOf struct {
@@ -440,6 +443,7 @@ func (w *webOf) ask(m *member) {
 	got, s := map[string]string{}, now()
 	err := try("sql", m.Name, 1, 1500*time.Millisecond, func(ctx Ctx) (err error) {
 		if m.doors[door] == nil {
+			m.asked[door] = s
 			if m.doors[door], err = m.connect(ctx, door); err != nil {
 				return err
 			}
@@ -455,8 +459,10 @@ func (w *webOf) ask(m *member) {
 		if err != nil {
 			m.doors[door].PgConn().Conn().Close()
 			m.doors[door] = nil
+			return sessionError{err, m.asked[door]}
 		}
-		return err
+		m.asked[door] = s
+		return nil
 	})
 	if err == nil {
 		w.emit("ask", m, M{"s": s, "form": form, "n": n, "door": m.Doors.SQL[door%len(m.Doors.SQL)], "got": got})
@@ -492,6 +498,8 @@ func (w *webOf) drop(m *member) {
 	}
 }
 
+var definition = regexp.MustCompile(`s[ct][0-9a-f]{10}`)
+
 // cell names what a conflict is about: a cell, "*" after a kind for any of that kind, or "?" for nothing of this web's.
 func (w *webOf) cell(c conflict) string {
 	table := strings.TrimPrefix(c.Table, run+".")
@@ -510,9 +518,20 @@ func (w *webOf) cell(c conflict) string {
 	case table == "t" || table == "u":
 		return table + "*"
 	case strings.Contains(c.Table+" "+c.Key, sf("s%d", w.id)):
-		return "s*"
+		return cmp.Or(definition.FindString(c.Table+" "+c.Key), "sc*")
 	}
 	return "?"
+}
+
+var renameConflict = regexp.MustCompile(`^the source (?:removed it|renamed it to "(.*)"), and the target (?:removed it|(?:renamed it )?to "(.*)")$`)
+
+// newNames returns the cell at which each side has a file, or "" for none, if the conflict is over a rename. Its choice is about those cells.
+func (w *webOf) newNames(c conflict) M {
+	found := renameConflict.FindStringSubmatch(c.Detail)
+	if found == nil {
+		return nil
+	}
+	return M{"ours": strings.Replace(found[1], w.dir(), "f/", 1), "theirs": strings.Replace(found[2], w.dir(), "f/", 1)}
 }
 
 // land makes a merge or a revert, and half the time settles its conflicts by choices.
@@ -533,13 +552,15 @@ func (w *webOf) land(call string, target *member, req, ev M) {
 		} else if req["dry_run"] == false && rand.IntN(4) == 0 && refusable(call, req, &again, false) == nil {
 			emit(M{"k": "repeat", "on": target.Name, "s": now(), "first": reply.String(), "again": again.String()})
 		}
-		conflicts, choices, chosen := []M{}, []M{}, map[string]string{}
+		conflicts, choices, chosen, renamed := []M{}, []M{}, map[string]string{}, M{}
 		for _, c := range reply.Conflicts {
 			key, side := w.cell(c), pick([]string{"ours", "theirs"})
 			conflicts = append(conflicts, M{"cell": key, "kind": c.Kind, "said": sf("%s %s %s %s", c.Store, c.Table, c.Key, c.Detail)})
-			renamed := strings.HasPrefix(c.Detail, "the source renamed it") // its choice is about other cells, as one of the tree's shape is
-			if c.Kind == "both_changed" && !strings.ContainsAny(key, "*?") && key[0] != 'u' && !renamed {
+			if c.Kind == "both_changed" && !strings.ContainsAny(key, "*?") && key[0] != 'u' && key[0] != 's' {
 				choices, chosen[key] = append(choices, M{"conflict": c.ID, "take": side}), side
+				if names := w.newNames(c); names != nil {
+					renamed[key] = names
+				}
 			}
 		}
 		wouldLand := err == nil && req["dry_run"] == true && len(conflicts) == 0
@@ -553,7 +574,7 @@ func (w *webOf) land(call string, target *member, req, ev M) {
 		if len(choices) == 0 || len(choices) < len(conflicts) || req["choices"] != nil || rand.IntN(4) == 0 {
 			break
 		}
-		req["choices"], ev["choices"] = choices, chosen
+		req["choices"], ev["choices"], ev["renamed"] = choices, chosen, renamed
 		if !w.partial && rand.IntN(4) == 0 {
 			w.void(target, chosen, ev)
 		}

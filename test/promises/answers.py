@@ -1,0 +1,39 @@
+"""Judges each attempt that failed, whatever became of its repeats."""
+import re
+from collections import Counter
+from collections.abc import Callable
+
+import moves
+from faults import Event, asks_to_repeat, cut_off, excused, timed_out
+
+CONTROL = 'control', 'refusable'
+
+
+def wrong_answer(e: Event, of: dict[str, list[Event]], moved: bool) -> str | None:
+    error = e['err']
+    code = e['door'] not in CONTROL and re.search(r'SQLSTATE (\w+)', error)  # a control call's status is its answer, whatever cause it quotes
+    if code and code[1][:2] not in ('08', '40', '53', '57'):
+        return 'a sound statement was made to seem unsound'
+    if re.search(r'(^[\w-]+|StatusCode): 500\b', error):
+        return 'an internal error'
+    if moved:  # a move excuses more, and moves.py or counters.py knows when there was one
+        return None
+    full = of['plan'][0].get('stock_limits') and 'SQLSTATE 53300' in error  # as docs/sql.md allows
+    if (cut_off(error) or asks_to_repeat(error)) and not full and not excused(e, of['fault']):
+        return 'a call failed with no fault'
+    return None
+
+
+def judge_answers(of: dict[str, list[Event]], broke: Callable[[str, Event, str], None], n: Counter[str]) -> None:
+    raced = {e['on'] for e in of['raced']}
+    moved = {e['on'] for e in of['planted'] + of['added']}
+    for e in of['err']:
+        if e['on'] not in raced and (why := wrong_answer(e, of, e['on'] in moved)):
+            broke('answer', e, f"{why}: {e['err']}")
+        n['attempts that timed out with no fault'] += timed_out(e['err']) and not excused(e, of['fault'])
+        if e['door'] == 'control' and re.match(r'[\w-]+: 4(0\d|1\d|22) ', e['err']):
+            broke('once', e, f"a sound call, or its repeat, was refused: {e['err']}")
+        # A discard that has to be repeated says that its own branch is discarded.
+        gone = e['err'].replace('the branches are discarded, but not every store', '') if e['err'].startswith('discard: 503 ') else e['err']
+        if re.search('discarded|stale file', gone) and e['on'] not in raced | {'main'} and e['door'] != 'refusable' and not moves.ended_by_move(e, of['tree']):
+            broke('discard', e, f"a live branch answered: {e['err']}")

@@ -1,0 +1,29 @@
+"""What a fault excuses: only the errors that it can cause, and only from its start until the cluster has repaired itself."""
+import re
+from typing import Any
+
+Event = dict[str, Any]
+
+
+def meets(e: Event, others: list[Event]) -> bool:
+    return any(o['s'] < e['e'] and e['s'] < o['e'] for o in others)
+
+
+def timed_out(error: str) -> bool:
+    """Whether the client gave up, with no answer."""
+    return bool(re.search('deadline exceeded|timeout', error)) and not re.search(r'SQLSTATE|: [45]\d\d\b', error)
+
+
+def cut_off(error: str) -> bool:
+    return bool(re.search(r'EOF|connection reset|broken pipe|conn closed|closed idle connection|closed network connection|SQLSTATE (08|57P0[12])', error))
+
+
+def asks_to_repeat(error: str) -> bool:
+    return bool(re.search(r'SQLSTATE (40|53|57)|: (429|503)\b|connection refused|no route to host', error))
+
+
+def excused(e: Event, faults: list[Event]) -> bool:
+    """A session learns of its end only when it is next used."""
+    if cut_off(e['err']) or timed_out(e['err']):
+        return meets({'s': e.get('since', e['s']), 'e': e['e']}, faults)
+    return asks_to_repeat(e['err']) and meets(e, faults)

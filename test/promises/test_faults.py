@@ -1,0 +1,72 @@
+"""Errors, leaks and lost locks that no fault excuses."""
+from typing import Any
+
+from faults import Event
+from verdicts import Verdicts
+
+FAULT = {'k': 'fault', 'fault': 'kill:node', 'on': 'node1', 's': 10, 'healed': 18, 'e': 20, 'load': 0}
+DURING, AFTER = {'s': 12, 'e': 13}, {'s': 22, 'e': 23}
+
+
+def tree(**lists: list[Event]) -> Event:
+    empty = {name: [] for name in ('writes', 'reads', 'calls', 'idle', 'untouched', 'log')}
+    return {'k': 'tree', 'on': 'work', 'mounted': 'default', 'side': 'none', 'identity': '', 'last identity': ''} | empty | lists
+
+
+def attempt(door: str, error: str, when: dict[str, Any]) -> Event:
+    return {'k': 'err', 'door': door, 'on': 'work', 'err': error} | when
+
+
+def additions(counter: str, *numbers: int) -> list[Event]:
+    """A zero stands for one whose outcome is unknown."""
+    return [{'k': 'added', 'on': 'work', 'counter': counter, 's': 11 + i, 'e': 11.5 + i, 'got': n} | ({} if n else {'err': 'EOF'}) for i, n in enumerate(numbers)]
+
+
+class Faults(Verdicts):
+    def test_a_moving_branchs_write_fails_only_during_a_fault_and_as_that_would_make_it(self) -> None:
+        for mark, error, when, broken in [('r0', 'SQLSTATE 57P03', DURING, []), ('r0', 'SQLSTATE 57P03', AFTER, ['handle']),
+                                          ('p0', 'stale file handle', DURING, ['handle']), ('r0', 'timeout', {'s': 50, 'e': 58}, ['time'])]:
+            self.expect([FAULT, tree(writes=[{'marks': [mark], 'err': error} | when])], *broken)
+
+    def test_an_idle_session_outlives_another_nodes_fault(self) -> None:
+        idle = [{'s': 0, 'e': 0, 'new': True}, {'door': 'door1', 'err': 'EOF'} | AFTER]
+        self.expect([FAULT, tree(idle=idle)])
+        self.expect([FAULT | {'on': 'node2'}, tree(idle=idle)], 'handle')
+
+    def test_a_statement_is_not_cut_off_or_put_off_with_no_fault(self) -> None:
+        for code in '08006', '40001', '53300', '57P03':
+            self.expect([FAULT, attempt('sql', 'SQLSTATE ' + code, DURING)])
+            self.expect([FAULT, attempt('sql', 'SQLSTATE ' + code, AFTER)], 'answer')
+        self.expect([FAULT, attempt('sql', 'SQLSTATE 08006', AFTER | {'since': 9})])
+
+    def test_the_api_may_be_unavailable_and_never_has_an_internal_error(self) -> None:
+        self.expect([FAULT, attempt('control', 'merge: 503 idle for too long (SQLSTATE 25P03)', DURING)])
+        self.expect([FAULT, attempt('control', 'merge: 500 internal', DURING)], 'answer')
+
+    def test_rows_that_tine_does_not_count_leak(self) -> None:
+        for count, broken in (0, []), (1, ['leak']):
+            self.expect([{'k': 'census', 'when': 'while forks live', 'got': {'branches with rows on hosta': count}}], *broken)
+
+    def test_a_host_that_is_down_holds_up_only_its_own_branches(self) -> None:
+        outage = FAULT | {'fault': 'outage:host', 'on': 'hosta1 and hosta2 and hosta3', 'healed': 30, 'e': 33}
+        for host, broken in ('hosta', []), ('hostb', ['time']):
+            self.expect([outage, {'k': 'probed', 'on': 'work', 'host': host}, {'k': 'op', 'door': 'probe sql', 'on': 'work', 's': 10, 'e': 32}], *broken)
+
+    def test_a_lock_lets_one_in_at_a_time(self) -> None:
+        self.expect([FAULT, *additions('flock', 1, 0, 3, 0, 4)])
+        for numbers in (1, 2, 2), (2, 1), (1, 3):
+            self.expect([FAULT, *additions('flock', *numbers)], 'lock')
+
+    def test_a_sequence_may_skip_and_never_repeats(self) -> None:
+        self.expect(additions('own_sequence', 1, 34))
+        self.expect(additions('own_sequence', 1, 2, 1), 'keys')
+
+    def test_an_index_that_is_built_ahead_shows_only_once_it_lands(self) -> None:
+        fork = {'on': 'fork', 's': 5, 'e': 6, 'indexes': [], 'rounds': ['6000 of 1']}
+        right = {'k': 'large', 'merge': {'out': 'yes'} | DURING, 'duplicated': False, 'updates': [{'s': 1, 'e': 2}],
+                 'tries': [{'rejected': True} | AFTER], 'forks': [fork], 'left': ['codes']}
+        self.expect([right])
+        for bug in ({'duplicated': True}, {'tries': [{'rejected': True, 's': 5, 'e': 6}]}, {'tries': [{'rejected': False} | AFTER]},
+                    {'forks': [fork | {'indexes': ['codes']}]}, {'left': ['codes', 'tine_prepared_1']}):
+            self.expect([right | bug], 'ahead')
+        self.expect([right | {'forks': [fork | {'rounds': ['6000 of 0']}]}], 'behind')

@@ -1,0 +1,124 @@
+"""Bugs of merges, reverts and diffs that the judge must see."""
+from typing import Any, Self
+
+import corrupt
+from faults import Event
+from verdicts import Verdicts
+
+Cells = dict[str, str]
+ROW = {'r0': '0|-|-|-'}
+TREE, RENAME, REMOVAL = {'f/d': 'dir', 'f/d/0': 'a|b|c'}, {'f/new': 'dir', 'f/new/0': 'a|b|c'}, {'f/d': '', 'f/d/0': ''}
+
+
+class Script(list[Event]):
+    """A web whose root has some cells, and two forks, `source` and `target`."""
+
+    def __init__(self, cells: Cells) -> None:
+        self.fork('root', 'main').set('root', cells).fork('source', 'root').fork('target', 'root')
+
+    def add(self, kind: str, on: str, **rest: Any) -> Self:
+        self.append({'k': 'web ' + kind, 'web': 0, 'on': on} | rest)
+        return self
+
+    def fork(self, name: str, parent: str) -> Self:
+        return self.add('fork', name, **{'from': parent})
+
+    def set(self, on: str, cells: Cells, unsure: bool = False) -> Self:
+        return self.add('set', on, cells=cells, unsure=unsure)
+
+    def read(self, cells: Cells, on: str = 'target') -> Self:
+        return self.add('read', on, got=cells)
+
+    def land(self, kind: str, on: str, conflict: str = '', said: str = '', **rest: Any) -> Self:
+        conflicts = [{'cell': conflict, 'kind': 'both_changed', 'said': said}] * bool(conflict)
+        return self.add(kind, on, id=len(self), dry=False, landed=not conflict and 'declined' not in rest, conflicts=conflicts, **rest)
+
+    def merge(self, source: str = 'source', into: str = 'target', combine: bool = False, **rest: Any) -> Self:
+        return self.land('merge', into, combine=combine, **{'from': source}, **rest)
+
+    def revert(self, on: str = 'target', **rest: Any) -> Self:
+        return self.land('revert', on, merge=max(e['id'] for e in self if e['on'] == on and e.get('landed')), **rest)
+
+    def diff(self, got: dict[str, list[list[str]]]) -> Self:
+        return self.add('diff', 'target', against='root', got=got)
+
+
+class Webs(Verdicts):
+    def test_planted_webs(self) -> None:
+        for name, plant, promise in corrupt.PLANTED:
+            with self.subTest(name):
+                plant(events := [])
+                self.expect(events, promise)
+
+    def test_a_choice_for_a_rename_is_about_its_new_name(self) -> None:
+        def web() -> Script:
+            script = Script(TREE).set('target', RENAME | REMOVAL).set('source', REMOVAL)
+            return script.merge(choices={'f/d': 'ours'}, renamed={'f/d': {'ours': '', 'theirs': 'f/new'}})
+        self.expect(web().read({}))
+        self.expect(web().read(RENAME), 'state')
+
+    def test_a_rename_against_a_removal_must_conflict(self) -> None:
+        for mover, other in ('source', 'target'), ('target', 'source'):
+            for conflict, broken in ('f/d', []), ('', ['conflict']):
+                self.expect(Script(TREE).set(mover, RENAME | REMOVAL).set(other, REMOVAL).merge(conflict=conflict), *broken)
+
+    def test_theirs_keeps_both_halves_of_a_rename_out(self) -> None:
+        edit = {'f/d/0': 'a|b|x'}
+        def web() -> Script:
+            return Script(TREE).set('source', RENAME | REMOVAL).set('source', {'f/d': 'dir'}).set('target', edit).merge(choices={'f/d/0': 'theirs'})
+        self.expect(web().read(TREE | edit | {'f/new': 'dir'}))
+        self.expect(web().read(TREE | edit | RENAME), 'state')
+
+    def test_work_that_was_given_back_is_not_carried(self) -> None:
+        def web() -> Script:
+            script = Script({}).fork('child', 'source').merge('root', 'child').revert('child').set('child', {'t0': '1'})
+            return script.merge('child', 'source').revert('source').merge('source', 'child')
+        self.expect(web().read({}, 'child'))
+        self.expect(web().read({'t0': '1'}, 'child'), 'state')
+
+    def test_a_row_is_not_joined_with_one_that_took_its_key(self) -> None:
+        def web() -> Script:
+            return Script(ROW).set('source', {'r0': ''}).set('source', {'r0': '0|a|b|c'}).set('target', {'r0': '1|-|-|-'})
+        self.expect(web().merge(combine=True, conflict='r0'))
+        self.expect(web().merge(combine=True).read({'r0': '1|a|b|c'}), 'conflict')
+
+    def test_only_what_the_manual_lists_may_be_unsupported(self) -> None:
+        declined = 'revert: 422 the merge dropped part of a table, which a revert cannot bring back'
+        self.expect(Script({'sc0': 'v'}).set('source', {'sc0': ''}).merge().revert(declined=declined))
+        self.expect(Script({}).set('source', {'sc0': 'v'}).merge().revert(declined=declined), 'once')
+        self.expect(Script(ROW).merge(declined='merge: 422 not supported'), 'once')
+        self.expect([{'k': 'migration', 'table': 'm', 'what': 'merge', 'landed': False, 'declined': 'merge: 422 not supported'}], 'once')
+
+    def test_a_breach_hides_none_at_other_cells(self) -> None:
+        self.expect(Script(ROW | {'o0': 'a|b|c'}).read(ROW).read(ROW).read({}), 'state', 'state')
+
+    def test_a_write_in_doubt_excuses_only_the_branches_that_may_have_it(self) -> None:
+        for doubter, broken in ('target', []), ('root', ['conflict']):
+            self.expect(Script(ROW).set(doubter, {'r0': '0|a|-|-'}, unsure=True).merge(conflict='r0'), *broken)
+        self.expect(Script({}).set('source', {'o0': 'a|b|c'}, unsure=True).diff({'o0': [['added']]}), 'diff')
+
+    def test_a_mixed_revert_excuses_no_overwrite(self) -> None:
+        def web() -> Script:
+            return Script(ROW).fork('child', 'target').merge('source', 'child').set('child', {'r0': '0|a|-|-'}).merge('child').revert()
+        self.expect(web().merge('target', 'child', conflict='r0'))
+        self.expect(web().merge('target', 'child').read(ROW, 'child'))
+        self.expect(web().set('child', {'r0': '0|a|b|-'}).merge('target', 'child').read(ROW, 'child'), 'conflict')
+
+    def test_definitions_must_join(self) -> None:
+        for conflict, broken in ('', []), ('st0', ['conflict']), ('sc*', ['conflict']):
+            self.expect(Script({'st0': 'v'}).set('source', {'st0': ''}).set('target', {'st0': ''}).merge(conflict=conflict), *broken)
+
+    def test_leaving_out_excuses_only_what_was_left_out_and_only_there(self) -> None:
+        for source, said, broken in ('source', 'rows p.r {}', []), ('source', 'rows p.other {}', ['conflict']), ('root', 'rows p.r {}', ['conflict']):
+            self.expect(Script({}).merge('main', 'source', exclude=['r']).merge(source, conflict='?', said=said), *broken)
+
+    def test_diffs_of_the_schema(self) -> None:
+        self.expect(Script({}).set('target', {'sc0': 'v'}).diff({'sc0': [['added', 'schema']]}))
+        self.expect(Script({}).set('target', {'sc0': 'v'}).diff({}), 'diff')
+
+    def test_a_diff_after_a_merge_lists_only_the_branchs_work(self) -> None:
+        def web() -> Script:
+            return Script({}).set('root', {'o0': 'a|b|c'}).merge('root').set('target', {'o1': 'a|b|c'})
+        self.expect(web().diff({'o1': [['added']]}))
+        self.expect(web().diff({'o1': [['added']], 'o0': [['added']]}), 'diff')
+        self.expect(web().diff({}), 'diff')
