@@ -9,7 +9,7 @@ So the call is granted with no request and no notice.
 
 All that a mount hears is `OPENDIR`, which is the same for `flock DIR` as for `ls DIR`. To refuse or to exclude there would bar two mounts from listing one directory. `/proc/locks` shows the lock only once its holder has gone on.
 
-**No fix and no narrow refusal.** `D-flock-on-a-directory-does-not-exclude-other-mounts` stays open. A local mount is right, since no other mount writes beside it.
+**No fix and no narrow refusal.** `B-flock-on-a-directory-does-not-exclude-other-mounts` stays open. A local mount is right, since no other mount writes beside it.
 
 ## `sendfile` of a file that has just grown
 
