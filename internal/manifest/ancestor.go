@@ -18,6 +18,8 @@ type kinship struct {
 	Via string `cbor:"61,keyasint,omitempty"`
 	// Mixed says that the target may have some of that work in versions which do not name it as their origin: joins, choices or definitions.
 	Mixed bool `cbor:"62,keyasint,omitempty"`
+	// Beside is the branch's handle, if the target has merged that very branch, and is not under it.
+	Beside branch.ID `cbor:"64,keyasint,omitempty"`
 }
 
 // kinshipFor returns that of a receipt which a merge gives.
@@ -29,6 +31,8 @@ func (s *State) kinshipFor(plan *branch.Merge, report Report, id branch.ID, earl
 		k.Mixed = passed.Mixed || mixes && slices.Contains(report.Carries, k.Via)
 	} else if handle := s.handleIn(passed); handle > branch.Main && handle != target.Handle() && s.isUnder(target, handle) && !plan.Target.DescendsFrom(id) {
 		k.Above = handle
+	} else if source := s.worker(plan); source.ID == id && source.Phase == Live && id != branch.Main && target.ID != branch.Main {
+		k.Beside = source.Handle()
 	}
 	return k
 }
@@ -198,6 +202,33 @@ func (s *State) TakenSinceMove(source, handle branch.ID) (latest *branch.Cut) {
 // Keeps reports whether a cut can still be read.
 func (s *State) Keeps(cut *branch.Cut) bool { return s.instant(cut) != nil }
 
+// lastTook reports whether a branch has merged another, and no later holder of its name.
+// Until then, the other may be all that it has in common with main. Once this is false, it stays so.
+func (s *State) lastTook(n, other *node) bool {
+	beside := func(id branch.ID) bool {
+		return slices.ContainsFunc(s.receipts.of[n.ID][id], func(r receipt) bool { return r.Beside == other.Handle() })
+	}
+	if !beside(other.ID) {
+		return false
+	}
+	for id := range s.receipts.of[n.ID] {
+		if id > other.ID && beside(id) {
+			return false
+		}
+	}
+	return true
+}
+
+// isSparedFor reports whether spareAncestors keeps a branch that has moved, because a side of a plan last took it.
+func (s *State) isSparedFor(plan *branch.Merge, moved *node) bool {
+	took := func(layer *branch.Cut) bool { return s.lastTook(s.node(layer.Branch), moved) }
+	if moved.holder == nil || !slices.ContainsFunc(slices.Concat(sourceCuts(plan), now(plan.Target).Cuts()), took) {
+		return false
+	}
+	_, leaves := s.departing()[moved]
+	return !leaves
+}
+
 // spareAncestors takes out of unneeded each branch whose name lives on, and that a needed one still has for its base. It reports whether there was any.
 func (s *State) spareAncestors(unneeded, departing map[*node]bool) (spared bool) {
 	for base, goes := range unneeded {
@@ -206,7 +237,7 @@ func (s *State) spareAncestors(unneeded, departing map[*node]bool) (spared bool)
 		}
 		for id := range s.receipts.holders[base.ID] {
 			taken := slices.ContainsFunc(s.receipts.of[id][base.ID], func(r receipt) bool { return r.Above != 0 })
-			if n := s.node(id); unneeded[n] || !taken && s.forkCuts(n, base.ID) == nil {
+			if n := s.node(id); unneeded[n] || !taken && s.forkCuts(n, base.ID) == nil && !s.lastTook(n, base) {
 				continue
 			}
 			for n := base; unneeded[n]; n = n.parent {

@@ -107,7 +107,7 @@ func isInLineage(plan *branch.Merge, id branch.ID) bool {
 
 // lasts reports whether a branch is sure to be kept until a plan's merge ends. Reclaim may be at work on any other. See spareBases.
 func (s *State) lasts(plan *branch.Merge, id branch.ID) bool {
-	return s.node(id).Phase == Live || isInLineage(plan, id)
+	return s.node(id).Phase == Live || isInLineage(plan, id) || s.isSparedFor(plan, s.node(id))
 }
 
 // spareBases takes out of unneeded each branch that a merge may be reading as its base, and its ancestors.

@@ -8,4 +8,4 @@
 
 **No fix is possible.** The lock is taken in the kernel's generic code, whatever the mount answers when the directory is opened. The mount can neither honour nor refuse a call that it does not see. `docs/files.md` says to lock a file.
 
-**Test.** `test/bugs/files/D-flock-on-a-directory-does-not-exclude-other-mounts`, which is marked as open.
+**Test.** `test/bugs/files/B-flock-on-a-directory-does-not-exclude-other-mounts`, which is marked as open.
