@@ -78,3 +78,8 @@ With the first of three nodes stopped by `SIGSTOP`, a sync took 2.1 s, since the
 
 Read the package whole, and ran eight checkouts as `nobody` on a managed cluster with a row host, while a node was killed. Each made four rounds of 120 random changes (writes, renames, links, odd names, files in place of directories) and synced.
 After each sync the branch, through a mount, equalled the directory. One then merged and was reverted. Nothing was found.
+
+## What the comparison with a mount catches
+
+All four seeds of `TestACheckoutEndsAsAMountDoes` fail on 0.6.0. So they do with any one of these put back: a sync that does not ask what a reset took away, a late commit that is not barred, a rename sent as a new file, and a new time that is not sent.
+The late commit passed at first, because the next sync's own changes made it stale. The script now also takes an edit back before that sync.

@@ -50,3 +50,20 @@ The first try took any file with a removed one's contents for its new name. The 
 So small contents count only with the same name. Similar contents count only among files that git tracks: two builds' outputs are always similar.
 
 An exclusion could silently leave out a rename's other half too. But it promises to leave out only what it names, so it asks.
+
+## What the comparison with git catches
+
+`TestLandingsEndAsAPullOnADiskOrAreRefused` plays 24 histories. On 0.6.0, twelve of the first sixteen fail. Old bugs were also put back one at a time:
+
+| Bug | Histories that fail |
+|---|---|
+| Commits merge from Tine's base, and not git's | 5 |
+| Each layer merges by itself | 12 |
+| A rename against a removal is no conflict | 5 |
+| A choice for a rename does not reach the commit | 4 |
+| A layer does not know that both sides have pulled | None |
+
+The third and fourth passed at first, since two sides seldom drew the same file. The last eight histories now make them.
+
+Of 240 histories, one failed, seed 210. An aborted pull had made and removed a file that main had added, which is a conflict. Ours then removed main's file and left it in the commit, as an `rm` would, where the test wants a clean status.
+That stays: the other way would take committed work from main for a change that the source never committed.

@@ -97,7 +97,6 @@ func TestACheckoutEndsAsAMountDoes(t *testing.T) {
 					run(copied, "tine sync work --state state; echo >work/brief") // whose commit nothing later would contradict
 					late = append(late, killedSync(t, dir, copied))
 					run(copied, "rm work/brief")
-					continue
 				case 5:
 					late = append(late, killedSync(t, dir, copied))
 					continue
