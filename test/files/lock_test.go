@@ -141,3 +141,18 @@ func TestALockThatIsTakenInTheMiddleOfAMoveHolds(t *testing.T) {
 	require.Equal(t, "refused\n", sh(t, two, `flock -n lock echo got || echo refused`))
 	write(t, one+"/guarded", "written")
 }
+
+func TestALockThatIsGivenUpInTheMiddleOfAMoveIsFree(t *testing.T) {
+	b := fork(t, "main")
+	one, two := mounted(t, b), mounted(t, b)
+	write(t, one+"/lock", "")
+	held := open(t, one+"/lock", os.O_RDWR)
+	require.NoError(t, unix.Flock(int(held.Fd()), unix.LOCK_EX))
+	finish := stallMove(t, "move.rows-fenced", "rebase", b.Name)
+	unlocked := make(chan error, 1)
+	go func() { unlocked <- unix.Flock(int(held.Fd()), unix.LOCK_UN) }()
+	time.Sleep(300 * time.Millisecond) // a call that comes later still must free it too
+	finish()
+	require.NoError(t, <-unlocked)
+	require.Equal(t, "got\n", sh(t, two, `flock -n lock echo got || echo refused`))
+}

@@ -32,7 +32,7 @@ func staying(r index.Reader) error {
 	return AdmitClaim(r)
 }
 
-// AdmitClaim refuses a new claim once HandOver has copied the branch's, since the next branch would not have it.
+// AdmitClaim refuses to take or drop one once HandOver has copied the branch's, since the next branch would not know.
 func AdmitClaim(r index.Reader) error {
 	if r.Get(index.Claims, movingKey).Entry != nil {
 		return errMoving

@@ -71,6 +71,9 @@ func (t *Tree) Claim(ctx context.Context, view *branch.View, request *filewire.C
 		case held == "" && (verb == filewire.RenewClaim || verb == filewire.DropClaim):
 			outcome = filewire.ClaimLost
 		case verb == filewire.DropClaim:
+			if err := owner.AdmitClaim(txn); err != nil {
+				return err
+			}
 			txn.Put(index.Claims, held, nil)
 		case live >= 0 && others[live].Key == claimKey(claim, false):
 			outcome = filewire.ClaimTaken

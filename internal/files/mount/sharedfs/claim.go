@@ -94,11 +94,11 @@ func (m *FS) tend(l *locks) {
 	}
 }
 
-// disclaim saves other mounts from waiting for the claim to expire.
+// disclaim saves other mounts from waiting for the claim to expire. A move takes claims along, so it goes to whichever branch has the handle.
 func (m *FS) disclaim(claim filewire.Claim) {
 	ctx, cancel := context.WithTimeout(context.Background(), filewire.ClaimTerm)
 	defer cancel()
-	_, _ = filewire.Call(ctx, m.cache.Session, filewire.ClaimCall, filewire.ClaimRequest{Verb: filewire.DropClaim, Claim: claim})
+	_, _ = filewire.Call(ctx, m.cache.Session.Pinned(0), filewire.ClaimCall, filewire.ClaimRequest{Verb: filewire.DropClaim, Claim: claim})
 }
 
 // doubt names a claim that the next process must drop, if this one dies before it knows whether it has it.
