@@ -290,8 +290,10 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.spoil_blocks() RETURNS trigger
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM setval(since, 0) FROM tine.blocks, to_regclass(tine.block('since', sequence, increment)) since
-    WHERE sequence <> 0 AND pg_sequence_last_value(since) > 0;
+    PERFORM setval(since, 0)
+    FROM (SELECT * FROM tine.blocks WHERE sequence <> 0 FOR KEY SHARE) kept, -- which passes over those that forget_sequences is dropping
+         to_regclass(tine.block('since', sequence, increment)) since
+    WHERE pg_sequence_last_value(since) > 0;
     RETURN NULL;
 END $$;
 CREATE OR REPLACE TRIGGER spoil AFTER INSERT OR UPDATE ON tine.mirrors EXECUTE FUNCTION tine.spoil_blocks();
