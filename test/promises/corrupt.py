@@ -116,7 +116,7 @@ def corruptions():
     def logs_a_secret(ev): ev.append({'k': 'secret'})
     def hangs(ev): ev.append({'k': 'op', 'door': 'stock sql', 's': 0, 'e': 61})
     def rollouts_fail(ev): ev += [{'k': 'done', 'what': 'rollout', 'err': 'timeout'}] * 100
-    def slow_recovery(ev): ev += [{'k': 'fault', 'fault': 'kill:node', 'load': 0, 's': -9, 'e': -5}, {'k': 'op', 'door': 'probe s3', 's': -9, 'e': -5.9}]
+    def slow_recovery(ev): ev += [{'k': 'fault', 'fault': 'kill:node', 'on': 'node1', 'load': 0, 's': -9, 'e': -5}, {'k': 'op', 'door': 'probe s3', 's': -9, 'e': -5.9}]
 
     def after(ev, test):
         """A merge or revert of a web, and the reads of its target that came last before it and next after."""

@@ -3,7 +3,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
-from faults import Event, excused, meets, timed_out
+from faults import Event, excused, meets, timed_out, unknown_to_its_mount
 
 # By counter, how a client hears that it has lost a race, and so has added nothing.
 LOST_RACE = {'repeatable_read': 'SQLSTATE 40001', 'if_match': 'StatusCode: 412', 'sqlite_delete': 'database is locked', 'sqlite_wal': 'database is locked'}
@@ -27,7 +27,7 @@ def wrong_numbers(counter: str, additions: list[Event]) -> Iterator[tuple[Event,
 def is_explained(e: Event, faults: list[Event], moves: list[Event]) -> bool:
     says = lambda pattern: bool(re.search(pattern, e['err']))
     lost_race = e['counter'] in LOST_RACE and says(LOST_RACE[e['counter']])
-    return lost_race or says(MOVED) and meets(e, moves) or excused(e, faults)
+    return lost_race or says(MOVED) and meets(e, moves) or excused(e, faults) or unknown_to_its_mount(e, faults, moves)
 
 
 def judge_counters(of: dict[str, list[Event]], broke: Callable[[str, Event, str], None], n: Counter[str]) -> None:

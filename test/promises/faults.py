@@ -22,6 +22,12 @@ def asks_to_repeat(error: str) -> bool:
     return bool(re.search(r'SQLSTATE (40|53|57)|: (429|503)\b|connection refused|no route to host', error))
 
 
+def unknown_to_its_mount(e: Event, faults: list[Event], moves: list[Event]) -> bool:
+    """By docs/reset.md, a mount that loses a reply across a move reports an unknown outcome. Only a fault of nodes loses one."""
+    of_nodes = [f for f in faults if f['fault'].split(':')[1] in ('node', 'two', 'both', 'all')]
+    return bool(re.search('input/output error|disk I/O error', e['err'], re.IGNORECASE)) and meets(e, of_nodes) and meets(e, moves)
+
+
 def excused(e: Event, faults: list[Event]) -> bool:
     """A session learns of its end only when it is next used."""
     if cut_off(e['err']) or timed_out(e['err']):

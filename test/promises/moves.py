@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
 from episodes import gist
-from faults import Event, excused, meets, timed_out
+from faults import Event, excused, meets, timed_out, unknown_to_its_mount
 
 Breach = tuple[str, str]
 FILES, OBJECTS, MAINS = 'nfpe', 'ojw', 'mw'
@@ -158,7 +158,7 @@ def judge_answers(tree: Event, faults: list[Event], reverted: list[Event], n: Co
         place, error = (e.get('marks') or [e['places']])[0][0], e.get('err', '')
         if 'dropped after' in e and place == 't' and 'SQLSTATE 40001' not in error and not (error and excused(e, faults)):
             yield 'handle', f"{describe(e)} was open across a reset, and its commit gave {error or 'no error'}"
-        if not error or excused(e, faults):
+        if not error or excused(e, faults) or unknown_to_its_mount(e, faults, landed_moves(tree) + relocations(tree)):
             continue
         if timed_out(error):
             yield 'time', f'{describe(e)} got no answer, though there was no fault'

@@ -57,6 +57,12 @@ class Faults(Verdicts):
         for numbers in (1, 2, 2), (2, 1), (1, 3):
             self.expect([FAULT, *additions('flock', *numbers)], 'lock')
 
+    def test_a_mount_reports_an_unknown_outcome_only_across_a_fault_and_a_move(self) -> None:
+        failure, move = additions('flock', 0)[0] | {'err': 'input/output error'} | DURING, {'k': 'counters moved', 'on': 'work'} | DURING
+        self.expect([failure, FAULT, move])
+        self.expect([failure, FAULT], 'answer')
+        self.expect([failure, FAULT | {'fault': 'mute:host'}, move], 'answer')
+
     def test_a_sequence_may_skip_and_never_repeats(self) -> None:
         self.expect(additions('own_sequence', 1, 34))
         self.expect(additions('own_sequence', 1, 2, 1), 'keys')
