@@ -73,6 +73,9 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, root string, reques
 		}
 		w := &writer{txn: txn, stored: stored, changed: map[string]bool{}}
 		w.compact = func(extents []blob.Extent) ([]blob.Extent, error) { return t.blobs.Compact(ctx, view.Branch, extents) }
+		w.splice = func(old []blob.Extent, writes []storedWrite) ([]blob.Extent, error) {
+			return t.splice(ctx, view, old, writes)
+		}
 		if len(ops) == 0 || txn.Get(index.Files, writtenKey).Stamp.Branch != view.Branch {
 			txn.Put(index.Files, writtenKey, &index.Entry{})
 		}
@@ -148,6 +151,9 @@ func Check(op *filewire.Op) error {
 		offsets = append(offsets, edit.Punch.Offset, edit.Punch.Length)
 	}
 	for _, write := range edit.Writes {
+		if write.Gaps != nil && write.Stored != nil {
+			return branch.ErrInvalid.Withf("a write with gaps must carry all its bytes")
+		}
 		offsets = append(offsets, write.Offset)
 	}
 	for _, offset := range offsets {

@@ -21,6 +21,7 @@ type writer struct {
 	stored  []blob.Extent // the data of all the ops' writes, in order
 	used    int64         // of stored
 	compact func([]blob.Extent) ([]blob.Extent, error)
+	splice  func([]blob.Extent, []storedWrite) ([]blob.Extent, error)
 	now     int64
 
 	changed map[string]bool
@@ -188,14 +189,19 @@ func (w *writer) editContents(entry *index.Entry, edit *filewire.Edit) (err erro
 	if edit.Append {
 		origin = blob.Size(extents)
 	}
-	for _, write := range edit.Writes {
+	writes := make([]storedWrite, len(edit.Writes))
+	for i, write := range edit.Writes {
 		n := int64(len(write.Data))
 		data := blob.Slice(w.stored, w.used, n)
 		if write.Stored != nil {
 			data = append(data, write.Stored.Extents...)
 		}
-		extents = blob.Splice(extents, origin+write.Offset, data)
+		write.Offset += origin
+		writes[i] = storedWrite{write, data}
 		w.used += n
+	}
+	if extents, err = w.splice(extents, writes); err != nil {
+		return err
 	}
 	if size := blob.Size(extents); size < edit.Extend {
 		extents = blob.Splice(extents, size, []blob.Extent{{Length: edit.Extend - size}})

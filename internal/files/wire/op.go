@@ -74,23 +74,6 @@ type Range struct {
 	Length int64 `cbor:"2,keyasint,omitempty"`
 }
 
-// Write is one pwrite.
-type Write struct {
-	Offset int64  `cbor:"1,keyasint,omitempty"`
-	Data   []byte `cbor:"2,keyasint"`
-	Stored *File  `cbor:"3,keyasint,omitempty"` // from StoreCall: bytes that follow Data
-}
-
-// CopyTo puts the write's data in buf, which holds a file's bytes from off on. It returns where in buf that ends, or zero if none falls there.
-func (w Write) CopyTo(buf []byte, off int64) (end int64) {
-	from, to := max(w.Offset, off), min(w.Offset+int64(len(w.Data)), off+int64(len(buf)))
-	if from >= to {
-		return 0
-	}
-	copy(buf[from-off:], w.Data[from-w.Offset:])
-	return to - off
-}
-
 // Permissions are the bits of a mode that chmod sets.
 const Permissions = fs.ModePerm | fs.ModeSetuid | fs.ModeSetgid | fs.ModeSticky
 

@@ -165,7 +165,7 @@ func (s Session) storeAhead(ctx context.Context, edit *Edit) error {
 	}
 	var writes []Write
 	for _, write := range edit.Writes {
-		for len(write.Data) > MaxWrite {
+		for len(write.Data) > MaxWrite && write.Gaps == nil {
 			stored, err := Call(ctx, s, StoreCall, write.Data[:MaxWrite])
 			if err != nil {
 				return err

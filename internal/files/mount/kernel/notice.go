@@ -61,25 +61,32 @@ func (d *Device) ForgetPagesAround(id uint64, reads []filewire.Range) {
 	var from int64
 	for _, r := range reads {
 		if r.Offset > from {
-			_ = d.writeSlowly(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, uint64(from), uint64(r.Offset-from)))
+			d.ForgetRange(id, from, r.Offset-from)
 		}
 		from = max(from, r.Offset+r.Length)
 	}
-	_ = d.writeSlowly(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, uint64(from), 0)) // they fail if the kernel has forgotten the file
+	d.ForgetRange(id, from, 0) // to the end
+}
+
+// ForgetRange drops the pages that a range touches, none of which its caller's request may have locked. It is called without the lock.
+func (d *Device) ForgetRange(id uint64, off, length int64) {
+	_ = d.writeSlowly(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, uint64(off), uint64(length))) // it fails if the kernel has forgotten the file
 }
 
 // StartForgetting drops some of a file's pages, for a write that has yet to be answered. The write may have one of them locked, and its request
-// does not say so. This therefore returns once they are gone, or the notice has unmapped them and sleeps on a page. It is called without the lock.
-func (d *Device) StartForgetting(id uint64, off, length int64) {
+// does not say so. This therefore returns once they are gone, or the notice has unmapped them and sleeps on a page.
+// Either way gone is called in the end. Both are called without the lock.
+func (d *Device) StartForgetting(id uint64, off, length int64, gone func()) {
 	const looks, pause = 3, time.Millisecond
 	thread, done := make(chan string, 1), make(chan struct{})
 	go func() {
+		defer gone()
 		defer close(done)
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		self, _ := os.Readlink("/proc/thread-self")
 		thread <- self
-		_ = d.writeSlowly(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, uint64(off), uint64(length))) // it fails if the mount has ended
+		d.ForgetRange(id, off, length)
 	}()
 	path := "/proc/" + <-thread + "/status"
 	for asleep := 0; asleep < looks; {

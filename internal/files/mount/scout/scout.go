@@ -262,7 +262,9 @@ func runErrands(conn int) error {
 			}
 			back()
 		case Size:
-			learnSize(dir)
+			if !learnSize(dir) {
+				found = 0
+			}
 			back()
 		case Lock:
 			if dir >= 0 && report(word(0), reachedFile) == nil {

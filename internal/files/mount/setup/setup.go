@@ -13,10 +13,11 @@ import (
 
 // Host is what one process's mounts of one cluster share.
 type Host struct {
-	NoEpochs bool // for tests of what must be done before Linux 6.16
-	Scouts   scout.Team
-	Probes   scout.Team // for errands that may wait long
-	Caches   *filecache.Host
+	NoEpochs  bool  // for tests of what must be done before Linux 6.16
+	TwinBytes int64 // the memory for copies of pages that may be mapped
+	Scouts    scout.Team
+	Probes    scout.Team // for errands that may wait long
+	Caches    *filecache.Host
 }
 
 // Mount is one that has been made, and is to be served.

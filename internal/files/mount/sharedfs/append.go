@@ -158,15 +158,14 @@ func (m *FS) writeAround(request uint64, n *node, parts []filewire.Write) error 
 	_, origin := d.kept(n.file)
 	var ahead []filewire.Write
 	for _, part := range parts {
-		upTo := func(end int64) int64 { return min(max(end-part.Offset, 0), int64(len(part.Data))) }
-		below, within := part.Data[:upTo(origin)], part.Data[upTo(origin):upTo(origin+d.end)]
-		if at := max(part.Offset-origin, 0); len(within) > 0 {
-			m.recordWrite(n, at, within, false)
-			d.write(at, within, false)
+		within := part.Between(origin, origin+d.end)
+		for run := range within.Runs() {
+			run.Offset -= origin
+			m.addWrite(n, run, false)
 			d.edit.Append = true
 		}
-		if len(below) > 0 {
-			ahead = append(ahead, filewire.Write{Offset: part.Offset, Data: below})
+		if below := tighten(part.Between(0, origin)); below.Data != nil {
+			ahead = append(ahead, below)
 		}
 	}
 	if len(ahead) == 0 {
@@ -174,7 +173,7 @@ func (m *FS) writeAround(request uint64, n *node, parts []filewire.Write) error 
 	}
 	err := m.amendBase(request, n, filewire.Edit{Writes: ahead}, func() error {
 		for _, part := range ahead {
-			if _, err := n.scratch.WriteAt(part.Data, part.Offset); err != nil {
+			if err := n.writeScratch(part); err != nil {
 				return err
 			}
 		}

@@ -28,6 +28,16 @@ func (m *FS) flushWhole(n *node) error {
 	for unknown() && (d.probe.awaited() || d.filledBy != 0 && !d.probe.reached.Load()) && d.quiet() < sleepWait && m.ctx.Err() == nil {
 		m.Unlocked(func() { time.Sleep(lookPause) })
 	}
+	for d != nil && n.draft == d && d.exposed && !n.nameless && m.ctx.Err() == nil {
+		m.sendProbe(n, d)
+		p := d.probe
+		for n.draft == d && d.exposed && p.awaited() && m.ctx.Err() == nil {
+			m.Unlocked(func() { time.Sleep(lookPause) })
+		}
+		if !p.locked {
+			break
+		}
+	}
 	return m.flush(n)
 }
 
@@ -35,6 +45,7 @@ func (m *FS) flushWhole(n *node) error {
 type probe struct {
 	sent           time.Time
 	reached, ended atomic.Bool
+	locked         bool // its request has arrived
 }
 
 // awaited gives up on a scout that does not reach the file, since whoever is in its way may be waiting for the commit.

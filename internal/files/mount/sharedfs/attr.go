@@ -23,12 +23,13 @@ func (m *FS) describe(n *node, out *fuse.Attr) {
 
 func (m *FS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := m.nodes[in.NodeId]
+	m.noteReturned(n, in.Pid)
 	m.passGuard(n)
 	for {
 		if err := m.refresh(n); err != nil {
 			return m.status(err)
 		}
-		m.tell(n, &out.Attr)
+		m.tell(n, in.Pid, &out.Attr)
 		out.SetTimeout(m.attrTimeout(n))
 		if !m.scan.tainted || !n.file.Mode.IsDir() {
 			return fuse.OK
@@ -90,6 +91,7 @@ func (m *FS) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) f
 	}
 	// No timeout: older kernels take this reply in even if a recall overtook it.
 	m.describe(n, &out.Attr)
+	m.noteTold(n, in.Pid, int64(out.Size))
 	n.told = [3]uint64{out.Size, out.Mtime, uint64(out.Mtimensec)}
 	return fuse.OK
 }

@@ -34,6 +34,7 @@ type draft struct {
 	syncs      bool       // before it ends, for which the kernel first waits for the file's pages to be written
 	filledBy   uint64     // the process whose last piece filled a request, which all but proves a sequel, until it closes the file
 	probe      *probe     // that finds out when it has ended, if /proc cannot
+	exposed    bool       // it has stores that may turn out to be an append's bytes; see omitEarly
 	due        bool       // somebody is waiting to commit it
 }
 
@@ -89,16 +90,12 @@ func (d *draft) overlay(file *filewire.File, buf []byte, off int64) {
 	kept, origin := d.kept(file)
 	clear(buf[min(max(kept-off, 0), int64(len(buf))):])
 	for _, write := range d.edit.Writes {
-		switch at := origin + write.Offset - off; {
-		case at >= 0 && at < int64(len(buf)):
-			copy(buf[at:], write.Data)
-		case at < 0 && -at < int64(len(write.Data)):
-			copy(buf, write.Data[-at:])
-		}
+		write.CopyTo(buf, off-origin)
 	}
 }
 
-func (d *draft) write(off int64, data []byte, appending bool) {
+func (d *draft) write(w filewire.Write, appending bool) {
+	off, data := w.Offset, w.Data
 	d.edit.Append = appending
 	if appending {
 		off = d.end
@@ -106,11 +103,13 @@ func (d *draft) write(off int64, data []byte, appending bool) {
 	end := off + int64(len(data))
 	d.end, d.edit.Modified = max(d.end, end), new(d.changed)
 	for i, write := range slices.Backward(d.edit.Writes) {
-		writeEnd := write.Offset + int64(len(write.Data))
+		writeEnd := write.End()
 		if off > writeEnd || end <= write.Offset {
 			continue
 		}
-		if off < write.Offset {
+		if w.Gaps != nil && write.Gaps != nil && off == writeEnd && len(write.Data) == 8*len(write.Gaps) {
+			d.edit.Writes[i].Gaps = append(write.Gaps, w.Gaps...)
+		} else if off < write.Offset || w.Gaps != nil || write.Gaps != nil {
 			break
 		}
 		// No later write overlaps these bytes, so they can go into this one.
@@ -119,7 +118,7 @@ func (d *draft) write(off int64, data []byte, appending bool) {
 		d.bytes += len(rest)
 		return
 	}
-	d.edit.Writes = append(d.edit.Writes, filewire.Write{Offset: off, Data: slices.Clone(data)})
+	d.edit.Writes = append(d.edit.Writes, filewire.Write{Offset: off, Data: slices.Clone(data), Gaps: slices.Clone(w.Gaps)})
 	d.bytes += len(data)
 }
 

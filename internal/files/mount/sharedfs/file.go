@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -14,16 +15,18 @@ import (
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// A file handle's lowest bit says whether closing it must commit, and the next whether it bypasses the page cache.
+// A file handle's lowest bit says whether closing it must commit, the next whether it bypasses the page cache,
+// and the third whether it can be mapped for writing.
 const (
-	readHandle = iota
+	readHandle = 1 << iota >> 1
 	writeHandle
 	uncachedHandle
+	mappableHandle
 )
 
 func (m *FS) newHandle(kind uint64) uint64 {
 	m.lastID++
-	return m.lastID<<2 | kind
+	return m.lastID<<3 | kind
 }
 
 // newWriter keeps two kinds of write out of the page cache. It would ask about capabilities before each write that replaces
@@ -34,10 +37,22 @@ func (m *FS) newWriter(openFlags, thread uint32) (handle uint64, flags uint32) {
 	if openFlags&syscall.O_APPEND != 0 {
 		bypass = currentWrite(thread).number == unnumbered
 	}
-	if bypass && openFlags&syscall.O_DSYNC == 0 {
-		return m.newHandle(writeHandle | uncachedHandle), fuse.FOPEN_DIRECT_IO
+	kind := uint64(writeHandle)
+	if openFlags&syscall.O_ACCMODE == syscall.O_RDWR {
+		kind |= mappableHandle
 	}
-	return m.newHandle(writeHandle), 0
+	if bypass && openFlags&syscall.O_DSYNC == 0 {
+		return m.newHandle(kind | uncachedHandle), fuse.FOPEN_DIRECT_IO
+	}
+	return m.newHandle(kind), 0
+}
+
+// keepCache is the flag for that, unless the handle could store to pages that have no twins.
+func keepCache(handle uint64) uint32 {
+	if handle&mappableHandle != 0 {
+		return 0
+	}
+	return fuse.FOPEN_KEEP_CACHE
 }
 
 // noteHandle follows the counting of one that the kernel has yet to hear of.
@@ -53,6 +68,7 @@ func (m *FS) uncount(request uint64) *node {
 	if made.Handle != 0 {
 		n.opens--
 		n.writers -= int(made.Handle & writeHandle)
+		m.countMapper(n, made.Handle, -1)
 		m.noteHandle(request, n, 0)
 	}
 	return n
@@ -65,6 +81,7 @@ func (m *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.St
 
 func (m *FS) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err error) {
 	m.uncount(in.Unique)
+	m.noteReturned(n, in.Pid)
 	for n.busy {
 		m.wait()
 	}
@@ -80,6 +97,7 @@ func (m *FS) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err error) {
 		}
 		out.Fh, out.OpenFlags = m.newWriter(in.Flags, in.Pid)
 		n.writers++
+		m.countMapper(n, out.Fh, 1)
 	}
 	n.opens++
 	n.readable = n.readable || in.Flags&syscall.O_ACCMODE != syscall.O_WRONLY
@@ -114,7 +132,7 @@ func (m *FS) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err error) {
 		m.watchPages(n)
 	}
 	if n.paged == n.version && (m.cache.Leased() || m.cache.Branch.ReadOnly) {
-		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+		out.OpenFlags |= keepCache(out.Fh)
 	} else if n.opens == 1 {
 		n.paged = n.version
 	}
@@ -124,6 +142,8 @@ func (m *FS) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err error) {
 func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
 	n, off := m.nodes[in.NodeId], int64(in.Offset)
 	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 { // for the page cache
+		m.noteReturned(n, in.Pid)
+		m.stall("mount.read")
 		m.coverPages(n)
 		n.uncovered = n.uncovered || m.cache.Left() == 0
 	}
@@ -132,7 +152,7 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 	}
 	m.readAhead(n, off, int64(len(buf)))
 	for {
-		file, draft := n.file, n.draft
+		file, draft, resetAt := n.file, n.draft, m.resetAt
 		clear(buf) // which has last held anybody's bytes
 		err := m.readBase(n, buf, off)
 		if errors.Is(err, filewire.ErrStale) && n.file == file {
@@ -141,6 +161,12 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 			if m.refresh(n) != nil || string(n.file.Seals) == string(file.Seals) {
 				return nil, m.status(err)
 			}
+		}
+		if resetAt != m.resetAt { // a page of the old branch must get no twin
+			if err := m.readyToRead(n); err != nil {
+				return nil, m.status(err)
+			}
+			continue
 		}
 		if n.file != file || draft != nil && n.draft != draft {
 			continue
@@ -153,7 +179,7 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 			n.draft.overlay(file, buf, off)
 		}
 		if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
-			buf = m.fillPages(n, in.Pid, off, buf[:in.Size], int64(len(buf)))
+			buf = m.givePages(n, in.Pid, off, buf[:in.Size], int64(len(buf)))
 		}
 		return fuse.ReadResultData(buf), fuse.OK
 	}
@@ -186,11 +212,22 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 		return 0, m.status(filewire.ErrTooLarge)
 	}
 	fault.Point("mount.write")
-	parts, written := m.receive(n, in, data)
-	defer written()
+	write := filewire.Write{Offset: off}
+	if len(data) == 1 {
+		write.Data = data[0]
+	} else {
+		write.Data = slices.Concat(data...)
+	}
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		return in.Size, m.status(m.writeBack(n, in, write))
+	}
+	appending, uncached := in.Flags&syscall.O_APPEND != 0, in.Fh&uncachedHandle != 0
+	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
+		defer m.writeThrough(n, in.Pid, write, appending)()
+	}
+	m.noteReturned(n, in.Pid)
+	m.noteReach(n, off, write.End())
 	m.makeRoom(n)
-	appending := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
-	uncached := in.Fh&uncachedHandle != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
 	durable := uncached && in.Flags&syscall.O_DSYNC != 0 // by RWF_DSYNC, and no FSYNC follows
 	if appending && durable && mayHaveSequel(in) {       // it must be committed now, and nothing says whether it is all of its call
 		slog.Error("an append of 256 bytes or more with RWF_DSYNC cannot be kept whole; open the file with O_DSYNC, or call fdatasync", "user", m.cache.Session.User, "path", n.path)
@@ -198,13 +235,13 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 	}
 	var err error
 	if _, repeated := m.device.Noted(in.Unique); !repeated {
-		err = m.write(n, in, parts, appending)
+		err = m.write(n, in, write, appending)
 	}
-	if appending && err == nil { // written may let go of the lock, and any other write can be made again
+	if appending && err == nil { // writeThrough may let go of the lock, and any other write can be made again
 		m.device.Note(in.Unique, kernel.Progress{})
 	}
 	if uncached && !appending && err == nil {
-		m.dropPassed(n, parts)
+		m.dropPassed(n, off, write.End())
 	}
 	if durable && err == nil {
 		m.device.Note(in.Unique, kernel.Progress{})
@@ -216,31 +253,21 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 	return in.Size, m.status(err)
 }
 
-func (m *FS) write(n *node, in *fuse.WriteIn, parts []filewire.Write, appending bool) error {
+func (m *FS) write(n *node, in *fuse.WriteIn, write filewire.Write, appending bool) error {
 	var unfinished *writeCall
 	if appending {
 		unfinished = n.beginAppend(in)
-	} else if n.draft != nil && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+	} else if n.draft != nil {
 		n.draft.unfinished = nil
 	}
-	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
-		n.resumeStores()
-	}
-	awaited := func(d *draft) bool { return in.WriteFlags&fuse.WRITE_CACHE != 0 && d.held() && d.syncs }
-	d, err := m.edit(n, func(d *draft) bool { return d.takes(appending) || awaited(d) })
+	d, err := m.edit(n, func(d *draft) bool { return d.takes(appending) })
 	if err != nil {
 		return err
-	}
-	if awaited(d) {
-		return m.writeAround(in.Unique, n, parts)
 	}
 	if appending && int64(in.Offset) != d.over(n.file).Size {
 		n.version++ // the kernel has put the bytes in the wrong place
 	}
 	d.author = in.Pid
-	if in.WriteFlags&fuse.WRITE_CACHE != 0 { // the store may be of any age
-		d.begun = min(d.begun, m.resetAt)
-	}
 	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		d.unprivilege(n.file)
 	}
@@ -249,12 +276,16 @@ func (m *FS) write(n *node, in *fuse.WriteIn, parts []filewire.Write, appending 
 	if in.Size == kernel.MaxPiece {
 		d.filledBy = in.LockOwner
 	}
-	for _, part := range parts {
-		m.recordWrite(n, part.Offset, part.Data, appending)
-		d.write(part.Offset, part.Data, appending)
-	}
-	m.charge(d, max(int64(d.bytes)-d.charged, 0))
+	m.addWrite(n, write, appending)
 	return nil
+}
+
+// addWrite is for a draft that edit has just returned.
+func (m *FS) addWrite(n *node, write filewire.Write, appending bool) {
+	d := n.draft
+	m.recordWrite(n, write, appending)
+	d.write(write, appending)
+	m.charge(d, max(int64(d.bytes)-d.charged, 0))
 }
 
 // Flush is close. Release comes too late to commit in: close has returned by then.
@@ -297,6 +328,7 @@ func (m *FS) close(n *node, handle uint64) {
 			m.status(m.flush(n))
 		}
 		n.writers--
+		m.countMapper(n, handle, -1)
 		if n.writers == 0 {
 			n.failed = nil
 		}
@@ -306,6 +338,5 @@ func (m *FS) close(n *node, handle uint64) {
 	if n.opens == 0 {
 		delete(m.opened, n)
 		n.readable = false
-		n.contents.shed()
 	}
 }

@@ -48,7 +48,7 @@ func (m *FS) flushLater(n *node) {
 // truncate is for a draft that edit has just returned.
 func (m *FS) truncate(n *node, size int64) {
 	n.draft.truncate(size)
-	n.contents.reached = size
+	m.noteSize(n, size)
 	m.recordNumbers(truncateRecord, n.id, uint64(size))
 }
 
@@ -90,12 +90,13 @@ func (m *FS) charge(d *draft, bytes int64) {
 	allUnsent.Add(bytes)
 }
 
-// makeRoom leaves alone a draft that may end in the middle of an append, whose next piece could be the caller's.
+// makeRoom leaves alone a draft that may end in the middle of an append, whose next piece could be the caller's,
+// and one that is exposed, since whoever has its file locked may be waiting for the caller.
 func (m *FS) makeRoom(writing *node) {
 	for m.unsent > maxUnsent || m.unsent > maxDraftBytes && allUnsent.Load() > maxAllUnsent {
 		var largest *node
 		for n := range m.edited {
-			if (n != writing || !n.draft.held()) && (largest == nil || n.draft.charged > largest.draft.charged) {
+			if (n != writing || !n.draft.held()) && !n.draft.exposed && (largest == nil || n.draft.charged > largest.draft.charged) {
 				largest = n
 			}
 		}
@@ -220,7 +221,7 @@ func (m *FS) flushed(n *node, reply *filewire.ApplyReply, err error) {
 	if file == nil {
 		return
 	}
-	if !reply.Repeated && len(d.edit.Writes) == 1 { // or file is from a later look, and may be another client's
+	if !reply.Repeated && len(d.edit.Writes) == 1 && d.edit.Writes[0].Gaps == nil { // or file is from a later look, and may be another client's
 		m.cache.KeepWritten(file, d.edit.Writes[0].Data)
 	}
 	if born {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
 	"github.com/tinedb/tine/internal/files/journal"
@@ -139,6 +140,9 @@ func (m *FS) Serve(context.Context) error {
 	}
 	for _, n := range m.nodes {
 		m.dropScratch(n)
+		if n.mapping != nil {
+			m.dropTwins(n, nil)
+		}
 	}
 	for l := range m.claims {
 		m.note(l.node)
@@ -178,6 +182,13 @@ func (m *FS) Unlocked(slow func()) {
 	m.Unlock()
 	defer m.Lock()
 	m.device.Away(slow)
+}
+
+// stall is a fault.Point at which other requests go on.
+func (m *FS) stall(point string) {
+	if fault.Planted("stall-requests") {
+		m.Unlocked(func() { fault.Point(point) })
+	}
 }
 
 func (m *FS) inBackground(work func()) { m.device.InBackground(work) }

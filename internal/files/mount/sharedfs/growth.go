@@ -84,6 +84,9 @@ func (m *FS) lengthen(ctx context.Context, n *node) {
 	if m.probeSize(ctx, n) {
 		n.sized = max(n.sized, version)
 	}
+	if n.sized == n.version {
+		m.noteSize(n, n.draft.over(n.file).Size)
+	}
 }
 
 // sizeLimit is how long a program's call waits for lengthen, which may need a lock that the call holds.

@@ -21,7 +21,7 @@ func (m *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 		if err := m.announced(m.punch(in.Unique, n, min(off, filewire.MaxSize), min(length, filewire.MaxSize))); err != nil {
 			return m.status(err)
 		}
-		n.contents.noteHole(off, length)
+		m.dropPassed(n, off, off+length)
 	default:
 		return fuse.ENOTSUP
 	}
@@ -31,7 +31,7 @@ func (m *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	d, err := m.edit(n, func(d *draft) bool { return !d.edit.Append })
 	if err == nil { // even if it seems long enough, since another client may have shortened it
 		d.edit.Extend, d.edit.Modified = max(d.edit.Extend, off+length), new(d.changed)
-		n.contents.reached = max(n.contents.reached, off+length)
+		m.noteReach(n, off+length, off+length)
 	}
 	return m.status(err)
 }

@@ -23,6 +23,7 @@ const (
 	expiredRecord  // it has none of a directory's
 	readerRecord
 	gitIndexRecord
+	omitRecord // from a draft's writes
 )
 
 // standing is what the mount has besides its nodes.
@@ -66,11 +67,7 @@ func (k kept) Code(c *journal.Coder) {
 		include(m.unborn, n, unborn)
 		include(m.opened, n, opened)
 	}
-	if n.writers > 0 {
-		journal.List(c, &n.contents.ends, func(p *endPage) { p.code(c) })
-	} else if c.Reads {
-		n.contents.ends = nil
-	}
+	journal.Optional(c, &n.mapping, func(mapping *mapping) { mapping.code(c) })
 	if drafted {
 		m.codeDraft(c, n.replayedDraft())
 	}
@@ -92,7 +89,7 @@ func (m *FS) codeDraft(c *journal.Coder, d *draft) {
 	c.Edit(&d.edit)
 	journal.Ints(c, &d.end, &d.changed)
 	journal.Ints(c, &d.author)
-	c.Flags(&d.accepted)
+	c.Flags(&d.accepted, &d.exposed)
 	if void := c.Has(d.begun < m.resetAt); c.Reads && void {
 		d.begun = m.resetAt - 1
 	} else if c.Reads {
@@ -117,8 +114,11 @@ func (m *FS) codeLocks(c *journal.Coder, l *locks) {
 }
 
 // codeWrite codes where a write goes, and whether its call may have a sequel. The next process finds out for itself when that has ended.
-func (d *draft) codeWrite(c *journal.Coder, off *int64, appending *bool) {
-	journal.Ints(c, off)
+func (d *draft) codeWrite(c *journal.Coder, write *filewire.Write, appending *bool) {
+	journal.Ints(c, &write.Offset)
+	if c.Has(write.Gaps != nil) {
+		journal.Value(c, &write.Gaps)
+	}
 	journal.Ints(c, &d.filledBy)
 	c.Flags(appending, &d.cut, &d.syncs)
 	journal.Optional(c, &d.unfinished, func(call *writeCall) {
@@ -127,11 +127,11 @@ func (d *draft) codeWrite(c *journal.Coder, off *int64, appending *bool) {
 	})
 }
 
-func (m *FS) recordWrite(n *node, off int64, data []byte, appending bool) {
+func (m *FS) recordWrite(n *node, write filewire.Write, appending bool) {
 	m.journal.Put(writeRecord, func(c *journal.Coder) {
 		journal.Ints(c, &n.id)
-		n.draft.codeWrite(c, &off, &appending)
-	}, data...)
+		n.draft.codeWrite(c, &write, &appending)
+	}, write.Data...)
 }
 
 func (m *FS) recordNumbers(kind journal.Kind, first, second uint64) {
@@ -238,7 +238,7 @@ func (m *FS) RecordAll() {
 	m.journal.Put(commitRecord, m.codeSending)
 	for n := range m.edited {
 		for _, write := range n.draft.edit.Writes {
-			m.recordWrite(n, write.Offset, write.Data, false)
+			m.recordWrite(n, write, false)
 		}
 		m.journal.Put(nodeRecord, kept{m, n}.Code) // the kernel may have forgotten it
 	}

@@ -117,16 +117,14 @@ func (m *FS) awaitEmptyKernel() {
 // tell fills in a node's attributes, having made sure that the kernel will not
 // pair them with old contents. It drops those itself when size or time change.
 // Otherwise a notice does, and also keeps it from taking in this reply.
-func (m *FS) tell(n *node, out *fuse.Attr) {
+func (m *FS) tell(n *node, thread uint32, out *fuse.Attr) {
 	m.countLinks(n)
 	for {
 		m.describe(n, out)
 		told := [3]uint64{out.Size, out.Mtime, uint64(out.Mtimensec)}
 		if n.paged == n.version || n.told != told {
 			n.told = told
-			if c := &n.contents; c.waiting == nil { // another client may have shortened the file
-				c.reached = min(c.reached, int64(out.Size))
-			}
+			m.noteTold(n, thread, int64(out.Size))
 			return
 		}
 		m.dropPages(n)

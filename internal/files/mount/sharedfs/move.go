@@ -35,6 +35,14 @@ func (m *FS) moved(by branch.Move, warned filecache.Ticket) {
 			m.flushed(n, nil, errSteppedOver)
 		}
 	}
+	for n := range m.opened {
+		if n.mapping != nil && !n.removed {
+			m.dropTwins(n, errSteppedOver)
+			n.version++
+			n.uncovered = true // so that catchUp drops its pages
+			m.watchPages(n)
+		}
+	}
 }
 
 func (m *FS) steppedOver(n *node) bool { return n.draft.begun < m.resetAt && !n.removed }

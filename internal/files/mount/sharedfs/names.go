@@ -169,7 +169,8 @@ func (m *FS) created(n *node, name string, since branch.Version, in *fuse.Create
 		defer m.follow()
 	}
 	out.Fh, out.OpenFlags = m.newWriter(in.Flags, in.Pid)
-	out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	out.OpenFlags |= keepCache(out.Fh)
+	m.countMapper(n, out.Fh, 1)
 	m.noteHandle(in.Unique, n, out.Fh)
 	m.introduce(&in.InHeader, name, n, n.asked, &out.EntryOut)
 }

@@ -51,7 +51,8 @@ type node struct {
 	sized          uint64 // while it is open: the latest version whose size it is known to have had
 	commits        int    // of its drafts
 	truncation     *truncation
-	contents       pageContents
+	mapping        *mapping        // while it is open to read and write
+	waiting        *filewire.Write // one that is in its pages, and not in the draft yet
 
 	readFrom, readTo, fetchedTo int64 // a run of sequential reads, and how far it is fetched
 }
@@ -234,7 +235,7 @@ func (m *FS) introduce(in *fuse.InHeader, name string, n *node, asked filecache.
 	if n.lookups == 1 {
 		n.paged = n.version // the kernel has nothing of it yet
 	}
-	m.tell(n, &out.Attr)
+	m.tell(n, in.Pid, &out.Attr)
 	out.SetEntryTimeout(m.nameTimeout(m.nodes[in.NodeId], name, n, asked))
 	out.SetAttrTimeout(m.attrTimeout(n))
 }

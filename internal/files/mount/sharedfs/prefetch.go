@@ -40,8 +40,6 @@ func (m *FS) preload(n *node) error {
 	// With no other handle, no read is under way for the store to wait for.
 	if err == nil && n.file == file && n.draft == nil && !n.used && n.paged == n.version && m.calm() {
 		_ = m.device.Store(n.id, buf)
-		n.contents.reached = file.Size
-		m.fillPages(n, 0, 0, buf[kernel.NoticeRoom:], file.Size)
 	}
 	if errors.Is(err, filewire.ErrStale) {
 		return err

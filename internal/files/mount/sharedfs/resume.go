@@ -35,9 +35,13 @@ func (m *FS) replay() {
 			kept{m, m.replayed(id)}.Code(c)
 		case writeRecord:
 			journal.Ints(c, &id)
-			d, off, appending := m.replayed(id).replayedDraft(), int64(0), false
-			d.codeWrite(c, &off, &appending)
-			d.write(off, c.Tail(), appending)
+			d, write, appending := m.replayed(id).replayedDraft(), filewire.Write{}, false
+			d.codeWrite(c, &write, &appending)
+			write.Data = c.Tail()
+			d.write(write, appending)
+		case omitRecord:
+			journal.Ints(c, &id, &number)
+			omit(m.replayed(id).replayedDraft().edit.Writes, filewire.Write{Offset: int64(number), Data: c.Tail()})
 		case truncateRecord:
 			journal.Ints(c, &id, &number)
 			m.replayed(id).replayedDraft().truncate(int64(number))
@@ -120,11 +124,14 @@ func (m *FS) revive(n *node) {
 	if n.preserved {
 		n.scratch = m.journal.Claim(n.id)
 	}
+	if c := n.mapping; c != nil && c.twinned {
+		c.twins.file = m.journal.Claim(n.id | twinsKey)
+		c.twins.recount()
+	}
 	m.inodes[n.file.Inode] = n
 	var shown fuse.Attr
 	m.describe(n, &shown)
 	n.told = [3]uint64{shown.Size, shown.Mtime, uint64(shown.Mtimensec)}
-	n.contents.reached = int64(shown.Size)
 	n.version, n.unguarded, n.used = 1, true, true
 }
 

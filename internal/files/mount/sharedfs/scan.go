@@ -132,7 +132,7 @@ func (m *FS) entrust(e *errand, dir *node, file *filewire.File, out *fuse.EntryO
 	n := m.newNode(file)
 	m.place(n, path)
 	n.asked, n.lookups, n.unguarded, out.NodeId = m.cache.Tick(), 1, true, n.id
-	m.tell(n, &out.Attr)
+	m.tell(n, 0, &out.Attr)
 	m.noteName(dir, file.Name, n)
 	out.SetEntryTimeout(kernel.Forever)
 	out.SetAttrTimeout(kernel.Forever)

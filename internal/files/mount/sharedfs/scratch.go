@@ -3,7 +3,10 @@ package sharedfs
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
+
+	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 // preserve copies an open file to the local disk before it loses its last name,
@@ -38,10 +41,24 @@ func (n *node) editScratch() error {
 	err := n.scratch.Truncate(kept)
 	for _, write := range d.edit.Writes {
 		if err == nil {
-			_, err = n.scratch.WriteAt(write.Data, origin+write.Offset)
+			write.Offset += origin
+			err = n.writeScratch(write)
 		}
 	}
 	return errors.Join(err, n.scratch.Truncate(edited.Size))
+}
+
+func (n *node) writeScratch(write filewire.Write) error {
+	data := write.Data
+	if write.Gaps != nil {
+		data = make([]byte, len(data))
+		if _, err := n.scratch.ReadAt(data, write.Offset); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		write.CopyTo(data, write.Offset)
+	}
+	_, err := n.scratch.WriteAt(data, write.Offset)
+	return err
 }
 
 func (m *FS) dropScratch(n *node) {

@@ -13,6 +13,7 @@ func (m *FS) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, buf []b
 	if kernel.Asks(in, name) {
 		return kernel.Answer(m.acknowledge(name), buf)
 	}
+	m.stall("mount.getxattr")
 	n := m.nodes[in.NodeId]
 	if blob.UserAttribute(name) {
 		if err := m.refresh(n); err != nil {
@@ -36,7 +37,8 @@ func (m *FS) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value
 
 func (m *FS) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	if d := m.nodes[in.NodeId].draft; d != nil && d.probe != nil && name == scout.IdleAttribute {
-		d.unfinished = nil
+		d.unfinished, d.probe.locked = nil, true
+		m.noteLocked(m.nodes[in.NodeId])
 	}
 	return m.changeXattr(in, &filewire.Xattr{Name: name, Remove: true})
 }
