@@ -19,13 +19,17 @@ var fetchWritten = onLeader("written", func(r *replica, ctx context.Context, id 
 	return new(now.Branch(*id).Written), nil
 })
 
-// BytesLeft returns how many more a branch with MaxBytes may write, and how many past that an Update that overdraws may.
+// BytesLeft returns how many more a branch may write, and how many past that an Update that overdraws may.
 func (x *Index) BytesLeft(ctx context.Context, view *branch.View) (left, overdraft int64, err error) {
 	written, err := fetchWritten.call(ctx, x, view.Shard, &view.Branch)
 	if err != nil {
 		return 0, 0, err
 	}
-	return min(view.Allowance(x.config.WriteLimit)-*written, maxIntake(view)-x.intakeOf(view).Load()), bytesOverdraft(view), nil
+	left = view.Allowance(x.config.WriteLimit) - *written
+	if view.MaxBytes != 0 {
+		left = min(left, maxIntake(view)-x.intakeOf(view).Load())
+	}
+	return left, bytesOverdraft(view), nil
 }
 
 // bytesOverdraft is also twice how far a local mount goes between questions, so it must hold several of the kernel's writes.

@@ -67,7 +67,7 @@ type Index struct {
 // New returns an Index, which can be used once it is started.
 func New(config Config) *Index {
 	config.CacheBytes = cmp.Or(config.CacheBytes, 256<<20)
-	config.WriteLimit = cmp.Or(config.WriteLimit, 100<<30)
+	config.WriteLimit = cmp.Or(config.WriteLimit, fault.Threshold[int64](100<<30, 64<<20))
 	config.NameBytes = cmp.Or(config.NameBytes, 512<<20)
 	config.LeaseTerm = cmp.Or(config.LeaseTerm, 8*time.Second)
 	config.UploadLife = cmp.Or(config.UploadLife, fault.Wait("UPLOAD", time.Hour))

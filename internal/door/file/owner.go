@@ -43,10 +43,13 @@ func (d *Door) room(ctx context.Context, access branch.Access, _ *filewire.None)
 
 func (d *Door) roomOf(ctx context.Context, view *branch.View) (*filewire.Room, error) {
 	left, overdraft, err := d.index.Room(ctx, view)
-	if err != nil || view.MaxBytes == 0 {
-		return &filewire.Room{Left: left, Overdraft: overdraft}, err
+	if err != nil {
+		return nil, err
 	}
 	bytes, moreBytes, err := d.index.BytesLeft(ctx, view)
+	if view.MaxBytes == 0 && bytes/filewire.FarBytes > 2*overdraft {
+		return &filewire.Room{Left: left, Overdraft: overdraft}, err
+	}
 	return &filewire.Room{Left: min(left, bytes), Overdraft: min(overdraft, moreBytes), Contents: true}, err
 }
 

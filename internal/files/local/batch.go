@@ -80,6 +80,8 @@ func (t *Tree) weigh(weight, bytes int) {
 	t.room.spent += int64(weight) * weightMemory
 	if t.room.contents {
 		t.room.spent += int64(max(bytes, 0))
+	} else {
+		t.room.spent += int64(max(bytes, 0)+filewire.FarBytes-1) / filewire.FarBytes
 	}
 	t.open.bytes += bytes
 	t.release(-bytes)

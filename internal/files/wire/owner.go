@@ -50,9 +50,13 @@ type TakeReply struct {
 type Room struct {
 	Left      int64 `cbor:"1,keyasint,omitempty"` // negative past the limit
 	Overdraft int64 `cbor:"2,keyasint,omitempty"` // how far past it the owner's commits are still taken
-	// Contents says that the branch has a limit on bytes too, and the others are the less of the two. What is written to files then takes room.
+	// Contents says that the branch has a --max-bytes or is near the nodes' limit on bytes, and the others are the less of the two.
+	// What is written to files then takes its size in room.
 	Contents bool `cbor:"3,keyasint,omitempty"`
 }
+
+// FarBytes of contents otherwise take one byte of room. So a mount that is far from the limit seldom asks, yet does before it could get there.
+const FarBytes = 32
 
 // DisownReply says what became of a branch's owner.
 type DisownReply struct {
