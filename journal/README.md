@@ -158,6 +158,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What one tool call costs, and where it sees the tree](a-turn.md)
 - [The first `git status`](scouts.md)
 - [What the kernel does not let a mount do](limits-of-fuse.md)
+- [What a dirty page writes](what-a-dirty-page-writes.md)
 - [Committing a file when a write lock ends: a failed attempt](committing-at-unlock.md)
 - [A branch in a container](sandbox-doors.md)
 - [A trainer's sandbox](a-trainers-sandbox.md)

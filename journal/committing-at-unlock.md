@@ -17,4 +17,4 @@ Forks were the same in both. No fork or reopened database failed `integrity_chec
 
 **Why it was dropped.** The last line worked in 0.6.0. The likely cause: below `FULL` a transaction does not sync the log, so the snapshot's index names frames that its log lacks. A fix has to commit the two together. That was not tried.
 
-**Still open.** In `test/bugs/files`: `A-sqlite-in-a-default-mount-loses-commits-that-the-snapshot-has` and `D-a-reset-kills-a-program-that-has-an-sqlite-database-in-wal-mode`.
+**Since.** [A reset empties the index](bugs/sqlite-forgot-commits-that-the-snapshot-had.md), and SQLite rebuilds it.

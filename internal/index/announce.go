@@ -2,7 +2,10 @@ package index
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index/shard"
@@ -36,6 +39,44 @@ var announce = onLeader("announce", func(r *replica, ctx context.Context, writer
 		return nil, err
 	}
 	return &struct{}{}, r.endAll(ctx, r.followers(writer.Branch, writer.Holder))
+})
+
+// CarryFollowers has the holders that follow one branch, and are in a term, follow another too. They do so under other names, for one new term.
+func (x *Index) CarryFollowers(ctx context.Context, from, to *branch.View, rename func(Holder) Holder) error {
+	holders, err := liveFollowers.call(ctx, x, from.Shard, &from.Branch)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	for _, holder := range *holders {
+		group.Go(func() error {
+			_, err := x.Renew(ctx, to.Shard, rename(holder), 0)
+			if err == nil {
+				_, err = x.FollowEdits(ctx, to, rename(holder))
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+var liveFollowers = onLeader("followers", func(r *replica, ctx context.Context, id *branch.ID) (*[]Holder, error) {
+	term, err := r.confirm(ctx)
+	if err != nil {
+		return nil, err
+	}
+	holders := []Holder{}
+	for _, lease := range r.followers(*id, 0) {
+		t, err := r.tenant(term, lease.Holder)
+		if err != nil {
+			return nil, err
+		}
+		if time.Now().Before(t.until) && !slices.Contains(holders, Holder(lease.Holder)) {
+			holders = append(holders, Holder(lease.Holder))
+		}
+		r.lessor.mu.Unlock()
+	}
+	return &holders, nil
 })
 
 func (r *replica) followers(id branch.ID, writer shard.Holder) []shard.Lease {

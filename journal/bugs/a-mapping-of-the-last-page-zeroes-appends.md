@@ -1,5 +1,7 @@
 # A mapping of the last page zeroed appends
 
+[One rule for every page](../what-a-dirty-page-writes.md) has since replaced this fix.
+
 **Showed.** While a program stored to a file's first byte through a mapping, synced appends to that page became zeros: 2 of 221 from the same mount, with another client writing elsewhere.
 From a second mount it was 44 of 105, and 51 of 128 after `ftruncate`, if the storing program also called `fstat`. With two mounts appending at once, one's bytes replaced the other's in most runs.
 

@@ -3,6 +3,7 @@ package filecache
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -43,6 +44,14 @@ func (c *Cache) pass(ctx context.Context) (err error) {
 	c.own, c.changes = map[string]map[string]*filewire.File{}, 0
 	if c.Moved != nil {
 		c.Moved(reply.Move, warned)
+	}
+	if c.Edited != nil {
+		holders := append(slices.Clone(c.predecessors), c.tenancy.holder)
+		for i, holder := range holders {
+			holders[i] = filewire.MovedHolder(holder, c.Branch.Branch)
+		}
+		c.predecessors = holders
+		go c.guarded(c.CatchUpForPredecessors)
 	}
 	if !ended {
 		c.lease.restart()

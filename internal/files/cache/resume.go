@@ -80,19 +80,30 @@ func (c *Cache) Succeed(ctx context.Context) {
 
 // ReleaseForPredecessors saves the branch's writers, this client among them, from waiting for the leases of processes that have died.
 func (c *Cache) ReleaseForPredecessors() {
-	c.endAll(c.release)
+	holders := c.predecessors
+	c.owner.Unlocked(func() { endAll(holders, c.release) })
 }
 
-// UnfollowForPredecessors follows that, once the owner has taken in the edits that they were to hear of.
-func (c *Cache) UnfollowForPredecessors() {
-	c.endAll(c.unfollow)
-	c.predecessors = nil
+// CatchUpForPredecessors follows that, or a move. It has the owner take in the edits that they were to hear of, and ends their
+// following. It takes the owner's lock itself.
+func (c *Cache) CatchUpForPredecessors() {
+	var holders []uint64
+	c.locked(func() { holders = c.predecessors })
+	c.Edited()
+	endAll(holders, c.unfollow)
+	c.locked(func() {
+		for _, holder := range holders {
+			if i := slices.Index(c.predecessors, holder); i >= 0 {
+				c.predecessors = slices.Concat(c.predecessors[:i], c.predecessors[i+1:])
+			}
+		}
+	})
 }
 
-func (c *Cache) endAll(end func(holder, lease uint64)) {
+func endAll(holders []uint64, end func(holder, lease uint64)) {
 	var calls sync.WaitGroup
-	for _, holder := range c.predecessors {
+	for _, holder := range holders {
 		calls.Go(func() { end(holder, 0) })
 	}
-	c.owner.Unlocked(calls.Wait)
+	calls.Wait()
 }

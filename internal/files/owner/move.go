@@ -40,7 +40,7 @@ func AdmitClaim(r index.Reader) error {
 	return nil
 }
 
-// HandOver ends all caching under leases of a branch that is about to be fenced, and gives the next its locks, and its owner with one request to answer. It may be repeated.
+// HandOver ends all caching under leases of a branch that is about to be fenced, and gives the next its locks, its followers, and its owner with one request to answer. It may be repeated.
 func HandOver(ctx context.Context, ix *index.Index, from, to *branch.View) error {
 	var owner *index.Entry
 	var claims []index.Record
@@ -50,6 +50,9 @@ func HandOver(ctx context.Context, ix *index.Index, from, to *branch.View) error
 		txn.Put(index.Files, recallKey, nil)
 		return nil
 	})
+	if err == nil {
+		err = ix.CarryFollowers(ctx, from, to, func(h index.Holder) index.Holder { return index.Holder(filewire.MovedHolder(uint64(h), to.Branch)) })
+	}
 	if err == nil && (owner != nil || claims != nil) {
 		err = ix.Update(ctx, to, index.WriteOptions{Overdraw: true, Passes: true}, func(txn index.Txn) error {
 			if txn.Get(index.Claims, handedKey).Entry != nil {

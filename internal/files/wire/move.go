@@ -86,3 +86,6 @@ func (f *File) Outlasts(now *File) bool {
 func IsDatabaseLog(path string) bool {
 	return strings.HasSuffix(path, "-journal") || strings.HasSuffix(path, "-wal")
 }
+
+// MovedHolder is the name in which a move has the followers of the old branch follow the new, until they have caught up there.
+func MovedHolder(holder uint64, to branch.ID) uint64 { return max(holder+uint64(to), 1) }

@@ -57,11 +57,14 @@ func (w Write) Runs() iter.Seq[Write] { return w.runs(0, len(w.Data)) }
 
 func (w *Write) runs(first, end int) iter.Seq[Write] {
 	return func(yield func(Write) bool) {
-		for from, to := first, first; from < end; from = to + 1 {
-			if to = end; w.Gaps != nil {
-				for to = from; to < end && !w.skips(to); {
-					to++
-				}
+		var to int
+		for from := first; from < end; from = to + 1 {
+			to = from
+			if w.Gaps == nil {
+				to = end
+			}
+			for to < end && !w.skips(to) {
+				to++
 			}
 			if from < to && !yield(Write{Offset: w.Offset + int64(from), Data: w.Data[from:to]}) {
 				return

@@ -7,6 +7,8 @@
 //  2. The files and objects are fenced. Every door now makes the handle's clients wait.
 //  3. A local mount, which answers without asking anybody, notices that fence and passes to the new branch.
 //  4. The manifest retires the old branch, and the doors let their clients into the new.
+//
+// The call that asked for the move then waits for default mounts to give their kernels the new sizes of open files.
 package move
 
 import (
@@ -110,6 +112,9 @@ func (m *Mover) conclude(ctx context.Context, moved manifest.Branch) error {
 	defer cancel()
 	if err := m.settle(ctx, moved.Moved.From); err != nil {
 		return branch.ErrUnavailable.Withf("the %s of %q is decided, and its clients wait until it can be carried out: %v", moved.Moved.By, moved.Name, err)
+	}
+	if err := m.Index.Announce(ctx, &branch.View{Branch: moved.ID, Shard: moved.Shard}, 0); err != nil {
+		return branch.ErrUnavailable.Withf("the %s of %q has happened, but %v", moved.Moved.By, moved.Name, err)
 	}
 	return nil
 }

@@ -47,15 +47,20 @@ func (m *FS) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) f
 	if size > filewire.MaxSize {
 		return m.status(filewire.ErrTooLarge)
 	}
-	accepted := false
-	d, err := m.edit(n, func(d *draft) bool {
+	handle, byHandle := in.GetFh()
+	edit, accepted := m.edit, false
+	if byHandle {
+		edit = func(n *node, suits func(*draft) bool) (*draft, error) {
+			return m.editBy(n, writer{handle, in.Pid}, suits)
+		}
+	}
+	d, err := edit(n, func(d *draft) bool {
 		accepted = d.accepted
 		return !resize || !d.edit.Append
 	})
 	if err != nil {
 		return m.status(err)
 	}
-	_, byHandle := in.GetFh()
 	writing := n.writers > 0 && (resize && byHandle || !resize && d.author == in.Pid && in.Pid != 0)
 	d.accepted = accepted || writing
 	if resize {

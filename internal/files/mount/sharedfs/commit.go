@@ -202,8 +202,7 @@ func (m *FS) takeIn(reply *filewire.ApplyReply, asked filecache.Ticket) {
 			continue
 		}
 		if n := m.known(c.Path, c.File); n != nil {
-			m.place(n, c.Path)
-			m.update(n, c.File, asked)
+			m.update(n, c.Path, c.File, asked)
 		}
 	}
 }

@@ -21,6 +21,7 @@ type draft struct {
 	end     int64 // of the furthest write
 	changed int64
 	author  uint32 // the thread that last wrote
+	writers []writer
 	timer   *time.Timer
 	begun   filecache.Ticket
 	owner   *change // that is committing it

@@ -100,6 +100,7 @@ func (m *FS) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err error) {
 		m.countMapper(n, out.Fh, 1)
 	}
 	n.opens++
+	n.linkNames.noteOpen(n.opens == 1)
 	n.readable = n.readable || in.Flags&syscall.O_ACCMODE != syscall.O_WRONLY
 	m.noteHandle(in.Unique, n, out.Fh)
 	if n.removed {
@@ -109,7 +110,7 @@ func (m *FS) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err error) {
 	}
 	if in.Flags&syscall.O_TRUNC != 0 && err == nil {
 		var d *draft
-		if d, err = m.edit(n, func(d *draft) bool { return !d.edit.Append }); err == nil {
+		if d, err = m.editBy(n, writer{out.Fh, in.Pid}, func(d *draft) bool { return !d.edit.Append }); err == nil {
 			m.truncate(n, 0)
 			if in.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
 				d.unprivilege(n.file)
@@ -260,7 +261,7 @@ func (m *FS) write(n *node, in *fuse.WriteIn, write filewire.Write, appending bo
 	} else if n.draft != nil {
 		n.draft.unfinished = nil
 	}
-	d, err := m.edit(n, func(d *draft) bool { return d.takes(appending) })
+	d, err := m.editBy(n, writer{in.Fh, in.Pid}, func(d *draft) bool { return d.takes(appending) })
 	if err != nil {
 		return err
 	}
@@ -297,7 +298,7 @@ func (m *FS) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		if n.draft != nil && n.draft.filledBy == in.LockOwner {
 			n.draft.filledBy = 0
 		}
-		err = m.report(n, m.flushWhole(n))
+		err = m.report(n, writer{in.Fh, in.Pid}, false, m.flushWhole(n))
 		m.noteClose(in.Pid, n)
 		err = cmp.Or(m.announced(err), m.checkSize(n))
 	}
@@ -308,7 +309,7 @@ func (m *FS) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 func (m *FS) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	n := m.nodes[in.NodeId]
 	n.noteIdle(in.Pid)
-	return m.status(cmp.Or(m.announced(m.report(n, m.flush(n))), m.checkSize(n)))
+	return m.status(cmp.Or(m.announced(m.report(n, writer{in.Fh, in.Pid}, true, m.flush(n))), m.checkSize(n)))
 }
 
 // FsyncDir commits the directory's new files, whose names would otherwise wait for their close.
@@ -328,6 +329,11 @@ func (m *FS) close(n *node, handle uint64) {
 			m.status(m.flush(n))
 		}
 		n.writers--
+		closed := writer{handle: handle}.sameHandle
+		n.barred = slices.DeleteFunc(n.barred, closed)
+		if n.draft != nil {
+			n.draft.writers = slices.DeleteFunc(n.draft.writers, closed)
+		}
 		m.countMapper(n, handle, -1)
 		if n.writers == 0 {
 			n.failed = nil

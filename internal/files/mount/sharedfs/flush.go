@@ -27,9 +27,7 @@ func (m *FS) edit(n *node, suits func(*draft) bool) (*draft, error) {
 		case n.failed != nil:
 			return nil, n.failed
 		case n.draft == nil:
-			n.draft = &draft{begun: m.cache.Tick()}
-			m.flushLater(n)
-			m.edited[n] = true
+			m.beginDraft(n)
 		case !suits(n.draft):
 			_ = m.flush(n) // n.failed tells
 		default:
@@ -38,6 +36,12 @@ func (m *FS) edit(n *node, suits func(*draft) bool) (*draft, error) {
 			return n.draft, nil
 		}
 	}
+}
+
+func (m *FS) beginDraft(n *node) {
+	n.draft = &draft{begun: m.cache.Tick()}
+	m.flushLater(n)
+	m.edited[n] = true
 }
 
 func (m *FS) flushLater(n *node) {
@@ -130,7 +134,7 @@ func (m *FS) commitDraft(n *node, chase bool) (moved bool) {
 				Inode: n.file.Inode, Mode: n.file.Mode, UID: n.file.UID, GID: n.file.GID,
 			}}, nil
 		}
-		return []filewire.Op{{Verb: filewire.Update, Path: n.path, Time: d.changed, Edit: d.edit, Inode: n.file.Inode}}, nil
+		return n.updates(d.changed, d.edit), nil
 	}
 	c.done = func(reply *filewire.ApplyReply, err error) {
 		moved = d != nil && chase && errors.Is(err, filewire.ErrStale) && m.astray(n)
@@ -168,7 +172,7 @@ func (m *FS) amendBase(request uint64, n *node, edit filewire.Edit, local func()
 		case n.nameless:
 			return nil, filewire.ErrStale
 		}
-		return []filewire.Op{{Verb: filewire.Update, Path: n.path, Time: time.Now().UnixNano(), Edit: edit, Inode: n.file.Inode}}, nil
+		return n.updates(time.Now().UnixNano(), edit), nil
 	}
 	done := func(_ *filewire.ApplyReply, err error) {
 		if err == nil {
@@ -198,8 +202,9 @@ func (m *FS) flushed(n *node, reply *filewire.ApplyReply, err error) {
 	m.recordNumbers(flushedRecord, n.id, 0)
 	m.note(n)
 	delete(m.unborn, n)
+	defer m.emptyIndex(n)
 	if errors.Is(err, errSteppedOver) {
-		n.noteSteppedOver(d)
+		n.noteSteppedOver(d, born)
 		n.version++
 		return
 	}

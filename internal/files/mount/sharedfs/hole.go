@@ -28,7 +28,7 @@ func (m *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	if !grows {
 		return fuse.OK
 	}
-	d, err := m.edit(n, func(d *draft) bool { return !d.edit.Append })
+	d, err := m.editBy(n, writer{in.Fh, in.Pid}, func(d *draft) bool { return !d.edit.Append })
 	if err == nil { // even if it seems long enough, since another client may have shortened it
 		d.edit.Extend, d.edit.Modified = max(d.edit.Extend, off+length), new(d.changed)
 		m.noteReach(n, off+length, off+length)

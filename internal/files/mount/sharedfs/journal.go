@@ -62,12 +62,16 @@ func (k kept) Code(c *journal.Coder) {
 	c.File(&n.file)
 	c.Errors(&n.failed, &n.voided, &n.spoiled)
 	unborn, opened, drafted, locked := m.unborn[n], m.opened[n], n.draft != nil, n.locks != nil
-	c.Flags(&n.nameless, &n.reserved, &n.moved, &n.removed, &n.preserved, &n.readable, &unborn, &opened, &drafted, &locked)
+	c.Flags(&n.nameless, &n.reserved, &n.moved, &n.removed, &n.preserved, &n.readable, &unborn, &opened, &drafted, &locked, &n.index.due, &n.index.straddled)
 	if c.Reads {
 		include(m.unborn, n, unborn)
 		include(m.opened, n, opened)
 	}
 	journal.Optional(c, &n.mapping, func(mapping *mapping) { mapping.code(c) })
+	codeWriters(c, &n.barred)
+	for _, names := range []*[]string{&n.linkNames.given, &n.linkNames.opened} {
+		journal.List(c, names, func(name *string) { c.Strings(name) })
+	}
 	if drafted {
 		m.codeDraft(c, n.replayedDraft())
 	}
@@ -90,6 +94,7 @@ func (m *FS) codeDraft(c *journal.Coder, d *draft) {
 	journal.Ints(c, &d.end, &d.changed)
 	journal.Ints(c, &d.author)
 	c.Flags(&d.accepted, &d.exposed)
+	codeWriters(c, &d.writers)
 	if void := c.Has(d.begun < m.resetAt); c.Reads && void {
 		d.begun = m.resetAt - 1
 	} else if c.Reads {

@@ -129,6 +129,7 @@ func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.S
 	case want.Typ == syscall.F_UNLCK:
 		l.set(want)
 		m.note(l.node)
+		m.settleIndex(l.node)
 		if l.shareable() {
 			m.tendIn(l, claimLinger)
 		}
@@ -142,7 +143,7 @@ func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.S
 			if !patient {
 				return fuse.EAGAIN
 			}
-		case l.busy:
+		case l.busy, l.node.index.straddled && !l.writing():
 		case m.claimed(l) && (want.shareable() || !l.shared):
 			l.set(want)
 			m.note(l.node)
@@ -197,6 +198,7 @@ func (m *FS) unlockAll(n *node, ends func(lock) bool) {
 		l.held = slices.DeleteFunc(l.held, ends)
 		m.note(n)
 		l.wake()
+		m.settleIndex(n)
 		m.tend(l)
 	}
 }

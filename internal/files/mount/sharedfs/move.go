@@ -2,10 +2,11 @@ package sharedfs
 
 import (
 	"cmp"
-	"errors"
+	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
+	"github.com/tinedb/tine/internal/files/journal"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -21,7 +22,6 @@ func (m *FS) moved(by branch.Move, warned filecache.Ticket) {
 	for n := range m.opened {
 		n.since = min(n.since, 1)
 	}
-	go m.catchUp()
 	for _, n := range m.nodes {
 		n.moved = true
 		m.note(n)
@@ -37,38 +37,77 @@ func (m *FS) moved(by branch.Move, warned filecache.Ticket) {
 	}
 	for n := range m.opened {
 		if n.mapping != nil && !n.removed {
-			m.dropTwins(n, errSteppedOver)
-			n.version++
-			n.uncovered = true // so that catchUp drops its pages
-			m.watchPages(n)
+			m.outdatePages(n)
+			m.resetIndex(n)
 		}
 	}
 }
 
+// outdatePages voids what has been stored to a file's pages, and has them dropped.
+func (m *FS) outdatePages(n *node) {
+	m.dropTwins(n, errSteppedOver)
+	n.version++
+	n.uncovered = true
+	m.watchPages(n)
+}
+
 func (m *FS) steppedOver(n *node) bool { return n.draft.begun < m.resetAt && !n.removed }
 
-// noteSteppedOver is for a draft that a reset has voided, which is no loss. A log can be appended to as before, and only its
-// next close or fsync fails. Any other file would be left with the later half of an edit, so its writers fail until they close it.
-func (n *node) noteSteppedOver(d *draft) {
+// writer is a handle that has edited a draft, and the last thread to use it for that.
+type writer struct {
+	handle uint64
+	thread uint32
+}
+
+func codeWriters(c *journal.Coder, writers *[]writer) {
+	journal.List(c, writers, func(w *writer) {
+		journal.Ints(c, &w.handle)
+		journal.Ints(c, &w.thread)
+	})
+}
+
+func (w writer) sameHandle(other writer) bool { return w.handle == other.handle }
+
+// editBy is edit for a call on a handle.
+func (m *FS) editBy(n *node, w writer, suits func(*draft) bool) (*draft, error) {
+	barred := func() bool { return slices.ContainsFunc(n.barred, w.sameHandle) || m.straddles(n) }
+	if barred() {
+		return nil, errSteppedOver
+	}
+	d, err := m.edit(n, suits)
+	switch {
+	case err != nil:
+		return nil, err
+	case barred(): // by a reset meanwhile
+		return nil, errSteppedOver
+	}
+	d.writers = append(slices.DeleteFunc(d.writers, w.sameHandle), w)
+	return d, nil
+}
+
+// noteSteppedOver is for a draft that a reset has voided, which is no loss. The file's next close or fsync fails. A log can be appended to
+// as before. Any other file would be left with the later half of an edit, so the draft's writers are barred until they have heard of it.
+func (n *node) noteSteppedOver(d *draft, unborn bool) {
 	switch {
 	case n.writers == 0:
 	case d.edit.Append:
 		n.voided = errSteppedOver
-	default:
+	case unborn:
 		n.failed = errSteppedOver
+	default:
+		n.voided, n.barred = errSteppedOver, append(n.barred, d.writers...)
 	}
 }
 
-// resumeStores precedes a write from a mapping, and ends that failure but for one report. A store cannot be refused: it
-// would show for a while and then vanish, and with it the commits that a database counts in its shared memory.
-func (n *node) resumeStores() {
-	if errors.Is(n.failed, errSteppedOver) {
-		n.voided, n.failed = n.failed, nil
+// report returns the outcome of a close or fsync. A child closes its copies of a writer's descriptors, and says nothing of
+// the outcome. So only the writer's own close lifts a bar, or an fsync.
+func (m *FS) report(n *node, caller writer, syncs bool, err error) error {
+	if i := slices.IndexFunc(n.barred, caller.sameHandle); i >= 0 {
+		n.voided = errSteppedOver
+		if syncs || n.barred[i] == caller {
+			n.barred = slices.Delete(n.barred, i, i+1)
+		}
 	}
-}
-
-// report returns the outcome of a close or fsync.
-func (m *FS) report(n *node, err error) error {
 	if n.voided != nil {
 		m.note(n)
 	}

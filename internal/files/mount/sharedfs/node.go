@@ -26,10 +26,13 @@ type node struct {
 	reserved       bool           // unborn, but made with O_EXCL
 	locks          *locks
 	draft          *draft
-	busy           bool  // in a commit, so it may not be edited or opened
-	failed         error // why a draft was lost; stands until the last writer closes
-	moved          bool  // the handle has been, since file was learned; see is
-	voided         error // see noteSteppedOver
+	busy           bool     // in a commit, so it may not be edited or opened
+	failed         error    // why a draft was lost; stands until the last writer closes
+	moved          bool     // the handle has been, since file was learned; see is
+	voided         error    // see noteSteppedOver
+	barred         []writer // likewise
+	index          indexState
+	linkNames      linkNames
 	// A file that this mount removed lives on in scratch while it is open.
 	removed   bool
 	scratch   *os.File
@@ -63,7 +66,7 @@ func (m *FS) known(path string, file *filewire.File) *node {
 	if n := m.paths[path]; n != nil && (path == "" || n.is(file)) {
 		return n
 	}
-	if n := m.inodes[file.Inode]; n != nil && !n.removed && (file.Links != nil || n.file.Links != nil) {
+	if n := m.inodes[file.Inode]; n != nil && !n.removed && !m.orphaned(n) && (file.Links != nil || n.file.Links != nil) {
 		return n
 	}
 	return nil
@@ -76,8 +79,7 @@ func (m *FS) learn(path string, file *filewire.File, asked filecache.Ticket) *no
 		n = m.newNode(file)
 	}
 	if asked >= n.asked || n.nameless {
-		m.place(n, path)
-		m.update(n, file, asked)
+		m.update(n, path, file, asked)
 	}
 	return n
 }
@@ -90,7 +92,10 @@ func (m *FS) newNode(file *filewire.File) *node {
 	return n
 }
 
-func (m *FS) update(n *node, file *filewire.File, asked filecache.Ticket) {
+// update takes in that a node is a file at a path.
+func (m *FS) update(n *node, path string, file *filewire.File, asked filecache.Ticket) {
+	n.noteLinks(file)
+	m.place(n, path)
 	// Under one lease, the only changes are those that went through the kernel.
 	if !m.cache.Current(n.asked) && (n.file.Changed != file.Changed || !slices.Equal(n.file.Seals, file.Seals)) {
 		n.version++
@@ -135,6 +140,9 @@ func (m *FS) displace(n *node) {
 // refresh brings a node up to date. One that another client has removed, renamed
 // or replaced becomes nameless, and stays as it was last seen; unless it is open.
 func (m *FS) refresh(n *node) error {
+	if m.mayBeParted(n) {
+		return m.locate(n)
+	}
 	err := m.lookAgain(n)
 	if err == nil && n.nameless && m.astray(n) {
 		err = m.locate(n)
@@ -155,8 +163,7 @@ func (m *FS) lookAgain(n *node) error {
 		case m.unborn[n]:
 			covers = true
 		case path == "" || n.is(file):
-			m.place(n, path)
-			m.update(n, file, asked)
+			m.update(n, path, file, asked)
 		case path == n.path: // or it has been found under another name meanwhile
 			m.displace(n)
 		}
@@ -208,6 +215,8 @@ func (m *FS) lookup(dir *node, name string) (n *node, asked filecache.Ticket, er
 			n = unborn
 		} else if file != nil && renamed == nil && m.known(path, file) == nil && m.astray(m.inodes[file.Inode]) {
 			renamed = m.inodes[file.Inode]
+		} else if file != nil && renamed == nil && m.mayBeParted(m.known(path, file)) {
+			renamed = m.known(path, file)
 		} else if file != nil {
 			n = m.learn(path, file, at)
 		}
@@ -232,6 +241,9 @@ func (m *FS) lookup(dir *node, name string) (n *node, asked filecache.Ticket, er
 // introduce answers a request about a name in a directory.
 func (m *FS) introduce(in *fuse.InHeader, name string, n *node, asked filecache.Ticket, out *fuse.EntryOut) {
 	out.NodeId = n.id
+	if n.file.Links != nil {
+		m.noteGiven(n, filewire.Join(m.nodes[in.NodeId].path, name))
+	}
 	if n.lookups == 1 {
 		n.paged = n.version // the kernel has nothing of it yet
 	}

@@ -157,10 +157,7 @@ func (m *FS) takeOver() {
 		m.tendIn(l, 0)
 	}
 	m.Unlocked(func() { m.cache.Start(m.ctx) })
-	go func() {
-		m.catchUp()
-		m.inBackground(m.cache.UnfollowForPredecessors)
-	}()
+	go m.cache.CatchUpForPredecessors()
 }
 
 // takeOverLull keeps the expiry of a million names, which nobody is waiting for, from holding up the process's other mounts.

@@ -176,7 +176,6 @@ func tighten(page filewire.Write) (only filewire.Write) {
 // store puts stores in the draft, unless a reset has come since the one before their arrival.
 func (m *FS) store(n *node, request uint64, stores []filewire.Write, resetAt filecache.Ticket) error {
 	m.makeRoom(n)
-	n.resumeStores()
 	awaited := func(d *draft) bool { return d.held() && d.syncs }
 	d, err := m.edit(n, func(d *draft) bool { return d.takes(false) || awaited(d) })
 	switch {
@@ -189,9 +188,11 @@ func (m *FS) store(n *node, request uint64, stores []filewire.Write, resetAt fil
 		return m.writeAround(request, n, stores)
 	}
 	d.begun = min(d.begun, m.resetAt) // a store may be of any age
+	n.barred = nil                    // a store cannot be barred, so the rest of the edit must not be either
 	d.author, d.unfinished, d.cut, d.syncs, d.filledBy = 0, nil, false, false, 0
 	for _, page := range stores {
-		if page = tighten(page); page.Data != nil {
+		page = tighten(page)
+		if page.Data != nil {
 			d.exposed = d.exposed || page.End() > n.mapping.appendAt
 			m.addWrite(n, page, false)
 		}

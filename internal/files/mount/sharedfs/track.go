@@ -126,12 +126,20 @@ func (m *FS) askWhere(nodes []*node, in branch.ID) error {
 	m.cache.BeginAsking()
 	defer m.cache.Wire.RUnlock()
 	asked := m.cache.Tick()
-	found, err := filecache.Ask(m.ctx, m.cache, filewire.TrackCall, filewire.TrackRequest{Files: tracked(nodes), Locate: true})
+	request, names := filewire.TrackRequest{Locate: true}, make([]int, len(nodes))
+	for i, n := range nodes {
+		for _, path := range n.openedAs() {
+			request.Files = append(request.Files, filewire.Tracked{Path: path, File: n.file, Since: n.since})
+			names[i]++
+		}
+	}
+	found, err := filecache.Ask(m.ctx, m.cache, filewire.TrackCall, request)
 	if err != nil || in != m.cache.Branch.Branch {
 		return err
 	}
-	for i, now := range *found {
-		n := nodes[i]
+	for i, n := range nodes {
+		now := agreed((*found)[:names[i]])
+		*found = (*found)[names[i]:]
 		m.seen = max(m.seen, now.Since)
 		if n.removed || n.lookups == 0 || m.unborn[m.paths[now.Path]] {
 			continue
@@ -143,8 +151,7 @@ func (m *FS) askWhere(nodes []*node, in branch.ID) error {
 		} else {
 			n.since = now.Since
 			if asked >= n.asked || n.nameless {
-				m.place(n, now.Path)
-				m.update(n, now.File, asked)
+				m.update(n, now.Path, now.File, asked)
 			}
 		}
 	}
@@ -153,3 +160,6 @@ func (m *FS) askWhere(nodes []*node, in branch.ID) error {
 
 // astray reports whether n is open, and may have a name that the mount does not know.
 func (m *FS) astray(n *node) bool { return m.opened[n] && !n.removed && n.since != 0 }
+
+// orphaned reports whether n is open, and has been sought in vain.
+func (m *FS) orphaned(n *node) bool { return m.opened[n] && n.nameless && n.since == 0 }

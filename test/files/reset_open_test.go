@@ -1,0 +1,63 @@
+package files
+
+import (
+	"strings"
+	"testing"
+)
+
+// Sendfile stops at the size that the kernel has, and asks nothing.
+func TestAResetWaitsForAnOpenFilesNewSize(t *testing.T) {
+	t.Parallel()
+	storeIn(t, forkWithFile(t, strings.Repeat(".", 9000)), `
+run("$TINE snapshot $BRANCH-start --from $BRANCH")
+os.ftruncate(fd, 1)
+os.fsync(fd)
+os.symlink("300ms", FAULTS + "/mount.size")
+run("$TINE reset $BRANCH --to $BRANCH-start")
+sent = os.sendfile(os.pipe()[1], fd, 0, 20000)
+assert sent == 9000, sent`)
+}
+
+// Connections that stay open through a reset must read what a new one reads in a fork of the snapshot, and go on from there.
+func TestOpenSQLiteConnectionsSeeWhatAForkOfTheSnapshotDoes(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"FULL idle", "NORMAL idle", "OFF idle", "FULL writing", "NORMAL writing"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			storeIn(t, forkWithFile(t, "."), `
+import sqlite3
+synchronous, doing = os.environ["WAY"].split()
+first, second = (sqlite3.connect("db", isolation_level=None, timeout=60) for _ in range(2))
+first.executescript(f"PRAGMA journal_mode = WAL; PRAGMA synchronous = {synchronous}; CREATE TABLE t (n)")
+def insert(db, count):
+    for _ in range(count): db.execute("INSERT INTO t VALUES (randomblob(3000))")
+def rows(db): return db.execute("SELECT count(*) FROM t").fetchall()[0][0]
+def check_fork(name, origin, count):
+    query = "SELECT count(*), (SELECT length(integrity_check) FROM pragma_integrity_check) FROM t"
+    run(f"""$TINE fork $BRANCH-{name} --from {origin} && $TINE run $BRANCH-{name} -- python3 -c '
+import sqlite3
+got = sqlite3.connect("db").execute("{query}").fetchall()
+assert got == [({count}, len("ok"))], got'""")
+insert(first, 5)
+os.getxattr(".", "system.tine.sync")
+insert(first, 10)
+run("$TINE snapshot $BRANCH-start --from $BRANCH")
+insert(second, 5)
+os.getxattr(".", "system.tine.sync")
+if doing == "writing":
+    first.execute("BEGIN")
+    insert(first, 1)
+run("$TINE reset $BRANCH --to $BRANCH-start")
+if doing == "writing":
+    with contextlib.suppress(sqlite3.OperationalError):
+        first.execute("COMMIT")
+        assert False, "a transaction outlived the reset"
+kept = rows(second)
+assert rows(first) == kept and (kept == 15 or synchronous != "FULL" and 5 <= kept < 15), kept
+check_fork("before", "$BRANCH-start", kept)
+insert(first, 1), insert(second, 1)
+os.getxattr(".", "system.tine.sync")
+check_fork("after", "$BRANCH", kept + 2)`, "WAY="+way)
+		})
+	}
+}
