@@ -25,6 +25,7 @@ import (
 type fuzzer struct {
 	*rand.Rand
 	*Door
+	gaps   *rand.Rand // a stream of their own, which leaves each seed's history as it is
 	t      *testing.T
 	access branch.Access
 	shown  []*filewire.File
@@ -49,7 +50,7 @@ func (f *fuzzer) fill(v reflect.Value) {
 	switch v.Kind() { //nolint:exhaustive // the rest stay zero
 	case reflect.Struct:
 		for field, value := range v.Fields() {
-			if needed := field.Name == "Verb" || field.Name == "Path" || field.Name == "Ops"; field.IsExported() && (needed || f.IntN(3) == 0) {
+			if needed := field.Name == "Verb" || field.Name == "Path" || field.Name == "Ops"; field.IsExported() && field.Name != "Gaps" && (needed || f.IntN(3) == 0) {
 				f.fill(value)
 			}
 		}
@@ -86,6 +87,14 @@ func (f *fuzzer) expectTruly(all []filewire.Expected) {
 	}
 }
 
+func (f *fuzzer) leaveGaps(ops []filewire.Op) {
+	for _, op := range ops {
+		for i := range op.Edit.Writes {
+			op.Edit.Writes[i].Gaps = [][]byte{nil, nil, nil, {}, {1}, {2, 255}}[f.gaps.IntN(6)]
+		}
+	}
+}
+
 // try makes one call as the server would, and reports whether it succeeded.
 func try[Body, Reply any](f *fuzzer, call func(context.Context, branch.Access, *Body) (*Reply, error)) bool {
 	var sent, received Body
@@ -100,6 +109,9 @@ func try[Body, Reply any](f *fuzzer, call func(context.Context, branch.Access, *
 	}
 	if codec.Unmarshal(message, &received) != nil {
 		return false
+	}
+	if apply, ok := any(&received).(*filewire.ApplyRequest); ok {
+		f.leaveGaps(apply.Ops)
 	}
 	_, err := call(f.t.Context(), f.access, &received)
 	if err != nil {
@@ -137,7 +149,7 @@ func TestRandomRequestsCrashNothingAndKeepTheTreeWhole(t *testing.T) {
 	door := New(nil, tree.New(cluster.Index(0), blob.NewStore(driver)), cluster.Index(0), new(pace.Pacer), "secret")
 	applied := 0
 	for seed := range uint64(8) {
-		f := &fuzzer{Rand: rand.New(rand.NewPCG(seed, 0)), Door: door, t: t, access: branch.Access{View: cluster.Fork(cluster.Main)}}
+		f := &fuzzer{Rand: rand.New(rand.NewPCG(seed, 0)), gaps: rand.New(rand.NewPCG(seed, 1)), Door: door, t: t, access: branch.Access{View: cluster.Fork(cluster.Main)}}
 		for range 600 {
 			if try(f, door.apply) {
 				applied++
