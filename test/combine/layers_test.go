@@ -75,6 +75,15 @@ func TestAResetDoesNotDiscardTheTargetsWorkUnasked(t *testing.T) {
 	}
 }
 
+func TestAResetUnderAFilterDoesNotDiscardTheTargetsWork(t *testing.T) {
+	target := onMain(t).fork()
+	target.sh(repository + `echo code ident >.gitattributes; echo '$Id$' >>code; save ident; rm code; git checkout -q code; put 1 draft`)
+	source := target.fork()
+	source.sh(`git checkout -q code; put 30 other`)
+	target.sh(`git tag moved`)
+	source.refused("git converts it")
+}
+
 func TestAPlainMergeDoesNotUndoWhatTheTargetHasCommitted(t *testing.T) {
 	for side, want := range map[branch.Side]string{branch.Ours: "M code M sub/x\n", branch.Theirs: "M sub/x\n"} {
 		t.Run(string(side), func(t *testing.T) {

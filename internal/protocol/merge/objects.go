@@ -190,7 +190,7 @@ func (r repository) guard(ctx context.Context) error {
 	return r.Index.ReadCut(ctx, r.plan.Source, r.plan.Layers[0], func(ours index.Reader) error {
 		source, target := tree.NewFS(ctx, ours, r.space.blobs, r.dir), tree.NewFS(ctx, r.txn, r.space.blobs, r.dir)
 		result, refusal := gitrepo.Supply(source, target, lands)
-		if refusal != nil {
+		if refusal != nil && !errors.Is(refusal, gitrepo.ErrIncomplete) {
 			result, refusal = gitrepo.SupplyAll(source, target, lands)
 		}
 		if source.Err() != nil || target.Err() != nil {

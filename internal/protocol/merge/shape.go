@@ -81,7 +81,7 @@ func (j *joiner) reshape(ctx context.Context) (map[string]misfit, error) {
 			done[m.id] = true
 			if j.choice(m.id) == branch.Theirs {
 				j.leaveOut(path, m)
-			} else if err := j.makeWay(ctx, m); err != nil {
+			} else if err := j.makeWay(ctx, path, m); err != nil {
 				return nil, err
 			}
 		}
@@ -129,9 +129,10 @@ func (j *joiner) keep(key string) []string {
 }
 
 // makeWay lands the source's entries around a misfit, as the target's own writes.
-func (j *joiner) makeWay(ctx context.Context, m misfit) error {
+func (j *joiner) makeWay(ctx context.Context, path string, m misfit) error {
 	for _, key := range m.stranded {
 		j.unlink(key)
+		j.decided[tree.Key(path)] = branch.Ours
 	}
 	return j.Index.ReadCut(ctx, j.plan.Source, j.plan.Layers[0], func(ours index.Reader) error {
 		for _, key := range slices.Concat(m.above, m.links) {

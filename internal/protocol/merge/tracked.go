@@ -27,7 +27,7 @@ func (r repository) worktree(ctx context.Context, base, ours index.Reader, failu
 			return r.space.gitFile(ctx, reader.Get(index.Files, r.fileKey(name)).Entry, failure)
 		}
 	}
-	w := &gitrepo.Worktree{Base: side(base), Ours: side(ours), Theirs: side(r.txn), Guarded: r.isGuarded, Hashes: r.space.hashes}
+	w := &gitrepo.Worktree{Base: side(base), Ours: side(ours), Theirs: side(r.txn), Guarded: r.isGuarded, FromSource: r.isFromSource, Hashes: r.space.hashes}
 	for _, record := range r.news {
 		if name, inside := r.inWorktree(record.Key); inside {
 			w.Written = append(w.Written, name)
@@ -59,13 +59,14 @@ func (s Space) gitFile(ctx context.Context, entry *index.Entry, failure *error) 
 }
 
 // isGuarded reports whether the target's version of a file is neither the source's own work nor that of a branch which it pulls from.
-func (r repository) isGuarded(name string) (guarded bool) {
-	if !r.plan.Options.Combine || r.plan.Rebasing || r.plan.Target.DescendsFrom(r.plan.Source.Branch) {
-		return false
-	}
+func (r repository) isGuarded(name string) bool {
+	return r.plan.Options.Combine && !r.plan.Rebasing && !r.plan.Target.DescendsFrom(r.plan.Source.Branch) && !r.isFromSource(name)
+}
+
+func (r repository) isFromSource(name string) (own bool) {
 	writer := originOf(r.plan, r.txn.Get(index.Files, r.fileKey(name))).Branch
-	r.Manifest.Read(func(s *manifest.State) { guarded = s.Branch(writer).Handle() != r.plan.Source.Handle() })
-	return guarded
+	r.Manifest.Read(func(s *manifest.State) { own = s.Branch(writer).Handle() == r.plan.Source.Handle() })
+	return own
 }
 
 // followFates overrules what has been made of some files. Unless it joins, it only makes conflicts and carries out the choices for them.

@@ -217,7 +217,7 @@ func (m *FS) make(in *fuse.InHeader, name string, mode fs.FileMode, target strin
 	mode, uid, gid := m.users.Creation(dir.File, in, mode)
 	before := m.replacedIndexes[dir.ID]
 	n, err := m.tree.Make(dir, name, filewire.File{Mode: mode, UID: uid, GID: gid, Target: target}, in.Pid)
-	if err == nil && name == gitIndexLock && m.isOvertaken(dir.ID, in.Pid, before) { // only now has the call stopped waiting
+	if err == nil && (name == gitIndexLock || name == gitHeadLock) && m.isOvertaken(dir.ID, in.Pid, before) { // only now has the call stopped waiting
 		err = cmp.Or(m.tree.Remove(dir, name), error(branch.ErrExists))
 	}
 	if err == nil {

@@ -17,6 +17,7 @@ import (
 
 const (
 	gitIndexLock = "index.lock"
+	gitHeadLock  = "HEAD.lock"           // which git reset takes only after it has let go of the index
 	tick         = 10 * time.Millisecond // in which /proc counts, on every Linux
 )
 

@@ -20,9 +20,11 @@ import (
 // takes no such lock, and git waits it out. It would then undo the merge in the index, and its next commit would
 // undo it in the history. So a thread that has just read an index is refused its lock, once, if
 // someone outside this mount has replaced that index since. To git that is the lock that the other held.
+// Git reset moves HEAD after it has let go of the index, to the commit that it read before. So the same goes for the lock of HEAD.
 
 const (
 	gitIndexLock = "index.lock"
+	gitHeadLock  = "HEAD.lock"
 	readingLife  = time.Minute // a program that locks later than this reads again
 	maxReadings  = 1024
 )
@@ -50,19 +52,35 @@ func (g *gitIndex) see(file *filewire.File) {
 	g.seen, g.contents = file.Inode, contents
 }
 
-// noteReading records that a thread opens a file, if that is a git index.
-func (m *FS) noteReading(thread uint32, n *node) {
-	dir, isIndex := strings.CutSuffix(n.path, "/index")
-	if !isIndex || !strings.Contains(n.path, ".git/") {
-		return
-	}
-	if m.gitIndexes[dir] == nil {
+// gitIndexIn returns that of a directory, or nil if that is not git's.
+func (m *FS) gitIndexIn(dir string) *gitIndex {
+	if m.gitIndexes[dir] == nil && strings.Contains(dir+"/", ".git/") {
 		if len(m.gitIndexes) == maxReadings {
 			clear(m.gitIndexes)
 		}
 		m.gitIndexes[dir] = &gitIndex{readings: map[uint32]reading{}}
 	}
-	g := m.gitIndexes[dir]
+	return m.gitIndexes[dir]
+}
+
+// gitIndexBehind returns the index that a name is a lock of, or nil. Git may lock one before it first reads it.
+func (m *FS) gitIndexBehind(dir *node, name string) *gitIndex {
+	if name != gitIndexLock && name != gitHeadLock {
+		return nil
+	}
+	return m.gitIndexIn(dir.path)
+}
+
+// noteReading records that a thread opens a file, if that is a git index.
+func (m *FS) noteReading(thread uint32, n *node) {
+	dir, isIndex := strings.CutSuffix(n.path, "/index")
+	if !isIndex {
+		return
+	}
+	g := m.gitIndexIn(dir)
+	if g == nil {
+		return
+	}
 	g.see(n.file)
 	if len(g.readings) >= maxReadings {
 		maps.DeleteFunc(g.readings, func(_ uint32, r reading) bool { return time.Since(r.at) > time.Second })
@@ -71,10 +89,10 @@ func (m *FS) noteReading(thread uint32, n *node) {
 	m.recordGitIndex(dir, g)
 }
 
-// lockIndex makes an index's lock. It looks at the index afterwards, when no merge can replace that.
-func (m *FS) lockIndex(in *fuse.CreateIn, g *gitIndex) (*node, error) {
+// lockGit makes the lock of an index or of its HEAD. It looks at the index afterwards, when no merge can replace that.
+func (m *FS) lockGit(in *fuse.CreateIn, name string, g *gitIndex) (*node, error) {
 	dir := m.nodes[in.NodeId]
-	n, err := m.make(&in.InHeader, gitIndexLock, kernel.FileMode(in.Mode), "")
+	n, err := m.make(&in.InHeader, name, kernel.FileMode(in.Mode), "")
 	if err != nil {
 		return nil, err
 	}
@@ -85,16 +103,20 @@ func (m *FS) lockIndex(in *fuse.CreateIn, g *gitIndex) (*node, error) {
 	})
 	r := g.readings[in.Pid]
 	defer func() { // not before the lock is gone again, in case this process dies first
-		delete(g.readings, in.Pid)
+		if name == gitIndexLock && (err != nil || r.overtaken) { // git tries the other again at once
+			delete(g.readings, in.Pid)
+		}
 		m.recordGitIndex(dir.path, g)
 	}()
-	g.lock = n.file.Inode
+	if name == gitIndexLock {
+		g.lock = n.file.Inode
+	}
 	if err == nil && (n.removed || r.overtaken && time.Since(r.at) < readingLife) {
 		err = branch.ErrExists
 	}
 	if err != nil {
 		if !n.removed {
-			m.remove(filewire.Unlink, &fuse.InHeader{NodeId: in.NodeId}, gitIndexLock)
+			m.remove(filewire.Unlink, &fuse.InHeader{NodeId: in.NodeId}, name)
 		}
 		m.Forget(n.id, 1)
 		return nil, err

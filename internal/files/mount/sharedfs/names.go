@@ -139,8 +139,8 @@ func (m *FS) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse
 	n := m.uncount(in.Unique)
 	var err error
 	exclusive, since := in.Flags&syscall.O_EXCL != 0, m.past()
-	if index := m.gitIndexes[m.nodes[in.NodeId].path]; exclusive && name == gitIndexLock && index != nil {
-		n, err = m.lockIndex(in, index)
+	if index := m.gitIndexBehind(m.nodes[in.NodeId], name); exclusive && index != nil {
+		n, err = m.lockGit(in, name, index)
 	} else if exclusive && !m.reserves(in.Pid, m.nodes[in.NodeId], name) || name == blob.Reserved {
 		n, err = m.make(&in.InHeader, name, kernel.FileMode(in.Mode), "")
 	} else if n == nil {

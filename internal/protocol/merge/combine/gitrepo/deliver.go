@@ -29,7 +29,7 @@ func (o *objects) wantBlob(hash plumbing.Hash) {
 
 // deliver gives the target each wanted object that it lacks, as a fetch would. That includes one which
 // the source inherited and the target has since pruned. It leaves out the pack of a source that ran git gc.
-func (o *objects) deliver(result *Result) error {
+func (o *objects) deliver(result *Result, lands func(name string) bool) error {
 	packed := map[*pack][]plumbing.Hash{}
 	seen := map[plumbing.Hash]bool{plumbing.ZeroHash: true}
 	for ; len(o.wanted) > 0; o.wanted = o.wanted[1:] {
@@ -49,8 +49,10 @@ func (o *objects) deliver(result *Result) error {
 		case err != nil:
 		case o.made[next.hash]:
 			err = o.unpack(result, next.hash)
-		case !found && (next.optional || next.hash == emptyTree || o.ours.incomplete()):
+		case !found && (next.optional || next.hash == emptyTree || o.mayLack(lands)):
 			continue
+		case !found && (o.ours.has("shallow") || o.ours.has(alternates)):
+			err = ErrIncomplete
 		case !found:
 			err = fmt.Errorf("git object %s %w from the source", next.hash, errMissing)
 		case pack != nil:
@@ -66,7 +68,7 @@ func (o *objects) deliver(result *Result) error {
 		}
 	}
 	for pack, hashes := range packed {
-		if o.coming != nil && o.coming(pack) {
+		if lands(pack.name + ".pack") {
 			continue
 		}
 		marker, err := pack.name+".promisor", errTooLarge
@@ -85,10 +87,16 @@ func (o *objects) deliver(result *Result) error {
 	return nil
 }
 
-// incomplete reports whether a repository may lack objects by design: it is shallow or partial, or borrows them.
-func (s state) incomplete() bool {
-	promised := func(index string) bool { return s.has(strings.TrimSuffix(index, ".idx") + ".promisor") }
-	return s.has("shallow") || s.has("objects/info/alternates") || slices.ContainsFunc(s.packs, promised)
+const alternates = "objects/info/alternates"
+
+// ErrIncomplete refuses commits that would arrive without the file that says why some of their objects are missing.
+var ErrIncomplete = errors.New("the source's commits rest on a shallow history or on borrowed objects, and the target's do not")
+
+// mayLack reports whether the target may go without objects that the source lacks by design: it is shallow or partial, or borrows them.
+func (o *objects) mayLack(lands func(name string) bool) bool {
+	promised := func(index string) bool { return o.ours.has(strings.TrimSuffix(index, ".idx") + ".promisor") }
+	return o.ours.has("shallow") && lands("shallow") || o.ours.has(alternates) && (lands(alternates) || o.theirs.has(alternates)) ||
+		slices.ContainsFunc(o.ours.packs, promised)
 }
 
 func (o *objects) unpack(result *Result, hashes ...plumbing.Hash) error {

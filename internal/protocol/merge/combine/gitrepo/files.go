@@ -24,6 +24,8 @@ type Worktree struct {
 	Hashes             Hashes
 	// Guarded reports whether the source may not discard what the target has yet to commit at a path.
 	Guarded func(path string) bool
+	// FromSource reports whether the target's file is the source's own work.
+	FromSource func(path string) bool
 }
 
 // File is one in a Worktree.
@@ -117,8 +119,15 @@ func (m *merger) mergeFile(name string) error {
 	if l.theirs, err = m.itemOf(theirs, m.theirs.index.entries[name]); err != nil {
 		return err
 	}
+	converted, err := m.convert(name, &l)
+	if err != nil {
+		return err
+	}
 	plain, conflict := m.join(l.trio)
 	merged, refusal := m.mergeLayer(name, l)
+	if converted && m.mayHaveDiscarded(name, l) {
+		refusal = errConverted
+	}
 	var fate Fate
 	switch {
 	case refusal != nil && conflict != nil, refusal == nil && conflict == nil && merged == plain:

@@ -80,7 +80,7 @@ var unfinished = []string{"MERGE_HEAD", "CHERRY_PICK_HEAD", "REVERT_HEAD", "BISE
 // Managed reports whether Merge decides a path in a git directory. The others, such as config and hooks, are ordinary files.
 func Managed(name string) bool {
 	top, _, _ := strings.Cut(name, "/")
-	return slices.Contains(notes, strings.TrimSuffix(name, ".lock")) || name != "objects/info/alternates" &&
+	return slices.Contains(notes, strings.TrimSuffix(name, ".lock")) || name != alternates &&
 		slices.Contains([]string{"HEAD", "index", "packed-refs", "refs", "logs", "objects"}, strings.TrimSuffix(top, ".lock"))
 }
 
@@ -170,7 +170,7 @@ func (m *merger) merge() error {
 	if err != nil {
 		return err
 	}
-	return m.objects.deliver(&m.Result)
+	return m.objects.deliver(&m.Result, func(name string) bool { return !Managed(name) && m.Lands(name) })
 }
 
 func (m *merger) load(dir fs.FS) (s state, err error) {

@@ -2,7 +2,6 @@ package gitrepo
 
 import (
 	"errors"
-	"strings"
 
 	"github.com/tinedb/tine/internal/protocol/merge/combine"
 )
@@ -52,17 +51,20 @@ func (m *merger) mergeLayer(name string, l layer) (item, error) {
 	// Both sides have inherited work in this layer.
 	var lacks [4]bool
 	for i, version := range []item{l.ours, l.theirs, l.below.ours, l.below.theirs} {
-		var err error
-		if lacks[i], err = m.lacks(version, l.below.base, l.base); err != nil {
+		kept, err := m.kept(version, l.below.base, l.base)
+		if err != nil {
 			return item{}, err
 		}
+		lacks[i] = kept == 0 || i < 2 && kept < 0.5 // new work in its place may share a few lines with it
 	}
 	oursDropped, theirsDropped := lacks[0], lacks[1]
 	switch {
 	case !oursDropped && !theirsDropped && !l.pulled:
 		return m.join(l.trio)
 	case oursDropped == theirsDropped, oursDropped && !lacks[3], theirsDropped && !lacks[2]: // the other has moved it down
-		return m.reapply(l)
+		if merged, err := m.reapply(l); err == nil || l.pulled || !m.Worktree.FromSource(name) { // which may rewrite its own lines
+			return merged, err
+		}
 	case oursDropped && m.Diverged && m.Worktree.Guarded(name):
 		return item{}, errDiscarded
 	case l.pulled:
@@ -77,8 +79,8 @@ func (m *merger) hasRaised(l layer) (bool, error) {
 	for _, side := range [][2]item{{l.ours, l.below.ours}, {l.theirs, l.below.theirs}} {
 		if l.pulled || side[1] == l.below.base {
 			continue
-		} else if stayed, err := m.lacks(side[0], l.below.base, side[1]); stayed || err != nil {
-			return stayed, err
+		} else if kept, err := m.kept(side[0], l.below.base, side[1]); kept == 0 {
+			return err == nil, err
 		}
 	}
 	return false, nil
@@ -97,35 +99,26 @@ func (m *merger) reapply(l layer) (item, error) {
 	return m.join(trio{l.merged, ours, theirs})
 }
 
-// lacks reports whether a version has nothing of a change: it has each line that the change added or removed as often as before it.
-func (m *merger) lacks(version, before, after item) (bool, error) {
+// kept returns how much of a change a version has, from 0 to 1.
+func (m *merger) kept(version, before, after item) (float64, error) {
+	whole := map[bool]float64{true: 1}
 	if version == before || version == after || !version.isFile() || !before.isFile() {
-		return version == before, nil
+		return whole[version != before], nil
 	} else if !after.isFile() {
-		return true, nil
+		return 0, nil
 	} else if before.hash == after.hash {
-		return version.mode == before.mode, nil
+		return whole[version.mode != before.mode], nil
 	}
-	counts := map[string][3]int{}
+	var texts [3][]byte
 	for i, file := range []item{before, after, version} {
 		blob, err := m.objects.read(file.hash)
 		if errors.Is(err, combine.ErrTooLarge) || combine.CheckText(blob.contents) != nil {
-			return false, nil
+			return 1, nil
 		} else if err != nil {
-			return false, err
+			return 0, err
 		}
-		for line := range strings.Lines(string(blob.contents)) {
-			n := counts[line]
-			n[i]++
-			counts[line] = n
-		}
+		texts[i] = blob.contents
 	}
-	changed := false
-	for _, n := range counts {
-		if n[0] != n[1] && n[0] != n[2] {
-			return false, nil
-		}
-		changed = changed || n[0] != n[1]
-	}
-	return changed, nil
+	kept, all := combine.Kept(texts[0], texts[1], texts[2])
+	return float64(kept) / float64(all), nil
 }

@@ -32,7 +32,6 @@ type objects struct {
 	listings     map[item]map[string]item
 	files        map[plumbing.Hash]*File // of the working trees, which stand for blobs
 	wanted       []wish
-	coming       func(*pack) bool // if set, whether the target gets a pack of the source's anyway
 }
 
 func newObjects(ours, theirs state, left *budget) *objects {

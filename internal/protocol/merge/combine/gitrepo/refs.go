@@ -167,7 +167,13 @@ func (m *merger) mergeRef(name string) (string, error) {
 	switch {
 	case !plumbing.IsHash(m.ours.refs[name]) || !plumbing.IsHash(m.theirs.refs[name]):
 	case strings.HasPrefix(name, "refs/heads/"):
-		tip, _, err := m.mergeCommits(name, cmp.Or(resolve(m.base.refs, name), resolve(m.base.refs, head)), ours, theirs, ofOtherRef)
+		from := resolve(m.base.refs, head) // which a branch that both have made must not bring in, if the target lacks it
+		if held, err := m.objects.isAncestor(from, resolve(m.theirs.refs, checkedOut(m.base.refs))); err != nil {
+			return "", err
+		} else if held {
+			from = plumbing.ZeroHash
+		}
+		tip, _, err := m.mergeCommits(name, cmp.Or(resolve(m.base.refs, name), from), ours, theirs, ofOtherRef)
 		return tip.String(), err
 	case strings.HasPrefix(name, "refs/remotes/"): // both have fetched, and the later fetch stands
 		for _, pair := range [][2]plumbing.Hash{{ours, theirs}, {theirs, ours}} {

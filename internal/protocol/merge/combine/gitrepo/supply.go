@@ -40,8 +40,7 @@ func Supply(ours, theirs fs.FS, lands func(name string) bool) (_ Result, err err
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Result{}, err
 	}
-	m.objects.coming = func(p *pack) bool { return lands(p.name + ".pack") }
-	err = m.objects.deliver(&m.Result)
+	err = m.objects.deliver(&m.Result, lands)
 	m.Copy = slices.DeleteFunc(m.Copy, lands)
 	return m.Result, err
 }

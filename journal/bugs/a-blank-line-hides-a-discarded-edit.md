@@ -1,0 +1,13 @@
+# A blank line hid that an edit had been discarded
+
+**How it showed.** A fork ran `git reset --hard` over an engineer's uncommitted function, and added one of its own. Both had a blank line, and the merge removed the engineer's with no conflict. Conversely, a fork could not edit a line of its own once main had committed it.
+
+**Found by.** An independent test of git under real use (a model's).
+
+**Cause.** Whether a side still had a change was judged by how often each line occurred in the whole file.
+
+**Fix.** It is judged by place, from the lines that have a word. A side that keeps less than half of them has discarded the change. A source may rewrite what it wrote itself.
+
+**Test.** `test/bugs/merges/A-combine-loses-mains-edit-that-a-fork-discarded-if-each-adds-a-blank-line` and `D-a-fork-cannot-edit-a-line-that-it-added-once-main-has-committed-that`.
+
+**Cost.** To rewrite most of the target's uncommitted change is now a conflict.
