@@ -197,6 +197,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	password := sha256.Sum256([]byte("scratch databases\x00" + config.Secret))
 	s.planner = ddl.New(ddl.Config{Admin: s.admin, OnRowHost: config.Host != branch.MainHost, Describe: script("install/describe"), Password: hex.EncodeToString(password[:])})
 	s.background.Go(func() { s.giveWay(ctx, config.Watches) })
+	s.background.Go(func() { s.shed(ctx) })
 	return s, nil
 }
 
@@ -205,7 +206,7 @@ func (s *Store) Close() {
 	s.stop()
 	s.background.Wait()
 	s.planner.Close()
-	for _, pool := range []*pgxpool.Pool{s.admin, s.cuts, s.merges, s.decisions, s.reclaim, s.imports, s.exports, s.witnesses, s.holds} {
+	for _, pool := range s.pools() {
 		pool.Close()
 	}
 }
