@@ -176,6 +176,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What the stores give no means to prevent](limits-of-the-stores.md)
 - [Backing up Tine's own state](backup.md)
 - [What a restore cannot know](after-a-restore.md)
+- [Where the long waits went](recovery-waits.md)
 - [A log outlives the release that wrote it](logs-of-earlier-releases.md)
 
 ## Faults

@@ -69,6 +69,7 @@ Stock PostgreSQL lets only a superuser make event triggers. Installing as one an
 |---|---|
 | `test/managed`, on PostgreSQL 18; all but its deaths and pauses of the coordinator, on 15 | Pass |
 | The test of a failover that empties the mirror, with the check for a restart taken out | Fails: one file, one object and no rows land. Its first form often passed, because its own repeat of the call copied the mirror again. |
+| For 0.6.1, the 389 cases of `test/bugs/{merges,migrations}` that are not open and need no earlier release, with `--managed` added | 376 pass. Four print a documented refusal: three of code, and one of a `regclass` on a row host. Four more stop at a merge that runs a function of the user's, and do not print why. Three need a superuser to set up, one has no row host, and one lacked the Python client. |
 | 227 cases of `test/bugs/{merges,migrations,main}`, unchanged, under `--managed` | 212 pass. Ten meet a documented refusal: five bring code, four index another role's SQL function, and one has deferred checks pending. Three need a superuser to set up, and one wants a dump without Tine. One, of a `regproc` column, timed out; such columns have since been refused, and the case is gone. |
 | `test/promises --managed --hosts 1`, four minutes, twelve faults of nodes and primaries | All promises held |
 | One script of merges and type changes, with Supabase's `supautils` library in place of the stand-in's loan | Passes. That is not the service. |

@@ -108,10 +108,8 @@ func (m *Merger) attempt(call context.Context, r Request, do work) (*manifest.Me
 	switch record, err = m.conclude(finishing, decision); {
 	case err != nil:
 		return nil, branch.ErrUnavailable.Withf("the merge's outcome is not known yet; repeat the call with the same request id (%v)", err)
-	case failure != nil && plan != nil:
-		return m.fail(call, r.ID, m.explainMove(call, r, failure, plan.Source, plan.Target))
 	case failure != nil:
-		return m.fail(call, r.ID, failure)
+		return m.fail(call, finishing, r, plan, failure)
 	case record == nil || record.Verdict == manifest.Aborted:
 		return nil, errInterrupted // another node ended it, and the next attempt learns how
 	}
@@ -127,15 +125,23 @@ func (m *Merger) explainMove(ctx context.Context, r Request, err error, sides ..
 }
 
 // fail answers for an attempt that has been aborted. Another copy of the call may have begun its own since.
-func (m *Merger) fail(ctx context.Context, request *manifest.Request, failure error) (*manifest.Merge, error) {
-	if request == nil || errors.Is(failure, branch.ErrBusy) {
+// A refusal is recorded even if the caller has gone, or each of its repeats would begin the same work, and go before the end.
+func (m *Merger) fail(call, finishing context.Context, r Request, plan *branch.Merge, failure error) (*manifest.Merge, error) {
+	ctx := call
+	if call.Err() != nil {
+		ctx = finishing
+	}
+	if plan != nil {
+		failure = m.explainMove(ctx, r, failure, plan.Source, plan.Target)
+	}
+	if r.ID == nil || errors.Is(failure, branch.ErrBusy) {
 		return nil, failure
 	}
-	outcome, err := m.Manifest.Earlier(ctx, request, failure)
+	outcome, err := m.Manifest.Earlier(ctx, r.ID, failure)
 	if err != nil {
 		return nil, err
 	}
-	return m.follow(ctx, request, outcome.Merge)
+	return m.follow(call, r.ID, outcome.Merge)
 }
 
 // watchSteps returns a way to say that a step begins. One that is slow is logged when it ends, or the attempt does.
@@ -158,7 +164,12 @@ func (m *Merger) intend(ctx context.Context, r Request, name string) (*manifest.
 		Actor: r.Actor, Labels: r.Labels, SinceName: r.Since, Reverts: r.Reverts, Keep: r.Keep, Overlaps: r.After == nil,
 		Excluding: len(r.Options.Exclude) > 0,
 	}
-	err := m.cutSides(ctx, r, record)
+	cutting, stop := m.unlessRepeated(ctx, r.ID)
+	err := m.cutSides(cutting, r, record)
+	if errors.Is(context.Cause(cutting), errInterrupted) {
+		err = errInterrupted
+	}
+	stop()
 	var outcome manifest.Outcome
 	if err == nil {
 		outcome, err = m.Manifest.Do(ctx, manifest.Command{Request: r.ID, Intend: record})

@@ -75,6 +75,22 @@ func (m *Merger) isFollowed(_ context.Context, attempt *string) (*struct{}, erro
 	return &struct{}{}, nil
 }
 
+// unlessRepeated returns a context for cutting a merge's sides, which ends with errInterrupted if the request has an attempt or an outcome already.
+// Copying a source can take longer than a caller waits. A repeat that did so first would never come to follow, and every attempt would be given up.
+// Most cuts are done before the manifest is asked.
+func (m *Merger) unlessRepeated(ctx context.Context, request *manifest.Request) (cutting context.Context, stop func()) {
+	cutting, end := context.WithCancelCause(ctx)
+	asking := time.AfterFunc(followInterval, func() {
+		if request == nil {
+			return
+		}
+		if _, err := m.Manifest.Do(cutting, manifest.Command{Request: request}); err == nil {
+			end(errInterrupted)
+		}
+	})
+	return cutting, func() { asking.Stop(); end(nil) }
+}
+
 // keepFollowing tells an attempt's coordinator that a repeat is waiting, until ctx ends.
 func (m *Merger) keepFollowing(ctx context.Context, record *manifest.Merge) {
 	for again := true; again; again = retry.Sleep(ctx, followInterval) {
