@@ -145,6 +145,13 @@ func TestWhatCodeCommitsWithoutWaitingIsFlushed(t *testing.T) {
 		CREATE FUNCTION hurry() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN SET LOCAL synchronous_commit = off; RETURN NULL; END $$;
 		CREATE CONSTRAINT TRIGGER hurry AFTER INSERT ON late INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION hurry()`)
 	door := startDoor(t, Config{Rows: store})
+	exec(t, door.connect(t, branch.Main), "SELECT count(*) FROM places") // so the door has read main's code, and does not know the rest
+	exec(t, admin, `CREATE TABLE later (command text);
+		CREATE FUNCTION obey() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE NEW.command; RETURN NULL; END $$;
+		CREATE CONSTRAINT TRIGGER obey AFTER INSERT ON later INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION obey();
+		CREATE FUNCTION hurried() RETURNS text LANGUAGE sql AS $$ INSERT INTO places VALUES ('0/0');
+			INSERT INTO places VALUES (pg_current_wal_insert_lsn()) RETURNING set_config('synchronous_commit', 'off', true) $$;
+		CREATE VIEW hurried AS SELECT hurried()`)
 	exec(t, admin, "ALTER SYSTEM SET wal_writer_delay = '10s'")
 	exec(t, admin, "SELECT pg_reload_conf()")
 
@@ -155,8 +162,39 @@ func TestWhatCodeCommitsWithoutWaitingIsFlushed(t *testing.T) {
 		{write + "INSERT INTO late VALUES (NULL)", ""},
 		{"BEGIN; " + write + "INSERT INTO late VALUES (NULL); COMMIT AND CHAIN", ""},
 		{"BEGIN; " + write + "DECLARE c CURSOR WITH HOLD FOR SELECT set_config('synchronous_commit', 'off', true); COMMIT", ""},
+		{write + "INSERT INTO later VALUES ('SET LOCAL synchronous_commit = off')", ""},
+		{write + "INSERT INTO later VALUES ('CLOSE ALL; SET LOCAL synchronous_commit = off')", ""},
+		{write + "INSERT INTO later SELECT format('DECLARE c%s CURSOR WITH HOLD FOR TABLE hurried', n) FROM generate_series(1, 9) n", ""},
+		{"BEGIN; " + write + "INSERT INTO late VALUES (NULL); COMMIT; BEGIN; SELECT 1 / 0", "22012"},
+		{"TABLE hurried", ""},
+		{"BEGIN; DECLARE c CURSOR FOR TABLE hurried; FETCH c; COMMIT", ""},
+		{"DECLARE c CURSOR WITH HOLD FOR TABLE hurried", ""},
 	} {
 		require.Equal(t, c.code, sqlstate.Of(door.connect(t, branch.Main).PgConn().Exec(t.Context(), c.sql).Close()), c.sql)
 		require.True(t, value[bool](t, admin, "SELECT max(place) < pg_current_wal_flush_lsn() FROM places"), c.sql)
 	}
+}
+
+func TestPlainCommitsNeedNoSecondAndLeaveNoCursor(t *testing.T) {
+	config, _, store := startServer(t)
+	admin := connect(t, config.URL())
+	exec(t, admin, "CREATE TABLE nodes (id int PRIMARY KEY, parent int REFERENCES nodes INITIALLY DEFERRED)")
+	client := startDoor(t, Config{Rows: store}).connect(t, branch.Main)
+	const markersSQL = "SELECT count(*) FROM tine.markers"
+	before := value[int](t, admin, markersSQL)
+	for _, c := range []struct{ sql, code string }{
+		{"INSERT INTO nodes VALUES (1, 1)", ""},
+		{"INSERT INTO nodes VALUES (1, 1)", "23505"},
+		{"INSERT INTO nodes VALUES (2, 9)", "23503"},
+		{"BEGIN; INSERT INTO nodes VALUES (2, 9); COMMIT", "23503"},
+		{"BEGIN; INSERT INTO nodes VALUES (2, 1); COMMIT AND CHAIN; INSERT INTO nodes VALUES (3, 1); COMMIT", ""},
+		{"SET synchronous_commit = off; SET client_min_messages = error; INSERT INTO nodes VALUES (4, 1)", ""},
+		{"TABLE nodes", ""},
+	} {
+		require.Equal(t, c.code, sqlstate.Of(client.PgConn().Exec(t.Context(), c.sql).Close()), c.sql)
+		require.Zero(t, value[int](t, client, "SELECT count(*) FROM pg_cursors WHERE is_holdable"), c.sql)
+		require.Equal(t, before, value[int](t, admin, markersSQL), c.sql)
+	}
+	exec(t, client, "DO 'BEGIN DELETE FROM nodes; COMMIT; END'")
+	require.Greater(t, value[int](t, admin, markersSQL), before)
 }

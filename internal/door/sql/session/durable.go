@@ -1,19 +1,39 @@
 package session
 
-// The door turns synchronous_commit on just before each commit that it sends. The user's code can still have the last
-// word: a statement may commit by itself, and deferred triggers and held cursors run inside the commit. Such a commit
-// is unwaited, and the door follows it with a durable one of its own before the client is told that the session is ready.
+// The door turns synchronous_commit on just before a commit, if the session may have changed it. The user's code can
+// still have the last word, and the door cannot know all of main's. So it does not rely on that:
+//
+//   - A commit that may have run such code has a lookout, a cursor that runs last inside it and confirms that it will wait.
+//   - A transaction of main's that seems only to have read is asked whether it has written.
+//   - A statement that may commit by itself can have neither.
+//
+// Without that confirmation, the door follows the commit with a durable one of its own before the client hears of it.
 
 import (
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
-// unwaited is set from when a transaction may end in such a commit, until it has ended.
-type unwaited struct {
-	possible bool
-	on       rowstore.Timeline
+// lookoutPortal is the cursor of lookoutSQL.
+const lookoutPortal = "tine's lookout"
+
+func isLookouts(notice *pgproto3.ErrorResponse) bool {
+	return notice.Code == "42622" && strings.Contains(notice.Message, "tine_has_seen_")
+}
+
+// durability is what the door knows of whether a transaction's commit waits.
+type durability struct {
+	ranCode bool // the user's code may have run in it
+	checked bool // the commit that is being queued follows a lookout or a question
+	posted  bool // the backend may have the lookout's cursor, which can outlast even a commit that fails
+
+	commitsItself bool // a statement of the batch may have, since the last flush
+	on            rowstore.Timeline
 }
 
 // mayNotWait reports whether the session may have changed how its commits wait.
@@ -21,38 +41,103 @@ func (s *state) mayNotWait() bool {
 	return s.touched || s.unsettled || s.pinned || s.settings.hidesWarnings
 }
 
-// noteUnwaited follows state.note. A branch's procedures and deferred triggers are rewritten to wait, but one that fails still needs its witness.
-func (t *transaction) noteUnwaited(c *call) {
-	p, st := t.pipe, c.statement
-	command := st.Kind == sqltext.Other || st.Kind == sqltext.Database
-	possible := command && st.Has(sqltext.Holds) && !st.Has(sqltext.Writes) || c.plan.Commits && p.status == idle
+// noteCode follows state.note. A branch's procedures are rewritten to wait, but one that fails still needs its witness.
+func (t *transaction) noteCode(c *call) {
+	p, d, st := t.pipe, &t.durability, c.statement
+	command := st.Kind == sqltext.Other && st.Text != "" || st.Kind == sqltext.Database
 	if p.branch == nil {
-		commitsItself := command && st.Has(sqltext.Writes) && p.status == idle && t.state.mayNotWait()
-		possible = possible || commitsItself || c.plan.Writes && t.state.tracesFor(st).defers
+		d.ranCode = d.ranCode || command || st.Kind == sqltext.Query || c.plan.Writes
+	} else { // a branch's code is all known
+		d.ranCode = d.ranCode || c.plan.RunsCode && !c.plan.Direct && !c.isInert()
 	}
-	if possible && !t.unwaited.possible {
-		t.unwaited = unwaited{true, p.home.Store.Timeline()}
+	if p.status == idle && (c.plan.Commits || p.branch == nil && command && st.Has(sqltext.Writes) && t.state.mayNotWait()) {
+		t.mayCommitItself()
+		if !c.last { // or else sync does
+			p.expect(reply{then: func() { p.flushCommits(d.on) }})
+		}
 	}
 }
 
-// flushUnwaited follows the end of a transaction, also one that has failed, since part of it may have committed.
-func (t *transaction) flushUnwaited() {
-	p, was := t.pipe, t.unwaited
-	if !was.possible {
+func (t *transaction) mayCommitItself() {
+	if d := &t.durability; !d.commitsItself {
+		d.commitsItself, d.on = true, t.pipe.home.Store.Timeline()
+	}
+}
+
+// flushOwnCommits precedes the report on a batch, also one that has failed, since part of it may have committed.
+func (t *transaction) flushOwnCommits() {
+	if d := &t.durability; d.commitsItself && !t.pipe.ended() {
+		d.commitsItself = false
+		t.pipe.flushCommits(d.on)
+	}
+}
+
+// askIfWritten precedes the commit of a transaction that is not known to have written.
+func (t *transaction) askIfWritten() {
+	p, d := t.pipe, &t.durability
+	if p.branch != nil || !d.ranCode {
 		return
 	}
+	var written [][]string
+	p.ownInto(&written, lockIfWrittenSQL)
+	p.expect(reply{then: func() { p.unconfirmed = written != nil && p.mayCommit() }})
+	d.checked = true
+}
+
+// postLookout is the last thing before the commit of one that has.
+func (t *transaction) postLookout() {
+	p, d := t.pipe, &t.durability
+	if !d.ranCode && !t.state.mayNotWait() {
+		return
+	}
+	t.dismissLookout()
+	p.own(lookoutSQL)
+	p.expect(reply{then: func() { p.unconfirmed = true }})
+	d.checked, d.posted = true, !p.failed()
+}
+
+// dismissLookout queues the end of the lookout's cursor, and reports whether there may be one.
+func (t *transaction) dismissLookout() bool {
+	p, d := t.pipe, &t.durability
+	if !d.posted || p.failed() || p.backend == nil {
+		return false
+	}
+	d.posted = false
+	p.backend.Begin('C').Byte('P').String(lookoutPortal).End()
+	if p.synced { // so the server answers, whatever has failed before
+		p.backend.Put('S', nil)
+		p.expect(reply{to: 'S', hidden: true})
+	} else {
+		p.expect(reply{to: 'C', hidden: true, undo: func() { d.posted = true }})
+	}
+	return true
+}
+
+// afterCommit follows the message that commits, and keeps its answer from the client until the commit is durable and has its witness.
+func (t *transaction) afterCommit() {
+	p, d := t.pipe, &t.durability
+	wrote, checked := t.wrote, d.checked
+	d.checked = false
+	if !wrote && !checked || p.failed() {
+		return
+	}
+	on := p.home.Store.Timeline()
+	p.expect(reply{then: func() {
+		if checked && p.unconfirmed {
+			p.flushCommits(on)
+		} else if wrote {
+			p.witness(on)
+		}
+	}})
+	t.dismissLookout()
+}
+
+func (p *pipe) flushCommits(on rowstore.Timeline) {
 	if err := p.home.Store.Flush(p.home.ctx); err != nil {
 		p.doubtCommit(err)
 		return
 	}
-	p.witness(was.on)
-}
-
-// afterCommit follows the message that commits, and keeps its answer from the client until the commit has its witness.
-func (t *transaction) afterCommit() {
-	if t.wrote && !t.pipe.failed() {
-		t.pipe.awaitWitness()
-	}
+	p.witness(on)
 }
 
 func (p *pipe) awaitWitness() {

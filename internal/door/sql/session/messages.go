@@ -165,7 +165,7 @@ func (s *Session) onExecute(fields *wire.Fields) {
 	case s.pipe.makeRoom(len(portal)): // a cursor, or a portal that is finished or missing
 		s.transaction.bindContext()
 		s.transaction.began.tell(&s.pipe)
-		s.transaction.begun = ""
+		s.transaction.begun, s.transaction.durability.ranCode = "", true
 		s.pipe.backend.Begin('E').String(portal).Int32(limit).End()
 		s.pipe.expect(reply{to: 'E'})
 	}
@@ -197,8 +197,12 @@ func (s *Session) onFunctionCall(body []byte) {
 	if s.pipe.branch != nil {
 		s.pipe.fail(sqlstate.Errorf(sqlstate.Unsupported, "large objects and fast-path calls are not supported in a branch"))
 	} else if s.pipe.makeRoom(len(body)) {
-		s.transaction.begun = ""
+		t := &s.transaction
 		s.pipe.backend.KeptFor = &s.pipe // it may be any function
+		t.begun, t.wrote, t.durability.ranCode = "", true, true
+		if s.pipe.status == idle {
+			t.mayCommitItself()
+		}
 		s.pipe.backend.Put('F', body)
 		s.pipe.expect(reply{to: 'S'})
 	}

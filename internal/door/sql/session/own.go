@@ -33,6 +33,8 @@ var (
 	harmlessFunctionsSQL string
 	//go:embed sql/held_locks.sql
 	heldLocksSQL string
+	//go:embed sql/lookout.sql
+	lookoutSQL string
 	//go:embed sql/main_stamps.sql
 	mainStampsText string
 	//go:embed sql/schema_stamp.sql
@@ -43,7 +45,11 @@ var (
 	overgrownSQL string
 	//go:embed sql/temporary.sql
 	temporarySQL string
+	//go:embed sql/wrote_unseen.sql
+	wroteUnseenSQL string
 )
+
+var lockIfWrittenSQL = mainCommitLockSQL + "\n" + wroteUnseenSQL
 
 var captureSQL, mainStampsSQL = stamped(captureText), stamped(mainStampsText)
 

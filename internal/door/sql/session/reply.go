@@ -78,7 +78,7 @@ func (p *pipe) relay(r *reply) {
 				p.lose(err)
 				return
 			}
-			done = p.relayMessage(r, kind, body) && (r.to != 'Q' || kind == 'Z')
+			done = p.relayMessage(r, kind, body) && (r.to != 'Q' && r.to != 'S' || kind == 'Z')
 		}
 	}
 }
@@ -204,6 +204,8 @@ func (p *pipe) onNotice(c *call, body []byte) {
 	case notice.Routine == "SyncRepWaitForLSN":
 		p.client.Retract(p.answered)
 		p.end(errUnreplicated)
+	case isLookouts(&notice):
+		p.unconfirmed = false
 	case notice.Code == codeLocking && p.branch != nil:
 		p.locked = true
 		p.state.locks.hear(c, &notice)

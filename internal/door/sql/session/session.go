@@ -163,6 +163,7 @@ func (s *Session) handle(kind byte, body []byte) {
 		s.onSync()
 	case kind == 'H':
 		p.drain()
+		s.transaction.flushOwnCommits()
 		p.report()
 		p.flush()
 	case kind == 'd', kind == 'c', kind == 'f': // what remains of a failed COPY
@@ -188,6 +189,7 @@ func (s *Session) handle(kind byte, body []byte) {
 		p.end(sqlstate.Errorf(sqlstate.ProtocolViolation, "invalid frontend message type %d", kind))
 	}
 	if p.failure != nil {
+		s.transaction.flushOwnCommits()
 		p.report()
 		p.flush()
 	}

@@ -33,7 +33,6 @@ const byDDL = written + anywhere
 // traces is what main's functions, views, triggers and defaults may leave in a session. It never changes.
 type traces struct {
 	any    bool                      // so any statement may
-	defers bool                      // a trigger may run inside a commit, and change a setting there
 	bakes  bool                      // see bakingCodeSQL
 	custom []string                  // the custom settings that they name, sorted
 	read   map[string][]string       // the settings that they read, as sqltext.Reads lists them, by each name through which they are reached
@@ -41,9 +40,6 @@ type traces struct {
 	stamp  string                    // of the functions, from before they were read; see functionsStampSQL
 	schema string                    // likewise of the rest; see schemaStampSQL
 }
-
-const defersSQL = `EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_namespace n ON n.oid = pronamespace
-	WHERE tgdeferrable AND NOT tgisinternal AND tine.is_users(nspname))`
 
 type namedCode struct{ Name, Text string }
 
@@ -61,7 +57,7 @@ func readCode(ctx context.Context, db *pgxpool.Pool, sql string, args ...any) (c
 
 func loadTraces(ctx context.Context, db *pgxpool.Pool) (*traces, error) {
 	t := &traces{read: map[string][]string{}, hidden: map[string]sqltext.Effect{}}
-	if err := db.QueryRow(ctx, "SELECT ("+functionsStampSQL+"), ("+schemaStampSQL+"), ("+bakingCodeSQL+"), "+defersSQL).Scan(&t.stamp, &t.schema, &t.bakes, &t.defers); err != nil {
+	if err := db.QueryRow(ctx, "SELECT ("+functionsStampSQL+"), ("+schemaStampSQL+"), ("+bakingCodeSQL+")").Scan(&t.stamp, &t.schema, &t.bakes); err != nil {
 		return t, err
 	}
 	stateful, err := readCode(ctx, db, statefulCodeSQL, sqltext.TextRunners)
@@ -71,7 +67,6 @@ func loadTraces(ctx context.Context, db *pgxpool.Pool) (*traces, error) {
 		t.addReads(code.Name, sqltext.Reads(code.Text))
 		t.add(code.Name, effect&unreadable)
 	}
-	t.defers = t.defers && (t.any || len(t.hidden) > 0)
 	slices.Sort(t.custom)
 	t.custom = slices.Compact(t.custom)
 	if err != nil || len(t.hidden)+len(t.read) == 0 {

@@ -15,12 +15,12 @@ import (
 // transaction puts round the client's statements what a branch and a durable commit need.
 // Like the pipe's status, it describes the backend as it will be if all that is queued succeeds.
 type transaction struct {
-	pipe     *pipe
-	state    *state
-	serial   serial
-	began    began
-	unwaited unwaited
-	prologue prologue
+	pipe       *pipe
+	state      *state
+	serial     serial
+	began      began
+	durability durability
+	prologue   prologue
 
 	wrote     bool
 	direct    bool           // its one statement has taken the commit lock
@@ -145,20 +145,26 @@ func (t *transaction) beforeExecute(c *call) {
 		}
 	}
 	if st.Kind == sqltext.Commit {
-		t.beforeCommit()
+		t.beforeCommit(st.Prepares)
 	}
 	t.state.draws.before(c)
 }
 
 // beforeCommit makes sure that what follows commits only in a live branch, within
-// its limit, and together with a standby.
-func (t *transaction) beforeCommit() {
+// its limit, and together with a standby. PREPARE TRANSACTION allows no held cursor, and commits nothing.
+func (t *transaction) beforeCommit(prepares bool) {
 	p, s := t.pipe, t.state
 	p.closing = p.status == open
 	defer func() { p.closing = false }()
 	s.listens.beforeCommit(t.wrote)
 	t.certify()
-	if !t.wrote || p.status == aborted || p.failed() || !p.mayCommit() {
+	switch {
+	case p.status == aborted, p.failed():
+		return
+	case !t.wrote:
+		t.askIfWritten()
+		return
+	case !p.mayCommit():
 		return
 	}
 	locked := t.direct
@@ -176,6 +182,9 @@ func (t *transaction) beforeCommit() {
 	if !locked {
 		p.own(p.home.commitLockSQL)
 	}
+	if !prepares {
+		t.postLookout()
+	}
 	fault.Point("sql.commit")
 }
 
@@ -186,7 +195,7 @@ func (t *transaction) after(c *call) {
 		p.openSince.Start()
 	}
 	s.note(c)
-	t.noteUnwaited(c)
+	t.noteCode(c)
 	t.endStep(c)
 	if s.mayHaveTemp() {
 		p.temporary.Store(true)
@@ -195,9 +204,6 @@ func (t *transaction) after(c *call) {
 	s.listens.follow(st)
 	if st.Kind == sqltext.Commit {
 		t.afterCommit()
-		if t.unwaited.possible && (!c.last || st.Has(sqltext.Chains)) { // or else sync does
-			p.expect(reply{then: t.flushUnwaited})
-		}
 	}
 	t.advance(c)
 	if st.Kind == sqltext.Copy || st.Kind.Controls() && p.implicit || st.Kind == sqltext.Commit && !c.last {
@@ -230,6 +236,7 @@ func (t *transaction) advance(c *call) {
 		t.afterControl(st)
 	case sqltext.Commit, sqltext.Rollback:
 		p.status, t.wrote, t.bound, t.looked = idle, false, "", false
+		t.durability.ranCode = false
 		t.began.end(p, c.last)
 		if st.Has(sqltext.Chains) {
 			p.status = open
@@ -270,10 +277,11 @@ func (t *transaction) queueSync() {
 	}
 	commits := p.implicit || p.status == idle
 	if commits {
-		t.beforeCommit()
+		t.beforeCommit(false)
 	}
 	if p.implicit {
 		p.own("COMMIT")
+		t.dismissLookout()
 	}
 	p.queueSync()
 	if commits {
@@ -286,10 +294,7 @@ func (t *transaction) sync() {
 	p := t.pipe
 	t.queueSync()
 	succeeded := p.drain()
-	if p.status == idle && !p.ended() {
-		t.flushUnwaited()
-		t.unwaited = unwaited{}
-	}
+	t.flushOwnCommits()
 	if p.ended() {
 		return
 	}
@@ -306,6 +311,9 @@ func (t *transaction) sync() {
 		}
 	}
 	p.implicit = false
+	if t.dismissLookout() && !p.insist() {
+		return
+	}
 	if p.status == aborted {
 		p.loose.abort()
 	}
@@ -326,7 +334,7 @@ func (t *transaction) settle(committed bool) {
 	t.portals.clear()
 	t.unnamed, t.began, t.counted = nil, began{}, false
 	t.fresh, t.recalled, t.directs = false, false, 0
-	t.prologue = prologue{}
+	t.prologue, t.durability = prologue{}, durability{}
 	t.pipe.loose.end()
 	t.pipe.openSince.Clear()
 	t.serial.forget()

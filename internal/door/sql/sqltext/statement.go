@@ -61,6 +61,7 @@ type Statement struct {
 	Offset   int // of Text in the whole, in bytes
 	Kind     Kind
 	Fetches  bool // from a cursor
+	Prepares bool // it is PREPARE TRANSACTION
 	Effect   Effect
 	Name     string   // the prepared statement, savepoint or channel, with "" for all; for Listen, the command
 	NameSpan [2]int   // where Name is spelled in Text
@@ -259,7 +260,7 @@ func (s *Statement) classify(l *lexer) {
 		s.Kind = Begin
 	case second.is("prepared") && (first.is("commit") || first.is("rollback")):
 	case first.is("commit"), first.is("end"), first.is("prepare") && second.is("transaction") && l.next().kind == literal:
-		s.Kind = Commit
+		s.Kind, s.Prepares = Commit, first.is("prepare")
 	case first.is("rollback"), first.is("abort"):
 		s.Kind = Rollback
 		if second.is("to") || l.next().is("to") {
