@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -16,14 +17,25 @@ import (
 // Once a procedure has committed, it cannot be run again for the text of an EXECUTE. So it waits in tine_run.await
 // while the door translates the text. A change of the schema needs the session itself, and is refused before the first commit.
 
-// Awaits reports whether a notice asks for a translation. One that the user's code raises does not.
+// Awaits reports whether a notice asks for a translation, or for a sequence's position. One that the user's code raises does not.
 func Awaits(notice *pgproto3.ErrorResponse) bool {
-	return notice.Code == codeAwaits && strings.HasPrefix(notice.Where, "PL/pgSQL function tine_run.await(")
+	return notice.Code == codeAwaits && (raisedBy(notice, "await") || raisedBy(notice, "setval"))
+}
+
+func raisedBy(notice *pgproto3.ErrorResponse, function string) bool {
+	return strings.HasPrefix(notice.Where, "PL/pgSQL function tine_run."+function+"(")
 }
 
 // Answer gives the session what such a notice asks for. If it fails, the session is still waiting.
 func (b *Branch) Answer(ctx context.Context, notice *pgproto3.ErrorResponse) error {
 	pid, ticket, _ := strings.Cut(notice.Message, " ")
+	if raisedBy(notice, "setval") {
+		put, err := b.rewriter.store.TryPosition(ctx, b.view.Branch, notice.Detail)
+		if err != nil {
+			return err
+		}
+		return b.rewriter.runtime.Deliver(ctx, pid, ticket, strconv.FormatBool(put))
+	}
 	var wanted dynamicSQL
 	if err := json.Unmarshal([]byte(notice.Detail), &wanted); err != nil {
 		return err

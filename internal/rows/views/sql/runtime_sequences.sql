@@ -272,17 +272,35 @@ BEGIN
     PERFORM tine_run.set_lastval(before);
 END $$;
 
+-- tine.is_alone, for tine_run.latest.
+CREATE OR REPLACE FUNCTION tine_run.is_unshared(source oid) RETURNS bool
+LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp RETURN tine.is_unshared(tine_run.verified_branch(), source);
+
+-- setval takes effect at once for every session, and no rollback undoes it. So a new position is committed by the session's door,
+-- on another connection: see awaited.go in package rewrite. That would wait for a transaction which has locked the position,
+-- so this one does that instead, where a deadlock can be seen.
 CREATE OR REPLACE FUNCTION tine_run.setval(sequence oid, name name, shape int8[], value int8, is_called bool DEFAULT true) RETURNS int8
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     branch int8 := tine_run.begin_write();
-    source oid := tine_run.position(sequence);
+    source oid;
+    ticket uuid;
 BEGIN
-    IF tine.is_alone(branch, source) THEN
-        PERFORM setval(tine.local_sequence(source), value, is_called);
-    ELSE
-        PERFORM tine_run.put_position(branch, sequence, name, shape, value, is_called);
-    END IF;
+    FOR attempt IN 1..3 LOOP
+        PERFORM tine_run.outwait(hashtextextended('tine position ' || branch, sequence::int8), false, 'w');
+        source := tine_run.position(sequence);
+        IF tine.is_alone(branch, source) OR NOT tine_run.read_committed() AND tine_run.latest(format('SELECT tine_run.is_unshared(%s::oid)', source))::bool THEN
+            PERFORM setval(tine.local_sequence(source), value, is_called);
+            EXIT;
+        ELSIF value NOT BETWEEN shape[2] AND shape[3] OR tine_run.field(11) = '0' OR attempt = 3 THEN -- it fails, or has no door, or has the lock itself
+            PERFORM tine_run.put_position(branch, sequence, name, shape, value, is_called);
+            EXIT;
+        END IF;
+        ticket := gen_random_uuid();
+        RAISE INFO '% %', pg_backend_pid(), ticket USING ERRCODE = 'TN007',
+            DETAIL = jsonb_build_object('sequence', sequence, 'name', name, 'shape', shape, 'value', value, 'is_called', is_called);
+        EXIT WHEN tine_run.await_answer(ticket)::bool;
+    END LOOP;
     PERFORM tine_run.set_lastval(value) WHERE is_called AND tine_run.drawn() ->> 'last' = sequence::text;
     RETURN tine_run.note_use(sequence, tine_run.position(sequence), value, is_called, true);
 END $$;

@@ -87,12 +87,30 @@ BEGIN
     PERFORM tine.note_use(owner, made.sequence, -pg_backend_pid(), value, is_called, tine.next_order());
 END $$;
 
--- Whether only this branch draws from a sequence, so that it can be set where it is.
-CREATE OR REPLACE FUNCTION tine.is_alone(branch int8, sequence oid) RETURNS bool
-LANGUAGE sql RETURN EXISTS (
+-- Whether only this branch draws from a sequence, as far as the caller's snapshot shows.
+CREATE OR REPLACE FUNCTION tine.is_unshared(branch int8, sequence oid) RETURNS bool
+LANGUAGE sql STABLE RETURN EXISTS (
     SELECT FROM tine.sequences s WHERE s.sequence = $2 AND owner = $1
-      AND (created = pg_current_xact_id_if_assigned() OR tine.read_committed())
       AND NOT EXISTS (SELECT FROM tine.markers m WHERE m.branch = $1 AND m.branch > 1 AND pg_visible_in_snapshot(created, snapshot)));
+
+-- Whether that is sure, so that the sequence can be set where it is.
+CREATE OR REPLACE FUNCTION tine.is_alone(branch int8, sequence oid) RETURNS bool
+LANGUAGE sql RETURN tine.is_unshared(branch, sequence)
+    AND (tine.read_committed() OR EXISTS (SELECT FROM tine.sequences s WHERE s.sequence = $2 AND created = pg_current_xact_id_if_assigned()));
+
+-- tine.put_position for one of the branch's transactions, which waits meanwhile and holds off its fence. So this must not wait for any.
+CREATE OR REPLACE FUNCTION tine.try_position(owner int8, asked jsonb) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT pg_try_advisory_xact_lock(hashtextextended('tine position ' || owner, (asked ->> 'sequence')::int8)) THEN
+        RETURN false;
+    END IF;
+    PERFORM pg_try_advisory_xact_lock_shared(tine.lock_key(owner)); -- in case that transaction has ended
+    PERFORM tine.put_position(owner, sequence, name, shape, value, is_called)
+    FROM jsonb_to_record(asked) AS a (sequence oid, name name, shape int8[], value int8, is_called bool)
+    WHERE NOT EXISTS (SELECT FROM tine.fences WHERE span @> owner);
+    RETURN FOUND;
+END $$;
 
 -- Moves the sequence of a merge's target up to the source's. A branch also takes a new shape that way.
 CREATE OR REPLACE FUNCTION tine.catch_up(branches int8[], snapshots pg_snapshot[], sequence oid, name name, shape int8[], source oid, reshaped bool) RETURNS void
