@@ -124,6 +124,7 @@ func (t *Translation) callOwn(call *pg.FuncCall, candidates []*schema.Function, 
 	}
 	t.sought.noteReached(candidates)
 	t.checkDomains(call, candidates)
+	t.noteInlined(call, map[*schema.Function]bool{})
 	name := candidates[0].Name
 	if slices.ContainsFunc(candidates, analysis.Copyable) {
 		name = t.routines(candidates, overloads)

@@ -30,6 +30,7 @@ type program struct {
 	varies  bool // one may have a new text each time that a loop comes to it
 
 	lacked *pgconn.PgError // by the statement that is being translated: see lackedType
+	read   []int64         // the tables that its expressions name; see unread.go
 }
 
 // plpgsql translates a body. Once it has, first may return a condition to test before all else.
@@ -86,10 +87,11 @@ func (p *program) query(text string) string {
 }
 
 func (p *program) Guard() (guard string) {
+	guard = joinReaders(p.read)
 	if p.lacked != nil {
-		guard = lacking(p.lacked)
+		guard = cmp.Or(guard, "true") + " AND " + lacking(p.lacked)
 	}
-	p.lacked = nil
+	p.lacked, p.read = nil, nil
 	return guard
 }
 
@@ -224,7 +226,7 @@ func (p *program) value(text string, prints bool, to *bind.Type) string {
 		}
 		t.checkLater(statement)
 		after := deparse(statement)
-		p.lacked = cmp.Or(p.lacked, lackedType(after))
+		p.lacked, p.read = cmp.Or(p.lacked, lackedType(after)), append(p.read, t.tablesRead...)
 		switch {
 		case after == before:
 			return text

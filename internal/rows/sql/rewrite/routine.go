@@ -120,7 +120,7 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 	inner := t.nested(path)
 	inner.Enter(analysis.Body)
 	inner.transitions, inner.alters, inner.written, inner.Temp = tables, t.alters, body, t.builder.Lookup.Hiding
-	inner.sought = seeks
+	inner.sought, inner.inlined = seeks, inlinedQuery(f) != nil
 	check := func() string { return inner.entryCheck(setsPath(f)) }
 	inner.objects.Variables = alias.NewVariables()
 	inner.objects.Variables.Result = t.nested(nil).Type(s.ReturnType).Type

@@ -145,8 +145,7 @@ func (t *Translation) relation(n *pg.Node) {
 	case relation.Table != nil:
 		t.checkUsable(relation)
 		t.result.readsTable = true
-		t.noteLock(relation.Table, AccessShare)
-		t.tablesRead = append(t.tablesRead, relation.Table.ID)
+		t.noteRead(relation.Table)
 		if inline {
 			read.Seek = t.probed[r]
 			syntax.Replace(n, syntax.Verbatim(t.builder.Inline(relation.Table, read)))
@@ -161,10 +160,7 @@ func (t *Translation) relation(n *pg.Node) {
 			point(r, t.builder.Rows(relation.Table))
 		}
 	case relation.View != nil:
-		for _, table := range t.TablesOf(r) {
-			t.noteLock(table, AccessShare)
-			t.tablesRead = append(t.tablesRead, table.ID)
-		}
+		t.noteRead(t.TablesOf(r)...)
 		point(r, t.view(relation.View))
 	case relation.Sequence != nil:
 		t.uses.token = true

@@ -216,11 +216,7 @@ func checkInPlace(f *schema.Function, statement *pg.Node, check string, isValue 
 	s := statement.GetSelectStmt()
 	switch {
 	case s == nil:
-		with := withOf(statement)
-		if with != nil {
-			*with = addCTE(*with, "tine_entered", parse("INSERT INTO tine_run.tally SELECT WHERE NOT ("+check+")"))
-		}
-		return with != nil
+		return checkInWrite(statement, check)
 	case s.Larg != nil || s.ValuesLists != nil:
 		if s.LimitOffset != nil {
 			return false
@@ -235,6 +231,16 @@ func checkInPlace(f *schema.Function, statement *pg.Node, check string, isValue 
 		s.WhereClause = and(s.WhereClause, expression(check))
 	}
 	return true
+}
+
+// checkInWrite has a write test a true condition, whatever its plan. It reports false for another statement.
+func checkInWrite(statement *pg.Node, check string) bool {
+	with := withOf(statement)
+	if with != nil {
+		name := fmt.Sprint("tine_entered", len((*with).GetCtes()))
+		*with = addCTE(*with, name, parse("INSERT INTO tine_run.tally SELECT WHERE NOT ("+check+")"))
+	}
+	return with != nil
 }
 
 // checkTemporary comes before a client's statement that uses temporary relations. A function's copy checks by itself.

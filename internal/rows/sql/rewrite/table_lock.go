@@ -1,18 +1,12 @@
 package rewrite
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
 	"github.com/tinedb/tine/internal/rows/schema"
-	"github.com/tinedb/tine/internal/rows/sql/analysis"
-	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -35,51 +29,6 @@ func (t *Translation) noteLock(table *schema.Table, mode int) {
 		t.result.Locks = append(t.result.Locks, lock)
 	}
 }
-
-// lockUnread serves a query that can match no row. The server would never run the views that take its tables' locks, but it always
-// works out an OFFSET, so the result puts them there once the query has been walked. A view must stay without, or it could not be written through.
-// No EnterSQL precedes a query of PL/pgSQL, so each gets the same, unless it has a LIMIT, which the planner would then ignore.
-func (t *Translation) lockUnread(s *pg.SelectStmt) (finish func()) {
-	unentered := t.Site == analysis.Piece && s == t.outermost && s.LimitCount == nil && s.FromClause != nil
-	if t.Site == analysis.Definition || !unentered && !matchesNothing(s) {
-		return func() {}
-	}
-	before := len(t.tablesRead)
-	return func() {
-		var locks []string
-		for _, id := range t.tablesRead[before:] {
-			locks = append(locks, fmt.Sprintf("tine_run.join_readers(tine_run.branch(), %d)", id))
-		}
-		if len(locks) == 0 {
-			return
-		}
-		s.LimitOffset = expression("CASE WHEN (SELECT "+strings.Join(locks, " AND ")+") THEN $1 ELSE 0::pg_catalog.int8 END", cmp.Or(s.LimitOffset, expression("0")))
-		s.LimitOption = max(s.LimitOption, pg.LimitOption_LIMIT_OPTION_COUNT)
-		t.uses.token = true
-		t.result.Retryable = true // one that has waited is run again
-	}
-}
-
-// matchesNothing knows the usual ways to ask only for a query's columns: LIMIT 0, WHERE false and WHERE 1 = 0.
-func matchesNothing(s *pg.SelectStmt) bool {
-	if limit := s.LimitCount.GetAConst().GetIval(); limit != nil && limit.Ival == 0 {
-		return true
-	}
-	return slices.ContainsFunc(syntax.Conjuncts(s.WhereClause), func(term *pg.Node) bool {
-		if c := term.GetAConst(); c != nil {
-			return c.Isnull || c.GetBoolval() != nil && !c.GetBoolval().Boolval
-		}
-		x := term.GetAExpr()
-		left, right := x.GetLexpr().GetAConst().GetIval(), x.GetRexpr().GetAConst().GetIval()
-		if left == nil || right == nil || x.Kind != pg.A_Expr_Kind_AEXPR_OP {
-			return false
-		}
-		return slices.Contains(falseWhen[cmp.Compare(left.Ival, right.Ival)], qualified(x.Name).Name)
-	})
-}
-
-// falseWhen lists the comparisons that fail, by the order of their operands.
-var falseWhen = map[int][]string{-1: {"=", ">", ">="}, 0: {"<>", "<", ">"}, 1: {"=", "<", "<="}}
 
 // alteredTables returns the tables that a change drops, renames, rewrites, or gives other columns. Even ACCESS SHARE keeps that out.
 func alteredTables(before, after *schema.Catalog) (ids []int64) {

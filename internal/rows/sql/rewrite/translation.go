@@ -38,6 +38,7 @@ type Translation struct {
 	alters      bool              // it may change the schema as it runs; see block.go
 	transitions views.Transitions // of the trigger that it serves
 	written     string            // the body, or the text of the EXECUTE, as the user wrote it
+	inlined     bool              // see inlinedQuery
 
 	asViewsOwner bool // it is a view's query, whose own tables rules.UnfilteredView has judged
 

@@ -112,6 +112,7 @@ func (t *Translation) inner(statement *pg.Node) {
 		panic(unsupported("%s inside a function", commandOf(statement)))
 	}
 	t.gatherSets(statement)
+	t.lockSources(statement)
 	if t.sharing.Used && ddl.Handles(statement) {
 		t.space.prepares.Store(true)
 	}

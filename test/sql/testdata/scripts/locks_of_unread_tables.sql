@@ -1,0 +1,83 @@
+CREATE TABLE job (id int PRIMARY KEY);
+CREATE TABLE log (id int PRIMARY KEY);
+INSERT INTO job VALUES (1), (2), (3);
+CREATE FUNCTION first_after(n int) RETURNS int LANGUAGE plpgsql AS 'DECLARE found_id int; BEGIN SELECT id INTO found_id FROM job WHERE id > n ORDER BY id LIMIT 1; RETURN found_id; END';
+CREATE FUNCTION quoted() RETURNS int LANGUAGE sql STABLE AS 'SELECT id FROM job WHERE id = NULL';
+CREATE FUNCTION parsed() RETURNS int RETURN (SELECT id FROM job WHERE id = NULL LIMIT 1);
+CREATE FUNCTION jobs(n int) RETURNS SETOF job LANGUAGE sql STABLE AS 'SELECT * FROM job WHERE id = n';
+CREATE FUNCTION nested() RETURNS SETOF job LANGUAGE sql STABLE AS 'WITH log AS (SELECT * FROM jobs(NULL)) TABLE log';
+CREATE FUNCTION copies() RETURNS void LANGUAGE sql AS 'INSERT INTO log SELECT id FROM job WHERE id = NULL';
+-- fork
+SELECT first_after(1), (SELECT count(*) FROM jobs(2));
+
+BEGIN;
+SELECT first_after(NULL);
+/* @b */ DO $$ BEGIN LOCK job NOWAIT; END $$;
+/* @b */ DO $$ BEGIN LOCK log NOWAIT; END $$;
+ROLLBACK;
+
+BEGIN;
+SELECT quoted();
+/* @b */ DO $$ BEGIN LOCK job NOWAIT; END $$;
+/* @b */ DO $$ BEGIN LOCK log NOWAIT; END $$;
+ROLLBACK;
+
+BEGIN;
+SELECT parsed();
+/* @b */ DO $$ BEGIN LOCK job NOWAIT; END $$;
+/* @b */ DO $$ BEGIN LOCK log NOWAIT; END $$;
+ROLLBACK;
+
+BEGIN;
+SELECT * FROM jobs(NULL);
+/* @b */ DO $$ BEGIN LOCK job NOWAIT; END $$;
+/* @b */ DO $$ BEGIN LOCK log NOWAIT; END $$;
+ROLLBACK;
+
+BEGIN;
+SELECT * FROM nested();
+/* @b */ DO $$ BEGIN LOCK job NOWAIT; END $$;
+/* @b */ DO $$ BEGIN LOCK log NOWAIT; END $$;
+ROLLBACK;
+
+BEGIN;
+SELECT copies();
+/* @b */ DO $$ BEGIN LOCK job NOWAIT; END $$;
+/* @b */ DO $$ BEGIN LOCK log NOWAIT; END $$;
+ROLLBACK;
+
+BEGIN;
+DO 'BEGIN UPDATE log SET id = 1 FROM job WHERE job.id = NULL; END';
+/* @b */ DO $$ BEGIN LOCK job NOWAIT; END $$;
+/* @b */ DO $$ BEGIN LOCK log NOWAIT; END $$;
+ROLLBACK;
+
+BEGIN;
+DO 'BEGIN MERGE INTO log USING (SELECT * FROM job WHERE id = NULL) j ON j.id = log.id WHEN NOT MATCHED THEN INSERT VALUES (j.id); END';
+/* @b */ DO $$ BEGIN LOCK job NOWAIT; END $$;
+/* @b */ DO $$ BEGIN LOCK log NOWAIT; END $$;
+ROLLBACK;
+
+BEGIN;
+DO 'BEGIN IF EXISTS (SELECT FROM job WHERE id = NULL) THEN END IF; END';
+/* @b */ DO $$ BEGIN LOCK job NOWAIT; END $$;
+/* @b */ DO $$ BEGIN LOCK log NOWAIT; END $$;
+ROLLBACK;
+
+BEGIN;
+DO 'BEGIN IF true THEN ELSIF EXISTS (SELECT FROM job) THEN END IF; END';
+/* @b */ DO $$ BEGIN LOCK job NOWAIT; END $$;
+/* @b */ DO $$ BEGIN LOCK log NOWAIT; END $$;
+ROLLBACK;
+
+BEGIN;
+DO 'DECLARE n int := (SELECT id FROM job WHERE id = NULL); BEGIN END';
+/* @b */ DO $$ BEGIN LOCK job NOWAIT; END $$;
+/* @b */ DO $$ BEGIN LOCK log NOWAIT; END $$;
+ROLLBACK;
+
+BEGIN;
+DO $$ BEGIN EXECUTE 'SELECT 1 UNION SELECT id FROM job WHERE id = NULL LIMIT 1'; END $$;
+/* @b */ DO $$ BEGIN LOCK job NOWAIT; END $$;
+/* @b */ DO $$ BEGIN LOCK log NOWAIT; END $$;
+ROLLBACK;
