@@ -189,6 +189,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [A node that joins a busy shard](joining-once.md)
 - [A node that comes back with an empty or old disk](lost-disks.md)
 - [A database that has lost something](lost-commits.md)
+- [Commits that do not wait](commits-that-do-not-wait.md)
 - [Commits that no standby has confirmed](unconfirmed-commits.md)
 - [Failover for the database stand-in](database-failover.md)
 - [How stand-ins replicate](standin-replication.md)

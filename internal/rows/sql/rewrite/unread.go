@@ -100,7 +100,9 @@ func (t *Translation) noteInlined(call *pg.FuncCall, seen map[*schema.Function]b
 		scope := t.nested(t.RunningPath())
 		inspect(query, func(n *pg.Node) bool {
 			r := n.GetRangeVar()
-			hides := func(other *pg.Node) bool { return r.Schemaname == "" && other.GetCommonTableExpr().GetCtename() == r.Relname }
+			hides := func(other *pg.Node) bool {
+				return r.Schemaname == "" && other.GetCommonTableExpr().GetCtename() == r.Relname
+			}
 			if name := (schema.Name{Schema: r.GetSchemaname(), Name: r.GetRelname()}); r != nil && !t.IsTemp(name) && !contains(query, hides) {
 				_ = attempt(func() { t.noteRead(scope.TablesOf(r)...) }) // likewise
 			} else if inner := n.GetFuncCall(); inner != nil {
