@@ -10,4 +10,4 @@
 
 **Tests.** `TestAResetWaitsForAnOpenFilesNewSize`, `test/bugs/files/B-an-open-file-is-cut-at-its-old-size-after-a-reset-has-returned`
 
-**Cost.** Two more calls for each move, and two commits for each mount with open files. The wait is one term, 8 s, at most. Unlike a writer's, it is not prolonged for a mount that is still at work.
+**Cost.** Three more calls for each move, and four commits for each mount with open files. A mount that has just fallen silent costs one term, 8 s. One that is still at work is waited for.

@@ -135,8 +135,9 @@ os.mkdir("later")
 mapping[0] = ord("m")
 with held("mount.stored", send, fd):
     mapping[4096] = ord("m")
-    run("$TINE reset $BRANCH --to $BRANCH-start")
-    assert not os.path.exists("later")
+    reset = start(run, "$TINE reset $BRANCH --to $BRANCH-start")  # which waits for the mount to drop its pages
+    until(lambda: not os.path.exists("later"))
+reset.join()
 try:
     mapping.flush()
     assert False, "a dropped store was acknowledged"
@@ -177,8 +178,10 @@ mapping.madvise(mmap.MADV_RANDOM)
 mapping[0] = ord("m")
 asking = True
 def ask():
-    while asking: os.fstat(fd)
-def asleep(thread): return all(state(f"/proc/{thread.native_id}") == "D" and not time.sleep(0.01) for _ in range(10))
+    while asking:
+        threading.current_thread().asked = time.monotonic()
+        os.fstat(fd)
+def asleep(thread): return time.monotonic() - getattr(thread, "asked", float("inf")) > 0.1  # which only makes the race likely
 def shorten():
     with open(OTHER + "/f", "ab") as f: f.truncate(4098)
 writers, askers = [], []

@@ -88,7 +88,9 @@ func (c *Cache) ReleaseForPredecessors() {
 // following. It takes the owner's lock itself.
 func (c *Cache) CatchUpForPredecessors() {
 	var holders []uint64
-	c.locked(func() { holders = c.predecessors })
+	var begun chan struct{}
+	c.locked(func() { holders, begun = c.predecessors, c.tenancy.begun })
+	<-begun // or it could not follow in its own name, and would miss the next edit
 	c.Edited()
 	endAll(holders, c.unfollow)
 	c.locked(func() {

@@ -113,8 +113,11 @@ func (m *Mover) conclude(ctx context.Context, moved manifest.Branch) error {
 	if err := m.settle(ctx, moved.Moved.From); err != nil {
 		return branch.ErrUnavailable.Withf("the %s of %q is decided, and its clients wait until it can be carried out: %v", moved.Moved.By, moved.Name, err)
 	}
-	if err := m.Index.Announce(ctx, &branch.View{Branch: moved.ID, Shard: moved.Shard}, 0); err != nil {
-		return branch.ErrUnavailable.Withf("the %s of %q has happened, but %v", moved.Moved.By, moved.Name, err)
+	// A follower that was carried over has one term. By then it follows in its own name, for as long as it is at work.
+	for range 2 {
+		if err := m.Index.Announce(ctx, &branch.View{Branch: moved.ID, Shard: moved.Shard}, 0); err != nil {
+			return branch.ErrUnavailable.Withf("the %s of %q has happened, but %v", moved.Moved.By, moved.Name, err)
+		}
 	}
 	return nil
 }

@@ -34,6 +34,9 @@ func (m *FS) noteTold(n *node, thread uint32, size int64) {
 	if c == nil || len(c.sizes) == 1 && c.sizes[0] == size {
 		return
 	}
+	if n.waiting != nil && n.sized == n.version { // the size lacks only that write, during which the kernel takes in none
+		return
+	}
 	c.sizes = latest(append(slices.DeleteFunc(c.sizes, func(s int64) bool { return s == size }), size), maxSizes)
 	c.appendAt = min(c.appendAt, size)
 	for _, size := range c.sizes {
