@@ -6,8 +6,10 @@
 
 **Cause.** Whether a side still had a change was judged by how often each line occurred in the whole file.
 
-**Fix.** It is judged by place, from the lines that have a word. A side that keeps less than half of them has discarded the change. A source may rewrite what it wrote itself.
+**Fix.** It is judged by place, from the lines that have a word and are new to the file. A source may rewrite what it wrote itself.
+
+A first try took a side that kept under half of them to have discarded all. A reader showed that what it kept then passed for new work, and its deletions were lost (`A-combine-drops-a-forks-removal-of-most-of-the-lines-that-main-has-since-committed`).
 
 **Test.** `test/bugs/merges/A-combine-loses-mains-edit-that-a-fork-discarded-if-each-adds-a-blank-line` and `D-a-fork-cannot-edit-a-line-that-it-added-once-main-has-committed-that`.
 
-**Cost.** To rewrite most of the target's uncommitted change is now a conflict.
+**Cost.** Three diffs in place of three counts, for a file with inherited work.

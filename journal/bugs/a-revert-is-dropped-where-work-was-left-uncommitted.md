@@ -6,8 +6,8 @@
 
 **Cause.** What the target's file had beyond its index was taken for the target's own work, and put back on top.
 
-**Fix.** If a side has changed a lower layer and left the one above as the base has it, that one merges by the three-way rule.
+**Fix.** If the target's file is the source's own write, it merges by the three-way rule. A first try did so whoever had written it, and a reader showed that a fork's reset then took away what main had unstaged.
 
-**Test.** `test/bugs/merges/B-after-theirs-for-a-repository-a-later-merge-drops-the-sources-undo`, and a history with `git reset` in `TestWorkThatChangesItsLayerStays`.
+**Test.** `test/bugs/merges/B-after-theirs-for-a-repository-a-later-merge-drops-the-sources-undo` and `A-combine-loses-mains-edit-that-a-fork-discarded-if-main-has-unstaged-it`.
 
 **Cost.** None.

@@ -25,7 +25,6 @@ func TestWorkThatChangesItsLayerStays(t *testing.T) {
 		{"only cleaned", draft, `git clean -qf`, `save draft`, "draft 30 new x y"},
 		{"reset, and then edited", draft + `git add -A`, `git reset -q --hard; put 30 other`, `save draft`, "draft other new x y M code"},
 		{"reset, and staged by the target", `put 1 draft`, `git reset -q --hard;` + other, `git add -A`, "draft other x y M code"},
-		{"reverted, and only uncommitted by the target", `put 1 draft; save draft`, `git revert --no-edit HEAD;` + other, `git reset -q HEAD~`, "1 other x y"},
 		{"built on", draft, `put 1 better; echo more >sub/new`, `save draft`, "better 30 new x y M code M sub/new"},
 		{"kept, and discarded by the target", `put 1 draft`, `echo z >sub/z; git add sub; git commit -qm z`, `git reset -q --hard;` + other, "1 other x y z"},
 		{"pulled, and renamed by the target", upstream, pull, `git merge -q up`, "up 30 renamed x y"},

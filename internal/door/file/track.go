@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/tree"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
 )
@@ -19,8 +20,9 @@ func (d *Door) track(ctx context.Context, access branch.Access, request *filewir
 		time.AfterFunc(filewire.KeepTerm, d.index.Pin(tracked.File.Extents))
 	}
 	var found []filewire.Tracked
+	read := tree.Readings{}
 	for i := 0; request.Locate && i < len(request.Files); i++ {
-		now, err := d.tree.Locate(ctx, access.View, request.Files[i])
+		now, err := d.tree.Locate(ctx, access.View, request.Files[i], read)
 		if err != nil {
 			return nil, err
 		}

@@ -16,10 +16,13 @@ type Located struct {
 	Since branch.Version
 }
 
+// Readings lets one request's calls of Locate share what the branch wrote between two versions.
+type Readings map[[2]branch.Version][]index.Record
+
 // Locate finds where a file is now. Nothing is indexed by inode number, but a
 // rename writes the file's entry, so it is among what the branch has written since.
 // One that confine has made two files stays with its name.
-func (t *Tree) Locate(ctx context.Context, view *branch.View, file filewire.Tracked) (Located, error) {
+func (t *Tree) Locate(ctx context.Context, view *branch.View, file filewire.Tracked, read Readings) (Located, error) {
 	head, err := t.index.Head(ctx, view)
 	if err != nil {
 		return Located{}, err
@@ -39,7 +42,12 @@ func (t *Tree) Locate(ctx context.Context, view *branch.View, file filewire.Trac
 	case file.Since == 0:
 		return Located{}, nil
 	}
-	written, err := t.index.WrittenSince(ctx, view, index.Files, file.Since)
+	between := [2]branch.Version{file.Since, head}
+	if read[between] == nil {
+		clear(read)
+		read[between], err = t.index.WrittenSince(ctx, view, index.Files, file.Since)
+	}
+	written := read[between]
 	if file.File.Links != nil && slices.ContainsFunc(written, func(record index.Record) bool { return parted(record.Entry) }) {
 		return Located{}, err // its name has gone, so nothing says which of the two it is
 	}

@@ -58,10 +58,9 @@ func (j *joiner) spareTouchedObjects() {
 	}
 }
 
-// partFromClones makes a file of their own of the names that a landing object has outside the repository, as in a local clone.
+// partFromClones makes a file of their own of the names that one of the source's objects has outside the repository, as in a local clone.
 // A join decides by itself which objects land.
-func (r repository) partFromClones(key string) {
-	entry := r.landing[key].Entry
+func (r repository) partFromClones(entry *index.Entry) {
 	if entry == nil || entry.Links == nil {
 		return
 	}

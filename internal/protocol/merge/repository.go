@@ -244,7 +244,7 @@ func (r repository) join(ctx context.Context, ours index.Reader) error {
 	}
 	r.repositories[r.dir] = true
 	for _, key := range r.written {
-		r.partFromClones(key)
+		r.partFromClones(ours.Get(index.Files, key).Entry)
 		delete(r.landing, key)
 		delete(r.conflicts, key)
 	}

@@ -20,11 +20,13 @@ import (
 // takes no such lock, and git waits it out. It would then undo the merge in the index, and its next commit would
 // undo it in the history. So a thread that has just read an index is refused its lock, once, if
 // someone outside this mount has replaced that index since. To git that is the lock that the other held.
-// Git reset moves HEAD after it has let go of the index, to the commit that it read before. So the same goes for the lock of HEAD.
+// Git reset moves HEAD after it has let go of the index, to the commit that it read before. It writes ORIG_HEAD just before, so a
+// thread that has been overtaken by then is refused the lock of HEAD.
 
 const (
 	gitIndexLock = "index.lock"
 	gitHeadLock  = "HEAD.lock"
+	gitOrigLock  = "ORIG_HEAD.lock"
 	readingLife  = time.Minute // a program that locks later than this reads again
 	maxReadings  = 1024
 )
@@ -39,6 +41,7 @@ type gitIndex struct {
 type reading struct {
 	at        time.Time
 	overtaken bool
+	resets    bool // it has locked ORIG_HEAD since
 }
 
 // see notes what the index is now.
@@ -46,7 +49,7 @@ func (g *gitIndex) see(file *filewire.File) {
 	contents := xxhash.Sum64(codec.Marshal(file.Extents))
 	if file.Inode == g.seen && contents != g.contents || file.Inode != g.seen && file.Inode != g.lock {
 		for thread, r := range g.readings {
-			g.readings[thread] = reading{r.at, true}
+			g.readings[thread] = reading{r.at, true, r.resets}
 		}
 	}
 	g.seen, g.contents = file.Inode, contents
@@ -65,7 +68,7 @@ func (m *FS) gitIndexIn(dir string) *gitIndex {
 
 // gitIndexBehind returns the index that a name is a lock of, or nil. Git may lock one before it first reads it.
 func (m *FS) gitIndexBehind(dir *node, name string) *gitIndex {
-	if name != gitIndexLock && name != gitHeadLock {
+	if name != gitIndexLock && name != gitHeadLock && name != gitOrigLock {
 		return nil
 	}
 	return m.gitIndexIn(dir.path)
@@ -89,7 +92,7 @@ func (m *FS) noteReading(thread uint32, n *node) {
 	m.recordGitIndex(dir, g)
 }
 
-// lockGit makes the lock of an index or of its HEAD. It looks at the index afterwards, when no merge can replace that.
+// lockGit makes the lock of an index or of its HEAD or ORIG_HEAD. It looks at the index afterwards, when no merge can replace that.
 func (m *FS) lockGit(in *fuse.CreateIn, name string, g *gitIndex) (*node, error) {
 	dir := m.nodes[in.NodeId]
 	n, err := m.make(&in.InHeader, name, kernel.FileMode(in.Mode), "")
@@ -103,15 +106,18 @@ func (m *FS) lockGit(in *fuse.CreateIn, name string, g *gitIndex) (*node, error)
 	})
 	r := g.readings[in.Pid]
 	defer func() { // not before the lock is gone again, in case this process dies first
-		if name == gitIndexLock && (err != nil || r.overtaken) { // git tries the other again at once
+		if name == gitIndexLock && (err != nil || r.overtaken) { // git tries the others again at once
 			delete(g.readings, in.Pid)
 		}
 		m.recordGitIndex(dir.path, g)
 	}()
+	refused := r.resets && name == gitHeadLock
 	if name == gitIndexLock {
-		g.lock = n.file.Inode
+		g.lock, refused = n.file.Inode, r.overtaken
+	} else if name == gitOrigLock && r.overtaken {
+		g.readings[in.Pid] = reading{r.at, true, true}
 	}
-	if err == nil && (n.removed || r.overtaken && time.Since(r.at) < readingLife) {
+	if err == nil && (n.removed || refused && time.Since(r.at) < readingLife) {
 		err = branch.ErrExists
 	}
 	if err != nil {

@@ -187,9 +187,9 @@ func (g *gitIndex) code(c *journal.Coder) {
 		at := r.at.UnixNano()
 		journal.Ints(c, thread)
 		journal.Ints(c, &at)
-		c.Flags(&r.overtaken)
+		c.Flags(&r.overtaken, &r.resets)
 		if c.Reads {
-			g.readings[*thread] = reading{time.Unix(0, at), r.overtaken}
+			g.readings[*thread] = reading{time.Unix(0, at), r.overtaken, r.resets}
 		}
 	})
 }

@@ -5,34 +5,33 @@ import (
 	"unicode"
 )
 
-// Kept counts the lines that a change has added or removed, and those of them that a version has likewise, at the same place.
-// Blank lines and braces are everywhere, so they count only if the change has no others.
-func Kept(before, after, version []byte) (kept, all int) {
+// Keeps reports whether a version has any of a change: a line that both have added, or removed, at the same place.
+// Blank lines, braces and lines that the text had already are everywhere, so they count only if the change has no others.
+func Keeps(before, after, version []byte) bool {
 	old, now, other := split(before), split(after), split(version)
-	var counts [2]struct{ kept, all int } // of the lines that have a word, and of the rest
-	count := func(line string, likewise bool) {
-		c := &counts[0]
-		if !strings.ContainsFunc(line, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }) {
-			c = &counts[1]
-		}
-		c.all++
-		if likewise {
-			c.kept++
-		}
+	had := map[string]bool{}
+	for _, line := range old {
+		had[line] = true
 	}
+	kept := map[bool]bool{} // by whether the line tells
+	note := func(tells, likewise bool) { kept[tells] = kept[tells] || likewise }
 	removed, undone := lost(old, other), lost(now, other)
 	for _, e := range diff(old, now) {
 		for i := e.Start; i < e.End; i++ {
-			count(old[i], removed[i])
+			note(hasWord(old[i]), removed[i])
 		}
 		for i := e.ReplStart; i < e.ReplEnd; i++ {
-			count(now[i], !undone[i])
+			note(hasWord(now[i]) && !had[now[i]], !undone[i])
 		}
 	}
-	if counts[0].all == 0 {
-		return counts[1].kept, counts[1].all
+	if telling, some := kept[true]; some {
+		return telling
 	}
-	return counts[0].kept, counts[0].all
+	return kept[false]
+}
+
+func hasWord(line string) bool {
+	return strings.ContainsFunc(line, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) })
 }
 
 // lost marks the lines of a that b does not keep.

@@ -41,9 +41,9 @@ func (m *merger) mergeLayer(name string, l layer) (item, error) {
 	case l.ours == l.theirs || l.isOrdinary():
 		return m.join(l.trio)
 	case l.base == l.below.base:
-		if raised, err := m.hasRaised(l); err != nil {
+		if alone, err := m.tookFileAlone(name, l); err != nil {
 			return item{}, err
-		} else if raised {
+		} else if alone {
 			return m.join(l.trio)
 		}
 		return m.reapply(l)
@@ -51,11 +51,10 @@ func (m *merger) mergeLayer(name string, l layer) (item, error) {
 	// Both sides have inherited work in this layer.
 	var lacks [4]bool
 	for i, version := range []item{l.ours, l.theirs, l.below.ours, l.below.theirs} {
-		kept, err := m.kept(version, l.below.base, l.base)
-		if err != nil {
+		var err error
+		if lacks[i], err = m.lacks(version, l.below.base, l.base); err != nil {
 			return item{}, err
 		}
-		lacks[i] = kept == 0 || i < 2 && kept < 0.5 // new work in its place may share a few lines with it
 	}
 	oursDropped, theirsDropped := lacks[0], lacks[1]
 	switch {
@@ -73,17 +72,13 @@ func (m *merger) mergeLayer(name string, l layer) (item, error) {
 	return m.join(l.trio)
 }
 
-// hasRaised reports whether a side has left a layer as it was, and changed the one below. Such a difference between the two is
-// the base's work, and not that side's own: it has run git reset, or has taken the other's files without their commits.
-func (m *merger) hasRaised(l layer) (bool, error) {
-	for _, side := range [][2]item{{l.ours, l.below.ours}, {l.theirs, l.below.theirs}} {
-		if l.pulled || side[1] == l.below.base {
-			continue
-		} else if kept, err := m.kept(side[0], l.below.base, side[1]); kept == 0 {
-			return err == nil, err
-		}
+// tookFileAlone reports whether what the target has in a layer beyond the one below is the source's work, and not its own.
+// An earlier merge has landed that file without its commit.
+func (m *merger) tookFileAlone(name string, l layer) (bool, error) {
+	if l.pulled || l.below.theirs == l.below.base || !m.Worktree.FromSource(name) {
+		return false, nil
 	}
-	return false, nil
+	return m.lacks(l.theirs, l.below.base, l.below.theirs)
 }
 
 // reapply puts each side's own work on the merged layer below, as git stash pop would.
@@ -99,26 +94,24 @@ func (m *merger) reapply(l layer) (item, error) {
 	return m.join(trio{l.merged, ours, theirs})
 }
 
-// kept returns how much of a change a version has, from 0 to 1.
-func (m *merger) kept(version, before, after item) (float64, error) {
-	whole := map[bool]float64{true: 1}
+// lacks reports whether a version has nothing of a change.
+func (m *merger) lacks(version, before, after item) (bool, error) {
 	if version == before || version == after || !version.isFile() || !before.isFile() {
-		return whole[version != before], nil
+		return version == before, nil
 	} else if !after.isFile() {
-		return 0, nil
+		return true, nil
 	} else if before.hash == after.hash {
-		return whole[version.mode != before.mode], nil
+		return version.mode == before.mode, nil
 	}
 	var texts [3][]byte
 	for i, file := range []item{before, after, version} {
 		blob, err := m.objects.read(file.hash)
 		if errors.Is(err, combine.ErrTooLarge) || combine.CheckText(blob.contents) != nil {
-			return 1, nil
+			return false, nil
 		} else if err != nil {
-			return 0, err
+			return false, err
 		}
 		texts[i] = blob.contents
 	}
-	kept, all := combine.Kept(texts[0], texts[1], texts[2])
-	return float64(kept) / float64(all), nil
+	return !combine.Keeps(texts[0], texts[1], texts[2]), nil
 }
