@@ -28,7 +28,12 @@ func isLight(c *call) bool {
 	const traces = sqltext.Writes | sqltext.SetsLocal | sqltext.SetsSession | sqltext.Pins | sqltext.ReadsClock | sqltext.Anchors
 	st := c.statement
 	return st.Kind == sqltext.Query && !st.Has(traces) && !c.plan.Writes && !c.plan.Opaque && !c.plan.RunsCode &&
-		!c.values.Any(sqltext.NamesTheClock)
+		!c.values.Any(sqltext.NamesTheClock) && !locksForItsTransaction(c)
+}
+
+// locksForItsTransaction goes by the translation, in which only the client's calls are of tine_run's stand-ins. Parking would end such a lock.
+func locksForItsTransaction(c *call) bool {
+	return strings.Contains(c.plan.SQL, "tine_run.pg_advisory_xact_lock") || strings.Contains(c.plan.SQL, "tine_run.pg_try_advisory_xact_lock")
 }
 
 // lightAfterReads reports whether the transaction could still park once it has read.
