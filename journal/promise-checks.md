@@ -460,3 +460,43 @@ A candidate fix for that one made `involved` in `manifest/pasts.go` count inheri
 | `state`, web 225 | The judge. A branch took another's work, gave it back, and merged a row into its parent, which reverted that and merged into it. Given-back work no longer counts as carried, so the revert travels, as the manual says. `Web.merge` in `episodes.py` still counted it as foreign. |
 
 A reader who wrote neither the fixes nor the judge (a model) cut both webs down, and ran them on this code and on 0.6.0. The judge has not been mended for them, so it can report both again.
+
+## Runs 43 to 46
+
+These ran while [the judge was made stricter](a-stricter-judge.md), beside other work. Each seed ran once. One more run, with seed 10202, was started by mistake beside run 43, and was stopped and deleted unjudged.
+The verdicts are by the judge as it ended up. The drafts that ran with 44a to 45b also had false alarms, which that entry describes.
+
+| Run | Commit | Seed | Minutes | Calls | Faults | Load | Verdict |
+|---|---|---|---|---|---|---|---|
+| 43, the earlier recorder | `67fee08` | 10201 | 2 | 222,993 | 7 | 22 to 43 | **Broken**: 1 `time`. By that commit's judge also 1 `state`, since it did not know that theirs keeps both halves of a rename out |
+| 44a, `webs`, `parts`, `migrations`, `moves`, `checkouts` | `67fee08` | 10203 | 1.5 | 86,304 | None | 40 to 58 | **Broken**: 1 `log`, 1 `sync` |
+| 44b, all before `counters` and `large`, six kinds of fault | `67fee08` | 10204 | 3 | 195,091 | 8 | 63 to 85 | **Broken**: 82 `handle` |
+| 44c, `webs`, `parts`, `moves`, `checkouts` | `7ac2b66` | 10205 | 3 | 154,227 | None | About 54 | Failed by the draft, and held by today's judge |
+| 44d, `webs`, `checkouts`, `counters`, `large` | A little after `7ac2b66` | 10206 | 2.5 | 93,337 | 8 | 46 to 57 | **Broken**: 3 `conflict`, 3 `answer`, 1 `hang`, 1 `rollouts` |
+| 44e, the last three, with planted bugs | The same | 10207 | 1 | 17,456 | None | 21 to 44 | Caught, as meant: a sync that bars no late commit (2 `sync`), file locks that are all shared (8 `lock`), and a host that does not wait to show a fork (6 `behind`, 2 `ahead`) |
+| 45, all the work | A little before `614b204` | 10208 | 5 | 330,526 | 16 | 55 to 89 | **Broken**: 84 `handle`, 1 `conflict`, 1 `time`. All 99 corruptions were caught, once one that crashed the judge had been mended |
+| 45a, `--managed` | `6481717` | 10209 | 2 | 116,885 | 6 | 80 to 102 | **Broken**: 1 `handle`, 1 `hang` |
+| 45b, `--real --stock-limits` | `6481717` | 10211 | 1.5 | 90,679 | 3 | 54 to 70 | **Broken**: 1 `lock`, 2 `answer`, 1 `time` |
+| 46, all the work, with a seed chosen beforehand | `45c54d8` | 10210 | 5 | 95,172 | 7 | 132 to 330 | **Broken**: 14 `hang`, 112 `time`, 1,083 `handle`, 1 `answer`, 1 `rollouts`. No wrong value |
+
+| Runs | Check | What happened | Outcome |
+|---|---|---|---|
+| 45b | `lock` | [A transaction lost its advisory lock](bugs/a-transaction-lost-its-advisory-lock.md), and an update with it | Fixed |
+| 44a | `log` | [A rebase said that it had landed](bugs/a-rebase-that-was-cut-off-said-that-it-had-landed.md), and had not | Fixed |
+| 44a | `sync` | [A conflict at a file that was only touched](bugs/a-sync-overwrote-a-touched-file-after-two-resets.md) | Fixed |
+| 44d | `answer`, two | [A file's lock was lost in a move](bugs/a-lock-that-was-taken-during-a-move-was-lost.md) | Fixed |
+| 44d | `answer` | [A merge got a 500](bugs/a-merge-failed-while-a-host-forgot-a-sequence.md) | Fixed |
+| 44b, 45 | `handle` | Once a reset had dropped a write, a file that stayed open took no other | Fixed: `B-a-file-that-stays-open-takes-no-write-once-a-reset-has-dropped-one` |
+| 44b, 45a | `handle` | A default mount's `read` failed with `ESTALE` just as a reset, or a rebase, ended | **Open**, with no case. By reading, `Cache.fetch` passes `ErrMoved` on, where other calls follow the move |
+| 44d | `conflict` | A refresh conflicted at a row that only main had reverted and restored | Cut down to `D-a-fork-cannot-take-main-once-a-new-table-has-been-reverted-and-restored` |
+| 45 | `conflict` | Work that had been given back was offered again, unchanged | Cut down to `D-work-that-was-given-back-conflicts-if-it-came-by-a-branch-that-had-given-back-other-work` |
+| 44d | `hang`, `rollouts` | SQLite in WAL mode stayed locked | The recorder's mistake: its other mount still had the database open |
+| 43, 45 | `time` | A fork took 3.3 s just as a paused node woke, and a mount 4.0 s after `partition:node` | **Not traced** |
+| 45a | `hang` | A merge of main into a fork met three faults in a row, and took 61 s | **Open.** It probably had to copy the table of `large`, which makes all such merges heavier |
+| 45b | `answer`, `time` | Two sessions got `08006` with no fault, on full servers. One write of main's got no answer in 8 s | **Not traced** |
+| 46 | `hang`, `time`, `rollouts` | At ten times as much load as cores, merges, rebases and diffs took up to 154 s. Single cuts took up to 17 s, which is longer than the recorder gives an attempt | **Not traced** further. The load is the likely cause, but that was not shown |
+| 46 | `handle` | 1,082 are calls in a mount that the recorder ended, after a rebase had taken 90 s. The other is a rebase that it gave up | They follow from those hangs |
+| 46 | `answer` | SQLite got an I/O error while its branch's rebase hung | **Not traced** |
+
+Judged again, run 42's web 225 holds. Its web 134 cannot, since that record lacks the rename's new name; the same history is now a test. Its partial web 32 has a new `conflict`: a merge with `--since` was refused over a table that only main had truncated,
+as in run 27. Four attempts to replay it landed, so it is **not traced**.

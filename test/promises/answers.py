@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable
 
 import moves
-from faults import Event, asks_to_repeat, cut_off, excused, timed_out
+from faults import Event, asks_to_repeat, cut_off, excused, lacks_a_connection, timed_out
 
 CONTROL = 'control', 'refusable'
 
@@ -18,8 +18,9 @@ def wrong_answer(e: Event, of: dict[str, list[Event]], moved: bool) -> str | Non
         return 'an internal error'
     if moved:  # a move excuses more, and moves.py or counters.py knows when there was one
         return None
-    full = of['plan'][0].get('stock_limits') and 'SQLSTATE 53300' in error  # as docs/sql.md allows
-    if (cut_off(error) or asks_to_repeat(error)) and not full and not excused(e, of['fault']):
+    # The real bucket's server is called until it has started, and Tine until it has attached that.
+    starting = e['on'] == 'real' or 'still being attached' in error and not any(f['s'] < e['s'] for f in of['fault'] + of['at work'])
+    if (cut_off(error) or asks_to_repeat(error)) and not (starting or lacks_a_connection(e, of['plan'][0]) or excused(e, of['fault'])):
         return 'a call failed with no fault'
     return None
 

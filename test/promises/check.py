@@ -43,7 +43,7 @@ def waits(of):
         bound = {'node': NODE_SECONDS, 'standby': NODE_SECONDS, 'main': DATABASE_SECONDS, 'host': DATABASE_SECONDS}.get(f['fault'].split(':')[1], HANG_SECONDS)
         met = [e for e in probes if e['e'] > f['s'] and e['s'] < f['e']]
         down = {e['on'] for e in of['probed'] if f['fault'] == 'outage:host' and f['on'].startswith(e['host'])}  # these wait for their host's return
-        yield f, bound, {d: max((e['e'] - max(e['s'], f['healed' if e.get('on') in down else 's']) for e in met if e['door'] == 'probe ' + d), default=0) for d in DOORS}
+        yield f, bound, {d: max((e['e'] - max(e['s'], f['healed' if d == 'sql' and e['on'] in down else 's']) for e in met if e['door'] == 'probe ' + d), default=0) for d in DOORS}
 
 
 def judge(events):

@@ -404,6 +404,7 @@ def main(options):
     recorders = {f'{w}{i or ""}': rig.recorder(options, w, f'{w}{i or ""}') for w in work for i in range(WORK[w])}
     for recorder in recorders.values():
         recorder.stdout.readline()
+    rig.note(k='at work')
     end, deck = time.time() + options.minutes * 60, []
     print(f'{rig.now():6.0f} s  the clients are at work', flush=True)
     time.sleep(5)

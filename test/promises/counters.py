@@ -3,7 +3,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
-from faults import Event, excused, meets, timed_out, unknown_to_its_mount
+from faults import Event, excused, lacks_a_connection, meets, timed_out, unknown_to_its_mount
 
 # By counter, how a client hears that it has lost a race, and so has added nothing.
 LOST_RACE = {'repeatable_read': 'SQLSTATE 40001', 'if_match': 'StatusCode: 412', 'sqlite_delete': 'database is locked', 'sqlite_wal': 'database is locked'}
@@ -40,7 +40,7 @@ def judge_counters(of: dict[str, list[Event]], broke: Callable[[str, Event, str]
         additions[e['on'], e['counter']].append(e)
         n['counters: additions by ' + e['counter']] += 'err' not in e
         n['counters: additions that race a move'] += meets(e, moves[e['on']])
-        if 'err' in e and not is_explained(e, of['fault'], moves[e['on']]):
+        if 'err' in e and not lacks_a_connection(e, of['plan'][0]) and not is_explained(e, of['fault'], moves[e['on']]):
             broke('time' if timed_out(e['err']) else 'answer', e, f"{e['counter']} failed, and no fault or move explains how: {e['err']}")
     for (_, counter), events in additions.items():
         for e, why in list(wrong_numbers(counter, events))[:1]:

@@ -28,6 +28,11 @@ def unknown_to_its_mount(e: Event, faults: list[Event], moves: list[Event]) -> b
     return bool(re.search('input/output error|disk I/O error', e['err'], re.IGNORECASE)) and meets(e, of_nodes) and meets(e, moves)
 
 
+def lacks_a_connection(e: Event, plan: Event) -> bool:
+    """With PostgreSQL's own limits, docs/sql.md and docs/real-databases.md allow that with no fault."""
+    return bool(plan.get('stock_limits')) and 'SQLSTATE 53300' in e['err']
+
+
 def excused(e: Event, faults: list[Event]) -> bool:
     """A session learns of its end only when it is next used."""
     if cut_off(e['err']) or timed_out(e['err']):

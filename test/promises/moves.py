@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
 from episodes import gist
-from faults import Event, excused, meets, timed_out, unknown_to_its_mount
+from faults import Event, excused, lacks_a_connection, meets, timed_out, unknown_to_its_mount
 
 Breach = tuple[str, str]
 FILES, OBJECTS, MAINS = 'nfpe', 'ojw', 'mw'
@@ -132,7 +132,7 @@ def reverted_on_main(of: dict[str, list[Event]]) -> list[Event]:
     return [{'s': began[merge], 'e': e['e'], 'reverting': e['s']} for merge, e in reverts]
 
 
-def judge_answers(tree: Event, faults: list[Event], reverted: list[Event], n: Counter[str]) -> Iterator[Breach]:
+def judge_answers(tree: Event, plan: Event, faults: list[Event], reverted: list[Event], n: Counter[str]) -> Iterator[Breach]:
     """Only a fault, or a move as docs/reset.md describes, excuses a call that fails."""
     resets, rebases = ([c for c in tree['calls'] if c['call'] == name] for name in ('reset', 'rebase'))
     for c in tree['calls']:
@@ -159,6 +159,9 @@ def judge_answers(tree: Event, faults: list[Event], reverted: list[Event], n: Co
         if 'dropped after' in e and place == 't' and 'SQLSTATE 40001' not in error and not (error and excused(e, faults)):
             yield 'handle', f"{describe(e)} was open across a reset, and its commit gave {error or 'no error'}"
         if not error or excused(e, faults) or unknown_to_its_mount(e, faults, landed_moves(tree) + relocations(tree)):
+            continue
+        if lacks_a_connection(e, plan):
+            n['moves: calls that found no connection free'] += 1
             continue
         if timed_out(error):
             yield 'time', f'{describe(e)} got no answer, though there was no fault'
@@ -216,5 +219,5 @@ def judge_moves(of: dict[str, list[Event]], broke: Callable[[str, Event, str], N
         for what in 'reads', 'writes':
             n[f'moves: {what}'] += len(tree[what])
             n[f'moves: {what} that race one'] += sum(meets(e, moves) for e in tree[what])
-        for promise, why in *History(tree).breaches(), *judge_answers(tree, faults, reverted, n), *judge_handle(tree, faults, of['plan'][0].get('doors', {}), n):
+        for promise, why in *History(tree).breaches(), *judge_answers(tree, of['plan'][0], faults, reverted, n), *judge_handle(tree, faults, of['plan'][0].get('doors', {}), n):
             broke(promise, tree, f"{tree['mounted']} mounts: {why}")

@@ -39,6 +39,11 @@ class Faults(Verdicts):
             self.expect([FAULT, attempt('sql', 'SQLSTATE ' + code, AFTER)], 'answer')
         self.expect([FAULT, attempt('sql', 'SQLSTATE 08006', AFTER | {'since': 9})])
 
+    def test_only_a_server_with_stock_limits_may_lack_a_connection(self) -> None:
+        write = {'marks': ['r0'], 'err': 'SQLSTATE 53300'} | AFTER
+        self.expect([tree(writes=[write])], 'handle')
+        self.expect([{'k': 'plan', 'work': [], 'stock_limits': True}, tree(writes=[write])])
+
     def test_the_api_may_be_unavailable_and_never_has_an_internal_error(self) -> None:
         self.expect([FAULT, attempt('control', 'merge: 503 idle for too long (SQLSTATE 25P03)', DURING)])
         self.expect([FAULT, attempt('control', 'merge: 500 internal', DURING)], 'answer')
