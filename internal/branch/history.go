@@ -39,7 +39,7 @@ type Written struct {
 	HasRights bool      `cbor:"6,keyasint,omitempty"`
 	// Held says that its transaction waited for the verdict open, on the coordinator's connection, since the server prepares none.
 	Held bool `cbor:"7,keyasint,omitempty"`
-	// Echoed has the keys of the changes to main's schema that it brought, and that main had already. See schema.Echo.
+	// Echoed has each schema.Echo that it made or brought to main, whose schema cannot hold any: its merge, a space and its key.
 	Echoed []string `cbor:"8,keyasint,omitempty"`
 }
 

@@ -74,7 +74,7 @@ type Merge struct {
 	Forgets bool
 	// Foreign lists those branches, if the work of descendants came with theirs and may be overruled all the same.
 	Foreign []ID
-	// Echoed is that of the Written of each later merge which can still be reverted.
+	// Echoed is that of the Written of each later merge which can still be reverted, but for what main had been brought before.
 	Echoed []string
 
 	// Comparing makes a diff one between two states, Source's and Base. Known and Received are then just their lineages.

@@ -47,11 +47,17 @@ func (s *State) findForeign(plan *branch.Merge) {
 
 // findEchoed sets the Echoed of the plan that reverts a merge.
 func (s *State) findEchoed(plan *branch.Merge, reverted branch.MergeID) {
+	var had []string
 	for _, k := range s.kept.Values() {
-		if k.ID > reverted && k.Undo.Before.Branch == plan.Target.Branch {
+		switch {
+		case k.Undo.Before.Branch != plan.Target.Branch:
+		case k.ID > reverted:
 			plan.Echoed = append(plan.Echoed, k.Undo.Rows.Echoed...)
+		default:
+			had = append(had, k.Undo.Rows.Echoed...)
 		}
 	}
+	plan.Echoed = slices.DeleteFunc(plan.Echoed, func(echo string) bool { return slices.Contains(had, echo) })
 }
 
 // receiptsForRevert returns those of one that gives work back, or takes it again.

@@ -23,8 +23,6 @@ type cellTable struct {
 	rows    map[string]map[string]string
 }
 
-const cellKeys = 7
-
 func (h *history) read(b client.Branch) cellTable {
 	result := h.run(b, `SELECT * FROM (SELECT) one LEFT JOIN t ON true`)
 	table := cellTable{rows: map[string]map[string]string{}}
@@ -58,7 +56,7 @@ func (h *history) edit(who string, b client.Branch, changes int) {
 
 func (h *history) statement(now cellTable) string {
 	var used, free []int
-	for _, id := range h.Perm(cellKeys) {
+	for _, id := range h.Perm(h.keys) {
 		if slices.ContainsFunc(slices.Collect(maps.Values(now.rows)), func(row map[string]string) bool { return row["id"] == fmt.Sprint(id) }) {
 			used = append(used, id)
 		} else {
@@ -169,7 +167,7 @@ func (h *history) create() {
 		create = strings.TrimSuffix(create, ";") + ` PARTITION BY RANGE (id);
 			CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (3); CREATE TABLE high PARTITION OF t DEFAULT;`
 	}
-	h.run(h.main, create+`INSERT INTO t SELECT id, 'first' || id, 'own' || id, 'set' FROM generate_series(1, 4) id`)
+	h.run(h.main, create+`INSERT INTO t SELECT id, 'first' || id, 'own' || id, 'set' FROM generate_series(1, `+fmt.Sprint(h.keys/2+1)+`) id`)
 }
 
 // playCells has both sides change the table, merges them, changes the target again, and reverts the merge and that revert.
@@ -238,4 +236,10 @@ func playRounds(h *history) {
 			base = h.read(h.main)
 		}
 	}
+}
+
+// playCrowded is playCells with so few keys that the two sides mostly meet.
+func playCrowded(h *history) {
+	h.keys = 3
+	playCells(h)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,6 +33,7 @@ type history struct {
 	seed     uint64
 	main     client.Branch
 	reclaims bool
+	keys     int // how many the table has room for
 	made     int
 	hasMoved map[string]bool // the tags of the rows whose keys have changed
 	story    []string        // all that was done and answered
@@ -71,18 +73,28 @@ func (h *history) pause() {
 
 var uuid = regexp.MustCompile(`[0-9a-f]{8}(-[0-9a-f]{4,12}){4}`)
 
+// telling are later seeds that have shown a bug, by model.
+var telling = map[string][]uint64{"definitions": {61, 115, 178, 278, 279}}
+
+func seedsOf(model string) (all []uint64) {
+	for seed := range *seeds {
+		all = append(all, seed)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(append(all, telling[model]...))))
+}
+
 func TestHistories(t *testing.T) {
-	for name, model := range map[string]func(*history){"cells": playCells, "rounds": playRounds, "definitions": playDefinitions} {
+	for name, model := range map[string]func(*history){"cells": playCells, "crowded": playCrowded, "rounds": playRounds, "definitions": playDefinitions} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			start := func(interval string) *cluster.Cluster {
 				return cluster.Start(t, cluster.Options{Nodes: 1, Faults: true, Env: []string{"TINE_WAIT_reclaim=" + interval}, Flags: []string{"--postgres-set", "fsync=off"}})
 			}
 			stopped, eager := start("1h"), start("50ms")
-			for seed := range *seeds {
+			for _, seed := range seedsOf(name) {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					play := func(c *cluster.Cluster) string {
-						h := &history{Rand: rand.New(rand.NewPCG(seed, 0)), Cluster: c, t: t, seed: seed, main: c.Branch(t, "main"), reclaims: c == eager, hasMoved: map[string]bool{}}
+						h := &history{Rand: rand.New(rand.NewPCG(seed, 0)), Cluster: c, t: t, seed: seed, main: c.Branch(t, "main"), reclaims: c == eager, keys: 7, hasMoved: map[string]bool{}}
 						h.run(h.main, `DROP TABLE IF EXISTS t`)
 						model(h)
 						return uuid.ReplaceAllString(strings.Join(h.story, "\n"), "random")

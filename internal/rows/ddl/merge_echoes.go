@@ -29,6 +29,9 @@ func (m *Merge) mergeEchoes() []schema.Echo {
 	return append(kept, m.ourEchoes...)
 }
 
+// NewEchoes returns those that the target gains: the merge's own, and those that the source brings from merges elsewhere.
+func (m *Merge) NewEchoes() []schema.Echo { return slices.Concat(m.ourEchoes, m.Echoed) }
+
 func echoes(all []schema.Echo, key string) bool {
 	return slices.ContainsFunc(all, func(e schema.Echo) bool { return e.Key == key })
 }

@@ -2,6 +2,8 @@ package land
 
 import (
 	"context"
+	"fmt"
+	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
@@ -20,7 +22,8 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 	m.ID = uint64(st.plan.ID)
 	if st.plan.Undo != nil {
 		m.Reverting = true
-		for _, key := range st.plan.Echoed {
+		for _, echo := range st.plan.Echoed {
+			_, key, _ := strings.Cut(echo, " ")
 			m.LaterEchoes = append(m.LaterEchoes, schema.Echo{Key: key})
 		}
 		var err error
@@ -34,9 +37,9 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 	merged := m.Run(st.found)
 	st.merged, st.Schema, st.Conflicts = merged, len(m.Changes), m.Conflicts
 	st.unplaced = st.findUnplaced(merged)
-	for _, echo := range m.Echoed {
+	for _, echo := range m.NewEchoes() {
 		if !m.ToBranch {
-			st.Written.Echoed = append(st.Written.Echoed, echo.Key)
+			st.Written.Echoed = append(st.Written.Echoed, fmt.Sprint(echo.Merge, " ", echo.Key))
 		}
 	}
 	if m.ToBranch && len(st.Conflicts) == 0 && st.plan.Undo == nil {
