@@ -86,6 +86,9 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 			merged.Tables[i] = withDomainDefaults(rebind(table, m.Base, merged), merged)
 		}
 	}
+	if m.ToBranch {
+		m.followRenames(merged)
+	}
 	m.checkPartitionNames(merged)
 	m.checkLabels(merged)
 	m.checkStorage(merged)

@@ -80,7 +80,8 @@ func (tx *transaction) carryHistory(ctx context.Context, l *landing) error {
 			continue
 		}
 		carried[earlier.ID] = true
-		if _, err := tx.conn.Exec(ctx, render("carry history", l.Theirs.KeyedAs(earlier))); err != nil {
+		lookup := l.Theirs.KeyedAs(earlier)
+		if err := tx.exec(ctx, []string{render("carry history", lookup), render("carry origins", lookup)}); err != nil {
 			return err
 		}
 	}

@@ -240,7 +240,15 @@ SELECT key, before::json, after::json, count(*) OVER () FROM (
 {{define "carry history"}}
 INSERT INTO {{.Rows.History}} (tine_absent, {{template "key fields" .Rows}})
 SELECT true, * FROM (
-    SELECT DISTINCT {{range $i, $c := .Rows.KeyColumns}}{{if $i}}, {{end}}{{(index $.Of.KeyColumns $i).Field}}::text::{{.Stored}}{{collate .Collation}} AS {{.Field}}{{end}}
+    SELECT DISTINCT {{template "earlier key" .}}
     FROM {{.Of.History}}) o
 WHERE NOT EXISTS ({{template "row by key" .Rows.KeyedAs .Rows.Table}})
+{{end}}
+
+{{define "earlier key"}}{{range $i, $c := .Rows.KeyColumns}}{{if $i}}, {{end}}{{(index $.Of.KeyColumns $i).Field}}::text::{{.Stored}}{{collate .Collation}} AS {{.Field}}{{end}}{{end}}
+
+{{/* Without its records, a row of the refilled table would not descend from the branches' writes that main had taken. */}}
+{{define "carry origins"}}
+INSERT INTO {{.Rows.Origins}} (tine_xid, tine_after, tine_origin_branch, tine_origin_from, tine_past, {{template "key fields" .Rows}})
+SELECT tine_xid, tine_after, tine_origin_branch, tine_origin_from, tine_past, {{template "earlier key" .}} FROM {{.Of.Origins}} ON CONFLICT DO NOTHING
 {{end}}
