@@ -18,4 +18,4 @@
 
 **Tried afterwards.** Refreshes, and merges into a new fork of main, on a row host and on PostgreSQL 15. With the index on both sides, added columns, new partitions and a renamed function landed. Two that landed before are now refused, though nobody added an index: widening its column from `varchar` to `text`, and renaming a table whose whole row is indexed. Main also refuses such an index from a fork, so that fork has to drop it.
 
-**Since then.** See [joined rows](a-branch-takes-a-joined-row-on-which-an-index-of-your-function-fails.md) and [replaced functions](a-refresh-brings-a-row-on-which-an-indexs-replaced-function-fails.md).
+**Since then.** [Valid rows land](a-refresh-could-not-bring-an-index-of-your-function.md). See also [joined rows](a-branch-takes-a-joined-row-on-which-an-index-of-your-function-fails.md) and [replaced functions](a-refresh-brings-a-row-on-which-an-indexs-replaced-function-fails.md).

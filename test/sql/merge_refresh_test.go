@@ -149,3 +149,19 @@ func TestANewColumnLosesNoValueToRenamedLabels(t *testing.T) {
 	require.NotEmpty(t, tryInto(t, user, relabeller).Conflicts)
 	requireRows(t, user, `TABLE own`, "(guest)")
 }
+
+func TestOneSidesIndexOfAFunctionIsComputedOnTheOthersRows(t *testing.T) {
+	for _, key := range []string{"PRIMARY KEY", "NULL"} {
+		for value, lands := range map[string]bool{"5": true, "0": false} {
+			t.Run(key+"/"+value, func(t *testing.T) {
+				prepare(t, `CREATE TABLE t (id int `+key+`, a int); CREATE FUNCTION share(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 10 / $1'`)
+				main, fork := shared.Branch(t, "main"), shared.Fork(t, "main")
+				change(t, fork, `INSERT INTO t VALUES (1, `+value+`), (2, 0)`)
+				change(t, fork, `DELETE FROM t WHERE id = 2`)
+				change(t, main, `CREATE INDEX ON t (share(a))`)
+				require.Equal(t, lands, tryInto(t, fork, shared.Fork(t, "main")).Landed)
+				require.Equal(t, lands, tryInto(t, main, fork).Landed)
+			})
+		}
+	}
+}

@@ -9,7 +9,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// A Retest is a check constraint, or what an index computes, whose functions are not those to which another branch has held its rows.
+// A Retest is a check constraint, or what an index computes, with functions to which no branch has held some rows.
 type Retest struct {
 	Name    string
 	Columns []*schema.Column // that it may read
@@ -28,22 +28,7 @@ func Retests(source, target *schema.Catalog, table *schema.Table) (all []Retest)
 		}) {
 			return
 		}
-		r := Retest{Name: name}
-		condition = fmt.Sprintf("CASE WHEN %s THEN NOT (%s) END", cmp.Or(part.Constraint, "true"), condition)
-		words := wordsOf(condition)
-		var arrays, values []string
-		for i := range table.Columns {
-			if c := &table.Columns[i]; words[c.Name] || strings.Contains(condition, schema.Quote(c.Name)) || strings.Contains(condition, ".*") || i == 0 {
-				r.Columns = append(r.Columns, c)
-				arrays = append(arrays, fmt.Sprintf("pg_catalog.unnest($%d::pg_catalog.text[]) AS c%[1]d", len(r.Columns)))
-				values = append(values, fmt.Sprintf("c%d::%s AS %s", len(r.Columns), columnType(c), schema.Quote(c.Name)))
-			}
-		}
-		if !slices.ContainsFunc(calledBy(target, condition), func(f *schema.Function) bool { return f.Volatility != "i" && !hasImmutableNamesake(target, f) }) {
-			r.Query = fmt.Sprintf("SELECT pg_catalog.bool_or(%s) IS TRUE FROM (SELECT %s FROM (SELECT %s) given OFFSET 0) %s",
-				condition, strings.Join(values, ", "), strings.Join(arrays, ", "), schema.Quote(part.Name.Name))
-		}
-		all = append(all, r)
+		all = append(all, NewRetest(target, table, part, name, condition))
 	}
 	for _, part := range table.Parts() {
 		for _, check := range part.Checks {
@@ -55,6 +40,26 @@ func Retests(source, target *schema.Catalog, table *schema.Table) (all []Retest)
 		}
 	}
 	return all
+}
+
+// NewRetest returns that of one condition, on one part of a table.
+func NewRetest(target *schema.Catalog, table *schema.Table, part schema.Partition, name, condition string) Retest {
+	r := Retest{Name: name}
+	condition = fmt.Sprintf("CASE WHEN %s THEN NOT (%s) END", cmp.Or(part.Constraint, "true"), condition)
+	words := wordsOf(condition)
+	var arrays, values []string
+	for i := range table.Columns {
+		if c := &table.Columns[i]; words[c.Name] || strings.Contains(condition, schema.Quote(c.Name)) || strings.Contains(condition, ".*") || i == 0 {
+			r.Columns = append(r.Columns, c)
+			arrays = append(arrays, fmt.Sprintf("pg_catalog.unnest($%d::pg_catalog.text[]) AS c%[1]d", len(r.Columns)))
+			values = append(values, fmt.Sprintf("c%d::%s AS %s", len(r.Columns), columnType(c), schema.Quote(c.Name)))
+		}
+	}
+	if !slices.ContainsFunc(calledBy(target, condition), func(f *schema.Function) bool { return f.Volatility != "i" && !hasImmutableNamesake(target, f) }) {
+		r.Query = fmt.Sprintf("SELECT pg_catalog.bool_or(%s) IS TRUE FROM (SELECT %s FROM (SELECT %s) given OFFSET 0) %s",
+			condition, strings.Join(values, ", "), strings.Join(arrays, ", "), schema.Quote(part.Name.Name))
+	}
+	return r
 }
 
 // calledBy returns the functions that deparsed SQL names, with their overloads.

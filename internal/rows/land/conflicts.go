@@ -74,6 +74,9 @@ func (ck *checker) checkConstraints(ctx context.Context) error {
 			} else {
 				needed, err = ck.mustEvaluate(ctx, r.landing.Theirs.Table, r.expression)
 			}
+			if r.retest != nil && branch.ErrUnsupported.Is(err) {
+				err = ck.retest(ctx, r.landing, r.retest(), "landing values", newIndexDetail)
+			}
 			if err != nil {
 				return err
 			} else if !needed {

@@ -19,12 +19,13 @@ type rule struct {
 	detail     string
 	lock       string // runs first, if set
 	query      string
-	expression string   // the user's, if the query evaluates any
-	computes   bool     // it evaluates more of the user's text than the names of columns
-	optional   bool     // it is passed over if it calls a function that the merge cannot run
-	further    bool     // it needs a choice of its own, even at a key for which another has taken ours
-	landing    *landing // whose keys the query lists
-	parent     *landing // or, for a foreign key, those that it marks as a parent's
+	expression string            // the user's, if the query evaluates any
+	computes   bool              // it evaluates more of the user's text than the names of columns
+	optional   bool              // it is passed over if it calls a function that the merge cannot run
+	retest     func() ddl.Retest // or else, if set, it is computed in a scratch database
+	further    bool              // it needs a choice of its own, even at a key for which another has taken ours
+	landing    *landing          // whose keys the query lists
+	parent     *landing          // or, for a foreign key, those that it marks as a parent's
 }
 
 // first returns a query for the rule's first findings.
@@ -184,7 +185,10 @@ func (tx *transaction) indexRules(l *landing, part schema.Partition, index schem
 		}
 		check := checkQuery{Landing: l, Scope: "true", Expression: fmt.Sprintf("CASE WHEN %s THEN %s END", cmp.Or(part.Constraint, "true"), index.Computable())}
 		known := ddl.HasComputed(tx.ours, tx.theirs, l.Theirs.Table, index)
-		return []rule{{kind: branch.Constraint, query: render("check", check), expression: expression, computes: true, optional: known, landing: l}}
+		retest := func() ddl.Retest {
+			return ddl.NewRetest(tx.theirs, l.Theirs.Table, part, index.Name, index.Computable())
+		}
+		return []rule{{kind: branch.Constraint, query: render("check", check), expression: expression, computes: true, optional: known, retest: retest, landing: l}}
 	}
 	return nil
 }

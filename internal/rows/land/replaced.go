@@ -24,7 +24,7 @@ func (ck *checker) checkReplaced(ctx context.Context) error {
 	}
 	for _, l := range ck.landings {
 		for _, r := range ddl.Retests(ck.ours, ck.theirs, l.Theirs.Table) {
-			if err := ck.retest(ctx, l, r); err != nil {
+			if err := ck.retest(ctx, l, r, "landing values", replacedDetail); err != nil {
 				return err
 			}
 		}
@@ -32,8 +32,15 @@ func (ck *checker) checkReplaced(ctx context.Context) error {
 	return nil
 }
 
-func (ck *checker) retest(ctx context.Context, l *landing, r ddl.Retest) error {
-	if _, err := ck.conn.Exec(ctx, "DECLARE retested CURSOR FOR "+render("landing values", map[string]any{"Landing": l, "Columns": r.Columns})); err != nil {
+// The details of a retest's conflict, given its name and the failure.
+const (
+	replacedDetail = "the target has another version of a function that %q calls, which rejects a row of the source's (%s); correct the row or the function, or leave the table out"
+	newIndexDetail = "one side's index %q fails on a row of the other's (%s); correct the row or the function, or leave the table out"
+)
+
+// retest adds a conflict if any of the values that a template lists fails one.
+func (ck *checker) retest(ctx context.Context, l *landing, r ddl.Retest, values, detail string) error {
+	if _, err := ck.conn.Exec(ctx, "DECLARE retested CURSOR FOR "+render(values, map[string]any{"Landing": l, "Columns": r.Columns})); err != nil {
 		return err
 	}
 	for {
@@ -50,7 +57,7 @@ func (ck *checker) retest(ctx context.Context, l *landing, r ddl.Retest) error {
 		}
 		if refusal != "" {
 			conflict := bareConflict(branch.Rows, branch.Constraint, l.Theirs.Display(), r.Name,
-				fmt.Sprintf("the target has another version of a function that %q calls, which rejects a row of the source's (%s); correct the row or the function, or leave the table out", r.Name, refusal))
+				fmt.Sprintf(detail, r.Name, refusal))
 			conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, conflict.Key, conflict.Detail)
 			ck.Conflicts = append(ck.Conflicts, conflict)
 		}

@@ -82,22 +82,25 @@ func (ck *checker) validateTable(ctx context.Context, table *schema.Table) error
 	return nil
 }
 
-// checkNewIndexes refuses to bring an index of the user's function to rows on which nobody has computed it.
-func (tx *transaction) checkNewIndexes(ctx context.Context, table *schema.Table) error {
+// checkNewIndexes computes each index of the user's function that the merge brings, on the rows that only the target has.
+func (ck *checker) checkNewIndexes(ctx context.Context, table *schema.Table) error {
 	for _, part := range table.Parts() {
 		for _, index := range part.Indexes {
-			if index.Computable() == "" || ddl.HasComputed(tx.found, tx.theirs, table, index) {
+			if index.Computable() == "" || ddl.HasComputed(ck.found, ck.theirs, table, index) {
 				continue
 			}
-			if pure, err := ddl.Pure(ctx, tx.conn, tx.theirs, index.Computable()); err != nil {
+			if pure, err := ddl.Pure(ctx, ck.conn, ck.theirs, index.Computable()); err != nil {
 				return err
 			} else if pure {
 				continue
 			}
-			if wrote, err := tx.targetWrote(ctx, table); err != nil || !wrote {
+			if wrote, err := ck.targetWrote(ctx, table); err != nil || !wrote {
 				return err
 			}
-			return cannotEvaluate(table)
+			l := newLanding(ck.plan, table, nil, lineage.Table{Table: table, Layers: ck.target})
+			if err := ck.retest(ctx, l, ddl.NewRetest(ck.theirs, table, part, index.Name, index.Computable()), "target's values", newIndexDetail); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
