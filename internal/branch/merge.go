@@ -100,6 +100,7 @@ type Parts struct {
 	Ours, Theirs Pasts
 	Omitted      Pasts     // at Since
 	Offered      Stretches // to the target, by earlier merges
+	Passed       Stretches // those of them that Received lacks, since a branch that brought them had given earlier work back
 	Involved     Stretches // all that has had a part in the merges which led to the source, whatever became of it
 	// MainTook is what main gained by those of its own writes that the merge brings, and MainHad what it had before them.
 	MainTook, MainHad Pasts

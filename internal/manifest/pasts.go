@@ -79,7 +79,8 @@ func (s *State) findParts(plan *branch.Merge, target []*branch.Cut) {
 		plan.Omitted = s.receipts.pasts(plan.Since.Cuts(), ids)
 	}
 	for _, id := range ids {
-		plan.Offered = append(plan.Offered, s.receipts.standing(target, id).offered()...)
+		standing := s.receipts.standing(target, id)
+		plan.Offered, plan.Passed = append(plan.Offered, standing.offered()...), append(plan.Passed, standing.declinedBeyondGap()...)
 	}
 }
 

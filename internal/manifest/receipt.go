@@ -114,6 +114,15 @@ func (r *receipt) passedOn() *receipt {
 	return &passed
 }
 
+// declinedBeyondGap returns those of Declined that the floor would hold, but for passedOn.
+func (r *receipt) declinedBeyondGap() branch.Stretches {
+	gap := r.stillGivenBack().Without(r.offered())
+	if len(gap) == 0 || gap[0].After.Compare(r.floor()) != 0 {
+		return nil
+	}
+	return r.Declined.Without(branch.Through(r.floor()))
+}
+
 // plain returns those that are known to have changed no schema.
 func (r *receipt) plain() branch.Stretches {
 	if !r.Plain {

@@ -20,12 +20,22 @@ func (m *Merger) ours(ctx context.Context, plan *branch.Merge, space Space) (rec
 		records, err = m.differing(ctx, source, plan, space)
 	default:
 		records, err = m.beyond(ctx, source, plan.Received, space)
-		records = slices.DeleteFunc(records, func(ours index.Record) bool { return has(plan.Received, ours) })
+		records = slices.DeleteFunc(records, func(ours index.Record) bool {
+			return has(plan.Received, ours) || liesIn(plan.Passed, ours.Stamp) || liesIn(plan.Passed, ours.Origin)
+		})
 	}
 	if err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(records, func(r index.Record) bool { return !space.mergeable(r.Key) }), nil
+}
+
+// liesIn reports whether a write is among some.
+func liesIn(writes branch.Stretches, stamp index.Stamp) bool {
+	sees := func(cut *branch.Cut) bool {
+		return cut != nil && has(branch.Knowledge{cut.Branch: cut}, index.Record{Stamp: stamp})
+	}
+	return slices.ContainsFunc(writes, func(s branch.Span[*branch.Cut]) bool { return sees(s.Through) && !sees(s.After) })
 }
 
 // beyond returns the nearest version of at least each key that a lineage has written past some knowledge.

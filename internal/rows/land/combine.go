@@ -51,6 +51,7 @@ type columnChanges struct {
 	Ours, Theirs []bool
 	Values       []*string
 	Replaced     bool // one side has another row at the key than the base had
+	Doubted      bool // or may have
 }
 
 // Joining reports whether any of the landing's rows is joined.
@@ -239,6 +240,9 @@ func (tx *transaction) joinRows(ctx context.Context, l *landing) error {
 func (l *landing) join(changes columnChanges) (row joinedRow, clash string) {
 	if changes.Replaced {
 		return row, "one side has deleted this row or changed its key, and another has taken its place"
+	}
+	if changes.Doubted {
+		return row, "one side wrote this row under a release before 0.6.1, which did not record whether it had deleted it and inserted another"
 	}
 	row.taken = map[string]*string{}
 	var ours, theirs, both []*schema.Column

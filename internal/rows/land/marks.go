@@ -18,6 +18,8 @@ import (
 //
 // A revert takes each row back, and marks that too. To a side that has seen neither it nor its merge, the key has kept its row.
 // So a branch's revert adds to each mark its merge's transaction, and that of the mark before. Main's stores those with a tine_after of -9.
+//
+// Any row that a branch wrote in format 6 may have been renewed. Its mark has a sixth field, and only keeps it from being joined.
 type marks int
 
 const (
@@ -40,6 +42,7 @@ type markReader struct {
 	Lasting   bool
 	Inherited lineage.Layers
 	OnMain    bool // the side may have such writes of main's
+	Doubting  bool // it reads just the marks that are in doubt
 	// Other, if it has a Table, is the other side. The marks of a merge and of its revert then cancel, where that side has had neither.
 	// They must still be passed on, for the sake of one that has had only the merge.
 	Other lineage.Table
@@ -75,6 +78,12 @@ func (l *landing) TheirNetMarks() markReader {
 	return r
 }
 
+// InDoubt returns a reader of the marks that are.
+func (r markReader) InDoubt() markReader {
+	r.Doubting, r.Other = true, lineage.Table{}
+	return r
+}
+
 // Unseen returns the layers of branches that may have some.
 func (r markReader) Unseen() lineage.Layers { return r.Rows.Layers.Branches().Beyond(r.Seen.Floors()) }
 
@@ -86,10 +95,11 @@ func (r markReader) MainsRows() lineage.Table {
 // In is SQL for those of one version.
 func (r markReader) In(version string) string {
 	return marksIn(version, func(field func(int) string) string {
+		kind := fmt.Sprintf("(%s IS NOT NULL) = %t AND ", field(6), r.Doubting)
 		if r.Lasting {
-			return "NOT " + r.Inherited.Has(version+".tine_branch", field(1)+"::xid8")
+			return kind + "NOT " + r.Inherited.Has(version+".tine_branch", field(1)+"::xid8")
 		}
-		return fmt.Sprintf("NOT %s AND NOT %s", r.Seen.Has(version+".tine_branch", field(1)+"::xid8"), r.Seen.Has(field(2)+"::int8", field(3)+"::xid8"))
+		return kind + fmt.Sprintf("NOT %s AND NOT %s", r.Seen.Has(version+".tine_branch", field(1)+"::xid8"), r.Seen.Has(field(2)+"::int8", field(3)+"::xid8"))
 	})
 }
 

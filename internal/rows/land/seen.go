@@ -11,6 +11,7 @@ import (
 // and whether one side may drop or rewrite a table. A row with a key has a past of its own: see verdicts.go.
 type tablePasts struct {
 	settled  branch.Stretches // a version that was first written in these is not offered
+	passed   branch.Stretches // as in branch.Parts
 	Seen     lineage.Writes   // by the source
 	missed   branch.Stretches // what its merges have left out or given back
 	declined branch.Stretches // what it has, and the target has left out
@@ -26,6 +27,7 @@ func newTablePasts(plan *branch.Merge, serial uint32, keyed bool) tablePasts {
 	seen := ours.Without(plan.Doubted)
 	p := tablePasts{
 		settled: theirs, Seen: lineage.Writes(seen), missed: plan.Involved.Without(seen),
+		passed:   plan.Passed,
 		mainTook: plan.MainTook.Of(part), mainHad: plan.MainHad.Of(part),
 		declined: ours.Without(theirs).Shared(plan.Offered), withheld: ours.Without(theirs).Without(plan.Brings(part)),
 	}
@@ -38,7 +40,7 @@ func newTablePasts(plan *branch.Merge, serial uint32, keyed bool) tablePasts {
 
 // offerBeyond makes the landing offer what some layers hold beyond some writes, in place of the plan's offers.
 func (l *landing) offerBeyond(layers lineage.Layers, had branch.Stretches) {
-	l.Ours.Layers, l.Received, l.settled, l.mainTook = layers, lineage.Writes(had).Floors(), had, nil
+	l.Ours.Layers, l.Received, l.settled, l.mainTook, l.passed = layers, lineage.Writes(had).Floors(), had, nil, nil
 }
 
 // Settled are the writes that the landing does not bring.
@@ -46,7 +48,7 @@ func (l *landing) Settled() lineage.Writes {
 	if len(l.Ours.Key) == 0 {
 		return lineage.Writes(l.settled)
 	}
-	return lineage.Writes(l.settled.Union(l.Received.Stretches()))
+	return lineage.Writes(l.settled.Union(l.Received.Stretches(), l.passed))
 }
 
 // Offers is SQL for whether it brings a branch's version v.
@@ -54,8 +56,11 @@ func (l *landing) Offers() string {
 	if len(l.Ours.Key) == 0 {
 		return "NOT " + l.HasEntry(lineage.Writes(l.settled.Union(l.mainTook)))
 	}
-	return fmt.Sprintf("NOT %s AND NOT %s", l.Received.Has("v.tine_branch", "v.tine_from"), l.Settled().HasOrigin("v"))
+	return fmt.Sprintf("NOT %s AND NOT %s AND NOT %s", l.Received.Has("v.tine_branch", "v.tine_from"), l.Passed().Has("v.tine_branch", "v.tine_from"), l.Settled().HasOrigin("v"))
 }
+
+// Passed is as the field.
+func (p tablePasts) Passed() lineage.Writes { return lineage.Writes(p.passed) }
 
 // Withheld is as the field.
 func (p tablePasts) Withheld() lineage.Writes { return lineage.Writes(p.withheld) }

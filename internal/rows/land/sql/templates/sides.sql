@@ -40,7 +40,7 @@ SELECT CASE WHEN s.vouched THEN s.tine_origin_branch ELSE 1 END, CASE WHEN s.vou
 FROM ({{if .Copies}}SELECT {{template "key fields" .Ours}} FROM ({{template "rows" $main.Rows}}) r UNION {{end}}{{template "main's keys" $main}}) o
 LEFT JOIN LATERAL (SELECT *, {{.Vouches "s"}} AS vouched FROM ({{template "main's stamp" $main}}) s OFFSET 0) s ON true
 LEFT JOIN LATERAL ({{template "row by key" $main.Rows.KeyedAs .Ours.Table}}) r ON true
-WHERE NOT {{.Settled.Has "s.tine_origin_branch" "s.tine_origin_from"}}
+WHERE NOT {{.Settled.Has "s.tine_origin_branch" "s.tine_origin_from"}} AND NOT {{.Passed.Has "1" "s.tine_from"}}
   AND NOT EXISTS (SELECT FROM {{.Ours.Versions}} v WHERE {{same .Ours.Table "v" .Ours.Table "o"}} AND {{.Ours.Layers.Holds "v"}} ORDER BY v.tine_branch, v.tine_to OFFSET 0)
 {{- else if .Copies}}
 SELECT 1, '3'::xid8, r.tine_weight < 0 {{template "found values" .}} FROM ({{template "rows" $main.Rows}}) r

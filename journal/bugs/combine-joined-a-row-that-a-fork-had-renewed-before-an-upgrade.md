@@ -1,0 +1,15 @@
+# `--combine` joined a row that a fork had renewed before an upgrade
+
+**Showed.** Under 0.6.0 a fork deleted a row and inserted another with its key. After the upgrade, `--combine` gave the new row main's update of the old.
+
+**Found by.** An independent test of the operator's tools (a model's).
+
+**Cause.** The upgrade [marked](../rows-and-their-keys.md) only main's history. A fork's versions do not say that they followed a deletion, and reclaim takes that within seconds.
+
+**Fix.** The upgrade marks every row that a branch has written as in doubt, and such a row is not joined. A plain mark of renewal would also have made a conflict of each new child of an edited row, in merges that join nothing.
+
+**Test.** `B-after-an-upgrade-combine-gives-mains-update-to-a-row-that-a-fork-inserted-anew`.
+
+**Cost.** The upgrade rewrites branches' rows once. Those that both sides changed need a choice.
+
+**Not covered.** A merge or a rebase does not pass the doubt on. So a fork that is older than that landing can still be joined with such a row.
