@@ -10,7 +10,7 @@ No time limit, seed or count of rounds was relaxed, and no test was removed. Two
 | Check | Change | Verdict |
 |---|---|---|
 | `test/branching/rules_test.go`, `hasAnotherRow` | A row that was deleted and inserted again must not be joined | Right replaces wrong |
-| The same, `hasHadAnotherRow` | `--combine` may conflict if either past has any deletion of the key, even one before the base | **Looser.** It excuses a false conflict that [the fix brought](rows-and-their-keys.md), for a mark that comes by two routes, and with it every other at a key that was ever deleted. `pasts.py` excuses only deletions since the base. In twelve simple runs with a deletion before the base, the product did join |
+| The same, `hasHadAnotherRow` | `--combine` may conflict if either past has a deletion of the key that some merge has met without both sides having inherited it. At `65d88a66` any deletion would do; its later author narrowed that | **Still looser** than excusing only deletions since the base. A copied mark has the date of the version that brought it, so [one that comes by two routes](rows-and-their-keys.md) can refuse a join. With no excuse but `hasAnotherRow`, two of ten seeds failed at such a refusal. `TestARowThatWasRenewedBeforeTheBaseIsJoined` demands the join where there is one route |
 | `test/promises/pasts.py` | A join is not required if the key was deleted since the base | **Looser.** The fix needs that refusal, but nothing was added to forbid the wrong join. Only the Go model does |
 | `test/branching/{model,trail}_test.go`, `test/sql/merge_ledger_test.go`, `test/promises/episodes.py` | Work that a branch gave back is not passed on as received | Right replaces wrong: the old rule let a merge land nothing |
 | `test/combine/rename_test.go` | "Different files" no longer has a rename against a removal; five rows more must conflict; `f` grows from 2 bytes to 51 | Right replaces wrong: the dropped input must now conflict. A rename by copy is not traced under 16 bytes, and the larger file avoids that |

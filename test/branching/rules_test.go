@@ -47,6 +47,7 @@ type write struct {
 	copies  *write  // the one whose value it holds, if a merge wrote it without joining
 	repeats history // the writes that decided an earlier choice, if this one only stands by that
 	follows *write  // the last deletion before its value came about, if any
+	carried bool    // see noteCarried
 	manner
 }
 
@@ -306,9 +307,16 @@ func (m meeting) hasAnotherRow(base *write) bool {
 	return m.store == branch.Rows && slices.ContainsFunc([]*write{m.ours.follows, m.theirs.follows}, func(w *write) bool { return w != nil && !base.history[w] })
 }
 
-// hasHadAnotherRow reports whether either past has a deletion of a row. A merge cannot always tell whether that preceded the base.
+// noteCarried notes the deletions of a row whose marks the merge may copy. Those are all but the ones that both sides inherited, with a later row.
+func (m meeting) noteCarried(parted *write) {
+	for w := range m.both() {
+		w.carried = w.carried || m.store == branch.Rows && w.value == "" && (parted.value == "" || !parted.history[w])
+	}
+}
+
+// hasHadAnotherRow reports whether either past has such a deletion. A copy of a mark has the date of the version that brought it, which may follow the base.
 func (m meeting) hasHadAnotherRow() bool {
-	return m.store == branch.Rows && slices.ContainsFunc(slices.Collect(maps.Keys(m.both())), func(w *write) bool { return w.value == "" })
+	return slices.ContainsFunc(slices.Collect(maps.Keys(m.both())), func(w *write) bool { return w.carried })
 }
 
 // bothChoseSince reports whether each side has a choice that a base lacks. They may both have rejected what it holds.
