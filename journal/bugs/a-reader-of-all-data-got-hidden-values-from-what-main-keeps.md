@@ -7,6 +7,7 @@
 **Cause.** A dropped column's commonest value is in `tine.kept` and in a function's body, and that function gave any row's value to whoever called it. `tine.ends` has values too. A managed main closed only a table's current history, and never opened it again.
 
 **Fix.** A table with row security gets no commonest value, and its lookup refuses that role. Both of Tine's tables are closed; a managed main, whose dumps have them, notes no ends for such a table. There all of a table's histories and kept columns now follow its row security, on and off.
+The first refusal went by the session's role alone, and so failed such a role's own updates, whose history needs the lookup. Another tester found that: `B-a-role-that-reads-all-data-cannot-update-main-once-a-column-is-dropped`.
 
 **Test.** `test/bugs/main/A-a-reader-of-all-data-*`, `A-a-managed-mains-earlier-copy-of-a-table-stays-open-once-it-has-row-security` and `D-a-managed-main-cannot-be-dumped-once-a-table-has-had-row-security`.
 

@@ -190,7 +190,7 @@ func TestASetFindsADuplicateThatIsBeingCopied(t *testing.T) {
 	fill, err := w.rewriter.store.Pool().Begin(t.Context())
 	require.NoError(t, err)
 	defer func() { _ = fill.Rollback(t.Context()) }()
-	_, err = fill.Exec(t.Context(), fmt.Sprintf(`CALL %s_fill('%s', '%s', '%s', 0); LOCK %[1]s_lacks`, name, l.Cut, l.Branches, l.Snapshots))
+	_, err = fill.Exec(t.Context(), fmt.Sprintf(`CALL %s_fill('%s', '%s', '%s', 0, NULL, NULL); LOCK %[1]s_lacks`, name, l.Cut, l.Branches, l.Snapshots))
 	require.NoError(t, err)
 	failed := make(chan error, 1)
 	go func() { // only its last row has a value to check

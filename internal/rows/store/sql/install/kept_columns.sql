@@ -41,32 +41,41 @@ BEGIN
     PERFORM tine.guard_history(t) WHERE tine.managed();
 END $$;
 
--- Defines the function that gives a kept field's value for a key.
-CREATE OR REPLACE FUNCTION tine.create_lookup(t tine.tables, field text, body text) RETURNS void
+DROP FUNCTION IF EXISTS tine.create_lookup(tine.tables, text, text);
+-- Defines the function that gives a kept field's value for a key, or with a suffix one that it calls.
+CREATE OR REPLACE FUNCTION tine.create_lookup(t tine.tables, field text, suffix text, definition text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    EXECUTE format($sql$
-        CREATE OR REPLACE FUNCTION tine_rows.kept%s_%s(%s) RETURNS %s LANGUAGE plpgsql STABLE PARALLEL SAFE
-        SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS %L;
-        GRANT EXECUTE ON FUNCTION tine_rows.kept%1$s_%2$s TO PUBLIC
-    $sql$, t.id, field, tine.each(tine.key_columns(t), 'tine_%1$s %3$s'), (SELECT stored FROM tine.columns(t.columns) c WHERE c.field = $2), body);
+    EXECUTE format('CREATE OR REPLACE FUNCTION %1$s(%2$s) RETURNS %3$s STABLE PARALLEL SAFE %4$s; GRANT EXECUTE ON FUNCTION %1$s TO PUBLIC',
+        format('tine_rows.kept%s_%s%s', t.id, field, suffix), tine.each(tine.key_columns(t), 'tine_%1$s %3$s'),
+        (SELECT stored FROM tine.columns(t.columns) c WHERE c.field = $2), definition);
 END $$;
 
--- Has that function read the field's copy. Whoever may use Tine's schema can call it directly: see privacy.sql.
+-- Has that function read the field's copy. A role that reads all data can call it directly (see privacy.sql), and so with row security must be refused.
+-- But a definer knows only the session's role, and Tine's own triggers run in that session too. So those read the copy by their own right.
 CREATE OR REPLACE FUNCTION tine.look_up_kept(t tine.tables, k tine.kept) RETURNS void
 LANGUAGE plpgsql AS $$
+DECLARE
+    plpgsql CONSTANT text := 'LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET row_security = off AS ';
+    declarations CONSTANT text := format('DECLARE value tine_rows.k%1$s_%2$s.%2$s%%TYPE; BEGIN ', t.id, k.field);
+    refusal CONSTANT text := $sql$
+        IF pg_has_role(session_user, 'pg_read_all_data', 'MEMBER') AND NOT pg_has_role(session_user, current_user, 'USAGE') THEN
+            RAISE insufficient_privilege;
+        END IF;$sql$;
+    search CONSTANT text := format($sql$
+        SELECT %2$s INTO value FROM tine_rows.k%1$s_%2$s WHERE %3$s;
+        RETURN CASE WHEN FOUND THEN value ELSE %4$L END;
+    END$sql$, t.id, k.field, tine.each(tine.key_columns(t), '%1$s %5$s tine_%1$s%4$s', ' AND '), k.usual);
 BEGIN
-    PERFORM tine.create_lookup(t, k.field, format($sql$
-        DECLARE
-            value tine_rows.k%1$s_%2$s.%2$s%%TYPE;
-        BEGIN
-            IF %5$L AND pg_has_role(session_user, 'pg_read_all_data', 'MEMBER') AND NOT pg_has_role(session_user, current_user, 'USAGE') THEN
-                RAISE insufficient_privilege;
-            END IF;
-            SELECT %2$s INTO value FROM tine_rows.k%1$s_%2$s WHERE %3$s;
-            RETURN CASE WHEN FOUND THEN value ELSE %4$L END;
-        END
-    $sql$, t.id, k.field, tine.each(tine.key_columns(t), '%1$s %5$s tine_%1$s%4$s', ' AND '), k.usual, tine.has_row_security(t.id)));
+    IF NOT tine.has_row_security(t.id) THEN
+        PERFORM tine.create_lookup(t, k.field, '', 'SECURITY DEFINER ' || plpgsql || quote_literal(declarations || search));
+        RETURN;
+    END IF;
+    PERFORM tine.create_lookup(t, k.field, '_own', plpgsql || quote_literal(declarations || search));
+    PERFORM tine.create_lookup(t, k.field, '_lent', 'SECURITY DEFINER ' || plpgsql || quote_literal(declarations || refusal || search));
+    PERFORM tine.create_lookup(t, k.field, '', format($sql$LANGUAGE sql RETURN
+        CASE WHEN has_schema_privilege('tine_rows', 'CREATE') THEN tine_rows.kept%1$s_%2$s_own(%3$s) ELSE tine_rows.kept%1$s_%2$s_lent(%3$s) END
+    $sql$, t.id, k.field, tine.each(tine.key_columns(t), 'tine_%1$s')));
 END $$;
 
 -- A table's columns as described, with some of its side tables' fields kept among them.
@@ -120,13 +129,13 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.release_column(id int8, field text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM tine.create_lookup(t, field, 'BEGIN RETURN NULL; END') FROM tine.tables t WHERE t.id = $1;
+    PERFORM tine.create_lookup(t, field, '', $sql$LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'$sql$) FROM tine.tables t WHERE t.id = $1;
     DELETE FROM tine.kept k WHERE (k.id, k.field) = ($1, $2);
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.forget_column(id int8, field text) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
 BEGIN
-    EXECUTE format('DROP FUNCTION IF EXISTS tine_rows.kept%1$s_%2$s; DROP TABLE IF EXISTS tine_rows.k%1$s_%2$s', id, field);
+    EXECUTE format('DROP FUNCTION IF EXISTS tine_rows.kept%1$s_%2$s, tine_rows.kept%1$s_%2$s_own, tine_rows.kept%1$s_%2$s_lent; DROP TABLE IF EXISTS tine_rows.k%1$s_%2$s', id, field);
     DELETE FROM tine.kept k WHERE (k.id, k.field) = ($1, $2);
 END $$;
