@@ -28,7 +28,7 @@ CREATE OR REPLACE FUNCTION tine_run.address(key int8) RETURNS inet
 LANGUAGE sql STABLE RETURN format('%s:%s:%s:%s::', to_hex(key >> 48 & 65535), to_hex(key >> 32 & 65535), to_hex(key >> 16 & 65535), to_hex(key & 65535))::inet;
 
 -- A table's own keys. 1 to 5 are held for the first five modes of LOCK TABLE, 0 marks it as crowded, 6 is for runtime_sets.sql,
--- and 7 is shared by every LOCK TABLE, against a schema change.
+-- 7 is shared by every LOCK TABLE, against a schema change, and 8 by whoever has asked for a mode that shuts writers out.
 CREATE OR REPLACE FUNCTION tine_run.table_key(branch int8, tbl int8, mode int) RETURNS int8
 LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN hashint8extended(tbl, branch) # (mode::int8 << 32);
 
@@ -48,6 +48,24 @@ LANGUAGE sql RETURN CASE
 CREATE OR REPLACE FUNCTION tine_run.vacant(key int8, exclusive bool) RETURNS bool
 LANGUAGE sql RETURN CASE WHEN exclusive THEN pg_try_advisory_lock(key) AND pg_advisory_unlock(key)
                          ELSE pg_try_advisory_lock_shared(key) AND pg_advisory_unlock_shared(key) END;
+
+-- Before PostgreSQL 17 a try for a key's other mode fails once anybody is queued, even for the holder that they wait for. The call
+-- that waits is granted at once. So wherever a failed try would be taken for another's lock, one of these two follows it.
+
+-- Whether this session shares a key with nobody, though a try to have it whole has failed.
+CREATE OR REPLACE FUNCTION tine_run.sole_sharer(key int8) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF current_setting('server_version_num')::int >= 170000 OR NOT tine_run.vacant(key, false) THEN
+        RETURN false;
+    END IF;
+    RETURN (SELECT bool_and(pid IS NOT DISTINCT FROM pg_backend_pid()) IS TRUE FROM pg_catalog.pg_locks
+            WHERE locktype = 'advisory' AND objsubid = 1 AND (classid::int8 << 32 | objid::int8) = key AND granted);
+END $$;
+
+-- Takes a key's other mode if nobody else holds it. The queue may empty meanwhile, so its caller sets a short lock_timeout.
+CREATE OR REPLACE FUNCTION tine_run.pass_queue(key int8, exclusive bool) RETURNS bool
+LANGUAGE sql RETURN CASE WHEN exclusive THEN tine_run.sole_sharer(key) ELSE tine_run.vacant(key, true) END AND tine_run.acquire(key, exclusive, 'w');
 
 -- Like acquire, but keeps nothing.
 CREATE OR REPLACE FUNCTION tine_run.outwait(key int8, exclusive bool, wait "char") RETURNS bool
@@ -124,9 +142,24 @@ LANGUAGE sql RETURN (tine_run.vacant(crowded # (5::int8 << 32), true) OR tine_ru
     AND tine_run.acquire(crowded # (3::int8 << 32), false, wait)
     AND (tine_run.vacant(crowded # (5::int8 << 32), true) OR tine_run.outwait(crowded # (5::int8 << 32), true, wait));
 
+-- Whether the transaction has one of a table's keys from this one up to 3. All that must wait for a lower of those must wait for
+-- a higher. So it can do without the lower, which somebody who waits for it may have. This is slow, and so only comes before a wait.
+CREATE OR REPLACE FUNCTION tine_run.holds_from(crowded int8, part int) RETURNS bool
+LANGUAGE plpgsql PARALLEL RESTRICTED AS $$
+BEGIN
+    RETURN EXISTS (
+        SELECT FROM pg_catalog.pg_locks, generate_series(part, 3) higher
+        WHERE pid = pg_backend_pid() AND locktype = 'advisory' AND objsubid = 1 AND (classid::int8 << 32 | objid::int8) = crowded # (higher::int8 << 32));
+END $$;
+
+-- Takes ACCESS SHARE or ROW SHARE.
+CREATE OR REPLACE FUNCTION tine_run.join_sharers(crowded int8, mode int) RETURNS bool
+LANGUAGE sql RETURN pg_try_advisory_xact_lock_shared(crowded # (mode::int8 << 32)) OR tine_run.holds_from(crowded, mode)
+    OR pg_advisory_xact_lock_shared(crowded # (mode::int8 << 32)) IS NOT NULL;
+
 -- Takes the table's lock that goes with a row's.
 CREATE OR REPLACE FUNCTION tine_run.join_lockers(crowded int8, exclusive bool) RETURNS bool
-LANGUAGE sql RETURN CASE WHEN exclusive THEN tine_run.join_writers(crowded, 'w') ELSE tine_run.acquire(crowded # (2::int8 << 32), false, 'w') END;
+LANGUAGE sql RETURN CASE WHEN exclusive THEN tine_run.join_writers(crowded, 'w') ELSE tine_run.join_sharers(crowded, 2) END;
 
 -- The same, as a statement begins. Its snapshot is from before any wait, and PostgreSQL would take it after.
 CREATE OR REPLACE FUNCTION tine_run.join_first(tbl int8, exclusive bool) RETURNS bool
@@ -139,9 +172,12 @@ BEGIN
        AND pg_try_advisory_xact_lock_shared(crowded # (2::int8 + exclusive::int << 32))
        AND (NOT exclusive OR tine_run.vacant(crowded # (5::int8 << 32), true)) THEN
         RETURN true;
+    ELSIF tine_run.holds_from(crowded, 3) THEN
+        RETURN true;
     END IF;
-    -- It may only have met another's glance at one of those keys. Every mode that shuts it out holds key 4 too.
-    waits := NOT tine_run.vacant(crowded # (4::int8 << 32), true);
+    -- It may only have met another's glance at one of those keys. Whoever shuts it out holds key 4, or until then key 8.
+    waits := NOT tine_run.vacant(crowded # (8::int8 << 32), true)
+        OR NOT (tine_run.vacant(crowded # (4::int8 << 32), true) OR tine_run.sole_sharer(crowded # (4::int8 << 32)));
     RETURN tine_run.join_lockers(crowded, exclusive) AND (NOT waits OR NOT tine_run.read_committed() OR tine_run.lost_race());
 END $$;
 
@@ -205,7 +241,7 @@ BEGIN
         RETURN true; -- whoever has the advisory lock is waiting for that set
     END IF;
     IF taken < 256 THEN
-        IF NOT tine_run.acquire(key, exclusive, wait) THEN
+        IF NOT (tine_run.acquire(key, exclusive, wait) OR tine_run.pass_queue(key, exclusive)) THEN
             RETURN false;
         ELSIF set_config('tine.locks', concat(taken + 1, ltrim(held, '0123456789')), true) <> '' AND tine_run.vacant(crowded, true) THEN
             RETURN true;
@@ -214,7 +250,7 @@ BEGIN
         -- Whoever has the advisory lock may be waiting for this transaction's row.
         IF EXISTS (SELECT FROM tine_run.spilled WHERE lock >>= wanted) THEN
             RETURN true;
-        ELSIF NOT tine_run.outwait(key, exclusive, wait) THEN
+        ELSIF NOT (tine_run.outwait(key, exclusive, wait) OR tine_run.pass_queue(key, exclusive)) THEN
             RETURN false;
         END IF;
     END IF;
@@ -272,20 +308,55 @@ END $$;
 -- mode is 1 to 8, from ACCESS SHARE to ACCESS EXCLUSIVE. A mode shuts others out
 -- by holding their keys exclusively, except that SHARE must admit its own kind.
 -- So it waits for the writers to leave, and crowds the table so that new ones look for it.
+-- This takes one of those five parts.
+CREATE OR REPLACE FUNCTION tine_run.lock_part(crowded int8, mode int, part int, wait "char") RETURNS bool
+LANGUAGE plpgsql AS $$
+DECLARE
+    key CONSTANT int8 := crowded # (part::int8 << 32);
+BEGIN
+    RETURN CASE part
+        WHEN 1 THEN tine_run.acquire(key, mode = 8, wait)
+        WHEN 2 THEN mode < 2 OR tine_run.acquire(key, mode >= 7, wait)
+        WHEN 3 THEN CASE mode WHEN 3 THEN tine_run.join_writers(crowded, wait) ELSE mode < 6 OR tine_run.acquire(key, true, wait) END
+        WHEN 4 THEN mode < 4 OR tine_run.acquire(key, mode <> 5, wait)
+        WHEN 5 THEN mode <> 5 OR tine_run.share_table(crowded, crowded # (3::int8 << 32), key, wait) END;
+END $$;
+
+-- Takes them in turn, and returns the first that it could not have.
+CREATE OR REPLACE FUNCTION tine_run.lock_parts(crowded int8, mode int, wait "char") RETURNS int
+LANGUAGE plpgsql AS $$
+DECLARE
+    part int;
+BEGIN
+    FOREACH part IN ARRAY '{1, 2, 4, 3, 5}'::int[] LOOP
+        IF NOT tine_run.lock_part(crowded, mode, part, wait) THEN
+            RETURN part;
+        END IF;
+    END LOOP;
+    RETURN NULL;
+END $$;
+
+-- It waits for one part while it holds no other, since whoever it waits for may go on to want those. On a busy table
+-- the parts may never be free together, so after some rounds it keeps each that it gets.
 CREATE OR REPLACE FUNCTION tine_run.lock_table(tbl int8, mode int, wait "char") RETURNS bool
 LANGUAGE plpgsql AS $$
 DECLARE
-    crowded int8 := tine_run.table_key(tine_run.branch(), tbl, 0);
-    key int8[] := ARRAY(SELECT tine_run.table_key(tine_run.branch(), tbl, m) FROM generate_series(1, 5) m);
+    crowded CONSTANT int8 := tine_run.table_key(tine_run.branch(), tbl, 0);
+    done bool := mode < 5 OR tine_run.acquire(crowded # (8::int8 << 32), false, 'w');
+    missing int;
 BEGIN
-    IF NOT (tine_run.acquire(key[1], mode = 8, wait)
-            AND (mode < 2 OR tine_run.acquire(key[2], mode >= 7, wait))
-            AND (mode <> 3 OR tine_run.join_writers(crowded, wait))
-            AND (mode < 4 OR tine_run.acquire(key[4], mode <> 5, wait))
-            AND (mode < 6 OR tine_run.acquire(key[3], true, wait))) THEN
-        RETURN false;
-    END IF;
-    RETURN mode <> 5 OR tine_run.share_table(crowded, key[3], key[5], wait);
+    FOR round IN 1 .. CASE wait WHEN 'w' THEN 4 ELSE 0 END LOOP
+        BEGIN
+            done := missing IS NULL OR tine_run.lock_part(crowded, mode, missing, 'w');
+            missing := tine_run.lock_parts(crowded, mode, 'n');
+            IF missing IS NULL THEN
+                RETURN true;
+            END IF;
+            RAISE SQLSTATE 'TN0RB';
+        EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
+        END;
+    END LOOP;
+    RETURN tine_run.lock_parts(crowded, mode, wait) IS NULL;
 END $$;
 
 -- Follows a lock from EXCLUSIVE up, under which rows need none.
@@ -311,7 +382,7 @@ LANGUAGE plpgsql AS $$
 BEGIN
     WHILE tine_run.outwait(writing, true, wait) LOOP
         BEGIN
-            IF tine_run.acquire(crowded, false, 'w') AND tine_run.acquire(sharing, false, 'w') AND tine_run.vacant(writing, true) THEN
+            IF tine_run.acquire(crowded, false, 'w') AND tine_run.acquire(sharing, false, 'w') AND (tine_run.vacant(writing, true) OR tine_run.sole_sharer(writing)) THEN
                 RETURN true;
             END IF;
             RAISE SQLSTATE 'TN0RB';
@@ -325,7 +396,7 @@ END $$;
 CREATE OR REPLACE FUNCTION tine_run.join_readers(branch int8, tbl int8) RETURNS bool
 LANGUAGE plpgsql STABLE PARALLEL RESTRICTED AS $$
 BEGIN
-    IF pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 1)) THEN
+    IF pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 1)) OR tine_run.holds_from(tine_run.table_key(branch, tbl, 0), 1) THEN
         RETURN true;
     END IF;
     PERFORM pg_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 1));
@@ -344,7 +415,7 @@ BEGIN
         IF modes[i] = 3 THEN
             done := tine_run.join_writers(tine_run.table_key(branch, tables[i], 0), 'w');
         ELSE
-            done := tine_run.acquire(tine_run.table_key(branch, tables[i], modes[i]), false, 'w');
+            done := tine_run.join_sharers(tine_run.table_key(branch, tables[i], 0), modes[i]);
         END IF;
     END LOOP;
     IF tine_run.undisturbed(branch, generation, discards) THEN
