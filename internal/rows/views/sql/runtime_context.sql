@@ -121,6 +121,12 @@ BEGIN
     RETURN CASE WHEN actual = tine_run.field(6) OR tine_run.outdated(actual) THEN branch END;
 END $$;
 
+DO $$ BEGIN
+    IF (SELECT relpersistence = 'u' FROM pg_class WHERE oid = 'tine_run.written'::regclass) THEN -- up to 0.6.0
+        ALTER TABLE tine_run.written SET LOGGED;
+    END IF;
+END $$;
+
 -- Counts a row against the branch's limit. A row stands for 256 kB with a
 -- chance in proportion to its size, so nearly all rows cost no write.
 CREATE OR REPLACE FUNCTION tine_run.account(own int8, bytes int, allowed int8) RETURNS bool

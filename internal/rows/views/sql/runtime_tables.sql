@@ -21,7 +21,7 @@ CREATE UNLOGGED TABLE tine_run.events (
 CREATE INDEX ON tine_run.events (xact, depth);
 
 -- A sample of the rows that each branch has written. See tine_run.charge.
-CREATE UNLOGGED TABLE tine_run.written (branch int8 NOT NULL, bytes int8 NOT NULL);
+CREATE TABLE tine_run.written (branch int8 NOT NULL, bytes int8 NOT NULL);
 CREATE INDEX ON tine_run.written (branch);
 
 -- The last value that branches may draw from each of main's sequences.
