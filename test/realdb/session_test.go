@@ -166,3 +166,16 @@ func TestTheProtocolPassesThrough(t *testing.T) {
 	}()
 	s.expect(`SELECT pg_sleep(600)`, "57014")
 }
+
+func TestAWordIsRenamedOnlyWhereItNamesACatalogOrTheRole(t *testing.T) {
+	b := withDatabase(t)
+	open(t, b, "test").expect(
+		`CREATE FUNCTION f() RETURNS int LANGUAGE sql SET role TO '`+b.Credentials.User+`' RETURN 1; SELECT f()`, "1",
+		`ALTER FUNCTION f SET role = `+b.Credentials.User+`; SELECT f()`, "1",
+		`SELECT to_json(pg_database) ->> 'datname' FROM pg_roles r, pg_database WHERE r.oid = datdba AND pg_database.datname = 'test'`, "test",
+		`SELECT DISTINCT pg_database FROM pg_database, (SELECT 7 AS pg_database) own`, "7",
+		`WITH pg_database AS (SELECT pg_database.datname FROM pg_database WHERE datname = 'test') SELECT pg_database.datname FROM pg_database`, "test",
+		`WITH a AS (TABLE pg_database), pg_database AS (SELECT 7 n), z AS (TABLE pg_database) SELECT n FROM a, z WHERE datname = 'test'`, "7",
+		`WITH RECURSIVE a AS (TABLE pg_database), pg_database AS (SELECT 7) TABLE a`, "7",
+		`SELECT (WITH pg_database AS (SELECT 7) TABLE pg_database) FROM pg_database WHERE datname = 'test'`, "7")
+}

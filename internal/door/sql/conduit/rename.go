@@ -38,6 +38,8 @@ func (a *admission) rename(st sqltext.Statement, grants bool) {
 			instead = `pg_catalog."current_catalog"()`
 		case st.Kind != sqltext.Query && word.Spells(a.User) && (previous.Is("authorization") || place().has(place().roles, name, grantees)):
 			instead = a.backend.Owner
+		case st.Kind != sqltext.Query && st.Text[word.Start:word.End] == "'"+a.User+"'" && place().roles[name]:
+			instead = a.backend.Owner
 		case slices.ContainsFunc(sharedCatalogs, word.Spells) && place().namesCatalog(name, word.Name(), isSource):
 			instead = "tn" + word.Name()[2:]
 			if word.Spells("pg_database") {
@@ -45,6 +47,9 @@ func (a *admission) rename(st sqltext.Statement, grants bool) {
 				if dumps {
 					instead = "to_database"
 				}
+			}
+			if place().keepsName[name] && !previous.Is("table") {
+				instead += " " + word.Name()
 			}
 		case grantees && word.Name() != "" && len(word.Name()) < 64 && !word.Is("public") && len(a.roles) < mostRoles:
 			a.roles = append(a.roles, strings.Clone(word.Name()))
@@ -61,6 +66,7 @@ type places struct {
 	parsed          bool // the server's grammar may be newer
 	catalogs        map[int]string
 	roles, keywords map[int]bool
+	keepsName       map[int]bool // the catalog is given its own name as an alias
 }
 
 // has goes by the neighbouring words if the statement could not be parsed.
@@ -74,15 +80,15 @@ func (p *places) namesCatalog(at int, name string, byNeighbours bool) bool {
 }
 
 func findPlaces(text string) *places {
-	p := &places{catalogs: map[int]string{}, roles: map[int]bool{}, keywords: map[int]bool{}}
+	p := &places{catalogs: map[int]string{}, roles: map[int]bool{}, keywords: map[int]bool{}, keepsName: map[int]bool{}}
 	var tree *pg.Node
 	p.parsed = syntax.Attempt(func() { tree = syntax.Parse(text) }) == nil
 	if !p.parsed {
 		return p
 	}
-	var relations, made []*pg.RangeVar
+	var relations, made, sources []*pg.RangeVar
 	var columns []*pg.ColumnRef
-	var queries []string // of WITH
+	var others []string // aliases, and the names of WITH queries
 	_ = protorange.Range(tree.ProtoReflect(), func(path protopath.Values) error {
 		message, ok := path.Index(-1).Value.Interface().(protoreflect.Message)
 		if !ok {
@@ -90,7 +96,21 @@ func findPlaces(text string) *places {
 		}
 		switch n := message.Interface().(type) {
 		case *pg.RangeVar:
-			relations = append(relations, n)
+			if n.Schemaname == "pg_catalog" || n.Schemaname == "" && !seesQuery(path, n.Relname) {
+				relations = append(relations, n)
+			}
+		case *pg.SelectStmt:
+			for _, item := range n.FromClause {
+				sources = append(sources, item.GetRangeVar())
+			}
+		case *pg.JoinExpr:
+			sources = append(sources, n.Larg.GetRangeVar(), n.Rarg.GetRangeVar())
+		case *pg.Alias:
+			others = append(others, n.Aliasname)
+		case *pg.VariableSetStmt:
+			if strings.EqualFold(n.Name, "role") && len(n.Args) == 1 {
+				p.roles[int(n.Args[0].GetAConst().GetLocation())] = true
+			}
 		case *pg.CreateStmt:
 			made = append(made, n.Relation)
 		case *pg.IntoClause:
@@ -102,7 +122,7 @@ func findPlaces(text string) *places {
 		case *pg.CompositeTypeStmt:
 			made = append(made, n.Typevar)
 		case *pg.CommonTableExpr:
-			queries = append(queries, n.Ctename)
+			others = append(others, n.Ctename)
 		case *pg.ColumnRef:
 			columns = append(columns, n)
 		case *pg.TypeName:
@@ -116,21 +136,68 @@ func findPlaces(text string) *places {
 		}
 		return nil
 	})
-	var unaliased []string
-	for _, r := range relations {
-		if !slices.Contains(made, r) && (r.Schemaname == "pg_catalog" || r.Schemaname == "" && !slices.Contains(queries, r.Relname)) {
-			p.catalogs[int(r.Location)] = r.Relname
+	p.noteCatalogs(slices.DeleteFunc(relations, func(r *pg.RangeVar) bool { return slices.Contains(made, r) }), sources, columns, others)
+	return p
+}
+
+// noteCatalogs takes the relations that may be catalogs, and those of SELECT's FROM lists. A column's qualifier is renamed with its catalog,
+// which keeps the positions in errors. Where the word may also mean a column or one of others, an alias leaves that to the server.
+func (p *places) noteCatalogs(relations, sources []*pg.RangeVar, columns []*pg.ColumnRef, others []string) {
+	for _, name := range sharedCatalogs {
+		var unaliased, uses []int
+		doubtful, mayAlias := slices.Contains(others, name), true
+		for _, r := range relations {
+			if r.Relname != name {
+				continue
+			}
+			p.catalogs[int(r.Location)] = name
 			if r.Alias == nil {
-				unaliased = append(unaliased, r.Relname)
+				unaliased, mayAlias = append(unaliased, int(r.Location)), mayAlias && slices.Contains(sources, r)
+			}
+		}
+		for _, c := range columns {
+			switch parts := syntax.NameParts(c.Fields); {
+			case unaliased == nil || parts[max(len(parts)-2, 0)] != name:
+			case len(parts) == 1:
+				doubtful = true
+			default:
+				uses, mayAlias = append(uses, int(c.Location)), mayAlias && len(parts) == 2 // an alias has no schema
+			}
+		}
+		if doubtful && mayAlias {
+			for _, at := range unaliased {
+				p.keepsName[at] = true
+			}
+			continue
+		}
+		for _, at := range uses {
+			p.catalogs[at] = name
+		}
+	}
+}
+
+// seesQuery reports whether a WITH query of that name is in scope at the end of a path. Unless they are recursive, each sees only the earlier ones.
+func seesQuery(path protopath.Values, name string) bool {
+	var inside *pg.CommonTableExpr
+	for _, value := range slices.Backward(path.Values) {
+		message, ok := value.Interface().(protoreflect.Message)
+		if !ok {
+			continue
+		}
+		switch n := message.Interface().(type) {
+		case *pg.CommonTableExpr:
+			inside = n
+		case interface{ GetWithClause() *pg.WithClause }:
+			for _, item := range n.GetWithClause().GetCtes() {
+				query := item.GetCommonTableExpr()
+				if query == inside && !n.GetWithClause().Recursive {
+					break
+				}
+				if query.Ctename == name {
+					return true
+				}
 			}
 		}
 	}
-	for _, c := range columns {
-		parts := syntax.NameParts(c.Fields)
-		mayBeColumn := len(parts) == 1 && len(relations) > 1
-		if qualifier := parts[max(len(parts)-2, 0)]; !mayBeColumn && slices.Contains(unaliased, qualifier) {
-			p.catalogs[int(c.Location)] = qualifier
-		}
-	}
-	return p
+	return false
 }
