@@ -63,10 +63,13 @@ func (s *State) addDatabase(w consensus.Writer, database branch.Database, cut *b
 	s.link(b).save(w)
 }
 
-func (s *State) dropDatabase(w consensus.Writer, id branch.ID) {
+func (s *State) dropDatabase(w consensus.Writer, id branch.ID) (outcome Outcome) {
 	if n := s.node(id); n != nil && n.Database != nil {
-		s.discard(w, n.relocated())
+		n = n.relocated()
+		s.discard(w, n)
+		outcome.Hosts = []branch.HostID{n.Host}
 	}
+	return outcome
 }
 
 // Databases returns the views of the databases that a branch has created, oldest first.

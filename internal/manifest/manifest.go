@@ -190,3 +190,15 @@ func (m *Manifest) Found(ctx context.Context, shards int) (secret string, err er
 	})
 	return secret, err
 }
+
+// AwaitFences returns once no store will serve any of a server's branches that have been discarded so far.
+func (m *Manifest) AwaitFences(ctx context.Context, host branch.HostID) error {
+	var waiting []*branch.View
+	m.Read(func(s *State) { waiting = s.UnfencedOn(host) })
+	return m.Await(ctx, func(s *State) bool {
+		for len(waiting) > 0 && s.Branch(waiting[0].Branch).Phase != Discarded {
+			waiting = waiting[1:]
+		}
+		return len(waiting) == 0
+	})
+}

@@ -233,7 +233,7 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 	case c.CreateDatabase != nil:
 		return s.createDatabase(w, c.CreateDatabase)
 	case c.DropDatabase != 0:
-		s.dropDatabase(w, c.DropDatabase)
+		return s.dropDatabase(w, c.DropDatabase)
 	case c.CreateToken != nil:
 		return s.createToken(w, *c.CreateToken)
 	case c.RevokeToken != "":

@@ -16,7 +16,9 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 	sqldoor "github.com/tinedb/tine/internal/door/sql"
+	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/session"
+	"github.com/tinedb/tine/internal/manifest"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 
 func (n otherDoors) Activities(ctx context.Context, owner branch.ID) (all []session.Activity, err error) {
 	var mu sync.Mutex
-	err = n.askEach(ctx, func(ctx context.Context, peer *rpc.Client) error {
+	err = n.askEach(ctx, owner, func(ctx context.Context, peer *rpc.Client) error {
 		encoded, err := activitiesMethod.Call(ctx, peer, &owner)
 		var there []session.Activity
 		if err == nil {
@@ -41,22 +43,22 @@ func (n otherDoors) Activities(ctx context.Context, owner branch.ID) (all []sess
 }
 
 func (n otherDoors) Signal(ctx context.Context, signal session.Signal) error {
-	return n.askEach(ctx, func(ctx context.Context, peer *rpc.Client) error {
+	return n.askEach(ctx, signal.Owner, func(ctx context.Context, peer *rpc.Client) error {
 		_, err := signalMethod.Call(ctx, peer, &signal)
 		return err
 	})
 }
 
 // askEach goes on asking each other node until it has answered, or can have no sessions.
-func (n otherDoors) askEach(ctx context.Context, ask func(context.Context, *rpc.Client) error) error {
+func (n otherDoors) askEach(ctx context.Context, owner branch.ID, ask func(context.Context, *rpc.Client) error) error {
 	var asking errgroup.Group
 	for _, peer := range n.host.Nodes() {
 		if string(peer.Name) == n.config.Name {
 			continue
 		}
-		mayHave := func(now consensus.NodeInfo) bool { return now.Name == peer.Name && now.Silence < sessionsOutlast }
+		heard := func(now consensus.NodeInfo) bool { return now.Name == peer.Name && now.Silence < sessionsOutlast }
 		asking.Go(func() error {
-			for slices.ContainsFunc(n.host.Nodes(), mayHave) {
+			for slices.ContainsFunc(n.host.Nodes(), heard) || n.mayAttend(ctx, owner, string(peer.Name)) {
 				once, cancel := context.WithTimeout(ctx, evictTimeout)
 				err := ask(once, n.host.Client(peer.Name))
 				cancel()
@@ -71,6 +73,21 @@ func (n otherDoors) askEach(ctx context.Context, ask func(context.Context, *rpc.
 		})
 	}
 	return asking.Wait()
+}
+
+// mayAttend reports whether a node that its peers do not hear may still reach a branch's server, and so keep its sessions and their locks.
+func (n otherDoors) mayAttend(ctx context.Context, owner branch.ID, node string) bool {
+	var view *branch.View
+	n.manifest.Read(func(s *manifest.State) { view = s.View(s.Holder(owner).ID) })
+	if view == nil {
+		return false
+	}
+	store, err := n.router.Enter(ctx, view)
+	if err != nil {
+		return true
+	}
+	attends, err := pool.HasKeeper(ctx, store.Pool(), node)
+	return attends || err != nil
 }
 
 func (n otherDoors) answerCensus(own *sqldoor.Door) {

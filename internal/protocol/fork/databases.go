@@ -42,11 +42,16 @@ func (d Databases) create(ctx context.Context, create manifest.CreateDatabase, f
 	return err
 }
 
-// Drop implements branch.Databases.
+// Drop implements branch.Databases. It waits for the fence, which alone stops the sessions of a node that is cut off.
 func (d Databases) Drop(ctx context.Context, id branch.ID) error {
 	ctx, cancel := d.outlasting(ctx)
 	defer cancel()
-	_, err := d.decide(ctx, manifest.Command{DropDatabase: id})
+	outcome, err := d.decide(ctx, manifest.Command{DropDatabase: id})
+	for _, host := range outcome.Hosts {
+		if err := d.manifest.AwaitFences(ctx, host); err != nil {
+			return fmt.Errorf("%w: the database's server has not heard of the drop yet: %w", branch.ErrUndecided, err)
+		}
+	}
 	return err
 }
 

@@ -31,24 +31,13 @@ func (r *Reclaimer) Discard(ctx context.Context, request *manifest.Request, name
 	for _, host := range append([]branch.HostID{branch.MainHost}, outcome.Hosts...) {
 		if err == nil {
 			wait, _ := r.fencing.LoadOrStore(host, &share.Round{})
-			err = wait.(*share.Round).Do(ctx, func(ctx context.Context) error { return r.awaitFences(ctx, host) })
+			err = wait.(*share.Round).Do(ctx, func(ctx context.Context) error { return r.Manifest.AwaitFences(ctx, host) })
 			if err != nil {
 				return branch.ErrUnavailable.Withf("the branches are discarded, but not every store has heard yet: %v", err)
 			}
 		}
 	}
 	return err
-}
-
-func (r *Reclaimer) awaitFences(ctx context.Context, host branch.HostID) error {
-	var waiting []*branch.View
-	r.Manifest.Read(func(s *manifest.State) { waiting = s.UnfencedOn(host) })
-	return r.Manifest.Await(ctx, func(s *manifest.State) bool {
-		for len(waiting) > 0 && s.Branch(waiting[0].Branch).Phase != manifest.Discarded {
-			waiting = waiting[1:]
-		}
-		return len(waiting) == 0
-	})
 }
 
 // fence waits for discards on one server, and retires those that have gathered in one step.

@@ -129,6 +129,16 @@ func (k *Keeper) watch(l *line) {
 	}
 }
 
+// keepersSQL finds keepers by their calls in watch. It ends with the node's name, in hexadecimal, for a comparison to follow.
+const keepersSQL = `FROM pg_stat_activity, regexp_match(query, '^CALL tine.watch_door[(]([0-9]+), [0-9]+[)] -- (.*)$') call
+	WHERE (datname, usename) = (current_database(), current_user) AND call[2]`
+
+// HasKeeper reports whether a server has yet to give a node up.
+func HasKeeper(ctx context.Context, admin *pgxpool.Pool, node string) (has bool, err error) {
+	err = admin.QueryRow(ctx, `SELECT EXISTS (SELECT `+keepersSQL+` = $1 AND call[1]::int IN (SELECT pid FROM pg_stat_activity))`, fmt.Sprintf("%x", node)).Scan(&has)
+	return has, err
+}
+
 // enrol puts a new backend on the roll, before any client can take a lock with it.
 func (k *Keeper) enrol(ctx context.Context, b *Backend) error {
 	k.mu.Lock()

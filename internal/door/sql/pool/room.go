@@ -76,9 +76,7 @@ func (k *Keeper) room(ctx context.Context, spares, further float64) (int64, erro
 	return strconv.ParseInt(row[0], 10, 64)
 }
 
-// endRollsSQL takes nodes' names in hexadecimal, by which Keeper.watch signs its call.
-const endRollsSQL = `SELECT tine.end_roll(call[1]::int) FROM pg_stat_activity, regexp_match(query, '^CALL tine.watch_door[(]([0-9]+), [0-9]+[)] -- (.*)$') call
-	WHERE (datname, usename) = (current_database(), current_user) AND call[2] = ANY ('{%s}')`
+const endRollsSQL = `SELECT tine.end_roll(call[1]::int) ` + keepersSQL + ` = ANY ('{%s}')`
 
 // makeRoom ends the backends of failed nodes. Their clients have come here, and cannot wait for the server to notice the silence.
 func (k *Keeper) makeRoom(ctx context.Context) error {
