@@ -11,6 +11,7 @@ import (
 	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 )
 
@@ -143,6 +144,20 @@ func (s *state) noteReset(st *statement) {
 	}
 }
 
+var (
+	plainName  = lazy.Compile(`^[a-z_0-9]+$`)
+	plainValue = lazy.Compile(`^[ -~]*$`) // which reads the same in every client encoding
+)
+
+// asSet spells a setting as a SET, which takes no snapshot and so may precede SET TRANSACTION. It returns "" where that
+// might store another text than applySettingsSQL: SET quotes the items of some lists, as it may those of an extension's.
+func asSet(name, value string) string {
+	if !plainName.MatchString(name) || !plainValue.MatchString(value) || name == "search_path" || name == "temp_tablespaces" || strings.HasSuffix(name, "_libraries") {
+		return ""
+	}
+	return `SET "` + name + `" = ` + schema.Literal(value)
+}
+
 // followReset gives the session its own defaults, after a statement that may have asked for them.
 func (s *state) followReset(text string) {
 	p := s.pipe
@@ -161,7 +176,15 @@ func (s *state) followReset(text string) {
 		s.tellDefined()
 	}
 	s.unset(strings.Join(unset, " "))
-	if len(values) > 0 {
+	var sets []string
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		sets = append(sets, asSet(name, values[name]))
+	}
+	if slices.Contains(sets, "") {
 		p.own(applySettingsSQL, encodeJSON(values))
+		return
+	}
+	for _, sql := range sets {
+		p.own(sql)
 	}
 }
