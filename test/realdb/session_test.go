@@ -179,3 +179,13 @@ func TestAWordIsRenamedOnlyWhereItNamesACatalogOrTheRole(t *testing.T) {
 		`WITH RECURSIVE a AS (TABLE pg_database), pg_database AS (SELECT 7) TABLE a`, "7",
 		`SELECT (WITH pg_database AS (SELECT 7) TABLE pg_database) FROM pg_database WHERE datname = 'test'`, "7")
 }
+
+func TestADatabasesRightsGoByItsOwnName(t *testing.T) {
+	open(t, withDatabase(t), "test").expect(
+		`SELECT has_database_privilege(current_database(), 'CREATE')`, "t",
+		`SELECT has_database_privilege(current_user, 'postgres', 'CONNECT')`, "t",
+		`SELECT bool_and(has_database_privilege(oid, 'TEMP') AND has_database_privilege(datdba, datname, 'CONNECT')) FROM pg_database WHERE NOT datistemplate`, "t",
+		`SELECT has_database_privilege('pg_monitor', 'test', 'CREATE')`, "f",
+		`SELECT has_database_privilege(7::oid, 'CONNECT') IS NULL`, "t",
+		`SELECT has_database_privilege('absent', 'CONNECT')`, "3D000")
+}

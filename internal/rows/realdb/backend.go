@@ -118,8 +118,8 @@ func (b *Backend) admit(ctx context.Context, l Login, conn *pgconn.PgConn) error
 	case !free:
 		return branch.ErrBusy
 	}
-	// A database lacks its walls if it could not be made from the template, or has been through pg_upgrade.
-	walled := conn.ExecParams(ctx, `SELECT pg_catalog.to_regproc('pg_catalog.tine_refuse') IS NOT NULL`, nil, nil, nil, nil).Read()
+	// A database lacks its walls if it could not be made from the template, or has been through pg_upgrade. An old one lacks their last part.
+	walled := conn.ExecParams(ctx, `SELECT pg_catalog.to_regproc('pg_catalog.tine_database_like') IS NOT NULL`, nil, nil, nil, nil).Read()
 	err := walled.Err
 	if err == nil && string(walled.Rows[0][0]) != "t" {
 		err = b.server.raiseWalls(ctx, b.at, b.Name)

@@ -34,6 +34,8 @@ func (a *admission) rename(st sqltext.Statement, grants bool) {
 		switch {
 		case word.Is("tableoid"):
 			dumps = true
+		case word.Spells("has_database_privilege"):
+			a.lists = true
 		case word.Is("current_catalog") && name == word.Start && !previous.Is("as") && place().has(place().keywords, name, true):
 			instead = `pg_catalog."current_catalog"()`
 		case st.Kind != sqltext.Query && word.Spells(a.User) && (previous.Is("authorization") || place().has(place().roles, name, grantees)):

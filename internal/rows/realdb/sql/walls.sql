@@ -168,3 +168,28 @@ BEGIN
     WHERE relacl IS NOT NULL AND (relisshared OR oid >= 16384 AND relnamespace = 'pg_catalog'::regnamespace)
     UNION ALL SELECT oid, tableoid, 0, 'i', nspacl FROM pg_namespace WHERE oid < 16384 AND nspname = 'public';
 END $walls$;
+
+-- A database of 0.6.0 has all the above, and gets this at its next login. The branch has the same rights on each that it can list.
+DO $rights$
+DECLARE
+    f record;
+BEGIN
+    IF to_regproc('pg_catalog.tine_database_like') IS NOT NULL THEN
+        RETURN;
+    END IF;
+    CREATE FUNCTION pg_catalog.tine_database_like(text) RETURNS oid LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
+    BEGIN
+        IF NOT EXISTS (SELECT FROM tn_database() WHERE datname = $1::name) THEN
+            RAISE invalid_catalog_name USING MESSAGE = format('database "%s" does not exist', $1);
+        END IF;
+        RETURN tine_database();
+    END $$;
+    FOR f IN SELECT oid::regprocedure, pg_get_function_arguments(oid) AS arguments, pronargs, proargtypes[pronargs - 2] = 'text'::regtype AS by_name
+        FROM pg_proc WHERE oid < 16384 AND proname = 'has_database_privilege' ORDER BY by_name
+    LOOP
+        EXECUTE format('ALTER FUNCTION %s RENAME TO tine_has_database_privilege', f.oid);
+        EXECUTE format('CREATE FUNCTION pg_catalog.has_database_privilege(%s) RETURNS bool LANGUAGE sql STABLE STRICT RETURN tine_has_database_privilege(%s%s, $%s)',
+            f.arguments, repeat('$1, ', f.pronargs - 2),
+            format(CASE WHEN f.by_name THEN 'tine_database_like($%s)' ELSE '(SELECT tine_database() FROM tn_database() WHERE oid = $%s LIMIT 1)' END, f.pronargs - 1), f.pronargs);
+    END LOOP;
+END $rights$;
