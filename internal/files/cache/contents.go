@@ -2,9 +2,11 @@ package filecache
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -62,6 +64,16 @@ func (c *Cache) ReadAt(ctx context.Context, file *filewire.File, buf []byte, off
 	return nil
 }
 
+// bySeal asks for contents, which are the same in whichever branch has the handle. So a default mount that has yet
+// to hear of a move asks the new one. A local mount must not wait for that, since the move waits for it.
+func bySeal[Reply any](c *Cache, ask func(filewire.Session) (Reply, error)) (Reply, error) {
+	reply, err := ask(c.Session)
+	if errors.Is(err, branch.ErrMoved) && c.Moved != nil {
+		return ask(c.Session.Pinned(0))
+	}
+	return reply, err
+}
+
 func (c *Cache) fetch(ctx context.Context, file *filewire.File, extent int, at chunk) ([]byte, error) {
 	if land, wait := c.host.fetching.join(ctx, at, func() bool { return c.hasChunk(at) }); land != nil {
 		defer land()
@@ -71,7 +83,9 @@ func (c *Cache) fetch(ctx context.Context, file *filewire.File, extent int, at c
 			return data, nil
 		}
 	}
-	data, err := c.Session.ReadExtent(ctx, file, extent, at.offset-file.Extents[extent].Offset, at.length)
+	data, err := bySeal(c, func(s filewire.Session) ([]byte, error) {
+		return s.ReadExtent(ctx, file, extent, at.offset-file.Extents[extent].Offset, at.length)
+	})
 	if err == nil && int64(len(data)) != at.length {
 		err = io.ErrUnexpectedEOF
 	}

@@ -43,7 +43,9 @@ func (c *Cache) patchedRuns(ctx context.Context, file *filewire.File, extent int
 	var runs *[]filewire.Range
 	var err error
 	slowly(func() {
-		runs, err = filewire.Call(ctx, c.Session, filewire.RunsCall, filewire.ReadRequest{Extent: e, Seal: file.Seal(extent)})
+		runs, err = bySeal(c, func(s filewire.Session) (*[]filewire.Range, error) {
+			return filewire.Call(ctx, s, filewire.RunsCall, filewire.ReadRequest{Extent: e, Seal: file.Seal(extent)})
+		})
 	})
 	if err != nil {
 		return nil, err

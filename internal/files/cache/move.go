@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
@@ -28,7 +29,10 @@ func (c *Cache) pass(ctx context.Context) (err error) {
 	}
 	var reply *filewire.PassReply
 	var next *Cache
-	c.owner.Unlocked(func() { next, reply, err = c.successor(ctx, from, 0) })
+	c.owner.Unlocked(func() {
+		next, reply, err = c.successor(ctx, from, 0)
+		fault.Point("mount.pass")
+	})
 	if c.Branch.Branch != from { // another caller has got there first
 		return nil
 	}

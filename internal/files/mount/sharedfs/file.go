@@ -151,6 +151,7 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 	if err := m.readyToRead(n); err != nil {
 		return nil, m.status(err)
 	}
+	m.stall("mount.fetch")
 	m.readAhead(n, off, int64(len(buf)))
 	for {
 		file, draft, resetAt := n.file, n.draft, m.resetAt
