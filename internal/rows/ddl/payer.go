@@ -19,12 +19,13 @@ type Payer struct {
 	Allowed int64
 }
 
-// Pay charges for the objects of a Making transaction. It never refuses, since a full branch can still be read.
-func (p Payer) Pay(ctx context.Context, making Database) error {
+// Pay charges for the objects of a Making transaction, but for those in the schema free, if that is not empty.
+// It never refuses, since a full branch can still be read.
+func (p Payer) Pay(ctx context.Context, making Database, free string) error {
 	if p == (Payer{}) {
 		return nil
 	}
-	_, err := making.Exec(ctx, `SELECT tine_run.bill($1, tine_run.made_bytes())`, p.Branch)
+	_, err := making.Exec(ctx, `SELECT tine_run.bill($1, tine_run.made_bytes(to_regnamespace(nullif($2, ''))))`, p.Branch, free)
 	return err
 }
 
@@ -33,7 +34,7 @@ func (p Payer) buy(ctx context.Context, making Database, statement string) error
 	if p == (Payer{}) {
 		return nil
 	}
-	_, err := making.Exec(ctx, `SELECT tine_run.has_room($1, $2) FROM tine_run.bill($1, tine_run.made_bytes() + greatest($3::int8,
+	_, err := making.Exec(ctx, `SELECT tine_run.has_room($1, $2) FROM tine_run.bill($1, tine_run.made_bytes(NULL) + greatest($3::int8,
 		(SELECT sum(pg_column_size(changes)) FROM tine.generations WHERE branch = $1 AND xmin = pg_current_xact_id()::xid)))`, p.Branch, p.Allowed, len(statement))
 	if full, ok := errors.AsType[*pgconn.PgError](err); ok && full.Code == CodeFull {
 		return sqlstate.Hinted(sqlstate.Errorf(sqlstate.ConfigurationLimit, "%s", full.Message), full.Hint)

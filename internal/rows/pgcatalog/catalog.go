@@ -152,7 +152,7 @@ func (c *Catalogs) ensure(ctx context.Context, payer ddl.Payer, name string, tak
 			if err := c.load(ctx, conn, name, d); err != nil {
 				return err
 			}
-			return payer.Pay(ctx, conn)
+			return payer.Pay(ctx, conn, "")
 		})
 	}
 	_, err, _ := c.making.Do("base "+name, func() (any, error) {

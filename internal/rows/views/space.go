@@ -300,8 +300,22 @@ func (b *Builder) create(ctx context.Context) error {
 		if _, err := tx.Exec(ctx, "SET LOCAL lock_timeout = '100ms';"+script.String()); err != nil {
 			return err
 		}
-		return b.Payer.Pay(ctx, tx)
+		return b.pay(ctx, tx)
 	})
+}
+
+// pay charges for what has been made, if the statement uses a table that a branch has made or widened. Objects that serve siblings too are free.
+func (b *Builder) pay(ctx context.Context, making pgx.Tx) error {
+	own := func(t *schema.Table) bool {
+		return t.Private || slices.ContainsFunc(t.Columns, func(c schema.Column) bool { return c.Extra })
+	}
+	switch {
+	case !slices.ContainsFunc(b.Tables, own):
+		return nil
+	case b.Inherited == b.Shared:
+		return b.Payer.Pay(ctx, making, "")
+	}
+	return b.Payer.Pay(ctx, making, b.Inherited)
 }
 
 // existing lists those of the required objects that exist, and of their schemas.
