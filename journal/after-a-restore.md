@@ -23,4 +23,6 @@ At first it beat every ten minutes, so [a younger copy passed](bugs/a-node-took-
 | A newcomer asks any other node to beat, and must find that pulse | Built, and failed its case: the node on the copy had already beaten there by itself. |
 | **The same, but only a node that has passed this test beats, and each takes it as it starts** | Chosen, with a beat two seconds after any write, and one as a node stops |
 
+An idle bucket should hold only its owner record, so a new store gets its first pulse with its first write. Any node could make that one, and a tester had the node on the copy do so. Now only one that has run for longer than the asker does.
+
 What is left needs all nodes to crash. A copy then passes if it has the last pulse, and so all but the writes since. It is in effect a moved store, and the original is refused.

@@ -43,12 +43,13 @@ func (s *Stores) AskOthersBy(ask func(context.Context, index.Space) bool) {
 	}
 }
 
-// Beat makes a pulse for a newcomer to find, and reports whether it did. A node that is one itself makes only the first.
-func (s *Stores) Beat(ctx context.Context, space index.Space) bool {
+// Beat makes a pulse for a newcomer to find, and reports whether it did. A node that has yet to move in
+// makes only the store's first, and only if it is senior: it has run for longer than the one that asks.
+func (s *Stores) Beat(ctx context.Context, space index.Space, senior bool) bool {
 	for _, m := range s.mirrors {
 		if m.space == space {
 			now, err := m.volume(ctx)
-			return err == nil && (m.changes.livesOn(now) || !m.hasPulse()) && m.beat(ctx) == nil
+			return err == nil && (m.changes.livesOn(now) || senior && !m.hasPulse()) && m.beat(ctx) == nil
 		}
 	}
 	return false
