@@ -32,3 +32,13 @@ The first of the two fits the run better: 6 s until the caller goes and 3 s more
 
 Not repeated. Those runs had 32 servers near saturation and 20,000 rollouts, which one shared machine cannot stand in for, and no run with many nodes was made here.
 A host was still behind with a bulk update 30 s after its commit, and statements on that table wait for it, so that may be part of it.
+
+## A paused node on a server with no connection to spare
+
+Forty forks waited 2.8, 2.9 and 3.2 s at the next node, against the promised 3 s. Two seconds pass before the paused node's backends may be ended. The rest is presumably their dials, since the same load waits up to 0.9 s with no fault.
+It is not fixed. A node that leads nothing is heard only every 0.8 s, so a shorter silence would end live nodes' transactions after a brief stall.
+
+## Transactions that an index on main ended on the hosts
+
+Repeated with one host: `CREATE INDEX CONCURRENTLY` on main ended a fork's open transaction that had written the table, twice of twice, and spared one that had only read it.
+A host builds the index's copy on the table of versions under a lock that excludes writers, and a fork that holds up a schema change for a second is ended, as the manual says. It is not changed.
