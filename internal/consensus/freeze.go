@@ -35,7 +35,7 @@ const (
 	Freeze FreezeStep = iota
 	// Renew extends the freeze.
 	Renew
-	// Thaw ends it, and succeeds only if no group has taken a command since Freeze.
+	// Thaw ends it, and succeeds only if no group has taken a command since Freeze, but for those that its GroupSpec.Passes.
 	Thaw
 	// Forget ends it if need be, and drops the images.
 	Forget

@@ -55,6 +55,8 @@ type GroupSpec struct {
 	Everywhere bool
 	// Bulky, unless it is zero, is the first byte of the keys whose values are large and short-lived. Those are stored apart, at less cost. It must never change.
 	Bulky byte
+	// Passes, if set, picks the commands of a leader's own that a freeze does not hold. A backup may lack them.
+	Passes func(cmd []byte) bool
 	// New is called whenever this node gets a copy of the group.
 	New func(*Group) Machine
 }

@@ -26,6 +26,7 @@ type proposal struct {
 	id       uint64
 	entry    []byte
 	sent     bool
+	stays    bool  // sendAhead has passed it over
 	deadline int64 // a tick; 0 while Raft is sure to settle it
 	done     chan struct{}
 	result   any
@@ -100,6 +101,18 @@ func (ps *proposals) send(deadline int64, propose func([][]byte) bool) (more boo
 	ps.queue = slices.Delete(ps.queue, 0, len(entries))
 	ps.released = len(ps.queue) > 0
 	return ps.released
+}
+
+// sendAhead offers the commands that pass to a leader, and leaves the rest queued.
+func (ps *proposals) sendAhead(passes func(cmd []byte) bool, propose func([][]byte) bool) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.dropFinished()
+	ps.queue = slices.DeleteFunc(ps.queue, func(p *proposal) bool {
+		p.stays = p.stays || !passes(p.entry[proposalIDSize:])
+		p.sent = !p.stays && propose([][]byte{p.entry})
+		return p.sent
+	})
 }
 
 func (ps *proposals) dropFinished() {

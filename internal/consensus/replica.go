@@ -157,6 +157,9 @@ func (r *replica) step(m *pb.Message) {
 // while its last batch is syncing: they could not be synced sooner, and so they
 // share their messages too.
 func (r *replica) submit() {
+	if passes := r.group.spec.Passes; passes != nil && r.frozen() && !r.swamped {
+		r.group.proposals.sendAhead(passes, r.propose)
+	}
 	if r.status.Lead == 0 || r.holding() {
 		r.group.proposals.send(0, func([][]byte) bool { return false })
 		return

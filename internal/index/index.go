@@ -99,6 +99,7 @@ func (x *Index) Groups() []consensus.GroupSpec {
 			ID:         GroupOf(home.Shard),
 			Everywhere: home.Shard == branch.MainShard,
 			Bulky:      shard.Bulky,
+			Passes:     shard.PassesFreeze,
 			New:        func(g *consensus.Group) consensus.Machine { return newReplica(x, g, home) },
 		}
 	}

@@ -58,3 +58,11 @@ func (m *Manifest) SkipIDs(ctx context.Context, restored uint64) error {
 	_, err := m.Do(ctx, Command{Skip: &Skip{To: uint64(to), Cluster: restored}})
 	return err
 }
+
+// RestoredBelow returns the first branch made since the latest restore, or zero if there has been none.
+func (s *State) RestoredBelow() branch.ID {
+	if len(s.Epochs) == 0 {
+		return 0
+	}
+	return s.Epochs[len(s.Epochs)-1].Branch
+}

@@ -103,7 +103,7 @@ func (n *node) openDoors() error {
 		Directory: stockDirectory{directory{n}}, Databases: fork.Databases{Cutter: n.cutter}, Node: n.config.Name, Others: otherDoors{n},
 		Real: fork.Databases{Cutter: n.cutter}, RealConnections: int(cmp.Or(n.config.SQLLimits.RealConnections, defaultRealConnections)),
 		Rows: n.rows, Homes: n.router, TLS: n.tls, PoolSize: n.config.PoolSize, Limits: n.config.SQLLimits.door(),
-		Writers: n.index, AnswerBytes: n.config.MemoryBytes / 8, KeptBytes: n.config.MemoryBytes / 8, Room: rewrite.NewRoom(n.config.MemoryBytes / 2),
+		Writers: n.rowWriters(), AnswerBytes: n.config.MemoryBytes / 8, KeptBytes: n.config.MemoryBytes / 8, Room: rewrite.NewRoom(n.config.MemoryBytes / 2),
 		Usage: n.books.Ledger,
 	})
 	n.onStop(sql.Close)

@@ -6,8 +6,9 @@
 
 **Cause.** A node's first write to a branch's rows is recorded in the branch's shard, which the backup has frozen. Kept answers rest on that record.
 
-**Fix.** Still open; only the error now gives the true cause. Three ways were weighed, and none was built. Deferring the record lets another node repeat a stale answer. Marking every branch as having several writers before the freeze ends kept answers for all of them, for good. Letting the record through the freeze looks right, but needs a second queue of proposals in `consensus`, and a restore that distrusts every record.
+**Fix.** The shard's leader lets that record through the freeze. A backup may then lack it, so a restored branch with no recorded writer counts as having several.
+Two other ways were weighed and not built. Deferring the record lets another node repeat a stale answer. Marking every branch as having several writers before the freeze ends kept answers for all of them at each backup.
 
-**Test.** `test/bugs/operating/D-a-forks-first-write-waits-for-a-backup`
+**Test.** `test/bugs/operating/D-a-forks-first-write-waits-for-a-backup`, and `B-a-restore-hides-a-first-write-that-was-made-during-the-backup` for the restore.
 
-**Cost.** None.
+**Cost.** After a restore, the branches of the backup get no kept answers.

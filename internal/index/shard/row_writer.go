@@ -12,6 +12,17 @@ type Claim struct {
 	Writer branch.RowWriter `cbor:"2,keyasint"`
 }
 
+// PassesFreeze reports whether an encoded command is a Claim, or opens the reign that one needs. SQL goes on during a backup,
+// so those must too. A restored shard may therefore lack the claim of a branch whose rows have been written.
+func PassesFreeze(encoded []byte) bool {
+	const longest = 64
+	if len(encoded) > longest {
+		return false
+	}
+	c := decode[Command](encoded[1:])
+	return c.Claim != nil || c.Open
+}
+
 // RowsOf is the name by which a branch's RowWriter is watched, so that writes to its files end no such watch.
 func RowsOf(id branch.ID) branch.ID { return id | 1<<63 }
 
