@@ -101,6 +101,39 @@ func TestAChoiceTakesNoHalfOfMainsMoveFromAKeyThatItUsesAgain(t *testing.T) {
 	requireRows(t, fork, `TABLE t`, "(1,10) (5,50)")
 }
 
+func TestRowsThatOneMergeChoseAreHalvesOnlyIfTheyWereWrittenTogether(t *testing.T) {
+	const remove, add = `DELETE FROM t;`, `INSERT INTO t VALUES (5, 10)`
+	for _, c := range []struct{ name, first, then, sides, want string }{
+		{"apart", remove, add, "theirs", "(5,50)"},
+		{"together", remove + add, "", "theirs theirs", "(1,10) (5,50)"},
+	} {
+		for _, side := range []branch.Side{branch.Ours, branch.Theirs} {
+			t.Run(c.name+"/"+string(side), func(t *testing.T) {
+				prepare(t, `CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 10)`)
+				main, winner, loser := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+				change(t, winner, c.first)
+				change(t, winner, c.then)
+				change(t, loser, `UPDATE t SET n = 0; INSERT INTO t VALUES (5, 0)`)
+				change(t, main, `INSERT INTO t VALUES (5, 50)`)
+				source, chooser := winner, loser
+				if side == branch.Theirs {
+					source, chooser = loser, winner
+				}
+				request := api.MergeRequest{Branch: source.Name, Into: chooser.Name}
+				for _, conflict := range tryInto(t, source, chooser).Conflicts {
+					request.Choices = append(request.Choices, api.Choice{Conflict: conflict.ID, Take: side})
+				}
+				reply, err := shared.Client.Merge(t.Context(), request)
+				require.NoError(t, err)
+				require.True(t, reply.Landed, "%v", reply.Conflicts)
+				reply = settle(t, chooser, main, c.sides)
+				require.True(t, reply.Landed, "%v", reply.Conflicts)
+				requireRows(t, main, `TABLE t`, c.want)
+			})
+		}
+	}
+}
+
 func TestARowThatTwoBranchesDeleteGoesOnce(t *testing.T) {
 	prepare(t, `CREATE TABLE t (n int); INSERT INTO t VALUES (1)`)
 	main, first, second := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")

@@ -75,6 +75,16 @@ func (v Version) Identity() string {
 	return strconv.FormatUint(own[len(own)-1].Through.Stamp, 10)
 }
 
+// Stamps returns that of the version's write, and then those of the writes that it is a copy of. Ancient ones have none.
+func (v Version) Stamps() (stamps []uint64) {
+	for _, c := range v.line(false) {
+		if own := c.Past.Of(c.Writer); len(own) > 0 {
+			stamps = append(stamps, own[len(own)-1].Through.Stamp)
+		}
+	}
+	return stamps
+}
+
 // line returns the version itself, and then those that it is a copy of.
 func (v Version) line(chosen bool) []Copy {
 	return append([]Copy{{Writer: v.Writer, Past: v.Past, Chosen: chosen}}, v.Copies...)

@@ -2,6 +2,7 @@ package land
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"strings"
 
@@ -21,6 +22,19 @@ type halvesQuery struct {
 	All     *landing // with nothing left out
 	Skipped []string
 	Chosen  []string // those of Skipped that are not other halves themselves
+}
+
+// Restated is SQL for a map from some keys to the transactions that wrote their values before their origins did, latest first.
+// A merge is the origin of each row that it chooses or keeps, so such rows share one although nobody wrote them together.
+func (q halvesQuery) Restated() string {
+	earlier := map[string][]uint64{}
+	for _, row := range q.All.verdicts.all {
+		if i := slices.Index(row.stamps, row.origin.Stamp); i >= 0 && i+1 < len(row.stamps) {
+			earlier[row.key] = row.stamps[i+1:]
+		}
+	}
+	text, _ := json.Marshal(earlier) //nolint:errchkjson // numbers and strings always marshal
+	return schema.Literal(string(text)) + "::jsonb"
 }
 
 // Rest returns the shared columns that a change of key leaves alone.

@@ -70,6 +70,8 @@ type judgment struct {
 	shifted bool   // they are the plan's Shifted
 	// vacant says that ours is built on what Since leaves out, but that neither that nor the target has a row. It lands as a join.
 	vacant bool
+	// stamps are the source's, if it is a copy. They are taken before pruning, so that reclaim does not change them.
+	stamps []uint64
 }
 
 // Staying returns the keys of ours that do not land.
@@ -197,6 +199,9 @@ func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment
 		}
 	}
 	j, kept := &judgment{Key: ancestry.Key{Plan: q.plan}}, versions[3:]
+	if !q.Quick && versions[0].Copies != nil {
+		j.stamps = versions[0].Stamps()
+	}
 	j.Merge = horizon.PruneAll(ancestry.Merge{Source: versions[0], Target: versions[1], Since: versions[2], After: own[1]}, kept)
 	j.verdict = j.Verdict()
 	if j.verdict == ancestry.Conflict {

@@ -5,6 +5,7 @@
 {{define "other halves"}}
 WITH changes AS (
     SELECT {{.All.KeyOf "o"}} AS key, o.tine_deleted AS deleted, t.tine_weight IS NOT NULL AS held, o.tine_origin_from AS writer,
+        {{.Restated}} -> {{.All.KeyOf "o"}} AS earlier,
         tine_marks & 1 > 0 AS moved, NOT o.tine_deleted AND tine_marks & 2 > 0 AS arrived,
         CASE WHEN o.tine_deleted THEN {{digest .All.Rest "t"}} ELSE {{digest .All.Rest "o"}} END AS rest
     FROM ({{template "ours" .All.WithMarks}} OFFSET 0) o LEFT JOIN LATERAL ({{template "their row" .All}}) t ON true
@@ -12,7 +13,8 @@ WITH changes AS (
 SELECT key, '', NULL::json FROM changes c WHERE key <> ALL ({{texts .Skipped}}) AND EXISTS (
     SELECT FROM left_out l
     WHERE l.moved AND c.arrived OR l.arrived AND c.moved AND c.held
-       OR c.held = c.deleted AND l.deleted <> c.deleted AND l.writer = c.writer AND l.rest = c.rest AND l.key = ANY ({{texts .Chosen}}::text[]))
+       OR c.held = c.deleted AND l.deleted <> c.deleted AND l.writer = c.writer AND l.rest = c.rest AND l.key = ANY ({{texts .Chosen}}::text[])
+      AND (coalesce(l.earlier, c.earlier) IS NULL OR l.earlier @> (c.earlier -> -1) OR c.earlier @> (l.earlier -> -1)))
 {{end}}
 
 {{/* The keys at which ours brings back a row that the target has under another. */}}
