@@ -84,3 +84,15 @@ A second reader agrees with the three points, for a text that the server compute
 This shows that no refusal of parameters is narrow. A wide one is possible, and was not built. The same holds for a text that an expression makes from literals in any other way, as by `concat`, `reverse` or a cut through the word: the door would have to evaluate SQL, and then still not know what becomes of the result.
 
 Strings were at first judged by their first word. That refused prose such as `'Update the current_catalog page'`, and missed a statement after a comment, or with `\n` before the word.
+
+## Writes with all triggers off
+
+`test/bugs/sql/B-a-fork-reads-mains-new-rows-until-the-audit-if-all-triggers-are-off`
+
+A superuser sets `event_triggers = off`, disables a table's triggers, and writes. No code of Tine's runs, so only a reader can notice before the audit does.
+
+One way was tried by hand, on one table. Its live view called an `IMMUTABLE` function that looks at `pg_trigger`. The planner calls that, and `ALTER TABLE` has every plan made again.
+The fork's next read failed with `0A000`, as it should, for about 26 µs in each planning.
+
+It is no whole fix. When the superuser then enabled Tine's two triggers `ALWAYS` again, before the audit had looked, the fork read the new row. Nothing in `pg_trigger` differs then but the rows' `xmin`.
+It was not built in, for want of time: Tine's own DDL and merges read the same views, an upgrade must replace each of them, and a plan that is made under an older snapshot would miss the change.

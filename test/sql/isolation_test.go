@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -108,4 +109,27 @@ func TestExplainAnalyzeCountsOnlyTheResult(t *testing.T) {
 		require.NotContains(t, plan, "Rows Removed")
 	}
 	require.Equal(t, []string{"2", "2"}, s.column("SELECT n FROM t"))
+}
+
+func TestADeferrableReaderWaitsForASafeSnapshot(t *testing.T) {
+	plain := prepare(t, `CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0), (2, 0)`)
+	for _, url := range []string{plain, shared.Fork(t, "main").DatabaseURL()} {
+		writer, other, reader := connect(t, url), connect(t, url), connect(t, url)
+		// Its first snapshot is safe, unless that shows a commit which the writer has missed.
+		for _, round := range []struct{ missed, sum string }{{"SELECT", "0"}, {"UPDATE t SET n = 10 WHERE id = 2", "12"}} {
+			writer.must("BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE t; UPDATE t SET n = n + 1 WHERE id = 1")
+			other.must("BEGIN ISOLATION LEVEL SERIALIZABLE; " + round.missed + "; COMMIT")
+			reader.must("BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY, DEFERRABLE; SET LOCAL work_mem = '7MB'; SAVEPOINT early")
+			read := reader.Exec(t.Context(), "SELECT sum(n), current_setting('work_mem') FROM t")
+			require.Eventually(t, func() bool {
+				return other.column("SELECT pid FROM pg_stat_activity WHERE wait_event IN ('SafeSnapshot', 'PgSleep') AND datname = current_database()") != nil
+			}, time.Minute, 10*time.Millisecond)
+			other.must("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT; COMMIT") // it holds up no later one
+			writer.must("COMMIT")
+			results, err := read.ReadAll()
+			require.NoError(t, err)
+			require.Equal(t, [][]byte{[]byte(round.sum), []byte("7MB")}, results[0].Rows[0])
+			reader.must("ROLLBACK TO early; COMMIT")
+		}
+	}
 }

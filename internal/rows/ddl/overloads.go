@@ -28,12 +28,43 @@ func checkOverloads(before, after *schema.Catalog) error {
 			had := schema.Counterpart(before.Functions, f)
 			return had == nil || had.Name != was.Name
 		}
-		if was != nil && slices.ContainsFunc(after.Functions, isNewRival) && isCalledByDefinition(before, was) {
+		if was != nil && slices.ContainsFunc(after.Functions, isNewRival) && len(callsIn(before, was)) > 0 {
 			return sqlstate.Hinted(refuse("overloading the polymorphic function %s, which a table or a view calls, is not supported", general.Name.Name),
 				"Give the new function another name, or make it before what calls the old one.")
 		}
 	}
+	return checkBypasses(before, after)
+}
+
+// checkBypasses refuses to change or add such a call in an object that bypasses one of main's overloads. That holds for the whole object.
+func checkBypasses(before, after *schema.Catalog) error {
+	for _, s := range before.Subjects {
+		for _, b := range s.Bypasses {
+			stub := &schema.Function{Object: schema.Object{OID: b.Function}}
+			was, f := schema.Counterpart(before.Functions, stub), schema.Counterpart(after.Functions, stub)
+			if was == nil || f == nil {
+				continue
+			}
+			known := callsIn(only(before, b.Caller), was)
+			for _, text := range callsIn(only(after, b.Caller), f) {
+				i := slices.Index(known, text)
+				if i < 0 {
+					return sqlstate.Hinted(refuse("changing the calls of %s in a table or a view that is older than an overload of it is not supported", f.Name.Name),
+						"Give the overload another name.")
+				}
+				known = slices.Delete(known, i, i+1)
+			}
+		}
+	}
 	return nil
+}
+
+// only returns a catalog with just one table or view.
+func only(c *schema.Catalog, serial uint32) *schema.Catalog {
+	return &schema.Catalog{
+		Tables: slices.DeleteFunc(slices.Clone(c.Tables), func(t *schema.Table) bool { return t.Serial() != serial }),
+		Views:  slices.DeleteFunc(slices.Clone(c.Views), func(v *schema.View) bool { return v.Serial() != serial }),
+	}
 }
 
 func hasOptionalArguments(functions ...*schema.Function) bool {
@@ -42,7 +73,8 @@ func hasOptionalArguments(functions ...*schema.Function) bool {
 	})
 }
 
-func isCalledByDefinition(c *schema.Catalog, f *schema.Function) bool {
+// callsIn returns the stored expressions that have a function's name.
+func callsIn(c *schema.Catalog, f *schema.Function) []string {
 	var texts []string
 	for _, view := range c.Views {
 		texts = append(texts, view.Definition)
@@ -60,5 +92,5 @@ func isCalledByDefinition(c *schema.Catalog, f *schema.Function) bool {
 			}
 		}
 	}
-	return slices.ContainsFunc(texts, func(text string) bool { return slices.Contains(mentions(text), f.Name) })
+	return slices.DeleteFunc(texts, func(text string) bool { return !slices.Contains(mentions(text), f.Name) })
 }

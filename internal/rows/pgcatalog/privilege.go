@@ -18,6 +18,8 @@ var privileges = map[string]int{
 
 var asksOfRelation = lazy.Compile(`(table|column|sequence)_privilege$`)
 
+var lookups = map[string]string{"has_schema_privilege": "regnamespace", "has_function_privilege": "regprocedure", "has_type_privilege": "regtype"}
+
 // privilege answers only about a relation that the branch has. It owns all that it sees.
 func (s statement) privilege(name string, args []*pg.Node) (*pg.Node, error) {
 	ofRole := len(args) - privileges[name]
@@ -35,8 +37,16 @@ func (s statement) privilege(name string, args []*pg.Node) (*pg.Node, error) {
 			owned = append(owned, syntax.Expression("$1 IS NOT NULL", syntax.Clone(arg)))
 		}
 	}
+	// The system's views ask of each column that they have found.
+	findsColumn := name == "has_column_privilege" && (byName || object.GetColumnRef() == nil || args[ofRole+1].GetColumnRef() == nil)
+	if findsColumn && ofRole == 0 {
+		return s.ownsColumn(args)
+	}
+	if lookup := lookups[name]; lookup != "" && byName && ofRole == 0 {
+		return s.owns(args, lookup)
+	}
 	if ofRole == 0 && name != "has_database_privilege" && slices.ContainsFunc(args, s.hasCall) {
-		return s.owns(args, byName && asksOfRelation.MatchString(name))
+		return s.owns(args, map[bool]string{true: "regclass"}[byName && asksOfRelation.MatchString(name)])
 	}
 	if ofRole == 1 {
 		owned = append(owned, syntax.Expression(`$1::pg_catalog.text OPERATOR(pg_catalog.=) ANY (ARRAY[CURRENT_USER::pg_catalog.text, tine_run.login()::pg_catalog.text,
@@ -57,6 +67,13 @@ func (s statement) privilege(name string, args []*pg.Node) (*pg.Node, error) {
 	if !asksOfRelation.MatchString(name) || ofRole == 0 && !byName { // the system's views ask by OID, of each row that they have found
 		return answer, nil
 	}
+	if findsColumn && !slices.ContainsFunc(args, s.ReturnsSet) {
+		found, err := s.ownsColumn(syntax.Clone(pg.MakeListNode(args[1:])).GetList().Items)
+		if err != nil {
+			return nil, err
+		}
+		return syntax.Expression("CASE WHEN $1 THEN $2 END", found, answer), nil
+	}
 	relation, err := s.call("regclass", syntax.Clone(object))
 	if err != nil {
 		return nil, err
@@ -64,15 +81,27 @@ func (s statement) privilege(name string, args []*pg.Node) (*pg.Node, error) {
 	return ifFound(relation, answer), nil
 }
 
+func (s statement) ownsColumn(args []*pg.Node) (*pg.Node, error) {
+	relation, err := s.call("regclass", args[0])
+	if err != nil {
+		return nil, err
+	}
+	return s.call("owns_column", relation, args[1], args[2])
+}
+
 func (s statement) hasCall(arg *pg.Node) bool {
 	return s.Calls(arg, func(bind.Traits) bool { return true })
 }
 
 // owns is true, or null if an argument is. It evaluates each once and in no CASE, since a call among them may give a set.
-func (s statement) owns(args []*pg.Node, namesRelation bool) (_ *pg.Node, err error) {
+// lookup, unless it is empty, fails if the first names nothing.
+func (s statement) owns(args []*pg.Node, lookup string) (_ *pg.Node, err error) {
 	args = slices.Clone(args)
-	if namesRelation {
-		if args[0], err = s.call("regclass", args[0]); err != nil {
+	if lookup == "regnamespace" {
+		args[0] = function("pg_catalog", "quote_ident", args[0])
+	}
+	if lookup != "" {
+		if args[0], err = s.call(lookup, args[0]); err != nil {
 			return nil, err
 		}
 	}

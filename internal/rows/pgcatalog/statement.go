@@ -150,7 +150,7 @@ func (s statement) namesTheSystem(node *pg.Node) bool {
 }
 
 // pathless matches the functions of sql/functions.sql that answer the same under every search path.
-var pathless = lazy.Compile(`_description$|_is_updatable$|^pg_partition_|^row_security_active$|regnamespace`)
+var pathless = lazy.Compile(`_description$|_is_updatable$|^pg_partition_|^row_security_active$|^owns_column$|regnamespace`)
 
 // qualifiedName matches the name of a relation that has its schema.
 var qualifiedName = lazy.Compile(`^(\w+|"[^"]+")\.`)
@@ -175,6 +175,10 @@ func (s statement) call(name string, arguments ...*pg.Node) (*pg.Node, error) {
 	layer := own.argument()
 	if s.StoresRelations() { // see lasting, in sql/functions.sql
 		layer = syntax.Expression(`$1 OPERATOR(pg_catalog.||) '{"stores": true}'::pg_catalog.jsonb`, layer)
+	}
+	if name == "owns_column" && len(own.rows("pg_attribute")) > 0 { // which no other needs, and so is not among lookedUp
+		layer = syntax.Expression(`$1 OPERATOR(pg_catalog.||) pg_catalog.jsonb_build_object('pg_attribute', $2::pg_catalog.text)`,
+			layer, function(own.shared, own.layer, pg.MakeAConstStrNode("pg_attribute", -1)))
 	}
 	return function(own.base, name, append([]*pg.Node{layer}, arguments...)...), nil
 }

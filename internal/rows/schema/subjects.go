@@ -17,6 +17,10 @@ type Subject struct {
 	Partitioned []uint32 `json:"partitioned,omitempty"`
 	// OwnersUnknown is set in the only Subject of an earlier release's cut, which the upgrade made from the partitions that it found.
 	OwnersUnknown bool `json:"owners_unknown,omitempty"`
+
+	// An entry that has one of these has nothing else, and no bearing on row security. A cut notes it in the same way.
+	Limited  *Limited `json:"limited,omitempty"`
+	Bypasses []Bypass `json:"bypasses,omitempty"`
 }
 
 // Anyone stands for an owner who is not known, and whom all row security is therefore taken to bind. No role has this name.
@@ -24,7 +28,7 @@ const Anyone = "public"
 
 // BoundOwner returns the role that owns an object, or "" if no row security binds that role.
 func (c *Catalog) BoundOwner(o *Object) (role string) {
-	if c.ownersUnknown() || len(c.Subjects) > 0 && c.givenAway(o) {
+	if c.ownersUnknown() || c.hasSubjects() && c.givenAway(o) {
 		return Anyone
 	}
 	for _, s := range c.Subjects {
@@ -44,10 +48,12 @@ func (c *Catalog) MayBindOwners() bool {
 	return c.ownersUnknown() || slices.ContainsFunc(c.Subjects, func(s Subject) bool { return s.Role != "" })
 }
 
+func (c *Catalog) hasSubjects() bool { return slices.ContainsFunc(c.Subjects, Subject.isOfRowSecurity) }
+
 func (c *Catalog) ownersUnknown() bool {
-	return len(c.Subjects) == 1 && c.Subjects[0].OwnersUnknown ||
-		len(c.Subjects) == 0 && slices.ContainsFunc(c.Tables, func(t *Table) bool { return t.RowSecurity }) ||
-		len(c.Subjects) > 0 && len(c.Grants) > 0 && slices.ContainsFunc(c.Tables, func(t *Table) bool { return t.RowSecurity && c.givenAway(&t.Object) })
+	return len(c.Subjects) > 0 && c.Subjects[0].OwnersUnknown && !slices.ContainsFunc(c.Subjects[1:], Subject.isOfRowSecurity) ||
+		!c.hasSubjects() && slices.ContainsFunc(c.Tables, func(t *Table) bool { return t.RowSecurity }) ||
+		c.hasSubjects() && len(c.Grants) > 0 && slices.ContainsFunc(c.Tables, func(t *Table) bool { return t.RowSecurity && c.givenAway(&t.Object) })
 }
 
 // givenAway reports whether a branch has changed an object's owner. Only main could tell what that role may see.
@@ -72,15 +78,21 @@ func (c *Catalog) Binds(role string, table *Table, partition bool) bool {
 // JoinSubjects returns those of a schema that has objects of two others. Whoever is bound in either stays so.
 func JoinSubjects(ours, theirs []Subject) []Subject {
 	union := func(a, b []uint32) []uint32 { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
-	joined := slices.Clone(ours)
+	joined := slices.DeleteFunc(slices.Clone(ours), func(s Subject) bool { return !s.isOfRowSecurity() })
 	for _, s := range theirs {
+		if !s.isOfRowSecurity() {
+			continue
+		}
 		i := slices.IndexFunc(joined, func(other Subject) bool { return other.Role == s.Role })
 		if i < 0 {
 			joined = append(joined, s)
 			continue
 		}
 		was := joined[i]
-		joined[i] = Subject{s.Role, union(was.Owns, s.Owns), union(was.Tables, s.Tables), union(was.Partitioned, s.Partitioned), was.OwnersUnknown && s.OwnersUnknown}
+		joined[i] = Subject{
+			Role: s.Role, Owns: union(was.Owns, s.Owns), Tables: union(was.Tables, s.Tables), Partitioned: union(was.Partitioned, s.Partitioned),
+			OwnersUnknown: was.OwnersUnknown && s.OwnersUnknown,
+		}
 	}
-	return joined
+	return append(joined, joinUnsaid(ours, theirs)...)
 }

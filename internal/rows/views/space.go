@@ -118,14 +118,15 @@ func (b *Builder) Role() string { return Role(b.runtime.store) }
 // A Lookup is how names are found, and as whom, where that differs from a Space's own way. It holds
 // for all that a statement calls or fires, so those have objects of their own.
 type Lookup struct {
-	Path   []string // that a function has set, or nil
-	Hiding []string // the session's temporary relations that have the names of others, sorted
-	Role   string   // as whom PostgreSQL would run the code, if row security binds them; see schema.Catalog.BoundOwner
+	Path    []string // that a function has set, or nil
+	Hiding  []string // the session's temporary relations that have the names of others, sorted
+	Role    string   // as whom PostgreSQL would run the code, if row security binds them; see schema.Catalog.BoundOwner
+	Limited string   // likewise, if they lack some right; see schema.Catalog.LimitedOwner
 }
 
 // Tag ends the names of objects that depend on it. It is empty for the zero Lookup.
 func (l Lookup) Tag() string {
-	if l.Path == nil && l.Hiding == nil && l.Role == "" {
+	if l.Path == nil && l.Hiding == nil && l.Role == "" && l.Limited == "" {
 		return ""
 	}
 	return "_" + digest(l)
@@ -141,7 +142,7 @@ func (b *Builder) Under(l Lookup) (restore func()) {
 // AsOwnerOf sets Lookup.Role likewise, for code that runs as an object's owner.
 func (b *Builder) AsOwnerOf(o *schema.Object) (restore func()) {
 	l := b.Lookup
-	l.Role = b.Catalog.BoundOwner(o)
+	l.Role, l.Limited = b.Catalog.BoundOwner(o), b.Catalog.LimitedOwner(o)
 	return b.Under(l)
 }
 

@@ -50,6 +50,13 @@ func (l *prologue) add(s step) {
 	}
 }
 
+func (l *prologue) locks() (locks []rewrite.TableLock) {
+	for _, s := range l.steps {
+		locks = append(locks, s.locks...)
+	}
+	return locks
+}
+
 func takesNoSnapshot(kind sqltext.Kind) bool {
 	return kind.Controls() || kind == sqltext.Set || kind == sqltext.Listen || kind == sqltext.Notify
 }
@@ -93,10 +100,7 @@ func (t *transaction) renew(c *call) {
 		*l = prologue{over: true}
 		return
 	}
-	var locks []rewrite.TableLock
-	for _, s := range l.steps {
-		locks = append(locks, s.locks...)
-	}
+	locks := l.locks()
 	switch err := p.branch.CheckLocked(p.home.ctx, locks); {
 	case err != nil:
 		p.fail(err)

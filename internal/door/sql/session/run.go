@@ -107,6 +107,7 @@ func (s *Session) plan(c *call) {
 	if s.pipe.branch != nil {
 		s.transaction.renew(c)
 		s.transaction.lowerIsolation(c)
+		s.transaction.startSerial(c)
 	}
 	if !c.resumes() {
 		s.planner.plan(c)

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"strconv"
 	"strings"
 
 	"github.com/tinedb/tine/internal/base/lazy"
@@ -16,10 +17,12 @@ import (
 // runtime_serial.sql. Certifying writes, so the client's part runs in a
 // subtransaction, whose end lifts any READ ONLY.
 type serial struct {
-	server    string // the server's default level
-	suspected bool   // the session has spoken of SERIALIZABLE, and so must be asked
-	decided   bool   // the transaction's level can no longer change
-	lowered   string // READ ONLY or READ WRITE, if it is serializable
+	server     string // the server's default level
+	suspected  bool   // the session has spoken of SERIALIZABLE, and so must be asked
+	decided    bool   // the transaction's level can no longer change
+	lowered    string // READ ONLY or READ WRITE, if it is serializable
+	deferrable bool
+	started    bool // see startSerial
 }
 
 var (
@@ -27,7 +30,7 @@ var (
 	setsTransaction   = lazy.Compile(`(?i)transaction`)
 )
 
-func (s *serial) forget() { s.decided, s.lowered = false, "" }
+func (s *serial) forget() { s.decided, s.lowered, s.started = false, "", false }
 
 func (t *transaction) defaultIsolation() string {
 	return cmp.Or(t.state.settings.isolation, t.serial.server)
@@ -54,6 +57,7 @@ func (t *transaction) lowerIsolation(c *call) {
 	t.openImplicit()
 	p.ownInto(&shown, "SHOW transaction_isolation")
 	p.ownInto(&shown, "SHOW transaction_read_only")
+	p.ownInto(&shown, "SHOW transaction_deferrable")
 	if !p.drain() {
 		return
 	}
@@ -62,9 +66,38 @@ func (t *transaction) lowerIsolation(c *call) {
 		return
 	}
 	s.decided, s.lowered = true, map[string]string{"on": "READ ONLY", "off": "READ WRITE"}[shown[1][0]]
+	s.deferrable = shown[1][0] == "on" && shown[2][0] == "on"
 	for _, sql := range []string{"SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ WRITE", rewrite.NoteReadsSQL, `SAVEPOINT "tine serial"`, "SET TRANSACTION " + s.lowered} {
 		p.own(sql)
 		t.prologue.add(step{sql: sql})
+	}
+}
+
+// startSerial precedes the call that takes a serializable transaction's snapshot.
+// A DEFERRABLE one waits there for those that may write, and begins again until its snapshot can show no anomaly.
+func (t *transaction) startSerial(c *call) {
+	p, s, st := t.pipe, &t.serial, c.statement
+	if s.lowered == "" || s.started || p.status != open || takesNoSnapshot(st.Kind) || st.Locks {
+		return
+	}
+	s.started = true
+	id := int64(p.current.Load().Branch)
+	if s.lowered == "READ WRITE" && !p.watches {
+		p.own(rewrite.JoinSerialSQL, strconv.FormatInt(id, 10))
+	}
+	for safe := !s.deferrable; !safe; {
+		t.bindContext()
+		snapshot := p.query(rewrite.DeferSQL)
+		if snapshot == nil {
+			return
+		}
+		if err := p.home.Store.Pool().QueryRow(p.home.ctx, rewrite.IsSafeSQL, id, snapshot[0][0]).Scan(&safe); err != nil {
+			p.fail(err)
+		} else if !safe && t.prologue.bytes > maxPrologue {
+			p.fail(errLongPrologue)
+		} else if !safe {
+			t.beginAgain(t.prologue.locks())
+		}
 	}
 }
 
@@ -89,6 +122,7 @@ func (t *transaction) afterControl(st *statement) {
 	case lowered == "":
 	case st.Kind == sqltext.RollbackTo:
 		t.pipe.own(rewrite.NoteAllReadSQL)
+		t.serial.started = t.serial.started && t.serial.deferrable // a writer may have lost its lock
 	case st.Has(sqltext.Chains):
 		t.pipe.own("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE, " + lowered)
 	}

@@ -62,6 +62,7 @@ type Statement struct {
 	Kind     Kind
 	Fetches  bool // from a cursor
 	Prepares bool // it is PREPARE TRANSACTION
+	Locks    bool // it is LOCK TABLE
 	Effect   Effect
 	Name     string   // the prepared statement, savepoint or channel, with "" for all; for Listen, the command
 	NameSpan [2]int   // where Name is spelled in Text
@@ -312,6 +313,7 @@ func (s *Statement) classify(l *lexer) {
 		s.Settings = append(s.Settings, customSettings(s.Text)...)
 	default:
 		s.Effect |= Writes
+		s.Locks = first.is("lock")
 	}
 }
 

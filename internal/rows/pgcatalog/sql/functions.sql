@@ -156,6 +156,23 @@ CREATE FUNCTION {{$s}}.row_security_active(jsonb, regclass) RETURNS bool LANGUAG
     SELECT EXISTS (SELECT FROM (TABLE {{$common}}.pg_class UNION ALL {{$.Own "pg_class"}}) c WHERE oid = $2 AND relrowsecurity AND relforcerowsecurity)
 $$;
 
+-- has_column_privilege. The server judges only the privilege's name.
+CREATE FUNCTION {{$s}}.owns_column(jsonb, regclass, int2, text) RETURNS bool LANGUAGE sql STABLE STRICT AS $$
+    SELECT true FROM (TABLE {{$common}}.pg_attribute UNION ALL {{$.Own "pg_attribute"}}) a
+    WHERE attrelid = $2 AND attnum = $3 AND NOT attisdropped AND pg_catalog.has_column_privilege('pg_catalog.pg_class', 'oid', $4) IS NOT NULL
+$$;
+CREATE FUNCTION {{$s}}.owns_column(jsonb, regclass, text, text) RETURNS bool LANGUAGE plpgsql STABLE STRICT AS $$
+DECLARE
+    number CONSTANT int2 := (SELECT attnum FROM (TABLE {{$common}}.pg_attribute UNION ALL {{$.Own "pg_attribute"}}) a WHERE attrelid = $2 AND attname = $3 AND NOT attisdropped);
+    relation name;
+BEGIN
+    SELECT relname INTO relation FROM (TABLE {{$common}}.pg_class UNION ALL {{$.Own "pg_class"}}) c WHERE number IS NULL AND oid = $2;
+    IF FOUND THEN
+        RAISE 'column "%" of relation "%" does not exist', $3, relation USING ERRCODE = 'undefined_column';
+    END IF;
+    RETURN {{$s}}.owns_column($1, $2, number, $4);
+END $$;
+
 -- The server may not have the branch's partitions, or on a row host any of the user's.
 CREATE FUNCTION {{$s}}.pg_partition_ancestors(jsonb, regclass, OUT relid regclass) RETURNS SETOF regclass LANGUAGE sql STABLE STRICT AS $$
     WITH RECURSIVE up (relation, nested) AS (

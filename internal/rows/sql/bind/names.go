@@ -88,6 +88,8 @@ type Scope struct {
 	Params []uint32
 	// Given is the table whose row is $1, in a statement of Tine's own.
 	Given *schema.Table
+	// Bypasses are those of the object whose stored expression this is.
+	Bypasses []schema.Bypass
 
 	// Routine is set in a function's body, where parameters and names that are no columns are variables.
 	Routine bool
@@ -131,7 +133,9 @@ func (s Scope) OwnFunctions(name schema.Name) (found []*schema.Function) {
 	for _, in := range s.Schemas(name) {
 		found = append(found, s.Routines[schema.Name{Schema: in, Name: name.Name}]...)
 	}
-	return found
+	return slices.DeleteFunc(found, func(f *schema.Function) bool {
+		return slices.ContainsFunc(s.Bypasses, func(b schema.Bypass) bool { return b.Function == f.Serial() && !b.Partly })
+	})
 }
 
 // Builtins returns the functions of PostgreSQL and its extensions that have a name, in any schema.

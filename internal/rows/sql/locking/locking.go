@@ -127,6 +127,7 @@ func (in Input) lockedRows(s *pg.SelectStmt, item *pg.Node, locks *Locks) (rows 
 	in.HideExtras(syntax.SelectNode(s), func(other *pg.Node) bool { return other == item })
 	if relation.View != nil {
 		rules.UnfilteredView(in.Statement, relation.View)
+		rules.OneMeaning(in.Catalog.Bypasses(&relation.View.Object), in.Catalog.Functions)
 		names, _ := in.ItemColumns(item)
 		syntax.Replace(item, in.Include(in.ViewQuery(relation.View)))
 		item.GetRangeSubselect().Alias.Colnames = syntax.NameNodes(names...)

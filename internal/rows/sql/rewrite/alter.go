@@ -11,6 +11,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/control"
+	"github.com/tinedb/tine/internal/rows/sql/rules"
 	"github.com/tinedb/tine/internal/rows/sql/temporary"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -100,7 +101,8 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 	}
 	change := t.planChange(request)
 
-	steps := append([]step{}, t.settledSteps(statement)...)
+	steps := append([]step{}, t.refreshSteps(statement)...)
+	steps = append(steps, t.settledSteps(statement)...)
 	for _, notice := range change.Notices {
 		steps = append(steps, step{Code: notice.Code, Message: notice.Message, Detail: notice.Detail})
 	}
@@ -174,6 +176,9 @@ func (t *Translation) takeSteps(steps []step, change *ddl.Change) (call string, 
 	later := *b // the branch as each step finds it
 	for _, s := range change.Steps {
 		next := step{SQL: s.SQL, Counts: s.Counts, Moves: s.Moves}
+		if s.Fills != nil {
+			rules.OneMeaning(t.Catalog.Bypasses(&s.Fills.Object), t.Catalog.Functions)
+		}
 		if s.Enters != "" {
 			if err := later.adopt(t.Context, s.Enters); err != nil {
 				panic(err)

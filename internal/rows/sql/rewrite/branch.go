@@ -229,6 +229,8 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 		return nil, sqlstate.Errorf(sqlstate.ActiveTransaction, "VACUUM cannot run inside a transaction block")
 	case statement.Tag == "LOCK TABLE" && scope.Idle && !scope.Describing:
 		return nil, sqlstate.Errorf(sqlstate.NoTransaction, "LOCK TABLE can only be used in transaction blocks")
+	case statement.needsBlock && scope.Idle && !scope.Describing:
+		return nil, sqlstate.Errorf(sqlstate.NoTransaction, "DECLARE CURSOR can only be used in transaction blocks")
 	case b.view.ReadOnly && statement.modifies != "":
 		return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.ReadOnly, "cannot execute %s in a snapshot, or with read-only credentials", statement.modifies), "Fork it first.")
 	case b.wasRefused && (statement.modifies != "" || statement.RunsCode):

@@ -12,6 +12,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/control"
 	"github.com/tinedb/tine/internal/rows/sql/policy"
+	"github.com/tinedb/tine/internal/rows/sql/rules"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -123,6 +124,7 @@ func (t *Translation) callOwn(call *pg.FuncCall, candidates []*schema.Function, 
 		t.result.Writes = true
 	}
 	t.sought.noteReached(candidates)
+	rules.OneMeaning(t.Bypasses, candidates)
 	t.checkDomains(call, candidates)
 	t.noteInlined(call, map[*schema.Function]bool{})
 	name := candidates[0].Name

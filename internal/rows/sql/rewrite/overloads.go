@@ -172,3 +172,20 @@ func (t *Translation) viewTriggerSeesDomain(column string) bool {
 		return fields == nil || slices.ContainsFunc(fields, func(c bind.Column) bool { return c.Name == column && (c.Own || c.Opaque()) })
 	})
 }
+
+// bypassesOf returns those of a table's expression, or with no table of a domain's check.
+func (t *Translation) bypassesOf(table *schema.Table, sql string) (found []schema.Bypass) {
+	if table != nil {
+		return t.Catalog.Bypasses(&table.Object)
+	}
+	domains := 0
+	for _, d := range t.Catalog.Types {
+		if d.Domain != nil && slices.ContainsFunc(d.Domain.Checks, func(c schema.Check) bool { return c.Expression == sql }) {
+			domains, found = domains+1, append(found, t.Catalog.Bypasses(&d.Object)...)
+		}
+	}
+	for i := range found {
+		found[i].Partly = found[i].Partly || domains > 1
+	}
+	return found
+}

@@ -2,6 +2,7 @@ package rewrite
 
 import (
 	"fmt"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -13,12 +14,39 @@ func checkSettled(table *schema.Table, command string) string {
 	return fmt.Sprintf("tine_run.check_settled(%d, %d, %s, '%s')", table.OID, table.ID, schema.Literal(table.Name.Name), command)
 }
 
-// settledSteps returns such a step for each table that a change needs to be left alone.
+// withUses adds to a statement the views that it reads, and its tables, which the text of a cursor would not show.
+func (t *Translation) withUses(sql string) string {
+	if t.viewsRead == nil {
+		return sql
+	}
+	first, rest, _ := strings.Cut(sql, " ") // PL/pgSQL drops a comment at the end
+	return fmt.Sprintf("%s /*tine views %d tables %d*/ %s", first, t.viewsRead, t.tablesRead, rest)
+}
+
+// refreshSteps returns the one by which REFRESH MATERIALIZED VIEW waits for the view's readers, and keeps them out.
+func (t *Translation) refreshSteps(n *pg.Node) []step {
+	s := n.GetRefreshMatViewStmt()
+	if s == nil || s.Concurrent {
+		return nil
+	}
+	view := t.Resolve(s.Relation).View
+	if view == nil || view.Rows == nil {
+		return nil
+	}
+	return []step{{SQL: "SELECT " + lockCall([]*schema.Table{view.Rows}, accessExclusive, "w")}}
+}
+
+// settledSteps returns such a step for each table or view that a change needs to be left alone.
 func (t *Translation) settledSteps(n *pg.Node) (steps []step) {
 	check := func(name schema.Name, command string) {
-		if table := t.Find(name).Table; table != nil {
-			steps = append(steps, step{SQL: "SELECT " + checkSettled(table, command)})
+		if relation := t.Find(name); relation.Table != nil {
+			steps = append(steps, step{SQL: "SELECT " + checkSettled(relation.Table, command)})
+		} else if relation.View != nil && relation.View.Kind == "m" { // a query keeps no other view open
+			steps = append(steps, step{SQL: "SELECT " + checkSettled(&schema.Table{Object: relation.View.Object}, command)})
 		}
+	}
+	if r := n.GetRefreshMatViewStmt().GetRelation(); r != nil {
+		check(schema.Name{Schema: r.Schemaname, Name: r.Relname}, "REFRESH MATERIALIZED VIEW")
 	}
 	if r := n.GetAlterTableStmt().GetRelation(); r != nil {
 		check(schema.Name{Schema: r.Schemaname, Name: r.Relname}, "ALTER TABLE")
@@ -27,7 +55,7 @@ func (t *Translation) settledSteps(n *pg.Node) (steps []step) {
 		check(schema.Name{Schema: r.Schemaname, Name: r.Relname}, "CREATE INDEX")
 	}
 	for _, object := range n.GetDropStmt().GetObjects() {
-		if n.GetDropStmt().RemoveType == pg.ObjectType_OBJECT_TABLE {
+		if kind := n.GetDropStmt().RemoveType; kind == pg.ObjectType_OBJECT_TABLE || kind == pg.ObjectType_OBJECT_MATVIEW {
 			check(qualified(object.GetList().Items), "DROP TABLE")
 		}
 	}

@@ -272,6 +272,7 @@ type Statement struct {
 	Writes         bool
 	Retryable      bool  // it may raise CodeRetry
 	Calls          bool  // it names copies of the user's functions, so CatchUpSQL must precede its parsing in an open transaction
+	needsBlock     bool  // it declares a cursor that ends with its transaction
 	RunsCode       bool  // it runs a view, function or trigger of the user's
 	Commits        bool  // it may end transactions by itself
 	Opaque         bool  // it may leave state in the session

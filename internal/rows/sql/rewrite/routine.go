@@ -16,6 +16,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/sql/control"
 	"github.com/tinedb/tine/internal/rows/sql/identity"
 	"github.com/tinedb/tine/internal/rows/sql/plpgsql"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
@@ -35,7 +36,11 @@ func (t *Translation) routines(candidates []*schema.Function, overloads bool) sc
 	for _, f := range candidates {
 		schemas = append(schemas, f.Schema)
 	}
-	self := t.copyName(candidates[0].Name, slices.Compact(schemas), overloads, t.alters)
+	kind := []any{slices.Compact(schemas), overloads, t.alters}
+	for _, b := range t.Bypasses {
+		kind = append(kind, fmt.Sprint(b))
+	}
+	self := t.copyName(candidates[0].Name, kind...)
 	t.builder.RequireTagged(self, func() string {
 		var definitions, signatures []string
 		for _, f := range candidates {
@@ -45,9 +50,9 @@ func (t *Translation) routines(candidates []*schema.Function, overloads bool) sc
 					seeks.note(functionName, schema.Name{Name: f.Name.Name})
 				}
 				var definition *pg.Node
-				if err := attempt(func() { definition = t.routine(f, self, views.Transitions{}, seeks) }); err != nil && len(candidates) == 1 {
+				if err := attempt(func() { definition = t.routine(f, self, views.Transitions{}, seeks) }); err != nil && len(candidates) == 1 && sqlstate.Of(err) != sqlstate.Denied {
 					panic(err)
-				} else if err != nil { // the call may mean another
+				} else if err != nil { // the call may mean another, or never be made
 					definition = failing(f, self, err)
 				}
 				t.nested(nil).stored(pg.MakeListNode(definition.GetCreateFunctionStmt().Parameters))
@@ -153,6 +158,7 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 		for i, statement := range statements {
 			if s.SqlBody != nil {
 				t.spellOperators(statement, arguments, path)
+				inner.Bypasses = t.Catalog.Bypasses(&f.Object)
 			}
 			if i == len(statements)-1 && t.spells() {
 				inner.objects.CastResults(statement, results)
@@ -202,7 +208,7 @@ type translator struct{ t *Translation }
 
 func (x translator) Statement(sql string, given *schema.Table) string {
 	t := x.t.nested(nil)
-	t.Given = given
+	t.Given, t.Bypasses = given, t.bypassesOf(given, sql)
 	statement := parse(sql)
 	identity.Spell(statement, t.Scope, nil) // it holds a table's expressions
 	t.restoreDomains(statement)
@@ -213,6 +219,7 @@ func (x translator) Statement(sql string, given *schema.Table) string {
 func (x translator) Expression(sql string, of *schema.Table, column func(reference []string) string) string {
 	e := expression(sql)
 	t := x.t.nested(nil)
+	t.Bypasses = t.bypassesOf(of, sql)
 	identity.SpellIn(e, of, t.Scope)
 	if of != nil && slices.ContainsFunc(of.Columns, func(c schema.Column) bool { return c.Type != c.Stored }) {
 		t.restoreDomains(identity.Over(e, of))

@@ -22,7 +22,8 @@ func (t *Translation) checkUsable(relation Relation) {
 
 // followsRole reports whether a view's own query may depend on who reads it. Its functions run as the reader.
 func (t *Translation) followsRole(view *schema.View, query *pg.Node) bool {
-	return t.builder.Lookup.Role != "" && (!rules.ReadsAsOwner(view) || len(reachedIn(t.Catalog, calledIn(query))) > 0)
+	l := t.builder.Lookup
+	return l.Role != "" && !rules.ReadsAsOwner(view) || l.Role+l.Limited != "" && len(reachedIn(t.Catalog, calledIn(query))) > 0
 }
 
 // roleOf returns the Lookup.Role of one step of a schema change.

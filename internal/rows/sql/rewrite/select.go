@@ -160,7 +160,7 @@ func (t *Translation) relation(n *pg.Node) {
 			point(r, t.builder.Rows(relation.Table))
 		}
 	case relation.View != nil:
-		t.noteRead(t.TablesOf(r)...)
+		t.noteReadBehind(r)
 		point(r, t.view(relation.View))
 	case relation.Sequence != nil:
 		t.uses.token = true

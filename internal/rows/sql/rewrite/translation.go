@@ -59,6 +59,7 @@ type Translation struct {
 	judgedLocks []*pg.RangeVar         // see judgeLocks
 	outermost   *pg.SelectStmt         // of a routine's statement
 	tablesRead  []int64                // see lockUnread
+	viewsRead   []uint32               // see withUses
 	uses        uses
 	result      Statement
 }

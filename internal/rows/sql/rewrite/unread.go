@@ -24,6 +24,29 @@ func (t *Translation) noteRead(tables ...*schema.Table) {
 	}
 }
 
+// noteReadBehind notes a view, and all that it reads.
+func (t *Translation) noteReadBehind(r *pg.RangeVar) { t.noteReadIn(t, r) }
+
+func (t *Translation) noteReadIn(scope *Translation, r *pg.RangeVar) {
+	view := scope.Existing(r).View
+	if view == nil {
+		t.noteRead(scope.TablesOf(r)...)
+		return
+	}
+	t.CheckView(view)
+	t.viewsRead = append(t.viewsRead, view.OID)
+	if view.Rows != nil {
+		t.noteRead(view.Rows)
+	} else if view.Kind == "v" {
+		inspect(definition(view), func(n *pg.Node) bool {
+			if below := n.GetRangeVar(); below.GetSchemaname() != "" {
+				t.noteReadIn(scope, below)
+			}
+			return true
+		})
+	}
+}
+
 // joinReaders returns a true condition that locks some tables, or "" for none.
 func joinReaders(tables []int64) string {
 	var locks []string
@@ -100,11 +123,8 @@ func (t *Translation) noteInlined(call *pg.FuncCall, seen map[*schema.Function]b
 		scope := t.nested(t.RunningPath())
 		inspect(query, func(n *pg.Node) bool {
 			r := n.GetRangeVar()
-			hides := func(other *pg.Node) bool {
-				return r.Schemaname == "" && other.GetCommonTableExpr().GetCtename() == r.Relname
-			}
-			if name := (schema.Name{Schema: r.GetSchemaname(), Name: r.GetRelname()}); r != nil && !t.IsTemp(name) && !contains(query, hides) {
-				_ = attempt(func() { t.noteRead(scope.TablesOf(r)...) }) // likewise
+			if name := (schema.Name{Schema: r.GetSchemaname(), Name: r.GetRelname()}); r != nil && !t.IsTemp(name) && !mayBeCTE(r, query) {
+				_ = attempt(func() { t.noteReadIn(scope, r) }) // likewise
 			} else if inner := n.GetFuncCall(); inner != nil {
 				t.noteInlined(inner, seen)
 			}

@@ -34,7 +34,7 @@ func (t *Translation) utility(n *pg.Node) bool {
 			s.Options |= cursorScroll
 		}
 		t.query(v.DeclareCursorStmt.Query)
-		t.result.Retryable = false
+		t.result.Retryable, t.result.needsBlock = false, v.DeclareCursorStmt.Options&cursorHold == 0
 		t.noteState()
 	case *pg.Node_PrepareStmt:
 		t.walkAll(v.PrepareStmt.Argtypes)
@@ -45,6 +45,7 @@ func (t *Translation) utility(n *pg.Node) bool {
 		t.walkAll(v.ExecuteStmt.Params)
 		return !t.Routine
 	case *pg.Node_ExplainStmt:
+		defer func() { t.result.needsBlock = false }()
 		return t.explain(n)
 	case *pg.Node_CopyStmt:
 		t.copy(v.CopyStmt)
@@ -71,11 +72,12 @@ func (t *Translation) utility(n *pg.Node) bool {
 	return true
 }
 
-// The bits of DeclareCursorStmt.Options. With neither, a cursor scrolls if its plan
+// The bits of DeclareCursorStmt.Options. With neither of the first two, a cursor scrolls if its plan
 // happens to allow it, as the plain table's would more often than the branch's.
 const (
 	cursorScroll   = 1 << 1
 	cursorNoScroll = 1 << 2
+	cursorHold     = 1 << 5
 )
 
 // vacuum does only the ANALYZE of a statement. Reclaim sees to the space.

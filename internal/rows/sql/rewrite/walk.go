@@ -266,5 +266,5 @@ func (t *Translation) stored(e *pg.Node) {
 func (t *Translation) statementText(sql string) string {
 	statement := parse(sql)
 	t.inner(statement)
-	return deparse(statement)
+	return t.withUses(deparse(statement))
 }

@@ -90,7 +90,7 @@ func (t *Translation) translate(statement *pg.Node) {
 	t.tieToEra(statement)
 
 	r := &t.result
-	r.SQL = deparse(statement)
+	r.SQL = t.withUses(deparse(statement))
 	if statement.GetDeclareCursorStmt() != nil || statement.GetPrepareStmt() != nil {
 		r.SQL = withOriginal(r.SQL, t.SQL)
 	}
@@ -144,6 +144,7 @@ func (t *Translation) prepare(statement *pg.Node) {
 	if !ddl.Handles(statement) { // a change of the schema runs nothing, unless it turns out to be of temporary objects
 		t.admit()
 		t.admitCompared(statement)
+		t.admitRights(statement)
 	}
 }
 

@@ -111,3 +111,30 @@ BEGIN
         UPDATE tine_run.certified SET missed = first WHERE first IS NOT NULL AND branch = own AND xact = pg_current_xact_id();
     END IF;
 END $$;
+
+-- The rest is for READ ONLY DEFERRABLE. Each transaction that may write shares this lock, which nobody takes whole.
+CREATE OR REPLACE FUNCTION tine_run.join_serial(branch int8) RETURNS void
+LANGUAGE sql RETURN pg_advisory_xact_lock_shared(tine_run.table_key(branch, 0, 1));
+
+CREATE OR REPLACE FUNCTION tine_run.serial_writers() RETURNS text[]
+LANGUAGE sql RETURN ARRAY(SELECT virtualtransaction FROM pg_locks
+    WHERE locktype = 'advisory' AND objsubid = 1 AND classid::int8 << 32 | objid::int8 = tine_run.table_key(tine_run.branch(), 0, 1));
+
+-- Whether a snapshot sees no C that was missed by a B which it does not see. It is asked on another connection.
+CREATE OR REPLACE FUNCTION tine_run.is_safe(own int8, seen pg_snapshot) RETURNS bool
+LANGUAGE sql STABLE RETURN NOT EXISTS (
+    SELECT FROM tine_run.certified WHERE branch = own AND xact >= pg_snapshot_xmin(seen)
+      AND NOT pg_visible_in_snapshot(xact, seen) AND pg_visible_in_snapshot(missed, seen) AND writes <> '{}');
+
+-- Waits for those that are open, and holds up none that begin later. It returns the transaction's snapshot.
+CREATE OR REPLACE FUNCTION tine_run.defer() RETURNS pg_snapshot
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    began CONSTANT timestamptz := clock_timestamp();
+    earlier CONSTANT text[] := tine_run.serial_writers();
+BEGIN
+    WHILE earlier <> '{}' AND earlier && tine_run.serial_writers() LOOP
+        PERFORM pg_sleep(least(0.002 + extract(epoch FROM clock_timestamp() - began) / 10, 0.2));
+    END LOOP;
+    RETURN pg_current_snapshot();
+END $$;

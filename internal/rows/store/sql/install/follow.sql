@@ -506,6 +506,8 @@ BEGIN
     IF tine.may_alter_shared(TG_TAG) AND NOT starts_with(session_user, 'tine_branch') AND NOT tine.own_ddl() THEN
         PERFORM tine.share_schema(), tine.note_shared();
     END IF;
+    PERFORM tine.doubt_subjects() WHERE TG_TAG IN ('GRANT', 'REVOKE', 'DROP OWNED') AND NOT starts_with(session_user, 'tine_branch')
+        AND NOT tine.own_ddl() AND coalesce(current_setting('tine.making', true), '') = '';
     IF TG_TAG IN ('GRANT', 'REVOKE', 'REFRESH MATERIALIZED VIEW')
        OR TG_TAG <> 'ALTER TABLE' AND (SELECT bool_and(in_extension OR (schema_name IS NOT NULL AND NOT tine.is_users(schema_name))) FROM pg_event_trigger_ddl_commands()) THEN
         RETURN;

@@ -14,6 +14,7 @@ DECLARE
         SELECT c.oid FROM (SELECT relation FROM tine.tables UNION ALL SELECT inhrelid FROM pg_inherits) known (relation),
             LATERAL (SELECT oid FROM pg_class WHERE oid = relation AND relrowsecurity OFFSET 0) c);
 BEGIN
+    RETURN QUERY SELECT * FROM tine.limited_owners() UNION ALL SELECT * FROM tine.bypassed_overloads();
     IF guarded = '{}' THEN
         RETURN;
     END IF;
@@ -63,7 +64,8 @@ DECLARE
         UNION ALL SELECT (SELECT proowner FROM pg_proc WHERE oid = sample) FROM unnest(functions) sample);
 BEGIN
     RETURN md5(owners::text || ARRAY(
-        SELECT (oid, rolname, rolsuper, rolbypassrls, ARRAY(SELECT other FROM unnest(owners) other WHERE pg_has_role(r.oid, other, 'USAGE')))::text
+        SELECT (oid, rolname, rolsuper, rolbypassrls, ARRAY(SELECT other FROM unnest(owners) other WHERE pg_has_role(r.oid, other, 'USAGE')),
+            ARRAY(SELECT DISTINCT roleid FROM pg_auth_members WHERE NOT rolsuper AND pg_has_role(r.oid, roleid, 'USAGE') ORDER BY 1))::text
         FROM pg_roles r WHERE oid = ANY (owners) ORDER BY oid)::text);
 END $$;
 
@@ -85,7 +87,8 @@ LANGUAGE plpgsql AS $$
 BEGIN
     WITH described AS (
         SELECT kind, object::oid FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind IN ('table', 'view', 'function') AND object > 0
-          AND EXISTS (SELECT FROM tine.objects WHERE (to_xid, kind, object) = ('9223372036854775807', 'subject', 0)) -- or no owner matters
+          AND (kind = 'view' OR kind = 'function' AND (description -> 'security_definer')::bool
+               OR EXISTS (SELECT FROM tine.objects WHERE (to_xid, kind) = ('9223372036854775807', 'subject') AND object >= 0)) -- or no other owner matters
     ), samples (relations, functions) AS MATERIALIZED (SELECT
         ARRAY(SELECT min(oid) FROM pg_class WHERE oid IN (
             SELECT object FROM described WHERE kind <> 'function' UNION ALL SELECT inhrelid FROM pg_inherits WHERE EXISTS (TABLE described)) GROUP BY relowner),

@@ -1,0 +1,21 @@
+CREATE SCHEMA lib;
+CREATE FUNCTION lib.fmt(anyelement) RETURNS text LANGUAGE sql IMMUTABLE AS $$ SELECT 'any' $$;
+CREATE TABLE t (id int PRIMARY KEY CHECK (lib.fmt(id) = 'any'), note text DEFAULT lib.fmt(1), made text GENERATED ALWAYS AS (lib.fmt(id)) STORED);
+CREATE TABLE mixed (id int PRIMARY KEY, early text DEFAULT lib.fmt(1));
+CREATE VIEW v AS SELECT id, lib.fmt(id) FROM t;
+CREATE FUNCTION parsed() RETURNS text RETURN lib.fmt(1);
+CREATE FUNCTION lib.fmt(int) RETURNS text IMMUTABLE RETURN 'int';
+ALTER TABLE mixed ADD late text DEFAULT lib.fmt(1);
+CREATE TABLE later (id int PRIMARY KEY, a text DEFAULT lib.fmt(1), b text DEFAULT lib.fmt(true));
+-- fork
+INSERT INTO t VALUES (1) RETURNING *, lib.fmt(id);
+INSERT INTO t VALUES (2);
+INSERT INTO t SELECT generate_series(10, 90);
+UPDATE t SET note = DEFAULT, id = 3 WHERE id = 2;
+INSERT INTO later VALUES (1) RETURNING *;
+SELECT *, parsed(), lib.fmt(id) FROM v WHERE id < 5;
+/* @refused */ INSERT INTO mixed VALUES (1);
+/* @refused */ SELECT * FROM v FOR UPDATE;
+/* @refused */ ALTER TABLE t ADD again text DEFAULT lib.fmt(1);
+ALTER TABLE t ADD plain int;
+INSERT INTO t VALUES (4) RETURNING *;

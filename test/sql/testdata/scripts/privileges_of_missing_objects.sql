@@ -1,0 +1,22 @@
+CREATE TABLE t (id int PRIMARY KEY, gone text);
+CREATE SCHEMA "Mixed Case";
+CREATE FUNCTION f(int) RETURNS int RETURN 1;
+-- fork
+ALTER TABLE t DROP gone, ADD note text;
+CREATE TYPE mood AS ENUM ('calm');
+SELECT has_column_privilege('t', 'id', 'SELECT'), has_column_privilege('t'::regclass, 'note', 'UPDATE'), has_column_privilege('t', 'ctid', 'SELECT');
+SELECT has_column_privilege('pg_class', 'relname', 'SELECT'), has_column_privilege(current_user, 't', 'note', 'SELECT');
+/* @message */ SELECT has_column_privilege('t', 'missing', 'SELECT');
+SELECT has_column_privilege('t', 'gone', 'SELECT');
+SELECT has_column_privilege(current_user, 't', 'missing', 'SELECT');
+SELECT has_column_privilege('t', 'id', 'FLY');
+SELECT has_column_privilege('t', NULL::text, 'SELECT');
+SELECT n, has_column_privilege('t', n::int2, 'SELECT') FROM generate_series(0, 4) n;
+SELECT has_column_privilege(oid, 'missing', 'SELECT') FROM pg_class WHERE relname = 't';
+SELECT attname, has_column_privilege('t', attname, 'SELECT') FROM pg_attribute WHERE attrelid = 't'::regclass AND NOT attisdropped;
+SELECT has_schema_privilege('Mixed Case', 'USAGE'), has_schema_privilege('pg_catalog', 'USAGE'), has_function_privilege('f(int)', 'EXECUTE'), has_type_privilege('mood', 'USAGE');
+SELECT has_function_privilege('pg_catalog.lower(text)', 'EXECUTE'), has_type_privilege('int[]', 'USAGE');
+SELECT bool_and(has_schema_privilege(nspname, 'USAGE')) FROM pg_namespace;
+SELECT has_schema_privilege('missing', 'USAGE');
+SELECT has_function_privilege('f(text)', 'EXECUTE');
+SELECT has_type_privilege('missing', 'USAGE');
