@@ -11,3 +11,5 @@
 **Test.** `sql/A-a-crash-loses-what-a-procedure-committed-on-main-with-synchronous-commit-off`, `TestWhatCodeCommitsWithoutWaitingIsFlushed`.
 
 **Cost.** One more durable commit after `CALL` or `DO` outside a block, and after a transaction that declared a held cursor. Main pays it for every write only if it has both a deferrable trigger of the user's and code that may change a setting.
+
+**A fault of the case.** It could not run in 3 of 82 tries. It had paused the WAL writer in the middle of a flush, so no commit could finish, and the door rightly answered `08007`. It now pauses the writer only while that sleeps.
