@@ -23,13 +23,25 @@ Any call of a function takes one, so it cannot be avoided, only replaced.
 | Begin again as soon as the lock is held | Not built. The snapshot would still precede the first query, and a second `LOCK` could wait. |
 | Begin again before the next lock or query | Chosen. The session holds the locks in between, and settings and savepoints are repeated. |
 
-Beginning again moves the server's clock, which `'now'` and temporary tables' defaults read. Such a session keeps its snapshot if the lock did not wait and its tables have not changed.
+Beginning again moves the server's clock, which `'now'` and temporary tables' defaults read. So a transaction keeps its snapshot if the lock did not wait and the branch has not changed.
+At first only sessions that were known to read the clock did, and a later `'now'` failed with nobody else about. The search reads the branch's versions, so for other sessions it stops at 10,000.
+
+`SET TRANSACTION` after a lock begins the transaction again in the same way, at the new level.
 
 ## DDL and the writers' lock
 
 A schema change takes one lock that all the branch's writers share. Making it wait for plain readers too, as PostgreSQL does, was not built: a reader that then wrote any table would deadlock with the
 migration's second statement. So only `LOCK TABLE` holds it off. For the rest, the order of waits is chosen so that nobody holds one kind of lock while waiting for the other, where that can be helped.
 Two transactions that have both written still deadlock over DDL. Ending that needs schema changes that commute, which was not tried.
+So do two that have each locked a table. Sparing `LOCK TABLE` the writers' lock (not built) would only move that deadlock to its holder's first write, if a migration is by then waiting for the table.
+
+A table's lock is several keys, and a waiter that kept the first of them deadlocked with a holder that took another mode.
+
+| Option | Outcome |
+|---|---|
+| Each write takes the weaker keys too | Not built. Three places in the server's lock table for each, and a holder's own `LOCK` still deadlocks. |
+| Wait in short spells, and let go between them | Not built. The waiter loses its place in the queue, and real deadlocks go unseen. |
+| Wait for one key while holding no other | Chosen, for three waits, after which it keeps what it gets. New readers pass one that waits only for writers. |
 
 A wrong guess: failing every write whose snapshot lacks the latest schema. An existing test showed that PostgreSQL checks such an insert against the new constraint. It may now go ahead, and pins later writes to that schema.
 

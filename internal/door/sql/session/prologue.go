@@ -5,9 +5,10 @@ package session
 //
 // A transaction's prologue is all before its first query: settings, savepoints and table locks. If that has locked a table,
 // the door begins the transaction again just before the next lock or query, and repeats the prologue. The backend's
-// session holds the locks in between, so nobody else gets them.
+// session holds the locks in between, so nobody else gets them. A snapshot that has missed nothing is kept.
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,9 @@ import (
 
 // maxPrologue bounds the bytes that are kept of one.
 const maxPrologue = 1 << 20
+
+// shortSearch is a number of versions. See lockedInTime.
+const shortSearch = 10_000
 
 var errLongPrologue = sqlstate.Hinted(sqlstate.Errorf(sqlstate.TooComplex, "a branch's transaction has too many settings, savepoints and locks before its first query"),
 	"Lock the tables in one statement, and make a query next.")
@@ -35,6 +39,7 @@ type prologue struct {
 type step struct {
 	sql   string
 	binds bool // it needs the context
+	nests bool // it makes a savepoint
 	locks []rewrite.TableLock
 }
 
@@ -83,13 +88,18 @@ func (t *transaction) endStep(c *call) {
 	case len(plan.Takes) > 0:
 		t.pipe.expect(reply{then: func() { l.add(step{locks: plan.Takes}) }})
 	case takesNoSnapshot(kind):
-		t.pipe.expect(reply{then: func() { l.add(step{sql: plan.SQL, binds: plan.NeedsContext}) }})
+		t.pipe.expect(reply{then: func() { l.add(step{sql: plan.SQL, binds: plan.NeedsContext, nests: kind == sqltext.Savepoint}) }})
 	}
 }
 
 // renew precedes the planning of each call in a branch.
 func (t *transaction) renew(c *call) {
 	p, l := t.pipe, &t.prologue
+	if l.stale && c.statement.Kind == sqltext.Set {
+		if level, _ := transactionModes(c.statement.Text); level != "" {
+			t.relevel(level)
+		}
+	}
 	if !l.stale || takesNoSnapshot(c.statement.Kind) || !p.drain() || !l.stale || p.status != open {
 		return
 	}
@@ -97,7 +107,9 @@ func (t *transaction) renew(c *call) {
 	if level == nil {
 		return
 	} else if strings.HasPrefix(level[0][0], "read ") {
-		*l = prologue{over: true}
+		if !c.statement.Locks { // or the level may yet be raised
+			*l = prologue{over: true}
+		}
 		return
 	}
 	locks := l.locks()
@@ -106,7 +118,7 @@ func (t *transaction) renew(c *call) {
 		p.fail(err)
 	case l.bytes > maxPrologue:
 		p.fail(errLongPrologue)
-	case (t.runsClock || c.namesClock() || t.state.scopeHasTemp) && t.lockedInTime(): // beginning again would move the server's clock
+	case t.lockedInTime(c): // beginning again would move the server's clock
 		l.stale = false
 	case !p.failed():
 		t.beginAgain(locks)
@@ -115,17 +127,24 @@ func (t *transaction) renew(c *call) {
 }
 
 // lockedInTime reports whether the snapshot still shows all of the branch. A lock may guard other tables than its own.
-func (t *transaction) lockedInTime() bool {
-	tables, current, err := t.pipe.branch.AllTables(t.pipe.home.ctx)
-	if err != nil {
-		t.pipe.fail(err)
+// Any later statement may read the clock, but only a session that is known to is worth a long search.
+func (t *transaction) lockedInTime(c *call) (inTime bool) {
+	p, budget := t.pipe, int64(shortSearch)
+	if t.runsClock || c.namesClock() || t.state.scopeHasTemp {
+		budget = math.MaxInt64
 	}
-	if !current {
+	snapshot := p.query(rewrite.PromptSnapshotSQL)
+	if len(snapshot) == 0 {
 		return false
 	}
-	t.bindContext()
-	answer := t.pipe.query(rewrite.LockedInTimeSQL, tables)
-	return answer != nil && answer[0][0] == "t"
+	tables, current, err := p.branch.AllTables(p.home.ctx)
+	if current {
+		err = p.home.Store.Pool().QueryRow(p.home.ctx, rewrite.HasAllWritesSQL, int64(p.current.Load().Branch), tables, snapshot[0][0], budget).Scan(&inTime)
+	}
+	if err != nil {
+		p.fail(err)
+	}
+	return inTime
 }
 
 // beginAgain ends the session if it fails, and closes the backend, which may hold the locks still.

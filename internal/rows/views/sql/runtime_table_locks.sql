@@ -138,12 +138,26 @@ LANGUAGE sql RETURN (
     SELECT bool_and(CASE WHEN exclusive THEN pg_advisory_unlock(key) ELSE pg_advisory_unlock_shared(key) END)
     FROM jsonb_to_recordset(hoisted) AS l (key int8, exclusive bool));
 
--- Whether the transaction's snapshot surely is as good, for some tables, as one taken after its locks.
-CREATE OR REPLACE FUNCTION tine_run.locked_in_time(tables int8[]) RETURNS bool
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- Whether a snapshot surely has all that a branch has committed to some tables. Every write, a deletion too, adds a version.
+-- It reads no more versions than its budget. The door asks on a connection of its own, which sees what the transaction cannot.
+DROP FUNCTION IF EXISTS tine_run.locked_in_time(int8[]);
+CREATE OR REPLACE FUNCTION tine_run.has_all_writes(branch int8, tables int8[], snapshot pg_snapshot, budget int8) RETURNS bool
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off SET lock_timeout = '1s' AS $$
+DECLARE
+    id int8;
+    counted int8;
+    seen bool;
 BEGIN
-    IF tine_run.recall('tine.waited') <> '' OR NOT tine_run.may_write() THEN
-        RETURN false;
-    END IF;
-    RETURN NOT EXISTS (SELECT FROM unnest(tables) id WHERE tine_run.misses_writes(id));
+    FOREACH id IN ARRAY tables LOOP
+        CONTINUE WHEN NOT tine.is_filled('v', id);
+        EXECUTE format('SELECT count(*), bool_and(pg_visible_in_snapshot(tine_from, $2)) FROM (SELECT tine_from FROM tine_rows.v%s WHERE tine_branch = $1 LIMIT $3) v', id)
+        INTO counted, seen USING branch, snapshot, budget;
+        budget := budget - counted;
+        IF budget = 0 OR NOT seen THEN
+            RETURN false;
+        END IF;
+    END LOOP;
+    RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+    RETURN false;
 END $$;
