@@ -93,8 +93,8 @@ func (w *web) serve(r *webRequest, route func(*webRequest) error) {
 	_ = json.NewEncoder(r.out).Encode(failure)
 }
 
-// unheededHeaders would narrow a change. To make it without them could overwrite what its client meant to keep.
-var unheededHeaders = []string{"Content-Range", "If-Match", "If-None-Match", "If-Unmodified-Since"}
+// unheededHeaders would narrow a change, or say how to read its body. To make it without them could overwrite what its client meant to keep.
+var unheededHeaders = []string{"Content-Range", "Content-Encoding", "If-Match", "If-None-Match", "If-Unmodified-Since"}
 
 // admit checks the credentials before anything is held for a request.
 func (w *web) admit(r *webRequest) (err error) {
@@ -107,7 +107,7 @@ func (w *web) admit(r *webRequest) (err error) {
 	}
 	for _, name := range unheededHeaders {
 		if r.Method != http.MethodGet && r.Header.Get(name) != "" {
-			return branch.ErrInvalid.Withf("a change of a file takes no %s header: it replaces or removes all of it, with no condition", name)
+			return branch.ErrInvalid.Withf("a change of a file takes no %s header: it replaces or removes all of it, as sent and with no condition", name)
 		}
 	}
 	r.path = r.query.Get("path")
