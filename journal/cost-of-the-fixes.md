@@ -54,3 +54,13 @@ Rollouts an hour for each core, at 100,000 arrivals an hour through default moun
 
 Only the second pair is a main number. It is 6.6% lower: a rollout took 113 ms of PostgreSQL's CPU against 103, 315 of the nodes' against 293, and 180 of the mount process's against 171. One pair does not settle that, so it must be taken again.
 A rebase over 50,000 files that main had changed took 3.8 s against 0.08 s, in one run each on a loaded machine.
+
+Taken again at `3066c9a`, which also has the rule for dirty pages and the check inside each commit:
+
+| Pair | `281837d` | `3066c9a` | Fork p99, ms | Waits |
+|---|---|---|---|---|
+| 1 | 4,922 | 5,197 | 73; 59 | Missed by both |
+| 2 | 5,521 | 5,422 | 55; 50 | Held by `3066c9a` only |
+| 3 | 5,548 | 5,430 | 51; 75 | Missed by both |
+
+So only one of these is a main number. At the same rate, the two steady pairs differ by 2%: 118 ms of PostgreSQL's CPU against 112–113, and 314–315 of the nodes' against 307–309.
