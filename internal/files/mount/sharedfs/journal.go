@@ -62,7 +62,7 @@ func (k kept) Code(c *journal.Coder) {
 	c.File(&n.file)
 	c.Errors(&n.failed, &n.voided, &n.spoiled)
 	unborn, opened, drafted, locked := m.unborn[n], m.opened[n], n.draft != nil, n.locks != nil
-	c.Flags(&n.nameless, &n.reserved, &n.moved, &n.removed, &n.preserved, &n.readable, &unborn, &opened, &drafted, &locked, &n.index.due, &n.index.straddled)
+	c.Flags(&n.nameless, &n.reserved, &n.moved, &n.removed, &n.preserved, &n.readable, &unborn, &opened, &drafted, &locked, &n.index.due, &n.index.unsettled, &n.index.unstamped)
 	if c.Reads {
 		include(m.unborn, n, unborn)
 		include(m.opened, n, opened)
@@ -106,11 +106,11 @@ func (m *FS) codeLocks(c *journal.Coder, l *locks) {
 	journal.List(c, &l.held, func(held *lock) {
 		journal.Ints(c, &held.Start, &held.End, &held.owner, &held.handle)
 		journal.Ints(c, &held.Typ, &held.Pid)
-		c.Flags(&held.flock)
+		c.Flags(&held.flock, &held.cut)
 	})
 	claim := m.claims[l]
 	journal.Ints(c, &claim.Inode, &claim.Owner, &l.unsure.Inode, &l.unsure.Owner)
-	c.Flags(&l.shared)
+	c.Flags(&l.shared, &l.database)
 	if c.Reads && claim.Owner == 0 {
 		delete(m.claims, l)
 	} else if c.Reads {

@@ -18,6 +18,7 @@ const longestClaimPoll = 100 * time.Millisecond
 type lock struct {
 	fuse.FileLock
 	flock         bool
+	cut           bool // its transaction began before a reset; see sqlite.go
 	owner, handle uint64
 }
 
@@ -40,9 +41,10 @@ func (a lock) overlaps(b lock) bool {
 // while it has the file's claim, which it shares with other mounts only while all
 // the locks are shareable.
 type locks struct {
-	node    *node
-	held    []lock
-	changed chan struct{} // closed when it is worth trying again
+	node     *node
+	held     []lock
+	changed  chan struct{} // closed when it is worth trying again
+	database bool          // SQLite has locked it as one
 
 	busy    bool // the claim is being taken, renewed or dropped
 	shared  bool // it is, or last was
@@ -129,7 +131,6 @@ func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.S
 	case want.Typ == syscall.F_UNLCK:
 		l.set(want)
 		m.note(l.node)
-		m.settleIndex(l.node)
 		if l.shareable() {
 			m.tendIn(l, claimLinger)
 		}
@@ -143,10 +144,15 @@ func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.S
 			if !patient {
 				return fuse.EAGAIN
 			}
-		case l.busy, l.node.index.straddled && !l.writing():
+		case l.busy:
 		case m.claimed(l) && (want.shareable() || !l.shared):
-			l.set(want)
-			m.note(l.node)
+			if index := m.unreadyIndex(l.node, want); index != nil {
+				if status := m.readyIndex(index); !status.Ok() {
+					return status
+				}
+				continue
+			}
+			m.grant(l, want)
 			if !l.shared && l.shareable() {
 				m.tend(l)
 			}
@@ -198,7 +204,6 @@ func (m *FS) unlockAll(n *node, ends func(lock) bool) {
 		l.held = slices.DeleteFunc(l.held, ends)
 		m.note(n)
 		l.wake()
-		m.settleIndex(n)
 		m.tend(l)
 	}
 }

@@ -30,6 +30,7 @@ func (m *FS) moved(by branch.Move, warned filecache.Ticket) {
 		return
 	}
 	m.resetAt = warned
+	m.resetDatabases()
 	for n := range m.edited {
 		if m.steppedOver(n) && !n.busy { // or its commit sees to it
 			m.flushed(n, nil, errSteppedOver)
@@ -70,7 +71,7 @@ func (w writer) sameHandle(other writer) bool { return w.handle == other.handle 
 
 // editBy is edit for a call on a handle.
 func (m *FS) editBy(n *node, w writer, suits func(*draft) bool) (*draft, error) {
-	barred := func() bool { return slices.ContainsFunc(n.barred, w.sameHandle) || m.straddles(n) }
+	barred := func() bool { return slices.ContainsFunc(n.barred, w.sameHandle) || !n.removed && m.straddles(n.path) }
 	if barred() {
 		return nil, errSteppedOver
 	}

@@ -32,6 +32,9 @@ func (m *FS) remove(verb filewire.Verb, in *fuse.InHeader, name string) fuse.Sta
 			if err != nil {
 				return nil, err
 			}
+			if filewire.IsDatabaseLog(path) && m.straddles(path) { // it is the snapshot's, which may need it
+				return nil, errSteppedOver
+			}
 			if victim, err = m.condemn(path); err != nil || m.unborn[victim] {
 				return nil, err
 			}

@@ -1,0 +1,187 @@
+package sharedfs
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tinedb/tine/internal/files/mount/sqlite"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// A snapshot has what was acknowledged, as a disk has after a crash, and SQLite recovers from that. But its processes outlive a reset. So:
+//
+//	A transaction that has its lock at a reset changes none of its database's files until it has unlocked.
+//
+// And SQLite never syncs the index of its log, which the first process to open the database empties. After a reset none is the first,
+// so the mount empties it for them. See journal/sqlite-across-a-reset.md.
+
+// indexState is how far a reset has got with such a file.
+type indexState struct {
+	due       bool // it is to be emptied, once a commit that is under way has ended
+	unsettled bool // any write lock is from before the reset, or overlaps one that was
+	unstamped bool // it may be rebuilt with a header that a connection knows from another snapshot
+}
+
+func (l *locks) any(is func(lock) bool) bool { return l != nil && slices.ContainsFunc(l.held, is) }
+
+func (l *locks) writing() bool {
+	return l.any(func(held lock) bool { return !held.flock && held.Typ == syscall.F_WRLCK })
+}
+
+func (a lock) in(b sqlite.Bytes) bool { return !a.flock && b.Has(a.Start) }
+
+func (n *node) isLockedIndex() bool {
+	return n != nil && strings.HasSuffix(n.path, sqlite.Index) && n.locks != nil && len(n.locks.held) > 0
+}
+
+// resetDatabases marks the locks of transactions that a reset has cut. It voids their databases' drafts, even those begun since
+// the mount was warned, which go on from the old branch. Their descriptors need no bar, since the locks tell when an edit has ended.
+func (m *FS) resetDatabases() {
+	for l := range m.claims {
+		if !l.database {
+			continue
+		}
+		cut := l.writing() || !m.paths[l.node.path+sqlite.Index].isLockedIndex()
+		for i, held := range l.held {
+			l.held[i].cut = cut && held.in(sqlite.DatabaseLocks)
+		}
+		for _, suffix := range []string{"", sqlite.Journal, sqlite.Log} {
+			if n := m.paths[l.node.path+suffix]; n != nil && n.draft != nil {
+				n.draft.begun, n.draft.writers = 0, nil
+			}
+		}
+	}
+}
+
+// resetIndex is for an open file whose twins a reset has dropped.
+func (m *FS) resetIndex(n *node) {
+	if n.isLockedIndex() {
+		n.index = indexState{due: true, unsettled: true, unstamped: true}
+		m.emptyIndex(n)
+	}
+}
+
+// straddles reports whether a path is that of a database, or its journal or log, in which a transaction or checkpoint from before a reset is still going on.
+func (m *FS) straddles(path string) bool {
+	if m.resetAt == 0 || strings.HasSuffix(path, sqlite.Index) {
+		return false
+	}
+	database := m.paths[sqlite.Database(path)]
+	if database == nil || database.locks == nil {
+		return false
+	}
+	index := m.paths[database.path+sqlite.Index]
+	return database.locks.any(func(held lock) bool { return held.cut }) || index != nil && index.index.unsettled && index.locks.writing()
+}
+
+// grant gives a lock. It is cut if its owner has one that is.
+func (m *FS) grant(l *locks, want lock) {
+	if want.in(sqlite.DatabaseLocks) {
+		l.database = true
+		want.cut = l.any(func(held lock) bool { return held.cut && held.owner == want.owner })
+	}
+	l.set(want)
+	m.note(l.node)
+	// A connection that was about to open its index at the reset keeps its shared lock for good, and had begun nothing.
+	if n := m.paths[sqlite.Database(l.node.path)]; l.node.isLockedIndex() && n != nil && n.locks != nil && !n.locks.writing() {
+		for i, held := range n.locks.held {
+			if held.cut {
+				n.locks.held[i].cut = false
+				m.note(n)
+			}
+		}
+	}
+}
+
+// unreadyIndex returns the index that must be seen to before a lock is granted, if any. SQLite checks the header again
+// after it has taken a lock, so that is early enough. The last connection to close locks only the database for its checkpoint.
+func (m *FS) unreadyIndex(n *node, want lock) *node {
+	if want.in(sqlite.DatabaseLocks) {
+		n = m.paths[n.path+sqlite.Index]
+	}
+	reads := want.Typ == syscall.F_RDLCK && want.in(sqlite.IndexLocks)
+	if n != nil && !n.nameless && (n.index.unsettled && !n.locks.writing() || n.index.unstamped && reads) {
+		return n
+	}
+	return nil
+}
+
+// readyIndex takes that one a step further. A reader cannot wait for whoever is rebuilding it, who may need a mutex that the reader has.
+func (m *FS) readyIndex(n *node) fuse.Status {
+	switch l := n.locks; {
+	case l.writing():
+		return fuse.EAGAIN
+	case l.busy:
+		if !m.await(l.changed, nil, nil) {
+			return fuse.EINTR
+		}
+	case n.index.unsettled:
+		m.settleIndex(n)
+	default:
+		return m.stampIndex(n)
+	}
+	return fuse.OK
+}
+
+// emptyIndex keeps the file's size, since a program dies if it touches a mapping past that.
+func (m *FS) emptyIndex(n *node) {
+	if !n.index.due || n.busy {
+		return
+	}
+	n.index.due, n.barred = false, nil
+	m.note(n)
+	if n.mapping == nil {
+		return
+	}
+	size := slices.Max(n.mapping.sizes)
+	if n.draft == nil {
+		m.beginDraft(n)
+	}
+	n.draft.changed = time.Now().UnixNano()
+	m.truncate(n, 0)
+	m.truncate(n, size)
+	m.outdatePages(n)
+}
+
+// settleIndex empties the file again once no program straddles the reset, since what one has stored describes the old branch's log.
+// The kernel then has none of its old pages. Nobody gets a lock meanwhile.
+func (m *FS) settleIndex(n *node) {
+	defer n.locks.occupy()()
+	resetAt := m.resetAt
+	m.dropPages(n)
+	for n.busy {
+		m.wait()
+	}
+	n.index.due = true
+	m.emptyIndex(n)
+	m.dropPages(n)
+	n.index.unsettled = resetAt != m.resetAt
+	m.note(n)
+}
+
+// stampIndex has every connection drop its cache, once the index has been rebuilt. All empty logs give the same header.
+func (m *FS) stampIndex(n *node) fuse.Status {
+	defer n.locks.occupy()()
+	resetAt, headers := m.resetAt, make([]byte, sqlite.HeadersSize)
+	m.dropPages(n)
+	if _, status := m.Read(nil, &fuse.ReadIn{InHeader: fuse.InHeader{NodeId: n.id}, ReadFlags: fuse.READ_LOCKOWNER}, headers); !status.Ok() {
+		return status
+	}
+	headers = sqlite.Stamp(headers)
+	if headers == nil { // the reader has seen an old page, and will look again
+		return fuse.EAGAIN
+	}
+	if _, err := m.edit(n, func(d *draft) bool { return d.takes(false) }); err != nil || resetAt != m.resetAt {
+		return m.status(err)
+	}
+	m.addWrite(n, filewire.Write{Data: headers}, false)
+	n.draft.begun = min(n.draft.begun, resetAt) // as for a store
+	m.dropPages(n)
+	n.index.unstamped = resetAt != m.resetAt
+	m.note(n)
+	return fuse.OK
+}
