@@ -6,7 +6,6 @@
 package plpgsql
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -100,7 +99,8 @@ func Translate(body string, translator Translator) string {
 		}
 		form := p.guardForm(start)
 		p.statement()
-		if guard := cmp.Or(p.Guard(), p.opened); guard != "" && form != "" {
+		guards := slices.DeleteFunc([]string{p.Guard(), p.opened}, func(guard string) bool { return guard == "" })
+		if guard := strings.Join(guards, " OR "); guard != "" && form != "" {
 			written := p.out.String()
 			p.out.Reset()
 			p.out.WriteString(written[:start] + " " + fmt.Sprintf(form, guard) + written[start:])

@@ -86,13 +86,17 @@ func (p *program) query(text string) string {
 	return withOriginal(translated, text)
 }
 
-func (p *program) Guard() (guard string) {
-	guard = joinReaders(p.read)
+// Guard must never be true: before an ELSIF or a WHEN it is an empty arm of its own.
+func (p *program) Guard() string {
+	var untrue []string
+	if locks := joinReaders(p.read); locks != "" {
+		untrue = append(untrue, "NOT ("+locks+")")
+	}
 	if p.lacked != nil {
-		guard = cmp.Or(guard, "true") + " AND " + lacking(p.lacked)
+		untrue = append(untrue, lacking(p.lacked))
 	}
 	p.lacked, p.read = nil, nil
-	return guard
+	return strings.Join(untrue, " OR ")
 }
 
 // lacking is a condition that raises the error of lackedType, if that is due.
