@@ -57,7 +57,7 @@ func (s *session) outcome(sql string) string {
 	lines = append(lines, tag.String())
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
 		lines = []string{strings.TrimSpace("error " + refusal.Code + " " + refusal.ConstraintName)}
-		if *messages {
+		if *messages || strings.Contains(sql, "@detail") {
 			lines = append(lines, refusal.Message, refusal.Detail, refusal.TableName, refusal.ColumnName)
 		}
 		if strings.Contains(sql, "@message") {

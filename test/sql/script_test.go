@@ -23,6 +23,7 @@ import (
 //	@waits    it waits for a lock; compare it once that connection is next needed
 //	@context  compare the context of its error too
 //	@message  compare its message too
+//	@detail   and its detail, table and column
 //	@refused  Tine refuses it with 0A000, and PostgreSQL never sees it
 func TestScripts(t *testing.T) {
 	paths, err := filepath.Glob("testdata/scripts/*.sql")

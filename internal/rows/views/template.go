@@ -95,9 +95,11 @@ func refusal(what string) string {
 }
 
 // shown spells "(a, b)=(1, 2)", for the detail of an error.
-func shown(names, values []string) string {
+func shown(names, values []string) string { return shownWith("=", names, values) }
+
+func shownWith(equals string, names, values []string) string {
 	return fmt.Sprintf("%s || concat_ws(', ', tine_run.shown(%s)) || ')'",
-		schema.Literal("("+strings.Join(names, ", ")+")=("), strings.Join(values, "), tine_run.shown("))
+		schema.Literal("("+strings.Join(names, ", ")+")"+equals+"("), strings.Join(values, "), tine_run.shown("))
 }
 
 func shownColumns(columns []*schema.Column, row string) string {

@@ -159,7 +159,13 @@ CREATE TRIGGER "4 events" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE 
 {{- end}}
 {{- if .PartitionBy}}
         IF {{.Holder "tine_new"}} IS NULL THEN
-            RAISE 'no partition of relation "%" found for row', {{literal .Name.Name}} USING ERRCODE = 'check_violation';
+        {{- range .Routers}}
+            IF ({{.Holds}}) THEN
+                RAISE 'no partition of relation "%" found for row', {{literal .Name.Name}}
+                USING ERRCODE = 'check_violation', SCHEMA = {{literal .Schema}}, TABLE = {{literal .Name.Name}}
+                {{- with .Key}}, DETAIL = 'Partition key of the failing row contains ' || {{.}} || '.'{{end}};
+            END IF;
+        {{- end}}
         END IF;
     {{- if or (.Triggers .Arg "BEFORE" true) .AfterRowTriggers}}
         IF tine_op = 'UPDATE' AND {{.Holder "tine_new"}} <> {{.Holder "tine_old"}} THEN
