@@ -14,7 +14,8 @@ import (
 // Main's indexes and constraints follow a rename, since PostgreSQL has bound their names. A branch's are text. So a merge
 // into a branch spells those that one side has made as PostgreSQL would after the other side's renames.
 
-// renaming takes one side's names to those of the merged schema. A name that something else has taken stays, for checkNames to report.
+// renaming takes one side's names to those of the merged schema. If something else has taken one, the whole
+// definition stays as it is: checkNames reports only a side's own text.
 type renaming struct{ side, merged *schema.Catalog }
 
 // followRenames does that for the tables of merged, but for what their partitions have.
@@ -27,16 +28,30 @@ func (m *Merge) followRenames(merged *schema.Catalog) {
 		}) {
 			continue
 		}
+		passed := passedNames(side, merged)
 		for i, table := range merged.Tables {
 			had := inSide(table)
 			if had == nil {
 				continue
 			}
 			next, columns := *table, renamedColumns(had, table)
-			next.Indexes = respelled(table.Indexes, had.Indexes, func(index *schema.Index) { r.index(index, columns) })
-			next.ForeignKeys = respelled(table.ForeignKeys, had.ForeignKeys, func(key *schema.ForeignKey) { r.foreignKey(key, columns) })
+			follows := func(definition string) bool {
+				return rebound(reference{text: definition, ofColumns: true}, had, side, merged, passed) == ""
+			}
+			next.Indexes = respelled(table.Indexes, had.Indexes, func(index *schema.Index) {
+				if follows(index.Definition) {
+					r.index(index, columns)
+				}
+			})
+			next.ForeignKeys = respelled(table.ForeignKeys, had.ForeignKeys, func(key *schema.ForeignKey) {
+				if follows(key.Definition) {
+					r.foreignKey(key, columns)
+				}
+			})
 			next.Checks = respelled(table.Checks, had.Checks, func(check *schema.Check) {
-				check.Expression, check.Definition = columns.in(check.Expression), columns.in(check.Definition)
+				if follows(check.Definition) {
+					check.Expression, check.Definition = columns.in(check.Expression), columns.in(check.Definition)
+				}
 			})
 			if !reflect.DeepEqual(&next, table) {
 				merged.Tables[i] = &next
