@@ -195,3 +195,23 @@ func TestEntriesThatWereLeftOutDoNotComeByWayOfMain(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsThatWereExcludedDoNotComeWithMainsRewrite(t *testing.T) {
+	for _, key := range []string{"", "PRIMARY KEY"} {
+		t.Run(key, func(t *testing.T) {
+			prepare(t, `CREATE TABLE trail (id int `+key+`, n int); CREATE TABLE other (n int)`)
+			main, work, target := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+			change(t, work, `INSERT INTO trail VALUES (1, 1); INSERT INTO other VALUES (1)`)
+			reply, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: work.Name, Into: target.Name, Exclude: excluding("trail").Exclude})
+			require.NoError(t, err)
+			require.True(t, reply.Landed)
+			landsIn(t, work, main)
+			change(t, main, `ALTER TABLE trail ALTER n TYPE int8; ALTER TABLE other ADD u uuid DEFAULT gen_random_uuid()`)
+			reply = tryInto(t, main, target)
+			require.Len(t, reply.Conflicts, 1)
+			require.Equal(t, "trail", reply.Conflicts[0].Table)
+			require.True(t, settle(t, main, target, "ours").Landed)
+			requireRows(t, target, `TABLE trail`, "(1,1)")
+		})
+	}
+}

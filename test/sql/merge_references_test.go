@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -98,6 +99,41 @@ func TestAChildKeepsAParentThatItNamesByAUniqueValue(t *testing.T) {
 				})
 			}
 		})
+	}
+}
+
+func TestAChildKeepsItsParentThroughAMigration(t *testing.T) {
+	const (
+		pass     = `UPDATE p SET id = 3 WHERE id = 1; UPDATE p SET id = 1 WHERE id = 2;`
+		edit     = `UPDATE p SET name = upper(name);`
+		children = `CREATE TABLE c (id int PRIMARY KEY, p int REFERENCES p, n int);`
+		adopt    = `INSERT INTO c VALUES (20, 1);`
+		rewrite  = ` ALTER n TYPE numeric(9, 2) USING n + 1, ADD u uuid DEFAULT gen_random_uuid()`
+	)
+	for _, c := range []struct{ name, setup, changer, adopter, sides, want string }{
+		{"parents are rewritten", children, pass + `ALTER TABLE p` + rewrite, adopt, "ours", "(bob)"},
+		{"parents are edited and rewritten", children, edit + `ALTER TABLE p` + rewrite, adopt, "", "(ANN)"},
+		{"children are rewritten", children, pass, adopt + `ALTER TABLE c` + rewrite, "ours", "(bob)"},
+		{"children are new", "", pass, children + adopt, "ours", "(bob)"},
+		{"children are new, and parents edited", "", edit, children + adopt, "", "(ANN)"},
+	} {
+		for _, way := range []string{"changer into main", "adopter into main", "main into changer", "main into adopter"} {
+			t.Run(c.name+"/"+way, func(t *testing.T) {
+				prepare(t, `CREATE TABLE p (id int PRIMARY KEY, name text, n int); INSERT INTO p VALUES (1, 'ann', 1), (2, 'bob', 2);`+c.setup)
+				source, target, inFork, onMain := shared.Fork(t, "main"), shared.Branch(t, "main"), c.changer, c.adopter
+				if strings.Contains(way, "adopter") {
+					inFork, onMain = onMain, inFork
+				}
+				change(t, source, inFork)
+				change(t, target, onMain)
+				if strings.HasPrefix(way, "main") {
+					source, target = target, source
+				}
+				reply := settle(t, source, target, c.sides)
+				require.True(t, reply.Landed, "%v", reply.Conflicts)
+				requireRows(t, target, `SELECT name FROM c JOIN p ON p.id = c.p`, c.want)
+			})
+		}
 	}
 }
 

@@ -85,6 +85,9 @@ func (ck *checker) rules() (rules []rule) {
 			for _, key := range part.ForeignKeys {
 				rules = append(rules, ck.foreignKeyRules(table, part, key)...)
 			}
+			for _, key := range ck.comingKeys(table, part) {
+				rules = append(rules, slices.DeleteFunc(ck.foreignKeyRules(table, part, key), func(r rule) bool { return r.kind == branch.ForeignKey })...)
+			}
 		}
 	}
 	return rules

@@ -153,11 +153,16 @@ func (of *offer) hasDeclined(table *schema.Table) bool {
 	return newTablePasts(of.plan, table.Serial(), true).declined != nil
 }
 
+// hasSingledOut is hasDeclined for the writes whose other parts the target has. Work that it has given back may have no rows in the table.
+func (of *offer) hasSingledOut(table *schema.Table) bool {
+	return of.plan.Undo == nil && newTablePasts(of.plan, table.Serial(), true).declined.Shared(of.plan.Theirs.Any) != nil
+}
+
 // checkDeclined reports the tables that land whole, and would bring along rows that an earlier merge left out.
 func (ck *checker) checkDeclined() {
 	for _, ours := range ck.ours.Tables {
 		_, whole := ck.whole[ours.Serial()]
-		if whole && ours.Private && schema.Counterpart(ck.found.Tables, ours) != nil && ck.hasDeclined(ours) {
+		if whole && schema.Counterpart(ck.found.Tables, ours) != nil && (ours.Private && ck.hasDeclined(ours) || ck.hasSingledOut(ours)) {
 			ck.tableConflict(ours, "the source has rewritten this table, and an earlier merge left changes to it out", "", branch.Ours)
 		}
 	}

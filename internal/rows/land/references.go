@@ -20,7 +20,19 @@ type referenceQuery struct {
 	Parents, Children *landing
 	// Withheld says that an exclusion or a choice keeps some of the source's changes to the parents out.
 	Withheld bool
+	// Undated says that the target has made or rewritten the children's table, so that it may have written any of them.
+	Undated bool
 }
+
+// ByKey reports whether the children refer to the parents' key.
+func (q referenceQuery) ByKey() bool {
+	return slices.Equal(q.Parent.Columns, q.Parent.Rows.KeyColumns())
+}
+
+// AllChildrenLand reports whether their table lands whole.
+func (q referenceQuery) AllChildrenLand() bool { return q.Child.landsWhole() }
+
+func (e foreignKeyEnd) landsWhole() bool { return e.Landing != nil && e.Landing.whole }
 
 // WithheldMarks reads the source's marks of the parents, by the target's keys.
 func (q referenceQuery) WithheldMarks() markReader {
@@ -54,44 +66,72 @@ func (q referenceQuery) OurHolder() holderQuery { return holderQuery{q, true, q.
 // TheirHolder is the target's.
 func (q referenceQuery) TheirHolder() holderQuery { return holderQuery{q, false, q.Parent.Rows} }
 
+// rule returns one like the key's own. The detail has a place for the name of each table, the children's first.
+func (q referenceQuery) rule(own rule, query, detail string) rule {
+	own.kind, own.lock, own.query, own.detail = branch.BothChanged, "", query, fmt.Sprintf(detail, q.Child.Rows.Display(), q.Parent.Rows.Display())
+	return own
+}
+
+// comingKeys returns the foreign keys that a part of main's table gets only after the rows. PostgreSQL then checks that they hold, but not what they say.
+func (ck *checker) comingKeys(table *schema.Table, part schema.Partition) (keys []schema.ForeignKey) {
+	if !ck.target.IsMainNow() || ck.merged == nil || ck.plan.Undo != nil || ck.merged.Table(table.Name) == nil {
+		return nil
+	}
+	has := func(t *schema.Table, columns []string) bool {
+		return t != nil && !slices.ContainsFunc(columns, func(name string) bool { return t.Column(name) == nil })
+	}
+	for _, merged := range ck.merged.Table(table.Name).Parts() {
+		for _, key := range merged.ForeignKeys {
+			if merged.Name == part.Name && !slices.ContainsFunc(part.ForeignKeys, func(k schema.ForeignKey) bool { return k.Name == key.Name }) &&
+				has(table, key.Columns) && has(ck.theirs.Table(key.Parent), key.ParentColumns) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys
+}
+
 // referenceRules returns the rules that report those for one key, given its own rule.
 func (ck *checker) referenceRules(own rule, query foreignKeyQuery, key schema.ForeignKey) (rules []rule) {
 	parent, child := query.Parent, query.Child
 	ours := schema.Counterpart(ck.ours.Tables, parent.Rows.Table)
-	if ours == nil || !ddl.Related(ours, parent.Rows.Table) || parent.Landing != nil && parent.Landing.whole || child.Landing != nil && child.Landing.whole {
+	if ours == nil {
 		return nil
 	}
-	withheld := ck.plan.Undo == nil && (ck.excluded[ours.Serial()] || parent.Landing != nil && len(parent.Landing.Skipped) > 0)
-	q := referenceQuery{query, newLanding(ck.plan, ours, nil, parent.Rows), newLanding(ck.plan, child.Rows.Table, nil, child.Rows), withheld}
-	add := func(template, detail string) {
-		r := own
-		r.kind, r.lock, r.query, r.detail = branch.BothChanged, "", render(template, q), fmt.Sprintf(detail, child.Rows.Display(), parent.Rows.Display())
-		rules = append(rules, r)
+	rewritten := !ddl.Related(ours, parent.Rows.Table) || parent.landsWhole()
+	if ck.plan.Undo != nil && (rewritten || child.landsWhole()) {
+		return nil
 	}
-	if l := parent.Landing; l != nil {
+	known := schema.Counterpart(ck.ours.Tables, child.Rows.Table)
+	undated := ck.plan.Undo == nil && (known == nil || !ddl.Related(known, child.Rows.Table))
+	withheld := ck.plan.Undo == nil && (ck.excluded[ours.Serial()] || parent.Landing != nil && len(parent.Landing.Skipped) > 0)
+	q := referenceQuery{query, newLanding(ck.plan, ours, nil, parent.Rows), newLanding(ck.plan, child.Rows.Table, nil, child.Rows), withheld, undated}
+	add := func(template, detail string) { rules = append(rules, q.rule(own, render(template, q), detail)) }
+	if l := parent.Landing; l != nil && !rewritten {
 		q.Parents = l.unchosen()
-		if (len(l.Skipped) > 0 || l.Declined) && child.Landing != nil && ck.plan.Undo == nil && key.OnDelete != "a" && key.OnDelete != "r" {
+		if (len(l.Skipped) > 0 || l.Declined) && child.Landing != nil && !child.landsWhole() && ck.plan.Undo == nil && key.OnDelete != "a" && key.OnDelete != "r" {
 			add("cascaded", "the source's change to this row of %s may follow from its deletion of a row of %s that a choice keeps; "+
 				"take theirs to keep this one too, or ours to land the change")
 		}
 	}
 	unshared := slices.ContainsFunc(parent.Columns, func(c *schema.Column) bool { return !slices.Contains(q.Parents.Shared, c) })
-	if unshared || !sameKeyTypes(ours, parent.Rows.Table) || schema.Counterpart(ck.found.Tables, parent.Rows.Table) == nil {
+	if unshared || schema.Counterpart(ck.found.Tables, parent.Rows.Table) == nil {
 		return rules
+	} else if rewritten || !sameKeyTypes(ours, parent.Rows.Table) {
+		return append(rules, ck.unmarkedRules(own, q)...)
 	}
-	byKey := slices.Equal(parent.Columns, parent.Rows.KeyColumns())
 	switch {
-	case parent.Landing == nil:
-	case !byKey:
+	case parent.Landing == nil, child.landsWhole():
+	case !q.ByKey():
 		add("displaced holders", "the target has written rows of %s that refer to a value which the source has given to this row of %s, from another; "+
 			"take ours to have them refer to this")
-	case parent.Landing.Marks != 0:
+	case parent.Landing.Marks.has(anyMarks):
 		add("displaced parents", "the target has written rows of %s that refer to this row of %s, and the source has another row under its key; "+
 			"take ours to have them refer to that")
 	}
 	switch {
 	case child.Landing == nil || ck.theirs.Era != ck.found.Era:
-	case !byKey:
+	case !q.ByKey():
 		add("children of other holders", "this row of %s refers to a value that another row of %s has in the target than in the source; take ours to have it refer to that")
 	default:
 		add("strayed children", "this row of %s refers to a key of %s under which the target has another row than the source; take ours to have it refer to that")

@@ -16,7 +16,7 @@ written AS MATERIALIZED (SELECT jsonb_object_agg({{digest .Child.Rows.KeyColumns
 {{/* Whether one of those refers to parent o. */}}
 {{define "has written children"}}(
     SELECT sum(tine_weight) FROM ({{template "rows" .Child.Rows}}) d
-    WHERE {{template "in scope" .Child}} AND (SELECT keys FROM written) ? {{digest .Child.Rows.KeyColumns "d"}}
+    WHERE {{template "in scope" .Child}} {{if not .Undated}}AND (SELECT keys FROM written) ? {{digest .Child.Rows.KeyColumns "d"}}{{end}}
     {{- range $i, $c := .Child.Columns}} AND o.{{(index $.Parent.Columns $i).Field}}{{collate .Collation}} {{index $.Operators $i}} d.{{.Field}}{{end}}) > 0
 {{- end}}
 
@@ -27,11 +27,16 @@ FROM (SELECT * FROM ({{template "ours" .Parent.Landing}} OFFSET 0) o WHERE {{tem
 WHERE {{digest $p.Rest "o"}} <> {{digest $p.Rest "t"}} AND {{template "has written children" .}}
 {{end}}
 
+{{/* It spares a table that lands whole a search for each row's parent. */}}
+{{define "and parents are written"}}{{if and .AllChildrenLand (not .Withheld)}}
+AND EXISTS (SELECT FROM ({{template "target writes" .Parents}} OFFSET 0) o {{if .ByKey}}WHERE {{template "marks" .Parents.TheirMarks}} > 0{{end}})
+{{- end}}{{end}}
+
 {{/* A parent that lands is the source's, whatever the target had. */}}
 {{define "strayed children"}}{{$p := .Parents}}
 SELECT unnest(tine_keys), 'child', NULL::json FROM (
     SELECT array_agg(tine_key) AS tine_keys {{range $i, $c := .Parent.Columns}}, k{{$i}} AS {{.Field}}{{end}}
-    FROM ({{template "touched" .Child}}) child WHERE weight > 0 GROUP BY {{numbered "k" (len .Operators)}} OFFSET 0) child,
+    FROM ({{template "touched" .Child}}) child WHERE weight > 0 {{template "and parents are written" .}} GROUP BY {{numbered "k" (len .Operators)}} OFFSET 0) child,
     LATERAL (SELECT t.* FROM (SELECT child.*) o, LATERAL ({{template "their row" $p}}) t OFFSET 0) o
 WHERE CASE WHEN {{template "holder's marks" .TheirHolder}} > 0 THEN EXISTS (
     SELECT FROM (SELECT 1 {{range $p.Rest}}, {{$p.Copied .}} AS {{.Field}}{{end}} FROM ({{template "row by key" $p.Source.KeyedAs $p.Theirs.Table}}) r) r
@@ -52,7 +57,7 @@ WHERE CASE WHEN {{template "is another holder" .OurHolder}} THEN {{template "has
 {{if not .Parent.Rows.Key}}WITH {{template "unshared parents" .}}{{end}}
 SELECT unnest(tine_keys), 'child', NULL::json FROM (
     SELECT array_agg(tine_key) AS tine_keys, {{numbered "k" (len .Operators)}}
-    FROM ({{template "touched" .Child}}) child WHERE weight > 0 GROUP BY {{numbered "k" (len .Operators)}} OFFSET 0) wanted,
+    FROM ({{template "touched" .Child}}) child WHERE weight > 0 {{template "and parents are written" .}} GROUP BY {{numbered "k" (len .Operators)}} OFFSET 0) wanted,
     LATERAL ({{template "holder" .TheirHolder}}) o, LATERAL ({{template "holder" .OurHolder}}) other
 WHERE CASE WHEN {{template "is another holder" .TheirHolder}} THEN true
     {{- with .Parent.Landing}} AND {{$p.KeyOf "other"}} || {{digest $.Parent.Columns "other"}} NOT IN (
@@ -66,6 +71,36 @@ unshared AS MATERIALIZED (
         SELECT {{digest .Parent.Columns "d"}}, {{digest .Unreferenced "d"}}, tine_weight FROM ({{template "parents" .OurHolder}}) d
         UNION ALL SELECT {{digest .Parent.Columns "d"}}, {{digest .Unreferenced "d"}}, -tine_weight FROM ({{template "parents" .TheirHolder}}) d
     ) sides (referenced, rest, weight) GROUP BY referenced, rest HAVING sum(weight) <> 0)
+{{- end}}
+
+{{/* The same two again, for parents that have no marks. The argument is an unmarkedQuery. */}}
+{{define "displaced unmarked parents"}}
+WITH {{template "written children" .}}, {{template "passed values" .}}
+SELECT {{.Parent.Landing.KeyOf "o"}}, 'parent', NULL::json FROM ({{template "ours" .Parent.Landing}} OFFSET 0) o
+WHERE CASE WHEN {{.Undated}} OR (SELECT keys FROM written) IS NOT NULL THEN (TABLE passed) IS NOT NULL END
+  AND CASE WHEN NOT tine_deleted AND (TABLE passed) ? {{digest .Parent.Columns "o"}} THEN {{template "has written children" .}} END
+{{end}}
+
+{{define "children of unmarked parents"}}
+WITH {{template "passed values" .}}
+SELECT unnest(tine_keys), 'child', NULL::json FROM (
+    SELECT array_agg(tine_key) AS tine_keys, {{numbered "k" (len .Operators)}}
+    FROM ({{template "touched" .Child}}) child WHERE weight > 0 GROUP BY {{numbered "k" (len .Operators)}} OFFSET 0) wanted,
+    LATERAL ({{template "holder" .TheirHolder}}) o
+WHERE (TABLE passed) ? {{digest .Parent.Columns "o"}}
+{{end}}
+
+{{/* The referenced values whose rows differ in their keys, or where the other values of either row have gone with another referenced value. */}}
+{{define "passed values"}}
+passed AS MATERIALIZED (
+    SELECT jsonb_object_agg(referenced, true) FROM (
+        SELECT referenced FROM (
+            SELECT *, min(weight) OVER same < 0 AND max(weight) OVER same > 0 AND min(referenced) OVER same <> max(referenced) OVER same AS moved FROM (
+                SELECT referenced, key, rest, sum(weight) AS weight FROM ({{range $i, $state := .States}}{{if $i}} UNION ALL{{end}}
+                    SELECT {{digest .Referenced "d"}}, {{digest .Key "d"}}, {{digest .Rest "d"}}, {{if $i}}-{{end}}tine_weight FROM ({{template "rows" .Rows}}) d
+                {{- end}}) states (referenced, key, rest, weight) GROUP BY 1, 2, 3 HAVING sum(weight) <> 0
+            ) unshared WINDOW same AS (PARTITION BY rest)
+        ) unshared GROUP BY referenced HAVING count(*) > 1 AND (bool_or(moved) OR min(key) <> max(key))) passed)
 {{- end}}
 
 {{/* From here on the argument is a holderQuery. One side's parents, by the target's fields. */}}

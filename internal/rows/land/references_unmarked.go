@@ -1,0 +1,84 @@
+package land
+
+import (
+	"slices"
+
+	"github.com/tinedb/tine/internal/rows/lineage"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// Marks do not outlast the rewriting of a table. Its parents are then known by their other values, as those without a key are.
+
+// unmarkedQuery is the argument of the templates that compare two states of the parents.
+type unmarkedQuery struct {
+	referenceQuery
+	States [2]parentState // as the children's writer had them, and as the other side has
+}
+
+// parentState has the columns that are compared, in the same order in both.
+type parentState struct {
+	Rows                  lineage.Table
+	Referenced, Key, Rest []*schema.Column
+}
+
+// comparing reports false if either state lacks a referenced column. A column whose type has changed may spell each value anew,
+// so it counts only if there is no other.
+func (q referenceQuery) comparing(meant, other lineage.Table) (_ unmarkedQuery, ok bool) {
+	if meant.Table == nil {
+		return unmarkedQuery{}, false
+	}
+	var referenced, key, rest, retyped []string
+	for _, c := range lineage.Columns(q.Parent.Rows.Table) {
+		id := q.Parent.Rows.ColumnID(c)
+		a, b := meant.ColumnByID(id), other.ColumnByID(id)
+		switch {
+		case slices.Contains(q.Parent.Columns, c):
+			if a == nil || b == nil {
+				return unmarkedQuery{}, false
+			}
+		case a == nil || b == nil || c.Generated != "":
+		case a.Stored != b.Stored:
+			retyped = append(retyped, id)
+		case slices.Contains(meant.Key, a.Name):
+			key = append(key, id)
+		default:
+			rest = append(rest, id)
+		}
+	}
+	if rest == nil {
+		rest = retyped
+	}
+	for _, c := range q.Parent.Columns {
+		referenced = append(referenced, q.Parent.Rows.ColumnID(c))
+	}
+	state := func(rows lineage.Table) parentState {
+		find := func(ids []string) (columns []*schema.Column) {
+			for _, id := range ids {
+				columns = append(columns, rows.ColumnByID(id))
+			}
+			return columns
+		}
+		return parentState{rows, find(referenced), find(key), find(rest)}
+	}
+	return unmarkedQuery{q, [2]parentState{state(meant), state(other)}}, true
+}
+
+// unmarkedRules is referenceRules for such parents.
+func (ck *checker) unmarkedRules(own rule, q referenceQuery) (rules []rule) {
+	if ck.plan.Undo != nil || ck.theirs.Era != ck.found.Era { // the earlier schemas may then name types that have gone
+		return nil
+	}
+	source, meant := q.Parents.Source, q.Parents.Source
+	if q.Parent.Landing != nil {
+		meant = lineage.Table{Table: schema.Counterpart(ck.left.Tables, source.Table), Layers: lineage.At(ck.plan.Left)}
+	}
+	if query, ok := q.comparing(meant, source); ok && q.Parent.Landing != nil && !q.Child.landsWhole() {
+		rules = append(rules, q.rule(own, render("displaced unmarked parents", query),
+			"the target has written rows of %s that would refer to this row of %s, which may be another than they did; take ours to have them refer to this"))
+	}
+	if query, ok := q.comparing(meant, q.Parent.Rows); ok && q.Child.Landing != nil && !q.Parent.landsWhole() {
+		rules = append(rules, q.rule(own, render("children of unmarked parents", query),
+			"this row of %s may refer to another row of %s in the target than in the source; take ours to have it refer to that"))
+	}
+	return rules
+}
