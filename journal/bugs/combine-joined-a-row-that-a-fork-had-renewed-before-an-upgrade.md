@@ -12,4 +12,6 @@
 
 **Cost.** The upgrade rewrites branches' rows once. Those that both sides changed need a choice.
 
-**Not covered.** A merge or a rebase does not pass the doubt on. So a fork that is older than that landing can still be joined with such a row.
+**Afterwards.** At first a merge did not pass the doubt on, so an older fork could be joined with the row where that had landed. It now travels like the other marks: `B-after-an-upgrade-combine-joins-a-row-that-was-inserted-anew-once-it-has-been-merged`.
+
+**Not covered.** Such a row that landed on main before the upgrade passes for an update.

@@ -14,4 +14,6 @@ To drop those entries unasked would be wrong too. One merge can bring several br
 
 **Test.** `B-excluded-rows-without-a-key-come-in-by-way-of-main`, the same `-on-a-row-host`, and `TestEntriesThatWereLeftOutDoNotComeByWayOfMain`.
 
-**Cost.** One more side table for each table without a key. A merge into main stores a row there for each transaction of the source's that wrote the table. Merges of earlier releases stored none, so their rows still come.
+**Cost.** One more side table for each table without a key. A merge into main stores a row there for each transaction of the source's that wrote the table.
+
+**Earlier releases** stored none, so the upgrade gives each transaction in the history an origin that stands for any branch. For such a target, all of main's earlier entries are then conflicts: `B-excluded-rows-without-a-key-come-by-way-of-main-if-they-landed-before-an-upgrade`.

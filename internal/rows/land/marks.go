@@ -20,12 +20,15 @@ import (
 // So a branch's revert adds to each mark its merge's transaction, and that of the mark before. Main's stores those with a tine_after of -9.
 //
 // Any row that a branch wrote in format 6 may have been renewed. Its mark has a sixth field, and only keeps it from being joined.
+// Merges pass that on as doubted.
 type marks int
 
 const (
 	moved   marks = 1 << iota // a row has left the key, for another
 	arrived                   // a row has come to it, from another
 	renewed                   // its row was deleted, so one that it has now is another
+
+	doubted marks = 16 // it may have been renewed
 
 	anyMarks = moved | arrived | renewed
 )
@@ -43,6 +46,7 @@ type markReader struct {
 	Inherited lineage.Layers
 	OnMain    bool // the side may have such writes of main's
 	Doubting  bool // it reads just the marks that are in doubt
+	Passing   bool // it reads those too, as doubted
 	// Other, if it has a Table, is the other side. The marks of a merge and of its revert then cancel, where that side has had neither.
 	// They must still be passed on, for the sake of one that has had only the merge.
 	Other lineage.Table
@@ -54,6 +58,13 @@ func (l *landing) OurMarks() markReader {
 	main := l.OnMain()
 	r := markReader{stretch: main, Seen: l.Settled(), Lasting: l.marksLast(), Inherited: l.Theirs.Layers, OnMain: main.HasMain()}
 	r.Rows.Layers = l.Ours.Layers
+	return r
+}
+
+// PassedMarks is OurMarks with all that the landing gives the target.
+func (l *landing) PassedMarks() markReader {
+	r := l.OurMarks()
+	r.Passing = true
 	return r
 }
 
@@ -80,7 +91,7 @@ func (l *landing) TheirNetMarks() markReader {
 
 // InDoubt returns a reader of the marks that are.
 func (r markReader) InDoubt() markReader {
-	r.Doubting, r.Other = true, lineage.Table{}
+	r.Doubting, r.Passing, r.Other = true, false, lineage.Table{}
 	return r
 }
 
@@ -94,6 +105,10 @@ func (r markReader) MainsRows() lineage.Table {
 
 // In is SQL for those of one version.
 func (r markReader) In(version string) string {
+	if r.Passing {
+		r.Passing = false
+		return fmt.Sprintf("(%s | %s * %d)", r.In(version), r.InDoubt().In(version), doubted/renewed)
+	}
 	return marksIn(version, func(field func(int) string) string {
 		kind := fmt.Sprintf("(%s IS NOT NULL) = %t AND ", field(6), r.Doubting)
 		if r.Lasting {

@@ -141,7 +141,7 @@ func (ck *checker) checkSides(ctx context.Context) error {
 		}
 		if l.Unwanted() != nil && !l.Ours.Private {
 			rules = append(rules, rule{query: render("came with what is unwanted", l),
-				detail: "this change landed on main with work that the target has left out or given back, and main's writes would bring it"})
+				detail: "this change may have landed on main with work that the target has left out or given back, and main's writes would bring it"})
 		}
 		for _, r := range rules {
 			r.kind, r.landing = branch.BothChanged, l

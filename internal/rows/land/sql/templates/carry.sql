@@ -26,7 +26,7 @@ WITH written AS MATERIALIZED (
     SELECT *, {{template "marks" .MarksSinceCut}} {{if not .Undo}}| tine_other::int * 8{{end}} AS tine_marks FROM (
         SELECT {{template "key fields" .Theirs}}, bool_or(tine_lands) AS tine_lands, bool_or(tine_other) AS tine_other FROM (
             SELECT {{template "key fields" .Theirs}}, false AS tine_lands, false AS tine_other FROM ({{template "target writes" .}}) later
-            UNION ALL SELECT {{template "key fields" .Theirs}}, {{.KeyOf "o"}} <> ALL ({{texts .Staying}}::text[]), tine_marks > 0 FROM ({{template "ours" .Offered.WithMarks}}) o
+            UNION ALL SELECT {{template "key fields" .Theirs}}, {{.KeyOf "o"}} <> ALL ({{texts .Staying}}::text[]), tine_marks & 7 > 0 FROM ({{template "ours" .Offered.WithMarks}}) o
         ) keys GROUP BY {{template "key fields" .Theirs}}) o
 ), departed AS MATERIALIZED (
     SELECT count(*) > 0 AND bool_and(b.tine_weight IS NOT NULL AND tine_marks & 8 = 0 AND (tine_marks & 4 = 0 OR t.tine_weight IS NOT NULL))

@@ -17,7 +17,7 @@ SELECT FROM ({{template "ours" .}}) o, LATERAL (
 {{define "changed columns"}}
 SELECT tine_key, json_build_object(
     'replaced', {{template "is our other row" .}} OR {{template "marks" .TheirNetMarks}} > 0,
-    'doubted', {{template "marks of branches" .OurNetMarks.InDoubt}} | {{template "marks of branches" .TheirMarks.InDoubt}} > 0,
+    'doubted', {{template "marks in doubt" .OurNetMarks.InDoubt}} | {{template "marks in doubt" .TheirMarks.InDoubt}} > 0,
     'ours', ARRAY[{{range $i, $c := .Shared}}{{if $i}}, {{end}}{{$.Changed . "o"}}{{end}}],
     'theirs', ARRAY[{{range $i, $c := .Shared}}{{if $i}}, {{end}}{{$.Changed . "t"}}{{end}}],
     'values', ARRAY[{{range $i, $c := .Shared}}{{if $i}}, {{end}}CASE WHEN {{$.Changed . "t"}} THEN {{$.Text . "t"}} END{{end}}])

@@ -1,7 +1,9 @@
-{{/* Where a key has not kept its row. See marks.go: 1 is moved, 2 arrived and 4 renewed. The argument is a markReader. */}}
+{{/* Where a key has not kept its row. See marks.go: 1 is moved, 2 arrived, 4 renewed and 16 doubted. The argument is a markReader. */}}
 
 {{/* The marks of the key of row o. A nearer layer hides none, and one that hides a deletion has renewed the key. */}}
 {{define "marks"}}({{template "marks of branches" .}} | {{template "marks of main" .}}){{end}}
+
+{{define "marks in doubt"}}({{template "marks of branches" .}} | ({{template "marks of main" .}} & 16)){{end}}
 
 {{define "marks of branches"}}{{if not .Unseen}}0{{else}}(
     SELECT coalesce(bit_or({{if .Other.Table}}CASE WHEN {{.In "w"}} > 0 AND {{template "other side kept its row" .}} THEN {{.Unreverted "w"}} ELSE {{.In "w"}} END
@@ -26,12 +28,12 @@ FROM {{.Rows.History}} h WHERE {{within .Rows.Table .Of "o"}} AND {{.Floor.Misse
             SELECT *, min(tine_order) OVER () AS tine_first, max(tine_order) FILTER (WHERE tine_absent) OVER () AS tine_last
             FROM (SELECT tine_to, tine_order, tine_absent {{template "unseen history" .}}) h) h
         WHERE tine_order = tine_last AND tine_order > tine_first LIMIT 1
-    ) <> ALL (coalesce(array_agg(tine_xid) FILTER (WHERE tine_mark > 1), '{0}')) THEN 4 ELSE 0 END
+    ) <> ALL (coalesce(array_agg(tine_xid) FILTER (WHERE tine_mark & 6 > 0), '{0}')) THEN 4 ELSE 0 END
     FROM (
         SELECT tine_xid, (-1 - tine_after)::int AS tine_mark, {{.Seen.Has "m.tine_origin_branch" "m.tine_origin_from"}}
             {{- if .Other.Table}} OR tine_xid = ANY ({{template "reverted pairs" .}}) AND {{template "other side kept its row" .}}{{end}} AS tine_seen
         FROM {{.Rows.Origins}} m WHERE {{withinOrigins .Rows.Table .Of "o"}} AND {{.Floor.Misses "m.tine_xid"}} AND {{.Rows.Layers.Main.Sees "m.tine_xid"}}
-          AND tine_after BETWEEN -5 AND -2 AND m.tine_xid <> pg_current_xact_id() {{latestOrigin .Rows.Table}} OFFSET 0) m)
+          AND {{if or .Passing .Doubting}}tine_after BETWEEN -17 AND -2 AND tine_after <> -9{{else}}tine_after BETWEEN -5 AND -2{{end}} AND m.tine_xid <> pg_current_xact_id() {{latestOrigin .Rows.Table}} OFFSET 0) m)
 {{- end}}{{end}}
 
 {{/* Main's merges and their reverts that have left the key of row o with the row that it had at Floor. See "mark what is restored". */}}
@@ -80,7 +82,7 @@ AND NOT EXISTS (
 {{define "mark main"}}
 INSERT INTO {{.Theirs.Origins}} (tine_after, tine_origin_branch, tine_origin_from, {{template "key fields" .Theirs}})
 SELECT -1 - tine_mark, coalesce(tine_origin_branch, 1), coalesce(tine_origin_from, pg_current_xact_id()), {{template "key fields" .Theirs}}
-FROM ({{template "ours" .}} OFFSET 0) o, unnest('{1,2,4}'::int[]) tine_mark WHERE tine_marks & tine_mark > 0
+FROM ({{template "ours" .}} OFFSET 0) o, unnest('{1,2,4,16}'::int[]) tine_mark WHERE tine_marks & tine_mark > 0
 ON CONFLICT DO NOTHING
 {{end}}
 
@@ -113,17 +115,20 @@ WHERE NOT tine_deleted AND tine_marks & 6 = 0
 ON CONFLICT DO NOTHING
 {{end}}
 
-{{/* The tine_extra with which row o lands in a branch. It has the marks of both sides, and renews a key that the target had deleted, unless it is the same row. */}}
+{{/* The tine_extra with which row o lands in a branch. It has the marks of both sides, and renews a key that the target had deleted, unless it is the same row.
+     A doubt shares its name with a renewal, and becomes one where it would replace the target's. */}}
 {{define "marked extras"}}(
     SELECT CASE WHEN marks IS NULL THEN {{extras .Theirs.Table "o"}} ELSE coalesce({{extras .Theirs.Table "o"}}, '{}'::jsonb) || marks END FROM (
         SELECT jsonb_object_agg(name, CASE
             {{- if .Undo}} WHEN gained > 0
             THEN to_jsonb(concat_ws(' ', pg_current_xact_id(), {{.Left.Branch}}, pg_current_xact_id(), {{.Undo.Rows.Xid}}, ({{template "marked before" .}}))){{end}}
+            WHEN name = 'tine_renewed' AND gained & 20 = 16 AND (theirs ->> name LIKE '%?') IS NOT FALSE
+            THEN to_jsonb(format('%s %s %s   ?', pg_current_xact_id(), o.tine_origin_branch, o.tine_origin_from))
             WHEN ours THEN to_jsonb(concat_ws(' ', pg_current_xact_id(), o.tine_origin_branch, o.tine_origin_from)) ELSE theirs -> name END) AS marks
         FROM (
             SELECT t.tine_extra, brought {{if not .Undo}}| CASE WHEN t.tine_deleted AND NOT o.tine_deleted AND brought & 2 = 0 THEN 4 ELSE 0 END{{end}}
             FROM (SELECT {{if .Marks}}o.tine_marks{{else}}0{{end}}) source (brought) LEFT JOIN ({{template "their version" .}}) t ON true OFFSET 0) sides (theirs, gained),
-            LATERAL (VALUES {{range $mark, $name := .MarkNames}}{{if gt $mark 1}}, {{end}}('{{$name}}', gained & {{$mark}} > 0){{end}}) mark (name, ours)
+            LATERAL (VALUES {{range $mark, $name := .MarkNames}}{{if gt $mark 1}}, {{end}}('{{$name}}', gained & {{if eq $mark 4}}20{{else}}{{$mark}}{{end}} > 0){{end}}) mark (name, ours)
         WHERE ours OR theirs ? name) both_sides)
 {{- end}}
 

@@ -9,7 +9,7 @@ SELECT * FROM (
     SELECT coalesce(v.tine_origin_branch, v.tine_branch) AS tine_origin_branch,
            coalesce(v.tine_origin_from, v.tine_from) AS tine_origin_from, v.tine_deleted
            {{- range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}}
-           {{- if .Marks}}, {{template "marks of a version" .OurMarks}} AS tine_marks{{end}}
+           {{- if .Marks}}, {{template "marks of a version" .PassedMarks}} AS tine_marks{{end}}
     {{template "unreceived versions" .}}
     {{- if .Replaced.Table}} UNION ALL {{template "news of a refilled ledger" .}}
     {{- else if .OnMain.HasMain}} UNION ALL {{template "news of main" .}}{{end}}

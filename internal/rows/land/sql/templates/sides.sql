@@ -36,7 +36,7 @@ WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL
 {{- $main := .OnMain}}
 {{- if .Ours.Key}}
 SELECT CASE WHEN s.vouched THEN s.tine_origin_branch ELSE 1 END, CASE WHEN s.vouched THEN s.tine_origin_from ELSE coalesce(s.tine_from, '3') END,
-    r.tine_weight IS NULL {{template "found values" .}} {{if .Marks}}, {{template "marks of main" .OurMarks}}{{end}}
+    r.tine_weight IS NULL {{template "found values" .}} {{if .Marks}}, {{template "marks of main" .PassedMarks}}{{end}}
 FROM ({{if .Copies}}SELECT {{template "key fields" .Ours}} FROM ({{template "rows" $main.Rows}}) r UNION {{end}}{{template "main's keys" $main}}) o
 LEFT JOIN LATERAL (SELECT *, {{.Vouches "s"}} AS vouched FROM ({{template "main's stamp" $main}}) s OFFSET 0) s ON true
 LEFT JOIN LATERAL ({{template "row by key" $main.Rows.KeyedAs .Ours.Table}}) r ON true
@@ -132,13 +132,13 @@ SELECT key, '', NULL::json FROM ({{template "our entries" .}}
 ) entries GROUP BY key HAVING sum(weight) FILTER (WHERE ours) * sum(weight) FILTER (WHERE NOT ours) > 0
 {{end}}
 
-{{/* Those at which it has entries of a merge into main that brought some which the target does not want. */}}
+{{/* Those at which it has entries of a merge into main that brought some which the target does not want. Any from before format 7 may be. */}}
 {{define "came with what is unwanted"}}
 SELECT key, '', NULL::json FROM ({{template "our entries" .}}
     UNION ALL SELECT {{.KeyOf "o"}}, false, CASE WHEN tine_deleted THEN -1 ELSE 1 END FROM ({{template "versions" .}}) o
     WHERE tine_origin_branch = 1 AND tine_origin_from = ANY (ARRAY(
         SELECT DISTINCT m.tine_xid FROM {{.Ours.Origins}} m
-        WHERE {{.Theirs.Layers.Main.Misses "m.tine_xid"}} AND {{.Unwanted.Has "m.tine_origin_branch" "m.tine_origin_from"}}))
+        WHERE {{.Theirs.Layers.Main.Misses "m.tine_xid"}} AND (m.tine_origin_branch = 0 OR {{.Unwanted.Has "m.tine_origin_branch" "m.tine_origin_from"}})))
 ) entries GROUP BY key HAVING sum(weight) FILTER (WHERE ours) * sum(weight) FILTER (WHERE NOT ours) > 0
 {{end}}
 
