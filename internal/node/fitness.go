@@ -30,6 +30,8 @@ const (
 	worseFor = 1500 * time.Millisecond
 
 	blobProbeEvery, blobProbeTimeout = 2 * time.Second, 3 * time.Second
+	// lostProbeEvery is well within worseFor, or a node that is the last to see a store return would stand aside when it has.
+	lostProbeEvery = 250 * time.Millisecond
 )
 
 // starting is the fitness of a node whose doors have yet to open.
@@ -96,7 +98,7 @@ func (n *node) probeTree(ctx context.Context) error {
 func watchStore(ctx context.Context, probe func(context.Context) error, lost *atomic.Bool) {
 	var outcome chan error // of the probe under way
 	failed := false
-	for retry.Sleep(ctx, blobProbeEvery) {
+	for pause := blobProbeEvery; retry.Sleep(ctx, pause); {
 		probing, cancel := context.WithTimeout(ctx, blobProbeTimeout)
 		if outcome == nil || len(outcome) > 0 {
 			outcome = make(chan error, 1)
@@ -111,6 +113,9 @@ func watchStore(ctx context.Context, probe func(context.Context) error, lost *at
 		}
 		cancel()
 		lost.Store(failed && err != nil)
-		failed = err != nil
+		failed, pause = err != nil, blobProbeEvery
+		if lost.Load() {
+			pause = lostProbeEvery
+		}
 	}
 }
