@@ -4,19 +4,22 @@ from collections import Counter
 from collections.abc import Callable
 
 import moves
-from faults import Event, asks_to_repeat, cut_off, excused, lacks_a_connection, timed_out
+from faults import Event, asks_to_repeat, cut_off, excused, lacks_a_connection, meets, timed_out
 
 CONTROL = 'control', 'refusable'
 
 
 def wrong_answer(e: Event, of: dict[str, list[Event]], moved: bool) -> str | None:
     error = e['err']
-    code = e['door'] not in CONTROL and re.search(r'SQLSTATE (\w+)', error)  # a control call's status is its answer, whatever cause it quotes
+    control = e['door'] in CONTROL
+    if control and re.match(r'[\w-]+: 503 ', error) and meets(e, of['fault']):  # the status is its answer, whatever cause it quotes
+        return None
+    code = re.search(r'SQLSTATE (\w+)', error)
     if code and code[1][:2] not in ('08', '40', '53', '57'):
         return 'a sound statement was made to seem unsound'
     if re.search(r'(^[\w-]+|StatusCode): 500\b', error):
         return 'an internal error'
-    if moved:  # a move excuses more, and moves.py or counters.py knows when there was one
+    if moved and not control:  # a move excuses more, and moves.py or counters.py knows when there was one
         return None
     # The real bucket's server is called until it has started, and Tine until it has attached that.
     starting = e['on'] == 'real' or 'still being attached' in error and not any(f['s'] < e['s'] for f in of['fault'] + of['at work'])

@@ -405,9 +405,7 @@ class Web:
             fair = cell in changed or cell[-1] == '*' and any(k.startswith(cell[:-1]) for k in changed) or cell[0] == 'u' and truncated
             # With main in the web, a merge carries other clients' writes too, and one may have been left out.
             fair = fair or cell == '?' and any(re.match(gap, c['said']) for gap in gaps)
-            # The choice for a path's contents does not settle a rename from that path.
-            fair = fair or 'renamed it' in c['said'] and cell in choices and cell not in e.get('renamed', ()) and any(old == cell for old, _ in self.renamed.values())
-            half = 'one half of a rename' in c['said'] and any(choices.get(old) == 'theirs' for old in self.old_names(ours[cell]))
+            half = 'one half of a rename' in c['said'] and cell not in choices and any(choices.get(old) == 'theirs' for old in self.old_names(ours[cell]))
             if not fair and not (c['kind'] == 'tree_shape' and cell != '?' and (misshapen or half)):
                 return self.object('conflict', e, f"{e['k'].split()[1]} reports what the target had not changed: {c['kind']} {c['said']}", [cell])
         if not e['conflicts']:

@@ -3,6 +3,7 @@ import re
 from typing import Any
 
 Event = dict[str, Any]
+WAIT_SECONDS = 30  # the nodes' wait_seconds
 
 
 def meets(e: Event, others: list[Event]) -> bool:
@@ -28,9 +29,12 @@ def unknown_to_its_mount(e: Event, faults: list[Event], moves: list[Event]) -> b
     return bool(re.search('input/output error|disk I/O error', e['err'], re.IGNORECASE)) and meets(e, of_nodes) and meets(e, moves)
 
 
-def lacks_a_connection(e: Event, plan: Event) -> bool:
-    """With PostgreSQL's own limits, docs/sql.md and docs/real-databases.md allow that with no fault."""
-    return bool(plan.get('stock_limits')) and 'SQLSTATE 53300' in e['err']
+def lacks_a_connection(e: Event, plan: Event, real: bool = False) -> bool:
+    """On a full server, docs/sql.md lets a statement fail once it has queued, and docs/real-databases.md a login to a real database at once."""
+    error = e['err']
+    queued = 'no database connection became free' in error and e['e'] - e['s'] >= WAIT_SECONDS
+    turned_away = real and error.startswith('failed to connect') and re.search('nearly at its max_connections|too many clients', error)
+    return bool(plan.get('stock_limits') and 'SQLSTATE 53300' in error and (queued or turned_away))
 
 
 def excused(e: Event, faults: list[Event]) -> bool:

@@ -160,7 +160,7 @@ def judge_answers(tree: Event, plan: Event, faults: list[Event], reverted: list[
             yield 'handle', f"{describe(e)} was open across a reset, and its commit gave {error or 'no error'}"
         if not error or excused(e, faults) or unknown_to_its_mount(e, faults, landed_moves(tree) + relocations(tree)):
             continue
-        if lacks_a_connection(e, plan):
+        if lacks_a_connection(e, plan, real=place == 'x' and tree['side'] == 'real'):
             n['moves: calls that found no connection free'] += 1
             continue
         if timed_out(error):

@@ -6,6 +6,8 @@ from verdicts import Verdicts
 
 FAULT = {'k': 'fault', 'fault': 'kill:node', 'on': 'node1', 's': 10, 'healed': 18, 'e': 20, 'load': 0}
 DURING, AFTER = {'s': 12, 'e': 13}, {'s': 22, 'e': 23}
+STOCK = {'k': 'plan', 'work': [], 'stock_limits': True}
+PLANTED = {'k': 'planted', 'on': 'work'}
 
 
 def tree(**lists: list[Event]) -> Event:
@@ -39,10 +41,29 @@ class Faults(Verdicts):
             self.expect([FAULT, attempt('sql', 'SQLSTATE ' + code, AFTER)], 'answer')
         self.expect([FAULT, attempt('sql', 'SQLSTATE 08006', AFTER | {'since': 9})])
 
-    def test_only_a_server_with_stock_limits_may_lack_a_connection(self) -> None:
-        write = {'marks': ['r0'], 'err': 'SQLSTATE 53300'} | AFTER
+    def test_a_statement_lacks_a_connection_only_with_stock_limits_and_after_its_wait(self) -> None:
+        write = {'marks': ['r0'], 'err': 'no database connection became free for this branch (SQLSTATE 53300)', 's': 22, 'e': 52}
+        self.expect([STOCK, tree(writes=[write])])
         self.expect([tree(writes=[write])], 'handle')
-        self.expect([{'k': 'plan', 'work': [], 'stock_limits': True}, tree(writes=[write])])
+        for bug in AFTER, {'err': 'sorry, too many clients already (SQLSTATE 53300)'}:
+            self.expect([STOCK, tree(writes=[write | bug])], 'handle')
+            self.expect([STOCK, attempt('sql', '', write | bug)], 'answer')
+
+    def test_only_a_login_to_a_real_database_is_turned_away_at_once(self) -> None:
+        full = "the branch's server is nearly at its max_connections (SQLSTATE 53300)"
+        login = {'marks': ['x0'], 'err': 'failed to connect: ' + full} | AFTER
+        for side, bug, broken in ('real', {}, []), ('forked', {}, ['handle']), ('real', {'marks': ['r0']}, ['handle']), ('real', {'err': full}, ['handle']):
+            self.expect([STOCK, tree(writes=[login | bug]) | {'side': side}], *broken)
+
+    def test_a_moving_branchs_control_call_is_unavailable_only_during_a_fault(self) -> None:
+        for error in 'merge: 503 idle for too long (SQLSTATE 25P03)', 'merge: 503 unavailable':
+            self.expect([FAULT, PLANTED, attempt('control', error, DURING)])
+            self.expect([FAULT, PLANTED, attempt('control', error, AFTER)], 'answer')
+
+    def test_a_refusal_may_not_blame_a_sound_statement(self) -> None:
+        for when in DURING, AFTER:
+            self.expect([FAULT, attempt('refusable', 'merge: 409 overtaken', when)])
+            self.expect([FAULT, attempt('refusable', 'merge: 409 no such table (SQLSTATE 42P01)', when)], 'answer')
 
     def test_the_api_may_be_unavailable_and_never_has_an_internal_error(self) -> None:
         self.expect([FAULT, attempt('control', 'merge: 503 idle for too long (SQLSTATE 25P03)', DURING)])

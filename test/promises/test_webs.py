@@ -57,6 +57,13 @@ class Webs(Verdicts):
         self.expect(web().read({}))
         self.expect(web().read(RENAME), 'state')
 
+    def test_a_path_that_has_a_choice_does_not_conflict_again(self) -> None:
+        def web() -> Script:
+            return Script(TREE).set('target', RENAME | REMOVAL).set('source', REMOVAL)
+        conflict = {'conflict': 'f/d/0', 'said': 'the source removed it, and the target renamed it to "new/0"'}
+        self.expect(web().merge(**conflict))
+        self.expect(web().merge(choices={'f/d/0': 'ours'}, **conflict), 'conflict')
+
     def test_a_rename_against_a_removal_must_conflict(self) -> None:
         for mover, other in ('source', 'target'), ('target', 'source'):
             for conflict, broken in ('f/d', []), ('', ['conflict']):
