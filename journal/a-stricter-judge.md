@@ -27,7 +27,7 @@ No row host stayed down, so there is a new fault, `outage:host`. **A seed now gi
 | Accepted | Why |
 |---|---|
 | A control call's 503 that quotes any SQLSTATE, during a fault | The status is the answer |
-| With `--stock-limits`, `53300` with no fault. In `moves` that was a breach | sql and real-databases, on connections. It is counted. **This one is looser** |
+| With `--stock-limits` and no fault, `53300` after `wait_seconds`, or at a login to a real database. In `moves` that was a breach | sql and real-databases, on connections. It is counted |
 | Ours for a rename removes the target's new name, and theirs at an old path keeps the new one out | files, "Renames". Both are demanded. The recorder now makes choices for every wording of that conflict |
 | A revert of a child's merge travels, though the child had taken and given back another's work | Such work is not carried. That is demanded |
 
@@ -38,6 +38,16 @@ No row host stayed down, so there is a new fault, `outage:host`. **A seed now gi
 - **A mount never fails a call because of a fault.** It reports an unknown outcome if a node's fault loses a reply across a move, as the manual says.
 - **Any fault may cost a mount its lock.** The first judge of counters allowed that, and so excused [a bug](bugs/a-lock-that-was-taken-during-a-move-was-lost.md) that was seen only in the record.
 - **Counting a client's turns finds a sync's commit.** The proxy now watches the checkout's state, which is written just before.
+
+## What a second reader found too loose
+
+Each now has a planted record, which the judge let pass before. Runs 43 to 47, bar 44e, were judged with and without these changes.
+
+| It let pass | Now | New breaches |
+|---|---|---|
+| Any `53300` with `--stock-limits` | Only the two above, in any work | 105 in run 45b: statements, logins and control calls that met PostgreSQL's own limit. **Open**, with no case |
+| Any SQLSTATE in a control call's answer, such as a 409's, and any 503 for a branch that moves | Only a 503 during a fault | None |
+| A second conflict at a path that has a choice | A breach | One in run 44a, cut down to `D-a-conflict-at-a-path-hides-one-over-a-rename-from-it` |
 
 ## Still loose
 

@@ -500,3 +500,21 @@ The verdicts are by the judge as it ended up. The drafts that ran with 44a to 45
 
 Judged again, run 42's web 225 holds. Its web 134 cannot, since that record lacks the rename's new name; the same history is now a test. Its partial web 32 has a new `conflict`: a merge with `--since` was refused over a table that only main had truncated,
 as in run 27. Four attempts to replay it landed, so it is **not traced**.
+
+## Run 47
+
+| Run | Commit | Seed | Minutes | Calls | Faults | Load | Verdict |
+|---|---|---|---|---|---|---|---|
+| 47, all the work | `3066c9a` | 10221 | 5 | 225,959 | 15 | 27 to 169 | **Broken**: 48 `handle`, 3 `answer`. No wrong value, and no missed time |
+| `make chaos` | `3066c9a` | 10220 | Under 6 | 453,697 | 36 | 81 at the start, 71 at the end | No violation. None of 8,811 rollouts failed |
+
+| Check | What happened | Outcome |
+|---|---|---|
+| `handle`, 21 on one branch and 27 on another | A node failed while the branch moved to another row host, and a default mount's commit got an unknown outcome, as the manual allows. But `node.failed` stands until the file's last writer closes, and the recorder holds one open. So its later writes to that file got `EIO`, for 12 and 17 s in all | **Open**: `D-a-file-that-stays-open-takes-no-write-once-one-has-failed` |
+| `answer` | [A node stood aside once its stores had returned](bugs/a-node-stood-aside-once-its-stores-had-returned.md). The first guess was the stores' new pulse, but the bucket's probe does not use that | Fixed |
+
+Two fixes for the mount were read through, and neither was built. The mount could ask the next branch for the outcome, as an heir does. But after a reset, a new file could then be taken for the snapshot's at its path.
+Or the failure could belong to the descriptors that were open at the time. That is the right one, and needs a new field in the mount's journal and a rule for mappings.
+
+The longest waits were 2.9 s after one node's fault, 7.1 s after a primary's, and 14.4 s after two nodes'. The longest call was a merge, of 36 s.
+Six attempts timed out with no fault. All were the webs' writes, which are given 1.5 s. Five were still logging in, four of them as the run began. They were not traced further.
