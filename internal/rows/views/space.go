@@ -308,7 +308,7 @@ func (b *Builder) create(ctx context.Context) error {
 // pay charges for what has been made, if the statement uses a table that a branch has made or widened. Objects that serve siblings too are free.
 func (b *Builder) pay(ctx context.Context, making pgx.Tx) error {
 	own := func(t *schema.Table) bool {
-		return t.Private || slices.ContainsFunc(t.Columns, func(c schema.Column) bool { return c.Extra })
+		return t != nil && (t.Private || slices.ContainsFunc(t.Columns, func(c schema.Column) bool { return c.Extra }))
 	}
 	switch {
 	case !slices.ContainsFunc(b.Tables, own):
