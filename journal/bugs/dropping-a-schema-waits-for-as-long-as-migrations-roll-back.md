@@ -8,7 +8,7 @@
 
 **Fix.** Before it waits for a row, a `DROP` is rehearsed without the busy ones, with a `lock_timeout` of 100 ms. If it needs one, it meets that row's holder and fails, and then waits as before, with none.
 
-**Not covered.** An `ALTER` of a type needed [another fix](altering-a-type-waits-for-as-long-as-migrations-roll-back.md). It follows no dependency, so its rehearsal would pass although an open migration is replacing side tables of that type.
+**Not covered.** An `ALTER` of a type still waits, and can starve so. It follows no dependency, so its rehearsal would pass although an open migration is replacing side tables of that type.
 
 **Test.** The script of this name in `test/bugs/main`.
 

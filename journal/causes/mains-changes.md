@@ -14,7 +14,7 @@ A change here is not tested until it has run under `REPEATABLE READ`, beside oth
 - [After OIDs wrap, main can take the number of an object that a merge made](../bugs/after-oids-wrap-main-takes-the-number-of-a-merged-object.md)
 - [After `pg_upgrade` a fork's catalogs were wrong, or panicked](../bugs/after-pg-upgrade-a-forks-catalogs-are-wrong-or-panic.md)
 - [After pg_upgrade, forks ran a function that main had replaced](../bugs/after-pg-upgrade-forks-run-a-function-that-main-has-replaced.md)
-- [Altering a type waits for as long as migrations roll back](../bugs/altering-a-type-waits-for-as-long-as-migrations-roll-back.md)
+- [Altering a type waits for as long as migrations roll back (open)](../bugs/altering-a-type-waits-for-as-long-as-migrations-roll-back.md)
 - [An unrelated operator on main failed a new fork](../bugs/an-unrelated-operator-on-main-fails-a-new-fork.md)
 - [A fork's catalogs repeated text columns once main dropped an extension under a domain](../bugs/catalogs-repeat-text-columns-once-main-drops-an-extension-under-a-domain.md)
 - [A column of a temporary type took its table from forks](../bugs/column-of-a-temporary-type-takes-its-table-from-forks.md)
