@@ -7,7 +7,7 @@
 **Cause.** SQLite never syncs `-shm`, the mapped index of its log, so the snapshot had an old or short one. The first process to open a database empties that file, but after a reset none is the first.
 
 **Fix.** At a reset, the mount empties an open and locked `-shm` file, and keeps its size. SQLite rebuilds it from the snapshot's log. A transaction or checkpoint that has it locked for writing just then
-fails to write the database and its log, and the index is emptied again when it unlocks.
+fails to write the database and its log, and the index is emptied again before the next lock. See [SQLite across a reset](../sqlite-across-a-reset.md).
 
 [Committing the index at each unlock](../committing-at-unlock.md) had failed. Having the snapshot ask mounts for their pages was not built: SQLite changes the index after it has synced the log, so a commit between that question and the cut would still be forgotten.
 

@@ -61,3 +61,38 @@ check_fork("after", "$BRANCH", kept + 2)`, "WAY="+way)
 		})
 	}
 }
+
+// The transaction has read the old branch, so whatever it writes would spoil the snapshot's database.
+func TestAnSQLiteTransactionDoesNotOutliveAReset(t *testing.T) {
+	eachKind(t, func(t *testing.T, local bool) {
+		b := fork(t, "main")
+		dir := newVictim(t, "TINE_PLANTED_BUGS=audit-journal").mount(b, local)
+		sh(t, dir, `python3 -c "$SCRIPT"`, "TINE_URL="+shared.Plan.URL(), "TINE_TOKEN="+shared.Plan.Token, "TINE="+shared.Bin, "BRANCH="+b.Name, `SCRIPT=
+import contextlib, os, sqlite3, subprocess
+def run(command): subprocess.run(command, shell=True, check=True, cwd="/")
+def rows(db): return [x for x, in db.execute("SELECT x FROM t")]
+databases = {}
+for mode in "DELETE", "TRUNCATE", "PERSIST", "WAL":
+    for doing in "reading", "writing":
+        db = databases[mode, doing] = sqlite3.connect(mode + doing, isolation_level=None, timeout=60)
+        db.executescript(f"PRAGMA journal_mode = {mode}; PRAGMA synchronous = FULL; CREATE TABLE t (x); INSERT INTO t VALUES ('first')")
+run("$TINE sync " + os.getcwd() + " && $TINE snapshot $BRANCH-start --from $BRANCH")
+for (mode, doing), db in databases.items():
+    db.executescript("INSERT INTO t VALUES ('stepped over'); BEGIN")
+    rows(db) if doing == "reading" else db.execute("INSERT INTO t VALUES ('before')")
+run("$TINE reset $BRANCH --to $BRANCH-start")
+for way, db in databases.items():
+    with contextlib.suppress(sqlite3.OperationalError):
+        db.execute("INSERT INTO t VALUES ('after')")
+        db.execute("COMMIT")
+        assert False, way
+    db.rollback()
+    for attempt in range(3):  # a descriptor may have a dropped write to report
+        with contextlib.suppress(sqlite3.OperationalError):
+            db.execute("INSERT INTO t VALUES ('later')")
+            break
+    db.close()
+    kept = rows(sqlite3.connect("".join(way)))
+    assert kept == ["first", "later"], (way, kept)`)
+	})
+}

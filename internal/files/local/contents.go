@@ -91,6 +91,7 @@ type Write struct {
 	Data        []byte
 	Appends     bool
 	Paged       bool // it comes from a mapping
+	Own         bool // it is the mount's, so the kernel has not seen it
 	Unprivilege bool // as in Attributes
 }
 
@@ -112,7 +113,7 @@ func (t *Tree) Write(n *Node, w Write) error {
 		defer t.paged()
 	}
 	// The kernel has put an overwrite into its pages already, so readers may see that one while it waits, here or in the kernel's queue.
-	shown, before := n.Paged && !w.Paged && !w.Appends && w.Offset < n.File.Size, t.cache
+	shown, before := n.Paged && !w.Paged && !w.Own && !w.Appends && w.Offset < n.File.Size, t.cache
 	refills, arriving := n.refills, t.arriving
 	outdated := arriving && n.Unsettled > 0
 	now, err := t.admitTo(n, k)

@@ -257,6 +257,14 @@ func (n *Node) Names(yield func(*Node, string) bool) {
 	}
 }
 
+// Child returns what has a name in a directory, if that is listed, or nil.
+func (n *Node) Child(name string) *Node {
+	if e := n.dir.entries[name]; e != nil {
+		return e.node
+	}
+	return nil
+}
+
 // Listed returns a directory's path, and how many entries it is known to have.
 func (n *Node) Listed() (path string, entries int) { return n.dir.path, len(n.dir.entries) }
 

@@ -77,6 +77,9 @@ func (t *Tree) pass() (err error) {
 	return cmp.Or(err, t.failure)
 }
 
+// WasReset reports whether the last move was a reset.
+func (t *Tree) WasReset() bool { return t.movedBy == branch.Reset }
+
 // noteMove follows a call to a door that began with a cache. Only attend can follow a move, so from here on nothing that it waits for may wait for the old branch.
 func (t *Tree) noteMove(from *filecache.Cache, err error) {
 	if errors.Is(err, branch.ErrMoved) && t.cache == from {

@@ -156,6 +156,9 @@ func (t *Tree) Remove(dir *Node, name string) error {
 	if occupied(e) {
 		return filewire.ErrNotEmpty
 	}
+	if filewire.IsDatabaseLog(name) && t.kernel.Bars(e.node) { // it is the snapshot's, which may need it
+		return ErrBarred
+	}
 	t.log(filewire.Op{Verb: filewire.Remove, Path: e.path(), Time: now}, 1)
 	t.unname(e, now)
 	e.leave()

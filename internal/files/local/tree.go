@@ -11,6 +11,7 @@ package local
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -21,7 +22,7 @@ import (
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// Kernel is what shows a Tree to programs. Its methods are called without the lock, but for Lost, which must not take it, and Forsake.
+// Kernel is what shows a Tree to programs. Its methods are called without the lock, but for Lost, which must not take it, Forsake and Bars.
 type Kernel interface {
 	// Away runs something slow, while other requests are served.
 	Away(slow func())
@@ -31,7 +32,12 @@ type Kernel interface {
 	Lost()
 	// Forsake is called with the lock at the instant of a move, and returns once the kernel has dropped what is outdated.
 	Forsake(map[*Node]*Outdated)
+	// Bars reports whether a change of a file may be the rest of a transaction that a reset has cut. It keeps the lock.
+	Bars(*Node) bool
 }
+
+// ErrBarred refuses such a change.
+var ErrBarred = fmt.Errorf("the branch was reset during the transaction: %w", filewire.ErrStale)
 
 // Tree is an owned branch. Its lock must be held for every method that does not say otherwise.
 // A method may let go of the lock to wait, but makes its whole change at one instant.
@@ -240,6 +246,9 @@ func (t *Tree) admit(k kind) (now int64, err error) {
 func (t *Tree) admitTo(n *Node, k kind) (now int64, err error) {
 	if now, err = t.admit(k); err == nil && n.lost {
 		return 0, filewire.ErrStale
+	}
+	if err == nil && k != paging && t.kernel.Bars(n) {
+		return 0, ErrBarred
 	}
 	return now, err
 }

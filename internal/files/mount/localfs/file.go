@@ -51,6 +51,7 @@ func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fu
 	if _, written := m.device.Noted(in.Unique); !written {
 		err = m.tree.Write(n, local.Write{Offset: int64(in.Offset), Appends: appends, Data: data, Paged: paged, Unprivilege: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0})
 	}
+	m.noteRefusal(n, in.Pid, in.Offset, err)
 	if appends && err == nil { // any other write can be made again
 		m.device.Note(in.Unique, kernel.Progress{})
 	}
@@ -61,17 +62,22 @@ func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fu
 	switch {
 	case !direct:
 		n.Paged = true
+	case n.Paged && appends:
+		m.dropPassed(n, filewire.Write{})
 	case n.Paged: // older kernels drop its pages only before the write, and a reader may have come in between
-		if !appends {
-			m.passed[n.ID] = filewire.Write{Offset: int64(in.Offset), Data: data}
-		}
-		m.unlocked(func() { _ = m.device.ForgetPages(n.ID) })
-		delete(m.passed, n.ID)
+		m.dropPassed(n, filewire.Write{Offset: int64(in.Offset), Data: data})
 	}
 	if err == nil && direct && in.Flags&syscall.O_DSYNC != 0 { // for the others the kernel sends FSYNC
 		err = m.tree.SyncFile(n)
 	}
 	return in.Size, m.status(err)
+}
+
+// dropPassed follows a write that has gone past the page cache.
+func (m *FS) dropPassed(n *local.Node, write filewire.Write) {
+	m.passed[n.ID] = write
+	m.unlocked(func() { _ = m.device.ForgetPages(n.ID) })
+	delete(m.passed, n.ID)
 }
 
 func (m *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
@@ -85,7 +91,12 @@ func (m *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 
 // Fsync acknowledges every change so far, to whichever file, since they are sent in order.
 func (m *FS) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	return m.status(m.tree.SyncFile(m.tree.Node(in.NodeId)))
+	n := m.tree.Node(in.NodeId)
+	err := m.tree.SyncFile(n)
+	if err == nil && m.Bars(n) { // or SQLite would enter what a reset has dropped in its log's index
+		err = local.ErrBarred
+	}
+	return m.status(err)
 }
 
 // FsyncDir may follow a syncfs, which may have returned before its writes had arrived.

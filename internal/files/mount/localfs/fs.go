@@ -44,6 +44,9 @@ type FS struct {
 	oldPages map[*local.Node]*oldPages                  // that a move has outdated; nil once all are gone
 	noticed  map[*local.Node]*atomic.Pointer[time.Time] // by directory: when the notice that is under way began
 
+	cut         map[*local.Node]*cutDatabase // by database; see sqlite.go
+	watchingCut bool
+
 	pagedWrites int // so far, from mappings
 	syncedAt    int // that count, at the last fsync of a directory
 	// passed has, by node, a write that has gone past the page cache, until the pages that may lack it are gone. If one is dirty, it must not undo the write.
@@ -63,6 +66,7 @@ var localOptions = fuse.MountOptions{
 func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
 	m := &FS{RawFileSystem: fuse.NewDefaultRawFileSystem(), host: r.Host, users: r.Users, session: r.Session, guide: guide{at: &r.Place}}
 	m.noticed = map[*local.Node]*atomic.Pointer[time.Time]{}
+	m.cut = map[*local.Node]*cutDatabase{}
 	m.passed = map[uint64]filewire.Write{}
 	m.replacedIndexes = map[uint64]uint64{}
 	if !r.Journal.Resumed {

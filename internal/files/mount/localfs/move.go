@@ -31,6 +31,9 @@ func (m *FS) Forsake(outdated map[*local.Node]*local.Outdated) {
 	}
 	nodes = slices.DeleteFunc(nodes, func(n *local.Node) bool { return !outdated[n].Pages && outdated[n].Names == nil })
 	defer m.confirmIndexes(m.noteIndexes(outdated))
+	if m.tree.WasReset() {
+		defer m.cutDatabases(outdated)()
+	}
 	m.retrying = map[uint32]bool{}
 	defer func() { m.retrying = nil }()
 	if len(nodes) > 0 {

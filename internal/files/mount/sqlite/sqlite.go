@@ -37,6 +37,9 @@ var (
 	IndexLocks = Bytes{120, 127}
 )
 
+// IndexInUse is the byte of an index that each process keeps locked while it has the file open.
+const IndexInUse = 128
+
 // Has reports whether a lock that begins at a byte is one of these. One on a whole file is not.
 func (b Bytes) Has(first uint64) bool { return b.First <= first && first <= b.Last }
 

@@ -1,0 +1,43 @@
+# SQLite across a reset
+
+To SQLite a snapshot is a disk after a crash, from which it recovers. But its processes outlive a reset, with their locks, caches and half-made transactions.
+An independent test found five ways in which that went wrong, three of which corrupted or lost commits under a transaction that spanned the reset.
+
+## The rule
+
+A transaction that has its lock at a reset changes none of its database's files until it has ended. It cannot remove the journal or log either, which are now the snapshot's.
+
+SQLite's locks are known by their bytes (`files/mount/sqlite`). The rule is not for every lock: a daemon holds one for as long as it runs, and the manual promises that it can go on writing.
+
+## A default mount
+
+It grants the locks, and so marks those that a reset cuts. It voids all of the database's drafts, whenever they were begun.
+
+In WAL mode, SQLite looks at the index's header again after it takes a lock. So the mount empties the index before the first lock that follows the last cut writer.
+Before the first read lock it gives the rebuilt header a random counter, so that every connection drops its cache.
+
+| Considered, and not built | Why not |
+|---|---|
+| Write a fresh header only if the log is empty | A reader that met the emptied index would keep its wrong pages after a second reset to one snapshot. |
+| Build the whole index in the mount | It repeats SQLite's recovery, where the counter needs only the header's checksum. |
+
+## A local mount
+
+The kernel grants its locks, and `/proc/locks` lists them. Taking them over would need a request at every `close`, which this kind of mount exists to avoid.
+A list cannot tell a lock that was kept from one that was taken again. So a transaction has ended once its process is seen with no lock, or has had a write refused, at which SQLite rolls back.
+The mount then spoils the index's header, since a store to that cannot be refused.
+
+The first attempt refused only writes, and spoiled the header only after the reset had returned. With four busy writers, a new connection read "malformed" after 2, 3 and 6 resets, though a fork's copy was sound.
+With the `fsync` that spans the reset refused too, and the header spoiled before the reset returns, three runs of 28 s passed.
+
+## Left
+
+All of these were only read.
+
+- In either kind, outside WAL mode, an idle connection keeps its cache if the database's change counter is again what it last saw. That counter is part of the snapshot's bytes.
+- In either kind, a transaction that only reads can see both sides of the reset.
+- In a local mount:
+  - Nothing is refused if the mount process cannot see the program, or dies before the transaction has ended.
+  - One refusal stands for a whole process. It does not stop a second thread's checkpoint, a rollback with `journal_mode = MEMORY`, or a connection that keeps its lock, by an open cursor or `locking_mode = EXCLUSIVE`.
+  - A writer that stalls through the reset after its last request can put the old header in the index. Readers believe that until the mount next looks.
+  - A spoiled index is not given a counter once it is rebuilt. So after two resets that each cut a writer, to snapshots with empty logs, an idle connection can keep its cache.
