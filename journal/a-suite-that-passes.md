@@ -29,3 +29,12 @@ Five ran out of the trial's time, and were not judged. A sleep costs no CPU, so 
 
 - `TestNoProgramSeesPartOfAReset/local`, if a mount's notices are over 200 ms late. That is a known issue.
 - `TestAMergeThatNobodyWaitsForDoesNotLand`, some tests of `tine release`, and the cases whose promise is a time, if a process stalls for a second or two.
+
+## Two more, at a load of 200
+
+Each failed once. Their causes were read, and not repeated.
+
+| Test | Failure | Change |
+|---|---|---|
+| `TestBurstsOfFaults` | A restarted keeper could not bind its port. Three keepers share the test's process, and a child of one holds the others' listeners until it executes. | The test waits until the old listener has gone. |
+| `TestAChangeOfLeaderSpoilsAFreeze` | The leader had not changed. `StepDown` gives up if no beacon has yet said that a follower knows this leader. | The test steps down until it has. |

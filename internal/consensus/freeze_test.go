@@ -80,8 +80,10 @@ func TestAChangeOfLeaderSpoilsAFreeze(t *testing.T) {
 	leader := c.Leader(shard)
 	h := c.Host((leader + 1) % 3)
 	require.NoError(t, h.StepFreeze(ctx, "b", consensus.Freeze))
-	c.Host(leader).StepDown(ctx)
-	require.NotEqual(t, leader, c.Leader(shard))
+	c.Await("another leader", func() bool { // one that has just been elected has yet to hear of an heir
+		c.Host(leader).StepDown(ctx)
+		return c.Leader(shard) != leader
+	})
 	require.ErrorContains(t, h.StepFreeze(ctx, "b", consensus.Thaw), "did not stand still")
 	addToAll(t, h)
 }

@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -81,6 +82,14 @@ func startTrio(t *testing.T) *trio {
 }
 
 func (c *trio) start(i int) {
+	// A child that another keeper of this process is starting has a copy of the last listener, until it executes its program.
+	require.Eventually(c.t, func() bool {
+		conn, err := net.Dial("tcp", c.configs[i].Listen)
+		if err == nil {
+			_ = conn.Close()
+		}
+		return errors.Is(err, syscall.ECONNREFUSED)
+	}, time.Minute, time.Millisecond)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
