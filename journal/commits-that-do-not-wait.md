@@ -19,4 +19,4 @@ It speaks by a notice. Fetching its row would cost a round trip, or else put a s
 A `SELECT` from a view can write too. So a transaction of main that seems only to read is asked, in the same batch, whether it has a transaction id or a new held cursor.
 A procedure's own commits can have neither, and are still always followed by a marker.
 
-All of a branch's code passes the translator. So there only a transaction that ran some, or that changed its session, has a lookout. A direct write has none.
+All of a branch's code passes the translator. So there only a transaction that ran some, or that changed its session, has a lookout, and only one that ran some is asked whether it wrote. A direct write has none.

@@ -4,7 +4,7 @@ package session
 // still have the last word, and the door cannot know all of main's. So it does not rely on that:
 //
 //   - A commit that may have run such code has a lookout, a cursor that runs last inside it and confirms that it will wait.
-//   - A transaction of main's that seems only to have read is asked whether it has written.
+//   - A transaction that seems only to have read, but may have run such code, is asked whether it has written.
 //   - A statement that may commit by itself can have neither.
 //
 // Without that confirmation, the door follows the commit with a durable one of its own before the client hears of it.
@@ -75,11 +75,11 @@ func (t *transaction) flushOwnCommits() {
 // askIfWritten precedes the commit of a transaction that is not known to have written.
 func (t *transaction) askIfWritten() {
 	p, d := t.pipe, &t.durability
-	if p.branch != nil || !d.ranCode {
+	if !d.ranCode {
 		return
 	}
 	var written [][]string
-	p.ownInto(&written, lockIfWrittenSQL)
+	p.ownInto(&written, p.home.commitLockSQL+"\n"+wroteUnseenSQL)
 	p.expect(reply{then: func() { p.unconfirmed = written != nil && p.mayCommit() }})
 	d.checked = true
 }

@@ -49,8 +49,6 @@ var (
 	wroteUnseenSQL string
 )
 
-var lockIfWrittenSQL = mainCommitLockSQL + "\n" + wroteUnseenSQL
-
 var captureSQL, mainStampsSQL = stamped(captureText), stamped(mainStampsText)
 
 func stamped(sql string) string {
