@@ -229,7 +229,8 @@ func (p *pipe) onNotice(c *call, body []byte) {
 	case notice.Code == rewrite.CodeCommits && c != nil:
 		c.committed = true
 	case rewrite.Awaits(&notice) && p.branch != nil:
-		if err := p.branch.Answer(p.translating(false), &notice); err != nil {
+		mayRepeat := c != nil && c.plan.RunsCode && !c.committed
+		if err := p.branch.Answer(p.translating(false), &notice, mayRepeat); err != nil {
 			p.end(err)
 		}
 	case notice.Code == sqlstate.ActiveTransaction && p.implicit:

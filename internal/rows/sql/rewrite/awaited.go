@@ -27,9 +27,13 @@ func raisedBy(notice *pgproto3.ErrorResponse, function string) bool {
 }
 
 // Answer gives the session what such a notice asks for. If it fails, the session is still waiting.
-func (b *Branch) Answer(ctx context.Context, notice *pgproto3.ErrorResponse) error {
+// A statement that mayRepeat is left to set a position in its own transaction, so that an attempt which is given up leaves none.
+func (b *Branch) Answer(ctx context.Context, notice *pgproto3.ErrorResponse, mayRepeat bool) error {
 	pid, ticket, _ := strings.Cut(notice.Message, " ")
 	if raisedBy(notice, "setval") {
+		if mayRepeat {
+			return b.rewriter.runtime.Deliver(ctx, pid, ticket, "false")
+		}
 		put, err := b.rewriter.store.TryPosition(ctx, b.view.Branch, notice.Detail)
 		if err != nil {
 			return err

@@ -292,7 +292,7 @@ BEGIN
         IF tine.is_alone(branch, source) OR NOT tine_run.read_committed() AND tine_run.latest(format('SELECT tine_run.is_unshared(%s::oid)', source))::bool THEN
             PERFORM setval(tine.local_sequence(source), value, is_called);
             EXIT;
-        ELSIF value NOT BETWEEN shape[2] AND shape[3] OR tine_run.field(11) = '0' OR attempt = 3 THEN -- it fails, or has no door, or has the lock itself
+        ELSIF value NOT BETWEEN shape[2] AND shape[3] OR tine_run.field(11) = '0' OR attempt = 3 THEN -- it fails, or has no door, or has the lock itself, or may be run again
             PERFORM tine_run.put_position(branch, sequence, name, shape, value, is_called);
             EXIT;
         END IF;
