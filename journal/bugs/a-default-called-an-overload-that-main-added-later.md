@@ -8,7 +8,7 @@
 
 **Fix.** A cut notes, from `pg_depend`, the newer overloads that an object's expressions do not call. They are left out of the choice there.
 
-The note is for a whole table or view. So a fork refuses with `0A000` a table that calls the old function in one expression and the new in another, a change to such an object's calls, and `FOR UPDATE` or `REFRESH` of such a view. It also refuses those calls after a merge between two branches of which only one has the note. Forks from earlier releases have none. A fork's catalogs print such a call without the schema that PostgreSQL would add.
+The note is for a whole table or view. So a fork refuses with `0A000` a table that calls the old function in one expression and the new in another, a change to such an object's calls, and `FOR UPDATE` or `REFRESH` of such a view. It also refuses those calls after a merge between two branches that have the overload, of which only one has the note. Forks from earlier releases have none. A fork's catalogs print such a call without the schema that PostgreSQL would add.
 
 **Test.** `sql/B-a-default-calls-an-overload-that-main-added-later`, `later_overloads.sql`.
 

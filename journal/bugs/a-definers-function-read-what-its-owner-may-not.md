@@ -12,4 +12,4 @@ Still not judged: rights on sequences, functions, schemas and partitions; the `U
 
 **Test.** `sql/B-a-definers-function-reads-what-its-owner-may-not`, `sql/B-a-view-or-definer-has-rights-that-its-owner-lacks`.
 
-**Cost.** The first cut after DDL or a grant asks five questions for each such owner and relation. Every cut looks at those owners' memberships.
+**Cost.** The first cut after DDL or a grant asks five questions for each such owner and relation, [within bounds](owners-rights-and-overloads-refused-what-had-worked.md). Every cut looks at those owners' memberships.

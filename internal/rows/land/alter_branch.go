@@ -58,7 +58,7 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 		overtaken = ddl.Overtaken(st.agreed, st.ours, st.found, merged)
 	}
 	parent := *st.found
-	parent.Subjects = schema.JoinSubjects(parent.Subjects, st.ours.Subjects)
+	parent.Subjects = schema.JoinSubjects(st.found, st.ours)
 	if parent.Named != nil && st.ours.Named != nil { // the target may name whatever either side could
 		parent.Named = slices.Compact(slices.Sorted(slices.Values(slices.Concat(parent.Named, st.ours.Named))))
 	}

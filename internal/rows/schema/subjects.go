@@ -76,10 +76,10 @@ func (c *Catalog) Binds(role string, table *Table, partition bool) bool {
 }
 
 // JoinSubjects returns those of a schema that has objects of two others. Whoever is bound in either stays so.
-func JoinSubjects(ours, theirs []Subject) []Subject {
+func JoinSubjects(ours, theirs *Catalog) []Subject {
 	union := func(a, b []uint32) []uint32 { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
-	joined := slices.DeleteFunc(slices.Clone(ours), func(s Subject) bool { return !s.isOfRowSecurity() })
-	for _, s := range theirs {
+	joined := slices.DeleteFunc(slices.Clone(ours.Subjects), func(s Subject) bool { return !s.isOfRowSecurity() })
+	for _, s := range theirs.Subjects {
 		if !s.isOfRowSecurity() {
 			continue
 		}

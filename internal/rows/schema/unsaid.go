@@ -63,21 +63,23 @@ func (c *Catalog) Bypasses(caller *Object) (found []Bypass) {
 }
 
 // joinUnsaid is JoinSubjects for these. A right that either side has, the result has.
-func joinUnsaid(ours, theirs []Subject) (joined []Subject) {
-	other := Catalog{Subjects: theirs}
-	for _, s := range ours {
+func joinUnsaid(ours, theirs *Catalog) (joined []Subject) {
+	other := Catalog{Subjects: theirs.Subjects}
+	for _, s := range ours.Subjects {
 		if l := s.Limited; l != nil {
 			lacks := slices.DeleteFunc(slices.Clone(l.Lacks), func(r Right) bool { return !other.Lacks(l.Role, r) })
 			joined = append(joined, Subject{Limited: &Limited{l.Role, l.Owns, lacks}})
 		}
 	}
 	var all, bypasses []Bypass
-	for _, s := range slices.Concat(ours, theirs) {
+	for _, s := range slices.Concat(ours.Subjects, theirs.Subjects) {
 		all = append(all, s.Bypasses...)
 	}
 	for i, b := range all {
-		// If only one side has it, the same text may mean the overload in the other.
-		b.Partly = b.Partly || !slices.Contains(all[:i], b) && !slices.Contains(all[i+1:], b)
+		// If both sides have the overload and only one has the note, the same text may mean the overload in the other.
+		isOverload := func(f *Function) bool { return f.Serial() == b.Function }
+		inBoth := slices.ContainsFunc(ours.Functions, isOverload) && slices.ContainsFunc(theirs.Functions, isOverload)
+		b.Partly = b.Partly || inBoth && !slices.Contains(all[:i], b) && !slices.Contains(all[i+1:], b)
 		if !slices.Contains(bypasses, b) {
 			bypasses = append(bypasses, b)
 		}

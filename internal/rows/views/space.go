@@ -81,7 +81,7 @@ type Translator interface {
 	// Edits reports whether a trigger function does nothing but assign columns of its row, with no query, and returns their names in lower case.
 	Edits(function schema.Name) (columns []string, only bool)
 	// TriggerFunction names a copy of a trigger function that takes TriggerParameters.
-	TriggerFunction(function schema.Name, row string, tables Transitions) string
+	TriggerFunction(function schema.Name, row string, tables Transitions, deferred bool) string
 }
 
 // A Builder collects the objects that one statement needs. Its methods panic

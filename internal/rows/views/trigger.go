@@ -294,5 +294,5 @@ func (g trigger) function(row string) string {
 	if tables != (Transitions{}) {
 		tables.Row = row
 	}
-	return g.t.b.translator.TriggerFunction(g.stored.Function, row, tables)
+	return g.t.b.translator.TriggerFunction(g.stored.Function, row, tables, g.Deferred)
 }

@@ -75,7 +75,8 @@ func failing(f *schema.Function, self schema.Name, err error) *pg.Node {
 	definition := parse(f.Definition)
 	s := definition.GetCreateFunctionStmt()
 	s.Funcname, s.SqlBody = nameNodes(self.Schema, self.Name), nil
-	s.Options = parse("CREATE FUNCTION f() LANGUAGE plpgsql AS " + schema.Literal("BEGIN PERFORM "+refusal(err)+"; END")).GetCreateFunctionStmt().Options
+	volatility := map[bool]string{true: "STABLE"}[f.Volatility != "v"] // so that the planner still drops a call whose result is unused
+	s.Options = parse("CREATE FUNCTION f() " + volatility + " LANGUAGE plpgsql AS " + schema.Literal("BEGIN PERFORM "+refusal(err)+"; END")).GetCreateFunctionStmt().Options
 	return definition
 }
 
@@ -310,8 +311,12 @@ func refusal(err error) string {
 
 // TriggerFunction copies a trigger function as an ordinary one. A view's own
 // triggers would tell it the wrong table and timing, and cannot follow the statement.
-func (x translator) TriggerFunction(name schema.Name, row string, tables views.Transitions) string {
+func (x translator) TriggerFunction(name schema.Name, row string, tables views.Transitions, deferred bool) string {
 	t := x.t.nested(x.t.Path)
+	if lookup := t.builder.Lookup; deferred && t.Version < 180000 && lookup.Limited != "" { // it runs as whoever commits
+		lookup.Limited = ""
+		defer t.builder.Under(lookup)()
+	}
 	self := t.copyName(name, name.Schema, row, tables)
 	t.builder.RequireTagged(self, func() string {
 		header := fmt.Sprintf("CREATE FUNCTION %s(%s) RETURNS %s LANGUAGE plpgsql AS ", self.SQL(), fmt.Sprintf(views.TriggerParameters, row), row)
