@@ -33,7 +33,7 @@ func (t *Translation) refreshSteps(n *pg.Node) []step {
 	if view == nil || view.Rows == nil {
 		return nil
 	}
-	return []step{{SQL: "SELECT " + lockCall([]*schema.Table{view.Rows}, accessExclusive, "w")}}
+	return []step{{SQL: "SELECT tine_run.lock_refreshed('" + tableIDs([]*schema.Table{view.Rows}) + "')"}}
 }
 
 // settledSteps returns such a step for each table or view that a change needs to be left alone.

@@ -101,6 +101,27 @@ BEGIN
     PERFORM set_config('tine.altered', 'on', true);
 END $$;
 
+-- A refresh shuts out the view's readers and, being a schema change, the branch's writers. Either may go on to be the other, so it holds
+-- neither lock while it waits for the other. If it has the writers' already, or the two are never free together, it does not wait for readers.
+CREATE OR REPLACE FUNCTION tine_run.lock_refreshed(tables int8[]) RETURNS bool
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    writers CONSTANT int8 := tine_run.writers_key(tine_run.branch());
+BEGIN
+    PERFORM tine_run.begin_write() WHERE NOT tine_run.may_write(); -- which refuses
+    FOR round IN 1 .. CASE WHEN strpos(tine_run.recall('tine.locks'), '*') > 0 THEN 0 ELSE 7 END LOOP
+        BEGIN
+            IF (CASE round % 2 WHEN 1 THEN tine_run.lock_tables(tables, 8, 'w') AND tine_run.acquire(writers, true, 'n')
+                               ELSE tine_run.acquire(writers, true, 'w') AND tine_run.lock_tables(tables, 8, 'n') END) THEN
+                RETURN true;
+            END IF;
+            RAISE SQLSTATE 'TN0RB';
+        EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
+        END;
+    END LOOP;
+    RETURN tine_run.acquire(writers, true, 'w') AND tine_run.lock_tables(tables, 8, 'n');
+END $$;
+
 -- Whether a TRUNCATE may be a schema change. It can do without, so it does not wait long for the branch's other writers.
 CREATE OR REPLACE FUNCTION tine_run.may_replace() RETURNS bool
 LANGUAGE sql RETURN tine_run.acquire_soon(tine_run.writers_key(tine_run.branch()), true);

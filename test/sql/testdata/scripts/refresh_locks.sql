@@ -29,3 +29,10 @@ REFRESH MATERIALIZED VIEW CONCURRENTLY kept;
 /* @b */ TABLE kept;
 COMMIT;
 /* @b */ TABLE kept;
+
+BEGIN;
+TABLE kept;
+/* @b @waits */ REFRESH MATERIALIZED VIEW kept;
+INSERT INTO t VALUES (7);
+ROLLBACK;
+/* @b */ TABLE kept;
