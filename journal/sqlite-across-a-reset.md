@@ -30,6 +30,8 @@ The mount then spoils the index's header, since a store to that cannot be refuse
 The first attempt refused only writes, and spoiled the header only after the reset had returned. With four busy writers, a new connection read "malformed" after 2, 3 and 6 resets, though a fork's copy was sound.
 With the `fsync` that spans the reset refused too, and the header spoiled before the reset returns, three runs of 28 s passed.
 
+The rule was not enough by itself: [a refused write stayed in the kernel's pages](bugs/a-refused-write-could-be-read.md).
+
 ## Left
 
 All of these were only read.

@@ -96,3 +96,27 @@ for way, db in databases.items():
     assert kept == ["first", "later"], (way, kept)`)
 	})
 }
+
+// The kernel copies a write to its pages before it asks, and may keep them whatever the answer.
+func TestAWriteThatAResetHasBarredIsNotRead(t *testing.T) {
+	eachKind(t, func(t *testing.T, local bool) {
+		b := forkWithFile(t, strings.Repeat(".", 8192))
+		dir := newVictim(t).mount(b, local)
+		sh(t, dir, `python3 -c "$SCRIPT"`, "TINE_URL="+shared.Plan.URL(), "TINE_TOKEN="+shared.Plan.Token, "TINE="+shared.Bin, "BRANCH="+b.Name, `SCRIPT=
+import contextlib, fcntl, os, subprocess
+def run(command): subprocess.run(command, shell=True, check=True, cwd="/")
+run("$TINE snapshot $BRANCH-start --from $BRANCH")
+fd = os.open("f", os.O_RDWR)
+for offset, length in (0, 4096), (100, 24), (56, 4096):
+    fcntl.lockf(fd, fcntl.LOCK_EX, 512, 1 << 30)  # as SQLite does
+    os.pwrite(fd, b"s", 0)
+    os.fsync(fd)
+    run("$TINE reset $BRANCH --to $BRANCH-start")
+    os.pread(fd, 8192, 0)
+    with contextlib.suppress(OSError):
+        os.pwrite(fd, b"r" * length, offset)
+        assert False, "the write was taken"
+    assert os.pread(fd, 8192, 0) == b"." * 8192, (offset, length)
+    fcntl.lockf(fd, fcntl.LOCK_UN)`)
+	})
+}

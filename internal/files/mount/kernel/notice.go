@@ -102,6 +102,11 @@ func (d *Device) StartForgetting(id uint64, off, length int64, gone func()) {
 	}
 }
 
+// ForgetRefused is StartForgetting for a write through the page cache that is about to fail. Some kernels keep its bytes all the same.
+func (d *Device) ForgetRefused(in *fuse.WriteIn) {
+	d.StartForgetting(in.NodeId, int64(in.Offset), int64(in.Size), func() {})
+}
+
 // ForgetListing is forgetPages for a directory, whose pages no request holds.
 func (d *Device) ForgetListing(id uint64) error {
 	return d.writeSlowly(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, 0, 0))

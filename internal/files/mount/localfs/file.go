@@ -62,6 +62,9 @@ func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fu
 	switch {
 	case !direct:
 		n.Paged = true
+		if !paged && !appends && err != nil {
+			m.unlocked(func() { m.device.ForgetRefused(in) })
+		}
 	case n.Paged && appends:
 		m.dropPassed(n, filewire.Write{})
 	case n.Paged: // older kernels drop its pages only before the write, and a reader may have come in between

@@ -242,6 +242,10 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 	if appending && err == nil { // writeThrough may let go of the lock, and any other write can be made again
 		m.device.Note(in.Unique, kernel.Progress{})
 	}
+	if !uncached && !appending && err != nil {
+		n.waiting = nil
+		m.Unlocked(func() { m.device.ForgetRefused(in) })
+	}
 	if uncached && !appending && err == nil {
 		m.dropPassed(n, off, write.End())
 	}
