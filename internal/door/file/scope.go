@@ -192,6 +192,11 @@ func (c confined) changed(_ *filewire.ChangesRequest, reply *filewire.ChangesRep
 func (c confined) track(request *filewire.TrackRequest) error {
 	for i := range request.Files {
 		request.Files[i].Path = c.whole(request.Files[i].Path)
+		if file := request.Files[i].File; file != nil {
+			for j, link := range file.Links {
+				file.Links[j] = c.whole(link)
+			}
+		}
 	}
 	return nil
 }

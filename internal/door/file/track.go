@@ -20,7 +20,7 @@ func (d *Door) track(ctx context.Context, access branch.Access, request *filewir
 		time.AfterFunc(filewire.KeepTerm, d.index.Pin(tracked.File.Extents))
 	}
 	var found []filewire.Tracked
-	read := tree.Readings{}
+	read := &tree.Readings{}
 	for i := 0; request.Locate && i < len(request.Files); i++ {
 		now, err := d.tree.Locate(ctx, access.View, request.Files[i], read)
 		if err != nil {
