@@ -6,7 +6,7 @@
 **The rule.** A dirty page writes only the bytes that differ from its **twin**, and a page with no twin writes nothing. A twin is a copy of what the page would hold if nobody had stored to it.
 Other clients, merges and rebases change the file and not the twin. A reset drops the twins.
 
-The kernel does not say which files are mapped, but only a descriptor that reads and writes can dirty a page. So twins are kept while a file has one, and opening one drops the file's pages.
+The kernel does not say which files are mapped, but only a descriptor that reads and writes can dirty a page. So twins are kept while a file has one, and opening the first drops the file's pages.
 
 ## What else changes a page
 
@@ -26,7 +26,9 @@ The functions are Linux's, in `fs/fuse`.
 | Open every descriptor that reads and writes past the page cache | Not built. Earlier descriptors, synchronous appenders and kernels before 6.6 would still write through pages, so the table above stays, and each `read` becomes a request. |
 | Keep a page's version, and read that again to compare | Not built. A paused mount's version is reclaimed, and that is when it is needed. |
 | Twins on the local disk | Not built. A full `/tmp` would stop SQLite. |
-| Twins in a sparse file in memory, which the heir holds | Chosen. It needs no index and no records. Past a quarter of the process's budget, the largest file's pages are dropped, and then its twins. |
+| Twins in a sparse file in memory, which the heir holds | It needs no index and no records, but [met the limits on descriptors and on a file's size](bugs/twins-met-the-limits-on-files.md). |
+| Twins in regions of the journals' file | Not built. Under a limit on size there is no such file, so a second way would be needed. |
+| Twins on the heap, and in the journal | Chosen. Past an eighth of the process's budget, the largest file's pages are dropped, and then its twins. |
 | A write for each run of changed bytes | An array of small integers has 512 runs to a page, each an extent. The old code joined runs past 64, and so wrote what lay between. |
 | A write with gaps | Chosen. It carries the page and a bit for each byte. The door stores it in one piece, and checks in the commit that the gaps have the file's bytes. If not, it stores a mended copy. |
 
@@ -44,6 +46,15 @@ The mount process's CPU, in seconds, for two runs on a loaded machine:
 | Read that with `O_RDWR` | 0.27, 0.29 | 0.37, 0.34 |
 | Fill a mapping of 64 MiB with integers | 0.63, 0.48 | 1.25, 1.06 |
 | 500 commits of SQLite in WAL mode | 0.45, 0.56 | 0.41, 0.40 |
+
+Those twins were in a sparse file. Moving them to the heap and the journal cost this, with another script:
+
+| | Sparse file | Heap and journal |
+|---|---|---|
+| Write | 0.62, 0.48 | 1.30, 0.63 |
+| Read | 0.27, 0.24 | 0.46, 0.35 |
+| Fill a mapping | 1.04, 0.45 | 0.98, 1.04 |
+| SQLite | 0.36, 0.39 | 0.42, 0.35 |
 
 A test that stores twice to each page of 24 MiB, with 8 MiB for twins, took 8.2 s where it had taken 1.8 s.
 

@@ -211,3 +211,31 @@ for at in 0, 2:
 mapping.flush()`, "TINE_MOUNT_MEMORY_BYTES=33554432")
 	require.Equal(t, pages, strings.Count(committed(t, b, "f"), "m.m"+strings.Repeat(".", 4093)))
 }
+
+// Another file's writes have the journal written afresh, between the reading of a page and the kill.
+func TestAnHeirHasTwinsFromBeforeItsJournalWasRewritten(t *testing.T) {
+	t.Parallel()
+	b := forkWithFile(t, "...")
+	storeIn(t, b, `
+assert mapping[:] == b"..."
+for _ in range(16):
+    with open("g", "wb") as g: g.write(b"g" * (1 << 20))
+mapping[0] = ord("m")
+with paused(MOUNT):
+    other_writes(b"b", 1)
+    os.kill(MOUNT, signal.SIGKILL)
+mapping.flush()`)
+	require.Equal(t, "mb.", committed(t, b, "f"))
+}
+
+// A pipe holds on to a page as a direct read does, and shows a later store only if that is still the file's.
+func TestAnOpenLeavesAMappingItsPages(t *testing.T) {
+	t.Parallel()
+	storeIn(t, forkWithFile(t, "."), `
+source, sink = os.pipe()
+vector = (ctypes.c_size_t * 2)(ctypes.addressof(ctypes.c_char.from_buffer(mapping)), 1)
+assert ctypes.CDLL(None).vmsplice(sink, vector, 1, 0) == 1
+os.open("f", os.O_RDWR), os.open("f", os.O_RDONLY)
+mapping[0] = ord("m")
+assert os.read(source, 1) == b"m"`)
+}

@@ -27,7 +27,7 @@ type Host struct {
 func NewHost() *Host {
 	// TINE_MOUNT_NO_EPOCHS gains only a test of what kernels before 6.16 get. It is off because a warm git status then takes 14 times a disk's
 	// time, against 0.9 to 1.2. Turn it on to test that path on a new kernel. See journal/mount-caching.md.
-	return &Host{shared: setup.Host{NoEpochs: os.Getenv("TINE_MOUNT_NO_EPOCHS") != "", TwinBytes: memoryBudget() / 4, Caches: filecache.NewHost(cacheBytes())}}
+	return &Host{shared: setup.Host{NoEpochs: os.Getenv("TINE_MOUNT_NO_EPOCHS") != "", TwinBytes: memoryBudget() / 8, Caches: filecache.NewHost(cacheBytes())}}
 }
 
 // served is a mount of either kind.

@@ -14,7 +14,7 @@ import (
 // Host is what one process's mounts of one cluster share.
 type Host struct {
 	NoEpochs  bool  // for tests of what must be done before Linux 6.16
-	TwinBytes int64 // the memory for copies of pages that may be mapped
+	TwinBytes int64 // the memory for copies of pages that may be mapped; the journals take as much again
 	Scouts    scout.Team
 	Probes    scout.Team // for errands that may wait long
 	Caches    *filecache.Host

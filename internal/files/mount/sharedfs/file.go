@@ -47,14 +47,6 @@ func (m *FS) newWriter(openFlags, thread uint32) (handle uint64, flags uint32) {
 	return m.newHandle(kind), 0
 }
 
-// keepCache is the flag for that, unless the handle could store to pages that have no twins.
-func keepCache(handle uint64) uint32 {
-	if handle&mappableHandle != 0 {
-		return 0
-	}
-	return fuse.FOPEN_KEEP_CACHE
-}
-
 // noteHandle follows the counting of one that the kernel has yet to hear of.
 func (m *FS) noteHandle(request uint64, n *node, handle uint64) {
 	m.note(n)
@@ -108,6 +100,9 @@ func (m *FS) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err error) {
 	} else if err = m.noteOpen(n); err == nil && out.Fh&1 == writeHandle && n.nameless && !n.removed {
 		err = filewire.ErrStale // the kernel looks the name up again
 	}
+	if out.Fh&mappableHandle != 0 && err == nil {
+		m.dropBarePages(n)
+	}
 	if in.Flags&syscall.O_TRUNC != 0 && err == nil {
 		var d *draft
 		if d, err = m.editBy(n, writer{out.Fh, in.Pid}, func(d *draft) bool { return !d.edit.Append }); err == nil {
@@ -132,8 +127,10 @@ func (m *FS) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err error) {
 	if !m.cache.Current(n.asked) {
 		m.watchPages(n)
 	}
-	if n.paged == n.version && (m.cache.Leased() || m.cache.Branch.ReadOnly) {
-		out.OpenFlags |= keepCache(out.Fh)
+	// Pages that may be mapped are worth a question: see dropBarePages.
+	sure := m.cache.Leased() || m.cache.Branch.ReadOnly || n.mapping != nil && n.opens > 1 && m.readyToRead(n) == nil
+	if sure && n.paged == n.version {
+		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	} else if n.opens == 1 {
 		n.paged = n.version
 	}

@@ -49,6 +49,7 @@ type FS struct {
 	readers *dirReaders
 
 	unsent    int64 // bytes in drafts
+	twinBytes int64
 	losses    losses
 	movedAt   filecache.Ticket // what was asked earlier is of another branch
 	resetAt   filecache.Ticket // drafts that were begun earlier are void

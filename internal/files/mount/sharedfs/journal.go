@@ -23,7 +23,9 @@ const (
 	expiredRecord  // it has none of a directory's
 	readerRecord
 	gitIndexRecord
-	omitRecord // from a draft's writes
+	omitRecord      // from a draft's writes
+	twinRecord      // bytes that were put in a node's twins
+	twinsLeftRecord // the others are gone
 )
 
 // standing is what the mount has besides its nodes.
@@ -136,6 +138,13 @@ func (m *FS) recordWrite(n *node, write filewire.Write, appending bool) {
 	m.journal.Put(writeRecord, func(c *journal.Coder) {
 		journal.Ints(c, &n.id)
 		n.draft.codeWrite(c, &write, &appending)
+	}, write.Data...)
+}
+
+func (m *FS) recordBytes(kind journal.Kind, n *node, write filewire.Write) {
+	m.journal.Put(kind, func(c *journal.Coder) {
+		journal.Ints(c, &n.id)
+		journal.Ints(c, &write.Offset)
 	}, write.Data...)
 }
 
@@ -252,6 +261,11 @@ func (m *FS) RecordAll() {
 	}
 	for _, n := range m.nodes {
 		m.journal.Put(nodeRecord, kept{m, n}.Code)
+		if c := n.mapping; c != nil {
+			for page := range c.twins {
+				m.recordBytes(twinRecord, n, c.twins.of(page))
+			}
+		}
 	}
 	for dir, batches := range m.kernel.stale {
 		for _, b := range batches {
@@ -272,5 +286,5 @@ func (m *FS) RecordAll() {
 // RecordedBytes implements journal.Part.
 func (m *FS) RecordedBytes() int {
 	const nodeBytes, nameBytes = 200, 40
-	return len(m.nodes)*nodeBytes + (m.kernel.names.count+m.readers.held)*nameBytes + int(m.unsent)
+	return len(m.nodes)*nodeBytes + (m.kernel.names.count+m.readers.held)*nameBytes + int(m.unsent+m.twinBytes)
 }

@@ -158,7 +158,6 @@ func (m *FS) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse
 
 // created opens a file that was made after that version.
 func (m *FS) created(n *node, name string, since branch.Version, in *fuse.CreateIn, out *fuse.CreateOut) {
-	n.used = true
 	n.opens++
 	n.writers++
 	n.readable = in.Flags&syscall.O_ACCMODE != syscall.O_WRONLY
@@ -169,8 +168,9 @@ func (m *FS) created(n *node, name string, since branch.Version, in *fuse.Create
 		defer m.follow()
 	}
 	out.Fh, out.OpenFlags = m.newWriter(in.Flags, in.Pid)
-	out.OpenFlags |= keepCache(out.Fh)
+	out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	m.countMapper(n, out.Fh, 1)
+	n.used = true // only now, since it has no bare pages
 	m.noteHandle(in.Unique, n, out.Fh)
 	m.introduce(&in.InHeader, name, n, n.asked, &out.EntryOut)
 }

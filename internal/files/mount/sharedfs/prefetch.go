@@ -38,7 +38,7 @@ func (m *FS) preload(n *node) error {
 	buf := room[:kernel.NoticeRoom+int(file.Size)]
 	err := m.cache.ReadAt(m.ctx, file, buf[kernel.NoticeRoom:], 0, m.Unlocked)
 	// With no other handle, no read is under way for the store to wait for.
-	if err == nil && n.file == file && n.draft == nil && !n.used && n.paged == n.version && m.calm() {
+	if err == nil && n.file == file && n.draft == nil && !n.used && n.mapping == nil && n.paged == n.version && m.calm() {
 		_ = m.device.Store(n.id, buf)
 	}
 	if errors.Is(err, filewire.ErrStale) {

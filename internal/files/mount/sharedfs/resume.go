@@ -22,7 +22,7 @@ import (
 // replay reads the journal of a process that has died.
 func (m *FS) replay() {
 	m.resetAt = m.cache.Tick()
-	names := map[uint64]map[string]uint64{}
+	names, twinsOf := map[uint64]map[string]uint64{}, map[uint64]twins{}
 	for kind, c := range m.journal.Records {
 		var id, number uint64
 		switch kind {
@@ -42,6 +42,16 @@ func (m *FS) replay() {
 		case omitRecord:
 			journal.Ints(c, &id, &number)
 			omit(m.replayed(id).replayedDraft().edit.Writes, filewire.Write{Offset: int64(number), Data: c.Tail()})
+		case twinRecord:
+			journal.Ints(c, &id, &number)
+			if twinsOf[id] == nil {
+				twinsOf[id] = twins{}
+			}
+			twinsOf[id].put(filewire.Write{Offset: int64(number), Data: c.Tail()})
+		case twinsLeftRecord:
+			var pages []int64
+			codePages(c, &id, &pages)
+			twinsOf[id] = twinsOf[id].only(pages)
 		case truncateRecord:
 			journal.Ints(c, &id, &number)
 			m.replayed(id).replayedDraft().truncate(int64(number))
@@ -79,7 +89,7 @@ func (m *FS) replay() {
 		m.kernel.names.count = maxNames + 1
 	}
 	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
-		m.revive(m.nodes[id])
+		m.revive(m.nodes[id], twinsOf[id])
 	}
 	m.journal.DropUnclaimed()
 	for _, r := range m.readers.open {
@@ -106,7 +116,7 @@ func (n *node) replayedDraft() *draft {
 }
 
 // revive rebuilds what follows from a node's record. It takes the kernel to have stale pages and attributes of it.
-func (m *FS) revive(n *node) {
+func (m *FS) revive(n *node, held twins) {
 	if l := n.locks; l != nil && l.unsure.Owner != 0 && l.unsure != m.claims[l] {
 		m.unsure = append(m.unsure, l.unsure)
 	}
@@ -124,9 +134,10 @@ func (m *FS) revive(n *node) {
 	if n.preserved {
 		n.scratch = m.journal.Claim(n.id)
 	}
-	if c := n.mapping; c != nil && c.twinned {
-		c.twins.file = m.journal.Claim(n.id | twinsKey)
-		c.twins.recount()
+	if c := n.mapping; c != nil {
+		c.twins = twins{}
+		maps.Copy(c.twins, held)
+		m.countTwins(held.bytes())
 	}
 	m.inodes[n.file.Inode] = n
 	var shown fuse.Attr

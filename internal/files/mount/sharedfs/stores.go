@@ -26,10 +26,11 @@ import (
 // mapping is what the mount knows of the pages of a file that is open to read and write. No other can have dirty ones,
 // and the kernel does not say whether it is mapped.
 type mapping struct {
-	handles   int
-	twins     twins
-	twinned   bool  // the heir has their file
-	untwinned error // why a page may have no twin
+	handles        int
+	bare, clearing bool // the kernel may have pages from before the first of those, and is dropping them
+	twins          twins
+	renewed        map[int64]bool // while those are being shed: the pages that the kernel has been given since that began
+	untwinned      error          // why a page may have no twin
 	// doubts are bytes that a page may hold in place of its twin's. Each lies in one page, which is being dropped.
 	doubts []*filewire.Write
 	// sent is the stores that have arrived and are not in the draft yet, by request.
@@ -45,7 +46,7 @@ type mapping struct {
 func (c *mapping) code(coder *journal.Coder) {
 	journal.Ints(coder, &c.handles)
 	journal.Ints(coder, &c.appendAt)
-	coder.Flags(&c.twinned)
+	coder.Flags(&c.bare)
 	coder.Errors(&c.untwinned)
 	journal.List(coder, &c.doubts, func(doubt **filewire.Write) { journal.Value(coder, doubt) })
 	journal.List(coder, &c.sizes, func(size *int64) { journal.Ints(coder, size) })
@@ -55,13 +56,13 @@ func (c *mapping) code(coder *journal.Coder) {
 	})
 }
 
-// countMapper follows the counting of a handle, or with -1 its end. The kernel drops the file's pages as it opens such a one.
+// countMapper follows the counting of a handle, or with -1 its end.
 func (m *FS) countMapper(n *node, handle uint64, by int) {
 	if handle&mappableHandle == 0 {
 		return
 	}
 	if size := n.draft.over(n.file).Size; n.mapping == nil {
-		n.mapping = &mapping{readers: map[int64]uint32{}, sizes: []int64{size}}
+		n.mapping = &mapping{bare: n.used, twins: twins{}, readers: map[int64]uint32{}, sizes: []int64{size}}
 		if n.sized != n.version {
 			n.mapping.sizes = append(n.mapping.sizes, int64(n.told[0]))
 		}
@@ -71,6 +72,22 @@ func (m *FS) countMapper(n *node, handle uint64, by int) {
 	if n.mapping.handles == 0 {
 		m.dropTwins(n, nil)
 		n.mapping = nil
+	}
+}
+
+// dropBarePages precedes the reply to an open, so that no handle can store to a page that has no twin. They are dropped only
+// once, and not by each open: a direct read into a mapping goes on to fill pages that have been dropped, and its bytes are lost.
+func (m *FS) dropBarePages(n *node) {
+	c := n.mapping
+	for c.clearing {
+		m.wait()
+	}
+	if c.bare {
+		c.clearing = true
+		m.Unlocked(func() { _ = m.device.ForgetPages(n.id) }) // it fails only if the kernel has forgotten the file
+		c.bare, c.clearing = false, false
+		m.note(n)
+		m.changed.Broadcast()
 	}
 }
 
@@ -118,14 +135,10 @@ var errNoTwin = errors.New("the kernel sent a page that it was not given")
 // writeBack takes in dirty pages.
 func (m *FS) writeBack(n *node, in *fuse.WriteIn, pages filewire.Write) error {
 	c, resetAt := n.mapping, m.resetAt
-	held, marks, err := c.twins.read(pages.Offset, int64(len(pages.Data)))
-	if err != nil {
-		return err
-	}
-	if slices.Contains(marks, 0) {
+	stores, untwinned := c.stores(pages)
+	if untwinned {
 		m.refuseStores(n, cmp.Or(c.untwinned, errNoTwin))
 	}
-	stores := c.stores(pages, held, marks)
 	if c.sent == nil {
 		c.sent = map[uint64][]filewire.Write{}
 	}
@@ -145,12 +158,12 @@ func (m *FS) writeBack(n *node, in *fuse.WriteIn, pages filewire.Write) error {
 	return nil
 }
 
-// stores returns the pages that differ from what they held, each with gaps where it does not.
-func (c *mapping) stores(pages, held filewire.Write, marks []byte) (stores []filewire.Write) {
-	for i, mark := range marks {
-		off := pages.Offset + int64(i)*pageSize
-		page, twin := pages.Between(off, off+pageSize), held.Between(off, off+pageSize)
-		if mark == 0 || bytes.Equal(page.Data, twin.Data) {
+// stores returns the pages that differ from what they held, each with gaps where it does not, and whether any has no twin.
+func (c *mapping) stores(pages filewire.Write) (stores []filewire.Write, untwinned bool) {
+	for off := pages.Offset; off < pages.End(); off += pageSize {
+		page, twin := pages.Between(off, off+pageSize), c.twins.of(off)
+		untwinned = untwinned || twin.Data == nil
+		if twin.Data == nil || bytes.HasPrefix(twin.Data, page.Data) {
 			continue
 		}
 		page.Omit(twin)
@@ -159,7 +172,7 @@ func (c *mapping) stores(pages, held filewire.Write, marks []byte) (stores []fil
 		}
 		stores = append(stores, page)
 	}
-	return stores
+	return stores, untwinned
 }
 
 // tighten returns a page's stores as a plain write, if they are in one piece. The cluster then need not read the page.

@@ -87,10 +87,8 @@ func (m *FS) doubtTail(n *node, size int64) {
 	if page == size {
 		return
 	}
-	twin, marks, err := n.mapping.twins.read(page, pageSize)
-	m.checkTwins(n, err)
-	if tail := twin.Between(size, twin.End()); marks[0] != 0 && !blank(tail) {
-		clear(tail.Data)
+	if tail := n.mapping.twins.of(page).Between(size, page+pageSize); !blank(tail) {
+		tail.Data = make([]byte, len(tail.Data))
 		dropped := m.doubtPage(n, tail)
 		go m.inBackground(func() {
 			m.dropRange(n, page, page+pageSize)

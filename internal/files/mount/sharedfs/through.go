@@ -3,7 +3,6 @@ package sharedfs
 import (
 	"slices"
 
-	"github.com/tinedb/tine/internal/files/journal"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -67,10 +66,7 @@ func (m *FS) omitEarly(n *node, write filewire.Write) {
 		omit(stores, write)
 	}
 	if d := n.draft; d != nil && d.exposed && !n.busy {
-		m.journal.Put(omitRecord, func(c *journal.Coder) {
-			journal.Ints(c, &n.id)
-			journal.Ints(c, &write.Offset)
-		}, write.Data...)
+		m.recordBytes(omitRecord, n, write)
 		omit(d.edit.Writes, write)
 	}
 }
@@ -95,7 +91,7 @@ func (m *FS) noteLocked(n *node) {
 // dropPassed follows a change that has gone past the page cache. The kernel drops its pages first, but a fault may
 // have come in between, and in such a page a store of the old bytes would go unnoticed.
 func (m *FS) dropPassed(n *node, from, to int64) {
-	if n.mapping != nil && n.mapping.twinned && from < to {
+	if n.mapping != nil && len(n.mapping.twins) > 0 && from < to {
 		m.dropRange(n, from, to)
 	}
 }

@@ -1,15 +1,12 @@
 package sharedfs
 
 import (
-	"bytes"
-	"errors"
 	"maps"
 	"os"
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/tinedb/tine/internal/files/journal"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -17,139 +14,117 @@ var pageSize = int64(os.Getpagesize())
 
 func pageOf(off int64) int64 { return off - off%pageSize }
 
-// twins holds a file's twins, at their own offsets in a sparse file in memory which the heir has too. See stores.go.
-// After them comes a mark for each page, which is not zero if the page has one. A twin may outlive its page, since the kernel drops those unseen.
-type twins struct {
-	file    *os.File       // nil until the first
-	bytes   int64          // in allTwins
-	renewed map[int64]bool // while they are being shed: the pages that the kernel has been given since that began
-}
+// twins holds a file's twins by offset, and the journal has them too. See stores.go.
+// A twin may outlive its page, since the kernel drops those unseen.
+type twins map[int64][]byte
 
-const (
-	marksAt = filewire.MaxSize + 1<<20
-	// twinsKey sets the heir's name for that file apart from the scratch file's.
-	twinsKey = 1 << 62
-	// leastTwins is what any file may keep, however much the process has.
-	leastTwins = 8 << 20
-)
+// leastTwins is what any file may keep, however much the process has.
+const leastTwins = 8 << 20
 
 var allTwins atomic.Int64
 
-// recount brings allTwins up to date.
-func (t *twins) recount() {
-	var stat unix.Stat_t
-	if t.file != nil {
-		_ = unix.Fstat(int(t.file.Fd()), &stat) // it cannot fail for an open file in memory
+func (t twins) bytes() int64 { return int64(len(t)) * pageSize }
+
+// of returns a page's twin, which has no bytes if there is none.
+func (t twins) of(page int64) filewire.Write { return filewire.Write{Offset: page, Data: t[page]} }
+
+// put copies bytes to the twins that they touch, and gives one to each page that they fill.
+func (t twins) put(held filewire.Write) (touched bool) {
+	for page := pageOf(held.Offset); page < held.End(); page += pageSize {
+		part := held.Between(page, page+pageSize)
+		if t[page] == nil && int64(len(part.Data)) == pageSize {
+			t[page] = make([]byte, pageSize)
+		}
+		if twin := t[page]; twin != nil {
+			part.CopyTo(twin, page)
+			touched = true
+		}
 	}
-	allTwins.Add(stat.Blocks*512 - t.bytes)
-	t.bytes = stat.Blocks * 512
+	return touched
 }
 
-// read returns what the kernel held in a range that begins a page, and the marks of its pages.
-func (t *twins) read(off, length int64) (held filewire.Write, marks []byte, err error) {
-	held, marks = filewire.Write{Offset: off, Data: make([]byte, length)}, make([]byte, (length+pageSize-1)/pageSize)
-	if t.file == nil {
-		return held, marks, nil
-	}
-	if _, err = t.file.ReadAt(held.Data, off); err == nil {
-		_, err = t.file.ReadAt(marks, marksAt+off/pageSize)
-	}
-	return held, marks, err
-}
-
-// free forgets the pages between two offsets.
-func (t *twins) free(from, to int64) {
-	const punch = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
-	if from < to && unix.Fallocate(int(t.file.Fd()), punch, marksAt+from/pageSize, (to-from)/pageSize) == nil {
-		_ = unix.Fallocate(int(t.file.Fd()), punch, from, to-from) // or they only keep their memory
-	}
+func (m *FS) countTwins(bytes int64) {
+	m.twinBytes += bytes
+	allTwins.Add(bytes)
 }
 
 // amendTwins notes bytes that the kernel has in those of its pages that have twins.
 func (m *FS) amendTwins(n *node, held filewire.Write) {
-	if file := n.mapping.twins.file; file != nil {
-		_, err := file.WriteAt(held.Data, held.Offset)
-		m.checkTwins(n, err)
+	for page := pageOf(held.Offset); page < held.End(); page += pageSize {
+		if t, part := n.mapping.twins, held.Between(page, page+pageSize); t[page] != nil {
+			t.put(part)
+			m.recordBytes(twinRecord, n, part)
+		}
 	}
 }
 
 // putTwins is amendTwins, and gives one to each page that the bytes fill.
 func (m *FS) putTwins(n *node, held filewire.Write) {
-	t, from, to := &n.mapping.twins, pageOf(held.Offset+pageSize-1), pageOf(held.End())
-	if from < to && t.file == nil {
-		m.checkTwins(n, m.createTwins(n))
+	t, renewed := n.mapping.twins, n.mapping.renewed
+	before := t.bytes()
+	if t.put(held) {
+		m.recordBytes(twinRecord, n, held)
 	}
-	m.amendTwins(n, held)
-	if from >= to || t.file == nil {
-		return
+	for page := pageOf(held.Offset + pageSize - 1); page < pageOf(held.End()) && renewed != nil; page += pageSize {
+		renewed[page] = true
 	}
-	_, err := t.file.WriteAt(bytes.Repeat([]byte{1}, int((to-from)/pageSize)), marksAt+from/pageSize)
-	m.checkTwins(n, err)
-	for page := from; page < to && t.renewed != nil; page += pageSize {
-		t.renewed[page] = true
-	}
-	t.recount()
-	if t.bytes > leastTwins && allTwins.Load() > m.host.TwinBytes {
+	m.countTwins(t.bytes() - before)
+	if t.bytes() > max(before, leastTwins) && allTwins.Load() > m.host.TwinBytes {
 		m.shedTwins(n)
-	}
-}
-
-func (m *FS) createTwins(n *node) error {
-	fd, err := unix.MemfdCreate("tine-twins", unix.MFD_CLOEXEC)
-	if err != nil {
-		return err
-	}
-	if err := unix.Ftruncate(fd, marksAt+marksAt/pageSize); err != nil {
-		return errors.Join(err, unix.Close(fd))
-	}
-	n.mapping.twins.file, n.mapping.twinned = os.NewFile(uintptr(fd), "twins"), true
-	m.journal.Keep(n.id|twinsKey, n.mapping.twins.file)
-	m.note(n)
-	return nil
-}
-
-// checkTwins drops them all after a failure to keep one. Reads and writes go on, and stores to those pages are refused.
-func (m *FS) checkTwins(n *node, err error) {
-	if err != nil {
-		m.dropTwins(n, err)
 	}
 }
 
 // dropTwins leaves a file with none, for a reason that a program is given if it has stored to one of their pages.
 func (m *FS) dropTwins(n *node, why error) {
-	t := &n.mapping.twins
-	if t.file != nil {
-		m.journal.Drop(n.id|twinsKey, t.file)
-	}
-	t.file, n.mapping.twinned, n.mapping.untwinned = nil, false, why
-	t.recount()
+	m.keepTwins(n, nil)
+	n.mapping.untwinned = why
 	m.note(n)
+}
+
+// keepTwins frees all but those of some pages.
+func (m *FS) keepTwins(n *node, pages []int64) {
+	c := n.mapping
+	if before := c.twins.bytes(); before > 0 {
+		c.twins = c.twins.only(pages)
+		m.countTwins(c.twins.bytes() - before)
+		m.journal.Put(twinsLeftRecord, func(coder *journal.Coder) { codePages(coder, &n.id, &pages) })
+	}
+}
+
+func codePages(c *journal.Coder, id *uint64, pages *[]int64) {
+	journal.Ints(c, id)
+	journal.List(c, pages, func(page *int64) { journal.Ints(c, page) })
+}
+
+func (t twins) only(pages []int64) twins {
+	left := twins{}
+	for _, page := range pages {
+		if twin := t[page]; twin != nil {
+			left[page] = twin
+		}
+	}
+	return left
 }
 
 // shedTwins has the kernel drop the pages of a file, or of any that has more twins, and then frees those.
 func (m *FS) shedTwins(n *node) {
 	for other := range m.opened {
-		if other.mapping != nil && other.mapping.twins.bytes > n.mapping.twins.bytes {
+		if other.mapping != nil && len(other.mapping.twins) > len(n.mapping.twins) {
 			n = other
 		}
 	}
-	c, t := n.mapping, &n.mapping.twins
-	if t.renewed != nil {
+	c := n.mapping
+	if c.renewed != nil {
 		return
 	}
-	t.renewed = map[int64]bool{}
+	c.renewed = map[int64]bool{}
 	go m.inBackground(func() {
 		m.dropPages(n)
 		m.Unlocked(m.device.AwaitQueued) // before Linux 6.16 a page can go while its copy is still on the way
-		if t.file != nil {
-			var from int64
-			for _, page := range append(slices.Sorted(maps.Keys(t.renewed)), marksAt) {
-				t.free(from, page)
-				from = page + pageSize
-			}
+		if c == n.mapping {
+			m.keepTwins(n, slices.Collect(maps.Keys(c.renewed)))
 		}
-		maps.DeleteFunc(c.readers, func(page int64, _ uint32) bool { return !t.renewed[page] })
-		t.renewed = nil
-		t.recount()
+		maps.DeleteFunc(c.readers, func(page int64, _ uint32) bool { return !c.renewed[page] })
+		c.renewed = nil
 	})
 }
