@@ -82,7 +82,7 @@ func (ck *checker) validateTable(ctx context.Context, table *schema.Table) error
 	return nil
 }
 
-// checkNewIndexes computes each index of the user's function that the merge brings, on the rows that only the target has.
+// checkNewIndexes computes each index of the user's function that the merge brings, on the rows that only the target may have.
 func (ck *checker) checkNewIndexes(ctx context.Context, table *schema.Table) error {
 	for _, part := range table.Parts() {
 		for _, index := range part.Indexes {
@@ -94,11 +94,16 @@ func (ck *checker) checkNewIndexes(ctx context.Context, table *schema.Table) err
 			} else if pure {
 				continue
 			}
-			if wrote, err := ck.targetWrote(ctx, table); err != nil || !wrote {
+			values := "target's values"
+			if lacks, err := ck.lacksWrites(ctx, table); err != nil {
+				return err
+			} else if lacks { // so the target may inherit a row that the source had changed before it made the index
+				values = "all values"
+			} else if wrote, err := ck.targetWrote(ctx, table); err != nil || !wrote {
 				return err
 			}
 			l := newLanding(ck.plan, table, nil, lineage.Table{Table: table, Layers: ck.target})
-			if err := ck.retest(ctx, l, ddl.NewRetest(ck.theirs, table, part, index.Name, index.Computable()), "target's values", newIndexDetail); err != nil {
+			if err := ck.retest(ctx, l, ddl.NewRetest(ck.theirs, table, part, index.Name, index.Computable()), values, newIndexDetail); err != nil {
 				return err
 			}
 		}
@@ -147,16 +152,21 @@ func (tx *transaction) mergedRows(name schema.Name) string {
 // anyDiffers reports whether one of the tables may hold other rows than the source's, which have passed the source's own constraints.
 func (ck *checker) anyDiffers(ctx context.Context, tables map[*schema.Table]bool) (bool, error) {
 	for table := range tables {
-		skips := func(l *landing) bool { return l.Theirs.Table == table && len(l.Skipped) > 0 }
-		if ck.excluded[table.Serial()] || ck.hasDeclined(table) || slices.ContainsFunc(ck.landings, skips) {
-			return true, nil
+		if lacks, err := ck.lacksWrites(ctx, table); err != nil || lacks {
+			return lacks, err
 		}
 		if wrote, err := ck.targetWrote(ctx, table); err != nil || wrote {
 			return wrote, err
 		}
-		if omits, err := ck.omitsRows(ctx, table); err != nil || omits {
-			return omits, err
-		}
 	}
 	return false, nil
+}
+
+// lacksWrites reports whether this merge or an earlier one leaves out any of the source's writes to a table.
+func (ck *checker) lacksWrites(ctx context.Context, table *schema.Table) (bool, error) {
+	skips := func(l *landing) bool { return l.Theirs.Table == table && len(l.Skipped) > 0 }
+	if ck.excluded[table.Serial()] || ck.hasDeclined(table) || slices.ContainsFunc(ck.landings, skips) {
+		return true, nil
+	}
+	return ck.omitsRows(ctx, table)
 }

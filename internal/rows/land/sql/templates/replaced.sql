@@ -1,4 +1,4 @@
-{{/* The text of some columns in the rows that land, and in those that the target has written. See replaced.go. */}}
+{{/* The text of some columns in the rows that land, in those that the target has written, and in all that it has. See replaced.go. */}}
 {{define "landing values"}}{{template "distinct values" .}} FROM ({{template "delta" .Landing}}) d, {{template "that are added" .}}{{end}}
 
 {{/* A ledger does not say which those are. */}}
@@ -7,6 +7,8 @@
     SELECT * FROM (SELECT *, sum(tine_weight) OVER (PARTITION BY {{digest (columns .Theirs.Table) "t"}}) AS tine_net FROM ({{template "rows" .Theirs}}) t) t WHERE tine_net > 0)
 {{- end}}{{end}} d, {{template "that are added" .}}
 {{end}}
+
+{{define "all values"}}{{template "distinct values" .}} FROM ({{template "plain rows" .Landing.Theirs}}) tine_row{{end}}
 
 {{define "distinct values"}}
 SELECT DISTINCT ARRAY[{{range $i, $c := .Columns}}{{if $i}}, {{end}}CASE num_nulls(tine_row.{{quote .Name}}) WHEN 0 THEN format('%s', tine_row.{{quote .Name}}) COLLATE "C" END{{end}}]
