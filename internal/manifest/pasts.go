@@ -148,7 +148,7 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 			continue
 		}
 		if s.node(plan.Target.Branch).Moved.Pending == nil { // the heir of a rebase is the same branch
-			passed = passed.passedOn()
+			passed = passed.passedOn(earlier)
 		}
 		gained := branch.Derive(func(part branch.Part) branch.Stretches { return gains.Of(part).Of(id) }, gains)
 		r := receipt{Cut: later(earlier.Cut, passed.Cut), Declined: earlier.Declined, GivenBack: earlier.GivenBack.Union(passed.GivenBack), Picked: plan.Since != nil || report.Dropped}

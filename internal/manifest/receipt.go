@@ -99,9 +99,10 @@ func (r *receipt) offered() branch.Stretches { return r.Declined.Union(branch.Th
 
 func (r *receipt) stillGivenBack() branch.Stretches { return r.GivenBack.Without(r.pasts().Any) }
 
-// passedOn returns the receipt as another branch takes it over. What its target has tried and given back is yet to be offered to that one.
-func (r *receipt) passedOn() *receipt {
-	lacked := r.stillGivenBack()
+// passedOn returns the receipt as another branch takes it over. What its target has tried and given back is yet to be offered to that one,
+// unless the taker's own receipt says that it has been.
+func (r *receipt) passedOn(taker *receipt) *receipt {
+	lacked := r.stillGivenBack().Without(taker.offered())
 	if len(lacked) == 0 {
 		return r
 	}
@@ -116,7 +117,7 @@ func (r *receipt) passedOn() *receipt {
 
 // declinedBeyondGap returns those of Declined that the floor would hold, but for passedOn.
 func (r *receipt) declinedBeyondGap() branch.Stretches {
-	gap := r.stillGivenBack().Without(r.offered())
+	gap := r.GivenBack.Without(r.offered()) // even what a merge with Since has brought, as that raises no floor
 	if len(gap) == 0 || gap[0].After.Compare(r.floor()) != 0 {
 		return nil
 	}
