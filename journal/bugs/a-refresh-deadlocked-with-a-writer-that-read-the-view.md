@@ -6,8 +6,8 @@
 
 **Cause.** The refresh held the view's lock while it waited, as a schema change, for the branch's writers.
 
-**Fix.** It holds neither lock while it waits for the other (`tine_run.lock_refreshed`). Where that cannot be done it passes the readers, as 0.6.0 always did.
+**Fix.** The view's lock is taken out. Holding neither lock while waiting for the other was built first, and ended the deadlock. But a reader that has waited must be run again, so a `COPY`, a `FETCH` and a procedure that had committed still failed.
 
-**Test.** `sql/D-refresh-deadlocks-with-a-transaction-that-has-written-anything-and-then-reads-the-view`, `refresh_locks.sql`
+**Test.** `sql/D-refresh-deadlocks-with-a-transaction-that-has-written-anything-and-then-reads-the-view`, `sql/D-a-copy-a-procedure-or-a-fetch-that-waits-for-a-refresh-fails`
 
-**Cost.** On a busy branch it may wait up to eight times.
+**Cost.** As in 0.6.0, a refresh and its readers do not wait for each other: `sql/B-a-refresh-neither-waits-for-a-reader-nor-holds-one-up` is open.

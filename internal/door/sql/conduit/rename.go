@@ -25,9 +25,11 @@ func (a *admission) rename(st sqltext.Statement, grants bool) {
 	}
 	dumps, grantees := false, false
 	name, isSource := 0, false // where the dotted name began, and whether FROM or JOIN came before it
+	isWhole := false           // or TABLE, which takes no alias
 	for word := range sqltext.Words(st.Text, a.backslashes) {
 		if st.Text[word.Start] != '.' && st.Text[previous.Start:previous.End] != "." {
 			name, isSource = word.Start, previous.Is("from") || previous.Is("join")
+			isWhole = previous.Is("table")
 		}
 		var instead string
 		grantees = grantees || grants && (previous.Is("role") || previous.Is("to") || previous.Is("from"))
@@ -50,7 +52,7 @@ func (a *admission) rename(st sqltext.Statement, grants bool) {
 					instead = "to_database"
 				}
 			}
-			if place().keepsName[name] && !previous.Is("table") {
+			if place().keepsName[name] && !isWhole {
 				instead += " " + word.Name()
 			}
 		case grantees && word.Name() != "" && len(word.Name()) < 64 && !word.Is("public") && len(a.roles) < mostRoles:
@@ -154,7 +156,7 @@ func (p *places) noteCatalogs(relations, sources []*pg.RangeVar, columns []*pg.C
 			}
 			p.catalogs[int(r.Location)] = name
 			if r.Alias == nil {
-				unaliased, mayAlias = append(unaliased, int(r.Location)), mayAlias && slices.Contains(sources, r)
+				unaliased, mayAlias = append(unaliased, int(r.Location)), mayAlias && r.Inh && slices.Contains(sources, r) // ONLY may have brackets
 			}
 		}
 		for _, c := range columns {
@@ -162,6 +164,9 @@ func (p *places) noteCatalogs(relations, sources []*pg.RangeVar, columns []*pg.C
 			case unaliased == nil || parts[max(len(parts)-2, 0)] != name:
 			case len(parts) == 1:
 				doubtful = true
+				if len(relations) == 1 {
+					uses = append(uses, int(c.Location))
+				}
 			default:
 				uses, mayAlias = append(uses, int(c.Location)), mayAlias && len(parts) == 2 // an alias has no schema
 			}

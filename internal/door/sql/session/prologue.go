@@ -133,13 +133,14 @@ func (t *transaction) lockedInTime(c *call) (inTime bool) {
 	if t.runsClock || c.namesClock() || t.state.scopeHasTemp {
 		budget = math.MaxInt64
 	}
+	t.bindContext()
 	snapshot := p.query(rewrite.PromptSnapshotSQL)
 	if len(snapshot) == 0 {
 		return false
 	}
 	tables, current, err := p.branch.AllTables(p.home.ctx)
 	if current {
-		err = p.home.Store.Pool().QueryRow(p.home.ctx, rewrite.HasAllWritesSQL, int64(p.current.Load().Branch), tables, snapshot[0][0], budget).Scan(&inTime)
+		err = p.home.Store.Pool().QueryRow(p.home.ctx, rewrite.HasAllWritesSQL, int64(p.current.Load().Branch), tables, snapshot[0][0], budget, snapshot[0][1]).Scan(&inTime)
 	}
 	if err != nil {
 		p.fail(err)

@@ -101,8 +101,7 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 	}
 	change := t.planChange(request)
 
-	steps := append([]step{}, t.refreshSteps(statement)...)
-	steps = append(steps, t.settledSteps(statement)...)
+	steps := append([]step{}, t.settledSteps(statement)...)
 	for _, notice := range change.Notices {
 		steps = append(steps, step{Code: notice.Code, Message: notice.Message, Detail: notice.Detail})
 	}

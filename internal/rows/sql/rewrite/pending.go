@@ -23,19 +23,6 @@ func (t *Translation) withUses(sql string) string {
 	return fmt.Sprintf("%s /*tine views %d tables %d*/ %s", first, t.viewsRead, t.tablesRead, rest)
 }
 
-// refreshSteps returns the one by which REFRESH MATERIALIZED VIEW waits for the view's readers, and keeps them out.
-func (t *Translation) refreshSteps(n *pg.Node) []step {
-	s := n.GetRefreshMatViewStmt()
-	if s == nil || s.Concurrent {
-		return nil
-	}
-	view := t.Resolve(s.Relation).View
-	if view == nil || view.Rows == nil {
-		return nil
-	}
-	return []step{{SQL: "SELECT tine_run.lock_refreshed('" + tableIDs([]*schema.Table{view.Rows}) + "')"}}
-}
-
 // settledSteps returns such a step for each table or view that a change needs to be left alone.
 func (t *Translation) settledSteps(n *pg.Node) (steps []step) {
 	check := func(name schema.Name, command string) {

@@ -110,10 +110,10 @@ func tableIDs(tables []*schema.Table) string {
 
 // The statements by which a transaction begins again, and keeps its tables locked. See runtime_table_locks.sql in package views.
 const (
-	// PromptSnapshotSQL gives the transaction's snapshot, unless it has waited for a table or met a later schema.
-	PromptSnapshotSQL = "SELECT pg_catalog.pg_current_snapshot() WHERE pg_catalog.concat(tine_run.recall('tine.waited'), tine_run.recall('tine.ahead')) OPERATOR(pg_catalog.=) ''"
-	// HasAllWritesSQL takes a branch, the array of AllTables, that snapshot and a budget. It needs Tine's own rights.
-	HasAllWritesSQL = "SELECT tine_run.has_all_writes($1, $2::text::int8[], $3::text::pg_snapshot, $4)"
+	// PromptSnapshotSQL needs the context. It gives the transaction's snapshot and its uses of sequences, unless it has waited for a table or met a later schema.
+	PromptSnapshotSQL = "SELECT pg_catalog.pg_current_snapshot(), tine_run.uses_seen() WHERE pg_catalog.concat(tine_run.recall('tine.waited'), tine_run.recall('tine.ahead')) OPERATOR(pg_catalog.=) ''"
+	// HasAllWritesSQL takes a branch, the array of AllTables, that snapshot, a budget and those uses. It needs Tine's own rights.
+	HasAllWritesSQL = "SELECT tine_run.has_all_writes($1, $2::text::int8[], $3::text::pg_snapshot, $4) AND coalesce(sum(at), 0)::text = $5 FROM tine.uses WHERE branch = $1::int8"
 	// HoistSQL takes a branch and LockArgs.
 	HoistSQL = "SELECT tine_run.hoist($1, $2, $3)"
 	// RetakeSQL takes the same, and the result of HoistSQL.

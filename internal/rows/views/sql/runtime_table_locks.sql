@@ -101,27 +101,6 @@ BEGIN
     PERFORM set_config('tine.altered', 'on', true);
 END $$;
 
--- A refresh shuts out the view's readers and, being a schema change, the branch's writers. Either may go on to be the other, so it holds
--- neither lock while it waits for the other. If it has the writers' already, or the two are never free together, it does not wait for readers.
-CREATE OR REPLACE FUNCTION tine_run.lock_refreshed(tables int8[]) RETURNS bool
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    writers CONSTANT int8 := tine_run.writers_key(tine_run.branch());
-BEGIN
-    PERFORM tine_run.begin_write() WHERE NOT tine_run.may_write(); -- which refuses
-    FOR round IN 1 .. CASE WHEN strpos(tine_run.recall('tine.locks'), '*') > 0 THEN 0 ELSE 7 END LOOP
-        BEGIN
-            IF (CASE round % 2 WHEN 1 THEN tine_run.lock_tables(tables, 8, 'w') AND tine_run.acquire(writers, true, 'n')
-                               ELSE tine_run.acquire(writers, true, 'w') AND tine_run.lock_tables(tables, 8, 'n') END) THEN
-                RETURN true;
-            END IF;
-            RAISE SQLSTATE 'TN0RB';
-        EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
-        END;
-    END LOOP;
-    RETURN tine_run.acquire(writers, true, 'w') AND tine_run.lock_tables(tables, 8, 'n');
-END $$;
-
 -- Whether a TRUNCATE may be a schema change. It can do without, so it does not wait long for the branch's other writers.
 CREATE OR REPLACE FUNCTION tine_run.may_replace() RETURNS bool
 LANGUAGE sql RETURN tine_run.acquire_soon(tine_run.writers_key(tine_run.branch()), true);
@@ -159,7 +138,7 @@ LANGUAGE sql RETURN (
     SELECT bool_and(CASE WHEN exclusive THEN pg_advisory_unlock(key) ELSE pg_advisory_unlock_shared(key) END)
     FROM jsonb_to_recordset(hoisted) AS l (key int8, exclusive bool));
 
--- Whether a snapshot surely has all that a branch has committed to some tables. Every write, a deletion too, adds a version.
+-- Whether a snapshot surely has all that a branch has committed to some tables, and the sequences that it has set. Every write, a deletion too, adds a version.
 -- It reads no more versions than its budget. The door asks on a connection of its own, which sees what the transaction cannot.
 DROP FUNCTION IF EXISTS tine_run.locked_in_time(int8[]);
 CREATE OR REPLACE FUNCTION tine_run.has_all_writes(branch int8, tables int8[], snapshot pg_snapshot, budget int8) RETURNS bool
@@ -178,7 +157,12 @@ BEGIN
             RETURN false;
         END IF;
     END LOOP;
-    RETURN true;
+    RETURN NOT EXISTS (SELECT FROM tine.positions p WHERE p.branch = $1 AND NOT pg_visible_in_snapshot(from_xid, snapshot));
 EXCEPTION WHEN lock_not_available THEN
     RETURN false;
 END $$;
+
+-- A number that each use of a sequence changes. last_value is read from those rows, which have no versions.
+CREATE OR REPLACE FUNCTION tine_run.uses_seen() RETURNS numeric
+LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+RETURN (SELECT coalesce(sum(at), 0) FROM tine.uses WHERE branch = tine_run.verified_branch());

@@ -5,17 +5,6 @@ CREATE UNIQUE INDEX ON kept (id);
 CREATE VIEW above AS TABLE kept;
 -- fork
 INSERT INTO t VALUES (2);
-BEGIN;
-TABLE kept;
-/* @b @waits */ REFRESH MATERIALIZED VIEW kept;
-TABLE kept;
-COMMIT;
-/* @b */ INSERT INTO t VALUES (3);
-
-BEGIN;
-REFRESH MATERIALIZED VIEW kept;
-/* @b @waits */ TABLE above;
-COMMIT;
 /* @b */ INSERT INTO t VALUES (4);
 
 BEGIN;
@@ -28,11 +17,4 @@ BEGIN;
 REFRESH MATERIALIZED VIEW CONCURRENTLY kept;
 /* @b */ TABLE kept;
 COMMIT;
-/* @b */ TABLE kept;
-
-BEGIN;
-TABLE kept;
-/* @b @waits */ REFRESH MATERIALIZED VIEW kept;
-INSERT INTO t VALUES (7);
-ROLLBACK;
 /* @b */ TABLE kept;
