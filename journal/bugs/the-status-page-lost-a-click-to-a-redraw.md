@@ -11,3 +11,5 @@
 **Test.** `TestStatusPageInABrowser` clicks again, and once holds the button through two polls.
 
 **Cost.** That table is one poll behind.
+
+The test then lost its slow click once more, probably because a table above had grown and moved the button. A pressed button now captures the pointer, and the test moves it on purpose.

@@ -42,7 +42,9 @@ async function visit(page) {
   await shows('#rates tr', /controlfork[\d.]+[\d.]+ [µm]?s/);
   if (SCREENSHOTS) await page.waitForTimeout(10000);
   await picture('light');
-  await page.getByRole('button', {name: '9,990 more…'}).click({delay: 5000}); // which a redraw must not lose
+  await page.evaluate(() => addEventListener('mousedown', () => { document.querySelector('#tree').style.translate = '0 100px'; }, {once: true}));
+  await page.getByRole('button', {name: '9,990 more…'}).click({delay: 5000}); // which neither a redraw nor that shift may lose
+  await page.evaluate(() => { document.querySelector('#tree').style.translate = ''; });
   await shows('#tree button', '9,890 more…');
 
   await timed('search', async () => {

@@ -19,7 +19,10 @@ export function button(key, text, onclick) {
 
 // A button that is redrawn between the pointer's press and its release gets no click. So its table waits for the next poll.
 let pressed = null;
-addEventListener('pointerdown', event => { pressed = event.button === 0 ? event.target.closest('button') : null; });
+addEventListener('pointerdown', event => {
+  pressed = event.button === 0 ? event.target.closest('button') : null;
+  pressed?.setPointerCapture(event.pointerId); // since a table above it may grow, and push it away
+});
 for (const end of ['pointerup', 'pointercancel', 'contextmenu']) addEventListener(end, () => { pressed = null; });
 
 // fill draws rows of cells under headings; a heading that starts with # is over numbers.
