@@ -62,3 +62,15 @@ Of the 119 cases that were reported against 0.6.0, 114 are in `test/bugs` byte f
 | operating | A restore revokes every scoped token. A backup is refused if clocks are a minute apart | P57 | None lost for branches; both are costs of fixes |
 | combining, files, merging, schema-changes, refusals, objects | New conflicts, `R140`, and a 409 for a reused invocation id | P33, P34, P83, P146 | More is refused, each for a listed reason, in place of a silent wrong result |
 | known-issues | Once a change of key is reverted and the row edited, an earlier fork's children conflict, and `--combine` does not join it | P29, P33 | An open bug, probably from the new marks. Not run on 0.6.0 |
+
+## Later changes
+
+Each was read by a model that had not written it, except where the table says so.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `hasHadAnotherRow`, in `f8d7cc40` | Excuses only deletions that a merge has carried | Stricter, and still looser than 0.6.0's |
+| Two cases of crashes, in `eb59b960` | The WAL writer is paused only while it sleeps | As strict: both fail on 0.6.0 |
+| `TestNoStoreOutlivesAReset`, in `3aa109ac` | The reset runs in the background | **Looser.** A reset need no longer return while a page is held |
+| The promise check's judge | Excused any `53300` under stock limits, any SQLSTATE in a 503, and a second conflict after a rename's choice | Was looser. `fc81fd16` closes all three, and has had no second reader |
+| The file door's `fuzz_test.go`; `TestBurstsOfFaults`; `TestAChangeOfLeaderSpoilsAFreeze`; `TestASetFindsADuplicateThatIsBeingCopied` | Their set-up | No second reader |
