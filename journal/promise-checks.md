@@ -518,3 +518,20 @@ Or the failure could belong to the descriptors that were open at the time. That 
 
 The longest waits were 2.9 s after one node's fault, 7.1 s after a primary's, and 14.4 s after two nodes'. The longest call was a merge, of 36 s.
 Six attempts timed out with no fault. All were the webs' writes, which are given 1.5 s. Five were still logging in, four of them as the run began. They were not traced further.
+
+## Run 48
+
+All the work, on `3673473`, with seed 10222, for five minutes: 16 faults, at a load of 11 to 27. **Broken**: 17 `time`, 12 `handle`, 4 `conflict`, 2 `sync` and 1 `join`.
+The causes come from the record and from reading. None has been repeated or fixed, and the judge is unchanged.
+
+| Check | What happened | Verdict |
+|---|---|---|
+| `time` | A migration that backfilled a table, and added, dropped and renamed columns, merged into main at 42 s. For 10 s new forks hung on both row hosts, and two rebases held their writers. Two of the followers' sessions met lock timeouts as it began. | **The product. Cause not found.** The followers may have waited for a `deadlock_timeout` of 10 s, or retried in silence |
+| `handle` | Writes to an open file after one had failed | The open bug of run 47 |
+| `conflict`, partial web 4 | A inserts a row, and its child updates it. The child merges into T `--since` A, with theirs. A then conflicts with T. | **The product.** Probably `ancestry.Horizon` takes a version that nobody wrote for a pruned writer's |
+| `join`, partial web 27 | C deletes and inserts a row, and merges into its parent P. They edit different columns. P lands in T, and C in P with ours. C then cannot combine into T `--since` P. | **The product.** Probably the mark counts although T has it |
+| `conflict`, web 316, twice | Choices kept a file and rejected its renamed directory, which is a conflict of the tree's shape | The judge: `strands_an_entry` misses an entry that has its own choice |
+| `conflict`, web 316 | Ours at a path showed a second conflict there, over a rename | It looks like the open `D-a-conflict-at-a-path-hides-one-over-a-rename-from-it` |
+| `sync`, twice | Another client removed a file, and the checkout synced its own removal of it. A reset took that sync back, and the checkout made a file at that path again. The sync sent it, where the judge wants it left out or refused. | Not settled. Nothing was lost: the checkout takes the absence for its own |
+
+The longest waits of the probes were 2.5 s after a node's fault, and 6.0 s after a primary's.
