@@ -30,8 +30,8 @@ type layout struct {
 	JSON json.RawMessage
 }
 
-func readLayouts(ctx context.Context, main *pgx.Conn, ids []int64) ([]layout, error) {
-	result, _ := main.Query(ctx, script("main/layouts"), ids)
+func readLayouts(ctx context.Context, main *pgx.Conn, ids, sketched []int64) ([]layout, error) {
+	result, _ := main.Query(ctx, script("main/layouts"), ids, sketched)
 	layouts, err := pgx.CollectRows(result, pgx.RowToStructByPos[layout])
 	if err != nil {
 		return nil, err
@@ -102,7 +102,14 @@ func (t *turn) describe(ctx context.Context) (*alteration, error) {
 		if err := main.QueryRow(ctx, script("main/furniture")).Scan(&a.furniture); err != nil {
 			return err
 		}
-		if a.layouts, err = readLayouts(ctx, main, changed); err != nil {
+		changed = append(changed, t.tables.sketches()...)
+		var locked []int64
+		if t.following() {
+			if locked, err = findLocked(ctx, main, nil, changed); err != nil {
+				return err
+			}
+		}
+		if a.layouts, err = readLayouts(ctx, main, changed, locked); err != nil {
 			return err
 		}
 		return confirm(ctx, main)

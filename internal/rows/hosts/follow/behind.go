@@ -88,6 +88,16 @@ func (t *turn) since(table *table) *branch.Snapshot {
 	return since
 }
 
+// keptBy reports whether main, at this floor, still has all the history that the host lacks. A table that needs a copy lacks none.
+func (t *turn) keptBy(floor branch.Snapshot) bool {
+	for id := range t.behind {
+		if table := t.tables.copied[id]; table != nil && !t.since(table).Covers(floor) {
+			return false
+		}
+	}
+	return t.pulled.Covers(floor)
+}
+
 // leaveBehind gives up a pull that has found too much in some tables.
 func (t *turn) leaveBehind(ctx context.Context, ids []int64) error {
 	if _, err := t.main.Exec(ctx, `ROLLBACK`); err != nil {
@@ -102,61 +112,24 @@ func (t *turn) leaveBehind(ctx context.Context, ids []int64) error {
 }
 
 func (t *turn) putBehind(ctx context.Context, ids []int64) error {
+	since := map[int64]string{}
 	for _, id := range ids {
 		t.behind[id] = t.pulled
+		if t.tables.uncopied(id) != nil { // the pulls since then may have left it out
+			t.behind[id] = t.opened
+		}
+		since[id] = t.behind[id].String()
 	}
-	_, err := t.host.Exec(ctx, `INSERT INTO tine.behind SELECT DISTINCT ON (id) id, pulled FROM unnest($1::int8[]) id, tine.following`, ids)
+	_, err := t.host.Exec(ctx, `INSERT INTO tine.behind SELECT key::int8, value::pg_snapshot FROM jsonb_each_text($1)`, since)
 	return err
-}
-
-// passOverLocked puts behind the tables that a pull must read and that main's DDL has locked, which may be for hours, and reports whether it has found a new one.
-func (t *turn) passOverLocked(ctx context.Context) (more bool, _ error) {
-	known := t.locked
-	t.locked = nil
-	if !t.steady() {
-		return false, nil
-	}
-	if t.main.PgConn().TxStatus() != 'I' {
-		if _, err := t.main.Exec(ctx, `ROLLBACK`); err != nil {
-			return false, err
-		}
-	}
-	var searched, locked []int64
-	for id, table := range t.tables.copied {
-		if !table.Announced {
-			searched = append(searched, id)
-		}
-	}
-	written := slices.AppendSeq(slices.Clone(t.hot), maps.Keys(t.behind))
-	if err := t.main.QueryRow(ctx, script("main/locked"), written, searched).Scan(&locked); err != nil {
-		return false, err
-	}
-	fresh := slices.DeleteFunc(slices.Clone(locked), func(id int64) bool { return t.behind[id] != nil || t.tables.copied[id] == nil })
-	if err := t.putBehind(ctx, fresh); err != nil {
-		return false, err
-	}
-	t.locked = locked
-	t.hot = slices.DeleteFunc(t.hot, t.isLocked)
-	return slices.ContainsFunc(locked, func(id int64) bool { return !slices.Contains(known, id) }), nil
-}
-
-func (t *turn) isLocked(id int64) bool { return slices.Contains(t.locked, id) }
-
-// writtenSQL is tables.written, but for those that are locked.
-func (t *turn) writtenSQL() string {
-	if len(t.locked) == 0 {
-		return t.tables.written
-	}
-	free := maps.Clone(t.tables.copied)
-	maps.DeleteFunc(free, func(id int64, _ *table) bool { return t.isLocked(id) })
-	return render("written", free)
 }
 
 // stillBehind returns the tables that a pull must leave out.
 func (t *turn) stillBehind(ctx context.Context) (ids []int64, _ error) {
+	sketches := t.tables.sketches()
 	for id := range t.behind {
 		table := t.tables.copied[id]
-		if t.tables.uncopied(id) != nil || table != nil && t.isLocked(id) {
+		if t.tables.uncopied(id) != nil || slices.Contains(sketches, id) || table != nil && t.isLocked(id) {
 			ids = append(ids, id)
 			continue
 		}

@@ -39,7 +39,7 @@ func (t *turn) complete(ctx context.Context) error {
 			if donor == nil || errors.Is(err, errNoGift) {
 				err = t.copy(ctx, table.ID)
 			}
-		} else if table.copied != nil && !table.indexed {
+		} else if table.unindexed() {
 			_, err = t.host.Exec(ctx, `SELECT tine.build_indexes($1, $2)`, table.ID, largeTable)
 		}
 		if err != nil {
@@ -140,7 +140,7 @@ func (t *turn) copy(ctx context.Context, id int64) error {
 	if err != nil {
 		return err
 	}
-	layouts, err := readLayouts(ctx, t.main, []int64{id})
+	layouts, err := readLayouts(ctx, t.main, []int64{id}, nil)
 	if err != nil {
 		return err
 	}

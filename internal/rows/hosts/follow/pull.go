@@ -104,7 +104,9 @@ func (t *turn) pull(ctx context.Context, insist bool) error {
 	}
 	t.hauls.keepOnly(t.behind)
 	for _, id := range slices.DeleteFunc(left, t.isLocked) {
-		t.startHaul(id)
+		if !slices.Contains(t.tables.sketches(), id) {
+			t.startHaul(id)
+		}
 	}
 	t.sequences.note(a.moved, a.lasts)
 	t.carried = a.newest
@@ -173,11 +175,16 @@ func (t *turn) settle(ctx context.Context) (*sight, error) {
 		if !s.vouched {
 			return nil, errStranded
 		}
-		if s.floor == nil || t.pulled != nil && !earliest(t.pulled, t.behind).Covers(*s.floor) {
+		if s.floor == nil || t.pulled != nil && !t.keptBy(*s.floor) {
 			if err := t.rejoin(ctx); err != nil {
 				return nil, err
 			}
 			continue
+		}
+		if !s.altered {
+			if s.altered, err = t.canFinishSketch(ctx); err != nil {
+				return nil, err
+			}
 		}
 		if s.altered {
 			if err := t.alter(ctx); err != nil {

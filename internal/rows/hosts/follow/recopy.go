@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -22,21 +23,32 @@ var smallPages int64 = 128
 // steady reports whether the host had every table, or had it behind, as of its last pull.
 func (t *turn) steady() bool { return t.pulled != nil && covers(t.opened, *t.pulled) }
 
-// deferCopies puts behind the large tables that have come to need a copy.
+// deferCopies puts behind the tables that have come to need a copy, if they are large or locked, and those that have a sketch.
 func (t *turn) deferCopies(ctx context.Context) error {
-	var ids []int64
+	var sketches, uncopied, large []int64
 	for _, table := range t.tables.all {
-		if table.copied == nil && t.behind[table.ID] == nil {
-			ids = append(ids, table.ID)
+		switch {
+		case t.behind[table.ID] != nil:
+		case table.Sketch:
+			sketches = append(sketches, table.ID)
+		case table.copied == nil:
+			uncopied = append(uncopied, table.ID)
 		}
 	}
-	if ids == nil || !t.steady() {
+	if sketches == nil && uncopied == nil || !t.following() {
 		return nil
 	}
-	if err := t.main.QueryRow(ctx, script("main/large"), ids, smallPages).Scan(&ids); err != nil {
+	locked, err := findLocked(ctx, t.main, uncopied, nil)
+	if err != nil {
 		return err
 	}
-	return t.putBehind(ctx, ids)
+	t.locked = append(t.locked, locked...)
+	if t.steady() {
+		if err := t.main.QueryRow(ctx, script("main/large"), slices.DeleteFunc(uncopied, t.isLocked), smallPages).Scan(&large); err != nil {
+			return err
+		}
+	}
+	return t.putBehind(ctx, slices.Concat(sketches, locked, large))
 }
 
 // recopy copies a table that is behind, unless another node is at it.

@@ -17,6 +17,7 @@ type table struct {
 	Key, Live, History []field
 	Lost               bool // its live rows; see crashes.sql
 	Materialized       bool
+	Sketch             bool // see locked.go
 	Announced          bool `json:"-"`
 
 	copied     *branch.Snapshot // nil while it needs a copy
@@ -86,12 +87,14 @@ func readTables(ctx context.Context, host *pgx.Conn) (*tables, error) {
 // whole reports whether the host has every table with its indexes, but for those that are being copied beside the pulls.
 func (t *turn) whole() bool {
 	for _, table := range t.tables.all {
-		if table.copied == nil && t.behind[table.ID] == nil || table.copied != nil && !table.indexed {
+		if table.copied == nil && t.behind[table.ID] == nil || table.unindexed() {
 			return false
 		}
 	}
 	return true
 }
+
+func (t *table) unindexed() bool { return t.copied != nil && !t.indexed && !t.Sketch }
 
 // uncopied returns a table if it needs a copy.
 func (set *tables) uncopied(id int64) *table {

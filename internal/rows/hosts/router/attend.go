@@ -117,19 +117,3 @@ func (r *Router) open(ctx context.Context, host manifest.Host) (*rowstore.Store,
 		Watches:   func() bool { return r.watches(host.ID) },
 	})
 }
-
-// donors implements follow.Donors for one host.
-func (r *Router) donors(but branch.HostID) (donors []*follow.Follower) {
-	for _, id := range r.present() {
-		host, s := r.record(id), r.lookup(id)
-		if id == but || s == nil || host.Unwell || host.State != manifest.Active && host.State != manifest.Draining {
-			continue
-		}
-		select {
-		case <-s.opened:
-			donors = append(donors, s.follower)
-		default:
-		}
-	}
-	return donors
-}

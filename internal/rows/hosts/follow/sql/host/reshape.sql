@@ -99,6 +99,10 @@ BEGIN
             PERFORM tine.refit('tine_rows.o' || id, NULL, layout -> 'origins');
         END IF;
     END IF;
+    IF layout -> 'sketch' = 'true' THEN -- the side tables keep the indexes that they have
+        layout := jsonb_set(layout, '{indexes}', layout -> 'indexes' || (
+            SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each(was -> 'indexes') WHERE key ^@ 'tine_rows.'));
+    END IF;
     -- The rows to come may be ones that these indexes could not hold.
     FOR index IN SELECT key FROM jsonb_each(was -> 'indexes') WHERE value IS DISTINCT FROM layout -> 'indexes' -> key LOOP
         EXECUTE format('DROP INDEX IF EXISTS %s', index);

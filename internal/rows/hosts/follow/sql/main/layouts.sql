@@ -1,11 +1,11 @@
--- How main's side tables $1 are made, each as a layout.
+-- How main's side tables $1 are made, each as a layout. That of one in $2 is a sketch, which needs no lock: see locked.go.
 WITH sides AS (
     SELECT t.*, ('tine_rows.l' || id)::regclass AS live, ('tine_rows.h' || id)::regclass AS history, ('tine_rows.v' || id)::regclass AS versions,
-           to_regclass('tine_rows.o' || id) AS origins, to_jsonb(t) AS entry
+           to_regclass('tine_rows.o' || id) AS origins, to_jsonb(t) AS entry, id = ANY ($2::int8[]) IS TRUE AS sketch
     FROM tine.tables t WHERE branch = 1 AND id = ANY ($1::int8[])
 )
 SELECT id, jsonb_build_object(
-    'id', id, 'entry', entry,
+    'id', id, 'entry', entry, 'sketch', sketch,
     'key', (SELECT jsonb_agg(jsonb_build_object('name', field, 'equal', equal) ORDER BY array_position(key, field))
             FROM tine.columns(columns) WHERE field = ANY (key)),
     'files', (SELECT coalesce(jsonb_object_agg(oid, relfilenode), '{}') FROM pg_class WHERE oid = ANY (leaves)),
@@ -15,7 +15,7 @@ SELECT id, jsonb_build_object(
                        WHERE ev_class = live AND (refclassid, refobjid) = ('pg_proc'::regclass, 'tine_rows.guard'::regproc) OFFSET 0),
     'indexes', (
         SELECT coalesce(jsonb_object_agg(name, definition) FILTER (WHERE definition IS NOT NULL), '{}') FROM (
-            SELECT indexrelid::regclass::text, pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid IN (history, versions, origins) AND indisvalid
+            SELECT indexrelid::regclass::text, pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid IN (history, versions, origins) AND indisvalid AND NOT sketch
             UNION ALL
             SELECT format('tine_main.t%s_key', id), CASE WHEN key = '{}'
                 THEN format('CREATE INDEX t%1$s_key ON tine_main.t%1$s (tine_digest)', id)
@@ -50,7 +50,7 @@ SELECT id, jsonb_build_object(
         SELECT side, coalesce(jsonb_agg(jsonb_build_object(
             'name', attname,
             'type', concat(format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation),
-            'default', pg_get_expr(adbin, adrelid),
+            'default', pg_get_expr(adbin, 0),
             -- What the column holds in rows that were there before it: one value, unless it is computed, has been dropped since, or differs between partitions.
             'missing', (
                 SELECT jsonb_agg(DISTINCT array_to_string(leaf.attmissingval, ''))
