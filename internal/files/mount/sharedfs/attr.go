@@ -51,7 +51,7 @@ func (m *FS) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) f
 	edit, accepted := m.edit, false
 	if byHandle {
 		edit = func(n *node, suits func(*draft) bool) (*draft, error) {
-			return m.editBy(n, writer{handle, in.Pid}, suits)
+			return m.editBy(n, writer{handle, in.Pid}, false, suits)
 		}
 	}
 	d, err := edit(n, func(d *draft) bool {

@@ -22,6 +22,7 @@ type draft struct {
 	changed int64
 	author  uint32 // the thread that last wrote
 	writers []writer
+	stored  bool // to, through a mapping
 	timer   *time.Timer
 	begun   filecache.Ticket
 	owner   *change // that is committing it

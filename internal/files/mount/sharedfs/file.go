@@ -105,7 +105,7 @@ func (m *FS) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err error) {
 	}
 	if in.Flags&syscall.O_TRUNC != 0 && err == nil {
 		var d *draft
-		if d, err = m.editBy(n, writer{out.Fh, in.Pid}, func(d *draft) bool { return !d.edit.Append }); err == nil {
+		if d, err = m.editBy(n, writer{out.Fh, in.Pid}, false, func(d *draft) bool { return !d.edit.Append }); err == nil {
 			m.truncate(n, 0)
 			if in.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
 				d.unprivilege(n.file)
@@ -251,7 +251,11 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 		if n.draft != nil {
 			n.draft.unfinished = nil
 		}
-		err = m.announced(m.flush(n))
+		err = m.flush(n)
+		m.dropLostPages(n)
+		if err = cmp.Or(m.failSync(n, in.Fh), err); err == nil {
+			err = m.announced(nil)
+		}
 	}
 	return in.Size, m.status(err)
 }
@@ -263,7 +267,7 @@ func (m *FS) write(n *node, in *fuse.WriteIn, write filewire.Write, appending bo
 	} else if n.draft != nil {
 		n.draft.unfinished = nil
 	}
-	d, err := m.editBy(n, writer{in.Fh, in.Pid}, func(d *draft) bool { return d.takes(appending) })
+	d, err := m.editBy(n, writer{in.Fh, in.Pid}, appending, func(d *draft) bool { return d.takes(appending) })
 	if err != nil {
 		return err
 	}
@@ -302,7 +306,7 @@ func (m *FS) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		}
 		err = m.report(n, writer{in.Fh, in.Pid}, false, m.flushWhole(n))
 		m.noteClose(in.Pid, n)
-		err = cmp.Or(m.announced(err), m.checkSize(n))
+		err = m.conclude(n, err)
 	}
 	m.unlockAll(n, func(l lock) bool { return !l.flock && l.owner == in.LockOwner })
 	return m.status(err)
@@ -311,7 +315,15 @@ func (m *FS) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 func (m *FS) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	n := m.nodes[in.NodeId]
 	n.noteIdle(in.Pid)
-	return m.status(cmp.Or(m.announced(m.report(n, writer{in.Fh, in.Pid}, true, m.flush(n))), m.checkSize(n)))
+	return m.status(m.conclude(n, m.report(n, writer{in.Fh, in.Pid}, true, m.flush(n))))
+}
+
+// conclude ends a close or fsync. It keeps the lock if that has failed, since an heir would no longer find the error that it has taken.
+func (m *FS) conclude(n *node, reported error) error {
+	if reported != nil {
+		return reported
+	}
+	return cmp.Or(m.announced(nil), m.checkSize(n))
 }
 
 // FsyncDir commits the directory's new files, whose names would otherwise wait for their close.
@@ -331,6 +343,7 @@ func (m *FS) close(n *node, handle uint64) {
 			m.status(m.flush(n))
 		}
 		n.writers--
+		n.forgive(handle)
 		closed := writer{handle: handle}.sameHandle
 		n.barred = slices.DeleteFunc(n.barred, closed)
 		if n.draft != nil {

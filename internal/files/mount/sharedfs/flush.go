@@ -17,19 +17,24 @@ const draftLife = 5 * time.Second
 
 // edit returns n's draft, first committing any that does not suit.
 func (m *FS) edit(n *node, suits func(*draft) bool) (*draft, error) {
+	return m.editUnless(n, suits, func() error { return nil })
+}
+
+// editUnless is edit for a caller that any wait may give a reason to refuse.
+func (m *FS) editUnless(n *node, suits func(*draft) bool, refusal func() error) (*draft, error) {
 	if err := m.writable(); err != nil {
 		return nil, err
 	}
 	for {
-		switch {
+		switch err := cmp.Or(n.failed, refusal()); {
+		case err != nil:
+			return nil, err
 		case n.busy:
 			m.wait()
-		case n.failed != nil:
-			return nil, n.failed
 		case n.draft == nil:
 			m.beginDraft(n)
 		case !suits(n.draft):
-			_ = m.flush(n) // n.failed tells
+			_ = m.flush(n) // its writer hears of a failure
 		default:
 			n.draft.changed, n.draft.accepted = time.Now().UnixNano(), true
 			m.note(n)
@@ -212,7 +217,10 @@ func (m *FS) flushed(n *node, reply *filewire.ApplyReply, err error) {
 		if d.accepted && !n.removed {
 			m.losses.note(n.path, err)
 		}
-		if n.writers > 0 {
+		if !n.removed {
+			m.noteFailure(n, d, err)
+			m.rebuildIndex(n)
+		} else if n.writers > 0 {
 			n.failed = err
 		}
 		n.version++

@@ -15,6 +15,9 @@ func (m *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	if grows && off+length > filewire.MaxSize {
 		return m.status(filewire.ErrTooLarge)
 	}
+	if err := m.failEdit(n, in.Fh, false); err != nil {
+		return m.status(err)
+	}
 	switch in.Mode &^ unix.FALLOC_FL_KEEP_SIZE {
 	case 0:
 	case unix.FALLOC_FL_PUNCH_HOLE, unix.FALLOC_FL_ZERO_RANGE:
@@ -28,7 +31,7 @@ func (m *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	if !grows {
 		return fuse.OK
 	}
-	d, err := m.editBy(n, writer{in.Fh, in.Pid}, func(d *draft) bool { return !d.edit.Append })
+	d, err := m.editBy(n, writer{in.Fh, in.Pid}, false, func(d *draft) bool { return !d.edit.Append })
 	if err == nil { // even if it seems long enough, since another client may have shortened it
 		d.edit.Extend, d.edit.Modified = max(d.edit.Extend, off+length), new(d.changed)
 		m.noteReach(n, off+length, off+length)

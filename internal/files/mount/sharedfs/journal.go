@@ -70,6 +70,7 @@ func (k kept) Code(c *journal.Coder) {
 		include(m.opened, n, opened)
 	}
 	journal.Optional(c, &n.mapping, func(mapping *mapping) { mapping.code(c) })
+	journal.Optional(c, &n.failure, func(f *failure) { f.code(c) })
 	codeWriters(c, &n.barred)
 	for _, names := range []*[]string{&n.linkNames.given, &n.linkNames.opened} {
 		journal.List(c, names, func(name *string) { c.Strings(name) })
@@ -95,7 +96,7 @@ func (m *FS) codeDraft(c *journal.Coder, d *draft) {
 	c.Edit(&d.edit)
 	journal.Ints(c, &d.end, &d.changed)
 	journal.Ints(c, &d.author)
-	c.Flags(&d.accepted, &d.exposed)
+	c.Flags(&d.accepted, &d.exposed, &d.stored)
 	codeWriters(c, &d.writers)
 	if void := c.Has(d.begun < m.resetAt); c.Reads && void {
 		d.begun = m.resetAt - 1

@@ -60,27 +60,27 @@ type writer struct {
 	thread uint32
 }
 
+func (w *writer) code(c *journal.Coder) {
+	journal.Ints(c, &w.handle)
+	journal.Ints(c, &w.thread)
+}
+
 func codeWriters(c *journal.Coder, writers *[]writer) {
-	journal.List(c, writers, func(w *writer) {
-		journal.Ints(c, &w.handle)
-		journal.Ints(c, &w.thread)
-	})
+	journal.List(c, writers, func(w *writer) { w.code(c) })
 }
 
 func (w writer) sameHandle(other writer) bool { return w.handle == other.handle }
 
 // editBy is edit for a call on a handle.
-func (m *FS) editBy(n *node, w writer, suits func(*draft) bool) (*draft, error) {
-	barred := func() bool { return slices.ContainsFunc(n.barred, w.sameHandle) || !n.removed && m.straddles(n.path) }
-	if barred() {
-		return nil, errSteppedOver
-	}
-	d, err := m.edit(n, suits)
-	switch {
-	case err != nil:
+func (m *FS) editBy(n *node, w writer, appending bool, suits func(*draft) bool) (*draft, error) {
+	d, err := m.editUnless(n, suits, func() error {
+		if slices.ContainsFunc(n.barred, w.sameHandle) || !n.removed && m.straddles(n.path) {
+			return errSteppedOver
+		}
+		return m.failEdit(n, w.handle, appending)
+	})
+	if err != nil {
 		return nil, err
-	case barred(): // by a reset meanwhile
-		return nil, errSteppedOver
 	}
 	d.writers = append(slices.DeleteFunc(d.writers, w.sameHandle), w)
 	return d, nil
@@ -103,6 +103,12 @@ func (n *node) noteSteppedOver(d *draft, unborn bool) {
 // report returns the outcome of a close or fsync. A child closes its copies of a writer's descriptors, and says nothing of
 // the outcome. So only the writer's own close lifts a bar, or an fsync.
 func (m *FS) report(n *node, caller writer, syncs bool, err error) error {
+	m.dropLostPages(n)
+	if syncs {
+		err = cmp.Or(m.failSync(n, caller.handle), err)
+	} else {
+		err = cmp.Or(m.failClose(n, caller), err)
+	}
 	if i := slices.IndexFunc(n.barred, caller.sameHandle); i >= 0 {
 		n.voided = errSteppedOver
 		if syncs || n.barred[i] == caller {

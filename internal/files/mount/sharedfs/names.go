@@ -169,6 +169,9 @@ func (m *FS) created(n *node, name string, since branch.Version, in *fuse.Create
 	}
 	out.Fh, out.OpenFlags = m.newWriter(in.Flags, in.Pid)
 	out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	if m.unborn[n] {
+		n.draft.writers = []writer{{out.Fh, in.Pid}}
+	}
 	m.countMapper(n, out.Fh, 1)
 	n.used = true // only now, since it has no bare pages
 	m.noteHandle(in.Unique, n, out.Fh)

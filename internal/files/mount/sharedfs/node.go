@@ -26,8 +26,9 @@ type node struct {
 	reserved       bool           // unborn, but made with O_EXCL
 	locks          *locks
 	draft          *draft
-	busy           bool     // in a commit, so it may not be edited or opened
-	failed         error    // why a draft was lost; stands until the last writer closes
+	busy           bool  // in a commit, so it may not be edited or opened
+	failed         error // why it can never be written again; stands until the last writer closes
+	failure        *failure
 	moved          bool     // the handle has been, since file was learned; see is
 	voided         error    // see noteSteppedOver
 	barred         []writer // likewise

@@ -61,13 +61,22 @@ func (m *FS) resetDatabases() {
 func (m *FS) resetIndex(n *node) {
 	if n.isLockedIndex() {
 		n.index = indexState{due: true, unsettled: true, unstamped: true}
+		m.note(n)
 		m.emptyIndex(n)
+	}
+}
+
+// rebuildIndex is for a file that has lost a draft. If it is a log or its index, the two no longer agree, just as after a reset.
+func (m *FS) rebuildIndex(n *node) {
+	database := sqlite.Database(n.path)
+	if index := m.paths[database+sqlite.Index]; n == index || n.path == database+sqlite.Log {
+		m.resetIndex(index)
 	}
 }
 
 // straddles reports whether a path is that of a database, or its journal or log, in which a transaction or checkpoint from before a reset is still going on.
 func (m *FS) straddles(path string) bool {
-	if m.resetAt == 0 || strings.HasSuffix(path, sqlite.Index) {
+	if strings.HasSuffix(path, sqlite.Index) {
 		return false
 	}
 	database := m.paths[sqlite.Database(path)]

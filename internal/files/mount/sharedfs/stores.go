@@ -26,7 +26,7 @@ import (
 // mapping is what the mount knows of the pages of a file that is open to read and write. No other can have dirty ones,
 // and the kernel does not say whether it is mapped.
 type mapping struct {
-	handles        int
+	handles        []uint64
 	bare, clearing bool // the kernel may have pages from before the first of those, and is dropping them
 	twins          twins
 	renewed        map[int64]bool // while those are being shed: the pages that the kernel has been given since that began
@@ -44,7 +44,7 @@ type mapping struct {
 }
 
 func (c *mapping) code(coder *journal.Coder) {
-	journal.Ints(coder, &c.handles)
+	journal.List(coder, &c.handles, func(handle *uint64) { journal.Ints(coder, handle) })
 	journal.Ints(coder, &c.appendAt)
 	coder.Flags(&c.bare)
 	coder.Errors(&c.untwinned)
@@ -68,8 +68,11 @@ func (m *FS) countMapper(n *node, handle uint64, by int) {
 		}
 		n.mapping.appendAt = slices.Min(n.mapping.sizes)
 	}
-	n.mapping.handles += by
-	if n.mapping.handles == 0 {
+	n.mapping.handles = slices.DeleteFunc(n.mapping.handles, func(other uint64) bool { return other == handle })
+	if by > 0 {
+		n.mapping.handles = append(n.mapping.handles, handle)
+	}
+	if len(n.mapping.handles) == 0 {
 		m.dropTwins(n, nil)
 		n.mapping = nil
 	}
@@ -203,6 +206,7 @@ func (m *FS) store(n *node, request uint64, stores []filewire.Write, resetAt fil
 	d.begun = min(d.begun, m.resetAt) // a store may be of any age
 	n.barred = nil                    // a store cannot be barred, so the rest of the edit must not be either
 	d.author, d.unfinished, d.cut, d.syncs, d.filledBy = 0, nil, false, false, 0
+	d.stored = true
 	for _, page := range stores {
 		page = tighten(page)
 		if page.Data != nil {
