@@ -1,6 +1,7 @@
 package ancestry
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -54,7 +55,8 @@ func (h Horizon) Prune(v Version) Version {
 			c.Repeats = nil
 		}
 		chosen, again, rejects = chosen || c.Chosen, again || c.Again, rejects || c.Chosen && !c.Absorbed
-		if h.Fate(c.Writer) == branch.Pruned { // without its last write, its past would pass for an earlier version's
+		// Without its last write, its past would pass for an earlier version's. One that has no writer has none to lose.
+		if c.Writer != 0 && h.Fate(c.Writer) == branch.Pruned {
 			by = c.Writer
 			continue
 		}
@@ -90,8 +92,8 @@ func (m Merge) TrimAncient(kept []Version) {
 
 // holdsAncient reports whether a version, which a branch has chosen, certainly descends from each ancient write that the choice does.
 func (h Horizon) holdsAncient(c Copy, by branch.ID) bool {
-	if c.Writer != branch.Main {
-		return h.Fate(c.Writer) == branch.Readable // so its cut of main is kept
+	if c.Writer != branch.Main { // one without a writer is what the chooser had inherited
+		return h.Fate(cmp.Or(c.Writer, by)) == branch.Readable // so its cut of main is kept
 	}
 	return by == branch.Main || slices.ContainsFunc(h.prune(c.Past), func(r Range) bool { return r.Branch == branch.Main })
 }

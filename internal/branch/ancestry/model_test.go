@@ -1,6 +1,7 @@
 package ancestry
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -21,6 +22,8 @@ type write struct {
 	change  value
 	history history
 	copies  *write // if no merge chose or joined, the write whose value it brought
+	keeps   *write // if one chose, the write whose value it kept
+	writer  branch.ID
 }
 
 func (h history) with(other history) history {
@@ -87,7 +90,7 @@ func (m *model) cut(f *fork) *instant {
 
 // store returns the change that a new write makes to its history.
 func (m *model) store(f *fork, v value, record *Record, past history, copies *write) value {
-	w := &write{change: v.plus(past.sum(), -1), copies: copies}
+	w := &write{change: v.plus(past.sum(), -1), copies: copies, writer: f.id}
 	w.history = past.with(history{w: true})
 	m.world.store(f, v, record)
 	m.writes[f.now.layer.Latest.Stamp], m.received[f] = w, m.received[f].with(history{w: true})
@@ -105,8 +108,10 @@ func (m *model) live() []*fork {
 	return slices.DeleteFunc(slices.Clone(m.branches), func(f *fork) bool { return f.discarded })
 }
 
-func (m *model) write() {
-	f, change := pick(m, m.live()), value{fmt.Sprint(m.clock): 1}
+func (m *model) write() { m.writeIn(pick(m, m.live())) }
+
+func (m *model) writeIn(f *fork) {
+	change := value{fmt.Sprint(m.clock): 1}
 	if !m.keyless && pick(m, []bool{false, false, true}) { // as any other branch may
 		change = value{"the same": 1}.plus(f.now.value, -1)
 	} else if m.keyless {
@@ -199,6 +204,9 @@ func (m *model) mergeInto(source *instant, target *fork, since *instant) {
 		require.Equal(m.t, Skip, verdict, "nothing is offered")
 	} else if len(theirs.first().history.without(ours.history))+len(under.first().history.without(theirs.history)) == 0 {
 		require.NotEqual(m.t, Conflict, verdict, "only the source has changed the key")
+	} else if m.givesWay(theirs.first(), ours) && len(under.first().history.without(theirs.history)) == 0 {
+		require.NotEqual(m.t, Conflict, verdict, "a choice stands in the way of an edit of what it kept")
+		m.counts["gave way"]++
 	}
 
 	how := pick(m, []string{"join", "join", "ours", "theirs", "refuse", "exclude"})
@@ -232,8 +240,10 @@ func (m *model) mergeInto(source *instant, target *fork, since *instant) {
 		m.counts["equal"]++
 	case how == "ours":
 		m.store(target, source.value, new(rule.Ours()), both, nil)
+		m.shown(&target.now).keeps = ours
 	case how == "theirs":
 		m.store(target, before.value, new(rule.Theirs()), theirs.history.with(m.arriving(rule, offered, ours)), nil)
+		m.shown(&target.now).keeps = theirs
 	case how == "join" && m.base(rule) != nil:
 		joined := before.value.plus(source.value, 1).plus(m.base(rule).value, -1)
 		change := m.store(target, joined, new(rule.Joined()), theirs.history.with(m.arriving(rule, offered, ours)), nil)
@@ -260,6 +270,15 @@ func (m *model) mergeInto(source *instant, target *fork, since *instant) {
 	if m.shown(&target.now) != theirs {
 		m.merges = append(m.merges, landed{before, m.cut(target)})
 	}
+}
+
+// givesWay reports whether a write is a choice that must give way to an edit. Reclaim may end that, once the writer of what it kept is gone, or is main.
+func (m *model) givesWay(choice, edit *write) bool {
+	kept := choice.keeps
+	if kept == nil || kept.writer == branch.Main || m.fate(cmp.Or(kept.writer, choice.writer)) != branch.Readable {
+		return false
+	}
+	return maps.Equal(choice.history.without(edit.history), choice.history.without(kept.history))
 }
 
 // arriving returns the writes that a join or a choice of theirs adds. If the target has the value that Since holds, nothing is left out.
@@ -302,6 +321,46 @@ func (m *model) revert() {
 
 // TestRandomHistories is seeded. For a longer search: go test -run Random -rapid.seed=0 -rapid.checks=1000000.
 func TestRandomHistories(t *testing.T) {
+	playHistories(t, func(m *model) {
+		m.t.Repeat(map[string]func(*rapid.T){"step": func(*rapid.T) { m.step(m.actions()...) }})
+	})
+}
+
+// Those seldom begin with a child's merge since its parent, whose target may never have had the key.
+func TestRandomHistoriesOfPreparedBranches(t *testing.T) {
+	playHistories(t, func(m *model) {
+		m.step(m.fork)
+		m.step(m.landChild)
+		for range 12 {
+			m.step(m.actions()...)
+		}
+	})
+}
+
+// landChild has a new branch and its child write the key, and merges only the child's work.
+func (m *model) landChild() {
+	target, f := pick(m, m.live()), pick(m, m.live())
+	for range 2 {
+		f = m.forkFrom(m.cut(f))
+		m.writeIn(f)
+	}
+	m.mergeInto(m.cut(f), target, f.now.parent)
+}
+
+func (m *model) actions() []func() {
+	return []func(){
+		m.fork, m.fork, m.write, m.write, m.write, m.write, m.merge, m.merge, m.merge, m.merge, m.merge, m.merge, m.merge, m.merge, m.revert, m.reset, m.rebase,
+		func() { m.discard(pick(m, m.live())) },
+		m.release,
+	}
+}
+
+func (m *model) step(actions ...func()) {
+	m.numbers = rapid.SliceOfN(rapid.IntRange(0, 59), 6, 6).Draw(m.t, "numbers")
+	pick(m, actions)()
+}
+
+func playHistories(t *testing.T, play func(*model)) {
 	for name, preset := range map[string]string{"rapid.seed": "1", "rapid.checks": "2000", "rapid.steps": "60", "rapid.nofailfile": "true"} {
 		given := false
 		flag.Visit(func(f *flag.Flag) { given = given || f.Name == name })
@@ -312,18 +371,10 @@ func TestRandomHistories(t *testing.T) {
 	counts := map[string]int{}
 	rapid.Check(t, func(t *rapid.T) {
 		m := &model{world: newWorld(), t: t, keyless: rapid.IntRange(0, 4).Draw(t, "keyless") == 4, writes: map[uint64]*write{}, received: map[any]history{}, counts: counts}
-		actions := []func(){
-			m.fork, m.fork, m.write, m.write, m.write, m.write, m.merge, m.merge, m.merge, m.merge, m.merge, m.merge, m.merge, m.merge, m.revert, m.reset, m.rebase,
-			func() { m.discard(pick(m, m.live())) },
-			m.release,
-		}
-		t.Repeat(map[string]func(*rapid.T){"step": func(t *rapid.T) {
-			m.numbers = rapid.SliceOfN(rapid.IntRange(0, 59), 6, 6).Draw(t, "numbers")
-			pick(m, actions)()
-		}})
+		play(m)
 	})
 	t.Log(counts)
-	for _, outcome := range []string{"skip", "note", "land", "conflict", "joined", "equal", "reverted"} {
+	for _, outcome := range []string{"skip", "note", "land", "conflict", "joined", "equal", "reverted", "gave way"} {
 		require.NotZero(t, counts[outcome], outcome)
 	}
 }
