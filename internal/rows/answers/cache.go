@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/conns"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -30,7 +30,7 @@ const maxLoads = 2
 // Cache serves one door's branches on one database server.
 type Cache struct {
 	ctx     context.Context
-	pool    *pgxpool.Pool
+	pool    *conns.Pool
 	writers Writers
 	writer  branch.RowWriter
 	serial  atomic.Uint64 // names chains and scopes

@@ -9,9 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgxpool"
-
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/conns"
 	"github.com/tinedb/tine/internal/rows/sqlfile"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 	"github.com/tinedb/tine/internal/rows/views"
@@ -38,11 +37,11 @@ var poolSettings = map[string]string{
 const poolSize = maxLoads + 2
 
 // openPool does no I/O. The pool lasts as long as ctx and the store.
-func openPool(ctx context.Context, store *rowstore.Store) *pgxpool.Pool {
+func openPool(ctx context.Context, store *rowstore.Store) *conns.Pool {
 	config := store.PoolConfig()
 	config.MaxConns = poolSize
 	maps.Copy(config.ConnConfig.RuntimeParams, poolSettings)
-	pool, _ := pgxpool.NewWithConfig(ctx, config) // it fails only for a size below one
+	pool, _ := store.Pool().Group().Open(ctx, config) // it fails only for a size below one
 	go func() {
 		select {
 		case <-ctx.Done():

@@ -16,20 +16,20 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/conns"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // Config holds what a Planner works with.
 type Config struct {
-	Admin     *pgxpool.Pool // of the user's database
-	Describe  string        // the script that installs tine.describe
-	OnRowHost bool          // which does not know main's roles
-	Password  string        // for the role that owns the scratch databases
+	Admin     *conns.Pool // of the user's database
+	Describe  string      // the script that installs tine.describe
+	OnRowHost bool        // which does not know main's roles
+	Password  string      // for the role that owns the scratch databases
 }
 
 // Planner turns statements into Changes.

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/conns"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -24,7 +25,7 @@ const scratchDatabases = 8
 // its own names. One transaction at a time uses it, and always rolls back.
 type scratch struct {
 	number int
-	pool   *pgxpool.Pool // of one connection
+	pool   *conns.Pool   // of one connection
 	conn   *pgxpool.Conn // that connection, while there is a holding
 	holds  *holding
 	loans  int // so far

@@ -11,9 +11,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/conns"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
@@ -36,7 +36,7 @@ func findSite(ctx context.Context, db Database, number int) (s site, err error) 
 }
 
 // connect returns nil if the database does not exist yet.
-func (p *Planner) connect(ctx context.Context, number int) (*pgxpool.Pool, error) {
+func (p *Planner) connect(ctx context.Context, number int) (*conns.Pool, error) {
 	s, err := findSite(ctx, p.Admin, number)
 	if err != nil || !s.hasDatabase {
 		return nil, err
@@ -53,7 +53,7 @@ func (p *Planner) connect(ctx context.Context, number int) (*pgxpool.Pool, error
 		}
 	}
 	config.MaxConns, config.MaxConnIdleTime = 1, time.Minute
-	return pgxpool.NewWithConfig(context.WithoutCancel(ctx), config)
+	return p.Admin.Group().Open(context.WithoutCancel(ctx), config)
 }
 
 func (p *Planner) setUp(ctx context.Context, number int, extensions []string) error {
@@ -143,7 +143,7 @@ const noticesKey = "notices"
 const takeTurn = `CREATE SCHEMA IF NOT EXISTS tine; CREATE TABLE IF NOT EXISTS tine.turn (extensions text[]); LOCK tine.turn;`
 
 func (p *Planner) furnish(ctx context.Context, config *pgx.ConnConfig, role string, extensions []string) error {
-	conn, err := pgx.ConnectConfig(ctx, config)
+	conn, err := conns.Connect(ctx, config)
 	if err != nil {
 		return err
 	}

@@ -8,13 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/conns"
 	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
 )
 
 // Two nodes find at once that a scratch database is missing. The second sets it up again while the first is using it.
 func TestASecondSetUpWaitsBehindTheDatabasesUser(t *testing.T) {
 	ctx := t.Context()
-	admin, err := pgxpool.New(ctx, postgrestest.Start(t))
+	config, err := pgxpool.ParseConfig(postgrestest.Start(t))
+	require.NoError(t, err)
+	admin, err := new(conns.Group).Open(ctx, config)
 	require.NoError(t, err)
 	defer admin.Close()
 	_, err = admin.Exec(ctx, `CREATE SCHEMA tine; CREATE FUNCTION tine.lock_key(int8) RETURNS int8 RETURN $1`)

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/conns"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -95,7 +95,7 @@ type listing struct {
 func (l *listing) full() bool { return len(l.changes) >= l.limit || diffBytes-l.room > maxDiffBytes }
 
 // read adds the changes that a query finds in a table, and returns how many there are in all.
-func (l *listing) read(ctx context.Context, pool *pgxpool.Pool, table *schema.Table, query string) (count int, err error) {
+func (l *listing) read(ctx context.Context, pool *conns.Pool, table *schema.Table, query string) (count int, err error) {
 	wanted := l.limit - len(l.changes)
 	if l.full() {
 		wanted = 1

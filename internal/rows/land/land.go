@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/conns"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -26,8 +27,8 @@ var Settings = map[string]string{
 
 // Lander merges on one server. Its errors are the server's own.
 type Lander struct {
-	Pool      *pgxpool.Pool
-	Aside     *pgxpool.Pool // for short statements, which must not queue behind merges
+	Pool      *conns.Pool
+	Aside     *conns.Pool   // for short statements, which must not queue behind merges
 	Rehearsal time.Duration // how long a dry run may hold main's tables for DDL
 
 	// CatalogAt returns the schema of a whole lineage.

@@ -113,7 +113,7 @@ func (ld *Lander) written(ctx context.Context, plan *branch.Merge, catalog *sche
 		}
 	}
 	if batch.Len() > 0 {
-		err = ld.Pool.SendBatch(ctx, &batch).Close()
+		err = ld.Pool.Run(ctx, &batch)
 	}
 	return slices.DeleteFunc(slices.Clone(catalog.Tables), func(t *schema.Table) bool { return !slices.Contains(ids, t.ID) }), err
 }

@@ -26,6 +26,7 @@ func TestAStandbyIsAskedAgainWhileTheOldPrimaryIsSilent(t *testing.T) {
 		}
 		return nil, errors.New("refused")
 	}
-	require.Nil(t, Follow(config).find(ctx))
+	found, _ := Follow(config).find(ctx)
+	require.Nil(t, found)
 	require.GreaterOrEqual(t, asked.Load(), int32(2))
 }

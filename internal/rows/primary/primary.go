@@ -14,6 +14,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/socket"
+	"github.com/tinedb/tine/internal/rows/conns"
 )
 
 const (
@@ -88,7 +89,8 @@ func (f *Follower) Run(ctx context.Context) {
 			}
 		} else if probe == nil {
 			f.ask()
-			probe = f.find(check)
+			var full bool
+			probe, full = f.find(check)
 			if probe != nil {
 				address := probe.Conn().RemoteAddr().String()
 				if last != "" && address != last {
@@ -96,6 +98,8 @@ func (f *Follower) Run(ctx context.Context) {
 				}
 				last = address
 				f.settle(address)
+			}
+			if probe != nil || full {
 				f.hear()
 			} else {
 				f.miss()
@@ -150,13 +154,13 @@ func (f *Follower) Silence() time.Duration {
 	return time.Since(f.asked)
 }
 
-// Reaches reports whether a primary accepts a new connection before ctx ends.
+// Reaches reports whether a primary accepts a new connection before ctx ends, or lacks only the room.
 func (f *Follower) Reaches(ctx context.Context) bool {
-	conn := f.find(ctx)
+	conn, full := f.find(ctx)
 	if conn != nil {
 		_ = conn.Close(ctx)
 	}
-	return conn != nil
+	return conn != nil || full
 }
 
 func (f *Follower) miss() {
@@ -200,7 +204,8 @@ func (f *Follower) idle() bool {
 
 // find tries every server at once, and returns a connection to the primary or nil. While
 // any has yet to answer, those that have refused are asked again, since one may be promoted meanwhile.
-func (f *Follower) find(ctx context.Context) (found *pgconn.PgConn) {
+// It also reports whether a server was full. The way to that one is open, so a node that gave it up would only lose the connections that it has.
+func (f *Follower) find(ctx context.Context) (found *pgconn.PgConn, _ bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan *pgconn.PgConn)
@@ -208,14 +213,22 @@ func (f *Follower) find(ctx context.Context) (found *pgconn.PgConn) {
 	silent.Store(int32(len(f.servers)))
 	waiting, allAnswered := context.WithCancel(ctx)
 	defer allAnswered()
+	var full atomic.Bool
+	connect := func(config *pgconn.Config) *pgconn.PgConn {
+		conn, err := pgconn.ConnectConfig(ctx, config)
+		if conns.Full(err) {
+			full.Store(true)
+		}
+		return conn
+	}
 	for _, config := range f.servers {
 		go func() {
-			conn, _ := pgconn.ConnectConfig(ctx, config)
+			conn := connect(config)
 			if silent.Add(-1) == 0 {
 				allAnswered()
 			}
 			for conn == nil && retry.Sleep(waiting, checkEvery) {
-				conn, _ = pgconn.ConnectConfig(ctx, config)
+				conn = connect(config)
 			}
 			results <- conn
 		}()
@@ -228,7 +241,7 @@ func (f *Follower) find(ctx context.Context) (found *pgconn.PgConn) {
 			_ = conn.Close(ctx)
 		}
 	}
-	return found
+	return found, full.Load()
 }
 
 func (f *Follower) settle(primary string) {

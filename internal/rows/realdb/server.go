@@ -24,6 +24,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/conns"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/policy"
 	"github.com/tinedb/tine/internal/rows/sqlfile"
@@ -118,7 +119,7 @@ func (s *Server) apart(ctx context.Context, fn func(*site, *pgx.Conn) error) err
 func (s *Server) inside(ctx context.Context, database, script string) error {
 	config := s.store.Pool().Config().ConnConfig
 	config.Database = database
-	conn, err := pgx.ConnectConfig(ctx, config)
+	conn, err := conns.Connect(ctx, config)
 	if err != nil {
 		return err
 	}

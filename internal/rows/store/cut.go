@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/conns"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -27,7 +28,7 @@ func (s *Store) Horizon(ctx context.Context) (branch.RowCut, error) {
 	return s.mark(ctx, s.cuts)
 }
 
-func (s *Store) mark(ctx context.Context, pool *pgxpool.Pool, lineage ...branch.ID) (branch.RowCut, error) {
+func (s *Store) mark(ctx context.Context, pool *conns.Pool, lineage ...branch.ID) (branch.RowCut, error) {
 	if s.host == branch.MainHost && len(lineage) > 0 && lineage[0] == branch.Main {
 		return s.markMain(ctx, pool, lineage)
 	}
@@ -38,7 +39,7 @@ func (s *Store) mark(ctx context.Context, pool *pgxpool.Pool, lineage ...branch.
 const maxNotings = 8
 
 // markMain first brings up to date what a cut keeps and no trigger follows. See install/defaults.sql and install/subjects.sql.
-func (s *Store) markMain(ctx context.Context, pool *pgxpool.Pool, lineage []branch.ID) (cut branch.RowCut, err error) {
+func (s *Store) markMain(ctx context.Context, pool *conns.Pool, lineage []branch.ID) (cut branch.RowCut, err error) {
 	defaults := "tine.defaults_noted()"
 	for range maxNotings {
 		cut, err = s.markIf(ctx, pool, defaults+" AND tine.check_subjects(snapshot::pg_snapshot)", lineage)
@@ -61,7 +62,7 @@ func (s *Store) markMain(ctx context.Context, pool *pgxpool.Pool, lineage []bran
 const codeStaleSubjects = "TN030"
 
 // markIf leaves a marker if an SQL condition holds, and otherwise fails with pgx.ErrNoRows.
-func (s *Store) markIf(ctx context.Context, pool *pgxpool.Pool, condition string, lineage []branch.ID) (branch.RowCut, error) {
+func (s *Store) markIf(ctx context.Context, pool *conns.Pool, condition string, lineage []branch.ID) (branch.RowCut, error) {
 	var cut branch.RowCut
 	var snapshot string
 	err := durably(ctx, pool, func(conn *pgxpool.Conn) error {

@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/conns"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/setting"
 )
@@ -34,7 +34,7 @@ func (s *Store) KeptDefaults(ctx context.Context) (map[string]string, error) {
 
 // readDefaults connects, since only a new session with no settings of its own shows them.
 func (s *Store) readDefaults(ctx context.Context, names []string) (map[string]string, error) {
-	plain, err := pgx.ConnectConfig(ctx, s.Config())
+	plain, err := conns.Connect(ctx, s.Config())
 	if err != nil {
 		return nil, err
 	}
@@ -80,8 +80,8 @@ func (s *Store) defaultsElsewhere(ctx context.Context) (map[string]*string, erro
 	if s.Database() == config.Database {
 		config.Database = "template1"
 	}
-	other, err := pgx.ConnectConfig(ctx, config)
-	if _, refused := errors.AsType[*pgconn.PgError](err); refused {
+	other, err := conns.Connect(ctx, config)
+	if _, refused := errors.AsType[*pgconn.PgError](err); refused && !conns.Full(err) {
 		return own, nil
 	} else if err != nil {
 		return nil, err

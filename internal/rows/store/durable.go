@@ -12,6 +12,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/conns"
 )
 
 // Keys of a connection's CustomData.
@@ -121,7 +122,7 @@ func (s *Store) Detached() { s.detached.Store(true) }
 
 // durably runs commit, and fails unless what it committed is replicated. A
 // commit whose wait for a standby is cancelled succeeds with only a warning.
-func durably(ctx context.Context, pool *pgxpool.Pool, commit func(*pgxpool.Conn) error) error {
+func durably(ctx context.Context, pool *conns.Pool, commit func(*pgxpool.Conn) error) error {
 	return pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
 		raw := conn.Conn()
 		delete(raw.PgConn().CustomData(), warned)

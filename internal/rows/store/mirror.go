@@ -89,7 +89,7 @@ func (m *mirroring) run(ctx context.Context, s *Store) error {
 		})
 		return err
 	})
-	if err := m.home.exports.SendBatch(ctx, &batch).Close(); err != nil {
+	if err := m.home.exports.Run(ctx, &batch); err != nil {
 		return err
 	}
 	if archived != nil { // home is main's server, which keeps the branch for a row host that has gone
@@ -163,7 +163,7 @@ func (m *mirroring) definitions(ctx context.Context, have []string) ([]string, e
 			return err
 		})
 		batch.Queue(`SELECT tine.era()`).QueryRow(func(row pgx.Row) error { return row.Scan(&after) })
-		if err := m.home.exports.SendBatch(ctx, &batch).Close(); err != nil {
+		if err := m.home.exports.Run(ctx, &batch); err != nil {
 			return nil, err
 		} else if !slices.ContainsFunc(statements, namesTypes) {
 			return statements, nil

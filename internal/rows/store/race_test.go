@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/conns"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -264,7 +264,7 @@ func TestATombstoneSparesARowThatArrivesMeanwhile(t *testing.T) {
 func TestTinesOwnTransactionsEndWhenTheirNodeFallsSilent(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, shop)
-	for _, pool := range []*pgxpool.Pool{w.admin, w.cuts, w.Store.merges, w.decisions, w.Store.reclaim, w.imports, w.exports} {
+	for _, pool := range []*conns.Pool{w.admin, w.cuts, w.Store.merges, w.decisions, w.Store.reclaim, w.imports, w.exports} {
 		conn, err := pool.Acquire(t.Context())
 		require.NoError(t, err)
 		defer conn.Release()
@@ -304,7 +304,7 @@ func TestAnExportEndsWithItsNodeButNotWithASlowReader(t *testing.T) {
 	}
 	t.Cleanup(far.admin.Close)
 	var err error
-	far.admin, err = pgxpool.NewWithConfig(t.Context(), config)
+	far.admin, err = w.group.Open(t.Context(), config)
 	require.NoError(t, err)
 
 	start := func(store *Store) io.Reader {

@@ -9,6 +9,7 @@ import (
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/conns"
 )
 
 const reservePause = 5 * time.Second
@@ -19,7 +20,7 @@ func (s *Store) Reserve(ctx context.Context) { s.ReserveWhile(ctx, func() bool {
 
 // ReserveWhile does so only while wanted reports true.
 func (s *Store) ReserveWhile(ctx context.Context, wanted func() bool) {
-	pools := []*pgxpool.Pool{s.admin, s.cuts, s.merges, s.decisions, s.witnesses}
+	pools := []*conns.Pool{s.admin, s.cuts, s.merges, s.decisions, s.witnesses}
 	if s.host != branch.MainHost {
 		pools = append(pools, s.exports) // through which a merge copies a branch to main's server
 	}
@@ -44,4 +45,4 @@ func (s *Store) ReserveScratch(ctx context.Context) {
 }
 
 // Lookout returns connections that branches' own work never waits on or fills, for brief questions about the server's processes.
-func (s *Store) Lookout() *pgxpool.Pool { return s.decisions }
+func (s *Store) Lookout() *conns.Pool { return s.decisions }

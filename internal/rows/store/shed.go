@@ -5,10 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgxpool"
-
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/conns"
 )
 
 // The work that queues during a failover fills every pool at once, and three nodes' pools are more than a stock server has.
@@ -21,14 +20,14 @@ const crowdedSQL = `SELECT most - least(most, 200) / 10 <= (SELECT sum(numbacken
 	+ current_setting('superuser_reserved_connections')::int + coalesce(current_setting('reserved_connections', true)::int, 0)
 	FROM CAST(current_setting('max_connections') AS int) most`
 
-func (s *Store) pools() []*pgxpool.Pool {
-	return []*pgxpool.Pool{s.admin, s.cuts, s.merges, s.decisions, s.reclaim, s.imports, s.exports, s.witnesses, s.holds}
+func (s *Store) pools() []*conns.Pool {
+	return []*conns.Pool{s.admin, s.cuts, s.merges, s.decisions, s.reclaim, s.imports, s.exports, s.witnesses, s.holds}
 }
 
 // shed leaves each pool one idle connection whenever the server is crowded, until ctx ends. Every node looks, since the one that is kept out may have none to give.
 func (s *Store) shed(ctx context.Context) {
 	for retry.Sleep(ctx, shedPause) {
-		ample := slices.DeleteFunc(s.pools(), func(pool *pgxpool.Pool) bool { return pool.Stat().IdleConns() < 2 })
+		ample := slices.DeleteFunc(s.group.Pools(), func(pool *conns.Pool) bool { return pool.Stat().IdleConns() < 2 })
 		if len(ample) == 0 {
 			continue
 		}
@@ -36,12 +35,7 @@ func (s *Store) shed(ctx context.Context) {
 			continue
 		}
 		for _, pool := range ample {
-			for n, conn := range pool.AcquireAllIdle(ctx) {
-				if n > 0 {
-					_ = conn.Conn().Close(ctx)
-				}
-				conn.Release()
-			}
+			pool.Shed(ctx, 1)
 		}
 	}
 }

@@ -24,6 +24,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/socket"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/conns"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/land"
 	"github.com/tinedb/tine/internal/rows/primary"
@@ -71,8 +72,9 @@ type Store struct {
 	decide     func(context.Context, branch.MergeID) (bool, error)
 	// Each kind of work has connections of its own, so that none can starve
 	// another. Decisions never queue behind the merges that wait for their locks.
-	admin, cuts, merges, decisions, reclaim, imports, exports, witnesses, holds *pgxpool.Pool
+	admin, cuts, merges, decisions, reclaim, imports, exports, witnesses, holds *conns.Pool
 
+	group     conns.Group         // those, and other packages' pools for this server
 	exporting *semaphore.Weighted // see mostExports
 
 	witness  witness
@@ -158,7 +160,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		return idle.IdleDuration > time.Second || socket.HungUp(idle.Conn.PgConn().Conn())
 	}
 	for _, p := range []struct {
-		pool     **pgxpool.Pool
+		pool     **conns.Pool
 		size     int32
 		settings map[string]string
 	}{
@@ -187,7 +189,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 			config.AfterConnect = s.prepareReader
 		}
 		setLate(config, "session_replication_role")
-		if *p.pool, err = pgxpool.NewWithConfig(ctx, config); err != nil {
+		if *p.pool, err = s.group.Open(ctx, config); err != nil {
 			stop()
 			return nil, err
 		}
@@ -221,7 +223,7 @@ func (s *Store) Database() string {
 }
 
 // Pool returns connections with Tine's own rights. Main's event triggers ignore their DDL.
-func (s *Store) Pool() *pgxpool.Pool { return s.admin }
+func (s *Store) Pool() *conns.Pool { return s.admin }
 
 // Config returns a copy of the URL's settings, without those that Tine adds for itself.
 func (s *Store) Config() *pgx.ConnConfig {

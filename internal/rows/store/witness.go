@@ -17,6 +17,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/share"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/conns"
 )
 
 const (
@@ -93,7 +94,7 @@ func (s *Store) witnessRound(ctx context.Context) error {
 }
 
 // witnessed is durably, for a commit that no cut is sure to follow before someone relies on it.
-func (s *Store) witnessed(ctx context.Context, pool *pgxpool.Pool, commit func(*pgxpool.Conn) error) error {
+func (s *Store) witnessed(ctx context.Context, pool *conns.Pool, commit func(*pgxpool.Conn) error) error {
 	var on Timeline
 	err := durably(ctx, pool, func(conn *pgxpool.Conn) error {
 		on = s.Timeline()

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/rows/conns"
 )
 
 const (
@@ -34,7 +34,7 @@ type Keeper struct {
 	Node   string
 	Failed func() []string
 
-	admin   *pgxpool.Pool
+	admin   *conns.Pool
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -48,7 +48,7 @@ type Keeper struct {
 }
 
 // NewKeeper does no I/O. admin has connections with Tine's own rights.
-func NewKeeper(admin *pgxpool.Pool) *Keeper {
+func NewKeeper(admin *conns.Pool) *Keeper {
 	k := &Keeper{admin: admin, opening: make(chan struct{}, 1), roll: map[*Backend]*line{}, gone: map[*Backend]*line{}}
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.running.Go(k.beat)
@@ -134,7 +134,7 @@ const keepersSQL = `FROM pg_stat_activity, regexp_match(query, '^CALL tine.watch
 	WHERE (datname, usename) = (current_database(), current_user) AND call[2]`
 
 // HasKeeper reports whether a server has yet to give a node up.
-func HasKeeper(ctx context.Context, admin *pgxpool.Pool, node string) (has bool, err error) {
+func HasKeeper(ctx context.Context, admin *conns.Pool, node string) (has bool, err error) {
 	err = admin.QueryRow(ctx, `SELECT EXISTS (SELECT `+keepersSQL+` = $1 AND call[1]::int IN (SELECT pid FROM pg_stat_activity))`, fmt.Sprintf("%x", node)).Scan(&has)
 	return has, err
 }

@@ -10,9 +10,9 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/rows/conns"
 )
 
 // unreadable are the effects that no capture can find.
@@ -46,7 +46,7 @@ type namedCode struct{ Name, Text string }
 // impatient keeps main's clients from waiting behind a migration that has locked what is to be printed.
 var impatient = pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL lock_timeout = '100ms'; SET LOCAL jit = off"}
 
-func readCode(ctx context.Context, db *pgxpool.Pool, sql string, args ...any) (code []namedCode, _ error) {
+func readCode(ctx context.Context, db *conns.Pool, sql string, args ...any) (code []namedCode, _ error) {
 	err := pgx.BeginTxFunc(ctx, db, impatient, func(tx pgx.Tx) (err error) {
 		rows, _ := tx.Query(ctx, sql, args...)
 		code, err = pgx.CollectRows(rows, pgx.RowToStructByPos[namedCode])
@@ -55,7 +55,7 @@ func readCode(ctx context.Context, db *pgxpool.Pool, sql string, args ...any) (c
 	return code, err
 }
 
-func loadTraces(ctx context.Context, db *pgxpool.Pool) (*traces, error) {
+func loadTraces(ctx context.Context, db *conns.Pool) (*traces, error) {
 	t := &traces{read: map[string][]string{}, hidden: map[string]sqltext.Effect{}}
 	if err := db.QueryRow(ctx, "SELECT ("+functionsStampSQL+"), ("+schemaStampSQL+"), ("+bakingCodeSQL+")").Scan(&t.stamp, &t.schema, &t.bakes); err != nil {
 		return t, err

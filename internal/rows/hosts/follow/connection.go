@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/conns"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
@@ -41,12 +42,12 @@ const unplanned = `SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on
 const yielding = `SET LOCAL application_name = 'tine indexer'`
 
 // connect returns a pool with the Store's rights and checks, and a follower's settings.
-func connect(ctx context.Context, store *rowstore.Store, more map[string]string) *pgxpool.Pool {
+func connect(ctx context.Context, store *rowstore.Store, more map[string]string) *conns.Pool {
 	config := store.PoolConfig()
 	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = 8+2*streams, 20*time.Second, 10*time.Second
 	maps.Copy(config.ConnConfig.RuntimeParams, settings)
 	maps.Copy(config.ConnConfig.RuntimeParams, more)
-	pool, err := pgxpool.NewWithConfig(ctx, config)
+	pool, err := store.Pool().Group().Open(ctx, config)
 	if err != nil {
 		panic(err) // the Store's own pool has the same configuration
 	}
@@ -63,7 +64,7 @@ func confirm(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // using lends fn a connection, and closes it if fn fails, which undoes whatever fn left open or held.
-func using(ctx context.Context, pool *pgxpool.Pool, fn func(*pgx.Conn) error) error {
+func using(ctx context.Context, pool *conns.Pool, fn func(*pgx.Conn) error) error {
 	return pool.AcquireFunc(ctx, func(pooled *pgxpool.Conn) error {
 		err := fn(pooled.Conn())
 		if err != nil {

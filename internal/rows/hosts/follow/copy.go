@@ -12,10 +12,10 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/conns"
 )
 
 // complete copies the tables that need it and builds the indexes that are missing.
@@ -83,7 +83,7 @@ func asUnreadable(err error) error {
 
 // A source is an open transaction that has locked a table, on main or on a donor.
 type source struct {
-	pool         *pgxpool.Pool
+	pool         *conns.Pool
 	conn         *pgx.Conn
 	begin, pages string // what began it, and the script that sizes the table
 

@@ -24,11 +24,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgxpool"
-
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/conns"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
@@ -43,7 +42,7 @@ const (
 // a cut, and one of them is on duty to pull between times.
 type Follower struct {
 	id         branch.HostID
-	main, host *pgxpool.Pool
+	main, host *conns.Pool
 	defaults   func(context.Context) (map[string]string, error) // main's
 	share      Share
 	thawed     Thawed

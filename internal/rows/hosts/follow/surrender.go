@@ -5,10 +5,10 @@ import (
 	"errors"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/conns"
 )
 
 // Surrender moves to main's server the sequences that some branches had made on
@@ -53,7 +53,7 @@ func (f *Follower) Surrender(ctx context.Context, owners []branch.ID, until bran
 }
 
 // commit runs sql as one confirmed transaction, after those of other nodes that surrender.
-func commit(ctx context.Context, pool *pgxpool.Pool, sql string, args ...any) error {
+func commit(ctx context.Context, pool *conns.Pool, sql string, args ...any) error {
 	return using(ctx, pool, func(conn *pgx.Conn) error {
 		if _, err := conn.Exec(ctx, `BEGIN; SET LOCAL lock_timeout = '5s'; SET LOCAL idle_in_transaction_session_timeout = '3s'; SELECT pg_advisory_xact_lock(tine.lock_key(-12))`); err != nil {
 			return err

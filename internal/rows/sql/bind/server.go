@@ -5,8 +5,7 @@ import (
 	"embed"
 	"sync/atomic"
 
-	"github.com/jackc/pgx/v5/pgxpool"
-
+	"github.com/tinedb/tine/internal/rows/conns"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlfile"
 )
@@ -47,7 +46,7 @@ type cast struct {
 type Servers struct{ latest atomic.Pointer[Server] }
 
 // Load returns the Server, which it reads again only if that may have changed.
-func (s *Servers) Load(ctx context.Context, pool *pgxpool.Pool) (*Server, error) {
+func (s *Servers) Load(ctx context.Context, pool *conns.Pool) (*Server, error) {
 	var stamp string
 	if err := pool.QueryRow(ctx, sqlfile.Render(queries, "stamp.sql", nil)).Scan(&stamp); err != nil {
 		return nil, err
