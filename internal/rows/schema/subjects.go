@@ -19,8 +19,9 @@ type Subject struct {
 	OwnersUnknown bool `json:"owners_unknown,omitempty"`
 
 	// An entry that has one of these has nothing else, and no bearing on row security. A cut notes it in the same way.
-	Limited  *Limited `json:"limited,omitempty"`
-	Bypasses []Bypass `json:"bypasses,omitempty"`
+	Limited  *Limited   `json:"limited,omitempty"`
+	Reserved []Reserved `json:"reserved,omitempty"`
+	Bypasses []Bypass   `json:"bypasses,omitempty"`
 }
 
 // Anyone stands for an owner who is not known, and whom all row security is therefore taken to bind. No role has this name.
@@ -58,8 +59,10 @@ func (c *Catalog) ownersUnknown() bool {
 
 // givenAway reports whether a branch has changed an object's owner. Only main could tell what that role may see.
 func (c *Catalog) givenAway(o *Object) bool {
-	return slices.ContainsFunc(c.Grants, func(g Grant) bool { return g.Serial == o.Serial() && strings.HasPrefix(g.After, "OWNER TO ") })
+	return slices.ContainsFunc(c.Grants, func(g Grant) bool { return g.Serial == o.Serial() && g.givesAway() })
 }
+
+func (g Grant) givesAway() bool { return strings.HasPrefix(g.After, "OWNER TO ") }
 
 // Binds reports whether a table's row security applies to a result of BoundOwner. With partition set, it is asked of the table's partitions.
 func (c *Catalog) Binds(role string, table *Table, partition bool) bool {
@@ -77,7 +80,6 @@ func (c *Catalog) Binds(role string, table *Table, partition bool) bool {
 
 // JoinSubjects returns those of a schema that has objects of two others. Whoever is bound in either stays so.
 func JoinSubjects(ours, theirs *Catalog) []Subject {
-	union := func(a, b []uint32) []uint32 { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
 	joined := slices.DeleteFunc(slices.Clone(ours.Subjects), func(s Subject) bool { return !s.isOfRowSecurity() })
 	for _, s := range theirs.Subjects {
 		if !s.isOfRowSecurity() {
@@ -95,4 +97,8 @@ func JoinSubjects(ours, theirs *Catalog) []Subject {
 		}
 	}
 	return append(joined, joinUnsaid(ours, theirs)...)
+}
+
+func union(a, b []uint32) []uint32 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }

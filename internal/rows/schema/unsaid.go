@@ -4,20 +4,6 @@ import (
 	"slices"
 )
 
-// A Limited role owns views or SECURITY DEFINER functions, and lacks some rights on tables or views.
-type Limited struct {
-	Role  string   `json:"role"`
-	Owns  []uint32 `json:"owns"`
-	Lacks []Right  `json:"lacks"`
-}
-
-// A Right is a privilege on one column of a relation, or with a zero Column on any.
-type Right struct {
-	Relation  uint32 `json:"relation"`
-	Privilege string `json:"privilege"`
-	Column    uint16 `json:"column,omitempty"`
-}
-
 // A Bypass is an overload that an object's stored expressions do not call, though their text might now mean it.
 type Bypass struct {
 	Caller   uint32 `json:"caller"`
@@ -26,28 +12,8 @@ type Bypass struct {
 }
 
 // isOfRowSecurity reports whether the Subject is one at all.
-func (s Subject) isOfRowSecurity() bool { return s.Limited == nil && s.Bypasses == nil }
-
-// HasLimited reports whether LimitedOwner can return a role.
-func (c *Catalog) HasLimited() bool {
-	return slices.ContainsFunc(c.Subjects, func(s Subject) bool { return s.Limited != nil })
-}
-
-// LimitedOwner returns the role that owns a view or a function, or "" unless that is known to lack some right.
-func (c *Catalog) LimitedOwner(o *Object) string {
-	for _, s := range c.Subjects {
-		if s.Limited != nil && slices.Contains(s.Limited.Owns, o.Serial()) && !c.givenAway(o) {
-			return s.Limited.Role
-		}
-	}
-	return ""
-}
-
-// Lacks reports whether such a role surely lacks a right. Only main could tell what a branch's own grant gives it.
-func (c *Catalog) Lacks(role string, right Right) bool {
-	return slices.ContainsFunc(c.Subjects, func(s Subject) bool {
-		return s.Limited != nil && s.Limited.Role == role && slices.Contains(s.Limited.Lacks, right)
-	}) && !slices.ContainsFunc(c.Grants, func(g Grant) bool { return g.Serial == right.Relation })
+func (s Subject) isOfRowSecurity() bool {
+	return s.Limited == nil && s.Reserved == nil && s.Bypasses == nil
 }
 
 // Bypasses returns those of one object.
@@ -62,15 +28,9 @@ func (c *Catalog) Bypasses(caller *Object) (found []Bypass) {
 	return found
 }
 
-// joinUnsaid is JoinSubjects for these. A right that either side has, the result has.
-func joinUnsaid(ours, theirs *Catalog) (joined []Subject) {
-	other := Catalog{Subjects: theirs.Subjects}
-	for _, s := range ours.Subjects {
-		if l := s.Limited; l != nil {
-			lacks := slices.DeleteFunc(slices.Clone(l.Lacks), func(r Right) bool { return !other.Lacks(l.Role, r) })
-			joined = append(joined, Subject{Limited: &Limited{l.Role, l.Owns, lacks}})
-		}
-	}
+// joinUnsaid is JoinSubjects for the entries that are not of row security.
+func joinUnsaid(ours, theirs *Catalog) []Subject {
+	joined := joinRights(ours, theirs)
 	var all, bypasses []Bypass
 	for _, s := range slices.Concat(ours.Subjects, theirs.Subjects) {
 		all = append(all, s.Bypasses...)

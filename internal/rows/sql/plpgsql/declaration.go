@@ -40,7 +40,7 @@ func (p *program) declaration() {
 		for _, argument := range arguments {
 			p.Declare(argument, "", argumentOf(name, argument))
 		}
-		p.rows()
+		p.Cursor(func() { p.rows() })
 		p.leave()
 		p.cursors[len(p.cursors)-1][name] = cursor{arguments, p.Guard()}
 	default:

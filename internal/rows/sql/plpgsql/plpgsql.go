@@ -45,6 +45,8 @@ type Translator interface {
 	Assigned(text string, prints bool, target []string) string
 	// Rows translates the query of a cursor or of RETURN QUERY, or, if it fills a record, of a loop.
 	Rows(text string, fillsRecord bool) string
+	// Cursor calls what translates the query of a cursor, from which other code may fetch.
+	Cursor(query func())
 	// Perform translates a query whose result is dropped.
 	Perform(query string) string
 	// Statement translates an SQL statement, from which its INTO clause has been taken.

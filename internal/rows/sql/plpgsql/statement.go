@@ -273,7 +273,7 @@ func (p *program) simple(first string) {
 		}
 		p.keep(p.find("for", "("))
 		if p.keepIf("for") {
-			p.rows()
+			p.Cursor(func() { p.rows() })
 		}
 		p.arguments(cursor)
 	case first == "return" && p.keepIf("query"):

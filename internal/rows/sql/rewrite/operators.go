@@ -14,7 +14,7 @@ import (
 // forView starts on a view's query. The server binds a view's operators once, so its copy can be made under whatever path they need.
 func (t *Translation) forView(view *schema.View, query *pg.Node) *Translation {
 	inner := t.nested(identity.Spell(query, t.nested(nil).Scope, nil))
-	inner.asViewsOwner, inner.Bypasses = rules.ReadsAsOwner(view), t.Catalog.Bypasses(&view.Object)
+	inner.asCaller, inner.asViewsOwner, inner.Bypasses = true, rules.ReadsAsOwner(view), t.Catalog.Bypasses(&view.Object)
 	return inner
 }
 

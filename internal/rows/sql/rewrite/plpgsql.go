@@ -29,6 +29,7 @@ type program struct {
 	late    bool // an EXECUTE follows that
 	varies  bool // one may have a new text each time that a loop comes to it
 
+	cursor cursorRoles     // while its query is being translated
 	lacked *pgconn.PgError // by the statement that is being translated: see lackedType
 	read   []int64         // the tables that its expressions name; see unread.go
 }
@@ -81,7 +82,9 @@ func (p *program) sql() *Translation {
 }
 
 func (p *program) query(text string) string {
-	translated := p.sql().statementText(text)
+	t := p.sql()
+	t.cursor = p.cursor
+	translated := t.statementText(text)
 	p.lacked = cmp.Or(p.lacked, lackedType(translated))
 	return withOriginal(translated, text)
 }
@@ -284,7 +287,9 @@ func (p *program) Statement(text, into string) string {
 
 func (p *program) Executed(expression string) string {
 	p.noteExecute(expression)
-	return p.t.lookup() + "(" + expression + ")::pg_catalog.text)"
+	t := p.sql()
+	t.cursor = p.cursor
+	return t.lookup() + "(" + expression + ")::pg_catalog.text)"
 }
 
 func (p *program) Refused(err error) string { return "PERFORM " + refusal(err) }

@@ -4,6 +4,7 @@ package rewrite
 // A branch has one role, so each statement is judged here by the rights that those owners lacked at its cut.
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -36,13 +37,24 @@ func (c *rightsCheck) run() {
 		case *pg.Node_RangeVar:
 			c.use(v.RangeVar, "SELECT", nil)
 		case *pg.Node_ColumnRef:
-			read = append(read, c.t.Bound.Of(n).Origin)
+			e := c.t.Bound.Of(n)
+			read = append(read, e.Origin)
+			if e.Whole {
+				for _, column := range e.Fields {
+					read = append(read, column.Origin)
+				}
+			}
 		case *pg.Node_SelectStmt: // for its stars
 			for _, column := range c.t.Bound.Columns(v.SelectStmt) {
 				read = append(read, column.Origin)
 			}
+			for _, locking := range v.SelectStmt.LockingClause {
+				for _, from := range v.SelectStmt.FromClause {
+					c.lock(from, locking.GetLockingClause().LockedRels)
+				}
+			}
 		case *pg.Node_InsertStmt:
-			c.use(v.InsertStmt.Relation, "INSERT", targetNames(v.InsertStmt.Cols))
+			c.use(v.InsertStmt.Relation, "INSERT", c.inserted(v.InsertStmt))
 			if set := v.InsertStmt.OnConflictClause.GetTargetList(); set != nil {
 				c.use(v.InsertStmt.Relation, "UPDATE", targetNames(set))
 			}
@@ -72,13 +84,30 @@ func (c *rightsCheck) run() {
 	}
 }
 
+// inserted names the columns to which an INSERT is known to give values.
+func (c *rightsCheck) inserted(s *pg.InsertStmt) []string {
+	names := targetNames(s.Cols)
+	for i, column := range c.t.Bound.Row(s.Relation).Fields {
+		if len(s.Cols) == 0 && i < len(c.t.Bound.Columns(s.SelectStmt.GetSelectStmt())) {
+			names = append(names, column.Name)
+		}
+	}
+	return names
+}
+
 var mergePrivileges = map[pg.CmdType]string{pg.CmdType_CMD_INSERT: "INSERT", pg.CmdType_CMD_UPDATE: "UPDATE", pg.CmdType_CMD_DELETE: "DELETE"}
 
 func (c *rightsCheck) use(r *pg.RangeVar, privilege string, written []string) {
 	relation := c.t.Resolve(r)
 	var object *schema.Object
 	switch {
-	case mayBeCTE(r, c.statement), relation.Partition != nil, r.Schemaname == "" && c.t.transitions.Query(r.Relname) != "":
+	case c.t.mayBeQuery(r, c.statement):
+		return
+	case relation.Partition != nil:
+		c.need(&schema.Object{Name: relation.Name, OID: relation.Partition.OID}, privilege, 0)
+		return
+	case relation.Sequence != nil:
+		c.need(&relation.Sequence.Object, privilege, 0)
 		return
 	case relation.Table != nil:
 		object = &relation.Table.Object
@@ -115,14 +144,69 @@ func (c *rightsCheck) useView(view *schema.View, privilege string) {
 
 func (c *rightsCheck) need(relation *schema.Object, privilege string, columns ...uint16) {
 	for _, column := range columns {
-		if c.t.Catalog.Lacks(c.role, schema.Right{Relation: relation.Serial(), Privilege: privilege, Column: column}) {
-			kind := map[bool]string{true: "table", false: "view"}[c.t.Find(relation.Name).Table != nil]
-			panic(sqlstate.Errorf(sqlstate.Denied, "permission denied for %s %s", kind, relation.Name.Name))
+		if c.t.Catalog.Lacks(c.role, schema.Right{Object: relation.Serial(), Privilege: privilege, Column: column}) {
+			kind := "table"
+			if found := c.t.Find(relation.Name); found.Sequence != nil {
+				kind = "sequence"
+			} else if found.View != nil {
+				kind = map[bool]string{true: "materialized "}[found.View.Kind == "m"] + "view"
+			}
+			panic(denied(kind, relation.Name.Name))
 		}
 	}
+}
+
+func denied(kind, name string) error {
+	return sqlstate.Errorf(sqlstate.Denied, "permission denied for %s %s", kind, name)
+}
+
+// lock takes an item of FROM under a FOR UPDATE or the like, which may name some of them.
+func (c *rightsCheck) lock(from *pg.Node, named []*pg.Node) {
+	if join := from.GetJoinExpr(); join != nil {
+		c.lock(join.Larg, named)
+		c.lock(join.Rarg, named)
+	} else if r := from.GetRangeVar(); r != nil && (len(named) == 0 || slices.ContainsFunc(named, func(n *pg.Node) bool { return n.GetRangeVar().GetRelname() == aliasOf(r) })) {
+		c.use(r, "UPDATE", nil)
+	}
+}
+
+// mayBeQuery is mayBeCTE, and also knows transition tables.
+func (t *Translation) mayBeQuery(r *pg.RangeVar, statement *pg.Node) bool {
+	return r.Schemaname == "" && t.transitions.Query(r.Relname) != "" || mayBeCTE(r, statement)
 }
 
 // mayBeCTE reports whether any WITH query of a statement has a relation's name.
 func mayBeCTE(r *pg.RangeVar, statement *pg.Node) bool {
 	return r.Schemaname == "" && contains(statement, func(n *pg.Node) bool { return n.GetCommonTableExpr().GetCtename() == r.Relname })
+}
+
+// caller returns the limited role that must have the right to call the statement's functions, or "".
+// Tine computes some definitions, such as an index's, where PostgreSQL does not, so those ask for none.
+func (t *Translation) caller() string {
+	if t.Site == analysis.Definition && !t.asCaller {
+		return ""
+	}
+	return cmp.Or(t.cursor.Opener, t.builder.Lookup.Limited)
+}
+
+// mayNotCall returns the error of a call that its caller has no right to make, or nil.
+func (t *Translation) mayNotCall(f *schema.Function) error {
+	if !t.Catalog.Lacks(t.caller(), schema.Right{Object: f.Serial(), Privilege: "EXECUTE"}) {
+		return nil
+	}
+	return denied(map[bool]string{true: "procedure", false: "function"}[f.Kind == "p"], f.Name.Name)
+}
+
+// sequencePrivileges are those of which each function needs one.
+var sequencePrivileges = map[string][]string{"nextval": {"USAGE", "UPDATE"}, "currval": {"USAGE", "SELECT"}, "setval": {"UPDATE"}}
+
+// mayNotUse is mayNotCall for nextval and its kin.
+func (t *Translation) mayNotUse(s *schema.Sequence, function string) error {
+	needed := sequencePrivileges[function]
+	if needed == nil || s.Identity && t.Site == analysis.Definition || slices.ContainsFunc(needed, func(privilege string) bool {
+		return !t.Catalog.Lacks(t.builder.Lookup.Limited, schema.Right{Object: s.Serial(), Privilege: privilege})
+	}) {
+		return nil
+	}
+	return denied("sequence", s.Name.Name)
 }

@@ -40,6 +40,11 @@ func (t *Translation) routines(candidates []*schema.Function, overloads bool) sc
 	for _, b := range t.Bypasses {
 		kind = append(kind, fmt.Sprint(b))
 	}
+	for _, f := range candidates {
+		if t.mayNotCall(f) != nil {
+			kind = append(kind, fmt.Sprint(f.OID))
+		}
+	}
 	self := t.copyName(candidates[0].Name, kind...)
 	t.builder.RequireTagged(self, func() string {
 		var definitions, signatures []string
@@ -50,7 +55,9 @@ func (t *Translation) routines(candidates []*schema.Function, overloads bool) sc
 					seeks.note(functionName, schema.Name{Name: f.Name.Name})
 				}
 				var definition *pg.Node
-				if err := attempt(func() { definition = t.routine(f, self, views.Transitions{}, seeks) }); err != nil && len(candidates) == 1 && sqlstate.Of(err) != sqlstate.Denied {
+				if err := t.mayNotCall(f); err != nil {
+					definition = failing(f, self, err)
+				} else if err := attempt(func() { definition = t.routine(f, self, views.Transitions{}, seeks) }); err != nil && len(candidates) == 1 && sqlstate.Of(err) != sqlstate.Denied {
 					panic(err)
 				} else if err != nil { // the call may mean another, or never be made
 					definition = failing(f, self, err)
@@ -233,8 +240,10 @@ func (x translator) Expression(sql string, of *schema.Table, column func(referen
 	for _, c := range cmp.Or(of, &schema.Table{}).Columns {
 		if c.Default == sql { // whose text does not show its last cast
 			t.Bound.NoteAssigned(e, t.Scope, of, c.Name)
+			t.asCaller = c.Generated == ""
 		}
 	}
+	t.asCaller = t.asCaller || of != nil && slices.ContainsFunc(of.Checks, func(c schema.Check) bool { return c.Expression == sql })
 	t.admit()
 	t.walk(e)
 	inspect(e, func(n *pg.Node) bool {

@@ -1,6 +1,8 @@
 package rewrite
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/ddl"
@@ -23,7 +25,8 @@ func (t *Translation) checkUsable(relation Relation) {
 // followsRole reports whether a view's own query may depend on who reads it. Its functions run as the reader.
 func (t *Translation) followsRole(view *schema.View, query *pg.Node) bool {
 	l := t.builder.Lookup
-	return l.Role != "" && !rules.ReadsAsOwner(view) || l.Role+l.Limited != "" && len(reachedIn(t.Catalog, calledIn(query))) > 0
+	return l.Role != "" && !rules.ReadsAsOwner(view) || l.Role+l.Limited != "" && len(reachedIn(t.Catalog, calledIn(query))) > 0 ||
+		l.Limited != "" && slices.ContainsFunc(calledIn(query), func(name string) bool { return sequencePrivileges[name] != nil })
 }
 
 // roleOf returns the Lookup.Role of one step of a schema change.

@@ -11,6 +11,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
+	"github.com/tinedb/tine/internal/rows/views"
 )
 
 // callSequence points a call at the stand-ins of runtime_sequences.sql.
@@ -24,7 +25,7 @@ func (t *Translation) callSequence(n *pg.Node, function string) {
 	}
 	t.uses.token = true
 	if err := t.bindLate(call); err != nil {
-		n.Node = expression(refusal(err) + "::pg_catalog.int4::pg_catalog.int8").Node
+		n.Node = expression(refusedNumber(err)).Node
 		return
 	}
 	switch relation, named := t.sequence(call.Args[0]); {
@@ -38,12 +39,16 @@ func (t *Translation) callSequence(n *pg.Node, function string) {
 		eachChild(call, t.walk)
 	case relation.Sequence == nil:
 		panic(sqlstate.Errorf(sqlstate.WrongObject, `"%s" is not a sequence`, relation.Name.Name))
+	case t.mayNotUse(relation.Sequence, function) != nil:
+		n.Node = expression(t.standIn(function, relation.Sequence, "")).Node
 	default:
 		t.walkAll(call.Args[1:])
 		standIn := expression(t.standIn(function, relation.Sequence, "")).GetFuncCall()
 		call.Funcname, call.Args = standIn.Funcname, append(standIn.Args, call.Args[1:]...)
 	}
 }
+
+func refusedNumber(err error) string { return refusal(err) + "::pg_catalog.int4::pg_catalog.int8" }
 
 // bindLate qualifies the sequence in a default such as nextval('s'::text), which PostgreSQL looks up at each call, under the
 // session's search path. The error is for that call alone.
@@ -64,6 +69,9 @@ func (t *Translation) bindLate(call *pg.FuncCall) error {
 
 // standIn spells the call for one sequence. rest holds any further arguments.
 func (t *Translation) standIn(function string, s *schema.Sequence, rest string) string {
+	if err := t.mayNotUse(s, function); err != nil {
+		return refusedNumber(err)
+	}
 	switch function {
 	case "setval":
 		return "tine_run.setval(" + s.Arguments() + rest + ")"
@@ -121,7 +129,8 @@ func (t *Translation) sequenceChooser(function string) schema.Name {
 	if function == "setval" {
 		parameters, rest = "regclass, int8, bool = true", ", $2, $3"
 	}
-	return t.Require(function, func(self schema.Name, _ string) string {
+	defer t.builder.Under(views.Lookup{Limited: t.builder.Lookup.Limited})()
+	return t.requireTagged(function, func(self schema.Name, _ string) string {
 		switch function {
 		case "pg_get_sequence_data":
 			return t.sequenceReader(self)
@@ -130,7 +139,7 @@ func (t *Translation) sequenceChooser(function string) schema.Name {
 		}
 		var cases string
 		for _, s := range t.Catalog.Sequences {
-			cases += fmt.Sprintf("WHEN $1::oid = %d THEN RETURN %s;\n", s.OID, t.standIn(function, s, rest))
+			cases += fmt.Sprintf("WHEN $1::oid = %d THEN RETURN %s;\n", s.OID, t.inside(analysis.Body, nil).standIn(function, s, rest))
 		}
 		body := fmt.Sprintf(`BEGIN CASE %s
 			WHEN EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = $1 AND relnamespace = pg_catalog.pg_my_temp_schema()) THEN RETURN pg_catalog.%s($1%s);

@@ -39,8 +39,10 @@ type Translation struct {
 	transitions views.Transitions // of the trigger that it serves
 	written     string            // the body, or the text of the EXECUTE, as the user wrote it
 	inlined     bool              // see inlinedQuery
+	cursor      cursorRoles
 
 	asViewsOwner bool // it is a view's query, whose own tables rules.UnfilteredView has judged
+	asCaller     bool // it is a view's query, a default or a check; see caller
 
 	// What the passes have found.
 	objects    alias.Pass

@@ -106,6 +106,7 @@ func (t *Translation) translate(statement *pg.Node) {
 // inner is translate for a statement of a routine or a definition. It reads through the general views.
 func (t *Translation) inner(statement *pg.Node) {
 	t.prepare(statement)
+	defer t.asFetcher()()
 	t.planSets(statement)
 	t.outermost = statement.GetSelectStmt()
 	if !t.passes(statement) && !t.statement(statement) {
@@ -122,6 +123,7 @@ func (t *Translation) inner(statement *pg.Node) {
 // Those that spell out what it leaves unsaid change the tree, so it is bound again after them.
 func (t *Translation) prepare(statement *pg.Node) {
 	check(policy.Syntax(statement))
+	t.admitSchemas(statement)
 	t.Bind(statement)
 	t.nameDomains(statement)
 

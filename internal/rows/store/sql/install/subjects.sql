@@ -56,15 +56,17 @@ LANGUAGE sql STABLE AS $$
 $$;
 
 -- All that subjects depend on and DDL does not announce, given one object of each owner. REASSIGN OWNED moves all that a role owns or nothing.
+-- Schemas count as relations.
 CREATE OR REPLACE FUNCTION tine.owners_stamp(relations oid[], functions oid[]) RETURNS text
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
     owners CONSTANT oid[] := ARRAY(
-        SELECT (SELECT relowner FROM pg_class WHERE oid = sample) FROM unnest(relations) sample
+        SELECT coalesce((SELECT relowner FROM pg_class WHERE oid = sample), (SELECT nspowner FROM pg_namespace WHERE oid = sample)) FROM unnest(relations) sample
         UNION ALL SELECT (SELECT proowner FROM pg_proc WHERE oid = sample) FROM unnest(functions) sample);
 BEGIN
     RETURN md5(owners::text || ARRAY(
-        SELECT (oid, rolname, rolsuper, rolbypassrls, ARRAY(SELECT other FROM unnest(owners) other WHERE pg_has_role(r.oid, other, 'USAGE')),
+        SELECT (oid, rolname, rolsuper, rolbypassrls, pg_has_role(r.oid, 'pg_database_owner', 'USAGE'),
+            ARRAY(SELECT other FROM unnest(owners) other WHERE pg_has_role(r.oid, other, 'USAGE')),
             ARRAY(SELECT DISTINCT roleid FROM pg_auth_members WHERE NOT rolsuper AND pg_has_role(r.oid, roleid, 'USAGE') ORDER BY 1))::text
         FROM pg_roles r WHERE oid = ANY (owners) ORDER BY oid)::text);
 END $$;
@@ -86,12 +88,13 @@ CREATE OR REPLACE FUNCTION tine.record_check() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     WITH described AS (
-        SELECT kind, object::oid FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind IN ('table', 'view', 'function') AND object > 0
+        SELECT kind, object::oid FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind IN ('table', 'view', 'function', 'sequence', 'schema') AND object > 0
           AND (kind = 'view' OR kind = 'function' AND (description -> 'security_definer')::bool
                OR EXISTS (SELECT FROM tine.objects WHERE (to_xid, kind) = ('9223372036854775807', 'subject') AND object >= 0)) -- or no other owner matters
     ), samples (relations, functions) AS MATERIALIZED (SELECT
         ARRAY(SELECT min(oid) FROM pg_class WHERE oid IN (
-            SELECT object FROM described WHERE kind <> 'function' UNION ALL SELECT inhrelid FROM pg_inherits WHERE EXISTS (TABLE described)) GROUP BY relowner),
+            SELECT object FROM described WHERE kind <> 'function' UNION ALL SELECT inhrelid FROM pg_inherits WHERE EXISTS (TABLE described)) GROUP BY relowner)
+        || ARRAY(SELECT min(oid) FROM described JOIN pg_namespace ON oid = object WHERE kind = 'schema' GROUP BY nspowner),
         ARRAY(SELECT min(oid) FROM described JOIN pg_proc ON oid = object WHERE kind = 'function' GROUP BY proowner)
     ), stamped AS MATERIALIZED (
         SELECT *, tine.owners_stamp(relations, functions) FROM samples

@@ -1,41 +1,51 @@
 -- What PostgreSQL knows of main's code, and no description says. Each is an object of kind 'subject', which subjects.sql keeps up to date.
 
--- The rights on tables and views that the owners of views and of SECURITY DEFINER functions lack. See schema.Limited.
---
--- A cut waits for this, so it must not grow as owners times relations. A view uses only the relations that it depends on.
--- A function may use any, so those owners are left out if there are many questions to ask, or many answers to keep.
+-- The rights of the owners of views and of SECURITY DEFINER functions: each one's roles, and who holds each right that not all of them
+-- have by one role. See schema.Limited and schema.Reserved. A cut waits for this, so it must not grow as owners times objects.
 CREATE OR REPLACE FUNCTION tine.limited_owners() RETURNS TABLE (object int8, description jsonb)
 LANGUAGE sql STABLE AS $$
-    WITH described AS MATERIALIZED (
-        SELECT kind, object::oid, coalesce(description #> '{origin,oid}', description -> 'oid') AS serial
-        FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind IN ('table', 'view', 'function') AND object > 0
+    WITH RECURSIVE described AS MATERIALIZED (
+        SELECT kind, object::oid, coalesce(description #>> '{origin,oid}', description ->> 'oid')::int8 AS serial, description -> 'partitions' AS partitions
+        FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind IN ('table', 'view', 'function', 'sequence', 'schema') AND object > 0
     ), owners AS MATERIALIZED (
         SELECT r.oid AS owner, rolname, jsonb_agg(DISTINCT serial) AS owns,
             array_agg(object) FILTER (WHERE kind = 'view') AS views, bool_or(kind = 'function') AS defines FROM described, LATERAL (
             SELECT relowner FROM pg_class WHERE kind = 'view' AND oid = object AND relkind = 'v'
             UNION ALL SELECT proowner FROM pg_proc WHERE kind = 'function' AND oid = object AND prosecdef OFFSET 0) o (owner)
         JOIN pg_roles r ON r.oid = o.owner AND NOT rolsuper GROUP BY 1, 2
-    ), of_definers AS MATERIALIZED (
-        SELECT owner, object, serial FROM owners, described
-        WHERE (SELECT count(*) - 1 FROM owners WHERE defines) * (SELECT count(*) FROM described WHERE kind <> 'function') <= 20000
-          AND defines AND kind <> 'function'
-          AND EXISTS (SELECT FROM unnest('{SELECT,INSERT,UPDATE,DELETE,TRUNCATE}'::text[]) privilege WHERE NOT has_table_privilege(owner, object, privilege))
-        LIMIT 501
-    ), used AS MATERIALIZED (
-        SELECT * FROM of_definers WHERE (SELECT count(*) FROM of_definers) <= 500
-        UNION SELECT owner, refobjid, serial FROM owners, unnest(views) v,
-            LATERAL (SELECT oid FROM pg_rewrite WHERE ev_class = v OFFSET 0) r,
-            LATERAL (SELECT DISTINCT refobjid FROM ONLY pg_depend WHERE classid = 'pg_rewrite'::regclass AND objid = r.oid AND refclassid = 'pg_class'::regclass) d,
-            LATERAL (SELECT coalesce(description #> '{origin,oid}', description -> 'oid') AS serial FROM tine.objects
-                WHERE to_xid = '9223372036854775807' AND kind IN ('table', 'view') AND object = refobjid::int8 OFFSET 0) o)
-    SELECT (1::int8 << 32) + owner::int8, jsonb_build_object('limited', jsonb_build_object('role', rolname, 'owns', owns, 'lacks', jsonb_agg(
-        jsonb_strip_nulls(jsonb_build_object('relation', serial, 'privilege', privilege, 'column', number)) ORDER BY serial, privilege, number)))
-    FROM owners JOIN used USING (owner), unnest('{SELECT,INSERT,UPDATE,DELETE,TRUNCATE}'::text[]) privilege, unnest(CASE
-        WHEN has_table_privilege(owner, object, privilege) IS NOT FALSE THEN '{}'
-        WHEN privilege IN ('DELETE', 'TRUNCATE') THEN '{NULL}'
-        WHEN NOT has_any_column_privilege(owner, object, privilege) THEN '{NULL}'
-        ELSE ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = object AND attnum > 0 AND NOT has_column_privilege(owner, object, attnum, privilege)) END) number
-    GROUP BY owner, rolname, owns
+    ), has (owner, role) AS (
+        SELECT owner, role FROM owners, unnest(ARRAY[owner, 0, 'pg_database_owner'::regrole::oid]) role WHERE role = 0 OR pg_has_role(owner, role, 'USAGE')
+        UNION SELECT owner, roleid FROM has, LATERAL (SELECT roleid FROM pg_auth_members WHERE member = role OFFSET 0) m WHERE pg_has_role(owner, roleid, 'USAGE')
+    ), usable AS ( -- a function may use anything, and a view only what it depends on
+        SELECT * FROM (
+            SELECT kind, object, serial FROM described
+            UNION ALL SELECT kind, part::int8::oid, part::int8 FROM described, jsonb_path_query(partitions, '$[*].oid') part) o
+        WHERE EXISTS (TABLE owners) AND (EXISTS (SELECT FROM owners WHERE defines) OR kind IN ('table', 'view') AND object IN (
+            SELECT refobjid FROM owners, unnest(views) v, LATERAL (SELECT oid FROM pg_rewrite WHERE ev_class = v OFFSET 0) r,
+                LATERAL (SELECT refobjid FROM ONLY pg_depend WHERE classid = 'pg_rewrite'::regclass AND objid = r.oid AND refobjid <> v OFFSET 0) d))
+    ), lists AS ( -- most objects have one of a few
+        SELECT kind, number, acl::text::aclitem[] AS acl, array_agg(serial) AS serials FROM usable, LATERAL (
+            SELECT 0, coalesce(relacl, acldefault(CASE kind WHEN 'sequence' THEN 's' ELSE 'r' END::"char", relowner))
+            FROM pg_class WHERE kind IN ('table', 'view', 'sequence') AND oid = object
+            UNION ALL SELECT attnum, attacl FROM pg_attribute WHERE kind IN ('table', 'view') AND attrelid = object AND attnum > 0 AND NOT attisdropped AND attacl IS NOT NULL
+            UNION ALL SELECT 0, coalesce(proacl, acldefault('f', proowner)) FROM pg_proc WHERE kind = 'function' AND oid = object
+            UNION ALL SELECT 0, coalesce(nspacl, acldefault('n', nspowner)) FROM pg_namespace WHERE kind = 'schema' AND oid = object OFFSET 0) l (number, acl)
+        GROUP BY kind, number, acl::text
+    ), rights AS (
+        SELECT privilege, number, holders, serials FROM lists, unnest(CASE kind
+                WHEN 'function' THEN '{EXECUTE}' WHEN 'schema' THEN '{USAGE}' WHEN 'sequence' THEN '{SELECT,UPDATE,USAGE}'
+                ELSE '{SELECT,INSERT,UPDATE,DELETE,TRUNCATE}' END::text[]) privilege, LATERAL (SELECT ARRAY(
+            SELECT grantee FROM aclexplode(nullif(acl, '{}')) WHERE privilege_type = privilege
+            UNION SELECT 'pg_read_all_data'::regrole::oid WHERE number = 0 AND (privilege = 'SELECT' OR kind = 'schema')
+            UNION SELECT 'pg_write_all_data'::regrole::oid WHERE number = 0 AND (privilege IN ('INSERT', 'UPDATE', 'DELETE') OR kind = 'schema')
+            ORDER BY 1) OFFSET 0) h (holders)
+        WHERE CASE number WHEN 0 THEN NOT holders && ARRAY(SELECT role FROM has GROUP BY role HAVING count(*) = (SELECT count(*) FROM owners)) ELSE holders <> '{}' END
+    ), reserved AS MATERIALIZED (
+        SELECT privilege, number AS "column", holders::int8[], array_agg(serial ORDER BY serial) AS objects FROM rights, unnest(serials) serial GROUP BY 1, 2, 3)
+    SELECT (1::int8 << 32) + owner::int8, jsonb_build_object('limited', jsonb_build_object('role', rolname, 'owns', owns, 'has', roles))
+    FROM owners JOIN (SELECT owner, array_agg(role::int8 ORDER BY role) AS roles FROM has GROUP BY owner) h USING (owner) WHERE EXISTS (SELECT FROM reserved WHERE "column" = 0)
+    UNION ALL
+    SELECT (2::int8 << 32) - 1, jsonb_build_object('reserved', jsonb_agg(r ORDER BY privilege, "column", holders)) FROM reserved r HAVING min("column") = 0
 $$;
 
 -- The overloads that may be newer than a stored expression which calls a polymorphic function. See schema.Bypass.
