@@ -33,7 +33,9 @@ At first only sessions that were known to read the clock did, and a later `'now'
 A schema change takes one lock that all the branch's writers share. Making it wait for plain readers too, as PostgreSQL does, was not built: a reader that then wrote any table would deadlock with the
 migration's second statement. So only `LOCK TABLE` holds it off. For the rest, the order of waits is chosen so that nobody holds one kind of lock while waiting for the other, where that can be helped.
 Two transactions that have both written still deadlock over DDL. Ending that needs schema changes that commute, which was not tried.
-So do two that have each locked a table. Sparing `LOCK TABLE` the writers' lock (not built) would only move that deadlock to its holder's first write, if a migration is by then waiting for the table.
+
+`LOCK TABLE` at first shared the writers' lock. Sparing it that was thought only to move a deadlock, to the holder's first write. That was wrong: a client that locks its list of migrations on one connection and migrates
+on another waited for itself. It now shares keys of its own. A migration gives lockers that are likely to write half a second to do so, and only one that takes longer can still deadlock with it.
 
 A table's lock is several keys, and a waiter that kept the first of them deadlocked with a holder that took another mode.
 

@@ -10,4 +10,4 @@
 
 **Test.** `sql/B-a-schema-change-ignores-another-sessions-lock-table`, `TestInterleavedSessions`.
 
-**Cost.** Such a `LOCK` holds up unrelated DDL, as a write does.
+**Cost.** Such a `LOCK` held up unrelated DDL, as a write does, so it [now has keys of its own](lock-table-held-up-changes-of-other-tables.md).

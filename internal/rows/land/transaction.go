@@ -77,7 +77,7 @@ func (tx *transaction) others() lineage.Layers {
 
 // lockBranch keeps the target's writers out.
 func (tx *transaction) lockBranch(ctx context.Context) error {
-	lock := fmt.Sprintf(`SELECT pg_advisory_xact_lock(tine.lock_key(%d)); SELECT pg_current_snapshot()`, tx.plan.Target.Branch)
+	lock := fmt.Sprintf(`SELECT tine.exclude_writers(%d); SELECT pg_current_snapshot()`, tx.plan.Target.Branch)
 	results, err := tx.conn.readAll(ctx, lock)
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ import (
 func (s *Store) FenceAfter(ctx context.Context, ids []branch.ID, work func(context.Context) error) error {
 	var failure error
 	err := pgx.BeginFunc(ctx, s.holds, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, `SELECT set_config('lock_timeout', '5s', true), pg_advisory_xact_lock(tine.lock_key(id)) FROM unnest($1::int8[]) id`, ids)
+		_, err := tx.Exec(ctx, `SELECT set_config('lock_timeout', '5s', true), tine.exclude_writers(id) FROM unnest($1::int8[]) id`, ids)
 		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == sqlstate.LockNotAvailable {
 			failure = branch.ErrInvalid.Withf("a transaction that has written to the branch stayed open for 5 s, so nothing was changed; end it, and try again")
 		} else if err == nil {

@@ -20,7 +20,7 @@ var files embed.FS
 
 // format numbers what this package and package rewrite generate, beyond the
 // text of the templates. Nodes that differ in either share no objects.
-const format = 2
+const format = 3
 
 // No name or expression of the user's can end a body that is quoted with this.
 var bodyQuote = "$" + "tine_" + rand.Text() + "$"

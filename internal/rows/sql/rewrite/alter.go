@@ -16,14 +16,16 @@ import (
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
-// step is an element of the argument of tine_run.alter. Without SQL or Alters it is a notice.
+// step is an element of the argument of tine_run.alter. Without SQL or Begins it is a notice.
 type step struct {
 	SQL        string  `json:"sql,omitempty"`
 	Signature  string  `json:"signature,omitempty"`
 	Token      string  `json:"token,omitempty"`
 	Counts     bool    `json:"counts,omitempty"`
 	Moves      int64   `json:"moves,omitempty"`
+	Begins     bool    `json:"begins,omitempty"`
 	Alters     []int64 `json:"alters,omitempty"`
+	Touches    []int64 `json:"touches,omitempty"`
 	Code       string  `json:"code,omitempty"`
 	Message    string  `json:"message,omitempty"`
 	Detail     string  `json:"detail,omitempty"`
@@ -169,8 +171,9 @@ func (t *Translation) evaluate(expression string, began *string, settings map[st
 // takeSteps returns the call that takes some steps and then those of a change, and whether its result is the tag's count.
 func (t *Translation) takeSteps(steps []step, change *ddl.Change) (call string, counts bool) {
 	b := t.branch
-	if altered := alteredTables(t.Catalog, change.Catalog); altered != nil {
-		steps = append([]step{{Alters: altered}}, steps...)
+	if change.Catalog != nil && change.Catalog != t.Catalog {
+		altered, touched := changedTables(t.Catalog, change.Catalog)
+		steps = append([]step{{Begins: true, Alters: altered, Touches: touched}}, steps...)
 	}
 	later := *b // the branch as each step finds it
 	for _, s := range change.Steps {

@@ -2,6 +2,7 @@ package rewrite
 
 import (
 	"context"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,21 +31,30 @@ func (t *Translation) noteLock(table *schema.Table, mode int) {
 	}
 }
 
-// alteredTables returns the tables that a change drops, renames, rewrites, or gives other columns. Even ACCESS SHARE keeps that out.
-func alteredTables(before, after *schema.Catalog) (ids []int64) {
-	if after == nil {
-		return nil
+// changedTables returns the tables that a change drops, renames, rewrites, or gives other columns. Even ACCESS SHARE keeps that out.
+// It only touches those that it describes otherwise, and those to which a foreign key comes or ceases to refer.
+func changedTables(before, after *schema.Catalog) (altered, touched []int64) {
+	kept, referrers := make(map[int64]*schema.Table, len(after.Tables)), map[schema.Name]int{}
+	count := func(table *schema.Table, sign int) {
+		for _, key := range table.ForeignKeys {
+			referrers[key.Parent] += sign
+		}
 	}
-	kept := make(map[int64]*schema.Table, len(after.Tables))
 	for _, table := range after.Tables {
 		kept[table.ID] = table
+		count(table, 1)
+	}
+	for _, table := range before.Tables {
+		count(table, -1)
 	}
 	for _, was := range before.Tables {
 		if now := kept[was.ID]; now != was && (now == nil || now.Name != was.Name || !slices.EqualFunc(now.Columns, was.Columns, sameColumn)) {
-			ids = append(ids, was.ID)
+			altered = append(altered, was.ID)
+		} else if !reflect.DeepEqual(now, was) || referrers[was.Name] != 0 {
+			touched = append(touched, was.ID)
 		}
 	}
-	return ids
+	return altered, touched
 }
 
 // sameColumn compares what ALTER TABLE sets. A comment is no part of that, nor is how Tine describes and stores the column.

@@ -203,7 +203,7 @@ func (t *Translation) truncate(n *pg.Node) {
 		tables[i] = relation.Table
 	}
 	t.result.Locks = nil // a weaker lock, taken ahead, would deadlock with another TRUNCATE's
-	steps := []string{lockCall(tables, accessExclusive, "w")}
+	steps := []string{lockCall(tables, accessExclusive, true, "w")}
 	for _, relation := range relations {
 		if s.RestartSeqs {
 			steps = append(steps, t.restartSequences(relation.Table)...)
@@ -273,7 +273,7 @@ func (t *Translation) lockTables(n *pg.Node) {
 		}
 		busy := refusal(sqlstate.Errorf(sqlstate.LockNotAvailable, `could not obtain lock on relation "%s"`, r.Relname))
 		if tables := t.TablesOf(r); len(tables) > 0 {
-			steps = append(steps, lockCall(tables, s.Mode, wait)+" OR "+busy)
+			steps = append(steps, lockCall(tables, s.Mode, false, wait)+" OR "+busy)
 			for _, table := range tables {
 				t.result.Takes = append(t.result.Takes, TableLock{table.ID, int(s.Mode)})
 			}
@@ -283,8 +283,8 @@ func (t *Translation) lockTables(n *pg.Node) {
 }
 
 // lockCall returns a call of tine_run.lock_tables.
-func lockCall(tables []*schema.Table, mode int32, wait string) string {
-	return fmt.Sprintf("tine_run.lock_tables('%s', %d, '%s')", tableIDs(tables), mode, wait)
+func lockCall(tables []*schema.Table, mode int32, writes bool, wait string) string {
+	return fmt.Sprintf("tine_run.lock_tables('%s', %d, %t, '%s')", tableIDs(tables), mode, writes, wait)
 }
 
 func (t *Translation) control() control.Session {

@@ -58,10 +58,11 @@ DECLARE
     failed bool;
 BEGIN
     FOR step IN SELECT * FROM jsonb_to_recordset(steps)
-        AS s (sql text, signature text, token text, counts bool, moves int8, alters int8[], code text, message text, detail text, "table" text, "constraint" text)
+        AS s (sql text, signature text, token text, counts bool, moves int8, begins bool, alters int8[], touches int8[],
+              code text, message text, detail text, "table" text, "constraint" text)
     LOOP
-        IF step.alters IS NOT NULL THEN
-            PERFORM tine_run.begin_change(step.alters);
+        IF step.begins THEN
+            PERFORM tine_run.begin_change(step.alters, step.touches);
         ELSIF step.sql IS NULL AND step.code ^@ '01' THEN
             RAISE WARNING USING MESSAGE = step.message, ERRCODE = step.code;
         ELSIF step.sql IS NULL AND step.detail IS NULL THEN

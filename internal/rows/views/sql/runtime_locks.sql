@@ -28,7 +28,7 @@ CREATE OR REPLACE FUNCTION tine_run.address(key int8) RETURNS inet
 LANGUAGE sql STABLE RETURN format('%s:%s:%s:%s::', to_hex(key >> 48 & 65535), to_hex(key >> 32 & 65535), to_hex(key >> 16 & 65535), to_hex(key & 65535))::inet;
 
 -- A table's own keys. 1 to 5 are held for the first five modes of LOCK TABLE, 0 marks it as crowded, 6 is for runtime_sets.sql,
--- 7 is shared by every LOCK TABLE, against a schema change, and 8 by whoever has asked for a mode that shuts writers out.
+-- 7 is shared by every LOCK TABLE, against a schema change, and 9 by those from ROW EXCLUSIVE up. 8 is shared by whoever has asked for a mode that shuts writers out.
 CREATE OR REPLACE FUNCTION tine_run.table_key(branch int8, tbl int8, mode int) RETURNS int8
 LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN hashint8extended(tbl, branch) # (mode::int8 << 32);
 
@@ -106,7 +106,7 @@ LANGUAGE sql RETURN CASE
 -- The number of the transaction's locks, then the tables that it holds whole, with * for all.
 CREATE OR REPLACE FUNCTION tine_run.held() RETURNS text
 LANGUAGE sql RETURN coalesce(nullif(current_setting('tine.locks', true), ''),
-    CASE WHEN tine_run.begin_write() > 0 THEN set_config('tine.locks', '0,', true) END);
+    CASE WHEN tine_run.begin_write() > 0 THEN set_config('tine.locks', '0,' || tine_run.recall('tine.whole'), true) END);
 
 CREATE OR REPLACE FUNCTION tine_run.holds_whole(held text, tbl int8) RETURNS bool
 LANGUAGE sql STABLE RETURN strpos(held, concat(',', tbl, ',')) > 0 OR strpos(held, '*') > 0;
@@ -136,20 +136,41 @@ BEGIN
     RETURN tine_run.holds_whole(held, tbl) OR tine_run.contend(crowded, value, key, exclusive, wait, held);
 END $$;
 
--- Takes ROW EXCLUSIVE. It holds nothing while it waits for a SHARE, whose holder may go on to write.
-CREATE OR REPLACE FUNCTION tine_run.join_writers(crowded int8, wait "char") RETURNS bool
-LANGUAGE sql RETURN (tine_run.vacant(crowded # (5::int8 << 32), true) OR tine_run.outwait(crowded # (5::int8 << 32), true, wait))
-    AND tine_run.acquire(crowded # (3::int8 << 32), false, wait)
-    AND (tine_run.vacant(crowded # (5::int8 << 32), true) OR tine_run.outwait(crowded # (5::int8 << 32), true, wait));
+-- The rest of tine_run.join_writers. It holds nothing while it waits for a SHARE, whose holder may go on to write or truncate.
+CREATE OR REPLACE FUNCTION tine_run.queue_to_write(writing int8, sharing int8) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    FOR round IN 1 .. 3 LOOP
+        BEGIN
+            IF tine_run.outwait(sharing, true, 'w') AND tine_run.acquire(writing, false, 'w') AND tine_run.vacant(sharing, true) THEN
+                RETURN true;
+            END IF;
+            RAISE SQLSTATE 'TN0RB';
+        EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
+        END;
+    END LOOP;
+    RETURN tine_run.acquire(writing, false, 'w') AND tine_run.outwait(sharing, true, 'w'); -- lest it starve
+END $$;
 
--- Whether the transaction has one of a table's keys from this one up to 3. All that must wait for a lower of those must wait for
--- a higher. So it can do without the lower, which somebody who waits for it may have. This is slow, and so only comes before a wait.
-CREATE OR REPLACE FUNCTION tine_run.holds_from(crowded int8, part int) RETURNS bool
+-- Takes ROW EXCLUSIVE.
+CREATE OR REPLACE FUNCTION tine_run.join_writers(crowded int8, wait "char") RETURNS bool
+LANGUAGE sql RETURN tine_run.vacant(crowded # (5::int8 << 32), true) AND pg_try_advisory_xact_lock_shared(crowded # (3::int8 << 32))
+    AND tine_run.vacant(crowded # (5::int8 << 32), true) OR wait = 'w' AND tine_run.queue_to_write(crowded # (3::int8 << 32), crowded # (5::int8 << 32));
+
+-- Whether the transaction has one of some keys. This is slow, and so only comes before a wait.
+CREATE OR REPLACE FUNCTION tine_run.holds_any(keys int8[]) RETURNS bool
 LANGUAGE plpgsql PARALLEL RESTRICTED AS $$
 BEGIN
     RETURN EXISTS (
-        SELECT FROM pg_catalog.pg_locks, generate_series(part, 3) higher
-        WHERE pid = pg_backend_pid() AND locktype = 'advisory' AND objsubid = 1 AND (classid::int8 << 32 | objid::int8) = crowded # (higher::int8 << 32));
+        SELECT FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory' AND objsubid = 1 AND (classid::int8 << 32 | objid::int8) = ANY (keys));
+END $$;
+
+-- Whether it has one of a table's keys from this one up to 3. All that must wait for a lower of those must wait for
+-- a higher. So it can do without the lower, which somebody who waits for it may have.
+CREATE OR REPLACE FUNCTION tine_run.holds_from(crowded int8, part int) RETURNS bool
+LANGUAGE plpgsql PARALLEL RESTRICTED AS $$
+BEGIN
+    RETURN tine_run.holds_any(ARRAY(SELECT crowded # (higher::int8 << 32) FROM generate_series(part, 3) higher));
 END $$;
 
 -- Takes ACCESS SHARE or ROW SHARE.
@@ -322,13 +343,14 @@ BEGIN
         WHEN 5 THEN mode <> 5 OR tine_run.share_table(crowded, crowded # (3::int8 << 32), key, wait) END;
 END $$;
 
--- Takes them in turn, and returns the first that it could not have.
-CREATE OR REPLACE FUNCTION tine_run.lock_parts(crowded int8, mode int, wait "char") RETURNS int
+-- Takes them in turn, but for one that it may have already, and returns the first that it could not have.
+DROP FUNCTION IF EXISTS tine_run.lock_parts(int8, int, "char");
+CREATE OR REPLACE FUNCTION tine_run.lock_parts(crowded int8, mode int, had int, wait "char") RETURNS int
 LANGUAGE plpgsql AS $$
 DECLARE
     part int;
 BEGIN
-    FOREACH part IN ARRAY '{1, 2, 4, 3, 5}'::int[] LOOP
+    FOREACH part IN ARRAY array_remove('{1, 2, 4, 3, 5}'::int[], had) LOOP
         IF NOT tine_run.lock_part(crowded, mode, part, wait) THEN
             RETURN part;
         END IF;
@@ -348,7 +370,7 @@ BEGIN
     FOR round IN 1 .. CASE wait WHEN 'w' THEN 4 ELSE 0 END LOOP
         BEGIN
             done := missing IS NULL OR tine_run.lock_part(crowded, mode, missing, 'w');
-            missing := tine_run.lock_parts(crowded, mode, 'n');
+            missing := tine_run.lock_parts(crowded, mode, missing, 'n');
             IF missing IS NULL THEN
                 RETURN true;
             END IF;
@@ -356,7 +378,7 @@ BEGIN
         EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
         END;
     END LOOP;
-    RETURN tine_run.lock_parts(crowded, mode, wait) IS NULL;
+    RETURN tine_run.lock_parts(crowded, mode, NULL, wait) IS NULL;
 END $$;
 
 -- Follows a lock from EXCLUSIVE up, under which rows need none.
@@ -377,19 +399,19 @@ EXCEPTION WHEN lock_not_available THEN
     RETURN false;
 END $$;
 
+-- Takes the part of SHARE that keeps writers out. Those who queued behind it must find its mark as they wake, so it
+-- has their key until that is set. Only a session's lock can be let go of while a later one is kept.
 CREATE OR REPLACE FUNCTION tine_run.share_table(crowded int8, writing int8, sharing int8, wait "char") RETURNS bool
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET client_min_messages = error AS $$
 BEGIN
-    WHILE tine_run.outwait(writing, true, wait) LOOP
-        BEGIN
-            IF tine_run.acquire(crowded, false, 'w') AND tine_run.acquire(sharing, false, 'w') AND (tine_run.vacant(writing, true) OR tine_run.sole_sharer(writing)) THEN
-                RETURN true;
-            END IF;
-            RAISE SQLSTATE 'TN0RB';
-        EXCEPTION WHEN SQLSTATE 'TN0RB' THEN -- a writer came in between
-        END;
-    END LOOP;
-    RETURN false;
+    IF wait <> 'w' THEN -- and the caller undoes a failure
+        RETURN tine_run.vacant(writing, true) AND tine_run.acquire(crowded, false, 'w') AND tine_run.acquire(sharing, false, 'w') AND tine_run.vacant(writing, true);
+    END IF;
+    RETURN tine_run.outwait(sharing, false, 'w') AND pg_advisory_lock(writing) IS NOT NULL
+        AND tine_run.acquire(crowded, false, 'w') AND tine_run.acquire(sharing, false, 'w') AND pg_advisory_unlock(writing);
+EXCEPTION WHEN OTHERS OR query_canceled THEN
+    PERFORM pg_advisory_unlock(writing);
+    RAISE;
 END $$;
 
 -- Takes ACCESS SHARE.

@@ -4,6 +4,14 @@
 CREATE OR REPLACE FUNCTION tine.lock_key(branch int8) RETURNS int8
 LANGUAGE sql IMMUTABLE RETURN -4611686018427387904 - branch;
 
+-- Shared by a branch's transactions that have locked a table, and may have written nothing.
+CREATE OR REPLACE FUNCTION tine.lockers_key(branch int8) RETURNS int8
+LANGUAGE sql IMMUTABLE RETURN tine.lock_key((1::int8 << 41) + branch);
+
+-- Waits for those and for the branch's writers, and keeps both out.
+CREATE OR REPLACE FUNCTION tine.exclude_writers(branch int8) RETURNS bool
+LANGUAGE sql RETURN pg_advisory_xact_lock(tine.lockers_key(branch)) IS NOT NULL AND pg_advisory_xact_lock(tine.lock_key(branch)) IS NOT NULL;
+
 -- Cuts lock it in one mode, and statements that keep nothing for cuts in another. Each mode excludes only the other.
 DO $$ BEGIN
     IF to_regclass('tine.gate') IS NULL THEN
