@@ -10,4 +10,4 @@
 
 **Test.** `sql/D-refresh-deadlocks-with-a-transaction-that-has-written-anything-and-then-reads-the-view`, `sql/D-a-copy-a-procedure-or-a-fetch-that-waits-for-a-refresh-fails`
 
-**Cost.** As in 0.6.0, a refresh and its readers do not wait for each other: `sql/B-a-refresh-neither-waits-for-a-reader-nor-holds-one-up` is open.
+**Cost.** A refresh and its readers did not wait for each other, until [a third attempt](a-refresh-neither-waited-for-a-reader-nor-held-one-up.md).

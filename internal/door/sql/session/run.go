@@ -141,6 +141,7 @@ func (s *Session) attempt(c *call) guard {
 		c.hearing.restart()
 	}
 	p.expect(reply{call: c, mark: true})
+	t.warnOfRefresh(g, c)
 	t.before(c)
 	if c.starved {
 		t.bindContext()

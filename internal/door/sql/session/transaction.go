@@ -33,6 +33,7 @@ type transaction struct {
 	opening   string         // the BEGIN, until another statement follows it
 	begun     string         // the client's BEGIN, for as long as repeating it would restore the transaction; see park.go
 	looked    bool           // a statement has checked the branch's schema
+	once      bool           // see warnOfRefresh
 	counted   bool           // see takeCensus
 	portals   kept[call]     // those that the client may execute again
 	unnamed   *call          // that bound the unnamed portal
@@ -332,7 +333,7 @@ func (t *transaction) settle(committed bool) {
 	t.retire(true)
 	t.wrote, t.bound, t.opening, t.begun, t.looked = false, "", "", "", false
 	t.portals.clear()
-	t.unnamed, t.began, t.counted = nil, began{}, false
+	t.unnamed, t.began, t.counted, t.once = nil, began{}, false, false
 	t.fresh, t.recalled, t.directs = false, false, 0
 	t.prologue, t.durability = prologue{}, durability{}
 	t.pipe.loose.end()
@@ -366,7 +367,7 @@ const (
 func (t *transaction) guard(c *call) guard {
 	p := t.pipe
 	c.opens = p.betweenTransactions()
-	replayable := c.simple && c.plan.Retryable && c.plan.Writes // see copied
+	replayable := c.simple && c.plan.Retryable && (c.plan.Writes || c.plan.MeetsRefresh) // see copied
 	switch {
 	case p.branch == nil, p.status == aborted, c.statement.Kind == sqltext.Copy && !replayable, !c.looks():
 		return guard{}
@@ -394,6 +395,15 @@ func (t *transaction) mayBeOvertaken(c *call) bool {
 // mayWaitLong reports whether a first statement may wait for a row and then be run again. Beginning again would move the server's clock by that wait.
 func (t *transaction) mayWaitLong(c *call) bool {
 	return c.plan.Retryable && c.plan.Writes && c.isWhole() && !t.pipe.implicit && t.lightAfterReads()
+}
+
+// warnOfRefresh tells the server whether an attempt may wait for a refresh, after which it would have to be repeated.
+func (t *transaction) warnOfRefresh(g guard, c *call) {
+	p, once := t.pipe, g.kind == unguarded || c.plan.Fetches
+	if c.plan.MeetsRefresh && (once || t.once) && p.status != aborted && (c.values != nil || c.execute) {
+		p.own(rewrite.OnceSQL, strconv.FormatBool(once))
+		t.once = true // a rollback may bring back either value
+	}
 }
 
 func (t *transaction) unguard(g guard) {

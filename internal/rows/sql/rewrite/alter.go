@@ -3,6 +3,7 @@ package rewrite
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -103,14 +104,14 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 	}
 	change := t.planChange(request)
 
-	steps := append([]step{}, t.settledSteps(statement)...)
+	steps := t.settledSteps(statement)
 	for _, notice := range change.Notices {
 		steps = append(steps, step{Code: notice.Code, Message: notice.Message, Detail: notice.Detail})
 	}
 	if dropsTemp != "" {
 		steps = append(steps, step{SQL: dropsTemp})
 	}
-	call, counts := t.takeSteps(steps, change)
+	call, counts := t.takeSteps(slices.Concat(t.refreshSteps(statement), t.beginningSteps(change), steps), change)
 	t.result.SQL, t.result.Tag = "INSERT INTO tine_run.tally SELECT FROM pg_catalog.generate_series(1, "+call+")", change.Tag
 	if counts {
 		t.result.Tag = "SELECT"
@@ -168,14 +169,19 @@ func (t *Translation) evaluate(expression string, began *string, settings map[st
 	return &rows[0][1], nil
 }
 
-// takeSteps returns the call that takes some steps and then those of a change, and whether its result is the tag's count.
-func (t *Translation) takeSteps(steps []step, change *ddl.Change) (call string, counts bool) {
-	b := t.branch
-	if change.Catalog != nil && change.Catalog != t.Catalog {
-		altered, touched := changedTables(t.Catalog, change.Catalog)
-		steps = append([]step{{Begins: true, Alters: altered, Touches: touched}}, steps...)
+// beginningSteps returns the one that takes a change's locks.
+func (t *Translation) beginningSteps(change *ddl.Change) []step {
+	if change.Catalog == nil || change.Catalog == t.Catalog {
+		return nil
 	}
-	later := *b // the branch as each step finds it
+	altered, touched := changedTables(t.Catalog, change.Catalog)
+	return []step{{Begins: true, Alters: altered, Touches: touched}}
+}
+
+// takeSteps returns the call that takes some steps and then those of a change, and whether its result is the tag's count.
+func (t *Translation) takeSteps(first []step, change *ddl.Change) (call string, counts bool) {
+	b, steps := t.branch, append([]step{}, first...) // never JSON's null
+	later := *b                                      // the branch as each step finds it
 	for _, s := range change.Steps {
 		next := step{SQL: s.SQL, Counts: s.Counts, Moves: s.Moves}
 		if s.Fills != nil {

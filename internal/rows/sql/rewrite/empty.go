@@ -45,6 +45,6 @@ func (t *Translation) emptied(tables []*schema.Table) string {
 	b := t.branch
 	b.altering, t.result.Retryable = true, true
 	change := must(b.rewriter.store.Empty(t.Context, ddl.Request{Branch: b.view.Branch, Payer: b.payer(), Catalog: t.Catalog, Own: b.generation}, tables))
-	call, _ := t.takeSteps(nil, change)
+	call, _ := t.takeSteps(t.beginningSteps(change), change)
 	return call
 }

@@ -284,6 +284,8 @@ type Statement struct {
 	ListsDatabases bool  // its code may read pg_database, and so needs DatabasesSQL
 	ListsSessions  bool  // it needs SessionsSQL; if only its code does, it fails: see LacksSessions
 	ListsLocks     bool  // it is a LOCK, and pg_locks shows all that it takes
+	MeetsRefresh   bool  // it may read a materialized view, and so needs OnceSQL
+	Fetches        bool  // it goes on with a cursor, which a failed attempt would spoil
 	LimitParam     int   // see shape.Plan
 	Bulk           int64 // the ID of the table that it updates or deletes from, unless it finds its row by the key
 	CreatesTemp    []string

@@ -28,7 +28,7 @@ func (t *Translation) utility(n *pg.Node) bool {
 		if t.RunsAsOther() {
 			panic(errFetchAsOther)
 		}
-		t.result.Writes = true // the cursor may lock rows
+		t.result.Writes, t.result.Fetches = true, true // the cursor may lock rows
 	case *pg.Node_DeclareCursorStmt:
 		if s := v.DeclareCursorStmt; s.Options&cursorNoScroll == 0 && !locking.In(s.Query) {
 			s.Options |= cursorScroll

@@ -173,9 +173,18 @@ BEGIN
     RETURN tine_run.holds_any(ARRAY(SELECT crowded # (higher::int8 << 32) FROM generate_series(part, 3) higher));
 END $$;
 
+-- Whether a reader that has met a table's lock is to do without. One that has waited for a refresh must be run again, so one that
+-- cannot be reads the old rows. So does a writer, for whom the refresh has to wait anyway. See runtime_refresh.sql.
+CREATE OR REPLACE FUNCTION tine_run.passes_refresh(crowded int8) RETURNS bool
+LANGUAGE plpgsql PARALLEL RESTRICTED SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN NOT tine_run.vacant(crowded # (10::int8 << 32), true) AND (tine_run.recall('tine.once') = 'true' OR tine_run.recall('tine.locks') <> ''
+        OR (nullif(tine_run.recall('tine.translations'), '')::jsonb ? 'committed') IS TRUE);
+END $$;
+
 -- Takes ACCESS SHARE or ROW SHARE.
 CREATE OR REPLACE FUNCTION tine_run.join_sharers(crowded int8, mode int) RETURNS bool
-LANGUAGE sql RETURN pg_try_advisory_xact_lock_shared(crowded # (mode::int8 << 32)) OR tine_run.holds_from(crowded, mode)
+LANGUAGE sql RETURN pg_try_advisory_xact_lock_shared(crowded # (mode::int8 << 32)) OR tine_run.holds_from(crowded, mode) OR tine_run.passes_refresh(crowded)
     OR pg_advisory_xact_lock_shared(crowded # (mode::int8 << 32)) IS NOT NULL;
 
 -- Takes the table's lock that goes with a row's.
@@ -418,7 +427,8 @@ END $$;
 CREATE OR REPLACE FUNCTION tine_run.join_readers(branch int8, tbl int8) RETURNS bool
 LANGUAGE plpgsql STABLE PARALLEL RESTRICTED AS $$
 BEGIN
-    IF pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 1)) OR tine_run.holds_from(tine_run.table_key(branch, tbl, 0), 1) THEN
+    IF pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 1)) OR tine_run.holds_from(tine_run.table_key(branch, tbl, 0), 1)
+       OR tine_run.passes_refresh(tine_run.table_key(branch, tbl, 0)) THEN
         RETURN true;
     END IF;
     PERFORM pg_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 1));
