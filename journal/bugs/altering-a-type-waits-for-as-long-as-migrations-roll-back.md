@@ -1,4 +1,4 @@
-# Altering a type waits for as long as migrations roll back (open)
+# Altering a type waited for as long as migrations rolled back
 
 **Showed.** Two sessions of main each altered a table and rolled back, so that one transaction was always open. A change of an unrelated composite type's attribute was still waiting after ten more. So were a domain's new check and the rename of an enum's label.
 The first got through if the migrations committed. `ADD VALUE` was not held up.
@@ -7,9 +7,9 @@ The first got through if the migrations committed. `ADD VALUE` was not held up.
 
 **Cause.** The rehearsal needs all of its first rows of `pg_depend` free at once. A rollback leaves the same rows for the next migration to hold.
 
-**Not fixed.** That page says why the fix for a `DROP` does not carry over.
+**Fix.** It waits only for the tables that are made of the type. That was tried alone at first, and undone: an open migration that gives a table its first use of the type shows in no catalog, so the two passed each other.
+Such a migration [now takes a lock](a-rename-on-main-missed-an-open-migrations-new-table.md).
 
-Another was tried: to wait only for the tables that are made of the type. An open migration that gives a table its first use of the type shows in no catalog, so the two passed each other, and forks read or wrote the wrong label.
-An independent reader (a model) showed that, and it was undone. `B-a-forks-default-is-another-label-after-a-rename-beside-an-open-migration` and its neighbours hold the next attempt to it.
+**Test.** The script of this name in `test/bugs/main`.
 
-**Test.** The script of this name in `test/bugs/main`, marked as open.
+**Cost.** None known.

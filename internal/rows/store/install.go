@@ -158,7 +158,7 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready bool, err error) {
 	owner := s.owner()
 	var functions string
-	for _, name := range []string{"signals", "cuts", "unseen", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "truncate", "branches", "cells", "sequences", "tallies", "draws", "reclaim", "due", "ends", "mirrors", "statements", "holds", "moves", "rehearse", "materialized", "shared", "follow", "planned", "vet", "crashes", "audit", "followers", "defaults", "unsaid", "subjects", "prepared", "seized", "cluster", "privacy", "conceal", "seclusion"} {
+	for _, name := range []string{"signals", "cuts", "unseen", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "truncate", "branches", "cells", "sequences", "tallies", "draws", "reclaim", "due", "ends", "mirrors", "statements", "holds", "newcomers", "moves", "rehearse", "materialized", "shared", "follow", "planned", "vet", "crashes", "audit", "followers", "defaults", "unsaid", "subjects", "prepared", "seized", "cluster", "privacy", "conceal", "seclusion"} {
 		functions += script("install/" + name)
 	}
 	first := script("install/managed") + script("add_event_trigger") + obstaclesView() + script("install/publications") + script("install/numbers")

@@ -523,7 +523,10 @@ BEGIN
     PERFORM tine.share_schema();
     PERFORM tine.require_latest_schema();
     PERFORM tine.follow_upgrade();
+    -- A column takes its default from its domain, and the rest have no description by which to tell a rename.
+    PERFORM tine.exclude_newcomers(ARRAY[objid]) FROM pg_event_trigger_ddl_commands() WHERE TG_TAG ~ '^ALTER (DOMAIN|COLLATION|OPERATOR|TEXT SEARCH)';
     touched := ARRAY(SELECT tine.touched(TG_TAG));
+    PERFORM tine.announce_uses(touched);
     undescribed := TG_TAG ~ '^ALTER (COLLATION|EXTENSION|OPERATOR|TEXT SEARCH)' OR TG_TAG = 'ALTER TYPE' AND EXISTS (
         SELECT FROM pg_event_trigger_ddl_commands() JOIN pg_type t ON classid = t.tableoid AND objid = t.oid WHERE typtype NOT IN ('e', 'd', 'c'));
 
@@ -538,6 +541,7 @@ BEGIN
             EXCEPT SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)) gone;
     END IF;
     renamed := tine.refresh_all(touched);
+    PERFORM tine.exclude_newcomers(renamed) WHERE renamed <> '{}';
     IF undescribed OR TG_TAG = 'ALTER SCHEMA' AND renamed <> '{}' THEN -- deparsed text anywhere may hold the old name
         PERFORM tine.refresh_all(ARRAY(SELECT object FROM tine.present WHERE tine.is_users(schema)));
     ELSIF renamed <> '{}' THEN

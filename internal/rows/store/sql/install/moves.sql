@@ -228,20 +228,30 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.set_aside(changed jsonb) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET deadlock_timeout = '10s' SET client_min_messages = warning AS $$
 DECLARE
-    era CONSTANT int8 := tine.end_era();
+    types CONSTANT oid[] := ARRAY(SELECT object FROM jsonb_to_recordset(changed) AS (catalog oid, object oid) WHERE catalog = 'pg_type'::regclass);
+    collations CONSTANT oid[] := ARRAY(SELECT object FROM jsonb_to_recordset(changed) AS (catalog oid, object oid) WHERE catalog = 'pg_collation'::regclass);
+    era int8;
     moves jsonb;
     copies record;
     home text;
     t tine.tables;
     converted int8[];
-    temporaries CONSTANT jsonb := tine.temporaries();
+    temporaries jsonb;
 BEGIN
+    BEGIN -- Whoever is ending the era may go on to use these types.
+        PERFORM pg_advisory_xact_lock_shared(tine.era_lock());
+        RAISE SQLSTATE 'TN0RB';
+    EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
+    END;
+    -- Before the era's lock, so that no fork is held up meanwhile.
+    PERFORM tine.exclude_newcomers(ARRAY(SELECT object FROM tine.moves_in(tine.plan_moves(types, collations, 0))));
+    era := tine.end_era();
+    temporaries := tine.temporaries();
     -- Waits for the statements that name types: see eraQuery in package rewrite. A rename ends an era without waiting for those.
     -- Nobody uses a schema that reclaim is dismantling, and that may go during the wait.
     EXECUTE coalesce((SELECT 'LOCK TABLE ' || string_agg(c.oid::regclass::text, ', ' ORDER BY c.oid) FROM pg_class c
         WHERE relname = 'era' AND relkind = 'v' AND relnamespace::regnamespace::text ~ '^tine_g_(?!.*_past0)'), '');
-    SELECT tine.plan_moves(coalesce(array_agg(object) FILTER (WHERE catalog = 'pg_type'::regclass), '{}'), coalesce(array_agg(object) FILTER (WHERE catalog = 'pg_collation'::regclass), '{}'), era)
-    INTO moves FROM jsonb_to_recordset(changed) AS (catalog oid, object oid);
+    moves := tine.plan_moves(types, collations, era);
     FOR home IN SELECT DISTINCT "to" ->> 'schema' FROM tine.moves_in(moves) WHERE NOT lost LOOP
         EXECUTE format('CREATE SCHEMA %1$I; GRANT USAGE ON SCHEMA %1$I TO PUBLIC', home);
     END LOOP;

@@ -53,6 +53,10 @@ BEGIN
                 ELSE tag = 'DROP TABLE' END THEN s.statement END,
             'named', CASE WHEN array_position(named, NULL) IS NULL THEN named END,
             'converts', converts,
+            -- Every type that the statement may name, if that is plain. See tine.loosen.
+            'types', CASE WHEN tag IN ('ALTER TYPE', 'ALTER DOMAIN') AND '&' <> ALL (s.words) THEN (
+                SELECT array_agg(t.oid)::text FROM unnest(s.words[3:]) word JOIN pg_type t
+                ON typname = (CASE WHEN word ~ '^([a-z_"]|[^\x01-\x7f])' THEN parse_ident(word, false) END)[1]::name) END,
             -- These take only locks that let readers pass.
             'exclusive', NOT concurrent AND (tag <> 'ALTER TABLE'
                 OR regexp_replace(shape, ' add (constraint [^ ]+ )?foreign key ', ' ', 'g') ~ ' (add|drop|alter(?! (column )?[^ ]+ set statistics )|rename|detach|schema) '),
@@ -139,12 +143,25 @@ BEGIN
     PERFORM tine.leave();
 END $$;
 
+-- Some types, and all that is made of them.
+CREATE OR REPLACE FUNCTION tine.made_of(types oid[]) RETURNS TABLE (catalog oid, object oid)
+LANGUAGE sql STABLE AS $$
+    WITH RECURSIVE found (catalog, object) AS (
+        SELECT 'pg_type'::regclass::oid, unnest(types)
+        UNION
+        SELECT coalesce(whole.tableoid, classid), coalesce(whole.oid, objid) FROM found,
+            LATERAL (SELECT classid, objid FROM ONLY pg_depend WHERE (refclassid, refobjid) = (found.catalog, found.object) OFFSET 0) part
+            LEFT JOIN LATERAL (SELECT c.tableoid, c.oid FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class WHERE (r.tableoid, r.oid) = (classid, objid) OFFSET 0) whole ON true)
+    TABLE found
+$$;
+
 DROP FUNCTION IF EXISTS tine.loosen();
 -- Lets a rehearsal ignore the live views, which it then neither trips over nor locks, by deleting their rows of pg_depend.
 --
 -- Unrelated DDL deletes some of the same rows, in its own order. So if one is busy the rehearsal is rolled back, and the next waits
 -- for it with none. No inner block may take them: once it had ended, whoever wanted one would wait for the whole transaction.
 -- Before it waits, a DROP is tried in haste without the busy rows. If it needs one, it meets their holder and fails.
+-- A change of a type would not fail so. It waits, but only for the rows of what is made of that type.
 CREATE OR REPLACE FUNCTION tine.loosen(tag text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_tidscan = on AS $$
 DECLARE
@@ -188,7 +205,8 @@ BEGIN
     DELETE FROM ONLY pg_depend WHERE ctid = ANY (ARRAY(SELECT ctid FROM ONLY pg_depend WHERE ctid = ANY (ties) FOR UPDATE SKIP LOCKED));
     -- It waits only for the rows that it first found, since each migration leaves new ones for the next to hold.
     first_ties := coalesce(first_ties, ties);
-    SELECT ctid INTO busy FROM ONLY pg_depend WHERE ctid = ANY (ARRAY(SELECT unnest(ties) INTERSECT SELECT unnest(first_ties)));
+    SELECT ctid INTO busy FROM ONLY pg_depend WHERE ctid = ANY (ARRAY(SELECT unnest(ties) INTERSECT SELECT unnest(first_ties)))
+      AND (step ->> 'types' IS NULL OR (refclassid, refobjid) IN (SELECT * FROM tine.made_of((step ->> 'types')::oid[])));
     IF FOUND AND NOT hasty THEN
         RAISE SQLSTATE 'TN0R2' USING DETAIL = jsonb_build_object('busy', busy, 'first_ties', first_ties::text, 'hasty', tag ^@ 'DROP');
     END IF;
