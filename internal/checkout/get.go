@@ -121,14 +121,22 @@ type copier struct {
 	dirs map[string]*filewire.File
 }
 
-func (c *copier) list(ctx context.Context, dir string) error {
+func (c *Checkout) entries(ctx context.Context, dir string) ([]*filewire.File, error) {
 	listed, err := filewire.ListAll(filewire.ListRequest{Dir: c.inBranch(dir)}, true, func(r filewire.ListRequest) (*filewire.ListReply, error) {
 		return filewire.Call(ctx, c.session, filewire.ListCall, r)
 	})
 	if err != nil {
-		return fmt.Errorf("listing %q: %w", c.inBranch(dir), err)
+		return nil, fmt.Errorf("listing %q: %w", c.inBranch(dir), err)
 	}
-	for _, file := range listed.Files {
+	return listed.Files, nil
+}
+
+func (c *copier) list(ctx context.Context, dir string) error {
+	files, err := c.entries(ctx, dir)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
 		path := filewire.Join(dir, file.Name)
 		if path == blob.Reserved {
 			return fmt.Errorf("%q has the name that a checkout keeps for itself; check out the directory above", c.inBranch(path))

@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +35,9 @@ func (c *Checkout) reconcile(ctx context.Context, doubted []string, overwrite bo
 	if rest := c.giveWay(doubted, found); len(rest) < len(doubted) { // whose directories may no longer matter
 		return c.reconcile(ctx, rest, overwrite)
 	}
+	if _, gone := found[""]; gone {
+		return fmt.Errorf("%s no longer has the directory %q that was checked out", c.Branch, c.Path)
+	}
 	var conflict Conflict
 	renamed, err := c.renamedOnOneSide(ctx, found)
 	if err != nil {
@@ -44,8 +46,6 @@ func (c *Checkout) reconcile(ctx context.Context, doubted []string, overwrite bo
 	for _, path := range slices.Sorted(maps.Keys(found)) {
 		was, theirs, ours := c.remote.at(path), found.at(path).Content, c.Local[path]
 		switch {
-		case path == "":
-			return fmt.Errorf("%s no longer has the directory %q that was checked out", c.Branch, c.Path)
 		case renamed[path] && !overwrite:
 			conflict = append(conflict, path)
 		case theirs == ours.Content, slices.Contains(c.unshown[path], theirs), c.earlier.sent(path, theirs):
@@ -59,40 +59,6 @@ func (c *Checkout) reconcile(ctx context.Context, doubted []string, overwrite bo
 	}
 	c.learn(found)
 	return nil
-}
-
-// renamedOnOneSide returns the paths that both sides have emptied, and whose file one of them has under a name that the other lacks.
-// The two do not agree, though they have the same there.
-func (c *Checkout) renamedOnOneSide(ctx context.Context, found paths) (map[string]bool, error) {
-	emptied, renamed := map[string]bool{}, map[string]bool{}
-	for path, now := range found {
-		if now == nil && !c.Local[path].Content.exists() {
-			emptied[path] = true
-		}
-	}
-	if len(emptied) == 0 {
-		return renamed, nil
-	}
-	for path, from := range c.trace(false).origin {
-		renamed[from] = emptied[from] && found[path] == nil
-		delete(emptied, from)
-	}
-	var sought []filewire.Tracked
-	for path := range emptied {
-		if was := c.remote.at(path); was.Content.Mode.IsRegular() && !was.Linked {
-			sought = append(sought, filewire.Tracked{Path: c.inBranch(path), File: &filewire.File{Inode: was.Version.Inode}, Since: 1})
-		}
-	}
-	for some := range slices.Chunk(sought, partSteps) {
-		reply, err := filewire.Call(ctx, c.session, filewire.TrackCall, filewire.TrackRequest{Files: some, Locate: true})
-		if err != nil {
-			return nil, err
-		}
-		for i, now := range *reply {
-			renamed[strings.TrimPrefix(some[i].Path[len(c.Path):], "/")] = now.File != nil
-		}
-	}
-	return renamed, nil
 }
 
 // giveWay leaves to another client each path that it has changed, and that was at most touched here. It returns the other paths.

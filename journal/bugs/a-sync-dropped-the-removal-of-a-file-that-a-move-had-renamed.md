@@ -1,0 +1,13 @@
+# A sync dropped the removal of a link, or of a file that a rebase had renamed
+
+**How it showed.** A checkout removed a file that the branch had under a new name by then. The sync succeeded, and the file stayed. It was refused, on the other hand, if both sides had made one rename and the checkout had made it by a copy.
+
+**Found by.** Reading, for the rebase. An independent test of the newest changes (a model's), for the others.
+
+**Cause.** Where both sides had emptied a path, the sync asked for the file as a mount asks for an open one. That looks only among the branch's own writes, and only for regular files. A rebase writes nothing for main's rename.
+
+**Fix.** The sync lists the branch under the checkout's root, and looks for the inode number. A name that the directory has alike is no disagreement. A file that has left that root is still found only if it is a plain one that the branch moved.
+
+**Test.** `test/bugs/assorted/A-a-sync-drops-the-removal-of-a-file-that-a-rebase-has-renamed`, `A-a-sync-drops-the-removal-of-a-link-that-another-has-renamed` and `D-a-sync-is-refused-if-both-sides-made-one-rename-and-the-checkout-by-a-copy`.
+
+**Cost.** One listing for each directory, in a sync whose removal another has made too. Not timed.
