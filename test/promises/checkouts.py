@@ -54,7 +54,7 @@ class World:
         if not commit.paths & differing(self.branch, commit.onto) and not has_orphans(after):
             yield replace(self, branch=after, sent=commit.directory, syncs=commit.number, on_its_way=None)
 
-    def successors(self, sync: Event | None, offers: list[Tree]) -> Iterator['World']:
+    def successors(self, sync: Event | None, offers: list[Tree], landed: set[int]) -> Iterator['World']:
         """What may happen next that no client sees."""
         if self.on_its_way:
             yield from self.landed(self.on_its_way)
@@ -63,14 +63,16 @@ class World:
             changed = differing(directory, self.sent)
             # A reset may have taken back a change that the directory has undone too. That path may count as changed, or not.
             undone = {path for path in differing(directory, self.branch) - changed if any(offer.get(path) != directory.get(path) for offer in offers[self.syncs:])}
+            taken_back = [offers[number - 1] for number in landed if number > self.syncs]
             for some in (some for size in range(len(undone) + 1) for some in combinations(undone, size)):
-                yield from self.offered(Commit(directory, len(offers), changed.union(some), self.branch), sync['overwrite'])
+                yield from self.offered(Commit(directory, len(offers), changed.union(some), self.branch), sync['overwrite'], taken_back)
 
-    def offered(self, commit: Commit, overwrite: bool) -> Iterator['World']:
+    def offered(self, commit: Commit, overwrite: bool, taken_back: list[Tree]) -> Iterator['World']:
         met = set() if overwrite else commit.paths & differing(self.branch, self.sent)
         if met or has_orphans(patched(self.branch, commit.paths, commit.directory)):
             yield replace(self, on_its_way=None, may_refuse=True)
-        if not met & differing(self.branch, commit.directory):
+        # What a sync has left at a path is no unseen change, though a reset has taken back the sync and another has done the same.
+        if not met.intersection(*(differing(self.branch, directory) for directory in [commit.directory, *taken_back])):
             yield replace(self, on_its_way=commit)
             yield from (replace(world, may_succeed=True) for world in self.landed(commit))
 
@@ -83,6 +85,7 @@ class Checkout:
         self.worlds = [World()]
         self.running: Event | None = None
         self.offers: list[Tree] = []  # the directory at each sync
+        self.landed: set[int] = set()  # the syncs that some world has shown since they ended
         self.doubted = False  # whether the last sync gave no answer
 
     def step(self, e: Event) -> str | None:
@@ -91,10 +94,12 @@ class Checkout:
         while self.worlds:
             if (world := self.worlds.pop()) not in worlds:
                 worlds.append(world)
-                self.worlds += world.successors(self.running, self.offers)
+                self.worlds += world.successors(self.running, self.offers, self.landed)
         if not worlds:
             return None
         self.worlds, why = getattr(self, e['k'].split()[1])(e, worlds)
+        if not self.running:
+            self.landed |= {world.syncs for world in self.worlds}
         return None if self.worlds else why
 
     def made(self, e: Event, worlds: list[World]) -> tuple[list[World], str]:

@@ -55,3 +55,10 @@ class Checkouts(Verdicts):
         self.expect(START + other('f0', 'theirs') + sync(NEW), 'sync')
         self.expect(START + other('f2', 'theirs') + sync(NEW, 1, '--overwrite'), 'sync')
         self.expect(START + sync(NEW, 1, 'sync again'), 'sync')
+
+    def test_a_removal_that_both_made_is_no_unseen_change_after_a_reset(self) -> None:
+        gone, again = {'f1': 'old'}, OLD | {'f0': 'new'}
+        removed, back = other('f0', '') + read(gone), step('reset', snapshot='later')
+        self.ends(removed + sync(gone) + back + sync(again), [again], gone)
+        self.expect(START + removed + back + sync(again), 'sync')
+        self.expect(START + removed + other('f1', 'theirs') + sync({'f1': 'new'}, 1, '--overwrite') + back + sync(again), 'sync')
