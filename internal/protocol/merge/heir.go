@@ -17,6 +17,7 @@ import (
 //
 //   - What main has not changed is exactly as the branch had it, even if it now comes from main, where an earlier merge has landed it.
 //   - What main has changed in place keeps its number.
+//   - What main has renamed is among the heir's own writes, which is where an open file is sought.
 //   - Main's changes are what lands, and get their times as in any merge.
 //
 // See journal/a-file-keeps-its-identity.md.
@@ -63,9 +64,25 @@ func (l *landed) takePlace(ctx context.Context, written []string) error {
 			t.ours = main
 			return t.setTimes(ctx, changed)
 		})
+		l.restateRenamed(had)
 		tree.KeepDirTimes(l.txn, old, slices.AppendSeq(slices.Concat(apart, written), maps.Keys(t.replaced)))
 		return err
 	})
+}
+
+// restateRenamed writes each file that the source had at one of some keys, and that is now at another.
+func (l *landed) restateRenamed(had []index.Record) {
+	numbers := map[uint64]bool{}
+	for _, record := range had {
+		if isRegular(record.Entry) {
+			numbers[record.Entry.Inode] = true
+		}
+	}
+	for _, record := range had {
+		if is := l.merged(record.Key); isRegular(is) && numbers[is.Inode] && (record.Entry == nil || record.Entry.Inode != is.Inode) {
+			l.restate(record.Key, is)
+		}
+	}
 }
 
 // main returns the instant from which the heir was forked.
