@@ -158,6 +158,9 @@ func (j *joiner) join(ctx context.Context, o *outcome) (map[string]misfit, error
 	if err := j.traceRenames(ctx); err != nil {
 		return nil, err
 	}
+	if err := j.keepDatabasesWhole(ctx); err != nil {
+		return nil, err
+	}
 	if err := j.guardObjects(ctx); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,137 @@
+package merge
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/tree"
+	"github.com/tinedb/tine/internal/index"
+)
+
+// An SQLite database is its file and its log, which holds whole pages. One side's log over the other's file overwrites or corrupts
+// that, though no key was written by both. So a database comes whole from one side.
+
+const (
+	sqliteMagic    = "SQLite format 3\x00"
+	sqliteMinPage  = 512
+	splitsDatabase = "it is an SQLite database, and would have one side's file and the other's log; a choice takes all of it from one side"
+)
+
+// databaseParts are the suffixes of the file itself, of its two kinds of log, and of an index that SQLite makes again.
+var databaseParts = []string{"", "-wal", "-journal", "-shm"}
+
+// keepDatabasesWhole makes a conflict of each database that would come from both sides, or carries out the choice for it.
+func (j *joiner) keepDatabasesWhole(ctx context.Context) error {
+	var parts []index.Record
+	for _, key := range j.likelyDatabases() {
+		for _, suffix := range databaseParts {
+			parts = append(parts, index.Record{Key: key + suffix})
+		}
+	}
+	parts, err := j.read(ctx, branch.Instant{View: j.plan.Source, Cut: j.plan.Layers[0]}, j.space, parts)
+	if err != nil {
+		return err
+	}
+	for ours := range slices.Chunk(parts, len(databaseParts)) {
+		if split, err := j.isSplit(ctx, ours[0], ours[1:3]); err != nil {
+			return err
+		} else if _, refused := j.conflicts[ours[0].Key]; split && !refused {
+			j.settleDatabase(ours)
+		}
+	}
+	return nil
+}
+
+// likelyDatabases returns the keys of those that the source may have changed. It goes by names and sizes.
+func (j *joiner) likelyDatabases() []string {
+	paged := func(file *index.Entry) bool { return isRegular(file) && file.Size > 0 && file.Size%sqliteMinPage == 0 }
+	keys := map[string]bool{}
+	for _, record := range j.news {
+		for _, suffix := range databaseParts[1:3] {
+			if key, isLog := strings.CutSuffix(record.Key, suffix); isLog {
+				keys[key] = true
+			}
+		}
+		if paged(record.Entry) || paged(j.theirs(record.Key)) {
+			keys[record.Key] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(keys))
+}
+
+// isSplit takes the source's records.
+func (j *joiner) isSplit(ctx context.Context, file index.Record, logs []index.Record) (bool, error) {
+	_, lands := j.landing[file.Key]
+	empty := func(log *index.Entry) bool { return !isRegular(log) || log.Size == 0 }
+	strays := func(ours index.Record) bool {
+		if _, refused := j.conflicts[ours.Key]; refused { // with one of its choices it would
+			return true
+		}
+		merged, own := j.merged(ours.Key), j.theirs(ours.Key)
+		if lands {
+			own = ours.Entry
+		}
+		if empty(merged) {
+			return !empty(own) && !j.leavesOut(ours.Key)
+		}
+		return !sameContents(merged, own)
+	}
+	theirs := j.theirs(file.Key)
+	if !slices.ContainsFunc(logs, strays) || sameContents(file.Entry, theirs) {
+		return false, nil
+	}
+	if same, err := j.space.same(ctx, file.Entry, theirs); same || err != nil {
+		return false, err
+	}
+	for _, entry := range []*index.Entry{theirs, file.Entry} {
+		if !isRegular(entry) || entry.Size < sqliteMinPage {
+			continue
+		}
+		var start bytes.Buffer
+		if err := j.space.blobs.Read(ctx, &start, entry.Extents, 0, int64(len(sqliteMagic))); err != nil || start.String() == sqliteMagic {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// settleDatabase takes the source's record of each part. A choice for the file, or its exclusion, covers the others.
+func (j *joiner) settleDatabase(ours []index.Record) {
+	key, name := ours[0].Key, tree.Path(ours[0].Key)
+	var stamps []index.Stamp
+	for _, part := range ours[:3] {
+		stamps = append(stamps, j.txn.Get(index.Files, part.Key).Stamp)
+	}
+	id := branch.ConflictID(branch.Files, "database", name, fmt.Sprint(stamps))
+	side := cmp.Or(j.sideAt(key), j.choice(id))
+	if j.leavesOut(key) {
+		side = branch.Theirs
+	}
+	if side == "" {
+		theirs := tree.Describe(j.theirs(key))
+		j.conflicts[key] = branch.Conflict{
+			ID: id, Store: branch.Files, Kind: branch.BothChanged, Key: name, Detail: splitsDatabase,
+			Base: theirs, Ours: tree.Describe(ours[0].Entry), Theirs: theirs,
+		}
+		return
+	}
+	for _, part := range ours {
+		if side == branch.Theirs {
+			j.overrule(part.Key)
+		} else if part.Entry != nil || j.theirs(part.Key) != nil {
+			j.restore(part)
+		}
+		delete(j.conflicts, part.Key)
+		j.decided[part.Key] = side
+	}
+}
+
+func (j *joiner) leavesOut(key string) bool {
+	return j.excludes(key, nil) || slices.ContainsFunc(j.leftOut, func(out index.Record) bool { return out.Key == key })
+}
