@@ -36,6 +36,8 @@ func (j *joiner) findMoves(ctx context.Context) (*tracer, error) {
 	bases, err := j.read(ctx, j.plan.Base, j.space, both)
 	moved := newTracer(j.space)
 	for i, base := range bases {
+		base.Entry = cmp.Or(cmp.Or(j.keys[both[i].Key].bases...), base.Entry) // the plan's can be older, as after a revert
+		base.Key = both[i].Key
 		ours, theirs := both[i].Entry, j.theirs(both[i].Key)
 		saved := isRegular(ours) && isRegular(theirs) // by each, and the other names are backups
 		if base.Entry != nil && !stays(base, ours) && !stays(base, theirs) && !saved {
@@ -211,9 +213,11 @@ func (j *joiner) settleMove(m *move) {
 			j.reject(key)
 		}
 	default:
-		if _, reported := j.conflicts[m.base.Key]; !reported {
-			j.conflicts[m.base.Key] = j.moveConflict(id, m.base, here, there)
+		slot := m.base.Key
+		if _, taken := j.conflicts[slot]; taken { // by one over the path's new file, which needs a choice of its own
+			slot += "\x00\x00"
 		}
+		j.conflicts[slot] = j.moveConflict(id, m.base, here, there)
 		return
 	}
 	for _, key := range slices.Concat(ours, theirs, slices.DeleteFunc(old, func(key string) bool { return j.merged(key) != nil })) {
