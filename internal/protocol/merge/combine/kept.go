@@ -1,6 +1,7 @@
 package combine
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 )
@@ -9,10 +10,7 @@ import (
 // Blank lines, braces and lines that the text had already are everywhere, so they count only if the change has no others.
 func Keeps(before, after, version []byte) bool {
 	old, now, other := split(before), split(after), split(version)
-	had := map[string]bool{}
-	for _, line := range old {
-		had[line] = true
-	}
+	isNew := telling(old)
 	kept := map[bool]bool{} // by whether the line tells
 	note := func(tells, likewise bool) { kept[tells] = kept[tells] || likewise }
 	removed, undone := lost(old, other), lost(now, other)
@@ -21,13 +19,45 @@ func Keeps(before, after, version []byte) bool {
 			note(hasWord(old[i]), removed[i])
 		}
 		for i := e.ReplStart; i < e.ReplEnd; i++ {
-			note(hasWord(now[i]) && !had[now[i]], !undone[i])
+			note(isNew(now[i]), !undone[i])
 		}
 	}
-	if telling, some := kept[true]; some {
-		return telling
+	if told, some := kept[true]; some {
+		return told
 	}
 	return kept[false]
+}
+
+// MayLack reports whether a version that Keeps some of a change could as well have been made without it: it has none of the lines that
+// the change adds, and where some of those would be, it is as the text was before. Anyone may remove or rewrite the same old line.
+func MayLack(before, after, version []byte) (unchanged bool) {
+	old, now, other := split(before), split(after), split(version)
+	touched, undone := make([]bool, len(old)+1), lost(now, other) // by the gap before each line
+	for _, e := range diff(old, other) {
+		for i := e.Start; i <= e.End; i++ {
+			touched[i] = true
+		}
+	}
+	tells := telling(old)
+	for _, e := range diff(old, now) {
+		untouched := !slices.Contains(touched[e.Start:e.End+1], true)
+		for i := e.ReplStart; i < e.ReplEnd; i++ {
+			if tells(now[i]) && !undone[i] {
+				return false
+			}
+			unchanged = unchanged || untouched && undone[i] && hasWord(now[i])
+		}
+	}
+	return unchanged
+}
+
+// telling returns a test for lines that are unlikely to be added to a text by chance.
+func telling(text []string) func(line string) bool {
+	had := map[string]bool{}
+	for _, line := range text {
+		had[line] = true
+	}
+	return func(line string) bool { return hasWord(line) && !had[line] }
 }
 
 func hasWord(line string) bool {

@@ -57,6 +57,11 @@ func (m *merger) mergeLayer(name string, l layer) (item, error) {
 		}
 	}
 	oursDropped, theirsDropped := lacks[0], lacks[1]
+	if !oursDropped && !theirsDropped {
+		if err := m.checkKept(name, l); err != nil {
+			return item{}, err
+		}
+	}
 	switch {
 	case !oursDropped && !theirsDropped && !l.pulled:
 		return m.join(l.trio)
@@ -70,6 +75,21 @@ func (m *merger) mergeLayer(name string, l layer) (item, error) {
 		return item{}, errOutdated
 	}
 	return m.join(l.trio)
+}
+
+// checkKept refuses a source that may have discarded inherited lines, if the target has them still and is not to lose them that way.
+func (m *merger) checkKept(name string, l layer) error {
+	if l.ours == l.base || !m.Diverged || !m.Worktree.Guarded(name) {
+		return nil
+	}
+	ours, err := m.askOfTexts(combine.MayLack, l.below.base, l.base, l.ours)
+	if !ours {
+		return err
+	}
+	if theirs, err := m.askOfTexts(combine.MayLack, l.below.base, l.base, l.theirs); theirs || err != nil {
+		return err
+	}
+	return errDiscarded
 }
 
 // tookFileAlone reports whether what the target has in a layer beyond the one below is the source's work, and not its own.
@@ -103,8 +123,16 @@ func (m *merger) lacks(version, before, after item) (bool, error) {
 	} else if before.hash == after.hash {
 		return version.mode == before.mode, nil
 	}
+	return m.askOfTexts(func(before, after, version []byte) bool { return !combine.Keeps(before, after, version) }, before, after, version)
+}
+
+// askOfTexts reports false unless all three are texts.
+func (m *merger) askOfTexts(ask func(before, after, version []byte) bool, before, after, version item) (bool, error) {
 	var texts [3][]byte
 	for i, file := range []item{before, after, version} {
+		if !file.isFile() {
+			return false, nil
+		}
 		blob, err := m.objects.read(file.hash)
 		if errors.Is(err, combine.ErrTooLarge) || combine.CheckText(blob.contents) != nil {
 			return false, nil
@@ -113,5 +141,5 @@ func (m *merger) lacks(version, before, after item) (bool, error) {
 		}
 		texts[i] = blob.contents
 	}
-	return !combine.Keeps(texts[0], texts[1], texts[2]), nil
+	return ask(texts[0], texts[1], texts[2]), nil
 }
