@@ -108,6 +108,13 @@ func (m *Mover) merge(ctx context.Context, heir manifest.Branch, options merge.R
 		record, err = m.Merger.Merge(ctx, options)
 		return record, false, err
 	}
+	view, err := m.Manifest.View(ctx, heir.ID)
+	if err == nil { // a row host may be far behind with some table, and no writer need wait for that
+		err = m.Rows.Gather(ctx, heir.Host, view.Parent, view.Cut)
+	}
+	if err != nil {
+		return nil, false, err
+	}
 	deciding, err = m.whileHeld(ctx, heir, old, nil, func(ctx context.Context) (err error) {
 		if record, err = m.Merger.Merge(ctx, options); err == nil && record.Verdict != manifest.Committed {
 			return errRefused

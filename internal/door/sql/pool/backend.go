@@ -82,6 +82,7 @@ type Backend struct {
 	era       int64         // see Pool.Renew
 	intake    int64         // see Pool.Outdate
 	started   string        // with PID, names the process even across a failover
+	line      *line         // the keeper's, when it was enrolled
 	idleSince clock.Instant
 	reading   bool // its last work was a short read
 
@@ -128,6 +129,12 @@ func hijack(ctx context.Context, conn *pgconn.PgConn, keeper *Keeper) (*Backend,
 		started: string(row[0]), Isolation: string(row[1]), Slot: string(row[2]), Login: login,
 		Statements: Statements{prefix: "tine_" + rand.Text()[:8] + "_", named: map[Key]*Prepared{}},
 	}, nil
+}
+
+// mayBeGone reports whether the server may have ended an idle backend. It ends them all before their keeper's
+// line, but after a partition TCP can take many seconds to bring the news of each.
+func (b *Backend) mayBeGone() bool {
+	return b.line.ctx.Err() != nil || b.idleSince.Age() >= recheckAfter && b.HungUp()
 }
 
 // close says goodbye to a backend that owes no reply.

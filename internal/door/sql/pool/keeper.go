@@ -140,7 +140,10 @@ func HasKeeper(ctx context.Context, admin *conns.Pool, node string) (has bool, e
 }
 
 // enrol puts a new backend on the roll, before any client can take a lock with it.
-func (k *Keeper) enrol(ctx context.Context, b *Backend) error {
+func (k *Keeper) enrol(ctx context.Context, b *Backend) (err error) {
+	if b.line, err = k.open(ctx); err != nil {
+		return err
+	}
 	k.mu.Lock()
 	k.roll[b] = nil
 	k.mu.Unlock()

@@ -221,7 +221,7 @@ func (p *Pool) takeIdle(l *Lease) *Backend {
 		}
 		b := p.idle[i]
 		p.idle = slices.Delete(p.idle, i, i+1)
-		if best != unfit && (b.idleSince.Age() < recheckAfter || !b.HungUp()) {
+		if best != unfit && !b.mayBeGone() {
 			return b
 		}
 		b.close()

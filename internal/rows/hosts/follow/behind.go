@@ -126,10 +126,9 @@ func (t *turn) putBehind(ctx context.Context, ids []int64) error {
 
 // stillBehind returns the tables that a pull must leave out.
 func (t *turn) stillBehind(ctx context.Context) (ids []int64, _ error) {
-	sketches := t.tables.sketches()
 	for id := range t.behind {
 		table := t.tables.copied[id]
-		if t.tables.uncopied(id) != nil || slices.Contains(sketches, id) || table != nil && t.isLocked(id) {
+		if t.tables.unready(id) != nil || table != nil && t.isLocked(id) {
 			ids = append(ids, id)
 			continue
 		}
@@ -198,10 +197,11 @@ func (h *hauls) cancel(undoes func(table int64) bool) {
 	}
 }
 
-// startHaul brings a table along, by a copy if it needs one. It does nothing if this node is at that already, or at too many.
+// startHaul brings a table a step along: its indexes, or else a copy, or else its rows. It does nothing if this node is at that already, or at too many.
 func (t *turn) startHaul(id int64) {
-	f, h, table, described, since := t.Follower, &t.hauls, *cmp.Or(t.tables.copied[id], t.tables.uncopied(id)), t.described, t.behind[id]
-	copies := table.copied == nil
+	f, h, table, described, since := t.Follower, &t.hauls, *cmp.Or(t.tables.copied[id], t.tables.unready(id)), t.described, t.behind[id]
+	indexes := table.awaitsIndexes()
+	copies := table.copied == nil && !indexes
 	table.statements = map[string]string{} // the turn goes on using its own
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -219,13 +219,15 @@ func (t *turn) startHaul(id int64) {
 		err := using(ctx, f.main, func(main *pgx.Conn) error {
 			return using(ctx, f.host, func(host *pgx.Conn) error {
 				own := &turn{Follower: f, main: main, host: host, described: described, behind: map[int64]*branch.Snapshot{id: since}}
-				if copies {
+				if indexes {
+					return own.reindex(ctx, &table)
+				} else if copies {
 					return own.recopy(ctx, &table)
 				}
 				return (&applier{turn: own}).haul(ctx, &table)
 			})
 		})
-		if copies {
+		if copies || indexes {
 			f.noteRecopy(ctx, id, err)
 		}
 		h.mu.Lock()
@@ -233,7 +235,7 @@ func (t *turn) startHaul(id int64) {
 		delete(h.running, id)
 		if copies {
 			h.copying = false
-		} else if err != nil && ctx.Err() == nil && !errors.Is(err, errAgain) && !failedWith(err, codeRestamped) && !failedWith(err, sqlstate.LockNotAvailable) {
+		} else if !indexes && err != nil && ctx.Err() == nil && !errors.Is(err, errAgain) && !failedWith(err, codeRestamped) && !failedWith(err, sqlstate.LockNotAvailable) {
 			slog.Debug("a table that is behind is left to the next pull", "host", f.id, "side tables", id, "error", err)
 			h.failed[id] = true
 		}

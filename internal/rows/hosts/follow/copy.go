@@ -39,8 +39,8 @@ func (t *turn) complete(ctx context.Context) error {
 			if donor == nil || errors.Is(err, errNoGift) {
 				err = t.copy(ctx, table.ID)
 			}
-		} else if table.unindexed() {
-			_, err = t.host.Exec(ctx, `SELECT tine.build_indexes($1, $2)`, table.ID, largeTable)
+		} else if table.unindexed() && t.behind[table.ID] == nil {
+			err = t.indexBriefly(ctx, table.ID)
 		}
 		if err != nil {
 			return fmt.Errorf("copying side tables %d: %w", table.ID, err)

@@ -131,7 +131,7 @@ func Enlist(ctx context.Context, main, host *rowstore.Store) error {
 
 // installFunctions replaces the host's functions, unless they are current and Install has put none of main's back.
 func installFunctions(ctx context.Context, tx pgx.Tx) error {
-	functions := script("host/behind") + script("host/turn") + script("host/furnish") + script("host/moves") + script("host/reshape") + script("host/stage") + script("host/keys")
+	functions := script("host/behind") + script("host/turn") + script("host/furnish") + script("host/moves") + script("host/reindex") + script("host/reshape") + script("host/stage") + script("host/keys")
 	tag, err := tx.Exec(ctx, `UPDATE tine.following SET functions = md5(s.revision || $1) FROM tine.state s WHERE functions <> md5(s.revision || $1)`, functions)
 	if err == nil && tag.RowsAffected() > 0 {
 		_, err = tx.Exec(ctx, functions+`REVOKE ALL ON ALL FUNCTIONS IN SCHEMA tine FROM PUBLIC; SELECT tine.conceal()`)

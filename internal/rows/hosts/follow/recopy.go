@@ -23,19 +23,21 @@ var smallPages int64 = 128
 // steady reports whether the host had every table, or had it behind, as of its last pull.
 func (t *turn) steady() bool { return t.pulled != nil && covers(t.opened, *t.pulled) }
 
-// deferCopies puts behind the tables that have come to need a copy, if they are large or locked, and those that have a sketch.
+// deferCopies puts behind the tables that have come to need a copy, if they are large or locked, and those that have a sketch or stale indexes.
 func (t *turn) deferCopies(ctx context.Context) error {
-	var sketches, uncopied, large []int64
+	var unready, uncopied, large []int64
 	for _, table := range t.tables.all {
 		switch {
 		case t.behind[table.ID] != nil:
-		case table.Sketch:
-			sketches = append(sketches, table.ID)
+		case len(table.Stale) > 0 && !t.following():
+			return errors.Join(t.reindex(ctx, table), errAgain)
+		case table.Sketch, len(table.Stale) > 0:
+			unready = append(unready, table.ID)
 		case table.copied == nil:
 			uncopied = append(uncopied, table.ID)
 		}
 	}
-	if sketches == nil && uncopied == nil || !t.following() {
+	if unready == nil && uncopied == nil || !t.following() {
 		return nil
 	}
 	locked, err := findLocked(ctx, t.main, uncopied, nil)
@@ -48,7 +50,7 @@ func (t *turn) deferCopies(ctx context.Context) error {
 			return err
 		}
 	}
-	return t.putBehind(ctx, slices.Concat(sketches, locked, large))
+	return t.putBehind(ctx, slices.Concat(unready, locked, large))
 }
 
 // recopy copies a table that is behind, unless another node is at it.
@@ -94,7 +96,7 @@ func (t *turn) recopy(ctx context.Context, table *table) error {
 // noteRecopy keeps a copy that has failed from being tried again at once.
 func (f *Follower) noteRecopy(ctx context.Context, id int64, err error) {
 	if err != nil && ctx.Err() == nil && !errors.Is(err, errAgain) && !failedWith(err, codeRestamped) {
-		slog.Warn("a row host will try a table's copy again", "host", f.id, "side tables", id, "error", err)
+		slog.Warn("a row host will try a table's copy or indexes again", "host", f.id, "side tables", id, "error", err)
 		retry.Sleep(ctx, longestPause)
 	}
 }

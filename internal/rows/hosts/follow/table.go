@@ -17,8 +17,9 @@ type table struct {
 	Key, Live, History []field
 	Lost               bool // its live rows; see crashes.sql
 	Materialized       bool
-	Sketch             bool // see locked.go
-	Announced          bool `json:"-"`
+	Sketch             bool     // see locked.go
+	Stale              []string // see reindex.go
+	Announced          bool     `json:"-"`
 
 	copied     *branch.Snapshot // nil while it needs a copy
 	indexed    bool
@@ -84,21 +85,27 @@ func readTables(ctx context.Context, host *pgx.Conn) (*tables, error) {
 	return set, err
 }
 
-// whole reports whether the host has every table with its indexes, but for those that are being copied beside the pulls.
+// whole reports whether the host has every table with its indexes, but for those that are behind.
 func (t *turn) whole() bool {
 	for _, table := range t.tables.all {
-		if table.copied == nil && t.behind[table.ID] == nil || table.unindexed() {
+		if t.behind[table.ID] == nil && (table.copied == nil || table.unindexed()) {
 			return false
 		}
 	}
 	return true
 }
 
-func (t *table) unindexed() bool { return t.copied != nil && !t.indexed && !t.Sketch }
-
 // uncopied returns a table if it needs a copy.
 func (set *tables) uncopied(id int64) *table {
 	if i := slices.IndexFunc(set.all, func(t *table) bool { return t.ID == id && t.copied == nil }); i >= 0 {
+		return set.all[i]
+	}
+	return nil
+}
+
+// unready returns a table if no pull may give it rows.
+func (set *tables) unready(id int64) *table {
+	if i := slices.IndexFunc(set.all, func(t *table) bool { return t.ID == id && (t.copied == nil || t.Sketch || t.awaitsIndexes()) }); i >= 0 {
 		return set.all[i]
 	}
 	return nil

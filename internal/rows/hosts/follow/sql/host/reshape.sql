@@ -85,7 +85,7 @@ DECLARE
     id CONSTANT int8 := layout ->> 'id';
     keyed CONSTANT bool := layout -> 'key' <> 'null';
     was jsonb := (SELECT c.layout FROM tine.copies c WHERE c.id = id);
-    index text;
+    stale jsonb;
 BEGIN
     IF was #> '{entry,created}' <> layout #> '{entry,created}' THEN -- main was restored, and has used the id again
         PERFORM tine.drop_copy(id);
@@ -104,9 +104,11 @@ BEGIN
             SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each(was -> 'indexes') WHERE key ^@ 'tine_rows.'));
     END IF;
     -- The rows to come may be ones that these indexes could not hold.
-    FOR index IN SELECT key FROM jsonb_each(was -> 'indexes') WHERE value IS DISTINCT FROM layout -> 'indexes' -> key LOOP
-        EXECUTE format('DROP INDEX IF EXISTS %s', index);
-    END LOOP;
+    SELECT coalesce(jsonb_agg(key), '[]') || coalesce(was -> 'stale', '[]') INTO stale
+    FROM jsonb_each(was -> 'indexes') WHERE value IS DISTINCT FROM layout -> 'indexes' -> key;
+    IF NOT tine.try_drop_indexes(stale) THEN
+        layout := jsonb_set(layout, '{stale}', stale);
+    END IF;
     IF to_regclass('tine_rows.l' || id) IS NOT NULL AND jsonb_path_query_array(was, '$.live[*].name') <> jsonb_path_query_array(layout, '$.live[*].name') THEN
         EXECUTE format('LOCK tine_rows.l%s', id); -- the view before its table, as readers do
     END IF;
@@ -126,33 +128,6 @@ BEGIN
     INSERT INTO tine.copies AS c VALUES (id, layout) ON CONFLICT ON CONSTRAINT copies_pkey DO UPDATE SET
         layout = layout, indexed = c.indexed AND was -> 'indexes' = layout -> 'indexes',
         snapshot = CASE WHEN NOT unrecorded AND c.refused IS NULL AND tine.still_copied(was, layout) THEN c.snapshot END;
-END $$;
-
--- It leaves out the user's indexes of a copy that is larger than large bytes.
-CREATE OR REPLACE FUNCTION tine.create_indexes(id int8, large int8) RETURNS void
-LANGUAGE plpgsql AS $$
-#variable_conflict use_variable
-DECLARE
-    definition text;
-BEGIN
-    FOR definition IN SELECT value FROM tine.copies c, jsonb_each_text(layout -> 'indexes')
-        WHERE c.id = id AND to_regclass(key) IS NULL AND (key ~ '^tine_main\.t\d+_i' AND pg_relation_size('tine_main.t' || id) > large) IS NOT TRUE
-    LOOP
-        BEGIN
-            EXECUTE definition;
-        EXCEPTION WHEN data_exception OR program_limit_exceeded OR invalid_object_definition OR undefined_object OR undefined_function THEN
-            IF definition ^@ 'CREATE UNIQUE' THEN
-                RAISE;
-            END IF; -- reads do without it
-        END;
-    END LOOP;
-END $$;
-
-CREATE OR REPLACE FUNCTION tine.build_indexes(id int8, large int8) RETURNS void
-LANGUAGE plpgsql AS $$
-BEGIN
-    PERFORM tine.create_indexes($1, large);
-    UPDATE tine.copies c SET indexed = true WHERE c.id = $1;
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.drop_copy(id int8) RETURNS void

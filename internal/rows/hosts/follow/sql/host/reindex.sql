@@ -1,0 +1,72 @@
+-- Giving a host's tables the indexes of their layouts. See reindex.go.
+
+-- It leaves out the user's indexes of a copy that is larger than large bytes.
+CREATE OR REPLACE FUNCTION tine.create_indexes(id int8, large int8) RETURNS void
+LANGUAGE plpgsql AS $$
+#variable_conflict use_variable
+DECLARE
+    definition text;
+BEGIN
+    FOR definition IN SELECT value FROM tine.copies c, jsonb_each_text(layout -> 'indexes')
+        WHERE c.id = id AND to_regclass(key) IS NULL AND (key ~ '^tine_main\.t\d+_i' AND pg_relation_size('tine_main.t' || id) > large) IS NOT TRUE
+    LOOP
+        BEGIN
+            EXECUTE definition;
+        EXCEPTION WHEN data_exception OR program_limit_exceeded OR invalid_object_definition OR undefined_object OR undefined_function THEN
+            IF definition ^@ 'CREATE UNIQUE' THEN
+                RAISE;
+            END IF; -- reads do without it
+        END;
+    END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.build_indexes(id int8, large int8) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM tine.create_indexes($1, large);
+    UPDATE tine.copies c SET indexed = true WHERE c.id = $1;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.drop_indexes(names jsonb) RETURNS void
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
+DECLARE
+    name text;
+BEGIN
+    FOR name IN SELECT jsonb_array_elements_text(names) LOOP
+        EXECUTE format('DROP INDEX IF EXISTS %s', name);
+    END LOOP;
+END $$;
+
+-- These two do nothing, and return false, if the table is in long use.
+CREATE OR REPLACE FUNCTION tine.try_drop_indexes(names jsonb) RETURNS bool
+LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+BEGIN
+    PERFORM tine.drop_indexes(names);
+    RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+    RETURN false;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.try_build_indexes(id int8, large int8) RETURNS bool
+LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+BEGIN
+    -- The cuts that have been pulled will be served either way, and they rely on a unique index.
+    PERFORM set_config('lock_timeout', '0', true) FROM tine.copies c, jsonb_each_text(layout -> 'indexes')
+    WHERE c.id = $1 AND to_regclass(key) IS NULL AND value ^@ 'CREATE UNIQUE';
+    PERFORM tine.build_indexes($1, large);
+    RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+    RETURN false;
+END $$;
+
+-- Does what those have left, with no turn, unless another node is at it.
+CREATE OR REPLACE FUNCTION tine.reindex(id int8, stamp text, large int8) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF pg_try_advisory_xact_lock(tine.lock_key(-1000 - 2 * $1)) THEN -- see tine.claim_copy
+        PERFORM tine.drop_indexes(layout -> 'stale') FROM tine.copies c WHERE c.id = $1;
+        PERFORM tine.create_indexes($1, large) FROM tine.copies c WHERE c.id = $1 AND snapshot IS NOT NULL;
+        PERFORM tine.require_stamp($1, stamp);
+        UPDATE tine.copies c SET layout = layout - 'stale', indexed = snapshot IS NOT NULL WHERE c.id = $1;
+    END IF;
+END $$;
