@@ -135,7 +135,7 @@ class Rig:
             for m in machines:
                 Server(m, 'postgres', 'standin', 'postgres', '--listen', m.address + ':5432', '--peers', self.at(machines, 5432),
                        *(STOCK_LIMITS if options.stock_limits else ['--set', 'max_connections=500']), '--set', 'max_wal_size=256MB', '--set', 'shared_buffers=128MB',
-                       '--set', 'log_lock_waits=on',
+                       '--set', 'log_lock_waits=on', '--set', 'log_min_duration_statement=1500', '--set', 'log_parameter_max_length=0',
                        *(['--set', 'max_prepared_transactions=0'] if self.managed and name == 'main' else []))
         certificates = self.certify()
         for m in self.nodes:
