@@ -2,6 +2,7 @@
 import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterator
+from dataclasses import replace
 
 from pasts import NEVER, Event, Meeting, Past, Version
 
@@ -81,6 +82,7 @@ class Web:
         self.added = {}  # by version, to the number of equal rows in the table with no key
         self.author = {}  # by version
         self.cuts = []  # for each, the cuts before it, its cells and its branch
+        self.heard = []  # for each cut, the versions that its branch had received
         self.wrong = set()  # cells whose past is no longer known, after a breach
         self.guesses, self.doubts = guesses, defaultdict(list)  # by cell, in how many ways each could go
         self.renamed = {}  # by the version that a rename made, the old cell and its removal
@@ -129,6 +131,7 @@ class Web:
 
     def cut(self, b):
         self.cuts.append((b.cuts, dict(b.now), b))
+        self.heard.append(frozenset(b.received))
         b.cuts |= {len(self.cuts) - 1}
         b.offered |= {len(self.cuts) - 1}
         return b.cuts
@@ -190,13 +193,13 @@ class Web:
         if e['got'] != b.merges[::-1]:
             self.object('log', e, f"lists {e['got']}, and took {b.merges[::-1]}")
 
-    def last_taken(self, b: Branch, ancestor: Branch) -> list[dict[str, Version]]:
-        """An ancestor's cells as a branch last took them. Work that was given back on its way may count as taken, or not."""
+    def last_taken(self, b: Branch, ancestor: Branch) -> list[tuple[dict[str, Version], Past]]:
+        """An ancestor's cells as a branch last took them, and what it had received. Work that was given back on its way may count as taken, or not."""
         taken = [i for i in sorted(b.cuts) if self.cuts[i][2] is ancestor]
         sure = max(i for i in taken if i not in self.returned or i == taken[0])
-        return [self.cuts[i][1] for i in taken if i >= sure]
+        return [(self.cuts[i][1], self.heard[i]) for i in taken if i >= sure]
 
-    def misfits(self, e: Event, b: Branch, other: Branch, before: dict[str, Version]) -> dict[str, str]:
+    def misfits(self, e: Event, b: Branch, other: Branch, before: dict[str, Version], received: Past) -> dict[str, str]:
         wrong = {}
         for cell in sorted({*before, *b.now, *e['got']} - self.wrong):
             was, now, got = before.get(cell, NEVER), b.now.get(cell, NEVER), sorted(e['got'].get(cell, []))
@@ -204,7 +207,7 @@ class Web:
             # What a branch has left out or given back need not count as its change.
             behind = b.descends_from(other) and not was.past <= now.past and now.value in {'', *(v.value for v in was.past)}
             # Nor need a change that the ancestor had left out by the time that the branch took it.
-            passed_over = b.descends_from(other) and b.merges and {now, now.origin} & other.received - other.now.get(cell, NEVER).past - was.past
+            passed_over = b.descends_from(other) and b.merges and {now, now.origin} & received - was.past
             if got not in right + [[]] * bool(behind or passed_over):
                 wrong[cell] = f'{cell} went from {was.value!r} to {now.value!r}, and is listed as {got}'
         return wrong
@@ -214,7 +217,7 @@ class Web:
         other = self.branches[e['against']]
         own = b.descends_from(other)
         self.n['webs: diffs against ' + ('an ancestor' + ', after a merge' * bool(b.merges) if own else 'another branch')] += 1
-        if wrong := min((self.misfits(e, b, other, before) for before in (self.last_taken(b, other) if own else [other.now])), key=len):
+        if wrong := min((self.misfits(e, b, other, *before) for before in (self.last_taken(b, other) if own else [(other.now, frozenset())])), key=len):
             self.object('diff', e, f"against {e['against']}, {'; '.join([*wrong.values()][:3])}", wrong)
 
     def kept(self, source: Branch, target: Branch, since: Branch) -> list[dict[str, Version]]:
@@ -283,6 +286,8 @@ class Web:
         """Amends a merge by docs/files.md, "Renames"."""
         choices, settled = e.get('choices') or {}, e.get('renamed') or {}
         for old, names in settled.items():
+            if not source.now[old].value and not target.now[old].value:  # the choice is about the new names, and writes nothing here
+                met[old] = [replace(end, stayed=True) for end in met[old]]
             if choices[old] == 'ours' and names['theirs']:
                 plan |= {cell: [Version('', target.now[cell].past)] for cell in at_or_below(names['theirs'], target.values())}
             for cell in at_or_below(names['ours'], plan) if choices[old] == 'theirs' and names['ours'] else ():
@@ -302,11 +307,12 @@ class Web:
                         met[old] = []
 
     def strands_an_entry(self, e: Event, ours: dict[str, Version], theirs: dict[str, Version]) -> bool:
-        """Whether a choice takes away a directory's new name, under which its side has more than the rename put there."""
+        """Whether a choice takes away a directory's new name, under which its side has more than the rename put there, or another choice keeps something."""
         for old, names in e.get('renamed', {}).items():
             top, side = (names['theirs'], theirs) if e['choices'][old] == 'ours' else (names['ours'], ours)
             for cell in at_or_below(top, side) if top else ():
-                if side[cell].value not in ('', shared_value(ours, theirs, old + cell[len(top):])):
+                kept = any(other[e['choices'][was]] == cell for was, other in e['renamed'].items())
+                if kept or side[cell].value not in ('', shared_value(ours, theirs, old + cell[len(top):])):
                     return True
         return False
 

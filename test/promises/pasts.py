@@ -17,6 +17,7 @@ class Version:
     chosen: bool = False  # over others
     again: bool = False  # that had made the same change
     stayed: bool = False  # its merge left the target's value alone
+    partial: bool = False  # it joins what is in its past, which lacks something that the source had built on
     repeats: Past = frozenset()  # the versions that decided an earlier choice, if this one only stands by that
     row: object = None  # the same in all versions of one row, from its insertion to its deletion
 
@@ -126,6 +127,8 @@ class Meeting:
         ours, theirs, by_contents = self.ours.value, self.theirs.value, self.cell[0] in 'fo'
         if ours == theirs and (by_contents or self.cell[0] == 's' and not ours):
             yield self.theirs if self.left_out else replace(self.choose('theirs'), again=True)
+        if self.e['combine'] and not self.left_out and self.theirs.partial and self.theirs.earlier <= self.ours.past:
+            yield Version(ours, self.both, row=self.ours.identity)  # by docs/combining.md the merge makes a base, which is the target's own version
         shared = [v for v in self.both | self.since.past | {NEVER} if v.within(self.ours.past) and v.within(self.theirs.past | self.since.past)]
         single = [(v,) for v in shared if self.is_base(v)]
         roots: dict[frozenset[str], set[str]] = {}  # by the values of some bases, those of their own base
@@ -140,7 +143,7 @@ class Meeting:
             elif values == {theirs} and (gives_way or self.left_out and not theirs):
                 yield Version(ours, self.picked, row=self.ours.identity) if self.left_out else self.choose('ours')
             elif len(joins) == 1 and (value := joins.pop()):
-                yield Version(value, self.picked, row=(self.ours if value == ours else self.theirs).identity)
+                yield Version(value, self.picked, partial=bool(self.left_out), row=(self.ours if value == ours else self.theirs).identity)
 
     def caught_up(self, base: str, bases: frozenset[str], roots: set[str]) -> str:
         """One of two bases of a row, with each column that both sides have as the other changed it. That is one change, which each has taken."""

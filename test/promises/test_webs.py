@@ -29,8 +29,8 @@ class Script(list[Event]):
     def read(self, cells: Cells, on: str = 'target') -> Self:
         return self.add('read', on, got=cells)
 
-    def land(self, kind: str, on: str, conflict: str = '', said: str = '', **rest: Any) -> Self:
-        conflicts = [{'cell': conflict, 'kind': 'both_changed', 'said': said}] * bool(conflict)
+    def land(self, kind: str, on: str, conflict: str = '', said: str = '', why: str = 'both_changed', **rest: Any) -> Self:
+        conflicts = [{'cell': conflict, 'kind': why, 'said': said}] * bool(conflict)
         return self.add(kind, on, id=len(self), dry=False, landed=not conflict and 'declined' not in rest, conflicts=conflicts, **rest)
 
     def merge(self, source: str = 'source', into: str = 'target', combine: bool = False, **rest: Any) -> Self:
@@ -56,6 +56,38 @@ class Webs(Verdicts):
             return script.merge(choices={'f/d': 'ours'}, renamed={'f/d': {'ours': '', 'theirs': 'f/new'}})
         self.expect(web().read({}))
         self.expect(web().read(RENAME), 'state')
+
+    def test_choices_break_the_tree_only_if_they_keep_an_entry_and_reject_its_directory(self) -> None:
+        renamed = {'f/d': {'ours': '', 'theirs': 'f/new'}, 'f/d/0': {'ours': '', 'theirs': 'f/new/0'}}
+        for entry, broken in ('theirs', []), ('ours', ['conflict']):
+            script = Script(TREE).set('target', RENAME | REMOVAL).set('source', REMOVAL)
+            self.expect(script.merge(choices={'f/d': 'ours', 'f/d/0': entry}, renamed=renamed, conflict='f/new', why='tree_shape'), *broken)
+
+    def test_a_choice_for_a_rename_has_not_written_the_old_name(self) -> None:
+        def web() -> Script:
+            script = Script(TREE).set('target', RENAME | REMOVAL).set('source', REMOVAL)
+            return script.merge(choices={'f/d': 'ours'}, renamed={'f/d': {'ours': '', 'theirs': 'f/new'}}).read({}).set('target', {'f/d': 'dir'})
+        self.expect(web().revert().read(RENAME | {'f/d': 'dir'}))
+        self.expect(web().revert().read(RENAME), 'state')
+        self.expect(web().revert(conflict='f/d'), 'conflict')
+
+    def test_the_rest_of_a_row_lands_after_a_join_that_left_it_out(self) -> None:
+        def web() -> Script:
+            script = Script(ROW).set('source', {'r0': '0|a|-|-'}).fork('child', 'source').set('child', {'r0': '0|a|-|c'})
+            return script.merge('child', combine=True, since='source').read({'r0': '0|-|-|c'})
+        self.expect(web().merge('child', combine=True).read({'r0': '0|a|-|c'}))
+        self.expect(web().merge('child', combine=True).read({'r0': '0|-|-|c'}), 'state')
+        self.expect(web().set('target', {'r0': '0|-|-|d'}).merge('child', combine=True), 'conflict')
+
+    def test_a_diff_may_omit_only_what_the_ancestor_had_left_out_when_it_was_taken(self) -> None:
+        def web() -> Script:
+            return Script({'o0': 'a|b|c'}).set('source', {'o0': 'a|b|x'})
+        def empty_diff(script: Script) -> Script:
+            return script.add('diff', 'source', against='root', got={})
+        def left_out(script: Script) -> Script:
+            return script.merge('source', 'root', exclude=['o'])
+        self.expect(empty_diff(left_out(web()).merge('root', 'source').merge('source', 'root', choices={'o0': 'ours'})))
+        self.expect(empty_diff(left_out(web().merge('root', 'source'))), 'diff')
 
     def test_a_path_that_has_a_choice_does_not_conflict_again(self) -> None:
         def web() -> Script:
