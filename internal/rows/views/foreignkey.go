@@ -136,6 +136,14 @@ func (f foreignKey) Applies() string {
 	return "AND (" + f.Child.Expression(f.constraint, "tine_new") + ")"
 }
 
+// IsDeferred is true while a child's check is put off, and empty if it cannot be. The check locks the parent, so it must not be made early.
+func (f foreignKey) IsDeferred() string {
+	if !f.Deferrable || f.Period {
+		return ""
+	}
+	return fmt.Sprintf("tine_run.deferred(%s, %t)", schema.Literal(f.Name), f.Deferred)
+}
+
 // ChildEnabled is true if the key's trigger on the child fires for this change, and ParentEnabled likewise.
 func (f foreignKey) ChildEnabled() string {
 	return fmt.Sprintf("(CASE WHEN tine_had THEN %s ELSE %s END)",

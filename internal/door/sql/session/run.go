@@ -91,6 +91,8 @@ func (s *Session) run(c *call) {
 	if !p.failed() {
 		c.keep()
 		s.noteDescription(c)
+	} else if opens {
+		s.transaction.explainCommit(c)
 	}
 	if c.parse != nil && p.failed() && !c.statement.parsed {
 		c.parse()

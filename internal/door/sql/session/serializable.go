@@ -8,6 +8,7 @@ import (
 	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // serial is what the door knows of a branch's SERIALIZABLE transaction.
@@ -99,6 +100,16 @@ func (t *transaction) startSerial(c *call) {
 		} else if !safe {
 			t.beginAgain(t.prologue.locks())
 		}
+	}
+}
+
+var errCommitsSerially = sqlstate.Hinted(sqlstate.Errorf(sqlstate.Unsupported, "ending a SERIALIZABLE transaction inside a procedure or block is not supported in a branch"),
+	"Set default_transaction_isolation to REPEATABLE READ for that call.")
+
+// explainCommit follows a call before which the client had begun nothing. If that could not end its transaction, it was for the block that lowerIsolation opened.
+func (t *transaction) explainCommit(c *call) {
+	if p := t.pipe; p.failure != nil && p.culprit == c && p.failure.Code == "2D000" && t.serial.lowered != "" && c.plan != nil && c.plan.Commits {
+		p.failure = response("ERROR", errCommitsSerially)
 	}
 }
 

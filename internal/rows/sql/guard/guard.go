@@ -96,8 +96,8 @@ func (g *Guard) From(from []*pg.Node, where *pg.Node) []*pg.Node {
 	return from
 }
 
-// guard makes e depend on a new relation, which it returns for the caller to join.
-func (g *Guard) guard(e *pg.Node) *pg.Node {
+// Guard makes e depend on a new relation, which it returns for the caller to join.
+func (g *Guard) Guard(e *pg.Node) *pg.Node {
 	name, otherwise := g.fresh("guard"), ""
 	if e.GetColumnRef() != nil && !syntax.IsStar(e) { // to keep its type's modifier
 		otherwise = " ELSE " + syntax.DeparseExpression(e)
@@ -106,7 +106,7 @@ func (g *Guard) guard(e *pg.Node) *pg.Node {
 	return oneRow(name)
 }
 
-// guardCondition is guard for a part of a condition. PostgreSQL tests a volatile term that names no column for each
+// guardCondition is Guard for a part of a condition. PostgreSQL tests a volatile term that names no column for each
 // row of the whole join, which the new relation is then part of. If the term named that, it would be tested just once.
 func (g *Guard) guardCondition(part, condition *pg.Node) *pg.Node {
 	for _, term := range syntax.Conjuncts(condition) {
@@ -114,7 +114,7 @@ func (g *Guard) guardCondition(part, condition *pg.Node) *pg.Node {
 			return oneRow(g.fresh("guard"))
 		}
 	}
-	return g.guard(part)
+	return g.Guard(part)
 }
 
 // Volatile reports whether e may call a volatile function, outside its subqueries.
@@ -207,7 +207,7 @@ func (g *Guard) results(s *pg.SelectStmt) {
 			if inside := value.GetTypeCast().GetArg(); inside != nil && !isRow(inside) && inside.GetAArrayExpr() == nil && !g.bound.Of(inside).Untyped && !g.bound.Of(inside).Fickle {
 				value = inside
 			}
-			s.FromClause = append(s.FromClause, g.guard(value))
+			s.FromClause = append(s.FromClause, g.Guard(value))
 		}
 	}
 }

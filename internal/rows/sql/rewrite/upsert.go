@@ -36,11 +36,15 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	update := &pg.UpdateStmt{Relation: clone(s.Relation), TargetList: conflict.TargetList, WhereClause: conflict.WhereClause}
 	t.probed[update.Relation] = views.ByKey
 	variant.Set, variant.Commands = targetNames(update.TargetList), []string{"INSERT", "UPDATE"}
+	volatile := update.WhereClause != nil && t.Guards.Volatile(update.WhereClause)
 	t.update(update, views.Variant{Set: variant.Set, Repeat: views.RepeatUpsert})
 	update.FromClause = append(update.FromClause, fromItem("%s tine_p", numbered), fromItem("LATERAL (SELECT (tine_p.tine_row).*) excluded"))
 	same := t.builder.Same(table, self, "(tine_p.tine_rival)")
 	if update.WhereClause != nil { // which is tested only on the rivals
 		update.WhereClause = expression("CASE WHEN "+same+" THEN $1 END", update.WhereClause)
+	}
+	if volatile { // it may have named no column until now
+		update.FromClause = append(update.FromClause, t.Guards.Guard(update.WhereClause))
 	}
 	update.WhereClause = and(expression(same), update.WhereClause)
 	update.ReturningList = results("tine_p.tine_number, ROW(%s.*)::%s, tine_p.tine_rival", self, rowType)

@@ -3,11 +3,21 @@ fresh snapshot. True is certain. False says nothing, and the exact search follow
 
 The caller takes the locks. Under a definer's search_path, tine_run.lock would plan all its expressions again. */}}
 
-{{/* Stores tine_new, if it collides with nothing and has all its parents. */}}
+{{/* Stores tine_new, if it collides with nothing and has all the parents that it needs yet. */}}
 {{define "is added" -}}
 tine_run.read_committed()
 {{- range .Uniques}} AND {{template "lock value" $.With .}}{{end}}
-{{- range .References}} AND ({{.Excused}} OR tine_run.lock({{.Parent.ID}}, ~{{.ParentHash}}, false, 'w')){{end}} AND {{.Need "add"}}(tine_new)
+{{- range .References}} AND ({{.Excused}} {{with .IsDeferred}}OR {{.}} {{end}}OR tine_run.lock({{.Parent.ID}}, ~{{.ParentHash}}, false, 'w')){{end}} AND {{.Need "add"}}(tine_new)
+{{- end}}
+
+{{/* Follows that. */}}
+{{define "was added"}}
+{{- template "note pending" .}}
+{{- range .References}}{{if .IsDeferred}}
+    IF {{.IsDeferred}} AND NOT {{.Excused}} AND {{.ChildEnabled}} THEN
+        tine_done := {{$.PutOff .ChildEvent .Rule}};
+    END IF;
+{{- end}}{{end}}
 {{- end}}
 
 {{/* No other row has the value of a unique index that tine_new has just been given, in place. */}}
@@ -25,7 +35,7 @@ DECLARE
 BEGIN
     INSERT INTO {{.Versions}} (tine_branch {{each .All ", @field"}}) SELECT tine_own {{each .All ", tine_new.@name"}}
     WHERE true {{range .Uniques}} AND {{template "no row has" $.With .}}{{end}}
-    {{- range .References}} AND ({{.Excused}} OR {{template "a row has" .Parent.With .ParentValues}}){{end}};
+    {{- range .References}} AND ({{.Excused}} {{with .IsDeferred}}OR {{.}} {{end}}OR {{template "a row has" .Parent.With .ParentValues}}){{end}};
     RETURN FOUND AND tine_run.charge(128 + pg_column_size(tine_new));
 END $$
 {{end}}

@@ -122,7 +122,7 @@ BEGIN
 {{- end}}
 {{- if and $inserts .AddsQuickly}}
     IF {{template "is added" .}} THEN
-    {{- template "note pending" .}}
+    {{- template "was added" .}}
         RETURN true;
     END IF;
 {{- end}}
@@ -163,12 +163,17 @@ BEGIN
     {{- end}}{{end}}
     {{- range $t.Uniques}}{{template "set is unique" $t.With .}}{{end}}
     {{- if $deletes}}{{range .Referrers}}{{if not .ActsOnSets}}{{template "set is childless" .}}{{end}}{{end}}{{end}}
-    {{- range $t.References}}{{template "note pending set" .}}{{end}}
+    {{- range $t.References}}{{template "put off set" .}}{{end}}
     {{- if and $inserts .Key}}
         tine_places := {{.Need "own places"}}(tine_rows, NULL);
     {{- end}}
         IF NOT {{.Need "store set"}}(tine_rows, {{$deletes}}, tine_places) THEN {{template "doubt"}}
-    {{- range $t.References}}{{template "set has parents" .}}{{end}}
+    {{- range $t.References}}
+        IF NOT {{or .IsDeferred "false"}} THEN
+        {{- template "set lacks parents" .}}
+            IF tine_doubt AND {{.ChildEnabled}} THEN {{template "doubt"}}
+        END IF;
+    {{- end}}
     {{- if $deletes}}{{template "set loses parents" .}}{{end}}
         RETURN;
     EXCEPTION
@@ -206,23 +211,50 @@ A list that EXECUTE passes is a constant, which PostgreSQL hashes if there is no
 {{- end}}
 
 {{/* These take a foreignKey. */}}
-{{define "set has parents"}}
+{{define "set lacks parents"}}
     {{- if .ListsParents}}
         tine_done := tine_run.lock_all({{.Parent.ID}}, ARRAY(SELECT DISTINCT ~{{.ParentHash}} {{template "of set"}} WHERE NOT {{.Excused}}), false);
         EXECUTE {{literal .LacksParents}} INTO tine_doubt USING ARRAY(SELECT DISTINCT {{list .Columns "tine_new.@name"}} {{template "of set"}} WHERE NOT {{.Excused}});
     {{- else}}
         tine_doubt := EXISTS (SELECT {{template "of set"}} WHERE NOT {{.Child.Need "has parent" .}}(tine_new.*));
     {{- end}}
-        IF tine_doubt AND {{.ChildEnabled}} THEN {{template "doubt"}}
 {{- end}}
 
-{{define "note pending set"}}
-    {{- if .Deferrable}}
-        PERFORM tine_run.note_pending({{.Child.OID}}, {{literal .Name}}, {{.Deferred}}) {{template "of set"}}
+{{/* The rows of the set for which PostgreSQL would queue a check. */}}
+{{define "checked of set"}}{{template "of set"}}
         {{- if .Child.IsInPlace}}, {{.Child.Need "find"}}(tine_new.*) tine_old{{end}} WHERE {{.ChildEnabled}}
-        {{- if .Child.IsInPlace}} AND NOT {{.ChildUnchanged}} AND num_nulls({{list .Columns "tine_new.@name"}}) = 0{{end}} LIMIT 1;
+        {{- if .Child.IsInPlace}} AND NOT {{.ChildUnchanged}} AND num_nulls({{list .Columns "tine_new.@name"}}) = 0{{end}}
+{{- end}}
+
+{{/* It comes before the set is stored, while the old rows can be found. */}}
+{{define "put off set"}}
+    {{- if .Deferrable}}
+        PERFORM tine_run.note_pending({{.Child.OID}}, {{literal .Name}}, {{.Deferred}}) {{template "checked of set" .}} LIMIT 1;
+    {{- end}}
+    {{- if .IsDeferred}}
+        PERFORM tine_run.put_off(0, '{{.Child.Need "set recheck" .}}', '', {{literal .Name}}, NULL, tine_run.pack(array_agg(ROW(tine_new.*)::{{.Child.Row}})), NULL)
+        {{template "checked of set" .}} AND {{.IsDeferred}} AND NOT {{.Excused}} HAVING count(*) > 0;
     {{- end}}
 {{- end}}
+
+{{define "set recheck"}}
+CREATE FUNCTION {{.Self}}(text, text, text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    tine_rows CONSTANT {{.Row}}[] := tine_run.unpack($2, NULL::{{.Row}}[]);
+    tine_doubt bool;
+    tine_done bool;
+BEGIN
+    {{- template "set lacks parents" .Arg}}
+    DECLARE
+        tine_new {{.Row}};
+    BEGIN
+        FOREACH tine_new IN ARRAY tine_rows LOOP
+            EXIT WHEN NOT tine_doubt;
+            {{template "child recheck" .}}
+        END LOOP;
+    END;
+END $$
+{{end}}
 
 {{define "set is childless"}}
     {{- if .Listable}}

@@ -98,7 +98,7 @@ BEGIN
 {{- end}}
 {{- if .AddsQuickly}}
     IF tine_op = 'INSERT' AND {{template "is added" .}} THEN
-    {{- template "note pending" .}}
+    {{- template "was added" .}}
     ELSE
         tine_done := {{.Need "put"}}(tine_old, tine_new, {{.Level}});
     END IF;
@@ -290,7 +290,8 @@ END $$
 {{- end}}
 {{- template "note pending" .}}
 {{- range .References}}
-    IF tine_has AND (NOT tine_had OR NOT {{.ChildUnchanged}}) {{.Applies}} AND NOT {{$.Need "has parent" .}}(tine_new) THEN
+    IF tine_has AND (NOT tine_had OR NOT {{.ChildUnchanged}}) {{.Applies}}
+       AND NOT ({{if .IsDeferred}}CASE WHEN {{.IsDeferred}} THEN {{.Excused}} ELSE {{end}}{{$.Need "has parent" .}}(tine_new){{if .IsDeferred}} END{{end}}) THEN
         IF {{.ChildEnabled}} THEN
             tine_done := {{$.PutOff .ChildEvent .Rule}};
         END IF;
