@@ -94,5 +94,4 @@ A superuser sets `event_triggers = off`, disables a table's triggers, and writes
 One way was tried by hand, on one table. Its live view called an `IMMUTABLE` function that looks at `pg_trigger`. The planner calls that, and `ALTER TABLE` has every plan made again.
 The fork's next read failed with `0A000`, as it should, for about 26 µs in each planning.
 
-It is no whole fix. When the superuser then enabled Tine's two triggers `ALWAYS` again, before the audit had looked, the fork read the new row. Nothing in `pg_trigger` differs then but the rows' `xmin`.
-It was not built in, for want of time: Tine's own DDL and merges read the same views, an upgrade must replace each of them, and a plan that is made under an older snapshot would miss the change.
+That alone is no whole fix, since the superuser can turn the triggers on again. It has [since been built](bugs/a-fork-read-mains-new-rows-while-all-triggers-were-off.md), with the rest.

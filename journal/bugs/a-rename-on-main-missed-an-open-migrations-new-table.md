@@ -1,8 +1,8 @@
 # A rename on main missed an open migration's new table
 
-**How it showed.** One transaction of main created a table with a default of an enum, while another swapped that enum's labels. Forks then took the default by its old name, which was another label. So it was with a renamed function or schema, and a domain's new default.
+**How it showed.** One transaction of main created a table with a default of an enum, while another swapped that enum's labels. Forks then took the default by its old name, which was another label. So it was with a renamed schema, and a domain's new default.
 
-**Found by.** An independent reader (a model) of [another fix](altering-a-type-waits-for-as-long-as-migrations-roll-back.md). Whoever fixed it found the other three.
+**Found by.** An independent reader (a model) of [another fix](altering-a-type-waits-for-as-long-as-migrations-roll-back.md). Whoever fixed it found the other two.
 
 **Cause.** A rename has the object's users described again. No catalog shows a user that is yet to be committed, and PostgreSQL, which stores no names, takes no lock for one.
 

@@ -54,6 +54,14 @@ type Table struct {
 // Live names the view of main's current rows.
 func (t *Table) Live() string { return fmt.Sprintf("tine_rows.l%d", t.ID) }
 
+// CheckRecorded is a true condition, which fails if main's writes are passing the history by. As a rule it costs only its planning.
+func (t *Table) CheckRecorded() string {
+	if t.Private {
+		return "true"
+	}
+	return fmt.Sprintf("(tine_rows.surely_recorded(%[1]d) OR tine_rows.check_recorded(%[1]d))", t.ID)
+}
+
 // History names the table of what main has overwritten.
 func (t *Table) History() string { return fmt.Sprintf("tine_rows.h%d", t.ID) }
 

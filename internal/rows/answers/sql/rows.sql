@@ -50,7 +50,7 @@ UNION ALL (
 )
 {{end}}
 
-{{define "unchanged"}}({{.Source.Old "r"}} OR NOT EXISTS (
+{{define "unchanged"}}{{.CheckRecorded}} AND ({{.Source.Old "r"}} OR NOT EXISTS (
     SELECT FROM {{.History}} h WHERE {{range .KeyColumns}}h.{{.Field}} {{.Equal}} r.{{.Field}} AND {{end}}{{.Source.After "h"}} OFFSET 0))
 {{- end}}
 {{define "nulls"}}{{range .Held}}, NULL::{{.Stored}}{{end}}{{end}}

@@ -4,11 +4,11 @@ statement. A short statement's cost is mostly the setting up of its scans, so
 each form has as few as it can. With MainOnly, the versions are locked but never scanned. */}}
 
 {{/* These show every branch's versions, so only a sealed statement can be planned over them. See seal.go. */}}
-{{define "sealed live"}}{{template "sealed" .With (printf "%s r" .Live)}}{{end}}
+{{define "sealed live"}}{{template "sealed" .With (printf "(SELECT * FROM %s WHERE %s) r" .Live .CheckRecorded)}}{{end}}
 {{define "sealed history"}}{{template "sealed" .With (printf "%s r" .History)}}{{end}}
 {{define "sealed versions"}}{{template "sealed" .With (printf "(SELECT ctid AS tine_place, * FROM %s) r" .Versions)}}{{end}}
 {{define "sealed layers"}}
-CREATE VIEW {{.Self}} AS SELECT * FROM ({{template "all layers" .}}) r WHERE tine_run.sealed();
+CREATE VIEW {{.Self}} AS SELECT * FROM ({{template "all layers" .}}) r WHERE tine_run.sealed() AND {{.CheckRecorded}};
 GRANT SELECT ON {{.Self}} TO {{.Role}}
 {{end}}
 {{define "sealed"}}

@@ -1,7 +1,7 @@
 {{/* Every version of every row. Each arm is a bare table, so that PostgreSQL
 flattens the union and can use an index in each, in joins too. The role
 has no right to it, and the guard keeps out those who may read everything. */}}
-{{define "layers"}}CREATE VIEW {{.Self}} AS SELECT * FROM ({{template "all layers" .}}) r WHERE tine_rows.guard(){{end}}
+{{define "layers"}}CREATE VIEW {{.Self}} AS SELECT * FROM ({{template "all layers" .}}) r WHERE tine_rows.guard() AND {{.CheckRecorded}}{{end}}
 {{define "all layers"}}
 {{- if not .Private}}
 {{template "version layer" .}} WHERE false{{/* locks the versions first: see tine.exclude_readers */}}

@@ -19,7 +19,7 @@ LANGUAGE sql STABLE AS $$
     AND EXISTS (SELECT FROM pg_class WHERE relname = ('l' || t.id)::name AND relnamespace = to_regnamespace('tine_rows'))
     AND 2 * cardinality(t.leaves) = (
         SELECT count(*) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
-        WHERE tgrelid = ANY (t.leaves) AND tgname IN ('tine_history', 'tine_truncate') AND tgenabled = 'A' AND proname = ('record' || t.id)::name)
+        WHERE tgrelid = ANY (t.leaves) AND tgname IN ('tine_history', 'tine_truncate') AND tine.stayed_on(tgenabled, tgargs, pg_trigger.xmin) AND proname = ('record' || t.id)::name)
 $$;
 
 -- Whether the history of a table can have a gap.
@@ -27,6 +27,30 @@ CREATE OR REPLACE FUNCTION tine.has_gap(t tine.tables) RETURNS bool
 LANGUAGE sql STABLE RETURN (SELECT NOT watched FROM tine.watching(t))
     OR (SELECT NOT (now @> t.leaves AND now <@ t.leaves) FROM tine.leaves(t.relation) now);
 DROP FUNCTION IF EXISTS tine.is_watched;
+
+-- A fork's read does not wait for the audit. The planner calls this and leaves it out, and a change of a table's triggers has every plan made again.
+-- A plan outlasts its snapshot, so a later change that this snapshot lacks counts too.
+CREATE OR REPLACE FUNCTION tine_rows.surely_recorded(id int8) RETURNS bool
+LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    RETURN NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY ((SELECT leaves FROM tine.tables t WHERE t.id = $1)::oid[]) AND tgname = 'tine_history'
+        AND (NOT tine.stayed_on(tgenabled, tgargs, xmin) OR CASE WHEN xmax NOT IN ('0', xmin) THEN tine.is_superseded(xmax) END));
+END $$;
+
+-- Otherwise this stays in the plan, and looks in the snapshot of the rows. A row host's copy has only what was recorded.
+CREATE OR REPLACE FUNCTION tine_rows.check_recorded(id int8) RETURNS bool
+LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    t tine.tables;
+BEGIN
+    FOR t IN SELECT * FROM tine.tables listed WHERE listed.id = $1 AND relation IS NOT NULL AND to_regclass('tine.following') IS NULL
+        AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (leaves) AND tgname = 'tine_history' AND NOT tine.stayed_on(tgenabled, tgargs, xmin))
+    LOOP
+        PERFORM FROM tine_rows.lost(t.name) AS (nothing bool);
+    END LOOP;
+    RETURN true;
+END $$;
+GRANT EXECUTE ON FUNCTION tine_rows.surely_recorded, tine_rows.check_recorded TO PUBLIC;
 
 -- The objects that are plainly out of step.
 CREATE OR REPLACE FUNCTION tine.suspects() RETURNS TABLE (kind text, object int8)

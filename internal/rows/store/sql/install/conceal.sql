@@ -165,7 +165,7 @@ BEGIN
     END IF;
     PERFORM tine.reveal_strays();
     PERFORM tine.conceal_own();
-    UPDATE pg_trigger SET tgparentid = oid WHERE tgparentid = 0 AND tgname IN ('tine_history', 'tine_truncate')
+    UPDATE pg_trigger SET tgparentid = oid, tgargs = '' WHERE tgparentid = 0 AND tgname IN ('tine_history', 'tine_truncate')
       AND tgfoid IN (SELECT oid FROM pg_proc WHERE pronamespace = 'tine_rows'::regnamespace); -- see tine.watch
     PERFORM tine.conceal_usage(true);
     UPDATE tine.publications SET publication = oid FROM pg_publication WHERE pubname = name AND publication <> oid;

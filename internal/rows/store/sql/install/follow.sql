@@ -39,7 +39,11 @@ DECLARE
     leaf oid;
 BEGIN
     SELECT * INTO t FROM tine.tables WHERE relation = target;
-    IF FOUND AND (t.key <> tine.key_fields(description) OR to_regclass('tine_rows.l' || t.id) IS NULL) THEN
+    -- Putting back a trigger that an earlier transaction turned off would hide the gap from the audit.
+    IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (t.leaves) AND tgname = 'tine_history' AND CASE WHEN NOT tine.stayed_on(tgenabled, tgargs, xmin) THEN NOT tine.wrote(xmin) END) THEN
+        PERFORM tine.distrust(t);
+        t := NULL;
+    ELSIF FOUND AND (t.key <> tine.key_fields(description) OR to_regclass('tine_rows.l' || t.id) IS NULL) THEN
         PERFORM tine.retire(t);
         t := NULL;
     END IF;

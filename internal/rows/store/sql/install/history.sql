@@ -213,12 +213,28 @@ END $$;
 -- Those of an earlier release.
 SELECT tine.create_recorder(t) FROM tine.tables t WHERE relation IS NOT NULL;
 
+-- Whether one of Tine's triggers has been on ever since Tine last saw to it. Turning it off and on again changes only its row's xmin.
+-- So that is noted among its arguments, of which it has none and which are never read. A trigger that was made again by a restore has no note.
+CREATE OR REPLACE FUNCTION tine.stayed_on(enabled "char", note bytea, writer xid) RETURNS bool
+LANGUAGE sql STABLE PARALLEL SAFE RETURN enabled = 'A' AND (note = '' OR note = xidsend(writer));
+
+-- Those of earlier releases. The first update makes each row this transaction's.
+DO $$
+DECLARE
+    unnoted CONSTANT oid[] := ARRAY(SELECT oid FROM pg_trigger WHERE (tgname, tgparentid, tgenabled, tgargs) = ('tine_history', oid, 'A', ''));
+BEGIN
+    IF unnoted <> '{}' AND NOT tine.managed() THEN
+        UPDATE pg_trigger SET tgargs = '' WHERE oid = ANY (unnoted);
+        UPDATE pg_trigger SET tgargs = xidsend(xmin) WHERE oid = ANY (unnoted);
+    END IF;
+END $$;
+
 -- Puts the triggers on a table that holds rows, or back after DISABLE TRIGGER ALL. Each is made
 -- its own parent, so that pg_dump takes it for a partition's copy of another and leaves it out.
 CREATE OR REPLACE FUNCTION tine.watch(t tine.tables, leaf regclass) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF (SELECT count(*) FROM pg_trigger WHERE tgrelid = leaf AND tgenabled = 'A'
+    IF (SELECT count(*) FROM pg_trigger WHERE tgrelid = leaf AND tine.stayed_on(tgenabled, tgargs, xmin)
         AND tgfoid = format('tine_rows.record%s', t.id)::regproc) < 2 THEN
         IF NOT tine.managed() THEN
             UPDATE pg_trigger SET tgparentid = 0 WHERE tgrelid = leaf AND tgparentid = oid;
@@ -237,7 +253,7 @@ BEGIN
             RETURN;
         END IF;
         -- ALTER TABLE would refuse a table that has deferred events. The second update has every session read the triggers again.
-        UPDATE pg_trigger SET tgparentid = oid, tgenabled = 'A' WHERE tgrelid = leaf AND tgname IN ('tine_history', 'tine_truncate');
+        UPDATE pg_trigger SET tgparentid = oid, tgenabled = 'A', tgargs = xidsend(xmin) WHERE tgrelid = leaf AND tgname IN ('tine_history', 'tine_truncate');
         UPDATE pg_class SET relhastriggers = true WHERE oid = leaf;
     END IF;
 END $$;
