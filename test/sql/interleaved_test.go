@@ -21,7 +21,8 @@ func TestInterleavedSessions(t *testing.T) {
 	for seed := range *interleavings {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			plain := prepare(t, `CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE b (LIKE a INCLUDING ALL); CREATE TABLE big (LIKE a INCLUDING ALL);
-				INSERT INTO a SELECT generate_series(1, 3), 0; INSERT INTO b TABLE a; INSERT INTO big SELECT generate_series(1, 21000), 0; ANALYZE big`)
+				INSERT INTO a SELECT generate_series(1, 3), 0; INSERT INTO b TABLE a; INSERT INTO big SELECT generate_series(1, 21000), 0;
+				CREATE TABLE spare (LIKE a INCLUDING ALL); INSERT INTO spare TABLE big; ANALYZE big, spare`)
 			fork := shared.Fork(t, "main")
 			w := &interleaving{t: t, random: rand.New(rand.NewPCG(uint64(seed), 7))}
 			for i := range 3 {
@@ -40,6 +41,8 @@ func TestInterleavedSessions(t *testing.T) {
 					}
 				}
 			}
+			w.crossSerially()
+			w.changeFromOldSnapshot()
 			agreeOnEverything(t, plain, fork.DatabaseURL())
 		})
 	}
@@ -149,6 +152,34 @@ func (w *interleaving) next(c *twins) []string {
 	}
 	return []string{w.oneOf("UPDATE $t SET n = n + 1 WHERE id = $k RETURNING n", "DELETE FROM $t WHERE id = $k", "INSERT INTO $t VALUES (-$n, 0)",
 		"INSERT INTO $t AS t VALUES ($k, $n) ON CONFLICT (id) DO UPDATE SET n = t.n + 1 RETURNING n", "SELECT n FROM $t WHERE id = $k FOR SHARE")}
+}
+
+// crossSerially has two serializable transactions each write what the other has read. PostgreSQL may fail the second at any statement, so only its commit is compared.
+func (w *interleaving) crossSerially() {
+	first, second := w.clients[0], w.clients[1+w.random.IntN(2)]
+	for _, write := range []string{w.oneOf("DELETE FROM spare WHERE id = 1", "UPDATE spare SET n = 1", "INSERT INTO spare VALUES (0, 0)"), "TRUNCATE spare"} {
+		w.run(second, "BEGIN ISOLATION LEVEL SERIALIZABLE")
+		w.run(second, "TABLE a")
+		w.run(first, "BEGIN ISOLATION LEVEL SERIALIZABLE")
+		w.run(first, fmt.Sprintf("INSERT INTO a SELECT -%d, count(*) FROM spare", len(w.log)))
+		w.run(first, "COMMIT")
+		for _, e := range second.ends {
+			require.Contains(w.t, e.outcome(write)+e.outcome("COMMIT"), "error 40001", write)
+		}
+	}
+}
+
+// changeFromOldSnapshot changes the schema after another has. A fork may refuse that with 40001, but must answer.
+func (w *interleaving) changeFromOldSnapshot() {
+	first, second := w.clients[0], w.clients[1+w.random.IntN(2)]
+	w.run(second, "BEGIN ISOLATION LEVEL "+w.oneOf("REPEATABLE READ", "SERIALIZABLE"))
+	w.run(second, "TABLE a")
+	w.run(first, w.oneOf("CREATE TABLE earlier (id int)", "ALTER TABLE b ADD earlier int"))
+	change := w.oneOf("CREATE TABLE later (id int)", "ALTER TABLE a ADD later int")
+	require.Contains(w.t, []string{second.ends[0].outcome(change), "error 40001 [E]"}, second.ends[1].outcome(change), change)
+	for _, e := range second.ends {
+		e.must("ROLLBACK")
+	}
 }
 
 func (c *twins) keepsSnapshot() bool { return c.level != "" && c.level != "READ COMMITTED" }
