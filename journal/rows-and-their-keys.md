@@ -34,7 +34,22 @@ The first build updated a row in place when it arrived at a key that the target 
 None of the eight cases did. Such a merge now deletes and inserts its rows.
 
 It also took each insertion in main's history for a renewal, even that of a row which a revert had brought back. `TestRandomTrees` found the false conflict. Such an insertion now gets a mark that everyone has seen.
-A mark that passes through a merge has the origin of the version that brought it, which may be later than its own. So one that comes by two routes can still refuse a join that it need not.
+A mark that passes through a merge has the origin of the version that brought it, which may be later than its own. So one that came by two routes refused joins that it need not.
+
+## Births
+
+A join must know whether each side has the *base's* row. Marks answer another question: whether one side has a renewal for which the other has no receipt.
+
+| Option | Verdict |
+|---|---|
+| Ignore the marks that the base's lineage holds | Not enough for the promise check's history, in which the target's copy bore the date of a later edit. |
+| Copy each mark with its own origin | A layer that hides a deletion has no mark to copy, and `--since` gives no receipt to compare with. |
+| Ask whether the base's past holds the renewal | A mark has a transaction id, which does not place it in a past. |
+| **Name each row where it is inserted, and pass the name on in merges' records** | Equal names are one row by any route. Ordinary writes store nothing new. |
+
+A name only ever overrules a mark. Names can differ for one row, as after an old record or a rewrite, so a difference refuses nothing by itself.
+Main forgets its ancient rows' names, so all of those are equal. That is safe only because a lineage keeps a name's date on main just if its own cut of main has that row.
+A record grows by 3 to about 30 bytes. Reading a past looks main's row up once more, and reads at most 64 rows of its history if main has written it since its last merge.
 
 ## Reverts
 

@@ -332,7 +332,6 @@ func (w *world) merge(m *model) {
 			for _, at := range kept {
 				whole.kept = append(whole.kept, at.at(p).write)
 			}
-			whole.noteCarried(whole.kept[0])
 			for _, reading := range whole.readings() {
 				if take, chosen := choices[p]; chosen {
 					outcomes = append(outcomes, only(reading.choose(take)))

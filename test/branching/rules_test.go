@@ -47,7 +47,7 @@ type write struct {
 	copies  *write  // the one whose value it holds, if a merge wrote it without joining
 	repeats history // the writes that decided an earlier choice, if this one only stands by that
 	follows *write  // the last deletion before its value came about, if any
-	carried bool    // see noteCarried
+	birth   *write  // the insertion of its row
 	manner
 }
 
@@ -85,16 +85,24 @@ func newWrite(value string, past history) *write {
 // edit returns the write that gives a version's place another value.
 func (w *write) edit(value string) *write {
 	next := newWrite(value, w.history)
-	next.follows = w.follows
+	next.follows, next.birth = w.follows, w.birth
+	if w.value == "" {
+		next.birth = next
+	}
 	if value == "" {
 		next.follows = next
 	}
 	return next
 }
 
+func (w *write) ofRow(other *write) *write {
+	w.birth = other.birth
+	return w
+}
+
 func copyOf(kept *write, chosen bool, past history) *write {
 	w := newWrite(kept.value, past)
-	w.copies, w.chosen, w.follows = kept, chosen, kept.follows
+	w.copies, w.chosen, w.follows, w.birth = kept, chosen, kept.follows, kept.birth
 	return w
 }
 
@@ -270,7 +278,7 @@ func (m meeting) contested() (a allowed) {
 		return only(same)
 	}
 	if m.store == branch.Rows && m.leftOut() != nil && m.theirLine.in(m.ours.history) && m.theirs.value+m.since.value == "" {
-		return only(newWrite(m.ours.value, m.picked()))
+		return only(newWrite(m.ours.value, m.picked()).ofRow(m.ours))
 	}
 	settled := m.theirs.history.with(m.leftOut())
 	isBase := func(settled history, bases ...*write) bool {
@@ -291,7 +299,7 @@ func (m meeting) contested() (a allowed) {
 			if !m.hasAnotherRow(base) {
 				a.results = append(a.results, result)
 			}
-			a.conflict = a.conflict && (m.hasHadAnotherRow() || !slices.Contains(m.kept, base) || len(base.lines()) > 1 || m.ourLine.isEqualChange() || m.theirLine.isEqualChange() || m.bothChoseSince(base))
+			a.conflict = a.conflict && (!m.keepsRow(base) || !slices.Contains(m.kept, base) || len(base.lines()) > 1 || m.ourLine.isEqualChange() || m.theirLine.isEqualChange() || m.bothChoseSince(base))
 		}
 		for _, other := range versions[:i] {
 			if result := m.join(base.value, other.value); result != nil && isBase(settled, base, other) {
@@ -307,16 +315,9 @@ func (m meeting) hasAnotherRow(base *write) bool {
 	return m.store == branch.Rows && slices.ContainsFunc([]*write{m.ours.follows, m.theirs.follows}, func(w *write) bool { return w != nil && !base.history[w] })
 }
 
-// noteCarried notes the deletions of a row whose marks the merge may copy. Those are all but the ones that both sides inherited, with a later row.
-func (m meeting) noteCarried(parted *write) {
-	for w := range m.both() {
-		w.carried = w.carried || m.store == branch.Rows && w.value == "" && (parted.value == "" || !parted.history[w])
-	}
-}
-
-// hasHadAnotherRow reports whether either past has such a deletion. A copy of a mark has the date of the version that brought it, which may follow the base.
-func (m meeting) hasHadAnotherRow() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Keys(m.both())), func(w *write) bool { return w.carried })
+// keepsRow reports whether both sides have the very row that a base has. Nothing that its key held at other times may then refuse a join.
+func (m meeting) keepsRow(base *write) bool {
+	return m.store != branch.Rows || m.ours.birth == base.birth && m.theirs.birth == base.birth
 }
 
 // bothChoseSince reports whether each side has a choice that a base lacks. They may both have rejected what it holds.
@@ -356,7 +357,7 @@ func (m meeting) join(bases ...string) *write {
 			return nil
 		}
 	}
-	return newWrite(valueFrom(joined...), m.picked())
+	return newWrite(valueFrom(joined...), m.picked()).ofRow(m.theirs)
 }
 
 // joinPart returns "" for a conflict. The same edit of a line on both sides is none, but of a column it is.
@@ -387,6 +388,7 @@ func (u undoing) outcome(now line) allowed {
 	if u.forgets {
 		restored = newWrite(u.before.value, u.before.history)
 	}
+	restored.birth = u.before.birth
 	isRow := u.store == branch.Rows
 	switch {
 	case isRow && (u.merged.stayed && !u.forgets || u.onMain && u.before.value+u.merged.value == ""), !isRow && u.merged.stayed && !untouched:

@@ -35,6 +35,7 @@ const (
 type joins struct {
 	rows    map[string]joinedRow    // by key
 	refused map[string]string       // why each other key that both sides updated is not joined
+	kept    map[string]bool         // the keys that have kept their rows, whatever marks say
 	fresh   map[*schema.Column]bool // the columns that the merge has just given the target
 	bases   []lineage.Table         // of the rows that are being compared; two after a criss-cross, and then their root if it is kept
 	keys    []string                // of those
@@ -163,6 +164,7 @@ func (tx *transaction) findBases(ctx context.Context, l *landing) (groups map[st
 	query.Keys, groups = keys, map[string]*based{}
 	result, _ := tx.conn.Query(ctx, render("pasts", query))
 	return groups, query.each(result, func(row judgedRow) error {
+		l.joins.kept[row.key] = row.keepsRow
 		name := fmt.Sprint(row.bases, row.shifted)
 		group := cmp.Or(groups[name], &based{shifted: row.shifted})
 		if row.bases == nil {
@@ -182,7 +184,7 @@ func (tx *transaction) joinRows(ctx context.Context, l *landing) error {
 	if !tx.plan.Options.Combine {
 		return nil
 	}
-	l.joins = joins{refused: map[string]string{}, fresh: map[*schema.Column]bool{}}
+	l.joins = joins{refused: map[string]string{}, kept: map[string]bool{}, fresh: map[*schema.Column]bool{}}
 	groups, err := tx.findBases(ctx, l)
 	if err != nil || len(groups) == 0 {
 		return err
@@ -210,6 +212,9 @@ func (tx *transaction) joinRows(ctx context.Context, l *landing) error {
 		var changes columnChanges
 		if err := json.Unmarshal(text, &changes); err != nil {
 			return err
+		}
+		if l.joins.kept[key] {
+			changes.Replaced, changes.Doubted = false, false
 		}
 		row, clash := l.join(changes)
 		if clash == "" && slices.ContainsFunc(indexed, changes.mixes) {

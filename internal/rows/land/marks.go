@@ -99,8 +99,10 @@ func (r markReader) InDoubt() markReader {
 func (r markReader) Unseen() lineage.Layers { return r.Rows.Layers.Branches().Beyond(r.Seen.Floors()) }
 
 // MainsRows returns what the side has of main.
-func (r markReader) MainsRows() lineage.Table {
-	return lineage.Table{Table: r.Rows.Table, Layers: lineage.Layers{r.Rows.Layers.Main()}}
+func (r markReader) MainsRows() lineage.Table { return mainsPart(r.Rows) }
+
+func mainsPart(rows lineage.Table) lineage.Table {
+	return lineage.Table{Table: rows.Table, Layers: lineage.Layers{rows.Layers.Main()}}
 }
 
 // In is SQL for those of one version.

@@ -26,7 +26,7 @@ type pastReader struct {
 	Rows lineage.Table // every layer has a cut; without a Table, the key was never written
 	Key  string        // the row that has the key, in the types of Of
 	Of   *schema.Table
-	// Alone says that the offered version is all that the branches have: there is one, and it has taken no merge.
+	// Alone says that the offered version is all that the branches have: there is one, it has taken no merge, and it has no mark.
 	Alone bool
 	// Borrows says that main's part is not read, since it is the target's unless main has written the key in between.
 	Borrows bool
@@ -43,6 +43,9 @@ func (r pastReader) WithRecords() lineage.Layers {
 	}
 	return all
 }
+
+// MainsRows returns what the lineage has of main.
+func (r pastReader) MainsRows() lineage.Table { return mainsPart(r.Rows) }
 
 // Earliest is SQL for the least id of a transaction that committed after xid did. A cut that misses the one misses the other.
 func (r pastReader) Earliest(xid string) string {
@@ -73,8 +76,12 @@ type storedLayer struct {
 	Record       string // in base64
 
 	Order uint64 // of that write
-	Merge uint64 // the last that left an origin
+	Merge uint64 // the last that left an origin, or in a branch a record
 	After uint64 // the order of the write which that made, or followed
+
+	Absent bool // there is no row
+	// The last transactions that inserted a row again, and that gave one this key. Main's count only if they follow its Merge, but any insertion does.
+	Renewed, Arrived uint64
 }
 
 // parseLayers reads one lineage's. Each ends with a semicolon, and has those fields in order. One that is empty or missing is zero.
@@ -90,7 +97,7 @@ func parseLayers(text string) (layers []storedLayer) {
 			}
 			return n
 		}
-		layers = append(layers, storedLayer{branch.ID(number()), number(), branch.ID(number()), number(), next(), number(), number(), number()})
+		layers = append(layers, storedLayer{branch.ID(number()), number(), branch.ID(number()), number(), next(), number(), number(), number(), number() != 0, number(), number()})
 	}
 	return layers
 }
@@ -102,9 +109,9 @@ func (r pastReader) borrow(own, targets []storedLayer) (_ []storedLayer, same bo
 }
 
 // version resolves a lineage's layers. It also returns the position of the first one's own last write.
-func (r pastReader) version(stored []storedLayer) (_ ancestry.Version, own ancestry.Position, _ error) {
+func (r pastReader) version(stored []storedLayer) (_ ancestry.Version, own ancestry.Position, born births, _ error) {
 	var layers []ancestry.Layer
-	for i, at := range r.Rows.Layers {
+	for i, at := range slices.Backward(r.Rows.Layers) {
 		layer, seen := ancestry.Layer{Branch: at.Branch}, clock(at.Cut.Rows.Snapshot)
 		if i == 0 && r.now != 0 {
 			seen = r.now
@@ -119,18 +126,25 @@ func (r pastReader) version(stored []storedLayer) (_ ancestry.Version, own ances
 		} else {
 			layer.Latest, layer.Merged = ancestry.Position{Stamp: s.Xid, Seen: seen}, s.OriginBranch != 0
 			if j := slices.IndexFunc(stored, func(s storedLayer) bool { return s.Branch == at.Branch+lineage.Records }); j >= 0 {
-				s.Record, layer.Merged = stored[j].Record, stored[j].Xid == s.Xid
+				s.Record, s.Merge, layer.Merged = stored[j].Record, stored[j].Xid, stored[j].Xid == s.Xid
 			}
 		}
 		if err := s.decode(&layer); err != nil {
-			return ancestry.Version{}, own, fmt.Errorf("the past of a row of %s is damaged: %w", r.Rows.Display(), err)
+			return ancestry.Version{}, own, born, fmt.Errorf("the past of a row of %s is damaged: %w", r.Rows.Display(), err)
 		}
 		layers = append(layers, layer)
+		if at.Branch == branch.Main {
+			born.onMain = s.over(layer.Record, births{shown: &ancestry.Birth{}, onMain: &ancestry.Birth{}})
+			born.shown = born.onMain
+		} else {
+			born.shown = s.over(layer.Record, born)
+		}
 		if i == 0 {
-			own = layer.Latest
+			own, born.marks = layer.Latest, s.marks()
 		}
 	}
-	return ancestry.Resolve(layers), own, nil
+	slices.Reverse(layers)
+	return ancestry.Resolve(layers), own, born, nil
 }
 
 // onMain places main's last write. A merge that keeps main's row, or deletes one that main lacks, leaves an origin and no history.

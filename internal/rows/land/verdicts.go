@@ -72,6 +72,10 @@ type judgment struct {
 	vacant bool
 	// stamps are the source's, if it is a copy. They are taken before pruning, so that reclaim does not change them.
 	stamps []uint64
+
+	keepsRow bool // see the function
+	theirs   births
+	arriving *ancestry.Birth // what the target records if it takes the source's row
 }
 
 // Staying returns the keys of ours that do not land.
@@ -95,7 +99,8 @@ func (tx *transaction) newPastsQuery(l *landing) pastsQuery {
 		Landing: l, Offered: offered, plan: tx.plan, Ours: pastReader{Rows: l.Source, Key: "r", Of: l.Ours.Table, cuts: cuts},
 		Theirs: pastReader{Rows: lineage.Table{Table: l.Theirs.Table, Layers: tx.others()}, Key: "o", Of: l.Theirs.Table, now: tx.clock, cuts: cuts},
 	}
-	q.Ours.Alone = tx.plan.Undo == nil && len(l.Source.Layers) == 2 && !l.OnMain().HasMain() && tx.plan.Untouched
+	q.Ours.Alone = tx.plan.Undo == nil && len(l.Source.Layers) == 2 && !l.OnMain().HasMain() && tx.plan.Untouched &&
+		(l.whole || l.Marks == 0 && branch.Stretches(l.Settled()).Of(tx.plan.Source.Branch) == nil)
 	if tx.plan.Undo != nil {
 		q.Since = q.readerAt(tx.agreed, tx.plan.Base)
 	} else if tx.plan.Since != nil && !l.whole {
@@ -186,6 +191,7 @@ func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment
 		stored = append(stored, parseLayers(side))
 	}
 	versions, own := make([]ancestry.Version, len(stored)), make([]ancestry.Position, len(stored))
+	born := make([]births, len(stored))
 	for i, side := range q.Sides() {
 		if side.Borrows {
 			var same bool
@@ -194,11 +200,14 @@ func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment
 				return nil, errNotQuick
 			}
 		}
-		if versions[i], own[i], err = side.version(stored[i]); err != nil {
+		if versions[i], own[i], born[i], err = side.version(stored[i]); err != nil {
 			return nil, err
 		}
 	}
-	j, kept := &judgment{Key: ancestry.Key{Plan: q.plan}}, versions[3:]
+	j, kept := &judgment{Key: ancestry.Key{Plan: q.plan}, theirs: born[1]}, versions[3:]
+	if !q.Landing.whole { // whose marks are not read
+		j.arriving = horizon.Arriving(born[0].shown, born[1].onMain)
+	}
 	if !q.Quick && versions[0].Copies != nil {
 		j.stamps = versions[0].Stamps()
 	}
@@ -214,6 +223,7 @@ func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment
 		if places := j.ShiftedBases(kept); places != nil {
 			j.bases, j.shifted = places, true
 		}
+		j.keepsRow = keepsRow(horizon, born, j.bases)
 	}
 	j.forgets = j.Forgetting(horizon)
 	if j.forgets == ancestry.ForgetOverwritten && found.gone {

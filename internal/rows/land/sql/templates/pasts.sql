@@ -19,17 +19,28 @@ FROM ({{template "versions" .Offered}} OFFSET 0) r,
 
 {{/* Arguments of concat that spell a lineage's storedLayers. The argument is a pastReader.
      Main's last write need not have the greatest id, but committed no earlier than the one that has. Merges of one key have
-     their ids in order, unless one of two that overlap writes no row. */}}
+     their ids in order, unless one of two that overlap writes no row. The search for an insertion is bounded: in a longer history, the last write passes for one. */}}
 {{define "past"}}''
 {{- if .Of}}{{$t := .Rows.Table}}{{$main := .Rows.Layers.Main}}
-{{- if .Alone}}, r.tine_origin_branch, ',', r.tine_origin_from, ';'
+{{- if .Alone}}, r.tine_origin_branch, ',', r.tine_origin_from, ',,,,,,,', r.tine_deleted::int, ';'
 {{- else if .Rows.Layers.Branches}}, array_to_string(ARRAY(
-    SELECT concat(tine_branch, ',', tine_from, ',', tine_origin_branch, ',', tine_origin_from, ',', tine_extra ->> 'tine_past', ';')
+    SELECT concat(tine_branch, ',', tine_from, ',', tine_origin_branch, ',', tine_origin_from, ',', tine_extra ->> 'tine_past', ',,,,', tine_deleted::int,
+        ',', split_part(tine_extra ->> 'tine_renewed', ' ', 1), ',', CASE WHEN tine_extra ? 'tine_arrived' THEN split_part(coalesce(tine_extra ->> 'tine_arrived', tine_from::text), ' ', 1) END, ';')
     FROM {{$t.Versions}} v WHERE {{same $t "v" .Of .Key}} AND {{.WithRecords.Holds "v"}} ORDER BY v.tine_branch, v.tine_to), '')
 {{- end}}
 {{- if not (or $t.Private .Borrows)}}, (
-    SELECT concat('1,', h.tine_to, ',', m.tine_origin_branch, ',', m.tine_origin_from, ',', m.tine_past, ',', h.tine_order, ',', m.tine_xid, ',', m.tine_after, ';')
-    FROM (SELECT) one LEFT JOIN (
+    SELECT concat('1,', h.tine_to, ',', m.tine_origin_branch, ',', m.tine_origin_from, ',', m.tine_past, ',', h.tine_order, ',', m.tine_xid, ',', m.tine_after,
+        ',', (NOT EXISTS ({{template "row by key" .MainsRows.KeyedAs .Of}}))::int, ',', CASE WHEN h.tine_order > coalesce(m.tine_after, 0) THEN concat((
+            SELECT CASE count(*) WHEN 64 THEN h.tine_to ELSE (array_agg(tine_to ORDER BY tine_order DESC) FILTER (WHERE tine_absent AND tine_order > coalesce(m.tine_after, 0)))[1] END
+            FROM (
+                SELECT tine_to, tine_order, tine_absent FROM {{$t.History}} h
+                WHERE {{within $t .Of .Key}} AND h.tine_to >= {{.Earliest "m.tine_xid"}} AND h.tine_to < '{{$main.Cut.Rows.Snapshot.Xmax}}' AND {{$main.Sees "h.tine_to"}}
+                {{latestHistory $t}} LIMIT 64) latest), ',', (
+            SELECT arrival.tine_xid FROM (SELECT coalesce(m.tine_xid, '0')) merged (tine_xid), LATERAL (
+                SELECT m.tine_xid FROM {{$t.Origins}} m
+                WHERE {{withinOrigins $t .Of .Key}} AND m.tine_xid > merged.tine_xid AND {{$main.Sees "m.tine_xid"}} AND m.tine_after = -3
+                {{latestOrigin $t}} LIMIT 1) arrival)) END, ';')
+    FROM (SELECT {{.Key}}.*) o LEFT JOIN (
         SELECT h.* FROM (
             SELECT tine_to FROM {{$t.History}} h WHERE {{within $t .Of .Key}} AND h.tine_to < '{{$main.Cut.Rows.Snapshot.Xmax}}' AND {{$main.Sees "h.tine_to"}}
             {{latestHistory $t}} LIMIT 1) greatest, LATERAL (

@@ -1,0 +1,61 @@
+package land
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/branch/ancestry"
+)
+
+// A mark says that a key has had another row at some time, and receipts say only roughly whether that was before a join's base.
+// Births settle it: where both sides' rows have the birth of the base's, no mark keeps them from being joined. See ancestry.Birth.
+
+// births is what one lineage has at a key.
+type births struct {
+	shown, onMain *ancestry.Birth // nil where there is no row
+	marks         []uint64        // as in ancestry.Record, of the first layer
+}
+
+// over returns the birth of a layer's row, given its record and what the layers beneath it have.
+func (s storedLayer) over(record *ancestry.Record, beneath births) *ancestry.Birth {
+	merged := record != nil || s.Merge != 0
+	renewed := slices.ContainsFunc(s.marks(), func(xid uint64) bool {
+		return record == nil || s.Branch == branch.Main || xid != s.Merge && !slices.Contains(record.Marks, xid)
+	})
+	switch {
+	case s.Absent:
+		return nil
+	case !merged && !renewed && beneath.shown != nil:
+		return beneath.shown
+	case !renewed && record != nil && record.Born != nil && record.Born.Name == "": // a row host may lack the history that names it
+		return beneath.onMain
+	}
+	var born ancestry.Birth
+	if !renewed && record != nil && record.Born != nil {
+		born = *record.Born
+	} else if renewed && s.Branch == branch.Main { // whose record reclaim may take first
+		born = ancestry.Birth{Name: fmt.Sprint(uint64(s.Branch), s.Renewed, s.Arrived), OnMain: s.marks()}
+	} else {
+		born.Name = fmt.Sprint(uint64(s.Branch), s.Renewed, s.Arrived, s.Merge)
+	}
+	if s.Branch == branch.Main && born.Name != "" && born.OnMain == nil {
+		born.OnMain = []uint64{s.Merge}
+	}
+	return &born
+}
+
+func (s storedLayer) marks() (xids []uint64) {
+	for _, xid := range []uint64{s.Renewed, s.Arrived} {
+		if xid != 0 {
+			xids = append(xids, xid)
+		}
+	}
+	return xids
+}
+
+// keepsRow reports whether both sides certainly have the row of some bases. They are given in the order of pastsQuery.Sides.
+func keepsRow(horizon ancestry.Horizon, sides []births, bases []int) bool {
+	ours, theirs, kept := sides[0].shown, sides[1].shown, sides[3:]
+	return horizon.SameRow(ours, theirs) && !slices.ContainsFunc(bases, func(place int) bool { return !horizon.SameRow(ours, kept[place].shown) })
+}
