@@ -40,9 +40,11 @@ ALTER DATABASE {{.Name}} CONNECTION LIMIT -1
 {{end}}
 
 {{/* These sessions stop short of the part of the server that the doors' pools leave free. */}}
+{{/* The first few sessions get in however crowded the server is, since the nodes' own connections can keep a small one so for good. */}}
 {{define "before login"}}
 SELECT pg_try_advisory_xact_lock_shared({{.}}),
-    (SELECT count(*) FROM pg_stat_get_backend_idset()) < most - least(most, 200) * 0.3, current_setting('synchronous_commit')
+    (SELECT sum(numbackends) < most - least(most, 200) * 0.3 OR coalesce(sum(numbackends) FILTER (WHERE datname ^@ 'tine_real_'), 0) < 4 FROM pg_stat_database),
+    current_setting('synchronous_commit')
 FROM CAST(current_setting('max_connections') AS int) most
 {{end}}
 
