@@ -161,10 +161,13 @@ class Rig:
         Path(directory, 'original').write_text('original')
         user = {'name': 'real', 'actions': ['Admin', 'Read', 'Write', 'List'], 'credentials': [{'accessKey': 'real', 'secretKey': self.secret}]}
         Path(bucket, 'users.json').write_text(json.dumps({'identities': [user]}))
+        # Its parts meet at sockets in /tmp that are named for their gRPC ports, which no network namespace keeps apart.
+        grpc = next(port for port in random.sample(range(14000, 18000, 4), 1000) if not os.path.exists(f'/tmp/seaweedfs-master-grpc-{port}.sock'))
+        ports = [f'-{part}.port.grpc={grpc + i}' for i, part in enumerate(['master', 'volume', 'filer', 's3'])]
         with open(self.results + '/weed.txt', 'w') as log:
             subprocess.Popen(['weed', '-logtostderr', 'server', f'-dir={bucket}', f'-ip={CLIENTS}', f'-ip.bind={CLIENTS}', '-master.telemetry=false', '-master.peers=none',
                               '-master.volumeSizeLimitMB=1024', '-volume.max=32', '-volume.minFreeSpace=0', '-s3', f'-s3.config={bucket}/users.json', '-s3.port.iceberg=0',
-                              f'-filer.localSocket={bucket}/f', f'-s3.localSocket={bucket}/s'], stdout=log, stderr=log, env=self.client_env)
+                              f'-filer.localSocket={bucket}/f', f'-s3.localSocket={bucket}/s', *ports], stdout=log, stderr=log, env=self.client_env)
         self.server_env |= {'TINE_FILES': directory, 'TINE_OBJECTS': f's3://real:{self.secret}@real?region=us-east-1&endpoint={endpoint}'}
         self.client_env |= {'REAL_DIRECTORY': directory, 'REAL_ENDPOINT': endpoint}
         self.finish({'bucket': self.recorder(options, 'bucket', 'bucket')}, SETTLE_SECONDS)
