@@ -108,7 +108,8 @@ def run(command): subprocess.run(command, shell=True, check=True, cwd="/")
 run("$TINE snapshot $BRANCH-start --from $BRANCH")
 fd = os.open("f", os.O_RDWR)
 for offset, length in (0, 4096), (100, 24), (56, 4096):
-    fcntl.lockf(fd, fcntl.LOCK_EX, 512, 1 << 30)  # as SQLite does
+    os.path.exists("f-journal")
+    fcntl.lockf(fd, fcntl.LOCK_EX, 512, 1 << 30)  # both as SQLite does
     os.pwrite(fd, b"s", 0)
     os.fsync(fd)
     run("$TINE reset $BRANCH --to $BRANCH-start")

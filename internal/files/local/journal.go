@@ -53,9 +53,10 @@ func (s *standing) code(c *journal.Coder) {
 
 // Code implements journal.Coded. When it reads, each name has a stand-in for its parent, and a scratch file is left to be claimed.
 func (n *Node) Code(c *journal.Coder) {
-	journal.Ints(c, &n.ID, &n.lookups)
+	journal.Ints(c, &n.ID, &n.lookups, &n.Indexed)
+	journal.Ints(c, &n.Commits.Highest, &n.Commits.Spent)
 	journal.Ints(c, &n.Links, &n.born, &n.Unsettled)
-	c.Flags(&n.Resized, &n.shared, &n.inherited, &n.dirty, &n.lost, &n.undone, &n.unreadable, &n.preserved)
+	c.Flags(&n.Resized, &n.Cut, &n.shared, &n.inherited, &n.dirty, &n.lost, &n.undone, &n.unreadable, &n.preserved)
 	c.File(&n.File)
 	if c.Has(n.base != n.File) {
 		c.File(&n.base)

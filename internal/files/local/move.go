@@ -6,6 +6,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +14,7 @@ import (
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
+	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -262,6 +264,7 @@ func (p *passage) renew(n *Node, file *filewire.File) {
 		o := p.note(n)
 		o.Pages, o.Was = true, &Node{File: n.File, base: n.base, drafts: n.drafts}
 		n.refills++
+		n.Commits.Reset()
 	} else if n.Links != max(1, len(file.Links)) || !reflect.DeepEqual(shown(*n.File), shown(*file)) {
 		p.note(n)
 	}
@@ -292,6 +295,11 @@ func (p *passage) remove(e *entry) {
 	if n.File.Mode.IsRegular() && filewire.IsDatabaseLog(e.name) {
 		n.unreadable, p.note(n).Pages = true, true
 	}
+	if name, isIndex := strings.CutSuffix(e.name, sqlite.Index); isIndex && n.undone && n.File.Mode.IsRegular() {
+		if database := e.parent.dir.entries[name]; database != nil && p.keeps(database) {
+			p.blankIndex(n, database.node)
+		}
+	}
 	if p.linked[n.File.Inode] == n {
 		delete(p.linked, n.File.Inode)
 	}
@@ -304,6 +312,14 @@ func (p *passage) remove(e *entry) {
 		}
 	}
 	p.strand(n)
+}
+
+// blankIndex is for one that is removed from a database which stays. Its connections then turn to their log, and fail, where they would have kept their caches.
+func (p *passage) blankIndex(n, database *Node) {
+	blank := *n.File
+	blank.Extents, blank.Seals = nil, nil
+	n.base, n.drafts, n.Indexed, p.note(n).Pages = &blank, nil, database.ID, true
+	p.recordDrafts(n)
 }
 
 // strand is for a node with no name, whose drafts and removal will never be sent.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -20,6 +21,10 @@ type Node struct {
 	// Unsettled is above zero while the kernel may have names or pages of it from before a move.
 	Unsettled int
 	Resized   bool // by a move, since the kernel was last known to have its size
+	// Commits is for an SQLite database. Indexed is for its index, once a reset has removed that: the database's ID.
+	Commits sqlite.Commits
+	Indexed uint64
+	Cut     bool // it is a database in which a transaction from before a reset may be going on
 
 	shared     bool     // File is a listing's, and must be copied before a change
 	inherited  bool     // base is an ancestor's, which is kept for as long as the branch
@@ -107,6 +112,22 @@ func (t *Tree) Settle(n *Node) {
 // misnames reports whether the kernel may have a name in a directory from before a move. Its checks of a call
 // may rest on that, so a change of the name is refused as stale, after which the kernel makes the call again.
 func (n *Node) misnames(name string) bool { return slices.Contains(n.falseNames, name) }
+
+// See is for bytes that a program reads from a file or writes to it.
+func (t *Tree) See(n *Node, offset int64, data []byte) {
+	if n.Commits.See(offset, data) {
+		t.noted.Note(n)
+	}
+}
+
+// SetCut changes a node's Cut.
+func (t *Tree) SetCut(n *Node, cut bool) {
+	n.Cut = cut
+	t.noted.Note(n)
+}
+
+// Unreadable reports whether the node is a database's log that a move has removed.
+func (n *Node) Unreadable() bool { return n.unreadable }
 
 // Sized notes that the kernel has a node's size.
 func (t *Tree) Sized(n *Node) {

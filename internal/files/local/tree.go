@@ -244,7 +244,7 @@ func (t *Tree) admit(k kind) (now int64, err error) {
 // admitTo is admit for a change of one node. If a rebase has taken that away, perhaps during the wait, the change would be lost with it.
 // It is refused as stale, after which the kernel makes a call by path again, on whatever has that path now.
 func (t *Tree) admitTo(n *Node, k kind) (now int64, err error) {
-	if now, err = t.admit(k); err == nil && n.lost {
+	if now, err = t.admit(k); err == nil && (n.lost || n.unreadable) {
 		return 0, filewire.ErrStale
 	}
 	if err == nil && k != paging && t.kernel.Bars(n) {

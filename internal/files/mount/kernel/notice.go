@@ -102,7 +102,7 @@ func (d *Device) StartForgetting(id uint64, off, length int64, gone func()) {
 	}
 }
 
-// ForgetRefused is StartForgetting for a write through the page cache that is about to fail. Some kernels keep its bytes all the same.
+// ForgetRefused is StartForgetting for a write through the page cache that is about to fail, or that the mount has amended. Some kernels keep the bytes even of the first.
 func (d *Device) ForgetRefused(in *fuse.WriteIn) {
 	d.StartForgetting(in.NodeId, int64(in.Offset), int64(in.Size), func() {})
 }

@@ -36,6 +36,7 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 	}
 	n.Paged = true
 	buf, err := m.readAfterMove(n, in, buf)
+	m.tree.See(n, off, buf)
 	return fuse.ReadResultData(buf), m.status(err)
 }
 
@@ -47,6 +48,11 @@ func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fu
 		m.passed[in.NodeId].CopyTo(data, int64(in.Offset))
 	}
 	appends := !paged && in.Flags&syscall.O_APPEND != 0
+	recounted := !paged && n.Commits.Repeats(int64(in.Offset), data) && m.inTransaction(n)
+	if recounted {
+		n.Commits.Skip(data)
+	}
+	m.tree.See(n, int64(in.Offset), data)
 	var err error
 	if _, written := m.device.Noted(in.Unique); !written {
 		err = m.tree.Write(n, local.Write{Offset: int64(in.Offset), Appends: appends, Data: data, Paged: paged, Unprivilege: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0})
@@ -62,7 +68,7 @@ func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fu
 	switch {
 	case !direct:
 		n.Paged = true
-		if !paged && !appends && err != nil {
+		if !paged && !appends && (err != nil || recounted) {
 			m.unlocked(func() { m.device.ForgetRefused(in) })
 		}
 	case n.Paged && appends:

@@ -46,6 +46,7 @@ type FS struct {
 
 	cut         map[*local.Node]*cutDatabase // by database; see sqlite.go
 	watchingCut bool
+	stranded    []*local.Node // indexes; see stranded.go
 
 	pagedWrites int // so far, from mappings
 	syncedAt    int // that count, at the last fsync of a directory
@@ -89,6 +90,8 @@ func (m *FS) connect(r *setup.Mount) (err error) {
 	defer r.Journal.Unlock()
 	if r.Journal.Resumed {
 		m.tree = local.Resume(r.Journal, r.Host.Caches, r.Session, r.Scratch)
+		m.findStranded(m.tree.Known)
+		m.inheritCuts()
 	}
 	m.device, err = kernel.NewDevice(r.Device, r.Heir, m, r.Journal, func() {}, localOptions)
 	return err
@@ -159,6 +162,7 @@ func (m *FS) introduce(n *local.Node, out *fuse.EntryOut) {
 func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	defer m.awaitOldPages()
 	dir := m.tree.Node(in.NodeId)
+	m.noteBeginning(in.Pid, dir, name)
 	n, err := m.tree.Lookup(dir, name)
 	if n != nil && (m.awaitScout(dir, n) || m.awaitOnTheWay(n, in.Pid)) { // without the lock
 		n, err = m.tree.Lookup(dir, name)
@@ -166,13 +170,16 @@ func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse
 	if err == nil {
 		err = m.tree.Gone()
 	}
+	if err == nil && m.isStranded(in.Pid, dir, name) {
+		err = filewire.ErrStale
+	}
 	if err != nil {
 		return m.status(err)
 	}
-	out.SetEntryTimeout(kernel.Forever) // of its absence too
 	if n != nil {
 		m.introduce(n, out)
 	}
+	out.SetEntryTimeout(m.nameLife(dir, name)) // of its absence too
 	return fuse.OK
 }
 
@@ -182,6 +189,9 @@ func (m *FS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) f
 	m.awaitOldPages()
 	n := m.tree.Node(in.NodeId)
 	err := m.passGuard(n, in.Pid)
+	if n.Unreadable() { // SQLite would not read an empty one, and would take it for the database's
+		return m.status(filewire.ErrStale)
+	}
 	out.SetTimeout(kernel.Forever)
 	m.describe(n, &out.Attr)
 	return m.changeStatus(&in.InHeader, cmp.Or(m.tree.Gone(), err))
@@ -226,6 +236,7 @@ func (m *FS) make(in *fuse.InHeader, name string, mode fs.FileMode, target strin
 	}
 	if err == nil {
 		m.introduce(n, out)
+		out.SetEntryTimeout(m.nameLife(dir, name))
 	}
 	return m.changeStatus(in, err)
 }
@@ -294,6 +305,7 @@ func (m *FS) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryL
 		described := out.AddDirLookupEntry(fuse.DirEntry{Name: name, Mode: kernel.UnixMode(n.File.Mode), Ino: n.File.Inode, Off: cookie})
 		if described != nil && !m.guide.awaited[n] {
 			m.introduce(n, described)
+			described.SetEntryTimeout(m.nameLife(dir, name))
 		}
 		return described != nil
 	}))

@@ -30,10 +30,14 @@ func (m *FS) Forsake(outdated map[*local.Node]*local.Outdated) {
 		}
 	}
 	nodes = slices.DeleteFunc(nodes, func(n *local.Node) bool { return !outdated[n].Pages && outdated[n].Names == nil })
+	m.findStranded(slices.Values(nodes))
 	defer m.confirmIndexes(m.noteIndexes(outdated))
 	if m.tree.WasReset() {
-		defer m.cutDatabases(outdated)()
+		m.cutDatabases(outdated)
+	} else {
+		m.cutEdited(outdated)
 	}
+	defer m.findHolders()()
 	m.retrying = map[uint32]bool{}
 	defer func() { m.retrying = nil }()
 	if len(nodes) > 0 {

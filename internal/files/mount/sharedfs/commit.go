@@ -202,7 +202,7 @@ func (m *FS) takeIn(reply *filewire.ApplyReply, asked filecache.Ticket) {
 			continue
 		}
 		if n := m.known(c.Path, c.File); n != nil {
-			m.update(n, c.Path, c.File, asked)
+			m.takeInFile(n, c.Path, c.File, asked)
 		}
 	}
 }

@@ -177,6 +177,7 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 		if n.draft != nil {
 			n.draft.overlay(file, buf, off)
 		}
+		m.see(n, off, buf)
 		if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
 			buf = m.givePages(n, in.Pid, off, buf[:in.Size], int64(len(buf)))
 		}
@@ -186,7 +187,7 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 
 // readBase reads what lies beneath n's draft.
 func (m *FS) readBase(n *node, buf []byte, off int64) error {
-	if n.moved && n.nameless && !n.removed && filewire.IsDatabaseLog(n.path) {
+	if n.isLostLog() {
 		return filewire.ErrStale
 	}
 	if n.spoiled != nil {
@@ -221,6 +222,7 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 		return in.Size, m.status(m.writeBack(n, in, write))
 	}
 	appending, uncached := in.Flags&syscall.O_APPEND != 0, in.Fh&uncachedHandle != 0
+	recounted := m.recount(n, write)
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 {
 		defer m.writeThrough(n, in.Pid, write, appending)()
 	}
@@ -239,7 +241,7 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 	if appending && err == nil { // writeThrough may let go of the lock, and any other write can be made again
 		m.device.Note(in.Unique, kernel.Progress{})
 	}
-	if !uncached && !appending && err != nil {
+	if !uncached && !appending && (err != nil || recounted) {
 		n.waiting = nil
 		m.Unlocked(func() { m.device.ForgetRefused(in) })
 	}
@@ -261,6 +263,9 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 }
 
 func (m *FS) write(n *node, in *fuse.WriteIn, write filewire.Write, appending bool) error {
+	if err := m.seekAfterMove(n); err != nil || n.isLostLog() {
+		return cmp.Or(err, error(filewire.ErrStale))
+	}
 	var unfinished *writeCall
 	if appending {
 		unfinished = n.beginAppend(in)

@@ -131,6 +131,8 @@ func (m *FS) commitDraft(n *node, chase bool) (moved bool) {
 			return nil, nil
 		case m.steppedOver(n):
 			return nil, errSteppedOver
+		case n.isLostIndex():
+			return nil, nil
 		case n.nameless:
 			return nil, filewire.ErrStale
 		case m.unborn[n]:
@@ -225,6 +227,10 @@ func (m *FS) flushed(n *node, reply *filewire.ApplyReply, err error) {
 		}
 		n.version++
 		m.cache.DropLease() // the kernel has seen what never came to be
+		return
+	}
+	if n.isLostIndex() {
+		n.blankIndex(d)
 		return
 	}
 	if n.removed {

@@ -138,8 +138,13 @@ func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.S
 	}
 
 	for poll := time.Millisecond; ; {
+		if err := m.seekAfterMove(l.node); err != nil {
+			return m.status(err)
+		}
 		var again <-chan time.Time
 		switch {
+		case m.isStranded(l.node):
+			return m.status(filewire.ErrStale)
 		case l.conflict(want) != nil:
 			if !patient {
 				return fuse.EAGAIN

@@ -37,6 +37,7 @@ func (m *FS) moved(by branch.Move, warned filecache.Ticket) {
 		}
 	}
 	for n := range m.opened {
+		n.counter.Reset()
 		if n.mapping != nil && !n.removed {
 			m.outdatePages(n)
 			m.resetIndex(n)

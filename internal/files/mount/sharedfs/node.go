@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
+	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -33,6 +34,7 @@ type node struct {
 	voided         error    // see noteSteppedOver
 	barred         []writer // likewise
 	index          indexState
+	counter        sqlite.Commits
 	linkNames      linkNames
 	// A file that this mount removed lives on in scratch while it is open.
 	removed   bool
@@ -95,6 +97,14 @@ func (m *FS) newNode(file *filewire.File) *node {
 
 // update takes in that a node is a file at a path.
 func (m *FS) update(n *node, path string, file *filewire.File, asked filecache.Ticket) {
+	if n.locks != nil && n.locks.database && n.file.Modified != file.Modified && !slices.Equal(n.file.Seals, file.Seals) {
+		m.resetIndex(m.paths[path+sqlite.Index]) // a merge or rebase has edited it, whatever its locks
+	}
+	m.takeInFile(n, path, file, asked)
+}
+
+// takeInFile is update for what the mount's own commit has made of it.
+func (m *FS) takeInFile(n *node, path string, file *filewire.File, asked filecache.Ticket) {
 	n.noteLinks(file)
 	m.place(n, path)
 	// Under one lease, the only changes are those that went through the kernel.

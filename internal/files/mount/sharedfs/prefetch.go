@@ -39,6 +39,7 @@ func (m *FS) preload(n *node) error {
 	err := m.cache.ReadAt(m.ctx, file, buf[kernel.NoticeRoom:], 0, m.Unlocked)
 	// With no other handle, no read is under way for the store to wait for.
 	if err == nil && n.file == file && n.draft == nil && !n.used && n.mapping == nil && n.paged == n.version && m.calm() {
+		m.see(n, 0, buf[kernel.NoticeRoom:])
 		_ = m.device.Store(n.id, buf)
 	}
 	if errors.Is(err, filewire.ErrStale) {

@@ -194,3 +194,20 @@ func (m *FS) stampIndex(n *node) fuse.Status {
 	m.note(n)
 	return fuse.OK
 }
+
+// see is for bytes that a program reads from a file or writes to it.
+func (m *FS) see(n *node, offset int64, data []byte) {
+	if n.counter.See(offset, data) {
+		m.note(n)
+	}
+}
+
+// recount is see for a write, and reports whether it has amended that. See sqlite.Commits.
+func (m *FS) recount(n *node, write filewire.Write) (amended bool) {
+	amended = n.counter.Repeats(write.Offset, write.Data) && n.locks.writing() && n.locks.database
+	if amended {
+		n.counter.Skip(write.Data)
+	}
+	m.see(n, write.Offset, write.Data)
+	return amended
+}

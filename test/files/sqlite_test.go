@@ -1,0 +1,108 @@
+package files
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// sqlitePrelude is for scripts that keep connections to db open through resets. Other is a process that runs some statements and exits.
+const sqlitePrelude = `
+import os, signal, sqlite3, subprocess
+BRANCH = os.environ["BRANCH"]
+def run(*words): return subprocess.run(words, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+def snapshot(name="start"): run(os.environ["TINE"], "snapshot", BRANCH + name, "--from", BRANCH)
+def reset(name="start"): run(os.environ["TINE"], "reset", BRANCH, "--to", BRANCH + name)
+def kill_mount(): os.kill(int(os.environ["MOUNT"]), signal.SIGKILL)
+def connect(): return sqlite3.connect("db", isolation_level=None, timeout=0)
+def other(script): run("python3", "-c", "import sqlite3, sys; c = sqlite3.connect('db'); c.executescript(sys.argv[1]); c.close()", script)
+def rows(connection):
+    try: return "".join(v for v, in connection.execute("SELECT v FROM t"))
+    except sqlite3.OperationalError: return "error"
+`
+
+func sqliteIn(t *testing.T, local bool, script string) string {
+	t.Helper()
+	v, b := newVictim(t), fork(t, "main")
+	dir := v.mount(b, local)
+	env := append(shared.AdminEnv(), "TINE="+shared.Bin, "BRANCH="+b.Name, fmt.Sprint("MOUNT=", v.pid()), "SCRIPT="+sqlitePrelude+script)
+	return sh(t, dir, `python3 -c "$SCRIPT"`, env...)
+}
+
+// A pool's new connection shares the index of its old ones, which the reset has removed. With that it would write over another process's commit.
+func TestAProcessWhoseIndexAResetRemovedMustCloseAllItsConnections(t *testing.T) {
+	eachKind(t, func(t *testing.T, local bool) {
+		require.Equal(t, "error error\nerror error\nacd\n", sqliteIn(t, local, `
+other("PRAGMA journal_mode = WAL; CREATE TABLE t (v); INSERT INTO t VALUES ('a')")
+snapshot()
+old = connect()
+old.execute("INSERT INTO t VALUES ('b')")
+reset()
+kill_mount()
+new = connect()
+print(rows(old), rows(new))
+other("INSERT INTO t VALUES ('c')")
+print(rows(old), rows(new))
+old.close(), new.close()
+last = connect()
+last.execute("INSERT INTO t VALUES ('d')")
+print(rows(last))
+run(os.environ["TINE"], "sync", ".")`))
+	})
+}
+
+func TestCommitsAfterAResetRepeatNoCounter(t *testing.T) {
+	eachKind(t, func(t *testing.T, local bool) {
+		for _, settings := range []string{"journal_mode = MEMORY", "page_size = 512", "page_size = 65536", "locking_mode = EXCLUSIVE"} {
+			require.Equal(t, "abc\nade ok\nTrue\n", sqliteIn(t, local, `
+PRAGMA = "PRAGMA `+settings+`;"
+other(PRAGMA + "CREATE TABLE t (v); INSERT INTO t VALUES ('a')")
+run("cp", "db", "copy")
+snapshot()
+other(PRAGMA + "INSERT INTO t VALUES ('b'); INSERT INTO t VALUES ('c')")
+idle = connect()
+print(rows(idle))
+reset()
+kill_mount()
+run("cmp", "db", "copy")
+other(PRAGMA + "INSERT INTO t VALUES ('d'); INSERT INTO t VALUES ('e')")
+print(rows(idle), *idle.execute("PRAGMA integrity_check").fetchone())
+print(run("sh", "-c", "cat copy >db; cmp copy db") == "")`), settings)
+		}
+	})
+}
+
+// A transaction is open at a reset. Whatever its connection tries next, none of what it had read lands.
+func TestACutTransactionBringsNothingBack(t *testing.T) {
+	eachKind(t, func(t *testing.T, local bool) {
+		for name, c := range map[string]struct{ before, after string }{
+			"its rollback is from memory": {`cut.execute("PRAGMA journal_mode = MEMORY"); begin()`, ""},
+			"a cursor keeps its lock":     {`cursor = cut.execute("SELECT * FROM t a, t b"); next(cursor)`, ""},
+			"it never unlocks":            {`cut.execute("PRAGMA locking_mode = EXCLUSIVE"); rows(cut)`, ""},
+			"the mount process dies":      {"begin()", "kill_mount()"},
+			"it dies before any write":    {`cut.execute("BEGIN"); rows(cut)`, "kill_mount(); attempt(INSERT)"},
+		} {
+			t.Run(name, func(t *testing.T) {
+				require.Regexp(t, `^ac*d ok\n$`, sqliteIn(t, local, `
+INSERT = "INSERT INTO t VALUES ('c')"
+def begin(): cut.execute("BEGIN"), cut.execute(INSERT)
+def attempt(statement):
+    try: cut.execute(statement)
+    except sqlite3.OperationalError: pass
+other("CREATE TABLE t (v); INSERT INTO t VALUES ('a')")
+snapshot()
+other("INSERT INTO t VALUES ('b')")
+cut = connect()
+`+c.before+`
+reset()
+`+c.after+`
+for statement in "COMMIT", INSERT, INSERT, INSERT: attempt(statement)
+cursor = None
+cut.close()
+other("INSERT INTO t VALUES ('d')")
+print(rows(connect()), *connect().execute("PRAGMA integrity_check").fetchone())`))
+			})
+		}
+	})
+}
