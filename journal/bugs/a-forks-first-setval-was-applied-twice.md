@@ -10,4 +10,4 @@
 
 **Test.** `sql/B-a-forks-first-setval-is-applied-twice-if-its-block-also-executes`.
 
-**Cost.** `sql/B-a-rollback-undoes-a-forks-first-setval-if-code-made-it` is open. So is `sql/B-a-forks-later-setval-is-applied-twice-if-its-block-also-executes`, since a later call sets the sequence in place.
+**Cost.** A rollback undid such a `setval`, until the door learned to [take an attempt back](a-repeated-statement-repeated-what-no-rollback-undoes.md). That replaced this fix.

@@ -6,7 +6,7 @@
 
 **Cause.** The first `setval` gives the branch a sequence of its own, and creating that was part of the caller's transaction. Above `READ COMMITTED` every call did so.
 
-**Fix.** The backend asks its door by a notice, and the door commits the new position on another connection. Later calls set it in place, at any isolation level. That was [undone for statements that run code](a-forks-first-setval-was-applied-twice.md).
+**Fix.** The backend asks its door by a notice, and the door commits the new position on another connection. Later calls set it in place, at any isolation level. For a while that was [undone for statements that run code](a-forks-first-setval-was-applied-twice.md).
 
 **Test.** `sql/B-a-forks-first-setval-is-unseen-until-it-commits`, `setval_at_once.sql`.
 

@@ -51,7 +51,8 @@ type call struct {
 	census        string // for rewrite.SessionsSQL, if the attempt needs it
 	lacksSessions bool   // an attempt has failed without
 
-	sets sets
+	sets    sets
+	lasting lasting
 
 	starved   bool   // see maxRaces
 	hopeless  bool   // see maxStale

@@ -224,13 +224,16 @@ func (p *pipe) onNotice(c *call, body []byte) {
 		if c != nil {
 			c.sets.gathered, c.sets.gathering = true, notice.Message == "t"
 		}
+	case notice.Code == codeLasting && p.branch != nil:
+		if c != nil {
+			c.lasting.hear(notice.Message)
+		}
 	case notice.Code == codeRecorded && p.branch != nil:
 		p.draws.hearRecorded(notice.Message)
 	case notice.Code == rewrite.CodeCommits && c != nil:
 		c.committed = true
 	case rewrite.Awaits(&notice) && p.branch != nil:
-		mayRepeat := c != nil && c.plan.RunsCode && !c.committed
-		if err := p.branch.Answer(p.translating(false), &notice, mayRepeat); err != nil {
+		if err := p.branch.Answer(p.translating(false), &notice, c != nil && c.committed); err != nil {
 			p.end(err)
 		}
 	case notice.Code == sqlstate.ActiveTransaction && p.implicit:
@@ -312,6 +315,8 @@ func (p *pipe) report() {
 				if c.committed && said.Message == errMoved.Message {
 					p.failure = response("ERROR", errMovedHalfway)
 				}
+			} else if c != nil && c.lasting.movedCursor && rewrite.Untranslated(&said) {
+				p.failure = response("ERROR", errCursorMoved)
 			}
 		}
 		p.translate(p.culprit, p.failure)

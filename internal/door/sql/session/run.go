@@ -239,7 +239,7 @@ type tries struct {
 // mayRepeat reports whether the call has failed in a way that another attempt could mend, and if so takes back its output.
 func (s *Session) mayRepeat(c *call, tries *tries) bool {
 	p := &s.pipe
-	if p.failure == nil || p.ended() || p.culprit != nil && p.culprit != c || c.committed || c.copied.lost {
+	if p.failure == nil || p.ended() || p.culprit != nil && p.culprit != c || c.committed || c.copied.lost || c.lasting.movedCursor {
 		return false
 	}
 	lost := p.failure.Code == rewrite.CodeRetry

@@ -66,6 +66,9 @@ func (d *draws) hear(c *call, message string) {
 	if direct {
 		c.spare = text
 	}
+	if c != nil && (set == "t" || !strings.HasPrefix(c.spare, source+" "+value+" ")) { // each attempt is given the spare again
+		c.lasting.note(sequence, stride{Source: source, Value: value, Called: called, Draws: map[string]int{"f": 1}[set]}, d.values)
+	}
 	d.uses[useKey{source, set}] = use{text, direct}
 	if called == "t" {
 		d.note(sequence, value, set == "f")

@@ -95,6 +95,7 @@ func (t *transaction) bindAhead(c *call) {
 	t.state.draws.claim(c.statement)
 	p.own(rewrite.BindSessionSQL, p.branch.Token)
 	t.state.draws.restore(false)
+	t.noteTemporary(c)
 	t.state.touched, t.state.boundAhead = true, true
 	if p.finish() {
 		t.bound = p.branch.Token
@@ -149,6 +150,9 @@ func (t *transaction) beforeExecute(c *call) {
 		t.beforeCommit(st.Prepares)
 	}
 	t.state.draws.before(c)
+	if !c.plan.Commits || !c.opens { // see bindAhead
+		t.noteTemporary(c)
+	}
 }
 
 // beforeCommit makes sure that what follows commits only in a live branch, within
@@ -371,7 +375,7 @@ func (t *transaction) guard(c *call) guard {
 	switch {
 	case p.branch == nil, p.status == aborted, c.statement.Kind == sqltext.Copy && !replayable, !c.looks():
 		return guard{}
-	case c.opens:
+	case c.opens && (!p.branch.AltersInside() || c.plan.Commits || !c.execute): // else its next default must be computed by this transaction's clock
 		return guard{kind: opens}
 	case t.opening != "" && !c.namesClock() && !t.state.scopeHasTemp && !t.mayWaitLong(c):
 		if !p.implicit {
@@ -420,7 +424,7 @@ func (t *transaction) concede(g guard, c *call) {
 		return
 	}
 	failure := p.failure
-	c.locked = nil // a statement that fails keeps them
+	c.locked, c.lasting = nil, lasting{movedCursor: c.lasting.movedCursor} // a statement that fails keeps its locks and draws
 	t.rewind(g, c)
 	if p.drain() {
 		p.provoke(errCanceled)
@@ -440,9 +444,11 @@ func (t *transaction) rewind(g guard, c *call) {
 		p.own("ROLLBACK TO tine")
 		p.own("RELEASE tine")
 		p.status = open
+		t.takeBack(c, false)
 		t.state.locks.restore(c)
 	case follows:
 		p.own("ROLLBACK")
+		t.takeBack(c, true)
 		if len(c.locked) > 0 && p.finish() { // outside the transaction, which must have no snapshot yet
 			t.state.locks.restore(c)
 		}
@@ -453,6 +459,7 @@ func (t *transaction) rewind(g guard, c *call) {
 		t.prologue = prologue{}
 	default:
 		t.wrote = false
+		t.takeBack(c, true)
 		t.state.locks.restore(c)
 	}
 }

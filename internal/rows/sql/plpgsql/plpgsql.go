@@ -55,6 +55,8 @@ type Translator interface {
 	Executed(expression string) string
 	// Diagnosed returns a statement that puts the stack or message that a variable has just been given in the user's words.
 	Diagnosed(variable string, stack bool) string
+	// BeforeMoving returns the statement that precedes one which moves or closes the cursor in a variable.
+	BeforeMoving(cursor string) string
 	// Refused returns a statement that raises an error.
 	Refused(err error) string
 

@@ -213,7 +213,10 @@ func (p *program) command(first string) {
 			p.leave()
 		}
 		p.keepThrough()
-	case "null", "close", "rollback":
+	case "close":
+		p.moves()
+		p.keepThrough()
+	case "null", "rollback":
 		p.keepThrough()
 	case "return", "assert", "raise", "open", "perform", "execute":
 		p.simple(first)
@@ -383,6 +386,7 @@ func (p *program) dynamic(ends ...string) {
 
 // fetch translates FETCH or MOVE, whose direction may have an expression.
 func (p *program) fetch() {
+	p.moves()
 	if !slices.Contains(p.opens, p.peek(p.find("into")-1)) {
 		p.write(p.Added(BeforeForeignFetch))
 	}
@@ -394,4 +398,16 @@ func (p *program) fetch() {
 		p.expression("from", "in")
 	}
 	p.keepThrough()
+}
+
+// moves precedes a statement that ends with a cursor's variable, but for any INTO.
+func (p *program) moves() {
+	end := p.find("into")
+	start := end - 1
+	if start > 2 && p.peek(start-1) == "." {
+		start -= 2
+	}
+	if start > 0 {
+		p.write(p.BeforeMoving(p.between(start, end)))
+	}
 }

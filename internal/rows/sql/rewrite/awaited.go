@@ -16,6 +16,7 @@ import (
 
 // Once a procedure has committed, it cannot be run again for the text of an EXECUTE. So it waits in tine_run.await
 // while the door translates the text. A change of the schema needs the session itself, and is refused before the first commit.
+// Other code waits too if a rollback would not undo what it has done: see tine_run.should_await.
 
 // Awaits reports whether a notice asks for a translation, or for a sequence's position. One that the user's code raises does not.
 func Awaits(notice *pgproto3.ErrorResponse) bool {
@@ -27,18 +28,17 @@ func raisedBy(notice *pgproto3.ErrorResponse, function string) bool {
 }
 
 // Answer gives the session what such a notice asks for. If it fails, the session is still waiting.
-// A statement that mayRepeat is left to set a position in its own transaction, so that an attempt which is given up leaves none.
-func (b *Branch) Answer(ctx context.Context, notice *pgproto3.ErrorResponse, mayRepeat bool) error {
+func (b *Branch) Answer(ctx context.Context, notice *pgproto3.ErrorResponse, committed bool) error {
 	pid, ticket, _ := strings.Cut(notice.Message, " ")
 	if raisedBy(notice, "setval") {
-		if mayRepeat {
-			return b.rewriter.runtime.Deliver(ctx, pid, ticket, "false")
-		}
 		put, err := b.rewriter.store.TryPosition(ctx, b.view.Branch, notice.Detail)
 		if err != nil {
 			return err
 		}
 		return b.rewriter.runtime.Deliver(ctx, pid, ticket, strconv.FormatBool(put))
+	}
+	if !committed {
+		return b.rewriter.runtime.Deliver(ctx, pid, ticket, b.translateMeanwhile(ctx, notice.Detail))
 	}
 	var wanted dynamicSQL
 	if err := json.Unmarshal([]byte(notice.Detail), &wanted); err != nil {
@@ -59,6 +59,33 @@ func (b *Branch) Answer(ctx context.Context, notice *pgproto3.ErrorResponse, may
 		return err
 	}
 	return b.rewriter.runtime.Deliver(ctx, pid, ticket, translated)
+}
+
+// translateMeanwhile answers a statement that has not committed. It must still be run again if the text needs the session's help.
+func (b *Branch) translateMeanwhile(ctx context.Context, source string) string {
+	const again = "again"
+	known, s := &b.translations, b.space
+	if known.alterations != nil || s == nil {
+		return again
+	}
+	release, err := b.rewriter.options.Room.reserve(ctx, source)
+	if err != nil {
+		return again
+	}
+	defer release()
+	needs := func() [5]bool {
+		return [...]bool{s.bakes.Load(), s.databases.Load(), s.codeClock.Load(), s.codeDay.Load(), s.prepares.Load()}
+	}
+	before := needs()
+	var key, translated string
+	err = attempt(func() { key, translated = b.detached(ctx).executed(source) })
+	if err != nil || needs() != before {
+		return again
+	}
+	if len(known.encoded) <= keptTranslations {
+		b.remember(key, translated)
+	}
+	return translated
 }
 
 var (

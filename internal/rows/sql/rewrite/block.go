@@ -47,6 +47,9 @@ func (t *Translation) do(s *pg.DoStmt) {
 	t.result.Writes, t.result.Retryable, t.uses.code, t.Meter.NamedObjects = true, true, true, true
 }
 
+// AltersInside reports whether the running statement has been seen to change the schema from a block or a function.
+func (b *Branch) AltersInside() bool { return b.translations.alterations != nil }
+
 var errAltersInWrite = sqlstate.Hinted(unsupported("a schema change in a function that this statement calls"), "Call it from DO, CALL or a plain SELECT.")
 
 // translateAltering translates a statement that has been seen to change the schema from inside.

@@ -179,6 +179,11 @@ func (t *Translation) executed(source string) (key, translated string) {
 	if needs, _ := u.needsOfTemporary(temporary); needs != "" {
 		translated = fmt.Sprintf("/*needs %x */%s", needs, translated)
 	}
+	for _, text := range texts {
+		if cursor := movedCursor(text); cursor != "" {
+			translated = fmt.Sprintf("/*moves %x */%s", cursor, translated)
+		}
+	}
 	u.build()
 	return key, translated
 }

@@ -50,6 +50,9 @@ var (
 // Overtaken reports whether a statement failed because its branch has had another schema since it was translated.
 func Overtaken(e *pgproto3.ErrorResponse) bool { return e.Code == codeOutdated }
 
+// Untranslated reports whether it failed for want of the translation of an EXECUTE or a schema change.
+func Untranslated(e *pgproto3.ErrorResponse) bool { return e.Code == codeUntranslated }
+
 // Translate makes an error or notice speak of the client's statement, which may be nil.
 func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 	switch e.Code {

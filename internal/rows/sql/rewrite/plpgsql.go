@@ -31,6 +31,7 @@ type program struct {
 
 	cursor cursorRoles     // while its query is being translated
 	lacked *pgconn.PgError // by the statement that is being translated: see lackedType
+	moved  string          // the cursor that its query fetches from
 	read   []int64         // the tables that its expressions name; see unread.go
 }
 
@@ -85,7 +86,7 @@ func (p *program) query(text string) string {
 	t := p.sql()
 	t.cursor = p.cursor
 	translated := t.statementText(text)
-	p.lacked = cmp.Or(p.lacked, lackedType(translated))
+	p.lacked, p.moved = cmp.Or(p.lacked, lackedType(translated)), movedCursor(text)
 	return withOriginal(translated, text)
 }
 
@@ -98,7 +99,10 @@ func (p *program) Guard() string {
 	if p.lacked != nil {
 		untrue = append(untrue, lacking(p.lacked))
 	}
-	p.lacked, p.read = nil, nil
+	if p.moved != "" {
+		untrue = append(untrue, noteCursor(schema.Literal(p.moved)))
+	}
+	p.lacked, p.read, p.moved = nil, nil, ""
 	return strings.Join(untrue, " OR ")
 }
 
@@ -290,6 +294,10 @@ func (p *program) Executed(expression string) string {
 	t := p.sql()
 	t.cursor = p.cursor
 	return t.lookup() + "(" + expression + ")::pg_catalog.text)"
+}
+
+func (p *program) BeforeMoving(cursor string) string {
+	return "IF " + noteCursor(cursor) + " THEN END IF;"
 }
 
 func (p *program) Refused(err error) string { return "PERFORM " + refusal(err) }

@@ -181,6 +181,9 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 			if lacked := lackedType(text); lacked != nil { // PostgreSQL 18 runs this before it reads the next
 				texts = append(texts, "SELECT "+lacking(lacked))
 			}
+			if cursor := movedCursor(text); cursor != "" {
+				texts = append(texts, "SELECT "+noteCursor(schema.Literal(cursor)))
+			}
 			texts = append(texts, announced(text, text))
 		}
 		body = strings.Join(texts, ";\n")

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
@@ -187,6 +188,22 @@ func announcement(text string) string {
 	}
 	return fmt.Sprintf("tine_run.note_setting(%s, %t)", schema.Literal(set.Name), set.IsLocal)
 }
+
+var movesCursor = lazy.Compile(`(?i)\b(?:FETCH|MOVE|CLOSE)\b`)
+
+// movedCursor names the cursor that a statement of SQL moves or closes, or is empty.
+func movedCursor(text string) (name string) {
+	if movesCursor.MatchString(text) {
+		_ = attempt(func() { // one that cannot be parsed is not run
+			statement := parse(text)
+			name = statement.GetFetchStmt().GetPortalname() + statement.GetClosePortalStmt().GetPortalname()
+		})
+	}
+	return name
+}
+
+// noteCursor is a condition that is never true, and must come before that. It takes an expression for the name.
+func noteCursor(name string) string { return "tine_run.note_cursor((" + name + ")::pg_catalog.text)" }
 
 // announced puts a statement of SQL after its announcement, if it has one.
 func announced(original, translated string) string {

@@ -27,7 +27,14 @@ BEGIN
     RETURN answer;
 END $$;
 
--- known are the session's translations, which gain this one.
+-- So does code that may have done what no rollback undoes: moved a cursor, set a sequence, or drawn from a seeded random().
+CREATE OR REPLACE FUNCTION tine_run.should_await() RETURNS bool
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN tine_run.recall('tine.awaits') <> '' AND tine_run.field(11) <> '0' AND (tine_run.read_committed() OR tine_run.may_write());
+END $$;
+
+-- known are the session's translations, which gain this one. It is NULL if the statement must be run again after all.
 CREATE OR REPLACE FUNCTION tine_run.await(source text, known jsonb) RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -36,9 +43,11 @@ DECLARE
 BEGIN
     RAISE INFO '% %', pg_backend_pid(), ticket USING ERRCODE = 'TN007', DETAIL = source;
     translation := tine_run.await_answer(ticket);
-    IF length(known::text) > 65536 THEN -- each EXECUTE reads them all
-        known := jsonb_strip_nulls(jsonb_build_object('outdated', known -> 'outdated', 'committed', ''));
+    IF translation = 'again' THEN
+        RETURN NULL;
+    ELSIF length(known::text) > 65536 THEN -- each EXECUTE reads them all
+        known := jsonb_strip_nulls(jsonb_build_object('outdated', known -> 'outdated', 'committed', known -> 'committed'));
     END IF;
-    PERFORM set_config('tine.translations', (known || jsonb_build_object(source, translation))::text, false);
+    PERFORM set_config('tine.translations', (known || jsonb_build_object(source, translation))::text, NOT known ? 'committed');
     RETURN translation;
 END $$;

@@ -78,9 +78,13 @@ BEGIN
         source := left(source, -1) || ', "custom": ' || settings::text || '}';
     END IF;
     translation := coalesce(translation, known ->> source);
-    IF translation IS NULL AND known ? 'committed' THEN
-        translation := tine_run.await(source, known);
+    IF translation IS NULL AND (known ? 'committed' OR tine_run.should_await()) THEN
+        translation := tine_run.await(source, coalesce(known, '{}'));
     END IF;
+    WHILE pg_catalog.starts_with(translation, '/*moves ') LOOP
+        PERFORM tine_run.note_cursor(pg_catalog.convert_from(pg_catalog.decode(pg_catalog.split_part(translation, ' ', 2), 'hex'), 'UTF8'));
+        translation := pg_catalog.substr(translation, pg_catalog.strpos(translation COLLATE "C", '*/') + 2);
+    END LOOP;
     IF pg_catalog.starts_with(translation, '/*needs ') THEN -- see rewrite.temporaryNeeds
         IF pg_catalog.pg_my_temp_schema() <> 0 THEN
             PERFORM tine_run.same_temporary(pg_catalog.convert_from(pg_catalog.decode(pg_catalog.split_part(translation, ' ', 2), 'hex'), 'UTF8')::jsonb);

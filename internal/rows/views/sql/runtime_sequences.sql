@@ -244,6 +244,7 @@ BEGIN
                 run := keys || tine_run.draw_unchecked(source, wanted - 2);
                 IF run[wanted - 1] <= shape[3] AND run = ARRAY(SELECT DISTINCT unnest(run) ORDER BY 1) THEN
                     keys := run;
+                    RAISE INFO 'drew % %', sequence, wanted - 3 USING ERRCODE = 'TN013';
                     PERFORM tine_run.note_use(sequence, source, keys[wanted - 1], true, false); -- the last key is checked against this one
                 END IF;
             END IF;
@@ -276,6 +277,11 @@ END $$;
 CREATE OR REPLACE FUNCTION tine_run.is_unshared(source oid) RETURNS bool
 LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp RETURN tine.is_unshared(tine_run.verified_branch(), source);
 
+-- tine.is_alone, at any isolation level.
+CREATE OR REPLACE FUNCTION tine_run.is_alone(branch int8, source oid) RETURNS bool
+LANGUAGE sql RETURN tine.is_alone(branch, source)
+    OR NOT tine_run.read_committed() AND tine_run.latest(format('SELECT tine_run.is_unshared(%s::oid)', source))::bool;
+
 -- setval takes effect at once for every session, and no rollback undoes it. So a new position is committed by the session's door,
 -- on another connection: see awaited.go in package rewrite. That would wait for a transaction which has locked the position,
 -- so this one does that instead, where a deadlock can be seen.
@@ -285,22 +291,30 @@ DECLARE
     branch int8 := tine_run.begin_write();
     source oid;
     ticket uuid;
+    was int8;
+    was_called bool;
 BEGIN
     FOR attempt IN 1..3 LOOP
         PERFORM tine_run.outwait(hashtextextended('tine position ' || branch, sequence::int8), false, 'w');
         source := tine_run.position(sequence);
-        IF tine.is_alone(branch, source) OR NOT tine_run.read_committed() AND tine_run.latest(format('SELECT tine_run.is_unshared(%s::oid)', source))::bool THEN
+        IF tine_run.is_alone(branch, source) THEN
+            SELECT s.last_value, s.is_called INTO was, was_called FROM tine.sequence_state(source) s;
             PERFORM setval(tine.local_sequence(source), value, is_called);
             EXIT;
-        ELSIF value NOT BETWEEN shape[2] AND shape[3] OR tine_run.field(11) = '0' OR attempt = 3 THEN -- it fails, or has no door, or has the lock itself, or may be run again
+        ELSIF value NOT BETWEEN shape[2] AND shape[3] OR tine_run.field(11) = '0' OR attempt = 3 THEN -- it fails, or has no door, or has the lock itself
             PERFORM tine_run.put_position(branch, sequence, name, shape, value, is_called);
             EXIT;
         END IF;
+        SELECT * INTO was, was_called FROM tine.state_in(source, tine_run.own_readings(), tine_run.field(10)::int8[]);
         ticket := gen_random_uuid();
         RAISE INFO '% %', pg_backend_pid(), ticket USING ERRCODE = 'TN007',
             DETAIL = jsonb_build_object('sequence', sequence, 'name', name, 'shape', shape, 'value', value, 'is_called', is_called);
         EXIT WHEN tine_run.await_answer(ticket)::bool;
     END LOOP;
+    IF was IS NOT NULL THEN
+        RAISE INFO 'was % %', was, was_called USING ERRCODE = 'TN013';
+    END IF;
+    PERFORM set_config('tine.awaits', 'on', true);
     PERFORM tine_run.set_lastval(value) WHERE is_called AND tine_run.drawn() ->> 'last' = sequence::text;
     RETURN tine_run.note_use(sequence, tine_run.position(sequence), value, is_called, true);
 END $$;

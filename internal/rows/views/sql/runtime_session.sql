@@ -19,7 +19,7 @@ END $$;
 CREATE OR REPLACE FUNCTION tine_run.setseed(seed float8) RETURNS void
 LANGUAGE plpgsql STRICT AS $$
 BEGIN
-    PERFORM tine_run.note_setting('seed', false), pg_catalog.setseed(seed);
+    PERFORM tine_run.note_setting('seed', false), pg_catalog.setseed(seed), pg_catalog.set_config('tine.awaits', 'on', false);
 END $$;
 
 -- The rules are those of package setting.

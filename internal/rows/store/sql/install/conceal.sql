@@ -288,6 +288,7 @@ BEGIN
         WHEN 'schema' THEN tine.is_own(object_identity)
         WHEN 'cast' THEN object_identity ~ '[( ]tine(_\w*)?\.'
         WHEN 'event trigger' THEN false
+        WHEN 'sequence' THEN tine.is_own(schema_name) AND NOT (TG_TAG = 'ALTER SEQUENCE' AND session_user ^@ 'tine_branch') -- whose snapshot may lack its row
         ELSE tine.is_own(schema_name) END;
     IF objects IS NOT NULL THEN
         PERFORM tine.conceal_objects(catalogs, objects);
