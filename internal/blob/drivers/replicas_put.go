@@ -73,6 +73,9 @@ func (r *Replicas) Put(ctx context.Context, id blob.ID, stored []byte) error {
 			order[copies-1].hurry()
 			another()
 		case <-hedge.C:
+			for i := range parcels {
+				parcels[i].overtake()
+			}
 			another()
 		case <-ctx.Done():
 			return ctx.Err()
@@ -175,7 +178,8 @@ func (m *member) carry() {
 		if batch := c.next(leave); batch != nil {
 			leave = false
 			if err := m.deliver(batch); err != nil {
-				m.report(c.abandon(), err) // or the queue for a silent server would grow without end
+				// The queue for a silent server must not grow without end. A Put that still waits is owed an attempt.
+				m.report(c.withdraw(func(p *parcel) bool { return p.settled.Load() }), err)
 			}
 			continue
 		}
@@ -211,11 +215,28 @@ func (c *courier) next(leave bool) []*parcel {
 	return batch
 }
 
-func (c *courier) abandon() (waiting []*parcel) {
+// withdraw takes some of the waiting parcels away.
+func (c *courier) withdraw(pick func(*parcel) bool) (picked []*parcel) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	waiting, c.waiting, c.due = c.waiting, nil, false
-	return waiting
+	var others []*parcel
+	for _, p := range c.waiting {
+		if pick(p) {
+			picked = append(picked, p)
+		} else {
+			others = append(others, p)
+		}
+	}
+	c.waiting, c.due = others, c.due && len(others) > 0
+	return picked
+}
+
+// overtake sends a parcel by itself, if it is still waiting. The request ahead
+// of it may date from a partition, and TCP can take many seconds to try that again.
+func (p *parcel) overtake() {
+	if alone := p.to.courier.withdraw(func(other *parcel) bool { return other == p }); alone != nil {
+		go func() { _ = p.to.deliver(alone) }()
+	}
 }
 
 func (m *member) deliver(batch []*parcel) error {
