@@ -8,8 +8,8 @@
 
 **Fix.** A rebase writes each file again that the branch had at another path. The version keeps its identity, so no merge sees it.
 
-A local mount is not fixed. It compares only the directories that it has listed, and each of its files needs a name in one of those. It would have to ask for every open file that has left its name, and list the way there, before the instant of the move.
+A local mount is not fixed. It compares only the directories that it has listed, and each of its files needs a name in one of those. It would have to ask for every open file that has left its name, and list the way there, before the instant of the move. Nor is a second rebase that comes before the mount has looked: the case had two at first, and failed now and then. To carry those records through every rebase would make a branch grow for good, and to search the whole tree would hold up each mount in which main has replaced an open file.
 
-**Test.** `test/bugs/files/D-an-open-file-takes-no-write-once-a-rebase-has-brought-mains-rename-of-it`. `D-in-a-local-mount-an-open-file-does-not-follow-a-rename-that-a-rebase-brings` is open.
+**Test.** `test/bugs/files/D-an-open-file-takes-no-write-once-a-rebase-has-brought-mains-rename-of-it`. `D-in-a-local-mount-an-open-file-does-not-follow-a-rename-that-a-rebase-brings` and `D-an-open-file-does-not-follow-a-rename-through-two-rebases-at-once` are open.
 
 **Cost.** One record for each renamed file.

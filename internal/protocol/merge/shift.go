@@ -30,6 +30,11 @@ func (p *pasts) shiftedBase(ctx context.Context, key string) (base ancestry.Vers
 	}
 	p.horizon().PruneAll(ancestry.Merge{}, all)
 	base, shifts = ancestry.Shift(all[0], all[1], all[2])
+	for _, original := range all[2].AsWhole().Copies { // as a rebase makes of the ancestor's, which no merge then offers
+		shifted, _ := ancestry.Shift(all[0], all[1], ancestry.Version{Past: original.Past})
+		original.Past = shifted.Past
+		base.Copies = append(base.Copies, original)
+	}
 	return base, shifts, nil
 }
 
