@@ -39,6 +39,9 @@ class Branch:
     def values(self):
         return {k: v.value for k, v in self.now.items() if v.value}
 
+    def columns(self) -> dict[str, str]:
+        return {cell: v.value for cell, v in self.now.items() if is_column(cell) and v is not NEVER}
+
     def late_values(self, cell: str) -> set[str]:
         return {value for k, value in self.late if k == cell}
 
@@ -89,6 +92,7 @@ class Web:
         self.foreign = {}  # by merge, the cuts whose work its revert gives back, or takes again, and whether that is all of it
         self.returned = set()  # the cuts that any branch has given back
         self.overruled = defaultdict(set)  # by the revert of a merge with both kinds of work, the cells that it did not give back
+        self.columns = {}  # by merge, those that it left, or that had been dropped by then
         self.reverts = set()  # the ids of those that landed
         self.open = {}  # by branch and cell, the versions that the last merge may have left
 
@@ -358,14 +362,17 @@ class Web:
         if target.parent and restores_column and 'which a revert cannot bring back' in e.get('declined', ''):
             self.n['webs: reverts declined, since a column cannot come back in a branch'] += 1
             return
+        if not target.parent and restores_column and target.columns() != self.columns[e['merge']]:  # by docs/merging.md, "Revert"
+            met |= {c['cell']: [] for c in e.get('conflicts', ()) if c['cell'] == 'sc*' and 'cannot come back in its old place' in c['said']}
         if not self.land(e, target, plan, met, ours, 'U' in target.now, target.gaps):
             return
         self.apply(e, target, plan | met)
         self.foreign[e['id']], self.overruled[e['id']] = (work, True), overruled
         target.returned ^= work
         self.returned |= work
-        for before, after in changes.values() if work else ():
-            target.given_back = (target.given_back | {v for v in after.earlier - before.past if self.author[v] in others}) - before.past
+        for cell, (before, after) in changes.items() if work else ():
+            copy = {after} if cell[0] == 's' and self.author.get(after.origin) in others else set()  # a definition has no version of the target's own
+            target.given_back = (target.given_back | copy | {v for v in after.earlier - before.past if self.author[v] in others}) - before.past
         self.reverts.add(e['id'])
         self.n['webs: reverts that landed'] += 1
 
@@ -422,7 +429,7 @@ class Web:
         before = {cell: target.now[cell] for cell in ends}
         for cell, (first, *_) in ends.items():
             self.store(target, cell, first)
-        self.open[target] = ends
+        self.open[target], self.columns[e['id']] = ends, target.columns()
         self.landed[e['id']] = e['s'], e['e'] - e['s'], {cell: (was, target.now[cell]) for cell, was in before.items() if was is not target.now[cell]}
         target.merges.append(e['id'])
 

@@ -115,6 +115,18 @@ class Webs(Verdicts):
         self.expect(web().read({}, 'child'))
         self.expect(web().read({'t0': '1'}, 'child'), 'state')
 
+    def test_a_childs_column_lands_though_its_parent_gave_it_back(self) -> None:
+        def web() -> Script:
+            script = Script({}).set('root', {'sc0': 'v'}).merge('root', 'source').fork('child', 'source').revert('source')
+            return script.merge().merge('child')
+        self.expect(web().read({'sc0': 'v'}))
+        self.expect(web().read({}), 'state')
+
+    def test_a_column_loses_its_place_only_if_its_table_has_changed(self) -> None:
+        for later, broken in ({'sc1': 'v'}, []), ({'st1': 'v'}, ['conflict']):
+            script = Script({}).set('main', {'sc0': 'v'}).fork('work', 'main').set('work', {'sc0': ''}).merge('work', 'main').set('main', later)
+            self.expect(script.revert('main', conflict='sc*', said='a column cannot come back in its old place'), *broken)
+
     def test_a_row_is_not_joined_with_one_that_took_its_key(self) -> None:
         def web() -> Script:
             return Script(ROW).set('source', {'r0': ''}).set('source', {'r0': '0|a|b|c'}).set('target', {'r0': '1|-|-|-'})

@@ -555,6 +555,9 @@ func (w *webOf) land(call string, target *member, req, ev M) {
 		conflicts, choices, chosen, renamed := []M{}, []M{}, map[string]string{}, M{}
 		for _, c := range reply.Conflicts {
 			key, side := w.cell(c), pick([]string{"ours", "theirs"})
+			if chosen[key] != "" { // the record has one choice for all the conflicts at a path
+				side = chosen[key]
+			}
 			conflicts = append(conflicts, M{"cell": key, "kind": c.Kind, "said": sf("%s %s %s %s", c.Store, c.Table, c.Key, c.Detail)})
 			if c.Kind == "both_changed" && !strings.ContainsAny(key, "*?") && key[0] != 'u' && key[0] != 's' {
 				choices, chosen[key] = append(choices, M{"conflict": c.ID, "take": side}), side
