@@ -32,7 +32,7 @@ At first only sessions that were known to read the clock did, and a later `'now'
 
 A schema change takes one lock that all the branch's writers share. Making it wait for plain readers too, as PostgreSQL does, was not built: a reader that then wrote any table would deadlock with the
 migration's second statement. So only `LOCK TABLE` holds it off. For the rest, the order of waits is chosen so that nobody holds one kind of lock while waiting for the other, where that can be helped.
-Two transactions that have both written still deadlock over DDL. Ending that needs schema changes that commute, which was not tried.
+Two transactions that have both written still deadlock over DDL, unless it [only adds](bugs/making-a-table-waited-for-writers-of-other-tables.md).
 
 `LOCK TABLE` at first shared the writers' lock. Sparing it that was thought only to move a deadlock, to the holder's first write. That was wrong: a client that locks its list of migrations on one connection and migrates
 on another waited for itself. It now shares keys of its own. A migration gives lockers that are likely to write half a second to do so, and only one that takes longer can still deadlock with it.
@@ -51,3 +51,23 @@ A wrong guess: failing every write whose snapshot lacks the latest schema. An ex
 
 `TestInterleavedSessions` compares rows, errors and who waits with plain PostgreSQL. Seventy seeds passed, and CI runs six.
 The first run of the scripts at the lowest thresholds found [two more bugs](bugs/two-shortcuts-of-large-tables-were-wrong.md).
+
+Ten old bugs were then put back, one at a time, each as a small edit of the fixed code. The comparisons ran with CI's seeds and its half of the scripts.
+
+| Bug | Comparison | Outcome |
+|---|---|---|
+| `LOCK TABLE` keeps its early snapshot | Interleaved | 1 seed of 6 failed |
+| A schema change ignores `LOCK TABLE` | Interleaved | 4 failed |
+| A statement skips its check and locks | Both | 4 failed, and `lock_first.sql` |
+| A handler swallows the news of a schema | Interleaved | Hung until the test's timeout |
+| A row's waiter holds the writers' lock | Interleaved | 1 failed |
+| DDL spins between two schemas | Interleaved | **Escaped**, since an overtaken transaction was ended at once. With `changeFromOldSnapshot` it hung. |
+| A large `TRUNCATE` is no write | Interleaved | **Escaped**, since only one transaction was serializable at a time. With `crossSerially` all 6 failed. |
+| `TRUNCATE` empties what an extension refers to | Lowest thresholds | `opaque.sql` failed |
+| A scan has no context for its locks | Lowest thresholds | `unread_locks.sql` failed |
+| Sets run keys' actions in another order | Lowest thresholds | **Escaped**, since no script had a trigger that could tell. The new `action_order.sql` failed. |
+
+The two that the interleaving missed lay where it keeps clear of a listed difference. Its additions are fixed scenes with a few random choices, so they guard those bugs more than they search for others.
+
+CI's longest job of `test/sql` took 232 s once, and 324 to 491 s three hours later. That was mostly load: it had taken 356 to 562 s earlier still. In between, the scripts grew from 86 to 96, and the tests from 174 to 185.
+One shard of the same scripts, run on both commits at once, took 55 and 58 s, with 59 and 66 s of CPU. That is one run each, so the product may have become up to a tenth dearer.

@@ -55,6 +55,8 @@ type call struct {
 	lasting lasting
 
 	starved   bool   // see maxRaces
+	guarded   bool   // its attempt can be undone
+	done      bool   // the door has run it already; see relevel
 	hopeless  bool   // see maxStale
 	opens     bool   // nothing precedes it in its transaction
 	asWritten bool   // it is planned afresh with its own values, so that it fails as on PostgreSQL

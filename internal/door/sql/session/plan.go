@@ -42,6 +42,10 @@ func (pl *planner) plan(c *call) {
 		scope.Nulls = c.isNull
 		defer func() { scope.Nulls = nil }()
 	}
+	if c.done {
+		c.plan, c.args = &rewrite.Statement{Tag: "SET"}, nil
+		return
+	}
 	c.plan, c.args = pl.choose(st), nil
 	if c.plan == nil && p.culprit == nil {
 		p.culprit = c

@@ -37,10 +37,11 @@ type prologue struct {
 
 // A step is a statement to repeat, or else the locks to take again.
 type step struct {
-	sql   string
-	binds bool // it needs the context
-	nests bool // it makes a savepoint
-	locks []rewrite.TableLock
+	sql    string
+	binds  bool // it needs the context
+	nests  bool // it makes a savepoint
+	lowers bool // see lowerIsolation
+	locks  []rewrite.TableLock
 }
 
 func (l *prologue) add(s step) {
@@ -95,9 +96,9 @@ func (t *transaction) endStep(c *call) {
 // renew precedes the planning of each call in a branch.
 func (t *transaction) renew(c *call) {
 	p, l := t.pipe, &t.prologue
-	if l.stale && c.statement.Kind == sqltext.Set {
-		if level, _ := transactionModes(c.statement.Text); level != "" {
-			t.relevel(level)
+	if c.statement.Kind == sqltext.Set && c.values != nil && l.stale {
+		if _, early := transactionModes(c.statement.Text); early {
+			c.done = t.relevel(c.statement.Text)
 		}
 	}
 	if !l.stale || takesNoSnapshot(c.statement.Kind) || !p.drain() || !l.stale || p.status != open {

@@ -138,7 +138,8 @@ func (s *Session) attempt(c *call) guard {
 		return guard{}
 	}
 	g := t.guard(c)
-	c.start, c.copied.keeps = -1, g.kind != unguarded
+	c.guarded = g.kind != unguarded
+	c.start, c.copied.keeps = -1, c.guarded
 	if c.hearing != nil {
 		c.hearing.restart()
 	}

@@ -66,12 +66,12 @@ func (t *transaction) lowerIsolation(c *call) {
 		s.decided = st.Kind != sqltext.Set
 		return
 	}
-	t.relevel("REPEATABLE READ, READ WRITE")
+	t.relevel("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ WRITE")
 	s.decided, s.lowered = true, map[string]string{"on": "READ ONLY", "off": "READ WRITE"}[shown[1][0]]
 	s.deferrable = shown[1][0] == "on" && shown[2][0] == "on"
 	for _, sql := range []string{"SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ WRITE", rewrite.NoteReadsSQL, `SAVEPOINT "tine serial"`, "SET TRANSACTION " + s.lowered} {
 		p.own(sql)
-		t.prologue.add(step{sql: sql, nests: strings.HasPrefix(sql, "SAVEPOINT")})
+		t.prologue.add(step{sql: sql, lowers: true})
 	}
 }
 

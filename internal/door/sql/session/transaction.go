@@ -131,7 +131,7 @@ func (t *transaction) before(c *call) {
 // enter locks a call's tables and checks its schema, unless its own plan is sure to.
 func (t *transaction) enter(c *call) {
 	if p := t.pipe; c.needsEntry() && p.status != aborted && (!c.plan.Commits || !c.opens) { // see bindAhead
-		p.ownFor(c, nil, rewrite.EnterSQL, p.branch.EnterArgs(c.plan))
+		p.ownFor(c, nil, rewrite.EnterSQL, p.branch.EnterArgs(c.plan, c.guarded))
 	}
 }
 
@@ -391,7 +391,7 @@ func (t *transaction) guard(c *call) guard {
 	}
 }
 
-// mayBeOvertaken reports whether a later statement of a block may wait for a table, or meet another's change of the schema. None can follow a write.
+// mayBeOvertaken reports whether a later statement of a block may wait for a table, or meet another's change of the schema. After a write that can only be an addition, which it may overlook.
 func (t *transaction) mayBeOvertaken(c *call) bool {
 	return t.pipe.status == open && c.plan.ReadsTable() && (!t.wrote || !c.plan.Writes && !c.needsEntry())
 }

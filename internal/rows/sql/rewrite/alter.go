@@ -25,6 +25,7 @@ type step struct {
 	Counts     bool    `json:"counts,omitempty"`
 	Moves      int64   `json:"moves,omitempty"`
 	Begins     bool    `json:"begins,omitempty"`
+	Adds       bool    `json:"adds,omitempty"`
 	Alters     []int64 `json:"alters,omitempty"`
 	Touches    []int64 `json:"touches,omitempty"`
 	Code       string  `json:"code,omitempty"`
@@ -175,7 +176,8 @@ func (t *Translation) beginningSteps(change *ddl.Change) []step {
 		return nil
 	}
 	altered, touched := changedTables(t.Catalog, change.Catalog)
-	return []step{{Begins: true, Alters: altered, Touches: touched}}
+	adds := ddl.OnlyAdds(must(t.branch.committed(t.Context)), t.Catalog, change.Catalog)
+	return []step{{Begins: true, Adds: adds, Alters: altered, Touches: touched}}
 }
 
 // takeSteps returns the call that takes some steps and then those of a change, and whether its result is the tag's count.

@@ -37,7 +37,7 @@ const (
 	// CatchUpSQL takes a new lock. Until then, a transaction does not hear of overloads that Tine has since created.
 	CatchUpSQL = "SELECT pg_catalog.pg_relation_size('pg_catalog.pg_seclabel')"
 	// EnterSQL takes Branch.EnterArgs. It locks a statement's tables, and fails unless the branch is live and has the statement's schema.
-	EnterSQL = "SELECT tine_run.enter($1, $2, $3, $4, $5)"
+	EnterSQL = "SELECT tine_run.enter($1, $2, $3, $4, $5, $6)"
 	// ScansSQL takes Statement.ScanMode, and then "off". In between, a run has a plan for its own parameters, which may read whole tables.
 	ScansSQL = "SELECT tine_run.plan_for($1)"
 	// HoldWritersSQL takes Statement.Bulk, and keeps that table's other writers out of the transaction's way if they leave soon.
@@ -293,26 +293,27 @@ type Statement struct {
 	Locks []TableLock // that PostgreSQL would take for its own text, whether or not it comes to the tables
 	Takes []TableLock // it is a LOCK, of these
 
-	literals   []string // lifted out of the text, as the first parameters
-	original   string
-	space      *space
-	direct     directForm
-	optional   shape.Params // parameters that switch a condition off by being NULL
-	modifies   string       // the command that a snapshot refuses
-	target     string       // the table that it writes
-	inline     bool
-	gated      bool // see shape.Plan
-	tempOIDs   bool // it may make a temporary table that holds OIDs
-	readsTable bool
-	writesTemp bool
-	tempNeeds  string // see temporaryNeeds
-	prepares   bool   // it defines an expression of a temporary table that runs one of main's functions
-	namesRole  bool   // of replication
-	schemaless bool   // it is the same under any schema
-	final      bool   // it cannot be run again, so the schema must be confirmed first
-	scans      *scans // if it may read much of its tables
-	fits       []fit
-	fieldCalls []string // fields that have the names of the user's functions
+	literals     []string // lifted out of the text, as the first parameters
+	original     string
+	space        *space
+	direct       directForm
+	optional     shape.Params // parameters that switch a condition off by being NULL
+	modifies     string       // the command that a snapshot refuses
+	target       string       // the table that it writes
+	inline       bool
+	gated        bool // see shape.Plan
+	tempOIDs     bool // it may make a temporary table that holds OIDs
+	readsTable   bool
+	readsCatalog bool
+	writesTemp   bool
+	tempNeeds    string // see temporaryNeeds
+	prepares     bool   // it defines an expression of a temporary table that runs one of main's functions
+	namesRole    bool   // of replication
+	schemaless   bool   // it is the same under any schema
+	final        bool   // it cannot be run again, so the schema must be confirmed first
+	scans        *scans // if it may read much of its tables
+	fits         []fit
+	fieldCalls   []string // fields that have the names of the user's functions
 
 	tables      []*schema.Table  // see Branch.Reaches
 	sideIndexes map[string]int64 // that it can use, with their tables

@@ -166,6 +166,7 @@ func (t *Translation) relation(n *pg.Node) {
 		t.uses.token = true
 		syntax.Replace(n, parse(fmt.Sprintf("SELECT * FROM tine_run.sequence_state(%d::oid)", relation.Sequence.OID)))
 	case relation.System:
+		t.result.readsCatalog = true
 		if query := t.systemRelation(relation.Name); query != "" {
 			if relation.Name == locksView && !slices.Contains(t.judgedLocks, r) {
 				query = fmt.Sprintf("SELECT * FROM (%s) tine_l WHERE %s", query, deparseExpression(refusingDoubtful("tine_l", nil)))

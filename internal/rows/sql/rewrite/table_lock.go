@@ -74,17 +74,17 @@ func LockArgs(locks []TableLock) (tables, modes string) {
 
 // NeedsEntry reports whether EnterSQL must precede the statement. Its gates are conditions, which a plan need not come to.
 func (s *Statement) NeedsEntry() bool {
-	return (s.readsTable || len(s.Locks) > 0) && !s.gated && (!s.Direct || !s.OneRow)
+	return (s.readsTable || len(s.Locks) > 0) && (!s.gated || s.readsCatalog) && (!s.Direct || !s.OneRow)
 }
 
-// EnterArgs returns those of EnterSQL.
-func (b *Branch) EnterArgs(s *Statement) []string {
+// EnterArgs returns those of EnterSQL. A statement that cannot be repeated may overlook what has been added to the schema, unless it could tell.
+func (b *Branch) EnterArgs(s *Statement, repeatable bool) []string {
 	locks := s.Locks
 	if b.view.ReadOnly { // it may still prepare a write
 		locks = slices.DeleteFunc(slices.Clone(locks), func(lock TableLock) bool { return lock.Mode != AccessShare })
 	}
 	tables, modes := LockArgs(locks)
-	return []string{b.lineage.Branch, b.generation, strconv.FormatInt(b.lineage.Discards, 10), tables, modes}
+	return []string{b.lineage.Branch, b.generation, strconv.FormatInt(b.lineage.Discards, 10), tables, modes, strconv.FormatBool(!repeatable && !s.Calls && !s.readsCatalog)}
 }
 
 // CheckLocked fails if a table was replaced or dropped while the transaction waited to lock it. That lock then keeps nobody out.

@@ -21,3 +21,5 @@ SELECT format('WITH gone AS (DELETE FROM tine_run.shortcuts WHERE marker - (1::i
     'INSERT INTO tine.lingering SELECT -marker FROM gone ON CONFLICT DO NOTHING', $1) WHERE to_regnamespace('tine_run') IS NOT NULL
 UNION ALL
 SELECT format('DELETE FROM tine_run.written WHERE branch = ANY (%L)', $1) WHERE to_regnamespace('tine_run') IS NOT NULL
+UNION ALL
+SELECT format('DELETE FROM tine_run.additions WHERE branch = ANY (%L)', $1) WHERE to_regclass('tine_run.additions') IS NOT NULL

@@ -6,10 +6,17 @@ BEGIN
     IF signature IS DISTINCT FROM encode(sha256(textsend(tine_run.verified_branch() || ' ' || statement) || tine_run.key()), 'hex') THEN
         RAISE 'permission denied' USING ERRCODE = 'insufficient_privilege';
     END IF;
-    -- Before the shared lock, or two changes at once would deadlock.
-    PERFORM pg_advisory_xact_lock(tine.lock_key(tine_run.branch()));
-    PERFORM tine_run.begin_write(), set_config('tine.locks', '256,*,', true); -- nobody else can lock a row now
+    IF tine_run.recall('tine.adding') = '' THEN -- see tine_run.begin_addition
+        -- Before the shared lock, or two changes at once would deadlock.
+        PERFORM pg_advisory_xact_lock(tine.lock_key(tine_run.branch()));
+        PERFORM set_config('tine.locks', '256,*,', true); -- nobody else can lock a row now
+    END IF;
+    PERFORM tine_run.begin_write();
     EXECUTE statement;
+    IF tine_run.recall('tine.adding') <> '' AND tine_run.generation(tine_run.branch()) <> tine_run.field(6) THEN
+        INSERT INTO tine_run.additions AS a VALUES (tine_run.branch(), tine_run.generation(tine_run.branch()), ARRAY[tine_run.field(6)])
+        ON CONFLICT (branch) DO UPDATE SET generation = excluded.generation, since = excluded.since || CASE WHEN a.generation = tine_run.field(6) THEN a.since END;
+    END IF;
 END $$;
 
 -- It belongs to the branch role, and inside it no other role can be assumed.
@@ -58,10 +65,11 @@ DECLARE
     failed bool;
 BEGIN
     FOR step IN SELECT * FROM jsonb_to_recordset(steps)
-        AS s (sql text, signature text, token text, counts bool, moves int8, begins bool, alters int8[], touches int8[],
+        AS s (sql text, signature text, token text, counts bool, moves int8, begins bool, adds bool, alters int8[], touches int8[],
               code text, message text, detail text, "table" text, "constraint" text)
     LOOP
         IF step.begins THEN
+            CONTINUE WHEN step.adds IS TRUE AND tine_run.begin_addition();
             PERFORM tine_run.begin_change(step.alters, step.touches);
         ELSIF step.sql IS NULL AND step.code ^@ '01' THEN
             RAISE WARNING USING MESSAGE = step.message, ERRCODE = step.code;

@@ -53,6 +53,18 @@ BEGIN
     RETURN true;
 END $$;
 
+-- A change that only adds may have passed the branch's open writers: see tine_run.begin_addition. They can go on by any generation since.
+CREATE UNLOGGED TABLE IF NOT EXISTS tine_run.additions (branch int8 PRIMARY KEY, generation text NOT NULL, since text[] NOT NULL);
+
+-- Whether two generations differ only so.
+CREATE OR REPLACE FUNCTION tine_run.only_adds(branch int8, one text, other text) RETURNS bool
+LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+RETURN EXISTS (SELECT FROM tine_run.additions a WHERE a.branch = $1 AND since || generation @> ARRAY[one, other]);
+
+-- The same in a new snapshot, since a cursor's may be older than its session's generation.
+CREATE OR REPLACE FUNCTION tine_run.only_adds_now(branch int8, one text, other text) RETURNS bool
+LANGUAGE plpgsql AS $$ BEGIN RETURN tine_run.only_adds(branch, one, other); END $$;
+
 -- Every read passes this, in the snapshot of its data: the branch is not
 -- discarded, and has the schema for which the statement was rewritten.
 CREATE OR REPLACE FUNCTION tine_run.admit(branch int8, generation text) RETURNS bool
@@ -60,7 +72,11 @@ LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SECURITY DEFINER SET search_path = p
 DECLARE
     actual text := coalesce(tine.own_generation(branch), '');
 BEGIN
-    RETURN tine.check_open(branch) AND (actual = generation OR tine_run.outdated(actual));
+    IF tine.check_open(branch) AND actual = generation THEN
+        RETURN true;
+    END IF;
+    RETURN (pg_current_xact_id_if_assigned() IS NOT NULL OR tine_run.recall('tine.locks') <> '')
+        AND (tine_run.only_adds(branch, generation, actual) OR tine_run.only_adds_now(branch, generation, actual)) OR tine_run.outdated(actual);
 END $$;
 
 -- True only if tine_run.admit would be, and as a rule without reading a table. The door knew
@@ -115,10 +131,13 @@ BEGIN
     IF NOT tine_run.read_committed() THEN
         -- Reads go by the snapshot's schema, and writes must go by the latest. tine.ahead keeps later writes to it.
         newest := coalesce(tine_run.latest(format('SELECT tine_run.generation(%s)', branch)), '');
+        IF newest <> actual AND actual = tine_run.field(6) AND tine_run.latest(format('SELECT tine_run.only_adds(%s, %L, %L)::text', branch, actual, newest))::bool THEN
+            RETURN branch;
+        END IF;
         PERFORM set_config('tine.ahead', '=' || newest, true) WHERE newest <> actual;
         actual := newest;
     END IF;
-    RETURN CASE WHEN actual = tine_run.field(6) OR tine_run.outdated(actual) THEN branch END;
+    RETURN CASE WHEN actual = tine_run.field(6) OR tine_run.only_adds(branch, tine_run.field(6), actual) OR tine_run.outdated(actual) THEN branch END;
 END $$;
 
 DO $$ BEGIN

@@ -438,7 +438,9 @@ END $$;
 
 -- The door runs this ahead of a statement whose plan might not come to its gates. As on PostgreSQL, the tables are then
 -- locked before the statement's snapshot is taken. The check has a snapshot of its own, which follows the locks.
-CREATE OR REPLACE FUNCTION tine_run.enter(branch int8, generation text, discards int8, tables int8[], modes int[]) RETURNS bool
+-- Unless it is lenient, a writer too learns of what has been added to the schema.
+DROP FUNCTION IF EXISTS tine_run.enter(int8, text, int8, int8[], int[]);
+CREATE OR REPLACE FUNCTION tine_run.enter(branch int8, generation text, discards int8, tables int8[], modes int[], lenient bool) RETURNS bool
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     done bool := 1 = ALL (modes) OR tine_run.outwait(tine_run.writers_key(branch), false, 'w');
@@ -455,7 +457,7 @@ BEGIN
     ELSIF modes = '{3}' AND NOT tine_run.read_committed() AND tine_run.generation(branch) <> generation THEN
         RETURN tine_run.begin_write() > 0; -- one that only writes can go by a schema that its snapshot lacks
     END IF;
-    RETURN tine_run.admit(branch, generation);
+    RETURN tine_run.admit(branch, generation) AND (lenient OR tine_run.generation(branch) = generation OR tine_run.outdated(tine_run.generation(branch)));
 END $$;
 
 -- For a row that another transaction changed after this statement read it. The

@@ -139,7 +139,19 @@ BEGIN
         EXCEPTION WHEN SQLSTATE 'TN0RB' THEN
         END;
     END LOOP;
+    PERFORM set_config('tine.adding', '', true);
     PERFORM set_config('tine.altered', 'on', true) WHERE altered <> '{}';
+END $$;
+
+-- Begins one that only adds relations and types, unless the branch's writers leave soon. It then joins them, and keeps out only other changes.
+-- Returns whether it has.
+CREATE OR REPLACE FUNCTION tine_run.begin_addition() RETURNS bool
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT tine_run.may_write() OR tine_run.recall('tine.adding') = '' AND tine_run.may_replace() OR strpos(tine_run.recall('tine.locks'), '*') > 0 THEN
+        RETURN false;
+    END IF;
+    RETURN tine_run.held() <> '' AND tine_run.acquire(tine_run.table_key(tine_run.branch(), 0, 7), true, 'w') AND set_config('tine.adding', 'on', true) <> '';
 END $$;
 
 -- Whether a TRUNCATE may be a schema change. It can do without, so it does not wait long for the branch's other writers.

@@ -113,7 +113,7 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.set_generation(owner int8, expected text, next text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM pg_advisory_xact_lock(tine.lock_key(owner));
+    PERFORM pg_advisory_xact_lock(tine.lock_key(owner)) WHERE current_setting('tine.adding', true) IS DISTINCT FROM 'on'; -- see tine_run.begin_addition
     IF coalesce(tine.own_generation(owner), '') <> expected OR NOT tine.is_registered(next) THEN
         RAISE 'the schema of this branch has changed' USING ERRCODE = 'TN001';
     END IF;

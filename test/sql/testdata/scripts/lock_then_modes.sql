@@ -1,0 +1,32 @@
+CREATE TABLE t (id int PRIMARY KEY);
+CREATE TABLE u (id int);
+-- fork
+BEGIN;
+LOCK t;
+SET TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY, DEFERRABLE;
+/* @b */ INSERT INTO u VALUES (1);
+TABLE u;
+SHOW transaction_deferrable;
+SHOW transaction_isolation;
+/* @b @waits */ TABLE t;
+INSERT INTO u VALUES (2);
+ROLLBACK;
+
+BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY;
+LOCK t;
+SET LOCAL TIME ZONE 5;
+SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+TABLE u;
+/* @b */ INSERT INTO u VALUES (3);
+SELECT id, current_setting('TimeZone'), current_setting('transaction_isolation'), current_setting('transaction_read_only') FROM u;
+COMMIT;
+
+-- One that sets another mode stays serializable.
+BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY;
+LOCK t IN ACCESS SHARE MODE;
+SET TRANSACTION READ WRITE, NOT DEFERRABLE;
+INSERT INTO u SELECT count(*) + 10 FROM u;
+/* @b */ BEGIN ISOLATION LEVEL SERIALIZABLE;
+/* @b */ INSERT INTO u SELECT count(*) + 20 FROM u;
+/* @b */ COMMIT;
+COMMIT;
