@@ -118,6 +118,11 @@ func (u unique) Probe() string {
 	return fresh(u.t.Row(), u.Search(), "tine_new", "tine_old")
 }
 
+// MayCollide reports whether two rows may have one value until the constraint is checked. Only that check waits for the other row's writer.
+func (u unique) MayCollide() bool {
+	return u.Deferrable && len(u.t.Key) > 0 && !u.IsKey() && !u.Excludes()
+}
+
 // Seen is Probe in the transaction's own snapshot.
 func (u unique) Seen() string {
 	if u.IsKey() {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/sql/rules"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 	"github.com/tinedb/tine/internal/rows/views"
@@ -142,7 +143,7 @@ func errorParts(err error) (code, message string) {
 	switch {
 	case !ok || known.Severity != "":
 		panic(err)
-	case known.Code == sqlstate.Unsupported:
+	case known.Code == sqlstate.Unsupported && known.Message != rules.StillReferenced:
 		return codeRefused, known.Message
 	}
 	return known.Code, known.Message

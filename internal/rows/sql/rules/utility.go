@@ -58,6 +58,9 @@ func refersTo(child, parent *schema.Table) bool {
 	})
 }
 
+// StillReferenced is PostgreSQL's own message, and no refusal of Tine's, though it has the code of one.
+const StillReferenced = "cannot truncate a table referenced in a foreign key constraint"
+
 // Truncated adds to the relations of a TRUNCATE those that refer to them.
 func Truncated(in *analysis.Statement, relations []bind.Relation, behavior pg.DropBehavior) []bind.Relation {
 	for i := 0; i < len(relations); i++ {
@@ -67,7 +70,7 @@ func Truncated(in *analysis.Statement, relations []bind.Relation, behavior pg.Dr
 				continue
 			}
 			if behavior != pg.DropBehavior_DROP_CASCADE {
-				err := sqlstate.Errorf(sqlstate.Unsupported, "cannot truncate a table referenced in a foreign key constraint")
+				err := sqlstate.Errorf(sqlstate.Unsupported, StillReferenced)
 				err.Detail = fmt.Sprintf(`Table "%s" references "%s".`, child.Name.Name, relation.Name.Name)
 				panic(sqlstate.Hinted(err, fmt.Sprintf(`Truncate table "%s" at the same time, or use TRUNCATE ... CASCADE.`, child.Name.Name)))
 			}

@@ -24,7 +24,7 @@ BEGIN
     END IF;
     IF tine_found IS NOT DISTINCT FROM NULL AND tine_run.lock({{.ID}}, {{$u.Hash}}, true, 'w') THEN
         tine_found := {{$u.Probe}};
-    {{- if not $u.IsKey}}
+    {{- if not (or $u.IsKey $u.MayCollide)}}
         -- Whoever holds that row may be about to give the value up.
         IF tine_found IS DISTINCT FROM NULL AND tine_run.lock_row({{.ID}}, {{.Hash "tine_found"}}, 2, 'w') THEN
             tine_found := {{$u.Probe}};
@@ -45,7 +45,7 @@ END $$
         tine_done := tine_run.lost_race();
     END IF;
     {{- template "unique violation" .}}
-{{- else if and .Key (not $u.IsKey) (not $u.Excludes)}}tine_collided := pg_catalog.array_append(tine_collided, {{literal $u.Event}});
+{{- else if $u.MayCollide}}tine_collided := pg_catalog.array_append(tine_collided, {{literal $u.Event}});
 {{- else}}
     RAISE 'in a branch, constraint "%" must hold after every row', {{literal $u.Name}}
     USING ERRCODE = 'TN004', HINT = 'Change the rows in an order that keeps them apart.';
@@ -54,10 +54,22 @@ END $$
 
 {{define "unique recheck"}}{{$u := .Arg}}
 {{- if $u.IsKey}}NULL;{{else}}
-    tine_found := {{fresh .Row $u.Search "tine_new" "NULL"}};
-    IF tine_found IS DISTINCT FROM NULL AND {{fresh .Row $u.Search "tine_new" "tine_found"}} IS DISTINCT FROM NULL THEN
-        {{template "unique violation" .}}
-    END IF;
+    DECLARE {{/* Whoever holds either row may be about to give the value up. */}}
+        tine_other {{.Row}};
+        tine_locked int8[] := '{}';
+    BEGIN
+        LOOP
+            tine_found := {{fresh .Row $u.Search "tine_new" "NULL"}};
+            EXIT WHEN tine_found IS NOT DISTINCT FROM NULL;
+            tine_other := {{fresh .Row $u.Search "tine_new" "tine_found"}};
+            EXIT WHEN tine_other IS NOT DISTINCT FROM NULL;
+            IF {{.Hash "tine_found"}} = ANY (tine_locked) AND {{.Hash "tine_other"}} = ANY (tine_locked) THEN
+                {{template "unique violation" .}}
+            END IF;
+            tine_locked := pg_catalog.array_cat(tine_locked, ARRAY[{{.Hash "tine_found"}}, {{.Hash "tine_other"}}]);
+            PERFORM tine_run.lock_row({{.ID}}, {{.Hash "tine_found"}}, 2, 'w'), tine_run.lock_row({{.ID}}, {{.Hash "tine_other"}}, 2, 'w');
+        END LOOP;
+    END;
 {{- end}}
 {{end}}
 
