@@ -13,6 +13,7 @@ import (
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/test/cluster"
 )
 
 var (
@@ -91,7 +92,11 @@ type world struct {
 }
 
 // Seeds take turns, since a branch that reverts a refresh would give back the others' writes too.
+// Reclaim can turn a landing into a conflict. So it runs only at fixed steps, in a cluster in which no other test holds a cut.
 func TestRandomTrees(t *testing.T) {
+	others := shared
+	t.Cleanup(func() { shared = others })
+	shared = cluster.Start(t, cluster.Options{Faults: true, Env: []string{"TINE_WAIT_reclaim=50ms"}})
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { growTree(t, seed) })
 	}
@@ -100,6 +105,7 @@ func TestRandomTrees(t *testing.T) {
 func growTree(t *testing.T, seed uint64) {
 	main := &model{site: newSite(t), state: state{current: map[place]*event{}}}
 	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), live: []*model{main}, trails: map[place]trail{}}
+	release := shared.FinishReclaim(t)
 	for step := 1; step <= *steps; step++ {
 		m := w.live[w.rand.IntN(len(w.live))]
 		switch n := w.rand.IntN(100); {
@@ -117,8 +123,9 @@ func growTree(t *testing.T, seed uint64) {
 			w.check(m)
 			w.discard(m)
 		}
-		if step%200 == 0 {
-			shared.AwaitPruning(t)
+		if step%40 == 0 {
+			release()
+			release = shared.FinishReclaim(t)
 			for _, m := range w.live {
 				w.check(m)
 			}

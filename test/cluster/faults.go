@@ -128,6 +128,30 @@ func (c *Cluster) StallAll(t testing.TB, point string) (reached func() bool, rel
 	return reached, func() { _ = os.Remove(link) }
 }
 
+// FinishReclaim lets reclaim take all that it can, and then stops it until release is called or the test ends.
+func (c *Cluster) FinishReclaim(t testing.TB) (release func()) {
+	t.Helper()
+	for last := -1; ; {
+		for range 2 { // a whole round lies between the starts of two
+			await(t, "a round of reclaim", c.Arm(t, "reclaim.before.drop", "0s"))
+		}
+		status, err := c.Client.Status(t.Context())
+		require.NoError(t, err)
+		if status.Discarded == last {
+			break
+		}
+		last = status.Discarded
+	}
+	c.AwaitPruning(t)
+	dropStopped, releaseDrop := c.StallAll(t, "reclaim.before.drop")
+	pruneStopped, releasePrune := c.StallAll(t, "reclaim.before.prune")
+	await(t, "reclaim to stop", func() bool { return dropStopped() && pruneStopped() })
+	return func() {
+		releaseDrop()
+		releasePrune()
+	}
+}
+
 // FaultEnv is the variable with which a process outside the cluster obeys Arm too.
 func (c *Cluster) FaultEnv() string { return "TINE_FAULT_DIR=" + c.faultDir() }
 

@@ -71,7 +71,12 @@ func (r *Reclaimer) Run(ctx context.Context) {
 		})
 	})
 	for name, round := range map[string]func(context.Context) error{"drop": r.drop, "prune": r.prune, "collect blobs": r.collect, "move young blobs": r.Index.MoveOutOld, "audit": r.Rows.Auditor()} {
-		jobs.Go(func() { r.Manifest.Duty(ctx, name, fault.Wait("reclaim", interval), paced(round)) })
+		jobs.Go(func() {
+			r.Manifest.Duty(ctx, name, fault.Wait("reclaim", interval), func(ctx context.Context) error {
+				fault.Point("reclaim.before." + name)
+				return paced(round)(ctx)
+			})
+		})
 	}
 	jobs.Wait()
 }
