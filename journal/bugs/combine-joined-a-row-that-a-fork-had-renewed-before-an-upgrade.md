@@ -14,4 +14,7 @@
 
 **Afterwards.** At first a merge did not pass the doubt on, so an older fork could be joined with the row where that had landed. It now travels like the other marks: `B-after-an-upgrade-combine-joins-a-row-that-was-inserted-anew-once-it-has-been-merged`.
 
-**Not covered.** Such a row that landed on main before the upgrade passes for an update.
+A row that had landed on main before the upgrade still passed for an update, as an independent test (a model's) found. Main's origins now get the mark too: `B-after-an-upgrade-combine-joins-a-row-that-was-inserted-anew-and-landed-before-it`.
+
+**What can be told.** A doubt from before a join's base refuses nothing, by the row's [birth](../rows-and-their-keys.md#births). A later one must: once reclaim has run, 0.6.0's renewal and its update of the same columns have left the same version.
+An unchanged `created_at` would be good evidence, but a guess, and was not used.
