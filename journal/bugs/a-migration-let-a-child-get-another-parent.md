@@ -13,4 +13,4 @@ To take any difference for another row would make a conflict of each new child a
 
 **Cost.** Where one side has rewritten the parents and the other has written children, the merge reads and sorts both states of the parents. If they land whole on main, their table is locked meanwhile.
 
-**Not covered.** A parent that was deleted and inserted anew passes for an update there: `B-a-child-gets-a-parent-that-was-inserted-anew-if-that-table-was-rewritten`, which is open. A merge that also moves one of main's types compares no parents.
+**Not covered.** A parent that was deleted and inserted anew [passed for an update there](a-rewrite-hid-that-a-parent-was-another.md). A merge that also moves one of main's types compares no parents.

@@ -106,6 +106,8 @@ func TestAChildKeepsItsParentThroughAMigration(t *testing.T) {
 	const (
 		pass     = `UPDATE p SET id = 3 WHERE id = 1; UPDATE p SET id = 1 WHERE id = 2;`
 		edit     = `UPDATE p SET name = upper(name);`
+		remove   = `DELETE FROM p WHERE id = 1;`
+		insert   = `INSERT INTO p VALUES (1, 'eve', 1);`
 		children = `CREATE TABLE c (id int PRIMARY KEY, p int REFERENCES p, n int);`
 		adopt    = `INSERT INTO c VALUES (20, 1);`
 		rewrite  = ` ALTER n TYPE numeric(9, 2) USING n + 1, ADD u uuid DEFAULT gen_random_uuid()`
@@ -113,6 +115,14 @@ func TestAChildKeepsItsParentThroughAMigration(t *testing.T) {
 	for _, c := range []struct{ name, setup, changer, adopter, sides, want string }{
 		{"parents are rewritten", children, pass + `ALTER TABLE p` + rewrite, adopt, "ours", "(bob)"},
 		{"parents are edited and rewritten", children, edit + `ALTER TABLE p` + rewrite, adopt, "", "(ANN)"},
+		{"parents are rewritten and filled", children, pass + `ALTER TABLE p ADD u uuid DEFAULT gen_random_uuid(); UPDATE p SET n = 7`, adopt, "ours", "(bob)"},
+		{"their names are retyped", children + `UPDATE p SET n = 0`, pass + `ALTER TABLE p ALTER name TYPE varchar(9)`, adopt, "ours", "(bob)"},
+		{"one is renewed before a rewrite", children, remove + insert + `ALTER TABLE p` + rewrite, adopt, "ours", "(eve)"},
+		{"one is renewed across a rewrite", children, remove + `ALTER TABLE p` + rewrite + `;` + insert, adopt, "ours", "(eve)"},
+		{"one is renewed after a rewrite", children, `ALTER TABLE p` + rewrite + `;` + remove + insert, adopt, "ours", "(eve)"},
+		{"one is loaded again", children, remove + `INSERT INTO p VALUES (1, 'ann', 1); ALTER TABLE p ALTER n TYPE int8 USING n + 0`, adopt, "", "(ann)"},
+		{"others come and go", children, `DELETE FROM p WHERE id = 2; INSERT INTO p VALUES (2), (3); ALTER TABLE p` + rewrite + `; INSERT INTO p VALUES (4);` + edit, adopt, "", "(ANN)"},
+		{"parents are edited between rewrites", children, `ALTER TABLE p` + rewrite + `;` + edit + `ALTER TABLE p ADD v uuid DEFAULT gen_random_uuid()`, adopt, "", "(ANN)"},
 		{"children are rewritten", children, pass, adopt + `ALTER TABLE c` + rewrite, "ours", "(bob)"},
 		{"children are new", "", pass, children + adopt, "ours", "(bob)"},
 		{"children are new, and parents edited", "", edit, children + adopt, "", "(ANN)"},

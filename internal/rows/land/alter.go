@@ -89,7 +89,9 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 	if err := st.checkRewrites(ctx); err != nil {
 		return err
 	}
-	st.checkDeclined()
+	if err := st.checkDeclined(ctx); err != nil {
+		return err
+	}
 	if err := st.checkLosses(ctx, merged); err != nil {
 		return err
 	}

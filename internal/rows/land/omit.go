@@ -2,6 +2,7 @@ package land
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -159,11 +160,36 @@ func (of *offer) hasSingledOut(table *schema.Table) bool {
 }
 
 // checkDeclined reports the tables that land whole, and would bring along rows that an earlier merge left out.
-func (ck *checker) checkDeclined() {
+func (ck *checker) checkDeclined(ctx context.Context) (err error) {
 	for _, ours := range ck.ours.Tables {
-		_, whole := ck.whole[ours.Serial()]
-		if whole && schema.Counterpart(ck.found.Tables, ours) != nil && (ours.Private && ck.hasDeclined(ours) || ck.hasSingledOut(ours)) {
+		if _, whole := ck.whole[ours.Serial()]; !whole {
+			continue
+		}
+		theirs := schema.Counterpart(ck.found.Tables, ours)
+		if theirs == nil || !ck.hasDeclined(ours) {
+			continue
+		}
+		brings := ours.Private || ck.hasSingledOut(ours)
+		if !brings {
+			if brings, err = ck.mayHaveGivenBack(ctx, theirs); err != nil {
+				return err
+			}
+		}
+		if brings {
 			ck.tableConflict(ours, "the source has rewritten this table, and an earlier merge left changes to it out", "", branch.Ours)
 		}
 	}
+	return nil
+}
+
+// mayHaveGivenBack reports whether the work that the target has declined may have rows in one of its ledgers. Those and their giving back
+// cancel, and so count as no write. They keep their origins, but not in a copy of the table.
+func (tx *transaction) mayHaveGivenBack(ctx context.Context, theirs *schema.Table) (bool, error) {
+	if len(theirs.Key) > 0 || tx.plan.Undo != nil || tx.target.IsMainNow() {
+		return false, nil
+	} else if theirs.Private {
+		return true, nil
+	}
+	declined := lineage.Writes(newTablePasts(tx.plan, theirs.Serial(), false).declined)
+	return ask.One[bool](ctx, tx.conn, fmt.Sprintf("SELECT EXISTS (SELECT FROM %s v WHERE %s AND %s)", theirs.Versions(), tx.target.Holds("v"), declined.HasOrigin("v")))
 }

@@ -7,7 +7,8 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// Marks do not outlast the rewriting of a table. Its parents are then known by their other values, as those without a key are.
+// A rewritten table has new side tables, and its marks stay in the old ones. So those of both generations are read, each by its own keys.
+// Any generation between the two may be gone, so parents are also known by their other values, as those without a key are.
 
 // unmarkedQuery is the argument of the templates that compare two states of the parents.
 type unmarkedQuery struct {
@@ -19,11 +20,26 @@ type unmarkedQuery struct {
 type parentState struct {
 	Rows                  lineage.Table
 	Referenced, Key, Rest []*schema.Column
+	Values                []*schema.Column // Rest, with those whose types differ
+	Marks                 markReader       // reads what the other side has done in this generation of the table
+}
+
+// Emptied reports whether the other side, a branch, has truncated the table. That leaves no deletions.
+func (q unmarkedQuery) Emptied() bool {
+	meant, other := q.States[0].Rows, q.States[1].Rows
+	return other.Emptied != 0 && other.Emptied != meant.Emptied
+}
+
+// inGeneration returns a reader of the same side's marks in other side tables.
+func (r markReader) inGeneration(table *schema.Table) markReader {
+	r.Rows.Table, r.Of = table, table
+	r.OnMain = !table.Private && (r.Rows.Layers.IsMainNow() || r.HasMain())
+	return r
 }
 
 // comparing reports false if either state lacks a referenced column. A column whose type has changed may spell each value anew,
 // so it counts only if there is no other.
-func (q referenceQuery) comparing(meant, other lineage.Table) (_ unmarkedQuery, ok bool) {
+func (q referenceQuery) comparing(meant, other lineage.Table, marks markReader) (_ unmarkedQuery, ok bool) {
 	if meant.Table == nil {
 		return unmarkedQuery{}, false
 	}
@@ -45,6 +61,7 @@ func (q referenceQuery) comparing(meant, other lineage.Table) (_ unmarkedQuery, 
 			rest = append(rest, id)
 		}
 	}
+	values := slices.Concat(rest, retyped)
 	if rest == nil {
 		rest = retyped
 	}
@@ -58,7 +75,7 @@ func (q referenceQuery) comparing(meant, other lineage.Table) (_ unmarkedQuery, 
 			}
 			return columns
 		}
-		return parentState{rows, find(referenced), find(key), find(rest)}
+		return parentState{rows, find(referenced), find(key), find(rest), find(values), marks.inGeneration(rows.Table)}
 	}
 	return unmarkedQuery{q, [2]parentState{state(meant), state(other)}}, true
 }
@@ -72,11 +89,11 @@ func (ck *checker) unmarkedRules(own rule, q referenceQuery) (rules []rule) {
 	if q.Parent.Landing != nil {
 		meant = lineage.Table{Table: schema.Counterpart(ck.left.Tables, source.Table), Layers: lineage.At(ck.plan.Left)}
 	}
-	if query, ok := q.comparing(meant, source); ok && q.Parent.Landing != nil && !q.Child.landsWhole() {
+	if query, ok := q.comparing(meant, source, q.Parents.OurMarks()); ok && q.Parent.Landing != nil && !q.Child.landsWhole() {
 		rules = append(rules, q.rule(own, render("displaced unmarked parents", query),
 			"the target has written rows of %s that would refer to this row of %s, which may be another than they did; take ours to have them refer to this"))
 	}
-	if query, ok := q.comparing(meant, q.Parent.Rows); ok && q.Child.Landing != nil && !q.Parent.landsWhole() {
+	if query, ok := q.comparing(meant, q.Parent.Rows, q.Parents.TheirMarks()); ok && q.Child.Landing != nil && !q.Parent.landsWhole() {
 		rules = append(rules, q.rule(own, render("children of unmarked parents", query),
 			"this row of %s may refer to another row of %s in the target than in the source; take ours to have it refer to that"))
 	}

@@ -36,6 +36,21 @@ FROM {{.Rows.History}} h WHERE {{within .Rows.Table .Of "o"}} AND {{.Floor.Misse
           AND {{if or .Passing .Doubting}}tine_after BETWEEN -17 AND -2 AND tine_after <> -9{{else}}tine_after BETWEEN -5 AND -2{{end}} AND m.tine_xid <> pg_current_xact_id() {{latestOrigin .Rows.Table}} OFFSET 0) m)
 {{- end}}{{end}}
 
+{{/* The keys whose rows have gone or come, in one generation of a table. The other half of a renewal may be in another.
+     A merge that has made the generation, by landing the table whole, has inserted the same rows again. */}}
+{{define "keys without their rows"}}{{$t := .Rows.Table}}{{$main := .Rows.Layers.Main}}
+SELECT {{template "key fields" $t}} FROM {{$t.Versions}} w
+WHERE {{.Unseen.Holds "w"}} AND NOT {{.Seen.Has "w.tine_branch" "w.tine_from"}} AND NOT {{.Seen.HasOrigin "w"}} AND (tine_deleted OR {{.In "w"}} > 0)
+{{- if .OnMain}}
+UNION SELECT {{template "key fields" $t}} FROM {{$t.Origins}} m
+WHERE {{.Floor.Misses "m.tine_xid"}} AND {{$main.Sees "m.tine_xid"}} AND tine_after BETWEEN -5 AND -2 AND NOT {{.Seen.Has "m.tine_origin_branch" "m.tine_origin_from"}}
+UNION SELECT {{template "key fields" $t}} FROM {{$t.History}} h
+WHERE {{.Floor.Misses "h.tine_to"}} AND {{$main.Sees "h.tine_to"}} AND tine_absent AND tine_file IS NOT NULL AND NOT EXISTS (
+    SELECT FROM {{$t.Origins}} m WHERE {{withinOrigins $t $t "h"}} AND m.tine_xid BETWEEN h.tine_to AND h.tine_to
+      AND (tine_after = -5 OR m.tine_xid = (SELECT created FROM tine.tables WHERE id = {{$t.ID}}) OR {{.Seen.Has "m.tine_origin_branch" "m.tine_origin_from"}})
+    {{latestOrigin $t}} OFFSET 0)
+{{- end}}{{end}}
+
 {{/* Main's merges and their reverts that have left the key of row o with the row that it had at Floor. See "mark what is restored". */}}
 {{define "reverted pairs"}}ARRAY(
     SELECT unnest(ARRAY[tine_origin_from, tine_xid]) FROM (

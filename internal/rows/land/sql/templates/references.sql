@@ -73,7 +73,7 @@ unshared AS MATERIALIZED (
     ) sides (referenced, rest, weight) GROUP BY referenced, rest HAVING sum(weight) <> 0)
 {{- end}}
 
-{{/* The same two again, for parents that have no marks. The argument is an unmarkedQuery. */}}
+{{/* The same two again, for parents whose table has been rewritten. The argument is an unmarkedQuery. */}}
 {{define "displaced unmarked parents"}}
 WITH {{template "written children" .}}, {{template "passed values" .}}
 SELECT {{.Parent.Landing.KeyOf "o"}}, 'parent', NULL::json FROM ({{template "ours" .Parent.Landing}} OFFSET 0) o
@@ -90,8 +90,13 @@ SELECT unnest(tine_keys), 'child', NULL::json FROM (
 WHERE (TABLE passed) ? {{digest .Parent.Columns "o"}}
 {{end}}
 
-{{/* The referenced values whose rows differ in their keys, or where the other values of either row have gone with another referenced value. */}}
+{{/* The referenced values whose rows differ in their keys, or where the other values of either row have gone with another referenced value.
+     So are those whose rows differ at all, if either's key has not kept its row. */}}
 {{define "passed values"}}
+rekeyed AS MATERIALIZED (
+    SELECT jsonb_object_agg(referenced, true) FROM (SELECT NULL WHERE false {{range .States}}{{if .Rows.Key}}
+        UNION ALL SELECT {{digest .Referenced "d"}} FROM ({{template "keys without their rows" .Marks}}) o, LATERAL ({{template "row by key" .Rows.KeyedAs .Rows.Table}}) d
+    {{- end}}{{end}}) rekeyed (referenced)),
 passed AS MATERIALIZED (
     SELECT jsonb_object_agg(referenced, true) FROM (
         SELECT referenced FROM (
@@ -100,7 +105,14 @@ passed AS MATERIALIZED (
                     SELECT {{digest .Referenced "d"}}, {{digest .Key "d"}}, {{digest .Rest "d"}}, {{if $i}}-{{end}}tine_weight FROM ({{template "rows" .Rows}}) d
                 {{- end}}) states (referenced, key, rest, weight) GROUP BY 1, 2, 3 HAVING sum(weight) <> 0
             ) unshared WINDOW same AS (PARTITION BY rest)
-        ) unshared GROUP BY referenced HAVING count(*) > 1 AND (bool_or(moved) OR min(key) <> max(key))) passed)
+        ) unshared GROUP BY referenced HAVING count(*) > 1 AND (bool_or(moved) OR min(key) <> max(key))
+        UNION ALL
+        SELECT referenced FROM (
+            SELECT referenced FROM ({{range $i, $state := .States}}{{if $i}} UNION ALL{{end}}
+                SELECT {{digest .Referenced "d"}}, {{digest .Values "d"}}, {{if $i}}-{{end}}tine_weight FROM ({{template "rows" .Rows}}) d
+                {{- if not $.Emptied}} WHERE (TABLE rekeyed) IS NOT NULL AND (TABLE rekeyed) ? {{digest .Referenced "d"}}{{end}}
+            {{- end}}) states (referenced, rest, weight) GROUP BY referenced, rest HAVING sum(weight) <> 0
+        ) unshared GROUP BY referenced HAVING count(*) > 1) passed)
 {{- end}}
 
 {{/* From here on the argument is a holderQuery. One side's parents, by the target's fields. */}}

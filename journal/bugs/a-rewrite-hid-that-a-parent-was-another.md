@@ -1,0 +1,15 @@
+# A rewrite hid that a parent was another
+
+**Showed.** One side put another row under a parent's key and rewrote that table. The other side's new child landed under the new row, if that was inserted anew, or if the migration also filled a column or retyped the one that told the rows apart.
+
+**Found by.** Two independent tests of [the earlier fix](a-migration-let-a-child-get-another-parent.md) (models').
+
+**Cause.** Rewritten parents were compared only by value, which cannot tell a new row from an edit.
+
+**Fix.** The old side tables still have their marks, and the children's writer keeps them from reclaim. So the merge reads marks, deletions and insertions in both generations, each by its own keys.
+A parent is another if its key has any, or a branch has truncated its table, and its values differ. An edit or a backfill leaves none, and still merges.
+To copy marks at the rewrite would need its `USING` expression for the keys, and cost every migration.
+
+**Test.** `B-a-child-gets-a-parent-that-was-inserted-anew-if-that-table-was-rewritten`, `B-a-child-gets-another-parent-if-a-rewrite-comes-with-a-backfill-or-retypes-the-name`, and eight more histories in `TestAChildKeepsItsParentThroughAMigration`.
+
+**Cost.** Such a merge reads both states of the parents once more, if any key has gained or lost a row.
