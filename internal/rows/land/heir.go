@@ -16,6 +16,7 @@ import (
 
 // keepBehind gives the heir of a rebase the source's own position in a sequence, where that is behind main's, and reports whether it has.
 // To the branch a rebase is a merge of main, which moves a position forward only for what main has drawn or been given since the two last met.
+// They also meet at each number that the branch draws from main's sequence. In one that main lacks, the source's position always stays.
 func (st *staging) keepBehind(ctx context.Context, ours, theirs *schema.Sequence) (bool, error) {
 	plan := st.plan
 	// What Since leaves out may be the removal of the keys that lie ahead.
@@ -27,6 +28,7 @@ func (st *staging) keepBehind(ctx context.Context, ours, theirs *schema.Sequence
 	if cut := plan.Received[plan.Source.Branch]; cut != nil {
 		landed = append(landed, cut.Rows.Marker)
 	}
+	drawn := append([]uint64{plan.Layers[0].Rows.Marker}, lineage.MarkersOf(plan.Source)...)
 	var value *int64
 	var called *bool
 	var behind, mainDrew bool
@@ -36,10 +38,14 @@ func (st *staging) keepBehind(ctx context.Context, ours, theirs *schema.Sequence
 			UNION ALL SELECT 'main', * FROM tine.state_in($4, '{}', $5)
 			UNION ALL SELECT 'met', * FROM tine.state_in($4, '{}', $6)
 			UNION ALL SELECT 'met', * FROM tine.state_in($1, '{}', $7)
+			UNION ALL SELECT 'met', * FROM tine.state_in($4, '{}', $9)
 		), places AS (SELECT *, last_value::numeric / $8::int8 + is_called::int AS next FROM states)
 		SELECT own.last_value, own.is_called, (own.next < main.next) IS TRUE, (main.next > (SELECT max(next) FROM places WHERE whose = 'met')) IS NOT FALSE
 		FROM places main LEFT JOIN places own ON own.whose = 'own' WHERE main.whose = 'main'`,
-		ours.OID, sources, sourceCuts, theirs.OID, []uint64(lineage.MarkersOf(plan.Target)), taken, landed, theirs.Shape().Increment).Scan(&value, &called, &behind, &mainDrew)
+		ours.OID, sources, sourceCuts, theirs.OID, []uint64(lineage.MarkersOf(plan.Target)), taken, landed, theirs.Shape().Increment, drawn).Scan(&value, &called, &behind, &mainDrew)
+	if schema.Counterpart(st.found.Sequences, theirs) == nil {
+		behind, mainDrew = value != nil, false
+	}
 	shape := theirs.Shape()
 	if err != nil || !behind || *value < shape.Min || *value > shape.Max || mainDrew && theirs.OwnerTable == nil {
 		return false, err
