@@ -135,7 +135,7 @@ LANGUAGE plpgsql STABLE AS $$
 DECLARE
     own jsonb := CASE WHEN lineage[1] > 1 THEN tine.own_readings(lineage[1]) END;
 BEGIN
-    RETURN CASE WHEN own IS NULL OR own ? '0' THEN tine.live_readings(lineage) ELSE own END;
+    RETURN CASE WHEN own IS NULL THEN tine.live_readings(lineage) WHEN own ? '0' THEN tine.live_readings(lineage) || (own - '0') ELSE own END;
 END $$;
 
 -- The furthest of a branch's uses of a sequence and of its ancestors' cuts' readings, or NULL.
@@ -162,10 +162,20 @@ BEGIN
         -- A snapshot older than a branch's own sequence has no row of pg_sequence for it.
         SELECT coalesce(seqstart, (pg_sequence_parameters(tine.annexed(sequence))).start_value), false
         INTO last_value, is_called FROM tine.sequence_options(sequence);
-    ELSIF nearest ? '0' THEN
+    ELSIF NOT nearest ? keys[1] THEN
         SELECT s.last_value, s.is_called INTO last_value, is_called FROM tine.sequence_state(sequence) s;
     ELSE
         SELECT nearest -> keys[1] ->> 0, nearest -> keys[1] ->> 1 INTO last_value, is_called;
+    END IF;
+    -- Until it uses one again, a branch from before uses were recorded reads the shared sequence, and so does each cut of it.
+    -- Main may have set that back, or dropped it.
+    IF NOT nearest ? keys[1] OR nearest -> keys[1] -> 2 IS NOT NULL AND cardinality(markers) > 1 THEN
+        SELECT reading ->> 0, reading ->> 1 INTO last_value, is_called
+        FROM (VALUES (jsonb_build_array(last_value, is_called), -1::int8)
+              UNION ALL SELECT tine.reading(marker, sequence), n FROM unnest(markers) WITH ORDINALITY m (marker, n)) known (reading, distance),
+            tine.sequence_options(sequence)
+        WHERE reading ->> 0 IS NOT NULL
+        ORDER BY CASE WHEN NOT seqcycle THEN (reading ->> 0)::numeric / seqincrement + (reading ->> 1)::bool::int END DESC, distance LIMIT 1;
     END IF;
 END $$;
 
