@@ -21,6 +21,9 @@ import (
 // format numbers the layout of Tine's tables. sql/upgrade has the steps to each from the one before.
 const format = 7
 
+// historiesSettled is the last format whose step alters every history table.
+const historiesSettled = 4
+
 // installLock is the advisory lock of whoever is installing. See tine.lock_key.
 const installLock = -1<<62 + 1
 
@@ -161,6 +164,7 @@ func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready boo
 	for _, name := range []string{"signals", "cuts", "unseen", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "truncate", "branches", "cells", "sequences", "tallies", "draws", "reclaim", "due", "ends", "mirrors", "statements", "holds", "newcomers", "moves", "rehearse", "materialized", "shared", "follow", "planned", "vet", "crashes", "audit", "followers", "defaults", "unsaid", "subjects", "prepared", "seized", "cluster", "privacy", "conceal", "seclusion"} {
 		functions += script("install/" + name)
 	}
+	functions += sqlfile.ReadDir(scripts, "mend")
 	first := script("install/managed") + script("add_event_trigger") + obstaclesView() + script("install/publications") + script("install/numbers")
 	if s.Managed() {
 		functions = superusersClauses.ReplaceAllString(functions, "")
@@ -198,6 +202,9 @@ func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready boo
 		}
 		for next := format; next > found; next-- {
 			functions = sqlfile.ReadDir(scripts, fmt.Sprint("upgrade/", next)) + functions
+		}
+		if found < historiesSettled {
+			functions = script("hold_writers") + functions
 		}
 		if found < format {
 			functions = script("install/planned") + script("vet_upgrade") + functions + script("redescribe")

@@ -79,7 +79,6 @@ LANGUAGE sql AS $$
           FROM tine.timeline) now (id, synchronous)
     WHERE (t.id, t.synchronous) <> (now.id, now.synchronous)
 $$;
-SELECT tine.accept_recovery() FROM tine.timeline WHERE id = '';
 
 -- A cut proves only the commits before it. Those after it are sure to have outlived a promotion
 -- only if each waited for a standby and had a witness, and the recovery was not told to stop early.

@@ -210,24 +210,10 @@ BEGIN
     $sql$, usual, t.id, tine.with_virtual_values(t, body)));
 END $$;
 
--- Those of an earlier release.
-SELECT tine.create_recorder(t) FROM tine.tables t WHERE relation IS NOT NULL;
-
 -- Whether one of Tine's triggers has been on ever since Tine last saw to it. Turning it off and on again changes only its row's xmin.
 -- So that is noted among its arguments, of which it has none and which are never read. A trigger that was made again by a restore has no note.
 CREATE OR REPLACE FUNCTION tine.stayed_on(enabled "char", note bytea, writer xid) RETURNS bool
 LANGUAGE sql STABLE PARALLEL SAFE RETURN enabled = 'A' AND (note = '' OR note = xidsend(writer));
-
--- Those of earlier releases. The first update makes each row this transaction's.
-DO $$
-DECLARE
-    unnoted CONSTANT oid[] := ARRAY(SELECT oid FROM pg_trigger WHERE (tgname, tgparentid, tgenabled, tgargs) = ('tine_history', oid, 'A', ''));
-BEGIN
-    IF unnoted <> '{}' AND NOT tine.managed() THEN
-        UPDATE pg_trigger SET tgargs = '' WHERE oid = ANY (unnoted);
-        UPDATE pg_trigger SET tgargs = xidsend(xmin) WHERE oid = ANY (unnoted);
-    END IF;
-END $$;
 
 -- Puts the triggers on a table that holds rows, or back after DISABLE TRIGGER ALL. Each is made
 -- its own parent, so that pg_dump takes it for a partition's copy of another and leaves it out.

@@ -88,13 +88,6 @@ LANGUAGE sql AS $$
     WHERE id = ANY (ids) AND relation IS NULL
 $$;
 
--- Those keys that an earlier release left with an operator of the extension's.
-UPDATE tine.tables t SET columns = mended FROM (
-    SELECT id, jsonb_agg(c || CASE WHEN c ->> 'stored' = 'text' AND c ->> 'equal' IS NOT NULL
-        THEN jsonb_build_object('equal', tine.operator('=(text,text)'::regoperator)) ELSE '{}' END ORDER BY n)
-    FROM tine.tables, jsonb_array_elements(columns) WITH ORDINALITY e (c, n) WHERE relation IS NULL GROUP BY id
-) now (id, mended) WHERE t.id = now.id AND columns <> mended;
-
 -- Converts the columns that some moves concern, and returns the ids of their side tables, which then lack a live view.
 CREATE OR REPLACE FUNCTION tine.convert_columns(moves jsonb) RETURNS int8[]
 LANGUAGE plpgsql SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 SET lc_monetary = 'C' SET array_nulls = on

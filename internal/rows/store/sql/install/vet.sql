@@ -87,18 +87,6 @@ BEGIN
     END IF;
 END $$;
 
--- Those that an earlier release let in.
-DO $$
-DECLARE
-    stray record;
-BEGIN
-    FOR stray IN SELECT * FROM tine.stray_triggers s WHERE EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname = 'tine_history')
-        AND (SELECT tgparentid = 0 FROM pg_trigger WHERE oid = s.oid)
-    LOOP
-        EXECUTE format('DROP TRIGGER %I ON %s', stray.name, stray.relation::regclass);
-    END LOOP;
-END $$;
-
 -- It runs before a statement too, since that may be inside one whose index is being built.
 CREATE OR REPLACE FUNCTION tine.vet_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
@@ -144,5 +132,3 @@ DO $$ BEGIN
         PERFORM tine.add_event_trigger('tine_admit_result', 'ddl_command_end', 'tine.vet_ddl');
     END IF;
 END $$;
-
-SELECT tine.close_bodies(ARRAY(SELECT function FROM tine.planned_uses(NULL)), NULL);

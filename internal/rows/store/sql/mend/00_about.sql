@@ -1,0 +1,2 @@
+-- The files of install/ only define things. Whatever runs over what the database holds goes here, where it may call any function.
+-- These run in the order of their names whenever the functions change, in that transaction. So each must bear being repeated.

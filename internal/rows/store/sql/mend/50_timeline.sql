@@ -1,0 +1,1 @@
+SELECT tine.accept_recovery() FROM tine.timeline WHERE id = '';
