@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	random "math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -132,6 +133,16 @@ func failed(ev M, err error) M {
 	return ev
 }
 
+// datingConnections makes a sessionError of a reset of a kept HTTP connection. A machine that has vanished sends that only when next spoken to.
+func datingConnections(ctx Ctx, f func(Ctx) error) error {
+	var idleSince atomic.Pointer[float64]
+	err := f(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { idleSince.Store(new(now() - c.IdleTime.Seconds())) }}))
+	if since := idleSince.Load(); since != nil && errors.Is(err, syscall.ECONNRESET) {
+		return sessionError{err, *since}
+	}
+	return err
+}
+
 var attemptLimit = 6 * time.Second // of a control call
 
 // try is a careful client: it limits each attempt, and repeats up to n times or until its patience ends.
@@ -139,7 +150,7 @@ func try(door, on string, n int, limit time.Duration, f func(Ctx) error) error {
 	return timed(door, on, func() error {
 		for start := time.Now(); ; nap(200) {
 			ctx, cancel := context.WithTimeout(context.Background(), limit)
-			s, err := now(), f(ctx)
+			s, err := now(), datingConnections(ctx, f)
 			cancel()
 			if err == nil {
 				return nil

@@ -286,16 +286,21 @@ class Web:
         self.apply(e, target, plan | met)
         self.n['webs: merges that landed' + ' with since' * bool(e.get('since')) + ' with exclusions' * bool(e.get('exclude'))] += 1
 
-    def follow_renames(self, e: Event, source: Branch, target: Branch, plan: Ends, met: Ends) -> None:
-        """Amends a merge by docs/files.md, "Renames"."""
+    def settle_renames(self, e: Event, ours: dict[str, Version], target: Branch, plan: Ends, met: Ends) -> None:
+        """Amends the choices of a merge or a revert by docs/files.md, "Renames"."""
         choices, settled = e.get('choices') or {}, e.get('renamed') or {}
         for old, names in settled.items():
-            if not source.now[old].value and not target.now[old].value:  # the choice is about the new names, and writes nothing here
-                met[old] = [replace(end, stayed=True) for end in met[old]]
+            if not ours[old].value and not target.now[old].value:  # the choice is about the new names, and writes nothing here
+                met[old] = [end if end is target.now[old] else replace(end, stayed=True) for end in met[old]]
             if choices[old] == 'ours' and names['theirs']:
                 plan |= {cell: [Version('', target.now[cell].past)] for cell in at_or_below(names['theirs'], target.values())}
             for cell in at_or_below(names['ours'], plan) if choices[old] == 'theirs' and names['ours'] else ():
                 del plan[cell]
+
+    def follow_renames(self, e: Event, source: Branch, target: Branch, plan: Ends, met: Ends) -> None:
+        """Amends a merge by docs/files.md, "Renames"."""
+        self.settle_renames(e, source.now, target, plan, met)
+        choices = e.get('choices') or {}
         for mover, other in (source, target), (target, source):
             for cell, version in list(mover.now.items()):
                 if version.value in ('', 'dir') or other.now.get(cell, NEVER) is not NEVER or mover is source and cell not in plan:
@@ -358,6 +363,7 @@ class Web:
                 met[cell] = [now] if now.value == before.value or cell[0] == 'f' and before.value == after.value != '' else [restored] * (saved_again and cell[0] in 'fos')
         for cell, side in (e.get('choices') or {}).items():
             met[cell] = [ours[cell] if side == 'ours' else target.now[cell]]
+        self.settle_renames(e, ours, target, plan, met)
         restores_column = any(is_column(cell) and (before.value and not after.value or cell in self.wrong) for cell, (before, after) in changes.items())
         if target.parent and restores_column and 'which a revert cannot bring back' in e.get('declined', ''):
             self.n['webs: reverts declined, since a column cannot come back in a branch'] += 1

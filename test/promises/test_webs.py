@@ -89,6 +89,12 @@ class Webs(Verdicts):
         self.expect(empty_diff(left_out(web()).merge('root', 'source').merge('source', 'root', choices={'o0': 'ours'})))
         self.expect(empty_diff(left_out(web().merge('root', 'source'))), 'diff')
 
+    def test_a_reverts_choice_for_a_rename_is_about_its_new_name(self) -> None:
+        for side, right, wrong in ('ours', {}, RENAME), ('theirs', RENAME, {}):
+            for got, broken in (right, []), (wrong, ['state']):
+                script = Script({}).set('source', TREE).merge().set('target', RENAME | REMOVAL)
+                self.expect(script.revert(choices={'f/d': side}, renamed={'f/d': {'ours': '', 'theirs': 'f/new'}}).read(got), *broken)
+
     def test_a_path_that_has_a_choice_does_not_conflict_again(self) -> None:
         def web() -> Script:
             return Script(TREE).set('target', RENAME | REMOVAL).set('source', REMOVAL)
