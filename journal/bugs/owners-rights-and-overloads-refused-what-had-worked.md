@@ -13,4 +13,4 @@ The fixes for [owners' rights](a-definers-function-read-what-its-owner-may-not.m
 | A definer was denied a function in a view's column that it did not read. | The copy that raises the error was volatile, so the planner kept it. | It is stable unless the function is volatile. | `D-a-definer-is-denied-a-function-in-a-column-that-it-does-not-read` |
 | On PostgreSQL 15, a deferred trigger was held to the rights of the definer that queued it. | Only 18 runs it as that role. | Before 18, a trigger that is initially deferred is not. | `D-before-postgresql-18-a-deferred-trigger-is-held-to-the-rights-of-the-definer-that-queued-it` |
 
-**Cost.** Before PostgreSQL 18, a deferred trigger that has been set immediate is not judged, as in 0.6.0. And a function that is renamed into an overload can take the calls of a table that called both.
+**Cost.** Before PostgreSQL 18, a deferred trigger that has been set immediate is not judged, as in 0.6.0. And a function that is renamed into an overload [took the calls](a-function-renamed-into-an-overload-took-anothers-calls.md) of a table that called both.

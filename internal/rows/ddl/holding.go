@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -111,6 +112,7 @@ func (h *holding) load(ctx context.Context, sel *selection) error {
 	if len(script) == 0 {
 		return nil
 	}
+	uninline(script, sel.Functions)
 	h.settings, h.known = nil, nil
 	const reset = "RESET ALL; SET LOCAL check_function_bodies = off" // afterwards too, since a function that an index folds can change settings
 	_, err := h.conn.Exec(ctx, reset+";\n"+FindOperators+";\n"+strings.Join(script, ";\n")+";\n"+reset)
@@ -120,6 +122,25 @@ func (h *holding) load(ctx context.Context, sel *selection) error {
 		return refusal
 	}
 	return err
+}
+
+var plansExpression = lazy.Compile(`(?s)^(?:CREATE (?:UNLOGGED )?|ALTER )TABLE .*(?:CHECK|GENERATED ALWAYS AS) \(`)
+
+// uninline keeps PostgreSQL from reading the bodies of SQL functions as it plans a check or a generated column, since their names
+// may need a session's search path. An index must be left alone: ON CONFLICT finds it by its inlined form.
+func uninline(script []string, functions []*schema.Function) {
+	for i, statement := range script {
+		if len(functions) == 0 || !plansExpression.MatchString(statement) {
+			continue
+		}
+		named := mentions(statement)
+		for _, f := range functions {
+			if f.Language == "sql" && f.Kind == "f" && !f.SecurityDefiner && slices.Contains(named, f.Name) && !slices.Contains(script[i:], strings.TrimSpace(f.Definition)) {
+				alter := "ALTER " + signature(f) + " SECURITY "
+				script[i] = alter + "DEFINER;\n" + script[i] + ";\n" + alter + "INVOKER"
+			}
+		}
+	}
 }
 
 // clothe returns the statements that give a bare table the rest of itself.

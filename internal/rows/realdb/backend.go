@@ -23,6 +23,7 @@ import (
 // A Login asks for a session.
 type Login struct {
 	Database  *branch.View // which is real, and not shared
+	User      string       // that the client logged in as
 	Settings  map[string]string
 	TempBytes int64
 }
@@ -87,7 +88,7 @@ func (b *Backend) dial(ctx context.Context, l Login) (*pgconn.PgConn, error) {
 	}
 	config.Database, config.User, config.Password, config.ValidateConnect = b.Name, b.login, rand.Text(), pgconn.ValidateConnectTargetSessionAttrsPrimary
 	config.RuntimeParams = maps.Clone(l.Settings)
-	maps.Copy(config.RuntimeParams, map[string]string{"role": b.Owner, "tine.database": l.Database.Database.Name, "synchronous_commit": durability, "jit": "off"})
+	maps.Copy(config.RuntimeParams, map[string]string{"role": b.Owner, "tine.database": l.Database.Database.Name, "tine.login": l.User, "synchronous_commit": durability, "jit": "off"})
 	if _, err := admin.Exec(ctx, render("login", map[string]any{
 		"Login": b.login, "Role": b.Owner, "Password": config.Password, "TempKB": kilobytes(l.TempBytes),
 	})); err != nil {
@@ -119,7 +120,7 @@ func (b *Backend) admit(ctx context.Context, l Login, conn *pgconn.PgConn) error
 		return branch.ErrBusy
 	}
 	// A database lacks its walls if it could not be made from the template, or has been through pg_upgrade. An old one lacks their last part.
-	walled := conn.ExecParams(ctx, `SELECT pg_catalog.to_regproc('pg_catalog.tine_database_like') IS NOT NULL`, nil, nil, nil, nil).Read()
+	walled := conn.ExecParams(ctx, `SELECT pg_catalog.to_regproc('pg_catalog.tine_role') IS NOT NULL`, nil, nil, nil, nil).Read()
 	err := walled.Err
 	if err == nil && string(walled.Rows[0][0]) != "t" {
 		err = b.server.raiseWalls(ctx, b.at, b.Name)

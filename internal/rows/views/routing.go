@@ -14,7 +14,7 @@ import (
 type router struct {
 	schema.Name
 	Holds string // SQL for whether the row is within its own bounds
-	Key   string // SQL for the row's key, as an error shows it. It is empty if that has an expression.
+	Key   string // SQL for the row's key, as an error shows it
 }
 
 // Routers returns them for tine_new, each before those above it. PostgreSQL's error names the first that holds the row.
@@ -31,8 +31,13 @@ func (t table) shownKey(partitionBy string) string {
 	var names, values []string
 	for _, key := range syntax.Parse("CREATE TABLE t () PARTITION BY " + partitionBy).GetCreateStmt().GetPartspec().GetPartParams() {
 		column := key.GetPartitionElem().GetName()
-		if column == "" {
-			return ""
+		if e := key.GetPartitionElem().GetExpr(); e != nil {
+			text := syntax.DeparseExpression(e)
+			if e.GetFuncCall() == nil && e.GetCoalesceExpr() == nil && e.GetMinMaxExpr() == nil {
+				text = "(" + text + ")"
+			}
+			names, values = append(names, text), append(values, t.Expression(text, "tine_new"))
+			continue
 		}
 		names = append(names, syntax.DeparseExpression(pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(column)}, -1)))
 		values = append(values, t.field("tine_new", column))

@@ -40,11 +40,16 @@ func (b *Builder) Probed(t *schema.Table, by Seek) schema.Name {
 	return b.table(t).require("probed", by)
 }
 
-// Claim names a function that locks a row, given a strength and a wait policy
-// as tine_run.lock_row takes them. The row needs only its key.
-func (b *Builder) Claim(t *schema.Table) schema.Name { return b.table(t).require("claim", nil) }
+// ClaimRival names a function that locks the row which an upsert has met, given a strength and a wait policy as
+// tine_run.lock_row takes them. It loses a race, or is NULL, unless the calling statement sees that row.
+func (b *Builder) ClaimRival(t *schema.Table) schema.Name {
+	if len(t.Key) == 0 {
+		return b.table(t).require("claim rival copy", nil)
+	}
+	return b.table(t).require("claim", nil)
+}
 
-// Lock is Claim for a query, which may be a cursor's and so must pass over what its transaction has changed since.
+// Lock names one that locks a row for a query, which may be a cursor's and so must pass over what its transaction has changed since.
 func (b *Builder) Lock(t *schema.Table) schema.Name { return b.lock(t, "lock sure copy") }
 
 // LockInWrite is Lock for a query inside a write, which changes only rows that the query has already given it.
@@ -52,7 +57,7 @@ func (b *Builder) LockInWrite(t *schema.Table) schema.Name { return b.lock(t, "l
 
 func (b *Builder) lock(t *schema.Table, keyless string) schema.Name {
 	if len(t.Key) > 0 {
-		return b.Claim(t)
+		return b.table(t).require("claim", nil)
 	}
 	return b.table(t).require(keyless, nil)
 }

@@ -84,7 +84,7 @@ func Start(ctx context.Context, config Config, parameters map[string]string) (*S
 		return nil, err
 	}
 	s := &Session{Config: config, timeline: config.Home.Store.Timeline()}
-	s.backend, err = s.Server.Connect(ctx, realdb.Login{Database: s.Database.View, Settings: settings, TempBytes: s.Home.Limits.Bytes})
+	s.backend, err = s.Server.Connect(ctx, realdb.Login{Database: s.Database.View, User: s.User, Settings: settings, TempBytes: s.Home.Limits.Bytes})
 	if err != nil {
 		return nil, err
 	}

@@ -4,15 +4,18 @@ package session
 // defaults are its login's, and in a branch those of its cut. This file makes up the difference.
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
 // keepLogin gives a session of main, for good, the values that it started with, where a backend started with others.
@@ -144,18 +147,37 @@ func (s *state) noteReset(st *statement) {
 	}
 }
 
-var (
-	plainName  = lazy.Compile(`^[a-z_0-9]+$`)
-	plainValue = lazy.Compile(`^[ -~]*$`) // which reads the same in every client encoding
-)
+var plainName = lazy.Compile(`^[a-z_0-9.]{1,63}$`)
 
 // asSet spells a setting as a SET, which takes no snapshot and so may precede SET TRANSACTION. It returns "" where that
-// might store another text than applySettingsSQL: SET quotes the items of some lists, as it may those of an extension's.
-func asSet(name, value string) string {
-	if !plainName.MatchString(name) || !plainValue.MatchString(value) || name == "search_path" || name == "temp_tablespaces" || strings.HasSuffix(name, "_libraries") {
+// might store another text than applySettingsSQL: SET quotes the items of some lists.
+func (s *state) asSet(name, value string) string {
+	if !plainName.MatchString(name) || value == "" && strings.Contains(name, ".") || name == "temp_tablespaces" || strings.HasSuffix(name, "_libraries") {
 		return ""
 	}
-	return `SET "` + name + `" = ` + schema.Literal(value)
+	items := []string{schema.Literal(value)}
+	if name == "search_path" {
+		items = strings.Split(value, ", ")
+		for i, item := range items {
+			bare := strings.Trim(item, `"`)
+			if bare == "" || !utf8.ValidString(bare) || syntax.DeparseExpression(syntax.Column(bare)) != item {
+				return ""
+			}
+			items[i] = schema.Literal(bare)
+		}
+	}
+	var text strings.Builder // in ASCII, which reads the same in every client encoding
+	for _, r := range strings.Join(items, ", ") {
+		switch {
+		case r < utf8.RuneSelf:
+			text.WriteRune(r)
+		case r == utf8.RuneError || s.pipe.encodings.server != "UTF8":
+			return ""
+		default:
+			fmt.Fprintf(&text, `\U%08X`, r)
+		}
+	}
+	return `SET "` + name + `" = ` + text.String()
 }
 
 // followReset gives the session its own defaults, after a statement that may have asked for them.
@@ -178,7 +200,7 @@ func (s *state) followReset(text string) {
 	s.unset(strings.Join(unset, " "))
 	var sets []string
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		sets = append(sets, asSet(name, values[name]))
+		sets = append(sets, s.asSet(name, values[name]))
 	}
 	if slices.Contains(sets, "") {
 		p.own(applySettingsSQL, encodeJSON(values))

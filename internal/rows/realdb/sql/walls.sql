@@ -193,3 +193,26 @@ BEGIN
             format(CASE WHEN f.by_name THEN 'tine_database_like($%s)' ELSE '(SELECT tine_database() FROM tn_database() WHERE oid = $%s LIMIT 1)' END, f.pronargs - 1), f.pronargs);
     END LOOP;
 END $rights$;
+
+-- Likewise. The client's login is no role of the server's, and what the session's own role made, no later session could use.
+DO $roles$
+DECLARE
+    f record;
+BEGIN
+    IF to_regproc('pg_catalog.tine_role') IS NOT NULL THEN
+        RETURN;
+    END IF;
+    CREATE FUNCTION pg_catalog.tine_role(name) RETURNS name LANGUAGE sql STABLE PARALLEL SAFE
+    RETURN CASE WHEN $1 = current_setting('tine.login', true)::name COLLATE "C" THEN '{{.Role}}' ELSE $1 END;
+    FOR f IN SELECT oid::regprocedure, proname, pg_get_function_arguments(oid) AS arguments, (
+            SELECT string_agg(format(CASE type WHEN 'name'::regtype THEN 'tine_role($%s)' ELSE '$%s' END, n), ', ' ORDER BY n)
+            FROM unnest(proargtypes::oid[]) WITH ORDINALITY a (type, n)) AS passed
+        FROM pg_proc WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^(has_\w+_privilege|pg_has_role)$' AND 'name'::regtype = ANY (proargtypes)
+    LOOP
+        EXECUTE format('ALTER FUNCTION %1$s RENAME TO %2$I; CREATE FUNCTION pg_catalog.%3$I(%4$s) RETURNS bool LANGUAGE sql STABLE STRICT RETURN %2$I(%5$s)',
+            f.oid, 'tine_role_' || f.proname, f.proname, f.arguments, f.passed);
+    END LOOP;
+    ALTER FUNCTION pg_catalog.set_config RENAME TO tine_set_config;
+    CREATE FUNCTION pg_catalog.set_config(text, text, bool) RETURNS text LANGUAGE sql RETURN tine_set_config($1,
+        CASE WHEN lower($1 COLLATE "C") = 'role' AND $2 COLLATE "C" IN ('none', current_setting('tine.login', true)) THEN '{{.Role}}' ELSE $2 END, $3);
+END $roles$;

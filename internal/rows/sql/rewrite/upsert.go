@@ -55,7 +55,7 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	insert.Relation.Alias = &pg.Alias{Aliasname: "tine_new"}
 	// A rival that the statement's snapshot lacks would escape the UPDATE. Claiming it finds that out.
 	insert.ReturningList = results(`%s AS tine_row, tine_existing AS tine_rival, CASE WHEN tine_existing IS DISTINCT FROM NULL AND %s(tine_existing, 3, 'w') IS NULL
-		THEN tine_run.refuse('21000', 'ON CONFLICT DO UPDATE command cannot affect row a second time') END`, row, t.builder.Claim(table).SQL())
+		THEN tine_run.refuse('21000', 'ON CONFLICT DO UPDATE command cannot affect row a second time') END`, row, t.builder.ClaimRival(table).SQL())
 
 	helpers := addCTE(s.WithClause, proposed, &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: insert}})
 	helpers = addCTE(helpers, numbered, parse(fmt.Sprintf("SELECT pg_catalog.row_number() OVER () AS tine_number, tine_row, tine_rival FROM %s", proposed)))

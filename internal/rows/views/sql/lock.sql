@@ -35,3 +35,32 @@ BEGIN
     RETURN (tine_found.tine_branch = tine_run.branch() AND tine_found.tine_from = pg_current_xact_id_if_assigned()) IS TRUE;
 END $$
 {{end}}
+
+{{/* Claims the row that an upsert has met in a table without a key. The calling statement has not read it, and may be too old to. */}}
+{{define "claim rival copy"}}
+CREATE FUNCTION {{.Self}}(tine_new {{.Row}}, tine_strength int, tine_wait "char") RETURNS bool LANGUAGE plpgsql STABLE STRICT AS $$
+DECLARE
+    tine_old {{.Row}};
+    tine_found {{.Row}};
+    tine_claimed CONSTANT bool := {{.Need "claim"}}(tine_new, tine_strength, tine_wait);
+BEGIN
+{{- range .Uniques}}{{if not .Excludes}}
+    IF ({{.Applies}}) THEN
+        tine_found := {{.Seen}};
+        IF tine_found IS DISTINCT FROM NULL AND {{$.Image "tine_found.@name"}} = {{$.Image "tine_new.@name"}} THEN
+            RETURN tine_claimed;
+        END IF;
+    END IF;
+{{- end}}{{end}}
+    RETURN CASE WHEN NOT {{.Need "has added"}}(tine_new) THEN tine_run.lost_race() END;
+END $$
+{{end}}
+
+{{/* Whether this transaction has added a copy of a row to a ledger, even in the calling statement. */}}
+{{define "has added"}}
+CREATE FUNCTION {{.Self}}({{.Row}}) RETURNS bool {{template "definer"}} AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM {{.Versions}} r WHERE r.tine_branch = tine_run.branch() AND NOT r.tine_deleted
+                   AND r.tine_from = pg_current_xact_id_if_assigned() AND {{.Image "@version"}} = {{.Image "($1).@name"}});
+END $$
+{{end}}

@@ -6,6 +6,7 @@ A write that is undone at once waits for just those, and not for one who has onl
 CREATE FUNCTION {{.Self}}(tine_new {{.Row}}, tine_old {{.Row}}, tine_glance bool) RETURNS {{.Row}} LANGUAGE plpgsql AS $$
 DECLARE
     tine_found {{.Row}};
+    tine_seen {{.Row}};
 BEGIN
     IF ({{$u.Applies}}) IS NOT TRUE THEN
         RETURN NULL;
@@ -32,7 +33,9 @@ BEGIN
     {{- end}}
     END IF;
     IF tine_glance AND tine_found IS DISTINCT FROM NULL AND NOT tine_run.read_committed() THEN
-        PERFORM tine_run.lost_race() WHERE {{$u.Seen}} IS NOT DISTINCT FROM NULL;
+        tine_seen := {{$u.Seen}};
+        PERFORM tine_run.lost_race() WHERE tine_seen IS NOT DISTINCT FROM NULL OR
+            {{- if .Key}} {{.Need "own now"}}(tine_found) <> coalesce({{.Need "own"}}(tine_found), ''){{else}} {{.Need "overtaken now"}}(tine_seen, pg_current_snapshot()){{end}};
     END IF;
     RETURN tine_found;
 END $$

@@ -48,6 +48,28 @@ LANGUAGE sql STABLE AS $$
     SELECT (2::int8 << 32) - 1, jsonb_build_object('reserved', jsonb_agg(r ORDER BY privilege, "column", holders)) FROM reserved r HAVING min("column") = 0
 $$;
 
+-- Whether a stored expression calls a function that its name and arguments would no longer choose. Only then does PostgreSQL
+-- print a schema that is on the path. That locks the expression's tables, for which a cut does not wait: it assumes the worst.
+CREATE OR REPLACE FUNCTION tine.hides_call(catalog oid, object oid, function oid) RETURNS bool
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET lock_timeout = '1ms' AS $$
+DECLARE
+    home CONSTANT text := (SELECT pronamespace::regnamespace FROM pg_proc WHERE oid = function);
+    call CONSTANT text := (SELECT format('%s.%I(', home, proname) FROM pg_proc WHERE oid = function);
+    view CONSTANT oid := (SELECT ev_class FROM pg_rewrite WHERE (tableoid, oid) = (catalog, object));
+    d CONSTANT pg_attrdef := (SELECT a FROM pg_attrdef a WHERE (tableoid, oid) = (catalog, object));
+    kind CONSTANT bool[] := ARRAY(SELECT catalog = c FROM unnest('{pg_attrdef, pg_rewrite, pg_constraint, pg_trigger, pg_class, pg_proc}'::regclass[]) c);
+    printed text;
+BEGIN
+    PERFORM set_config('search_path', 'pg_catalog, ' || home, true); -- so nothing may be left to the path until it is set back
+    printed := CASE WHEN kind[1] THEN pg_catalog.pg_get_expr(d.adbin, d.adrelid) WHEN kind[2] THEN pg_catalog.pg_get_viewdef(view)
+        WHEN kind[3] THEN pg_catalog.pg_get_constraintdef(object) WHEN kind[4] THEN pg_catalog.pg_get_triggerdef(object)
+        WHEN kind[5] THEN pg_catalog.pg_get_indexdef(object) WHEN kind[6] THEN pg_catalog.pg_get_function_sqlbody(object) END;
+    PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true);
+    RETURN strpos(printed, call) > 0;
+EXCEPTION WHEN lock_not_available THEN
+    RETURN true;
+END $$;
+
 -- The overloads that may be newer than a stored expression which calls a polymorphic function. See schema.Bypass.
 CREATE OR REPLACE FUNCTION tine.bypassed_overloads() RETURNS TABLE (object int8, description jsonb)
 LANGUAGE sql STABLE AS $$
@@ -75,12 +97,14 @@ LANGUAGE sql STABLE AS $$
             ELSE coalesce((SELECT indrelid FROM pg_index WHERE classid = 'pg_class'::regclass AND indexrelid = objid), objid) END AS part
         FROM rivals, LATERAL (SELECT xmin, * FROM ONLY pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid IN (general, rival) OFFSET 0) d
     ), expressions AS (
-        SELECT coalesce(pg_partition_root(part)::oid, part) AS caller, rival, bool_or(refobjid = rival) AS knows, bool_or(older) AS older, bool_or(changed_since) AS changed_since
+        SELECT coalesce(pg_partition_root(part)::oid, part) AS caller, rival, bool_or(refobjid = rival) AS knows, bool_or(older) AS older, bool_or(changed_since) AS changed_since,
+            CASE WHEN bool_or(changed_since AND refobjid = general) THEN tine.hides_call(classid, objid, rival) END AS hides
         FROM calls GROUP BY part, rival, classid, objid
     ), bypasses AS (
-        -- The overload's last change may have given it its name. If the caller used it before that, the change is taken for a GRANT or a new body.
+        -- The overload's last change may have given it its name. If the caller used it before that, the change is taken for a GRANT or a new body,
+        -- unless a call is seen to be hidden.
         SELECT caller, rival, bool_or(knows) AS partly FROM expressions GROUP BY caller, rival
-        HAVING bool_or(older AND NOT knows) OR bool_or(changed_since) AND NOT bool_or(changed_since AND knows))
+        HAVING bool_or(hides) OR bool_or(older AND NOT knows) OR bool_or(changed_since) AND NOT bool_or(changed_since AND knows))
     SELECT 2::int8 << 32, jsonb_build_object('bypasses', jsonb_agg(jsonb_build_object('caller', c.serial, 'function', f.serial, 'partly', partly) ORDER BY c.serial, f.serial))
     FROM bypasses JOIN described c ON c.object = caller JOIN described f ON (f.kind, f.object) = ('function', rival) HAVING count(*) > 0
 $$;
