@@ -29,22 +29,24 @@ LANGUAGE sql STABLE RETURN (SELECT NOT watched FROM tine.watching(t))
 DROP FUNCTION IF EXISTS tine.is_watched;
 
 -- A fork's read does not wait for the audit. The planner calls this and leaves it out, and a change of a table's triggers has every plan made again.
--- A plan outlasts its snapshot, so a later change that this snapshot lacks counts too.
+-- A plan outlasts its snapshot, so a later change that this snapshot lacks counts too. A row host's copy has only what was recorded.
 CREATE OR REPLACE FUNCTION tine_rows.surely_recorded(id int8) RETURNS bool
 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    RETURN NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY ((SELECT leaves FROM tine.tables t WHERE t.id = $1)::oid[]) AND tgname = 'tine_history'
-        AND (NOT tine.stayed_on(tgenabled, tgargs, xmin) OR CASE WHEN xmax NOT IN ('0', xmin) THEN tine.is_superseded(xmax) END));
+    RETURN to_regclass('tine.following') IS NOT NULL OR NOT EXISTS (
+        SELECT FROM tine.tables t, unnest(leaves) leaf WHERE t.id = $1 AND NOT EXISTS (
+            SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (leaf, 'tine_history') AND tine.stayed_on(tgenabled, tgargs, xmin)
+              AND CASE WHEN xmax IN ('0', xmin) THEN true ELSE NOT tine.is_superseded(xmax) END OFFSET 0));
 END $$;
 
--- Otherwise this stays in the plan, and looks in the snapshot of the rows. A row host's copy has only what was recorded.
+-- Otherwise this stays in the plan, and looks in the snapshot of the rows.
 CREATE OR REPLACE FUNCTION tine_rows.check_recorded(id int8) RETURNS bool
 LANGUAGE plpgsql STABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     t tine.tables;
 BEGIN
-    FOR t IN SELECT * FROM tine.tables listed WHERE listed.id = $1 AND relation IS NOT NULL AND to_regclass('tine.following') IS NULL
-        AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (leaves) AND tgname = 'tine_history' AND NOT tine.stayed_on(tgenabled, tgargs, xmin))
+    FOR t IN SELECT * FROM tine.tables listed WHERE listed.id = $1 AND relation IS NOT NULL AND cardinality(leaves) > (
+        SELECT count(*) FROM pg_trigger WHERE tgrelid = ANY (leaves) AND tgname = 'tine_history' AND tine.stayed_on(tgenabled, tgargs, xmin))
     LOOP
         PERFORM FROM tine_rows.lost(t.name) AS (nothing bool);
     END LOOP;
