@@ -42,3 +42,28 @@ It is not fixed. A node that leads nothing is heard only every 0.8 s, so a short
 
 Repeated with one host: `CREATE INDEX CONCURRENTLY` on main ended a fork's open transaction that had written the table, twice of twice, and spared one that had only read it.
 A host builds the index's copy on the table of versions under a lock that excludes writers, and a fork that holds up a schema change for a second is ended, as the manual says. It is not changed.
+
+## The paused node, again
+
+At a load of about 90 the same case waited 2.1, 2.3 and 2.5 s, so 3.3 s was not repeated. The guess was that waiting leases sleep 100 ms between rounds of dials.
+A build in which each finished dial woke the next ran beside those three, and waited 2.2, 2.3 and 2.5 s. It was not kept.
+
+In [run 51](promise-checks.md#runs-49-and-later) a fork's statement queued 7.3 s for a backend while a node was cut off, and up to 3.7 s with no fault. Past its first four, a branch's pool opens none on a server that is 80% full.
+Once the nodes [gave up idle connections earlier](bugs/a-busy-stock-server-let-nobody-into-a-real-database.md), run 53 had 2.5 and 2.6 s. That is one run, with another seed.
+
+## `pg_locks` while a node is cut off
+
+A node that has lost its peers and not the database keeps its sessions, and only it knows them. The server shows its backends, but not whose they are, nor the sessions that rest.
+So the others [refuse](bugs/a-node-that-was-cut-off-was-taken-to-have-no-sessions.md). Nothing was built. Two ways were weighed:
+
+| Way | Against it |
+|---|---|
+| End that node's backends | A read of `pg_locks` in one branch would end every branch's transactions there |
+| Have each keeper tell the server which branches it has sessions of | Only those branches would then fail. It is the one to try, and adds a round trip to a branch's first login at each node |
+
+## A backup's case that failed beside others
+
+The first version of `A-the-manuals-backup-script-names-a-time-to-which-no-bucket-can-be-restored` once got a 503 among other cases, and passed alone.
+It starts SeaweedFS on its default ports, whose parts meet at sockets in `/tmp` that no network namespace keeps apart. So did one other case.
+Of eleven runs, four at a time, two could not start SeaweedFS, one hung after its cluster had started, and most of the rest had broken replies from the bucket before Tine was running.
+The 503 itself was not seen again, but it is what Tine answers when its bucket fails. The copy in `test/bugs` has ports of its own, and `make promises` now has too.

@@ -233,12 +233,17 @@ class Rig:
             if host['state'] != 'active' or host.get('problem'):
                 raise RuntimeError(f'a row host is not in service: {host}')
 
+    def page(self, node: Machine, path: str) -> str:
+        request = urllib.request.Request(f'https://{node.address}:7401/{path}', headers={'Authorization': 'Bearer ' + self.secret})
+        return urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls)).open(request, timeout=5).read().decode()
+
     def meter(self):
-        """Adds up the nodes' counts of their shortcuts, which no client can see, across restarts."""
+        """Adds up the nodes' counts of their shortcuts, which no client can see, across restarts. It also keeps their stacks, which say what long calls were doing."""
         for m in self.nodes:
-            request = urllib.request.Request(f'https://{m.address}:7401/metrics', headers={'Authorization': 'Bearer ' + self.secret})
             try:
-                text = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls)).open(request, timeout=5).read().decode()
+                text = self.page(m, 'metrics')
+                with open(f'{self.results}/{m.name}-stacks.txt', 'a') as stacks:
+                    print(f'at {self.now()} s', self.page(m, 'debug/pprof/goroutine?debug=1'), file=stacks)
             except OSError:
                 continue
             for name, labels, value in re.findall(r'^tine_(sql_recalled|sql_composed|sql_shared_writes|file_patches|young_blobs_stored)_total(\S*) (\S+)', text, re.MULTILINE):
