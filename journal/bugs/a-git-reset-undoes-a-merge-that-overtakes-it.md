@@ -8,8 +8,8 @@
 
 **Fix.** Both mounts refuse `HEAD.lock`, as they do `index.lock`, to a git whose index has been replaced from outside. A default mount does so only if it then writes `ORIG_HEAD`: without that, another mount's `git status` failed a commit whose message was being written.
 
-A default mount first hears of that git when it opens the index. A merge that lands between its read of `HEAD` and that is not noticed. Nothing aims a merge at that gap, and two gits on a disk have it too.
+A default mount first heard of that git when it opened the index, and so missed a merge that landed after its read of `HEAD`. A second test showed that with `git checkout -b`. A git's first reading now counts from its opening of `HEAD`. That needs `/proc`, to tell it from an earlier process of its number. Without that the gap remains, as two gits on a disk have it.
 
-**Test.** `test/bugs/merges/A-a-git-reset-that-a-merge-overtakes-succeeds-and-undoes-the-winner`.
+**Test.** `test/bugs/merges/A-a-git-reset-that-a-merge-overtakes-succeeds-and-undoes-the-winner`, and `A-a-git-reset-undoes-a-merge-that-lands-before-it-opens-the-index` with the case that it runs.
 
-**Cost.** One look at the index for each `HEAD.lock`.
+**Cost.** One look at the index for each `HEAD.lock` and each git, and a read of `/proc` for each opening of `HEAD` or the index.

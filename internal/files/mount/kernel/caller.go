@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -19,6 +20,16 @@ func CallOf(thread uint32) (number int, known bool) {
 		return number, true
 	}
 	return -1, err == nil
+}
+
+// GitStart returns when a thread of git's started, in clock ticks since boot. It returns zero for any other, or if /proc does not let this process know.
+func GitStart(thread uint32) uint64 {
+	if process, err := procfs.NewProc(int(thread)); err == nil {
+		if stat, err := process.Stat(); err == nil && stat.Comm == "git" {
+			return stat.Starttime
+		}
+	}
+	return 0
 }
 
 // sizeless are calls that may wait for a dirty page, and ask for no file's size. A fault counts as -1.

@@ -5,10 +5,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/files/local"
+	"github.com/tinedb/tine/internal/files/mount/kernel"
 )
 
 // Git commit reads the index before it takes index.lock, and then writes back what it read. If a rebase or a reset has replaced the index
@@ -61,10 +61,6 @@ func (m *FS) isOvertaken(dir uint64, thread uint32, before uint64) bool {
 	if replaced == 0 || replaced != before {
 		return replaced != before
 	}
-	process, err := procfs.NewProc(int(thread))
-	if err != nil {
-		return false
-	}
-	stat, err := process.Stat()
-	return err == nil && stat.Comm == "git" && stat.Starttime <= replaced
+	started := kernel.GitStart(thread)
+	return started != 0 && started <= replaced
 }

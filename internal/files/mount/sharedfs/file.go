@@ -67,7 +67,10 @@ func (m *FS) uncount(request uint64) *node {
 }
 
 func (m *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	m.noteReading(in.Pid, m.nodes[in.NodeId])
+	if err := m.noteReading(in.Pid, m.nodes[in.NodeId]); err != nil {
+		m.uncount(in.Unique)
+		return m.status(err)
+	}
 	return m.status(m.open(m.nodes[in.NodeId], in, out))
 }
 

@@ -21,7 +21,7 @@ import (
 // undo it in the history. So a thread that has just read an index is refused its lock, once, if
 // someone outside this mount has replaced that index since. To git that is the lock that the other held.
 // Git reset moves HEAD after it has let go of the index, to the commit that it read before. It writes ORIG_HEAD just before, so a
-// thread that has been overtaken by then is refused the lock of HEAD.
+// thread that has been overtaken by then is refused the lock of HEAD. Git reads HEAD before the index, so its first reading counts from then.
 
 const (
 	gitIndexLock = "index.lock"
@@ -42,6 +42,9 @@ type reading struct {
 	at        time.Time
 	overtaken bool
 	resets    bool // it has locked ORIG_HEAD since
+	// These are for a git that has opened HEAD, and a takeover forgets them. Its start tells it from an earlier thread of its number.
+	started  uint64
+	headOnly bool
 }
 
 // see notes what the index is now.
@@ -49,7 +52,8 @@ func (g *gitIndex) see(file *filewire.File) {
 	contents := xxhash.Sum64(codec.Marshal(file.Extents))
 	if file.Inode == g.seen && contents != g.contents || file.Inode != g.seen && file.Inode != g.lock {
 		for thread, r := range g.readings {
-			g.readings[thread] = reading{r.at, true, r.resets}
+			r.overtaken = true
+			g.readings[thread] = r
 		}
 	}
 	g.seen, g.contents = file.Inode, contents
@@ -74,22 +78,36 @@ func (m *FS) gitIndexBehind(dir *node, name string) *gitIndex {
 	return m.gitIndexIn(dir.path)
 }
 
-// noteReading records that a thread opens a file, if that is a git index.
-func (m *FS) noteReading(thread uint32, n *node) {
-	dir, isIndex := strings.CutSuffix(n.path, "/index")
-	if !isIndex {
-		return
+// noteReading records that a thread opens a file, if that is a git index or its HEAD.
+func (m *FS) noteReading(thread uint32, n *node) error {
+	dir, name := filewire.Split(n.path)
+	if name != "index" && (name != "HEAD" || strings.HasSuffix(dir, "/logs")) || m.gitIndexIn(dir) == nil {
+		return nil
 	}
-	g := m.gitIndexIn(dir)
-	if g == nil {
-		return
+	g, r := m.gitIndexIn(dir), reading{at: time.Now(), started: kernel.GitStart(thread), headOnly: name == "HEAD"}
+	met := g.readings[thread].started == r.started
+	if !r.headOnly {
+		g.see(n.file)
+		r.overtaken = met && g.readings[thread].headOnly && g.readings[thread].overtaken
+	} else if met || r.started == 0 {
+		return nil
+	} else if err := m.lookAtIndex(g, func() (string, error) { return filewire.Join(dir, "index"), nil }); err != nil {
+		return err
 	}
-	g.see(n.file)
 	if len(g.readings) >= maxReadings {
 		maps.DeleteFunc(g.readings, func(_ uint32, r reading) bool { return time.Since(r.at) > time.Second })
 	}
-	g.readings[thread] = reading{at: time.Now()}
+	g.readings[thread] = r
 	m.recordGitIndex(dir, g)
+	return nil
+}
+
+func (m *FS) lookAtIndex(g *gitIndex, where func() (string, error)) error {
+	return m.cache.Look(m.ctx, where, func(_ string, file *filewire.File, _ filecache.Ticket) {
+		if file != nil {
+			g.see(file)
+		}
+	})
 }
 
 // lockGit makes the lock of an index or of its HEAD or ORIG_HEAD. It looks at the index afterwards, when no merge can replace that.
@@ -99,11 +117,7 @@ func (m *FS) lockGit(in *fuse.CreateIn, name string, g *gitIndex) (*node, error)
 	if err != nil {
 		return nil, err
 	}
-	err = m.cache.Look(m.ctx, func() (string, error) { return dir.child("index") }, func(_ string, file *filewire.File, _ filecache.Ticket) {
-		if file != nil {
-			g.see(file)
-		}
-	})
+	err = m.lookAtIndex(g, func() (string, error) { return dir.child("index") })
 	r := g.readings[in.Pid]
 	defer func() { // not before the lock is gone again, in case this process dies first
 		if name == gitIndexLock && (err != nil || r.overtaken) { // git tries the others again at once
@@ -115,7 +129,8 @@ func (m *FS) lockGit(in *fuse.CreateIn, name string, g *gitIndex) (*node, error)
 	if name == gitIndexLock {
 		g.lock, refused = n.file.Inode, r.overtaken
 	} else if name == gitOrigLock && r.overtaken {
-		g.readings[in.Pid] = reading{r.at, true, true}
+		r.resets = true
+		g.readings[in.Pid] = r
 	}
 	if err == nil && (n.removed || refused && time.Since(r.at) < readingLife) {
 		err = branch.ErrExists

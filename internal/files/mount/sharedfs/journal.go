@@ -200,7 +200,7 @@ func (g *gitIndex) code(c *journal.Coder) {
 		journal.Ints(c, &at)
 		c.Flags(&r.overtaken, &r.resets)
 		if c.Reads {
-			g.readings[*thread] = reading{time.Unix(0, at), r.overtaken, r.resets}
+			g.readings[*thread] = reading{at: time.Unix(0, at), overtaken: r.overtaken, resets: r.resets}
 		}
 	})
 }
