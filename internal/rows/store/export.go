@@ -141,7 +141,7 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 	lift, restore := unvalidatedChecks(catalog)
 	write(slices.Concat(extensions, migration.Before, lift)...)
 	for _, table := range catalog.Tables {
-		if err := exportRows(ctx, tx, catalog, lineage.Table{Table: table, Layers: layers}, table.SQL(), out); err != nil {
+		if err := exportTable(ctx, tx, catalog, lineage.Table{Table: table, Layers: layers}, out); err != nil {
 			return err
 		}
 	}
@@ -162,7 +162,7 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 			return branch.ErrUnsupported.Withf("the release that made this branch kept no rows of materialized view %s; refresh it in the branch, or drop it", view.Display())
 		}
 		write("CREATE TEMP TABLE tine_view_rows (LIKE " + view.SQL() + ")")
-		if err := exportRows(ctx, tx, catalog, lineage.Table{Table: view.Rows, Layers: layers}, "pg_temp.tine_view_rows", out); err != nil {
+		if err := exportRows(ctx, tx, catalog, lineage.Table{Table: view.Rows, Layers: layers}, lineage.Columns(view.Rows), "pg_temp.tine_view_rows", out); err != nil {
 			return err
 		}
 		write("DO "+schema.Literal(render("fill view", map[string]string{"SQL": view.SQL(), "Literal": schema.Literal(view.SQL())})), "DROP TABLE pg_temp.tine_view_rows")
@@ -186,9 +186,32 @@ func unvalidatedChecks(catalog *schema.Catalog) (lift, restore []string) {
 	return lift, restore
 }
 
-// exportRows writes a COPY of a table's rows into target.
-func exportRows(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, table lineage.Table, target string, out *bufio.Writer) error {
-	columns := slices.DeleteFunc(lineage.Columns(table.Table), func(c *schema.Column) bool { return c.Generated != "" })
+// exportTable writes what gives a table its rows. COPY computes stored columns again, so where that may give other values they go too.
+func exportTable(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, table lineage.Table, out *bufio.Writer) error {
+	stored := slices.DeleteFunc(lineage.Columns(table.Table), func(c *schema.Column) bool { return c.Generated == "v" })
+	plain := slices.DeleteFunc(slices.Clone(stored), func(c *schema.Column) bool { return c.Generated != "" })
+	name := table.Table.SQL()
+	if !slices.ContainsFunc(stored, func(c *schema.Column) bool { return mayHaveDrifted(table.Table, c) }) {
+		return exportRows(ctx, tx, catalog, table, plain, name, out)
+	}
+	fmt.Fprintf(out, "CREATE TEMP TABLE tine_table_rows AS SELECT %s FROM %s WITH NO DATA;\n", lineage.Names(stored), name)
+	if err := exportRows(ctx, tx, catalog, table, stored, "pg_temp.tine_table_rows", out); err != nil {
+		return err
+	}
+	fill := render("fill table", map[string]string{"SQL": name, "Literal": schema.Literal(name), "Stored": lineage.Names(stored), "Plain": lineage.Names(plain)})
+	_, err := fmt.Fprintf(out, "DO %s;\nDROP TABLE pg_temp.tine_table_rows;\n", schema.Literal(fill))
+	return err
+}
+
+// mayHaveDrifted reports whether a stored column may be computed by something of the user's, which can be replaced under it.
+// Only such names are qualified in an expression.
+func mayHaveDrifted(table *schema.Table, c *schema.Column) bool {
+	return c.Generated == "s" && (strings.Contains(c.Default, ".") ||
+		slices.ContainsFunc(table.Partitions, func(p schema.Partition) bool { return strings.Contains(c.In(&p).Default, ".") }))
+}
+
+// exportRows writes a COPY of some columns of a table's rows into target.
+func exportRows(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, table lineage.Table, columns []*schema.Column, target string, out *bufio.Writer) error {
 	if len(columns) > 0 {
 		target += " (" + lineage.Names(columns) + ")"
 	}

@@ -20,6 +20,31 @@ BEGIN
 END
 {{end}}
 
+{{/* Gives a table the rows of tine_table_rows, with the values of its stored columns. A superuser has the catalog
+call those plain for a moment. Anyone else has them computed, which must come to the same values. */}}
+{{define "fill table"}}
+#variable_conflict use_column
+DECLARE
+    tine_target CONSTANT regclass := {{.Literal}};
+    tine_columns text[];
+BEGIN
+    IF current_setting('is_superuser')::bool THEN
+        WITH plain AS (
+            UPDATE pg_attribute SET attgenerated = ''
+            WHERE attgenerated = 's' AND attrelid = ANY (tine_target || ARRAY(SELECT relid FROM pg_partition_tree(tine_target))) RETURNING attrelid, attnum)
+        SELECT array_agg(ROW(attrelid, attnum)::text) INTO tine_columns FROM plain;
+        INSERT INTO {{.SQL}} ({{.Stored}}) OVERRIDING SYSTEM VALUE TABLE pg_temp.tine_table_rows;
+        UPDATE pg_attribute SET attgenerated = 's' WHERE atthasdef AND ROW(attrelid, attnum)::text = ANY (tine_columns);
+        RETURN;
+    END IF;
+    INSERT INTO {{.SQL}} {{with .Plain}}({{.}}) OVERRIDING SYSTEM VALUE{{end}} SELECT {{.Plain}} FROM pg_temp.tine_table_rows;
+    IF EXISTS (SELECT ROW(r.*)::text FROM pg_temp.tine_table_rows r EXCEPT ALL SELECT ROW({{.Stored}})::text FROM {{.SQL}}) THEN
+        RAISE 'the generated columns of % do not come to the values that they had in the branch', tine_target
+        USING ERRCODE = 'feature_not_supported', HINT = 'Load the export as a superuser, or update those rows in the branch and export it again.';
+    END IF;
+END
+{{end}}
+
 {{/* The text of an array, given that of each e.element. An array of the same bounds serves as the pattern. */}}
 {{define "array text" -}}
 CASE WHEN cardinality({{.Array}}) > 0 THEN format(
