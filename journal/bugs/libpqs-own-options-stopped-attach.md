@@ -6,9 +6,9 @@
 
 **Cause.** pgx sends the keys that it does not know to the server, as settings.
 
-**Fix.** In part. Those that change neither where a connection leads nor how safe it is are dropped. The rest, such as `hostaddr`, need code of their own and are still refused.
+**Fix.** In part. Those that change neither where a connection leads nor how safe it is are dropped. `hostaddr` and the bounds on TLS's version are carried out. The rest, such as `sslcrl` and `requirepeer`, are still refused.
 
-**Test.** `test/bugs/operating/D-libpqs-own-options-in-the-database-url-stop-attach`; `D-hostaddr-in-the-database-url-stops-attach` is open.
+**Test.** `test/bugs/operating/D-libpqs-own-options-in-the-database-url-stop-attach`, `D-hostaddr-in-the-database-url-stops-attach` and `TestHostaddrChoosesTheAddressAndKeepsTLS`.
 
 **Cost.** None.
 

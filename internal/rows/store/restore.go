@@ -111,7 +111,11 @@ func notInstalled(err error) bool {
 
 // Abandon removes Tine from a database whose cluster is gone, and undoes its unfinished merges.
 func Abandon(ctx context.Context, url string) error {
-	conn, err := pgx.Connect(ctx, url)
+	config, err := parseURL(url)
+	if err != nil {
+		return err
+	}
+	conn, err := pgx.ConnectConfig(ctx, config.ConnConfig)
 	if err != nil {
 		return err
 	}

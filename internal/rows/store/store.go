@@ -137,7 +137,7 @@ var (
 
 // Open prepares a Store. It connects when first used.
 func Open(ctx context.Context, config Config) (*Store, error) {
-	base, err := pgxpool.ParseConfig(config.URL)
+	base, err := parseURL(config.URL)
 	if err != nil {
 		return nil, branch.ErrInvalid.Withf("the database URL is not valid: %v", err)
 	}
