@@ -10,4 +10,7 @@
 
 **Test.** `D-a-fork-that-renamed-a-column-cannot-rebase-once-main-indexes-it`. `TestNewDefinitionsFollowTheOtherSidesRenames` compares the texts and their effects with plain PostgreSQL.
 
-**Cost.** None to speak of. Views, triggers, generated columns and partitions' own definitions do not follow yet: `D-a-fork-that-renamed-a-column-cannot-rebase-once-main-has-a-view-of-it` is open.
+**Cost.** None to speak of.
+
+**Afterwards.** Views follow too: `D-a-fork-that-renamed-a-column-cannot-rebase-once-main-has-a-view-of-it` and `TestNewViewsFollowTheOtherSidesRenames`. A list of the old names in `FROM` would have been simpler, but goes by position, which a later merge can shift.
+Triggers, generated columns, materialized views and partitions' own definitions do not follow yet: `D-a-fork-that-renamed-a-column-cannot-rebase-once-main-has-a-trigger-on-it` is open.

@@ -11,14 +11,14 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// Main's indexes and constraints follow a rename, since PostgreSQL has bound their names. A branch's are text. So a merge
+// Main's indexes, constraints and views follow a rename, since PostgreSQL has bound their names. A branch's are text. So a merge
 // into a branch spells those that one side has made as PostgreSQL would after the other side's renames.
 
 // renaming takes one side's names to those of the merged schema. If something else has taken one, the whole
 // definition stays as it is: checkNames reports only a side's own text.
 type renaming struct{ side, merged *schema.Catalog }
 
-// followRenames does that for the tables of merged, but for what their partitions have.
+// followRenames does that for the tables and views of merged, but for what partitions have. A materialized view with a new text would land as a new view.
 func (m *Merge) followRenames(merged *schema.Catalog) {
 	for _, side := range []*schema.Catalog{m.Theirs, m.Ours} {
 		r, inSide := renaming{side, merged}, schema.Counterparts(side.Tables)
@@ -55,6 +55,17 @@ func (m *Merge) followRenames(merged *schema.Catalog) {
 			})
 			if !reflect.DeepEqual(&next, table) {
 				merged.Tables[i] = &next
+			}
+		}
+		inSideViews := schema.Counterparts(side.Views)
+		for i, view := range merged.Views {
+			had := inSideViews(view)
+			if view.Kind != "v" || had == nil || had.Definition != view.Definition || rebound(reference{text: view.Definition, ofColumns: true}, nil, side, merged, passed) != "" {
+				continue
+			}
+			next := *view
+			if next.Definition = r.query(view.Definition); next.Definition != view.Definition {
+				merged.Views[i] = &next
 			}
 		}
 	}
