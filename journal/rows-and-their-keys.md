@@ -47,7 +47,7 @@ A join must know whether each side has the *base's* row. Marks answer another qu
 | Ask whether the base's past holds the renewal | A mark has a transaction id, which does not place it in a past. |
 | **Name each row where it is inserted, and pass the name on in merges' records** | Equal names are one row by any route. Ordinary writes store nothing new. |
 
-A name only ever overrules a mark. Names can differ for one row, as after an old record or a rewrite, so a difference refuses nothing by itself.
+Equal names overrule a mark. Names can differ for one row, as after an old record or a rewrite, so a difference refuses a join only where [a choice has displaced a row](bugs/combine-gave-an-edit-to-the-row-that-a-choice-had-put-in-its-place.md).
 Main forgets its ancient rows' names, so all of those are equal. That is safe only because a lineage keeps a name's date on main just if its own cut of main has that row.
 A record grows by 3 to about 30 bytes. Reading a past looks main's row up once more, and reads at most 64 rows of its history if main has written it since its last merge.
 

@@ -8,8 +8,11 @@
 
 **Fix.** The old side tables still have their marks, and the children's writer keeps them from reclaim. So the merge reads marks, deletions and insertions in both generations, each by its own keys.
 A parent is another if its key has any, or a branch has truncated its table, and its values differ. An edit or a backfill leaves none, and still merges.
+A table that lands whole on main gets a mark at each such key, for a third fork's children: `B-a-child-gets-a-parent-that-a-third-fork-inserted-anew-and-rewrote`.
 To copy marks at the rewrite would need its `USING` expression for the keys, and cost every migration.
 
 **Test.** `B-a-child-gets-a-parent-that-was-inserted-anew-if-that-table-was-rewritten`, `B-a-child-gets-another-parent-if-a-rewrite-comes-with-a-backfill-or-retypes-the-name`, and eight more histories in `TestAChildKeepsItsParentThroughAMigration`.
 
 **Cost.** Such a merge reads both states of the parents once more, if any key has gained or lost a row.
+
+**Not covered.** The marks of a generation between two rewrites, which reclaim may have taken: `B-a-child-gets-a-parent-that-was-inserted-anew-between-two-rewrites` is open. By reading, a table that lands whole in a branch gets no marks either.

@@ -296,7 +296,7 @@ func (m meeting) contested() (a allowed) {
 	a.conflict = true
 	for i, base := range versions {
 		if result := m.join(base.value); result != nil && (isBase(settled, base) || !undoesSince && isBase(m.theirs.history.with(m.since.history), base)) {
-			if !m.hasAnotherRow(base) {
+			if !m.hasAnotherRow(base) && m.keepsRow(base) {
 				a.results = append(a.results, result)
 			}
 			a.conflict = a.conflict && (!m.keepsRow(base) || !slices.Contains(m.kept, base) || len(base.lines()) > 1 || m.ourLine.isEqualChange() || m.theirLine.isEqualChange() || m.bothChoseSince(base))
@@ -315,7 +315,7 @@ func (m meeting) hasAnotherRow(base *write) bool {
 	return m.store == branch.Rows && slices.ContainsFunc([]*write{m.ours.follows, m.theirs.follows}, func(w *write) bool { return w != nil && !base.history[w] })
 }
 
-// keepsRow reports whether both sides have the very row that a base has. Nothing that its key held at other times may then refuse a join.
+// keepsRow reports whether both sides have the very row that a base has. Only then may they be joined, whatever its key held at other times.
 func (m meeting) keepsRow(base *write) bool {
 	return m.store != branch.Rows || m.ours.birth == base.birth && m.theirs.birth == base.birth
 }

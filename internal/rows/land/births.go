@@ -10,11 +10,13 @@ import (
 
 // A mark says that a key has had another row at some time, and receipts say only roughly whether that was before a join's base.
 // Births settle it: where both sides' rows have the birth of the base's, no mark keeps them from being joined. See ancestry.Birth.
+// Once a choice has displaced a row, only that permits a join.
 
 // births is what one lineage has at a key.
 type births struct {
 	shown, onMain *ancestry.Birth // nil where there is no row
 	marks         []uint64        // as in ancestry.Record, of the first layer
+	displaced     bool            // as in the nearest ancestry.Record
 }
 
 // over returns the birth of a layer's row, given its record and what the layers beneath it have.
@@ -52,6 +54,14 @@ func (s storedLayer) marks() (xids []uint64) {
 		}
 	}
 	return xids
+}
+
+// noteBirth completes the record of an outcome.
+func (j *judgment) noteBirth(record *ancestry.Record, outcome ancestry.Outcome) {
+	record.Born, record.Marks, record.Displaced = j.theirs.shown, j.theirs.marks, j.displaced
+	if outcome == ancestry.Taken || outcome == ancestry.Joined && j.vacant {
+		record.Born, record.Displaced = j.arriving, j.displaced || j.rivals && j.verdict == ancestry.Conflict
+	}
 }
 
 // keepsRow reports whether both sides certainly have the row of some bases. They are given in the order of pastsQuery.Sides.

@@ -35,7 +35,7 @@ const (
 type joins struct {
 	rows    map[string]joinedRow    // by key
 	refused map[string]string       // why each other key that both sides updated is not joined
-	kept    map[string]bool         // the keys that have kept their rows, whatever marks say
+	kept    map[string]bool         // whether a key has kept its row, where births decide that and not marks
 	fresh   map[*schema.Column]bool // the columns that the merge has just given the target
 	bases   []lineage.Table         // of the rows that are being compared; two after a criss-cross, and then their root if it is kept
 	keys    []string                // of those
@@ -164,7 +164,9 @@ func (tx *transaction) findBases(ctx context.Context, l *landing) (groups map[st
 	query.Keys, groups = keys, map[string]*based{}
 	result, _ := tx.conn.Query(ctx, render("pasts", query))
 	return groups, query.each(result, func(row judgedRow) error {
-		l.joins.kept[row.key] = row.keepsRow
+		if row.keepsRow || row.displaced {
+			l.joins.kept[row.key] = row.keepsRow
+		}
 		name := fmt.Sprint(row.bases, row.shifted)
 		group := cmp.Or(groups[name], &based{shifted: row.shifted})
 		if row.bases == nil {
@@ -213,8 +215,8 @@ func (tx *transaction) joinRows(ctx context.Context, l *landing) error {
 		if err := json.Unmarshal(text, &changes); err != nil {
 			return err
 		}
-		if l.joins.kept[key] {
-			changes.Replaced, changes.Doubted = false, false
+		if kept, known := l.joins.kept[key]; known {
+			changes.Replaced, changes.Doubted = !kept, false
 		}
 		row, clash := l.join(changes)
 		if clash == "" && slices.ContainsFunc(indexed, changes.mixes) {

@@ -186,5 +186,12 @@ func (tx *transaction) markMain(ctx context.Context, l *landing) error {
 	if len(l.Theirs.Key) > 0 && !l.whole && (l.Undo != nil || tx.replace[l.Theirs.OID]) {
 		statements = append(statements, render("mark the same rows", l))
 	}
+	if len(l.Theirs.Key) > 0 && l.whole && l.Undo == nil && l.Base.Table != nil && len(l.Base.Key) > 0 {
+		unseen := newLanding(tx.plan, l.Ours.Table, nil, l.Theirs).OurMarks()
+		statements = append(statements, render("mark a whole table", struct {
+			Landing     *landing
+			Generations []markReader
+		}{l, []markReader{unseen.inGeneration(l.Base.Table), unseen}}))
+	}
 	return tx.exec(ctx, statements)
 }

@@ -139,6 +139,9 @@ func (r pastReader) version(stored []storedLayer) (_ ancestry.Version, own ances
 		} else {
 			born.shown = s.over(layer.Record, born)
 		}
+		if layer.Record != nil {
+			born.displaced = layer.Record.Displaced
+		}
 		if i == 0 {
 			own, born.marks = layer.Latest, s.marks()
 		}

@@ -98,10 +98,7 @@ func (r *recorder) add(row judgedRow) error {
 	if record == nil {
 		return nil
 	}
-	record.Born, record.Marks = row.theirs.shown, row.theirs.marks
-	if outcome == ancestry.Taken || outcome == ancestry.Joined && row.vacant {
-		record.Born = row.arriving
-	}
+	row.noteBirth(record, outcome)
 	recorded := &recordedRun{Keys: [][]string{row.fields}, cause: why, Record: codec.Marshal(record), Kept: outcome == ancestry.Kept}
 	if l.Theirs.Layers.IsMainNow() {
 		recorded.After = row.After.Seen / 2

@@ -73,9 +73,11 @@ type judgment struct {
 	// stamps are the source's, if it is a copy. They are taken before pruning, so that reclaim does not change them.
 	stamps []uint64
 
-	keepsRow bool // see the function
-	theirs   births
-	arriving *ancestry.Birth // what the target records if it takes the source's row
+	keepsRow  bool // see the function
+	theirs    births
+	arriving  *ancestry.Birth // what the target records if it takes the source's row
+	rivals    bool            // each side has a row, and they may be different ones
+	displaced bool            // as in either side's births
 }
 
 // Staying returns the keys of ours that do not land.
@@ -204,9 +206,10 @@ func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment
 			return nil, err
 		}
 	}
-	j, kept := &judgment{Key: ancestry.Key{Plan: q.plan}, theirs: born[1]}, versions[3:]
+	j, kept := &judgment{Key: ancestry.Key{Plan: q.plan}, theirs: born[1], displaced: born[0].displaced || born[1].displaced}, versions[3:]
 	if !q.Landing.whole { // whose marks are not read
 		j.arriving = horizon.Arriving(born[0].shown, born[1].onMain)
+		j.rivals = born[0].shown != nil && born[1].shown != nil && !horizon.SameRow(born[0].shown, born[1].shown)
 	}
 	if !q.Quick && versions[0].Copies != nil {
 		j.stamps = versions[0].Stamps()

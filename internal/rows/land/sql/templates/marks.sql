@@ -101,6 +101,22 @@ FROM ({{template "ours" .}} OFFSET 0) o, unnest('{1,2,4,16}'::int[]) tine_mark W
 ON CONFLICT DO NOTHING
 {{end}}
 
+{{/* For one that the source has rewritten. Keys of different generations are compared as text. */}}
+{{define "mark a whole table"}}{{$t := .Landing.Theirs.Table}}
+WITH rekeyed AS MATERIALIZED (
+    SELECT DISTINCT key FROM ({{range $i, $marks := .Generations}}{{if $i}} UNION ALL{{end}}
+        SELECT {{digest .Rows.KeyColumns "o"}} FROM ({{template "keys without their rows" .}}) o
+    {{- end}}) rekeyed (key))
+INSERT INTO {{$t.Origins}} (tine_after, tine_origin_branch, tine_origin_from, {{template "key fields" $t}})
+SELECT -5, tine_origin_branch, tine_origin_from, {{template "key fields" $t}} FROM (
+    SELECT *, count(*) OVER (PARTITION BY tine_key) AS tine_sides FROM (
+        SELECT {{digest $t.KeyColumns "o"}} AS tine_key, tine_origin_branch, tine_origin_from, {{template "key fields" $t}}
+        FROM ({{template "ours" .Landing}} OFFSET 0) o WHERE EXISTS (TABLE rekeyed) AND NOT tine_deleted
+        UNION ALL SELECT key, NULL, NULL {{range $t.KeyColumns}}, NULL{{end}} FROM rekeyed) o
+) o WHERE tine_sides > 1 AND tine_origin_branch IS NOT NULL
+ON CONFLICT DO NOTHING
+{{end}}
+
 {{/* A revert names its merge, and the key's other transactions that may have given it another row. Reclaim may take their marks for the sake of the revert's. */}}
 {{define "mark what is restored"}}{{$t := .Theirs.Table}}
 INSERT INTO {{$t.Origins}} (tine_after, tine_origin_branch, tine_origin_from, tine_past, {{template "key fields" $t}})
