@@ -71,6 +71,7 @@ Each was read by a model that had not written it, except where the table says so
 |---|---|---|
 | `hasHadAnotherRow`, in `f8d7cc40` | Excuses only deletions that a merge has carried | Stricter, and still looser than 0.6.0's |
 | `hasHadAnotherRow` | Gone. A join is demanded wherever both sides have [the base's row](rows-and-their-keys.md#births) | Stricter. No second reader |
+| `TestRandomTrees` | Reclaim runs only after every 40th step. A join from one base needs all three to be one row | Stricter about joins, but no merge races with reclaim. No second reader |
 | `ancestry/testdata/since` | One merge lands, where it had to be joined | Stricter. No second reader |
 | Two cases of crashes, in `eb59b960` | The WAL writer is paused only while it sleeps | As strict: both fail on 0.6.0 |
 | `TestNoStoreOutlivesAReset`, in `3aa109ac` | The reset runs in the background | **Looser.** A reset need no longer return while a page is held |

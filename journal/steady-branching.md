@@ -12,6 +12,9 @@ Reclaim can turn a landing into a conflict, and a conflict draws lots, so one se
 
 At most 5% of their conflicts were only tolerated, where the test allows 20%. Seeds 5 to 28 passed too.
 
+Another timing later [gave seed 2 a history that failed](bugs/rows-that-one-merge-chose-passed-for-halves.md). So the test now has a cluster of its own, in which reclaim is stopped, and runs to its end after every 40th step.
+Two runs side by side then gave the same counts for each seed. Reclaim no longer races with this test's merges, as it does with the promise check's.
+
 ## Found by reading
 
 None of these was seen to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** Records pass on each row's [birth](../rows-and-their-keys.md#births). No mark refuses a join if both sides have the base's row.
 
-**Test.** `merges/D-combine-refuses-a-row-whose-renewal-both-sides-have-by-different-routes`, and `TestRandomTrees` without that excuse.
+**Test.** `merges/D-combine-refuses-a-row-whose-renewal-both-sides-have-by-different-routes`, and `TestRandomTrees` without that excuse, whose seed 4 fails if births overrule no mark.
 
 **Cost.** Two optional fields in a row's record, and one more look-up for each row that a merge offers.

@@ -64,7 +64,8 @@ func (m *Merge) followRenames(merged *schema.Catalog) {
 				continue
 			}
 			next := *view
-			if next.Definition = r.query(view.Definition); next.Definition != view.Definition {
+			next.Definition = r.query(view.Definition)
+			if next.Definition != view.Definition {
 				merged.Views[i] = &next
 			}
 		}
