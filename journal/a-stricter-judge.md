@@ -26,7 +26,7 @@ No row host stayed down, so there is a new fault, `outage:host`. **A seed now gi
 
 | Accepted | Why |
 |---|---|
-| A control call's 503 that quotes any SQLSTATE, during a fault | The status is the answer |
+| A control call's 503 that quotes `25P03` or `55P03`, during a fault | A paused node causes those timeouts |
 | With `--stock-limits` and no fault, `53300` after `wait_seconds`, or at a login to a real database. In `moves` that was a breach | sql and real-databases, on connections. It is counted |
 | Ours for a rename removes the target's new name, and theirs at an old path keeps the new one out | files, "Renames". Both are demanded. The recorder now makes choices for every wording of that conflict |
 | A revert of a child's merge travels, though the child had taken and given back another's work | Such work is not carried. That is demanded |

@@ -9,11 +9,20 @@ from faults import Event, asks_to_repeat, cut_off, excused, lacks_a_connection, 
 CONTROL = 'control', 'refusable'
 
 
+def dated(e: Event, of: dict[str, list[Event]]) -> Event:
+    """Only a fault of its own node ends an idle HTTP connection. With none, the time that it was idle excuses nothing."""
+    for door, node in of['plan'][0].get('doors', {}).items():
+        if 'since' in e and f"https://{door.partition(':')[0]}:" in e['err']:
+            own = [f for f in of['fault'] if {node, 'all'} & {*f['on'].split(' and ')}]
+            return e if excused(e, own) else e | {'since': e['s']}
+    return e
+
+
 def wrong_answer(e: Event, of: dict[str, list[Event]], moved: bool) -> str | None:
     error = e['err']
     control = e['door'] in CONTROL
-    if control and re.match(r'[\w-]+: 503 ', error) and meets(e, of['fault']):  # the status is its answer, whatever cause it quotes
-        return None
+    if control and re.match(r'[\w-]+: 503 ', error) and meets(e, of['fault']):
+        error = re.sub('SQLSTATE [25]5P03', '', error)  # a paused node lets its transactions, and others' waits for its locks, time out
     code = re.search(r'SQLSTATE (\w+)', error)
     if code and code[1][:2] not in ('08', '40', '53', '57'):
         return 'a sound statement was made to seem unsound'
@@ -23,7 +32,7 @@ def wrong_answer(e: Event, of: dict[str, list[Event]], moved: bool) -> str | Non
         return None
     # The real bucket's server is called until it has started, and Tine until it has attached that.
     starting = e['on'] == 'real' or 'still being attached' in error and not any(f['s'] < e['s'] for f in of['fault'] + of['at work'])
-    if (cut_off(error) or asks_to_repeat(error)) and not (starting or lacks_a_connection(e, of['plan'][0]) or excused(e, of['fault'])):
+    if (cut_off(error) or asks_to_repeat(error)) and not (starting or lacks_a_connection(e, of['plan'][0]) or excused(dated(e, of), of['fault'])):
         return 'a call failed with no fault'
     return None
 

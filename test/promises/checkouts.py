@@ -45,6 +45,7 @@ class World:
     sent: Tree = field(default_factory=dict)  # the directory, as of the last sync that the branch shows
     syncs: int = 0  # how many had begun by then
     snapshots: dict[str, 'World'] = field(default_factory=dict)  # of those three
+    shown: frozenset[int] = field(default=frozenset(), compare=False)  # the syncs that have landed on some way to this world, even if a reset took them back
     on_its_way: Commit | None = None
     may_succeed: bool = False  # the sync that is running
     may_refuse: bool = False
@@ -52,9 +53,9 @@ class World:
     def landed(self, commit: Commit) -> Iterator['World']:
         after = patched(self.branch, commit.paths, commit.directory)
         if not commit.paths & differing(self.branch, commit.onto) and not has_orphans(after):
-            yield replace(self, branch=after, sent=commit.directory, syncs=commit.number, on_its_way=None)
+            yield replace(self, branch=after, sent=commit.directory, syncs=commit.number, shown=self.shown | {commit.number}, on_its_way=None)
 
-    def successors(self, sync: Event | None, offers: list[Tree], landed: set[int]) -> Iterator['World']:
+    def successors(self, sync: Event | None, offers: list[Tree]) -> Iterator['World']:
         """What may happen next that no client sees."""
         if self.on_its_way:
             yield from self.landed(self.on_its_way)
@@ -63,7 +64,7 @@ class World:
             changed = differing(directory, self.sent)
             # A reset may have taken back a change that the directory has undone too. That path may count as changed, or not.
             undone = {path for path in differing(directory, self.branch) - changed if any(offer.get(path) != directory.get(path) for offer in offers[self.syncs:])}
-            taken_back = [offers[number - 1] for number in landed if number > self.syncs]
+            taken_back = [offers[number - 1] for number in self.shown if number > self.syncs]
             for some in (some for size in range(len(undone) + 1) for some in combinations(undone, size)):
                 yield from self.offered(Commit(directory, len(offers), changed.union(some), self.branch), sync['overwrite'], taken_back)
 
@@ -85,21 +86,23 @@ class Checkout:
         self.worlds = [World()]
         self.running: Event | None = None
         self.offers: list[Tree] = []  # the directory at each sync
-        self.landed: set[int] = set()  # the syncs that some world has shown since they ended
         self.doubted = False  # whether the last sync gave no answer
 
     def step(self, e: Event) -> str | None:
         """Returns what is wrong with an event. Nothing can be said of those after it."""
         worlds: list[World] = []
         while self.worlds:
-            if (world := self.worlds.pop()) not in worlds:
-                worlds.append(world)
-                self.worlds += world.successors(self.running, self.offers, self.landed)
+            world = self.worlds.pop()
+            if same := next((w for w in worlds if w == world), None):
+                if world.shown <= same.shown:
+                    continue
+                worlds.remove(same)
+                world = replace(world, shown=world.shown | same.shown)
+            worlds.append(world)
+            self.worlds += world.successors(self.running, self.offers)
         if not worlds:
             return None
         self.worlds, why = getattr(self, e['k'].split()[1])(e, worlds)
-        if not self.running:
-            self.landed |= {world.syncs for world in self.worlds}
         return None if self.worlds else why
 
     def made(self, e: Event, worlds: list[World]) -> tuple[list[World], str]:

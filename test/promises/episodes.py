@@ -286,20 +286,30 @@ class Web:
         self.apply(e, target, plan | met)
         self.n['webs: merges that landed' + ' with since' * bool(e.get('since')) + ' with exclusions' * bool(e.get('exclude'))] += 1
 
-    def settle_renames(self, e: Event, ours: dict[str, Version], target: Branch, plan: Ends, met: Ends) -> None:
-        """Amends the choices of a merge or a revert by docs/files.md, "Renames"."""
+    def goes_with(self, old: str, new: str, seen: dict[str, Version], target: Branch) -> Iterator[str]:
+        """The cells that ours takes away with the target's new name. A choice about a directory covers no entry that was added or edited unseen."""
+        for cell in at_or_below(new, target.values()):
+            version = target.now[cell]
+            names = self.old_names(version)
+            known = {v.value for name in (cell, old + cell[len(new):], *names) for v in seen.get(name, NEVER).past}
+            if version.value in known or cell == new and old in names:
+                yield cell
+
+    def settle_renames(self, e: Event, ours: dict[str, Version], seen: dict[str, Version], target: Branch, plan: Ends, met: Ends) -> None:
+        """Amends choices by docs/files.md, "Renames". A merge has seen its source's cells, and a revert those that its merge left."""
         choices, settled = e.get('choices') or {}, e.get('renamed') or {}
+        kept = {names['theirs'] for old, names in settled.items() if choices[old] == 'theirs'}
         for old, names in settled.items():
             if not ours[old].value and not target.now[old].value:  # the choice is about the new names, and writes nothing here
                 met[old] = [end if end is target.now[old] else replace(end, stayed=True) for end in met[old]]
             if choices[old] == 'ours' and names['theirs']:
-                plan |= {cell: [Version('', target.now[cell].past)] for cell in at_or_below(names['theirs'], target.values())}
+                plan |= {cell: [Version('', target.now[cell].past)] for cell in self.goes_with(old, names['theirs'], seen, target) if cell not in kept}
             for cell in at_or_below(names['ours'], plan) if choices[old] == 'theirs' and names['ours'] else ():
                 del plan[cell]
 
     def follow_renames(self, e: Event, source: Branch, target: Branch, plan: Ends, met: Ends) -> None:
         """Amends a merge by docs/files.md, "Renames"."""
-        self.settle_renames(e, source.now, target, plan, met)
+        self.settle_renames(e, source.now, source.now, target, plan, met)
         choices = e.get('choices') or {}
         for mover, other in (source, target), (target, source):
             for cell, version in list(mover.now.items()):
@@ -363,13 +373,15 @@ class Web:
                 met[cell] = [now] if now.value == before.value or cell[0] == 'f' and before.value == after.value != '' else [restored] * (saved_again and cell[0] in 'fos')
         for cell, side in (e.get('choices') or {}).items():
             met[cell] = [ours[cell] if side == 'ours' else target.now[cell]]
-        self.settle_renames(e, ours, target, plan, met)
+        self.settle_renames(e, ours, {cell: after for cell, (_, after) in changes.items()}, target, plan, met)
         restores_column = any(is_column(cell) and (before.value and not after.value or cell in self.wrong) for cell, (before, after) in changes.items())
         if target.parent and restores_column and 'which a revert cannot bring back' in e.get('declined', ''):
             self.n['webs: reverts declined, since a column cannot come back in a branch'] += 1
             return
         if not target.parent and restores_column and target.columns() != self.columns[e['merge']]:  # by docs/merging.md, "Revert"
-            met |= {c['cell']: [] for c in e.get('conflicts', ()) if c['cell'] == 'sc*' and 'cannot come back in its old place' in c['said']}
+            reasons = [c['said'] for c in e.get('conflicts', ()) if c['cell'] == 'sc*']
+            if reasons and all('cannot come back in its old place' in said for said in reasons):
+                met['sc*'] = []
         if not self.land(e, target, plan, met, ours, 'U' in target.now, target.gaps):
             return
         self.apply(e, target, plan | met)

@@ -62,3 +62,9 @@ class Checkouts(Verdicts):
         self.ends(removed + sync(gone) + back + sync(again), [again], gone)
         self.expect(START + removed + back + sync(again), 'sync')
         self.expect(START + removed + other('f1', 'theirs') + sync({'f1': 'new'}, 1, '--overwrite') + back + sync(again), 'sync')
+
+    def test_only_a_sync_that_landed_makes_a_removal_seen(self) -> None:
+        self.expect(START + sync({'f1': 'old'}, KILLED) + read(OLD) + other('f0', '') + sync(NEW), 'sync')
+
+    def test_an_edit_after_a_reset_is_unseen(self) -> None:
+        self.expect(START + sync({'f1': 'old'}) + step('reset', snapshot='start') + other('f0', 'theirs') + sync(NEW), 'sync')

@@ -41,6 +41,11 @@ class Faults(Verdicts):
             self.expect([FAULT, attempt('sql', 'SQLSTATE ' + code, AFTER)], 'answer')
         self.expect([FAULT, attempt('sql', 'SQLSTATE 08006', AFTER | {'since': 9})])
 
+    def test_an_idle_http_connection_is_reset_only_after_a_fault_of_its_node(self) -> None:
+        reset = attempt('s3', 'Put "https://door1:7403/key": connection reset by peer', AFTER | {'since': 9})
+        for machines, broken in ('node1', []), ('hosta1 and node1', []), ('all', []), ('node2', ['answer']), ('main1', ['answer']):
+            self.expect([FAULT | {'on': machines}, reset], *broken)
+
     def test_a_statement_lacks_a_connection_only_with_stock_limits_and_after_its_wait(self) -> None:
         write = {'marks': ['r0'], 'err': 'no database connection became free for this branch (SQLSTATE 53300)', 's': 22, 'e': 52}
         self.expect([STOCK, tree(writes=[write])])
@@ -68,6 +73,7 @@ class Faults(Verdicts):
     def test_the_api_may_be_unavailable_and_never_has_an_internal_error(self) -> None:
         self.expect([FAULT, attempt('control', 'merge: 503 idle for too long (SQLSTATE 25P03)', DURING)])
         self.expect([FAULT, attempt('control', 'merge: 500 internal', DURING)], 'answer')
+        self.expect([FAULT, attempt('control', 'merge: 503 relation "t" does not exist (SQLSTATE 42P01)', DURING)], 'answer')
 
     def test_rows_that_tine_does_not_count_leak(self) -> None:
         for count, broken in (0, []), (1, ['leak']):

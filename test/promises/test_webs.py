@@ -95,6 +95,23 @@ class Webs(Verdicts):
                 script = Script({}).set('source', TREE).merge().set('target', RENAME | REMOVAL)
                 self.expect(script.revert(choices={'f/d': side}, renamed={'f/d': {'ours': '', 'theirs': 'f/new'}}).read(got), *broken)
 
+    def test_a_choice_for_a_directory_removes_nothing_unseen_or_kept(self) -> None:
+        def lands(later: Cells, choices: Cells) -> list[Script]:
+            settled = {'choices': choices, 'renamed': {old: {'ours': '', 'theirs': old.replace('f/d', 'f/new')} for old in choices}}
+            merge = Script(TREE).set('source', REMOVAL).set('target', RENAME | REMOVAL).set('target', later).merge(**settled)
+            revert = Script({}).set('source', TREE).merge().set('target', RENAME | REMOVAL).set('target', later).revert(**settled)
+            return [merge.read({}), revert.read({})]
+        edit, addition = {'f/new/0': 'x|b|c'}, {'f/new/1': 'x|y|z'}
+        for later, entry, broken in (edit, {'f/d/0': 'ours'}, []), (edit, {}, ['state']), (addition, {}, ['state']), ({}, {'f/d/0': 'theirs'}, ['state']):
+            for script in lands(later, {'f/d': 'ours'} | entry):
+                self.expect(script, *broken)
+
+    def test_a_columns_place_excuses_no_other_conflict(self) -> None:
+        script = Script({}).set('main', {'sc0': 'v'}).fork('work', 'main').set('work', {'sc0': ''}).merge('work', 'main').set('main', {'sc1': 'v'})
+        script.revert('main', conflict='sc*', said='a column cannot come back in its old place')
+        script[-1]['conflicts'].append({'cell': 'sc*', 'kind': 'both_changed', 'said': 'both changed the table'})
+        self.expect(script, 'conflict')
+
     def test_a_path_that_has_a_choice_does_not_conflict_again(self) -> None:
         def web() -> Script:
             return Script(TREE).set('target', RENAME | REMOVAL).set('source', REMOVAL)
