@@ -4,6 +4,7 @@ A fix can pass because its check gave way. So a reader who wrote none of these c
 The verdicts come from reading, except where a run is mentioned.
 
 No time limit, seed or count of rounds was relaxed, and no test was removed. Two judges accept more refusals than they did.
+The first three sections are as of that commit. [The rest](#later-changes) has what changed afterwards.
 
 ## Tests and judges
 
@@ -65,15 +66,47 @@ Of the 119 cases that were reported against 0.6.0, 114 are in `test/bugs` byte f
 
 ## Later changes
 
-Each was read by a model that had not written it, except where the table says so.
+Each was read by a model that had not written it. No bound or seed was relaxed. Three tests cover less than they did, and one case became two, of which one is open.
 
 | Check | Change | Verdict |
 |---|---|---|
-| `hasHadAnotherRow`, in `f8d7cc40` | Excuses only deletions that a merge has carried | Stricter, and still looser than 0.6.0's |
-| `hasHadAnotherRow` | Gone. A join is demanded wherever both sides have [the base's row](rows-and-their-keys.md#births) | Stricter. No second reader |
-| `TestRandomTrees` | Reclaim runs only after every 40th step. A join from one base needs all three to be one row | Stricter about joins, but no merge races with reclaim. No second reader |
-| `ancestry/testdata/since` | One merge lands, where it had to be joined | Stricter. No second reader |
-| Two cases of crashes, in `eb59b960` | The WAL writer is paused only while it sleeps | As strict: both fail on 0.6.0 |
+| `TestRandomTrees`' rules | `hasHadAnotherRow` is gone. A join is allowed only where both sides have [the base's row](rows-and-their-keys.md#births), and no other row's past excuses its refusal | Stricter. This ends the looseness in the first table |
+| Its reclaim, in `38d11579` | Runs only after every 40th step | **Narrower:** no merge races with reclaim, and a seed has one history. Another timing had found [a bug](bugs/rows-that-one-merge-chose-passed-for-halves.md), which has its own test now. No failure was found to be hidden: with reclaim running freely every 50 ms, seeds 1 to 16 passed |
 | `TestNoStoreOutlivesAReset`, in `3aa109ac` | The reset runs in the background | **Looser.** A reset need no longer return while a page is held |
-| The promise check's judge | Excused any `53300` under stock limits, any SQLSTATE in a 503, and a second conflict after a rename's choice | Was looser. `fc81fd16` closes all three, and has had no second reader |
-| The file door's `fuzz_test.go`; `TestBurstsOfFaults`; `TestAChangeOfLeaderSpoilsAFreeze`; `TestASetFindsADuplicateThatIsBeingCopied` | Their set-up | No second reader |
+| `TestAWriteThatAResetHasBarredIsNotRead`, in `429a470b` | Its program looks for a journal before it locks, as SQLite does | As strict about what is read, but **narrower**. The old program fails in a local mount, five times of five: its next transaction gets `ESTALE` too. The manual allows that |
+| `D-an-open-file-takes-no-write-once-a-rebase-…`, in `0eeafeca` | One rebase, where it had two | **Narrower**, and not hidden: two are the open `D-an-open-file-does-not-follow-a-rename-through-two-rebases-at-once` |
+| `D-an-operator-cannot-read-a-table-on-a-row-host` | Removed | As strict: `D-on-a-row-host-an-operators-function-cannot-read-a-table` shows the same |
+| `ancestry/testdata/since`, and its model | One merge lands, where it had to be joined. A choice must give way | Stricter |
+| Two cases of crashes, in `eb59b960` | The WAL writer is paused only while it sleeps | As strict: both fail on 0.6.0 |
+| The file door's `fuzz_test.go` | Writes have gaps, drawn from a stream of their own | Stricter. The SQL door's is unchanged |
+| `TestBurstsOfFaults` | A keeper starts once its old port refuses connections | As strict. Only keepers that share a process inherit each other's listeners, and one that stays open still fails the test |
+| `TestAChangeOfLeaderSpoilsAFreeze` | The leader is asked to step down until it has | As strict about the freeze. It no longer demands that one request is enough |
+| `TestASetFindsADuplicateThatIsBeingCopied`; three tests of pools, in `d3229216` | New signatures | As strict |
+| `test/layout/journal_test.go` | Three new digests for format 2 | As strict: no release has that format |
+| `TestInterleavedSessions`, `merge_references_test.go`, `merge_renames_test.go`, `recopy_test.go`, `D-a-winner-that-never-commits-…` | Additions, and a shared set-up | Stricter |
+| `docs/guarantees.md`, against 0.6.0's | Syncs, locks and indexes that are built ahead are now checked under faults | No promise, bound or assumption is weaker. The page promises more of syncs and locks |
+
+## Later changes to the promise check
+
+For each rule that changed, the reader wrote a record with the fault that it might now excuse. Five holes showed. Each is closed, and has a test that fails on the judge before it.
+The records of runs 42 to 56 have the same breaches with and without those mends, so none of them had hidden a fault there. The mends have had no second reader.
+
+| Commit | The judge accepts | Planted | Verdict |
+|---|---|---|---|
+| `fc81fd16` | Less: `53300` only after its wait, no second conflict at a chosen path, and a 503 only during a fault | A 503 that quotes `42P01` during a fault | Stricter, but **missed**, where 0.6.0's judge saw it. Now only the timeouts `25P03` and `55P03` are excused |
+| `ba454893` | A sync over a path that the branch has as a taken-back sync left it | Another's removal is overwritten, with no reset, after a killed sync that never landed | **Missed.** Each world now has its own landed syncs |
+| | | Another's edit after the reset is overwritten | Caught |
+| `f0449c5f` | A row lands whole after a join left part of it out | It overwrites the target's edit from before that join, or after | Caught |
+| | A diff omits what the ancestor had left out when it was taken | It omits a later change | Caught |
+| | A rename's choice has not written the old name | A revert removes a later write there | Caught |
+| | A refusal of choices that keep an entry and reject its directory | Only its author's: both are rejected | Caught |
+| `1203c42f` | A conflict over a column's place, if the table has changed | Another conflict over that table beside it | **Missed.** Each must now give that reason |
+| | A child's column lands though its parent gave it back | It lands from that parent | Caught |
+| `97bbabb4` | Ours removes a rename's new name in a revert, as in a merge | It removes a file that was added or edited there since | **Missed, in merges too**, and that is a loss. It now covers only what the other side had seen, or what has its own choice. Tried by hand, Tine reports a conflict for each |
+| | The reset of an HTTP connection that was idle during a fault | The fault was another machine's | **Missed.** It must now be that node's |
+
+Two things stay looser.
+
+- **A removal after a reset can be overwritten.** A checkout syncs a file's removal, and then a new file there. A reset takes both back, and another client removes the old file. Tine's next sync sends the new one with no conflict, and the judge accepts that.
+  Sending both syncs again would end the same way, and no contents are lost. But it reads P86 by contents, and the manual's sentence that allows it came in the same commit as the judge's rule.
+- **The recorder takes one side for all the conflicts at a path**, since `1203c42f`. No run tries opposite choices there.
