@@ -535,3 +535,58 @@ The causes come from the record and from reading. None has been repeated or fixe
 | `sync`, twice | Another client removed a file, and the checkout synced its own removal of it. A reset took that sync back, and the checkout made a file at that path again. The sync sent it, where the judge wants it left out or refused. | Not settled. Nothing was lost: the checkout takes the absence for its own |
 
 The longest waits of the probes were 2.5 s after a node's fault, and 6.0 s after a primary's.
+
+## Runs 49 and later
+
+Each is five minutes of all the work, with a new seed, run once, beside other work on 32 cores. They were started by one who wrote the fixes between them (a model). The verdicts are by the judge that each ran with.
+One more was started by mistake before run 56 had ended, and was stopped while it was still compiling.
+
+| Run | Commit | Seed | Calls | Faults | Load | Verdict |
+|---|---|---|---|---|---|---|
+| 49 | `e75cfbb` | 10301 | 435,669 | 16 | 17 to 96 | **Broken**: 24 `handle`, 2 `conflict`, 2 `sync` |
+| 50, `--managed` | `84a86ec` | 10302 | 342,657 | 17 | 50 to 68 | **Broken**: 3 `diff`, and 1 each of `conflict`, `partial`, `time`, `sync` and `answer` |
+| 51, `--real --stock-limits` | A little before `d322921` | 10303 | 263,984 | 13 | 50 to 107 | **Broken**: 1,131 `answer`, 5 `hang`, 1 `time` |
+| 52 | `f0449c5` | 10304 | 278,897 | 12 | 25 to 153 | **Broken**: 6 `answer` |
+| 53, `--real --stock-limits` | `a2c665d` | 10305 | 357,877 | 13 | 25 to 100 | **Broken**: 2 `state`, 1 `conflict` |
+| 54 | `0eeafec` | 10306 | 408,179 | 16 | 19 to 91 | **Broken**: 3 `answer`, 1 `state` |
+| 55, `--managed` | `49e4d15` | 10307 | 306,805 | 15 | 56 to 109 | **Broken**: 1 `hang` |
+| 56 | `5f0c1a4` | 10308 | 247,026 | 10 | 45 to 284 | **Broken**: 47 `time`, 21 `hang`, 3 `answer` |
+| 57 | `5637675` | 10309 | 488,641 | 16 | 37 to 87 | **Broken**: 1 `handle` |
+
+### The product
+
+| Run | Check | What happened | Outcome |
+|---|---|---|---|
+| 48 | `time` | [Two row hosts waited for each other](bugs/two-row-hosts-waited-ten-seconds-for-each-other.md) | Fixed, with [a longer stall](bugs/a-second-migration-of-a-table-stopped-row-hosts-until-it-ended.md) that the trace led to |
+| 45b | `answer` | [Work failed at once on a full server](bugs/work-failed-at-once-on-a-full-server.md) | Fixed. The write that got no answer had queued all its 8 s for a backend. The two `08006` were **not traced**, and runs 51 and 53 had none |
+| 49 | `handle` | Writes to an open file after one had failed | Run 47's bug, fixed in `a2d5272` |
+| 49 | `conflict` | In web 138 two renames of one file both landed, after a revert | `a3ff72b` traces renames from each key's own base |
+| 50 | `time` | [An index waited for a long merge](bugs/an-index-behind-a-long-merge-stopped-a-row-host.md), and a rebase for that | Fixed. A change of columns stopped a host for up to 4 s in the same way, and is **open**: `C-a-new-column-behind-a-long-merge-stops-a-whole-row-host` |
+| 50 | `answer` | [A node lent a backend that had been ended](bugs/a-node-lent-backends-that-had-been-ended-during-a-partition.md) | Fixed |
+| 51 | `answer`, `hang` | [Nobody got into a real database](bugs/a-busy-stock-server-let-nobody-into-a-real-database.md) | Fixed |
+| 51 | `time` | A statement [queued 7.3 s](recovery-waits.md#the-paused-node-again) on a full server | Not seen in run 53. **No case** |
+| 51, 52, 54, 56 | `answer` | SQLite called its database read-only. Each time two mounts had just created it at once, and the loser's inode number probably changed. | It repeats every time with two mounts, also in 0.6.0. The first guess, a regression, was wrong |
+| 52 | `answer` | [Writes queued behind a request from a healed partition](bugs/writes-queued-behind-a-request-from-a-healed-partition.md) | Fixed |
+| 55 | `hang` | A merge of main into a fork took 64 s. Staging such a merge took up to 15 s at that load, and four faults began 13 to 16 s apart. Run 45a's looks the same. | **Open**. Which of those faults made it start again was not shown |
+| 56 | `time`, `hang`, `answer` | All but SQLite's began once the load had passed 150. Rebases and merges took up to 116 s, as in run 46. Most of the servers' slow statements were those by which writers wait for a rebase. After three takeovers of the mount process, file calls waited up to 66 s. | **Not traced** further. Tasks were waiting for a core three quarters of the time |
+| 57 | `handle` | One of three `tine run --local` on a branch ended with "not acknowledged: no such file or directory", 3 s after a killed node was started again. No read was wrong. | **Not traced** |
+
+### The judge
+
+Every rule below was changed by the author of these fixes, after a run had failed it. Each has a planted record in `test_webs.py` that must still fail, and the webs of runs 44a to 54, bar 44e, were judged before and after.
+
+| Run | Before | Now |
+|---|---|---|
+| 48 | Choices that kept an entry and rejected its directory could not break the tree's shape | They may |
+| 50 | A choice over a rename had written the old name, so a later write there had to stop the revert | It must not, where both sides lacked that name |
+| 50 | After a join with `--since`, the whole row had to conflict | With `--combine` it may land, unless the target has written it since. This allows more, as the manual's made base does |
+| 50 | A diff could omit what the ancestor had left out by now | Only what it had left out when the branch took it |
+| 53 | A column that a branch gave back could not land from its earlier child | It must. That a row does not is a bug which the judge still allows: `B-work-that-a-branch-gave-back-does-not-land-from-its-earlier-child` |
+| 53 | A revert could never conflict over a column's place | On main it may, if the table's columns have changed since. This allows more, as the manual does |
+| 54 | Ours over a rename removed the new name only in a merge | In a revert too |
+
+The recorder changed twice. It makes one choice for all the conflicts at a path, since it recorded only the last, which is the likely cause of run 53's web 275.
+It also says since when a reset HTTP connection had been idle, as it did for SQL: in run 54 one was reset five seconds after its vanished machine came back.
+
+Run 49's web 140 is **not settled**. A revert with theirs at one key asked about two others, as halves of a possible change of key. The manual has that rule, and the judge does not, so it can report it again.
+The `sync` breaches of runs 48 and 49 were the judge's (`ba45489`). Run 50's is gone too when judged with that change.
