@@ -70,7 +70,7 @@ func (n *node) ExportRows(ctx context.Context, r api.ExportRequest, w io.Writer)
 	if err != nil {
 		return err
 	}
-	omissions, err := n.rows.Omissions(ctx)
+	omissions, err := n.rows.Omissions(ctx, view)
 	if err == nil {
 		err = n.router.Export(ctx, view, w)
 	}

@@ -52,9 +52,9 @@ func (s *Store) CheckNoLargeObjects(ctx context.Context) error {
 	return branch.ErrUnsupported.Withf("main has large objects, which are part of no branch; export with --without-large-objects, and copy those with pg_dump")
 }
 
-// Omissions returns a comment line for each part of main's present schema that no export holds.
-func (s *Store) Omissions(ctx context.Context) (string, error) {
-	result, _ := s.admin.Query(ctx, script("export_omissions"))
+// Omissions returns a comment line for each part of main's present schema that a branch's export lacks.
+func (s *Store) Omissions(ctx context.Context, view *branch.View) (string, error) {
+	result, _ := s.admin.Query(ctx, script("export_omissions"), lineage.Of(view, nil).Main().Snapshot())
 	names, err := pgx.CollectRows(result, pgx.RowTo[string])
 	if err != nil {
 		return "", classify("exporting the database", err)
@@ -100,6 +100,10 @@ func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, ou
 	if err != nil {
 		return err
 	}
+	dropped, err := ask.All[string](ctx, s.admin, script("export_extensions"), layers.Main().Snapshot())
+	if err != nil {
+		return err
+	}
 	exportable, err := s.planner.Exportable(ctx, catalog, layers.Main().Snapshot())
 	if err != nil {
 		return err
@@ -108,7 +112,7 @@ func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, ou
 		return err
 	}
 	fmt.Fprint(out, script("export_header"), leftOut(ddl.Omitted(catalog, exportable)))
-	if err := export(ctx, tx, exportable, layers, view, extensions, out); err != nil {
+	if err := export(ctx, tx, exportable, layers, view, slices.Concat(extensions, dropped), out); err != nil {
 		return err
 	}
 	if err := s.exportDefaults(ctx, view, out); err != nil {

@@ -1,11 +1,11 @@
--- What main has now that no branch's description holds, and so no export.
+-- What main has now that no branch's description holds, and so no export. $1 is the branch's snapshot of main.
 WITH users AS (
     SELECT oid FROM pg_namespace WHERE tine.is_users(nspname)
 ), relations AS (
     SELECT c.*, format('%s.%I', relnamespace::regnamespace, relname) AS name FROM pg_class c
     WHERE relkind IN ('r', 'p', 'm') AND relnamespace IN (TABLE users) AND NOT tine.in_extension(c.tableoid, c.oid)
 ), columns AS (
-    SELECT a.*, r.name FROM relations r JOIN pg_attribute a ON attrelid = r.oid WHERE attnum > 0 AND NOT attisdropped
+    SELECT a.*, r.name, relispartition FROM relations r JOIN pg_attribute a ON attrelid = r.oid WHERE attnum > 0 AND NOT attisdropped
 )
 SELECT format('EVENT TRIGGER %I', evtname) FROM pg_event_trigger e JOIN pg_proc p ON p.oid = evtfoid
 WHERE pronamespace IN (TABLE users) AND NOT tine.in_extension(e.tableoid, e.oid)
@@ -31,7 +31,8 @@ SELECT format('%s of %s', what, name) FROM relations r, LATERAL (VALUES
 ) parts (what, present) WHERE present
 UNION ALL
 SELECT format('%s of %s.%I', what, name, attname) FROM columns JOIN pg_type t ON t.oid = atttypid, LATERAL (VALUES
-    ('STORAGE', attstorage <> typstorage), ('COMPRESSION', attcompression <> ''), ('SET STATISTICS', attstattarget >= 0), ('the options', attoptions IS NOT NULL)
+    ('STORAGE', attstorage <> typstorage), ('COMPRESSION', attcompression <> ''), ('SET STATISTICS', attstattarget >= 0), ('the options', attoptions::text LIKE '%n_distinct%'),
+    ('the comment', relispartition AND col_description(attrelid, attnum) IS NOT NULL)
 ) parts (what, present) WHERE present
 UNION ALL
 SELECT format('the commutator, negator and other hints of OPERATOR %s', o.oid::regoperator) FROM pg_operator o
@@ -58,7 +59,12 @@ WHERE objoid >= 16384 AND (classoid, objoid) IN (
     UNION ALL SELECT tableoid, oid FROM pg_proc WHERE prokind = 'a' AND pronamespace IN (TABLE users) AND NOT tine.in_extension(tableoid, oid))
 UNION ALL
 SELECT format('OPERATOR CLASS %s.%I', opcnamespace::regnamespace, opcname) FROM pg_opclass c
-WHERE opcnamespace IN (TABLE users) AND NOT tine.in_extension(c.tableoid, c.oid)
+WHERE opcnamespace IN (TABLE users) AND NOT tine.in_extension(c.tableoid, c.oid) AND NOT EXISTS (
+    SELECT FROM tine.objects WHERE (kind, object) = ('shared', c.oid::int8) AND description ? 'made' AND tine.current_in(nullif($1::text, '')::pg_snapshot, from_xid, to_xid))
+UNION ALL
+SELECT format('CONVERSION %s.%I', connamespace::regnamespace, conname) FROM pg_conversion c WHERE connamespace IN (TABLE users) AND NOT tine.in_extension(c.tableoid, c.oid)
+UNION ALL
+SELECT format('SERVER %I', srvname) FROM pg_foreign_server s WHERE NOT tine.in_extension(s.tableoid, s.oid)
 UNION ALL
 SELECT format('base TYPE %s.%I', typnamespace::regnamespace, typname) FROM pg_type t
 WHERE typtype = 'b' AND typinput <> 'array_in'::regproc AND typnamespace IN (TABLE users) AND NOT tine.in_extension(t.tableoid, t.oid)

@@ -19,6 +19,30 @@ CREATE OR REPLACE VIEW tine.named (kind, catalog, object, name, users) AS
     ) every (kind, catalog, object, name, namespace) JOIN pg_namespace n ON n.oid = namespace
     WHERE tine.is_users(nspname) OR nspname = 'pg_catalog';
 
+-- Makes an operator class with its family, or warns why it cannot. NULL if it shares that family.
+-- It makes its operators too: objects are put in order by the names that they mention, and an operator's is not read as one.
+CREATE OR REPLACE FUNCTION tine.define_class(c pg_opclass) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    class CONSTANT text := format('%s.%I', c.opcnamespace::regnamespace, c.opcname);
+BEGIN
+    RETURN (SELECT 'DO ' || quote_literal(concat('BEGIN ',
+        (SELECT string_agg(format('BEGIN %s; EXCEPTION WHEN duplicate_function THEN END; ', definition), '' ORDER BY object) FROM tine.unversioned()
+         WHERE catalog = 'pg_operator'::regclass AND object IN (SELECT amopopr FROM pg_amop WHERE amopfamily = f.oid)),
+        format('CREATE OPERATOR FAMILY %1$s USING %2$I; CREATE OPERATOR CLASS %3$s %4$s FOR TYPE %5$s USING %2$I FAMILY %1$s AS ',
+            family, amname, class, CASE WHEN c.opcdefault THEN 'DEFAULT' END, c.opcintype::regtype),
+        concat_ws(', ',
+            (SELECT string_agg(format('OPERATOR %s %s%s', amopstrategy, amopopr::regoperator,
+                 (SELECT format(' FOR ORDER BY %s.%I', s.opfnamespace::regnamespace, s.opfname) FROM pg_opfamily s WHERE s.oid = amopsortfamily)), ', ' ORDER BY o.oid)
+             FROM pg_amop o WHERE amopfamily = f.oid),
+            (SELECT string_agg(format('FUNCTION %s (%s, %s) %s', amprocnum, amproclefttype::regtype, amprocrighttype::regtype, amproc::regprocedure), ', ' ORDER BY p.oid)
+             FROM pg_amproc p WHERE amprocfamily = f.oid),
+            'STORAGE ' || coalesce(nullif(c.opckeytype, 0), c.opcintype)::regtype),
+        format('; EXCEPTION WHEN syntax_error_or_access_rule_violation THEN RAISE WARNING %L, %L, SQLERRM; END', 'operator class % is left out: %', class)))
+    FROM pg_opfamily f JOIN pg_am m ON m.oid = opfmethod, format('%s.%I', opfnamespace::regnamespace, opfname) family
+    WHERE f.oid = c.opcfamily AND NOT EXISTS (SELECT FROM pg_opclass other WHERE other.opcfamily = f.oid AND other.oid <> c.oid));
+END $$;
+
 CREATE OR REPLACE FUNCTION tine.shared_now() RETURNS TABLE (object int8, description jsonb)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
     WITH uses (object, name, definition) AS (
@@ -46,6 +70,12 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifi
         SELECT object, 'made', tine.how_made(catalog, object, home, name, definition) FROM tine.unversioned() JOIN pg_namespace n ON n.oid = home
         WHERE catalog <> 'pg_type'::regclass AND (tine.is_users(nspname) OR nspname = 'pg_catalog') AND NOT EXISTS (
             SELECT FROM ONLY pg_depend WHERE (classid, objid) = (catalog, object) AND deptype IN ('e', 'i'))
+        UNION ALL
+        SELECT c.oid, 'made', made FROM pg_opclass c JOIN pg_namespace n ON n.oid = opcnamespace, LATERAL (
+            SELECT tine.how_made(c.tableoid, c.oid, n.oid, opcname, tine.define_class(c)) WHERE NOT tine.in_extension(c.tableoid, c.oid) OFFSET 0) m (made)
+        WHERE c.oid >= 16384 AND tine.is_users(nspname) AND made ->> 4 IS NOT NULL
+        UNION ALL
+        SELECT e.oid, 'installed', tine.name(extnamespace, extname) FROM pg_extension e JOIN pg_namespace n ON n.oid = extnamespace WHERE tine.is_users(nspname)
         UNION ALL
         SELECT object, 'named', to_jsonb(kind || ' ' || name) FROM tine.named WHERE users
         UNION ALL
