@@ -152,7 +152,18 @@ func (n *node) holdsMore(ctx context.Context, name string, reverts earlyReverts)
 		return err == nil, err
 	}
 	report, err := n.Merge(ctx, api.MergeRequest{Branch: name, Into: branch.MainName, DryRun: true})
-	return len(report.Conflicts)+total(report.Counts) > 0, err
+	if changes := len(report.Conflicts) + total(report.Counts); err != nil || changes > 0 {
+		return changes > 0, err
+	}
+	view, err := n.manifest.Lookup(ctx, name)
+	if err != nil {
+		return false, err
+	}
+	home, err := n.router.Reach(ctx, view)
+	if err != nil {
+		return false, err
+	}
+	return n.rows.SequenceAhead(ctx, home, view)
 }
 
 // earlyReverts are those of releases before 0.5.0, which did not mark the branches that kept what they took back.
