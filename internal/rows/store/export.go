@@ -194,7 +194,7 @@ func unvalidatedChecks(catalog *schema.Catalog) (lift, restore []string) {
 func exportTable(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, table lineage.Table, out *bufio.Writer) error {
 	stored := slices.DeleteFunc(lineage.Columns(table.Table), func(c *schema.Column) bool { return c.Generated == "v" })
 	plain := slices.DeleteFunc(slices.Clone(stored), func(c *schema.Column) bool { return c.Generated != "" })
-	name := table.Table.SQL()
+	name := table.SQL()
 	if !slices.ContainsFunc(stored, func(c *schema.Column) bool { return mayHaveDrifted(table.Table, c) }) {
 		return exportRows(ctx, tx, catalog, table, plain, name, out)
 	}
