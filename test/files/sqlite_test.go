@@ -106,3 +106,36 @@ print(rows(connect()), *connect().execute("PRAGMA integrity_check").fetchone())`
 		}
 	})
 }
+
+// The transaction's journal is whole, since it has no syncs to wait for. It must not be rolled back over what has landed.
+// This writes to main, so it must not run beside the tests that expect main's forks to be empty.
+func TestARebaseThatOvertakesATransactionVoidsItsJournal(t *testing.T) {
+	for _, local := range []bool{false, true} {
+		require.Contains(t, []string{"failed\nab\n", "conflict\nac\n"}, sqliteIn(t, local, `
+def in_main(*words): run(os.environ["TINE"], "run", "main", "--", *words)
+def bring(script):
+    in_main("python3", "-c", "import sqlite3, sys; sqlite3.connect('db').executescript(sys.argv[1])", script)
+    run(os.environ["TINE"], "rebase", BRANCH)
+try:
+    bring("CREATE TABLE t (v); INSERT INTO t VALUES ('a')")
+    cut = connect()
+    cut.executescript("PRAGMA synchronous = OFF; BEGIN; INSERT INTO t VALUES ('c')")
+    try: bring("INSERT INTO t VALUES ('b')")
+    except subprocess.CalledProcessError as e: print({3: "conflict"}[e.returncode])  # the branch has the journal already
+    try: cut.execute("COMMIT")
+    except sqlite3.OperationalError: print("failed")
+    cut.close()
+    print(rows(connect()))
+finally: in_main("rm", "db")`), "local: %v", local)
+	}
+}
+
+// SQLite refuses to write a database whose number has changed.
+func TestAFileThatTwoMountsMakeToShareKeepsItsNumber(t *testing.T) {
+	t.Parallel()
+	b := fork(t, "main")
+	sh(t, mounted(t, b), `python3 -c "$SCRIPT"`, "OTHER="+mounted(t, b), `SCRIPT=
+import os
+first, second = (os.fstat(os.open(dir + "/db", os.O_RDWR | os.O_CREAT)).st_ino for dir in (".", os.environ["OTHER"]))
+assert first == second`)
+}

@@ -113,7 +113,7 @@ func (m *FS) nextBatch() (batch []*change, ops []filewire.Op) {
 func (m *FS) commitBatch() {
 	batch, ops := m.nextBatch()
 	fault.Point("mount.commit")
-	request := filewire.ApplyRequest{Ops: ops, Claims: slices.Collect(maps.Values(m.claims)), Absent: m.reservedPaths()}
+	request := filewire.ApplyRequest{Ops: ops, Claims: slices.Collect(maps.Values(m.claims)), Absent: m.reservedPaths(), Expect: m.expectations(batch)}
 	reply, asked, in := &filewire.ApplyReply{}, m.cache.Tick(), m.cache.Branch.Branch
 	var err error
 	if len(ops) > 0 && m.beaten {

@@ -72,13 +72,23 @@ func (m *FS) flush(n *node) error {
 		d := n.draft
 		m.awaitSequel(n)
 		if n.draft == d && m.commitDraft(n, chases < maxChases) {
-			_ = m.locate(n) // or the next attempt fails as this one did
+			m.chase(n)
 		}
 		if n.draft != d { // whoever committed it
 			return cmp.Or(d.failure, n.failed)
 		}
 	}
 	return n.failed
+}
+
+// chase brings up to date all that a file's commit depends on. If it cannot, the next attempt fails as the last did.
+func (m *FS) chase(n *node) {
+	if database := m.databaseOf(n); database != nil {
+		_ = m.refresh(database)
+	}
+	if m.astray(n) && !m.unborn[n] {
+		_ = m.locate(n)
+	}
 }
 
 // flushAll commits every draft that there is now. Their writers hear of a failure, and so does whoever next acknowledges.
@@ -144,7 +154,7 @@ func (m *FS) commitDraft(n *node, chase bool) (moved bool) {
 		return n.updates(d.changed, d.edit), nil
 	}
 	c.done = func(reply *filewire.ApplyReply, err error) {
-		moved = d != nil && chase && errors.Is(err, filewire.ErrStale) && m.astray(n)
+		moved = d != nil && chase && errors.Is(err, filewire.ErrStale) && (m.astray(n) || m.databaseOf(n) != nil)
 		if moved {
 			d.owner, n.busy = nil, false
 		} else if d != nil {
@@ -216,6 +226,9 @@ func (m *FS) flushed(n *node, reply *filewire.ApplyReply, err error) {
 		return
 	}
 	if err != nil {
+		if d.edit.Modified != nil {
+			n.lastSent = *d.edit.Modified
+		}
 		if d.accepted && !n.removed {
 			m.losses.note(n.path, err)
 		}

@@ -112,6 +112,7 @@ func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
 func (m *FS) connect(r *setup.Mount) (err error) {
 	m.Lock()
 	defer m.Unlock()
+	m.resetAt = m.cache.Tick() // so that a draft can be made void
 	if r.Journal.Resumed {
 		m.replay()
 	}

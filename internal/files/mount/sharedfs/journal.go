@@ -61,6 +61,7 @@ func (k kept) Code(c *journal.Coder) {
 	journal.Ints(c, &n.id, &n.lookups, (*uint64)(&n.since))
 	journal.Ints(c, &n.opens, &n.writers)
 	journal.Ints(c, &n.counter.Highest, &n.counter.Spent)
+	journal.Ints(c, &n.lastSent)
 	c.Strings(&n.path)
 	c.File(&n.file)
 	c.Errors(&n.failed, &n.voided, &n.spoiled)

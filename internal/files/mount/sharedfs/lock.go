@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	filecache "github.com/tinedb/tine/internal/files/cache"
+	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -137,6 +138,7 @@ func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.S
 		return fuse.OK
 	}
 
+	var looked filewire.Claim // under which the file was brought up to date
 	for poll := time.Millisecond; ; {
 		if err := m.seekAfterMove(l.node); err != nil {
 			return m.status(err)
@@ -151,6 +153,14 @@ func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.S
 			}
 		case l.busy:
 		case m.claimed(l) && (want.shareable() || !l.shared):
+			// An edit from before a database's first lock has overtaken nothing.
+			if want.in(sqlite.DatabaseLocks) && !l.inDatabase() && looked != m.claims[l] {
+				looked = m.claims[l]
+				if err := m.refresh(l.node); err != nil {
+					return m.status(err)
+				}
+				continue
+			}
 			if index := m.unreadyIndex(l.node, want); index != nil {
 				if status := m.readyIndex(index); !status.Ok() {
 					return status

@@ -31,16 +31,20 @@ func (m *FS) moved(by branch.Move, warned filecache.Ticket) {
 	}
 	m.resetAt = warned
 	m.resetDatabases()
-	for n := range m.edited {
-		if m.steppedOver(n) && !n.busy { // or its commit sees to it
-			m.flushed(n, nil, errSteppedOver)
-		}
-	}
+	m.dropSteppedOver()
 	for n := range m.opened {
 		n.counter.Reset()
 		if n.mapping != nil && !n.removed {
 			m.outdatePages(n)
 			m.resetIndex(n)
+		}
+	}
+}
+
+func (m *FS) dropSteppedOver() {
+	for n := range m.edited {
+		if m.steppedOver(n) && !n.busy { // or its commit sees to it
+			m.flushed(n, nil, errSteppedOver)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package sharedfs
 
 import (
 	"io/fs"
+	"strings"
 	"syscall"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
+	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -204,6 +206,14 @@ func (m *FS) conceive(in *fuse.CreateIn, name string) (*node, error) {
 	}
 	if in.Flags&syscall.O_TRUNC != 0 {
 		m.truncate(n, 0)
+	}
+	// Such a caller means to share the file, and its number would change if another client made it first. SQLite makes a journal under a lock.
+	if in.Flags&(syscall.O_ACCMODE|syscall.O_TRUNC|syscall.O_EXCL) == syscall.O_RDWR && !strings.HasSuffix(name, sqlite.Journal) {
+		d.accepted = false
+		if err := m.flush(n); err != nil {
+			m.Forget(n.id, 1)
+			return nil, err
+		}
 	}
 	return n, nil
 }

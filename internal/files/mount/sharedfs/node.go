@@ -35,6 +35,7 @@ type node struct {
 	barred         []writer // likewise
 	index          indexState
 	counter        sqlite.Commits
+	lastSent       int64 // the time that its last failed commit gave it, which may have been made
 	linkNames      linkNames
 	// A file that this mount removed lives on in scratch while it is open.
 	removed   bool
@@ -97,9 +98,7 @@ func (m *FS) newNode(file *filewire.File) *node {
 
 // update takes in that a node is a file at a path.
 func (m *FS) update(n *node, path string, file *filewire.File, asked filecache.Ticket) {
-	if n.locks != nil && n.locks.database && n.file.Modified != file.Modified && !slices.Equal(n.file.Seals, file.Seals) {
-		m.resetIndex(m.paths[path+sqlite.Index]) // a merge or rebase has edited it, whatever its locks
-	}
+	m.noteOvertaking(n, file)
 	m.takeInFile(n, path, file, asked)
 }
 

@@ -21,7 +21,6 @@ import (
 
 // replay reads the journal of a process that has died.
 func (m *FS) replay() {
-	m.resetAt = m.cache.Tick()
 	names, twinsOf := map[uint64]map[string]uint64{}, map[uint64]twins{}
 	for kind, c := range m.journal.Records {
 		var id, number uint64

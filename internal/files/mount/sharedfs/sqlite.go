@@ -42,17 +42,23 @@ func (n *node) isLockedIndex() bool {
 // the mount was warned, which go on from the old branch. Their descriptors need no bar, since the locks tell when an edit has ended.
 func (m *FS) resetDatabases() {
 	for l := range m.claims {
-		if !l.database {
-			continue
+		if l.database {
+			m.cutDatabase(l, "", sqlite.Journal, sqlite.Log)
 		}
-		cut := l.writing() || !m.paths[l.node.path+sqlite.Index].isLockedIndex()
-		for i, held := range l.held {
-			l.held[i].cut = cut && held.in(sqlite.DatabaseLocks)
-		}
-		for _, suffix := range []string{"", sqlite.Journal, sqlite.Log} {
-			if n := m.paths[l.node.path+suffix]; n != nil && n.draft != nil {
-				n.draft.begun, n.draft.writers = 0, nil
-			}
+	}
+}
+
+// cutDatabase is that for one, and the drafts of its files with some suffixes.
+func (m *FS) cutDatabase(l *locks, suffixes ...string) {
+	cut := l.writing() || !m.paths[l.node.path+sqlite.Index].isLockedIndex()
+	for i, held := range l.held {
+		l.held[i].cut = cut && held.in(sqlite.DatabaseLocks)
+	}
+	m.note(l.node)
+	for _, suffix := range suffixes {
+		if n := m.paths[l.node.path+suffix]; n != nil && n.draft != nil {
+			n.draft.begun, n.draft.writers = 0, nil
+			m.note(n)
 		}
 	}
 }
