@@ -121,7 +121,7 @@ func (m *FS) failSync(n *node, handle uint64) error {
 
 // dropLostPages precedes a report of the failure. Pages and their twins still have what was lost, so to store that again would write nothing.
 func (m *FS) dropLostPages(n *node) {
-	for dropped := (*failure)(nil); n.mapping != nil && n.failure != nil && n.failure != dropped; {
+	for dropped := (*failure)(nil); n.mapping != nil && len(n.mapping.twins) > 0 && n.failure != nil && n.failure != dropped; {
 		dropped = n.failure
 		m.dropPages(n)
 	}
