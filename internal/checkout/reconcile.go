@@ -39,14 +39,16 @@ func (c *Checkout) reconcile(ctx context.Context, doubted []string, overwrite bo
 		return fmt.Errorf("%s no longer has the directory %q that was checked out", c.Branch, c.Path)
 	}
 	var conflict Conflict
-	renamed, err := c.renamedOnOneSide(ctx, found)
-	if err != nil {
-		return err
+	var renamed map[string]bool
+	if !overwrite {
+		if renamed, err = c.renamedOnOneSide(ctx, found); err != nil {
+			return err
+		}
 	}
 	for _, path := range slices.Sorted(maps.Keys(found)) {
 		was, theirs, ours := c.remote.at(path), found.at(path).Content, c.Local[path]
 		switch {
-		case renamed[path] && !overwrite:
+		case renamed[path]:
 			conflict = append(conflict, path)
 		case theirs == ours.Content, slices.Contains(c.unshown[path], theirs), c.earlier.sent(path, theirs):
 		case theirs == was.Content && !c.earlier.undone(path, was.Content, theirs):

@@ -2,6 +2,7 @@ package checkout
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -37,39 +38,66 @@ func (c *Checkout) renamedOnOneSide(ctx context.Context, found paths) (map[strin
 	if len(removed) == 0 {
 		return renamed, nil
 	}
-	if err := c.seekOutside(ctx, removed, renamed); err != nil {
+	names, err := c.seek(ctx, removed)
+	if err != nil {
 		return nil, err
 	}
-	// Nothing is indexed by inode number, and a reset or a rebase brings renames that are not among the branch's writes.
-	return renamed, c.walkBranch(ctx, func(path string, inode uint64) {
-		ours := c.Local[path].Content
-		if c.remote.at(path).Version.Inode == inode || ours.exists() && ours == found.at(path).Content {
-			return
+	left := map[uint64]int{} // how many names each would have, had it only lost those
+	for path, was := range c.remote {
+		if gone, sought := removed[was.Version.Inode]; sought && !slices.Contains(gone, path) {
+			left[was.Version.Inode]++
 		}
-		for _, from := range removed[inode] {
-			renamed[from] = true
+	}
+	for inode, gone := range removed {
+		maps.DeleteFunc(names[inode], func(path string, _ bool) bool { // which the directory has gained too
+			ours := c.Local[path].Content
+			return c.remote.at(path).Version.Inode != inode && ours.exists() && ours == found.at(path).Content
+		})
+		for _, path := range gone {
+			renamed[path] = len(names[inode]) > left[inode]
 		}
-	})
+	}
+	return renamed, nil
 }
 
-// seekOutside marks as renamed each of some files, by inode number, that the branch has moved out of the checkout's root.
-func (c *Checkout) seekOutside(ctx context.Context, files map[uint64][]string, renamed map[string]bool) error {
-	var sought []filewire.Tracked
-	for inode, names := range files {
-		if was := c.remote.at(names[0]); c.Path != "" && was.Content.Mode.IsRegular() && !was.Linked {
-			sought = append(sought, filewire.Tracked{Path: c.inBranch(names[0]), File: &filewire.File{Inode: inode}, Since: 1})
+// outside stands for any path that is not under the checkout's root.
+const outside = "/"
+
+// seek returns the paths at which the branch has some files, by inode number. Nothing is indexed by that. A TrackCall finds what
+// the branch has moved, even meanwhile. A walk finds what a reset or a rebase has, and all of a file's hard links.
+func (c *Checkout) seek(ctx context.Context, files map[uint64][]string) (map[uint64]map[string]bool, error) {
+	names := map[uint64]map[string]bool{}
+	var single []filewire.Tracked
+	for inode, old := range files {
+		names[inode] = map[string]bool{}
+		if !c.remote.at(old[0]).Linked {
+			single = append(single, filewire.Tracked{Path: c.inBranch(old[0]), File: &filewire.File{Inode: inode}, Since: 1})
 		}
 	}
-	for some := range slices.Chunk(sought, partSteps) {
+	err := c.walkBranch(ctx, func(path string, inode uint64) {
+		if names[inode] != nil {
+			names[inode][path] = true
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	for some := range slices.Chunk(single, partSteps) {
 		reply, err := filewire.Call(ctx, c.session, filewire.TrackCall, filewire.TrackRequest{Files: some, Locate: true})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for i, now := range *reply {
-			renamed[files[some[i].File.Inode][0]] = now.File != nil && !strings.HasPrefix(now.Path, c.Path+"/")
+			path, inside := strings.CutPrefix(now.Path, strings.TrimPrefix(c.Path+"/", "/"))
+			if !inside {
+				path = outside
+			}
+			if now.File != nil {
+				names[some[i].File.Inode] = map[string]bool{path: true}
+			}
 		}
 	}
-	return nil
+	return names, nil
 }
 
 // walkBranch visits all but the directories that the branch has under the checkout's root, one at a time.
@@ -82,8 +110,8 @@ func (c *Checkout) walkBranch(ctx context.Context, visit func(path string, inode
 		for _, dir := range dirs {
 			group.Go(func() error {
 				files, err := c.entries(ctx, dir)
-				if dir != "" && isAny(err, branch.ErrNotFound, filewire.ErrNotDir) { // it has just gone, maybe to where the walk has been
-					return branch.ErrMoved
+				if dir != "" && isAny(err, branch.ErrNotFound, filewire.ErrNotDir) { // it has just gone
+					return nil
 				}
 				mu.Lock()
 				defer mu.Unlock()

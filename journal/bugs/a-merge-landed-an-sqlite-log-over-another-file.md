@@ -11,3 +11,5 @@
 **Test.** `test/bugs/merges/A-a-merge-lands-an-sqlite-log-over-mains-changed-database` and `A-a-landing-gives-an-sqlite-database-one-sides-file-and-the-others-log`.
 
 **Cost.** Six lookups for each landing file whose size is a multiple of 512. Not timed.
+
+**Afterwards.** An independent test of this fix (a model's) found that a spent journal, as `PERSIST` leaves it, made a conflict. And a revert succeeded and kept its rows, once a reader had moved them from the log into the file; that is now a conflict. The cases are `D-excluding-a-persistent-sqlite-journal-makes-a-conflict-with-an-unchanged-main` and `B-a-revert-succeeds-and-keeps-the-sqlite-rows-that-came-in-a-log`.

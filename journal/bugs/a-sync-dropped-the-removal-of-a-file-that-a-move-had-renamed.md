@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/A-a-sync-drops-the-removal-of-a-file-that-a-rebase-has-renamed`, `A-a-sync-drops-the-removal-of-a-link-that-another-has-renamed` and `D-a-sync-is-refused-if-both-sides-made-one-rename-and-the-checkout-by-a-copy`.
 
 **Cost.** One listing for each directory, in a sync whose removal another has made too. Not timed.
+
+**Afterwards.** An independent test of this fix (a model's) found three faults in it. A listing is no instant, so it missed a file that moved meanwhile: the sync now asks in the old way too, and last. It began again whenever a directory vanished, which a busy branch made fail. And another hard link's new name passed for a rename: names are now counted. The cases are `A-a-sync-drops-the-removal-of-a-file-that-moves-during-its-search`, `D-a-sync-fails-while-others-make-and-remove-directories` and `D-a-sync-is-refused-for-a-removal-that-both-made-if-another-hard-link-has-moved`.

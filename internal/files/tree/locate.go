@@ -32,7 +32,7 @@ func (t *Tree) Locate(ctx context.Context, view *branch.View, file filewire.Trac
 		return Located{}, err
 	}
 	same := func(entry *index.Entry) bool {
-		return entry != nil && entry.Inode == file.File.Inode && entry.Mode.IsRegular()
+		return entry != nil && entry.Inode == file.File.Inode && !entry.Mode.IsDir()
 	}
 	parted := func(entry *index.Entry) bool {
 		return entry != nil && filewire.Parted(entry.Inode, file.File.Inode) && entry.Mode.IsRegular()

@@ -19,6 +19,7 @@ import (
 
 const (
 	sqliteMagic    = "SQLite format 3\x00"
+	spentLog       = "\x00\x00\x00\x00\x00\x00\x00\x00" // as a journal that persists begins
 	sqliteMinPage  = 512
 	splitsDatabase = "it is an SQLite database, and would have one side's file and the other's log; a choice takes all of it from one side"
 )
@@ -67,38 +68,42 @@ func (j *joiner) likelyDatabases() []string {
 
 // isSplit takes the source's records.
 func (j *joiner) isSplit(ctx context.Context, file index.Record, logs []index.Record) (bool, error) {
-	_, lands := j.landing[file.Key]
-	empty := func(log *index.Entry) bool { return !isRegular(log) || log.Size == 0 }
-	strays := func(ours index.Record) bool {
-		if _, refused := j.conflicts[ours.Key]; refused { // with one of its choices it would
-			return true
+	theirs := j.theirs(file.Key)
+	if sameContents(file.Entry, theirs) {
+		return false, nil
+	}
+	var failure error
+	begins := func(entry *index.Entry, start string) bool {
+		var found bytes.Buffer
+		if isRegular(entry) && entry.Size >= int64(len(start)) {
+			failure = cmp.Or(failure, j.space.blobs.Read(ctx, &found, entry.Extents, 0, int64(len(start))))
 		}
-		merged, own := j.merged(ours.Key), j.theirs(ours.Key)
+		return found.String() == start
+	}
+	empty := func(log *index.Entry) bool {
+		return !isRegular(log) || log.Size == 0 || log.Extents != nil && begins(log, spentLog)
+	}
+	_, lands := j.landing[file.Key]
+	strays := func(ours index.Record) bool {
+		merged, own, k := j.merged(ours.Key), j.theirs(ours.Key), j.keys[ours.Key]
 		if lands {
 			own = ours.Entry
 		}
-		if empty(merged) {
+		switch _, refused := j.conflicts[ours.Key]; {
+		case refused: // with one of its choices it would
+			return true
+		case j.plan.Undo != nil && !lands && k != nil && !empty(cmp.Or(k.bases...)): // the file may have taken in what the merge brought
+			return true
+		case empty(merged):
 			return !empty(own) && !j.leavesOut(ours.Key)
 		}
 		return !sameContents(merged, own)
 	}
-	theirs := j.theirs(file.Key)
-	if !slices.ContainsFunc(logs, strays) || sameContents(file.Entry, theirs) {
-		return false, nil
+	if !slices.ContainsFunc(logs, strays) || !begins(theirs, sqliteMagic) && !begins(file.Entry, sqliteMagic) {
+		return false, failure
 	}
-	if same, err := j.space.same(ctx, file.Entry, theirs); same || err != nil {
-		return false, err
-	}
-	for _, entry := range []*index.Entry{theirs, file.Entry} {
-		if !isRegular(entry) || entry.Size < sqliteMinPage {
-			continue
-		}
-		var start bytes.Buffer
-		if err := j.space.blobs.Read(ctx, &start, entry.Extents, 0, int64(len(sqliteMagic))); err != nil || start.String() == sqliteMagic {
-			return true, err
-		}
-	}
-	return false, nil
+	same, err := j.space.same(ctx, file.Entry, theirs)
+	return !same, cmp.Or(failure, err)
 }
 
 // settleDatabase takes the source's record of each part. A choice for the file, or its exclusion, covers the others.

@@ -1,6 +1,7 @@
 package sharedfs
 
 import (
+	"cmp"
 	"maps"
 	"strings"
 	"time"
@@ -21,12 +22,13 @@ import (
 // undo it in the history. So a thread that has just read an index is refused its lock, once, if
 // someone outside this mount has replaced that index since. To git that is the lock that the other held.
 // Git reset moves HEAD after it has let go of the index, to the commit that it read before. It writes ORIG_HEAD just before, so a
-// thread that has been overtaken by then is refused the lock of HEAD. Git reads HEAD before the index, so its first reading counts from then.
+// thread that has been overtaken by then is refused the lock of HEAD. Git reads HEAD before the index, so its first reading counts from then, if HEAD has moved meanwhile.
 
 const (
 	gitIndexLock = "index.lock"
 	gitHeadLock  = "HEAD.lock"
 	gitOrigLock  = "ORIG_HEAD.lock"
+	gitReflog    = "logs/HEAD"
 	readingLife  = time.Minute // a program that locks later than this reads again
 	maxReadings  = 1024
 )
@@ -45,10 +47,14 @@ type reading struct {
 	// These are for a git that has opened HEAD, and a takeover forgets them. Its start tells it from an earlier thread of its number.
 	started  uint64
 	headOnly bool
+	reflog   filewire.Version // of HEAD, then
 }
 
 // see notes what the index is now.
 func (g *gitIndex) see(file *filewire.File) {
+	if file == nil {
+		return
+	}
 	contents := xxhash.Sum64(codec.Marshal(file.Extents))
 	if file.Inode == g.seen && contents != g.contents || file.Inode != g.seen && file.Inode != g.lock {
 		for thread, r := range g.readings {
@@ -86,12 +92,19 @@ func (m *FS) noteReading(thread uint32, n *node) error {
 	}
 	g, r := m.gitIndexIn(dir), reading{at: time.Now(), started: kernel.GitStart(thread), headOnly: name == "HEAD"}
 	met := g.readings[thread].started == r.started
-	if !r.headOnly {
+	var err error
+	switch {
+	case !r.headOnly:
 		g.see(n.file)
-		r.overtaken = met && g.readings[thread].headOnly && g.readings[thread].overtaken
-	} else if met || r.started == 0 {
+		if met && g.readings[thread].headOnly {
+			r.overtaken, err = m.isOvertaken(dir, g.readings[thread])
+		}
+	case met || r.started == 0:
 		return nil
-	} else if err := m.lookAtIndex(g, func() (string, error) { return filewire.Join(dir, "index"), nil }); err != nil {
+	default:
+		err = cmp.Or(m.lookIn(dir, "index", g.see), m.lookIn(dir, gitReflog, func(log *filewire.File) { r.reflog = log.Version() }))
+	}
+	if err != nil {
 		return err
 	}
 	if len(g.readings) >= maxReadings {
@@ -102,12 +115,18 @@ func (m *FS) noteReading(thread uint32, n *node) error {
 	return nil
 }
 
-func (m *FS) lookAtIndex(g *gitIndex, where func() (string, error)) error {
-	return m.cache.Look(m.ctx, where, func(_ string, file *filewire.File, _ filecache.Ticket) {
-		if file != nil {
-			g.see(file)
-		}
-	})
+// isOvertaken reports whether a thread has read something that is gone. Another mount's git status replaces the index, and moves no ref.
+func (m *FS) isOvertaken(dir string, r reading) (moved bool, _ error) {
+	if !r.overtaken || !r.headOnly {
+		return r.overtaken, nil
+	}
+	err := m.lookIn(dir, gitReflog, func(log *filewire.File) { moved = log.Version() != r.reflog })
+	return moved, err
+}
+
+func (m *FS) lookIn(dir, inside string, use func(*filewire.File)) error {
+	where := func() (string, error) { return filewire.Join(dir, inside), nil }
+	return m.cache.Look(m.ctx, where, func(_ string, file *filewire.File, _ filecache.Ticket) { use(file) })
 }
 
 // lockGit makes the lock of an index or of its HEAD or ORIG_HEAD. It looks at the index afterwards, when no merge can replace that.
@@ -117,8 +136,11 @@ func (m *FS) lockGit(in *fuse.CreateIn, name string, g *gitIndex) (*node, error)
 	if err != nil {
 		return nil, err
 	}
-	err = m.lookAtIndex(g, func() (string, error) { return dir.child("index") })
+	err = m.cache.Look(m.ctx, func() (string, error) { return dir.child("index") }, func(_ string, file *filewire.File, _ filecache.Ticket) { g.see(file) })
 	r := g.readings[in.Pid]
+	if err == nil {
+		r.overtaken, err = m.isOvertaken(dir.path, r)
+	}
 	defer func() { // not before the lock is gone again, in case this process dies first
 		if name == gitIndexLock && (err != nil || r.overtaken) { // git tries the others again at once
 			delete(g.readings, in.Pid)
