@@ -399,12 +399,13 @@ CREATE OR REPLACE FUNCTION tine_run.be_impatient() RETURNS text
 LANGUAGE sql RETURN set_config('lock_timeout', greatest(1, extract(epoch FROM current_setting('deadlock_timeout')::interval) * 500)::int::text, true);
 
 -- For a write that keeps losing races. It gives up before the server would look for a deadlock, since it can do without.
+-- It shares the table already, so the second of two that ask is told of a deadlock at once.
 CREATE OR REPLACE FUNCTION tine_run.hold_writers(tbl int8) RETURNS bool
 LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 BEGIN
     PERFORM tine_run.be_impatient();
     RETURN tine_run.lock_table(tbl, 7, 'w') AND tine_run.hold_whole(tbl);
-EXCEPTION WHEN lock_not_available THEN
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
     RETURN false;
 END $$;
 
