@@ -71,10 +71,12 @@ Each was read by a model that had not written it. No bound or seed was relaxed. 
 | Check | Change | Verdict |
 |---|---|---|
 | `TestRandomTrees`' rules | `hasHadAnotherRow` is gone. A join is allowed only where both sides have [the base's row](rows-and-their-keys.md#births), and no other row's past excuses its refusal | Stricter. This ends the looseness in the first table |
-| Its reclaim, in `38d11579` | Runs only after every 40th step | **Narrower:** no merge races with reclaim, and a seed has one history. Another timing had found [a bug](bugs/rows-that-one-merge-chose-passed-for-halves.md), which has its own test now. No failure was found to be hidden: with reclaim running freely every 50 ms, seeds 1 to 16 passed |
+| Its reclaim, in `38d11579` | Runs only after every 40th step | **Narrower:** no merge races with reclaim, and a seed has one history. Another timing had found [a bug](bugs/rows-that-one-merge-chose-passed-for-halves.md), which has its own test now. No failure was found to be hidden: with reclaim running freely every 50 ms, seeds 1 to 16 passed, and every 8 s, which had shown that bug, seeds 1 to 4 |
 | `TestNoStoreOutlivesAReset`, in `3aa109ac` | The reset runs in the background | **Looser.** A reset need no longer return while a page is held |
 | `TestAWriteThatAResetHasBarredIsNotRead`, in `429a470b` | Its program looks for a journal before it locks, as SQLite does | As strict about what is read, but **narrower**. The old program fails in a local mount, five times of five: its next transaction gets `ESTALE` too. The manual allows that |
 | `D-an-open-file-takes-no-write-once-a-rebase-…`, in `0eeafeca` | One rebase, where it had two | **Narrower**, and not hidden: two are the open `D-an-open-file-does-not-follow-a-rename-through-two-rebases-at-once` |
+| `A-a-direct-read-into-a-mapping-is-lost-if-another-program-…`, in `53a4e2f3` | A paused source holds the read, and the reader's own process opens the file once | As strict: it fails on the commit before its fix, with all 16 pages lost |
+| `test/files/victim_test.go` | A cache directory that cannot be removed no longer fails a test | As strict about mounts |
 | `D-an-operator-cannot-read-a-table-on-a-row-host` | Removed | As strict: `D-on-a-row-host-an-operators-function-cannot-read-a-table` shows the same |
 | `ancestry/testdata/since`, and its model | One merge lands, where it had to be joined. A choice must give way | Stricter |
 | Two cases of crashes, in `eb59b960` | The WAL writer is paused only while it sleeps | As strict: both fail on 0.6.0 |
@@ -82,7 +84,7 @@ Each was read by a model that had not written it. No bound or seed was relaxed. 
 | `TestBurstsOfFaults` | A keeper starts once its old port refuses connections | As strict. Only keepers that share a process inherit each other's listeners, and one that stays open still fails the test |
 | `TestAChangeOfLeaderSpoilsAFreeze` | The leader is asked to step down until it has | As strict about the freeze. It no longer demands that one request is enough |
 | `TestASetFindsADuplicateThatIsBeingCopied`; three tests of pools, in `d3229216` | New signatures | As strict |
-| `test/layout/journal_test.go` | Three new digests for format 2 | As strict: no release has that format |
+| `test/layout/journal_test.go` | Four new digests for format 2 | As strict: no release has that format |
 | `TestInterleavedSessions`, `merge_references_test.go`, `merge_renames_test.go`, `recopy_test.go`, `D-a-winner-that-never-commits-…` | Additions, and a shared set-up | Stricter |
 | `docs/guarantees.md`, against 0.6.0's | Syncs, locks and indexes that are built ahead are now checked under faults | No promise, bound or assumption is weaker. The page promises more of syncs and locks |
 
