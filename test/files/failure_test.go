@@ -75,3 +75,14 @@ assert rows == [(1,), (2,), (3,)], rows`, "....."},
 		})
 	}
 }
+
+func TestAnHeirDoesNotRepeatAnErrorThatWasGiven(t *testing.T) {
+	t.Parallel()
+	storeIn(t, forkWithFile(t, "."), `
+run("$TINE snapshot $BRANCH-start --from $BRANCH")
+os.pwrite(fd, b"w", 0)
+run("$TINE reset $BRANCH --to $BRANCH-start")
+with contextlib.suppress(OSError): os.fsync(fd)
+os.kill(MOUNT, signal.SIGKILL)
+os.fsync(fd)`)
+}

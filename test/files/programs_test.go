@@ -91,7 +91,7 @@ func newWorkshop(t *testing.T, local bool) *workshop {
 	w.branch = fork(t, "main")
 	w.dir = w.victim.mount(w.branch, local) + "/" + w.area
 	write(t, w.dir+"/Makefile", workMakefile)
-	w.sh("mkdir deps; touch deps/library lock source; head -c 256 /dev/zero >mapped; git init -qb feature; git add source news; git commit -qm start; make -s")
+	w.sh("mkdir deps; touch deps/library lock source notes; head -c 258 /dev/zero >mapped; git init -qb feature; git add source news; git commit -qm start; make -s")
 
 	script, err := filepath.Abs("testdata/resident.py")
 	require.NoError(t, err)
@@ -123,11 +123,16 @@ func (w *workshop) sh(script string) string {
 // tell gives the resident a line, and checks that all which it holds has just the branch's turns.
 func (w *workshop) tell(line string) {
 	w.t.Helper()
+	require.Equal(w.t, fmt.Sprintln(w.turns, "others=[] locked=True same=True"), w.say(line))
+}
+
+func (w *workshop) say(line string) string {
+	w.t.Helper()
 	_, err := fmt.Fprintln(w.ask, line)
 	require.NoError(w.t, err)
 	answer, err := w.answers.ReadString('\n')
 	require.NoError(w.t, err)
-	require.Equal(w.t, fmt.Sprintln(w.turns, "others=[] locked=True same=True"), answer)
+	return answer
 }
 
 // turn ends with the build, so that a local mount has yet to send that.
@@ -147,7 +152,19 @@ func (w *workshop) observe() string {
 		git --no-optional-locks status -sb -uno; git reflog; make -q || echo stale`)
 }
 
+// sharePage has another client write to a page that the resident has stored to.
+func (w *workshop) sharePage() {
+	w.say("scribble")
+	mark := fmt.Sprint(w.count % 10)
+	shared.Tine(w.t, "run", w.branch.Name, "--", "sh", "-ec", "printf $1 | dd of=$0/mapped bs=1 seek=257 conv=notrunc,fsync status=none", w.area, mark)
+	w.say("settle")
+	require.Equal(w.t, mark, w.sh("tail -c 1 mapped"), "a mapping undid a synced write")
+}
+
 func (w *workshop) checkpoint() {
+	if !w.local { // which has no other writer
+		w.sharePage()
+	}
 	if !w.local { // see test/bugs/files/A-sqlite-in-a-default-mount-loses-commits-that-the-snapshot-has
 		require.NoError(w.t, mount.Sync(w.dir))
 	}
@@ -159,7 +176,9 @@ func (w *workshop) stepBack() {
 	last := w.checkpoints[len(w.checkpoints)-1]
 	w.checkpoints = w.checkpoints[:max(len(w.checkpoints)-1, 1)]
 	w.sh("rm -r deps; mkdir deps") // which no turn touches, so a local mount has sent no change of it
+	w.say("scribble")
 	reset(w.t, w.branch, last.snapshot)
+	w.say("settle")
 	w.workState = last.workState
 	require.Equal(w.t, last.observed, w.observe(), "after a reset")
 }

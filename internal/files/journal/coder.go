@@ -123,7 +123,7 @@ func Value[T any](c *Coder, v *T) {
 func (c *Coder) Errors(errs ...*error) {
 	for _, err := range errs {
 		known := &branch.Error{}
-		if *err != nil {
+		if *err != nil && !c.Reads { // or it is an earlier record's
 			known = branch.AsError(*err)
 		}
 		if c.Has(*err != nil) {

@@ -1,6 +1,6 @@
 """Holds what a sandbox's servers do: databases, a lock, a mapping and a socket, all in the working directory.
 
-A line of input is a turn's number, which it records in each, or empty. It answers with all that it can observe.
+A line of input is a turn's number, which it records in each; the name of a step; or empty. It answers with all that it can observe.
 """
 
 import fcntl
@@ -9,9 +9,10 @@ import os
 import socket
 import sqlite3
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 
 MODES = ("wal", "delete")
+TURNS = 256  # bytes of the mapping. The next is for scribble, and the last is another client's.
 
 
 def connect(mode: str) -> sqlite3.Connection:
@@ -22,7 +23,7 @@ def connect(mode: str) -> sqlite3.Connection:
 
 
 pools = {mode: [connect(mode) for _ in range(3)] for mode in MODES}
-lock, mapped = (os.open(name, os.O_RDWR) for name in ("lock", "mapped"))
+lock, mapped, notes = (os.open(name, os.O_RDWR) for name in ("lock", "mapped", "notes"))
 fcntl.flock(lock, fcntl.LOCK_EX)
 pages = mmap.mmap(mapped, 0)
 server = socket.socket(socket.AF_UNIX)
@@ -38,6 +39,20 @@ def record(turn: int) -> None:
     pages.flush()
 
 
+def scribble() -> None:
+    """Leaves a write and a store that nothing has acknowledged."""
+    pages[TURNS] += 1
+    os.pwrite(notes, pages[TURNS:], 0)
+
+
+def settle() -> None:
+    """Has whatever is left of those written. Each of the two may be refused once."""
+    for fd in mapped, notes:
+        with suppress(OSError):
+            os.fsync(fd)
+        os.fsync(fd)
+
+
 def is_locked() -> bool:
     with open("lock") as rival:
         try:
@@ -51,7 +66,7 @@ def observe() -> str:
     with socket.socket(socket.AF_UNIX) as client:
         client.connect("socket")
         server.accept()[0].close()
-    turns = [n for n, stored in enumerate(pages[:]) if stored]
+    turns = [n for n, stored in enumerate(pages[:TURNS]) if stored]
     rows = [(mode, [n for (n,) in db.execute("SELECT n FROM turns ORDER BY n")]) for mode, pool in pools.items() for db in pool]
     others = [seen for seen in rows if seen[1] != turns]
     same = os.path.samestat(os.fstat(mapped), os.stat("mapped")) and os.path.samefile(".", os.getcwd())
@@ -59,6 +74,10 @@ def observe() -> str:
 
 
 for line in sys.stdin:
+    if step := {"scribble\n": scribble, "settle\n": settle}.get(line):
+        step()
+        print(flush=True)  # to observe takes locks, whose release commits
+        continue
     if line.strip():
         record(int(line))
     print(observe(), flush=True)
