@@ -295,7 +295,7 @@ func (p *passage) remove(e *entry) {
 	if n.File.Mode.IsRegular() && filewire.IsDatabaseLog(e.name) {
 		n.unreadable, p.note(n).Pages = true, true
 	}
-	if name, isIndex := strings.CutSuffix(e.name, sqlite.Index); isIndex && n.undone && n.File.Mode.IsRegular() {
+	if name, isIndex := strings.CutSuffix(e.name, sqlite.Index); isIndex && n.File.Mode.IsRegular() {
 		if database := e.parent.dir.entries[name]; database != nil && p.keeps(database) {
 			p.blankIndex(n, database.node)
 		}

@@ -21,7 +21,7 @@ type Node struct {
 	// Unsettled is above zero while the kernel may have names or pages of it from before a move.
 	Unsettled int
 	Resized   bool // by a move, since the kernel was last known to have its size
-	// Commits is for an SQLite database. Indexed is for its index, once a reset has removed that: the database's ID.
+	// Commits is for an SQLite database. Indexed is for its index, once a move has removed that: the database's ID.
 	Commits sqlite.Commits
 	Indexed uint64
 	Cut     bool // it is a database in which a transaction from before a reset may be going on

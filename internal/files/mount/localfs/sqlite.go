@@ -293,9 +293,9 @@ func hasThread(process, thread uint32) bool {
 }
 
 // inTransaction reports whether SQLite is writing a file. Only its journal tells, if this process cannot see its lock.
-func (m *FS) inTransaction(n *local.Node) bool {
+func (m *FS) inTransaction(n *local.Node, thread uint32) bool {
 	for dir, name := range n.Names {
-		if dir.Child(name+sqlite.Journal) != nil && n.File.Size > 0 {
+		if journal := dir.Child(name + sqlite.Journal); (thread == 0 || m.guide.at == nil) && journal != nil && journal.File.Size > 0 && n.File.Size > 0 {
 			return true
 		}
 	}

@@ -29,7 +29,7 @@ func (m *FS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) f
 		if err := m.refresh(n); err != nil {
 			return m.status(err)
 		}
-		if n.isLostLog() { // SQLite would not read an empty one, and would take it for the database's
+		if m.isLostLog(n) { // SQLite would not read an empty one, and would take it for the database's
 			return m.status(filewire.ErrStale)
 		}
 		m.tell(n, in.Pid, &out.Attr)

@@ -190,7 +190,7 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 
 // readBase reads what lies beneath n's draft.
 func (m *FS) readBase(n *node, buf []byte, off int64) error {
-	if n.isLostLog() {
+	if m.isLostLog(n) {
 		return filewire.ErrStale
 	}
 	if n.spoiled != nil {
@@ -266,7 +266,7 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 }
 
 func (m *FS) write(n *node, in *fuse.WriteIn, write filewire.Write, appending bool) error {
-	if err := m.seekAfterMove(n); err != nil || n.isLostLog() {
+	if err := m.seekAfterMove(n); err != nil || m.isLostLog(n) {
 		return cmp.Or(err, error(filewire.ErrStale))
 	}
 	var unfinished *writeCall

@@ -141,7 +141,7 @@ func (m *FS) commitDraft(n *node, chase bool) (moved bool) {
 			return nil, nil
 		case m.steppedOver(n):
 			return nil, errSteppedOver
-		case n.isLostIndex():
+		case m.isLostIndex(n):
 			return nil, nil
 		case n.nameless:
 			return nil, filewire.ErrStale
@@ -242,7 +242,7 @@ func (m *FS) flushed(n *node, reply *filewire.ApplyReply, err error) {
 		m.cache.DropLease() // the kernel has seen what never came to be
 		return
 	}
-	if n.isLostIndex() {
+	if m.isLostIndex(n) {
 		n.blankIndex(d)
 		return
 	}

@@ -43,9 +43,17 @@ func (m *FS) expectations(batch []*change) (all []filewire.Expected) {
 
 // noteOvertaking is for what a door says of a file, before the mount takes that in.
 func (m *FS) noteOvertaking(n *node, file *filewire.File) {
-	if !m.isClaimedDatabase(n) || file.Modified == n.file.Modified || file.Modified == n.lastSent || slices.Equal(n.file.Seals, file.Seals) {
+	if file.Modified == n.file.Modified || file.Modified == n.lastSent || slices.Equal(n.file.Seals, file.Seals) {
 		return
 	}
+	// A log is opened before its index, so an edit that is found earlier has overtaken nothing.
+	database := m.databaseOf(n)
+	if database == n || database != nil && n.path == database.path+sqlite.Log && m.paths[database.path+sqlite.Index].isLockedIndex() {
+		m.overtake(database)
+	}
+}
+
+func (m *FS) overtake(n *node) {
 	if n.draft != nil && !n.locks.writing() { // its transaction has ended with no sync, and will not hear
 		m.losses.note(n.path, errOvertaken)
 	}

@@ -7,16 +7,26 @@ import (
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// A move may remove the log and index of a database that stays. Its open connections are then stranded, with files that nobody else has.
+// A move or merge may remove the log and index of a database that stays. Its open connections are then stranded, with files that nobody else has.
 // They must fail: the index is blank, so they turn to the log, and that refuses everything.
 
-// isLost reports whether a move has taken the file's name.
-func (n *node) isLost() bool { return n.moved && n.nameless && !n.removed }
+// isLost reports whether a move has taken the file's name, or a merge has while its database is locked.
+func (m *FS) isLost(n *node) bool {
+	return n.nameless && !n.removed && (n.moved || m.orphaned(n) && m.isClaimedDatabase(m.paths[sqlite.Database(n.path)]))
+}
 
-func (n *node) isLostLog() bool { return n.isLost() && filewire.IsDatabaseLog(n.path) }
+func (m *FS) isLostLog(n *node) bool { return m.isLost(n) && filewire.IsDatabaseLog(n.path) }
 
-func (n *node) isLostIndex() bool {
-	return n.isLost() && n.locks != nil && strings.HasSuffix(n.path, sqlite.Index)
+func (m *FS) isLostIndex(n *node) bool {
+	return n.nameless && !n.removed && (n.moved || m.orphaned(n)) && n.locks != nil && strings.HasSuffix(n.path, sqlite.Index)
+}
+
+// strand is for an open file that has just been sought in vain.
+func (m *FS) strand(n *node) {
+	m.resetIndex(n)
+	if !n.moved {
+		m.rebuildIndex(n)
+	}
 }
 
 // seekAfterMove finds out whether a database's journal, log or index is lost.
@@ -29,7 +39,7 @@ func (m *FS) seekAfterMove(n *node) error {
 
 // isStranded reports whether a lost index could come to be used with a new log. All of a process's connections share one index, even those that it opens later.
 func (m *FS) isStranded(index *node) bool {
-	if !index.isLostIndex() {
+	if !m.isLostIndex(index) {
 		return false
 	}
 	log := m.paths[sqlite.Database(index.path)+sqlite.Log]

@@ -147,6 +147,9 @@ func (m *FS) askWhere(nodes []*node, in branch.ID) error {
 		m.note(n)
 		if now.File == nil {
 			m.displace(n)
+			if n.since != 0 {
+				m.strand(n)
+			}
 			n.since = 0
 		} else {
 			n.since = now.Since
