@@ -159,6 +159,8 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [The first `git status`](scouts.md)
 - [What the kernel does not let a mount do](limits-of-fuse.md)
 - [What a dirty page writes](what-a-dirty-page-writes.md)
+- [Direct reads into mappings](direct-reads-into-mappings.md)
+- [Old bugs of resets and rebases, put back](old-bugs-put-back.md)
 - [SQLite across a reset](sqlite-across-a-reset.md)
 - [Committing a file when a write lock ends: a failed attempt](committing-at-unlock.md)
 - [A branch in a container](sandbox-doors.md)

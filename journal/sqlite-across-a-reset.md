@@ -24,7 +24,7 @@ Before the first read lock it gives the rebuilt header a random counter, so that
 ## A local mount
 
 The kernel grants its locks, and `/proc/locks` lists them. Taking them over would need a request at every `close`, which this kind of mount exists to avoid.
-A list cannot tell a lock that was kept from one that was taken again. So a transaction has ended once its process is seen with no lock, or has had a write refused, at which SQLite rolls back.
+A list cannot tell a lock that was kept from one that was taken again. So a transaction has ended once its process is seen with no lock, or has had a write refused and [has rolled back](bugs/a-refused-sqlite-transaction-wrote-its-old-pages-back.md).
 The mount then spoils the index's header, since a store to that cannot be refused.
 
 The first attempt refused only writes, and spoiled the header only after the reset had returned. With four busy writers, a new connection read "malformed" after 2, 3 and 6 resets, though a fork's copy was sound.
@@ -34,12 +34,16 @@ The rule was not enough by itself: [a refused write stayed in the kernel's pages
 
 ## Left
 
-All of these were only read.
+These have open cases, and hold in either kind:
 
-- In either kind, outside WAL mode, an idle connection keeps its cache if the database's change counter is again what it last saw. That counter is part of the snapshot's bytes.
-- In either kind, a transaction that only reads can see both sides of the reset.
-- In a local mount:
-  - Nothing is refused if the mount process cannot see the program, or dies before the transaction has ended.
-  - One refusal stands for a whole process. It does not stop a second thread's checkpoint, a rollback with `journal_mode = MEMORY`, or a connection that keeps its lock, by an open cursor or `locking_mode = EXCLUSIVE`.
-  - A writer that stalls through the reset after its last request can put the old header in the index. Readers believe that until the mount next looks.
-  - A spoiled index is not given a counter once it is rebuilt. So after two resets that each cut a writer, to snapshots with empty logs, an idle connection can keep its cache.
+- Outside WAL mode, an idle connection keeps its cache if a move or merge brings the change counter that it last saw. Only [later commits in its own mount](bugs/an-idle-sqlite-connection-kept-its-cache-across-a-move.md) skip numbers.
+  To change the counter at the reset would show other bytes than the snapshot's. A default mount could show another only while SQLite has its lock, which has not been tried. A local mount hears of no lock.
+- An idle connection keeps its schema if that counter comes round again. In WAL mode it lies under the log's checksums.
+- A transaction that only reads can see both sides of the reset.
+
+These were only read, and are of a local mount:
+
+- Nothing is refused if the mount process cannot see the program.
+- One refusal stands for a whole process. So it does not stop a second thread's checkpoint or transaction.
+- A writer that stalls through the reset after its last request can put the old header in the index. Readers believe that until the mount next looks.
+- A spoiled index is not given a counter once it is rebuilt. So after two resets that each cut a writer, to snapshots with empty logs, an idle connection can keep its cache.

@@ -10,8 +10,10 @@
 
 A process's connections share one index, so its next connection would have used the new log with the removed index. A default mount refuses that one's locks, and a local mount its lookup of the log.
 
+A second tester (a model) showed the same after a merge or a local mount's rebase, and after a merge that edits only the log. They are now treated alike. For a while the rebuilt index made the first worse.
+
 To keep both files, emptied, would let the server go on. That was not built: the branch would show names that the snapshot lacks, and where the snapshot has another log, an open file would change its number.
 
-**Tests.** `TestAProcessWhoseIndexAResetRemovedMustCloseAllItsConnections`, and four cases among `test/bugs/files/?-after-a-reset-*sqlite*`
+**Tests.** `TestAProcessWhoseIndexAResetRemovedMustCloseAllItsConnections`, `test/bugs/files/A-closing-*sqlite-*`, and four cases among `test/bugs/files/?-after-a-reset-*sqlite*`
 
 **Cost.** Such a process must close all its connections to the database before it can use it again.
