@@ -53,6 +53,7 @@ type call struct {
 
 	sets    sets
 	lasting lasting
+	seeded  seeded
 
 	starved   bool   // see maxRaces
 	guarded   bool   // its attempt can be undone

@@ -225,7 +225,7 @@ func (p *pipe) onNotice(c *call, body []byte) {
 			c.sets.gathered, c.sets.gathering = true, notice.Message == "t"
 		}
 	case notice.Code == codeLasting && p.branch != nil:
-		if c != nil {
+		if !p.state.seed.hear(notice.Message, p.backend) && c != nil {
 			c.lasting.hear(notice.Message)
 		}
 	case notice.Code == codeRecorded && p.branch != nil:

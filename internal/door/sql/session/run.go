@@ -65,6 +65,7 @@ func (s *Session) run(c *call) {
 			return
 		}
 	}
+	s.noteSeed(c)
 	var tries tries
 	for {
 		g := s.attempt(c)

@@ -96,6 +96,16 @@ var (
 	afterCommit        = lazy.Compile(`(?is)\bcommit\s*;.*`)
 )
 
+// MayAlterInside reports whether the words of a block, or of a function that a statement names, may change the schema.
+func (b *Branch) MayAlterInside(sql string) bool {
+	var names []string
+	for _, call := range called.FindAllStringSubmatch(sql, -1) {
+		names = append(names, identifiers(call[1])...)
+	}
+	return altersSchema.MatchString(sql) ||
+		slices.ContainsFunc(reachedIn(b.catalog, names), func(f *schema.Function) bool { return altersSchema.MatchString(bodyOf(f)) })
+}
+
 // altersAfterCommit reports whether a body may call, after a commit, a function that changes the schema. Only words can
 // tell what that will execute. One that makes temporary objects is taken to change no others.
 func (p *program) altersAfterCommit() bool {

@@ -101,3 +101,32 @@ BEGIN
     PERFORM setval(c.oid, (s ->> 1)::int8, (s ->> 2)::bool) FROM jsonb_array_elements(kept -> 'states') s
     JOIN pg_class c ON (c.oid, relnamespace, relkind) = ((s ->> 0)::oid, pg_my_temp_schema(), 'S');
 END $$;
+
+-- Puts random() where it is after some draws from a seed. See seeded.go in package session.
+CREATE OR REPLACE FUNCTION tine_run.replay_random(seed float8, draws int8) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    drawn float8;
+BEGIN
+    PERFORM tine_run.setseed(seed);
+    FOR i IN 1..draws LOOP
+        drawn := random();
+    END LOOP;
+END $$;
+
+-- Returns the arguments that lead to where it is now, and leaves it there. If that is too far from the seed, its next value becomes the seed.
+CREATE OR REPLACE FUNCTION tine_run.count_random(given float8, OUT seed text, OUT draws int8)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET extra_float_digits = 3 AS $$
+DECLARE
+    coming CONSTANT float8 := random();
+BEGIN
+    SELECT coming, 0 INTO seed, draws;
+    PERFORM setseed(given);
+    FOR i IN 0..100000000 LOOP
+        IF random() = coming THEN
+            SELECT given, i INTO seed, draws;
+            EXIT;
+        END IF;
+    END LOOP;
+    PERFORM tine_run.replay_random(seed::float8, draws);
+END $$;
