@@ -96,7 +96,7 @@ func (t *transaction) noteTemporary(c *call) {
 // takeBack follows the rollback of an attempt that will be repeated. A plain write only leaves a gap, as it could by losing a race on PostgreSQL.
 func (t *transaction) takeBack(c *call, alone bool) {
 	p, l := t.pipe, c.lasting
-	c.lasting = lasting{}
+	c.lasting = lasting{movedCursor: l.movedCursor}
 	if l.steps == nil && l.temporary == nil || !l.sets && !c.plan.RunsCode && !c.statement.Has(sqltext.ReadsDrawn) {
 		return
 	}

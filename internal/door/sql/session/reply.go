@@ -315,9 +315,10 @@ func (p *pipe) report() {
 				if c.committed && said.Message == errMoved.Message {
 					p.failure = response("ERROR", errMovedHalfway)
 				}
-			} else if c != nil && c.lasting.movedCursor && rewrite.Untranslated(&said) {
+			} else if c != nil && c.lasting.movedCursor && rewrite.Untranslated(&said) && (p.branch.AltersInside() || rewrite.Untranslated(p.failure)) {
 				p.failure = response("ERROR", errCursorMoved)
 			}
+			p.branch.GiveUp()
 		}
 		p.translate(p.culprit, p.failure)
 		p.client.Send(p.failure)

@@ -207,6 +207,9 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 			}
 			statement, err = b.rewrite(ctx, sql, scope, confirmed)
 		}
+		if insert := b.insertAhead(ctx, sql, scope, err); insert != nil {
+			statement, err = insert, nil
+		}
 	}
 	if err == nil && b.unsigned && scope.Idle && statement.Read == nil { // a transaction keeps its token, and such a read needs none
 		b.sign()
@@ -242,6 +245,25 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 		return &retryable, nil
 	}
 	return statement, nil
+}
+
+// insertAhead translates an INSERT into a table that is newer than the transaction's snapshot, and adopts the schema that has it.
+// It returns nil for any other failure. See tine.ahead in tine_run.begin_write.
+func (b *Branch) insertAhead(ctx context.Context, sql string, scope Scope, failure error) *Statement {
+	if scope.Idle || b.altering || b.AltersInside() || sqlstate.Of(failure) != sqlstate.UndefinedTable {
+		return nil
+	}
+	later := *b
+	generation, _, err := b.rewriter.runtime.Generation(ctx, b.view.Branch)
+	if err != nil || generation == b.generation || later.adopt(ctx, generation) != nil {
+		return nil
+	}
+	statement, err := later.rewrite(ctx, sql, scope, confirmed)
+	if err != nil || statement.modifies != "INSERT" {
+		return nil
+	}
+	*b = later
+	return statement
 }
 
 func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt doubt) (*Statement, error) {

@@ -188,6 +188,13 @@ func (t *Translation) executed(source string) (key, translated string) {
 	return key, translated
 }
 
+// GiveUp follows a failure that the client is told of. Its next statement may be any other, which must not be taken for one that changes the schema.
+func (b *Branch) GiveUp() {
+	if b.AltersInside() {
+		b.translations.retrying = false
+	}
+}
+
 // startStatement keeps a few translations for statements that cannot be run again, such as COPY.
 func (b *Branch) startStatement() {
 	known := &b.translations

@@ -200,7 +200,7 @@ func (t *Translation) finished(sql string) *Statement {
 	if write := t.plan.Write; write != nil && write.Read.Key != nil {
 		result.Bulk = 0
 	}
-	result.Retryable = result.Retryable || result.readsCatalog && result.readsTable // see EnterArgs
+	result.Retryable = result.Retryable || (result.readsCatalog || result.Calls && result.target != "") && result.readsTable // see EnterArgs
 	result.noteRefreshes(t.Catalog)
 	result.settleWatch()
 	return &result

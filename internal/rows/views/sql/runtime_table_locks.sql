@@ -151,7 +151,8 @@ BEGIN
     IF NOT tine_run.may_write() OR tine_run.recall('tine.adding') = '' AND tine_run.may_replace() OR strpos(tine_run.recall('tine.locks'), '*') > 0 THEN
         RETURN false;
     END IF;
-    RETURN tine_run.held() <> '' AND tine_run.acquire(tine_run.table_key(tine_run.branch(), 0, 7), true, 'w') AND set_config('tine.adding', 'on', true) <> '';
+    -- It waits for an earlier addition before it becomes a writer, since that one's next step may wait for all writers.
+    RETURN tine_run.acquire(tine_run.table_key(tine_run.branch(), 0, 7), true, 'w') AND tine_run.held() <> '' AND set_config('tine.adding', 'on', true) <> '';
 END $$;
 
 -- Whether a TRUNCATE may be a schema change. It can do without, so it does not wait long for the branch's other writers.
