@@ -40,6 +40,9 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	t.update(update, views.Variant{Set: variant.Set, Repeat: views.RepeatUpsert})
 	update.FromClause = append(update.FromClause, fromItem("%s tine_p", numbered), fromItem("LATERAL (SELECT (tine_p.tine_row).*) excluded"))
 	same := t.builder.Same(table, self, "(tine_p.tine_rival)")
+	if t.ties.copies || showsOrder(table, variant.Set) {
+		same = t.builder.SameRival(table, variant, self, "(tine_p.tine_rival)")
+	}
 	if update.WhereClause != nil { // which is tested only on the rivals
 		update.WhereClause = expression("CASE WHEN "+same+" THEN $1 END", update.WhereClause)
 	}
@@ -82,6 +85,16 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 		UNION ALL SELECT * FROM %[3]s
 		UNION ALL SELECT tine_number, tine_row, tine_rival FROM %[2]s WHERE tine_number > 1 AND tine_rival IS NOT DISTINCT FROM NULL) tine_written ORDER BY tine_number`, extra, numbered, updated))
 	return helpers
+}
+
+// showsOrder reports whether a table's triggers or constraints could tell if an upsert inserted a row before it had set these columns of an earlier one.
+func showsOrder(table *schema.Table, set []string) bool {
+	moves := func(key schema.IndexKey) bool {
+		return key.Column == "" || slices.Contains(set, key.Column) || table.Column(key.Column).Generated != ""
+	}
+	return len(table.Triggers) > 0 || slices.ContainsFunc(table.Indexes, func(index schema.Index) bool {
+		return (index.Unique || index.Excludes()) && (index.Predicate != "" || slices.ContainsFunc(index.Keys, moves))
+	})
 }
 
 // spellWholeRows keeps the further columns of an upsert's target out of the stars and whole rows that it returns.
