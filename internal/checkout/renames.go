@@ -42,19 +42,21 @@ func (c *Checkout) renamedOnOneSide(ctx context.Context, found paths) (map[strin
 	if err != nil {
 		return nil, err
 	}
-	left := map[uint64]int{} // how many names each would have, had it only lost those
+	lost := map[uint64][]string{} // the last parts of the other links that the branch lacks, which may have gone with their directories
 	for path, was := range c.remote {
-		if gone, sought := removed[was.Version.Inode]; sought && !slices.Contains(gone, path) {
-			left[was.Version.Inode]++
+		if gone, sought := removed[was.Version.Inode]; sought && !slices.Contains(gone, path) && !names[was.Version.Inode][path] {
+			_, name := filewire.Split(path)
+			lost[was.Version.Inode] = append(lost[was.Version.Inode], name)
 		}
 	}
 	for inode, gone := range removed {
-		maps.DeleteFunc(names[inode], func(path string, _ bool) bool { // which the directory has gained too
+		maps.DeleteFunc(names[inode], func(path string, _ bool) bool {
+			_, name := filewire.Split(path)
 			ours := c.Local[path].Content
-			return c.remote.at(path).Version.Inode != inode && ours.exists() && ours == found.at(path).Content
+			return c.remote.at(path).Version.Inode == inode || ours.exists() && ours == found.at(path).Content || slices.Contains(lost[inode], name)
 		})
 		for _, path := range gone {
-			renamed[path] = len(names[inode]) > left[inode]
+			renamed[path] = len(names[inode]) > 0
 		}
 	}
 	return renamed, nil
@@ -67,12 +69,10 @@ const outside = "/"
 // the branch has moved, even meanwhile. A walk finds what a reset or a rebase has, and all of a file's hard links.
 func (c *Checkout) seek(ctx context.Context, files map[uint64][]string) (map[uint64]map[string]bool, error) {
 	names := map[uint64]map[string]bool{}
-	var single []filewire.Tracked
+	var sought []filewire.Tracked
 	for inode, old := range files {
 		names[inode] = map[string]bool{}
-		if !c.remote.at(old[0]).Linked {
-			single = append(single, filewire.Tracked{Path: c.inBranch(old[0]), File: &filewire.File{Inode: inode}, Since: 1})
-		}
+		sought = append(sought, filewire.Tracked{Path: c.inBranch(old[0]), File: &filewire.File{Inode: inode}, Since: 1})
 	}
 	err := c.walkBranch(ctx, func(path string, inode uint64) {
 		if names[inode] != nil {
@@ -82,7 +82,7 @@ func (c *Checkout) seek(ctx context.Context, files map[uint64][]string) (map[uin
 	if err != nil {
 		return nil, err
 	}
-	for some := range slices.Chunk(single, partSteps) {
+	for some := range slices.Chunk(sought, partSteps) {
 		reply, err := filewire.Call(ctx, c.session, filewire.TrackCall, filewire.TrackRequest{Files: some, Locate: true})
 		if err != nil {
 			return nil, err
@@ -93,7 +93,7 @@ func (c *Checkout) seek(ctx context.Context, files map[uint64][]string) (map[uin
 				path = outside
 			}
 			if now.File != nil {
-				names[some[i].File.Inode] = map[string]bool{path: true}
+				names[some[i].File.Inode][path] = true
 			}
 		}
 	}

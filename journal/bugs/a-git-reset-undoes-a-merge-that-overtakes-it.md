@@ -15,3 +15,5 @@ A default mount first heard of that git when it opened the index, and so missed 
 **Cost.** One look at the index for each `HEAD.lock` and each git, and a read of `/proc` for each opening of `HEAD` or the index.
 
 **Afterwards.** An independent test of this fix (a model's) found that another mount's `git status` then failed a git which had yet to open the index. That stretch now counts only if `HEAD`'s reflog has changed too. The case is `D-git-fails-if-another-mount-ran-git-status-before-it-read-the-index`.
+
+A second such test found that two absent reflogs passed for equal: `A-a-git-reset-undoes-a-merge-in-a-repository-without-reflogs`.

@@ -13,3 +13,5 @@
 **Cost.** Six lookups for each landing file whose size is a multiple of 512. Not timed.
 
 **Afterwards.** An independent test of this fix (a model's) found that a spent journal, as `PERSIST` leaves it, made a conflict. And a revert succeeded and kept its rows, once a reader had moved them from the log into the file; that is now a conflict. The cases are `D-excluding-a-persistent-sqlite-journal-makes-a-conflict-with-an-unchanged-main` and `B-a-revert-succeeds-and-keeps-the-sqlite-rows-that-came-in-a-log`.
+
+A second such test found that an open transaction's journal begins with zeros too, and was rolled back into a file that the merge had replaced. And a fork that had only read a database brought back a log's reverted rows in the file. Both are now conflicts: `A-a-failed-sqlite-commit-rolls-back-the-database-that-a-merge-has-replaced` and `B-a-fork-that-only-read-an-sqlite-database-brings-back-reverted-rows`.

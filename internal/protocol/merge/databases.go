@@ -80,8 +80,10 @@ func (j *joiner) isSplit(ctx context.Context, file index.Record, logs []index.Re
 		}
 		return found.String() == start
 	}
+	// An open transaction's journal looks spent too. A mount empties it after an edit in place, and cannot once the file has been replaced.
+	inPlace := file.Entry != nil && stays(file, theirs)
 	empty := func(log *index.Entry) bool {
-		return !isRegular(log) || log.Size == 0 || log.Extents != nil && begins(log, spentLog)
+		return !isRegular(log) || log.Size == 0 || inPlace && log.Extents != nil && begins(log, spentLog)
 	}
 	_, lands := j.landing[file.Key]
 	strays := func(ours index.Record) bool {
@@ -92,8 +94,8 @@ func (j *joiner) isSplit(ctx context.Context, file index.Record, logs []index.Re
 		switch _, refused := j.conflicts[ours.Key]; {
 		case refused: // with one of its choices it would
 			return true
-		case j.plan.Undo != nil && !lands && k != nil && !empty(cmp.Or(k.bases...)): // the file may have taken in what the merge brought
-			return true
+		case k != nil && (empty(merged) || j.plan.Undo != nil && !lands) && !empty(cmp.Or(k.bases...)):
+			return true // one side's file may have taken in a log that the other has discarded
 		case empty(merged):
 			return !empty(own) && !j.leavesOut(ours.Key)
 		}

@@ -120,7 +120,7 @@ func (m *FS) isOvertaken(dir string, r reading) (moved bool, _ error) {
 	if !r.overtaken || !r.headOnly {
 		return r.overtaken, nil
 	}
-	err := m.lookIn(dir, gitReflog, func(log *filewire.File) { moved = log.Version() != r.reflog })
+	err := m.lookIn(dir, gitReflog, func(log *filewire.File) { moved = log == nil || log.Version() != r.reflog })
 	return moved, err
 }
 
