@@ -32,7 +32,7 @@ Ten rebases each replaced a file in two directories, while six threads made file
 Open files and mappings pass no directory. So all old pages are dropped before anything new is shown, and reads of changed files wait.
 
 A waiting read has pages locked, which its file's notice needs. Answering it with new contents breaks the instant. Answering with the old and sending the notice again would not end under a reader that streams.
-So notices go round the ranges of waiting reads, and only a read that comes during a notice is given the old contents. An heir does not have those, and gives the new.
+So notices go round the ranges of waiting reads, and only a read that comes during a notice is given the old contents. The journal keeps those for an heir.
 
 ## A wrong guess
 

@@ -76,9 +76,21 @@ func TestAnHeirRefusesAWriteIntoAPageFromBeforeAReset(t *testing.T) {
 // As TestNoProgramSeesPartOfAReset, but through descriptors, which pass no directory. One reader keeps dropping its pages, so that its reads meet the notices.
 func TestNoOpenFilesOfALocalMountShowPartOfAReset(t *testing.T) {
 	t.Parallel()
-	const count, size = 40, 256 << 10
 	b := fork(t, "main")
-	dir := owned(t, b)
+	readThroughResets(t, b, owned(t, b), func() {})
+}
+
+func TestNoOpenFilesShowPartOfAResetThatAnHeirFinishes(t *testing.T) {
+	t.Parallel()
+	v, b := newVictim(t), fork(t, "main")
+	readThroughResets(t, b, v.mount(b, true), func() {
+		v.pid()
+		v.killAt("local.arrived")
+	})
+}
+
+func readThroughResets(t *testing.T, b client.Branch, dir string, beforeChange func()) {
+	const count, size = 40, 256 << 10
 	var files []*os.File
 	for i := range count {
 		files = append(files, open(t, fmt.Sprint(dir, "/open", i), os.O_RDWR|os.O_CREATE))
@@ -114,6 +126,9 @@ func TestNoOpenFilesOfALocalMountShowPartOfAReset(t *testing.T) {
 		}
 	})
 	for i, step := range steps {
+		if i > 0 {
+			beforeChange()
+		}
 		reset(t, b, step)
 		highest.Store(int64(i))
 	}

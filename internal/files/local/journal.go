@@ -66,6 +66,11 @@ func (n *Node) Code(c *journal.Coder) {
 	if c.Reads && !n.shared {
 		n.File = new(*n.File)
 	}
+	if c.Has(n.was != nil) {
+		codeNode(c, &n.was)
+	} else if c.Reads {
+		n.was = nil
+	}
 	journal.List(c, &n.falseNames, func(name *string) { c.Strings(name) })
 	journal.List(c, &n.names, func(e **entry) {
 		if c.Reads {
@@ -223,6 +228,9 @@ func (t *Tree) all(yield func(*Node) bool) {
 	}
 	for n := range t.Known {
 		note(n)
+		if n.was != nil {
+			note(n.was)
+		}
 	}
 	for _, b := range t.batches() {
 		note(b.dirty...)

@@ -30,7 +30,7 @@ const orphanGrace = 100 * time.Millisecond
 type Outdated struct {
 	Names []string // of a directory, whose listing has then changed too
 	Pages bool
-	Was   *Node // a copy, from which what those had can be read; nil if another process made the move
+	Was   *Node // a copy, from which what those had can be read
 }
 
 // passage is one move, as the Tree carries it out.
@@ -262,7 +262,7 @@ func (p *passage) renew(n *Node, file *filewire.File) {
 	}
 	if n.File.Mode.IsRegular() && !sameContents(n, file) {
 		o := p.note(n)
-		o.Pages, o.Was = true, &Node{File: n.File, base: n.base, drafts: n.drafts}
+		o.Pages, o.Was = true, p.keepOld(n)
 		n.refills++
 		n.Commits.Reset()
 	} else if n.Links != max(1, len(file.Links)) || !reflect.DeepEqual(shown(*n.File), shown(*file)) {
@@ -278,6 +278,16 @@ func (p *passage) renew(n *Node, file *filewire.File) {
 	n.File, n.base, n.drafts, n.shared, n.inherited = file, file, nil, true, p.pristine
 	p.noted.Note(n)
 	p.recordDrafts(n)
+}
+
+// keepOld returns a copy of a node whose pages the kernel may have. The journal has it too, for a process that takes the move over.
+func (p *passage) keepOld(n *Node) *Node {
+	if n.lookups > 0 {
+		n.was = p.newNode(n.File)
+		n.was.base, n.was.drafts = n.base, n.drafts
+		p.recordDrafts(n.was)
+	}
+	return n.was
 }
 
 // remove takes a name away, and all that is below it. A file that keeps no other lives on as an orphan, if it is open.

@@ -34,6 +34,7 @@ type Node struct {
 	unreadable bool     // see filewire.IsDatabaseLog
 	preserved  bool     // it has a scratch file, which the journal keeps
 	falseNames []string // that the kernel may have in it, while it is unsettled
+	was        *Node    // as in Outdated, while it is unsettled
 	refills    int      // how many moves have given it other contents
 	lookups    uint64
 	names      []*entry // those in listed directories
@@ -104,7 +105,7 @@ func (t *Tree) Unsettle(n *Node, names []string, resized bool) {
 func (t *Tree) Settle(n *Node) {
 	n.Unsettled--
 	if n.Unsettled == 0 {
-		n.falseNames = nil
+		n.falseNames, n.was = nil, nil
 	}
 	t.noted.Note(n)
 }

@@ -178,20 +178,25 @@ func (t *Tree) carryOn() {
 		}
 	}
 	time.AfterFunc(orphanGrace, t.guard(p.preserveRemoved))
+	begun := make(chan struct{})
 	go t.guard(func() {
-		t.resettle(unsettled)
+		t.resettle(unsettled, begun)
 		t.attend()
 	})()
+	t.Unlock() // no request may be answered before that has the lock
+	defer t.Lock()
+	<-begun
 }
 
 // resettle sends the kernel the notices of a move that the last process had yet to. It takes the lock itself.
-func (t *Tree) resettle(nodes []*Node) {
+func (t *Tree) resettle(nodes []*Node, begun chan struct{}) {
 	t.Lock()
 	defer t.Unlock()
+	close(begun)
 	outdated := map[*Node]*Outdated{}
 	for _, n := range nodes {
-		outdated[n] = &Outdated{Names: n.falseNames, Pages: true}
-		t.Settle(n)
+		outdated[n] = &Outdated{Names: n.falseNames, Pages: true, Was: n.was}
+		n.Unsettled, n.falseNames = 0, nil // until Forsake notes them again
 	}
 	t.kernel.Forsake(outdated)
 	t.diary.closed, t.arriving = false, false
