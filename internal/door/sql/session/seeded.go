@@ -41,7 +41,7 @@ type seeded struct {
 // noteSeed precedes a call's attempts. Counting takes as long as the draws did, so only a call that may change the schema pays for it.
 func (s *Session) noteSeed(c *call) {
 	p := &s.pipe
-	if !s.state.stuck || p.branch == nil || p.failed() || c.resumes() || !c.plan.RunsCode || !p.branch.MayAlterInside(c.statement.Text) {
+	if !s.state.stuck || p.branch == nil || p.failed() || c.resumes() || !c.plan.RunsCode || !p.branch.MayAlterInside(c.statement.Text) || p.branch.SeedsByClause() {
 		return
 	}
 	if p.drain() && !s.state.seed.unsure && s.state.seed.backend == p.backend { // an earlier statement may have yet to tell of its seed

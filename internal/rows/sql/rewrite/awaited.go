@@ -106,6 +106,11 @@ func (b *Branch) MayAlterInside(sql string) bool {
 		slices.ContainsFunc(reachedIn(b.catalog, names), func(f *schema.Function) bool { return altersSchema.MatchString(bodyOf(f)) })
 }
 
+// SeedsByClause reports whether some function seeds random() by a SET clause, of which no notice tells.
+func (b *Branch) SeedsByClause() bool {
+	return slices.ContainsFunc(b.catalog.Functions, func(f *schema.Function) bool { return strings.Contains(f.Definition, "\n SET seed TO ") })
+}
+
 // altersAfterCommit reports whether a body may call, after a commit, a function that changes the schema. Only words can
 // tell what that will execute. One that makes temporary objects is taken to change no others.
 func (p *program) altersAfterCommit() bool {
