@@ -124,6 +124,9 @@ func (m *merger) mergeFile(name string) error {
 		return err
 	}
 	plain, conflict := m.join(l.trio)
+	if err := m.unshift(name, &l); err != nil {
+		return err
+	}
 	merged, refusal := m.mergeLayer(name, l)
 	if converted && m.mayHaveDiscarded(name, l) {
 		refusal = errConverted

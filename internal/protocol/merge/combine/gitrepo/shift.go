@@ -103,15 +103,38 @@ func (m *merger) shiftRef(name string) error {
 
 // baseFile returns what git add would stage for the base's file.
 func (m *merger) baseFile(name string) (item, error) {
-	if m.Shift == nil || identity(m.Shift.FromFile(name)) == identity(m.Shift.ToFile(name)) {
-		return m.itemOf(m.Worktree.Base(name), m.base.index.entries[name])
+	s, err := m.shiftOf(name)
+	if s.base == s.ours {
+		return s.theirs, err
 	}
-	var s trio
+	return m.shiftItem(s), err
+}
+
+// shiftOf returns a file before the Shift, after it, and in the base. The first two are zero if the Shift leaves it alone.
+func (m *merger) shiftOf(name string) (s trio, _ error) {
 	var failures [3]error
-	s.base, failures[0] = m.itemOf(m.Shift.FromFile(name), m.from.index.entries[name])
-	s.ours, failures[1] = m.itemOf(m.Shift.ToFile(name), m.to.index.entries[name])
+	if m.Shift != nil && identity(m.Shift.FromFile(name)) != identity(m.Shift.ToFile(name)) {
+		s.base, failures[0] = m.itemOf(m.Shift.FromFile(name), m.from.index.entries[name])
+		s.ours, failures[1] = m.itemOf(m.Shift.ToFile(name), m.to.index.entries[name])
+	}
 	s.theirs, failures[2] = m.itemOf(m.Worktree.Base(name), m.base.index.entries[name])
-	return m.shiftItem(s), cmp.Or(failures[:]...)
+	return s, cmp.Or(failures[:]...)
+}
+
+// unshift takes the ancestor's edit out of a layer's base again, if the source has staged it. It then lands below, and so must in the file.
+func (m *merger) unshift(name string, l *layer) error {
+	if m.Shift == nil || !m.Shift.Adds {
+		return nil
+	}
+	s, err := m.shiftOf(name)
+	has := func(version item) bool {
+		joined, conflict := m.join(trio{s.base, s.ours, version})
+		return conflict == nil && joined == version
+	}
+	if err == nil && has(l.below.ours) && !has(l.below.base) && has(l.merged) {
+		l.base = s.theirs
+	}
+	return err
 }
 
 func identity(f *File) string {
