@@ -26,6 +26,8 @@ type commit struct {
 	After  paths     `cbor:"5,keyasint,omitempty"`
 	// Joined means that After is that of all commits up to this one.
 	Joined bool `cbor:"6,keyasint,omitempty"`
+	// Landed means that it is known to have, whatever has taken it back since.
+	Landed bool `cbor:"7,keyasint,omitempty"`
 
 	sent []string // the changes that it carries, if this process made it
 }
@@ -69,7 +71,7 @@ func (c *Checkout) askAfterAll(ctx context.Context) error {
 		shown = append(shown, reply.Shown...)
 	}
 	for i, each := range c.Commits {
-		each.Shown = shown[i]
+		each.Shown, each.Landed = shown[i], each.Landed || shown[i]
 		for path := range each.After {
 			c.unshown[path] = append(c.unshown[path], each.After.at(path).Content)
 			if each.Shown {
@@ -78,6 +80,16 @@ func (c *Checkout) askAfterAll(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// hasSent reports whether a commit that the branch does not show has left some content at a path. Others' removals
+// are no different from this checkout's, so one counts only if its commit is known to have landed.
+func (c *Checkout) hasSent(path string, found content) bool {
+	removed := func(each *commit) bool {
+		now, changed := each.After[path]
+		return changed && now == nil && each.Landed && !each.Shown
+	}
+	return slices.Contains(c.unshown[path], found) && (found.exists() || slices.ContainsFunc(c.Commits, removed))
 }
 
 func (c *Checkout) ask(ctx context.Context, commits []*commit, bar bool) (*filewire.SettleReply, error) {

@@ -50,7 +50,7 @@ func (c *Checkout) reconcile(ctx context.Context, doubted []string, overwrite bo
 		switch {
 		case renamed[path]:
 			conflict = append(conflict, path)
-		case theirs == ours.Content, slices.Contains(c.unshown[path], theirs), c.earlier.sent(path, theirs):
+		case theirs == ours.Content, c.hasSent(path, theirs), c.earlier.sent(path, theirs):
 		case theirs == was.Content && !c.earlier.undone(path, was.Content, theirs):
 		case !overwrite:
 			conflict = append(conflict, path)
@@ -70,9 +70,9 @@ func (c *Checkout) giveWay(doubted []string, found paths) (rest []string) {
 		_, differs := found[path]
 		edited := ours.Content != was.Content || slices.ContainsFunc(c.unshown[path], func(sent content) bool { return sent != was.Content })
 		touched := ours.differs(was) || c.unshown[path] != nil || c.earlier.overtaken(path, was, theirs)
-		if !differs || edited || theirs.Content == was.Content || !was.Content.exists() || !touched {
+		if !differs || edited || theirs.Content == was.Content || !was.Content.exists() && c.earlier != nil || !touched {
 			rest = append(rest, path)
-		} else {
+		} else if was.Content.exists() {
 			c.remote[path].pair(ours.Stamp)
 		}
 	}

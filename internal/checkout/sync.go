@@ -192,6 +192,10 @@ func (s *syncer) commit(ctx context.Context, steps []step, changed map[string]bo
 		return err
 	}
 	s.remote.update(next.After)
+	next.Landed = true
+	if slices.Contains(slices.Collect(maps.Values(next.After)), nil) { // see hasSent
+		return s.save()
+	}
 	return nil
 }
 
