@@ -42,7 +42,9 @@ func (ls *lodgings) disregard(key uint64) {
 // sweep removes what visits that have ended left behind. The caller holds the lock.
 func (ls *lodgings) sweep() {
 	for key, e := range ls.expected {
-		if e.lodged || !hasEnded(e.pid) {
+		// The message that announced a mount may end after that has arrived, and vacate it.
+		inUse := ls.byKey[key] != nil && !ls.byKey[key].Ending
+		if e.lodged || inUse || !hasEnded(e.pid) {
 			continue
 		}
 		delete(ls.expected, key)
