@@ -131,6 +131,11 @@ func (st *staging) preview(ctx context.Context) error {
 	for _, l := range st.landings {
 		l.uncast = true
 	}
+	if st.plan.Options.Combine { // a row's birth is read only where marks are known to be
+		if err := st.findMarks(ctx); err != nil {
+			return err
+		}
+	}
 	if err := st.checkKeys(ctx); err != nil {
 		return err
 	}
