@@ -17,6 +17,7 @@ import (
 // keepBehind gives the heir of a rebase the source's own position in a sequence, where that is behind main's, and reports whether it has.
 // To the branch a rebase is a merge of main, which moves a position forward only for what main has drawn or been given since the two last met.
 // They also meet at each number that the branch draws from main's sequence. In one that main lacks, the source's position always stays.
+// The unused end of a row host's block has moved main's sequence, and is nobody's draw.
 func (st *staging) keepBehind(ctx context.Context, ours, theirs *schema.Sequence) (bool, error) {
 	plan := st.plan
 	// What Since leaves out may be the removal of the keys that lie ahead.
@@ -38,7 +39,8 @@ func (st *staging) keepBehind(ctx context.Context, ours, theirs *schema.Sequence
 			UNION ALL SELECT 'main', * FROM tine.state_in($4, '{}', $5)
 			UNION ALL SELECT 'met', * FROM tine.state_in($4, '{}', $6)
 			UNION ALL SELECT 'met', * FROM tine.state_in($1, '{}', $7)
-			UNION ALL SELECT 'met', * FROM tine.state_in($4, '{}', $9)
+			UNION ALL SELECT 'met', last_value + CASE WHEN last_value = tine.last_drawn($4) THEN tine.keys_set_aside($4, $8)::numeric * $8::int8 ELSE 0 END, is_called
+			FROM tine.state_in($4, '{}', $9)
 		), places AS (SELECT *, last_value::numeric / $8::int8 + is_called::int AS next FROM states)
 		SELECT own.last_value, own.is_called, (own.next < main.next) IS TRUE, (main.next > (SELECT max(next) FROM places WHERE whose = 'met')) IS NOT FALSE
 		FROM places main LEFT JOIN places own ON own.whose = 'own' WHERE main.whose = 'main'`,
