@@ -12,3 +12,6 @@ A mark would also protect children, but births can differ for one row, and it wo
 **Test.** `merges/B-combine-gives-an-edit-to-the-row-that-a-choice-put-in-its-place`. `TestRandomTrees` now forbids a join from one base unless all three are one row.
 
 **Cost.** None.
+
+**Afterwards.** An independent test of this fix (a model's) found that the record kept later forks from joining the row too, once main had written it 64 times and its birth was out of sight.
+The record now names the choice's merge, and counts only if the base does not have it. The case is `D-after-one-choice-between-inserts-later-forks-cannot-join-a-busy-row`.

@@ -145,8 +145,8 @@ type Record struct {
 	// These are for rows, whose store sets them.
 	Born  *Birth   `cbor:"5,keyasint,omitzero"`  // of the row that the merge left, if that is known
 	Marks []uint64 `cbor:"6,keyasint,omitempty"` // the stamps of the branch's earlier marks of the key, which say nothing of that row
-	// Displaced says that a choice has put one row in another's place, which leaves no mark.
-	Displaced bool `cbor:"7,keyasint,omitempty"`
+	// Displaced is the last merge whose choice has put one row in another's place, which leaves no mark.
+	Displaced uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // IsLanding reports whether the version only passes on another. It then keeps that one's origin, and any other is its branch's own.

@@ -10,13 +10,13 @@ import (
 
 // A mark says that a key has had another row at some time, and receipts say only roughly whether that was before a join's base.
 // Births settle it: where both sides' rows have the birth of the base's, no mark keeps them from being joined. See ancestry.Birth.
-// Once a choice has displaced a row, only that permits a join.
+// If a choice has displaced a row since the base, only that permits a join.
 
 // births is what one lineage has at a key.
 type births struct {
 	shown, onMain *ancestry.Birth // nil where there is no row
 	marks         []uint64        // as in ancestry.Record, of the first layer
-	displaced     bool            // as in the nearest ancestry.Record
+	displaced     uint64          // as in the nearest ancestry.Record
 }
 
 // over returns the birth of a layer's row, given its record and what the layers beneath it have.
@@ -58,10 +58,25 @@ func (s storedLayer) marks() (xids []uint64) {
 
 // noteBirth completes the record of an outcome.
 func (j *judgment) noteBirth(record *ancestry.Record, outcome ancestry.Outcome) {
-	record.Born, record.Marks, record.Displaced = j.theirs.shown, j.theirs.marks, j.displaced
+	record.Born, record.Marks, record.Displaced = j.theirs.shown, j.theirs.marks, max(j.ours.displaced, j.theirs.displaced)
 	if outcome == ancestry.Taken || outcome == ancestry.Joined && j.vacant {
-		record.Born, record.Displaced = j.arriving, j.displaced || j.rivals && j.verdict == ancestry.Conflict
+		record.Born = j.arriving
+		if j.displaces() {
+			record.Displaced = uint64(j.Plan.ID)
+		}
 	}
+}
+
+// displaces reports whether taking the source's row does. So does the revert of such a choice, and an earlier one that arrives only now.
+func (j *judgment) displaces() bool {
+	ours, theirs := j.ours.displaced, j.theirs.displaced
+	return j.rivals && j.verdict == ancestry.Conflict || ours < theirs && (ours != 0 || j.Plan.Undo != nil)
+}
+
+// displacedSince reports whether either side's row may have been, since some bases. Its arguments are as for keepsRow.
+func displacedSince(sides []births, bases []int) bool {
+	ours, theirs, kept := sides[0].displaced, sides[1].displaced, sides[3:]
+	return ours != theirs || slices.ContainsFunc(bases, func(place int) bool { return kept[place].displaced != ours })
 }
 
 // keepsRow reports whether both sides certainly have the row of some bases. They are given in the order of pastsQuery.Sides.

@@ -74,10 +74,11 @@ type judgment struct {
 	stamps []uint64
 
 	keepsRow  bool // see the function
+	ours      births
 	theirs    births
 	arriving  *ancestry.Birth // what the target records if it takes the source's row
 	rivals    bool            // each side has a row, and they may be different ones
-	displaced bool            // as in either side's births
+	displaced bool            // see displacedSince
 }
 
 // Staying returns the keys of ours that do not land.
@@ -206,7 +207,7 @@ func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment
 			return nil, err
 		}
 	}
-	j, kept := &judgment{Key: ancestry.Key{Plan: q.plan}, theirs: born[1], displaced: born[0].displaced || born[1].displaced}, versions[3:]
+	j, kept := &judgment{Key: ancestry.Key{Plan: q.plan}, ours: born[0], theirs: born[1]}, versions[3:]
 	if !q.Landing.whole { // whose marks are not read
 		j.arriving = horizon.Arriving(born[0].shown, born[1].onMain)
 		j.rivals = born[0].shown != nil && born[1].shown != nil && !horizon.SameRow(born[0].shown, born[1].shown)
@@ -226,7 +227,7 @@ func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment
 		if places := j.ShiftedBases(kept); places != nil {
 			j.bases, j.shifted = places, true
 		}
-		j.keepsRow = keepsRow(horizon, born, j.bases)
+		j.keepsRow, j.displaced = keepsRow(horizon, born, j.bases), displacedSince(born, j.bases)
 	}
 	j.forgets = j.Forgetting(horizon)
 	if j.forgets == ancestry.ForgetOverwritten && found.gone {
