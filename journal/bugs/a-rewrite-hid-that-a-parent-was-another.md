@@ -15,4 +15,10 @@ To copy marks at the rewrite would need its `USING` expression for the keys, and
 
 **Cost.** Such a merge reads both states of the parents once more, if any key has gained or lost a row.
 
-**Not covered.** The marks of a generation between two rewrites, which reclaim may have taken: `B-a-child-gets-a-parent-that-was-inserted-anew-between-two-rewrites` is open. By reading, a table that lands whole in a branch gets no marks either.
+**Between two rewrites.** Reclaim may take main's generation between two rewrites, so a conversion now passes its marks and insertions on to the next. A branch keeps all of its generations, and a merge reads each.
+To hold main's from reclaim would keep a copy of the table, and to doubt every parent would refuse children after any backfill. A conversion on main now copies one key for each insertion that its history has.
+The tests are `B-a-child-gets-a-parent-that-was-inserted-anew-between-two-rewrites`, and two more histories.
+
+**Respelled keys.** Another independent test (a model's) found that keys of two generations were compared as text, in which 1 is not 1.00. Padding is now left out: `B-a-child-gets-another-parent-if-a-third-fork-renewed-it-and-respelled-the-key`.
+
+**Not covered,** by reading. A table that lands whole in a branch gets no marks. Nor are marks followed from a key whose text changes in another way, as from a date to a timestamp.

@@ -3,11 +3,13 @@ package land
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/rows/lineage"
+	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 // A merge pairs rows by key, and a key need not keep its row. Marks say where it has not.
@@ -191,7 +193,19 @@ func (tx *transaction) markMain(ctx context.Context, l *landing) error {
 		statements = append(statements, render("mark a whole table", struct {
 			Landing     *landing
 			Generations []markReader
-		}{l, []markReader{unseen.inGeneration(l.Base.Table), unseen}}))
+		}{l, append(unseen.inGenerations(tx.generations[l.Ours.ID]), unseen.inGeneration(l.Base.Table), unseen)}))
+		if tx.marksAreComplete(l) {
+			statements = append(statements, render("mark the rest of a whole table", l))
+		}
 	}
 	return tx.exec(ctx, statements)
+}
+
+// marksAreComplete reports whether each key of a table that lands whole has kept its row, unless it has been marked.
+// A truncation leaves no marks, nor does a change to the key's columns, nor a copy that a merge has made in a branch.
+func (tx *transaction) marksAreComplete(l *landing) bool {
+	return tx.plan.Untouched && len(l.Source.Layers) == 2 && l.Ours.Emptied == 0 &&
+		slices.EqualFunc(l.Ours.KeyColumns(), l.Base.KeyColumns(), func(c, was *schema.Column) bool {
+			return l.Ours.ColumnID(c) == l.Base.ColumnID(was) && c.Stored == was.Stored && c.Converted == was.Converted
+		})
 }

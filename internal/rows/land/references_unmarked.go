@@ -1,19 +1,22 @@
 package land
 
 import (
+	"context"
 	"slices"
 
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 // A rewritten table has new side tables, and its marks stay in the old ones. So those of both generations are read, each by its own keys.
-// Any generation between the two may be gone, so parents are also known by their other values, as those without a key are.
+// Main passes on those of a generation between the two, and a branch still has it, unless its keys had another type. So parents are also known by their other values, as those without a key are.
 
 // unmarkedQuery is the argument of the templates that compare two states of the parents.
 type unmarkedQuery struct {
 	referenceQuery
-	States [2]parentState // as the children's writer had them, and as the other side has
+	States  [2]parentState // as the children's writer had them, and as the other side has
+	Between []markReader   // of the other side's generations between those
 }
 
 // parentState has the columns that are compared, in the same order in both.
@@ -37,9 +40,42 @@ func (r markReader) inGeneration(table *schema.Table) markReader {
 	return r
 }
 
+// inGenerations is inGeneration for several.
+func (r markReader) inGenerations(tables []*schema.Table) (readers []markReader) {
+	for _, table := range tables {
+		readers = append(readers, r.inGeneration(table))
+	}
+	return readers
+}
+
+// findGenerations notes the earlier side tables of each table that a branch has rewritten, and that the other side stores elsewhere.
+func (tx *transaction) findGenerations(ctx context.Context) error {
+	tx.generations = map[int64][]*schema.Table{}
+	sources, _ := lineage.Of(tx.plan.Source, tx.plan.Layers[0]).Branches().Arrays()
+	targets, _ := tx.target.Branches().Arrays()
+	counterpart := schema.Counterparts(tx.found.Tables)
+	for _, ours := range tx.ours.Tables {
+		theirs := counterpart(ours)
+		if theirs == nil || theirs.ID == ours.ID || tx.plan.Undo != nil {
+			continue
+		}
+		for _, table := range []*schema.Table{ours, theirs} {
+			if !table.Private || len(table.Key) == 0 {
+				continue
+			}
+			earlier, err := ask.All[*schema.Table](ctx, tx.conn, script("generations"), table.ID, slices.Concat(sources, targets), ours.Name.Name, theirs.Name.Name)
+			if err != nil {
+				return err
+			}
+			tx.generations[table.ID] = earlier
+		}
+	}
+	return nil
+}
+
 // comparing reports false if either state lacks a referenced column. A column whose type has changed may spell each value anew,
 // so it counts only if there is no other.
-func (q referenceQuery) comparing(meant, other lineage.Table, marks markReader) (_ unmarkedQuery, ok bool) {
+func (q referenceQuery) comparing(meant, other lineage.Table, marks markReader, between []*schema.Table) (_ unmarkedQuery, ok bool) {
 	if meant.Table == nil {
 		return unmarkedQuery{}, false
 	}
@@ -77,7 +113,7 @@ func (q referenceQuery) comparing(meant, other lineage.Table, marks markReader) 
 		}
 		return parentState{rows, find(referenced), find(key), find(rest), find(values), marks.inGeneration(rows.Table)}
 	}
-	return unmarkedQuery{q, [2]parentState{state(meant), state(other)}}, true
+	return unmarkedQuery{q, [2]parentState{state(meant), state(other)}, marks.inGenerations(between)}, true
 }
 
 // unmarkedRules is referenceRules for such parents.
@@ -89,11 +125,11 @@ func (ck *checker) unmarkedRules(own rule, q referenceQuery) (rules []rule) {
 	if q.Parent.Landing != nil {
 		meant = lineage.Table{Table: schema.Counterpart(ck.left.Tables, source.Table), Layers: lineage.At(ck.plan.Left)}
 	}
-	if query, ok := q.comparing(meant, source, q.Parents.OurMarks()); ok && q.Parent.Landing != nil && !q.Child.landsWhole() {
+	if query, ok := q.comparing(meant, source, q.Parents.OurMarks(), ck.generations[source.ID]); ok && q.Parent.Landing != nil && !q.Child.landsWhole() {
 		rules = append(rules, q.rule(own, render("displaced unmarked parents", query),
 			"the target has written rows of %s that would refer to this row of %s, which may be another than they did; take ours to have them refer to this"))
 	}
-	if query, ok := q.comparing(meant, q.Parent.Rows, q.Parents.TheirMarks()); ok && q.Child.Landing != nil && !q.Parent.landsWhole() {
+	if query, ok := q.comparing(meant, q.Parent.Rows, q.Parents.TheirMarks(), ck.generations[q.Parent.Rows.ID]); ok && q.Child.Landing != nil && !q.Parent.landsWhole() {
 		rules = append(rules, q.rule(own, render("children of unmarked parents", query),
 			"this row of %s may refer to another row of %s in the target than in the source; take ours to have it refer to that"))
 	}

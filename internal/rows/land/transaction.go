@@ -25,6 +25,8 @@ type transaction struct {
 	merged     *schema.Catalog // and at the end, if the merge alters it
 	cells      []cell
 	bringsCode bool // main may run what the source wrote
+
+	generations map[int64][]*schema.Table // see findGenerations
 }
 
 // lessons is all that a try leaves for the next.

@@ -15,7 +15,7 @@ import (
 var scripts embed.FS
 
 var functions = template.FuncMap{
-	"aliased": Aliased, "collate": Collate, "columns": Columns, "digest": digest, "extras": Extras, "json": AsJSON,
+	"aliased": Aliased, "collate": Collate, "columns": Columns, "digest": digest, "keyDigest": keyDigest, "extras": Extras, "json": AsJSON,
 	"named": named, "names": Names, "numbered": numbered, "quote": schema.Quote, "same": SameKey, "within": withinKey, "historyOrder": historyOrder, "texts": Texts,
 	"withinOrigins": withinOrigins, "latestOrigin": latestOrigin, "latestHistory": latestHistory,
 }
@@ -56,7 +56,25 @@ func AsJSON(columns []*schema.Column, row string) string {
 
 // digest identifies a whole row by its text, which works for types that have no equality.
 func digest(columns []*schema.Column, row string) string {
-	fields := sqlfile.Join(columns, ", ", func(c *schema.Column) string { return row + "." + c.Field })
+	return digestOf(sqlfile.Join(columns, ", ", func(c *schema.Column) string { return row + "." + c.Field }))
+}
+
+// keyDigest is digest for keys whose types may differ. It leaves out the zeros and spaces with which a type pads its values.
+func keyDigest(columns []*schema.Column, row string) string {
+	return digestOf(sqlfile.Join(columns, ", ", func(c *schema.Column) string {
+		value := row + "." + c.Field
+		switch kind, _, _ := strings.Cut(c.Stored, "("); {
+		case strings.HasSuffix(c.Stored, "]"):
+		case kind == "numeric":
+			return "trim_scale(" + value + ")"
+		case kind == "character":
+			return value + "::text"
+		}
+		return value
+	}))
+}
+
+func digestOf(fields string) string {
 	return "encode(sha256(textsend(ROW(" + fields + ")::text)), 'hex')"
 }
 

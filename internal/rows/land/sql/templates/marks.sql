@@ -105,16 +105,29 @@ ON CONFLICT DO NOTHING
 {{define "mark a whole table"}}{{$t := .Landing.Theirs.Table}}
 WITH rekeyed AS MATERIALIZED (
     SELECT DISTINCT key FROM ({{range $i, $marks := .Generations}}{{if $i}} UNION ALL{{end}}
-        SELECT {{digest .Rows.KeyColumns "o"}} FROM ({{template "keys without their rows" .}}) o
+        SELECT {{keyDigest .Rows.KeyColumns "o"}} FROM ({{template "keys without their rows" .}}) o
     {{- end}}) rekeyed (key))
 INSERT INTO {{$t.Origins}} (tine_after, tine_origin_branch, tine_origin_from, {{template "key fields" $t}})
 SELECT -5, tine_origin_branch, tine_origin_from, {{template "key fields" $t}} FROM (
     SELECT *, count(*) OVER (PARTITION BY tine_key) AS tine_sides FROM (
-        SELECT {{digest $t.KeyColumns "o"}} AS tine_key, tine_origin_branch, tine_origin_from, {{template "key fields" $t}}
+        SELECT {{keyDigest $t.KeyColumns "o"}} AS tine_key, tine_origin_branch, tine_origin_from, {{template "key fields" $t}}
         FROM ({{template "ours" .Landing}} OFFSET 0) o WHERE EXISTS (TABLE rekeyed) AND NOT tine_deleted
         UNION ALL SELECT key, NULL, NULL {{range $t.KeyColumns}}, NULL{{end}} FROM rekeyed) o
 ) o WHERE tine_sides > 1 AND tine_origin_branch IS NOT NULL
 ON CONFLICT DO NOTHING
+{{end}}
+
+{{/* Its other rows were removed and inserted again only by the merge. As in "mark the same rows", each gets a mark that every branch has seen.
+     A key that was renewed before is left alone, since this insertion hides that one. */}}
+{{define "mark the rest of a whole table"}}{{$t := .Theirs.Table}}
+INSERT INTO {{$t.Origins}} (tine_after, tine_origin_branch, tine_origin_from, {{template "key fields" $t}})
+SELECT -5, 1, '2', * FROM (
+    SELECT {{template "key fields" $t}} FROM {{$t.History}} GROUP BY {{template "key fields" $t}}
+    HAVING bool_or(tine_to = pg_current_xact_id() AND tine_absent) AND bool_or(tine_to = pg_current_xact_id() AND NOT tine_absent)
+       AND (max(tine_order) FILTER (WHERE tine_absent AND tine_to <> pg_current_xact_id()) > min(tine_order)) IS NOT TRUE
+    EXCEPT SELECT {{template "key fields" $t}} FROM {{$t.Origins}} WHERE tine_after < -1 AND (tine_origin_branch, tine_origin_from) <> (1, '2')) same
+WHERE NOT EXISTS ( -- a generation whose marks could not be read
+    SELECT FROM tine.tables latest JOIN tine.tables earlier USING (branch, name) WHERE latest.id = {{.Ours.ID}} AND NOT tine.holds_keys(latest, earlier))
 {{end}}
 
 {{/* A revert names its merge, and the key's other transactions that may have given it another row. Reclaim may take their marks for the sake of the revert's. */}}

@@ -78,7 +78,7 @@ unshared AS MATERIALIZED (
 WITH {{template "written children" .}}, {{template "passed values" .}}
 SELECT {{.Parent.Landing.KeyOf "o"}}, 'parent', NULL::json FROM ({{template "ours" .Parent.Landing}} OFFSET 0) o
 WHERE CASE WHEN {{.Undated}} OR (SELECT keys FROM written) IS NOT NULL THEN (TABLE passed) IS NOT NULL END
-  AND CASE WHEN NOT tine_deleted AND (TABLE passed) ? {{digest .Parent.Columns "o"}} THEN {{template "has written children" .}} END
+  AND CASE WHEN NOT tine_deleted AND (TABLE passed) ? {{keyDigest .Parent.Columns "o"}} THEN {{template "has written children" .}} END
 {{end}}
 
 {{define "children of unmarked parents"}}
@@ -87,7 +87,7 @@ SELECT unnest(tine_keys), 'child', NULL::json FROM (
     SELECT array_agg(tine_key) AS tine_keys, {{numbered "k" (len .Operators)}}
     FROM ({{template "touched" .Child}}) child WHERE weight > 0 GROUP BY {{numbered "k" (len .Operators)}} OFFSET 0) wanted,
     LATERAL ({{template "holder" .TheirHolder}}) o
-WHERE (TABLE passed) ? {{digest .Parent.Columns "o"}}
+WHERE (TABLE passed) ? {{keyDigest .Parent.Columns "o"}}
 {{end}}
 
 {{/* The referenced values whose rows differ in their keys, or where the other values of either row have gone with another referenced value.
@@ -95,22 +95,24 @@ WHERE (TABLE passed) ? {{digest .Parent.Columns "o"}}
 {{define "passed values"}}
 rekeyed AS MATERIALIZED (
     SELECT jsonb_object_agg(referenced, true) FROM (SELECT NULL WHERE false {{range .States}}{{if .Rows.Key}}
-        UNION ALL SELECT {{digest .Referenced "d"}} FROM ({{template "keys without their rows" .Marks}}) o, LATERAL ({{template "row by key" .Rows.KeyedAs .Rows.Table}}) d
-    {{- end}}{{end}}) rekeyed (referenced)),
+        UNION ALL SELECT {{keyDigest .Referenced "d"}} FROM ({{template "keys without their rows" .Marks}}) o, LATERAL ({{template "row by key" .Rows.KeyedAs .Rows.Table}}) d
+    {{- end}}{{end}}{{$other := index .States 1}}{{range .Between}}
+        UNION ALL SELECT {{keyDigest $other.Referenced "d"}} FROM ({{template "keys without their rows" .}}) o, LATERAL ({{template "row by key" $other.Rows.KeyedAs .Rows.Table}}) d
+    {{- end}}) rekeyed (referenced)),
 passed AS MATERIALIZED (
     SELECT jsonb_object_agg(referenced, true) FROM (
         SELECT referenced FROM (
             SELECT *, min(weight) OVER same < 0 AND max(weight) OVER same > 0 AND min(referenced) OVER same <> max(referenced) OVER same AS moved FROM (
                 SELECT referenced, key, rest, sum(weight) AS weight FROM ({{range $i, $state := .States}}{{if $i}} UNION ALL{{end}}
-                    SELECT {{digest .Referenced "d"}}, {{digest .Key "d"}}, {{digest .Rest "d"}}, {{if $i}}-{{end}}tine_weight FROM ({{template "rows" .Rows}}) d
+                    SELECT {{keyDigest .Referenced "d"}}, {{digest .Key "d"}}, {{digest .Rest "d"}}, {{if $i}}-{{end}}tine_weight FROM ({{template "rows" .Rows}}) d
                 {{- end}}) states (referenced, key, rest, weight) GROUP BY 1, 2, 3 HAVING sum(weight) <> 0
             ) unshared WINDOW same AS (PARTITION BY rest)
         ) unshared GROUP BY referenced HAVING count(*) > 1 AND (bool_or(moved) OR min(key) <> max(key))
         UNION ALL
         SELECT referenced FROM (
             SELECT referenced FROM ({{range $i, $state := .States}}{{if $i}} UNION ALL{{end}}
-                SELECT {{digest .Referenced "d"}}, {{digest .Values "d"}}, {{if $i}}-{{end}}tine_weight FROM ({{template "rows" .Rows}}) d
-                {{- if not $.Emptied}} WHERE (TABLE rekeyed) IS NOT NULL AND (TABLE rekeyed) ? {{digest .Referenced "d"}}{{end}}
+                SELECT {{keyDigest .Referenced "d"}}, {{digest .Values "d"}}, {{if $i}}-{{end}}tine_weight FROM ({{template "rows" .Rows}}) d
+                {{- if not $.Emptied}} WHERE (TABLE rekeyed) IS NOT NULL AND (TABLE rekeyed) ? {{keyDigest .Referenced "d"}}{{end}}
             {{- end}}) states (referenced, rest, weight) GROUP BY referenced, rest HAVING sum(weight) <> 0
         ) unshared GROUP BY referenced HAVING count(*) > 1) passed)
 {{- end}}

@@ -135,8 +135,10 @@ CREATE OR REPLACE FUNCTION tine.retire(t tine.tables) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
 DECLARE
     read bool := t.created <> pg_current_xact_id() AND tine.must_preserve(t.name);
+    needless CONSTANT bool := NOT read AND t.family IS NULL;
 BEGIN
-    IF NOT read AND t.family IS NULL THEN
+    -- A set between two conversions in one transaction stays for tine.pass_on_marks.
+    IF needless AND (t.key = '{}' OR NOT EXISTS (SELECT FROM tine.tables WHERE name = t.name AND retired = pg_current_xact_id())) THEN
         PERFORM tine.drop_side_tables(t.id);
         RETURN;
     END IF;
@@ -151,7 +153,7 @@ BEGIN
         PERFORM tine.note_rewrite(t.id);
         t.columns := (SELECT columns FROM tine.tables WHERE id = t.id); -- others may have altered it meanwhile
     END IF;
-    UPDATE tine.tables SET relation = NULL, former = relation, leaves = '{}',
+    UPDATE tine.tables SET relation = NULL, former = CASE WHEN NOT needless THEN relation END, leaves = '{}',
         retired = pg_current_xact_id(), copied = tine.next_order()
     WHERE id = t.id;
     IF read THEN
@@ -159,6 +161,41 @@ BEGIN
     END IF;
     EXECUTE format('DROP FUNCTION tine_rows.record%s() CASCADE', t.id);
     PERFORM tine.empty_live(t);
+END $$;
+
+-- Whether some side tables can store any key of an earlier set as it is. A narrower type might refuse one that has since been deleted.
+CREATE OR REPLACE FUNCTION tine.holds_keys(t tine.tables, earlier tine.tables) RETURNS bool
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN cardinality(t.key) = cardinality(earlier.key) AND NOT EXISTS (
+        SELECT FROM tine.columns(t.columns) now JOIN tine.columns(earlier.columns) was ON array_position(t.key, now.field) = array_position(earlier.key, was.field)
+        WHERE (now.stored, now."collation") IS DISTINCT FROM (was.stored, was."collation")
+          AND NOT (now.stored = 'bigint' AND was.stored IN ('smallint', 'integer')));
+END $$;
+
+-- Tells new side tables which keys were given a row in the set that they replace, if its values were converted. Reclaim may drop
+-- that set, and a merge must still know which parents are others. See "keys without their rows".
+CREATE OR REPLACE FUNCTION tine.pass_on_marks(t tine.tables) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    before tine.tables;
+BEGIN
+    SELECT * INTO before FROM tine.tables WHERE name = t.name AND retired = pg_current_xact_id() ORDER BY id DESC LIMIT 1;
+    IF NOT FOUND OR before.key = '{}' OR tine.twin(before.id) IS NOT NULL THEN
+        RETURN;
+    END IF;
+    IF t.key = before.key AND tine.holds_keys(t, before) THEN
+        EXECUTE format($sql$
+            INSERT INTO tine_rows.o%1$s (tine_xid, tine_after, tine_origin_branch, tine_origin_from, %3$s)
+            SELECT tine_xid, tine_after, tine_origin_branch, tine_origin_from, %3$s FROM tine_rows.o%2$s WHERE tine_after BETWEEN -5 AND -2
+            UNION ALL
+            SELECT tine_to, -5, 1, tine_to, %3$s FROM (
+                SELECT tine_to, %3$s FROM tine_rows.h%2$s WHERE tine_absent AND tine_file IS NOT NULL
+                EXCEPT SELECT tine_xid, %3$s FROM tine_rows.o%2$s) inserted
+            ON CONFLICT DO NOTHING
+        $sql$, t.id, before.id, array_to_string(t.key, ', '));
+    END IF;
+    PERFORM tine.drop_side_tables(before.id) WHERE before.created = before.retired AND before.family IS NULL;
 END $$;
 
 -- Hands new side tables the record of which keys changed when, if they replace
@@ -172,6 +209,7 @@ BEGIN
     SELECT * INTO before FROM tine.tables WHERE former = t.relation AND retired = pg_current_xact_id() ORDER BY id DESC LIMIT 1;
     UPDATE tine.tables SET former = NULL WHERE former = t.relation;
     IF before.id IS NULL OR tine.key_meaning(before.columns, before.key) <> tine.key_meaning(t.columns, t.key) THEN
+        PERFORM tine.pass_on_marks(t);
         RETURN NULL;
     END IF;
     IF t.key <> '{}' THEN
