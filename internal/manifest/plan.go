@@ -113,9 +113,30 @@ func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 		agreed := plan.Agreed
 		s.findCandidates(plan)
 		s.findShift(plan, agreed)
+		s.reopenAncestors(plan)
 	}
 	s.findMainTook(plan)
 	return plan
+}
+
+// reopenAncestors has a merge search the source's ancestors again, if they held work that the target has only seen given back.
+// Its receipt for a later cut of one also covers the versions by which that work had landed there, which it never got.
+// Their own writes are in its past, and so do not land twice. That is not so if it has left any out.
+func (s *State) reopenAncestors(plan *branch.Merge) {
+	source, target := sourceCuts(plan), now(plan.Target).Cuts()
+	inherited := knowledgeOf(target)
+	for i, layer := range plan.Layers {
+		took := s.receipts.standing(target, layer.Branch)
+		if i == 0 || plan.Since != nil || inherited[layer.Branch] != nil || took.Cut.Compare(layer) <= 0 || took.Partial != nil || took.Declined != nil || !took.Recorded {
+			continue
+		}
+		for id := range s.receipts.of[layer.Branch] {
+			held, theirs := s.receipts.standing(source[i:], id).pasts().Any, s.receipts.standing(target, id)
+			if id != plan.Target.Branch && len(held.Without(theirs.offered()).Without(theirs.pasts().Any)) > 0 {
+				delete(plan.Received, layer.Branch)
+			}
+		}
+	}
 }
 
 // findBase chooses between the latest instant of the source's lineage that the target has, and the reverse.
