@@ -590,3 +590,31 @@ It also says since when a reset HTTP connection had been idle, as it did for SQL
 
 Run 49's web 140 is **not settled**. A revert with theirs at one key asked about two others, as halves of a possible change of key. The manual has that rule, and the judge does not, so it can report it again.
 The `sync` breaches of runs 48 and 49 were the judge's (`ba45489`). Run 50's is gone too when judged with that change.
+
+## Runs 58 to 60
+
+These were run and traced by one who wrote none of the code or the judge (a model). The seeds were chosen beforehand, and each ran once, on the newest commit, beside other work on 32 cores.
+Each is five minutes of all the work. No judge, limit or workload was changed for them. A run 61, with seed 10405, was planned, and there was no time for it.
+
+| Run | Commit | Seed | Calls | Faults | Load | Verdict |
+|---|---|---|---|---|---|---|
+| 58 | `1b3d7ee` | 10401 | 405,098 | 16 | 24 to 53 | **Broken**: 1 `sync`, 1 `handle` |
+| `make chaos` | `6ddb11e` | 8103 | 580,927 | 33 | 23 at the start, 18 at the end | No violation. None of 11,714 rollouts failed |
+| 59, `--managed` | `6ddb11e` | 10402 | 372,185 | 13 | 33 to 79 | **Broken**: 1 `sync` |
+| 60, `--real --stock-limits` | `c0fbcb6` | 10403 | 473,998 | 17 | 25 to 38 | **Broken**: 2 `time`, 1 `state` |
+| `make chaos` | `c61d95e` | 10404 | 539,118 | 34 | 18 at the start, 7 at the end | No violation. None of 10,405 rollouts failed |
+
+| Run | Check | What happened | Verdict |
+|---|---|---|---|
+| 58 | `sync` | Another client removed a file that the checkout had renamed. A sync raced a rebase, and was refused. Its commit never landed, but counted as sent, so the next sync put a file at that path with no conflict. | **The product.** Cut down to `A-a-sync-that-is-refused-during-a-rebase-lets-the-next-bring-back-a-removed-file` |
+| 59 | `sync` | A sync removed a file, and another client made a new one there. The branch was reset to before both, synced, and reset to after both. The next sync was refused, and `--overwrite` removed the new file. | **The product.** Cut down to `A-after-two-resets-a-sync-repeats-a-removal-over-anothers-new-file`, which 0.6.0 passes |
+| 60 | `time`, twice | One mount's write waited 4.4 s after `adrift:node`, and 4.6 s after `vanish:node`, against 3 s. The other doors answered within 2.4 s, and no node logged either write as slow. | **The product. Open**, with no case |
+| 58 | `handle` | During a node's fault, a relocation answered that it was decided but not yet carried out. The branch then moved, which ended a session that had a temporary table, as P117 allows. | The judge: `judge_handle` excuses that only after a relocation that reported success |
+| 60 | `state` | In web 440, theirs at a renamed file's old path kept its new name out too, as the manual says. Two branches had earlier chosen opposite ways at that file, so it had two bases. | The judge, from the record and not replayed: `shared_value` picks the base against which the source had also edited the file |
+
+Each case failed three times of three, and passed without its trigger. Both [were then fixed](bugs/a-sync-mistook-whose-removal-it-was.md), and pass. No run here has that fix. The judge can report its two again.
+
+The mount's waits fit `suspectAfter` and `probeTimeout`, which add up to 4.5 s. `retry.Judge` checks each other door only once, so if those checks fail or hang during an election, the dead door gets its whole timeout.
+That was only read, and not shown. Run 45's mount that waited 4.0 s may be the same.
+
+The three runs had 8, 25 and 2 attempts that timed out with no fault, which the judge only counts. They were not traced.
