@@ -608,13 +608,15 @@ Each is five minutes of all the work. No judge, limit or workload was changed fo
 |---|---|---|---|
 | 58 | `sync` | Another client removed a file that the checkout had renamed. A sync raced a rebase, and was refused. Its commit never landed, but counted as sent, so the next sync put a file at that path with no conflict. | **The product.** Cut down to `A-a-sync-that-is-refused-during-a-rebase-lets-the-next-bring-back-a-removed-file` |
 | 59 | `sync` | A sync removed a file, and another client made a new one there. The branch was reset to before both, synced, and reset to after both. The next sync was refused, and `--overwrite` removed the new file. | **The product.** Cut down to `A-after-two-resets-a-sync-repeats-a-removal-over-anothers-new-file`, which 0.6.0 passes |
-| 60 | `time`, twice | One mount's write waited 4.4 s after `adrift:node`, and 4.6 s after `vanish:node`, against 3 s. The other doors answered within 2.4 s, and no node logged either write as slow. | **The product. Open**, with no case |
+| 60 | `time`, twice | One mount's write waited 4.4 s after `adrift:node`, and 4.6 s after `vanish:node`, against 3 s. The other doors answered within 2.4 s, and no node logged either write as slow. | **Open**, with no case. The recorder was also killing the mount process, as told below |
 | 58 | `handle` | During a node's fault, a relocation answered that it was decided but not yet carried out. The branch then moved, which ended a session that had a temporary table, as P117 allows. | The judge: `judge_handle` excuses that only after a relocation that reported success |
 | 60 | `state` | In web 440, theirs at a renamed file's old path kept its new name out too, as the manual says. Two branches had earlier chosen opposite ways at that file, so it had two bases. | The judge, from the record and not replayed: `shared_value` picks the base against which the source had also edited the file |
 
 Each case failed three times of three, and passed without its trigger. Both [were then fixed](bugs/a-sync-mistook-whose-removal-it-was.md), and pass. No run here has that fix. The judge can report its two again.
 
-The mount's waits fit `suspectAfter` and `probeTimeout`, which add up to 4.5 s. `retry.Judge` checks each other door only once, so if those checks fail or hang during an election, the dead door gets its whole timeout.
-That was only read, and not shown. Run 45's mount that waited 4.0 s may be the same.
+The first guess at the mount's waits was `suspectAfter` and `probeTimeout`, which add up to 4.5 s. But the mount process's log shows two takeovers during the first wait, and three during the second.
+`huntedProgram` is meant to give the ladders a mount process of their own to kill. It is a symbolic link, which `os.Executable` resolves, so they kill the shared one: 114 times in run 60, mostly with 40 to 55 mounts. The logs of runs 43, 47, 48 and 57 look alike.
+So those waits followed more than the one fault that the bound is for, and each heir probably had to find the dead door again. The second ended 1.1 s after its last takeover, which is how long that takes.
+The first ended 2.6 s after, which is not explained. `retry.Judge` checks each other door only once, which may be part of it. Neither wait was repeated, so the product is not cleared.
 
-The three runs had 8, 25 and 2 attempts that timed out with no fault, which the judge only counts. They were not traced.
+The three runs had 8, 25 and 2 attempts that timed out with no fault, which the judge only counts. They were not traced. The mount process's logs of runs 58 and 59 were deleted by mistake, unread.
