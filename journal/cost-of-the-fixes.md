@@ -64,3 +64,13 @@ Taken again at `3066c9a`, which also has the rule for dirty pages and the check 
 | 3 | 5,548 | 5,430 | 51; 75 | Missed by both |
 
 So only one of these is a main number. At the same rate, the two steady pairs differ by 2%: 118 ms of PostgreSQL's CPU against 112–113, and 314–315 of the nodes' against 307–309.
+
+## At `9e2e7ed`
+
+By the same method. The medians are 5,272 and 5,207, well within the spread. The waits held in only one run, which was 0.6.0's, so this does not show that the fixes still hold them.
+
+| Pair | `281837d` | `9e2e7ed` | Seconds waited for a processor | The waits |
+|---|---|---|---|---|
+| 1 | 4,802 | 5,207 | 66; 96 | Missed by both |
+| 2 | 5,272 | 5,026 | 138; 189 | Missed by both |
+| 3 | 5,677 | 5,284 | 27; 78 | Held by `281837d` only |

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -57,6 +58,14 @@ func (t *turn) complete(ctx context.Context) error {
 
 // refuse gives up a table whose values the host cannot read, so that it can follow the others. guard is as in fill.
 func (t *turn) refuse(ctx context.Context, id int64, why *unreadableError, guard string) error {
+	// The next pull may bring what they need, such as an enum's label. PostgreSQL spells an object by its latest name,
+	// whatever the copy's snapshot, so that is asked in a new one.
+	var altered bool
+	if err := using(ctx, t.Follower.main, func(main *pgx.Conn) error {
+		return main.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tine.changes WHERE NOT pg_visible_in_snapshot(xid, $1::text::pg_snapshot))`, text(t.described)).Scan(&altered)
+	}); err != nil || altered {
+		return cmp.Or(err, error(why))
+	}
 	slog.Warn("a row host refuses a table that it cannot copy", "host", t.id, "side tables", id, "error", why)
 	_, err := t.host.Exec(ctx, `ROLLBACK; BEGIN; `+guard)
 	if err == nil {
@@ -101,10 +110,8 @@ type cargo struct {
 	First, End int64
 }
 
-// changed says what main has changed since the schema that the host has.
-type changed struct{ schema, table bool }
-
-func (t *turn) openMain(ctx context.Context, id int64) (_ *source, altered changed, _ error) {
+// openMain also reports whether main has altered the table since the schema that the host has.
+func (t *turn) openMain(ctx context.Context, id int64) (_ *source, altered bool, _ error) {
 	from := &source{pool: t.Follower.main, conn: t.main, begin: beginSQL(id), pages: "main/pages"}
 	if err := t.main.QueryRow(ctx, `SELECT tine.announce_writes($1)`, id).Scan(&from.announced); err != nil {
 		return nil, altered, err
@@ -114,8 +121,8 @@ func (t *turn) openMain(ctx context.Context, id int64) (_ *source, altered chang
 	}
 	var floor *branch.Snapshot
 	err := t.main.QueryRow(ctx, `WITH news AS (SELECT side FROM tine.changes WHERE NOT pg_visible_in_snapshot(xid, $2::text::pg_snapshot))
-		SELECT pg_current_snapshot()::text, floor::text, EXISTS (TABLE news), EXISTS (SELECT FROM news WHERE side = $3) FROM tine.followers WHERE host = $1`,
-		t.id, text(t.described), id).Scan(into(&from.snapshot), into(&floor), &altered.schema, &altered.table)
+		SELECT pg_current_snapshot()::text, floor::text, EXISTS (SELECT FROM news WHERE side = $3) FROM tine.followers WHERE host = $1`,
+		t.id, text(t.described), id).Scan(into(&from.snapshot), into(&floor), &altered)
 	if err == nil && floor == nil {
 		err = errAgain
 	}
@@ -136,7 +143,7 @@ func (t *turn) openMain(ctx context.Context, id int64) (_ *source, altered chang
 
 // copy gives the host a table as main has it now, or refuses it.
 func (t *turn) copy(ctx context.Context, id int64) error {
-	from, altered, err := t.openMain(ctx, id)
+	from, _, err := t.openMain(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -153,7 +160,7 @@ func (t *turn) copy(ctx context.Context, id int64) error {
 	if _, err = t.host.Exec(ctx, `SELECT tine.reshape($1, true)`, layouts[0].JSON); err == nil {
 		err = t.fill(ctx, from, &table, "")
 	}
-	if unreadable, ok := errors.AsType[*unreadableError](err); ok && !altered.schema { // or the next pull may bring what they need, such as an enum's label
+	if unreadable, ok := errors.AsType[*unreadableError](err); ok {
 		return t.refuse(ctx, id, unreadable, "")
 	}
 	return err

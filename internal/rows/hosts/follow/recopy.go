@@ -82,11 +82,11 @@ func (t *turn) recopy(ctx context.Context, table *table) error {
 		from, altered, err := t.openMain(ctx, table.ID)
 		if err != nil {
 			return err
-		} else if altered.table {
+		} else if altered {
 			return errAgain
 		}
 		err = t.fill(ctx, from, table, guard)
-		if unreadable, ok := errors.AsType[*unreadableError](err); ok && !altered.schema {
+		if unreadable, ok := errors.AsType[*unreadableError](err); ok {
 			return t.refuse(ctx, table.ID, unreadable, guard)
 		}
 		return err
