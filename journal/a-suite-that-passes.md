@@ -38,3 +38,5 @@ Each failed once. Their causes were read, and not repeated.
 |---|---|---|
 | `TestBurstsOfFaults` | A restarted keeper could not bind its port. Three keepers share the test's process, and a child of one holds the others' listeners until it executes. | The test waits until the old listener has gone. |
 | `TestAChangeOfLeaderSpoilsAFreeze` | The leader had not changed. `StepDown` gives up if no beacon has yet said that a follower knows this leader. | The test steps down until it has. |
+
+`TestAnIdleOwnerHearsThatItsMachineHasSlept` panicked once. Its owner had no lock, so two checks of the term could both end the lease. It now has one, as every real owner does.

@@ -1,6 +1,7 @@
 package filecache
 
 import (
+	"sync"
 	"testing"
 	"time"
 	"unsafe"
@@ -34,15 +35,16 @@ func TestATermEndsWhileItsMachineSleeps(t *testing.T) {
 // idleOwner asks its cache nothing, as when the kernel answers for a mount.
 type idleOwner struct {
 	Owner
+	mu    *sync.Mutex
 	ended chan struct{}
 }
 
-func (idleOwner) Lock()                      {}
-func (idleOwner) Unlock()                    {}
+func (o idleOwner) Lock()                    { o.mu.Lock() }
+func (o idleOwner) Unlock()                  { o.mu.Unlock() }
 func (o idleOwner) LeaseEnded(time.Duration) { close(o.ended) }
 
 func TestAnIdleOwnerHearsThatItsMachineHasSlept(t *testing.T) {
-	owner, slept := idleOwner{ended: make(chan struct{})}, &term{}
+	owner, slept := idleOwner{mu: new(sync.Mutex), ended: make(chan struct{})}, &term{}
 	slept.end.Store(new(beforeSleeping(time.Hour).Add(time.Minute)))
 	c := &Cache{owner: owner, lease: lease{ended: true}}
 	c.term.Store(slept)
