@@ -261,14 +261,25 @@ func TestAKilledRunLeavesNoDirectory(t *testing.T) {
 	t.Parallel()
 	b, temporary := fork(t, "main"), t.TempDir()
 	v := newVictim(t, append(cluster.Env(b), "TMPDIR="+temporary)...)
+	v.install() // or other tests' runs would share its mount process
+	empty := func() bool {
+		left, err := os.ReadDir(temporary)
+		return err == nil && len(left) == 0
+	}
 	for _, point := range []string{"visit.made", "mount.attached", "visit.unmounted"} {
 		v.killAt(point)
 		require.ErrorContains(t, v.run("true", b.Name).Run(), "killed")
-		require.Eventually(t, func() bool {
-			left, err := os.ReadDir(temporary)
-			return err == nil && len(left) == 0
-		}, patience, 10*time.Millisecond, "the directory is still there after %s", point)
+		require.Eventually(t, empty, patience, 10*time.Millisecond, "the directory is still there after %s", point)
 	}
+
+	require.NoError(t, os.Symlink("1h", v.faults+"/visit.made"))
+	stalled := v.run("true", b.Name)
+	require.NoError(t, stalled.Start())
+	assert.Eventually(t, func() bool { return !empty() }, patience, 10*time.Millisecond)
+	time.Sleep(12 * time.Second) // longer than a mount process stays with nothing to serve
+	require.NoError(t, stalled.Process.Kill())
+	require.ErrorContains(t, stalled.Wait(), "killed")
+	require.Eventually(t, empty, patience, 10*time.Millisecond, "the directory of a run that had stalled is still there")
 }
 
 // With a budget of next to nothing, a mount that remembers over a thousand files forgets them several times a second.

@@ -17,6 +17,13 @@ func (ls *lodgings) expect(r *handed, pid int) {
 	}
 }
 
+// expecting reports whether a directory may yet have to be removed.
+func (ls *lodgings) expecting() bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	return len(ls.expected) > 0
+}
+
 func (ls *lodgings) arrive(key uint64) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()

@@ -122,7 +122,7 @@ func (s *server) run(ctx context.Context) {
 	go s.keepToBudget(ctx)
 	for {
 		s.arriving <- struct{}{}
-		idle := s.serving.Load() == 0
+		idle := s.serving.Load() == 0 && !s.lodgings.expecting()
 		_ = s.listener.SetDeadline(time.Now().Add(linger))
 		conn, err := s.listener.AcceptUnix()
 		if err == nil {
