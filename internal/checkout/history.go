@@ -29,7 +29,8 @@ type commit struct {
 	// Landed means that it is known to have, whatever has taken it back since.
 	Landed bool `cbor:"7,keyasint,omitempty"`
 
-	sent []string // the changes that it carries, if this process made it
+	sent  []string // the changes that it carries, if this process made it
+	bound []string // the parts of the databases among those
 }
 
 // settle finds out which commits the branch shows, and pins the session to that branch. It returns the paths of which it still cannot tell.

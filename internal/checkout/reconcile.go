@@ -70,7 +70,7 @@ func (c *Checkout) giveWay(doubted []string, found paths) (rest []string) {
 		_, differs := found[path]
 		edited := ours.Content != was.Content || slices.ContainsFunc(c.unshown[path], func(sent content) bool { return sent != was.Content })
 		touched := ours.differs(was) || c.unshown[path] != nil || c.earlier.overtaken(path, was, theirs)
-		if !differs || edited || theirs.Content == was.Content || !was.Content.exists() && c.earlier != nil || !touched {
+		if !differs || edited || theirs.Content == was.Content || !was.Content.exists() && c.earlier != nil || !touched || c.isBound(path) {
 			rest = append(rest, path)
 		} else if was.Content.exists() {
 			c.remote[path].pair(ours.Stamp)

@@ -95,7 +95,7 @@ func (s *syncer) run(ctx context.Context) error {
 			return cmp.Or(failure, error(branch.ErrMoved))
 		case failure == nil, isAny(failure, branch.ErrMoved, filewire.ErrDisowned):
 		case refused != nil && isAny(failure, filewire.ErrStale, branch.ErrExists, branch.ErrNotFound, filewire.ErrNotDir):
-			doubted = slices.AppendSeq(doubted, maps.Keys(refused.After))
+			doubted = slices.AppendSeq(append(doubted, refused.bound...), maps.Keys(refused.After))
 		case errors.Is(failure, filewire.ErrNotEmpty) && !s.crowded:
 			s.crowded = true
 		default:
@@ -179,8 +179,12 @@ func (s *syncer) commit(ctx context.Context, steps []step, changed map[string]bo
 			next.After[path] = now
 			if changed[path] {
 				next.sent = append(next.sent, path)
+				next.bound = append(next.bound, s.boundTo(path)...)
 			}
 		}
+	}
+	for _, path := range next.bound {
+		request.Expect = append(request.Expect, filewire.Expected{Path: s.inBranch(path), Version: s.remote.at(path).Version})
 	}
 	s.joinOldest()
 	s.Commits, s.learned = append(s.Commits, next), paths{}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
 )
@@ -18,14 +19,12 @@ import (
 // that, though no key was written by both. So a database comes whole from one side.
 
 const (
-	sqliteMagic    = "SQLite format 3\x00"
 	spentLog       = "\x00\x00\x00\x00\x00\x00\x00\x00" // as a journal that persists begins
-	sqliteMinPage  = 512
 	splitsDatabase = "it is an SQLite database, and would have one side's file and the other's log; a choice takes all of it from one side"
 )
 
 // databaseParts are the suffixes of the file itself, of its two kinds of log, and of an index that SQLite makes again.
-var databaseParts = []string{"", "-wal", "-journal", "-shm"}
+var databaseParts = []string{"", sqlite.Log, sqlite.Journal, sqlite.Index}
 
 // keepDatabasesWhole makes a conflict of each database that would come from both sides, or carries out the choice for it.
 func (j *joiner) keepDatabasesWhole(ctx context.Context) error {
@@ -51,7 +50,7 @@ func (j *joiner) keepDatabasesWhole(ctx context.Context) error {
 
 // likelyDatabases returns the keys of those that the source may have changed. It goes by names and sizes.
 func (j *joiner) likelyDatabases() []string {
-	paged := func(file *index.Entry) bool { return isRegular(file) && file.Size > 0 && file.Size%sqliteMinPage == 0 }
+	paged := func(file *index.Entry) bool { return isRegular(file) && sqlite.Paged(file.Size) }
 	keys := map[string]bool{}
 	for _, record := range j.news {
 		for _, suffix := range databaseParts[1:3] {
@@ -101,7 +100,7 @@ func (j *joiner) isSplit(ctx context.Context, file index.Record, logs []index.Re
 		}
 		return !sameContents(merged, own)
 	}
-	if !slices.ContainsFunc(logs, strays) || !begins(theirs, sqliteMagic) && !begins(file.Entry, sqliteMagic) {
+	if !slices.ContainsFunc(logs, strays) || !begins(theirs, sqlite.Magic) && !begins(file.Entry, sqlite.Magic) {
 		return false, failure
 	}
 	same, err := j.space.same(ctx, file.Entry, theirs)

@@ -9,7 +9,6 @@ import (
 // A reset sets that back, and later commits would count up to the same number again, with other contents. So they skip those numbers.
 
 const (
-	magic        = "SQLite format 3\x00"
 	versionsAt   = 18 // 1 and 1 outside WAL mode. The next byte is the room that each page has for a checksum.
 	commitsAt    = 24
 	sizeKnownAt  = 92 // as of which commit the header has the database's size
@@ -23,7 +22,7 @@ type Commits struct {
 }
 
 func commitsIn(offset int64, data []byte) uint32 {
-	if offset != 0 || len(data) < preambleSize || string(data[:len(magic)]) != magic || !bytes.HasPrefix(data[versionsAt:], []byte{1, 1, 0}) {
+	if offset != 0 || len(data) < preambleSize || string(data[:len(Magic)]) != Magic || !bytes.HasPrefix(data[versionsAt:], []byte{1, 1, 0}) {
 		return 0
 	}
 	return binary.BigEndian.Uint32(data[commitsAt:])
