@@ -118,6 +118,7 @@ func (j *joiner) lonelyAdditions(rejected []index.Record) map[string]half {
 			kept.add(index.Record{Key: ours.Key, Entry: bases[0]})
 		}
 	}
+	j.learnSecondBases(kept, rejected)
 	for key, record := range j.landing {
 		if len(kept.all) == 0 {
 			break

@@ -44,7 +44,21 @@ func (j *joiner) findMoves(ctx context.Context) (*tracer, error) {
 			moved.add(base)
 		}
 	}
+	j.learnSecondBases(moved, both)
 	return moved, err
+}
+
+// learnSecondBases has a tracer know its files by their second bases too, unless a side still has that version at the key. It takes the source's records.
+func (j *joiner) learnSecondBases(t *tracer, news []index.Record) {
+	for _, ours := range news {
+		bases := j.keys[ours.Key].bases
+		if len(bases) < 2 || bases[1] == nil || t.identify(bases[0]) != ours.Key {
+			continue
+		}
+		if second := (index.Record{Key: ours.Key, Entry: bases[1]}); !stays(second, ours.Entry) && !stays(second, j.theirs(ours.Key)) {
+			t.learn(second)
+		}
+	}
 }
 
 // whereabouts returns, by the old key of each moved file, the keys of those records that have it. Equal contents count

@@ -35,10 +35,19 @@ func newTracer(space Space) *tracer {
 
 // add takes a file at its old key. It reports false for a further name of one that it has.
 func (t *tracer) add(old index.Record) bool {
+	fresh := t.learn(old)
+	if fresh {
+		t.all = append(t.all, old)
+	}
+	return fresh
+}
+
+// learn takes a version by which a file may be known. After a criss-cross it has two, and each side may have renamed its own.
+func (t *tracer) learn(old index.Record) bool {
 	if t.byInode[old.Entry.Inode] != "" {
 		return false
 	}
-	t.all, t.byInode[old.Entry.Inode] = append(t.all, old), old.Key
+	t.byInode[old.Entry.Inode] = old.Key
 	if slices.ContainsFunc(old.Entry.Extents, func(e blob.Extent) bool { return !e.Hole() }) {
 		t.byExtents[extentsOf(old.Entry)] = old.Key
 		t.unread[old.Entry.Size] = append(t.unread[old.Entry.Size], old)
