@@ -89,6 +89,25 @@ func TestABranchChangesHostsUnderItsWriters(t *testing.T) {
 	require.Equal(t, fmt.Sprint(written[0].Load()+1), main.exec(`SELECT count(*) FROM ledger`))
 }
 
+func TestWritersAreNotHeldWhileAnInheritedDatabaseIsCopied(t *testing.T) {
+	parent := newSite(t, shared, ledger).fork("host1")
+	parent.exec(`CREATE DATABASE side`)
+	side := parent.Branch
+	side.Doors.Database = "side"
+	_, err := cluster.SQL(t, side).Exec(t.Context(), `CREATE TABLE ledger (id serial PRIMARY KEY)`)
+	require.NoError(t, err)
+	child := parent.fork("host1")
+
+	copied, held := shared.Arm(t, "surrender.flagged", "1ms"), shared.Arm(t, "rebase.held", "1s")
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watcher.Go(func() {
+		assert.Eventually(t, held, time.Minute, 10*time.Millisecond)
+		assert.True(t, copied(), "the writers were held before the parent's sequence was shared")
+	})
+	child.leave()
+}
+
 func TestSessionsThatKeepSomethingOnAHostEndWhenTheirBranchLeaves(t *testing.T) {
 	ctx, b := t.Context(), newSite(t, shared, notes).fork("host1")
 	for _, keeps := range []string{"CREATE TEMP TABLE kept ()", "LISTEN news", "SELECT pg_advisory_lock(7)"} {
