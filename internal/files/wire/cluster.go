@@ -19,8 +19,9 @@ const (
 	probePause   = time.Second
 	probeTimeout = 4 * time.Second
 	suspectAfter = 500 * time.Millisecond
-	renewalWait  = 2 * time.Second // a little more than a renewal waits on purpose
 )
+
+var renewalWait = 2 * time.Second // a little more than a renewal waits on purpose
 
 // Cluster is this process's connections to one cluster's file doors.
 type Cluster struct {
@@ -140,10 +141,9 @@ func attempt[Body, Reply any](ctx context.Context, s Session, turn int, method r
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
 	wait := suspectAfter
-	switch string(method) {
-	case string(RenewCall):
+	if renewal, ok := any(&request.Body).(*RenewRequest); ok && renewal.After != 0 { // a first one is answered at once, and mounts wait for it
 		wait = renewalWait
-	case string(AttendCall):
+	} else if string(method) == string(AttendCall) {
 		wait += AttendWait
 	}
 	defer time.AfterFunc(wait, func() {

@@ -55,6 +55,27 @@ func TestASessionPrefersItsFirstDoorAndLeavesOneThatHangs(t *testing.T) {
 	}
 }
 
+func TestAFirstRenewalIsNotTakenToWaitOnPurpose(t *testing.T) {
+	defer func(wait time.Duration) { renewalWait = wait }(renewalWait)
+	renewalWait = time.Hour
+	addrs := doors(t, 2, func(i int, server *rpc.Server) {
+		answer := func(ctx context.Context) error {
+			if i == 0 {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+		ProbeCall.Handle(server, func(ctx context.Context, _ *Request[None]) (*None, error) { return &None{}, answer(ctx) })
+		RenewCall.Handle(server, func(ctx context.Context, _ *Request[RenewRequest]) (*RenewReply, error) {
+			return &RenewReply{}, answer(ctx)
+		})
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := Call(ctx, Open(addrs, false, "user", "secret"), RenewCall, RenewRequest{})
+	require.NoError(t, err)
+}
+
 func TestACommitIsNotSentAgainOnceItsIDMayBeForgotten(t *testing.T) {
 	defer func(limit time.Duration) { resendLimit = limit }(resendLimit)
 	resendLimit = 10 * time.Millisecond
