@@ -112,3 +112,15 @@ Two things stay looser.
 - **A removal after a reset can be overwritten.** A checkout syncs a file's removal, and then a new file there. A reset takes both back, and another client removes the old file. Tine's next sync sends the new one with no conflict, and the judge accepts that.
   Sending both syncs again would end the same way, and no contents are lost. But it reads P86 by contents, and the manual's sentence that allows it came in the same commit as the judge's rule.
 - **The recorder takes one side for all the conflicts at a path**, since `1203c42f`. No run tries opposite choices there.
+
+## Changes from run 61 on
+
+Each rule has records in `test_webs.py` or `test_faults.py`: one that must pass, and planted ones that must fail. They were written by the author of the change (a model).
+
+| Change | Now accepted | Must still fail |
+|---|---|---|
+| The ladders kill a mount process of their own, as they were meant to | Fewer faults: the other work's mounts are no longer taken over every few seconds. No rule or bound changed | A run in which the two processes are the same |
+| `departures`, for run 58 | A session ends by a relocation that answered "is decided" or "has happened", until the cluster is repaired | It ends later, or after any other refusal. New: such a relocation leaves the branch where it was |
+| `base_values`, for run 60 | A renamed file counts as unedited if it equals either of two bases, so theirs must keep its new name out. A choice for its directory may be refused if it differs from either | The new name lands, whichever base it equals. [Tine did that](bugs/a-rename-of-a-file-with-two-bases-was-not-traced.md) |
+| `may_be_one_update`, for run 49 | After theirs, a further conflict at a row that may be the other half of a change of key. Replayed, that happens in the table that has only a key | The row has other values, or is in another table; both rows go; the choice was ours; the conflict gives no such reason |
+| `agent reset`, for run 61 | In `limits`, S3's 503 "reset or rebased during the request", as `docs/reset.md` allows | No reset of that branch overlaps it; any other 503 |

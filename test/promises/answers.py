@@ -30,6 +30,8 @@ def wrong_answer(e: Event, of: dict[str, list[Event]], moved: bool) -> str | Non
         return 'an internal error'
     if moved and not control:  # a move excuses more, and moves.py or counters.py knows when there was one
         return None
+    if re.search('StatusCode: 503.* reset or rebased during the request', error) and meets(e, [r for r in of['agent reset'] if r['on'] == e['on']]):
+        return None  # by docs/reset.md
     # The real bucket's server is called until it has started, and Tine until it has attached that.
     starting = e['on'] == 'real' or 'still being attached' in error and not any(f['s'] < e['s'] for f in of['fault'] + of['at work'])
     if (cut_off(error) or asks_to_repeat(error)) and not (starting or lacks_a_connection(e, of['plan'][0]) or excused(dated(e, of), of['fault'])):

@@ -59,8 +59,17 @@ def listing(cell: str, was: str, now: str) -> list[list[str]]:
     return [[op, *((was, now) if cell[0] in 'rg' else ())]]
 
 
-def shared_value(ours: dict[str, Version], theirs: dict[str, Version], cell: str) -> str:
-    return max(ours.get(cell, NEVER).past & theirs.get(cell, NEVER).past, key=lambda v: len(v.past), default=NEVER).value
+def base_values(ours: dict[str, Version], theirs: dict[str, Version], cell: str) -> set[str]:
+    """Those of the latest versions that both sides have had. After a criss-cross there are several."""
+    shared = ours.get(cell, NEVER).past & theirs.get(cell, NEVER).past
+    return {v.value for v in shared.difference(*(v.earlier for v in shared))} or {''}
+
+
+def may_be_one_update(ours: dict[str, Version], theirs: dict[str, Version], *cells: str) -> bool:
+    """Whether two rows look like a change of key: one goes, and one comes with its other values. No web makes such a change."""
+    gone, come = sorted(cells, key=lambda cell: ours[cell].value)
+    no_other_values = come[0] == 'k'
+    return gone[0] == come[0] in 'rguk' and ours[gone].value == '' != ours[come].value and (no_other_values or theirs[gone].value == ours[come].value)
 
 
 def at_or_below(top: str, cells: Collection[str]) -> list[str]:
@@ -317,7 +326,7 @@ class Web:
                     continue
                 for old, removal in self.old_names(version).items():
                     ours, theirs = mover.now[old], other.now.get(old, NEVER)
-                    if old not in met or ours.value or shared_value(mover.now, other.now, old) != version.value:
+                    if old not in met or ours.value or version.value not in base_values(mover.now, other.now, old):
                         continue
                     if theirs.value and mover is source and choices.get(old) == 'theirs':
                         plan.pop(cell, None)
@@ -331,7 +340,7 @@ class Web:
             top, side = (names['theirs'], theirs) if e['choices'][old] == 'ours' else (names['ours'], ours)
             for cell in at_or_below(top, side) if top else ():
                 kept = any(other[e['choices'][was]] == cell for was, other in e['renamed'].items())
-                if kept or side[cell].value not in ('', shared_value(ours, theirs, old + cell[len(top):])):
+                if kept or side[cell].value and base_values(ours, theirs, old + cell[len(top):]) != {side[cell].value}:
                     return True
         return False
 
@@ -436,6 +445,8 @@ class Web:
             fair = cell in changed or cell[-1] == '*' and any(k.startswith(cell[:-1]) for k in changed) or cell[0] == 'u' and truncated
             # With main in the web, a merge carries other clients' writes too, and one may have been left out.
             fair = fair or cell == '?' and any(re.match(gap, c['said']) for gap in gaps)
+            if "may have changed a row's key" in c['said'] and cell in plan and bool(ours[cell].value) != bool(target.now[cell].value):
+                fair = fair or any(side == 'theirs' and may_be_one_update(ours, target.now, cell, chosen) for chosen, side in choices.items())
             half = 'one half of a rename' in c['said'] and cell not in choices and any(choices.get(old) == 'theirs' for old in self.old_names(ours[cell]))
             if not fair and not (c['kind'] == 'tree_shape' and cell != '?' and (misshapen or half)):
                 return self.object('conflict', e, f"{e['k'].split()[1]} reports what the target had not changed: {c['kind']} {c['said']}", [cell])

@@ -162,7 +162,9 @@ func (a *allowance) work(agent, checkpoint *branch) {
 		a.race([]string{agent.Name, checkpoint.Name}, resets)
 		deniedWrites("a read-only client", scorer)
 		nap(2000)
+		s := now()
 		must(a.ask("control", "reset", M{"branch": agent.Name, "to": checkpoint.Name}, nil))
+		emit(M{"k": "agent reset", "on": agent.Name, "s": s, "e": now()})
 	}
 }
 

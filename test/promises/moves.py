@@ -3,6 +3,7 @@
 A branch's resets divide its life into eras. Each starts with the marks of its snapshot, and gains those written in it, and main's at each rebase.
 A read must fit an era in which it may have run. What it shows narrows when the resets and writes took effect, and every other read must fit that too."""
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
@@ -124,6 +125,17 @@ def relocations(tree: Event) -> list[Event]:
     return [c for c in tree['calls'] if c['call'] == 'relocation']
 
 
+def decided(relocation: Event) -> bool:
+    """Whether its answer says that the branch has left its host, or is bound to."""
+    return relocation['ok'] or bool(re.search(r'the relocation of "[^"]*" (is decided|has happened)', relocation['err']))
+
+
+def departures(tree: Event, faults: list[Event]) -> Iterator[Event]:
+    """When the branch may have left a host. A relocation that a fault kept from ending does so by the cluster's repair."""
+    for c in filter(decided, relocations(tree)):
+        yield c | {'e': max([c['e']] + [f['e'] for f in faults if not c['ok'] and meets(c, [f])])}
+
+
 def reverted_on_main(of: dict[str, list[Event]]) -> list[Event]:
     """For each merge that main has reverted, the time for which main may have shown it, and when the revert began."""
     webs = [e for kind in ('web merge', 'web revert', 'part merge', 'part revert') for e in of[kind] if e['on'] == 'main' and e['landed'] and not e['dry']]
@@ -140,7 +152,7 @@ def judge_answers(tree: Event, plan: Event, faults: list[Event], reverted: list[
         if c['call'] == 'relocation':
             why = c.get('err', '')
             explained = 'real databases' in why and tree['side'] == 'real' or 'no other row host' in why or meets(c, faults)
-            if c['ok'] and c['to'] == c['from'] or why and not explained:
+            if decided(c) and c['to'] == c['from'] or why and not explained:
                 yield 'handle', f"{describe(c)} left it on {c['to']}: {why}"
         elif 'err' in c:
             overtaken = c['call'] == 'merge' and 'overtaken' in c['err'] and meets(c, resets + rebases)
@@ -189,7 +201,7 @@ def judge_handle(tree: Event, faults: list[Event], doors: dict[str, str], n: Cou
         near = [f for f in faults if may_end(f, doors.get(visit.get('door')))]
         if 'new' not in visit and not ('err' in visit and excused(visit | {'since': last['s']}, near)):
             n['moves: idle sessions asked afterwards'] += 1
-            left = '57P01' in visit.get('err', '') and meets({'s': last['s'], 'e': visit['e']}, [c for c in relocations(tree) if c['ok']])
+            left = '57P01' in visit.get('err', '') and meets({'s': last['s'], 'e': visit['e']}, [*departures(tree, faults)])
             if visit.get('got') != ['setting table t t'] and not left:
                 yield 'handle', f"at {visit['s']:.3f} an idle session gave {visit.get('got') or visit.get('err')}"
     for target in tree['untouched']:

@@ -35,6 +35,13 @@ class Faults(Verdicts):
         self.expect([FAULT, tree(idle=idle)])
         self.expect([FAULT | {'on': 'node2'}, tree(idle=idle)], 'handle')
 
+    def test_a_relocation_ends_a_session_only_once_it_is_decided(self) -> None:
+        relocation = {'call': 'relocation', 'ok': False, 'from': 'hosta', 'to': 'hostb', 'err': 'the relocation of "work" is decided, and its clients wait'} | DURING
+        earlier = {'call': 'relocation', 'ok': True, 'from': 'hostb', 'to': 'hosta', 's': 1, 'e': 2}
+        for bug, last_used, broken in ({}, 5, []), ({}, 14, []), ({}, 21, ['handle']), ({'err': 'unavailable', 'to': 'hosta'}, 5, ['handle']), ({'to': 'hosta'}, 5, ['handle']):
+            idle = [{'s': last_used, 'e': last_used, 'new': True}, {'door': 'door1', 'err': 'SQLSTATE 57P01'} | AFTER]
+            self.expect([FAULT | {'on': 'node2'}, tree(calls=[earlier, relocation | bug], idle=idle)], *broken)
+
     def test_a_statement_is_not_cut_off_or_put_off_with_no_fault(self) -> None:
         for code in '08006', '40001', '53300', '57P03':
             self.expect([FAULT, attempt('sql', 'SQLSTATE ' + code, DURING)])
@@ -64,6 +71,13 @@ class Faults(Verdicts):
         for error in 'merge: 503 idle for too long (SQLSTATE 25P03)', 'merge: 503 unavailable':
             self.expect([FAULT, PLANTED, attempt('control', error, DURING)])
             self.expect([FAULT, PLANTED, attempt('control', error, AFTER)], 'answer')
+
+    def test_an_agents_request_is_put_off_by_a_reset_only_while_its_branch_has_one(self) -> None:
+        reset, error = {'k': 'agent reset', 'on': 'work'} | DURING, 'StatusCode: 503, the branch was reset or rebased during the request'
+        self.expect([reset, attempt('s3', error, DURING)])
+        self.expect([reset, attempt('s3', error, AFTER)], 'answer')
+        self.expect([reset | {'on': 'other'}, attempt('s3', error, DURING)], 'answer')
+        self.expect([reset, attempt('s3', 'StatusCode: 503, unavailable', DURING)], 'answer')
 
     def test_a_refusal_may_not_blame_a_sound_statement(self) -> None:
         for when in DURING, AFTER:

@@ -131,6 +131,21 @@ class Webs(Verdicts):
         self.expect(web().read(TREE | edit | {'f/new': 'dir'}))
         self.expect(web().read(TREE | edit | RENAME), 'state')
 
+    def test_a_rename_of_either_of_two_bases_is_a_rename(self) -> None:
+        for mine, other in ('x|b|c', 'a|b|y'), ('a|b|y', 'x|b|c'):
+            for longer in 'source', 'target':
+                for got, broken in ({}, []), ({'f/1': mine}, ['state']):
+                    script = Script({'f/0': 'a|b|c'}).set(longer, {'f/0': 'a|z|c'}).set('source', {'f/0': mine}).set('target', {'f/0': other}).fork('copy', 'source')
+                    script.merge('target', 'source', choices={'f/0': 'theirs'}).merge('copy', choices={'f/0': 'theirs'})
+                    self.expect(script.set('source', {'f/0': '', 'f/1': mine}).merge(choices={'f/0': 'theirs'}).read({'f/0': other} | got), *broken)
+
+    def test_theirs_asks_only_about_a_row_that_may_be_the_other_half_of_a_change_of_key(self) -> None:
+        said = "the source may have changed a row's key between this and one that a choice leaves out"
+        for added, side, why, broken in [({'r1': ROW['r0']}, 'theirs', said, []), ({'r1': '0|x|y|z'}, 'theirs', said, ['conflict']), ({'g1': ROW['r0']}, 'theirs', said, ['conflict']),
+                                         ({'r1': ROW['r0']}, 'ours', said, ['conflict']), ({'r1': ROW['r0']}, 'theirs', '', ['conflict']), ({'r2': ''}, 'theirs', said, ['conflict'])]:
+            script = Script(ROW | {'r2': ROW['r0']}).set('source', {'r0': ''} | added).set('target', ROW)
+            self.expect(script.merge(choices={'r0': side}, conflict=min(added), said=why), *broken)
+
     def test_work_that_was_given_back_is_not_carried(self) -> None:
         def web() -> Script:
             script = Script({}).fork('child', 'source').merge('root', 'child').revert('child').set('child', {'t0': '1'})
