@@ -170,6 +170,17 @@ func (b *Backend) kill() {
 	}
 }
 
+// CheckAlive asks on another connection whether the server still has this process. If so, it has not crashed since that began.
+func (b *Backend) CheckAlive(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, signalTimeout)
+	defer cancel()
+	err := b.keeper.admin.QueryRow(ctx, `SELECT FROM pg_stat_get_activity($1::int8::int4) WHERE extract(epoch FROM backend_start)::text = $2`, b.PID, b.started).Scan()
+	if errors.Is(err, pgx.ErrNoRows) {
+		return errors.New("the database has ended the session's process, and may have restarted")
+	}
+	return err
+}
+
 // AllowCancel names the holder whose cancels may reach the backend from now on, or nil.
 func (b *Backend) AllowCancel(h Holder) {
 	b.signal.Lock()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
@@ -33,8 +34,16 @@ type durability struct {
 	posted  bool // the backend may have the lookout's cursor, which can outlast even a commit that fails
 
 	commitsItself bool // a statement of the batch may have, since the last flush
-	on            rowstore.Timeline
+	by            committer
 }
+
+// A committer is the process to which a commit was sent, and the timeline from before that.
+type committer struct {
+	backend *pool.Backend
+	on      rowstore.Timeline
+}
+
+func (p *pipe) committer() committer { return committer{p.backend, p.home.Store.Timeline()} }
 
 // mayNotWait reports whether the session may have changed how its commits wait.
 func (s *state) mayNotWait() bool {
@@ -53,14 +62,14 @@ func (t *transaction) noteCode(c *call) {
 	if p.status == idle && (c.plan.Commits || p.branch == nil && command && st.Has(sqltext.Writes) && t.state.mayNotWait()) {
 		t.mayCommitItself()
 		if !c.last { // or else sync does
-			p.expect(reply{then: func() { p.flushCommits(d.on) }})
+			p.expect(reply{then: func() { p.flushCommits(d.by) }})
 		}
 	}
 }
 
 func (t *transaction) mayCommitItself() {
 	if d := &t.durability; !d.commitsItself {
-		d.commitsItself, d.on = true, t.pipe.home.Store.Timeline()
+		d.commitsItself, d.by = true, t.pipe.committer()
 	}
 }
 
@@ -68,7 +77,7 @@ func (t *transaction) mayCommitItself() {
 func (t *transaction) flushOwnCommits() {
 	if d := &t.durability; d.commitsItself && !t.pipe.ended() {
 		d.commitsItself = false
-		t.pipe.flushCommits(d.on)
+		t.pipe.flushCommits(d.by)
 	}
 }
 
@@ -121,23 +130,28 @@ func (t *transaction) afterCommit() {
 	if !wrote && !checked || p.failed() {
 		return
 	}
-	on := p.home.Store.Timeline()
+	by := p.committer()
 	p.expect(reply{then: func() {
 		if checked && p.unconfirmed {
-			p.flushCommits(on)
+			p.flushCommits(by)
 		} else if wrote {
-			p.witness(on)
+			p.witness(by.on)
 		}
 	}})
 	t.dismissLookout()
 }
 
-func (p *pipe) flushCommits(on rowstore.Timeline) {
-	if err := p.home.Store.Flush(p.home.ctx); err != nil {
+// flushCommits uses another connection, which may reach a server that has crashed and lost them. No process outlives that.
+func (p *pipe) flushCommits(by committer) {
+	err := p.home.Store.Flush(p.home.ctx)
+	if err == nil {
+		err = by.backend.CheckAlive(p.home.ctx)
+	}
+	if err != nil {
 		p.doubtCommit(err)
 		return
 	}
-	p.witness(on)
+	p.witness(by.on)
 }
 
 func (p *pipe) awaitWitness() {
