@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** `sql/D-a-read-only-snapshot-cannot-execute-after-a-fetch-from-the-clients-cursor`. Such a transaction cannot see a translation that arrives while it waits, and running its code again skipped rows.
+**Afterwards.** [A read-only snapshot](a-read-only-snapshot-could-not-execute-after-a-fetch.md) needed another fix.

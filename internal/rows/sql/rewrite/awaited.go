@@ -30,15 +30,19 @@ func raisedBy(notice *pgproto3.ErrorResponse, function string) bool {
 // Answer gives the session what such a notice asks for. If it fails, the session is still waiting.
 func (b *Branch) Answer(ctx context.Context, notice *pgproto3.ErrorResponse, committed bool) error {
 	pid, ticket, _ := strings.Cut(notice.Message, " ")
+	deliver := b.rewriter.runtime.Deliver
+	if notice.Hint == "frozen" {
+		deliver = b.rewriter.runtime.DeliverFrozen
+	}
 	if raisedBy(notice, "setval") {
 		put, err := b.rewriter.store.TryPosition(ctx, b.view.Branch, notice.Detail)
 		if err != nil {
 			return err
 		}
-		return b.rewriter.runtime.Deliver(ctx, pid, ticket, strconv.FormatBool(put))
+		return deliver(ctx, pid, ticket, strconv.FormatBool(put))
 	}
 	if !committed {
-		return b.rewriter.runtime.Deliver(ctx, pid, ticket, b.translateMeanwhile(ctx, notice.Detail))
+		return deliver(ctx, pid, ticket, b.translateMeanwhile(ctx, notice.Detail))
 	}
 	var wanted dynamicSQL
 	if err := json.Unmarshal([]byte(notice.Detail), &wanted); err != nil {
@@ -58,7 +62,7 @@ func (b *Branch) Answer(ctx context.Context, notice *pgproto3.ErrorResponse, com
 	} else if err != nil {
 		return err
 	}
-	return b.rewriter.runtime.Deliver(ctx, pid, ticket, translated)
+	return deliver(ctx, pid, ticket, translated)
 }
 
 // translateMeanwhile answers a statement that has not committed. It must still be run again if the text needs the session's help.
