@@ -7,16 +7,18 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// OnlyAdds reports whether all that was translated for one catalog does the same in a later one. That has further relations and
-// types, which hide no name and bind no earlier table. So the branch's open writers need not be waited for.
+// OnlyAdds reports whether all that was translated for one catalog does the same in a later one. That has further relations, types and
+// functions, which hide no name and bind no earlier table. So the branch's open writers need not be waited for.
 // previous is the catalog of which one statement has made after. A copy of one of its objects may stand for a change that no description shows.
-func OnlyAdds(before, previous, after *schema.Catalog) bool {
-	if !reflect.DeepEqual(before.Schemas, after.Schemas) || !reflect.DeepEqual(before.Functions, after.Functions) || !reflect.DeepEqual(before.Grants, after.Grants) {
+func OnlyAdds(before, previous, after *schema.Catalog, builtin func(function string) bool) bool {
+	if !reflect.DeepEqual(before.Schemas, after.Schemas) || !reflect.DeepEqual(before.Grants, after.Grants) {
 		return false
 	}
-	earlier, names := map[schema.Name]object{}, map[string]bool{}
-	for _, o := range relationsAndTypes(before) {
-		earlier[o.Head().Name], names[o.Head().Name.Name] = o, true
+	earlier, names, unmet := map[schema.Name][]object{}, map[string]bool{}, 0
+	for _, o := range objectsOf(before) {
+		name := o.Head().Name
+		earlier[name], names[name.Name] = append(earlier[name], o), true
+		unmet++
 	}
 	for _, table := range before.Tables {
 		for _, part := range table.Partitions {
@@ -27,13 +29,13 @@ func OnlyAdds(before, previous, after *schema.Catalog) bool {
 	for _, o := range objectsOf(previous) {
 		untouched[o] = true
 	}
-	for _, o := range relationsAndTypes(after) {
+	for _, o := range objectsOf(after) {
 		name := o.Head().Name
-		if untouched[o] && reflect.DeepEqual(earlier[name], o) {
-			delete(earlier, name)
+		if untouched[o] && slices.ContainsFunc(earlier[name], func(was object) bool { return reflect.DeepEqual(was, o) }) {
+			unmet--
 			continue
 		}
-		if names[name.Name] {
+		if _, isFunction := o.(*schema.Function); names[name.Name] || isFunction && builtin(name.Name) {
 			return false
 		}
 		if table, ok := o.(*schema.Table); ok && (slices.ContainsFunc(table.Inherits, func(parent schema.Name) bool { return names[parent.Name] }) ||
@@ -42,9 +44,5 @@ func OnlyAdds(before, previous, after *schema.Catalog) bool {
 			return false
 		}
 	}
-	return len(earlier) == 0
-}
-
-func relationsAndTypes(c *schema.Catalog) []object {
-	return slices.DeleteFunc(objectsOf(c), func(o object) bool { _, is := o.(*schema.Function); return is })
+	return unmet == 0
 }

@@ -176,7 +176,9 @@ func (t *Translation) beginningSteps(change *ddl.Change) []step {
 		return nil
 	}
 	altered, touched := changedTables(t.Catalog, change.Catalog)
-	adds := ddl.OnlyAdds(must(t.branch.committed(t.Context)), t.Catalog, change.Catalog)
+	adds := ddl.OnlyAdds(must(t.branch.committed(t.Context)), t.Catalog, change.Catalog, func(name string) bool {
+		return len(t.Builtins(name)) > 0 || t.IsType(schema.Name{Name: name})
+	})
 	return []step{{Begins: true, Adds: adds, Alters: altered, Touches: touched}}
 }
 

@@ -143,7 +143,7 @@ BEGIN
     PERFORM set_config('tine.altered', 'on', true) WHERE altered <> '{}';
 END $$;
 
--- Begins one that only adds relations and types, unless the branch's writers leave soon. It then joins them, and keeps out only other changes.
+-- Begins one that only adds relations, types and functions, unless the branch's writers leave soon. It then joins them, and keeps out only other changes.
 -- Returns whether it has.
 CREATE OR REPLACE FUNCTION tine_run.begin_addition() RETURNS bool
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

@@ -61,3 +61,20 @@ DELETE FROM child WHERE id = 2;
 /* @b @waits */ ALTER TABLE sixth ADD FOREIGN KEY (id) REFERENCES child;
 COMMIT;
 /* @b */ COMMIT;
+
+-- A function of a new name is an addition too.
+BEGIN;
+UPDATE parent SET n = 4 WHERE id = 1;
+/* @b */ CREATE FUNCTION twice(int) RETURNS int LANGUAGE sql AS 'SELECT 2 * $1';
+INSERT INTO child VALUES (4, 4);
+INSERT INTO child VALUES (5, twice(4));
+/* @b */ BEGIN;
+/* @b */ CREATE TABLE seventh (id int);
+/* @b */ CREATE FUNCTION doubled() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id := twice(NEW.id); RETURN NEW; END';
+/* @b */ CREATE TRIGGER doubled BEFORE INSERT ON seventh FOR EACH ROW EXECUTE FUNCTION doubled();
+/* @b */ COMMIT;
+INSERT INTO seventh VALUES (1) RETURNING id;
+/* @b */ CREATE FUNCTION three() RETURNS SETOF int LANGUAGE sql AS 'VALUES (1), (2), (3)';
+SELECT total('three()');
+CREATE TABLE eighth ();
+COMMIT;
