@@ -12,6 +12,7 @@ import (
 
 // A new index of a table larger than largeTable bytes is built beside the pulls, and not in a turn,
 // where it would keep every new fork waiting. Until it is done, reads are right without it.
+// So is its mirror on the versions, if a branch was writing those: see tine.create_indexes.
 var largeTable = 32 << 20
 
 const indexEvery = 10 * time.Second
@@ -44,10 +45,12 @@ func (f *Follower) buildIndexes(ctx context.Context, host *pgx.Conn) error {
 		return err
 	}
 	for _, statement := range statements {
-		if _, err := host.Exec(ctx, statement); err != nil {
-			slog.Warn("a row host will try an index again", "host", f.id, "statement", statement, "error", err)
-			return err
+		if _, failure := host.Exec(ctx, statement); failure != nil { // one that cannot hold a branch's rows must not keep back the rest
+			slog.Warn("a row host will try an index again", "host", f.id, "statement", statement, "error", failure)
+			if err = failure; host.IsClosed() || ctx.Err() != nil {
+				break
+			}
 		}
 	}
-	return nil
+	return err
 }

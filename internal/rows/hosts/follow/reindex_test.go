@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -25,6 +26,10 @@ func TestAnIndexThatWaitsForAMergeHoldsUpOnlyItsTable(t *testing.T) {
 			big, holder := ask[int64](w, w.onMain, `SELECT id FROM tine.tables WHERE relation = 'big'::regclass`), dial(t, w.hostURL)
 			_, err := holder.Exec(t.Context(), fmt.Sprintf(`BEGIN; TABLE tine_rows.l%[1]d; TABLE tine_rows.h%[1]d; DELETE FROM tine_rows.v%[1]d`, big))
 			require.NoError(t, err)
+			if name == "built" { // for which a merge's locks are not enough
+				_, err = holder.Exec(t.Context(), fmt.Sprintf(`LOCK tine_rows.h%d IN ROW EXCLUSIVE MODE`, big))
+				require.NoError(t, err)
+			}
 			for _, step := range append(steps, `SELECT`) {
 				w.sql(step, `INSERT INTO small DEFAULT VALUES`)
 				ctx, cancel := context.WithTimeout(t.Context(), patience)
@@ -39,4 +44,29 @@ func TestAnIndexThatWaitsForAMergeHoldsUpOnlyItsTable(t *testing.T) {
 					WHERE tablename ~ ('^[thvo]' || $1::int8 || '$')`, big))
 		})
 	}
+}
+
+func TestANewIndexDoesNotWaitForABranchThatIsWriting(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, wide text, n int)`)
+	early := w.fork()
+	w.reach(early.Cut.Rows)
+	w.session(w.host, early).must(`INSERT INTO t SELECT 1, string_agg(md5(n::text), ''), 1 FROM generate_series(1, 500) n`)
+	w.forks = nil // main lacks that row
+	id, writer := ask[int64](w, w.onMain, `SELECT id FROM tine.tables WHERE relation = 't'::regclass`), dial(t, w.hostURL)
+	_, err := writer.Exec(t.Context(), fmt.Sprintf(`BEGIN; DELETE FROM tine_rows.v%d WHERE false`, id))
+	require.NoError(t, err)
+	w.sql(`CREATE INDEX ON t (wide)`, `CREATE UNIQUE INDEX ON t (n)`)
+	w.check()
+	w.sql(`INSERT INTO t VALUES (2, '', 2)`)
+	w.check()
+	require.NoError(t, writer.Close(t.Context()))
+
+	// The first cannot hold the early fork's row.
+	const mirrors = `SELECT count(*) FROM pg_index WHERE indexrelid::regclass::text ~ '^tine_rows.v\d+_i' AND indisvalid`
+	require.Eventually(t, func() bool {
+		_ = w.buildIndexes(t.Context(), dial(t, w.hostURL))
+		return ask[int](w, w.onHost, mirrors) == 1
+	}, patience, time.Second)
+	w.check()
 }

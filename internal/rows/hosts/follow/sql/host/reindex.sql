@@ -1,15 +1,32 @@
 -- Giving a host's tables the indexes of their layouts. See reindex.go.
 
--- It leaves out the user's indexes of a copy that is larger than large bytes.
+-- Keeps branches from writing a table, and returns true, unless one is in the middle of that.
+CREATE OR REPLACE FUNCTION tine.try_hold_versions(id int8) RETURNS bool
+LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+BEGIN
+    EXECUTE format('LOCK tine_rows.v%s IN SHARE MODE', id);
+    RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+    RETURN false;
+END $$;
+
+-- It leaves to indexes.go the user's indexes of a copy that is larger than large bytes, and their mirrors on versions that a branch
+-- is writing. To wait for that branch would end its transaction.
 CREATE OR REPLACE FUNCTION tine.create_indexes(id int8, large int8) RETURNS void
 LANGUAGE plpgsql AS $$
 #variable_conflict use_variable
 DECLARE
+    mirror bool;
+    held bool;
     definition text;
 BEGIN
-    FOR definition IN SELECT value FROM tine.copies c, jsonb_each_text(layout -> 'indexes')
+    FOR mirror, definition IN SELECT key ~ '^tine_rows\.v\d+_i', value FROM tine.copies c, jsonb_each_text(layout -> 'indexes')
         WHERE c.id = id AND to_regclass(key) IS NULL AND (key ~ '^tine_main\.t\d+_i' AND pg_relation_size('tine_main.t' || id) > large) IS NOT TRUE
     LOOP
+        IF mirror THEN
+            held := coalesce(held, tine.try_hold_versions(id));
+            CONTINUE WHEN NOT held;
+        END IF;
         BEGIN
             EXECUTE definition;
         EXCEPTION WHEN data_exception OR program_limit_exceeded OR invalid_object_definition OR undefined_object OR undefined_function THEN
