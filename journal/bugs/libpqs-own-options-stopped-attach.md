@@ -6,7 +6,7 @@
 
 **Cause.** pgx sends the keys that it does not know to the server, as settings.
 
-**Fix.** In part. Those that change neither where a connection leads nor how safe it is are dropped. `hostaddr` and the bounds on TLS's version are carried out. The rest, such as `sslcrl` and `requirepeer`, are still refused.
+**Fix.** In part. Those that change neither where a connection leads nor how safe it is are dropped. `hostaddr` and the bounds on TLS's version are carried out. So, since, is [`requirepeer`](requirepeer-stopped-attach.md). The rest, such as `sslcrl`, are still refused.
 
 **Test.** `test/bugs/operating/D-libpqs-own-options-in-the-database-url-stop-attach`, `D-hostaddr-in-the-database-url-stops-attach` and `TestHostaddrChoosesTheAddressAndKeepsTLS`.
 

@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/base/socket"
 )
 
 // OrphanCommand is the argument that makes the tine program call Orphan with the rest.
@@ -100,15 +102,7 @@ func Rationed() bool {
 // CheckPeer makes sure that the other end is this user's, since anyone can bind or reach an abstract socket.
 // The error ends with the advice.
 func CheckPeer(conn *net.UnixConn, advice string) (pid int, err error) {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	var peer *unix.Ucred
-	closed := raw.Control(func(fd uintptr) { peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED) })
-	if closed != nil {
-		return 0, closed
-	}
+	peer, err := socket.Peer(conn)
 	if err != nil {
 		return 0, err
 	}

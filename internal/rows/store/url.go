@@ -2,17 +2,23 @@ package rowstore
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"maps"
+	"net"
 	"net/netip"
 	"net/url"
+	"os"
+	"os/user"
 	"path"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/base/socket"
 )
 
 // parseURL reads a connection string as libpq does.
@@ -39,6 +45,7 @@ func parseURL(text string) (*pgxpool.Config, error) {
 	}
 	delete(config.ConnConfig.RuntimeParams, "hostaddr")
 	boundTLS(&config.ConnConfig.Config)
+	requirePeer(&config.ConnConfig.Config)
 	maps.DeleteFunc(config.ConnConfig.RuntimeParams, needless)
 	return config, nil
 }
@@ -90,6 +97,41 @@ func boundTLS(config *pgconn.Config) {
 			way.TLSConfig.MinVersion, way.TLSConfig.MaxVersion = least, most
 		}
 	}
+}
+
+// requirePeer takes the option that says whose a server must be. As in libpq, it applies only to Unix sockets.
+func requirePeer(config *pgconn.Config) {
+	wanted, given := config.RuntimeParams["requirepeer"]
+	delete(config.RuntimeParams, "requirepeer")
+	if !given {
+		wanted = os.Getenv("PGREQUIREPEER")
+	}
+	if wanted == "" {
+		return
+	}
+	dial := config.DialFunc
+	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if local, ok := conn.(*net.UnixConn); ok {
+			if err := checkPeer(local, wanted); err != nil {
+				_ = conn.Close()
+				return nil, fmt.Errorf("requirepeer: %w", err)
+			}
+		}
+		return conn, err
+	}
+}
+
+func checkPeer(conn *net.UnixConn, wanted string) error {
+	peer, err := socket.Peer(conn)
+	if err != nil {
+		return err
+	}
+	owner, err := user.LookupId(fmt.Sprint(peer.Uid))
+	if err == nil && owner.Username != wanted {
+		return fmt.Errorf("the server runs as %q, and not as %q", owner.Username, wanted)
+	}
+	return err
 }
 
 // needless reports whether an option of libpq's, which pgx lacks, changes neither where a connection leads nor how safe it is.

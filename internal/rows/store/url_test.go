@@ -1,8 +1,11 @@
 package rowstore
 
 import (
+	"crypto/rand"
 	"crypto/tls"
 	"fmt"
+	"net"
+	"os/user"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,5 +48,28 @@ func TestURLBoundsTheVersionOfTLS(t *testing.T) {
 	require.NoError(t, err)
 	for _, way := range ways(&config.ConnConfig.Config) {
 		require.Equal(t, [2]uint16{tls.VersionTLS13, tls.VersionTLS13}, [2]uint16{way.TLSConfig.MinVersion, way.TLSConfig.MaxVersion})
+	}
+}
+
+func TestRequirepeerChecksWhoseASocketIs(t *testing.T) {
+	t.Parallel()
+	me, err := user.Current()
+	require.NoError(t, err)
+	for network, address := range map[string]string{"unix": "@" + rand.Text(), "tcp": "127.0.0.1:0"} {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), network, address)
+		require.NoError(t, err)
+		defer listener.Close()
+		for _, wanted := range []string{me.Username, "another"} {
+			config, err := parseURL("host=a.test connect_timeout=60 requirepeer=" + wanted)
+			require.NoError(t, err)
+			require.NotContains(t, config.ConnConfig.RuntimeParams, "requirepeer")
+			conn, err := config.ConnConfig.DialFunc(t.Context(), network, listener.Addr().String())
+			if network == "unix" && wanted != me.Username {
+				require.ErrorContains(t, err, "requirepeer")
+				continue
+			}
+			require.NoError(t, err)
+			require.NoError(t, conn.Close())
+		}
 	}
 }
