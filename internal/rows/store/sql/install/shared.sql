@@ -19,28 +19,40 @@ CREATE OR REPLACE VIEW tine.named (kind, catalog, object, name, users) AS
     ) every (kind, catalog, object, name, namespace) JOIN pg_namespace n ON n.oid = namespace
     WHERE tine.is_users(nspname) OR nspname = 'pg_catalog';
 
--- Makes an operator class with its family, or warns why it cannot. NULL if it shares that family.
+-- The operators and functions of a family, each with the class that it is part of, if any.
+CREATE OR REPLACE FUNCTION tine.family_members(family oid) RETURNS TABLE (member text, holder oid, place int8)
+LANGUAGE sql STABLE AS $$
+    SELECT member, (SELECT refobjid FROM ONLY pg_depend WHERE (classid, objid, refclassid) = (catalog, object, 'pg_opclass'::regclass)), row_number() OVER (ORDER BY catalog, object)
+    FROM (
+        SELECT tableoid, oid, format('OPERATOR %s %s%s', amopstrategy, amopopr::regoperator,
+            (SELECT format(' FOR ORDER BY %s.%I', s.opfnamespace::regnamespace, s.opfname) FROM pg_opfamily s WHERE s.oid = amopsortfamily))
+        FROM pg_amop WHERE amopfamily = family
+        UNION ALL
+        SELECT tableoid, oid, format('FUNCTION %s (%s, %s) %s', amprocnum, amproclefttype::regtype, amprocrighttype::regtype, amproc::regprocedure)
+        FROM pg_amproc WHERE amprocfamily = family) members (catalog, object, member)
+$$;
+
+-- Makes an operator class with its family, or warns why it cannot. Classes that share one each make what is common, unless another has.
 -- It makes its operators too: objects are put in order by the names that they mention, and an operator's is not read as one.
 CREATE OR REPLACE FUNCTION tine.define_class(c pg_opclass) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     class CONSTANT text := format('%s.%I', c.opcnamespace::regnamespace, c.opcname);
+    alone CONSTANT bool := NOT EXISTS (SELECT FROM pg_opclass other WHERE other.opcfamily = c.opcfamily AND other.oid <> c.oid);
+    common CONSTANT text := CASE WHEN alone THEN '%s' ELSE 'BEGIN %s; EXCEPTION WHEN duplicate_object THEN END' END;
 BEGIN
     RETURN (SELECT 'DO ' || quote_literal(concat('BEGIN ',
         (SELECT string_agg(format('BEGIN %s; EXCEPTION WHEN duplicate_function THEN END; ', definition), '' ORDER BY object) FROM tine.unversioned()
          WHERE catalog = 'pg_operator'::regclass AND object IN (SELECT amopopr FROM pg_amop WHERE amopfamily = f.oid)),
-        format('CREATE OPERATOR FAMILY %1$s USING %2$I; CREATE OPERATOR CLASS %3$s %4$s FOR TYPE %5$s USING %2$I FAMILY %1$s AS ',
-            family, amname, class, CASE WHEN c.opcdefault THEN 'DEFAULT' END, c.opcintype::regtype),
-        concat_ws(', ',
-            (SELECT string_agg(format('OPERATOR %s %s%s', amopstrategy, amopopr::regoperator,
-                 (SELECT format(' FOR ORDER BY %s.%I', s.opfnamespace::regnamespace, s.opfname) FROM pg_opfamily s WHERE s.oid = amopsortfamily)), ', ' ORDER BY o.oid)
-             FROM pg_amop o WHERE amopfamily = f.oid),
-            (SELECT string_agg(format('FUNCTION %s (%s, %s) %s', amprocnum, amproclefttype::regtype, amprocrighttype::regtype, amproc::regprocedure), ', ' ORDER BY p.oid)
-             FROM pg_amproc p WHERE amprocfamily = f.oid),
-            'STORAGE ' || coalesce(nullif(c.opckeytype, 0), c.opcintype)::regtype),
+        format(common, format('CREATE OPERATOR FAMILY %s USING %I', family, amname)),
+        format('; CREATE OPERATOR CLASS %s %s FOR TYPE %s USING %I FAMILY %s AS ', class, CASE WHEN c.opcdefault THEN 'DEFAULT' END, c.opcintype::regtype, amname, family),
+        (SELECT string_agg(member || ', ', '' ORDER BY place) FROM tine.family_members(f.oid) WHERE alone OR holder = c.oid),
+        'STORAGE ' || coalesce(nullif(c.opckeytype, 0), c.opcintype)::regtype,
+        (SELECT string_agg('; ' || format(common, format('ALTER OPERATOR FAMILY %s USING %I ADD %s', family, amname, member)), '' ORDER BY place)
+         FROM tine.family_members(f.oid) WHERE NOT alone AND holder IS NULL),
         format('; EXCEPTION WHEN syntax_error_or_access_rule_violation THEN RAISE WARNING %L, %L, SQLERRM; END', 'operator class % is left out: %', class)))
     FROM pg_opfamily f JOIN pg_am m ON m.oid = opfmethod, format('%s.%I', opfnamespace::regnamespace, opfname) family
-    WHERE f.oid = c.opcfamily AND NOT EXISTS (SELECT FROM pg_opclass other WHERE other.opcfamily = f.oid AND other.oid <> c.oid));
+    WHERE f.oid = c.opcfamily);
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.shared_now() RETURNS TABLE (object int8, description jsonb)
