@@ -2,7 +2,7 @@
 
 **Showed.** After `CREATE INDEX CONCURRENTLY` on main, a fork's open transaction that had written the table ended with `57P01`.
 
-**Found by.** An independent test of row hosts (a model's).
+**Found by.** Earlier work on row hosts (a model's), which listed it as open.
 
 **Cause.** The host built the index's mirror on the table of versions with a plain `CREATE INDEX`. That waited for the writer, and a branch that holds up the host's DDL for a second is ended.
 
