@@ -6,8 +6,8 @@
 
 **Cause.** After a rebase the base is main's file plus the prepared edit. Main lacks that edit, and so seemed to have taken it out.
 
-**Fix.** If the source has staged all of that edit, and the merged index has it, the file's base goes without it. A source that has staged only part of it, or rewritten it, was not tried.
+**Fix.** The first took the prepared edit out of the file's made base. A second such test found three other ways in: the edit was staged, main had an edit of its own there, or the base was not a made one. One more rebase then took the line from the winner too. So the rule is now that of any layer: where `--since` leaves out a change to a file, the target first gets those of the base's edits that land in the layer below.
 
-**Test.** `test/bugs/merges/B-since-lands-a-committed-line-in-head-and-not-in-the-file`.
+**Test.** `test/bugs/merges/B-since-lands-a-*line-*`, `A-a-rebase-takes-a-prepared-line-from-the-winner-that-committed-it`, and the seeded `B-winners-that-land-since-a-prepared-branch-keep-gits-layers-in-order`.
 
-**Cost.** Up to three more joins for a file that the prepared branch has edited.
+**Cost.** With `--since`, three more reads and two more joins for a file that has uncommitted edits.

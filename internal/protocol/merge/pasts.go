@@ -195,11 +195,11 @@ func (p *pasts) findBases(ctx context.Context, keys map[string]*judged, conteste
 	return nil
 }
 
-// bothHave reports whether both sides descend from an instant's version of a key, or from all of that which Since does not leave out.
-func (p *pasts) bothHave(ctx context.Context, txn index.Txn, base branch.Instant, key string) (bool, error) {
+// sidesOf returns the versions of a key, unpruned. The source need not have written it.
+func (p *pasts) sidesOf(ctx context.Context, txn index.Txn, key string) (ancestry.Merge, error) {
 	keys := []index.Record{{Key: key}}
 	versions, err := p.in(ctx, txn, p.plan.Target, keys)
-	for _, at := range []*branch.Instant{{View: p.plan.Source, Cut: p.plan.Layers[0]}, p.plan.Since, &base} {
+	for _, at := range []*branch.Instant{{View: p.plan.Source, Cut: p.plan.Layers[0]}, p.plan.Since} {
 		found := make([]ancestry.Version, 1)
 		if err == nil && at != nil {
 			found, err = p.at(ctx, *at, keys)
@@ -207,17 +207,30 @@ func (p *pasts) bothHave(ctx context.Context, txn index.Txn, base branch.Instant
 		versions = append(versions, found...)
 	}
 	if err != nil {
+		return ancestry.Merge{}, err
+	}
+	return ancestry.Merge{Target: versions[0], Source: versions[1], Since: versions[2]}, nil
+}
+
+// bothHave reports whether both sides descend from an instant's version of a key, or from all of that which Since does not leave out.
+func (p *pasts) bothHave(ctx context.Context, txn index.Txn, at branch.Instant, key string) (bool, error) {
+	m, err := p.sidesOf(ctx, txn, key)
+	if err != nil {
 		return false, err
 	}
-	versions[3] = versions[3].AsWhole() // no merge offers the record of an absorption, so only one side may have that
+	base, err := p.at(ctx, at, []index.Record{{Key: key}})
+	if err != nil {
+		return false, err
+	}
+	base[0] = base[0].AsWhole() // no merge offers the record of an absorption, so only one side may have that
 	if shifted, shifts, err := p.shiftedBase(ctx, key); err != nil {
 		return false, err
 	} else if shifts {
-		versions[3] = shifted
+		base[0] = shifted
 	}
-	m := p.horizon().PruneAll(ancestry.Merge{Target: versions[0], Source: versions[1], Since: versions[2]}, versions[3:])
-	lacksSince := m.LeavesOut() && m.Source.Past.Holds(m.Since.Past) && !versions[3].Past.Holds(m.Since.Past) // as main does, for a rebased source
-	return p.plan.Undo != nil || m.BothHave(versions[3]) && !lacksSince, nil
+	m = p.horizon().PruneAll(m, base)
+	lacksSince := m.LeavesOut() && m.Source.Past.Holds(m.Since.Past) && !base[0].Past.Holds(m.Since.Past) // as main does, for a rebased source
+	return p.plan.Undo != nil || m.BothHave(base[0]) && !lacksSince, nil
 }
 
 // restate stores the record of a key that is about to be written as it is.

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"io/fs"
@@ -28,6 +29,14 @@ func (r repository) worktree(ctx context.Context, base, ours index.Reader, failu
 		}
 	}
 	w := &gitrepo.Worktree{Base: side(base), Ours: side(ours), Theirs: side(r.txn), Guarded: r.isGuarded, FromSource: r.isFromSource, Hashes: r.space.hashes}
+	w.LeavesOut = func(name string) bool {
+		if r.plan.Since == nil {
+			return false
+		}
+		m, err := r.pasts.sidesOf(ctx, r.txn, r.fileKey(name))
+		*failure = cmp.Or(*failure, err)
+		return r.pasts.horizon().PruneAll(m, nil).LeavesOut()
+	}
 	for _, record := range r.news {
 		if name, inside := r.inWorktree(record.Key); inside {
 			w.Written = append(w.Written, name)

@@ -51,6 +51,24 @@ func MayLack(before, after, version []byte) (unchanged bool) {
 	return unchanged
 }
 
+// Common returns base with the edits that both sides have made alike.
+func Common(base, ours, theirs []byte) []byte {
+	was := split(base)
+	one, other := newSide(was, ours), newSide(was, theirs)
+	made := map[[2]int][]string{}
+	for _, e := range other.edits {
+		made[[2]int{e.Start, e.End}] = other.lines[e.ReplStart:e.ReplEnd]
+	}
+	var common []string
+	done := 0
+	for _, e := range one.edits {
+		if lines, both := made[[2]int{e.Start, e.End}]; both && slices.Equal(lines, one.lines[e.ReplStart:e.ReplEnd]) {
+			common, done = append(append(common, was[done:e.Start]...), lines...), e.End
+		}
+	}
+	return []byte(strings.Join(append(common, was[done:]...), ""))
+}
+
 // telling returns a test for lines that are unlikely to be added to a text by chance.
 func telling(text []string) func(line string) bool {
 	had := map[string]bool{}

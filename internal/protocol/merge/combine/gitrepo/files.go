@@ -26,6 +26,8 @@ type Worktree struct {
 	Guarded func(path string) bool
 	// FromSource reports whether the target's file is the source's own work.
 	FromSource func(path string) bool
+	// LeavesOut reports whether the source's file has a change that the target lacks, and that the merge is not to bring.
+	LeavesOut func(path string) bool
 }
 
 // File is one in a Worktree.
@@ -124,9 +126,6 @@ func (m *merger) mergeFile(name string) error {
 		return err
 	}
 	plain, conflict := m.join(l.trio)
-	if err := m.unshift(name, &l); err != nil {
-		return err
-	}
 	merged, refusal := m.mergeLayer(name, l)
 	if converted && m.mayHaveDiscarded(name, l) {
 		refusal = errConverted

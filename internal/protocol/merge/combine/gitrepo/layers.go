@@ -3,6 +3,8 @@ package gitrepo
 import (
 	"errors"
 
+	"github.com/go-git/go-git/v5/plumbing"
+
 	"github.com/tinedb/tine/internal/protocol/merge/combine"
 )
 
@@ -39,12 +41,12 @@ func (m *merger) mergeLayer(name string, l layer) (item, error) {
 	case l.ours == l.below.ours && l.theirs == l.below.theirs:
 		return l.merged, nil
 	case l.ours == l.theirs || l.isOrdinary():
-		return m.join(l.trio)
+		return m.joinLayer(name, l)
 	case l.base == l.below.base:
 		if alone, err := m.tookFileAlone(name, l); err != nil {
 			return item{}, err
 		} else if alone {
-			return m.join(l.trio)
+			return m.joinLayer(name, l)
 		}
 		return m.reapply(l)
 	}
@@ -64,7 +66,7 @@ func (m *merger) mergeLayer(name string, l layer) (item, error) {
 	}
 	switch {
 	case !oursDropped && !theirsDropped && !l.pulled:
-		return m.join(l.trio)
+		return m.joinLayer(name, l)
 	case oursDropped == theirsDropped, oursDropped && !lacks[3], theirsDropped && !lacks[2]: // the other has moved it down
 		if merged, err := m.reapply(l); err == nil || l.pulled || !m.Worktree.FromSource(name) { // which may rewrite its own lines
 			return merged, err
@@ -74,7 +76,42 @@ func (m *merger) mergeLayer(name string, l layer) (item, error) {
 	case l.pulled:
 		return item{}, errOutdated
 	}
+	return m.joinLayer(name, l)
+}
+
+// joinLayer is the three-way rule. An edit that the merge leaves out lands below all the same once the source has moved it down.
+// The target must then get it in this layer too, or it would seem to have taken it out.
+func (m *merger) joinLayer(name string, l layer) (item, error) {
+	if l.merged == l.below.theirs || l.ours == l.theirs || !m.Worktree.LeavesOut(name) {
+		return m.join(l.trio)
+	}
+	movedDown, err := m.common(trio{l.below.theirs, l.base, l.merged})
+	if err == nil {
+		l.theirs, err = m.join(trio{l.below.theirs, movedDown, l.theirs})
+	}
+	if err != nil {
+		return item{}, err
+	}
 	return m.join(l.trio)
+}
+
+// common returns the base with the changes that both sides have made.
+func (m *merger) common(s trio) (item, error) {
+	if s.ours == s.theirs {
+		return s.ours, nil
+	}
+	var text []byte
+	texts, err := m.askOfTexts(func(base, ours, theirs []byte) bool {
+		text = combine.Common(base, ours, theirs)
+		return true
+	}, s.base, s.ours, s.theirs)
+	if !texts {
+		return s.base, err
+	} else if s.ours.mode == s.theirs.mode {
+		s.base.mode = s.ours.mode
+	}
+	s.base.hash, err = m.objects.add(loaded{plumbing.BlobObject, text})
+	return s.base, err
 }
 
 // checkKept refuses a source that may have discarded inherited lines, if the target has them still and is not to lose them that way.

@@ -165,6 +165,8 @@ func (m *merger) mergeRef(name string) (string, error) {
 	}
 	ours, theirs := resolve(m.ours.refs, name), resolve(m.theirs.refs, name)
 	switch {
+	case name == checkedOut(m.ours.refs) && m.theirs.refs[name] == "" && m.Worktree != nil && m.Worktree.LeavesOut(".git/"+name):
+		return "", nil // its commits land in the target's own branch
 	case !plumbing.IsHash(m.ours.refs[name]) || !plumbing.IsHash(m.theirs.refs[name]):
 	case strings.HasPrefix(name, "refs/heads/"):
 		from := resolve(m.base.refs, head) // which a branch that both have made must not bring in, if the target lacks it

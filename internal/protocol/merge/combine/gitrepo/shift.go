@@ -28,6 +28,10 @@ type madeBase struct{ from, to, base plumbing.Hash }
 
 // shiftBase applies the Shift to the base's refs, index and stash.
 func (m *merger) shiftBase() (err error) {
+	m.from, m.to = state{dir: m.Shift.From, index: &stage{}}, state{dir: m.Shift.To, index: &stage{}}
+	if !m.from.has(head) && !m.to.has(head) { // the repository is newer than the ancestor
+		return nil
+	}
 	if m.from, err = m.load(m.Shift.From); err != nil {
 		return err
 	}
@@ -103,38 +107,16 @@ func (m *merger) shiftRef(name string) error {
 
 // baseFile returns what git add would stage for the base's file.
 func (m *merger) baseFile(name string) (item, error) {
-	s, err := m.shiftOf(name)
-	if s.base == s.ours {
-		return s.theirs, err
+	base, err := m.itemOf(m.Worktree.Base(name), m.base.index.entries[name])
+	if err != nil || m.Shift == nil || identity(m.Shift.FromFile(name)) == identity(m.Shift.ToFile(name)) {
+		return base, err
 	}
-	return m.shiftItem(s), err
-}
-
-// shiftOf returns a file before the Shift, after it, and in the base. The first two are zero if the Shift leaves it alone.
-func (m *merger) shiftOf(name string) (s trio, _ error) {
-	var failures [3]error
-	if m.Shift != nil && identity(m.Shift.FromFile(name)) != identity(m.Shift.ToFile(name)) {
-		s.base, failures[0] = m.itemOf(m.Shift.FromFile(name), m.from.index.entries[name])
-		s.ours, failures[1] = m.itemOf(m.Shift.ToFile(name), m.to.index.entries[name])
+	from, err := m.itemOf(m.Shift.FromFile(name), m.from.index.entries[name])
+	if err != nil {
+		return base, err
 	}
-	s.theirs, failures[2] = m.itemOf(m.Worktree.Base(name), m.base.index.entries[name])
-	return s, cmp.Or(failures[:]...)
-}
-
-// unshift takes the ancestor's edit out of a layer's base again, if the source has staged it. It then lands below, and so must in the file.
-func (m *merger) unshift(name string, l *layer) error {
-	if m.Shift == nil || !m.Shift.Adds {
-		return nil
-	}
-	s, err := m.shiftOf(name)
-	has := func(version item) bool {
-		joined, conflict := m.join(trio{s.base, s.ours, version})
-		return conflict == nil && joined == version
-	}
-	if err == nil && has(l.below.ours) && !has(l.below.base) && has(l.merged) {
-		l.base = s.theirs
-	}
-	return err
+	to, err := m.itemOf(m.Shift.ToFile(name), m.to.index.entries[name])
+	return m.shiftItem(trio{from, to, base}), err
 }
 
 func identity(f *File) string {
