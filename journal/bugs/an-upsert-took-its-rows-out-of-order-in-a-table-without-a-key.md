@@ -12,4 +12,4 @@
 
 **Cost.** Such an upsert of 300 rows took up to twice as long as on the same table without its trigger: 0.7 s against 0.4 s among 300 rows, and 5 to 7 s against 5 s among 20,000. That is one run each on a busy machine.
 
-**Left.** Arbiters that are more than plain columns, and partitions: `sql/B-an-upserts-trigger-misses-its-earlier-rows-under-a-unique-expression`. An index's expression may not be evaluated on rows that the branch cannot see.
+**Afterwards.** That left out other arbiters, and [was replaced](an-upserts-order-depended-on-its-index.md).

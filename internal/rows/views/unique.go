@@ -32,27 +32,6 @@ func (t table) Arbiters(v Variant) []unique {
 	return slices.DeleteFunc(t.Uniques(), func(u unique) bool { return !slices.Contains(v.Arbiters, u.Name) })
 }
 
-// SameRival is Same for an upsert's rival. Where it can, it has a table without a key searched by an arbiter's index, for each rival in turn.
-// The search that found the rival cost as much.
-func (b *Builder) SameRival(of *schema.Table, v Variant, one, rival string) string {
-	t, same := b.table(of), b.Same(of, one, rival)
-	if len(t.Key) > 0 || t.PartitionBy != "" || t.Spread {
-		return same
-	}
-	for _, u := range t.Arbiters(v) {
-		var terms []string
-		for _, key := range u.Keys {
-			if c := t.Column(key.Column); c != nil && !c.Extra && !strings.HasSuffix(c.Stored, "]") && key.Collation == c.Collation && key.As == "" {
-				terms = append(terms, fmt.Sprintf("%s.%s %s ANY (ARRAY[%s.%[2]s])", one, schema.Quote(c.Name), key.Operator, rival))
-			}
-		}
-		if len(terms) == len(u.Keys) && u.Predicate == "" && !u.NullsNotDistinct {
-			return strings.Join(terms, " AND ") + " AND (" + same + ") IS TRUE"
-		}
-	}
-	return same
-}
-
 func (u unique) identity() string { return u.part.SQL() + u.Name }
 func (u unique) Event() string    { return "unique " + u.identity() }
 func (u unique) Rule() rule       { return rule{u.Name, u.Deferrable, u.Deferred} }

@@ -19,6 +19,10 @@ type Variant struct {
 	// left out or, with Upsert, returned with its rival in the column tine_existing.
 	Arbiters []string
 	Upsert   bool
+	// Given is for the UPDATE of such rivals. The view has one empty row, and each is assigned to its tine_existing.
+	// The columns of which it assigns only Parts are assigned within the row tine_parts.
+	Given bool
+	Parts []string
 	// Bare leaves it to the statement to pass over invisible versions, with Builder.Visible.
 	Bare    bool
 	InPlace string // the command of a bare statement; Writer clears it if the statement needs the general triggers
@@ -44,7 +48,7 @@ const (
 )
 
 func (v Variant) identity() string {
-	return fmt.Sprintf("%q %q %q %q %q %t %t %t %q %t %t %s %s %d %q", v.relation(), v.Set, v.Repeat, v.Commands, v.Arbiters, v.Upsert, v.Bare, v.Placed, v.Probed, v.Barrier, v.Cascade, v.InPlace, v.Sets, v.Singly, v.Draws)
+	return fmt.Sprintf("%q %q %q %q %q %t %t %t %q %t %t %s %s %d %q %t %q", v.relation(), v.Set, v.Repeat, v.Commands, v.Arbiters, v.Upsert, v.Bare, v.Placed, v.Probed, v.Barrier, v.Cascade, v.InPlace, v.Sets, v.Singly, v.Draws, v.Given, v.Parts)
 }
 
 func (v Variant) relation() schema.Name {
@@ -60,6 +64,14 @@ func (v Variant) Constraint() string {
 		return ""
 	}
 	return v.Partition.Constraint
+}
+
+// Old is the row that a writer's trigger is to replace.
+func (v Variant) Old() string {
+	if v.Given {
+		return "NEW.tine_existing"
+	}
+	return "OLD"
 }
 
 // Writer names the view that takes INSERT, UPDATE and DELETE for a table.

@@ -37,11 +37,19 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	t.probed[update.Relation] = views.ByKey
 	variant.Set, variant.Commands = targetNames(update.TargetList), []string{"INSERT", "UPDATE"}
 	volatile := update.WhereClause != nil && t.Guards.Volatile(update.WhereClause)
-	t.update(update, views.Variant{Set: variant.Set, Repeat: views.RepeatUpsert})
+	// Unless it looks each rival up, a plan may make all the insertions first. So the UPDATE is handed them instead.
+	updating := views.Variant{Set: variant.Set, Repeat: views.RepeatUpsert}
+	if (t.ties.copies || t.callsOwn(conflict) || showsOrder(table, variant.Set)) && !t.builder.LooksUp(table) {
+		updating.Given, updating.Parts = true, assignedInPart(update.TargetList)
+	}
+	t.update(update, updating)
 	update.FromClause = append(update.FromClause, fromItem("%s tine_p", numbered), fromItem("LATERAL (SELECT (tine_p.tine_row).*) excluded"))
 	same := t.builder.Same(table, self, "(tine_p.tine_rival)")
-	if t.ties.copies || showsOrder(table, variant.Set) {
-		same = t.builder.SameRival(table, variant, self, "(tine_p.tine_rival)")
+	update.ReturningList = results("tine_p.tine_number, ROW(%s.*)::%s, tine_p.tine_rival", self, rowType)
+	if updating.Given {
+		same = "tine_p.tine_rival IS DISTINCT FROM NULL"
+		giveRivals(update, table, alias, updating)
+		update.ReturningList = results("tine_p.tine_number, %s, tine_p.tine_rival", row)
 	}
 	if update.WhereClause != nil { // which is tested only on the rivals
 		update.WhereClause = expression("CASE WHEN "+same+" THEN $1 END", update.WhereClause)
@@ -50,7 +58,6 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 		update.FromClause = append(update.FromClause, t.Guards.Guard(update.WhereClause))
 	}
 	update.WhereClause = and(expression(same), update.WhereClause)
-	update.ReturningList = results("tine_p.tine_number, ROW(%s.*)::%s, tine_p.tine_rival", self, rowType)
 
 	insert := &pg.InsertStmt{Relation: s.Relation, Cols: s.Cols, SelectStmt: s.SelectStmt, Override: s.Override}
 	variant.Upsert = true
@@ -87,12 +94,51 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	return helpers
 }
 
+// callsOwn reports whether a conflict clause, which has yet to be translated, may call a function of the user's.
+func (t *Translation) callsOwn(conflict *pg.OnConflictClause) bool {
+	return contains(&pg.Node{Node: &pg.Node_OnConflictClause{OnConflictClause: conflict}}, func(n *pg.Node) bool {
+		return n.GetFuncCall() != nil && len(t.OwnFunctions(qualified(n.GetFuncCall().Funcname))) > 0
+	})
+}
+
+// assignedInPart names the columns of which a SET assigns an element or a field.
+func assignedInPart(set []*pg.Node) (names []string) {
+	for _, n := range set {
+		if target := n.GetResTarget(); len(target.Indirection) > 0 && !slices.Contains(names, target.Name) {
+			names = append(names, target.Name)
+		}
+	}
+	return names
+}
+
+// giveRivals fits an upsert's UPDATE to a writer that is Given its rows. The target's alias passes to the rival.
+func giveRivals(update *pg.UpdateStmt, table *schema.Table, alias string, v views.Variant) {
+	update.Relation.Alias = &pg.Alias{Aliasname: "tine_new"}
+	update.FromClause = append(update.FromClause, fromItem("LATERAL (SELECT (tine_p.tine_rival).*) %s", schema.Quote(alias)))
+	set := []*pg.Node{pg.MakeResTargetNodeWithNameAndVal("tine_existing", column("tine_p", "tine_rival"), -1)}
+	for _, name := range analysis.ColumnNames(table) {
+		if !slices.Contains(v.Set, name) || slices.Contains(v.Parts, name) {
+			set = append(set, pg.MakeResTargetNodeWithNameAndVal(name, column(alias, name), -1))
+		}
+	}
+	update.TargetList = slices.Concat(set, update.TargetList)
+	for _, n := range update.TargetList { // unlike a column, a field can be assigned whole and then in part
+		if target := n.GetResTarget(); slices.Contains(v.Parts, target.Name) {
+			target.Name, target.Indirection = "tine_parts", slices.Insert(target.Indirection, 0, pg.MakeStrNode(target.Name))
+		}
+	}
+}
+
 // showsOrder reports whether a table's triggers or constraints could tell if an upsert inserted a row before it had set these columns of an earlier one.
 func showsOrder(table *schema.Table, set []string) bool {
 	moves := func(key schema.IndexKey) bool {
 		return key.Column == "" || slices.Contains(set, key.Column) || table.Column(key.Column).Generated != ""
 	}
-	return len(table.Triggers) > 0 || slices.ContainsFunc(table.Indexes, func(index schema.Index) bool {
+	triggers, indexes := len(table.Triggers), slices.Clone(table.Indexes)
+	for _, part := range table.Partitions {
+		triggers, indexes = triggers+len(part.Triggers), append(indexes, part.Indexes...)
+	}
+	return triggers > 0 || slices.ContainsFunc(indexes, func(index schema.Index) bool {
 		return (index.Unique || index.Excludes()) && (index.Predicate != "" || slices.ContainsFunc(index.Keys, moves))
 	})
 }

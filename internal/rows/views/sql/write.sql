@@ -5,10 +5,12 @@ of their names. PL/pgSQL assigns rows by position, and ignores columns left over
 CREATE VIEW {{.Self}} AS
 {{if $v.Bare -}}
 SELECT {{list .All "@field AS @name"}}, tine_layer, tine_branch, tine_from, tine_to, tine_deleted, tine_place, tine_xmin FROM {{.Need "sealed layers"}}
+{{- else if $v.Given -}}
+SELECT (NULL::{{.Row}}).*, NULL::{{.Row}} AS tine_existing{{if $v.Parts}}, NULL::{{.Row}} AS tine_parts{{end}}
 {{- else -}}
 SELECT * {{if $v.Upsert}}, NULL::{{.Row}} AS tine_existing{{end}} FROM {{if $v.Placed}}{{.Need "placed"}}{{else if and .Key $v.Probed}}{{.Need "probed" $v.Probed}}{{else}}{{.Row}}{{end}} tine_t
 {{- end}}
-{{with $v.Constraint}}WHERE {{$.Expression . "tine_t"}}{{end}} {{if $v.Barrier}}OFFSET 0{{end}};
+{{with and (not $v.Given) $v.Constraint}}WHERE {{$.Expression . "tine_t"}}{{end}} {{if $v.Barrier}}OFFSET 0{{end}};
 {{range .Columns}}{{$default := $.Default (.In $v.Partition)}}{{if $default}}
 ALTER VIEW {{$.Self}} ALTER {{quote .Name}} SET DEFAULT {{$default}};
 {{end}}{{end}}
@@ -21,8 +23,11 @@ CREATE TRIGGER "0 lock" BEFORE INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE F
 {{define "any write"}}{{$v := .Arg}}
 CREATE FUNCTION {{.Self}}_claim() RETURNS trigger LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    tine_old {{.Row}} := OLD;
+    tine_old {{.Row}} := {{$v.Old}};
 BEGIN
+{{- range $v.Parts}}
+    NEW.{{quote .}} := (NEW.tine_parts).{{quote .}};
+{{- end}}
     IF {{.Need "claim"}}(tine_old, {{if .Key}}CASE TG_OP WHEN 'DELETE' THEN 4 ELSE 3 END{{else}}4{{end}}, 'w')
     {{- if and (not .Key) $v.Repeat}} AND {{.Need "copy left"}}(tine_old)
     {{- if $v.Placed}} AND tine_run.first_visit(concat(OLD.ctid, {{.Hash "tine_old"}}, ' ', {{.Need "removals"}}(tine_old))){{end}}{{end}} THEN
@@ -40,7 +45,7 @@ CREATE TRIGGER "1 claim" INSTEAD OF UPDATE OR DELETE ON {{.Self}} FOR EACH ROW E
 
 CREATE FUNCTION {{.Self}}_write() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE
-    tine_old {{.Row}} := OLD;
+    tine_old {{.Row}} := {{$v.Old}};
     tine_new {{.Row}} := NEW;
     tine_found {{.Row}};
     tine_op text := TG_OP;
