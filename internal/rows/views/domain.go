@@ -28,19 +28,30 @@ func sameType(a, b string) bool {
 	return aName == bName && aRest == bRest
 }
 
+// MainsDomain returns the inherited domain that a type is, or nil. base is empty unless that may be over another domain.
+func (b *Builder) MainsDomain(name string) (domain *schema.Type, base string) {
+	i := slices.IndexFunc(b.Catalog.Types, func(d *schema.Type) bool { return d.Domain != nil && d.Inherited() && d.Home().Is(name) })
+	if i < 0 {
+		return nil, ""
+	}
+	if found := baseDomain.FindStringSubmatch(b.Catalog.Types[i].Definition); found != nil {
+		base = b.Catalog.Respell(found[1])
+	}
+	return b.Catalog.Types[i], base
+}
+
 // DomainRules returns the rules of a column's domain, in the order in which PostgreSQL applies them.
 func (t table) DomainRules(c schema.Column) (rules []domainRule) {
 	value := t.field("tine_new", c.Name)
 	var outermost schema.Name
 	notNull := false
 	for name := c.Type; name != "" && !sameType(name, c.Stored); {
-		i := slices.IndexFunc(t.b.Catalog.Types, func(d *schema.Type) bool { return d.Domain != nil && d.Inherited() && d.Home().Is(name) })
-		if i < 0 { // a branch's or an extension's, whose cast raises its own errors
+		domain, base := t.b.MainsDomain(name)
+		if domain == nil { // a branch's or an extension's, whose cast raises its own errors
 			cast := t.Expression(schema.Quote(c.Name)+"::"+name+" IS NULL", "tine_new")
 			rules = slices.Insert(rules, 0, domainRule{Broken: "(" + cast + ") IS NULL"})
 			break
 		}
-		domain := t.b.Catalog.Types[i]
 		if name == c.Type {
 			outermost = domain.Name
 		}
@@ -49,10 +60,7 @@ func (t table) DomainRules(c schema.Column) (rules []domainRule) {
 			holds := t.b.translator.Expression(check.Expression, nil, func([]string) string { return value })
 			own = append(own, domainRule{outermost, check.Name, "(" + holds + ") IS FALSE"})
 		}
-		rules, notNull, name = append(own, rules...), notNull || domain.Domain.NotNull, ""
-		if base := baseDomain.FindStringSubmatch(domain.Definition); base != nil {
-			name = t.b.Catalog.Respell(base[1])
-		}
+		rules, notNull, name = append(own, rules...), notNull || domain.Domain.NotNull, base
 	}
 	if notNull {
 		rules = slices.Insert(rules, 0, domainRule{Domain: outermost, Broken: "pg_catalog.num_nulls(" + value + ") = 1"})

@@ -46,6 +46,8 @@ type Expression struct {
 	Field []Field
 	// Joined is set on a join, and has the types of each pair of columns that it compares by their name.
 	Joined [][2]*Type
+	// Compared has the origins of those columns.
+	Compared []Origin
 	// Table is set on a relation in FROM that is just a table's rows.
 	Table *schema.Table
 }

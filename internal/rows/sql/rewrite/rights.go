@@ -44,6 +44,8 @@ func (c *rightsCheck) run() {
 					read = append(read, column.Origin)
 				}
 			}
+		case *pg.Node_JoinExpr:
+			read = append(read, c.t.Bound.Of(n).Compared...)
 		case *pg.Node_SelectStmt: // for its stars
 			for _, column := range c.t.Bound.Columns(v.SelectStmt) {
 				read = append(read, column.Origin)
@@ -55,11 +57,14 @@ func (c *rightsCheck) run() {
 			}
 		case *pg.Node_InsertStmt:
 			c.use(v.InsertStmt.Relation, "INSERT", c.inserted(v.InsertStmt))
+			c.computeInserted(v.InsertStmt)
 			if set := v.InsertStmt.OnConflictClause.GetTargetList(); set != nil {
 				c.use(v.InsertStmt.Relation, "UPDATE", targetNames(set))
+				c.computeUpdated(v.InsertStmt.Relation, set)
 			}
 		case *pg.Node_UpdateStmt:
 			c.use(v.UpdateStmt.Relation, "UPDATE", targetNames(v.UpdateStmt.TargetList))
+			c.computeUpdated(v.UpdateStmt.Relation, v.UpdateStmt.TargetList)
 		case *pg.Node_DeleteStmt:
 			c.use(v.DeleteStmt.Relation, "DELETE", nil)
 		case *pg.Node_MergeStmt:
