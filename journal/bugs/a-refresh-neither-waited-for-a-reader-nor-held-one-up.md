@@ -14,3 +14,7 @@ A refresh whose transaction has already changed the schema passes a reader that 
 its translation names the old table, and cannot be replaced while it runs.
 
 **Cost.** A refresh asks every node for its readers. In a block, a read of such a view takes a savepoint. Where the schema has one, a short statement precedes each `FETCH`, in the same trip.
+
+**Tried afterwards.** Letting those readers wait too, and fail if the refresh commits. The open case then passed. But the procedure stopped with `40001`, its earlier commits kept, and the `FETCH` found its cursor dead,
+so `sql/D-a-copy-a-procedure-or-a-fetch-that-waits-for-a-refresh-fails` failed. That is no refusal that changes nothing, and it was taken out. The rows that they read now are the last committed ones.
+To go on after the wait, a refresh would have to keep the view's table.

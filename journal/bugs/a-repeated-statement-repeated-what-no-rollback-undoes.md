@@ -19,4 +19,4 @@
 
 **Cost.** One more round trip when code that has drawn is run again. A look at `pg_cursors` for each `FETCH` in code. In a session with temporary tables, one more query before code that may `EXECUTE`.
 
-**Left.** Before a schema change or a lost race, a seeded `random()` [can still](a-seeded-random-skipped-values-in-code-that-changed-the-schema.md) skip values, and a `setval` is applied twice if another session draws from that sequence meanwhile. A procedure that commits still has the earlier time in a new column.
+**Afterwards.** More was done for [a seeded `random()`](a-seeded-random-skipped-values-in-code-that-changed-the-schema.md), [`setval`](a-repeated-setval-gave-out-a-value-twice.md) and [a procedure's `now()`](a-committing-procedures-new-column-had-an-earlier-time.md).

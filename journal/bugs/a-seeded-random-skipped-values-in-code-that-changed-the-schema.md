@@ -14,4 +14,4 @@
 
 **Cost.** In a seeded session, such a statement repeats all draws since the seed, once and then for each attempt.
 
-**Left.** `sql/B-random-skips-values-after-set-seed-in-a-block-that-changes-the-schema`, whose mark lists the other triggers. Nothing is counted either where a function has a `SET seed` clause. Beyond 100 million draws the count fails, and the values go on from another seed.
+**Left.** [`SET seed`](a-seed-from-set-was-not-followed.md) came later. Nothing is counted where a function has a `SET seed` clause. Beyond 100 million draws the count fails, and the values go on from another seed.

@@ -25,10 +25,15 @@ var errCursorMoved = sqlstate.Hinted(
 	sqlstate.Errorf(sqlstate.Unsupported, "this EXECUTE or schema change, in code that has moved an earlier statement's cursor, is not supported in a branch"),
 	"Open the cursor in the same statement.")
 
+var errSetStays = sqlstate.Hinted(
+	sqlstate.Errorf(sqlstate.Serialization, "could not run the statement again, since another session has used a sequence that it has set"),
+	"Call setval in a statement of its own.")
+
 // lasting is what one attempt at a call has done that outlasts a rollback.
 type lasting struct {
 	movedCursor bool
 	sets        bool
+	setStays    bool // its setval could not be taken back, and another would give out values twice
 
 	steps     map[string][]stride // by sequence
 	count     int
@@ -107,14 +112,26 @@ func (t *transaction) takeBack(c *call, alone bool) {
 	if l.temporary != nil {
 		temporary = l.temporary[0][0]
 	}
-	p.own(takeBackSQL, p.branch.Token, string(steps), temporary, strconv.FormatBool(alone))
+	var stays [][]string
+	p.ownInto(&stays, takeBackSQL, p.branch.Token, string(steps), temporary, strconv.FormatBool(alone))
 	if alone {
 		p.finish()
 		p.recover()
 	} else {
 		p.drain()
 	}
+	c.lasting.setStays = stays != nil && stays[0][0] == "t"
 	if l.steps != nil {
 		t.state.draws.values = l.values
+	}
+}
+
+// refuseRepeat fails a call whose next attempt would show what the last has left behind.
+func (s *Session) refuseRepeat(c *call) {
+	switch p := &s.pipe; {
+	case c.lasting.setStays:
+		p.fail(errSetStays)
+	case c.seeded.uncounted && p.branch.AltersInside() && p.branch.MayDrawRandom(c.statement.Text):
+		p.fail(errSeededChange)
 	}
 }

@@ -85,6 +85,7 @@ func (s *Session) run(c *call) {
 			s.planner.remember(c.statement) // the failure may have made the session forget it
 		}
 		s.checkPatience(&tries)
+		s.refuseRepeat(c)
 		c.starved = tries.races >= maxRaces && tries.since.Age() > time.Second && c.plan.Bulk != 0
 		c.indirect = c.indirect || c.starved
 		s.plan(c)

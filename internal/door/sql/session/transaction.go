@@ -94,6 +94,9 @@ func (t *transaction) bindAhead(c *call) {
 	}
 	t.state.draws.claim(c.statement)
 	p.own(rewrite.BindSessionSQL, p.branch.Token)
+	if at := p.branch.DefaultsTime(); at != "" && !c.namesClock() && !c.plan.CodeClock { // or 'now' would differ from now()
+		p.own(rewrite.BackdateAheadSQL, at)
+	}
 	t.state.draws.restore(false)
 	t.noteTemporary(c)
 	t.keepRandom(c)

@@ -146,12 +146,24 @@ func limitSet(s *pg.VariableSetStmt) (changed bool) {
 		s.Kind, s.Args = pg.VariableSetKind_VAR_SET_DEFAULT, nil
 		return true
 	default:
-		constant := s.Args[0].GetAConst()
-		asked := cmp.Or(constant.GetSval().GetSval(), constant.GetFval().GetFval(), fmt.Sprint(constant.GetIval().GetIval()))
+		asked := firstValue(s)
 		given := syntax.Must(rule.Limit(s.Name, asked))
 		if given != asked {
 			s.Args[0] = pg.MakeAConstStrNode(given, -1)
 		}
 		return given != asked
 	}
+}
+
+func firstValue(s *pg.VariableSetStmt) string {
+	constant := s.Args[0].GetAConst()
+	return cmp.Or(constant.GetSval().GetSval(), constant.GetFval().GetFval(), fmt.Sprint(constant.GetIval().GetIval()))
+}
+
+// Seed returns the one that a SET gives to random(), or "".
+func Seed(s *pg.VariableSetStmt) string {
+	if len(s.GetArgs()) != 1 || !strings.EqualFold(s.Name, "seed") {
+		return ""
+	}
+	return firstValue(s)
 }

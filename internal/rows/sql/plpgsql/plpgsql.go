@@ -79,6 +79,7 @@ const (
 	BeforeHandlers Place = iota // of an EXCEPTION clause
 	InHandler
 	BeforeCommit
+	AfterRollback
 	BeforeForeignFetch // from a cursor that the body does not open
 	FirstDeclaration   // of the body, which takes declarations instead
 )

@@ -198,6 +198,9 @@ func (p *program) command(first string) {
 	case "commit":
 		p.write(p.Added(BeforeCommit))
 		p.keepThrough()
+	case "rollback":
+		p.keepThrough()
+		p.write(p.Added(AfterRollback))
 	case "fetch", "move":
 		p.fetch()
 	case "get":
@@ -216,7 +219,7 @@ func (p *program) command(first string) {
 	case "close":
 		p.moves()
 		p.keepThrough()
-	case "null", "rollback":
+	case "null":
 		p.keepThrough()
 	case "return", "assert", "raise", "open", "perform", "execute":
 		p.simple(first)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/control"
 )
 
 // Once a procedure has committed, it cannot be run again for the text of an EXECUTE. So it waits in tine_run.await
@@ -94,6 +95,8 @@ func (b *Branch) translateMeanwhile(ctx context.Context, source string) string {
 
 var (
 	altersSchema       = lazy.Compile(`(?i)\b(?:CREATE|ALTER|DROP)\s+(?:OR\s+REPLACE|UNIQUE|UNLOGGED|TABLE|INDEX|VIEW|MATERIALIZED|SCHEMA|SEQUENCE|TYPE|DOMAIN|FUNCTION|PROCEDURE|TRIGGER)\b|\bREFRESH\s+MATERIALIZED\b`)
+	drawsRandom        = lazy.Compile(`(?i)\b(?:random|random_normal|array_sample|array_shuffle)"?\s*\(`)
+	mayAlter           = lazy.Compile(`(?i)\b(?:EXECUTE|CREATE|ALTER|DROP|COMMENT|GRANT|REVOKE)\b`)
 	temporaryKinds     = lazy.Compile(`(?i)\bCREATE\s+(?:LOCAL\s+)?TEMP`)
 	mayCommit          = lazy.Compile(`(?i)\b(?:commit|call)\b`)
 	commentsAndStrings = lazy.Compile(`--.*|(?s:/\*.*?\*/)|'[^']*'`)
@@ -101,13 +104,26 @@ var (
 )
 
 // MayAlterInside reports whether the words of a block, or of a function that a statement names, may change the schema.
-func (b *Branch) MayAlterInside(sql string) bool {
+func (b *Branch) MayAlterInside(sql string) bool { return b.reaches(sql, altersSchema.MatchString) }
+
+// MayAlterUnseen is the same for words that seldom do, such as EXECUTE.
+func (b *Branch) MayAlterUnseen(sql string) bool { return b.reaches(sql, mayAlter.MatchString) }
+
+// MayDrawRandom is the same for calling random() and its kin.
+func (b *Branch) MayDrawRandom(sql string) bool { return b.reaches(sql, drawsRandom.MatchString) }
+
+// SeedOf returns the seed that a statement sets, or "".
+func SeedOf(sql string) (seed string) {
+	_ = attempt(func() { seed = control.Seed(parse(sql).GetVariableSetStmt()) }) // one that cannot be parsed is not run
+	return seed
+}
+
+func (b *Branch) reaches(sql string, matches func(code string) bool) bool {
 	var names []string
 	for _, call := range called.FindAllStringSubmatch(sql, -1) {
 		names = append(names, identifiers(call[1])...)
 	}
-	return altersSchema.MatchString(sql) ||
-		slices.ContainsFunc(reachedIn(b.catalog, names), func(f *schema.Function) bool { return altersSchema.MatchString(bodyOf(f)) })
+	return matches(sql) || slices.ContainsFunc(reachedIn(b.catalog, names), func(f *schema.Function) bool { return matches(bodyOf(f)) })
 }
 
 // SeedsByClause reports whether some function seeds random() by a SET clause, of which no notice tells.

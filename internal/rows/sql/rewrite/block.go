@@ -50,6 +50,14 @@ func (t *Translation) do(s *pg.DoStmt) {
 // AltersInside reports whether the running statement has been seen to change the schema from a block or a function.
 func (b *Branch) AltersInside() bool { return b.translations.alterations != nil }
 
+// DefaultsTime returns the time by which such a statement's new columns have been given their defaults, or "".
+func (b *Branch) DefaultsTime() string {
+	if !b.AltersInside() {
+		return ""
+	}
+	return b.translations.alterations.began
+}
+
 var errAltersInWrite = sqlstate.Hinted(unsupported("a schema change in a function that this statement calls"), "Call it from DO, CALL or a plain SELECT.")
 
 // translateAltering translates a statement that has been seen to change the schema from inside.

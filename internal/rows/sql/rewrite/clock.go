@@ -20,6 +20,8 @@ const (
 	BeganSQL = "SELECT pg_catalog.to_json(pg_catalog.now()) OPERATOR(pg_catalog.#>>) '{}'"
 	// BackdateSQL takes such a time, and makes it the transaction's.
 	BackdateSQL = "SELECT pg_catalog.set_config('tine.began', $1, true) IS NULL"
+	// BackdateAheadSQL follows BindSessionSQL, and does so for a procedure's first transaction.
+	BackdateAheadSQL = "SELECT pg_catalog.set_config('tine.began', $1, false) IS NULL"
 )
 
 // clockLiteral matches what PostgreSQL may read as the time at which it plans a statement.

@@ -307,6 +307,9 @@ func (p *program) Added(place plpgsql.Place) string {
 	if place == plpgsql.BeforeForeignFetch && p.t.RunsAsOther() {
 		return p.Refused(errFetchAsOther) + ";"
 	}
+	if place == plpgsql.AfterRollback && p.t.alters { // see BackdateAheadSQL
+		return "SET tine.began = '';"
+	}
 	return map[plpgsql.Place]string{
 		plpgsql.BeforeHandlers:   "WHEN SQLSTATE '" + codeOwnClass + "' THEN RAISE;",
 		plpgsql.InHandler:        "IF tine_run.note_all_read() THEN END IF;",

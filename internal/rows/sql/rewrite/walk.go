@@ -11,6 +11,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sql/control"
 	"github.com/tinedb/tine/internal/rows/sql/rules"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
@@ -185,6 +186,9 @@ func announcement(text string) string {
 	}
 	if strings.HasPrefix(strings.ToLower(set.Name), "transaction") {
 		return ""
+	}
+	if seed := control.Seed(set); seed != "" {
+		return "tine_run.set_config('seed', " + schema.Literal(seed) + ", true) IS NOT NULL"
 	}
 	return fmt.Sprintf("tine_run.note_setting(%s, %t)", schema.Literal(set.Name), set.IsLocal)
 }

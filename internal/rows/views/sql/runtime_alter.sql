@@ -115,14 +115,17 @@ END $$;
 
 CREATE OR REPLACE FUNCTION tine_run.bind_session(context text, translations text) RETURNS bool
 LANGUAGE sql RETURN num_nulls(set_config('tine.context', context, false), set_config('tine.translations', translations, false),
-    context = '' AND set_config('tine.drawn', '', false) = '') = 0;
+    set_config('tine.began', '', false), context = '' AND set_config('tine.drawn', '', false) = '') = 0;
 
 -- Precedes a procedure's COMMIT, as the door's own statements precede a client's.
 CREATE OR REPLACE FUNCTION tine_run.before_commit() RETURNS void
 LANGUAGE plpgsql AS $$
+DECLARE
+    began CONSTANT pg_catalog.text := tine_run.recall('tine.began');
 BEGIN
     PERFORM tine_run.may_commit(''), tine_run.bind_session(tine_run.recall('tine.context'), -- the mark is for tine_run.translated
             pg_catalog.jsonb_set(coalesce(nullif(tine_run.recall('tine.translations'), ''), '{}')::jsonb, '{committed}', '""')::text),
+        pg_catalog.set_config('tine.began', began, true), -- for deferred triggers
         set_config('synchronous_commit', 'on', true), tine_run.lock_commit(),
         CASE current_setting('client_min_messages') WHEN 'error' THEN set_config('client_min_messages', 'warning', true) END;
     RAISE INFO SQLSTATE 'TN006';

@@ -43,6 +43,9 @@ BEGIN
     END IF;
     PERFORM tine_run.note_setting(name, is_local);
     given := pg_catalog.set_config(name, value, is_local);
+    IF folded = 'seed' THEN
+        PERFORM tine_run.setseed(value::pg_catalog.float8);
+    END IF;
     IF rule IS NULL OR rule = 'free' OR value IS NULL THEN
         RETURN given;
     END IF;

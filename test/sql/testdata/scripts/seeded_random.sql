@@ -33,3 +33,29 @@ SELECT setseed(0.5);
 SET seed = 0.4;
 DO $$ BEGIN CREATE TABLE h (); END $$;
 SELECT random();
+
+-- Each way to give a seed counts.
+SET seed = -0.25;
+SELECT grow('i');
+SET "SEED" TO 1;
+SELECT random(), grow('j');
+SET seed = 7;
+RESET seed;
+SET seed TO DEFAULT;
+SELECT grow('k');
+BEGIN;
+SET LOCAL seed = ' 1e-1 ';
+SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;
+SELECT grow('l');
+COMMIT;
+SELECT FROM set_config('se' || 'ed', '0.3', true);
+SELECT grow('m');
+DO $$ BEGIN SET seed = 0; END $$;
+SELECT grow('n');
+DO $$ BEGIN EXECUTE 'SET seed = 0.6'; END $$;
+SELECT grow('o');
+
+-- So does a change that no word shows.
+DO $$ BEGIN INSERT INTO log VALUES (random()); EXECUTE 'CRE' || 'ATE TABLE p ()'; END $$;
+DO $$ BEGIN INSERT INTO log VALUES (random()); COMMENT ON TABLE p IS 'new'; END $$;
+SELECT n FROM log ORDER BY n;
