@@ -123,4 +123,5 @@ Each rule has records in `test_webs.py` or `test_faults.py`: one that must pass,
 | `departures`, for run 58 | A session ends by a relocation that answered "is decided" or "has happened", until the cluster is repaired | It ends later, or after any other refusal. New: such a relocation leaves the branch where it was |
 | `base_values`, for run 60 | A renamed file counts as unedited if it equals either of two bases, so theirs must keep its new name out. A choice for its directory may be refused if it differs from either | The new name lands, whichever base it equals. [Tine did that](bugs/a-rename-of-a-file-with-two-bases-was-not-traced.md) |
 | `may_be_one_update`, for run 49 | After theirs, a further conflict at a row that may be the other half of a change of key. Replayed, that happens in the table that has only a key | The row has other values, or is in another table; both rows go; the choice was ours; the conflict gives no such reason |
+| `misfits`, for runs 64 and 65 | A fork's diff omits what its parent's may: a change that the ancestor had left out when the parent last took it | The ancestor left it out later, or was never taken |
 | `agent reset`, for run 61 | In `limits`, S3's 503 "reset or rebased during the request", as `docs/reset.md` allows | No reset of that branch overlaps it; any other 503 |

@@ -620,3 +620,33 @@ So those waits followed more than the one fault that the bound is for, and each 
 The first ended 2.6 s after, which is not explained. `retry.Judge` checks each other door only once, which may be part of it. Neither wait was repeated, so the product is not cleared.
 
 The three runs had 8, 25 and 2 attempts that timed out with no fault, which the judge only counts. They were not traced. The mount process's logs of runs 58 and 59 were deleted by mistake, unread.
+
+## Runs 61 to 70
+
+Each is five minutes of all the work, run once on the newest commit, beside other work on 32 cores. The seeds and modes were fixed beforehand. One who wrote the fixes between them (a model) traced them.
+The verdicts are by the judge that each ran with. From run 61 on the ladders kill a mount process of their own. That and the judge's changes are [listed](changed-checks-of-0.6.1.md#changes-from-run-61-on).
+
+| Run | Commit | Seed | Faults | Load | Verdict |
+|---|---|---|---|---|---|
+| 61 | `367fc81` | 10501 | 12 | 78 to 112 | **Broken**: 1 `time`, 1 `answer` |
+| 62, `--managed` | `33155b7` | 10502 | 9 | 65 to 89 | Held |
+| 63, `--real --stock-limits` | `975d5b3` | 10503 | 12 | 51 to 69 | **Broken**: 1 `handle` |
+| 64 | `975d5b3` | 10504 | 15 | 40 to 69 | **Broken**: 1 `diff` |
+| 65, `--managed` | `975d5b3` | 10505 | 10 | 42 to 81 | **Broken**: 1 `diff` |
+| 66, `--real --stock-limits` | `896b185` | 10506 | 14 | 29 to 46 | Held |
+| 67 | `177c922` | 10507 | 15 | 25 to 35 | **Broken**: 1 `time` |
+| 68, `--managed` | `021dab0` | 10508 | 11 | 32 to 132 | **Broken**: 1 `time` |
+| 69, `--real --stock-limits` | `b3ceb10` | 10509 | 10 | 96 to 178 | **Broken**: 73 `time`, 9 `hang`, 2 `answer`, 1 `rollouts` |
+| 70 | `b3ceb10` | 10510 | 14 | 33 to 72 | Held |
+
+| Run | Check | What happened | Verdict |
+|---|---|---|---|
+| 61 | `time` | [A relocation held writers while a host caught up](bugs/a-relocation-held-writers-while-a-host-caught-up.md) | **The product.** Fixed for inherited databases |
+| 61 | `answer` | A listing in `limits` got the 503 of a reset. That work resets its branch, and did not record when | The judge. Changed |
+| 63 | `handle` | 0.7 s after a mute node was healed, nine backends of a row host were ended at once, and another node's idle session got `57P01` | **The product**, by reading: `otherDoors.Failed` takes a peer for failed if this node has just heard the other one again. **Open** |
+| 64, 65 | `diff` | A fork's diff omitted a change that the ancestor had left out before the fork's parent took it | The judge allowed that only of the parent. Changed, and both records then hold |
+| 67 | `time` | After `mute:node`, a fork waited 3.2 s and an S3 write 3.3 s | **Not traced** |
+| 68 | `time` | A transaction under an advisory lock got no answer in 8 s, with no fault | **Not traced** |
+| 69 | All | Writes timed out, merges and rebases took over a minute, a fork got a 503, and SQLite an I/O error. No wrong value | **Not traced.** The load is the likely cause, as in runs 46 and 56 |
+
+Run 60's waits [were repeated](recovery-waits.md#a-mounts-44-and-46-s), and fixed. A replay of its web 440 showed [a bug of the product](bugs/a-rename-of-a-file-with-two-bases-was-not-traced.md) beside the judge's.

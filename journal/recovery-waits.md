@@ -51,6 +51,19 @@ A build in which each finished dial woke the next ran beside those three, and wa
 In [run 51](promise-checks.md#runs-49-and-later) a fork's statement queued 7.3 s for a backend while a node was cut off, and up to 3.7 s with no fault. Past its first four, a branch's pool opens none on a server that is 80% full.
 Once the nodes [gave up idle connections earlier](bugs/a-busy-stock-server-let-nobody-into-a-real-database.md), run 53 had 2.5 and 2.6 s. That is one run, with another seed.
 
+## A mount's 4.4 and 4.6 s
+
+Twelve default mounts wrote a file every 150 ms. Each of three nodes was paused in turn, and the mount process was killed meanwhile. The load was 60 to 86 before, and 37 to 74 after.
+
+| Killed, after the pause began | Longest write | With [the first renewal mended](bugs/a-first-renewal-waited-two-seconds-for-a-dead-node.md) |
+|---|---|---|
+| Never | 2.0 to 2.7 s | 1.8 to 2.5 s |
+| At 0.6 s | 3.2 s | 2.1 to 2.3 s |
+| At 1 s | 3.6 to 4.2 s | 2.2 to 2.4 s |
+| At 0.9 s, and again at 1.8 s or once the heir answered | 4.4 to 6.2 s | 2.8 to 3.1 s |
+
+Each heir still takes 1.1 s to find the dead door. The guesses, `probeTimeout` and that `retry.Judge` asks each rival once, were not needed to explain any of these, and neither was changed.
+
 ## `pg_locks` while a node is cut off
 
 A node that has lost its peers and not the database keeps its sessions, and only it knows them. The server shows its backends, but not whose they are, nor the sessions that rest.

@@ -220,7 +220,7 @@ class Web:
             # What a branch has left out or given back need not count as its change.
             behind = b.descends_from(other) and not was.past <= now.past and now.value in {'', *(v.value for v in was.past)}
             # Nor need a change that the ancestor had left out by the time that the branch took it.
-            passed_over = b.descends_from(other) and b.merges and {now, now.origin} & received - was.past
+            passed_over = b.descends_from(other) and {now, now.origin} & received - was.past
             if got not in right + [[]] * bool(behind or passed_over):
                 wrong[cell] = f'{cell} went from {was.value!r} to {now.value!r}, and is listed as {got}'
         return wrong

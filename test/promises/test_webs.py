@@ -88,6 +88,8 @@ class Webs(Verdicts):
             return script.merge('source', 'root', exclude=['o'])
         self.expect(empty_diff(left_out(web()).merge('root', 'source').merge('source', 'root', choices={'o0': 'ours'})))
         self.expect(empty_diff(left_out(web().merge('root', 'source'))), 'diff')
+        for script, broken in (left_out(web()).merge('root', 'source'), []), (left_out(web().merge('root', 'source')), ['diff']), (left_out(web()), ['diff']):
+            self.expect(script.fork('child', 'source').add('diff', 'child', against='root', got={}), *broken)
 
     def test_a_reverts_choice_for_a_rename_is_about_its_new_name(self) -> None:
         for side, right, wrong in ('ours', {}, RENAME), ('theirs', RENAME, {}):
