@@ -63,6 +63,12 @@ So a loss goes unnoticed only if *every* lost write fell within that pause and t
   It also includes one that a starting node cannot reach, if all its peers answer and one of them, which had no part in the lost writes, is running.
   The case that passes now waits 0.5 s before it kills the nodes, which is weaker, and wants two refusals and no answer, which is stricter. What it gave up is the open case.
 
+A further independent reading (a model's) checked all three, and found no fix. It ran nothing.
+
+- **The tag** holds. In the Go SDK's types, a put, a copy and a completion have no condition on their target but `IfMatch` and `IfNoneMatch`. A delete loses a tag in the same way.
+- **The descriptor** holds while Tine runs. For detach, which the case uses, it is a choice: the watched files are finitely many, and could be left in the tree. P62 promises plain stores, and nobody would be watching to report the write.
+- **The three nodes** holds. One witness is missing from the table: a client could present its last acknowledged position. S3's clients send no such thing, and one that has exited sends nothing.
+
 ## `CURRENT_CATALOG` in a text that a real database computes
 
 `test/bugs/sql/B-current-catalog-in-a-real-databases-function-is-the-servers-name`

@@ -12,3 +12,6 @@ The first refusal went by the session's role alone, and so failed such a role's 
 **Test.** `test/bugs/main/A-a-reader-of-all-data-*`, `A-a-managed-mains-earlier-copy-of-a-table-stays-open-once-it-has-row-security` and `D-a-managed-main-cannot-be-dumped-once-a-table-has-had-row-security`.
 
 **Cost.** Dropping a column of such a table copies all its values that are not null. On a managed main, forks read such a table from its end more slowly once main has appended much.
+
+**Still open.** A dropped table's history stays closed, so that role's dump fails: `D-a-managed-main-cannot-be-dumped-once-a-table-with-row-security-is-dropped`. With `--enable-row-security` it works, and loads.
+So it did when the history was added by hand to the extension that keeps versions out of dumps. That was not built. Reclaim and detach would have to take it out again, and kept columns were not tried.

@@ -14,3 +14,7 @@ Ways remain, in which nothing tells a new call from a repeat: its first attempt 
 **Test.** `test/bugs/assorted/A-a-write-whose-sdk-draws-an-id-again-is-acknowledged-and-never-made`.
 
 **Cost.** 18 bytes in each stored answer. A second worker within one second gets a 409.
+
+**An independent reading (a model's)** checked the open case, `A-a-retry-with-an-id-that-was-drawn-again-is-acknowledged-and-never-made`, against `bucket/once.go`. The claim holds. Tine sees a copy, a put of its source, and a second attempt at the copy.
+That may be a new call, or the old one's retry after a lost reply, which P83 forbids it to apply again. The signature is fresh in both, and an address or a connection can change in both.
+The silence is a choice, though. A retry could be rehearsed as a twin is, and refused if it would now change an object. That would fail every true retry that another write has overtaken, which P83 says gets the first answer. It was not built.

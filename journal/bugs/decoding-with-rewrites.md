@@ -24,3 +24,5 @@ Another database would be out of the slot's reach, but a branch's view joins its
 **A second reading** compared this with `reorderbuffer.c` and `decode.c`, and agrees. `DecodeInsert` drops a record in three more cases: it is of another database, the plugin's filter rejects its origin, or it has no tuple.
 A replication origin is therefore no means, since `test_decoding` filters only with `only-local`. A record has no tuple only for the relations in the table's first row, and for a rewrite's TOAST, which SQL cannot ask for.
 The proof is for forks that live on main's server. A [managed main](../../docs/managed.md) has none, and its log carries no fork's rows.
+
+**An independent reading (a model's)** compared the table's first four rows with `reorderbuffer.c` again. The tests are as given, with no other between the opening of the relation and the plugin's call. It found no fix.
