@@ -21,4 +21,4 @@ The tests are `B-a-child-gets-a-parent-that-was-inserted-anew-between-two-rewrit
 
 **Respelled keys.** Another independent test (a model's) found that keys of two generations were compared as text, in which 1 is not 1.00. Padding is now left out: `B-a-child-gets-another-parent-if-a-third-fork-renewed-it-and-respelled-the-key`.
 
-**Not covered,** by reading. A table that lands whole in a branch gets no marks. Nor are marks followed from a key whose text changes in another way, as from a date to a timestamp.
+**Not covered,** by reading. Marks are not followed from a generation between two rewrites, if the later one changes the key's type other than to `bigint`. Nor from a key whose text changes by more than padding or [midnight](a-child-got-another-parent-once-its-date-was-a-timestamp.md).

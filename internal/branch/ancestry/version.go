@@ -145,7 +145,7 @@ type Record struct {
 	// These are for rows, whose store sets them.
 	Born  *Birth   `cbor:"5,keyasint,omitzero"`  // of the row that the merge left, if that is known
 	Marks []uint64 `cbor:"6,keyasint,omitempty"` // the stamps of the branch's earlier marks of the key, which say nothing of that row
-	// Displaced is the last merge whose choice has put one row in another's place, which leaves no mark.
+	// Displaced is the last merge whose choice has put or kept one row in another's place, which leaves no mark.
 	Displaced uint64 `cbor:"8,keyasint,omitempty"`
 }
 

@@ -26,7 +26,7 @@ func (st *staging) fitStorage(ctx context.Context, merged *schema.Catalog) error
 			continue
 		}
 		fitted, err := table, error(nil)
-		if retyped {
+		if retyped || st.copied[table.Serial()] {
 			fitted = nil
 		} else if theirs != nil && table.ID == theirs.ID {
 			fitted, err = st.fitColumns(ctx, table, ours, theirs)

@@ -64,6 +64,8 @@ func (j *judgment) noteBirth(record *ancestry.Record, outcome ancestry.Outcome) 
 		if j.displaces() {
 			record.Displaced = uint64(j.Plan.ID)
 		}
+	} else if outcome == ancestry.Kept && j.rivals && j.verdict == ancestry.Conflict { // the row that it rejects can now be a base
+		record.Displaced = uint64(j.Plan.ID)
 	}
 }
 

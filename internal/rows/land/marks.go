@@ -188,17 +188,37 @@ func (tx *transaction) markMain(ctx context.Context, l *landing) error {
 	if len(l.Theirs.Key) > 0 && !l.whole && (l.Undo != nil || tx.replace[l.Theirs.OID]) {
 		statements = append(statements, render("mark the same rows", l))
 	}
-	if len(l.Theirs.Key) > 0 && l.whole && l.Undo == nil && l.Base.Table != nil && len(l.Base.Key) > 0 {
-		unseen := newLanding(tx.plan, l.Ours.Table, nil, l.Theirs).OurMarks()
-		statements = append(statements, render("mark a whole table", struct {
-			Landing     *landing
-			Generations []markReader
-		}{l, append(unseen.inGenerations(tx.generations[l.Ours.ID]), unseen.inGeneration(l.Base.Table), unseen)}))
+	if l.replacesKeys() {
+		statements = append(statements, render("mark a whole table", tx.wholeMarks(l)))
 		if tx.marksAreComplete(l) {
 			statements = append(statements, render("mark the rest of a whole table", l))
 		}
 	}
 	return tx.exec(ctx, statements)
+}
+
+// markCopy is markMain for a table that lands whole in a branch.
+func (tx *transaction) markCopy(ctx context.Context, l *landing) error {
+	if tx.target.IsMainNow() || !l.replacesKeys() {
+		return nil
+	}
+	return tx.exec(ctx, []string{render("mark a copy", tx.wholeMarks(l))})
+}
+
+// replacesKeys reports whether a merge lands a table whole, and it had a key before too.
+func (l *landing) replacesKeys() bool {
+	return len(l.Theirs.Key) > 0 && l.whole && l.Undo == nil && l.Base.Table != nil && len(l.Base.Key) > 0
+}
+
+// wholeMarks is the argument of the templates that mark such a table.
+type wholeMarks struct {
+	Landing     *landing
+	Generations []markReader
+}
+
+func (tx *transaction) wholeMarks(l *landing) wholeMarks {
+	unseen := newLanding(tx.plan, l.Ours.Table, nil, l.Theirs).OurMarks()
+	return wholeMarks{l, append(unseen.inGenerations(tx.generations[l.Ours.ID]), unseen.inGeneration(l.Base.Table), unseen)}
 }
 
 // marksAreComplete reports whether each key of a table that lands whole has kept its row, unless it has been marked.

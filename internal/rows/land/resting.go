@@ -16,7 +16,8 @@ type fillQuery struct {
 	Landing *landing
 	Rows    lineage.Table
 	Column  *schema.Column
-	Sampled bool // two of the rows that main has left alone stand for all of those
+	Sampled bool     // two of the rows that main has left alone stand for all of those
+	Idle    []string // the keys that checkIdleRows asks about
 }
 
 // restingValue returns the literal that a new column has in every row which does not land, if there is one.
@@ -51,6 +52,30 @@ func (tx *transaction) restingValue(ctx context.Context, l *landing, c *schema.C
 		literal = schema.Literal(*values[0].Value)
 	}
 	return literal, true, err
+}
+
+// checkIdleRows begins again, with a copy of the table, if a new column's resting value is wrong for a row that was offered and changes nothing.
+// That value is found before rows are judged, when each that is offered counts as landing.
+func (st *staging) checkIdleRows(ctx context.Context) error {
+	for _, l := range st.landings {
+		found := schema.Counterpart(st.found.Tables, l.Theirs.Table)
+		if len(l.verdicts.idle) == 0 || st.target.IsMainNow() || found == nil || st.copied[l.Theirs.Serial()] {
+			continue
+		}
+		for _, c := range l.Shared {
+			if !c.Extra || l.source[c].Extra || c.Generated != "" || found.ColumnByID(l.Theirs.ColumnID(c)) != nil {
+				continue
+			}
+			wrong, err := ask.One[bool](ctx, st.conn, render("an idle row has another value", fillQuery{Landing: l.Offered(), Column: c, Idle: l.verdicts.idle}))
+			if err != nil {
+				return err
+			} else if wrong {
+				st.copied[l.Theirs.Serial()] = true
+				return errAgain
+			}
+		}
+	}
+	return nil
 }
 
 // canSample reports whether main has added the column since the target's cut of it, and has rewritten no table

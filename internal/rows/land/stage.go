@@ -50,7 +50,7 @@ func (ld *Lander) stage(ctx context.Context, plan *branch.Merge, checkEra func()
 	if err != nil {
 		return branch.Staging{}, err
 	}
-	learned := &lessons{replace: map[uint32]bool{}}
+	learned := &lessons{replace: map[uint32]bool{}, copied: map[uint32]bool{}}
 	if offered.isEmpty() {
 		st := newStaging(offered, learned, nil)
 		st.reportGains()
@@ -160,7 +160,7 @@ func (st *staging) run(ctx context.Context) error {
 func (st *staging) land(ctx context.Context) error {
 	steps := []func(context.Context) error{
 		st.pair, st.clearCopies, st.checkFills, st.matchRemovals, st.checkDomains, st.sortTriggers, st.findOwners, st.findMarks, st.findGenerations, st.lockTables, st.checkKeys, st.checkSides,
-		st.checkResult, st.checkReturning, st.checkReplaced, st.listJoins, st.describeConflicts, st.checkTriggerEvents, st.checkConstraintTriggers,
+		st.checkIdleRows, st.checkResult, st.checkReturning, st.checkReplaced, st.listJoins, st.describeConflicts, st.checkTriggerEvents, st.checkConstraintTriggers,
 	}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
@@ -185,6 +185,9 @@ func (st *staging) land(ctx context.Context) error {
 			return err
 		}
 		if err := st.markMain(ctx, l); err != nil {
+			return err
+		}
+		if err := st.markCopy(ctx, l); err != nil {
 			return err
 		}
 		if err := st.recordWriters(ctx, l); err != nil {

@@ -32,6 +32,7 @@ type transaction struct {
 // lessons is all that a try leaves for the next.
 type lessons struct {
 	replace   map[uint32]bool // main's tables, by OID, whose rows cannot be updated in place
+	copied    map[uint32]bool // by serial, the tables that a branch must copy: see checkIdleRows
 	overtaken int             // how often the target's schema has changed under one
 	online    online          // see online.go
 	raced     bool            // an insert has met a row that the checks did not see

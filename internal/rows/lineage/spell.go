@@ -59,7 +59,7 @@ func digest(columns []*schema.Column, row string) string {
 	return digestOf(sqlfile.Join(columns, ", ", func(c *schema.Column) string { return row + "." + c.Field }))
 }
 
-// keyDigest is digest for keys whose types may differ. It leaves out the zeros and spaces with which a type pads its values.
+// keyDigest is digest for keys whose types may differ. It leaves out the zeros and spaces with which a type pads its values, and the midnight of a date.
 func keyDigest(columns []*schema.Column, row string) string {
 	return digestOf(sqlfile.Join(columns, ", ", func(c *schema.Column) string {
 		value := row + "." + c.Field
@@ -69,6 +69,8 @@ func keyDigest(columns []*schema.Column, row string) string {
 			return "trim_scale(" + value + ")"
 		case kind == "character":
 			return value + "::text"
+		case strings.HasPrefix(kind, "timestamp ") || kind == "timestamp":
+			return "replace(" + value + "::timestamp::text, ' 00:00:00', '')"
 		}
 		return value
 	}))

@@ -38,13 +38,18 @@ FROM {{.Rows.History}} h WHERE {{within .Rows.Table .Of "o"}} AND {{.Floor.Misse
 
 {{/* The keys whose rows have gone or come, in one generation of a table. The other half of a renewal may be in another.
      A merge that has made the generation, by landing the table whole, has inserted the same rows again. */}}
-{{define "keys without their rows"}}{{$t := .Rows.Table}}{{$main := .Rows.Layers.Main}}
-SELECT {{template "key fields" $t}} FROM {{$t.Versions}} w
-WHERE {{.Unseen.Holds "w"}} AND NOT {{.Seen.Has "w.tine_branch" "w.tine_from"}} AND NOT {{.Seen.HasOrigin "w"}} AND (tine_deleted OR {{.In "w"}} > 0)
+{{define "keys without their rows"}}SELECT DISTINCT {{template "key fields" .Rows.Table}} FROM ({{template "comings and goings" .}}) events{{end}}
+
+{{/* The same, each with the transaction that did it, if that was main's. A copy does not date main's rewritten rows, but their marks do. */}}
+{{define "comings and goings"}}{{$t := .Rows.Table}}{{$main := .Rows.Layers.Main}}
+SELECT {{template "key fields" $t}}, CASE WHEN NOT tine_deleted AND {{.In "w"}} = 4 AND split_part(tine_extra ->> 'tine_renewed', ' ', 2) = '1'
+    THEN split_part(tine_extra ->> 'tine_renewed', ' ', 3)::xid8 END AS tine_on_main FROM {{$t.Versions}} w
+WHERE {{.Unseen.Holds "w"}} AND NOT {{.Seen.Has "w.tine_branch" "w.tine_from"}}
+  AND CASE WHEN NOT {{.Seen.HasOrigin "w"}} THEN tine_deleted OR {{.In "w"}} > 0 WHEN (tine_origin_branch, tine_origin_from) = (1, '3') THEN {{.In "w"}} > 0 END
 {{- if .OnMain}}
-UNION SELECT {{template "key fields" $t}} FROM {{$t.Origins}} m
+UNION ALL SELECT {{template "key fields" $t}}, tine_xid FROM {{$t.Origins}} m
 WHERE {{.Floor.Misses "m.tine_xid"}} AND {{$main.Sees "m.tine_xid"}} AND tine_after BETWEEN -5 AND -2 AND NOT {{.Seen.Has "m.tine_origin_branch" "m.tine_origin_from"}}
-UNION SELECT {{template "key fields" $t}} FROM {{$t.History}} h
+UNION ALL SELECT {{template "key fields" $t}}, tine_to FROM {{$t.History}} h
 WHERE {{.Floor.Misses "h.tine_to"}} AND {{$main.Sees "h.tine_to"}} AND tine_absent AND tine_file IS NOT NULL AND NOT EXISTS (
     SELECT FROM {{$t.Origins}} m WHERE {{withinOrigins $t $t "h"}} AND m.tine_xid BETWEEN h.tine_to AND h.tine_to
       AND (tine_after = -5 OR m.tine_xid = (SELECT created FROM tine.tables WHERE id = {{$t.ID}}) OR {{.Seen.Has "m.tine_origin_branch" "m.tine_origin_from"}})
@@ -117,7 +122,24 @@ SELECT -5, tine_origin_branch, tine_origin_from, {{template "key fields" $t}} FR
 ON CONFLICT DO NOTHING
 {{end}}
 
-{{/* Its other rows were removed and inserted again only by the merge. As in "mark the same rows", each gets a mark that every branch has seen.
+{{/* The same in a branch, whose versions have just been written. If only main has renewed a key, the mark says when. */}}
+{{define "mark a copy"}}{{$t := .Landing.Theirs.Table}}
+WITH rekeyed AS MATERIALIZED (
+    SELECT key, CASE WHEN bool_and(on_main IS NOT NULL) THEN max(on_main::text::int8) END AS on_main FROM ({{range $i, $marks := .Generations}}{{if $i}} UNION ALL{{end}}
+        SELECT {{keyDigest .Rows.KeyColumns "o"}}, tine_on_main FROM ({{template "comings and goings" .}}) o
+    {{- end}}) rekeyed (key, on_main) GROUP BY key),
+marked AS MATERIALIZED (
+    SELECT (array_agg(place) FILTER (WHERE place IS NOT NULL))[1] AS tine_place, max(on_main) AS tine_on_main FROM (
+        SELECT {{keyDigest $t.KeyColumns "v"}}, ctid, NULL::int8 FROM {{$t.Versions}} v
+        WHERE EXISTS (TABLE rekeyed) AND tine_branch = {{.Landing.Left.Branch}} AND tine_from = pg_current_xact_id() AND NOT tine_deleted
+        UNION ALL SELECT key, NULL, on_main FROM rekeyed
+    ) sides (key, place, on_main) GROUP BY key HAVING count(*) > count(place))
+UPDATE {{$t.Versions}} v SET tine_extra = coalesce(tine_extra, '{}') || jsonb_build_object('tine_renewed',
+    concat_ws(' ', pg_current_xact_id(), coalesce('1 ' || tine_on_main, tine_origin_branch || ' ' || tine_origin_from)))
+FROM marked WHERE v.ctid = marked.tine_place
+{{end}}
+
+{{/* On main, its other rows were removed and inserted again only by the merge. As in "mark the same rows", each gets a mark that every branch has seen.
      A key that was renewed before is left alone, since this insertion hides that one. */}}
 {{define "mark the rest of a whole table"}}{{$t := .Theirs.Table}}
 INSERT INTO {{$t.Origins}} (tine_after, tine_origin_branch, tine_origin_from, {{template "key fields" $t}})
@@ -127,7 +149,8 @@ SELECT -5, 1, '2', * FROM (
        AND (max(tine_order) FILTER (WHERE tine_absent AND tine_to <> pg_current_xact_id()) > min(tine_order)) IS NOT TRUE
     EXCEPT SELECT {{template "key fields" $t}} FROM {{$t.Origins}} WHERE tine_after < -1 AND (tine_origin_branch, tine_origin_from) <> (1, '2')) same
 WHERE NOT EXISTS ( -- a generation whose marks could not be read
-    SELECT FROM tine.tables latest JOIN tine.tables earlier USING (branch, name) WHERE latest.id = {{.Ours.ID}} AND NOT tine.holds_keys(latest, earlier))
+    SELECT FROM tine.tables latest JOIN tine.tables earlier USING (branch)
+    WHERE latest.id = {{.Ours.ID}} AND tine.is_same_table(latest, earlier) AND NOT tine.holds_keys(latest, earlier))
 {{end}}
 
 {{/* A revert names its merge, and the key's other transactions that may have given it another row. Reclaim may take their marks for the sake of the revert's. */}}

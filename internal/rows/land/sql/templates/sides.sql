@@ -199,6 +199,12 @@ SELECT value, sum(weight)::int8 FROM (
 ) counted GROUP BY 1 HAVING sum(weight) {{if .Rows.Key}}>{{else}}<>{{end}} 0 LIMIT 2
 {{end}}
 
+{{define "an idle row has another value"}}
+SELECT EXISTS (
+    SELECT FROM ({{template "ours" .Landing}}) o WHERE NOT tine_deleted AND {{.Landing.KeyOf "o"}} = ANY ({{texts .Idle}})
+      AND ROW(o.{{.Column.Field}})::text <> ROW(({{or .Column.Missing "NULL"}})::{{.Column.Stored}})::text)
+{{end}}
+
 {{define "sample"}}
 SELECT {{.Column.FromMain "m"}} AS value FROM {{.Rows.Live}} m WHERE NOT EXISTS (
     SELECT FROM {{.Rows.History}} h WHERE {{within .Rows.Table .Rows.Table "m"}} AND {{.Landing.OnMain.Floor.Misses "h.tine_to"}} {{historyOrder .Rows.Table}} OFFSET 0)

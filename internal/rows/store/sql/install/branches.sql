@@ -22,6 +22,8 @@ LANGUAGE plpgsql AS $$
 DECLARE
     t tine.tables;
 BEGIN
+    -- See tine.is_same_table.
+    description := jsonb_set_lax(description, '{columns,0,table}', coalesce(description #> '{origin,oid}', description -> 'oid'), true, 'return_target');
     INSERT INTO tine.tables (branch, name, columns, key)
     VALUES (owner, description ->> 'name', description -> 'columns', tine.key_fields(description)) RETURNING * INTO t;
     PERFORM tine.create_versions(t);

@@ -95,6 +95,9 @@ BEGIN
     PERFORM tine.guard_table(t) WHERE tine.has_row_security(t.id);
     PERFORM tine.guard_history(t) WHERE tine.managed();
     PERFORM tine.mirror_indexes(t);
+    IF t.created = pg_current_xact_id() AND t.name <> target::regclass::text THEN -- tine.retire knows the sets before it by that name
+        UPDATE tine.tables SET name = target::regclass WHERE name = t.name AND retired = t.created;
+    END IF;
     UPDATE tine.tables SET name = target::regclass, columns = columns_now, leaves = leaves_now
     WHERE id = t.id AND (name, columns, leaves) <> (target::regclass::text, columns_now, leaves_now);
     RETURN jsonb_build_object('id', t.id, 'family', coalesce(t.family, t.id));

@@ -163,6 +163,10 @@ BEGIN
     PERFORM tine.empty_live(t);
 END $$;
 
+-- Whether two sets of branches' side tables may be one table's. Each has the name that it was made under, and since 0.6.1 its first column has the table's serial.
+CREATE OR REPLACE FUNCTION tine.is_same_table(t tine.tables, earlier tine.tables) RETURNS bool
+LANGUAGE sql IMMUTABLE AS $$ SELECT t.name = earlier.name OR (t.columns #> '{0,table}' = earlier.columns #> '{0,table}') IS TRUE $$;
+
 -- Whether some side tables can store any key of an earlier set as it is. A narrower type might refuse one that has since been deleted.
 CREATE OR REPLACE FUNCTION tine.holds_keys(t tine.tables, earlier tine.tables) RETURNS bool
 LANGUAGE plpgsql STABLE AS $$
