@@ -643,7 +643,7 @@ The verdicts are by the judge that each ran with. From run 61 on the ladders kil
 |---|---|---|---|
 | 61 | `time` | [A relocation held writers while a host caught up](bugs/a-relocation-held-writers-while-a-host-caught-up.md) | **The product.** Fixed for inherited databases |
 | 61 | `answer` | A listing in `limits` got the 503 of a reset. That work resets its branch, and did not record when | The judge. Changed |
-| 63 | `handle` | 0.7 s after a mute node was healed, nine backends of a row host were ended at once, and another node's idle session got `57P01` | **The product**, by reading: `otherDoors.Failed` takes a peer for failed if this node has just heard the other one again. **Open** |
+| 63 | `handle` | 0.7 s after a mute node was healed, nine backends of a row host were ended at once, and another node's idle session got `57P01` | **The product**, by reading: [it took a sound peer for failed](bugs/a-node-that-came-back-ended-a-sound-nodes-sessions.md). Fixed, and not repeated |
 | 64, 65 | `diff` | A fork's diff omitted a change that the ancestor had left out before the fork's parent took it | The judge allowed that only of the parent. Changed, and both records then hold |
 | 67 | `time` | After `mute:node`, a fork waited 3.2 s and an S3 write 3.3 s, both on main | **Open.** One group had a new leader only after 2.7 s, where two others took 1.4 and 1.9 s. Why was not traced |
 | 68 | `time` | A transaction under an advisory lock got no answer in 8 s, with no fault | **Open.** Its branch's rebase, for which writers wait, began 2.3 s in and took 7.1 s, at a load of about 130. Not traced further |

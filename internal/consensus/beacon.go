@@ -49,6 +49,7 @@ type sighting struct {
 	at     int64 // the tick at which it came
 	since  int64 // from which the node has been up without a break
 	turned int64 // at which it last stood aside, or came back
+	upFrom int64 // as since, where only a silence of upTicks is a break
 }
 
 func (h *Host) sendBeacons(all bool) {
@@ -101,10 +102,14 @@ func (h *Host) receiveBeacon(body []byte) {
 
 func (p *peers) note(b beacon) {
 	now := p.host.now()
-	s := &sighting{b, now, now, now}
+	s := &sighting{b, now, now, now, now}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if last := p.heard[b.Sender.Node]; last != nil && last.Sender.Boot == b.Sender.Boot && now-last.at <= freshTicks {
+	last := p.heard[b.Sender.Node]
+	if last != nil && now-last.at < upTicks {
+		s.upFrom = last.upFrom
+	}
+	if last != nil && last.Sender.Boot == b.Sender.Boot && now-last.at <= freshTicks {
 		s.since = last.since
 		if last.Fitness.Aside == b.Fitness.Aside {
 			s.turned = last.turned
@@ -128,6 +133,14 @@ func (p *peers) silence(node nodeID) int64 {
 }
 
 func (p *peers) up(node nodeID) bool { return p.sighting(node) != nil && p.silence(node) <= upTicks }
+
+// upFor returns the ticks for which a node had been up when it was last heard.
+func (p *peers) upFor(node nodeID) int64 {
+	if s := p.sighting(node); s != nil {
+		return s.at - s.upFrom
+	}
+	return 0
+}
 
 // upNames returns the nodes that have been heard lately.
 func (p *peers) upNames() (names []NodeName) {

@@ -18,6 +18,7 @@ type NodeInfo struct {
 	Info     []byte
 	Up       bool
 	Silence  time.Duration // since it was last heard
+	UpFor    time.Duration // until then
 	Draining bool
 	Fitness  Fitness
 	Groups   []GroupID // in which it votes
@@ -37,7 +38,7 @@ func (h *Host) Roster() []NodeInfo {
 		node := reg.Nodes[name]
 		nodes = append(nodes, NodeInfo{
 			Name: name, Addr: node.Addr, Info: node.Info, Up: h.upAt(node), Silence: time.Duration(h.peers.silence(node.ID)) * tickInterval,
-			Draining: node.Draining, Fitness: h.peers.fitness(node.ID), id: node.ID,
+			UpFor: time.Duration(h.peers.upFor(node.ID)) * tickInterval, Draining: node.Draining, Fitness: h.peers.fitness(node.ID), id: node.ID,
 		})
 	}
 	return nodes

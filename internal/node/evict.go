@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
 	sqldoor "github.com/tinedb/tine/internal/door/sql"
 	"github.com/tinedb/tine/internal/door/sql/session"
 )
@@ -54,14 +55,18 @@ func (n otherDoors) Evict(ctx context.Context, database branch.ID, force bool) b
 // failedAfter is how long a node has been silent once its groups have other leaders, and its clients other doors.
 const failedAfter = 2 * time.Second
 
-func (n otherDoors) Failed() (names []string) {
-	roster := n.host.Roster()
+func (n otherDoors) Failed() []string { return failedAmong(n.host.Roster(), n.host.Name()) }
+
+func failedAmong(roster []consensus.NodeInfo, own consensus.NodeName) (names []string) {
+	steady := 0
 	for _, peer := range roster {
-		if peer.Silence >= failedAfter && peer.Name != n.host.Name() {
+		if peer.Name != own && peer.Silence >= failedAfter {
 			names = append(names, string(peer.Name))
+		} else if peer.Name == own || peer.UpFor >= failedAfter {
+			steady++
 		}
 	}
-	if 2*len(names) >= len(roster) { // so this is the one that is cut off
+	if 2*steady <= len(roster) { // so this is the one that is cut off, or that has just come back and has yet to hear the rest
 		return nil
 	}
 	return names
