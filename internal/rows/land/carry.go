@@ -73,9 +73,53 @@ func (ck *checker) carryValues(ctx context.Context, l *landing) error {
 	case l.whole:
 		return ck.carryThroughRefill(ctx, l, lineage.Table{Table: former, Layers: ck.others()}, columns)
 	case l.Marks.has(moved) && l.Marks.has(arrived):
-		return ck.carryToNewKeys(ctx, l, columns)
+		if err := ck.carryToNewKeys(ctx, l, columns); err != nil {
+			return err
+		}
+		fallthrough
+	case l.Marks.has(anyMarks):
+		return ck.checkSuccessors(ctx, l, columns)
 	}
 	return nil
+}
+
+// successorQuery is the argument of the template "successors".
+type successorQuery struct {
+	Landing  *landing
+	Followed bool        // changes of key have been dealt with
+	Columns  []defaulted // if set, a row counts only if the target has another value in one of them
+}
+
+// defaulted is a column, with the literal that every new row gets there, if there is one.
+type defaulted struct {
+	Column  *schema.Column
+	Literal string
+}
+
+// checkSuccessors reports the rows that have taken another's key, and would get its values. Nothing tells a new row from one that was
+// loaded again with an edit. A column that has a clock for its default is left out, since that has filled all rows alike.
+func (ck *checker) checkSuccessors(ctx context.Context, l *landing, columns []*schema.Column) error {
+	query := successorQuery{Landing: l, Followed: l.follows.common != "" || l.follows.byKey != nil}
+	columns = slices.DeleteFunc(slices.Clone(columns), func(c *schema.Column) bool { return slices.Contains(clockDefaults, c.Default) })
+	if len(columns) == 0 {
+		return nil
+	} else if some, err := ask.One[bool](ctx, ck.conn, "SELECT EXISTS ("+render("successors", query)+")"); err != nil || !some {
+		return err
+	}
+	for _, c := range columns {
+		values, err := ck.constantDefaults(ctx, []*schema.Column{c})
+		if err != nil {
+			return err
+		}
+		column := defaulted{Column: c}
+		if values != nil {
+			column.Literal = literalOf(values[0])
+		}
+		query.Columns = append(query.Columns, column)
+	}
+	detail := fmt.Sprintf("the source has put another row under this key, and lacks %s; take ours to land it with the target's row's values there", lineage.Names(columns))
+	_, err := ck.enforce(ctx, rule{kind: branch.BothChanged, detail: detail, query: render("successors", query), landing: l, further: true})
+	return err
 }
 
 func (ck *checker) carryThroughRefill(ctx context.Context, l *landing, former lineage.Table, columns []*schema.Column) error {

@@ -8,6 +8,16 @@ SELECT {{$l.KeyOf "o"}}, tine_marks,
 FROM (SELECT * FROM ({{template "ours" $l}} OFFSET 0) o WHERE tine_marks & 3 > 0) o LEFT JOIN LATERAL ({{template "their row" $l}}) t ON true
 {{end}}
 
+{{/* The argument is a successorQuery. */}}
+{{define "successors"}}{{$l := .Landing}}
+SELECT {{$l.KeyOf "o"}}, 'successor', NULL::json FROM (
+    SELECT * FROM ({{template "ours" $l}} OFFSET 0) o
+    WHERE CASE WHEN NOT tine_deleted AND tine_marks & 7 {{if .Followed}}= 4{{else}}> 0{{end}} THEN {{template "is our other row" $l}} END OFFSET 0) o,
+    LATERAL ({{template "their row" $l}}) t
+WHERE {{digest $l.Rest "o"}} <> {{digest $l.Rest "t"}}{{if .Columns}} AND (false {{range .Columns}}
+    OR {{if .Literal}}ROW(t.{{.Column.Field}})::text <> ROW(({{.Literal}})::{{.Column.Stored}})::text{{else}}true{{end}}{{end}}){{end}}
+{{end}}
+
 {{/* Up to two of the values of the one column of a carryQuery. */}}
 {{define "former values"}}
 SELECT {{.Landing.Text (index .Columns 0) "t"}} FROM ({{template "rows" .Rows}}) t GROUP BY 1 HAVING sum(tine_weight) > 0 LIMIT 2
