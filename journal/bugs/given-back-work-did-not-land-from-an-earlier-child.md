@@ -11,6 +11,3 @@
 **Test.** `merges/B-work-that-a-branch-gave-back-does-not-land-from-its-earlier-child`, and `merges/B-files-and-keyless-rows-that-a-branch-gave-back-do-not-land-from-its-earlier-child`.
 
 **Cost.** Such a merge lists that ancestor's versions again.
-
-**Tried afterwards.** The plan named the work that was owed, and an ancestor's version was offered if its key's past had any of it. That passed the open case, and histories with joins, edits, `--since` and a descendant as the target.
-But `TestRandomTrees` withholds every version that the giver's merge wrote, so its seed 2 took the new conflict for a fault. That model must first learn the rule, so the change was not landed. By reading, a row that the giver joined or edited stays out even after a whole merge.
