@@ -1,6 +1,9 @@
 package branch
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // Knowledge is a version vector: at most one cut of each branch, holding every
 // write of that branch that some view has taken in, whether or not it has since
@@ -42,6 +45,9 @@ type Merge struct {
 	Layers   []*Cut
 	Known    Knowledge // the latest cuts of which the source has anything, at Layers[0]
 	Received Knowledge // what the target has been offered of those branches, or Since has
+	// Owed is work that the target has never been offered, because an ancestor of the source had given it back when the target took that one.
+	// Reopened are such ancestors' writes. Whatever Received says, one of those is offered if its key's past has any that is Owed.
+	Reopened, Owed Stretches
 
 	// Candidates are the instants at which the base of a key is looked for. Agreed come first.
 	Candidates []Instant
@@ -124,6 +130,15 @@ func (p *Parts) Brings(part Part) Stretches { return p.Lacks(part).Without(p.Off
 // KeepsUp reports whether, on each side, a part's past has all that the others' has. No merge has then left any of it out.
 func (p *Parts) KeepsUp(part Part) bool {
 	return p.Ours.Of(part).Holds(p.Ours.Any) && p.Theirs.Of(part).Holds(p.Theirs.Any)
+}
+
+// Unsearched returns the part of Received in which no version is offered.
+func (m *Merge) Unsearched() Knowledge {
+	rest := maps.Clone(m.Received)
+	for _, stretch := range m.Reopened {
+		delete(rest, stretch.Branch)
+	}
+	return rest
 }
 
 // Upward reports whether the target is an ancestor of the source.

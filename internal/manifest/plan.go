@@ -119,22 +119,23 @@ func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 	return plan
 }
 
-// reopenAncestors has a merge search the source's ancestors again, if they held work that the target has only seen given back.
-// Its receipt for a later cut of one also covers the versions by which that work had landed there, which it never got.
-// Their own writes are in its past, and so do not land twice. That is not so if it has left any out.
+// reopenAncestors sets a plan's Reopened and Owed. If the target has left out nothing of such an ancestor, all that one's own writes
+// are in its past and cannot land twice. So the receipt is then set aside, which also offers what a join wrote at other keys.
 func (s *State) reopenAncestors(plan *branch.Merge) {
 	source, target := sourceCuts(plan), now(plan.Target).Cuts()
-	inherited := knowledgeOf(target)
 	for i, layer := range plan.Layers {
 		took := s.receipts.standing(target, layer.Branch)
-		if i == 0 || plan.Since != nil || inherited[layer.Branch] != nil || took.Cut.Compare(layer) <= 0 || took.Partial != nil || took.Declined != nil || !took.Recorded {
+		if i == 0 || layer.Branch == branch.Main || took.Cut.Compare(layer) <= 0 || !took.Recorded { // main gives nothing back
 			continue
 		}
-		for id := range s.receipts.of[layer.Branch] {
-			held, theirs := s.receipts.standing(source[i:], id).pasts().Any, s.receipts.standing(target, id)
-			if id != plan.Target.Branch && len(held.Without(theirs.offered()).Without(theirs.pasts().Any)) > 0 {
-				delete(plan.Received, layer.Branch)
-			}
+		held := s.receipts.pasts(source[i:], slices.Sorted(maps.Keys(s.receipts.of[layer.Branch])))
+		owed := held.Any.Shared(plan.Brings(branch.AnyPart))
+		if len(owed) == 0 {
+			continue
+		}
+		plan.Reopened, plan.Owed = plan.Reopened.Union(branch.Through(layer).Without(plan.Omitted.Any)), plan.Owed.Union(owed)
+		if plan.Since == nil && !plan.Target.DescendsFrom(layer.Branch) && took.Partial == nil && took.Declined == nil {
+			delete(plan.Received, layer.Branch)
 		}
 	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The fork holds that work as versions of the branch's. The sibling's receipt for a later cut of the branch covered those, so they were not offered.
 
-**Fix.** A merge sets that receipt aside while it stages, if the ancestor held work that the target has never been offered. The ancestor's own writes are in the target's past, so they do not land twice. It does not do so if the target has left out any of those or descends from that ancestor, or under `--since`: by reading, the bug remains there.
+**Fix.** A merge sets that receipt aside while it stages, if the ancestor held work that the target has never been offered. The ancestor's own writes are in the target's past, so they do not land twice. Where the target has left out any of those, [each key's past decides](given-back-work-did-not-land-after-an-exclusion.md).
 
 **Test.** `merges/B-work-that-a-branch-gave-back-does-not-land-from-its-earlier-child`, and `merges/B-files-and-keyless-rows-that-a-branch-gave-back-do-not-land-from-its-earlier-child`.
 

@@ -57,6 +57,11 @@ func (v Version) in(p Past, rejects func(Copy) bool) bool {
 	return p.Holds(later)
 }
 
+// BuiltOn reports whether some writes hold the last of any range in the version's past.
+func (v Version) BuiltOn(holds func(id branch.ID, stamp uint64) bool) bool {
+	return slices.ContainsFunc(v.Past, func(r Range) bool { return holds(r.Branch, r.Through.Stamp) })
+}
+
 // AsWhole returns the version as it stands for all the keys of a git repository, which has rejected nothing that it has absorbed.
 func (v Version) AsWhole() Version {
 	v.Copies = slices.Clone(v.Copies)

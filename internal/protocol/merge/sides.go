@@ -19,15 +19,38 @@ func (m *Merger) ours(ctx context.Context, plan *branch.Merge, space Space) (rec
 	case plan.Comparing:
 		records, err = m.differing(ctx, source, plan, space)
 	default:
-		records, err = m.beyond(ctx, source, plan.Received, space)
-		records = slices.DeleteFunc(records, func(ours index.Record) bool {
-			return has(plan.Received, ours) || liesIn(plan.Passed, ours.Stamp) || liesIn(plan.Passed, ours.Origin)
-		})
+		records, err = m.unreceived(ctx, source, plan, space)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(records, func(r index.Record) bool { return !space.mergeable(r.Key) }), nil
+}
+
+// unreceived returns the source's versions that the plan offers.
+func (m *Merger) unreceived(ctx context.Context, source branch.Instant, plan *branch.Merge, space Space) ([]index.Record, error) {
+	records, err := m.beyond(ctx, source, plan.Unsearched(), space)
+	var reopened []index.Record
+	records = slices.DeleteFunc(records, func(ours index.Record) bool {
+		received := has(plan.Received, ours) || liesIn(plan.Passed, ours.Stamp) || liesIn(plan.Passed, ours.Origin)
+		if received && liesIn(plan.Reopened, ours.Stamp) {
+			reopened = append(reopened, ours)
+		}
+		return received
+	})
+	if err != nil || reopened == nil {
+		return records, err
+	}
+	versions, err := (&pasts{Merger: m, plan: plan, space: space}).at(ctx, source, reopened)
+	owed := func(id branch.ID, stamp uint64) bool {
+		return liesIn(plan.Owed, index.Stamp{Branch: id, From: branch.Version(stamp)})
+	}
+	for i, version := range versions {
+		if version.BuiltOn(owed) {
+			records = append(records, reopened[i])
+		}
+	}
+	return nearest(records), err
 }
 
 // liesIn reports whether a write is among some.

@@ -12,6 +12,8 @@ import (
 type tablePasts struct {
 	settled  branch.Stretches // a version that was first written in these is not offered
 	passed   branch.Stretches // as in branch.Parts
+	reopened branch.Stretches // as in branch.Merge
+	owed     lineage.Writes   // likewise
 	Seen     lineage.Writes   // by the source
 	missed   branch.Stretches // what its merges have left out or given back
 	declined branch.Stretches // what it has, and the target has left out
@@ -27,7 +29,7 @@ func newTablePasts(plan *branch.Merge, serial uint32, keyed bool) tablePasts {
 	seen := ours.Without(plan.Doubted)
 	p := tablePasts{
 		settled: theirs, Seen: lineage.Writes(seen), missed: plan.Involved.Without(seen),
-		passed:   plan.Passed,
+		passed: plan.Passed, reopened: plan.Reopened, owed: lineage.Writes(plan.Owed),
 		mainTook: plan.MainTook.Of(part), mainHad: plan.MainHad.Of(part),
 		declined: ours.Without(theirs).Shared(plan.Offered), withheld: ours.Without(theirs).Without(plan.Brings(part)),
 	}
@@ -40,7 +42,7 @@ func newTablePasts(plan *branch.Merge, serial uint32, keyed bool) tablePasts {
 
 // offerBeyond makes the landing offer what some layers hold beyond some writes, in place of the plan's offers.
 func (l *landing) offerBeyond(layers lineage.Layers, had branch.Stretches) {
-	l.Ours.Layers, l.Received, l.settled, l.mainTook, l.passed = layers, lineage.Writes(had).Floors(), had, nil, nil
+	l.Ours.Layers, l.Received, l.settled, l.mainTook, l.passed, l.reopened = layers, lineage.Writes(had).Floors(), had, nil, nil, nil
 }
 
 // Settled are the writes that the landing does not bring.
@@ -58,6 +60,20 @@ func (l *landing) Offers() string {
 	}
 	return fmt.Sprintf("NOT %s AND NOT %s AND NOT %s", l.Received.Has("v.tine_branch", "v.tine_from"), l.Passed().Has("v.tine_branch", "v.tine_from"), l.Settled().HasOrigin("v"))
 }
+
+// Reopened returns those of Settled that it lists all the same, if a merge has written their keys. Their pasts then decide.
+func (l *landing) Reopened() lineage.Writes {
+	if len(l.reopened) == 0 || len(l.Ours.Key) == 0 { // a ledger's entries go by their origins alone
+		return nil
+	}
+	return lineage.Writes(l.reopened.Shared(branch.Stretches(l.Settled())))
+}
+
+// Owed is as the field.
+func (p tablePasts) Owed() lineage.Writes { return p.owed }
+
+// RecordsOffset is lineage.Records.
+func (tablePasts) RecordsOffset() int64 { return lineage.Records }
 
 // Passed is as the field.
 func (p tablePasts) Passed() lineage.Writes { return lineage.Writes(p.passed) }

@@ -36,7 +36,7 @@ var beginning = lineage.Layer{Branch: branch.Main, Cut: &branch.Cut{Rows: branch
 
 // Unreceived are the layers of ours that may have something to land. The versions of the others are never listed.
 func (l *landing) Unreceived() lineage.Layers {
-	return l.Ours.Layers.Beyond(l.Received)
+	return l.Ours.Layers.Beyond(slices.DeleteFunc(slices.Clone(l.Received), func(r lineage.Layer) bool { return len(l.reopened.Of(r.Branch)) > 0 }))
 }
 
 // OnMain is main's part of ours.
@@ -190,7 +190,7 @@ func (tx *transaction) omitsRows(ctx context.Context, table *schema.Table) (bool
 
 // carried returns the source's ancestors whose rows or schema changes the merge brings. After a rebase it adds all who first wrote those rows.
 func (of *offer) carried(ctx context.Context) (ids []branch.ID, err error) {
-	ancestors := lineage.FromCuts(of.plan.Layers[1:]).Beyond(lineage.Known(of.plan.Received))
+	ancestors := lineage.FromCuts(of.plan.Layers[1:]).Beyond(lineage.Known(of.plan.Unsearched()))
 	if len(ancestors) == 0 && !of.plan.Rebased {
 		return nil, nil
 	}

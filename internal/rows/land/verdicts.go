@@ -163,10 +163,12 @@ func (q pastsQuery) each(result pgx.Rows, visit func(judgedRow) error) error {
 	var horizon ancestry.Horizon
 	var row judgedRow
 	var found, last rowPasts
+	reopened := q.Landing.Reopened()
 	_, err := pgx.ForEachRow(result, []any{&row.key, &row.fields, &row.origin.Branch, &row.origin.Stamp, &found.sides, &found.gone}, func() (err error) {
 		if horizon.Fate == nil { // now that the statement has its snapshot
 			horizon = ancestry.NewHorizon(q.plan.Reclaim, func(cut *branch.Cut, xid uint64) bool { return cut.Rows.Snapshot.Sees(xid) })
 		}
+		found.reopened = reopened.Holds(row.origin.Branch, row.origin.Stamp)
 		if found != last {
 			if row.judgment, err = q.judge(found, horizon); err != nil {
 				return err
@@ -186,6 +188,8 @@ type rowPasts struct {
 	sides string
 	// gone says that neither Since nor the target has the row. In a revert, it says that the merge took it from its key.
 	gone bool
+	// reopened says that its origin is among the landing's Reopened.
+	reopened bool
 }
 
 func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment, err error) {
@@ -206,6 +210,9 @@ func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment
 		if versions[i], own[i], born[i], err = side.version(stored[i]); err != nil {
 			return nil, err
 		}
+	}
+	if ours := versions[0]; found.reopened && q.Landing.Reopened().Holds(ours.Shows.Branch, ours.Shows.Stamp) && !ours.BuiltOn(q.Landing.owed.Holds) {
+		versions[0], versions[2] = ancestry.Version{}, ancestry.Version{} // it was listed, but is not offered
 	}
 	j, kept := &judgment{Key: ancestry.Key{Plan: q.plan}, ours: born[0], theirs: born[1]}, versions[3:]
 	if !q.Landing.whole { // whose marks are not read

@@ -34,7 +34,9 @@ SELECT 1, r.tine_to, NOT r.tine_absent {{template "found values" .}} FROM (
 {{define "unreceived versions"}}
     FROM {{.Ours.Versions}} v
     WHERE {{.Unreceived.Holds "v"}} {{template "is unshadowed" .Ours}}
-      AND {{.Offers}}
+      AND ({{.Offers}}{{with .Reopened}} OR {{.Has "v.tine_branch" "v.tine_from"}} AND ({{$.Owed.HasOrigin "v"}} OR {{.HasOrigin "v"}} AND EXISTS (
+          SELECT FROM {{$.Ours.Versions}} merged
+          WHERE {{same $.Ours.Table "merged" $.Ours.Table "v"}} AND merged.tine_branch = v.tine_branch + {{$.RecordsOffset}} OFFSET 0)){{end}})
       {{- with .Vacated}} AND NOT {{.}}{{end}}
 {{- end}}
 
