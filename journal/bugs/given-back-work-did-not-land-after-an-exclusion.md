@@ -9,6 +9,6 @@
 **Fix.** The plan names the work that is `Owed`, and the ancestors' writes that are `Reopened`. One of those is offered if its key's past has any of that work. A ledger's entries already go by their origins.
 To go by origins alone would miss joins and edits. To refuse the merge would be for good, once the first writer is discarded.
 
-**Test.** `merges/B-given-back-work-does-not-land-from-an-earlier-child-after-an-exclusion`, and five histories in `merges/B-given-back-work-that-was-joined-or-edited-does-not-land-from-an-earlier-child`.
+**Test.** `merges/B-given-back-work-does-not-land-from-an-earlier-child-after-an-exclusion`, and five histories in `merges/B-given-back-work-that-was-joined-or-edited-does-not-land-from-an-earlier-child`. `TestRandomTrees` had the old rule, and now demands that offer.
 
 **Cost.** Such a merge reads the pasts of the ancestor's files and objects, and of those of its rows that a merge has written. Nothing stored changes.

@@ -332,7 +332,11 @@ func (w *world) merge(m *model) {
 			if request.Since == "" {
 				more.received = ours.received.without(ours.givenBack)
 			}
-			if had := theirs.received.with(since.at(p).received); p.store == excluded || had[ours.write] || had[ours.origin()] {
+			had := theirs.received.with(since.at(p).received)
+			// An ancestor's version is offered again if it has work that was given back there, and so never reached the target.
+			owed := ours.history.shared(ours.received).without(ours.givenBack).without(had).without(theirs.history)
+			reopened := len(owed) > 0 && m.start != nil && m.start.at(p).write == ours.write
+			if p.store == excluded || (had[ours.write] || had[ours.origin()]) && !reopened {
 				return []allowed{only(theirs.write)}, more
 			}
 			whole := meeting{place: p, ours: ours.write, theirs: theirs.write, since: since.at(p).write, combine: request.Combine}
