@@ -335,7 +335,7 @@ func (w *world) merge(m *model) {
 			had := theirs.received.with(since.at(p).received)
 			// An ancestor's version is offered again if it has work that was given back there, and so never reached the target.
 			owed := ours.history.shared(ours.received).without(ours.givenBack).without(had).without(theirs.history)
-			reopened := len(owed) > 0 && m.start != nil && m.start.at(p).write == ours.write
+			reopened := had[ours.write] && len(owed) > 0 && m.start != nil && m.start.at(p).write == ours.write
 			if p.store == excluded || (had[ours.write] || had[ours.origin()]) && !reopened {
 				return []allowed{only(theirs.write)}, more
 			}
