@@ -125,3 +125,21 @@ Each rule has records in `test_webs.py` or `test_faults.py`: one that must pass,
 | `may_be_one_update`, for run 49 | After theirs, a further conflict at a row that may be the other half of a change of key. Replayed, that happens in the table that has only a key | The row has other values, or is in another table; both rows go; the choice was ours; the conflict gives no such reason |
 | `misfits`, for runs 64 and 65 | A fork's diff omits what its parent's may: a change that the ancestor had left out when the parent last took it | The ancestor left it out later, or was never taken |
 | `agent reset`, for run 61 | In `limits`, S3's 503 "reset or rebased during the request", as `docs/reset.md` allows | No reset of that branch overlaps it; any other 503 |
+
+## The last reading
+
+A model that wrote none of them read the changes after `1b3d7ee2`, and planted 14 records of its own. No bound or seed was relaxed. `429f5a8c` changes only this page.
+
+| Change | Planted, or read | Verdict |
+|---|---|---|
+| `367fc810`, the ladders' own mount process | The 3 s are promised after one fault, so the probes' process should not be killed too | Right, but **narrower** for P118. No heir now takes over dozens of busy mounts, or one with SQLite, locks or a reset under way. It also took away the trigger of run 60's waits, so only `TestAFirstRenewalIsNotTakenToWaitOnPurpose` guards their fix |
+| `896b185d`, `departures` | Caught: "is decided" with no fault, a session that lives on without its table, and another error. **Missed:** a second session ended for the same relocation, before the repair | As strict as P117, bar that. The record cannot say when the branch left |
+| `base_values` | Caught: theirs drops a new file that equals an older base, or none; a rename lands over the other base with no conflict | As strict. A directory's choice may be refused more often, where there are two bases |
+| `may_be_one_update` | Caught: the half is dropped unasked, there was no choice, or the half is an edited row. **Missed:** a conflict at a new row that equals the target's edit | It compares with the target's row, and not the base's. So it also objects if the new row equals the base and the target has edited that. Neither can hide a loss |
+| `agent reset` | Caught: a 500, and a cut connection, during a reset | As strict as the manual |
+| `bb9af418`, `misfits` | Read only. The fork need not have merged anything itself | Looser, by what its parent's diff could already omit. Contents are judged as before |
+| `test/files/programs_test.go` | Leaves writes unsynced at resets, and shares a page. Its new step lets an `fsync` fail once, even with no reset | Stricter |
+| `TestAnIndexThatWaitsForAMergeHoldsUpOnlyItsTable` | Its holder takes one more lock, since a build no longer waits for the others | As strict |
+| `TestAKilledRunLeavesNoDirectory`, `tenancy_test.go`, `test/layout/journal_test.go` | A process of its own, a real lock, and format 3 | As strict |
+| `D-an-export-whose-operator-classes-share-a-family-…`, `reset_instant_test.go`, `test/cells`, and the other tests and SQL scripts | Additions only | Stricter |
+| Eight `.open` marks | Removed. Five have a narrower case that is still open: after an exclusion, `sslcrl`, a concurrent drop, a unique expression, and `SET seed`, as of `b3ceb100` | Stricter |
