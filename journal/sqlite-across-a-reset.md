@@ -34,12 +34,12 @@ The rule was not enough by itself: [a refused write stayed in the kernel's pages
 
 ## Left
 
-These have open cases, and hold in either kind:
+These have open cases in a local mount, which hears of no lock and of no cached read:
 
-- Outside WAL mode, an idle connection keeps its cache if a move or merge brings the change counter that it last saw. Only [later commits in its own mount](bugs/an-idle-sqlite-connection-kept-its-cache-across-a-move.md) skip numbers.
-  To change the counter at the reset would show other bytes than the snapshot's. A default mount could show another only while SQLite has its lock, which has not been tried. A local mount hears of no lock.
-- An idle connection keeps its schema if that counter comes round again. In WAL mode it lies under the log's checksums.
-- A transaction that only reads can see both sides of the reset.
+- Outside WAL mode, an idle connection keeps its cache or schema if a move brings a counter that it last saw. A default mount [shows it an alias](bugs/an-idle-sqlite-connection-met-its-counter-again.md).
+  A local one could show that between SQLite's lookups of the journal and of the log, which has not been built. It would need `/proc/locks` for each transaction, which took 23 to 39 ms after a pause.
+- A transaction that only reads can see both sides of the reset. A default mount [refuses its reads](bugs/an-sqlite-reader-saw-both-sides-of-a-reset.md).
+- The index that a move brings may be stale, or shorter than a mapping.
 
 These were only read, and are of a local mount:
 

@@ -73,6 +73,54 @@ print(run("sh", "-c", "cat copy >db; cmp copy db") == "")`), settings)
 	})
 }
 
+// Two histories have made as many commits, and as many changes of the schema.
+func TestAnIdleConnectionTellsSiblingsApart(t *testing.T) {
+	t.Parallel()
+	for _, settings := range []string{"journal_mode = PERSIST", "page_size = 512", "page_size = 65536", "mmap_size = 1000000"} {
+		require.Equal(t, "ab ab\nas as\nas\nno such table: old\nasc asc ok kept\n", sqliteIn(t, false, `
+PRAGMA = "PRAGMA `+settings+`;"
+other(PRAGMA + "CREATE TABLE t (v); INSERT INTO t VALUES ('a')")
+snapshot()
+run(os.environ["TINE"], "fork", BRANCH + "sibling", "--from", BRANCH + "start")
+run(os.environ["TINE"], "run", BRANCH + "sibling", "--", "sh", "-ec", """sqlite3 db "INSERT INTO t VALUES ('s'); CREATE TABLE new AS SELECT 'kept' v"; cp db copy""")
+run(os.environ["TINE"], "snapshot", BRANCH + "aside", "--from", BRANCH + "sibling")
+idle, reader = connect(), sqlite3.connect("file:db?mode=ro", uri=True)
+idle.executescript(PRAGMA + "INSERT INTO t VALUES ('b'); CREATE TABLE old (v)")
+print(rows(idle), rows(reader))
+reset("aside")
+kill_mount()
+print(rows(idle), rows(reader))
+run("cmp", "db", "copy")
+print(rows(idle))
+assert run(os.environ["TINE"], "run", BRANCH, "--", "cmp", "db", "copy") == ""
+try: idle.execute("DELETE FROM old")
+except sqlite3.OperationalError as e: print(e)
+idle.execute("INSERT INTO t VALUES ('c')")
+print(rows(idle), rows(reader), *idle.execute("SELECT * FROM pragma_integrity_check, new").fetchone())`), settings)
+	}
+}
+
+// Another process fills the kernel's pages with the snapshot's, so the transaction would need no request to read them.
+func TestATransactionThatOnlyReadsGetsNothingFromAfterAReset(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []string{"DELETE", "WAL"} {
+		for _, after := range []string{"", "kill_mount()"} {
+			require.Equal(t, "b\nerror\na\n", sqliteIn(t, false, `
+cut = connect()
+cut.executescript("PRAGMA journal_mode = `+mode+`; CREATE TABLE t AS SELECT 'a' v; CREATE TABLE u AS SELECT 'a' v")
+snapshot()
+other("BEGIN; UPDATE t SET v = 'b'; UPDATE u SET v = 'b'; COMMIT; PRAGMA wal_checkpoint")
+print(*cut.execute("BEGIN").execute("SELECT v FROM u").fetchall()[0])
+reset()
+`+after+`
+other("SELECT * FROM t, u")
+print(rows(cut))
+cut.rollback()
+print(rows(cut))`), mode, after)
+		}
+	}
+}
+
 // A transaction is open at a reset. Whatever its connection tries next, none of what it had read lands.
 func TestACutTransactionBringsNothingBack(t *testing.T) {
 	eachKind(t, func(t *testing.T, local bool) {

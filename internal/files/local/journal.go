@@ -54,7 +54,7 @@ func (s *standing) code(c *journal.Coder) {
 // Code implements journal.Coded. When it reads, each name has a stand-in for its parent, and a scratch file is left to be claimed.
 func (n *Node) Code(c *journal.Coder) {
 	journal.Ints(c, &n.ID, &n.lookups, &n.Indexed)
-	journal.Ints(c, &n.Commits.Highest, &n.Commits.Spent)
+	journal.Ints(c, &n.Counters.Commits.Highest, &n.Counters.Commits.Spent)
 	journal.Ints(c, &n.Links, &n.born, &n.Unsettled)
 	c.Flags(&n.Resized, &n.Cut, &n.shared, &n.inherited, &n.dirty, &n.lost, &n.undone, &n.unreadable, &n.preserved)
 	c.File(&n.File)

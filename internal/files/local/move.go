@@ -264,7 +264,7 @@ func (p *passage) renew(n *Node, file *filewire.File) {
 		o := p.note(n)
 		o.Pages, o.Was = true, p.keepOld(n)
 		n.refills++
-		n.Commits.Reset()
+		n.Counters.Replace()
 	} else if n.Links != max(1, len(file.Links)) || !reflect.DeepEqual(shown(*n.File), shown(*file)) {
 		p.note(n)
 	}

@@ -21,10 +21,10 @@ type Node struct {
 	// Unsettled is above zero while the kernel may have names or pages of it from before a move.
 	Unsettled int
 	Resized   bool // by a move, since the kernel was last known to have its size
-	// Commits is for an SQLite database. Indexed is for its index, once a move has removed that: the database's ID.
-	Commits sqlite.Commits
-	Indexed uint64
-	Cut     bool // it is a database in which a transaction from before a reset may be going on
+	// Counters is for an SQLite database. Indexed is for its index, once a move has removed that: the database's ID.
+	Counters sqlite.Counters
+	Indexed  uint64
+	Cut      bool // it is a database in which a transaction from before a reset may be going on
 
 	shared     bool     // File is a listing's, and must be copied before a change
 	inherited  bool     // base is an ancestor's, which is kept for as long as the branch
@@ -116,7 +116,7 @@ func (n *Node) misnames(name string) bool { return slices.Contains(n.falseNames,
 
 // See is for bytes that a program reads from a file or writes to it.
 func (t *Tree) See(n *Node, offset int64, data []byte) {
-	if n.Commits.See(offset, data) {
+	if n.Counters.See(offset, data) {
 		t.noted.Note(n)
 	}
 }

@@ -22,6 +22,12 @@ func CallOf(thread uint32) (number int, known bool) {
 	return -1, err == nil
 }
 
+// HasThread reports whether /proc shows a thread as a process's.
+func HasThread(process, thread uint32) bool {
+	_, err := os.Stat(fmt.Sprintf("/proc/%d/task/%d", process, thread))
+	return err == nil
+}
+
 // GitStart returns when a thread of git's started, in clock ticks since boot. It returns zero for any other, or if /proc does not let this process know.
 func GitStart(thread uint32) uint64 {
 	if process, err := procfs.NewProc(int(thread)); err == nil {

@@ -56,6 +56,12 @@ func (d *Device) ForgetPages(id uint64) error {
 	return d.ForgetListing(id)
 }
 
+// ForgetFirstPage is ForgetPages for that one.
+func (d *Device) ForgetFirstPage(id uint64) {
+	d.awaitHolders(id)
+	d.ForgetRange(id, 0, 1)
+}
+
 // ForgetPagesAround is ForgetPages for a file with reads that are being kept waiting. It leaves out their ranges, which are in order.
 func (d *Device) ForgetPagesAround(id uint64, reads []filewire.Range) {
 	var from int64

@@ -48,9 +48,9 @@ func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fu
 		m.passed[in.NodeId].CopyTo(data, int64(in.Offset))
 	}
 	appends := !paged && in.Flags&syscall.O_APPEND != 0
-	recounted := !paged && n.Commits.Repeats(int64(in.Offset), data) && m.inTransaction(n, in.Pid)
+	recounted := !paged && n.Counters.Repeats(int64(in.Offset), data) && m.inTransaction(n, in.Pid)
 	if recounted {
-		n.Commits.Skip(data)
+		n.Counters.Skip(data)
 	}
 	m.tree.See(n, int64(in.Offset), data)
 	var err error

@@ -2,7 +2,6 @@ package localfs
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -200,7 +199,7 @@ func (m *FS) noteRefusal(n *local.Node, thread uint32, offset uint64, err error)
 	case c.arriving:
 	case c.index == nil:
 		for process := range c.holders {
-			c.refused[process] = c.refused[process] || hasThread(process, thread)
+			c.refused[process] = c.refused[process] || kernel.HasThread(process, thread)
 		}
 	case offset == 0 || offset%uint64(os.Getpagesize()) != 0:
 		m.reviewCut(database, thread)
@@ -226,7 +225,7 @@ func (m *FS) noteBeginning(thread uint32, dir *local.Node, name string) {
 	}
 	c := m.cut[database]
 	maps.DeleteFunc(c.holders, func(process uint32, _ bool) bool {
-		return c.refused[process] && hasThread(process, thread) && !slices.ContainsFunc(m.locks(), func(l kernel.Lock) bool {
+		return c.refused[process] && kernel.HasThread(process, thread) && !slices.ContainsFunc(m.locks(), func(l kernel.Lock) bool {
 			return l.Process == process && writesTo(l, database)
 		})
 	})
@@ -249,7 +248,7 @@ func (m *FS) reviewCut(database *local.Node, refused uint32) {
 	}
 	now := m.holders(database, m.locks())
 	maps.DeleteFunc(now, func(process uint32, _ bool) bool {
-		return hasThread(process, refused) || c.index == nil && !c.holders[process]
+		return kernel.HasThread(process, refused) || c.index == nil && !c.holders[process]
 	})
 	c.holders = now
 	m.forgetIfEnded(database)
@@ -285,11 +284,6 @@ func (m *FS) amendIndex(index *local.Node, offset int64, data []byte) error {
 	}
 	m.dropPassed(index, filewire.Write{Offset: offset, Data: data})
 	return nil
-}
-
-func hasThread(process, thread uint32) bool {
-	_, err := os.Stat(fmt.Sprintf("/proc/%d/task/%d", process, thread))
-	return err == nil
 }
 
 // inTransaction reports whether SQLite is writing a file. Only its journal tells, if this process cannot see its lock.

@@ -48,6 +48,6 @@ func (m *FS) nameLife(dir *local.Node, name string) time.Duration {
 func (m *FS) isStranded(thread uint32, dir *local.Node, name string) bool {
 	indexes := m.strandedIndexes(dir, name)
 	return indexes != nil && slices.ContainsFunc(m.locks(), func(l kernel.Lock) bool {
-		return slices.Contains(indexes, l.Inode) && hasThread(l.Process, thread)
+		return slices.Contains(indexes, l.Inode) && kernel.HasThread(l.Process, thread)
 	})
 }

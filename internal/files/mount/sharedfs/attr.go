@@ -32,6 +32,9 @@ func (m *FS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) f
 		if m.isLostLog(n) { // SQLite would not read an empty one, and would take it for the database's
 			return m.status(filewire.ErrStale)
 		}
+		if in.Flags()&fuse.FUSE_GETATTR_FH != 0 && m.isBlind(n, in.Fh(), in.Pid) {
+			return m.status(filewire.ErrStale)
+		}
 		m.tell(n, in.Pid, &out.Attr)
 		out.SetTimeout(m.attrTimeout(n))
 		if !m.scan.tainted || !n.file.Mode.IsDir() {

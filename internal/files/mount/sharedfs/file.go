@@ -153,6 +153,22 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 	}
 	m.stall("mount.fetch")
 	m.readAhead(n, off, int64(len(buf)))
+	found, err := m.readShown(n, buf, off)
+	paged := in.ReadFlags&fuse.READ_LOCKOWNER == 0
+	if err == nil && m.isBlind(n, in.Fh, in.Pid) && (!paged || canRefuse(in.Pid)) {
+		err = filewire.ErrStale
+	}
+	if err != nil {
+		return nil, m.status(err)
+	}
+	if paged {
+		found = m.givePages(n, in.Pid, off, buf[:in.Size], int64(len(found)))
+	}
+	return fuse.ReadResultData(found), fuse.OK
+}
+
+// read fills buf from off on, and returns as much of it as the file has.
+func (m *FS) read(n *node, buf []byte, off int64) ([]byte, error) {
 	for {
 		file, draft, resetAt := n.file, n.draft, m.resetAt
 		clear(buf) // which has last held anybody's bytes
@@ -161,12 +177,12 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 			// The version may have been replaced, and then reclaimed.
 			n.asked = 0
 			if m.refresh(n) != nil || string(n.file.Seals) == string(file.Seals) {
-				return nil, m.status(err)
+				return nil, err
 			}
 		}
 		if resetAt != m.resetAt { // a page of the old branch must get no twin
 			if err := m.readyToRead(n); err != nil {
-				return nil, m.status(err)
+				return nil, err
 			}
 			continue
 		}
@@ -174,17 +190,13 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 			continue
 		}
 		if err != nil {
-			return nil, m.status(err)
+			return nil, err
 		}
 		buf = buf[:min(max(n.draft.over(file).Size-off, 0), int64(len(buf)))]
 		if n.draft != nil {
 			n.draft.overlay(file, buf, off)
 		}
-		m.see(n, off, buf)
-		if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
-			buf = m.givePages(n, in.Pid, off, buf[:in.Size], int64(len(buf)))
-		}
-		return fuse.ReadResultData(buf), fuse.OK
+		return buf, nil
 	}
 }
 
@@ -317,6 +329,9 @@ func (m *FS) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		err = m.conclude(n, err)
 	}
 	m.unlockAll(n, func(l lock) bool { return !l.flock && l.owner == in.LockOwner })
+	if err == nil { // as in conclude
+		m.hideAliases(n)
+	}
 	return m.status(err)
 }
 
@@ -345,6 +360,7 @@ func (m *FS) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 
 func (m *FS) close(n *node, handle uint64) {
 	m.unlockAll(n, func(l lock) bool { return l.handle == handle })
+	m.hideAliases(n)
 	if handle&1 == writeHandle {
 		// A mapping may have been written after close. A failure is left for the log, and for whoever next acknowledges.
 		if n.draft != nil && n.writers == 1 {
@@ -367,5 +383,6 @@ func (m *FS) close(n *node, handle uint64) {
 	if n.opens == 0 {
 		delete(m.opened, n)
 		n.readable = false
+		n.counters.Close()
 	}
 }

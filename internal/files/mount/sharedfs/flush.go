@@ -220,7 +220,11 @@ func (m *FS) flushed(n *node, reply *filewire.ApplyReply, err error) {
 	m.note(n)
 	delete(m.unborn, n)
 	defer m.emptyIndex(n)
+	if err != nil {
+		m.changeCounters(n, n.counters.Diverge)
+	}
 	if errors.Is(err, errSteppedOver) {
+		m.blindCut(n)
 		n.noteSteppedOver(d, born)
 		n.version++
 		return

@@ -60,13 +60,14 @@ func (k kept) Code(c *journal.Coder) {
 	m, n := k.m, k.n
 	journal.Ints(c, &n.id, &n.lookups, (*uint64)(&n.since))
 	journal.Ints(c, &n.opens, &n.writers)
-	journal.Ints(c, &n.counter.Highest, &n.counter.Spent)
+	journal.Ints(c, &n.counters.Commits.Highest, &n.counters.Commits.Spent)
 	journal.Ints(c, &n.lastSent)
 	c.Strings(&n.path)
 	c.File(&n.file)
 	c.Errors(&n.failed, &n.voided, &n.spoiled)
 	unborn, opened, drafted, locked := m.unborn[n], m.opened[n], n.draft != nil, n.locks != nil
-	c.Flags(&n.nameless, &n.reserved, &n.moved, &n.removed, &n.preserved, &n.readable, &unborn, &opened, &drafted, &locked, &n.index.due, &n.index.unsettled, &n.index.unstamped)
+	counted := n.counters.Commits.Highest != 0
+	c.Flags(&n.nameless, &n.reserved, &n.moved, &n.removed, &n.preserved, &n.readable, &unborn, &opened, &drafted, &locked, &n.index.due, &n.index.unsettled, &n.index.unstamped, &counted)
 	if c.Reads {
 		include(m.unborn, n, unborn)
 		include(m.opened, n, opened)
@@ -82,6 +83,9 @@ func (k kept) Code(c *journal.Coder) {
 	}
 	if locked {
 		m.codeLocks(c, n.lockTable())
+	}
+	if commits, schemas := &n.counters.Commits, &n.counters.Schemas; counted {
+		journal.Ints(c, &commits.True, &commits.Alias, &schemas.Highest, &schemas.Spent, &schemas.True, &schemas.Alias)
 	}
 }
 
@@ -111,7 +115,7 @@ func (m *FS) codeLocks(c *journal.Coder, l *locks) {
 	journal.List(c, &l.held, func(held *lock) {
 		journal.Ints(c, &held.Start, &held.End, &held.owner, &held.handle)
 		journal.Ints(c, &held.Typ, &held.Pid)
-		c.Flags(&held.flock, &held.cut)
+		c.Flags(&held.flock, &held.cut, &held.blind)
 	})
 	claim := m.claims[l]
 	journal.Ints(c, &claim.Inode, &claim.Owner, &l.unsure.Inode, &l.unsure.Owner)

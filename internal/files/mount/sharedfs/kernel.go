@@ -44,7 +44,7 @@ type kernelCache struct {
 
 func (m *FS) attrTimeout(n *node) time.Duration {
 	switch {
-	case !m.cache.Current(n.asked) || m.scan.tainted || m.kernel.stale[n.id] != nil:
+	case !m.cache.Current(n.asked) || m.scan.tainted || m.kernel.stale[n.id] != nil || m.hasBlindReader(n):
 		return 0
 	case n.opens == 0 && !n.file.Mode.IsDir():
 		// A file that is about to be opened would have to be described again.

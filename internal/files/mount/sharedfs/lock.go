@@ -20,6 +20,7 @@ type lock struct {
 	fuse.FileLock
 	flock         bool
 	cut           bool // its transaction began before a reset; see sqlite.go
+	blind         bool // see blind.go
 	owner, handle uint64
 }
 
@@ -46,6 +47,7 @@ type locks struct {
 	held     []lock
 	changed  chan struct{} // closed when it is worth trying again
 	database bool          // SQLite has locked it as one
+	sighted  uint64        // handles from this one on were opened after any lock went blind; zero if not known
 
 	busy    bool // the claim is being taken, renewed or dropped
 	shared  bool // it is, or last was
@@ -135,6 +137,7 @@ func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.S
 		if l.shareable() {
 			m.tendIn(l, claimLinger)
 		}
+		m.hideAliases(l.node)
 		return fuse.OK
 	}
 
@@ -168,6 +171,7 @@ func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.S
 				continue
 			}
 			m.grant(l, want)
+			m.showAliases(l.node, want)
 			if !l.shared && l.shareable() {
 				m.tend(l)
 			}

@@ -33,7 +33,7 @@ func (m *FS) moved(by branch.Move, warned filecache.Ticket) {
 	m.resetDatabases()
 	m.dropSteppedOver()
 	for n := range m.opened {
-		n.counter.Reset()
+		n.counters.Replace()
 		if n.mapping != nil && !n.removed {
 			m.outdatePages(n)
 			m.resetIndex(n)

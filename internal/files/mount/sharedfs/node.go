@@ -34,7 +34,7 @@ type node struct {
 	voided         error    // see noteSteppedOver
 	barred         []writer // likewise
 	index          indexState
-	counter        sqlite.Commits
+	counters       sqlite.Counters
 	lastSent       int64 // the time that its last failed commit gave it, which may have been made
 	linkNames      linkNames
 	// A file that this mount removed lives on in scratch while it is open.

@@ -46,6 +46,11 @@ func (m *FS) noteOvertaking(n *node, file *filewire.File) {
 	if file.Modified == n.file.Modified || file.Modified == n.lastSent || slices.Equal(n.file.Seals, file.Seals) {
 		return
 	}
+	if n.moved {
+		m.changeCounters(n, n.counters.Diverge)
+	} else {
+		m.changeCounters(n, n.counters.Replace)
+	}
 	// A log is opened before its index, so an edit that is found earlier has overtaken nothing.
 	database := m.databaseOf(n)
 	if database == n || database != nil && n.path == database.path+sqlite.Log && m.paths[database.path+sqlite.Index].isLockedIndex() {
@@ -62,6 +67,7 @@ func (m *FS) overtake(n *node) {
 		m.emptyIndex(journal)
 	}
 	m.cutDatabase(n.locks, "")
+	m.blindCut(n)
 	if log := m.paths[n.path+sqlite.Log]; log != nil && log.draft != nil && log.draft.bytes > 0 {
 		m.cutDatabase(n.locks, sqlite.Log)
 	}

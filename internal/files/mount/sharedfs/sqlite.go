@@ -67,7 +67,7 @@ func (m *FS) cutDatabase(l *locks, suffixes ...string) {
 func (m *FS) resetIndex(n *node) {
 	if n.isLockedIndex() {
 		n.index = indexState{due: true, unsettled: true, unstamped: true}
-		m.note(n)
+		m.blind(n, sqlite.IndexLocks)
 		m.emptyIndex(n)
 	}
 }
@@ -93,11 +93,12 @@ func (m *FS) straddles(path string) bool {
 	return database.locks.any(func(held lock) bool { return held.cut }) || index != nil && index.index.unsettled && index.locks.writing()
 }
 
-// grant gives a lock. It is cut if its owner has one that is.
+// grant gives a lock. It is cut, or blind, if its owner has one that is.
 func (m *FS) grant(l *locks, want lock) {
 	if want.in(sqlite.DatabaseLocks) {
 		l.database = true
 		want.cut = l.any(func(held lock) bool { return held.cut && held.owner == want.owner })
+		want.blind = l.any(func(held lock) bool { return held.blind && held.owner == want.owner })
 	}
 	l.set(want)
 	m.note(l.node)
@@ -105,7 +106,7 @@ func (m *FS) grant(l *locks, want lock) {
 	if n := m.paths[sqlite.Database(l.node.path)]; l.node.isLockedIndex() && n != nil && n.locks != nil && !n.locks.writing() {
 		for i, held := range n.locks.held {
 			if held.cut {
-				n.locks.held[i].cut = false
+				n.locks.held[i].cut, n.locks.held[i].blind = false, false
 				m.note(n)
 			}
 		}
@@ -199,21 +200,4 @@ func (m *FS) stampIndex(n *node) fuse.Status {
 	n.index.unstamped = resetAt != m.resetAt
 	m.note(n)
 	return fuse.OK
-}
-
-// see is for bytes that a program reads from a file or writes to it.
-func (m *FS) see(n *node, offset int64, data []byte) {
-	if n.counter.See(offset, data) {
-		m.note(n)
-	}
-}
-
-// recount is see for a write, and reports whether it has amended that. See sqlite.Commits.
-func (m *FS) recount(n *node, write filewire.Write) (amended bool) {
-	amended = n.counter.Repeats(write.Offset, write.Data) && n.locks.writing() && n.locks.database
-	if amended {
-		n.counter.Skip(write.Data)
-	}
-	m.see(n, write.Offset, write.Data)
-	return amended
 }
