@@ -39,7 +39,6 @@ These have open cases in a local mount, which hears of no lock and of no cached 
 - Outside WAL mode, an idle connection keeps its cache or schema if a move brings a counter that it last saw. A default mount [shows it an alias](bugs/an-idle-sqlite-connection-met-its-counter-again.md).
   A local one could show that between SQLite's lookups of the journal and of the log, which has not been built. It would need `/proc/locks` for each transaction, which took 23 to 39 ms after a pause.
 - A transaction that only reads can see both sides of the reset. A default mount [refuses its reads](bugs/an-sqlite-reader-saw-both-sides-of-a-reset.md).
-- The index that a move brings may be stale, or shorter than a mapping.
 
 These were only read, and are of a local mount:
 

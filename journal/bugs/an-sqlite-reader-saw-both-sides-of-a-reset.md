@@ -10,6 +10,8 @@
 
 **Tests.** `TestATransactionThatOnlyReadsGetsNothingFromAfterAReset` and `test/bugs/files/B-an-sqlite-transaction-that-only-reads-sees-both-sides-of-a-reset`
 
+`TestAWriteThatAResetHasBarredIsNotRead` read by the cut descriptor, which is now refused. It reads the same pages by another, opened before the write.
+
 **Left.** [Local mounts](../sqlite-across-a-reset.md#left). By reading, also reads through a mapping, and programs that the mount process cannot see, in WAL mode or with several connections.
 
 **Cost.** A process's connections share its locks, so its others fail too until that transaction has ended.

@@ -86,12 +86,12 @@ const workMakefile = `dist/out: source news
 
 func newWorkshop(t *testing.T, local bool) *workshop {
 	w := &workshop{t: t, victim: newVictim(t), local: local, area: strings.ReplaceAll(t.Name(), "/", "-")}
-	w.inMain("mkdir $0; echo 0 >$0/news")
+	w.inMain("mkdir $0; cd $0; echo 0 >news; git init -qb trunk; git add news; git -c user.name=main -c user.email=main commit -qm news")
 	t.Cleanup(func() { sh(t, "/", shared.Bin+" run main -- rm -r "+w.area, shared.AdminEnv()...) })
 	w.branch = fork(t, "main")
 	w.dir = w.victim.mount(w.branch, local) + "/" + w.area
 	write(t, w.dir+"/Makefile", workMakefile)
-	w.sh("mkdir deps; touch deps/library lock source notes; head -c 258 /dev/zero >mapped; git init -qb feature; git add source news; git commit -qm start; make -s")
+	w.sh("mkdir deps; touch deps/library lock source notes; head -c 258 /dev/zero >mapped; git switch -qc feature; git add source; git commit -qm start; make -s")
 
 	script, err := filepath.Abs("testdata/resident.py")
 	require.NoError(t, err)

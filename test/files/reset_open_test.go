@@ -113,11 +113,12 @@ for offset, length in (0, 4096), (100, 24), (56, 4096):
     os.pwrite(fd, b"s", 0)
     os.fsync(fd)
     run("$TINE reset $BRANCH --to $BRANCH-start")
-    os.pread(fd, 8192, 0)
+    reader = os.open("f", os.O_RDWR)  # it has the same pages, and no cut transaction
+    os.pread(reader, 8192, 0)
     with contextlib.suppress(OSError):
         os.pwrite(fd, b"r" * length, offset)
         assert False, "the write was taken"
-    assert os.pread(fd, 8192, 0) == b"." * 8192, (offset, length)
+    assert os.pread(reader, 8192, 0) == b"." * 8192, (offset, length)
     fcntl.lockf(fd, fcntl.LOCK_UN)`)
 	})
 }

@@ -67,6 +67,7 @@ func (t *Tree) pass() (err error) {
 			t.wait()
 		} else {
 			p.arrive()
+			p.emptyIndexes()
 			t.passing, t.arriving = false, true
 			t.changed.Broadcast()
 			t.diary = diary{closed: true}

@@ -22,7 +22,7 @@ import (
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// Kernel is what shows a Tree to programs. Its methods are called without the lock, but for Lost, which must not take it, Forsake and Bars.
+// Kernel is what shows a Tree to programs. Its methods are called without the lock, but for Lost, which must not take it, Forsake, Bars and IsLocked.
 type Kernel interface {
 	// Away runs something slow, while other requests are served.
 	Away(slow func())
@@ -34,6 +34,8 @@ type Kernel interface {
 	Forsake(map[*Node]*Outdated)
 	// Bars reports whether a change of a file may be the rest of a transaction that a reset has cut. It keeps the lock.
 	Bars(*Node) bool
+	// IsLocked reports whether a program is known to have a record lock on a file. It keeps the lock.
+	IsLocked(*Node) bool
 }
 
 // ErrBarred refuses such a change.

@@ -59,6 +59,11 @@ func (m *FS) Bars(n *local.Node) bool {
 	return len(c.holders) > 0
 }
 
+// IsLocked implements local.Kernel.
+func (m *FS) IsLocked(n *local.Node) bool {
+	return slices.ContainsFunc(m.locks(), func(l kernel.Lock) bool { return l.Inode == n.File.Inode })
+}
+
 func (m *FS) locks() []kernel.Lock {
 	if m.guide.at == nil {
 		return nil
@@ -103,11 +108,14 @@ func (m *FS) cutDatabases(outdated map[*local.Node]*local.Outdated) {
 	}
 }
 
-// cutEdited is that for a rebase, which cuts transactions only in the databases that main has edited. Their logs and indexes stay the branch's.
+// cutEdited is that for a rebase, which cuts transactions only in the databases that main has edited, or whose logs it has.
 func (m *FS) cutEdited(outdated map[*local.Node]*local.Outdated) {
 	for n, o := range outdated {
 		if o.Was != nil && o.Was.File.Modified != n.File.Modified && n.File.Size%leastPage == 0 {
 			m.cutDatabase(n)
+		}
+		if database, _ := databaseOf(n); o.Was != nil && database != nil && strings.HasSuffix(n.Path(), sqlite.Log) {
+			m.cutDatabase(database)
 		}
 	}
 }

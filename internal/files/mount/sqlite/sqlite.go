@@ -46,11 +46,12 @@ func (b Bytes) Has(first uint64) bool { return b.First <= first && first <= b.La
 // An index begins with two copies of its header. A connection keeps its cache for as long as the header is as it last saw it.
 // If the copies differ, it rebuilds the index from the log.
 const (
-	HeadersSize = 2 * headerSize
-	headerSize  = 48
-	counterAt   = 8 // of transactions, which is only ever compared
-	builtAt     = 12
-	checksumAt  = 40
+	HeadersSize  = 2 * headerSize
+	headerSize   = 48
+	counterAt    = 8 // of transactions, which is only ever compared
+	builtAt      = 12
+	checksumAt   = 40
+	indexVersion = 3007000
 )
 
 // Stamp returns headers that mean the same as those given, and that no connection has seen. It returns nil if the index has yet to be rebuilt.
@@ -62,6 +63,14 @@ func Stamp(headers []byte) []byte {
 	at, counter := Spoil()
 	copy(header[at:], counter)
 	return sealed(header)
+}
+
+// StampEmpty is Stamp for the index of an empty log.
+func StampEmpty() []byte {
+	header := make([]byte, headerSize)
+	binary.NativeEndian.PutUint32(header, indexVersion)
+	header[builtAt] = 1
+	return Stamp(sealed(header))
 }
 
 // Spoil returns a write after which an index is rebuilt, and which does not disturb a transaction that is reading it.
