@@ -650,3 +650,31 @@ The verdicts are by the judge that each ran with. From run 61 on the ladders kil
 | 69 | All | Writes timed out, merges and rebases took over a minute, a fork got a 503, and SQLite an I/O error. No wrong value | **Not traced.** The load is the likely cause, as in runs 46 and 56 |
 
 Run 60's waits [were repeated](recovery-waits.md#a-mounts-44-and-46-s), and fixed. A replay of its web 440 showed [a bug of the product](bugs/a-rename-of-a-file-with-two-bases-was-not-traced.md) beside the judge's.
+
+## Runs 71 to 73
+
+One who wrote none of the code or the judge (a model) ran each once, for twelve minutes, on the newest commit and a seed that was chosen beforehand. Other work shared the 32 cores, and run 70 overlapped the first three minutes of 71.
+There was no time to replay a breach, or to cut one down to a case.
+
+| Run | Commit | Seed | Calls | Faults | Load | Verdict |
+|---|---|---|---|---|---|---|
+| 71 | `b28266b` | 10601 | 954,101 | 36 | 24 to 63 | **Broken**: 1 `join`, 2 `diff`, 1 `hang` |
+| 72, `--managed` | `a3c7c61` | 10602 | 863,235 | 23 | 11 to 101 | **Broken**: 1 `conflict`, 1 `time` |
+| 73, `--real --stock-limits` | `b923393` | 10603 | 777,833 | 31 | 8 to 107 | **Broken**: 4 `conflict`, 1 `diff`, 1 `handle`, 1 `hang` |
+| `make chaos` | `2fb53c1` | 8103 | 533,334 | 33 | 5 to 15 | No violation |
+| `make chaos` | `2fb53c1` | 10604 | 512,977 | 38 | 4 to 25 | No violation |
+
+| Run | Check | What happened | Verdict |
+|---|---|---|---|
+| 71 | `join` | In web 77 two branches each inserted one key. After opposite choices and a revert, `--combine` would not join the two rows | Probably the judge: they are different rows |
+| 71 | `diff`, twice | Web 367 listed the deletion of a row without a key that neither side had. Web 20 of `parts` omitted a deletion, under the judge from before `bb9af41` | **Open** |
+| 71 | `hang` | A merge of main into a fork took 68 s. It met a row host's outage of 21 s, a pause of two nodes for 14 s, and a third fault | **Open** |
+| 72 | `conflict` | In web 92 a revert had theirs at one name of a renamed directory, and ours at the other. It was refused there with "ours lands it alone" | **Open.** The manual has that further conflict, but ours had been chosen at that path |
+| 72 | `time` | After `freeze:node` a control call waited 3.1 s, at a load of 96 | **Not traced** |
+| 73 | `conflict` | In web 251 a merge landed, though by the judge both sides had changed row `r6` | **Open** |
+| 73 | `conflict`, three times | Web 78 twice had a row's "base in doubt", and web 465 a conflict at a file. By the judge the target had changed neither | **Not traced** |
+| 73 | `diff` | Web 887 omitted an added row without a key | **Not traced** |
+| 73 | `handle` | A login to a real database got `53300`, "remaining connection slots are reserved" | Probably the judge: `lacks_a_connection` allows that refusal in two other wordings |
+| 73 | `hang` | A merge took 84 s | **Not traced** |
+
+The three runs had 10, 249 and 27 attempts that timed out with no fault, which the judge only counts. They were not traced.
