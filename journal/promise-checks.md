@@ -667,11 +667,11 @@ There was no time to replay a breach, or to cut one down to a case.
 | Run | Check | What happened | Verdict |
 |---|---|---|---|
 | 71 | `join` | In web 77 two branches each inserted one key. After opposite choices and a revert, `--combine` would not join the two rows | Probably the judge: they are different rows |
-| 71 | `diff`, twice | Web 367 listed the deletion of a row without a key that neither side had. Web 20 of `parts` omitted a deletion, under the judge from before `bb9af41` | **Open** |
+| 71 | `diff`, twice | Web 367 listed the deletion of a row without a key that neither side had. Web 20 of `parts` omitted a deletion, under the judge from before `bb9af41` | **Open.** A short history like web 367's did not repeat it on one server |
 | 71 | `hang` | A merge of main into a fork took 68 s. It met a row host's outage of 21 s, a pause of two nodes for 14 s, and a third fault | **Open** |
 | 72 | `conflict` | In web 92 a revert had theirs at one name of a renamed directory, and ours at the other. It was refused there with "ours lands it alone" | **Open.** The manual has that further conflict, but ours had been chosen at that path |
 | 72 | `time` | After `freeze:node` a control call waited 3.1 s, at a load of 96 | **Not traced** |
-| 73 | `conflict` | In web 251 a merge landed, though by the judge both sides had changed row `r6` | **Open** |
+| 73 | `conflict` | In web 251 a merge landed, though by the judge both sides had changed row `r6` | Read afterwards by an author of the fixes: the target's only change was a revert of this source's earlier merge, so no direct write was lost. Whether it should have conflicted is **open** |
 | 73 | `conflict`, three times | Web 78 twice had a row's "base in doubt", and web 465 a conflict at a file. By the judge the target had changed neither | **Not traced** |
 | 73 | `diff` | Web 887 omitted an added row without a key | **Not traced** |
 | 73 | `handle` | A login to a real database got `53300`, "remaining connection slots are reserved" | Probably the judge: `lacks_a_connection` allows that refusal in two other wordings |
