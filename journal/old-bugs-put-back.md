@@ -20,3 +20,5 @@ A mistake: at first every edit seemed to escape. Go had cached the result, since
 ## `TestKilledMountsFollowResets/local`
 
 It failed once in 2,900 runs, and in no assertion. The last heir, which had no mounts left, made its log's directory again while the test was removing that. The test now ignores that removal's outcome.
+
+The test of real programs has since given main a commit in its repository. It still misses the lost git branch, so that was not the whole reason.
