@@ -53,6 +53,7 @@ const (
 	RefusalFailure     RefusalKind = "failure"     // overload, or a fault of a node or a store
 	RefusalDoubtful    RefusalKind = "doubtful"    // Tine cannot tell whether it or the program was the cause
 	RefusalRetried     RefusalKind = "retried"     // a failure at the file door, whose clients try again by themselves
+	RefusalDiffers     RefusalKind = "differs"     // it was served, but not as the store itself would have
 )
 
 // Refusal counts a branch's refusals with one code.
