@@ -7,25 +7,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
-	"strings"
 )
-
-// A database's other files have its name, and one of these.
-const (
-	Journal = "-journal"
-	Log     = "-wal"
-	Index   = "-shm" // of the log; every connection maps it
-)
-
-// Database returns the path or name of the database that a file would belong to, which may be its own.
-func Database(path string) string {
-	for _, suffix := range []string{Journal, Log, Index} {
-		if database, found := strings.CutSuffix(path, suffix); found {
-			return database
-		}
-	}
-	return path
-}
 
 // Bytes is the range of a record lock, with both its ends.
 type Bytes struct{ First, Last uint64 }
