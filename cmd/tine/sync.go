@@ -53,7 +53,7 @@ func syncCommand() *cobra.Command {
 		Use:   "sync DIR...",
 		Short: "Acknowledge all that has been written in mounts or checkouts",
 		Long: "Acknowledge all that has been written in mounts or checkouts. A checkout's changes go as one commit,\n" +
-			"which is refused if the branch has changed any of the same paths meanwhile.",
+			"which is refused if the branch has changed any of the same paths meanwhile, or has been reset or rebased.",
 		Args: arguments(1, many),
 		RunE: func(cmd *cobra.Command, dirs []string) (err error) {
 			if state != "" && len(dirs) > 1 {
@@ -70,9 +70,12 @@ func syncCommand() *cobra.Command {
 		},
 	}
 	stateFlag(cmd, &state)
+	// --reapply gains a way to land a checkout's edits after a reset or a rebase; there is nothing to measure. It is off because the directory lacks what
+	// the move brought, and has what it took back. Turn it on once, when the edits are still wanted. See journal/checkouts-and-moves.md.
+	cmd.Flags().BoolVar(&options.Reapply, "reapply", false, "for a checkout: send its edits though the branch has been reset, rebased or restored")
 	// --overwrite gains a way past a conflict; there is nothing to measure. It is off because another client's writes are lost. Turn it on once
 	// you have looked at them. See journal/checkouts.md.
-	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "for a checkout: replace what others have changed at the same paths")
+	cmd.Flags().BoolVar(&options.Overwrite, "overwrite", false, "for a checkout: as --reapply, and replace what others have changed at the same paths")
 	// --in-parts gains any number of names, where one commit holds 100,000. It is off because others can see some of the changes without the rest.
 	// Turn it on when a sync is refused for its size. See journal/checkouts.md.
 	cmd.Flags().BoolVar(&options.InParts, "in-parts", false, "for a checkout: send several commits, if one cannot hold all the names")

@@ -4,7 +4,7 @@
 // changed, then or later. That rests on three things:
 //
 //   - The state has what was checked out, and each commit that was sent since. A sync begins by asking which of those the branch shows.
-//     So a lost reply, a kill, a reset and a restore are all one case. See history.go.
+//     So a lost reply and a kill are one case. See history.go. After a reset, a rebase or a restore it must be forced. See moves.go.
 //   - Whatever then differs from the directory is a change. Files are known by identity, so a rename goes as one. See trace.go.
 //   - A commit names the versions that it replaces, and the branch refuses the whole if it has others. See reconcile.go.
 package checkout
@@ -66,10 +66,11 @@ type Checkout struct {
 
 	remote  paths // Base, with the commits that the branch shows, and what has been learned
 	learned paths // by looking at the branch since the last commit, which the next records
-	// unshown is what was last sent to some paths, by commits that the branch does not show. It may have that all the same, as by way of main.
-	unshown map[string][]content
-	earlier *legacy // until a state of format 1 has been replaced
-	copied  bool    // the directory is another than at the last sync
+	// takenBack has the paths whose contents were changed by commits that the branch does not show. It may have those all the same, as by way of main.
+	takenBack map[string]bool
+	spared    map[string]filewire.Version // see spareReaders
+	earlier   *legacy                     // until a state of format 1 has been replaced
+	copied    bool                        // the directory is another than at the last sync
 }
 
 // enter opens and locks both directories. Whoever works in them may be less trusted than this process, so no link leads out of either.
@@ -108,6 +109,9 @@ func Open(p Place) (*Checkout, error) {
 	}
 	if err == nil && c.Format == 1 {
 		err = c.upgrade(encoded)
+	}
+	if c.Format == 2 { // which only lacked Made
+		c.Format = format
 	}
 	if err == nil && (c.Format != format || c.Base[""] == nil || slices.Contains(c.Commits, nil)) {
 		err = fmt.Errorf("it has format %d, and this program reads only whole ones up to format %d", c.Format, format)

@@ -4,8 +4,10 @@ package checkout
 // overwrite or corrupt that, though no path was written by both. So a change to one part counts as a change to all.
 
 import (
+	"crypto/sha256"
 	"io"
 	"os"
+	"slices"
 	"syscall"
 
 	"github.com/tinedb/tine/internal/files/mount/sqlite"
@@ -50,4 +52,53 @@ func (c *Checkout) isDatabase(path string) bool {
 func (c *Checkout) isBound(path string) bool {
 	file := sqlite.Database(path)
 	return path != file+sqlite.Index && (c.boundTo(file) != nil || c.boundTo(file+sqlite.Log) != nil || c.boundTo(file+sqlite.Journal) != nil)
+}
+
+// isResidue reports whether some content at a path is no more than a reader leaves beside a database: nothing, an empty log, or a log's index.
+func (c *Checkout) isResidue(path string, found content) bool {
+	file := sqlite.Database(path)
+	if path == file || !c.isDatabase(file) {
+		return false
+	}
+	return !found.exists() || found.Mode.IsRegular() && (path == file+sqlite.Index || found.Sum == sha256.Sum256(nil))
+}
+
+// onlyRead reports whether what the branch has at a path differs from what it had by a reader's doing alone, which is no conflict.
+func (c *Checkout) onlyRead(path string, theirs content) bool {
+	return c.isResidue(path, theirs) && c.isResidue(path, c.remote.at(path).Content)
+}
+
+// spareReaders leaves as the branch has it each path at which the directory has only a reader's residue, since a connection there may have it open.
+// It takes those out of what was found, and returns the other paths.
+func (c *Checkout) spareReaders(doubted []string, found paths) []string {
+	return slices.DeleteFunc(slices.Clone(doubted), func(path string) bool {
+		_, differs := found[path]
+		theirs, ours, file := found.at(path), c.Local[path], sqlite.Database(path)
+		switch {
+		case !differs, !c.onlyRead(path, ours.Content):
+			return false
+		case !c.Local[file].Content.exists(): // the residue goes with its database
+			return false
+		case c.isBound(file) && !c.isResidue(path, theirs.Content): // their log would go over our database
+			return false
+		case c.isBound(file) && path == file+sqlite.Index: // theirs describes another log than the one that is sent
+			return false
+		}
+		delete(found, path)
+		delete(c.remote, path)
+		if ours.Content.exists() { // so that it is no change
+			c.remote[path] = &remote{Content: ours.Content}
+			c.remote[path].pair(ours.Stamp)
+		}
+		c.spared[path] = theirs.Version
+		return true
+	})
+}
+
+// versionAt returns what the branch was last seen to have at a path.
+func (c *Checkout) versionAt(path string) filewire.Version {
+	if version, ok := c.spared[path]; ok {
+		return version
+	}
+	return c.remote.at(path).Version
 }

@@ -1,6 +1,7 @@
 package checkout
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -24,7 +25,7 @@ import (
 // atOnce bounds a checkout's calls in progress.
 const atOnce = 16
 
-// Get copies the directory at path in a branch to an empty or new one, and returns how many names it made. If it fails, it leaves that empty.
+// Get copies the directory at path in a branch, as it was at one instant, to an empty or new one, and returns how many names it made. If it fails, it leaves that empty.
 func Get(ctx context.Context, b client.Branch, path string, p Place) (int, error) {
 	if err := filewire.CheckPath(path); err != nil {
 		return 0, err
@@ -60,33 +61,36 @@ func Get(ctx context.Context, b client.Branch, path string, p Place) (int, error
 	return len(c.Local), nil
 }
 
-func (c *Checkout) fill(ctx context.Context) error {
-	top, err := c.stat(ctx, "")
-	if err != nil {
-		return err
-	}
-	if top == nil || !top.Mode.IsDir() {
-		return fmt.Errorf("%s has no directory %q", c.Branch, c.Path)
+// fill copies the tree as it was at one instant. Contents that are replaced meanwhile may be reclaimed before they are read.
+// It then goes on to a later instant, and copies only what differs.
+func (c *Checkout) fill(ctx context.Context) (err error) {
+	files := listing{}
+	for try, whole := 0, false; !whole; try++ {
+		if try == maxTries {
+			return c.errRestless()
+		}
+		if c.Made, err = c.list(ctx, files); err != nil {
+			return err
+		}
+		if whole, err = c.copyAll(ctx, files); err != nil {
+			return err
+		}
 	}
 	_, root, err := c.lookAt("")
 	if err != nil {
 		return err
 	}
-	c.Base[""], c.Root = remoteOf(top, bare(top.Mode, "")), root.File
-	group, running := errgroup.WithContext(ctx)
-	group.SetLimit(atOnce)
-	copying := &copier{Checkout: c, group: group, dirs: map[string]*filewire.File{}}
-	group.Go(func() error { return copying.list(running, "") })
-	if err := group.Wait(); err != nil {
-		return err
-	}
+	c.Base[""], c.Root = remoteOf(files[""], bare(files[""].Mode, "")), root.File
 	// Directories get their modes last, and from the bottom up, since one may forbid what is left to do in it.
-	for _, path := range slices.Backward(slices.Sorted(maps.Keys(copying.dirs))) {
+	for _, path := range slices.Backward(slices.Sorted(maps.Keys(c.Local))) {
+		if !files[path].Mode.IsDir() {
+			continue
+		}
 		dir, err := c.openDir(path)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(c.setAttributes(path, copying.dirs[path]), dir.Sync(), dir.Close()); err != nil {
+		if err := errors.Join(c.setAttributes(path, files[path]), dir.Sync(), dir.Close()); err != nil {
 			return err
 		}
 	}
@@ -112,64 +116,69 @@ func (c *Checkout) trustCopies() error {
 	return nil
 }
 
-// copier is the work of one Get.
-type copier struct {
-	*Checkout
-	group *errgroup.Group
-
-	mu   sync.Mutex // for dirs and the state
-	dirs map[string]*filewire.File
-}
-
-func (c *Checkout) entries(ctx context.Context, dir string) ([]*filewire.File, error) {
-	listed, err := filewire.ListAll(filewire.ListRequest{Dir: c.inBranch(dir)}, true, func(r filewire.ListRequest) (*filewire.ListReply, error) {
-		return filewire.Call(ctx, c.session, filewire.ListCall, r)
-	})
-	if err != nil {
-		return nil, fmt.Errorf("listing %q: %w", c.inBranch(dir), err)
+// copyAll makes the directory like a listing, and reports whether the branch still had all the contents.
+func (c *Checkout) copyAll(ctx context.Context, files listing) (whole bool, _ error) {
+	if files[""] == nil {
+		return false, fmt.Errorf("%s has no directory %q", c.Branch, c.Path)
 	}
-	return listed.Files, nil
-}
-
-func (c *copier) list(ctx context.Context, dir string) error {
-	files, err := c.entries(ctx, dir)
-	if err != nil {
+	if files[blob.Reserved] != nil {
+		return false, fmt.Errorf("%q has the name that a checkout keeps for itself; check out the directory above", c.inBranch(blob.Reserved))
+	}
+	if err := c.removeOutdated(files); err != nil {
+		return false, err
+	}
+	missing := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(path string) bool { return path == "" || c.Base[path] != nil })
+	var mu sync.Mutex // for the state, and whole
+	whole = true
+	copyOne := func(ctx context.Context, path string) error {
+		made, err := c.make(ctx, path, files[path])
+		if errors.Is(err, filewire.ErrStale) {
+			mu.Lock()
+			defer mu.Unlock()
+			whole = false
+			return c.root.Remove(path)
+		} else if err != nil {
+			return fmt.Errorf("copying %q: %w", c.inBranch(path), err)
+		}
+		_, twin, err := c.lookAt(path)
+		mu.Lock()
+		defer mu.Unlock()
+		c.Base[path], c.Local[path] = remoteOf(files[path], made), local{Content: made, Stamp: twin}
+		c.Base[path].pair(twin)
 		return err
 	}
-	for _, file := range files {
-		path := filewire.Join(dir, file.Name)
-		if path == blob.Reserved {
-			return fmt.Errorf("%q has the name that a checkout keeps for itself; check out the directory above", c.inBranch(path))
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	var err error
+	for _, path := range missing {
+		if err = cmp.Or(err, running.Err()); err != nil {
+			break
 		}
-		work := func() error { return c.copy(ctx, path, file) }
-		if c.group.TryGo(work) {
-			continue
-		}
-		if err := work(); err != nil { // waiting for a place could leave every place waiting
-			return err
+		if files[path].Mode.IsDir() { // before what is in it
+			err = copyOne(running, path)
+		} else {
+			group.Go(func() error { return copyOne(running, path) })
 		}
 	}
-	return nil
+	err = cmp.Or(group.Wait(), err)
+	return whole, err
 }
 
-func (c *copier) copy(ctx context.Context, path string, file *filewire.File) error {
-	made, err := c.make(ctx, path, file)
-	if err != nil {
-		return fmt.Errorf("copying %q: %w", c.inBranch(path), err)
-	}
-	_, twin, err := c.lookAt(path)
-	if err != nil {
-		return err
-	}
-	c.mu.Lock()
-	c.Base[path], c.Local[path] = remoteOf(file, made), local{Content: made, Stamp: twin}
-	c.Base[path].pair(twin)
-	if file.Mode.IsDir() {
-		c.dirs[path] = file
-	}
-	c.mu.Unlock()
-	if file.Mode.IsDir() {
-		return c.list(ctx, path)
+// removeOutdated removes the copies that a later listing does not have. A directory that it has stays, with its new attributes.
+func (c *Checkout) removeOutdated(files listing) error {
+	for _, path := range slices.Backward(slices.Sorted(maps.Keys(c.Base))) {
+		switch was, now := c.Base[path], files[path]; {
+		case was.Content.Mode.IsDir() && now.Version().Mode.IsDir():
+			made := local{Content: bare(now.Mode, ""), Stamp: c.Local[path].Stamp}
+			c.Base[path], c.Local[path] = remoteOf(now, made.Content), made
+			c.Base[path].pair(made.Stamp)
+		case was.Version != now.Version():
+			if err := c.root.Remove(path); err != nil {
+				return err
+			}
+			delete(c.Base, path)
+			delete(c.Local, path)
+		}
 	}
 	return nil
 }

@@ -26,16 +26,14 @@ type commit struct {
 	After  paths     `cbor:"5,keyasint,omitempty"`
 	// Joined means that After is that of all commits up to this one.
 	Joined bool `cbor:"6,keyasint,omitempty"`
-	// Landed means that it is known to have, whatever has taken it back since.
-	Landed bool `cbor:"7,keyasint,omitempty"`
 
 	sent  []string // the changes that it carries, if this process made it
 	bound []string // the parts of the databases among those
+	last  bool     // of its sync
 }
 
-// settle finds out which commits the branch shows, and pins the session to that branch. It returns the paths of which it still cannot tell.
-func (c *Checkout) settle(ctx context.Context) (doubted []string, _ error) {
-	c.unshown = map[string][]content{}
+// settle finds out which commits the branch shows, and pins the session to that branch.
+func (c *Checkout) settle(ctx context.Context) (*filewire.SettleReply, error) {
 	c.session.Pin, c.session.Life = nil, 0
 	latest := c.Commits[max(len(c.Commits)-1, 0):]
 	reply, err := c.ask(ctx, latest, true)
@@ -45,52 +43,45 @@ func (c *Checkout) settle(ctx context.Context) (doubted []string, _ error) {
 	c.session = c.session.Pinned(reply.Branch)
 	c.session.Life = reply.Life
 	if len(latest) > 0 && (!latest[0].Shown || !reply.Shown[0]) {
-		if last := latest[0]; !reply.Shown[0] && last.Branch == reply.Branch && last.Life == reply.Life { // so no snapshot has it either
+		if last := latest[0]; !reply.Shown[0] && reply.Spell.Has(last.Branch, last.Life) { // it never landed, so no snapshot has it either
 			c.Commits = c.Commits[:len(c.Commits)-1]
 		}
 		if err := c.askAfterAll(ctx); err != nil {
 			return nil, err
 		}
 	}
-	c.remote, c.learned = c.replay(c.Commits), paths{}
-	if c.earlier != nil {
-		return c.earlier.doubted(reply.Move), nil
-	}
-	for path := range c.unshown {
-		c.learned[path] = c.remote[path] // unless a look finds otherwise
-	}
-	return slices.Collect(maps.Keys(c.unshown)), nil
+	c.remote, c.learned, c.takenBack, c.spared = c.replay(c.Commits), paths{}, map[string]bool{}, map[string]filewire.Version{}
+	return reply, nil
 }
 
 func (c *Checkout) askAfterAll(ctx context.Context) error {
-	var shown []bool
 	for some := range slices.Chunk(c.Commits, filewire.MaxSettled) {
 		reply, err := c.ask(ctx, some, false)
 		if err != nil {
 			return err
 		}
-		shown = append(shown, reply.Shown...)
-	}
-	for i, each := range c.Commits {
-		each.Shown, each.Landed = shown[i], each.Landed || shown[i]
-		for path := range each.After {
-			c.unshown[path] = append(c.unshown[path], each.After.at(path).Content)
-			if each.Shown {
-				delete(c.unshown, path)
-			}
+		for i, each := range some {
+			each.Shown = reply.Shown[i]
 		}
 	}
 	return nil
 }
 
-// hasSent reports whether a commit that the branch does not show has left some content at a path. Others' removals
-// are no different from this checkout's, so one counts only if its commit is known to have landed.
-func (c *Checkout) hasSent(path string, found content) bool {
-	removed := func(each *commit) bool {
-		now, changed := each.After[path]
-		return changed && now == nil && each.Landed && !each.Shown
+// doubtTakenBack returns the paths at which a move may have left either what the checkout sent, or what was there before.
+func (c *Checkout) doubtTakenBack() []string {
+	for _, each := range c.Commits {
+		for path := range each.After {
+			if each.Shown {
+				delete(c.takenBack, path)
+			} else if each.After.at(path).Content != c.remote.at(path).Content {
+				c.takenBack[path] = true
+			}
+		}
 	}
-	return slices.Contains(c.unshown[path], found) && (found.exists() || slices.ContainsFunc(c.Commits, removed))
+	for path := range c.takenBack {
+		c.learned[path] = c.remote[path] // unless a look finds otherwise
+	}
+	return slices.Collect(maps.Keys(c.takenBack))
 }
 
 func (c *Checkout) ask(ctx context.Context, commits []*commit, bar bool) (*filewire.SettleReply, error) {

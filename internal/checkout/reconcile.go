@@ -22,17 +22,17 @@ func (c Conflict) Error() string {
 	if len(c) > most {
 		more = fmt.Sprintf(" and %d more", len(c)-most)
 	}
-	return fmt.Sprintf("the branch has changed since the checkout at %q%s; check it out afresh beside this one, or sync with --overwrite", []string(c[:min(len(c), most)]), more)
+	return fmt.Sprintf("the branch has changed since the checkout at %q%s; check it out afresh beside this one, bring those changes into this one's files, and sync with --overwrite", []string(c[:min(len(c), most)]), more)
 }
 
 // reconcile looks at what the branch has now at some paths. A new version is no conflict if its content is what
-// was there before, or what this checkout has sent or is about to: overwriting that loses nothing.
+// was there before, or what this checkout is about to send: overwriting that loses nothing.
 func (c *Checkout) reconcile(ctx context.Context, doubted []string, overwrite bool) error {
 	found, err := c.lookAgain(ctx, doubted)
 	if err != nil {
 		return err
 	}
-	if rest := c.giveWay(doubted, found); len(rest) < len(doubted) { // whose directories may no longer matter
+	if rest := c.giveWay(c.spareReaders(doubted, found), found); len(rest) < len(doubted) { // whose directories may no longer matter
 		return c.reconcile(ctx, rest, overwrite)
 	}
 	if _, gone := found[""]; gone {
@@ -50,7 +50,7 @@ func (c *Checkout) reconcile(ctx context.Context, doubted []string, overwrite bo
 		switch {
 		case renamed[path]:
 			conflict = append(conflict, path)
-		case theirs == ours.Content, c.hasSent(path, theirs), c.earlier.sent(path, theirs):
+		case theirs == ours.Content, c.earlier.sent(path, theirs), c.onlyRead(path, theirs):
 		case theirs == was.Content && !c.earlier.undone(path, was.Content, theirs):
 		case !overwrite:
 			conflict = append(conflict, path)
@@ -68,8 +68,8 @@ func (c *Checkout) giveWay(doubted []string, found paths) (rest []string) {
 	for _, path := range doubted {
 		was, theirs, ours := c.remote.at(path), found.at(path), c.Local[path]
 		_, differs := found[path]
-		edited := ours.Content != was.Content || slices.ContainsFunc(c.unshown[path], func(sent content) bool { return sent != was.Content })
-		touched := ours.differs(was) || c.unshown[path] != nil || c.earlier.overtaken(path, was, theirs)
+		edited := ours.Content != was.Content || c.takenBack[path]
+		touched := ours.differs(was) || c.earlier.overtaken(path, was, theirs)
 		if !differs || edited || theirs.Content == was.Content || !was.Content.exists() && c.earlier != nil || !touched || c.isBound(path) {
 			rest = append(rest, path)
 		} else if was.Content.exists() {

@@ -5,11 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/tinedb/tine/internal/branch"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -66,7 +62,7 @@ func (c *Checkout) renamedOnOneSide(ctx context.Context, found paths) (map[strin
 const outside = "/"
 
 // seek returns the paths at which the branch has some files, by inode number. Nothing is indexed by that. A TrackCall finds what
-// the branch has moved, even meanwhile. A walk finds what a reset or a rebase has, and all of a file's hard links.
+// the branch has moved, even meanwhile. A listing finds what a reset or a rebase has, and all of a file's hard links.
 func (c *Checkout) seek(ctx context.Context, files map[uint64][]string) (map[uint64]map[string]bool, error) {
 	names := map[uint64]map[string]bool{}
 	var sought []filewire.Tracked
@@ -74,13 +70,14 @@ func (c *Checkout) seek(ctx context.Context, files map[uint64][]string) (map[uin
 		names[inode] = map[string]bool{}
 		sought = append(sought, filewire.Tracked{Path: c.inBranch(old[0]), File: &filewire.File{Inode: inode}, Since: 1})
 	}
-	err := c.walkBranch(ctx, func(path string, inode uint64) {
-		if names[inode] != nil {
-			names[inode][path] = true
-		}
-	})
-	if err != nil {
+	all := listing{}
+	if _, err := c.list(ctx, all); err != nil {
 		return nil, err
+	}
+	for path, file := range all {
+		if names[file.Inode] != nil && !file.Mode.IsDir() {
+			names[file.Inode][path] = true
+		}
 	}
 	for some := range slices.Chunk(sought, partSteps) {
 		reply, err := filewire.Call(ctx, c.session, filewire.TrackCall, filewire.TrackRequest{Files: some, Locate: true})
@@ -98,37 +95,4 @@ func (c *Checkout) seek(ctx context.Context, files map[uint64][]string) (map[uin
 		}
 	}
 	return names, nil
-}
-
-// walkBranch visits all but the directories that the branch has under the checkout's root, one at a time.
-func (c *Checkout) walkBranch(ctx context.Context, visit func(path string, inode uint64)) error {
-	for dirs := []string{""}; len(dirs) > 0; {
-		var mu sync.Mutex
-		var below []string
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(atOnce)
-		for _, dir := range dirs {
-			group.Go(func() error {
-				files, err := c.entries(ctx, dir)
-				if dir != "" && isAny(err, branch.ErrNotFound, filewire.ErrNotDir) { // it has just gone
-					return nil
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				for _, file := range files {
-					if path := filewire.Join(dir, file.Name); file.Mode.IsDir() {
-						below = append(below, path)
-					} else {
-						visit(path, file.Inode)
-					}
-				}
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
-		dirs = below
-	}
-	return nil
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // format is the version of the state file.
-const format = 2
+const format = 3
 
 // state is kept between commands. It has no secret. Its paths start at the checkout's root, which is "".
 type state struct {
@@ -17,8 +17,9 @@ type state struct {
 	Proof  []byte `cbor:"3,keyasint"` // see proofOf
 	Path   string `cbor:"4,keyasint"` // of the root, in the branch
 
-	Base    paths            `cbor:"5,keyasint"` // what was checked out
-	Commits []*commit        `cbor:"8,keyasint"` // what has been sent since, oldest first
+	Made    filewire.Spell   `cbor:"11,keyasint"` // in which it was checked out; zero before format 3
+	Base    paths            `cbor:"5,keyasint"`  // what was checked out
+	Commits []*commit        `cbor:"8,keyasint"`  // what has been sent since, oldest first
 	Root    identity         `cbor:"9,keyasint"`
 	Local   map[string]local `cbor:"10,keyasint"`
 }

@@ -26,7 +26,8 @@ const (
 
 // Options vary a sync.
 type Options struct {
-	Overwrite bool // replace what others have changed at the same paths
+	Reapply   bool // go on though the branch has been reset, rebased or restored
+	Overwrite bool // that, and replace what others have changed at the same paths
 	InParts   bool // send several commits
 	Moved     bool // take the directory for the checkout's, though nothing shows that it is
 }
@@ -83,14 +84,26 @@ func isAny(err error, kinds ...error) bool {
 func (s *syncer) run(ctx context.Context) error {
 	var failure error
 	for try := 0; ; try++ {
-		doubted, err := s.settle(ctx)
+		now, err := s.settle(ctx)
 		refused := s.refused
-		switch {
-		case isAny(err, branch.ErrMoved, filewire.ErrDisowned) && try < maxTries:
+		if isAny(err, branch.ErrMoved, filewire.ErrDisowned) && try < maxTries {
 			continue
-		case err != nil:
+		} else if err != nil {
 			return err
-		case slices.Contains(s.Commits, refused) && refused.Shown:
+		}
+		landed, moved := slices.Contains(s.Commits, refused) && refused.Shown, !s.inSpell(now.Spell)
+		var doubted []string
+		if s.earlier != nil {
+			doubted = s.earlier.doubted(now.Move)
+		} else if moved {
+			doubted = s.doubtTakenBack()
+		}
+		switch {
+		case landed && refused.last: // before any move
+			return nil
+		case moved && !s.Reapply && !s.Overwrite:
+			return s.errMoved(now.Spell)
+		case landed:
 		case try >= maxTries:
 			return cmp.Or(failure, error(branch.ErrMoved))
 		case failure == nil, isAny(failure, branch.ErrMoved, filewire.ErrDisowned):
@@ -107,7 +120,7 @@ func (s *syncer) run(ctx context.Context) error {
 		s.refused = nil
 		failure = s.reconcile(ctx, doubted, s.Overwrite)
 		if failure == nil {
-			failure = s.send(ctx, len(doubted) > 0)
+			failure = s.send(ctx, moved || len(doubted) > 0)
 		}
 		if failure == nil || errors.Is(failure, branch.ErrUnavailable) || ctx.Err() != nil {
 			return failure
@@ -115,20 +128,20 @@ func (s *syncer) run(ctx context.Context) error {
 	}
 }
 
-// send commits the changes. If some paths were in doubt it commits even with none, to record what the branch had there.
-func (s *syncer) send(ctx context.Context, doubted bool) error {
+// send commits the changes. With evenNone it commits in any case, to record what the branch had at the paths in doubt, and that a move was accepted.
+func (s *syncer) send(ctx context.Context, evenNone bool) error {
 	traced := s.trace(!s.crowded)
 	changed := traced.changes()
-	if len(changed) == 0 && !doubted {
+	if len(changed) == 0 && !evenNone {
 		return s.save()
 	}
 	parts, err := s.prepare(ctx, traced, len(changed))
 	if err == nil {
 		err = s.flushChanges(changed)
 	}
-	for _, part := range parts {
+	for i, part := range parts {
 		if err == nil {
-			err = s.commit(ctx, part, changed)
+			err = s.commit(ctx, part, changed, i == len(parts)-1)
 		}
 	}
 	return err
@@ -169,8 +182,8 @@ func (s *syncer) prepare(ctx context.Context, traced *tracing, changed int) ([][
 }
 
 // commit applies steps, provided that the branch still has at each path what this checkout last saw.
-func (s *syncer) commit(ctx context.Context, steps []step, changed map[string]bool) error {
-	next := &commit{Branch: branch.ID(s.session.Pin.Load()), Life: s.session.Life, Shown: true, After: s.learned}
+func (s *syncer) commit(ctx context.Context, steps []step, changed map[string]bool, last bool) error {
+	next := &commit{Branch: branch.ID(s.session.Pin.Load()), Life: s.session.Life, Shown: true, After: s.learned, last: last}
 	_, _ = rand.Read(next.ID[:])
 	request := filewire.ApplyRequest{ID: next.ID, Postmark: true, Expect: s.expectations(steps)}
 	for _, each := range steps {
@@ -184,7 +197,7 @@ func (s *syncer) commit(ctx context.Context, steps []step, changed map[string]bo
 		}
 	}
 	for _, path := range next.bound {
-		request.Expect = append(request.Expect, filewire.Expected{Path: s.inBranch(path), Version: s.remote.at(path).Version})
+		request.Expect = append(request.Expect, filewire.Expected{Path: s.inBranch(path), Version: s.versionAt(path)})
 	}
 	s.joinOldest()
 	s.Commits, s.learned = append(s.Commits, next), paths{}
@@ -196,10 +209,6 @@ func (s *syncer) commit(ctx context.Context, steps []step, changed map[string]bo
 		return err
 	}
 	s.remote.update(next.After)
-	next.Landed = true
-	if slices.Contains(slices.Collect(maps.Values(next.After)), nil) { // see hasSent
-		return s.save()
-	}
 	return nil
 }
 

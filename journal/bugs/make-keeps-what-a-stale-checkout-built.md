@@ -6,6 +6,6 @@
 
 **Cause.** A merge renews the times of inputs that its source lacked when it built. This branch had the input. Only the directory lacked it, and nothing records that.
 
-**Fix.** None, and none was built. A sync could renew the time of each file that it has not seen, or give its own an older one. But it promises to change no other path, and to send its own as they are. A record in each synced file of the instant that it was made from would do, and needs a new format for shards.
+**Fix.** [A sync after a rebase is refused](../checkouts-and-moves.md#after-a-move), and says to remove what was built before forcing it. A sync could instead renew the time of each file that it has not seen, but it promises to change no other path.
 
-**Test.** `test/bugs/files/B-make-keeps-a-build-that-a-checkout-made-without-what-a-rebase-brought`, which is open.
+**Test.** `test/bugs/files/B-make-keeps-a-build-that-a-checkout-made-without-what-a-rebase-brought`.

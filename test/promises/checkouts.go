@@ -232,15 +232,15 @@ func (c *checkout) command(args ...string) *exec.Cmd {
 	return exec.Command("sh", slices.Concat([]string{"-c", script, "sh"}, args, c.state)...)
 }
 
-// sync runs one, and meanwhile does something to it or to the branch. It returns the complaint, if there is one.
-func (c *checkout) sync(overwrite, linked bool, meanwhile func(p *os.Process, ended <-chan struct{})) string {
+// sync runs one, with the flag that forces it if any, and meanwhile does something to it or to the branch. It returns the complaint, if there is one.
+func (c *checkout) sync(force string, linked bool, meanwhile func(p *os.Process, ended <-chan struct{})) string {
 	var said bytes.Buffer
-	cmd, ended, s := c.command("sync", c.root, sf("--overwrite=%v", overwrite)), make(chan struct{}), now()
+	cmd, ended, s := c.command(append([]string{"sync", c.root}, strings.Fields(force)...)...), make(chan struct{}), now()
 	cmd.Stderr = &said
 	if linked {
 		cmd.Env = append(os.Environ(), "HTTPS_PROXY="+c.link.URL)
 	}
-	c.emit("sync", M{"directory": c.has, "overwrite": overwrite})
+	c.emit("sync", M{"directory": c.has, "force": force})
 	_ = timed("sync", c.Name, func() (err error) {
 		must(cmd.Start())
 		go func() { err = cmd.Wait(); close(ended) }()
@@ -248,7 +248,8 @@ func (c *checkout) sync(overwrite, linked bool, meanwhile func(p *os.Process, en
 		<-ended
 		return err
 	})
-	c.emit("synced", M{"s": s, "status": cmd.ProcessState.ExitCode(), "said": said.String()})
+	c.survey()
+	c.emit("synced", M{"s": s, "directory": c.has, "status": cmd.ProcessState.ExitCode(), "said": said.String()})
 	return said.String()
 }
 
@@ -256,20 +257,24 @@ func undisturbed(*os.Process, <-chan struct{}) {}
 
 // settle syncs, and mostly does as a refusal advises.
 func (c *checkout) settle() {
-	said := c.sync(false, false, undisturbed)
+	said := c.sync("", false, undisturbed)
 	if said == "" || rand.IntN(4) == 0 {
 		return
 	}
 	c.look()
+	if strings.Contains(said, "--reapply") {
+		said = c.sync("--reapply", false, undisturbed)
+		c.look()
+	}
 	if strings.Contains(said, "--overwrite") {
-		said = c.sync(true, false, undisturbed)
+		said = c.sync("--overwrite", false, undisturbed)
 	}
 	if strings.Contains(said, "put the directory back") {
 		for _, dir := range ofKind(c.shown, "d") {
 			must(os.MkdirAll(c.at(dir), 0o755))
 		}
 		c.survey()
-		c.sync(true, false, undisturbed)
+		c.sync("--overwrite", false, undisturbed)
 	}
 }
 
@@ -277,17 +282,17 @@ func (c *checkout) step() {
 	for range rand.IntN(4) {
 		c.edit()
 	}
-	overwrite := rand.IntN(5) == 0
+	force := pick([]string{"--overwrite", "--reapply", "--reapply", "", ""})
 	switch choice := rand.IntN(16); {
 	case choice < 4:
 		c.settle()
 	case choice < 6:
-		c.sync(overwrite, false, func(p *os.Process, _ <-chan struct{}) { nap(1 << (4 + rand.IntN(5))); _ = p.Kill() })
+		c.sync(force, false, func(p *os.Process, _ <-chan struct{}) { nap(1 << (4 + rand.IntN(5))); _ = p.Kill() })
 	case choice < 9:
 		// A sync notes its commit in its state, and then sends it.
 		noted, _ := contentsOf(c.stateDir)
 		stalled := c.link.stall(func() bool { state, _ := contentsOf(c.stateDir); return !maps.Equal(state, noted) })
-		c.sync(overwrite, true, func(p *os.Process, ended <-chan struct{}) {
+		c.sync(force, true, func(p *os.Process, ended <-chan struct{}) {
 			select {
 			case <-stalled:
 				nap(50)
@@ -299,7 +304,7 @@ func (c *checkout) step() {
 			c.link.deliver()
 		}
 	case choice < 11:
-		c.sync(overwrite, false, func(*os.Process, <-chan struct{}) {
+		c.sync(force, false, func(*os.Process, <-chan struct{}) {
 			nap(1 << (4 + rand.IntN(4)))
 			pick([]func(){c.look, c.look, c.reset, c.rebase})()
 		})

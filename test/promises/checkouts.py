@@ -1,6 +1,7 @@
 """Judges the record of checkouts.go, by docs/sandboxes.md, "No FUSE".
 
 After a sync that succeeds, the branch has every path that the checkout changed as the directory has it, and nothing else has changed, then or later.
+After a reset or a rebase, every sync is refused until one that was forced has landed. No sync changes the directory.
 One that is killed or cut off lands whole or not at all, at any time until a later one has answered. So the judge keeps every world that fits the record so far."""
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
@@ -12,7 +13,7 @@ from faults import Event, meets
 
 Tree = dict[str, str]  # by path, what is there
 KILLED = -1
-REFUSALS = '--overwrite', 'put the directory back'  # each says how to go on
+MOVED, CLASHES = '--reapply', ('--overwrite', 'put the directory back')  # each refusal says how to go on
 
 
 def differing(a: Tree, b: Tree) -> set[str]:
@@ -45,35 +46,37 @@ class World:
     sent: Tree = field(default_factory=dict)  # the directory, as of the last sync that the branch shows
     syncs: int = 0  # how many had begun by then
     snapshots: dict[str, 'World'] = field(default_factory=dict)  # of those three
-    shown: frozenset[int] = field(default=frozenset(), compare=False)  # the syncs that have landed on some way to this world, even if a reset took them back
+    moved: bool = False  # reset or rebased, since a sync last landed
     on_its_way: Commit | None = None
     may_succeed: bool = False  # the sync that is running
-    may_refuse: bool = False
+    may_refuse: bool = False  # for a clash
+    may_refuse_move: bool = False
 
     def landed(self, commit: Commit) -> Iterator['World']:
         after = patched(self.branch, commit.paths, commit.directory)
         if not commit.paths & differing(self.branch, commit.onto) and not has_orphans(after):
-            yield replace(self, branch=after, sent=commit.directory, syncs=commit.number, shown=self.shown | {commit.number}, on_its_way=None)
+            yield replace(self, branch=after, sent=commit.directory, syncs=commit.number, moved=False, on_its_way=None)
 
     def successors(self, sync: Event | None, offers: list[Tree]) -> Iterator['World']:
         """What may happen next that no client sees."""
         if self.on_its_way:
             yield from self.landed(self.on_its_way)
-        if sync:
+        if sync and self.moved and not sync['force']:
+            if self.syncs < len(offers):  # one that the branch shows was not refused
+                yield replace(self, on_its_way=None, may_refuse_move=True)
+        elif sync:
             directory = sync['directory']
             changed = differing(directory, self.sent)
             # A reset may have taken back a change that the directory has undone too. That path may count as changed, or not.
             undone = {path for path in differing(directory, self.branch) - changed if any(offer.get(path) != directory.get(path) for offer in offers[self.syncs:])}
-            taken_back = [offers[number - 1] for number in self.shown if number > self.syncs]
             for some in (some for size in range(len(undone) + 1) for some in combinations(undone, size)):
-                yield from self.offered(Commit(directory, len(offers), changed.union(some), self.branch), sync['overwrite'], taken_back)
+                yield from self.offered(Commit(directory, len(offers), changed.union(some), self.branch), sync['force'] == '--overwrite')
 
-    def offered(self, commit: Commit, overwrite: bool, taken_back: list[Tree]) -> Iterator['World']:
+    def offered(self, commit: Commit, overwrite: bool) -> Iterator['World']:
         met = set() if overwrite else commit.paths & differing(self.branch, self.sent)
         if met or has_orphans(patched(self.branch, commit.paths, commit.directory)):
             yield replace(self, on_its_way=None, may_refuse=True)
-        # What a sync has left at a path is no unseen change, though a reset has taken back the sync and another has done the same.
-        if not met.intersection(*(differing(self.branch, directory) for directory in [commit.directory, *taken_back])):
+        if not met & differing(self.branch, commit.directory):
             yield replace(self, on_its_way=commit)
             yield from (replace(world, may_succeed=True) for world in self.landed(commit))
 
@@ -93,11 +96,8 @@ class Checkout:
         worlds: list[World] = []
         while self.worlds:
             world = self.worlds.pop()
-            if same := next((w for w in worlds if w == world), None):
-                if world.shown <= same.shown:
-                    continue
-                worlds.remove(same)
-                world = replace(world, shown=world.shown | same.shown)
+            if world in worlds:
+                continue
             worlds.append(world)
             self.worlds += world.successors(self.running, self.offers)
         if not worlds:
@@ -128,11 +128,11 @@ class Checkout:
 
     def reset(self, e: Event, worlds: list[World]) -> tuple[list[World], str]:
         self.n['checkouts: resets' + ' during a sync' * bool(self.running)] += 1
-        return [replace(w, branch=to.branch, sent=to.sent, syncs=to.syncs) for w in worlds for to in [w.snapshots[e['snapshot']]]], ''
+        return [replace(w, branch=to.branch, sent=to.sent, syncs=to.syncs, moved=True, on_its_way=None) for w in worlds for to in [w.snapshots[e['snapshot']]]], ''
 
     def rebase(self, e: Event, worlds: list[World]) -> tuple[list[World], str]:
         self.n['checkouts: rebases' + ' during a sync' * bool(self.running)] += 1
-        return [] if e['conflicts'] else worlds, f"a rebase was refused, though main has none of the branch's files: {e['conflicts']}"
+        return [] if e['conflicts'] else [replace(w, moved=True, on_its_way=None) for w in worlds], f"a rebase was refused, though main has none of the branch's files: {e['conflicts']}"
 
     def sync(self, e: Event, worlds: list[World]) -> tuple[list[World], str]:
         self.running = e
@@ -140,18 +140,22 @@ class Checkout:
         return worlds, ''
 
     def synced(self, e: Event, worlds: list[World]) -> tuple[list[World], str]:
+        if changed := differing(e['directory'], self.offers[-1]):
+            return [], f'a sync changed the directory at {sorted(changed)}'
         if e['status'] == 0:
-            end, left, why = 'succeeded', [w for w in worlds if w.may_succeed], 'over a change that it had not seen'
+            end, left, why = 'succeeded', [w for w in worlds if w.may_succeed], 'over a change that it had not seen, or unforced after a reset or rebase'
         elif e['status'] == KILLED:
             end, left, why = 'was killed', worlds, ''
-        elif any(advice in e['said'] for advice in REFUSALS):
+        elif MOVED in e['said']:
+            end, left, why = 'was refused for a move', [w for w in worlds if w.may_refuse_move], 'though it was forced, or had landed, or there was none'
+        elif any(advice in e['said'] for advice in CLASHES):
             end, left, why = 'was refused', [w for w in worlds if w.may_refuse], 'though nobody else had changed its paths'
         else:
             end, left, why = 'failed', worlds if meets(e, self.faults) and 'sync again' in e['said'] else [], 'with no fault, or did not say how to go on'
         self.n['checkouts: a sync ' + end] += 1
         self.n['checkouts: syncs during a fault'] += meets(e, self.faults)
         self.running, self.doubted = None, end in ('was killed', 'failed')
-        return [replace(w, may_succeed=False, may_refuse=False) for w in left if self.doubted or not w.on_its_way], f"a sync {end} {why}: {e['said']}"
+        return [replace(w, may_succeed=False, may_refuse=False, may_refuse_move=False) for w in left if self.doubted or not w.on_its_way], f"a sync {end} {why}: {e['said']}"
 
 
 def judge_checkouts(events: list[Event], faults: list[Event], broke: Callable[[str, Event, str], None], n: Counter[str]) -> None:

@@ -88,6 +88,7 @@ func TestACheckoutEndsAsAMountDoes(t *testing.T) {
 				edits, mishap := randomEdits(random, round), random.IntN(7)
 				story += fmt.Sprintf("%s then mishap %d\n", edits, mishap)
 				run(mounted, fmt.Sprintf("(cd work; sh -c '%[1]s'); tine run $B -- sh -c '%[1]s'", edits))
+				flag := ""
 				switch mishap {
 				case 0:
 					killedSync(t, dir, copied)()
@@ -101,11 +102,16 @@ func TestACheckoutEndsAsAMountDoes(t *testing.T) {
 					late = append(late, killedSync(t, dir, copied))
 					continue
 				case 2, 3:
+					flag = " --reapply"
 					run(copied, "tine reset $B --to "+snapshots[random.IntN(len(snapshots))].Name)
 				case 4:
+					flag = " --reapply"
 					run(copied, "tine rebase $B")
 				}
-				run(copied, "tine sync work --state state")
+				if flag != "" {
+					run(copied, "tine sync work --state state 2>&1 | grep -q -- --reapply")
+				}
+				run(copied, "tine sync work --state state"+flag)
 				for _, deliver := range late {
 					deliver()
 				}

@@ -107,7 +107,7 @@ func TestWhatACheckoutRefuses(t *testing.T) {
 		refused 'cannot be written' tine sync work
 		tine discard $B-s; tine fork $B-s --ttl 1m >/dev/null
 		refused 'another branch' tine sync work
-		printf '\xa1\x01\x03' >work/.tine/checkout
+		printf '\xa1\x01\x04' >work/.tine/checkout
 		refused format tine sync work`))
 }
 
@@ -243,7 +243,7 @@ func TestAFileThatWasOnlyTouchedGivesWay(t *testing.T) {
 func TestASyncAfterARebaseLeavesOthersChangesAlone(t *testing.T) {
 	require.Equal(t, "paths changed in B: 0\n", inFork(t, `
 		tine checkout $B work; echo >work/f; tine sync work >/dev/null
-		tine run $B -- rm f; tine rebase $B >/dev/null; tine sync work | sed s/$B/B/; tine run $B -- test ! -e f`))
+		tine run $B -- rm f; tine rebase $B >/dev/null; tine sync --reapply work | sed s/$B/B/; tine run $B -- test ! -e f`))
 }
 
 func TestACheckoutThatIsCopiedAwayFromItsState(t *testing.T) {

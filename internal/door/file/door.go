@@ -52,6 +52,7 @@ func (d *Door) Register(s *rpc.Server) {
 	handle(d, s, filewire.LineageCall, inTurn(d, d.lineage))
 	handle(d, s, filewire.StatCall, caughtUp(d, statsAsSent, inTurn(d, d.stat)))
 	handle(d, s, filewire.ListCall, caughtUp(d, listsAsOwner, inTurn(d, d.list)))
+	handle(d, s, filewire.SurveyCall, caughtUp(d, func(*filewire.SurveyRequest) bool { return false }, inTurn(d, d.survey)))
 	handle(d, s, filewire.ReadCall, inTurn(d, d.read))
 	handle(d, s, filewire.GatherCall, inTurn(d, d.gather))
 	handle(d, s, filewire.RunsCall, inTurn(d, d.runs))

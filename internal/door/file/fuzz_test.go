@@ -159,6 +159,7 @@ func TestRandomRequestsCrashNothingAndKeepTheTreeWhole(t *testing.T) {
 			try(f, door.stat)
 			try(f, door.list)
 			try(f, door.read)
+			try(f, door.survey)
 			try(f, door.track)
 			try(f, door.lineage)
 			try(f, door.claim)

@@ -58,6 +58,7 @@ func init() {
 	allow(filewire.LineageCall, reads, nil, confined.noLineage)
 	allow(filewire.StatCall, reads, confined.stat, confined.statted)
 	allow(filewire.ListCall, reads, confined.list, confined.listed)
+	allow(filewire.SurveyCall, reads, confined.survey, confined.surveyed)
 	allow(filewire.ChangesCall, reads, nil, confined.changed)
 	allow(filewire.TrackCall, reads, confined.track, confined.tracked)
 	allow(filewire.PassCall, reads, nil, confined.passed)
@@ -174,6 +175,18 @@ func (c confined) list(request *filewire.ListRequest) error {
 }
 
 func (c confined) listed(_ *filewire.ListRequest, reply *filewire.ListReply) error {
+	for _, file := range reply.Files {
+		c.show(file)
+	}
+	return nil
+}
+
+func (c confined) survey(request *filewire.SurveyRequest) error {
+	request.Dir = c.whole(request.Dir)
+	return nil
+}
+
+func (c confined) surveyed(_ *filewire.SurveyRequest, reply *filewire.SurveyReply) error {
 	for _, file := range reply.Files {
 		c.show(file)
 	}

@@ -19,5 +19,21 @@ func (d *Door) settle(ctx context.Context, access branch.Access, request *filewi
 		return nil, err
 	}
 	shown, err := d.tree.Settle(ctx, view, request)
-	return &filewire.SettleReply{Shown: shown, Branch: view.Branch, Life: d.index.Cluster(), Move: view.Move}, err
+	return &filewire.SettleReply{Shown: shown, Branch: view.Branch, Life: d.index.Cluster(), Move: unrelocated(view).Move, Spell: d.spellOf(view)}, err
+}
+
+func (d *Door) spellOf(view *branch.View) filewire.Spell {
+	spell := filewire.Spell{Life: d.index.Cluster()}
+	if first := unrelocated(view); first.Move != "" {
+		spell.Began = first.Branch
+	}
+	return spell
+}
+
+// unrelocated returns the branch of which relocations have made this one. No other move leaves a handle with a child of its last branch.
+func unrelocated(view *branch.View) *branch.View {
+	for view.Parent != nil && view.Parent.Handle() == view.Handle() {
+		view = view.Parent
+	}
+	return view
 }

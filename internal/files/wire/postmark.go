@@ -23,5 +23,15 @@ type SettleReply struct {
 	Shown  []bool      `cbor:"1,keyasint,omitempty"`
 	Branch branch.ID   `cbor:"2,keyasint"`
 	Life   uint64      `cbor:"3,keyasint"`
-	Move   branch.Move `cbor:"4,keyasint,omitempty"` // by which the handle came to it, if any
+	Move   branch.Move `cbor:"4,keyasint,omitempty"` // the reset or rebase that began the Spell, if any
+	Spell  Spell       `cbor:"5,keyasint"`
 }
+
+// Spell is the time from one reset or rebase of a handle, or restore of the cluster, to the next. A relocation does not end it.
+type Spell struct {
+	Began branch.ID `cbor:"1,keyasint,omitempty"` // the branch that the last reset or rebase made, or zero
+	Life  uint64    `cbor:"2,keyasint,omitempty"`
+}
+
+// Has reports whether one of the handle's branches, in one life of the cluster, is of the present spell. Later branches have higher ids.
+func (s Spell) Has(id branch.ID, life uint64) bool { return id >= s.Began && life == s.Life }
