@@ -25,7 +25,7 @@ import (
 // Real programs work through resets, rebases and kills of the mount process, with no sync beforehand. Two rules judge them:
 //
 //   - To a program a rebase is a merge of main. If main has not changed, nothing that it can observe changes.
-//   - After a reset it observes just what it did at the snapshot.
+//   - After a reset it observes just what it did at the snapshot, once it has opened its SQLite databases again. Those have new numbers.
 //
 // It writes to main, so it must not run beside the tests that expect main's forks to be empty.
 func TestRealProgramsWorkThroughMoves(t *testing.T) {
@@ -66,7 +66,7 @@ type workshop struct {
 
 	count int // of turns and of main's edits, so far
 	workState
-	checkpoints []workCheckpoint // each an ancestor of the next, since SQLite tells versions of a database apart by a counter
+	checkpoints []workCheckpoint // each an ancestor of the next
 }
 
 type workState struct {
@@ -143,11 +143,11 @@ func (w *workshop) turn() {
 	w.sh(fmt.Sprintf("echo %d >>source; git commit -qam %[1]d; make -s", w.count))
 }
 
-// observe leaves out SQLite's shared memory, which a mere reader changes.
+// observe leaves out SQLite's shared memory, which a mere reader changes, and its databases' numbers. Its pools would fail if a rebase changed those.
 func (w *workshop) observe() string {
 	w.t.Helper()
 	w.tell("")
-	return w.sh(`find . ! -name '*-shm' -printf '%p %y %i %m %T@ ' \( -type d -printf '\n' -o -printf '%s %n\n' \) | sort
+	return w.sh(`find . ! -name '*-shm' -printf '%p %y %m %T@ ' \( -name '*.db' -o -printf '%i ' \) \( -type d -printf '\n' -o -printf '%s %n\n' \) | sort
 		find . -type f ! -name '*-shm' -exec cksum {} + | sort
 		git --no-optional-locks status -sb -uno; git reflog; make -q || echo stale`)
 }
@@ -179,6 +179,7 @@ func (w *workshop) stepBack() {
 	w.say("scribble")
 	reset(w.t, w.branch, last.snapshot)
 	w.say("settle")
+	w.say("reconnect")
 	w.workState = last.workState
 	require.Equal(w.t, last.observed, w.observe(), "after a reset")
 }

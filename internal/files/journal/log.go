@@ -16,7 +16,7 @@ import (
 )
 
 // Format must change with any record of any Part. A process takes mounts over only from one with the same.
-const Format = 3
+const Format = 4
 
 // Kind says what a record is.
 type Kind byte

@@ -10,10 +10,19 @@ import (
 
 // ReadAt fills buf from off on, and returns as much of it as the file has.
 func (t *Tree) ReadAt(n *Node, buf []byte, off int64) ([]byte, error) {
+	t.awaitFences(n, reading)
+	if n.unreadable {
+		return nil, filewire.ErrStale
+	}
+	if err := t.checkFences(n, reading); err != nil {
+		return nil, err
+	}
+	return t.ReadOld(n, buf, off)
+}
+
+// ReadOld is ReadAt even for a file that is Unreadable, whose contents nothing keeps for long.
+func (t *Tree) ReadOld(n *Node, buf []byte, off int64) ([]byte, error) {
 	for {
-		if n.unreadable {
-			return nil, filewire.ErrStale
-		}
 		base, scratch, shown := n.base, n.scratch, n.File.Size
 		for _, d := range n.drafts {
 			shown = min(shown, d.keep)
@@ -91,7 +100,6 @@ type Write struct {
 	Data        []byte
 	Appends     bool
 	Paged       bool // it comes from a mapping
-	Own         bool // it is the mount's, so the kernel has not seen it
 	Unprivilege bool // as in Attributes
 }
 
@@ -113,8 +121,8 @@ func (t *Tree) Write(n *Node, w Write) error {
 		defer t.paged()
 	}
 	// The kernel has put an overwrite into its pages already, so readers may see that one while it waits, here or in the kernel's queue.
-	shown, before := n.Paged && !w.Paged && !w.Own && !w.Appends && w.Offset < n.File.Size, t.cache
-	refills, arriving := n.refills, t.arriving
+	shown, before := n.Paged && !w.Paged && !w.Appends && w.Offset < n.File.Size, t.cache
+	refills, arriving, straddled := n.refills, t.arriving, n.Straddled
 	outdated := arriving && n.Unsettled > 0
 	now, err := t.admitTo(n, k)
 	if err != nil {
@@ -125,7 +133,8 @@ func (t *Tree) Write(n *Node, w Write) error {
 	}
 	outdated = outdated || n.refills != refills
 	switch {
-	case shown && (t.cache != before || arriving) && t.movedBy == branch.Reset && n.Links > 0:
+	case n.condemned: // whoever is in a transaction relies on all that has been stored there
+	case shown && (straddled || (t.cache != before || arriving) && t.movedBy == branch.Reset) && n.Links > 0:
 		return filewire.ErrStale // to drop it silently would let the rest of a long call land
 	case w.Paged && (outdated || n.Unsettled > 0): // the page is of contents that a move has replaced, or has an append in the wrong place
 		if outdated && t.movedBy != branch.Rebase {

@@ -53,10 +53,12 @@ func (s *standing) code(c *journal.Coder) {
 
 // Code implements journal.Coded. When it reads, each name has a stand-in for its parent, and a scratch file is left to be claimed.
 func (n *Node) Code(c *journal.Coder) {
-	journal.Ints(c, &n.ID, &n.lookups, &n.Indexed)
-	journal.Ints(c, &n.Counters.Commits.Highest, &n.Counters.Commits.Spent)
+	journal.Ints(c, &n.ID, &n.lookups)
 	journal.Ints(c, &n.Links, &n.born, &n.Unsettled)
-	c.Flags(&n.Resized, &n.Cut, &n.shared, &n.inherited, &n.dirty, &n.lost, &n.undone, &n.unreadable, &n.preserved)
+	c.Flags(&n.Resized, &n.Straddled, &n.overwritten, &n.shared, &n.inherited, &n.dirty, &n.lost, &n.undone, &n.preserved,
+		&n.headed, &n.sought, &n.unreadable, &n.condemned, &n.renumbered)
+	journal.Optional(c, &n.fence, func(f *fence) { f.code(c) })
+	journal.List(c, &n.formerly, func(path *string) { c.Strings(path) })
 	c.File(&n.File)
 	if c.Has(n.base != n.File) {
 		c.File(&n.base)

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,7 +13,6 @@ import (
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
-	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -22,6 +20,7 @@ import (
 // branch only the directories that may differ: those that the door names, and those that unsent changes have made, moved or changed. So the kernel keeps all else that it knows.
 //
 // A file that has the same name and number in both stays the same node, with the new contents. Any other is as if removed, or made.
+// SQLite's files never stay the same nodes if they change; see replace.go.
 
 // orphanGrace gives the kernel time to forget the files that a move has removed. It keeps only those that are in use.
 const orphanGrace = 100 * time.Millisecond
@@ -41,6 +40,11 @@ type passage struct {
 	listings map[*Node]*filecache.Listing // in the new branch; nil if that has no directory there
 	outdated map[*Node]*Outdated
 	removed  []*Node
+
+	homes   map[string]*filecache.Listing // likewise, by path; see restored.go
+	indexes map[*Node][]byte              // that stay as they are; see replace.go
+	unread  map[*Node]bool                // or would have
+	watched map[*Node]bool
 }
 
 // pass follows the handle, and returns once the kernel shows only the new branch. It takes the lock itself.
@@ -48,6 +52,7 @@ func (t *Tree) pass() (err error) {
 	t.Lock()
 	defer t.Unlock()
 	p, from := &passage{Tree: t, listings: map[*Node]*filecache.Listing{}, outdated: map[*Node]*Outdated{}}, t.cache
+	p.homes, p.indexes, p.unread, p.watched = map[string]*filecache.Listing{}, map[*Node][]byte{}, map[*Node]bool{}, map[*Node]bool{}
 	if !t.held() { // so that stores to mappings are dropped with the rest. Before a hold they were sent.
 		t.unlocked(t.kernel.WriteBack)
 	}
@@ -62,12 +67,13 @@ func (t *Tree) pass() (err error) {
 	})
 	for err == nil && t.failure == nil {
 		if unlisted := p.unlisted(); len(unlisted) > 0 {
-			err = p.list(unlisted)
+			err = p.listSuspects(unlisted)
+		} else if homes := p.unlistedHomes(); len(homes) > 0 {
+			err = p.list(homes, func(i int, l *filecache.Listing) { p.homes[homes[i]] = l })
 		} else if t.sending {
 			t.wait()
-		} else {
+		} else if !p.prepareDatabases() {
 			p.arrive()
-			p.emptyIndexes()
 			t.passing, t.arriving = false, true
 			t.changed.Broadcast()
 			t.diary = diary{closed: true}
@@ -79,9 +85,6 @@ func (t *Tree) pass() (err error) {
 	}
 	return cmp.Or(err, t.failure)
 }
-
-// WasReset reports whether the last move was a reset.
-func (t *Tree) WasReset() bool { return t.movedBy == branch.Reset }
 
 // noteMove follows a call to a door that began with a cache. Only attend can follow a move, so from here on nothing that it waits for may wait for the old branch.
 func (t *Tree) noteMove(from *filecache.Cache, err error) {
@@ -165,11 +168,17 @@ func (p *passage) unlisted() []*Node {
 	})
 }
 
-func (p *passage) list(dirs []*Node) (err error) {
-	paths, found := make([]string, len(dirs)), make([]*filecache.Listing, len(dirs))
+func (p *passage) listSuspects(dirs []*Node) error {
+	paths := make([]string, len(dirs))
 	for i, dir := range dirs {
 		paths[i] = dir.dir.path
 	}
+	return p.list(paths, func(i int, l *filecache.Listing) { p.listings[dirs[i]] = l })
+}
+
+// list passes keep what the new branch has at each of some paths.
+func (p *passage) list(paths []string, keep func(i int, l *filecache.Listing)) (err error) {
+	found := make([]*filecache.Listing, len(paths))
 	p.unlocked(func() {
 		var calls errgroup.Group
 		calls.SetLimit(listsAtOnce)
@@ -184,8 +193,8 @@ func (p *passage) list(dirs []*Node) (err error) {
 		}
 		err = calls.Wait()
 	})
-	for i, dir := range dirs {
-		p.listings[dir] = found[i]
+	for i, l := range found {
+		keep(i, l)
 	}
 	return err
 }
@@ -202,6 +211,10 @@ func (p *passage) arrive() {
 	}
 	t.endHold()
 	t.hold.number, t.movedBy, t.overtaken = 0, p.reply.Move, false
+
+	p.findRestored()
+	defer p.noteStraddled()
+	defer p.replaceDatabases()()
 
 	// Parents come first, since they may remove their children. All removals come before any addition, so that no new name is linked to an old node.
 	dirs := slices.SortedFunc(maps.Keys(p.listings), func(a, b *Node) int { return cmp.Compare(a.dir.path, b.dir.path) })
@@ -223,6 +236,16 @@ func (p *passage) arrive() {
 					p.noteName(dir, name)
 				}
 			}
+		}
+	}
+}
+
+// noteStraddled marks the files in which an overwrite may be under way at a reset, with bytes that readers have seen.
+func (p *passage) noteStraddled() {
+	for _, n := range p.known {
+		if p.reply.Move == branch.Reset && n.overwritten && n.Paged && n.Links > 0 {
+			n.Straddled = true
+			p.noted.Note(n)
 		}
 	}
 }
@@ -265,7 +288,6 @@ func (p *passage) renew(n *Node, file *filewire.File) {
 		o := p.note(n)
 		o.Pages, o.Was = true, p.keepOld(n)
 		n.refills++
-		n.Counters.Replace()
 	} else if n.Links != max(1, len(file.Links)) || !reflect.DeepEqual(shown(*n.File), shown(*file)) {
 		p.note(n)
 	}
@@ -296,6 +318,9 @@ func (p *passage) keepOld(n *Node) *Node {
 func (p *passage) remove(e *entry) {
 	n := e.node
 	p.noteName(e.parent, e.name)
+	if n.dir == nil { // a directory's files come here in turn
+		p.noteLeaving(e)
+	}
 	e.leave()
 	p.names--
 	p.note(n)
@@ -303,14 +328,6 @@ func (p *passage) remove(e *entry) {
 		return
 	}
 	n.Links, n.lost, n.undone = 0, p.reply.Move == branch.Rebase, p.reply.Move == branch.Reset
-	if n.File.Mode.IsRegular() && filewire.IsDatabaseLog(e.name) {
-		n.unreadable, p.note(n).Pages = true, true
-	}
-	if name, isIndex := strings.CutSuffix(e.name, sqlite.Index); isIndex && n.File.Mode.IsRegular() {
-		if database := e.parent.dir.entries[name]; database != nil && p.keeps(database) {
-			p.blankIndex(n, database.node)
-		}
-	}
 	if p.linked[n.File.Inode] == n {
 		delete(p.linked, n.File.Inode)
 	}
@@ -323,14 +340,6 @@ func (p *passage) remove(e *entry) {
 		}
 	}
 	p.strand(n)
-}
-
-// blankIndex is for one that is removed from a database which stays. Its connections then turn to their log, and fail, where they would have kept their caches.
-func (p *passage) blankIndex(n, database *Node) {
-	blank := *n.File
-	blank.Extents, blank.Seals = nil, nil
-	n.base, n.drafts, n.Indexed, p.note(n).Pages = &blank, nil, database.ID, true
-	p.recordDrafts(n)
 }
 
 // strand is for a node with no name, whose drafts and removal will never be sent.
@@ -364,6 +373,7 @@ func (p *passage) preserveRemoved() {
 	defer p.Unlock()
 	for _, n := range p.removed {
 		n.inherited = false
+		p.noted.Note(n)
 	}
 	p.preserveAll(p.removed)
 }

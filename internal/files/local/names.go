@@ -19,7 +19,7 @@ const maxMoveBytes = 24 << 20
 func (t *Tree) free(dir *Node, name string) (string, error) {
 	path := filewire.Join(dir.dir.path, name)
 	switch {
-	case dir.misnames(name):
+	case dir.misnames(name) || t.fencedBy(dir, name, changing) != nil:
 		return "", filewire.ErrStale
 	case dir.Links == 0:
 		return "", branch.ErrNotFound
@@ -51,6 +51,7 @@ func (t *Tree) Make(dir *Node, name string, file filewire.File, thread uint32) (
 	if err := t.list(dir); err != nil {
 		return nil, err
 	}
+	t.awaitFence(dir, name, changing)
 	now, err := t.admitTo(dir, k)
 	if err != nil {
 		return nil, err
@@ -86,6 +87,7 @@ func (t *Tree) Link(n, dir *Node, name string) error {
 	if err := t.list(dir); err != nil {
 		return err
 	}
+	t.awaitFence(dir, name, changing)
 	now, err := t.admitTo(n, ordinary)
 	if err != nil {
 		return err
@@ -127,6 +129,7 @@ func (t *Tree) condemn(dir *Node, name string) error {
 // unname takes a name from its node, which must not be a directory with entries. The caller removes the entry, or gives it to another.
 func (t *Tree) unname(e *entry, now int64) {
 	n, dir := e.node, e.parent
+	t.noteLeaving(e)
 	n.dropName(e)
 	n.Links--
 	t.names--
@@ -145,6 +148,7 @@ func (t *Tree) Remove(dir *Node, name string) error {
 	if err := t.condemn(dir, name); err != nil {
 		return err
 	}
+	t.awaitFence(dir, name, unnaming)
 	now, err := t.admit(removing)
 	if err != nil {
 		return err
@@ -156,8 +160,8 @@ func (t *Tree) Remove(dir *Node, name string) error {
 	if occupied(e) {
 		return filewire.ErrNotEmpty
 	}
-	if filewire.IsDatabaseLog(name) && t.kernel.Bars(e.node) { // it is the snapshot's, which may need it
-		return ErrBarred
+	if err := t.checkFence(dir, name, unnaming); err != nil {
+		return err
 	}
 	t.log(filewire.Op{Verb: filewire.Remove, Path: e.path(), Time: now}, 1)
 	t.unname(e, now)
@@ -179,6 +183,7 @@ func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string
 	if err != nil {
 		return err
 	}
+	t.awaitFence(newDir, newName, changing)
 	now, err := t.admit(ordinary)
 	if err != nil {
 		return err
@@ -223,9 +228,11 @@ func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string
 	}
 	t.log(op, weight)
 	moved := from.node
+	t.noteLeaving(from)
 	t.diary.noteMove(moved, op.Path, op.To)
 	switch {
 	case exchange:
+		t.noteLeaving(to)
 		t.diary.noteMove(to.node, op.To, op.Path)
 		t.arrive(from.give(to.node), now)
 	case to != nil:

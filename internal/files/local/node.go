@@ -5,7 +5,6 @@ import (
 	"os"
 	"slices"
 
-	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -21,24 +20,28 @@ type Node struct {
 	// Unsettled is above zero while the kernel may have names or pages of it from before a move.
 	Unsettled int
 	Resized   bool // by a move, since the kernel was last known to have its size
-	// Counters is for an SQLite database. Indexed is for its index, once a move has removed that: the database's ID.
-	Counters sqlite.Counters
-	Indexed  uint64
-	Cut      bool // it is a database in which a transaction from before a reset may be going on
+	Straddled bool // an overwrite from before a reset may have yet to arrive
 
-	shared     bool     // File is a listing's, and must be copied before a change
-	inherited  bool     // base is an ancestor's, which is kept for as long as the branch
-	dirty      bool     // the open batch will send its attributes
-	lost       bool     // a rebase has removed it, and so it takes no change; see admitTo
-	undone     bool     // a reset has removed it; see SyncFile
-	unreadable bool     // see filewire.IsDatabaseLog
-	preserved  bool     // it has a scratch file, which the journal keeps
-	falseNames []string // that the kernel may have in it, while it is unsettled
-	was        *Node    // as in Outdated, while it is unsettled
-	refills    int      // how many moves have given it other contents
-	lookups    uint64
-	names      []*entry // those in listed directories
-	dir        *directory
+	shared      bool     // File is a listing's, and must be copied before a change
+	inherited   bool     // base is an ancestor's, which is kept for as long as the branch
+	dirty       bool     // the open batch will send its attributes
+	lost        bool     // a rebase has removed it, or a move has restored it, and so it takes no change; see admitTo
+	undone      bool     // a reset has removed it; see SyncFile
+	overwritten bool     // a write has gone into the kernel's pages, or is about to
+	formerly    []string // paths that it has lost while the kernel knew it; see restored.go
+	preserved   bool     // it has a scratch file, which the journal keeps
+	falseNames  []string // that the kernel may have in it, while it is unsettled
+	was         *Node    // as in Outdated, while it is unsettled
+	refills     int      // how many moves have given it other contents
+	lookups     uint64
+	names       []*entry // those in listed directories
+	dir         *directory
+
+	// These are for SQLite; see replace.go.
+	headed, sought        bool // it has a database's header; a program has looked for its journal
+	unreadable, condemned bool
+	renumbered            bool
+	fence                 *fence // of a database that has been replaced
 
 	// Contents are the drafts, oldest first, over base. Only the last draft can be open.
 	base    *filewire.File
@@ -90,7 +93,12 @@ func (t *Tree) Forget(id, count uint64) {
 	if n.lookups == 0 {
 		delete(t.known, id)
 		t.dropScratch(n)
+		delete(t.replaced, n)
 		n.Paged = false
+		if n.Links > 0 && (n.overwritten || n.formerly != nil) {
+			n.overwritten, n.Straddled, n.formerly = false, false, nil
+			t.noted.Note(n)
+		}
 	}
 }
 
@@ -114,21 +122,19 @@ func (t *Tree) Settle(n *Node) {
 // may rest on that, so a change of the name is refused as stale, after which the kernel makes the call again.
 func (n *Node) misnames(name string) bool { return slices.Contains(n.falseNames, name) }
 
-// See is for bytes that a program reads from a file or writes to it.
-func (t *Tree) See(n *Node, offset int64, data []byte) {
-	if n.Counters.See(offset, data) {
+// ExpectWrite notes that the kernel may put a write into a file's pages.
+func (t *Tree) ExpectWrite(n *Node) {
+	if !n.overwritten && n.File.Mode.IsRegular() {
+		n.overwritten = true
 		t.noted.Note(n)
 	}
 }
 
-// SetCut changes a node's Cut.
-func (t *Tree) SetCut(n *Node, cut bool) {
-	n.Cut = cut
+// EndStraddle notes that no overwrite from before a reset is left.
+func (t *Tree) EndStraddle(n *Node) {
+	n.Straddled = false
 	t.noted.Note(n)
 }
-
-// Unreadable reports whether the node is a database's log that a move has removed.
-func (n *Node) Unreadable() bool { return n.unreadable }
 
 // Sized notes that the kernel has a node's size.
 func (t *Tree) Sized(n *Node) {

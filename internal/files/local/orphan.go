@@ -32,7 +32,7 @@ func (t *Tree) preserve(n *Node) (err error) {
 		return nil
 	}
 	var scratch *os.File
-	base := n.base
+	base, refills := n.base, n.refills
 	t.unlocked(func() {
 		scratch, err = t.cache.Download(t.ctx, base, func() bool {
 			t.Lock()
@@ -45,7 +45,7 @@ func (t *Tree) preserve(n *Node) (err error) {
 		return nil
 	case err != nil:
 		return fmt.Errorf("keeping a removed file that is still open: %w", err)
-	case n.scratch != nil || n.lookups == 0:
+	case n.scratch != nil || n.lookups == 0 || n.refills != refills: // a move may have restored it
 		return scratch.Close()
 	}
 	t.journal.Keep(n.ID, scratch)
@@ -57,7 +57,7 @@ func (t *Tree) preserve(n *Node) (err error) {
 // preserveAll runs before a batch is sent. If it fails, a read may still succeed, or fails as stale.
 func (t *Tree) preserveAll(orphans []*Node) {
 	for _, n := range orphans {
-		if n.inherited && t.pristine || len(n.base.Extents) == 0 {
+		if n.inherited && t.pristine || len(n.base.Extents) == 0 || n.unreadable {
 			continue
 		}
 		if err := t.preserve(n); err != nil {

@@ -140,7 +140,11 @@ func (t *Tree) SyncFile(n *Node) error {
 	if n.undone {
 		return filewire.ErrStale
 	}
-	return t.Sync()
+	err := t.Sync()
+	if n.undone { // a move has ended the wait
+		return filewire.ErrStale
+	}
+	return err
 }
 
 func (t *Tree) awaitPaging() {

@@ -11,7 +11,6 @@ package local
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -19,10 +18,11 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
 	"github.com/tinedb/tine/internal/files/journal"
+	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// Kernel is what shows a Tree to programs. Its methods are called without the lock, but for Lost, which must not take it, Forsake, Bars and IsLocked.
+// Kernel is what shows a Tree to programs. Its methods are called without the lock, but for Lost, which must not take it, and the last three, which let go of it.
 type Kernel interface {
 	// Away runs something slow, while other requests are served.
 	Away(slow func())
@@ -32,14 +32,11 @@ type Kernel interface {
 	Lost()
 	// Forsake is called with the lock at the instant of a move, and returns once the kernel has dropped what is outdated.
 	Forsake(map[*Node]*Outdated)
-	// Bars reports whether a change of a file may be the rest of a transaction that a reset has cut. It keeps the lock.
-	Bars(*Node) bool
-	// IsLocked reports whether a program is known to have a record lock on a file. It keeps the lock.
+	// Watch precedes a move that replaces some databases. What it learns of their locks afterwards, it tells NoteLocked and NoteQuiet.
+	Watch(map[*Node]sqlite.Fence)
+	// IsLocked reports whether a database that has a name is seen to have a lock of SQLite's.
 	IsLocked(*Node) bool
 }
-
-// ErrBarred refuses such a change.
-var ErrBarred = fmt.Errorf("the branch was reset during the transaction: %w", filewire.ErrStale)
 
 // Tree is an owned branch. Its lock must be held for every method that does not say otherwise.
 // A method may let go of the lock to wait, but makes its whole change at one instant.
@@ -56,10 +53,11 @@ type Tree struct {
 	cancel      func()
 	changed     *sync.Cond // anything that somebody may be waiting for
 
-	root   *Node
-	lastID uint64
-	known  map[uint64]*Node // to the kernel
-	linked map[uint64]*Node // by inode: files that came with several names
+	root     *Node
+	lastID   uint64
+	known    map[uint64]*Node // to the kernel
+	linked   map[uint64]*Node // by inode: files that came with several names
+	replaced map[*Node]bool   // databases that it still knows; see replace.go
 
 	journal  *journal.Log
 	noted    journal.Changed[*Node]
@@ -126,7 +124,7 @@ func Own(ctx context.Context, log *journal.Log, caches *filecache.Host, session 
 
 func newTree(log *journal.Log, cache *filecache.Cache, stop func(), scratch string) *Tree {
 	cache.Scratch = scratch
-	t := &Tree{Locker: log, journal: log, cache: cache, session: cache.Session.Pinned(0), known: map[uint64]*Node{}, linked: map[uint64]*Node{}}
+	t := &Tree{Locker: log, journal: log, cache: cache, session: cache.Session.Pinned(0), known: map[uint64]*Node{}, linked: map[uint64]*Node{}, replaced: map[*Node]bool{}}
 	t.maxPath = t.session.MaxPath()
 	life, cancel := context.WithCancel(context.Background())
 	t.ctx, t.cancel, t.changed = life, func() { cancel(); stop() }, sync.NewCond(t)
@@ -246,11 +244,12 @@ func (t *Tree) admit(k kind) (now int64, err error) {
 // admitTo is admit for a change of one node. If a rebase has taken that away, perhaps during the wait, the change would be lost with it.
 // It is refused as stale, after which the kernel makes a call by path again, on whatever has that path now.
 func (t *Tree) admitTo(n *Node, k kind) (now int64, err error) {
-	if now, err = t.admit(k); err == nil && (n.lost || n.unreadable) {
+	t.awaitFences(n, changing)
+	if now, err = t.admit(k); err != nil {
+		return 0, err
+	}
+	if n.lost || n.unreadable {
 		return 0, filewire.ErrStale
 	}
-	if err == nil && k != paging && t.kernel.Bars(n) {
-		return 0, ErrBarred
-	}
-	return now, err
+	return now, t.checkFences(n, changing)
 }

@@ -31,6 +31,18 @@ server.bind("socket")
 server.listen()
 
 
+def reconnect() -> None:
+    """Follows a reset, which replaces a database that it changes. Until its pool fails, it is to see just what a new one does."""
+    for mode, pool in pools.items():
+        try:
+            for db in pool:
+                db.execute("SELECT n FROM turns").fetchall()
+        except sqlite3.OperationalError:
+            pools[mode] = [connect(mode) for _ in pool]
+            for db in pool:
+                db.close()
+
+
 def record(turn: int) -> None:
     for mode, pool in pools.items():
         with closing(connect(mode)) as visitor:
@@ -74,7 +86,7 @@ def observe() -> str:
 
 
 for line in sys.stdin:
-    if step := {"scribble\n": scribble, "settle\n": settle}.get(line):
+    if step := {"scribble\n": scribble, "settle\n": settle, "reconnect\n": reconnect}.get(line):
         step()
         print(flush=True)  # to observe takes locks, whose release commits
         continue

@@ -28,6 +28,16 @@ func HasThread(process, thread uint32) bool {
 	return err == nil
 }
 
+// InFault reports whether /proc shows a thread to be waiting for a page of a mapping. One that has just sent a request is given time to fall asleep.
+func InFault(thread uint32) bool {
+	for until := time.Now().Add(time.Second); ; time.Sleep(50 * time.Microsecond) {
+		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread)) // it is empty if this process may not know
+		if !bytes.HasPrefix(call, []byte("running")) || time.Now().After(until) {
+			return bytes.HasPrefix(call, []byte("-1 "))
+		}
+	}
+}
+
 // GitStart returns when a thread of git's started, in clock ticks since boot. It returns zero for any other, or if /proc does not let this process know.
 func GitStart(thread uint32) uint64 {
 	if process, err := procfs.NewProc(int(thread)); err == nil {

@@ -35,9 +35,10 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 		_ = m.device.ForgetAttributes(n.ID)
 	}
 	n.Paged = true
-	buf, err := m.readAfterMove(n, in, buf)
-	m.tree.See(n, off, buf)
-	return fuse.ReadResultData(buf), m.status(err)
+	read, err := m.readAfterMove(n, in, buf)
+	read, err = m.amendRead(n, in, buf, read, err)
+	m.tree.See(n, off, read)
+	return fuse.ReadResultData(read), m.status(err)
 }
 
 func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
@@ -48,16 +49,11 @@ func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fu
 		m.passed[in.NodeId].CopyTo(data, int64(in.Offset))
 	}
 	appends := !paged && in.Flags&syscall.O_APPEND != 0
-	recounted := !paged && n.Counters.Repeats(int64(in.Offset), data) && m.inTransaction(n, in.Pid)
-	if recounted {
-		n.Counters.Skip(data)
-	}
 	m.tree.See(n, int64(in.Offset), data)
 	var err error
 	if _, written := m.device.Noted(in.Unique); !written {
 		err = m.tree.Write(n, local.Write{Offset: int64(in.Offset), Appends: appends, Data: data, Paged: paged, Unprivilege: in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0})
 	}
-	m.noteRefusal(n, in.Pid, in.Offset, err)
 	if appends && err == nil { // any other write can be made again
 		m.device.Note(in.Unique, kernel.Progress{})
 	}
@@ -68,7 +64,7 @@ func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fu
 	switch {
 	case !direct:
 		n.Paged = true
-		if !paged && !appends && (err != nil || recounted) {
+		if !paged && !appends && err != nil {
 			m.unlocked(func() { m.device.ForgetRefused(in) })
 		}
 	case n.Paged && appends:
@@ -100,12 +96,7 @@ func (m *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 
 // Fsync acknowledges every change so far, to whichever file, since they are sent in order.
 func (m *FS) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	n := m.tree.Node(in.NodeId)
-	err := m.tree.SyncFile(n)
-	if err == nil && m.Bars(n) { // or SQLite would enter what a reset has dropped in its log's index
-		err = local.ErrBarred
-	}
-	return m.status(err)
+	return m.status(m.tree.SyncFile(m.tree.Node(in.NodeId)))
 }
 
 // FsyncDir may follow a syncfs, which may have returned before its writes had arrived.

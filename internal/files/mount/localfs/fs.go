@@ -19,6 +19,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/local"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
+	"github.com/tinedb/tine/internal/files/mount/scout"
 	"github.com/tinedb/tine/internal/files/mount/setup"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
@@ -44,9 +45,7 @@ type FS struct {
 	oldPages map[*local.Node]*oldPages                  // that a move has outdated; nil once all are gone
 	noticed  map[*local.Node]*atomic.Pointer[time.Time] // by directory: when the notice that is under way began
 
-	cut         map[*local.Node]*cutDatabase // by database; see sqlite.go
-	watchingCut bool
-	stranded    []*local.Node // indexes; see stranded.go
+	watches []*watch // of the move that is under way; see sqlite.go
 
 	pagedWrites int // so far, from mappings
 	syncedAt    int // that count, at the last fsync of a directory
@@ -67,7 +66,6 @@ var localOptions = fuse.MountOptions{
 func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
 	m := &FS{RawFileSystem: fuse.NewDefaultRawFileSystem(), host: r.Host, users: r.Users, session: r.Session, guide: guide{at: &r.Place}}
 	m.noticed = map[*local.Node]*atomic.Pointer[time.Time]{}
-	m.cut = map[*local.Node]*cutDatabase{}
 	m.passed = map[uint64]filewire.Write{}
 	m.replacedIndexes = map[uint64]uint64{}
 	if !r.Journal.Resumed {
@@ -90,8 +88,6 @@ func (m *FS) connect(r *setup.Mount) (err error) {
 	defer r.Journal.Unlock()
 	if r.Journal.Resumed {
 		m.tree = local.Resume(r.Journal, r.Host.Caches, r.Session, r.Scratch)
-		m.findStranded(m.tree.Known)
-		m.inheritCuts()
 	}
 	m.device, err = kernel.NewDevice(r.Device, r.Heir, m, r.Journal, func() {}, localOptions)
 	return err
@@ -149,12 +145,13 @@ func (*FS) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse
 // describe leaves a directory its one link, which tells programs that the number of its subdirectories is not known.
 func (m *FS) describe(n *local.Node, out *fuse.Attr) {
 	m.users.Describe(n.File, n.Stored(), uint32(n.Links), out)
+	out.Ino = m.tree.Number(n)
 }
 
 func (m *FS) introduce(n *local.Node, out *fuse.EntryOut) {
-	m.tree.Refer(n)
 	out.NodeId = n.ID
-	m.describe(n, &out.Attr)
+	m.describe(n, &out.Attr) // first, since its number is chosen while the kernel does not know it
+	m.tree.Refer(n)
 	out.SetEntryTimeout(kernel.Forever)
 	out.SetAttrTimeout(attrLife(n))
 }
@@ -162,7 +159,6 @@ func (m *FS) introduce(n *local.Node, out *fuse.EntryOut) {
 func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	defer m.awaitOldPages()
 	dir := m.tree.Node(in.NodeId)
-	m.noteBeginning(in.Pid, dir, name)
 	n, err := m.tree.Lookup(dir, name)
 	if n != nil && (m.awaitScout(dir, n) || m.awaitOnTheWay(n, in.Pid)) { // without the lock
 		n, err = m.tree.Lookup(dir, name)
@@ -170,16 +166,15 @@ func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse
 	if err == nil {
 		err = m.tree.Gone()
 	}
-	if err == nil && m.isStranded(in.Pid, dir, name) {
-		err = filewire.ErrStale
-	}
 	if err != nil {
 		return m.status(err)
 	}
 	if n != nil {
 		m.introduce(n, out)
 	}
-	out.SetEntryTimeout(m.nameLife(dir, name)) // of its absence too
+	if m.tree.Seek(dir, name) {
+		out.SetEntryTimeout(kernel.Forever) // of its absence too
+	}
 	return fuse.OK
 }
 
@@ -189,7 +184,7 @@ func (m *FS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) f
 	m.awaitOldPages()
 	n := m.tree.Node(in.NodeId)
 	err := m.passGuard(n, in.Pid)
-	if n.Unreadable() { // SQLite would not read an empty one, and would take it for the database's
+	if n.Unreadable() { // SQLite asks before it would take the successor's journal for its own
 		return m.status(filewire.ErrStale)
 	}
 	out.SetTimeout(kernel.Forever)
@@ -236,7 +231,7 @@ func (m *FS) make(in *fuse.InHeader, name string, mode fs.FileMode, target strin
 	}
 	if err == nil {
 		m.introduce(n, out)
-		out.SetEntryTimeout(m.nameLife(dir, name))
+		m.tree.Seek(dir, name)
 	}
 	return m.changeStatus(in, err)
 }
@@ -302,10 +297,9 @@ func (m *FS) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryL
 		}
 	}
 	return m.status(m.tree.ReadDir(dir, in.Offset, func(name string, n *local.Node, cookie uint64) bool {
-		described := out.AddDirLookupEntry(fuse.DirEntry{Name: name, Mode: kernel.UnixMode(n.File.Mode), Ino: n.File.Inode, Off: cookie})
+		described := out.AddDirLookupEntry(fuse.DirEntry{Name: name, Mode: kernel.UnixMode(n.File.Mode), Ino: m.tree.Number(n), Off: cookie})
 		if described != nil && !m.guide.awaited[n] {
 			m.introduce(n, described)
-			described.SetEntryTimeout(m.nameLife(dir, name))
 		}
 		return described != nil
 	}))
@@ -318,7 +312,9 @@ func (m *FS) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, buf []b
 	if strings.HasPrefix(name, askChanges) {
 		return m.tellChanges(in, name, buf)
 	}
-	if name != "security.capability" { // which the kernel asks for itself, in the middle of a write
+	if name == "security.capability" { // which the kernel asks for itself, before a file's first write through its pages
+		m.tree.ExpectWrite(m.tree.Node(in.NodeId))
+	} else {
 		m.awaitOldPages()
 	}
 	return kernel.GetXattr(m.tree.Node(in.NodeId).File, name, buf)
@@ -334,6 +330,10 @@ func (m *FS) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value
 }
 
 func (m *FS) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	if name == scout.IdleAttribute { // see straddle.go
+		m.tree.EndStraddle(m.tree.Node(in.NodeId))
+		return fuse.ENOATTR
+	}
 	return m.changeStatus(in, m.tree.SetXattr(m.tree.Node(in.NodeId), &filewire.Xattr{Name: name, Remove: true}))
 }
 

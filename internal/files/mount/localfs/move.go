@@ -30,14 +30,7 @@ func (m *FS) Forsake(outdated map[*local.Node]*local.Outdated) {
 		}
 	}
 	nodes = slices.DeleteFunc(nodes, func(n *local.Node) bool { return !outdated[n].Pages && outdated[n].Names == nil })
-	m.findStranded(slices.Values(nodes))
 	defer m.confirmIndexes(m.noteIndexes(outdated))
-	if m.tree.WasReset() {
-		m.cutDatabases(outdated)
-	} else {
-		m.cutEdited(outdated)
-	}
-	defer m.findHolders()()
 	m.retrying = map[uint32]bool{}
 	defer func() { m.retrying = nil }()
 	if len(nodes) > 0 {
@@ -46,6 +39,8 @@ func (m *FS) Forsake(outdated map[*local.Node]*local.Outdated) {
 	nodes = slices.DeleteFunc(nodes, func(n *local.Node) bool { return outdated[n].Names == nil })
 	m.inShares(nodes, func(dir *local.Node) { m.dropNames(dir, outdated[dir].Names) })
 	m.inShares(unmet, m.dropIntroduction)
+	m.hearWatches()
+	m.awaitOverwrites()
 	m.unlocked(m.device.AwaitQueued) // an overwrite among those may have been read before the move
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/socket"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
+	"github.com/tinedb/tine/internal/files/mount/sqlite"
 )
 
 // Command is the argument that makes the tine program call Main.
@@ -40,7 +41,7 @@ const (
 	maxErrandSize = errandHeader + 2*(unix.PathMax+1)
 	// A report is an errand's number and whether the mount was found; each thread's first is zero and its id.
 	reportSize = 2 * 8
-	// reachedFile stands in place of the second word while a Lock goes on.
+	// reachedFile stands in place of the second word while an errand goes on.
 	reachedFile = 2
 )
 
@@ -59,6 +60,10 @@ const (
 	Sync
 	Lock // at a file, and reported twice
 	Size // at a file
+	// These are at an SQLite database, and count as found only if the answer is yes.
+	Locked       // whether it has a lock
+	Quiet        // whether it has been replaced, and has no lock that holds its sqlite.Fence. Reached once it is open, and again if a lock is seen.
+	QuietIndexed // the same, if that fence is Indexed
 )
 
 // Team is a helper process whose threads list directories of the host's mounts. The mount
@@ -74,7 +79,7 @@ type Team struct {
 	running chan struct{} // bounds the errands of run, so that there is room for each
 }
 
-// Watch is who hears of an errand. Only a Lock has reached.
+// Watch is who hears of an errand. Only a Lock or a Quiet has reached.
 type Watch struct {
 	Reached func()
 	Done    func(found bool)
@@ -113,6 +118,12 @@ func (s *Team) Run(ctx context.Context, kind Errand, at *Place, path string) (do
 		}
 	}
 	return false
+}
+
+// Follow is Send for a caller that waits, with no lock, however long the errand takes. It reports whether that was done.
+func (s *Team) Follow(kind Errand, at *Place, path string, reached func()) bool {
+	done := make(chan bool, 1)
+	return s.SendWatched(kind, at, path, 0, Watch{Reached: reached, Done: func(found bool) { done <- found }, Lost: func() { done <- false }}) && <-done
 }
 
 func (s *Team) isBroken() bool {
@@ -247,8 +258,11 @@ func runErrands(conn int) error {
 		word := func(i int) uint64 { return binary.NativeEndian.Uint64(errand[8*i:]) }
 		root, path, _ := strings.Cut(string(errand[errandHeader:n]), "\x00")
 		kind, flags := Errand(word(3)), uint64(unix.O_RDONLY|unix.O_DIRECTORY)
-		if kind == Lock || kind == Size {
+		switch kind {
+		case Lock, Size:
 			flags = unix.O_PATH
+		case Locked, Quiet, QuietIndexed:
+			flags = unix.O_RDONLY | unix.O_NONBLOCK // it may have become a pipe
 		}
 		dir, found := openInMount(root, word(1), path, flags)
 		back := func() { err = report(word(0), found) }
@@ -271,6 +285,15 @@ func runErrands(conn int) error {
 				lockFile(dir)
 			}
 			back()
+		case Locked:
+			if locked, _ := isLocked(dir, true); !locked {
+				found = 0
+			}
+			back()
+		case Quiet, QuietIndexed:
+			id := word(0)
+			go watchDatabase(dir, sqlite.Fence{Indexed: kind == QuietIndexed}, func(value uint64) { _ = report(id, value) }) // the next read finds such an error
+			continue
 		}
 		_ = unix.Close(dir)
 		if err != nil {

@@ -17,6 +17,7 @@ type Host struct {
 	TwinBytes int64 // the memory for copies of pages that may be mapped; the journals take as much again
 	Scouts    scout.Team
 	Probes    scout.Team // for errands that may wait long
+	Watchers  scout.Team // for those about databases' locks, which may last as long as a transaction
 	Caches    *filecache.Host
 }
 
