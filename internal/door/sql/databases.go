@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -56,6 +57,14 @@ func (d *Door) openDatabase(ctx context.Context, owner branch.Access, name strin
 		return owner, sqlstate.Hinted(errNoDatabase(name), "A branch has the database that `tine env` names, and those that it has created.")
 	}
 	return d.config.Directory.Open(ctx, view.Handle().User())
+}
+
+// serverHas reports whether main's server may have a database, which a login would then have found there.
+// Test runners ask for one that it lacks just to learn that they must create it.
+func (d *Door) serverHas(ctx context.Context, name string) bool {
+	var has bool
+	err := d.config.Rows.Pool().QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_catalog.pg_database WHERE datname = $1)`, strings.ToValidUTF8(name, "?")).Scan(&has)
+	return has || err != nil
 }
 
 // databases carries out sessions' CREATE DATABASE and DROP DATABASE.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/metric"
 	"github.com/tinedb/tine/internal/door/sql/conduit"
@@ -81,6 +82,9 @@ func (l *login) run() error {
 			return err
 		}
 		access = moved
+	}
+	if sqlstate.Of(err) == sqlstate.UnknownDatabase && d.serverHas(ctx, name) {
+		l.meter.Refuse(api.RefusalUnsupported, sqlstate.UnknownDatabase)
 	}
 	if err != nil {
 		return err

@@ -12,11 +12,16 @@ const sequenceLimit = "2200H"
 
 // refusals tells Tine's errors from those that a client would have had from PostgreSQL too. They are raised in Go and in
 // SQL alike, so they are known by what the client is told. Where both use a code, a part of the message decides. The first match stands.
+// TestEveryErrorOfTinesIsCounted holds this list to the source.
 var refusals = []struct {
 	code, says string
 	kind       api.RefusalKind
 }{
 	{sqlstate.Unsupported, "a branch", api.RefusalUnsupported},
+	{sqlstate.Unsupported, "this branch", api.RefusalUnsupported},
+	{sqlstate.Unsupported, "the branch's", api.RefusalUnsupported},
+	{sqlstate.ReadOnly, "a snapshot", api.RefusalUnsupported},
+	{sqlstate.ActiveTransaction, "behind a long statement", api.RefusalUnsupported},
 	{sqlstate.Denied, "a branch", api.RefusalUnsupported},
 	{sqlstate.Denied, "other branches", api.RefusalUnsupported},
 	{sqlstate.Denied, "COPY to or from a file", api.RefusalUnsupported},
@@ -42,6 +47,9 @@ var refusals = []struct {
 	{sqlstate.CannotConnectNow, "", api.RefusalFailure},
 	{"57P02", "", api.RefusalFailure}, // the server has crashed
 	{sqlstate.AdminShutdown, "", api.RefusalFailure},
+	{sqlstate.Canceled, "node did not answer", api.RefusalFailure},
+	{sqlstate.ReadOnly, "Tine is being detached", api.RefusalFailure},
+	{sqlstate.UndefinedObject, "main has changed its operators", api.RefusalFailure},
 	{sqlstate.Prerequisite, "reset or rebased", api.RefusalFailure},
 	// Tine has many reasons to have a transaction repeated, and PostgreSQL only these.
 	{sqlstate.Serialization, "due to concurrent update", ""},
@@ -57,9 +65,8 @@ var refusals = []struct {
 	{sqlstate.Denied, "", api.RefusalDoubtful},
 }
 
-// classify takes the start of an ErrorResponse's body. It returns no kind for an error that is the client's own.
-func classify(start []byte) (_ api.RefusalKind, code string) {
-	var message string
+// codeAndMessage takes the start of an ErrorResponse's body.
+func codeAndMessage(start []byte) (code, message string) {
 	for field := range strings.SplitSeq(string(start), "\x00") {
 		if value, ok := strings.CutPrefix(field, "C"); ok {
 			code = value
@@ -67,6 +74,11 @@ func classify(start []byte) (_ api.RefusalKind, code string) {
 			message = value
 		}
 	}
+	return code, message
+}
+
+// classify returns the kind and the code under which an error is counted, and no kind for one that is the client's own.
+func classify(code, message string) (api.RefusalKind, string) {
 	if code == sqlstate.Unsupported {
 		if own := refusal.CodeOf(message); own != "" {
 			return api.RefusalUnsupported, own

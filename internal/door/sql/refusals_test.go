@@ -56,7 +56,7 @@ func TestRefusalsAreToldFromAClientsOwnErrors(t *testing.T) {
 		for _, failure := range errs {
 			message, err := session.Response(failure).Encode(nil)
 			require.NoError(t, err)
-			kind, _ := classify(message[wire.HeaderSize:])
+			kind, _ := classify(codeAndMessage(message[wire.HeaderSize:]))
 			require.Equal(t, want, kind, failure)
 		}
 	}

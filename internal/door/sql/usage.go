@@ -75,10 +75,20 @@ func (m *meter) Writing(b []byte) {
 }
 
 func (m *meter) failed(start []byte) {
-	if kind, code := classify(start); kind != "" && !m.excused {
+	if !m.excused {
+		m.Caught(codeAndMessage(start))
+	}
+}
+
+// Caught implements session.Meter.
+func (m *meter) Caught(state, message string) {
+	if kind, code := classify(state, message); kind != "" {
 		m.Refuse(kind, code)
 	}
 }
+
+// Differs implements session.Meter.
+func (m *meter) Differs(name string) { m.Refuse(api.RefusalDiffers, name) }
 
 // Broken cannot tell a client that was killed from one that the network, a relay or its own timeout has cut off.
 func (m *meter) Broken() {

@@ -30,7 +30,7 @@ const (
 )
 
 var (
-	inGo     = regexp.MustCompile(`(Hinted\()?(?:syntax\.)?([uU]nsupported\(|refusal\(f, |Errorf\(sqlstate\.Unsupported, )` + goString + `(?:(?:,.*?)?\),\s*` + goString + `\)|[,)])`)
+	inGo     = regexp.MustCompile(`(Hinted\()?(?:syntax\.)?([uU]nsupported\(|refuse\(|refusal\(f, |Errorf\(sqlstate\.Unsupported, )` + goString + `(?:(?:,.*?)?\),\s*` + goString + `\)|[,)])`)
 	inSQL    = regexp.MustCompile(`(?:RAISE|tine_run\.refuse\()(?:[^;']|'[^']*')*;`)
 	sqlText  = regexp.MustCompile(`(HINT = )?'((?:[^']|'')*)'`)
 	variable = regexp.MustCompile(`%(\[\d\])?[sqdv]?`)
@@ -46,7 +46,7 @@ func raised(path, source string) map[string]string {
 			if !strings.Contains(message, "branch") && !strings.Contains(message, "not supported") { // it is PostgreSQL's own
 				continue
 			}
-		case strings.Contains(path, "/ddl/") && match[2] == "unsupported(":
+		case strings.Contains(path, "/ddl/") && match[2] == "refuse(":
 			message += " in a branch"
 		default:
 			message += " is not supported in a branch"

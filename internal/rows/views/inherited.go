@@ -23,6 +23,8 @@ type need struct {
 	table     int64
 	referrers bool   // it is for the foreign keys that point at the table
 	sideIndex string // it is for that one to have been filled
+
+	difference string // see Builder.Differs; no Inheritance meets it
 }
 
 // An Inheritance compares a branch's catalog with the one of main's from which it descends.

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/door/sql/session"
@@ -134,16 +135,16 @@ func (a *admission) judge(st sqltext.Statement, head []string, alone bool) strin
 	case slices.Contains(commands, head[0]), slices.Contains(definitions, head[0]) && slices.Contains(objects, head[object]):
 		return ""
 	}
-	syntax.Parse(st.Text) // it may be no statement at all
-	panic(unsupported(strings.ToUpper(strings.TrimSpace(strings.Join(head[:object+1], " ")))))
+	parsed := syntax.Parse(st.Text) // it may be no statement at all
+	panic(outside(syntax.UnsupportedCommand(parsed, strings.ToUpper(strings.TrimSpace(strings.Join(head[:object+1], " "))))))
 }
 
 // grant has nothing to do for a database, to which no other role can connect.
 func (a *admission) grant(text, tag string) string {
-	grant := syntax.Parse(text).GetGrantStmt()
-	switch {
+	parsed := syntax.Parse(text)
+	switch grant := parsed.GetGrantStmt(); {
 	case grant == nil:
-		panic(unsupported(tag + " of a role"))
+		panic(outside(syntax.UnsupportedCommand(parsed, tag)))
 	case grant.Objtype == pg.ObjectType_OBJECT_DATABASE:
 		return done(tag)
 	}
@@ -195,8 +196,9 @@ func failing(err error) string {
 // done returns a statement that only answers with a tag.
 func done(tag string) string { return "CALL pg_catalog.tine_done(" + schema.Literal(tag) + ")" }
 
-func unsupported(what string) error {
-	return sqlstate.Hinted(syntax.Unsupported("%s", what), "A real database's statements must keep to that database.")
+// outside gives its hint to the refusal of a statement that reaches beyond the database.
+func outside(refusal *pgconn.PgError) error {
+	return sqlstate.Hinted(refusal, "A real database's statements must keep to that database.")
 }
 
 func tagOf(database *pg.Node) string {

@@ -11,6 +11,7 @@ import (
 	"github.com/tinedb/tine/internal/door/sql/session"
 	"github.com/tinedb/tine/internal/door/sql/wire"
 	"github.com/tinedb/tine/internal/rows/refusal"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -122,7 +123,7 @@ func (d *down) pass() error {
 func (d *down) complete(body []byte) error {
 	switch string(bytes.TrimSuffix(body, []byte{0})) {
 	case "PREPARE TRANSACTION": // in a text that the door misread. Reclaim rolls it back.
-		return unsupported("PREPARE TRANSACTION")
+		return outside(syntax.Unsupported("PREPARE TRANSACTION"))
 	case "BEGIN", "START TRANSACTION":
 		d.inBlock = true
 	case "ROLLBACK":

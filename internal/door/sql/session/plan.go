@@ -125,7 +125,10 @@ func (pl *planner) rewrite(sql string) *rewrite.Statement {
 		scope.Discards = discards
 	}
 	if scope.Ask == nil {
-		scope.Ask = p.query
+		scope.Ask, scope.Prepared = p.query, pl.preparedText
+	}
+	if p.branch.Differs == nil {
+		p.branch.Differs = p.differs
 	}
 	before := p.branch.Translated
 	plan, err := p.branch.Rewrite(p.translating(true), sql, *scope)
@@ -139,6 +142,13 @@ func (pl *planner) rewrite(sql string) *rewrite.Statement {
 		p.fail(err)
 	}
 	return plan
+}
+
+func (pl *planner) preparedText(name string) string {
+	if known := pl.sqlPrepared.get(name); known != nil {
+		return known.text
+	}
+	return ""
 }
 
 // planExecute treats EXECUTE as it would the statement that was prepared, and

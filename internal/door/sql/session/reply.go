@@ -228,6 +228,8 @@ func (p *pipe) onNotice(c *call, body []byte) {
 		if !p.state.seed.hear(notice.Message, p.backend) && c != nil {
 			c.lasting.hear(notice.Message)
 		}
+	case notice.Code == rewrite.CodeCaught && p.branch != nil:
+		p.caught(notice.Detail, notice.Message)
 	case notice.Code == codeRecorded && p.branch != nil:
 		p.draws.hearRecorded(notice.Message)
 	case notice.Code == rewrite.CodeCommits && c != nil:

@@ -50,6 +50,9 @@ func (s *Session) run(c *call) {
 	if opens {
 		s.planAfterMove(c)
 	}
+	if c.execute && c.plan != nil && !c.resumes() {
+		p.differs(c.plan.Differences)
+	}
 	if s.recall(c) || s.send(c) {
 		return
 	}

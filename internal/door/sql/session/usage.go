@@ -6,6 +6,26 @@ import rowstore "github.com/tinedb/tine/internal/rows/store"
 type Meter interface {
 	Queue() (leave func())
 	Branch() string
+	// Differs counts an answer that is not PostgreSQL's, and Caught an error that no client hears of, if that is Tine's.
+	Differs(name string)
+	Caught(code, message string)
+}
+
+func (p *pipe) differs(names []string) {
+	if len(names) == 0 {
+		return
+	}
+	if meter, ok := p.client.Tap.(Meter); ok {
+		for _, name := range names {
+			meter.Differs(name)
+		}
+	}
+}
+
+func (p *pipe) caught(code, message string) {
+	if meter, ok := p.client.Tap.(Meter); ok {
+		meter.Caught(code, message)
+	}
 }
 
 func (p *pipe) queue() (leave func()) {

@@ -86,5 +86,5 @@ func unsupportedPart(m proto.Message, statement *pg.Node) error {
 		return syntax.Unsupported("this use of %s", m.ProtoReflect().Descriptor().Name())
 	}
 	words := strings.Fields(syntax.Deparse(statement))
-	return syntax.Unsupported("%s", strings.Join(words[:min(len(words), 2)], " "))
+	return syntax.UnsupportedCommand(statement, strings.Join(words[:min(len(words), 2)], " "))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/control"
 	"github.com/tinedb/tine/internal/rows/sql/rules"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sql/temporary"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -47,7 +48,7 @@ func (t *Translation) changeSchema(statement *pg.Node) {
 	}
 	t.branch.altering = true
 	if !ddl.Handles(statement) {
-		panic(unsupported("%s", commandOf(statement)))
+		panic(syntax.UnsupportedCommand(statement, commandOf(statement)))
 	}
 	t.alter(new(string), nil)
 }

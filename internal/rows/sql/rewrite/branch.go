@@ -30,6 +30,8 @@ type Branch struct {
 	Token string
 	// Translated counts the texts that have missed the cache.
 	Translated int
+	// Differs, if set, hears the Differences of each text that code gives to EXECUTE, as that is translated.
+	Differs func(names []string)
 
 	rewriter  *Rewriter
 	view      *branch.View
@@ -71,6 +73,8 @@ type Scope struct {
 	Idle         bool                 // no transaction is open
 	Discards     int64                // as in views.Lineage
 	Types        string               // the OIDs of the types that the client has declared for its parameters, as they are on the wire
+	// Prepared returns the text of one of the session's PREPAREs, or "". It may be nil.
+	Prepared func(name string) string
 	// Ask runs a query in the session's own transaction. It returns nil on failure.
 	Ask func(sql string, args ...string) [][]string
 

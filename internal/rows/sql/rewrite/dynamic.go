@@ -184,6 +184,9 @@ func (t *Translation) executed(source string) (key, translated string) {
 			translated = fmt.Sprintf("/*moves %x */%s", cursor, translated)
 		}
 	}
+	if t.branch.Differs != nil {
+		t.branch.Differs(u.builder.Differences())
+	}
 	u.build()
 	return key, translated
 }

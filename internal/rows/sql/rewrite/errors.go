@@ -30,8 +30,10 @@ const (
 	// CodeGathers is a notice that a write has begun ("t") or ceased to compute rows ahead of checking them. See RowByRowSQL.
 	CodeGathers = "TN008"
 	// CodeCommits is a notice that a procedure is about to commit.
-	CodeCommits  = "TN006"
-	codeAwaits   = "TN007"      // a notice; see Awaits
+	CodeCommits = "TN006"
+	codeAwaits  = "TN007" // a notice; see Awaits
+	// CodeCaught is a notice that a handler has caught an error which may have been Tine's. Its detail is that one's SQLSTATE.
+	CodeCaught   = "TN020"
 	codeFull     = ddl.CodeFull // the client sees sqlstate.ConfigurationLimit
 	codeOwnClass = "TN000"
 )

@@ -31,8 +31,12 @@ func (t *Translation) explain(n *pg.Node) bool {
 			plain.Options = append(plain.Options, item)
 		}
 	}
-	parameters := syntax.CountParams(s.Query)
-	if known := t.statement(s.Query); !analyzes || !known {
+	parameters, written := syntax.CountParams(s.Query), clone(s.Query)
+	known := t.statement(s.Query)
+	if known {
+		t.admitPlan(t.plannedTables(written))
+	}
+	if !analyzes || !known {
 		t.result = Statement{}
 		return known
 	}

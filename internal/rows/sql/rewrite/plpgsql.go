@@ -312,7 +312,7 @@ func (p *program) Added(place plpgsql.Place) string {
 	}
 	return map[plpgsql.Place]string{
 		plpgsql.BeforeHandlers:   "WHEN SQLSTATE '" + codeOwnClass + "' THEN RAISE;",
-		plpgsql.InHandler:        "IF tine_run.note_all_read() THEN END IF;",
+		plpgsql.InHandler:        "IF tine_run.note_all_read() THEN END IF; " + reportCaught,
 		plpgsql.FirstDeclaration: "tine_casts pg_catalog.bool := tine_run.no_later_cast();" + eraPlace,
 		plpgsql.BeforeCommit:     "PERFORM tine_run.before_commit();",
 	}[place]

@@ -289,6 +289,7 @@ type Statement struct {
 	LimitParam     int   // see shape.Plan
 	Bulk           int64 // the ID of the table that it updates or deletes from, unless it finds its row by the key
 	CreatesTemp    []string
+	Differences    []string // see differences.go
 
 	Locks []TableLock // that PostgreSQL would take for its own text, whether or not it comes to the tables
 	Takes []TableLock // it is a LOCK, of these

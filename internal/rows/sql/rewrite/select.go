@@ -115,6 +115,7 @@ func (t *Translation) columnRef(c *pg.ColumnRef) {
 	if last := parts[len(parts)-1]; t.result.readsTable && !t.Routine && (t.clause != upsertReturning || last != "xmax") && slices.Contains(systemColumns, last) {
 		panic(unsupported("the system column %s", last))
 	}
+	t.noteColumn(parts[len(parts)-1])
 	if len(parts) < 3 {
 		return
 	}
@@ -167,6 +168,7 @@ func (t *Translation) relation(n *pg.Node) {
 		syntax.Replace(n, parse(fmt.Sprintf("SELECT * FROM tine_run.sequence_state(%d::oid)", relation.Sequence.OID)))
 	case relation.System:
 		t.result.readsCatalog = true
+		t.noteSystemRelation(relation.Name.Name)
 		if query := t.systemRelation(relation.Name); query != "" {
 			if relation.Name == locksView && !slices.Contains(t.judgedLocks, r) {
 				query = fmt.Sprintf("SELECT * FROM (%s) tine_l WHERE %s", query, deparseExpression(refusingDoubtful("tine_l", nil)))

@@ -173,6 +173,7 @@ func (t *Translation) needsToken() bool { return t.uses.token || t.sharing.Used 
 func (t *Translation) finished(sql string) *Statement {
 	result := t.result
 	result.space, result.tables, result.sideIndexes = t.space, t.builder.Tables, t.builder.Needs().SideIndexes()
+	result.Differences = t.builder.Differences()
 	if t.ties.types { // the same name may be another type in another generation, and backends keep plans by their text
 		result.SQL += "\n/* " + t.Catalog.Generation + " */"
 	}

@@ -99,6 +99,9 @@ func (t *Translation) vacuum(n *pg.Node) {
 	if !s.IsVacuumcmd || slices.ContainsFunc(s.Options, func(o *pg.Node) bool { return o.GetDefElem().GetDefname() == "analyze" }) {
 		calls = []string{"tine_run.analyze('{" + strings.Join(ids, ",") + "}')"}
 	}
+	if s.IsVacuumcmd {
+		t.builder.Differs(differsInVacuum)
+	}
 	t.perform(n, map[bool]string{true: "VACUUM", false: "ANALYZE"}[s.IsVacuumcmd], calls...)
 }
 

@@ -130,6 +130,7 @@ func (t *Translation) node(n *pg.Node) bool {
 			t.callSequence(n, name.Name)
 			break
 		}
+		t.noteBuiltinCall(v.FuncCall)
 		eachChild(v.FuncCall, t.walk)
 		if !t.Guards.Owns(v.FuncCall) && !t.hooked(n) {
 			t.call(n)

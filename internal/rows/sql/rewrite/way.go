@@ -65,6 +65,9 @@ func (t *Translation) translate(statement *pg.Node) {
 
 	// What it means, and whether a branch may run it.
 	t.prepare(statement)
+	if len(t.placed) > 0 && showsPlace(statement) {
+		t.builder.Differs(differsInPlace)
+	}
 	t.result.Confirm(statement, t.Bound)
 
 	// How it reads each table.
