@@ -19,6 +19,7 @@ import (
 
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -132,7 +133,7 @@ func (c *Checkout) copyAll(ctx context.Context, files listing) (whole bool, _ er
 	whole = true
 	copyOne := func(ctx context.Context, path string) error {
 		made, err := c.make(ctx, path, files[path])
-		if errors.Is(err, filewire.ErrStale) {
+		if err != nil && c.wasReplaced(ctx, path, files[path], err) {
 			mu.Lock()
 			defer mu.Unlock()
 			whole = false
@@ -162,6 +163,19 @@ func (c *Checkout) copyAll(ctx context.Context, files listing) (whole bool, _ er
 	}
 	err = cmp.Or(group.Wait(), err)
 	return whole, err
+}
+
+// wasReplaced reports whether a failure to copy a file may be because the branch no longer has that version.
+func (c *Checkout) wasReplaced(ctx context.Context, path string, file *filewire.File, failure error) bool {
+	if errors.Is(failure, filewire.ErrStale) {
+		return true
+	}
+	var local *fs.PathError
+	if errors.As(failure, &local) || errors.Is(failure, branch.ErrUnavailable) || !file.Mode.IsRegular() {
+		return false
+	}
+	now, err := c.stat(ctx, path) // an attached original that write-back has replaced fails in another way
+	return err == nil && now.Version() != file.Version()
 }
 
 // removeOutdated removes the copies that a later listing does not have. A directory that it has stays, with its new attributes.

@@ -36,16 +36,37 @@ func TestACheckoutHasOneSideOfEveryMerge(t *testing.T) {
 	}
 	require.NoError(t, land(0))
 	var landed atomic.Int32
-	one := make(chan struct{}, 1)
-	result := sandboxed(t, dir, b, "checkout $B work", func(_ string, w http.ResponseWriter, pass func(http.ResponseWriter)) {
+	one, failed := make(chan struct{}, 1), false
+	result := sandboxed(t, dir, b, "checkout $B work", func(call string, w http.ResponseWriter, pass func(http.ResponseWriter)) {
 		one <- struct{}{}
 		defer func() { <-one }()
 		assert.NoError(t, land(landed.Add(1))) // before every call
+		if call == "read" && !failed { // as if that version had been reclaimed
+			failed = true
+			w.WriteHeader(http.StatusGone)
+			return
+		}
 		pass(w)
 	})
 	require.Zero(t, result.Status, result.Stderr)
 	require.Greater(t, landed.Load(), int32(3))
 	require.Regexp(t, `^ +5 \d+\n$`, output(t, script(t, dir, b, `cd work; { cat number a/number a/b/number only*/number; ls -d only* | cut -c5-; } | uniq -c`)))
+}
+
+func TestACheckoutThatTakesSeveralRepliesIsOfOneInstant(t *testing.T) {
+	dir, b := publicDir(t), shared.Fork(t, "main")
+	output(t, script(t, dir, b, `tine checkout $B first; cd first
+		python3 -c 'import os; [os.symlink("x" * 4000, str(n)) for n in range(4500)]'; tine sync --in-parts .`))
+	var surveys atomic.Int32
+	result := sandboxed(t, dir, b, "checkout $B work", func(call string, w http.ResponseWriter, pass func(http.ResponseWriter)) {
+		if call == "survey" && surveys.Add(1) == 2 {
+			assert.NoError(t, script(t, dir, b, "cd first; mkdir dir; mv ? ?? dir; tine sync .").Run())
+		}
+		pass(w)
+	})
+	require.Zero(t, result.Status, result.Stderr)
+	require.EqualValues(t, 2, surveys.Load())
+	output(t, script(t, dir, b, describe+"diff <(cd first; describe) <(cd work; describe) >/dev/null"))
 }
 
 func TestASyncAfterAMoveIsRefusedAndItsAdviceLosesNothing(t *testing.T) {
