@@ -49,6 +49,8 @@ type DetachRequest struct {
 // DetachReply counts the branches that ended with the call.
 type DetachReply struct {
 	Discarded int `json:"discarded"`
+	// Replaced is how many old files stay under .tine/replaced/, because a program may still have them open.
+	Replaced int `json:"replaced,omitempty"`
 }
 
 // ExportRequest asks for a branch's schema and rows, as a script for psql.

@@ -22,7 +22,12 @@ func init() {
 				return err
 			}
 			return report(cmd, reply, func(w io.Writer) {
-				fmt.Fprintf(w, "Detached; branches ended: %d. The stores hold main and nothing of Tine.\n", reply.Discarded)
+				if reply.Replaced == 0 {
+					fmt.Fprintf(w, "Detached; branches ended: %d. The stores hold main and nothing of Tine.\n", reply.Discarded)
+				} else {
+					fmt.Fprintf(w, "Detached; branches ended: %d. The stores hold main, and %s that write-back replaced, in .tine/replaced/.\n", reply.Discarded, plural(reply.Replaced, "old file"))
+					fmt.Fprintln(w, "A program that still has one open writes there. Restart such programs, keep any file that is newer than its .note, which names its path, and remove .tine/.")
+				}
 				fmt.Fprintln(w, "Stop the nodes and delete their directories.")
 			})
 		}),

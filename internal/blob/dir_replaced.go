@@ -127,13 +127,19 @@ func (d *dir) serverTime() (time.Time, error) {
 	return time.Unix(stat.Mtime.Sec, 0), nil
 }
 
-// endWatch takes a last look at every replaced file.
+// endWatch takes a last look at every replaced file. Those whose time is not up stay, so that a later write still has a file to go to.
 func (d *dir) endWatch() error {
 	all, err := d.asides(replacedDir)
+	now, clockErr := d.serverTime()
 	for _, watched := range all {
-		err = errors.Join(err, d.lookAtReplaced(watched, EndOfTime))
+		err = errors.Join(err, d.lookAtReplaced(watched, now))
 	}
-	return err
+	return errors.Join(err, clockErr)
+}
+
+// IsReplaced reports whether a name that Reserved has yielded is that of a watched file.
+func IsReplaced(name string) bool {
+	return filepath.Dir(name) == replacedDir && scratchName.MatchString(name) && !strings.HasSuffix(name, noteSuffix)
 }
 
 // lookAtReplaced keeps a file that has changed, and deletes one whose time is up. It judges by the

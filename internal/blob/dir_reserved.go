@@ -97,7 +97,10 @@ func (d *dir) Purge(ctx context.Context) error {
 	var dirs []string
 	err := d.walkReserved(ctx, func(name string, isDir bool) error {
 		switch {
-		case isDir && (name == "." || name == asideDir || name == replacedDir || blobDirName.MatchString(name)):
+		case isDir && name == replacedDir:
+			dirs = append(dirs, name)
+			return fs.SkipDir
+		case isDir && (name == "." || name == asideDir || blobDirName.MatchString(name)):
 			dirs = append(dirs, name)
 		case isDir:
 			return fs.SkipDir

@@ -138,6 +138,25 @@ func TestReplacedFileGoesWhenItsTimeIsUp(t *testing.T) {
 	require.Equal(t, mostWatch, swap{Old: old}.watchTime(time.Now().Add(3*time.Hour)))
 }
 
+func TestPurgeLeavesAReplacedFileThatIsStillWatched(t *testing.T) {
+	playNFS(t)
+	d, path, old := original(t)
+	held, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(d.Remove(t.Context(), "f", old), d.Purge(t.Context())))
+	_, err = held.WriteString(", late")
+	require.NoError(t, errors.Join(err, held.Close()))
+	watched, err := d.asides(replacedDir)
+	require.NoError(t, err)
+	require.Len(t, watched, 1)
+	requireText(t, watched[0], "original, late")
+	for name, err := range d.Reserved(t.Context()) {
+		require.NoError(t, err)
+		require.Equal(t, replacedDir, filepath.Dir(name))
+		require.Equal(t, Scratch, KindOf(name), "so the tree can be attached again")
+	}
+}
+
 func TestWatchIsTimedByTheServersClock(t *testing.T) {
 	playNFS(t)
 	const behind = 10 * time.Minute

@@ -37,7 +37,7 @@ type Reserve interface {
 	WriteRecord(ctx context.Context, name Record, contents []byte, replace bool) error
 	// RemoveRecord succeeds if there is none.
 	RemoveRecord(ctx context.Context, name Record) error
-	// Purge removes all that Tine has put under the prefix, the owner record last, and nothing else.
+	// Purge removes all that Tine has put under the prefix, the owner record last, and nothing else. It leaves replaced files that are still watched.
 	Purge(ctx context.Context) error
 }
 

@@ -13,15 +13,15 @@ import (
 
 // Backlog is the part of main's changes that a space's follower has yet to deal with.
 type Backlog struct {
-	Keys    []string       // in the space, with repeats
-	Ledger  []string       // in its ledger
-	Oldest  time.Time      // of the change that wrote Keys[0]
+	Names   []string       // of the work, with repeats
+	Oldest  time.Time      // of the change that gave Names[0]
 	Through branch.Version // of the last change looked at; zero if there was none
 	More    bool
 }
 
-// Backlog returns whole changes, until they hold about limit keys.
-func (x *Index) Backlog(ctx context.Context, space Space, limit int) (backlog Backlog, err error) {
+// Backlog returns whole changes, until they hold about limit names. The function names the work in one, by its keys in the space and in
+// its ledger. Changes with none that come first count for nothing, so a Backlog with no Names means that there is no work.
+func (x *Index) Backlog(ctx context.Context, space Space, limit int, work func(keys, ledger []string) []string) (backlog Backlog, err error) {
 	now, err := x.latestMain(ctx)
 	if err != nil {
 		return backlog, err
@@ -32,17 +32,22 @@ func (x *Index) Backlog(ctx context.Context, space Space, limit int) (backlog Ba
 		if backlog.More {
 			break
 		}
-		if len(backlog.Keys) == 0 {
-			backlog.Oldest = time.UnixMilli(change.Time)
-		}
+		var keys, ledger []string
 		for _, key := range change.Keys {
 			if in := Space(key[0]); in == space {
-				backlog.Keys = append(backlog.Keys, key[1:])
+				keys = append(keys, key[1:])
 			} else if in == space.Ledger() {
-				backlog.Ledger = append(backlog.Ledger, key[1:])
+				ledger = append(ledger, key[1:])
 			}
 		}
-		backlog.Through, limit = at, limit-len(change.Keys)
+		if len(backlog.Names) == 0 {
+			backlog.Oldest = time.UnixMilli(change.Time)
+		}
+		names := work(keys, ledger)
+		backlog.Names, backlog.Through = append(backlog.Names, names...), at
+		if len(backlog.Names) > 0 {
+			limit -= max(len(names), 1)
+		}
 	}
 	return backlog, nil
 }

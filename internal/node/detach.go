@@ -28,7 +28,11 @@ func (n *node) Detach(ctx context.Context, r api.DetachRequest) (api.DetachReply
 		return forks.reply, err
 	}
 	n.rows.Detached()
-	return forks.reply, n.rows.Uninstall(ctx)
+	err := n.rows.Uninstall(ctx)
+	if err == nil {
+		forks.reply.Replaced, err = n.plain.Replaced(ctx)
+	}
+	return forks.reply, err
 }
 
 // departure implements attach.Forks for one call of Detach.

@@ -190,7 +190,11 @@ func (m *mirror) adoptBatch(ctx context.Context, items []blob.Item, cursor listi
 			return err
 		}
 	}
-	return nil
+	names := make([]string, len(items))
+	for i := range items {
+		names[i] = items[i].Path
+	}
+	return m.readIndexes(ctx, names)
 }
 
 // withHeaders asks for what a listing of objects leaves out, and drops those that have gone.

@@ -61,7 +61,7 @@ func (m *mirror) compare(ctx context.Context, rest time.Duration, thorough bool,
 		switch {
 		case !inStore:
 			names = append(names, m.name(record.Key))
-		case inLedger && (thorough || unsecured(record.Entry) || !m.asListed(record.Entry, &item)), !inLedger && blob.Storable(item.Mode):
+		case inLedger && (thorough || unsecured(record.Entry) || m.unread(item.Path, record.Entry) || !m.asListed(record.Entry, &item)), !inLedger && blob.Storable(item.Mode):
 			names = append(names, item.Path)
 		}
 		if inStore {

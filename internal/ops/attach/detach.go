@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/index/shard"
@@ -52,6 +53,21 @@ func (s *Stores) Detach(ctx context.Context, forks Forks) error {
 		}
 	}
 	return nil
+}
+
+// Replaced returns how many files that write-back has replaced are still kept, since a program may have them open.
+func (s *Stores) Replaced(ctx context.Context) (count int, _ error) {
+	for _, m := range s.mirrors {
+		for name, err := range m.reserve.Reserved(ctx) {
+			if err != nil {
+				return 0, err
+			}
+			if blob.IsReplaced(name) {
+				count++
+			}
+		}
+	}
+	return count, nil
 }
 
 func (s *Stores) leave(ctx context.Context, forks Forks) error {
@@ -101,11 +117,11 @@ func (s *Stores) prepare(ctx context.Context, frozen branch.Version, forks Forks
 // flush returns once all of a frozen main is at its real paths, or with a path that cannot be.
 func (m *mirror) flush(ctx context.Context) error {
 	for {
-		backlog, err := m.index.Backlog(ctx, m.space, backlogKeys)
+		backlog, err := m.index.Backlog(ctx, m.space, 1, m.due)
 		if err != nil {
 			return err
 		}
-		if !backlog.More && len(backlog.Keys) == 0 {
+		if len(backlog.Names) == 0 {
 			break
 		}
 		if err := sleep(ctx, followPause/4); err != nil {
@@ -139,7 +155,7 @@ func (m *mirror) flush(ctx context.Context) error {
 		for _, record := range page {
 			keys, from = append(keys, record.Key), record.Key+"\x00"
 		}
-		if err := insist(m.names(index.Backlog{Keys: keys})); err != nil {
+		if err := insist(m.due(keys, nil)); err != nil {
 			return err
 		}
 	}
@@ -148,8 +164,8 @@ func (m *mirror) flush(ctx context.Context) error {
 // checkStillThere names a path that has lost main's contents since they were written there, while Tine still has them.
 func (m *mirror) checkStillThere(ctx context.Context, names []string) error {
 	for _, name := range names {
-		var p *path
-		if err := m.index.Read(ctx, mainView, func(r index.Reader) error { p = m.load(r, name); return nil }); err != nil {
+		p, err := m.current(ctx, name)
+		if err != nil {
 			return err
 		}
 		if p.placed.Entry == nil || p.wanted() == nil {
@@ -161,6 +177,9 @@ func (m *mirror) checkStillThere(ctx context.Context, names []string) error {
 			if there, err = m.sameContents(ctx, p.placed.Entry, item); !there && err == nil {
 				there, err = m.holds(ctx, item, p.wanted())
 			}
+		}
+		if err == nil && !there {
+			there, _ = m.changeAt(ctx, p, item) // if that cannot tell, the path is named
 		}
 		if err != nil {
 			return err

@@ -61,7 +61,7 @@ type kind string
 
 const (
 	// placed is what Tine last saw at a path: its tag in ETag, its mode, owner and time, a hash of
-	// its attributes in Changed, a file's digest in Target, the file's number in main, and the extents of an
+	// its attributes in Changed, a file's digest in Target, the file's number in main, what a git index stages in Meta, and the extents of an
 	// original. The record's origin, or else its own stamp, is that of the version of main that the path holds.
 	placed kind = "p"
 	// intent is the entry that write-back may be putting at a path, or gone.
@@ -131,6 +131,12 @@ func (m *mirror) load(r index.Reader, name string) *path {
 	p := m.loadLedger(r, name)
 	p.main = r.Get(m.space, m.mainKey(name))
 	return p
+}
+
+// current is load as of now.
+func (m *mirror) current(ctx context.Context, name string) (p *path, err error) {
+	err = m.index.Read(ctx, mainView, func(r index.Reader) error { p = m.load(r, name); return nil })
+	return p, err
 }
 
 // loadLedger leaves main out, so that a transaction does not conflict with main's writers.

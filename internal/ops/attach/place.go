@@ -29,14 +29,23 @@ func (m *mirror) examine(ctx context.Context, j *job) error {
 		return err
 	}
 	old := j.placed.Entry
-	if err := cmp.Or(m.rescueNowAndThen(ctx, old, item), m.outsideChange(ctx, old, item)); err != nil || item == nil {
+	rescueErr := m.rescueNowAndThen(ctx, old, item)
+	refreshed, changed := m.changeAt(ctx, j.path, item)
+	if err := cmp.Or(rescueErr, changed); err != nil || item == nil || refreshed {
 		return err
 	}
 	if err := m.secureLate(ctx, j.path); err != nil {
 		return err
 	}
-	if now := m.sighting(item); now.ETag != old.ETag || now.Modified != old.Modified || now.Changed != old.Changed || unsecured(old) {
-		now.Extents, now.Inode, now.Target, now.Vouched, now.Relabeled = old.Extents, old.Inode, old.Target, true, old.Relabeled
+	now := m.sighting(item)
+	differs := now.ETag != old.ETag || now.Modified != old.Modified || now.Changed != old.Changed
+	if unread := m.unread(j.name, old); differs || unsecured(old) || unread {
+		now.Extents, now.Inode, now.Target, now.Vouched, now.Relabeled, now.Meta = old.Extents, old.Inode, old.Target, true, old.Relabeled, old.Meta
+		if unread {
+			if now.Meta, err = m.describeOriginal(ctx, old, item); err != nil {
+				return err
+			}
+		}
 		if now.Target == "" {
 			if now.Target, err = m.digest(ctx, item); err != nil {
 				return err
@@ -76,6 +85,11 @@ func (m *mirror) claim(ctx context.Context, j *job, item *blob.Item) error {
 			return err
 		}
 		record.Target = digest
+		if m.unread(j.name, record) {
+			if record.Meta, err = m.describeIndex(ctx, j.name, j.intent.Entry.Extents); err != nil {
+				return err
+			}
+		}
 	}
 	j.place(record, noVersion)
 	return nil
@@ -139,7 +153,7 @@ func (m *mirror) clear(ctx context.Context, j *job) (blob.Item, error) {
 		return blob.Item{}, err
 	}
 	old := j.placed.Entry
-	switch changed := m.outsideChange(ctx, old, item); {
+	switch _, changed := m.changeAt(ctx, j.path, item); {
 	case changed == nil, errors.Is(changed, errRelabeled) && m.keepsAttributes(j):
 	case !isOutside(changed), old != nil && blob.Identity(old.ETag) == blob.Identity(item.Tag):
 		return blob.Item{}, changed
@@ -221,6 +235,10 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 	if err != nil {
 		return err
 	}
+	described, err := m.describeWrite(ctx, j)
+	if err != nil {
+		return err
+	}
 	item.LinkOf = m.linkTo(ctx, j.linkOf)
 	if item.Tag, err = m.plain.Replace(ctx, item, old.Tag, m.blobs.ReaderAt(ctx, entry.Extents)); errors.Is(err, errRelabeled) {
 		logDisplaced(j, err)
@@ -237,7 +255,7 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 	if old.Tag != "" && m.keepsAttributes(j) && !sameAttributes(j.placed.Entry, m.sighting(&old)) {
 		record.Changed = j.placed.Entry.Changed // main still lacks them
 	}
-	record.Inode, record.Target, record.Vouched, record.Relabeled = entry.Inode, digest, true, entry.Relabeled
+	record.Inode, record.Target, record.Vouched, record.Relabeled, record.Meta = entry.Inode, digest, true, entry.Relabeled, described
 	j.place(record, j.intent.Origin)
 	return nil
 }

@@ -35,8 +35,9 @@ type rescan struct {
 	dryRun   bool
 	id       string
 	snapshot Snapshot
-	kept     branch.Version   // of the latest snapshot
-	reply    *api.RescanReply // a dry run's findings, or else only the snapshots
+	kept     branch.Version         // of the latest snapshot
+	winning  map[string]index.Stamp // by git index, the version of main's that an outside change may replace
+	reply    *api.RescanReply       // a dry run's findings, or else only the snapshots
 }
 
 // Rescan adopts into main what has been added, changed or removed outside Tine.
@@ -49,6 +50,9 @@ func (s *Stores) Rescan(ctx context.Context, request api.RescanRequest, snapshot
 	r := rescan{dryRun: dryRun, id: cmp.Or(request.RequestID, rand.Text()), snapshot: snapshot, reply: &reply}
 	for _, r.mirror = range s.mirrors {
 		if r.space != index.Objects && !dryRun {
+			if err := r.checkIndexes(ctx); err != nil {
+				return reply, err
+			}
 			if err := r.eachPage(ctx, placed, func(names []string) error { return r.noteMoved(ctx, names) }); err != nil {
 				return reply, err
 			}
@@ -109,11 +113,12 @@ func (r *rescan) adopt(ctx context.Context, names []string, last bool) (later []
 				}
 				return f.why == nil
 			})
+			looked := step
 			step = nil
 			if r.dryRun {
 				r.report(r.reply, findings)
-			} else {
-				step, err = r.commit(ctx, findings)
+			} else if step, err = r.commit(ctx, findings); err == nil {
+				err = r.readIndexes(ctx, looked)
 			}
 			if err == nil && len(step) > 0 {
 				if tries == patience {
@@ -155,7 +160,7 @@ func (r *rescan) judge(ctx context.Context, f *finding) (err error) {
 	if f.item, err = r.look(ctx, f.name); err != nil {
 		return err
 	}
-	switch why := r.outsideChange(ctx, f.placed.Entry, f.item); {
+	switch _, why := r.changeAt(ctx, f.path, f.item); {
 	case isOutside(why):
 		f.why = why
 	case why != nil:
@@ -219,6 +224,9 @@ func (r *rescan) commit(ctx context.Context, findings []finding) (busy []string,
 // ErrNotFound if the ledger does not know the item's directory.
 func (r *rescan) take(txn index.Txn, f finding) error {
 	p, item := f.path, f.item
+	if err := r.checkWins(p); err != nil {
+		return err
+	}
 	if p.main.Entry != nil && !p.written() && p.main.Stamp.From > r.kept {
 		return errContested
 	}

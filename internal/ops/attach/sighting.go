@@ -42,7 +42,7 @@ func (m *mirror) outsideChange(ctx context.Context, expected *index.Entry, item 
 		return errAdded
 	case !sameFace(expected, now):
 		return blob.ErrChanged
-	case expected.ETag != now.ETag && expected.Modified != 0 && !sameSecond(expected, now):
+	case expected.ETag != now.ETag && expected.Modified != 0 && !sameSecond(expected, now) && !isSharedIndex(item.Path):
 		return blob.ErrChanged
 	}
 	switch same, err := m.sameContents(ctx, expected, item); {

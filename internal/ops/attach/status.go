@@ -38,11 +38,11 @@ func (m *mirror) status(ctx context.Context) (status api.PlainStatus, err error)
 	if !listing.done {
 		return status, err
 	}
-	backlog, err := m.index.Backlog(ctx, m.space, counted)
+	backlog, err := m.index.Backlog(ctx, m.space, counted, m.due)
 	if err != nil {
 		return status, err
 	}
-	status.Pending = len(slices.Compact(slices.Sorted(slices.Values(m.names(backlog)))))
+	status.Pending = len(slices.Compact(slices.Sorted(slices.Values(backlog.Names))))
 	if status.Pending > 0 {
 		status.LagSeconds = max(0, time.Since(backlog.Oldest).Seconds())
 	}

@@ -28,18 +28,11 @@ const (
 // follow writes back the paths that main's changes name, until none is left.
 func (m *mirror) follow(ctx context.Context) error {
 	for {
-		backlog, err := m.index.Backlog(ctx, m.space, backlogKeys)
+		backlog, err := m.index.Backlog(ctx, m.space, backlogKeys, m.suspect)
 		if err != nil || backlog.Through == 0 {
 			return err
 		}
-		names := m.names(backlog)
-		// A node that was paused can record an old write late.
-		for _, key := range backlog.Ledger {
-			if strings.HasPrefix(key, string(placed)) {
-				names = append(names, m.name(key))
-			}
-		}
-		if err := m.writeBack(ctx, names, backlog.Through); err != nil {
+		if err := m.writeBack(ctx, backlog.Names, backlog.Through); err != nil {
 			return err
 		}
 		if err := m.index.Follow(ctx, m.space, backlog.Through); err != nil || !backlog.More {
@@ -48,12 +41,26 @@ func (m *mirror) follow(ctx context.Context) error {
 	}
 }
 
-// names returns the real paths that a backlog's changes to main concern.
-func (m *mirror) names(backlog index.Backlog) (names []string) {
-	if m.space == index.Objects {
-		return backlog.Keys
+// suspect returns the paths that are due, and those whose placed records a change has written: a node that was paused can record an old write late.
+func (m *mirror) suspect(keys, ledger []string) []string {
+	names := m.due(keys, ledger)
+	if slices.Contains(ledger, digestKey) { // a page of digests leaves each path holding what it did
+		return names
 	}
-	for _, key := range backlog.Keys {
+	for _, key := range ledger {
+		if strings.HasPrefix(key, string(placed)) {
+			names = append(names, m.name(key))
+		}
+	}
+	return names
+}
+
+// due returns the real paths that a change to some of main's keys concerns.
+func (m *mirror) due(keys, _ []string) (names []string) {
+	if m.space == index.Objects {
+		return keys
+	}
+	for _, key := range keys {
 		if tree.Mergeable(key) {
 			names = append(names, cmp.Or(tree.Path(key), blob.Root))
 		}
