@@ -82,6 +82,8 @@ func (t *Tree) awaitFence(dir *Node, name string, bars access) {
 			if t.kernel.IsLocked(successor) {
 				t.noteSuccessorLocked(dir, name)
 			}
+		case dir.Unsettled > 0: // the call began before the move, and the move's notices would wait for it
+			return
 		case time.Now().After(until):
 			return
 		default:
