@@ -43,6 +43,9 @@ A sync is refused until a forced one has landed. What it must tell:
 `hasSent`, the contents of unshown commits, and the second save after a removal are gone. One set remains: the paths that taken-back commits changed. The branch may have such an edit by way of main,
 so a directory that has since undone it must not pass for unchanged. The price is a conflict, where 0.6.1 guessed, if the branch has an earlier edit of the checkout's by that way.
 
+One `git status` in the directory made `.git/index` a conflict with any commit that a rebase brought, and `--overwrite` would then have put the old index under that commit.
+So the state notes what an index stages, and one that stages the same gives way.
+
 A sync still brings nothing the other way. A build from sources that another client, or a merge into the branch, has since changed is sent like any file.
 
 ## Tests that expected a sync through a move

@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"io"
 	"os"
-	"slices"
 	"syscall"
 
 	"github.com/tinedb/tine/internal/files/mount/sqlite"
@@ -68,37 +67,17 @@ func (c *Checkout) onlyRead(path string, theirs content) bool {
 	return c.isResidue(path, theirs) && c.isResidue(path, c.remote.at(path).Content)
 }
 
-// spareReaders leaves as the branch has it each path at which the directory has only a reader's residue, since a connection there may have it open.
-// It takes those out of what was found, and returns the other paths.
-func (c *Checkout) spareReaders(doubted []string, found paths) []string {
-	return slices.DeleteFunc(slices.Clone(doubted), func(path string) bool {
-		_, differs := found[path]
-		theirs, ours, file := found.at(path), c.Local[path], sqlite.Database(path)
-		switch {
-		case !differs, !c.onlyRead(path, ours.Content):
-			return false
-		case !c.Local[file].Content.exists(): // the residue goes with its database
-			return false
-		case c.isBound(file) && !c.isResidue(path, theirs.Content): // their log would go over our database
-			return false
-		case c.isBound(file) && path == file+sqlite.Index: // theirs describes another log than the one that is sent
-			return false
-		}
-		delete(found, path)
-		delete(c.remote, path)
-		if ours.Content.exists() { // so that it is no change
-			c.remote[path] = &remote{Content: ours.Content}
-			c.remote[path].pair(ours.Stamp)
-		}
-		c.spared[path] = theirs.Version
+// isOwnResidue reports whether the directory has only a reader's residue at a path, which need not replace what the branch has. A connection may have that open.
+func (c *Checkout) isOwnResidue(path string, theirs content) bool {
+	file := sqlite.Database(path)
+	switch {
+	case !c.onlyRead(path, c.Local[path].Content):
+		return false
+	case !c.Local[file].Content.exists(): // the residue goes with its database
+		return false
+	case !c.isBound(file):
 		return true
-	})
-}
-
-// versionAt returns what the branch was last seen to have at a path.
-func (c *Checkout) versionAt(path string) filewire.Version {
-	if version, ok := c.spared[path]; ok {
-		return version
 	}
-	return c.remote.at(path).Version
+	// Their log must not go over our database, and their index describes another log than ours.
+	return c.isResidue(path, theirs) && path != file+sqlite.Index
 }

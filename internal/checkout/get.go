@@ -82,6 +82,9 @@ func (c *Checkout) fill(ctx context.Context) (err error) {
 		return err
 	}
 	c.Base[""], c.Root = remoteOf(files[""], bare(files[""].Mode, "")), root.File
+	for path := range c.Local {
+		c.Base[path].Staged = c.stagedAt(path)
+	}
 	// Directories get their modes last, and from the bottom up, since one may forbid what is left to do in it.
 	for _, path := range slices.Backward(slices.Sorted(maps.Keys(c.Local))) {
 		if !files[path].Mode.IsDir() {

@@ -79,6 +79,33 @@ func (c *Checkout) giveWay(doubted []string, found paths) (rest []string) {
 	return rest
 }
 
+// spareReaders leaves as the branch has it each path that was changed here only by reading, with SQLite or git.
+// It takes those out of what was found, and returns the other paths.
+func (c *Checkout) spareReaders(doubted []string, found paths) []string {
+	return slices.DeleteFunc(slices.Clone(doubted), func(path string) bool {
+		theirs, ours := found.at(path), c.Local[path]
+		if _, differs := found[path]; !differs || !c.isOwnResidue(path, theirs.Content) && !c.onlyRefreshed(path) {
+			return false
+		}
+		delete(found, path)
+		delete(c.remote, path)
+		if ours.Content.exists() { // so that it is no change
+			c.remote[path] = &remote{Content: ours.Content}
+			c.remote[path].pair(ours.Stamp)
+		}
+		c.spared[path] = theirs.Version
+		return true
+	})
+}
+
+// versionAt returns what the branch was last seen to have at a path.
+func (c *Checkout) versionAt(path string) filewire.Version {
+	if version, ok := c.spared[path]; ok {
+		return version
+	}
+	return c.remote.at(path).Version
+}
+
 // learn takes what was found at some paths for what the changes replace. Whatever was in a directory that has gone has gone too.
 func (c *Checkout) learn(found paths) {
 	for path, now := range found {

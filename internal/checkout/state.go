@@ -58,6 +58,7 @@ type remote struct {
 	UID     uint32           `cbor:"3,keyasint,omitempty"`
 	GID     uint32           `cbor:"4,keyasint,omitempty"`
 	Linked  bool             `cbor:"5,keyasint,omitempty"` // it has other names
+	Staged  string           `cbor:"9,keyasint,omitempty"` // see stagedAt
 	// Twin is the directory's file that stands for it, and Modified that one's time when the two were alike.
 	Twin     identity `cbor:"7,keyasint"`
 	Modified int64    `cbor:"8,keyasint"`

@@ -41,7 +41,7 @@ func TestACheckoutHasOneSideOfEveryMerge(t *testing.T) {
 		one <- struct{}{}
 		defer func() { <-one }()
 		assert.NoError(t, land(landed.Add(1))) // before every call
-		if call == "read" && !failed { // as if that version had been reclaimed
+		if call == "read" && !failed {         // as if that version had been reclaimed
 			failed = true
 			w.WriteHeader(http.StatusGone)
 			return
@@ -134,4 +134,23 @@ func TestASyncGoesOnBesideReadersOfADatabase(t *testing.T) {
 				echo $how $(tine run $B -- sqlite3 app.db `+read+`)`))
 		})
 	}
+}
+
+func TestAGitIndexThatWasOnlyRefreshedGivesWay(t *testing.T) {
+	require.Equal(t, "?? ours\n?? ours\n[\".git/index\"]\n", inFork(t, `
+		export GIT_{AUTHOR,COMMITTER}_{NAME,EMAIL}=t
+		commit() { tine run $B -- sh -ec "echo >$1; git add $1; git commit -qm $1"; }
+		tine run $B -- git init -q --template=; commit first; tine checkout $B work
+		cp work/.git/index was; git -C work status >/dev/null; if cmp -s was work/.git/index; then exit 1; fi
+		commit second; tine rebase $B >/dev/null; echo >work/ours
+		for flag in --reapply ""; do tine sync work $flag >/dev/null; tine run $B -- git status --short; done
+		git -C work add ours; tine sync work 2>&1 | grep -o '\[.*\]'`))
+}
+
+func TestACheckoutWithCredentialsForOnePath(t *testing.T) {
+	require.Equal(t, "f\n1\nours\n", inFork(t, `
+		tine run $B -- sh -c 'mkdir -p app/d; echo >app/d/f; echo >secret; ln secret app/d/link'
+		(eval "$(tine env $B --doors direct --path app)"; export TINE_TOKEN=
+			tine checkout $B work --path d; rm work/link; ls work; echo ours >work/f; tine sync work >/dev/null)
+		tine run $B -- sh -c 'stat -c %h secret; cat app/d/f'`))
 }
