@@ -75,11 +75,6 @@ type Merge struct {
 
 	// Undo makes the merge a revert. Ours is what Target had before another merge, at the keys which that wrote.
 	Undo *Undo
-	// Forgets says that the other merge brought the work of branches that do not descend from Target, or was itself such a revert.
-	// Target cannot overrule that work. It gives it back, and has then not seen it.
-	Forgets bool
-	// Foreign lists those branches, if the work of descendants came with theirs and may be overruled all the same.
-	Foreign []ID
 	// Echoed is that of the Written of each later merge which can still be reverted, but for what main had been brought before.
 	Echoed []string
 

@@ -262,12 +262,13 @@ func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
 	s.Format = format
 	s.number(m)
 	plan := s.Plan(m.ID)
-	s.noteTaker(w, plan)
-	give := s.receiptsFor
-	if plan.Undo != nil {
-		give = s.receiptsForRevert
+	var given []receipt
+	if plan.Undo == nil {
+		s.noteTaker(w, plan)
+		given = s.receiptsFor(plan, d.Report.upgraded())
+	} else {
+		given = s.giveBack(w, plan, d.Report.upgraded())
 	}
-	given := give(plan, d.Report.upgraded())
 	if heir := s.heirs[m.Target]; heir != nil && heir.Moved.Forked != nil {
 		heir.Moved.Forked = s.stillForked(heir, given)
 		heir.save(w)

@@ -22,7 +22,6 @@ func (s *State) Plan(id branch.MergeID) *branch.Merge {
 	switch {
 	case m.Undoing != nil:
 		planRevert(plan, m.Undoing)
-		s.findForeign(plan)
 		s.findEchoed(plan, m.Reverts)
 	case m.Against != nil:
 		planComparison(plan, m)

@@ -61,9 +61,5 @@ func (s *State) noteTaker(w consensus.Writer, plan *branch.Merge) {
 			lineage = append(lineage, view.Branch)
 		}
 	}
-	if plan.Undo == nil {
-		s.saveWriters(w, s.writers.Merged(lineage, plan.Target.Branch))
-	} else if plan.Forgets {
-		s.saveWriters(w, s.writers.Forgot(plan.Target.Branch))
-	}
+	s.saveWriters(w, s.writers.Merged(lineage, plan.Target.Branch))
 }

@@ -103,8 +103,8 @@ func (n *node) Log(ctx context.Context, r api.LogRequest) (api.LogReply, error) 
 	})
 	n.manifest.Read(func(s *manifest.State) {
 		for i, entry := range reply.Merges {
-			if kept := s.Kept(branch.MergeID(entry.ID)); kept != nil {
-				reply.Merges[i].RevertibleUntil = time.UnixMilli(kept.Expires).UTC()
+			if id := branch.MergeID(entry.ID); s.CheckRevert(id) == nil {
+				reply.Merges[i].RevertibleUntil = time.UnixMilli(s.Kept(id).Expires).UTC()
 			}
 		}
 	})

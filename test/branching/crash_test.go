@@ -152,7 +152,7 @@ func TestCoordinatorIsPaused(t *testing.T) {
 	}
 }
 
-// A refresh of a branch, and then its revert, each lose their coordinator on either side of the verdict.
+// A refresh of a branch, and then its revert of a child's merge, each lose their coordinator on either side of the verdict.
 func TestRefreshAndRevertSurviveTheirCoordinator(t *testing.T) {
 	for _, step := range mergeSteps[3:6] {
 		t.Run(step.name, func(t *testing.T) {
@@ -172,14 +172,17 @@ func TestRefreshAndRevertSurviveTheirCoordinator(t *testing.T) {
 				require.Equal(t, m.after, prepared.read())
 				return reply
 			}
-			merged := interrupt(m.merge)
-			m.before, m.after = m.after, m.before
+			refreshed, child := interrupt(m.merge), prepared.fork()
+			child.set("changed", "worse")
+			child.set("mistake", "1")
+			merged := child.merge(api.MergeRequest{KeepSeconds: anHour})
+			m.before = everywhere("changed", "worse", "added", "new", "fix", "1", "mistake", "1")
 			undone := interrupt(func(ctx context.Context, c *client.Client) (api.MergeReply, error) {
 				return c.Revert(ctx, api.RevertRequest{RequestID: m.request.RequestID + "r", Merge: merged.ID})
 			})
 			log := prepared.log().Merges
-			require.Len(t, log, 2)
-			require.Equal(t, []uint64{undone.ID, merged.ID}, []uint64{log[0].ID, log[1].ID})
+			require.Len(t, log, 3)
+			require.Equal(t, []uint64{undone.ID, merged.ID, refreshed.ID}, []uint64{log[0].ID, log[1].ID, log[2].ID})
 		})
 	}
 }

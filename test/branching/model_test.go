@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/test/cluster"
 )
@@ -76,7 +77,7 @@ type landedMerge struct {
 	id            uint64
 	target        *model
 	before, after state
-	forgets       bool
+	foreign       bool // it brought the work of a branch that does not descend from its target
 }
 
 // world is one seed's tree of branches.
@@ -91,7 +92,6 @@ type world struct {
 	conflicts, tolerated              int
 }
 
-// Seeds take turns, since a branch that reverts a refresh would give back the others' writes too.
 // Reclaim can turn a landing into a conflict. So it runs only at fixed steps, in a cluster in which no other test holds a cut.
 func TestRandomTrees(t *testing.T) {
 	others := shared
@@ -183,8 +183,8 @@ func (w *world) record(m *model, p place, explain func() []holding) bool {
 }
 
 // ruling is what may come of a merge or a revert at one place: an outcome for each thing that reclaim may have done, and first for nothing.
-// It also returns the writes that the target receives and gives back.
-type ruling func(place) ([]allowed, holding)
+// It also returns the writes that the target receives.
+type ruling func(place) ([]allowed, history)
 
 // judge holds a reply, and what the target then shows, to a ruling. It returns the places in conflict.
 func (w *world) judge(target *model, reply api.MergeReply, rule ruling) []place {
@@ -207,7 +207,7 @@ func (w *world) judge(target *model, reply api.MergeReply, rule ruling) []place 
 				}
 				for _, result := range a.results {
 					if reply.Landed && result.value == shown[p] {
-						fitting = append(fitting, holding{received: was.received.with(more.received), givenBack: was.givenBack.with(more.givenBack)}.store(result))
+						fitting = append(fitting, holding{received: was.received.with(more)}.store(result))
 					}
 				}
 			}
@@ -228,11 +228,17 @@ func (w *world) revert() {
 	i := len(w.merges) - 1 - w.rand.IntN(min(3, len(w.merges)))
 	undone := w.merges[i]
 	target, now := undone.target, undone.target.state
-	rule := func(p place) (outcomes []allowed, more holding) {
-		if after := undone.after.at(p); undone.forgets {
-			more.givenBack = after.received.without(undone.before.at(p).received).without(history{after.write: true})
-		}
-		u := undoing{p, undone.before.at(p).write, undone.after.at(p).write, now.at(p).write, target.parent == nil, undone.forgets}
+	w.t.Logf("%s reverts merge %d, which brought others' work: %t", target.Name, undone.id, undone.foreign)
+	reply, err := shared.Client.Revert(w.t.Context(), api.RevertRequest{Merge: undone.id})
+	if undone.foreign {
+		require.ErrorIs(w.t, err, client.ErrUnsupported)
+		w.check(target)
+		w.merges = slices.Delete(w.merges, i, i+1)
+		return
+	}
+	require.NoError(w.t, err)
+	rule := func(p place) (outcomes []allowed, more history) {
+		u := undoing{p, undone.before.at(p).write, undone.after.at(p).write, now.at(p).write, target.parent == nil}
 		if u.before == u.merged {
 			return []allowed{only(u.now)}, more
 		}
@@ -241,8 +247,7 @@ func (w *world) revert() {
 		}
 		return outcomes, more
 	}
-	w.t.Logf("%s reverts merge %d, forgetting it: %t", target.Name, undone.id, undone.forgets)
-	if w.judge(target, revert(w.t, api.RevertRequest{Merge: undone.id}), rule) == nil {
+	if w.judge(target, reply, rule) == nil {
 		w.merges = slices.Delete(w.merges, i, i+1)
 		w.reverted++
 	}
@@ -308,14 +313,12 @@ func (w *world) merge(m *model) {
 		request.Since, since = m.parent.Name, m.start.state
 	}
 	source, before := m.cut(), target.state
-	// A revert gives back other branches' work, and overrules descendants'. What it does with both depends on reclaim.
-	kinds := map[bool]bool{}
+	foreign := false
 	for at := range source.instants {
-		if !target.offered[at] && at.owner != target {
-			kinds[at.owner.descendsFrom(target)] = true
-		}
+		foreign = foreign || !target.offered[at] && at.owner != target && !at.owner.descendsFrom(target)
 	}
-	if w.rand.IntN(2) == 0 && len(kinds) == 1 {
+	// Nothing here says whose work Since leaves out.
+	if w.rand.IntN(2) == 0 && (!foreign || request.Since == "") {
 		request.KeepSeconds = anHour
 	}
 
@@ -327,16 +330,13 @@ func (w *world) merge(m *model) {
 		kept = append(kept, last.state)
 	}
 	rule := func(choices map[place]branch.Side) ruling {
-		return func(p place) (outcomes []allowed, more holding) {
+		return func(p place) (outcomes []allowed, more history) {
 			ours, theirs := source.at(p), before.at(p)
 			if request.Since == "" {
-				more.received = ours.received.without(ours.givenBack)
+				more = ours.received
 			}
 			had := theirs.received.with(since.at(p).received)
-			// An ancestor's version is offered again if it has work that was given back there, and so never reached the target.
-			owed := ours.history.shared(ours.received).without(ours.givenBack).without(had).without(theirs.history)
-			reopened := had[ours.write] && len(owed) > 0 && m.start != nil && m.start.at(p).write == ours.write
-			if p.store == excluded || (had[ours.write] || had[ours.origin()]) && !reopened {
+			if p.store == excluded || had[ours.write] || had[ours.origin()] {
 				return []allowed{only(theirs.write)}, more
 			}
 			whole := meeting{place: p, ours: ours.write, theirs: theirs.write, since: since.at(p).write, combine: request.Combine}
@@ -380,6 +380,6 @@ func (w *world) merge(m *model) {
 		target.offered = union(target.offered, source.offered)
 	}
 	if request.KeepSeconds == anHour {
-		w.merges = append(w.merges, landedMerge{reply.ID, target, before, target.state, kinds[false]})
+		w.merges = append(w.merges, landedMerge{reply.ID, target, before, target.state, foreign})
 	}
 }

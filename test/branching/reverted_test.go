@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -34,31 +35,64 @@ func mustRevert(t *testing.T, merge uint64) uint64 {
 	return reply.ID
 }
 
-func TestATableThatWasGivenBackIsNotDropped(t *testing.T) {
-	root := newSite(t).fork()
-	owner, cousin := root.fork(), root.fork()
-	maker := owner.fork()
-	has := func(s *site) (found bool) {
-		require.NoError(t, s.sql.QueryRow(t.Context(), "SELECT to_regclass($1) IS NOT NULL", s.area+"_made").Scan(&found))
-		return found
+func TestABranchRevertsOnlyItsDescendantsWork(t *testing.T) {
+	childThatTook := func(target, other *site) *site {
+		child := target.fork()
+		other.mustLand(child)
+		return child
 	}
-	maker.exec("CREATE TABLE %s_made (id int PRIMARY KEY)")
-	maker.exec("INSERT INTO %s_made VALUES (7)")
-	made := maker.landRevertibly(owner, "")
-	taken := owner.landRevertibly(cousin, "")
-	removed := mustRevert(t, made)
-	owner.mustLand(maker)
-	require.False(t, has(maker), "a revert of a descendant's work travels")
-	mustRevert(t, taken)
-	mustRevert(t, removed)
-	owner.mustLand(maker)
-	require.True(t, has(maker))
-
-	cousin.mustLand(owner)
-	require.False(t, has(cousin))
-	var id int
-	require.NoError(t, owner.sql.QueryRow(t.Context(), "SELECT id FROM "+owner.area+"_made").Scan(&id))
-	require.Equal(t, 7, id)
+	for _, c := range []struct {
+		name    string
+		source  func(main, parent, target *site) *site
+		reverts bool
+	}{
+		{"a child", func(_, _, target *site) *site { return target.fork() }, true},
+		{"a grandchild", func(_, _, target *site) *site { return target.fork().fork() }, true},
+		{"a child that took the target", func(_, _, target *site) *site { return childThatTook(target, target) }, true},
+		{"a child that took its sibling", func(_, _, target *site) *site { return childThatTook(target, target.fork()) }, true},
+		{"a child that has of main what the target took", func(main, _, target *site) *site {
+			child := target.fork()
+			main.mustLand(target)
+			target.mustLand(child)
+			return child
+		}, true},
+		{"main", func(main, _, _ *site) *site { return main }, false},
+		{"the parent", func(_, parent, _ *site) *site { return parent }, false},
+		{"a sibling", func(_, parent, _ *site) *site { return parent.fork() }, false},
+		{"a child that took main", func(main, _, target *site) *site { return childThatTook(target, main) }, false},
+		{"a child that took a cousin", func(_, parent, target *site) *site { return childThatTook(target, parent.fork()) }, false},
+		{"a rebased child", func(_, _, target *site) *site {
+			child := target.fork()
+			child.rebase(api.RebaseRequest{})
+			return child
+		}, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			main := newSite(t)
+			parent := main.fork()
+			target := parent.fork()
+			source := c.source(main, parent, target)
+			source.set("k", "v")
+			id := source.landRevertibly(target, "")
+			if source != main {
+				source.discard()
+			}
+			require.Equal(t, c.reverts, !target.log().Merges[0].RevertibleUntil.IsZero())
+			if c.reverts {
+				undone := mustRevert(t, id)
+				require.Empty(t, target.read())
+				mustRevert(t, undone)
+			} else {
+				for _, dryRun := range []bool{true, false} {
+					_, err := shared.Client.Revert(t.Context(), api.RevertRequest{Merge: id, DryRun: dryRun})
+					require.ErrorIs(t, err, client.ErrUnsupported)
+					require.ErrorContains(t, err, "tine reset "+target.Name+" --to SNAPSHOT")
+				}
+				require.Equal(t, id, target.log().Last)
+			}
+			require.Equal(t, everywhere("k", "v"), target.read())
+		})
+	}
 }
 
 // The source has seen the very version that the target shows. But the target chose it over another, which the source then preferred.
@@ -83,25 +117,4 @@ func TestAChoiceOfTheirsOutlastsItsRevert(t *testing.T) {
 			require.Equal(t, everywhere("k", "edited"), target.read())
 		})
 	}
-}
-
-// The maker has chosen the absence of what it made, and has not seen the taker restore that. A file or directory that is as both once had it gives way.
-func TestTheRevertOfARevertIsAWrite(t *testing.T) {
-	maker := newSite(t).fork()
-	taker := maker.fork()
-	maker.set("k", "made")
-	for _, dir := range []string{"dir", "dir/inner"} {
-		require.NoError(t, maker.files.Mkdir(t.Context(), maker.path(dir), 0o755))
-	}
-	maker.put(place{branch.Files, "dir/inner/k"}, "made")
-	givenBack := mustRevert(t, maker.landRevertibly(taker, ""))
-	taker.landRevertibly(maker, branch.Ours)
-	require.Empty(t, maker.read())
-	mustRevert(t, givenBack)
-
-	want := []place{{branch.Rows, "k"}, {branch.Objects, "k"}}
-	require.ElementsMatch(t, want, taker.contested(maker.merge(api.MergeRequest{Into: taker.Name})))
-	require.ElementsMatch(t, want, maker.contested(taker.merge(api.MergeRequest{Into: maker.Name})))
-	maker.landRevertibly(taker, branch.Theirs)
-	require.Equal(t, contents{want[0]: "made", want[1]: "made"}, taker.read())
 }

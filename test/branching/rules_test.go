@@ -377,7 +377,7 @@ func joinPart(was []string, ours, theirs string, column bool) string {
 type undoing struct {
 	place
 	before, merged, now *write
-	onMain, forgets     bool
+	onMain              bool
 }
 
 // outcome is given one of the lines of now.
@@ -385,15 +385,12 @@ func (u undoing) outcome(now line) allowed {
 	later := now[:max(0, slices.Index(now, u.merged))]
 	untouched := now.in(u.merged.history) && u.merged.line().in(u.now.history) && !slices.ContainsFunc(later, func(w *write) bool { return w.again })
 	restored := newWrite(u.before.value, u.now.history)
-	if u.forgets {
-		restored = newWrite(u.before.value, u.before.history)
-	}
 	restored.birth = u.before.birth
 	isRow := u.store == branch.Rows
 	switch {
-	case isRow && (u.merged.stayed && !u.forgets || u.onMain && u.before.value+u.merged.value == ""), !isRow && u.merged.stayed && !untouched:
+	case isRow && (u.merged.stayed || u.onMain && u.before.value+u.merged.value == ""), !isRow && u.merged.stayed && !untouched:
 		restored = u.now
-	case !isRow && u.merged.stayed && !u.forgets:
+	case !isRow && u.merged.stayed:
 		restored = copyOf(u.before, true, u.now.history.with(u.before.history))
 	case untouched:
 	case !isRow && u.now.value == u.before.value, u.store == branch.Files && u.before.value == u.merged.value && u.before.value != "":

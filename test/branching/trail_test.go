@@ -11,12 +11,11 @@ import (
 // holding is what a branch has at one place.
 type holding struct {
 	*write
-	received  history // which no merge offers again
-	givenBack history // those of them that a merge from this branch does not pass on
+	received history // which no merge offers again
 }
 
 func (h holding) store(w *write) holding {
-	return holding{w, h.received.with(history{w: true}), h.givenBack}
+	return holding{w, h.received.with(history{w: true})}
 }
 
 // event is one step of a trail.

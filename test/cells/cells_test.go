@@ -192,7 +192,7 @@ func playCells(h *history) {
 		return h.Client.Merge(h.t.Context(), request)
 	})
 	for _, what := range []string{"revert", "second revert"} {
-		if id == 0 {
+		if id == 0 || source.Name == h.main.Name { // a fork cannot revert main's work
 			break
 		}
 		after := h.read(target)

@@ -19,6 +19,7 @@ import (
 
 var (
 	seeds    = flag.Uint64("seeds", 40, "how many histories each model plays")
+	first    = flag.Uint64("seed", 0, "the first seed")
 	compared = flag.Uint64("compared", 12, "how many of those are played again, with reclaim run to its end before each landing")
 )
 
@@ -78,7 +79,7 @@ var telling = map[string][]uint64{"definitions": {61, 115, 178, 278, 279}, "roun
 
 func seedsOf(model string) (all []uint64) {
 	for seed := range *seeds {
-		all = append(all, seed)
+		all = append(all, *first+seed)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(append(all, telling[model]...))))
 }
@@ -99,7 +100,7 @@ func TestHistories(t *testing.T) {
 						model(h)
 						return uuid.ReplaceAllString(strings.Join(h.story, "\n"), "random")
 					}
-					if story := play(stopped); seed < *compared {
+					if story := play(stopped); seed >= *first && seed < *first+*compared {
 						require.Equal(t, story, play(eager), "reclaim has changed an answer")
 					}
 				})

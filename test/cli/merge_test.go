@@ -72,7 +72,8 @@ func TestDiffAndMerge(t *testing.T) {
 }
 
 func TestLogAndRevert(t *testing.T) {
-	prepared, trial := shared.Fork(t, "main"), shared.Fork(t, "main")
+	trial := shared.Fork(t, "main")
+	prepared := shared.Fork(t, trial.Name)
 	require.NoError(t, client.OpenFiles(prepared.Doors, prepared.Credentials).WriteFile(t.Context(), "seed", nil, 0o644))
 	winner := shared.Fork(t, prepared.Name)
 	merge := []string{"merge", winner.Name, "--into", trial.Name, "--label", "step=7", "--keep", "1m", "--after-merge", "0"}

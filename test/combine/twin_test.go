@@ -89,7 +89,7 @@ func (h *twinHistory) pull(home, guest pair, rebase bool) bool {
 		return false
 	}
 	require.Equal(h.t, home.disk.sh(gitState), home.tine.sh(gitState))
-	if rebase || h.IntN(4) > 0 {
+	if rebase || h.IntN(4) > 0 || guest.tine.Parent != home.tine.Name { // a branch reverts only its descendants' work
 		return true
 	}
 	home.tine.sh(h.script([]string{`git gc -q`, `git pack-refs --all`, `:`}))

@@ -43,11 +43,7 @@ func TestAChangeLandsThoughItsUndoingWasLeftOut(t *testing.T) {
 		change(t, a, c.made)
 		landsIn(t, a, b)
 		change(t, b, c.undone)
-		if c.name == "a column" || c.name == "a default" {
-			landsWith(t, b, a, excluding(c.table))
-		} else {
-			takesBack(t, landsWith(t, b, a, api.MergeRequest{}))
-		}
+		landsWith(t, b, a, excluding(c.table))
 		landsIn(t, a, main)
 		requireRows(t, main, c.query, "(1)")
 		landsIn(t, main, b)
@@ -61,7 +57,7 @@ func TestAChangeThatMainUndidStaysUndone(t *testing.T) {
 		change(t, a, c.made)
 		landsIn(t, a, main)
 		change(t, main, c.undone)
-		takesBack(t, landsWith(t, shared.Fork(t, "main"), a, api.MergeRequest{}))
+		landsWith(t, shared.Fork(t, "main"), a, excluding(c.table))
 		landsIn(t, a, main)
 		requireRows(t, main, c.query, "(0)")
 	})

@@ -59,19 +59,6 @@ func TestARewriteMeetsMainsWritesInACopy(t *testing.T) {
 	require.Len(t, tryInto(t, late, early).Conflicts, 1)
 }
 
-func TestUndoingARefreshSparesMainsKeylessRows(t *testing.T) {
-	prepare(t, `CREATE TABLE t (n int); INSERT INTO t VALUES (1), (2)`)
-	main, fork := shared.Branch(t, "main"), shared.Fork(t, "main")
-	change(t, main, `INSERT INTO t VALUES (3)`)
-	refresh, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: "main", Into: fork.Name, KeepSeconds: new(20.0)})
-	require.NoError(t, err)
-	_, err = shared.Client.Revert(t.Context(), api.RevertRequest{Merge: refresh.ID})
-	require.NoError(t, err)
-	change(t, fork, `DELETE FROM t WHERE n = 1`)
-	landsIn(t, fork, main)
-	requireRows(t, main, `TABLE t`, "(2) (3)")
-}
-
 func TestRemovingARowThatWasLeftOutDoesNotBringItBack(t *testing.T) {
 	prepare(t, `CREATE TABLE t (n int); INSERT INTO t VALUES (1)`)
 	main, fork := shared.Branch(t, "main"), shared.Fork(t, "main")

@@ -23,12 +23,7 @@ type ledgerWrites = map[*ledgerWrite]bool
 type ledgerBranch struct {
 	client.Branch
 	writes, declined, inherited ledgerWrites
-	givenBack                   ledgerWrites // those of declined that a merge of it does not pass on
 	parent                      *ledgerBranch
-}
-
-func (b *ledgerBranch) descendsFrom(other *ledgerBranch) bool {
-	return b.parent != nil && (b.parent == other || b.parent.descendsFrom(other))
 }
 
 const ledgerValues = 3
@@ -48,12 +43,12 @@ func TestRandomLedgers(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			prepare(t, `CREATE TABLE trail (n int)`)
 			random := rand.New(rand.NewPCG(uint64(seed), 1))
-			branches := []*ledgerBranch{{Branch: shared.Branch(t, "main"), writes: ledgerWrites{}, declined: ledgerWrites{}, givenBack: ledgerWrites{}}}
+			branches := []*ledgerBranch{{Branch: shared.Branch(t, "main"), writes: ledgerWrites{}, declined: ledgerWrites{}}}
 			for range 60 {
 				b, other := branches[random.IntN(len(branches))], branches[random.IntN(len(branches))]
 				switch n := random.IntN(12); {
 				case len(branches) < 3 || n == 0 && len(branches) < 6:
-					branches = append(branches, &ledgerBranch{shared.Fork(t, b.Name), maps.Clone(b.writes), maps.Clone(b.declined), maps.Clone(b.writes), maps.Clone(b.givenBack), b})
+					branches = append(branches, &ledgerBranch{shared.Fork(t, b.Name), maps.Clone(b.writes), maps.Clone(b.declined), maps.Clone(b.writes), b})
 					t.Log(branches[len(branches)-1].Name, "is forked from", b.Name)
 				case n == 1 && b.Name != "main":
 					t.Log(b.Name, "is discarded")
@@ -116,17 +111,15 @@ func (b *ledgerBranch) take(t *testing.T, source *ledgerBranch, how string) {
 		}
 	}
 	if reply.Landed {
-		before := b.writes
 		for w := range source.declined {
-			b.declined[w] = b.declined[w] || how != "since" && source.declined[w] && !source.givenBack[w]
+			b.declined[w] = b.declined[w] || how != "since" && source.declined[w]
 		}
 		b.writes = merged
 		if how != "since" {
-			maps.Copy(b.declined, brought) // if it lacks them, now or after a revert
+			maps.Copy(b.declined, brought) // if it lacks them
 		}
-		// Nothing here says whether a descendant's merge has brought others' work too.
-		if how == "reverting" && (b.parent == nil || !source.descendsFrom(b)) {
-			b.revert(t, reply.ID, before, brought)
+		if how == "reverting" && b.parent == nil { // nothing here says whether a merge into a branch has brought only its descendants' work
+			b.revert(t, reply.ID, brought)
 		}
 		maps.DeleteFunc(b.declined, func(w *ledgerWrite, _ bool) bool { return b.writes[w] })
 	}
@@ -138,16 +131,11 @@ func (b *ledgerBranch) take(t *testing.T, source *ledgerBranch, how string) {
 	requireRows(t, b.Branch, `TABLE trail`, strings.Join(want, " "))
 }
 
-// revert undoes the last merge. On main that is a write of its own, and a branch gives back what it took.
-func (b *ledgerBranch) revert(t *testing.T, id uint64, before, brought ledgerWrites) {
+// revert undoes the last merge, by a write of its own.
+func (b *ledgerBranch) revert(t *testing.T, id uint64, brought ledgerWrites) {
 	reply, err := shared.Client.Revert(t.Context(), api.RevertRequest{Merge: id})
 	require.NoError(t, err)
 	require.True(t, reply.Landed, "%s", reply.Conflicts)
-	if b.parent != nil {
-		b.writes = before
-		maps.Copy(b.givenBack, brought)
-		return
-	}
 	for value, copies := range copiesOf(brought) {
 		b.writes[&ledgerWrite{value, -copies}] = true
 	}
@@ -159,40 +147,29 @@ func (b *ledgerBranch) wroteApartFrom(other *ledgerBranch) bool {
 }
 
 func TestEntriesThatWereLeftOutDoNotComeByWayOfMain(t *testing.T) {
-	for _, how := range []string{"excluded", "given back"} {
-		for _, route := range []string{"main", "a later fork", "a fork that took main"} {
-			t.Run(how+"/"+route, func(t *testing.T) {
-				prepare(t, `CREATE TABLE trail (n int); CREATE TABLE other (n int)`)
-				main, work, target, source := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
-				change(t, work, `INSERT INTO trail VALUES (1)`)
-				request := api.MergeRequest{Branch: work.Name, Into: target.Name, KeepSeconds: new(600.0)}
-				if how == "excluded" {
-					request.Exclude = excluding("trail").Exclude
-				}
-				reply, err := shared.Client.Merge(t.Context(), request)
-				if err == nil && how == "given back" {
-					reply, err = shared.Client.Revert(t.Context(), api.RevertRequest{Merge: reply.ID})
-				}
-				require.NoError(t, err)
-				require.True(t, reply.Landed)
-				landsIn(t, work, main)
-				change(t, work, `INSERT INTO trail VALUES (2)`)
-				landsIn(t, work, main)
-				change(t, main, `INSERT INTO trail VALUES (3); INSERT INTO other VALUES (1)`)
-				switch route {
-				case "main":
-					source = main
-				case "a later fork":
-					source = shared.Fork(t, "main")
-				default:
-					landsIn(t, main, source)
-				}
-				reply = settle(t, source, target, "theirs")
-				require.True(t, reply.Landed, "%v", reply.Conflicts)
-				requireRows(t, target, `TABLE trail`, "(2) (3)")
-				requireRows(t, target, `TABLE other`, "(1)")
-			})
-		}
+	for _, route := range []string{"main", "a later fork", "a fork that took main"} {
+		t.Run(route, func(t *testing.T) {
+			prepare(t, `CREATE TABLE trail (n int); CREATE TABLE other (n int)`)
+			main, work, target, source := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+			change(t, work, `INSERT INTO trail VALUES (1)`)
+			landsWith(t, work, target, excluding("trail"))
+			landsIn(t, work, main)
+			change(t, work, `INSERT INTO trail VALUES (2)`)
+			landsIn(t, work, main)
+			change(t, main, `INSERT INTO trail VALUES (3); INSERT INTO other VALUES (1)`)
+			switch route {
+			case "main":
+				source = main
+			case "a later fork":
+				source = shared.Fork(t, "main")
+			default:
+				landsIn(t, main, source)
+			}
+			reply := settle(t, source, target, "theirs")
+			require.True(t, reply.Landed, "%v", reply.Conflicts)
+			requireRows(t, target, `TABLE trail`, "(2) (3)")
+			requireRows(t, target, `TABLE other`, "(1)")
+		})
 	}
 }
 

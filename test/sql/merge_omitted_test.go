@@ -105,38 +105,3 @@ func TestSinceLeavesOutAnAncestorsSetval(t *testing.T) {
 	landsWith(t, winner, main, api.MergeRequest{Since: prepared.Name})
 	requireRows(t, main, `SELECT nextval('orders_id_seq') < 1000000, nextval('idle') < 1000000, nextval('drawn') > n FROM notes`, "(t,t,t)")
 }
-
-func TestRevertingTheRevertOfARefreshSeesMainAgain(t *testing.T) {
-	prepare(t, stock)
-	main, fork := shared.Branch(t, "main"), shared.Fork(t, "main")
-	change(t, main, `UPDATE stock SET price = 11 WHERE id = 1; CREATE TABLE later (n int)`)
-	undo := func(id uint64) uint64 {
-		reply, err := shared.Client.Revert(t.Context(), api.RevertRequest{Merge: id, KeepSeconds: new(3600.0)})
-		require.NoError(t, err)
-		require.True(t, reply.Landed, "%+v", reply.Conflicts)
-		return reply.ID
-	}
-	undone := undo(landsWith(t, main, fork, api.MergeRequest{}))
-	require.Len(t, tryInto(t, fork, main).Conflicts, 1)
-	undo(undone)
-	change(t, fork, `UPDATE stock SET price = 12 WHERE id = 1; DROP TABLE later`)
-	landsIn(t, fork, main)
-	requireRows(t, main, `SELECT price, to_regclass('later') FROM stock WHERE id = 1`, "(12,)")
-}
-
-// A fork gives back main's change to a view, and takes a later one that was built on it. It has then seen all of that view's past.
-func TestADefinitionThatWasGivenBackAndTakenAgainCanBeChanged(t *testing.T) {
-	prepare(t, `CREATE VIEW v AS SELECT 0 AS n`)
-	main, fork := shared.Branch(t, "main"), shared.Fork(t, "main")
-	change(t, main, `CREATE OR REPLACE VIEW v AS SELECT 1 AS n`)
-	takesBack(t, landsWith(t, main, fork, api.MergeRequest{}))
-	change(t, main, `CREATE OR REPLACE VIEW v AS SELECT 2 AS n`)
-	landsIn(t, main, fork)
-	change(t, fork, `CREATE OR REPLACE VIEW v AS SELECT 3 AS n`)
-	landsIn(t, fork, main)
-	requireRows(t, main, `TABLE v`, "(3)")
-
-	change(t, main, `CREATE OR REPLACE VIEW v AS SELECT 4 AS n`)
-	change(t, fork, `CREATE OR REPLACE VIEW v AS SELECT 5 AS n`)
-	require.Len(t, tryInto(t, fork, main).Conflicts, 1)
-}

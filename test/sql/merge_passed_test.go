@@ -106,29 +106,19 @@ func TestWhatSinceHasPassedOverLandsOnce(t *testing.T) {
 	}
 }
 
-func TestWhatSinceHasPassedOverCanBeLeftOutOrReverted(t *testing.T) {
-	for _, how := range []string{"exclude", "revert"} {
-		t.Run(how, func(t *testing.T) {
-			prepare(t, `CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)`)
-			prepared, target := shared.Fork(t, "main"), shared.Fork(t, "main")
-			change(t, prepared, `UPDATE t SET n = 1`)
-			winner := shared.Fork(t, prepared.Name)
-			landsIn(t, prepared, winner)
-			early := shared.Fork(t, winner.Name)
-			landsWith(t, winner, target, api.MergeRequest{Since: prepared.Name})
-			if how == "exclude" {
-				landsWith(t, early, target, excluding("t"))
-			} else {
-				reply, err := shared.Client.Revert(t.Context(), api.RevertRequest{Merge: landsWith(t, early, target, api.MergeRequest{})})
-				require.NoError(t, err)
-				require.True(t, reply.Landed)
-			}
-			landsIn(t, prepared, target)
-			requireRows(t, target, `TABLE t`, "(1,0)")
-			change(t, target, `UPDATE t SET n = 2`)
-			require.False(t, tryInto(t, target, prepared).Landed)
-		})
-	}
+func TestWhatSinceHasPassedOverCanBeLeftOut(t *testing.T) {
+	prepare(t, `CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)`)
+	prepared, target := shared.Fork(t, "main"), shared.Fork(t, "main")
+	change(t, prepared, `UPDATE t SET n = 1`)
+	winner := shared.Fork(t, prepared.Name)
+	landsIn(t, prepared, winner)
+	early := shared.Fork(t, winner.Name)
+	landsWith(t, winner, target, api.MergeRequest{Since: prepared.Name})
+	landsWith(t, early, target, excluding("t"))
+	landsIn(t, prepared, target)
+	requireRows(t, target, `TABLE t`, "(1,0)")
+	change(t, target, `UPDATE t SET n = 2`)
+	require.False(t, tryInto(t, target, prepared).Landed)
 }
 
 func TestAChangeThatIsLeftOutHidesNoAncestors(t *testing.T) {

@@ -282,7 +282,7 @@ func (h *schemaHistory) merge(source, target *migrated) {
 	before, alike := target.has, maps.Equal(target.holds, holds) && request.Choices == nil
 	target.has, target.holds, target.inherited = after, holds, nil
 	h.check(target)
-	if h.rand.IntN(3) == 0 && alike && isSubset(before.things(), after.things()) && (target == h.live[0] || source == h.live[0]) {
+	if h.rand.IntN(3) == 0 && alike && isSubset(before.things(), after.things()) && target == h.live[0] {
 		h.revert(target, reply.ID, before)
 	}
 }
@@ -300,21 +300,16 @@ func subject(conflict api.Conflict) string {
 	return ""
 }
 
-// revert undoes a merge that has only made things. On main that is a change of its own, and in a branch it leaves main's out.
+// revert undoes a merge into main that has only made things. That is a change of its own.
 func (h *schemaHistory) revert(b *migrated, id uint64, before steps) {
 	h.t.Logf("and that is reverted")
 	reply, err := h.cluster.Client.Revert(h.t.Context(), api.RevertRequest{Merge: id})
 	require.NoError(h.t, err)
 	require.True(h.t, reply.Landed, "%s", reply.Conflicts)
 	for _, thing := range b.has.things() {
-		if b == h.live[0] && !slices.Contains(before.things(), thing) {
+		if !slices.Contains(before.things(), thing) {
 			h.made++
 			b.has[step{name: thing.name, nth: h.made, drops: thing.nth}] = true
-		}
-	}
-	for m := range b.has {
-		if _, had := before[m]; !had && b != h.live[0] {
-			b.has[m] = false
 		}
 	}
 	h.check(b)

@@ -78,7 +78,7 @@ func TestARefreshLeavesAForkWhole(t *testing.T) {
 	}
 }
 
-func TestMainsRefreshOfAViewTravelsAndIsReverted(t *testing.T) {
+func TestARefreshOfAViewTravelsAndIsReverted(t *testing.T) {
 	prepare(t, stock+`CREATE MATERIALIZED VIEW total AS SELECT sum(price) FROM stock`)
 	main, first, second := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
 	change(t, second, `UPDATE stock SET price = 21 WHERE id = 2; REFRESH MATERIALIZED VIEW total`)
@@ -90,12 +90,15 @@ func TestMainsRefreshOfAViewTravelsAndIsReverted(t *testing.T) {
 	require.Len(t, conflicts, 1, "the second has refreshed it too")
 	requireRows(t, second, `TABLE total`, "(31)")
 	ours := []api.Choice{{Conflict: conflicts[0].ID, Take: branch.Ours}}
-	merged, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: first.Name, Into: second.Name, Choices: ours, KeepSeconds: new(20.0)})
-	require.NoError(t, err)
+	landsWith(t, first, second, api.MergeRequest{Choices: ours})
 	requireRows(t, second, `TABLE total`, "(35)")
-	_, err = shared.Client.Revert(t.Context(), api.RevertRequest{Merge: merged.ID})
-	require.NoError(t, err)
-	requireRows(t, second, `TABLE total`, "(31)")
+
+	child := shared.Fork(t, second.Name)
+	change(t, child, `UPDATE stock SET price = 16 WHERE id = 1; REFRESH MATERIALIZED VIEW total`)
+	merged := landsWith(t, child, second, api.MergeRequest{})
+	requireRows(t, second, `TABLE total`, "(37)")
+	takesBack(t, merged)
+	requireRows(t, second, `TABLE total`, "(35)")
 }
 
 const few = `CREATE FUNCTION few() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ASSERT (SELECT count(*) FROM stock) < 4; RETURN NULL; END $$;

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
 )
 
@@ -61,28 +60,6 @@ func TestARefreshRemovesOnlyTheKeylessRowsThatMainTook(t *testing.T) {
 				require.True(t, settle(t, main, fork, "theirs").Landed)
 			}
 			requireRows(t, fork, `TABLE t`, want)
-		})
-	}
-}
-
-func TestARefreshRepeatsNoChangeToKeylessRowsThatBothSidesUndid(t *testing.T) {
-	for _, c := range []struct {
-		name, sibling, then, want string
-	}{
-		{name: "a removal", sibling: `DELETE FROM t`, want: "(1) (1)"},
-		{name: "an addition", sibling: `INSERT INTO t VALUES (1)`, want: "(1) (1)"},
-		{name: "a removal, in part", sibling: `DELETE FROM t`, then: `DELETE FROM t; INSERT INTO t VALUES (1)`, want: "(1)"},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			prepare(t, `CREATE TABLE t (n int); INSERT INTO t VALUES (1), (1)`)
-			main, fork, sibling := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
-			change(t, sibling, c.sibling)
-			for _, target := range []client.Branch{fork, main} {
-				takesBack(t, landsWith(t, sibling, target, api.MergeRequest{}))
-			}
-			change(t, fork, c.then)
-			landsIn(t, main, fork)
-			requireRows(t, fork, `TABLE t`, c.want)
 		})
 	}
 }

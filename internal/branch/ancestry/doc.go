@@ -39,8 +39,8 @@
 // version holds a change that must not land, so it is a conflict. A join may settle that, and records only the writes after Since. Such a
 // merge must give no receipt, or what it left out would never be offered.
 //
-// A revert is a write. If it is to be the target's verdict, which other branches take like any change, it keeps the past. If the target
-// only gives back what it took, it returns to the earlier past, and so meets the merged changes again as if it had never seen them.
+// A revert is a write. It is the target's verdict, which other branches take like any change, so it keeps the past. Before 0.7.0 one
+// could instead give back what its target took. Its record has the earlier past, and so meets the merged changes again as if it had never seen them.
 //
 // Two sides may each have rejected one change, which the sum would take away twice. So a record also says what has been Rejected,
 // and a version that holds such a change is no base.

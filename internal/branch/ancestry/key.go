@@ -96,13 +96,11 @@ const (
 	Joined                // it has the changes of both
 )
 
-// Record returns what the target is to store for an outcome, or nil for nothing. Forgets is for a revert: see Forgetting.
-func (k Key) Record(outcome Outcome, forgets bool) *Record {
+// Record returns what the target is to store for an outcome, or nil for nothing.
+func (k Key) Record(outcome Outcome) *Record {
 	switch undo, verdict := k.Plan.Undo != nil, k.Verdict(); {
 	case outcome == Kept && (undo || verdict == Skip || verdict == Land):
 		return nil // what could have landed, and has not, is as if it were excluded
-	case undo && forgets:
-		return new(k.Revert().Forgotten())
 	case undo:
 		return new(k.Revert().Overruled())
 	case outcome == Kept && verdict == Note:
@@ -115,31 +113,4 @@ func (k Key) Record(outcome Outcome, forgets bool) *Record {
 		return new(k.Landed())
 	}
 	return new(k.Ours())
-}
-
-// Forgetting says how much a revert must give back for the sake of one key, where it would otherwise overrule.
-type Forgetting int
-
-// A branch may overrule only its descendants' work.
-const (
-	ForgetNothing     Forgetting = iota
-	ForgetKey                    // the merge brought the key a write of one of the plan's Foreign
-	ForgetOverwritten            // and that was written over. If it may have moved to another key, the store must forget all.
-	ForgetAll
-)
-
-// Forgetting is for a key of a revert.
-func (k Key) Forgetting(h Horizon) Forgetting {
-	foreign := k.Plan.Foreign
-	switch {
-	case !k.Plan.Forgets:
-		return ForgetNothing
-	case foreign == nil, slices.ContainsFunc(foreign, func(id branch.ID) bool { return h.Fate(id) == branch.Pruned }): // whose writes no past names
-		return ForgetAll
-	case !slices.ContainsFunc(k.Since.Past.Without(k.Source.Past), func(r Range) bool { return slices.Contains(foreign, r.Branch) }):
-		return ForgetNothing
-	case slices.ContainsFunc(k.Since.Copies, func(c Copy) bool { return slices.Contains(foreign, c.Writer) }):
-		return ForgetKey
-	}
-	return ForgetOverwritten
 }

@@ -200,12 +200,7 @@ func (r Revert) Unchanged() Record {
 	return Record{Past: r.Now.Past.Union(r.Before.Past), Copies: r.Before.copied(true), After: r.After, Rejected: r.Now.Rejected}
 }
 
-// Overruled is for a revert that is the target's verdict on the merged changes, as every one on main is.
+// Overruled is for a revert, which is the target's verdict on the merged changes.
 func (r Revert) Overruled() Record {
 	return Record{Past: r.Now.Past, After: r.After, Rejected: r.Now.Rejected}
-}
-
-// Forgotten is for one after which the target has not seen them. Writers.Forgot must be told.
-func (r Revert) Forgotten() Record {
-	return Record{Past: r.Before.Past, After: r.After, Rejected: r.Before.Rejected}
 }

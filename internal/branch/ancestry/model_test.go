@@ -309,7 +309,7 @@ func (m *model) revert() {
 	if !forgets && now == m.shown(undone.after) && maps.Equal(undone.before.value, before.value) {
 		m.store(f, before.value, new(rule.Unchanged()), now.history.with(m.shown(undone.before).history), nil)
 	} else if forgets {
-		m.store(f, undone.before.value, new(rule.Forgotten()), m.shown(undone.before).history, nil)
+		m.store(f, undone.before.value, new(givenBack(rule)), m.shown(undone.before).history, nil)
 		m.writers.Forgot(f.id)
 		m.declined = true
 	} else {

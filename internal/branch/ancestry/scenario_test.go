@@ -133,7 +133,7 @@ func (s *scenario) revert(f *fork, options []string) string {
 	case maps.Equal(undone.before.value, now.value):
 		s.store(f, now.value, new(rule.Unchanged()))
 	case slices.Contains(options, "forget"):
-		s.store(f, undone.before.value, new(rule.Forgotten()))
+		s.store(f, undone.before.value, new(givenBack(rule)))
 		s.writers.Forgot(f.id)
 	default:
 		s.store(f, undone.before.value, new(rule.Overruled()))
@@ -200,4 +200,9 @@ func TestRecordsLevelOff(t *testing.T) {
 	}
 	require.Equal(t, largest[0], largest[1])
 	require.Less(t, largest[1], 8*lingering)
+}
+
+// givenBack is what a branch's revert of another's work stored before 0.7.0. Merges still meet such records.
+func givenBack(r Revert) Record {
+	return Record{Past: r.Before.Past, After: r.After, Rejected: r.Before.Rejected}
 }

@@ -85,7 +85,7 @@ func (w Writers) Merged(lineage []branch.ID, target branch.ID) (changed []branch
 	return changed
 }
 
-// Forgot notes a revert that stored Revert.Forgotten.
+// Forgot notes an earlier release's revert that gave work back.
 func (w Writers) Forgot(target branch.ID) (changed []branch.ID) {
 	w.writer(target).Forgets++
 	return []branch.ID{target}
@@ -128,8 +128,7 @@ func (w Writers) prune(writer *Writer) {
 	}
 }
 
-// maxSpent bounds the spent writers that stay named for one taker. A revert in a branch still asks whose work it gives back,
-// and gives back all of a merge that brought any pruned writer's: see Key.Forgetting. Main gives nothing back.
+// maxSpent bounds the spent writers that stay named for one taker. Commands since format 7 have kept so many, and must replay alike.
 const maxSpent = 32
 
 func (w Writers) pruneOldest(taker branch.ID) (pruned []branch.ID) {

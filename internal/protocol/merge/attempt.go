@@ -356,8 +356,8 @@ func (m *Merger) awaitTurn(ctx context.Context, record *manifest.Merge, after *b
 		plan = s.PlanToStage(record.ID)
 		if last := s.Branch(record.Target).LastMerge; after != nil && last != *after {
 			stale = branch.ErrOvertaken.Withf("the latest merge into %q is %d, not %d, so nothing was merged; check against what it holds now", record.TargetName, last, *after)
-		} else if record.Reverts != 0 && s.Kept(record.Reverts) == nil {
-			stale = manifest.NotKept(record.Reverts)
+		} else if record.Reverts != 0 {
+			stale = s.CheckRevert(record.Reverts)
 		}
 		return true
 	})

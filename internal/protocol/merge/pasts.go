@@ -119,7 +119,6 @@ func (p *pasts) after(txn index.Txn, key string) ancestry.Position {
 type judged struct {
 	ancestry.Key
 	verdict ancestry.Verdict
-	forgets bool
 	bases   []*index.Entry // of a conflict: one, or two after a criss-cross
 	noBase  string         // or why it has none
 	shifted []*index.Entry // three whose join is a better base; see shift.go
@@ -140,19 +139,15 @@ func (p *pasts) judge(ctx context.Context, txn index.Txn, news []index.Record) (
 		return nil, err
 	}
 	var contested []index.Record
-	horizon, keys, most := p.horizon(), make(map[string]*judged, len(news)), ancestry.ForgetNothing
+	horizon, keys := p.horizon(), make(map[string]*judged, len(news))
 	for i, ours := range news {
 		k := &judged{Key: ancestry.Key{Plan: p.plan}}
 		k.Merge = horizon.PruneAll(ancestry.Merge{Source: p.ours[i], Target: theirs[i], Since: p.since[i], After: p.after(txn, ours.Key)}, nil)
-		forgetting := k.Forgetting(horizon)
-		k.verdict, k.forgets, most = k.Verdict(), forgetting != ancestry.ForgetNothing, max(most, forgetting)
+		k.verdict = k.Verdict()
 		keys[ours.Key] = k
 		if k.verdict == ancestry.Conflict {
 			contested = append(contested, ours)
 		}
-	}
-	for _, k := range keys {
-		k.forgets = k.forgets || most >= ancestry.ForgetOverwritten
 	}
 	return keys, p.findBases(ctx, keys, contested)
 }
@@ -267,7 +262,7 @@ func (p *pasts) store(txn index.Txn, news []index.Record, keys map[string]*judge
 		} else if lands {
 			outcome = ancestry.Taken
 		}
-		record := cmp.Or(k.record, k.Record(outcome, k.forgets))
+		record := cmp.Or(k.record, k.Record(outcome))
 		if k.overruled && !lands {
 			record = new(k.Theirs())
 		}

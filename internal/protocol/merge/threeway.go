@@ -106,9 +106,7 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 	for _, ours := range news {
 		k, theirs := keys[ours.Key], txn.Get(space.id, ours.Key)
 		if plan.Undo != nil && ours.Note != nil { // see replaced
-			if k.verdict == ancestry.Land && k.forgets {
-				k.record = new(k.Revert().Forgotten())
-			} else if k.verdict == ancestry.Land {
+			if k.verdict == ancestry.Land {
 				k.record = new(k.Revert().Unchanged())
 			}
 			continue

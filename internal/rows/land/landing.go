@@ -22,7 +22,6 @@ type landing struct {
 	Replaced           lineage.Table // see findReplaced; it may have no Table
 	Left               lineage.Layer // the target, as far as the source knows it; without a cut if it does not
 	Known, Received    lineage.Layers
-	Forgets            bool // as in branch.Merge
 	Undo               *branch.Undo
 	Copies             bool     // ours is every row that the source shows
 	Skipped            []string // keys that stay as the target has them
@@ -72,7 +71,6 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 		Left:     lineage.Layer{Branch: plan.Target.Branch, Cut: plan.Known[plan.Target.Branch]},
 		Known:    lineage.Known(plan.Known),
 		Received: lineage.Known(plan.Received),
-		Forgets:  plan.Forgets,
 		since:    plan.Since != nil,
 		greatest: plan.Options.Greatest,
 		Undo:     plan.Undo,

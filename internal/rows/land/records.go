@@ -94,7 +94,7 @@ func (r *recorder) add(row judgedRow) error {
 		r.runs[last].Keys = append(r.runs[last].Keys, row.fields)
 		return nil
 	}
-	record := row.Record(outcome, row.forgets != ancestry.ForgetNothing || l.verdicts.forgets == ancestry.ForgetAll)
+	record := row.Record(outcome)
 	if record == nil {
 		return nil
 	}

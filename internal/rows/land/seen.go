@@ -81,9 +81,6 @@ func (p tablePasts) Passed() lineage.Writes { return lineage.Writes(p.passed) }
 // Withheld is as the field.
 func (p tablePasts) Withheld() lineage.Writes { return lineage.Writes(p.withheld) }
 
-// Regained is for a revert that takes again what another gave back. It is the part of that which a merge has brought meanwhile.
-func (p tablePasts) Regained() lineage.Writes { return lineage.Writes(p.settled) }
-
 // Missed is as the field.
 func (p tablePasts) Missed() lineage.Writes { return lineage.Writes(p.missed) }
 

@@ -36,7 +36,6 @@ type verdicts struct {
 	details   map[string]string
 	settled   int  // how many of Skipped both sides had changed; see keptOut
 	leavesOut bool // some row was built on a change that must not land
-	forgets   ancestry.Forgetting
 }
 
 // pastsQuery is the argument of the template "pasts".
@@ -64,7 +63,6 @@ type judgedRow struct {
 type judgment struct {
 	ancestry.Key
 	verdict ancestry.Verdict
-	forgets ancestry.Forgetting
 	bases   []int  // places in Kept
 	noBase  string // why there are none
 	shifted bool   // they are the plan's Shifted
@@ -186,7 +184,7 @@ func (q pastsQuery) each(result pgx.Rows, visit func(judgedRow) error) error {
 // rowPasts is all that a row's judgment rests on.
 type rowPasts struct {
 	sides string
-	// gone says that neither Since nor the target has the row. In a revert, it says that the merge took it from its key.
+	// gone says that neither Since nor the target has the row.
 	gone bool
 	// reopened says that its origin is among the landing's Reopened.
 	reopened bool
@@ -235,10 +233,6 @@ func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment
 			j.bases, j.shifted = places, true
 		}
 		j.keepsRow, j.displaced = keepsRow(horizon, born, j.bases), displacedSince(born, j.bases)
-	}
-	j.forgets = j.Forgetting(horizon)
-	if j.forgets == ancestry.ForgetOverwritten && found.gone {
-		j.forgets = ancestry.ForgetAll
 	}
 	j.vacant = j.verdict == ancestry.Conflict && found.gone && j.LeavesOut() && j.Target.In(j.Source.Past)
 	return j, nil
@@ -315,7 +309,7 @@ func (ck *checker) hold(v *verdicts, row judgedRow) {
 
 // add takes in a row, and reports whether it is idle.
 func (v *verdicts) add(row judgedRow, mostContested int) (idle bool) {
-	v.leavesOut, v.forgets = v.leavesOut || row.LeavesOut(), max(v.forgets, row.forgets)
+	v.leavesOut = v.leavesOut || row.LeavesOut()
 	idle = row.verdict == ancestry.Skip || row.verdict == ancestry.Note
 	if idle {
 		v.idle = append(v.idle, row.key)

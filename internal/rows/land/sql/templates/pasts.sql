@@ -8,8 +8,6 @@ SELECT {{if .Quick}}''{{else}}{{$l.KeyOf "o"}}{{end}},
     r.tine_origin_branch, r.tine_origin_from::text::int8, concat({{range $i, $side := .Sides}}{{if $i}}, '|', {{end}}{{template "past" .}}{{end}}),
     {{- if and .Since.Of (not $l.Undo) (not .Quick)}}
     NOT EXISTS ({{template "row by key" .Since.Rows.KeyedAs $l.Theirs.Table}}) AND NOT EXISTS ({{template "their row" $l}})
-    {{- else if $l.Forgets}}
-    EXISTS (SELECT {{template "undone writes" .Offered}} AND {{same $l.Ours.Table "m" $l.Ours.Table "r"}} AND (m.tine_deleted OR m.tine_extra ? 'tine_moved'))
     {{- else}} false{{end}}
 FROM ({{template "versions" .Offered}} OFFSET 0) r,
     LATERAL (SELECT {{range $i, $c := $l.Theirs.KeyColumns}}{{if $i}}, {{end}}{{$l.Copied .}} AS {{.Field}}{{end}}) o

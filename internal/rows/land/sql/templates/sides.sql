@@ -151,18 +151,12 @@ SELECT DISTINCT coalesce(v.tine_origin_branch, v.tine_branch), coalesce(v.tine_o
 {{/* What the merge that a revert undoes wrote, as history or as versions. */}}
 {{define "undone writes"}}
 {{- if .Ours.Layers.Branches}}FROM {{.Ours.Versions}} m WHERE tine_branch = {{.Left.Branch}} AND tine_from = '{{.Undo.Rows.Xid}}'
-    {{if not .Forgets}}AND (m.tine_extra ? 'tine_kept') IS NOT TRUE{{end}}
+    AND (m.tine_extra ? 'tine_kept') IS NOT TRUE
 {{- else}}FROM {{.Ours.History}} m WHERE tine_to = '{{.Undo.Rows.Xid}}'{{end}}
 {{- end}}
 
-{{/* What it replaced, as in "versions". These are new writes of the target's own. But a ledger gives an entry back, or takes it
-     again, under that entry's origin: whatever selects by origin then finds that the two come to nothing. */}}
+{{/* What it replaced, as in "versions". These are new writes of the target's own. */}}
 {{define "replaced"}}
-{{- if and .Forgets (not .Ours.Key) (not .Copies)}}
-SELECT tine_origin_branch, tine_origin_from, r.added AS tine_deleted {{template "found values" .}} FROM (
-    SELECT coalesce(tine_origin_branch, tine_branch) AS tine_origin_branch, coalesce(tine_origin_from, tine_from) AS tine_origin_from, NOT tine_deleted AS added
-        {{- range .Ours.Columns}}, {{.FromVersion "m"}} AS {{.Field}}{{end}} {{template "undone writes" .}} AND NOT {{.Regained.HasOrigin "m"}}) r
-{{- else}}
 SELECT {{.Left.Branch}}::int8 AS tine_origin_branch, pg_current_xact_id() AS tine_origin_from,
 {{- if .Copies}} r.tine_weight < 0 AS tine_deleted {{range .Shared}}, {{$.Copied .}} AS {{.Field}}{{end}} FROM ({{template "rows" .Ours}}) r
 {{- else if .Ours.Key}} r.tine_weight IS NULL AS tine_deleted {{template "found values" .}} {{if .Marks}}, {{template "marks of a revert" .}} AS tine_marks{{end}}
@@ -172,7 +166,7 @@ LEFT JOIN LATERAL ({{template "row by key" .Ours.KeyedAs .Ours.Table}}) r ON tru
 FROM (SELECT NOT tine_deleted AS added {{range .Ours.Columns}}, {{.FromVersion "m"}} AS {{.Field}}{{end}} {{template "undone writes" .}}) r
 {{- else}} r.added AS tine_deleted {{template "found values" .}}
 FROM (SELECT tine_absent AS added {{template "main values" .Ours}} {{template "undone writes" .}} {{with .Vacated}}AND NOT {{.}}{{end}}) r
-{{- end}}{{end}}{{end}}
+{{- end}}{{end}}
 
 {{/* The branches that wrote ours. */}}
 {{define "writers"}}SELECT DISTINCT v.tine_branch {{template "unreceived versions" .}}{{end}}
