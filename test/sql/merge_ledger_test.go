@@ -15,7 +15,10 @@ import (
 )
 
 // ledgerWrite adds or removes copies of one row.
-type ledgerWrite struct{ value, copies int }
+type ledgerWrite struct {
+	value, copies int
+	undoes        []*ledgerWrite // for a DELETE, those whose sum it removed
+}
 
 type ledgerWrites = map[*ledgerWrite]bool
 
@@ -69,9 +72,10 @@ func TestRandomLedgers(t *testing.T) {
 }
 
 func (b *ledgerBranch) write(t *testing.T, value int, remove bool) {
-	statement, write := fmt.Sprintf(`INSERT INTO trail VALUES (%d)`, value), ledgerWrite{value, 1}
+	statement, write := fmt.Sprintf(`INSERT INTO trail VALUES (%d)`, value), ledgerWrite{value: value, copies: 1}
 	if remove {
 		statement, write.copies = fmt.Sprintf(`DELETE FROM trail WHERE n = %d`, value), -copiesOf(b.writes)[value]
+		write.undoes = slices.DeleteFunc(slices.Collect(maps.Keys(b.writes)), func(w *ledgerWrite) bool { return w.value != value || write.copies == 0 })
 	}
 	t.Log(b.Name, statement, write.copies)
 	change(t, b.Branch, statement)
@@ -115,6 +119,7 @@ func (b *ledgerBranch) take(t *testing.T, source *ledgerBranch, how string) {
 			b.declined[w] = b.declined[w] || how != "since" && source.declined[w]
 		}
 		b.writes = merged
+		b.cancelDeclined(brought)
 		if how != "since" {
 			maps.Copy(b.declined, brought) // if it lacks them
 		}
@@ -131,13 +136,24 @@ func (b *ledgerBranch) take(t *testing.T, source *ledgerBranch, how string) {
 	requireRows(t, b.Branch, `TABLE trail`, strings.Join(want, " "))
 }
 
+// cancelDeclined lets a copy that the branch has left out cancel its own removal, if that has landed. It must not cost another copy.
+func (b *ledgerBranch) cancelDeclined(brought ledgerWrites) {
+	for removal := range brought {
+		for _, w := range removal.undoes {
+			if b.writes[removal] && b.declined[w] {
+				b.writes[w] = true
+			}
+		}
+	}
+}
+
 // revert undoes the last merge, by a write of its own.
 func (b *ledgerBranch) revert(t *testing.T, id uint64, brought ledgerWrites) {
 	reply, err := shared.Client.Revert(t.Context(), api.RevertRequest{Merge: id})
 	require.NoError(t, err)
 	require.True(t, reply.Landed, "%s", reply.Conflicts)
 	for value, copies := range copiesOf(brought) {
-		b.writes[&ledgerWrite{value, -copies}] = true
+		b.writes[&ledgerWrite{value: value, copies: -copies}] = true
 	}
 }
 
