@@ -121,7 +121,7 @@ func (t *Tree) Write(n *Node, w Write) error {
 		defer t.paged()
 	}
 	// The kernel has put an overwrite into its pages already, so readers may see that one while it waits, here or in the kernel's queue.
-	shown, before := n.Paged && !w.Paged && !w.Appends && w.Offset < n.File.Size, t.cache
+	shown, before := (n.Paged || n.overwritten || n.Straddled) && !w.Paged && !w.Appends && w.Offset < n.File.Size, t.cache
 	refills, arriving, straddled := n.refills, t.arriving, n.Straddled
 	outdated := arriving && n.Unsettled > 0
 	now, err := t.admitTo(n, k)

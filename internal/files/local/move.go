@@ -243,8 +243,8 @@ func (p *passage) arrive() {
 // noteStraddled marks the files in which an overwrite may be under way at a reset, with bytes that readers have seen.
 func (p *passage) noteStraddled() {
 	for _, n := range p.known {
-		if p.reply.Move == branch.Reset && n.overwritten && n.Paged && n.Links > 0 {
-			n.Straddled = true
+		if p.reply.Move == branch.Reset && n.overwritten && n.Links > 0 {
+			n.Straddled, n.overwritten = true, false
 			p.noted.Note(n)
 		}
 	}

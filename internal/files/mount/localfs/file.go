@@ -64,6 +64,7 @@ func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fu
 	switch {
 	case !direct:
 		n.Paged = true
+		m.tree.ExpectWrite(n) // the kernel's question may have come before a reset, and it will not ask again
 		if !paged && !appends && err != nil {
 			m.unlocked(func() { m.device.ForgetRefused(in) })
 		}

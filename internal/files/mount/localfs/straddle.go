@@ -12,6 +12,7 @@ import (
 // even in a file that the mount thinks unchanged. It must then fail, or the same bytes would show on both sides.
 //
 // Such a call has its file locked until it ends. So each file that may have one refuses overwrites from the reset on, until a scout has had its lock.
+// Those are the files that have been written through their pages since the last such scout. The kernel tells of the first write before it begins; see GetXAttr.
 
 // stallWait is how long a reset waits for a scout that has reached a file. Later writers queue behind that scout, and are not refused.
 const stallWait = time.Second
@@ -35,10 +36,15 @@ func (m *FS) awaitOverwrite(n *local.Node) {
 	var reached atomic.Pointer[time.Time]
 	at, path, sent := m.guide.at, n.Path(), time.Now()
 	go m.device.Guarded(func() {
-		scout.Reach(m.device, at, func(at *scout.Place) bool {
-			return m.host.Probes.Follow(scout.Lock, at, path, func() { reached.Store(new(time.Now())) })
+		rearmed := scout.Reach(m.device, at, func(at *scout.Place) bool {
+			return m.host.Probes.Follow(scout.Rearm, at, path, func() { reached.Store(new(time.Now())) })
 		})
-		m.locked(func() { m.tree.EndStraddle(n) }) // in case its request has not come
+		m.locked(func() {
+			m.tree.EndStraddle(n) // in case its request has not come
+			if !rearmed {
+				m.tree.ExpectWrite(n)
+			}
+		})
 	})
 	m.await(func() bool {
 		if since := reached.Load(); since != nil {

@@ -58,8 +58,9 @@ type Errand uint64
 const (
 	List Errand = iota
 	Sync
-	Lock // at a file, and reported twice
-	Size // at a file
+	Lock  // at a file, and reported twice
+	Size  // at a file
+	Rearm // Lock, once the kernel has fresh attributes. It then asks for security.capability before the next write, as before the first.
 	// These are at an SQLite database, and count as found only if the answer is yes.
 	Locked       // whether it has a lock
 	Quiet        // whether it has been replaced, and has no lock that holds its sqlite.Fence. Reached once it is open, and again if a lock is seen.
@@ -79,7 +80,7 @@ type Team struct {
 	running chan struct{} // bounds the errands of run, so that there is room for each
 }
 
-// Watch is who hears of an errand. Only a Lock or a Quiet has reached.
+// Watch is who hears of an errand. Only a Lock, Rearm or Quiet has reached.
 type Watch struct {
 	Reached func()
 	Done    func(found bool)
@@ -259,7 +260,7 @@ func runErrands(conn int) error {
 		root, path, _ := strings.Cut(string(errand[errandHeader:n]), "\x00")
 		kind, flags := Errand(word(3)), uint64(unix.O_RDONLY|unix.O_DIRECTORY)
 		switch kind {
-		case Lock, Size:
+		case Lock, Rearm, Size:
 			flags = unix.O_PATH
 		case Locked, Quiet, QuietIndexed:
 			flags = unix.O_RDONLY | unix.O_NONBLOCK // it may have become a pipe
@@ -280,6 +281,11 @@ func runErrands(conn int) error {
 				found = 0
 			}
 			back()
+		case Rearm:
+			if unix.Statx(dir, "", unix.AT_EMPTY_PATH|unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, new(unix.Statx_t)) != nil {
+				found = 0
+			}
+			fallthrough
 		case Lock:
 			if dir >= 0 && report(word(0), reachedFile) == nil {
 				lockFile(dir)
