@@ -1,5 +1,7 @@
 # SQLite across a reset
 
+This was the design up to 0.6.1. A move now [replaces the database](replacing-sqlite-databases.md), which ends all that is under "Left".
+
 To SQLite a snapshot is a disk after a crash, from which it recovers. But its processes outlive a reset, with their locks, caches and half-made transactions.
 An independent test found five ways in which that went wrong, three of which corrupted or lost commits under a transaction that spanned the reset.
 

@@ -13,7 +13,7 @@ So does one that comes after the mount has taken the new branch, until the kerne
 **Tests.** `TestAWriteThatWasSeenBeforeAResetDoesNotLandAfterIt`, `TestAWriteIntoAPageFromBeforeAResetDoesNotLandAfterIt`
 
 **Left.** A writer can lose its CPU in the kernel, between the copy and the queueing, for all of that time. Its request then equals that of a write made after the reset, so no rule on requests
-can refuse one and take the other. So does one that the kernel sends again to the heir of a killed mount process. `B-a-stalled-overwrite-shows-on-both-sides-of-a-reset-in-a-local-mount` shows the first. The ways round it were not taken:
+can refuse one and take the other. So does one that the kernel sends again to the heir of a killed mount process. `B-a-stalled-overwrite-shows-on-both-sides-of-a-reset-in-a-local-mount` shows the first. The ways round it were not taken then, though [a cheap form of the third](a-stalled-overwrite-showed-on-both-sides-of-a-reset.md) was later:
 
 - Refusing each cached file's first overwrite after a reset would fail sound programs every time.
 - Writes that bypass the page cache need a request for each `open`, which a local mount exists to avoid.

@@ -1,0 +1,14 @@
+# An open file that a reset restored took writes that went nowhere
+
+**How it showed.** A program had a file open, which was removed, and a reset brought it back. The descriptor read stepped-over contents. Its writes and `fsync` succeeded, and the file lacked them.
+
+**Found by.** An independent test of the mounts (a model's).
+
+**Cause.** A move compared names, and a removed file has none. The restored one became another node.
+
+**Fix.** In a local mount, a file that the kernel knows keeps up to eight paths that it has lost. A move looks for its number in those directories, and in all that it compares.
+If it is there, the descriptor shows the new contents, and its writes and `fsync` fail with `ESTALE`. A removed file that no snapshot has goes on, as temporary files must.
+
+**Tests.** `TestAnOpenFileThatAResetRestoresTakesNoWrites` and `test/bugs/files/B-an-open-file-whose-removal-a-reset-undoes-keeps-its-stepped-over-contents`
+
+**Cost.** A listing for each such directory that is gone.
