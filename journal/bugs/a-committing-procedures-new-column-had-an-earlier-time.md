@@ -12,4 +12,4 @@
 
 **Cost.** Until then, such a procedure gets `40001` if it converts a computed text `'now'`.
 
-**Left.** The time is still the earlier one if the code has a literal such as `'now'`, which only PostgreSQL reads, or adds the column after a `ROLLBACK`.
+**Afterwards.** Beside a literal such as `'now'`, or after a `ROLLBACK`, [the change is refused](code-that-was-run-again-showed-its-first-attempt.md).

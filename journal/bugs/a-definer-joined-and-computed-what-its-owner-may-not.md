@@ -14,5 +14,4 @@
 
 **Cost.** Such a write is denied even if it finds no row, where PostgreSQL would have computed nothing.
 
-**Left.** `sql/B-a-definer-writes-a-row-whose-partial-index-its-owner-may-not-compute`. There it depends on the row, or on whether a variable has the domain already, so judging the statement would deny work that passes on main.
-A check for each row, in each way of writing, was not tried.
+**Afterwards.** [Calls that depend on the row](a-definer-ran-a-partial-indexs-function.md) are judged too.

@@ -15,6 +15,9 @@
 | 50 drawn, and 2147483647 by hand | Nothing | 50 | 50 | 2147483647 |
 
 It mends one answer and spoils two, and the last would export a sequence that is used up. The first two tables have the same rows, and their sequences the same state and options, so no rule on those gets both right.
-To refuse would be to refuse the export of every such branch that has a sequence, since `setval` leaves no trace.
 
-**Test.** `test/bugs/operating/B-a-fork-of-0-2-0-shows-mains-restart-of-a-sequence`, which is open.
+**Fix.** Such a fork, and its descendants, refuse to show or export the position of one of main's sequences until they have set it or drawn from it. That is how a fork treats a sequence that was locked at its cut.
+
+**Test.** `operating/B-a-fork-of-0-2-0-shows-mains-restart-of-a-sequence`, which expected 50 and now expects the refusal.
+
+**Cost.** `setval` on main leaves no trace, so every such branch is refused, whether or not main has restarted anything.

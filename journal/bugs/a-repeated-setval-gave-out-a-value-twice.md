@@ -14,4 +14,4 @@
 
 **Cost.** `sql/D-a-block-cannot-change-the-schema-once-another-session-has-drawn-after-its-setval`
 
-**Left.** By reading, nothing is taken back or refused if the branch is forked between two attempts.
+**Afterwards.** So does a block whose branch [is forked between two attempts](code-that-was-run-again-showed-its-first-attempt.md).

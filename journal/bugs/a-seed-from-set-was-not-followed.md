@@ -13,5 +13,4 @@ Code that was not counted, names `random()` and turns out to change the schema i
 
 **Cost.** In a seeded session, code with `EXECUTE` first repeats the draws since the seed twice.
 
-**Left.** Values are still skipped after a lost race. PostgreSQL too computes a row again after a concurrent update, and counting before every write would make a seeded load quadratic.
-They are also skipped if the only seed is a function's `SET` clause, or if uncounted code draws only through a default or a trigger.
+**Afterwards.** Counting draws [gave way to a refusal](code-that-was-run-again-showed-its-first-attempt.md).

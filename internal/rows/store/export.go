@@ -18,6 +18,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // mostExports run at once. Each holds a connection of the admin pool and needs others for a moment, so some must stay free.
@@ -156,7 +157,9 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 		var called bool
 		err := tx.QueryRow(ctx, `SELECT last_value, is_called FROM tine.shown_state(tine.position($1, $2, $3::text[]::pg_snapshot[]), tine.own_readings($4), $5)`,
 			sequence.OID, branches, snapshots, view.Branch, []uint64(lineage.MarkersOf(view))).Scan(&last, &called)
-		if err != nil {
+		if sqlstate.Of(err) == sqlstate.Unsupported {
+			return branch.ErrUnsupported.Withf("the branch does not have the value of sequence %s; call setval on it in the branch, or in a fork of it", sequence.Display())
+		} else if err != nil {
 			return err
 		}
 		write(fmt.Sprintf("SELECT setval(%s, %d, %t)", schema.Literal(sequence.SQL()), last, called))

@@ -53,7 +53,8 @@ type call struct {
 
 	sets    sets
 	lasting lasting
-	seeded  seeded
+
+	unrepeatable error // see seededRefusal
 
 	starved   bool   // see maxRaces
 	guarded   bool   // its attempt can be undone

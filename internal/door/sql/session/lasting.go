@@ -6,6 +6,7 @@ package session
 import (
 	"encoding/json"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,7 +27,7 @@ var errCursorMoved = sqlstate.Hinted(
 	"Open the cursor in the same statement.")
 
 var errSetStays = sqlstate.Hinted(
-	sqlstate.Errorf(sqlstate.Serialization, "could not run the statement again, since another session has used a sequence that it has set"),
+	sqlstate.Errorf(sqlstate.Serialization, "could not run the statement again, since its setval cannot be taken back"),
 	"Call setval in a statement of its own.")
 
 // lasting is what one attempt at a call has done that outlasts a rollback.
@@ -85,6 +86,7 @@ func (l *lasting) note(sequence string, s stride, values map[string]string) {
 	case run != nil && s.Draws > 0 && run.Source == s.Source:
 		run.Draws++
 	case l.count >= maxUses, s.Draws == 0 && s.Was == "": // nothing before this can be taken back
+		l.setStays = l.setStays || s.Draws == 0 || slices.ContainsFunc(l.steps[sequence], func(s stride) bool { return s.Draws == 0 })
 		delete(l.steps, sequence)
 	default:
 		l.steps[sequence], l.count = append(l.steps[sequence], s), l.count+1
@@ -120,7 +122,7 @@ func (t *transaction) takeBack(c *call, alone bool) {
 	} else {
 		p.drain()
 	}
-	c.lasting.setStays = stays != nil && stays[0][0] == "t"
+	c.lasting.setStays = l.setStays || stays != nil && stays[0][0] == "t"
 	if l.steps != nil {
 		t.state.draws.values = l.values
 	}
@@ -131,7 +133,7 @@ func (s *Session) refuseRepeat(c *call) {
 	switch p := &s.pipe; {
 	case c.lasting.setStays:
 		p.fail(errSetStays)
-	case c.seeded.uncounted && p.branch.AltersInside() && p.branch.MayDrawRandom(c.statement.Text):
-		p.fail(errSeededChange)
+	case c.unrepeatable != nil:
+		p.fail(c.unrepeatable)
 	}
 }

@@ -225,7 +225,7 @@ func (p *pipe) onNotice(c *call, body []byte) {
 			c.sets.gathered, c.sets.gathering = true, notice.Message == "t"
 		}
 	case notice.Code == codeLasting && p.branch != nil:
-		if !p.state.seed.hear(notice.Message, p.backend) && c != nil {
+		if c != nil {
 			c.lasting.hear(notice.Message)
 		}
 	case notice.Code == rewrite.CodeCaught && p.branch != nil:

@@ -68,7 +68,6 @@ func (s *Session) run(c *call) {
 			return
 		}
 	}
-	s.noteSeed(c)
 	var tries tries
 	for {
 		g := s.attempt(c)
@@ -249,6 +248,7 @@ func (s *Session) mayRepeat(c *call, tries *tries) bool {
 		return false
 	}
 	lost := p.failure.Code == rewrite.CodeRetry
+	c.unrepeatable = s.seededRefusal(c, p.failure)
 	if s.mayRepeatAfterMove(c) {
 		tries.stale = 0
 	} else if p.failure.Message == errMoved.Message {

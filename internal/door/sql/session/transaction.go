@@ -99,7 +99,6 @@ func (t *transaction) bindAhead(c *call) {
 	}
 	t.state.draws.restore(false)
 	t.noteTemporary(c)
-	t.keepRandom(c)
 	t.state.touched, t.state.boundAhead = true, true
 	if p.finish() {
 		t.bound = p.branch.Token
@@ -156,7 +155,6 @@ func (t *transaction) beforeExecute(c *call) {
 	t.state.draws.before(c)
 	if !c.plan.Commits || !c.opens { // see bindAhead
 		t.noteTemporary(c)
-		t.keepRandom(c)
 	}
 }
 

@@ -3,6 +3,7 @@ package rewrite
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -100,13 +101,18 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 			request.Settings[name] = value
 		}
 	}
+	readsClock := false
 	request.Evaluate = func(expression string) (*string, error) {
+		readsClock = readsClock || namesClock.MatchString(expression) || len(reachedIn(t.Catalog, calledIn(parse("SELECT "+expression)))) > 0
 		t.readsCustom = t.readsCustom || !clockOnly.MatchString(expression)
 		return t.evaluate(expression, began, settings)
 	}
 	change := t.planChange(request)
 
 	steps := t.settledSteps(statement)
+	if readsClock && t.alters { // a procedure that commits begins each attempt afresh, and cannot always be given the first one's time
+		steps = append(steps, step{SQL: fmt.Sprintf("SELECT %s WHERE tine_run.now() OPERATOR(pg_catalog.<>) %s::pg_catalog.timestamptz", refusal(errDefaultsTime), schema.Literal(*began))})
+	}
 	for _, notice := range change.Notices {
 		steps = append(steps, step{Code: notice.Code, Message: notice.Message, Detail: notice.Detail})
 	}
@@ -119,6 +125,11 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 		t.result.Tag = "SELECT"
 	}
 }
+
+var (
+	namesClock      = lazy.Compile(`(?i)\b(now|transaction_timestamp|current_(date|time(stamp)?)|localtime(stamp)?)\b`)
+	errDefaultsTime = unsupported("adding a column whose default reads the clock, in a procedure that has rolled back or has a literal such as 'now',")
+)
 
 // planned is a change, and what it was planned for.
 type planned struct {

@@ -95,35 +95,34 @@ func (b *Branch) translateMeanwhile(ctx context.Context, source string) string {
 
 var (
 	altersSchema       = lazy.Compile(`(?i)\b(?:CREATE|ALTER|DROP)\s+(?:OR\s+REPLACE|UNIQUE|UNLOGGED|TABLE|INDEX|VIEW|MATERIALIZED|SCHEMA|SEQUENCE|TYPE|DOMAIN|FUNCTION|PROCEDURE|TRIGGER)\b|\bREFRESH\s+MATERIALIZED\b`)
-	drawsRandom        = lazy.Compile(`(?i)\b(?:random|random_normal|array_sample|array_shuffle)"?\s*\(`)
-	mayAlter           = lazy.Compile(`(?i)\b(?:EXECUTE|CREATE|ALTER|DROP|COMMENT|GRANT|REVOKE)\b`)
+	drawsRandom        = lazy.Compile(`(?i)(?:\b|\\[nrt])(?:random|random_normal|array_sample|array_shuffle|normal_rand)\b|tablesample`) // in SQL or JSON
 	temporaryKinds     = lazy.Compile(`(?i)\bCREATE\s+(?:LOCAL\s+)?TEMP`)
 	mayCommit          = lazy.Compile(`(?i)\b(?:commit|call)\b`)
 	commentsAndStrings = lazy.Compile(`--.*|(?s:/\*.*?\*/)|'[^']*'`)
 	afterCommit        = lazy.Compile(`(?is)\bcommit\s*;.*`)
 )
 
-// MayAlterInside reports whether the words of a block, or of a function that a statement names, may change the schema.
-func (b *Branch) MayAlterInside(sql string) bool { return b.reaches(sql, altersSchema.MatchString) }
-
-// MayAlterUnseen is the same for words that seldom do, such as EXECUTE.
-func (b *Branch) MayAlterUnseen(sql string) bool { return b.reaches(sql, mayAlter.MatchString) }
-
-// MayDrawRandom is the same for calling random() and its kin.
-func (b *Branch) MayDrawRandom(sql string) bool { return b.reaches(sql, drawsRandom.MatchString) }
-
-// SeedOf returns the seed that a statement sets, or "".
-func SeedOf(sql string) (seed string) {
-	_ = attempt(func() { seed = control.Seed(parse(sql).GetVariableSetStmt()) }) // one that cannot be parsed is not run
-	return seed
+// MayDrawRandom reports whether a statement may call random() or its kin. Code is taken to reach every
+// table, view and type, each text that the session has executed, and any function that those name.
+func (b *Branch) MayDrawRandom(sql string, s *Statement) bool {
+	if !s.RunsCode {
+		return drawsRandom.MatchString(sql)
+	}
+	described, _ := json.Marshal([]any{b.catalog.Tables, b.catalog.Views, b.catalog.Types}) // as they are stored
+	code := strings.ToLower(sql + b.translations.encoded + string(described))
+	named := slices.DeleteFunc(slices.Clone(b.catalog.Functions), func(f *schema.Function) bool {
+		name := strings.ToLower(f.Name.Name)
+		return plainName.MatchString(name) && !strings.Contains(code, name) // another may be spelled with escapes
+	})
+	return drawsRandom.MatchString(code) || slices.ContainsFunc(named, func(first *schema.Function) bool {
+		return slices.ContainsFunc(reachedIn(b.catalog, []string{first.Name.Name}), func(f *schema.Function) bool { return drawsRandom.MatchString(f.Definition) })
+	})
 }
 
-func (b *Branch) reaches(sql string, matches func(code string) bool) bool {
-	var names []string
-	for _, call := range called.FindAllStringSubmatch(sql, -1) {
-		names = append(names, identifiers(call[1])...)
-	}
-	return matches(sql) || slices.ContainsFunc(reachedIn(b.catalog, names), func(f *schema.Function) bool { return matches(bodyOf(f)) })
+// SetsSeed reports whether a statement is a SET seed.
+func SetsSeed(sql string) (sets bool) {
+	_ = attempt(func() { sets = control.Seed(parse(sql).GetVariableSetStmt()) != "" }) // one that cannot be parsed is not run
+	return sets
 }
 
 // SeedsByClause reports whether some function seeds random() by a SET clause, of which no notice tells.

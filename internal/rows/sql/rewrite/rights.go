@@ -71,6 +71,9 @@ func (c *rightsCheck) run() {
 			for _, item := range v.MergeStmt.MergeWhenClauses {
 				when := item.GetMergeWhenClause()
 				c.use(v.MergeStmt.Relation, mergePrivileges[when.CommandType], targetNames(when.TargetList))
+				if when.CommandType == pg.CmdType_CMD_INSERT || when.CommandType == pg.CmdType_CMD_UPDATE {
+					c.computeAny(v.MergeStmt.Relation)
+				}
 			}
 		case *pg.Node_TruncateStmt:
 			for _, item := range v.TruncateStmt.Relations {

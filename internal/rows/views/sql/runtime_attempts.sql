@@ -86,14 +86,19 @@ DECLARE
     steps jsonb;
     source oid;
     state record;
+    sets int8;
     stays bool := false;
 BEGIN
     PERFORM set_config('tine.context', split_part(token, E'\n', 1), true);
     FOR sequence, steps IN SELECT * FROM jsonb_each(used) WHERE tine_run.may_write() LOOP
         source := tine_run.position(sequence);
-        CONTINUE WHEN NOT tine_run.is_alone(tine_run.verified_branch(), source);
+        sets := (SELECT count(*) FROM jsonb_array_elements(steps) s WHERE s ? 'was' AND (s ->> 'source')::oid = source);
+        IF NOT tine_run.is_alone(tine_run.verified_branch(), source) THEN -- a fork that was made meanwhile shares it, or it went with the rollback
+            stays := stays OR sets > 0 AND tine.annexed(source) IS NOT NULL;
+            CONTINUE;
+        END IF;
         state := tine_run.step_back(source, steps);
-        stays := stays OR state.undone < (SELECT count(*) FROM jsonb_array_elements(steps) s WHERE s ? 'was' AND (s ->> 'source')::oid = source);
+        stays := stays OR state.undone < sets;
         IF state.value IS NOT NULL THEN
             PERFORM tine_run.note_use(sequence, source, state.value::int8, state.called, true) WHERE tine.begin_write(tine_run.branch());
         END IF;
@@ -115,31 +120,4 @@ BEGIN
     JOIN pg_class c ON (c.oid, relnamespace, relkind) = ((s ->> 0)::oid, pg_my_temp_schema(), 'S');
 END $$;
 
--- Puts random() where it is after some draws from a seed. See seeded.go in package session.
-CREATE OR REPLACE FUNCTION tine_run.replay_random(seed float8, draws int8) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    drawn float8;
-BEGIN
-    PERFORM tine_run.setseed(seed);
-    FOR i IN 1..draws LOOP
-        drawn := random();
-    END LOOP;
-END $$;
-
--- Returns the arguments that lead to where it is now, and leaves it there. If that is too far from the seed, its next value becomes the seed.
-CREATE OR REPLACE FUNCTION tine_run.count_random(given float8, OUT seed text, OUT draws int8)
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET extra_float_digits = 3 AS $$
-DECLARE
-    coming CONSTANT float8 := random();
-BEGIN
-    SELECT coming, 0 INTO seed, draws;
-    PERFORM setseed(given);
-    FOR i IN 0..100000000 LOOP
-        IF random() = coming THEN
-            SELECT given, i INTO seed, draws;
-            EXIT;
-        END IF;
-    END LOOP;
-    PERFORM tine_run.replay_random(seed::float8, draws);
-END $$;
+DROP FUNCTION IF EXISTS tine_run.count_random, tine_run.replay_random; -- of release 0.6

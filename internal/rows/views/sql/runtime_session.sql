@@ -20,7 +20,6 @@ CREATE OR REPLACE FUNCTION tine_run.setseed(seed float8) RETURNS void
 LANGUAGE plpgsql STRICT AS $$
 BEGIN
     PERFORM tine_run.note_setting('seed', false), pg_catalog.setseed(seed), pg_catalog.set_config('tine.awaits', 'on', false);
-    RAISE INFO 'seed %', pg_catalog.encode(pg_catalog.float8send(seed), 'hex') USING ERRCODE = 'TN013';
 END $$;
 
 -- The rules are those of package setting.

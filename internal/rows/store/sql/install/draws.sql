@@ -182,6 +182,13 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.shown_state(sequence oid, own jsonb, markers int8[], OUT last_value int8, OUT log_cnt int8, OUT is_called bool)
 LANGUAGE plpgsql AS $$
 BEGIN
+    -- No cut of those releases noted where main's sequences stood, and main may have restarted one since. Only a use tells: its reading has no file.
+    IF (SELECT readings ? '0' FROM tine.draws WHERE marker = markers[cardinality(markers)]) AND tine.was_mains(sequence) AND NOT own ? sequence::text
+        AND NOT EXISTS (SELECT FROM unnest(markers) marker, tine.reading(marker, sequence) reading WHERE reading -> 1 IS NOT NULL AND reading -> 2 IS NULL)
+    THEN
+        RAISE 'this branch descends from a fork of release 0.2.0 or earlier, and does not have the sequence''s value'
+        USING ERRCODE = 'feature_not_supported', HINT = 'A fork has one once it calls setval or nextval.';
+    END IF;
     SELECT s.last_value, 0, s.is_called INTO last_value, log_cnt, is_called FROM tine.state_in(sequence, own, markers) s;
     IF last_value IS NULL THEN
         RAISE 'this branch was made while the sequence was being changed, and does not have its value'
