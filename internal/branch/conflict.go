@@ -64,6 +64,9 @@ const (
 	Commits Joining = "commits"
 )
 
+// Kept is a file or directory of main's that git ignores, and that stays although the source has removed it. It needs no Combine.
+const Kept Joining = "kept"
+
 // Joined is a key that both sides changed, and in which a merge keeps both changes.
 type Joined struct {
 	Store  Store   `json:"store"`

@@ -80,7 +80,7 @@ func TestAResetUnderAFilterDoesNotDiscardTheTargetsWork(t *testing.T) {
 	source := target.fork()
 	source.sh(`git checkout -q code; put 30 other`)
 	target.sh(`git tag moved`)
-	source.refused("git converts it")
+	source.refused("discarded")
 }
 
 func TestAPlainMergeDoesNotUndoWhatTheTargetHasCommitted(t *testing.T) {

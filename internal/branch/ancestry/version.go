@@ -147,6 +147,9 @@ type Record struct {
 	After    Position `cbor:"3,keyasint,omitempty"` // of the version that the branch itself had written last, if any
 	Rejected Past     `cbor:"4,keyasint,omitempty"`
 
+	// Draft is for a file in a git working tree. It tells the target's own uncommitted work from what merges have left.
+	Draft []byte `cbor:"12,keyasint,omitempty"`
+
 	// These are for rows, whose store sets them.
 	Born  *Birth   `cbor:"5,keyasint,omitzero"`  // of the row that the merge left, if that is known
 	Marks []uint64 `cbor:"6,keyasint,omitempty"` // the stamps of the branch's earlier marks of the key, which say nothing of that row

@@ -130,6 +130,7 @@ type judged struct {
 	overruled bool
 	// postponed means that the two sides agree, and that nothing is to record that.
 	postponed bool
+	draft     []byte // for the record, if the key lands
 }
 
 // judge applies the rule to each of news.
@@ -233,7 +234,9 @@ func (p *pasts) restate(ctx context.Context, txn index.Txn, key string) error {
 	theirs, err := p.in(ctx, txn, p.plan.Target, []index.Record{{Key: key}})
 	if err == nil {
 		m := ancestry.Merge{Target: p.horizon().Prune(theirs[0]), After: p.after(txn, key)}
-		txn.Note(p.space.id.Pasts(), key, codec.Marshal(m.Restated()))
+		record := m.Restated()
+		record.Draft = p.space.draftAt(txn, key)
+		txn.Note(p.space.id.Pasts(), key, codec.Marshal(record))
 	}
 	return err
 }
@@ -269,6 +272,9 @@ func (p *pasts) store(txn index.Txn, news []index.Record, keys map[string]*judge
 		if record == nil || k.postponed && !lands {
 			o.LeftOut = o.LeftOut || k.verdict == ancestry.Land && (isRegular(ours.Entry) || o.decided[ours.Key] == branch.Theirs)
 			continue
+		}
+		if record.Draft = k.draft; !lands {
+			record.Draft = p.space.draftAt(txn, ours.Key)
 		}
 		// A choice is the target's own write, so that no receipt for the version which it kept withholds it.
 		if !lands || !record.IsLanding() {

@@ -227,7 +227,7 @@ func (r repository) join(ctx context.Context, ours index.Reader) error {
 	result, refusal := v.Result, v.refusal
 	if refusal == nil {
 		r.followFates(result.Files, ours, r.plan.Options.Combine)
-		r.layered[r.dir] = v.layered
+		r.layered[r.dir], r.diverged[r.dir] = v.layered, result.Diverged
 	}
 	pulls := r.plan.Options.Combine && r.written != nil
 	needed := !result.Plain || pulls && (r.contested() || result.Diverged || result.Unfinished && !r.plan.Rebasing)

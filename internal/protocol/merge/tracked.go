@@ -28,7 +28,7 @@ func (r repository) worktree(ctx context.Context, base, ours index.Reader, failu
 			return r.space.gitFile(ctx, reader.Get(index.Files, r.fileKey(name)).Entry, failure)
 		}
 	}
-	w := &gitrepo.Worktree{Base: side(base), Ours: side(ours), Theirs: side(r.txn), Guarded: r.isGuarded, FromSource: r.isFromSource, Hashes: r.space.hashes}
+	w := &gitrepo.Worktree{Base: side(base), Ours: side(ours), Theirs: side(r.txn), FromSource: r.isFromSource, Hashes: r.space.hashes}
 	w.LeavesOut = func(name string) bool {
 		if r.plan.Since == nil {
 			return false
@@ -65,11 +65,6 @@ func (s Space) gitFile(ctx context.Context, entry *index.Entry, failure *error) 
 		return err
 	}
 	return &gitrepo.File{Mode: entry.Mode, Size: entry.Size, Stat: statOf(entry), WriteTo: write, Identity: entry.Target + extentsOf(entry)}
-}
-
-// isGuarded reports whether the target's version of a file is neither the source's own work nor that of a branch which it pulls from.
-func (r repository) isGuarded(name string) bool {
-	return r.plan.Options.Combine && !r.plan.Rebasing && !r.plan.Target.DescendsFrom(r.plan.Source.Branch) && !r.isFromSource(name)
 }
 
 func (r repository) isFromSource(name string) (own bool) {

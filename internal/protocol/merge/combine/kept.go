@@ -28,29 +28,6 @@ func Keeps(before, after, version []byte) bool {
 	return kept[false]
 }
 
-// MayLack reports whether a version that Keeps some of a change could as well have been made without it: it has none of the lines that
-// the change adds, and where some of those would be, it is as the text was before. Anyone may remove or rewrite the same old line.
-func MayLack(before, after, version []byte) (unchanged bool) {
-	old, now, other := split(before), split(after), split(version)
-	touched, undone := make([]bool, len(old)+1), lost(now, other) // by the gap before each line
-	for _, e := range diff(old, other) {
-		for i := e.Start; i <= e.End; i++ {
-			touched[i] = true
-		}
-	}
-	tells := telling(old)
-	for _, e := range diff(old, now) {
-		untouched := !slices.Contains(touched[e.Start:e.End+1], true)
-		for i := e.ReplStart; i < e.ReplEnd; i++ {
-			if tells(now[i]) && !undone[i] {
-				return false
-			}
-			unchanged = unchanged || untouched && undone[i] && hasWord(now[i])
-		}
-	}
-	return unchanged
-}
-
 // Common returns base with the edits that both sides have made alike.
 func Common(base, ours, theirs []byte) []byte {
 	was := split(base)

@@ -54,12 +54,12 @@ func (m *merger) convert(name string, l *layer) (otherwise bool, _ error) {
 }
 
 // mayHaveDiscarded reports whether mergeLayer's verdict rests on the lines of a file that the source has edited.
-func (m *merger) mayHaveDiscarded(name string, l layer) bool {
+func (m *merger) mayHaveDiscarded(l layer) bool {
 	edited := l.base != l.below.base && l.ours != l.base && l.ours != l.below.ours && l.ours != l.theirs
 	if edited && l.theirs == l.below.theirs && l.below.theirs != l.below.base { // all of the target's work is between two blobs
 		if joined, err := m.join(trio{l.below.base, l.ours, l.theirs}); err == nil && joined == l.ours {
 			return false
 		}
 	}
-	return edited && (l.below.theirs != l.below.base || m.Diverged && m.Worktree.Guarded(name))
+	return edited && l.below.theirs != l.below.base
 }

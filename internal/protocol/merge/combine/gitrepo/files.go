@@ -22,8 +22,6 @@ type Worktree struct {
 	Base, Ours, Theirs func(path string) *File // nil for anything but a file or a symbolic link
 	Written            []string                // by the source
 	Hashes             Hashes
-	// Guarded reports whether the source may not discard what the target has yet to commit at a path.
-	Guarded func(path string) bool
 	// FromSource reports whether the target's file is the source's own work.
 	FromSource func(path string) bool
 	// LeavesOut reports whether the source's file has a change that the target lacks, and that the merge is not to bring.
@@ -127,7 +125,7 @@ func (m *merger) mergeFile(name string) error {
 	}
 	plain, conflict := m.join(l.trio)
 	merged, refusal := m.mergeLayer(name, l)
-	if converted && m.mayHaveDiscarded(name, l) {
+	if converted && m.mayHaveDiscarded(l) {
 		refusal = errConverted
 	}
 	var fate Fate
@@ -150,21 +148,26 @@ func (m *merger) mergeFile(name string) error {
 }
 
 // itemOf returns what git add would stage for a file. Like git, it believes the stat data in the index.
-func (m *merger) itemOf(file *File, entry *index.Entry) (_ item, err error) {
+func (m *merger) itemOf(file *File, entry *index.Entry) (item, error) {
 	if file == nil {
 		return item{}, nil
 	}
 	if entry != nil && !entry.IntentToAdd && file.Stat == (Stat{entry.CreatedAt.UnixNano(), entry.ModifiedAt.UnixNano(), entry.Inode, entry.Size}) {
 		return stagedOf(entry).item, nil
 	}
+	return m.objects.addFile(file, m.Worktree.Hashes)
+}
+
+// addFile returns the item that a file's contents and mode make, and lets the file stand for that blob.
+func (o *objects) addFile(file *File, known Hashes) (_ item, err error) {
 	found := item{mode: filemode.Regular}
 	if file.Mode&fs.ModeSymlink != 0 {
 		found.mode = filemode.Symlink
 	} else if file.Mode&0o100 != 0 {
 		found.mode = filemode.Executable
 	}
-	found.hash, err = m.Worktree.Hashes.of(file)
-	m.objects.files[found.hash] = file
+	found.hash, err = known.of(file)
+	o.files[found.hash] = file
 	return found, err
 }
 

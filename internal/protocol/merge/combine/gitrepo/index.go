@@ -178,7 +178,7 @@ func (m *merger) mergeStaged(name string) (item, error) {
 		return merged, nil
 	case m.Refused(name):
 		m.unjoined[name] = true
-	case errors.Is(err, errDiscarded) || errors.Is(err, errOutdated):
+	case errors.Is(err, errOutdated):
 		m.Files[name] = Fate{Refusal: err.Error()}
 	default:
 		return item{}, fmt.Errorf("%q cannot be joined: %w", name, err)

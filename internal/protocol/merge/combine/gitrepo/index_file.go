@@ -133,22 +133,23 @@ func (x *IndexFile) unsplit(dir fs.FS) (*IndexFile, error) {
 		}
 	}
 	entries = append(slices.Clone(own), entries...)
-	order := func(a, b IndexEntry) int {
-		return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(x.flags(a)&stageBits, x.flags(b)&stageBits))
-	}
-	slices.SortStableFunc(entries, order)
-	entries = slices.CompactFunc(entries, func(a, b IndexEntry) bool { return order(a, b) == 0 })
+	slices.SortStableFunc(entries, x.order)
+	entries = slices.CompactFunc(entries, func(a, b IndexEntry) bool { return x.order(a, b) == 0 })
 	if len(entries) > 0 && entries[0].Name == "" {
 		return nil, errIndex
 	}
 	return scanIndex(x.rebuild(entries))
 }
 
+func (x *IndexFile) order(a, b IndexEntry) int {
+	return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(x.flags(a)&stageBits, x.flags(b)&stageBits))
+}
+
 func (x *IndexFile) flags(e IndexEntry) uint16 {
 	return binary.BigEndian.Uint16(e.fixed[statSize+x.hashSize:])
 }
 
-// rebuild returns an index of version 3 with a blank checksum. Of the extensions it keeps the one that is no cache.
+// rebuild returns an index of version 3 with a blank checksum. Of the extensions it keeps those that are no cache.
 func (x *IndexFile) rebuild(entries []IndexEntry) []byte {
 	out := binary.BigEndian.AppendUint32([]byte("DIRC\x00\x00\x00\x03"), uint32(len(entries)))
 	for _, e := range entries {
@@ -156,7 +157,7 @@ func (x *IndexFile) rebuild(entries []IndexEntry) []byte {
 		out = append(append(append(out, e.fixed...), e.Name...), make([]byte, padded(size)-size)...)
 		binary.BigEndian.PutUint16(out[start+statSize+x.hashSize:], x.flags(e)&^nameBits|uint16(min(len(e.Name), nameBits)))
 	}
-	return append(append(out, x.extensions["REUC"]...), make([]byte, x.hashSize)...)
+	return slices.Concat(out, x.extensions["REUC"], x.extensions["sdir"], make([]byte, x.hashSize))
 }
 
 // readBitmap returns the first n bits of an EWAH bitmap, and what follows it. Each marker word holds

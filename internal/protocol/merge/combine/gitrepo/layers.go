@@ -24,10 +24,7 @@ type layer struct {
 	pulled bool
 }
 
-var (
-	errDiscarded = errors.New("the source has discarded a change that the target still has, and has not committed")
-	errOutdated  = errors.New("one side has discarded a change that the other has not committed, and both have pulled another since")
-)
+var errOutdated = errors.New("one side has discarded a change that the other has not committed, and both have pulled another since")
 
 // isOrdinary reports whether the three-way rule is right for a layer, whatever the two sides have in it.
 func (l layer) isOrdinary() bool {
@@ -59,11 +56,6 @@ func (m *merger) mergeLayer(name string, l layer) (item, error) {
 		}
 	}
 	oursDropped, theirsDropped := lacks[0], lacks[1]
-	if !oursDropped && !theirsDropped {
-		if err := m.checkKept(name, l); err != nil {
-			return item{}, err
-		}
-	}
 	switch {
 	case !oursDropped && !theirsDropped && !l.pulled:
 		return m.joinLayer(name, l)
@@ -71,8 +63,6 @@ func (m *merger) mergeLayer(name string, l layer) (item, error) {
 		if merged, err := m.reapply(l); err == nil || l.pulled || !m.Worktree.FromSource(name) { // which may rewrite its own lines
 			return merged, err
 		}
-	case oursDropped && m.Diverged && m.Worktree.Guarded(name):
-		return item{}, errDiscarded
 	case l.pulled:
 		return item{}, errOutdated
 	}
@@ -112,21 +102,6 @@ func (m *merger) common(s trio) (item, error) {
 	}
 	s.base.hash, err = m.objects.add(loaded{plumbing.BlobObject, text})
 	return s.base, err
-}
-
-// checkKept refuses a source that may have discarded inherited lines, if the target has them still and is not to lose them that way.
-func (m *merger) checkKept(name string, l layer) error {
-	if l.ours == l.base || !m.Diverged || !m.Worktree.Guarded(name) {
-		return nil
-	}
-	ours, err := m.askOfTexts(combine.MayLack, l.below.base, l.base, l.ours)
-	if !ours {
-		return err
-	}
-	if theirs, err := m.askOfTexts(combine.MayLack, l.below.base, l.base, l.theirs); theirs || err != nil {
-		return err
-	}
-	return errDiscarded
 }
 
 // tookFileAlone reports whether what the target has in a layer beyond the one below is the source's work, and not its own.

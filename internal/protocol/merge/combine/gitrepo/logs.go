@@ -100,9 +100,17 @@ func (m *merger) keepAbandoned() error {
 }
 
 func (m *merger) wantLogged(log string) {
+	for _, commit := range Logged(log) {
+		m.objects.wanted = append(m.objects.wanted, wish{hash: plumbing.NewHash(commit), optional: true})
+	}
+}
+
+// Logged returns the commits in a ref's log, oldest first.
+func Logged(log string) (commits []string) {
 	for line := range strings.Lines(log) {
 		if fields := strings.Fields(line); len(fields) > 1 {
-			m.objects.wanted = append(m.objects.wanted, wish{hash: plumbing.NewHash(fields[1]), optional: true})
+			commits = append(commits, fields[1])
 		}
 	}
+	return commits
 }

@@ -52,11 +52,13 @@ func (o *objects) find(side state, hash plumbing.Hash) (_ *pack, found bool, err
 	}
 	for _, name := range side.packs {
 		if o.packs[name] == nil {
-			if o.packs[name], err = openPack(side.dir, name, o.left); err != nil {
+			opened, err := openPack(side.dir, name, o.left)
+			if err != nil {
 				return nil, false, fmt.Errorf("reading %s: %w", name, err)
 			}
+			o.packs[name] = opened
 		}
-		if found, err = o.packs[name].index.Contains(hash); found || err != nil {
+		if _, found, err = o.packs[name].index.find(hash); found || err != nil {
 			return o.packs[name], found, err
 		}
 	}

@@ -1,7 +1,7 @@
 package gitrepo
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/go-git/go-git/v5/plumbing"
-	"github.com/go-git/go-git/v5/plumbing/format/idxfile"
 	"github.com/go-git/go-git/v5/plumbing/format/packfile"
 )
 
@@ -19,28 +18,20 @@ var errDamaged = errors.New("the pack is damaged")
 type pack struct {
 	name  string // without an extension
 	dir   fs.FS
-	index *idxfile.MemoryIndex
+	index packIndex
 	left  *budget
 	cache map[int64]loaded // by offset
 }
 
 func openPack(dir fs.FS, index string, left *budget) (*pack, error) {
-	const countAt, perObject = 8 + 255*4, 28 // in version 2 of the format
-	contents, err := left.read(dir, index)
-	if err != nil {
-		return nil, err
-	}
-	if len(contents) < countAt+4 || int(binary.BigEndian.Uint32(contents[countAt:])) > len(contents)/perObject {
-		return nil, errDamaged
-	}
-	p := &pack{name: strings.TrimSuffix(index, ".idx"), dir: dir, index: idxfile.NewMemoryIndex(), left: left, cache: map[int64]loaded{}}
-	return p, idxfile.NewDecoder(bytes.NewReader(contents)).Decode(p.index)
+	x, err := openPackIndex(dir, index)
+	return &pack{name: strings.TrimSuffix(index, ".idx"), dir: dir, index: x, left: left, cache: map[int64]loaded{}}, cmp.Or(err, left.spend(0))
 }
 
 func (p *pack) read(hash plumbing.Hash, depth int) (loaded, error) {
-	offset, err := p.index.FindOffset(hash)
-	if err != nil {
-		return loaded{}, err
+	offset, found, err := p.index.find(hash)
+	if err != nil || !found {
+		return loaded{}, cmp.Or(err, errDamaged)
 	}
 	return p.readAt(offset, depth)
 }

@@ -1,0 +1,182 @@
+package merge
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/tree"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/protocol/merge/combine"
+	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
+)
+
+// Some uncommitted work is in no file of a working tree: the stash, the commit that a submodule is at, and a whole repository, which nothing around it has committed.
+
+const stashRef, stashLog = "refs/stash", "logs/refs/stash"
+
+// guardGitDirs goes from the outside in, since a repository that stays keeps those of its submodules.
+func (g *guard) guardGitDirs(ctx context.Context) {
+	emptied, stashed := newTracer(g.space), []string{}
+	for key, record := range g.landing {
+		name := tree.Path(key)
+		if dir, _ := splitGit(name); dir == "" {
+			continue
+		} else if dir, isStash := strings.CutSuffix(name, "/"+stashLog); isStash {
+			stashed = append(stashed, dir)
+		} else if dir, base := filewire.Split(name); base == "HEAD" && record.Entry == nil && g.theirs(key) != nil && g.hasWorktree(dir) {
+			emptied.add(g.txn.Get(index.Files, tree.Key(dir)))
+		}
+	}
+	g.movedTo = map[string]string{}
+	for key, record := range g.landing {
+		if len(emptied.all) > 0 && isDir(record.Entry) && g.merged(tree.Key(tree.Path(key)+"/HEAD")) != nil {
+			g.movedTo[tree.Path(emptied.identify(record.Entry))] = tree.Path(key)
+		}
+	}
+	slices.SortFunc(emptied.all, func(a, b index.Record) int { return strings.Compare(tree.Path(a.Key), tree.Path(b.Key)) })
+	for _, record := range emptied.all {
+		if dir := tree.Path(record.Key); g.merged(tree.Key(g.placeOf(dir)+"/HEAD")) == nil {
+			g.guardRepository(ctx, dir)
+		}
+	}
+	for _, dir := range slices.Sorted(slices.Values(stashed)) {
+		g.guardStash(ctx, g.repository(dir, nil))
+	}
+}
+
+// hasWorktree reports whether a directory with a HEAD is a git directory, and no part of one.
+func (g *guard) hasWorktree(dir string) bool {
+	return path.Base(dir) == ".git" || isGitIndex(dir+"/index") && g.theirs(tree.Key(dir+"/index")) != nil
+}
+
+// placeOf returns where the merged tree has one of the target's git directories.
+func (g *guard) placeOf(dir string) string {
+	if moved := g.movedTo[dir]; moved != "" {
+		return moved
+	}
+	return dir
+}
+
+// guardRepository asks before a git directory goes. Theirs also keeps its working tree, if that would go whole.
+func (g *guard) guardRepository(ctx context.Context, dir string) {
+	r := g.repository(dir, nil)
+	id := branch.ConflictID(branch.Files, "repository", dir, fmt.Sprint(g.txn.Get(index.Files, r.key("logs/HEAD")).Stamp, g.txn.Get(index.Files, r.key("index")).Stamp))
+	if g.choice(id) == branch.Ours {
+		return
+	}
+	if t := g.treeOf(ctx, dir); t != nil && t.root != "" && !isDir(g.merged(tree.Key(t.root))) {
+		g.keepAll(t.root)
+	} else if t != nil {
+		g.overrule(t.fileKey(".git"))
+	}
+	g.keepGitDir(dir)
+	if g.choice(id) == "" {
+		r.report(id, "the source has removed this repository, with all that is committed, staged or stashed in it; take theirs to keep it, or ours to give it up")
+	}
+}
+
+func (g *guard) keepGitDir(dir string) {
+	g.repository(dir, nil).withhold()
+	g.keep(tree.Key(dir))
+}
+
+func (g *guard) keepAll(dir string) {
+	for _, key := range slices.Collect(maps.Keys(g.landing)) {
+		if underPath(tree.Path(key), dir) {
+			g.reject(key)
+		}
+	}
+}
+
+// guardSubmodule asks before a submodule leaves a commit that the repository around it has yet to record. Theirs keeps all of it.
+func (g *guard) guardSubmodule(ctx context.Context, inner *guardedTree) {
+	key := tree.Key(inner.root)
+	outer := g.treeAt(ctx, tree.Path(parentKey(key)))
+	if outer == nil || !inner.MovesHead() || g.conflicts[key].ID != "" {
+		return
+	} else if outer.Survey == nil {
+		outer.Survey = g.survey(ctx, outer.dir)
+	}
+	name, _ := outer.inWorktree(key)
+	finding := outer.WeighSubmodule(name, inner.Survey)
+	if g.settle(stake{outer, name, key}, finding); finding.Lost != "" && g.sideAt(key) != branch.Ours {
+		g.keepAll(inner.root)
+		g.keepGitDir(inner.dir)
+		clear(inner.unstaged)
+	}
+}
+
+// guardStash asks before any of the target's stashes is dropped. Theirs keeps its list as it is.
+func (g *guard) guardStash(ctx context.Context, r repository) {
+	to, log := g.repository(g.placeOf(r.dir), nil), r.key(stashLog)
+	if _, lands := g.landing[log]; !lands || g.merged(to.key("HEAD")) == nil { // which guardRepository has settled
+		return
+	}
+	text := g.text(ctx, g.theirs(log), nil)
+	was, now := gitrepo.Logged(text), gitrepo.Logged(g.text(ctx, g.merged(to.key(stashLog)), g.made[to.key(stashLog)]))
+	if len(was) == 0 || gitrepo.OwnsNothing(g.space.draftAt(g.txn, log)) {
+		g.setDraft(to.key(stashLog), gitrepo.NoWork)
+		return
+	}
+	dropped := slices.IndexFunc(was, func(commit string) bool { return !slices.Contains(now, commit) })
+	id := branch.ConflictID(branch.Files, "stash", r.dir, fmt.Sprint(g.txn.Get(index.Files, log).Stamp))
+	switch {
+	case dropped < 0 || g.choice(id) == branch.Ours || g.sideAt(log) == branch.Ours:
+	case g.choice(id) == branch.Theirs:
+		files := map[string][]byte{stashLog: []byte(text), stashRef: []byte(was[len(was)-1] + "\n")}
+		if refusal := to.land(gitrepo.Result{Write: files}, nil); refusal != nil {
+			to.refuse(refusal)
+		}
+	default:
+		theirs := tree.Describe(g.theirs(log))
+		g.conflicts[log] = branch.Conflict{
+			ID: id, Store: branch.Files, Kind: branch.BothChanged, Key: r.dir + "/" + stashRef, Base: theirs, Ours: tree.Describe(g.merged(log)), Theirs: theirs,
+			Detail: fmt.Sprintf("the source has dropped the target's stash@{%d}; take theirs to keep the target's stashes, or ours for the source's", len(was)-1-dropped),
+		}
+	}
+}
+
+// text returns that of a small file, whose contents may be yet to be stored.
+func (g *guard) text(ctx context.Context, file *index.Entry, made []byte) string {
+	if made == nil && isRegular(file) && file.Size <= combine.MaxText {
+		var err error
+		made, err = g.space.contents(ctx, file)
+		g.note(err)
+	}
+	return string(made)
+}
+
+// coreWorktree is the line of a submodule's config that names its working tree.
+var coreWorktree = regexp.MustCompile(`(?m)^\s*worktree = "?(.*?)"?$`)
+
+// treeOf returns the working tree of a git directory, or nil if the target has none.
+func (g *guard) treeOf(ctx context.Context, dir string) *guardedTree {
+	root, base := filewire.Split(dir)
+	if commonDir(dir) != dir {
+		root = path.Dir(strings.TrimSpace(g.text(ctx, g.theirs(tree.Key(dir+"/gitdir")), nil)))
+	} else if base != ".git" {
+		found := coreWorktree.FindStringSubmatch(g.text(ctx, g.theirs(tree.Key(dir+"/config")), nil))
+		if found == nil {
+			return nil
+		}
+		root = found[1]
+	}
+	if base != ".git" && !path.IsAbs(root) {
+		root = path.Join(dir, root)
+	}
+	// An absolute path begins with wherever the tree was mounted.
+	for rest := fromRoot(root); ; _, rest, _ = strings.Cut(rest, "/") {
+		if t := g.treeAt(ctx, rest); t != nil && t.dir == dir {
+			return t
+		} else if rest == "" {
+			return nil
+		}
+	}
+}
