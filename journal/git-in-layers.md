@@ -20,7 +20,7 @@ Only the last was built. The commits' base is git's own, and the merge of severa
 The shared instant still counts if a side has left its history, so that an amend does not come back.
 
 For inherited work the rule asks whether each side still has it, by counting the lines that it added and removed. If both do, the instant is the right base. If one has dropped it
-and the other has committed or staged it, it stays. If the source has dropped what the target only has in its files, a pull would keep it and a merge of files would not, so that is a conflict.
+and the other has committed or staged it, it stays. If the source has dropped what the target only has in its files, a pull would keep it and a merge of files would not. [A test of its own](uncommitted-work.md) makes that a conflict.
 
 The rule of files still decides almost every path. The layers overrule it only where the two differ, and then with one side's own file if they can. A file is made from a blob
 only if both sides' files equal their blobs, so no filter is ever needed. Files are read only where the index's stat data does not vouch for them.

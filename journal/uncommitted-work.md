@@ -1,0 +1,55 @@
+# One test guards what main has not committed
+
+## Problem
+
+A fork inherits an engineer's uncommitted work. Agents often begin with `git reset --hard` or `git clean`, which are ordinary writes, and the rule of files landed them.
+The [layers](git-in-layers.md) refused only with `--combine`, only for tracked files, and only if main's repository had changed too. So an edit survived if somebody happened to commit.
+They also guessed from the texts whether the source had discarded a change or built on it. That guess had been mended three times, and an independent test (a model's) beat it again.
+
+## Options
+
+| Option | Against it |
+|---|---|
+| Drop the condition, and keep the guess | It sees no untracked file, stash or plain merge, and a reset followed by an edit at the same place looks just like an edit. |
+| Read the source's reflog for resets | `git checkout .`, `git restore` and `git clean` write none. |
+| Put the engineer's work back on top, as `git stash pop` would | A winner that meant to remove a line would be overruled in silence. |
+| Refuse if the merge touches a file that is not clean | An engineer's tree is seldom clean, and winners that never commit would all conflict. |
+| **Compare the target with what the merge would leave** | A winner that rewrites an uncommitted line on purpose needs a choice. |
+
+Only the last was built. It runs after joins, exclusions, choices and renames have been decided, and has no base. So `--since`, trials, rebased sources and criss-crosses need no cases of their own.
+`MayLack`, `checkKept` and `errDiscarded` are gone. Theirs can now put one entry back into the merged index, which a plain merge could only take or leave whole.
+
+## Whose work it is
+
+Winners need not commit, and each rewrites what the last has left. To guard that too would make the usual loop conflict at every turn.
+
+| To tell the two apart | Against it |
+|---|---|
+| Who wrote main's version | A winner's file holds the engineer's lines too, so the second winner could remove them. |
+| Read main's last own version | Reclaim removes it, so the verdict would depend on the hour. |
+| Land such a file as main's own write | The winner's next merge would conflict with it. |
+| Mark only the files that hold an engineer's lines | What earlier releases landed has no mark, and would be unguarded. |
+| **Store with each landed file which of its lines are the engineer's** | About 20 bytes for a file, and 5 for a line. |
+
+That draft is a field of the record that each landed key has already. It names what was committed and staged below the file, since `git reset --soft` makes work uncommitted without writing the file.
+Whatever has no valid draft counts as the engineer's, so nothing needs an upgrade.
+
+## Ignored files
+
+Nothing tells `.env` from `a.o`, or `data/` from `build/`. A conflict for each removal would stop every winner that runs `make clean`, and to land it loses what no commit has.
+So the removal stays out, as in a pull, and the reply says so. It lands in a directory that the source has built again, since half of an old `node_modules` breaks the new one.
+A file that the source has written anew lands, or every build would conflict. Hidden files are the exception, for `git clean -x; cp .env.example .env`.
+What remains: a winner can overwrite an ignored `secrets.yml`, or empty an ignored directory in which it then writes. Git treats those as expendable too.
+
+## Cost
+
+The test reads the index of each working tree that the merge touches, as setting times does already, and then only the trees on the way to each path. It reads a file only if the index does not vouch for it, or has it staged.
+The library loaded a pack's whole index for one object, so that is now searched in place. A tree with no repository pays a look-up of `.git` for each directory that the merge writes in.
+
+## Tests
+
+`TestNoMergeRemovesWhatMainHasNotCommitted` has 42 shapes. `TestRandomWinnersRemoveNoUncommittedWork` draws histories, and judges them only by what git and the files show.
+A first table gave every repository the same files, and the merge rightly saw renames from one shape to another.
+
+Two expectations changed. The case `D-a-fork-that-edits-most-of-mains-uncommitted-lines-is-said-to-have-discarded-them` is retired, since that is now a conflict.
+`TestAResetUnderAFilterDoesNotDiscardTheTargetsWork` has the same conflict, in other words.
