@@ -108,6 +108,9 @@ func (g *guard) setDraft(key string, draft []byte) {
 	}
 }
 
+// keepDraft is for a file that lands unchecked, and so is still whose it was.
+func (g *guard) keepDraft(key string) { g.setDraft(key, g.space.draftAt(g.txn, key)) }
+
 // restoreDrafts is for a revert, which needs no test. It replaces only what its merge wrote, and with versions that have all the work that was there.
 func (g *guard) restoreDrafts(ctx context.Context) error {
 	keys := slices.DeleteFunc(slices.Collect(maps.Keys(g.landing)), func(key string) bool { return g.treeAt(ctx, tree.Path(parentKey(key))) == nil })
@@ -185,13 +188,13 @@ func (g *guard) guardFiles(ctx context.Context, stakes []stake) {
 		switch untracked := !s.Tracks(s.name); {
 		case g.conflicts[s.key].ID != "":
 		case untracked && was != nil && g.databases[s.key]:
-			g.setDraft(s.key, g.space.draftAt(g.txn, s.key)) // it is still whose it was
+			g.keepDraft(s.key)
 		case untracked && was == nil:
 			g.settle(s, g.weigh(ctx, s, s.key))
 		case untracked && now == nil && g.ignorer.matches(ctx, tree.Path(s.key), isDir(was)):
 			ignored = append(ignored, s)
 		case untracked && g.isOutput(ctx, s):
-			g.setDraft(s.key, gitrepo.NoWork)
+			g.keepDraft(s.key)
 		default:
 			if finding := g.weigh(ctx, s, s.key); finding.Lost != "" && goes {
 				removed = append(removed, s)

@@ -28,7 +28,7 @@ func (g *guard) guardGitDirs(ctx context.Context) {
 		name := tree.Path(key)
 		if dir, _ := splitGit(name); dir == "" {
 			continue
-		} else if dir, isStash := strings.CutSuffix(name, "/"+stashLog); isStash {
+		} else if dir, isStash := strings.CutSuffix(name, "/"+stashLog); isStash && g.theirs(tree.Key(dir+"/HEAD")) != nil {
 			stashed = append(stashed, dir)
 		} else if dir, base := filewire.Split(name); base == "HEAD" && record.Entry == nil && g.theirs(key) != nil && g.hasWorktree(dir) {
 			emptied.add(g.txn.Get(index.Files, tree.Key(dir)))
