@@ -90,6 +90,7 @@ func TestMainChangesItsSchemaUnderAFork(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, a.sql(a.main, all), a.sql(shared.Fork(t, "main"), all))
 			require.Equal(t, was, a.sql(earlier, all))
+			require.Equal(t, "0", a.sql(a.main, `SELECT count(*) FROM pg_type WHERE typname IN ('mood', 'n', 'pair') AND typnamespace::regnamespace::text ^@ 'tine'`))
 		})
 	}
 }

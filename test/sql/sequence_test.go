@@ -62,7 +62,7 @@ func TestPositionsThatABranchHasLeftAreReclaimed(t *testing.T) {
 			want = "1"
 		}
 		require.Eventually(t, func() bool {
-			return direct.column(`SELECT count(*) FROM pg_class WHERE relname = 't_id_seq' AND relnamespace::regnamespace::text ^@ 'tine_a_'`)[0] == want
+			return direct.column(`SELECT count(*) FROM pg_class WHERE relname = 'tine__t_id_seq' AND relnamespace::regnamespace::text ^@ 'tine_a_'`)[0] == want
 		}, *patience, 50*time.Millisecond, server.Name)
 	}
 	require.Equal(t, []string{"2"}, s.column(`INSERT INTO t DEFAULT VALUES RETURNING id`), "the position in use is the one that stays")

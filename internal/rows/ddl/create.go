@@ -17,7 +17,7 @@ func (e *evolution) create(ctx context.Context, real schema.Name, definition str
 	if err := e.checkLost(definition); err != nil {
 		return false, err
 	}
-	definition = Realize(e.next, definition)
+	definition = hideConstraints(Realize(e.next, definition))
 	kind := creates(definition, real)
 	if kind == "" {
 		return false, fmt.Errorf("the trial's definition of %s is not its creation", real.Name)

@@ -140,17 +140,17 @@ func evolveFunction(_ context.Context, next, original, _, _ *schema.Function) er
 	return nil
 }
 
-// annex creates a schema for one type, in which it can have its own name.
+// annex creates a schema for one type or table, and returns the name that it is to have there.
 func (e *evolution) annex(ctx context.Context, name string) (*schema.Name, error) {
-	real := &schema.Name{Name: name}
+	real := &schema.Name{Name: schema.Hidden(name)}
 	return real, e.tx.QueryRow(ctx, `SELECT tine.create_annex($1)`, e.Branch).Scan(&real.Schema)
 }
 
 // createSequence leaves it to the user's transaction to record the real sequence, or one with an older snapshot could not find it.
 // An earlier attempt at the same block may have drawn from it.
 func (e *evolution) createSequence(ctx context.Context, next *schema.Sequence, shape schema.Shape) (err error) {
-	next.Real = &schema.Name{Name: next.Name.Name}
-	err = e.tx.QueryRow(ctx, `SELECT tine.annex_sequence($1, $2, `+shape.SQL()+`, $3)`, e.Branch, next.Name.Name, shape.Start).Scan(&next.Real.Schema)
+	next.Real = &schema.Name{Name: schema.Hidden(next.Name.Name)}
+	err = e.tx.QueryRow(ctx, `SELECT tine.annex_sequence($1, $2, `+shape.SQL()+`, $3)`, e.Branch, next.Real.Name, shape.Start).Scan(&next.Real.Schema)
 	e.opening = append(e.opening, Step{SQL: fmt.Sprintf("INSERT INTO tine.sequences VALUES (%d, %s, %d) RETURNING pg_catalog.setval(local, '%d', false)",
 		next.OID, schema.Literal(next.Real.SQL()), e.Branch, shape.Start)})
 	return err

@@ -64,5 +64,16 @@ func replaceNames(sql string, respell func(name string) string) string {
 	return out.String() + sql[done:]
 }
 
+// hideConstraints gives each constraint that a definition names its hidden name.
+func hideConstraints(sql string) string {
+	all, _ := lex(sql)
+	for i, t := range slices.Backward(all) {
+		if all.are(i-1, pg.Token_CONSTRAINT, pg.Token_IDENT) && !all.are(i-2, dot) { // after a dot, even that word is a name
+			sql = sql[:t.start] + schema.Quote(schema.Hidden(schema.Unquote(t.text))) + sql[t.end:]
+		}
+	}
+	return sql
+}
+
 // Realize points the types that deparsed SQL names at where they live.
 func Realize(c *schema.Catalog, text string) string { return replaceNames(text, c.Respell) }

@@ -83,7 +83,7 @@ func (ck *checker) checkCollations(merged *schema.Catalog) {
 			if strings.HasPrefix(held.Schema, "tine_was_") &&
 				(theirs == nil || !slices.ContainsFunc(theirs.Columns, func(had schema.Column) bool { return had.Collation == c.Collation })) {
 				ck.refuse(table.Display(), "column "+c.Name,
-					"main has renamed or dropped this column's collation, "+held.Name+"; give the column another in the source, or leave the table out")
+					"main has renamed or dropped this column's collation, "+merged.Unhide(held.Name)+"; give the column another in the source, or leave the table out")
 			}
 		}
 	}

@@ -118,6 +118,8 @@ func (e Era) undescribed(c *Catalog) []Move {
 		i := slices.IndexFunc(c.Types, func(t *Type) bool { return move.Kind == MovedType && t.Home() == move.From })
 		if i >= 0 {
 			move.From = c.Types[i].Name
+		} else if strings.HasPrefix(move.From.Schema, "tine_") { // no user has called it that
+			continue
 		}
 		if (i < 0 || move.Lost) && c.Whereabouts(move.Kind, move.From) == nil {
 			moved = append(moved, move)

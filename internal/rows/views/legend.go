@@ -11,7 +11,7 @@ import (
 
 // A Legend gives the user's names for generated objects, so that a stack or a type can be shown as
 // PostgreSQL would show it. Its keys are the number in the name of a relation, the whole name of a type that a
-// branch made, and "#" with the tag in the schema of a function's copy, which stands for a qualifier.
+// branch made, a hidden name that does not hold the user's, and "#" with the tag in the schema of a function's copy, which stands for a qualifier.
 type Legend map[string]string
 
 // The parts of a stack, in the syntax that Go's and PostgreSQL's regular expressions share.
@@ -22,7 +22,7 @@ var (
 	triggerArguments = lazy.Compile(`\([^(]*,text,name,text,text,oid,name,name,name,integer,text\[\]\)`)
 	generatedType    = lazy.Compile(`(tine_\w+\.(?:"[^"]*"|\w+))`)
 	generatedWriter  = lazy.Compile(`"((?:writer|rows|probed|echo|instead|view)\d+(?:_[0-9a-f]{12})?)"`)
-	generatedSchema  = lazy.Compile(`(?:tine_g_\w+|tine_was_\w+|tine_run)\.`)
+	generatedSchema  = lazy.Compile(`(?:tine_g_\w+|tine_a_\w+|tine_was_\w+|tine_run)\.`)
 	qualifier        = lazy.Compile(`^(?:"[^"]*"|\w+)\.`)
 	relationNumber   = lazy.Compile(`^tine_g_\w+\.[a-z_]+(\d+)`)
 	quotation        = lazy.Compile(`^(?:PL/pgSQL assignment "[^=]*= |(?:PL/pgSQL|SQL) (?:statement|expression) ")`)
@@ -53,12 +53,12 @@ func ClientFrames(stack string, legend func() Legend) string {
 		case ownFunction.MatchString(frame), quoted != "" && i+1 < len(all) && ownFunction.MatchString(all[i+1]):
 		case copied != nil:
 			rest := triggerArguments.ReplaceAllString(frame[len(copied[0]):], "()")
-			kept = append(kept, "PL/pgSQL function "+legend()["#"+copied[1]]+generatedType.ReplaceAllStringFunc(rest, legend().name))
+			kept = append(kept, "PL/pgSQL function "+legend()["#"+copied[1]]+Unhide(generatedType.ReplaceAllStringFunc(rest, legend().name), legend))
 		case quoted != "" && source != nil:
 			text, _ := hex.DecodeString(source[1])
 			kept = append(kept, quoted+string(text)+`"`)
-		case !foreignFrame.MatchString(frame):
-			kept = append(kept, frame)
+		case !foreignFrame.MatchString(Unhide(frame, legend)):
+			kept = append(kept, Unhide(frame, legend))
 		}
 	}
 	return strings.Join(kept, "\n")
@@ -71,7 +71,12 @@ func ClientMessage(message string, legend func() Legend) string {
 		generated := Prefix + "0." + strings.Trim(quoted, `"`)
 		return `"` + strings.Trim(qualifier.ReplaceAllString(legend().name(generated), ""), `"`) + `"`
 	})
-	return generatedSchema.ReplaceAllString(message, "")
+	return Unhide(generatedSchema.ReplaceAllString(message, ""), legend)
+}
+
+// Unhide is schema.Unhide with a legend.
+func Unhide(text string, legend func() Legend) string {
+	return schema.Unhide(text, func(hidden string) string { return legend()[hidden] })
 }
 
 func (l Legend) name(generated string) string {
@@ -85,7 +90,7 @@ func (l Legend) name(generated string) string {
 	return generated
 }
 
-// Legend returns the schema that has the functions client_frames, client_type and sqlerrm.
+// Legend returns the schema that has the functions client_frames, client_type, client_unhide and sqlerrm.
 func (b *Builder) Legend(legend func() Legend) string {
 	b.Require(schema.Name{Schema: b.Name, Name: "client_frames"}, func() string {
 		encoded, _ := json.Marshal(legend()) // of strings

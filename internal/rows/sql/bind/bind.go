@@ -48,6 +48,8 @@ type Expression struct {
 	Joined [][2]*Type
 	// Compared has the origins of those columns.
 	Compared []Origin
+	// Headings are set on functions in FROM. They name the first columns, as far as those are known, before any alias.
+	Headings []string
 	// Table is set on a relation in FROM that is just a table's rows.
 	Table *schema.Table
 }

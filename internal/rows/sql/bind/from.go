@@ -235,6 +235,7 @@ func (b *binder) functionItem(n *pg.Node, in *level) *item {
 	f := n.GetRangeFunction()
 	it, known := &item{name: syntax.NameOf(n)}, true
 	columns := []Column{}
+	var headings []string
 	var ends []int // in columns, of the functions that may return a composite type
 	for _, pair := range f.Functions {
 		call, listed := pair.GetList().Items[0], append(slices.Clip(f.Coldeflist), pair.GetList().Items[1].GetList().GetItems()...)
@@ -256,7 +257,11 @@ func (b *binder) functionItem(n *pg.Node, in *level) *item {
 			}
 			columns, it.scalar = append(columns, Column{cmp.Or(b.resultName(call), name), v}), true
 		}
+		for known && len(headings) < len(columns) {
+			headings = append(headings, columns[len(headings)].Name)
+		}
 	}
+	b.at(n).Headings = headings
 	if f.Ordinality {
 		columns = append(columns, Column{"ordinality", b.core("int8")})
 	}

@@ -53,8 +53,8 @@ type Translator interface {
 	Statement(text, into string) string
 	// Executed returns what gives the text to run, for an EXECUTE of an expression that has been translated.
 	Executed(expression string) string
-	// Diagnosed returns a statement that puts the stack or message that a variable has just been given in the user's words.
-	Diagnosed(variable string, stack bool) string
+	// Diagnosed returns a statement that puts what GET DIAGNOSTICS has just given a variable in the user's words.
+	Diagnosed(variable, item string) string
 	// BeforeMoving returns the statement that precedes one which moves or closes the cursor in a variable.
 	BeforeMoving(cursor string) string
 	// Refused returns a statement that raises an error.

@@ -230,7 +230,7 @@ func (p *program) command(first string) {
 	}
 }
 
-// diagnostics keeps a GET DIAGNOSTICS, and adds what mends any stack or message that it gets.
+// diagnostics keeps a GET DIAGNOSTICS, and adds what mends any stack, message or name that it gets.
 func (p *program) diagnostics() {
 	var mends []string
 	start := 0
@@ -238,9 +238,9 @@ func (p *program) diagnostics() {
 		switch p.peek(i) {
 		case "diagnostics", ",":
 			start = i + 1
-		case "pg_context", "pg_exception_context", "message_text":
+		case "pg_context", "pg_exception_context", "message_text", "pg_exception_detail", "pg_exception_hint", "constraint_name", "pg_datatype_name":
 			if i-2 >= start {
-				mends = append(mends, p.Diagnosed(p.text[p.tokens[start].start:p.tokens[i-2].end], p.peek(i) != "message_text"))
+				mends = append(mends, p.Diagnosed(p.text[p.tokens[start].start:p.tokens[i-2].end], p.peek(i)))
 			}
 		}
 	}

@@ -70,7 +70,7 @@ func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 			e.Message = strings.Replace(e.Message, "cannot execute INSERT", "cannot execute "+s.Tag, 1)
 		}
 	case sqlstate.UndefinedFunction:
-		if m := missingCall.FindStringSubmatch(e.Message); m != nil && s != nil && slices.Contains(s.fieldCalls, m[1]) {
+		if m := missingCall.FindStringSubmatch(views.Unhide(e.Message, s.legend)); m != nil && s != nil && slices.Contains(s.fieldCalls, m[1]) {
 			e.Code, e.Message, e.Hint = sqlstate.UndefinedColumn, fmt.Sprintf(`column "%s" does not exist`, m[1]), ""
 		} else if m := missingHome.FindStringSubmatch(e.Message); m != nil && s != nil && !strings.Contains(s.original, m[1]) {
 			e.Message = strings.Replace(e.Message, m[1], "", 1)
@@ -98,6 +98,7 @@ func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 			e.Message = writerName.ReplaceAllLiteralString(e.Message, `"`+s.target+`"`)
 		}
 		e.Message = temporaryName.ReplaceAllString(views.ClientMessage(e.Message, s.legend), "")
+		s.nameObjects(e)
 	}
 	e.Where = views.ClientFrames(e.Where, s.legend)
 	if s != nil && s.target != "" {

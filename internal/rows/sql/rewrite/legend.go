@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -32,7 +34,7 @@ func (s *space) legend() views.Legend {
 		return quote(home) + "."
 	}
 	spell := func(name schema.Name) string { return qualifier(name.Schema) + quote(name.Name) }
-	legend := views.Legend{}
+	legend := views.Legend(s.Catalog.LongNames())
 	for _, table := range s.Catalog.Tables {
 		legend[fmt.Sprint(table.ID)] = spell(table.Name)
 	}
@@ -64,9 +66,29 @@ func (s *Statement) legend() views.Legend {
 	return s.space.legend()
 }
 
+// nameObjects puts the user's names in the other fields of an error.
+func (s *Statement) nameObjects(e *pgproto3.ErrorResponse) {
+	if s != nil && s.space != nil && e.DataTypeName != "" {
+		for _, own := range s.space.Catalog.Types {
+			if own.Home() == (schema.Name{Schema: e.SchemaName, Name: e.DataTypeName}) {
+				e.SchemaName, e.DataTypeName = own.Schema, own.Name.Name
+				break
+			}
+		}
+	}
+	for _, field := range []*string{&e.Detail, &e.Hint, &e.DataTypeName, &e.ConstraintName} {
+		*field = views.Unhide(*field, s.legend)
+	}
+}
+
 // Diagnosed implements plpgsql.Translator.
-func (p *program) Diagnosed(variable string, stack bool) string {
-	function := map[bool]string{true: "client_frames", false: "sqlerrm"}[stack]
+func (p *program) Diagnosed(variable, item string) string {
+	function := "client_unhide"
+	if item == "message_text" {
+		function = "sqlerrm"
+	} else if strings.HasSuffix(item, "_context") {
+		function = "client_frames"
+	}
 	return fmt.Sprintf("%s := %s.%s(%[1]s);", variable, p.t.builder.Legend(p.t.space.legend), function)
 }
 

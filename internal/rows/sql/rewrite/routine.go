@@ -23,10 +23,10 @@ import (
 // A branch calls copies of the user's functions. A copy has its body translated,
 // and runs with the caller's rights whatever the original says. See security.go for where that would show.
 
-// copyName keeps a function's name, which its body and its results may use, in a schema for its kind.
+// copyName hides a function's name, in a schema for its kind. Its body and its results may use that name: see own_name.go.
 func (t *Translation) copyName(name schema.Name, kind ...any) schema.Name {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q%s", kind, t.builder.Lookup.Tag()))
-	return schema.Name{Schema: fmt.Sprintf("%s_%s%x", t.builder.Name, homeTag(name.Schema), sum[:5]), Name: name.Name}
+	return schema.Name{Schema: fmt.Sprintf("%s_%s%x", t.builder.Name, homeTag(name.Schema), sum[:5]), Name: schema.Hidden(name.Name)}
 }
 
 // routines copies all the functions that one name may mean, for PostgreSQL to choose among.
@@ -70,7 +70,7 @@ func (t *Translation) routines(candidates []*schema.Function, overloads bool) sc
 			}
 		}
 		if overloads {
-			definitions = append(definitions, fmt.Sprintf("CALL tine_run.forward('%s', %s)", self.Schema, schema.Literal(self.Name)))
+			definitions = append(definitions, fmt.Sprintf("CALL tine_run.forward('%s', %s, %s)", self.Schema, schema.Literal(self.Name), schema.Literal(candidates[0].Name.Name)))
 		}
 		return strings.Join(definitions, ";\n")
 	})
@@ -158,7 +158,7 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 		results = []*bind.Type{inner.objects.Variables.Result}
 	}
 	if f.Language == "plpgsql" {
-		body = inner.plpgsql(body, false, check)
+		body = inner.plpgsql(plpgsql.Label(body, f.Name.Name, labelledVariables(f, s)), false, check)
 	} else {
 		var texts []string
 		statements := sqlBody(s.SqlBody, body)
@@ -171,6 +171,7 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 			if i == len(statements)-1 && t.spells() {
 				inner.objects.CastResults(statement, results)
 			}
+			inner.requalifyParameters(statement, f.Name.Name, self.Name, arguments)
 			inner.inner(statement)
 		}
 		if check := check(); check != "" && len(statements) > 0 && !checkInPlace(f, statements[0], check, isValue) {

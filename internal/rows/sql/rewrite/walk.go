@@ -116,6 +116,8 @@ func (t *Translation) node(n *pg.Node) bool {
 		keepName(v.ResTarget, func() { eachChild(v.ResTarget, t.walk) })
 	case *pg.Node_RangeVar:
 		t.relation(n)
+	case *pg.Node_RangeFunction:
+		t.rangeFunction(n)
 	case *pg.Node_SelectStmt:
 		t.selection(v.SelectStmt, true)
 	case *pg.Node_SubLink:

@@ -8,6 +8,18 @@ LANGUAGE sql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp SET quot
     SELECT coalesce(known, {{.Schema}}.client_name(rtrim(stored::text, '[]')) || substring(stored::text FROM '(?:\[\])?$'), stored::oid::text)
 $$;
 
+-- As schema.Unhide.
+CREATE FUNCTION {{.Schema}}.client_unhide(message text) RETURNS text
+LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    hidden text;
+BEGIN
+    FOR hidden IN SELECT (regexp_matches(message, '\mtine__[0-9a-f]{32}\M', 'g'))[1] LOOP
+        message := replace(message, hidden, coalesce({{.Schema}}.client_name(hidden), hidden));
+    END LOOP;
+    RETURN regexp_replace(message, '\mtine__(?![0-9a-f]{32}\M)', '', 'g');
+END $$;
+
 -- A message in the user's words. It has the name of the variable that it is wrapped around, so that a result keeps its own.
 CREATE FUNCTION {{.Schema}}.sqlerrm(message text) RETURNS text
 LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
@@ -22,7 +34,7 @@ BEGIN
         own := btrim(regexp_replace({{.Schema}}.client_name('{{.Prefix}}0.' || generated), {{literal .Qualifier}}, ''), '"');
         message := replace(message, '"' || generated || '"', '"' || coalesce(own, generated) || '"');
     END LOOP;
-    RETURN regexp_replace(message, {{literal .Generated}}, '', 'g');
+    RETURN {{.Schema}}.client_unhide(regexp_replace(message, {{literal .Generated}}, '', 'g'));
 END $$;
 
 CREATE FUNCTION {{.Schema}}.client_frames(stack text) RETURNS text
@@ -44,8 +56,9 @@ BEGIN
             CONTINUE;
         ELSIF frame ~ {{literal .Quotation}} AND frame ~ {{literal .Original}} THEN
             frame := substring(frame FROM {{literal .Quotation}}) || convert_from(decode(substring(frame FROM {{literal .Original}}), 'hex'), 'UTF8') || '"';
-        ELSIF frame ~ {{literal .Foreign}} THEN
-            CONTINUE;
+        ELSE
+            frame := {{.Schema}}.client_unhide(frame);
+            CONTINUE WHEN frame ~ {{literal .Foreign}};
         END IF;
         kept := kept || frame;
     END LOOP;

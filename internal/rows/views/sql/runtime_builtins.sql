@@ -102,7 +102,8 @@ BEGIN
 END $$;
 
 -- Gives a schema a function that calls each built-in one of a name, in place of any copy with the same arguments.
-CREATE OR REPLACE PROCEDURE tine_run.forward(home name, name name)
+DROP PROCEDURE IF EXISTS tine_run.forward(name, name);
+CREATE OR REPLACE PROCEDURE tine_run.forward(home name, copy name, name name)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
 DECLARE
     f pg_proc;
@@ -112,7 +113,7 @@ BEGIN
     LOOP
         BEGIN
             EXECUTE format('DROP FUNCTION IF EXISTS %1$I.%2$I(%3$s); CREATE FUNCTION %1$I.%2$I(%4$s) RETURNS %5$s LANGUAGE sql %6$s AS %7$L',
-                home, name, pg_get_function_identity_arguments(f.oid), pg_get_function_arguments(f.oid), pg_get_function_result(f.oid),
+                home, copy, pg_get_function_identity_arguments(f.oid), pg_get_function_arguments(f.oid), pg_get_function_result(f.oid),
                 CASE f.provolatile WHEN 'i' THEN 'IMMUTABLE' WHEN 's' THEN 'STABLE' END,
                 format('SELECT %s.%I(%s)', f.pronamespace::regnamespace, name, (
                     SELECT string_agg(CASE WHEN n = f.pronargs AND f.provariadic <> 0 THEN 'VARIADIC $' ELSE '$' END || n, ', ')

@@ -351,7 +351,7 @@ CREATE TRIGGER echo INSTEAD OF INSERT ON {{.Self}} FOR EACH ROW EXECUTE FUNCTION
 GRANT SELECT, INSERT ON {{.Self}} TO {{.Role}}
 {{end}}
 
-{{/* A copy of one of the user's views, with its triggers. */}}
+{{/* A copy of one of the user's views, with its triggers. Those are in the order of their names, which must not show in main's catalogs. */}}
 {{define "instead"}}
 CREATE VIEW {{.Self}} AS SELECT * FROM {{.Row}};
 GRANT SELECT, INSERT, UPDATE, DELETE ON {{.Self}} TO {{.Role}};
@@ -374,6 +374,6 @@ BEGIN
     NEW := tine_new;
     RETURN NEW;
 END $$;
-CREATE TRIGGER {{quote .Name}} {{.Timing}} {{join .Operations " OR "}} ON {{$.Self}} {{if .Row}}FOR EACH ROW{{end}} EXECUTE FUNCTION {{$.Self}}_{{$i}}();
+CREATE TRIGGER {{printf "tine_%04d" $i}} {{.Timing}} {{join .Operations " OR "}} ON {{$.Self}} {{if .Row}}FOR EACH ROW{{end}} EXECUTE FUNCTION {{$.Self}}_{{$i}}();
 {{end}}
 {{end}}

@@ -61,7 +61,7 @@ BEGIN
     END IF;
 END $$;
 
--- Makes a sequence under its own name, and returns its annex. A branch's sequences share annexes as far as
+-- Makes a sequence under a hidden name, and returns its annex. A branch's sequences share annexes as far as
 -- their names allow, because a new schema has every connection to the database plan all its statements again.
 CREATE OR REPLACE FUNCTION tine.annex_sequence(owner int8, name name, shape int8[], start int8) RETURNS name
 LANGUAGE plpgsql AS $$

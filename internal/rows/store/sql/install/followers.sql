@@ -198,7 +198,7 @@ CREATE OR REPLACE VIEW tine.annexed_sequences AS
 CREATE OR REPLACE FUNCTION tine.lodge_sequence(sequence oid, annex name, owner int8, name name, shape int8[], start int8, value int8, is_called bool) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-    local text := format('%I.%I', annex, name);
+    local text := format('%I.%I', annex, tine.hidden(name));
 BEGIN
     INSERT INTO tine.annexes VALUES (annex, owner) ON CONFLICT DO NOTHING;
     IF FOUND THEN
@@ -206,7 +206,7 @@ BEGIN
     END IF;
     IF NOT EXISTS (SELECT FROM tine.sequences s WHERE s.sequence = lodge_sequence.sequence) THEN
         IF to_regclass(local) IS NOT NULL THEN -- the annex's heir has made one of that name
-            local := format('%I."tine sequence %s"', annex, sequence);
+            local := format('%I.%I', annex, tine.hidden('sequence ' || sequence));
         END IF;
         EXECUTE format('CREATE SEQUENCE %s %s', local, tine.sequence_clauses(shape, start));
         INSERT INTO tine.sequences VALUES (sequence, local::regclass);

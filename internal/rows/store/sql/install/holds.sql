@@ -194,5 +194,5 @@ CREATE OR REPLACE FUNCTION tine.void_check(domain regtype, rule name) RETURNS vo
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
 BEGIN
     EXECUTE format('ALTER DOMAIN %1$s DROP CONSTRAINT IF EXISTS %2$I; ALTER DOMAIN %1$s ADD CONSTRAINT %2$I CHECK (VALUE IS NULL OR tine_rows.unchecked(%3$L)) NOT VALID',
-        domain, rule, (SELECT typname FROM pg_type WHERE oid = domain));
+        domain, rule, (SELECT regexp_replace(typname, '^tine__', '') FROM pg_type WHERE oid = domain)); -- see tine.hidden
 END $$;

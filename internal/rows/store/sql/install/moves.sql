@@ -1,7 +1,7 @@
 -- Keeping for earlier forks the types and collations that main renames, changes or drops.
 --
 -- Forks use main's own, by name. A move says where what went by some name is now: under main's new name for it, or in a
--- copy that has a schema tine_was_* to itself. The moves of one statement begin an era, and are an object of kind 'move'.
+-- copy that has a hidden name, and a schema tine_was_* to itself. The moves of one statement begin an era, and are an object of kind 'move'.
 -- So each generation has an era, and package schema applies the later moves to it.
 --
 -- What must hold: nothing that was spelled for one era runs in the next. A new era hides every generated schema by renaming
@@ -50,6 +50,12 @@ END $$;
 
 CREATE OR REPLACE FUNCTION tine.spell(name jsonb) RETURNS text
 LANGUAGE sql STABLE RETURN format('%I.%I', name ->> 'schema', name ->> 'name');
+
+-- The statements that give an object another schema, another name, or both.
+CREATE OR REPLACE FUNCTION tine.moving(kind text, "from" jsonb, "to" jsonb) RETURNS text
+LANGUAGE sql STABLE RETURN concat_ws('; ',
+    CASE WHEN "from" -> 'schema' <> "to" -> 'schema' THEN format('ALTER %s %s SET SCHEMA %I', kind, tine.spell("from"), "to" ->> 'schema') END,
+    CASE WHEN "from" -> 'name' <> "to" -> 'name' THEN format('ALTER %s %I.%I RENAME TO %I', kind, "to" ->> 'schema', "from" ->> 'name', "to" ->> 'name') END);
 
 -- A list of moves. A lost type is one that cannot be copied: its values become text, which no fork may take for what they were.
 CREATE OR REPLACE FUNCTION tine.moves_in(list jsonb) RETURNS TABLE (kind text, object oid, "from" jsonb, "to" jsonb, lost bool)
@@ -133,7 +139,7 @@ BEGIN
         SELECT t.oid FROM pg_type t LEFT JOIN pg_range ON rngtypid = t.oid WHERE t.oid = ANY (types) AND typsubscript <> 'array_subscript_handler'::regproc
         AND (typtype IN ('b', 'p') OR rngcanonical <> 0 OR tine.in_extension('pg_type', t.oid) OR tine.in_extension('pg_class', typrelid))), '{}');
     RETURN (SELECT coalesce(jsonb_agg(jsonb_build_object('kind', kind, 'object', object, 'from', tine.name(namespace, name), 'lost', is_lost, 'definition', definition, 'to',
-        CASE WHEN is_lost THEN tine.name(11, 'text') ELSE jsonb_build_object('schema', format('tine_was_%s_%s', era, home), 'name', name) END) ORDER BY object), '[]')
+        CASE WHEN is_lost THEN tine.name(11, 'text') ELSE jsonb_build_object('schema', format('tine_was_%s_%s', era, home), 'name', tine.hidden(name)) END) ORDER BY object), '[]')
     FROM (
         SELECT 'type', t.oid, typnamespace, typname, t.oid = ANY (lost), coalesce((SELECT rngtypid FROM pg_range WHERE rngmultitypid = t.oid), t.oid),
             CASE typtype WHEN 'r' THEN (SELECT definition FROM tine.unversioned() u WHERE (u.catalog, u.object) = (t.tableoid, t.oid)) END
@@ -157,11 +163,13 @@ DECLARE
     types CONSTANT oid[] := ARRAY(SELECT object FROM tine.moves_in(moves) WHERE kind = 'type' AND NOT lost);
 BEGIN
     IF tine.managed() THEN
-        EXECUTE coalesce((SELECT string_agg(format('ALTER %s %s SET SCHEMA %I', CASE WHEN c.relkind <> 'c' THEN 'TABLE' ELSE kind END, tine.spell("from"), "to" ->> 'schema'), '; ')
+        EXECUTE coalesce((SELECT string_agg(tine.moving(CASE WHEN c.relkind <> 'c' THEN 'TABLE' ELSE kind END, "from", "to"), '; ')
             FROM tine.moves_in(moves) LEFT JOIN pg_class c ON kind = 'type' AND reltype = object WHERE NOT lost), '');
     ELSE
-        UPDATE pg_type t SET typnamespace = ("to" ->> 'schema')::regnamespace FROM tine.moves_in(moves) WHERE kind = 'type' AND NOT lost AND t.oid = object;
-        UPDATE pg_collation c SET collnamespace = ("to" ->> 'schema')::regnamespace FROM tine.moves_in(moves) WHERE kind = 'collation' AND c.oid = object;
+        UPDATE pg_type t SET typnamespace = ("to" ->> 'schema')::regnamespace, typname = "to" ->> 'name'
+        FROM tine.moves_in(moves) WHERE kind = 'type' AND NOT lost AND t.oid = object;
+        UPDATE pg_collation c SET collnamespace = ("to" ->> 'schema')::regnamespace, collname = "to" ->> 'name'
+        FROM tine.moves_in(moves) WHERE kind = 'collation' AND c.oid = object;
     END IF;
     making := ARRAY(
         SELECT tine.define_collation(c) FROM tine.moves_in(moves) JOIN pg_collation c ON kind = 'collation' AND c.oid = object
@@ -179,8 +187,8 @@ BEGIN
         SELECT CASE WHEN EXISTS (
                 SELECT FROM ONLY pg_depend WHERE (classid, objid) = (k.tableoid, k.oid) AND refclassid NOT IN ('pg_type'::regclass, 'pg_class'::regclass, 'pg_collation'::regclass)
                 AND NOT tine.in_extension(refclassid, refobjid))
-            THEN format('SELECT tine.void_check(%L, %L)', contypid::regtype, conname)
-            ELSE format('ALTER DOMAIN %s ADD CONSTRAINT %I CHECK (%s) NOT VALID', contypid::regtype, conname, pg_get_expr(conbin, 0)) END
+            THEN format('SELECT tine.void_check(%L, %L)', contypid::regtype, tine.hidden(conname))
+            ELSE format('ALTER DOMAIN %s ADD CONSTRAINT %I CHECK (%s) NOT VALID', contypid::regtype, tine.hidden(conname), pg_get_expr(conbin, 0)) END
         FROM pg_constraint k WHERE contypid = ANY (types) AND contype = 'c'
         UNION ALL
         SELECT tine.define_cast(c) FROM pg_cast c

@@ -56,7 +56,7 @@ LANGUAGE sql STABLE RETURN format('INCREMENT %s MINVALUE %s MAXVALUE %s START %s
 CREATE OR REPLACE FUNCTION tine.create_sequence(owner int8, name name, shape int8[], start int8) RETURNS tine.sequences
 LANGUAGE plpgsql AS $$
 DECLARE
-    local text := format('%I.%I', tine.create_annex(owner), name);
+    local text := format('%I.%I', tine.create_annex(owner), tine.hidden(name));
     made tine.sequences;
 BEGIN
     EXECUTE format('CREATE SEQUENCE %s %s', local, tine.sequence_clauses(shape, start));

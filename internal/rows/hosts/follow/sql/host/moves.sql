@@ -22,13 +22,12 @@ BEGIN
         EXECUTE CASE WHEN FOUND THEN statement ELSE '' END; -- it may have gone with another
     END LOOP;
     FOR m IN SELECT *, "to" ->> 'schema' AS home, tine.spell("from") AS was, tine.spell("to") AS now FROM tine.moves_in(moves) WHERE NOT lost LOOP
-        IF m."from" -> 'name' <> m."to" -> 'name' THEN
-            EXECUTE format('ALTER %s %s RENAME TO %I', m.kind, m.was, m."to" ->> 'name');
-        ELSE
-            EXECUTE format('CREATE SCHEMA IF NOT EXISTS %1$I; GRANT USAGE ON SCHEMA %1$I TO PUBLIC; ALTER %2$s %3$s SET SCHEMA %1$I', m.home, m.kind, m.was);
+        IF m."from" ->> 'schema' <> m.home THEN
+            EXECUTE format('CREATE SCHEMA IF NOT EXISTS %1$I; GRANT USAGE ON SCHEMA %1$I TO PUBLIC', m.home);
             EXECUTE coalesce((SELECT string_agg(format('ALTER FUNCTION %s SET SCHEMA %I', objid::regprocedure, m.home), '; ') FROM ONLY pg_depend
                 WHERE (classid, refclassid, refobjid, deptype) = ('pg_proc'::regclass, 'pg_type'::regclass, m.object, 'i')), ''); -- a range's constructors
         END IF;
+        EXECUTE tine.moving(m.kind, m."from", m."to");
         UPDATE tine.furniture SET identity = m.now, removal = format('DROP %s %s CASCADE', m.kind, m.now), amendment = NULL,
             marks = CASE WHEN m.home ^@ 'tine_was_' THEN '{}' ELSE marks END WHERE (kind, identity) = (m.kind, m.was);
         IF NOT FOUND AND m.home ^@ 'tine_was_' THEN -- a branch's type, which both servers had. It now stands for main's copy, and gets its checks.
