@@ -18,3 +18,7 @@ Ways remain, in which nothing tells a new call from a repeat: its first attempt 
 **An independent reading (a model's)** checked the open case, `A-a-retry-with-an-id-that-was-drawn-again-is-acknowledged-and-never-made`, against `bucket/once.go`. The claim holds. Tine sees a copy, a put of its source, and a second attempt at the copy.
 That may be a new call, or the old one's retry after a lost reply, which P83 forbids it to apply again. The signature is fresh in both, and an address or a connection can change in both.
 The silence is a choice, though. A retry could be rehearsed as a twin is, and refused if it would now change an object. That would fail every true retry that another write has overtaken, which P83 says gets the first answer. It was not built.
+
+**It was built for 0.7.0.** Every attempt that meets a stored success is now rehearsed. It gets that answer only if the object is as it asks, and otherwise a 409.
+Rehearsing a retry exactly as a twin would have refused the commonest true one: a conditional put whose own first attempt has spoiled its condition. So a retry that would be refused passes while the object still has the ETag that the first attempt left.
+Two workers that draw one id for one conditional write of the same bytes can therefore both be told that it was made. It was, once.

@@ -45,6 +45,7 @@ var (
 	NoSuchUpload            = &Error{404, "NoSuchUpload", "the upload does not exist; it may have been completed or aborted"}
 	NotImplemented          = &Error{501, "NotImplemented", "not supported"}
 	NotModified             = &Error{304, "NotModified", "not modified"}
+	OperationAborted        = &Error{409, "OperationAborted", "a conflicting operation is in progress; try again"}
 	PreconditionFailed      = &Error{412, "PreconditionFailed", "a condition of the request does not hold"}
 	QuotaExceeded           = &Error{403, "QuotaExceeded", "over a limit"}
 	RequestTimeout          = &Error{400, "RequestTimeout", "the client stopped sending the body"}

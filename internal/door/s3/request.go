@@ -2,6 +2,7 @@ package s3
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -14,7 +15,12 @@ func (c *call) nameWrite() {
 	if id == "" {
 		return
 	}
+	object := c.key
+	if c.Query.Has("partNumber") || c.Query.Has("uploads") || c.Header.Get(unpackHeader) != "" || c.Method == http.MethodDelete {
+		object = ""
+	}
 	c.ctx = bucket.WithRequest(c.ctx, bucket.Request{
+		Key:    object,
 		ID:     fmt.Sprintf("%q", []string{id, c.operation.name, c.key, c.Query.Get("uploadId"), c.Query.Get("partNumber"), c.Header.Get(copySourceHeader)}),
 		Repeat: !c.isFirstAttempt(),
 		Signed: c.Header.Get("X-Amz-Date"),

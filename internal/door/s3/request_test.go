@@ -79,7 +79,7 @@ func TestEachWriteIsAppliedOnce(t *testing.T) {
 		"put": put(nil), "put if absent": put(new("*")), "delete": remove, "copy": copyIt,
 		"batch delete": func(c client, network func(*s3.Options)) error {
 			out, err := c.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: name, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: key}}}}, network)
-			require.Len(t, orEmpty(out, err).Deleted, 1)
+			require.True(t, err != nil || len(out.Deleted) == 1)
 			return err
 		},
 		"tag": func(c client, network func(*s3.Options)) error {
@@ -123,14 +123,23 @@ func TestEachWriteIsAppliedOnce(t *testing.T) {
 				held := new(mishap)
 				require.Equal(t, answer, code(nil, write(c, held.option)), what)
 				set(c, texts[1])
-				require.Equal(t, answer == "", held.deliver() < 300, what)
+				if late := held.deliver(); answer != "" {
+					require.GreaterOrEqual(t, late, 400, what)
+				} else {
+					require.Contains(t, []int{200, 204, 409}, late, what)
+				}
 				require.Equal(t, want, shows(c), "%s came after its repeat, %q", what, texts)
 
 				set(c, texts[0])
 				if answer == "" && (texts[0] != "" || !strings.Contains(what, "delete")) { // the first attempt writes
-					lost := &mishap{between: func() { set(c, texts[1]) }}
-					require.NoError(t, write(c, lost.option), what)
-					require.Equal(t, want, shows(c), "%s was repeated after its reply was lost, %q", what, texts)
+					require.NoError(t, write(c, (&mishap{between: func() {}}).option), "%s was repeated after its reply was lost, %q", what, texts)
+					made := shows(c)
+
+					// Once it is overtaken, a retry cannot be told from a new call whose id was drawn again.
+					set(c, texts[0])
+					outcome := code(nil, write(c, (&mishap{between: func() { set(c, texts[1]) }}).option))
+					require.Equal(t, want, shows(c), "%s was overtaken and repeated, %q", what, texts)
+					require.Equal(t, map[bool]string{true: "", false: "OperationAborted"}[made == want], outcome, "%s, %q", what, texts)
 				}
 			}
 		}

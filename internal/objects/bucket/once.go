@@ -19,11 +19,13 @@ import (
 // first to be committed stands, with its answer, and the others get that answer. See journal/repeated-writes.md.
 //
 // Some SDKs draw ids from a generator that a forked process, or a restored sandbox, has a copy of. So an id can come again with a new
-// call. A first attempt that was signed after the committed one is such a call. One of the same second may be that, or a proxy's copy.
+// call. A first attempt that was signed after the committed one is such a call. Any other attempt may be a new call or the old one,
+// so it gets the stored answer only if that is true of both: see checkTwin.
 
 // Request names a write whose client gives all its attempts one id.
 type Request struct {
 	ID     string
+	Key    string // of the one object that it writes, if there is one
 	Repeat bool   // as in index.Attempt
 	Signed string // when, by the client's clock, in a form that sorts
 }
@@ -41,8 +43,7 @@ type answer struct {
 	Entry    *index.Entry          `cbor:"2,keyasint,omitempty"` // from summary
 	Upload   string                `cbor:"3,keyasint,omitempty"`
 	Refusals map[int]*s3wire.Error `cbor:"4,keyasint,omitempty"` // of some of a batch
-	Signed   string                `cbor:"5,keyasint,omitempty"` // these two are of the Request that was committed
-	Repeat   bool                  `cbor:"6,keyasint,omitempty"`
+	Signed   string                `cbor:"5,keyasint,omitempty"` // of the Request that was committed. Release 0.6.1 also used 6
 }
 
 // summary keeps what a reply says of the entry that was written.
@@ -78,44 +79,51 @@ func (b *Bucket) update(ctx context.Context, view *branch.View, body any, fn fun
 	var twin bool
 	attempt := index.Attempt{Request: [16]byte(id[:]), Repeat: request.Repeat, Follows: func(stored []byte) bool {
 		var first answer
-		if request.Repeat || codec.Unmarshal(stored, &first) != nil {
-			return false
-		}
-		twin = !first.Repeat && first.Signed >= request.Signed
-		return first.Signed < request.Signed
+		twin = request.Repeat || codec.Unmarshal(stored, &first) != nil || first.Signed >= request.Signed
+		return !twin
 	}}
 	stored, err := b.index.Once(ctx, view, attempt, func(txn index.Txn) ([]byte, error) {
 		err := run(txn)
 		if refusal := final(err); refusal != nil {
 			a, err = answer{Refusal: refusal}, nil
 		}
-		a.Signed, a.Repeat = request.Signed, request.Repeat
+		a.Signed = request.Signed
 		return codec.Marshal(a), err
 	})
 	var first answer
 	if err == nil {
 		err = codec.Unmarshal(stored, &first)
 	}
-	if err == nil && twin {
-		err = b.checkTwin(ctx, view, fn)
-	}
 	if first.Refusal != nil {
 		return answer{}, first.Refusal
+	}
+	if err == nil && twin {
+		etag, _ := body.(string)
+		if first.Entry != nil {
+			etag = first.Entry.ETag
+		}
+		err = b.checkTwin(ctx, view, request, etag, fn)
 	}
 	return first, err
 }
 
 var (
-	errTwin = &s3wire.Error{Status: http.StatusConflict, Code: "OperationAborted", Message: "an identical request, with the same invocation id and time, " +
-		"has been applied, and the object or its source has changed since; nothing was written now, so send it again if it is a new one"}
+	errTwin = s3wire.OperationAborted.Withf("a request with this invocation id has been applied, and the object or its source has changed since; " +
+		"nothing was written now, so send it again if it is a new one")
 	errRehearsed = errors.New("the write was only rehearsed")
 )
 
-// checkTwin refuses a first attempt that cannot be told from one that was committed, unless it would succeed and change no object.
-func (b *Bucket) checkTwin(ctx context.Context, view *branch.View, fn func(index.Txn) (answer, error)) error {
+// checkTwin judges an attempt that cannot be told from one that has succeeded, and left an object with some ETag.
+// It passes only if the objects are as the attempt asks, so that no write is ever acknowledged and not made.
+func (b *Bucket) checkTwin(ctx context.Context, view *branch.View, request Request, etag string, fn func(index.Txn) (answer, error)) error {
 	err := b.index.Update(ctx, view, index.WriteOptions{}, func(txn index.Txn) error {
 		rehearsal := &rehearsal{Txn: txn}
-		if _, err := fn(rehearsal); err != nil || rehearsal.changes {
+		_, refusal := fn(rehearsal)
+		now := txn.Get(index.Objects, request.Key).Entry
+		overtaken := request.Key != "" && etag != "" && (now == nil || now.ETag != etag)
+		// What refuses a retry, such as its condition, may be its own first attempt's work.
+		refused := refusal != nil && (!request.Repeat || request.Key != "" && etag == "")
+		if overtaken || refused || rehearsal.changes {
 			return errTwin
 		}
 		return errRehearsed
@@ -140,7 +148,7 @@ func (r *rehearsal) Put(space index.Space, key string, entry *index.Entry) {
 // RefuseCopy ends a Copy, or a PutPart from a source, that the source as it is now rules out. An
 // earlier attempt may have succeeded, and then this one does too. Other errors than S3's it only returns.
 func (b *Bucket) RefuseCopy(ctx context.Context, view *branch.View, refusal error) (*index.Entry, error) {
-	if final(refusal) == nil || ctx.Value(requestKey{}) == nil {
+	if final(refusal) == nil || errors.Is(refusal, errTwin) || ctx.Value(requestKey{}) == nil {
 		return nil, refusal
 	}
 	a, err := b.update(ctx, view, "", func(index.Txn) (answer, error) { return answer{}, refusal })
