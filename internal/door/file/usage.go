@@ -52,10 +52,7 @@ func account(ctx context.Context, request *usage.Request, err error) {
 
 func complain(ctx context.Context, _ branch.Access, _ branch.ID, number *uint32) (*filewire.None, error) {
 	errno := unix.Errno(*number)
-	kinds := map[unix.Errno]api.RefusalKind{
-		unix.EBUSY: api.RefusalUnsupported, unix.EDQUOT: api.RefusalLimit, unix.EIO: api.RefusalFailure, unix.ESTALE: api.RefusalFailure,
-	}
-	if kind, ok := kinds[errno]; ok {
+	if kind, ok := filewire.Refusals[errno]; ok {
 		usage.From(ctx).Refuse(kind, unix.ErrnoName(errno))
 	}
 	return &filewire.None{}, nil

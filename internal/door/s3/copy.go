@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/index"
@@ -95,6 +96,9 @@ func (c *call) copyObject(asked map[string]string, condition bucket.Condition) e
 			}
 		}
 		entry := new(*source.Entry)
+		if entry.Size > s3wire.MaxBody {
+			c.used.Refuse(api.RefusalDiffers, c.operation.name)
+		}
 		// A copy is of one part. S3 refuses one of more than a request's size, which here keeps its parts.
 		had, joins := bucket.ChecksumOf(entry).Algorithm, strings.Contains(entry.ETag, "-") && entry.Size <= s3wire.MaxBody
 		if joins || algorithm != nil && (algorithm != had || !bucket.ChecksumOf(entry).Full) {

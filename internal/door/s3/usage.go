@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"net/http"
 
 	"github.com/tinedb/tine/api"
@@ -8,13 +9,32 @@ import (
 	"github.com/tinedb/tine/internal/door/usage"
 )
 
-// refusals has the errors that are Tine's doing, and not the client's.
-var refusals = map[string]api.RefusalKind{
-	s3wire.NotImplemented.Code:     api.RefusalUnsupported,
+// clientsOwn has the errors that S3 would have given too. Every other one counts against Tine, so that a new refusal cannot be missed.
+var clientsOwn = codesOf(
+	s3wire.BadDigest, s3wire.BucketAlreadyOwnedByYou, s3wire.ContentSHA256Mismatch, s3wire.EntityTooLarge, s3wire.EntityTooSmall,
+	s3wire.IncompleteBody, s3wire.InvalidArgument, s3wire.InvalidDigest, s3wire.InvalidObjectState, s3wire.InvalidPart,
+	s3wire.InvalidPartNumber, s3wire.InvalidPartOrder, s3wire.InvalidRange, s3wire.InvalidRequest, s3wire.InvalidTag, s3wire.KeyTooLong,
+	s3wire.MalformedXML, s3wire.MetadataTooLarge, s3wire.MissingContentLength, s3wire.NoSuchKey, s3wire.NoSuchUpload,
+	s3wire.NotModified, s3wire.PreconditionFailed, s3wire.SignatureDoesNotMatch,
+)
+
+// kinds has the refusals that are not of the kind unsupported.
+var kinds = map[string]api.RefusalKind{
 	s3wire.QuotaExceeded.Code:      api.RefusalLimit,
 	s3wire.SlowDown.Code:           api.RefusalFailure,
 	s3wire.ServiceUnavailable.Code: api.RefusalFailure,
 	s3wire.InternalError.Code:      api.RefusalFailure,
+	s3wire.OperationAborted.Code:   api.RefusalFailure,
+	s3wire.NoSuchBucket.Code:       api.RefusalDoubtful, // the real store may have it
+	s3wire.RequestTimeout.Code:     api.RefusalDoubtful, // the client stalled, or the way to the door did
+}
+
+func codesOf(failures ...*s3wire.Error) map[string]bool {
+	codes := map[string]bool{}
+	for _, failure := range failures {
+		codes[failure.Code] = true
+	}
+	return codes
 }
 
 // startAccount must follow the check of the signature, or anybody could run up a branch's counts.
@@ -25,7 +45,7 @@ func (c *call) startAccount(method string) {
 
 // countRefusal leaves out the failures that come of a client's hanging up.
 func (c *call) countRefusal(failure *s3wire.Error) {
-	if kind, ok := refusals[failure.Code]; ok && c.ctx.Err() == nil {
-		c.used.Refuse(kind, failure.Code)
+	if !clientsOwn[failure.Code] && c.ctx.Err() == nil {
+		c.used.Refuse(cmp.Or(kinds[failure.Code], api.RefusalUnsupported), failure.Code)
 	}
 }

@@ -27,7 +27,7 @@ class Refusal:
     """How often Tine failed a request with one code, where the store itself might have served it."""
 
     door: Door
-    kind: Literal["unsupported", "limit", "failure", "doubtful", "retried"]
+    kind: Literal["unsupported", "limit", "failure", "doubtful", "retried", "differs"]
     code: str
     count: int
 

@@ -1,10 +1,7 @@
 package kernel
 
 import (
-	"context"
-	"errors"
 	"io/fs"
-	"log/slog"
 	"syscall"
 	"time"
 
@@ -67,21 +64,6 @@ func (u Users) Describe(file *filewire.File, stored int64, links uint32, out *fu
 	if u.Shown != nil {
 		out.Owner = *u.Shown
 	}
-}
-
-// StatusOf is err for the kernel. It logs what an errno alone would not explain, and tells the cluster of what a disk would not have given.
-func StatusOf(err error, session *filewire.Session) fuse.Status {
-	if err == nil {
-		return fuse.OK
-	}
-	errno := filewire.Errno(err)
-	if errno == syscall.EIO || errno == syscall.EDQUOT || errno == syscall.EBUSY || errors.Is(err, filewire.ErrDisowned) {
-		slog.Error("a file operation failed", "user", session.User, "error", err)
-		if !errors.Is(err, context.Canceled) { // the mount is ending, and no program waits
-			session.Complain(errno)
-		}
-	}
-	return fuse.Status(errno)
 }
 
 const blockSize, allBlocks, allFiles = 4096, filewire.MaxSize / 4096, 1 << 30

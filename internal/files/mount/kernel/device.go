@@ -16,6 +16,7 @@ import (
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/files/journal"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 const (
@@ -30,6 +31,7 @@ const (
 	opLookup, opGetAttr, opOpen, opRead, opRelease                         = 1, 3, 14, 15, 18
 	opGetXattr, opListXattr, opInit, opReadDir, opInterrupt, opReadDirPlus = 22, 23, 26, 28, 36, 44
 	opForget, opReadlink, opMknod, opMkdir, opBatchForget, opTmpfile       = 2, 5, 8, 9, 42, 51
+	opFsync, opSetXattr, opRemoveXattr, opFlush, opFallocate               = 20, 21, 24, 25, 43
 )
 
 var (
@@ -57,6 +59,7 @@ type Device struct {
 	protocol    *fuse.ProtocolServer
 	lock        *journal.Log
 	beforeReply func()
+	session     *filewire.Session // which hears of refusals
 
 	storm      storm   // guarded by lock
 	holders    holders // likewise
@@ -70,8 +73,8 @@ type Device struct {
 }
 
 // NewDevice readies a FUSE device, which it then owns, to be served. The caller holds the lock.
-func NewDevice(file *os.File, heir Heir, fs fuse.RawFileSystem, lock *journal.Log, beforeReply func(), options fuse.MountOptions) (*Device, error) {
-	d := &Device{fs: fs, lock: lock, beforeReply: beforeReply, closed: make(chan struct{})}
+func NewDevice(file *os.File, heir Heir, fs fuse.RawFileSystem, lock *journal.Log, session *filewire.Session, beforeReply func(), options fuse.MountOptions) (*Device, error) {
+	d := &Device{fs: fs, lock: lock, session: session, beforeReply: beforeReply, closed: make(chan struct{})}
 	d.holders, d.heir = holders{}, heir
 	options.PanicHandler = func(cause any) fuse.Status { panic(cause) } // for guarded
 	d.protocol = fuse.NewProtocolServer(fs, &options)

@@ -15,7 +15,7 @@ import (
 var opNames = map[uint32]string{
 	opLookup: "lookup", opGetAttr: "getattr", opSetAttr: "setattr", opOpen: "open", opRead: "read", opWrite: "write", opRelease: "release",
 	opReadDir: "readdir", opReadDirPlus: "readdir", opCreate: "create", opSymlink: "create", opLink: "create", 8: "create", 9: "create",
-	10: "remove", 11: "remove", 12: "rename", opRename2: "rename", 20: "fsync", 30: "fsync", 25: "flush", 31: "lock", 32: "lock", 33: "lock",
+	10: "remove", 11: "remove", 12: "rename", opRename2: "rename", opFsync: "fsync", 30: "fsync", opFlush: "flush", 31: "lock", 32: "lock", 33: "lock",
 }
 
 type meters struct {
@@ -50,7 +50,7 @@ func Metrics() prometheus.Collector { return metrics().registry }
 // started lets a request be timed by the monotonic clock alone.
 var started = time.Now()
 
-// handleTimed is handle, for the metrics.
+// handleTimed is handle, for the metrics and the branch's usage.
 func (d *Device) handleTimed(op uint32, request, reply []byte) (n int, noted bool) {
 	m, began := metrics(), time.Since(started)
 	m.running.Inc()
@@ -58,10 +58,16 @@ func (d *Device) handleTimed(op uint32, request, reply []byte) (n int, noted boo
 	n, noted = d.handle(request, reply)
 	m.seconds[min(int(op), len(m.seconds)-1)].Observe((time.Since(started) - began).Seconds())
 	if n > 0 {
-		switch errno := unix.Errno(-at[fuse.OutHeader](reply).Status); errno {
+		errno := unix.Errno(-at[fuse.OutHeader](reply).Status)
+		switch errno {
+		case 0:
+			return n, noted
 		case unix.EIO, unix.ESTALE, unix.EDQUOT, unix.EBUSY:
 			m.failures.WithLabelValues(unix.ErrnoName(errno)).Inc()
 		default:
+		}
+		if refuses(op, request, errno) {
+			d.session.Complain(errno)
 		}
 	}
 	return n, noted

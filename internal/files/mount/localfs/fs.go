@@ -89,7 +89,7 @@ func (m *FS) connect(r *setup.Mount) (err error) {
 	if r.Journal.Resumed {
 		m.tree = local.Resume(r.Journal, r.Host.Caches, r.Session, r.Scratch)
 	}
-	m.device, err = kernel.NewDevice(r.Device, r.Heir, m, r.Journal, func() {}, localOptions)
+	m.device, err = kernel.NewDevice(r.Device, r.Heir, m, r.Journal, &m.session, func() {}, localOptions)
 	return err
 }
 

@@ -117,7 +117,7 @@ func (m *FS) connect(r *setup.Mount) (err error) {
 		m.replay()
 	}
 	r.Journal.Add(m)
-	m.device, err = kernel.NewDevice(r.Device, r.Heir, m, r.Journal, m.cache.CheckTerm, sharedOptions)
+	m.device, err = kernel.NewDevice(r.Device, r.Heir, m, r.Journal, &m.cache.Session, m.cache.CheckTerm, sharedOptions)
 	return err
 }
 
