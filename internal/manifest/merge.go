@@ -141,6 +141,10 @@ func (s *State) depend(m *Merge, by int) {
 }
 
 // intend queues m. If an attempt for the same request is under way, it returns that one instead.
+// predatesSidewaysMerges reports whether 0.1.0 or 0.2.0 proposed m. They merged only into ancestors, and their refusal of any other
+// target must be replayed as one. Every later release sets one of these fields, except in a merge into an heir.
+func (m *Merge) predatesSidewaysMerges() bool { return m.Actor == "" && m.Keep == 0 && !m.Diffing && !m.Overlaps }
+
 func (s *State) intend(w consensus.Writer, m *Merge, request *Request) Outcome {
 	queued := 0
 	for _, other := range s.merges.Values() {
@@ -173,6 +177,8 @@ func (s *State) intend(w consensus.Writer, m *Merge, request *Request) Outcome {
 		return Outcome{Err: err}
 	case s.Hold.Stands() && !m.DryRun:
 		return Outcome{Err: branch.ErrDetaching}
+	case s.replaying && m.predatesSidewaysMerges() && target.heir == nil && !source.descendsFrom(target):
+		return Outcome{Err: branch.ErrInvalid.Withf("%q is not an ancestor of %q", target.Name, source.Name)}
 	case m.Reverts != 0 && s.Kept(m.Reverts) == nil:
 		return Outcome{Err: NotKept(m.Reverts)}
 	case m.Since != nil && (s.cuts[m.Since.Rows.Marker] == nil || !s.replaying && !s.Keeps(m.Since)):
