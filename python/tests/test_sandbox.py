@@ -16,6 +16,14 @@ class OtherUsers(unittest.TestCase):
             branch.run([*as_user, "sh", "-c", "echo hello >notes"], owner=(1500, 1500), check=True)
             self.assertEqual(branch.run([*as_user, "cat", "notes"], allow_other=True, capture_output=True).stdout, b"hello\n")
 
+    def test_variables_are_in_no_arguments(self) -> None:
+        secret = "a b\n=" + os.urandom(8).hex()
+        with tine.Client().fork() as (branch,), branch.sandbox() as box:
+            done = box.run(["sh", "-c", 'printf %s "$SECRET"'], env={"SECRET": secret}, capture_output=True, text=True)
+            self.assertEqual(done.stdout, secret)
+            self.assertNotIn(secret[-16:], " ".join(done.args))
+            self.assertRaises(ValueError, box.run, ["true"], env={"A": "1\0B=2"})
+
     def test_an_owner_with_asyncio(self) -> None:
         async def owner() -> int:
             async with tine.AsyncClient().fork() as (branch,), branch.mount(owner=(7, 8)) as tree:

@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -24,11 +25,15 @@ class Bubblewrap(Process):
     So the inner one is killed. The kernel then ends all the others, and only after them that one.
     """
 
-    def __init__(self, args: Sequence[str], pass_fds: Sequence[int] = (), **options: Any) -> None:
+    def __init__(self, args: Sequence[str], shown: tuple[str, bytes], pass_fds: Sequence[int] = (), **options: Any) -> None:
+        """`shown` is the path and the contents of a file that exists only inside."""
         told, telling = os.pipe()
         with open(told, "rb") as info:
-            with open(telling, "wb"):
-                super().__init__([args[0], "--info-fd", str(telling), *args[1:]], pass_fds=[*pass_fds, telling], **options)
+            with open(telling, "wb"), tempfile.TemporaryFile() as file:
+                file.write(shown[1])
+                file.seek(0)
+                own = ["--info-fd", str(telling), "--perms", "0444", "--file", str(file.fileno()), shown[0]]
+                super().__init__([args[0], *own, *args[1:]], pass_fds=[*pass_fds, telling, file.fileno()], **options)
             self._inner: int = json.loads(info.read() or "{}").get("child-pid", 0)  # it says nothing if it fails first
         self._born = _birth(self._inner)
 

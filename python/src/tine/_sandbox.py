@@ -15,6 +15,7 @@ from ._process import Bubblewrap, run
 
 _HOME = PurePosixPath("/run/tine")
 _PROGRAM = "/opt/tine/tine"
+_ENV_FILE = "/tine.env"
 
 # All of the machine that a command sees by default. The rest of /etc may hold secrets.
 _SYSTEM = (
@@ -54,9 +55,12 @@ class Sandbox:
         if self._owner:  # root sets all this up, since the owner may be unable to reach the program
             words += ["/usr/bin/setpriv", f"--reuid={self._owner[0]}", f"--regid={self._owner[1]}", "--clear-groups"]
             words += ["--inh-caps=-all", "--bounding-set=-all", "--"]
-        # The variables are set only now, or LD_PRELOAD would act on what runs outside.
+        # The bridge sets the variables, or LD_PRELOAD would act on what runs outside. In an argument, they would show in ps.
         variables = {**_VARIABLES, **({} if self._shared else _GIT_HOOK), **(env or {})}
-        words += ["/usr/bin/env", "-i", *(f"{name}={value}" for name, value in variables.items()), _PROGRAM, "bridge", "--"]
+        if any(not name or "=" in name or "\0" in f"{name}{value}" for name, value in variables.items()):
+            raise ValueError("a variable needs a name without '=', and cannot hold a zero byte")
+        options["shown"] = (_ENV_FILE, os.fsencode("".join(f"{name}={value}\0" for name, value in variables.items())))
+        words += ["/usr/bin/env", "-i", _PROGRAM, "bridge", "--env-file", _ENV_FILE, "--"]
         if "input" not in options:
             options.setdefault("stdin", subprocess.DEVNULL)
         return options | {"args": [*words, *command], "env": {"PATH": os.pathsep.join(os.get_exec_path())}}
