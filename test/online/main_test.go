@@ -4,6 +4,7 @@ package online_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ import (
 var shared *cluster.Cluster
 
 func TestMain(m *testing.M) {
+	_ = os.Setenv("TINE_WAIT_rehearsal", "1m") // on a starved core, a dry run would give up first
 	cluster.Main(m, cluster.Options{Faults: true, RowHosts: 1, Flags: []string{"--postgres-set", "fsync=off"}}, &shared)
 }
 

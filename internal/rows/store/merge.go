@@ -6,13 +6,14 @@ import (
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/land"
 )
 
 func (s *Store) newLander() *land.Lander {
 	return &land.Lander{
-		Pool: s.merges, Aside: s.decisions, Rehearsal: 2 * time.Second, CatalogAt: s.catalogAt, CatalogOf: s.CatalogOf, Inspect: s.Inspect, Part: s.Part, Suspend: s.suspend, Managed: s.Managed,
+		Pool: s.merges, Aside: s.decisions, Rehearsal: fault.Wait("rehearsal", 2*time.Second), CatalogAt: s.catalogAt, CatalogOf: s.CatalogOf, Inspect: s.Inspect, Part: s.Part, Suspend: s.suspend, Managed: s.Managed,
 		Durably: func(ctx context.Context, fn func(*pgxpool.Conn) error) error { return s.witnessed(ctx, s.merges, fn) },
 		Starved: func() bool {
 			now := s.admin.Stat()
