@@ -187,6 +187,8 @@ type DiffReply struct {
 	Against string        `json:"against"`
 	Changes []Change      `json:"changes"`
 	Counts  map[Store]int `json:"counts"`
+	// OtherDatabases names those that the branch has created. A diff covers only the first.
+	OtherDatabases []string `json:"other_databases,omitempty"`
 }
 
 // GitIgnored is the Exclusion of the files that git ignores in the source.
@@ -226,4 +228,6 @@ type MergeReply struct {
 	Conflicts []Conflict    `json:"conflicts"`
 	Joined    []Joined      `json:"joined,omitempty"` // up to 1,000 for each store
 	Note      string        `json:"note,omitempty"`   // why nothing landed, if that was not for conflicts
+	// OtherDatabases names those that Branch has created. A merge brings only the first.
+	OtherDatabases []string `json:"other_databases,omitempty"`
 }

@@ -60,4 +60,6 @@ type ExportRequest struct {
 	WithoutLargeObjects bool `json:"without_large_objects,omitempty"`
 	// WithoutPrivileges lets it go on although the database has row security or privileges.
 	WithoutPrivileges bool `json:"without_privileges,omitempty"`
+	// WithoutOtherDatabases lets it go on although the branch has created databases.
+	WithoutOtherDatabases bool `json:"without_other_databases,omitempty"`
 }

@@ -21,6 +21,8 @@ type HostRequest struct {
 	RequestID string `json:"request_id,omitempty"` // of a removal
 	Name      string `json:"name"`
 	URL       string `json:"url,omitempty"` // to add it: a superuser's, of an empty database
+	// NoStandby adds a host although it has no synchronous standby, so that its loss is that of its branches' rows.
+	NoStandby bool `json:"no_standby,omitempty"`
 	// Discard lets a removal discard the live branches on the host, and their descendants. It is refused if one of those has moved away.
 	Discard bool `json:"discard,omitempty"`
 	// Lost removes a host that will not answer again.
@@ -54,4 +56,6 @@ type HostStatus struct {
 	LagSeconds float64 `json:"lag_seconds"` // behind main
 	Branches   int     `json:"branches"`    // live
 	Held       Usage   `json:"held"`        // beyond its copy of main's current rows
+	// NoStandby says that it commits without waiting for a standby, and so may have the only copy of its branches' rows.
+	NoStandby bool `json:"no_standby,omitempty"`
 }

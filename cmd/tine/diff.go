@@ -60,6 +60,7 @@ func printDiff(w io.Writer, diff api.DiffReply) {
 		fmt.Fprintf(w, "and %d more; raise --limit to list them\n", unlisted)
 	}
 	fmt.Fprintf(w, "against %s: %s\n", diff.Against, formatCounts(diff.Counts))
+	printOtherDatabases(w, diff.OtherDatabases)
 	for _, change := range diff.Changes {
 		fmt.Fprint(w, change.Patch)
 	}

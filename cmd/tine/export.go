@@ -49,6 +49,9 @@ func init() {
 	// --without-privileges gains an export of a database that has row security or grants; there is nothing to measure. It is off because the loaded database
 	// then guards its rows otherwise than main. Turn it on if you restore those yourself, or need none. See journal/bugs/export-drops-row-security.md.
 	cmd.Flags().BoolVar(&request.WithoutPrivileges, "without-privileges", false, "go on although the database has row security or privileges, which no export holds")
+	// --without-other-databases gains an export of a branch that has created some; there is nothing to measure. It is off because their rows are
+	// left behind. Turn it on if they are tests', or you copy them with pg_dump. See journal/bugs/other-databases-were-left-out-in-silence.md.
+	cmd.Flags().BoolVar(&request.WithoutOtherDatabases, "without-other-databases", false, "go on although the branch has created databases, which no export holds")
 	cmd.Flags().StringVar(&request.Bucket, "objects", "", "put the objects, with their headers, in the empty bucket at this s3:// `URL`")
 	jsonFlag(cmd)
 	root.AddCommand(cmd)

@@ -86,8 +86,12 @@ func addHostCommand() *cobra.Command {
 			"The URL is a superuser's, and may be given as TINE_HOST_DATABASE. For a host that exists, this changes its URL.",
 		Args: arguments(1, 2),
 	}
+	var request api.HostRequest
+	// --no-standby saves the standby's machine, and each commit a round trip. It is off because the host's loss is then that of its branches' rows.
+	// Turn it on if those can be made again, or the server's storage is replicated. See journal/bugs/a-row-host-with-no-standby-was-taken-in-silence.md.
+	cmd.Flags().BoolVar(&request.NoStandby, "no-standby", false, "take a server that has no synchronous standby")
 	cmd.RunE = withClient(func(cmd *cobra.Command, c *client.Client, args []string) error {
-		request := api.HostRequest{Name: args[0], URL: append(args, os.Getenv("TINE_HOST_DATABASE"))[1]}
+		request.Name, request.URL = args[0], append(args, os.Getenv("TINE_HOST_DATABASE"))[1]
 		if request.URL == "" {
 			return errors.New("give the database's URL, as an argument or in TINE_HOST_DATABASE")
 		}
@@ -133,4 +137,9 @@ func printHosts(w io.Writer, hosts []api.HostStatus) {
 		lag := time.Duration(h.LagSeconds * float64(time.Second)).Round(time.Millisecond)
 		return []any{h.Name, h.State, h.Branches, lag, h.Held.Versions, formatBytes(h.Held.Bytes), cmp.Or(h.Problem, "-")}
 	})
+	for _, h := range hosts {
+		if h.NoStandby {
+			fmt.Fprintf(w, "Warning: %s has no synchronous standby, so its branches' rows would be lost with it.\n", h.Name)
+		}
+	}
 }

@@ -142,6 +142,7 @@ func parseChoices(sides pairs) (choices []api.Choice, _ error) {
 }
 
 func printMerge(w io.Writer, merge api.MergeReply) {
+	defer printOtherDatabases(w, merge.OtherDatabases)
 	defer printCarried(w, merge)
 	if merge.Reverts != 0 {
 		merge.Branch = fmt.Sprint("the revert of ", merge.Reverts)
@@ -177,6 +178,12 @@ func printCarried(w io.Writer, merge api.MergeReply) {
 	if len(merge.Carries) > 0 {
 		fmt.Fprintf(w, "this merge also carries the changes that %s inherited from %s; --since %s leaves them out\n",
 			merge.Branch, strings.Join(merge.Carries, " and "), merge.Carries[0])
+	}
+}
+
+func printOtherDatabases(w io.Writer, names []string) {
+	if len(names) > 0 {
+		fmt.Fprintf(w, "this leaves out the branch's other databases: %s\n", printable(strings.Join(names, ", ")))
 	}
 }
 

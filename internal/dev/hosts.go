@@ -27,7 +27,7 @@ func (p Plan) addHosts(ctx context.Context, count int) error {
 	}
 	for _, host := range p.Databases()[1:][:count] {
 		awaitPrimary(ctx, host.URL())
-		if err := tine.AddHost(ctx, api.HostRequest{Name: host.Name, URL: host.URL()}); err != nil && ctx.Err() == nil {
+		if err := tine.AddHost(ctx, api.HostRequest{Name: host.Name, URL: host.URL(), NoStandby: true}); err != nil && ctx.Err() == nil {
 			return fmt.Errorf("adding %s: %w", host.Name, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
 	"github.com/tinedb/tine/internal/protocol/merge"
+	"github.com/tinedb/tine/internal/rows/pgcatalog"
 )
 
 const (
@@ -26,7 +27,25 @@ func (n *node) Merge(ctx context.Context, r api.MergeRequest) (api.MergeReply, e
 		After: (*branch.MergeID)(r.AfterMerge), Labels: r.Labels,
 		Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices, Combine: r.Combine, Greatest: r.Greatest, LockLimitMiB: r.LockLimitMiB},
 	}
-	return n.merge(ctx, request, r.KeepSeconds)
+	reply, err := n.merge(ctx, request, r.KeepSeconds)
+	reply.OtherDatabases = n.otherDatabases(r.Branch)
+	return reply, err
+}
+
+// otherDatabases names those that a branch has created. It did not create the one that clients open in order to create others.
+func (n *node) otherDatabases(name string) (names []string) {
+	n.manifest.Read(func(s *manifest.State) {
+		b, unknown := s.Named(name)
+		if unknown != nil {
+			return
+		}
+		for _, view := range s.Databases(b.Handle()) {
+			if view.Database.Name != pgcatalog.Maintenance {
+				names = append(names, view.Database.Name)
+			}
+		}
+	})
+	return names
 }
 
 // Revert implements api.Service.

@@ -16,7 +16,7 @@ func (n *node) AddHost(ctx context.Context, r api.HostRequest) error {
 	}
 	ctx, cancel := n.host.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return n.router.Add(ctx, r.Name, r.URL)
+	return n.router.Add(ctx, r.Name, r.URL, r.NoStandby)
 }
 
 // DrainHost implements api.RowHosts.
@@ -116,6 +116,7 @@ func hostStatuses(hosts []manifest.Host, reports map[branch.HostID]router.Report
 		report := reports[host.ID]
 		statuses = append(statuses, api.HostStatus{
 			Name: host.Name, State: string(host.State), Problem: report.Problem, LagSeconds: report.Lag.Seconds(), Branches: host.Live, Held: report.Held,
+			NoStandby: report.NoStandby,
 		})
 	}
 	return statuses

@@ -123,7 +123,7 @@ func (n *node) Diff(ctx context.Context, r api.DiffRequest) (api.DiffReply, erro
 		return api.DiffReply{}, err
 	}
 	diff, err := n.merger.Diff(ctx, r.Branch, r.Against, cmp.Or(r.Limit, defaultDiff), r.Patch)
-	return api.DiffReply{Against: diff.Against, Changes: append([]api.Change{}, diff.Changes...), Counts: diff.Counts}, err
+	return api.DiffReply{Against: diff.Against, Changes: append([]api.Change{}, diff.Changes...), Counts: diff.Counts, OtherDatabases: n.otherDatabases(r.Branch)}, err
 }
 
 // readManifest runs fn on a state that includes every call acknowledged so far.

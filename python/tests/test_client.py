@@ -250,7 +250,7 @@ class ClientTest(unittest.TestCase):
 class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
     async def test_a_merge_is_logged_and_reverted(self):
         table = unique()
-        async with tine.AsyncClient() as client, client.fork(count=2) as (winner, trial):
+        async with tine.AsyncClient() as client, client.fork() as (trial,), trial.fork() as (winner,):
             sql(winner, f"CREATE TABLE {table} (n int PRIMARY KEY)")
             first = await winner.merge(trial.name, after_merge=0)
             async with winner.snapshot() as checkpoint:

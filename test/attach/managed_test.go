@@ -34,7 +34,7 @@ func TestAManagedDatabaseIsLeftAsItWas(t *testing.T) {
 	s.run(s.bin, "attach", "--config", s.config)
 	s.startNode()
 	require.Contains(t, s.refused("fork", "f"), "add one with 'tine host add'")
-	s.run(s.bin, "host", "add", "rows", ownersURL(t, postgrestest.Start(t), false))
+	s.run(s.bin, "host", "add", "--no-standby", "rows", ownersURL(t, postgrestest.Start(t), false))
 	s.run(s.bin, "fork", "f")
 	s.run("psql", s.branch("f").DatabaseURL(), "-c", "INSERT INTO t DEFAULT VALUES")
 	s.run(s.bin, "merge", "f")

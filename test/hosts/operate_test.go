@@ -30,9 +30,11 @@ func TestHostsComeAndGoUnderLoad(t *testing.T) {
 	first, second := postgrestest.Start(t), postgrestest.Start(t)
 	refuses(t, c, "main's own database", "host", "add", "first", c.Plan.DatabaseURL())
 	refuses(t, c, "not valid", "host", "add", "first", "postgres://[")
-	c.Tine(t, "host", "add", "first", first)
+	refuses(t, c, "no synchronous standby", "host", "add", "first", first)
+	c.Tine(t, "host", "add", "--no-standby", "first", first)
+	require.Contains(t, c.Tine(t, "status"), "first has no synchronous standby")
 	refuses(t, c, "another row host", "host", "add", "again", first+"&application_name=x")
-	c.Tine(t, "host", "add", "second", second)
+	c.Tine(t, "host", "add", "--no-standby", "second", second)
 	l.reaches("first")
 	l.reaches("second")
 
@@ -59,7 +61,7 @@ func TestHostsComeAndGoUnderLoad(t *testing.T) {
 	require.Equal(t, "public", ask(t, first, `SELECT string_agg(nspname, ' ') FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema)'`))
 	require.NotContains(t, c.Tine(t, "host", "list"), "first")
 
-	c.Tine(t, "host", "add", "first", first)
+	c.Tine(t, "host", "add", "--no-standby", "first", first)
 	l.reaches("first")
 	c.Tine(t, "host", "drain", "first")
 	c.Tine(t, "host", "drain", "second")

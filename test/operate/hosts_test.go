@@ -39,14 +39,14 @@ func TestRowHostsAreRestoredAndDetached(t *testing.T) {
 	server, err := postgres.Start(ctx, host)
 	require.NoError(t, err)
 	defer func() { server.Crash() }()
-	s.tine("host", "add", "saved", host.URL())
+	s.tine("host", "add", "--no-standby", "saved", host.URL())
 	other := postgrestest.Start(t)
-	s.tine("host", "add", "retired", other)
+	s.tine("host", "add", "--no-standby", "retired", other)
 	s.tine("fork", "moved", "--host", "retired")
 	require.NoError(t, write(ctx, s.branch("moved"), "task", "archived"))
 	await(t, "the branch to move", func() bool { return strings.Contains(s.tine("host", "drain", "retired"), " 0 left") })
 	s.tine("host", "remove", "retired")
-	s.tine("host", "add", "forgotten", other)
+	s.tine("host", "add", "--no-standby", "forgotten", other)
 	for _, name := range []string{"saved", "forgotten"} {
 		s.tine("fork", name, "--host", name, "--real-databases")
 		require.NoError(t, write(ctx, s.branch(name), "task", name))
@@ -94,7 +94,7 @@ func TestRowHostsAreRestoredAndDetached(t *testing.T) {
 	s.tine("host", "remove", "forgotten", "--lost", "--discard")
 
 	// What a retired host left on main's server is in the backup, and a new host can copy it.
-	s.tine("host", "add", "new", postgrestest.Start(t))
+	s.tine("host", "add", "--no-standby", "new", postgrestest.Start(t))
 	s.tine("fork", "far", "--from", "moved", "--host", "new")
 	for _, name := range []string{"far", "moved"} {
 		requireNote(t, s.branch(name), "task", "archived")

@@ -35,7 +35,7 @@ type Request struct {
 	Dir    string
 	Bucket string // the s3:// URL of an empty bucket; default: objects go in Dir
 
-	WithoutLargeObjects, WithoutPrivileges bool
+	WithoutLargeObjects, WithoutPrivileges, WithoutOtherDatabases bool
 }
 
 // Progress counts what has been written. It may be read at any time.
@@ -47,7 +47,8 @@ type Progress struct {
 // The script gets its name last, so an export that has one is complete.
 func Run(ctx context.Context, c *client.Client, request Request, progress *Progress) error {
 	snapshots, err := c.Branches(ctx, api.ForkRequest{
-		From: request.Branch, Snapshot: true, AtHome: true, FirstDatabaseOnly: true, TTLSeconds: snapshotLife.Seconds(), FitTTL: true, Labels: map[string]string{"for": "export"},
+		From: request.Branch, Snapshot: true, AtHome: true, FirstDatabaseOnly: request.WithoutOtherDatabases, // or ExportRows finds them
+		TTLSeconds: snapshotLife.Seconds(), FitTTL: true, Labels: map[string]string{"for": "export"},
 	})
 	if err != nil {
 		return err

@@ -160,6 +160,8 @@ class Diff:
     against: str
     changes: list[Change]
     counts: Mapping[Store, int]
+    other_databases: Sequence[str] = ()
+    """Those that the branch has created, which a diff leaves out."""
 
     @property
     def patch(self) -> str:
@@ -211,7 +213,7 @@ class Joined:
     """A row, file, object or git ref that both sides changed, and in which a merge keeps both changes."""
 
     store: Store
-    kind: Literal["lines", "columns", "commits"]
+    kind: Literal["lines", "columns", "commits", "kept"]
     key: str
     table: str | None = None
     detail: str = ""
@@ -234,6 +236,8 @@ class MergeResult:
     reverts: int | None = None
     note: str = ""
     """Why nothing landed, if that was not for conflicts."""
+    other_databases: Sequence[str] = ()
+    """Those that the source has created, which a merge leaves out."""
 
     @staticmethod
     def from_reply(reply: Json) -> "MergeResult":

@@ -25,7 +25,7 @@ func (d database) url() string {
 
 func (r *Rig) addHost(ctx context.Context, d database) error {
 	return await(ctx, func(ctx context.Context) error {
-		return r.Client.AddHost(ctx, api.HostRequest{Name: d.name(), URL: d.url()})
+		return r.Client.AddHost(ctx, api.HostRequest{Name: d.name(), URL: d.url(), NoStandby: true})
 	})
 }
 

@@ -17,7 +17,7 @@ const uninstallTimeout = time.Minute
 
 // Add records a row host, which takes branches once it has copied main. For a
 // host that exists, it changes the URL, if that leads to the same database.
-func (r *Router) Add(ctx context.Context, name, url string) error {
+func (r *Router) Add(ctx context.Context, name, url string, noStandby bool) error {
 	if err := r.manifest.Sync(ctx); err != nil {
 		return err
 	}
@@ -25,7 +25,7 @@ func (r *Router) Add(ctx context.Context, name, url string) error {
 	r.manifest.Read(func(s *manifest.State) { host, _ = s.NamedHost(name) })
 	if host.URL != url {
 		host.Name, host.URL = name, url
-		if err := r.check(ctx, host); err != nil {
+		if err := r.check(ctx, host, noStandby); err != nil {
 			return err
 		}
 	}
@@ -33,7 +33,7 @@ func (r *Router) Add(ctx context.Context, name, url string) error {
 	return err
 }
 
-func (r *Router) check(ctx context.Context, host manifest.Host) error {
+func (r *Router) check(ctx context.Context, host manifest.Host, noStandby bool) error {
 	store, err := r.open(ctx, host)
 	if err != nil {
 		return err
@@ -45,6 +45,12 @@ func (r *Router) check(ctx context.Context, host manifest.Host) error {
 	} else {
 		problems, err = follow.Check(ctx, r.main.Store, store)
 	}
+	if isNew := host.ID == 0; isNew && !noStandby && err == nil {
+		var alone bool
+		if alone, err = lacksStandby(ctx, store); alone {
+			problems = append(problems, "It has no synchronous standby, so its branches' rows would be lost with it: set synchronous_standby_names, or give --no-standby.")
+		}
+	}
 	if err != nil {
 		problems = append(problems, err.Error())
 	}
@@ -52,6 +58,11 @@ func (r *Router) check(ctx context.Context, host manifest.Host) error {
 		return branch.ErrInvalid.Withf("that database cannot be row host %q: %s", host.Name, strings.Join(problems, " "))
 	}
 	return nil
+}
+
+func lacksStandby(ctx context.Context, store *rowstore.Store) (lacks bool, err error) {
+	err = store.Pool().QueryRow(ctx, `SELECT current_setting('synchronous_standby_names') = ''`).Scan(&lacks)
+	return lacks, err
 }
 
 // Usher sees departing row hosts out of the cluster, while this node leads the manifest.

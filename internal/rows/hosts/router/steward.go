@@ -158,6 +158,8 @@ type Report struct {
 	Held    branch.Usage
 	Lag     time.Duration
 	Problem string
+	// NoStandby says that a commit there waits for no other server.
+	NoStandby bool
 }
 
 const reportMethod rpc.Method[branch.HostID, Report] = "rows.report"
@@ -176,6 +178,9 @@ func (r *Router) report(ctx context.Context, id *branch.HostID) (*Report, error)
 	if err := r.on(ctx, *id, func(ctx context.Context, s *server) (err error) {
 		status, _ := s.health()
 		report.Lag, report.Problem = status.Lag, status.Problem
+		if report.NoStandby, err = lacksStandby(ctx, s.Store); err != nil {
+			return err
+		}
 		report.Held, err = s.Usage(ctx)
 		return err
 	}); err != nil {
