@@ -308,12 +308,15 @@ func (p *program) Added(place plpgsql.Place) string {
 		return p.Refused(errFetchAsOther) + ";"
 	}
 	if place == plpgsql.AfterRollback && p.t.alters { // see BackdateAheadSQL
-		return "SET tine.began = '';"
+		if strings.Contains(strings.ToLower(p.body), "row_count") { // which SET would clear
+			return "IF pg_catalog.set_config('tine.began', '', false) IS NULL THEN END IF;"
+		}
+		return "SET tine.began = '';" // this takes no snapshot, so SET TRANSACTION may follow
 	}
 	return map[plpgsql.Place]string{
 		plpgsql.BeforeHandlers:   "WHEN SQLSTATE '" + codeOwnClass + "' THEN RAISE;",
 		plpgsql.InHandler:        "IF tine_run.note_all_read() THEN END IF; " + reportCaught,
 		plpgsql.FirstDeclaration: "tine_casts pg_catalog.bool := tine_run.no_later_cast();" + eraPlace,
-		plpgsql.BeforeCommit:     "PERFORM tine_run.before_commit();",
+		plpgsql.BeforeCommit:     "IF tine_run.before_commit() IS NULL THEN END IF;", // PERFORM would change FOUND and ROW_COUNT
 	}[place]
 }
