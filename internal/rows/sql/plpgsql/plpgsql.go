@@ -156,7 +156,7 @@ type program struct {
 	searched  []bool              // whether each open CASE has conditions, and not values
 	begun     bool
 	declaring bool
-	handles   bool // WHEN may start an exception handler
+	handles   []bool // for each open block or CASE, whether WHEN starts an exception handler there
 	out       strings.Builder
 	line      int // of out, so that errors keep their line numbers
 }

@@ -116,6 +116,9 @@ func (p *program) statement() {
 			p.enter()
 		}
 		p.begun, p.declaring = true, first == "declare"
+		if first == "begin" {
+			p.handles = append(p.handles, false)
+		}
 		p.keep(1)
 	case p.declaring:
 		p.declaration()
@@ -165,13 +168,13 @@ func (p *program) command(first string) {
 		p.enter()
 		p.keep(1)
 	case "exception":
-		p.handles = true
+		p.handles = append(p.handles[:max(len(p.handles)-1, 0)], true)
 		p.keep(1)
 		p.write(p.Added(BeforeHandlers))
 	case "if", "elsif", "elseif", "when", "while":
 		end := map[bool]string{true: "loop", false: "then"}[first == "while"]
 		p.keep(1)
-		handler := first == "when" && p.handles
+		handler := first == "when" && len(p.handles) > 0 && p.handles[len(p.handles)-1]
 		p.expression(end)
 		p.keep(1)
 		if handler {
@@ -181,7 +184,7 @@ func (p *program) command(first string) {
 		}
 	case "case":
 		p.keep(1)
-		p.searched = append(p.searched, p.at("when"))
+		p.searched, p.handles = append(p.searched, p.at("when")), append(p.handles, false)
 		if text := p.take(p.find("when")); text != "" {
 			p.write(p.Subject(text))
 		}
@@ -210,6 +213,9 @@ func (p *program) command(first string) {
 		}
 		p.diagnostics()
 	case "end":
+		if p.peek(1) != "if" && p.peek(1) != "loop" {
+			p.handles = p.handles[:max(len(p.handles)-1, 0)]
+		}
 		if p.peek(1) == "case" {
 			p.searched = p.searched[:max(len(p.searched)-1, 0)]
 		} else if p.peek(1) != "if" {
