@@ -11,8 +11,8 @@ def some(events, test):
     return found[len(found) // 2]
 
 
-def planted(*steps, family='part', cell='r0'):
-    """Adds a web that runs seldom make. `prepared` changes a row's column a, and its fork `winner` changes b.
+def planted(*steps, family='part', cell='r0', under='root'):
+    """Adds a web that runs seldom make. `prepared`, a fork of `under`, changes a row's column a, and its fork `winner` changes b.
     Each further step is a fork, a discard, a write of the row, a revert of the first merge or of the last revert, or a merge with the row that it leaves, or None if it is refused.
     A row with no key is a count, and its web starts with no step."""
     events = []
@@ -27,7 +27,7 @@ def planted(*steps, family='part', cell='r0'):
         land('merge', into, row, since=since, of_snapshot=since == 'snapshot', combine=combine, choices=take and {cell: take}, **{'from': name})
     def revert(row): land('revert', 'target', row, merge=next(e['id'] for e in events if 'id' in e))
     def again(row): land('revert', 'target', row, merge=max(e['id'] for e in events if e['k'].endswith('revert')))
-    start = [('fork', 'root', 'main'), ('write', 'root', '0|-|-|-'), ('fork', 'target', 'root'), ('fork', 'prepared', 'root'), ('write', 'prepared', '0|a|-|-'),
+    start = [('fork', 'root', 'main'), ('write', 'root', '0|-|-|-'), ('fork', 'target', 'root'), ('fork', 'prepared', under), ('write', 'prepared', '0|a|-|-'),
              ('fork', 'winner', 'prepared'), ('write', 'winner', '0|a|b|-')]
     for kind, *args in start * (cell[0] == 'r') + list(steps):
         {'fork': fork, 'write': write, 'drop': lambda name: add('drop', name), 'merge': merge, 'revert': revert, 'again': again}[kind](*args)
@@ -41,14 +41,15 @@ BOTH_TOOK = (('fork', 'other', 'root'), ('merge', 'winner', '0|a|b|-'), ('merge'
 PLANTED = [
     ('snapshot_from_the_past_lands', planted(('fork', 'snapshot', 'target'), ('merge', 'snapshot', '0|-|-|-'), family='web'), 'past'),
     ('third_branch_is_no_base', planted(*BOTH_TOOK, ('merge', 'other', None), family='web'), 'join'),
-    ('join_undoes_what_was_reverted', planted(('merge', 'winner', '0|a|b|-'), ('revert', '0|-|-|-'), ('write', 'winner', '0|a|b|c'),
-                                              ('merge', 'target', '0|-|-|c', None, True, 'winner'), family='web'), 'state'),
+    ('siblings_work_is_reverted', planted(('merge', 'winner', '0|a|b|-'), ('revert', '0|-|-|-'), family='web'), 'revert'),
+    ('join_keeps_what_was_reverted', planted(('merge', 'winner', '0|a|b|-'), ('revert', '0|-|-|-'), ('write', 'winner', '0|a|b|c'),
+                                             ('merge', 'target', '0|a|b|c', None, True, 'winner'), family='web', under='target'), 'state'),
     ('revert_undoes_a_later_choice', planted(('write', 'target', '0|x|-|-'), ('fork', 'other', 'target'), ('merge', 'winner', '0|a|b|-', None, False, 'target', 'ours'),
                                              ('merge', 'winner', '0|a|b|-', None, False, 'other', 'ours'), ('merge', 'other', '0|a|b|-', None, False),
-                                             ('revert', '0|x|-|-'), family='web'), 'conflict'),
-    ('row_comes_back_whose_removal_was_reverted', planted(('fork', 'root', 'main'), ('write', 'root', '2'), ('fork', 'target', 'root'), ('fork', 'remover', 'root'),
+                                             ('revert', '0|x|-|-'), family='web', under='target'), 'conflict'),
+    ('row_stays_away_whose_removal_was_reverted', planted(('fork', 'root', 'main'), ('write', 'root', '2'), ('fork', 'target', 'root'), ('fork', 'remover', 'target'),
                                                           ('write', 'remover', '1'), ('merge', 'remover', '1'), ('revert', '2'),
-                                                          ('merge', 'target', '2', None, False, 'remover'), family='web', cell='t0'), 'state'),
+                                                          ('merge', 'target', '1', None, False, 'remover'), family='web', cell='t0'), 'state'),
     ('choice_gives_way_to_who_saw_both', planted(('write', 'target', '0|x|-|-'), ('merge', 'target', '0|a|b|-', None, False, 'winner', 'theirs'),
                                                  ('merge', 'prepared', '0|x|-|-', None, False, 'target', 'theirs'), ('write', 'winner', '0|y|b|-'),
                                                  ('merge', 'winner', '0|y|b|-', None, False), family='web'), 'conflict'),
@@ -69,10 +70,10 @@ PLANTED = [
     ('later_change_is_not_joined', planted(('merge', 'winner', None, 'prepared')), 'join'),
     ('next_change_is_not_joined', planted(ALONE, ('write', 'winner', '0|a|b|c'), ('merge', 'winner', None, 'prepared')), 'join'),
     ('columns_are_not_joined', planted(('write', 'target', '0|-|-|c'), ('merge', 'winner', None), family='web'), 'join'),
-    ('reverted_join_is_passed_back', planted(('write', 'target', '0|-|-|c'), ('merge', 'winner', '0|a|b|c'), ('merge', 'target', '0|a|b|c', None, False, 'winner'),
-                                             ('revert', '0|-|-|c'), ('merge', 'target', '0|-|-|c', None, False, 'winner'), family='web'), 'conflict'),
-    ('reverted_redo_is_passed_back', planted(('merge', 'winner', '0|a|b|-'), ('revert', '0|-|-|-'), ('again', '0|a|b|-'), ('merge', 'target', '0|a|b|-', None, False, 'winner'),
-                                             ('again', '0|-|-|-'), ('merge', 'target', '0|-|-|-', None, False, 'winner'), family='web'), 'conflict')]
+    ('reverted_join_is_not_passed_on', planted(('write', 'target', '0|-|-|c'), ('merge', 'winner', '0|a|b|c'), ('merge', 'target', '0|a|b|c', None, False, 'winner'),
+                                             ('revert', '0|-|-|c'), ('merge', 'target', '0|a|b|c', None, False, 'winner'), family='web', under='target'), 'state'),
+    ('reverted_redo_is_not_passed_on', planted(('merge', 'winner', '0|a|b|-'), ('revert', '0|-|-|-'), ('again', '0|a|b|-'), ('merge', 'target', '0|a|b|-', None, False, 'winner'),
+                                             ('again', '0|-|-|-'), ('merge', 'target', '0|a|b|-', None, False, 'winner'), family='web', under='target'), 'state')]
 
 
 def corruptions():
@@ -154,13 +155,7 @@ def corruptions():
             e['loss'] = {'marked': False, 'fork': False}
     def marked_branch_merges(ev): some(ev, marked)['loss']['before'] = ''
 
-    def undoes_what_it_reverted(kinds):
-        def damage(ev):
-            reverted = {(e['web'], e['on']) for e in ev if e['k'] == 'web revert' and e['landed']}
-            for e in ev:
-                if e['k'] == 'web merge' and (e['web'], e['from']) in reverted and e['conflicts'] and all(c['cell'][0] in kinds for c in e['conflicts']):
-                    e.update(landed=True, conflicts=[])
-        return damage
+    def refuses_otherwise(ev): some(ev, lambda e: 'does not descend' in e.get('declined', ''))['declined'] = 'revert: 422 not supported'
     def diff_lacks_a_change(ev):
         for e in ev:
             if e['k'] == 'web diff' and e['got']:
@@ -201,7 +196,7 @@ def corruptions():
     return [(f.__name__, f, name) for f, name in names.items()] + PLANTED + corrupt_moves.CORRUPTIONS + corrupt_limits.CORRUPTIONS + [
         ('merge_brings_nothing', undone('web merge'), 'state'), ('revert_undoes_nothing', undone('web revert'), 'state'),
         ('crossing_merge_overwrites', overwrites('web merge'), 'conflict'), ('revert_overwrites', overwrites('web revert'), 'conflict'),
-        ('merge_back_undoes_what_it_reverted', undoes_what_it_reverted('rgfo'), 'conflict')]
+        ('refusal_gives_no_reason', refuses_otherwise, 'revert')]
 
 
 def main(record, judge):

@@ -22,19 +22,21 @@ class Branch:
     def __init__(self, parent=None):
         self.now = defaultdict(lambda: NEVER, parent.now if parent else {})
         self.received = set(parent.received if parent else ())  # versions that no merge offers it again
-        self.given_back = set(parent.given_back if parent else ())  # those that it does not pass on as received
         self.late = set(parent.late if parent else ())  # (cell, value) that a failed call may write at any time
         self.merges, self.parent, self.discarded = [], parent, False
         self.began = dict(self.now)
         self.cuts = parent.cuts if parent else frozenset()  # in its history, by forks and merges
-        self.offered = parent.offered if parent else frozenset()  # those whose work it has been offered
-        self.returned = parent.returned if parent else frozenset()  # and has given back
         self.gaps = parent.gaps if parent else frozenset()  # patterns for the conflicts that may come of other clients' writes that it lacks
         self.snapshot, self.began_cuts = False, self.cuts
         self.inherited = {}  # by name, each ancestor as it was at the fork
+        self.earlier_life = None  # what it was until a rebase
 
     def descends_from(self, other):
         return self is other or bool(self.parent) and self.parent.descends_from(other)
+
+    def stems_from(self, other: 'Branch') -> bool:
+        """As `descends_from`, where a branch that has been rebased is still the same one."""
+        return self.descends_from(other) or bool(other.earlier_life) and self.stems_from(other.earlier_life)
 
     def values(self):
         return {k: v.value for k, v in self.now.items() if v.value}
@@ -98,9 +100,7 @@ class Web:
         self.wrong = set()  # cells whose past is no longer known, after a breach
         self.guesses, self.doubts = guesses, defaultdict(list)  # by cell, in how many ways each could go
         self.renamed = {}  # by the version that a rename made, the old cell and its removal
-        self.foreign = {}  # by merge, the cuts whose work its revert gives back, or takes again, and whether that is all of it
-        self.returned = set()  # the cuts that any branch has given back
-        self.overruled = defaultdict(set)  # by the revert of a merge with both kinds of work, the cells that it did not give back
+        self.foreign = set()  # the merges that brought a branch more than its descendants' work
         self.columns = {}  # by merge, those that it left, or that had been dropped by then
         self.reverts = set()  # the ids of those that landed
         self.open = {}  # by branch and cell, the versions that the last merge may have left
@@ -146,13 +146,13 @@ class Web:
         self.cuts.append((b.cuts, dict(b.now), b))
         self.heard.append(frozenset(b.received))
         b.cuts |= {len(self.cuts) - 1}
-        b.offered |= {len(self.cuts) - 1}
         return b.cuts
 
     def fork(self, e, _):
         self.cut(parent := self.branches[e['from']])
         self.branches[e['on']] = Branch(parent)
         self.branches[e['on']].snapshot = e.get('snapshot', False)
+        self.branches[e['on']].earlier_life = self.branches.get(e.get('rebases'))
         self.branches[e['on']].inherited = parent.inherited | {e['from']: Branch(parent)}
 
     def set(self, e, b):
@@ -206,18 +206,17 @@ class Web:
         if e['got'] != b.merges[::-1]:
             self.object('log', e, f"lists {e['got']}, and took {b.merges[::-1]}")
 
-    def last_taken(self, b: Branch, ancestor: Branch) -> list[tuple[dict[str, Version], Past]]:
-        """An ancestor's cells as a branch last took them, and what it had received. Work that was given back on its way may count as taken, or not."""
-        taken = [i for i in sorted(b.cuts) if self.cuts[i][2] is ancestor]
-        sure = max(i for i in taken if i not in self.returned or i == taken[0])
-        return [(self.cuts[i][1], self.heard[i]) for i in taken if i >= sure]
+    def last_taken(self, b: Branch, ancestor: Branch) -> tuple[dict[str, Version], Past]:
+        """An ancestor's cells as a branch last took them, and what it had received."""
+        taken = max(i for i in b.cuts if self.cuts[i][2] is ancestor)
+        return self.cuts[taken][1], self.heard[taken]
 
     def misfits(self, e: Event, b: Branch, other: Branch, before: dict[str, Version], received: Past) -> dict[str, str]:
         wrong = {}
         for cell in sorted({*before, *b.now, *e['got']} - self.wrong):
             was, now, got = before.get(cell, NEVER), b.now.get(cell, NEVER), sorted(e['got'].get(cell, []))
             right = [listing(cell, old, new) for old in {was.value} | other.late_values(cell) for new in {now.value} | b.late_values(cell)]
-            # What a branch has left out or given back need not count as its change.
+            # What a branch has left out need not count as its change.
             behind = b.descends_from(other) and not was.past <= now.past and now.value in {'', *(v.value for v in was.past)}
             # Nor need a change that the ancestor had left out by the time that the branch took it.
             passed_over = b.descends_from(other) and {now, now.origin} & received - was.past
@@ -230,7 +229,7 @@ class Web:
         other = self.branches[e['against']]
         own = b.descends_from(other)
         self.n['webs: diffs against ' + ('an ancestor' + ', after a merge' * bool(b.merges) if own else 'another branch')] += 1
-        if wrong := min((self.misfits(e, b, other, *before) for before in (self.last_taken(b, other) if own else [(other.now, frozenset())])), key=len):
+        if wrong := self.misfits(e, b, other, *(self.last_taken(b, other) if own else (other.now, frozenset()))):
             self.object('diff', e, f"against {e['against']}, {'; '.join([*wrong.values()][:3])}", wrong)
 
     def kept(self, source: Branch, target: Branch, since: Branch) -> list[dict[str, Version]]:
@@ -286,11 +285,10 @@ class Web:
             return
         brought_cuts = self.cut(source) - target.cuts - since.cuts
         target.gaps = gaps
-        work = source.offered - source.returned - target.offered - since.cuts
-        self.foreign[e['id']] = (foreign := {i for i in work if not self.cuts[i][2].descends_from(target)}), foreign == work
+        if target.parent and not all(self.cuts[i][2].stems_from(target) for i in brought_cuts):
+            self.foreign.add(e['id'])
         target.cuts |= brought_cuts
-        target.offered |= work
-        target.received |= set() if e.get('since') else source.received - source.given_back
+        target.received |= set() if e.get('since') else source.received
         target.late |= {late for late in source.late if late[0][0] != 'x'}
         self.apply(e, target, plan | met)
         self.n['webs: merges that landed' + ' with since' * bool(e.get('since')) + ' with exclusions' * bool(e.get('exclude'))] += 1
@@ -348,28 +346,24 @@ class Web:
         began, took, changes = self.landed[e['merge']]
         if 'cannot be reverted' in e.get('declined', '') and (e['e'] - began > KEPT_SECONDS - 1 or took > 1):
             return  # it is no longer kept, or could not get its cut within a second
-        work, wholly = self.foreign[e['merge']]
-        others = {self.cuts[i][2] for i in work}
-        overruled = set(self.overruled[e['merge']])
+        if e['merge'] in self.foreign:  # by docs/merging.md, "Revert"
+            if 'does not descend' in e.get('declined', ''):
+                self.n['webs: reverts declined, since the work was no descendant\'s'] += 1
+                return
+            self.fail('revert', e, f"merge {e['merge']} brought the work of a branch that is no descendant, and its revert was not declined for that", changes)
+            if 'declined' in e:
+                return
         plan: Ends = {}
         met: Ends = {}
         ours = defaultdict(lambda: NEVER)
         for cell, (before, after) in changes.items():
             now = target.now[cell]
-            # By docs/merging.md, "Revert", reclaim has a say in what becomes of the descendants' work.
-            descendants = work and not wholly and cell[0] not in 'st' and not others & {self.author[v] for v in after.past - before.past}
-            if descendants and e['landed'] and not e['dry'] and self.guess(cell, 2):
-                overruled.add(cell)
-            foreign = work and cell not in overruled
-            ours[cell] = restored = Version(before.value, before.past if foreign else now.past, row=before.identity)
+            ours[cell] = restored = Version(before.value, now.past, row=before.identity)
             untouched = now.within(after.past) and after.within(now.past) and not any(v.again and v not in after.past for v in now.line)
             if cell[0] == 't':
-                past = now.past - (after.earlier - before.past) | before.past - after.earlier if foreign else now.past
-                ours[cell] = Version(str(max(int(now.value or 0) + int(before.value or 0) - int(after.value or 0), 0) or ''), past)
+                ours[cell] = Version(str(max(int(now.value or 0) + int(before.value or 0) - int(after.value or 0), 0) or ''), now.past)
                 (plan if now is after else met)[cell] = [ours[cell]]
-            elif cell[0] == 's' and foreign and (untouched or now.value == before.value == ''):  # it has no change to offer then, even if it had dropped that
-                plan[cell] = [before]
-            elif after.stayed and not (foreign and (untouched or cell[0] not in 'fo')):
+            elif after.stayed:
                 plan[cell] = [Version(now.value, now.past | before.past, before, chosen=True, stayed=True) if untouched and cell[0] in 'fo' else now]
             elif before.value == after.value == '' and cell[0] not in 'fo' and not target.parent:  # main has no history of that
                 plan[cell] = [now]
@@ -394,12 +388,6 @@ class Web:
         if not self.land(e, target, plan, met, ours, 'U' in target.now, target.gaps):
             return
         self.apply(e, target, plan | met)
-        self.foreign[e['id']], self.overruled[e['id']] = (work, True), overruled
-        target.returned ^= work
-        self.returned |= work
-        for cell, (before, after) in changes.items() if work else ():
-            copy = {after} if cell[0] == 's' and self.author.get(after.origin) in others else set()  # a definition has no version of the target's own
-            target.given_back = (target.given_back | copy | {v for v in after.earlier - before.past if self.author[v] in others}) - before.past
         self.reverts.add(e['id'])
         self.n['webs: reverts that landed'] += 1
 

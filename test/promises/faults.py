@@ -33,7 +33,7 @@ def lacks_a_connection(e: Event, plan: Event, real: bool = False) -> bool:
     """On a full server, docs/sql.md lets a statement fail once it has queued, and docs/real-databases.md a login to a real database at once."""
     error = e['err']
     queued = 'no database connection became free' in error and e['e'] - e['s'] >= WAIT_SECONDS
-    turned_away = real and error.startswith('failed to connect') and re.search('nearly at its max_connections|too many clients', error)
+    turned_away = real and error.startswith('failed to connect') and re.search('nearly at its max_connections|too many clients|remaining connection slots are reserved', error)
     return bool(plan.get('stock_limits') and 'SQLSTATE 53300' in error and (queued or turned_away))
 
 

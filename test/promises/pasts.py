@@ -170,5 +170,7 @@ class Meeting:
             return False
         if self.cell[0] in 'rg' and any(not v.value for v in self.both - base.past):  # even if a revert has brought the row back
             return False
+        if self.cell[0] in 'rg' and self.ours.identity is not self.theirs.identity:  # each side has a row of its own under that key
+            return False
         both_chose = all(any(v.chosen for v in side.past - base.past) for side in (self.ours, self.theirs))
         return self.is_base(base) and not both_chose and not base.has_choice_outside(self.ours.past & self.theirs.past)

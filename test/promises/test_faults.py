@@ -62,10 +62,12 @@ class Faults(Verdicts):
             self.expect([STOCK, attempt('sql', '', write | bug)], 'answer')
 
     def test_only_a_login_to_a_real_database_is_turned_away_at_once(self) -> None:
-        full = "the branch's server is nearly at its max_connections (SQLSTATE 53300)"
-        login = {'marks': ['x0'], 'err': 'failed to connect: ' + full} | AFTER
-        for side, bug, broken in ('real', {}, []), ('forked', {}, ['handle']), ('real', {'marks': ['r0']}, ['handle']), ('real', {'err': full}, ['handle']):
-            self.expect([STOCK, tree(writes=[login | bug]) | {'side': side}], *broken)
+        for words in "the branch's server is nearly at its max_connections", 'remaining connection slots are reserved':
+            full = words + ' (SQLSTATE 53300)'
+            login = {'marks': ['x0'], 'err': 'failed to connect: ' + full} | AFTER
+            for side, bug, broken in ('real', {}, []), ('forked', {}, ['handle']), ('real', {'marks': ['r0']}, ['handle']), ('real', {'err': full}, ['handle']):
+                self.expect([STOCK, tree(writes=[login | bug]) | {'side': side}], *broken)
+            self.expect([tree(writes=[login]) | {'side': 'real'}], 'handle')
 
     def test_a_moving_branchs_control_call_is_unavailable_only_during_a_fault(self) -> None:
         for error in 'merge: 503 idle for too long (SQLSTATE 25P03)', 'merge: 503 unavailable':

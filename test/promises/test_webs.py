@@ -11,10 +11,10 @@ TREE, RENAME, REMOVAL = {'f/d': 'dir', 'f/d/0': 'a|b|c'}, {'f/new': 'dir', 'f/ne
 
 
 class Script(list[Event]):
-    """A web whose root has some cells, and two forks, `source` and `target`."""
+    """A web whose root has some cells, a fork `target`, and a fork of that, `source`."""
 
     def __init__(self, cells: Cells) -> None:
-        self.fork('root', 'main').set('root', cells).fork('source', 'root').fork('target', 'root')
+        self.fork('root', 'main').set('root', cells).fork('target', 'root').fork('source', 'target')
 
     def add(self, kind: str, on: str, **rest: Any) -> Self:
         self.append({'k': 'web ' + kind, 'web': 0, 'on': on} | rest)
@@ -148,19 +148,23 @@ class Webs(Verdicts):
             script = Script(ROW | {'r2': ROW['r0']}).set('source', {'r0': ''} | added).set('target', ROW)
             self.expect(script.merge(choices={'r0': side}, conflict=min(added), said=why), *broken)
 
-    def test_work_that_was_given_back_is_not_carried(self) -> None:
+    def test_a_branch_reverts_only_its_descendants_work(self) -> None:
         def web() -> Script:
-            script = Script({}).fork('child', 'source').merge('root', 'child').revert('child').set('child', {'t0': '1'})
-            return script.merge('child', 'source').revert('source').merge('source', 'child')
-        self.expect(web().read({}, 'child'))
-        self.expect(web().read({'t0': '1'}, 'child'), 'state')
-
-    def test_a_childs_column_lands_though_its_parent_gave_it_back(self) -> None:
-        def web() -> Script:
-            script = Script({}).set('root', {'sc0': 'v'}).merge('root', 'source').fork('child', 'source').revert('source')
-            return script.merge().merge('child')
-        self.expect(web().read({'sc0': 'v'}))
-        self.expect(web().read({}), 'state')
+            return Script({}).fork('sibling', 'root').fork('child', 'source').set('child', {'o0': 'a|b|c'})
+        declined = 'revert: 422 merge 1 brought "target" the work of a branch that does not descend from it'
+        foreign = [lambda: web().merge('root'), lambda: web().merge('sibling'), lambda: web().merge('root', 'child').merge('child'),
+                   lambda: web().merge('sibling', 'source').merge(), lambda: web().merge('root', exclude=['o'])]
+        for script in foreign:
+            self.expect(script().revert(declined=declined))
+            self.expect(script().revert(), 'revert')
+            self.expect(script().revert(declined='revert: 422 not supported'), 'revert')
+        self.expect(web().merge('root', 'child').merge('child').revert(declined=declined).read({}), 'state')
+        own = [lambda: web().merge('child'), lambda: web().merge('child').revert(), lambda: web().merge('root', 'child').merge('root').merge('child')]
+        for script in own:
+            self.expect(script().revert())
+            self.expect(script().revert(declined=declined), 'once')
+        self.expect(web().merge('sibling', 'main').revert('main'))
+        self.expect(web().merge('sibling', 'main').revert('main', declined=declined), 'once')
 
     def test_a_column_loses_its_place_only_if_its_table_has_changed(self) -> None:
         for later, broken in ({'sc1': 'v'}, []), ({'st1': 'v'}, ['conflict']):
@@ -172,6 +176,13 @@ class Webs(Verdicts):
             return Script(ROW).set('source', {'r0': ''}).set('source', {'r0': '0|a|b|c'}).set('target', {'r0': '1|-|-|-'})
         self.expect(web().merge(combine=True, conflict='r0'))
         self.expect(web().merge(combine=True).read({'r0': '1|a|b|c'}), 'conflict')
+
+    def test_two_inserted_rows_need_no_join_whatever_was_chosen(self) -> None:
+        def web(inherited: Cells) -> Script:
+            script = Script(inherited).set('source', {'r0': '0|a|-|-'}).set('target', {'r0': '0|-|-|c'}).merge(choices={'r0': 'theirs'})
+            return script.fork('child', 'source').set('child', {'r0': '0|a|b|-'}).merge('child', 'source').revert('source')
+        self.expect(web({}).merge(combine=True, conflict='r0'))
+        self.expect(web(ROW).merge(combine=True, conflict='r0'), 'join')
 
     def test_only_what_the_manual_lists_may_be_unsupported(self) -> None:
         declined = 'revert: 422 the merge dropped part of a table, which a revert cannot bring back'
@@ -187,13 +198,6 @@ class Webs(Verdicts):
         for doubter, broken in ('target', []), ('root', ['conflict']):
             self.expect(Script(ROW).set(doubter, {'r0': '0|a|-|-'}, unsure=True).merge(conflict='r0'), *broken)
         self.expect(Script({}).set('source', {'o0': 'a|b|c'}, unsure=True).diff({'o0': [['added']]}), 'diff')
-
-    def test_a_mixed_revert_excuses_no_overwrite(self) -> None:
-        def web() -> Script:
-            return Script(ROW).fork('child', 'target').merge('source', 'child').set('child', {'r0': '0|a|-|-'}).merge('child').revert()
-        self.expect(web().merge('target', 'child', conflict='r0'))
-        self.expect(web().merge('target', 'child').read(ROW, 'child'))
-        self.expect(web().set('child', {'r0': '0|a|b|-'}).merge('target', 'child').read(ROW, 'child'), 'conflict')
 
     def test_definitions_must_join(self) -> None:
         for conflict, broken in ('', []), ('st0', ['conflict']), ('sc*', ['conflict']):
