@@ -75,6 +75,7 @@ func (m *Merger) attempt(call context.Context, r Request, do work) (*manifest.Me
 	plan, failure := m.awaitTurn(ctx, record, r.After)
 	if failure == nil {
 		step("staging")
+		waiting.patient.Store(plan.Target.Branch != branch.Main && !plan.Rebasing)
 		plan.Options, plan.Reclaim = r.Options, m.Manifest
 		decision.Report, failure = do(ctx, plan, before)
 	}

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/retry"
@@ -16,6 +17,9 @@ import (
 const (
 	// linger is how long an attempt goes on after anybody last waited for it.
 	linger = 3 * time.Second
+	// longestLinger bounds that for a long merge into a branch, which has more to lose, and holds up nobody but that branch's writers.
+	// A caller that tries each node in turn may spend as long at a silent one as it did at the first, and at two.
+	longestLinger = 15 * time.Second
 	// followInterval is how often a repeat tells the coordinator that it is waiting.
 	followInterval = 100 * time.Millisecond
 )
@@ -27,6 +31,7 @@ type callers struct {
 	first    context.Context
 	attempt  context.Context
 	followed chan struct{} // a repeat is waiting
+	patient  atomic.Bool   // it is a merge into a branch
 	present  chan struct{} // can be received from only at a moment when somebody is
 }
 
@@ -34,10 +39,11 @@ type callers struct {
 func (m *Merger) outlive(first context.Context) (c *callers, giveUp func()) {
 	c = &callers{first: first, followed: make(chan struct{}), present: make(chan struct{})}
 	c.attempt, giveUp = context.WithCancel(context.WithoutCancel(first))
+	began := time.Now()
 	context.AfterFunc(first, func() {
 		defer giveUp()
 		// A node that has lost a store may never finish, and a repeat does better to start afresh on another.
-		for last := time.Now(); c.attempt.Err() == nil && time.Since(last) < linger && m.TakesCalls(); {
+		for last := time.Now(); c.attempt.Err() == nil && time.Since(last) < c.linger(last.Sub(began)) && m.TakesCalls(); {
 			select {
 			case <-c.followed:
 				last = time.Now()
@@ -50,6 +56,14 @@ func (m *Merger) outlive(first context.Context) (c *callers, giveUp func()) {
 		}
 	})
 	return c, giveUp
+}
+
+// linger returns how long the attempt goes on, if it had run for some time when anybody last waited for it.
+func (c *callers) linger(age time.Duration) time.Duration {
+	if !c.patient.Load() {
+		return linger
+	}
+	return min(linger+2*age, longestLinger)
 }
 
 // await returns once somebody is waiting for the attempt.
