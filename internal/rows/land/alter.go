@@ -112,7 +112,9 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 		return err
 	}
 	st.Changes = 0
-	if st.plan.ID != 0 {
+	// A source that has only taken main's own changes alters nothing, so its dry run holds up main no more than any other.
+	harmless := len(m.Changes) == 0 && len(st.altered(nil)) == 0 && st.Schema == 0 && st.regrants() == nil
+	if st.plan.ID != 0 || harmless {
 		return st.keepPrepared(st.report(branch.Schema, st.alterMain(ctx, m, merged, land)))
 	}
 	return st.rehearse(ctx, func() error {

@@ -81,6 +81,11 @@ func (c *connection) close(ctx context.Context) error {
 	return c.use(func(conn *pgx.Conn) error { return conn.Close(ctx) })
 }
 
+func (c *connection) isClosed() bool {
+	defer c.claim()()
+	return c.raw.Conn().IsClosed()
+}
+
 func (c *connection) pid() uint32 {
 	defer c.claim()()
 	return c.raw.Conn().PgConn().PID()

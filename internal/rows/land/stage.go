@@ -98,6 +98,9 @@ func (st *staging) try(ctx context.Context, checkEra func() error) error {
 			return st.prepare(ctx)
 		}
 	}
+	if st.conn.isClosed() && err != nil { // as after a rehearsal that was ended
+		return err
+	}
 	if _, failed := st.conn.Exec(ctx, "ROLLBACK"); failed != nil {
 		return errors.Join(err, failed)
 	}
