@@ -31,8 +31,9 @@ type landing struct {
 	Declined           bool     // a choice leaves all of ours out
 	Vacated            string   // true of a version v, or in a revert a row m of main's history, that goes with a partition of main's, and does not land
 
-	Marks     marks       // of all its rows together. Unless it is zero, each has its own in tine_marks
-	Returning []returning // see returning.go
+	Marks      marks       // of all its rows together. Unless it is zero, each has its own in tine_marks
+	OnlyMarked bool        // it leaves out those of main's writes that can have none
+	Returning  []returning // see returning.go
 	carrying
 
 	Shared   []*schema.Column          // the target's columns that the source has too

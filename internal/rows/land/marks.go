@@ -159,12 +159,19 @@ func (l *landing) WithMarks() *landing {
 	return &with
 }
 
+// allMarks is SQL for the marks of all its rows together.
+func (l *landing) allMarks() string {
+	marked := l.WithMarks()
+	marked.OnlyMarked = true
+	return render("all marks", marked)
+}
+
 // findMarks notes which marks each landing brings.
 func (ck *checker) findMarks(ctx context.Context) error {
 	var batch pgx.Batch
 	for _, l := range ck.landings {
 		if len(l.Theirs.Key) > 0 && !l.whole {
-			batch.Queue(render("all marks", l.WithMarks())).QueryRow(func(row pgx.Row) error { return row.Scan(&l.Marks) })
+			batch.Queue(l.allMarks()).QueryRow(func(row pgx.Row) error { return row.Scan(&l.Marks) })
 		}
 	}
 	if batch.Len() == 0 {

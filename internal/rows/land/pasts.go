@@ -30,6 +30,8 @@ type pastReader struct {
 	Alone bool
 	// Borrows says that main's part is not read, since it is the target's unless main has written the key in between.
 	Borrows bool
+	// TriesShort says that it first tries a quicker way to read main's part, which serves for most keys. That takes longer to plan.
+	TriesShort bool
 
 	now  uint64        // if set, it places the first layer's writes, whose cut is no real one
 	cuts []*branch.Cut // see Earliest

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/branch/ancestry"
 	"github.com/tinedb/tine/internal/rows/ddl"
@@ -100,6 +101,9 @@ func (tx *transaction) newPastsQuery(l *landing) pastsQuery {
 		Landing: l, Offered: offered, plan: tx.plan, Ours: pastReader{Rows: l.Source, Key: "r", Of: l.Ours.Table, cuts: cuts},
 		Theirs: pastReader{Rows: lineage.Table{Table: l.Theirs.Table, Layers: tx.others()}, Key: "o", Of: l.Theirs.Table, now: tx.clock, cuts: cuts},
 	}
+	// A merge into a branch may bring all that main has written, to every table. Most into main bring a few rows.
+	short := !tx.target.IsMainNow() && !fault.Slow("short-pasts")
+	q.Ours.TriesShort, q.Theirs.TriesShort = short, short
 	q.Ours.Alone = tx.plan.Undo == nil && len(l.Source.Layers) == 2 && !l.OnMain().HasMain() && tx.plan.Untouched &&
 		(l.whole || l.Marks == 0 && branch.Stretches(l.Settled()).Of(tx.plan.Source.Branch) == nil)
 	if tx.plan.Undo != nil {
@@ -120,7 +124,7 @@ func (q pastsQuery) readerAt(catalog *schema.Catalog, at branch.Instant) pastRea
 	if sameKeyTypes(table, q.Ours.Of) {
 		like = q.Ours
 	}
-	return pastReader{Rows: lineage.Table{Table: table, Layers: lineage.At(at)}, Key: like.Key, Of: like.Of, cuts: like.cuts}
+	return pastReader{Rows: lineage.Table{Table: table, Layers: lineage.At(at)}, Key: like.Key, Of: like.Of, TriesShort: like.TriesShort, cuts: like.cuts}
 }
 
 // withKept returns a query that also reads the versions at some of the plan's Candidates.

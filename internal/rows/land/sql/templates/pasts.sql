@@ -26,7 +26,7 @@ FROM ({{template "versions" .Offered}} OFFSET 0) r,
         ',', split_part(tine_extra ->> 'tine_renewed', ' ', 1), ',', CASE WHEN tine_extra ? 'tine_arrived' THEN split_part(coalesce(tine_extra ->> 'tine_arrived', tine_from::text), ' ', 1) END, ';')
     FROM {{$t.Versions}} v WHERE {{same $t "v" .Of .Key}} AND {{.WithRecords.Holds "v"}} ORDER BY v.tine_branch, v.tine_to), '')
 {{- end}}
-{{- if not (or $t.Private .Borrows)}}, (
+{{- if not (or $t.Private .Borrows)}}, coalesce({{if .TriesShort}}({{template "short past on main" .}}), {{end}}(
     SELECT concat('1,', h.tine_to, ',', m.tine_origin_branch, ',', m.tine_origin_from, ',', m.tine_past, ',', h.tine_order, ',', m.tine_xid, ',', m.tine_after,
         ',', (NOT EXISTS ({{template "row by key" .MainsRows.KeyedAs .Of}}))::int, ',', CASE WHEN h.tine_order > coalesce(m.tine_after, 0) THEN concat((
             SELECT CASE count(*) WHEN 64 THEN h.tine_to ELSE (array_agg(tine_to ORDER BY tine_order DESC) FILTER (WHERE tine_absent AND tine_order > coalesce(m.tine_after, 0)))[1] END
@@ -51,8 +51,20 @@ FROM ({{template "versions" .Offered}} OFFSET 0) r,
             SELECT * FROM {{$t.Origins}} m
             WHERE {{withinOrigins $t .Of .Key}} AND m.tine_xid < '{{$main.Cut.Rows.Snapshot.Xmax}}' AND {{$main.Sees "m.tine_xid"}} AND m.tine_after >= 0
             {{latestOrigin $t}} LIMIT 8) m
-        ORDER BY tine_after DESC, tine_xid DESC LIMIT 1) m ON true)
+        ORDER BY tine_after DESC, tine_xid DESC LIMIT 1) m ON true))
 {{- end}}{{end}}
+{{- end}}
+
+{{/* Main's part of "past" in one pass over a key's history, if that is short and no merge has written the key. Otherwise it is null. */}}
+{{define "short past on main"}}{{$t := .Rows.Table}}{{$main := .Rows.Layers.Main}}
+    SELECT CASE WHEN count(*) < 16 AND NOT EXISTS (SELECT FROM {{$t.Origins}} m WHERE {{withinOrigins $t .Of .Key}} {{latestOrigin $t}} OFFSET 0)
+        THEN concat('1,', (max(tine_write))[2], ',,,,', (max(tine_write))[1], ',,,',
+            (NOT coalesce(bool_or(tine_shown), EXISTS (SELECT FROM {{$t.Live}} m WHERE {{same $t "m" .Of .Key}} OFFSET 0)))::int,
+            ',', (max(tine_write) FILTER (WHERE tine_absent AND tine_write[1] > 0))[2], ',;') END
+    FROM (
+        SELECT tine_absent, CASE WHEN {{$main.Sees "tine_to"}} THEN ARRAY[tine_order, tine_to::text::int8] END AS tine_write,
+            CASE WHEN NOT {{$main.Sees "tine_to"}} THEN ({{$main.Sees "tine_from"}} AND NOT tine_absent) IS TRUE END AS tine_shown
+        FROM {{$t.History}} h WHERE {{within $t .Of .Key}} {{historyOrder $t}} LIMIT 16) h
 {{- end}}
 
 {{/* The rows of a recorder, which is the argument from here on. */}}

@@ -10,6 +10,24 @@ SELECT {{template "key fields" .Rows}} FROM {{.Rows.History}} WHERE {{.Floor.Mis
 UNION SELECT {{template "key fields" .Rows}} FROM {{.Rows.Origins}} WHERE {{.Floor.Misses "tine_xid"}} AND {{$main.Sees "tine_xid"}} AND tine_after >= -1
 {{- end}}{{end}}
 
+{{/* The keys of "main's keys", or in a copy all, with what one pass over main's writes tells of each. That spares most of them further searches.
+     tine_latest is the order and the transaction of its last write. Only one that tine_has_origin can have another stamp than that,
+     and only one that tine_has_marks any of "marks of main". The argument is a landing. */}}
+{{define "main's writes"}}{{$main := .OnMain}}{{$cut := $main.Rows.Layers.Main}}
+SELECT {{template "key fields" .Ours}}, max(tine_write) AS tine_latest, coalesce(max(tine_after) >= 0, false) AS tine_has_origin,
+    min(tine_after) < -1 OR max(tine_write[1]) FILTER (WHERE tine_absent) > min(tine_write[1]) AS tine_has_marks
+FROM (
+    SELECT {{template "key fields" .Ours}}, ARRAY[tine_order, tine_to::text::int8] AS tine_write, tine_absent, -1::int8 AS tine_after
+    FROM {{.Ours.History}} WHERE {{$main.Floor.Misses "tine_to"}} AND {{$cut.Sees "tine_to"}}
+    UNION ALL SELECT {{template "key fields" .Ours}}, NULL, NULL, tine_after
+    FROM {{.Ours.Origins}} WHERE {{$main.Floor.Misses "tine_xid"}} AND {{$cut.Sees "tine_xid"}}
+    {{- if .Copies}}
+    UNION ALL SELECT {{template "key fields" .Ours}}, NULL, NULL, -1 FROM ({{template "rows" $main.Rows}}) r
+    {{- end}}
+    OFFSET 0) writes
+GROUP BY {{template "key fields" .Ours}} HAVING max(tine_after) >= -1
+{{- end}}
+
 {{/* The stamp and origin of the last of those writes to the key of row o. The argument is a stretch. */}}
 {{define "main's stamp"}}
 {{- $main := .Rows.Layers.Main}}{{$t := .Rows.Table}}
@@ -36,11 +54,15 @@ WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL
 {{- $main := .OnMain}}
 {{- if .Ours.Key}}
 SELECT CASE WHEN s.vouched THEN s.tine_origin_branch ELSE 1 END, CASE WHEN s.vouched THEN s.tine_origin_from ELSE coalesce(s.tine_from, '3') END,
-    r.tine_weight IS NULL {{template "found values" .}} {{if .Marks}}, {{template "marks of main" .PassedMarks}}{{end}}
-FROM ({{if .Copies}}SELECT {{template "key fields" .Ours}} FROM ({{template "rows" $main.Rows}}) r UNION {{end}}{{template "main's keys" $main}}) o
-LEFT JOIN LATERAL (SELECT *, {{.Vouches "s"}} AS vouched FROM ({{template "main's stamp" $main}}) s OFFSET 0) s ON true
+    r.tine_weight IS NULL {{template "found values" .}} {{if .Marks}}, CASE WHEN o.tine_has_marks THEN {{template "marks of main" .PassedMarks}} ELSE 0 END{{end}}
+FROM ({{template "main's writes" .}}) o
+LEFT JOIN LATERAL (
+    SELECT *, {{.Vouches "s"}} AS vouched FROM (
+        SELECT * FROM ({{template "main's stamp" $main}}) s WHERE o.tine_has_origin
+        UNION ALL SELECT 1, o.tine_latest[2]::text::xid8, NULL, NULL WHERE NOT o.tine_has_origin AND o.tine_latest IS NOT NULL
+    ) s OFFSET 0) s ON true
 LEFT JOIN LATERAL ({{template "row by key" $main.Rows.KeyedAs .Ours.Table}}) r ON true
-WHERE NOT {{.Settled.Has "s.tine_origin_branch" "s.tine_origin_from"}} AND NOT {{.Passed.Has "1" "s.tine_from"}}
+WHERE {{if .OnlyMarked}}o.tine_has_marks AND {{end}}NOT {{.Settled.Has "s.tine_origin_branch" "s.tine_origin_from"}} AND NOT {{.Passed.Has "1" "s.tine_from"}}
   AND NOT EXISTS (SELECT FROM {{.Ours.Versions}} v WHERE {{same .Ours.Table "v" .Ours.Table "o"}} AND {{.Ours.Layers.Holds "v"}} ORDER BY v.tine_branch, v.tine_to OFFSET 0)
 {{- else if .Copies}}
 SELECT 1, '3'::xid8, r.tine_weight < 0 {{template "found values" .}} FROM ({{template "rows" $main.Rows}}) r
