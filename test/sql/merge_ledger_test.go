@@ -208,3 +208,60 @@ func TestRowsThatWereExcludedDoNotComeWithMainsRewrite(t *testing.T) {
 		})
 	}
 }
+
+func TestADiffComparesTwoStatesOfALedger(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		play func(t *testing.T, main, fork client.Branch)
+		want string
+	}{
+		{"its own writes", func(t *testing.T, main, fork client.Branch) {
+			change(t, fork, `DELETE FROM t; INSERT INTO t VALUES (1), (5), (5)`)
+			change(t, main, `INSERT INTO t VALUES (7)`)
+		}, `deleted {"n":2}, added {"n":5}, added {"n":5}`},
+		{"a removal that came from main and was reverted there", func(t *testing.T, main, fork client.Branch) {
+			other := shared.Fork(t, "main")
+			change(t, other, `DELETE FROM t WHERE n = 1`)
+			merge := landsWith(t, other, main, api.MergeRequest{})
+			landsIn(t, other, fork)
+			takesBack(t, merge)
+			landsIn(t, main, fork)
+		}, ""},
+		{"a row that it left out, and then wrote itself", func(t *testing.T, main, fork client.Branch) {
+			change(t, main, `INSERT INTO t VALUES (3)`)
+			landsWith(t, main, fork, excluding("t"))
+			change(t, fork, `INSERT INTO t VALUES (3), (4)`)
+		}, `added {"n":4}`},
+		{"main's rows, and a column of its own", func(t *testing.T, main, fork client.Branch) {
+			change(t, fork, `ALTER TABLE t ADD own int DEFAULT 8; INSERT INTO t VALUES (4)`)
+			change(t, main, `INSERT INTO t VALUES (3)`)
+			landsIn(t, main, fork)
+		}, `added {"n":4,"own":8}`},
+		{"main's rows and column", func(t *testing.T, main, fork client.Branch) {
+			change(t, fork, `INSERT INTO t VALUES (4)`)
+			change(t, main, `ALTER TABLE t ADD mains int DEFAULT 8; INSERT INTO t VALUES (3, 9); DELETE FROM t WHERE n = 1`)
+			landsIn(t, main, fork)
+		}, `added {"n":4,"mains":8}`},
+		{"its column, which main has taken and written", func(t *testing.T, main, fork client.Branch) {
+			change(t, fork, `ALTER TABLE t ADD own int DEFAULT 8; INSERT INTO t VALUES (4, 5)`)
+			landsIn(t, fork, main)
+			change(t, main, `INSERT INTO t VALUES (3, 9)`)
+			landsIn(t, main, fork)
+		}, ""},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			prepare(t, `CREATE TABLE t (n int); INSERT INTO t VALUES (1), (2)`)
+			fork := shared.Fork(t, "main")
+			c.play(t, shared.Branch(t, "main"), fork)
+			diff, err := shared.Client.Diff(t.Context(), api.DiffRequest{Branch: fork.Name})
+			require.NoError(t, err)
+			var listed []string
+			for _, change := range diff.Changes {
+				if change.Store == "rows" {
+					listed = append(listed, fmt.Sprint(change.Op, " ", change.Key))
+				}
+			}
+			require.Equal(t, c.want, strings.Join(listed, ", "))
+		})
+	}
+}
