@@ -123,7 +123,9 @@ func TestAChildKeepsItsParentThroughAMigration(t *testing.T) {
 		{"one is renewed between rewrites", children, `ALTER TABLE p` + rewrite + `;` + remove + insert + `ALTER TABLE p ALTER n TYPE int8 USING n + 1, ADD v uuid DEFAULT gen_random_uuid()`, adopt, "ours", "(eve)"},
 		{"one is renewed between a rewrite and a wider key", children, remove + `ALTER TABLE p` + rewrite + `;` + insert + `ALTER TABLE p ALTER id TYPE int8`, adopt, "ours", "(eve)"},
 		{"one is renewed and its key respelled", children, remove + insert + `ALTER TABLE p ALTER id TYPE numeric(8, 2)`, adopt, "ours", "(eve)"},
-		{"parents are edited and their keys respelled", children, edit + `ALTER TABLE p ALTER id TYPE numeric(8, 2)`, adopt, "", "(ANN)"},
+		{"parents are edited and their keys respelled", children, edit + `ALTER TABLE p ALTER id TYPE numeric(8, 2)`, adopt, "ours", "(ANN)"},
+		{"keys are only respelled", children, `ALTER TABLE p ALTER id TYPE numeric(8, 2)`, adopt, "", "(ann)"},
+		{"one is renewed between a rewrite and a key of another type", children, `ALTER TABLE p ALTER n TYPE int USING n + 0;` + remove + insert + `ALTER TABLE p ALTER id TYPE numeric(8, 2)`, adopt, "ours", "(eve)"},
 		{"one is loaded again", children, remove + `INSERT INTO p VALUES (1, 'ann', 1); ALTER TABLE p ALTER n TYPE int8 USING n + 0`, adopt, "", "(ann)"},
 		{"others come and go", children, `DELETE FROM p WHERE id = 2; INSERT INTO p VALUES (2), (3); ALTER TABLE p` + rewrite + `; INSERT INTO p VALUES (4);` + edit, adopt, "", "(ANN)"},
 		{"parents are edited between rewrites", children, `ALTER TABLE p` + rewrite + `;` + edit + `ALTER TABLE p ADD v uuid DEFAULT gen_random_uuid()`, adopt, "", "(ANN)"},
@@ -169,5 +171,27 @@ func TestARefreshOfAViewConflictsWithOneThatTheTargetInherited(t *testing.T) {
 			require.True(t, landing.Landed, "main refreshes it again, so a trial is no obstacle: %v", landing.Conflicts)
 			requireRows(t, main, `TABLE total`, "(3)")
 		})
+	}
+}
+
+func TestAChildAsksForAParentWhoseKeyIsConverted(t *testing.T) {
+	for _, kind := range []string{"int", "int8"} {
+		for _, way := range []string{"changer into main", "adopter into main", "main into changer", "main into adopter"} {
+			t.Run(kind+"/"+way, func(t *testing.T) {
+				prepare(t, `CREATE TABLE p (id int PRIMARY KEY, name text); INSERT INTO p VALUES (1, 'ann'), (2, 'bob'); CREATE TABLE c (id int PRIMARY KEY, p int REFERENCES p)`)
+				source, target := shared.Fork(t, "main"), shared.Branch(t, "main")
+				inFork, onMain := `DELETE FROM p WHERE id = 1; INSERT INTO p VALUES (1, 'eve');
+					ALTER TABLE p ALTER id TYPE `+kind+` USING id * 10; ALTER TABLE c ALTER p TYPE `+kind+` USING p * 10`, `INSERT INTO c VALUES (20, 1)`
+				if strings.Contains(way, "adopter") {
+					inFork, onMain = onMain, inFork
+				}
+				change(t, source, inFork)
+				change(t, target, onMain)
+				if strings.HasPrefix(way, "main") {
+					source, target = target, source
+				}
+				require.NotEmpty(t, tryInto(t, source, target).Conflicts, "ann's child would be eve's")
+			})
+		}
 	}
 }

@@ -27,10 +27,16 @@ type parentState struct {
 	Marks                 markReader       // reads what the other side has done in this generation of the table
 }
 
-// Emptied reports whether the other side, a branch, has truncated the table. That leaves no deletions.
-func (q unmarkedQuery) Emptied() bool {
+// MarksLost reports whether any key may have another row without a mark that says so.
+func (q unmarkedQuery) MarksLost() bool {
 	meant, other := q.States[0].Rows, q.States[1].Rows
-	return other.Emptied != 0 && other.Emptied != meant.Emptied
+	return other.Emptied != 0 && other.Emptied != meant.Emptied || // a branch's TRUNCATE leaves no deletions
+		!slices.EqualFunc(meant.KeyColumns(), other.KeyColumns(), holdsKeys) // marks do not pass to a key of another type
+}
+
+// holdsKeys is tine.holds_keys, for one column.
+func holdsKeys(was, now *schema.Column) bool {
+	return was.Stored == now.Stored && was.Collation == now.Collation || now.Stored == "bigint" && (was.Stored == "smallint" || was.Stored == "integer")
 }
 
 // inGeneration returns a reader of the same side's marks in other side tables.

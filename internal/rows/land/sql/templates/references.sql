@@ -91,7 +91,8 @@ WHERE (TABLE passed) ? {{keyDigest .Parent.Columns "o"}}
 {{end}}
 
 {{/* The referenced values whose rows differ in their keys, or where the other values of either row have gone with another referenced value.
-     So are those whose rows differ at all, if either's key has not kept its row. */}}
+     So are those whose rows differ at all, if either's key has not kept its row. So are those that only the other side has:
+     a child can come to refer to one only by a conversion, and nothing says which row had that value before. */}}
 {{define "passed values"}}
 rekeyed AS MATERIALIZED (
     SELECT jsonb_object_agg(referenced, true) FROM (SELECT NULL WHERE false {{range .States}}{{if .Rows.Key}}
@@ -107,12 +108,12 @@ passed AS MATERIALIZED (
                     SELECT {{keyDigest .Referenced "d"}}, {{digest .Key "d"}}, {{digest .Rest "d"}}, {{if $i}}-{{end}}tine_weight FROM ({{template "rows" .Rows}}) d
                 {{- end}}) states (referenced, key, rest, weight) GROUP BY 1, 2, 3 HAVING sum(weight) <> 0
             ) unshared WINDOW same AS (PARTITION BY rest)
-        ) unshared GROUP BY referenced HAVING count(*) > 1 AND (bool_or(moved) OR min(key) <> max(key))
+        ) unshared GROUP BY referenced HAVING count(*) > 1 AND (bool_or(moved) OR min(key) <> max(key)) OR max(weight) < 0
         UNION ALL
         SELECT referenced FROM (
             SELECT referenced FROM ({{range $i, $state := .States}}{{if $i}} UNION ALL{{end}}
                 SELECT {{keyDigest .Referenced "d"}}, {{digest .Values "d"}}, {{if $i}}-{{end}}tine_weight FROM ({{template "rows" .Rows}}) d
-                {{- if not $.Emptied}} WHERE (TABLE rekeyed) IS NOT NULL AND (TABLE rekeyed) ? {{keyDigest .Referenced "d"}}{{end}}
+                {{- if not $.MarksLost}} WHERE (TABLE rekeyed) IS NOT NULL AND (TABLE rekeyed) ? {{keyDigest .Referenced "d"}}{{end}}
             {{- end}}) states (referenced, rest, weight) GROUP BY referenced, rest HAVING sum(weight) <> 0
         ) unshared GROUP BY referenced HAVING count(*) > 1) passed)
 {{- end}}
