@@ -75,7 +75,7 @@ func (h *history) pause() {
 var uuid = regexp.MustCompile(`[0-9a-f]{8}(-[0-9a-f]{4,12}){4}`)
 
 // telling are later seeds that have shown a bug, by model.
-var telling = map[string][]uint64{"definitions": {61, 115, 178, 278, 279}, "rounds": {5080}, "crowded": {5171, 5206}}
+var telling = map[string][]uint64{"definitions": {61, 115, 178, 278, 279}, "cells": {5290}, "rounds": {5080}, "crowded": {5171, 5206}}
 
 func seedsOf(model string) (all []uint64) {
 	for seed := range *seeds {

@@ -153,14 +153,20 @@ func TestKeylessWritesMeetAColumnThatMainAdded(t *testing.T) {
 		setup  = `CREATE TABLE t (item int, name text); INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'c');`
 		writes = `DELETE FROM t WHERE item = 1; UPDATE t SET name = 'z' WHERE item = 2; INSERT INTO t VALUES (9, 'x'); DELETE FROM t WHERE item = 9`
 	)
-	for _, c := range []struct{ name, ours, mains, query, want string }{
-		{"a dropped default", writes, `ALTER TABLE t ADD n int NOT NULL DEFAULT 5; ALTER TABLE t ALTER n DROP DEFAULT`, `TABLE t`, "(2,z,5) (3,c,5)"},
-		{"a later default", writes, `ALTER TABLE t ADD n int; ALTER TABLE t ALTER n SET DEFAULT 5`, `TABLE t`, "(2,z,) (3,c,)"},
-		{"a time", writes, `ALTER TABLE t ADD at timestamptz DEFAULT now()`, `SELECT count(*), count(DISTINCT at) FROM t`, "(2,1)"},
-		{"another column dropped", `DELETE FROM t WHERE item = 1`, `ALTER TABLE t ADD n int DEFAULT 5; ALTER TABLE t ALTER n DROP DEFAULT, DROP name`, `TABLE t`, "(2,5) (3,5)"},
-		{"filled in before a drop", `DELETE FROM t WHERE item = 1`, `ALTER TABLE t ADD n int DEFAULT 5; UPDATE t SET n = 6; ALTER TABLE t DROP name`, "", ""},
-		{"a value for each row", `INSERT INTO t VALUES (9, 'x'); DELETE FROM t WHERE item IN (1, 9)`, `ALTER TABLE t ADD id uuid DEFAULT gen_random_uuid()`, `SELECT item FROM t`, "(2) (3)"},
-		{"a row that main has filled in", writes, `ALTER TABLE t ADD n int DEFAULT 5; UPDATE t SET n = 6 WHERE item = 1`, "", ""},
+	for _, c := range []struct{ name, ours, mains, sides, query, want string }{
+		{"a dropped default", writes, `ALTER TABLE t ADD n int NOT NULL DEFAULT 5; ALTER TABLE t ALTER n DROP DEFAULT`, "ours", `TABLE t`, "(2,z,5) (3,c,5)"},
+		{"a later default", writes, `ALTER TABLE t ADD n int; ALTER TABLE t ALTER n SET DEFAULT 5`, "ours", `TABLE t`, "(2,z,) (3,c,)"},
+		{"a new row beside a removal", `DELETE FROM t WHERE item = 1; INSERT INTO t VALUES (4, 'd')`, `ALTER TABLE t ADD trusted bool DEFAULT true; ALTER TABLE t ALTER trusted SET DEFAULT false`,
+			"ours", `SELECT trusted FROM t WHERE item = 4`, "(t)"},
+		{"a new row alone", `INSERT INTO t VALUES (4, 'd')`, `ALTER TABLE t ADD trusted bool DEFAULT true; ALTER TABLE t ALTER trusted SET DEFAULT false`,
+			"", `SELECT trusted FROM t WHERE item = 4`, "(f)"},
+		{"the same defaults", writes, `ALTER TABLE t ADD b bool DEFAULT true, ADD n numeric(4, 2) DEFAULT 1, ADD c char(3) DEFAULT 'x', ADD j jsonb DEFAULT '{"a":1}', ADD none text`,
+			"", `SELECT item, b, n FROM t`, "(2,t,1.00) (3,t,1.00)"},
+		{"a time", writes, `ALTER TABLE t ADD at timestamptz DEFAULT now()`, "", `SELECT count(*), count(DISTINCT at) FROM t`, "(2,1)"},
+		{"another column dropped", `DELETE FROM t WHERE item = 1`, `ALTER TABLE t ADD n int DEFAULT 5; ALTER TABLE t ALTER n DROP DEFAULT, DROP name`, "", `TABLE t`, "(2,5) (3,5)"},
+		{"filled in before a drop", `DELETE FROM t WHERE item = 1`, `ALTER TABLE t ADD n int DEFAULT 5; UPDATE t SET n = 6; ALTER TABLE t DROP name`, "", "", ""},
+		{"a value for each row", `INSERT INTO t VALUES (9, 'x'); DELETE FROM t WHERE item IN (1, 9)`, `ALTER TABLE t ADD id uuid DEFAULT gen_random_uuid()`, "", `SELECT item FROM t`, "(2) (3)"},
+		{"a row that main has filled in", writes, `ALTER TABLE t ADD n int DEFAULT 5; UPDATE t SET n = 6 WHERE item = 1`, "", "", ""},
 	} {
 		for _, name := range []string{"main", "trial"} {
 			t.Run(c.name+"/"+name, func(t *testing.T) {
@@ -175,7 +181,8 @@ func TestKeylessWritesMeetAColumnThatMainAdded(t *testing.T) {
 					require.False(t, settle(t, fork, target, "ours").Landed, "the deletion would be dropped")
 					return
 				}
-				landsIn(t, fork, target)
+				reply := settle(t, fork, target, c.sides)
+				require.True(t, reply.Landed, "%v", reply.Conflicts)
 				requireRows(t, target, c.query, c.want)
 			})
 		}

@@ -72,6 +72,11 @@ func (ck *checker) carryValues(ctx context.Context, l *landing) error {
 	case len(columns) == 0:
 	case l.whole:
 		return ck.carryThroughRefill(ctx, l, lineage.Table{Table: former, Layers: ck.others()}, columns)
+	case l.hidesMoves():
+		if err := ck.checkHiddenMoves(ctx, l, lineage.Table{Table: former, Layers: ck.others()}, columns); err != nil || !l.Marks.has(anyMarks) {
+			return err
+		}
+		return ck.checkSuccessors(ctx, l, columns)
 	case l.Marks.has(moved) && l.Marks.has(arrived):
 		if err := ck.carryToNewKeys(ctx, l, columns); err != nil {
 			return err
@@ -81,6 +86,57 @@ func (ck *checker) carryValues(ctx context.Context, l *landing) error {
 		return ck.checkSuccessors(ctx, l, columns)
 	}
 	return nil
+}
+
+// hidesMoves reports whether a landing reverts a merge that may have changed keys, and has left no marks of that. One in which the table landed whole leaves none.
+func (l *landing) hidesMoves() bool {
+	return l.Undo != nil && l.Undo.Rows.Generation != "" && // only a change to the schema makes a table land whole
+		len(l.Theirs.Key) > 0 && !l.Marks.has(arrived)
+}
+
+// checkHiddenMoves reports the columns in which a row that such a revert brings back might lose the value that it has under another key.
+func (ck *checker) checkHiddenMoves(ctx context.Context, l *landing, former lineage.Table, columns []*schema.Column) error {
+	events, err := ask.One[ddl.Events](ctx, ck.conn, render("events", l))
+	if err != nil || events&ddl.Inserts == 0 || events&ddl.Deletes == 0 {
+		return err
+	}
+	for _, c := range columns {
+		values, err := ck.formerValues(ctx, l, former, c)
+		if err != nil {
+			return err
+		}
+		usual := len(values) == 0
+		if len(values) == 1 {
+			if usual, err = ck.isDefault(ctx, c, values[0]); err != nil {
+				return err
+			}
+		}
+		if !usual {
+			ck.schemaConflict(l.Theirs.Table, "column "+c.Name,
+				"the revert removes rows and brings others back, which may be the same under their old keys, so each would lose its value there and get the default", "", branch.Ours)
+		}
+	}
+	return nil
+}
+
+// formerValues returns up to two of those that the target's rows have in a column.
+func (tx *transaction) formerValues(ctx context.Context, l *landing, former lineage.Table, c *schema.Column) ([]*string, error) {
+	return ask.All[*string](ctx, tx.conn, render("former values", carryQuery{l, former, []*schema.Column{former.ColumnByID(l.Theirs.ColumnID(c))}}))
+}
+
+// isDefault reports whether a new row gets some value in a column. A clock passes for that, since it fills all rows alike.
+func (tx *transaction) isDefault(ctx context.Context, c *schema.Column, value *string) (bool, error) {
+	if slices.Contains(clockDefaults, c.Default) {
+		return true, nil
+	}
+	values, err := tx.constantDefaults(ctx, []*schema.Column{c})
+	if err != nil || values == nil || value == nil {
+		return values != nil && values[0] == nil, err
+	}
+	held := *c
+	held.Default = literalOf(value) // so that both are spelled alike
+	spelled, err := tx.evaluateDefault(ctx, tx.theirs, &held)
+	return literalOf(spelled) == literalOf(values[0]), err
 }
 
 // successorQuery is the argument of the template "successors".
@@ -130,8 +186,7 @@ func (ck *checker) carryThroughRefill(ctx context.Context, l *landing, former li
 		return nil
 	}
 	for _, c := range columns {
-		query := carryQuery{l, former, []*schema.Column{former.ColumnByID(l.Theirs.ColumnID(c))}}
-		values, err := ask.All[*string](ctx, ck.conn, render("former values", query))
+		values, err := ck.formerValues(ctx, l, former, c)
 		if err != nil {
 			return err
 		} else if len(values) == 1 {

@@ -14,7 +14,8 @@ import (
 
 // A ledger finds the rows to remove by all their values, and the source has none for a column that main has added since.
 // The default need not be what main's rows got: it may be now(), or have been dropped. So that value is read from the
-// rows that the source inherited. The source's additions get it too, since any of them may be an update.
+// rows that the source inherited. The source's additions get it too, since any of them may be an update. Any may as well
+// be a new row, so that takes a choice unless a new row would get the same.
 
 // Removed is the argument of the template "removed values".
 func (l *landing) Removed(from lineage.Table) any {
@@ -54,16 +55,28 @@ func (ck *checker) matchRemovals(ctx context.Context) error {
 			continue
 		}
 		for i, c := range columns {
-			shared, err := ck.fillsAlike(ctx, c)
-			switch {
-			case err != nil:
+			if err := ck.match(ctx, l, c, found[0][i], events&ddl.Inserts != 0); err != nil {
 				return err
-			case !shared && events&ddl.Inserts != 0: // one row's value must not pass to another
-			default:
-				l.matched[c] = literalOf(found[0][i])
 			}
 		}
 	}
+	return nil
+}
+
+// match gives a landing's rows the value that its removals had in one column.
+func (ck *checker) match(ctx context.Context, l *landing, c *schema.Column, value *string, inserts bool) error {
+	if inserts {
+		if shared, err := ck.fillsAlike(ctx, c); err != nil || !shared { // one row's value must not pass to another
+			return err
+		}
+		if usual, err := ck.isDefault(ctx, c, value); err != nil {
+			return err
+		} else if !usual {
+			ck.schemaConflict(l.Theirs.Table, "column "+c.Name, "this table has no key, so nothing tells the source's new rows from its updates: "+
+				"all would get the value that the rows which it removes have in this column, and not the default", literalOf(value), branch.Ours)
+		}
+	}
+	l.matched[c] = literalOf(value)
 	return nil
 }
 
