@@ -11,3 +11,5 @@
 **Test.** `B-a-column-that-was-given-back-does-not-land-with-a-childs-change`.
 
 **Cost.** A merge into a branch looks once at each of that branch's receipts.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

@@ -16,3 +16,5 @@
 Now the gap names the table in a field that only this check reads (`Definitions`), if the source has changed any schema. The test is the script of this name in `test/bugs/merges`.
 
 **Tried afterwards.** After a revert, a fork that had only the first of two additions took the reverter with no conflict, and kept its column. The new conflict also comes over a table that main made and dropped, when a fork that reverted that refresh is merged into one forked in between. That merge used to land.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

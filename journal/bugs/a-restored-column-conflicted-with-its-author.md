@@ -11,3 +11,5 @@
 **Test.** `test/bugs/merges/D-a-column-that-was-reverted-and-restored-conflicts-with-its-author`.
 
 **Wrong guess.** The assembled base was thought to have the column. It was exact, and the column was grafted on afterwards.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

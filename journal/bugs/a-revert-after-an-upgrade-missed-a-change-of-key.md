@@ -11,3 +11,5 @@
 **Test.** `B-after-an-upgrade-a-reverted-change-of-key-loses-mains-value`.
 
 **Cost.** The upgrade reads branches' rows once more.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

@@ -14,3 +14,5 @@ A mere `touch` did the same with no `--combine`. So did a reverted refresh, in t
 **Cost.** Such keys need a choice. At first so did [the other rows of a table](combine-refuses-a-winners-second-landing-after-since.md) in which `--since` had joined one.
 
 **Tried afterwards.** The script fails on the build from before the fix. 71 random webs on row hosts, with exclusions, `--since`, choices and reverts, half of them with `--combine`, lost no value. The fix as first made refused too much: once a merge with `--since` and `--combine` had joined one row in part, `--combine` joined no row of that table that the merge had landed.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

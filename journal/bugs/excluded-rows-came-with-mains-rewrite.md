@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Not covered.** Work that was given back, in a table without a key. Its receipt does not say which tables it wrote, so every rewrite would conflict. `B-rows-that-were-given-back-come-with-mains-rewrite-of-their-table` is open.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

@@ -11,3 +11,5 @@
 **Test.** `B-excluded-work-lands-if-the-target-already-had-what-its-courier-gave-back`, `B-excluded-work-lands-if-the-target-had-picked-what-its-courier-gave-back`.
 
 **Cost.** None.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

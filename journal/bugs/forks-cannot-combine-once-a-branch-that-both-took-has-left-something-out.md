@@ -13,3 +13,5 @@ The sides had received that work by another way, so they lack the gap. The check
 **Test.** In `test/bugs/merges`, `D-forks-cannot-combine-once-a-branch-that-both-took-has-reverted-a-merge` and `D-forks-cannot-combine-once-a-branch-that-both-took-has-excluded-something`. Both are open, and each passes without its revert or exclusion.
 
 **Cost.** None.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

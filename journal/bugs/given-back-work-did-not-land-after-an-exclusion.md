@@ -12,3 +12,5 @@ To go by origins alone would miss joins and edits. To refuse the merge would be 
 **Test.** `merges/B-given-back-work-does-not-land-from-an-earlier-child-after-an-exclusion`, and five histories in `merges/B-given-back-work-that-was-joined-or-edited-does-not-land-from-an-earlier-child`. `TestRandomTrees` had the old rule, and now demands that offer.
 
 **Cost.** Such a merge reads the pasts of the ancestor's files and objects, and of those of its rows that a merge has written. Nothing stored changes.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

@@ -11,3 +11,5 @@
 **Test.** `merges/B-work-that-a-branch-gave-back-does-not-land-from-its-earlier-child`, and `merges/B-files-and-keyless-rows-that-a-branch-gave-back-do-not-land-from-its-earlier-child`.
 
 **Cost.** Such a merge lists that ancestor's versions again.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

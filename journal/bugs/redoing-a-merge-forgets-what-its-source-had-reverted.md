@@ -11,3 +11,5 @@
 **Test.** `test/bugs/merges/A-redoing-a-merge-forgets-what-its-source-had-reverted`.
 
 **Cost.** None.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

@@ -20,3 +20,5 @@ So the revert asks each such branch which of the revert's keys it wrote (`manife
 [Ancestry by key](../ancestry-by-key.md) seemed to have fixed that case, but it passed only by outrunning reclaim, and once did not. Its twin for a discarded cousin now keeps that from being reclaimed.
 
 **Tried afterwards.** It did not hold where the child had [moved the other branch's work](reverting-a-childs-merge-removes-mains-work-that-the-child-had-moved.md), which is now fixed. It held for edits in place of main's and a cousin's new rows, after main's `TRUNCATE`, and for a discarded cousin's row that came by way of main. Row hosts were not tried.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/merges/A-reverted-refresh-overwrites-a-siblings-row-after-reclaim`.
 
 **Cost.** One more cut is kept for each such receipt, for as long as the receipt is.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

@@ -13,3 +13,5 @@
 **Cost.** One more optional field in a receipt.
 
 **Tried afterwards.** A sibling, a cousin and a sibling through a child held, alive and reclaimed, for rows, files and schema. A reclaimed child [did not](reverting-a-reclaimed-childs-merge-undoes-its-rows-on-main-but-not-its-schema.md).
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

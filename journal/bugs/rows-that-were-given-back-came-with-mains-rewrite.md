@@ -11,3 +11,5 @@
 **Test.** `merges/B-rows-that-were-given-back-come-with-mains-rewrite-of-their-table`.
 
 **Cost.** One query for each such table, only in a branch that has given work back.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

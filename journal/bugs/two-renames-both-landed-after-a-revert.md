@@ -11,3 +11,5 @@
 **Test.** `test/bugs/merges/B-two-renames-of-one-file-both-land-after-a-revert` and `D-a-conflict-at-a-path-hides-one-over-a-rename-from-it`.
 
 **Cost.** None.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

@@ -9,3 +9,5 @@
 **Tried afterwards.** A revert made by 0.4.0, which still undid main's work: see what-an-earlier-release-left-out-counts-as-seen.md.
 
 **Found by.** The search of 0.4.0 that made the list of known bugs.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

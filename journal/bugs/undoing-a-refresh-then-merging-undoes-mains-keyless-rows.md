@@ -11,3 +11,5 @@
 **Test.** `test/bugs/merges/A-undoing-a-refresh-then-merging-undoes-mains-keyless-rows`, and `TestUndoingARefreshSparesMainsKeylessRows`.
 
 **Cost.** One more query for each such table, when the source has a gap.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

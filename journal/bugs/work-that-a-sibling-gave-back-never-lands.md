@@ -11,3 +11,5 @@
 **Test.** `B-a-fork-lands-nothing-once-a-sibling-that-gave-its-work-back-has-landed`. The models of trees and ledgers had the old rule, and have the new one.
 
 **Cost.** One optional field in a receipt. What an earlier release gave back is still passed on as offered.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.

@@ -11,3 +11,5 @@
 **Test.** `D-work-that-was-given-back-conflicts-if-it-came-by-a-branch-that-had-given-back-other-work`, `B-excluded-work-lands-if-it-came-by-a-branch-that-had-given-back-other-work`.
 
 **Cost.** None.
+
+**Since 0.7.0** a branch [cannot revert others' work](../reverts-in-branches.md), and the tests that did so are retired.
