@@ -47,3 +47,23 @@ func TestAPutDoesNotShareTheFateOfARequestFromAPartition(t *testing.T) {
 		})
 	}
 }
+
+// answering is a stand-in that has no blobs, and says so or fails.
+type answering struct {
+	standin
+	with error
+}
+
+func (a answering) Get(context.Context, blob.ID, int64, int64) ([]byte, error) { return nil, a.with }
+
+func TestANodeIsNotCutOffWhileItReachesMostStandins(t *testing.T) {
+	for down, cutOff := range []bool{false, false, false, true} {
+		set, err := OpenStandins("s3", "secret", []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4", "127.0.0.1:5"})
+		require.NoError(t, err)
+		for i, m := range set.members {
+			m.standin = answering{m.standin, map[bool]error{true: context.DeadlineExceeded, false: blob.ErrMissing}[i < down]}
+		}
+		require.Equal(t, cutOff, set.Probe(t.Context()) != nil, "with %d of five down", down)
+		set.Close()
+	}
+}

@@ -3,8 +3,10 @@ package drivers
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -36,6 +38,7 @@ func (w watchful) Do(request *http.Request) (*http.Response, error) {
 	// The transport can go on reading the body after the reply has come, so each has an alarm of its own.
 	unanswered, answered := context.WithCancel(ctx)
 	defer answered()
+	w.sending = min(w.sending, patience(request))
 	sending := time.AfterFunc(w.sending, func() {
 		if unanswered.Err() == nil {
 			cancel(stalled{})
@@ -52,6 +55,28 @@ func (w watchful) Do(request *http.Request) (*http.Response, error) {
 	}
 	response.Body = receivedBody{response.Body, ctx, cancel, w.receiving}
 	return response, nil
+}
+
+// patience is how long the server may keep an attempt waiting. S3's guide says to repeat a small request after two seconds, and then after four.
+// Later attempts wait in full, so that a bucket which is only slow still serves.
+func patience(request *http.Request) time.Duration {
+	var attempt int
+	if _, err := fmt.Sscanf(request.Header.Get("Amz-Sdk-Request"), "attempt=%d", &attempt); err != nil || attempt > 2 || !isQuick(request) {
+		return sendingStall
+	}
+	return time.Second << attempt
+}
+
+// isQuick reports whether S3 answers a request in tens of milliseconds, and a late first attempt can do no harm.
+func isQuick(request *http.Request) bool {
+	switch request.Method {
+	case http.MethodGet, http.MethodHead:
+		return true
+	case http.MethodPut: // of a blob, which never changes
+		isBlob := strings.Contains(request.URL.Path, "/"+KeyPrefix+"lane-")
+		return isBlob && request.URL.Query().Get("x-id") == "PutObject" && request.ContentLength <= 512<<10
+	}
+	return false
 }
 
 func blame(ctx context.Context, err error) error {

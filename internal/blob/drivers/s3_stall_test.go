@@ -1,8 +1,10 @@
 package drivers
 
 import (
+	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -54,4 +56,27 @@ func TestStalledTransfersAreGivenUp(t *testing.T) {
 		})
 	}
 	require.True(t, retry.NewStandard().IsErrorRetryable(stalled{}))
+}
+
+func TestOnlyAQuickAndHarmlessRequestIsRepeatedEarly(t *testing.T) {
+	for _, c := range []struct {
+		method, path string
+		attempt      int
+		want         time.Duration
+	}{
+		{"GET", "/shop/small", 1, 2 * time.Second}, {"HEAD", "/shop/small", 2, 4 * time.Second}, {"GET", "/shop/small", 3, sendingStall},
+		{"PUT", "/shop/.tine/lane-00/blob?x-id=PutObject", 1, 2 * time.Second},
+		{"PUT", "/shop/users?x-id=PutObject", 1, sendingStall}, {"DELETE", "/shop/users", 1, sendingStall},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			silent := smithyhttp.ClientDoFunc(func(r *http.Request) (*http.Response, error) {
+				<-r.Context().Done()
+				return nil, r.Context().Err()
+			})
+			request, began := httptest.NewRequest(c.method, c.path, nil), time.Now()
+			request.Header.Set("Amz-Sdk-Request", fmt.Sprintf("attempt=%d; max=10", c.attempt))
+			_, err := watchful{silent, sendingStall, receivingStall}.Do(request) //nolint:bodyclose // there is no reply
+			require.Equal(t, []any{stalled{}, c.want}, []any{err, time.Since(began)}, c)
+		})
+	}
 }
