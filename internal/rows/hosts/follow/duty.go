@@ -24,7 +24,7 @@ const (
 	compareEvery = 10 * time.Second
 	sweepEvery   = time.Minute
 	seekEvery    = 500 * time.Millisecond
-	// dutyTimeout ends the session of a node that is on duty and silent.
+	// dutyTimeout ends the session of a node that is on duty and silent, in a transaction or not.
 	dutyTimeout = 3 * time.Second
 )
 
@@ -44,7 +44,8 @@ func (f *Follower) seekDuty(ctx context.Context) {
 			if err := host.QueryRow(ctx, `SELECT pg_try_advisory_lock(tine.lock_key(-11))`).Scan(&mine); err != nil || !mine {
 				return err
 			}
-			if _, err := host.Exec(ctx, `SELECT set_config('idle_session_timeout', $1, false)`, dutyTimeout.String()); err != nil {
+			if _, err := host.Exec(ctx, `SELECT set_config(name, $1, false) FROM unnest('{idle_session_timeout,idle_in_transaction_session_timeout}'::text[]) name`,
+				dutyTimeout.String()); err != nil {
 				return err
 			}
 			return f.serve(ctx, host)

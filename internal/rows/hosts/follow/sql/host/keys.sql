@@ -58,6 +58,8 @@ DECLARE
     bound int8;
     key int8;
     refused int8; -- before this call
+    attempt int := 0;
+    deadline CONSTANT timestamptz := clock_timestamp() + interval '30 seconds';
 BEGIN
     SELECT s.local, b.increment INTO local, increment
     FROM (SELECT) one LEFT JOIN tine.sequences s ON s.sequence = sequence LEFT JOIN tine.borrowed b ON b.sequence = sequence;
@@ -75,7 +77,8 @@ BEGIN
         RAISE 'the sequence no longer exists on main' USING ERRCODE = 'undefined_table';
     END IF;
     cut := coalesce(CASE WHEN sequence <> 0 THEN pg_snapshot_xmax(nullif(split_part(current_setting('tine.context', true), '|', 5), '')::pg_snapshot)::text END, '0');
-    FOR attempt IN 1 .. 30000 LOOP
+    WHILE clock_timestamp() < deadline LOOP
+        attempt := attempt + 1;
         since := to_regclass(tine.block('since', sequence, increment));
         stamp := pg_sequence_last_value(since);
         IF stamp > cut THEN
@@ -95,7 +98,8 @@ BEGIN
                 HINT = 'Widen the sequence on main, with ALTER SEQUENCE ... AS bigint, and fork again.';
         END IF;
         refused := CASE WHEN attempt = 1 THEN stamp ELSE refused END;
-        PERFORM setval('tine.wanted' || sequence::int8 % 8, sequence::int8), pg_sleep(0.001),
+        -- The pauses grow, or many waiters would starve whoever is to supply them.
+        PERFORM setval('tine.wanted' || sequence::int8 % 8, sequence::int8), pg_sleep(least(0.001 * greatest(attempt - 8, 1), 0.1)),
             pg_relation_size('tine.furniture'); -- taking a lock makes the session notice a new block's sequences
     END LOOP;
     RAISE 'no keys have come from main' USING ERRCODE = 'serialization_failure', HINT = 'Run the transaction again.';
