@@ -51,10 +51,12 @@ Otherwise the journal is barred. An idle connection and one that is stopped just
 | Once the mount has seen the `stat` and the `open` that follows | With callers hidden, one program's `stat` cannot be told from another's. |
 | Never, but a journal's pages must match the database's | It parses the journal, and the old connection still overwrites or removes a new writer's. |
 | When the old database is closed | Always sound, and needs to see nothing. Kept as the rule. |
-| **Also once the old database has no lock, and some lock has been seen** | Built. A lock on either database shows that these programs' locks reach the kernel. |
+| Also once the old database has no lock, and some lock has been seen | A lock on either database shows that these programs' locks reach the kernel. But a connection that leaks with a read lock keeps writers out for good. |
+| **The same for write locks only, while old readers are kept from taking one** | Built. |
 
-A default mount grants the locks. For a local one, a scout opens the database before the move, and asks with `F_OFD_GETLK` afterwards, which sees into every PID namespace.
+A default mount grants the locks. For a local one, a scout opens the database before the move, and asks with `F_OFD_GETLK` afterwards, which sees into every PID namespace. It takes a read lock of its own for as long as old readers have theirs.
 If the scout fails, or its mount process is killed, the fence stands until the close. An old connection thus keeps others out only while it has a lock that would have anyway.
+[Default mounts](replacing-databases-in-default-mounts.md) have a page of their own.
 
 A fenced journal cannot be read either. The kernel keeps a refused write in its pages until it is told, and a new connection could take that for the journal's header.
 
@@ -69,7 +71,7 @@ A fenced journal cannot be read either. The kernel keeps a refused write in its 
 ## Left
 
 - A commit in WAL mode that ends during the move stores a sound header in the old index. The mount drops that page 5 ms after the fault. Until then the process can read from its cache.
-- With `mmap_size` and hidden callers, an open transaction dies of `SIGBUS` at its next page.
+- In a local mount, with `mmap_size` and hidden callers, an open transaction dies of `SIGBUS` at its next page.
 - A lock on the new database is taken as proof for the old connection's sandbox too. That is wrong if one mount is used both from gVisor and from outside, and the first is stopped just before it opens the journal.
 - gVisor and virtio-fs were not tried.
 
@@ -87,3 +89,5 @@ A fenced journal cannot be read either. The kernel keeps a refused write in its 
 | `TestATransactionThatOnlyReadsGetsNothingFromAfterAReset` | `changed`, `mapped` |
 
 Three cases, `TestAWriteThatAResetHasBarredIsNotRead` and `TestRealProgramsWorkThroughMoves` now open the database again after an error or a reset. The last no longer compares a database's inode number.
+
+That test had failed once in CI, and the output was not kept. It was not reproduced: with the new local mount, it passed 40 seeds in each kind of mount.

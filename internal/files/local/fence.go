@@ -16,9 +16,10 @@ const fenceWait = 250 * time.Millisecond
 // fence is a replaced database's sqlite.Fence. It goes when the kernel forgets that node, which is how this mount hears of the last close.
 type fence struct {
 	sqlite.Fence
-	paths []string // that the database had
-	quiet bool     // it has been seen with no lock that holds the fence
-	seen  bool     // a lock has been seen on it or its successor, so its programs' locks reach the kernel
+	paths  []string // that the database had
+	quiet  bool     // it has been seen with no lock that holds the fence
+	pinned bool     // no connection can lock it for writing, while a scout lives. So the journal leaves this out.
+	seen   bool     // a lock has been seen on it or its successor, so its programs' locks reach the kernel
 }
 
 func (f *fence) code(c *journal.Coder) {
@@ -34,10 +35,17 @@ func (t *Tree) raiseFence(n *Node, path string, against sqlite.Fence) {
 	t.noted.Note(n)
 }
 
-// NoteQuiet says that a replaced database has no lock that holds its fence.
-func (t *Tree) NoteQuiet(n *Node) {
+// NotePinned says that a replaced database has no write lock, and can get none until EndWatch.
+func (t *Tree) NotePinned(n *Node) {
 	if t.replaced[n] {
-		n.fence.quiet = true
+		n.fence.pinned = true
+	}
+}
+
+// EndWatch says whether it was last seen with no lock that holds its fence.
+func (t *Tree) EndWatch(n *Node, quiet bool) {
+	if t.replaced[n] {
+		n.fence.quiet, n.fence.pinned = quiet, false
 		t.noted.Note(n)
 	}
 }
@@ -64,7 +72,7 @@ var (
 func (t *Tree) fencedBy(dir *Node, name string, bars access) *Node {
 	for old := range t.replaced {
 		f := old.fence
-		if fallen := f.quiet && f.seen; !fallen && bars(f.Fence, name) && slices.Contains(f.paths, filewire.Join(dir.dir.path, sqlite.Database(name))) {
+		if fallen := (f.quiet || f.pinned) && f.seen; !fallen && bars(f.Fence, name) && slices.Contains(f.paths, filewire.Join(dir.dir.path, sqlite.Database(name))) {
 			return old
 		}
 	}

@@ -32,7 +32,7 @@ type Kernel interface {
 	Lost()
 	// Forsake is called with the lock at the instant of a move, and returns once the kernel has dropped what is outdated.
 	Forsake(map[*Node]*Outdated)
-	// Watch precedes a move that replaces some databases. What it learns of their locks afterwards, it tells NoteLocked and NoteQuiet.
+	// Watch precedes a move that replaces some databases. What it learns of their locks afterwards, it tells NoteLocked, NotePinned and EndWatch.
 	Watch(map[*Node]sqlite.Fence)
 	// IsLocked reports whether a database that has a name is seen to have a lock of SQLite's.
 	IsLocked(*Node) bool

@@ -40,23 +40,24 @@ func (m *FS) runWatch(w *watch, n *local.Node, fence sqlite.Fence, at *scout.Pla
 		errand = scout.QuietIndexed
 	}
 	var noting sync.WaitGroup
-	defer noting.Wait()
-	reached := func() {
-		if w.opened.Swap(true) { // the second time, it has seen a lock
-			noting.Go(func() {
-				m.locked(func() { m.tree.NoteLocked(n) })
-				w.looked.Store(true)
-			})
-		}
+	steps := []func(){
+		func() {},
+		func() { m.tree.NoteLocked(n); w.looked.Store(true) },
+		func() { m.tree.NotePinned(n) },
+	}
+	reached := func() { // in the goroutine that hears of every mount's errands, which must not wait for this one's lock
+		w.opened.Store(true)
+		step := steps[0]
+		steps = steps[1:]
+		noting.Go(func() { m.locked(step) })
 	}
 	var quiet bool
 	scout.Reach(m.device, at, func(at *scout.Place) bool {
 		quiet = m.host.Watchers.Follow(errand, at, path, reached)
 		return quiet || w.opened.Load()
 	})
-	if quiet {
-		m.locked(func() { m.tree.NoteQuiet(n) })
-	}
+	noting.Wait()
+	m.locked(func() { m.tree.EndWatch(n, quiet) })
 }
 
 func (m *FS) awaitWatches(ready func(*watch) bool) {

@@ -63,7 +63,7 @@ const (
 	Rearm // Lock, once the kernel has fresh attributes. It then asks for security.capability before the next write, as before the first.
 	// These are at an SQLite database, and count as found only if the answer is yes.
 	Locked       // whether it has a lock
-	Quiet        // whether it has been replaced, and has no lock that holds its sqlite.Fence. Reached once it is open, and again if a lock is seen.
+	Quiet        // whether it has been replaced, and has no lock that holds its sqlite.Fence. Reached once it is open, and then as in awaitQuiet.
 	QuietIndexed // the same, if that fence is Indexed
 )
 
