@@ -29,14 +29,9 @@ class Branch:
         self.gaps = parent.gaps if parent else frozenset()  # patterns for the conflicts that may come of other clients' writes that it lacks
         self.snapshot, self.began_cuts = False, self.cuts
         self.inherited = {}  # by name, each ancestor as it was at the fork
-        self.earlier_life = None  # what it was until a rebase
 
     def descends_from(self, other):
         return self is other or bool(self.parent) and self.parent.descends_from(other)
-
-    def stems_from(self, other: 'Branch') -> bool:
-        """As `descends_from`, where a branch that has been rebased is still the same one."""
-        return self.descends_from(other) or bool(other.earlier_life) and self.stems_from(other.earlier_life)
 
     def values(self):
         return {k: v.value for k, v in self.now.items() if v.value}
@@ -152,7 +147,6 @@ class Web:
         self.cut(parent := self.branches[e['from']])
         self.branches[e['on']] = Branch(parent)
         self.branches[e['on']].snapshot = e.get('snapshot', False)
-        self.branches[e['on']].earlier_life = self.branches.get(e.get('rebases'))
         self.branches[e['on']].inherited = parent.inherited | {e['from']: Branch(parent)}
 
     def set(self, e, b):
@@ -285,7 +279,7 @@ class Web:
             return
         brought_cuts = self.cut(source) - target.cuts - since.cuts
         target.gaps = gaps
-        if target.parent and not all(self.cuts[i][2].stems_from(target) for i in brought_cuts):
+        if target.parent and not all(self.cuts[i][2].descends_from(target) for i in brought_cuts):
             self.foreign.add(e['id'])
         target.cuts |= brought_cuts
         target.received |= set() if e.get('since') else source.received
