@@ -96,16 +96,12 @@ func leaveOut(t *testing.T, c *cluster.Cluster, fork func(name string) client.Br
 	for _, item := range []string{"own", "merged", "declined", "calm"} {
 		price(t, main, item, "first")
 	}
-	stale, undone, winner, declined := fork("stale"), fork("undone"), fork("winner"), fork("declined")
+	stale, winner, declined := fork("stale"), fork("winner"), fork("declined")
 	price(t, main, "own", "main's")
 	price(t, winner, "merged", "winner's")
 	price(t, declined, "declined", "left out")
 	merge(t, c, winner.Name, main.Name)
 	without := []api.Exclusion{{Store: "rows", Name: "prices"}, {Store: "files", Name: "price-*"}, {Store: "objects", Name: "price-"}}
-	landed := land(t, c, api.MergeRequest{Branch: main.Name, Into: undone.Name, KeepSeconds: new(3600.0)})
-	reply, err := c.Client.Revert(t.Context(), api.RevertRequest{Merge: landed})
-	require.NoError(t, err)
-	require.True(t, reply.Landed)
 	land(t, c, api.MergeRequest{Branch: declined.Name, Exclude: without})
 	land(t, c, api.MergeRequest{Branch: main.Name, Into: stale.Name, Exclude: without})
 }

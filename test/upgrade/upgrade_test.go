@@ -31,7 +31,7 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 			c := cluster.Start(t, cluster.Options{Archive: archive, Env: []string{"TINE_POSTGRES_BIN="}})
 			require.Equal(t, string(shown), show(t, c))
 			if filepath.Base(name) >= "0.4.0" {
-				heedLeftOut(t, c, filepath.Base(name) >= "0.6.0")
+				heedLeftOut(t, c, filepath.Base(name))
 			}
 			if filepath.Base(name) == "0.4.0" {
 				revertOldMigration(t, c)
@@ -42,7 +42,7 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 }
 
 // heedLeftOut checks that no merge overwrites what one from before the upgrade left out, and that others go on as before.
-func heedLeftOut(t *testing.T, c *cluster.Cluster, hasPasts bool) {
+func heedLeftOut(t *testing.T, c *cluster.Cluster, release string) {
 	main, stale := c.Branch(t, "main"), c.Branch(t, "stale")
 	contests := func(from, into string, items int) (choices []api.Choice) {
 		reply, err := c.Client.Merge(t.Context(), api.MergeRequest{Branch: from, Into: into, DryRun: true})
@@ -55,14 +55,16 @@ func heedLeftOut(t *testing.T, c *cluster.Cluster, hasPasts bool) {
 			choices = append(choices, api.Choice{Conflict: conflict.ID, Take: "ours"})
 		}
 		want := map[api.Store]int{"rows": items, "files": items, "objects": items}
-		if from == "undone" && hasPasts { // a file that was given back is then known to be as it was, and main's stays
+		if from == "undone" && release >= "0.6.0" { // a file that was given back is then known to be as it was, and main's stays
 			delete(want, "files")
 			require.Zero(t, reply.Counts["files"])
 		}
 		require.Equal(t, want, stores, "%s into %s", from, into)
 		return choices
 	}
-	contests("undone", "main", 2)
+	if release < "0.7.0" { // since when no branch reverts main's work
+		contests("undone", "main", 2)
+	}
 
 	fresh := c.Fork(t, "main")
 	price(t, main, "declined", "later")
