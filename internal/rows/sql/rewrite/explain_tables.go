@@ -32,7 +32,7 @@ func (t *Translation) plannedTables(statement *pg.Node) []*schema.Table {
 		return true
 	})
 	u.statement(statement)
-	for i := 0; i < len(u.viewsRead); i++ { // which grows
+	for i := 0; i < len(u.viewsRead); i++ { //nolint:intrange // the list grows meanwhile
 		at := slices.IndexFunc(t.Catalog.Views, func(v *schema.View) bool { return v.OID == u.viewsRead[i] })
 		if view := t.Catalog.Views[at]; view.Kind == "v" && slices.Index(u.viewsRead, view.OID) == i {
 			inspect(definition(view), func(n *pg.Node) bool {
