@@ -64,10 +64,10 @@ until [ -s "$WORKDIR/dev/env" ]; do
 done
 expect "the branches' rows" "$(shown)" "$before"
 pg_dump "$server/app" >"$WORKDIR/dump" || short 'main cannot be dumped'
-expect "Tine's lines in a dump" "$(grep -E '\btine(\b|_)' "$WORKDIR/dump")" ''
-expect "Tine's functions that anyone may call, and its tables of rows that lack row security" "$(psql -XAt "$server/app" -c "
+expect_nothing "Tine's lines in a dump" "$(grep -E '\btine(\b|_)' "$WORKDIR/dump")"
+expect_nothing "Tine's functions that anyone may call, and its tables of rows that lack row security" "$(psql -XAt "$server/app" -c "
   SELECT proname FROM pg_proc WHERE pronamespace = 'tine'::regnamespace AND has_function_privilege('reader', oid, 'EXECUTE') AND has_schema_privilege('reader', pronamespace, 'USAGE')
-  UNION ALL SELECT relname FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND NOT relrowsecurity" 2>&1)" ''
+  UNION ALL SELECT relname FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND NOT relrowsecurity" 2>&1)"
 
 tine fork fresh && sql main 'REFRESH MATERIALIZED VIEW total' && write main 5 && write work 6 && write fresh 7 || short 'a write fails'
 expect "a new fork's materialized view" "$(sql fresh 'TABLE total')" 'low|2'
