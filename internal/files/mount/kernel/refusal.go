@@ -47,7 +47,7 @@ func refuses(op uint32, request []byte, errno unix.Errno) bool {
 
 // restatesMode reports whether a SETXATTR sets an ACL that says no more than a mode can. cp and tar try one on every file, and then use chmod.
 func restatesMode(request []byte) bool {
-	const header, entry = 4, 8 // of posix_acl_xattr.h
+	const header, entry = 4, 8                     // of posix_acl_xattr.h
 	size := int(at[fuse.SetXAttrIn](request).Size) // of the value, which follows the name
 	return size <= header+3*entry && bytes.HasSuffix(request[:len(request)-size], []byte("system.posix_acl_access\x00"))
 }
