@@ -58,7 +58,7 @@ spec:
       tolerations: [{operator: Exists}]
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
-      shareProcessNamespace: true # so that a mount process that has ended is reaped
+      hostPID: true # or the kernel would not tell the mounts which program is calling; the machine's init also reaps an ended mount process
       terminationGracePeriodSeconds: 90 # for the mounts' last changes
       containers:
         - name: keeper

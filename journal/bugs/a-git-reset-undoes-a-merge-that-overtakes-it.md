@@ -17,3 +17,7 @@ A default mount first heard of that git when it opened the index, and so missed 
 **Afterwards.** An independent test of this fix (a model's) found that another mount's `git status` then failed a git which had yet to open the index. That stretch now counts only if `HEAD`'s reflog has changed too. The case is `D-git-fails-if-another-mount-ran-git-status-before-it-read-the-index`.
 
 A second such test found that two absent reflogs passed for equal: `A-a-git-reset-undoes-a-merge-in-a-repository-without-reflogs`.
+
+The gap stayed open in every pod, since the keeper had a PID namespace of its own. It now has `hostPID`, which `TestTheManifestsOnARealKubelet` checks. The container's control group still ends its processes.
+
+In gVisor or a virtual machine all calls come from one server, and the gap remains. A refusal was considered. But git reads `HEAD` again before it moves it, so the overtaken reset makes the same calls, with the same bytes, as a deliberate one to the earlier commit. Only a refusal of every reset for some time after each merge would catch it. That is a guess at how long git can stall, and on a busy branch no reset would ever pass.

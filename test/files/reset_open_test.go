@@ -21,7 +21,7 @@ assert sent == 9000, sent`)
 // A file that is open has been removed, by its program or by a reset, and a reset brings it back. Its descriptor cannot reach that, and must say so.
 func TestAnOpenFileThatAResetRestoresTakesNoWrites(t *testing.T) {
 	t.Parallel()
-	for kind, local := range map[string]bool{"local": true} {
+	for kind, local := range map[string]bool{"default": false, "local": true} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			b := fork(t, "main")

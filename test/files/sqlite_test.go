@@ -33,7 +33,7 @@ func TestSQLiteThroughResets(t *testing.T) {
 	t.Parallel()
 	script, err := filepath.Abs("testdata/sqlite_moves.py")
 	require.NoError(t, err)
-	for kind, local := range map[string]bool{"local": true} {
+	for kind, local := range map[string]bool{"default": false, "local": true} {
 		for _, way := range []struct {
 			scenarios string
 			kills     bool // the mount process, after the first reset
@@ -52,6 +52,15 @@ func TestSQLiteThroughResets(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSQLiteThroughResetsInTwoMounts(t *testing.T) {
+	t.Parallel()
+	script, err := filepath.Abs("testdata/sqlite_moves.py")
+	require.NoError(t, err)
+	b := fork(t, "main")
+	env := append(shared.AdminEnv(), "TINE="+shared.Bin, "BRANCH="+b.Name, "SCRIPT="+script, "OTHER="+mounted(t, b))
+	require.Equal(t, "apart\nbusy\n", sh(t, mounted(t, b), `python3 "$SCRIPT" apart busy`, env...))
 }
 
 // The transaction's journal is whole, since it has no syncs to wait for. It must not be rolled back over what has landed.

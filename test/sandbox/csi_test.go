@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -48,7 +49,7 @@ func newMachine(t *testing.T) *machine {
 	return m
 }
 
-// boot gives the keeper a PID namespace, so that the mount process dies with it.
+// boot gives the keeper a PID namespace, so that the mount process dies with it. In a pod its control group sees to that.
 func (m *machine) boot(t *testing.T) {
 	path, err := csiPath()
 	require.NoError(t, err)
@@ -229,6 +230,25 @@ func TestAKeeperThatIsStoppedSendsItsChanges(t *testing.T) {
 	require.Equal(t, codes.Unavailable, status.Code(m.publish(t, v)))
 }
 
+// The keeper has a PID namespace of its own here, so its mounts see neither the writers nor, in /proc, their locks.
+func TestAPodsBusySQLiteDatabasesOutliveResets(t *testing.T) {
+	m := newMachine(t)
+	script, err := filepath.Abs("../files/testdata/sqlite_moves.py")
+	require.NoError(t, err)
+	for _, isShared := range []string{"false", "true"} {
+		t.Run("shared="+isShared, func(t *testing.T) {
+			t.Parallel()
+			b := shared.Fork(t, "main")
+			v := volume(t, tokenUnder(t, b.Name, "open"), attributes{"branch": b.Name, "shared": isShared})
+			require.NoError(t, m.publish(t, v))
+			cmd := exec.CommandContext(t.Context(), "python3", script, "busy")
+			cmd.Dir, cmd.Env = v.TargetPath+"/tree", slices.Concat(os.Environ(), shared.AdminEnv(), []string{"TINE=" + shared.Bin, "BRANCH=" + b.Name})
+			require.Equal(t, "busy\n", output(t, cmd))
+			m.unpublish(t, v)
+		})
+	}
+}
+
 // provisioned is the driver with just enough of a controller for csi-sanity, which publishes only volumes that it has created.
 type provisioned struct {
 	*csi.Driver
@@ -284,6 +304,7 @@ func TestTheManifestsOnARealKubelet(t *testing.T) {
 		here+"/testdata/kubelet.sh", here+"/../../deploy/kubernetes")
 	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "PATH="+path)
 	require.Equal(t, `intruder: code = PermissionDenied
+the keeper sees every pod's programs
 after the driver's restart: one two
 against prepared: 1 row, 2 files, 1 object, 1 schema change
 pod: user 1500, CapEff:	0000000000000000, no token, the task

@@ -47,8 +47,9 @@ type Cache struct {
 	// Edited must be set before Follow is used. It runs without the lock after another client has edited some file, and that client waits for it.
 	// To hear of later edits it first calls Follow again. An owner that sets it must also call Announce.
 	Edited func()
-	// Moved, if set, is called when the cache has passed to another branch, with the ticket at which it first heard that it must.
-	Moved func(by branch.Move, warned Ticket)
+	// Moving, if set, is called when the cache is about to pass to another branch. It may let go of the lock.
+	// Its result is called once the cache has passed, before the lock is next let go, with the ticket at which it first heard that it must.
+	Moving func(ctx context.Context, by branch.Move) (moved func(warned Ticket), err error)
 
 	host   *Host
 	owner  Owner

@@ -68,7 +68,7 @@ func (c *Cache) ReadAt(ctx context.Context, file *filewire.File, buf []byte, off
 // to hear of a move asks the new one. A local mount must not wait for that, since the move waits for it.
 func bySeal[Reply any](c *Cache, ask func(filewire.Session) (Reply, error)) (Reply, error) {
 	reply, err := ask(c.Session)
-	if errors.Is(err, branch.ErrMoved) && c.Moved != nil {
+	if errors.Is(err, branch.ErrMoved) && c.Moving != nil {
 		return ask(c.Session.Pinned(0))
 	}
 	return reply, err

@@ -33,6 +33,10 @@ func (c *Cache) pass(ctx context.Context) (err error) {
 		next, reply, err = c.successor(ctx, from, 0)
 		fault.Point("mount.pass")
 	})
+	moved := func(Ticket) {}
+	if err == nil && c.Moving != nil && c.Branch.Branch == from {
+		moved, err = c.Moving(ctx, reply.Move)
+	}
 	if c.Branch.Branch != from { // another caller has got there first
 		return nil
 	}
@@ -46,9 +50,7 @@ func (c *Cache) pass(ctx context.Context) (err error) {
 	c.Branch, c.lineage = next.Branch, next.lineage
 	c.Session.Pin.Store(uint64(c.Branch.Branch))
 	c.own, c.changes = map[string]map[string]*filewire.File{}, 0
-	if c.Moved != nil {
-		c.Moved(reply.Move, warned)
-	}
+	moved(warned)
 	if c.Edited != nil {
 		holders := append(slices.Clone(c.predecessors), c.tenancy.holder)
 		for i, holder := range holders {

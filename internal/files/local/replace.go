@@ -53,7 +53,7 @@ func (t *Tree) Number(n *Node) uint64 {
 		}
 	}
 	if n.renumbered {
-		return 1<<53 + 2*n.ID // above every file's own, and still exact as a double
+		return sqlite.OwnNumber(n.ID)
 	}
 	return n.File.Inode
 }

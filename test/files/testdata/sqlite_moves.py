@@ -1,6 +1,7 @@
 """Keeps SQLite connections open while their branch moves. It runs the scenarios that it is given, in a mount, and prints the name of each that holds.
 
 TINE and BRANCH name the program and the branch. If MOUNT names a process, that is killed after the first move.
+OTHER may name a second mount of the branch.
 """
 
 import ctypes
@@ -291,6 +292,7 @@ def paused() -> None:
         run("sqlite3", db, ".dbconfig no_ckpt_on_close on", "INSERT INTO t VALUES ('x')")
         fds.append(os.open(db, os.O_RDWR))
         fcntl.lockf(fds[-1], fcntl.LOCK_EX, length, byte)
+    fds.append(os.open("closes-shm", os.O_RDWR))
     reset(start)
     with closing(connect("commits")) as reader, closing(connect("closes")) as writer:
         reader.executescript("BEGIN; SELECT * FROM t")
@@ -324,6 +326,29 @@ def mapped() -> None:
         connection.close()
 
 
+def in_other_mount(db: str) -> str:
+    return os.path.join(os.environ.get("OTHER", top), os.path.relpath(db, top))
+
+
+def apart() -> None:
+    """Whatever an old connection is doing, it keeps no other mount's out. Nor does it harm their journal or log, as it goes on or closes."""
+    names = {way: f"db{i}" for i, way in enumerate(itertools.product(("journal_mode = DELETE", WAL), DOING))}
+    for (settings, _), db in names.items():
+        connect(db, settings, first()).close()
+    start = snapshot()
+    old = {db: connect(db, script=f"INSERT INTO t VALUES ('b'); {DOING[doing]}") for (_, doing), db in names.items()}
+    reset(start)
+    for db, connection in old.items():
+        with closing(connect(in_other_mount(db), script=f"INSERT INTO t VALUES ('c'); {DOING['spilling']}")) as new:
+            files = sorted(os.listdir())
+            expect(db, commits(connection, "x"), False)
+            connection.close()
+            expect(db, sorted(os.listdir()), files)
+            new.rollback()
+            expect(db, (rows(new), commits(new, "d")), ("ac", True))
+    expect_in_a_fork(dict.fromkeys(old, "acd"))
+
+
 def keep_committing(db: str, settings: str, pipe: Connection) -> None:
     """Connects again after any error. Asked, it commits once more, answers, and rests until it is told to go on."""
     ctypes.CDLL(None).prctl(1, signal.SIGKILL)  # PR_SET_PDEATHSIG, since it may be stopped
@@ -349,7 +374,8 @@ def busy() -> None:
     forks, pipes, stoppable = multiprocessing.get_context("fork"), [], []
     for db, settings in ways.items():
         connect(db, settings, "CREATE TABLE t (v); CREATE INDEX i ON t (v); CREATE TABLE c AS SELECT 0 n").close()
-    for db, settings in [*ways.items()] * 2:
+    # A connection in WAL mode keeps every other mount out for as long as it lasts.
+    for db, settings in [*ways.items(), *((db if WAL in settings else in_other_mount(db), settings) for db, settings in ways.items())]:
         ours, theirs = forks.Pipe()
         writer = forks.Process(target=keep_committing, args=(db, settings, theirs), daemon=True)
         writer.start()

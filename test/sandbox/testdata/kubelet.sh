@@ -144,6 +144,8 @@ await forks
 fork=$(forks)
 await tine run "$fork" -- test -e started
 echo "intruder: $(await refusal && refusal)"
+keeper=$(grep -lx tine-csi /proc/[0-9]*/comm 2>/dev/null | sed 's/comm$/cmdline/' | xargs grep -lzx keeper) || true # processes come and go
+[[ $(readlink "${keeper%/*}/ns/pid") == "$(readlink /proc/1/ns/pid)" ]] && echo "the keeper sees every pod's programs"
 
 kubectl -n tine delete pod -l app=tine-driver >/dev/null
 step 2

@@ -12,7 +12,9 @@ import (
 
 // see is for bytes that a program reads from a file or writes to it.
 func (m *FS) see(n *node, offset int64, data []byte) {
-	if n.counters.See(offset, data) {
+	headed := !n.evidence.headed && sqlite.HasHeader(offset, data)
+	if n.counters.See(offset, data) || headed {
+		n.evidence.headed = n.evidence.headed || headed
 		m.note(n)
 	}
 }

@@ -1,14 +1,9 @@
 package sharedfs
 
 import (
-	"fmt"
-	"os"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/tinedb/tine/internal/files/mount/kernel"
 	"github.com/tinedb/tine/internal/files/mount/scout"
 )
 
@@ -63,21 +58,6 @@ func (m *FS) sendProbe(n *node, d *draft) {
 	}
 	go func() {
 		defer p.ended.Store(true)
-		m.reach(at, run)
+		scout.Reach(m.device, at, run)
 	}()
-}
-
-// reach runs an errand, without the lock, and reports whether that found the mount. At may be nil.
-func (m *FS) reach(at *scout.Place, run func(at *scout.Place) (found bool)) bool {
-	if at != nil && run(at) {
-		return true
-	}
-	// The mount has moved, or is in another mount namespace.
-	root, err := m.device.MountAgain()
-	if err != nil {
-		return false
-	}
-	defer unix.Close(root)
-	self, _ := os.Readlink("/proc/self") // which need not be this namespace's number
-	return run(&scout.Place{Dir: fmt.Sprintf("/proc/%s/fd/%d", self, root), Device: kernel.DeviceAt(root, "")})
 }

@@ -19,6 +19,7 @@ func (m *FS) describe(n *node, out *fuse.Attr) {
 		links = 0
 	}
 	m.users.Describe(&file, n.stored(file.Size), links, out)
+	out.Ino = n.number()
 }
 
 func (m *FS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -28,6 +29,9 @@ func (m *FS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) f
 	for {
 		if err := m.refresh(n); err != nil {
 			return m.status(err)
+		}
+		if n.retired != nil && !n.showsRetired() {
+			return m.status(errReplaced)
 		}
 		if m.isLostLog(n) { // SQLite would not read an empty one, and would take it for the database's
 			return m.status(filewire.ErrStale)

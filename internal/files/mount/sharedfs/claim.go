@@ -17,7 +17,7 @@ const (
 // claimed reports whether the mount may grant locks on the file.
 func (m *FS) claimed(l *locks) bool {
 	_, has := m.claims[l]
-	return m.cache.Branch.ReadOnly || has && time.Since(l.renewed) < filewire.ClaimTerm/2
+	return m.cache.Branch.ReadOnly || l.node.retired != nil || has && time.Since(l.renewed) < filewire.ClaimTerm/2
 }
 
 // claim takes or renews the claim, and reports whether another mount's is in the way.
@@ -52,6 +52,9 @@ func (m *FS) claim(l *locks, shared bool) (taken bool, err error) {
 	case *outcome == filewire.ClaimFree:
 		m.claims[l], l.shared, l.renewed = request.Claim, shared, sent
 		m.tendIn(l, renewClaimAfter)
+		if l.node.retired != nil { // meanwhile
+			m.tendIn(l, 0)
+		}
 	case *outcome != filewire.ClaimLost:
 	case len(l.held) > 0:
 		return false, filewire.ErrLockLost
@@ -72,13 +75,14 @@ func (m *FS) tendIn(l *locks, delay time.Duration) {
 // tend renews a claim while there are locks, and drops it after.
 func (m *FS) tend(l *locks) {
 	claim, has := m.claims[l]
+	needed := len(l.held) > 0 && l.node.retired == nil // a retired file is this mount's alone
 	switch due := renewClaimAfter - time.Since(l.renewed); {
 	case !has:
 	case l.busy:
 		m.tendIn(l, claimLinger)
-	case len(l.held) > 0 && due > 0 && l.shared == l.shareable():
+	case needed && due > 0 && l.shared == l.shareable():
 		m.tendIn(l, due)
-	case len(l.held) > 0:
+	case needed:
 		m.tendIn(l, renewClaimAfter)
 		_, _ = m.claim(l, l.shareable()) // if it is lost, writes say so
 	default:

@@ -103,6 +103,10 @@ func (m *FS) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err error) {
 	} else if err = m.noteOpen(n); err == nil && out.Fh&1 == writeHandle && n.nameless && !n.removed {
 		err = filewire.ErrStale // the kernel looks the name up again
 	}
+	if out.Fh&1 == writeHandle && err == nil {
+		err = m.awaitFence(n.path)
+	}
+	err = cmp.Or(err, n.failRetired())
 	if out.Fh&mappableHandle != 0 && err == nil {
 		m.dropBarePages(n)
 	}
@@ -155,6 +159,9 @@ func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResu
 	m.readAhead(n, off, int64(len(buf)))
 	found, err := m.readShown(n, buf, off)
 	paged := in.ReadFlags&fuse.READ_LOCKOWNER == 0
+	if n.retired != nil { // by now
+		found, err = m.readRetired(n, buf, off, paged)
+	}
 	if err == nil && m.isBlind(n, in.Fh, in.Pid) && (!paged || canRefuse(in.Pid)) {
 		err = filewire.ErrStale
 	}
@@ -205,6 +212,15 @@ func (m *FS) readBase(n *node, buf []byte, off int64) error {
 	if m.isLostLog(n) {
 		return filewire.ErrStale
 	}
+	if n.draft != nil {
+		kept, _ := n.draft.kept(n.file)
+		buf = buf[:min(max(kept-off, 0), int64(len(buf)))]
+	}
+	return m.readCommitted(n, n.file, buf, off)
+}
+
+// readCommitted reads a version of n, unless its scratch file stands in for that.
+func (m *FS) readCommitted(n *node, file *filewire.File, buf []byte, off int64) error {
 	if n.spoiled != nil {
 		return n.spoiled
 	}
@@ -214,11 +230,7 @@ func (m *FS) readBase(n *node, buf []byte, off int64) error {
 		}
 		return nil
 	}
-	if n.draft != nil {
-		kept, _ := n.draft.kept(n.file)
-		buf = buf[:min(max(kept-off, 0), int64(len(buf)))]
-	}
-	return m.cache.ReadAt(m.ctx, n.file, buf, off, m.Unlocked)
+	return m.cache.ReadAt(m.ctx, file, buf, off, m.Unlocked)
 }
 
 func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
@@ -278,8 +290,8 @@ func (m *FS) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32,
 }
 
 func (m *FS) write(n *node, in *fuse.WriteIn, write filewire.Write, appending bool) error {
-	if err := m.seekAfterMove(n); err != nil || m.isLostLog(n) {
-		return cmp.Or(err, error(filewire.ErrStale))
+	if m.isLostLog(n) {
+		return filewire.ErrStale
 	}
 	var unfinished *writeCall
 	if appending {
@@ -338,7 +350,8 @@ func (m *FS) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 func (m *FS) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	n := m.nodes[in.NodeId]
 	n.noteIdle(in.Pid)
-	return m.status(m.conclude(n, m.report(n, writer{in.Fh, in.Pid}, true, m.flush(n))))
+	err := m.conclude(n, m.report(n, writer{in.Fh, in.Pid}, true, m.flush(n)))
+	return m.status(cmp.Or(err, n.failRetired()))
 }
 
 // conclude ends a close or fsync. It keeps the lock if that has failed, since an heir would no longer find the error that it has taken.
@@ -382,7 +395,8 @@ func (m *FS) close(n *node, handle uint64) {
 	m.note(n)
 	if n.opens == 0 {
 		delete(m.opened, n)
-		n.readable = false
+		delete(m.fenced, n)
+		n.readable, n.formerPaths = false, nil
 		n.counters.Close()
 	}
 }

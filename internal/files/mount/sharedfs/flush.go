@@ -26,7 +26,7 @@ func (m *FS) editUnless(n *node, suits func(*draft) bool, refusal func() error) 
 		return nil, err
 	}
 	for {
-		switch err := cmp.Or(n.failed, refusal()); {
+		switch err := cmp.Or(n.failRetired(), n.failed, refusal()); {
 		case err != nil:
 			return nil, err
 		case n.busy:
@@ -137,6 +137,8 @@ func (m *FS) commitDraft(n *node, chase bool) (moved bool) {
 		}
 		d.owner, n.busy = c, true
 		switch {
+		case n.retired != nil:
+			return nil, errSteppedOver
 		case n.removed:
 			return nil, nil
 		case m.steppedOver(n):
@@ -181,6 +183,8 @@ func (m *FS) amendBase(request uint64, n *node, edit filewire.Edit, local func()
 	resetAt := m.resetAt
 	prepare := func() ([]filewire.Op, error) {
 		switch {
+		case n.retired != nil:
+			return nil, errReplaced
 		case n.removed:
 			m.note(n)
 			return nil, local()

@@ -45,6 +45,7 @@ type FS struct {
 	unborn map[*node]bool
 	opened map[*node]bool
 	edited map[*node]bool // those with a draft
+	fenced map[*node]bool // the replaced databases that are still open
 
 	readers *dirReaders
 
@@ -83,7 +84,7 @@ func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
 		Locker: r.Journal, journal: r.Journal,
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), host: r.Host, lastID: root.id, temporary: r.Temporary,
 		nodes: map[uint64]*node{root.id: root}, paths: map[string]*node{"": root}, inodes: map[uint64]*node{},
-		unborn: map[*node]bool{}, opened: map[*node]bool{}, edited: map[*node]bool{},
+		unborn: map[*node]bool{}, opened: map[*node]bool{}, edited: map[*node]bool{}, fenced: map[*node]bool{},
 		streaks: map[uint32]*streak{}, gitIndexes: map[string]*gitIndex{}, readers: newDirReaders(),
 		claims: map[*locks]filewire.Claim{}, kernel: kernelCache{guards: map[*node]time.Time{}, stale: map[uint64][]*staleNames{}},
 	}
@@ -101,7 +102,7 @@ func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
 		return nil, err
 	}
 	m.cache.Broken, m.cache.Edited, m.cache.Scratch = m.device.Crash, m.catchUp, r.Scratch
-	m.cache.Moved = m.moved
+	m.cache.Moving = m.moving
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	if !r.Journal.Resumed {
 		m.cache.Start(ctx)

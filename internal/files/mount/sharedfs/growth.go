@@ -50,6 +50,7 @@ func (m *FS) catchUp() {
 	m.inBackground(func() {
 		m.follow()
 		m.resize(m.openNodes())
+		m.dropRetiredPages()
 	})
 }
 
@@ -111,7 +112,7 @@ func (m *FS) probeSize(ctx context.Context, n *node) (found bool) {
 	}
 	at, path := m.scan.at, n.path
 	m.Unlocked(func() {
-		found = m.reach(at, func(at *scout.Place) bool { return m.host.Probes.Run(ctx, scout.Size, at, path) })
+		found = scout.Reach(m.device, at, func(at *scout.Place) bool { return m.host.Probes.Run(ctx, scout.Size, at, path) })
 	})
 	return found
 }

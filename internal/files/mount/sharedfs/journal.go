@@ -68,6 +68,8 @@ func (k kept) Code(c *journal.Coder) {
 	unborn, opened, drafted, locked := m.unborn[n], m.opened[n], n.draft != nil, n.locks != nil
 	counted := n.counters.Commits.Highest != 0
 	c.Flags(&n.nameless, &n.reserved, &n.moved, &n.removed, &n.preserved, &n.readable, &unborn, &opened, &drafted, &locked, &n.index.due, &n.index.unsettled, &n.index.unstamped, &counted)
+	c.Flags(&n.evidence.headed, &n.evidence.sought, &n.renumbered)
+	journal.Optional(c, &n.retired, func(r *retirement) { r.code(c) })
 	if c.Reads {
 		include(m.unborn, n, unborn)
 		include(m.opened, n, opened)
@@ -75,7 +77,7 @@ func (k kept) Code(c *journal.Coder) {
 	journal.Optional(c, &n.mapping, func(mapping *mapping) { mapping.code(c) })
 	journal.Optional(c, &n.failure, func(f *failure) { f.code(c) })
 	codeWriters(c, &n.barred)
-	for _, names := range []*[]string{&n.linkNames.given, &n.linkNames.opened} {
+	for _, names := range []*[]string{&n.linkNames.given, &n.linkNames.opened, &n.formerPaths} {
 		journal.List(c, names, func(name *string) { c.Strings(name) })
 	}
 	if drafted {

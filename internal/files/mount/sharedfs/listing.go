@@ -28,7 +28,11 @@ func (m *FS) readDir(in *fuse.ReadIn, add func(fuse.DirEntry, *filewire.File) bo
 		}
 	}
 	for _, e := range l.After(in.Offset) {
-		if !add(fuse.DirEntry{Name: e.File.Name, Mode: kernel.UnixMode(e.File.Mode), Ino: e.File.Inode, Off: e.Cookie}, e.File) {
+		number := e.File.Inode
+		if n := m.inodes[number]; n != nil {
+			number = n.number()
+		}
+		if !add(fuse.DirEntry{Name: e.File.Name, Mode: kernel.UnixMode(e.File.Mode), Ino: number, Off: e.Cookie}, e.File) {
 			break
 		}
 	}

@@ -19,7 +19,7 @@ const longestClaimPoll = 100 * time.Millisecond
 type lock struct {
 	fuse.FileLock
 	flock         bool
-	cut           bool // its transaction began before a reset; see sqlite.go
+	cut           bool // its transaction has been overtaken by a merge; see sqlite.go
 	blind         bool // see blind.go
 	owner, handle uint64
 }
@@ -143,8 +143,8 @@ func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.S
 
 	var looked filewire.Claim // under which the file was brought up to date
 	for poll := time.Millisecond; ; {
-		if err := m.seekAfterMove(l.node); err != nil {
-			return m.status(err)
+		if status := m.checkLock(l.node, want, patient); !status.Ok() {
+			return status
 		}
 		var again <-chan time.Time
 		switch {
@@ -188,7 +188,7 @@ func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.S
 				m.unlockAll(l.node, mine)
 			}
 			// Even an impatient caller outwaits a claim that is only lingering.
-			if !patient && poll > 2*claimLinger {
+			if !patient && poll > 2*claimLinger && !m.hasOldClaim(l.node.file.Inode) {
 				return fuse.EAGAIN
 			}
 			again, poll = time.After(poll), min(2*poll, longestClaimPoll)

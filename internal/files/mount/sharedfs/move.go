@@ -12,11 +12,12 @@ import (
 
 // To a default mount, a reset or rebase is much as another client's commit: its lease is recalled first, and it then finds other files.
 // But a reset also voids the drafts that were begun before it. The mount hears of a move before that takes effect, and keeps those begun since.
+// And no move edits an open database: see replace.go.
 
 var errSteppedOver = branch.ErrMoved.Withf("the branch was reset before the write was committed")
 
-// moved is the cache's Moved.
-func (m *FS) moved(by branch.Move, warned filecache.Ticket) {
+// moved follows the cache's passage to the branch that it has previewed.
+func (m *FS) moved(p *preview, warned filecache.Ticket) {
 	m.movedAt = m.cache.Tick()
 	m.seen = 0 // versions are now another shard's
 	for n := range m.opened {
@@ -26,20 +27,23 @@ func (m *FS) moved(by branch.Move, warned filecache.Ticket) {
 		n.moved = true
 		m.note(n)
 	}
-	if by != branch.Reset {
+	if p.reset {
+		m.resetAt = warned
+	}
+	m.replaceFiles(p)
+	if !p.reset {
 		return
 	}
-	m.resetAt = warned
-	m.resetDatabases()
 	m.dropSteppedOver()
 	for n := range m.opened {
-		n.counters.Replace()
-		if n.mapping != nil && !n.removed {
+		if n.mapping != nil && m.resets(n) {
 			m.outdatePages(n)
-			m.resetIndex(n)
 		}
 	}
 }
+
+// resets reports whether the latest reset gives an open file other contents in place.
+func (m *FS) resets(n *node) bool { return !n.removed && n.retired == nil && n.outlived != m.resetAt }
 
 func (m *FS) dropSteppedOver() {
 	for n := range m.edited {

@@ -1,6 +1,7 @@
 package sharedfs
 
 import (
+	"cmp"
 	"io/fs"
 	"strings"
 	"syscall"
@@ -33,6 +34,9 @@ func (m *FS) name(request uint64, dir *node, name string, nameless *node, opsFor
 	var path string
 	c := &change{kind: naming, request: request, subject: &nameless, prepare: func() ([]filewire.Op, error) {
 		if path, err = dir.child(name); err != nil {
+			return nil, err
+		}
+		if err := m.checkChange(path); err != nil {
 			return nil, err
 		}
 		ops, err := opsFor(path)
@@ -182,9 +186,10 @@ func (m *FS) created(n *node, name string, since branch.Version, in *fuse.Create
 
 func (m *FS) conceive(in *fuse.CreateIn, name string) (*node, error) {
 	dir := m.nodes[in.NodeId]
+	_ = m.awaitFence(filewire.Join(dir.path, name)) // the directory may move meanwhile
 	path, err := dir.child(name)
 	if err == nil {
-		err = m.writable()
+		err = cmp.Or(m.writable(), m.checkChange(path))
 	}
 	if err != nil {
 		return nil, err
@@ -210,7 +215,7 @@ func (m *FS) conceive(in *fuse.CreateIn, name string) (*node, error) {
 	// Such a caller means to share the file, and its number would change if another client made it first. SQLite makes a journal under a lock.
 	if in.Flags&(syscall.O_ACCMODE|syscall.O_TRUNC|syscall.O_EXCL) == syscall.O_RDWR && !strings.HasSuffix(name, sqlite.Journal) {
 		d.accepted = false
-		if err := m.flush(n); err != nil {
+		if err := cmp.Or(m.flush(n), n.failRetired(), m.checkChange(path)); err != nil {
 			m.Forget(n.id, 1)
 			return nil, err
 		}

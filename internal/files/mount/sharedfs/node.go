@@ -33,6 +33,11 @@ type node struct {
 	moved          bool     // the handle has been, since file was learned; see is
 	voided         error    // see noteSteppedOver
 	barred         []writer // likewise
+	retired        *retirement
+	renumbered     bool             // see number
+	formerPaths    []string         // since it was opened
+	outlived       filecache.Ticket // the reset through which it was kept; see keepIndex
+	evidence       evidence
 	index          indexState
 	counters       sqlite.Counters
 	lastSent       int64 // the time that its last failed commit gave it, which may have been made
@@ -90,7 +95,7 @@ func (m *FS) learn(path string, file *filewire.File, asked filecache.Ticket) *no
 
 func (m *FS) newNode(file *filewire.File) *node {
 	m.lastID++
-	n := &node{id: m.lastID, file: file, nameless: true}
+	n := &node{id: m.lastID, file: file, nameless: true, renumbered: m.showsOldNumber(file.Inode)}
 	m.nodes[n.id], m.inodes[file.Inode] = n, n
 	m.note(n)
 	return n
@@ -136,6 +141,7 @@ func (m *FS) place(n *node, path string) {
 	if other := m.paths[path]; other != nil {
 		m.displace(other)
 	}
+	n.notePath()
 	n.path, n.nameless, m.paths[path] = path, false, n
 }
 
@@ -167,7 +173,7 @@ func (m *FS) lookAgain(n *node) error {
 	covers := false
 	use := func(path string, file *filewire.File, asked filecache.Ticket) {
 		switch {
-		case n.removed || n.lookups == 0 || asked < n.asked:
+		case n.removed || n.retired != nil || n.lookups == 0 || asked < n.asked:
 		case m.unborn[n] && file == nil:
 			n.asked = asked
 		case m.unborn[n]:
@@ -207,7 +213,9 @@ func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse
 	case err != nil:
 		return m.status(err)
 	case n == nil:
-		out.SetEntryTimeout(m.nameTimeout(m.nodes[in.NodeId], name, nil, asked))
+		if m.seek(m.nodes[in.NodeId], name) {
+			out.SetEntryTimeout(m.nameTimeout(m.nodes[in.NodeId], name, nil, asked))
+		}
 	default:
 		m.introduce(in, name, n, asked, out)
 	}

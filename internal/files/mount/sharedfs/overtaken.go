@@ -7,7 +7,7 @@ import (
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// A merge or rebase edits a database whatever its locks. A transaction that has read it must then fail, as at a reset, or it would write old pages over the new.
+// A merge edits a database whatever its locks. A transaction that has read it must then fail, or it would write old pages over the new.
 // The mount may hear of that only later, so each commit to a locked database's files names the version that it knows.
 
 var errOvertaken = filewire.ErrStale.Withf("a merge or rebase changed the database before the write was committed")
@@ -46,11 +46,7 @@ func (m *FS) noteOvertaking(n *node, file *filewire.File) {
 	if file.Modified == n.file.Modified || file.Modified == n.lastSent || slices.Equal(n.file.Seals, file.Seals) {
 		return
 	}
-	if n.moved {
-		m.changeCounters(n, n.counters.Diverge)
-	} else {
-		m.changeCounters(n, n.counters.Replace)
-	}
+	m.changeCounters(n, n.counters.Replace)
 	// A log is opened before its index, so an edit that is found earlier has overtaken nothing.
 	database := m.databaseOf(n)
 	if database == n || database != nil && n.path == database.path+sqlite.Log && m.paths[database.path+sqlite.Index].isLockedIndex() {

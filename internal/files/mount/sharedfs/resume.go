@@ -138,7 +138,11 @@ func (m *FS) revive(n *node, held twins) {
 		maps.Copy(c.twins, held)
 		m.countTwins(held.bytes())
 	}
-	m.inodes[n.file.Inode] = n
+	if n.retired == nil {
+		m.inodes[n.file.Inode] = n
+	} else if n.retired.fence != nil && n.opens > 0 {
+		m.fenced[n] = true
+	}
 	var shown fuse.Attr
 	m.describe(n, &shown)
 	n.told = [3]uint64{shown.Size, shown.Mtime, uint64(shown.Mtimensec)}

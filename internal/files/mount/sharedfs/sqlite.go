@@ -12,18 +12,18 @@ import (
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// A snapshot has what was acknowledged, as a disk has after a crash, and SQLite recovers from that. But its processes outlive a reset. So:
+// A merge edits a database in place, under its connections (overtaken.go). So:
 //
-//	A transaction that has its lock at a reset changes none of its database's files until it has unlocked.
+//	A transaction that has its lock at such an edit is cut: it changes none of its database's files until it has unlocked.
 //
-// And SQLite never syncs the index of its log, which the first process to open the database empties. After a reset none is the first,
-// so the mount empties it for them. See journal/sqlite-across-a-reset.md.
+// And the index of the log no longer describes that. The first process to open a database empties its index, but none is the first,
+// so the mount empties it for them. It does the same if a draft of either has been lost.
 
-// indexState is how far a reset has got with such a file.
+// indexState is how far that has got.
 type indexState struct {
 	due       bool // it is to be emptied, once a commit that is under way has ended
-	unsettled bool // any write lock is from before the reset, or overlaps one that was
-	unstamped bool // it may be rebuilt with a header that a connection knows from another snapshot
+	unsettled bool // any write lock is from before the edit, or overlaps one that was
+	unstamped bool // it may be rebuilt with a header that a connection knows from before
 }
 
 func (l *locks) any(is func(lock) bool) bool { return l != nil && slices.ContainsFunc(l.held, is) }
@@ -38,32 +38,21 @@ func (n *node) isLockedIndex() bool {
 	return n != nil && strings.HasSuffix(n.path, sqlite.Index) && n.locks != nil && len(n.locks.held) > 0
 }
 
-// resetDatabases marks the locks of transactions that a reset has cut. It voids their databases' drafts, even those begun since
-// the mount was warned, which go on from the old branch. Their descriptors need no bar, since the locks tell when an edit has ended.
-func (m *FS) resetDatabases() {
-	for l := range m.claims {
-		if l.database {
-			m.cutDatabase(l, "", sqlite.Journal, sqlite.Log)
-		}
-	}
-}
-
-// cutDatabase is that for one, and the drafts of its files with some suffixes.
-func (m *FS) cutDatabase(l *locks, suffixes ...string) {
+// cutDatabase marks the locks of a database's transactions, and voids the draft of its file with some suffix.
+// Their descriptors need no bar, since the locks tell when an edit has ended.
+func (m *FS) cutDatabase(l *locks, suffix string) {
 	cut := l.writing() || !m.paths[l.node.path+sqlite.Index].isLockedIndex()
 	for i, held := range l.held {
 		l.held[i].cut = cut && held.in(sqlite.DatabaseLocks)
 	}
 	m.note(l.node)
-	for _, suffix := range suffixes {
-		if n := m.paths[l.node.path+suffix]; n != nil && n.draft != nil {
-			n.draft.begun, n.draft.writers = 0, nil
-			m.note(n)
-		}
+	if n := m.paths[l.node.path+suffix]; n != nil && n.draft != nil {
+		n.draft.begun, n.draft.writers = 0, nil
+		m.note(n)
 	}
 }
 
-// resetIndex is for an open file whose twins a reset has dropped.
+// resetIndex has a file emptied, if it is an index that is in use.
 func (m *FS) resetIndex(n *node) {
 	if n.isLockedIndex() {
 		n.index = indexState{due: true, unsettled: true, unstamped: true}
@@ -72,7 +61,7 @@ func (m *FS) resetIndex(n *node) {
 	}
 }
 
-// rebuildIndex is for a file that has lost a draft. If it is a log or its index, the two no longer agree, just as after a reset.
+// rebuildIndex is for a file that has lost a draft. If it is a log or its index, the two no longer agree.
 func (m *FS) rebuildIndex(n *node) {
 	database := sqlite.Database(n.path)
 	if index := m.paths[database+sqlite.Index]; n == index || n.path == database+sqlite.Log {
@@ -80,7 +69,7 @@ func (m *FS) rebuildIndex(n *node) {
 	}
 }
 
-// straddles reports whether a path is that of a database, or its journal or log, in which a transaction or checkpoint from before a reset is still going on.
+// straddles reports whether a path is that of a database, or its journal or log, in which a transaction or checkpoint from before a merge is still going on.
 func (m *FS) straddles(path string) bool {
 	if strings.HasSuffix(path, sqlite.Index) {
 		return false
@@ -102,7 +91,7 @@ func (m *FS) grant(l *locks, want lock) {
 	}
 	l.set(want)
 	m.note(l.node)
-	// A connection that was about to open its index at the reset keeps its shared lock for good, and had begun nothing.
+	// A connection that was about to open its index at the merge keeps its shared lock for good, and had begun nothing.
 	if n := m.paths[sqlite.Database(l.node.path)]; l.node.isLockedIndex() && n != nil && n.locks != nil && !n.locks.writing() {
 		for i, held := range n.locks.held {
 			if held.cut {
@@ -150,7 +139,7 @@ func (m *FS) emptyIndex(n *node) {
 	}
 	n.index.due, n.barred = false, nil
 	m.note(n)
-	if n.mapping == nil {
+	if n.mapping == nil || n.retired != nil {
 		return
 	}
 	size := slices.Max(n.mapping.sizes)
@@ -163,11 +152,10 @@ func (m *FS) emptyIndex(n *node) {
 	m.outdatePages(n)
 }
 
-// settleIndex empties the file again once no program straddles the reset, since what one has stored describes the old branch's log.
+// settleIndex empties the file again once no program straddles the edit, since what one has stored describes the old log.
 // The kernel then has none of its old pages. Nobody gets a lock meanwhile.
 func (m *FS) settleIndex(n *node) {
 	defer n.locks.occupy()()
-	resetAt := m.resetAt
 	m.dropPages(n)
 	for n.busy {
 		m.wait()
@@ -175,14 +163,14 @@ func (m *FS) settleIndex(n *node) {
 	n.index.due = true
 	m.emptyIndex(n)
 	m.dropPages(n)
-	n.index.unsettled = resetAt != m.resetAt
+	n.index.unsettled = false
 	m.note(n)
 }
 
 // stampIndex has every connection drop its cache, once the index has been rebuilt. All empty logs give the same header.
 func (m *FS) stampIndex(n *node) fuse.Status {
 	defer n.locks.occupy()()
-	resetAt, headers := m.resetAt, make([]byte, sqlite.HeadersSize)
+	headers := make([]byte, sqlite.HeadersSize)
 	m.dropPages(n)
 	if _, status := m.Read(nil, &fuse.ReadIn{InHeader: fuse.InHeader{NodeId: n.id}, ReadFlags: fuse.READ_LOCKOWNER}, headers); !status.Ok() {
 		return status
@@ -191,13 +179,12 @@ func (m *FS) stampIndex(n *node) fuse.Status {
 	if headers == nil { // the reader has seen an old page, and will look again
 		return fuse.EAGAIN
 	}
-	if _, err := m.edit(n, func(d *draft) bool { return d.takes(false) }); err != nil || resetAt != m.resetAt {
+	if _, err := m.edit(n, func(d *draft) bool { return d.takes(false) }); err != nil {
 		return m.status(err)
 	}
 	m.addWrite(n, filewire.Write{Data: headers}, false)
-	n.draft.begun = min(n.draft.begun, resetAt) // as for a store
 	m.dropPages(n)
-	n.index.unstamped = resetAt != m.resetAt
+	n.index.unstamped = false
 	m.note(n)
 	return fuse.OK
 }

@@ -137,6 +137,10 @@ var errNoTwin = errors.New("the kernel sent a page that it was not given")
 
 // writeBack takes in dirty pages.
 func (m *FS) writeBack(n *node, in *fuse.WriteIn, pages filewire.Write) error {
+	if n.retired != nil {
+		n.storeRetired(pages)
+		return nil
+	}
 	c, resetAt := n.mapping, m.resetAt
 	stores, untwinned := c.stores(pages)
 	if untwinned {
@@ -195,7 +199,10 @@ func (m *FS) store(n *node, request uint64, stores []filewire.Write, resetAt fil
 	awaited := func(d *draft) bool { return d.held() && d.syncs }
 	d, err := m.edit(n, func(d *draft) bool { return d.takes(false) || awaited(d) })
 	switch {
-	case resetAt != m.resetAt && !n.removed:
+	case n.retired != nil:
+		n.storeRetired(stores...)
+		return nil
+	case resetAt != m.resetAt && m.resets(n):
 		m.refuseStores(n, errSteppedOver)
 		return nil
 	case err != nil:

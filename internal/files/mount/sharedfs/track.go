@@ -141,14 +141,15 @@ func (m *FS) askWhere(nodes []*node, in branch.ID) error {
 		now := agreed((*found)[:names[i]])
 		*found = (*found)[names[i]:]
 		m.seen = max(m.seen, now.Since)
-		if n.removed || n.lookups == 0 || m.unborn[m.paths[now.Path]] {
+		if n.removed || n.retired != nil || n.lookups == 0 || m.unborn[m.paths[now.Path]] {
 			continue
 		}
 		m.note(n)
 		if now.File == nil {
 			m.displace(n)
 			if n.since != 0 {
-				m.strand(n)
+				m.resetIndex(n)
+				m.rebuildIndex(n)
 			}
 			n.since = 0
 		} else {

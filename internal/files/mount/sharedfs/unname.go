@@ -1,6 +1,7 @@
 package sharedfs
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -32,7 +33,10 @@ func (m *FS) remove(verb filewire.Verb, in *fuse.InHeader, name string) fuse.Sta
 			if err != nil {
 				return nil, err
 			}
-			if filewire.IsDatabaseLog(path) && m.straddles(path) { // it is the snapshot's, which may need it
+			if err := m.checkRemoval(path); err != nil {
+				return nil, err
+			}
+			if filewire.IsDatabaseLog(path) && m.straddles(path) { // it has landed, and its database may need it
 				return nil, errSteppedOver
 			}
 			if victim, err = m.condemn(path); err != nil || m.unborn[victim] {
@@ -127,6 +131,9 @@ func (m *FS) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName strin
 			op.Time = time.Now().UnixNano()
 			if op.Path, err = oldDir.child(oldName); err == nil {
 				op.To, err = newDir.child(newName)
+			}
+			if err == nil {
+				err = cmp.Or(m.checkRemoval(op.Path), m.checkRemoval(op.To))
 			}
 			if err == nil && op.Verb == filewire.Rename {
 				victim, err = m.condemn(op.To)

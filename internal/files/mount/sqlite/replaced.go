@@ -36,6 +36,9 @@ func (Fence) BarsRemoval(name string) bool { return Database(name) != name }
 // In WAL mode every connection has a read lock, and one that closes has a write lock. Otherwise an idle one has none.
 func (f Fence) Holds(writeLock bool) bool { return writeLock || !f.Indexed }
 
+// OwnNumber returns the inode number that a mount's node shows in place of a replaced database's. It is above every file's own, and still exact as a double.
+func OwnNumber(node uint64) uint64 { return 1<<53 + 2*node }
+
 // Condemn amends the first bytes that are read from a replaced index. That must stay readable, or a program would die of SIGBUS.
 // Its header gets a version that no SQLite knows, so each new transaction fails. The rest stays true for a transaction that is reading it.
 func Condemn(offset int64, data []byte) {
