@@ -6,7 +6,7 @@
 
 **Cause.** A move compared names, and a removed file has none. The restored one became another node.
 
-**Fix.** In a local mount, a file that the kernel knows keeps up to eight paths that it has lost. A move looks for its number in those directories, and in all that it compares.
+**Fix.** A file keeps up to eight paths that it has lost, and a move looks for its number there. A local mount also looks in every directory that it compares; a default mount knows only the paths that the file has had while it was open.
 If it is there, the descriptor shows the new contents, and its writes and `fsync` fail with `ESTALE`. A removed file that no snapshot has goes on, as temporary files must.
 
 **Tests.** `TestAnOpenFileThatAResetRestoresTakesNoWrites` and `test/bugs/files/B-an-open-file-whose-removal-a-reset-undoes-keeps-its-stepped-over-contents`

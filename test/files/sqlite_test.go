@@ -86,6 +86,16 @@ finally: in_main("rm", "db")`), "local: %v", local)
 	}
 }
 
+// Closing the journal commits it. Were the database's draft left behind, a fork would roll one transaction back over a far earlier state.
+func TestAForkHasAnUnsyncedDatabaseAsOfItsJournal(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, "ab\n", sqliteIn(t, false, `
+db = connect()
+db.executescript("PRAGMA synchronous = OFF; CREATE TABLE t (v); INSERT INTO t VALUES ('a'); INSERT INTO t VALUES ('b'); BEGIN; SELECT * FROM t")
+run(os.environ["TINE"], "fork", BRANCH + "-fork", "--from", BRANCH)
+print(run(os.environ["TINE"], "run", BRANCH + "-fork", "--", "sqlite3", "db", "SELECT group_concat(v, '') FROM t"))`))
+}
+
 // SQLite refuses to write a database whose number has changed.
 func TestAFileThatTwoMountsMakeToShareKeepsItsNumber(t *testing.T) {
 	t.Parallel()

@@ -49,12 +49,15 @@ func (m *FS) successor(path string) *node {
 	return nil
 }
 
-// checkFence returns an error if one stands that bars a path.
-func (m *FS) checkFence(path string, bars func(sqlite.Fence, string) bool) error {
+// checkFence returns an error if one stands that bars a path. The old database gives no more locks, so a connection with only a read lock
+// can neither make a journal nor use a log. It holds the fence only if a reader could make the call.
+func (m *FS) checkFence(path string, bars func(sqlite.Fence, string) bool, byReader bool) error {
 	for _, old := range m.predecessors(path) {
 		f := old.retired.fence.Fence
 		locksShow := old.isLockedAsDatabase() || m.successor(path).isLockedAsDatabase()
-		holds := func(held lock) bool { return held.in(sqlite.DatabaseLocks) && f.Holds(held.Typ == syscall.F_WRLCK) }
+		holds := func(held lock) bool {
+			return held.in(sqlite.DatabaseLocks) && (held.Typ == syscall.F_WRLCK || byReader && f.Holds(false))
+		}
 		if bars(f, path) && (!locksShow || old.locks.any(holds)) {
 			return errStillOpen
 		}
@@ -62,9 +65,14 @@ func (m *FS) checkFence(path string, bars func(sqlite.Fence, string) bool) error
 	return nil
 }
 
-func (m *FS) checkChange(path string) error { return m.checkFence(path, sqlite.Fence.BarsChange) }
+func (m *FS) checkChange(path string) error {
+	return m.checkFence(path, sqlite.Fence.BarsChange, false)
+}
 
-func (m *FS) checkRemoval(path string) error { return m.checkFence(path, sqlite.Fence.BarsRemoval) }
+// checkRemoval counts readers for a log, which one removes if it has found its database empty.
+func (m *FS) checkRemoval(path string) error {
+	return m.checkFence(path, sqlite.Fence.BarsRemoval, strings.HasSuffix(path, sqlite.Log))
+}
 
 // awaitFence is checkChange after a moment's wait: the kernel tells of a last close only after that has returned.
 func (m *FS) awaitFence(path string) error {
@@ -75,7 +83,7 @@ func (m *FS) awaitFence(path string) error {
 	return m.checkChange(path)
 }
 
-// checkLock says whether a lock must be refused for the sake of a replaced database.
+// checkLock says whether a lock must be refused, or a question about one, for the sake of a replaced database.
 func (m *FS) checkLock(n *node, want lock, patient bool) fuse.Status {
 	owns := func(database *node) bool {
 		return database != nil && database.locks.any(func(held lock) bool { return held.owner == want.owner })

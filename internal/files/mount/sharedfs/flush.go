@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/files/mount/kernel"
+	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -128,6 +129,30 @@ func (m *FS) makeRoom(writing *node) {
 
 // commitDraft keeps the draft if it may chase the file, and another client has moved or removed that.
 func (m *FS) commitDraft(n *node, chase bool) (moved bool) {
+	for _, partner := range m.partners(n) {
+		m.queue = append(m.queue, m.draftChange(partner, true, new(bool)))
+	}
+	_ = m.commit(m.draftChange(n, chase, &moved)) // the draft has the failure
+	return moved
+}
+
+// partners returns the files whose drafts must share a commit with n's. With synchronous = OFF nothing else orders a database and
+// its journal or log, and a fork could get one transaction's journal over a far earlier database.
+func (m *FS) partners(n *node) (others []*node) {
+	database := m.databaseOf(n)
+	if database == nil || n.path == database.path+sqlite.Index {
+		return nil
+	}
+	for _, other := range []*node{m.paths[database.path+sqlite.Journal], m.paths[database.path+sqlite.Log], database} {
+		if other != nil && other != n && other.draft != nil && !other.draft.held() {
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
+// draftChange returns the change that commits n's draft. It sets moved if it has kept that, to chase the file.
+func (m *FS) draftChange(n *node, chase bool, moved *bool) *change {
 	c := &change{kind: flushing, subject: &n}
 	d := n.draft // a later one may be in the middle of an append
 	c.prepare = func() ([]filewire.Op, error) {
@@ -156,15 +181,14 @@ func (m *FS) commitDraft(n *node, chase bool) (moved bool) {
 		return n.updates(d.changed, d.edit), nil
 	}
 	c.done = func(reply *filewire.ApplyReply, err error) {
-		moved = d != nil && chase && errors.Is(err, filewire.ErrStale) && (m.astray(n) || m.databaseOf(n) != nil)
-		if moved {
+		*moved = d != nil && chase && errors.Is(err, filewire.ErrStale) && (m.astray(n) || m.databaseOf(n) != nil)
+		if *moved {
 			d.owner, n.busy = nil, false
 		} else if d != nil {
 			m.flushed(n, reply, err)
 		}
 	}
-	_ = m.commit(c) // the draft has the failure
-	return moved
+	return c
 }
 
 // amend commits n's draft, and then an edit that no draft can hold. For a removed file it calls local instead.

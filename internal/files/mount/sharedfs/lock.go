@@ -236,6 +236,9 @@ func (m *FS) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Statu
 			return fuse.EINTR
 		}
 	}
+	if status := m.checkLock(l.node, lockOf(in), true); !status.Ok() { // SQLite asks before it first locks an index, and then fails at once
+		return status
+	}
 	out.Lk = fuse.FileLock{Typ: syscall.F_UNLCK}
 	if held := l.conflict(lockOf(in)); held != nil {
 		out.Lk = held.FileLock

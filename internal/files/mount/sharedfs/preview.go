@@ -54,9 +54,7 @@ func (m *FS) unseen(p *preview) (paths []string, indexes []*filewire.File) {
 		switch {
 		case n.retired != nil:
 		case m.isGone(n):
-			if p.reset {
-				paths = append(paths, n.pastPaths()...)
-			}
+			paths = append(paths, n.pastPaths()...)
 		case m.isDatabase(n):
 			for _, name := range n.openedAs() {
 				family := sqlite.Family(name)

@@ -13,7 +13,7 @@ import (
 // and the next lookup makes new ones. Package sqlite says why that is enough, and fence.go does the rest.
 // Each mount sees to its own programs, and so never has to wait for another's.
 //
-// A reset also retires a removed file that it brings back, whose writes would otherwise succeed and go nowhere.
+// A move also retires a removed file that it brings back, whose writes would otherwise succeed and go nowhere.
 
 // evidence is what shows a file to be a database where SQLite's locks do not reach the mount, as from gVisor.
 type evidence struct {
@@ -73,6 +73,14 @@ func (m *FS) liveIndex(database *node, name string) *node {
 	return nil
 }
 
+// changedIndex is liveIndex, if a move changes that. A reset may, whatever was committed, since it voids stores.
+func (m *FS) changedIndex(p *preview, database *node, name string) *node {
+	if index := m.liveIndex(database, name); index != nil && (p.reset || m.differs(index, p.files[index.path].file)) {
+		return index
+	}
+	return nil
+}
+
 // replaceFiles is the first thing that a move does to the nodes.
 func (m *FS) replaceFiles(p *preview) {
 	var changed, indexes []*node
@@ -82,7 +90,7 @@ func (m *FS) replaceFiles(p *preview) {
 		case n.retired != nil:
 		case m.isGone(n):
 			for _, path := range n.pastPaths() {
-				if file := p.files[path].file; p.reset && n.file.Is(file) {
+				if file := p.files[path].file; n.file.Is(file) {
 					restored[n] = file
 				}
 			}
@@ -91,7 +99,7 @@ func (m *FS) replaceFiles(p *preview) {
 			changed = append(changed, n)
 		default:
 			for _, name := range n.openedAs() {
-				if index := m.liveIndex(n, name); index != nil {
+				if index := m.changedIndex(p, n, name); index != nil {
 					indexes = append(indexes, index)
 				}
 			}
@@ -122,7 +130,7 @@ func (m *FS) changesFamily(p *preview, database *node, name string) bool {
 	}
 	for _, path := range []string{name + sqlite.Journal, name + sqlite.Log} {
 		n, now := m.paths[path], p.files[path]
-		if n != nil && n.opens > 0 && m.differs(n, now.file) {
+		if n.isInHand() && m.differs(n, now.file) {
 			return true
 		}
 		// The mount may have forgotten one that is not open. Then nothing is relying on it, and only its coming can matter.
@@ -130,23 +138,27 @@ func (m *FS) changesFamily(p *preview, database *node, name string) bool {
 			return true
 		}
 	}
-	index := m.liveIndex(database, name)
-	if index == nil {
-		return false
+	if n, now := m.paths[name+sqlite.Index], p.files[name+sqlite.Index].file; n.isInHand() && !n.file.Is(now) && m.differs(n, now) {
+		return true // other programs would have another index
 	}
-	return !index.file.Is(p.files[index.path].file) || // other programs would have another
-		index.busy || p.indexes[index.file] == nil // keepIndex cannot be done
+	index := m.changedIndex(p, database, name)
+	return index != nil && (index.busy || p.indexes[index.file] == nil) // keepIndex cannot be done
 }
+
+// isInHand reports whether a file is open, or is being made to be.
+func (n *node) isInHand() bool { return n != nil && (n.opens > 0 || n.draft != nil) }
 
 // differs reports whether a move changes a node's contents. A rebase keeps its draft.
 func (m *FS) differs(n *node, now *filewire.File) bool {
 	switch {
 	case n.draft != nil && m.steppedOver(n):
 		return true
-	case m.unborn[n]:
-		return now != nil
+	case !n.file.Is(now):
+		return now != nil || !m.unborn[n]
+	case n.draft != nil && now.Modified == n.draft.changed: // its commit has landed, and the reply is on its way
+		return false
 	}
-	return !n.file.Is(now) || n.file.Size != now.Size || !slices.Equal(n.file.Seals, now.Seals)
+	return n.file.Version() != now.Version() && (n.file.Size != now.Size || !slices.Equal(n.file.Seals, now.Seals))
 }
 
 func (m *FS) replaceDatabase(p *preview, database *node) {

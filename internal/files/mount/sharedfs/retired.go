@@ -80,7 +80,7 @@ func (m *FS) retire(n *node) {
 	_ = m.device.ForgetAttributes(n.id) // it fails if the kernel has none
 }
 
-// retireRestored is for a removed file that a reset has brought back. It can still be read, and has the snapshot's bytes.
+// retireRestored is for a removed file that a move has brought back. It can still be read, and has the new branch's bytes.
 func (m *FS) retireRestored(n *node, file *filewire.File) {
 	m.retire(n)
 	m.dropScratch(n)
