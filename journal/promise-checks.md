@@ -678,3 +678,66 @@ There was no time to replay a breach, or to cut one down to a case.
 | 73 | `hang` | A merge took 84 s | **Not traced** |
 
 The three runs had 10, 249 and 27 attempts that timed out with no fault, which the judge only counts. They were not traced.
+
+## What became of those 13
+
+Their records were not kept. "The same shape" means that a shrunk history of [test/weave](../test/weave/testdata/disputed.jsonl) has the same steps and complaint, and not that the web was replayed.
+
+| Run | Breach | Whose | What ended it |
+|---|---|---|---|
+| 71 | `join`, web 77 | The judge's | Each side had inserted its own row, which the manual never joins. `must_join` now knows |
+| 71, 73 | `diff`, webs 367 and 887 | The product's, by the same shape | A diff of a table without a key now [compares the two states](bugs/a-diff-listed-a-row-that-neither-side-had.md) |
+| 71 | `diff`, web 20 of `parts` | **Not replayable** | Perhaps the same |
+| 71, 73 | `hang`, twice | The product's, by the like at seed 60211 | [Merges from main](merges-from-main.md) take about half as long, and a fault of another node no longer starts them again |
+| 72 | `conflict`, web 92 | **Not replayable** | Nothing known. It was a refusal, and changed nothing. `test/weave` has no renames |
+| 72 | `time` | **Not replayable** | Nothing. It was 0.1 s late, at a load of 96 |
+| 73 | `conflict`, web 251 | The product's rule, by the same shape | That revert gave work back, and is now [refused](reverts-in-branches.md) |
+| 73 | `conflict`, web 78 twice, and web 465 | **Not replayable** | Each false conflict that `test/weave` has found needed a revert that is now refused |
+| 73 | `handle` | The judge's | PostgreSQL has a third wording for a full server |
+
+## Checks that changed for 0.7.0
+
+A model changed these, after the runs above had failed them or the manual had changed. No limit, timing, seed or workload changed with them.
+
+| Check | Change | What shows that it still catches |
+|---|---|---|
+| `episodes.py`, reverts | It no longer models work that is given back, which is where twelve of 24 disputed histories had it wrong. It demands a refusal just where the manual has one | `test_a_branch_reverts_only_its_descendants_work`; `siblings_work_is_reverted` and `refusal_gives_no_reason` in `corrupt.py` |
+| `episodes.py`, diffs | A diff against an ancestor has one right base, where work that was given back allowed several | Stricter |
+| `pasts.py`, `must_join` | Two rows that were inserted apart need not be joined | `test_two_inserted_rows_need_no_join_whatever_was_chosen`: the same steps on one row still break `join` |
+| `faults.py`, `lacks_a_connection` | "remaining connection slots are reserved" counts as the other two wordings do | `test_only_a_login_to_a_real_database_is_turned_away_at_once`: only at a login, to a real database, with stock limits |
+| `test_webs.py` | Its source is now a child of its target, so that its reverts are allowed. Three tests of giving back are retired | |
+| `corrupt.py` | Four planted webs of giving back now plant the opposite, a revert that fails to travel. One corruption of giving back is retired | `test_planted_webs` |
+| `checkouts.py` and `checkouts.go` | After a move a sync must be refused until it is forced, and the recorder forces some | Read by a model that did not write it: stricter. It lost one allowance, and gained five refusals, each with a planted record |
+
+The SQLite counters needed no change. Their rebases leave the database alone, so their connections must still go on. No work of `run` resets a branch under SQLite.
+
+`test/weave` first disagreed with the product over a child that was forked before its parent's rebase. The product does not count that as a descendant, and refuses the revert. The judge follows it.
+
+## Attempts that time out with no fault
+
+Run 74 had 89, and each of their calls ended within 21 s.
+
+| How many | Were | Why |
+|---|---|---|
+| 59 | Merges, reverts and diffs, at the client's 6 s | Mostly [merges that brought main's rows](merges-from-main.md). Their repeats followed them to the end |
+| 13 | Queries that a node may answer itself, at 1.5 s | Over half were at the start. Their client allows silence |
+| 5 | Statements in the run's first seconds, at 8 s | Probably a host that was making every client's new tables at once. The probes' first statements waited too |
+| 12 | Later statements and logins of new forks, at 8 s | Three began while a host waited 10 s to drop an index behind such a merge. The rest were **not traced** |
+
+None was a hang, but the last are real stalls, which the judge does not bound below a minute.
+
+## Runs 74 to 77
+
+A model ran these, and wrote the fixes between them. Each ran once, confined to eight cores, which builds and other tests shared. So they say nothing of the bounds on time. **None had a wrong value.**
+
+| Run | Commit | Work | Calls | Faults | Load | Verdict |
+|---|---|---|---|---|---|---|
+| 74 | `9234dfe7`, logging slow merges | All, for 2.5 minutes | 105,348 | None | Not noted | **Broken**: 1 `once` and 1 `answer`, both for [a dry run that altered nothing](merges-from-main.md#a-dry-run-that-altered-nothing). The product's, and fixed |
+| 75 | The same | `webs`, `parts` and `base`, just before 74 | | None | About 35 | Stopped after two minutes, unjudged. It was for a profile |
+| 76, seed 60211 | A little before `bd67b310` | All, for 8 minutes | 207,972 | 14 | 76 to 110 | **Void**: the disk filled, and four recorders died. Besides that, 3 `time` and 1 `answer` |
+| 77, seed 70101 | `bd67b310` | All, for 11 minutes | 283,848 | 15 | 109 to 253 | **Broken**: 88 `time`, 32 `hang`, 4 `answer`, 1 `rollouts` |
+
+In run 77 three more test suites were started on the same eight cores after about 390 s, and every missed `time` came after that. Most of its breaches were **not traced**.
+One `hang` began earlier. A dry run from main staged for 27 s, lost its row host's primary, and took 64 s in all. So a merge of this size on starved cores can still miss the minute.
+
+In runs 76 and 77, four forks in `moves` got a 503 after 10 s or more with no fault. The one that was looked at had met a reset that took 10 s. That is **open**.
