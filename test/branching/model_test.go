@@ -313,12 +313,14 @@ func (w *world) merge(m *model) {
 		request.Since, since = m.parent.Name, m.start.state
 	}
 	source, before := m.cut(), target.state
-	foreign := false
+	// Nothing here says whose work a Since leaves out, be it this merge's or that of one which the target has taken.
+	var foreign, mayBeForeign bool
 	for at := range source.instants {
-		foreign = foreign || !target.offered[at] && at.owner != target && !at.owner.descendsFrom(target)
+		if !target.offered[at] && at.owner != target && !at.owner.descendsFrom(target) {
+			mayBeForeign, foreign = true, foreign || !target.instants[at] && request.Since == ""
+		}
 	}
-	// Nothing here says whose work Since leaves out.
-	if w.rand.IntN(2) == 0 && (!foreign || request.Since == "") {
+	if w.rand.IntN(2) == 0 && foreign == mayBeForeign {
 		request.KeepSeconds = anHour
 	}
 
