@@ -61,6 +61,9 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Two renames of one file](renames.md)
 - [The times of merged files](file-times.md)
 - [Checking winners before they land](merge-queue.md)
+- [A branch reverts only its descendants' work](reverts-in-branches.md)
+- [One test guards what main has not committed](uncommitted-work.md)
+- [Why a merge from main was slow](merges-from-main.md)
 
 ## A branch's SQL
 
@@ -112,6 +115,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Indexes that a fork adds](added-indexes.md)
 - [Applications that nobody tuned to](applications.md)
 - [One-row writes: no triggers, and shared commits](shared-commits.md)
+- [Counting what the door refuses or answers differently](counting-sql.md)
 
 ## Main's database, and row hosts
 
@@ -122,6 +126,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [A main with no superuser and no prepared transactions](managed-main.md)
 - [Row hosts: homes, mirrors and stewards](row-hosts.md)
 - [How a row host follows main](following-main.md)
+- [Forks' names in main's catalogs](hidden-names.md)
 
 ## Files and objects
 
@@ -169,6 +174,9 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [A branch in a pod](csi.md)
 - [Files with no FUSE](checkouts.md)
 - [Branches that may have lost writes](incomplete-branches.md)
+- [A move replaces an SQLite database](replacing-sqlite-databases.md)
+- [The same in default mounts](replacing-databases-in-default-mounts.md)
+- [A checkout is of one instant, and ends with a move](checkouts-and-moves.md)
 
 ## Real stores
 
@@ -181,6 +189,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What a restore cannot know](after-a-restore.md)
 - [Where the long waits went](recovery-waits.md)
 - [A log outlives the release that wrote it](logs-of-earlier-releases.md)
+- [Git's index in the real tree](git-in-the-real-tree.md)
 
 ## Faults
 
