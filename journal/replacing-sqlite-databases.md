@@ -72,7 +72,7 @@ A fenced journal cannot be read either. The kernel keeps a refused write in its 
 
 - A commit in WAL mode that ends during the move stores a sound header in the old index. The mount drops that page 5 ms after the fault. Until then the process can read from its cache.
 - In a local mount, with `mmap_size` and hidden callers, an open transaction dies of `SIGBUS` at its next page.
-- A lock on the new database is taken as proof for the old connection's sandbox too. That is wrong if one mount is used both from gVisor and from outside, and the first is stopped just before it opens the journal.
+- Any program's lock on the new database, or in a default mount an earlier one on the old, is taken as proof for the old connection's sandbox too. That is wrong if one mount is used both from gVisor and from outside, and the first is stopped just before it opens the journal.
 - gVisor and virtio-fs were not tried.
 
 ## Tests that changed
@@ -90,4 +90,4 @@ A fenced journal cannot be read either. The kernel keeps a refused write in its 
 
 Three cases, `TestAWriteThatAResetHasBarredIsNotRead` and `TestRealProgramsWorkThroughMoves` now open the database again after an error or a reset. The last no longer compares a database's inode number.
 
-That test had failed once in CI, and the output was not kept. It was not reproduced: with the new local mount, it passed 40 seeds in each kind of mount.
+That test had failed once in CI, and the output was not kept. It was not reproduced: with the new local mount, it passed 70 seeds there, and 40 in the earlier default mount.

@@ -6,7 +6,7 @@
 
 **Cause.** The kernel fills its pages before it sends a request. The mount refused only the overwrites that reached it during the reset.
 
-**Fix.** A write has its file locked until it ends. From a reset on, a file refuses overwrites until a scout has had that lock. If the scout waits a second, the pages are dropped and the reset returns.
+**Fix.** A write has its file locked until it ends. From a reset on, a file refuses overwrites until a scout has had that lock. If the scout waits a second, the pages are dropped and the reset returns. The first refusal ends that too, since the writer's next call can overtake the scout.
 
 The first plan was to lock each file that the reset changes. But the mount has not heard of this write, so its file need not be one.
 The kernel does ask for `security.capability` before a file's first write through its pages, so those files are locked. The plan also had the reset wait for the writer, which a paused one would have failed.

@@ -38,7 +38,7 @@ func TestSQLiteThroughResets(t *testing.T) {
 			scenarios string
 			kills     bool // the mount process, after the first reset
 		}{
-			{"changed", false}, {"busy", false}, {"idle unchanged sibling elsewhere locked descriptors paused mapped", false},
+			{"changed", false}, {"busy", false}, {"idle unchanged sibling elsewhere locked descriptors paused readers unseen mapped", false},
 			{"idle", true}, {"unchanged", true}, {"elsewhere", true}, {"locked", true}, {"paused", true},
 		} {
 			t.Run(fmt.Sprint(kind, way), func(t *testing.T) {

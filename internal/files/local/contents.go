@@ -135,6 +135,7 @@ func (t *Tree) Write(n *Node, w Write) error {
 	switch {
 	case n.condemned: // whoever is in a transaction relies on all that has been stored there
 	case shown && (straddled || (t.cache != before || arriving) && t.movedBy == branch.Reset) && n.Links > 0:
+		t.EndStraddle(n)         // this call has the file's lock, and ends here. The next may overtake the scout.
 		return filewire.ErrStale // to drop it silently would let the rest of a long call land
 	case w.Paged && (outdated || n.Unsettled > 0): // the page is of contents that a move has replaced, or has an append in the wrong place
 		if outdated && t.movedBy != branch.Rebase {

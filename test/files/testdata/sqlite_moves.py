@@ -308,6 +308,41 @@ def paused() -> None:
     expect_in_a_fork({"commits": "ac", "closes": "abc"})
 
 
+def readers() -> None:
+    """An old connection that only has a read lock keeps nobody out, and cannot come to write. One to an empty database would not check that it has moved."""
+    other("full", first())
+    start = snapshot()
+    other("full", "INSERT INTO t VALUES ('b')")
+    old = [connect(db, script="BEGIN; SELECT * FROM sqlite_master") for db in ("full", "empty")]
+    reset(start)
+    other("empty", first())
+    for db, connection in zip(("full", "empty"), old, strict=True):
+        with closing(connect(db, script="BEGIN; INSERT INTO t VALUES ('c')")) as new:
+            with suppress(sqlite3.OperationalError):
+                connection.execute("CREATE TABLE old (v)")
+            connection.close()
+            new.commit()
+    expect_in_a_fork({"full": "ac", "empty": "ac"})
+
+
+def unseen() -> None:
+    """The programs' locks do not reach the kernel, as in gVisor. An old connection might then be paused, so it keeps writers out until it closes."""
+
+    def unlocked() -> sqlite3.Connection:
+        return sqlite3.connect("file:db?vfs=unix-none", uri=True, isolation_level=None)
+
+    old = unlocked()
+    old.executescript(first())
+    start = snapshot()
+    assert commits(old, "b")
+    reset(start)
+    with closing(unlocked()) as new:
+        expect("beside the old connection", (rows(old), rows(new), commits(new, "x")), ("error", "a", False))
+        old.close()
+        expect("without it", commits(new, "c"), True)
+    expect_in_a_fork({"db": "ac"})
+
+
 def mapped() -> None:
     """With mmap_size, an open transaction gets its own side or an error, and its program lives. That needs a mount which can see the program."""
     names = {"journal_mode = DELETE": "journal", WAL: "log"}

@@ -1,5 +1,5 @@
 // Package sqlite is what both kinds of mount know of SQLite's files and locks, to keep a database sound whose programs outlive a reset.
-// It all comes from sqlite.org/fileformat2.html and sqlite.org/walformat.html. See journal/sqlite-across-a-reset.md.
+// It all comes from sqlite.org/fileformat2.html and sqlite.org/walformat.html. See journal/replacing-sqlite-databases.md.
 package sqlite
 
 import (
@@ -19,21 +19,17 @@ var (
 	IndexLocks = Bytes{120, 127}
 )
 
-// IndexInUse is the byte of an index that each process keeps locked while it has the file open.
-const IndexInUse = 128
-
 // Has reports whether a lock that begins at a byte is one of these. One on a whole file is not.
 func (b Bytes) Has(first uint64) bool { return b.First <= first && first <= b.Last }
 
 // An index begins with two copies of its header. A connection keeps its cache for as long as the header is as it last saw it.
 // If the copies differ, it rebuilds the index from the log.
 const (
-	HeadersSize  = 2 * headerSize
-	headerSize   = 48
-	counterAt    = 8 // of transactions, which is only ever compared
-	builtAt      = 12
-	checksumAt   = 40
-	indexVersion = 3007000
+	HeadersSize = 2 * headerSize
+	headerSize  = 48
+	counterAt   = 8 // of transactions, which is only ever compared
+	builtAt     = 12
+	checksumAt  = 40
 )
 
 // Stamp returns headers that mean the same as those given, and that no connection has seen. It returns nil if the index has yet to be rebuilt.
@@ -45,14 +41,6 @@ func Stamp(headers []byte) []byte {
 	at, counter := Spoil()
 	copy(header[at:], counter)
 	return sealed(header)
-}
-
-// StampEmpty is Stamp for the index of an empty log.
-func StampEmpty() []byte {
-	header := make([]byte, headerSize)
-	binary.NativeEndian.PutUint32(header, indexVersion)
-	header[builtAt] = 1
-	return Stamp(sealed(header))
 }
 
 // Spoil returns a write after which an index is rebuilt, and which does not disturb a transaction that is reading it.
