@@ -45,6 +45,8 @@ type Branch struct {
 
 	RealDatabases bool  `json:"real_databases,omitempty"` // see ForkRequest
 	MaxBytes      int64 `json:"max_bytes,omitempty"`      // likewise
+	// OtherDatabases names those that it has created. Diffs, merges and exports cover only the first.
+	OtherDatabases []string `json:"other_databases,omitempty"`
 }
 
 // Credentials open one branch on every door, and end with it.

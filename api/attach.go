@@ -1,5 +1,7 @@
 package api
 
+import "github.com/tinedb/tine/internal/branch"
+
 // The values of Status.Attachment.
 const (
 	Attaching = "attaching"
@@ -62,4 +64,12 @@ type ExportRequest struct {
 	WithoutPrivileges bool `json:"without_privileges,omitempty"`
 	// WithoutOtherDatabases lets it go on although the branch has created databases.
 	WithoutOtherDatabases bool `json:"without_other_databases,omitempty"`
+}
+
+// CheckOtherDatabases refuses to leave out those of the branch, unless the request allows it.
+func (r ExportRequest) CheckOtherDatabases(names []string) error {
+	if len(names) == 0 || r.WithoutOtherDatabases {
+		return nil
+	}
+	return branch.ErrUnsupported.Withf("an export holds only the first database, and the branch also has %q; give --without-other-databases, and copy those with pg_dump", names)
 }

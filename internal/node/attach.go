@@ -57,8 +57,8 @@ func (n *node) ExportRows(ctx context.Context, r api.ExportRequest, w io.Writer)
 		return err
 	}
 	defer func() { err = n.manifest.ExplainMove(ctx, err, view) }()
-	if others := n.otherDatabases(r.Branch); len(others) > 0 && !r.WithoutOtherDatabases {
-		return branch.ErrUnsupported.Withf("an export holds only the first database, and the branch also has %q; give --without-other-databases, and copy those with pg_dump", others)
+	if err := r.CheckOtherDatabases(n.otherDatabases(r.Branch)); err != nil {
+		return err
 	}
 	if !r.WithoutLargeObjects {
 		if err := n.rows.CheckNoLargeObjects(ctx); err != nil {

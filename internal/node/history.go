@@ -32,19 +32,23 @@ func (n *node) Merge(ctx context.Context, r api.MergeRequest) (api.MergeReply, e
 	return reply, err
 }
 
-// otherDatabases names those that a branch has created. It did not create the one that clients open in order to create others.
+// otherDatabases is createdBy for a name.
 func (n *node) otherDatabases(name string) (names []string) {
 	n.manifest.Read(func(s *manifest.State) {
-		b, unknown := s.Named(name)
-		if unknown != nil {
-			return
-		}
-		for _, view := range s.Databases(b.Handle()) {
-			if view.Database.Name != pgcatalog.Maintenance {
-				names = append(names, view.Database.Name)
-			}
+		if b, unknown := s.Named(name); unknown == nil {
+			names = createdBy(s, b)
 		}
 	})
+	return names
+}
+
+// createdBy names the databases that a branch has created. It did not create the one that clients open in order to create others.
+func createdBy(s *manifest.State, b manifest.Branch) (names []string) {
+	for _, view := range s.Databases(b.Handle()) {
+		if view.Database.Name != pgcatalog.Maintenance {
+			names = append(names, view.Database.Name)
+		}
+	}
 	return names
 }
 

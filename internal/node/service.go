@@ -161,7 +161,7 @@ func describe(s *manifest.State, b manifest.Branch, parent string) api.Branch {
 	described := api.Branch{
 		Name: b.Name, ID: uint64(b.Handle()), Parent: parent, ParentID: uint64(parentOf(s, b)), Depth: int(b.Depth),
 		Snapshot: b.ReadOnly, Created: time.UnixMilli(b.Created).UTC(), Labels: b.Labels, Host: s.Host(b.Host).Name, Losses: b.Doubts(),
-		RealDatabases: b.RealDatabases, MaxBytes: b.Bounds.MaxBytes,
+		RealDatabases: b.RealDatabases, MaxBytes: b.Bounds.MaxBytes, OtherDatabases: createdBy(s, b),
 	}
 	if b.Expires != 0 {
 		described.Expires = time.UnixMilli(b.Expires).UTC()

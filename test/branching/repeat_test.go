@@ -42,18 +42,19 @@ func (s *site) putTwice(key string, late bool) (resend func()) {
 	require.NoError(s.t, err)
 	file.SetBasicAuth(s.Credentials.User, s.Credentials.Secret)
 	file.Header.Set("Tine-Request-Id", rand.Text())
-	send := func(requests ...*http.Request) {
-		for _, r := range requests {
-			r.Body = io.NopCloser(strings.NewReader("first"))
-			reply, err := http.DefaultClient.Do(r)
-			require.NoError(s.t, err)
-			require.NoError(s.t, reply.Body.Close())
-			require.Less(s.t, reply.StatusCode, http.StatusMultipleChoices)
-		}
+	send := func(r *http.Request) (status int) {
+		r.Body = io.NopCloser(strings.NewReader("first"))
+		reply, err := http.DefaultClient.Do(r)
+		require.NoError(s.t, err)
+		require.NoError(s.t, reply.Body.Close())
+		return reply.StatusCode
 	}
-	send(file, attempts[0])
+	require.Less(s.t, max(send(file), send(attempts[0])), http.StatusMultipleChoices)
 	s.put(place{branch.Rows, key}, "first")
-	return func() { send(file, attempts[1]) }
+	return func() {
+		require.Less(s.t, send(file), http.StatusMultipleChoices)
+		require.Equal(s.t, http.StatusConflict, send(attempts[1]), "the object has changed since, so this may be a new call")
+	}
 }
 
 func TestAWriteThatIsRepeatedAcrossMovesHappensOnce(t *testing.T) {

@@ -46,9 +46,13 @@ type Progress struct {
 // Run writes one instant of the branch: database.sql, files/ and the objects.
 // The script gets its name last, so an export that has one is complete.
 func Run(ctx context.Context, c *client.Client, request Request, progress *Progress) error {
+	rows := api.ExportRequest{WithoutLargeObjects: request.WithoutLargeObjects, WithoutPrivileges: request.WithoutPrivileges, WithoutOtherDatabases: request.WithoutOtherDatabases}
+	source, err := c.Branch(ctx, request.Branch)
+	if err := cmp.Or(err, rows.CheckOtherDatabases(source.OtherDatabases)); err != nil { // here, since the snapshot will have none
+		return err
+	}
 	snapshots, err := c.Branches(ctx, api.ForkRequest{
-		From: request.Branch, Snapshot: true, AtHome: true, FirstDatabaseOnly: request.WithoutOtherDatabases, // or ExportRows finds them
-		TTLSeconds: snapshotLife.Seconds(), FitTTL: true, Labels: map[string]string{"for": "export"},
+		From: request.Branch, Snapshot: true, AtHome: true, FirstDatabaseOnly: true, TTLSeconds: snapshotLife.Seconds(), FitTTL: true, Labels: map[string]string{"for": "export"},
 	})
 	if err != nil {
 		return err
@@ -74,7 +78,7 @@ func Run(ctx context.Context, c *client.Client, request Request, progress *Progr
 		return err
 	}
 	script := filepath.Join(request.Dir, "database.sql")
-	rows := api.ExportRequest{Branch: snapshot.Name, WithoutLargeObjects: request.WithoutLargeObjects, WithoutPrivileges: request.WithoutPrivileges}
+	rows.Branch = snapshot.Name
 	stores, copying := errgroup.WithContext(ctx)
 	accepted := make(chan struct{})
 	stores.Go(func() error {
