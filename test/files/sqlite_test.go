@@ -38,8 +38,8 @@ func TestSQLiteThroughResets(t *testing.T) {
 			scenarios string
 			kills     bool // the mount process, after the first reset
 		}{
-			{"changed", false}, {"busy", false}, {"idle unchanged sibling elsewhere locked descriptors paused readers unseen mapped", false},
-			{"idle", true}, {"unchanged", true}, {"elsewhere", true}, {"locked", true}, {"paused", true},
+			{"changed", false}, {"busy", false}, {"idle unchanged sibling elsewhere unused locked descriptors paused readers unseen mapped", false},
+			{"idle", true}, {"unchanged", true}, {"elsewhere", true}, {"unused", true}, {"locked", true}, {"paused", true},
 		} {
 			t.Run(fmt.Sprint(kind, way), func(t *testing.T) {
 				t.Parallel()

@@ -339,6 +339,7 @@ func (p *passage) remove(e *entry) {
 			p.remove(e)
 		}
 	}
+	p.noteOusted(n)
 	p.strand(n)
 }
 

@@ -94,6 +94,7 @@ func (t *Tree) Forget(id, count uint64) {
 		delete(t.known, id)
 		t.dropScratch(n)
 		delete(t.replaced, n)
+		delete(t.ousted, n)
 		n.Paged = false
 		if n.Links > 0 && (n.overwritten || n.formerly != nil) {
 			n.overwritten, n.Straddled, n.formerly = false, false, nil

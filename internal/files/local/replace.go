@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/files/mount/sqlite"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 // A move never edits an SQLite database that may be open. If any file of its family differs, each gives its names to a
@@ -21,17 +22,43 @@ func (t *Tree) See(n *Node, offset int64, data []byte) {
 
 // Seek is for a name that a program has looked up. It reports whether the kernel may keep the answer.
 // A database with no header is known only by the search for its journal, so the next such search must come here too.
-func (t *Tree) Seek(dir *Node, name string) (keep bool) {
+// The kernel must drop the attributes of the ousted files that it returns, before it has the answer.
+func (t *Tree) Seek(dir *Node, name string) (keep bool, ousted []*Node) {
 	database, isJournal := strings.CutSuffix(name, sqlite.Journal)
 	if !isJournal {
-		return true
+		return true, nil
+	}
+	for old := range t.ousted {
+		if slices.Contains(old.formerly, filewire.Join(dir.dir.path, database)) {
+			old.unreadable, ousted = true, append(ousted, old)
+			t.noted.Note(old)
+		}
 	}
 	n := dir.Child(database)
 	if n != nil && !n.sought {
 		n.sought = true
 		t.noted.Note(n)
 	}
-	return n != nil && n.headed || dir.Child(name) != nil
+	return n != nil && n.headed || dir.Child(name) != nil, ousted
+}
+
+// isOusted reports whether a file that may be open, and may be a database, has lost its last name to a move.
+func (n *Node) isOusted() bool {
+	return (n.lost || n.undone) && n.lookups > 0 && n.File.Mode.IsRegular() && sqlite.MayBe(n.File.Size)
+}
+
+// noteOusted makes the next search for such a file's journal come to Seek.
+func (p *passage) noteOusted(n *Node) {
+	if !n.isOusted() {
+		return
+	}
+	p.ousted[n] = true
+	for _, path := range n.formerly {
+		home, name := filewire.Split(path)
+		if dir := p.listedAt(home); dir != nil && dir.dir != nil {
+			p.noteName(dir, name+sqlite.Journal)
+		}
+	}
 }
 
 // Unreadable reports whether a move has replaced the node, which was a database, or its journal or log.

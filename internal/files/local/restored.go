@@ -101,4 +101,5 @@ func (p *passage) restore(n *Node, file *filewire.File, orphans map[uint64][]*No
 		n.refills++
 		p.strand(n)
 	}
+	p.noteOusted(n)
 }

@@ -118,6 +118,9 @@ func (r *replay) linkNodes() {
 		if n.lookups > 0 && n.fence != nil {
 			r.replaced[n] = true
 		}
+		if n.isOusted() {
+			r.ousted[n] = true
+		}
 		if len(n.names) > 0 && n.Links > len(n.names) && n.dir == nil { // one with no name has been unlisted, and may be of any age
 			r.linked[n.File.Inode] = n
 		}

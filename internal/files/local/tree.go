@@ -58,6 +58,7 @@ type Tree struct {
 	known    map[uint64]*Node // to the kernel
 	linked   map[uint64]*Node // by inode: files that came with several names
 	replaced map[*Node]bool   // databases that it still knows; see replace.go
+	ousted   map[*Node]bool   // likewise, files that may be databases
 
 	journal  *journal.Log
 	noted    journal.Changed[*Node]
@@ -124,7 +125,8 @@ func Own(ctx context.Context, log *journal.Log, caches *filecache.Host, session 
 
 func newTree(log *journal.Log, cache *filecache.Cache, stop func(), scratch string) *Tree {
 	cache.Scratch = scratch
-	t := &Tree{Locker: log, journal: log, cache: cache, session: cache.Session.Pinned(0), known: map[uint64]*Node{}, linked: map[uint64]*Node{}, replaced: map[*Node]bool{}}
+	t := &Tree{Locker: log, journal: log, cache: cache, session: cache.Session.Pinned(0), known: map[uint64]*Node{}, linked: map[uint64]*Node{}}
+	t.replaced, t.ousted = map[*Node]bool{}, map[*Node]bool{}
 	t.maxPath = t.session.MaxPath()
 	life, cancel := context.WithCancel(context.Background())
 	t.ctx, t.cancel, t.changed = life, func() { cancel(); stop() }, sync.NewCond(t)

@@ -228,6 +228,32 @@ def elsewhere() -> None:
     expect_in_a_fork(dict.fromkeys(("renamed", "removed", "link", "made", "deep/er/made", "empty"), "ac"))
 
 
+def unused() -> None:
+    """A connection has made its file, and run no statement. If that still looked like an empty database, it would remove the new one's log."""
+    for db in "logged", "again":
+        run("sqlite3", db, ".dbconfig no_ckpt_on_close on", f"PRAGMA {WAL}", first())
+    for db in "moved", "restored":
+        sqlite3.connect(db).close()
+    for name in "again", "again-wal", "again-shm":  # the kernel still knows that it has no journal
+        os.remove(name)
+    start = snapshot()
+    for name in "logged", "logged-wal", "logged-shm":
+        os.remove(name)
+    os.rename("moved", "since")
+    old = {db: sqlite3.connect(db) for db in ("made", "logged", "again", "since", "restored")}
+    os.remove("restored")
+    with open("plain", "w+b") as plain:
+        reset(start)
+        new = {db: connect(db, WAL, first()) for db in old if db != "logged"}
+        expect("an empty file that is no database", plain.read(), b"")
+    for db, connection in old.items():
+        with suppress(sqlite3.OperationalError):
+            expect(db, connection.execute("SELECT * FROM sqlite_master").fetchall(), "an error")
+    for db, connection in new.items():
+        expect(db, commits(connection, "c"), True)
+    expect_in_a_fork({"logged": "a"} | dict.fromkeys(new, "ac"))
+
+
 def locked() -> None:
     """A connection that keeps its lock brings nothing back, whatever it tries."""
     ways = {"exclusive": "locking_mode = EXCLUSIVE", "exclusive-log": f"locking_mode = EXCLUSIVE; PRAGMA {WAL}", "cursor": ""}

@@ -172,7 +172,7 @@ func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse
 	if n != nil {
 		m.introduce(n, out)
 	}
-	if m.tree.Seek(dir, name) {
+	if m.seek(dir, name) {
 		out.SetEntryTimeout(kernel.Forever) // of its absence too
 	}
 	return fuse.OK
@@ -231,7 +231,7 @@ func (m *FS) make(in *fuse.InHeader, name string, mode fs.FileMode, target strin
 	}
 	if err == nil {
 		m.introduce(n, out)
-		m.tree.Seek(dir, name)
+		m.seek(dir, name)
 	}
 	return m.changeStatus(in, err)
 }

@@ -73,6 +73,15 @@ func (m *FS) hearWatches() {
 	m.watches = nil
 }
 
+// seek is the Tree's Seek.
+func (m *FS) seek(dir *local.Node, name string) (keep bool) {
+	keep, ousted := m.tree.Seek(dir, name)
+	for _, n := range ousted {
+		_ = m.device.ForgetAttributes(n.ID) // it fails if the kernel has none
+	}
+	return keep
+}
+
 // IsLocked implements local.Kernel.
 func (m *FS) IsLocked(database *local.Node) (locked bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), scout.Late)

@@ -209,15 +209,13 @@ func (n *node) child(name string) (string, error) {
 func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	m.scout(m.nodes[in.NodeId], name)
 	n, asked, err := m.lookup(m.nodes[in.NodeId], name)
-	switch {
-	case err != nil:
+	if err != nil {
 		return m.status(err)
-	case n == nil:
-		if m.seek(m.nodes[in.NodeId], name) {
-			out.SetEntryTimeout(m.nameTimeout(m.nodes[in.NodeId], name, nil, asked))
-		}
-	default:
+	}
+	if keep := m.seek(m.nodes[in.NodeId], name); n != nil {
 		m.introduce(in, name, n, asked, out)
+	} else if keep {
+		out.SetEntryTimeout(m.nameTimeout(m.nodes[in.NodeId], name, nil, asked))
 	}
 	return fuse.OK
 }

@@ -63,6 +63,8 @@ func (m *FS) unseen(p *preview) (paths []string, indexes []*filewire.File) {
 					indexes = append(indexes, index.file)
 				}
 			}
+		case n.mayBeDatabase():
+			paths = append(paths, n.path)
 		}
 	}
 	paths = slices.DeleteFunc(paths, func(path string) bool {

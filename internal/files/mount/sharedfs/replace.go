@@ -19,26 +19,37 @@ import (
 type evidence struct {
 	headed bool // a program has read or written SQLite's header
 	sought bool // its journal has been looked up
+	ousted bool // it may be one, and a move has taken it from its name while it was open
 }
 
 func (n *node) isLockedAsDatabase() bool { return n != nil && n.locks != nil && n.locks.database }
+
+func (n *node) mayBeDatabase() bool {
+	return n.file.Mode.IsRegular() && sqlite.MayBe(n.draft.over(n.file).Size)
+}
 
 func (m *FS) isDatabase(n *node) bool {
 	if n.evidence.headed || n.isLockedAsDatabase() {
 		return true
 	}
 	hinted := n.evidence.sought || m.paths[n.path+sqlite.Journal] != nil || m.paths[n.path+sqlite.Log] != nil
-	return hinted && sqlite.MayBe(n.draft.over(n.file).Size)
+	return hinted && n.mayBeDatabase()
 }
 
-// seek is for a name that a program has found absent. It reports whether the kernel may keep that answer.
+// seek is for a name that a program has looked up. It reports whether the kernel may keep the answer that it is absent.
 // A database with no header may be known only by the search for its journal, so the next such search must come here too.
 func (m *FS) seek(dir *node, name string) (keep bool) {
 	database, isJournal := strings.CutSuffix(name, sqlite.Journal)
 	if !isJournal {
 		return true
 	}
-	n := m.paths[filewire.Join(dir.path, database)]
+	path := filewire.Join(dir.path, database)
+	for old := range m.opened {
+		if old.evidence.ousted && slices.Contains(old.pastPaths(), path) {
+			m.retireOusted(old)
+		}
+	}
+	n := m.paths[path]
 	if n == nil {
 		return false
 	}
@@ -95,6 +106,9 @@ func (m *FS) replaceFiles(p *preview) {
 				}
 			}
 		case !m.isDatabase(n):
+			if n.mayBeDatabase() && m.ousts(p, n) {
+				n.evidence.ousted = true
+			}
 		case slices.ContainsFunc(n.openedAs(), func(name string) bool { return m.changesFamily(p, n, name) }):
 			changed = append(changed, n)
 		default:
@@ -116,6 +130,7 @@ func (m *FS) replaceFiles(p *preview) {
 	for n, file := range restored {
 		if n.retired == nil { // or it is one of a database's
 			m.retireRestored(n, file)
+			n.evidence.ousted = n.mayBeDatabase()
 		}
 	}
 	for _, n := range indexes {
@@ -138,11 +153,17 @@ func (m *FS) changesFamily(p *preview, database *node, name string) bool {
 			return true
 		}
 	}
-	if n, now := m.paths[name+sqlite.Index], p.files[name+sqlite.Index].file; n.isInHand() && !n.file.Is(now) && m.differs(n, now) {
+	if n := m.paths[name+sqlite.Index]; n.isInHand() && m.ousts(p, n) {
 		return true // other programs would have another index
 	}
 	index := m.changedIndex(p, database, name)
 	return index != nil && (index.busy || p.indexes[index.file] == nil) // keepIndex cannot be done
+}
+
+// ousts reports whether a move leaves another file at a node's path, or none.
+func (m *FS) ousts(p *preview, n *node) bool {
+	now := p.files[n.path].file
+	return !n.file.Is(now) && m.differs(n, now)
 }
 
 // isInHand reports whether a file is open, or is being made to be.

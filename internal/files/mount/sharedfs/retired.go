@@ -89,6 +89,14 @@ func (m *FS) retireRestored(n *node, file *filewire.File) {
 	m.watchPages(n)
 }
 
+// retireOusted is for a file that may now be taken for a database. If it was restored, it can be read no more.
+func (m *FS) retireOusted(n *node) {
+	m.retire(n)
+	n.retired.restored, n.evidence.ousted = false, false
+	m.note(n)
+	_ = m.device.ForgetAttributes(n.id) // it fails if the kernel has none
+}
+
 // dropRetiredPages has the kernel drop those of condemned indexes and restored files, before the move is acknowledged.
 func (m *FS) dropRetiredPages() {
 	m.vacatePages(slices.DeleteFunc(m.openNodes(), func(n *node) bool { return !n.showsRetired() || n.paged == n.version }))

@@ -14,6 +14,10 @@ import (
 //
 // What is left is a connection that had passed its check at the move, and may be paused there for any time. A Fence stands against that one.
 
+// A connection that has run no statement leaves no sign that an empty or encrypted file is a database. If a move takes that from its name,
+// it is ousted: it stays as any removed file until the journal is next sought there, which SQLite does before its fstat, and fails from then on.
+// Otherwise the connection would find its database empty, and remove the successor's log.
+
 // Fence keeps a replaced database's connections from its successor's journal and log. It falls once the old database is closed.
 //
 // It may fall sooner where locks can be seen: once the old database has none that Holds it, and the new one has any.
