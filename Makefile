@@ -1,6 +1,6 @@
 # Each target installs what it needs. To test some packages only: make test PACKAGES=./test/cli
 
-.PHONY: build demo test test-bugs chaos chaos-planted promises lint dist clean
+.PHONY: build demo test test-bugs test-hollow chaos chaos-planted promises lint dist clean
 
 build:
 	scripts/with build go build -o bin/tine ./cmd/tine
@@ -16,6 +16,10 @@ test:
 # As root. For some only: make test-bugs CASES='merges/A-*'
 test-bugs:
 	scripts/with test test/bugs/run '$(or $(CASES),*)'
+
+# Fails if a case passes with programs that do nothing. It takes CASES too.
+test-hollow:
+	scripts/with test test/bugs/hollow '$(or $(CASES),*)'
 
 # Five minutes of faults, as root. For other runs: make chaos CHAOS='--seed 2 --duration 30m'
 chaos:
