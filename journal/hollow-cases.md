@@ -30,5 +30,5 @@ The 260 changed cases were run against the product, and none had hidden a bug. O
 ## What the trial misses
 
 - A case that waits is cut off after 3 s, so a busy machine can miss a hollow one. With `PATIENCE=40` ten are cut off. That run found the three slow ones.
-- It stops at a case's first real assertion. A later `|| exit 0` is out of its sight, and about twenty remain, mostly for a read or write that may fail in any way after a fault.
+- It stops at a case's first real assertion. A later `|| exit 0` is out of its sight, and about thirty remain, mostly for a read or write that may fail in any way after a fault.
 - An open case's new last line has not run, since the case fails before it.
