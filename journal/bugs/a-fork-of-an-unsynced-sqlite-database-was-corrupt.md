@@ -6,7 +6,15 @@
 
 **Cause.** Closing the journal committed it, while the database's draft waited for its lock to be idle. A fork got the latest transaction's journal and a far earlier database, and rolled the one back over the other.
 
-**Fix.** The drafts of a locked database and of its journal and log share a commit. A transaction of more than one draft's size, or one whose locks the mount does not see, is still as on a disk that loses power, which SQLite does not promise to survive without syncs.
+**Fix.** The drafts of a database and of its journal and log share a commit, and the database is committed before either is removed.
+
+The first fix had three gaps, and an independent test (a model's) got a damaged fork through the first two:
+
+- It knew a database only by its locks, which gVisor hides.
+- After a transaction of more than 8 MiB, the journal was removed while the database's last pages were still in a draft.
+- It chose the drafts when the commit was queued, and a full batch could part them. They are now chosen as it is sent.
+
+The first test had passed for the wrong reason: starting `tine fork` closed a copy of the database's descriptor, which commits its draft.
 
 **Tests.** `TestAForkHasAnUnsyncedDatabaseAsOfItsJournal`, and `busy` in `sqlite_moves.py`
 

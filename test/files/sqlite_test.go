@@ -89,11 +89,25 @@ finally: in_main("rm", "db")`), "local: %v", local)
 // Closing the journal commits it. Were the database's draft left behind, a fork would roll one transaction back over a far earlier state.
 func TestAForkHasAnUnsyncedDatabaseAsOfItsJournal(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, "ab\n", sqliteIn(t, false, `
-db = connect()
-db.executescript("PRAGMA synchronous = OFF; CREATE TABLE t (v); INSERT INTO t VALUES ('a'); INSERT INTO t VALUES ('b'); BEGIN; SELECT * FROM t")
-run(os.environ["TINE"], "fork", BRANCH + "-fork", "--from", BRANCH)
-print(run(os.environ["TINE"], "run", BRANCH + "-fork", "--", "sqlite3", "db", "SELECT group_concat(v, '') FROM t"))`))
+	for name, script := range map[string]string{
+		"small":    `db = connect()`,
+		"no locks": `db = sqlite3.connect("file:db?nolock=1", uri=True, isolation_level=None)`,
+		// The last of the journal is committed with a full draft of the database, and only the database is written after that.
+		"large": `db = connect(); more = "PRAGMA cache_size = -99999; INSERT INTO u VALUES (zeroblob(12000000));"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.Equal(t, "ab ok\n", sqliteIn(t, false, `
+more = ""
+# It starts first, since a child that closes its copy of a descriptor commits the draft.
+forker = subprocess.Popen(["sh", "-c", 'read _; "$TINE" fork "$BRANCH-fork" --from "$BRANCH" >&2'], stdin=subprocess.PIPE)
+`+script+`
+db.executescript(f"""PRAGMA synchronous = OFF; CREATE TABLE t (v); CREATE TABLE u (v); INSERT INTO t VALUES ('a');
+    BEGIN; INSERT INTO t VALUES ('b'); {more} COMMIT; BEGIN; SELECT * FROM t""")
+forker.communicate()
+print(run(os.environ["TINE"], "run", BRANCH + "-fork", "--", "sqlite3", "db", "SELECT group_concat(v, '') || ' ' || integrity_check FROM t, pragma_integrity_check"))`))
+		})
+	}
 }
 
 // SQLite refuses to write a database whose number has changed.

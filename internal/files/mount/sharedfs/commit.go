@@ -22,6 +22,8 @@ type change struct {
 	// alone, if set, says whether the change needs a commit of its own, as one
 	// does that would change the path or the state of another's file.
 	alone func() bool
+	// apart is set once it has failed with only its partners, any of which may be at fault. See partners.go.
+	apart bool
 
 	// These tell another process how to stand in for done; see effect.
 	kind    effectKind
@@ -85,7 +87,17 @@ func (c *change) finish(reply *filewire.ApplyReply, asked filecache.Ticket, err 
 	}
 }
 
-func (m *FS) nextBatch() (batch []*change, ops []filewire.Op) {
+// ready prepares a change, and finishes it if that fails.
+func (c *change) ready() bool {
+	var err error
+	if c.ops, err = c.prepare(); err != nil {
+		c.finish(nil, 0, err)
+	}
+	return err == nil
+}
+
+// nextBatch counts a change and its partners as one part.
+func (m *FS) nextBatch() (batch []*change, ops []filewire.Op, parts int) {
 	for size := 0; len(m.queue) > 0 && size < filewire.MaxWrite; {
 		c := m.queue[0]
 		alone := c.alone != nil && c.alone()
@@ -93,25 +105,27 @@ func (m *FS) nextBatch() (batch []*change, ops []filewire.Op) {
 			break
 		}
 		m.queue = m.queue[1:]
-		more, err := c.prepare()
-		if err != nil {
-			c.finish(nil, 0, err)
+		if !c.ready() {
 			continue
 		}
-		c.ops = more
-		batch, ops = append(batch, c), append(ops, more...)
-		for i := range more {
-			size += more[i].Edit.Bytes()
+		// Partners come first, so that if they are queued again, whoever waits for c sees them through.
+		partners := slices.DeleteFunc(m.takePartners(c), func(partner *change) bool { return !partner.ready() })
+		for _, c := range append(partners, c) {
+			batch, ops = append(batch, c), append(ops, c.ops...)
+			for i := range c.ops {
+				size += c.ops[i].Edit.Bytes()
+			}
 		}
+		parts++
 		if alone {
 			break
 		}
 	}
-	return batch, ops
+	return batch, ops, parts
 }
 
 func (m *FS) commitBatch() {
-	batch, ops := m.nextBatch()
+	batch, ops, parts := m.nextBatch()
 	fault.Point("mount.commit")
 	request := filewire.ApplyRequest{Ops: ops, Claims: slices.Collect(maps.Values(m.claims)), Absent: m.reservedPaths(), Expect: m.expectations(batch)}
 	reply, asked, in := &filewire.ApplyReply{}, m.cache.Tick(), m.cache.Branch.Branch
@@ -124,7 +138,7 @@ func (m *FS) commitBatch() {
 	unknown := errors.Is(err, branch.ErrUnavailable)
 	if err != nil && !unknown && (len(batch) > 1 || in != m.cache.Branch.Branch) {
 		for _, c := range batch {
-			c.alone = always
+			c.alone, c.apart = always, c.apart || parts == 1 && in == m.cache.Branch.Branch
 		}
 		m.queue = slices.Concat(batch, m.queue)
 		return

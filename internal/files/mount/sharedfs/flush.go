@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/files/mount/kernel"
-	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -129,26 +128,8 @@ func (m *FS) makeRoom(writing *node) {
 
 // commitDraft keeps the draft if it may chase the file, and another client has moved or removed that.
 func (m *FS) commitDraft(n *node, chase bool) (moved bool) {
-	for _, partner := range m.partners(n) {
-		m.queue = append(m.queue, m.draftChange(partner, true, new(bool)))
-	}
 	_ = m.commit(m.draftChange(n, chase, &moved)) // the draft has the failure
 	return moved
-}
-
-// partners returns the files whose drafts must share a commit with n's. With synchronous = OFF nothing else orders a database and
-// its journal or log, and a fork could get one transaction's journal over a far earlier database.
-func (m *FS) partners(n *node) (others []*node) {
-	database := m.databaseOf(n)
-	if database == nil || n.path == database.path+sqlite.Index {
-		return nil
-	}
-	for _, other := range []*node{m.paths[database.path+sqlite.Journal], m.paths[database.path+sqlite.Log], database} {
-		if other != nil && other != n && other.draft != nil && !other.draft.held() {
-			others = append(others, other)
-		}
-	}
-	return others
 }
 
 // draftChange returns the change that commits n's draft. It sets moved if it has kept that, to chase the file.

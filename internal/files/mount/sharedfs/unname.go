@@ -13,6 +13,9 @@ import (
 )
 
 func (m *FS) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	if err := m.flushBeforeRemoval(filewire.Join(m.nodes[in.NodeId].path, name)); err != nil {
+		return m.status(err)
+	}
 	return m.remove(filewire.Unlink, in, name)
 }
 
