@@ -58,3 +58,5 @@ A type that lives only on a row host is in none of main's eras. It keeps its old
 
 Labels and column names are values that PostgreSQL reads and prints, and mean nothing without their type or table. Temporary objects are the session's own, as on any database.
 Tine's fixed tables have plain names, such as `tine.state`, and a row type cannot be renamed apart from its table. They show whether or not there is a fork. Renaming them touches most of Tine's SQL, and was not done.
+
+Changed check: `TestPositionsThatABranchHasLeftAreReclaimed` counts positions by their hidden name.
