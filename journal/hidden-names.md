@@ -52,7 +52,9 @@ So the upgrade renames every such type in one era. Sequences and anchors are kno
 The first run printed `tine_was_3_17445.zz_bytes` for `COLLATION FOR`. A catalog kept a copy's second move as if a user had known the copy by its name. It now keeps no move from a schema of Tine's,
 which also spares each fork a list of all its siblings' types.
 
-A type that lives only on a row host is in none of main's eras. It keeps its old name, and shows on main's server if a merge or a diff later copies it there, until its branch is reclaimed.
+On a managed main the upgrade first failed with `must be owner of function`: PostgreSQL gives a range's constructors to its bootstrap superuser. There they keep their names.
+
+A type that lives only on a row host is in none of main's eras. It keeps its old name, and shows on main's server if a merge later copies it there, until its branch is reclaimed.
 
 ## What stays
 

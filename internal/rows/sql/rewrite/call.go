@@ -57,6 +57,9 @@ func (t *Translation) call(n *pg.Node) {
 			err.Position = t.Position(f.Location)
 			panic(sqlstate.Hinted(err, "No function matches the given name and argument types. You might need to add explicit type casts."))
 		}
+		cast := &pg.TypeName{Names: f.Funcname, Location: f.Location} // and its type may have a hidden name
+		t.typeName(cast)
+		f.Funcname = cast.Names
 	case slices.ContainsFunc(own, func(o *schema.Function) bool {
 		return analysis.Copyable(o) && takes(o, len(f.Args)) && !policy.Plain(t.Server, o)
 	}):

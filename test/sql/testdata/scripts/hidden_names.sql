@@ -65,6 +65,7 @@ CREATE DOMAIN small AS int CONSTRAINT "under ten" CHECK (VALUE < 10)
 CREATE TABLE kept (m mood, s small, p "Pair");
 SELECT 'low'::mood, mood 'high', 1::small, '{low}'::mood[], (NULL, 1)::"Pair", pg_typeof('low'::mood), pg_typeof('{1}'::small[]), 'mood'::regtype;
 SELECT * FROM CAST('low' AS mood);
+SELECT mood('low'), public.small(1), * FROM mood('high');
 SELECT 'none'::mood; -- @message
 SELECT 'low'::mood + 1; -- @message
 SELECT (1, 2, 3)::"Pair"; -- @detail

@@ -30,9 +30,9 @@ BEGIN
         UNION ALL -- sequences, and the tables that anchor hash partitions
         SELECT format('ALTER TABLE %s RENAME TO %I', oid::regclass, tine.hidden(relname))
         FROM pg_class WHERE relnamespace = ANY (homes) AND relkind IN ('S', 'p') AND relname <> tine.hidden(relname)
-        UNION ALL -- the constructors of ranges
+        UNION ALL -- the constructors of ranges, which are a superuser's whoever made the range
         SELECT format('ALTER FUNCTION %s RENAME TO %I', oid::regprocedure, tine.hidden(proname))
-        FROM pg_proc WHERE pronamespace = ANY (homes) AND proname <> tine.hidden(proname)
+        FROM pg_proc WHERE pronamespace = ANY (homes) AND proname <> tine.hidden(proname) AND NOT tine.managed()
     LOOP
         EXECUTE statement;
     END LOOP;
