@@ -20,8 +20,9 @@ import (
 // format is the version of the commands, the key layout and what versions hold. Each includes
 // the ones before: 2 adds extents that have a patch, 3 merges that are staged in parts,
 // 4 requests' answers, the count of what waits to be deleted, deletions that have data, and young blobs,
-// and 5 answers that are replaced, postmarks, and more kinds of record in the ledgers.
-const format = 5
+// 5 answers that are replaced, postmarks, and more kinds of record in the ledgers,
+// and 6 drafts in files' pasts, and what a git index stages in the ledger.
+const format = 6
 
 // Command is one entry of a shard's log. Exactly one field is set, besides Reign, Time and LeftBy.
 type Command struct {
