@@ -32,14 +32,21 @@ Winners need not commit, and each rewrites what the last has left. To guard that
 | **Store with each landed file which of its lines are the engineer's** | About 20 bytes for a file, and 5 for a line. |
 
 That draft is a field of the record that each landed key has already. It names what was committed and staged below the file, since `git reset --soft` makes work uncommitted without writing the file.
-Whatever has no valid draft counts as the engineer's, so nothing needs an upgrade.
+Whatever has no valid draft counts as the engineer's, so nothing needs an upgrade. At first that took in every file of a repository that a winner had cloned, so those now get drafts too.
 
 ## Ignored files
 
 Nothing tells `.env` from `a.o`, or `data/` from `build/`. A conflict for each removal would stop every winner that runs `make clean`, and to land it loses what no commit has.
-So the removal stays out, as in a pull, and the reply says so. It lands in a directory that the source has built again, since half of an old `node_modules` breaks the new one.
-A file that the source has written anew lands, or every build would conflict. Hidden files are the exception, for `git clean -x; cp .env.example .env`.
-What remains: a winner can overwrite an ignored `secrets.yml`, or empty an ignored directory in which it then writes. Git treats those as expendable too.
+So the removal stays out, as in a pull, and the reply says so. It lands in a build that the source has made again, since half of an old `node_modules` breaks the new one.
+
+| For a file that the source has written anew | Outcome |
+|---|---|
+| Land it, unless its name begins with a dot | Built first. An independent test (a model's) lost `secrets.yml`, an SQLite database and all of `data/` to it, and got conflicts over `.coverage`. |
+| Conflict always | Every winner that builds would conflict with an engineer who has built. |
+| List the names of settings and data | A name that the list lacks costs a file. |
+| **List what tools build, and guard the rest** | A name that the list lacks costs a choice. |
+
+The same list covers caches such as `__pycache__`, which many projects leave to each user's own patterns. What remains: a file that an engineer keeps in an ignored `build/` or `out/` goes when a winner builds that afresh.
 
 ## Cost
 
@@ -48,7 +55,7 @@ The library loaded a pack's whole index for one object, so that is now searched 
 
 ## Tests
 
-`TestNoMergeRemovesWhatMainHasNotCommitted` has 42 shapes. `TestRandomWinnersRemoveNoUncommittedWork` draws histories, and judges them only by what git and the files show.
+`TestNoMergeRemovesWhatMainHasNotCommitted` has 52 shapes. `TestRandomWinnersRemoveNoUncommittedWork` draws histories, and judges them only by what git and the files show.
 A first table gave every repository the same files, and the merge rightly saw renames from one shape to another.
 
 Two expectations changed. The case `D-a-fork-that-edits-most-of-mains-uncommitted-lines-is-said-to-have-discarded-them` is retired, since that is now a conflict.

@@ -20,7 +20,8 @@ const (
 	draft = `sed -i '20a precious' code; `
 	// work prints a working tree's files, index and stashes, but for what winners and later commits add.
 	work = `{ find . -name .git -prune -o -type f -printf '%p %m ' -exec cksum {} ';' -o -type l -printf '%p %l\n' | sort
-		for w in . w; do test ! -e $w/.git || (cd $w; git ls-files -s; git stash list --format=%H); done; } | grep -v 'won\|later'`
+		for w in . w; do test ! -e $w/.git || (cd $w; git ls-files -s; git stash list --format=%H); done
+		cat .git/*/autostash 2>/dev/null || :; } | grep -v 'won\|later'`
 	inDatabase = `python3 -c "import sqlite3, sys; sqlite3.connect('app.db').executescript(sys.argv[1])" `
 )
 
@@ -71,9 +72,17 @@ var shapes = []shape{
 	{"split-index", draft + `git add code; git update-index --split-index`, `git reset -q --hard`, conflicts},
 	{"sha256", `rm -rf .git; git init -q --template= --object-format=sha256; save first;` + draft + `git add code`, `git reset -q --hard`, conflicts},
 	{"settings", `echo secret >.env`, `git clean -qfx; echo example >.env`, conflicts},
+	{"secrets", `echo secrets.yml >>.gitignore; echo real >secrets.yml`, `git clean -qfx; echo example >secrets.yml`, conflicts},
+	{"local-data", `echo data >>.gitignore; mkdir data; echo real >data/users`, `echo sample >data/users`, conflicts},
+	{"database-made-again", `echo app.db >>.gitignore;` + inDatabase + `'CREATE TABLE t (a)'`, `git clean -qfx;` + inDatabase + `'CREATE TABLE u (a)'`, conflicts},
+	{"repository-in-a-build", `mkdir out; cd out;` + small + `echo real >.env`, `echo example >out/.env`, conflicts},
+	{"last-line-end", `printf last >>code; save bare; echo >>code`, `git reset -q --hard; put 25 other`, conflicts},
+	{"autostash", `put 1 one; save two;` + draft + `git rebase -q --autostash -x false HEAD~ &>/dev/null || :`, `git rebase --abort &>/dev/null; git reset -q --hard`, conflicts},
 	{"database-gone", inDatabase + `'CREATE TABLE t (a)'`, `git clean -qf`, conflicts},
 
 	{"ignored", `mkdir -p out/lib; echo a | tee .env a.o out/lib/a`, `git clean -qfdx`, stays},
+	{"data-written-again", `echo data >>.gitignore; mkdir data; echo real >data/users`, `git clean -qfdx; mkdir data; echo >data/won`, stays},
+	{"caches-cleaned", `mkdir __pycache__; printf '\0a' >__pycache__/a.pyc`, `git clean -qfd`, stays},
 
 	{"untouched", draft + `echo notes >notes`, `echo y >sub/x`, lands},
 	{"on-top", draft + `printf notes >notes; sed -i 5d code`, `sed -i '/precious/a more' code; put 1 one; printf '\nmore\n' >>notes`, lands},
@@ -82,6 +91,9 @@ var shapes = []shape{
 	{"moved", draft + `echo notes >sub/notes; echo a >sub/a.o`, `git mv code text; put 1 one text; git mv sub dir`, lands},
 	{"moved-repository", `mkdir a; cd a;` + small + `put 1 aside; git stash -q;` + draft + `git add code`, `mv a w`, lands},
 	{"rebuilt", `mkdir out; echo a | tee a.o out/a-1`, `rm -r a.o out; mkdir out; echo b | tee a.o out/a-2`, lands},
+	{"tests-ran", `mkdir sub/__pycache__; printf '\0a' | tee .coverage sub/__pycache__/{a,old}.pyc`, `rm -r .coverage sub/__p*; mkdir sub/__pycache__; printf '\0b' | tee .coverage sub/__pycache__/a.pyc`, lands},
+	{"programs", `printf 'app\ntool\npy\n' >>.gitignore; echo 'app: code' >Makefile; cp /bin/true tool; mkdir py; echo a | tee app py/{pyvenv.cfg,old}`,
+		`cp /bin/false tool; rm py/old; echo b | tee app py/{pyvenv.cfg,new}`, lands},
 	{"database", inDatabase + `'CREATE TABLE t (a)'`, inDatabase + `'INSERT INTO t VALUES (1)'`, lands},
 	{"converted", `echo 'code eol=crlf' >.gitattributes; save crlf; rm code; git checkout -q code; sed -i '20s/^/precious/' code`, `sed -i '3s/^/more/' code`, lands},
 	{"clean-sha256", `rm -rf .git; git init -q --template= --object-format=sha256; save first`, `put 1 one; git add code`, lands},
@@ -110,7 +122,7 @@ func TestNoMergeRemovesWhatMainHasNotCommitted(t *testing.T) {
 			before, offered := main.in(shapes, state), winner.in(shapes, state)
 			if busy { // as far as it can be joined
 				main.in(shapes, func(i int) string {
-					if name := shapes[i].name; strings.Contains(name, "sha256") || name == "split-index" || name == "no-repository" || name == "switch" {
+					if name := shapes[i].name; strings.Contains(name, "sha256") || name == "split-index" || name == "no-repository" || name == "switch" || name == "autostash" {
 						return ":"
 					}
 					return `echo >later; git add later; git commit -qm later later`
@@ -193,6 +205,22 @@ func TestWinnersRewriteWhatWinnersHaveLeftUncommitted(t *testing.T) {
 	win(`git checkout -q code`).requireLoss(api.MergeRequest{}, "the change at line 21")
 	main.sh(`put 9 more`)
 	win(`put 1 three`).requireLoss(api.MergeRequest{}, "the change at line 1")
+}
+
+func TestWinnersRewriteWhatAWinnerHasLeftInANewRepository(t *testing.T) {
+	main := onMain(t)
+	main.sh(`mkdir a; cd a;` + small + `seq 50 >notes`)
+	for _, script := range []string{
+		`for d in b a/c; do (mkdir $d; cd $d;` + small + `put 1 one; echo one >new); done; mv a/notes b`,
+		`for d in b a/c; do put 1 two $d/code; echo two >$d/new; done`,
+	} {
+		winner := main.fork()
+		winner.sh(script)
+		require.Empty(t, winner.merge(api.MergeRequest{}).Conflicts)
+	}
+	winner := main.fork()
+	winner.sh(`git -C b clean -qf`)
+	require.Equal(t, main.area+"/b/notes", winner.requireLoss(api.MergeRequest{}, "the file").Key)
 }
 
 func TestAMergeNamesTheIgnoredFilesThatItKeeps(t *testing.T) {

@@ -273,7 +273,8 @@ func (p *pasts) store(txn index.Txn, news []index.Record, keys map[string]*judge
 			o.LeftOut = o.LeftOut || k.verdict == ancestry.Land && (isRegular(ours.Entry) || o.decided[ours.Key] == branch.Theirs)
 			continue
 		}
-		if record.Draft = k.draft; !lands {
+		record.Draft = k.draft
+		if !lands {
 			record.Draft = p.space.draftAt(txn, ours.Key)
 		}
 		// A choice is the target's own write, so that no receipt for the version which it kept withholds it.

@@ -30,6 +30,7 @@ type guard struct {
 	trees     map[string]*guardedTree // the innermost, or nil, by each directory that has been asked about
 	movedTo   map[string]string       // the git directories that the source has renamed
 	databases map[string]bool         // the keys of the parts of SQLite databases that the source has only used
+	built     map[string]string       // builtAround's answers, by directory
 	ignorer   *ignorer                // of the target
 	opened    []*tree.FS
 	failure   error // the store's first
@@ -56,7 +57,8 @@ func (j *joiner) guardUncommitted(ctx context.Context) error {
 	if j.plan.Rebasing || !intoMain && !joinsFork {
 		return nil
 	}
-	g := &guard{joiner: j, trees: map[string]*guardedTree{}, ignorer: &ignorer{space: j.space, side: j.txn, dirs: map[string]*ignoreScope{}}}
+	g := &guard{joiner: j, trees: map[string]*guardedTree{}, built: map[string]string{}}
+	g.ignorer = &ignorer{space: j.space, side: j.txn, dirs: map[string]*ignoreScope{}}
 	if j.plan.Undo != nil {
 		return g.restoreDrafts(ctx)
 	}
@@ -125,6 +127,33 @@ func (g *guard) restoreDrafts(ctx context.Context) error {
 	}))
 }
 
+// draftNewTrees is for the working trees that the merge brings, as by a clone. The files that it adds there are no engineer's work.
+func (g *guard) draftNewTrees(ctx context.Context) {
+	brought := map[string]*gitrepo.Survey{} // by their roots
+	for key, record := range g.landing {
+		if root, base := filewire.Split(tree.Path(key)); base == ".git" && record.Entry != nil && g.theirs(key) == nil {
+			dir, err := g.space.gitDirOf(ctx, mergedReader{g.txn, g.landing}, root)
+			g.note(err)
+			if dir != "" {
+				brought[root] = g.survey(ctx, dir)
+			}
+		}
+	}
+	for key, record := range g.landing {
+		if len(brought) == 0 || record.Entry == nil || isDir(record.Entry) || g.isGits(key) || g.theirs(key) != nil {
+			continue
+		}
+		name := tree.Path(key)
+		root, _ := filewire.Split(name)
+		for root != "" && g.merged(tree.Key(root+"/.git")) == nil {
+			root, _ = filewire.Split(root)
+		}
+		if survey := brought[root]; survey != nil {
+			g.setDraft(key, survey.NoWorkAt(strings.TrimPrefix(name[len(root):], "/")))
+		}
+	}
+}
+
 // treeAt returns the innermost working tree that holds a directory, or nil.
 func (g *guard) treeAt(ctx context.Context, dir string) *guardedTree {
 	if t, asked := g.trees[dir]; asked {
@@ -191,9 +220,9 @@ func (g *guard) guardFiles(ctx context.Context, stakes []stake) {
 			g.keepDraft(s.key)
 		case untracked && was == nil:
 			g.settle(s, g.weigh(ctx, s, s.key))
-		case untracked && now == nil && g.ignorer.matches(ctx, tree.Path(s.key), isDir(was)):
+		case untracked && now == nil && g.isIgnored(ctx, tree.Path(s.key), isDir(was)):
 			ignored = append(ignored, s)
-		case untracked && g.isOutput(ctx, s):
+		case untracked && g.isBuilt(ctx, tree.Path(s.key), isDir(was)):
 			g.keepDraft(s.key)
 		default:
 			if finding := g.weigh(ctx, s, s.key); finding.Lost != "" && goes {
@@ -208,7 +237,8 @@ func (g *guard) guardFiles(ctx context.Context, stakes []stake) {
 	for _, s := range removed {
 		g.settle(s, g.weigh(ctx, s, cmp.Or(renamed[s.key], s.key)))
 	}
-	for _, key := range renamed {
+	g.draftNewTrees(ctx)
+	for _, key := range renamed { // which may hold an engineer's work, wherever they now lie
 		g.setDraft(key, nil)
 	}
 	g.keepIgnored(ctx, slices.DeleteFunc(ignored, func(s stake) bool { return renamed[s.key] != "" }))
@@ -294,8 +324,6 @@ func (g *guard) findDatabases(ctx context.Context, stakes []stake) {
 		if now := g.merged(file.Key); !isRegular(file.Entry) || !sqlite.Paged(file.Entry.Size) || now == nil || file.Key == s.key && !stays(file, now) || s.Tracks(s.name) {
 			continue
 		}
-		var start strings.Builder
-		g.note(g.space.blobs.Read(ctx, &start, file.Entry.Extents, 0, int64(len(sqlite.Magic))))
-		g.databases[s.key] = start.String() == sqlite.Magic
+		g.databases[s.key] = g.beginsWith(ctx, file.Entry, sqlite.Magic)
 	}
 }

@@ -21,15 +21,20 @@ import (
 
 const stashRef, stashLog = "refs/stash", "logs/refs/stash"
 
+// autostash matches where a rebase or a merge that has stopped names the work that it has put aside. No list of stashes has that.
+var autostash = regexp.MustCompile(`^(.*)/(rebase-merge/autostash|rebase-apply/autostash|MERGE_AUTOSTASH)$`)
+
 // guardGitDirs goes from the outside in, since a repository that stays keeps those of its submodules.
 func (g *guard) guardGitDirs(ctx context.Context) {
-	emptied, stashed := newTracer(g.space), []string{}
+	emptied, stashed, putAside := newTracer(g.space), []string{}, map[string]string{}
 	for key, record := range g.landing {
 		name := tree.Path(key)
 		if dir, _ := splitGit(name); dir == "" {
 			continue
 		} else if dir, isStash := strings.CutSuffix(name, "/"+stashLog); isStash && g.theirs(tree.Key(dir+"/HEAD")) != nil {
 			stashed = append(stashed, dir)
+		} else if found := autostash.FindStringSubmatch(name); found != nil && g.theirs(key) != nil {
+			putAside[found[1]] = found[2]
 		} else if dir, base := filewire.Split(name); base == "HEAD" && record.Entry == nil && g.theirs(key) != nil && g.hasWorktree(dir) {
 			emptied.add(g.txn.Get(index.Files, tree.Key(dir)))
 		}
@@ -48,6 +53,9 @@ func (g *guard) guardGitDirs(ctx context.Context) {
 	}
 	for _, dir := range slices.Sorted(slices.Values(stashed)) {
 		g.guardStash(ctx, g.repository(dir, nil))
+	}
+	for _, dir := range slices.Sorted(maps.Keys(putAside)) {
+		g.guardAutostash(ctx, g.repository(dir, nil), putAside[dir])
 	}
 }
 
@@ -106,7 +114,8 @@ func (g *guard) guardSubmodule(ctx context.Context, inner *guardedTree) {
 	}
 	name, _ := outer.inWorktree(key)
 	finding := outer.WeighSubmodule(name, inner.Survey)
-	if g.settle(stake{outer, name, key}, finding); finding.Lost != "" && g.sideAt(key) != branch.Ours {
+	g.settle(stake{outer, name, key}, finding)
+	if finding.Lost != "" && g.sideAt(key) != branch.Ours {
 		g.keepAll(inner.root)
 		g.keepGitDir(inner.dir)
 		clear(inner.unstaged)
@@ -140,6 +149,20 @@ func (g *guard) guardStash(ctx context.Context, r repository) {
 			ID: id, Store: branch.Files, Kind: branch.BothChanged, Key: r.dir + "/" + stashRef, Base: theirs, Ours: tree.Describe(g.merged(log)), Theirs: theirs,
 			Detail: fmt.Sprintf("the source has dropped the target's stash@{%d}; take theirs to keep the target's stashes, or ours for the source's", len(was)-1-dropped),
 		}
+	}
+}
+
+// guardAutostash asks before a command that has put work aside is ended. Theirs keeps the git directory, so that the engineer can end it.
+func (g *guard) guardAutostash(ctx context.Context, r repository, name string) {
+	key, to := r.key(name), g.repository(g.placeOf(r.dir), nil)
+	id := branch.ConflictID(branch.Files, "autostash", r.dir, fmt.Sprint(g.txn.Get(index.Files, key).Stamp))
+	switch {
+	case g.merged(to.key("HEAD")) == nil: // which guardRepository has settled
+	case g.text(ctx, g.merged(to.key(name)), nil) == g.text(ctx, g.theirs(key), nil):
+	case g.choice(id) == branch.Theirs:
+		g.keepGitDir(r.dir)
+	case g.choice(id) == "":
+		r.report(id, "the source has ended the target's rebase or merge, which holds uncommitted work in its autostash; take theirs to keep the repository as it is, or ours for the source's")
 	}
 }
 

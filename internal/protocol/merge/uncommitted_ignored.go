@@ -1,35 +1,34 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"maps"
-	"path"
 	"slices"
-	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// What git ignores is mostly built, and builds must not conflict. But it is also where secrets and local data lie, and git clean -x takes both.
-// So what the source has written anew lands, and what it has only removed stays, as after a pull.
+// What git ignores is mostly built, and a winner that cleans must not conflict. But it is also where secrets and local data lie, and git clean -x takes both.
+// So what the source has only removed stays, as after a pull.
 
-// outermostIgnored returns the highest directory above an ignored path that git ignores too, or else that path.
+// isIgnored counts in what every list of patterns should have.
+func (g *guard) isIgnored(ctx context.Context, name string, dir bool) bool {
+	return g.ignorer.matches(ctx, name, dir) || g.isBuilt(ctx, name, dir)
+}
+
+// outermostIgnored returns the highest directory above an ignored path that is ignored too, or else that path.
 func (g *guard) outermostIgnored(ctx context.Context, name string) string {
+	name = cmp.Or(g.builtAround(ctx, name), name)
 	for dir, _ := filewire.Split(name); g.ignorer.scope(ctx, dir).ignored; dir, _ = filewire.Split(dir) {
 		name = dir
 	}
 	return name
 }
 
-// isOutput reports whether the source may replace an untracked file unasked. One like .env, which is ignored by itself and hidden, holds settings.
-func (g *guard) isOutput(ctx context.Context, s stake) bool {
-	name := tree.Path(s.key)
-	return g.ignorer.matches(ctx, name, false) && (g.outermostIgnored(ctx, name) != name || !strings.HasPrefix(path.Base(name), "."))
-}
-
-// keepIgnored takes the ignored paths that the source has removed. They go only from a directory that it has built again, where old and new must not mix.
+// keepIgnored takes the ignored paths that the source has removed. They go only from a build that it has made again, where old and new must not mix.
 func (g *guard) keepIgnored(ctx context.Context, removed []stake) {
 	if len(removed) == 0 {
 		return
@@ -40,14 +39,18 @@ func (g *guard) keepIgnored(ctx context.Context, removed []stake) {
 			rebuilt[dir] = true
 		}
 	}
+	removed = slices.DeleteFunc(removed, func(s stake) bool {
+		build := g.builtAround(ctx, tree.Path(s.key))
+		return build != "" && rebuilt[tree.Key(build)] || g.sideAt(s.key) == branch.Ours
+	})
 	kept := map[string]bool{}
 	for _, s := range removed {
-		if top := g.outermostIgnored(ctx, tree.Path(s.key)); !isDir(g.theirs(s.key)) && !rebuilt[tree.Key(top)] && g.sideAt(s.key) != branch.Ours {
-			kept[top] = true
+		if !isDir(g.theirs(s.key)) {
+			kept[g.outermostIgnored(ctx, tree.Path(s.key))] = true
 		}
 	}
 	for _, s := range removed {
-		if kept[g.outermostIgnored(ctx, tree.Path(s.key))] && g.sideAt(s.key) != branch.Ours {
+		if kept[g.outermostIgnored(ctx, tree.Path(s.key))] {
 			g.reject(s.key)
 		}
 	}

@@ -32,7 +32,8 @@ func (s *snapshot) readHead(side state) {
 		value, err = s.objects.left.readRef(side.dir, name)
 	}
 	hash := strings.TrimSpace(string(value))
-	if s.unknown = err != nil || side.has("reftable") || hash != "" && !plumbing.IsHash(hash); s.unknown || hash == "" {
+	s.unknown = err != nil || side.has("reftable") || hash != "" && !plumbing.IsHash(hash)
+	if s.unknown || hash == "" {
 		return
 	}
 	s.head = plumbing.NewHash(hash)

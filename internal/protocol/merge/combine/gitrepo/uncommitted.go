@@ -82,7 +82,8 @@ func NewSurvey(before, after fs.FS, restaged bool, hashes Hashes) *Survey {
 	s := &Survey{objects: newObjects(sides[0], sides[1], new(budget(maxBytes))), hashes: hashes}
 	s.before.objects = s.objects
 	s.before.readIndex(before)
-	if s.after = s.before; restaged {
+	s.after = s.before
+	if restaged {
 		s.after.index = nil
 		s.after.readIndex(after)
 	}
@@ -154,7 +155,7 @@ func (s *Survey) Weigh(name string, stored []byte, was, now *File) (f Finding) {
 	case own.Staged != staged.digest() && staged != committed && staged != file(): // something else has been staged
 		own = nil
 	case len(own.Lines) == 0:
-		return Finding{Draft: s.draftOf(name, nil)}
+		return Finding{Draft: s.NoWorkAt(name)}
 	}
 	if !known && restaged == staged && file() == staged { // the index goes on holding it
 		return Finding{}
@@ -224,10 +225,18 @@ func (s *Survey) undoes(st step, later func() item, own *draft) string {
 		return "its contents"
 	} else if line := combine.ChangeOf(texts[0], texts[1]).UndoneIn(texts[2], own.owns); line > 0 {
 		return fmt.Sprintf("the change at line %d", line)
-	} else if own == nil && (version.hash == st.before.hash || changesLineEnds(texts[0], texts[1]) && changesLineEnds(texts[2], texts[1])) {
+	} else if own == nil && (version.hash == st.before.hash || undoesLineEnds(texts[0], texts[1], texts[2])) {
 		return "its line ends"
 	}
 	return ""
+}
+
+// undoesLineEnds covers what a comparison of lines cannot see: their kind of end, and an edit that only ends the last.
+func undoesLineEnds(before, after, version []byte) bool {
+	if bare, ended := bytes.CutSuffix(after, crlf[1:]); ended && bytes.Equal(bare, before) {
+		return !bytes.HasSuffix(version, crlf[1:])
+	}
+	return changesLineEnds(before, after) && changesLineEnds(version, after)
 }
 
 func changesLineEnds(before, after []byte) bool {
@@ -282,6 +291,9 @@ func (s *Survey) linesOf(steps []step, own *draft, lost bool) (digests []uint32,
 	digests = slices.Compact(digests)
 	return digests, len(digests) <= maxDraftLines
 }
+
+// NoWorkAt returns the draft of a merged file that has none of the target's work.
+func (s *Survey) NoWorkAt(name string) []byte { return s.draftOf(name, nil) }
 
 func (s *Survey) draftOf(name string, lines []uint32) []byte {
 	committed, _ := s.after.committed(name)
