@@ -212,6 +212,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [A second reading of the checks that changed for 0.6.0](changed-checks-of-0.6.0.md)
 - [Checks that changed after 0.6.0](changed-checks-of-0.6.1.md)
 - [A stricter judge](a-stricter-judge.md)
+- [Cases that could not fail](hollow-cases.md)
 - [The checker's runs](checker-runs.md)
 - [Bugs that the checker found](bugs-found.md)
 - [Rare failures in the tests of whole clusters](steady-clusters.md)
