@@ -63,7 +63,7 @@ A fenced journal cannot be read either. The kernel keeps a refused write in its 
 ## Smaller choices
 
 - **Which files.** One that begins with SQLite's header, or beside which another of the four names exists or has been sought. The last covers empty and encrypted databases.
-  For those the kernel may not cache the journal's absence, which costs a request for each transaction.
+  For those the kernel may not cache the journal's absence, which costs a request for each transaction. A connection that has run no statement [has shown none of these](bugs/an-unused-sqlite-connection-removed-the-new-log.md).
 - **The old index** cannot fail, or its programs would die of `SIGBUS`. The prototype blanked it. A reader with `mmap_size` would then miss the log's pages, and take older ones from the database. So only the version changes.
 - **Only the index differs.** Any reader moves its marks, so "commit, snapshot, read, reset" would have ended connections to a database that had not changed. The mount keeps its own index, and sends it.
 - **`mmap_size`.** A failed fault is a `SIGBUS`, and its request looks like a read's. Where `/proc` shows a fault, it gets the old page, which is consistent with the rest of its transaction.
@@ -72,7 +72,8 @@ A fenced journal cannot be read either. The kernel keeps a refused write in its 
 
 - A commit in WAL mode that ends during the move stores a sound header in the old index. The mount drops that page 5 ms after the fault. Until then the process can read from its cache.
 - In a local mount, with `mmap_size` and hidden callers, an open transaction dies of `SIGBUS` at its next page.
-- Any program's lock on the new database, or in a default mount an earlier one on the old, is taken as proof for the old connection's sandbox too. That is wrong if one mount is used both from gVisor and from outside, and the first is stopped just before it opens the journal.
+- Any program's lock on the new database, or in a default mount an earlier one on the old, is taken as proof for the old connection's sandbox too. That is wrong if one mount is used both from gVisor and from outside, and the first is about to open the journal.
+  A default mount [knows better](bugs/a-lock-from-outside-felled-a-hidden-connections-fence.md) once that sandbox has written to the database.
 - gVisor and virtio-fs were not tried.
 
 ## Tests that changed

@@ -110,6 +110,23 @@ print(run(os.environ["TINE"], "run", BRANCH + "-fork", "--", "sqlite3", "db", "S
 	}
 }
 
+// A connection whose locks do not reach the mount, as from gVisor, may be about to open its journal. Another program's locks say nothing of that.
+func TestALockFromOutsideDoesNotLetAHiddenConnectionAtTheNewJournal(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, "ESTALE\nac\n", sqliteIn(t, false, `
+import errno
+run("sqlite3", "db", "CREATE TABLE t (v); INSERT INTO t VALUES ('a')")
+run(os.environ["TINE"], "snapshot", BRANCH + "-start", "--from", BRANCH)
+hidden = sqlite3.connect("file:db?nolock=1", uri=True, isolation_level=None)
+hidden.execute("INSERT INTO t VALUES ('b')")
+run("sqlite3", "db", "SELECT * FROM t")
+run(os.environ["TINE"], "reset", BRANCH, "--to", BRANCH + "-start")
+try: open("db-journal", "w")
+except OSError as error: print(errno.errorcode[error.errno])
+hidden.close()
+print(run("sqlite3", "db", ".timeout 10000", "INSERT INTO t VALUES ('c'); SELECT group_concat(v, '') FROM t"))`))
+}
+
 // SQLite refuses to write a database whose number has changed.
 func TestAFileThatTwoMountsMakeToShareKeepsItsNumber(t *testing.T) {
 	t.Parallel()

@@ -31,6 +31,7 @@ func (m *FS) recount(n *node, write filewire.Write) (amended bool) {
 		n.counters.Skip(write.Data)
 	}
 	m.see(n, write.Offset, write.Data)
+	m.noteHiddenWriter(n)
 	return amended
 }
 

@@ -49,12 +49,23 @@ func (m *FS) successor(path string) *node {
 	return nil
 }
 
+// noteHiddenWriter is for a file that is being written. A program outside a sandbox may lock a database that one inside it writes, and that must not fell a fence.
+func (m *FS) noteHiddenWriter(n *node) {
+	if !filewire.IsDatabaseLog(n.path) {
+		return
+	}
+	if database := m.paths[sqlite.Database(n.path)]; database != nil && database.opens > 0 && !database.locks.inDatabase() {
+		database.evidence.hidden = true
+		m.note(database)
+	}
+}
+
 // checkFence returns an error if one stands that bars a path. The old database gives no more locks, so a connection with only a read lock
 // can neither make a journal nor use a log. It holds the fence only if a reader could make the call.
 func (m *FS) checkFence(path string, bars func(sqlite.Fence, string) bool, byReader bool) error {
 	for _, old := range m.predecessors(path) {
 		f := old.retired.fence.Fence
-		locksShow := old.isLockedAsDatabase() || m.successor(path).isLockedAsDatabase()
+		locksShow := !old.evidence.hidden && (old.isLockedAsDatabase() || m.successor(path).isLockedAsDatabase())
 		holds := func(held lock) bool {
 			return held.in(sqlite.DatabaseLocks) && (held.Typ == syscall.F_WRLCK || byReader && f.Holds(false))
 		}

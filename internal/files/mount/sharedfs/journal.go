@@ -68,7 +68,7 @@ func (k kept) Code(c *journal.Coder) {
 	unborn, opened, drafted, locked := m.unborn[n], m.opened[n], n.draft != nil, n.locks != nil
 	counted := n.counters.Commits.Highest != 0
 	c.Flags(&n.nameless, &n.reserved, &n.moved, &n.removed, &n.preserved, &n.readable, &unborn, &opened, &drafted, &locked, &n.index.due, &n.index.unsettled, &n.index.unstamped, &counted)
-	c.Flags(&n.evidence.headed, &n.evidence.sought, &n.evidence.ousted, &n.renumbered)
+	c.Flags(&n.evidence.headed, &n.evidence.sought, &n.evidence.ousted, &n.evidence.hidden, &n.renumbered)
 	journal.Optional(c, &n.retired, func(r *retirement) { r.code(c) })
 	if c.Reads {
 		include(m.unborn, n, unborn)

@@ -20,6 +20,7 @@ type evidence struct {
 	headed bool // a program has read or written SQLite's header
 	sought bool // its journal has been looked up
 	ousted bool // it may be one, and a move has taken it from its name while it was open
+	hidden bool // its journal or log has been written with no lock in sight, whatever other programs have taken
 }
 
 func (n *node) isLockedAsDatabase() bool { return n != nil && n.locks != nil && n.locks.database }
