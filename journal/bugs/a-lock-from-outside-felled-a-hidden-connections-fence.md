@@ -9,6 +9,6 @@ The writer need not be stopped for that to matter: its `open` of the journal may
 
 **Fix.** A database whose journal or log has been written with no lock in sight keeps its fence until it is closed.
 
-**Tests.** `TestALockFromOutsideDoesNotLetAHiddenConnectionAtTheNewJournal`
+**Tests.** `TestALockFromOutsideDoesNotLetAHiddenConnectionAtTheNewJournal`. The same runs then found no damage in 404 resets.
 
 **Cost.** None where locks show. A sandbox whose very first write meets the reset is still taken for one whose locks show.
