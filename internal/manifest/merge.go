@@ -140,13 +140,13 @@ func (s *State) depend(m *Merge, by int) {
 	}
 }
 
-// intend queues m. If an attempt for the same request is under way, it returns that one instead.
 // predatesSidewaysMerges reports whether 0.1.0 or 0.2.0 proposed m. They merged only into ancestors, and their refusal of any other
 // target must be replayed as one. Every later release sets one of these fields, except in a merge into an heir.
 func (m *Merge) predatesSidewaysMerges() bool {
 	return m.Actor == "" && m.Keep == 0 && !m.Diffing && !m.Overlaps
 }
 
+// intend queues m. If an attempt for the same request is under way, it returns that one instead.
 func (s *State) intend(w consensus.Writer, m *Merge, request *Request) Outcome {
 	queued := 0
 	for _, other := range s.merges.Values() {
