@@ -116,6 +116,7 @@ func TestEachWriteIsAppliedOnce(t *testing.T) {
 			for _, texts := range [][2]string{{"", "later"}, {"earlier", ""}, {"earlier", "later"}} {
 				set(c, texts[0])
 				answer := code(nil, write(c, func(*s3.Options) {}))
+				made := shows(c)
 				set(c, texts[1])
 				want := shows(c)
 
@@ -123,17 +124,20 @@ func TestEachWriteIsAppliedOnce(t *testing.T) {
 				held := new(mishap)
 				require.Equal(t, answer, code(nil, write(c, held.option)), what)
 				set(c, texts[1])
-				if late := held.deliver(); answer != "" {
-					require.GreaterOrEqual(t, late, 400, what)
-				} else {
-					require.Contains(t, []int{200, 204, 409}, late, what)
+				switch late := held.deliver(); {
+				case answer != "":
+					require.GreaterOrEqual(t, late, http.StatusBadRequest, "%s, %q", what, texts)
+				case made == want:
+					require.Less(t, late, http.StatusMultipleChoices, "%s, %q", what, texts)
+				default:
+					require.Equal(t, http.StatusConflict, late, "%s, %q", what, texts)
 				}
 				require.Equal(t, want, shows(c), "%s came after its repeat, %q", what, texts)
 
 				set(c, texts[0])
 				if answer == "" && (texts[0] != "" || !strings.Contains(what, "delete")) { // the first attempt writes
 					require.NoError(t, write(c, (&mishap{between: func() {}}).option), "%s was repeated after its reply was lost, %q", what, texts)
-					made := shows(c)
+					require.Equal(t, made, shows(c), what)
 
 					// Once it is overtaken, a retry cannot be told from a new call whose id was drawn again.
 					set(c, texts[0])
