@@ -41,11 +41,11 @@ func Unhide(message string, long func(hidden string) string) string {
 	})
 }
 
-// LongNames returns the names that Hidden cannot hold, by what it makes of each.
+// LongNames returns the names that Hidden cannot hold, and those that look like its digests, by what it makes of each.
 func (c *Catalog) LongNames() map[string]string {
 	long := map[string]string{}
 	note := func(name string) {
-		if hidden := Hidden(name); hidden != hiddenPrefix+name {
+		if hidden := Hidden(name); hiddenMark.FindString(hidden) == hidden {
 			long[hidden] = name
 		}
 	}

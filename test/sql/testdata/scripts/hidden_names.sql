@@ -75,3 +75,6 @@ SELECT diagnose('SELECT 10::small'), diagnose('INSERT INTO kept (s) VALUES (0)')
 CREATE SEQUENCE ticket MAXVALUE 2;
 SELECT nextval('ticket') FROM generate_series(1, 3); -- @message
 SELECT setval('ticket', 3); -- @message
+CREATE DOMAIN hashed AS int CONSTRAINT d41d8cd98f00b204e9800998ecf8427e CHECK (VALUE > 0);
+SELECT 0::hashed; -- @message
+SELECT diagnose('SELECT 0::hashed');
