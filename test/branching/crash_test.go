@@ -175,8 +175,9 @@ func TestRefreshAndRevertSurviveTheirCoordinator(t *testing.T) {
 			refreshed, child := interrupt(m.merge), prepared.fork()
 			child.set("changed", "worse")
 			child.set("mistake", "1")
+			child.unset("fix")
 			merged := child.merge(api.MergeRequest{KeepSeconds: anHour})
-			m.before = everywhere("changed", "worse", "added", "new", "fix", "1", "mistake", "1")
+			m.before = everywhere("changed", "worse", "added", "new", "mistake", "1")
 			undone := interrupt(func(ctx context.Context, c *client.Client) (api.MergeReply, error) {
 				return c.Revert(ctx, api.RevertRequest{RequestID: m.request.RequestID + "r", Merge: merged.ID})
 			})

@@ -189,6 +189,18 @@ func TestEntriesThatWereLeftOutDoNotComeByWayOfMain(t *testing.T) {
 	}
 }
 
+func TestTheRemovalOfACopyThatWasLeftOutCostsNoOther(t *testing.T) {
+	prepare(t, `CREATE TABLE trail (n int)`)
+	main, work, target := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+	change(t, target, `INSERT INTO trail VALUES (1)`)
+	change(t, work, `INSERT INTO trail VALUES (1)`)
+	landsWith(t, work, target, excluding("trail"))
+	landsIn(t, work, main)
+	change(t, main, `DELETE FROM trail; INSERT INTO trail VALUES (2)`)
+	landsIn(t, main, target)
+	requireRows(t, target, `TABLE trail`, "(1) (2)")
+}
+
 func TestRowsThatWereExcludedDoNotComeWithMainsRewrite(t *testing.T) {
 	for _, key := range []string{"", "PRIMARY KEY"} {
 		t.Run(key, func(t *testing.T) {
