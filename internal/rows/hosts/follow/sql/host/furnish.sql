@@ -129,9 +129,10 @@ BEGIN
             INSERT INTO tine.furniture SELECT item.kind, item.identity, item.marks, item.amendment, item.removal WHERE item.marks IS NOT NULL;
             progress := true;
         EXCEPTION WHEN OTHERS THEN
-            IF item.marks IS NOT NULL THEN -- what main has dropped may stay while a branch's table uses it
-                problem := coalesce(problem, format('%s %s: %s', item.kind, item.identity, SQLERRM));
-            END IF;
+            CONTINUE WHEN item.marks IS NULL; -- what main has dropped may stay while a branch's table uses it
+            -- Main's copy of a branch's type may hold another of that branch's, which only the servers that it has been on have.
+            CONTINUE WHEN strpos(item.identity, 'tine_was_') > 0 AND SQLSTATE IN ('3F000', '42704'); -- no such schema, or no such type
+            problem := coalesce(problem, format('%s %s: %s', item.kind, item.identity, SQLERRM));
         END;
     END LOOP;
 END $$;
