@@ -73,7 +73,7 @@ var shapes = []shape{
 	{"sha256", `rm -rf .git; git init -q --template= --object-format=sha256; save first;` + draft + `git add code`, `git reset -q --hard`, conflicts},
 	{"settings", `echo secret >.env`, `git clean -qfx; echo example >.env`, conflicts},
 	{"secrets", `echo secrets.yml >>.gitignore; echo real >secrets.yml`, `git clean -qfx; echo example >secrets.yml`, conflicts},
-	{"local-data", `echo data >>.gitignore; mkdir data; echo real >data/users`, `echo sample >data/users`, conflicts},
+	{"local-data", `echo data.d >>.gitignore; mkdir data.d; echo real >data.d/users`, `echo sample >data.d/users`, conflicts},
 	{"database-made-again", `echo app.db >>.gitignore;` + inDatabase + `'CREATE TABLE t (a)'`, `git clean -qfx;` + inDatabase + `'CREATE TABLE u (a)'`, conflicts},
 	{"repository-in-a-build", `mkdir out; cd out;` + small + `echo real >.env`, `echo example >out/.env`, conflicts},
 	{"last-line-end", `printf last >>code; save bare; echo >>code`, `git reset -q --hard; put 25 other`, conflicts},

@@ -17,12 +17,14 @@ import (
 
 var (
 	// Nobody writes these by hand, so they need not be ignored. Many projects leave them to each user's own list, which no node can read.
-	alwaysBuilt = patterns(`__pycache__/ .pytest_cache/ .mypy_cache/ .ruff_cache/ *.pyc *.o .coverage .coverage.* .DS_Store`)
+	alwaysBuilt = patterns(`__pycache__/ .pytest_cache/ .mypy_cache/ .ruff_cache/ *.pyc *.o .coverage .coverage.*.[0-9]* .DS_Store`)
 
-	builtIfIgnored = patterns(`
+	// These count only if git ignores them. They are two lists, since main.d is built and conf.d/ is not.
+	builtDirs = patterns(`
 		build/ _build/ .build/ build-*/ cmake-build-*/ CMakeFiles/ .deps/ .libs/ dist/ dist-*/ out/ target/ bin/ obj/ gen/ generated/ _site/
 		node_modules/ vendor/ deps/ Pods/ *.egg-info/ .eggs/ .tox/ .nox/ .gradle/ .next/ .nuxt/ .output/ .svelte-kit/ .turbo/ .dart_tool/
-		cache/ .cache/ .*-cache/ .*_cache/ .hypothesis/ coverage/ htmlcov/ .nyc_output/ test-results/ playwright-report/
+		cache/ .cache/ .*-cache/ .*_cache/ .hypothesis/ coverage/ htmlcov/ .nyc_output/ test-results/ playwright-report/`)
+	builtFiles = patterns(`
 		*.a *.lo *.la *.so *.so.* *.d *.gcda *.gcno *.class *.jar *.wasm *.exe *.dll *.whl *.pdf *.aux *.map *.min.js *.min.css *.tsbuildinfo
 		*.log *.pid *.cache .*cache .ninja_* cover.out coverage.* lcov.info junit*.xml compile_commands.json`)
 
@@ -55,7 +57,7 @@ func (g *guard) isBuiltDir(ctx context.Context, dir string) bool {
 		return false
 	}
 	hasMark := func(mark string) bool { return g.theirs(tree.Key(dir+"/"+mark)) != nil }
-	return builtIfIgnored.Match(path.Base(dir), true) || slices.ContainsFunc(marksOfBuilds, hasMark)
+	return builtDirs.Match(path.Base(dir), true) || slices.ContainsFunc(marksOfBuilds, hasMark)
 }
 
 // isBuilt reports whether the source may replace one of the target's untracked files unasked.
@@ -66,7 +68,7 @@ func (g *guard) isBuilt(ctx context.Context, name string, dir bool) bool {
 	case dir || !g.ignorer.matches(ctx, name, false):
 		return false
 	default:
-		return builtIfIgnored.Match(base, false) || g.isProgram(ctx, name)
+		return builtFiles.Match(base, false) || g.isProgram(ctx, name)
 	}
 }
 
