@@ -53,6 +53,14 @@ The same list covers caches such as `__pycache__`, which many projects leave to 
 The test reads the index of each working tree that the merge touches, as setting times does already, and then only the trees on the way to each path. It reads a file only if the index does not vouch for it, or has it staged.
 The library loaded a pack's whole index for one object, so that is now searched in place. A tree with no repository pays a look-up of `.git` for each directory that the merge writes in.
 
+With an index of 100,000 entries, whose files were left out, on one node and three busy cores. Each figure is the median of ten merges, in two runs that alternated.
+
+| The merge has | 0.6.1 | With the test |
+|---|---|---|
+| One edited file | 168 ms | 240 ms |
+| That, and an ignored one | 604 ms | 684 ms |
+| That file, staged | 1,782 ms | 1,909 ms |
+
 ## Tests
 
 `TestNoMergeRemovesWhatMainHasNotCommitted` has 52 shapes. `TestRandomWinnersRemoveNoUncommittedWork` draws histories, and judges them only by what git and the files show.
