@@ -66,5 +66,6 @@ With an index of 100,000 entries, whose files were left out, on one node and thr
 `TestNoMergeRemovesWhatMainHasNotCommitted` has 52 shapes. `TestRandomWinnersRemoveNoUncommittedWork` draws histories, and judges them only by what git and the files show.
 A first table gave every repository the same files, and the merge rightly saw renames from one shape to another.
 
-Two expectations changed. The case `D-a-fork-that-edits-most-of-mains-uncommitted-lines-is-said-to-have-discarded-them` is retired, since that is now a conflict.
+Three expectations changed. The case `D-a-fork-that-edits-most-of-mains-uncommitted-lines-is-said-to-have-discarded-them` is retired, since that is now a conflict.
 `TestAResetUnderAFilterDoesNotDiscardTheTargetsWork` has the same conflict, in other words.
+In `D-the-queues-recipe-fails-once-its-branches-are-rebased`, winners rewrite lines of an ignored file that an engineer made. That is now a conflict, so the file has a built one's name, `ignored.log`.

@@ -43,7 +43,8 @@ func (g *guard) builtAround(ctx context.Context, name string) string {
 	if asked || dir == "" || g.treeAt(ctx, dir).root == dir { // a repository inside a build is judged by itself
 		return top
 	}
-	if top = g.builtAround(ctx, dir); top == "" && g.isBuiltDir(ctx, dir) {
+	top = g.builtAround(ctx, dir)
+	if top == "" && g.isBuiltDir(ctx, dir) {
 		top = dir
 	}
 	g.built[dir] = top
