@@ -39,8 +39,9 @@ One check had become looser than its rule needs, and is mended. The cases of `te
 | Trial | Result |
 |---|---|
 | 65 random histories on two row hosts, with and without keys: 539 merges, some with `--since` or `--exclude`, 40 resets, 39 rebases, 83 relocations, discards, and reverts of reverts | 168 reverts landed, 66 of them in branches, and 107 were refused. No branch removed another's rows, none was refused a plain descendant's merge, and `tine log` offered just those that were allowed. 205 diffs were the difference of two states. Those against main were skipped after `--since` or `--exclude` |
-| About 200 statements on [hidden names](hidden-names.md), beside PostgreSQL, on main's server | A name of 32 hexadecimal digits kept its prefix in messages, which is fixed. A user's own `tine__` is lost from messages, which is an open case |
-| Two forks that 0.6.1 made with types of every kind, after the upgrade | No wrong value. Preparing them [stopped a row host](bugs/a-row-host-stopped-at-mains-copy-of-a-forks-composite.md), so reverts of 0.6.1's merges were not reached |
+| About 200 statements on [hidden names](hidden-names.md), beside PostgreSQL, on main's server and on a row host | A name of 32 hexadecimal digits kept its prefix in messages, which is fixed. A user's own `tine__` is lost from messages, which is an open case |
+| Two forks that 0.6.1 made with types of every kind, after the upgrade | No wrong value. Preparing them [stopped a row host](bugs/a-row-host-stopped-at-mains-copy-of-a-forks-composite.md) |
+| Merges that 0.6.1 had kept, after the upgrade | Main's, and two children's with their own types, were reverted. A refresh, and an old revert of one, were refused |
 
 Three errors remain that the hidden names cause, and have no case. `f.parameter` fails in an SQL function if a relation is also called `f` and either its columns are unknown, or an outer one has that column.
 So does `f."$1"` in PL/pgSQL. And of two checks of a domain that both fail, the error can name the later, if one's name has over 57 bytes.
