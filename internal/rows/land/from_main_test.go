@@ -88,7 +88,8 @@ func TestAMergeFromMainSearchesAFewTimesForEachRow(t *testing.T) {
 		m.run(`UPDATE t SET n = n + 1 WHERE id <= 1000`)
 	}
 	merged := m.cut()
-	for name, most := range map[string]int{"all marks": 0, "pasts": 9, "write versions": 8} {
+	// The pasts take nine searches or ten, as the planner chooses. Read the long way, they take over fifteen.
+	for name, most := range map[string]int{"all marks": 0, "pasts": 10, "write versions": 8} {
 		searches := m.searches(m.statement(name, forked, merged))
 		require.Positive(t, searches, name)
 		require.LessOrEqual(t, searches, most*rows+10, name)
