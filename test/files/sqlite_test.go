@@ -136,3 +136,29 @@ import os
 first, second = (os.fstat(os.open(dir + "/db", os.O_RDWR | os.O_CREAT)).st_ino for dir in (".", os.environ["OTHER"]))
 assert first == second`)
 }
+
+func TestARebaseEndsNoConnectionForAnotherMountsCommit(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, "abc\nabcd\nended\n", sqliteIn(t, false, `
+tine, name = os.environ["TINE"], BRANCH + ".db"
+def elsewhere(branch, statement): run(tine, "run", branch, "--", "sqlite3", name, statement)
+def rows(): return db.execute("SELECT group_concat(v, '') FROM t").fetchone()[0]
+db = sqlite3.connect(name, isolation_level=None)
+db.executescript("CREATE TABLE t (v); INSERT INTO t VALUES ('a')")
+elsewhere(BRANCH, "INSERT INTO t VALUES ('b')")
+run(tine, "rebase", BRANCH)
+run(tine, "rebase", BRANCH)
+db.execute("INSERT INTO t VALUES ('c')")
+print(rows())
+elsewhere(BRANCH, "INSERT INTO t VALUES ('d')")
+run(tine, "merge", BRANCH)
+run(tine, "rebase", BRANCH)
+print(rows())
+elsewhere(BRANCH, "INSERT INTO t VALUES ('e')")
+run(tine, "merge", BRANCH)
+elsewhere("main", "INSERT INTO t VALUES ('f')")
+run(tine, "rebase", BRANCH)
+try: print(rows())
+except sqlite3.OperationalError: print("ended")
+run(tine, "run", "main", "--", "rm", name)`))
+}

@@ -52,9 +52,10 @@ type FS struct {
 	unsent    int64 // bytes in drafts
 	twinBytes int64
 	losses    losses
-	movedAt   filecache.Ticket // what was asked earlier is of another branch
-	resetAt   filecache.Ticket // drafts that were begun earlier are void
-	temporary bool             // as in Request
+	movedAt   filecache.Ticket   // what was asked earlier is of another branch
+	branches  map[branch.ID]bool // those that it has left since the last reset, as far as this process knows
+	resetAt   filecache.Ticket   // drafts that were begun earlier are void
+	temporary bool               // as in Request
 
 	trackDue   time.Time            // zero if no round is due
 	seen       branch.Version       // the latest that tracking has shown

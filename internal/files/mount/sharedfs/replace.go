@@ -110,6 +110,7 @@ func (m *FS) replaceFiles(p *preview) {
 			if n.mayBeDatabase() && m.ousts(p, n) {
 				n.evidence.ousted = true
 			}
+		case !slices.ContainsFunc(n.openedAs(), func(name string) bool { return !m.descends(p, n, name) }):
 		case slices.ContainsFunc(n.openedAs(), func(name string) bool { return m.changesFamily(p, n, name) }):
 			changed = append(changed, n)
 		default:
