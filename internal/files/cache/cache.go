@@ -49,7 +49,7 @@ type Cache struct {
 	Edited func()
 	// Moving, if set, is called when the cache is about to pass to another branch. It may let go of the lock.
 	// Its result is called once the cache has passed, before the lock is next let go, with the ticket at which it first heard that it must.
-	Moving func(ctx context.Context, by branch.Move) (moved func(warned Ticket), err error)
+	Moving func(ctx context.Context, by branch.Move, to branch.ID) (moved func(warned Ticket), err error)
 
 	host   *Host
 	owner  Owner

@@ -35,7 +35,7 @@ func (c *Cache) pass(ctx context.Context) (err error) {
 	})
 	moved := func(Ticket) {}
 	if err == nil && c.Moving != nil && c.Branch.Branch == from {
-		moved, err = c.Moving(ctx, reply.Move)
+		moved, err = c.Moving(ctx, reply.Move, next.Branch.Branch)
 	}
 	if c.Branch.Branch != from { // another caller has got there first
 		return nil

@@ -31,7 +31,7 @@ func (m *FS) descends(p *preview, database *node, name string) bool {
 			lastOwn = id
 		}
 	}
-	later := false
+	later, onlyJournal := false, false
 	for _, path := range parts {
 		for _, id := range blobsOf(p.files[path].file) {
 			if _, seen := slices.BinarySearch(known, id); seen {
@@ -41,9 +41,13 @@ func (m *FS) descends(p *preview, database *node, name string) bool {
 				return false
 			}
 			later = later || id > lastOwn // or it may be an earlier state of the branch's, to which main has gone back
+			onlyJournal = path == name+sqlite.Journal
 		}
 	}
-	return later
+	// A journal is older than the pages that its transaction has written.
+	log := m.paths[name+sqlite.Log]
+	onlyJournal = onlyJournal && !m.differs(database, p.files[name].file) && !log.isInHand() && !p.files[name+sqlite.Log].matters
+	return later || onlyJournal
 }
 
 func blobsOf(file *filewire.File) (ids []blob.ID) {

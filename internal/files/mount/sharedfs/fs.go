@@ -53,7 +53,7 @@ type FS struct {
 	twinBytes int64
 	losses    losses
 	movedAt   filecache.Ticket   // what was asked earlier is of another branch
-	branches  map[branch.ID]bool // those that it has left since the last reset, as far as this process knows
+	branches  map[branch.ID]bool // those that it has shown since the last reset, as far as this process knows
 	resetAt   filecache.Ticket   // drafts that were begun earlier are void
 	temporary bool               // as in Request
 

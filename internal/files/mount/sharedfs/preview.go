@@ -29,11 +29,12 @@ type sighting struct {
 }
 
 // moving is the cache's Moving. Files may be opened while it asks, so it goes on until it lacks nothing.
-func (m *FS) moving(ctx context.Context, by branch.Move) (moved func(warned filecache.Ticket), _ error) {
+func (m *FS) moving(ctx context.Context, by branch.Move, to branch.ID) (moved func(warned filecache.Ticket), _ error) {
 	if by == branch.Reset || m.branches == nil {
 		m.branches = map[branch.ID]bool{}
 	}
 	m.branches[m.cache.Branch.Branch] = by != branch.Reset
+	m.branches[to] = true // another mount may have passed there first, and committed
 	p := &preview{reset: by == branch.Reset, files: map[string]sighting{}, indexes: map[*filewire.File][]byte{}}
 	for {
 		paths, indexes := m.unseen(p)
