@@ -16,7 +16,16 @@
 
 **Mappings.** A local mount asks `/proc` whether a read is a page fault. Here the kernel asks for attributes before each `read`, and that fails, so pages can simply keep the old branch's bytes. A program with `mmap_size` therefore lives even if it is hidden. The price is that `sendfile` from a replaced database gives its old bytes and no error. After a takeover those bytes are gone, and a page that the kernel lacks is a `SIGBUS`.
 
-**Where it cannot tell, it replaces.** That costs a reconnection which was not needed if another mount commits to the database during the move, or if the mount is committing its index at a reset.
+**Where it cannot tell, it replaces.** At first that included every commit by another mount which this one had yet to see, since it compares the new branch with its own nodes. That was taken for rare. The promise check has two mounts adding to one database, and it ended their connections 63 times in 150 rebases and relocations, none of which had changed anything.
+
+| To tell another mount's commit from the move's change | |
+|---|---|
+| Compare with the old branch's last state | It is fenced, and may be reclaimed, before a default mount passes |
+| Look when the lease is recalled | A mount that holds none then is not told |
+| Store the changed paths with the heir | Exact, but a new stored record, and wrong for a mount that misses a move |
+| Go by the blobs, each of which names the branch that wrote it | Chosen. If all that are new are the branch's own, and one is later than those known, the database has only gone on in its own history |
+
+That left 2 in about 140 moves, and 8 in three minutes of quicker ones. A log of each replacement showed two more shapes: a journal that is older than the pages which its transaction has written, and a commit that the other mount had already made in the new branch. With those, four minutes of quicker moves replaced nothing.
 
 **Wrong guesses.**
 

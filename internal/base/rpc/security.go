@@ -15,7 +15,7 @@ import (
 
 // Protocol is the first bytes that each end sends, inside TLS if that is used. It ends in the release's number,
 // so that two releases never mix: the earlier would drop the fields that it does not know, such as a write's contents.
-const Protocol = "tinerpc6"
+const Protocol = "tinerpc7"
 
 const (
 	nonceSize        = 24

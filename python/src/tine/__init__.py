@@ -14,7 +14,7 @@ from ._sandbox import Sandbox
 from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, LogEntry, Loss, MergeResult, Token
 from ._usage import DoorUsage, Refusal, RunningRequest, Top, Usage, UsageGap
 
-__version__ = "0.6.1"
+__version__ = "0.7.0"
 
 __all__ = [
     "Access",
