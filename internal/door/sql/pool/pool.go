@@ -9,7 +9,6 @@ import (
 	"container/list"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,9 +26,6 @@ const (
 	idleLife     = 20 * time.Second
 	recheckAfter = 50 * time.Millisecond
 	redialPause  = 100 * time.Millisecond
-	maxDials     = 2
-	// After dialPatience a lease dials out of turn, in case those before it hang.
-	dialPatience = 250 * time.Millisecond
 )
 
 // ErrBusy is the cause with which a wait for a backend times out.
@@ -71,7 +67,7 @@ type Pool struct {
 	keeper *Keeper
 	size   int
 
-	dials, returned chan struct{} // see findOrDial
+	dials, lateDials, returned chan struct{} // see findOrDial
 
 	// See room.go.
 	claiming          chan struct{} // a lock that can be waited for with a context
@@ -102,7 +98,8 @@ func New(config *pgconn.Config, keeper *Keeper, size int) *Pool {
 	config.RuntimeParams["client_connection_check_interval"] = "2s" // so that no statement outlives a node that dies
 	return &Pool{
 		config: config, keeper: keeper, size: size,
-		dials: make(chan struct{}, maxDials), returned: make(chan struct{}), claiming: make(chan struct{}, 1),
+		dials: make(chan struct{}, maxDials), lateDials: make(chan struct{}, maxLateDials),
+		returned: make(chan struct{}), claiming: make(chan struct{}, 1),
 	}
 }
 
@@ -164,44 +161,6 @@ func (p *Pool) open(ctx context.Context, l *Lease, failure error) (*Backend, err
 				return nil, cause
 			}
 			return nil, Unreachable(failure)
-		}
-	}
-}
-
-// findOrDial opens few backends at a time. A new one costs as much as dozens of
-// statements, so most of a burst is served sooner by those that come back meanwhile.
-func (p *Pool) findOrDial(ctx context.Context, l *Lease) (*Backend, error) {
-	var patience <-chan time.Time
-	for mayDial := false; ; {
-		p.mu.Lock()
-		b, era, intake := p.takeIdle(l), p.era, p.intake
-		p.mu.Unlock()
-		switch {
-		case b != nil:
-			return b, nil
-		case mayDial:
-			if err := p.claimRoom(ctx); err != nil {
-				return nil, err
-			}
-			defer p.dialing.Add(-1)
-			b, err := dial(ctx, p.login(), p.keeper)
-			if err == nil {
-				b.era, b.intake, b.Clips, b.count = era, intake, p.Clips, &p.backends
-				p.backends.Add(1)
-			}
-			return b, err
-		case patience == nil:
-			patience = time.After(dialPatience)
-		}
-		select {
-		case p.dials <- struct{}{}:
-			defer func() { <-p.dials }()
-			mayDial = true
-		case <-patience:
-			mayDial = true
-		case <-p.returned:
-		case <-ctx.Done():
-			return nil, ctx.Err()
 		}
 	}
 }
@@ -306,8 +265,15 @@ func (p *Pool) end(l *Lease, b *Backend) {
 		return
 	}
 	p.revoke(l)
+	if b != nil {
+		p.shelve(b)
+	}
+	p.dispatch()
+}
+
+// shelve makes a backend idle, unless it is no longer wanted. The caller holds p.mu.
+func (p *Pool) shelve(b *Backend) {
 	switch {
-	case b == nil:
 	case p.closed, b.era != p.era:
 		b.close()
 	default:
@@ -318,7 +284,6 @@ func (p *Pool) end(l *Lease, b *Backend) {
 		default:
 		}
 	}
-	p.dispatch()
 }
 
 // Trim closes the backends that are out of use and that no client relies on, and sooner any beyond the pool's size.
@@ -353,13 +318,4 @@ func (p *Pool) Close() {
 	p.closed = true
 	p.mu.Unlock()
 	p.trim(func(*Backend) bool { return true })
-}
-
-func (p *Pool) login() *pgconn.Config {
-	if p.Baseline == nil {
-		return p.config
-	}
-	config := p.config.Copy()
-	maps.Copy(config.RuntimeParams, p.Baseline())
-	return config
 }
