@@ -26,7 +26,7 @@ func TestAStandbyIsAskedAgainWhileTheOldPrimaryIsSilent(t *testing.T) {
 		}
 		return nil, errors.New("refused")
 	}
-	found, _ := Follow(config).find(ctx)
+	found := Follow(config).find(ctx, everyAddress, new(atomic.Bool))
 	require.Nil(t, found)
 	require.GreaterOrEqual(t, asked.Load(), int32(2))
 }

@@ -2,6 +2,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -13,14 +14,18 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tinedb/tine/internal/base/retry"
-	"github.com/tinedb/tine/internal/base/socket"
-	"github.com/tinedb/tine/internal/rows/conns"
 )
 
 const (
 	checkEvery   = 250 * time.Millisecond
 	checkTimeout = 2 * time.Second
 	lostAfter    = time.Second // of failed checks
+
+	// dialTimeout stands in for a connect_timeout that the URL lacks. The kernel's own is over two minutes.
+	dialTimeout = 5 * time.Second
+	// A login that is given up costs a busy server as much as one that is not, and if all are, it never recovers.
+	// So the URL's connect_timeout bounds only the dial, which the server's kernel answers.
+	loginTimeout = 30 * time.Second
 )
 
 var (
@@ -35,21 +40,18 @@ var (
 type Follower struct {
 	servers map[server]*pgconn.Config
 	dial    pgconn.DialFunc
+	resolve pgconn.LookupFunc
 
 	mu      sync.Mutex
-	primary string // its address; empty while it does not answer
+	primary string          // its address; empty while it does not answer
+	last    string          // the latest that did
+	left    map[string]bool // the IP addresses that were cut off when it was found, and that no name has led to since
 	open    map[*conn]struct{}
 	dialing map[*attempt]struct{}
 	dialed  time.Time
 	lost    time.Time // since when no primary has answered; zero while one does
 	asked   time.Time // when the oldest unanswered check began; zero if the last was answered
 	givenUp bool      // connections are refused until one is
-}
-
-// attempt is a dial that has had no answer yet. Unless the URL has a connect_timeout, it could wait for minutes.
-type attempt struct {
-	network, address string
-	abandon          context.CancelFunc
 }
 
 type server struct {
@@ -60,7 +62,18 @@ type server struct {
 // Follow makes config, and its later copies, dial through the returned Follower.
 // Its ValidateConnect must accept only a primary.
 func Follow(config *pgconn.Config) *Follower {
-	f := &Follower{servers: map[server]*pgconn.Config{}, dial: config.DialFunc, open: map[*conn]struct{}{}, dialing: map[*attempt]struct{}{}}
+	dial, timeout := config.DialFunc, cmp.Or(config.ConnectTimeout, dialTimeout)
+	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return dial(ctx, network, address)
+	}
+	config.ConnectTimeout = max(timeout, loginTimeout)
+	f := &Follower{
+		servers: map[server]*pgconn.Config{}, dial: config.DialFunc, resolve: config.LookupFunc,
+		left: map[string]bool{}, open: map[*conn]struct{}{}, dialing: map[*attempt]struct{}{},
+	}
+	config.LookupFunc = f.lookUp
 	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
 	for _, way := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
 		if only := f.servers[server{way.Host, way.Port}]; only != nil {
@@ -77,51 +90,36 @@ func Follow(config *pgconn.Config) *Follower {
 
 // Run watches the primary until ctx ends, except while the process has no use for it.
 func (f *Follower) Run(ctx context.Context) {
-	var probe *pgconn.PgConn
-	var last string
 	for ctx.Err() == nil {
-		check, cancel := context.WithTimeout(ctx, checkTimeout)
-		if f.idle() {
-			if probe != nil {
-				_ = probe.Close(check)
-				probe = nil
-				f.settle("")
-			}
-		} else if probe == nil {
-			f.ask()
-			var full bool
-			probe, full = f.find(check)
-			if probe != nil {
-				address := probe.Conn().RemoteAddr().String()
-				if last != "" && address != last {
-					slog.Warn("the database has a new primary", "address", address, "was", last)
-				}
-				last = address
-				f.settle(address)
-			}
-			if probe != nil || full {
-				f.hear()
-			} else {
-				f.miss()
-			}
-		} else if !f.answers(check, probe) {
-			_ = probe.Close(check)
-			probe = nil
-			f.settle("")
-			f.miss()
+		if probe := f.seek(ctx); probe != nil {
+			f.watch(ctx, probe)
 		}
-		cancel()
-		select {
-		case <-ctx.Done():
-		case <-time.After(checkEvery):
-		}
-	}
-	if probe != nil {
-		_ = probe.Close(ctx)
+		retry.Sleep(ctx, checkEvery)
 	}
 }
 
+// watch takes the probe's server for the primary, until it fails a check or the process has no use for it.
+func (f *Follower) watch(ctx context.Context, probe *pgconn.PgConn) {
+	address := probe.Conn().RemoteAddr().String()
+	if was := f.settle(address); was != "" && was != address {
+		slog.Warn("the database has a new primary", "address", address, "was", was)
+	}
+	f.hear()
+	for retry.Sleep(ctx, checkEvery) && !f.idle() {
+		if !f.answers(ctx, probe) {
+			f.miss()
+			break
+		}
+	}
+	f.settle("")
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	_ = probe.Close(ctx)
+}
+
 func (f *Follower) answers(ctx context.Context, probe *pgconn.PgConn) bool {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
 	f.ask()
 	if probe.Ping(ctx) != nil {
 		return false
@@ -156,11 +154,12 @@ func (f *Follower) Silence() time.Duration {
 
 // Reaches reports whether a primary accepts a new connection before ctx ends, or lacks only the room.
 func (f *Follower) Reaches(ctx context.Context) bool {
-	conn, full := f.find(ctx)
+	var full atomic.Bool
+	conn := f.find(ctx, everyAddress, &full)
 	if conn != nil {
 		_ = conn.Close(ctx)
 	}
-	return conn != nil || full
+	return conn != nil || full.Load()
 }
 
 func (f *Follower) miss() {
@@ -200,115 +199,4 @@ func (f *Follower) idle() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return !f.givenUp && len(f.open) == 0 && time.Since(f.dialed) > 5*checkTimeout
-}
-
-// find tries every server at once, and returns a connection to the primary or nil. While
-// any has yet to answer, those that have refused are asked again, since one may be promoted meanwhile.
-// It also reports whether a server was full. The way to that one is open, so a node that gave it up would only lose the connections that it has.
-func (f *Follower) find(ctx context.Context) (found *pgconn.PgConn, _ bool) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results := make(chan *pgconn.PgConn)
-	var silent atomic.Int32
-	silent.Store(int32(len(f.servers)))
-	waiting, allAnswered := context.WithCancel(ctx)
-	defer allAnswered()
-	var full atomic.Bool
-	connect := func(config *pgconn.Config) *pgconn.PgConn {
-		conn, err := pgconn.ConnectConfig(ctx, config)
-		if conns.Full(err) {
-			full.Store(true)
-		}
-		return conn
-	}
-	for _, config := range f.servers {
-		go func() {
-			conn := connect(config)
-			if silent.Add(-1) == 0 {
-				allAnswered()
-			}
-			for conn == nil && retry.Sleep(waiting, checkEvery) {
-				conn = connect(config)
-			}
-			results <- conn
-		}()
-	}
-	for range f.servers {
-		if conn := <-results; conn != nil && found == nil {
-			found = conn
-			cancel()
-		} else if conn != nil {
-			_ = conn.Close(ctx)
-		}
-	}
-	return found, full.Load()
-}
-
-func (f *Follower) settle(primary string) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.primary = primary
-	for c := range f.open {
-		if !f.allows(c.RemoteAddr().Network(), c.RemoteAddr().String()) {
-			_ = c.Conn.Close()
-			delete(f.open, c)
-		}
-	}
-	for a := range f.dialing {
-		if len(f.servers) > 1 && !f.allows(a.network, a.address) {
-			a.abandon()
-		}
-	}
-}
-
-func (f *Follower) allows(network, address string) bool {
-	return f.primary == "" || f.primary == address || network != "tcp"
-}
-
-type conn struct {
-	net.Conn
-	follower *Follower
-}
-
-// NetConn returns the socket, as tls.Conn does.
-func (c *conn) NetConn() net.Conn { return c.Conn }
-
-func (c *conn) Close() error {
-	c.follower.mu.Lock()
-	delete(c.follower.open, c)
-	c.follower.mu.Unlock()
-	return c.Conn.Close()
-}
-
-func (f *Follower) connect(ctx context.Context, network, address string) (net.Conn, error) {
-	ctx, abandon := context.WithCancel(ctx)
-	a := &attempt{network, address, abandon}
-	defer f.forget(a)
-	f.mu.Lock()
-	f.dialed, f.dialing[a] = time.Now(), struct{}{}
-	hopeless := len(f.servers) > 1 && !f.allows(network, address)
-	givenUp := f.givenUp
-	f.mu.Unlock()
-	if givenUp {
-		return nil, errGivenUp
-	}
-	if hopeless {
-		return nil, errNotPrimary
-	}
-	raw, err := f.dial(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	c := &conn{socket.Wrap(raw), f}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.open[c] = struct{}{}
-	return c, nil
-}
-
-func (f *Follower) forget(a *attempt) {
-	a.abandon()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	delete(f.dialing, a)
 }
