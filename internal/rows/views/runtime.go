@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
@@ -28,6 +29,7 @@ type Runtime struct {
 	store     *rowstore.Store
 	key       []byte
 	installed atomic.Bool
+	installer *semaphore.Weighted // a cold door's sessions all come at once, and each would queue on the server with a connection
 
 	shortcuts *otter.Cache[uint64, *shortcut] // by marker
 	building  atomic.Bool
@@ -35,7 +37,10 @@ type Runtime struct {
 
 // NewRuntime does no I/O.
 func NewRuntime(store *rowstore.Store) *Runtime {
-	return &Runtime{store: store, key: derive(store, "token"), shortcuts: otter.Must(&otter.Options[uint64, *shortcut]{MaximumSize: 10_000})}
+	return &Runtime{
+		store: store, key: derive(store, "token"), installer: semaphore.NewWeighted(1),
+		shortcuts: otter.Must(&otter.Options[uint64, *shortcut]{MaximumSize: 10_000}),
+	}
 }
 
 func derive(store *rowstore.Store, purpose string) []byte {
@@ -68,6 +73,13 @@ func (r *Runtime) ConnConfig() *pgconn.Config {
 
 // Install adds the role and the schema tine_run, or brings them up to date.
 func (r *Runtime) Install(ctx context.Context) error {
+	if r.installed.Load() {
+		return nil
+	}
+	if err := r.installer.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("installing the branch role: %w", err)
+	}
+	defer r.installer.Release(1)
 	if r.installed.Load() {
 		return nil
 	}

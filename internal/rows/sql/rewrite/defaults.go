@@ -37,12 +37,19 @@ func (r *Rewriter) settleBaseline(ctx context.Context) error {
 	if r.baseline.Load() != nil {
 		return nil
 	}
+	if err := r.settling.Acquire(ctx, 1); err != nil { // or each of a cold door's sessions would log in for it
+		return err
+	}
+	defer r.settling.Release(1)
+	if r.baseline.Load() != nil {
+		return nil
+	}
 	baseline, err := r.store.KeptDefaults(ctx)
 	if err != nil {
 		return err
 	}
 	maps.DeleteFunc(baseline, func(name, _ string) bool { return control.IsCustom(name) })
-	r.baseline.CompareAndSwap(nil, &baseline)
+	r.baseline.Store(&baseline)
 	return nil
 }
 

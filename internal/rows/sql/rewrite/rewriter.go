@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
@@ -88,6 +89,7 @@ type Rewriter struct {
 	evictions  atomic.Int64 // of spaces
 
 	baseline atomic.Pointer[map[string]string] // see defaults.go
+	settling *semaphore.Weighted               // held while that is made
 }
 
 type spaceKey struct {
@@ -144,7 +146,7 @@ func New(store *rowstore.Store, options Options) *Rewriter {
 	}
 	r := &Rewriter{
 		sizes: newSizes(), fills: newFills(), arbiters: newArbiters(), full: newFull(),
-		store: store, runtime: views.NewRuntime(store), options: options,
+		store: store, runtime: views.NewRuntime(store), options: options, settling: semaphore.NewWeighted(1),
 		shapes: otter.Must(&otter.Options[shapeKey, []lift.Way]{
 			MaximumWeight: cacheBytes / 4,
 			Weigher:       func(key shapeKey, _ []lift.Way) uint32 { return uint32(len(key.text) + 256) },
