@@ -35,7 +35,8 @@ func parseURL(text string) (*pgxpool.Config, error) {
 			}
 		}
 		if path.IsAbs(config.ConnConfig.Host) { // as when there is no host. pgx prepares no TLS for a socket.
-			if config, err = pgxpool.ParseConfig(withHost(text, addresses)); err != nil {
+			text = withOption(text, "host", addresses)
+			if config, err = pgxpool.ParseConfig(text); err != nil {
 				return nil, err
 			}
 		}
@@ -46,19 +47,38 @@ func parseURL(text string) (*pgxpool.Config, error) {
 	delete(config.ConnConfig.RuntimeParams, "hostaddr")
 	boundTLS(&config.ConnConfig.Config)
 	requirePeer(&config.ConnConfig.Config)
+	rereadPassword(&config.ConnConfig.Config, text)
 	maps.DeleteFunc(config.ConnConfig.RuntimeParams, needless)
 	return config, nil
 }
 
-// withHost appends a host, in either syntax. It overrides an earlier one.
-func withHost(text, host string) string {
+// withOption appends an option whose value needs no quotes, in either syntax. It overrides an earlier one.
+func withOption(text, name, value string) string {
 	switch {
 	case !strings.HasPrefix(text, "postgres://") && !strings.HasPrefix(text, "postgresql://"):
-		return text + " host=" + host
+		return text + " " + name + "=" + value
 	case strings.Contains(text, "?"):
-		return text + "&host=" + url.QueryEscape(host)
+		return text + "&" + name + "=" + url.QueryEscape(value)
 	}
-	return text + "?host=" + url.QueryEscape(host)
+	return text + "?" + name + "=" + url.QueryEscape(value)
+}
+
+// rereadPassword has each login of the URL's user read the password file, as libpq does, unless the password is given
+// some other way. pgx reads it only when it parses. A login writes to its config, so no two may share one.
+func rereadPassword(config *pgconn.Config, text string) {
+	if fileless, err := pgconn.ParseConfig(withOption(text, "passfile", os.DevNull)); err == nil && fileless.Password != "" {
+		return
+	}
+	owner := config.User
+	config.AfterNetConnect = func(_ context.Context, login *pgconn.Config, conn net.Conn) (net.Conn, error) {
+		if login.User != owner { // one of Tine's own roles, with a password of its own
+			return conn, nil
+		}
+		if now, err := pgconn.ParseConfig(text); err == nil && now.Password != "" { // a file may be removed once the node has started
+			login.Password = now.Password
+		}
+		return conn, nil
+	}
 }
 
 // ways returns what a connection tries in turn: each host, and each twice if TLS is optional.
