@@ -167,14 +167,18 @@ func (f *benchFlags) useRelay(cmd *cobra.Command) error {
 		}
 		return database, s3, err
 	}
-	trunk, err := f.config.Client.Branch(cmd.Context(), "main")
-	if err == nil {
-		_, _, err = f.config.Relay(trunk) // which starts the process
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	pid, err := relay.PID(program, client.WithoutAdmin(os.Environ()))
+	if err != nil {
+		return fmt.Errorf("the relay process: %w", err)
 	}
 	if len(f.config.Servers) > 0 {
-		f.config.Servers = append(f.config.Servers, bench.Helpers(relay.ServerCommand)...)
+		f.config.Servers = append(f.config.Servers, pid)
 	}
-	return err
+	return nil
 }
 
 // conclude prints a workload's result. One that was interrupted prints what it has.

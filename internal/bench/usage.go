@@ -76,17 +76,6 @@ func measure(roots []int) Usage {
 	return usage
 }
 
-// Helpers returns the local processes that run the given command of Tine's. One may have been started by another copy of the program.
-func Helpers(command string) (pids []int) {
-	processes, _ := procfs.AllProcs()
-	for _, p := range processes {
-		if args, _ := p.CmdLine(); len(args) > 1 && args[1] == command {
-			pids = append(pids, p.PID)
-		}
-	}
-	return pids
-}
-
 func ownCPU() float64 {
 	self, _ := procfs.NewProc(os.Getpid())
 	stat, _ := self.Stat()

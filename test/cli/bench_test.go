@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -49,6 +50,12 @@ func TestBenchRunsTheStandardMix(t *testing.T) {
 }
 
 func TestBenchRunsTheFairMix(t *testing.T) {
+	other := exec.CommandContext(t.Context(), "yes", "relay-server") // has the arguments of another user's relay
+	_, err := other.StdoutPipe()                                     // and soon waits, since nobody reads
+	require.NoError(t, err)
+	require.NoError(t, other.Start())
+	t.Cleanup(func() { _ = other.Wait() })
+
 	result := asJSON[struct {
 		Rollouts, Merged int
 		Times            []bench.Wait
@@ -57,6 +64,7 @@ func TestBenchRunsTheFairMix(t *testing.T) {
 	require.Equal(t, 4, result.Rollouts)
 	require.Equal(t, 1, result.Merged)
 	require.Positive(t, result.Servers.CPU["tine relay-server"])
+	require.NotContains(t, result.Servers.CPU, "yes")
 
 	counts := map[string]int64{}
 	for _, wait := range result.Times {

@@ -54,6 +54,12 @@ func Ask(program string, env []string, routes ...Route) ([]string, error) {
 	return answer.Addresses, err
 }
 
+// PID returns the id of the process that answers Ask, which it starts as Ask does.
+func PID(program string, env []string) (int, error) {
+	answer, err := consult(socket(), program, ServerCommand, env, nil)
+	return answer.PID, err
+}
+
 // consult sends routes to the process at addr, which it starts with command if need be.
 func consult(addr *net.UnixAddr, program, command string, env []string, routes []Route) (answer reply, _ error) {
 	conn, err := net.DialUnix("unix", nil, addr)
