@@ -75,6 +75,9 @@ func (g *Group) apply(entries []*pb.Entry) {
 			outcomes = append(outcomes, outcome{binary.BigEndian.Uint64(data), result})
 		}
 	}
+	commandsApplied.Add(float64(len(outcomes)))
+	keyReads.Add(float64(w.asked.reads))
+	keyWrites.Add(float64(w.asked.writes))
 	b := w.finish()
 	setRecord(b, g.ID(), tagPosition, at)
 	g.advance(at, func() { check(b.Commit(pebble.NoSync)) })

@@ -94,6 +94,8 @@ func (j *journal) append(batch []byte) {
 	record = append(binary.BigEndian.AppendUint64(record, j.last), batch...)
 	binary.BigEndian.PutUint32(record, crc32.Checksum(record[4:], castagnoli))
 	check(j.file.Append(record))
+	logSyncs.Inc()
+	logBytes.Add(float64(len(record)))
 	j.size += len(record)
 	if cap(record) <= maxSpareBytes {
 		j.record = record

@@ -18,6 +18,8 @@ type staging struct {
 	annex  *annex
 	batch  *pebble.Batch     // indexed; nil until a range needs it
 	writes map[string][]byte // in their stored form; nil for a deletion
+
+	asked struct{ reads, writes int } // by the commands, for the metrics
 }
 
 func newStaging(db *pebble.DB, group GroupID, annex *annex) *staging {
@@ -25,6 +27,7 @@ func newStaging(db *pebble.DB, group GroupID, annex *annex) *staging {
 }
 
 func (s *staging) Get(key []byte) ([]byte, bool) {
+	s.asked.reads++
 	if value, ok := s.writes[string(key)]; ok {
 		return s.annex.value(s.group, key, value), value != nil
 	}
@@ -35,6 +38,7 @@ func (s *staging) Get(key []byte) ([]byte, bool) {
 }
 
 func (s *staging) Set(key, value []byte) {
+	s.asked.writes++
 	if len(value) >= leastAnnexed && s.annex.covers(s.group, key) {
 		s.writes[string(key)] = s.annex.put(value)
 	} else {
@@ -42,13 +46,20 @@ func (s *staging) Set(key, value []byte) {
 	}
 }
 
-func (s *staging) Delete(key []byte) { s.writes[string(key)] = nil }
+func (s *staging) Delete(key []byte) {
+	s.asked.writes++
+	s.writes[string(key)] = nil
+}
 
 func (s *staging) Cursor(lo, hi []byte) Cursor {
+	s.asked.reads++
 	return reader{s.indexed().batch, s.group, s.annex}.Cursor(lo, hi)
 }
 
-func (s *staging) DeleteRange(lo, hi []byte) { s.indexed().DeleteRange(lo, hi) }
+func (s *staging) DeleteRange(lo, hi []byte) {
+	s.asked.writes++
+	s.indexed().DeleteRange(lo, hi)
+}
 
 func (s *staging) indexed() writer {
 	if s.batch == nil {

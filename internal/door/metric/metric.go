@@ -48,6 +48,9 @@ var SQLFetched = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_rows
 // SQLTranslated counts the misses of the cache of translations.
 var SQLTranslated = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_translations_total", Help: "Statements of branches that were translated, since the node had no translation to reuse."})
 
+// SQLOwn counts the statements that the door adds to its clients'.
+var SQLOwn = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_own_statements_total", Help: "Statements that the door ran on its own account, on a client's connection."})
+
 // SQLWiped counts the backends that were reset for another client.
 var SQLWiped = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_wipes_total", Help: "Times that a pooled connection was cleared of what another client may have left."})
 

@@ -48,8 +48,11 @@ func ServeMetrics(ctx context.Context) {
 	}
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	registry := prometheus.NewRegistry()
-	prometheus.WrapRegistererWith(prometheus.Labels{"pid": strconv.Itoa(os.Getpid())}, registry).
-		MustRegister(kernel.Metrics(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{Namespace: "tine_mount"}))
+	labelled := prometheus.WrapRegistererWith(prometheus.Labels{"pid": strconv.Itoa(os.Getpid())}, registry)
+	labelled.MustRegister(kernel.Metrics())
+	// The prefix keeps these apart from node_exporter's own.
+	prometheus.WrapRegistererWithPrefix("tine_mount_", labelled).
+		MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	for ctx.Err() == nil {
 		conn, err := listener.AcceptUnix()
 		if err != nil { // descriptors may have run out

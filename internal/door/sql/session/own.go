@@ -6,6 +6,7 @@ import (
 	_ "embed"
 	"strings"
 
+	"github.com/tinedb/tine/internal/door/metric"
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 )
@@ -68,6 +69,7 @@ func (p *pipe) ownFor(c *call, rows *[][]string, sql string, args []string) {
 	if !p.acquire() {
 		return
 	}
+	metric.SQLOwn.Inc()
 	b, key := p.backend, pool.Key{SQL: sql, Settings: ownPortal}
 	prepared := b.Find(key)
 	if prepared == nil {
