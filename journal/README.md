@@ -193,6 +193,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 
 ## Faults
 
+- [Logins that are slow, or go nowhere](logins-that-are-slow-or-go-nowhere.md)
 - [Stock clients and a machine that dies](dead-machines.md)
 - [A node that is up and cannot work](sick-nodes.md)
 - [Time that nobody could use does not count](time-in-service.md)
@@ -225,6 +226,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 
 ## Measurements
 
+- [Holding a rollout's cost by counts](rollout-counts.md)
 - [Checking every read while main moves](benchmark-model.md)
 - [A benchmark that real clients would recognise](fair-rollout.md)
 - [The baseline](baseline.md)
