@@ -5,7 +5,6 @@ import (
 	"flag"
 	"math/rand/v2"
 	"os"
-	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/test/grammar"
 )
 
 var (
@@ -28,7 +28,7 @@ var (
 func TestRandomStatements(t *testing.T) {
 	setup, err := os.ReadFile("testdata/random/schema.sql")
 	require.NoError(t, err)
-	g := readGrammar(t, "grammar.txt")
+	g := grammar.Read(t, "testdata/random/grammar.txt")
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			inBothShapes(t, string(setup), func(r *run) {
@@ -44,7 +44,7 @@ func TestRandomStatements(t *testing.T) {
 					s, random := connect(r.t, url), rand.New(rand.NewPCG(uint64(seed), uint64(1+i)))
 					others.Go(func() {
 						for ctx.Err() == nil {
-							s.outcome(g.expand(random, "{write}"))
+							s.outcome(g.Expand(random, "{write}"))
 							time.Sleep(5 * time.Millisecond)
 						}
 					})
@@ -52,7 +52,7 @@ func TestRandomStatements(t *testing.T) {
 
 				random := rand.New(rand.NewPCG(uint64(seed), 0))
 				for range *statements {
-					if !r.step(sqltext.Statement{Text: g.expand(random, "{statement}")}) {
+					if !r.step(sqltext.Statement{Text: g.Expand(random, "{statement}")}) {
 						return
 					}
 				}
@@ -72,7 +72,7 @@ func TestRandomMigrations(t *testing.T) {
 		INSERT INTO t1 VALUES (1, '1', 1), (2, '2', NULL), (3, NULL, 3);
 		INSERT INTO t2 VALUES (1, 1), (2, 1);
 		INSERT INTO t3 VALUES (1, '1'), (1, '1'), (2, NULL)`
-	g := readGrammar(t, "migrations.txt")
+	g := grammar.Read(t, "testdata/random/migrations.txt")
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			inBothShapes(t, setup, func(r *run) {
@@ -80,9 +80,9 @@ func TestRandomMigrations(t *testing.T) {
 				valid := 0
 				for range *statements / 4 {
 					// One in eight is taken as it comes, so that errors are compared too.
-					text, redraw := g.expand(random, "{statement}"), random.IntN(8) > 0
+					text, redraw := g.Expand(random, "{statement}"), random.IntN(8) > 0
 					for tries := 0; redraw && tries < 50 && !r.accepts(text); tries++ {
-						text = g.expand(random, "{statement}")
+						text = g.Expand(random, "{statement}")
 					}
 					if r.accepts(text) {
 						valid++
@@ -115,31 +115,4 @@ func (r *run) accepts(sql string) bool {
 	s.must(begin)
 	defer s.must(undo)
 	return !strings.HasPrefix(s.outcome(sql), "error")
-}
-
-// grammar lists the alternatives of each rule. An alternative names a rule as {rule}.
-type grammar map[string][]string
-
-func readGrammar(t *testing.T, name string) grammar {
-	text, err := os.ReadFile("testdata/random/" + name)
-	require.NoError(t, err)
-	g, rule := grammar{}, ""
-	for line := range strings.Lines(string(text)) {
-		if name, alternatives, ok := strings.Cut(line, " ::="); ok {
-			rule, line = "{"+name+"}", alternatives
-		}
-		line = strings.TrimSpace(line)
-		if line != "" {
-			g[rule] = append(g[rule], strings.Split(line, " | ")...)
-		}
-	}
-	return g
-}
-
-var reference = regexp.MustCompile(`\{\w+\}`)
-
-func (g grammar) expand(random *rand.Rand, text string) string {
-	return reference.ReplaceAllStringFunc(text, func(rule string) string {
-		return g.expand(random, g[rule][random.IntN(len(g[rule]))])
-	})
 }

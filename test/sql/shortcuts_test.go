@@ -14,6 +14,7 @@ import (
 
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/test/cluster"
+	"github.com/tinedb/tine/test/grammar"
 )
 
 // styles are the settings of each fork's sessions. Both schemas have the same tables.
@@ -66,7 +67,7 @@ func TestShortcutsChangeNoAnswer(t *testing.T) {
 	for i, schema := range []string{"east", "west"} {
 		setup += strings.NewReplacer("@schema", schema, "@offset", strconv.Itoa(i)).Replace(string(tables))
 	}
-	g := readGrammar(t, "shortcuts.txt")
+	g := grammar.Read(t, "testdata/random/shortcuts.txt")
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) { playShortcuts(t, c, setup, g, seed) })
 	}
@@ -77,7 +78,7 @@ func TestShortcutsChangeNoAnswer(t *testing.T) {
 	}
 }
 
-func playShortcuts(t *testing.T, c *cluster.Cluster, setup string, g grammar, seed int) {
+func playShortcuts(t *testing.T, c *cluster.Cluster, setup string, g grammar.Grammar, seed int) {
 	main := connect(t, c.Plan.DatabaseURL())
 	main.must(setup)
 	pairs := make([]*pair, 4)
@@ -97,15 +98,15 @@ func playShortcuts(t *testing.T, c *cluster.Cluster, setup string, g grammar, se
 			pairs[random.IntN(2)].descend(t, c)
 		}
 		main.must(styles[random.IntN(2)])
-		main.outcome(g.expand(random, "{write}"))
+		main.outcome(g.Expand(random, "{write}"))
 
 		// Forks of one style can share a transaction. Some sit a write out, so that they come to differ.
-		sql, repeats, idle := g.expand(random, "{write}"), 1, random.IntN(2*len(pairs))
+		sql, repeats, idle := g.Expand(random, "{write}"), 1, random.IntN(2*len(pairs))
 		switch kind := random.IntN(4); {
 		case kind == 0 && len(reads) > 0:
 			sql, repeats = reads[random.IntN(len(reads))], 2
 		case kind <= 1:
-			sql, repeats = g.expand(random, "{read}"), untilKept
+			sql, repeats = g.Expand(random, "{read}"), untilKept
 			reads = append(reads, sql)
 		}
 		first, extended := random.IntN(len(styles)), random.IntN(2) == 0
