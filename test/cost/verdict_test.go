@@ -10,6 +10,7 @@ import (
 	"testing"
 	"text/tabwriter"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -161,7 +162,7 @@ func conclude(t *testing.T, cells []*cell, known cliffs) {
 	if counts[mended] > 0 {
 		t.Logf("%d listed cliffs are mended: take them out with -update", counts[mended])
 	}
-	require.Zero(t, counts[missed], "so many of %d cells miss a bound", len(cells))
+	assert.Zero(t, counts[missed], "so many of %d cells miss a bound", len(cells))
 }
 
 func TestVerdicts(t *testing.T) {
