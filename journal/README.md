@@ -227,6 +227,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 ## Measurements
 
 - [Holding a rollout's cost by counts](rollout-counts.md)
+- [A judge of what queries cost](a-judge-of-cost.md)
 - [Checking every read while main moves](benchmark-model.md)
 - [A benchmark that real clients would recognise](fair-rollout.md)
 - [The baseline](baseline.md)
