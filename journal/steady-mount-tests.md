@@ -27,3 +27,18 @@ The stops at first failed six subtests that kill the mount process. That was the
 | Any cluster, by reading | The relay chose from 10,000 of the same ports, and would keep one whose server was down. | Clusters take 20000 to 31999. |
 
 A wrong guess: that the work between the two rounds always takes over a second, and so ends the row of short lives. It often takes less.
+
+## A write that every takeover overtook
+
+**Open.** In one whole run of the suite, `TestKilledMountsMatchADirectory/default/seed1` stood for ten minutes at one `pwrite`. This is what the kernel's stacks showed meanwhile:
+
+| Who | Waited in |
+|---|---|
+| The test's `pwrite` | `fuse_perform_write`, for its reply, with a page locked |
+| Each new mount process | `fuse_reverse_inval_inode`, for that page, from two threads |
+| Three children of the test's process, which had inherited the descriptor | `fuse_flush`, inside `execve` |
+
+A takeover drops the open files' pages before it answers any request, so it can only time out on a page that a resent write holds. Each took several seconds, and the test killed each process within 0.1 s of its first answer. Why the write was not answered in that tenth was not traced.
+The stall ended at about the test's limit of 150 kills. No value was wrong. Another subtest failed, probably because one of those children was its mount process.
+
+Whether 0.6.1 does the same is not known: `takeOver` and `vacatePages` have not changed. A likely fix is to answer resent writes before waiting for their pages.
