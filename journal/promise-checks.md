@@ -741,3 +741,21 @@ In run 77 three more test suites were started on the same eight cores after abou
 One `hang` began earlier. A dry run from main staged for 27 s, lost its row host's primary, and took 64 s in all. So a merge of this size on starved cores can still miss the minute.
 
 In runs 76 and 77, four forks in `moves` got a 503 after 10 s or more with no fault. The one that was looked at had met a reset that took 10 s. That is **open**.
+
+## Runs 78 and 79
+
+Each is twelve minutes of all the work, run once, on a seed that was chosen beforehand. Nothing else ran on the 32 cores, bar the first 100 s of each, which a few tests overlapped. The model that ran them had written some of the code.
+
+| Run | Commit | Seed | Calls | Faults | Verdict |
+|---|---|---|---|---|---|
+| 78 | `669c87d2` | 70111 | 899,200 | 34 | **Broken**: 42 `answer` |
+| 79 | `fa6ca83d` | 70112 | 1,018,856 | 36 | **Broken**: 2 `sync`, 2 `answer`, 1 `time` |
+
+| Run | Check | What happened | Verdict |
+|---|---|---|---|
+| 78 | `answer` | SQLite in two default mounts got "disk I/O error" at rebases and relocations that had not changed its database | **The product.** [Fixed](replacing-databases-in-default-mounts.md), and run 79 had none |
+| 79 | `sync`, twice | A plain sync was refused, and one with `--overwrite` then succeeded. It left one path as the directory had it, empty once and absent once, where the judge wanted the branch's file kept | **Open, and not traced.** Either a forced sync sends a path that the directory has not changed, which is a loss, or the judge has lost track of an edit |
+| 79 | `answer`, twice | At 48.6 s, with no fault, two logins were told within milliseconds that `hosta` does not answer | **Not traced** |
+| 79 | `time` | After `ambush:node`, a control call waited 3.1 s, against 3 s | **Not traced** |
+
+No merge took a minute in either. They had 31 and 20 attempts that timed out with no fault.
