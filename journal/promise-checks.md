@@ -754,7 +754,7 @@ Each is twelve minutes of all the work, run once, on a seed that was chosen befo
 | Run | Check | What happened | Verdict |
 |---|---|---|---|
 | 78 | `answer` | SQLite in two default mounts got "disk I/O error" at rebases and relocations that had not changed its database | **The product.** [Fixed](replacing-databases-in-default-mounts.md), and run 79 had none |
-| 79 | `sync`, twice | A plain sync was refused, and one with `--overwrite` then succeeded. It left one path as the directory had it, empty once and absent once, where the judge wanted the branch's file kept | **Open, and not traced.** Either a forced sync sends a path that the directory has not changed, which is a loss, or the judge has lost track of an edit |
+| 79 | `sync`, twice | A plain sync was refused, and one with `--overwrite` then succeeded. It left one path as the directory had it, empty once and absent once, where the judge wanted the branch's file kept | **The product**, by its symptoms: the record was lost. [Fixed](bugs/a-forced-sync-replaced-a-file-that-the-checkout-had-not-changed.md) |
 | 79 | `answer`, twice | At 48.6 s, with no fault, two logins were told within milliseconds that `hosta` does not answer | **Not traced** |
 | 79 | `time` | After `ambush:node`, a control call waited 3.1 s, against 3 s | **Not traced** |
 

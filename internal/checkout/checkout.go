@@ -69,6 +69,7 @@ type Checkout struct {
 	// takenBack has the paths whose contents were changed by commits that the branch does not show. It may have those all the same, as by way of main.
 	takenBack map[string]bool
 	spared    map[string]filewire.Version // see spareReaders
+	yielded   map[string]bool             // the paths at which this sync has given way to another client
 	earlier   *legacy                     // until a state of format 1 has been replaced
 	copied    bool                        // the directory is another than at the last sync
 }

@@ -63,16 +63,18 @@ func (c *Checkout) reconcile(ctx context.Context, doubted []string, overwrite bo
 	return nil
 }
 
-// giveWay leaves to another client each path that it has changed, and that was at most touched here. It returns the other paths.
+// giveWay leaves to another client each path that it has changed, and that was at most touched here, or passed through by renames. It returns the other paths.
 func (c *Checkout) giveWay(doubted []string, found paths) (rest []string) {
 	for _, path := range doubted {
 		was, theirs, ours := c.remote.at(path), found.at(path), c.Local[path]
 		_, differs := found[path]
 		edited := ours.Content != was.Content || c.takenBack[path]
-		touched := ours.differs(was) || c.earlier.overtaken(path, was, theirs)
-		if !differs || edited || theirs.Content == was.Content || !was.Content.exists() && c.earlier != nil || !touched || c.isBound(path) {
+		if !differs || edited || theirs.Content == was.Content || c.earlier.mayHaveLost(path, ours, was, theirs) || c.isBound(path) {
 			rest = append(rest, path)
-		} else if was.Content.exists() {
+			continue
+		}
+		c.yielded[path] = true
+		if was.Content.exists() {
 			c.remote[path].pair(ours.Stamp)
 		}
 	}

@@ -39,6 +39,7 @@ func (c *Checkout) Sync(ctx context.Context, b client.Branch, options Options) (
 		return 0, fmt.Errorf("this is a checkout of another branch than the one that is now called %s, or was made with other credentials", c.Branch)
 	}
 	c.connect(b)
+	c.yielded = map[string]bool{}
 	if err := c.survey(options.Moved); err != nil {
 		return 0, err
 	}
@@ -109,6 +110,7 @@ func (s *syncer) run(ctx context.Context) error {
 		case failure == nil, isAny(failure, branch.ErrMoved, filewire.ErrDisowned):
 		case refused != nil && isAny(failure, filewire.ErrStale, branch.ErrExists, branch.ErrNotFound, filewire.ErrNotDir):
 			doubted = slices.AppendSeq(append(doubted, refused.bound...), maps.Keys(refused.After))
+			s.crowded = s.crowded || slices.ContainsFunc(doubted, func(path string) bool { return s.yielded[path] })
 		case errors.Is(failure, filewire.ErrNotEmpty) && !s.crowded:
 			s.crowded = true
 		default:

@@ -79,9 +79,14 @@ func (l *legacy) sent(path string, found content) bool {
 	return l != nil && slices.Contains(l.Remote[path].Sent, found)
 }
 
+// mayHaveLost reports whether the branch may differ at a path because it lacks what was synced there, and not by another client's work.
+func (l *legacy) mayHaveLost(path string, ours local, was, found remote) bool {
+	return l != nil && (!was.Content.exists() || !ours.differs(was) && !l.overtaken(path, was, found))
+}
+
 // overtaken reports whether what the branch has at a path came after what was synced there. A reset would have left something older.
 func (l *legacy) overtaken(path string, was, found remote) bool {
-	return l != nil && len(l.Remote[path].Sent) == 0 && l.move != branch.Reset && (found.Version.Changed == 0 || found.Version.Changed > was.Version.Changed)
+	return len(l.Remote[path].Sent) == 0 && l.move != branch.Reset && (found.Version.Changed == 0 || found.Version.Changed > was.Version.Changed)
 }
 
 // undone reports whether the branch may have taken a commit with no known outcome, and another client have put back what was there.
