@@ -76,3 +76,32 @@ func TestEndsAreTightAndGoWithTheirCuts(t *testing.T) {
 	w.reclaim()
 	require.Empty(t, w.query(`SELECT value FROM tine.ends`))
 }
+
+func TestAnOldCutsEndIsSoughtOnce(t *testing.T) {
+	const added = 5000
+	w := newWorld(t, `CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES`)
+	old := w.fork(main)
+	w.sql(`INSERT INTO t SELECT FROM generate_series(1, $1)`, added)
+	visit := func() (read int) {
+		w.sql(`INSERT INTO t DEFAULT VALUES`)
+		brief := w.fork(main)
+		w.sql(`INSERT INTO t DEFAULT VALUES`)
+		w.reclaim()
+		w.discard(brief)
+		conn, err := w.Store.reclaim.Acquire(t.Context())
+		require.NoError(t, err)
+		defer conn.Release()
+		_, err = conn.Exec(t.Context(), `SELECT pg_stat_force_next_flush()`)
+		require.NoError(t, err)
+		_, err = w.Store.reclaim.Exec(t.Context(), `SELECT pg_stat_force_next_flush()`) // on the pool's other connection
+		require.NoError(t, err)
+		read, err = strconv.Atoi(w.query(`SELECT pg_stat_get_tuples_returned('t_pkey'::regclass)::text`)[0])
+		require.NoError(t, err)
+		return read
+	}
+	first := visit()
+	require.GreaterOrEqual(t, first, added)
+	require.Equal(t, 1, w.endOf(old, "t"))
+	visit()
+	require.Less(t, visit()-first, 100)
+}

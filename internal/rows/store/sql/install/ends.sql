@@ -54,12 +54,17 @@ DECLARE
     rows refcursor;
     entry record;
     n int := 1;
+    wanted int := cardinality(cuts);
     passed int := 0;
     noted_at int := -close_behind;
 BEGIN
     remaining := 0;
     IF below IS NULL AND tine.end_for(side, field, type, cuts[1]) IS NOT NULL OR tine.managed() AND tine.has_row_security(side) THEN -- there dumps have the ends
         RETURN;
+    END IF;
+    -- The earliest is given in every round, and may lie beneath all that main has added for days.
+    IF wanted > 1 AND EXISTS (SELECT FROM tine.ends e WHERE (e.side, e.field, e.type, e.reach, e.marker) = ($1, $2, $3, pg_snapshot_xmax(cuts[wanted]), markers[wanted])) THEN
+        wanted := wanted - 1;
     END IF;
     -- A cut sees a row only if it sees the transaction "since": for a live row, any that has changed its key.
     OPEN rows NO SCROLL FOR EXECUTE format($sql$
@@ -77,7 +82,7 @@ BEGIN
         FETCH rows INTO entry;
         EXIT WHEN passed >= most AND entry.value <> below;
         -- Below the last row, any value is an end.
-        WHILE n <= cardinality(cuts) AND (entry.value IS NULL OR pg_visible_in_snapshot(entry.since, cuts[n])) LOOP
+        WHILE n <= wanted AND (entry.value IS NULL OR pg_visible_in_snapshot(entry.since, cuts[n])) LOOP
             IF passed >= noted_at + close_behind AND coalesce(entry.value, below) IS NOT NULL THEN
                 INSERT INTO tine.ends VALUES (side, field, type, pg_snapshot_xmax(cuts[n]), markers[n], cuts[n], coalesce(entry.value, below)) ON CONFLICT DO NOTHING;
                 noted_at := passed;
@@ -86,8 +91,8 @@ BEGIN
         END LOOP;
         below := entry.value;
         passed := passed + 1;
-        EXIT WHEN n > cardinality(cuts);
+        EXIT WHEN n > wanted;
     END LOOP;
     CLOSE rows;
-    remaining := cardinality(cuts) - n + 1;
+    remaining := CASE WHEN n > wanted THEN 0 ELSE cardinality(cuts) - n + 1 END;
 END $$;
