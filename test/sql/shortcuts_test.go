@@ -54,12 +54,12 @@ func (p *pair) descend(t *testing.T, c *cluster.Cluster) {
 }
 
 // TestShortcutsChangeNoAnswer draws statements from testdata/random/shortcuts.txt. Sibling forks run each at once, through
-// a node that puts every write and short read that it can in a shared transaction. Main changes meanwhile.
+// a node that puts every write that it can in a shared transaction. Main changes meanwhile.
 func TestShortcutsChangeNoAnswer(t *testing.T) {
 	share(t)
 	c := cluster.Start(t, cluster.Options{
 		Nodes: 1, Faults: true, Flags: []string{"--postgres-set", "fsync=off"},
-		Env: []string{"TINE_PLANTED_BUGS=every-shortcut", "TINE_WAIT_grounded=0s", "TINE_WAIT_barred=0s"},
+		Env: []string{"TINE_PLANTED_BUGS=every-shortcut", "TINE_WAIT_grounded=0s"},
 	})
 	tables, err := os.ReadFile("testdata/random/shortcuts.sql")
 	require.NoError(t, err)

@@ -53,8 +53,8 @@ func TestLiteralAndParameterAreDescribedApart(t *testing.T) {
 	require.Equal(t, 2, value[int](t, conn, "SELECT id FROM t WHERE note = $1", "two"))
 }
 
-// Enough reads run at once to form convoys, among others that fail, wait or return too much.
-func TestConvoysKeepAnswersApart(t *testing.T) {
+// Many branches read at once, among others that fail, wait or return too much.
+func TestBranchesThatReadAtOnceGetTheirOwnAnswers(t *testing.T) {
 	door := startDoor(t, Config{})
 	var clients errgroup.Group
 	for i := range 24 {

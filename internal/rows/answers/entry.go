@@ -33,7 +33,6 @@ type Miss struct {
 	question Question
 	epoch    epoch
 	settled  epoch
-	touched  bool // an answer was found, and branches have written what it needs
 }
 
 // Find returns the answer to a question, which must not be changed. If it has none, it may return a Miss.
@@ -41,37 +40,33 @@ func (b *Branch) Find(read *Read, question Question) ([]byte, *Miss) {
 	b.mu.Lock()
 	known, at, settled := b.knows(read), b.epoch, b.settled
 	var found *entry
-	var touched bool
 	if known {
-		found, touched = b.search(read, &question)
+		found = b.search(read, &question)
 	}
 	b.mu.Unlock()
 	switch {
 	case !known:
 		return nil, nil
 	case found == nil:
-		return nil, &Miss{b, read, question, at, settled, touched}
+		return nil, &Miss{b, read, question, at, settled}
 	case b.alone(): // and so it has been all along
 		return found.answer, nil
 	}
 	return nil, nil
 }
 
-func (b *Branch) search(read *Read, question *Question) (_ *entry, touched bool) {
+func (b *Branch) search(read *Read, question *Question) *entry {
 	entries := &b.cache.entries
-	if e := entries.get(question, anyBranch); e != nil {
-		touched = b.wrote(read, e.needs, always) || b.ancestorsWrote(read, e.needs)
-		if !touched && b.mainAgrees(read, e.needs) {
-			return e, false
-		}
+	if e := entries.get(question, anyBranch); e != nil && !b.wrote(read, e.needs, always) && !b.ancestorsWrote(read, e.needs) && b.mainAgrees(read, e.needs) {
+		return e
 	}
 	if e := entries.get(question, b.family); e != nil && !b.wrote(read, e.needs, always) {
-		return e, false
+		return e
 	}
 	if e := entries.get(question, b.own); e != nil && !b.wrote(read, e.needs, period{e.epoch, always.through}) {
-		return e, false
+		return e
 	}
-	return nil, touched
+	return nil
 }
 
 // table may be used once the branch knows a Read, and for as long as its epoch stays the same.
@@ -113,58 +108,8 @@ type Result struct {
 	Hidden [][]byte // of the last row
 }
 
-// Keep offers the branch's answer to as many branches as it could be true of.
+// Keep offers the branch's answer to as many branches as it could be true of, if the branch is live and nobody has written to it since the Miss.
 func (m *Miss) Keep(params Params, result Result) {
-	b := m.branch
-	m.withEntry(params, result, func(e *entry) {
-		switch {
-		case b.wrote(m.read, e.needs, period{m.settled, always.through}): // it may be true only before or only after a commit
-		case b.wrote(m.read, e.needs, always):
-			b.cache.entries.put(b.own, e)
-		case b.ancestorsWrote(m.read, e.needs):
-			b.cache.entries.put(b.family, e)
-		default:
-			b.share(e, true)
-		}
-	})
-}
-
-// MayBeMains guesses whether the branch's answer is the one that main had at its cut.
-func (m *Miss) MayBeMains(params Params) bool {
-	b := m.branch
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if m.touched || b.epoch != m.epoch || b.misguessed > maxMisguessed {
-		return false
-	}
-	for i, source := range m.read.Sources {
-		t := b.table(m.read, i)
-		if n, ok := source.likelyNeed(params); ok && (t.marks.touch(n.spans(), always) || t.inherited.marks.touch(n.spans(), always)) {
-			return false
-		}
-	}
-	return true
-}
-
-// A branch stops guessing once it has been wrong more than one time in guessOdds, by some margin.
-const guessOdds, maxMisguessed = 4, 64
-
-// KeepMains takes the answer that main had at the branch's cut, and reports whether it is the branch's too.
-func (m *Miss) KeepMains(params Params, result Result) (same bool) {
-	b := m.branch
-	m.withEntry(params, result, func(e *entry) {
-		same = !b.wrote(m.read, e.needs, always) && !b.ancestorsWrote(m.read, e.needs)
-		b.share(e, same)
-		b.misguessed = max(b.misguessed-1, 0)
-		if !same {
-			b.misguessed += guessOdds
-		}
-	})
-	return same
-}
-
-// withEntry calls keep, with the lock held, if the branch is live and nobody has written to it since the Miss.
-func (m *Miss) withEntry(params Params, result Result, keep func(*entry)) {
 	b := m.branch
 	if !b.alone() {
 		return
@@ -179,17 +124,25 @@ func (m *Miss) withEntry(params Params, result Result, keep func(*entry)) {
 		e.needs[i] = source.need(params, result)
 		e.needs[i].at = b.table(m.read, i).inherited.at
 	}
-	keep(e)
+	switch {
+	case b.wrote(m.read, e.needs, period{m.settled, always.through}): // it may be true only before or only after a commit
+	case b.wrote(m.read, e.needs, always):
+		b.cache.entries.put(b.own, e)
+	case b.ancestorsWrote(m.read, e.needs):
+		b.cache.entries.put(b.family, e)
+	default:
+		b.share(e)
+	}
 }
 
-// share takes an answer that main had at the branch's cut, which may be its family's too.
-func (b *Branch) share(e *entry, family bool) {
+// share takes an answer that main had at the branch's cut, and that is its family's too.
+func (b *Branch) share(e *entry) {
 	entries := &b.cache.entries
 	other := entries.get(&e.question, anyBranch)
 	if other == nil || e.follows(other) {
 		entries.put(anyBranch, e)
 	}
-	if other != nil && family { // main keeps changing it, so it will be replaced again
+	if other != nil { // main keeps changing it, so it will be replaced again
 		entries.put(b.family, e)
 	}
 }

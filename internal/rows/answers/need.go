@@ -60,21 +60,3 @@ func (v Value) find(kind Kind, params Params, result Result) (int64, bool) {
 	}
 	return kind.number(result.Hidden[v.Hidden-1], false)
 }
-
-// likelyNeed guesses at a need before the query has run. A range with a limit is taken for its first value.
-func (s Source) likelyNeed(params Params) (n need, ok bool) {
-	n = s.need(params, Result{})
-	for _, bound := range s.Bounds {
-		i := slices.IndexFunc(n.spans(), func(each span) bool { return each.column == place(bound.Column) })
-		switch {
-		case bound.Low.Hidden == 0 && bound.High.Hidden == 0:
-		case i < 0:
-			return n, false
-		case bound.High.Limit != nil:
-			n.held[i].high = n.held[i].low
-		case bound.Low.Limit != nil:
-			n.held[i].low = n.held[i].high
-		}
-	}
-	return n, true
-}

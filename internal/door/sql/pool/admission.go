@@ -51,7 +51,6 @@ type Lease struct {
 	Custom   []string // sorted: the only custom settings that the backend may have had defined since its login
 	Intake   int64    // the earliest whose backends will do; see Pool.Outdate
 	Login    *Login   // if set, backends whose logins gave them other custom settings are a last resort
-	Reading  bool     // it is for a short read
 
 	since   clock.Instant // it was granted, or began to wait
 	index   int           // in Pool.leases

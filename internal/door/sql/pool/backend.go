@@ -84,7 +84,6 @@ type Backend struct {
 	started   string        // with PID, names the process even across a failover
 	line      *line         // the keeper's, when it was enrolled
 	idleSince clock.Instant
-	reading   bool // its last work was a short read
 
 	signal     sync.Mutex
 	cancelable Holder

@@ -196,15 +196,13 @@ func (l *Lease) fit(b *Backend) int {
 	case b.KeptFor != nil && b.KeptFor != l.Holder, slices.ContainsFunc(b.Custom, l.lacks), b.intake < l.Intake:
 		return unfit
 	case b.SoiledBy == l.Holder:
-		return 5
+		return 4
 	case l.Login != nil && len(slices.Collect(b.Login.Beyond(l.Login))) > 0:
 		return 0
 	case b.Settings != l.Settings:
 		return 1
 	case b.SoiledBy != nil:
 		return 2
-	case b.reading == l.Reading: // so that a few backends do all the short reads
-		return 4
 	default:
 		return 3
 	}
@@ -242,7 +240,6 @@ func (p *Pool) Intake() int64 {
 
 // Put ends a lease whose backend is fit for other clients.
 func (p *Pool) Put(l *Lease, b *Backend) {
-	b.reading = l.Reading
 	p.end(l, b)
 }
 

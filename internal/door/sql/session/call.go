@@ -39,8 +39,7 @@ type call struct {
 	limit    int
 	last     bool // a Sync follows
 
-	hearing  *hearing // set while its answer may be kept
-	mainOnly bool     // see tryMainOnly
+	hearing *hearing // set while its answer may be kept
 
 	locked map[pool.Lock]int // how often its attempt has taken each of the session's advisory locks, less how often it has released it
 

@@ -8,6 +8,7 @@
 // A statement goes down these parts in order, and each uses only those below it:
 //
 //	Session      messages.go  gathers the client's messages into a call
+//	             route.go     says whether the door answers it, or it shares a commit, or it needs a backend
 //	             run.go       runs the call, and repeats it if it lost a race
 //	planner      plan.go      decides what the backend runs in its place
 //	             prepared.go  finds or prepares that on the backend

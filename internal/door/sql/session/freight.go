@@ -13,11 +13,9 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/base/beat"
-	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/metric"
 	"github.com/tinedb/tine/internal/door/sql/pool"
-	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/door/sql/wire"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -145,18 +143,8 @@ func (f *freight) dispatch() {
 	}
 }
 
-// maySend reports whether a call is a direct write of one row that could run on any backend.
-func (s *Session) maySend(c *call) bool {
-	p, grounded := &s.pipe, s.tenant.groundedAt.Get()
-	return !p.failed() && c.plan.OneRow && p.status == idle && p.backend == nil && s.state.portable() && !s.state.unsettled && !s.state.settings.hidesWarnings &&
-		(c.parse == nil || c.statement.alias == "") && !c.statement.Has(sqltext.ReadsClock) && (grounded == 0 || grounded.Age() > fault.Wait("grounded", groundedFor))
-}
-
 // send reports whether freight has dealt with a call. If it has not, the call must be run.
 func (s *Session) send(c *call) bool {
-	if !s.maySend(c) {
-		return false
-	}
 	p := &s.pipe
 	s.transaction.announce(c)
 	sent := &parcel{branch: s.Database(), call: c, key: s.planner.keyOf(c), args: c.args, news: make(chan struct{}, 1)}

@@ -45,7 +45,6 @@ type Home struct {
 	answers       *answers.Cache    // likewise
 	commitLockSQL string
 
-	road      road
 	freight   *freight // nil for main's
 	greetings greetings
 	functions functions
@@ -110,9 +109,7 @@ type Tenant struct {
 
 	shares     sync.Map // a *pool.Share for each *Home that it has had
 	allowance  allowance
-	riding     atomic.Bool // in a convoy
-	barredAt   clock.Mark  // from convoys
-	groundedAt clock.Mark  // from freight
+	groundedAt clock.Mark // from freight
 }
 
 // NewTenant returns a branch's account with its home.

@@ -67,13 +67,6 @@ func (pl *planner) plan(c *call) {
 	}
 }
 
-// mainOnly follows plan.
-func (pl *planner) mainOnly(c *call) (*rewrite.Statement, []string) {
-	scope := pl.state.scope
-	scope.Nulls = c.isNull
-	return pl.pipe.branch.MainOnly(pl.pipe.home.ctx, c.plan, scope)
-}
-
 func (c *call) isNull(n int) bool { return c.values.IsNull(n) }
 
 func (pl *planner) choose(st *statement) *rewrite.Statement {

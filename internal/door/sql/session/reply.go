@@ -32,8 +32,7 @@ type reply struct {
 	closing  bool    // it is part of a COMMIT, so its failure ends the transaction
 	answer   []byte  // messages that the door gives the client itself
 	call     *call   // the client's statement that it belongs to
-	rider    *rider  // whose call, from Bind to Execute, it is the reply to
-	parcel   *parcel // likewise
+	parcel   *parcel // whose call, from Bind to Execute, it is the reply to
 	describe *pool.Prepared
 	rows     *[][]string
 	refusal  error  // replaces the error that the message was sent to cause
@@ -43,10 +42,6 @@ type reply struct {
 
 // relay reads the whole of one reply.
 func (p *pipe) relay(r *reply) {
-	if r.rider != nil {
-		p.carry(r.rider)
-		return
-	}
 	if r.parcel != nil {
 		p.pack(r.parcel)
 		return

@@ -23,8 +23,6 @@ type Footprint struct {
 	// Hidden is the number of results, after the client's, that are for those two. Mute says that the client asked for none.
 	Hidden int
 	Mute   bool
-	// NeedsValues says that Read relies on a column's having no NULL, which may hold only of the branch's rows and not of main's.
-	NeedsValues bool
 	// Calm says that no function which the statement itself calls could change the session.
 	Calm bool
 }

@@ -198,7 +198,6 @@ func (n *needs) boundByLimit() {
 		bound.High = last
 	}
 	only.Bounds = append(only.Bounds, bound)
-	n.watch.NeedsValues = !slices.Contains(src.Table.Key, c.Name)
 }
 
 // hide adds a result that the client is not shown, and returns its number among those.

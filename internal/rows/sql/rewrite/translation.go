@@ -6,13 +6,11 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/alias"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
@@ -231,7 +229,5 @@ func (s *Statement) settleWatch() {
 		return
 	}
 	s.Read.ID = sha256.Sum256([]byte(s.SQL))
-	if s.Short && !s.NeedsValues && !slices.ContainsFunc(s.Read.Sources, func(from answers.Source) bool { return from.Table.Private }) {
-		s.mainOnly = &mainOnly{text: s.original}
-	}
+
 }

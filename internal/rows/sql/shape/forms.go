@@ -54,7 +54,7 @@ func (p *planner) query(statement *pg.Node) {
 	p.CTEs = nil
 
 	reads := map[*pg.Node]views.Read{}
-	gate := views.Read{Params: params, Mark: p.mark(), MainOnly: p.Form.MainOnly}
+	gate := views.Read{Params: params, Mark: p.mark()}
 	var notes []*pg.Node
 	var tables []*schema.Table
 	for i, src := range sources {
@@ -62,7 +62,7 @@ func (p *planner) query(statement *pg.Node) {
 			continue
 		}
 		pinned := src.Pinned(sources, i)
-		read := views.Read{Params: params, Key: src.Key(pinned), MainOnly: p.Form.MainOnly}
+		read := views.Read{Params: params, Key: src.Key(pinned)}
 		src.Few = read.Key != nil || src.Indexed(pinned)
 		if read.Key == nil {
 			read.Searches = p.searches(src, s.WhereClause)
@@ -77,9 +77,7 @@ func (p *planner) query(statement *pg.Node) {
 			if !src.Few {
 				read.Appended = p.appended(src, sources, read.Order)
 			}
-			if !p.Form.MainOnly {
-				read.Aside = p.chooseAside(joins{query: s, sources: sources}, src, pinned, order)
-			}
+			read.Aside = p.chooseAside(joins{query: s, sources: sources}, src, pinned, order)
 			if a := read.Aside; a != nil && (a.Order != nil || a.Equates && src.Indexed(src.Listed(sources))) {
 				read.Order = nil
 			}

@@ -29,9 +29,8 @@ type Input struct {
 
 // A Form tells apart the translations of one text. The zero Form is the general one.
 type Form struct {
-	Given    Params                       // the optional parameters that are not NULL
-	MainOnly bool                         // see views.Read
-	Scans    map[*schema.Table]views.Scan // the outcome of a survey of Plan.Scanned
+	Given Params                       // the optional parameters that are not NULL
+	Scans map[*schema.Table]views.Scan // the outcome of a survey of Plan.Scanned
 }
 
 // A Plan says how to read the tables. The zero Plan reads them all through the general views.
