@@ -79,6 +79,9 @@ func TestCachedClientsAgreeWithTheDoor(t *testing.T) {
 			default:
 				change(filesOf(branches[i]))
 			}
+			if i > 0 && random.IntN(4) == 0 { // a new lease, on a branch that may have written
+				caches[i] = cachedFilesOf(t, branches[i])
+			}
 			for _, path := range paths {
 				if i > 0 && random.IntN(2) == 0 {
 					require.Equal(t, report(t, filesOf(branches[i]), path), report(t, caches[i], path), path)
@@ -106,6 +109,43 @@ func TestForksOfAnUnchangedParentShareListings(t *testing.T) {
 	require.Equal(t, 2, names(fork(t, fork(t, parent.Name).Name), true))
 	require.NoError(t, filesOf(parent).Remove(t.Context(), "d/g"))
 	require.Equal(t, 1, names(fork(t, parent.Name), false))
+}
+
+// listingsFor counts those that the doors answer while a directory is searched.
+func listingsFor(t *testing.T, dir string, files int) int {
+	asked := func() int { return shared.Counted(t, `tine_request_seconds_count{door="file",op="list"}`) }
+	before := asked()
+	require.Equal(t, fmt.Sprintln(files), sh(t, dir, "find . -name file | wc -l"))
+	return asked() - before
+}
+
+func TestMountsShareListingsThoughMainAndTheirOwnBranchesHaveWritten(t *testing.T) {
+	const dirs = 40
+	trunk := shared.Branch(t, "main")
+	writeAll := func(name string) {
+		for i := range dirs {
+			require.NoError(t, filesOf(trunk).WriteFile(t.Context(), fmt.Sprintf("spans/%d/%s", i, name), nil, 0o644))
+		}
+	}
+	defer func() { sh(t, mounted(t, trunk), "rm -rf spans") }()
+	mounted(t, fork(t, "main")) // from which on the mount process knows main's history
+	writeAll("file")
+	task := fork(t, "main")
+	first, old := mounted(t, fork(t, task.Name)), mounted(t, fork(t, task.Name))
+	require.GreaterOrEqual(t, listingsFor(t, first+"/spans", dirs), dirs)
+
+	writeAll("news")
+	mounted(t, fork(t, "main"))
+	require.Less(t, listingsFor(t, old+"/spans", dirs), 4, "main has changed them since")
+
+	for _, mount := range []func(testing.TB, client.Branch) string{mounted, owned} {
+		b := fork(t, task.Name)
+		require.NoError(t, filesOf(b).Remove(t.Context(), "spans/1/file"))
+		require.NoError(t, filesOf(b).WriteFile(t.Context(), "spans/2/file", []byte("mine"), 0o644))
+		dir := mount(t, b) + "/spans"
+		require.Less(t, listingsFor(t, dir, dirs-1), 8, "the fork has written")
+		require.Equal(t, "mine", read(t, dir+"/2/file"))
+	}
 }
 
 func TestCachedClientNeedsNoNodeForWhatARelativeHasRead(t *testing.T) {

@@ -19,8 +19,8 @@ func (d *Door) acquire(ctx context.Context, access branch.Access, request *filew
 	if err := owner.MayCache(ctx, d.index, access.View); err != nil {
 		return nil, errors.Join(err, d.index.Release(ctx, access.View, index.Holder(request.Holder), grant.Lease))
 	}
-	pristine, err := d.tree.Pristine(ctx, access.View)
-	return &filewire.AcquireReply{Lease: uint64(grant.Lease), Pristine: pristine, Sole: grant.Sole}, err
+	touched, _, err := d.tree.Touched(ctx, access.View)
+	return &filewire.AcquireReply{Lease: uint64(grant.Lease), Touched: touched, Sole: grant.Sole}, err
 }
 
 func (d *Door) release(ctx context.Context, access branch.Access, request *filewire.LeaseRequest) (*filewire.None, error) {

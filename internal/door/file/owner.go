@@ -26,12 +26,12 @@ func (d *Door) describeTree(ctx context.Context, view *branch.View, top string) 
 	if err != nil {
 		return nil, err
 	}
-	pristine, err := d.tree.Pristine(ctx, view)
+	touched, pristine, err := d.tree.Touched(ctx, view)
 	if err != nil {
 		return nil, err
 	}
 	room, err := d.roomOf(ctx, view)
-	return &filewire.TakeReply{Root: d.sealer.file("", root), Pristine: pristine, Room: room}, err
+	return &filewire.TakeReply{Root: d.sealer.file("", root), Pristine: pristine, Touched: touched, Room: room}, err
 }
 
 func (d *Door) room(ctx context.Context, access branch.Access, _ *filewire.None) (*filewire.Room, error) {

@@ -56,6 +56,7 @@ func init() {
 	const reads, writes = false, true
 	allow(filewire.OpenCall, reads, nil, confined.opened)
 	allow(filewire.LineageCall, reads, nil, confined.noLineage)
+	allow(filewire.AcquireCall, reads, nil, confined.acquired)
 	allow(filewire.StatCall, reads, confined.stat, confined.statted)
 	allow(filewire.ListCall, reads, confined.list, confined.listed)
 	allow(filewire.SurveyCall, reads, confined.survey, confined.surveyed)
@@ -76,7 +77,6 @@ func init() {
 	allow(filewire.ComplainCall, reads, nil, nil)
 	allow(filewire.ProbeCall, reads, nil, nil)
 	allow(filewire.WatchCall, reads, nil, nil)
-	allow(filewire.AcquireCall, reads, nil, nil)
 	allow(filewire.ReleaseCall, reads, nil, nil)
 	allow(filewire.RenewCall, reads, nil, nil)
 	allow(filewire.FollowCall, reads, nil, nil)
@@ -160,6 +160,18 @@ func (confined) noLineage(_ *filewire.LineageRequest, reply *filewire.LineageRep
 	return nil
 }
 
+// withhold is noLineage for the directories that a branch has changed itself. That there are none tells nothing of any name.
+func withhold(touched **filewire.Touched) {
+	if *touched != nil && len((*touched).Dirs) > 0 {
+		*touched = nil
+	}
+}
+
+func (confined) acquired(_ *filewire.LeaseRequest, reply *filewire.AcquireReply) error {
+	withhold(&reply.Touched)
+	return nil
+}
+
 func (c confined) stat(request *filewire.StatRequest) error {
 	request.Path = c.whole(request.Path)
 	return nil
@@ -238,7 +250,11 @@ func (c confined) passed(_ *filewire.Owner, reply *filewire.PassReply) error {
 
 // taken never fails, since the mount owns the branch by now, and a move waits for it to follow.
 func (c confined) taken(_ *filewire.TakeRequest, reply *filewire.TakeReply) error {
-	if reply != nil && c.showAt(c.Path, reply.Root) != nil {
+	if reply == nil {
+		return nil
+	}
+	withhold(&reply.Touched)
+	if c.showAt(c.Path, reply.Root) != nil {
 		reply.Root, reply.Rootless = &filewire.File{Mode: fs.ModeDir | 0o555, Inode: filewire.RootInode}, true
 	}
 	return nil

@@ -70,7 +70,8 @@ type Cache struct {
 	listings map[string]*Listing // complete and current; empty without a lease
 	listed   int
 	large    map[string]bool // directories with too many entries to list for the sake of one
-	// While own is not nil, it has all that the branch has changed, by directory and name.
+	// While own is not nil, it has all that the branch has changed outside touched, by directory and name.
+	touched *filewire.Touched
 	own     map[string]map[string]*filewire.File
 	changes int // in own
 }
@@ -99,7 +100,7 @@ func (h *Host) Open(ctx context.Context, session filewire.Session, owner Owner) 
 func (h *Host) newCache(session filewire.Session, opened filewire.OpenReply, owner Owner) *Cache {
 	session = session.Pinned(opened.Branch)
 	session.Life = opened.Base.Cluster
-	c := &Cache{Session: session, Branch: opened, host: h, owner: owner, own: map[string]map[string]*filewire.File{}}
+	c := &Cache{Session: session, Branch: opened, host: h, owner: owner}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.follower.held = map[uint64]bool{}
 	c.dropListings()

@@ -88,6 +88,7 @@ func (c *Cache) CheckTerm() {
 func (c *Cache) acquire(ctx context.Context) {
 	c.owner.Lock()
 	tenancy, in := c.tenancy, c.Branch.Branch
+	c.touched, c.own, c.changes = nil, map[string]map[string]*filewire.File{}, 0 // the reply will cover all that came before
 	c.owner.Unlock()
 	select {
 	case <-tenancy.begun:
@@ -113,9 +114,7 @@ func (c *Cache) acquire(ctx context.Context) {
 		go c.release(tenancy.holder, reply.Lease)
 	default:
 		l.id, l.sole, l.since, l.granted = reply.Lease, reply.Sole, c.Tick(), time.Now()
-		if !reply.Pristine {
-			c.own = nil
-		}
+		c.touched = reply.Touched
 		l.latest.Store(reply.Lease)
 		c.term.Store(term)
 	}

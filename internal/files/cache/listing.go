@@ -121,12 +121,15 @@ func (c *Cache) Made(dir string, asked Ticket) {
 	}
 }
 
+// derives reports whether a directory is the one that the branch inherits, but for the changes in own. It is for a cache with a lease.
+func (c *Cache) derives(dir string) bool { return c.own != nil && c.touched.Spares(dir) }
+
 // Cached returns a directory as it is now, or nil.
 func (c *Cache) Cached(dir string) *Listing {
 	if !c.Leased() {
 		return nil
 	}
-	if l := c.listings[dir]; l != nil || c.own == nil || c.Branch.Base.Parent == 0 {
+	if l := c.listings[dir]; l != nil || !c.derives(dir) {
 		return l
 	}
 	l, ok := c.host.listings.GetIfPresent(c.nameOf(dir))
@@ -149,7 +152,7 @@ func (c *Cache) List(ctx context.Context, dir string, whole bool) (*Listing, err
 	if l := c.Cached(dir); l != nil || c.large[dir] && !whole {
 		return l, nil
 	}
-	if c.own != nil && c.Branch.Base.Parent != 0 && c.Leased() {
+	if c.Leased() && c.derives(dir) {
 		if land, wait := c.host.listing.join(ctx, c.nameOf(dir), c.hasListing(dir)); land != nil {
 			defer land()
 		} else {

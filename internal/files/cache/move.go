@@ -49,7 +49,6 @@ func (c *Cache) pass(ctx context.Context) (err error) {
 	c.End()
 	c.Branch, c.lineage = next.Branch, next.lineage
 	c.Session.Pin.Store(uint64(c.Branch.Branch))
-	c.own, c.changes = map[string]map[string]*filewire.File{}, 0
 	moved(warned)
 	if c.Edited != nil {
 		holders := append(slices.Clone(c.predecessors), c.tenancy.holder)

@@ -17,10 +17,10 @@ func (h *Host) OpenOwned(ctx context.Context, session filewire.Session) (c *Cach
 	return c, c.cancel, nil
 }
 
-// Untouched returns a directory that the branch's owner has neither changed nor moved, if
-// the branch was pristine when it was taken and a sibling has listed it. Otherwise it returns nil.
-func (c *Cache) Untouched(dir string, pristine bool) *Listing {
-	if !pristine {
+// Untouched returns a directory as the branch inherits it, if the caller says that it has been spared
+// every change and a relative has listed it. Otherwise it returns nil.
+func (c *Cache) Untouched(dir string, spared bool) *Listing {
+	if !spared {
 		return nil
 	}
 	l, _ := c.host.listings.GetIfPresent(c.nameOf(dir))
@@ -28,8 +28,8 @@ func (c *Cache) Untouched(dir string, pristine bool) *Listing {
 }
 
 // ListUntouched is Untouched, but asks a door if it has to.
-func (c *Cache) ListUntouched(ctx context.Context, dir string, owner filewire.Owner, pristine bool) (*Listing, error) {
-	if pristine {
+func (c *Cache) ListUntouched(ctx context.Context, dir string, owner filewire.Owner, spared bool) (*Listing, error) {
+	if spared {
 		land, wait := c.host.listing.join(ctx, c.nameOf(dir), c.hasListing(dir))
 		if land != nil {
 			defer land()
@@ -37,7 +37,7 @@ func (c *Cache) ListUntouched(ctx context.Context, dir string, owner filewire.Ow
 			wait()
 		}
 	}
-	if l := c.Untouched(dir, pristine); l != nil {
+	if l := c.Untouched(dir, spared); l != nil {
 		return l, nil
 	}
 	return c.fetchListing(ctx, filewire.ListRequest{Dir: dir, Owner: owner}, true, func(call func()) { call() })

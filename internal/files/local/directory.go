@@ -73,6 +73,11 @@ func (e *entry) leave() {
 	}
 }
 
+// inherits reports whether a directory that has not been listed is as in the branch's Base.
+func (t *Tree) inherits(d *directory) bool {
+	return !d.diverged && (t.pristine || t.touched.Spares(d.path))
+}
+
 // list makes sure that a directory has its entries.
 func (t *Tree) list(n *Node) error {
 	d := n.dir
@@ -82,7 +87,7 @@ func (t *Tree) list(n *Node) error {
 	if d.entries != nil {
 		return nil
 	}
-	l, err := t.cache.Untouched(d.path, t.pristine && !d.diverged), error(nil)
+	l, err := t.cache.Untouched(d.path, t.inherits(d)), error(nil)
 	if l == nil {
 		d.listing = true
 		defer func() {
@@ -90,8 +95,8 @@ func (t *Tree) list(n *Node) error {
 			t.changed.Broadcast()
 		}()
 		for again := true; again && d.entries == nil; {
-			in, path, pristine := t.cache, d.path, t.pristine && !d.diverged
-			t.unlocked(func() { l, err = in.ListUntouched(t.ctx, path, t.owner, pristine) })
+			in, path, spared := t.cache, d.path, t.inherits(d)
+			t.unlocked(func() { l, err = in.ListUntouched(t.ctx, path, t.owner, spared) })
 			again = t.awaitPassage(in, err)
 		}
 		if d.entries != nil { // a move has removed it

@@ -184,7 +184,7 @@ func (p *passage) list(paths []string, keep func(i int, l *filecache.Listing)) (
 		calls.SetLimit(listsAtOnce)
 		for i, path := range paths {
 			calls.Go(func() (err error) {
-				found[i], err = p.to.ListUntouched(p.ctx, path, p.owner, p.reply.Taken.Pristine)
+				found[i], err = p.to.ListUntouched(p.ctx, path, p.owner, p.reply.Taken.Touched.Spares(path))
 				if errors.Is(err, branch.ErrNotFound) || errors.Is(err, filewire.ErrNotDir) {
 					return nil
 				}
@@ -205,7 +205,7 @@ func (p *passage) arrive() {
 	p.dropUnsent()
 	t.cache, t.pristine, t.rest, t.room, t.still = p.to, p.reply.Taken.Pristine, rest{}, room{}, false
 	t.room.learn(0, 0, p.reply.Taken.Room)
-	t.rootless = p.reply.Taken.Rootless
+	t.rootless, t.touched = p.reply.Taken.Rootless, p.reply.Taken.Touched
 	if p.reply.Move == branch.Reset { // which would have dropped those stores anyway
 		t.dropped = nil
 	}

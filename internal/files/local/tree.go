@@ -47,9 +47,10 @@ type Tree struct {
 	session     filewire.Session // of the handle
 	owner       filewire.Owner
 	pristine    bool
-	rootless    bool            // as in filewire.TakeReply
-	maxPath     int             // in bytes, from its root
-	ctx         context.Context // ends at Close
+	touched     *filewire.Touched // before the mount took the branch; a takeover forgets it
+	rootless    bool              // as in filewire.TakeReply
+	maxPath     int               // in bytes, from its root
+	ctx         context.Context   // ends at Close
 	cancel      func()
 	changed     *sync.Cond // anything that somebody may be waiting for
 
@@ -115,6 +116,7 @@ func Own(ctx context.Context, log *journal.Log, caches *filecache.Host, session 
 		return nil, err
 	}
 	t.pristine, t.rootless, t.root = taken.Pristine, taken.Rootless, t.newNode(taken.Root)
+	t.touched = taken.Touched
 	t.room.learn(0, 0, taken.Room)
 	t.root.lookups, t.known[RootID] = 1, t.root
 	t.Lock()

@@ -47,11 +47,11 @@ func (ls *lodgings) disregard(key uint64) {
 }
 
 // sweep removes what visits that have ended left behind. The caller holds the lock.
-func (ls *lodgings) sweep() {
+func (ls *lodgings) sweep(seen census) {
 	for key, e := range ls.expected {
 		// The message that announced a mount may end after that has arrived, and vacate it.
 		inUse := ls.byKey[key] != nil && !ls.byKey[key].Ending
-		if e.lodged || inUse || !hasEnded(e.pid) {
+		if e.lodged || inUse || !seen.hasEnded(e.pid) {
 			continue
 		}
 		delete(ls.expected, key)

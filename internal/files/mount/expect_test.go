@@ -16,6 +16,6 @@ func TestAMountOutlivesItsMakerThoughTheAnnouncementEndedLate(t *testing.T) {
 	ls.arrive(visit.Key)
 	ls.remove(&lodging{terms: visit})
 	ls.byKey[visit.Key] = &lodging{terms: visit}
-	ls.sweep()
+	ls.sweep(census{})
 	require.Contains(t, ls.expected, visit.Key, "it was unmounted under its other tenants")
 }

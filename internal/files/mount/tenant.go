@@ -161,7 +161,7 @@ func (ls *lodgings) part(r *handed, pid int) (stays bool) {
 	if l == nil || !l.Tenants[pid] { // it may have parted from a process that died before it could answer
 		return l != nil
 	}
-	l.dropDead() // or the last run would leave the branch owned until the next poll
+	l.dropDead(census{}) // or the last run would leave the branch owned until the next poll
 	l.Ending = l.Temporary && len(l.Tenants) == 1
 	if !l.Ending {
 		delete(l.Tenants, pid)
@@ -173,9 +173,10 @@ func (ls *lodgings) part(r *handed, pid int) (stays bool) {
 func (ls *lodgings) watch(ctx context.Context) {
 	for retry.Sleep(ctx, tenantPoll) {
 		ls.mu.Lock()
-		ls.sweep()
+		seen := census{}
+		ls.sweep(seen)
 		for l := range ls.all {
-			l.dropDead()
+			l.dropDead(seen)
 			if len(l.Tenants) > 0 || l.mount == nil {
 				continue
 			}
@@ -190,8 +191,20 @@ func (ls *lodgings) watch(ctx context.Context) {
 	}
 }
 
-func (l *lodging) dropDead() {
-	maps.DeleteFunc(l.Tenants, func(pid int, _ bool) bool { return hasEnded(pid) })
+func (l *lodging) dropDead(seen census) {
+	maps.DeleteFunc(l.Tenants, func(pid int, _ bool) bool { return seen.hasEnded(pid) })
+}
+
+// census is one look at some processes. It asks once about each, though a trainer's may have thousands of mounts.
+type census map[int]bool
+
+func (c census) hasEnded(pid int) bool {
+	ended, asked := c[pid]
+	if !asked {
+		ended = hasEnded(pid)
+		c[pid] = ended
+	}
+	return ended
 }
 
 // hasEnded is also true of a process whose parent has yet to wait for it, which a signal would still find.

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -11,8 +12,9 @@ import (
 
 // Beyond these, describing a lineage would cost more than the listings that it saves.
 const (
-	maxDiverged    = 4096   // directories
-	maxMainChanges = 50_000 // keys
+	maxDiverged    = 4096    // directories
+	maxMainChanges = 50_000  // keys
+	maxPassedOver  = 200_000 // of a fork's ancestors' keys, in search of its own
 )
 
 // Lineage says which directories of the tree that a fork inherits are as main
@@ -27,9 +29,7 @@ func (t *Tree) Lineage(ctx context.Context, view *branch.View, since branch.Vers
 		if len(reply.Diverged) > maxDiverged {
 			return ""
 		}
-		dir, _, _ := strings.Cut(key, "\x00")
-		_, next := entryRange(dir, "")
-		return next
+		return pastListing(key)
 	})
 	if err != nil || len(reply.Diverged) > maxDiverged {
 		return &filewire.LineageReply{}, err
@@ -48,6 +48,41 @@ func (t *Tree) Lineage(ctx context.Context, view *branch.View, since branch.Vers
 		reply.Changed = nil
 	}
 	return reply, err
+}
+
+// Touched returns the directories whose listings a branch has itself changed, and whether it has written no file at all.
+// The first is nil for main, and if they are too many.
+func (t *Tree) Touched(ctx context.Context, view *branch.View) (_ *filewire.Touched, pristine bool, err error) {
+	if view.Parent == nil {
+		return nil, false, nil
+	}
+	err = t.index.Read(ctx, view, func(r index.Reader) error { // which waits for a merge that is being revealed
+		pristine = r.Get(index.Files, writtenKey).Stamp.Branch != view.Branch
+		return nil
+	})
+	touched := &filewire.Touched{}
+	if pristine || err != nil {
+		return touched, pristine, err
+	}
+	complete, err := t.index.OwnKeys(ctx, view, index.Files, maxPassedOver, func(key string) string {
+		touched.Dirs = append(touched.Dirs, listedIn(key))
+		if len(touched.Dirs) > maxDiverged {
+			return ""
+		}
+		return pastListing(key)
+	})
+	if !complete {
+		return nil, false, err
+	}
+	slices.Sort(touched.Dirs)
+	return touched, false, nil
+}
+
+// pastListing returns the first key after all those that are listed with one.
+func pastListing(key string) string {
+	dir, _, _ := strings.Cut(key, "\x00")
+	_, next := entryRange(dir, "")
+	return next
 }
 
 // listedIn returns the directory whose listing shows a key's record.

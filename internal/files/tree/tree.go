@@ -102,15 +102,6 @@ func (t *Tree) List(ctx context.Context, view *branch.View, dir, after string) (
 	return page, err
 }
 
-// Pristine reports whether the branch's tree is still the one that it inherited.
-func (t *Tree) Pristine(ctx context.Context, view *branch.View) (pristine bool, err error) {
-	err = t.index.Read(ctx, view, func(r index.Reader) error {
-		pristine = view.Parent != nil && r.Get(index.Files, writtenKey).Stamp.Branch != view.Branch
-		return nil
-	})
-	return pristine, err
-}
-
 // Read writes n bytes at off of the contents that extents make up.
 func (t *Tree) Read(ctx context.Context, w io.Writer, extents []blob.Extent, off, n int64) error {
 	return t.blobs.Read(ctx, w, extents, off, n)

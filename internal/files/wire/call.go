@@ -141,8 +141,8 @@ type LeaseRequest struct {
 // AcquireReply grants a lease.
 type AcquireReply struct {
 	Lease uint64 `cbor:"1,keyasint"`
-	// Pristine means that the branch's tree is still its Base.
-	Pristine bool `cbor:"2,keyasint,omitempty"`
+	// Touched is as of the lease's beginning, or later. It is nil if the door does not say.
+	Touched *Touched `cbor:"4,keyasint,omitempty"`
 	// Sole means that the branch has no older lease. One holder at most is told so at a time.
 	Sole bool `cbor:"3,keyasint,omitempty"`
 }

@@ -1,6 +1,8 @@
 package filewire
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -34,4 +36,18 @@ type LineageReply struct {
 	// If Complete, Changed has the last change to each of main's listings in (Since, Main].
 	Complete bool                     `cbor:"3,keyasint,omitempty"`
 	Changed  map[DirID]branch.Version `cbor:"4,keyasint,omitempty"`
+}
+
+// Touched is the directories whose listings may differ from those in a branch's Base.
+type Touched struct {
+	Dirs []DirID `cbor:"1,keyasint,omitempty"` // sorted
+}
+
+// Spares reports whether a directory's listing is known to be the Base's. Of a nil Touched, none is.
+func (t *Touched) Spares(dir string) bool {
+	if t == nil || len(t.Dirs) == 0 {
+		return t != nil
+	}
+	_, found := slices.BinarySearch(t.Dirs, IDOfDir(dir))
+	return !found
 }

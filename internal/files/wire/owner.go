@@ -40,10 +40,11 @@ type TakeRequest struct {
 // TakeReply describes the tree as its owner finds it.
 type TakeReply struct {
 	Root     *File `cbor:"1,keyasint"`
-	Pristine bool  `cbor:"2,keyasint,omitempty"` // as in AcquireReply
+	Pristine bool  `cbor:"2,keyasint,omitempty"` // the tree is still its Base
 	Room     *Room `cbor:"3,keyasint,omitempty"` // nil if the cluster has no limit on names
 	// Rootless says that a move has taken away the directory to which the owner is limited. Root then stands for an empty one.
-	Rootless bool `cbor:"4,keyasint,omitempty"`
+	Rootless bool     `cbor:"4,keyasint,omitempty"`
+	Touched  *Touched `cbor:"5,keyasint,omitempty"` // as in AcquireReply
 }
 
 // Room is what a branch has left of its limit on names, in bytes of a node's memory.
