@@ -33,6 +33,12 @@ func (s *Store) memoryOf(b block) ([]byte, error) {
 	return s.arenas[at/arenaSize][at%arenaSize:][:blockSize], nil
 }
 
+// claim is memoryOf for a block of a log that is being resumed.
+func (s *Store) claim(b block) ([]byte, error) {
+	s.claimed[b], s.made = true, max(s.made, b+1)
+	return s.memoryOf(b)
+}
+
 func (s *Store) take() (block, []byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -53,6 +59,9 @@ func (s *Store) giveBack(free []block) {
 	kept := min(len(free), maxWarm-len(s.warm))
 	s.warm = append(s.warm, free[:kept]...)
 	s.mu.Unlock()
+	if kept == len(free) {
+		return
+	}
 	for _, b := range free[kept:] {
 		_ = s.punch(int64(b)*blockSize, blockSize) // or it only keeps its memory
 	}

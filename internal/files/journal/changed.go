@@ -32,10 +32,15 @@ func (ch *Changed[T]) Note(thing T) {
 
 // Record records the things that have been noted.
 func (ch *Changed[T]) Record(l *Log, kind Kind) {
+	if len(ch.due) == 0 {
+		return
+	}
+	l.coder.Brief = true
 	for _, thing := range ch.due {
 		l.Put(kind, thing.Code)
 		delete(ch.recorded, thing)
 	}
+	l.coder.Brief = false
 	clear(ch.due)
 	ch.due = ch.due[:0]
 	if cap(ch.due) > 1024 {

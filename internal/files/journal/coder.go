@@ -16,7 +16,8 @@ import (
 // What it reads shares no memory with the log. It panics at a record that is cut short, which is a bug.
 type Coder struct {
 	Reads   bool
-	Context any // the reader's own
+	Brief   bool // what the thing's earlier records have may be left out
+	Context any  // the reader's own
 	shared  *sharedFiles
 	buf     []byte
 }

@@ -1,8 +1,10 @@
 package journal
 
 import (
+	"bytes"
 	"math/rand"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -97,4 +99,77 @@ func TestAnHeirFindsTheStateAtTheLastUnlock(t *testing.T) {
 	log.Close()
 	require.Len(t, store.warm, int(store.made), "every block is free again")
 	require.Less(t, store.Bytes(), int64(4<<20))
+}
+
+// drafts is a Part whose state is the tails that it has set aside since its last empty record.
+type drafts struct {
+	log *Log
+	now [][]byte
+}
+
+func (d *drafts) RecordChanges() {
+	if d.now == nil {
+		d.log.DropAside()
+	}
+}
+
+func (d *drafts) RecordAll() {
+	d.log.Put(OfTree, func(*Coder) {})
+	for _, tail := range d.now {
+		d.log.PutAside(OfTree, func(*Coder) {}, tail)
+	}
+}
+
+func (*drafts) RecordedBytes() int { return 0 }
+
+// Two mounts pass blocks between them. An heir finds what each still needs, whenever it looks, and never the other's bytes.
+func TestAnHeirFindsWhatWasSetAside(t *testing.T) {
+	store, err := NewStore()
+	require.NoError(t, err)
+	var mounts [2]drafts
+	for i := range mounts {
+		mounts[i].log, _, err = store.Create(nil)
+		require.NoError(t, err)
+		mounts[i].log.Lock()
+		mounts[i].log.Add(&mounts[i])
+		mounts[i].log.Unlock()
+	}
+	inherited := func(i int) (needed [][]byte) {
+		resumed, err := store.Resume(mounts[i].log.slot, nil, nil)
+		require.NoError(t, err)
+		for _, c := range resumed.Records {
+			tail := c.Tail()
+			require.False(t, slices.ContainsFunc(tail, func(b byte) bool { return b != 0 && int(b%2) != i }))
+			needed = append(needed, tail)
+			if tail == nil {
+				needed = nil
+			}
+		}
+		require.NoError(t, unix.Munmap(resumed.memory))
+		return needed
+	}
+	random := rand.New(rand.NewSource(1))
+	for step := range 150 {
+		i := random.Intn(2)
+		d, before := &mounts[i], mounts[i].now
+		d.log.restUntil = time.Time{}
+		d.log.Lock()
+		for range 1 + random.Intn(2) {
+			if random.Intn(3) == 0 {
+				d.now = nil
+				d.RecordAll()
+				continue
+			}
+			tail := bytes.Repeat([]byte{byte(2 + step%100*2 + i)}, 1+random.Intn(1<<random.Intn(19)))
+			d.now = append(d.now, tail)
+			d.log.PutAside(OfTree, func(*Coder) {}, tail)
+		}
+		require.Equal(t, before, inherited(i))
+		d.log.Unlock()
+		require.Equal(t, d.now, inherited(i))
+		require.Equal(t, mounts[1-i].now, inherited(1-i))
+	}
+	mounts[0].log.Close()
+	mounts[1].log.Close()
+	require.Len(t, store.warm, int(store.made), "every block is free again")
 }

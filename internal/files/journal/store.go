@@ -106,11 +106,17 @@ func (s *Store) Resume(slot Slot, files Files, given map[uint64]*os.File) (*Log,
 	defer s.mu.Unlock()
 	s.inUse[slot], h.end = true, int(length)
 	for _, b := range h.header.blocks[:(length-1)/blockSize] {
-		memory, err := s.memoryOf(b)
+		memory, err := s.claim(b)
 		if err != nil {
 			return nil, err
 		}
-		h.pieces, s.claimed[b], s.made = append(h.pieces, memory), true, max(s.made, b+1)
+		h.pieces = append(h.pieces, memory)
+	}
+	for _, b := range h.header.asideBlock() {
+		h.aside.used = blockSize // for all that this process knows
+		if h.aside.room, err = s.claim(b); err != nil {
+			return nil, err
+		}
 	}
 	return &Log{store: s, slot: slot, files: files, given: given, half: h, Resumed: true}, nil
 }
@@ -137,7 +143,7 @@ func (s *Store) view(slot Slot, generation uint64) (half, error) {
 
 // leave undoes view, for a half that is no longer the log.
 func (s *Store) leave(h half, void func()) {
-	blocks := slices.Clone(h.header.blocks[:len(h.pieces)-1])
+	blocks := slices.Concat(h.header.blocks[:len(h.pieces)-1], h.header.asideBlock())
 	_ = unix.Munmap(h.memory) // it fails only for what is no mapping
 	void()
 	s.giveBack(blocks)
