@@ -56,7 +56,7 @@ func (ch *Changed[T]) Audit(all iter.Seq[T]) {
 	last := ch.recorded
 	ch.recorded = map[T]string{}
 	for thing := range all {
-		var c Coder
+		c := Coder{Audits: true}
 		thing.Code(&c)
 		ch.recorded[thing] = string(c.buf)
 		if was, known := last[thing]; known && was != string(c.buf) {

@@ -17,6 +17,7 @@ import (
 type Coder struct {
 	Reads   bool
 	Brief   bool // what the thing's earlier records have may be left out
+	Audits  bool // so what it writes is only compared, and must not depend on how the thing is kept
 	Context any  // the reader's own
 	shared  *sharedFiles
 	buf     []byte

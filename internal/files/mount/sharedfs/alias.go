@@ -12,9 +12,11 @@ import (
 
 // see is for bytes that a program reads from a file or writes to it.
 func (m *FS) see(n *node, offset int64, data []byte) {
-	headed := !n.evidence.headed && sqlite.HasHeader(offset, data)
-	if n.counters.See(offset, data) || headed {
-		n.evidence.headed = n.evidence.headed || headed
+	if !sqlite.HasHeader(offset, data) {
+		return
+	}
+	if n.own().counters.See(offset, data) || !n.evidence.headed {
+		n.evidence.headed = true
 		m.note(n)
 	}
 }
@@ -23,7 +25,7 @@ func (m *FS) see(n *node, offset int64, data []byte) {
 func (m *FS) recount(n *node, write filewire.Write) (amended bool) {
 	if n.locks.writing() && n.locks.database {
 		amended = n.counters.Repeats(write.Offset, write.Data)
-		if n.counters.Adopt(write.Offset, write.Data) {
+		if n.own().counters.Adopt(write.Offset, write.Data) {
 			m.note(n)
 		}
 	}
@@ -36,9 +38,9 @@ func (m *FS) recount(n *node, write filewire.Write) (amended bool) {
 }
 
 // changeCounters is for a change of a file's contents that can mislead a connection, if there is any.
-func (m *FS) changeCounters(n *node, change func()) {
+func (m *FS) changeCounters(n *node, change func(*sqlite.Counters)) {
 	if n.opens > 0 {
-		change()
+		change(&n.own().counters)
 		m.note(n)
 	}
 }
@@ -55,7 +57,7 @@ func (m *FS) readShown(n *node, buf []byte, off int64) ([]byte, error) {
 	found, err := m.read(n, buf, off)
 	m.see(n, off, found)
 	if off == 0 && n.showsAliases() {
-		n.counters.Disguise(found)
+		n.own().counters.Disguise(found)
 		m.note(n)
 	}
 	return found, err

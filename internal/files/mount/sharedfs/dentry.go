@@ -1,6 +1,7 @@
 package sharedfs
 
 import (
+	"strings"
 	"time"
 
 	filecache "github.com/tinedb/tine/internal/files/cache"
@@ -19,8 +20,9 @@ import (
 // it has no use for, whose next lookup is no renewal. Nothing but speed rests on that. Another keeps those of directories and open files.
 
 const (
-	briefLife = 20 * time.Millisecond
-	maxNames  = 1 << 18
+	briefLife  = 20 * time.Millisecond
+	maxNames   = 1 << 18
+	spareNames = 1024
 	// pruneAfter gives the caller that has renewed an entry time to let go of it.
 	pruneAfter = 5 * time.Millisecond
 )
@@ -28,7 +30,33 @@ const (
 // names is those that the kernel may be keeping for ever: by directory, the id of each one's node, or zero for an absence.
 type names struct {
 	in    map[uint64]map[string]uint64
-	count int // over maxNames, some are missing
+	count int // in that; over maxNames, some are missing
+	// unsorted are the later ones, in order. Most leases end with their mounts, and then nobody asks for them.
+	unsorted []givenName
+}
+
+type givenName struct {
+	dir, id uint64
+	name    string
+}
+
+// sorted returns all of them.
+func (all *names) sorted() map[uint64]map[string]uint64 {
+	if all.in == nil {
+		all.in = map[uint64]map[string]uint64{}
+	}
+	for _, given := range all.unsorted {
+		here := all.in[given.dir]
+		if here == nil {
+			here = map[string]uint64{}
+			all.in[given.dir] = here
+		}
+		all.count -= len(here)
+		here[given.name] = given.id
+		all.count += len(here)
+	}
+	all.unsorted = nil
+	return all.in
 }
 
 // nameTimeout is for a name, or with no node its absence, as it was at that ticket.
@@ -78,17 +106,14 @@ func (m *FS) noteName(dir *node, name string, n *node) {
 	if !m.kernel.epochs || all.count > maxNames {
 		return
 	}
-	if all.in == nil {
-		all.in = map[uint64]map[string]uint64{}
+	if n != nil && strings.HasSuffix(n.path, name) { // which takes no memory of its own
+		name = n.path[len(n.path)-len(name):]
 	}
-	if all.in[dir.id] == nil {
-		all.in[dir.id] = map[string]uint64{}
-	}
-	here := all.in[dir.id]
-	all.count -= len(here)
-	here[name] = n.idOrZero()
+	all.unsorted = append(all.unsorted, givenName{dir.id, n.idOrZero(), name})
 	m.recordName(dir.id, name, n.idOrZero())
-	all.count += len(here)
+	if len(all.unsorted) > min(spareNames+2*m.nodes.count, maxNames) { // many may be repeats
+		all.sorted()
+	}
 }
 
 // noteMove follows the kernel, which is about to give an entry another name and leave it its timeout.
@@ -122,6 +147,9 @@ func (m *FS) forgetAllNames() {
 func (m *FS) expireNames(grace time.Duration) {
 	all := m.kernel.names
 	m.kernel.names = names{}
+	if !m.kernel.leaving {
+		all.sorted()
+	}
 	if m.kernel.leaving || all.count > maxNames {
 		m.forgetAllNames()
 	} else {

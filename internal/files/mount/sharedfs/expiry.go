@@ -62,11 +62,11 @@ func (m *FS) expire(in map[uint64]map[string]uint64, grace time.Duration) {
 }
 
 func (m *FS) expireBatch(b *staleNames) {
-	if m.nodes[b.dir] != nil && !b.moot.Load() {
+	if m.nodes.get(b.dir) != nil && !b.moot.Load() {
 		keep := map[string]bool{}
 		var idle []uint64
 		for name, id := range b.ids {
-			if n := m.nodes[id]; n != nil && m.keeps(n) {
+			if n := m.nodes.get(id); n != nil && m.keeps(n) {
 				keep[name] = true
 				if !n.inUse() {
 					idle = append(idle, id)
@@ -92,7 +92,7 @@ func (m *FS) expireBatch(b *staleNames) {
 	if len(m.kernel.stale[b.dir]) == 0 {
 		delete(m.kernel.stale, b.dir)
 		m.recordNumbers(expiredRecord, b.dir, 0)
-		m.recordNames(b.dir, m.kernel.names.in[b.dir])
+		m.recordNames(b.dir, m.kernel.names.sorted()[b.dir])
 	}
 }
 
@@ -162,7 +162,7 @@ func (m *FS) stillTrue(dir *node) bool {
 	}
 	for _, b := range m.kernel.stale[dir.id] {
 		for name, id := range b.ids {
-			n, file := m.nodes[id], l.Get(name)
+			n, file := m.nodes.get(id), l.Get(name)
 			switch {
 			case id == 0 && file != nil:
 				return false

@@ -66,7 +66,7 @@ func (m *FS) noteFailure(n *node, d *draft, err error) {
 			owe(earlier)
 		}
 	}
-	n.failure = f
+	n.own().failure = f
 }
 
 // forgive ends what a handle is owed.
@@ -74,7 +74,7 @@ func (n *node) forgive(handle uint64) {
 	if f := n.failure; f != nil {
 		f.debts = slices.DeleteFunc(f.debts, func(d debt) bool { return d.handle == handle })
 		if len(f.debts) == 0 {
-			n.failure = nil
+			n.own().failure = nil
 		}
 	}
 }

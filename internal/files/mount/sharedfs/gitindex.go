@@ -131,7 +131,7 @@ func (m *FS) lookIn(dir, inside string, use func(*filewire.File)) error {
 
 // lockGit makes the lock of an index or of its HEAD or ORIG_HEAD. It looks at the index afterwards, when no merge can replace that.
 func (m *FS) lockGit(in *fuse.CreateIn, name string, g *gitIndex) (*node, error) {
-	dir := m.nodes[in.NodeId]
+	dir := m.nodes.get(in.NodeId)
 	n, err := m.make(&in.InHeader, name, kernel.FileMode(in.Mode), "")
 	if err != nil {
 		return nil, err

@@ -27,7 +27,7 @@ func (m *FS) announced(err error) error { return cmp.Or(err, m.cache.Announce(m.
 // its pages, so a wait for either would be one for the other mounts. None is needed, since the reply has the size.
 func (m *FS) announcedTruncation(n *node, err error) error {
 	n.nextTruncation().begin()
-	defer func() { n.truncation = nil }()
+	defer func() { n.own().truncation = nil }()
 	return m.announced(err)
 }
 
@@ -39,7 +39,7 @@ type truncation struct {
 
 func (n *node) nextTruncation() *truncation {
 	if n.truncation == nil {
-		n.truncation = &truncation{}
+		n.own().truncation = &truncation{}
 		n.truncation.begun, n.truncation.begin = context.WithCancel(context.Background())
 	}
 	return n.truncation

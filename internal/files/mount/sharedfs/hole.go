@@ -10,7 +10,7 @@ import (
 )
 
 func (m *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
-	n, off, length := m.nodes[in.NodeId], int64(in.Offset), int64(in.Length)
+	n, off, length := m.nodes.get(in.NodeId), int64(in.Offset), int64(in.Length)
 	grows := in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
 	if grows && off+length > filewire.MaxSize {
 		return m.status(filewire.ErrTooLarge)
@@ -47,7 +47,7 @@ func (m *FS) punch(request uint64, n *node, off, length int64) error {
 
 // Lseek is asked only for the next data or hole.
 func (m *FS) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	n, off := m.nodes[in.NodeId], int64(in.Offset)
+	n, off := m.nodes.get(in.NodeId), int64(in.Offset)
 	m.launder(n)
 	_ = m.flush(n) // its writer hears of a failure
 	if err := m.refresh(n); err != nil {

@@ -108,7 +108,7 @@ func (l *locks) set(want lock) {
 
 func (n *node) lockTable() *locks {
 	if n.locks == nil {
-		n.locks = &locks{node: n, changed: make(chan struct{})}
+		n.own().locks = &locks{node: n, changed: make(chan struct{})}
 	}
 	return n.locks
 }
@@ -122,7 +122,7 @@ func (m *FS) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 }
 
 func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.Status {
-	l, want := m.nodes[in.NodeId].lockTable(), lockOf(in)
+	l, want := m.nodes.get(in.NodeId).lockTable(), lockOf(in)
 	m.note(l.node)
 	mine := func(held lock) bool { return held.flock && held.owner == want.owner }
 	switch {
@@ -229,7 +229,7 @@ func (m *FS) unlockAll(n *node, ends func(lock) bool) {
 
 // GetLk reports another mount's locks as one on the whole file, of no process.
 func (m *FS) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
-	l := m.nodes[in.NodeId].lockTable()
+	l := m.nodes.get(in.NodeId).lockTable()
 	m.note(l.node)
 	for l.busy {
 		if !m.await(l.changed, nil, nil) {

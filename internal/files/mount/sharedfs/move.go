@@ -23,7 +23,7 @@ func (m *FS) moved(p *preview, warned filecache.Ticket) {
 	for n := range m.opened {
 		n.since = min(n.since, 1)
 	}
-	for _, n := range m.nodes {
+	for n := range m.nodes.all {
 		n.moved = true
 		m.note(n)
 	}
@@ -101,11 +101,11 @@ func (n *node) noteSteppedOver(d *draft, unborn bool) {
 	switch {
 	case n.writers == 0:
 	case d.edit.Append:
-		n.voided = errSteppedOver
+		n.own().voided = errSteppedOver
 	case unborn:
-		n.failed = errSteppedOver
+		n.own().failed = errSteppedOver
 	default:
-		n.voided, n.barred = errSteppedOver, append(n.barred, d.writers...)
+		n.own().voided, n.own().barred = errSteppedOver, append(n.barred, d.writers...)
 	}
 }
 
@@ -119,15 +119,15 @@ func (m *FS) report(n *node, caller writer, syncs bool, err error) error {
 		err = cmp.Or(m.failClose(n, caller), err)
 	}
 	if i := slices.IndexFunc(n.barred, caller.sameHandle); i >= 0 {
-		n.voided = errSteppedOver
+		n.own().voided = errSteppedOver
 		if syncs || n.barred[i] == caller {
-			n.barred = slices.Delete(n.barred, i, i+1)
+			n.own().barred = slices.Delete(n.barred, i, i+1)
 		}
 	}
 	if n.voided != nil {
+		err, n.own().voided = cmp.Or(err, n.voided), nil
 		m.note(n)
 	}
-	err, n.voided = cmp.Or(err, n.voided), nil
 	return err
 }
 

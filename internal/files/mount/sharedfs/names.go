@@ -83,7 +83,7 @@ func (m *FS) named(request uint64, op filewire.Op, nameless *node, reply *filewi
 }
 
 func (m *FS) make(in *fuse.InHeader, name string, mode fs.FileMode, target string) (*node, error) {
-	dir := m.nodes[in.NodeId]
+	dir := m.nodes.get(in.NodeId)
 	op := m.newFile(dir, in, mode)
 	return m.name(in.Unique, dir, name, nil, func(path string) ([]filewire.Op, error) {
 		op.Path, op.To = path, target
@@ -112,7 +112,7 @@ func (m *FS) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, 
 }
 
 func (m *FS) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	n, err := m.link(in.Unique, m.nodes[in.Oldnodeid], m.nodes[in.NodeId], name)
+	n, err := m.link(in.Unique, m.nodes.get(in.Oldnodeid), m.nodes.get(in.NodeId), name)
 	if err == nil {
 		m.introduce(&in.InHeader, name, n, n.asked, out)
 	}
@@ -145,9 +145,9 @@ func (m *FS) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse
 	n := m.uncount(in.Unique)
 	var err error
 	exclusive, since := in.Flags&syscall.O_EXCL != 0, m.past()
-	if index := m.gitIndexBehind(m.nodes[in.NodeId], name); exclusive && index != nil {
+	if index := m.gitIndexBehind(m.nodes.get(in.NodeId), name); exclusive && index != nil {
 		n, err = m.lockGit(in, name, index)
-	} else if exclusive && !m.reserves(in.Pid, m.nodes[in.NodeId], name) || name == blob.Reserved {
+	} else if exclusive && !m.reserves(in.Pid, m.nodes.get(in.NodeId), name) || name == blob.Reserved {
 		n, err = m.make(&in.InHeader, name, kernel.FileMode(in.Mode), "")
 	} else if n == nil {
 		n, err = m.conceive(in, name)
@@ -185,7 +185,7 @@ func (m *FS) created(n *node, name string, since branch.Version, in *fuse.Create
 }
 
 func (m *FS) conceive(in *fuse.CreateIn, name string) (*node, error) {
-	dir := m.nodes[in.NodeId]
+	dir := m.nodes.get(in.NodeId)
 	_ = m.awaitFence(filewire.Join(dir.path, name)) // the directory may move meanwhile
 	path, err := dir.child(name)
 	if err == nil {

@@ -46,7 +46,7 @@ func (m *FS) noteOvertaking(n *node, file *filewire.File) {
 	if file.Modified == n.file.Modified || file.Modified == n.lastSent || slices.Equal(n.file.Seals, file.Seals) {
 		return
 	}
-	m.changeCounters(n, n.counters.Replace)
+	m.changeCounters(n, (*sqlite.Counters).Replace)
 	// A log is opened before its index, so an edit that is found earlier has overtaken nothing.
 	database := m.databaseOf(n)
 	if database == n || database != nil && n.path == database.path+sqlite.Log && m.paths[database.path+sqlite.Index].isLockedIndex() {

@@ -16,7 +16,7 @@ type linkNames struct {
 }
 
 func (m *FS) noteGiven(n *node, path string) {
-	if names := &n.linkNames; !slices.Contains(names.given, path) {
+	if names := &n.own().linkNames; !slices.Contains(names.given, path) {
 		gone := func(given string) bool { return !slices.Contains(n.file.Links, given) }
 		names.given = append(slices.DeleteFunc(names.given, gone), path)
 		m.note(n)
@@ -33,10 +33,11 @@ func (names *linkNames) noteOpen(first bool) {
 // noteLinks precedes a node's update to a file.
 func (n *node) noteLinks(file *filewire.File) {
 	switch {
+	case file.Links == nil && n.isOrdinary():
 	case file.Links == nil:
-		n.linkNames = linkNames{}
+		n.own().linkNames = linkNames{}
 	case n.file.Links == nil:
-		n.linkNames = linkNames{given: []string{n.path}, opened: []string{n.path}}
+		n.own().linkNames = linkNames{given: []string{n.path}, opened: []string{n.path}}
 	}
 }
 

@@ -73,11 +73,11 @@ func (m *FS) followSweep(n *node) {
 func (m *FS) readAhead(n *node, off, size int64) {
 	end := off + size
 	if off != n.readTo {
-		n.readFrom, n.fetchedTo = off, end
+		n.own().readFrom, n.own().fetchedTo = off, end
 	}
-	n.readTo = end
+	n.own().readTo = end
 	if from, to := max(n.fetchedTo, end), end+min(off-n.readFrom, aheadBytes); from < to {
 		m.cache.Prefetch(n.file, from, to)
-		n.fetchedTo = to
+		n.own().fetchedTo = to
 	}
 }

@@ -66,10 +66,10 @@ func (m *FS) isGone(n *node) bool { return n.removed || m.orphaned(n) }
 func (n *node) notePath() {
 	const most = 8
 	if n.opens > 0 && !slices.Contains(n.formerPaths, n.path) {
-		n.formerPaths = append(n.formerPaths, n.path)
+		n.own().formerPaths = append(n.formerPaths, n.path)
 	}
 	if len(n.formerPaths) > most {
-		n.formerPaths = slices.Delete(n.formerPaths, 1, 2)
+		n.own().formerPaths = slices.Delete(n.formerPaths, 1, 2)
 	}
 }
 
@@ -189,7 +189,7 @@ func (m *FS) replaceDatabase(p *preview, database *node) {
 		return
 	}
 	f, family, gone := &fence{names: slices.Clone(database.openedAs())}, []*node{database}, m.isGone(database)
-	for _, n := range m.nodes {
+	for n := range m.nodes.all {
 		name := sqlite.Database(n.path)
 		if name == n.path || n.retired != nil || !n.file.Mode.IsRegular() || !slices.Contains(f.names, name) {
 			continue
@@ -231,7 +231,7 @@ func (m *FS) keepIndex(n *node, committed []byte) {
 	live := make([]byte, d.over(n.file).Size)
 	copy(live, committed)
 	d.overlay(n.file, live, 0)
-	d.begun, d.changed, n.outlived = m.cache.Tick(), time.Now().UnixNano(), m.resetAt
+	d.begun, d.changed, n.own().outlived = m.cache.Tick(), time.Now().UnixNano(), m.resetAt
 	d.truncate(0)
 	m.recordNumbers(truncateRecord, n.id, 0)
 	m.addWrite(n, filewire.Write{Data: live}, false)

@@ -21,6 +21,9 @@ import (
 
 // replay reads the journal of a process that has died.
 func (m *FS) replay() {
+	root := m.nodes.get(fuse.FUSE_ROOT_ID)
+	m.nodes.remove(root)
+	nodes := replayed{root.id: root}
 	names, twinsOf := map[uint64]map[string]uint64{}, map[uint64]twins{}
 	for kind, c := range m.journal.Records {
 		var id, number uint64
@@ -31,16 +34,16 @@ func (m *FS) replay() {
 			m.codeSending(c)
 		case nodeRecord:
 			journal.Ints(new(*c), &id)
-			kept{m, m.replayed(id)}.Code(c)
+			kept{m, nodes.get(id)}.Code(c)
 		case writeRecord:
 			journal.Ints(c, &id)
-			d, write, appending := m.replayed(id).replayedDraft(), filewire.Write{}, false
+			d, write, appending := nodes.get(id).replayedDraft(), filewire.Write{}, false
 			d.codeWrite(c, &write, &appending)
 			write.Data = c.Tail()
 			d.write(write, appending)
 		case omitRecord:
 			journal.Ints(c, &id, &number)
-			omit(m.replayed(id).replayedDraft().edit.Writes, filewire.Write{Offset: int64(number), Data: c.Tail()})
+			omit(nodes.get(id).replayedDraft().edit.Writes, filewire.Write{Offset: int64(number), Data: c.Tail()})
 		case twinRecord:
 			journal.Ints(c, &id, &number)
 			if twinsOf[id] == nil {
@@ -53,10 +56,10 @@ func (m *FS) replay() {
 			twinsOf[id] = twinsOf[id].only(pages)
 		case truncateRecord:
 			journal.Ints(c, &id, &number)
-			m.replayed(id).replayedDraft().truncate(int64(number))
+			nodes.get(id).replayedDraft().truncate(int64(number))
 		case flushedRecord:
 			journal.Ints(c, &id)
-			m.replayed(id).draft = nil
+			nodes.get(id).draft = nil
 		case nameRecord:
 			var name string
 			journal.Ints(c, &id, &number)
@@ -83,12 +86,13 @@ func (m *FS) replay() {
 			m.gitIndexes[dir].code(c)
 		}
 	}
-	m.lastID, m.beaten, m.losses, m.kernel.names.in = m.recorded.lastID, m.recorded.beaten, m.recorded.losses, names
+	m.nodes.lastID, m.lastHandle = m.recorded.lastID, m.recorded.lastID
+	m.beaten, m.losses, m.kernel.names.in = m.recorded.beaten, m.recorded.losses, names
 	if m.recorded.unnamed {
 		m.kernel.names.count = maxNames + 1
 	}
-	for _, id := range slices.Sorted(maps.Keys(m.nodes)) {
-		m.revive(m.nodes[id], twinsOf[id])
+	for _, id := range slices.Sorted(maps.Keys(nodes)) {
+		m.revive(nodes[id], twinsOf[id])
 	}
 	m.journal.DropUnclaimed()
 	for _, r := range m.readers.open {
@@ -99,12 +103,15 @@ func (m *FS) replay() {
 	}
 }
 
-// replayed returns a node whose own record may be yet to come.
-func (m *FS) replayed(id uint64) *node {
-	if m.nodes[id] == nil {
-		m.nodes[id] = &node{id: id}
+// replayed is the nodes that a journal names, of which the kernel may have forgotten many.
+type replayed map[uint64]*node
+
+// get returns one whose own record may be yet to come.
+func (all replayed) get(id uint64) *node {
+	if all[id] == nil {
+		all[id] = &node{particulars: ordinary, id: id}
 	}
-	return m.nodes[id]
+	return all[id]
 }
 
 func (n *node) replayedDraft() *draft {
@@ -124,14 +131,15 @@ func (m *FS) revive(n *node, held twins) {
 		m.charge(n.draft, int64(n.draft.bytes))
 	}
 	if n.lookups == 0 && n.draft == nil {
-		delete(m.nodes, n.id)
 		return
 	}
+	m.nodes.put(n)
+	m.renumbers = m.renumbers || n.renumbered
 	if !n.nameless {
 		m.paths[n.path] = n
 	}
 	if n.preserved {
-		n.scratch = m.journal.Claim(n.id)
+		n.own().scratch = m.journal.Claim(n.id)
 	}
 	if c := n.mapping; c != nil {
 		c.twins = twins{}
@@ -143,9 +151,9 @@ func (m *FS) revive(n *node, held twins) {
 	} else if n.retired.fence != nil && n.opens > 0 {
 		m.fenced[n] = true
 	}
-	var shown fuse.Attr
-	m.describe(n, &shown)
-	n.told = [3]uint64{shown.Size, shown.Mtime, uint64(shown.Mtimensec)}
+	var attributes fuse.Attr
+	m.describe(n, &attributes)
+	n.told = shownIn(&attributes)
 	n.version, n.unguarded, n.used = 1, true, true
 }
 
@@ -178,9 +186,9 @@ func (m *FS) takeOver() {
 const takeOverLull = 3 * time.Second
 
 func (m *FS) endLastLease() {
-	for _, n := range m.nodes {
+	for n := range m.nodes.all {
 		if n.inUse() {
-			m.kernel.guards[n] = time.Time{}
+			m.kernel.guards.renew(n, -1)
 		}
 	}
 	if !m.kernel.epochs {
@@ -203,7 +211,7 @@ func (m *FS) finishLastCommit() {
 	}
 	for _, e := range s.effects {
 		if e.kind == flushing {
-			e.ops[0].Edit.Writes = m.nodes[e.subject].draft.edit.Writes
+			e.ops[0].Edit.Writes = m.nodes.get(e.subject).draft.edit.Writes
 		}
 		s.commit.Request.Ops = append(s.commit.Request.Ops, e.ops...)
 	}
@@ -213,7 +221,7 @@ func (m *FS) finishLastCommit() {
 		return
 	}
 	for _, e := range s.effects {
-		switch n := m.nodes[e.subject]; {
+		switch n := m.nodes.get(e.subject); {
 		case e.kind == flushing:
 			m.flushed(n, reply, err)
 		case err != nil:

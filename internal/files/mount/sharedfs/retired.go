@@ -59,7 +59,7 @@ func (m *FS) retire(n *node) {
 			edits.edit.Writes[i].Data, edits.edit.Writes[i].Gaps = slices.Clone(write.Data), slices.Clone(write.Gaps)
 		}
 	}
-	n.retired, n.since, n.index = &retirement{base: n.file, edits: edits}, 0, indexState{}
+	n.own().retired, n.since, n.index = &retirement{base: n.file, edits: edits}, 0, indexState{}
 	m.displace(n)
 	m.note(n)
 	if m.inodes[n.file.Inode] == n {
@@ -84,7 +84,7 @@ func (m *FS) retire(n *node) {
 func (m *FS) retireRestored(n *node, file *filewire.File) {
 	m.retire(n)
 	m.dropScratch(n)
-	n.retired, n.file, n.removed, n.spoiled = &retirement{restored: true}, file, false, nil
+	n.own().retired, n.file, n.removed, n.own().spoiled = &retirement{restored: true}, file, false, nil
 	n.version++
 	m.watchPages(n)
 }

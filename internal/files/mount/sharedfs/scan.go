@@ -102,7 +102,7 @@ func (m *FS) taint() {
 
 // ReadDirPlus is ReadDir for anyone but a scout, since nobody else says when the kernel has taken the names in.
 func (m *FS) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	dir := m.nodes[in.NodeId]
+	dir := m.nodes.get(in.NodeId)
 	e := m.scan.errands[dir]
 	if e != nil && (e.laden || in.Offset != 0 || !m.host.Scouts.Has(in.Pid)) {
 		e = nil

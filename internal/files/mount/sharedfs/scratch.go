@@ -25,7 +25,7 @@ func (m *FS) preserve(n *node) (err error) {
 		return scratch.Close()
 	}
 	m.journal.Keep(n.id, scratch)
-	n.scratch, n.preserved = scratch, true
+	n.own().scratch, n.preserved = scratch, true
 	m.note(n)
 	return nil
 }
@@ -64,7 +64,7 @@ func (n *node) writeScratch(write filewire.Write) error {
 func (m *FS) dropScratch(n *node) {
 	if n.scratch != nil {
 		m.journal.Drop(n.id, n.scratch)
-		n.scratch, n.preserved = nil, false
+		n.own().scratch, n.preserved = nil, false
 		m.note(n)
 	}
 }

@@ -137,7 +137,7 @@ func (m *FS) emptyIndex(n *node) {
 	if !n.index.due || n.busy {
 		return
 	}
-	n.index.due, n.barred = false, nil
+	n.index.due, n.own().barred = false, nil
 	m.note(n)
 	if n.mapping == nil || n.retired != nil {
 		return

@@ -62,9 +62,9 @@ func (m *FS) countMapper(n *node, handle uint64, by int) {
 		return
 	}
 	if size := n.draft.over(n.file).Size; n.mapping == nil {
-		n.mapping = &mapping{bare: n.used, twins: twins{}, readers: map[int64]uint32{}, sizes: []int64{size}}
+		n.own().mapping = &mapping{bare: n.used, twins: twins{}, readers: map[int64]uint32{}, sizes: []int64{size}}
 		if n.sized != n.version {
-			n.mapping.sizes = append(n.mapping.sizes, int64(n.told[0]))
+			n.mapping.sizes = append(n.mapping.sizes, int64(n.told.size))
 		}
 		n.mapping.appendAt = slices.Min(n.mapping.sizes)
 	}
@@ -74,7 +74,7 @@ func (m *FS) countMapper(n *node, handle uint64, by int) {
 	}
 	if len(n.mapping.handles) == 0 {
 		m.dropTwins(n, nil)
-		n.mapping = nil
+		n.own().mapping = nil
 	}
 }
 
@@ -211,7 +211,7 @@ func (m *FS) store(n *node, request uint64, stores []filewire.Write, resetAt fil
 		return m.writeAround(request, n, stores)
 	}
 	d.begun = min(d.begun, m.resetAt) // a store may be of any age
-	n.barred = nil                    // a store cannot be barred, so the rest of the edit must not be either
+	n.own().barred = nil              // a store cannot be barred, so the rest of the edit must not be either
 	d.author, d.unfinished, d.cut, d.syncs, d.filledBy = 0, nil, false, false, 0
 	d.stored = true
 	for _, page := range stores {
@@ -226,7 +226,7 @@ func (m *FS) store(n *node, request uint64, stores []filewire.Write, resetAt fil
 
 // refuseStores has the file's next msync, fsync or close fail. An error for the request would reach its program as EIO, whatever it was.
 func (m *FS) refuseStores(n *node, why error) {
-	n.voided = why
+	n.own().voided = why
 	m.note(n)
 	if !errors.Is(why, errSteppedOver) && !n.removed {
 		m.losses.note(n.path, why)

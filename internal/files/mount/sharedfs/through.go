@@ -11,10 +11,10 @@ import (
 
 // writeThrough notes such a write as it arrives. It returns what to call once that is in the draft, or has failed.
 func (m *FS) writeThrough(n *node, thread uint32, write filewire.Write, appending bool) (written func()) {
-	n.waiting = &write
+	n.own().waiting = &write
 	c := n.mapping
 	if c == nil {
-		return func() { n.waiting = nil }
+		return func() { n.own().waiting = nil }
 	}
 	m.omitEarly(n, write)
 	var doubtful []int64
@@ -30,7 +30,7 @@ func (m *FS) writeThrough(n *node, thread uint32, write filewire.Write, appendin
 	m.putTwins(n, write.Between(sure, write.End()))
 	c.readers = map[int64]uint32{}
 	return func() {
-		n.waiting = nil
+		n.own().waiting = nil
 		// Once the call has returned, a program may store the old bytes again, which could not be told from the lack of the new.
 		// But the call may have a page locked, and a dirty page waits for an append to end.
 		for last := len(doubtful) - 1; last >= 0 && (appending || mayLock(write, doubtful[last])); last-- {

@@ -13,7 +13,7 @@ import (
 )
 
 func (m *FS) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	if err := m.flushBeforeRemoval(filewire.Join(m.nodes[in.NodeId].path, name)); err != nil {
+	if err := m.flushBeforeRemoval(filewire.Join(m.nodes.get(in.NodeId).path, name)); err != nil {
 		return m.status(err)
 	}
 	return m.remove(filewire.Unlink, in, name)
@@ -24,7 +24,7 @@ func (m *FS) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Statu
 }
 
 func (m *FS) remove(verb filewire.Verb, in *fuse.InHeader, name string) fuse.Status {
-	dir := m.nodes[in.NodeId]
+	dir := m.nodes.get(in.NodeId)
 	var victim *node
 	return m.status(m.commitRemoval(in.Unique, &victim, change{
 		alone: func() bool {
@@ -118,7 +118,7 @@ func (m *FS) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName strin
 	default:
 		return fuse.EINVAL
 	}
-	oldDir, newDir := m.nodes[in.NodeId], m.nodes[in.Newdir]
+	oldDir, newDir := m.nodes.get(in.NodeId), m.nodes.get(in.Newdir)
 	// A file arrives with what has been written to it, even if it is not closed yet.
 	err := m.flushChild(oldDir, oldName)
 	if err == nil && op.Verb == filewire.Exchange {

@@ -14,7 +14,7 @@ func (m *FS) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, buf []b
 		return kernel.Answer(m.acknowledge(name), buf)
 	}
 	m.stall("mount.getxattr")
-	n := m.nodes[in.NodeId]
+	n := m.nodes.get(in.NodeId)
 	if blob.UserAttribute(name) {
 		if err := m.refresh(n); err != nil {
 			return 0, m.status(err)
@@ -24,7 +24,7 @@ func (m *FS) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, buf []b
 }
 
 func (m *FS) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, buf []byte) (uint32, fuse.Status) {
-	n := m.nodes[in.NodeId]
+	n := m.nodes.get(in.NodeId)
 	if err := m.refresh(n); err != nil {
 		return 0, m.status(err)
 	}
@@ -36,9 +36,9 @@ func (m *FS) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value
 }
 
 func (m *FS) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	if d := m.nodes[in.NodeId].draft; d != nil && d.probe != nil && name == scout.IdleAttribute {
+	if d := m.nodes.get(in.NodeId).draft; d != nil && d.probe != nil && name == scout.IdleAttribute {
 		d.unfinished, d.probe.locked = nil, true
-		m.noteLocked(m.nodes[in.NodeId])
+		m.noteLocked(m.nodes.get(in.NodeId))
 	}
 	return m.changeXattr(in, &filewire.Xattr{Name: name, Remove: true})
 }
@@ -47,7 +47,7 @@ func (m *FS) changeXattr(in *fuse.InHeader, change *filewire.Xattr) fuse.Status 
 	if !blob.UserAttribute(change.Name) { // cp and tar try an ACL on every file
 		return fuse.ENOTSUP
 	}
-	n := m.nodes[in.NodeId]
+	n := m.nodes.get(in.NodeId)
 	return m.status(m.amend(in.Unique, n, filewire.Edit{Xattr: change}, func() (err error) {
 		changed := *n.file
 		if changed.Xattrs, err = change.Apply(changed.Xattrs); err == nil {
