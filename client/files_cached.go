@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -114,7 +113,7 @@ func (c *cached) apply(ctx context.Context, ops []filewire.Op) error {
 	}
 	if op := ops[0]; err == nil && len(ops) == 1 && op.Edit.Keep != nil && op.Edit.Bytes() <= filecache.ChunkSize {
 		if file := reply.At(op.Path); file != nil {
-			c.KeepWritten(file, bytes.Clone(op.Edit.Writes[0].Data))
+			c.KeepWritten(file, op.Edit.Writes[0].Data)
 		}
 	}
 	return err

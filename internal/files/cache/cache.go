@@ -52,6 +52,7 @@ type Cache struct {
 	Moving func(ctx context.Context, by branch.Move, to branch.ID) (moved func(warned Ticket), err error)
 
 	host   *Host
+	reader uint64 // tells it from the host's others
 	owner  Owner
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
@@ -100,7 +101,7 @@ func (h *Host) Open(ctx context.Context, session filewire.Session, owner Owner) 
 func (h *Host) newCache(session filewire.Session, opened filewire.OpenReply, owner Owner) *Cache {
 	session = session.Pinned(opened.Branch)
 	session.Life = opened.Base.Cluster
-	c := &Cache{Session: session, Branch: opened, host: h, owner: owner}
+	c := &Cache{Session: session, Branch: opened, host: h, reader: filewire.NewSecret(), owner: owner}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.follower.held = map[uint64]bool{}
 	c.dropListings()

@@ -44,15 +44,16 @@ func (c *Cache) ReadAt(ctx context.Context, file *filewire.File, buf []byte, off
 				clear(buf[:n])
 			} else {
 				at := chunkAt(e, off)
-				data, ok := c.host.chunks.GetIfPresent(at)
-				if !ok {
+				var cached bool
+				if n, cached = c.host.chunks.read(at, e.Offset+off-at.offset, buf, c.reader); !cached {
+					var data []byte
 					var err error
 					slowly(func() { data, err = c.fetch(ctx, file, i, at) })
 					if err != nil {
 						return err
 					}
+					n = copy(buf, data[e.Offset+off-at.offset:])
 				}
-				n = copy(buf, data[e.Offset+off-at.offset:])
 			}
 			buf, off = buf[n:], off+int64(n)
 		}
@@ -75,11 +76,12 @@ func bySeal[Reply any](c *Cache, ask func(filewire.Session) (Reply, error)) (Rep
 }
 
 func (c *Cache) fetch(ctx context.Context, file *filewire.File, extent int, at chunk) ([]byte, error) {
-	if land, wait := c.host.fetching.join(ctx, at, func() bool { return c.hasChunk(at) }); land != nil {
+	if land, wait := c.host.fetching.join(ctx, at, func() bool { return c.host.chunks.has(at) }); land != nil {
 		defer land()
 	} else {
 		wait()
-		if data, ok := c.host.chunks.GetIfPresent(at); ok {
+		data := make([]byte, at.length)
+		if _, cached := c.host.chunks.read(at, 0, data, c.reader); cached {
 			return data, nil
 		}
 	}
@@ -90,7 +92,7 @@ func (c *Cache) fetch(ctx context.Context, file *filewire.File, extent int, at c
 		err = io.ErrUnexpectedEOF
 	}
 	if err == nil {
-		c.host.chunks.Set(at, data)
+		c.host.chunks.put(at, data, c.reader)
 	}
 	return data, err
 }
@@ -101,7 +103,7 @@ func (c *Cache) Prefetch(file *filewire.File, from, to int64) {
 		for off := max(from, 0); off < min(to, e.Length) && !e.Hole(); {
 			at := chunkAt(e, off)
 			off = at.offset + at.length - e.Offset
-			if c.hasChunk(at) {
+			if c.host.chunks.has(at) {
 				continue
 			}
 			if !c.guess(func() { _, _ = c.fetch(c.ctx, file, i, at) }) {
@@ -129,17 +131,12 @@ func (c *Cache) guess(fetch func()) (started bool) {
 	return true
 }
 
-func (c *Cache) hasChunk(at chunk) bool {
-	_, cached := c.host.chunks.GetEntryQuietly(at)
-	return cached
-}
-
-// KeepWritten caches a small file that one write of data made whole. It keeps data.
+// KeepWritten caches a small file that one write of data made whole.
 func (c *Cache) KeepWritten(file *filewire.File, data []byte) {
 	if len(file.Extents) != 1 || int64(len(data)) != file.Size {
 		return
 	}
 	if at := chunkAt(file.Extents[0], 0); at.length == file.Size {
-		c.host.chunks.Set(at, data)
+		c.host.chunks.put(at, data, c.reader)
 	}
 }

@@ -49,7 +49,7 @@ func (c *Cache) Gather(files iter.Seq[*filewire.File], most int) {
 
 // claim returns nil if a chunk is cached, or another is asking for it.
 func (c *Cache) claim(at chunk) (land func()) {
-	if !c.hasChunk(at) {
+	if !c.host.chunks.has(at) {
 		land, _ = c.host.fetching.join(c.ctx, at, nil)
 	}
 	return land
@@ -66,7 +66,7 @@ func (c *Cache) startGathering(g gathering) {
 		pieces, err := filewire.Call(c.ctx, c.Session, filewire.GatherCall, g.reads)
 		for i := 0; err == nil && i < min(len(*pieces), len(g.chunks)); i++ {
 			if data := (*pieces)[i]; int64(len(data)) == g.chunks[i].length {
-				c.host.chunks.Set(g.chunks[i], data)
+				c.host.chunks.put(g.chunks[i], data, c.reader)
 			}
 		}
 	})

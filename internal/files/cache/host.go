@@ -19,7 +19,7 @@ const (
 // what a door has shown to its own credentials: chunks by the extents of its
 // files, and listings by the tree that its branch inherits.
 type Host struct {
-	chunks   *otter.Cache[chunk, []byte]
+	chunks   *shelf
 	listings *otter.Cache[inherited, *Listing]
 	lineages *otter.Cache[filewire.Base, *lineage]
 	runs     *otter.Cache[blob.Extent, []filewire.Range] // of patched holes
@@ -40,10 +40,7 @@ const LeastBytes = 256 << 20
 func NewHost(bytes uint64) *Host {
 	inline := func(upkeep func()) { upkeep() } // waking a goroutine costs more
 	return &Host{
-		chunks: otter.Must(&otter.Options[chunk, []byte]{
-			MaximumWeight: bytes, Executor: inline,
-			Weigher: func(_ chunk, data []byte) uint32 { return uint32(cap(data) + 256) },
-		}),
+		chunks: newShelf(bytes),
 		listings: otter.Must(&otter.Options[inherited, *Listing]{
 			MaximumWeight: sharedListEntries, Executor: inline,
 			Weigher: func(_ inherited, l *Listing) uint32 { return uint32(1 + len(l.Entries)) },
@@ -60,3 +57,6 @@ func NewHost(bytes uint64) *Host {
 		tenancies: map[shard][]*tenancy{},
 	}
 }
+
+// ContentBytes is the memory that cached contents take, which is outside Go's heap.
+func (h *Host) ContentBytes() int64 { return h.chunks.bytes() }

@@ -79,7 +79,7 @@ func (c *Cache) successor(ctx context.Context, from branch.ID, owner filewire.Ow
 	if err != nil {
 		return nil, nil, err
 	}
-	next := &Cache{Session: c.Session.Pinned(reply.Branch.Branch), Branch: reply.Branch, Scratch: c.Scratch, Broken: c.Broken, host: c.host, ctx: c.ctx, cancel: c.cancel}
+	next := &Cache{Session: c.Session.Pinned(reply.Branch.Branch), Branch: reply.Branch, Scratch: c.Scratch, Broken: c.Broken, host: c.host, reader: c.reader, ctx: c.ctx, cancel: c.cancel}
 	next.lineage = c.host.lineageOf(ctx, next)
 	return next, reply, nil
 }

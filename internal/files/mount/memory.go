@@ -20,7 +20,7 @@ import (
 	filecache "github.com/tinedb/tine/internal/files/cache"
 )
 
-// memoryBudget is for the process's heap and journals: a share of the memory of the machine, or of the container.
+// memoryBudget is for the process's heap, journals and cached contents: a share of the memory of the machine, or of the container.
 func memoryBudget() int64 {
 	const share, least = 16, 4 * filecache.LeastBytes
 	if given, _ := strconv.ParseInt(os.Getenv("TINE_MOUNT_MEMORY_BYTES"), 10, 64); given > 0 {
@@ -37,16 +37,17 @@ func cacheBytes() uint64 { return uint64(min(memoryBudget()/4, 4<<30)) }
 // files that mounts remember. So past three quarters of the budget, the mounts that remember most forget those that are not in use.
 func (s *server) keepToBudget(ctx context.Context) {
 	const every = 250 * time.Millisecond
-	budget, heap := memoryBudget(), []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	budget, heap := memoryBudget(), []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"}}
 	for pause, limit := every, int64(0); retry.Sleep(ctx, pause); {
 		metrics.Read(heap)
-		live, journals := int64(heap[0].Value.Uint64()), s.store.Bytes()
-		if next := max(budget-journals, live+live/8); max(next-limit, limit-next) > budget/64 { // a change stops every goroutine
+		live, outside := int64(heap[0].Value.Uint64()), s.store.Bytes()+s.shared.Caches.ContentBytes()
+		paceCollector(live, budget, int(heap[1].Value.Uint64()))
+		if next := max(budget-outside, live+live/8); max(next-limit, limit-next) > budget/64 { // a change stops every goroutine
 			limit = next
 			debug.SetMemoryLimit(limit)
 		}
 		pause = every
-		if excess := live + journals - budget*3/4; excess > 0 {
+		if excess := live + outside - budget*3/4; excess > 0 {
 			began := time.Now()
 			s.shed(excess + budget/8)
 			pause = max(every, time.Since(began)) // in case all of it is in use
@@ -54,9 +55,19 @@ func (s *server) keepToBudget(ctx context.Context) {
 	}
 }
 
+// paceCollector leaves the heap a 32nd of the budget to grow by, within limits. A small heap is then not
+// collected all the time, and a large one is not doubled. It leaves alone a collector that is off, or that the user has set.
+func paceCollector(live, budget int64, percent int) {
+	const least, most = 50, 400
+	next := int(min(max(100*(budget/32)/max(live, 1), least), most))
+	if far := max(next-percent, percent-next) > percent/4; far && percent > 0 && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(next)
+	}
+}
+
 // shed has mounts forget about so many bytes' worth of files.
 func (s *server) shed(bytes int64) {
-	const fileBytes, fewFiles, patience = 700, 1000, 2 * time.Second
+	const fileBytes, fewFiles, patience = 500, 1000, 2 * time.Second
 	remembered := map[served]int{}
 	for _, m := range s.lodgings.served() {
 		if files := m.Remembered(); files > fewFiles {
