@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"os"
 	"runtime"
@@ -148,12 +149,25 @@ func pruneNotice(ids []uint64) []byte {
 //
 // A notice that waits for such a lock cannot be interrupted. If this process were killed meanwhile, only its heir
 // could let it end, and that may be killed with it. Therefore a notice first waits here, for as long as those requests are stalled.
-type holders map[uint64]holding
+type holders []holding
 
-type holding struct{ begun, ended int }
+type holding struct {
+	node         uint64
+	begun, ended int
+}
+
+// of returns nil if no request holds the node. There are seldom more than a few that do.
+func (h holders) of(node uint64) *holding {
+	for i := range h {
+		if h[i].node == node {
+			return &h[i]
+		}
+	}
+	return nil
+}
 
 // add returns the node that a request holds, or zero.
-func (h holders) add(request []byte) uint64 {
+func (h *holders) add(request []byte) uint64 {
 	in := at[fuse.InHeader](request)
 	switch op := in.Opcode; {
 	case op == opWrite && at[fuse.WriteIn](request).WriteFlags&fuse.WRITE_LOCKOWNER == 0:
@@ -162,14 +176,19 @@ func (h holders) add(request []byte) uint64 {
 	default:
 		return 0
 	}
-	h[in.NodeId] = holding{h[in.NodeId].begun + 1, h[in.NodeId].ended}
+	if held := h.of(in.NodeId); held != nil {
+		held.begun++
+	} else {
+		*h = append(*h, holding{node: in.NodeId, begun: 1})
+	}
 	return in.NodeId
 }
 
-func (h holders) remove(id uint64) {
-	h[id] = holding{h[id].begun, h[id].ended + 1}
-	if h[id].begun == h[id].ended {
-		delete(h, id)
+func (h *holders) remove(node uint64) {
+	held := h.of(node)
+	held.ended++
+	if last := len(*h) - 1; held.begun == held.ended {
+		*held, *h = (*h)[last], (*h)[:last]
 	}
 }
 
@@ -178,7 +197,7 @@ func (d *Device) awaitHolders(id uint64) {
 	look := func() holding {
 		d.lock.Lock()
 		defer d.lock.Unlock()
-		return d.holders[id]
+		return *cmp.Or(d.holders.of(id), &holding{})
 	}
 	first := look()
 	for now, pause := first, 50*time.Microsecond; now.begun >= first.begun && now.ended < first.begun && !d.crashed.Load(); now = look() {
