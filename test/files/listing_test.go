@@ -58,7 +58,7 @@ func TestOnlyAMergeRestartsAListingOfSeveralPages(t *testing.T) {
 	target, source, before, after := grownDirectory(t, 2100)
 	session := filewire.Open(target.Doors.File, target.Doors.TLS, target.Credentials.User, target.Credentials.Secret)
 	listAround := func(change func()) (names []string, calls int) {
-		all, err := filewire.ListAll(filewire.ListRequest{Dir: "dir"}, true, func(request filewire.ListRequest) (*filewire.ListReply, error) {
+		all, err := filewire.ListAll(filewire.ListRequest{Dir: "dir"}, filewire.AllPages, func(request filewire.ListRequest) (*filewire.ListReply, error) {
 			calls++
 			if calls == 2 {
 				change()

@@ -178,6 +178,9 @@ func (d *Door) stat(ctx context.Context, access branch.Access, request *filewire
 		return nil, err
 	}
 	entry, err := d.tree.Stat(ctx, access.View, request.Path)
+	if request.Owner != 0 { // afterwards, as in list
+		err = cmp.Or(owner.Check(ctx, d.index, access.View, request.Owner), err)
+	}
 	if err != nil {
 		return nil, err
 	}

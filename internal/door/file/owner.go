@@ -127,6 +127,6 @@ func caughtUp[Body, Reply any](d *Door, exempt func(*Body) bool, fn handler[Body
 	}
 }
 
-func statsAsSent(request *filewire.StatRequest) bool { return request.AsSent }
+func statsAsSent(request *filewire.StatRequest) bool { return request.AsSent || request.Owner != 0 }
 
 func listsAsOwner(request *filewire.ListRequest) bool { return request.Owner != 0 }

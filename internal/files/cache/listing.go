@@ -167,7 +167,11 @@ func (c *Cache) List(ctx context.Context, dir string, whole bool) (*Listing, err
 
 func (c *Cache) listAfresh(ctx context.Context, dir string, whole bool) (*Listing, error) {
 	asked, in := c.Tick(), c.Branch.Branch
-	l, err := c.fetchListing(ctx, filewire.ListRequest{Dir: dir}, whole, c.owner.Unlocked)
+	pages := 1
+	if whole {
+		pages = filewire.AllPages
+	}
+	l, err := c.fetchListing(ctx, filewire.ListRequest{Dir: dir}, pages, c.owner.Unlocked)
 	switch {
 	case c.overtaken(ctx, in, &err):
 		return c.listAfresh(ctx, dir, whole)
@@ -180,10 +184,10 @@ func (c *Cache) listAfresh(ctx context.Context, dir string, whole bool) (*Listin
 	return l, err
 }
 
-// fetchListing asks a door, inside slowly, and shares the answer if that is inherited. Whole is as in List.
-func (c *Cache) fetchListing(ctx context.Context, request filewire.ListRequest, whole bool, slowly func(func())) (*Listing, error) {
+// fetchListing asks a door, inside slowly, and shares the answer if that is inherited. It returns nil for a directory of more than so many pages.
+func (c *Cache) fetchListing(ctx context.Context, request filewire.ListRequest, pages int, slowly func(func())) (*Listing, error) {
 	in := c.Branch.Branch
-	all, err := filewire.ListAll(request, whole, func(request filewire.ListRequest) (page *filewire.ListReply, err error) {
+	all, err := filewire.ListAll(request, pages, func(request filewire.ListRequest) (page *filewire.ListReply, err error) {
 		slowly(func() { page, err = filewire.Call(ctx, c.Session, filewire.ListCall, request) })
 		return page, err
 	})

@@ -27,8 +27,8 @@ func (c *Cache) Untouched(dir string, spared bool) *Listing {
 	return l
 }
 
-// ListUntouched is Untouched, but asks a door if it has to.
-func (c *Cache) ListUntouched(ctx context.Context, dir string, owner filewire.Owner, spared bool) (*Listing, error) {
+// ListUntouched is Untouched, but asks a door if it has to. It gives up on a directory of more than so many pages, and returns nil.
+func (c *Cache) ListUntouched(ctx context.Context, dir string, owner filewire.Owner, spared bool, pages int) (*Listing, error) {
 	if spared {
 		land, wait := c.host.listing.join(ctx, c.nameOf(dir), c.hasListing(dir))
 		if land != nil {
@@ -40,5 +40,5 @@ func (c *Cache) ListUntouched(ctx context.Context, dir string, owner filewire.Ow
 	if l := c.Untouched(dir, spared); l != nil {
 		return l, nil
 	}
-	return c.fetchListing(ctx, filewire.ListRequest{Dir: dir, Owner: owner}, true, func(call func()) { call() })
+	return c.fetchListing(ctx, filewire.ListRequest{Dir: dir, Owner: owner}, pages, func(call func()) { call() })
 }

@@ -23,10 +23,12 @@ const (
 
 type directory struct {
 	path    string
-	entries map[string]*entry // nil until it is listed
+	entries map[string]*entry // nil until it is listed or sampled
 	order   []*entry          // by falling cookie, with some that have been removed
 	cookies uint64            // given so far
 	listing bool
+	sampled bool // it has only some of its entries; see sample.go
+	samples uint
 	misses  int  // files in it whose first bytes were not cached
 	browsed bool // a program has read its names
 	// diverged means that the listing which the branch inherits at this path will not do, since the mount may have changed it and forgotten how.
@@ -79,12 +81,15 @@ func (t *Tree) inherits(d *directory) bool {
 }
 
 // list makes sure that a directory has its entries.
-func (t *Tree) list(n *Node) error {
+func (t *Tree) list(n *Node) error { return t.listWithin(n, filewire.AllPages) }
+
+// listWithin is list, unless that takes more than so many pages.
+func (t *Tree) listWithin(n *Node, pages int) error {
 	d := n.dir
 	for d.listing {
 		t.wait()
 	}
-	if d.entries != nil {
+	if d.whole() {
 		return nil
 	}
 	l, err := t.cache.Untouched(d.path, t.inherits(d)), error(nil)
@@ -94,27 +99,33 @@ func (t *Tree) list(n *Node) error {
 			d.listing = false
 			t.changed.Broadcast()
 		}()
-		for again := true; again && d.entries == nil; {
+		for again := true; again && !d.whole(); {
 			in, path, spared := t.cache, d.path, t.inherits(d)
-			t.unlocked(func() { l, err = in.ListUntouched(t.ctx, path, t.owner, spared) })
+			t.unlocked(func() { l, err = in.ListUntouched(t.ctx, path, t.owner, spared, pages) })
 			again = t.awaitPassage(in, err)
 		}
-		if d.entries != nil { // a move has removed it
+		if d.whole() { // a move has removed or compared it
 			return nil
 		}
 	}
-	if err == nil {
+	if err == nil && fits(l, pages) {
 		t.fill(n, l)
 	}
 	return err
 }
 
 func (t *Tree) fill(n *Node, l *filecache.Listing) {
-	n.dir.entries, n.dir.order = make(map[string]*entry, len(l.Entries)), make([]*entry, 0, len(l.Entries))
+	d := n.dir
+	if d.entries == nil {
+		d.entries, d.order = make(map[string]*entry, len(l.Entries)), make([]*entry, 0, len(l.Entries))
+	}
 	t.noted.Note(n)
 	for _, listed := range slices.Backward(l.Entries) {
-		t.adopt(n, listed.File)
+		if !d.sampled || d.entries[listed.File.Name] == nil {
+			t.adopt(n, listed.File)
+		}
 	}
+	d.sampled = false
 }
 
 // adopt gives a directory an entry of the branch's.
@@ -140,7 +151,7 @@ func (t *Tree) listBelow(top *Node, limit int) error {
 	for level := []*Node{top}; len(level) > 0; {
 		var calls errgroup.Group
 		calls.SetLimit(listsAtOnce)
-		unlisted := slices.DeleteFunc(slices.Clone(level), func(n *Node) bool { return n.dir.entries != nil })
+		unlisted := slices.DeleteFunc(slices.Clone(level), func(n *Node) bool { return n.dir.whole() })
 		var err error
 		if len(unlisted) > 0 {
 			t.unlocked(func() {
@@ -198,13 +209,21 @@ func (t *Tree) Lookup(dir *Node, name string) (*Node, error) {
 	if len(name) > filewire.MaxName {
 		return nil, filewire.ErrNameTooLong
 	}
-	if err := t.list(dir); err != nil {
+	if err := t.learn(dir, name); err != nil {
 		return nil, err
 	}
 	if e := dir.dir.entries[name]; e != nil {
 		return e.node, nil
 	}
 	return nil, nil
+}
+
+// lookupToChange is Lookup in a directory whose names are about to change.
+func (t *Tree) lookupToChange(dir *Node, name string) (*Node, error) {
+	if err := t.list(dir); err != nil {
+		return nil, err
+	}
+	return t.Lookup(dir, name)
 }
 
 // existing returns an entry of a directory that has been listed.
@@ -270,8 +289,13 @@ func (n *Node) Child(name string) *Node {
 	return nil
 }
 
-// Listed returns a directory's path, and how many entries it is known to have.
-func (n *Node) Listed() (path string, entries int) { return n.dir.path, len(n.dir.entries) }
+// Listed returns a directory's path, and how many entries it has if it has been listed.
+func (n *Node) Listed() (path string, entries int) {
+	if n.dir.whole() {
+		entries = len(n.dir.entries)
+	}
+	return n.dir.path, entries
+}
 
 // Subdirs returns those of a directory, if it has been listed.
 func (n *Node) Subdirs() (found []*Node) {

@@ -87,7 +87,7 @@ func (n *Node) Code(c *journal.Coder) {
 		n.dir = &directory{}
 	}
 	journal.Ints(c, &n.dir.cookies)
-	c.Flags(&n.dir.diverged)
+	c.Flags(&n.dir.diverged, &n.dir.sampled)
 	if c.Has(n.dir.entries != nil) && c.Reads {
 		n.dir.entries = map[string]*entry{}
 	}

@@ -184,7 +184,7 @@ func (p *passage) list(paths []string, keep func(i int, l *filecache.Listing)) (
 		calls.SetLimit(listsAtOnce)
 		for i, path := range paths {
 			calls.Go(func() (err error) {
-				found[i], err = p.to.ListUntouched(p.ctx, path, p.owner, p.reply.Taken.Touched.Spares(path))
+				found[i], err = p.to.ListUntouched(p.ctx, path, p.owner, p.reply.Taken.Touched.Spares(path), filewire.AllPages)
 				if errors.Is(err, branch.ErrNotFound) || errors.Is(err, filewire.ErrNotDir) {
 					return nil
 				}
@@ -237,6 +237,8 @@ func (p *passage) arrive() {
 				}
 			}
 		}
+		dir.dir.sampled = false
+		p.noted.Note(dir)
 	}
 }
 
@@ -335,6 +337,7 @@ func (p *passage) remove(e *entry) {
 		if n.dir.entries == nil {
 			n.dir.entries = map[string]*entry{}
 		}
+		n.dir.sampled = false
 		for _, e := range n.dir.entries {
 			p.remove(e)
 		}

@@ -116,7 +116,7 @@ func (t *Tree) Link(n, dir *Node, name string) error {
 
 // condemn lists what the removal of a name will need, if the directory has that name.
 func (t *Tree) condemn(dir *Node, name string) error {
-	n, err := t.Lookup(dir, name)
+	n, err := t.lookupToChange(dir, name)
 	switch {
 	case n == nil:
 		return err
@@ -249,7 +249,7 @@ func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string
 }
 
 func (t *Tree) readyToMove(dir *Node, name string) error {
-	n, err := t.Lookup(dir, name)
+	n, err := t.lookupToChange(dir, name)
 	if n == nil || n.dir == nil {
 		return err
 	}

@@ -4,7 +4,7 @@
 // they were then, and is one commit. So whenever the mount dies, the branch has a state that the mount once had, and that
 // includes all that was acknowledged. Package owner has the cluster's side, and package mount the kernel's.
 //
-// Directories are listed when they are first needed. A directory is listed before anything in it changes, and all
+// Directories are listed when they are first needed, or large ones sampled. A directory is listed before anything in it changes, and all
 // that is below it before it moves. So one that has not been listed is at the same path, with the same names, here and in the branch.
 package local
 

@@ -54,6 +54,8 @@ type StatRequest struct {
 	Inline int64  `cbor:"2,keyasint,omitempty"`
 	// AsSent reads what the branch has now, without asking a local mount for its changes. It is for that mount.
 	AsSent bool `cbor:"20,keyasint,omitempty"`
+	// Owner is AsSent for a mount that must also learn if it has lost the branch.
+	Owner Owner `cbor:"21,keyasint,omitempty"`
 }
 
 // StatReply has no File if nothing is at the path.

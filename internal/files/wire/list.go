@@ -15,15 +15,21 @@ type Marks struct {
 	Named  [2]uint64 `cbor:"2,keyasint"` // changes with the directory's names
 }
 
+// AllPages is no limit on those of a listing.
+const AllPages = -1
+
 // ListAll joins the pages of a directory, and begins again if a merge comes between them.
-// Unless whole is set, it gives up on one that takes more than a page, and returns nil.
-func ListAll(request ListRequest, whole bool, call func(ListRequest) (*ListReply, error)) (*ListReply, error) {
+// It gives up on one that takes more than so many pages, and returns nil.
+func ListAll(request ListRequest, pages int, call func(ListRequest) (*ListReply, error)) (*ListReply, error) {
 	for range maxListings {
 		all, err := call(request)
-		if err != nil || all.More && !whole {
+		if err != nil {
 			return nil, err
 		}
-		for next := request; all.More; {
+		for next, taken := request, 1; all.More; taken++ {
+			if taken == pages {
+				return nil, nil
+			}
 			next.After = all.Files[len(all.Files)-1].Name
 			page, err := call(next)
 			if err != nil {
@@ -48,7 +54,7 @@ func ListAll(request ListRequest, whole bool, call func(ListRequest) (*ListReply
 func ListWhole(request ListRequest, call func(ListRequest) (*ListReply, error)) (*ListReply, error) {
 	var earlier []*File
 	for range maxListings {
-		all, err := ListAll(request, true, call)
+		all, err := ListAll(request, AllPages, call)
 		if err != nil || !all.Mixed || slices.EqualFunc(all.Files, earlier, func(a, b *File) bool { return a.Name == b.Name && a.Version() == b.Version() }) {
 			return all, err
 		}
