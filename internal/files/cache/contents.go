@@ -45,7 +45,8 @@ func (c *Cache) ReadAt(ctx context.Context, file *filewire.File, buf []byte, off
 			} else {
 				at := chunkAt(e, off)
 				var cached bool
-				if n, cached = c.host.chunks.read(at, e.Offset+off-at.offset, buf, c.reader); !cached {
+				n, cached = c.host.chunks.read(at, e.Offset+off-at.offset, buf, c.reader)
+				if !cached {
 					var data []byte
 					var err error
 					slowly(func() { data, err = c.fetch(ctx, file, i, at) })
