@@ -225,7 +225,7 @@ func (h *Host) restore(start map[GroupID]position) error {
 		start[page.Group] = at
 		b := h.state.db.NewBatch()
 		for _, p := range page.Pairs {
-			newWriter(b, page.Group).Set(p.Key, h.state.annex.inline(page.Group, p.Key, p.Value))
+			newWriter(b, page.Group).Set(p.Key, h.state.bulk.inline(page.Group, p.Key, p.Value))
 		}
 		check(errors.Join(b.Commit(pebble.NoSync), b.Close()))
 	})

@@ -209,7 +209,7 @@ func (g *Group) View() *View {
 }
 
 func (g *Group) reader(source pebble.Reader) reader {
-	return reader{source, g.ID(), g.host.state.annex}
+	return reader{source, g.ID(), g.host.state.bulk}
 }
 
 func (g *Group) viewOf(i *instant) *View {

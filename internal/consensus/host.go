@@ -132,7 +132,7 @@ func Start(ctx context.Context, config Config) (*Host, error) {
 	})
 	pageMethod.Handle(h, func(ctx context.Context, g *Group, req *pageRequest) (*Page, error) { return g.page(ctx, req) })
 	joinMethod.Handle(config.Server, h.letIn)
-	for _, task := range []func(){h.clock, h.membership, h.steward, h.acceptInvitations, h.compact, h.watchRoom, h.sweepAnnex} {
+	for _, task := range []func(){h.clock, h.membership, h.steward, h.acceptInvitations, h.compact, h.watchRoom, h.sweepBulk} {
 		h.tasks.Go(task)
 	}
 	return h, nil
@@ -175,6 +175,8 @@ func newHost(ctx context.Context, config Config) (*Host, error) {
 	return h, nil
 }
 
+func (h *Host) stateDir() string { return h.config.FS.PathJoin(h.config.Dir, "state") }
+
 func (h *Host) stagingDir() string { return h.config.FS.PathJoin(h.config.Dir, "incoming") }
 
 func (h *Host) open() error {
@@ -186,7 +188,13 @@ func (h *Host) open() error {
 	if err := h.loadIdentity(); err != nil {
 		return err
 	}
-	h.state.loadAnnex()
+	// These two go by the specs, so they come after the check that the disk has those groups.
+	if err := h.state.emptyAnnex(h.config.FS, h.stateDir()); err != nil {
+		return err
+	}
+	if err := h.state.checkPlaces(); err != nil {
+		return err
+	}
 	h.cleared = h.identity.Load().Founding == nil
 	if h.identity.Load().Founding == nil && h.config.Restore != nil {
 		var err error
@@ -215,11 +223,12 @@ func (h *Host) open() error {
 
 func (h *Host) openStores() (err error) {
 	fs := h.config.FS
-	h.log, err = openLog(fs, fs.PathJoin(h.config.Dir, "log"), h.stir)
+	bulk := newBulk(fs, fs.PathJoin(h.config.Dir, "log"), h.specs)
+	h.log, err = openLog(bulk, h.stir)
 	if err != nil {
 		return err
 	}
-	h.state, err = openState(fs, fs.PathJoin(h.config.Dir, "state"), h.config.CacheBytes, h.specs)
+	h.state, err = openState(fs, h.stateDir(), h.config.CacheBytes, bulk)
 	if err != nil {
 		return err
 	}

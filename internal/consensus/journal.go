@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,117 +16,153 @@ import (
 
 // journal makes the log store's batches durable, in place of Pebble's own
 // write-ahead log, which costs several times as much for a small batch. It is a
-// run of files, each named for its first record, and each a run of records:
+// run of files, each named for its first batch, and each a run of records:
 //
-//	CRC-32C of the rest | length of the batch | number | batch
+//	CRC-32C of the rest | length of the body | number | body
 //
-// Records are numbered without gaps, across files and restarts. A file is never
-// appended to after a restart, so a torn record can only be the last of its file.
+// Batches are numbered without gaps, across files and restarts. A record with the number zero is a
+// large command, to which the next batch points: see bulk. A file is never appended to after a
+// restart, so a torn record can only be among the last of its file.
 type journal struct {
-	fs     vfs.FS
-	dir    string
-	last   uint64 // the number of the latest record
-	file   appender
-	path   string
-	size   int
-	record []byte
+	bulk    *bulk
+	last    uint64 // the number of the latest batch
+	file    appender
+	present journalFile
+	size    int      // of the present file, with parts
+	parts   [][]byte // of the next append
+}
+
+type journalFile struct {
+	first   uint64
+	hasBulk bool // or may have
 }
 
 type appender interface {
-	Append([]byte) error
+	Append(parts ...[]byte) error
 	io.Closer
 }
 
 const (
-	journalSuffix = ".journal"
-	recordHeader  = 4 + 4 + 8
-	maxSpareBytes = 1 << 20
+	journalName  = "%016x.journal"
+	recordHeader = 4 + 4 + 8
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// replay passes on the batches after j.last, and returns the files that it read.
-func (j *journal) replay(apply func(batch []byte)) (paths []string, _ error) {
-	names, err := j.fs.List(j.dir)
+func journalPath(fs vfs.FS, dir string, first uint64) string {
+	return fs.PathJoin(dir, fmt.Sprintf(journalName, first))
+}
+
+// replay passes on the batches after j.last, and returns all the files.
+func (j *journal) replay(apply func(batch []byte)) (files []journalFile, _ error) {
+	names, err := j.bulk.fs.List(j.bulk.dir)
 	if err != nil {
 		return nil, err
 	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		if !strings.HasSuffix(name, journalSuffix) {
-			continue
+		var file journalFile
+		if _, err := fmt.Sscanf(name, journalName, &file.first); err == nil {
+			files = append(files, file)
 		}
-		path := j.fs.PathJoin(j.dir, name)
-		file, err := j.fs.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		data, err := io.ReadAll(file)
-		if err := errors.Join(err, file.Close()); err != nil {
-			return nil, err
-		}
-		for len(data) >= recordHeader {
-			end, number := recordHeader+int(binary.BigEndian.Uint32(data[4:])), binary.BigEndian.Uint64(data[8:])
-			if end > len(data) || binary.BigEndian.Uint32(data) != crc32.Checksum(data[4:end], castagnoli) {
-				break
-			}
-			if number > j.last+1 {
-				return nil, fmt.Errorf("the log is damaged: records %d to %d are missing; empty the node's directory, and the others will refill it", j.last+1, number-1)
-			}
-			if number > j.last {
-				j.last = number
-				apply(data[recordHeader:end])
-			}
-			data = data[end:]
-		}
-		paths = append(paths, path)
 	}
-	return paths, nil
+	for i, file := range files {
+		if superseded := i+1 < len(files) && files[i+1].first <= j.last+1; !superseded {
+			if err := j.replayFile(file.first, apply); err != nil {
+				return nil, err
+			}
+		}
+		files[i].hasBulk = file.first <= j.last // or else its first append was torn, and its name will be needed again
+	}
+	return files, nil
+}
+
+func (j *journal) replayFile(first uint64, apply func(batch []byte)) error {
+	path := journalPath(j.bulk.fs, j.bulk.dir, first)
+	info, err := j.bulk.fs.Stat(path)
+	if err != nil || info.Size() == 0 {
+		return err
+	}
+	data, err := readPart(j.bulk.fs, path, 0, int(info.Size()))
+	if err != nil {
+		return err
+	}
+	for len(data) >= recordHeader {
+		end, number := recordHeader+int(binary.BigEndian.Uint32(data[4:])), binary.BigEndian.Uint64(data[8:])
+		if end > len(data) || binary.BigEndian.Uint32(data) != crc32.Checksum(data[4:end], castagnoli) {
+			break
+		}
+		if number > j.last+1 {
+			return fmt.Errorf("the log is damaged: records %d to %d are missing; empty the node's directory, and the others will refill it", j.last+1, number-1)
+		}
+		if number > j.last {
+			j.last = number
+			apply(data[recordHeader:end])
+		}
+		data = data[end:]
+	}
+	return nil
+}
+
+// add queues a record. The body must stay as it is until the next append.
+func (j *journal) add(number uint64, body []byte) {
+	if j.file == nil {
+		j.begin()
+	}
+	header := make([]byte, recordHeader)
+	binary.BigEndian.PutUint32(header[4:], uint32(len(body)))
+	binary.BigEndian.PutUint64(header[8:], number)
+	binary.BigEndian.PutUint32(header, crc32.Update(crc32.Checksum(header[4:], castagnoli), castagnoli, body))
+	j.parts = append(j.parts, header, body)
+	j.size += recordHeader + len(body)
+	logBytes.Add(float64(recordHeader + len(body)))
+}
+
+// place returns where the next append will put a command.
+func (j *journal) place(command []byte) place {
+	j.add(0, command)
+	j.present.hasBulk = true
+	return place{j.present.first, uint32(j.size - len(command)), uint32(len(command)), crc32.Checksum(command, castagnoli)}
 }
 
 // append returns once batch is durable.
 func (j *journal) append(batch []byte) {
+	j.add(j.last+1, batch)
 	j.last++
-	if j.file == nil {
-		j.begin()
-	}
-	record := binary.BigEndian.AppendUint64(j.record[:0], uint64(len(batch)))
-	record = append(binary.BigEndian.AppendUint64(record, j.last), batch...)
-	binary.BigEndian.PutUint32(record, crc32.Checksum(record[4:], castagnoli))
-	check(j.file.Append(record))
+	check(j.file.Append(j.parts...))
 	logSyncs.Inc()
-	logBytes.Add(float64(len(record)))
-	j.size += len(record)
-	if cap(record) <= maxSpareBytes {
-		j.record = record
-	}
+	clear(j.parts)
+	j.parts = j.parts[:0]
 }
 
 func (j *journal) begin() {
-	j.path = j.fs.PathJoin(j.dir, fmt.Sprintf("%016x%s", j.last, journalSuffix))
-	if j.fs == vfs.Default && !fault.Planted("skip-fsync") {
-		j.file = must(durable.Create(j.path))
+	fs := j.bulk.fs
+	j.present = journalFile{first: j.last + 1}
+	j.bulk.writing.Store(j.present.first)
+	path := journalPath(fs, j.bulk.dir, j.present.first)
+	if fs == vfs.Default && !fault.Planted("skip-fsync") {
+		j.file = must(durable.Create(path))
 	} else {
-		j.file = simulatedFile{must(j.fs.Create(j.path, vfs.WriteCategoryUnspecified))}
+		j.file = simulatedFile{must(fs.Create(path, vfs.WriteCategoryUnspecified))}
 	}
-	dir := must(j.fs.OpenDir(j.dir))
+	dir := must(fs.OpenDir(j.bulk.dir))
 	check(errors.Join(dir.Sync(), dir.Close()))
 }
 
 // end closes the present file, if there is one, and returns it.
-func (j *journal) end() (paths []string) {
+func (j *journal) end() []journalFile {
 	if j.file == nil {
 		return nil
 	}
 	check(j.file.Close())
 	j.file, j.size = nil, 0
-	return []string{j.path}
+	return []journalFile{j.present}
 }
 
 // simulatedFile is for fault tests.
 type simulatedFile struct{ vfs.File }
 
-func (f simulatedFile) Append(data []byte) error {
-	if _, err := f.Write(data); err != nil || fault.Planted("skip-fsync") {
+func (f simulatedFile) Append(parts ...[]byte) error {
+	if _, err := f.Write(slices.Concat(parts...)); err != nil || fault.Planted("skip-fsync") {
 		return err
 	}
 	return f.Sync()

@@ -23,7 +23,7 @@ func store(l *logStore, key, value string) {
 func TestTheLogKeepsWhatWasDurableThroughCrashes(t *testing.T) {
 	disk, random, want, writes := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1)), map[string]string{}, uint64(0)
 	for range 12 {
-		l := must(openLog(disk, "/log", func() {}))
+		l := must(openLog(newBulk(disk, "/log", nil), func() {}))
 		require.Equal(t, writes, l.writes.Load())
 		for key, value := range want {
 			got, _ := get(l.db, []byte(key))
@@ -31,7 +31,7 @@ func TestTheLogKeepsWhatWasDurableThroughCrashes(t *testing.T) {
 		}
 		for range random.IntN(150) { // some rounds fill a file
 			key := fmt.Sprint("key", random.IntN(40))
-			want[key] = strings.Repeat(fmt.Sprint(writes%10), 1<<random.IntN(21))
+			want[key] = strings.Repeat(fmt.Sprint(writes%10), 1<<random.IntN(23))
 			store(l, key, want[key])
 			writes++
 		}
@@ -41,23 +41,39 @@ func TestTheLogKeepsWhatWasDurableThroughCrashes(t *testing.T) {
 }
 
 func TestAJournalEndsAtATornRecordAndRefusesAGap(t *testing.T) {
-	written := journal{fs: vfs.NewMem(), dir: "/"}
+	disk := vfs.NewMem()
+	written := journal{bulk: newBulk(disk, "/", nil)}
 	written.append([]byte("one"))
+	written.place([]byte("a command"))
 	written.append([]byte("two"))
-	check(written.file.Append(written.record[:recordHeader+1]))
+	written.add(3, []byte("torn"))
+	check(written.file.Append(written.parts[0], written.parts[1][:1]))
+	written.parts = nil
 	first := written.end()
 	written.append([]byte("three"))
 	written.end()
 
 	replay := func(after uint64) (batches []string, err error) {
-		_, err = (&journal{fs: written.fs, dir: "/", last: after}).replay(func(batch []byte) { batches = append(batches, string(batch)) })
+		_, err = (&journal{bulk: written.bulk, last: after}).replay(func(batch []byte) { batches = append(batches, string(batch)) })
 		return batches, err
 	}
 	all := []string{"one", "two", "three"}
 	for after := range uint64(4) {
 		require.True(t, slices.Equal(all[after:], must(replay(after))))
 	}
-	check(written.fs.Remove(first[0]))
+	check(disk.Remove(journalPath(disk, "/", first[0].first)))
 	_, err := replay(1)
 	require.ErrorContains(t, err, "records 2 to 2 are missing")
+}
+
+func TestAFileWhoseFirstAppendWasTornIsNotKept(t *testing.T) {
+	disk := vfs.NewMem()
+	check(disk.MkdirAll("/log", 0o700))
+	torn := journal{bulk: newBulk(disk, "/log", nil)}
+	torn.place([]byte("a command with no batch"))
+	check(torn.file.Append(torn.parts...))
+	torn.end()
+	l := must(openLog(newBulk(disk, "/log", nil), func() {}))
+	defer l.close()
+	require.Empty(t, l.journal.bulk.adopted(), "a sweep would remove the next file, which has its name")
 }

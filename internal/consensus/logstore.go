@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // logStore holds the Raft logs of all of a node's groups. One goroutine appends
@@ -14,7 +13,8 @@ import (
 // each sync, and writes become durable in the order in which they were queued.
 //
 // The records reach db later, many at a time, along with the number of the last.
-// A file of the journal goes only once db has flushed all of its records.
+// A file of the journal goes only once db has flushed all of its records, and
+// nothing points into it.
 type logStore struct {
 	db      *pebble.DB
 	journal journal
@@ -46,25 +46,25 @@ const (
 	// stallTicks is how long a sync may take before the node gives way to others.
 	stallTicks   = 50
 	backlogBytes = 64 << 10
-	journalBytes = 8 << 20
+	journalBytes = 32 << 20
 )
 
-func openLog(fs vfs.FS, dir string, told func()) (*logStore, error) {
-	options := pebbleOptions(fs)
+func openLog(bulk *bulk, told func()) (*logStore, error) {
+	options := pebbleOptions(bulk.fs)
 	options.DisableWAL = true
-	options.MemTableSize = 2 * journalBytes
+	options.MemTableSize = 16 << 20
 	options.MemTableStopWritesThreshold = 4
 	options.L0CompactionThreshold = 32 // it is read only at start, and by then most entries have been cut and need no rewriting
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	db, err := pebble.Open(dir, options)
+	db, err := pebble.Open(bulk.dir, options)
 	if err != nil {
 		return nil, err
 	}
 	l := &logStore{
-		db: db, journal: journal{fs: fs, dir: dir, last: getRecord[uint64](db, 0, tagJournal)}, next: db.NewBatch(), backlog: db.NewBatch(),
+		db: db, journal: journal{bulk: bulk, last: getRecord[uint64](db, 0, tagJournal)}, next: db.NewBatch(), backlog: db.NewBatch(),
 		queue: newMailbox[logWrite](), stop: make(chan struct{}), done: make(chan struct{}), told: told, moved: newSignal(),
 	}
-	replayed, err := l.journal.replay(func(batch []byte) {
+	found, err := l.journal.replay(func(batch []byte) {
 		check(l.next.SetRepr(batch))
 		l.absorb(false)
 	})
@@ -73,7 +73,7 @@ func openLog(fs vfs.FS, dir string, told func()) (*logStore, error) {
 	}
 	l.next = db.NewBatch()
 	l.show()
-	l.retire(replayed)
+	l.retire(found)
 	l.writes.Store(getRecord[uint64](db, 0, tagWrites))
 	go l.run()
 	return l, nil
@@ -146,13 +146,17 @@ func (l *logStore) show() {
 	}
 }
 
-// retire removes files of the journal, all of whose records db shows.
-func (l *logStore) retire(paths []string) {
-	if len(paths) > 0 {
+// retire gives up files of the journal, all of whose records db shows.
+func (l *logStore) retire(files []journalFile) {
+	if len(files) > 0 {
 		check(l.db.Flush())
 	}
-	for _, path := range paths {
-		check(l.journal.fs.Remove(path))
+	for _, file := range files {
+		if bulk := l.journal.bulk; file.hasBulk {
+			bulk.adopt(file.first)
+		} else {
+			check(bulk.fs.Remove(journalPath(bulk.fs, bulk.dir, file.first)))
+		}
 	}
 }
 

@@ -53,7 +53,8 @@ type GroupSpec struct {
 	ID GroupID
 	// Everywhere makes the nodes that do not vote follow as learners.
 	Everywhere bool
-	// Bulky, unless it is zero, is the first byte of the keys whose values are large and short-lived. Those are stored apart, at less cost. It must never change.
+	// Bulky, unless it is zero, is the first byte of the keys whose values are large and short-lived. It must never change.
+	// Such a value costs no second write if it is a slice of the command that sets it, with its capacity left as it is.
 	Bulky byte
 	// Passes, if set, picks the commands of a leader's own that a freeze does not hold. A backup may lack them.
 	Passes func(cmd []byte) bool

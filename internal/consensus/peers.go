@@ -16,6 +16,9 @@ import (
 // raftNotice is an envelope, the mark of its receiver, and its group's messages to one node.
 const raftNotice rpc.Notice = "consensus.raft"
 
+// maxSpareBytes is the largest buffer that is kept for another use.
+const maxSpareBytes = 1 << 20
+
 const envelopeSize, markSize = 5*8 + 4, 2 * 8
 
 // peers knows how to reach the other nodes, and what each last said. An address
@@ -128,6 +131,8 @@ func (h *Host) unseal(body []byte) (group GroupID, rest []byte, ok bool) {
 	sender := stamp{field(0), nodeID(field(1)), field(2), field(3), field(4)}
 	return GroupID(binary.BigEndian.Uint32(body[envelopeSize-4:])), body[envelopeSize:], h.trusts(sender)
 }
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // send packs messages into one notice, or a few if they are large, for the next dispatch.
 func (r *replica) send(to replicaID, messages []*pb.Message) {

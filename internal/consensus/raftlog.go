@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"encoding/binary"
+	"maps"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -34,15 +36,23 @@ type raftLog struct {
 	spilledBytes int64         // owned by cut
 	cutting      sync.Mutex    // keeps a spill apart from a restart
 
+	placesMu sync.Mutex
+	places   map[entryID]place // of durable entries that have yet to be applied
+
 	// Owned by the running replica.
 	hard hardState
 	last uint64
 }
 
+// entryID determines an entry's command.
+type entryID struct{ index, term uint64 }
+
+func idOf(e *pb.Entry) entryID { return entryID{e.GetIndex(), e.GetTerm()} }
+
 // loadLog reads g's log and squares it with g's state, which is ahead of it
 // after a crash in the middle of installing a snapshot.
 func loadLog(g *Group, at position) *raftLog {
-	l := &raftLog{MemoryStorage: raft.NewMemoryStorage(), group: g, store: g.host.log}
+	l := &raftLog{MemoryStorage: raft.NewMemoryStorage(), group: g, store: g.host.log, places: map[entryID]place{}}
 	l.hard = getRecord[hardState](l.store.db, g.ID(), tagHard)
 	if at.Index == 0 {
 		l.hard.Commit = 0
@@ -52,7 +62,11 @@ func loadLog(g *Group, at position) *raftLog {
 	var size int64
 	iter := entryIter(l.store.db, g.ID())
 	for ok := iter.First(); ok; ok = iter.Next() {
-		entries = append(entries, decodeEntry(iter))
+		entry, where := l.load(iter)
+		if where.length > 0 && entry.GetIndex() > at.Index {
+			l.places[idOf(entry)] = where
+		}
+		entries = append(entries, entry)
 		size += entriesSize(entries[len(entries)-1:])
 		for size > g.host.logLimit() && len(entries) > 1 && entries[0].GetIndex() < at.Index { // these had spilled
 			size -= entriesSize(entries[:1])
@@ -79,17 +93,33 @@ func entryIter(db *pebble.DB, id GroupID) *pebble.Iterator {
 	return must(db.NewIter(&pebble.IterOptions{LowerBound: entryKey(id, 0), UpperBound: entryKey(id, math.MaxUint64)}))
 }
 
-func decodeEntry(iter *pebble.Iterator) *pb.Entry {
+// A stored entry that begins with placedEntry, as no protobuf does, has the place of its command and then the rest.
+const placedEntry = 0
+
+// splitEntry returns the zero place for an entry that has its command with it.
+func splitEntry(iter *pebble.Iterator) (at place, encoded []byte) {
+	encoded = must(iter.ValueAndErr())
+	if encoded[0] == placedEntry {
+		return parsePlace(encoded[1:]), encoded[1+placeSize:]
+	}
+	return place{}, encoded
+}
+
+func (l *raftLog) load(iter *pebble.Iterator) (*pb.Entry, place) {
+	at, encoded := splitEntry(iter)
 	entry := new(pb.Entry)
-	check(proto.Unmarshal(must(iter.ValueAndErr()), entry))
-	return entry
+	check(proto.Unmarshal(encoded, entry))
+	if at.length > 0 {
+		entry.Data = must(l.store.journal.bulk.read(at))
+	}
+	return entry, at
 }
 
 // logStart returns the index at which a group's stored log was cut, or 0.
 func logStart(db *pebble.DB, id GroupID) (index uint64) {
 	iter := entryIter(db, id)
 	if iter.First() {
-		index = decodeEntry(iter).GetIndex()
+		index = binary.BigEndian.Uint64(iter.Key()[prefixSize:])
 	}
 	check(iter.Close())
 	return index
@@ -116,10 +146,38 @@ func (l *raftLog) Snapshot() (*pb.Snapshot, error) { return l.group.position().s
 
 func (l *raftLog) put(b *pebble.Batch, e *pb.Entry) {
 	key := entryKey(l.group.ID(), e.GetIndex())
+	if l.group.spec.Bulky != 0 && len(e.GetData()) >= leastBulk {
+		at := l.store.journal.place(e.GetData())
+		rest := &pb.Entry{Term: e.Term, Index: e.Index, Type: e.Type}
+		check(b.Set(key, must(proto.MarshalOptions{}.MarshalAppend(at.append(append(make([]byte, 0, 64), placedEntry)), rest)), nil))
+		l.placesMu.Lock()
+		defer l.placesMu.Unlock()
+		l.places[idOf(e)] = at // Raft has it applied only once this write is durable
+		return
+	}
 	set := b.SetDeferred(len(key), proto.Size(e)) // so that the entry is encoded in place
 	copy(set.Key, key)
 	must(proto.MarshalOptions{}.MarshalAppend(set.Value[:0], e))
 	check(set.Finish())
+}
+
+// claim returns the place of a committed entry's command, if it has one, and forgets it.
+func (l *raftLog) claim(e *pb.Entry) placed {
+	l.placesMu.Lock()
+	defer l.placesMu.Unlock()
+	at, ok := l.places[idOf(e)]
+	if !ok {
+		return placed{}
+	}
+	delete(l.places, idOf(e))
+	return placed{e.GetData(), at}
+}
+
+// forgetPlaces is for the entries, through an index, that were replaced before they could be applied.
+func (l *raftLog) forgetPlaces(through uint64) {
+	l.placesMu.Lock()
+	defer l.placesMu.Unlock()
+	maps.DeleteFunc(l.places, func(id entryID, _ place) bool { return id.index <= through })
 }
 
 func (l *raftLog) erase(b *pebble.Batch, from, to uint64) {
@@ -166,6 +224,7 @@ func (l *raftLog) restart(at position) {
 		l.put(b, &pb.Entry{Index: &at.Index, Term: &at.Term})
 		setRecord(b, l.group.ID(), tagHard, l.hard)
 	}})
+	l.forgetPlaces(math.MaxUint64)
 	check(l.ApplySnapshot(at.snapshot()))
 }
 
@@ -182,6 +241,7 @@ func (l *raftLog) exceeds(after, upTo uint64, limit int64) bool {
 // cut drops entries up to flushed, an index whose state is durable. It spares
 // the last keep bytes, and up to limit bytes that a follower is known to need.
 func (l *raftLog) cut(flushed uint64, keep, limit int64) {
+	l.forgetPlaces(flushed)
 	first := must(l.MemoryStorage.FirstIndex())
 	if flushed < first {
 		return

@@ -99,7 +99,7 @@ func (r *replica) streamSnapshot(to replicaID, term uint64) error {
 // position in one durable step.
 type stagedSnapshot struct {
 	fs       vfs.FS
-	annex    *annex
+	bulk     *bulk
 	path     string
 	table    *sstable.Writer // nil once complete
 	at       position
@@ -108,7 +108,7 @@ type stagedSnapshot struct {
 }
 
 func (h *Host) stageSnapshot(c *snapshotChunk) (*stagedSnapshot, error) {
-	s := &stagedSnapshot{fs: h.config.FS, annex: h.state.annex, at: c.At, transfer: c.Transfer}
+	s := &stagedSnapshot{fs: h.config.FS, bulk: h.state.bulk, at: c.At, transfer: c.Transfer}
 	s.path = s.fs.PathJoin(h.stagingDir(), fmt.Sprintf("%d-%x.sst", c.Group, c.Transfer))
 	file, err := s.fs.Create(s.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -122,7 +122,7 @@ func (h *Host) stageSnapshot(c *snapshotChunk) (*stagedSnapshot, error) {
 
 func (s *stagedSnapshot) add(c *snapshotChunk) error {
 	for _, p := range c.Pairs {
-		if err := s.table.Set(diskKey(c.Group, tagData, p.Key), s.annex.inline(c.Group, p.Key, p.Value)); err != nil {
+		if err := s.table.Set(diskKey(c.Group, tagData, p.Key), s.bulk.inline(c.Group, p.Key, p.Value)); err != nil {
 			return err
 		}
 	}

@@ -70,6 +70,7 @@ func (l *raftLog) Entries(from, to, maxSize uint64) ([]*pb.Entry, error) {
 
 // spilled returns at least one entry, or ErrCompacted.
 func (l *raftLog) spilled(from, to, maxSize uint64) (entries []*pb.Entry, _ error) {
+	defer l.group.host.state.joinEra().leave()
 	iter := entryIter(l.store.db, l.group.ID()) // before the check, since entries are disowned before they are erased
 	defer func() { check(iter.Close()) }()
 	if after := l.spilledAfter.Load(); after == 0 || from < after {
@@ -77,7 +78,7 @@ func (l *raftLog) spilled(from, to, maxSize uint64) (entries []*pb.Entry, _ erro
 	}
 	var size uint64
 	for ok := iter.SeekGE(entryKey(l.group.ID(), from)); ok && from < to; ok = iter.Next() {
-		entry := decodeEntry(iter)
+		entry, _ := l.load(iter)
 		size += uint64(entriesSize([]*pb.Entry{entry}))
 		if entry.GetIndex() != from || len(entries) > 0 && size > maxSize {
 			break

@@ -15,35 +15,33 @@ import (
 type staging struct {
 	db     *pebble.DB
 	group  GroupID
-	annex  *annex
+	bulk   *bulk
 	batch  *pebble.Batch     // indexed; nil until a range needs it
 	writes map[string][]byte // in their stored form; nil for a deletion
+
+	command placed // that is being applied
 
 	asked struct{ reads, writes int } // by the commands, for the metrics
 }
 
-func newStaging(db *pebble.DB, group GroupID, annex *annex) *staging {
-	return &staging{db: db, group: group, annex: annex, writes: map[string][]byte{}}
+func newStaging(db *pebble.DB, group GroupID, bulk *bulk) *staging {
+	return &staging{db: db, group: group, bulk: bulk, writes: map[string][]byte{}}
 }
 
 func (s *staging) Get(key []byte) ([]byte, bool) {
 	s.asked.reads++
 	if value, ok := s.writes[string(key)]; ok {
-		return s.annex.value(s.group, key, value), value != nil
+		return s.bulk.value(s.group, key, value), value != nil
 	}
 	if s.batch != nil {
-		return reader{s.batch, s.group, s.annex}.Get(key)
+		return reader{s.batch, s.group, s.bulk}.Get(key)
 	}
-	return reader{s.db, s.group, s.annex}.Get(key)
+	return reader{s.db, s.group, s.bulk}.Get(key)
 }
 
 func (s *staging) Set(key, value []byte) {
 	s.asked.writes++
-	if len(value) >= leastAnnexed && s.annex.covers(s.group, key) {
-		s.writes[string(key)] = s.annex.put(value)
-	} else {
-		s.writes[string(key)] = append([]byte{}, s.annex.inline(s.group, key, value)...)
-	}
+	s.writes[string(key)] = s.bulk.form(s.group, key, value, s.command)
 }
 
 func (s *staging) Delete(key []byte) {
@@ -53,7 +51,7 @@ func (s *staging) Delete(key []byte) {
 
 func (s *staging) Cursor(lo, hi []byte) Cursor {
 	s.asked.reads++
-	return reader{s.indexed().batch, s.group, s.annex}.Cursor(lo, hi)
+	return reader{s.indexed().batch, s.group, s.bulk}.Cursor(lo, hi)
 }
 
 func (s *staging) DeleteRange(lo, hi []byte) {
