@@ -90,9 +90,9 @@ func (g *Group) Propose(ctx context.Context, cmd []byte) (any, error) {
 	return g.ProposeFor(ctx, 0, cmd)
 }
 
-// ProposeFor is Propose for one of many writers, which on a busy node may wait for the beat.
-func (g *Group) ProposeFor(ctx context.Context, writer uint64, cmd []byte) (any, error) {
-	offer, err := g.Offer(writer, cmd)
+// ProposeFor is Propose for one of many writers, which on a busy node may wait for the beat. It joins the command's parts.
+func (g *Group) ProposeFor(ctx context.Context, writer uint64, cmd ...[]byte) (any, error) {
+	offer, err := g.Offer(writer, cmd...)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +110,7 @@ type Offer struct {
 }
 
 // Offer is the start of ProposeFor. After an error the command will never be applied.
-func (g *Group) Offer(writer uint64, cmd []byte) (Offer, error) {
+func (g *Group) Offer(writer uint64, cmd ...[]byte) (Offer, error) {
 	p, err := g.proposals.add(cmd)
 	if err == nil && !g.host.beat.Hold(writer) {
 		g.proposals.release()

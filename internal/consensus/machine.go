@@ -22,6 +22,7 @@ type Cursor interface {
 	SeekLT(key []byte) bool
 	First() bool
 	Next() bool
+	Prev() bool
 	Key() []byte
 	Value() []byte
 	Close()

@@ -68,6 +68,7 @@ func (c *memoryCursor) SeekLT(key []byte) bool {
 
 func (c *memoryCursor) First() bool   { return c.SeekGE(c.lo) }
 func (c *memoryCursor) Next() bool    { return c.iter.Next() && c.within() }
+func (c *memoryCursor) Prev() bool    { return c.iter.Prev() && c.within() }
 func (c *memoryCursor) Key() []byte   { return c.iter.Item().Key }
 func (c *memoryCursor) Value() []byte { return c.iter.Item().Value }
 func (c *memoryCursor) Close()        { c.iter.Release() }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -50,12 +51,11 @@ func (ps *proposals) init() {
 	ps.open = map[uint64]*proposal{}
 }
 
-func (ps *proposals) add(cmd []byte) (*proposal, error) {
-	if len(cmd) > MaxCommand {
-		return nil, branch.ErrLimit.Withf("a change of %d bytes is over the limit of %d; make it in parts", len(cmd), MaxCommand)
+func (ps *proposals) add(cmd [][]byte) (*proposal, error) {
+	p := &proposal{entry: bytes.Join(append([][]byte{make([]byte, proposalIDSize)}, cmd...), nil), done: make(chan struct{})}
+	if size := len(p.entry) - proposalIDSize; size > MaxCommand {
+		return nil, branch.ErrLimit.Withf("a change of %d bytes is over the limit of %d; make it in parts", size, MaxCommand)
 	}
-	p := &proposal{entry: make([]byte, proposalIDSize+len(cmd)), done: make(chan struct{})}
-	copy(p.entry[proposalIDSize:], cmd)
 
 	ps.mu.Lock()
 	defer ps.mu.Unlock()

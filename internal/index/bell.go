@@ -78,7 +78,7 @@ var awaitKey = onLeader("await-key", func(r *replica, ctx context.Context, req *
 		r.index.bells.attended.Store(req.Branch, nil)
 	}
 	now := r.applied()
-	v, _ := now.Get(req.Branch, req.Key, shard.Latest)
+	v, _ := now.Own(req.Branch, req.Key, shard.Latest)
 	now.Close()
 	if v.From <= req.After {
 		select {
@@ -110,6 +110,6 @@ func (x *Index) HasOwn(view *branch.View, space Space, key string, at branch.Ver
 	} else if b := now.Branch(view.Branch); now.version() < at || now.Intact(view.Branch, &b, at) != nil {
 		return false, branch.ErrBusy.Withf("the cut is no longer current; try again")
 	}
-	v, found := now.Get(view.Branch, keyOf(space, key), at)
+	v, found := now.Own(view.Branch, keyOf(space, key), at)
 	return found && !v.Deleted(), nil
 }

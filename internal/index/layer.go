@@ -111,13 +111,26 @@ func recordOf(id branch.ID, v shard.Version) (Record, error) {
 }
 
 var fetchCut = onAnyCopy("cut", func(r *replica, ctx context.Context, q *shard.Query) (*shard.Delta, error) {
-	now, err := r.reach(ctx, q.At)
+	delta, err := r.deltaFrom(ctx, q.At, q)
+	if err != shard.ErrUnsettled { // as it never is for a version from Cut
+		return delta, err
+	}
+	settled, err := r.index.apply(ctx, r.home.Shard, shard.Command{Settle: q.Branch})
+	if err != nil {
+		return nil, err
+	}
+	return r.deltaFrom(ctx, settled, q)
+})
+
+// deltaFrom answers a query from a state that includes a version.
+func (r *replica) deltaFrom(ctx context.Context, version branch.Version, q *shard.Query) (*shard.Delta, error) {
+	now, err := r.reach(ctx, version)
 	if err != nil {
 		return nil, err
 	}
 	defer now.Close()
 	return now.Delta(q)
-})
+}
 
 func (x *Index) delta(ctx context.Context, home branch.ShardID, q shard.Query) (*shard.Delta, error) {
 	if q.At != shard.Latest {

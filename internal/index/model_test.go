@@ -94,10 +94,14 @@ func TestAgainstModel(t *testing.T) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			// Odd seeds have no room to cache any view but the last.
-			c := indextest.Start(t, modelNodes, index.Config{CacheBytes: int64(seed % 2)})
+			// Odd seeds have no room to cache any view but the last. Shards hold no contents, a few, or all.
+			c := indextest.Start(t, modelNodes, index.Config{CacheBytes: int64(seed % 2), YoungBytes: []int64{0, 60, 1 << 20}[seed%3]})
 			w := &world{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), cluster: c, driver: new(blobs)}
 			w.store, w.branches = blob.NewStore(w.driver), []*modelBranch{{view: c.Main, files: files{}}}
+			w.store.SetCacheBytes(0)
+			for node := range modelNodes {
+				c.Index(node).HoldYoung(index.Files, w.store)
+			}
 			steps := []func(){w.write, w.write, w.write, w.rename, w.fork, w.fork, w.merge, w.discard, w.reclaim}
 			for range 300 {
 				steps[w.IntN(len(steps))]()
@@ -132,8 +136,9 @@ func (w *world) write() {
 		if w.IntN(4) > 0 {
 			w.written++
 			b.files[key] = fmt.Sprint("v", w.written)
-			extents, err := w.store.Write(w.Context(), b.view.Branch, strings.NewReader(b.files[key]))
+			extents, err := w.store.Carry(w.Context(), b.view.Branch, strings.NewReader(b.files[key]))
 			require.NoError(w, err)
+			defer w.store.Release(extents)
 			entries[key] = &index.Entry{Extents: extents, Size: blob.Size(extents)}
 		}
 	}
@@ -290,5 +295,10 @@ func (w *world) finish() {
 	usage, err := w.index().Usage(w.Context())
 	require.NoError(w, err)
 	require.Zero(w, usage[index.Files])
-	require.Len(w, w.driver.ids(), len(slices.Compact(slices.Sorted(maps.Values(main.files)))))
+	kept, err := w.index().YoungBytes(w.Context())
+	require.NoError(w, err)
+	for _, id := range w.driver.ids() {
+		kept += id.Size()
+	}
+	require.Len(w, strings.Join(slices.Compact(slices.Sorted(maps.Values(main.files))), ""), int(kept))
 }

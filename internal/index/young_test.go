@@ -164,11 +164,17 @@ func TestMergedContentsOutliveTheirBranchAndMoveToTheStore(t *testing.T) {
 	view := h.Fork(h.Main)
 	extents := h.put(view, "merged", 1)
 	h.put(view, "left", 2)
+	// Unlike a cut from Cut, this one has not settled the tail. The read must.
+	versions, err := h.Index(0).Versions(ctx)
+	require.NoError(t, err)
+	records, err := h.Index(1).Written(ctx, view, &branch.Cut{Index: versions[view.Shard]}, index.Objects)
+	require.NoError(t, err)
+	h.put(view, "later", 3)
 	require.NoError(t, h.Index(0).Stage(ctx, h.Main, 1, func(txn index.Txn) error {
-		txn.Put(index.Objects, "merged", &index.Entry{Extents: extents})
+		txn.Put(index.Objects, "merged", records[1].Entry)
 		return nil
 	}, nil))
-	_, err := h.Index(0).Reveal(ctx, h.Main, 1)
+	_, err = h.Index(0).Reveal(ctx, h.Main, 1)
 	require.NoError(t, err)
 	h.discard(view)
 	h.requireHeld(1, 0)
@@ -177,6 +183,19 @@ func TestMergedContentsOutliveTheirBranchAndMoveToTheStore(t *testing.T) {
 	h.collect()
 	h.requireHeld(0, 1)
 	h.requireContents(extents, 1)
+}
+
+func TestAnOldTailIsSettledSoThatItsGarbageGoesAndItsContentsMove(t *testing.T) {
+	h := startHolding(t, 1, index.Config{YoungBytes: 1 << 20, YoungLife: time.Millisecond})
+	view := h.Fork(h.Main)
+	h.put(view, "key", 1)
+	extents := h.put(view, "key", 2)
+	require.NoError(t, h.age())
+	h.requireHeld(0, 2)
+	require.NoError(t, h.Index(0).ForgetChanges(t.Context(), view))
+	h.collect()
+	h.requireHeld(0, 1)
+	h.requireContents(extents, 2)
 }
 
 func TestAFullShardSendsContentsToTheStore(t *testing.T) {

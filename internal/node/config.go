@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net/url"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -50,8 +49,7 @@ type Config struct {
 	PoolSize    int   `toml:"pool_size"`
 	MemoryBytes int64 `toml:"memory_bytes"`
 	// YoungBytes is how much of forks' small contents the shards may hold between them, or -1 for none. That spares a rollout nearly all
-	// of its writes to the stores. It is off by default if both are stand-ins, which pack their writes already, and where it costs 15% more CPU.
-	// Turn it on there only to test it. See journal/young-blobs.md.
+	// of its writes to the stores. See journal/young-blobs.md.
 	YoungBytes int64 `toml:"young_bytes"`
 
 	// RealDatabasesOnMain lets forks with no row host run their tests at PostgreSQL's own speed. It is off because those databases take
@@ -108,9 +106,7 @@ func (c Config) complete() (Config, error) {
 	c.Bucket, c.Region = cmp.Or(c.Bucket, DefaultBucket), cmp.Or(c.Region, DefaultRegion)
 	c.Shards, c.PoolSize = cmp.Or(c.Shards, DefaultShards), cmp.Or(c.PoolSize, DefaultPoolSize)
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
-	if !strings.HasPrefix(c.Files, "standin+") || !strings.HasPrefix(c.Objects, "standin+") {
-		c.YoungBytes = cmp.Or(c.YoungBytes, DefaultYoungBytes)
-	}
+	c.YoungBytes = cmp.Or(c.YoungBytes, DefaultYoungBytes)
 	return c, cmp.Or(c.checkExposure(), c.checkApart())
 }
 

@@ -8,8 +8,8 @@ var bounds = []struct {
 	idle         int // what an idle cluster adds each second, which is not held against the rollouts
 }{
 	{"Raft entries applied", "tine_raft_commands_total", 650, 8},
-	{"keys read", "tine_raft_key_reads_total", 2400, 7},
-	{"keys written", "tine_raft_key_writes_total", 7500, 8},
+	{"keys read", "tine_raft_key_reads_total", 160, 7},
+	{"keys written", "tine_raft_key_writes_total", 2500, 8},
 	{"syncs of the log", "tine_raft_log_syncs_total", 480, 8},
 	{"bytes in the log", "tine_raft_log_bytes_total", 5_400_000, 1500},
 	{"the door's own statements", "tine_sql_own_statements_total", 80, 0},
@@ -17,8 +17,8 @@ var bounds = []struct {
 	{"PostgreSQL's statements", "postgres_statements", 950, 80},
 	{"PostgreSQL's plans", "postgres_plans", 140, 14},
 	{"FUSE requests", "tine_mount_request_seconds_count", 2600, 0},
-	{"nodes' allocations", "go_memstats_mallocs_total", 230_000, 10_000},
-	{"nodes' allocated bytes", "go_memstats_alloc_bytes_total", 52_000_000, 1_000_000},
+	{"nodes' allocations", "go_memstats_mallocs_total", 190_000, 10_000},
+	{"nodes' allocated bytes", "go_memstats_alloc_bytes_total", 37_000_000, 1_000_000},
 	{"mounts' allocations", "tine_mount_go_memstats_mallocs_total", 18_000, 600},
 	{"mounts' allocated bytes", "tine_mount_go_memstats_alloc_bytes_total", 5_500_000, 50_000},
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/tinedb/tine/internal/node"
 	"github.com/tinedb/tine/test/cluster"
 )
 
@@ -49,7 +48,6 @@ type rig struct {
 
 func start(t *testing.T) rig {
 	r := rig{Cluster: cluster.Start(t, cluster.Options{Flags: []string{
-		fmt.Sprint("--node-flag=--young-bytes=", node.DefaultYoungBytes), // as with real stores
 		"--postgres-set=shared_preload_libraries=pg_stat_statements",
 		"--postgres-set=pg_stat_statements.track=all",
 		"--postgres-set=pg_stat_statements.track_planning=on",

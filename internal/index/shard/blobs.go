@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -67,7 +68,10 @@ func (s State) Probe(ids []blob.ID, since branch.Version) []Use {
 	meta := s.Meta()
 	firstOpen := meta.firstOpen()
 	// Most shards hold nothing of most owners, and that takes one look for all of an owner's blobs.
-	type ownership struct{ shared, open bool }
+	type ownership struct {
+		shared, open bool
+		tailed       map[blob.ID]bool
+	}
 	owners := map[branch.ID]ownership{}
 	uses := make([]Use, len(ids))
 	noneSpent := len(ids) > 1 && !s.hasUnder(spent.key()) // likewise
@@ -75,11 +79,18 @@ func (s State) Probe(ids []blob.ID, since branch.Version) []Use {
 		owner := id.Owner()
 		here, known := owners[owner]
 		if !known {
-			here = ownership{s.hasUnder(refs.of(owner)), s.Home.holds(owner) && !s.Branch(owner).Fenced}
+			here.shared = s.hasUnder(refs.of(owner))
+			if s.Home.holds(owner) {
+				b := s.Branch(owner)
+				here.open = !b.Fenced
+				if b.Unsettled() && !fault.Planted("probe-skips-tail") {
+					here.tailed = s.tailUploads(owner)
+				}
+			}
 			owners[owner] = here
 		}
 		switch {
-		case here.shared && s.has(refKey(id)):
+		case here.tailed[id], here.shared && s.has(refKey(id)):
 			uses[i] = Referenced
 		case here.open && (noneSpent && id >= firstOpen || !s.closed(id, firstOpen)):
 			uses[i] = Open
@@ -133,14 +144,18 @@ func (s *step) unrefer(space byte, id blob.ID) {
 	now := old
 	now.versions = max(old.versions, 1) - 1
 	s.setRef(id, old, now)
-	if now.versions > 0 {
-		return
+	if now.versions == 0 {
+		s.suspect(space, id, old.space)
 	}
+}
+
+// suspect notes that a blob has lost its last reference, and has left Usage of a space, if it was metered.
+func (s *step) suspect(space byte, id blob.ID, metered byte) {
 	key := suspects.text(string(id))
 	earlier, _ := load[Suspect](s.State, key)
 	s.await(earlier.Metered, -id.Size())
-	s.await(old.space, id.Size())
-	s.w.Set(key, codec.Marshal(Suspect{Space: space, Since: s.now, Metered: old.space}))
+	s.await(metered, id.Size())
+	s.w.Set(key, codec.Marshal(Suspect{Space: space, Since: s.now, Metered: metered}))
 	s.meta.Suspected = s.now
 	if s.writes(id.Owner()) && id >= s.meta.firstOpen() {
 		s.w.Set(spent.text(string(id)), nil)

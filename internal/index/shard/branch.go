@@ -32,6 +32,9 @@ type Branch struct {
 	Still     branch.Hold      `cbor:"80,keyasint,omitempty"`
 	Repeated  bool             `cbor:"81,keyasint,omitempty"` // it has applied a Commit.Repeat
 
+	Tail  Tail `cbor:"16,keyasint,omitzero"`
+	Grown bool `cbor:"17,keyasint,omitempty"` // it has outgrown a tail
+
 	dropped bool
 	wrote   *filter // only in a Machine's memory
 }

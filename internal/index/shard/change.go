@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -27,22 +28,30 @@ type Change struct {
 
 // change writes versions as the branch's new head. The caller saves b.
 func (s *step) change(b *Branch, change Change, versions []Version, uploads []blob.ID) {
+	s.changeAt(s.now, b, &change, versions, uploads)
+}
+
+// changeAt is change as of a version, which is earlier than the command's if a tail is being settled.
+func (s *step) changeAt(at branch.Version, b *Branch, change *Change, versions []Version, uploads []blob.ID) {
 	slices.SortFunc(versions, func(a, b Version) int { return strings.Compare(a.Key, b.Key) })
 	if b.Head == 0 {
 		b.wrote = new(filter)
 	}
 	s.refer(b, versions, uploads, change.Branch == branch.Main)
-	change.Prev, change.Keys, change.Time = b.Head, keysOf(versions), s.time
+	change.Prev, change.Keys = b.Head, keysOf(versions)
+	if change.Branch == branch.Main {
+		change.Time = s.time
+	}
 	for i, stored := range s.stored(change.Branch, versions, b.wrote) {
 		b.wrote.add(versions[i].Key)
-		s.put(change.Branch, versions[i], stored)
+		s.put(change.Branch, at, versions[i], stored)
 		if stored != nil || versions[i].Deleted() {
 			change.Keys[i], change.Keys[change.Closing] = change.Keys[change.Closing], change.Keys[i]
 			change.Closing++
 		}
 	}
-	s.w.Set(changes.key(uint64(s.now)), codec.Marshal(&change))
-	b.Head, s.meta.Changed = s.now, s.now
+	s.w.Set(changes.key(uint64(at)), codec.Marshal(change))
+	b.Head, s.meta.Changed = at, s.now
 }
 
 func keysOf(versions []Version) []string {
@@ -53,9 +62,21 @@ func keysOf(versions []Version) []string {
 	return keys
 }
 
-// chain visits the changes after since, from head back, for as long as visit
-// returns true. It reports whether it got to the end of them.
-func (s State) chain(head, since branch.Version, visit func(branch.Version, *Change) bool) bool {
+// chain visits a branch's changes after since, from its head back, for as long as
+// visit returns true. It reports whether it got to the end of them.
+func (s State) chain(id branch.ID, b *Branch, since branch.Version, visit func(branch.Version, *Change) bool) bool {
+	for head := b.Head; head > max(since, b.settledHead()) && !fault.Planted("chain-skips-tail"); {
+		stored, _ := s.KV.Get(tailKey(id, head))
+		c, prev := record(stored).commit(), record(stored).prev()
+		if !visit(head, &Change{Branch: id, Prev: prev, Keys: keysOf(c.Writes), Attempt: c.Attempt}) {
+			return false
+		}
+		head = prev
+	}
+	return s.settledChain(b.settledHead(), since, visit)
+}
+
+func (s State) settledChain(head, since branch.Version, visit func(branch.Version, *Change) bool) bool {
 	for head > since {
 		change, ok := load[Change](s, changes.key(uint64(head)))
 		if !ok || !visit(head, &change) {
@@ -109,6 +130,9 @@ func (s State) Delta(q *Query) (*Delta, error) {
 		if err := s.Intact(q.Branch, &b, q.At); err != nil {
 			return nil, err
 		}
+		if b.Unsettled() && b.Tail.First <= q.At {
+			return nil, ErrUnsettled
+		}
 	case s.applied(q.Branch, &b, q.Request):
 		return nil, ErrApplied
 	case b.Fenced:
@@ -116,9 +140,17 @@ func (s State) Delta(q *Query) (*Delta, error) {
 	case b.Closed:
 		delta.Held = s.lock(q.Branch).Writes
 	}
-	if min(b.Head, q.At) <= q.Since {
-		return delta, nil
+	if min(b.settledHead(), q.At) > q.Since {
+		s.fillPage(delta, b.settledHead(), q)
 	}
+	if b.Unsettled() && q.At == Latest && b.Head > q.Since {
+		s.overlayTail(delta, q)
+	}
+	return delta, nil
+}
+
+// fillPage answers q from the settled versions.
+func (s State) fillPage(delta *Delta, head branch.Version, q *Query) {
 	size := 0
 	add := func(v Version) bool {
 		if v.From <= q.Since {
@@ -133,7 +165,7 @@ func (s State) Delta(q *Query) (*Delta, error) {
 		size += len(v.Key) + len(v.Data) + 32
 		return true
 	}
-	if keys, ok := s.changedKeys(b.Head, q); ok {
+	if keys, ok := s.changedKeys(head, q); ok {
 		for _, key := range keys {
 			if v, ok := s.Get(q.Branch, key, q.At); ok && !add(v) {
 				break
@@ -142,7 +174,6 @@ func (s State) Delta(q *Query) (*Delta, error) {
 	} else {
 		s.Scan(q.Branch, q.From, string(rune(Spaces)), q.At)(add)
 	}
-	return delta, nil
 }
 
 // changedKeys lists the keys written since q.Since, if that beats a scan.
@@ -153,7 +184,7 @@ func (s State) changedKeys(head branch.Version, q *Query) (keys []string, ok boo
 	if q.Since == 0 || q.From != "" {
 		return nil, false
 	}
-	ok = s.chain(head, q.Since, func(at branch.Version, change *Change) bool {
+	ok = s.settledChain(head, q.Since, func(at branch.Version, change *Change) bool {
 		if at <= q.At {
 			keys = append(keys, change.Keys...)
 		}

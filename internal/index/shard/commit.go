@@ -29,6 +29,9 @@ type Commit struct {
 	Parts   int            `cbor:"12,keyasint,omitempty"` // how many have gone ahead with more of a merge's writes
 	Answer  []byte         `cbor:"13,keyasint,omitempty"` // for repeats of Request
 	Young   []Young        `cbor:"14,keyasint,omitempty"` // the contents of some of Uploads
+	// Carried is set only in the log, where contents follow their command. It has the length of each of Young's.
+	Carried []int `cbor:"15,keyasint,omitempty"`
+	Defer   bool  `cbor:"16,keyasint,omitempty"` // it may join the branch's tail
 
 	Passes bool `cbor:"80,keyasint,omitempty"` // see Still
 	Repeat bool `cbor:"81,keyasint,omitempty"` // an earlier attempt at Request may still be on its way
@@ -39,7 +42,7 @@ func (s *step) commit(c *Commit) Result {
 	b := s.Branch(c.Branch)
 	var earlier *Result
 	conflict, followed := false, len(b.Followers(c.Holder)) > 0
-	whole := s.chain(b.Head, c.Base, func(at branch.Version, change *Change) bool {
+	whole := s.chain(c.Branch, &b, c.Base, func(at branch.Version, change *Change) bool {
 		if change.Attempt == c.Attempt {
 			earlier = &Result{Version: at, Prev: change.Prev, Followed: followed}
 		}
@@ -59,6 +62,7 @@ func (s *step) commit(c *Commit) Result {
 	case conflict:
 		result.Err = ErrConflict
 	case c.Merge != 0:
+		s.settle(c.Branch, &b)
 		result.Err = s.stage(&b, c)
 	default:
 		result.Err = s.write(&b, c)
@@ -80,16 +84,28 @@ func (s *step) write(b *Branch, c *Commit) error {
 	if err := CheckLimit(c.Limit, b.Written, c.Bytes); err != nil {
 		return err
 	}
+	deferred := s.joinsTail(b, c)
 	if err := s.admit(b, c); err != nil {
 		return err
 	}
-	s.hold(b, c)
-	s.change(b, Change{Branch: c.Branch, Attempt: c.Attempt, Request: s.remember(b, c)}, c.Writes, c.Uploads)
-	b.wrote.add(c.Request)
+	if deferred {
+		s.deferCommit(b, c)
+	} else {
+		s.hold(b, c)
+		s.applyWrites(b, c, s.now)
+	}
 	b.Repeated = b.Repeated || c.Repeat
 	b.Written += c.Bytes
 	s.save(c.Branch, b)
 	return nil
+}
+
+// applyWrites stores a commit's versions and its request. The caller saves b.
+func (s *step) applyWrites(b *Branch, c *Commit, at branch.Version) *Change {
+	change := &Change{Branch: c.Branch, Attempt: c.Attempt, Request: s.remember(b, c)}
+	s.changeAt(at, b, change, c.Writes, c.Uploads)
+	b.wrote.add(c.Request)
+	return change
 }
 
 // admit checks what writes and merges have in common.

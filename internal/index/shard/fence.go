@@ -45,6 +45,7 @@ func (s *step) fence(ids []branch.ID, leftBy branch.ID) error {
 			continue
 		}
 		if leftBy != 0 {
+			s.settle(id, &b) // its requests must outlast it, and so must the contents of files that are still open
 			s.leave(leftBy, id, &b)
 		}
 		b.Fenced, b.Leases = true, nil
@@ -80,6 +81,7 @@ func (s *step) drop(ids []branch.ID) error {
 			continue
 		}
 		s.unstage(id, &b)
+		s.dropTail(id, &b)
 		s.w.Delete(branches.of(id))
 		s.recent.forget(id)
 		if b.Head != 0 {

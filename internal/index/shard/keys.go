@@ -35,7 +35,10 @@ const (
 	refs     table = 'r' // owner, blob → ref
 	spent    table = 'x' // blob → nothing: committed once, and since released
 	suspects table = 'g' // blob → suspicion
-	youngs   table = 'y' // space, blob → its stored form
+	youngs   table = 'y' // see young.go
+
+	tails      table = 't' // branch, version → record
+	tailsByAge table = 'T' // Tail.Began, branch → nothing
 
 	predecessors table = 'P' // handle, branch → predecessor
 	spared       table = 'S' // branch → nothing: it is among those, so its answers are not swept

@@ -44,11 +44,16 @@ func (r *ref) add(home Home, id blob.ID, v *Version, current bool) {
 		r.current++
 	}
 	if r.space == 0 && (home.Shard == branch.MainShard || v.OriginBranch != 0 || home.holds(id.Owner())) {
-		r.space = Objects
-		if v.Key[0] == Files || v.Key[0] == FileLedger {
-			r.space = Files
-		}
+		r.space = storeOf(v.Key[0])
 	}
+}
+
+// storeOf returns Files or Objects: the space whose store holds another's blobs.
+func storeOf(space byte) byte {
+	if space == Files || space == FileLedger {
+		return Files
+	}
+	return Objects
 }
 
 func (r ref) held() bool { return r.space != 0 && r.versions > 0 && r.current == 0 }

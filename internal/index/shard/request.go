@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -30,14 +31,29 @@ func (c *Commit) Repeats() string {
 }
 
 func (s State) applied(id branch.ID, b *Branch, request string) bool {
-	return request != "" && (s.has(requestKey(id, request)) || s.answerIn(id, b, request) != nil)
+	if request == "" {
+		return false
+	}
+	for _, c := range s.mentioning(id, b, request) {
+		if c.Request == request && !fault.Planted("requests-skip-tail") {
+			return true
+		}
+	}
+	return s.has(requestKey(id, request)) || s.answerIn(id, b, request) != nil
 }
 
 // Answer returns what was committed with a request, if that is remembered.
 func (s State) Answer(id branch.ID, request string) []byte {
-	return bytes.Clone(s.answerIn(id, new(s.Branch(id)), request))
+	b := s.Branch(id)
+	for _, c := range s.mentioning(id, &b, request) {
+		if c.Request == request && len(c.Answer) > 0 {
+			return c.Answer
+		}
+	}
+	return bytes.Clone(s.answerIn(id, &b, request))
 }
 
+// answerIn leaves out the tail.
 func (s State) answerIn(id branch.ID, b *Branch, request string) []byte {
 	if b.Answered == 0 {
 		return nil

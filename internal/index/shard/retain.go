@@ -106,6 +106,7 @@ func (s *step) retire(r *Retire) (more bool) {
 		return false
 	}
 	b, left := s.Branch(r.Branch), budget(sweepBatch)
+	s.settle(r.Branch, &b)
 	var deletions []Version
 	for v := range s.Scan(r.Branch, b.Retiring, string(rune(Spaces)), Latest) {
 		more = !left.spend(1)

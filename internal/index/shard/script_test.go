@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -34,7 +35,7 @@ func newScript() *script {
 
 func (s *script) apply(c Command) Result {
 	s.version++
-	return s.machine.Apply(s.kv, s.version, c.Encode()).(Result)
+	return s.machine.Apply(s.kv, s.version, slices.Concat(c.Encode()...)).(Result)
 }
 
 func blobAt(second string) blob.ID {

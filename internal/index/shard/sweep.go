@@ -141,15 +141,19 @@ func (s *step) forget(left *budget, through branch.Version) (done bool) {
 		if !left.spend(1) {
 			return false
 		}
-		if change.Request != "" {
-			s.w.Delete(requestKey(change.Branch, change.Request))
-		}
 		s.listRecent(left, at, &change)
 		s.meta.Forgotten = at
-		s.w.Delete(changes.key(uint64(at)))
+		s.forgetChange(at, &change)
 	}
 	s.meta.Forgotten = through
 	return true
+}
+
+func (s *step) forgetChange(at branch.Version, change *Change) {
+	if change.Request != "" {
+		s.w.Delete(requestKey(change.Branch, change.Request))
+	}
+	s.w.Delete(changes.key(uint64(at)))
 }
 
 func (s *step) seal(left *budget, before int64) (done bool) {

@@ -88,7 +88,7 @@ func eachBlob(blobs []byte) iter.Seq[blob.ID] {
 	}
 }
 
-// Get returns the branch's own version of key as of at, which must be intact.
+// Get returns the branch's own version of key as of at, which must be intact. Like Scan, it leaves out the tail.
 func (s State) Get(id branch.ID, key string, at branch.Version) (Version, bool) {
 	stored, ok := s.KV.Get(currentKey(id, key))
 	if !ok {
@@ -163,9 +163,9 @@ func (s State) stored(id branch.ID, versions []Version, wrote *filter) [][]byte 
 }
 
 // put closes the stored version of a key, if there is one, and opens v.
-func (s *step) put(id branch.ID, v Version, stored []byte) {
+func (s *step) put(id branch.ID, at branch.Version, v Version, stored []byte) {
 	if stored != nil {
-		s.w.Set(historyKey(id, v.Key, s.now), stored)
+		s.w.Set(historyKey(id, v.Key, at), stored)
 		if old, blobs := parse(stored); id == branch.Main && !old.Deleted() {
 			s.count(v.Key[0], 1, old.Size)
 			for id := range eachBlob(blobs) {
@@ -173,8 +173,8 @@ func (s *step) put(id branch.ID, v Version, stored []byte) {
 			}
 		}
 	}
-	v.From = s.now
-	s.still.note(v.Key, s.now)
+	v.From = at
+	s.still.note(v.Key, at)
 	s.w.Set(currentKey(id, v.Key), v.encode())
 	if id != branch.Main || v.Deleted() {
 		s.count(v.Key[0], 1, v.Size)

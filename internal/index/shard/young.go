@@ -2,14 +2,19 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
 )
 
 // A shard holds the contents of its branches' young blobs, which package blob explains. They are keys like
 // any other, so snapshots and backups have them. One leaves when it is garbage, or has been put in its store.
+//
+// Its key is its space and ID, so that the oldest come first. But contents that came with a commit in a tail are filed
+// under space zero and their owner, so that they can go as one range. Settling leaves them there, and adds the usual key with no value.
 
 // Young is a young blob. In a Commit, one with no Stored has been put in its store instead.
 type Young struct {
@@ -38,16 +43,25 @@ const Bulky = byte(youngs)
 
 func youngKey(space byte, id blob.ID) []byte { return append(append(youngs.key(), space), id...) }
 
+func tailContentsOf(owner branch.ID) []byte {
+	return binary.BigEndian.AppendUint64(youngKey(0, ""), uint64(owner))
+}
+
+func tailContentsKey(id blob.ID) []byte { return append(tailContentsOf(id.Owner()), id...) }
+
 // HeldBytes returns Meta.Young as this copy has last applied it.
 func (m *Machine) HeldBytes() int64 { return m.held.Load() }
 
 // Young returns the stored form of a blob that the shard holds, or nil.
 func (s State) Young(space byte, id blob.ID) []byte {
-	stored, _ := s.KV.Get(youngKey(space, id))
+	stored, found := s.KV.Get(tailContentsKey(id))
+	if !found {
+		stored, _ = s.KV.Get(youngKey(space, id))
+	}
 	return stored
 }
 
-// Holds reports for each blob whether the shard holds it. It copies no contents.
+// Holds reports for each blob whether the shard holds it, outside any tail. It copies no contents.
 func (s State) Holds(space byte, ids []blob.ID) []bool {
 	cursor := s.KV.Cursor(youngKey(space, ""), youngKey(space+1, ""))
 	defer cursor.Close()
@@ -63,8 +77,12 @@ func (s State) Holds(space byte, ids []blob.ID) []bool {
 func (s State) Oldest(space byte, before blob.ID, room int) (found []Young) {
 	const overhead = 4 << 10 // which bounds their number
 	for key, stored := range s.between(youngKey(space, ""), youngKey(space, before)) {
-		found = append(found, Young{Space: space, Blob: blob.ID(key[2:]), Stored: bytes.Clone(stored)})
-		room -= len(stored) + overhead
+		y := Young{Space: space, Blob: blob.ID(key[2:]), Stored: bytes.Clone(stored)}
+		if len(stored) == 0 {
+			y.Stored = s.Young(space, y.Blob)
+		}
+		found = append(found, y)
+		room -= len(y.Stored) + overhead
 		if room <= 0 {
 			break
 		}
@@ -75,6 +93,12 @@ func (s State) Oldest(space byte, before blob.ID, room int) (found []Young) {
 // lacksContents reports whether an upload is young, and has not come with the commit.
 func (c *Commit) lacksContents(id blob.ID) bool {
 	return id.Young() && !slices.ContainsFunc(c.Young, func(y Young) bool { return y.Blob == id })
+}
+
+// carries reports whether an upload's contents came with a commit in the log.
+func (c *Commit) carries(id blob.ID) bool {
+	i := slices.IndexFunc(c.Young, func(y Young) bool { return y.Blob == id })
+	return i >= 0 && c.Carried[i] > 0
 }
 
 // hold keeps the contents that came with a commit. It comes before the commit's references are counted.
@@ -93,6 +117,7 @@ func (s *step) shed(c *Shed) {
 		switch id := ids[i]; {
 		case held:
 			s.w.Delete(youngKey(c.Space, id))
+			s.w.Delete(tailContentsKey(id))
 			s.meta.Young -= id.Size()
 		case c.Moved: // it may have been collected while it was on its way, and must then be deleted again
 			key := suspects.text(string(id))

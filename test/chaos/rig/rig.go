@@ -188,9 +188,11 @@ func (r *Rig) plan() error {
 			"node", "--name", m.name, "--dir", m.disk.data(), "--memory-bytes", fmt.Sprint(r.Memory), "--revert-window", "1s", "--peers", strings.Join(peers, ","),
 			"--database", r.DatabaseURL, "--files", r.BlobURLs[0], "--objects", r.BlobURLs[1],
 		}
-		if r.Planted != "skip-blob-fsync" { // which shows only in blobs that reach the stores
-			m.args = append(m.args, "--young-bytes", fmt.Sprint(4<<20)) // so few that shards also run out of room
+		young := 4 << 20                    // so few that shards also run out of room
+		if r.Planted == "skip-blob-fsync" { // which shows only in blobs that reach the stores
+			young = -1
 		}
+		m.args = append(m.args, fmt.Sprint("--young-bytes=", young))
 		for i, listener := range []string{"peer", "control", "sql", "s3", "file"} {
 			m.args = append(m.args, "--listen-"+listener, m.address(peerPort+i))
 		}
