@@ -55,13 +55,14 @@ func (l *layer) edit() *layer {
 	return &next
 }
 
-func (l *layer) set(key string, record *Record) {
+// set returns the record that it replaces, or nil.
+func (l *layer) set(key string, record *Record) (old *Record) {
 	if Space(key[0]) == Files && (l.files == nil || l.files.Stamp.Branch != record.Stamp.Branch || record.Stamp.From == 0 || record.Stamp.From > l.files.Stamp.From) {
 		l.files = record // a transaction's has no version yet, and is given it in place
 	}
 	copied := min(pathBytes, l.shared)
 	l.bytes, l.shared = l.bytes+copied+record.bytes(), l.shared-copied
-	old, _ := l.tree.Set(key, record)
+	old, _ = l.tree.Set(key, record)
 	if old != nil && old.Stamp.Branch == l.id.branch {
 		l.bytes -= old.bytes()
 	}
@@ -71,6 +72,7 @@ func (l *layer) set(key string, record *Record) {
 			l.names -= old.bytes()
 		}
 	}
+	return old
 }
 
 func (r *Record) bytes() int64 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
@@ -29,6 +30,7 @@ type transaction struct {
 	writes []write
 	slots  map[string]int // in writes, by key
 	notes  int            // among them
+	frees  int64          // as in shard.Commit
 	stored []blob.Extent  // by a merge
 }
 
@@ -99,7 +101,9 @@ func (t *transaction) write(space Space, key string, record *Record) {
 		t.slots[w.key] = len(t.writes)
 		t.writes = append(t.writes, w)
 	}
-	t.layer.set(w.key, w.record)
+	if old := t.layer.set(w.key, w.record); old != nil && old.Entry != nil && old.Stamp.Branch == t.layer.id.branch {
+		t.frees += blob.Size(old.Entry.Extents)
+	}
 }
 
 func (t *transaction) Upload(extents []blob.Extent) { t.stored = append(t.stored, extents...) }
@@ -124,6 +128,11 @@ func (t *transaction) prepare(c *shard.Commit) error {
 	}
 	if size > MaxBytes {
 		return branch.ErrLimit.Withf("one step can change at most %d MiB of names and metadata; split it up", MaxBytes>>20)
+	}
+	// The parts of an upload are large and soon garbage, which a tail would keep.
+	c.Defer = c.Branch != branch.Main && !slices.ContainsFunc(c.Writes, func(v shard.Version) bool { return v.Key[0] == shard.Uploads }) && !fault.Slow("tail")
+	if c.Defer {
+		c.Frees = t.frees
 	}
 	return t.findUploads(c)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -196,6 +197,19 @@ func TestAnOldTailIsSettledSoThatItsGarbageGoesAndItsContentsMove(t *testing.T) 
 	h.collect()
 	h.requireHeld(0, 1)
 	h.requireContents(extents, 2)
+}
+
+func TestATailDoesNotKeepMuchGarbageWaiting(t *testing.T) {
+	h := startHolding(t, 1, index.Config{})
+	view := h.Fork(h.Main)
+	extents, err := h.store(0).Write(t.Context(), view.Branch, bytes.NewReader(make([]byte, 1<<20)))
+	require.NoError(t, err)
+	require.NoError(t, h.set(view, "large", &index.Entry{Extents: slices.Repeat(extents, 64)}))
+	h.Cut(view)
+	require.NoError(t, h.set(view, "large", nil))
+	require.NoError(t, h.Index(0).ForgetChanges(t.Context(), view))
+	h.collect()
+	require.EqualValues(t, 1, h.driver.deletes.Load())
 }
 
 func TestAFullShardSendsContentsToTheStore(t *testing.T) {

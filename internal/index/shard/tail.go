@@ -29,7 +29,7 @@ var (
 	maxTailCommits  = fault.Threshold(1024, 4)
 	maxTailVersions = 4096
 	maxTailRecords  = 2 << 20 // bytes
-	maxTailWritten  = int64(32 << 20)
+	maxTailChurn    = int64(32 << 20)
 )
 
 // Tail sums up a branch's. The zero value is none.
@@ -42,7 +42,7 @@ type Tail struct {
 	Commits  int   `cbor:"5,keyasint,omitempty"`
 	Versions int   `cbor:"6,keyasint,omitempty"`
 	Records  int   `cbor:"7,keyasint,omitempty"` // bytes
-	Written  int64 `cbor:"8,keyasint,omitempty"` // as in Branch
+	Churn    int64 `cbor:"8,keyasint,omitempty"` // bytes written and replaced
 
 	// These are its shares of Meta.Young and, by space, of Meta.Usage.
 	Young  int64              `cbor:"9,keyasint,omitempty"`
@@ -77,7 +77,7 @@ func (r record) commit() *Commit { return decode[Command](r[8:]).Commit }
 // fitsTail reports whether a commit leaves the tail within its bounds.
 func (s *step) fitsTail(t *Tail, c *Commit) bool {
 	return t.Commits < maxTailCommits && t.Versions+len(c.Writes) <= maxTailVersions &&
-		t.Records+len(s.command) <= maxTailRecords && t.Written+c.Bytes <= maxTailWritten
+		t.Records+len(s.command) <= maxTailRecords && t.Churn+c.Bytes+c.Frees <= maxTailChurn
 }
 
 // joinsTail decides whether a commit is to be deferred. If not, it settles the tail.
@@ -119,7 +119,7 @@ func (s *step) deferCommit(b *Branch, c *Commit) {
 	b.Head = s.now
 
 	s.countTail(t, -1)
-	t.Commits, t.Versions, t.Records, t.Written = t.Commits+1, t.Versions+len(c.Writes), t.Records+len(s.command), t.Written+c.Bytes
+	t.Commits, t.Versions, t.Records, t.Churn = t.Commits+1, t.Versions+len(c.Writes), t.Records+len(s.command), t.Churn+c.Bytes+c.Frees
 	for i := range c.Writes {
 		if space := c.Writes[i].Key[0]; space <= Uploads {
 			t.Counts[space]++

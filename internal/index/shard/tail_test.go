@@ -71,7 +71,7 @@ func (w *twins) commit() {
 		c.Base -= min(c.Base, branch.Version(w.IntN(6)))
 	}
 	if w.IntN(100) == 0 {
-		c.Bytes = maxTailWritten
+		c.Bytes = maxTailChurn
 	}
 	if w.IntN(2) == 0 {
 		c.Request, c.Anew, c.Answer = w.request(), w.IntN(4) == 0, fmt.Append(nil, c.Attempt)[:w.IntN(2)*5]
