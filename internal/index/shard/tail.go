@@ -241,7 +241,8 @@ func (s State) tailUploads(id branch.ID) map[blob.ID]bool {
 // TailsBefore returns up to limit branches whose tails began before a Unix millisecond, oldest first.
 func (s State) TailsBefore(milli int64, limit int) (ids []branch.ID) {
 	for key := range s.between(tailsByAge.key(), tailsByAge.key(uint64(max(milli, 0)))) {
-		if ids = append(ids, branch.ID(number(key, 1))); len(ids) == limit {
+		ids = append(ids, branch.ID(number(key, 1)))
+		if len(ids) == limit {
 			break
 		}
 	}
