@@ -22,16 +22,16 @@ const (
 // private copy of the layer, which becomes the cached view if they commit.
 type transaction struct {
 	*reader
-	answer []byte // see Once
-	repeat bool   // as in Attempt
-	before *layer // as it was at the first write
-	reads  []shard.Span
-	seen   []*Entry // that were read, and have contents
-	writes []write
-	slots  map[string]int // in writes, by key
-	notes  int            // among them
-	frees  int64          // as in shard.Commit
-	stored []blob.Extent  // by a merge
+	answer   []byte // see Once
+	repeat   bool   // as in Attempt
+	before   *layer // as it was at the first write
+	reads    []shard.Span
+	seen     []*Entry // that were read, and have contents
+	writes   []write
+	slots    map[string]int // in writes, by key
+	notes    int            // among them
+	replaced []*Entry       // of the branch's own
+	stored   []blob.Extent  // by a merge
 }
 
 type write struct {
@@ -102,7 +102,7 @@ func (t *transaction) write(space Space, key string, record *Record) {
 		t.writes = append(t.writes, w)
 	}
 	if old := t.layer.set(w.key, w.record); old != nil && old.Entry != nil && old.Stamp.Branch == t.layer.id.branch {
-		t.frees += blob.Size(old.Entry.Extents)
+		t.replaced = append(t.replaced, old.Entry)
 	}
 }
 
@@ -129,12 +129,32 @@ func (t *transaction) prepare(c *shard.Commit) error {
 	if size > MaxBytes {
 		return branch.ErrLimit.Withf("one step can change at most %d MiB of names and metadata; split it up", MaxBytes>>20)
 	}
-	// The parts of an upload are large and soon garbage, which a tail would keep.
-	c.Defer = c.Branch != branch.Main && !slices.ContainsFunc(c.Writes, func(v shard.Version) bool { return v.Key[0] == shard.Uploads }) && !fault.Slow("tail")
-	if c.Defer {
-		c.Frees = t.frees
-	}
+	t.offerToTail(c)
 	return t.findUploads(c)
+}
+
+// offerToTail lets a fork's commit be deferred, unless that would keep much garbage from being reclaimed.
+func (t *transaction) offerToTail(c *shard.Commit) {
+	if c.Branch == branch.Main || fault.Slow("tail") {
+		return
+	}
+	kept := map[blob.ID]bool{}
+	for _, v := range c.Writes {
+		if Space(v.Key[0]) == Uploads { // whose parts are large, and soon garbage
+			return
+		}
+		for _, id := range v.Blobs {
+			kept[id] = true
+		}
+	}
+	for _, entry := range t.replaced {
+		for _, e := range entry.Extents {
+			if e.Blob != "" && !kept[e.Blob] {
+				c.Frees += e.Length
+			}
+		}
+	}
+	c.Defer = c.Frees <= blob.SmallSize
 }
 
 func versionOf(key string, record *Record) shard.Version {

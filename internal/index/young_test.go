@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -204,8 +203,7 @@ func TestATailDoesNotKeepMuchGarbageWaiting(t *testing.T) {
 	view := h.Fork(h.Main)
 	extents, err := h.store(0).Write(t.Context(), view.Branch, bytes.NewReader(make([]byte, 1<<20)))
 	require.NoError(t, err)
-	require.NoError(t, h.set(view, "large", &index.Entry{Extents: slices.Repeat(extents, 64)}))
-	h.Cut(view)
+	require.NoError(t, h.set(view, "large", &index.Entry{Extents: extents}))
 	require.NoError(t, h.set(view, "large", nil))
 	require.NoError(t, h.Index(0).ForgetChanges(t.Context(), view))
 	h.collect()

@@ -32,7 +32,7 @@ type Commit struct {
 	// Carried is set only in the log, where contents follow their command. It has the length of each of Young's.
 	Carried []int `cbor:"15,keyasint,omitempty"`
 	Defer   bool  `cbor:"16,keyasint,omitempty"` // it may join the branch's tail
-	Frees   int64 `cbor:"17,keyasint,omitempty"` // with Defer: the bytes of contents in the branch's own versions that it replaces
+	Frees   int64 `cbor:"17,keyasint,omitempty"` // about how many bytes of the branch's contents it makes garbage
 
 	Passes bool `cbor:"80,keyasint,omitempty"` // see Still
 	Repeat bool `cbor:"81,keyasint,omitempty"` // an earlier attempt at Request may still be on its way
