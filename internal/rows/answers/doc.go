@@ -18,7 +18,7 @@
 //	compose.go  what a branch gives those, and what they wait for
 //	pages.go    pages of main, and a log of how its cuts differ; copies.go and whole.go decide how much is held
 //	layer.go    what branches wrote
-//	fetch.go    the queries that bring all that
+//	fetch.go    the queries that bring all that; lane.go carries those that a read waits for
 //
 // Whenever anything is in doubt, the statement goes to PostgreSQL.
 package answers

@@ -14,6 +14,12 @@ import (
 
 // Whichever cuts its pages came from, and whatever has been swept since, a copy shows each cut that it still knows as that was.
 func TestACopyShowsEveryCut(t *testing.T) {
+	for _, bits := range []int{pageBits, smallPageBits} {
+		t.Run(strconv.Itoa(bits), func(t *testing.T) { showEveryCut(t, bits) })
+	}
+}
+
+func showEveryCut(t *testing.T, bits int) {
 	table := TableOf("", &schema.Table{
 		Columns: []schema.Column{{Name: "id", Stored: "bigint", Equal: "OPERATOR(pg_catalog.=)"}, {Name: "tag", Stored: "text", Collation: `"C"`}},
 		Key:     []string{"id"},
@@ -22,7 +28,7 @@ func TestACopyShowsEveryCut(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	number := func(n int) []byte { return strconv.AppendInt(nil, int64(random.IntN(n)-n/2), 10) }
 	account := &copies{most: 1 << 40, all: map[copyKey]*tableCopy{}}
-	c, cuts, answered := account.of(table, ""), []map[string]row{{}}, 0
+	c, cuts, answered := account.of(table, "", bits), []map[string]row{{}}, 0
 	matching := func(p *probe, at epoch) []row {
 		return slices.DeleteFunc(slices.Collect(maps.Values(cuts[at])), func(r row) bool { return !p.finds(table, r) })
 	}
@@ -49,7 +55,7 @@ func TestACopyShowsEveryCut(t *testing.T) {
 			for _, r := range cuts[at] {
 				for column := range table.Searched {
 					if n, ok := r.number(table, column); ok {
-						page := table.addressOf(place(column), n)
+						page := c.addressOf(place(column), n)
 						pages[page] = pages[page].with(r)
 					}
 				}
@@ -63,12 +69,12 @@ func TestACopyShowsEveryCut(t *testing.T) {
 			p := probe{span{n, n, column}, text}
 			switch found, lack := c.find(&p, at, nil); lack {
 			case aPage:
-				shift := table.shift(column)
+				shift := c.shift(column)
 				var page rows
 				for _, r := range matching(&probe{span: span{n >> shift << shift, n | (1<<shift - 1), column}}, at) {
 					page = page.with(r)
 				}
-				c.fill(table.addressOf(column, n), string(text), []rows{page}, at)
+				c.fill(c.addressOf(column, n), string(text), []rows{page}, at)
 			case nothing:
 				require.ElementsMatch(t, matching(&p, at), found)
 				answered++
