@@ -3,6 +3,7 @@ package socket
 import (
 	"net"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,9 +22,11 @@ func HungUp(conn net.Conn) bool {
 	if err != nil {
 		return true
 	}
-	var ready int
-	err = raw.Control(func(fd uintptr) {
-		ready, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+	var ended bool
+	err = raw.Control(func(fd uintptr) { // pools ask before each loan, so this call too goes behind the scheduler's back
+		asked, noWait := unix.PollFd{Fd: int32(fd), Events: unix.POLLRDHUP}, unix.Timespec{}
+		ready, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&asked)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
+		ended = errno == 0 && ready > 0
 	})
-	return err != nil || ready > 0
+	return err != nil || ended
 }
