@@ -22,6 +22,7 @@ import (
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/test/cluster"
 )
 
@@ -428,4 +429,29 @@ func TestKeptAnswersRaceWrites(t *testing.T) {
 	}
 	done.Store(true)
 	readers.Wait()
+}
+
+func TestAStatementThatTheDoorDescribesInABlockKeepsItsTable(t *testing.T) {
+	main := newSite(t)
+	via := byAddress(shared.Fork(t, branch.MainName))[0]
+	s, other := open(t, main.area, via), open(t, main.area, via)
+	write, read := "UPDATE "+main.area+" SET v = $1 WHERE k = 'k'", "SELECT v FROM "+main.area+" WHERE k = $1"
+	_, err := other.sql.Exec(t.Context(), write, "claimed")
+	require.NoError(t, err)
+	_, err = other.sql.Exec(t.Context(), read, "k")
+	require.NoError(t, err)
+
+	s.exec("BEGIN -- %s")
+	described, err := s.sql.Prepare(t.Context(), "write", write)
+	require.NoError(t, err)
+	require.Len(t, described.ParamOIDs, 1)
+	for _, c := range []struct{ sql, code string }{
+		{"BEGIN; LOCK " + main.area + " IN SHARE MODE NOWAIT", "55P03"},
+		{"ROLLBACK", ""},
+	} {
+		require.Equal(t, c.code, sqlstate.Of(other.sql.PgConn().Exec(t.Context(), c.sql).Close()), c.sql)
+	}
+	require.Equal(t, "25001", sqlstate.Of(s.sql.PgConn().Exec(t.Context(), "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ").Close()))
+	s.exec("ROLLBACK -- %s")
+	other.exec("BEGIN; LOCK %s IN SHARE MODE NOWAIT; COMMIT")
 }

@@ -82,3 +82,36 @@ func TestMainsClientsSharePlansUnlessOneCouldDiffer(t *testing.T) {
 	}
 	require.Positive(t, discardsWith(`LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN now(); END'`))
 }
+
+func TestMainsPlainTransactionsNeedNoWipe(t *testing.T) {
+	config, _, store := startServer(t)
+	admin := connect(t, config.URL())
+	exec(t, admin, `CREATE TABLE notes (id int PRIMARY KEY, at timestamptz); INSERT INTO notes VALUES (1);
+		CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.at := now(); RETURN NEW; END';
+		CREATE TRIGGER touch BEFORE UPDATE ON notes FOR EACH ROW EXECUTE FUNCTION touch()`)
+	door := startDoor(t, Config{Rows: store})
+	a, b := door.connect(t, branch.Main), door.connect(t, branch.Main)
+	const write = `UPDATE notes SET id = 1`
+	byTurns(t, a, b, write)
+	wipes := counted("wipes")
+	byTurns(t, a, b, write)
+	byTurns(t, a, b, `TABLE notes`)
+	require.Equal(t, value[int](t, a, `SELECT pg_backend_pid()`), value[int](t, b, `SELECT pg_backend_pid()`), "they must share a backend")
+	require.Equal(t, wipes, counted("wipes"))
+
+	// The first time, the door has yet to read the code that leaves each of these.
+	for _, c := range []struct{ litter, search string }{
+		{`CREATE TEMP TABLE IF NOT EXISTS scrap ()`, `SELECT to_regclass('pg_temp.scrap') IS NOT NULL`},
+		{`LISTEN news`, `SELECT EXISTS (SELECT FROM pg_listening_channels())`},
+		{`SET work_mem = '7MB'`, `SELECT current_setting('work_mem') = '7MB'`},
+	} {
+		exec(t, admin, `CREATE OR REPLACE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN `+c.litter+`; RETURN NEW; END$$`)
+		for range 3 {
+			exec(t, a, write)
+			require.False(t, value[bool](t, b, c.search), c.litter)
+		}
+		exec(t, admin, `CREATE OR REPLACE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'`)
+		a, b = door.connect(t, branch.Main), door.connect(t, branch.Main)
+		byTurns(t, a, b, write)
+	}
+}

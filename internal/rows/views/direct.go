@@ -2,7 +2,7 @@ package views
 
 // A direct write is an INSERT, UPDATE or DELETE of one table that is a whole transaction. It is a single sealed statement, with no
 // trigger and no token: it reads the rows, tries the locks that the triggers would take, and inserts the next versions.
-// A write of one row may also be part of a block at READ COMMITTED, inside a savepoint. See tine_run.end_directly.
+// A write of one row may also be part of a block at READ COMMITTED, inside a savepoint. It needs no token there either.
 //
 // It waits for no lock of Tine's, and its errors say nothing. So whoever runs it must, on failure, run the statement in
 // its general form, which waits or says what is wrong. Its snapshot precedes its locks. That is safe for the row itself,
@@ -20,6 +20,9 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/schema"
 )
+
+// InBlock is the parameter, after the lineage's, that says whether a direct write is only part of a transaction.
+func (r Read) InBlock() string { return fmt.Sprintf("$%d::pg_catalog.bool", r.Params+7) }
 
 // byteLimit is what a branch may write.
 type byteLimit int64

@@ -74,6 +74,8 @@ type Backend struct {
 	JudgedBy   string            // on main, the stamp of the schema by which the door judged what its first statement may define
 	Plans      Plans
 	SoiledBy   Holder // may have left state that the door does not track
+	Spotless   bool   // but has shown that it left none
+	Streak     int    // the leases that it has had in a row, on main
 	DrawnBy    Holder // whose values currval returns
 	PortalLeft bool   // a failure may have left the door's portal open
 

@@ -165,7 +165,7 @@ func (s *Session) onExecute(fields *wire.Fields) {
 	case s.pipe.makeRoom(len(portal)): // a cursor, or a portal that is finished or missing
 		s.transaction.bindContext()
 		s.transaction.began.tell(&s.pipe)
-		s.transaction.begun, s.transaction.durability.ranCode = "", true
+		s.transaction.begun, s.transaction.durability.ranCode, s.state.plainness.possible = "", true, false
 		s.pipe.backend.Begin('E').String(portal).Int32(limit).End()
 		s.pipe.expect(reply{to: 'E'})
 	}
@@ -199,7 +199,7 @@ func (s *Session) onFunctionCall(body []byte) {
 	} else if s.pipe.makeRoom(len(body)) {
 		t := &s.transaction
 		s.pipe.backend.KeptFor = &s.pipe // it may be any function
-		t.begun, t.wrote, t.durability.ranCode = "", true, true
+		t.begun, t.wrote, t.durability.ranCode, s.state.plainness.possible = "", true, true, false
 		if s.pipe.status == idle {
 			t.mayCommitItself()
 		}

@@ -34,6 +34,8 @@ var (
 	harmlessFunctionsSQL string
 	//go:embed sql/held_locks.sql
 	heldLocksSQL string
+	//go:embed sql/littering_code.sql
+	litteringCodeSQL string
 	//go:embed sql/lookout.sql
 	lookoutSQL string
 	//go:embed sql/main_stamps.sql

@@ -39,10 +39,15 @@ func (s *Session) mayRecall(c *call) bool {
 	case len(c.values) > maxQuestion, !isLight(c):
 	case p.status == idle:
 		return true
-	default: // a block must see all that is committed, and not be timed by the server
-		return p.status == open && !p.implicit && s.transaction.fresh && !s.state.settings.timesTransactions
+	default:
+		return s.transaction.seesLatest()
 	}
 	return false
+}
+
+// seesLatest reports whether the client is in a block that sees all that is committed, and that the server need not hear from to time it.
+func (t *transaction) seesLatest() bool {
+	return t.pipe.status == open && !t.pipe.implicit && t.fresh && !t.state.settings.timesTransactions
 }
 
 // maySend reports whether a direct write of one row could run on any backend, in others' transaction.

@@ -62,7 +62,7 @@ func (d *draws) hear(c *call, message string) {
 	if d.uses == nil {
 		d.uses = map[useKey]use{}
 	}
-	direct := c != nil && c.plan.Draws // which records the use unless it fails
+	direct := c != nil && c.plan.Draws // which records the use unless it is rolled back; see doubt
 	if direct {
 		c.spare = text
 	}
@@ -93,6 +93,13 @@ func (d *draws) note(sequence, value string, drew bool) {
 func (d *draws) hearRecorded(text string) {
 	if fields, ok := parseUse(text); ok && d.uses[useKey{fields[0], fields[3]}].text == text {
 		d.uses[useKey{fields[0], fields[3]}] = use{text, true}
+	}
+}
+
+// doubt follows a rollback, which may have undone the record of a direct write's use. To record one twice does no harm.
+func (d *draws) doubt() {
+	for key, u := range d.uses {
+		d.uses[key] = use{text: u.text}
 	}
 }
 

@@ -32,14 +32,18 @@ const byDDL = written + anywhere
 
 // traces is what main's functions, views, triggers and defaults may leave in a session. It never changes.
 type traces struct {
-	any    bool                      // so any statement may
-	bakes  bool                      // see bakingCodeSQL
-	custom []string                  // the custom settings that they name, sorted
-	read   map[string][]string       // the settings that they read, as sqltext.Reads lists them, by each name through which they are reached
-	hidden map[string]sqltext.Effect // the unreadable ones, by each name through which they are reached
-	stamp  string                    // of the functions, from before they were read; see functionsStampSQL
-	schema string                    // likewise of the rest; see schemaStampSQL
+	any     bool                      // so any statement may
+	bakes   bool                      // see bakingCodeSQL
+	litters bool                      // see litteringCodeSQL
+	custom  []string                  // the custom settings that they name, sorted
+	read    map[string][]string       // the settings that they read, as sqltext.Reads lists them, by each name through which they are reached
+	hidden  map[string]sqltext.Effect // the unreadable ones, by each name through which they are reached
+	stamp   string                    // of the functions, from before they were read; see functionsStampSQL
+	schema  string                    // likewise of the rest; see schemaStampSQL
 }
+
+// isTidy reports whether no code leaves anything in a session, or in a plan.
+func (t *traces) isTidy() bool { return !t.any && !t.bakes && !t.litters && len(t.hidden) == 0 }
 
 type namedCode struct{ Name, Text string }
 
@@ -57,7 +61,8 @@ func readCode(ctx context.Context, db *conns.Pool, sql string, args ...any) (cod
 
 func loadTraces(ctx context.Context, db *conns.Pool) (*traces, error) {
 	t := &traces{read: map[string][]string{}, hidden: map[string]sqltext.Effect{}}
-	if err := db.QueryRow(ctx, "SELECT ("+functionsStampSQL+"), ("+schemaStampSQL+"), ("+bakingCodeSQL+")").Scan(&t.stamp, &t.schema, &t.bakes); err != nil {
+	if err := db.QueryRow(ctx, "SELECT ("+functionsStampSQL+"), ("+schemaStampSQL+"), ("+bakingCodeSQL+"), ("+litteringCodeSQL+")").
+		Scan(&t.stamp, &t.schema, &t.bakes, &t.litters); err != nil {
 		return t, err
 	}
 	stateful, err := readCode(ctx, db, statefulCodeSQL, sqltext.TextRunners)

@@ -392,8 +392,6 @@ func (b *Branch) Args(s *Statement) []string {
 	switch {
 	case !s.inline:
 		return s.literals
-	case s.Draws:
-		return slices.Concat(s.literals, b.args, []string{b.Token})
 	case s.literals == nil:
 		return b.args
 	}

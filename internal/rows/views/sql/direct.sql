@@ -4,7 +4,7 @@ before must have that version closed first. For one row that is a function, whic
 {{- $lock := printf "tine_run.lock_directly(%s, %d, pg_catalog.%s)" $c.Branch .ID (.Hash $u)}}
 {{- if $r.Key}}
 {{template "direct target" .}}
-SELECT CASE WHEN {{$lock}} AND ({{$u}}.tine_place IS NULL OR {{.Need "close"}}({{$u}}.tine_place)) AND tine_run.end_directly()
+SELECT CASE WHEN {{$lock}} AND ({{$u}}.tine_place IS NULL OR {{.Need "close"}}({{$u}}.tine_place)) AND tine_run.end_directly({{$.Arg.Read.InBlock}})
        THEN {{$c.Branch}} END {{template "direct values" .}}
 {{template "direct source" .}}
 {{- else}}{{$last := "pg_catalog.lead(true) OVER () IS NULL"}}
@@ -16,7 +16,7 @@ WITH tine_old AS MATERIALIZED (SELECT {{$u}}.* {{template "direct source" .}}), 
     RETURNING 1)
 {{template "direct target" .}}
 SELECT CASE WHEN CASE WHEN pg_catalog.row_number() OVER () <= 200 THEN {{$lock}} WHEN {{$last}} THEN tine_run.write_alone({{$c.Branch}}) ELSE true END
-             AND (NOT {{$last}} OR tine_run.end_directly())
+             AND (NOT {{$last}} OR tine_run.end_directly({{$.Arg.Read.InBlock}}))
        THEN {{$c.Branch}} END {{template "direct values" .}}
 FROM tine_old {{$u}} WHERE (SELECT pg_catalog.count(*) FROM tine_closed) >= 0
 {{- end}}
@@ -32,7 +32,7 @@ VALUES (CASE WHEN {{template "direct gate" .}} THEN {{$r.Source.Branch}} END)
 WITH tine_old AS MATERIALIZED (SELECT {{$u}}.* {{template "direct source" .}}), tine_gone AS (
     INSERT INTO {{.Need "tombstones" .Arg.Limit}} (tine_branch, tine_deleted {{each .Keys ", @field"}})
     SELECT CASE WHEN tine_run.lock_directly({{$c.Branch}}, {{.ID}}, {{$hash}}) AND tine_run.lock_directly({{$c.Branch}}, {{.ID}}, ~{{$hash}})
-                 AND ({{$u}}.tine_place IS NULL OR {{.Need "close"}}({{$u}}.tine_place)) AND tine_run.end_directly()
+                 AND ({{$u}}.tine_place IS NULL OR {{.Need "close"}}({{$u}}.tine_place)) AND tine_run.end_directly({{$.Arg.Read.InBlock}})
            THEN {{$c.Branch}} END, true {{range .Keys}}, {{$u}}.{{quote .Name}}{{end}}
     FROM tine_old {{$u}} RETURNING 1)
 SELECT FROM tine_old {{$u}} WHERE EXISTS (TABLE tine_gone)
@@ -43,7 +43,7 @@ SELECT FROM tine_old {{$u}} WHERE EXISTS (TABLE tine_gone)
 CASE WHEN true
 {{- range .Uniques}} AND ({{.Applies}} IS NOT TRUE OR tine_run.lock_directly({{$c.Branch}}, {{$.ID}}, pg_catalog.{{.Hash}})){{end}}
 {{- range .References}} AND ({{.Excused}} OR tine_run.share_directly({{$c.Branch}}, {{.Parent.ID}}, ~pg_catalog.{{.ParentHash}})){{end}}
-    AND {{.Holds}}({{.Checked}}, {{$c.Branch}}, {{$c.Branches}}, {{$c.Snapshots}}, {{$c.Cut}}) AND tine_run.end_directly()
+    AND {{.Holds}}({{.Checked}}, {{$c.Branch}}, {{$c.Branches}}, {{$c.Snapshots}}, {{$c.Cut}}) AND tine_run.end_directly({{$.Arg.Read.InBlock}})
 THEN NULL ELSE tine_run.lost_race() END
 {{end}}
 

@@ -120,8 +120,8 @@ END $$;
 --
 -- Finding those takes a query, so it is done only on suspicion. setval leaves no trace but a key that has been seen before:
 -- by the cut, by the session, or by the sequence's peak, which holds the furthest key that branches have drawn above a 16-bit tag of its file.
--- A key that the peak cannot hold is always suspect.
-CREATE OR REPLACE FUNCTION tine_run.draw_inherited(sequence oid, name name, shape int8[], columns text[]) RETURNS int8
+-- A key that the peak cannot hold is always suspect. drawn is one that the caller has just taken, if it has.
+CREATE OR REPLACE FUNCTION tine_run.draw_inherited(sequence oid, name name, shape int8[], columns text[], drawn int8) RETURNS int8
 LANGUAGE plpgsql AS $$
 DECLARE
     inherited CONSTANT jsonb := tine.reading(tine_run.field(9)::int8, sequence);
@@ -144,7 +144,7 @@ BEGIN
         peak := to_regclass('tine_run.peak_' || sequence);
         furthest := pg_sequence_last_value(peak);
         furthest := CASE WHEN furthest & 65535 = file & 65535 THEN furthest >> 16 END;
-        value := tine.draw(sequence);
+        value := coalesce(drawn, tine.draw(sequence));
         held := direction * greatest(CASE WHEN (inherited ->> 1)::bool THEN direction * (inherited ->> 0)::int8 END, direction * latest);
         IF value IS NULL OR tine.sequence_file(sequence) IS DISTINCT FROM file THEN -- the draw met a drop, or waited for a restart
             furthest := NULL;
@@ -200,7 +200,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
     allowed bool := num_nulls(ceiling, bound) = 2 OR tine_run.take_share(sequence, name, shape, ceiling, bound, source, 1);
 BEGIN
-    RETURN CASE source WHEN sequence THEN tine_run.draw_inherited(sequence, name, shape, columns) ELSE tine.draw(source) END;
+    RETURN CASE source WHEN sequence THEN tine_run.draw_inherited(sequence, name, shape, columns, NULL) ELSE tine.draw(source) END;
 END $$;
 
 -- The value of a use that a failed direct write has left over, if it is of this source.
@@ -382,3 +382,4 @@ DROP FUNCTION IF EXISTS tine_run.note_drawn; -- of format 3
 DROP FUNCTION IF EXISTS tine_run.nextval(oid, int8, bool), tine_run.setval(oid, int8, int8, bool), tine_run.draw_past CASCADE; -- of format 1
 DROP FUNCTION IF EXISTS tine_run.nextval(oid, name, int8, int8, int8) CASCADE; -- of format 2
 DROP FUNCTION IF EXISTS tine_run.allow_draw; -- of format 5
+DROP FUNCTION IF EXISTS tine_run.draw_inherited(oid, name, int8[], text[]), tine_run.end_directly(); -- of format 7

@@ -249,6 +249,6 @@ DO $$ BEGIN
         tine.commit_locks());
 END $$;
 
--- A direct write that is a whole transaction takes that lock. One in a block has the branch's context, and leaves it to the COMMIT.
-CREATE OR REPLACE FUNCTION tine_run.end_directly() RETURNS bool
-LANGUAGE sql RETURN tine_run.recall('tine.context') <> '' OR tine_run.lock_commit() IS NOT NULL;
+-- A direct write that is a whole transaction takes that lock. One in a block leaves it to the COMMIT.
+CREATE OR REPLACE FUNCTION tine_run.end_directly(in_block bool) RETURNS bool
+LANGUAGE sql RETURN in_block OR tine_run.lock_commit() IS NOT NULL;
