@@ -13,6 +13,12 @@ spec:
   selector: {app: tine-node}
   ports: [{name: control, port: 7401}]
 ---
+apiVersion: scheduling.k8s.io/v1
+kind: PriorityClass
+metadata: {name: tine-node}
+value: 1000000
+description: A machine that runs short evicts other pods before a Tine node.
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: {name: nodes, namespace: tine}
@@ -34,6 +40,7 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
+      priorityClassName: tine-node
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -62,6 +69,8 @@ spec:
           env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
           envFrom: [{secretRef: {name: nodes}}]
           readinessProbe: {httpGet: {scheme: HTTPS, port: 7401, path: /readyz}}
+          # The request is also the node's weight on a busy machine, so keep it at half of a row host's there, or more.
+          # Set no limit on CPU: a node that is throttled misses its votes.
           resources: {requests: {cpu: "2", memory: 3Gi}}
           # So that write-back keeps the owners of the files that it replaces, and sees who is writing them.
           securityContext: {capabilities: {drop: [ALL], add: [CHOWN, FOWNER, FSETID, DAC_OVERRIDE, LEASE]}, allowPrivilegeEscalation: false}

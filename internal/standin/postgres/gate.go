@@ -21,7 +21,7 @@ import (
 const standbyGreeting = "tinewal1"
 
 // gate is a keeper's one port. The first bytes tell other keepers, standbys and
-// clients apart. A client gets an answer only if the lease still held after the
+// clients apart. A client gets an answer only if the lease held at some time after the
 // server gave it, so a primary that wakes from a pause leaks no stale read.
 type gate struct {
 	peers   *rpc.Server
@@ -38,7 +38,7 @@ type term struct {
 	replicated atomic.Bool // clients may too
 
 	mu     sync.Mutex
-	lease  context.Context // ends soon after expiry, and takes the clients with it
+	lease  context.Context // ends leaseGrace after expiry, and takes the clients with it
 	lapse  *time.Timer
 	expiry atomic.Pointer[time.Time]
 }
@@ -56,14 +56,20 @@ func (t *term) extend(until time.Time) {
 	defer t.mu.Unlock()
 	t.expiry.Store(&until)
 	if t.lapse != nil && t.lapse.Stop() {
-		t.lapse.Reset(time.Until(until))
+		t.lapse.Reset(time.Until(until) + leaseGrace)
 		return
 	}
 	lease, cancel := context.WithCancel(t.ctx)
-	t.lease, t.lapse = lease, time.AfterFunc(time.Until(until), cancel)
+	t.lease, t.lapse = lease, time.AfterFunc(time.Until(until)+leaseGrace, cancel)
 }
 
 func (t *term) valid() bool { return expiry.Left(*t.expiry.Load()) > 0 && t.ctx.Err() == nil }
+
+// awaitPromotion keeps a client for as long as a promotion usually takes, which spares it a round of the other servers and a pause.
+func (t *term) awaitPromotion() {
+	for began := time.Now(); t != nil && !t.replicated.Load() && time.Since(began) < time.Second && pause(t.ctx, glance/5); {
+	}
+}
 
 // admit returns the context that a client's connection lasts for, or nil.
 func (t *term) admit() context.Context {
@@ -111,6 +117,7 @@ func (g *gate) greet(conn peeked) {
 			g.pass(t.ctx, conn, conn)
 		}
 	default:
+		t.awaitPromotion()
 		if lease := t.admit(); lease != nil {
 			g.pass(lease, conn, leased{conn, lease, t, g.local.doubts})
 		} else {
@@ -137,8 +144,10 @@ func (l leased) Write(p []byte) (int, error) {
 	if err := l.doubts.settle(l.ctx); err != nil {
 		return 0, err
 	}
-	if !l.term.valid() {
-		return 0, errOvertaken
+	for !l.term.valid() { // a later renewal shows that nobody had taken over either
+		if !pause(l.ctx, glance/5) {
+			return 0, errOvertaken
+		}
 	}
 	return l.Writer.Write(p)
 }

@@ -17,11 +17,13 @@ import (
 
 const (
 	renewEvery = 500 * time.Millisecond
-	// A primary serves for this long after it asks for a renewal that succeeds.
-	// The others depose it only after a longer time without seeing one.
-	leaseFor    = 4 * time.Second
-	deposeAfter = 5 * time.Second
-	glance      = 50 * time.Millisecond
+	// A primary answers for leaseFor after it asks for a renewal that succeeds. After that
+	// it holds its answers back, and cuts its clients off if none succeeds within leaseGrace.
+	leaseFor, leaseGrace = 2 * time.Second, 2 * time.Second
+	// The others depose it after longer than its lease without seeing a renewal: soon if its keeper
+	// is silent too, and late if not, since its server may be slow or the keepers may lack a leader.
+	deposeSilentAfter, deposeAfter = 2500 * time.Millisecond, 5 * time.Second
+	glance                         = 50 * time.Millisecond
 )
 
 var errOvertaken = errors.New("the primary has changed")
@@ -104,16 +106,27 @@ func Keep(ctx context.Context, config Config) error {
 // watchLease deposes a primary that has stopped renewing its lease.
 func (k *keeper) watchLease(ctx context.Context) {
 	seen, since := k.ledger.latest.Load(), time.Now()
-	for pause(ctx, renewEvery/2) {
+	for pause(ctx, 2*glance) {
 		if now := k.ledger.latest.Load(); !now.samePhase(seen) || now.Renewals != seen.Renewals {
 			seen, since = now, time.Now()
-		} else if seen.Seated && time.Since(since) > deposeAfter {
+		} else if seen.Seated && k.isOverdue(seen.Primary, time.Since(since)) {
 			_ = k.ledger.amend(ctx, seen, func(r *record) bool { // tried again at the next look
 				r.Seated = false
 				return r.Renewals == seen.Renewals
 			})
 		}
 	}
+}
+
+func (k *keeper) isOverdue(primary int, unrenewed time.Duration) bool {
+	return unrenewed > deposeAfter || unrenewed > deposeSilentAfter && k.isSilent(primary)
+}
+
+// isSilent reports whether another server's keeper has not been heard lately.
+func (k *keeper) isSilent(server int) bool {
+	return server != k.me && slices.ContainsFunc(k.host.Roster(), func(peer consensus.NodeInfo) bool {
+		return string(peer.Name) == k.config.Peers[server] && !peer.Up
+	})
 }
 
 // takePart plays this server's part until the record moves to another phase.
@@ -165,7 +178,7 @@ func (k *keeper) stand(ctx context.Context, now *record, life uint64) error {
 		err = k.ledger.amend(ctx, now, func(r *record) bool {
 			news := r.Reports[k.me] != end
 			r.Holders[k.me], r.Reports[k.me] = own.ID, end
-			r.elect(k.me, time.Since(began) > renewEvery)
+			r.elect(k.me, time.Since(began) > renewEvery || k.isSilent(now.Primary))
 			return news || r.Seated
 		})
 	}

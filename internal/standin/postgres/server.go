@@ -126,6 +126,7 @@ func (h *home) launch(ctx context.Context, config Config, connect func(context.C
 		return nil, err
 	}
 	server := &Server{process}
+	withholdPriority(process.PID())
 	if err := server.awaitReady(ctx, connect); err != nil {
 		server.Crash()
 		return nil, err
