@@ -15,6 +15,7 @@ const (
 	healthUp     health = iota
 	healthSilent        // keeps its copies, and gets no new ones
 	healthAside         // likewise, unless a group has no other kind of voter
+	healthGone          // as healthSilent, but gives up its votes in the groups of which every node has a copy
 	healthDead
 )
 
@@ -22,6 +23,7 @@ const (
 // groups' leaders get there one safe step at a time.
 type planner struct {
 	*registry
+	specs  map[GroupID]GroupSpec
 	known  map[nodeID]nodeRecord
 	health func(nodeID) health
 	takers []nodeID // the nodes that may be given copies and leadership
@@ -31,7 +33,7 @@ type planner struct {
 
 // place updates r.Voters.
 func (r *registry) place(specs map[GroupID]GroupSpec, healthOf func(nodeID) health) {
-	p := planner{registry: r, known: map[nodeID]nodeRecord{}, health: healthOf}
+	p := planner{registry: r, specs: specs, known: map[nodeID]nodeRecord{}, health: healthOf}
 	for _, name := range slices.Sorted(maps.Keys(r.Nodes)) {
 		node := r.Nodes[name]
 		p.known[node.ID] = node
@@ -110,7 +112,9 @@ func (p *planner) repair(group GroupID) {
 		p.copies[to]++
 	}
 	for i, id := range voters {
-		if to := p.emptiest(voters); to != 0 && p.unfit(id) {
+		// Until a vote moves, the group needs both of the others, and one of those may have just inherited the lost node's load.
+		cheap := p.specs[group].Everywhere && p.health(id) == healthGone
+		if to := p.emptiest(voters); to != 0 && (p.unfit(id) || cheap) {
 			p.move(voters, i, to)
 		}
 	}

@@ -78,3 +78,18 @@ func TestVotesAreEvenWhetherNodesJoinTogetherOrInTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatIsGoneLosesOnlyTheVotesThatCostNoCopying(t *testing.T) {
+	const everywhere, shard = GroupID(1), GroupID(2)
+	specs := map[GroupID]GroupSpec{everywhere: {Everywhere: true}, shard: {}}
+	r := &registry{Nodes: map[NodeName]nodeRecord{}, Voters: map[GroupID][]nodeID{everywhere: {1, 2, 3}, shard: {1, 2, 3}}}
+	for n := range nodeID(4) {
+		r.Nodes[NodeName(fmt.Sprint("n", n+1))] = nodeRecord{ID: n + 1}
+	}
+	for _, lost := range []health{healthSilent, healthGone} {
+		r.place(specs, func(id nodeID) health { return map[nodeID]health{2: lost}[id] })
+		if slices.Contains(r.Voters[everywhere], 2) != (lost == healthSilent) || !slices.Contains(r.Voters[shard], 2) {
+			t.Fatalf("with node 2 in state %d, the voters are %v", lost, r.Voters)
+		}
+	}
+}

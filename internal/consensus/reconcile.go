@@ -17,6 +17,7 @@ const (
 	stewardInterval = 500 * time.Millisecond
 	stewardTimeout  = 2 * time.Second
 	steadyTicks     = 20   // that a node must have been up before it is handed leadership
+	goneTicks       = 30   // of silence, before healthGone
 	maxApplyLag     = 5000 // entries, for the same
 )
 
@@ -74,6 +75,8 @@ func (h *Host) health(id nodeID) health {
 		return healthUp
 	case h.peers.silence(id) > int64(h.config.DeadAfter/tickInterval):
 		return healthDead
+	case h.peers.sighting(id) != nil && h.peers.silence(id) > goneTicks:
+		return healthGone
 	}
 	return healthSilent
 }
