@@ -33,7 +33,7 @@ type HostRequest struct {
 type EvacuateRequest struct {
 	Name     string   `json:"name"`
 	Branches []string `json:"branches,omitempty"` // default: all that it has
-	// EndReverts also moves the branches into which a merge can still be reverted. It then no longer can.
+	// EndReverts gives up the reverts of merges into the branches that move.
 	EndReverts bool `json:"end_reverts,omitempty"`
 }
 
@@ -58,4 +58,8 @@ type HostStatus struct {
 	Held       Usage   `json:"held"`        // beyond its copy of main's current rows
 	// NoStandby says that it commits without waiting for a standby, and so may have the only copy of its branches' rows.
 	NoStandby bool `json:"no_standby,omitempty"`
+	// Strained says that it is passed over for new branches, since it is behind main or has a lasting queue.
+	Strained bool `json:"strained,omitempty"`
+	// LodgesWith names the host to whose machine it has failed over. Its branches then move to the others, and it gets no new ones.
+	LodgesWith string `json:"lodges_with,omitempty"`
 }

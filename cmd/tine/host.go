@@ -71,9 +71,9 @@ func drainHostCommand() *cobra.Command {
 			})
 		}),
 	}
-	// --end-reverts frees the host up to a day sooner; there is nothing to measure. It is off because those merges can then never be reverted. Turn it
-	// on when the host must go now. See journal/draining-a-row-host.md.
-	cmd.Flags().BoolVar(&request.EndReverts, "end-reverts", false, "also move branches into which a merge can still be reverted; it then cannot")
+	// --end-reverts lets go of what those merges replaced up to a day sooner; there is nothing to measure. It is off because they can then
+	// never be reverted. Turn it on to keep that out of a removed host's archive. See journal/sharing-a-loss.md.
+	cmd.Flags().BoolVar(&request.EndReverts, "end-reverts", false, "give up the reverts of merges into the branches that move")
 	jsonFlag(cmd)
 	return cmd
 }
@@ -135,11 +135,17 @@ func listHostsCommand() *cobra.Command {
 func printHosts(w io.Writer, hosts []api.HostStatus) {
 	printTable(w, "ROW HOST\tSTATE\tBRANCHES\tLAG\tVERSIONS HELD\tSIZE\tPROBLEM", hosts, func(h api.HostStatus) []any {
 		lag := time.Duration(h.LagSeconds * float64(time.Second)).Round(time.Millisecond)
+		if h.Strained {
+			h.Problem = cmp.Or(h.Problem, "strained")
+		}
 		return []any{h.Name, h.State, h.Branches, lag, h.Held.Versions, formatBytes(h.Held.Bytes), cmp.Or(h.Problem, "-")}
 	})
 	for _, h := range hosts {
 		if h.NoStandby {
 			fmt.Fprintf(w, "Warning: %s has no synchronous standby, so its branches' rows would be lost with it.\n", h.Name)
+		}
+		if h.LodgesWith != "" {
+			fmt.Fprintf(w, "Warning: %[1]s has failed over to the machine of %[2]s, so its branches go to the other hosts. Switch it back, or run 'tine host resume %[1]s'.\n", h.Name, h.LodgesWith)
 		}
 	}
 }

@@ -81,7 +81,7 @@ func (b *Bench) open(branch client.Branch, state *model.Branch) *session {
 		via := branch.Via(n)
 		way, endpoint := route{database: via.DatabaseURL(), bucket: via.Doors.Bucket}, via.S3Endpoint()
 		if b.Relay != nil {
-			way.database, endpoint, way.err = b.Relay(via)
+			way.database, endpoint, way.err = b.Relay(branch) // a stock client has one address, whatever fails
 		}
 		way.s3 = S3Client(endpoint, via.Doors.Region, via.Credentials.User, via.Credentials.Secret)
 		return way

@@ -17,6 +17,7 @@ type View struct {
 	Cut      *Cut      // of Parent; nil for Main
 
 	RealDatabases bool // its CREATE DATABASE makes real ones
+	Relocated     bool // it is its parent, moved to another home
 
 	// MaxBytes, unless zero, is how much it may write to files and objects together, and how much to rows.
 	MaxBytes int64

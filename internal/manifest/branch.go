@@ -81,7 +81,7 @@ func (s *State) link(b Branch) *node {
 	n := &node{Branch: b, view: branch.View{Branch: b.ID, Succeeds: b.Moved.Handle, Move: b.Moved.By, Shard: b.Shard, Host: b.Host, ReadOnly: b.ReadOnly, Database: b.Database}}
 	n.view.RealDatabases, n.view.MaxBytes = b.RealDatabases, b.Bounds.MaxBytes
 	if b.Moved.By == branch.Relocation {
-		n.view.Move = branch.Rebase
+		n.view.Move, n.view.Relocated = branch.Rebase, b.Moved.Pending == nil
 	}
 	if n.view.IsReal() && b.Phase == Live {
 		s.real.Set(b.ID, n)

@@ -43,8 +43,11 @@ type Host struct {
 	Last    branch.ID     `cbor:"6,keyasint,omitempty"` // the latest branch placed on it
 	Turns   uint64        `cbor:"7,keyasint,omitempty"` // see placement
 	Horizon branch.RowCut `cbor:"8,keyasint"`
-	Unwell  bool          `cbor:"9,keyasint,omitempty"`  // it does not answer its steward, or is far behind main
+	Unwell  bool          `cbor:"9,keyasint,omitempty"`  // it does not answer its steward, or does not follow main
 	GivenUp bool          `cbor:"10,keyasint,omitempty"` // its removal does not wait to empty its database
+
+	Strained bool `cbor:"20,keyasint,omitempty"` // it answers, but is behind main or has a lasting queue
+	Seat     Seat `cbor:"21,keyasint,omitzero"`
 
 	Live, Kept int `cbor:"-"` // its branches that are live, and all that have a record and are not archived
 }
@@ -107,7 +110,7 @@ func (s *State) addHost(w consensus.Writer, h *Host) Outcome {
 		return Outcome{Err: branch.ErrExists.Withf("that database is already a row host, under another name")}
 	case err == nil:
 		stored, _ := s.hosts.Get(known.ID)
-		stored.URL = h.URL
+		stored.URL, stored.Seat = h.URL, Seat{}
 		stored.save(w)
 		return Outcome{}
 	case s.LastHost == branch.MaxHost:
@@ -126,11 +129,13 @@ func (s *State) addHost(w consensus.Writer, h *Host) Outcome {
 type HostHealth struct {
 	ID   branch.HostID `cbor:"1,keyasint"`
 	Well bool          `cbor:"2,keyasint,omitempty"`
+
+	Strained bool `cbor:"20,keyasint,omitempty"`
 }
 
 func (s *State) noteHealth(w consensus.Writer, news *HostHealth) {
 	if h, ok := s.hosts.Get(news.ID); ok {
-		h.Unwell = !news.Well
+		h.Unwell, h.Strained = !news.Well, news.Strained
 		if news.Well && h.State == Joining {
 			h.State = Active
 		}
@@ -144,6 +149,10 @@ func (s *State) moveHost(w consensus.Writer, m *MoveHost) Outcome {
 		if err := s.checkDatabases(h); err != nil {
 			return Outcome{Err: err}
 		}
+	}
+	if ok && m.To == Active && h.Seat.Since != 0 { // the operator wants it to work where it is
+		h.Seat.Own, h.Seat.Since = h.Seat.Machine, 0
+		h.save(w)
 	}
 	switch {
 	case !ok, h.State == m.To, h.Departing() && m.To == Leaving:

@@ -50,18 +50,19 @@ func (s *State) tookWhatMainLacks(layers []*branch.Cut) bool {
 // noteReverted marks the descendants whose work a revert has taken from its target, which changes no receipt, and the others that have that work.
 func (s *State) noteReverted(w consensus.Writer, revert *Merge) {
 	// Main's receipt goes when the source is reclaimed, but all that main takes is a descendant's.
-	receipts, taken := s.receipts.of[revert.Target], revert.Target == branch.Main
+	before := revert.Undoing.Before
+	receipts, taken, selves := s.receipts.of[before.Branch], revert.Target == branch.Main, s.node(revert.Target).selves(before.Branch)
 	for _, of := range slices.Sorted(maps.Keys(receipts)) {
 		brought := slices.ContainsFunc(receipts[of], func(r receipt) bool {
 			mayDescend := !s.isForeign(r) || !r.Sure && s.node(of) == nil // an earlier release did not record it
-			return r.At == revert.Undoing.Before.Index && mayDescend
+			return r.At == before.Index && mayDescend
 		})
-		if !brought || of == revert.Target {
+		if !brought || slices.Contains(selves, of) {
 			continue
 		}
 		taken = true
 		for _, id := range append(slices.Sorted(maps.Keys(s.receipts.holders[of])), of) {
-			if id != revert.Target {
+			if !slices.Contains(selves, id) {
 				s.markReverted(w, id, false)
 			}
 		}
@@ -69,10 +70,15 @@ func (s *State) noteReverted(w consensus.Writer, revert *Merge) {
 	if !taken {
 		return
 	}
-	holds := func(cut *branch.Cut) bool { return cut.Index >= revert.Undoing.Before.Index }
+	holds := func(cut *branch.Cut) bool {
+		return slices.Contains(selves, cut.Branch) && (cut.Branch != before.Branch || cut.Index >= before.Index)
+	}
 	for _, n := range s.branches.Values() {
-		inherited := n.parent != nil && n.Parent == revert.Target && holds(n.view.Cut)
-		if inherited || slices.ContainsFunc(s.receipts.of[n.ID][revert.Target], func(r receipt) bool { return holds(r.Cut) }) {
+		inherited := n.parent != nil && holds(n.view.Cut) && !slices.Contains(selves, n.ID)
+		took := func(self branch.ID) bool {
+			return slices.ContainsFunc(s.receipts.of[n.ID][self], func(r receipt) bool { return holds(r.Cut) })
+		}
+		if inherited || slices.ContainsFunc(selves, took) && (len(selves) == 1 || !slices.Contains(selves, n.ID)) {
 			s.markReverted(w, n.ID, inherited && revert.Target == branch.Main && n.Moved.By != branch.Rebase) // a rebased one inherits its own work
 		}
 	}

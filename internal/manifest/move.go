@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
@@ -161,13 +162,14 @@ func (s *State) move(w consensus.Writer, old *node, to *Branch, entry Entry) {
 	s.discard(w, old)
 }
 
-// dropKeptOf lets go of the merges into one of a handle's branches.
+// dropKeptOf lets go of the merges into one of a handle's branches, and into those of which relocations have made it.
 func (s *State) dropKeptOf(w consensus.Writer, n *node) {
 	if n.LastMerge == n.Moved.Entry {
 		return
 	}
+	selves := n.selves(0)
 	for _, k := range s.kept.Values() {
-		if k.Undo.Before.Branch == n.ID {
+		if slices.Contains(selves, k.Undo.Before.Branch) {
 			s.dropKept(w, k.ID)
 		}
 	}

@@ -39,9 +39,7 @@ func (s *State) placement(f *Fork, parent *node) (*placement, *branch.Error) {
 	if home := slices.DeleteFunc(slices.Clone(p.eligible), func(h *Host) bool { return h.ID != parent.Host }); f.AtHome && (len(home) > 0 || parent.Host == branch.MainHost && !f.OffMain) {
 		p.eligible = home
 	}
-	if well := slices.DeleteFunc(slices.Clone(p.eligible), func(h *Host) bool { return h.Unwell }); len(well) > 0 {
-		p.eligible = well
-	}
+	p.eligible = s.fittest(p.eligible)
 	return p, nil
 }
 
@@ -52,6 +50,13 @@ func (p *placement) place(b *Branch) {
 		}
 		return
 	}
+	home := p.next()
+	b.Host, b.Gap = home.ID, b.ID-home.Last-1
+	home.Last, home.Turns, p.preferred = b.ID, min(max(home.Turns, p.Round)+1, p.Round+slack), home.ID
+}
+
+// next returns the eligible host whose turn it is.
+func (p *placement) next() *Host {
 	home := slices.MinFunc(p.eligible, func(a, b *Host) int { return cmp.Compare(a.Turns, b.Turns) })
 	if len(p.eligible) > 1 { // a host that is new, or was passed over, is owed nothing
 		p.Round = max(p.Round, home.Turns)
@@ -59,8 +64,7 @@ func (p *placement) place(b *Branch) {
 	if i := slices.IndexFunc(p.eligible, func(h *Host) bool { return h.ID == p.preferred }); p.inherits && i >= 0 && p.eligible[i].Turns < p.Round+slack {
 		home = p.eligible[i]
 	}
-	b.Host, b.Gap = home.ID, b.ID-home.Last-1
-	home.Last, home.Turns, p.preferred = b.ID, min(max(home.Turns, p.Round)+1, p.Round+slack), home.ID
+	return home
 }
 
 func (p *placement) save(w consensus.Writer, made []Branch) {

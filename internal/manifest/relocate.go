@@ -16,7 +16,10 @@ import (
 
 // Relocate makes a Rebase a relocation. Its Fork is of the branch itself.
 type Relocate struct {
-	EndReverts bool `cbor:"1,keyasint,omitempty"` // merges into the branch that can still be reverted do not keep it
+	EndReverts bool `cbor:"1,keyasint,omitempty"` // the merges into the branch can no longer be reverted afterwards
+	// InTurn is always set. Releases before 0.7.0 chose the host with the fewest branches, and without EndReverts left a branch that had such merges.
+	InTurn bool          `cbor:"2,keyasint,omitempty"`
+	Near   branch.HostID `cbor:"3,keyasint,omitempty"` // is preferred, until it is too far ahead
 }
 
 // Carry gives a relocation its cuts: the branch's, and then those of its databases.
@@ -36,8 +39,8 @@ func (s *State) Residents(host branch.HostID) (names []string) {
 	return names
 }
 
-// Destination returns the row host to which a branch would be relocated, or why it must stay.
-func (s *State) Destination(id branch.ID, how Relocate) (branch.HostID, *branch.Error) {
+// destination returns the row host to which a branch is to be relocated, or why it must stay.
+func (s *State) destination(id branch.ID, how Relocate) (branch.HostID, *branch.Error) {
 	n := s.node(id)
 	others := slices.DeleteFunc(s.hosts.Values(), func(h *Host) bool { return h.State != Active || h.Unwell || h.ID == n.Host })
 	switch {
@@ -45,12 +48,16 @@ func (s *State) Destination(id branch.ID, how Relocate) (branch.HostID, *branch.
 		return 0, branch.ErrInvalid.Withf("no other row host is active and well")
 	case countReal(s.Databases(id)) > 0:
 		return 0, branch.ErrUnsupported.Withf("it has real databases, which cannot leave their server; drop them")
-	case !how.EndReverts && slices.ContainsFunc(s.kept.Values(), func(k *Kept) bool { return k.Undo.Before.Branch == id }):
+	case !how.InTurn && !how.EndReverts && slices.ContainsFunc(s.kept.Values(), func(k *Kept) bool { return k.Undo.Before.Branch == id }):
 		return 0, branch.ErrInvalid.Withf("a merge into it can still be reverted, and could not after a move; wait, or allow that with --end-reverts")
 	case slices.ContainsFunc(n.databases, func(database *node) bool { return database.Depth >= MaxDepth }):
 		return 0, branch.ErrLimit.Withf("one of its databases is %d forks deep, which is the limit; drop it", MaxDepth)
 	}
-	return slices.MinFunc(others, func(a, b *Host) int { return cmp.Compare(a.Live, b.Live) }).ID, nil
+	if !how.InTurn {
+		return slices.MinFunc(others, func(a, b *Host) int { return cmp.Compare(a.Live, b.Live) }).ID, nil
+	}
+	homes := &placement{State: s, eligible: s.fittest(others), preferred: how.Near, inherits: true}
+	return homes.next().ID, nil
 }
 
 func (s *State) beginRelocation(w consensus.Writer, f *Fork, old *node) Outcome {
@@ -58,7 +65,7 @@ func (s *State) beginRelocation(w consensus.Writer, f *Fork, old *node) Outcome 
 		return Outcome{Err: branch.ErrBusy.Withf("a merge into %q is under way; try again", old.Name)}
 	}
 	var err *branch.Error
-	if f.home, err = s.Destination(old.ID, *f.Rebase.Relocate); err != nil {
+	if f.home, err = s.destination(old.ID, *f.Rebase.Relocate); err != nil {
 		return Outcome{Err: err}
 	}
 	b := s.successor(w, f, old, branch.Relocation)
@@ -106,6 +113,7 @@ func (s *State) carry(w consensus.Writer, c *Carry) Outcome {
 // relocate is succeed for a relocation.
 func (s *State) relocate(w consensus.Writer, heir *node) {
 	old, cuts, databases := heir.holder, heir.Moved.Pending.Cuts, slices.Clone(heir.databases)
+	how := heir.Moved.Pending.Relocate
 	s.abandon(w, &Abandon{Heir: heir.ID})
 	b := s.successor(w, &Fork{Cut: cuts[0], home: heir.Host}, old, branch.Relocation)
 	b.ReadOnly, b.Labels, b.Expires, b.Deadline = old.ReadOnly, old.Labels, old.Expires, old.Deadline
@@ -116,7 +124,11 @@ func (s *State) relocate(w consensus.Writer, heir *node) {
 			m.save(w)
 		}
 	}
-	s.dropKeptOf(w, old)
+	if how.InTurn && !how.EndReverts {
+		b.Moved.Entry = old.Moved.Entry // the merges since then are still kept
+	} else {
+		s.dropKeptOf(w, old)
+	}
 	old.LastMerge = max(old.LastMerge, 1) // as in move
 	s.discard(w, old)
 	s.link(b).save(w)
@@ -142,6 +154,14 @@ func (n *node) origin() *node {
 		n = n.parent
 	}
 	return n
+}
+
+// selves returns a branch and those of which relocations have made it, as far back as one of them.
+func (n *node) selves(since branch.ID) (ids []branch.ID) {
+	for ids = append(ids, n.ID); n.ID != since && n.Moved.By == branch.Relocation; n = n.parent {
+		ids = append(ids, n.Parent)
+	}
+	return ids
 }
 
 // stemsFrom is descendsFrom, as it would be if no branch had been relocated: a parent that moves leaves its children with its former self.

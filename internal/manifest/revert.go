@@ -10,6 +10,9 @@ import (
 // A revert is its target's verdict on some work, and travels like any write. Main may pass one on anything. Any other branch may do so
 // only on its descendants' work: its revert of main's would undo that on main, once it was merged. See journal/reverts-in-branches.md.
 
+// TargetOf returns the branch in which a kept merge would be reverted.
+func (s *State) TargetOf(k *Kept) *branch.View { return &s.node(k.Undo.Before.Branch).relocated().view }
+
 // CheckRevert returns why a merge cannot be reverted, or nil.
 func (s *State) CheckRevert(id branch.MergeID) error {
 	k := s.Kept(id)
@@ -48,9 +51,10 @@ func (s *State) isForeign(r receipt) bool {
 // findEchoed sets the Echoed of the plan that reverts a merge.
 func (s *State) findEchoed(plan *branch.Merge, reverted branch.MergeID) {
 	var had []string
+	selves := s.node(plan.Target.Branch).selves(0)
 	for _, k := range s.kept.Values() {
 		switch {
-		case k.Undo.Before.Branch != plan.Target.Branch:
+		case !slices.Contains(selves, k.Undo.Before.Branch):
 		case k.ID > reverted:
 			plan.Echoed = append(plan.Echoed, k.Undo.Rows.Echoed...)
 		default:

@@ -115,6 +115,7 @@ type Command struct {
 	AddHost    *Host       `cbor:"14,keyasint,omitempty"`
 	HostHealth *HostHealth `cbor:"15,keyasint,omitempty"`
 	MoveHost   *MoveHost   `cbor:"16,keyasint,omitempty"`
+	HostSeated *HostSeated `cbor:"150,keyasint,omitempty"`
 
 	CreateDatabase *CreateDatabase `cbor:"20,keyasint,omitempty"`
 	DropDatabase   branch.ID       `cbor:"21,keyasint,omitempty"`
@@ -242,6 +243,8 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 		return s.addHost(w, c.AddHost)
 	case c.HostHealth != nil:
 		s.noteHealth(w, c.HostHealth)
+	case c.HostSeated != nil:
+		s.noteSeat(w, c.HostSeated)
 	case c.MoveHost != nil:
 		return s.moveHost(w, c.MoveHost)
 	case c.Refusal != nil:

@@ -111,12 +111,12 @@ func (n *node) Hosts(ctx context.Context) (api.HostsReply, error) {
 	return api.HostsReply{Hosts: append([]api.HostStatus{}, status.Hosts...)}, err
 }
 
-func hostStatuses(hosts []manifest.Host, reports map[branch.HostID]router.Report) (statuses []api.HostStatus) {
-	for _, host := range hosts {
+func hostStatuses(s *manifest.State, reports map[branch.HostID]router.Report) (statuses []api.HostStatus) {
+	for _, host := range s.Hosts() {
 		report := reports[host.ID]
 		statuses = append(statuses, api.HostStatus{
 			Name: host.Name, State: string(host.State), Problem: report.Problem, LagSeconds: report.Lag.Seconds(), Branches: host.Live, Held: report.Held,
-			NoStandby: report.NoStandby,
+			NoStandby: report.NoStandby, Strained: host.Strained, LodgesWith: s.Landlord(host.ID),
 		})
 	}
 	return statuses

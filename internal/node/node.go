@@ -248,7 +248,7 @@ func (n *node) startProtocols(ctx context.Context) {
 	ctx, endDuties := context.WithCancel(ctx)
 	duties.Go(func() { n.keepPlain(ctx, endDuties) })
 	duties.Go(func() { (&owner.Roll{Index: n.index, Manifest: n.manifest}).Run(ctx) })
-	for _, duty := range []func(context.Context){n.manifest.KeepTime, n.merger.Recover, n.mover.Recover, n.reclaimer.Run, n.router.Usher, n.trimViews, n.keepRoom, n.rows.Reserve} {
+	for _, duty := range []func(context.Context){n.manifest.KeepTime, n.merger.Recover, n.mover.Recover, n.mover.Share, n.reclaimer.Run, n.router.Usher, n.trimViews, n.keepRoom, n.rows.Reserve} {
 		duties.Go(func() { duty(ctx) })
 	}
 	n.onStop(duties.Wait)

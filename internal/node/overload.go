@@ -27,12 +27,24 @@ const loadMethod rpc.Method[loadReport, struct{}] = "node.load"
 // forkIfAdmitted never refuses a snapshot, which a running rollout takes, nor the retry of a call that has taken effect.
 func (n *node) forkIfAdmitted(ctx context.Context, request *manifest.Request, from string, spec manifest.Fork) ([]manifest.Branch, error) {
 	if !spec.ReadOnly {
-		if wait := n.valve.Admit(spec.Count); wait > 0 {
+		admit := n.valve.Admit
+		if n.isJustPrepared(from) {
+			admit = n.valve.AdmitChildren
+		}
+		if wait := admit(spec.Count); wait > 0 {
 			outcome, err := n.manifest.Earlier(ctx, request, &branch.OverloadError{RetryAfter: wait})
 			return outcome.Branches, err
 		}
 	}
 	return n.cutter.Fork(ctx, request, from, spec)
+}
+
+func (n *node) isJustPrepared(name string) (just bool) {
+	n.manifest.Read(func(s *manifest.State) {
+		b, err := s.Named(name)
+		just = err == nil && b.ID != branch.Main && time.Since(time.UnixMilli(b.Created)) < time.Minute
+	})
+	return just
 }
 
 // watchLoad trades readings with the other nodes, and gives them to the valve, until ctx ends.
@@ -46,6 +58,7 @@ func (n *node) watchLoad(ctx context.Context) {
 	var telling sync.WaitGroup
 	defer telling.Wait()
 	began, waited, rationed := time.Now(), procs.Waited(), false
+	var gauge overload.Gauge
 	for retry.Sleep(ctx, overload.Period) {
 		now, waitedNow := time.Now(), procs.Waited()
 		branches, queued := n.books.Pulse()
@@ -55,6 +68,7 @@ func (n *node) watchLoad(ctx context.Context) {
 		if branches > 0 && fault.Planted("any-work-overloads") {
 			own.Branches, own.Waiting = 1000, 1e6
 		}
+		n.router.Pressed.Store(gauge.Observe(own))
 
 		var others []overload.Reading
 		for _, peer := range n.host.Roster() {

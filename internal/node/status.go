@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"sync"
@@ -45,7 +44,6 @@ func (n *node) Status(ctx context.Context) (api.Status, error) {
 		rows.Held.Versions += report.Held.Versions
 		rows.Held.Bytes += report.Held.Bytes
 	}
-	var hosts []manifest.Host
 	status := api.Status{Attachment: attachment, Plain: plain, Stores: []api.StoreStatus{
 		rows,
 		storeStatus(branch.Files, spaces[index.Files], indexErr),
@@ -58,13 +56,12 @@ func (n *node) Status(ctx context.Context) (api.Status, error) {
 		})
 	}
 	n.manifest.Read(func(s *manifest.State) {
-		hosts, status.Incomplete = s.Hosts(), incomplete(ctx, s)
+		status.Hosts, status.Incomplete = hostStatuses(s, reports), incomplete(ctx, s)
 		live, discarded := s.Census()
 		status.Branches, status.Discarded = live, len(s.Unfenced())+len(s.Unneeded())
 		status.Retired, status.Horizon = discarded-status.Discarded, s.Horizon.Rows.Marker
 		status.Merges, status.Recent = mergeStatuses(ctx, s, s.Merges()), mergeStatuses(ctx, s, s.Recent())
 	})
-	status.Hosts = hostStatuses(hosts, reports)
 	return status, nil
 }
 
@@ -139,10 +136,7 @@ func (n *node) allDoors(context.Context, *filewire.None) (*[]filewire.Node, erro
 // nearest returns the doors that are best for a branch. Its SQL goes to a node that looks after its row host, if it has one.
 func (n *node) nearest(b manifest.Branch, fitting []consensus.NodeInfo) api.Nearest {
 	nearest := n.nearestShard(b, fitting)
-	var a Addresses
-	if team := n.router.Team(b.Host); len(team) > 0 && codec.Unmarshal(team[rand.IntN(len(team))].Info, &a) == nil {
-		nearest.SQL = a.SQL
-	}
+	nearest.SQL = cmp.Or(sqlDoorAmong(n.router.Team(b.Host), b.Handle().User()), nearest.SQL)
 	return nearest
 }
 

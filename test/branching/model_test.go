@@ -229,6 +229,7 @@ func (w *world) revert() {
 	undone := w.merges[i]
 	target, now := undone.target, undone.target.state
 	w.t.Logf("%s reverts merge %d, which brought others' work: %t", target.Name, undone.id, undone.foreign)
+	shared.Relocate(w.t, target.Name)
 	reply, err := shared.Client.Revert(w.t.Context(), api.RevertRequest{Merge: undone.id})
 	if undone.foreign {
 		require.ErrorIs(w.t, err, client.ErrUnsupported)

@@ -196,6 +196,7 @@ func playCells(h *history) {
 			break
 		}
 		after := h.read(target)
+		h.Relocate(h.t, target.Name)
 		h.edit("target", target, h.IntN(3))
 		ours := before
 		before = h.read(target)

@@ -19,19 +19,12 @@ import (
 
 func (s *site) home() string { return s.cluster.Branch(s.t, s.Name).Host }
 
-// leave moves the branch to another host. One that is slow to answer is passed over, and is waited for.
+// leave moves the branch to another host.
 func (s *site) leave() {
 	s.t.Helper()
-	request := api.EvacuateRequest{Name: s.home(), Branches: []string{s.Name}}
-	await(s.t, "another host to be well", func() bool {
-		reply, err := s.cluster.Client.EvacuateHost(s.t.Context(), request)
-		require.NoError(s.t, err)
-		for _, why := range reply.Stay {
-			require.Contains(s.t, why, "no other row host")
-		}
-		return reply.Moved == 1
-	})
-	require.NotEqual(s.t, request.Name, s.home())
+	was := s.home()
+	s.cluster.Relocate(s.t, s.Name)
+	require.NotEqual(s.t, was, s.home())
 }
 
 func TestABranchChangesHostsUnderItsWriters(t *testing.T) {
@@ -140,8 +133,12 @@ func TestADrainedHostCanBeRemoved(t *testing.T) {
 	child.exec(`UPDATE notes SET v = 'child' WHERE k = 2`)
 	parent.exec(`INSERT INTO own (m) VALUES ('glad')`)
 	main.exec(`UPDATE notes SET v = 'later' WHERE k = 3`)
-	_, err = c.Client.Merge(t.Context(), api.MergeRequest{Branch: "main", Into: target.Name, KeepSeconds: new(3600.0)})
+	main.land(target)
+	winner := target.fork("host1")
+	winner.exec(`DELETE FROM notes WHERE k = 1`)
+	kept, err := c.Client.Merge(t.Context(), api.MergeRequest{Branch: winner.Name, KeepSeconds: new(3600.0)})
 	require.NoError(t, err)
+	winner.discard()
 
 	// The node dies at each step of a move, which has then happened or not.
 	for _, step := range []string{"rebase.held", "rebase.merged", "rebase.decided", "move.fenced"} {
@@ -172,15 +169,17 @@ func TestADrainedHostCanBeRemoved(t *testing.T) {
 		})
 	}
 	drain("host3", 0, "")
-	drain("host1", 1, target.Name+" stays: a merge into it can still be reverted")
 	refuses(t, c, "live branches", "host", "remove", "host1")
-	drain("host1", 0, "", "--end-reverts")
+	drain("host1", 0, "")
 	c.Tine(t, "host", "remove", "host1")
 	c.Tine(t, "host", "resume", "host3")
 
 	snapshot.requireRows("notes", "(1,parent) (2,main) (3,main)")
 	_, err = snapshot.try(`DELETE FROM notes`)
 	require.ErrorContains(t, err, "25006")
+	target.requireRows("notes", "(2,main) (3,later)")
+	_, err = c.Client.Revert(t.Context(), api.RevertRequest{Merge: kept.ID})
+	require.NoError(t, err)
 	target.requireRows("notes", "(1,main) (2,main) (3,later)")
 	for from, want := range map[*site]string{snapshot: "2", parent: "3"} {
 		far := from.fork("host3")

@@ -60,6 +60,54 @@ func TestAParentThatHasMovedStillOverrulesItsChild(t *testing.T) {
 	child.requireRows("bare", "")
 }
 
+func TestAMergeIsRevertedAfterItsTargetHasMoved(t *testing.T) {
+	ctx, parent := t.Context(), newSite(t, shared, notes+`; CREATE TABLE bare (v text)`).fork("host1")
+	files := func(s *site) *client.Files { return client.OpenFiles(s.Doors, s.Credentials) }
+	require.NoError(t, files(parent).WriteFile(ctx, parent.schema, []byte("parent"), 0o644))
+	take := func(sql, contents string) uint64 {
+		child := parent.fork("host2")
+		defer child.discard()
+		child.exec(sql)
+		if contents != "" {
+			require.NoError(t, files(child).WriteFile(ctx, parent.schema, []byte(contents), 0o644))
+		}
+		merged, err := shared.Client.Merge(ctx, api.MergeRequest{Branch: child.Name, KeepSeconds: new(3600.0)})
+		require.NoError(t, err)
+		return merged.ID
+	}
+	revert := func(id uint64) api.MergeReply {
+		reply, err := shared.Client.Revert(ctx, api.RevertRequest{Merge: id, KeepSeconds: new(3600.0)})
+		require.NoError(t, err)
+		return reply
+	}
+	overwritten := take(`UPDATE notes SET v = 'child' WHERE k = 3`, "")
+	rows := take(`UPDATE notes SET k = 4 WHERE k = 1; DELETE FROM notes WHERE k = 2; INSERT INTO bare VALUES ('child')`, "child")
+	parent.leave()
+	parent.exec(`UPDATE notes SET v = 'later' WHERE k = 3; INSERT INTO bare VALUES ('later')`)
+	migration := take(`ALTER TABLE notes ADD n int DEFAULT 7; CREATE TABLE own AS SELECT 1`, "")
+	parent.leave()
+	shared.AwaitPruning(t)
+
+	require.True(t, revert(migration).Landed)
+	require.Len(t, revert(overwritten).Conflicts, 1)
+	undone := revert(rows)
+	parent.requireRows("notes", "(1,main) (2,main) (3,later)")
+	parent.requireRows("bare", "(later)")
+	contents, err := files(parent).ReadFile(ctx, parent.schema)
+	require.NoError(t, err)
+	require.Equal(t, "parent", string(contents))
+	parent.leave()
+	require.True(t, revert(undone.ID).Landed)
+	parent.requireRows("notes", "(3,later) (4,main)")
+	parent.requireRows("bare", "(child) (later)")
+
+	// A reset steps over the merges into every one of its former selves.
+	_, err = shared.Client.Reset(ctx, api.ResetRequest{Branch: parent.Name, To: shared.Snapshot(t, parent.Name).Name})
+	require.NoError(t, err)
+	_, err = shared.Client.Revert(ctx, api.RevertRequest{Merge: overwritten})
+	require.ErrorIs(t, err, client.ErrNotFound)
+}
+
 func TestARebasedBranchsDiffStartsWhereItLastTookItsParent(t *testing.T) {
 	parent := newSite(t, shared, notes).fork("host1")
 	child := parent.fork("host1")

@@ -30,6 +30,8 @@ const (
 	slack, slackPeriods = 0.25, 3
 	// One call may take more than is left, but others go without for at most so many periods.
 	longestDebt = 5
+	// One node's queue counts for at most this many times what it bears, or it would refuse the forks of all the rest.
+	mostCounted = 3
 )
 
 // A Reading is one node's account of a period.
@@ -40,6 +42,13 @@ type Reading struct {
 	Asked    int     // see Valve.Asked
 }
 
+func (r Reading) bearable() float64 {
+	return max(bearablePerCore*float64(r.Cores), bearablePart*float64(r.Branches))
+}
+
+// pressure is the queue that counts, as a multiple of the bearable.
+func (r Reading) pressure() float64 { return min(r.Waiting/r.bearable(), mostCounted) }
+
 // Matters reports whether the other nodes need it.
 func (r Reading) Matters() bool { return r.Branches >= fewest || r.Asked > 0 }
 
@@ -49,6 +58,7 @@ type Valve struct {
 	rationing bool
 	ration    float64 // of this period
 	credit    float64
+	loan      float64 // see AdmitChildren
 	wait      time.Duration
 
 	asked, refused          int // in this period: forks, and calls
@@ -56,14 +66,20 @@ type Valve struct {
 }
 
 // Admit returns zero if so many forks may be made now, and otherwise the time after which to ask again.
-func (v *Valve) Admit(forks int) time.Duration {
+func (v *Valve) Admit(forks int) time.Duration { return v.admit(forks, false) }
+
+// AdmitChildren is Admit for the forks of a branch that has just been prepared, which would be wasted without them.
+// They may borrow from later periods, so that it is new work that goes without.
+func (v *Valve) AdmitChildren(forks int) time.Duration { return v.admit(forks, true) }
+
+func (v *Valve) admit(forks int, borrows bool) time.Duration {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if !v.rationing {
 		return 0
 	}
 	v.asked += forks
-	if v.credit <= 0 {
+	if v.credit <= 0 && (!borrows || v.credit <= -v.loan) {
 		v.refused++
 		return v.wait
 	}
@@ -87,8 +103,8 @@ func (v *Valve) Observe(own Reading, others []Reading) bool {
 		if r.Branches >= fewest {
 			nodes++
 			branches += r.Branches
-			waiting += r.Waiting
-			bearable += max(bearablePerCore*float64(r.Cores), bearablePart*float64(r.Branches))
+			waiting += r.pressure() * r.bearable()
+			bearable += r.bearable()
 		}
 	}
 	pressure := waiting / max(bearable, 1)
@@ -107,7 +123,7 @@ func (v *Valve) Observe(own Reading, others []Reading) bool {
 		used := min(v.ration, float64(v.asked))
 		ration = max(ration, used*(1+growth*(1-pressure)))
 	}
-	v.ration = ration
+	v.ration, v.loan = ration, most
 	v.credit = min(max(v.credit, -longestDebt*growth*float64(max(branches, fewest))), 0) + ration
 	// The more are refused, the longer they stay away, so that refusing them costs little.
 	v.wait = time.Duration(min(2+v.refused/50, 15)) * time.Second

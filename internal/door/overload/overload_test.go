@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,4 +83,33 @@ func TestRationingEndsUnderALoadThatFits(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOneDrowningNodeRationsNobodyElse(t *testing.T) {
+	easy, drowning := Reading{Cores: 8, Branches: 600, Waiting: 10}, Reading{Cores: 8, Branches: 1200, Waiting: 50_000}
+	var v Valve
+	var own, its Gauge
+	for range 3 * onset {
+		require.False(t, v.Observe(easy, append(slices.Repeat([]Reading{easy}, 8), drowning)))
+		require.False(t, own.Observe(easy))
+		its.Observe(drowning)
+	}
+	require.True(t, its.Observe(easy), "its host is passed over, and stays so through a lull")
+	for range 3 * onset {
+		its.Observe(easy)
+	}
+	require.False(t, its.Observe(easy))
+}
+
+func TestChildrenBorrowABoundedRation(t *testing.T) {
+	var v Valve
+	var children int
+	for range 100 {
+		v.Observe(Reading{Cores: 8, Branches: 400, Waiting: 2000}, nil)
+		for v.rationing && v.AdmitChildren(16) == 0 {
+			children += 16
+		}
+		require.Equal(t, v.rationing, v.Admit(1) > 0)
+	}
+	require.InDelta(t, growth*400, children, 16)
 }

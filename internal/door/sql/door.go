@@ -45,6 +45,8 @@ type Config struct {
 	Others    Others           // if nil, this is the only door
 	Rows      *rowstore.Store  // main's server
 	Homes     Homes            // if nil, that is every branch's
+	// Receive, if set, precedes each login. It may move the branch to another server, and then returns ErrDiscarded.
+	Receive func(context.Context, *branch.View) error
 	// PoolSize is the number of statements that branches run at once on each server. Open
 	// transactions and sessions that hold state may take four times as many
 	// connections, and more while the server has them to spare. Main has a second pool of this size, without those.

@@ -28,7 +28,13 @@ func (d *Door) follow(ctx context.Context, owner, database *branch.View) (*branc
 // enter finds the database and the home of a client that has proved its handle, which may be moving.
 func (d *Door) enter(ctx context.Context, access *branch.Access, name string) (database branch.Access, home *session.Home, err error) {
 	for {
-		if database, err = d.openDatabase(ctx, *access, name); err == nil {
+		if d.config.Receive != nil {
+			err = d.config.Receive(ctx, access.View)
+		}
+		if err == nil {
+			database, err = d.openDatabase(ctx, *access, name)
+		}
+		if err == nil {
 			home, err = d.homeOf(ctx, database.View)
 		}
 		if !access.IsGone() && !errors.Is(err, branch.ErrDiscarded) {

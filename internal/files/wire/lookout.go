@@ -12,6 +12,10 @@ import (
 // NodesCall lists the cluster's nodes. It takes no credentials, since a relay has none.
 const NodesCall rpc.Method[None, []Node] = "file/1/nodes"
 
+// SQLDoorCall returns the SQL door that now suits a user's branch, or nothing if any does. It is for a relay whose first door
+// is silent. While the branch's row host is failing over, or the branch is leaving it, it returns ErrBusy.
+const SQLDoorCall rpc.Method[string, string] = "file/1/sql-door"
+
 // Node is the addresses of one node's doors.
 type Node struct {
 	SQL  string `cbor:"1,keyasint"`

@@ -61,7 +61,7 @@ func (m *Merger) reverted(ctx context.Context, id branch.MergeID) (view *branch.
 	}
 	m.Manifest.Read(func(s *manifest.State) {
 		if kept := s.Kept(id); kept != nil {
-			view = s.View(kept.Undo.Before.Branch)
+			view = s.TargetOf(kept)
 		} else {
 			err = manifest.NotKept(id)
 		}

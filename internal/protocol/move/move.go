@@ -44,9 +44,17 @@ type Rows interface {
 	Gather(context.Context, branch.HostID, *branch.View, *branch.Cut) error
 	TwinCuts(context.Context, branch.RowCut, []branch.ID) ([]*branch.Cut, error)
 	// FenceAfter holds some branches' writers while work runs, and then fences them, in one transaction.
-	FenceAfter(ctx context.Context, host branch.HostID, ids []branch.ID, work func(context.Context) error) error
+	FenceAfter(ctx context.Context, host branch.HostID, ids []branch.ID, wait time.Duration, work func(context.Context) error) error
+	// FenceAmong does the same for brief work, in a transaction that it may share.
+	FenceAmong(ctx context.Context, host branch.HostID, ids []branch.ID, wait time.Duration, work func(context.Context) error) error
+	// Witness runs work, and sees to it that no failover of a row host loses what that has committed there.
+	Witness(ctx context.Context, host branch.HostID, work func() error) error
 	// AwaitFenced waits for such a transaction to end, and reports whether the branch is fenced.
 	AwaitFenced(context.Context, branch.HostID, branch.ID) (bool, error)
+	// Hear returns once this node's manifest knows of any failover of a row host.
+	Hear(context.Context, branch.HostID) error
+	// Steward returns the node that looks after one.
+	Steward(branch.HostID) consensus.NodeName
 }
 
 // Config holds what a Mover works with.
@@ -66,12 +74,14 @@ type Config struct {
 type Mover struct {
 	Config
 	running sync.Map // the names of its attempts at rebases
+	sharing *sharing
 }
 
 // New returns a Mover that also answers other nodes' questions about its rebases.
 func New(config Config) *Mover {
-	m := &Mover{Config: config}
+	m := &Mover{Config: config, sharing: newSharing()}
 	runningMethod.Handle(config.Server, m.isRunning)
+	hurryMethod.Handle(config.Server, m.hurry)
 	return m
 }
 

@@ -30,6 +30,9 @@ import (
 // silence is how long a coordinator may take to say that it is still at work.
 const silence = time.Second
 
+// writerWait is how long a move that somebody has asked for waits for transactions that have written.
+const writerWait = 5 * time.Second
+
 const runningMethod rpc.Method[string, bool] = "rebase.running"
 
 var errInterrupted = branch.ErrBusy.Withf("the move was interrupted; try again")
@@ -115,7 +118,7 @@ func (m *Mover) merge(ctx context.Context, heir manifest.Branch, options merge.R
 	if err != nil {
 		return nil, false, err
 	}
-	deciding, err = m.whileHeld(ctx, heir, old, nil, func(ctx context.Context) (err error) {
+	deciding, err = m.whileHeld(ctx, heir, old, nil, writerWait, func(ctx context.Context) (err error) {
 		if record, err = m.Merger.Merge(ctx, options); err == nil && record.Verdict != manifest.Committed {
 			return errRefused
 		} else if err != nil {
@@ -136,9 +139,13 @@ func (m *Mover) merge(ctx context.Context, heir manifest.Branch, options merge.R
 
 // whileHeld runs carry while nobody can write to a branch, or to some of its databases. It reports whether
 // it went on to the decision, whose outcome is then unknown unless there is no error.
-func (m *Mover) whileHeld(ctx context.Context, heir manifest.Branch, old *branch.View, databases []*branch.View, carry func(context.Context) error) (deciding bool, _ error) {
+func (m *Mover) whileHeld(ctx context.Context, heir manifest.Branch, old *branch.View, databases []*branch.View, wait time.Duration, carry func(context.Context) error) (deciding bool, _ error) {
+	fenceAfter := m.Rows.FenceAfter
+	if heir.Moved.By == branch.Relocation {
+		fenceAfter = m.Rows.FenceAmong
+	}
 	// Rows come first: a transaction that is waited for may itself write a file.
-	err := m.Rows.FenceAfter(ctx, old.Host, append([]branch.ID{old.Branch}, idsOf(databases)...), func(ctx context.Context) error {
+	err := fenceAfter(ctx, old.Host, append([]branch.ID{old.Branch}, idsOf(databases)...), wait, func(ctx context.Context) error {
 		err := m.holdFiles(ctx, old, holdFor(heir))
 		fault.Point("rebase.held")
 		if err == nil {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	relocateAtOnce = 4
+	relocateAtOnce = 16
 	// busyFor is how long a branch may be busy with merges and other moves before it is left where it is.
 	busyFor = 30 * time.Second
 )
@@ -29,7 +29,7 @@ func (m *Mover) Evacuate(ctx context.Context, host branch.HostID, names []string
 	moving.SetLimit(relocateAtOnce)
 	for _, name := range names {
 		moving.Go(func() error {
-			err := mishap.Contain(func() error { return m.relocate(ctx, host, name, how) })
+			err := mishap.Contain(func() error { return m.relocate(ctx, host, name, how, writerWait) })
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
@@ -45,13 +45,13 @@ func (m *Mover) Evacuate(ctx context.Context, host branch.HostID, names []string
 }
 
 // relocate returns once a branch is no longer on a row host, whoever has moved it.
-func (m *Mover) relocate(ctx context.Context, host branch.HostID, name string, how manifest.Relocate) error {
+func (m *Mover) relocate(ctx context.Context, host branch.HostID, name string, how manifest.Relocate, wait time.Duration) error {
 	patience, cancel := context.WithTimeout(ctx, busyFor)
 	defer cancel()
 	_, err := retry.WhileBusy(patience, func() (struct{}, error) {
 		view, err := m.Manifest.Lookup(ctx, name)
 		if err == nil && view.Host == host {
-			if err = m.Manifest.ExplainMove(ctx, m.attemptRelocation(ctx, view, name, how), view); err == nil {
+			if err = m.Manifest.ExplainMove(ctx, m.attemptRelocation(ctx, view, name, how, wait), view); err == nil {
 				view, err = m.Manifest.Lookup(ctx, name)
 			}
 		}
@@ -67,7 +67,8 @@ func (m *Mover) relocate(ctx context.Context, host branch.HostID, name string, h
 	return err
 }
 
-func (m *Mover) attemptRelocation(ctx context.Context, old *branch.View, name string, how manifest.Relocate) error {
+func (m *Mover) attemptRelocation(ctx context.Context, old *branch.View, name string, how manifest.Relocate, wait time.Duration) error {
+	how.InTurn = true
 	rebase, end := m.begin(manifest.Rebase{Name: name, Relocate: &how})
 	defer end()
 	early, err := m.Cutter.Take(ctx, old)
@@ -92,7 +93,7 @@ func (m *Mover) attemptRelocation(ctx context.Context, old *branch.View, name st
 		}
 	}
 	if err == nil {
-		deciding, err = m.whileHeld(ctx, heir, old, databases, func(ctx context.Context) error {
+		deciding, err = m.whileHeld(ctx, heir, old, databases, wait, func(ctx context.Context) error {
 			last, err := m.Cutter.Take(ctx, old)
 			var cuts []*branch.Cut
 			if err == nil {
@@ -101,12 +102,17 @@ func (m *Mover) attemptRelocation(ctx context.Context, old *branch.View, name st
 			if err == nil { // first, so that reclaim cannot overtake the copy
 				_, err = m.Manifest.Do(ctx, manifest.Command{Carry: &manifest.Carry{Heir: heir.ID, Cuts: cuts}})
 			}
-			for i, view := range append([]*branch.View{old}, databases...) {
-				if err == nil {
-					err = m.Rows.Gather(ctx, heir.Host, view, cuts[i])
-				}
+			if err != nil {
+				return err
 			}
-			return err
+			return m.Rows.Witness(ctx, heir.Host, func() (err error) { // nobody will check these mirrors again
+				for i, view := range append([]*branch.View{old}, databases...) {
+					if err == nil {
+						err = m.Rows.Gather(ctx, heir.Host, view, cuts[i])
+					}
+				}
+				return err
+			})
 		})
 	}
 	return m.decide(ctx, heir, deciding, nil, err)

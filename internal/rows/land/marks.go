@@ -130,6 +130,9 @@ func (r markReader) Unreverted(version string) string {
 	})
 }
 
+// UndoesOwn reports whether it is a revert whose marks can name the merge. After a relocation that has another server's id, so they never cancel.
+func (l *landing) UndoesOwn() bool { return l.Undo != nil && l.Undo.Before.Branch == l.Left.Branch }
+
 // UndoneMarks is SQL for those that the merge which a revert undoes gave to its version m.
 func (l *landing) UndoneMarks() string {
 	return marksIn("m", func(field func(int) string) string {

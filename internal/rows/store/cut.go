@@ -63,17 +63,34 @@ const codeStaleSubjects = "TN030"
 
 // markIf leaves a marker if an SQL condition holds, and otherwise fails with pgx.ErrNoRows.
 func (s *Store) markIf(ctx context.Context, pool *conns.Pool, condition string, lineage []branch.ID) (branch.RowCut, error) {
-	var cut branch.RowCut
-	var snapshot string
-	err := durably(ctx, pool, func(conn *pgxpool.Conn) error {
-		return conn.QueryRow(ctx, `SELECT * FROM tine.cut($1, $2) WHERE `+condition, lineage != nil, lineage).Scan(&cut.Marker, &snapshot)
-	})
+	cuts, err := s.markEach(ctx, pool, condition, [][]branch.ID{lineage})
+	return cuts[0], err
+}
+
+// CutsOf is CutOf for several branches other than main, with one commit.
+func (s *Store) CutsOf(ctx context.Context, lineages [][]branch.ID) ([]branch.RowCut, error) {
+	return s.markEach(ctx, s.cuts, "true", lineages)
+}
+
+func (s *Store) markEach(ctx context.Context, pool *conns.Pool, condition string, lineages [][]branch.ID) ([]branch.RowCut, error) {
+	cuts, snapshots := make([]branch.RowCut, len(lineages)), make([]string, len(lineages))
+	var batch pgx.Batch
+	for i, lineage := range lineages {
+		batch.Queue(`SELECT * FROM tine.cut($1, $2) WHERE `+condition, lineage != nil, lineage).QueryRow(func(row pgx.Row) error {
+			return row.Scan(&cuts[i].Marker, &snapshots[i])
+		})
+	}
+	err := durably(ctx, pool, func(conn *pgxpool.Conn) error { return conn.SendBatch(ctx, &batch).Close() })
 	if err != nil {
-		return cut, classify("taking a cut of the database", err)
+		return cuts, classify("taking a cut of the database", err)
 	}
-	if cut.Host() != s.host {
-		return cut, branch.ErrUnavailable.Withf("the database of server %d numbers its cuts as server %d's; check its URL", s.host, cut.Host())
+	for i, cut := range cuts {
+		if cut.Host() != s.host {
+			return cuts, branch.ErrUnavailable.Withf("the database of server %d numbers its cuts as server %d's; check its URL", s.host, cut.Host())
+		}
+		if cuts[i].Snapshot, err = branch.ParseSnapshot(snapshots[i]); err != nil {
+			return cuts, err
+		}
 	}
-	cut.Snapshot, err = branch.ParseSnapshot(snapshot)
-	return cut, err
+	return cuts, nil
 }

@@ -10,9 +10,14 @@ import (
 	"github.com/tinedb/tine/internal/rows/ask"
 )
 
+const (
+	readingsSQL     = `SELECT coalesce((SELECT tine.all_readings(d) FROM tine.draws d WHERE marker = $1), '{}')`
+	keepReadingsSQL = `INSERT INTO tine.draws VALUES ($1, $2) ON CONFLICT DO NOTHING`
+)
+
 // Readings returns where the sequences stood at one of this server's cuts.
 func (s *Store) Readings(ctx context.Context, cut branch.RowCut) (json.RawMessage, error) {
-	readings, err := ask.One[json.RawMessage](ctx, s.admin, `SELECT coalesce((SELECT tine.all_readings(d) FROM tine.draws d WHERE marker = $1), '{}')`, cut.Marker)
+	readings, err := ask.One[json.RawMessage](ctx, s.admin, readingsSQL, cut.Marker)
 	return readings, classify("reading a cut's sequences", err)
 }
 
@@ -27,7 +32,7 @@ func (s *Store) NeedReadings(ctx context.Context, cut branch.RowCut, fetch func(
 		if readings, err = fetch(); err != nil {
 			return err
 		}
-		_, err = s.admin.Exec(ctx, `INSERT INTO tine.draws VALUES ($1, $2) ON CONFLICT DO NOTHING`, cut.Marker, readings)
+		_, err = s.admin.Exec(ctx, keepReadingsSQL, cut.Marker, readings)
 	}
 	if err == nil {
 		s.readings.Set(cut.Marker, struct{}{})

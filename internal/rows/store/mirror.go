@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -33,8 +34,12 @@ type mirroring struct {
 	view           *branch.View
 	cut            *branch.Cut
 	owners         []branch.ID // of all that the branch's schema may use
-	since          branch.Snapshot
 	shareSequences func(context.Context) error
+
+	// What survey finds.
+	since     branch.Snapshot
+	altered   bool // it has changed its schema, or set a sequence
+	shipments []shipment
 }
 
 // Mirror makes a cut of view's branch readable here, durably, given that its
@@ -68,50 +73,108 @@ func (s *Store) Mirrored(ctx context.Context, id branch.ID, cut *branch.Cut) (bo
 }
 
 func (m *mirroring) run(ctx context.Context, s *Store) error {
-	through, err := ask.One[string](ctx, m.tx, `SELECT tine.open_mirror($1)`, m.view.Branch)
-	if err != nil {
+	lacking, err := survey(ctx, []*mirroring{m})
+	if err != nil || len(lacking) == 0 {
 		return err
 	}
-	if m.since, err = branch.ParseSnapshot(through); err != nil || m.since.Covers(m.cut.Rows.Snapshot) {
-		return err
+	if m.altered {
+		if err := m.copySchema(ctx, s); err != nil {
+			return err
+		}
+	}
+	return ship(ctx, lacking, &pgx.Batch{})
+}
+
+// survey locks some mirrors, which share a transaction and a home, and finds out what is new for those that lack their cuts.
+func survey(ctx context.Context, all []*mirroring) (lacking []*mirroring, _ error) {
+	var opening, news pgx.Batch
+	for _, m := range all {
+		opening.Queue(`SELECT tine.open_mirror($1)`, m.view.Branch).QueryRow(func(row pgx.Row) (err error) {
+			var through string
+			if err = row.Scan(&through); err == nil {
+				m.since, err = branch.ParseSnapshot(through)
+			}
+			if err == nil && !m.since.Covers(m.cut.Rows.Snapshot) {
+				lacking = append(lacking, m)
+				m.askForNews(&news)
+			}
+			return err
+		})
+	}
+	if err := all[0].tx.SendBatch(ctx, &opening).Close(); err != nil || lacking == nil {
+		return nil, err
 	}
 	fault.Point("mirror.opened")
-	id, until := m.view.Branch, m.cut.Rows.Snapshot.String()
-	var current, altered bool
-	var archived *string
-	var shipments []shipment
-	var batch pgx.Batch
-	batch.Queue(script("mirror_news"), id, through, until, m.cut.Rows.Marker).QueryRow(func(row pgx.Row) error { return row.Scan(&current, &archived, &altered) })
-	batch.Queue(`SELECT * FROM tine.written_between($1, $2::text::pg_snapshot, $3::text::pg_snapshot, $4)`, id, through, until, slices.Max(append(m.owners, id))).Query(func(result pgx.Rows) (err error) {
-		shipments, err = pgx.CollectRows(result, func(row pgx.CollectableRow) (shipment, error) {
+	return lacking, all[0].home.exports.Run(ctx, &news)
+}
+
+func (m *mirroring) askForNews(batch *pgx.Batch) {
+	id, since, until := m.view.Branch, m.since.String(), m.cut.Rows.Snapshot.String()
+	batch.Queue(script("mirror_news"), id, since, until, m.cut.Rows.Marker).QueryRow(func(row pgx.Row) error {
+		var current bool
+		var archived *string
+		if err := row.Scan(&current, &archived, &m.altered); err != nil {
+			return err
+		}
+		if archived != nil { // home is main's server, which keeps the branch for a row host that has gone
+			held, err := branch.ParseSnapshot(*archived)
+			current = err == nil && held.Covers(m.cut.Rows.Snapshot)
+		}
+		if !current {
+			return branch.ErrUnavailable.Withf("the server that answers for a branch's home lacks its cut %d", m.cut.Rows.Marker)
+		}
+		return nil
+	})
+	batch.Queue(`SELECT * FROM tine.written_between($1, $2::text::pg_snapshot, $3::text::pg_snapshot, $4)`, id, since, until, slices.Max(append(m.owners, id))).Query(func(result pgx.Rows) (err error) {
+		m.shipments, err = pgx.CollectRows(result, func(row pgx.CollectableRow) (shipment, error) {
 			one := shipment{Branch: int64(id), Since: m.since, Until: m.cut.Rows.Snapshot}
 			return one, row.Scan(&one.Table, &one.Fields)
 		})
 		return err
 	})
-	if err := m.home.exports.Run(ctx, &batch); err != nil {
-		return err
-	}
-	if archived != nil { // home is main's server, which keeps the branch for a row host that has gone
-		held, err := branch.ParseSnapshot(*archived)
-		current = err == nil && held.Covers(m.cut.Rows.Snapshot)
-	}
-	if !current {
-		return branch.ErrUnavailable.Withf("the server that answers for a branch's home lacks its cut %d", m.cut.Rows.Marker)
-	}
-	if altered {
-		if err := m.copySchema(ctx, s); err != nil {
-			return err
+}
+
+// ship copies what survey has found, with one stream for each table, and then sends closing with the mirrors' new ends.
+func ship(ctx context.Context, all []*mirroring, closing *pgx.Batch) error {
+	fields := map[int64][]string{}
+	var asking pgx.Batch
+	for _, m := range all {
+		for _, s := range m.shipments {
+			if _, asked := fields[s.Table.ID]; !asked {
+				fields[s.Table.ID] = nil
+				asking.Queue(`SELECT tine.version_fields($1)`, s.Table.ID).QueryRow(func(row pgx.Row) error {
+					var here []string
+					err := row.Scan(&here)
+					fields[s.Table.ID] = here
+					return err
+				})
+			}
 		}
 	}
-	for _, one := range shipments {
-		if err := m.copyVersions(ctx, one); err != nil {
+	if err := all[0].tx.SendBatch(ctx, &asking).Close(); err != nil {
+		return err
+	}
+	streams := map[string][]shipment{} // by the statement that receives them
+	for _, m := range all {
+		for _, s := range m.shipments {
+			// Main may have added a column that only one of the servers has yet. The branch has never seen it.
+			s.Fields = slices.DeleteFunc(s.Fields, func(field string) bool { return !slices.Contains(fields[s.Table.ID], field) })
+			var err error
+			if s.numbered, err = m.mirroredFields(ctx, s); err != nil {
+				return err
+			}
+			receive := render("receive versions", s)
+			streams[receive] = append(streams[receive], s)
+		}
+		closing.Queue(`UPDATE tine.mirrors SET through = $2::text::pg_snapshot WHERE branch = $1`, m.view.Branch, m.cut.Rows.Snapshot.String())
+	}
+	for _, receive := range slices.Sorted(maps.Keys(streams)) {
+		if err := all[0].copyVersions(ctx, receive, streams[receive]); err != nil {
 			return err
 		}
 	}
 	fault.Point("mirror.copied")
-	_, err = m.tx.Exec(ctx, `UPDATE tine.mirrors SET through = $2::text::pg_snapshot WHERE branch = $1`, id, until)
-	return err
+	return all[0].tx.SendBatch(ctx, closing).Close()
 }
 
 // copySchema copies the branch's generations and all that they name.
@@ -211,30 +274,27 @@ func (s shipment) Aside() int64 {
 	return 0
 }
 
-func (m *mirroring) copyVersions(ctx context.Context, s shipment) error {
-	// Main may have added a column that only one of the servers has yet. The branch has never seen it.
-	fields, err := ask.One[[]string](ctx, m.tx, `SELECT tine.version_fields($1)`, s.Table.ID)
-	if err != nil {
-		return err
+func (m *mirroring) copyVersions(ctx context.Context, receive string, shipments []shipment) error {
+	var sending, replacing []string
+	for _, s := range shipments {
+		sending = append(sending, render("ship versions", s))
+		if s.Replaces() {
+			replacing = append(replacing, render("replace versions", s))
+		}
 	}
-	s.Fields = slices.DeleteFunc(s.Fields, func(field string) bool { return !slices.Contains(fields, field) })
-	if s.numbered, err = m.mirroredFields(ctx, s); err != nil {
-		return err
-	}
-	receive := render("receive versions", s)
 	out := &chunks{send: func(rows *bytes.Buffer) error {
 		_, err := m.tx.Conn().PgConn().CopyFrom(ctx, rows, receive)
 		return err
 	}}
-	err = m.home.exports.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		_, err := conn.Conn().PgConn().CopyTo(ctx, out, render("ship versions", s))
+	err := m.home.exports.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		_, err := conn.Conn().PgConn().CopyTo(ctx, out, strings.Join(sending, ";"))
 		return err
 	})
 	if err == nil {
 		err = out.send(&out.rows)
 	}
-	if err == nil && s.Replaces() {
-		_, err = m.tx.Exec(ctx, render("replace versions", s))
+	if err == nil && replacing != nil {
+		_, err = m.tx.Exec(ctx, strings.Join(replacing, ";"))
 	}
 	return err
 }

@@ -20,9 +20,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/retry"
@@ -265,12 +268,20 @@ type Status struct {
 	Ready   bool          // it has had the whole of main
 	Lag     time.Duration // since it last did
 	Problem string        // what it is busy with, or why the last pull failed
+	Hauling bool          // it follows main in all but some tables
+
+	Timeline uint32 // which each promotion changes
+	Machine  string // the primary's address
 }
 
 // Status asks the host.
 func (f *Follower) Status(ctx context.Context) (status Status, err error) {
 	var served *branch.Snapshot
-	err = f.host.QueryRow(ctx, script("host/status")).Scan(into(&served), &status.Lag, &status.Problem)
+	err = using(ctx, f.host, func(host *pgx.Conn) error {
+		dialed, _, _ := net.SplitHostPort(host.PgConn().Conn().RemoteAddr().String())
+		row := host.QueryRow(ctx, script("host/status"), dialed)
+		return row.Scan(into(&served), &status.Lag, &status.Problem, &status.Hauling, &status.Timeline, &status.Machine)
+	})
 	f.learn(served, position{})
 	status.Ready = served != nil
 	return status, unavailable("asking a row host", err)

@@ -4,21 +4,12 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"time"
 
-	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
 	"github.com/tinedb/tine/internal/rows/hosts/follow"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
-)
-
-const (
-	probeEvery   = 500 * time.Millisecond
-	probeTimeout = 3 * time.Second
-	// maxLag is how far a host may be behind main, and still be given new branches.
-	maxLag = 3 * time.Second
 )
 
 // watches reports whether this node should look after a host unasked. Every node does
@@ -32,7 +23,7 @@ func (r *Router) attend(ctx context.Context, host manifest.Host) {
 		slog.Error("cannot use a row host", "host", host.Name, "error", err)
 		return
 	}
-	s := newServer(store)
+	s := r.newServer(store)
 	s.machine = store.Config().Host
 	r.mu.Lock()
 	r.servers[host.ID] = s
@@ -56,21 +47,11 @@ func (r *Router) attend(ctx context.Context, host manifest.Host) {
 		func() []*follow.Follower { return r.donors(host.ID) })
 	defer s.follower.Close()
 	close(s.opened)
-	var reserving sync.WaitGroup
-	defer reserving.Wait()
-	reserving.Go(func() { store.ReserveWhile(ctx, func() bool { return r.isSteward(host.ID) }) })
-	for more := true; more; more = retry.Sleep(ctx, probeEvery) {
-		var status follow.Status
-		if err = nil; r.watches(host.ID) {
-			probing, cancel := context.WithTimeout(ctx, probeTimeout)
-			status, err = s.follower.Status(probing)
-			cancel()
-			r.publish(ctx, host.ID, err == nil && status.Ready && status.Lag < maxLag)
-		}
-		if ctx.Err() == nil {
-			s.note(host.Name, status, err)
-		}
-	}
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { store.ReserveWhile(ctx, func() bool { return r.isSteward(host.ID) }) })
+	beside.Go(func() { r.standBy(ctx, s) })
+	r.keepProbing(ctx, s, host)
 }
 
 // prepare reports whether the host can be used. Its steward installs Tine there, or brings that up to date.
@@ -91,21 +72,10 @@ func (r *Router) prepare(ctx context.Context, s *server, host manifest.Host) boo
 	}
 	s.note(host.Name, follow.Status{}, err)
 	if err != nil {
-		r.publish(ctx, host.ID, false)
+		r.publish(ctx, manifest.HostHealth{ID: host.ID})
 		retry.Sleep(ctx, probeEvery)
 	}
 	return err == nil
-}
-
-// publish tells the manifest what the steward has found, if that is news.
-func (r *Router) publish(ctx context.Context, id branch.HostID, well bool) {
-	host := r.record(id)
-	if joining := host.State == manifest.Joining; ctx.Err() == nil && r.isSteward(id) && well != (!joining && !host.Unwell) {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		fault.Point("host.moving")
-		_, _ = r.manifest.Do(ctx, manifest.Command{HostHealth: &manifest.HostHealth{ID: id, Well: well}}) // the next probe tries again
-	}
 }
 
 func (r *Router) open(ctx context.Context, host manifest.Host) (*rowstore.Store, error) {

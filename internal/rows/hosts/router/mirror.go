@@ -9,6 +9,7 @@ import (
 	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 // mirror is what a node knows of one server's mirror of one branch. Callers
@@ -101,6 +102,9 @@ func (r *Router) send(ctx context.Context, from, to *server, view *branch.View, 
 		owners, err := r.owners(ctx, view)
 		if err != nil {
 			return err
+		}
+		if r.sendLight(ctx, from, to, &rowstore.Mirrorable{View: view, Cut: cut, Owners: owners}) {
+			return nil
 		}
 		return to.Mirror(ctx, from.Store, view, cut, owners, func(ctx context.Context) error {
 			if err := from.surrender(ctx, owners, cut); err != nil {

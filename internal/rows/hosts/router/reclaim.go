@@ -8,6 +8,7 @@ import (
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 // Horizon is rows.Store.Horizon on one server.
@@ -24,6 +25,15 @@ func (r *Router) Fence(ctx context.Context, host branch.HostID, ids []branch.ID)
 	if host != branch.MainHost && fault.Planted("skip-host-fence") {
 		return nil
 	}
+	return r.on(ctx, host, func(ctx context.Context, s *server) error {
+		if host == branch.MainHost {
+			return r.fence(ctx, s, ids)
+		}
+		return rowstore.Classify("fencing branches", s.batches.fences.Do(ctx, ids))
+	})
+}
+
+func (r *Router) fence(ctx context.Context, s *server, ids []branch.ID) error {
 	gaps := make([]branch.ID, len(ids))
 	var evicted []branch.RealID
 	r.manifest.Read(func(s *manifest.State) {
@@ -35,12 +45,10 @@ func (r *Router) Fence(ctx context.Context, host branch.HostID, ids []branch.ID)
 			}
 		}
 	})
-	return r.on(ctx, host, func(ctx context.Context, s *server) error {
-		if err := s.Fence(ctx, ids, gaps...); err != nil {
-			return err
-		}
-		return s.real.Evict(ctx, evicted)
-	})
+	if err := s.Fence(ctx, ids, gaps...); err != nil {
+		return err
+	}
+	return s.real.Evict(ctx, evicted)
 }
 
 // Drop is rows.Store.Drop on the branches' home. Their mirrors go in a later Prune.

@@ -22,6 +22,9 @@ import (
 
 // Router is one node's handle on every server. It holds no durable state.
 type Router struct {
+	// Pressed is set while this node has a lasting queue. The hosts of which it is steward are then passed over.
+	Pressed atomic.Bool
+
 	manifest *manifest.Manifest
 	cluster  *consensus.Host
 	main     *server
@@ -37,7 +40,8 @@ type Router struct {
 
 // New returns a Router that connects to row hosts as the manifest lists them.
 func New(cluster *consensus.Host, m *manifest.Manifest, main *rowstore.Store) *Router {
-	r := &Router{manifest: m, cluster: cluster, main: newServer(main)}
+	r := &Router{manifest: m, cluster: cluster}
+	r.main = r.newServer(main)
 	r.servers = map[branch.HostID]*server{branch.MainHost: r.main}
 	close(r.main.opened)
 	r.ctx, r.stop = context.WithCancel(context.Background())
@@ -62,7 +66,7 @@ func (r *Router) Managed() bool { return r.main.Managed() }
 
 // Reach returns a branch's home, once that can show all that the branch inherits.
 func (r *Router) Reach(ctx context.Context, view *branch.View) (*rowstore.Store, error) {
-	home, err := r.gather(ctx, view.Host, view.Parent, view.Cut)
+	home, err := r.gather(ctx, view.Host, view, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +79,7 @@ func (r *Router) Enter(ctx context.Context, view *branch.View) (*rowstore.Store,
 	if err != nil {
 		return nil, err
 	}
-	return home.Store, r.bringTables(ctx, home, view.Parent, view.Cut, func(int64) bool { return false })
+	return home.Store, r.bringTables(ctx, home, view, nil, func(int64) bool { return false })
 }
 
 // Shows reports whether a branch's home is known to have some of main's tables as the branch inherits them.
@@ -96,7 +100,7 @@ func (r *Router) Await(ctx context.Context, view *branch.View, needs follow.Need
 	if err != nil {
 		return err
 	}
-	return r.bringTables(ctx, home, view.Parent, view.Cut, needs)
+	return r.bringTables(ctx, home, view, nil, needs)
 }
 
 func (r *Router) gather(ctx context.Context, host branch.HostID, view *branch.View, cut *branch.Cut) (*server, error) {
@@ -107,7 +111,7 @@ func (r *Router) gather(ctx context.Context, host branch.HostID, view *branch.Vi
 	return s, r.bring(ctx, s, view, cut)
 }
 
-// bring makes a cut of a branch readable on a server, with those of its ancestors.
+// bring makes a cut of a branch readable on a server, with those of its ancestors. The branch's own home needs no cut.
 func (r *Router) bring(ctx context.Context, to *server, view *branch.View, cut *branch.Cut) error {
 	return r.bringTables(ctx, to, view, cut, nil)
 }
@@ -115,6 +119,11 @@ func (r *Router) bring(ctx context.Context, to *server, view *branch.View, cut *
 func (r *Router) bringTables(ctx context.Context, to *server, view *branch.View, cut *branch.Cut, needs follow.Needs) error {
 	if view == nil {
 		return nil
+	}
+	if view.Relocated && view.Host == to.Host() { // it came here only once all its ancestors' mirrors had
+		for view.Parent != nil {
+			view, cut = view.Parent, view.Cut
+		}
 	}
 	if err := r.bringTables(ctx, to, view.Parent, view.Cut, needs); err != nil || view.Host == to.Host() || view.ReadOnly {
 		return err

@@ -25,15 +25,20 @@ type server struct {
 	follower *follow.Follower // nil on main's server
 	real     *realdb.Server
 	mirrors  *otter.Cache[branch.ID, *mirror]
+	batches  batches
+	asked    chan struct{} // has a probe begin, if none is under way
 
 	mu     sync.Mutex
 	status follow.Status
+	heard  time.Time       // when a probe was last answered
 	up     context.Context // ends when a probe fails, with the reason
 	down   context.CancelCauseFunc
 }
 
-func newServer(store *rowstore.Store) *server {
+func (r *Router) newServer(store *rowstore.Store) *server {
 	s := &server{Store: store, real: realdb.New(store), opened: make(chan struct{}), mirrors: otter.Must(&otter.Options[branch.ID, *mirror]{MaximumSize: 20_000})}
+	s.asked = make(chan struct{})
+	r.prepareBatches(s)
 	s.up, s.down = context.WithCancelCause(context.Background())
 	return s
 }
@@ -114,10 +119,19 @@ func (s *server) health() (follow.Status, error) {
 	return s.status, context.Cause(s.up)
 }
 
+func (s *server) heardWithin(age time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.heard) < age
+}
+
 func (s *server) note(name string, status follow.Status, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.status = status
+	if err == nil && status.Timeline != 0 {
+		s.heard = time.Now()
+	}
 	switch {
 	case errors.Is(err, context.Canceled):
 		s.down(branch.ErrUnavailable.Withf("this node has let go of row host %q", name))

@@ -13,6 +13,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/manifest"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 // Each row host has a team of nodes, to which its branches' SQL clients are sent.
@@ -92,9 +93,23 @@ func (r *Router) review(ctx context.Context) {
 // Team returns the nodes that should serve a row host's SQL, or none for main's server.
 func (r *Router) Team(id branch.HostID) []consensus.NodeInfo { return (*r.teams.Load())[id] }
 
-func (r *Router) isSteward(id branch.HostID) bool {
-	team := r.Team(id)
-	return len(team) > 0 && team[0].Name == r.cluster.Name()
+// Steward returns the first of them, or nothing.
+func (r *Router) Steward(id branch.HostID) consensus.NodeName {
+	if team := r.Team(id); len(team) > 0 {
+		return team[0].Name
+	}
+	return ""
+}
+
+func (r *Router) isSteward(id branch.HostID) bool { return r.Steward(id) == r.cluster.Name() }
+
+func (r *Router) inTeam(id branch.HostID) bool {
+	return slices.ContainsFunc(r.Team(id), func(member consensus.NodeInfo) bool { return member.Name == r.cluster.Name() })
+}
+
+// Usual returns the row hosts whose SQL this node is there to serve.
+func (r *Router) Usual() []branch.HostID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(*r.teams.Load())), func(id branch.HostID) bool { return !r.inTeam(id) })
 }
 
 // Tend runs a duty for each server while it falls to this node: to the manifest's leader for
@@ -145,12 +160,17 @@ func (r *Router) Cut(ctx context.Context, view *branch.View) (branch.RowCut, err
 }
 
 func (r *Router) cut(ctx context.Context, request *cutRequest) (*branch.RowCut, error) {
-	var cut branch.RowCut
+	c := &cutting{lineage: append([]branch.ID{request.Branch}, request.Ancestors...)}
 	home, err := r.server(ctx, request.Host)
-	if err == nil {
-		cut, err = home.CutOf(ctx, append([]branch.ID{request.Branch}, request.Ancestors...)...)
+	if err == nil && request.Host == branch.MainHost {
+		c.cut, err = home.CutOf(ctx, c.lineage...)
+	} else if err == nil {
+		err = rowstore.Classify("taking a cut of the database", home.batches.cuts.Do(ctx, c))
 	}
-	return &cut, err
+	if err != nil {
+		return &branch.RowCut{}, err
+	}
+	return &c.cut, nil
 }
 
 // Report is a server's condition.

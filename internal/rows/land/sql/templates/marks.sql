@@ -187,7 +187,7 @@ ON CONFLICT DO NOTHING
 {{define "marked extras"}}(
     SELECT CASE WHEN marks IS NULL THEN {{extras .Theirs.Table "o"}} ELSE coalesce({{extras .Theirs.Table "o"}}, '{}'::jsonb) || marks END FROM (
         SELECT jsonb_object_agg(name, CASE
-            {{- if .Undo}} WHEN gained > 0
+            {{- if .UndoesOwn}} WHEN gained > 0
             THEN to_jsonb(concat_ws(' ', pg_current_xact_id(), {{.Left.Branch}}, pg_current_xact_id(), {{.Undo.Rows.Xid}}, ({{template "marked before" .}}))){{end}}
             WHEN name = 'tine_renewed' AND gained & 20 = 16 AND (theirs ->> name LIKE '%?') IS NOT FALSE
             THEN to_jsonb(format('%s %s %s   ?', pg_current_xact_id(), o.tine_origin_branch, o.tine_origin_from))

@@ -172,7 +172,7 @@ SELECT DISTINCT coalesce(v.tine_origin_branch, v.tine_branch), coalesce(v.tine_o
 
 {{/* What the merge that a revert undoes wrote, as history or as versions. */}}
 {{define "undone writes"}}
-{{- if .Ours.Layers.Branches}}FROM {{.Ours.Versions}} m WHERE tine_branch = {{.Left.Branch}} AND tine_from = '{{.Undo.Rows.Xid}}'
+{{- if .Ours.Layers.Branches}}FROM {{.Ours.Versions}} m WHERE tine_branch = {{.Undo.Before.Branch}} AND tine_from = '{{.Undo.Rows.Xid}}'
     AND (m.tine_extra ? 'tine_kept') IS NOT TRUE
 {{- else}}FROM {{.Ours.History}} m WHERE tine_to = '{{.Undo.Rows.Xid}}'{{end}}
 {{- end}}

@@ -1,0 +1,232 @@
+package move
+
+// After a failover, a row host may be a lodger on another's machine: see manifest.Seat. Its steward then relocates its branches to all
+// the others. One node does that, so that the new primary starts a few backends for it, and not a few for each node.
+//
+// A branch that a client is waiting for goes first, and the client waits for that. To serve it where it is would be slower, since
+// nothing there is warm, and would add to the load that must be shed. The rest follow while nobody waits.
+// A branch that cannot move, or not quickly, is served where it is.
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tinedb/tine/internal/base/mishap"
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/manifest"
+)
+
+const (
+	// A client waits for its branch's turn and move for at most clientWait, and for the move alone for moveWait.
+	clientWait, moveWait = 15 * time.Second, 3 * time.Second
+	// So many move at once for their clients, and so many unasked. Those that move together share their transactions.
+	hurriedAtOnce, sweptAtOnce = 256, 16
+	// shareWriterWait is brief, since the branch's other writers queue behind it.
+	shareWriterWait = 200 * time.Millisecond
+	// lullFor is how long no client must have waited before the other branches are moved.
+	lullFor = 200 * time.Millisecond
+	// A branch that has had to stay is tried again after stayFor, and twice as late each time.
+	stayFor, stayAtMost = 2 * time.Second, 10 * time.Minute
+)
+
+// sharing is a steward's account of the branches that it is moving.
+type sharing struct {
+	seats *semaphore.Weighted
+
+	mu      sync.Mutex
+	leaving map[branch.ID]*departure
+	went    map[branch.ID]branch.HostID // by parent, whose mirror its other children can use there
+	hurried time.Time                   // when a client last began to wait
+}
+
+func newSharing() *sharing {
+	return &sharing{seats: semaphore.NewWeighted(hurriedAtOnce), leaving: map[branch.ID]*departure{}, went: map[branch.ID]branch.HostID{}}
+}
+
+// A departure is one branch's. It is forgotten once the branch has gone.
+type departure struct {
+	late  chan struct{} // closed once nobody should wait for it any longer
+	again time.Time     // zero while it is under way
+	pause time.Duration
+}
+
+type hurryRequest struct {
+	Branch branch.ID
+	Near   branch.HostID
+}
+
+const hurryMethod rpc.Method[hurryRequest, struct{}] = "move.hurry"
+
+// Receive precedes a client's login. If the branch is displaced it has that moved, to near if possible, and then returns ErrDiscarded.
+func (m *Mover) Receive(ctx context.Context, view *branch.View, near func() branch.HostID) error {
+	if view.Host == branch.MainHost {
+		return nil
+	}
+	if err := m.Rows.Hear(ctx, view.Host); err != nil {
+		return err
+	}
+	if m.displaced(view.Branch) {
+		waiting, cancel := context.WithTimeout(ctx, clientWait)
+		defer cancel()
+		request := &hurryRequest{Branch: view.Branch, Near: near()}
+		if steward := m.Rows.Steward(view.Host); steward == m.Host.Name() {
+			_, _ = m.hurry(waiting, request)
+		} else if client := m.Host.Client(steward); client != nil {
+			_, _ = hurryMethod.Call(waiting, client, request) // if that fails, the branch is served where it is
+			_ = m.Manifest.Sync(waiting)
+		}
+	}
+	_, err := m.Manifest.View(ctx, view.Branch)
+	return err
+}
+
+func (m *Mover) displaced(id branch.ID) (displaced bool) {
+	m.Manifest.Read(func(s *manifest.State) { displaced = s.Displaced(id) })
+	return displaced
+}
+
+// hurry returns once a displaced branch has another home, or is not worth waiting for.
+func (m *Mover) hurry(ctx context.Context, request *hurryRequest) (*struct{}, error) {
+	view, err := m.Manifest.View(ctx, request.Branch)
+	if err == nil {
+		err = m.Rows.Hear(ctx, view.Host)
+	}
+	if err != nil || !m.displaced(view.Branch) {
+		return &struct{}{}, err
+	}
+	d, first := m.sharing.begin(view.Branch, true)
+	if first {
+		go m.depart(context.WithoutCancel(ctx), view, request.Near, d) // which the client's next try would only have to begin again
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		_ = m.Manifest.Await(ctx, func(s *manifest.State) bool { return !s.Displaced(view.Branch) })
+	}()
+	select {
+	case <-d.late:
+	case <-ctx.Done():
+	}
+	return &struct{}{}, nil
+}
+
+// begin returns a branch's departure, and whether the caller is to carry it out.
+func (s *sharing) begin(id branch.ID, hurried bool) (_ *departure, first bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := s.leaving[id]
+	if last != nil && (last.again.IsZero() || time.Now().Before(last.again)) {
+		return last, false
+	}
+	d := &departure{late: make(chan struct{}), pause: stayFor}
+	if last != nil {
+		d.pause = min(2*last.pause, stayAtMost)
+	}
+	if hurried {
+		s.hurried = time.Now()
+	}
+	s.leaving[id] = d
+	return d, true
+}
+
+func (m *Mover) depart(ctx context.Context, view *branch.View, near branch.HostID, d *departure) {
+	s := m.sharing
+	_ = s.seats.Acquire(ctx, 1) // ctx does not end
+	// A large branch, or one that waits for a transaction or a mount, must not hold up the rest.
+	giveWay := sync.OnceFunc(func() {
+		s.seats.Release(1)
+		close(d.late)
+	})
+	defer giveWay()
+	defer time.AfterFunc(moveWait, giveWay).Stop()
+
+	s.mu.Lock()
+	if near == branch.MainHost {
+		near = s.went[view.Parent.Branch]
+	}
+	s.mu.Unlock()
+	var name string
+	m.Manifest.Read(func(state *manifest.State) { name = state.Branch(view.Branch).Name })
+	var err error
+	if m.displaced(view.Branch) {
+		err = mishap.Contain(func() error { return m.relocate(ctx, view.Host, name, manifest.Relocate{Near: near}, shareWriterWait) })
+	}
+	var now manifest.Branch
+	m.Manifest.Read(func(state *manifest.State) { now, _ = state.Named(name) })
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil && !errors.Is(err, branch.ErrNotFound) && !errors.Is(err, branch.ErrDiscarded) {
+		slog.Info("a branch stays on a row host that shares a machine", "branch", name, "why", err)
+		d.again = time.Now().Add(d.pause)
+		return
+	}
+	delete(s.leaving, view.Branch)
+	if now.ID != 0 && view.Parent.Branch != branch.Main {
+		s.went[view.Parent.Branch] = now.Host
+	}
+}
+
+// Share empties the lodgers of which this node is steward, until ctx ends.
+func (m *Mover) Share(ctx context.Context) {
+	m.Manifest.EachHost(ctx, func(host manifest.Host) (lodger bool) {
+		m.Manifest.Read(func(s *manifest.State) { lodger = s.Landlord(host.ID) != "" })
+		return lodger && m.Rows.Steward(host.ID) == m.Host.Name()
+	}, func(ctx context.Context, host manifest.Host) {
+		slog.Warn("a row host has failed over to another's machine, so its branches are moved to the others", "host", host.Name, "branches", host.Live)
+		for pause := lullFor; retry.Sleep(ctx, pause); pause = min(2*pause, 2*stayFor) {
+			m.sweep(ctx, host.ID)
+		}
+	})
+}
+
+// sweep tries each of a host's displaced branches once, the newest first, since those are likeliest to be in use.
+func (m *Mover) sweep(ctx context.Context, host branch.HostID) {
+	var views []*branch.View
+	m.Manifest.Read(func(s *manifest.State) { views = s.DisplacedFrom(host) })
+	for some := range slices.Chunk(views, sweptAtOnce) {
+		if !m.sharing.awaitLull(ctx) {
+			return
+		}
+		var begun []*departure
+		for _, view := range some {
+			if d, first := m.sharing.begin(view.Branch, false); first {
+				go m.depart(context.WithoutCancel(ctx), view, branch.MainHost, d)
+				begun = append(begun, d)
+			}
+		}
+		for _, d := range begun {
+			<-d.late
+		}
+	}
+	m.sharing.forget(m.displaced)
+}
+
+func (s *sharing) awaitLull(ctx context.Context) bool {
+	for {
+		s.mu.Lock()
+		left := lullFor - time.Since(s.hurried)
+		s.mu.Unlock()
+		if left <= 0 || !retry.Sleep(ctx, left) {
+			return ctx.Err() == nil
+		}
+	}
+}
+
+// forget lets go of what a sweep has left behind.
+func (s *sharing) forget(displaced func(branch.ID) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	clear(s.went)
+	maps.DeleteFunc(s.leaving, func(id branch.ID, d *departure) bool { return !d.again.IsZero() && !displaced(id) })
+}

@@ -1,0 +1,30 @@
+package rowstore
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/rows/conns"
+)
+
+// WarmToSend opens side by side the connections that a move off this server would open one after another. It waits for a primary.
+func (s *Store) WarmToSend(ctx context.Context) {
+	warm(ctx, s.cuts, s.exports, s.exports, s.holds, s.decisions)
+}
+
+// WarmToReceive does the same for a move to this server.
+func (s *Store) WarmToReceive(ctx context.Context) { warm(ctx, s.imports, s.admin) }
+
+// warm opens one each time that a pool is named.
+func warm(ctx context.Context, pools ...*conns.Pool) {
+	var opening sync.WaitGroup
+	for _, pool := range pools {
+		opening.Go(func() {
+			for pool.Ping(ctx) != nil && retry.Sleep(ctx, 100*time.Millisecond) {
+			}
+		})
+	}
+	opening.Wait()
+}
