@@ -4,8 +4,11 @@ import (
 	"os"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/base/procs"
 )
 
 const (
@@ -19,7 +22,12 @@ const (
 	timeSlice      = time.Millisecond
 	crowdedRest    = 100
 	maxCrowdedRest = 2 * time.Second
+	// keepProcessor is how long a hand waits before it tells Go's scheduler; see poll.
+	keepProcessor = 10 * time.Millisecond
 )
+
+// Processors is the fewest that Go must be left, if the machine has them: one for the hand that waits, and one for all else.
+const Processors = 2
 
 // crew is the goroutines that serve all of a process's devices.
 var crew = sync.OnceValues(newHands)
@@ -123,11 +131,14 @@ func (h *hands) await(events []unix.EpollEvent, hurried bool) {
 	if start := time.Now(); hurried && start.After(h.crowded) {
 		for n == 0 && time.Since(start) < patienceForNext {
 			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the program may be waiting for this very core
-			n, _ = unix.EpollWait(h.epoll, events, 0)
+			n = h.poll(events, 0)
 		}
 		if lost := time.Since(start); lost > timeSlice {
 			h.crowded = time.Now().Add(min(crowdedRest*lost, maxCrowdedRest))
 		}
+	}
+	if n == 0 && procs.Most >= Processors {
+		n = h.poll(events, keepProcessor)
 	}
 	if n == 0 {
 		n, _ = unix.EpollWait(h.epoll, events, -1) // only a signal makes it fail
@@ -147,6 +158,15 @@ func (h *hands) await(events []unix.EpollEvent, hurried bool) {
 		h.watching = true
 		go h.watch()
 	}
+}
+
+// poll returns the number of events, which is negative after a signal.
+//
+// It keeps its processor while it sleeps. Otherwise the runtime's monitor would wake, take that away, and wake a thread to
+// give it to, which together cost more than a request. The runtime interrupts the call by a signal when it needs the goroutine.
+func (h *hands) poll(events []unix.EpollEvent, wait time.Duration) int {
+	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(h.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(wait.Milliseconds()), 0, 0)
+	return int(n)
 }
 
 // watch relieves hands that are held up, and ends once there is nothing to do.
