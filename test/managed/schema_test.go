@@ -95,6 +95,26 @@ func TestMainChangesItsSchemaUnderAFork(t *testing.T) {
 	}
 }
 
+func TestALargeTableIsWidenedAndConvertedUnderForks(t *testing.T) {
+	a := newArea(t, `CREATE TABLE orders (code varchar(9) PRIMARY KEY, state varchar(4), pad text); CREATE INDEX ON orders (state);
+		INSERT INTO orders SELECT g, 'open', repeat('x', 1000) FROM generate_series(1, 3000) g`)
+	const digest = `SELECT sum(hashtext(o::text)) FROM orders o`
+	narrow, winner, was := shared.Fork(t, "main"), shared.Fork(t, "main"), a.sql(a.main, digest)
+	a.sql(winner, `UPDATE orders SET state = 'won' WHERE code = '2'`)
+	a.sql(a.main, `ALTER TABLE orders ALTER code TYPE varchar(20), ALTER state TYPE varchar(20); UPDATE orders SET code = 'a much longer one', state = 'shipped' WHERE code = '1'`)
+	wide, then := shared.Fork(t, "main"), a.sql(a.main, digest)
+	a.sql(wide, `UPDATE orders SET state = state WHERE state = 'shipped'`)
+	a.sql(a.main, `ALTER TABLE orders ALTER state TYPE text; DELETE FROM orders WHERE code > '5'`)
+	a.mustLand(winner)
+
+	require.Equal(t, was, a.sql(narrow, digest))
+	require.Equal(t, then, a.sql(wide, digest))
+	require.Equal(t, a.sql(a.main, digest), a.sql(shared.Fork(t, "main"), digest))
+	require.Equal(t, "won", a.sql(a.main, `SELECT state FROM orders WHERE code = '2'`))
+	_, err := query(t.Context(), narrow.FailoverDatabaseURL(), a.within(`UPDATE orders SET state = 'shipped' WHERE code = '3'`))
+	require.ErrorContains(t, err, "too long")
+}
+
 func TestAMigrationMergesAndReverts(t *testing.T) {
 	a := newArea(t, `CREATE TABLE t (id serial PRIMARY KEY, v text, touched int DEFAULT 0);
 		CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.touched := NEW.touched + 1; RETURN NEW; END';

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -141,13 +142,19 @@ func TestACrashRemovesWhatWasPrepared(t *testing.T) {
 }
 
 func TestLockedWorkHasALimit(t *testing.T) {
+	var manyColumns strings.Builder
+	for n := 1; n < 20; n++ {
+		fmt.Fprintf(&manyColumns, ", ADD c%d int", n)
+	}
 	for name, c := range map[string]struct{ setup, migration, work string }{
 		"index that may fail": {plain, `CREATE INDEX ON orders ((10 / n))`, "orders: index"},
 		"new column's index":  {plain, `ALTER TABLE orders ADD extra int; CREATE INDEX ON orders (extra)`, "orders: index"},
 		"class that may fail": {plain + `; CREATE EXTENSION IF NOT EXISTS intarray SCHEMA public; ALTER TABLE orders ADD tags int[]`, `CREATE INDEX ON orders USING gin (tags gin__int_ops)`, "orders: index"},
 		"deferrable key":      {keyless + `; ALTER TABLE orders ADD PRIMARY KEY (id) DEFERRABLE`, `ALTER TABLE orders ADD CHECK (n > 0)`, "orders: constraint"},
 		"wider integer":       {plain, `ALTER TABLE orders ALTER n TYPE bigint`, "rewriting the table"},
-		"dropped table":       {plain, `DROP TABLE orders`, "keeping the dropped table"},
+		"dropped table":       {keyless, `DROP TABLE orders`, "keeping the dropped table"},
+		"text with no key":    {keyless, `ALTER TABLE orders ALTER state TYPE text`, "keeping the table"},
+		"many changes":        {plain, `ALTER TABLE parents ADD c0 int` + manyColumns.String(), "making 20 changes"},
 		"new partition":       {partitioned, `CREATE TABLE far PARTITION OF orders FOR VALUES FROM (8000) TO (9000)`, "searching the default partition"},
 		"rows":                {plain, `ALTER TABLE parents ADD note text; INSERT INTO parents SELECT generate_series(5, 3000)`, "landing 2996 rows"},
 	} {
@@ -159,8 +166,24 @@ func TestLockedWorkHasALimit(t *testing.T) {
 				require.ErrorContains(t, err, c.work)
 			}
 			require.Equal(t, before, s.onMain(definitions))
-			require.Contains(t, shared.Tine(t, "merge", request.Branch, "--lock-limit", "20"), "merged")
+			require.Contains(t, shared.Tine(t, "merge", request.Branch, "--lock-limit", "40"), "merged")
 		})
+	}
+}
+
+func TestWhatIsCopiedAheadOrNotAtAllHasNoLimit(t *testing.T) {
+	for _, migration := range []string{`DROP TABLE orders`, `ALTER TABLE orders ALTER state TYPE text`, `ALTER TABLE orders ALTER state TYPE varchar(50)`} {
+		s := newSite(t, plain)
+		const digest = `SELECT sum(hashtext(o::text)) FROM orders o`
+		earlier, was := shared.Fork(t, "main"), s.onMain(digest)
+		s.land(s.migrate(migration))
+		if migration != `DROP TABLE orders` {
+			s.onMain(`UPDATE orders SET state = repeat('x', 50) WHERE id < 9`)
+			require.Equal(t, s.onMain(digest), s.inNewFork(digest))
+		}
+		require.Equal(t, was, s.must(earlier.FailoverDatabaseURL(), digest))
+		_, err := s.query(earlier.FailoverDatabaseURL(), `UPDATE orders SET state = repeat('x', 21) WHERE id = 1`)
+		require.ErrorContains(t, err, "too long")
 	}
 }
 

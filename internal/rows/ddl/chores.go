@@ -15,7 +15,18 @@ type Chore struct {
 	Relation schema.Name // as main has it
 	What     string
 	Ahead    *Preparation // if it can be done before the lock is taken
+	Copy     Copying
 }
+
+// Copying says whether a Chore is Tine's copy of the rows for earlier forks.
+type Copying int
+
+// A whole table that has a key is mostly copied before the lock is taken. See tine.copy_ahead.
+const (
+	NoCopy Copying = iota
+	MayCopyAhead
+	CopyLocked
+)
 
 // Chores lists those of taking main to merged. The tables that whole reports are emptied, and their rows land anew.
 func Chores(main, merged *schema.Catalog, whole func(*schema.Table) bool, refreshed []*schema.View) (chores []Chore) {
@@ -24,15 +35,20 @@ func Chores(main, merged *schema.Catalog, whole func(*schema.Table) bool, refres
 		table := schema.Counterpart(merged.Tables, was)
 		switch {
 		case table == nil:
-			chores = append(chores, Chore{Relation: was.Name, What: "keeping the dropped table for earlier forks"})
+			chores = append(chores, Chore{Relation: was.Name, What: "keeping the dropped table for earlier forks", Copy: MayCopyAhead})
 		case whole(was):
 			if was.PartitionBy != "" || was.Unlogged { // or those forks keep its files
-				chores = append(chores, Chore{Relation: was.Name, What: "keeping the replaced rows for earlier forks"})
+				chores = append(chores, Chore{Relation: was.Name, What: "keeping the replaced rows for earlier forks", Copy: CopyLocked})
 			}
-		case table != was && rewrites(merged, was, table):
-			chores = append(chores, Chore{Relation: was.Name, What: "rewriting the table"})
 		default:
-			steady[was.Serial()] = true
+			retired, rewritten := Retires(was, table), table != was && rewrites(merged, was, table)
+			if retired {
+				chores = append(chores, Chore{Relation: was.Name, What: "keeping the table for earlier forks", Copy: MayCopyAhead})
+			}
+			if rewritten {
+				chores = append(chores, Chore{Relation: was.Name, What: "rewriting the table"})
+			}
+			steady[was.Serial()] = !retired && !rewritten
 		}
 	}
 	for _, was := range main.Tables {
@@ -50,27 +66,41 @@ func Chores(main, merged *schema.Catalog, whole func(*schema.Table) bool, refres
 	return chores
 }
 
-// rewrites reports whether PostgreSQL writes a table anew to change its columns, or Tine copies it.
-func rewrites(merged *schema.Catalog, was, table *schema.Table) bool {
-	for i := range was.Columns {
-		old := &was.Columns[i]
-		c := table.ColumnByID(was.ColumnID(old))
-		switch {
-		case c == nil:
-			if len(was.Key) == 0 || strings.Contains(old.Stored, ".") {
-				return true
-			}
-		case old.Generated == "s" && Recomputed(was, old, table, c):
-			return true
-		case columnType(old) != columnType(c) && !strings.Contains(old.Type, "."): // a type of the user's has only been renamed
-			if slices.Contains(integers, old.Type) || !widens(old.Type, declared(c)) || old.Collation != c.Collation {
-				return true
-			}
-		}
+// Retires reports whether main's table gets new side tables as it becomes table, which is nil if it is dropped.
+func Retires(was, table *schema.Table) bool {
+	if table == nil || table == was {
+		return table == nil
 	}
-	return len(was.Key) != len(table.Key) || slices.ContainsFunc(table.Columns, func(c schema.Column) bool {
+	return len(was.Key) != len(table.Key) || slices.ContainsFunc(was.Columns, func(old schema.Column) bool {
+		c := table.ColumnByID(was.ColumnID(&old))
+		if c == nil {
+			return len(was.Key) == 0 || strings.Contains(old.Stored, ".")
+		}
+		from, _, _ := strings.Cut(old.Type, "(")
+		to, _, _ := strings.Cut(declared(c), "(")
+		return converts(was, table, &old, c) || retyped(&old, c) && from != to // see tine.widens
+	})
+}
+
+// retyped reports whether a column has another type. One of the user's has only been renamed.
+func retyped(old, c *schema.Column) bool {
+	return columnType(old) != columnType(c) && !strings.Contains(old.Type, ".")
+}
+
+// converts reports whether PostgreSQL computes a column's values anew.
+func converts(was, table *schema.Table, old, c *schema.Column) bool {
+	return old.Generated == "s" && Recomputed(was, old, table, c) ||
+		retyped(old, c) && (slices.Contains(integers, old.Type) || !widens(old.Type, declared(c)) || old.Collation != c.Collation)
+}
+
+// rewrites reports whether PostgreSQL writes a table anew to change its columns.
+func rewrites(merged *schema.Catalog, was, table *schema.Table) bool {
+	return slices.ContainsFunc(table.Columns, func(c schema.Column) bool {
+		if old := was.ColumnByID(table.ColumnID(&c)); old != nil {
+			return converts(was, table, old, &c)
+		}
 		domain := domainOf(merged, &c)
-		return was.ColumnByID(table.ColumnID(&c)) == nil && (c.Generated == "s" || domain != nil && (domain.Domain.NotNull || len(domain.Domain.Checks) > 0))
+		return c.Generated == "s" || domain != nil && (domain.Domain.NotNull || len(domain.Domain.Checks) > 0)
 	})
 }
 
@@ -102,7 +132,7 @@ func (c comparison) partitions() (chores []Chore) {
 	gains := slices.ContainsFunc(c.table.Partitions, func(p schema.Partition) bool { return counterpart(c.was, p) == nil })
 	for _, p := range c.was.Partitions {
 		if next := counterpart(c.table, p); p.PartitionBy == "" && (next == nil || next.Bound != p.Bound) {
-			chores = append(chores, Chore{Relation: p.Name, What: "keeping the partition for earlier forks"})
+			chores = append(chores, Chore{Relation: p.Name, What: "keeping the partition for earlier forks", Copy: CopyLocked})
 		} else if gains && p.Bound == "DEFAULT" {
 			chores = append(chores, Chore{Relation: p.Name, What: "searching the default partition"})
 		}
@@ -115,7 +145,7 @@ func (c comparison) columns() (chores []Chore) {
 		column := &c.table.Columns[i]
 		old := c.old(column)
 		if column.NeverNull() && (old == nil && !beginsNotNull(column) || old != nil && !old.NeverNull()) {
-			chores = append(chores, Chore{c.was.Name, "NOT NULL on " + column.Name, c.prepareNotNull(column, old)})
+			chores = append(chores, Chore{Relation: c.was.Name, What: "NOT NULL on " + column.Name, Ahead: c.prepareNotNull(column, old)})
 		}
 		if old == nil {
 			continue
@@ -143,7 +173,7 @@ func (c comparison) parts() (chores []Chore) {
 			had[is]--
 			continue
 		}
-		chores = append(chores, Chore{holder.Name, p.kind + " " + p.name, c.prepare(p)})
+		chores = append(chores, Chore{Relation: holder.Name, What: p.kind + " " + p.name, Ahead: c.prepare(p)})
 	}
 	return chores
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
@@ -13,7 +14,7 @@ import (
 )
 
 // alter changes the target's schema around the landing of the rows.
-func (st *staging) alter(ctx context.Context, land func() error) error {
+func (st *staging) alter(ctx context.Context, land func() error) (err error) {
 	st.checkNumbers()
 	if len(st.Conflicts) > 0 {
 		return nil
@@ -26,7 +27,6 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 			_, key, _ := strings.Cut(echo, " ")
 			m.LaterEchoes = append(m.LaterEchoes, schema.Echo{Key: key})
 		}
-		var err error
 		if m.Ours, err = st.restoring(ctx); err != nil {
 			return err
 		}
@@ -43,7 +43,6 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 		}
 	}
 	if m.ToBranch && len(st.Conflicts) == 0 && st.plan.Undo == nil {
-		var err error
 		if merged.Sequences, err = st.rejoined(ctx, merged.Sequences); err != nil {
 			return err
 		}
@@ -70,29 +69,7 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 			return err
 		}
 	}
-	if !m.ToBranch && len(st.Conflicts) == 0 {
-		if err := st.prove(ctx); err != nil {
-			return err
-		}
-	}
-	if !m.ToBranch && st.plan.ID != 0 && len(st.Conflicts) == 0 {
-		if err := st.copyDropped(ctx, merged); err != nil || len(st.Conflicts) > 0 {
-			return err
-		}
-		if err := st.lockAltered(ctx, m.Changes); err != nil {
-			return st.keepPrepared(err)
-		}
-		if err := st.noteSequences(ctx, merged); err != nil {
-			return err
-		}
-	}
-	if err := st.checkRewrites(ctx); err != nil {
-		return err
-	}
-	if err := st.checkDeclined(ctx); err != nil {
-		return err
-	}
-	if err := st.checkLosses(ctx, merged); err != nil {
+	if err := st.checkTables(ctx, merged); err != nil {
 		return err
 	}
 	if m.ToBranch && len(st.Conflicts) == 0 {
@@ -111,6 +88,14 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 	if err := st.limitLocking(ctx, m, merged); err != nil {
 		return err
 	}
+	if st.plan.ID == 0 {
+		err = st.prove(ctx)
+	} else {
+		err = st.lockAndRecheck(ctx, m, merged)
+	}
+	if err != nil || len(st.Conflicts) > 0 {
+		return err
+	}
 	st.Changes = 0
 	// A source that has only taken main's own changes alters nothing, so its dry run holds up main no more than any other.
 	harmless := len(m.Changes) == 0 && len(st.altered(nil)) == 0 && st.Schema == 0 && st.regrants() == nil
@@ -125,6 +110,42 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 	})
 }
 
+// checkTables reports the tables and columns that one side has written and the other has dropped, rewritten or left out.
+func (st *staging) checkTables(ctx context.Context, merged *schema.Catalog) error {
+	st.lost = 0
+	if err := st.checkRewrites(ctx); err != nil {
+		return err
+	}
+	if err := st.checkDeclined(ctx); err != nil {
+		return err
+	}
+	return st.checkLosses(ctx, merged)
+}
+
+// lockAndRecheck locks what a merge that has passed its checks will alter, and reports what main has written in its way since.
+func (st *staging) lockAndRecheck(ctx context.Context, m *ddl.Merge, merged *schema.Catalog) error {
+	if err := st.copyAhead(ctx, merged); err != nil {
+		return st.keepPrepared(err)
+	}
+	fault.Point("merge.copied")
+	if err := st.prove(ctx); err != nil {
+		return err
+	}
+	if err := st.lockAltered(ctx, m.Changes); err != nil {
+		return st.keepPrepared(err)
+	}
+	if err := st.noteSequences(ctx, merged); err != nil {
+		return err
+	}
+	if err := st.checkTables(ctx, merged); err != nil {
+		return err
+	}
+	if stale, err := st.anyOvertaken(ctx); err != nil || !stale {
+		return err
+	}
+	return st.preview(ctx)
+}
+
 // preview reports the keys that both sides changed, and counts ours, while the target has its old schema.
 func (st *staging) preview(ctx context.Context) error {
 	if err := st.pair(ctx); err != nil {
@@ -133,14 +154,13 @@ func (st *staging) preview(ctx context.Context) error {
 	for _, l := range st.landings {
 		l.uncast = true
 	}
-	if st.plan.Options.Combine { // a row's birth is read only where marks are known to be
-		if err := st.findMarks(ctx); err != nil {
-			return err
-		}
+	if err := st.findMarks(ctx); err != nil { // a row's birth is read only where marks are known to be
+		return err
 	}
 	if err := st.checkKeys(ctx); err != nil {
 		return err
 	}
+	st.Changes = 0
 	for _, table := range st.written {
 		count, err := ask.One[int](ctx, st.conn, "SELECT count(*) FROM ("+render("ours", newLanding(st.plan, table, nil, lineage.Table{Table: table}))+") ours")
 		st.Changes += count

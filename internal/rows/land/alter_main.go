@@ -19,7 +19,11 @@ func (st *staging) lockAltered(ctx context.Context, changes []branch.Change) err
 	if st.plan.ID == 0 {
 		statements = nil // a dry run ends nobody's transaction
 	}
-	for _, table := range st.altered(changes) {
+	altered := st.altered(changes)
+	for _, table := range altered {
+		statements = append(statements, fmt.Sprintf(`SELECT tine.dismiss_side_vacuums(%d), count(tine.dismiss_vacuum(leaf)) FROM unnest(tine.leaves(%d)) leaf`, table.ID, table.OID))
+	}
+	for _, table := range altered {
 		statements = append(statements, "LOCK TABLE "+table.SQL())
 	}
 	for _, sequence := range st.found.Sequences { // so that nobody draws from one after its position has been noted
@@ -30,24 +34,23 @@ func (st *staging) lockAltered(ctx context.Context, changes []branch.Change) err
 	return st.exec(ctx, statements)
 }
 
-// copyDropped copies, for main's forks, the columns that the merge will drop. That is slow, and so comes before any lock.
-func (st *staging) copyDropped(ctx context.Context, merged *schema.Catalog) error {
-	var statements []string
+// copyAhead copies, for main's forks, the columns and tables that the merge will drop or convert. That is slow, and so comes before any lock.
+func (st *staging) copyAhead(ctx context.Context, merged *schema.Catalog) error {
+	statements := []string{`SET LOCAL lock_timeout = '3s'`}
 	for _, theirs := range st.found.Tables {
 		table := schema.Counterpart(merged.Tables, theirs)
+		if _, whole := st.whole[theirs.Serial()]; whole {
+			continue
+		} else if ddl.Retires(theirs, table) {
+			statements = append(statements, fmt.Sprintf(`SELECT tine.copy_ahead(%d)`, theirs.ID))
+			continue
+		}
 		for _, c := range lineage.Columns(theirs) {
-			if _, whole := st.whole[theirs.Serial()]; table != nil && !whole && table.ColumnByID(theirs.ColumnID(c)) == nil {
+			if table.ColumnByID(theirs.ColumnID(c)) == nil {
 				statements = append(statements, fmt.Sprintf(`SELECT tine.copy_column(t, '%[2]s') FROM tine.tables t WHERE id = %[1]d AND tine.can_keep(t, '%[2]s')`, theirs.ID, c.Field))
 			}
 		}
 	}
-	if statements == nil {
-		return nil
-	}
-	if err := st.preview(ctx); err != nil || len(st.Conflicts) > 0 {
-		return err
-	}
-	st.Changes = 0
 	return st.exec(ctx, statements)
 }
 
@@ -218,9 +221,6 @@ func (st *staging) migrate(ctx context.Context, owner string, m *ddl.Merge, merg
 		if _, err := st.conn.Exec(ctx, "LOCK TABLE "+table.SQL()+" IN SHARE ROW EXCLUSIVE MODE"); err != nil {
 			return err
 		}
-	}
-	if err := st.announceSeized(ctx); err != nil {
-		return err
 	}
 	st.followRenames()
 	if err := land(); err != nil || len(st.Conflicts) > 0 {

@@ -20,7 +20,8 @@ type checker struct {
 	spared   map[uint32]bool    // by serial, those that have none because they keep a partition which the source drops
 	lost     int                // rows that go with the tables which land whole
 	landings []*landing
-	held     int // see heldBytes
+	judged   []*landing // those that last got verdicts: see rejudge.go
+	held     int        // see heldBytes
 	branch.Staging
 }
 

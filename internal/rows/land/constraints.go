@@ -101,13 +101,13 @@ func checks(table *schema.Table) (conditions []checkQuery, details []string) {
 	}
 	for _, column := range table.Columns {
 		if column.NotNull {
-			add(schema.Partition{}, "num_nulls("+schema.Quote(column.Name)+") = 0", fmt.Sprintf("column %q must not be null", column.Name))
+			add(schema.Partition{}, hasValue(column.Name), fmt.Sprintf("column %q must not be null", column.Name))
 		}
 	}
 	for _, part := range table.Partitions {
 		for _, own := range part.Own {
 			if own.NotNull && !table.Column(own.Name).NotNull {
-				add(part, "num_nulls("+schema.Quote(own.Name)+") = 0", fmt.Sprintf("column %q must not be null in %s", own.Name, part.Display()))
+				add(part, hasValue(own.Name), fmt.Sprintf("column %q must not be null in %s", own.Name, part.Display()))
 			}
 		}
 	}
@@ -125,6 +125,8 @@ func checks(table *schema.Table) (conditions []checkQuery, details []string) {
 	}
 	return conditions, details
 }
+
+func hasValue(column string) string { return "num_nulls(" + schema.Quote(column) + ") = 0" }
 
 // enforced returns the conditions that the source has held the landing's rows to. One that is NOT VALID counts
 // as valid only if it is older than those. None counts that may name a column whose name has passed to another.
@@ -151,7 +153,11 @@ func checkRules(l *landing) (rules []rule) {
 	enforced := l.enforced()
 	conditions, details := checks(l.Theirs.Table)
 	for i, condition := range conditions {
-		if len(l.Added) > 0 || l.Joining() || !slices.Contains(enforced, condition) {
+		// A column's value is one side's, and each has required one.
+		settled := slices.ContainsFunc(l.Shared, func(c *schema.Column) bool {
+			return condition.Expression == hasValue(c.Name) && c.NeverNull() && c.Generated == "" && l.source[c].NeverNull() && l.source[c].Name == c.Name
+		})
+		if (len(l.Added) > 0 || l.Joining()) && !settled || !slices.Contains(enforced, condition) {
 			condition.Landing = l
 			rules = append(rules, rule{kind: branch.Constraint, detail: details[i], query: render("check", condition), expression: condition.Expression, computes: true, landing: l})
 		}

@@ -17,7 +17,7 @@ import (
 
 // A merge locks the tables that it alters against readers too, until its verdict. So whatever reads all of a large table comes first.
 //
-// The first try goes as far as the DDL, so that a merge with conflicts builds nothing. It weighs the work, gives its locks back, and builds
+// The first try makes the checks that need no lock, so that a merge with conflicts builds nothing. It weighs the work, and builds
 // the indexes concurrently (prepared.go). The next try proves the constraints by queries (proofs.go), takes the locks, lands the rows, checks
 // those that have changed since the proofs, and adopts both. Whatever fails on that way is work for the lock after all, and is weighed again.
 
@@ -26,6 +26,10 @@ const (
 	worthPreparing = 4 << 20
 	// rowBytes is what a row that lands counts for. It takes about as long as indexing so much of a table.
 	rowBytes = 1 << 10
+	// changeBytes is what a change of schema counts for, beyond the first freeChanges. Tine follows each, however small its table.
+	changeBytes, freeChanges = 2 << 20, 16
+	// copyWeight is how much longer it takes to copy a table to its history than to index it.
+	copyWeight = 6
 	// lockTries is how often a merge asks for its locks before it gives up what it has built.
 	lockTries = 10
 )
@@ -54,12 +58,15 @@ func (st *staging) limitLocking(ctx context.Context, m *ddl.Merge, merged *schem
 	var ahead []*ddl.Preparation
 	var locked int64
 	var work []string
-	if st.Changes > 0 && len(st.altered(m.Changes)) > 0 {
+	locks := len(st.altered(m.Changes)) > 0
+	if locks && st.Changes > 0 {
 		locked, work = int64(st.Changes)*rowBytes, []string{fmt.Sprintf("landing %d rows", st.Changes)}
 	}
+	if locks && len(m.Changes) > freeChanges {
+		locked, work = locked+int64(len(m.Changes)-freeChanges)*changeBytes, append(work, fmt.Sprintf("making %d changes", len(m.Changes)))
+	}
 	for _, chore := range ddl.Chores(st.found, merged, whole, m.Refreshed(merged, st.refilled)) {
-		size, err := ask.One[int64](ctx, st.conn, `SELECT coalesce(sum(pg_table_size(leaf)), pg_table_size($1::text::regclass))::int8
-			FROM unnest(tine.leaves($1::text::regclass)) leaf`, chore.Relation.SQL())
+		size, err := st.weigh(ctx, chore)
 		if err != nil {
 			return err
 		}
@@ -79,12 +86,28 @@ func (st *staging) limitLocking(ctx context.Context, m *ddl.Merge, merged *schem
 			"merge new columns and rows ahead of their indexes, make the change on main, or allow it with --lock-limit %[1]d", needed, limit, strings.Join(work, "; "))
 	}
 	same := func(a, b *ddl.Preparation) bool { return a.Statement == b.Statement }
-	if len(ahead) == 0 || st.online.proofs != nil && slices.EqualFunc(ahead, st.online.ahead, same) {
+	if len(ahead) == 0 || st.online.generation == st.found.Generation && slices.EqualFunc(ahead, st.online.ahead, same) {
 		st.online.ahead = ahead
 		return nil
 	}
 	st.online.generation, st.online.ahead = st.found.Generation, ahead
 	return cmp.Or(st.buildIndexes(ctx), errAgain)
+}
+
+// weigh returns what a chore counts for, unless it is prepared.
+func (tx *transaction) weigh(ctx context.Context, chore ddl.Chore) (int64, error) {
+	var size int64
+	var copiedAhead bool
+	err := tx.conn.QueryRow(ctx, `SELECT coalesce(sum(pg_table_size(leaf)), pg_table_size($1::text::regclass))::int8,
+		EXISTS (SELECT FROM tine.tables t WHERE relation = $1::text::regclass AND tine.can_copy_ahead(t))
+		FROM unnest(tine.leaves($1::text::regclass)) leaf`, chore.Relation.SQL()).Scan(&size, &copiedAhead)
+	switch {
+	case chore.Copy == ddl.MayCopyAhead && copiedAhead:
+		return 0, err
+	case chore.Copy != ddl.NoCopy:
+		return size * copyWeight, err
+	}
+	return size, err
 }
 
 func (tx *transaction) canPrepare(ctx context.Context, p *ddl.Preparation, size int64) (bool, error) {

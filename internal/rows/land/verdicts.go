@@ -45,7 +45,8 @@ type pastsQuery struct {
 	Offered             *landing // the same, in the source's own columns
 	Ours, Theirs, Since pastReader
 	Kept                []pastReader // at the plan's first Candidates
-	Keys                []string     // if not all
+	Keys                []string     // if not all, and to find their bases
+	Overtaken           []string     // if not all, and to judge them again
 	// Quick says that it reads only what a row needs that simply lands, as all do in most merges. See quickened.
 	Quick bool
 
@@ -262,6 +263,11 @@ func (ck *checker) judgeRows(ctx context.Context, landings []*landing) (err erro
 			l.verdicts = verdicts{query: query, many: true}
 			continue
 		}
+		if kept, err := ck.rejudge(ctx, l, query); err != nil {
+			return err
+		} else if kept {
+			continue
+		}
 		quick := query
 		if len(ck.choices) == 0 { // which name keys
 			quick = query.quickened()
@@ -273,6 +279,7 @@ func (ck *checker) judgeRows(ctx context.Context, landings []*landing) (err erro
 			err = ck.conn.use(func(conn *pgx.Conn) error { return conn.SendBatch(ctx, batch).Close() })
 		}
 	}
+	ck.judged = landings
 	return err
 }
 

@@ -46,7 +46,7 @@ func (s *Store) Writing(ctx context.Context) (ids []branch.ID, err error) {
 }
 
 // Drop deletes the versions of fenced branches. Those of a branch in which a
-// transaction is still writing go in a later Drop or Prune.
+// transaction is still writing, or that has written a table which DDL holds, go in a later Drop or Prune.
 func (s *Store) Drop(ctx context.Context, ids []branch.ID) error {
 	if err := s.drop(ctx, ids); err != nil {
 		return classify("deleting branches", err)
@@ -66,7 +66,7 @@ func (s *Store) drop(ctx context.Context, ids []branch.ID) error {
 	defer s.dropping.Unlock()
 	var quiet []int64
 	err := durably(ctx, s.reclaim, func(conn *pgxpool.Conn) error {
-		return conn.QueryRow(ctx, `SELECT tine.quiet($1)`, ids).Scan(&quiet)
+		return conn.QueryRow(ctx, `SELECT tine.clear_of_ddl(tine.quiet($1))`, ids).Scan(&quiet)
 	})
 	if err != nil || len(quiet) == 0 {
 		return err

@@ -152,7 +152,9 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 	}
 	conn := pooled.Hijack()
 	defer conn.Close(ctx)
-	if _, err := conn.Exec(ctx, fmt.Sprintf(`SELECT pg_advisory_lock(%d); SET lock_timeout = '100ms'; SET session_replication_role = replica`, installLock)); err != nil {
+	// PostgreSQL ends an autovacuum only for a waiter that has reached its deadlock timeout. A managed main needs tine.dismiss_vacuum.
+	if _, err := conn.Exec(ctx, fmt.Sprintf(`SELECT pg_advisory_lock(%d); SET lock_timeout = '100ms'; SET session_replication_role = replica;
+		SELECT set_config('deadlock_timeout', '20ms', false) WHERE current_setting('is_superuser')::bool`, installLock)); err != nil {
 		return err
 	}
 	return fn(conn)
@@ -161,7 +163,7 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready bool, err error) {
 	owner := s.owner()
 	var functions string
-	for _, name := range []string{"signals", "hidden", "cuts", "unseen", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "truncate", "branches", "cells", "sequences", "tallies", "draws", "reclaim", "due", "ends", "mirrors", "statements", "holds", "newcomers", "moves", "rehearse", "materialized", "shared", "follow", "planned", "vet", "crashes", "audit", "followers", "defaults", "unsaid", "subjects", "prepared", "seized", "cluster", "privacy", "conceal", "seclusion"} {
+	for _, name := range []string{"signals", "hidden", "cuts", "unseen", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "widen", "vacuums", "truncate", "copy_ahead", "branches", "cells", "sequences", "tallies", "draws", "reclaim", "due", "ends", "mirrors", "statements", "holds", "newcomers", "moves", "rehearse", "materialized", "shared", "follow", "planned", "vet", "crashes", "audit", "followers", "defaults", "unsaid", "subjects", "prepared", "seized", "cluster", "privacy", "conceal", "seclusion"} {
 		functions += script("install/" + name)
 	}
 	functions += sqlfile.ReadDir(scripts, "mend")
@@ -219,7 +221,8 @@ func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready boo
 func adoptObjects(ctx context.Context, conn *pgx.Conn) error {
 	for {
 		statements, err := ask.All[string](ctx, conn, `
-			SELECT format('SELECT tine.refresh(%L, %s)', kind, object) FROM (
+			SELECT CASE kind WHEN 'table' THEN format('SELECT tine.dismiss_vacuum(leaf) FROM unnest(tine.leaves(%s)) leaf; ', object) ELSE '' END
+				|| format('SELECT tine.refresh(%L, %s)', kind, object) FROM (
 				SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)
 				EXCEPT SELECT kind, object FROM tine.objects WHERE to_xid = '9223372036854775807') missing
 			ORDER BY object`)

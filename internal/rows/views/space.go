@@ -207,7 +207,7 @@ func (b *Builder) share(stem, identity string, t *schema.Table, define func(self
 		}
 		fields := make([]string, len(t.Columns))
 		for i, c := range t.Columns {
-			fields[i] = c.Field
+			fields[i] = c.Field + " " + ddl.Root(&c).Stored
 		}
 		o.Name.Name = stem + "_" + digest(strings.NewReplacer(self, "", bodyQuote, "").Replace(o.definition), fields)
 		if b.Inheritance.Meets(o.needs) {
@@ -298,7 +298,7 @@ func (b *Builder) create(ctx context.Context) error {
 		if script.Len() == 0 {
 			return nil
 		}
-		if _, err := tx.Exec(ctx, "SET LOCAL lock_timeout = '100ms';"+script.String()); err != nil {
+		if _, err := tx.Exec(ctx, "SET LOCAL lock_timeout = '100ms';"+b.withOwnModifiers(script.String())); err != nil {
 			return err
 		}
 		return b.pay(ctx, tx)

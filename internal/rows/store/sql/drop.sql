@@ -3,7 +3,7 @@
 SELECT format('DELETE FROM tine.mirrors WHERE branch = ANY (%L)', $1::int8[])
 UNION ALL
 SELECT format('DELETE FROM tine_rows.v%s WHERE tine_branch = ANY (%L)', id, $1::int8[] || ARRAY(SELECT unnest($1::int8[]) + (1::int8 << 61))) -- see lineage.Records
-FROM tine.written(ARRAY(SELECT id FROM tine.occupied() WHERE branch <> ALL ($1)), $1) id
+FROM tine.written(ARRAY(SELECT id FROM tine.tables WHERE branch <> ALL ($1)), $1) id
 UNION ALL
 SELECT format('SELECT tine.drop_generation(%L)', generation) FROM tine.generations WHERE branch = ANY ($1)
 UNION ALL

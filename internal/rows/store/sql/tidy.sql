@@ -19,4 +19,4 @@ WHERE relname BETWEEN 'f0' AND 'f:' AND relnamespace = 'tine_rows'::regnamespace
 UNION ALL
 SELECT format('REINDEX TABLE %s', oid::regclass) FROM pg_class
 WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND CASE WHEN relpages = 0 AND reltuples = 0
-    THEN pg_relation_size(oid) = 0 AND pg_indexes_size(oid) > 1 << 20 END
+    THEN CASE WHEN tine.size_unless_locked(oid) = 0 THEN pg_indexes_size(oid) > 1 << 20 END END

@@ -10,6 +10,8 @@ WITH roles AS (
     SELECT classid, objid, format('ALTER EXTENSION %I DROP %s %s; ', extname, type, identity) AS release
     FROM pg_extension e JOIN ONLY pg_depend ON (refclassid, refobjid, deptype) = (e.tableoid, e.oid, 'e'), pg_identify_object(classid, objid, 0)
     WHERE extnamespace = to_regnamespace('tine_rows')
+), vacuums (dismissal) AS (
+    SELECT CASE WHEN to_regproc('tine.dismiss_vacuum') IS NOT NULL THEN 'SELECT tine.dismiss_vacuum(%s::oid); ' ELSE '' END
 )
 SELECT statement FROM (
     SELECT 1, 'UPDATE tine.state SET ready = false, format = 0' WHERE to_regclass('tine.state') IS NOT NULL
@@ -19,8 +21,8 @@ SELECT statement FROM (
     SELECT 3, format('%sDROP EVENT TRIGGER %I', release, evtname) FROM pg_event_trigger e LEFT JOIN secluded ON (classid, objid) = (e.tableoid, e.oid)
     WHERE evtfoid IN (SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace('tine'))
     UNION ALL
-    SELECT 4, format('DROP TRIGGER IF EXISTS %I ON %s', tgname, tgrelid::regclass)
-    FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE pronamespace = to_regnamespace('tine_rows')
+    SELECT 4, format(dismissal, tgrelid) || format('DROP TRIGGER IF EXISTS %I ON %s', tgname, tgrelid::regclass)
+    FROM vacuums, pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE pronamespace = to_regnamespace('tine_rows')
     UNION ALL
     SELECT 4, 'DROP TABLE IF EXISTS information_schema.tine_concealed; SELECT tine.conceal_usage(false)' WHERE to_regproc('tine.conceal_usage') IS NOT NULL
     UNION ALL
@@ -40,7 +42,8 @@ SELECT statement FROM (
     FROM pg_namespace WHERE to_regclass('tine.state') IS NOT NULL -- as tine.is_own
       AND nspname ~ '^tine_(rows|run|main|catalog_\d+|g_[0-9a-f]{16}(_\w+)?|a_\d+s?|stage_\d+|(was|merge)_\d+_\d+)$'
     UNION ALL
-    SELECT 6, format('%sDROP TABLE IF EXISTS %s CASCADE', release, oid::regclass) FROM pg_class c LEFT JOIN secluded ON (classid, objid) = (c.tableoid, c.oid)
+    SELECT 6, format(dismissal, oid) || format('%sDROP TABLE IF EXISTS %s CASCADE', release, oid::regclass)
+    FROM vacuums, pg_class c LEFT JOIN secluded ON (classid, objid) = (c.tableoid, c.oid)
     WHERE relnamespace = to_regnamespace('tine_rows') AND relkind = 'r'
     UNION ALL
     SELECT 6.5, format('DROP EXTENSION %I CASCADE', extname) FROM pg_extension WHERE extnamespace = to_regnamespace('tine_rows')

@@ -11,8 +11,16 @@ SELECT {{if .Quick}}''{{else}}{{$l.KeyOf "o"}}{{end}},
     {{- else}} false{{end}}
 FROM ({{template "versions" .Offered}} OFFSET 0) r,
     LATERAL (SELECT {{range $i, $c := $l.Theirs.KeyColumns}}{{if $i}}, {{end}}{{$l.Copied .}} AS {{.Field}}{{end}}) o
-{{- with .Keys}} WHERE {{$l.KeyOf "o"}} = ANY ({{texts .}})
+{{- with or .Keys .Overtaken}} WHERE {{$l.KeyOf "o"}} = ANY ({{texts .}})
 {{- else}}{{if and $l.Copies (not $l.Theirs.Layers.IsMainNow)}} WHERE (r.tine_origin_branch, r.tine_origin_from) <> (1, '3'){{end}}{{end}}
+{{end}}
+
+{{/* Up to $1 keys of main's that others have written since a landing began, or given a record. */}}
+{{define "overtaken keys"}}{{$keys := .Theirs.KeyColumns}}
+SELECT {{.KeyOf "o"}} FROM (
+    SELECT tine_to {{range $keys}}, {{.Field}}{{end}} FROM {{.Theirs.History}} WHERE tine_to >= pg_snapshot_xmin('{{.Began}}')
+    UNION ALL SELECT tine_xid {{range $keys}}, {{.Field}}{{end}} FROM {{.Theirs.Origins}} WHERE tine_xid >= pg_snapshot_xmin('{{.Began}}')) o
+WHERE tine_to <> pg_current_xact_id() AND NOT pg_visible_in_snapshot(tine_to, '{{.Began}}') LIMIT $1
 {{end}}
 
 {{/* Arguments of concat that spell a lineage's storedLayers. The argument is a pastReader.

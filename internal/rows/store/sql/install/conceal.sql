@@ -24,8 +24,8 @@ BEGIN
 END $$;
 
 -- Has pg_dump take the grants on the objects that this transaction has concealed, or on all of Tine's, for their first.
-DROP FUNCTION IF EXISTS tine.conceal_grants();
-CREATE OR REPLACE FUNCTION tine.conceal_grants(everything bool DEFAULT false) RETURNS void
+DROP FUNCTION IF EXISTS tine.conceal_grants(), tine.conceal_grants(bool);
+CREATE OR REPLACE FUNCTION tine.conceal_grants(everything bool DEFAULT false, among oid[] DEFAULT NULL) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     o record;
@@ -35,7 +35,7 @@ BEGIN
     END IF;
     FOR o IN SELECT classid, objid, acl FROM (
             SELECT * FROM information_schema.tine_concealed WHERE everything
-            UNION ALL SELECT * FROM information_schema.tine_concealed WHERE made = pg_current_xact_id_if_assigned() AND NOT everything
+            UNION ALL SELECT * FROM information_schema.tine_concealed WHERE made = pg_current_xact_id_if_assigned() AND NOT everything AND (objid = ANY (among)) IS NOT FALSE
         ) concealed, LATERAL (SELECT CASE classid
             WHEN 'pg_class'::regclass THEN (SELECT relacl FROM pg_class WHERE oid = objid)
             WHEN 'pg_proc'::regclass THEN (SELECT proacl FROM pg_proc WHERE oid = objid)
@@ -111,7 +111,7 @@ BEGIN
     -- Decoding skips the writes to what it takes for the scratch copy of a table's rewrite.
     UPDATE pg_class SET relrewrite = oid WHERE oid = ANY (objects) AND relkind = 'r' AND relrewrite = 0 AND tine.is_own(relnamespace::regnamespace::text);
     PERFORM tine.close_tables(objects);
-    PERFORM tine.conceal_grants();
+    PERFORM tine.conceal_grants(among => objects);
 END $$;
 
 -- Gives dumps and logical decoding back the user's schemas that an earlier release took for Tine's.

@@ -5,7 +5,7 @@
 -- that was closed in [low, high), and those of changed that have any. The outline is NULL if nothing is due.
 CREATE OR REPLACE FUNCTION tine.due(lows xid8[], highs xid8[], low xid8, high xid8, changed int8[])
 RETURNS TABLE (id int8, outline jsonb, history bool, origins bool, appended jsonb, branches int8[], failure text)
-LANGUAGE plpgsql STABLE AS $$
+LANGUAGE plpgsql STABLE SET lock_timeout = '10ms' AS $$
 DECLARE
     in_spans CONSTANT text := 'SELECT EXISTS (SELECT FROM unnest($1, $2) span (low, high),
         LATERAL (SELECT FROM tine_rows.%s%s WHERE %3$s >= low AND %3$s < high ORDER BY %3$s LIMIT 1) ended)';
@@ -13,10 +13,10 @@ DECLARE
     filled text[];
 BEGIN
     FOR t IN TABLE tine.tables LOOP
-        filled := tine.filled_sides(t.id);
-        CONTINUE WHEN filled = '{}';
         SELECT t.id, false, false, NULL, NULL INTO id, history, origins, branches, failure;
         BEGIN
+            filled := tine.filled_sides(t.id);
+            CONTINUE WHEN filled = '{}';
             IF 'v' = ANY (filled) THEN
                 EXECUTE format($sql$SELECT ARRAY(
                     SELECT tine_branch FROM tine_rows.v%1$s WHERE tine_to <> '9223372036854775807' AND tine_to >= $1 AND tine_to < $2

@@ -354,7 +354,8 @@ CREATE OR REPLACE FUNCTION tine.before_rewrite() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
 BEGIN
-    PERFORM tine.end_rehearsal() WHERE tine.rehearsing();
+    PERFORM tine.end_rehearsal(true) WHERE tine.rehearsing();
+    PERFORM tine.refuse_loss((t).name) FROM tine.being_widened() WHERE pg_event_trigger_table_rewrite_oid() = ANY ((t).leaves); -- its rehearsal did not
     PERFORM tine.note_rewrite(id, leaf) FROM tine.tables, pg_event_trigger_table_rewrite_oid() leaf WHERE leaf = ANY (leaves);
     UPDATE tine.tables SET former = NULL
     WHERE pg_event_trigger_table_rewrite_reason() & 4 = 4 -- a column's values are converted
@@ -362,12 +363,50 @@ BEGIN
       AND former IN (pg_event_trigger_table_rewrite_oid(), pg_partition_root(pg_event_trigger_table_rewrite_oid()));
 END $$;
 
--- Tells after_ddl that objects have gone. Their catalog rows no longer say what they were part of.
+-- Tells after_ddl which objects have gone. Their catalog rows no longer say what they were part of, but some have that in their names.
 CREATE OR REPLACE FUNCTION tine.after_drop() RETURNS event_trigger
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM set_config('tine.dropped', 'on', true) FROM pg_event_trigger_dropped_objects()
-    WHERE NOT is_temporary AND (original AND TG_TAG ^@ 'DROP' OR normal AND NOT original) AND (schema_name ~ '^tine(_|$)') IS NOT TRUE LIMIT 1;
+    IF tine.own_ddl() THEN
+        RETURN;
+    END IF;
+    PERFORM set_config('tine.dropped', (tine.dropped() || jsonb_agg(jsonb_build_object(
+        'object', objid,
+        'cascade', original AND TG_TAG ^@ 'DROP' OR normal AND NOT original,
+        'holder', CASE WHEN object_type ~ ' column$|^(table constraint|trigger|default value|policy|rule)$' THEN (
+            SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE (nspname, relname) = (address_names[1]::name, address_names[2]::name)) END,
+        'name', CASE WHEN object_type IN ('index', 'table', 'foreign table', 'sequence', 'statistics object') THEN address_names[2] END)))::text, true)
+    FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary AND (schema_name ~ '^(tine(_|$)|pg_toast)') IS NOT TRUE HAVING count(*) > 0;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.dropped() RETURNS jsonb
+LANGUAGE sql STABLE RETURN coalesce(nullif(current_setting('tine.dropped', true), ''), '[]')::jsonb;
+
+-- Whether the finished command was a DROP that found something, or has cascaded.
+CREATE OR REPLACE FUNCTION tine.cascaded() RETURNS bool
+LANGUAGE sql STABLE RETURN tine.dropped() @> '[{"cascade": true}]';
+
+-- The relations that the finished command may have changed without naming them. It has locked those, as the transaction's earlier
+-- statements have others. To describe all of them again would make a migration's cost the square of its length.
+CREATE OR REPLACE FUNCTION tine.reached_by_cascade(tag text) RETURNS SETOF oid
+LANGUAGE plpgsql AS $$
+DECLARE
+    names text[];
+BEGIN
+    IF tag !~ '^ALTER TYPE$| EXTENSION$' AND NOT tine.cascaded() THEN
+        RETURN;
+    END IF;
+    names := ARRAY(SELECT name FROM jsonb_to_recordset(tine.dropped()) AS (name text) WHERE name IS NOT NULL);
+    RETURN QUERY SELECT holder FROM jsonb_to_recordset(tine.dropped()) AS (holder oid) WHERE holder IS NOT NULL
+        UNION
+        SELECT oid FROM pg_class c
+        WHERE oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode IN ('AccessExclusiveLock', 'ShareUpdateExclusiveLock')))
+          AND CASE WHEN relnamespace <> ALL (ARRAY(SELECT oid FROM pg_namespace WHERE tine.is_users(nspname))) OR relkind = 'i' THEN false
+            WHEN tag LIKE '% EXTENSION' OR relkind = 'c' OR reloftype <> 0 OR relhassubclass OR array_to_string(names, '') ~ '[^\w -]' THEN true
+            ELSE names <> '{}' AND EXISTS (
+                SELECT FROM tine.objects, LATERAL (SELECT description::text OFFSET 0) d (said)
+                WHERE (to_xid, object) = ('9223372036854775807', coalesce(pg_partition_root(c.oid)::oid, c.oid)::int8) AND kind IN ('table', 'view')
+                  AND EXISTS (SELECT FROM unnest(names) name WHERE strpos(said, name) > 0)) END;
 END $$;
 
 -- The relation or type in whose description an object is, or else the object itself.
@@ -387,7 +426,7 @@ $$;
 
 -- The objects whose descriptions the finished command may have changed.
 CREATE OR REPLACE FUNCTION tine.touched(tag text) RETURNS SETOF oid
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET enable_hashjoin = off SET enable_mergejoin = off AS $$
 BEGIN
     RETURN QUERY
     WITH RECURSIVE named (object) AS (
@@ -395,10 +434,7 @@ BEGIN
         UNION
         SELECT unnest(string_to_array(current_setting('tine.disturbed', true), ',')::oid[])
         UNION
-        -- A cascade names nothing, but locks what it changes.
-        SELECT relation FROM pg_locks
-        WHERE (tag ^@ 'DROP' OR tag LIKE '% EXTENSION' OR tag = 'ALTER TYPE' OR current_setting('tine.dropped', true) = 'on')
-          AND pid = pg_backend_pid() AND mode IN ('AccessExclusiveLock', 'ShareUpdateExclusiveLock')
+        SELECT tine.reached_by_cascade(tag)
     ), family (object) AS (
         SELECT coalesce(indrelid, object) FROM named LEFT JOIN pg_index ON indexrelid = object
         UNION
@@ -408,8 +444,8 @@ BEGIN
         (SELECT reltype FROM pg_class WHERE oid = object AND relkind = 'c')]) FROM family
     UNION SELECT object FROM named -- a function or schema can have an index's OID, as after pg_upgrade
     UNION SELECT inhparent FROM family JOIN pg_inherits ON inhrelid = object
-    UNION SELECT refobjid FROM family JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = object
-        AND refclassid = 'pg_class'::regclass AND deptype = 'a';
+    UNION SELECT refobjid FROM family, LATERAL (SELECT * FROM ONLY pg_depend WHERE (classid, objid) = ('pg_class'::regclass, object) OFFSET 0) d
+        WHERE refclassid = 'pg_class'::regclass AND deptype = 'a';
 
     RETURN QUERY -- A column takes its default from its domain.
     WITH RECURSIVE users (catalog, object) AS (
@@ -420,17 +456,19 @@ BEGIN
     SELECT object FROM users;
     RETURN QUERY -- A table that has left a parent, and a parent that has lost its last child.
     SELECT oid FROM pg_class c WHERE tag = 'ALTER TABLE' AND relkind IN ('r', 'p') AND NOT relispartition
-      AND oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())
+      AND oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()))
+      AND relnamespace = ANY (ARRAY(SELECT oid FROM pg_namespace WHERE tine.is_users(nspname)))
       AND NOT EXISTS (SELECT FROM tine.objects WHERE (to_xid, kind, object) = ('9223372036854775807', 'table', c.oid::int8)
                       AND (description -> 'inherited' = 'false' OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)));
     RETURN QUERY -- DROP INDEX CONCURRENTLY has let go of its locks by now.
     SELECT object::oid FROM tine.objects, jsonb_path_query(description, '$.indexes[*].name') name
-    WHERE tag = 'DROP INDEX' AND (kind, to_xid) = ('table', '9223372036854775807')
+    WHERE tag = 'DROP INDEX' AND current_query() ~* '\mconcurrently\M' AND (kind, to_xid) = ('table', '9223372036854775807')
       AND to_regclass(format('%I.%I', description ->> 'schema', name #>> '{}')) IS NULL;
     RETURN QUERY -- A foreign key is described with its child, and has triggers on its parent too.
-    SELECT coalesce(pg_partition_root(conrelid)::oid, conrelid) FROM pg_event_trigger_ddl_commands(), pg_constraint
-    WHERE tag = 'ALTER TABLE' AND confrelid IN (SELECT objid UNION SELECT relid FROM pg_partition_tree(objid)) AND EXISTS (
-        SELECT FROM pg_trigger t WHERE tgconstraint = pg_constraint.oid AND tine.wrote(t.xmin));
+    SELECT coalesce(pg_partition_root(tgconstrrelid)::oid, tgconstrrelid) FROM pg_trigger
+    WHERE tag = 'ALTER TABLE' AND tgrelid = ANY (ARRAY(
+            SELECT part FROM pg_event_trigger_ddl_commands(), LATERAL (SELECT objid UNION SELECT relid FROM pg_partition_tree(objid)) parts (part)))
+      AND CASE WHEN EXISTS (SELECT FROM pg_constraint c WHERE (c.oid, confrelid) = (tgconstraint, tgrelid)) THEN tine.wrote(xmin) END;
     RETURN QUERY -- What lost its side tables or a partition beforehand needs them back.
     SELECT object::oid FROM tine.objects LEFT JOIN tine.tables ON relation = object::oid
     WHERE (kind, to_xid) = ('table', '9223372036854775807')
@@ -495,9 +533,25 @@ LANGUAGE sql RETURN (SELECT description FROM tine.objects o WHERE (o.kind, o.obj
 
 -- Whether the finished command has changed nothing but temporary objects.
 CREATE OR REPLACE FUNCTION tine.was_only_temporary(tag text) RETURNS bool
-LANGUAGE sql STABLE RETURN concat(current_setting('tine.dropped', true), current_setting('tine.disturbed', true)) = '' AND (
+LANGUAGE sql STABLE RETURN NOT tine.cascaded() AND coalesce(current_setting('tine.disturbed', true), '') = '' AND (
     SELECT coalesce(bool_and(schema_name IS NOT DISTINCT FROM 'pg_temp'), tag IN ('DROP TABLE', 'DROP VIEW', 'DROP INDEX', 'DROP SEQUENCE', 'DROP FUNCTION'))
     FROM pg_event_trigger_ddl_commands());
+
+-- The described objects that the finished command has ended, given those that it has touched. The commonest commands tell of all that they end.
+CREATE OR REPLACE FUNCTION tine.gone(tag text, touched oid[]) RETURNS TABLE (kind text, object int8)
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF tag ~ '^(ALTER|DROP) (TABLE|INDEX|VIEW|SEQUENCE|TRIGGER|FUNCTION|TYPE)$' THEN
+        touched := touched || ARRAY(SELECT d.object FROM jsonb_to_recordset(tine.dropped()) AS d (object oid));
+        RETURN QUERY SELECT o.kind, o.object FROM tine.objects o
+            WHERE to_xid = '9223372036854775807' AND o.kind IN ('schema', 'table', 'view', 'sequence', 'function', 'type')
+              AND (o.object = ANY (touched::int8[]) OR o.object < 0) -- see tine.follow_upgrade
+            EXCEPT SELECT p.kind, p.object::int8 FROM tine.present p WHERE p.object = ANY (touched) AND tine.is_users(schema);
+    ELSE
+        RETURN QUERY SELECT o.kind, o.object FROM tine.objects o WHERE to_xid = '9223372036854775807' AND o.kind NOT IN ('shared', 'default', 'subject', 'move')
+            EXCEPT SELECT p.kind, p.object::int8 FROM tine.present p WHERE tine.is_users(schema);
+    END IF;
+END $$;
 
 CREATE OR REPLACE FUNCTION tine.after_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET constraint_exclusion = off
@@ -508,7 +562,7 @@ DECLARE
     undescribed bool; -- the command may have renamed something that has no description
     renamed oid[];
 BEGIN
-    PERFORM tine.end_rehearsal() WHERE tine.rehearsing();
+    PERFORM tine.end_rehearsal(false) WHERE tine.rehearsing();
     PERFORM tine.after_refresh() WHERE TG_TAG = 'REFRESH MATERIALIZED VIEW';
     IF tine.may_alter_shared(TG_TAG) AND NOT starts_with(session_user, 'tine_branch') AND NOT tine.own_ddl() THEN
         PERFORM tine.share_schema(), tine.note_shared();
@@ -530,6 +584,8 @@ BEGIN
     PERFORM tine.share_schema();
     PERFORM tine.require_latest_schema();
     PERFORM tine.follow_upgrade();
+    PERFORM tine.finish_widening(t, fields) FROM tine.being_widened();
+    PERFORM set_config('tine.widening', '', true);
     -- A column takes its default from its domain, and the rest have no description by which to tell a rename.
     PERFORM tine.exclude_newcomers(ARRAY[objid]) FROM pg_event_trigger_ddl_commands() WHERE TG_TAG ~ '^ALTER (DOMAIN|COLLATION|OPERATOR|TEXT SEARCH)';
     touched := ARRAY(SELECT tine.touched(TG_TAG));
@@ -543,9 +599,7 @@ BEGIN
         PERFORM CASE WHEN tine.must_preserve(name) THEN tine.refuse_loss(name) ELSE tine.drop_side_tables(id) END
         FROM tine.tables WHERE retired IS NOT NULL AND to_regclass('tine_rows.l' || id) IS NULL
           AND to_regclass('tine_rows.v' || id) IS NOT NULL; -- or reclaim has dropped them all since the snapshot
-        PERFORM tine.put_object(kind, object, NULL) FROM (
-            SELECT kind, object FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default', 'subject', 'move')
-            EXCEPT SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)) gone;
+        PERFORM tine.put_object(kind, object, NULL) FROM tine.gone(TG_TAG, touched);
     END IF;
     renamed := tine.refresh_all(touched);
     PERFORM tine.exclude_newcomers(renamed) WHERE renamed <> '{}';

@@ -35,7 +35,9 @@ DECLARE
     t tine.tables;
     written bool;
 BEGIN
-    FOR t IN SELECT * FROM tine.tables WHERE pg_relation_size(to_regclass('tine_rows.v' || id)) > 0 AND branch <= last_owner ORDER BY id LOOP
+    FOR t IN SELECT * FROM tine.tables
+        WHERE id = ANY (ARRAY(SELECT tine.maybe_written(ARRAY(SELECT id FROM tine.tables WHERE branch <= last_owner), ARRAY[of]))) ORDER BY id
+    LOOP
         EXECUTE format('SELECT EXISTS (SELECT FROM tine_rows.v%s WHERE tine_branch = $1 AND tine.is_between(tine_from, $2, $3))', t.id)
         INTO written USING of, since, until;
         RETURN QUERY SELECT tine.outline(t), tine.version_fields(t.id) WHERE written;

@@ -53,7 +53,7 @@ DECLARE
     side regclass;
 BEGIN
     FOR side IN SELECT c.oid FROM tine.tables s,
-        LATERAL (VALUES ('h' || s.id), ('o' || s.id) UNION ALL SELECT format('k%s_%s', id, field) FROM tine.kept WHERE id = s.id) part (name),
+        LATERAL (VALUES ('h' || s.id), ('o' || s.id), ('f' || s.id) UNION ALL SELECT format('k%s_%s', id, field) FROM tine.kept WHERE id = s.id) part (name),
         LATERAL (SELECT oid FROM pg_class WHERE oid = to_regclass('tine_rows.' || part.name) AND relrowsecurity <> closed OFFSET 0) c
         WHERE s.id = t.id OR s.retired IS NOT NULL AND (t.family IN (s.id, s.family)
             OR s.id IN (SELECT (description ->> 'id')::int8 FROM tine.objects WHERE kind = 'table' AND object = t.relation::int8))

@@ -11,16 +11,42 @@ EXCEPTION WHEN SQLSTATE 'TN0GL' THEN
     NULL;
 END $$;
 
+-- A side table's size, or NULL if DDL holds it for more than a moment.
+CREATE OR REPLACE FUNCTION tine.size_unless_locked(side regclass) RETURNS int8
+LANGUAGE plpgsql SET lock_timeout = '10ms' AS $$
+BEGIN
+    RETURN coalesce(pg_relation_size(side), 0);
+EXCEPTION WHEN lock_not_available THEN
+    RETURN NULL;
+END $$;
+
+-- Those of some tables in which the branches may have versions. It waits for no DDL that can tell that they have none: see seized.sql.
+CREATE OR REPLACE FUNCTION tine.maybe_written(tables int8[], branches int8[]) RETURNS SETOF int8
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    spared int8[] := '{}';
+    id int8;
+    size int8;
+BEGIN
+    FOREACH id IN ARRAY tables LOOP
+        CONTINUE WHEN id = ANY (spared);
+        size := tine.size_unless_locked(to_regclass('tine_rows.v' || id));
+        IF size IS NULL THEN
+            spared := ARRAY(SELECT held.id FROM tine.seized() held WHERE tine.spares(words, branches));
+        END IF;
+        IF (CASE WHEN id = ANY (spared) THEN false ELSE coalesce(size > 0, tine.is_filled('v', id)) END) THEN
+            RETURN NEXT id;
+        END IF;
+    END LOOP;
+END $$;
+
 -- Which of these tables the branches have written.
 CREATE OR REPLACE FUNCTION tine.written(tables int8[], branches int8[]) RETURNS SETOF int8
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    spared CONSTANT int8[] := tine.seized_without(branches);
     id int8;
 BEGIN
-    FOREACH id IN ARRAY tables LOOP
-        CONTINUE WHEN id = ANY (spared);
-        CONTINUE WHEN NOT tine.is_filled('v', id);
+    FOR id IN SELECT tine.maybe_written(tables, branches) LOOP
         IF tine.glance(format('SELECT true FROM tine_rows.v%s WHERE tine_branch = ANY (%L::int8[]) LIMIT 1', id, branches))::bool THEN
             RETURN NEXT id;
         END IF;
@@ -56,18 +82,25 @@ CREATE OR REPLACE FUNCTION tine.outline(t tine.tables) RETURNS jsonb
 LANGUAGE sql STABLE RETURN jsonb_build_object('id', t.id, 'name', t.name, 'private', t.branch <> 1, 'columns', t.columns,
     'key', ARRAY(SELECT name FROM tine.columns(tine.key_columns(t))));
 
--- Counts exactly up to a bound, and takes the statistics' word beyond it.
+-- Counts exactly up to a bound, and takes the statistics' word beyond it, and for a table that DDL holds.
 CREATE OR REPLACE FUNCTION tine.usage(OUT versions int8, OUT bytes int8)
 LANGUAGE plpgsql SET enable_seqscan = on AS $$
 DECLARE
     bound CONSTANT int := 10000;
     side regclass;
+    size int8;
     counted int8;
     width float8;
 BEGIN
     versions := 0;
     bytes := 0;
-    FOR side IN SELECT oid FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND pg_relation_size(oid) > 0 LOOP
+    FOR side, size IN SELECT oid, tine.size_unless_locked(oid) FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' LOOP
+        CONTINUE WHEN size = 0;
+        IF size IS NULL THEN
+            versions := versions + pg_stat_get_live_tuples(side);
+            bytes := bytes + coalesce((SELECT relpages FROM pg_class WHERE oid = side), 0) * current_setting('block_size')::int8;
+            CONTINUE;
+        END IF;
         BEGIN
             SELECT measured[1], measured[2] INTO counted, width FROM CAST(tine.glance(format(
                 'SELECT ARRAY[count(*), coalesce(avg(%s), 0)] FROM (SELECT * FROM %s LIMIT %s) r',

@@ -53,6 +53,8 @@ BEGIN
                 ELSE tag = 'DROP TABLE' END THEN s.statement END,
             'named', CASE WHEN array_position(named, NULL) IS NULL THEN named END,
             'converts', converts,
+            'confined', tag = 'ALTER TABLE' AND shape !~ ' cascade ',
+            'recomputes', shape ~ ' set expression ',
             -- Every type that the statement may name, if that is plain. See tine.loosen.
             'types', CASE WHEN tag IN ('ALTER TYPE', 'ALTER DOMAIN') AND '&' <> ALL (s.words) THEN (
                 SELECT array_agg(t.oid)::text FROM unnest(s.words[3:]) word JOIN pg_type t
@@ -212,18 +214,26 @@ BEGIN
     END IF;
 END $$;
 
--- Ends a rehearsal, with what the catalogs now say of types, and of the tables that it has locked.
-CREATE OR REPLACE FUNCTION tine.end_rehearsal() RETURNS void
+DROP FUNCTION IF EXISTS tine.end_rehearsal();
+-- Ends a rehearsal, with what the catalogs now say of types, and of the tables that it has locked. An ALTER TABLE that names its
+-- tables changes no other's columns, whatever the transaction's earlier statements have locked.
+CREATE OR REPLACE FUNCTION tine.end_rehearsal(rewrites bool) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
-    converts CONSTANT bool := current_setting('tine.step')::jsonb -> 'converts';
-    locked CONSTANT oid[] := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock');
+    step CONSTANT jsonb := current_setting('tine.step');
+    converts CONSTANT bool := step -> 'converts';
+    locked CONSTANT oid[] := CASE WHEN step @> '{"confined": true, "retypes": false, "named": []}'
+        THEN ARRAY(SELECT jsonb_array_elements_text(step -> 'named')::oid)
+        ELSE ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock') END;
 BEGIN
     RAISE SQLSTATE 'TN0R1' USING DETAIL = jsonb_build_object('changed', tine.changed_objects(), 'losses', (
         SELECT coalesce(jsonb_agg(jsonb_build_object(
             'id', t.id,
-            'whole', NOT EXISTS (SELECT FROM pg_class WHERE oid = t.relation) OR converts AND EXISTS (
-                SELECT FROM pg_attribute WHERE attrelid = ANY (t.relation || t.leaves) AND attnum > 0 AND tine.wrote(xmin)),
+            'whole', NOT EXISTS (SELECT FROM pg_class WHERE oid = t.relation),
+            -- These include what earlier statements wrote: see tine.converted.
+            'written', (SELECT jsonb_agg(jsonb_build_object('relation', attrelid, 'number', attnum, 'writer', xmin))
+                FROM pg_attribute WHERE converts AND attrelid = ANY (t.relation || t.leaves) AND attnum > 0 AND NOT attisdropped AND tine.wrote(xmin)),
+            'altered', ARRAY(SELECT field FROM tine.real_columns(t) WHERE converts AND (rewrites OR step -> 'recomputes' = 'true' OR NOT tine.only_widened(t, ARRAY[field]))),
             'columns', ARRAY(
                 SELECT c.name FROM tine.columns(t.columns) c JOIN pg_attribute ON attrelid = t.relation AND 'c' || attnum = field
                 WHERE attisdropped AND c.name IS NOT NULL),
@@ -231,12 +241,19 @@ BEGIN
         FROM tine.tables t WHERE relation = ANY (locked) OR leaves && locked));
 END $$;
 
+-- The fields that a rehearsal has written, given those that its transaction had by its end. The rollback has left the others as they were.
+CREATE OR REPLACE FUNCTION tine.converted(t tine.tables, written jsonb) RETURNS text[]
+LANGUAGE sql STABLE RETURN ARRAY(
+    SELECT DISTINCT 'c' || root.attnum FROM jsonb_to_recordset(written) AS w (relation oid, number int2, writer xid)
+    JOIN pg_attribute a ON (a.attrelid, a.attnum) = (relation, number) JOIN pg_attribute root ON (root.attrelid, root.attname) = (t.relation, a.attname)
+    WHERE NOT a.xmin = writer);
+
 -- Waits for the branches that use a table, and holds up new ones. A branch locks the versions before it locks main's
 -- table, so DDL must too. If this transaction has locked main's table already, the branch is to lose the deadlock.
 CREATE OR REPLACE FUNCTION tine.exclude_readers(id int8) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM tine.seize('tine_rows.v' || id);
+    PERFORM tine.seize('tine_rows.v' || id), tine.tell_writers(id);
 END $$;
 
 -- Locks a side table. If this transaction has a weaker lock already, for which one of the table's holders waits, PostgreSQL
@@ -246,6 +263,7 @@ LANGUAGE plpgsql SET deadlock_timeout = '10s' AS $$
 DECLARE
     deadline CONSTANT timestamptz := clock_timestamp() + interval '5 seconds';
 BEGIN
+    PERFORM tine.dismiss_vacuum(side::regclass);
     LOOP
         BEGIN
             EXECUTE 'LOCK TABLE ' || side;
@@ -376,6 +394,8 @@ DECLARE
     step record;
     loss record;
     t tine.tables;
+    fields text[];
+    widened jsonb := '{}'; -- the fields of each set of side tables
 BEGIN
     IF findings ^@ '[' IS NOT TRUE OR tine.rehearsing() THEN
         RETURN;
@@ -386,14 +406,21 @@ BEGIN
         RETURN;
     END IF;
     FOR step IN SELECT * FROM jsonb_to_recordset(findings::jsonb) AS (changed jsonb, losses jsonb, named oid[], exclusive bool, partitions bool, detached oid[]) LOOP
+        PERFORM tine.dismiss_side_vacuums(id) FROM tine.tables WHERE step.exclusive AND (relation = ANY (step.named) OR leaves && step.named);
         PERFORM tine.lock_partitions(step.named, 'ACCESS SHARE') WHERE step.partitions;
         PERFORM tine.set_aside(step.changed) WHERE step.changed IS NOT NULL;
-        FOR loss IN SELECT * FROM jsonb_to_recordset(step.losses) AS (id int8, whole bool, columns name[], leaves oid[]) LOOP
+        FOR loss IN SELECT * FROM jsonb_to_recordset(step.losses) AS (id int8, whole bool, written jsonb, altered text[], columns name[], leaves oid[]) LOOP
             SELECT * INTO t FROM tine.tables WHERE id = loss.id AND relation IS NOT NULL;
             CONTINUE WHEN NOT FOUND;
+            fields := tine.converted(t, loss.written);
+            CONTINUE WHEN NOT loss.whole AND fields = '{}' AND loss.columns = '{}' AND loss.leaves = '{}';
             PERFORM tine.disturb(t.relation);
-            IF loss.whole OR NOT tine.keep_columns(t, loss.columns) THEN
-                PERFORM tine.retire(t);
+            -- Of several statements that may be the running one, none is taken at its word.
+            IF loss.whole OR fields && loss.altered OR fields <> '{}' AND jsonb_array_length(findings::jsonb) > 1 OR NOT tine.keep_columns(t, loss.columns) THEN
+                PERFORM tine.copy_ahead(t.id);
+                PERFORM tine.retire(now) FROM tine.tables now WHERE now.relation = t.relation; -- other DDL may have gone first
+            ELSIF fields <> '{}' THEN
+                widened := widened || jsonb_build_object(t.id, fields);
             ELSIF loss.leaves <> '{}' THEN
                 PERFORM tine.exclude_readers(t.id);
                 PERFORM tine.unwatch(now, leaf) FROM tine.tables now, unnest(loss.leaves) leaf WHERE now.id = t.id AND leaf = ANY (now.leaves) AND leaf <> now.relation;
@@ -412,6 +439,7 @@ BEGIN
         PERFORM tine.exclude_readers(id) FROM (
             SELECT id FROM tine.tables WHERE step.exclusive AND (relation = ANY (step.named) OR leaves && step.named) ORDER BY id) used;
     END LOOP;
+    PERFORM tine.begin_widening(widened) WHERE widened <> '{}';
     PERFORM tine.let_go() WHERE TG_TAG <> 'ALTER TABLE' AND findings::jsonb @? '$[*].losses[*]';
     PERFORM tine.leave();
 END $$;

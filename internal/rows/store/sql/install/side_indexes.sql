@@ -152,6 +152,7 @@ BEGIN
         ELSIF concurrent AND mirror.name ^@ 'h' THEN
             CONTINUE WHEN NOT tine.slip_in(t.id, 'SHARE');
         END IF;
+        PERFORM tine.dismiss_vacuum(mirror.side::regclass);
         BEGIN
             EXECUTE format('CREATE INDEX %I ON %s (%s)%s', mirror.name, mirror.side, mirror.keys, mirror.predicate);
         EXCEPTION WHEN data_exception OR program_limit_exceeded OR undefined_column OR undefined_table THEN

@@ -1,5 +1,5 @@
 -- The side tables of one table: l (a view of main's rows), h (history), v (versions)
--- and o (the origins of rows that merges brought to main). After a TRUNCATE there may be f: see truncate.sql.
+-- and o (the origins of rows that merges brought to main). Retired ones may have f: see truncate.sql and copy_ahead.sql.
 
 CREATE OR REPLACE FUNCTION tine.columns(columns jsonb)
 RETURNS TABLE (name text, field text, stored text, "collation" text, equal text, generated text, "default" text, ordinal int8)
@@ -130,12 +130,13 @@ BEGIN
 END $$;
 
 -- Ends a table's side tables. Cuts that do not see this transaction go on
--- reading them, from a full copy in the history.
+-- reading them, from a full copy: one that was made ahead, or else one in the history.
 CREATE OR REPLACE FUNCTION tine.retire(t tine.tables) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
 DECLARE
     read bool := t.created <> pg_current_xact_id() AND tine.must_preserve(t.name);
     needless CONSTANT bool := NOT read AND t.family IS NULL;
+    frozen bool := false;
 BEGIN
     -- A set between two conversions in one transaction stays for tine.pass_on_marks.
     IF needless AND (t.key = '{}' OR NOT EXISTS (SELECT FROM tine.tables WHERE name = t.name AND retired = pg_current_xact_id())) THEN
@@ -152,15 +153,16 @@ BEGIN
         END IF;
         PERFORM tine.note_rewrite(t.id);
         t.columns := (SELECT columns FROM tine.tables WHERE id = t.id); -- others may have altered it meanwhile
+        frozen := tine.take_copy(t);
     END IF;
     UPDATE tine.tables SET relation = NULL, former = CASE WHEN NOT needless THEN relation END, leaves = '{}',
         retired = pg_current_xact_id(), copied = tine.next_order()
     WHERE id = t.id;
-    IF read THEN
+    IF read AND NOT frozen THEN
         PERFORM tine.record_removed(t, 'tine_rows.l' || t.id);
     END IF;
     EXECUTE format('DROP FUNCTION tine_rows.record%s() CASCADE', t.id);
-    PERFORM tine.empty_live(t);
+    PERFORM tine.empty_live(t) WHERE NOT frozen;
 END $$;
 
 -- Whether two sets of branches' side tables may be one table's. Each has the name that it was made under, and since 0.6.1 its first column has the table's serial.
@@ -185,7 +187,7 @@ DECLARE
     before tine.tables;
 BEGIN
     SELECT * INTO before FROM tine.tables WHERE name = t.name AND retired = pg_current_xact_id() ORDER BY id DESC LIMIT 1;
-    IF NOT FOUND OR before.key = '{}' OR tine.twin(before.id) IS NOT NULL THEN
+    IF NOT FOUND OR before.key = '{}' OR tine.twin(before.id) IS NOT NULL AND NOT EXISTS (SELECT FROM tine.kept WHERE (id, field, made) = (before.id, 'all', before.retired)) THEN -- truncated
         RETURN;
     END IF;
     IF t.key = before.key AND tine.holds_keys(t, before) THEN

@@ -27,7 +27,9 @@ LANGUAGE sql RETURN pg_table_size(t.relation) >= 2 << 20 AND t.created <> pg_cur
     AND NOT tine.truncation_has_triggers();
 
 -- Dropped columns still take room in old rows, and added ones have a value for the rows that lack them. A last column makes sure of a TOAST table.
-CREATE OR REPLACE FUNCTION tine.create_twin(t tine.tables) RETURNS void
+-- One that is to get copies of the rows, and not the table's files, needs only the same numbers for its columns.
+DROP FUNCTION IF EXISTS tine.create_twin(tine.tables);
+CREATE OR REPLACE FUNCTION tine.create_twin(t tine.tables, same_files bool) RETURNS void
 LANGUAGE plpgsql SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 SET lc_monetary = 'C' SET array_nulls = on SET xmloption = content AS $$
 DECLARE
     twin CONSTANT text := 'tine_rows.f' || t.id;
@@ -36,10 +38,13 @@ BEGIN
     EXECUTE (SELECT format('CREATE TABLE %1$s () USING heap; ALTER TABLE %1$s %2$s ADD tine_toast text; ALTER TABLE %1$s %3$s DROP tine_toast', twin,
         string_agg(concat_ws(' ', 'ADD', quote_ident(attname), CASE WHEN attisdropped THEN 'bool' ELSE tine.base_type(atttypid, atttypmod) END,
             'COLLATE ' || CASE WHEN NOT attisdropped THEN nullif(attcollation, 0)::regcollation END,
-            'DEFAULT ' || CASE WHEN atthasmissing THEN quote_literal(array_to_string(attmissingval, '')) END, ','), ' ' ORDER BY attnum),
+            'DEFAULT ' || CASE WHEN atthasmissing AND same_files THEN quote_literal(array_to_string(attmissingval, '')) END, ','), ' ' ORDER BY attnum),
         string_agg(format(CASE WHEN attisdropped THEN 'DROP %I,' ELSE 'ALTER %I DROP DEFAULT,' END, attname), ' '))
         FROM (SELECT CASE WHEN attisdropped THEN 'tine_' || attnum ELSE attname END AS attname, attnum, attisdropped, atttypid, atttypmod, attcollation, atthasmissing, attmissingval
               FROM pg_attribute WHERE attrelid = t.relation AND attnum > 0) a);
+    IF NOT same_files THEN
+        RETURN;
+    END IF;
     UPDATE pg_attribute a SET (attlen, attalign, attbyval, attstorage) = (was.attlen, was.attalign, was.attbyval, was.attstorage)
     FROM pg_attribute was WHERE a.attrelid = twin::regclass AND (was.attrelid, was.attnum) = (t.relation, a.attnum) AND was.attisdropped;
 END $$;
@@ -53,7 +58,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
     i record;
 BEGIN
-    FOR i IN SELECT indexrelid, indcheckxmin, format('f%s_i%s', t.id, indexrelid) || CASE WHEN indisunique AND indpred IS NULL AND indexprs IS NULL THEN '_key' ELSE '' END AS name,
+    FOR i IN SELECT indexrelid, format('f%s_i%s', t.id, indexrelid) || CASE WHEN indisunique AND indpred IS NULL AND indexprs IS NULL THEN '_key' ELSE '' END AS name,
             CASE WHEN indisunique THEN 'UNIQUE ' ELSE '' END AS uniqueness, relname, indisexclusion
         FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = t.relation AND indisvalid AND NOT tine.is_prepared(relname) AND NOT EXISTS (
             SELECT FROM ONLY pg_depend WHERE (classid, objid) = (c.tableoid, c.oid) AND NOT tine.in_extension(refclassid, refobjid)
@@ -61,10 +66,10 @@ BEGIN
     LOOP
         PERFORM tine.use_tablespace_of(i.indexrelid);
         EXECUTE format('CREATE %sINDEX %I ON tine_rows.f%s', CASE WHEN NOT i.indisexclusion THEN i.uniqueness END, i.name, t.id) -- only a constraint can make GiST unique
-            || substr(pg_get_indexdef(i.indexrelid), 1 + length(format('CREATE %sINDEX %I ON %s', i.uniqueness, i.relname, t.relation::regclass)));
+            || substr(pg_get_indexdef(i.indexrelid), 1 + length(format('CREATE %sINDEX %I ON %s%s', i.uniqueness, i.relname,
+                CASE WHEN tine.is_partitioned(t) THEN 'ONLY ' END, t.relation::regclass)));
         original := i.indexrelid;
         twin := ('tine_rows.' || i.name)::regclass;
-        UPDATE pg_index SET indcheckxmin = true WHERE indexrelid = twin AND i.indcheckxmin;
         RETURN NEXT;
     END LOOP;
 END $$;
@@ -118,10 +123,11 @@ BEGIN
     END IF;
     entered := tine.enter();
     PERFORM pg_advisory_xact_lock_shared(tine.schema_lock());
-    PERFORM tine.create_twin(t);
+    PERFORM tine.create_twin(t, true);
     frozen.relation := tine.twin(t.id);
     PERFORM tine.create_live(frozen); -- a reader that has the view and waits for the table loses the deadlock, and is run again
     SELECT array_agg(pair.original), array_agg(twin) INTO indexes, twins FROM tine.create_twin_indexes(t) pair;
+    UPDATE pg_index i SET indcheckxmin = true FROM unnest(indexes, twins) pair (one, other), pg_index was WHERE (was.indexrelid, i.indexrelid) = (one, other) AND was.indcheckxmin;
     PERFORM set_config('default_tablespace', '', true);
     PERFORM tine.trade_heaps(original, frozen.relation);
     PERFORM tine.trade_files(one, other) FROM unnest(indexes, twins) pair (one, other);

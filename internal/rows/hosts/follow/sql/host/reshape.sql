@@ -14,7 +14,7 @@ DECLARE
     changes text;
 BEGIN
     IF EXISTS (SELECT FROM tine.fields_of(was) w JOIN tine.fields_of(now) n USING (name) JOIN pg_attribute ON (attrelid, attname) = (target::regclass, name)
-               WHERE n.type NOT IN (w.type, concat(format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation))) THEN
+               WHERE NOT tine.widens(w.type, n.type) AND n.type <> concat(format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation)) THEN
         RAISE 'a type that % uses has another name on main', target USING ERRCODE = 'dependent_objects_still_exist';
     END IF;
     SELECT string_agg(CASE WHEN n.type IS NULL THEN format('DROP %I CASCADE', name)
@@ -24,6 +24,22 @@ BEGIN
         EXECUTE format('ALTER TABLE %s %s', target, changes);
     END IF;
     RETURN changes IS NOT NULL;
+END $$;
+
+-- Follows the fields that main has widened. See widen.sql.
+CREATE OR REPLACE FUNCTION tine.widen_copy(id int8, was jsonb, now jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    types CONSTANT jsonb := (SELECT jsonb_object_agg(name, n.type) FROM tine.fields_of(was) w JOIN tine.fields_of(now) n USING (name)
+        WHERE w.type <> n.type AND tine.widens(w.type, n.type));
+    side regclass;
+BEGIN
+    FOR side IN SELECT to_regclass(name || id) FROM unnest('{tine_rows.v, tine_rows.l, tine_main.t, tine_rows.h, tine_rows.o}'::text[]) name
+        WHERE types IS NOT NULL AND to_regclass(name || id) IS NOT NULL
+    LOOP
+        EXECUTE 'LOCK ' || side;
+        PERFORM tine.set_modifiers(side, types);
+    END LOOP;
 END $$;
 
 -- Whether rows copied under one layout, with the missing value in each new field, are main's rows under the next.
@@ -99,6 +115,7 @@ BEGIN
             PERFORM tine.refit('tine_rows.o' || id, NULL, layout -> 'origins');
         END IF;
     END IF;
+    PERFORM tine.widen_copy(id, was -> 'history', layout -> 'history');
     IF layout -> 'sketch' = 'true' THEN -- the side tables keep the indexes that they have
         layout := jsonb_set(layout, '{indexes}', layout -> 'indexes' || (
             SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each(was -> 'indexes') WHERE key ^@ 'tine_rows.'));
