@@ -1,6 +1,6 @@
 # Each target installs what it needs. To test some packages only: make test PACKAGES=./test/cli
 
-.PHONY: build demo test test-bugs test-hollow chaos chaos-planted promises cost lint dist clean
+.PHONY: build demo test test-bugs test-hollow chaos chaos-planted promises cost locks lint dist clean
 
 build:
 	scripts/with build go build -o bin/tine ./cmd/tine
@@ -37,6 +37,10 @@ promises: build
 # Compares the buffers that forks and plain PostgreSQL read, and fails for every cliff. For other runs: make cost COST='-seed 2 -run Cost/deep'
 cost:
 	scripts/with test go test -count=1 -timeout 0 -parallel 3 -v ./test/cost -strict -rows 1000000 -writes 200000 -generated 40 $(COST)
+
+# Times main's writers behind each kind of change of schema, with Tine and without. For other runs: make locks LOCKS='-run Longer -statements 200'
+locks:
+	scripts/with test go test -count=1 -timeout 0 -tags faults -v ./test/locks -timed -every -rows 1000000 -run 'Larger|Autovacuum' $(LOCKS)
 
 lint:
 	scripts/with lint scripts/lint
