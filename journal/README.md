@@ -170,6 +170,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Committing a file when a write lock ends: a failed attempt](committing-at-unlock.md)
 - [A branch in a container](sandbox-doors.md)
 - [A trainer's sandbox](a-trainers-sandbox.md)
+- [A fork in anybody's container](any-container.md)
 - [A lab's first day, from the manual alone](a-labs-trial.md)
 - [A branch in a pod](csi.md)
 - [Files with no FUSE](checkouts.md)
@@ -239,6 +240,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Taking the figures of 0.6.0](figures-of-0.6.0.md)
 - [What 0.6.0 added and removed](size-of-0.6.0.md)
 - [Cutting a rollout's CPU in the nodes](rollout-cpu.md)
+- [Resting between requests](resting-between-requests.md)
 - [Where a rollout's CPU goes](where-the-cpu-goes.md)
 - [The relay's CPU](relay-cpu.md)
 - [From a fork to its first writes](readiness.md)

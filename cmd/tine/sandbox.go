@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +15,7 @@ import (
 	"github.com/tinedb/tine/internal/sandbox"
 )
 
-func init() { root.AddCommand(sandboxCommand(), bridgeCommand()) }
+func init() { root.AddCommand(sandboxCommand()) }
 
 func sandboxCommand() *cobra.Command {
 	var config sandbox.Config
@@ -58,48 +57,6 @@ func sandboxCommand() *cobra.Command {
 	jsonFlag(cmd)
 	cmd.Flags().SetInterspersed(false)
 	return cmd
-}
-
-func bridgeCommand() *cobra.Command {
-	var dir, variables string
-	cmd := &cobra.Command{
-		Use:   "bridge [-- COMMAND...]",
-		Short: "Inside a sandbox, offer its doors on loopback, for clients that want TCP",
-		Long: "Inside a sandbox, pass 127.0.0.1:7402 and 7403 to its SQL and S3 sockets. It lasts while COMMAND runs, with the\n" +
-			"branch's environment, or else until this is interrupted.",
-		RunE: func(cmd *cobra.Command, command []string) error {
-			if err := setVariables(variables); err != nil {
-				return err
-			}
-			b, err := sandbox.Bridge(context.WithoutCancel(cmd.Context()), dir)
-			if err != nil {
-				return err
-			}
-			return runOrWait(cmd, b.Env(), command, dir)
-		},
-	}
-	cmd.Flags().StringVar(&dir, "dir", sandbox.Home, "where the sandbox sees what 'tine sandbox' made")
-	cmd.Flags().StringVar(&variables, "env-file", "", "also set the variables in `FILE`, which is as 'env -0' prints; unlike arguments, it does not show in ps")
-	jsonFlag(cmd)
-	cmd.Flags().SetInterspersed(false)
-	return cmd
-}
-
-// setVariables sets those in a file, if one is named, for this process and its command.
-func setVariables(file string) error {
-	if file == "" {
-		return nil
-	}
-	all, err := os.ReadFile(file)
-	if err != nil {
-		return err
-	}
-	for variable := range strings.FieldsFuncSeq(string(all), func(r rune) bool { return r == 0 }) {
-		if name, value, found := strings.Cut(variable, "="); !found || os.Setenv(name, value) != nil {
-			return fmt.Errorf("%s must have NAME=VALUE before each zero byte", file)
-		}
-	}
-	return nil
 }
 
 // runOrWait runs a command with more variables and no admin token. With no command, it says that dir is ready, and waits for a signal.

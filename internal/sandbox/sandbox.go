@@ -147,7 +147,13 @@ func (s *Sandbox) describe() error {
 	inside := s.Branch
 	inside.Doors.SQL, inside.Doors.S3 = []string{"127.0.0.1:" + sqlPort}, []string{"127.0.0.1:" + s3Port}
 	inside.Doors.File, inside.Doors.TLS = nil, false
-	encoded, err := json.Marshal(inside)
+	described := description{Branch: inside}
+	for _, process := range []string{"self", "1"} { // in a pod that sees the machine's processes, those differ
+		if network, err := networkOf(process); err == nil {
+			described.Outside = append(described.Outside, network)
+		}
+	}
+	encoded, err := json.Marshal(described)
 	if err != nil {
 		return err
 	}

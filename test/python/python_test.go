@@ -46,5 +46,6 @@ func TestPython(t *testing.T) {
 	step := run("unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", "venv/bin/python3 examples/training_step.py; exit $?")
 	require.Regexp(t, `scores \[-200, -100, 0, -100\]\n\S+ landed`, step)
 	require.Regexp(t, `scores \[10, 40, 70, 100\]\nmain has 100 in the row and 100 in the file`, python("examples/search.py"))
+	require.Equal(t, "after a bad turn, the server says 0\nafter a step back and a good one, it says 15\nmain has 15\n", python("examples/container.py"))
 	checkQueueExample(t, c, python("examples/merge_queue.py"))
 }

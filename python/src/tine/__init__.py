@@ -10,6 +10,7 @@ from ._client import Branch, Client, Group
 from ._errors import Busy, Denied, Discarded, Exists, Incomplete, Invalid, NotFound, OverLimit, Overtaken, Owned, TineError, Unavailable
 from ._files import Entry, Files
 from ._queue import Landing, Queue
+from ._rollout import Bind, Rollout
 from ._sandbox import Sandbox
 from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, LogEntry, Loss, MergeResult, Token
 from ._usage import DoorUsage, Refusal, RunningRequest, Top, Usage, UsageGap
@@ -24,6 +25,7 @@ __all__ = [
     "AsyncGroup",
     "AsyncQueue",
     "AsyncSandbox",
+    "Bind",
     "Branch",
     "BranchInfo",
     "Busy",
@@ -53,6 +55,7 @@ __all__ = [
     "Owned",
     "Queue",
     "Refusal",
+    "Rollout",
     "RunningRequest",
     "Sandbox",
     "TineError",

@@ -13,7 +13,7 @@ from ._command import Owner, in_tree
 from ._errors import TineError
 from ._process import Bubblewrap, run
 
-_HOME = PurePosixPath("/run/tine")
+HOME = PurePosixPath("/run/tine")
 _PROGRAM = "/opt/tine/tine"
 _ENV_FILE = "/tine.env"
 
@@ -23,7 +23,11 @@ _SYSTEM = (
     *("/etc/alternatives", "/etc/group", "/etc/hosts", "/etc/ld.so.cache", "/etc/localtime", "/etc/nsswitch.conf", "/etc/passwd"),
 )
 _VARIABLES = {"PATH": "/opt/tine:/usr/local/bin:/usr/bin:/bin", "HOME": "/tmp", "LANG": "C.UTF-8"}
-_GIT_HOOK = {"GIT_CONFIG_COUNT": "1", "GIT_CONFIG_KEY_0": "core.fsmonitor", "GIT_CONFIG_VALUE_0": f"{_PROGRAM} fsmonitor"}
+
+
+def git_hook(program: str) -> dict[str, str]:
+    """The variables by which git asks a local mount what has changed."""
+    return {"GIT_CONFIG_COUNT": "1", "GIT_CONFIG_KEY_0": "core.fsmonitor", "GIT_CONFIG_VALUE_0": f"{program} fsmonitor"}
 
 
 @dataclass(frozen=True)
@@ -48,15 +52,15 @@ class Sandbox:
         words = ["bwrap", "--die-with-parent", "--new-session", *(f"--unshare-{kind}" for kind in ("ipc", "pid", "net", "uts", "cgroup"))]
         words += ["--proc", "/proc", "--dev", "/dev", "--chmod", "1777", "/dev/shm", "--perms", "1777", "--tmpfs", "/tmp"]
         shown = [*(("--ro-bind-try", path, path) for path in _SYSTEM), *(("--ro-bind", path, path) for path in self._read_only)]
-        for how, source, place in [*shown, ("--ro-bind", self._program, _PROGRAM), ("--ro-bind", str(self.directory), str(_HOME))]:
+        for how, source, place in [*shown, ("--ro-bind", self._program, _PROGRAM), ("--ro-bind", str(self.directory), str(HOME))]:
             words += ["--dir", os.path.dirname(place), how, source, place]
-        words += ["--bind", str(self.directory / "tree"), str(_HOME / "tree")]
-        words += ["--chdir", str(_HOME / "tree" / os.fsdecode(options.pop("cwd", None) or "")), "--"]
+        words += ["--bind", str(self.directory / "tree"), str(HOME / "tree")]
+        words += ["--chdir", str(HOME / "tree" / os.fsdecode(options.pop("cwd", None) or "")), "--"]
         if self._owner:  # root sets all this up, since the owner may be unable to reach the program
             words += ["/usr/bin/setpriv", f"--reuid={self._owner[0]}", f"--regid={self._owner[1]}", "--clear-groups"]
             words += ["--inh-caps=-all", "--bounding-set=-all", "--"]
         # The bridge sets the variables, or LD_PRELOAD would act on what runs outside. In an argument, they would show in ps.
-        variables = {**_VARIABLES, **({} if self._shared else _GIT_HOOK), **(env or {})}
+        variables = {**_VARIABLES, **({} if self._shared else git_hook(_PROGRAM)), **(env or {})}
         if any(not name or "=" in name or "\0" in f"{name}{value}" for name, value in variables.items()):
             raise ValueError("a variable needs a name without '=', and cannot hold a zero byte")
         options["shown"] = (_ENV_FILE, os.fsencode("".join(f"{name}={value}\0" for name, value in variables.items())))
