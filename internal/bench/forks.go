@@ -40,6 +40,7 @@ func (b *Bench) RunForks(ctx context.Context, pace Pace, ready bool, forker *exe
 		}
 	}
 
+	sleep(ctx, time.Until(b.StartAt))
 	names, sessions := make([]string, pace.Count), make([]*session, pace.Count)
 	servers, stopWriters := measure(b.Servers), b.writeMain(ctx, b.Times)
 	var working sync.WaitGroup
@@ -59,6 +60,7 @@ func (b *Bench) RunForks(ctx context.Context, pace Pace, ready bool, forker *exe
 				sessions[fork.N] = b.open(fork.Branch, parent.state.Fork())
 				_, err := sessions[fork.N].getReady(ctx, fork.Due)
 				b.fail(ctx, err)
+				b.Trace.end(sessions[fork.N].life)
 			})
 		}
 	})

@@ -58,6 +58,7 @@ type session struct {
 	state  *model.Branch
 	random *rand.Rand
 	times  *Times    // nil if its operations are not timed
+	life   *life     // nil if it is not traced
 	due    time.Time // if set, when the next operation should have started
 	lane   *lane     // set if the branch is to be merged
 
@@ -176,6 +177,7 @@ func (s *session) do(ctx context.Context, name string, op func(ctx context.Conte
 		}
 		if err == nil || s.unchecked && errors.As(err, new(mismatch)) {
 			s.times.Add(name, time.Since(start))
+			s.life.note(name, start)
 			return nil
 		}
 		err = fmt.Errorf("%s: %s: %w", s.name, name, err)
