@@ -163,12 +163,6 @@ func (m *Manifest) Do(ctx context.Context, command Command) (Outcome, error) {
 	return outcome, err
 }
 
-// RecordMarker makes nodes refuse any server that lacks a marker.
-func (m *Manifest) RecordMarker(ctx context.Context, marker branch.RowCut) error {
-	_, err := m.Do(ctx, Command{Marker: &marker})
-	return err
-}
-
 // Thawed returns once any backup that was running has ended. So whatever came before the call is in every store of a later one.
 func (m *Manifest) Thawed(ctx context.Context) error {
 	if outcome, err := m.Do(ctx, Command{}); outcome.Err == nil { // its refusal comes through the log too

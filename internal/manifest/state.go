@@ -121,7 +121,7 @@ type Command struct {
 	DropDatabase   branch.ID       `cbor:"21,keyasint,omitempty"`
 	Inherit        *Inherit        `cbor:"22,keyasint,omitempty"` // is part of Fork
 
-	Marker *branch.RowCut `cbor:"41,keyasint,omitempty"` // which its server must have from now on
+	Marker *branch.RowCut `cbor:"41,keyasint,omitempty"` // which its server must have from now on; only in the logs of earlier releases
 
 	Skip     *Skip          `cbor:"60,keyasint,omitempty"`
 	Withdraw branch.MergeID `cbor:"61,keyasint,omitempty"`

@@ -206,7 +206,7 @@ func (n *node) openStores(ctx context.Context) error {
 		return cut
 	}
 	n.rows, err = rowstore.Open(ctx, rowstore.Config{
-		URL: n.config.Database, Secret: secret, Latest: latest, Record: n.manifest.RecordMarker, Discards: n.manifest.Discards,
+		URL: n.config.Database, Secret: secret, Latest: latest, Witness: n.index.Witness(branch.MainHost), Discards: n.manifest.Discards,
 		Cluster: n.host.Cluster(), Superseded: n.giveWayToRestored, Horizon: n.horizon, Committed: n.manifest.Committed,
 	})
 	if err != nil {
@@ -229,7 +229,7 @@ func (n *node) openStores(ctx context.Context) error {
 }
 
 func (n *node) startProtocols(ctx context.Context) {
-	n.router = router.New(n.host, n.manifest, n.rows)
+	n.router = router.New(n.host, n.manifest, n.rows, func(host branch.HostID) rowstore.Witness { return n.index.Witness(host) })
 	n.onStop(n.router.Close)
 	n.cutter = fork.NewCutter(n.host, n.manifest, n.index, n.router)
 	n.cutter.Real = n.config.realLimits()

@@ -60,7 +60,7 @@ func TestOnlyAStandbyWithEveryAcknowledgedCommitIsServed(t *testing.T) {
 	work := s.branch("work").DatabaseURL()
 	direct(t, work, `INSERT INTO t VALUES (1)`)
 
-	// A backup freezes the manifest, and commits go on without it.
+	// A backup freezes the witness, and commits go on without it.
 	s.tine("backup", s.path("tine.backup"), "--", "psql", work+"&sslrootcert="+filepath.Join(certs, "ca.pem"), "-c", `INSERT INTO t VALUES (2)`)
 	await(t, "promotions to be trusted again", func() bool { return direct(t, behind.config.URL(), `SELECT synchronous FROM tine.timeline`) == "t" })
 

@@ -41,6 +41,7 @@ const (
 	tailsByAge table = 'T' // Tail.Began, branch → nothing
 
 	predecessors table = 'P' // handle, branch → predecessor
+	markers      table = 'W' // database server → its latest marker
 	spared       table = 'S' // branch → nothing: it is among those, so its answers are not swept
 )
 

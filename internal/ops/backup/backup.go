@@ -21,7 +21,7 @@ import (
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
-// SQL goes on during a freeze, so its commits are excused from having the manifest as their witness.
+// SQL goes on during a freeze, so its commits are excused from having a witness.
 const (
 	excuseFor     = time.Minute
 	excuseTimeout = 500 * time.Millisecond

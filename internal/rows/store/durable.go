@@ -105,7 +105,13 @@ func (s *Store) checkMemory(ctx context.Context, db ask.Querier) error {
 	if s.latest == nil || s.detached.Load() {
 		return nil
 	}
-	cut := s.latest()
+	if err := requireMarker(ctx, db, s.latest()); err != nil {
+		return err
+	}
+	return s.checkWitnessed(ctx, db)
+}
+
+func requireMarker(ctx context.Context, db ask.Querier, cut branch.RowCut) error {
 	if cut.Marker == 0 {
 		return nil
 	}

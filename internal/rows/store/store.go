@@ -45,8 +45,8 @@ type Config struct {
 	// Latest, if set, returns the latest cut or horizon that the manifest has
 	// recorded. The Store connects only to a database that has it.
 	Latest func() branch.RowCut
-	// Record, if set, has the manifest record a marker, for Latest to return on every node.
-	Record func(context.Context, branch.RowCut) error
+	// Witness, if set with Latest, keeps the markers that follow commits.
+	Witness Witness
 	// Horizon, if set, returns the manifest's horizon as of the call. Install refuses a database that has passed it.
 	Horizon func(context.Context) (branch.RowCut, error)
 	// Committed, if set, gives a merge a verdict unless it has one, for Install to carry out before an upgrade.
@@ -148,7 +148,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	s := &Store{secret: config.Secret, host: config.Host, latest: config.Latest, discards: config.Discards, catalogs: newCatalogs(), stop: stop, life: ctx}
-	s.witness.record, s.horizon, s.decide = config.Record, config.Horizon, config.Committed
+	s.witness.Witness, s.horizon, s.decide = config.Witness, config.Horizon, config.Committed
 	s.cluster, s.restoring, s.superseded = config.Cluster, config.Restoring, config.Superseded
 	s.exporting = semaphore.NewWeighted(mostExports)
 	s.readings = otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000})

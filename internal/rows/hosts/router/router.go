@@ -27,6 +27,7 @@ type Router struct {
 
 	manifest *manifest.Manifest
 	cluster  *consensus.Host
+	witness  func(branch.HostID) rowstore.Witness
 	main     *server
 	teams    atomic.Pointer[teams]
 
@@ -39,8 +40,8 @@ type Router struct {
 }
 
 // New returns a Router that connects to row hosts as the manifest lists them.
-func New(cluster *consensus.Host, m *manifest.Manifest, main *rowstore.Store) *Router {
-	r := &Router{manifest: m, cluster: cluster}
+func New(cluster *consensus.Host, m *manifest.Manifest, main *rowstore.Store, witness func(branch.HostID) rowstore.Witness) *Router {
+	r := &Router{manifest: m, cluster: cluster, witness: witness}
 	r.main = r.newServer(main)
 	r.servers = map[branch.HostID]*server{branch.MainHost: r.main}
 	close(r.main.opened)

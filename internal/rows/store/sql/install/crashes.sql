@@ -56,7 +56,7 @@ LANGUAGE sql STABLE RETURN tine.managed() OR current_setting('synchronous_standb
 CREATE OR REPLACE FUNCTION tine.failover_is_lossless() RETURNS bool
 LANGUAGE sql STABLE RETURN NOT tine.managed() AND current_setting('tine.failover', true) IS NOT DISTINCT FROM 'lossless';
 
--- Whether a node must have the manifest record a later marker before it acknowledges a commit. See witness.go.
+-- Whether a node must have a later marker recorded before it acknowledges a commit. See witness.go.
 -- That goes on after the standbys have gone, since one that is promoted may not know that they have.
 CREATE OR REPLACE FUNCTION tine.needs_witness() RETURNS bool
 LANGUAGE sql STABLE RETURN NOT tine.failover_is_lossless() AND coalesce((SELECT witnessed_since FROM tine.timeline) <= now(), tine.has_standbys());
