@@ -15,9 +15,13 @@ import (
 // a transaction are the first so many, and a version is in some snapshot exactly
 // when the epoch of its from is less than that of its to.
 type epochs struct {
-	starts []int64  // ascending, from zero
-	counts []*int32 // for the ids from starts[i] to the next; nil where the horizon does not see them
+	starts []int64 // ascending, from zero
+	counts []int32 // for the ids from starts[i] to the next, or pastHorizon
 }
+
+// pastHorizon is the epoch of what the horizon does not see. SQL reads it as NULL, but it is not sent
+// as that: PostgreSQL finds an element of an array that has a NULL by walking all those before it.
+const pastHorizon = -1
 
 func newEpochs(snapshots []branch.Snapshot, horizon branch.Snapshot) epochs {
 	steps, beyond := missed(snapshots), missed([]branch.Snapshot{horizon})
@@ -28,9 +32,9 @@ func newEpochs(snapshots []branch.Snapshot, horizon branch.Snapshot) epochs {
 	for _, start := range e.starts {
 		count, unseen = count+steps[start], unseen+beyond[start]
 		if unseen > 0 {
-			e.counts = append(e.counts, nil)
+			e.counts = append(e.counts, pastHorizon)
 		} else {
-			e.counts = append(e.counts, new(count))
+			e.counts = append(e.counts, count)
 		}
 	}
 	return e
@@ -38,7 +42,7 @@ func newEpochs(snapshots []branch.Snapshot, horizon branch.Snapshot) epochs {
 
 // firstMissed returns the first transaction that the horizon or one of the snapshots does not see.
 func (e epochs) firstMissed() int64 {
-	return e.starts[slices.IndexFunc(e.counts, func(count *int32) bool { return count == nil || *count > 0 })]
+	return e.starts[slices.IndexFunc(e.counts, func(count int32) bool { return count != 0 })]
 }
 
 // missed returns by how much the number of snapshots that miss a transaction changes at each id.
@@ -61,7 +65,7 @@ type span struct{ low, high int64 }
 func between(earlier, later branch.Snapshot) (spans []span) {
 	e := newEpochs([]branch.Snapshot{earlier}, later)
 	for i, count := range e.counts {
-		if count != nil && *count > 0 {
+		if count > 0 {
 			spans = append(spans, span{e.starts[i], e.starts[i+1]})
 		}
 	}

@@ -2,7 +2,7 @@
 -- that no kept cut sees. $1 and $2 give the epoch of a transaction id.
 -- What one of the merges in $3 has made stays, for its revert.
 WITH epochs AS (
-    SELECT $1::int8[]::text[]::xid8[] AS starts, $2::int4[] AS epoch
+    SELECT $1::int8[]::text[]::xid8[] AS starts, array_replace($2::int4[], -1, NULL) AS epoch
 ), revertible AS (
     SELECT unnest($3::int8[]::text[]::xid8[])
 ), gone AS (

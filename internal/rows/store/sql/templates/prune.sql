@@ -1,9 +1,9 @@
 {{/* Each statement examines what ended in the spans of transaction ids [$1[i], $2[i]).
-     $3 and $4 give the epoch of an id: the number of main's kept cuts that do not see it. $5 are the merges that can be reverted. */}}
+     $3 and $4 give the epoch of an id: the number of main's kept cuts that do not see it, or -1 past the horizon. $5 are the merges that can be reverted. */}}
 
 {{define "is revertible"}}coalesce(($5::int8[])[width_bucket({{.}}::text::int8, $5::int8[])] = nullif({{.}}::text::int8, 0), false){{end}}
 
-{{define "epoch"}}($4::int4[])[width_bucket({{.}}, $3::int8[]::text[]::xid8[])]{{end}}
+{{define "epoch"}}nullif(($4::int4[])[width_bucket({{.}}, $3::int8[]::text[]::xid8[])], -1){{end}}
 
 {{define "spans"}}unnest($1::int8[]::text[]::xid8[], $2::int8[]::text[]::xid8[]) span (low, high){{end}}
 
