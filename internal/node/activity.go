@@ -61,7 +61,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("tine_"+name, help, nil, labels), prometheus.GaugeValue, value)
 	}
 	bit := map[bool]float64{true: 1}
-	status, _ := g.node.Status(context.Background())
+	status := g.node.status(context.Background(), true)
 	gauge("settled", "Whether every group has the voters and the leader that it should.", bit[g.node.host.Settled()], nil)
 	gauge("merges_in_progress", "Merges that are queued or running.", float64(len(status.Merges)), nil)
 	for state, count := range map[string]int{"live": status.Branches, "retired": status.Retired, "discarded": status.Discarded} {

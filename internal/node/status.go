@@ -22,7 +22,10 @@ import (
 const statusTimeout = 3 * time.Second
 
 // Status implements api.Service. Without a quorum it shows this node's last copy of the manifest.
-func (n *node) Status(ctx context.Context) (api.Status, error) {
+func (n *node) Status(ctx context.Context) (api.Status, error) { return n.status(ctx, false), nil }
+
+// status passes rough on to router.Reports.
+func (n *node) status(ctx context.Context, rough bool) api.Status {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var (
@@ -33,7 +36,7 @@ func (n *node) Status(ctx context.Context) (api.Status, error) {
 		attachment string
 		plain      []api.PlainStatus
 	)
-	asking.Go(func() { reports = n.router.Reports(ctx) })
+	asking.Go(func() { reports = n.router.Reports(ctx, rough) })
 	asking.Go(func() { spaces, indexErr = n.index.Usage(ctx) })
 	asking.Go(func() { _ = n.manifest.Sync(ctx) })
 	asking.Go(func() { attachment, plain = n.plain.Status(ctx) })
@@ -62,7 +65,7 @@ func (n *node) Status(ctx context.Context) (api.Status, error) {
 		status.Retired, status.Horizon = discarded-status.Discarded, s.Horizon.Rows.Marker
 		status.Merges, status.Recent = mergeStatuses(ctx, s, s.Merges()), mergeStatuses(ctx, s, s.Recent())
 	})
-	return status, nil
+	return status
 }
 
 func storeStatus(store branch.Store, held branch.Usage, err error) api.StoreStatus {

@@ -24,6 +24,7 @@ type server struct {
 	opened   chan struct{}    // closed once follower is set
 	follower *follow.Follower // nil on main's server
 	real     *realdb.Server
+	held     held
 	mirrors  *otter.Cache[branch.ID, *mirror]
 	batches  batches
 	asked    chan struct{} // has a probe begin, if none is under way

@@ -182,26 +182,38 @@ type Report struct {
 	NoStandby bool
 }
 
-const reportMethod rpc.Method[branch.HostID, Report] = "rows.report"
+type reportRequest struct {
+	Host  branch.HostID
+	Rough bool
+}
 
-// Reports describes every server.
-func (r *Router) Reports(ctx context.Context) map[branch.HostID]Report {
+const reportMethod rpc.Method[reportRequest, Report] = "rows.report"
+
+// Reports describes every server. If rough, what each holds may have been counted up to a minute ago.
+func (r *Router) Reports(ctx context.Context, rough bool) map[branch.HostID]Report {
 	reports, _ := each(r.present(), func(id branch.HostID) (Report, error) {
-		report, _ := viaSteward(ctx, r, id, reportMethod, &id, r.report)
+		report, _ := viaSteward(ctx, r, id, reportMethod, &reportRequest{id, rough}, r.report)
 		return *report, nil
 	})
 	return reports
 }
 
-func (r *Router) report(ctx context.Context, id *branch.HostID) (*Report, error) {
+func (r *Router) report(ctx context.Context, request *reportRequest) (*Report, error) {
 	var report Report
-	if err := r.on(ctx, *id, func(ctx context.Context, s *server) (err error) {
+	if err := r.on(ctx, request.Host, func(ctx context.Context, s *server) (err error) {
 		status, _ := s.health()
 		report.Lag, report.Problem = status.Lag, status.Problem
 		if report.NoStandby, err = lacksStandby(ctx, s.Store); err != nil {
 			return err
 		}
-		report.Held, err = s.Usage(ctx)
+		switch {
+		case !request.Rough:
+			report.Held, err = s.held.fresh(ctx, s.Usage)
+		case s == r.main: // which has no steward
+			report.Held, err = s.held.rough(ctx, s.Usage, r.cluster.Size())
+		default:
+			report.Held, err = s.held.rough(ctx, s.Usage, 1)
+		}
 		return err
 	}); err != nil {
 		report.Problem = err.Error()
