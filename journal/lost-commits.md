@@ -32,7 +32,7 @@ history. It rides in the commit that a pull already makes, and goes when the flo
 | Ask the other standbys | One that is ahead may hold only commits that nobody acknowledged, and the one that matters may be down. |
 | Refuse every promotion that had several candidates | It ends automatic failover. |
 | **Judge the recovery** | Kept, for servers with no synchronous standby. It costs nothing, but a planned asynchronous switchover needs one statement from the operator. |
-| **Record a later marker in the manifest before each acknowledgement** | Kept, for servers with one. A second commit and a Raft write, shared by a node's commits of the same moment. |
+| **Record a later marker in the manifest before each acknowledgement** | Kept, for servers with one. A second commit and a Raft write, shared by a node's commits of the same moment. It has since [moved to shards](witness.md). |
 
 0.3.0 only judged the recovery, and called a witness too dear. That left the promotion of the wrong standby, which gives a server that is consistent, has the latest cut, and has no trace of what it lacks.
 The witness needed no new check: a marker is itself a synchronous commit, so the right standby always has it, and nodes already refused a server without the latest one.
