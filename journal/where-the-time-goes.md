@@ -8,7 +8,7 @@ These were written before any machine was borrowed. One machine cannot answer th
 2. Do the machines compute, send, write or wait meanwhile, and why are the last ones last?
 3. What gives first under more load, and do four times the machines serve four times as much once both are saturated?
 
-In short: the job took 1.04 times what its own pauses allow, but on five to ten times the CPU that it needs. Machines computed, or queued to. Disks and links were mostly idle.
+In short: the job took 1.04 times what its own pauses allow, but on five to twelve times the CPU that it needs. Machines computed, or queued to. Disks and links were mostly idle.
 Three costs grow with the **age** of rollouts, and no short benchmark shows them. The last rollouts were last because they thought longest, and the slowest requests were on the slowest machines.
 
 ## The machines
@@ -27,7 +27,7 @@ They were virtual machines. Their traffic is tunnelled on their own cores, a rou
 |---|---|---|
 | It took | 1,018 s | 5.57 s |
 | The limit, by the schedule | 976 s: the last rollout's arrival and pauses, with no wait at all | 5.03 s: the last arrival, and about 15 round trips |
-| The limit, by the processors | 31 to 68 s of the 224 cores, at [the floor](#the-limit) of 0.27 to 0.6 s a rollout. It used 2.9 s at the peak. | About 0.4 s, at 10 ms each. It used 59 ms. |
+| The limit, by the processors | 31 to 68 s of the 224 cores, at [the floor](#the-limit) of 0.27 to 0.6 s a rollout. It used 3.3 s at the peak. | About 0.4 s, at 10 ms each. It used 59 ms. |
 | Forked: half, 90% and the last of the servers | 448; 452; 454 s | 5.07; 5.10; 5.12 s |
 | Ready | 449; 454; 456 s | 5.37; 5.55; 5.57 s |
 | Ended | 929; 961; 1,018 s | |
@@ -54,8 +54,8 @@ The next benchmark had been started by the clock, 53 s before the job's last rol
 
 ### The limit
 
-A fair rollout's rows take plain PostgreSQL 280 ms, and a standard one takes the three stores 270 with nothing kept. Three copies of each write, and a hop through a door, about double that. For ready, the 10 ms are a login, two statements, a mount and two small commits.
-The disks could take some five times what they did, and the links more. So the limit is the processors'.
+A fair rollout's rows alone take plain PostgreSQL about 270 ms. Files, objects, three copies of each write and a hop through a door are estimated to double that. For ready, the 10 ms are an estimate of a login, two statements, a mount and two small commits.
+The disks were busy a third of the time, and the links carried a quarter of a gigabit. So the limit is the processors'.
 
 ## What they computed
 
@@ -73,7 +73,7 @@ The gates take 7% of the CPU and make 31% of the queue, so a real database would
 |---|---|---|---|
 | Statements that the door composed | 43–48% | 57% for four minutes, then **3%** on the node that was followed | Not traced. It came back as the load fell. The node was at its budget, with some 1,300 cuts of main alive. |
 | Listings asked of a node | 13–18 | **400** | A fork lists again each directory that main has changed since its cut, and a lookup lists to count links. A sixth of a node's CPU, and a quarter of a mount's. |
-| Backends that prune main's history | Under 2 of 29 | **10 of 39** | An epoch was looked up in an array with a NULL, which PostgreSQL walks. With 5,000 epochs, 200,000 lookups took 1,143 ms, and take 54 now. |
+| Backends that prune main's history | Under 3 of 29 | **10 of 39** | An epoch was looked up in an array with a NULL, which PostgreSQL walks. With 5,000 epochs, 200,000 lookups took 1,143 ms, and take 54 now. |
 
 Young blobs also reached their default limit, so that contents went to the stand-ins again.
 
@@ -105,6 +105,6 @@ In the burst of 16,392, 100 of the slowest 164 were on one server, and their tim
 1. CPU for a rollout, and above all what grows with age. Any benchmark of cost needs rollouts that live for minutes.
 2. The number of threads that a request wakes. It sets the waits long before the cores are full.
 3. Equal turns for unequal machines.
-4. A group's first statement on a host, which is three fifths of the slowest readies.
+4. A group's first statement on a host, which is two to three fifths of the slowest readies.
 
 The runs took 217 core-hours.

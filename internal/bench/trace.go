@@ -40,9 +40,12 @@ type life struct {
 	Opening []call             `json:"opening"`   // the steps from Due to Ready
 	Waited  map[string]float64 `json:"waited_ms"` // after that, for each kind of call
 	Slowest call               `json:"slowest,omitzero"`
+	Slow    []call             `json:"slow,omitempty"` // every step or call that took slowCall or more
 
 	stepped time.Time // when the last of Opening ended
 }
+
+const slowCall = 500 * time.Millisecond
 
 type call struct {
 	Name string    `json:"name"`
@@ -66,11 +69,18 @@ func (l *life) note(name string, start time.Time) {
 		return
 	}
 	now := time.Now()
-	if l.Ready.IsZero() {
-		l.Opening, l.stepped = append(l.Opening, call{Name: name, MS: milliseconds(now.Sub(l.stepped))}), now
-		return
+	opening := l.Ready.IsZero()
+	if opening {
+		start, l.stepped = l.stepped, now
 	}
 	wait := milliseconds(now.Sub(start))
+	if now.Sub(start) >= slowCall {
+		l.Slow = append(l.Slow, call{name, wait, now})
+	}
+	if opening {
+		l.Opening = append(l.Opening, call{Name: name, MS: wait})
+		return
+	}
 	l.Waited[name] += wait
 	if wait > l.Slowest.MS {
 		l.Slowest = call{name, wait, now}
