@@ -6,17 +6,22 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/base/durable"
 )
 
 // leastBulk is the size from which a value or an entry is worth a read of its own.
 const leastBulk = 512
+
+const readsAtOnce, warmFiles = 16, 4
 
 // A bulky key's stored form is its value, unless it starts with formMark. One of the next three bytes then follows.
 const (
@@ -137,6 +142,32 @@ func (b *bulk) value(group GroupID, key, stored []byte) []byte {
 	return value
 }
 
+// length is about that of the value, for any key's stored form.
+func (b *bulk) length(group GroupID, key, stored []byte) int {
+	if b.covers(group, key) {
+		if at, ok := placeOf(stored); ok {
+			return int(at.length)
+		}
+	}
+	return len(stored)
+}
+
+// values replaces stored forms. Neighbouring keys' values lie far apart, so a disk is given several to read at once.
+func (b *bulk) values(group GroupID, pairs []pair) []pair {
+	var reads errgroup.Group
+	reads.SetLimit(readsAtOnce)
+	for i, p := range pairs {
+		if b.covers(group, p.Key) {
+			reads.Go(func() error {
+				pairs[i].Value = b.value(group, p.Key, p.Value)
+				return nil
+			})
+		}
+	}
+	_ = reads.Wait()
+	return pairs
+}
+
 // read is for a caller that has been in an era since it learned of the place.
 func (b *bulk) read(at place) (data []byte, err error) {
 	path := journalPath(b.fs, b.dir, at.file)
@@ -166,6 +197,16 @@ func readPart(fs vfs.FS, path string, offset int64, length int) ([]byte, error) 
 
 func damaged(path string, cause error) error {
 	return fmt.Errorf("%s is damaged (%w); empty the node's directory, and the others will refill it", path, cause)
+}
+
+// warm reads the last few files in one pass each, so that loading the logs does not wait for the disk at every entry.
+func (b *bulk) warm() {
+	files := slices.Sorted(maps.Keys(b.adopted()))
+	for _, first := range files[max(len(files)-warmFiles, 0):] {
+		file := must(b.fs.Open(journalPath(b.fs, b.dir, first)))
+		_, _ = io.Copy(io.Discard, file) // a read that matters will say what is wrong
+		check(file.Close())
+	}
 }
 
 // adopt takes over a file that the journal has finished with.

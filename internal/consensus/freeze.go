@@ -196,13 +196,16 @@ func (g *Group) page(_ context.Context, req *pageRequest) (*Page, error) {
 		return nil, errThawed
 	}
 	page := &Page{Group: g.ID(), Index: f.image.at.Index, Term: f.image.at.Term}
-	_ = chunks(f.image, req.From, func(pairs []pair, last bool) error {
+	err := chunks(f.image, req.From, func(pairs []pair, last bool) error {
 		page.Pairs = pairs
 		if !last {
 			page.Next = append(slices.Clip(pairs[len(pairs)-1].Key), 0)
 		}
 		return errPageFull
 	})
+	if err != errPageFull {
+		return nil, err
+	}
 	return page, nil
 }
 

@@ -146,7 +146,7 @@ func newHost(ctx context.Context, config Config) (*Host, error) {
 		config.Peers = map[NodeName]string{config.Name: config.Addr}
 	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, 256<<20)
-	config.LogBytes = cmp.Or(config.LogBytes, 48<<20)
+	config.LogBytes = cmp.Or(config.LogBytes, scaled(48<<20))
 	config.DeadAfter = cmp.Or(config.DeadAfter, time.Minute)
 	config.FS = cmp.Or(config.FS, vfs.Default)
 
@@ -195,6 +195,7 @@ func (h *Host) open() error {
 	if err := h.state.checkPlaces(); err != nil {
 		return err
 	}
+	h.state.bulk.warm()
 	h.cleared = h.identity.Load().Founding == nil
 	if h.identity.Load().Founding == nil && h.config.Restore != nil {
 		var err error

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tinedb/tine/internal/base/fault"
 )
 
 // logStore holds the Raft logs of all of a node's groups. One goroutine appends
@@ -48,6 +50,14 @@ const (
 	backlogBytes = 64 << 10
 	journalBytes = 32 << 20
 )
+
+// scaled shrinks a size for a fault test that would otherwise write too little to see a log cut or a file freed.
+func scaled(bytes int64) int64 {
+	if fault.Planted("small-logs") {
+		return bytes / 256
+	}
+	return bytes
+}
 
 func openLog(bulk *bulk, told func()) (*logStore, error) {
 	options := pebbleOptions(bulk.fs)
@@ -120,7 +130,7 @@ func (l *logStore) commit(writes []logWrite) {
 	if promised {
 		l.moved.raise()
 	}
-	if l.journal.size >= journalBytes {
+	if int64(l.journal.size) >= scaled(journalBytes) {
 		l.show()
 		full := l.journal.end()
 		l.flushes.Go(func() { l.retire(full) })

@@ -44,23 +44,27 @@ type snapshotChunk struct {
 	Last     bool
 }
 
-// chunks passes r, from a key on, to fn in bounded runs. The last may be empty.
-func chunks(r Reader, from []byte, fn func(pairs []pair, last bool) error) error {
-	c := r.Cursor(from, nil)
+// chunks passes a view, from a key on, to fn in bounded runs. The last may be empty.
+func chunks(view *View, from []byte, fn func(pairs []pair, last bool) error) error {
+	r, ok := view.Reader.(reader)
+	if !ok {
+		return errStopped
+	}
+	c := reader{r.source, r.group, nil}.Cursor(from, nil)
 	defer c.Close()
 	var pairs []pair
 	size := 0
 	for ok := c.First(); ok; ok = c.Next() {
 		pairs = append(pairs, pair{Key: bytes.Clone(c.Key()), Value: bytes.Clone(c.Value())})
-		size += len(c.Key()) + len(c.Value()) + 8
+		size += len(c.Key()) + r.bulk.length(r.group, c.Key(), c.Value()) + 8
 		if size >= chunkBytes {
-			if err := fn(pairs, false); err != nil {
+			if err := fn(r.bulk.values(r.group, pairs), false); err != nil {
 				return err
 			}
 			pairs, size = pairs[:0], 0
 		}
 	}
-	return fn(pairs, true)
+	return fn(r.bulk.values(r.group, pairs), true)
 }
 
 func (r *replica) sendSnapshot(m *pb.Message) {

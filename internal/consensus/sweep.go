@@ -155,7 +155,7 @@ func (s *stateStore) sweep(ctx context.Context, log *logStore, spare int64) {
 	}
 	s.bulk.mu.Lock()
 	defer s.bulk.mu.Unlock()
-	s.bulk.room = max(spareBulk, live/4)
+	s.bulk.room = max(scaled(spareBulk), live/4)
 }
 
 // choose returns the files that are worth freeing, and the bytes that live in all.
@@ -219,7 +219,7 @@ func (h *Host) sweepBulk() {
 		case <-h.state.bulk.grown:
 		case <-time.After(sweepEvery):
 		}
-		spare := int64(spareBulk)
+		spare := scaled(spareBulk)
 		if h.cramped.Load() {
 			spare = 0
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/base/codec"
-	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -83,7 +82,7 @@ func (s State) Probe(ids []blob.ID, since branch.Version) []Use {
 			if s.Home.holds(owner) {
 				b := s.Branch(owner)
 				here.open = !b.Fenced
-				if b.Unsettled() && !fault.Planted("probe-skips-tail") {
+				if b.Unsettled() {
 					here.tailed = s.tailUploads(owner)
 				}
 			}

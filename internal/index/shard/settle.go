@@ -17,15 +17,13 @@ func (s *step) settle(id branch.ID, b *Branch) {
 	}
 	b.Head, b.Newest = b.Tail.Head, b.Tail.Newest
 	for at, c := range s.tailAfter(id, 0) {
+		s.w.Delete(tailKey(id, at))
 		for _, y := range c.Young {
 			if c.carries(y.Blob) {
 				s.w.Set(youngKey(y.Space, y.Blob), nil)
 			}
 		}
 		change := s.applyWrites(b, c, at)
-		if fault.Planted("settle-skips-sweep") {
-			continue
-		}
 		// Sweeps go forward through the changes, and may have passed this one's place.
 		if at <= s.meta.Swept {
 			for _, key := range change.Keys[:change.Closing] {
@@ -42,35 +40,43 @@ func (s *step) settle(id branch.ID, b *Branch) {
 
 func (s *step) settleBranch(id branch.ID) { s.settle(id, new(s.Branch(id))) }
 
+// leastRange is the fewest commits that go as a range. Pebble sorts all the ranges in its memory again after each new one.
+const leastRange = 32
+
 // dropTail lets the tail of a fenced branch go, and leaves b as it was before that.
 func (s *step) dropTail(id branch.ID, b *Branch) {
 	if !b.Unsettled() {
 		return
 	}
 	t := &b.Tail
-	shares := t.Head != 0 // the range of its contents with those of tails that were settled
-	if shares || t.Stored {
-		for _, c := range s.tailAfter(id, 0) {
-			for space, upload := range c.uploads() {
-				if !c.carries(upload) {
-					s.suspect(space, upload, storeOf(space))
-				} else if shares {
-					s.w.Delete(tailContentsKey(upload))
-				}
-			}
+	alone := t.Head == 0 // or else the contents of settled tails lie among its own, and other branches may need those
+	if alone && !t.Stored && t.Commits >= leastRange || fault.Planted("drop-settled-contents") {
+		s.w.DeleteRange(tails.of(id), end(tails.of(id)))
+		s.w.DeleteRange(tailContentsOf(id), end(tailContentsOf(id)))
+	} else {
+		for at, c := range s.tailAfter(id, 0) {
+			s.w.Delete(tailKey(id, at))
+			s.dropUploads(c)
 		}
-	}
-	if contents := tailContentsOf(id); t.Young > 0 && (!shares || fault.Planted("drop-settled-contents")) {
-		s.w.DeleteRange(contents, end(contents))
 	}
 	s.meta.Young -= t.Young
 	b.Head = t.Head
 	s.endTail(id, b)
 }
 
+func (s *step) dropUploads(c *Commit) {
+	for space, upload := range c.uploads() {
+		if c.carries(upload) {
+			s.w.Delete(tailContentsKey(upload))
+		} else {
+			s.suspect(space, upload, storeOf(space))
+		}
+	}
+}
+
+// endTail comes once its records have been deleted.
 func (s *step) endTail(id branch.ID, b *Branch) {
 	s.countTail(&b.Tail, -1)
-	s.w.DeleteRange(tails.of(id), end(tails.of(id)))
 	s.w.Delete(beganKey(id, &b.Tail))
 	b.Tail = Tail{}
 }

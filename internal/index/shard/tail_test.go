@@ -188,6 +188,11 @@ func (w *twins) compareReads() {
 
 	// Whatever a live branch needs is kept, and has its contents.
 	recent := w.uploads[max(len(w.uploads)-30, 0):]
+	for _, id := range recent {
+		for space := range byte(Objects) {
+			require.True(w, !w.lazy.has(youngKey(space+1, id)) || bytes.Equal(w.lazy.Young(space+1, id), []byte(id)))
+		}
+	}
 	uses := w.lazy.Probe(recent, Latest)
 	for i, use := range w.eager.Probe(recent, Latest) {
 		if id := recent[i]; use == Referenced && slices.Contains(w.live, id.Owner()) {
@@ -255,6 +260,27 @@ func TestATailThatSweepsHavePassedLeavesNoChangeBehind(t *testing.T) {
 	require.Equal(t, []bool{false, true}, []bool{s.applied(2, &Branch{}, "0"), s.applied(2, &Branch{}, "1")})
 	s.apply(Command{Sweep: &Sweep{Forget: 2}})
 	require.False(t, s.hasUnder(changes.key()) || s.hasUnder(requests.key()) || s.hasUnder(history.key()))
+}
+
+func TestALongTailGoesAsARangeAndLeavesNothing(t *testing.T) {
+	s := newScript()
+	for attempt := range uint64(2 * leastRange) {
+		id := 2 + branch.ID(attempt%2)
+		y := Young{Space: Files, Blob: blob.NewID(id, 1)[:len(blob.NewID(id, 1))-1] + "y", Stored: []byte("x")}
+		c := &Commit{Branch: id, Attempt: attempt + 1, Base: Latest, Defer: true, Uploads: []blob.ID{y.Blob}, Young: []Young{y}}
+		c.Writes = []Version{{Key: "\x01key", Data: []byte("x"), Blobs: c.Uploads}}
+		require.NoError(t, s.apply(Command{Commit: c}).Err)
+	}
+	for _, id := range []branch.ID{2, 3} {
+		require.Len(t, s.tailUploads(id), leastRange)
+		require.True(t, s.hasUnder(tailContentsOf(id)))
+		s.apply(Command{Fence: []branch.ID{id}})
+		s.apply(Command{Drop: []branch.ID{id}})
+	}
+	for key := range s.between(nil, nil) {
+		require.Contains(t, []table{fences, table(metaKey[0])}, table(key[0]))
+	}
+	require.Equal(t, Meta{Format: format}, s.Meta())
 }
 
 func TestAPageOfSettledVersionsHasOnlyItsShareOfTheTail(t *testing.T) {
