@@ -7,8 +7,6 @@ import (
 	"sync"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tinedb/tine/internal/base/rpc"
 )
@@ -146,8 +144,7 @@ func (r *replica) send(to replicaID, messages []*pb.Message) {
 	heard := r.host.witness.markOf(to.node())
 	body = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(body, heard.Boot), heard.Writes)
 	for i, m := range messages {
-		body = binary.AppendUvarint(body, uint64(proto.Size(m)))
-		body = must(proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(body, m))
+		body = packMessage(body, m)
 		if i+1 < len(messages) && len(body) < maxBatchBytes {
 			continue
 		}
@@ -169,12 +166,11 @@ func (p *peers) receive(body []byte) {
 	heard, body := mark{binary.BigEndian.Uint64(body), binary.BigEndian.Uint64(body[8:])}, body[markSize:]
 	var messages []*pb.Message
 	for len(body) > 0 {
-		encoded, n := protowire.ConsumeBytes(body)
-		m := new(pb.Message)
-		if n < 0 || proto.Unmarshal(encoded, m) != nil || m.GetType() == pb.MsgSnap {
+		m, rest := unpackMessage(body)
+		if m == nil || m.GetType() == pb.MsgSnap {
 			return
 		}
-		messages, body = append(messages, m), body[n:]
+		messages, body = append(messages, m), rest
 	}
 	if len(messages) == 0 || replicaID(messages[0].GetTo()).node() == p.host.identity.Load().ID && !p.host.keepsUpWith(heard) {
 		return
