@@ -72,7 +72,10 @@ type record []byte
 
 func (r record) prev() branch.Version { return branch.Version(binary.BigEndian.Uint64(r)) }
 
-func (r record) commit() *Commit { return decode[Command](r[8:]).Commit }
+func (r record) commit() *Commit {
+	c, _ := decodeBare(r[8:])
+	return c.Commit
+}
 
 // fitsTail reports whether a commit leaves the tail within its bounds.
 func (s *step) fitsTail(t *Tail, c *Commit) bool {
