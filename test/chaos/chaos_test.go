@@ -78,9 +78,9 @@ var planted = []struct {
 	{"skip-local-hold", "fork", "--faults= --think 1ms --scenario owned"},
 	{"deliver-undone", "read", "--faults= --episodes 4 --scenario throng"},
 	{"skip-claim", "read", "--faults= --scenario throng"},
-	{"drop-settled-contents", "read,durable", "--faults= --longest-patience 40s"},
+	{"drop-settled-contents", "read,durable", "--faults kill:node --gap 1s --longest-fault 2s --longest-patience 40s"},
 	{"chain-skips-tail", "append,read", "--faults= --scenario appends"},
-	{"requests-skip-tail", "append", "--faults kill:node --gap 1s --longest-fault 3s --scenario appends"},
+	{"requests-skip-tail", "append", "--faults commit-point --gap 1s --longest-fault 3s --scenario appends"},
 	{"sweep-live-bulk,small-logs", "read,durable,crash", "--faults= --longest-patience 40s"},
 	{"drop-patch", "read", "--faults= --scenario pages"},
 }

@@ -63,6 +63,7 @@ var faults = []fault{
 
 // named are dealt only if asked for by name, so that each seed of "all" keeps its meaning.
 var named = []fault{
+	{"commit-point", "node", func(b *blow) error { return b.strikeAt([]string{"index.committed", "tree.committed"}) }},
 	{"no-database", "node", (*blow).noDatabase},
 	{"adrift", "node", func(b *blow) error { return b.cutOff(slices.DeleteFunc(b.members(), b.isVictim), true, true) }},
 	{"freeze", "node primary host", (*blow).freeze},

@@ -305,7 +305,11 @@ func (s *session) land(into client.Branch, key int) {
 		}
 		return
 	}
-	if s.merge(into) && s.rand.IntN(4) == 0 && s.cycle(key) == nil && !s.inDoubt(s.branch.Name) {
+	if !s.merge(into) {
+		return
+	}
+	// What it writes now and never merges is dropped with it, and must take nothing along that has landed.
+	if next := s.rand.IntN(4); next < 2 && s.cycle(key) == nil && next == 0 && !s.inDoubt(s.branch.Name) {
 		s.merge(into)
 	}
 }
