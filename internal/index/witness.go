@@ -40,7 +40,8 @@ func (w *Witness) Record(ctx context.Context, marker branch.RowCut) error {
 	second := make(chan error, 1)
 	hedge := time.AfterFunc(askBothAfter, func() {
 		err := w.recordIn(ctx, other, marker)
-		if second <- err; err == nil {
+		second <- err
+		if err == nil {
 			cancel()
 		}
 	})
