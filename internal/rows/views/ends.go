@@ -1,8 +1,10 @@
 package views
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -27,7 +29,10 @@ type ending struct{ *schema.Column }
 func (e ending) identity() string { return e.Field + " " + e.Stored }
 
 // Greatest is the end of a cut that has none.
-func (e ending) Greatest() string { return (&Order{Column: e.Column}).End() }
+func (e ending) Greatest() string {
+	greatest := map[string]string{"integer": "2147483647", "bigint": "9223372036854775807", "uuid": strings.Repeat("f", 32)}[e.Stored]
+	return schema.Literal(cmp.Or(greatest, "infinity"))
+}
 
 // Ending returns Read.Appended for a template, or nil.
 func (r Read) Ending() identified {

@@ -8,16 +8,17 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// A Read says how a statement reads a keyed table. Scan counts before Key, Key before Order, Order before Aside, and Aside before Few.
+// A Read says how a statement reads a keyed table. Scan counts before Walk, Walk before Key, Key before Aside, and Aside before Few.
 type Read struct {
 	Params int      // the statement's own parameters, which those of Lineage.Args follow
 	Mark   string   // of the statement, for Gate
 	Key    []string // expressions that the columns of the key must equal
 	Few    bool     // an index will find just a few rows
-	Order  *Order
+	Walk   *Walk
 	Aside  *Aside
 	Scan   Scan
-	// MainOnly leaves out all that branches have written, from a read with Key or Few. Lineage.Cut is then the only further parameter.
+	Dense  bool // for Joined: the statement keeps much of the table, so it is never worth searching for each row what hides it
+	// MainOnly is for Source alone, in a query of main's layers whose only further parameter is Lineage.Cut.
 	MainOnly bool
 
 	// Appended is a column of which the statement wants no null, and whose index main's layers need be read in only up to the cut's end.
@@ -26,6 +27,8 @@ type Read struct {
 	Searches []Search // for Few
 	Seek     Seek     // likewise
 	Own      bool     // for Key: a last column, tine_place, says where the row is if it is the branch's own version
+
+	token *source // if the query is a view's, and not inline
 }
 
 // A Search is a condition that can fail, but not on a live row while main has an index on its expression.
@@ -35,15 +38,14 @@ type Search struct {
 	Columns    []*schema.Column // that it names
 }
 
-// Order is a query for the first rows of one table.
+// Order is a query for the first rows of one table, by a side index.
 type Order struct {
 	Alias, Where, By string
 	Count            string         // of the rows wanted, as an int8
-	Column           *schema.Column // the first of By; never null, but in an Aside
+	Column           *schema.Column // the first of By
 	Descending       bool
-	NullsFirst       bool             // and Column may be null
-	Home             string           // the schema of the operators that order Column
-	Columns          []*schema.Column // all that Where and By name
+	NullsFirst       bool   // and Column may be null
+	Home             string // the schema of the operators that order Column
 }
 
 // Direction is that of Column, and NotAfter the operator that is true if its first value does not follow its second.
@@ -53,33 +55,6 @@ func (o *Order) NotAfter() string {
 	return fmt.Sprintf("OPERATOR(%s.%s)", schema.Quote(o.Home), map[bool]string{false: "<=", true: ">="}[o.Descending])
 }
 
-// End is a value that no other follows in this order, or empty if the type has none.
-func (o *Order) End() string {
-	stored, _, _ := strings.Cut(o.Column.Stored, "(")
-	if strings.HasSuffix(o.Column.Stored, "]") {
-		return ""
-	}
-	if strings.HasPrefix(stored, "timestamp") {
-		stored = "date"
-	}
-	ends := map[string][2]string{
-		"smallint": {"32767", "-32768"},
-		"integer":  {"2147483647", "-2147483648"},
-		"bigint":   {"9223372036854775807", "-9223372036854775808"},
-		"date":     {"infinity", "-infinity"},
-		"numeric":  {"NaN", "-Infinity"},
-		"uuid":     {strings.Repeat("f", 32), strings.Repeat("0", 32)},
-	}[stored]
-	end := ends[0]
-	if o.Descending {
-		end = ends[1]
-	}
-	if end == "" {
-		return ""
-	}
-	return "'" + end + "'"
-}
-
 // Args returns the parameters that inline queries take.
 func (l Lineage) Args(generation string) []string {
 	return []string{l.Branch, l.Branches, l.Snapshots, l.Cut, generation, strconv.FormatInt(l.Discards, 10)}
@@ -87,6 +62,9 @@ func (l Lineage) Args(generation string) []string {
 
 // Source reads the lineage from the parameters.
 func (r Read) Source() source {
+	if r.token != nil {
+		return *r.token
+	}
 	param := func(n int, kind string) string { return fmt.Sprintf("$%d::pg_catalog.%s", r.Params+n, kind) }
 	s := source{Sealed: true, Gate: "true", Branch: param(1, "int8"), Branches: param(2, "int8[]"), Snapshots: param(3, "pg_snapshot[]"), Cut: param(4, "pg_snapshot")}
 	if r.MainOnly {
@@ -117,9 +95,6 @@ func (r Read) Marked() string {
 func (r Read) Gate(tables ...*schema.Table) string {
 	s := r.Source()
 	locks := fmt.Sprintf("(%s OR tine_run.unsealed()) AND ", r.Marked())
-	if r.MainOnly {
-		return fmt.Sprintf("(SELECT %s(true OR %s IS NULL))", locks, s.Cut)
-	}
 	for _, t := range tables {
 		locks += fmt.Sprintf("(pg_catalog.pg_try_advisory_xact_lock_shared(tine_run.table_key(%[1]s, %[2]d, 1)) OR tine_run.join_readers(%[1]s, %[2]d)) AND ", s.Branch, t.ID)
 	}
@@ -183,10 +158,10 @@ func (b *Builder) Inline(t *schema.Table, read Read) string {
 	switch {
 	case read.Scan != 0:
 		form = read.Scan.form()
+	case read.Walk != nil:
+		form = "walk"
 	case read.Key != nil:
 		form = "point"
-	case read.Order != nil:
-		form = "first"
 	case read.Aside != nil:
 		form = "indexed aside"
 	case read.Few:

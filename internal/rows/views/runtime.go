@@ -84,7 +84,7 @@ func (r *Runtime) Install(ctx context.Context) error {
 		return nil
 	}
 	var script strings.Builder
-	for _, part := range []string{"values", "context", "made", "shared", "locks", "loose", "table_locks", "refresh", "sets", "events", "lookup", "awaited", "pending", "statements", "serial", "builtins", "clock", "seal", "later", "aliases", "scans", "uses", "sequences", "attempts", "unset", "alter", "direct", "shortcuts"} {
+	for _, part := range []string{"values", "context", "made", "shared", "locks", "loose", "table_locks", "refresh", "sets", "events", "lookup", "awaited", "pending", "statements", "serial", "builtins", "clock", "seal", "later", "aliases", "scans", "outline", "uses", "sequences", "attempts", "unset", "alter", "direct", "shortcuts"} {
 		script.WriteString(file("runtime_" + part))
 	}
 	script.WriteString(sessionScript() + file("runtime_activity"))

@@ -30,27 +30,38 @@ const SurveySQL = `SELECT tine_run.survey($1, $2, $3)`
 
 // For returns the form that serves a table in place of s, or none.
 func (s Scan) For(t *schema.Table) Scan {
-	unfit := func(c *schema.Column) bool {
-		return !hashable(c) || strings.ContainsAny(c.Stored, ".[") || c.Equal != "OPERATOR(pg_catalog.=)"
-	}
 	switch {
 	case s == Untouched:
 	case len(t.Key) == 0:
 		return 0
-	case slices.ContainsFunc(t.KeyColumns(), unfit):
+	case !(table{Table: t}).HashesKeys():
 		return Joined
 	}
 	return s
+}
+
+// HashesKeys reports whether the planner can surely hash the table's keys.
+func (t table) HashesKeys() bool {
+	return !slices.ContainsFunc(t.KeyColumns(), func(c *schema.Column) bool {
+		return !hashable(c) || strings.ContainsAny(c.Stored, ".[") || c.Equal != "OPERATOR(pg_catalog.=)"
+	})
 }
 
 func (s Scan) form() string {
 	return map[Scan]string{Untouched: "untouched", Hashed: "hashed", Joined: "whole"}[s]
 }
 
-// Size estimates a table's rows, from the server's statistics.
-func (r *Runtime) Size(ctx context.Context, id int64) (rows int64, err error) {
-	err = r.store.Pool().QueryRow(ctx, file("size"), id).Scan(&rows)
-	return rows, err
+// A Size estimates the rows of a table's layers, from the server's statistics.
+type Size struct {
+	Rows     int64 // that hold its current ones
+	History  int64
+	Versions int64 // of an average branch that has some
+}
+
+// Size is that of a table.
+func (r *Runtime) Size(ctx context.Context, id int64) (s Size, err error) {
+	err = r.store.Pool().QueryRow(ctx, file("size"), id).Scan(&s.Rows, &s.History, &s.Versions)
+	return s, err
 }
 
 // Distinct estimates the values of one of its fields in the same way.
@@ -76,18 +87,4 @@ func (s source) Typical() source {
 	const hidden = "CASE WHEN (0, 0) OPERATOR(pg_catalog.<) (1, 1) THEN %s END"
 	s.Branches, s.Horizon = fmt.Sprintf(hidden, s.Branches), fmt.Sprintf(hidden, s.Horizon)
 	return s
-}
-
-// compared are the columns by which a query filters and orders.
-type compared []*schema.Column
-
-func (c compared) identity() string { return each(c, "@field", ",") }
-
-// Compared returns those of an Order, or nil if they cannot be looked for in the history.
-func (o *Order) Compared() identified {
-	const most = 30 // a function has 100 arguments, and a key 32 columns
-	if len(o.Columns) > most || slices.ContainsFunc(o.Columns, func(c *schema.Column) bool { return c.Extra }) {
-		return nil
-	}
-	return compared(o.Columns)
 }

@@ -39,8 +39,8 @@ func (pl *planner) plan(c *call) {
 	scope.Describing, scope.Recent = c.values == nil, &st.recent
 	scope.Watched = p.known != nil && (c.values == nil || c.isWhole())
 	if c.values != nil {
-		scope.Nulls = c.isNull
-		defer func() { scope.Nulls = nil }()
+		scope.Nulls, scope.Param = c.isNull, c.values.Param
+		defer func() { scope.Nulls, scope.Param = nil, nil }()
 	}
 	if c.done {
 		c.plan, c.args = &rewrite.Statement{Tag: "SET"}, nil

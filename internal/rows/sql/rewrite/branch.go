@@ -60,19 +60,20 @@ type Branch struct {
 
 // Scope is what a session's statements depend on, besides their text.
 type Scope struct {
-	SearchPath   string               // the setting's text; empty for the server's default
-	Temp         []string             // the session's temporary relations
-	NoArgs       bool                 // the statement must take no parameters but the client's
-	Generated    bool                 // the text is Tine's own, and names types as the database does
-	Describing   bool                 // the statement is to be described, and not run
-	Vouched      bool                 // the branch is known to have the schema that it inherited
-	Serializable bool                 // the transaction must note what it reads
-	Watched      bool                 // the statement may be given hidden results
-	Recent       *Recent              // of the prepared statement, if it is one
-	Nulls        func(param int) bool // whether one of the client's parameters is NULL; nil while unknown
-	Idle         bool                 // no transaction is open
-	Discards     int64                // as in views.Lineage
-	Types        string               // the OIDs of the types that the client has declared for its parameters, as they are on the wire
+	SearchPath   string                                        // the setting's text; empty for the server's default
+	Temp         []string                                      // the session's temporary relations
+	NoArgs       bool                                          // the statement must take no parameters but the client's
+	Generated    bool                                          // the text is Tine's own, and names types as the database does
+	Describing   bool                                          // the statement is to be described, and not run
+	Vouched      bool                                          // the branch is known to have the schema that it inherited
+	Serializable bool                                          // the transaction must note what it reads
+	Watched      bool                                          // the statement may be given hidden results
+	Recent       *Recent                                       // of the prepared statement, if it is one
+	Nulls        func(param int) bool                          // whether one of the client's parameters is NULL; nil while unknown
+	Param        func(param int) (value []byte, inBinary bool) // likewise
+	Idle         bool                                          // no transaction is open
+	Discards     int64                                         // as in views.Lineage
+	Types        string                                        // the OIDs of the types that the client has declared for its parameters, as they are on the wire
 	// Prepared returns the text of one of the session's PREPAREs, or "". It may be nil.
 	Prepared func(name string) string
 	// Ask runs a query in the session's own transaction. It returns nil on failure.
@@ -316,7 +317,7 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 		b.tempOIDs = true
 	}
 	b.fill(ctx, statement.sideIndexes)
-	return b.scanning(ctx, statement, scope, doubt), nil
+	return b.advise(ctx, statement, scope, doubt), nil
 }
 
 func (b *Branch) translate(ctx context.Context, key statementKey, scope Scope, doubt doubt) (*Statement, error) {

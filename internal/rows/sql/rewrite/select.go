@@ -147,14 +147,20 @@ func (t *Translation) relation(n *pg.Node) {
 		t.checkUsable(relation)
 		t.result.readsTable = true
 		t.noteRead(relation.Table)
-		if inline {
-			read.Seek = t.probed[r]
+		if query := t.outlined(r, relation.Table); query != "" {
+			syntax.Replace(n, syntax.Verbatim(query))
+		} else if inline {
+			if read.Walk == nil {
+				read.Seek = t.probed[r]
+			}
 			syntax.Replace(n, syntax.Verbatim(t.builder.Inline(relation.Table, read)))
 			n.GetRangeSubselect().Lateral = read.Key != nil
 		} else if t.placed[r] {
 			point(r, t.builder.Placed(relation.Table))
 		} else if query := t.partOf(relation, r.Inh); query != "" {
 			syntax.Replace(n, parse(query))
+		} else if read, ok := t.plan.Steered[r]; ok {
+			point(r, t.builder.Steered(relation.Table, read))
 		} else if by := t.probed[r]; by != "" {
 			point(r, t.builder.Probed(relation.Table, by))
 		} else {

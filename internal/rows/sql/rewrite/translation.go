@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -29,8 +30,9 @@ type Translation struct {
 	Context context.Context
 
 	// What is asked for. Only a client's statement has these.
-	asked Scope
-	form  shape.Form
+	asked   Scope
+	form    shape.Form
+	outline *outline // that is made in place of the statement
 
 	// What a routine's statement knows of it.
 	alters      bool              // it may change the schema as it runs; see block.go
@@ -214,8 +216,14 @@ func (t *Translation) adopt(plan shape.Plan) {
 	if plan.ScanMode != "" {
 		r.Retryable, r.Scans, r.ScanMode = true, true, plan.ScanMode
 	}
-	if plan.Scanned != nil {
-		r.scans = &scans{text: t.SQL, given: t.form.Given, tables: plan.Scanned}
+	if plan.Without != "" {
+		r.Scans, r.ScanMode = true, plan.Without
+	}
+	if plan.Question != nil {
+		r.advised = &advised{Question: *plan.Question, text: t.SQL, given: t.form.Given}
+	}
+	for relation, read := range plan.Steered {
+		t.probed[relation] = cmp.Or(t.probed[relation], read.Seek, views.ByKey)
 	}
 }
 
@@ -229,5 +237,4 @@ func (s *Statement) settleWatch() {
 		return
 	}
 	s.Read.ID = sha256.Sum256([]byte(s.SQL))
-
 }

@@ -64,6 +64,10 @@ func (t *Translation) translate(statement *pg.Node) {
 	}
 
 	// What it means, and whether a branch may run it.
+	if t.outline != nil || t.form.Advice != nil {
+		t.Bind(statement)
+		shape.Spell(statement, &t.Statement)
+	}
 	t.prepare(statement)
 	if len(t.placed) > 0 && showsPlace(statement) {
 		t.builder.Differs(differsInPlace)
@@ -71,7 +75,9 @@ func (t *Translation) translate(statement *pg.Node) {
 	t.result.Confirm(statement, t.Bound)
 
 	// How it reads each table.
-	if !t.asked.NoArgs && len(t.placed) == 0 {
+	if t.outline != nil {
+		t.makeOutline(statement)
+	} else if !t.asked.NoArgs && len(t.placed) == 0 {
 		t.adopt(shape.Choose(statement, shape.Input{
 			Statement: &t.Statement, Text: t.SQL, Serializable: t.asked.Serializable, Form: t.form, OnMain: t.onMain, Distinct: t.distinct,
 			Translate: func(condition *pg.Node) { t.sharing.Apart(func() { t.walk(condition) }) },

@@ -10,10 +10,7 @@ import (
 )
 
 // appended returns a column whose index the query may read up to its end, and in which it wants no null: see views.Read.
-func (p *planner) appended(src *analysis.Source, sources []*analysis.Source, order *views.Order) *schema.Column {
-	if order != nil && views.Appended(src.Table, order.Column) {
-		return order.Column
-	}
+func (p *planner) appended(src *analysis.Source, sources []*analysis.Source) *schema.Column {
 	for _, term := range src.Terms {
 		e := term.GetAExpr()
 		greater, less := e.GetLexpr(), e.GetRexpr()

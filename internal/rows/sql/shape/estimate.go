@@ -26,7 +26,7 @@ const assumedValues = 200
 type correction struct{ term, condition *pg.Node }
 
 // correctJoins finds the corrections for a query and its subqueries.
-func (p *planner) correctJoins(top *pg.SelectStmt) {
+func (p *planner) correctJoins(statement *pg.Node) {
 	var level func(s *pg.SelectStmt)
 	level = func(s *pg.SelectStmt) {
 		if s.Larg != nil {
@@ -47,7 +47,7 @@ func (p *planner) correctJoins(top *pg.SelectStmt) {
 			}
 		}
 	}
-	syntax.Inspect(syntax.SelectNode(top), func(n *pg.Node) bool {
+	syntax.Inspect(statement, func(n *pg.Node) bool {
 		if s := n.GetSelectStmt(); s != nil {
 			level(s)
 		}

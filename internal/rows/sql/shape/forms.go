@@ -1,6 +1,7 @@
 package shape
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -35,9 +36,6 @@ func (p *planner) query(statement *pg.Node) {
 	if params > maxParams {
 		return
 	}
-	if p.scans(s, params) {
-		return
-	}
 	where, limit := &s.WhereClause, s.LimitCount
 	if link := onlySubquery(s); link != nil && !p.Serializable {
 		s = link.Subselect.GetSelectStmt()
@@ -62,26 +60,8 @@ func (p *planner) query(statement *pg.Node) {
 			continue
 		}
 		pinned := src.Pinned(sources, i)
-		read := views.Read{Params: params, Key: src.Key(pinned)}
-		src.Few = read.Key != nil || src.Indexed(pinned)
-		if read.Key == nil {
-			read.Searches = p.searches(src, s.WhereClause)
-			read.Few = src.Few || len(read.Searches) > 0 || src.Indexed(src.Listed(sources)) || p.stopsEarly(s)
-			var order *views.Order
-			if len(sources) == 1 && !src.Few {
-				order = p.order(p.asOrdered(s, src, limit), src)
-			}
-			if order != nil && order.Column.NeverNull() && !order.Column.Extra {
-				read.Order = order
-			}
-			if !src.Few {
-				read.Appended = p.appended(src, sources, read.Order)
-			}
-			read.Aside = p.chooseAside(joins{query: s, sources: sources}, src, pinned, order)
-			if a := read.Aside; a != nil && (a.Order != nil || a.Equates && src.Indexed(src.Listed(sources))) {
-				read.Order = nil
-			}
-		}
+		read := p.read(joins{query: s, sources: sources}, src, pinned, limit)
+		read.Params = params
 		reads[src.Item], notes, tables = read, append(notes, p.noteRead(src, pinned)), append(tables, src.Table)
 	}
 	if len(reads) == 0 {
@@ -91,6 +71,48 @@ func (p *planner) query(statement *pg.Node) {
 	p.plan.Gated, p.plan.LimitParam = p.plan.Short && keepsGate(s, tables), int(s.LimitCount.GetParamRef().GetNumber())
 	p.plan.conditions = notes
 	p.plan.gate(where, gate, tables...)
+}
+
+// read chooses the form of one table of the outermost query.
+func (p *planner) read(j joins, src *analysis.Source, pinned map[string]*pg.Node, limit *pg.Node) views.Read {
+	s := j.query
+	way, advised := p.ways[src.Item.GetRangeVar()]
+	var mains views.Read
+	if advised {
+		mains = way.read(p.Form.Layers)
+	}
+	read := views.Read{Key: src.Key(pinned)}
+	if read.Key != nil && (mains.Walk == nil || src.Key(src.Pinned(j.sources, 0)) != nil) {
+		src.Few, p.pinned = true, append(p.pinned, src.Item)
+		return read
+	}
+	src.Few = src.Indexed(pinned)
+	read = views.Read{Searches: p.searches(src, s.WhereClause)}
+	read.Few = src.Few || len(read.Searches) > 0 || src.Indexed(src.Listed(j.sources))
+	wantsAll := read.Few && limit == nil && p.extremes(s) == nil
+	var order *views.Order
+	if len(j.sources) == 1 && !src.Few {
+		order = p.order(p.asOrdered(s), src)
+	}
+	if !src.Few {
+		read.Appended = cmp.Or(mains.Appended, p.appended(src, j.sources))
+	}
+	read.Aside = p.chooseAside(j, src, pinned, order)
+	read.Few, read.Seek = read.Few || mains.Few || !advised && p.stopsEarly(s), mains.Seek
+	if a := read.Aside; wantsAll || len(read.Searches) > 0 || a != nil && (a.Order != nil || a.Equates) {
+		p.pinned = append(p.pinned, src.Item)
+	} else {
+		read.Walk = mains.Walk
+	}
+	src.Few = src.Few || advised && !way.Whole && p.searchesRest(j, src) // so that the tables after it are read by their keys
+	return read
+}
+
+// searchesRest reports whether main's plan searches each of the later tables of a query for the rows of others.
+func (p *planner) searchesRest(j joins, src *analysis.Source) bool {
+	return !slices.ContainsFunc(j.sources[slices.Index(j.sources, src)+1:], func(later *analysis.Source) bool {
+		return !p.ways[later.Item.GetRangeVar()].Inner
+	})
 }
 
 // onlySubquery returns the result of a query like SELECT EXISTS (...), which has nothing else, or nil.

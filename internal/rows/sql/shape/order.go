@@ -13,25 +13,13 @@ import (
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
-// asOrdered returns a query for first rows that are enough to answer s, or s itself. A row that is just
-// asked for is slow to find once main has rewritten the table, and min and max need the same search.
-func (p *planner) asOrdered(s *pg.SelectStmt, src *analysis.Source, limit *pg.Node) *pg.SelectStmt {
-	if len(s.SortClause)+len(s.GroupClause)+len(s.DistinctClause) > 0 || s.HavingClause != nil {
+// asOrdered returns a query for the first row that is enough to answer one of a min or a max, or s itself.
+func (p *planner) asOrdered(s *pg.SelectStmt) *pg.SelectStmt {
+	orders := p.extremes(s)
+	if len(orders) != 1 {
 		return s
 	}
-	first := func(column *pg.Node, direction pg.SortByDir, limit, offset *pg.Node) *pg.SelectStmt {
-		by := pg.MakeSortByNode(column, direction, pg.SortByNulls_SORTBY_NULLS_DEFAULT, -1)
-		return &pg.SelectStmt{WhereClause: s.WhereClause, SortClause: []*pg.Node{by}, LimitCount: limit, LimitOffset: offset, LimitOption: pg.LimitOption_LIMIT_OPTION_COUNT}
-	}
-	if column, direction := p.extreme(s); column != nil {
-		if c := src.ColumnOf(column, nil); c != nil && src.Indexed(map[string]*pg.Node{c.Name: column}) {
-			return first(column, direction, syntax.Expression("1"), nil)
-		}
-	}
-	if limit == nil || s.WhereClause != nil || s.LimitOffset != nil || !p.rowByRow(s, src) {
-		return s
-	}
-	return first(syntax.Column(src.Alias, src.Table.Key[0]), pg.SortByDir_SORTBY_ASC, limit, nil)
+	return &pg.SelectStmt{WhereClause: s.WhereClause, SortClause: orders, LimitCount: syntax.Expression("1"), LimitOption: pg.LimitOption_LIMIT_OPTION_COUNT}
 }
 
 // rowByRow reports whether a query makes one result of each row. An aggregate in a subquery is the outer query's if it has only that one's columns.
@@ -47,29 +35,6 @@ func (p *planner) rowByRow(s *pg.SelectStmt, src *analysis.Source) bool {
 	return !slices.ContainsFunc(s.TargetList, func(n *pg.Node) bool {
 		return p.Aggregates(n) || p.ReturnsSet(n) || syntax.Contains(n, aggregatesOuter)
 	})
-}
-
-// extreme returns the argument of a query's only aggregate, if that is PostgreSQL's min or max, and the order in which it comes first.
-func (p *planner) extreme(s *pg.SelectStmt) (argument *pg.Node, direction pg.SortByDir) {
-	var calls []*pg.Node
-	other := syntax.Contains(pg.MakeListNode(s.TargetList), func(n *pg.Node) bool {
-		if n.GetFuncCall() != nil {
-			calls = append(calls, n)
-		}
-		return n.GetSubLink() != nil || n.GetJsonArrayAgg() != nil || n.GetJsonObjectAgg() != nil
-	})
-	if other || len(calls) != 1 {
-		return nil, 0
-	}
-	call, runs := calls[0].GetFuncCall(), p.Bound.Of(calls[0]).Runs
-	if len(runs) != 1 || runs[0].Schema != "pg_catalog" || runs[0].Users || len(call.Args) != 1 || call.AggFilter != nil || call.Over != nil || len(p.Bound.Of(call.Args[0]).Casts) > 0 {
-		return nil, 0
-	}
-	direction = map[string]pg.SortByDir{"min": pg.SortByDir_SORTBY_ASC, "max": pg.SortByDir_SORTBY_DESC}[runs[0].Name.Name]
-	if direction == 0 || p.Bound.Of(call.Args[0]).Wanted != p.Bound.Of(call.Args[0]).Type { // another type may have another order
-		return nil, 0
-	}
-	return call.Args[0], direction
 }
 
 // order returns nil unless the query just takes the first rows of one table, in the order of its columns.
@@ -114,12 +79,6 @@ func (p *planner) order(s *pg.SelectStmt, src *analysis.Source) *views.Order {
 	if s.LimitOffset != nil {
 		order.Count = "(" + order.Count + " + least(coalesce(" + syntax.DeparseExpression(s.LimitOffset) + "::int8, 0), 1::int8 << 61))"
 	}
-	syntax.Inspect(pg.MakeListNode(append(syntax.Conjuncts(s.WhereClause), s.SortClause...)), func(n *pg.Node) bool {
-		if c := src.ColumnOf(n, sources); c != nil && !slices.Contains(order.Columns, c) {
-			order.Columns = append(order.Columns, c)
-		}
-		return true
-	})
 	if s.WhereClause != nil {
 		order.Where = syntax.DeparseExpression(s.WhereClause)
 	}

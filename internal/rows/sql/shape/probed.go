@@ -21,17 +21,7 @@ type Probed map[*pg.RangeVar]views.Seek
 // FindProbed takes a statement from any site, once it has been bound.
 func FindProbed(statement *pg.Node, in *analysis.Statement) Probed {
 	probed := Probed{}
-	syntax.Inspect(statement, func(n *pg.Node) bool {
-		switch s := syntax.Unwrap(n).(type) {
-		case *pg.SelectStmt:
-			probed.level(in, s, nil)
-		case *pg.UpdateStmt:
-			probed.level(in, &pg.SelectStmt{FromClause: s.FromClause, WhereClause: s.WhereClause, TargetList: slices.Concat(s.TargetList, s.ReturningList)}, s.Relation)
-		case *pg.DeleteStmt:
-			probed.level(in, &pg.SelectStmt{FromClause: s.UsingClause, WhereClause: s.WhereClause, TargetList: s.ReturningList}, s.Relation)
-		}
-		return true
-	})
+	eachLevel(statement, func(s *pg.SelectStmt, target *pg.RangeVar) { probed.level(in, s, target) })
 	return probed
 }
 

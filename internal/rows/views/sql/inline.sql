@@ -1,7 +1,7 @@
 {{/* Queries that the rewriter puts in place of a keyed table. They take the
 lineage as parameters, so they need no token, and each suits one shape of
 statement. A short statement's cost is mostly the setting up of its scans, so
-each form has as few as it can. With MainOnly, the versions are locked but never scanned. */}}
+each form has as few as it can. */}}
 
 {{/* These show every branch's versions, so only a sealed statement can be planned over them. See seal.go. */}}
 {{define "sealed live"}}{{template "sealed" .With (printf "(SELECT * FROM %s WHERE %s) r" .Live .CheckRecorded)}}{{end}}
@@ -22,7 +22,7 @@ function, which costs nothing until it is called. */}}
 {{define "point"}}{{$c := .Arg.Source}}{{$key := .Arg.Matches .Keys}}
 SELECT {{list .All "@field AS @name"}} {{if .Arg.Own}}, tine_place{{end}} FROM (
     (SELECT r.tine_deleted {{if .Arg.Own}}, CASE WHEN r.tine_branch = {{$c.Branch}} THEN r.tine_place END AS tine_place{{end}} {{each .All ", @version AS @field"}} FROM {{.Need "sealed versions"}} r
-     WHERE {{if .Arg.MainOnly}}false{{else}}{{$key}} AND {{$c.Sees "r"}} ORDER BY r.tine_branch DESC LIMIT 1{{end}})
+     WHERE {{$key}} AND {{$c.Sees "r"}} ORDER BY r.tine_branch DESC LIMIT 1)
 {{- if not .Private}}
     UNION ALL
     SELECT false {{if .Arg.Own}}, NULL{{end}}{{with .Recorded}}, {{.}}{{end}} FROM {{.Need "sealed history"}} r WHERE {{$key}} AND {{$c.Kept "r"}} AND NOT r.tine_absent
@@ -56,16 +56,13 @@ AND (u.tine_layer <> 0 OR NOT tine_run.indexed({{$.ID}}, {{literal .Expression}}
 {{define "visible"}}{{$c := .Arg.Source}}{{$u := .Arg.Row}}
 NOT {{$u}}.tine_deleted AND CASE {{$u}}.tine_layer
 {{- if not .Private}}
-    WHEN 0 THEN {{if .Arg.Order}}false{{else}}{{$c.Old $u}}
-        OR NOT {{.Need "changed"}}({{.Arg.Key .Keys "" ", "}}, {{$c.Cut}}){{end}}
-    WHEN 1 THEN {{with .Arg.Order}}({{$c.Kept $u}}){{if not .Column.Equal}} IS TRUE{{end}}{{else}}{{$c.AllKept $u}}{{end}}{{/* or a bitmap of all that main has changed is made */}}
+    WHEN 0 THEN {{$c.Old $u}} OR NOT {{.Need "changed"}}({{.Arg.Key .Keys "" ", "}}, {{$c.Cut}})
+    WHEN 1 THEN {{$c.AllKept $u}}
 {{- end}}
-{{- if .Arg.MainOnly}} ELSE false END{{else}}
     WHEN 2 THEN {{$c.Sees $u}}{{.Arg.Steer .}} END
 AND ({{$u}}.tine_branch = {{$c.Branch}} OR NOT EXISTS (
-    SELECT FROM {{.Need "sealed versions"}} tine_s
+    SELECT FROM {{.Window $c "versions"}} tine_s
     WHERE {{.Arg.Key .Keys "tine_s.@field @equal " " AND "}} AND {{$c.Sees "tine_s"}} AND tine_s.tine_branch > {{$u}}.tine_branch))
-{{- end}}
 {{end}}
 
 {{/* The same for a write by key. It goes straight to the nearest version, past any that the branch has closed. */}}
@@ -82,17 +79,17 @@ AND CASE {{$u}}.tine_layer
 
 {{/* A table that is read from end to end. Main's rows are joined with the keys that hide them, which PostgreSQL can do by hashing, in several
 processes, and on disk if need be. Those keys are a flat union, so that it can search their indexes instead if it expects few rows.
-The coalesce keeps it from reading main's rows in the order of their key, for a merge join. */}}
+The coalesce keeps it from reading main's rows in the order of their key, for a merge join, and on the other side from searching. */}}
 {{define "whole"}}{{$c := .Arg.Source}}
 SELECT {{list .All "@version AS @name"}} FROM {{.Need "sealed versions"}} r
-WHERE {{$c.Sees "r"}} AND NOT r.tine_deleted AND NOT EXISTS ({{template "versions of row" .With $c}} AND s.tine_branch > r.tine_branch)
+WHERE {{$c.Sees "r"}} AND NOT r.tine_deleted AND NOT EXISTS ({{template "versions of row" .With $c}} AND s.tine_branch > r.tine_branch AND pg_catalog.cardinality({{$c.Branches}}) > 1)
 {{- if not .Private}}
 UNION ALL
 SELECT {{.Recorded}} FROM {{.Need "sealed history"}} r WHERE {{$c.AllKept "r"}} AND NOT r.tine_absent AND NOT EXISTS ({{template "versions of row" .With $c}})
 UNION ALL
 SELECT {{list .All "@main"}} FROM {{.Need "sealed live"}} r WHERE NOT EXISTS (
     SELECT FROM {{.Need "sealed layers"}} s WHERE CASE s.tine_layer WHEN 0 THEN false WHEN 1 THEN {{$c.Typical.After "s"}} ELSE {{$c.Typical.Sees "s"}} END
-      AND {{all .Keys "s.@field @equal coalesce(r.@field, r.@field)"}})
+      AND {{if and .Arg.Dense .HashesKeys}}{{all .Keys "coalesce(s.@field, s.@field) @equal coalesce(r.@field, r.@field)"}}{{else}}{{all .Keys "s.@field @equal coalesce(r.@field, r.@field)"}}{{end}})
 {{- end}}
 {{end}}
 
@@ -103,29 +100,3 @@ SELECT FROM {{.Window $c "versions"}} s WHERE {{$c.Sees "s"}} AND {{all .Keys "s
 {{- end}}
 
 {{define "many"}}{{template "keyed rows" .With .Arg.Source}}{{template "layers within end" .}}{{end}}
-
-{{/* ORDER BY with LIMIT. A merge of the layers would search the whole history for
-its first visible row. Main's first rows bound what the other layers can add. One that main has
-rewritten counts too, if the row that it replaced is the same to this query. */}}
-{{define "first"}}{{$c := .Arg.Source}}{{$o := .Arg.Order}}
-WITH tine_first AS MATERIALIZED (
-    SELECT * FROM (
-    {{- $unchanged := printf "(%s OR NOT %s(%s, %s))" ($c.Old "r") (.Need "changed") (list .Keys "r.@field") $c.Cut}}
-        SELECT {{list .All "@main AS @name"}}, {{$unchanged}} AS tine_unchanged FROM {{.Need "sealed live"}} r
-        WHERE {{with $o.Compared}}({{$c.Old "r"}} OR {{$.Need "alike" .}}({{list $.Keys "r.@field"}}, {{$c.Cut}} {{each . ", r.@field"}})){{else}}{{$unchanged}}{{end}}
-{{- if .Arg.Appended}} AND r.{{template "within end" .}}{{end}}
-{{- if not .Arg.MainOnly}}
-          AND NOT EXISTS (SELECT FROM {{.Need "sealed versions"}} s WHERE {{all .Keys "s.@field @equal r.@field"}} AND {{$c.Sees "s"}} OFFSET 0)
-{{- end}}
-    ) {{$o.Alias}} WHERE {{$o.Where}} ORDER BY {{$o.By}} LIMIT {{$o.Count}}
-)
-SELECT {{list .All "@name"}} FROM tine_first WHERE tine_unchanged
-UNION ALL
-{{$last := printf "(SELECT %s FROM tine_first OFFSET greatest(%s, 1) - 1)" (quote $o.Column.Name) $o.Count -}}
-SELECT * FROM ({{template "few" .}} AND u.{{$o.Column.Field}} {{$o.NotAfter}}
-    {{if $o.End}}coalesce({{$last}}, {{$o.End}}){{else}}{{$last}}{{end}}) bounded
-{{- if not $o.End}}
-UNION ALL
-SELECT * FROM ({{template "few" .}} AND {{$last}} IS NULL) unbounded
-{{- end}}
-{{end}}

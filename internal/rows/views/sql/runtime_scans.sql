@@ -33,18 +33,34 @@ BEGIN
 END $$;
 
 -- Sets the planner up for a statement that reads 'plain' tables or 'layered' ones, or whose plan is 'shared'. 'off' puts it back.
+-- Any other words are methods to do without, in a plan that is shared too.
 -- With no statistics for a union, it takes a tenth of a hash table to be in each bucket, and would sort or probe instead.
 -- So operators are made nearly free, and the rest keeps inner loops from looking free too.
 CREATE OR REPLACE FUNCTION tine_run.plan_for(tables text) RETURNS bool
 LANGUAGE plpgsql AS $$
 DECLARE
-    names CONSTANT text[] := '{enable_seqscan,plan_cache_mode,enable_mergejoin,cpu_operator_cost,enable_material,cpu_index_tuple_cost}';
-    wanted text[] := CASE tables WHEN 'shared' THEN '{on}' WHEN 'plain' THEN '{on,force_custom_plan}' WHEN 'layered' THEN '{on,force_custom_plan,off,0.000001,off,0.02}'
-        ELSE pg_catalog.current_setting('tine.planner') END;
+    names text[] := '{enable_seqscan,plan_cache_mode,enable_mergejoin,cpu_operator_cost,enable_material,cpu_index_tuple_cost}';
+    wanted text[];
+    before text[];
 BEGIN
-    PERFORM pg_catalog.set_config('tine.planner', ARRAY(SELECT pg_catalog.current_setting(name) FROM pg_catalog.unnest(names) name)::text, true);
-    PERFORM pg_catalog.set_config(names[i], wanted[i], true) FROM pg_catalog.generate_subscripts(wanted, 1) i;
-    RETURN true;
+    CASE tables
+    WHEN 'shared' THEN wanted := '{on}';
+    WHEN 'plain' THEN wanted := '{on,force_custom_plan}';
+    WHEN 'layered' THEN wanted := '{on,force_custom_plan,off,0.000001,off,0.02}';
+    WHEN 'off' THEN
+        before := pg_catalog.current_setting('tine.planner');
+        names := before[1 : pg_catalog.cardinality(before) / 2];
+        wanted := before[pg_catalog.cardinality(before) / 2 + 1 :];
+    ELSE
+        names := pg_catalog.string_to_array(pg_catalog.regexp_replace(tables, '[a-z]+', E'enable_\\&', 'g'), ' ');
+        wanted := pg_catalog.array_fill('off'::pg_catalog.text, ARRAY[pg_catalog.cardinality(names)]);
+    END CASE;
+    before := names[1 : pg_catalog.cardinality(wanted)];
+    FOR i IN 1 .. pg_catalog.cardinality(wanted) LOOP -- assignments, which take no query
+        before := pg_catalog.array_append(before, pg_catalog.current_setting(names[i]));
+        wanted[i] := pg_catalog.set_config(names[i], wanted[i], true);
+    END LOOP;
+    RETURN pg_catalog.set_config('tine.planner', before::pg_catalog.text, true) IS NOT NULL;
 END $$;
 
 -- Whether one snapshot sees every transaction that another does.

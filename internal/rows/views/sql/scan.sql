@@ -46,18 +46,3 @@ BEGIN
     GET DIAGNOSTICS tine_stack = PG_CONTEXT;
     PERFORM tine_run.signed(tine_stack);
 {{- end}}
-
-{{/* Whether the cut sees a live row, or else one with its key and the same values in some columns. */}}
-{{define "alike"}}
-CREATE FUNCTION {{.Self}}({{list .Keys "tine_@field @type"}}, tine_cut pg_snapshot {{each .Arg ", tine_live_@field @type"}})
-RETURNS bool {{template "definer"}} STABLE COST 1 AS $$
-DECLARE
-    tine_stack text;
-BEGIN
-    GET DIAGNOSTICS tine_stack = PG_CONTEXT;
-    {{- /* The row that the cut sees is nearly always the first that it finds changed, and a hot key has many. */}}
-    RETURN tine_run.outermost(tine_stack) AND coalesce((
-        SELECT (NOT h.tine_absent AND {{.Variables.Kept "h"}} AND record_image_eq(ROW({{list .Arg "h.@field"}}), ROW({{list .Arg "tine_live_@field"}}))) IS TRUE
-        FROM {{.History}} h WHERE {{all .Keys "h.@field @equal tine_@field"}} AND {{.Variables.After "h"}} LIMIT 1), true);
-END $$
-{{end}}

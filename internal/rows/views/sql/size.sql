@@ -1,8 +1,12 @@
--- About how many rows hold a table's current ones. It takes no lock.
-SELECT coalesce(sum(greatest(c.reltuples, pg_stat_get_live_tuples(c.oid))), 0)::int8
+-- A views.Size. It takes no lock.
+WITH counted AS NOT MATERIALIZED (SELECT oid, relkind, reltuples, greatest(reltuples, pg_stat_get_live_tuples(oid)) AS count FROM pg_class)
+SELECT coalesce(sum(c.count), 0)::int8,
+    coalesce((SELECT count FROM counted WHERE oid = to_regclass('tine_rows.h' || $1::int8)), 0)::int8,
+    coalesce((SELECT count / greatest(1, stadistinct, -stadistinct * reltuples) FROM counted LEFT JOIN pg_statistic ON (starelid, staattnum) = (oid, 1)
+              WHERE oid = to_regclass('tine_rows.v' || $1::int8)), 0)::int8
 FROM tine.tables t, LATERAL (
     SELECT unnest(t.leaves || t.relation)
     UNION SELECT to_regclass('tine_rows.' || CASE t.branch WHEN 1 THEN 'h' ELSE 'v' END || t.id) WHERE t.relation IS NULL
     UNION SELECT to_regclass('tine_main.t' || t.id)) holders (holder)
-JOIN pg_class c ON c.oid = holder AND c.relkind <> 'p'
+JOIN counted c ON c.oid = holder AND c.relkind <> 'p'
 WHERE t.id = $1

@@ -1,0 +1,157 @@
+package rewrite
+
+import (
+	"bytes"
+	"context"
+	"strconv"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/bind"
+	"github.com/tinedb/tine/internal/rows/sql/shape"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// An outline is a statement's shape.Outline, translated. It is planned with the values of one run in place of its parameters.
+type outline struct {
+	*shape.Outline
+	layers map[*schema.Table]views.Layer
+	params map[int]parameter
+	pieces []string // of its text, around the parameters
+	holes  []int    // the number of each of those
+}
+
+type parameter struct {
+	kind     *bind.Type // nil if it is not known, or is the user's
+	declared bool
+}
+
+// A value is that of a parameter. Its bytes are nil for NULL.
+type value struct {
+	bytes  []byte
+	binary bool
+}
+
+// values returns those of one run.
+func (s *Statement) values(scope Scope) (values []value) {
+	for _, literal := range s.literals {
+		values = append(values, value{bytes: []byte(literal)})
+	}
+	for n := 1; s.literals == nil && scope.Param != nil && n <= s.advised.Params; n++ {
+		v, binary := scope.Param(n)
+		values = append(values, value{v, binary})
+	}
+	return values
+}
+
+// outline returns nil if the statement has none.
+func (b *Branch) outline(ctx context.Context, a *advised, layers map[*schema.Table]views.Layer, scope Scope, doubt doubt) *outline {
+	t := b.translation(ctx, scope, doubt)
+	o := &outline{layers: layers, params: map[int]parameter{}}
+	t.outline = o
+	translated, err := t.run(a.text)
+	if err != nil || t.ties.session {
+		return nil
+	}
+	scanned, err := pg.Scan(translated.SQL)
+	if err != nil {
+		return nil
+	}
+	from := int32(0)
+	for _, token := range scanned.Tokens {
+		if token.Token == pg.Token_PARAM {
+			n, _ := strconv.Atoi(translated.SQL[token.Start+1 : token.End]) // one that is not a number has no value
+			o.pieces, o.holes, from = append(o.pieces, translated.SQL[from:token.Start]), append(o.holes, n), token.End
+		}
+	}
+	o.pieces, o.Uses = append(o.pieces, translated.SQL[from:]), nil
+	return o
+}
+
+// makeOutline takes the place of shape.Choose.
+func (t *Translation) makeOutline(statement *pg.Node) {
+	inspect(statement, func(n *pg.Node) bool {
+		if known := t.Bound.Of(n); n.GetParamRef() != nil {
+			p := parameter{known.Type, true}
+			if known.Untyped || known.Type == nil {
+				p = parameter{known.Wanted, false}
+			}
+			if p.kind != nil && p.kind.Schema == "pg_catalog" && !p.kind.Own {
+				t.outline.params[int(n.GetParamRef().Number)] = p
+			}
+		}
+		return true
+	})
+	t.outline.Outline = shape.MakeOutline(statement, &t.Statement)
+	t.Bind(statement)
+}
+
+// outlined returns the query that stands for a relation, if the translation is an outline and has one.
+func (t *Translation) outlined(r *pg.RangeVar, table *schema.Table) string {
+	if t.outline == nil {
+		return ""
+	}
+	use, ok := t.outline.Uses[r]
+	if !ok || t.outline.layers[table] == "" {
+		return ""
+	}
+	return t.outline.Tagged(use, t.builder.Outline(table, t.outline.layers[table]))
+}
+
+// longestValue bounds what is shown to the planner, in bytes.
+const longestValue = 64 << 10
+
+// with returns the text to plan. A value that cannot be spelled is given as one that the planner does not know.
+func (o *outline) with(values []value) string {
+	var text strings.Builder
+	for i, n := range o.holes {
+		p, spelled, cast := o.params[n], "", ""
+		if n >= 1 && n <= len(values) {
+			spelled = values[n-1].literal(p.kind)
+		}
+		if p.kind != nil && (p.declared || spelled == "") {
+			cast = "::" + p.kind.SQL()
+		}
+		if spelled == "" {
+			spelled = "(SELECT NULL" + cast + ")"
+		}
+		text.WriteString(o.pieces[i] + "(" + spelled + cast + ")")
+	}
+	return text.String() + o.pieces[len(o.holes)]
+}
+
+var typeMaps = sync.Pool{New: func() any { return pgtype.NewMap() }}
+
+// literal returns a value as SQL, or nothing.
+func (v value) literal(kind *bind.Type) string {
+	text := v.bytes
+	switch {
+	case text == nil:
+		return "NULL"
+	case len(text) > longestValue, v.binary && (kind == nil || kind.Element != nil): // an array's header may claim any size
+		return ""
+	case v.binary:
+		types := typeMaps.Get().(*pgtype.Map)
+		defer typeMaps.Put(types)
+		known, ok := types.TypeForName(kind.Name.Name)
+		if !ok || !strings.Contains("BDNSTU", kind.Category) {
+			return ""
+		}
+		decoded, err := known.Codec.DecodeValue(types, known.OID, pgtype.BinaryFormatCode, text)
+		if err == nil {
+			text, err = types.Encode(known.OID, pgtype.TextFormatCode, decoded, []byte{})
+		}
+		if err != nil {
+			return ""
+		}
+	}
+	if !utf8.Valid(text) || bytes.IndexByte(text, 0) >= 0 {
+		return ""
+	}
+	return schema.Literal(string(text))
+}

@@ -1,0 +1,34 @@
+-- How PostgreSQL would run a query, with the b-trees that its plan names. See outline.go.
+-- It is only advice, so there is none where it would have to fail or wait. It keeps no lock, since it takes them in no fixed order.
+CREATE OR REPLACE FUNCTION tine_run.outline(query text, by_index bool) RETURNS jsonb
+LANGUAGE plpgsql SET lock_timeout = '100ms' SET client_min_messages = error SET max_parallel_workers_per_gather = 0
+SET enable_indexscan = on SET enable_nestloop = on SET enable_hashjoin = on SET enable_mergejoin = on AS $$
+DECLARE
+    plan jsonb;
+BEGIN
+    BEGIN
+        PERFORM pg_catalog.set_config(name, (NOT by_index)::pg_catalog.text, true)
+        FROM pg_catalog.unnest('{enable_seqscan,enable_bitmapscan,enable_sort}'::pg_catalog.text[]) name;
+        EXECUTE pg_catalog.concat('EXPLAIN (VERBOSE, FORMAT JSON) ', query) INTO plan;
+        RAISE 'undone';
+    EXCEPTION WHEN OTHERS THEN
+    END;
+    RETURN tine_run.with_indexes(plan);
+END $$;
+
+-- An index's keys end before the first that is not a column in its usual order. Its columns include those that its predicate tests.
+CREATE OR REPLACE FUNCTION tine_run.with_indexes(plan jsonb) RETURNS jsonb
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    RETURN jsonb_build_object('plan', plan #> '{0,Plan}', 'indexes', (
+        SELECT jsonb_agg(jsonb_build_object('schema', nspname, 'name', relname, 'keys', (
+            SELECT jsonb_agg(jsonb_build_object('descending', indoption[n] & 1 = 1, 'nullsFirst', indoption[n] & 2 = 2, 'column', (
+                SELECT attname FROM pg_attribute, pg_opclass o
+                WHERE (attrelid, attnum, attcollation) = (indrelid, indkey[n], indcollation[n]) AND o.oid = indclass[n] AND opcdefault)) ORDER BY n)
+            FROM generate_series(0, indnkeyatts - 1) n), 'columns', ARRAY(
+            SELECT attname FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
+            WHERE (classid, objid, refobjid) = ('pg_class'::regclass, indexrelid, indrelid) ORDER BY attnum)))
+        FROM pg_class c JOIN pg_index ON indexrelid = c.oid JOIN pg_namespace s ON s.oid = relnamespace
+        WHERE relam = (SELECT oid FROM pg_am WHERE amname = 'btree')
+          AND relname = ANY (ARRAY(SELECT (name #>> '{}')::name FROM jsonb_path_query(plan, 'strict $.**."Index Name"', '{}', true) name))));
+END $$;
