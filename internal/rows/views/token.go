@@ -118,6 +118,7 @@ func (r *Runtime) Sign(l Lineage, sql string) string {
 // source says where a generated query finds the lineage, as SQL expressions.
 type source struct {
 	Sealed                           bool   // the query is part of a sealed statement, and not of a view
+	Trusted                          bool   // it is in a function with Tine's own rights
 	Gate                             string // must pass before any row is returned
 	Branch, Branches, Snapshots, Cut string
 	Horizon                          string // the oldest transaction that Cut may not see

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
+	"log/slog"
 	"math/bits"
 	"slices"
 	"strings"
@@ -45,6 +46,7 @@ type advised struct {
 type variantKey struct {
 	advice, survey string
 	layers         int
+	started        bool
 }
 
 // adviceKey has values only for advice that is Fickle.
@@ -102,28 +104,43 @@ func (b *Branch) advise(ctx context.Context, general *Statement, scope Scope, do
 	if a.MayScan && given.Rows >= float64(b.rewriter.options.LongRead) {
 		key.survey = b.survey(a.Tables, given.Rows, scope)
 	}
-	known, ok := a.variants.Load(key)
-	if !ok {
-		t := b.translation(ctx, scope, doubt)
-		t.form = shape.Form{Given: a.given, Advice: given.Advice, Layers: key.layers}
-		if key.survey != "" {
-			t.form.Scans = map[*schema.Table]views.Scan{}
-			for i, table := range a.Tables {
-				t.form.Scans[table] = views.Scan(key.survey[i])
-			}
+	variant := b.variant(ctx, a, given, key, scope, doubt)
+	if variant == nil {
+		return general
+	}
+	if key.started = b.mayHideMany(ctx, variant.starts); key.started {
+		if started := b.variant(ctx, a, given, key, scope, doubt); started != nil && b.noteStarts(ctx, started.starts, general.values(scope)) {
+			variant = started
 		}
-		translated, err := t.run(a.text)
-		if err != nil || t.ties.session {
-			return general
-		}
-		known, _ = a.variants.LoadOrStore(key, translated)
 	}
 	if general.literals == nil {
+		return variant
+	}
+	lifted := *variant
+	lifted.original, lifted.literals, lifted.Params = general.original, general.literals, 0
+	return &lifted
+}
+
+// variant returns nil if the statement cannot be translated so.
+func (b *Branch) variant(ctx context.Context, a *advised, given advice, key variantKey, scope Scope, doubt doubt) *Statement {
+	if known, ok := a.variants.Load(key); ok {
 		return known.(*Statement)
 	}
-	variant := *known.(*Statement)
-	variant.original, variant.literals, variant.Params = general.original, general.literals, 0
-	return &variant
+	t := b.translation(ctx, scope, doubt)
+	t.form = shape.Form{Given: a.given, Advice: given.Advice, Layers: key.layers, Started: key.started}
+	if key.survey != "" {
+		t.form.Scans = map[*schema.Table]views.Scan{}
+		for i, table := range a.Tables {
+			t.form.Scans[table] = views.Scan(key.survey[i])
+		}
+	}
+	translated, err := t.run(a.text)
+	if err != nil || t.ties.session {
+		slog.Debug("a statement keeps the forms that its text suggests", "error", err)
+		return nil
+	}
+	a.variants.Store(key, translated)
+	return translated
 }
 
 var valuesSeed = maphash.MakeSeed()

@@ -3,6 +3,7 @@ package rewrite
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"strconv"
 	"strings"
 	"sync"
@@ -47,6 +48,14 @@ func (s *Statement) values(scope Scope) (values []value) {
 		values = append(values, value{v, binary})
 	}
 	return values
+}
+
+// valueAt counts from 1. PostgreSQL will refuse a run that lacks one.
+func valueAt(values []value, n int) value {
+	if n < 1 || n > len(values) {
+		return value{}
+	}
+	return values[n-1]
 }
 
 // outline returns nil if the statement has none.
@@ -110,10 +119,8 @@ const longestValue = 64 << 10
 func (o *outline) with(values []value) string {
 	var text strings.Builder
 	for i, n := range o.holes {
-		p, spelled, cast := o.params[n], "", ""
-		if n >= 1 && n <= len(values) {
-			spelled = values[n-1].literal(p.kind)
-		}
+		p, cast := o.params[n], ""
+		spelled := valueAt(values, n).literal(p.kind)
 		if p.kind != nil && (p.declared || spelled == "") {
 			cast = "::" + p.kind.SQL()
 		}
@@ -129,29 +136,42 @@ var typeMaps = sync.Pool{New: func() any { return pgtype.NewMap() }}
 
 // literal returns a value as SQL, or nothing.
 func (v value) literal(kind *bind.Type) string {
+	name := ""
+	if kind != nil && kind.Element == nil && strings.Contains("BDNSTU", kind.Category) { // an array's header may claim any size
+		name = kind.Name.Name
+	}
+	if text, ok := v.text(name); ok {
+		return schema.Literal(text)
+	}
+	return map[bool]string{true: "NULL"}[v.bytes == nil]
+}
+
+// textFor is text for a value that is compared with a column which has a views.ValueType.
+func (v value) textFor(c *schema.Column) (string, bool) {
+	integer := fmt.Sprint("int", len(v.bytes))
+	return v.text(map[string]string{"pg_catalog.int8": integer, "pg_catalog.text": "text", "boolean": "bool", "uuid": "uuid"}[views.ValueType(c)])
+}
+
+// text spells a value that is not NULL. One in binary needs the name of its type.
+func (v value) text(kind string) (_ string, ok bool) {
 	text := v.bytes
-	switch {
-	case text == nil:
-		return "NULL"
-	case len(text) > longestValue, v.binary && (kind == nil || kind.Element != nil): // an array's header may claim any size
-		return ""
-	case v.binary:
+	if text == nil || len(text) > longestValue {
+		return "", false
+	}
+	if v.binary {
 		types := typeMaps.Get().(*pgtype.Map)
 		defer typeMaps.Put(types)
-		known, ok := types.TypeForName(kind.Name.Name)
-		if !ok || !strings.Contains("BDNSTU", kind.Category) {
-			return ""
+		known, ok := types.TypeForName(kind)
+		if !ok {
+			return "", false
 		}
 		decoded, err := known.Codec.DecodeValue(types, known.OID, pgtype.BinaryFormatCode, text)
 		if err == nil {
 			text, err = types.Encode(known.OID, pgtype.TextFormatCode, decoded, []byte{})
 		}
 		if err != nil {
-			return ""
+			return "", false
 		}
 	}
-	if !utf8.Valid(text) || bytes.IndexByte(text, 0) >= 0 {
-		return ""
-	}
-	return schema.Literal(string(text))
+	return string(text), utf8.Valid(text) && bytes.IndexByte(text, 0) < 0
 }

@@ -33,6 +33,7 @@ var (
 		`UPDATE a SET n = n + ? WHERE id = ? RETURNING n`,
 		`DELETE FROM b WHERE id = ? AND part = 1`,
 		`INSERT INTO b VALUES (?, ?, ?) ON CONFLICT DO NOTHING`,
+		`UPDATE a SET b = nullif(b, ?) WHERE id IN (SELECT id FROM a WHERE n <> ? ORDER BY id DESC LIMIT 3 FOR UPDATE)`,
 		`INSERT INTO log VALUES (?, '{}')`,
 		`UPDATE log SET n = ? WHERE n = ?`,
 		`DELETE FROM log WHERE n = ?`,
@@ -57,6 +58,13 @@ var (
 		`SELECT count(*), sum(n), (SELECT max(n) FROM b) FROM a`,
 		`SELECT * FROM a WHERE n > ? AND 10 / (n + 1) < 9 ORDER BY id`,
 		`SELECT * FROM a WHERE (? IS NULL OR id = ?) AND (b = ? OR NULL IS NULL) ORDER BY id`,
+		`SELECT id, b FROM a ORDER BY b DESC, id LIMIT ?`,
+		`SELECT min(id), max(id) + 1, max(b) FROM a WHERE n <> ?`,
+		`SELECT id FROM a WHERE id > (SELECT max(id) - ? FROM a) ORDER BY id`,
+		`SELECT * FROM (SELECT * FROM a ORDER BY id DESC LIMIT ?) a LEFT JOIN b ON b.id = a.b ORDER BY a.id, part`,
+		`SELECT a.id, last.* FROM a, LATERAL (SELECT * FROM b WHERE b.id = a.b ORDER BY part DESC LIMIT 1) last WHERE a.n = ? ORDER BY 1`,
+		`SELECT * FROM b WHERE (id, part) = (SELECT id, part FROM b WHERE n <> ? ORDER BY id, part LIMIT 1)`,
+		`SELECT b, count(*) FROM a GROUP BY b ORDER BY b LIMIT ?`,
 		`SELECT n, count(*) FROM log GROUP BY n ORDER BY n`,
 		`SELECT n FROM log ORDER BY n LIMIT ?`,
 		`SELECT b.n, count(a.id), sum(part) FROM b LEFT JOIN a ON a.b = b.id AND a.n > ? GROUP BY 1 ORDER BY 1`,
@@ -75,7 +83,7 @@ func fill(random *rand.Rand, patterns []string) string {
 // A chain of forks must read like one plain database that took the same writes,
 // while main, each ancestor and a sibling go on changing.
 func TestReadsAgreeWithPlainTables(t *testing.T) {
-	for name, options := range map[string]Options{"small": {}, "large": {LargeTable: -1, FewChanges: 30}} {
+	for name, options := range map[string]Options{"small": {}, "large": {LargeTable: -1, FewChanges: 30}, "walked": {LargeTable: -1, LongRead: 1 << 30}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			readsAgree(t, options)

@@ -153,14 +153,14 @@ func (t *Translation) relation(n *pg.Node) {
 			if read.Walk == nil {
 				read.Seek = t.probed[r]
 			}
-			syntax.Replace(n, syntax.Verbatim(t.builder.Inline(relation.Table, read)))
+			syntax.Replace(n, syntax.Verbatim(t.started(r, t.builder.Inline(relation.Table, read))))
 			n.GetRangeSubselect().Lateral = read.Key != nil
 		} else if t.placed[r] {
 			point(r, t.builder.Placed(relation.Table))
 		} else if query := t.partOf(relation, r.Inh); query != "" {
 			syntax.Replace(n, parse(query))
-		} else if read, ok := t.plan.Steered[r]; ok {
-			point(r, t.builder.Steered(relation.Table, read))
+		} else if _, ok := t.plan.Steered[r]; ok {
+			t.steer(n, relation)
 		} else if by := t.probed[r]; by != "" {
 			point(r, t.builder.Probed(relation.Table, by))
 		} else {

@@ -33,13 +33,14 @@ var methods = [][2]string{{"hashjoin", "Hash Join"}, {"mergejoin", "Merge Join"}
 
 // A Way is how main's plan reads one use of a table. The zero Way is that of one which it does not read.
 type Way struct {
-	Table *schema.Table
-	Whole bool             // it scans much of the table
-	Dense bool             // and keeps much of that
-	Inner bool             // it searches once for each row of another
-	Index []*schema.Column // the keys of the index that it takes
-	Open  bool             // and it may read that up to its end
-	Walk  *views.Walk      // if it stops early. Its Layers is not set.
+	Table  *schema.Table
+	Whole  bool             // it scans much of the table
+	Dense  bool             // and keeps much of that
+	Inner  bool             // it searches once for each row of another
+	Index  []*schema.Column // the keys of the index that it takes
+	Open   bool             // and it may read that up to its end
+	Walk   *views.Walk      // if it stops early. Its Layers is not set.
+	Midway bool             // that begins at a value which the statement gives
 }
 
 // Key tells apart those that lead to different translations.
@@ -47,7 +48,7 @@ func (a *Advice) Key() string {
 	var key strings.Builder
 	fmt.Fprintln(&key, a.Joins, a.Unused)
 	for _, w := range a.Ways {
-		fmt.Fprintln(&key, w.Table != nil, w.Whole, w.Dense, w.Inner, w.Open, w.Walk)
+		fmt.Fprintln(&key, w.Table != nil, w.Whole, w.Dense, w.Inner, w.Open, w.Midway, w.Walk)
 		for _, c := range w.Index {
 			key.WriteString(c.Field)
 		}
@@ -222,6 +223,7 @@ func (r *planReader) scan(n *planNode, d demand, use int) {
 	way.Open = !strings.Contains(search.Condition, " = ")
 	if d.stops && search == n && !slices.ContainsFunc(way.Index, func(c *schema.Column) bool { return c.Extra }) {
 		way.Walk, r.gambles = walk, true
+		way.Midway = strings.Contains(search.Condition, map[bool]string{false: " >", true: " <"}[walk.Steps[len(walk.Steps)-1].Descending])
 	}
 }
 

@@ -51,6 +51,7 @@ type use struct {
 	relation *pg.RangeVar
 	table    *schema.Table
 	item     *pg.Node // of FROM, unless it is a target
+	query    *pg.SelectStmt
 }
 
 // uses lists those that can be read in any form, in an order that depends only on the text.
@@ -60,6 +61,7 @@ func (p *planner) uses(statement *pg.Node) (found []use) {
 			return
 		}
 		if p.Find(schema.Name{Schema: u.relation.Schemaname, Name: u.relation.Relname}).Partition == nil {
+			u.query = s
 			found = append(found, u)
 		}
 	}

@@ -32,16 +32,18 @@ type Input struct {
 
 // A Form tells apart the translations of one text. The zero Form is the general one.
 type Form struct {
-	Given  Params                       // the optional parameters that are not NULL
-	Advice *Advice                      // the answer to Plan.Question
-	Layers int                          // for each views.Walk that it calls for, or 0 for none
-	Scans  map[*schema.Table]views.Scan // the outcome of a survey of the Question's tables
+	Given   Params                       // the optional parameters that are not NULL
+	Advice  *Advice                      // the answer to Plan.Question
+	Layers  int                          // for each views.Walk that it calls for, or 0 for none
+	Started bool                         // the walks begin at their Plan.Starts
+	Scans   map[*schema.Table]views.Scan // the outcome of a survey of the Question's tables
 }
 
 // A Plan says how to read the tables. The zero Plan reads them all through the general views.
 type Plan struct {
 	Reads   map[*pg.Node]views.Read     // by the item of FROM
 	Steered map[*pg.RangeVar]views.Read // for views.Builder.Steered, or for a writer's Seek
+	Starts  map[*pg.RangeVar]Start
 	Write   *Write
 	Params  int // the client's, if the plan is Inline
 
@@ -106,6 +108,7 @@ func Choose(statement *pg.Node, in Input) Plan {
 	}
 	if p.ways != nil && p.plan.ScanMode == "" {
 		p.holdJoins(statement)
+		p.findStarts()
 	}
 	if p.Form.Advice == nil && slices.ContainsFunc(p.used, func(u use) bool { return !p.settled(statement, u) }) {
 		p.plan.Question = &Question{Tables: tablesOf(p.used), Params: syntax.CountParams(statement), MayScan: mayScan && !p.goesAround()}

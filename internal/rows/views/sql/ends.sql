@@ -5,13 +5,14 @@ DECLARE
     tine_stack text;
 BEGIN
     GET DIAGNOSTICS tine_stack = PG_CONTEXT;
-    RETURN CASE WHEN tine_run.outermost(tine_stack) THEN
-        coalesce(tine.end_for({{.ID}}, {{literal .Arg.Field}}, {{literal .Arg.Stored}}, tine_cut), {{.Arg.Greatest}})::{{.Arg.Stored}} END;
+    RETURN CASE WHEN tine_run.outermost(tine_stack) THEN {{template "noted end" .}} END;
 END $$
 {{end}}
+{{define "noted end"}}coalesce(tine.end_for({{.ID}}, {{literal .Arg.Field}}, {{literal .Arg.Stored}}, tine_cut), {{.Arg.Greatest}})::{{.Arg.Stored}}{{end}}
 
 {{/* Follows a row's alias and a dot. */}}
-{{define "within end"}}{{.Arg.Appended.Field}} OPERATOR(pg_catalog.<=) (SELECT {{.Need "end" .Arg.Ending}}({{.Arg.Source.Cut}})){{end}}
+{{define "within end"}}{{.Arg.Appended.Field}} OPERATOR(pg_catalog.<=) (SELECT
+    {{if .Arg.Source.Trusted}}{{template "noted end" .With .Arg.Ending}}{{else}}{{.Need "end" .Arg.Ending}}({{.Arg.Source.Cut}}){{end}}){{end}}
 
 {{/* Keeps the scans of main's two layers from what main has appended since the cut. */}}
 {{define "layers within end"}}{{if .Arg.Appended}} AND (u.tine_layer = 2 OR u.{{template "within end" .}}){{end}}{{end}}

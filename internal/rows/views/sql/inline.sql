@@ -56,7 +56,8 @@ AND (u.tine_layer <> 0 OR NOT tine_run.indexed({{$.ID}}, {{literal .Expression}}
 {{define "visible"}}{{$c := .Arg.Source}}{{$u := .Arg.Row}}
 NOT {{$u}}.tine_deleted AND CASE {{$u}}.tine_layer
 {{- if not .Private}}
-    WHEN 0 THEN {{$c.Old $u}} OR NOT {{.Need "changed"}}({{.Arg.Key .Keys "" ", "}}, {{$c.Cut}})
+    WHEN 0 THEN {{$c.Old $u}} OR NOT {{if $c.Sealed}}{{.Need "changed"}}({{.Arg.Key .Keys "" ", "}}, {{$c.Cut}}){{else}}EXISTS (
+        SELECT FROM {{.History}} tine_h WHERE {{.Arg.Key .Keys "tine_h.@field @equal " " AND "}} AND {{$c.After "tine_h"}} OFFSET 0){{end}}
     WHEN 1 THEN {{$c.AllKept $u}}
 {{- end}}
     WHEN 2 THEN {{$c.Sees $u}}{{.Arg.Steer .}} END

@@ -28,7 +28,7 @@ REVOKE ALL ON ALL ROUTINES IN SCHEMA tine_run FROM PUBLIC;
 GRANT USAGE ON SCHEMA tine_run TO {{.Role}};
 GRANT EXECUTE ON ALL ROUTINES IN SCHEMA tine_run TO {{.Role}};
 REVOKE EXECUTE ON FUNCTION tine_run.key, tine_run.ceiling, tine_run.track, tine_run.build_shortcut, tine_run.room_aside, tine_run.bill, tine_run.spent, tine_run.made_bytes,
-    tine_run.mark, tine_run.locks_of FROM {{.Role}};
+    tine_run.has_versions, tine_run.mark, tine_run.locks_of FROM {{.Role}};
 GRANT SELECT, INSERT, DELETE ON tine_run.events, tine_run.latch, tine_run.lock_sets, tine_run.tally TO {{.Role}};
 GRANT SELECT, INSERT, UPDATE, DELETE ON tine_run.spilled TO {{.Role}};
 GRANT SELECT ON tine_run.schemas, tine.last_fence, tine.last_altered, tine.last_hold, tine.last_rewrite, tine_run.last_caller TO {{.Role}};

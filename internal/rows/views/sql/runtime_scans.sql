@@ -136,3 +136,13 @@ BEGIN
         END IF;
     END LOOP;
 END $$;
+
+-- Whether some branches have more than so many versions of a table. See start.go.
+CREATE OR REPLACE FUNCTION tine_run.has_versions(id int8, branches int8[], many int) RETURNS bool
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET enable_bitmapscan = off SET lock_timeout = '100ms' AS $$
+DECLARE
+    has bool;
+BEGIN
+    EXECUTE format('SELECT EXISTS (SELECT FROM tine_rows.v%s WHERE tine_branch = ANY ($1) OFFSET $2)', id) INTO has USING branches, many;
+    RETURN has;
+END $$;
