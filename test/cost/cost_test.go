@@ -41,9 +41,6 @@ func TestCost(t *testing.T) {
 	t.Cleanup(func() { conclude(t, cells, known) }) // once all the states have ended
 	for _, st := range states {
 		t.Run(st.name, func(t *testing.T) {
-			if st.unsteady && known != nil {
-				t.Skip("its costs vary between runs, so only -strict runs it")
-			}
 			t.Parallel()
 			judged := judge(t, st, known)
 			mu.Lock()

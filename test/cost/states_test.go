@@ -19,8 +19,6 @@ import (
 type state struct {
 	name     string
 	rowHosts int
-	// unsteady says that its plans differ between clusters, for a cause that has not been found. No list can hold of it. See the journal.
-	unsteady bool
 	// catalogs adds the queries of the catalogs, and tables in proportion to the rows for them to pass over.
 	catalogs bool
 	// write, if anybody does, takes the writes from orders 1 to first-1 on to last. What the fork sees of them, plain PostgreSQL gets too.
@@ -37,7 +35,7 @@ const (
 )
 
 var states = []state{
-	{name: "deep", unsteady: true, write: func(s *shop, _, last int) {
+	{name: "deep", write: func(s *shop, _, last int) {
 		branch := s.cluster.Branch(s.t, "main")
 		for level := range depth {
 			branch = s.cluster.Fork(s.t, branch.Name)
@@ -47,8 +45,9 @@ var states = []state{
 		}
 		s.fork = s.open(branch)
 		s.exec(update, 1, last, s.plain)
+		s.awaitShortcuts()
 	}},
-	{name: "row-host", unsteady: true, rowHosts: 1, write: func(s *shop, first, last int) { s.exec(update, first, last, s.main) }},
+	{name: "row-host", rowHosts: 1, write: func(s *shop, first, last int) { s.exec(update, first, last, s.main) }},
 	{name: "fork-backfilled", catalogs: true, write: func(s *shop, first, last int) {
 		s.exec(`ALTER TABLE orders ADD IF NOT EXISTS channel int`, 0, 0, s.fork, s.plain)
 		s.exec(backfill, first, last, s.fork, s.plain)
@@ -108,6 +107,23 @@ func (s *shop) exec(sql string, first, last int, conns ...*pgx.Conn) {
 	for _, conn := range conns {
 		exec(s.t, conn, strings.NewReplacer(":first", fmt.Sprint(first), ":last", fmt.Sprint(last)).Replace(sql))
 		s.stale[conn] = true
+	}
+}
+
+// awaitShortcuts reads in a deep fork until it has both of its shortcuts. They are built once, in the background, when reads have
+// paid for them, and would otherwise be charged to whichever shape was running then.
+func (s *shop) awaitShortcuts() {
+	count := func() int {
+		n, err := ask.One[int](s.t.Context(), s.main, `SELECT count(*) FROM tine_run.shortcuts`)
+		require.NoError(s.t, err)
+		return n
+	}
+	for wanted, deadline := count()+2, time.Now().Add(patience); count() < wanted; {
+		require.True(s.t, time.Now().Before(deadline), "no shortcuts were built")
+		exec(s.t, s.fork, `SELECT sum(random()) FROM (SELECT FROM orders ORDER BY id LIMIT 4000) page`)
+	}
+	for range 2 { // a session takes one with each statement
+		exec(s.t, s.fork, `SELECT`)
 	}
 }
 

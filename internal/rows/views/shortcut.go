@@ -62,7 +62,12 @@ func (r *Runtime) shortcut(heir *branch.View, host branch.HostID) *shortcut {
 
 // Use counts one of the view's statements, and reports whether the next shortcut
 // can be taken. A transaction that began before that was so may not see it.
-func (s *Shortcuts) Use() bool {
+func (s *Shortcuts) Use() bool { return s.save(1) }
+
+// Search counts the rows that a statement seeks in every layer. To copy one costs about ten such searches.
+func (s *Shortcuts) Search(rows int64) { s.save(rows / 10) }
+
+func (s *Shortcuts) save(rows int64) bool {
 	if len(s.pending) == 0 {
 		return false
 	}
@@ -70,7 +75,7 @@ func (s *Shortcuts) Use() bool {
 	if c.ready.Load() {
 		return true
 	}
-	saved := c.saved.Add(int64(s.layers - 1 - len(s.pending)))
+	saved := c.saved.Add(rows * int64(s.layers-1-len(s.pending)))
 	if next := c.next.Load(); saved >= next && next <= maxShortcut && c.runtime.building.CompareAndSwap(false, true) {
 		c.next.Store(2 * saved)
 		go func() { _ = mishap.Run(func() { c.build(s.view.Branch, saved) }) }()

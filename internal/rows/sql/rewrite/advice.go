@@ -104,6 +104,9 @@ func (b *Branch) advise(ctx context.Context, general *Statement, scope Scope, do
 	if a.MayScan && given.Rows >= float64(b.rewriter.options.LongRead) {
 		key.survey = b.survey(a.Tables, given.Rows, scope)
 	}
+	if key.survey == "" {
+		b.shortcuts.Search(int64(min(given.Rows, defaultLongRead)))
+	}
 	variant := b.variant(ctx, a, given, key, scope, doubt)
 	if variant == nil {
 		return general
