@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -177,9 +178,19 @@ func (u unique) Candidates(probe, keys string) string {
 // longestFill bounds the time for which a copy holds back the server's oldest transaction.
 const longestFill = 10 * time.Minute
 
-// Fill makes a side index cover what a branch sees, unless someone else is filling it, or the lineage has written
-// fewer versions than least. It gives up once the branch is discarded. Unless allowed is zero, it is the branch's limit on bytes.
-func (r *Runtime) Fill(ctx context.Context, user branch.ID, name string, l Lineage, least, allowed int64) error {
+// An Obstacle is what kept a side index from being filled, if anything did.
+type Obstacle string
+
+// The obstacles. Fill waits out the last.
+const (
+	NoRoom    Obstacle = "room"
+	OverLimit Obstacle = "limit"
+	busy      Obstacle = "busy" // someone else is filling it for the first time
+)
+
+// Fill makes a side index cover what a branch sees, unless the lineage has written fewer versions than least.
+// It gives up once the branch is discarded. Unless allowed is zero, it is the branch's limit on bytes.
+func (r *Runtime) Fill(ctx context.Context, user branch.ID, name string, l Lineage, least, allowed int64) (Obstacle, error) {
 	ctx, cancel := context.WithTimeout(ctx, longestFill)
 	defer cancel()
 	go func() {
@@ -193,7 +204,15 @@ func (r *Runtime) Fill(ctx context.Context, user branch.ID, name string, l Linea
 			}
 		}
 	}()
-	_, err := r.store.Pool().Exec(ctx, "CALL "+name+"_fill($1::text::pg_snapshot, $2::text::int8[], $3::text::pg_snapshot[], $4, $5, nullif($6::int8, 0))",
-		l.Cut, l.Branches, l.Snapshots, least, user, allowed)
-	return err
+	for tries := 1; ; tries++ {
+		obstacle, err := ask.One[Obstacle](ctx, r.store.Pool(), "CALL "+name+"_fill($1::text::pg_snapshot, $2::text::int8[], $3::text::pg_snapshot[], $4, $5, nullif($6::int8, 0), '')",
+			l.Cut, l.Branches, l.Snapshots, least, user, allowed)
+		// The first attempt that finds no room makes some.
+		if again := obstacle == busy || obstacle == NoRoom && tries == 1; err != nil || !again {
+			return obstacle, err
+		}
+		if !retry.Sleep(ctx, 50*time.Millisecond) {
+			return "", ctx.Err()
+		}
+	}
 }

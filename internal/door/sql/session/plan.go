@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -122,6 +123,7 @@ func (pl *planner) rewrite(sql string) *rewrite.Statement {
 	}
 	if p.branch.Differs == nil {
 		p.branch.Differs = p.differs
+		p.branch.Warn = func(w *pgconn.PgError) { p.client.Send((*pgproto3.NoticeResponse)(response("WARNING", w))) }
 	}
 	before := p.branch.Translated
 	plan, err := p.branch.Rewrite(p.translating(true), sql, *scope)

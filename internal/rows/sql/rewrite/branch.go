@@ -32,6 +32,8 @@ type Branch struct {
 	Translated int
 	// Differs, if set, hears the Differences of each text that code gives to EXECUTE, as that is translated.
 	Differs func(names []string)
+	// Warn, if set, gives the client a warning.
+	Warn func(*pgconn.PgError)
 
 	rewriter  *Rewriter
 	view      *branch.View
@@ -316,7 +318,11 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 	if statement.tempOIDs {
 		b.tempOIDs = true
 	}
-	b.fill(ctx, statement.sideIndexes)
+	if !scope.Describing {
+		if err := b.fill(ctx, statement.sideIndexes); err != nil {
+			return nil, err
+		}
+	}
 	return b.advise(ctx, statement, scope, doubt), nil
 }
 

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -25,9 +24,8 @@ var (
 	databases atomic.Int64
 )
 
-// Tests count the rows that a statement reads, which must depend neither on when autovacuum comes round nor on how long a side index takes to fill.
+// Tests count the rows that a statement reads, which must not depend on when autovacuum comes round.
 func TestMain(m *testing.M) {
-	fillPatience = 2 * time.Minute
 	postgrestest.Main(m, map[string]string{"shared_buffers": "1GB", "autovacuum": "off"}, &serverURL)
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -183,7 +184,9 @@ func TestASetFindsADuplicateThatIsBeingCopied(t *testing.T) {
 	s := w.open(w.fork(w.root))
 	s.must(`CREATE UNIQUE INDEX ON t (mail)`)
 	s.must(`SELECT id FROM t WHERE mail = 'M5'`)
-	w.rewriter.filling.Lock() // from here on only the test fills
+	for n := range mostFills { // from here on only the test fills
+		w.rewriter.filling[fmt.Sprint(n)] = new(filling)
+	}
 	s.must(`INSERT INTO t (id, at, mail) SELECT -i, 1, 'own' || i FROM generate_series(1, 600) i`)
 
 	name, l := w.main.must(`SELECT left(oid::regclass::text, -length('_lacks')) FROM pg_class WHERE relname ~ '^side_index.*_lacks$'`), s.branch.lineage
@@ -204,4 +207,19 @@ func TestASetFindsADuplicateThatIsBeingCopied(t *testing.T) {
 	require.NoError(t, fill.Commit(t.Context()))
 	require.ErrorContains(t, <-failed, "23505")
 	require.Equal(t, "600", w.main.must(`SELECT count(*) FROM `+name+`_entries WHERE tine_branch <> 0`))
+}
+
+func TestAnIndexThatIsLeftUnbuiltIsToldOf(t *testing.T) {
+	w := newWorld(t, asideTables, Options{LargeTable: 100})
+	view := w.fork(w.root)
+	view.MaxBytes = 300 << 10
+	for view, hint := range map[*branch.View]string{w.fork(w.root): "", view: "limit on bytes"} {
+		s, warned := w.open(view), ""
+		s.branch.Warn = func(warning *pgconn.PgError) { warned += warning.Hint }
+		s.must(fmt.Sprintf(`CREATE INDEX ON t (lower(mail), (id + %d))`, view.Branch))
+		read := s.reading(`^t(_pkey)?$`, `SELECT id FROM t WHERE lower(mail) = 'm5'`)
+		require.Equal(t, hint == "", read < 100, "the first statement read %d rows", read)
+		require.Equal(t, hint == "", warned == "")
+		require.Contains(t, warned, hint)
+	}
 }

@@ -24,6 +24,8 @@ const (
 	// lookEvery is the number of runs after which a node looks again, and for a walk that begins midway its square. It looks at a note also after noteLifetime.
 	lookEvery    = 16
 	noteLifetime = time.Second
+	// lookPatience is how long a statement waits for one, before it runs without.
+	lookPatience = 2 * time.Second
 	// mostLooks bounds the node's connections that this takes.
 	mostLooks = 2
 )
@@ -89,7 +91,9 @@ func (b *Branch) mayHideMany(ctx context.Context, starts []start) bool {
 	lineage := b.lineage
 	return slices.ContainsFunc(starts, func(s start) bool {
 		known := b.lookUp(lookKey{branch: b.view.Branch, table: s.Table.ID}, 0)
-		due := func() bool { return !known.found && (known.at.IsZero() || known.runs < map[bool]int{true: -lookEvery * lookEvery}[s.Midway]) }
+		due := func() bool {
+			return !known.found && (known.at.IsZero() || known.runs < map[bool]int{true: -lookEvery * lookEvery}[s.Midway])
+		}
 		return b.look(ctx, known, due, func(ctx context.Context) (bool, error) {
 			return b.rewriter.runtime.MayHideMany(ctx, s.Table.ID, lineage)
 		})
@@ -148,7 +152,7 @@ func (b *Branch) look(ctx context.Context, known *look, due func() bool, ask fun
 		select {
 		case <-ended:
 		case <-ctx.Done():
-		case <-time.After(fillPatience):
+		case <-time.After(lookPatience):
 		}
 	}
 	known.Lock()

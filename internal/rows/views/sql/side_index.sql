@@ -38,8 +38,8 @@ BEGIN
     END IF;
 END $$;
 
-{{/* Nothing is copied until the lineage has written so many versions, which is none if main's table is large. */}}
-CREATE PROCEDURE {{.Self}}_fill(cut pg_snapshot, branches int8[], snapshots pg_snapshot[], least_written int8, payer int8, allowed int8)
+{{/* Nothing is copied until the lineage has written so many versions, which is none if main's table is large. An obstacle is a views.Obstacle. */}}
+CREATE PROCEDURE {{.Self}}_fill(cut pg_snapshot, branches int8[], snapshots pg_snapshot[], least_written int8, payer int8, allowed int8, INOUT obstacle text DEFAULT '')
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' SET jit = off AS $$
 DECLARE
     covers bool;
@@ -58,6 +58,7 @@ BEGIN
         DELETE FROM {{.Self}}_users WHERE ctid = ANY (ARRAY(SELECT ctid FROM {{.Self}}_users WHERE tine.fenced(branch) FOR UPDATE SKIP LOCKED));
     END IF;
     IF NOT pg_try_advisory_xact_lock(hashtext('tine side index'), '{{.Self}}'::regclass::int) THEN
+        obstacle := CASE WHEN EXISTS (SELECT FROM {{.Self}}_covered tine_c WHERE tine_c.branch = 0 AND tine_run.covers(snapshot, cut)) THEN '' ELSE 'busy' END;
         RETURN;
     END IF;
     covers := EXISTS (SELECT FROM {{.Self}}_covered tine_c WHERE tine_c.branch = 0 AND tine_run.covers(snapshot, cut));
@@ -83,7 +84,8 @@ BEGIN
     wanted := 2 * (plan #>> '{0,Plan,Plan Rows}')::numeric * (32 + (plan #>> '{0,Plan,Plan Width}')::numeric);
     had := pg_total_relation_size('{{.Self}}_entries');
     wanted := greatest(wanted - had, 0) + 128 * coalesce(written, 0);
-    IF tine_run.spent(payer) + wanted > allowed OR NOT tine_run.room_aside(wanted, {{.Arg.Room}}) THEN
+    obstacle := CASE WHEN tine_run.spent(payer) + wanted > allowed THEN 'limit' WHEN tine_run.room_aside(wanted, {{.Arg.Room}}) THEN '' ELSE 'room' END;
+    IF obstacle <> '' THEN
         RETURN;
     END IF;
     BEGIN
@@ -98,6 +100,7 @@ BEGIN
         END LOOP;
         PERFORM tine_run.within_limit(tine_run.spent(payer) + pg_total_relation_size('{{.Self}}_entries') - had, allowed);
     EXCEPTION WHEN SQLSTATE 'TN053' THEN -- the estimate was too low, and the dead entries still take room
+        obstacle := 'limit';
     END;
     PERFORM tine_run.bill(payer, pg_total_relation_size('{{.Self}}_entries') - had) WHERE allowed IS NOT NULL;
     PERFORM tine.check_open(branches[1]); -- or reclaim may have taken what was to be copied
