@@ -22,8 +22,6 @@ import (
 // its forms: see shape.Advice. If that plan reads many rows, a survey and a plan for each run cost little beside it: see views.Scan.
 
 const (
-	// tinyTable is a number of rows that any form reads in less time than a plan takes.
-	tinyTable         = 256
 	defaultLargeTable = 20_000
 	defaultLongRead   = 5_000
 	defaultFewChanges = 50_000
@@ -39,6 +37,7 @@ type advised struct {
 	shape.Question
 	text     string
 	given    shape.Params
+	passing  bool     // the first translation is tied to its session, so that nothing here is used twice
 	outlines sync.Map // of *outline, by the tables' stand-ins
 	variants sync.Map // of *Statement, by their variantKey
 }
@@ -138,7 +137,7 @@ func (b *Branch) variant(ctx context.Context, a *advised, given advice, key vari
 		}
 	}
 	translated, err := t.run(a.text)
-	if err != nil || t.ties.session {
+	if err != nil || t.ties.session && !a.passing {
 		slog.Debug("a statement keeps the forms that its text suggests", "error", err)
 		return nil
 	}
@@ -154,10 +153,10 @@ func (b *Branch) adviceFor(ctx context.Context, general *Statement, scope Scope,
 	var sizes []byte
 	largest := int64(0)
 	for _, table := range a.Tables {
-		layer, rows := r.size(ctx, table.ID).StandIn(table, tinyTable)
+		layer, rows := r.size(ctx, table.ID).StandIn(table, shape.TinyTable)
 		sizes, largest = append(sizes, layer[0], byte(bits.Len64(uint64(rows))/2)), max(largest, rows) // a fourfold growth counts
 	}
-	if largest < min(tinyTable, r.options.LargeTable) {
+	if largest < min(shape.TinyTable, r.options.LargeTable) {
 		return advice{}
 	}
 	anyValues := adviceKey{of: a, sizes: string(sizes)}
@@ -176,7 +175,7 @@ func (b *Branch) adviceFor(ctx context.Context, general *Statement, scope Scope,
 	if known, ok = r.advice.GetIfPresent(theseValues); ok {
 		return known
 	}
-	known = b.askAdvice(ctx, a, values, largest < tinyTable, scope, doubt)
+	known = b.askAdvice(ctx, a, values, largest < shape.TinyTable, scope, doubt)
 	if known.Advice != nil && known.Fickle {
 		r.advice.Set(theseValues, known)
 	}
@@ -187,7 +186,7 @@ func (b *Branch) adviceFor(ctx context.Context, general *Statement, scope Scope,
 func (b *Branch) askAdvice(ctx context.Context, a *advised, values []value, byIndex bool, scope Scope, doubt doubt) advice {
 	layers, rows, key := map[*schema.Table]views.Layer{}, map[*schema.Table]int64{}, ""
 	for _, table := range a.Tables {
-		layers[table], rows[table] = b.rewriter.size(ctx, table.ID).StandIn(table, tinyTable)
+		layers[table], rows[table] = b.rewriter.size(ctx, table.ID).StandIn(table, shape.TinyTable)
 		key += string(layers[table])
 	}
 	known, ok := a.outlines.Load(key)

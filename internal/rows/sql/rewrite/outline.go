@@ -64,7 +64,7 @@ func (b *Branch) outline(ctx context.Context, a *advised, layers map[*schema.Tab
 	o := &outline{layers: layers, params: map[int]parameter{}}
 	t.outline = o
 	translated, err := t.run(a.text)
-	if err != nil || t.ties.session {
+	if err != nil || t.ties.session && !a.passing {
 		return nil
 	}
 	scanned, err := pg.Scan(translated.SQL)

@@ -202,6 +202,9 @@ func (t *Translation) finished(sql string) *Statement {
 		result.Bulk = 0
 	}
 	result.Retryable = result.Retryable || (result.readsCatalog || result.Calls && result.target != "") && result.readsTable // see EnterArgs
+	if result.advised != nil {
+		result.advised.passing = t.ties.session
+	}
 	result.noteRefreshes(t.Catalog)
 	result.settleWatch()
 	return &result

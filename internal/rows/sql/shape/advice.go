@@ -97,6 +97,9 @@ type demand struct {
 	inner bool
 }
 
+// TinyTable is a number of rows that any form reads in less time than a plan takes.
+const TinyTable = 256
+
 // much is the share of a table from which a scan beats a search for each row.
 const much = 0.1
 
@@ -112,6 +115,7 @@ type planReader struct {
 	types   []string // of the nodes
 	filters bool     // a scan passes over rows by a condition
 	gambles bool     // one counts on stopping early
+	scans   bool     // one reads much of a table that is not tiny
 }
 
 // Advise takes the result of views.OutlineSQL, and the number of rows in what stood for each table.
@@ -131,7 +135,7 @@ func (o *Outline) Advise(answer string, rows func(*schema.Table) int64) (*Advice
 		}
 	}
 	r.advice.Joins = slices.ContainsFunc(r.types, func(t string) bool { return t == "Nested Loop" || strings.HasSuffix(t, " Join") })
-	r.advice.Fickle = r.filters && r.gambles || slices.ContainsFunc(r.advice.Ways, func(w Way) bool { return w.Whole })
+	r.advice.Fickle = r.filters && r.gambles || r.scans
 	return &r.advice, nil
 }
 
@@ -205,6 +209,7 @@ func (r *planReader) scan(n *planNode, d demand, use int) {
 	*way = Way{Table: table, Inner: d.inner && n.Type != "Seq Scan"}
 	way.Whole = !way.Inner && read >= much*size
 	way.Dense = way.Whole && n.Rows*d.share >= much*size
+	r.scans = r.scans || way.Whole && read >= TinyTable
 	r.filters = r.filters || strings.Contains(n.Filter, " AND ")
 
 	walk := r.walk(table, n.Schema, search)
