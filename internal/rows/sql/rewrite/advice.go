@@ -110,7 +110,8 @@ func (b *Branch) advise(ctx context.Context, general *Statement, scope Scope, do
 	if variant == nil {
 		return general
 	}
-	if key.started = b.mayHideMany(ctx, variant.starts); key.started {
+	key.started = b.mayHideMany(ctx, variant.starts)
+	if key.started {
 		if started := b.variant(ctx, a, given, key, scope, doubt); started != nil && b.noteStarts(ctx, started.starts, general.values(scope)) {
 			variant = started
 		}
@@ -172,7 +173,7 @@ func (b *Branch) adviceFor(ctx context.Context, general *Statement, scope Scope,
 		_ = hash.WriteByte(0)
 	}
 	theseValues := adviceKey{a, anyValues.sizes, hash.Sum64() | 1}
-	if known, ok = r.advice.GetIfPresent(theseValues); ok {
+	if known, ok := r.advice.GetIfPresent(theseValues); ok {
 		return known
 	}
 	known = b.askAdvice(ctx, a, values, largest < shape.TinyTable, scope, doubt)

@@ -78,7 +78,8 @@ func (b *Branch) fill(ctx context.Context, indexes map[string]int64) error {
 				break
 			}
 			var f *filling
-			if f, mine = b.startFill(ctx, key, table); f == nil {
+			f, mine = b.startFill(ctx, key, table)
+			if f == nil {
 				break
 			}
 			if err := ddl.Await(ctx, f.ended); err != nil {

@@ -94,7 +94,8 @@ func (p *planner) value(e *pg.Node, c *schema.Column) (v Value, ok bool) {
 	}
 	bare := e
 	if cast := e.GetTypeCast(); cast != nil {
-		if bare = cast.Arg; len(cast.TypeName.Typmods) > 0 || !p.Bound.Of(bare).Untyped && !p.Bound.Of(bare).Type.Is(alike...) {
+		bare = cast.Arg
+		if len(cast.TypeName.Typmods) > 0 || !p.Bound.Of(bare).Untyped && !p.Bound.Of(bare).Type.Is(alike...) {
 			return v, false
 		}
 	}
