@@ -28,7 +28,7 @@ func showEveryCut(t *testing.T, bits int) {
 	random := rand.New(rand.NewPCG(1, 2))
 	number := func(n int) []byte { return strconv.AppendInt(nil, int64(random.IntN(n)-n/2), 10) }
 	account := &copies{most: 1 << 40, all: map[copyKey]*tableCopy{}}
-	c, cuts, answered := account.of(table, "", bits), []map[string]row{{}}, 0
+	c, cuts, answered, notes := account.of(table, "", bits), []map[string]row{{}}, 0, 0
 	matching := func(p *probe, at epoch) []row {
 		return slices.DeleteFunc(slices.Collect(maps.Values(cuts[at])), func(r row) bool { return !p.finds(table, r) })
 	}
@@ -50,6 +50,10 @@ func showEveryCut(t *testing.T, bits int) {
 		if random.IntN(8) == 0 {
 			c.sweep(random.IntN(2) == 0)
 		}
+		if random.IntN(4) == 0 {
+			c.forgetUnread()
+			notes += len(c.forgotten)
+		}
 		if at := max(c.floor, c.last-3); random.IntN(60) == 0 {
 			pages := map[address]rows{}
 			for _, r := range cuts[at] {
@@ -62,7 +66,7 @@ func showEveryCut(t *testing.T, bits int) {
 			}
 			c.fillWhole(pages, at)
 		}
-		for range 20 {
+		for range 1 + random.IntN(40) {
 			at, column := c.last-epoch(random.IntN(min(int(c.last), 30))), place(random.IntN(2))
 			text := number([]int{100, 8}[column])
 			n, _ := table.Kinds[column].number(text, false)
@@ -79,14 +83,41 @@ func showEveryCut(t *testing.T, bits int) {
 				require.ElementsMatch(t, matching(&p, at), found)
 				answered++
 			default:
-				require.Less(t, at, c.floor)
+				require.Less(t, at, max(c.floor, c.forgotten[c.addressOf(column, n)]))
 			}
 		}
 	}
 	require.Greater(t, answered, 3000)
+	require.Equal(t, bits == smallPageBits, notes > 100)
 	for c.floor < c.last || len(c.slots) > 0 {
 		c.sweep(true)
 		c.sweep(false)
 	}
 	require.EqualValues(t, copyBytes, account.bytes.Load(), "all that was charged has been given back")
+}
+
+// Main changes ten times as many rows as the room would hold, and only a few of them are ever read.
+func TestAnOldCutOutlivesChangesThatNobodyReads(t *testing.T) {
+	table := TableOf("", &schema.Table{Columns: []schema.Column{{Name: "id", Stored: "bigint", Equal: "OPERATOR(pg_catalog.=)"}, {Name: "n", Stored: "numeric"}}, Key: []string{"id"}})
+	version := func(id int, at epoch) row {
+		return appendRow(nil, [][]byte{[]byte(strconv.Itoa(id)), []byte(strconv.Itoa(int(at)))}, false)
+	}
+	account := &copies{most: 2 << 20, all: map[copyKey]*tableCopy{}}
+	account.sweeping.Store(true) // so that only this goroutine does
+	c, hot := account.of(table, "", smallPageBits), &probe{span{0, 0, 0}, []byte("0")}
+	c.fill(address{}, "", []rows{rows(nil).with(version(0, 0))}, 0)
+	for cold := 4; c.last < 200; {
+		c.last++
+		c.record(change{version(0, c.last-1), version(0, c.last)}, c.last)
+		for end := cold + 400; cold < end; cold++ {
+			c.record(change{version(cold, 0), version(cold, c.last)}, c.last)
+		}
+		account.sweep()
+		account.sweeping.Store(true)
+		c.used.Store(true)
+		found, lack := c.find(hot, 0, nil)
+		require.Equal(t, nothing, lack, "at epoch %d", c.last)
+		require.Equal(t, []row{version(0, 0)}, found)
+	}
+	require.LessOrEqual(t, account.bytes.Load(), account.most)
 }
