@@ -48,3 +48,9 @@ A machine with cores to spare forms few convoys, and gains nothing. In a saturat
 One lane, for two, took another 4 to 5% off PostgreSQL in a local run and added a quarter to a read's median wait. Two were kept.
 
 The guess had been that a convoy would bring a read down to its cost in a tight loop. It does not. Its six reads have different plans, and starting an executor on each is still a fifth of PostgreSQL's time, as is running it.
+
+## Removed in 0.7.0
+
+Once the door [composed](composed-answers.md) short reads, two standard reads in a thousand reached a convoy. The same held for main-only reads, a second translation that left out branches' versions.
+With both off, and kept answers too, a fair rollout on a million rows cost PostgreSQL 1.74 and 1.69 times its clients' CPU, against 1.75 and 1.79.
+So both went, in "Delete convoys and main-only reads, and choose a statement's route once". Kept answers stayed: on ten million rows, with keys drawn as if from 2 TB, they saved 11% (735 ms against 823).
