@@ -16,7 +16,7 @@
 //
 //	walk.go     the query, and the loops that carry it out
 //	compose.go  what a branch gives those, and what they wait for
-//	pages.go    pages of main, and a log of how its cuts differ; copies.go, forget.go and whole.go decide how much is held
+//	pages.go    pages of main (page.go), and a log of how its cuts differ; copies.go, forget.go and whole.go decide how much is held
 //	layer.go    what branches wrote
 //	fetch.go    the queries that bring all that; lane.go carries those that a read waits for
 //

@@ -50,7 +50,7 @@ func (c *tableCopy) forget(h *history) {
 			c.charge(0, noteBytes)
 		}
 		if s := c.slots[page]; s != nil {
-			s.changes = slices.DeleteFunc(s.changes, func(other *history) bool { return other == h })
+			s.changes = slices.DeleteFunc(s.changes, h.is)
 			c.dropIfEmpty(page, s)
 		}
 	}

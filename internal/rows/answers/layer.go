@@ -7,6 +7,7 @@ import (
 
 // A layer is the rows that some branches have written, the nearest version of each. It never changes. A nil layer has none.
 type layer struct {
+	keys  [4]uint64 // a bit for each of its keys' first columns, so that most probes touch nothing else
 	by    []listing // by watched column, for those that are Searched. The first, which is the key's, has deletions too.
 	bytes int
 }
@@ -39,6 +40,8 @@ func newLayer(table *Table, versions []version) *layer {
 			continue
 		}
 		seen[string(v.row.key(table))] = true
+		n, _ := v.row.number(table, 0)
+		l.keys[uint8(n)/64] |= 1 << (uint8(n) % 64)
 		l.bytes += 32 + cap(v.row) + 16*len(table.Searched)
 		for _, column := range table.Searched {
 			if n, ok := v.row.number(table, column); ok && (column == 0 || !v.deleted) {
@@ -66,14 +69,16 @@ func (by *listing) within(low, high int64) []*version {
 	return by.versions[first:end]
 }
 
+func (l *layer) mayHave(key int64) bool { return l.keys[uint8(key)/64]&(1<<(uint8(key)%64)) != 0 }
+
 func (l *layer) hides(table *Table, r row) bool {
 	n, _ := r.number(table, 0)
-	return slices.ContainsFunc(l.by[0].within(n, n), func(v *version) bool { return string(v.row.key(table)) == string(r.key(table)) })
+	return l.mayHave(n) && slices.ContainsFunc(l.by[0].within(n, n), func(v *version) bool { return string(v.row.key(table)) == string(r.key(table)) })
 }
 
 // over lays the layer over found[from:], which is what a probe finds beneath it.
 func (l *layer) over(table *Table, p *probe, found []row, from int) []row {
-	if l == nil {
+	if l == nil || p.column == 0 && p.low == p.high && !l.mayHave(p.low) {
 		return found
 	}
 	within := l.by[p.column].within(p.low, p.high)

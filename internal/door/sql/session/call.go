@@ -39,7 +39,8 @@ type call struct {
 	limit    int
 	last     bool // a Sync follows
 
-	hearing *hearing // set while its answer may be kept
+	hearing  *hearing // set while its answer may be kept
+	recalled bool     // the door has answered it
 
 	locked map[pool.Lock]int // how often its attempt has taken each of the session's advisory locks, less how often it has released it
 

@@ -1,8 +1,9 @@
 package session
 
 import (
-	"bytes"
+	"slices"
 	"strings"
+	"sync"
 	"unique"
 
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
@@ -39,9 +40,9 @@ func (s *Session) onQuery(fields *wire.Fields) {
 
 func (s *Session) onParse(fields *wire.Fields) {
 	name, text := string(fields.String()), string(fields.String())
-	st := &statement{types: string(fields.Bytes(4 * fields.Int16())), alias: name}
+	st := &statement{types: string(fields.Bytes(4 * fields.Int16()))}
 	if name != "" {
-		text = unique.Make(text).Value() // thousands of clients prepare the same few
+		st.alias, text = unique.Make(name).Value(), unique.Make(text).Value() // thousands of clients prepare the same few
 	} else {
 		s.planner.statements.drop("")
 	}
@@ -105,13 +106,15 @@ func (s *Session) upcoming(kind byte) ([]byte, bool) {
 
 // onBind gathers the Describe and Execute that usually follow into one call.
 func (s *Session) onBind(fields *wire.Fields, parse func()) {
-	c := &call{portal: string(fields.String()), parse: parse}
+	c := spareCalls.Get().(*call)
+	room := c.values[:0]
+	*c = call{portal: string(fields.String()), parse: parse}
 	c.statement = s.lookUp(fields.String())
 	if c.statement == nil {
 		return
 	}
 	s.pipe.shown.ask(c.statement.whole)
-	c.values = bytes.Clone(fields.Rest)
+	c.values = append(slices.Grow(room, 1), fields.Rest...) // which nil would not be
 	if body, ok := s.upcoming('D'); ok && string(body) == "P"+c.portal+"\x00" {
 		s.receive()
 		c.describe = true
@@ -123,7 +126,14 @@ func (s *Session) onBind(fields *wire.Fields, parse func()) {
 		c.last = s.peek() == 'S'
 	}
 	s.run(c)
+	if c.recalled {
+		*c = call{values: c.values}
+		spareCalls.Put(c)
+	}
 }
+
+// spareCalls are those that the door has answered, to which nothing refers any more. Their memory is still in the processor's cache.
+var spareCalls = sync.Pool{New: func() any { return new(call) }}
 
 func (s *Session) lookUp(name []byte) *statement {
 	st := s.planner.statements.get(string(name))
