@@ -4,7 +4,7 @@ package move
 // the others. One node does that, so that the new primary starts a few backends for it, and not a few for each node.
 //
 // A branch that a client is waiting for goes first, and the client waits for that. To serve it where it is would be slower, since
-// nothing there is warm, and would add to the load that must be shed. The rest follow while nobody waits.
+// nothing there is warm, and would add to the load that must be shed. The rest follow, some at a time.
 // A branch that cannot move, or not quickly, is served where it is.
 
 import (
@@ -26,14 +26,14 @@ import (
 )
 
 const (
-	// A client waits for its branch's turn and move for at most clientWait, and for the move alone for moveWait.
-	clientWait, moveWait = 15 * time.Second, 3 * time.Second
+	// A client waits for its branch's move for at most clientWait. It gives up after moveWait if that is slowerBy times what others take.
+	clientWait, moveWait, slowerBy = 15 * time.Second, 3 * time.Second, 3
 	// So many move at once for their clients, and so many unasked. Those that move together share their transactions.
-	hurriedAtOnce, sweptAtOnce = 256, 16
+	hurriedAtOnce, sweptAtOnce = 256, 32
 	// shareWriterWait is brief, since the branch's other writers queue behind it.
 	shareWriterWait = 200 * time.Millisecond
-	// lullFor is how long no client must have waited before the other branches are moved.
-	lullFor = 200 * time.Millisecond
+	// headStart is for the clients that have waited for the promotion: to be moved, and to start backends at their new homes.
+	headStart = 4 * time.Second
 	// A branch that has had to stay is tried again after stayFor, and twice as late each time.
 	stayFor, stayAtMost = 2 * time.Second, 10 * time.Minute
 )
@@ -45,7 +45,8 @@ type sharing struct {
 	mu      sync.Mutex
 	leaving map[branch.ID]*departure
 	went    map[branch.ID]branch.HostID // by parent, whose mirror its other children can use there
-	hurried time.Time                   // when a client last began to wait
+	seated  int
+	usual   time.Duration // that the latest moves took
 }
 
 func newSharing() *sharing {
@@ -103,7 +104,7 @@ func (m *Mover) hurry(ctx context.Context, request *hurryRequest) (*struct{}, er
 	if err != nil || !m.displaced(view.Branch) {
 		return &struct{}{}, err
 	}
-	d, first := m.sharing.begin(view.Branch, true)
+	d, first := m.sharing.begin(view.Branch)
 	if first {
 		go m.depart(context.WithoutCancel(ctx), view, request.Near, d) // which the client's next try would only have to begin again
 	}
@@ -121,7 +122,7 @@ func (m *Mover) hurry(ctx context.Context, request *hurryRequest) (*struct{}, er
 }
 
 // begin returns a branch's departure, and whether the caller is to carry it out.
-func (s *sharing) begin(id branch.ID, hurried bool) (_ *departure, first bool) {
+func (s *sharing) begin(id branch.ID) (_ *departure, first bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := s.leaving[id]
@@ -132,9 +133,6 @@ func (s *sharing) begin(id branch.ID, hurried bool) (_ *departure, first bool) {
 	if last != nil {
 		d.pause = min(2*last.pause, stayAtMost)
 	}
-	if hurried {
-		s.hurried = time.Now()
-	}
 	s.leaving[id] = d
 	return d, true
 }
@@ -142,15 +140,21 @@ func (s *sharing) begin(id branch.ID, hurried bool) (_ *departure, first bool) {
 func (m *Mover) depart(ctx context.Context, view *branch.View, near branch.HostID, d *departure) {
 	s := m.sharing
 	_ = s.seats.Acquire(ctx, 1) // ctx does not end
-	// A large branch, or one that waits for a transaction or a mount, must not hold up the rest.
-	giveWay := sync.OnceFunc(func() {
+	began := time.Now()
+	moving, end := context.WithCancel(ctx)
+	defer end()
+	go func() { // a large branch, or one that waits for a mount, must not hold up the rest
+		for retry.Sleep(moving, moveWait/10) && !s.isSlow(time.Since(began)) {
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.seated--
 		s.seats.Release(1)
 		close(d.late)
-	})
-	defer giveWay()
-	defer time.AfterFunc(moveWait, giveWay).Stop()
+	}()
 
 	s.mu.Lock()
+	s.seated++
 	if near == branch.MainHost {
 		near = s.went[view.Parent.Branch]
 	}
@@ -172,6 +176,7 @@ func (m *Mover) depart(ctx context.Context, view *branch.View, near branch.HostI
 		return
 	}
 	delete(s.leaving, view.Branch)
+	s.usual += (time.Since(began) - s.usual) / 2
 	if now.ID != 0 && view.Parent.Branch != branch.Main {
 		s.went[view.Parent.Branch] = now.Host
 	}
@@ -184,7 +189,7 @@ func (m *Mover) Share(ctx context.Context) {
 		return lodger && m.Rows.Steward(host.ID) == m.Host.Name()
 	}, func(ctx context.Context, host manifest.Host) {
 		slog.Warn("a row host has failed over to another's machine, so its branches are moved to the others", "host", host.Name, "branches", host.Live)
-		for pause := lullFor; retry.Sleep(ctx, pause); pause = min(2*pause, 2*stayFor) {
+		for retry.Sleep(ctx, headStart) {
 			m.sweep(ctx, host.ID)
 		}
 	})
@@ -195,32 +200,39 @@ func (m *Mover) sweep(ctx context.Context, host branch.HostID) {
 	var views []*branch.View
 	m.Manifest.Read(func(s *manifest.State) { views = s.DisplacedFrom(host) })
 	for some := range slices.Chunk(views, sweptAtOnce) {
-		if !m.sharing.awaitLull(ctx) {
-			return
-		}
-		var begun []*departure
-		for _, view := range some {
-			if d, first := m.sharing.begin(view.Branch, false); first {
-				go m.depart(context.WithoutCancel(ctx), view, branch.MainHost, d)
-				begun = append(begun, d)
-			}
-		}
-		for _, d := range begun {
+		for _, d := range m.sharing.underWay() {
 			<-d.late
+		}
+		for _, view := range some {
+			if ctx.Err() != nil || !m.displaced(view.Branch) {
+				continue
+			}
+			if d, first := m.sharing.begin(view.Branch); first {
+				go m.depart(context.WithoutCancel(ctx), view, branch.MainHost, d)
+			}
 		}
 	}
 	m.sharing.forget(m.displaced)
 }
 
-func (s *sharing) awaitLull(ctx context.Context) bool {
-	for {
-		s.mu.Lock()
-		left := lullFor - time.Since(s.hurried)
-		s.mu.Unlock()
-		if left <= 0 || !retry.Sleep(ctx, left) {
-			return ctx.Err() == nil
+// underWay returns the departures that are worth waiting for.
+func (s *sharing) underWay() (all []*departure) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range s.leaving {
+		if d.again.IsZero() {
+			all = append(all, d)
 		}
 	}
+	return all
+}
+
+// isSlow reports whether a move has taken long for a reason of its own. Busy servers make them all slow, and would be busier if their clients gave up.
+func (s *sharing) isSlow(taken time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	alone := s.seated == 1
+	return taken > clientWait || taken > moveWait && (alone || s.usual > 0 && taken > slowerBy*s.usual)
 }
 
 // forget lets go of what a sweep has left behind.

@@ -101,11 +101,24 @@ func survey(ctx context.Context, all []*mirroring) (lacking []*mirroring, _ erro
 			return err
 		})
 	}
-	if err := all[0].tx.SendBatch(ctx, &opening).Close(); err != nil || lacking == nil {
+	if err := sendPrepared(ctx, all[0].tx.Conn(), &opening); err != nil || lacking == nil {
 		return nil, err
 	}
 	fault.Point("mirror.opened")
-	return lacking, all[0].home.exports.Run(ctx, &news)
+	return lacking, all[0].home.exports.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return sendPrepared(ctx, conn.Conn(), &news) })
+}
+
+// sendPrepared sends a batch of statements that never vary. The mirrors' connections would otherwise describe each in a round trip of its own, and plan it again.
+func sendPrepared(ctx context.Context, conn *pgx.Conn, batch *pgx.Batch) error {
+	if batch.Len() == 0 {
+		return nil
+	}
+	for _, query := range batch.QueuedQueries {
+		if _, err := conn.Prepare(ctx, query.SQL, query.SQL); err != nil { // which remembers
+			return err
+		}
+	}
+	return conn.SendBatch(ctx, batch).Close()
 }
 
 func (m *mirroring) askForNews(batch *pgx.Batch) {
@@ -151,7 +164,7 @@ func ship(ctx context.Context, all []*mirroring, closing *pgx.Batch) error {
 			}
 		}
 	}
-	if err := all[0].tx.SendBatch(ctx, &asking).Close(); err != nil {
+	if err := sendPrepared(ctx, all[0].tx.Conn(), &asking); err != nil {
 		return err
 	}
 	streams := map[string][]shipment{} // by the statement that receives them
@@ -174,7 +187,7 @@ func ship(ctx context.Context, all []*mirroring, closing *pgx.Batch) error {
 		}
 	}
 	fault.Point("mirror.copied")
-	return all[0].tx.SendBatch(ctx, closing).Close()
+	return sendPrepared(ctx, all[0].tx.Conn(), closing)
 }
 
 // copySchema copies the branch's generations and all that they name.

@@ -24,7 +24,8 @@ import (
 
 const (
 	reviewEvery = 100 * time.Millisecond
-	// stewardWait is how long a node waits for a steward before it does the work itself.
+	// stewardWait is how long a node waits for a steward before it does the work itself, with connections that it must open first.
+	// That is more work for a busy host, so it waits three times as long while the steward is still heard.
 	stewardWait = 500 * time.Millisecond
 )
 
@@ -130,8 +131,13 @@ func viaSteward[Req, Resp any](
 	ctx context.Context, r *Router, id branch.HostID, method rpc.Method[Req, Resp], request *Req, here func(context.Context, *Req) (*Resp, error),
 ) (*Resp, error) {
 	if team := r.Team(id); len(team) > 0 && team[0].Name != r.cluster.Name() {
-		asking, cancel := context.WithTimeout(ctx, stewardWait)
+		asking, cancel := context.WithTimeout(ctx, 3*stewardWait)
 		defer cancel()
+		defer time.AfterFunc(stewardWait, func() {
+			if team := r.Team(id); len(team) == 0 || team[0].Silence >= stewardWait {
+				cancel()
+			}
+		}).Stop()
 		if client := r.cluster.Client(team[0].Name); client != nil {
 			if reply, err := method.Call(asking, client, request); err == nil {
 				return reply, nil
