@@ -1,6 +1,6 @@
 # Each target installs what it needs. To test some packages only: make test PACKAGES=./test/cli
 
-.PHONY: build demo test test-bugs test-hollow chaos chaos-planted promises cost locks lint dist clean
+.PHONY: build demo test test-bugs test-hollow chaos chaos-planted promises failures cost locks lint dist clean
 
 build:
 	scripts/with build go build -o bin/tine ./cmd/tine
@@ -33,6 +33,10 @@ chaos-planted:
 # Checks test/promises/LIST.md from outside, as root. For other runs: make promises PROMISES='--seed 2 --minutes 12'
 promises: build
 	PATH="$(CURDIR)/bin:$$PATH" scripts/with test test/promises/run $(PROMISES)
+
+# Loses a machine at peak, as root, and fails if a bound of test/failures/README.md is passed. For other runs: make failures FAILURES='--servers 10 --faults server'
+failures: build
+	PATH="$(CURDIR)/bin:$$PATH" scripts/with test test/failures/run $(FAILURES)
 
 # Compares the buffers that forks and plain PostgreSQL read, and fails for every cliff. For other runs: make cost COST='-seed 2 -run Cost/deep'
 cost:

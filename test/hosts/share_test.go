@@ -134,7 +134,11 @@ func TestALodgersBranchesAreSharedOutThroughFaults(t *testing.T) {
 	for i := range 12 {
 		rollouts = append(rollouts, []*site{plain, migrated, large, main}[i%4].fork("guest"))
 	}
-	finish := keepWriting(t, rollouts)
+	forks, err := c.Client.Branches(t.Context(), api.ForkRequest{Host: "guest", RealDatabases: new(true)})
+	require.NoError(t, err)
+	tester := main.adopt(forks[0])
+	tester.exec(`CREATE DATABASE tests`)
+	finish := keepWriting(t, append(rollouts, tester))
 
 	// The node that moves them dies in a shared copy. Its successor, or itself, dies again with their writers held, and after the decision.
 	var deaths []func() bool
@@ -142,8 +146,15 @@ func TestALodgersBranchesAreSharedOutThroughFaults(t *testing.T) {
 		deaths = append(deaths, c.Arm(t, step, "kill"))
 	}
 	losePrimary()
-	await(t, "the guest to be emptied", func() bool { return hostNamed(t, c, "guest").Branches == 0 })
+	await(t, "the guest to be emptied", func() bool { return hostNamed(t, c, "guest").Branches == 2 })
 	finish()
+	require.Equal(t, "guest", tester.home(), "its real database cannot move")
+	tester.exec(`DROP DATABASE tests`)
+	tester.exec(`CREATE DATABASE tests`)
+	require.NotEqual(t, "guest", tester.home())
+	tester.requireRows("notes", "(1,main) (2,main) (3,main)")
+	tester.Doors.Database, tester.conn = "tests", nil
+	require.Equal(t, "7", tester.exec(`CREATE TABLE public.t AS SELECT 7; TABLE public.t`))
 	for _, died := range deaths {
 		require.True(t, died())
 	}
@@ -166,7 +177,8 @@ func TestALodgersBranchesAreSharedOutThroughFaults(t *testing.T) {
 
 func TestAClientOfALostMachineGoesWhereItsBranchHasAndKeepsItsFastPaths(t *testing.T) {
 	t.Parallel()
-	c := cluster.Start(t, cluster.Options{RowHosts: 2, Flags: quick})
+	// Only its client can have the branch moved.
+	c := cluster.Start(t, cluster.Options{RowHosts: 2, Faults: true, Env: []string{"TINE_WAIT_sweep=1h", "TINE_WAIT_move=1h"}, Flags: quick})
 	losePrimary, main := addGuest(t, c), newSite(t, c, notes)
 	b := main.fork("guest")
 	route, _, err := relay.RoutesTo(b.Doors)

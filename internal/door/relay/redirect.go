@@ -71,10 +71,12 @@ func (r *Relay) redirect(e *entrance, client net.Conn, read []byte, doors []*doo
 	}
 	address := r.ask(g, user, doors)
 	best := slices.IndexFunc(doors, func(d *door) bool { return d.address == address })
+	if best != 0 && doors[0].isSilent() {
+		e.led.add(user)
+	}
 	if best <= 0 {
 		return read, doors
 	}
-	e.led.add(user)
 	return read, slices.Concat(doors[best:best+1], doors[:best], doors[best+1:])
 }
 

@@ -89,7 +89,10 @@ func (ds databases) Create(ctx context.Context, owner *branch.View, create *pg.C
 	case slices.Contains(append([]string{ds.door.config.Rows.Database(), pgcatalog.Maintenance}, templates...), database.Name):
 		err = branch.ErrExists
 	case database.Empty && owner.RealDatabases:
-		err = ds.door.createReal(ctx, owner, create, nil)
+		owner, err = ds.door.lastChanceToMove(ctx, owner)
+		if err == nil {
+			err = ds.door.createReal(ctx, owner, create, nil)
+		}
 	case from.IsReal():
 		err = ds.door.createReal(ctx, owner, create, from)
 	default:

@@ -46,6 +46,18 @@ func (d *Door) enter(ctx context.Context, access *branch.Access, name string) (d
 	}
 }
 
+// lastChanceToMove precedes a new real database, which ties a branch to its server. Test runners make one just after they have dropped the last.
+func (d *Door) lastChanceToMove(ctx context.Context, owner *branch.View) (*branch.View, error) {
+	if d.config.Receive == nil || !errors.Is(d.config.Receive(ctx, owner), branch.ErrDiscarded) {
+		return owner, nil
+	}
+	moved, err := d.config.Directory.Follow(ctx, owner)
+	if err == nil && !moved.View.Relocated { // the statement was meant for what a reset has undone
+		err = branch.ErrDiscarded
+	}
+	return moved.View, err
+}
+
 // followTenants sees to the tenants whose branches have gone since it was last called.
 func (d *Door) followTenants() {
 	d.mu.Lock()

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/rpc"
@@ -189,7 +190,7 @@ func (m *Mover) Share(ctx context.Context) {
 		return lodger && m.Rows.Steward(host.ID) == m.Host.Name()
 	}, func(ctx context.Context, host manifest.Host) {
 		slog.Warn("a row host has failed over to another's machine, so its branches are moved to the others", "host", host.Name, "branches", host.Live)
-		for retry.Sleep(ctx, headStart) {
+		for retry.Sleep(ctx, fault.Wait("sweep", headStart)) {
 			m.sweep(ctx, host.ID)
 		}
 	})
@@ -232,7 +233,7 @@ func (s *sharing) isSlow(taken time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	alone := s.seated == 1
-	return taken > clientWait || taken > moveWait && (alone || s.usual > 0 && taken > slowerBy*s.usual)
+	return taken > clientWait || taken > fault.Wait("move", moveWait) && (alone || s.usual > 0 && taken > slowerBy*s.usual)
 }
 
 // forget lets go of what a sweep has left behind.
