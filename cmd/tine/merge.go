@@ -41,7 +41,7 @@ func (f *landingFlags) declareChoices(cmd *cobra.Command) {
 	// look first. See journal/branch-ddl.md.
 	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "report the outcome, and change nothing")
 	cmd.Flags().StringArrayVar(&f.exclude, "exclude", nil, "leave out gitignored, rows:TABLE, files:PATH or objects:PREFIX, the last two of which may be globs; repeatable")
-	cmd.Flags().Var(&f.choose, "choose", "settle a reported conflict with ID=ours or ID=theirs; repeatable")
+	cmd.Flags().Var(&f.choose, "choose", "settle a reported conflict with ID=source (or ours) or ID=target (or theirs); repeatable")
 	cmd.Flags().Var(&f.labels, "label", "a label for the log; repeatable")
 	requestIDFlag(cmd, &f.requestID)
 	jsonFlag(cmd)
@@ -132,9 +132,9 @@ func parseExclusions(words []string) (exclusions []api.Exclusion, _ error) {
 
 func parseChoices(sides pairs) (choices []api.Choice, _ error) {
 	for id, word := range sides {
-		side := branch.Side(word)
+		side := branch.SideNamed(word)
 		if side != branch.Ours && side != branch.Theirs {
-			return nil, fmt.Errorf("cannot choose %q; use ID=ours or ID=theirs", word)
+			return nil, fmt.Errorf("cannot choose %q; use ID=source or ID=target (or ours or theirs)", word)
 		}
 		choices = append(choices, api.Choice{Conflict: id, Take: side})
 	}
@@ -166,7 +166,7 @@ func printDetails(w io.Writer, merge api.MergeReply) {
 		printConflict(w, conflict)
 	}
 	if len(merge.Conflicts) > 0 {
-		fmt.Fprintln(w, "\nTry again with --choose ID=ours or ID=theirs for each conflict, or with --exclude.")
+		fmt.Fprintln(w, "\nTry again with --choose ID=source (ours) or ID=target (theirs) for each conflict, or with --exclude.")
 		return
 	}
 	for _, joined := range merge.Joined {

@@ -190,6 +190,23 @@ const (
 	Theirs Side = "theirs"
 )
 
+// SideNamed also knows the sides as source and target, since git's ours is the target.
+func SideNamed(name string) Side {
+	switch name {
+	case "source":
+		return Ours
+	case "target":
+		return Theirs
+	}
+	return Side(name)
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Side) UnmarshalText(name []byte) error {
+	*s = SideNamed(string(name))
+	return nil
+}
+
 // Choice settles one reported conflict. A Conflict's ID covers the key and the
 // target's version of it, so a choice is void once the target changes that key.
 type Choice struct {

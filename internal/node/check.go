@@ -103,7 +103,7 @@ func checkMerge(r branch.MergeOptions) error {
 	}
 	for _, choice := range r.Choices {
 		if choice.Take != branch.Ours && choice.Take != branch.Theirs {
-			return branch.ErrInvalid.Withf("conflict %q: take ours or theirs, not %q", choice.Conflict, choice.Take)
+			return branch.ErrInvalid.Withf("conflict %q: take source or target (or ours or theirs), not %q", choice.Conflict, choice.Take)
 		}
 	}
 	return nil

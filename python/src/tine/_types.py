@@ -174,7 +174,7 @@ class Choice:
     """Settles one conflict. It is void if the target changes that key after the report."""
 
     conflict: str
-    take: Literal["ours", "theirs"]
+    take: Literal["source", "target", "ours", "theirs"]
 
 
 @dataclass(frozen=True)
@@ -203,7 +203,7 @@ class Conflict:
     detail: str = ""
     shortened: bool = False  # long texts are cut off, since the report would be too large
 
-    def take(self, side: Literal["ours", "theirs"]) -> Choice:
+    def take(self, side: Literal["source", "target", "ours", "theirs"]) -> Choice:
         """The choice to pass to the next merge."""
         return Choice(self.id, side)
 
