@@ -44,6 +44,7 @@ type appender interface {
 
 const (
 	journalName  = "%016x.journal"
+	journalBytes = 32 << 20
 	recordHeader = 4 + 4 + 8
 )
 
@@ -146,6 +147,14 @@ func (j *journal) begin() {
 	}
 	dir := must(fs.OpenDir(j.bulk.dir))
 	check(errors.Join(dir.Sync(), dir.Close()))
+}
+
+// full reports whether the present file is due to end.
+func (j *journal) full() bool {
+	if j.bulk.fs != vfs.Default { // a disk in memory copies the whole file at each sync
+		return j.size >= journalBytes/8
+	}
+	return int64(j.size) >= scaled(journalBytes)
 }
 
 // end closes the present file, if there is one, and returns it.

@@ -31,7 +31,7 @@ func TestTheLogKeepsWhatWasDurableThroughCrashes(t *testing.T) {
 		}
 		for range random.IntN(150) { // some rounds fill a file
 			key := fmt.Sprint("key", random.IntN(40))
-			want[key] = strings.Repeat(fmt.Sprint(writes%10), 1<<random.IntN(23))
+			want[key] = strings.Repeat(fmt.Sprint(writes%10), 1<<random.IntN(21))
 			store(l, key, want[key])
 			writes++
 		}

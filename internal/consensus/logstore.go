@@ -48,7 +48,6 @@ const (
 	// stallTicks is how long a sync may take before the node gives way to others.
 	stallTicks   = 50
 	backlogBytes = 64 << 10
-	journalBytes = 32 << 20
 )
 
 // scaled shrinks a size for a fault test that would otherwise write too little to see a log cut or a file freed.
@@ -130,7 +129,7 @@ func (l *logStore) commit(writes []logWrite) {
 	if promised {
 		l.moved.raise()
 	}
-	if int64(l.journal.size) >= scaled(journalBytes) {
+	if l.journal.full() {
 		l.show()
 		full := l.journal.end()
 		l.flushes.Go(func() { l.retire(full) })
