@@ -81,7 +81,7 @@ func TestSQLThatIsRefusedOrDiffersIsCounted(t *testing.T) {
 		{"unsupported 42501", "DO $$BEGIN PERFORM set_config(concat('log_', 'statement'), 'all', false); EXCEPTION WHEN others THEN END$$"},
 		{code("CREATE ROLE, which manages roles,"), "CREATE USER app"},
 		{code("adding or moving an extension"), "CREATE EXTENSION unaccent"},
-		{code("making or changing a policy"), "CREATE POLICY p ON issues USING (true)"},
+		{code("CREATE RULE"), "CREATE RULE r AS ON DELETE TO issues DO INSTEAD NOTHING"},
 		{code("REINDEX"), "REINDEX TABLE issues"},
 		{code("ALTER DATABASE"), "ALTER DATABASE postgres SET work_mem = '1MB'"},
 	} {

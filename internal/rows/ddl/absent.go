@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -18,7 +17,7 @@ import (
 // mirrored are the kinds of object that descriptions leave out and a scratch database has all the same.
 var mirrored = []pg.ObjectType{
 	pg.ObjectType_OBJECT_EXTENSION, pg.ObjectType_OBJECT_AGGREGATE, pg.ObjectType_OBJECT_OPERATOR, pg.ObjectType_OBJECT_CAST,
-	pg.ObjectType_OBJECT_COLLATION, pg.ObjectType_OBJECT_POLICY, pg.ObjectType_OBJECT_RULE, pg.ObjectType_OBJECT_FOREIGN_TABLE,
+	pg.ObjectType_OBJECT_COLLATION, pg.ObjectType_OBJECT_RULE, pg.ObjectType_OBJECT_FOREIGN_TABLE,
 	pg.ObjectType_OBJECT_TSCONFIGURATION, pg.ObjectType_OBJECT_TSDICTIONARY,
 }
 
@@ -49,13 +48,6 @@ func (s *statement) mayLack(loaded *schema.Catalog) bool {
 	case pg.ObjectType_OBJECT_RULE:
 		return slices.ContainsFunc(loaded.Tables, func(t *schema.Table) bool { return t.HasRules }) ||
 			slices.ContainsFunc(loaded.Views, func(v *schema.View) bool { return v.HasRules })
-	case pg.ObjectType_OBJECT_POLICY:
-		return slices.ContainsFunc(loaded.Tables, func(t *schema.Table) bool {
-			return slices.ContainsFunc(t.Trimmings, func(statement string) bool {
-				name, isPolicy := strings.CutPrefix(statement, "CREATE POLICY ")
-				return isPolicy && words[unquote(anyName.FindString(name))]
-			})
-		})
 	case pg.ObjectType_OBJECT_AGGREGATE:
 		return slices.ContainsFunc(loaded.Functions, func(f *schema.Function) bool { return f.Kind == kindAggregate && words[f.Name.Name] })
 	}

@@ -49,7 +49,9 @@ func (b *builder) build() Migration {
 		}
 		b.commentSchema(namespace)
 	}
+	trimmed := b.dropTrimmings()
 	created := b.dropParts()
+	made := slices.Clone(created)
 	for _, table := range emptied {
 		b.before("TRUNCATE %s%s", map[bool]string{true: "ONLY "}[table.PartitionBy == ""], table.SQL())
 	}
@@ -84,12 +86,13 @@ func (b *builder) build() Migration {
 	b.commentParts()
 	b.finish()
 	for _, o := range objectsOf(to) {
-		for _, statement := range trimmingsOf(o) {
+		for _, statement := range Uncarried(trimmingsOf(o)) {
 			if b.faithful { // one that names what Tine does not version must not keep the rest from loading
 				b.after("%s", ifPossible(statement))
 			}
 		}
 	}
+	b.makeTrimmings(trimmed, made)
 	return b.Migration
 }
 

@@ -294,5 +294,8 @@ func define(o object) string {
 	for _, p := range parts {
 		text += ";\n" + p.define()
 	}
+	for _, t := range carried(o) {
+		text += ";\n" + t.statement()
+	}
 	return text + clause("\n-- ", o.Head().Comment)
 }

@@ -202,6 +202,11 @@ func (a *aside) partitions(partitions []schema.Partition) {
 
 // parts frees the names of an object's indexes, and drops its other parts, which only hold on to things.
 func (a *aside) parts(o object) {
+	for _, t := range carried(o) {
+		if t.isPolicy() || t.isStatistics() && a.wanted[t.name] {
+			a.add(t.drop(o.(*schema.Table)))
+		}
+	}
 	for _, p := range slices.Backward(partsOf(o)) {
 		if p.index == nil {
 			a.add(p.drop())

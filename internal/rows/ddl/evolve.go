@@ -31,7 +31,7 @@ type evolution struct {
 }
 
 func (e *evolution) changesNothing() bool {
-	return reflect.DeepEqual(e.before, e.after) && len(e.restarted) == 0 && e.converted == 0 && e.trial.refreshed == 0 && (e.grant == nil || e.grant.before == "")
+	return reflect.DeepEqual(e.before, e.after) && len(e.restarted) == 0 && e.converted == 0 && e.trial.refreshed == 0 && (e.grant == nil || e.grant.before == "") && e.reassigned == 0
 }
 
 func (e *evolution) run(ctx context.Context) (err error) {
@@ -87,7 +87,7 @@ func evolve[S any, T interface {
 	}
 	for _, after := range *list(e.after) {
 		before := schema.Counterpart(*list(e.before), after)
-		if _, restarted := e.restarted[after.Head().OID]; reflect.DeepEqual(before, after) && !restarted && after.Head().OID != e.converted && after.Head().OID != e.trial.refreshed {
+		if _, restarted := e.restarted[after.Head().OID]; reflect.DeepEqual(before, after) && !restarted && after.Head().OID != e.converted && after.Head().OID != e.trial.refreshed && after.Head().OID != e.reassigned {
 			continue
 		}
 		next, original := T(new(S)), originals[before]

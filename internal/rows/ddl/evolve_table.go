@@ -29,6 +29,7 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 	if err := cmp.Or(e.checkRowTypes(before, after), checkWholeRows(before, after), e.checkLostTypes(before, after), e.anchorHashes(ctx, next, after)); err != nil {
 		return err
 	}
+	e.carryTrimmings(next, original, before)
 	if original == nil {
 		for i := range next.Columns {
 			e.bindType(&next.Columns[i])
@@ -41,8 +42,11 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 		}
 		return e.createSideTable(ctx, next)
 	}
-	if original.RowSecurity || original.HasRules || original.Inherited || len(original.Inherits) > 0 {
-		return refuse("changing table %q, which has row security, rules or inheritance, is not supported", original.Name.Name)
+	if original.HasRules || original.Inherited || len(original.Inherits) > 0 {
+		return refuse("changing table %q, which has rules or inheritance, is not supported", original.Name.Name)
+	}
+	if original.RowSecurity && !before.RowSecurity { // an early release described no trimmings
+		return refuse("this part of the schema cannot be changed")
 	}
 	if err := e.checkUnenforced(original); err != nil {
 		return err

@@ -152,6 +152,11 @@ func clothe(o object) []string {
 			b.comment(p.commentTargets()[0], "", p.comments[0])
 		}
 	}
+	for _, t := range carried(o) {
+		if t.ofPolicy() {
+			b.after("%s", t.load())
+		}
+	}
 	return b.After
 }
 

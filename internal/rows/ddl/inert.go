@@ -125,13 +125,17 @@ func BringsCode(ctx context.Context, db Database, main, merged *schema.Catalog, 
 }
 
 var (
-	readsRows      = lazy.Compile(`^(ALTER TABLE|CREATE (UNIQUE )?INDEX|TRUNCATE|REFRESH|CREATE TABLE .* PARTITION OF) `)
-	createsTable   = lazy.Compile(`^CREATE (UNLOGGED )?TABLE `)
-	createsTrigger = lazy.Compile(`^CREATE (CONSTRAINT )?TRIGGER `)
+	readsRows           = lazy.Compile(`^(ALTER TABLE|CREATE (UNIQUE )?INDEX|TRUNCATE|REFRESH|CREATE TABLE .* PARTITION OF) `)
+	createsTable        = lazy.Compile(`^CREATE (UNLOGGED )?TABLE `)
+	switchesRowSecurity = lazy.Compile(`^ (ENABLE|DISABLE|FORCE|NO FORCE) ROW LEVEL SECURITY$`)
+	createsTrigger      = lazy.Compile(`^CREATE (CONSTRAINT )?TRIGGER `)
 )
 
 // Evaluates reports whether one of a Migration's statements may evaluate an expression that calls the user's functions.
 func Evaluates(c *schema.Catalog, statement string) bool {
+	if m := setsTable.FindStringSubmatch(statement); m != nil && switchesRowSecurity.MatchString(m[3]) {
+		return false
+	}
 	return readsRows.MatchString(statement) || createsTable.MatchString(statement) &&
 		slices.ContainsFunc(c.Functions, func(f *schema.Function) bool { return slices.Contains(mentions(statement), f.Name) })
 }

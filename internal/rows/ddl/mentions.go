@@ -93,7 +93,7 @@ func withoutBody(f *schema.Function) string {
 // links are the names that an object takes, and those of the objects that it needs.
 type links struct {
 	takes, needs []schema.Name
-	bareNeeds    []schema.Name // those that it has without its foreign keys and triggers
+	bareNeeds    []schema.Name // those that it has without its foreign keys, triggers and policies
 	digest       digest
 }
 
@@ -111,6 +111,11 @@ func linksOf(o object) *links {
 	for _, statement := range trimmingsOf(o) {
 		if strings.HasPrefix(statement, "CREATE RULE ") || unenforced.MatchString(statement) {
 			l.needs = append(l.needs, mentions(statement)...)
+		}
+	}
+	for _, t := range carried(o) {
+		if t.isStatistics() {
+			l.takes = append(l.takes, t.name)
 		}
 	}
 	switch o := o.(type) {

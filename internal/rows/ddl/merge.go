@@ -93,6 +93,7 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 	m.checkLabels(merged)
 	m.checkStorage(merged)
 	m.checkTrimmings(current)
+	m.keepDetached(merged, current)
 	m.checkNames(m.Ours, merged)
 	m.checkValues(m.Ours, merged)
 	if m.ToBranch { // main's own definitions follow a rename
@@ -281,16 +282,17 @@ func (m *Merge) checkLabels(merged *schema.Catalog) {
 	}
 }
 
-// checkTrimmings reports the tables whose policies or statistics the target has changed, if any has gone with a dropped column.
+// checkTrimmings reports the tables whose rules or unenforced constraints the target has changed, if any has gone with a dropped column.
 func (m *Merge) checkTrimmings(current *schema.Catalog) {
 	for _, theirs := range m.Theirs.Tables {
 		if current == m.Theirs || len(theirs.Trimmings) == 0 {
 			continue
 		}
 		base, now := cmp.Or(schema.Counterpart(m.Base.Tables, theirs), &schema.Table{}), schema.Counterpart(current.Tables, theirs)
-		if now != nil && len(now.Trimmings) < len(theirs.Trimmings) && !slices.Equal(base.Trimmings, theirs.Trimmings) {
-			m.conflict(theirs.Display(), "table "+theirs.Display(), "one of its policies or statistics depends on something that the source drops",
-				strings.Join(base.Trimmings, ";\n"), "", strings.Join(theirs.Trimmings, ";\n"), false, false)
+		had, has := Uncarried(base.Trimmings), Uncarried(theirs.Trimmings)
+		if now != nil && len(Uncarried(now.Trimmings)) < len(has) && !slices.Equal(had, has) {
+			m.conflict(theirs.Display(), "table "+theirs.Display(), "one of its rules or constraints depends on something that the source drops",
+				strings.Join(had, ";\n"), "", strings.Join(has, ";\n"), false, false)
 		}
 	}
 }

@@ -50,7 +50,7 @@ type Doubts struct {
 // Differences lists the pieces in which after differs from before.
 func Differences(before, after *schema.Catalog) (pieces []Piece) {
 	compare(before, after, func(piece Piece, _ bool) { pieces = append(pieces, piece) })
-	identify := func(t *schema.Table) string { return shortHash(fmt.Sprint(t.Family, define(t))) }
+	identify := func(t *schema.Table) string { return shortHash(fmt.Sprint(t.Family, define(untrimmed(t)))) }
 	for _, table := range after.Tables {
 		if was := schema.Counterpart(before.Tables, table); was != nil && !Related(was, table) { // no definition shows a rewrite
 			pieces = append(pieces, Piece{Key: fmt.Sprint(was.Serial(), " rows"), Before: identify(was), After: identify(table)})

@@ -24,7 +24,7 @@ func columnIDs(t *schema.Table) (ids string) {
 func Altered(earlier, later *schema.Table) bool {
 	// A branch that has taken an index or a constraint lists it last, wherever main does.
 	statements := func(t *schema.Table) []string {
-		bare := *t
+		bare := *untrimmed(t)
 		bare.Comment = ""
 		return slices.Sorted(strings.SplitSeq(define(&bare), ";\n"))
 	}
@@ -60,6 +60,9 @@ func references(c, other *schema.Catalog) map[reference]bool {
 		note := func(label, text string, ofColumns bool) { found[reference{serial, label, text, ofColumns}] = true }
 		for _, p := range partsOf(o) {
 			note(p.kind+" "+p.name, p.body, true)
+		}
+		for _, t := range carried(o) {
+			note(t.label, t.body(), true)
 		}
 		switch o := o.(type) {
 		case *schema.Table:

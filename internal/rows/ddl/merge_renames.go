@@ -53,6 +53,12 @@ func (m *Merge) followRenames(merged *schema.Catalog) {
 					check.Expression, check.Definition = columns.in(check.Expression), columns.in(check.Definition)
 				}
 			})
+			next.Trimmings = respelled(table.Trimmings, had.Trimmings, func(statement *string) {
+				if t := readTrimming(*statement); t.isPolicy() && follows(t.tail) && !strings.Contains(t.tail, "( SELECT ") { // whose columns may be another table's
+					head, conditions := cutAt(*statement, bracket)
+					*statement = head + columns.in(conditions)
+				}
+			})
 			if !reflect.DeepEqual(&next, table) {
 				merged.Tables[i] = &next
 			}

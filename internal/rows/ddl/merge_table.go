@@ -99,6 +99,7 @@ func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table,
 		}
 		return p.Display(), text
 	}), func(t *schema.Table) []schema.Partition { return t.Partitions })
+	m.trimmings(&merged, all)
 	if m.ToBranch {
 		m.routing(&merged, base, ours, theirs)
 		requireKey(&merged, current, ours)

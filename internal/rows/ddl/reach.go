@@ -14,11 +14,11 @@ import (
 
 var (
 	// additions are the forms of ALTER TABLE that change nothing but the table.
-	additions = []pg.AlterTableType{
+	additions = slices.Concat(trimmingAlterations, []pg.AlterTableType{
 		pg.AlterTableType_AT_AddColumn, pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_DropNotNull, pg.AlterTableType_AT_SetNotNull,
 		pg.AlterTableType_AT_AddConstraint, pg.AlterTableType_AT_AlterConstraint, pg.AlterTableType_AT_ValidateConstraint,
 		pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions,
-	}
+	})
 	// columnChanges change another table only if it refers to what they name.
 	columnChanges = slices.Concat(additions, []pg.AlterTableType{pg.AlterTableType_AT_DropColumn, pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_DropConstraint})
 
@@ -61,6 +61,9 @@ func (s *statement) bound(node *pg.Node) {
 		s.solitary = s.restarts
 	default:
 		s.solitary = true
+	}
+	if s.trims != nil && s.trims.table.Name != "" && node.GetAlterTableStmt() == nil {
+		s.reach, s.subject, s.solitary = reachesTable, s.trims.table.Name, false
 	}
 	s.solitary = s.solitary || s.grant != nil || s.restarts || s.absent != nil || s.extension != nil || s.dropsSchemas || s.switching != nil
 	if s.solitary {

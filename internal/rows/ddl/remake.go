@@ -93,24 +93,29 @@ func (r Remade) Untied(main *schema.Catalog) map[uint32]*schema.Origin {
 	return origins
 }
 
-// Restorable leaves out of some trimmings the indexes that were never finished.
+// Restorable leaves out of some trimmings the indexes that were never finished, and puts each of the rest after what it rests on.
 func Restorable(trimmings []string) []string {
-	return slices.DeleteFunc(slices.Clone(trimmings), func(statement string) bool {
+	statements := slices.DeleteFunc(Uncarried(trimmings), func(statement string) bool {
 		return strings.HasPrefix(statement, "CREATE INDEX ") || strings.HasPrefix(statement, "CREATE UNIQUE INDEX ") ||
 			strings.HasPrefix(statement, "ALTER TABLE ONLY ") && strings.Contains(statement, " ADD CONSTRAINT ")
 	})
+	for _, t := range carried(&schema.Table{Trimmings: trimmings}) {
+		statements = append(statements, t.statement())
+	}
+	return statements
 }
 
-// LostTrimmings returns those of ours that main lacks now, because base had lost them, or because
+// LostTrimmings returns those of ours that no merge carries, and that main lacks now, because base had lost them, or because
 // the merge has made something again since found. A rename changes their text, but not their number.
 func LostTrimmings(ours, base, found, now *schema.Catalog) (statements []string) {
+	of := func(o object) []string { return Uncarried(trimmingsOf(o)) }
 	bases, founds, nows := bySerial(base), bySerial(found), bySerial(now)
 	for _, o := range objectsOf(ours) {
 		serial := o.Head().Serial()
 		if nows[serial] == nil {
 			continue
 		}
-		wanted, inBase, had, has := trimmingsOf(o), trimmingsOf(bases[serial]), trimmingsOf(founds[serial]), trimmingsOf(nows[serial])
+		wanted, inBase, had, has := of(o), of(bases[serial]), of(founds[serial]), of(nows[serial])
 		for _, statement := range Restorable(wanted) {
 			dropped := len(inBase) < len(wanted) && !slices.Contains(inBase, statement)
 			if !slices.Contains(has, statement) && (dropped || len(has) < len(had) && slices.Contains(had, statement)) {

@@ -24,7 +24,7 @@ type presence int
 
 const (
 	absent  presence = iota
-	asBare           // without foreign keys and triggers, which would bring in ever more
+	asBare           // without foreign keys, triggers and policies, which would bring in ever more
 	asWhole          // for the names that it takes
 	watched          // the statement may change it
 )
@@ -42,11 +42,15 @@ const (
 // bare returns an object without what presence asBare leaves out.
 func bare(o object) object {
 	t, ok := o.(*schema.Table)
-	if !ok || len(t.ForeignKeys)+len(t.Triggers) == 0 || len(t.Partitions)+len(t.Trimmings)+len(t.Inherits) > 0 {
+	if !ok || len(t.Partitions)+len(Uncarried(t.Trimmings))+len(t.Inherits) > 0 {
+		return o
+	}
+	others := slices.DeleteFunc(carried(t), trimming.ofPolicy)
+	if len(t.ForeignKeys)+len(t.Triggers) == 0 && len(others) == len(t.Trimmings) {
 		return o
 	}
 	without := *t
-	without.ForeignKeys, without.Triggers = nil, nil
+	without.ForeignKeys, without.Triggers, without.Trimmings = nil, nil, listed(others, nil)
 	return &without
 }
 
@@ -162,7 +166,7 @@ func couldBeGenerated(name string, stems, words map[string]bool, namesColumns bo
 	return false
 }
 
-var generatedSuffix = lazy.Compile(`_(pkey|key|idx|excl|seq|check|fkey|not_null)\d*$`)
+var generatedSuffix = lazy.Compile(`_(pkey|key|idx|excl|seq|check|fkey|not_null|stat)\d*$`)
 
 // addDependants watches what depends on that which the statement names. Beyond the first step, only a cascade changes a table.
 func (sel *selection) addDependants(s *statement, words map[string]bool) {
@@ -200,10 +204,12 @@ func (sel *selection) addDependants(s *statement, words map[string]bool) {
 	}
 }
 
-// refersToAny reports whether a foreign key of the table points at a column with one of these names.
+// refersToAny reports whether a foreign key of the table points at a column with one of these names, or a policy may read one.
 func refersToAny(t *schema.Table, names map[string]bool) bool {
 	return slices.ContainsFunc(t.ForeignKeys, func(key schema.ForeignKey) bool {
 		return slices.ContainsFunc(key.ParentColumns, func(column string) bool { return names[column] })
+	}) || slices.ContainsFunc(carried(t), func(policy trimming) bool {
+		return slices.ContainsFunc(mentions(policy.tail), func(other schema.Name) bool { return names[other.Name] })
 	})
 }
 

@@ -44,6 +44,8 @@ type statement struct {
 	extension                                 *pg.CommentStmt // that it comments on
 	restarts                                  bool            // it sets a sequence
 	switching                                 *switching
+	trims                                     *trimmingChange
+	onRowHost                                 bool
 	absent                                    *pg.DropStmt // of what a branch can only find to be missing
 	concurrent                                schema.Name  // the relation that it changes CONCURRENTLY, as written
 }
@@ -82,7 +84,8 @@ func Handles(node *pg.Node) bool {
 	case *pg.Node_CreateStmt, *pg.Node_CreateTableAsStmt, *pg.Node_CreateSchemaStmt, *pg.Node_IndexStmt, *pg.Node_ViewStmt, *pg.Node_CreateFunctionStmt,
 		*pg.Node_CreateTrigStmt, *pg.Node_CreateSeqStmt, *pg.Node_CreateEnumStmt, *pg.Node_CompositeTypeStmt, *pg.Node_CreateDomainStmt, *pg.Node_CreateExtensionStmt,
 		*pg.Node_AlterTableStmt, *pg.Node_AlterSeqStmt, *pg.Node_AlterEnumStmt, *pg.Node_AlterFunctionStmt, *pg.Node_AlterObjectSchemaStmt,
-		*pg.Node_RenameStmt, *pg.Node_DropStmt, *pg.Node_CommentStmt, *pg.Node_GrantStmt, *pg.Node_AlterOwnerStmt, *pg.Node_RefreshMatViewStmt, *pg.Node_AlterDomainStmt:
+		*pg.Node_RenameStmt, *pg.Node_DropStmt, *pg.Node_CommentStmt, *pg.Node_GrantStmt, *pg.Node_AlterOwnerStmt, *pg.Node_RefreshMatViewStmt, *pg.Node_AlterDomainStmt,
+		*pg.Node_CreatePolicyStmt, *pg.Node_AlterPolicyStmt, *pg.Node_CreateStatsStmt:
 		return true
 	case *pg.Node_SelectStmt:
 		return n.SelectStmt.IntoClause != nil
@@ -90,12 +93,12 @@ func Handles(node *pg.Node) bool {
 	return false
 }
 
-func parse(sql string, path []string) (*statement, error) {
+func parse(sql string, path []string, onRowHost bool) (*statement, error) {
 	tree, err := pg.Parse(sql)
 	if err != nil || len(tree.Stmts) != 1 || !Handles(tree.Stmts[0].Stmt) {
 		return nil, refuse("this statement is not supported")
 	}
-	s := &statement{sql: sql, path: path, using: map[string]string{}, casts: map[string]bool{}, addedDefaults: map[string]string{}}
+	s := &statement{sql: sql, path: path, onRowHost: onRowHost, using: map[string]string{}, casts: map[string]bool{}, addedDefaults: map[string]string{}}
 	s.labels = tree.Stmts[0].Stmt.GetRenameStmt() != nil || tree.Stmts[0].Stmt.GetCommentStmt() != nil
 	before := proto.Clone(tree)
 	if err := s.admit(tree.Stmts[0].Stmt); err != nil {
@@ -110,6 +113,9 @@ func parse(sql string, path []string) (*statement, error) {
 
 // admit refuses what a description would not record, and makes the statement fit to run on empty tables in a transaction.
 func (s *statement) admit(node *pg.Node) (err error) {
+	if s.admitTrimming(node) {
+		return nil
+	}
 	switch n := node.Node.(type) {
 	case *pg.Node_CreateStmt:
 		if len(n.CreateStmt.InhRelations) > 0 && n.CreateStmt.Partbound == nil || n.CreateStmt.OfTypename != nil {
@@ -242,7 +248,9 @@ func (s *statement) admitAlterations(alter *pg.AlterTableStmt) (err error) {
 	}
 	for _, node := range alter.Cmds {
 		command := node.GetAlterTableCmd()
-		if !slices.Contains(alterations, command.Subtype) {
+		if slices.Contains(trimmingAlterations, command.Subtype) {
+			s.trims = &trimmingChange{table: s.table, columns: slices.Contains(columnAlterations, command.Subtype) || s.trims != nil && s.trims.columns}
+		} else if !slices.Contains(alterations, command.Subtype) {
 			return refuse("this form of ALTER TABLE (%s) is not supported", strings.TrimPrefix(command.Subtype.String(), "AT_"))
 		}
 		if command.Subtype == pg.AlterTableType_AT_SetExpression && !alter.Relation.Inh {

@@ -30,6 +30,7 @@ type outcome struct {
 	passing    bool             // one of those is not a constant's
 	converted  uint32           // the table whose columns it converts
 	refreshed  uint32           // the materialized view that it refreshes
+	reassigned uint32           // the table whose policy it gives to roles that the scratch database was not told of
 	granted    []uint32         // the objects whose rights it changes
 	relabelled bool             // it changed a name or a comment
 	restarted  map[uint32]int64 // the next value of each sequence that it set
@@ -201,6 +202,9 @@ func (a *attempt) execute(ctx context.Context) (ordinary bool, err error) {
 			return false, err
 		}
 	}
+	if err := a.checkTrimmed(ctx); err != nil {
+		return false, err
+	}
 	if s.absent != nil {
 		return false, a.dropAbsent(ctx)
 	}
@@ -238,7 +242,7 @@ func (a *attempt) judge(before, after undescribed) error {
 	case before.Temporary != after.Temporary:
 		return refuse("making or changing a temporary object in this way is not supported")
 	case before.Storage < after.Storage:
-		return refuse("choosing a tablespace, an access method, a column's storage or an unlogged partition is not supported")
+		return refuse("choosing a tablespace, an access method, a partition's storage or an unlogged partition is not supported")
 	case len(after.Extensions) > len(before.Extensions) && a.tag == "CREATE EXTENSION", after.Extensions != before.Extensions && a.s.renames:
 		refusal := refuse("adding or moving an extension is not supported")
 		refusal.Hint = "All branches share main's extensions. Create it on main, then fork."
@@ -251,7 +255,7 @@ func (a *attempt) judge(before, after undescribed) error {
 	return nil
 }
 
-// findNamed resolves the relations whose rows the statement replaces.
+// findNamed resolves the relations that the statement changes in a way that no description shows.
 func (a *attempt) findNamed(ctx context.Context) error {
 	find := func(name schema.Name, oid *uint32) error {
 		return a.conn.QueryRow(ctx, `SELECT coalesce(pg_catalog.to_regclass($1)::pg_catalog.oid, 0)`, asWritten(name)).Scan(oid)
@@ -260,6 +264,8 @@ func (a *attempt) findNamed(ctx context.Context) error {
 		return find(a.s.table, &a.converted)
 	} else if a.s.refreshed.Name != "" {
 		return find(a.s.refreshed, &a.refreshed)
+	} else if a.s.trims != nil && a.s.trims.roles != "" {
+		return find(a.s.trims.table, &a.reassigned)
 	}
 	return nil
 }

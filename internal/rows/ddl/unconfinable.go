@@ -14,7 +14,7 @@ type AmbientCall struct {
 	Caller   string
 }
 
-// Unconfinable reports the code that merged would add or change within reach of an index, a partition key
+// Unconfinable reports the code that merged would add or change within reach of an index, statistics, a partition key
 // or an AmbientCall. PostgreSQL may run it with the rights of whoever reads the table, Tine included.
 func Unconfinable(main, merged *schema.Catalog, ambient []AmbientCall) (conflicts []branch.Conflict) {
 	known := reachable(main, main, ambient)
@@ -59,6 +59,11 @@ func reachable(c, main *schema.Catalog, ambient []AmbientCall) map[call]string {
 		note := func(caller, expression string) {
 			if names := mentions(expression); names != nil {
 				follow(call{table: holder.Serial(), caller: caller}, holder.Display(), func(o *schema.Object) bool { return slices.Contains(names, o.Name) })
+			}
+		}
+		for _, t := range carried(table) {
+			if t.isStatistics() { // the planner folds their expressions too
+				note(t.label, strings.TrimPrefix(t.head, "CREATE STATISTICS "))
 			}
 		}
 		for _, part := range table.Parts() {

@@ -84,6 +84,10 @@ func (s *surroundings) loadable(catalog *schema.Catalog) *schema.Catalog {
 func (p *Planner) Exportable(ctx context.Context, catalog *schema.Catalog, snapshot string) (*schema.Catalog, error) {
 	c := *catalog
 	c.Functions, c.Views = slices.Clone(c.Functions), withoutLost(c.Views, nil)
+	c.Tables = slices.Clone(c.Tables)
+	for i, table := range c.Tables {
+		c.Tables[i] = untrimmed(table) // a policy names roles
+	}
 	all, err := p.unversioned(ctx, snapshot)
 	return withUnversioned(c, all), err
 }

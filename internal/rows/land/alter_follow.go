@@ -15,16 +15,16 @@ func (of *offer) withMainsTraits(table, ours *schema.Table) *schema.Table {
 	if !of.plan.BringsMain() || ours == nil || of.excluded[table.Serial()] {
 		return table
 	}
-	same := table.RowSecurity == ours.RowSecurity && table.HasRules == ours.HasRules && table.Inherited == ours.Inherited && table.Unlogged == ours.Unlogged &&
-		slices.Equal(table.Inherits, ours.Inherits) && slices.Equal(table.Trimmings, ours.Trimmings)
+	same := table.HasRules == ours.HasRules && table.Inherited == ours.Inherited && table.Unlogged == ours.Unlogged &&
+		slices.Equal(table.Inherits, ours.Inherits) && slices.Equal(ddl.Uncarried(table.Trimmings), ddl.Uncarried(ours.Trimmings))
 	agreed := schema.Counterpart(of.agreed.Tables, ours)
 	if same || agreed == nil {
 		return table
 	}
 	followed := *table
-	followed.RowSecurity, followed.HasRules, followed.Inherited, followed.Inherits = ours.RowSecurity, ours.HasRules, ours.Inherited, ours.Inherits
-	if !slices.Equal(agreed.Trimmings, ours.Trimmings) { // a branch takes some away with a column
-		followed.Trimmings = ours.Trimmings
+	followed.HasRules, followed.Inherited, followed.Inherits = ours.HasRules, ours.Inherited, ours.Inherits
+	if !slices.Equal(ddl.Uncarried(agreed.Trimmings), ddl.Uncarried(ours.Trimmings)) { // a branch takes some away with a column
+		followed.Trimmings = ddl.WithUncarried(table, ours)
 	}
 	if agreed.Unlogged != ours.Unlogged {
 		followed.Unlogged = ours.Unlogged

@@ -131,7 +131,11 @@ func (a audit) explains(f fact) bool {
 	case "column", "default", "NOT NULL":
 		return a.replaces(holder) || lists("column "+a.before.columns[f.column()], "column "+a.after.columns[f.column()])
 	case "index", "replica identity":
-		return a.replaces(holder) || lists("index "+f.Name)
+		return a.replaces(holder) || lists("index "+f.Name, f.Kind)
+	case "row security", "forced row security":
+		return holder == root && lists(f.Kind)
+	case "policy":
+		return holder == root && lists("policy "+f.Name)
 	case "constraint", "trigger":
 		return a.replaces(holder) || lists(f.Kind+" "+f.Name)
 	case "owning column":

@@ -90,6 +90,11 @@ func (ck *checker) vetCode(ctx context.Context, merged *schema.Catalog) error {
 		return err
 	}
 	ck.Conflicts = append(ck.Conflicts, ddl.Unconfinable(ck.found, merged, ambient)...)
+	if ck.Managed() { // whose login it would bind
+		for _, table := range ddl.Forces(ck.found, merged) {
+			ck.refuse(table.Display(), "forced row security", "a merge cannot force row security on a managed main; make that change on main")
+		}
+	}
 	ck.bringsCode, err = ddl.BringsCode(ctx, ck.conn, ck.found, merged, ck.Managed())
 	return err
 }

@@ -34,7 +34,7 @@ func (st *staging) checkRightsKnown() {
 	}
 }
 
-// restoreTrimmings brings back the policies, row security, rules and statistics of what has been made again.
+// restoreTrimmings brings back the rules of what has been made again, and the policies and statistics of such partitions.
 func (tx *transaction) restoreTrimmings(ctx context.Context, owner string, found holders) error {
 	if tx.plan.Undo == nil {
 		return nil

@@ -14,5 +14,5 @@ func Empty(generation string) *Catalog {
 	if err != nil {
 		return nil
 	}
-	return &Catalog{Generation: generation, Era: int64(era), Schemas: []*Namespace{{OID: 2200, Name: "public"}}}
+	return &Catalog{Generation: generation, Era: int64(era), Schemas: []*Namespace{{OID: 2200, Name: "public"}}, Subjects: []Subject{{Strangers: &Strangers{}}}}
 }

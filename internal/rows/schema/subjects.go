@@ -19,9 +19,31 @@ type Subject struct {
 	OwnersUnknown bool `json:"owners_unknown,omitempty"`
 
 	// An entry that has one of these has nothing else, and no bearing on row security. A cut notes it in the same way.
-	Limited  *Limited   `json:"limited,omitempty"`
-	Reserved []Reserved `json:"reserved,omitempty"`
-	Bypasses []Bypass   `json:"bypasses,omitempty"`
+	Limited   *Limited   `json:"limited,omitempty"`
+	Reserved  []Reserved `json:"reserved,omitempty"`
+	Bypasses  []Bypass   `json:"bypasses,omitempty"`
+	Strangers *Strangers `json:"strangers,omitempty"`
+}
+
+// Strangers are the owners whom row security would bind on some other owner's table, if a branch enabled it.
+// Every cut since release 0.7.0 has this entry.
+type Strangers struct {
+	Own []uint32 `json:"own"`
+}
+
+// strangers returns nil if they are not known.
+func (c *Catalog) strangers() *Strangers {
+	for _, s := range c.Subjects {
+		if s.Strangers != nil {
+			return s.Strangers
+		}
+	}
+	return nil
+}
+
+// HasSecured reports whether a branch has enabled the row security of some table.
+func (c *Catalog) HasSecured() bool {
+	return slices.ContainsFunc(c.Tables, func(t *Table) bool { return t.Secured })
 }
 
 // Anyone stands for an owner who is not known, and whom all row security is therefore taken to bind. No role has this name.
@@ -30,6 +52,9 @@ const Anyone = "public"
 // BoundOwner returns the role that owns an object, or "" if no row security binds that role.
 func (c *Catalog) BoundOwner(o *Object) (role string) {
 	if c.ownersUnknown() || c.hasSubjects() && c.givenAway(o) {
+		return Anyone
+	}
+	if c.HasSecured() && (c.givenAway(o) || slices.Contains(c.strangers().Own, o.Serial())) {
 		return Anyone
 	}
 	for _, s := range c.Subjects {
@@ -46,15 +71,26 @@ func (c *Catalog) BoundOwner(o *Object) (role string) {
 
 // MayBindOwners reports whether BoundOwner can return a role.
 func (c *Catalog) MayBindOwners() bool {
-	return c.ownersUnknown() || slices.ContainsFunc(c.Subjects, func(s Subject) bool { return s.Role != "" })
+	return c.ownersUnknown() || slices.ContainsFunc(c.Subjects, func(s Subject) bool { return s.Role != "" }) ||
+		c.HasSecured() && (len(c.strangers().Own) > 0 || slices.ContainsFunc(c.Grants, Grant.givesAway))
 }
 
 func (c *Catalog) hasSubjects() bool { return slices.ContainsFunc(c.Subjects, Subject.isOfRowSecurity) }
 
 func (c *Catalog) ownersUnknown() bool {
-	return len(c.Subjects) > 0 && c.Subjects[0].OwnersUnknown && !slices.ContainsFunc(c.Subjects[1:], Subject.isOfRowSecurity) ||
-		!c.hasSubjects() && slices.ContainsFunc(c.Tables, func(t *Table) bool { return t.RowSecurity }) ||
-		c.hasSubjects() && len(c.Grants) > 0 && slices.ContainsFunc(c.Tables, func(t *Table) bool { return t.RowSecurity && c.givenAway(&t.Object) })
+	noted := c.hasSubjects()
+	if len(c.Subjects) > 0 && c.Subjects[0].OwnersUnknown && !slices.ContainsFunc(c.Subjects[1:], Subject.isOfRowSecurity) {
+		return true
+	}
+	return slices.ContainsFunc(c.Tables, func(t *Table) bool {
+		switch {
+		case !t.RowSecurity:
+			return false
+		case t.Secured && c.strangers() == nil, !t.Secured && !noted: // an earlier release took the cut
+			return true
+		}
+		return c.givenAway(&t.Object)
+	})
 }
 
 // givenAway reports whether a branch has changed an object's owner. Only main could tell what that role may see.

@@ -40,11 +40,13 @@ type Table struct {
 	Inherits    []Name      `json:"inherits"`     // parents by INHERITS; Live holds only the table's own rows
 	Inherited   bool        `json:"inherited"`    // it has children by INHERITS
 	RowSecurity bool        `json:"row_security"`
+	// Secured says that a branch has enabled RowSecurity, so that no Subject tells whom it binds.
+	Secured bool `json:"secured,omitempty"`
 	// Spread says that Live has partitions although PartitionBy is empty, as it is while one is attached. A ctid then names several rows.
 	Spread bool `json:"spread,omitempty"`
 	// Refused says what it has that keeps a branch from reading or writing it exactly, if anything.
 	Refused string `json:"refused,omitempty"`
-	// Trimmings are the statements that make its policies, rules, extended statistics, storage and unfinished indexes, for the catalogs to show.
+	// Trimmings are the statements that make its policies, rules, extended statistics, storage and unfinished indexes. See trimming.go in package ddl.
 	Trimmings []string `json:"trimmings,omitempty"`
 	HasRules  bool     `json:"has_rules"`
 	Unlogged  bool     `json:"unlogged"`

@@ -13,7 +13,7 @@ type Bypass struct {
 
 // isOfRowSecurity reports whether the Subject is one at all.
 func (s Subject) isOfRowSecurity() bool {
-	return s.Limited == nil && s.Reserved == nil && s.Bypasses == nil
+	return s.Limited == nil && s.Reserved == nil && s.Bypasses == nil && s.Strangers == nil
 }
 
 // Bypasses returns those of one object.
@@ -31,6 +31,9 @@ func (c *Catalog) Bypasses(caller *Object) (found []Bypass) {
 // joinUnsaid is JoinSubjects for the entries that are not of row security.
 func joinUnsaid(ours, theirs *Catalog) []Subject {
 	joined := joinRights(ours, theirs)
+	if a, b := ours.strangers(), theirs.strangers(); a != nil && b != nil {
+		joined = append(joined, Subject{Strangers: &Strangers{union(a.Own, b.Own)}})
+	}
 	var all, bypasses []Bypass
 	for _, s := range slices.Concat(ours.Subjects, theirs.Subjects) {
 		all = append(all, s.Bypasses...)

@@ -151,3 +151,39 @@ CREATE TABLE days (day int PRIMARY KEY, old text, note text) PARTITION BY RANGE 
 INSERT INTO days VALUES (1, 'a', 'x'), (2, 'b', 'y'); GRANT SELECT (note) ON early TO reader; GRANT UPDATE (old) ON early TO keeper
 -- migration
 ALTER TABLE days DROP old
+
+== new tables with row security
+SELECT
+-- migration
+CREATE TABLE teams (id int PRIMARY KEY, lead name); CREATE TABLE notes (id int PRIMARY KEY, team int REFERENCES teams, body text);
+INSERT INTO teams VALUES (1, 'reader'); INSERT INTO notes VALUES (1, 1, 'a'); ALTER TABLE teams ENABLE ROW LEVEL SECURITY; ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
+CREATE FUNCTION me() RETURNS name STABLE LANGUAGE sql RETURN current_user;
+CREATE POLICY "100% ""own"" ON x.y" ON notes AS RESTRICTIVE FOR UPDATE TO reader, "Odd=/""Role" USING (team IN (SELECT id FROM teams WHERE lead = me())) WITH CHECK (body LIKE '%s');
+CREATE POLICY mine ON teams TO CURRENT_USER, keeper USING (EXISTS (SELECT FROM notes WHERE team = teams.id)); COMMENT ON POLICY mine ON teams IS 'it''s mine';
+ALTER TABLE notes FORCE ROW LEVEL SECURITY
+
+== policies that change, go and follow a rename
+CREATE TABLE teams (id int PRIMARY KEY, lead name, old int); CREATE TABLE notes (id int PRIMARY KEY, team int); INSERT INTO teams VALUES (1, 'reader', 0); INSERT INTO notes VALUES (1, 1);
+GRANT CREATE ON SCHEMA public TO keeper; ALTER TABLE teams ENABLE ROW LEVEL SECURITY, OWNER TO keeper; ALTER TABLE notes ENABLE ROW LEVEL SECURITY, OWNER TO keeper;
+CREATE POLICY led ON notes TO reader USING (team IN (SELECT id FROM teams WHERE lead = current_user)); CREATE POLICY gone ON notes USING (true);
+CREATE POLICY aged ON teams USING (old > 0); CREATE POLICY first ON teams USING (id = 1); COMMENT ON POLICY first ON teams IS 'the first'
+-- migration
+ALTER TABLE teams RENAME lead TO head; ALTER TABLE teams RENAME TO groups; ALTER TABLE groups DROP old CASCADE; DROP POLICY gone ON notes; DROP POLICY IF EXISTS gone ON notes;
+ALTER POLICY first ON groups TO reader USING (id = 2); ALTER POLICY led ON notes RENAME TO headed; ALTER TABLE groups DISABLE ROW LEVEL SECURITY;
+ALTER TABLE notes ADD body text; UPDATE notes SET body = 'b'; ALTER TABLE notes ALTER body SET NOT NULL; CREATE INDEX ON notes (body)
+
+== what a policy uses is made again under it
+CREATE FUNCTION tenant() RETURNS int STABLE LANGUAGE sql RETURN 1; CREATE TABLE notes (id int PRIMARY KEY, tenant int, body varchar(9)); INSERT INTO notes VALUES (1, 1, 'a');
+ALTER TABLE notes ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON notes USING (tenant = tenant()); CREATE POLICY filled ON notes USING (body IS NOT NULL); COMMENT ON POLICY filled ON notes IS 'c'
+-- migration
+DROP FUNCTION tenant CASCADE; CREATE FUNCTION tenant() RETURNS int STABLE LANGUAGE sql RETURN 2; CREATE POLICY own ON notes USING (tenant = tenant());
+DROP POLICY filled ON notes; ALTER TABLE notes ALTER body TYPE int USING length(body); CREATE POLICY filled ON notes USING (body IS NOT NULL); COMMENT ON POLICY filled ON notes IS 'c'
+
+== statistics and ways of storing
+CREATE TABLE item (id int PRIMARY KEY, a int NOT NULL, b int, note text); INSERT INTO item VALUES (1, 2, 3, 'n'); CREATE UNIQUE INDEX by_a ON item (a);
+CREATE STATISTICS gone ON a, b FROM item; ALTER TABLE item REPLICA IDENTITY USING INDEX by_a, CLUSTER ON by_a, ALTER b SET STATISTICS 5
+-- migration
+DROP STATISTICS gone; CREATE STATISTICS pairs (ndistinct) ON id, lower(note) FROM item; ALTER STATISTICS pairs RENAME TO twos; DROP INDEX by_a; CREATE UNIQUE INDEX by_a ON item (a, id);
+ALTER TABLE item REPLICA IDENTITY USING INDEX by_a, ALTER b SET STATISTICS -1, ALTER a SET (n_distinct = 4), ALTER note SET STORAGE EXTERNAL, ALTER note SET COMPRESSION pglz;
+ALTER TABLE item SET (toast.autovacuum_enabled = false); CREATE TABLE copy (LIKE item INCLUDING STORAGE INCLUDING STATISTICS, PRIMARY KEY (id) WITH (fillfactor = 70));
+ALTER TABLE copy REPLICA IDENTITY FULL, CLUSTER ON copy_pkey

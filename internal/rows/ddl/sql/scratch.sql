@@ -127,7 +127,7 @@ BEGIN
                       WHERE (held.refclassid, held.refobjid) = ('pg_namespace'::regclass, pg_my_temp_schema())
                         AND (d.refclassid, d.refobjid, d.classid) = (catalog, object, 'pg_proc'::regclass)),
         'Storage', (SELECT count(*) FROM pg_class c WHERE search AND oid >= 16384 AND relkind IN ('r', 'p', 'm') AND (
-            reltablespace <> 0 OR relam >= 16384 OR relispartition AND relpersistence = 'u' OR EXISTS (
+            reltablespace <> 0 OR relam >= 16384 OR relispartition AND relpersistence = 'u' OR (relispartition OR relkind = 'm') AND EXISTS (
                 SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
                   AND (attcompression <> '' OR attstorage <> (SELECT typstorage FROM pg_type WHERE oid = atttypid)) OFFSET 0))),
         'Labels', CASE WHEN search THEN md5(concat(

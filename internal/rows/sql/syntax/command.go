@@ -16,8 +16,6 @@ func UnsupportedCommand(statement *pg.Node, command string) *pgconn.PgError {
 		return Unsupported("ALTER DEFAULT PRIVILEGES")
 	case *pg.Node_AlterExtensionStmt, *pg.Node_AlterExtensionContentsStmt:
 		return Unsupported("ALTER EXTENSION")
-	case *pg.Node_CreatePolicyStmt, *pg.Node_AlterPolicyStmt:
-		return Unsupported("making or changing a policy")
 	case *pg.Node_RuleStmt:
 		return Unsupported("CREATE RULE")
 	case *pg.Node_ReindexStmt:
@@ -26,8 +24,8 @@ func UnsupportedCommand(statement *pg.Node, command string) *pgconn.PgError {
 		return Unsupported("CLUSTER")
 	case *pg.Node_CheckPointStmt:
 		return Unsupported("CHECKPOINT")
-	case *pg.Node_CreateStatsStmt, *pg.Node_AlterStatsStmt:
-		return Unsupported("making or changing extended statistics")
+	case *pg.Node_AlterStatsStmt:
+		return Unsupported("setting the target of extended statistics")
 	case *pg.Node_AlterDatabaseStmt, *pg.Node_AlterDatabaseSetStmt, *pg.Node_AlterDatabaseRefreshCollStmt:
 		return Unsupported("ALTER DATABASE")
 	case *pg.Node_AlterSystemStmt:

@@ -17,7 +17,7 @@ CREATE EXTENSION hstore /* @refused */;
 CREATE EXTENSION citext;
 COMMENT ON EXTENSION citext IS 'data type for case-insensitive character strings';
 CREATE SCHEMA tine_mine /* @refused */;
-ALTER TABLE first ENABLE ROW LEVEL SECURITY /* @refused */;
+ALTER TABLE first ENABLE ROW LEVEL SECURITY;
 ALTER TABLE first RENAME TO spare;
 ALTER TABLE second RENAME TO first;
 ALTER TABLE spare RENAME TO second;

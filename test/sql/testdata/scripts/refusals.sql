@@ -29,7 +29,6 @@ PREPARE TRANSACTION 'x' /* @refused */;
 SET standard_conforming_strings = off /* @refused */;
 CREATE DATABASE other ENCODING latin1 /* @refused */;
 CREATE ROLE other /* @refused */;
-CREATE POLICY p ON t USING (true) /* @refused */;
 CREATE TABLE child () INHERITS (t) /* @refused */;
 ALTER TABLE p1 RENAME TO p2 /* @refused */;
 ALTER DOMAIN d ADD CHECK (VALUE > 0) NOT VALID /* @refused */;

@@ -327,7 +327,10 @@ BEGIN
             'FOR', CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE' ELSE 'ALL' END,
             'TO ' || array_to_string(nullif(polroles, '{0}')::regrole[], ', '),
             'USING (' || pg_get_expr(polqual, relation) || ')', 'WITH CHECK (' || pg_get_expr(polwithcheck, relation) || ')')
-        FROM pg_policy WHERE polrelid = relation) trimmings (statement));
+        FROM pg_policy WHERE polrelid = relation
+        UNION ALL
+        SELECT format('COMMENT ON POLICY %I ON %s IS %L', polname, relation, comment)
+        FROM pg_policy, tine.comment(tableoid, oid) comment WHERE polrelid = relation AND comment IS NOT NULL) trimmings (statement));
 END $$;
 
 -- The hash by which a table places a row, as a number from 0 to 2^64, in terms of built-in functions. It follows compute_partition_hash_value

@@ -6,6 +6,21 @@
 -- No trigger announces a change to a role, or REASSIGN OWNED, so each cut of main checks the objects that it sees. That takes a look
 -- at every table, and so is skipped while tine.subjects_checked shows that no DDL has run and that each owner is as it was.
 
+-- What is owned by the roles that would be bound if a branch enabled row security on some table. See schema.Strangers.
+CREATE OR REPLACE FUNCTION tine.strangers() RETURNS TABLE (object int8, description jsonb)
+LANGUAGE sql STABLE AS $$
+    WITH owned AS MATERIALIZED (
+        SELECT kind, owner, coalesce(description #> '{origin,oid}', description -> 'oid') AS serial FROM tine.objects o, LATERAL (
+            SELECT relowner FROM pg_class WHERE kind <> 'function' AND oid = o.object::oid
+            UNION ALL SELECT (SELECT relowner FROM pg_class WHERE oid = part::int8::oid) FROM jsonb_path_query(description -> 'partitions', '$[*].oid') part
+            UNION ALL SELECT proowner FROM pg_proc WHERE kind = 'function' AND oid = o.object::oid OFFSET 0) owners (owner)
+        WHERE to_xid = '9223372036854775807' AND kind IN ('table', 'view', 'function') AND o.object > 0
+    ), holders AS MATERIALIZED (SELECT DISTINCT owner FROM owned WHERE kind = 'table')
+    SELECT (2::int8 << 32) - 2, jsonb_build_object('strangers', jsonb_build_object('own', jsonb_agg(DISTINCT serial))) FROM owned
+    WHERE owner = ANY (ARRAY(SELECT r.oid FROM pg_roles r WHERE r.oid IN (SELECT owner FROM owned) AND NOT rolsuper AND NOT rolbypassrls
+                             AND EXISTS (SELECT FROM holders WHERE NOT pg_has_role(r.oid, holders.owner, 'USAGE'))))
+$$;
+
 CREATE OR REPLACE FUNCTION tine.subjects_now() RETURNS TABLE (object int8, description jsonb)
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 #variable_conflict use_column
@@ -14,7 +29,7 @@ DECLARE
         SELECT c.oid FROM (SELECT relation FROM tine.tables UNION ALL SELECT inhrelid FROM pg_inherits) known (relation),
             LATERAL (SELECT oid FROM pg_class WHERE oid = relation AND relrowsecurity OFFSET 0) c);
 BEGIN
-    RETURN QUERY SELECT * FROM tine.limited_owners() UNION ALL SELECT * FROM tine.bypassed_overloads();
+    RETURN QUERY SELECT * FROM tine.limited_owners() UNION ALL SELECT * FROM tine.bypassed_overloads() UNION ALL SELECT * FROM tine.strangers();
     IF guarded = '{}' THEN
         RETURN;
     END IF;
@@ -89,8 +104,6 @@ LANGUAGE plpgsql AS $$
 BEGIN
     WITH described AS (
         SELECT kind, object::oid FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind IN ('table', 'view', 'function', 'sequence', 'schema') AND object > 0
-          AND (kind = 'view' OR kind = 'function' AND (description -> 'security_definer')::bool
-               OR EXISTS (SELECT FROM tine.objects WHERE (to_xid, kind) = ('9223372036854775807', 'subject') AND object >= 0)) -- or no other owner matters
     ), samples (relations, functions) AS MATERIALIZED (SELECT
         ARRAY(SELECT min(oid) FROM pg_class WHERE oid IN (
             SELECT object FROM described WHERE kind <> 'function' UNION ALL SELECT inhrelid FROM pg_inherits WHERE EXISTS (TABLE described)) GROUP BY relowner)

@@ -1,0 +1,70 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// drop returns the statement that takes a trimming from a table.
+func (t trimming) drop(table *schema.Table) string {
+	return strings.NewReplacer("%%", "%", "%s", table.SQL()).Replace(t.undo)
+}
+
+// dropTrimmings takes away those that do not stay as they are. It returns the labels of those that do, by their table's serial.
+func (b *builder) dropTrimmings() map[uint32][]string {
+	kept := map[uint32][]string{}
+	for _, table := range b.to.Tables {
+		was, _ := b.was[table.Serial()].(*schema.Table)
+		wanted := carried(table)
+		for _, t := range slices.Backward(carried(was)) {
+			// PostgreSQL changes the type of no column that a policy uses.
+			holds := t.isPolicy() && slices.ContainsFunc(mentions(t.statement()), b.disturbs)
+			switch next, stays := labelled(wanted, t.label); {
+			case stays && next.body() == t.body() && !holds:
+				kept[table.Serial()] = append(kept[table.Serial()], t.label)
+			case !stays, t.isPolicy(), t.isStatistics(): // any other is simply set again
+				b.before("%s", t.drop(was))
+			}
+		}
+	}
+	return kept
+}
+
+// makeTrimmings comes last, so that no policy or forced row security meets the rows. created are the parts that have been made.
+func (b *builder) makeTrimmings(kept map[uint32][]string, created []part) {
+	for _, table := range b.to.Tables {
+		var made []string
+		for _, p := range created {
+			if p.index != nil && p.on == table.Name {
+				made = append(made, kindIndex+" "+p.name)
+			}
+		}
+		for _, t := range carried(table) {
+			if asideMark.MatchString(t.label) { // its column goes
+				continue
+			}
+			resets := strings.Contains(t.label, " of column ") && b.disturbs(table.Name) // as a change of type does
+			if slices.Contains(kept[table.Serial()], t.label) && !slices.Contains(made, t.restsOn) && !resets {
+				continue
+			}
+			made = append(made, t.label)
+			if b.faithful {
+				b.after("%s", t.load())
+			} else {
+				b.after("%s", t.statement())
+			}
+		}
+	}
+}
+
+// load makes a trimming in a scratch database. A row host lacks main's roles, and main may have dropped one since.
+// The scratch database's own role then stands for them, and carryTrimmings puts them back.
+func (t trimming) load() string {
+	if _, roles, _ := t.roles(); roles == "" {
+		return ifPossible(t.statement())
+	}
+	return ifPossible("DO " + schema.Literal("BEGIN EXECUTE "+schema.Literal(t.statement())+
+		"; EXCEPTION WHEN undefined_object THEN EXECUTE "+schema.Literal(t.withRoles(" TO CURRENT_USER").statement())+"; END"))
+}

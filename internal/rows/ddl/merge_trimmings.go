@@ -1,0 +1,62 @@
+package ddl
+
+import (
+	"slices"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+const forcedRowSecurity = "forced row security" // as tine.refused has it
+
+// trimmings merges those of the four versions of a table, and what its description says because of them.
+func (m *Merge) trimmings(merged *schema.Table, all []*schema.Table) {
+	if !slices.ContainsFunc(all, func(t *schema.Table) bool { return len(t.Trimmings) > 0 }) {
+		return
+	}
+	wasSecure, wasForced := hasTrimming(merged, labelRowSecurity), hasTrimming(merged, labelForced)
+	kept := pieces(m, all, kind[*trimming]{
+		table: all[1].Display(), id: func(t *trimming) string { return t.label }, label: func(t *trimming) string { return t.label },
+		define: func(t *trimming) string { return t.body() },
+	}, func(t *schema.Table) []trimming { return carried(t) })
+	for i, t := range kept {
+		if name, _ := schema.SplitName(t.table); t.table != "" && name != merged.Name {
+			kept[i].table = deparsedName(merged.Schema) + "." + deparsedName(merged.Name.Name)
+		}
+	}
+	merged.Trimmings = listed(kept, merged.Trimmings)
+
+	secure, forced := hasTrimming(merged, labelRowSecurity), hasTrimming(merged, labelForced)
+	if secure != wasSecure {
+		merged.RowSecurity = secure
+	}
+	merged.Secured = merged.RowSecurity && slices.ContainsFunc(all, func(t *schema.Table) bool { return t.Secured })
+	if secure && forced && merged.Refused == "" {
+		merged.Refused = forcedRowSecurity
+	} else if wasSecure && wasForced && !(secure && forced) && merged.Refused == forcedRowSecurity {
+		merged.Refused = ""
+	}
+}
+
+// keepDetached leaves to a partition that the merge has detached on main the trimmings which the source could not know of.
+func (m *Merge) keepDetached(merged, current *schema.Catalog) {
+	if current == m.Theirs {
+		return
+	}
+	inCurrent, inTheirs := schema.Counterparts(current.Tables), schema.Counterparts(m.Theirs.Tables)
+	for i, table := range merged.Tables {
+		if now := inCurrent(table); now != nil && len(now.Trimmings) > 0 && inTheirs(table) == nil {
+			kept := *table
+			unknown := slices.DeleteFunc(carried(now), func(t trimming) bool { return hasTrimming(table, t.label) })
+			kept.Trimmings = listed(append(carried(table), unknown...), table.Trimmings)
+			merged.Tables[i] = &kept
+		}
+	}
+}
+
+// Forces reports the tables whose row security merged forces, and main does not.
+func Forces(main, merged *schema.Catalog) (tables []*schema.Table) {
+	inMain := schema.Counterparts(main.Tables)
+	return slices.DeleteFunc(slices.Clone(merged.Tables), func(t *schema.Table) bool {
+		return !hasTrimming(t, labelForced) || hasTrimming(inMain(t), labelForced)
+	})
+}
