@@ -41,6 +41,8 @@ type Written struct {
 	Held bool `cbor:"7,keyasint,omitempty"`
 	// Echoed has each schema.Echo that it made or brought to main, whose schema cannot hold any: its merge, a space and its key.
 	Echoed []string `cbor:"8,keyasint,omitempty"`
+	// Defaults says that it changed main's default privileges, which no revert puts back.
+	Defaults bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Regrant is how a merge changed the rights to one object.

@@ -80,9 +80,9 @@ func TestSQLThatIsRefusedOrDiffersIsCounted(t *testing.T) {
 		{"differs privileges", "TABLE information_schema.role_table_grants"},
 		{"unsupported 42501", "DO $$BEGIN PERFORM set_config(concat('log_', 'statement'), 'all', false); EXCEPTION WHEN others THEN END$$"},
 		{code("CREATE ROLE, which manages roles,"), "CREATE USER app"},
-		{code("adding or moving an extension"), "CREATE EXTENSION unaccent"},
+		{code("creating extension hstore, or this version of it,"), "CREATE EXTENSION hstore"},
 		{code("CREATE RULE"), "CREATE RULE r AS ON DELETE TO issues DO INSTEAD NOTHING"},
-		{code("REINDEX"), "REINDEX TABLE issues"},
+		{code("REINDEX SYSTEM"), "REINDEX SYSTEM"},
 		{code("ALTER DATABASE"), "ALTER DATABASE postgres SET work_mem = '1MB'"},
 	} {
 		b := c.Fork(t, "main")

@@ -14,7 +14,8 @@ import (
 // Changed returns the names of the objects of which PostgreSQL's catalogs may say something else under later than under earlier,
 // when read with a search path. A foreign key's triggers count as its table's. It reports false if that cannot be narrowed down.
 func Changed(earlier, later *schema.Catalog, path []string) (_ []schema.Name, narrow bool) {
-	if !slices.EqualFunc(earlier.Schemas, later.Schemas, func(a, b *schema.Namespace) bool { return *a == *b }) || earlier.Era != later.Era {
+	if !slices.EqualFunc(earlier.Schemas, later.Schemas, func(a, b *schema.Namespace) bool { return *a == *b }) || earlier.Era != later.Era ||
+		!slices.Equal(earlier.Extensions, later.Extensions) {
 		return nil, false
 	}
 	gone, come := differing(earlier, later)

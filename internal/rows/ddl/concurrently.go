@@ -24,7 +24,7 @@ func Alone(node *pg.Node) string {
 	case slices.ContainsFunc(node.GetAlterTableStmt().GetCmds(), func(n *pg.Node) bool { return n.GetAlterTableCmd().GetDef().GetPartitionCmd().GetConcurrent() }):
 		return "ALTER TABLE ... DETACH CONCURRENTLY"
 	}
-	return ""
+	return aloneMaintenance(node)
 }
 
 func (s *statement) admitConcurrentDrop(drop *pg.DropStmt) error {

@@ -31,7 +31,8 @@ type evolution struct {
 }
 
 func (e *evolution) changesNothing() bool {
-	return reflect.DeepEqual(e.before, e.after) && len(e.restarted) == 0 && e.converted == 0 && e.trial.refreshed == 0 && (e.grant == nil || e.grant.before == "") && e.reassigned == 0
+	return reflect.DeepEqual(e.before, e.after) && len(e.restarted) == 0 && e.converted == 0 && e.trial.refreshed == 0 && (e.grant == nil || e.grant.before == "") && e.reassigned == 0 &&
+		e.created.Name == "" && !e.dropsExtensions
 }
 
 func (e *evolution) run(ctx context.Context) (err error) {
@@ -48,6 +49,7 @@ func (e *evolution) run(ctx context.Context) (err error) {
 	if err := e.schemas(ctx); err != nil {
 		return err
 	}
+	e.extensions()
 	if err := evolve(ctx, e, func(c *schema.Catalog) *[]*schema.Type { return &c.Types }, e.evolveType); err != nil {
 		return err
 	}
@@ -64,6 +66,9 @@ func (e *evolution) run(ctx context.Context) (err error) {
 		return err
 	}
 	if err := e.followTypes(); err != nil {
+		return err
+	}
+	if err := e.applyDefaults(ctx); err != nil {
 		return err
 	}
 	return e.assemble(ctx)

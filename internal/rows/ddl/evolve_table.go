@@ -70,6 +70,10 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 			if c.Missing != "" {
 				r.values[c.Name] = "CAST(" + c.Missing + " AS " + declared(c) + ")"
 			}
+			if slices.Contains(e.addedNull, c.Name) && c.Default != "" && c.Identity == "" && c.Type == c.Stored { // the default is only for later rows
+				r.values[c.Name] = "CAST(NULL AS " + declared(c) + ")"
+				continue
+			}
 			if c.Missing == "" && slices.Contains(e.redefaulted, c.Name) { // existing rows take the default with which it was added
 				return refuse("adding column %q with no constant default, and changing its default or identity in the same statement, is not supported", c.Name)
 			}

@@ -26,7 +26,7 @@ type Database interface {
 
 // Delta is how a branch's generation differs from its parent, as tine.generations stores it.
 type Delta struct {
-	Changed schema.Catalog `json:"changed"` // with every schema, and the objects that are new or differ
+	Changed schema.Catalog `json:"changed"` // with every schema and extension, and the objects that are new or differ
 	Dropped []uint32       `json:"dropped"`
 	// Withdrawn are the parent's grants that it lacks.
 	Withdrawn []schema.Grant `json:"withdrawn,omitempty"`
@@ -74,7 +74,7 @@ func RegisterMerged(ctx context.Context, db Database, owner branch.ID, parent, c
 		}
 	}
 	delta.Changed = schema.Catalog{
-		Generation: catalog.Generation, Era: catalog.Era, Series: catalog.Series, Schemas: catalog.Schemas, Named: catalog.Named, Subjects: catalog.Subjects,
+		Generation: catalog.Generation, Era: catalog.Era, Series: catalog.Series, Schemas: catalog.Schemas, Extensions: catalog.Extensions, Named: catalog.Named, Subjects: catalog.Subjects,
 		Tables: among(catalog.Tables, fresh), Views: among(catalog.Views, fresh), Functions: among(catalog.Functions, fresh),
 		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh), Grants: grantsSince(parent, catalog), Lapses: catalog.Lapses, Echoes: catalog.Echoes,
 	}

@@ -21,7 +21,8 @@ type grant struct {
 	before, after string        // as in schema.Grant; empty if it names only the branch's own role
 	roles         []string      // that must exist
 	probe         *pg.GrantStmt // marks the same objects
-	tag           string        // set if the scratch database's role may not run it
+	defaults      *defaultPrivileges
+	tag           string // set if the scratch database's role may not run it
 }
 
 var grantable = slices.Concat(described, []pg.ObjectType{pg.ObjectType_OBJECT_SCHEMA})
@@ -44,16 +45,26 @@ func isOwn(role *pg.RoleSpec) bool {
 	return role.Rolename == "" || isLogin || strings.HasPrefix(role.Rolename, "tine_")
 }
 
+// marker is the role to which a scratch database grants.
+func marker() []*pg.Node {
+	return []*pg.Node{{Node: &pg.Node_RoleSpec{RoleSpec: &pg.RoleSpec{Roletype: pg.RoleSpecType_ROLESPEC_CSTRING, Rolename: "pg_signal_backend"}}}}
+}
+
 func probe(kind pg.ObjectType, targets pg.GrantTargetType, objects ...*pg.Node) *pg.GrantStmt {
-	marker := &pg.Node{Node: &pg.Node_RoleSpec{RoleSpec: &pg.RoleSpec{Roletype: pg.RoleSpecType_ROLESPEC_CSTRING, Rolename: "pg_signal_backend"}}}
-	return &pg.GrantStmt{IsGrant: true, Targtype: targets, Objtype: kind, Objects: objects, Grantees: []*pg.Node{marker}}
+	return &pg.GrantStmt{IsGrant: true, Targtype: targets, Objtype: kind, Objects: objects, Grantees: marker()}
 }
 
 func (s *statement) admitGrant(n *pg.GrantStmt) error {
 	s.grant = &grant{probe: probe(n.Objtype, n.Targtype, n.Objects...)}
-	grantees := n.Grantees
-	n.Grantees, n.Grantor = s.grant.probe.Grantees, nil // the statement is run only for its errors
+	s.grant.read(n)
 	s.dropsSchemas = n.Targtype == pg.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA
+	return oneOf("GRANT", n.Objtype, grantable)
+}
+
+// read takes the privileges and the roles from a statement, which is then run only for its errors.
+func (g *grant) read(n *pg.GrantStmt) {
+	grantees := n.Grantees
+	n.Grantees, n.Grantor = marker(), nil
 	privileges := "ALL"
 	for i, node := range n.Privileges {
 		privilege := node.GetAccessPriv()
@@ -75,13 +86,12 @@ func (s *statement) admitGrant(n *pg.GrantStmt) error {
 		roles = append(roles, node.GetRoleSpec())
 	}
 	when := func(condition bool, text string) string { return map[bool]string{true: text}[condition] }
-	if list := s.grant.name(roles...); list != "" && n.IsGrant {
-		s.grant.before, s.grant.after = "GRANT "+privileges+" ON", "TO "+list+when(n.GrantOption, " WITH GRANT OPTION")
+	if list := g.name(roles...); list != "" && n.IsGrant {
+		g.before, g.after = "GRANT "+privileges+" ON", "TO "+list+when(n.GrantOption, " WITH GRANT OPTION")
 	} else if list != "" {
-		s.grant.before = "REVOKE " + when(n.GrantOption, "GRANT OPTION FOR ") + privileges + " ON"
-		s.grant.after = "FROM " + list + when(n.Behavior == pg.DropBehavior_DROP_CASCADE, " CASCADE")
+		g.before = "REVOKE " + when(n.GrantOption, "GRANT OPTION FOR ") + privileges + " ON"
+		g.after = "FROM " + list + when(n.Behavior == pg.DropBehavior_DROP_CASCADE, " CASCADE")
 	}
-	return oneOf("GRANT", n.Objtype, grantable)
 }
 
 func (s *statement) admitOwner(kind pg.ObjectType, object *pg.Node, owner *pg.RoleSpec) error {
@@ -98,12 +108,14 @@ func (s *statement) admitOwner(kind pg.ObjectType, object *pg.Node, owner *pg.Ro
 
 // tryGrant finds the objects that the statement is about.
 func (a *attempt) tryGrant(ctx context.Context, g *grant) error {
-	marking, err := deparse(&pg.Node{Node: &pg.Node_GrantStmt{GrantStmt: g.probe}})
-	if err != nil {
-		return err
-	}
-	if _, err := a.conn.Exec(ctx, marking); err != nil {
-		return err
+	if g.probe != nil {
+		marking, err := deparse(&pg.Node{Node: &pg.Node_GrantStmt{GrantStmt: g.probe}})
+		if err != nil {
+			return err
+		}
+		if _, err := a.conn.Exec(ctx, marking); err != nil {
+			return err
+		}
 	}
 	return a.conn.QueryRow(ctx, grantedSQL, g.roles).Scan(&a.granted, nil)
 }
@@ -132,8 +144,17 @@ func (e *evolution) recordGrants(ctx context.Context) error {
 			grants = append(grants, schema.Grant{Part: &schema.Name{Schema: namespace.Name}})
 		}
 	}
+	if e.grant.defaults != nil {
+		grants = e.grant.records()
+	}
 	for i := range grants {
 		grants[i].Before, grants[i].After = e.grant.before, e.grant.after
+	}
+	return e.addGrants(ctx, grants)
+}
+
+func (e *evolution) addGrants(ctx context.Context, grants []schema.Grant) error {
+	for i := range grants {
 		if err := e.tx.QueryRow(ctx, `SELECT tine.new_oid()`).Scan(&grants[i].ID); err != nil {
 			return err
 		}
@@ -152,6 +173,9 @@ func grantsSince(earlier, later *schema.Catalog) []schema.Grant {
 
 // SpellGrant returns a grant's statement and the OID of its object, or nothing if the catalog lacks that.
 func SpellGrant(c *schema.Catalog, g schema.Grant) (statement string, oid uint32) {
+	if g.Defaults != "" {
+		return spellDefaults(c, g), 0
+	}
 	all := objectsOf(c)
 	i := slices.IndexFunc(all, func(o object) bool { return o.Head().Serial() == g.Serial })
 	var on string

@@ -25,13 +25,14 @@ import (
 // It holds exactly the objects whose digests it lists. It serves a catalog only if that has all of them, so nothing
 // of another branch's, or of a change that was rolled back, can be in a statement's way or be seen by it.
 type holding struct {
-	conn    *pgx.Conn
-	began   time.Time
-	user    branch.ID // the last
-	around  *surroundings
-	schemas []*schema.Namespace // all of its catalog's
-	made    map[string]bool     // those of them that it has
-	objects map[digest]*held
+	conn       *pgx.Conn
+	began      time.Time
+	user       branch.ID // the last
+	around     *surroundings
+	schemas    []*schema.Namespace // all of its catalog's
+	extensions []schema.Extension  // likewise
+	made       map[string]bool     // those of them that it has
+	objects    map[digest]*held
 	// tainted is set once the user's code may have run, or could next. That can change what no digest shows, so the holding ends.
 	tainted bool
 
@@ -68,7 +69,8 @@ const (
 // serves reports whether a statement with this selection can go on from here.
 func (h *holding) serves(l loan) bool {
 	sameSchema := func(a, b *schema.Namespace) bool { return a.Name == b.Name && a.Comment == b.Comment }
-	if l.solitary || !slices.Equal(h.around.extensions, l.around.extensions) || !slices.EqualFunc(h.schemas, l.everySchema, sameSchema) {
+	if l.solitary || !slices.Equal(h.around.extensions, l.around.extensions) || !slices.EqualFunc(h.schemas, l.everySchema, sameSchema) ||
+		!slices.Equal(h.extensions, l.Extensions) {
 		return false
 	}
 	found := 0

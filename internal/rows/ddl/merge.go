@@ -102,6 +102,7 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 	}
 	m.checkUnfinished()
 	m.grants(merged)
+	m.extensions(merged)
 	merged.Echoes = slices.Concat(earlierEchoes, m.Echoed)
 	return merged
 }

@@ -46,7 +46,7 @@ func (l loan) digest() digest {
 		given = append(given, fmt.Sprintf("%x %d", linksOf(o).digest, l.presence[o]))
 	}
 	slices.Sort(given)
-	return digestText(l.around.extensions, given)
+	return digestText(l.around.extensions, l.Extensions, given)
 }
 
 const outcomeBytes = 64 << 20

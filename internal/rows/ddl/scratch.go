@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -240,9 +241,13 @@ func (p *Planner) begin(ctx context.Context, s *scratch, l loan, wait bool) erro
 		s.release()
 		return cmp.Or(err, errBusy) // another node may have set it up for other extensions
 	}
-	s.holds = &holding{conn: s.conn.Conn(), began: time.Now(), around: l.around, schemas: l.everySchema, made: map[string]bool{}, objects: map[digest]*held{}}
+	s.holds = &holding{conn: s.conn.Conn(), began: time.Now(), around: l.around, schemas: l.everySchema, extensions: l.Extensions, made: map[string]bool{}, objects: map[digest]*held{}}
+	first := CreateExtensions(l.Catalog)
 	if !hasSchema(&schema.Catalog{Schemas: l.everySchema}, "public") {
-		_, err = s.conn.Exec(ctx, "DROP SCHEMA public CASCADE")
+		first = slices.Insert(first, 0, "DROP SCHEMA public CASCADE")
+	}
+	if first != nil {
+		_, err = s.conn.Exec(ctx, strings.Join(first, ";"))
 	}
 	return err
 }

@@ -104,7 +104,11 @@ func (sel *selection) part(c *schema.Catalog, wanted func(schemaName string) boo
 			schemas[name.Schema] = true
 		}
 	}
+	for _, e := range c.Extensions {
+		schemas[e.Schema] = true
+	}
 	part := subset(c, sel.chosen())
+	part.Extensions = c.Extensions
 	part.Schemas = slices.DeleteFunc(slices.Clone(c.Schemas), func(n *schema.Namespace) bool { return !schemas[n.Name] && !wanted(n.Name) })
 	return part
 }
@@ -126,7 +130,7 @@ func (sel *selection) addNamed(s *statement, words map[string]bool) {
 		bystander = watched
 	}
 	for i, o := range sel.all {
-		if f, ok := o.(*schema.Function); ok && f.Kind == kindImplicit {
+		if f, ok := o.(*schema.Function); ok && f.Kind == kindImplicit || s.dropsExtensions {
 			sel.raise(o, bystander)
 		}
 		for _, name := range sel.links[i].takes {

@@ -33,6 +33,7 @@ type statement struct {
 	using                                     map[string]string // how it converts columns, by name
 	casts                                     map[string]bool   // where that is only a cast to the new type
 	redefaulted                               []string          // the columns whose default or identity it changes
+	addedNull                                 []string          // the columns that it adds with nothing to give them a value, unless their type does
 	addedDefaults                             map[string]string // of the columns that it adds, as written
 	fill                                      string            // the query whose rows go in the table that it creates
 	grant                                     *grant
@@ -40,11 +41,14 @@ type statement struct {
 	detaches                                  bool        // CONCURRENTLY
 	labels                                    bool        // it is a RENAME or a COMMENT
 	withData                                  bool
-	mustBeNew                                 bool            // its extension
+	createsExtension                          string
+	mustBeNew, choosesVersion                 bool            // of that
+	dropsExtensions                           bool            // of the branch's own
 	extension                                 *pg.CommentStmt // that it comments on
 	restarts                                  bool            // it sets a sequence
 	switching                                 *switching
 	trims                                     *trimmingChange
+	maintains                                 *maintenance
 	onRowHost                                 bool
 	absent                                    *pg.DropStmt // of what a branch can only find to be missing
 	concurrent                                schema.Name  // the relation that it changes CONCURRENTLY, as written
@@ -85,7 +89,7 @@ func Handles(node *pg.Node) bool {
 		*pg.Node_CreateTrigStmt, *pg.Node_CreateSeqStmt, *pg.Node_CreateEnumStmt, *pg.Node_CompositeTypeStmt, *pg.Node_CreateDomainStmt, *pg.Node_CreateExtensionStmt,
 		*pg.Node_AlterTableStmt, *pg.Node_AlterSeqStmt, *pg.Node_AlterEnumStmt, *pg.Node_AlterFunctionStmt, *pg.Node_AlterObjectSchemaStmt,
 		*pg.Node_RenameStmt, *pg.Node_DropStmt, *pg.Node_CommentStmt, *pg.Node_GrantStmt, *pg.Node_AlterOwnerStmt, *pg.Node_RefreshMatViewStmt, *pg.Node_AlterDomainStmt,
-		*pg.Node_CreatePolicyStmt, *pg.Node_AlterPolicyStmt, *pg.Node_CreateStatsStmt:
+		*pg.Node_CreatePolicyStmt, *pg.Node_AlterPolicyStmt, *pg.Node_CreateStatsStmt, *pg.Node_ReindexStmt, *pg.Node_ClusterStmt, *pg.Node_AlterDefaultPrivilegesStmt:
 		return true
 	case *pg.Node_SelectStmt:
 		return n.SelectStmt.IntoClause != nil
@@ -149,6 +153,12 @@ func (s *statement) admit(node *pg.Node) (err error) {
 		refresh.Concurrent, refresh.SkipData = refresh.Concurrent && refresh.SkipData, true
 	case *pg.Node_GrantStmt:
 		return s.admitGrant(n.GrantStmt)
+	case *pg.Node_AlterDefaultPrivilegesStmt:
+		return s.admitDefaults(n.AlterDefaultPrivilegesStmt)
+	case *pg.Node_ReindexStmt:
+		return s.admitReindex(n.ReindexStmt)
+	case *pg.Node_ClusterStmt:
+		s.admitCluster(n.ClusterStmt)
 	case *pg.Node_AlterOwnerStmt:
 		owned := n.AlterOwnerStmt
 		return s.admitOwner(owned.ObjectType, owned.Object, owned.Newowner)
@@ -169,7 +179,7 @@ func (s *statement) admit(node *pg.Node) (err error) {
 	case *pg.Node_CreateSeqStmt:
 		return permanent(n.CreateSeqStmt.Sequence)
 	case *pg.Node_CreateExtensionStmt:
-		s.mustBeNew, n.CreateExtensionStmt.IfNotExists = !n.CreateExtensionStmt.IfNotExists, true
+		s.admitExtension(n.CreateExtensionStmt)
 	case *pg.Node_AlterSeqStmt:
 		s.restarts = restarts(n.AlterSeqStmt.Options)
 	case *pg.Node_AlterDomainStmt:
@@ -262,6 +272,9 @@ func (s *statement) admitAlterations(alter *pg.AlterTableStmt) (err error) {
 		if command.Subtype == pg.AlterTableType_AT_ColumnDefault || command.Subtype == pg.AlterTableType_AT_AddIdentity || command.Subtype == pg.AlterTableType_AT_DropIdentity {
 			s.redefaulted = append(s.redefaulted, command.Name)
 		}
+		if column := command.Def.GetColumnDef(); command.Subtype == pg.AlterTableType_AT_AddColumn && beginsNull(column) {
+			s.addedNull = append(s.addedNull, column.Colname)
+		}
 		for _, n := range command.Def.GetColumnDef().GetConstraints() {
 			if n.GetConstraint().GetContype() == pg.ConstrType_CONSTR_DEFAULT {
 				if s.addedDefaults[command.Def.GetColumnDef().Colname], err = deparseExpression(n.GetConstraint().RawExpr); err != nil {
@@ -279,6 +292,14 @@ func (s *statement) admitAlterations(alter *pg.AlterTableStmt) (err error) {
 		}
 	}
 	return nil
+}
+
+func beginsNull(column *pg.ColumnDef) bool {
+	return !strings.Contains(syntax.Qualified(column.TypeName.Names).Name, "serial") && !slices.ContainsFunc(column.Constraints, func(n *pg.Node) bool {
+		kind := n.GetConstraint().GetContype()
+		return kind == pg.ConstrType_CONSTR_IDENTITY || kind == pg.ConstrType_CONSTR_GENERATED ||
+			kind == pg.ConstrType_CONSTR_DEFAULT && !n.GetConstraint().RawExpr.GetAConst().GetIsnull()
+	})
 }
 
 // isCast reports whether a change of type only casts the column to that type.

@@ -30,6 +30,7 @@ type outcome struct {
 	passing    bool             // one of those is not a constant's
 	converted  uint32           // the table whose columns it converts
 	refreshed  uint32           // the materialized view that it refreshes
+	created    schema.Extension
 	reassigned uint32           // the table whose policy it gives to roles that the scratch database was not told of
 	granted    []uint32         // the objects whose rights it changes
 	relabelled bool             // it changed a name or a comment
@@ -156,7 +157,7 @@ func (a *attempt) run(ctx context.Context) (_ *trial, err error) {
 		return nil, err
 	}
 	if ordinary {
-		if err := a.judge(before, after); err != nil {
+		if err := a.judge(ctx, before, after); err != nil {
 			return nil, err
 		}
 	}
@@ -205,6 +206,11 @@ func (a *attempt) execute(ctx context.Context) (ordinary bool, err error) {
 	if err := a.checkTrimmed(ctx); err != nil {
 		return false, err
 	}
+	if s.maintains != nil {
+		if skips, err := a.skipsMaintenance(ctx); err != nil || skips {
+			return false, err
+		}
+	}
 	if s.absent != nil {
 		return false, a.dropAbsent(ctx)
 	}
@@ -236,21 +242,17 @@ func (a *attempt) exec(ctx context.Context) error {
 }
 
 // judge refuses a statement that has done what no description would record.
-func (a *attempt) judge(before, after undescribed) error {
+func (a *attempt) judge(ctx context.Context, before, after undescribed) error {
 	a.relabelled = before.Labels != after.Labels
 	switch {
 	case before.Temporary != after.Temporary:
 		return refuse("making or changing a temporary object in this way is not supported")
 	case before.Storage < after.Storage:
 		return refuse("choosing a tablespace, an access method, a partition's storage or an unlogged partition is not supported")
-	case len(after.Extensions) > len(before.Extensions) && a.tag == "CREATE EXTENSION", after.Extensions != before.Extensions && a.s.renames:
-		refusal := refuse("adding or moving an extension is not supported")
-		refusal.Hint = "All branches share main's extensions. Create it on main, then fork."
-		return refusal
-	case a.s.mustBeNew && !a.Fresh:
-		return failure("42710", "the extension already exists")
-	case a.s.mustBeNew:
-		a.notices = nil
+	case a.s.createsExtension != "":
+		return a.judgeExtension(ctx, after.Extensions != before.Extensions)
+	case after.Extensions != before.Extensions && a.s.renames:
+		return refuse("moving an extension is not supported")
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -16,19 +17,42 @@ type AmbientCall struct {
 
 // Unconfinable reports the code that merged would add or change within reach of an index, statistics, a partition key
 // or an AmbientCall. PostgreSQL may run it with the rights of whoever reads the table, Tine included.
-func Unconfinable(main, merged *schema.Catalog, ambient []AmbientCall) (conflicts []branch.Conflict) {
-	known := reachable(main, main, ambient)
-	for call, table := range reachable(merged, main, ambient) {
-		if _, ok := known[call]; !ok {
+// It passes over a caller that can reach only functions which just compute.
+func Unconfinable(ctx context.Context, db Database, main, merged *schema.Catalog, ambient []AmbientCall) (conflicts []branch.Conflict, err error) {
+	known, calls := reachable(main, main, ambient), reachable(merged, main, ambient)
+	computes := map[object]bool{}
+	for call, found := range calls {
+		if _, ok := known[call]; ok {
+			continue
+		}
+		safe := true
+		for other, with := range calls { // main's own code may act on what the source's returns
+			if other.table != call.table || other.caller != call.caller {
+				continue
+			}
+			if _, judged := computes[with.code]; !judged {
+				if computes[with.code], err = onlyComputes(ctx, db, with.code); err != nil {
+					return nil, err
+				}
+			}
+			safe = safe && computes[with.code]
+		}
+		if !safe {
 			conflicts = append(conflicts, branch.Conflict{
-				ID: branch.ConflictID(branch.Schema, table, call.caller, call.body), Store: branch.Schema, Kind: branch.Constraint, Table: table, Key: call.caller,
-				Detail: "it calls a function that would run with the rights of whoever reads the table; review it and make this change on main yourself",
+				ID: branch.ConflictID(branch.Schema, found.table, call.caller, call.body), Store: branch.Schema, Kind: branch.Constraint, Table: found.table, Key: call.caller,
+				Detail: "it calls a function that would run with the rights of whoever reads the table, and that may do more than compute; review it and make this change on main yourself",
 				Base:   document(""), Ours: document(call.body), Theirs: document(""),
 			})
 		}
 	}
 	slices.SortFunc(conflicts, func(a, b branch.Conflict) int { return strings.Compare(a.ID, b.ID) })
-	return conflicts
+	return conflicts, nil
+}
+
+// reached is the code of a call, and the name of its caller's table.
+type reached struct {
+	code  object
+	table string
 }
 
 // call is a function or view that a caller may come to run.
@@ -37,9 +61,9 @@ type call struct {
 	caller, body string
 }
 
-// reachable returns the calls of a catalog, each with the name of its caller's table.
-func reachable(c, main *schema.Catalog, ambient []AmbientCall) map[call]string {
-	calls := map[call]string{}
+// reachable returns the calls of a catalog.
+func reachable(c, main *schema.Catalog, ambient []AmbientCall) map[call]reached {
+	calls := map[call]reached{}
 	code := appendAll(appendAll(nil, c.Functions), c.Views)
 	var follow func(from call, table string, reaches func(*schema.Object) bool)
 	follow = func(from call, table string, reaches func(*schema.Object) bool) {
@@ -49,7 +73,7 @@ func reachable(c, main *schema.Catalog, ambient []AmbientCall) map[call]string {
 			}
 			from.body = bodyOf(o)
 			if _, seen := calls[from]; !seen {
-				calls[from] = table
+				calls[from] = reached{o, table}
 				words := wordsOf(from.body) // a body is not deparsed, and its names resolve only when it runs
 				follow(from, table, func(o *schema.Object) bool { return words[o.Name.Name] || words[anything] })
 			}

@@ -199,6 +199,9 @@ func (st *staging) migrate(ctx context.Context, owner string, m *ddl.Merge, merg
 		st.Conflicts = m.Conflicts
 		return nil
 	}
+	if err := st.createExtensions(ctx, owner, m, merged); err != nil {
+		return err
+	}
 	st.reorder(merged)
 	emptied := slices.DeleteFunc(slices.Clone(st.theirs.Tables), func(t *schema.Table) bool { return st.whole[t.Serial()] == 0 })
 	migration := ddl.Build(st.theirs, merged, emptied)

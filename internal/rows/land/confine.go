@@ -89,7 +89,11 @@ func (ck *checker) vetCode(ctx context.Context, merged *schema.Catalog) error {
 	if err != nil {
 		return err
 	}
-	ck.Conflicts = append(ck.Conflicts, ddl.Unconfinable(ck.found, merged, ambient)...)
+	unconfinable, err := ddl.Unconfinable(ctx, ck.conn, ck.found, merged, ambient)
+	if err != nil {
+		return err
+	}
+	ck.Conflicts = append(ck.Conflicts, unconfinable...)
 	if ck.Managed() { // whose login it would bind
 		for _, table := range ddl.Forces(ck.found, merged) {
 			ck.refuse(table.Display(), "forced row security", "a merge cannot force row security on a managed main; make that change on main")

@@ -29,6 +29,9 @@ func (of *offer) rightsUnknown() bool {
 }
 
 func (st *staging) checkRightsKnown() {
+	if undo := st.plan.Undo; undo != nil && undo.Rows.Defaults {
+		st.choose("default privileges", "a revert cannot undo the merge's ALTER DEFAULT PRIVILEGES; take ours to revert the rest, and undo that on main yourself", false)
+	}
 	if st.rightsUnknown() {
 		st.choose("privileges", "the release that made this merge did not note its grants and changes of owner; take ours to revert the rest, and undo any of those on main yourself", false)
 	}

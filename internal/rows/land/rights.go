@@ -95,7 +95,7 @@ func (st *staging) noteRights(ctx context.Context, before holders, granted map[u
 	if err != nil {
 		return err
 	}
-	st.Written.HasRights = true
+	st.Written.HasRights, st.Written.Defaults = true, st.defaultsChanged
 	for _, id := range slices.SortedFunc(maps.Keys(before), compareHolders) {
 		was, now := before[id], after.find(id, before[id])
 		if now == nil {
@@ -135,8 +135,14 @@ func (tx *transaction) grant(ctx context.Context, owner string, grants []schema.
 		if err != nil {
 			return err
 		}
+		if g.Maker != "" && g.Defaults == "" && g.Maker != owner { // another role has made the object
+			continue
+		}
 		if _, err := tx.confine(ctx, grantor, kindDDL, statement); err != nil {
 			return err
+		}
+		if g.Defaults != "" {
+			tx.defaultsChanged = true
 		}
 	}
 	after, err := tx.readRights(ctx)

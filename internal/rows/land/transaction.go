@@ -26,6 +26,8 @@ type transaction struct {
 	cells      []cell
 	bringsCode bool // main may run what the source wrote
 
+	defaultsChanged bool // it has changed main's default privileges
+
 	generations map[int64][]*schema.Table // see findGenerations
 }
 

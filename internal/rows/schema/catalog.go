@@ -60,9 +60,10 @@ type Catalog struct {
 	Functions  []*Function
 	Sequences  []*Sequence
 	Types      []*Type
-	Grants     []Grant // that branches have made, oldest first
-	Lapses     []Lapse `json:",omitempty"`
-	Echoes     []Echo  `json:",omitempty"`
+	Grants     []Grant     // that branches have made, oldest first
+	Extensions []Extension `json:",omitempty"`
+	Lapses     []Lapse     `json:",omitempty"`
+	Echoes     []Echo      `json:",omitempty"`
 	// Defaults holds the settings of main's sessions, at most once, and only in a generation of main's.
 	Defaults []map[string]string `json:",omitempty"`
 	// Named lists main's collations, range types and text search objects, each by kind and bare name. It is nil if they are not known.
@@ -108,6 +109,10 @@ type Grant struct {
 	// The statement is Before, the object, and After.
 	Before string `json:"before"`
 	After  string `json:"after"`
+	// Defaults makes it one of default privileges, for this kind of object in the schema of Part, or in any.
+	Defaults string `json:"defaults,omitempty"`
+	// Maker is the role whose new objects those are for, unless that is the branch's. A grant that follows from them has it too.
+	Maker string `json:"maker,omitempty"`
 }
 
 // Table finds a table by name, or the root of the partition with that name.

@@ -164,5 +164,10 @@ func (s *Store) Part(ctx context.Context, catalog *schema.Catalog, names []schem
 	return s.planner.Part(ctx, catalog, names)
 }
 
+// Lend gives the server the functions of the extensions that a branch has created.
+func (s *Store) Lend(ctx context.Context, catalog *schema.Catalog) error {
+	return s.planner.Lend(ctx, catalog)
+}
+
 // Extensions returns the statements that give another database the user's extensions and collations.
 func (s *Store) Extensions(ctx context.Context) ([]string, error) { return s.planner.Extensions(ctx) }

@@ -113,7 +113,7 @@ func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, ou
 		return err
 	}
 	fmt.Fprint(out, script("export_header"), leftOut(ddl.Omitted(catalog, exportable)))
-	if err := export(ctx, tx, exportable, layers, view, slices.Concat(extensions, dropped), out); err != nil {
+	if err := export(ctx, tx, exportable, layers, view, slices.Concat(extensions, dropped, ddl.CreateExtensions(catalog)), out); err != nil {
 		return err
 	}
 	if err := s.exportDefaults(ctx, view, out); err != nil {

@@ -39,7 +39,7 @@ type Inheritance struct {
 func Inherit(from, catalog *schema.Catalog) *Inheritance {
 	h := &Inheritance{From: from, met: Needs{}}
 	if from.Era != catalog.Era || !reflect.DeepEqual(from.Schemas, catalog.Schemas) || !reflect.DeepEqual(from.Subjects, catalog.Subjects) ||
-		catalog.HasSecured() && catalog.MayBindOwners() ||
+		catalog.HasSecured() && catalog.MayBindOwners() || len(catalog.Extensions) > 0 ||
 		!slices.EqualFunc(from.Moved, catalog.Moved, func(a, b schema.Move) bool { return reflect.DeepEqual(a, b) }) ||
 		!onlyAdds(h, from.Types, catalog.Types) || !onlyAdds(h, from.Functions, catalog.Functions) {
 		return nil

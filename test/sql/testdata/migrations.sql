@@ -168,8 +168,8 @@ GRANT CREATE ON SCHEMA public TO keeper; ALTER TABLE teams ENABLE ROW LEVEL SECU
 CREATE POLICY led ON notes TO reader USING (team IN (SELECT id FROM teams WHERE lead = current_user)); CREATE POLICY gone ON notes USING (true);
 CREATE POLICY aged ON teams USING (old > 0); CREATE POLICY first ON teams USING (id = 1); COMMENT ON POLICY first ON teams IS 'the first'
 -- migration
-ALTER TABLE teams RENAME lead TO head; ALTER TABLE teams RENAME TO groups; ALTER TABLE groups DROP old CASCADE; DROP POLICY gone ON notes; DROP POLICY IF EXISTS gone ON notes;
-ALTER POLICY first ON groups TO reader USING (id = 2); ALTER POLICY led ON notes RENAME TO headed; ALTER TABLE groups DISABLE ROW LEVEL SECURITY;
+ALTER TABLE teams RENAME lead TO head; ALTER TABLE teams RENAME TO squads; ALTER TABLE squads DROP old CASCADE; DROP POLICY gone ON notes; DROP POLICY IF EXISTS gone ON notes;
+ALTER POLICY first ON squads TO reader USING (id = 2); ALTER POLICY led ON notes RENAME TO headed; ALTER TABLE squads DISABLE ROW LEVEL SECURITY;
 ALTER TABLE notes ADD body text; UPDATE notes SET body = 'b'; ALTER TABLE notes ALTER body SET NOT NULL; CREATE INDEX ON notes (body)
 
 == what a policy uses is made again under it

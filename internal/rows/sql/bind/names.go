@@ -43,7 +43,7 @@ type Names struct {
 // Index does no I/O.
 func Index(catalog *schema.Catalog, server *Server) *Names {
 	n := &Names{
-		Server: server, Relations: map[schema.Name]Relation{}, Routines: map[schema.Name][]*schema.Function{},
+		Server: server.with(catalog.Extensions), Relations: map[schema.Name]Relation{}, Routines: map[schema.Name][]*schema.Function{},
 		Types: map[schema.Name]*schema.Type{}, real: map[schema.Name]*schema.Type{}, indexes: map[string]bool{},
 	}
 	n.unkept = sync.OnceValue(n.findUnkept)

@@ -28,6 +28,7 @@ type Server struct {
 	types      map[schema.Name]Value
 	byOID      map[uint32]Value
 	functions  map[string][]*Function
+	lent       map[string][]loan // by their schema
 	operators  map[string][]candidate
 	casts      map[[2]*Type]cast
 	implicitTo map[*Type][]*Function
@@ -100,6 +101,7 @@ type serverRows struct {
 		OID, VariadicType, ResultType uint32
 		ArgTypes, SupportOIDs         []uint32
 		Defaults                      int
+		Operator                      string
 		OutTypes                      []fieldRow
 		Domains                       map[uint32]domain
 	}
@@ -163,7 +165,7 @@ func (r *serverRows) argument(oid uint32) *Type {
 }
 
 func (r *serverRows) linkFunctions() map[uint32]*Function {
-	r.functions = map[string][]*Function{}
+	r.functions, r.lent = map[string][]*Function{}, map[string][]loan{}
 	byOID := map[uint32]*Function{0: Unknown}
 	for _, row := range r.Functions {
 		f := &row.Function
@@ -173,6 +175,10 @@ func (r *serverRows) linkFunctions() map[uint32]*Function {
 			if row.Domains != nil {
 				f.domains = append(f.domains, row.Domains[oid])
 			}
+		}
+		if isLent(f) {
+			f.Users, r.lent[f.Schema] = false, append(r.lent[f.Schema], loan{f, row.Operator})
+			continue
 		}
 		byOID[row.OID], r.functions[f.Name.Name] = f, append(r.functions[f.Name.Name], f)
 	}

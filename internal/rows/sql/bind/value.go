@@ -108,12 +108,13 @@ type Function struct {
 	Definer    bool
 	Leakproof  bool
 	Language   string
-	Library    string // of a function in C, with no directory
-	Symbol     string // of a function in C, or an internal one
-	Extension  string // that it belongs to
-	Users      bool   // it is neither PostgreSQL's nor an extension's
-	Source     string // of a user's function in SQL or PL/pgSQL
-	Orders     bool   // it is a comparison of a b-tree class, or the negation of one
+	Library    string      // of a function in C, with no directory
+	Symbol     string      // of a function in C, or an internal one
+	Extension  string      // that it belongs to
+	Lent       schema.Name // of its copy, if that extension is the branch's own
+	Users      bool        // it is neither PostgreSQL's nor an extension's
+	Source     string      // of a user's function in SQL or PL/pgSQL
+	Orders     bool        // it is a comparison of a b-tree class, or the negation of one
 
 	Support []*Function // what an aggregate calls, unless it is PostgreSQL's own
 

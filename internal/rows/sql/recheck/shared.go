@@ -213,7 +213,9 @@ func (c *Shared) sharedBy(n *pg.Node) (checks []string) {
 	}
 	for _, f := range functions {
 		// What a compiled function does is up to its library, which no statement of main's changes.
-		if f.Extension != "" && (f.Language == "sql" || f.Language == "plpgsql") {
+		if f.Lent.Name != "" { // which is no object of main's
+			continue
+		} else if f.Extension != "" && (f.Language == "sql" || f.Language == "plpgsql") {
 			unaltered("extension "+f.Extension, "NULL") // it may call the others
 		} else if kind := searchesWith(f); kind != "" {
 			unaltered(kind, searchObject(call))

@@ -68,6 +68,9 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 		panic(sqlstate.Errorf(sqlstate.ActiveTransaction, "%s cannot run inside a transaction block", alone))
 	}
 	t.refuseLaterInDefinition(statement)
+	if ddl.Maintains(statement) {
+		t.builder.Differs(differsInVacuum)
+	}
 	request := ddl.Request{Branch: b.view.Branch, Payer: b.payer(), Catalog: t.Catalog, Own: b.generation, SQL: t.SQL, Fresh: b.view.Database != nil, Path: t.Path, Settings: map[string]string{}}
 	request.Temporary = temporary.Sources(&t.Statement, statement, t.Ask)
 	dropsTemp := temporary.SplitDrop(&t.Statement, statement)

@@ -64,6 +64,7 @@ func (t *Translation) call(n *pg.Node) {
 		return analysis.Copyable(o) && takes(o, len(f.Args)) && !policy.Plain(t.Server, o)
 	}):
 		panic(unsupported("function %s, which has the name of a built-in one,", name.Name))
+	case t.callLent(f, name, builtins):
 	case replacedFunctions.MatchString(name.Name):
 		if setting, _ := stringConstant(append(f.Args, nil)[0]); name.Name == "set_config" {
 			t.control().CheckSetting(setting)

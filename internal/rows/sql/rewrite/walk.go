@@ -143,7 +143,9 @@ func (t *Translation) node(n *pg.Node) bool {
 		t.hooked(n)
 	case *pg.Node_AExpr:
 		eachChild(v.AExpr, t.walk)
-		t.hooked(n)
+		if !t.hooked(n) {
+			t.operateLent(n)
+		}
 	case *pg.Node_SqlvalueFunction:
 		if !t.hooked(n) {
 			t.clockKeyword(n)

@@ -12,16 +12,10 @@ func UnsupportedCommand(statement *pg.Node, command string) *pgconn.PgError {
 		return Unsupported("%s, which manages roles,", command)
 	case *pg.Node_GrantRoleStmt:
 		return Unsupported("granting or revoking a role")
-	case *pg.Node_AlterDefaultPrivilegesStmt:
-		return Unsupported("ALTER DEFAULT PRIVILEGES")
 	case *pg.Node_AlterExtensionStmt, *pg.Node_AlterExtensionContentsStmt:
 		return Unsupported("ALTER EXTENSION")
 	case *pg.Node_RuleStmt:
 		return Unsupported("CREATE RULE")
-	case *pg.Node_ReindexStmt:
-		return Unsupported("REINDEX")
-	case *pg.Node_ClusterStmt:
-		return Unsupported("CLUSTER")
 	case *pg.Node_CheckPointStmt:
 		return Unsupported("CHECKPOINT")
 	case *pg.Node_AlterStatsStmt:

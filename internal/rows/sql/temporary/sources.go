@@ -23,7 +23,7 @@ func Sources(in *analysis.Statement, n *pg.Node, ask func(sql string, args ...st
 	var named []string
 	switch dropped := n.GetDropStmt().GetRemoveType(); {
 	case n.GetCreateStmt() != nil, n.GetCreateTableAsStmt() != nil, n.GetSelectStmt() != nil, n.GetViewStmt() != nil, n.GetCreateFunctionStmt() != nil,
-		n.GetCreatePolicyStmt() != nil, n.GetAlterPolicyStmt() != nil, n.GetCreateStatsStmt() != nil:
+		n.GetCreatePolicyStmt() != nil, n.GetAlterPolicyStmt() != nil, n.GetCreateStatsStmt() != nil, n.GetReindexStmt() != nil:
 		text := strings.ToLower(in.SQL)
 		named = slices.DeleteFunc(slices.Clone(in.Temp), func(name string) bool { return !strings.Contains(text, strings.ToLower(name)) })
 	case dropped == pg.ObjectType_OBJECT_TYPE, dropped == pg.ObjectType_OBJECT_DOMAIN, n.GetAlterDomainStmt() != nil, n.GetAlterEnumStmt().GetOldVal() != "":

@@ -40,7 +40,7 @@ SELECT statement FROM (
     SELECT CASE WHEN starts_with(nspname, 'tine_g_') THEN 5 ELSE 7 END,
         CASE WHEN to_regproc('tine.dismantle') IS NULL THEN format('DROP SCHEMA IF EXISTS %I CASCADE', nspname) ELSE format('CALL tine.dismantle(%s)', oid) END
     FROM pg_namespace WHERE to_regclass('tine.state') IS NOT NULL -- as tine.is_own
-      AND nspname ~ '^tine_(rows|run|main|catalog_\d+|g_[0-9a-f]{16}(_\w+)?|a_\d+s?|stage_\d+|(was|merge)_\d+_\d+)$'
+      AND nspname ~ '^tine_(rows|run|main|lent_[a-z_]+|catalog_\d+|g_[0-9a-f]{16}(_\w+)?|a_\d+s?|stage_\d+|(was|merge)_\d+_\d+)$'
     UNION ALL
     SELECT 6, format(dismissal, oid) || format('%sDROP TABLE IF EXISTS %s CASCADE', release, oid::regclass)
     FROM vacuums, pg_class c LEFT JOIN secluded ON (classid, objid) = (c.tableoid, c.oid)

@@ -33,7 +33,7 @@ CREATE TABLE child () INHERITS (t) /* @refused */;
 ALTER TABLE p1 RENAME TO p2 /* @refused */;
 ALTER DOMAIN d ADD CHECK (VALUE > 0) NOT VALID /* @refused */;
 ALTER TABLE t ADD m int NOT NULL, ALTER m ADD GENERATED ALWAYS AS IDENTITY /* @refused */;
-ALTER TABLE t ADD m int, ALTER m SET DEFAULT 5 /* @refused */;
+ALTER TABLE t ADD m float8 DEFAULT random(), ALTER m SET DEFAULT 5 /* @refused */;
 ALTER TABLE t ADD m int DEFAULT 4, ALTER m SET DEFAULT 5;
 ALTER TABLE t SET UNLOGGED /* @refused */;
 SELECT * FROM t;

@@ -36,6 +36,7 @@ SELECT json_build_object(
             'ArgTypes', proargtypes::oid[]::int8[], 'Defaults', pronargdefaults, 'VariadicType', provariadic::int8, 'ResultType', prorettype::int8,
             'Set', proretset, 'Volatility', provolatile, 'Definer', prosecdef, 'Leakproof', proleakproof, 'Language', lanname,
             'Library', regexp_replace(probin, '^.*/|\.so$', '', 'g'), 'Symbol', CASE WHEN lanname IN ('c', 'internal') THEN prosrc END,
+            'Operator', CASE WHEN nspname ^@ 'tine_lent_' THEN obj_description(p.oid, 'pg_proc') END,
             'Extension', extname, 'Users', p.oid >= 16384 AND objid IS NULL,
             'Source', CASE WHEN p.oid >= 16384 AND objid IS NULL AND lanname IN ('sql', 'plpgsql') THEN coalesce(pg_get_function_sqlbody(p.oid), prosrc) END,
             'Domains', CASE WHEN 16384 <= ANY (proargtypes) THEN (SELECT json_object_agg(oid, domain) FROM domains WHERE oid = ANY (proargtypes)) END,
@@ -47,7 +48,7 @@ SELECT json_build_object(
                 FROM pg_aggregate WHERE aggfnoid = p.oid) END))
         FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
         LEFT JOIN members ON classid = 'pg_proc'::regclass AND objid = p.oid
-        WHERE p.oid < 16384 OR objid IS NOT NULL OR p.oid IN ({{template "uncopied"}})),
+        WHERE p.oid < 16384 OR objid IS NOT NULL OR nspname ^@ 'tine_lent_' OR p.oid IN ({{template "uncopied"}})),
     'Operators', (
         SELECT json_agg(json_build_object('Schema', nspname, 'Name', oprname, 'Left', oprleft::int8, 'Right', oprright::int8, 'Function', oprcode::oid::int8,
             'Orders', o.oid IN (TABLE ordering) OR oprnegate IN (TABLE ordering),

@@ -1,6 +1,6 @@
 -- Changes with what server.sql reads.
 SELECT concat(version(), ARRAY(SELECT (oid, extversion, extnamespace) FROM pg_extension ORDER BY oid),
-    tine_run.callers(3), ARRAY(SELECT rngtypid FROM pg_range ORDER BY 1),
+    ARRAY(SELECT oid FROM pg_namespace WHERE nspname >= 'tine_lent_' AND nspname < 'tine_lenu' ORDER BY oid), tine_run.callers(3), ARRAY(SELECT rngtypid FROM pg_range ORDER BY 1),
     ARRAY(SELECT s::text FROM pg_db_role_setting s ORDER BY 1),
     ARRAY(SELECT (oid, xmin) FROM pg_proc WHERE oid IN ({{template "uncopied"}}) ORDER BY oid))
 

@@ -6,7 +6,7 @@
 -- Whether Tine gives a schema that name. All names that begin so are reserved, but an earlier release let users take them.
 -- uninstall.sql, which runs on any release's functions or none, has the same list.
 CREATE OR REPLACE FUNCTION tine.is_own(schema text) RETURNS bool
-LANGUAGE sql IMMUTABLE RETURN schema ~ '^tine(_(rows|run|main|catalog_\d+|g_[0-9a-f]{16}(_\w+)?|a_\d+s?|stage_\d+|(was|merge)_\d+_\d+))?$';
+LANGUAGE sql IMMUTABLE RETURN schema ~ '^tine(_(rows|run|main|lent_[a-z_]+|catalog_\d+|g_[0-9a-f]{16}(_\w+)?|a_\d+s?|stage_\d+|(was|merge)_\d+_\d+))?$';
 
 CREATE TABLE IF NOT EXISTS tine.publications (name name PRIMARY KEY, publication oid NOT NULL);
 

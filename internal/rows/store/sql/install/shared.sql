@@ -58,7 +58,7 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.shared_now() RETURNS TABLE (object int8, description jsonb)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
     WITH uses (object, name, definition) AS (
-        SELECT oid, 'dictionary ' || dictname, concat_ws(' ', dictnamespace::regnamespace, dictinitoption) FROM pg_ts_dict
+        SELECT oid, 'dictionary ' || dictname, concat_ws(' ', dictnamespace::regnamespace, dictinitoption) FROM pg_ts_dict WHERE NOT dictname ^@ 'tine__'
         UNION ALL
         SELECT c.oid, 'configuration ' || cfgname, concat_ws(' ', cfgnamespace::regnamespace, maptokentype, mapseqno, mapdict::regdictionary, dictinitoption)
         FROM pg_ts_config c LEFT JOIN pg_ts_config_map ON mapcfg = c.oid LEFT JOIN pg_ts_dict d ON d.oid = mapdict

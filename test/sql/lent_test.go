@@ -1,0 +1,91 @@
+package sql
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/branch"
+)
+
+func TestAForksExtensionIsItsOwnUntilItLands(t *testing.T) {
+	prepare(t, stock)
+	const use, listed = `SELECT length(digest(unaccent('é'), 'sha256'))`, `SELECT count(*) FROM pg_extension WHERE extname IN ('pgcrypto', 'unaccent')`
+	const create = `CREATE EXTENSION pgcrypto; CREATE EXTENSION unaccent`
+	main, fork, sibling, taker := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+	change(t, fork, create)
+	requireRows(t, fork, use, "(32)")
+	requireRows(t, shared.Fork(t, fork.Name), use, "(32)")
+	for _, url := range []string{main.DatabaseURL(), sibling.DatabaseURL()} {
+		s := connect(t, url)
+		require.Contains(t, s.outcome(use), "42883")
+		require.Equal(t, []string{"0"}, s.column(listed))
+		require.Equal(t, []string{"0"}, s.column(`SELECT count(*) FROM pg_proc WHERE proname = 'digest'`))
+	}
+	require.Contains(t, connect(t, sibling.DatabaseURL()).outcome(`SELECT tine_lent_pgcrypto.tine__digest('a', 'md5')`), "3F000")
+	requireRows(t, sibling, `SELECT to_tsvector('simple', 'a')`, "('a':1)")
+	require.NotContains(t, succeed(t, shared.Plan.DatabaseURL(), "pg_dump", "--schema-only"), "tine_lent")
+	require.Contains(t, succeed(t, fork.DatabaseURL(), "pg_dump", "--schema-only"), "CREATE EXTENSION IF NOT EXISTS pgcrypto WITH SCHEMA public")
+
+	lines, _ := conflictsOf(t, fork, branch.MergeOptions{})
+	require.Empty(t, lines)
+	requireRows(t, main, use, "(32)")
+	reply, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: fork.Name, Into: taker.Name})
+	require.NoError(t, err)
+	require.Empty(t, reply.Conflicts)
+	reply, err = shared.Client.Merge(t.Context(), api.MergeRequest{Branch: "main", Into: fork.Name})
+	require.NoError(t, err)
+	require.Empty(t, reply.Conflicts)
+	change(t, fork, `ALTER TABLE stock ADD hash bytea DEFAULT digest('a', 'md5')`)
+	lands(t, fork)
+	requireRows(t, fork, use, "(32)")
+	requireRows(t, taker, use, "(32)")
+}
+
+func TestAnIndexLandsIfItsFunctionOnlyComputes(t *testing.T) {
+	index := func(body string) string {
+		return `CREATE FUNCTION f(n int) RETURNS int IMMUTABLE ` + body + `; CREATE INDEX by_f ON stock (f(price))`
+	}
+	cases := []mergeCase{
+		{name: "SQL", ours: index(`LANGUAGE sql AS $$ SELECT length(replace(lower($1::text), '-', '_')) WHERE n IS DISTINCT FROM 0 $$`), query: `SELECT f(10)`, want: "(2)"},
+		{name: "PL/pgSQL", query: `SELECT f(10)`, want: "(20)", ours: `CREATE FUNCTION twice(n int) RETURNS int IMMUTABLE LANGUAGE sql RETURN n * 2;` +
+			index(`SET search_path = public LANGUAGE plpgsql AS $$ BEGIN RETURN twice(n) + 0 * extract(epoch FROM timezone('utc', now()))::int; END $$`)},
+	}
+	for name, body := range map[string]string{
+		"a table":           `LANGUAGE sql AS 'SELECT max(id) FROM public.stock'`,
+		"a hidden FROM":     `LANGUAGE sql AS 'SELECT (SELECT a.is distinct FROM (SELECT 1 AS is) a)'`,
+		"a setting":         `LANGUAGE sql AS $$ SELECT length(current_setting('work_mem')) $$`,
+		"a call as a field": `LANGUAGE sql AS $$ SELECT length(('work_mem'::text).current_setting) $$`,
+		"a text":            `LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT 1'; RETURN n; END $$`,
+		"a definer":         `SECURITY DEFINER LANGUAGE sql AS 'SELECT 1'`,
+		"a volatile callee": `LANGUAGE sql AS 'SELECT public.g()'`,
+	} {
+		cases = append(cases, mergeCase{name: name, setup: `CREATE FUNCTION g() RETURNS int LANGUAGE sql AS 'SELECT 1'`, ours: index(body), conflict: "schema constraint index by_f"})
+	}
+	for i := range cases {
+		cases[i].mainOnly, cases[i].theirs = true, `SELECT`
+	}
+	playMergeCases(t, stock, cases)
+}
+
+func TestDefaultPrivilegesLandWithWhatFollowsThem(t *testing.T) {
+	const migration = `CREATE SCHEMA other; CREATE TABLE other.earlier (id int);
+		ALTER DEFAULT PRIVILEGES IN SCHEMA other GRANT SELECT, UPDATE ON TABLES TO reader; ALTER DEFAULT PRIVILEGES IN SCHEMA other, public GRANT USAGE ON SEQUENCES TO reader;
+		ALTER DEFAULT PRIVILEGES FOR ROLE keeper IN SCHEMA other GRANT DELETE ON TABLES TO reader; ALTER DEFAULT PRIVILEGES IN SCHEMA other REVOKE UPDATE ON TABLES FROM reader;
+		CREATE TABLE other.later (id serial PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE other.part PARTITION OF other.later DEFAULT;
+		CREATE VIEW other.shown AS SELECT 1; CREATE TABLE elsewhere (id serial)`
+	plain, fork := prepare(t, roles), shared.Fork(t, "main")
+	connect(t, plain).must(migration)
+	change(t, fork, migration)
+	require.Contains(t, connect(t, fork.DatabaseURL()).outcome(`ALTER DEFAULT PRIVILEGES IN SCHEMA absent GRANT SELECT ON TABLES TO reader`), "3F000")
+	require.NotContains(t, dumped(t, shared.Plan.DatabaseURL()), "DEFAULT PRIVILEGES")
+	merged, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: fork.Name, KeepSeconds: new(60.0)})
+	require.NoError(t, err)
+	require.True(t, merged.Landed, "%s", merged.Conflicts)
+	require.Equal(t, dumped(t, plain), dumped(t, shared.Plan.DatabaseURL()))
+	reply, err := shared.Client.Revert(t.Context(), api.RevertRequest{Merge: merged.ID})
+	require.NoError(t, err)
+	require.Len(t, reply.Conflicts, 1)
+	require.Equal(t, "default privileges", reply.Conflicts[0].Key)
+}

@@ -1,0 +1,25 @@
+CREATE TABLE items (id int PRIMARY KEY, n int);
+CREATE INDEX by_n ON items (n);
+INSERT INTO items VALUES (1, 2), (2, 1);
+CREATE TABLE days (day int PRIMARY KEY) PARTITION BY RANGE (day);
+CREATE TABLE early PARTITION OF days FOR VALUES FROM (0) TO (9);
+-- fork
+REINDEX TABLE items;
+REINDEX INDEX CONCURRENTLY by_n;
+REINDEX TABLE days;
+REINDEX SCHEMA public;
+REINDEX SCHEMA absent /* @message */;
+REINDEX INDEX items /* @message */;
+REINDEX TABLE absent /* @message */;
+REINDEX SYSTEM /* @refused */;
+BEGIN;
+REINDEX INDEX by_n;
+REINDEX (CONCURRENTLY) TABLE items /* @message */;
+ROLLBACK;
+CLUSTER items /* @message */;
+CLUSTER items USING by_n;
+CLUSTER items;
+SELECT indexrelid::regclass FROM pg_index WHERE indrelid = 'items'::regclass AND indisclustered;
+ALTER TABLE items ADD seen timestamptz DEFAULT NULL, ALTER seen SET DEFAULT '2020-01-01', ADD rank int, ALTER rank SET DEFAULT length(current_schema());
+INSERT INTO items VALUES (3, 3);
+SELECT * FROM items ORDER BY id;
