@@ -181,7 +181,10 @@ type DiffRequest struct {
 	Against string `json:"against,omitempty"` // default: the nearest live ancestor
 	Limit   int    `json:"limit,omitempty"`   // changes listed for each store; default 1,000
 	Patch   bool   `json:"patch,omitempty"`   // give each listed file and object its unified diff
-	IDs     IDs    `json:"ids,omitempty"`
+	// Paths, if any, are the only files to cover. They are read as an Exclusion's are.
+	Paths   []string    `json:"paths,omitempty"`
+	Exclude []Exclusion `json:"exclude,omitempty"`
+	IDs     IDs         `json:"ids,omitempty"`
 }
 
 // DiffReply lists changes up to the limit, and counts them all.
@@ -189,6 +192,10 @@ type DiffReply struct {
 	Against string        `json:"against"`
 	Changes []Change      `json:"changes"`
 	Counts  map[Store]int `json:"counts"`
+	// Unlisted counts the changes that are in Counts and not in Changes. It is empty unless the limit has cut the list.
+	Unlisted map[Store]int `json:"unlisted,omitempty"`
+	// LeftOut counts the files and objects that Paths and Exclude have kept out of both.
+	LeftOut map[Store]int `json:"left_out,omitempty"`
 	// OtherDatabases names those that the branch has created. A diff covers only the first.
 	OtherDatabases []string `json:"other_databases,omitempty"`
 }
@@ -207,8 +214,11 @@ type MergeRequest struct {
 	Exclude   []Exclusion `json:"exclude,omitempty"`
 	Choices   []Choice    `json:"choices,omitempty"`
 
-	Since  string            `json:"since,omitempty"` // an ancestor or snapshot; only what changed after it lands
-	Labels map[string]string `json:"labels,omitempty"`
+	Since string `json:"since,omitempty"` // an ancestor or snapshot; only what changed after it lands
+	// WinnerOf lands a rollout of this prepared branch in the usual way: Since it, by default Into main, with Combine,
+	// without what git ignores, and with the later of two changes to a column such as updated_at.
+	WinnerOf string            `json:"winner_of,omitempty"`
+	Labels   map[string]string `json:"labels,omitempty"`
 	// AfterMerge fails the merge as "overtaken" unless it is the id of the target's latest, or zero if that has taken none.
 	AfterMerge *uint64 `json:"after_merge,omitempty"`
 	// KeepSeconds is how long the merge can be reverted, in place of the node's setting. Zero keeps nothing.

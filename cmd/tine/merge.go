@@ -40,11 +40,15 @@ func (f *landingFlags) declareChoices(cmd *cobra.Command) {
 	// --dry-run shows the conflicts with nothing landed; its time was not measured. It is off because the command is meant to land. Turn it on to
 	// look first. See journal/branch-ddl.md.
 	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "report the outcome, and change nothing")
-	cmd.Flags().StringArrayVar(&f.exclude, "exclude", nil, "leave out gitignored, rows:TABLE, files:PATH or objects:PREFIX, the last two of which may be globs; repeatable")
+	excludeFlag(cmd, &f.exclude)
 	cmd.Flags().Var(&f.choose, "choose", "settle a reported conflict with ID=source (or ours) or ID=target (or theirs); repeatable")
 	cmd.Flags().Var(&f.labels, "label", "a label for the log; repeatable")
 	requestIDFlag(cmd, &f.requestID)
 	jsonFlag(cmd)
+}
+
+func excludeFlag(cmd *cobra.Command, words *[]string) {
+	cmd.Flags().StringArrayVar(words, "exclude", nil, "leave out gitignored, rows:TABLE, files:PATH or objects:PREFIX, the last two of which may be globs; repeatable")
 }
 
 func (f *landingFlags) keepSeconds(cmd *cobra.Command) *float64 {
@@ -103,6 +107,7 @@ func init() {
 	}
 	branchFlag(cmd, &request.Into, "into", "the branch to merge into (default the nearest live ancestor)")
 	branchFlag(cmd, &request.Since, "since", "land only what changed after this ancestor or snapshot")
+	branchFlag(cmd, &request.WinnerOf, "winner-of", "land a rollout of this branch in the usual way: --since it, --into main, --combine, --exclude gitignored, and the later updated_at")
 	combineFlags(cmd, &request.Combine, &request.Greatest)
 	cmd.Flags().Uint64Var(&after, "after-merge", 0, "fail unless the target's latest merge has this `id`, or 0 for none")
 	flags.declare(cmd)

@@ -164,8 +164,21 @@ type MergeOptions struct {
 	Combine bool `json:"combine,omitempty"`
 	// Greatest names columns, as COLUMN or TABLE.COLUMN, in which a joined row takes the greater of two changes.
 	Greatest []string `json:"greatest,omitempty"`
+	// Stamps does the same for the columns that StampColumns names, wherever a table has one.
+	Stamps bool `json:"stamps,omitempty"`
 	// LockLimitMiB bounds the work that a merge does while it has main's tables locked. Zero means DefaultLockLimitMiB.
 	LockLimitMiB int64 `json:"lock_limit_mib,omitempty"`
+}
+
+// StampColumns are those in which frameworks keep the time of a row's last change.
+var StampColumns = []string{"updated_at", "updated_on", "updatedAt", "modified_at"}
+
+// Greater returns the names of all the columns in which a joined row takes the greater of two changes.
+func (o MergeOptions) Greater() []string {
+	if o.Stamps {
+		return slices.Concat(o.Greatest, StampColumns)
+	}
+	return o.Greatest
 }
 
 // DefaultLockLimitMiB is a few seconds of indexing. See journal/online-merges.md.

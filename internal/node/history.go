@@ -27,6 +27,13 @@ func (n *node) Merge(ctx context.Context, r api.MergeRequest) (api.MergeReply, e
 		After: (*branch.MergeID)(r.AfterMerge), Labels: r.Labels,
 		Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices, Combine: r.Combine, Greatest: r.Greatest, LockLimitMiB: r.LockLimitMiB},
 	}
+	if r.WinnerOf != "" {
+		if r.Since != "" {
+			return api.MergeReply{}, branch.ErrInvalid.Withf("the winner of a branch lands since that branch, so give only one of the two")
+		}
+		request.Since, request.Target = r.WinnerOf, cmp.Or(r.Into, branch.MainName)
+		request.Options.Combine, request.Options.Stamps, request.Options.Exclude = true, true, append(r.Exclude, branch.GitIgnored)
+	}
 	reply, err := n.merge(ctx, request, r.KeepSeconds)
 	reply.OtherDatabases = n.otherDatabases(r.Branch)
 	return reply, err

@@ -8,6 +8,7 @@ import (
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
+	"github.com/tinedb/tine/internal/protocol/merge"
 )
 
 // How long a control call waits for a cluster that cannot answer it. Merges and
@@ -122,8 +123,14 @@ func (n *node) Diff(ctx context.Context, r api.DiffRequest) (api.DiffReply, erro
 	if err := checkLimit(r.Limit, maxDiff); err != nil {
 		return api.DiffReply{}, err
 	}
-	diff, err := n.merger.Diff(ctx, r.Branch, r.Against, cmp.Or(r.Limit, defaultDiff), r.Patch)
-	return api.DiffReply{Against: diff.Against, Changes: append([]api.Change{}, diff.Changes...), Counts: diff.Counts, OtherDatabases: n.otherDatabases(r.Branch)}, err
+	if err := checkMerge(branch.MergeOptions{Exclude: r.Exclude}); err != nil {
+		return api.DiffReply{}, err
+	}
+	diff, err := n.merger.Diff(ctx, r.Branch, r.Against, merge.DiffOptions{Limit: cmp.Or(r.Limit, defaultDiff), Patch: r.Patch, Paths: r.Paths, Exclude: r.Exclude})
+	return api.DiffReply{
+		Against: diff.Against, Changes: append([]api.Change{}, diff.Changes...), Counts: diff.Counts, Unlisted: diff.Unlisted(), LeftOut: diff.LeftOut,
+		OtherDatabases: n.otherDatabases(r.Branch),
+	}, err
 }
 
 // readManifest runs fn on a state that includes every call acknowledged so far.

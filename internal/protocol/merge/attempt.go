@@ -242,7 +242,7 @@ func (m *Merger) sides(ctx context.Context, r Request, record *manifest.Merge) (
 		}
 		var id branch.ID
 		if id, err = chooseTarget(s, source, r); err == nil && r.Since != "" {
-			record.Since, err = findSince(s, source, r)
+			record.Since, err = findSince(s, source, id, r)
 		} else if err == nil && r.readOnly {
 			id, record.Against = findAgainst(s, source, id)
 		}
@@ -269,10 +269,13 @@ func findAgainst(s *manifest.State, source *branch.View, base branch.ID) (branch
 	return s.Holder(handle).ID, nil
 }
 
-func findSince(s *manifest.State, source *branch.View, r Request) (*branch.Cut, error) {
+func findSince(s *manifest.State, source *branch.View, target branch.ID, r Request) (*branch.Cut, error) {
 	base, err := s.Named(r.Since)
 	if err != nil {
 		return nil, err
+	}
+	if r.Target == "" && r.Heir == 0 && base.ID == target && target != branch.Main { // whose later forks would all inherit the changes
+		return nil, branch.ErrInvalid.Withf("%[1]q is also the default target, and nothing landed; name the target, such as main, or %[1]q if you mean it", r.Since)
 	}
 	if cut := s.Since(base, source); cut != nil {
 		return cut, nil

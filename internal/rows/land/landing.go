@@ -73,7 +73,7 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 		Known:    lineage.Known(plan.Known),
 		Received: lineage.Known(plan.Received),
 		since:    plan.Since != nil,
-		greatest: plan.Options.Greatest,
+		greatest: plan.Options.Greater(),
 		Undo:     plan.Undo,
 		source:   map[*schema.Column]*schema.Column{},
 		matched:  map[*schema.Column]string{},

@@ -30,7 +30,7 @@ func (of *offer) exclude(ctx context.Context) error {
 			}
 		}
 		if !found {
-			return branch.ErrInvalid.Withf("cannot leave out %q: the branch has no such table", x.Name)
+			return errNoTableToLeaveOut(x.Name)
 		}
 	}
 	if len(of.excluded) == 0 || !of.altering() {

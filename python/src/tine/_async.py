@@ -239,6 +239,7 @@ class AsyncClient:
         labels: Mapping[str, str] | None = None,
         keep: Duration | None = None,
         lock_limit_mib: int | None = None,
+        winner_of: str | None = None,
     ) -> MergeResult:
         revert = functools.partial(self._client.revert, labels=labels, keep=keep, lock_limit_mib=lock_limit_mib)
         return await _call(revert, merge, dry_run=dry_run, exclude=exclude, choices=choices)
@@ -307,8 +308,16 @@ class AsyncBranch:
 
         return Pending(making)
 
-    async def diff(self, against: str | None = None, *, limit: int | None = None, patch: bool = False) -> Diff:
-        return await _call(self._branch.diff, against, limit=limit, patch=patch)
+    async def diff(
+        self,
+        against: str | None = None,
+        *,
+        limit: int | None = None,
+        patch: bool = False,
+        paths: Iterable[str] = (),
+        exclude: Iterable[Exclusion] = (),
+    ) -> Diff:
+        return await _call(self._branch.diff, against, limit=limit, patch=patch, paths=paths, exclude=exclude)
 
     async def merge(
         self,
@@ -328,7 +337,9 @@ class AsyncBranch:
         merge = functools.partial(
             self._branch.merge, since=since, labels=labels, after_merge=after_merge, keep=keep, lock_limit_mib=lock_limit_mib
         )
-        return await _call(merge, into, dry_run=dry_run, combine=combine, greatest=greatest, exclude=exclude, choices=choices)
+        return await _call(
+            merge, into, dry_run=dry_run, combine=combine, greatest=greatest, exclude=exclude, choices=choices, winner_of=winner_of
+        )
 
     async def rebase(
         self,

@@ -221,6 +221,7 @@ class Client:
         labels: Mapping[str, str] | None = None,
         keep: Duration | None = None,
         lock_limit_mib: int | None = None,
+        winner_of: str | None = None,
     ) -> MergeResult:
         """Undoes a merge, in every store or in none. Later writes to what it wrote are conflicts."""
         settled = {
@@ -289,10 +290,22 @@ class Branch:
     def _limited(self, forks: "Group") -> "Group":
         return Group(self._client, [self._client.branch(fork.name, **self._scope) for fork in forks]) if self._scope else forks
 
-    def diff(self, against: str | None = None, *, limit: int | None = None, patch: bool = False) -> Diff:
-        """What this branch has changed since it left an ancestor, by default the nearest, or how it differs from any other."""
+    def diff(
+        self,
+        against: str | None = None,
+        *,
+        limit: int | None = None,
+        patch: bool = False,
+        paths: Iterable[str] = (),
+        exclude: Iterable[Exclusion] = (),
+    ) -> Diff:
+        """What this branch has changed since it left an ancestor, by default the nearest, or how it differs from any other.
+
+        `paths` are the only files to cover, and `exclude` is as in `merge`. Check the result's `complete` before you grade it.
+        """
         request = {"branch": self.name, "against": against, "limit": limit, "patch": patch or None, "ids": self._client._ids}
-        reply = self._client._transport.call("diff", request)
+        narrowed = {"paths": [paths] if isinstance(paths, str) else [*paths] or None, "exclude": [*map(asdict, exclude)] or None}
+        reply = self._client._transport.call("diff", {**request, **narrowed})
         return decode(Diff, reply, changes=[decode(Change, change) for change in reply["changes"]])
 
     def merge(
@@ -316,6 +329,8 @@ class Branch:
         is the id of the target's latest merge, or 0 for none. `keep` is how long the merge can be reverted.
         With `combine`, the columns in `greatest` keep the greater value where both sides changed them.
         `lock_limit_mib` is how much of main's tables a change of schema may read or write while it has them locked.
+        `winner_of` lands a rollout of that branch in the usual way: since it, by default into main, with `combine`, without
+        what git ignores, and with the later of two changes to a column such as `updated_at`.
         """
         reply = self._client._change(
             "merge",
@@ -327,6 +342,7 @@ class Branch:
             exclude=[*map(asdict, exclude)],
             choices=[*map(asdict, choices)],
             since=since,
+            winner_of=winner_of,
             labels=dict(labels or {}),
             after_merge=after_merge,
             keep_seconds=_seconds(keep),

@@ -162,11 +162,25 @@ class Diff:
     counts: Mapping[Store, int]
     other_databases: Sequence[str] = ()
     """Those that the branch has created, which a diff leaves out."""
+    unlisted: Mapping[Store, int] = field(default_factory=dict)
+    """How many changes are past the limit, and so in neither `changes` nor `patch`."""
+    left_out: Mapping[Store, int] = field(default_factory=dict)
+    """How many files and objects the call's paths and exclusions have left out."""
+
+    @property
+    def complete(self) -> bool:
+        """Whether every change that the diff covers is listed."""
+        return not self.unlisted
 
     @property
     def patch(self) -> str:
-        """The unified diff of the listed files, if it was asked for. Each object's is in its `Change`."""
-        return "".join(change.patch for change in self.changes if change.store == "files")
+        """The unified diff of the listed files, if it was asked for. Each object's is in its `Change`.
+
+        If the limit has cut the list, a last line says so, which `git apply` passes over.
+        """
+        cut = f"# incomplete: {self.unlisted['files']} more files have changed\n" if "files" in self.unlisted else ""
+        text = "".join(change.patch for change in self.changes if change.store == "files")
+        return text + cut if text else ""
 
 
 @dataclass(frozen=True)
