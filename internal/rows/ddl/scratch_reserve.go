@@ -24,7 +24,7 @@ func (p *Planner) Reserve(ctx context.Context) error {
 	default:
 		var around *surroundings
 		if around, err = p.surroundings(ctx, true); err == nil {
-			err = p.begin(ctx, s, loan{selection: &selection{everySchema: []*schema.Namespace{{Name: "public"}}}, around: around}, false)
+			err = p.begin(ctx, s, loan{selection: &selection{Catalog: &schema.Catalog{}, everySchema: []*schema.Namespace{{Name: "public"}}}, around: around}, false)
 			s.release()
 		}
 	}
