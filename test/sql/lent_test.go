@@ -21,7 +21,7 @@ func TestAForksExtensionIsItsOwnUntilItLands(t *testing.T) {
 		s := connect(t, url)
 		require.Contains(t, s.outcome(use), "42883")
 		require.Equal(t, []string{"0"}, s.column(listed))
-		require.Equal(t, []string{"0"}, s.column(`SELECT count(*) FROM pg_proc WHERE proname = 'digest'`))
+		require.Equal(t, []string{"0"}, s.column(`SELECT count(*) FROM pg_proc WHERE proname = 'gen_salt'`))
 	}
 	require.Contains(t, connect(t, sibling.DatabaseURL()).outcome(`SELECT tine_lent_pgcrypto.tine__digest('a', 'md5')`), "3F000")
 	requireRows(t, sibling, `SELECT to_tsvector('simple', 'a')`, "('a':1)")
@@ -59,9 +59,9 @@ func TestAnIndexLandsIfItsFunctionOnlyComputes(t *testing.T) {
 		"a call as a field": `LANGUAGE sql AS $$ SELECT length(('work_mem'::text).current_setting) $$`,
 		"a text":            `LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT 1'; RETURN n; END $$`,
 		"a definer":         `SECURITY DEFINER LANGUAGE sql AS 'SELECT 1'`,
-		"a volatile callee": `LANGUAGE sql AS 'SELECT public.g()'`,
+		"a volatile callee": `LANGUAGE sql AS 'SELECT (0 * random())::int'`,
 	} {
-		cases = append(cases, mergeCase{name: name, setup: `CREATE FUNCTION g() RETURNS int LANGUAGE sql AS 'SELECT 1'`, ours: index(body), conflict: "schema constraint index by_f"})
+		cases = append(cases, mergeCase{name: name, ours: index(body), conflict: "schema constraint index by_f"})
 	}
 	for i := range cases {
 		cases[i].mainOnly, cases[i].theirs = true, `SELECT`

@@ -12,7 +12,7 @@ import (
 func (st *staging) createExtensions(ctx context.Context, owner string, m *ddl.Merge, merged *schema.Catalog) error {
 	statements := m.NewExtensions(merged)
 	for i, statement := range statements {
-		statements[i] = "SET LOCAL ROLE " + schema.Quote(owner) + "; " + statement + "; SET LOCAL ROLE NONE"
+		statements[i] = "SET LOCAL ROLE " + schema.Quote(owner) + "; " + statement + "; SET LOCAL ROLE NONE; SET LOCAL tine.installing = on" // which the event triggers turn off
 	}
 	return st.exec(ctx, statements)
 }

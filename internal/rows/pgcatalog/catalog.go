@@ -5,7 +5,7 @@
 // database that has exactly that schema: main if it still does, and otherwise an
 // empty scratch copy. The copy also holds what functions such as
 // pg_get_indexdef answered there. A branch reads that copy, together with the
-// real rows of PostgreSQL's own objects and of its session's temporary ones.
+// rows of PostgreSQL's own objects and the real ones of its session's temporary ones.
 //
 // A generation that a branch has made is mostly its parent, so its copy is a layer over an earlier one. See layer.go.
 package pgcatalog
@@ -36,7 +36,7 @@ import (
 )
 
 // format is in the names of the schemas. Change it with the files in sql/.
-const format = "8"
+const format = "9"
 
 const commonSchema = "tine_catalog_" + format
 
@@ -86,6 +86,9 @@ func (c *Catalogs) install(ctx context.Context) error {
 			_, err := conn.Exec(ctx, render("common", map[string]any{"Schema": commonSchema, "Role": schema.Quote(c.role), "Tables": c.tables, "Uncopied": uncopied}))
 			return err
 		})
+		if err == nil {
+			err = c.copyBuiltins(ctx, conn)
+		}
 		if err == nil {
 			c.views, err = systemViews(ctx, conn)
 		}

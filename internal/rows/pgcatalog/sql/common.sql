@@ -38,11 +38,16 @@ BEGIN
             $pieces$('([^'{]*)'::(interval|date|timestamp(?:\(\d\))? with(?:out)? time zone)(?![\w[])|'[^']*'|"[^"]*"|[^'"]+|.)$pieces$, 'g') WITH ORDINALITY pieces (piece, n));
 END $$;
 
+-- No join can look a row up through a barrier, so PostgreSQL's own rows are read from a copy. See builtin.go.
 {{range .Tables}}
-CREATE VIEW {{$.Schema}}.{{.Name}} WITH (security_barrier) AS
+CREATE TABLE {{$.Schema}}.{{.Name}}_copy AS {{.Builtin}} WITH NO DATA;
+CREATE VIEW {{$.Schema}}.{{.Name}}_builtin AS SELECT {{.Restored}} FROM {{$.Schema}}.{{.Name}}_copy copied;
+CREATE VIEW {{$.Schema}}.{{.Name}}_live WITH (security_barrier) AS
 SELECT {{.Shown}} FROM pg_catalog.{{.Name}}
-WHERE {{.Key}} < 16384 AND {{.Key}} <> 2200 OR {{.Key}} = ANY ((SELECT {{$.Schema}}.temporary())::oid[])
-{{- if .Class}} OR {{.Class}} = ANY (ARRAY[{{range $name, $_ := $.Uncopied}}'{{$name}}', {{end}}NULL]::regclass[]){{end}};
+WHERE {{.Key}} = ANY ((SELECT {{$.Schema}}.temporary())::oid[])
+{{- if .Class}} OR {{.Key}} >= 16384 AND {{.Class}} = ANY (ARRAY[{{range $name, $_ := $.Uncopied}}'{{$name}}', {{end}}NULL]::regclass[]){{end}};
+CREATE VIEW {{$.Schema}}.{{.Name}} AS TABLE {{$.Schema}}.{{.Name}}_builtin UNION ALL TABLE {{$.Schema}}.{{.Name}}_live;
+{{range .Searched}}CREATE INDEX ON {{$.Schema}}.{{.}};{{end}}
 {{end}}
 
 -- These take rows of the catalogs, whose copies are of other types.

@@ -1,7 +1,7 @@
 CREATE TABLE people (id int PRIMARY KEY, name text, secret text);
 INSERT INTO people VALUES (1, 'Zoë Smith', 'a'), (2, 'Jon Smyth', 'b');
 -- fork
-SELECT digest('a', 'sha256') /* @message */;
+SELECT digest('a', 'sha256');
 BEGIN;
 CREATE EXTENSION pgcrypto;
 SELECT length(digest('a', 'sha256'));
