@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -17,7 +18,7 @@ type AmbientCall struct {
 
 // Unconfinable reports the code that merged would add or change within reach of an index, statistics, a partition key
 // or an AmbientCall. PostgreSQL may run it with the rights of whoever reads the table, Tine included.
-// It passes over a caller that can reach only functions which just compute.
+// It passes over a new caller that can reach only functions which just compute. An old one may hold what they used to return.
 func Unconfinable(ctx context.Context, db Database, main, merged *schema.Catalog, ambient []AmbientCall) (conflicts []branch.Conflict, err error) {
 	known, calls := reachable(main, main, ambient), reachable(merged, main, ambient)
 	computes := map[object]bool{}
@@ -25,9 +26,9 @@ func Unconfinable(ctx context.Context, db Database, main, merged *schema.Catalog
 		if _, ok := known[call]; ok {
 			continue
 		}
-		safe := true
+		safe := !slices.ContainsFunc(slices.Collect(maps.Keys(known)), call.hasCallerOf)
 		for other, with := range calls { // main's own code may act on what the source's returns
-			if other.table != call.table || other.caller != call.caller {
+			if !safe || !call.hasCallerOf(other) {
 				continue
 			}
 			if _, judged := computes[with.code]; !judged {
@@ -40,7 +41,7 @@ func Unconfinable(ctx context.Context, db Database, main, merged *schema.Catalog
 		if !safe {
 			conflicts = append(conflicts, branch.Conflict{
 				ID: branch.ConflictID(branch.Schema, found.table, call.caller, call.body), Store: branch.Schema, Kind: branch.Constraint, Table: found.table, Key: call.caller,
-				Detail: "it calls a function that would run with the rights of whoever reads the table, and that may do more than compute; review it and make this change on main yourself",
+				Detail: "it calls a function that would run with the rights of whoever reads the table, and that may do more than compute, or has other results than before; review it and make this change on main yourself",
 				Base:   document(""), Ours: document(call.body), Theirs: document(""),
 			})
 		}
@@ -60,6 +61,8 @@ type call struct {
 	table        uint32
 	caller, body string
 }
+
+func (c call) hasCallerOf(other call) bool { return c.table == other.table && c.caller == other.caller }
 
 // reachable returns the calls of a catalog.
 func reachable(c, main *schema.Catalog, ambient []AmbientCall) map[call]reached {
