@@ -9,7 +9,23 @@ import (
 
 // drop returns the statement that takes a trimming from a table.
 func (t trimming) drop(table *schema.Table) string {
-	return strings.NewReplacer("%%", "%", "%s", table.SQL()).Replace(t.undo)
+	statement := strings.NewReplacer("%%", "%", "%s", table.SQL()).Replace(t.undo)
+	if name, isStorage := strings.CutPrefix(t.label, "storage of column "); isStorage && table.Column(name) != nil {
+		return strings.TrimSuffix(statement, "DEFAULT") + usualStorage(table.Column(name).Stored)
+	}
+	return statement
+}
+
+// usualStorage spells that of a type whose values vary in length. PostgreSQL 15 lacks the word DEFAULT, which only the user's types need.
+func usualStorage(typeName string) string {
+	switch base, _, _ := strings.Cut(typeName, "("); {
+	case strings.HasSuffix(typeName, "]"):
+	case slices.Contains([]string{"numeric", "inet", "cidr"}, base):
+		return "MAIN"
+	case strings.Contains(base, "."):
+		return "DEFAULT"
+	}
+	return "EXTENDED"
 }
 
 // dropTrimmings takes away those that do not stay as they are. It returns the labels of those that do, by their table's serial.
