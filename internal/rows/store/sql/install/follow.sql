@@ -631,3 +631,6 @@ BEGIN
         PERFORM tine.add_event_trigger(missing.name, missing.event, ('tine.' || missing.function)::regproc);
     END LOOP;
 END $$; -- a row host takes main's
+
+-- An earlier release's event triggers call this, so it outlasts them.
+DROP FUNCTION IF EXISTS tine.end_rehearsal();

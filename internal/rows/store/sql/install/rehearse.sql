@@ -214,7 +214,6 @@ BEGIN
     END IF;
 END $$;
 
-DROP FUNCTION IF EXISTS tine.end_rehearsal();
 -- Ends a rehearsal, with what the catalogs now say of types, and of the tables that it has locked. An ALTER TABLE that names its
 -- tables changes no other's columns, whatever the transaction's earlier statements have locked.
 CREATE OR REPLACE FUNCTION tine.end_rehearsal(rewrites bool) RETURNS void
