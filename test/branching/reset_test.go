@@ -209,8 +209,10 @@ func TestASessionOutlastsAResetAndItsTransactionDoesNot(t *testing.T) {
 	resetDuring(func() { requireState(t, "40001", fresh, "BEGIN; SELECT pg_sleep(50)") })
 
 	b.discard()
-	_, err := idle.Exec(ctx, "SELECT 1")
+	_, err := idle.Exec(ctx, "TABLE "+b.area) // a query of constants would pass no fence, and its node may have yet to hear
 	require.Error(t, err)
+	_, err = idle.Exec(ctx, "SELECT 1")
+	require.Error(t, err, "the session has ended")
 }
 
 func TestAResetTakesBackTheOtherDatabases(t *testing.T) {
