@@ -67,44 +67,13 @@ func (h *hands) add(d *Device) error {
 	}
 	return d.control(func(fd int) error {
 		h.devices[int32(fd)] = d
-		return h.listen(unix.EPOLL_CTL_ADD, fd, unix.EPOLLIN)
+		return h.listen(unix.EPOLL_CTL_ADD, fd)
 	})
 }
 
-func (h *hands) listen(op, fd int, events uint32) error {
-	return unix.EpollCtl(h.epoll, op, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
-}
-
-// claim is a device's standing with the crew, whose lock guards it.
-//
-// The epoll reports a device for as long as it has a request, so a hand need not read on until it finds none.
-// But it then also reports one that a hand has yet to read, and would again at once. Such a device is muted until that has.
-type claim uint8
-
-const (
-	unclaimed claim = iota
-	claimed
-	muted
-)
-
-// take notes that a device has a request, with the lock held.
-func (h *hands) take(d *Device) {
-	if d.claim == unclaimed {
-		d.claim, h.ready = claimed, append(h.ready, d)
-		return
-	}
-	d.claim = muted
-	_ = d.control(func(fd int) error { return h.listen(unix.EPOLL_CTL_MOD, fd, unix.EPOLLONESHOT) }) // it fails once d is removed
-}
-
-// release follows a hand's first read of a device that was ready.
-func (h *hands) release(d *Device) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if d.claim == muted {
-		_ = d.control(func(fd int) error { return h.listen(unix.EPOLL_CTL_MOD, fd, unix.EPOLLIN) }) // likewise
-	}
-	d.claim = unclaimed
+// listen asks for an event at each new request, and for one now if the device has any.
+func (h *hands) listen(op, fd int) error {
+	return unix.EpollCtl(h.epoll, op, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(fd)})
 }
 
 func (h *hands) remove(d *Device) {
@@ -179,7 +148,7 @@ func (h *hands) await(events []unix.EpollEvent, hurried bool) {
 	h.looks++
 	for _, event := range events[:max(n, 0)] {
 		if d := h.devices[event.Fd]; d != nil {
-			h.take(d)
+			h.ready = append(h.ready, d)
 		}
 	}
 	for extra := len(h.ready) / backlog; extra > 0; extra-- {
@@ -221,8 +190,9 @@ func (h *hands) join() {
 	h.present++
 }
 
-// leave is for a hand that stops serving.
-func (h *hands) leave() {
+// leave is for a hand that stops serving d, which may have more requests.
+func (h *hands) leave(d *Device) {
+	_ = d.control(func(fd int) error { return h.listen(unix.EPOLL_CTL_MOD, fd) }) // it fails once d is closed
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.present--

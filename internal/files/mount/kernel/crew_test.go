@@ -16,7 +16,7 @@ func TestTheFirstDeviceIsServedThoughItsWorkHasGoneAway(t *testing.T) {
 	defer w.Close()
 	defer r.Close()
 	d := &Device{Queue: Queue{fd: int(r.Fd())}}
-	h.leave()
+	h.leave(d)
 	require.NoError(t, h.add(d))
 	defer h.remove(d)
 	require.Eventually(t, func() bool {

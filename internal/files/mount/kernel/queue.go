@@ -122,17 +122,22 @@ const (
 
 // storm tells whether a queue is in such a run.
 type storm struct {
-	run  int           // requests that each came hard on the one before
-	last time.Duration // when the latest ended, since started
+	run  int       // requests that each came hard on the one before
+	idle time.Time // since when there has been none
 }
 
-// note takes in a request.
-func (s *storm) note(began, ended time.Duration) {
-	s.run++
-	if began-s.last > 2*patienceForNext {
-		s.run = min(s.run, 2*stormLength) / 2
+// note takes in whether a read found a request.
+func (s *storm) note(found bool) {
+	switch {
+	case found:
+		s.run++
+		if !s.idle.IsZero() && time.Since(s.idle) > 2*patienceForNext {
+			s.run = min(s.run, 2*stormLength) / 2
+		}
+		s.idle = time.Time{}
+	case s.idle.IsZero():
+		s.idle = time.Now()
 	}
-	s.last = ended
 }
 
 // MountAgain returns the root of another mount of the file system, which is in no namespace and ends when it is closed. It takes root, and Linux 5.15.
