@@ -93,7 +93,7 @@ func (c *Cache) fetch(ctx context.Context, file *filewire.File, extent int, at c
 		err = io.ErrUnexpectedEOF
 	}
 	if err == nil {
-		c.host.chunks.put(at, data, c.reader)
+		c.host.chunks.fetched.put(at, data, c.reader)
 	}
 	return data, err
 }
@@ -138,6 +138,6 @@ func (c *Cache) KeepWritten(file *filewire.File, data []byte) {
 		return
 	}
 	if at := chunkAt(file.Extents[0], 0); at.length == file.Size {
-		c.host.chunks.put(at, data, c.reader)
+		c.host.chunks.written.put(at, data, c.reader)
 	}
 }

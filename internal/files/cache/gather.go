@@ -66,7 +66,7 @@ func (c *Cache) startGathering(g gathering) {
 		pieces, err := filewire.Call(c.ctx, c.Session, filewire.GatherCall, g.reads)
 		for i := 0; err == nil && i < min(len(*pieces), len(g.chunks)); i++ {
 			if data := (*pieces)[i]; int64(len(data)) == g.chunks[i].length {
-				c.host.chunks.put(g.chunks[i], data, c.reader)
+				c.host.chunks.fetched.put(g.chunks[i], data, c.reader)
 			}
 		}
 	})

@@ -19,7 +19,7 @@ const (
 // what a door has shown to its own credentials: chunks by the extents of its
 // files, and listings by the tree that its branch inherits.
 type Host struct {
-	chunks   *shelf
+	chunks   shelves
 	listings *otter.Cache[inherited, *Listing]
 	lineages *otter.Cache[filewire.Base, *lineage]
 	runs     *otter.Cache[blob.Extent, []filewire.Range] // of patched holes
@@ -40,7 +40,7 @@ const LeastBytes = 256 << 20
 func NewHost(bytes uint64) *Host {
 	inline := func(upkeep func()) { upkeep() } // waking a goroutine costs more
 	return &Host{
-		chunks: newShelf(bytes),
+		chunks: newShelves(bytes),
 		listings: otter.Must(&otter.Options[inherited, *Listing]{
 			MaximumWeight: sharedListEntries, Executor: inline,
 			Weigher: func(_ inherited, l *Listing) uint32 { return uint32(1 + len(l.Entries)) },
@@ -59,4 +59,4 @@ func NewHost(bytes uint64) *Host {
 }
 
 // ContentBytes is the memory that cached contents take, which is outside Go's heap.
-func (h *Host) ContentBytes() int64 { return h.chunks.bytes() }
+func (h *Host) ContentBytes() int64 { return h.chunks.fetched.bytes() + h.chunks.written.bytes() }

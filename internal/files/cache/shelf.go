@@ -169,3 +169,17 @@ func (s *shelf) bytes() int64 {
 	defer s.mu.Unlock()
 	return int64(len(s.segments) * s.segmentSize)
 }
+
+// shelves keeps apart what mounts have written, which is most of the bytes and is seldom wanted for long. So that cannot push out what they inherit.
+type shelves struct{ fetched, written *shelf }
+
+func newShelves(bytes uint64) shelves { return shelves{newShelf(bytes - bytes/4), newShelf(bytes / 4)} }
+
+func (s shelves) has(c chunk) bool { return s.fetched.has(c) || s.written.has(c) }
+
+func (s shelves) read(c chunk, off int64, buf []byte, reader uint64) (int, bool) {
+	if n, found := s.fetched.read(c, off, buf, reader); found {
+		return n, true
+	}
+	return s.written.read(c, off, buf, reader)
+}

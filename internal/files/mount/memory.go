@@ -55,11 +55,11 @@ func (s *server) keepToBudget(ctx context.Context) {
 	}
 }
 
-// paceCollector leaves the heap a 32nd of the budget to grow by, within limits. A small heap is then not
+// paceCollector leaves the heap a sixteenth of the budget to grow by, within limits. A small heap is then not
 // collected all the time, and a large one is not doubled. It leaves alone a collector that is off, or that the user has set.
 func paceCollector(live, budget int64, percent int) {
 	const least, most = 50, 400
-	next := int(min(max(100*(budget/32)/max(live, 1), least), most))
+	next := int(min(max(100*(budget/16)/max(live, 1), least), most))
 	if far := max(next-percent, percent-next) > percent/4; far && percent > 0 && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(next)
 	}
