@@ -63,3 +63,18 @@ func TestAKilledMountDoesNotReviveFilesThatItHadShed(t *testing.T) {
 		require.Equal(t, "0\n1\n2\nlast\n", committed(t, b, fmt.Sprint("d/", f+1)))
 	}
 }
+
+// The kernel keeps a page locked while a write fills part of it, and writes a dirty one before it drops that. Both need an answer.
+func TestAnHeirAnswersWhatHoldsThePagesThatItDrops(t *testing.T) {
+	t.Parallel()
+	b := forkWithFile(t, strings.Repeat(".", 3*4096))
+	storeIn(t, b, `
+os.symlink("kill", f"{FAULTS}/mount.write")
+os.pwrite(fd, b"w", 4096 + 1)
+assert not os.path.islink(f"{FAULTS}/mount.write")
+os.fsync(fd)
+store(0)
+os.kill(int(os.getxattr(".", "system.tine.process")), signal.SIGKILL)
+os.fsync(fd)`, "TINE_WAIT_PAGES=1h")
+	require.Equal(t, "m"+strings.Repeat(".", 4096)+"w"+strings.Repeat(".", 2*4096-2), committed(t, b, "f"))
+}

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/tinedb/tine/internal/base/fault"
 )
 
 // The kernel checks a file's attributes before read(2), but not before sendfile, splice or a fault in a mapping.
@@ -143,7 +145,7 @@ func (m *FS) vacatePages(nodes []*node) {
 	m.Unlocked(func() {
 		select {
 		case <-dropped:
-		case <-time.After(pagesLimit):
+		case <-time.After(fault.Wait("PAGES", pagesLimit)):
 		}
 	})
 }

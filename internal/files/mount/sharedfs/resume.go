@@ -157,8 +157,13 @@ func (m *FS) revive(n *node, held twins) {
 	n.version, n.unguarded, n.used = 1, true, true
 }
 
-// takeOver readies a mount that has been replayed to answer requests.
-func (m *FS) takeOver() {
+// takeOver readies a mount that has been replayed to answer requests. Its result waits for what goes on afterwards.
+//
+// The last lease must end before the last commit is sent again, or two mounts of a branch would wait for each other's. But a page
+// that a request has locked, or that is dirty, cannot be dropped until requests are answered. So with no commit to finish,
+// they are answered after a moment, and the lease ends beside them as at any recall.
+func (m *FS) takeOver() (wait func()) {
+	const moment = 50 * time.Millisecond
 	m.committing = true
 	m.cache.BeginCommit()
 	m.renewClaims()
@@ -166,7 +171,29 @@ func (m *FS) takeOver() {
 	for n := range m.edited {
 		m.flushLater(n)
 	}
-	m.endLastLease()
+	m.distrustKernel()
+	var impatience <-chan time.Time
+	if m.sending == nil {
+		impatience = time.After(moment)
+	}
+	released, finished := make(chan struct{}), make(chan struct{})
+	defer close(finished)
+	var rest sync.WaitGroup
+	rest.Go(func() {
+		m.inBackground(m.endLastLease)
+		close(released)
+		<-finished
+		m.inBackground(func() {
+			m.Unlocked(func() { m.cache.Start(m.ctx) })
+			go m.cache.CatchUpForPredecessors()
+		})
+	})
+	m.Unlocked(func() {
+		select {
+		case <-released:
+		case <-impatience:
+		}
+	})
 	m.finishLastCommit()
 	m.cache.Wire.Unlock()
 	m.committing = false
@@ -178,14 +205,14 @@ func (m *FS) takeOver() {
 	for l := range m.claims {
 		m.tendIn(l, 0)
 	}
-	m.Unlocked(func() { m.cache.Start(m.ctx) })
-	go m.cache.CatchUpForPredecessors()
+	return rest.Wait
 }
 
 // takeOverLull keeps the expiry of a million names, which nobody is waiting for, from holding up the process's other mounts.
 const takeOverLull = 3 * time.Second
 
-func (m *FS) endLastLease() {
+// distrustKernel has it ask again about all that it was told under the last lease.
+func (m *FS) distrustKernel() {
 	for n := range m.nodes.all {
 		if n.inUse() {
 			m.kernel.guards.renew(n, -1)
@@ -196,6 +223,9 @@ func (m *FS) endLastLease() {
 	}
 	m.kernel.lull = time.Now().Add(takeOverLull)
 	m.LeaseEnded(0)
+}
+
+func (m *FS) endLastLease() {
 	m.keep(m.exposed())
 	m.follow()
 	m.vacatePages(m.openNodes())
