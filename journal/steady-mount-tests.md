@@ -30,7 +30,7 @@ A wrong guess: that the work between the two rounds always takes over a second, 
 
 ## A write that every takeover overtook
 
-**Open.** In one whole run of the suite, `TestKilledMountsMatchADirectory/default/seed1` stood for ten minutes at one `pwrite`. This is what the kernel's stacks showed meanwhile:
+In one whole run of the suite, `TestKilledMountsMatchADirectory/default/seed1` stood for ten minutes at one `pwrite`. This is what the kernel's stacks showed meanwhile:
 
 | Who | Waited in |
 |---|---|
@@ -41,4 +41,7 @@ A wrong guess: that the work between the two rounds always takes over a second, 
 A takeover drops the open files' pages before it answers any request, so it can only time out on a page that a resent write holds. Each took several seconds, and the test killed each process within 0.1 s of its first answer. Why the write was not answered in that tenth was not traced.
 The stall ended at about the test's limit of 150 kills. No value was wrong. Another subtest failed, probably because one of those children was its mount process.
 
-Whether 0.6.1 does the same is not known: `takeOver` and `vacatePages` have not changed. A likely fix is to answer resent writes before waiting for their pages.
+Whether 0.6.1 does the same is not known: `takeOver` and `vacatePages` have not changed.
+
+With no commit to finish, a takeover now waits 50 ms for the pages, and then answers requests while the last lease ends, as at any recall. `TestAnHeirAnswersWhatHoldsThePagesThatItDrops` gives the pages an hour.
+That ends the wait of a second in each takeover. The stall itself was not reproduced, so why the write missed each process's tenth of a second is **still not known**.

@@ -164,6 +164,7 @@ func (h *hands) await(events []unix.EpollEvent, hurried bool) {
 //
 // It keeps its processor while it sleeps. Otherwise the runtime's monitor would wake, take that away, and wake a thread to
 // give it to, which together cost more than a request. The runtime interrupts the call by a signal when it needs the goroutine.
+// See journal/lean-mounts.md.
 func (h *hands) poll(events []unix.EpollEvent, wait time.Duration) int {
 	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(h.epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(wait.Milliseconds()), 0, 0)
 	return int(n)

@@ -1,0 +1,96 @@
+# A leaner mount process
+
+## The problem
+
+The mount process took about 185 ms of a standard rollout's 670, and 14.7 GB for 1,900 busy mounts. A prototype of a few event loops, which knew only the benchmark's calls, took 90 ms, of which 76 were the kernel's.
+The plan was to put such loops in front of the two file systems, as a fast path.
+
+**That was not built.** A profile showed that the prototype's gain had four separate causes, and none needs a second file system: the journal, the size of a node, garbage, and the way that a thread waits.
+The crew already was a loop. So each cause was removed from the one path that there is.
+
+## Figures
+
+Standard rollouts with only their file operations, on four cores of a busy virtual machine. The builds in one row ran side by side against one cluster, each with a mount process of its own. Two builds that cost the same differ by 1 to 3%.
+Runs in turn differed by 20%, and were of no use. The rate was 5,500 to 10,000 an hour, at which a request costs more than on a full machine. Milliseconds of the mount process for a rollout:
+
+| Change, alone | Before | After | Also |
+|---|---|---|---|
+| A slim journal, and no notices to a kernel that has unmounted | 217 | 211 | Writes to the device 4,770 → 3,590 |
+| Small nodes | 211 | 202 | Allocations 19,300 → 16,900 |
+| Contents outside the heap, and the collector paced by the budget | 226 | 221 | Page faults 760 → 530 |
+| Reads, writes, closes and listings decoded in place | 221 | 212 | Allocated 5.2 → 4.3 MB |
+| The waiting hand keeps its processor | 194; 212 | 153; 172 | Sleeps 5,650 → 3,130 |
+| One read for each request; **not kept** | 163; 149; 91 | 168; 150; 91 | Reads 5,800 → 3,760 |
+| **Those that were kept** | 207 | 155 | |
+| Then: drafts' buffers used again, and written contents kept apart | @A@ | @B@ | @C@ |
+
+The whole rollout at 100,000 an hour, on 32 otherwise idle cores and before the last row, took the mount process **129 ms**, in one run.
+
+## The journal
+
+It took 23 ms on a full machine, and now takes about 6. Over half had been the log's rewriting, because it was mostly the bytes of drafts that had long been committed.
+
+- Those bytes now go to a block that is **set aside**, and that goes back to the process as soon as a mount has no draft. The block is named in the log's header, so an heir claims it. A record from before the block was taken reads as zeros, and a later record always drops its draft.
+- A node's record has its path and file only if they have changed, so an open or a close takes about 15 bytes.
+
+An open directory's listing is still recorded, for 1.3 ms. A digest would do only until the directory changed, and `rm -r` would then fail across a kill.
+
+## Nodes
+
+A node had 45 fields. It now has what a file that is only read needs, in under 192 bytes. The rest is behind a pointer that all others share.
+Reading through that pointer left some three hundred uses as they were. The danger is a write through it, so a test reads the package's source for one, and the journal's audit checks the shared value.
+
+Nodes are found by the low bits of their ids, and an id whose slot is taken is skipped. The names that the kernel may keep are a list, which is sorted by directory only when a lease ends.
+
+| 200 mounts, each with about 1,000 files | Live heap | Journal |
+|---|---|---|
+| Before | 1.07 MB each | 0.39 MB |
+| After | 0.23 MB | 0.20 MB |
+
+By arithmetic, 1,900 mounts on a machine of 128 GB then take 0.44 GB, 0.5 for the collector, 0.4 in journals and 2 for contents: **3.4 GB**. That was not run. The nodes of local mounts are as they were.
+
+## Contents
+
+The collector kept as much free as the cache held. Chunks now lie in a ring of mapped segments. A cache with exact eviction would need an allocator, and would strand memory in size classes; a ring needs neither.
+A plain ring would let one scan flush it, so a chunk earns another turn each time that a different mount reads it. Two thirds of what passes through is rollouts' own writes, so those have a ring of their own.
+
+The cache had also been the collector's ballast. Without it a small heap is collected all the time, so the heap may now grow by a sixteenth of the budget, between half and four times its size.
+
+## Waiting
+
+Each blocking `epoll_wait` woke the runtime's monitor, which took the processor away and woke a thread to give it to. The hand now waits in a raw call for 10 ms, and only then tells the runtime.
+
+| Side by side, at 6,000 an hour | ms |
+|---|---|
+| A blocking call | 194 |
+| A raw call, and at least two processors (kept) | 153 |
+| A raw call, and always one processor more than the load needs | 153 |
+| The epoll inside Go's poller, on one processor | 151 |
+
+The last is the ideal single loop, in which doors' replies need no second thread. That it gains no more is why the doors' connections were left alone.
+
+A wrong guess: that the read which finds no request was worth 3 ms, as the profile said. Without it, other calls paid for the same cold lines. The commit is "Try one read for each request, with a level-triggered epoll".
+
+## What is left
+
+Of the 125 ms that a profile of that full run found:
+
+| ms | Where | Why it stays |
+|---|---|---|
+| 31 | Waking callers | 2,500 wakes at 12 µs. The caller's core has halted, and in a virtual machine the interrupt that starts it leaves the guest. The kernel wakes a caller on the waker's own core only for FUSE over io_uring, which an administrator must turn on. |
+| 21 | The device's reads and writes, epoll, and giving the kernel pages | 3,100 requests. [Each is needed](mount-cpu.md#what-is-left) for some promise. |
+| 16 | Lookups | 15 µs each, and no function has a quarter of it. We take it for misses in the processor's caches. Tables of our own for paths and inodes might save 3. |
+| 12 | Calls to doors, and the threads that they wake | About 150 calls |
+| 11 | The collector, and clearing new memory | The last row above is aimed at these. |
+| 6 | The journal | |
+| 28 | Opens, writes, listings, metrics and the rest | None has 3. |
+
+The first two rows are a floor of 52 ms.
+
+## A pool of warm mounts
+
+It was not built. A mount that has been reset scans as fast as a disk, but to give it to another rollout takes proof that nothing of the last can reach it. These were worked through:
+
+- **An unmount that is not lazy** proves nothing of the copies in other mount namespaces, which is where containers have theirs. The kernel says that the last copy has gone only by ending the file system, and its caches with it.
+- **A directory for each tenant.** Its mounts are binds of that directory, and the tree is renamed into the next one. The kernel forgets the old directory only once no mount, descriptor or working directory holds it, which is a proof. It misses a bind of a deeper directory, so the tenant's PID namespace must also have ended.
+- The next branch has other credentials, and the last may be gone, so no door can compare the two. The names under which [listings are shared](shared-listings.md) can: a directory whose name is the same in both is unchanged.
