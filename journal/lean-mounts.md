@@ -11,7 +11,7 @@ The crew already was a loop. So each cause was removed from the one path that th
 ## Figures
 
 Standard rollouts with only their file operations, on four cores of a busy virtual machine. The builds in one row ran side by side against one cluster, each with a mount process of its own. Two builds that cost the same differ by 1 to 3%.
-Runs in turn differed by 20%, and were of no use. The rate was 5,500 to 10,000 an hour, at which a request costs more than on a full machine. Milliseconds of the mount process for a rollout:
+Runs in turn differed by 20%, and were of no use. The rate was 5,500 to 25,000 an hour, at which a request costs more than on a full machine. Milliseconds of the mount process for a rollout:
 
 | Change, alone | Before | After | Also |
 |---|---|---|---|
@@ -20,11 +20,21 @@ Runs in turn differed by 20%, and were of no use. The rate was 5,500 to 10,000 a
 | Contents outside the heap, and the collector paced by the budget | 226 | 221 | Page faults 760 → 530 |
 | Reads, writes, closes and listings decoded in place | 221 | 212 | Allocated 5.2 → 4.3 MB |
 | The waiting hand keeps its processor | 194; 212 | 153; 172 | Sleeps 5,650 → 3,130 |
-| One read for each request; **not kept** | 163; 149; 91 | 168; 150; 91 | Reads 5,800 → 3,760 |
+| One read for each request; **not kept** | 163; 149; 91, reading only | 168; 150; 91 | Reads 5,800 → 3,760 |
 | **Those that were kept** | 207 | 155 | |
-| Then: drafts' buffers used again, and written contents kept apart | @A@ | @B@ | @C@ |
+| Later: drafts' buffers used again (**not kept**), a ring for written contents, and twice the collector's room | 137; 96 | 142; 97 | Allocated 3.4 → 2.3 MB; at most 749 → 676 MB resident |
 
-The whole rollout at 100,000 an hour, on 32 otherwise idle cores and before the last row, took the mount process **129 ms**, in one run.
+The whole rollout at 100,000 an hour, on 32 otherwise idle cores and before the last row, took the mount process **129 ms**, in one run. The aim was 90.
+
+The buffers are in the commit "Make less garbage of what mounts write". They showed no gain, and a mistake in them would put one file's bytes in another. The rest of that row stays for what it does to memory; its runs were too short to show what it does to the collector.
+
+Real programs, in fresh forks of 4,000 files; medians of two on crowded cores, in turn. Their times follow their requests, which are as many as before. Time, and the mount process's CPU, in ms:
+
+| | Default, before | After | Local, before | After |
+|---|---|---|---|---|
+| `git status` | 205; 260 | 191; 180 | 115; 180 | 127; 140 |
+| `rg` | 349; 350 | 338; 280 | 162; 180 | 190; 190 |
+| `tar -x` | 7,007; 2,250 | 4,912; 1,470 | 498; 540 | 479; 490 |
 
 ## The journal
 
@@ -81,7 +91,7 @@ Of the 125 ms that a profile of that full run found:
 | 21 | The device's reads and writes, epoll, and giving the kernel pages | 3,100 requests. [Each is needed](mount-cpu.md#what-is-left) for some promise. |
 | 16 | Lookups | 15 µs each, and no function has a quarter of it. We take it for misses in the processor's caches. Tables of our own for paths and inodes might save 3. |
 | 12 | Calls to doors, and the threads that they wake | About 150 calls |
-| 11 | The collector, and clearing new memory | The last row above is aimed at these. |
+| 11 | The collector, and clearing new memory | Both follow the 4 MB that a rollout allocates and the 2.5 that it caches. The clearing ends once the cache is full. |
 | 6 | The journal | |
 | 28 | Opens, writes, listings, metrics and the rest | None has 3. |
 

@@ -120,7 +120,7 @@ func (d *draft) write(w filewire.Write, appending bool) {
 		d.bytes += len(rest)
 		return
 	}
-	d.edit.Writes = append(d.edit.Writes, filewire.Write{Offset: off, Data: cloneForDraft(data), Gaps: slices.Clone(w.Gaps)})
+	d.edit.Writes = append(d.edit.Writes, filewire.Write{Offset: off, Data: slices.Clone(data), Gaps: slices.Clone(w.Gaps)})
 	d.bytes += len(data)
 }
 
