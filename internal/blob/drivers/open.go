@@ -4,6 +4,7 @@ package drivers
 import (
 	"context"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/tinedb/tine/internal/blob"
@@ -20,7 +21,7 @@ const (
 // Open returns the driver that location names. It contacts no server.
 //
 //	/path or file:///path                     a directory
-//	s3://[KEY:SECRET@]BUCKET[?endpoint=URL&region=R&kms-context=KEY=VALUE]
+//	s3://[KEY:SECRET@]BUCKET[?endpoint=URL&region=R&encryption=KIND&kms-key=ID&kms-context=KEY=VALUE]
 //	standin+file://SECRET@HOST:PORT,...       replicated file stand-ins
 //	standin+s3://SECRET@HOST:PORT,...         replicated S3 stand-ins
 //
@@ -73,15 +74,15 @@ func parseS3(location string) (S3Config, error) {
 	}
 	query := u.Query()
 	for name := range query {
-		if name != "endpoint" && name != "region" && name != "kms-context" {
-			return S3Config{}, branch.ErrInvalid.Withf("an S3 URL takes endpoint, region and kms-context, not %q", name)
+		if !slices.Contains([]string{"endpoint", "region", "encryption", "kms-key", "kms-context"}, name) {
+			return S3Config{}, branch.ErrInvalid.Withf("an S3 URL takes endpoint, region, encryption, kms-key and kms-context, not %q", name)
 		}
 	}
 	kmsContext, err := parseContext(query["kms-context"])
 	secret, _ := u.User.Password()
 	return S3Config{
 		Bucket: u.Host, Endpoint: query.Get("endpoint"), Region: query.Get("region"),
-		AccessKey: u.User.Username(), Secret: secret, KMSContext: kmsContext,
+		AccessKey: u.User.Username(), Secret: secret, KMSContext: kmsContext, Encryption: query.Get("encryption"), KMSKey: query.Get("kms-key"),
 	}, err
 }
 

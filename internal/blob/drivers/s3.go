@@ -47,6 +47,8 @@ type S3Config struct {
 	AccessKey, Secret        string
 	// KMSContext is the encryption context of its objects that are under KMS keys. It is nil if nobody has said, and empty if they have none.
 	KMSContext map[string]string
+	// Encryption and KMSKey, if set, go with every new object, for a bucket whose policy demands those headers.
+	Encryption, KMSKey string
 }
 
 // s3Bucket keeps each blob in an object of its own.
@@ -57,6 +59,7 @@ type s3Bucket struct {
 	maxWhole int64 // the largest object that Replace sends in one request
 
 	kmsContext map[string]string // as in S3Config
+	demanded   map[string]string // see s3_encrypt.go
 	keepsKeys  bool
 
 	heedsPut, heedsDelete atomic.Bool // known to refuse a call whose condition fails
@@ -81,6 +84,9 @@ func OpenS3(ctx context.Context, c S3Config) (blob.Driver, error) {
 	settings.Region = cmp.Or(settings.Region, "us-east-1")
 	bucket := newS3Bucket(settings, c.Bucket)
 	bucket.kmsContext = c.KMSContext
+	if bucket.demanded, err = bucket.demandedHeaders(c); err != nil {
+		return nil, err
+	}
 	return bucket, nil
 }
 
@@ -101,16 +107,17 @@ func tuneTransport(t *http.Transport) {
 }
 
 func newS3Bucket(settings aws.Config, name string) *s3Bucket {
-	client := s3.NewFromConfig(settings, func(o *s3.Options) {
+	b := &s3Bucket{name: &name, lanes: bucketLanes, maxWhole: 5 << 30, probed: map[string]bool{}}
+	b.client = s3.NewFromConfig(settings, func(o *s3.Options) {
 		o.UsePathStyle = o.BaseEndpoint != nil
 		o.Retryer = patientRetryer()
 		o.HTTPClient = watchful{o.HTTPClient, sendingStall, receivingStall}
-		o.APIOptions = append(o.APIOptions, classifyErrors, unsignEncoding)
+		o.APIOptions = append(o.APIOptions, classifyErrors, unsignEncoding, b.encrypt)
 		// Blobs carry their own checksums, and not every S3 server knows the newer ones.
 		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 	})
-	return &s3Bucket{client: client, name: &name, lanes: bucketLanes, maxWhole: 5 << 30, probed: map[string]bool{}}
+	return b
 }
 
 // patientRetryer slows down under throttling. The SDK's own gives up after three
