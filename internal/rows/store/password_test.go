@@ -4,7 +4,9 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
@@ -50,4 +52,36 @@ func TestEachLoginReadsThePasswordFile(t *testing.T) {
 	remember("wrong")
 	address.User = url.UserPassword(user, "second")
 	require.NoError(t, open(t, address.String()).Pool().Ping(t.Context()), "the URL's password comes first")
+}
+
+func TestLoginsShareWhatThePasswordCommandPrints(t *testing.T) {
+	address, err := url.Parse(newDatabase(t))
+	require.NoError(t, err)
+	user, dir := "token_"+address.Path[1:], t.TempDir()
+	superuser := connect(t, serverURL)
+	issue := func(verb, token string) {
+		_, err := superuser.Exec(t.Context(), verb+" ROLE "+user+" SUPERUSER LOGIN PASSWORD '"+token+"'")
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(dir, user), []byte(token+"\n"), 0o600))
+	}
+	issue("CREATE", "first $token")
+	address.User = url.User(user)
+	t.Setenv(passwordCommand, `cd '`+dir+`' && echo "$PGHOST:$PGPORT" >>asked && cat "$PGUSER"`)
+	store := open(t, address.String())
+	for _, pool := range store.pools() {
+		require.NoError(t, pool.Ping(t.Context()))
+	}
+	asked, err := os.ReadFile(filepath.Join(dir, "asked"))
+	require.NoError(t, err)
+	require.True(t, strings.HasPrefix(string(asked), address.Host+"\n"))
+	require.Less(t, strings.Count(string(asked), "\n"), len(store.pools())/2)
+
+	issue("ALTER", "second")
+	for key := range tokens.Keys() {
+		tokens.SetRefreshableAfter(key, time.Nanosecond)
+	}
+	require.Eventually(t, func() bool { return store.Reaches(t.Context()) }, time.Minute, 10*time.Millisecond)
+
+	t.Setenv(passwordCommand, "echo no credentials >&2; exit 3")
+	require.ErrorContains(t, open(t, address.String()).Pool().Ping(t.Context()), "TINE_PASSWORD_COMMAND: exit status 3: no credentials")
 }

@@ -63,24 +63,6 @@ func withOption(text, name, value string) string {
 	return text + "?" + name + "=" + url.QueryEscape(value)
 }
 
-// rereadPassword has each login of the URL's user read the password file, as libpq does, unless the password is given
-// some other way. pgx reads it only when it parses. A login writes to its config, so no two may share one.
-func rereadPassword(config *pgconn.Config, text string) {
-	if fileless, err := pgconn.ParseConfig(withOption(text, "passfile", os.DevNull)); err == nil && fileless.Password != "" {
-		return
-	}
-	owner := config.User
-	config.AfterNetConnect = func(_ context.Context, login *pgconn.Config, conn net.Conn) (net.Conn, error) {
-		if login.User != owner { // one of Tine's own roles, with a password of its own
-			return conn, nil
-		}
-		if now, err := pgconn.ParseConfig(text); err == nil && now.Password != "" { // a file may be removed once the node has started
-			login.Password = now.Password
-		}
-		return conn, nil
-	}
-}
-
 // ways returns what a connection tries in turn: each host, and each twice if TLS is optional.
 func ways(config *pgconn.Config) []*pgconn.FallbackConfig {
 	return append([]*pgconn.FallbackConfig{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}, config.Fallbacks...)
