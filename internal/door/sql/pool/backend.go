@@ -86,6 +86,7 @@ type Backend struct {
 	started   string        // with PID, names the process even across a failover
 	line      *line         // the keeper's, when it was enrolled
 	idleSince clock.Instant
+	outgrown  atomic.Bool // see outgrown.go
 
 	signal     sync.Mutex
 	cancelable Holder

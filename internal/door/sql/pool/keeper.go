@@ -52,6 +52,7 @@ func NewKeeper(admin *conns.Pool) *Keeper {
 	k := &Keeper{admin: admin, opening: make(chan struct{}, 1), roll: map[*Backend]*line{}, gone: map[*Backend]*line{}}
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.running.Go(k.beat)
+	k.running.Go(k.keepWeighing)
 	return k
 }
 

@@ -180,7 +180,7 @@ func (p *Pool) takeIdle(l *Lease) *Backend {
 		}
 		b := p.idle[i]
 		p.idle = slices.Delete(p.idle, i, i+1)
-		if best != unfit && !b.mayBeGone() {
+		if best != unfit && !b.mayBeGone() && !b.retires(l.Holder) {
 			return b
 		}
 		b.close()
