@@ -77,3 +77,19 @@ The label did not show in `current_query()`, `pg_stat_activity`, `pg_prepared_st
 | A session that a relay cut while the node was frozen | The relay resets it, and a reset counts as `doubtful` | A gap after each stall of the node would void the verdicts of branches that had no client there. |
 
 What reaches no node cannot be counted by one, and the manual puts it outside the word's meaning. The test is `TestAClientThatIsCutOffOrTurnedAwayLeavesNoCleanBranch`.
+
+## Restarts that leave no gap
+
+That made one deploy void the verdict of every live rollout: none of six stayed clean through one orderly restart.
+
+| Option | Against it |
+|---|---|
+| A stopping node writes its counts to its disk | There is a gap while it is down, and in a rolling restart one always is. A disk that is put back brings old counts that look whole. |
+| It gives them to a peer, and takes them back when it starts | If it cannot reach that peer, and later dies, the peer still vouches for it. |
+| The counts go into the manifest | Every node keeps them, and discards must trim them. |
+| **A peer adds them to its own, and the manifest says whose books are open** | Kept. It costs one entry at each start and stop. A new node leaves no gap either, since the manifest knows that it is new. |
+
+A sum asks only the nodes whose books are open, and begins again if the manifest has changed any meanwhile. The peer tells the manifest, since a node that has been removed cannot.
+`TestCountsOutlastARollingRestart` asks without pause while each node stops.
+
+**SQL sessions still end.** TLS runs from the client to the door, and the relay reads none of it, so nothing can carry a session to another node. The relay would have to end TLS, and speak the protocol.

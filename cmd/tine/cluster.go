@@ -54,7 +54,7 @@ func completeNodes(cmd *cobra.Command, _ []string, _ string) (names []string, _ 
 func waitCommand() *cobra.Command {
 	var nodes int
 	cmd := &cobra.Command{
-		Use: "wait", Short: "Wait until every node serves and every group is in place, so that any one node may be stopped", Args: arguments(0, 0),
+		Use: "wait", Short: "Wait until every node and row host serves and every group is in place, so that any one node may be stopped", Args: arguments(0, 0),
 	}
 	timeout := cmd.Flags().Duration("timeout", 10*time.Minute, "how long to wait")
 	atLeast(cmd.Flags(), &nodes, "nodes", 1, 1, "wait also until the cluster has at least this many nodes")

@@ -12,7 +12,7 @@ import (
 
 // format is the version of the records and commands that this code reads and writes.
 // 2 adds row hosts; 3 inherited databases, the log of merges and tokens; 4 merges that overlap, and markers; 5 gaps in receipts; 6 pasts in place of those, and losses;
-// 7 ancestors whose names have moved; 8 where row hosts' primaries run, and relocations that keep merges revertible.
+// 7 ancestors whose names have moved; 8 where row hosts' primaries run, relocations that keep merges revertible, and nodes' books.
 // An older manifest takes this version with its next row host, inherited database, merge or token.
 const format = 8
 
@@ -25,6 +25,7 @@ const (
 	hostRecord    = 'h' // id
 	tokenRecord   = 'k' // id
 	mergeRecord   = 'm' // id
+	shelfRecord   = 'n'
 	outcomeRecord = 'o' // request id
 	receiptRecord = 'r' // target, branch, version
 	ageRecord     = 't' // clock, request id
@@ -67,6 +68,7 @@ func LoadState(r consensus.Reader) (*State, error) {
 		return nil, fmt.Errorf("the manifest has format %d and this tine reads up to %d; upgrade it", s.Format, format)
 	}
 	return s, errors.Join(
+		each(r, shelfRecord, func(shelf Shelf) { s.shelf = shelf }),
 		each(r, hostRecord, func(h *Host) { s.hosts.Set(h.ID, h) }),
 		each(r, cutRecord, func(cut *branch.Cut) { s.cuts[cut.Rows.Marker] = &heldCut{Cut: cut} }),
 		each(r, branchRecord, func(b Branch) { s.link(b) }),

@@ -36,6 +36,7 @@ type State struct {
 	writers  ancestry.Writers
 	hosts    btree.Map[branch.HostID, *Host]
 	tokens   *tokens
+	shelf    Shelf
 	real     btree.Map[branch.ID, *node] // the live databases that are real
 
 	kept      btree.Map[branch.MergeID, *Kept]
@@ -123,6 +124,8 @@ type Command struct {
 
 	Marker *branch.RowCut `cbor:"41,keyasint,omitempty"` // which its server must have from now on; only in the logs of earlier releases
 
+	Books *MoveBooks `cbor:"140,keyasint,omitempty"`
+
 	Skip     *Skip          `cbor:"60,keyasint,omitempty"`
 	Withdraw branch.MergeID `cbor:"61,keyasint,omitempty"`
 	Refusal  *branch.Error  `cbor:"62,keyasint,omitempty"` // the Request's outcome, unless it has one or is under way
@@ -187,6 +190,8 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 		s.found(w, c.Found)
 	case c.Skip != nil:
 		s.skip(c.Skip)
+	case c.Books != nil:
+		s.moveBooks(w, c.Books)
 	case c.Tick != nil:
 		s.tick(w, c.Tick)
 	case c.Fork != nil:

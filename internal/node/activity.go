@@ -43,6 +43,8 @@ func (n *node) ownActivity() api.NodeActivity {
 	own := api.NodeActivity{Name: n.config.Name, Settled: n.host.Settled(), UptimeSeconds: time.Since(started).Seconds(), Requests: metric.Totals()}
 	if err := n.obstacle(); err != nil {
 		own.Problem = err.Error()
+	} else if err := n.router.Unready(); err != nil && n.config.Restore == "" { // a restored host may be waiting for its new URL
+		own.Problem = err.Error()
 	}
 	if self, err := procfs.Self(); err == nil {
 		stat, _ := self.Stat()

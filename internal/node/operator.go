@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tinedb/tine/api"
@@ -31,7 +32,7 @@ func (n *node) Resume(ctx context.Context, r api.NodeRequest) error {
 // Remove implements api.Operator. A node could not see its own removal through, so it asks another.
 func (n *node) Remove(ctx context.Context, r api.NodeRequest) error {
 	if r.Node != n.config.Name {
-		return n.host.Remove(ctx, consensus.NodeName(r.Node))
+		return n.removeOther(ctx, consensus.NodeName(r.Node))
 	}
 	for _, peer := range n.host.Nodes() {
 		if peer.Up && peer.Name != n.host.Name() {
@@ -40,6 +41,18 @@ func (n *node) Remove(ctx context.Context, r api.NodeRequest) error {
 		}
 	}
 	return branch.ErrInvalid.Withf("no other node is up to take over from %s; add one first", r.Node)
+}
+
+// removeOther returns once the node's counts of usage are known to be with another, or lost.
+func (n *node) removeOther(ctx context.Context, name consensus.NodeName) error {
+	var patience time.Duration
+	if slices.ContainsFunc(n.host.Roster(), func(peer consensus.NodeInfo) bool { return peer.Name == name && peer.Up }) {
+		patience = leavingTakes
+	}
+	if err := n.host.Remove(ctx, name); err != nil {
+		return err
+	}
+	return n.removeBooks(ctx, string(name), patience)
 }
 
 // Backup implements api.Operator.

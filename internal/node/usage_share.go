@@ -1,41 +1,28 @@
 package node
 
-// A node's share of the branches' usage, and how the shares are gathered.
-//
-// Counts are in memory, so a sum can lack a share in three ways, and each must show as a gap. A node does not answer.
-// Or it began counting after the branch was forked. Or it has left the cluster, which every node that has run since
-// before the fork remembers, while any other has a gap of its own. Handles are numbered in order of forking, so
-// "after the fork" is a comparison of numbers, and needs no clock.
-//
-// A node that turns a client away before it knows the branch cannot count that. This too is a gap, of every branch that there was.
+// How the nodes' shares of the branches' usage are gathered. Every share that a sum may lack must show as a gap.
 
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/door/usage"
 	"github.com/tinedb/tine/internal/manifest"
 )
 
 const shareMethod rpc.Method[shareRequest, usageShare] = "usage.share"
 
-const (
-	shareTimeout = 3 * time.Second
-	// maxDeparted bounds the removed nodes that are remembered. The latest one's gap covers every branch that an earlier one's did.
-	maxDeparted = 16
-)
+const shareTimeout = 3 * time.Second
 
 // shareRequest asks for some handles' counts, or with By for all scores.
 type shareRequest struct {
@@ -44,10 +31,11 @@ type shareRequest struct {
 }
 
 type usageShare struct {
-	Used   map[branch.ID]api.Consumption
-	Scores map[branch.ID]float64
-	Gaps   []usageGap
-	Roster []string // which may be newer than the asker's
+	Used    map[branch.ID]api.Consumption
+	Scores  map[branch.ID]float64
+	Unheard usageGap
+	Run     uint64
+	Closing bool // another node may have its counts already, so it gives none
 }
 
 // usageGap applies to the handles below Before.
@@ -56,160 +44,95 @@ type usageGap struct {
 	Before branch.ID
 }
 
-// books are what a node keeps in order to give its share.
-type books struct {
-	*usage.Ledger
-	opened     usageGap
-	turnedAway atomic.Bool // since unheard was last moved
-
-	mu       sync.Mutex
-	roster   []string
-	departed []usageGap
-	unheard  branch.ID // the handles below it may have had a client turned away
-}
-
-// noteTurnedAway takes the name of a listener. The clients of the file door and the control API are Tine's own, which try another node.
-func (b *books) noteTurnedAway(at string) {
-	if at == "SQL" || at == "S3" {
-		b.turnedAway.Store(true)
-	}
-}
-
-// stockDirectory is the directory of the SQL and S3 doors.
-type stockDirectory struct{ directory }
-
-func (d stockDirectory) Open(ctx context.Context, user string) (branch.Access, error) {
-	access, err := d.directory.Open(ctx, user)
-	if (errors.Is(err, branch.ErrUnavailable) || errors.Is(err, branch.ErrBusy)) && !errors.Is(ctx.Err(), context.Canceled) {
-		d.books.turnedAway.Store(true)
-	}
-	return access, err
-}
-
-// openBooks precedes the opening of the doors.
-func (n *node) openBooks(ctx context.Context) error {
+func (n *node) ownShare(ctx context.Context, r *shareRequest) (*usageShare, error) {
 	b := &n.books
-	b.roster = n.rosterNames()
-	next, err := n.nextHandle(ctx)
-	for err != nil && retry.Sleep(ctx, 100*time.Millisecond) {
-		next, err = n.nextHandle(ctx)
+	own := &usageShare{Used: b.Read(r.Handles), Run: b.run}
+	if by, ok := usage.Orders[r.By]; ok {
+		own.Scores = b.Scores(by)
 	}
-	if err != nil {
-		return err
-	}
-	reason := fmt.Sprintf("it started at %s, after the branch was made, and has no counts from before", time.Now().UTC().Format(time.RFC3339))
-	b.opened = usageGap{api.UsageGap{Node: n.config.Name, Reason: reason}, next}
-	slow := time.Duration(cmp.Or(n.config.SlowRequestMS, 1000)) * time.Millisecond
-	b.Ledger = &usage.Ledger{Node: n.config.Name, Slow: slow, NameOf: func(handle branch.ID) (name string) {
-		n.manifest.Read(func(s *manifest.State) { name = s.NameOf(handle) })
-		return name
-	}}
-	shareMethod.Handle(n.peers, n.ownShare)
-	var keeping sync.WaitGroup
-	keeping.Go(func() { n.keepBooks(ctx) })
-	n.onStop(keeping.Wait)
-	return nil
-}
-
-func (n *node) keepBooks(ctx context.Context) {
-	const trimEvery = 30
-	for turn := 1; retry.Sleep(ctx, time.Second); turn++ {
-		_, _ = n.laterGaps(ctx) // the next turn tries again
-		if turn%trimEvery == 0 {
-			n.books.Trim(func(handle branch.ID) (live bool) {
-				n.manifest.Read(func(s *manifest.State) { live = s.Holder(handle).ID != 0 || handle >= s.NextBranch })
-				return live
-			})
-		}
-	}
-}
-
-// nextHandle returns a number above that of every branch that has been forked.
-func (n *node) nextHandle(ctx context.Context) (next branch.ID, _ error) {
-	err := n.readManifest(ctx, func(s *manifest.State) error {
-		next = s.NextBranch
-		return nil
-	})
-	return next, err
-}
-
-func (n *node) rosterNames() (names []string) {
-	for _, peer := range n.host.Roster() {
-		names = append(names, string(peer.Name))
-	}
-	return names
-}
-
-// laterGaps returns those left by the clients that this node has turned away, and by the nodes that it has seen removed.
-func (n *node) laterGaps(ctx context.Context) ([]usageGap, error) {
-	b := &n.books
+	var err error
+	own.Unheard, err = n.unheard(ctx)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.turnedAway.Swap(false) {
-		next, err := n.nextHandle(ctx)
-		if err != nil {
-			b.turnedAway.Store(true)
-			return nil, err
-		}
-		b.unheard = next
-	}
-	unheard := usageGap{api.UsageGap{Node: n.config.Name, Reason: "it has turned clients away before it knew their branches"}, b.unheard}
-	roster := n.rosterNames()
-	for _, name := range b.roster {
-		if _, stays := slices.BinarySearch(roster, name); stays {
-			continue
-		}
-		next, err := n.nextHandle(ctx)
-		if err != nil {
-			return nil, err
-		}
-		b.departed = append(b.departed, usageGap{api.UsageGap{Node: name, Reason: "it has been removed, and its counts with it"}, next})
-	}
-	b.roster, b.departed = roster, b.departed[max(len(b.departed)-maxDeparted, 0):]
-	return append(slices.Clone(b.departed), unheard), nil
-}
-
-func (n *node) ownShare(ctx context.Context, r *shareRequest) (*usageShare, error) {
-	later, err := n.laterGaps(ctx)
-	own := &usageShare{Used: n.books.Read(r.Handles), Gaps: append(later, n.books.opened), Roster: n.rosterNames()}
-	if by, ok := usage.Orders[r.By]; ok {
-		own.Scores = n.books.Scores(by)
+	if b.closing {
+		return &usageShare{Run: b.run, Closing: true}, nil
 	}
 	return own, err
 }
 
-// gather passes each node's share to add, one at a time, and returns what is missing from them.
+// gather passes each node's share to add, and returns what is missing from them.
+//
+// Counts that change hands meanwhile could be missed, so it begins again until the manifest shows the same books before and after.
 func (n *node) gather(ctx context.Context, r shareRequest, add func(*usageShare)) usageGaps {
+	began := time.Now()
+	for {
+		shelf := n.shelf()
+		shares := n.askShares(ctx, shelf, r)
+		steady := n.stillHas(ctx, shelf)
+		moving := !steady
+		for name, share := range shares {
+			moving = moving || share == nil && !n.inRoster(name) || share != nil && share.Closing
+		}
+		if moving && time.Since(began) < shareTimeout && retry.Sleep(ctx, 20*time.Millisecond) {
+			continue
+		}
+		gaps := lostShares(shelf)
+		if !steady {
+			gaps[api.UsageGap{Node: n.config.Name, Reason: "it cannot tell which nodes have counts just now"}] = math.MaxInt64
+		}
+		for name, share := range shares {
+			if share == nil || share.Closing {
+				gaps[api.UsageGap{Node: name, Reason: "it does not answer"}] = math.MaxInt64
+				continue
+			}
+			add(share)
+			gaps[share.Unheard.UsageGap] = max(gaps[share.Unheard.UsageGap], share.Unheard.Before)
+		}
+		return gaps
+	}
+}
+
+// askShares has an entry for each node whose books are open. It is nil unless the process that opened them has answered.
+func (n *node) askShares(ctx context.Context, shelf manifest.Shelf, r shareRequest) map[string]*usageShare {
 	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	gaps, answered := usageGaps{}, map[string]bool{}
-	for _, peer := range n.host.Roster() {
+	shares := map[string]*usageShare{}
+	for name, books := range shelf.Books {
+		if !books.Open {
+			continue
+		}
 		asking.Go(func() {
-			said, err := shareMethod.Call(ctx, n.host.Client(peer.Name), &r)
-			mu.Lock()
-			defer mu.Unlock()
-			answered[string(peer.Name)] = err == nil
-			if err != nil {
-				return
-			}
-			add(said)
-			for _, gap := range said.Gaps {
-				gaps[gap.UsageGap] = max(gaps[gap.UsageGap], gap.Before)
-			}
-			for _, name := range said.Roster {
-				if _, known := answered[name]; !known {
-					answered[name] = false
+			var share *usageShare
+			if n.inRoster(name) {
+				if said, err := shareMethod.Call(ctx, n.host.Client(consensus.NodeName(name)), &r); err == nil && said.Run == books.Run {
+					share = said
 				}
 			}
+			mu.Lock()
+			defer mu.Unlock()
+			shares[name] = share
 		})
 	}
 	asking.Wait()
-	for name, did := range answered {
-		if !did {
-			gaps[api.UsageGap{Node: name, Reason: "it does not answer"}] = math.MaxInt64
-		}
+	return shares
+}
+
+// stillHas reports whether the manifest is known to have changed no books since it had this shelf.
+func (n *node) stillHas(ctx context.Context, shelf manifest.Shelf) bool {
+	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
+	defer cancel()
+	return n.manifest.Sync(ctx) == nil && n.shelf().Version == shelf.Version
+}
+
+func lostShares(shelf manifest.Shelf) usageGaps {
+	gaps := usageGaps{
+		{Node: "every node", Reason: "it began counting after the branch was made"}:        shelf.Since,
+		{Node: shelf.Departed.Node, Reason: "it has been removed, and its counts with it"}: shelf.Departed.Before,
+	}
+	for name, books := range shelf.Books {
+		gaps[api.UsageGap{Node: name, Reason: "it has stopped without handing over its counts"}] = books.Lost
 	}
 	return gaps
 }

@@ -66,7 +66,7 @@ func TestNodesComeAndGoUnderLoad(t *testing.T) {
 	require.NoError(t, s.running[1].Wait(), "a removed node stops by itself")
 	s.tine("cluster", "wait")
 	require.Len(t, s.nodes(), 3)
-	require.Contains(t, s.tine("usage", "counted"), "node1: it has been removed")
+	require.Regexp(t, `Verdict +clean`, s.tine("usage", "counted"), "the node has handed over its counts")
 	s.tine("discard", "counted")
 	s.refuses(`no node named "node1"`, "cluster", "drain", name(1))
 	l.progress("a removal")

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -306,7 +307,43 @@ func TestAMissingShareIsNamed(t *testing.T) {
 	c.Down(t, "node3")
 	lacks("it does not answer")
 	c.Up(t, "node3")
-	lacks("it started at")
+	lacks("it has stopped without handing over")
 	later := c.Fork(t, "main")
 	require.Eventually(t, func() bool { return usageOf(t, c.Client, later.Name).Clean }, patience, pause, "a later fork has lost nothing")
+	c.Down(t, "node3")
+	c.Tine(t, "cluster", "remove", "node3")
+	lacks("it has been removed")
+	require.False(t, usageOf(t, c.Client, later.Name).Clean)
+}
+
+func TestCountsOutlastARollingRestart(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	quiet, spoiled := c.Fork(t, "main"), c.Fork(t, "main")
+	for _, node := range c.Plan.Nodes {
+		quiet.Doors.SQL, spoiled.Doors.SQL = []string{node.SQL}, []string{node.SQL}
+		refused(t, cluster.SQL(t, spoiled))
+		require.NoError(t, cluster.SQL(t, quiet).Close(t.Context()))
+	}
+	require.Eventually(t, func() bool { u := usageOf(t, c.Client, quiet.Name); return u.Clean && u.Connections == 0 }, patience, pause)
+	before := usageOf(t, c.Client, quiet.Name)
+	check := func() {
+		t.Helper()
+		now := usageOf(t, c.Client, quiet.Name)
+		require.True(t, now.Clean, "%+v", now)
+		require.Equal(t, [2]int64{3, before.SQL.Requests}, [2]int64{now.Logins, now.SQL.Requests})
+		require.True(t, slices.ContainsFunc(usageOf(t, c.Client, spoiled.Name).Refusals, func(r api.Refusal) bool { return r.Kind == api.RefusalUnsupported && r.Count == 3 }))
+	}
+	for _, node := range c.Plan.NodeNames() {
+		c.Hold(t, node)
+		pid := c.PID(t, node)
+		require.NoError(t, syscall.Kill(pid, syscall.SIGTERM))
+		for running := true; running; {
+			running = syscall.Kill(pid, 0) == nil
+			check()
+		}
+		c.Up(t, node)
+		c.Tine(t, "cluster", "wait")
+		check()
+	}
 }

@@ -65,16 +65,18 @@ func (a *Account) Connect() (leave func()) {
 }
 
 // refuse needs the lock.
-func (a *Account) refuse(refusal api.Refusal) {
+func (a *Account) refuse(refusal api.Refusal) { a.refuseTimes(refusal, 1) }
+
+func (a *Account) refuseTimes(refusal api.Refusal, count int64) {
 	of := unique.Make(refusal)
 	switch i := slices.IndexFunc(a.refusals, func(r refusals) bool { return r.of == of }); {
 	case i >= 0:
-		a.refusals[i].count++
+		a.refusals[i].count += count
 	case len(a.refusals) < maxCodes || refusal.Code == otherCode:
-		a.refusals = append(a.refusals, refusals{of, 1})
+		a.refusals = append(a.refusals, refusals{of, count})
 	default:
 		refusal.Code = otherCode
-		a.refuse(refusal)
+		a.refuseTimes(refusal, count)
 	}
 }
 
