@@ -148,3 +148,22 @@ func TestAHostSurvivesLosingItsPrimary(t *testing.T) {
 	parent.land(main)
 	main.fork("host1").eventually("notes", "(1,parent) (2,child) (3,later)")
 }
+
+func TestASnapshotIsForkedOnEveryHostWhileMainIsDown(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Nodes: 2, RowHosts: 2, Flags: quick})
+	prepared := newSite(t, c, notes).fork("host1")
+	prepared.exec(`UPDATE notes SET v = 'prepared' WHERE k = 1`)
+	start := prepared.adopt(c.Snapshot(t, prepared.Name))
+	prepared.fork("host2").requireRows("notes", "(1,prepared) (2,main) (3,main)")
+	_, err := c.Client.Branches(t.Context(), api.ForkRequest{}) // a cut that the hosts may not have pulled
+	require.NoError(t, err)
+
+	c.Down(t, "postgres")
+	defer c.Up(t, "postgres")
+	for _, host := range []string{"host1", "host2"} {
+		rollout := start.fork(host)
+		rollout.exec(`UPDATE notes SET v = 'mine' WHERE k = 2`)
+		rollout.requireRows("notes", "(1,prepared) (2,mine) (3,main)")
+	}
+}
