@@ -108,3 +108,7 @@ In the burst of 16,392, 100 of the slowest 164 were on one server, and their tim
 4. A group's first statement on a host, which is two to three fifths of the slowest readies.
 
 The runs took 217 core-hours.
+
+## A second question
+
+Written before the second run. With the changes since, and with commits witnessed as on a real database, do **20** servers hold the same job, and have the costs that grow with age gone?
