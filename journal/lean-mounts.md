@@ -52,12 +52,14 @@ Reading through that pointer left some three hundred uses as they were. The dang
 
 Nodes are found by the low bits of their ids, and an id whose slot is taken is skipped. The names that the kernel may keep are a list, which is sorted by directory only when a lease ends.
 
-| 200 mounts, each with about 1,000 files | Live heap | Journal |
-|---|---|---|
-| Before | 1.07 MB each | 0.39 MB |
-| After | 0.23 MB | 0.20 MB |
+| Default mounts that each know about 1,000 files | Live heap, each | Journal, each | Resident in all |
+|---|---|---|---|
+| Before; 200 mounts | 1.07 MB | 0.39 MB | |
+| After; 1,900 mounts | 0.41 MB | 0.20 MB | 1.7 GB |
 
-By arithmetic, 1,900 mounts on a machine of 128 GB then take 0.44 GB, 0.5 for the collector, 0.4 in journals and 2 for contents: **3.4 GB**. That was not run. The nodes of local mounts are as they were.
+Those mounts were idle by the end, and read the same 3,000 files. A full cache would add 2 GB on a machine of 128 GB, for **3.7 GB**, within the default budget of 7.8. That was not run. The nodes of local mounts are as they were.
+
+A wrong figure: 200 of the new mounts seemed to take 0.23 MB each. The live heap is known only as of the last collection, and those had become rare.
 
 ## Contents
 
