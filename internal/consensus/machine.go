@@ -49,6 +49,12 @@ type Machine interface {
 	Apply(w Writer, index uint64, cmd []byte) any
 }
 
+// Finisher is a Machine that may put off a write until the end of a run of commands. Where
+// runs end differs between copies, so neither a result nor the keys at that end may depend on it.
+type Finisher interface {
+	Finish(w Writer)
+}
+
 // GroupSpec describes a group. Every node is given the same specs.
 type GroupSpec struct {
 	ID GroupID

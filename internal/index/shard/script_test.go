@@ -35,6 +35,7 @@ func newScript() *script {
 
 func (s *script) apply(c Command) Result {
 	s.version++
+	defer s.machine.Finish(s.kv)
 	return s.machine.Apply(s.kv, s.version, slices.Concat(c.Encode()...)).(Result)
 }
 
