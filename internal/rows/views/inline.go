@@ -10,14 +10,15 @@ import (
 
 // A Read says how a statement reads a keyed table. Scan counts before Walk, Walk before Key, Key before Aside, and Aside before Few.
 type Read struct {
-	Params int      // the statement's own parameters, which those of Lineage.Args follow
-	Mark   string   // of the statement, for Gate
-	Key    []string // expressions that the columns of the key must equal
-	Few    bool     // an index will find just a few rows
-	Walk   *Walk
-	Aside  *Aside
-	Scan   Scan
-	Dense  bool // for Joined: the statement keeps much of the table, so it is never worth searching for each row what hides it
+	Params  int      // the statement's own parameters, which those of Lineage.Args follow
+	Mark    string   // of the statement, for Gate
+	Key     []string // expressions that the columns of the key must equal
+	Few     bool     // an index will find just a few rows
+	Several bool     // but enough to repay asking first whether the lineage has any version. That holds of every Walk.
+	Walk    *Walk
+	Aside   *Aside
+	Scan    Scan
+	Dense   bool // for Joined: the statement keeps much of the table, so it is never worth searching for each row what hides it
 	// MainOnly is for Source alone, in a query of main's layers whose only further parameter is Lineage.Cut.
 	MainOnly bool
 

@@ -267,7 +267,7 @@ func (r *planReader) walk(table *schema.Table, namespace string, n *planNode) *v
 
 // read returns the form that a Way calls for, unless the statement is long enough to be surveyed.
 func (w Way) read(layers int) (read views.Read) {
-	read.Few = !w.Whole
+	read.Few, read.Several = !w.Whole, true
 	if len(w.Index) > 0 && w.Open && w.Index[0].NeverNull() && views.Appended(w.Table, w.Index[0]) {
 		read.Appended = w.Index[0]
 	}

@@ -98,7 +98,7 @@ func (p *planner) read(j joins, src *analysis.Source, pinned map[string]*pg.Node
 		read.Appended = cmp.Or(mains.Appended, p.appended(src, j.sources))
 	}
 	read.Aside = p.chooseAside(j, src, pinned, order)
-	read.Few, read.Seek = read.Few || mains.Few || !advised && p.stopsEarly(s), mains.Seek
+	read.Few, read.Several = read.Few || mains.Few || !advised && p.stopsEarly(s), mains.Several
 	if a := read.Aside; wantsAll || len(read.Searches) > 0 || a != nil && (a.Order != nil || a.Equates) {
 		p.pinned = append(p.pinned, src.Item)
 	} else {

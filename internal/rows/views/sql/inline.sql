@@ -61,7 +61,8 @@ NOT {{$u}}.tine_deleted AND CASE {{$u}}.tine_layer
     WHEN 1 THEN {{$c.AllKept $u}}
 {{- end}}
     WHEN 2 THEN {{$c.Sees $u}}{{.Arg.Steer .}} END
-AND ({{$u}}.tine_branch = {{$c.Branch}} OR NOT EXISTS (
+AND ({{$u}}.tine_branch = {{$c.Branch}}
+{{- if or .Arg.Several .Arg.Walk}} OR (SELECT tine_branch FROM {{.Window $c "versions"}} tine_s WHERE tine_branch = ANY ({{$c.Branches}}) ORDER BY 1 LIMIT 1) IS NULL{{end}} OR NOT EXISTS (
     SELECT FROM {{.Window $c "versions"}} tine_s
     WHERE {{.Arg.Key .Keys "tine_s.@field @equal " " AND "}} AND {{$c.Sees "tine_s"}} AND tine_s.tine_branch > {{$u}}.tine_branch))
 {{end}}
