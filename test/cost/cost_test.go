@@ -70,6 +70,10 @@ func judge(t *testing.T, st state, known cliffs) []*cell {
 	exec(t, m.servers[0], "CREATE DATABASE "+plainDatabase)
 	// Both are loaded before any fork exists, for which main would keep a history of the load.
 	small, large := newShop(t, c, "small", *rows/10), newShop(t, c, "large", *rows)
+	if st.rowHosts > 0 { // which pull the load with its history, at a pace that would decide what their indexes are left like
+		small.settle()()
+		large.settle()()
+	}
 
 	cells := map[string]*cell{}
 	for _, step := range []struct {

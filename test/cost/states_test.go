@@ -129,10 +129,11 @@ func (s *shop) awaitShortcuts() {
 
 // settle lets reclaim and the row hosts catch up, does what autovacuum would in time, and keeps reclaim still until release is called.
 func (s *shop) settle() (release func()) {
-	release = s.cluster.FinishReclaim(s.t)
-	if len(s.cluster.Plan.Hosts) > 0 { // a host answers a new fork only once it has all that main had
+	// A host answers a new fork only once it has all that main had. What it pulled after reclaim's last round would stay in its history.
+	if len(s.cluster.Plan.Hosts) > 0 {
 		exec(s.t, s.open(s.cluster.Fork(s.t, "main")), "SELECT FROM products, tags, customers, orders, items LIMIT 1")
 	}
+	release = s.cluster.FinishReclaim(s.t)
 	s.vacuumOwn()
 	for _, server := range s.cluster.Plan.Databases() {
 		vacuum(s.t, connect(s.t, server.URL(), "", s.schema), "^tine")
