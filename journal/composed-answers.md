@@ -65,6 +65,8 @@ The history checker's `answers` scenario ran for 150 s, with 86,820 operations a
 
 ## What limits it
 
+Later work is in [What a rollout's rows cost](what-rows-cost.md) and [Composing for forks that are minutes old](old-cuts-at-the-door.md).
+
 - Each node keeps its own copy, so the cost of filling it grows with the nodes. A copy starts again if every trace of its last cut has been reclaimed, as after a pause between two runs.
   Holding that cut for the door would save the fetches above, and was not built.
 - The gain above is for tables that fit in 120 MB on each node. Larger ones keep only their hot pages.
