@@ -35,11 +35,13 @@ class Bench:
         flags = flags + ["--part", f"{part}/2", "--main-rate", str(options.main_rate), "--trace", f"{self.stem}.trace", *DATA]
         flags += ["--start-at", datetime.datetime.fromtimestamp(start, datetime.UTC).isoformat()] + ["--mount"] * options.mount
         with open(f"{self.stem}.json", "w") as out, open(f"{self.stem}.log", "w") as log:
-            command = ["tine", "bench", "--fair", "--json", "--sample", "1s", "--live", "20000", *flags]
+            command = ["tine", "bench", "--fair", "--json", "--sample", "1s", "--live", str(2 * options.residents * options.servers * options.cores_each), *flags]
             self.process = subprocess.Popen(command, stdout=out, stderr=log, env=cluster.env)
 
     def result(self) -> Any:
         self.process.wait(150)
+        if not Path(f"{self.stem}.json").stat().st_size:
+            sys.exit("the benchmark gave no result: " + Path(f"{self.stem}.log").read_text()[-600:])
         return json.loads(Path(f"{self.stem}.json").read_text())
 
     def worst_calls(self) -> list[Call]:
@@ -71,7 +73,7 @@ class Load:
     """Residents all start in the first seconds and stay, and quick rollouts keep coming, of which one in eight is merged."""
 
     def __init__(self, cluster: Cluster, options: argparse.Namespace) -> None:
-        cores, self.start = options.servers * options.cores_each, int(time.time()) + 4
+        cores, self.start = options.servers * options.cores_each, int(time.time()) + 6
         residents = ["--rate", str(options.residents * cores * 3600 / 25), "--duration", "24.9s", "--think", "17.5s", "--burst", "16"]
         quick = ["--rate", str(options.rate * cores), "--duration", "1h", "--think", "500ms", "--merge-every", "8"]
         self.benches = [

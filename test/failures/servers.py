@@ -13,7 +13,7 @@ from machines import Machine, lay_network, patiently, sh
 
 DATA = ["--rows", "100000", "--files", "3000", "--objects", "3000"]
 SETTINGS = ["max_wal_size=128MB", "min_wal_size=32MB", "wal_keep_size=384MB", "shared_buffers=128MB", "log_lock_waits=on"]
-SETTINGS += ["min_dynamic_shared_memory=0", "dynamic_shared_memory_type=sysv"]
+SETTINGS += ["min_dynamic_shared_memory=0", "dynamic_shared_memory_type=sysv", "log_timezone=UTC"]
 Places = list[tuple[Machine, int]]
 
 
@@ -116,5 +116,6 @@ class Cluster:
 
     def promoted(self, database: str) -> float:
         """Returns when the database's latest primary began to let clients in."""
-        times = [t for m, _ in self.databases[database] for t in self.logged(m, database, r"time=(\S+) .*so clients are let in")]
-        return max(datetime.datetime.fromisoformat(t).timestamp() for t in times)
+        enlisted = r'(\S+ \S+) UTC .*"synchronous_standby_names" changed'
+        times = [t for m, _ in self.databases[database] for t in self.logged(m, database, enlisted)]
+        return datetime.datetime.fromisoformat(max(times) + "Z").timestamp()

@@ -177,8 +177,11 @@ func (m *Mover) depart(ctx context.Context, view *branch.View, near branch.HostI
 		return
 	}
 	delete(s.leaving, view.Branch)
+	if now.ID <= view.Branch {
+		return
+	}
 	s.usual += (time.Since(began) - s.usual) / 2
-	if now.ID != 0 && view.Parent.Branch != branch.Main {
+	if view.Parent.Branch != branch.Main {
 		s.went[view.Parent.Branch] = now.Host
 	}
 }

@@ -67,7 +67,7 @@ func (s *Store) markIf(ctx context.Context, pool *conns.Pool, condition string, 
 	return cuts[0], err
 }
 
-// CutsOf is CutOf for several branches other than main, with one commit.
+// CutsOf is CutOf for several branches other than main, in one round trip.
 func (s *Store) CutsOf(ctx context.Context, lineages [][]branch.ID) ([]branch.RowCut, error) {
 	return s.markEach(ctx, s.cuts, "true", lineages)
 }
@@ -76,9 +76,19 @@ func (s *Store) markEach(ctx context.Context, pool *conns.Pool, condition string
 	cuts, snapshots := make([]branch.RowCut, len(lineages)), make([]string, len(lineages))
 	var batch pgx.Batch
 	for i, lineage := range lineages {
+		// A snapshot would take its own transaction for committed, and then not be covered by every later one.
+		// So each has a transaction to itself, and the last commit's wait for the log serves them all.
+		early := i < len(lineages)-1
+		if early {
+			batch.Queue(`BEGIN`)
+			batch.Queue(`SET LOCAL synchronous_commit = off`)
+		}
 		batch.Queue(`SELECT * FROM tine.cut($1, $2) WHERE `+condition, lineage != nil, lineage).QueryRow(func(row pgx.Row) error {
 			return row.Scan(&cuts[i].Marker, &snapshots[i])
 		})
+		if early {
+			batch.Queue(`COMMIT`)
+		}
 	}
 	err := durably(ctx, pool, func(conn *pgxpool.Conn) error { return conn.SendBatch(ctx, &batch).Close() })
 	if err != nil {
