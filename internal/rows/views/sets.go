@@ -150,6 +150,9 @@ func (b *Builder) InSets(of *schema.Table, v Variant, write, alias string) strin
 	return render("write in sets", w)
 }
 
+// InSets returns a query that gathers the values of another's tine_row into arrays, as tine_rows.
+func InSets(query string) string { return render("in sets", query) }
+
 // searched names the view in which to look rows up.
 func (t table) searched(by Seek) string {
 	if len(t.Key) == 0 {

@@ -33,6 +33,7 @@ type Variant struct {
 	// Sets is the command, if all but its first Singly rows go as sets. See Builder.WritesSets.
 	Sets   string
 	Singly int
+	Leaves bool   // in place of Sets, for ON CONFLICT: it only checks the later rows, and returns them
 	Draws  string // a column that such an INSERT leaves to its sequence, whose keys a set may draw together. See Builder.DrawsInSets.
 }
 
@@ -48,7 +49,7 @@ const (
 )
 
 func (v Variant) identity() string {
-	return fmt.Sprintf("%q %q %q %q %q %t %t %t %q %t %t %s %s %d %q %t %q", v.relation(), v.Set, v.Repeat, v.Commands, v.Arbiters, v.Upsert, v.Bare, v.Placed, v.Probed, v.Barrier, v.Cascade, v.InPlace, v.Sets, v.Singly, v.Draws, v.Given, v.Parts)
+	return fmt.Sprintf("%q %q %q %q %q %t %t %t %q %t %t %s %s %d %q %t %q %t", v.relation(), v.Set, v.Repeat, v.Commands, v.Arbiters, v.Upsert, v.Bare, v.Placed, v.Probed, v.Barrier, v.Cascade, v.InPlace, v.Sets, v.Singly, v.Draws, v.Given, v.Parts, v.Leaves)
 }
 
 func (v Variant) relation() schema.Name {

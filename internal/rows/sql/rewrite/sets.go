@@ -21,7 +21,8 @@ const defaultSingly = 64
 type setWrite struct {
 	target  *pg.RangeVar
 	command string
-	draws   string // see views.Variant
+	draws   string      // see views.Variant
+	rest    *upsertRest // in place of all that, for an upsert
 
 	// Known once the target has been pointed at its writer.
 	table   *schema.Table
@@ -40,7 +41,7 @@ func (t *Translation) planSets(n *pg.Node) {
 			r = s.Relation
 		}
 	case *pg.InsertStmt:
-		if s.OnConflictClause == nil && t.mayGiveMany(s.SelectStmt.GetSelectStmt()) && !contains(pg.MakeListNode(s.ReturningList), namesSystemColumn) {
+		if t.mayGiveMany(s.SelectStmt.GetSelectStmt()) && !contains(pg.MakeListNode(s.ReturningList), namesSystemColumn) {
 			r = s.Relation
 		}
 	case *pg.UpdateStmt:
@@ -58,6 +59,10 @@ func (t *Translation) planSets(n *pg.Node) {
 	}
 	relation := t.Among(nil).Resolve(r)
 	if relation.Table == nil || relation.Partition != nil || t.mayLookMeanwhile(n) || !t.builder.WritesSets(relation.Table, command, set) {
+		return
+	}
+	if s := n.GetInsertStmt(); s.GetOnConflictClause() != nil {
+		t.planUpsert(s, relation.Table)
 		return
 	}
 	if len(n.GetUpdateStmt().GetFromClause()) > 0 && t.builder.EditsUpdates(relation.Table, set) {

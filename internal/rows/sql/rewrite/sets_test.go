@@ -18,6 +18,7 @@ const setsSchema = `
 	CREATE UNIQUE INDEX ON p (abs(n)) WHERE id % 2 = 0;
 	CREATE TABLE c (p int REFERENCES p ON DELETE CASCADE, k int, code text REFERENCES p (code), v int NOT NULL DEFAULT 0, PRIMARY KEY (p, k), UNIQUE (k, v));
 	CREATE TABLE bag (n int UNIQUE, p int REFERENCES p DEFERRABLE INITIALLY DEFERRED);
+	CREATE TABLE prices (id int PRIMARY KEY, code text UNIQUE, cents int NOT NULL CHECK (cents < 2000));
 	INSERT INTO p SELECT n, 'c' || n, n FROM generate_series(1, 20) n;
 	INSERT INTO c SELECT n, n FROM generate_series(1, 20) n`
 
@@ -36,6 +37,9 @@ func TestSetsTakeNoLockForEachRow(t *testing.T) {
 		`INSERT INTO c SELECT 2, -n FROM generate_series(1, 300) n`,
 		`DELETE FROM p WHERE id = 2`,
 		`DO 'BEGIN DELETE FROM c; END'`,
+		`INSERT INTO prices SELECT n, 'a' || n, n FROM generate_series(1, 300) n ON CONFLICT DO NOTHING`,
+		`INSERT INTO prices SELECT n, 'a' || n, n FROM generate_series(200, 500) n ON CONFLICT DO NOTHING RETURNING id`,
+		`INSERT INTO prices AS t SELECT n, 'b' || n, n FROM generate_series(400, 700) n ON CONFLICT (id) DO UPDATE SET cents = t.cents + excluded.cents RETURNING *`,
 	} {
 		s.script("BEGIN")
 		s.must(sql)
@@ -60,6 +64,10 @@ var setWrites = []string{
 	`INSERT INTO c SELECT n, ?, NULL, nullif(n, ?) FROM generate_series(?, ?) n`,
 	`INSERT INTO bag SELECT nullif(n, ?) + ? * 40, CASE n WHEN ? THEN n END FROM generate_series(?, ?) n`,
 	`DELETE FROM bag WHERE p < ?`,
+	`INSERT INTO prices SELECT n, nullif('c' || n + ?, 'c9'), n * ? * 2 FROM generate_series(?, ?) n ON CONFLICT DO NOTHING`,
+	`INSERT INTO prices AS t SELECT n, 'c' || n + ?, n * ? FROM generate_series(?, ?) n ON CONFLICT (id) DO UPDATE SET cents = t.cents + excluded.cents`,
+	`INSERT INTO prices SELECT n + ?, 'c' || n, n FROM generate_series(?, ?) n ON CONFLICT (code) DO UPDATE SET cents = excluded.cents`,
+	`DELETE FROM prices WHERE id > ?`,
 	`UPDATE p SET n = n + 40 WHERE id < ?`,
 	`UPDATE p SET n = -100 * (1 + ?) - id, up = nullif(id - ?, 0) WHERE id > ?`,
 	`UPDATE c SET v = ? WHERE p > ?`,
@@ -80,7 +88,7 @@ func TestSetsEqualRows(t *testing.T) {
 		sides[i] = side{world: w, view: w.root}
 	}
 	random, mark, failures := rand.New(rand.NewPCG(1, 2)), regexp.MustCompile(`\?`), 0
-	const steps = 400
+	const steps = 500
 	for step := range steps {
 		sql := mark.ReplaceAllStringFunc(setWrites[random.IntN(len(setWrites))], func(string) string { return fmt.Sprint(random.IntN(40)) })
 		var outcomes [2]string
@@ -98,7 +106,7 @@ func TestSetsEqualRows(t *testing.T) {
 					outcomes[i] = failure.Message + failure.Detail
 				}
 			}
-			for _, table := range []string{"p", "c", "bag"} {
+			for _, table := range []string{"p", "c", "bag", "prices"} {
 				outcomes[i] += "\n" + on.s.must("SELECT * FROM "+table+" ORDER BY 1, 2")
 			}
 		}

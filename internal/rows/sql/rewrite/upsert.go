@@ -61,14 +61,23 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 
 	insert := &pg.InsertStmt{Relation: s.Relation, Cols: s.Cols, SelectStmt: s.SelectStmt, Override: s.Override}
 	variant.Upsert = true
+	rest, arbiters := t.restOf(s, table, variant.Arbiters)
+	if rest != nil {
+		variant.Leaves, variant.Singly = true, t.builder.Singly
+	}
 	t.pointAtWriter(insert.Relation, relation, "INSERT", variant)
 	insert.Relation.Alias = &pg.Alias{Aliasname: "tine_new"}
 	// A rival that the statement's snapshot lacks would escape the UPDATE. Claiming it finds that out.
 	insert.ReturningList = results(`%s AS tine_row, tine_existing AS tine_rival, CASE WHEN tine_existing IS DISTINCT FROM NULL AND %s(tine_existing, 3, 'w') IS NULL
 		THEN tine_run.refuse('21000', 'ON CONFLICT DO UPDATE command cannot affect row a second time') END`, row, t.builder.ClaimRival(table).SQL())
+	var notLeft, later string
+	if rest != nil {
+		insert.ReturningList, notLeft = append(insert.ReturningList, results("tine_run.is_left() AS tine_left")...), " WHERE NOT tine_left"
+		later = fmt.Sprintf("UNION ALL SELECT pg_catalog.row_number() OVER () + %d, tine_row, NULL FROM (%s) tine_rest", t.builder.Singly, t.writeRest(rest, table, alias, proposed, arbiters))
+	}
 
 	helpers := addCTE(s.WithClause, proposed, &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: insert}})
-	helpers = addCTE(helpers, numbered, parse(fmt.Sprintf("SELECT pg_catalog.row_number() OVER () AS tine_number, tine_row, tine_rival FROM %s", proposed)))
+	helpers = addCTE(helpers, numbered, parse(fmt.Sprintf("SELECT pg_catalog.row_number() OVER () AS tine_number, tine_row, tine_rival FROM %s%s", proposed, notLeft)))
 	helpers = addCTE(helpers, updated, &pg.Node{Node: &pg.Node_UpdateStmt{UpdateStmt: update}})
 
 	xmax := contains(pg.MakeListNode(s.ReturningList), func(n *pg.Node) bool { return qualified(n.GetColumnRef().GetFields()).Name == "xmax" })
@@ -84,14 +93,18 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 		extra = ", CASE WHEN tine_rival IS DISTINCT FROM NULL THEN pg_catalog.pg_current_xact_id()::xid ELSE '0' END, tine_rival"
 		s.ReturningList = t.spellWholeRows(s.ReturningList, table, alias)
 	}
-	s.Relation = &pg.RangeVar{Schemaname: echo.Schema, Relname: echo.Name, Inh: true, Relpersistence: "p", Alias: &pg.Alias{Aliasname: alias}}
-	s.Cols, s.WithClause = nil, nil
+	pointAtEcho(s, echo, alias)
 	// The first row starts the INSERT. Then the UPDATE draws the rest, one at a time if it looks their rivals up.
 	s.SelectStmt = parse(fmt.Sprintf(`SELECT (tine_row).* %s FROM (
 		SELECT tine_number, tine_row, tine_rival FROM (TABLE %[2]s LIMIT 1) tine_first WHERE tine_rival IS NOT DISTINCT FROM NULL
 		UNION ALL SELECT * FROM %[3]s
-		UNION ALL SELECT tine_number, tine_row, tine_rival FROM %[2]s WHERE tine_number > 1 AND tine_rival IS NOT DISTINCT FROM NULL) tine_written ORDER BY tine_number`, extra, numbered, updated))
+		UNION ALL SELECT tine_number, tine_row, tine_rival FROM %[2]s WHERE tine_number > 1 AND tine_rival IS NOT DISTINCT FROM NULL %[4]s) tine_written ORDER BY tine_number`, extra, numbered, updated, later))
 	return helpers
+}
+
+func pointAtEcho(s *pg.InsertStmt, echo schema.Name, alias string) {
+	s.Relation = &pg.RangeVar{Schemaname: echo.Schema, Relname: echo.Name, Inh: true, Relpersistence: "p", Alias: &pg.Alias{Aliasname: alias}}
+	s.Cols, s.WithClause = nil, nil
 }
 
 // callsOwn reports whether a conflict clause, which has yet to be translated, may call a function of the user's.

@@ -125,6 +125,8 @@ func (t *Translation) insert(n *pg.Node, variant views.Variant) (helpers *pg.Wit
 		variant.Arbiters, s.OnConflictClause = rules.Arbiters(&t.Statement, conflict, relation, t.inferrer(s.Relation, relation.Table)), nil
 		if conflict.Action == pg.OnConflictAction_ONCONFLICT_UPDATE {
 			return t.upsert(s, conflict, relation, variant, old)
+		} else if rest, arbiters := t.restOf(s, relation.Table, variant.Arbiters); rest != nil {
+			return t.skipInSets(s, relation, variant, rest, arbiters)
 		}
 	}
 	t.pointAtWriter(s.Relation, relation, "INSERT", variant)

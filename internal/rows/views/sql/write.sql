@@ -82,6 +82,11 @@ BEGIN
     IF tine_op <> 'DELETE' THEN
     {{- template "check row" .}}
     END IF;
+{{- if $v.Leaves}}
+    IF tine_run.is_left() OR tine_run.leaves_rest() THEN
+        RETURN NEW;
+    END IF;
+{{- end}}
 {{- range .Arbiters $v}}
     tine_found := {{$.Need "rival" .}}(tine_new, NULL, {{not $v.Upsert}});
     IF tine_found IS DISTINCT FROM NULL THEN
@@ -127,6 +132,7 @@ BEGIN
     RETURN NEW;
 END $$;
 CREATE TRIGGER "2 write" INSTEAD OF INSERT OR UPDATE OR DELETE ON {{.Self}} FOR EACH ROW EXECUTE FUNCTION {{.Self}}_write();
+{{if $v.Leaves}}CREATE TRIGGER "0 begin" BEFORE INSERT ON {{.Self}} EXECUTE FUNCTION tine_run.begin_singly({{$v.Singly}});{{end}}
 
 {{if .HasStatementTriggers $v}}{{template "statement triggers" .}}{{end}}
 {{if and (or .HasEvents (.HasStatementTriggers $v)) (not $v.Cascade)}}
