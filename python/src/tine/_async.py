@@ -239,7 +239,6 @@ class AsyncClient:
         labels: Mapping[str, str] | None = None,
         keep: Duration | None = None,
         lock_limit_mib: int | None = None,
-        winner_of: str | None = None,
     ) -> MergeResult:
         revert = functools.partial(self._client.revert, labels=labels, keep=keep, lock_limit_mib=lock_limit_mib)
         return await _call(revert, merge, dry_run=dry_run, exclude=exclude, choices=choices)
@@ -333,6 +332,7 @@ class AsyncBranch:
         after_merge: int | None = None,
         keep: Duration | None = None,
         lock_limit_mib: int | None = None,
+        winner_of: str | None = None,
     ) -> MergeResult:
         merge = functools.partial(
             self._branch.merge, since=since, labels=labels, after_merge=after_merge, keep=keep, lock_limit_mib=lock_limit_mib

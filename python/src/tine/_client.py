@@ -221,7 +221,6 @@ class Client:
         labels: Mapping[str, str] | None = None,
         keep: Duration | None = None,
         lock_limit_mib: int | None = None,
-        winner_of: str | None = None,
     ) -> MergeResult:
         """Undoes a merge, in every store or in none. Later writes to what it wrote are conflicts."""
         settled = {
@@ -322,6 +321,7 @@ class Branch:
         after_merge: int | None = None,
         keep: Duration | None = None,
         lock_limit_mib: int | None = None,
+        winner_of: str | None = None,
     ) -> MergeResult:
         """Lands this branch's changes in another, by default its nearest ancestor, in every store or in none.
 
