@@ -49,6 +49,8 @@ func TestAnIndexLandsIfItsFunctionOnlyComputes(t *testing.T) {
 	}
 	cases := []mergeCase{
 		{name: "SQL", ours: index(`LANGUAGE sql AS $$ SELECT length(replace(lower($1::text), '-', '_')) WHERE n IS DISTINCT FROM 0 $$`), query: `SELECT f(10)`, want: "(2)"},
+		{name: "unmarked", query: `SELECT count(*) FROM pg_indexes WHERE indexname = 'by_f'`, want: "(1)",
+			ours: `CREATE FUNCTION f(int) RETURNS int LANGUAGE sql AS 'SELECT abs($1);'; CREATE INDEX by_f ON stock (f(price))`},
 		{name: "PL/pgSQL", query: `SELECT f(10)`, want: "(20)", ours: `CREATE FUNCTION twice(n int) RETURNS int IMMUTABLE LANGUAGE sql RETURN n * 2;` +
 			index(`SET search_path = public LANGUAGE plpgsql AS $$ BEGIN RETURN twice(n) + 0 * extract(epoch FROM timezone('utc', now()))::int; END $$`)},
 	}

@@ -24,8 +24,7 @@ var setsOther = lazy.Compile(`(?m)^ SET (\S+) `)
 // onlyComputes reports whether a function can do nothing but calculate its result, and call the catalog's functions that it names.
 func onlyComputes(ctx context.Context, db Database, o object) (bool, error) {
 	f, isFunction := o.(*schema.Function)
-	// PostgreSQL lets one that is not volatile run no statement but a query.
-	if !isFunction || !f.Interpreted() || f.Volatility == "v" || f.SecurityDefiner || namesTine.MatchString(f.Definition) {
+	if !isFunction || !f.Interpreted() || f.SecurityDefiner || namesTine.MatchString(f.Definition) {
 		return false, nil
 	}
 	for _, setting := range setsOther.FindAllStringSubmatch(withoutBody(f), -1) {
@@ -45,18 +44,23 @@ func onlyComputes(ctx context.Context, db Database, o object) (bool, error) {
 	return computes, err
 }
 
+func isOneSelect(body tokens) bool {
+	return body.are(0, pg.Token_SELECT) && !slices.ContainsFunc(body[:len(body)-1], func(t token) bool { return t.kind == pg.Token_ASCII_59 || t.kind == pg.Token_INTO })
+}
+
 // namesTine matches the name of any of Tine's schemas.
 var namesTine = lazy.Compile(`(?i)\btine(_|\b)`)
 
 // wordsOfBody returns the names in a function's defaults and body, unless that may read a relation or a cursor, or run a text.
 func wordsOfBody(f *schema.Function) (words []string, plain bool) {
 	all, ok := lex(f.Definition)
+	onlyQueries := f.Volatility != "v" // for which PostgreSQL runs no other statement
 	if n := len(all); ok && all.are(n-2, pg.Token_AS, pg.Token_SCONST) && all[n-1].text[0] == '$' {
 		quoted := all[n-1].text
 		mark := len(dollarQuote.FindString(quoted))
 		var body tokens
 		body, ok = lex(quoted[mark : len(quoted)-mark])
-		all = append(all[:n-2], body...)
+		all, onlyQueries = append(all[:n-2], body...), onlyQueries || f.Language == "sql" && isOneSelect(body)
 	}
 	var opened []pg.Token // what precedes each open bracket
 	for i, t := range all {
@@ -84,5 +88,5 @@ func wordsOfBody(f *schema.Function) (words []string, plain bool) {
 			words = append(words, strings.Map(lowerASCII, t.text))
 		}
 	}
-	return words, ok && !strings.Contains(f.Definition, `\'`) // where a literal ends would depend on a setting
+	return words, ok && onlyQueries && !strings.Contains(f.Definition, `\'`) // where a literal ends would depend on a setting
 }
