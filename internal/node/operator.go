@@ -114,7 +114,10 @@ func (n *node) attached(ctx context.Context) bool {
 
 // answerPeers serves the operator's calls between nodes, and stops the node once it has been removed, or has found no cluster.
 func (n *node) answerPeers(ctx context.Context) {
-	removeMethod.Handle(n.peers, func(ctx context.Context, r *api.NodeRequest) (*struct{}, error) { return nil, n.Remove(ctx, *r) })
+	// The asker is the node that goes, and hands its books over only as it stops. To wait for those would leave its client unanswered.
+	removeMethod.Handle(n.peers, func(ctx context.Context, r *api.NodeRequest) (*struct{}, error) {
+		return nil, n.host.Remove(ctx, consensus.NodeName(r.Node))
+	})
 	activityMethod.Handle(n.peers, func(context.Context, *struct{}) (*api.NodeActivity, error) { return new(n.ownActivity()), nil })
 	go func() {
 		for began := time.Now(); !errors.Is(n.host.Standing(), consensus.ErrRemoved); {
