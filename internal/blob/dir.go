@@ -44,6 +44,8 @@ type dir struct {
 		settled  atomic.Value // the busy directory whose own path is known to be durable
 	}
 
+	cannotExchange atomic.Bool // the server has refused to exchange two names
+
 	watching  sync.Mutex
 	unwatched []string // the replaced files that this round has yet to look at
 }

@@ -41,7 +41,7 @@ func (d *dir) openParent(path string) (*os.File, string, error) { return d.openP
 
 func (d *dir) openParentWith(path string, flags int) (*os.File, string, error) {
 	names := strings.Split(path, "/")
-	if names[0] == Reserved || path != Root && slices.ContainsFunc(names, func(n string) bool { return n == "" || n == "." || n == ".." }) {
+	if names[0] == Reserved || path != Root && slices.ContainsFunc(names, func(n string) bool { return n == "" || n == "." || n == ".." || isBeside(n) }) {
 		return nil, "", branch.ErrInvalid.Withf("%q is reserved, or is not a clean path inside the tree", path)
 	}
 	at, err := os.OpenFile(d.root, flags, 0)
@@ -141,7 +141,7 @@ func walkDir(ctx context.Context, at *os.File, prefix, after string, yield func(
 	slices.Sort(names)
 	resume, below, _ := strings.Cut(after, "/")
 	for _, name := range names {
-		if name < resume || prefix == "" && name == Reserved {
+		if name < resume || prefix == "" && name == Reserved || isBeside(name) {
 			continue
 		}
 		if name != resume {

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
-	"path/filepath"
+	"reflect"
 	"strconv"
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -26,7 +28,7 @@ const (
 	watchFactor = 10
 	leastWatch  = 2 * time.Minute // a client holds back writes for about half a minute
 	mostWatch   = 24 * time.Hour
-	watchBatch  = 1024 // files that one Recover looks at
+	watchBatch  = 4096 // files that one Recover looks at
 )
 
 // writers is what the kernel knows of the processes that have a file open for writing.
@@ -69,23 +71,23 @@ var ofOneMachine = map[uint32]bool{
 }
 
 // dropOld deletes the old file of a swap, or begins to watch it. Writes to a file that has another name reach that.
-func (d *dir) dropOld(aside string) error {
-	stat, err := lstat(unix.AT_FDCWD, aside, fromServer)
+func (d *dir) dropOld(aside, at string) error {
+	stat, err := lstat(unix.AT_FDCWD, at, fromServer)
 	if err != nil {
 		return err
 	}
-	if stat.Mode&unix.S_IFMT != unix.S_IFREG || stat.Nlink > 1 || writersOf(aside) == noWriters {
-		return os.Remove(aside)
+	if stat.Mode&unix.S_IFMT != unix.S_IFREG || stat.Nlink > 1 || writersOf(at) == noWriters {
+		return os.Remove(at)
 	}
-	watched := filepath.Join(d.reserved(replacedDir), filepath.Base(aside))
+	watched := d.reserved(replacedDir) + strings.TrimPrefix(aside, d.reserved(asideDir))
 	note, err := os.Readlink(aside + noteSuffix)
-	if err := cmp.Or(err, d.makeDirs(filepath.Dir(watched))); err != nil {
+	if err != nil {
 		return err
 	}
-	if err := os.Symlink(note, watched+noteSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := d.withDirs(watched, func() error { return os.Symlink(note, watched+noteSuffix) }); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return os.Rename(aside, watched)
+	return moveAcross(at, watched, at != aside, os.Rename)
 }
 
 // watch looks at the next of the replaced files, going round them all.
@@ -94,17 +96,21 @@ func (d *dir) watch(ctx context.Context) (err error) {
 	defer d.watching.Unlock()
 	if len(d.unwatched) == 0 {
 		d.unwatched, err = d.asides(replacedDir)
+		rand.Shuffle(len(d.unwatched), reflect.Swapper(d.unwatched)) // so that a batch has files of every lane
 	}
 	if len(d.unwatched) == 0 {
 		return err
 	}
 	now, clockErr := d.serverTime()
 	err = errors.Join(err, clockErr)
+	var group errgroup.Group
+	group.SetLimit(unlinksAtOnce)
 	for n := 0; n < watchBatch && len(d.unwatched) > 0 && ctx.Err() == nil; n++ {
-		err = errors.Join(err, d.lookAtReplaced(d.unwatched[0], now))
+		watched := d.unwatched[0]
+		group.Go(func() error { return d.lookAtReplaced(watched, now) })
 		d.unwatched = d.unwatched[1:]
 	}
-	return err
+	return errors.Join(err, group.Wait())
 }
 
 // serverTime reads the clock that dates the notes, which this node's may be ahead of by more than a
@@ -139,7 +145,7 @@ func (d *dir) endWatch() error {
 
 // IsReplaced reports whether a name that Reserved has yielded is that of a watched file.
 func IsReplaced(name string) bool {
-	return filepath.Dir(name) == replacedDir && scratchName.MatchString(name) && !strings.HasSuffix(name, noteSuffix)
+	return strings.HasPrefix(name, replacedDir+"/") && scratchName.MatchString(name) && !strings.HasSuffix(name, noteSuffix)
 }
 
 // lookAtReplaced keeps a file that has changed, and deletes one whose time is up. It judges by the
@@ -155,7 +161,7 @@ func (d *dir) lookAtReplaced(watched string, now time.Time) error {
 	case !due && (tag == "" || Identity(tag) == Identity(s.Old)): // it may still be on its way here
 		return nil
 	case tag != "" && fingerprint(watched) != s.Sum:
-		return d.keepAside(s, watched)
+		return d.keepAside(s, watched, watched)
 	case !due:
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 func (d *dir) reserved(name string) string { return filepath.Join(d.root, Reserved, name) }
@@ -97,10 +98,8 @@ func (d *dir) Purge(ctx context.Context) error {
 	var dirs []string
 	err := d.walkReserved(ctx, func(name string, isDir bool) error {
 		switch {
-		case isDir && name == replacedDir:
-			dirs = append(dirs, name)
-			return fs.SkipDir
-		case isDir && (name == "." || name == asideDir || blobDirName.MatchString(name)):
+		case !isDir && strings.HasPrefix(name, replacedDir+"/"):
+		case isDir && (name == "." || swapLane.MatchString(name) || blobDirName.MatchString(name)):
 			dirs = append(dirs, name)
 		case isDir:
 			return fs.SkipDir

@@ -126,7 +126,10 @@ func (s swap) check(path string, moved bool) error {
 // take it back. It locks a byte of a regular file, since NFS tells its server of no lock on a directory.
 // No outside write depends on it, so a node that is paused in its turn is not waited for long.
 func (d *dir) takeTurn(path string) (end func()) {
-	turns, err := d.create(d.reserved(turnsFile))
+	turns, err := os.OpenFile(d.reserved(turnsFile), os.O_WRONLY, 0) // to create it may lock the directory, even if it is there
+	if errors.Is(err, fs.ErrNotExist) {
+		turns, err = d.create(d.reserved(turnsFile))
+	}
 	if err != nil {
 		return func() {}
 	}
@@ -143,7 +146,7 @@ func turnOf(path string) *unix.Flock_t {
 }
 
 // swap takes the new file, if there is one, from temp.
-func (d *dir) swap(parent *os.File, s swap, temp string) error {
+func (d *dir) swap(parent *os.File, s swap, temp string, server bool) error {
 	target := inside(parent, filepath.Base(s.Path))
 	fault.Point("blob.replacing")
 	if s.Old != "" {
@@ -156,21 +159,26 @@ func (d *dir) swap(parent *os.File, s swap, temp string) error {
 	}
 	beforeSwap()
 	if s.Old == "" {
-		err = moveIfFree(temp, target)
+		err = moveAcross(temp, target, server, moveIfFree)
 	} else {
-		aside := filepath.Join(d.root, Reserved, asideDir, tempPrefix(s.Path)+rand.Text())
-		note := s.Old + sumMark + s.Sum + " " + s.New + " "
+		name, note := tempPrefix(s.Path)+rand.Text(), s.Old+sumMark+s.Sum+" "+s.New+" "
+		aside := d.reserved(filepath.Join(asideDir, name))
+		at := aside
 		if len(s.Path) <= maxNoted {
 			note += s.Path
+			if server {
+				aside = d.reserved(filepath.Join(asideDir, laneOf(s.Path), name))
+				at = beside(parent, aside)
+			}
 		}
-		if err := cmp.Or(d.makeDirs(filepath.Dir(aside)), os.Symlink(note, aside+noteSuffix)); err != nil {
+		if err := d.withDirs(aside, func() error { return os.Symlink(note, aside+noteSuffix) }); err != nil {
 			return err
 		}
-		err = s.run(target, aside, temp)
+		err = d.run(s, target, at, temp, server)
 		if err == nil {
 			s.Sum = "" // it has just been compared
 		}
-		if err := d.clearAside(s, aside); err != nil {
+		if err := d.clearAside(s, aside, at); err != nil {
 			return err
 		}
 	}
@@ -180,9 +188,9 @@ func (d *dir) swap(parent *os.File, s swap, temp string) error {
 	return err
 }
 
-func (s swap) run(target, aside, temp string) error {
-	if s.New != "" {
-		if err := unix.Rename(temp, aside); err != nil {
+func (d *dir) run(s swap, target, aside, temp string, server bool) error {
+	if s.New != "" && !d.cannotExchange.Load() {
+		if err := moveAcross(temp, aside, server, unix.Rename); err != nil {
 			return err
 		}
 		switch err := renameFlags(aside, target, unix.RENAME_EXCHANGE); {
@@ -195,7 +203,8 @@ func (s swap) run(target, aside, temp string) error {
 		case !errors.Is(err, unix.EINVAL):
 			return err
 		}
-		if err := unix.Rename(aside, temp); err != nil {
+		d.cannotExchange.Store(server)
+		if err := moveAcross(aside, temp, server, unix.Rename); err != nil {
 			return err
 		}
 	}
@@ -206,7 +215,7 @@ func (s swap) run(target, aside, temp string) error {
 	fault.Point("blob.swapped")
 	err := s.check(aside, true)
 	if err == nil && s.New != "" {
-		err = moveIfFree(temp, target)
+		err = moveAcross(temp, target, server, moveIfFree)
 	}
 	if err != nil {
 		_ = moveIfFree(aside, target) // or clearAside keeps it
@@ -215,26 +224,27 @@ func (s swap) run(target, aside, temp string) error {
 }
 
 // clearAside drops what a swap left aside if that is the old file or the new one, and otherwise keeps it.
-func (d *dir) clearAside(s swap, aside string) error {
-	tag, err := tagOf(aside)
+// The file is at at, and its note goes by the name aside.
+func (d *dir) clearAside(s swap, aside, at string) error {
+	tag, err := tagOf(at)
 	switch {
 	case err != nil || tag == "":
 	case Identity(tag) == Identity(s.New):
-		err = os.Remove(aside)
-	case s.isOld(aside, tag):
-		err = d.dropOld(aside)
+		err = os.Remove(at)
+	case s.isOld(at, tag):
+		err = d.dropOld(aside, at)
 	default:
-		return d.keepAside(s, aside)
+		return d.keepAside(s, aside, at)
 	}
 	return dropNote(aside, err)
 }
 
 // keepAside moves a file beside its path, or failing that to the root.
-func (d *dir) keepAside(s swap, aside string) error {
+func (d *dir) keepAside(s swap, aside, at string) error {
 	suffix := keptInfix + aside[len(aside)-8:]
-	err := d.keep(aside, s.Path+suffix)
+	err := d.keep(at, s.Path+suffix)
 	if err != nil {
-		err = d.keep(aside, "file"+suffix)
+		err = d.keep(at, "file"+suffix)
 	}
 	return dropNote(aside, err)
 }
@@ -262,28 +272,42 @@ func (d *dir) Recover(ctx context.Context) error {
 	return errors.Join(d.clearSwaps("", swapTime), d.watch(ctx))
 }
 
-func (d *dir) clearSwaps(prefix string, age time.Duration) error {
-	asides, err := d.asides(asideDir)
+// clearSwaps ends the swaps of a path, or of all if that is empty.
+func (d *dir) clearSwaps(path string, age time.Duration) error {
+	prefix, lane := "", ""
+	if path != "" {
+		prefix, lane = tempPrefix(path), laneOf(path)
+	}
+	asides, err := d.asidesIn(asideDir, lane)
 	for _, aside := range asides {
 		if !strings.HasPrefix(filepath.Base(aside), prefix) {
 			continue
 		}
 		s, noted, noteErr := readNote(aside)
 		if noteErr == nil && (age == 0 || time.Since(noted) >= age) {
-			noteErr = d.clearAside(s, aside)
+			if noteErr = d.fetchBeside(s, aside); noteErr == nil {
+				noteErr = d.clearAside(s, aside, aside)
+			}
 		}
 		err = errors.Join(err, noteErr)
 	}
 	return err
 }
 
-// asides returns the paths in a reserved directory at which there is a file, or for which there is a note.
-func (d *dir) asides(name string) ([]string, error) {
+// asides returns the paths in a reserved directory and its lanes at which there is a file, or for which there is a note.
+func (d *dir) asides(name string) ([]string, error) { return d.asidesIn(name, "") }
+
+// asidesIn looks into only one of the lanes, unless that is empty.
+func (d *dir) asidesIn(name, lane string) ([]string, error) {
 	entries, err := d.readDir(d.reserved(name))
 	var paths []string
 	for _, entry := range entries {
+		below := filepath.Join(name, entry.Name())
 		if scratchName.MatchString(entry.Name()) { // not NFS's own name for a file that is removed while open
-			paths = append(paths, filepath.Join(d.reserved(name), strings.TrimSuffix(entry.Name(), noteSuffix)))
+			paths = append(paths, d.reserved(strings.TrimSuffix(below, noteSuffix)))
+		} else if swapLane.MatchString(below) && (lane == "" || lane == entry.Name()) {
+			more, laneErr := d.asides(below)
+			paths, err = append(paths, more...), errors.Join(err, laneErr)
 		}
 	}
 	slices.Sort(paths)

@@ -38,9 +38,10 @@ func (d *dir) Replace(_ context.Context, item Item, old string, contents io.Read
 	if item.LinkOf != nil && item.LinkOf.Tag == old { // it is that link already
 		return old, swap{Path: item.Path, Old: old}.check(inside(parent, name), false)
 	}
-	temp := filepath.Join(d.root, Reserved, tempPrefix(item.Path)+rand.Text())
+	server := onServer(d.root)
+	temp := filepath.Join(d.tempDir(item.Path, server), tempPrefix(item.Path)+rand.Text())
 	defer os.Remove(temp)
-	if err := d.makeDirs(filepath.Dir(temp)); err != nil {
+	if err := d.withDirs(temp, func() error { return unix.Access(filepath.Dir(temp), unix.F_OK) }); err != nil {
 		return "", err
 	}
 	if !d.link(item.LinkOf, temp) {
@@ -53,7 +54,7 @@ func (d *dir) Replace(_ context.Context, item Item, old string, contents io.Read
 		return "", err
 	}
 	tag, sum := fileTag(built), fingerprint(temp)
-	if err := d.swap(parent, swap{Path: item.Path, Old: old, New: tag}, temp); err != nil {
+	if err := d.swap(parent, swap{Path: item.Path, Old: old, New: tag}, temp, server); err != nil {
 		return "", err
 	}
 	// If the file has been edited already, the tag that it had before the move says so.
@@ -68,12 +69,15 @@ func tempPrefix(path string) string { return fmt.Sprintf("tmp-%016x-", xxhash.Su
 // Interrupt removes the files that are being built for a path, or were when their node died, and ends its swaps.
 func (d *dir) Interrupt(_ context.Context, path string) error {
 	defer d.takeTurn(path)()
-	reserved := filepath.Join(d.root, Reserved)
-	temps, err := fs.Glob(os.DirFS(reserved), tempPrefix(path)+"*")
-	for _, temp := range temps {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(reserved, temp)))
+	var err error
+	for _, place := range []string{d.tempDir(path, false), d.tempDir(path, true)} {
+		temps, globErr := fs.Glob(os.DirFS(place), tempPrefix(path)+"*")
+		err = errors.Join(err, globErr)
+		for _, temp := range temps {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(place, temp)))
+		}
 	}
-	return errors.Join(err, d.clearSwaps(tempPrefix(path), 0))
+	return errors.Join(err, d.clearSwaps(path, 0))
 }
 
 // link makes temp a hard link of a file, if that is still as it was.
@@ -185,7 +189,7 @@ func (d *dir) Remove(_ context.Context, path, old string) error {
 	case tag != old:
 		return Changed(path)
 	case tag != dirTag:
-		return cmp.Or(d.swap(parent, swap{Path: path, Old: old}, ""), parent.Sync())
+		return cmp.Or(d.swap(parent, swap{Path: path, Old: old}, "", onServer(d.root)), parent.Sync())
 	}
 	if err := unix.Unlinkat(int(parent.Fd()), name, unix.AT_REMOVEDIR); errors.Is(err, unix.ENOTEMPTY) {
 		return whyNotEmpty(parent, name, path)
@@ -205,7 +209,9 @@ func whyNotEmpty(parent *os.File, name, path string) error {
 	defer dir.Close()
 	entries, _ := dir.ReadDir(-1)
 	for _, entry := range entries {
-		if !Storable(entry.Type()) {
+		if isBeside(entry.Name()) {
+			return fmt.Errorf("%q is a file that write-back has set aside; if it stays, keep or remove it yourself", path+"/"+entry.Name())
+		} else if !Storable(entry.Type()) {
 			return fmt.Errorf("%q is a pipe, socket or device, which Tine leaves alone; remove it from the real tree", path+"/"+entry.Name())
 		}
 	}

@@ -21,6 +21,9 @@ import (
 func playNFS(t *testing.T) {
 	open, stat, rename, ask := openFile, statx, renameFlags, writersOf
 	t.Cleanup(func() { openFile, statx, renameFlags, writersOf = open, stat, rename, ask })
+	served := onServer
+	t.Cleanup(func() { onServer = served })
+	onServer = func(string) bool { return true }
 	var mu sync.Mutex
 	missing, known := map[string]map[string]bool{}, map[uint64]unix.Statx_t{}
 	openFile = func(path string) (*os.File, error) {
@@ -152,7 +155,7 @@ func TestPurgeLeavesAReplacedFileThatIsStillWatched(t *testing.T) {
 	requireText(t, watched[0], "original, late")
 	for name, err := range d.Reserved(t.Context()) {
 		require.NoError(t, err)
-		require.Equal(t, replacedDir, filepath.Dir(name))
+		require.Equal(t, filepath.Join(replacedDir, laneOf("f")), filepath.Dir(name))
 		require.Equal(t, Scratch, KindOf(name), "so the tree can be attached again")
 	}
 }

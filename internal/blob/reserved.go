@@ -51,8 +51,10 @@ const (
 	Held                // a cluster's contents, or a sign that one uses the store
 )
 
+const tempName = `tmp-[0-9a-f]{16}-[A-Z2-7]{26}`
+
 var (
-	scratchName = regexp.MustCompile(`^((` + asideDir + `|` + replacedDir + `)/)?tmp-[0-9a-f]{16}-[A-Z2-7]{26}(\` + noteSuffix + `)?$|^(` + ProbePrefix + `|` + PulsePrefix + `)[A-Z2-7]{26}(/|$)`)
+	scratchName = regexp.MustCompile(`^((` + buildingDir + `|` + asideDir + `|` + replacedDir + `)/([0-9a-f]{2}/)?)?` + tempName + `(\` + noteSuffix + `)?$|^(` + ProbePrefix + `|` + PulsePrefix + `)[A-Z2-7]{26}(/|$)`)
 	timeDirs    = formatVersion + `[0-9a-f]{5}(/` + formatVersion + `[0-9a-f]{7,8})?`
 	blobDirName = regexp.MustCompile(`^(` + timeDirs + `|` + lanePrefix + `[0-9a-f]{2}(/` + timeDirs + `)?)$`)
 )

@@ -1,10 +1,14 @@
 package blob
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,11 +54,12 @@ func TestEditJustAfterTheSwapIsNotTakenForTines(t *testing.T) {
 }
 
 func TestOutsideWriteAfterTheCheckSurvives(t *testing.T) {
-	rename, before := renameFlags, beforeSwap
-	defer func() { renameFlags, beforeSwap = rename, before }()
+	rename, before, served := renameFlags, beforeSwap, onServer
+	defer func() { renameFlags, beforeSwap, onServer = rename, before, served }()
 	const text = "outside!" // as long as the original
-	for _, system := range []string{"local", "nfs"} {
-		if system == "nfs" {
+	for _, system := range []string{"local", "local without flags", "server", "nfs"} {
+		renameFlags, onServer = rename, func(string) bool { return !strings.HasPrefix(system, "local") }
+		if system == "nfs" || system == "local without flags" {
 			renameFlags = func(string, string, uint) error { return unix.EINVAL }
 		}
 		for _, change := range []string{"create", "replace", "remove"} {
@@ -104,9 +109,10 @@ func TestOutsideWriteAfterTheCheckSurvives(t *testing.T) {
 						require.NoError(t, err)
 						requireText(t, path, "tine")
 					}
-					left, _ := filepath.Glob(d.root + "/" + Reserved + "/*/*")
-					kept, _ := filepath.Glob(d.root + "/*" + keptInfix + "*")
-					require.Empty(t, append(left, kept...))
+					require.NoError(t, filepath.WalkDir(d.root, func(left string, entry fs.DirEntry, err error) error {
+						require.True(t, entry.IsDir() || left == path || left == d.reserved(turnsFile), left)
+						return err
+					}))
 				})
 			}
 		}
@@ -114,19 +120,64 @@ func TestOutsideWriteAfterTheCheckSurvives(t *testing.T) {
 }
 
 func TestOutsideWriteSurvivesACrashInTheSwap(t *testing.T) {
-	rename, before := renameFlags, beforeSwap
-	defer func() { renameFlags, beforeSwap = rename, before }()
-	d, path, old := original(t)
-	beforeSwap = func() { editKeepingTime(t, path, "outside!") }
-	renameFlags = func(from, to string, flags uint) error { panic(rename(from, to, flags)) }
-	require.Panics(t, func() {
-		_, _ = d.Replace(t.Context(), Item{Path: "f", Size: 4, Mode: 0o644}, old, strings.NewReader("tine"))
-	})
-	renameFlags = rename
-	require.NoError(t, d.Purge(t.Context()))
-	kept, _ := filepath.Glob(path + keptInfix + "*")
-	require.Len(t, kept, 1)
-	requireText(t, kept[0], "outside!")
+	rename, before, served := renameFlags, beforeSwap, onServer
+	defer func() { renameFlags, beforeSwap, onServer = rename, before, served }()
+	for _, server := range []bool{false, true} {
+		for _, finder := range []string{"purge", "interrupt"} {
+			d, path, old := original(t)
+			onServer, beforeSwap = func(string) bool { return server }, func() { editKeepingTime(t, path, "outside!") }
+			renameFlags = func(from, to string, flags uint) error {
+				if err := rename(from, to, flags); flags != unix.RENAME_EXCHANGE {
+					return err
+				}
+				panic("crash")
+			}
+			require.Panics(t, func() {
+				_, _ = d.Replace(t.Context(), Item{Path: "f", Size: 4, Mode: 0o644}, old, strings.NewReader("tine"))
+			})
+			renameFlags = rename
+			for item, err := range d.Walk(t.Context(), "") {
+				require.NoError(t, err)
+				require.Equal(t, "f", item.Path)
+			}
+			if finder == "purge" {
+				require.NoError(t, d.Purge(t.Context()))
+			} else {
+				require.NoError(t, d.Interrupt(t.Context(), "f"))
+			}
+			kept, _ := filepath.Glob(path + keptInfix + "*")
+			require.Len(t, kept, 1)
+			requireText(t, kept[0], "outside!")
+			hidden, _ := filepath.Glob(d.root + "/" + besidePrefix + "*")
+			require.Empty(t, hidden)
+		}
+	}
+}
+
+// A client's kernel makes one rename between directories at a time, for the whole mount.
+func TestOnAServerNothingIsRenamedBetweenDirectories(t *testing.T) {
+	playNFS(t)
+	d, _, old := original(t)
+	require.NoError(t, os.Mkdir(d.root+"/"+Reserved, 0o700))
+	watch, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(watch)
+	_, err = unix.InotifyAddWatch(watch, d.root, unix.IN_MOVE)
+	require.NoError(t, err)
+
+	replaced, err := d.Replace(t.Context(), Item{Path: "f", Size: 4, Mode: 0o644}, old, strings.NewReader("tine"))
+	require.NoError(t, err)
+	_, err = d.Replace(t.Context(), Item{Path: "new", Size: 4, Mode: 0o644}, "", strings.NewReader("tine"))
+	require.NoError(t, errors.Join(err, d.Remove(t.Context(), "f", replaced)))
+
+	events := make([]byte, 1<<16)
+	n, err := unix.Read(watch, events)
+	require.NoError(t, err)
+	halves := map[uint32]int{} // by the rename's cookie
+	for events = events[:n]; len(events) > 0; events = events[unix.SizeofInotifyEvent+binary.NativeEndian.Uint32(events[12:]):] {
+		halves[binary.NativeEndian.Uint32(events[8:])]++
+	}
+	require.Equal(t, []int{2, 2}, slices.Collect(maps.Values(halves)))
 }
 
 // The file keeps its tag, so only the walk to it can refuse.

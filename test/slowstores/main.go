@@ -48,7 +48,7 @@ func (c *calls) print() {
 func main() {
 	listen, bucket := flag.String("listen", "", "where to take S3 requests"), flag.String("bucket", "", "the S3 server")
 	request := flag.Duration("request", 25*time.Millisecond, "added to each S3 request")
-	write := flag.Duration("write", 2700*time.Microsecond, "added to each create, rename, unlink and sync of a file")
+	write := flag.Duration("write", 2700*time.Microsecond, "added to each create, link, rename, unlink and sync of a file")
 	open := flag.Duration("open", 250*time.Microsecond, "added to each open")
 	flag.Parse()
 	if *listen == "" || *bucket == "" || flag.NArg() != 2 {

@@ -43,6 +43,16 @@ func (t slowTree) Rename(c cancel, in *fuse.RenameIn, from, to string) fuse.Stat
 	return t.RawFileSystem.Rename(c, in, from, to)
 }
 
+func (t slowTree) Link(c cancel, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	t.note("tree: link", 1, t.write)
+	return t.RawFileSystem.Link(c, in, name, out)
+}
+
+func (t slowTree) Symlink(c cancel, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	t.note("tree: symbolic link", 1, t.write)
+	return t.RawFileSystem.Symlink(c, in, target, name, out)
+}
+
 func (t slowTree) Unlink(c cancel, in *fuse.InHeader, name string) fuse.Status {
 	t.note("tree: unlink", 1, t.write)
 	return t.RawFileSystem.Unlink(c, in, name)

@@ -58,6 +58,7 @@ func (s *Stores) Run(ctx context.Context, duty Duty) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	var jobs sync.WaitGroup
 	for _, m := range s.mirrors {
+		m.allowStragglers(true)
 		afterwards := func(name string, pause time.Duration, round func(context.Context) error) {
 			jobs.Go(func() {
 				duty(ctx, name+" "+string(m.store()), pause, func(ctx context.Context) error {
@@ -96,6 +97,10 @@ func (s *Stores) Run(ctx context.Context, duty Duty) error {
 	}
 	stop(nil)
 	jobs.Wait()
+	for _, m := range s.mirrors {
+		m.allowStragglers(false)
+		m.stragglers.running.Wait()
+	}
 	if cause := context.Cause(ctx); isRefusal(cause) {
 		return cause
 	}

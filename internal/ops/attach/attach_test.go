@@ -39,6 +39,7 @@ type flaky struct {
 	blob.Driver
 	blob.Plain
 	fails atomic.Pointer[func() bool]
+	slow  atomic.Pointer[func(path string)] // comes before each Replace
 }
 
 var errFlaky = errors.New("the store did not answer")
@@ -55,6 +56,9 @@ func (f *flaky) around(change func() error) error {
 }
 
 func (f *flaky) Replace(ctx context.Context, item blob.Item, old string, contents io.ReaderAt) (tag string, err error) {
+	if slow := f.slow.Load(); slow != nil {
+		(*slow)(item.Path)
+	}
 	err = f.around(func() error { tag, err = f.Plain.Replace(ctx, item, old, contents); return err })
 	return tag, err
 }

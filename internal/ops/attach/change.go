@@ -74,8 +74,14 @@ func (c *changes) livesOn(v volume) bool {
 	return home != nil && *home == v
 }
 
+// inStep marks the context of a step's jobs. The step as a whole is one change, which spares each of its writes ten calls to a file server.
+type inStep struct{}
+
 // change makes a write, and fails unless the store was the live one throughout.
 func (m *mirror) change(ctx context.Context, write func() error) error {
+	if ctx.Value(inStep{}) != nil {
+		return write()
+	}
 	if err := m.moveIn(ctx); err != nil {
 		return err
 	}

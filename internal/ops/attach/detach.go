@@ -11,7 +11,6 @@ import (
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index"
-	"github.com/tinedb/tine/internal/index/shard"
 )
 
 const (
@@ -132,7 +131,7 @@ func (m *mirror) flush(ctx context.Context) error {
 	if err := m.eachPage(ctx, intent, insist); err != nil {
 		return err
 	}
-	if err := m.eachPage(ctx, mark, func(names []string) error { return m.writeBack(ctx, names, shard.Latest) }); err != nil {
+	if err := m.eachPage(ctx, mark, func(names []string) error { return m.writeThrough(ctx, names) }); err != nil {
 		return err
 	}
 	// Marks are only hints, and the purge takes main's other copy, so every path is compared with the ledger.
@@ -202,7 +201,7 @@ func (m *mirror) insist(ctx context.Context, names []string) error {
 	if err != nil || len(names) == 0 {
 		return err
 	}
-	if err := m.writeBack(ctx, names, shard.Latest); err != nil {
+	if err := m.writeThrough(ctx, names); err != nil {
 		return err
 	}
 	return m.index.Read(ctx, mainView, func(r index.Reader) error {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index"
-	"github.com/tinedb/tine/internal/index/shard"
 )
 
 // checkIndexes refuses a rescan that would adopt such an index, and notes those whose outside changes may win.
@@ -36,7 +35,7 @@ func (r *rescan) checkIndexes(ctx context.Context) error {
 func (r *rescan) checkIndex(ctx context.Context, name string) error {
 	p, err := r.current(ctx, name)
 	if err == nil && !p.written() { // which settles one that was only refreshed, or removed
-		if err = r.writeBack(ctx, []string{name}, shard.Latest); err == nil {
+		if err = r.writeThrough(ctx, []string{name}); err == nil {
 			p, err = r.current(ctx, name)
 		}
 	}

@@ -28,26 +28,27 @@ type mirror struct {
 	plain   blob.Plain
 	reserve blob.Reserve
 
-	reported chan string // paths that a read on this node found changed
-	attached atomic.Bool
-	digests  digests
-	digested atomic.Bool
-	rescues  rescues
-	changes  changes
-	warnings warnings
-	listed   atomic.Int64 // bytes, towards smallTree
-	owner    atomic.Pointer[owner]
-	pulse    atomic.Pointer[blob.Record]
-	seen     atomic.Bool // the owner record was in the store at the last look
-	writing  sync.Mutex  // keeps this node's jobs off each other's paths
-	retried  string      // the last mark that was tried again
+	reported   chan string // paths that a read on this node found changed
+	attached   atomic.Bool
+	digests    digests
+	digested   atomic.Bool
+	rescues    rescues
+	changes    changes
+	warnings   warnings
+	listed     atomic.Int64 // bytes, towards smallTree
+	owner      atomic.Pointer[owner]
+	pulse      atomic.Pointer[blob.Record]
+	seen       atomic.Bool // the owner record was in the store at the last look
+	writing    sync.Mutex  // keeps this node's jobs off each other's paths
+	stragglers stragglers
+	retried    string // the last mark that was tried again
 
 	nextFormer string // the key at which forgetFormers goes on
 }
 
 func newMirror(x *index.Index, space index.Space, blobs *blob.Store) *mirror {
 	m := &mirror{index: x, space: space, blobs: blobs, plain: blobs.Plain(), reserve: blobs.Plain(), reported: make(chan string, stepPaths), digests: newDigests()}
-	m.rescues, m.changes = newRescues(), newChanges()
+	m.rescues, m.changes, m.stragglers.paths = newRescues(), newChanges(), map[string]bool{}
 	if space == index.Objects && m.plain.Mounted() {
 		m.plain = objectDir{m.plain}
 	}

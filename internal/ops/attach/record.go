@@ -20,7 +20,8 @@ type job struct {
 	unsure  bool  // the path may have been changed, or yet be
 	err     error
 
-	uncopied bool // the path's original, if it had one, was not there to be copied
+	straggled bool // main's later changes of the path may have been passed over
+	uncopied  bool // the path's original, if it had one, was not there to be copied
 }
 
 func (j *job) place(record *index.Entry, origin index.Stamp) {
@@ -68,7 +69,8 @@ func (m *mirror) note(txn index.Txn, j *job, now *path, through branch.Version) 
 	if j.moved {
 		m.set(txn, placed, j.name, j.now, j.origin)
 	}
-	if j.intent.Entry != nil && !j.unsure && now.intent.Origin == j.intent.Origin {
+	passedOver := j.straggled && txn.Get(m.space, m.mainKey(j.name)).Stamp != j.main.Stamp
+	if j.intent.Entry != nil && !j.unsure && !passedOver && now.intent.Origin == j.intent.Origin {
 		m.set(txn, intent, j.name, nil, index.Stamp{})
 	}
 	m.noteWaiting(txn, j)

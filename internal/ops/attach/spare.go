@@ -63,6 +63,7 @@ func (m *mirror) sparing(spares map[string]string) pass {
 		takes:   func(p *path) bool { return p.written() && p.placed.Entry == nil && p.intent.Entry == nil },
 		intends: func(r index.Reader, p *path) *index.Entry { return m.spareOf(r, spares[p.name]) },
 		run:     (*mirror).put,
+		first:   true,
 	}
 }
 

@@ -42,8 +42,12 @@ func (m *mirror) status(ctx context.Context) (status api.PlainStatus, err error)
 	if err != nil {
 		return status, err
 	}
-	status.Pending = len(slices.Compact(slices.Sorted(slices.Values(backlog.Names))))
-	if status.Pending > 0 {
+	begun, err := m.page(ctx, intent, "") // which the backlog may have passed
+	if err != nil {
+		return status, err
+	}
+	status.Pending = len(slices.Compact(slices.Sorted(slices.Values(append(begun, backlog.Names...)))))
+	if len(backlog.Names) > 0 {
 		status.LagSeconds = max(0, time.Since(backlog.Oldest).Seconds())
 	}
 	err = m.index.Read(ctx, mainView, func(r index.Reader) error {

@@ -6,9 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/blob"
@@ -91,6 +88,7 @@ func (m *mirror) retry(ctx context.Context) error {
 type pass struct {
 	backward bool // a directory comes after its entries
 	blocking bool // it takes only the paths that block others
+	first    bool // later passes count on its having ended
 	takes    func(*path) bool
 	intends  func(index.Reader, *path) *index.Entry // nil for a pass that changes no path
 	run      func(*mirror, context.Context, *job) error
@@ -104,7 +102,7 @@ var (
 		intends:  func(index.Reader, *path) *index.Entry { return gone },
 		run:      (*mirror).remove,
 	}
-	clearing = pass{backward: true, blocking: true, takes: removing.takes, intends: removing.intends, run: removing.run}
+	clearing = pass{backward: true, blocking: true, first: true, takes: removing.takes, intends: removing.intends, run: removing.run}
 	creating = pass{
 		takes:   func(p *path) bool { return p.isNew() && p.due() },
 		intends: asMainHasIt,
@@ -176,10 +174,18 @@ func (m *mirror) work(ctx context.Context, names []string, through branch.Versio
 
 // runStep neither acts on nor believes a directory that is not the tree.
 func (m *mirror) runStep(ctx context.Context, pass pass, jobs []*job, through branch.Version) error {
-	if err := m.change(ctx, func() error { m.runAll(ctx, pass, jobs); return nil }); err != nil {
-		return err
+	var slow *crew
+	err := m.change(ctx, func() error {
+		jobs, slow = m.runAll(context.WithValue(ctx, inStep{}, true), pass, jobs)
+		return nil
+	})
+	if err == nil {
+		err = m.record(ctx, jobs, through)
 	}
-	return m.record(ctx, jobs, through)
+	if slow != nil {
+		err = cmp.Or(err, m.leaveBehind(ctx, slow, through))
+	}
+	return err
 }
 
 // begin commits the intents, which also keep the contents that are to be copied.
@@ -188,7 +194,7 @@ func (m *mirror) begin(ctx context.Context, pass pass, names []string, twins map
 		jobs = nil
 		for _, name := range names {
 			p := m.load(txn, name)
-			if !pass.takes(p) || name == blob.Root && m.space == index.Files && p.placed.Entry == nil { // adoptRoot has yet to run
+			if !pass.takes(p) || m.stragglers.paths[name] || name == blob.Root && m.space == index.Files && p.placed.Entry == nil { // adoptRoot has yet to run
 				continue
 			}
 			blocks := pass.backward && (twins[name] || m.blocks(txn, p))
@@ -223,8 +229,8 @@ func (m *mirror) weight(j *job) int64 {
 	return smallPerLarge
 }
 
-// runAll does directories in order, and the rest at once.
-func (m *mirror) runAll(ctx context.Context, pass pass, jobs []*job) {
+// runAll does directories in order, and the rest at once. It returns the jobs that have ended, and the crew of any that have not.
+func (m *mirror) runAll(ctx context.Context, pass pass, jobs []*job) (ended []*job, slow *crew) {
 	var directories []*job
 	others := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool {
 		if isDir(j.placed.Entry) || !pass.backward && isDir(j.wanted()) {
@@ -233,36 +239,17 @@ func (m *mirror) runAll(ctx context.Context, pass pass, jobs []*job) {
 		}
 		return false
 	})
-	run := func(jobs []*job, atOnce int64) {
-		var group sync.WaitGroup
-		room := semaphore.NewWeighted(atOnce * smallPerLarge)
-		for _, file := range byFile(jobs) {
-			weight := m.weight(file[0])
-			_ = room.Acquire(context.WithoutCancel(ctx), weight) // which cannot fail
-			group.Go(func() {
-				defer room.Release(weight)
-				written := map[string]*link{} // by the file's first name
-				for _, j := range file {
-					first := j.name
-					if entry := j.wanted(); entry != nil {
-						first = tree.PathsOf(j.name, entry)[0]
-					}
-					j.linkOf = cmp.Or(written[first], j.linkOf)
-					j.err = pass.run(m, ctx, j)
-					if j.err == nil && j.now != nil {
-						written[first] = &link{j.name, j.now}
-					}
-				}
-			})
-		}
-		group.Wait()
+	if !pass.backward {
+		m.start(ctx, pass, byFile(directories), 1).wait(nil)
 	}
+	files := m.start(ctx, pass, acrossDirectories(byFile(others)), m.atOnce())
+	ended = files.wait(m.impatience(pass))
 	if pass.backward {
-		run(others, storeCalls)
-		run(directories, 1)
-	} else {
-		run(directories, 1)
-		run(others, storeCalls)
+		m.start(ctx, pass, byFile(directories), 1).wait(nil)
 	}
 	fault.Point("attach.written")
+	if len(files.left) > 0 {
+		slow = files
+	}
+	return append(ended, directories...), slow
 }
