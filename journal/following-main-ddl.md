@@ -33,7 +33,7 @@ trigger afterwards raises an error. Neither gives a fork a wrong answer. The fir
 
 Before a table is dropped or converted, its rows are copied to its history, the view becomes empty, and the table gets new side tables. Old cuts read the old set with no change to their queries.
 
-The copy is whole even where less would do, as for a longer `varchar`. Whether PostgreSQL will rewrite a table is known only after its catalog has changed, when the old values can no longer be read.
+At first the copy was whole, and under the lock, even for a longer `varchar`. [main-stays-ordinary.md](main-stays-ordinary.md) says how that ended.
 
 ## Locks
 

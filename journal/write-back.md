@@ -106,3 +106,20 @@ to be committed. The shard's apply loop was the limit, at about 34,000 files a s
 has what removed that. A profile of three nodes then showed a quarter of the loop in the sweep: each batch rewrote
 the cursor, and so all of its keys were searched for closed versions. A change now says which keys closed one. Objects are limited by one `HEAD` each, which a listing cannot replace: headers fetched
 lazily would be lost when write-back replaced the object.
+
+## At a file server's latency
+
+An independent test (a model's) measured 33 to 44 files a second where each change takes 2.7 ms. A client's kernel takes one lock of the whole mount for a rename between directories, and each file took four.
+Even one would allow only 370 a second, so on a server there is now none. A file is made in one of 64 lanes, and linked to its path. The old one is renamed to a hidden name beside it, and linked to a lane from there.
+Notes go in lanes too, since a directory takes one change at a time, and a step deals its files out across directories. A local disk keeps the renames, and shows no hidden name.
+
+A hard link made first, with a rename over the path, would need no hidden name. It would miss an editor's own rename, as above.
+
+The mock now delays links too. On three busy cores that it shares, 800 files in 40 directories went at 210 to 250 a second. The cores are then the limit: the mock answers over forty opens for each file.
+One directory still takes three changes for each file, and so 120 a second at most. No real server was tried.
+
+## One long upload
+
+A step waited for all its paths, under a lock that every other step needs. Choosing by size what to run apart would miss a small upload that is merely slow. So a step now waits 1.5 s, and leaves the rest to go on.
+A straggler keeps its intent, which is what lets main's changes be followed past it: if the node dies, or main changes the path meanwhile, the intent brings it up again. It also counts as a failed write until it ends, so
+the old path of a renamed file stays. An object is still sent in one request.

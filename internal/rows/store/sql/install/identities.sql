@@ -21,6 +21,9 @@ BEGIN
     IF NOT FOUND THEN
         RETURN;
     END IF;
+    -- The upgrade has made each generated view again, with the modifiers that the side tables have now. See widen.sql and abandoned.sql.
+    EXECUTE coalesce((SELECT string_agg(format('ALTER SCHEMA %I RENAME TO %I', nspname, left(nspname, 23) || '_past0' || oid), '; ')
+        FROM pg_namespace WHERE nspname ^@ 'tine_g_' AND nspname !~ '_past0'), '');
     -- One that finds no object stays negative, and so counts as dropped.
     UPDATE tine.objects SET object = -id WHERE kind IN ('function', 'schema') AND to_xid = '9223372036854775807';
     UPDATE tine.objects o SET object = matched.object FROM (
