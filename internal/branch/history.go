@@ -23,6 +23,8 @@ type Undo struct {
 	Rows   Written `cbor:"2,keyasint"`
 	// Revealed stamps the merge's files and objects. It is zero if there are none.
 	Revealed Version `cbor:"3,keyasint,omitempty"`
+	// Stepped are earlier stamps, in order, which most of its objects have if they were very many. Other writes lie between them.
+	Stepped []Version `cbor:"4,keyasint,omitempty"`
 }
 
 // Written identifies a merge's writes in the database.

@@ -2,7 +2,9 @@ package index
 
 import (
 	"context"
+	"slices"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index/shard"
 )
@@ -43,14 +45,31 @@ func (x *Index) CloseMerge(ctx context.Context, target *branch.View, id branch.M
 
 // Reveal shows what the merge staged, opens the target, and calls Announce. It may be repeated.
 // Afterwards it cannot be staged or closed, nor can any merge with a lower id but those in earlier.
-// It returns the version of what it showed, or zero for nothing.
-func (x *Index) Reveal(ctx context.Context, target *branch.View, id branch.MergeID, earlier ...branch.MergeID) (branch.Version, error) {
-	shown, err := x.apply(ctx, target.Shard, shard.Command{Reveal: &shard.MergeStep{Target: target.Branch, ID: id, Earlier: earlier}})
-	if err != nil || shown == 0 {
-		return 0, err
+// It returns the versions of what it showed, in order: none for nothing, and several only for very many objects.
+func (x *Index) Reveal(ctx context.Context, target *branch.View, id branch.MergeID, earlier ...branch.MergeID) ([]branch.Version, error) {
+	for {
+		reply, err := reveal.call(ctx, x, target.Shard, &shard.MergeStep{Target: target.Branch, ID: id, Earlier: earlier})
+		switch {
+		case err != nil || reply.Version == 0:
+			return nil, err
+		case !reply.More:
+			return append(slices.Clip(reply.Stepped), reply.Version), x.Announce(ctx, target, 0)
+		}
+		fault.Point("index.stepped")
 	}
-	return shown, x.Announce(ctx, target, 0)
 }
+
+type revealReply struct {
+	_       struct{} `cbor:",toarray"`
+	Version branch.Version
+	Stepped []branch.Version
+	More    bool
+}
+
+var reveal = onLeader("reveal", func(r *replica, ctx context.Context, step *shard.MergeStep) (*revealReply, error) {
+	result, err := r.change(ctx, shard.Command{Reveal: step}, 0)
+	return &revealReply{Version: result.Version, Stepped: result.Stepped, More: result.More}, err
+})
 
 // Unstage is Reveal for an aborted merge: it throws away what was staged.
 func (x *Index) Unstage(ctx context.Context, target *branch.View, id branch.MergeID, earlier ...branch.MergeID) error {

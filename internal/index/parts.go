@@ -2,7 +2,10 @@ package index
 
 import (
 	"context"
+	"slices"
+	"strings"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index/shard"
 )
@@ -15,6 +18,9 @@ const (
 	mergeReadBytes = 16 << 20
 	partBytes      = 8 << 20
 )
+
+// stepWrites is about how many of a merge's writes another to the same shard waits for.
+var stepWrites = fault.Threshold(8192, 4)
 
 func (t *transaction) FitsMerge() error {
 	written := t.layer
@@ -37,19 +43,54 @@ func (t *transaction) FitsMerge() error {
 	return nil
 }
 
-// sendParts sends ahead as many of a merge's writes as its commit has no room for.
+// sendParts sends ahead a merge's steps, and as many more of its writes as its commit has no room for.
 func (x *Index) sendParts(ctx context.Context, id branch.ShardID, c *shard.Commit) error {
-	for size, n := 0, 0; c.Merge != 0 && n < len(c.Writes); n++ {
-		size += weight(c.Writes[n])
-		if size < partBytes {
-			continue
-		}
-		part := &shard.Part{Branch: c.Branch, Merge: c.Merge, Attempt: c.Attempt, Number: c.Parts, Writes: c.Writes[:n+1]}
-		if _, err := x.apply(ctx, id, shard.Command{Part: part}); err != nil {
+	if c.Merge == 0 {
+		return nil
+	}
+	send := func(n int) error {
+		part := &shard.Part{Branch: c.Branch, Merge: c.Merge, Attempt: c.Attempt, Number: c.Parts, Writes: c.Writes[:n]}
+		c.Writes, c.Parts = c.Writes[n:], c.Parts+1
+		_, err := x.apply(ctx, id, shard.Command{Part: part})
+		return err
+	}
+	for _, n := range intoSteps(c.Writes) {
+		c.Steps++
+		if err := send(n); err != nil {
 			return err
 		}
-		c.Writes, c.Parts = c.Writes[n+1:], c.Parts+1
+	}
+	for size, n := 0, 0; n < len(c.Writes); n++ {
+		if size += weight(c.Writes[n]); size < partBytes {
+			continue
+		}
+		if err := send(n + 1); err != nil {
+			return err
+		}
 		size, n = 0, -1
 	}
 	return nil
+}
+
+// intoSteps reorders a merge's writes, and returns the lengths of the runs at their start that can be revealed apart. It leaves some over.
+// Only objects can, since files make sense only together. An object stays with its past, which is known by having the same stamp.
+func intoSteps(writes []shard.Version) (lengths []int) {
+	if len(writes) <= stepWrites {
+		return nil
+	}
+	objects := 0
+	for i, v := range writes {
+		if space := Space(v.Key[0]); space == Objects || space == Objects.Pasts() {
+			writes[i], writes[objects] = writes[objects], writes[i]
+			objects++
+		}
+	}
+	slices.SortFunc(writes[:objects], func(a, b shard.Version) int { return strings.Compare(a.Key[1:], b.Key[1:]) })
+	for start, size, n := 0, 0, 1; n < objects; n++ {
+		size += weight(writes[n-1])
+		if (n-start >= stepWrites || size >= partBytes) && writes[n].Key[1:] != writes[n-1].Key[1:] {
+			lengths, start, size = append(lengths, n-start), n, 0
+		}
+	}
+	return lengths
 }

@@ -309,7 +309,7 @@ func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
 // finish ends a decided merge whose staging has been revealed or undone. Only
 // now does its request have an outcome, so a retry never reports a merge that
 // is not yet visible.
-func (s *State) finish(w consensus.Writer, id branch.MergeID, revealed branch.Version) {
+func (s *State) finish(w consensus.Writer, id branch.MergeID, revealed branch.Version, stepped ...branch.Version) {
 	m, ok := s.merges.Get(id)
 	if !ok || m.Verdict == Undecided {
 		return
@@ -317,7 +317,7 @@ func (s *State) finish(w consensus.Writer, id branch.MergeID, revealed branch.Ve
 	s.merges.Delete(id)
 	w.Delete(key(mergeRecord, uint64(id)))
 	if m.Undo != nil {
-		m.Undo = &branch.Undo{Before: m.Undo.Before, Rows: m.Undo.Rows, Revealed: revealed}
+		m.Undo = &branch.Undo{Before: m.Undo.Before, Rows: m.Undo.Rows, Revealed: revealed, Stepped: stepped}
 	}
 	if m.Verdict == Committed {
 		s.log(w, m)

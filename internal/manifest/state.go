@@ -111,7 +111,8 @@ type Command struct {
 	Finish  branch.MergeID  `cbor:"12,keyasint,omitempty"`
 	Hold    branch.Hold     `cbor:"13,keyasint,omitempty"`
 
-	Revealed branch.Version `cbor:"17,keyasint,omitempty"` // is part of Finish; see branch.Undo
+	Revealed branch.Version   `cbor:"17,keyasint,omitempty"`  // is part of Finish; see branch.Undo
+	Stepped  []branch.Version `cbor:"170,keyasint,omitempty"` // likewise
 
 	AddHost    *Host       `cbor:"14,keyasint,omitempty"`
 	HostHealth *HostHealth `cbor:"15,keyasint,omitempty"`
@@ -233,7 +234,7 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 	case c.Withdraw != 0:
 		return s.withdraw(w, c.Withdraw)
 	case c.Finish != 0:
-		s.finish(w, c.Finish, c.Revealed)
+		s.finish(w, c.Finish, c.Revealed, c.Stepped...)
 	case c.Hold != 0:
 		s.Hold = max(s.Hold, c.Hold)
 	case c.CreateDatabase != nil:

@@ -28,6 +28,9 @@ type Branch struct {
 
 	Unfinished []Unfinished `cbor:"21,keyasint,omitempty"` // see ended.go
 
+	Steps   int              `cbor:"22,keyasint,omitempty"` // of the Commit that staged Merge
+	Stepped []branch.Version `cbor:"23,keyasint,omitempty"` // at which some of those have been revealed
+
 	RowWriter branch.RowWriter `cbor:"31,keyasint,omitempty"` // see Claim
 	Still     branch.Hold      `cbor:"80,keyasint,omitempty"`
 	Repeated  bool             `cbor:"81,keyasint,omitempty"` // it has applied a Commit.Repeat

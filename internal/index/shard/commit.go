@@ -33,6 +33,8 @@ type Commit struct {
 	Carried []int `cbor:"15,keyasint,omitempty"`
 	Defer   bool  `cbor:"16,keyasint,omitempty"` // it may join the branch's tail
 	Frees   int64 `cbor:"17,keyasint,omitempty"` // about how many bytes of the branch's contents it makes garbage
+	// Steps is how many of Parts, from the first, may each be revealed at a version of its own. Some write follows them.
+	Steps int `cbor:"18,keyasint,omitempty"`
 
 	Passes bool `cbor:"80,keyasint,omitempty"` // see Still
 	Repeat bool `cbor:"81,keyasint,omitempty"` // an earlier attempt at Request may still be on its way

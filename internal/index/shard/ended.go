@@ -12,9 +12,10 @@ import (
 
 // Unfinished is a merge that may still be staged or, once it has Ended, be revealed again.
 type Unfinished struct {
-	ID       branch.MergeID `cbor:"1,keyasint"`
-	Ended    bool           `cbor:"2,keyasint,omitempty"`
-	Revealed branch.Version `cbor:"3,keyasint,omitempty"`
+	ID       branch.MergeID   `cbor:"1,keyasint"`
+	Ended    bool             `cbor:"2,keyasint,omitempty"`
+	Revealed branch.Version   `cbor:"3,keyasint,omitempty"`
+	Stepped  []branch.Version `cbor:"4,keyasint,omitempty"`
 }
 
 func (b *Branch) unfinished(id branch.MergeID) int {
@@ -26,8 +27,8 @@ func (b *Branch) over(id branch.MergeID) bool {
 	return id <= b.Finished && (i < 0 || b.Unfinished[i].Ended)
 }
 
-// end notes that a merge is over, and returns the version that it revealed, now or before.
-func (b *Branch) end(m *MergeStep, revealed branch.Version) branch.Version {
+// end notes that a merge is over, and returns how it ended, now or before.
+func (b *Branch) end(m *MergeStep, ended Unfinished) Unfinished {
 	b.Unfinished = slices.DeleteFunc(slices.Clone(b.Unfinished), func(u Unfinished) bool { return u.ID < m.ID && !slices.Contains(m.Earlier, u.ID) })
 	for _, id := range append(slices.Clone(m.Earlier), m.ID) {
 		if id > b.Finished {
@@ -37,10 +38,10 @@ func (b *Branch) end(m *MergeStep, revealed branch.Version) branch.Version {
 	b.Finished = max(b.Finished, m.ID)
 	i := b.unfinished(m.ID)
 	if i < 0 {
-		return b.Revealed
+		return Unfinished{Revealed: b.Revealed}
 	}
 	if !b.Unfinished[i].Ended {
-		b.Unfinished[i].Ended, b.Unfinished[i].Revealed = true, revealed
+		b.Unfinished[i] = ended
 	}
-	return b.Unfinished[i].Revealed
+	return b.Unfinished[i]
 }

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"bytes"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/branch"
@@ -23,9 +25,42 @@ type lock struct {
 	Writes []string `cbor:"2,keyasint,omitempty"` // sorted
 }
 
+// largeLock is the last one that was long to decode, since every write to its branch needs it. It goes by its stored form, so it is never stale.
+var largeLock atomic.Pointer[decodedLock]
+
+const largeLockBytes = 64 << 10
+
+type decodedLock struct {
+	lock
+	stored []byte
+}
+
+func keepDecoded(l lock, stored []byte) {
+	if len(stored) >= largeLockBytes {
+		largeLock.Store(&decodedLock{l, bytes.Clone(stored)})
+	}
+}
+
 func (s State) lock(id branch.ID) lock {
-	l, _ := load[lock](s, locks.of(id))
+	stored, ok := s.KV.Get(locks.of(id))
+	if !ok {
+		return lock{}
+	}
+	if large := largeLock.Load(); large != nil && bytes.Equal(large.stored, stored) {
+		return large.lock
+	}
+	l := decode[lock](stored)
+	keepDecoded(l, stored)
 	return l
+}
+
+func (s *step) unlock(id branch.ID) {
+	if large := largeLock.Load(); large != nil {
+		if stored, _ := s.KV.Get(locks.of(id)); bytes.Equal(large.stored, stored) {
+			largeLock.CompareAndSwap(large, nil)
+		}
+	}
+	s.w.Delete(locks.of(id))
 }
 
 func (l lock) bars(c *Commit, closed bool) bool {
@@ -62,21 +97,23 @@ func (s *step) stage(b *Branch, c *Commit) error {
 		return ErrConflict
 	}
 	whole := *c
-	whole.Writes = slices.Concat(c.Writes, slices.Concat(ahead...))
+	whole.Writes = slices.Concat(c.Writes, decodeWrites(ahead))
 	if err := s.admit(b, &whole); err != nil {
 		return err
 	}
 	s.refer(b, whole.Writes, c.Uploads, false)
 	s.unstage(c.Branch, b)
-	keys := keysOf(whole.Writes)
-	slices.Sort(keys)
-	s.w.Set(locks.of(c.Branch), codec.Marshal(lock{c.Reads, keys}))
+	l := lock{c.Reads, keysOf(whole.Writes)}
+	slices.Sort(l.Writes)
+	stored := codec.Marshal(l)
+	keepDecoded(l, stored)
+	s.w.Set(locks.of(c.Branch), stored)
 	s.w.Set(staged.of(c.Branch), codec.Marshal(c.Writes))
 	for i, writes := range ahead {
-		s.w.Set(staged.key(uint64(c.Branch), uint64(i)), codec.Marshal(writes))
+		s.w.Set(staged.key(uint64(c.Branch), uint64(i)), writes)
 	}
 	s.forgetParts(c.Branch, c.Merge)
-	b.Merge = c.Merge
+	b.Merge, b.Steps = c.Merge, c.Steps
 	s.save(c.Branch, b)
 	return nil
 }
@@ -95,40 +132,65 @@ func (s *step) closeMerge(m *MergeStep) (branch.Version, error) {
 	return s.now, nil
 }
 
-// finishMerge returns the version that stamps what the merge revealed.
-func (s *step) finishMerge(m *MergeStep, reveal bool) branch.Version {
+// reveal applies the next of a large merge's Steps, so that writes of other keys get in between, or else all that is left.
+// Nobody sees a part of it: while it is closed there are no cuts, and its keys can be neither read nor written.
+func (s *step) reveal(m *MergeStep) Result {
+	b := s.Branch(m.Target)
+	if b.Merge != m.ID || !b.Closed || len(b.Stepped) >= b.Steps {
+		return s.finishMerge(m, true)
+	}
+	part := staged.key(uint64(m.Target), uint64(len(b.Stepped)))
+	writes := decodeWrites(s.valuesUnder(part))
+	s.change(&b, Change{Branch: m.Target}, writes, nil)
+	s.unreferAll(writes)
+	s.w.Delete(part)
+	b.Stepped = append(slices.Clip(b.Stepped), s.now)
+	s.save(m.Target, &b)
+	return Result{Version: s.now, More: true}
+}
+
+// finishMerge returns the versions that stamp what the merge revealed.
+func (s *step) finishMerge(m *MergeStep, reveal bool) Result {
 	b := s.Branch(m.Target)
 	if b.dropped {
-		return 0
+		return Result{}
 	}
 	s.forgetParts(m.Target, m.ID)
-	var revealed branch.Version
+	ended := Unfinished{ID: m.ID, Ended: true}
 	if b.Merge == m.ID {
-		if writes := s.stagedWrites(m.Target); reveal && len(writes) > 0 {
+		writes := s.stagedWrites(m.Target)
+		if reveal && len(writes) > 0 {
 			s.change(&b, Change{Branch: m.Target}, writes, nil)
-			revealed = s.now
+			ended.Revealed, ended.Stepped = s.now, b.Stepped
 		}
-		s.unstage(m.Target, &b)
+		s.forgetStaged(m.Target, &b, writes)
 	}
-	revealed = b.end(m, revealed)
+	ended = b.end(m, ended)
 	s.save(m.Target, &b)
-	return revealed
+	return Result{Version: ended.Revealed, Stepped: ended.Stepped}
 }
 
 func (s State) stagedWrites(id branch.ID) []Version {
-	return slices.Concat(s.writesUnder(staged.of(id))...)
+	return decodeWrites(s.valuesUnder(staged.of(id)))
 }
 
 func (s *step) unstage(id branch.ID, b *Branch) {
-	if b.Merge == 0 {
-		return
+	if b.Merge != 0 {
+		s.forgetStaged(id, b, s.stagedWrites(id))
 	}
-	for _, v := range s.stagedWrites(id) {
+}
+
+func (s *step) forgetStaged(id branch.ID, b *Branch, writes []Version) {
+	s.unreferAll(writes)
+	s.unlock(id)
+	s.deleteUnder(staged.of(id))
+	b.Merge, b.Closed, b.Steps, b.Stepped = 0, false, 0, nil
+}
+
+func (s *step) unreferAll(writes []Version) {
+	for _, v := range writes {
 		for _, id := range v.Blobs {
 			s.unrefer(v.Key[0], id)
 		}
 	}
-	s.w.Delete(locks.of(id))
-	s.deleteUnder(staged.of(id))
-	b.Merge, b.Closed = 0, false
 }

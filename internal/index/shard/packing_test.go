@@ -36,7 +36,7 @@ func TestAPackedCommitHasAllThatCBORWould(t *testing.T) {
 	want := Command{Commit: new(Commit), Reign: 5, Time: -6}
 	c := want.Commit
 	fill(reflect.ValueOf(c).Elem(), new(uint64))
-	c.Merge, c.Parts, c.Carried = 0, 0, nil
+	c.Merge, c.Parts, c.Steps, c.Carried = 0, 0, 0, nil
 	for i := range c.Writes {
 		c.Writes[i].From, c.Writes[i].Size = 0, 0
 	}

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"bytes"
+	"slices"
+	"sync"
 
 	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/branch"
@@ -27,20 +29,34 @@ func (s *step) keepPart(p *Part) error {
 	return nil
 }
 
-func (s State) partsOf(c *Commit) [][]Version {
+func (s State) partsOf(c *Commit) [][]byte {
 	if c.Parts == 0 {
 		return nil
 	}
-	return s.writesUnder(parts.key(uint64(c.Branch), uint64(c.Merge), c.Attempt))
+	return s.valuesUnder(parts.key(uint64(c.Branch), uint64(c.Merge), c.Attempt))
 }
 
 func (s *step) forgetParts(id branch.ID, merge branch.MergeID) {
 	s.deleteUnder(parts.key(uint64(id), uint64(merge)))
 }
 
-func (s State) writesUnder(prefix []byte) (runs [][]Version) {
+func (s State) valuesUnder(prefix []byte) (values [][]byte) {
 	for _, value := range s.under(prefix) {
-		runs = append(runs, decode[[]Version](bytes.Clone(value)))
+		values = append(values, bytes.Clone(value))
 	}
-	return runs
+	return values
+}
+
+// decodeWrites joins some parts. It decodes them side by side, since the whole shard waits.
+func decodeWrites(stored [][]byte) []Version {
+	if len(stored) == 1 {
+		return decode[[]Version](stored[0])
+	}
+	runs := make([][]Version, len(stored))
+	var decoding sync.WaitGroup
+	for i := range stored {
+		decoding.Go(func() { runs[i] = decode[[]Version](stored[i]) })
+	}
+	decoding.Wait()
+	return slices.Concat(runs...)
 }

@@ -36,7 +36,7 @@ func (m *Merger) conclude(ctx context.Context, decision manifest.Decide) (*manif
 			return nil, err
 		}
 	}
-	var revealed branch.Version
+	var revealed []branch.Version
 	if outcome.Merge.Verdict == manifest.Committed {
 		fault.Point("merge.rows-committed")
 		revealed, err = m.Index.Reveal(ctx, plan.Target, plan.ID, earlier...)
@@ -47,7 +47,11 @@ func (m *Merger) conclude(ctx context.Context, decision manifest.Decide) (*manif
 		return nil, err
 	}
 	fault.Point("merge.resolved")
-	_, err = m.Manifest.Do(ctx, manifest.Command{Finish: plan.ID, Revealed: revealed})
+	finish := manifest.Command{Finish: plan.ID}
+	if last := len(revealed) - 1; last >= 0 {
+		finish.Stepped, finish.Revealed = revealed[:last], revealed[last]
+	}
+	_, err = m.Manifest.Do(ctx, finish)
 	fault.Point("merge.finished")
 	return outcome.Merge, err
 }

@@ -15,7 +15,7 @@ func (m *Merger) ours(ctx context.Context, plan *branch.Merge, space Space) (rec
 	source := branch.Instant{View: plan.Source, Cut: plan.Layers[0]}
 	switch {
 	case plan.Undo != nil:
-		records, err = m.replaced(ctx, source, plan.Undo.Revealed, space)
+		records, err = m.replaced(ctx, source, plan.Undo, space)
 	case plan.Comparing:
 		records, err = m.differing(ctx, source, plan, space)
 	default:
@@ -88,14 +88,16 @@ func nearest(records []index.Record) []index.Record {
 }
 
 // replaced returns what the target had before a merge, at each key that it revealed. These land as new writes.
-func (m *Merger) replaced(ctx context.Context, before branch.Instant, revealed branch.Version, space Space) ([]index.Record, error) {
-	if revealed == 0 {
+func (m *Merger) replaced(ctx context.Context, before branch.Instant, undo *branch.Undo, space Space) ([]index.Record, error) {
+	if undo.Revealed == 0 {
 		return nil, nil
 	}
-	written, err := m.Index.WrittenBetween(ctx, before.View, revealed-1, revealed, space.id)
+	stamps := append(slices.Clip(undo.Stepped), undo.Revealed)
+	written, err := m.Index.WrittenBetween(ctx, before.View, stamps[0]-1, undo.Revealed, space.id)
 	if err != nil {
 		return nil, err
 	}
+	written = slices.DeleteFunc(written, func(r index.Record) bool { return !slices.Contains(stamps, r.Stamp.From) })
 	records, err := m.read(ctx, before, space, written)
 	for i, record := range records {
 		records[i] = index.Record{Key: record.Key, Entry: record.Entry}
