@@ -76,7 +76,8 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, root string, reques
 		w.splice = func(old []blob.Extent, writes []storedWrite) ([]blob.Extent, error) {
 			return t.splice(ctx, view, old, writes)
 		}
-		if len(ops) == 0 || txn.Get(index.Files, writtenKey).Stamp.Branch != view.Branch {
+		// Nobody asks whether main has written, and to read that would make each of its writes wait for each merge.
+		if len(ops) == 0 || view.Branch != branch.Main && txn.Get(index.Files, writtenKey).Stamp.Branch != view.Branch {
 			txn.Put(index.Files, writtenKey, &index.Entry{})
 		}
 		for i := range ops {

@@ -12,7 +12,7 @@ import (
 //   - Right after a directory's record come its times, once they have changed.
 //     Kept apart, they can be set without being read, so writers in one directory
 //     neither retry nor conflict.
-//   - The record at writtenKey tells, by its stamp, whether a branch has written. Each merge of files renews it.
+//   - The record at writtenKey tells, by its stamp, whether a fork has written. Each merge of files renews it.
 const writtenKey = "\x00\x00\x00"
 
 // Key returns the index key of a path.

@@ -14,6 +14,8 @@ import (
 	"github.com/tinedb/tine/test/cluster"
 )
 
+func filesOf(b client.Branch) *client.Files { return client.OpenFiles(b.Doors, b.Credentials) }
+
 // sizesIn counts the objects under a prefix, by size.
 func sizesIn(ctx context.Context, b client.Branch, prefix string) (map[int64]int, error) {
 	sizes := map[int64]int{}
@@ -79,4 +81,29 @@ func TestALargeMergeLetsOtherWritesInAndIsSeenWhole(t *testing.T) {
 		requireSizes(target, map[int64]int{1: before})
 		requireObject(t, target, "other", []byte("between"))
 	}
+}
+
+func TestAMergeThatIsLandingHoldsUpNoOtherFile(t *testing.T) {
+	t.Parallel()
+	c, ctx := cluster.Start(t, cluster.Options{Faults: true}), t.Context()
+	main := filesOf(c.Branch(t, "main"))
+	require.NoError(t, main.Mkdir(ctx, "apart", 0o755))
+	source := c.Fork(t, "main")
+	require.NoError(t, filesOf(source).WriteFile(ctx, "merged", []byte("x"), 0o644))
+
+	landing, release := c.StallAll(t, "merge.rows-committed")
+	done := make(chan error, 1)
+	go func() {
+		_, err := c.Client.Merge(ctx, api.MergeRequest{Branch: source.Name})
+		done <- err
+	}()
+	require.Eventually(t, landing, time.Minute, 10*time.Millisecond)
+	patient, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	require.NoError(t, main.WriteFile(patient, "apart/other", []byte("y"), 0o644))
+	release()
+	require.NoError(t, <-done)
+	entries, err := main.ReadDir(ctx, "")
+	require.NoError(t, err)
+	require.Len(t, entries, 2)
 }
