@@ -543,6 +543,10 @@ LANGUAGE plpgsql STABLE AS $$
 BEGIN
     IF tag ~ '^(ALTER|DROP) (TABLE|INDEX|VIEW|SEQUENCE|TRIGGER|FUNCTION|TYPE)$' THEN
         touched := touched || ARRAY(SELECT d.object FROM jsonb_to_recordset(tine.dropped()) AS d (object oid));
+        IF tag = 'ALTER TABLE' THEN -- which does not tell of an identity's sequence
+            touched := touched || ARRAY(SELECT o.object::oid FROM tine.objects o WHERE to_xid = '9223372036854775807' AND o.kind = 'sequence' AND o.object > 0
+                EXCEPT SELECT seqrelid FROM pg_sequence);
+        END IF;
         RETURN QUERY SELECT o.kind, o.object FROM tine.objects o
             WHERE to_xid = '9223372036854775807' AND o.kind IN ('schema', 'table', 'view', 'sequence', 'function', 'type')
               AND (o.object = ANY (touched::int8[]) OR o.object < 0) -- see tine.follow_upgrade
