@@ -59,7 +59,7 @@ func TestALargeMergeLetsOtherWritesInAndIsSeenWhole(t *testing.T) {
 		done := make(chan error, 1)
 		go func() {
 			var err error
-			merged, err = c.Client.Merge(ctx, api.MergeRequest{Branch: source.Name})
+			merged, err = c.Client.Merge(ctx, api.MergeRequest{Branch: source.Name, KeepSeconds: new(600.0)})
 			done <- err
 		}()
 		require.Eventually(t, stepped, time.Minute, 10*time.Millisecond)
