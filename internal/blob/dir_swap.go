@@ -285,7 +285,8 @@ func (d *dir) clearSwaps(path string, age time.Duration) error {
 		}
 		s, noted, noteErr := readNote(aside)
 		if noteErr == nil && (age == 0 || time.Since(noted) >= age) {
-			if noteErr = d.fetchBeside(s, aside); noteErr == nil {
+			noteErr = d.fetchBeside(s, aside)
+			if noteErr == nil {
 				noteErr = d.clearAside(s, aside, aside)
 			}
 		}

@@ -61,7 +61,8 @@ func (x *Index) sendParts(ctx context.Context, id branch.ShardID, c *shard.Commi
 		}
 	}
 	for size, n := 0, 0; n < len(c.Writes); n++ {
-		if size += weight(c.Writes[n]); size < partBytes {
+		size += weight(c.Writes[n])
+		if size < partBytes {
 			continue
 		}
 		if err := send(n + 1); err != nil {
