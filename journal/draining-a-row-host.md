@@ -4,6 +4,8 @@
 
 A branch kept its home for life, and so did all that descended from it. One prepared branch could keep a host from being retired for months.
 
+[Sharing a loss](sharing-a-loss.md) has what has changed since: hosts take turns, moves share transactions, and reverts survive.
+
 ## Options
 
 | Option | Outcome |

@@ -24,7 +24,7 @@ In a collapse the heir's backends also starved its node, whose vote the manifest
 | **Move first, a branch that a client waits for before the rest** | Chosen. The new primary only has to give rows away. |
 
 **Not after every promotion.** A standby with a machine to itself is idle, and with two hosts, emptying it would double the other's load. So the manifest records where each primary runs, and only a host that has come to another's machine is emptied.
-The timeline dates that news, since nodes may know one machine by two addresses.
+PostgreSQL's timeline dates that news, since nodes may know one machine by two addresses.
 
 **One node moves them all.** If each door moved its own clients' branches, each would open five connections to the new primary.
 
@@ -35,7 +35,7 @@ A door that forwards would cost 135 µs for every later query. So a relay whose 
 
 ## What each step gave
 
-Four servers of one core, 55 to 65% busy, 85 to 120 branches on each, no mounts. The machine was shared, and each line is one run, so the last three differ by less than their noise.
+Four servers of one core, 45 to 65% busy, 85 to 120 branches on each, no mounts. The machine was shared, and each line is one run, so differences of a second or two are noise. In all, files and objects were back in 2.5 s.
 
 | | The longest wait for rows, s | The first moves took, s | The host was empty after, s |
 |---|---|---|---|
@@ -45,8 +45,12 @@ Four servers of one core, 55 to 65% busy, 85 to 120 branches on each, no mounts.
 | A client gives up after 3 s, on a noisier machine | 13.8 | 2.5 to 3.1 | Over 18 |
 | It gives up only on a move that is slower than the others | 8.1; 8.5 | 1.2 to 2.4 | 9 |
 
+Rows are back in 6 s only at best, and never within 2 s of the promotion. That is not met.
+
 **A move is some sixty round trips,** and on a full core each waits 10 to 50 ms for its backend to run. More at once would only have meant more cold backends. Each move still follows its own protocol, and `base/share.Batch` gathers those that
 reach the same step: a cut, a mirror, the hold with its fence. A branch that is large, has changed its schema or is being written takes that step alone.
+
+The first form took a batch's cuts in one transaction. A snapshot takes its own transaction for committed, so a later one did not always cover it. Each now has its own, and only the last waits for the log.
 
 **The fourth line was a timeout that was shorter than what it bounded.** Clients that gave up were served on the heir by cold doors, which slowed the other moves past the limit too. Two more of that kind were found:
 
@@ -54,6 +58,33 @@ reach the same step: a cut, a mirror, the hold with its fence. A branch that is 
 |---|---|---|
 | A probe of a host | After 3 s it ended all work there, copies included, and its own connection. That is how a busy host came to "not answer" two logins. | The host is passed over after 3 s, and work ends after 12. |
 | A cut | After 0.5 s without the steward's answer, the asker took it again, on a new connection. | It waits three times as long while the steward is heard. |
+
+## The bounds
+
+`make failures FAILURES='--servers 4 --no-mount --main-rate 100 --record none --residents 90 --warm 42'`, once for each fault. Other work kept the machine's load near 100 and used the same cores, so the waits are too long by an unknown amount.
+The servers' own work was 35 to 65%. No answer was wrong, and no rollout failed.
+
+| | Bound | `leader` | `slow-heir` | `main` | `slow` |
+|---|---|---|---|---|---|
+| Promotion, s | | 3.1 | 2.8 | 2.8 | |
+| Files and objects, s | 3 | 2.4 | 2.4 | 1.9 | 0.4 |
+| Forks, s | 3 | 1.2 | 1.4 | 1.4 | 0.1 |
+| Rows, s | 6 | **13.0** | **8.8** | 5.4 | 2.1 |
+| After the promotion, s | 2 | **10.4** | **8.8** | 2.0 | |
+| Other servers' rows, s | 2 | 1.5 | **3.0** | | |
+| The largest share of the lost branches | 2 | 1.4 | 1.4 | | |
+| Of the lost CPU | 2 | 1.8 | **2.2** | | |
+| The slow server's turns, % | 50 | | | | **80** |
+
+A slow heir no longer collapses the cluster. What stands between 8 s and the limit, which is the promotion and a few tenths:
+
+| Seconds | Go to | To try |
+|---|---|---|
+| 0.4 to 1 | The first connections to the new primary, until the manifest knows | |
+| 1.2 to 2.4 | The moves: one mirror of the parent, and two of the branch | Copy a small branch once, under the hold |
+| 0.5 to 3 | The clients' first statements. Each repeats an open transaction, which needs a backend of its own, and those start cold. | Have the survivors' pools start and warm them while they wait for the promotion |
+
+A slow server is not noticed, since its node has priority and so no queue. The probe's own delay would show it. That needs a host to get fewer turns and not none, or a burst would all go to the rest.
 
 ## The stand-in's lease
 
