@@ -40,6 +40,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [One instant for a move in a local mount](one-instant-in-a-local-mount.md)
 - [A name that has moved is still the ancestor](moved-ancestors.md)
 - [Moving live branches off a row host](draining-a-row-host.md)
+- [Sharing the load of a lost machine](sharing-a-loss.md)
 - [Seeding a row host, and migrations that hold up one table](seeding-and-migrations.md)
 
 ## Merges

@@ -34,8 +34,9 @@ class Bench:
         self.stem, self.start = cluster.keep / f"bench{part}", start
         flags = flags + ["--part", f"{part}/2", "--main-rate", str(options.main_rate), "--trace", f"{self.stem}.trace", *DATA]
         flags += ["--start-at", datetime.datetime.fromtimestamp(start, datetime.UTC).isoformat()] + ["--mount"] * options.mount
+        most = max(2 * options.residents * options.servers * options.cores_each, 256)
         with open(f"{self.stem}.json", "w") as out, open(f"{self.stem}.log", "w") as log:
-            command = ["tine", "bench", "--fair", "--json", "--sample", "1s", "--live", str(2 * options.residents * options.servers * options.cores_each), *flags]
+            command = ["tine", "bench", "--fair", "--json", "--sample", "1s", "--live", str(most), *flags]
             self.process = subprocess.Popen(command, stdout=out, stderr=log, env=cluster.env)
 
     def result(self) -> Any:
