@@ -6,7 +6,7 @@
 DO $$
 DECLARE
     usual CONSTANT text := current_setting('lock_timeout');
-    wait CONSTANT int := least(0.8 * (SELECT setting::int FROM pg_settings WHERE name = 'deadlock_timeout'), 800);
+    wait CONSTANT int := least(0.8 * (SELECT reset_val::int FROM pg_settings WHERE name = 'deadlock_timeout'), 800); -- the writers', not this session's
     patience CONSTANT interval := '5 s';
     tables regclass[] := ARRAY(SELECT c.oid FROM tine.tables JOIN pg_class c ON c.oid = relation WHERE relkind IN ('r', 'p') ORDER BY id);
     wanted regclass;
