@@ -75,6 +75,32 @@ With 1,000 tables, listing one table's columns after an `ALTER TABLE` took 519, 
 - ActiveRecord's first `'jsonb'::regtype` after a DDL failed with "function does not exist": a transaction hears of functions that another connection has made only when it takes a new lock.
 - JDBC asks the catalogs about the table and column number in a row description, which were those of Tine's views. The binder now carries each result's origin.
 
+## Joins
+
+One table's constraints, by `information_schema.table_constraints` joined to `constraint_column_usage`, took 3 s in a fork and 7 ms on main. A schema tool asks that of each table.
+The first guess, in an independent trial, was the view's estimate of one row, and its cure to compute that view once for each copy. But main's plan has the same estimate and the same nested loops.
+The difference was that PostgreSQL's own rows came through a security barrier, which takes no parameter from a join. Each step read all 3,600 of `pg_attribute`'s again.
+
+| Option | Against it |
+|---|---|
+| Compute the slow views once | It mends only those views, and costs each copy their time. |
+| Drop the barrier | A cheap function of the user's could be shown main's rows before the filter. |
+| **Copy PostgreSQL's own rows into indexed tables, once for each release** | Kept. Only temporary objects stay behind the barrier. |
+
+After a fork's own DDL the plans were still bad: the planner can give parameters to a subquery, but not to the `unnest` that holds a layer, and so to no arm of the union. `OFFSET 0` makes it a subquery.
+
+Milliseconds with 60 tables, the best of three on a busy machine. Each column adds one change.
+
+| | Main | Before | The copy | And the layer as a subquery |
+|---|---|---|---|---|
+| That query | 6–11 | 2,974 | 24 | 23 |
+| With `columns` too, as drizzle-kit has it | 14–36 | 2,852 | 21 | 30 |
+| Foreign keys with their columns | 12–27 | 368 | 11 | 16 |
+| The same after an `ALTER TABLE` | | 100 | 923 | 25 |
+| ActiveRecord's foreign keys, after it | 1 | 71 | 60 | 4 |
+
+ActiveRecord's list of one table's columns still takes 9 to 13 ms against 0.7. That was not traced.
+
 ## Two counters on a row host
 
 On a host a relation has main's OID, and a type, function or temporary table has the host's. Both counters start at 16384, so on a small database they meet. The copied facts were keyed by OID alone, and

@@ -106,3 +106,26 @@ For 10,000 rows, the servers' CPU for an insert fell from 640 to 160 ms, and for
 
 A second reader found that an `UPDATE … FROM` which came to a row twice fired such a trigger twice, since a set drops the second only once it is gathered. That showed as a false error, or a counter that ran double. Those statements go row by row again.
 Loads that raced `setval`, in the fork and on main, drew no key twice.
+
+## Upserts
+
+`ON CONFLICT` went row by row, at 35 to 64 times PostgreSQL's time by an independent measurement (a model's).
+
+| Option | Against it |
+|---|---|
+| Teach the set's own function to find rivals and assign columns | A second implementation of `SET`, with its casts, and of waiting for a rival. Not built. |
+| Gather all the rows first | A small statement that fails would have computed, and drawn, for all of them. Not built. |
+| **Leave the rows after the 64th to a generated function in the user's own terms** | Kept. It runs an `UPDATE` and a plain `INSERT`, which are translated like any function's and go as sets. If they fail or do not add up, it runs the upsert as written. |
+
+A proposed row is checked before it is left, since PostgreSQL checks one that it then keeps out. A key that comes twice is found by the outer statement, which alone sees all the sets.
+
+Milliseconds for 10,000 rows, half of which conflict, in a table of 100,000 with a second unique index. One run each on a busy machine, and the first two columns' forks were on a row host.
+
+| | PostgreSQL | Row by row | PostgreSQL | As sets |
+|---|---|---|---|---|
+| `DO NOTHING` | 100 | 3,254 | 65 | 244 |
+| `DO UPDATE` | 242 | 2,092 | 174 | 331 |
+
+The first version passed every comparison and gained nothing: the binder calls a node that it has not met unknown, so each clause seemed unfit. The test that counts locks found that.
+
+Still row by row: a table with triggers, partitions or a key to itself; a clause with `WHERE`, a parameter, a subquery or a volatile call; a partial or computed arbiter; and `RETURNING xmax`.

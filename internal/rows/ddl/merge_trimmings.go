@@ -32,7 +32,7 @@ func (m *Merge) trimmings(merged *schema.Table, all []*schema.Table) {
 	merged.Secured = merged.RowSecurity && slices.ContainsFunc(all, func(t *schema.Table) bool { return t.Secured })
 	if secure && forced && merged.Refused == "" {
 		merged.Refused = forcedRowSecurity
-	} else if wasSecure && wasForced && !(secure && forced) && merged.Refused == forcedRowSecurity {
+	} else if wasSecure && wasForced && (!secure || !forced) && merged.Refused == forcedRowSecurity {
 		merged.Refused = ""
 	}
 }

@@ -25,9 +25,5 @@ def addresses(program: str, sql: Sequence[str], s3: Sequence[str], file: Sequenc
         if done.returncode:
             raise TineError(f"{done.stderr.strip()}; `access.direct` needs no relay")
         told = json.loads(done.stdout)
-        _known[key] = (
-            time.monotonic() + _TRUSTED_FOR,
-            f"{told['PGHOST']}:{told['PGPORT']}",
-            told["AWS_ENDPOINT_URL"].removeprefix("http://"),
-        )
+        _known[key] = time.monotonic() + _TRUSTED_FOR, f"{told['PGHOST']}:{told['PGPORT']}", told["AWS_ENDPOINT_URL"].removeprefix("http://")
     return _known[key][1:]

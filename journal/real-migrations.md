@@ -1,0 +1,51 @@
+# Real migrations
+
+## The count
+
+Public applications' histories, in plain SQL. Each migration runs on plain PostgreSQL, and in a new fork that is then merged. One that is refused or does not land is counted, and is then run on main, so that the history goes on.
+At the end main's dump is compared with the plain database's. Tables are empty but for what the migrations insert, and main's owner is a superuser.
+
+| Used while tuning | Migrations | Before | After |
+|---|---|---|---|
+| Supabase Auth | 78 | 14 | 0 |
+| Supabase Storage | 80 | 50 | 1 |
+| Graphile Worker | 20 | 10 | 1 |
+| crates.io (Diesel) | 300 | 11 | 6, before an index could call a volatile function that only computes |
+| Lemmy (Diesel), its first 180 | 180 | 9 | Not run again |
+| Hatchet (goose) | 301 | 17 | Not run again |
+| Svix (sqlx) | 16 | 0 | Not run again |
+
+| Kept back, and run only afterwards | Migrations | After |
+|---|---|---|
+| Windmill (sqlx), its first 200 | 200 | 3 |
+| Concourse; Harbor | 152; 39 | 1; 0 |
+| Documenso; the first 250 each of Langfuse and Trigger.dev (all Prisma) | 674 | 0 |
+
+That is 4 of 1,065 kept back, or 0.4%, and no final dump differed. But those were not run before the change, and Prisma's migrations are plain. The harder ones above are still far from that.
+
+What is left, by how often it was met:
+
+| Refused | Met | What it would take |
+|---|---|---|
+| A function that changes the schema and goes on with static SQL, as partition managers do | 8 | Translations for each generation inside a shared copy |
+| Adding a label to an enum that is in a key | 5 | A key's field cannot change type in shared side tables. Copying the table would do, but it would then land whole. |
+| `ltree` | 2 | See [extensions](lent-extensions.md) |
+| Roles; landing a swap of partitioned tables, whose key's name is taken | 2 each | Roles belong to the server. The swap was not traced. |
+| `ALTER TYPE … ATTRIBUTE`; `INHERITS`; `xmin`; a trigger that refreshes a view; `COMMIT` in a loop of `EXECUTE`; landing a renamed label, or an unfinished partitioned index; a merge of 82 changes of type, which passed the count's two minutes | 1 each | |
+
+## An index that calls your function
+
+PostgreSQL folds an index's expressions for whoever reads the table, Tine's superuser included. So a merge refused any new index that reached one of the user's functions: 9 of the 111.
+
+| Option | Against it |
+|---|---|
+| A flag that says it was reviewed | A trainer would set it always, and a rollout's code would run as a superuser. |
+| Bind the body, and vet what it calls | A body is resolved when it runs, under any search path, and `x.f` is a call too. |
+| **Judge its words** | Kept. No function reached may be a definer, be volatile and more than one `SELECT`, or have `FROM`, `TABLE` or `EXECUTE`. No word may be the name of a built-in function that is not immutable, but for a short list that read the clock or formats. |
+
+At first this also let a merge replace the body under an existing index. That is safe for rights, and leaves the index holding the old results, so it stays refused.
+
+## Default privileges
+
+A merge makes objects first and repeats grants last, so replaying `ALTER DEFAULT PRIVILEGES` alone would miss the tables that the same branch made after it, and replaying it first would catch those made before.
+Each later object gets a grant of its own instead. That is exact but for a `REVOKE` where defaults are set both for the schema and for all.
