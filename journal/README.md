@@ -138,6 +138,8 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [The ceilings of real stores](lanes.md)
 - [What dies young never reaches the stores](young-blobs.md)
 - [Young blobs' contents, outside Pebble](annex.md)
+- [Young blobs stay where the log wrote them](contents-in-the-log.md)
+- [A fork's writes, which nobody applies](the-tail.md)
 - [When a blob can go](blob-reclaim.md)
 - [Counting held bytes](held-bytes.md)
 - [Many small edits to a large file](patches.md)

@@ -1,5 +1,7 @@
 # Young blobs' contents, outside Pebble
 
+The annex has since been [replaced by places in the log](contents-in-the-log.md).
+
 ## The problem
 
 [A profile](where-the-cpu-goes.md) of the fair rollout put 28% of the nodes in Pebble's flushes and compactions, half of it in Snappy. Nearly all the bytes were [young blobs](young-blobs.md), which never change and mostly die within minutes.

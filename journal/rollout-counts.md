@@ -29,6 +29,8 @@ These are the first counts, summed over the nodes. The lone run had four cores o
 | The mount process's allocations | 13,900 | 13,100 to 13,500 | 540 | 18,000 |
 | Their size, MB | 3.5 | 3.3 to 3.6 | 0.05 | 5.5 |
 
+[The tail](the-tail.md) has since lowered the keys and the nodes' allocations, and their bounds.
+
 Each bound is at least 13% above the worst run. Those of small counts are wider: a third group in a row made 123 fetches.
 So the test catches a rise by half in most counts, and not one by a tenth. Six rollouts share few syncs, so that count is far above a busy cluster's.
 The stand-ins' work, PostgreSQL's syncs and the keys that requests read outside a command are not counted.

@@ -48,7 +48,7 @@ CPU, in ms for each rollout, without the added latencies. Each row's two ran sid
 | Standard rollout on stand-ins, without value separation | 336, 500 | 67, 29 | 871, 1,006 |
 | The same, with it | 336, 424 | 67, 31 | 871, 920 |
 
-So it stays off where both stores are stand-ins. Both checkers turn it on.
+So it stayed off where both stores are stand-ins, until [the tail](the-tail.md). Both checkers turned it on.
 
 ## The wrong guess
 

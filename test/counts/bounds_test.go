@@ -9,7 +9,7 @@ var bounds = []struct {
 }{
 	{"Raft entries applied", "tine_raft_commands_total", 650, 8},
 	{"keys read", "tine_raft_key_reads_total", 160, 7},
-	{"keys written", "tine_raft_key_writes_total", 2500, 8},
+	{"keys written", "tine_raft_key_writes_total", 2300, 8},
 	{"syncs of the log", "tine_raft_log_syncs_total", 480, 8},
 	{"bytes in the log", "tine_raft_log_bytes_total", 5_400_000, 1500},
 	{"the door's own statements", "tine_sql_own_statements_total", 80, 0},
