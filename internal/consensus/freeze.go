@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -124,6 +125,9 @@ func (h *Host) StepFreeze(ctx context.Context, id string, step FreezeStep) error
 }
 
 func (g *Group) stepFreeze(ctx context.Context, req *freezeRequest) (*struct{}, error) {
+	if g.spec.Passes == nil {
+		fault.Point("consensus.freeze-strict")
+	}
 	if _, err := g.Barrier(ctx); err != nil { // a deposed leader could not tell
 		return nil, err
 	}
