@@ -67,6 +67,23 @@ A merge must know which tables its source has written, and asked each table's ve
 
 The filter has 729 bits, since the server's table of locks is small. A false "may have written" only waits, as before. Past 1,500 writers, or in a transaction with one snapshot, there is no filter. Main's server seldom has many where there are row hosts.
 
+## Merges and main's other keys
+
+There were three causes.
+
+- Every write of a file read the record that says whether a branch has written, and every merge renews that record. So each waited for each merge, and then ran again. Nobody asks that of main, so its writers no longer read it.
+- Every write decoded the staged merge's lock: 0.6 s for 200,000 objects. The last large one is now kept decoded.
+- One entry of the log revealed the whole merge: 3.2 s for those objects, on busy cores.
+
+| Option for the last | Outcome |
+|---|---|
+| Write the versions in several entries, all with the first one's stamp | Not built. A cached view that has passed that stamp would never fetch the rest. |
+| **Reveal in steps, each an ordinary change** | Chosen. The target is closed meanwhile, so nobody sees a part. A revert needs the list of stamps, since other writes lie between them. |
+
+Only objects go in steps, each with its past. A reader that meets a held key runs on before it waits, and half a tree could mislead it.
+Staging is still one entry, which counts each blob's references. So is giving a staged merge up.
+A write still waits if it adds a name to a directory to which a staged merge adds one, since both set its times.
+
 ## What stands in the way
 
 - **Each statement costs 20 to 70 ms to follow:** a description, a view, a trigger function, and for a conversion three tables and their indexes. So 200 statements hold their first table for 4 to 14 s, and the target is half a second.
