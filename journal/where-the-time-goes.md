@@ -107,8 +107,45 @@ In the burst of 16,392, 100 of the slowest 164 were on one server, and their tim
 3. Equal turns for unequal machines.
 4. A group's first statement on a host, which is two to three fifths of the slowest readies.
 
-The runs took 217 core-hours.
+5. A fork of a parent that has not changed still takes a new cut: a synchronous commit, and then a new mirror on each host. In the burst 55 calls at a time waited for cuts, 90 for mirrors and 44 for the manifest.
+
+Those runs took 217 core-hours.
 
 ## A second question
 
 Written before the second run. With the changes since, and with commits witnessed as on a real database, do **20** servers hold the same job, and have the costs that grow with age gone?
+
+**No, and yes.** The build was "Ask whether twenty servers now hold the job", with ten clients. Neighbours took 12% of the servers, against 2% the first time, and up to 39% of one. So the waits compare badly, and the counts well.
+The run was stopped after 540 s, with 5,732 rollouts ended and the rest checked as far as they had got. No answer was wrong, none failed, and 25 calls were repeated. Main was not audited. It took 57 core-hours.
+
+| From 370 to 450 s | 28 servers, before | 20 servers, after, with the witness |
+|---|---|---|
+| Served an hour, of 204,000 that arrived; most live | 186,000; 21,855 | 168,000; 23,095 |
+| Servers' CPU for a rollout | 3.3 s | **2.3 s** |
+| Of that: hosts; nodes; tunnel and kernel | 0.98; 0.82; 1.03 | 0.79; 0.58; 0.68 |
+| Mounts' CPU for it | 370 ms | 200 ms |
+| Listings asked for it | 440 | **6** |
+| Statements composed, on all nodes | 21% | 39% |
+| Running backends that prune or count versions | 15 of 39 | Neither is among the ten busiest statements |
+| Servers' cores: computing; sending; taken by neighbours; idle | 51%; 24%; 2%; 23% | 46%; 20%; 12%; 22% |
+| Ready, p50; p99 | 733; 3,110 ms | 1,264; 6,542 ms |
+| Commit, over the whole run | 18; 119 ms | 98; 436 ms |
+| The first burst of 8,200, with cold doors: all ready; p50; p99 | 7.7 s; 541; 3,519 ms | 10.9 s; 1,295; 7,366 ms |
+
+The second burst's clients did not start together, so it is left out. These gains are of many changes at once, each of which has its own page.
+
+- The three slowest servers now got 412 to 930 rollouts, and most others over 1,400. Those few still waited up to three times as long as the rest.
+- All of the slowest 1% of readies were on two clients, which had lost 23% and 35% to their neighbours. Half of that time passed before their first call.
+- **Commits are now the longest wait:** 9 of a rollout's 52 s. Of 152 backends at work on hosts, 85 waited for a standby. Main's eight writers fell from 600 rows a second to 250, since each waits for its witness.
+
+## A hundred servers, on paper
+
+| What grows | Measured | At 100 |
+|---|---|---|
+| The witness | Three copies' work for a marker | The same for each server |
+| The manifest | 90 µs on every node for each call | The same share of each node at the same rate. A burst of 8,192 in 5 s takes a seventh of a core. |
+| Main's connections | 14 for each server, at 20 and at 28. Under a quarter had been idle for 20 s, so a timeout would save little. | **1,400.** Each node keeps one for each of five kinds of work, a probe, a keeper's two and its follower's. Sharing the reserves is the next step. |
+| Main's CPU | 4.3 cores for 28 hosts, with 1,800 rows a second | About 12 |
+| A bulk write on main | Not run here. Each host still reads it from main. | 20 minutes of main's CPU for a million rows, at 12 µs each. **That does not hold.** |
+
+Hosts already seed from each other, but a haul is not built so. It reads main's history in a snapshot that main vouches for, and a peer would have to pass on that snapshot, and hold its own pruning back for the taker.
