@@ -179,8 +179,10 @@ func (b *Branch) adviceFor(ctx context.Context, general *Statement, scope Scope,
 	known = b.askAdvice(ctx, a, values, largest < shape.TinyTable, scope, doubt)
 	if known.Advice != nil && known.Fickle {
 		r.advice.Set(theseValues, known)
+		r.advice.SetIfAbsent(anyValues, known) // which only says to ask
+	} else {
+		r.advice.Set(anyValues, known)
 	}
-	r.advice.SetIfAbsent(anyValues, known) // once some values have shown it to be fickle, it is for all
 	return known
 }
 

@@ -155,6 +155,12 @@ func (s *session) query(sql string, args ...string) ([][]string, error) {
 	if s.branch == nil {
 		return s.send(&Statement{SQL: sql}, args)
 	}
+	s.scope.Param = func(n int) ([]byte, bool) {
+		if n > len(args) {
+			return nil, false
+		}
+		return []byte(args[n-1]), false
+	}
 	for attempt := 0; ; attempt++ {
 		s.scope.Idle = s.conn.TxStatus() == 'I'
 		statement, err := s.branch.Rewrite(context.Background(), sql, s.scope)

@@ -72,6 +72,7 @@ type planNode struct {
 	Direction    string     `json:"Scan Direction"`
 	Condition    string     `json:"Index Cond"`
 	Filter       string     `json:"Filter"`
+	Once         string     `json:"One-Time Filter"`
 	JoinFilter   string     `json:"Join Filter"`
 	Startup      float64    `json:"Startup Cost"`
 	Total        float64    `json:"Total Cost"`
@@ -95,6 +96,7 @@ type demand struct {
 	share float64 // of its rows, in each loop
 	stops bool    // it may be left before its end, or must give its rows in order
 	inner bool
+	first bool // only the first rows of a sort of it are wanted
 }
 
 // TinyTable is a number of rows that any form reads in less time than a plan takes.
@@ -115,7 +117,8 @@ type planReader struct {
 	types   []string // of the nodes
 	filters bool     // a scan passes over rows by a condition
 	gambles bool     // one counts on stopping early
-	scans   bool     // one reads much of a table that is not tiny
+	// peculiar says that it scans a table that is not tiny, sorts a range that it takes for narrow, or has found a condition false.
+	peculiar bool
 }
 
 // Advise takes the result of views.OutlineSQL, and the number of rows in what stood for each table.
@@ -135,7 +138,7 @@ func (o *Outline) Advise(answer string, rows func(*schema.Table) int64) (*Advice
 		}
 	}
 	r.advice.Joins = slices.ContainsFunc(r.types, func(t string) bool { return t == "Nested Loop" || strings.HasSuffix(t, " Join") })
-	r.advice.Fickle = r.filters && r.gambles || r.scans
+	r.advice.Fickle = r.filters && r.gambles || r.peculiar
 	return &r.advice, nil
 }
 
@@ -143,7 +146,7 @@ func (r *planReader) node(n *planNode, d demand) {
 	if use, ok := r.outline.tagged(n.Filter); ok {
 		r.scan(n, d, use)
 	}
-	r.types = append(r.types, n.Type)
+	r.types, r.peculiar = append(r.types, n.Type), r.peculiar || n.Once == "false"
 	outerRows := n.Rows
 	for i := range n.Plans {
 		child := &n.Plans[i]
@@ -173,7 +176,7 @@ func (n *planNode) demandOn(child *planNode, d demand, outerRows float64) demand
 	case n.Type == "Merge Join":
 		return demand{loops: d.loops, share: min(d.share, child.shareWithin(n.Total)), stops: true}
 	case n.Type == "Sort", n.Type == "Hash", n.Strategy != "" && n.Strategy != "Sorted":
-		all.inner = d.inner
+		all.inner, all.first = d.inner, d.stops || d.first
 		return all
 	}
 	return d
@@ -209,7 +212,8 @@ func (r *planReader) scan(n *planNode, d demand, use int) {
 	*way = Way{Table: table, Inner: d.inner && n.Type != "Seq Scan"}
 	way.Whole = !way.Inner && read >= much*size
 	way.Dense = way.Whole && n.Rows*d.share >= much*size
-	r.scans = r.scans || way.Whole && read >= TinyTable
+	sortsRange := d.first && strings.ContainsAny(search.Condition, "<>")
+	r.peculiar = r.peculiar || sortsRange || way.Whole && read >= TinyTable
 	r.filters = r.filters || strings.Contains(n.Filter, " AND ")
 
 	walk := r.walk(table, n.Schema, search)

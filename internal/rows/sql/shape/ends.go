@@ -9,6 +9,15 @@ import (
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
+// appendedIn is appended for a use at any level.
+func (p *planner) appendedIn(u use) *schema.Column {
+	src, sources := p.sourceOf(u)
+	if src.Table != u.table {
+		return nil
+	}
+	return p.appended(src, sources)
+}
+
 // appended returns a column whose index the query may read up to its end, and in which it wants no null: see views.Read.
 func (p *planner) appended(src *analysis.Source, sources []*analysis.Source) *schema.Column {
 	for _, term := range src.Terms {

@@ -84,6 +84,12 @@ func (p *planner) uses(statement *pg.Node) (found []use) {
 	return found
 }
 
+// sourceOf returns a use that is no target among the items of its query.
+func (p *planner) sourceOf(u use) (*analysis.Source, []*analysis.Source) {
+	sources := p.Sources(u.query)
+	return sources[slices.IndexFunc(sources, func(src *analysis.Source) bool { return src.Item == u.item })], sources
+}
+
 // eachLevel visits the queries of a statement, and as queries its writes that search a table.
 func eachLevel(statement *pg.Node, visit func(s *pg.SelectStmt, target *pg.RangeVar)) {
 	syntax.Inspect(statement, func(n *pg.Node) bool {

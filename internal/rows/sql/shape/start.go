@@ -43,8 +43,7 @@ func (p *planner) findStarts() {
 		if read.Appended != nil && read.Appended.NeverNull() {
 			start.Appended = read.Appended
 		}
-		sources := p.Sources(u.query)
-		src := sources[slices.IndexFunc(sources, func(src *analysis.Source) bool { return src.Item == u.item })]
+		src, _ := p.sourceOf(u)
 		for _, term := range src.Terms {
 			p.narrowStart(&start, src, term)
 		}
