@@ -17,11 +17,17 @@ func (p *planner) mayScan(statement *pg.Node) bool {
 		!syntax.Contains(statement, func(n *pg.Node) bool { return n.GetLockingClause() != nil || n.GetInsertStmt() != nil })
 }
 
+// mayBeAppended reports whether the rows that main's plan counts may be those that main has appended since the cut. A survey would
+// count them too, where a search within the cut's end passes over none. A range that is grouped is taken for a report on many rows.
+func (p *planner) mayBeAppended(statement *pg.Node) bool {
+	groups := syntax.Contains(statement, func(n *pg.Node) bool { return len(n.GetSelectStmt().GetGroupClause()) > 0 })
+	return !groups && slices.ContainsFunc(p.used, func(u use) bool { return p.appendedIn(u) != nil })
+}
+
 // scans plans a query that reads many rows, at all its levels.
 func (p *planner) scans(statement *pg.Node) {
 	s, params := statement.GetSelectStmt(), syntax.CountParams(statement)
 	p.plan.Reads, p.plan.Params, p.plan.ScanMode = map[*pg.Node]views.Read{}, params, "plain"
-	groups := syntax.Contains(statement, func(n *pg.Node) bool { return len(n.GetSelectStmt().GetGroupClause()) > 0 })
 	for _, u := range p.used {
 		if p.Form.Scans[u.table] != views.Untouched && !u.table.Private {
 			p.plan.ScanMode = "layered"
@@ -32,9 +38,6 @@ func (p *planner) scans(statement *pg.Node) {
 		}
 		if way, ok := p.ways[u.relation]; ok && read.Scan == views.Joined && !way.Whole { // that form can be read only from end to end
 			read = way.read(p.Form.Layers)
-		}
-		if c := p.appendedIn(u); c != nil && read.Scan != views.Untouched && !groups { // main's plan may count rows that main has since appended
-			read = views.Read{Appended: c}
 		}
 		read.Params, read.Dense = params, p.ways[u.relation].Dense
 		p.plan.Reads[u.item] = read

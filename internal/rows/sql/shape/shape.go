@@ -111,7 +111,7 @@ func Choose(statement *pg.Node, in Input) Plan {
 		p.findStarts()
 	}
 	if p.Form.Advice == nil && slices.ContainsFunc(p.used, func(u use) bool { return !p.settled(statement, u) }) {
-		p.plan.Question = &Question{Tables: tablesOf(p.used), Params: syntax.CountParams(statement), MayScan: mayScan && !p.goesAround()}
+		p.plan.Question = &Question{Tables: tablesOf(p.used), Params: syntax.CountParams(statement), MayScan: mayScan && !p.goesAround() && !p.mayBeAppended(statement)}
 	}
 	return p.plan
 }
