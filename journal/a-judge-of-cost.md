@@ -36,11 +36,14 @@ With every cell run at every size it took 510 s of CPU. Now a listed cliff that 
 
 The constants were guessed before the first run, and have not been fitted to it: 200 buffers over five times plain's, and 50 over the growth.
 
-**A row host still varies.** Its readings fall into two sets from one cluster to the next: `with/recent` reads about 214 buffers or about 580, and `list/unnest` 208,000 or 309,000. The first guess was a snapshot
-that kept pages from being marked all-visible, and the second a commit that was not yet flushed. The judge now vacuums until they are marked, and the two sets remain. The way in which the host got its copy is a third guess, and untested.
+**A row host varied.** Its readings fell into two sets from one cluster to the next: `with/recent` read about 214 buffers or about 580. The first guess was a snapshot that kept pages from being marked all-visible, and the second a commit
+that was not yet flushed. The sizes of the host's tables showed the cause. The judge held reclaim first and let the host catch up afterwards, so the history of the load stayed on the host if it had been pulled late. In the other order, three runs agreed in all 47 cells.
+They also showed that a host may copy a new table and then apply its load as well, which rewrites each row and doubles the heap.
 
-**So does the chain of 30.** In the small shop, `page/after` read 56 buffers in most runs and 67,915 in one, and `key/one` 28 or 12. That failed two runs of the list. The cause is not known; the plans may hang on when reclaim analyzed the versions.
-These two states are therefore left out of CI and of the list, and run under `-strict`. The other seven repeat: in three runs, 863 or more of 868 readings agreed within 2% or three buffers. A run takes 75 to 85 s on three cores.
+**So did the chain of 30.** `page/after` read 56 buffers in most runs and 67,915 in one, on a table that no fork had written, and `key/one` 28 or 12. A shortcut is built in the background once enough statements have run, and a reading of over 20,000
+is not repeated. That fits both, though the build was not caught in the act. The state now reads until both shortcuts exist, and two runs agreed. So it does not judge the reads before that, which search 30 layers.
+
+The other seven states repeated from the start: in three runs, 863 or more of 868 readings agreed within 2% or three buffers.
 
 ## The first table
 
@@ -61,7 +64,7 @@ These two states are therefore left out of CI and of the list, and run under `-s
 It finds all six known cliffs. Three are above: the join to a list, the first page after a backfill, and the catalogs. The others are the latest orders with a join after main's appends (`page/last-joined`, 167,699 / 73),
 the drained queue (`queue/delete`, 3,349 / 9), and the page with a check of permissions after siblings' backfills (`rails/permitted`, 402,749 / 137). That last appeared only once `orders` had an index on its foreign key.
 
-New are the cost of depth, at about 90 buffers for each row that ancestors rewrote ahead of a first page; first pages after main's *deletes*; and a queue's next job in a fresh fork, which grows from 124 buffers to 944 with the table.
+[One rule](mains-plan-chooses.md) has since mended most. New were the cost of depth, at about 90 buffers for each row that ancestors rewrote ahead of a first page; first pages after main's *deletes*; and a queue's next job in a fresh fork, which grows from 124 buffers to 944 with the table.
 
 ## What it does not see
 

@@ -59,6 +59,12 @@ Each sibling that ran the migration had a schema of its own, and so copied main'
 Main's schema bounds the number of those, so no object need ever be dropped. Their users are counted, and one with none is emptied when room is short.
 Other indexes stay each lineage's own, since untrusted forks could define any number of them.
 
+## Waiting for the copy
+
+The first statement waited two seconds and then scanned, as did all until the copy was done: 45 s at 21 million rows. One that did not fit was never built, and nobody was told.
+That statement now waits as long as `CREATE INDEX` would have, within its own timeout, and a copy that fails gives a warning. To copy within `CREATE INDEX` itself would charge every migration for indexes that its rollout never reads, and cannot be done inside its transaction.
+A node makes two copies at a time. A statement that finds both taken by other indexes scans, with no warning, rather than wait for another branch's.
+
 ## Wrong guesses
 
 - The first fill after a bulk write found nothing to copy, since that write had itself just asked. A node asks once a second, so a lookup can read all the new versions for that long.

@@ -38,8 +38,8 @@ Gone are `narrows`, the form `first` with its function `alike`, and the threshol
 
 A plan names the innermost view's table, and numbers its namesakes in an order of its own. So each use carries a condition that is always true, and is found again in the node's filter.
 
-Advice is kept for a minute, for all branches. That is the old problem of the generic plan: a walk that suits `status = 'paid'` reads the whole index for a rare status. So a plan that scans a table, or that
-stops early and also filters, is kept only for its own values. A plan that searched a narrow range is still used for a wide one, and then pays a probe for each row. To ask for each new range would cost every short one a round trip.
+Advice is kept for a minute, for all branches. That is the old problem of the generic plan: a walk that suits `status = 'paid'` reads the whole index for a rare status. So a plan is kept only for its own values if it scans a table,
+stops early and also filters, sorts a range for a page, or has found a condition false. The last two were missed at first. A benchmark that gave no values was planned for nulls, and then sorted all of a deep fork's versions for a minute.
 
 ## The walk
 
@@ -73,3 +73,37 @@ Cells that miss a bound, in the quick judge on PostgreSQL 18. Buffers are with 5
 | A table that main keeps much of is never probed for what hides it | None, but 37 times the bound became 1.2 | `group/all` after main's updates: 206,640 to 6,847 |
 | Main's methods only | 3 | `rails/permitted`: 607 to 335 |
 | [Noted starts](drained-queues.md) | 15 to 5, in the drained fork | `page/first`: 167,608 to 69 |
+| Asking once whether the lineage has any version of the table | 2, after main's updates | `group/range`: 327 to 209 |
+
+In all, 175 cells missed a bound or came near, and 19 miss one now. The queries of the catalogs were mended apart from this. Seed 7 with 30 new generated statements had 8 misses in 270, none of which grows with the table or by half with the writes.
+
+`tine bench queries` at 60,000 orders, one run of each build on a busy machine, as multiples of main:
+
+| | Fresh, before | After | Written, before | After |
+|---|---|---|---|---|
+| The 22 reports | 1.35 | 1.31 | 1.85 | 1.75 |
+| The cheapest vendor, which an indexed constant had kept from the survey | 11.1 | 2.1 | 11.4 | 2.3 |
+| Scans | 1.30 | 1.11 | 1.53 | 1.62 |
+| A table that main has rewritten | 1.95 | 1.64 | 9.3 | 7.3 |
+
+Server CPU in µs, from `BenchmarkStatements`, in one run:
+
+| | Plain | Depth 1 | Depth 2 | Depth 30 |
+|---|---|---|---|---|
+| A range of 20 | 47 | 218 | 254 | 293 |
+| A join with `LIMIT` | 199 | 468 | 525 | 549 |
+
+So depth 30 costs that join 1.17 times depth 1, where the target is 1.1. What is left is the second arm, and the rows that ancestors hide.
+
+## What stands in the way
+
+| Left | Measured | Why |
+|---|---|---|
+| A row that another layer has rewritten costs 3 to 7 buffers, and plain PostgreSQL's a thirtieth of one | 60 rows at depth 30: 455 against 7 | Each is a descent of another index. A walk of the key could instead compare neighbours in the merge. |
+| A scan probes each of an ancestor's versions for a nearer one | `group/all` at depth 30: 173,366 against 4,560 | The hash that would replace it is quadratic [when the statistics are stale](large-queries.md#statistics-that-do-not-know-a-branch). |
+| A scan reads the history as well | Up to 1.24 times the bound on growth | The rows are there. |
+| A search is not held to main's index, as a walk is | `kind = $1 ORDER BY id LIMIT 20`, for a rare value of a skewed column, read all 10,000 rows | The fork's plan is generic. A walk of that index would hold it, at the price of more scans to set up. |
+| Advice for a narrow range serves a wide one | Not measured | To ask for each new range would cost every short one a round trip. |
+| Main's plan is for main as it is now | An open range counted 30,000 rows that main had appended, and was surveyed | One guess from the text remains for that: such a range is surveyed only if it is grouped. The outline should have the cut's ends instead. |
+| A walk passes over a pruned history's dead entries once | 1,044 entries, and then 38 | As in any table before its vacuum |
+| Views, functions, cursors, `PREPARE`, `MERGE` and whole rows | Not measured | They have no outline, and read as before. |
