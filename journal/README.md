@@ -75,6 +75,9 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Knowing what a statement means](binder.md)
 - [Keeping a branch's SQL inside the branch](branch-isolation.md)
 - [Row security in a fork](row-security.md)
+- [Real migrations](real-migrations.md)
+- [Policies in a branch](policies-in-a-branch.md)
+- [Extensions in a branch](lent-extensions.md)
 - [A branch's sessions](sessions.md)
 - [Which index an upsert means](arbiters.md)
 - [The order of a MERGE's rows](merge-order.md)
@@ -90,6 +93,8 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Codes for refusals](refusal-codes.md)
 - [Seeing each rollout](usage.md)
 - [Reading large tables in a branch](large-queries.md)
+- [Main's plan chooses the form](mains-plan-chooses.md)
+- [A queue that a fork drains](drained-queues.md)
 - [PostgreSQL's regression suite, in a fork](regression-suite.md)
 - [Names that come to mean other things](late-names.md)
 - [Translating a text after a commit](awaited-texts.md)
@@ -106,6 +111,8 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What a fork can take of the server](sharing-a-server.md)
 - [Answering reads at the door](kept-answers.md)
 - [Composing answers from rows](composed-answers.md)
+- [What a rollout's rows cost](what-rows-cost.md)
+- [Composing for forks that are minutes old](old-cuts-at-the-door.md)
 - [Sending short reads together](convoys.md)
 - [What PostgreSQL spends on writes](direct-writes.md)
 - [Table locks and schema changes in a fork](locks-and-schema-changes.md)
@@ -124,6 +131,8 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Following main's DDL](following-main-ddl.md)
 - [Types that main changes under its forks](main-types.md)
 - [Keeping main's tools working](ordinary-main.md)
+- [A wider column, with no copy](widening-in-place.md)
+- [What Tine adds to main's locks](main-stays-ordinary.md)
 - [A main with no superuser and no prepared transactions](managed-main.md)
 - [Row hosts: homes, mirrors and stewards](row-hosts.md)
 - [How a row host follows main](following-main.md)
@@ -157,6 +166,8 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Telling mounts of an edit after it](announcing-edits.md)
 - [How a mount caches](mount-caching.md)
 - [What a mount costs a rollout](mount-cpu.md)
+- [Listings that stay shared](shared-listings.md)
+- [A leaner mount process](lean-mounts.md)
 - [One descriptor for a mount](mount-descriptors.md)
 - [Surviving the mount process](surviving-the-mount-process.md)
 - [Local mounts](local-mounts.md)
@@ -206,6 +217,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [A node that joins a busy shard](joining-once.md)
 - [A node that comes back with an empty or old disk](lost-disks.md)
 - [A database that has lost something](lost-commits.md)
+- [Where commits are witnessed](witness.md)
 - [Commits that do not wait](commits-that-do-not-wait.md)
 - [Commits that no standby has confirmed](unconfirmed-commits.md)
 - [Failover for the database stand-in](database-failover.md)
@@ -225,6 +237,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [CI in a quarter of an hour](quick-ci.md)
 - [A suite that passes every time](a-suite-that-passes.md)
 - [Rare failures among the cases](steady-cases.md)
+- [Steady tests of branching](steady-branching.md)
 - [Rare failures among the tests of mounts](steady-mount-tests.md)
 - [Rare failures in the tests of row hosts, usage and Python](steady-hosts-and-python.md)
 
@@ -249,3 +262,4 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [From a fork to its first writes](readiness.md)
 - [Forty-eight machines](scaling-out.md)
 - [Twenty thousand rollouts on separate machines](twenty-thousand.md)
+- [Where the time goes](where-the-time-goes.md)
