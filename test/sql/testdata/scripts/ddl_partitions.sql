@@ -83,4 +83,4 @@ COMMENT ON TABLE visits_1 IS 'odd';
 ALTER TABLE events_2 SET (fillfactor = 60);
 COMMENT ON COLUMN first_events.day IS 'since the start';
 COMMENT ON COLUMN visits_1.page IS 'lost' /* @refused */;
-CREATE TABLE packed (body text COMPRESSION pglz) /* @refused */;
+CREATE TABLE packed (body text COMPRESSION pglz);
