@@ -22,11 +22,8 @@ const (
 )
 
 // emptyAnnex moves those values into Pebble, where they stay until they die. The files go last, so a crash only repeats it.
+// It looks at the keys even if there are no files, since those may have been lost.
 func (s *stateStore) emptyAnnex(fs vfs.FS, dir string) error {
-	names := slices.DeleteFunc(must(fs.List(dir)), func(name string) bool { return !strings.HasPrefix(name, annexPrefix) })
-	if len(names) == 0 {
-		return nil
-	}
 	for group := range s.bulk.first {
 		for key, stored := range s.bulkyKeys(s.db, group) {
 			form, annexed := bytes.CutPrefix(stored, append([]byte(formMark), formAnnexed))
@@ -39,6 +36,10 @@ func (s *stateStore) emptyAnnex(fs vfs.FS, dir string) error {
 			}
 			check(s.db.Set(diskKey(group, tagData, key), s.bulk.inline(group, key, value), pebble.NoSync))
 		}
+	}
+	names := slices.DeleteFunc(must(fs.List(dir)), func(name string) bool { return !strings.HasPrefix(name, annexPrefix) })
+	if len(names) == 0 {
+		return nil
 	}
 	check(s.db.Flush())
 	for _, name := range names {
