@@ -220,6 +220,10 @@ type Backup struct {
 	Pages func(fn func(*Page)) error
 }
 
+// passedGap is far more entries than can pass one group's freeze before the others are frozen too. The backup lacks
+// those entries, but the others' images may name their indexes, so a restored group does not use them again.
+const passedGap = 1 << 24
+
 // restore loads the groups in start from the backup, and moves their positions to its own.
 func (h *Host) restore(start map[GroupID]position) error {
 	h.state.reset(h.GroupIDs(), nil)
@@ -229,6 +233,9 @@ func (h *Host) restore(start map[GroupID]position) error {
 			return
 		}
 		at.Index, at.Term = page.Index, page.Term
+		if h.specs[page.Group].Passes != nil {
+			at.Index += passedGap
+		}
 		start[page.Group] = at
 		b := h.state.db.NewBatch()
 		for _, p := range page.Pairs {
