@@ -43,7 +43,7 @@ func TestForksCarryIt(t *testing.T) {
 	require.Equal(t, "1", once(t, plain, "test", `TABLE seen`))
 	require.True(t, child.RealDatabases)
 	once(t, plain, "postgres", `CREATE DATABASE forked`)
-	open(t, plain, "forked").expect(`CREATE EXTENSION pg_trgm`, "0A000")
+	open(t, plain, "forked").expect(`CREATE EXTENSION citext`, "0A000")
 
 	last := open(t, child, "test")
 	require.NoError(t, shared.Client.Discard(t.Context(), api.DiscardRequest{Branches: []string{child.Name, plain.Name}}))
