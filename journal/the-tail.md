@@ -96,5 +96,5 @@ A profile at 100,000 rollouts an hour on 32 cores, before the last row, gave the
 
 Contents are still copied about nine times on their way to three disks: `raft` clones each entry, and calls copy their bodies. A copy of all of a rollout's costs under half a millisecond, by estimate.
 
-**Not built.** One call for a branch's view, lease and claim, and a discard in one command. A rollout has under 15 entries besides its writes, and discards already share theirs. The lease and the claim come from different clients.
+**Not built.** One call for a branch's view, lease and claim, and a discard in one command. A rollout has about 18 entries besides its writes, with its share of its group's, and discards already share theirs. The lease and the claim come from different clients.
 A local mount's packs still go to the store. A rollout that is diffed, reset or cut at each turn settles all that it writes, and so pays what it did, and a little more.
