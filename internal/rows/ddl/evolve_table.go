@@ -48,6 +48,9 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 	if original.RowSecurity && !before.RowSecurity { // an early release described no trimmings
 		return refuse("this part of the schema cannot be changed")
 	}
+	if isForced(original) && !original.Secured && !isForced(next) { // the branch would read what main hides from the owner
+		return refuse("lifting the forced row security of table %q is not supported", original.Name.Name)
+	}
 	if err := e.checkUnenforced(original); err != nil {
 		return err
 	}

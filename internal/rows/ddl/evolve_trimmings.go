@@ -148,3 +148,6 @@ func (e *evolution) carryTrimmings(next, original, before *schema.Table) {
 	next.Trimmings = listed(now, next.Trimmings)
 	next.Secured = next.RowSecurity && (original == nil || !original.RowSecurity || original.Secured)
 }
+
+// isForced reports whether a table's policies bind its owner.
+func isForced(t *schema.Table) bool { return t.RowSecurity && hasTrimming(t, labelForced) }

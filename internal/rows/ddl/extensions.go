@@ -87,7 +87,11 @@ func (a *attempt) judgeExtension(ctx context.Context, created bool) error {
 		return errSharedExtension(name)
 	default:
 		a.created.Name = name
-		return a.conn.QueryRow(ctx, `SELECT nspname::text FROM pg_catalog.pg_extension JOIN pg_catalog.pg_namespace n ON n.oid = extnamespace WHERE extname = $1`, name).Scan(&a.created.Schema)
+		err := a.conn.QueryRow(ctx, `SELECT nspname::text FROM pg_catalog.pg_extension JOIN pg_catalog.pg_namespace n ON n.oid = extnamespace WHERE extname = $1`, name).Scan(&a.created.Schema)
+		if err == nil && !hasSchema(a.Catalog, a.created.Schema) {
+			return refuse("creating an extension in a system or temporary schema is not supported")
+		}
+		return err
 	}
 	return nil
 }

@@ -144,7 +144,7 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 	if err := st.restoreRights(ctx, rights, granted); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
-	if err := st.grant(ctx, owner, merged.Grants, granted); err != nil {
+	if err := st.grant(ctx, owner, merged.Grants, granted); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
 	return st.noteRights(ctx, rights, granted)

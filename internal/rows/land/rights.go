@@ -117,35 +117,44 @@ func compareHolders(a, b branch.Holder) int {
 
 // grant repeats the source's grants and changes of owner, and adds their objects to granted.
 // One on a relation runs as its owner, since another's would only draw a warning.
-func (tx *transaction) grant(ctx context.Context, owner string, grants []schema.Grant, granted map[uint32]bool) error {
-	grants, err := tx.unreceived(ctx, grants)
+func (st *staging) grant(ctx context.Context, owner string, grants []schema.Grant, granted map[uint32]bool) error {
+	grants, err := st.unreceived(ctx, grants)
 	if err != nil || len(grants) == 0 {
 		return err
 	}
-	before, err := tx.readRights(ctx)
+	before, err := st.readRights(ctx)
 	if err != nil {
 		return err
 	}
 	for _, g := range grants {
-		statement, oid := ddl.SpellGrant(tx.theirs, g)
-		if statement == "" || tx.excluded[g.Serial] {
+		statement, oid := ddl.SpellGrant(st.theirs, g)
+		if statement == "" || st.excluded[g.Serial] {
 			continue
 		}
-		grantor, err := ask.One[string](ctx, tx.conn, `SELECT coalesce((SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = $1), $2)`, oid, owner)
+		grantor, err := ask.One[string](ctx, st.conn, `SELECT coalesce((SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = $1), $2)`, oid, owner)
 		if err != nil {
 			return err
 		}
 		if g.Maker != "" && g.Defaults == "" && g.Maker != owner { // another role has made the object
 			continue
 		}
-		if _, err := tx.confine(ctx, grantor, kindDDL, statement); err != nil {
+		if g.Defaults != "" && g.Part.Schema == "" {
+			maker := cmp.Or(g.Maker, grantor)
+			if own, err := ask.One[bool](ctx, st.conn, makesOwnObjects, maker); err != nil {
+				return err
+			} else if own {
+				st.refuse("", "default privileges", "those of role "+maker+" for all schemas would reach Tine's own objects; use IN SCHEMA, or make this change on main yourself")
+				return nil
+			}
+		}
+		if _, err := st.confine(ctx, grantor, kindDDL, statement); err != nil {
 			return err
 		}
 		if g.Defaults != "" {
-			tx.defaultsChanged = true
+			st.defaultsChanged = true
 		}
 	}
-	after, err := tx.readRights(ctx)
+	after, err := st.readRights(ctx)
 	if err != nil {
 		return err
 	}
@@ -154,8 +163,11 @@ func (tx *transaction) grant(ctx context.Context, owner string, grants []schema.
 			granted[now.oid] = true
 		}
 	}
-	return tx.closeCells(ctx)
+	return st.closeCells(ctx)
 }
+
+// makesOwnObjects asks whether Tine makes its tables, schemas and functions as a role.
+const makesOwnObjects = `SELECT $1::name IN (session_user, pg_get_userbyid(nspowner)) OR starts_with($1::name, 'tine_branch') FROM pg_namespace WHERE nspname = 'tine'`
 
 // unreceived leaves out the grants that main has had from any branch. Its own schema has no record of them.
 func (of *offer) unreceived(ctx context.Context, grants []schema.Grant) ([]schema.Grant, error) {
