@@ -759,3 +759,15 @@ Each is twelve minutes of all the work, run once, on a seed that was chosen befo
 | 79 | `time` | After `ambush:node`, a control call waited 3.1 s, against 3 s | **Not traced** |
 
 No merge took a minute in either. They had 31 and 20 attempts that timed out with no fault.
+
+## Runs 80 and 81
+
+These are the first with [the tail](the-tail.md), and with the witness in shards. Each seed was chosen beforehand and run once, by a model that had written none of either.
+
+| Run | Commit | Seed | Minutes | Calls | Faults | Load | Verdict |
+|---|---|---|---|---|---|---|---|
+| 80 | `ada78637` | 70121 | 5 | 296,889 | 15 | 63 to 122, mostly other work | **Broken**: 1 `time` |
+| 81 | `97f37797` | 70122 | 8 | 690,311 | 24 | 22 to 38. For three minutes, tests ran on three of the cores | Held |
+
+In run 80 a `PUT` had no answer for 6 s, with no fault. An insert into the same branch waited for a lock meanwhile, so a slow merge or move is likely. It was **not traced**.
+The runs had 11 and 57 attempts that timed out with no fault and were repeated. That is more for each minute than runs 78 and 79 had, and was not looked into.
