@@ -771,3 +771,5 @@ These are the first with [the tail](the-tail.md), and with the witness in shards
 
 In run 80 a `PUT` had no answer for 6 s, with no fault. An insert into the same branch waited for a lock meanwhile, so a slow merge or move is likely. It was **not traced**.
 The runs had 11 and 57 attempts that timed out with no fault and were repeated. That is more for each minute than runs 78 and 79 had, and was not looked into.
+
+`make chaos` then ran once on the quiet machine, at `ca4fa14b` with seed 70123, and found no violation in 561,311 operations and 39 faults. Release 0.6.1 had passed it twice, at `2fb53c1`, with seeds 8103 and 10604.
