@@ -149,3 +149,30 @@ The second burst's clients did not start together, so it is left out. These gain
 | A bulk write on main | Not run here. Each host still reads it from main. | 20 minutes of main's CPU for a million rows, at 12 µs each. **That does not hold.** |
 
 Hosts already seed from each other, but a haul is not built so. It reads main's history in a snapshot that main vouches for, and a peer would have to pass on that snapshot, and hold its own pruning back for the taker.
+
+## On one machine, after the tail and the leaner mounts
+
+The main number, by [the manual's method](../docs/performance.md#rollouts), on 32 idle cores. The two builds took turns. A figure in brackets missed a wait, and the result is in bold.
+
+| Arrivals an hour | 50,000 | 70,000 | 100,000 | 140,000 |
+|---|---|---|---|---|
+| 0.6.1 | (4,379) | | | |
+| `eaa16193` | 5,776 | 6,399 | **6,947** | (7,040) |
+| 0.6.1 | 4,763 | **4,887** | (4,939) | |
+| `eaa16193` | 5,582 | 6,823 | **6,821** | (6,859) |
+| 0.6.1 | 4,766 | 5,209 | **5,121** | (5,217) |
+| `eaa16193` | 5,759 | 6,847 | **7,017** | (7,050) |
+
+| CPU ms at 100,000 an hour | All | Nodes | Mounts | PostgreSQL | Stand-ins |
+|---|---|---|---|---|---|
+| 0.6.1, its better run | 703 | 328 | 181 | 149 | 44 |
+| `eaa16193`, its median run | 518 | 255 | 139 | 110 | 14 |
+| The target | 333 | | | | |
+
+That is 1.39 times, and the target is 2. At 140,000 only fork's p99 is missed, at 57 to 70 ms. The nodes are now half of the cost. A profile of them at `dbd4d580` had no peak:
+
+| SQL door | S3 door | File door | Applying | Scheduler | Pebble's compactions | Raft's messages and log | Collector |
+|---|---|---|---|---|---|---|---|
+| 73 | 43 | 31 | 20 | 21 | 18 | 17 | 10 |
+
+The S3 door's own HTTP is about 9 of its 43, and signatures 4. [Resting between requests](resting-between-requests.md) gained nothing. A profile-guided build has not been tried.
