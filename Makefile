@@ -1,9 +1,14 @@
 # Each target installs what it needs. To test some packages only: make test PACKAGES=./test/cli
 
-.PHONY: build demo test test-bugs test-hollow chaos chaos-planted promises failures cost locks lint dist clean
+.PHONY: build pgo demo test test-bugs test-hollow chaos chaos-planted promises failures cost locks lint dist clean
 
+# The profile has every package compiled anew, so the tests' builds go without it. So does: make build PGO=off
 build:
-	scripts/with build go build -o bin/tine ./cmd/tine
+	scripts/with build go build -pgo=$(or $(PGO),cmd/tine/rollouts.pgo) -o bin/tine ./cmd/tine
+
+# Makes that profile, as root.
+pgo:
+	scripts/with test scripts/pgo
 
 # A release archive has the program, and no source.
 demo: $(if $(wildcard go.mod),build)

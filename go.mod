@@ -30,6 +30,7 @@ require (
 	github.com/container-storage-interface/spec v1.14.0
 	github.com/go-git/go-git/v5 v5.19.4
 	github.com/lib/pq v1.12.3
+	github.com/minio/crc64nvme v1.1.1
 	golang.org/x/net v0.62.0
 	google.golang.org/grpc v1.86.0
 	k8s.io/kubelet v0.34.3
@@ -44,6 +45,7 @@ require (
 	github.com/go-git/gcfg v1.5.1-0.20230307220236-3a3c6141e376 // indirect
 	github.com/go-git/go-billy/v5 v5.9.2 // indirect
 	github.com/jbenet/go-context v0.0.0-20150711004518-d14ea06fba99 // indirect
+	github.com/klauspost/cpuid/v2 v2.2.9 // indirect
 	github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58 // indirect
 	github.com/pjbgf/sha1cd v0.8.0 // indirect
 	github.com/sergi/go-diff v1.3.2-0.20230802210424-5b0b94c5c0d3 // indirect

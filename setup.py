@@ -20,7 +20,8 @@ class BuildProgram(Command):
         return []
 
     def run(self) -> None:
-        subprocess.run(["go", "build", "-ldflags=-w", "-o", Path(str(self.build_dir), "tine"), "./cmd/tine"], check=True)
+        profile = "cmd/tine/rollouts.pgo" if Path("cmd/tine/rollouts.pgo").exists() else "off"
+        subprocess.run(["go", "build", f"-pgo={profile}", "-ldflags=-w", "-o", Path(str(self.build_dir), "tine"), "./cmd/tine"], check=True)
 
 
 class PlatformWheel(bdist_wheel):

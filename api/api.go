@@ -109,9 +109,8 @@ type ForkRequest struct {
 	AtHome bool `json:"at_home,omitempty"` // for a snapshot with no Host: it stays on the server of its parent's rows, if that takes new branches
 	// FirstDatabaseOnly leaves out the parent's other databases, as an export does, so that no real one has to be copied.
 	FirstDatabaseOnly bool `json:"first_database_only,omitempty"`
-	// RealDatabases has the branch's CREATE DATABASE make real ones, in which a framework's tests run at nearly PostgreSQL's own speed.
-	// Nil takes the parent's choice. It is off for main's forks because it needs a row host or the operator's leave, and a branch cannot be
-	// forked while a session is connected to such a database. Turn it on for rollouts that run tests. See journal/real-databases.md.
+	// RealDatabases says whether the branch's CREATE DATABASE always makes real ones, in which tests run at nearly PostgreSQL's own speed, or never.
+	// If neither it nor an ancestor has said, they are real where its server suits, and hidden forks elsewhere. See journal/sealed-databases.md.
 	RealDatabases *bool `json:"real_databases,omitempty"`
 	// MaxBytes is how much each fork may write to files and objects together, and how much to rows, within the nodes' own limits.
 	// The default is the parent's, or an equal share of the token's if that is less.

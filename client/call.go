@@ -82,7 +82,7 @@ func callInto[Reply any](ctx context.Context, c *Client, name string, request an
 // pick returns the first node from turn on that has not failed lately, or else turn's.
 func (c *Client) pick(turn int) int {
 	for i := range c.nodes {
-		if n := (turn + i) % len(c.nodes); !c.nodes[n].shunned() {
+		if n := (turn + i) % len(c.nodes); !c.nodes[n].shunned(c.checks) {
 			return n
 		}
 	}

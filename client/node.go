@@ -29,9 +29,20 @@ type node struct {
 
 func (n *node) shun() { n.failed.Store(new(time.Now())) }
 
-func (n *node) shunned() bool {
+// shunned holds from a failure until the node passes a check, so that no call has to find out whether it is still silent.
+func (n *node) shunned(client *http.Client) bool {
 	failed := n.failed.Load()
-	return failed != nil && time.Since(*failed) < shunFor
+	if failed == nil {
+		return false
+	}
+	if checked := new(time.Now()); checked.Sub(*failed) >= shunFor && n.failed.CompareAndSwap(failed, checked) {
+		go func() {
+			if n.await(context.Background(), client) == nil {
+				n.failed.CompareAndSwap(checked, nil)
+			}
+		}()
+	}
+	return true
 }
 
 // watch returns once the node at turn should be given up, or ctx ends.

@@ -5,7 +5,7 @@ from collections import defaultdict
 from pathlib import Path
 from statistics import median
 
-TARGET = 10_000
+TARGET = 10_800
 WIDTH, HEIGHT = 640, 270
 LEFT, RIGHT, TOP, BOTTOM = 56, 560, 40, 222
 # The picture has no background, so each colour has to show on both white and black.

@@ -41,6 +41,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [A name that has moved is still the ancestor](moved-ancestors.md)
 - [Moving live branches off a row host](draining-a-row-host.md)
 - [Sharing the load of a lost machine](sharing-a-loss.md)
+- [Handing SQL sessions over](handing-sessions-over.md)
 - [Seeding a row host, and migrations that hold up one table](seeding-and-migrations.md)
 
 ## Merges
@@ -90,10 +91,13 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What a fork keeps after its migration](inherited-definitions.md)
 - [Databases in a branch](branch-databases.md)
 - [Real databases for tests](real-databases.md)
+- [Sealed databases](sealed-databases.md)
 - [Codes for refusals](refusal-codes.md)
 - [Seeing each rollout](usage.md)
 - [Reading large tables in a branch](large-queries.md)
 - [Main's plan chooses the form](mains-plan-chooses.md)
+- [Forms inside views and routines](forms-inside-code.md)
+- [A true EXPLAIN](a-true-explain.md)
 - [A queue that a fork drains](drained-queues.md)
 - [PostgreSQL's regression suite, in a fork](regression-suite.md)
 - [Names that come to mean other things](late-names.md)
@@ -111,6 +115,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What a fork can take of the server](sharing-a-server.md)
 - [Answering reads at the door](kept-answers.md)
 - [Composing answers from rows](composed-answers.md)
+- [Writes that the door works out](drafts.md)
 - [What a rollout's rows cost](what-rows-cost.md)
 - [Composing for forks that are minutes old](old-cuts-at-the-door.md)
 - [Sending short reads together](convoys.md)
@@ -133,6 +138,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Keeping main's tools working](ordinary-main.md)
 - [A wider column, with no copy](widening-in-place.md)
 - [What Tine adds to main's locks](main-stays-ordinary.md)
+- [What a merge keeps for its revert](history-under-reverts.md)
 - [A main with no superuser and no prepared transactions](managed-main.md)
 - [Row hosts: homes, mirrors and stewards](row-hosts.md)
 - [How a row host follows main](following-main.md)
@@ -149,6 +155,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Young blobs' contents, outside Pebble](annex.md)
 - [Young blobs stay where the log wrote them](contents-in-the-log.md)
 - [A fork's writes, which nobody applies](the-tail.md)
+- [What a call to a door costs](what-a-call-costs.md)
 - [When a blob can go](blob-reclaim.md)
 - [Counting held bytes](held-bytes.md)
 - [Many small edits to a large file](patches.md)
@@ -168,6 +175,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What a mount costs a rollout](mount-cpu.md)
 - [Listings that stay shared](shared-listings.md)
 - [A leaner mount process](lean-mounts.md)
+- [Warm mounts](warm-mounts.md)
 - [One descriptor for a mount](mount-descriptors.md)
 - [Surviving the mount process](surviving-the-mount-process.md)
 - [Local mounts](local-mounts.md)
@@ -204,6 +212,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What a restore cannot know](after-a-restore.md)
 - [Where the long waits went](recovery-waits.md)
 - [A log outlives the release that wrote it](logs-of-earlier-releases.md)
+- [Do 0.6.1's programs still run?](programs-of-0.6.1.md)
 - [Git's index in the real tree](git-in-the-real-tree.md)
 
 ## Faults
@@ -226,6 +235,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 ## Checks
 
 - [Runs of the promise check](promise-checks.md)
+- [What the recorders reach](what-the-recorders-reach.md)
 - [A second reading of the checks that changed for 0.6.0](changed-checks-of-0.6.0.md)
 - [Checks that changed after 0.6.0](changed-checks-of-0.6.1.md)
 - [Checks that changed for 0.7.0](changed-checks-of-0.7.0.md)
@@ -253,7 +263,8 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [The figures of 0.4.0](figures-of-0.4.0.md)
 - [What the fixes of 0.5.0 cost](cost-of-the-fixes.md)
 - [The figures of 0.6.0 before its speed work](figures-before-the-speed-work.md)
-- [Taking the figures of 0.6.0](figures-of-0.6.0.md)
+- [The figures of 0.6.0](figures-of-0.6.0.md)
+- [Taking the figures of 0.7.0](figures-of-0.7.0.md)
 - [What 0.6.0 added and removed](size-of-0.6.0.md)
 - [Cutting a rollout's CPU in the nodes](rollout-cpu.md)
 - [Resting between requests](resting-between-requests.md)

@@ -38,7 +38,7 @@ The constants were guessed before the first run, and have not been fitted to it:
 
 **A row host varied.** Its readings fell into two sets from one cluster to the next: `with/recent` read about 214 buffers or about 580. The first guess was a snapshot that kept pages from being marked all-visible, and the second a commit
 that was not yet flushed. The sizes of the host's tables showed the cause. The judge held reclaim first and let the host catch up afterwards, so the history of the load stayed on the host if it had been pulled late. In the other order, three runs agreed in all 47 cells.
-They also showed that a host may copy a new table and then apply its load as well, which rewrites each row and doubles the heap.
+They also showed a new table's heap at twice its size. The guess was that the host applied its load again. In truth the copy dated each row that had history by an `UPDATE`, and after a load all have. Main now sends the date: 191 pages, for 381.
 
 **So did the chain of 30.** `page/after` read 56 buffers in most runs and 67,915 in one, on a table that no fork had written, and `key/one` 28 or 12. A shortcut is built in the background once enough statements have run, and a reading of over 20,000
 is not repeated. That fits both, though the build was not caught in the act. The state now reads until both shortcuts exist, and two runs agreed. So it does not judge the reads before that, which search 30 layers.

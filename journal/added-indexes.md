@@ -62,8 +62,14 @@ Other indexes stay each lineage's own, since untrusted forks could define any nu
 ## Waiting for the copy
 
 The first statement waited two seconds and then scanned, as did all until the copy was done: 45 s at 21 million rows. One that did not fit was never built, and nobody was told.
-That statement now waits as long as `CREATE INDEX` would have, within its own timeout, and a copy that fails gives a warning. To copy within `CREATE INDEX` itself would charge every migration for indexes that its rollout never reads, and cannot be done inside its transaction.
-A node makes two copies at a time. A statement that finds both taken by other indexes scans, with no warning, rather than wait for another branch's.
+That statement was then made to wait, as `CREATE INDEX` would have. But a task that times its query after adding the index was charged for the build, and could meet a timeout that was meant for queries.
+
+So the statement that adds an index now fills it, before it changes the schema. The copy is another transaction's, and takes main's rows and the committed versions. What the same transaction has written is left to the first query.
+The price is that a migration pays for indexes that its rollout never reads, as it does on PostgreSQL, and for one that it then rolls back. Siblings that add the same index on one of main's columns still pay once.
+
+Three cases were silent: no free turn among a node's two, a table with no key or a partition, and an expression that runs the user's code. Each now gives a warning. `CREATE INDEX` waits five seconds for a turn, since branches must not wait on each other without end.
+
+A subquery's table can use one too, if the statement only reads. That began as a repair: `max(at)` had been [spelled](mains-plan-chooses.md#the-walk) as a subquery, and went from under 400 rows read to 29,261.
 
 ## Wrong guesses
 

@@ -47,3 +47,69 @@ One check had become looser than its rule needs, and is mended. The cases of `te
 
 Three errors remain that the hidden names cause, and have no case. `f.parameter` fails in an SQL function if a relation is also called `f` and either its columns are unknown, or an outer one has that column.
 So does `f."$1"` in PL/pgSQL. And of two checks of a domain that both fail, the error can name the later, if one's name has over 57 bytes.
+
+## With drafts, sealed databases and warm mounts
+
+| Check | Change | Read by another |
+|---|---|---|
+| The promise check's real databases | Forks no longer wait for their sessions to close. A relocation may no longer be refused for one, nor a rebase end a session. | No. It is stricter. |
+| Its handles, with `--shared-machines` | A branch may leave a host that has failed over to another's machine. | Yes. A test shows that no other move passes. |
+| Its census, with `--shared-machines` | **Looser:** it allows one set of rows under an unknown id for each move of a live branch. It counts those, and does not match them. | Yes. Other runs are as strict as before. |
+| `test/cost/testdata/cliffs.txt` | **Looser** for two old cells: a drained fork's `page/after` from 1.9 to 2.7 times its bound, and a row host's `group/all`, new at 1.2 and not traced. It also lists 15 cells of new shapes. | Yes |
+| The lock limit's test | Back to 20, but for its two copies, which stay at 40. | It was changed by its second reader. |
+| The test of autovacuum | Watches its own table's worker, and not the one with the greatest process id. | Yes |
+| `test/sql`, two tests of hosts and nine cases | Ask for hidden forks, which are no longer the default. | No |
+
+## The last reading
+
+Another reader who wrote none of the product (a model) read every change since `7bd2684` to `docs/guarantees.md`, the benchmarks, `test/chaos`, `test/failures` and `test/cost/testdata`, and those to `test/promises` since `b28e599c`.
+Of the Go tests' changes up to `e6045349`, it read only those that remove an assertion, a count or a wait. From there to `b9472873` it read all. The cases of `test/bugs` before `e6045349` were not read.
+
+### Promises and recorders
+
+| Check | Change | Verdict |
+|---|---|---|
+| `guarantees.md`, `check.py` | Rows answer 10 s after a primary fails, where it was 15 | Stricter. No promise was removed from the page. |
+| `moves.go`, `moves.py` | Sessions stay in a real database through forks, its children go to any host, and neither a relocation's refusal nor a rebase's end of a session is excused | Stricter |
+| The census | Allows strays for moves | Looser only with `--shared-machines`, and only in the first census. The last, with just main left, allows none. Not restored, since a client cannot learn a moved branch's ids in the servers. |
+| `test/chaos` | Half of the merged rollouts write again, where a quarter did. As many merge again. Four more planted bugs, and a fault by name | Stricter. Its seeds draw other numbers. |
+| `test/failures` | New | Its bounds have not changed since it was added. |
+| `cliffs.txt` | New, so looser than no release's. It lists 38 cells, up to 19 times their bound | `make cost` ignores the list, and fails for them. |
+| The promise check | [Four more kinds of work](what-the-recorders-reach.md), a drain, and the witness on one host | No check or bound changed, but more reverts on main excuse more rebases that ask for `--drop-left-out`. A seed deals other faults, one in 35 is now the mild drain, and one host no longer takes the stand-in's way without a witness. **The reader wrote this, and nobody else has read it.** |
+
+### Benchmarks
+
+The operations, their mix, the data, the pace and the model that checks each answer are unchanged.
+
+| Change | Verdict |
+|---|---|
+| `--trace`, `--start-at`, and loading only the rows | They add nothing to a run without them. |
+| With a relay, a failed call is repeated at the same address | Harder: the benchmark no longer picks the next node for the relay. |
+| `--fair` counts only its own relay's CPU | Right. On a machine with other relays, 0.6.1's figure was too high, which is no gain of 0.7.0's. |
+| `scripts/bench-agent` no longer turns real databases on | **The settings changed**, to the defaults. Its tests now run in hidden forks, unless it has a row host. Neither form is that of 0.6.1's figures. |
+
+### Tests
+
+| Check | Change | Verdict |
+|---|---|---|
+| `TestDrafts`, the merge | Only `40001`, where `23505` passed too | Stricter |
+| `TestSetsEqualRows`, `TestSetsTakeNoLockForEachRow` | Also run by main's plan | Stricter. The bounds on failures are the same for each side. |
+| The tests of warm mounts | The process waits a minute for users to let go, and for a scout, where the product waits far less | **A limit was raised.** The test of a mount that is still held keeps the second. That a mount is kept within the default is now shown only by the promise check's count. |
+| `TestAClientOfALostMachine…`, and the relays of `test/hosts` | The waits for a redirect and a failover are minutes, and a node always asks afresh whether the host has failed over | **Limits were raised.** They check where a client goes. How soon is left to `make failures`. |
+| `TestRandomSchemaHistories` | Each table's key has its own name | **The workload changed.** The model did not know the conflict of two keys of one name, which its histories now never meet. |
+| `TestARebaseEndsNoConnection…` | No longer runs beside others | As strict |
+| `TestAgainstModel`, in the index | Compares the bytes that are kept, and not the blobs, since shards may hold them | As strict for a leak |
+| `TestAMergeThatLandsInStepsIsWholeThroughFaults` | Waits until every node is up before its later requests | As strict about the merge. It no longer asks a node that is still starting. |
+| `TestDefaultPrivilegesLandWithWhatFollowsThem` | Its login is a member of the other role | The set-up changed, and no assertion |
+| `test/cost` | Stops a row host's pruning too before it measures | As strict: no bound or cliff changed |
+| `scripts/lint` | No longer runs `go vet` by itself | By its author, the linter has the same analyzers but `loopclosure`. The reader did not check that. |
+
+### The recorder's own changes
+
+Another independent reader (a model) read the changes that were made to the promise check for the release, but not its workloads `warm` and `plans`.
+
+| Check | Finding | Now |
+|---|---|---|
+| A clerk of `tills` waits 16 s, so that a node which wakes can go on with its draft | A stall of 8 to 16 s with no fault passed | The judge breaks `time` for it |
+| `moves` excuses a refusal that asks for `--drop-left-out` beside a revert on main | Right by the manual, but the new late reverts cover most of a run, so a false refusal is usually excused | **Weaker.** Run `--work moves` without `reverts` to check it |
+| `TestANodeThatFailedIsPassedOverUntilItPassesACheck` | It demanded that a well node is still passed over, although a check under way may have passed | That assertion is gone. The one that an unwell node is passed over stays |

@@ -1,6 +1,6 @@
 # What the fixes of 0.5.0 cost
 
-The main number was taken twice beside 0.4.0's, in three alternating runs each. [Performance](../docs/performance.md#rollouts) has the method, and the second time.
+The main number was taken twice beside 0.4.0's, in three alternating runs each. [The figures of 0.6.0](figures-of-0.6.0.md#rollouts) have the method, and the second time.
 This is the first, on a quiet machine, partway through the fixes.
 
 | Commit | Run | Highest rate held | Per hour per core | Fork; ready p99, ms | CPU ms: PostgreSQL; nodes; mounts; stand-ins | First rate missed: fork; ready p99 |

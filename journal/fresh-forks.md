@@ -36,3 +36,15 @@ So that is kept, but it begins after 256 files have been looked up with none rea
 | Never | 2,584; 1,720 | 1,023; 440 |
 
 Sleeping costs nearly what polling did, and neither wins on both. It is unchanged.
+
+## A machine that has not seen the tree
+
+All of the above had the process's cache warm. Without that, `grep -r` waited for a listing and two fetches in each directory, one after another, and took 30 times a disk's time.
+A program now earns two files or listings of credit for each that it uses, and a miss spends that on the rest of the smallest subtree around it. That needs no guess at its order, and fills only the process's caches.
+
+| 11,500 files, and all 46,000 for git; ms, two runs in turn | `git status` | `grep -r` | `rg` |
+|---|---|---|---|
+| Before | 3,474; 2,238 | 8,745; 8,094 | 5,290; 3,007 |
+| After | 2,296; 2,377 | 5,655; 4,188 | 3,730; 3,005 |
+
+The cluster shared four crowded cores with the programs, so only the one that waits alone shows a gain. It was not run on an idle machine.

@@ -57,7 +57,7 @@ Nodes are found by the low bits of their ids, and an id whose slot is taken is s
 | Before; 200 mounts | 1.07 MB | 0.39 MB | |
 | After; 1,900 mounts | 0.41 MB | 0.20 MB | 1.7 GB |
 
-Those mounts were idle by the end, and read the same 3,000 files. A full cache would add 2 GB on a machine of 128 GB, for **3.7 GB**, within the default budget of 7.8. That was not run. The nodes of local mounts are as they were.
+Those mounts were idle by the end, and read the same 3,000 files. Later, file-only standard rollouts on 100,000 files arrived at 30,000 an hour and thought for 12 s a turn. The process had **2.8 GB** resident with 1,950 of them mounted, and 3.6 at most, with 2,160. Its default budget there is 7.8. The nodes of local mounts are as they were.
 
 A wrong figure: 200 of the new mounts seemed to take 0.23 MB each. The live heap is known only as of the last collection, and those had become rare.
 
@@ -99,10 +99,32 @@ Of the 125 ms that a profile of that full run found:
 
 The first two rows are a floor of 52 ms.
 
-## A pool of warm mounts
+## A second look
 
-It was not built. A mount that has been reset scans as fast as a disk, but to give it to another rollout takes proof that nothing of the last can reach it. These were worked through:
+The aim was then 70 ms, from 139. It was missed: the changes below are worth about 2%, by a profile, and too little for a timed run to show.
 
-- **An unmount that is not lazy** proves nothing of the copies in other mount namespaces, which is where containers have theirs. The kernel says that the last copy has gone only by ending the file system, and its caches with it.
-- **A directory for each tenant.** Its mounts are binds of that directory, and the tree is renamed into the next one. The kernel forgets the old directory only once no mount, descriptor or working directory holds it, which is a proof. It misses a bind of a deeper directory, so the tenant's PID namespace must also have ended.
-- The next branch has other credentials, and the last may be gone, so no door can compare the two. The names under which [listings are shared](shared-listings.md) can: a directory whose name is the same in both is unchanged.
+Rollouts with only their file operations, 26,000 an hour, with the mount process on two cores of its own. Shares of its 140 ms:
+
+| % | Where |
+|---|---|
+| 21 | Writing replies, of which 18 is the interrupt that wakes the caller |
+| 14 | Its own sleeping in `epoll_wait`, which shrinks as the rate rises |
+| 6 | Reading requests |
+| 10 | Threads that sleep and wake for about 200 calls to doors |
+| 7 | Giving the kernel pages, and the doors' sockets |
+| 5 | New memory |
+| 35 | All of Go. The largest function, the lease's clock, had 1.4. |
+
+So code that cost nothing would leave 90. The lease's clock is now read once for each hold of the lock (1.4% to 0.6), and a new node is placed with fewer searches (1.4% to 0.9).
+
+Each request that wakes a caller costs about 26 µs, and a rollout has 2,550. None of these ways to have fewer was built:
+
+| Idea | Why not |
+|---|---|
+| Name a directory's subdirectories by `READDIRPLUS` | A rollout enters 6 of each 32. By our estimate the other 26 cost what it saves. |
+| Name the files that a program lists | 3,200 inodes, for about 150 lookups |
+| [Warm mounts](warm-mounts.md) | Every directory and open file is a guard, so each `LOOKUP` would become a `GETATTR`. |
+| Fetch a directory's files at its sixth miss | It saves only the calls. The store still reads each file, and a quarter more of them. |
+| One call to open a branch and take its lease | Those are 3 of 225 calls. |
+
+The wake is cheap only on the waker's own core. The scheduler prefers an idle one, and nothing that a mount may ask for changes that.

@@ -58,3 +58,24 @@ This breaks the [stated assumption](../docs/guarantees.md#assumptions) that mono
 
 `fuse_dir_operations`, `fuse_splice_read` and `fuse_direct_write_iter` are as described, in Linux's source and in the patches to them. The arguments for directories, appends and a machine that wakes hold.
 That for `sendfile` holds for files that are opened with the page cache. A patch of May 2026 sends those without it to `copy_splice_read`, which asks the mount, but it [did not help when tried](bugs/sendfile-misses-that-a-file-has-just-grown.md), and would give up the cache.
+
+## A commit to two SQLite databases, at another path
+
+Each database's journal names the commit's super-journal by its absolute path, and the super-journal names them so. If that path leads nowhere, SQLite takes the commit for finished and rolls nothing back.
+With no Tine, a writer was killed between its two databases. After `mv` of their directory they read 1 and 0, and at the first path 0 and 0. A fork gives the same two answers, so it is as a private copy.
+
+| Option | Against it |
+|---|---|
+| Serve the journals with the path rewritten | The mount would show other bytes than were written, and does not know at which path a caller sees it. Two callers can differ. |
+| Refuse to open a journal whose super-journal is not in this mount | The same: a sandbox sees the tree at another path than the mount process does, so valid recovery would be refused. |
+| Hold a fork until the commit has ended | A writer that has died never ends it, which is the case above. |
+
+None was built. `tine run` and the sandboxes put every branch at one path, where recovery is right.
+
+A second reader (a model) tried it with SQLite 3.40.1 on ext4, with the case's own writer and `cp -a`. **The verdict holds: a plain copy is torn in the same way.**
+
+| The copy is read | It has |
+|---|---|
+| At another path, once the original is gone, or has been opened and so recovered | 1 and 0 |
+| At another path, while the original still has its super-journal | 0 and 0, by the original's file |
+| At the first path | 0 and 0 |

@@ -41,6 +41,13 @@ Forty changes of type on empty tables took 45 s. There were four causes, and the
 Three queries also read whole catalogs for each statement. Without them, sixty `ADD COLUMN` took 1.2 s in place of 2.9. A hundred changes to `timestamptz` took 6.9 s; with only the first cause mended, sixty took 10.4.
 The first guess, to forbid hash joins in those queries, made one of them four times slower.
 
+## What each statement costs
+
+A profile of `ADD COLUMN` is flat: some 400 nested statements, of which starting the executor is a quarter. Three costs stood out, and two of them grew with the server.
+A recursive query that only `ALTER TYPE` needs cleared its hash tables for every statement, though its filter was false. Each `ALTER TABLE` read all of the server's locks, and looked up every table, in case one had been attached or detached.
+Without those, a statement among 1,000 tables took 29 ms of CPU in place of 45, in one run each.
+The first guess was that the 32 regular expressions which PostgreSQL keeps compiled were being evicted. That was 4%.
+
 ## Autovacuum
 
 PostgreSQL ends an autovacuum for a waiter that has reached `deadlock_timeout`. Tine's waits ended sooner, or had raised that timeout.
@@ -82,20 +89,64 @@ There were three causes.
 
 Only objects go in steps, each with its past. A reader that meets a held key runs on before it waits, and half a tree could mislead it.
 With these, the longest wait for another key during that merge fell from 3.3 s to 0.35 s, in one run each.
-Staging is still one entry, which counts each blob's references. So is giving a staged merge up.
+That case loads archives, whose objects share blobs. With a blob for each, staging and giving up were still one entry each, which counted every reference.
+Now each step counts its own as it arrives, and stays where it is until it is revealed. Those of a merge that is given up are left to the sweep.
+
+| `BenchmarkAWriterBesideALargeMerge`: longest wait, in seconds | Staging | Giving up | Revealing |
+|---|---|---|---|
+| Before | 2.56 | 4.89 | 0.09 |
+| After | 0.23 | 0.10 | 0.08 |
+
+A merge's files are still staged and revealed in one entry each.
 A write still waits if it adds a name to a directory to which a staged merge adds one, since both set its times.
+
+## Main's writes beside 30,000 merges an hour
+
+`tine bench merges --count 125 --over 15s`, on 300,000 rows and 30,000 files and objects, with three nodes on 32 idle cores. The target is a p99 that at most doubles, and it is **missed**.
+
+| p99 in ms, without and with merges | Rows | Files | Objects |
+|---|---|---|---|
+| On the disk | 33, 100; 47, 81; 28, 69 | 42, 60; 10, 50; 30, 72 | 10, 70; 18, 68; 15, 49 |
+| In memory; the first and last on a crowded host | 13, 111; 21, 114; 12, 92 | 6, 62; 8, 45; 8, 47 | 7, 78; 7, 44; 7, 81 |
+
+The medians do not move. The first guess was the one disk that all the processes sync, and the second row shows that it was wrong. Then each wait of one run was logged:
+
+| Wait | Times in 15 s | Ms |
+|---|---|---|
+| For a staged merge's lock, or at the branch's gate | None. Six writes read a key that a closed merge held. | |
+| A sweep of main's shard, 1,024 keys in one entry, and several in a row | 60 | 18, and up to 48 |
+| Revealing a merge | 106 | 6, and up to 15 |
+| Another node's answer, when its lease is recalled | 13 | 16, and up to 27 |
+| A transaction of rows, with no slow statement or lock in PostgreSQL | 140 | 29, and up to 99 |
+
+The longest waits of files and objects were behind sweeps, whose reviews a narrow cut has made dearer. Main's now take 96 keys. That was not measured again.
+The last two rows look like pauses of whole nodes, perhaps for the collector, and were **not traced**.
+
+## The judge, by the clock
+
+Each of 18 kinds of change ran once on main and once by a merge, on 10,000 and 100,000 rows. All but these kept within the target, with a writer waiting up to 0.2 s on main and 0.4 s for a merge:
+
+| Missed | Plain | With Tine |
+|---|---|---|
+| A backfill of 20,000 rows with an index, on main | 0.33 s | 1.04 s |
+| The same, merged | 0.43 s | 2.02 s |
+| A merged `varchar` to `text`, on the smaller table | 0.001 s | 0.52 s |
+| 200 new columns in one transaction, on main; merged | 0.01 s | 2.3 s; 5.3 s |
+| 200 widenings, likewise | 0.01 s | 5.5 s; 9.4 s |
+
+Under autovacuum, plain PostgreSQL's writer waited 1 s, main's 0.05 s, and a merge's 0.9 and 1.2 s. That run had a thousand tables by then, and whether they were the cause was **not traced**.
 
 ## What stands in the way
 
-- **Each statement costs 20 to 70 ms to follow:** a description, a view, a trigger function, and for a conversion three tables and their indexes. So 200 statements hold their first table for 4 to 14 s, and the target is half a second.
+- **Each statement still costs some 20 to 70 ms to follow:** a description, a view, a trigger function, and for a conversion three tables and their indexes. So 200 statements hold their first table for 4 to 14 s, and the target is half a second.
   Following once, at the commit, would help only where statements share a table. `--lock-limit` counts them.
+  Following an additive statement after its commit, at the next cut, would take it out of the lock. But a row host could then pull rows before it knew their new column. It was not built.
+  The check of what the planner may call still grows with the tables: 5 ms a statement at 1,000.
 - **A landed row costs about three times a plain update's:** its history, its origin, and reading the version. Only landing the column first and the rows afterwards would take those out of the lock, and then the merge is not atomic.
 - **A statement that follows another in its transaction copies under that one's lock.** A script could be read ahead, but an ORM sends one statement at a time.
 - A table with no key, a partition and a change of key on main are still copied under the lock.
-- A table's new side tables inherit a marker for each key that has history, under the lock. That grows with the history, and `--lock-limit` does not count it.
+- A table's new side tables inherit a marker for each key that has history, under the lock. That grows with the history, and `--lock-limit` counts it for a conversion, but not for a table that lands whole.
 
 ## History under merges that can be reverted
 
-Each such merge keeps a cut, and with frequent merges those keep nearly every version that main has overwritten. That levels off only with the window, and the manual now gives the size.
-A revert needs far less: the versions of the keys that its merge wrote. But it also reads the cut for a foreign key's parents, for marks and for whole tables, and [reclaim may not change its answer](reclaim-and-reverts.md).
-The way forward is a second class of cut, for merges that change no schema, by which pruning judges only the keys that have a revertible merge in their history. It was not built.
+See [history-under-reverts.md](history-under-reverts.md).

@@ -97,13 +97,11 @@ So depth 30 costs that join 1.17 times depth 1, where the target is 1.1. What is
 
 ## What stands in the way
 
+[Later work](forms-inside-code.md) took in views, routines, skewed values, wide ranges and ancestors' versions in a scan, and spared a walk of the key its searches.
+
 | Left | Measured | Why |
 |---|---|---|
 | A row that another layer has rewritten costs 3 to 7 buffers, and plain PostgreSQL's a thirtieth of one | 60 rows at depth 30: 455 against 7 | Each is a descent of another index. A walk of the key could instead compare neighbours in the merge. |
-| A scan probes each of an ancestor's versions for a nearer one | `group/all` at depth 30: 173,366 against 4,560 | The hash that would replace it is quadratic [when the statistics are stale](large-queries.md#statistics-that-do-not-know-a-branch). |
 | A scan reads the history as well | Up to 1.24 times the bound on growth | The rows are there. |
-| A search is not held to main's index, as a walk is | `kind = $1 ORDER BY id LIMIT 20`, for a rare value of a skewed column, read all 10,000 rows | The fork's plan is generic. A walk of that index would hold it, at the price of more scans to set up. |
-| Advice for a narrow range serves a wide one | Not measured | To ask for each new range would cost every short one a round trip. |
 | Main's plan is for main as it is now | An open range counted 30,000 rows that main had appended, and was surveyed | One guess from the text remains for that: such a range is surveyed only if it is grouped. The outline should have the cut's ends instead. |
 | A walk passes over a pruned history's dead entries once | 1,044 entries, and then 38 | As in any table before its vacuum |
-| Views, functions, cursors, `PREPARE`, `MERGE` and whole rows | Not measured | They have no outline, and read as before. |

@@ -45,3 +45,8 @@ The run on 28 servers has not been repeated.
 - A key that main changes between every two cuts costs a state for each. By arithmetic that is 16 MB a table for six minutes, so at default memory the floor rises again after about seven.
 - A table that is small enough to be held whole forgets nothing.
 - Two cuts that differ by over 32,768 rows of a table cannot be joined, so a copy starts again after a pause of a minute or so in forks.
+
+## One budget for all servers
+
+Each database server's cache had an eighth of the node's memory. On 20 servers that was harmless until one was lost, and every door came to serve many hosts. Heaps reached their limit, the collector took 42% of the nodes' CPU, and composed reads fell from 62% to 18%.
+The caches now divide one eighth, by the branches that each has lately had open. Equal parts would starve the usual door, which serves one host. That run has not been repeated. The room for prepared statements is still for each server.

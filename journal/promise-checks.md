@@ -773,3 +773,84 @@ In run 80 a `PUT` had no answer for 6 s, with no fault. An insert into the same 
 The runs had 11 and 57 attempts that timed out with no fault and were repeated. That is more for each minute than runs 78 and 79 had, and was not looked into.
 
 `make chaos` then ran once on the quiet machine, at `ca4fa14b` with seed 70123, and found no violation in 561,311 operations and 39 faults. Release 0.6.1 had passed it twice, at `2fb53c1`, with seeds 8103 and 10604.
+
+## Run 82
+
+Five minutes with `--shared-machines`, seed 70131, at "Have the promise check fork, move and reset real databases under their sessions", at a load of 60 to 95 on 32 cores. It failed, with no wrong value.
+
+| Breach | Cause |
+|---|---|
+| Two merges "refused with no report" | Forks of an unchanged parent had begun to share a cut, so a later snapshot passed for one in its sibling's past. That is now judged by which was taken first. |
+| A fork failed as `unsupported`, twice reported | A fault closed the connection on which a real database was being shipped, and that was taken for a lasting refusal. |
+| A lodger kept one branch for 180 s, and two branches' rows stayed on the other host | The branch had a real database, and the sweep did not yet move those. The rows were of ids that moved branches had had, which the census did not know. |
+| Two handles changed their host | The judge did not know that sharing a loss moves branches. |
+| A live branch was called discarded | The judge looked for the old words of that message, which it allows only during a move. |
+| A rebase waited 63 s; the control door was shut for 3.2 s at a load of 91 | **Not traced.** |
+
+The control door's 3.2 s was later [traced](recovery-waits.md#the-third-second). The rebase was one of three that ended within 6 s of each other, while both hosts ran on one machine and one was copying a table again. That they waited for that copy is not shown.
+
+## Runs 83 to 85
+
+All are of `e6045349`, each on a seed that was chosen beforehand. None had a wrong value or a loss.
+
+| Run | Flags | Seed | Minutes | Load on 32 cores | Verdict |
+|---|---|---|---|---|---|
+| 83 | | 70132 | 8 | 13 to 48, all its own | **Broken**: 2 `answer`, 1 `hang`, 1 `time` |
+| 84 | `--managed` | 70141 | 6 | 6 to 91, mostly other work | **Broken**: 1 `answer`, 3 `hang`, 1 `rollouts` |
+| 85 | `--real --stock-limits` | 70142 | 6 | 82 to 161, mostly other work | **Broken**: 2 `hang`, 1 `rollouts`, 3 `time` |
+
+| Run | What happened | Verdict |
+|---|---|---|
+| All | A fork's `CREATE UNIQUE INDEX` waited 62 to 156 s, six times, and twice its client gave up | **The product.** [Fixed](bugs/a-forks-index-took-minutes-to-build.md) |
+| 83 | Two merges were told that a well host does not answer, 4 s after a node's partition had healed | **The product.** [Fixed](bugs/a-probe-from-a-healed-partition-took-a-host-for-down.md) |
+| 83 | After `freeze:node`, main's control and S3 calls waited 3.4 and 3.2 s | **The product**: [a split vote](recovery-waits.md#the-third-second). Fixed |
+| 84 | A login to a real database was told that a password was wrong, across a host's failover | **The product.** [Fixed](bugs/a-failover-made-a-login-seem-to-have-a-wrong-password.md) |
+| 85 | After `no-database:node`, a fork's statement queued 7.9 s for a backend | **The product.** [Fixed](bugs/a-node-that-had-lost-the-database-kept-a-server-full.md) |
+| 85 | With no fault, two clients of a real database had no answer for 8 s | Their branch was relocated for 7.1 s and then reset for 6.6 s, at a load of 140. **Not mended**, and it is not shown which step held them |
+
+After those fixes, at `7f0435bec`, four minutes of `--work large,base --faults ambush:node,freeze:node,no-database:node,deaf:node` held, with seed 70151, on four cores of a busy machine.
+It built 18 indexes, and no fill took long enough to be logged. The longest wait after its twelve faults was 2.9 s, of which 2.5 s were the relay's.
+
+## Run 86
+
+Twelve minutes of all the work at `1b6a06ed`, with seed 70143, on an otherwise idle machine. It met 35 faults. No call hung and no door was late: the longest wait after one node's fault was 2.8 s. It was **broken** twice.
+
+| Check | What happened | Verdict |
+|---|---|---|
+| `conflict` | `--combine` joined two different rows that had one key. Here no value was lost, but a shorter history gave a wrong row | **The product.** [Fixed](bugs/combine-gave-a-deleted-rows-edit-to-the-row-that-a-choice-preferred.md) |
+| `answer` | A login to a branch's other database was refused, since its local mount had not sent its changes | **The product.** [Fixed](bugs/a-database-waited-for-a-dead-mount.md) |
+
+## Run 87
+
+Twelve minutes with `--managed` at `1b6a06ed`, with seed 70145, at a load of 57 to 130 that was mostly other work. It met 26 faults, and had no wrong value. It was **broken**: 3 `time`, 2 `answer`, 2 `hang`.
+
+| What happened | Verdict |
+|---|---|
+| A login was refused for a local mount's sake | Run 86's, whose fix it lacked |
+| With no fault, two clients of a real database had no answer for 8 s | **The product, and not mended.** Their branch was being relocated, for 9.4 s, and the next clients were answered within 0.7 s of its end. So it was no deadlock. A relocation seals the database and then copies it, and its sessions seem to wait from there on. Run 85's were beside a relocation too. The median of such relocations was 6.7 s here, and 2.6 s in run 86. |
+| With no fault, a fork of that branch got a 503 after 10 s, which named its shard | **Not traced.** A reset, a relocation and two merges of the branch overlapped it. The log has no change of leader then. |
+| Two merges from main into forks took 90 and 61 s | **Not mended.** The first spanned four faults, one of them `kill:all`, and the second a host's outage of 24 s and another's failover. Attempts at such merges took 10 to 37 s to stage. Why they were that slow was not traced. |
+| After `mute:node`, a statement waited 3.1 s | **Not traced.** The groups had new leaders after 1.5 s. |
+
+## Run 88
+
+Twelve minutes of all the work at `d5cd1092`, with seed 70146. One compile and two idle test clusters shared the machine for three minutes. It met 35 faults, and had no wrong value and no late door: the longest wait after one node's fault was 2.7 s.
+Neither of run 86's breaches came again. It was **broken**: 3 `hang`, 1 `time`.
+
+| What happened | Verdict |
+|---|---|
+| A client never returned. It had panicked, since its fork had no SQL door | **The product.** [Fixed](bugs/a-fork-came-with-no-doors.md) |
+| With no fault, a login to a real database had no answer for 8 s | **The product, and not mended.** As in run 87, its branch was being relocated, for 9.0 s. So this needs no other load. |
+| Two merges from main into forks took 81 and 77 s | **The product, and not mended.** They spanned three faults of nodes, 15 and 18 s apart. Each fault of its coordinator starts such a merge again, and by the last minutes an attempt took 13 to 33 s to stage. |
+
+Staging slowed as the run went on: the nodes logged 2 to 6 slow ones a minute until the tenth minute, and 22 in the eleventh. Run 86 had at most 9, and 1 in each of its last two minutes. Why is **not traced**.
+Four ended within 15 ms of each other on one node, so they were waiting for something in common. The workload `reverts` is new since run 86, and keeps more history, which is the first thing to rule out.
+
+## Run 89
+
+Twelve minutes with `--real --stock-limits` at `cc5aeaef`, with seed 70147. Some tests ran on four cores beside its first five minutes. It met 33 faults. It had no wrong value, no hang and no failed rollout, and write-back left the real stores as main was. It was **broken**: 10 `answer`, 1 `handle`, 1 `time`.
+
+| What happened | Verdict |
+|---|---|
+| With no fault, forks and a relocation were told to try again, since a row host had no connection for the copy of a real database. One login got `53300` too. The judge prints six of the ten `answer`s, and the other four were not read | **The product, and not mended.** A copy logs in by itself, and seems not to make room among the doors' pooled backends, which fill a server of 100 connections. |
+| After `partition:node`, a statement waited 3.7 s | **Not traced.** Earlier runs had such waits on a server with no connection to spare. |

@@ -46,3 +46,40 @@ The first way of dealing out a package's tests spelled `1~3` for `sed`, and the 
 ## What it found
 
 The halves could drop a test without a word: if a test and its subtest both asked for their half, and the hashes differed, neither process ran the subtest. Now the process that takes a test runs all below it.
+
+## Again at 0.7.0
+
+With 1,433 cases a run took 1,002 s, and once 1,382 s with nothing compiled. The 26 shared cores were full, so this time it was work as well as order.
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| The clock-bound tests ended halfway, and their six cores then had only the linters. | A lane that has ended takes jobs from the list of the other tests. A job is claimed with `mkdir`. | Up to a tenth of the cores' time, by arithmetic |
+| Linux shares the cores between sessions, and a build is one beside the cases' hundred. After a change to the rewriter, the first Go test began at 160 s, and the race build was still going at 360. | All is compiled before any test starts. | Not measured alone |
+| Two seconds after its start, each of a cluster's seven servers collapsed its code and heap into huge pages. That was 16% of two cases' samples, nearly all in clearing pages. | A program asks once it has used a second of CPU. Most of a case's servers never do. | Four cases took 14.7 and 16.7 s of CPU, against 17.5 and 18.6. |
+| Without a journal, ext4 passes over lately freed inodes for each new file, and all clusters lay side by side. That search had about 6% of the machine. | Each case's directory is made in one that has `chattr +T`, which spreads them. | 18 copies of a cluster, made and removed, took 3.8 and 4.0 s of CPU, against 9.9 and 7.8. |
+| `test/seconds` lacked the newer jobs, so `test/realdb` began last and ran for 131 s. | It is the mean of two runs. | Not measured alone |
+| `go vet` ran before golangci-lint, which has the same analyzers, bar one that is void since Go 1.22. | Only the second runs. | Not measured |
+| The cases' program was linked with debugging data, before any could start. | `-ldflags=-w` | About 4 s of compressing, on a busy machine |
+
+| Left | Why |
+|---|---|
+| Clusters on tmpfs | It saved a further eighth of a case's CPU, before the directories were spread. The reason above stands. |
+| A sparse copy of the prepared cluster | It writes 51 MB for 94, and saved no CPU. The files' number is what costs. |
+| Fewer jobs at once | Not timed. A run takes the whole machine. |
+
+### Tests that failed now and then
+
+`TestSetsTakeNoLockForEachRow` failed once, and was right. A node goes by a table's size for two seconds, so a quick run never learnt that its tables had passed 256 rows.
+A slow run did, and asked for main's plan. Where that plan took an index to a write's rows, the write counted as one of a few rows, and went row by row however many there were.
+Now only its text can say so. Sleeps of up to 0.3 s between the statements failed one run in two, and longer ones failed all. The test now takes both ways on purpose.
+
+To look for more of that kind, the package ran on both versions with four of the rewriter's lifetimes cut to a microsecond, and statistics flushed after each statement. Nothing failed.
+
+`TestRandomSchemaHistories` named every table's key `draft_pkey`. Two branches' tables then rightly conflicted, which its model did not expect, and seeds 9101 and 9102 landed too few merges. Each key now has its own name.
+
+`test/cost` once charged a row host's `kept/lookups` 273 buffers, for the usual 135, which is a new cliff. The bill showed 16,748 for pruning. A row host prunes in rounds of its own, and the judge had stopped only main's.
+It now waits for the host's too, and stops them. The cell still moves, since it is a mean that takes in all that the servers do meanwhile.
+Ten runs on busy cores read 133 to 154, but for one at 198, against a bound of 240. That one was not traced.
+
+The same host's `group/all` reads 7,313 buffers. Nearly all are the scan itself, and main's server has the same cliff at 6,847: a scan pays for the history of 55,000 rows that main has updated.
+Why one earlier run put it under its bound is not known. A history that the host had not yet pruned, and so a dearer middle size, would fit.

@@ -1,5 +1,7 @@
 # Real databases for tests
 
+They have since become the default, and a fork [seals them](sealed-databases.md) in place of the copy that this page describes.
+
 ## The problem
 
 The tests step was the largest cost of the agent's rollout. Django creates a database, migrates it, runs its tests and drops it. As a [hidden fork](branch-databases.md) that took three to five times as long

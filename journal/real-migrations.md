@@ -23,15 +23,39 @@ At the end main's dump is compared with the plain database's. Tables are empty b
 
 That is 4 of 1,065 kept back, or 0.4%, and no final dump differed. But those were not run before the change, and Prisma's migrations are plain. The harder ones above are still far from that.
 
+Four more histories were run later, once each, and nothing was changed for them. The first two ran under their own frameworks, with their data migrations, and their final dumps were not compared.
+
+| | Migrations | Refused, or did not land |
+|---|---|---|
+| Redmine 5.0 (Rails) | 301 | 0 |
+| Wagtail with Django's own applications | 189 | 0 |
+| Ory Hydra (pop) | 228 | 0 |
+| Umami (Prisma) | 29 | 0 |
+
+Those are ordinary applications. The projects above that live in the database were not counted again.
+
 What is left, by how often it was met:
 
 | Refused | Met | What it would take |
 |---|---|---|
 | A function that changes the schema and goes on with static SQL, as partition managers do | 8 | Translations for each generation inside a shared copy |
-| Adding a label to an enum that is in a key | 5 | A key's field cannot change type in shared side tables. Copying the table would do, but it would then land whole. |
+| Adding a label to an enum that is in the key of a partitioned table | Up to 5 | A key's field cannot change type in shared side tables. Other tables are now copied, as for a change of the key's type. |
 | `ltree` | 2 | See [extensions](lent-extensions.md) |
 | Roles; landing a swap of partitioned tables, whose key's name is taken | 2 each | Roles belong to the server. The swap was not traced. |
 | `ALTER TYPE … ATTRIBUTE`; `INHERITS`; `xmin`; a trigger that refreshes a view; `COMMIT` in a loop of `EXECUTE`; landing a renamed label, or an unfinished partitioned index; a merge of 82 changes of type, which passed the count's two minutes | 1 each | |
+
+## Agents' commands
+
+A model wrote down 112 commands that an agent might type, and each ran in a new fork's first database and on a private copy. Two need a superuser. Of the other 110, 15 (14%) were refused or gave another answer, against a target of 10%:
+
+| | |
+|---|---|
+| Refused | `citext`, `hstore` and `ltree`; `pg_locks` by relation, twice; `xmin`; `SET LOGGED`; `INHERITS`; an aggregate; a collation; a rule; `ALTER DATABASE`; `pg_dump -j`; a function that changes the schema and goes on |
+| Different | `pg_stats` is empty |
+
+Two more gave other notices. Six differed only by the comparison: a process's number, the server's own roles and databases, or a copy's fresh statistics. The list is not the one by which half had failed at 0.6.1, so the two figures do not compare.
+
+`DROP DATABASE` of the first database empties it. A mark that it is gone would have been closer to PostgreSQL, but every login, listing and fork would need to know it. With an empty `public` left, a tool that asks before it creates works as well as one that does not.
 
 ## An index that calls your function
 

@@ -80,3 +80,23 @@ The first version of `A-the-manuals-backup-script-names-a-time-to-which-no-bucke
 It starts SeaweedFS on its default ports, whose parts meet at sockets in `/tmp` that no network namespace keeps apart. So did one other case.
 Of eleven runs, four at a time, two could not start SeaweedFS, one hung after its cluster had started, and most of the rest had broken replies from the bucket before Tine was running.
 The 503 itself was not seen again, but it is what Tine answers when its bucket fails. The copy in `test/bugs` has ports of its own, and `make promises` now has too.
+
+## `cluster wait` that never returned
+
+After nodes had been killed eight times on a loaded machine, it said for minutes that groups were still moving. The suspect was the limit of 5,000 unapplied entries for a new leader, but a follower applies those in the end.
+A leader whose followers all have its log stops ticking. One whose last message was lost is *probed* until it answers a heartbeat, and so for ever, and nothing is handed to a follower in that state.
+`TestAnIdleGroupIsHandedToAFollowerThatHasMissedAMessage` hung a drain in that way. A group now stays awake until each follower replicates. The first hang's state was not kept, so this fits it and is not proved to be it.
+
+## The third second
+
+A node's fault usually shuts a door for 2.1 s, and now and then for 3.1 to 3.4 s, against the promised 3. Each probe that waited over 2.45 s in [runs 80 to 85](promise-checks.md#runs-83-to-85) was laid beside the nodes' logs.
+
+| Cause | How it showed | Now |
+|---|---|---|
+| A split vote | Main's shard was led again after 2.8 s and two terms, and the other groups after 1.5 and 1.8 s and one. Of 256 changes of leader in runs 80 to 84, two skipped a term, and those were run 83's two longest waits at the S3 door after one node's fault. | A candidate that is asked for its vote in its own term stands again at once, if its log is the better or, on a tie, its id the lower. So does a leaderless copy that must refuse a pre-vote. |
+| The lost node led the manifest and coordinated merges | The new leader was elected at 1.9 s, and ended those merges at 3.5 s. It had let them have a round to finish, and their coordinator a second to answer. | A coordinator whose node has been silent for over a second is asked in the first round, and has 100 ms. |
+
+Only one of two candidates stands again, and on a message. A shorter timeout for candidates was not built: on a disk whose sync outlasts it, no election would ever end.
+Both gains are worked out from the timeouts, 0.7 to 1.3 s and 1.1 s. Neither was timed by itself. `TestAnElectionThatCannotSucceedIsFollowedByOneThatCan` stops the clocks, so only the new rule can pass it.
+
+What is left is 0.7 s for a beacon to go stale, up to 1.3 s for Raft's timeout, and 0.5 s for the old leader's leases. A relay takes 2.1 s to give up a door, and 2.65 s was seen.

@@ -45,7 +45,7 @@ Four servers of one core, 45 to 65% busy, 85 to 120 branches on each, no mounts.
 | A client gives up after 3 s, on a noisier machine | 13.8 | 2.5 to 3.1 | Over 18 |
 | It gives up only on a move that is slower than the others | 8.1; 8.5 | 1.2 to 2.4 | 9 |
 
-Rows are back in 6 s only at best, and never within 2 s of the promotion. That is not met.
+Rows were then back in 6 s only at best, and never within 2 s of the promotion.
 
 **A move is some sixty round trips,** and on a full core each waits 10 to 50 ms for its backend to run. More at once would only have meant more cold backends. Each move still follows its own protocol, and `base/share.Batch` gathers those that
 reach the same step: a cut, a mirror, the hold with its fence. A branch that is large, has changed its schema or is being written takes that step alone.
@@ -76,15 +76,68 @@ The servers' own work was 35 to 65%. No answer was wrong, and no rollout failed.
 | Of the lost CPU | 2 | 1.8 | **2.2** | | |
 | The slow server's turns, % | 50 | | | | **80** |
 
-A slow heir no longer collapses the cluster. What stands between 8 s and the limit, which is the promotion and a few tenths:
+A slow heir no longer collapses the cluster.
 
-| Seconds | Go to | To try |
+## Where the rest went
+
+Each step of each move was then logged, on four servers that were half busy. Seconds are from the loss, and each column is one run on a shared machine.
+
+| | At first | Fewer round trips and logins | The steward tells the others |
+|---|---|---|---|
+| Promotion | 3.0 | 2.8 | 2.8 |
+| The manifest knows | 3.7 | 3.5 | 3.0 |
+| The first moves have copied | 4.8 | 3.8 | 3.4 |
+| Their writers are held | 5.3 | 3.8 | 3.4 |
+| They have settled | 5.8 | 4.3 | 3.7 |
+| Half of the clients that waited are answered | 6.1 | 5.0 | 4.1 |
+| The last is | 7.1 | 9.8 | 6.3 |
+
+The first guess was round trips alone. A profile showed the heir's core full from the promotion on, and all three survivors' for six seconds after the moves. Most of that was cold processes: 55 logins by the mover, and 13 to 16 new backends on each survivor.
+The changes were not measured one by one, but each owns a line of the table.
+
+| Wait | Cause | Now |
 |---|---|---|
-| 0.4 to 1 | The first connections to the new primary, until the manifest knows | |
-| 1.2 to 2.4 | The moves: one mirror of the parent, and two of the branch | Copy a small branch once, under the hold |
-| 0.5 to 3 | The clients' first statements. Each repeats an open transaction, which needs a backend of its own, and those start cold. | Have the survivors' pools start and warm them while they wait for the promotion |
+| 22 logins ahead of the first move | Each of the steward's duties had one waiting at the dead address, and each other node probed. | Duties pause while the host is silent, and for 2 s on a lodger. Nodes ask the steward. |
+| The mover shared the heir's core | The next node in order was also the first standby's. | A substitute is chosen from the other machines. |
+| 1.0 s of copying | Some 20 round trips for the parent, as many for the child, a plan for each branch and table, and a connection for each of main's cuts | 11 for both, a plan for each table, and one batch of cuts. Parent and child share a transaction only if neither has changed its schema, since a parent's copy is what makes a host follow its columns. |
+| 0.5 s for the hold | Two shared transactions each waited for their slowest member, and the first arrivals took both. | One connection holds all, by locks of its session. A fence is sent only on the session that took the lock, so it still decides. |
+| New backends on full cores | A lease stalls after 20 ms, which lets in another, whose cold backend slows the rest. | While enough backends circulate, a lease waits for one, up to a second. |
+| Clients at a door that is cold with their new host, for 3 to 5 s | The relay forgot all but three doors each time that a route was asked for, and guessed when a node was slow. | It remembers, and asks the next node. |
+| The sweep | 32 at once, 4 s after the promotion | 16 at once after 8 s, with rests |
+| Main's shard took nothing for a second | Its lead was offered to a follower that had yet to apply the removal of the dead voter, and so declined. | The offer waits for that. No loaded run has had this change. |
 
-A slow server is not noticed, since its node has priority and so no queue. The probe's own delay would show it. That needs a host to get fewer turns and not none, or a burst would all go to the rest.
+**What went wrong.** An empty list that was not nil once made heavy branches pass for copied, which the tests caught at once. A loaded run of that same build read one row as absent that the branch had inserted again after the failover.
+A later trace found no heavy branch in that load, so **the cause is not known**. It did not recur in ten later losses, nor in some 400 moves under repeated transactions, half of them through two doors.
+A second reading (a model's) has a likely cause. That build also [drew keys wrongly](bugs/forks-on-a-row-host-drew-the-same-keys.md), which gave a few branches a position in a sequence, and so made them heavy after all. The empty list then passed their rows for copied.
+Both are mended, and the second never reached main. The run's record is gone, so this is not proved.
+
+### With cores of their own
+
+`make failures` had only ever run beside other work. These ran with nothing else on the machine but each other, on eight cores each, with mounts. The four with the recorder ran at once, which nearly doubled what the same load took. No answer was wrong.
+
+| | Bound | `server` | `leader` | `server` | `leader` | `main` | `slow` |
+|---|---|---|---|---|---|---|---|
+| Runs at once; recorder | | 2; no | 2; no | 4; yes | 4; yes | 4; yes | 4; yes |
+| Busy before, % | | 34–47 | 37–49 | 75–84 | 74–92 | 74–92 | 67–86 |
+| Files and objects, s | 3 | 1.9 | 2.1 | 2.4 | 2.2 | 0.4 | 1.1 |
+| Rows, s | 6 | 3.9 | 3.5 | **9.1** | **9.6** | 4.9 | 4.9 |
+| After the promotion, s | 2 | 1.4 | 1.3 | **5.6** | **7.6** | **2.2** | |
+| Other servers' rows, s | 2 | 0.5 | 0.8 | **2.1** | 1.7 | | |
+| The largest share of the lost CPU | 2 | 3.4 | 2.6 | 0.7 | 0.6 | | |
+| The slow server's turns, % | 50 | | | | | | 0 |
+
+The first two ended 16 s after the loss, so their CPU is that of the moves, where the bound is for a minute later. Five servers at 80% leave four with 100%, which no design could serve in time. **The target, 70%, lies between, and was not run.**
+
+On twenty separate servers, a build in which the relay still forgot doors had 7 to 14 doors on every host after a loss. Later one node turned its clients away, and 18 doors opened 1,276 backends on its host.
+All relays now fall back on the same deputy. [Both have since been run at that size](twenty-thousand.md#for-the-release-of-070), with no collapse, and rows waited 9 and 12 s. Nothing bounds the sum of the doors' pools on a host.
+
+What stands in the way is the processor. A move is still some 35 round trips in a row, and on a full core each waits 50 to 100 ms for its process to run. To try, in order:
+
+- Copy a light branch once, under the hold, which saves a cut and a copy.
+- Give the mover's backends priority over rollouts'. PostgreSQL has no setting for that.
+- Log in to the standbys before the promotion. Those sessions outlast it, but the stand-in admits none.
+
+A slow server now gets no turns, presumably because its leases queue at the door, where the node sees them, and no longer among its backends.
 
 ## The stand-in's lease
 
@@ -100,7 +153,5 @@ and that is another server's. Such a mark never cancels the merge's, which can c
 
 | | Why |
 |---|---|
-| Moving a real database | Its files hold one server's transaction ids, log positions and role OIDs. `pg_dump` is not on nodes, and does not promise an equal database. |
-| Leaving it behind while its branch moves | The load that matters would stay. Cuts, fences' gaps and `pg_database` all take a branch's databases to share a server. So the branch moves between the drop of its last and the making of its next, as test runners do at each run. One that inherits a real database stays. |
+| Making a login wait for real databases to move | A dump takes longer than the client would wait on the lodger. The sweep moves them. |
 | Hauls in committed pieces | A piece by keys reads all the new history, and `tine.behind` would need a snapshot for each. A failover still restarts a haul, but a lodger's branches no longer wait for it. |
-| Copying a branch beside its parent | It would save a quarter of the round trips. But a parent's copy is what makes the host follow a column that the parent took from main, and the child's values there would be dropped. |

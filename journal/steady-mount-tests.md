@@ -45,3 +45,12 @@ Whether 0.6.1 does the same is not known: `takeOver` and `vacatePages` have not 
 
 With no commit to finish, a takeover now waits 50 ms for the pages, and then answers requests while the last lease ends, as at any recall. `TestAnHeirAnswersWhatHoldsThePagesThatItDrops` gives the pages an hour.
 That ends the wait of a second in each takeover. The stall itself was not reproduced, so why the write missed each process's tenth of a second is **still not known**.
+
+## A mount that was blamed for another's stall
+
+In a later run, one subtest of `TestKilledMountsMatchADirectory` failed after 145 s with "the mount process did not answer", and that process had logged nothing.
+A child closes its copies of its parent's descriptors as it starts, and each close of a file on a mount waits for that mount. Other subtests keep files open on mounts whose processes they kill again and again.
+The caller counted that wait against the 90 s in which the new process must answer, although it had not yet asked it anything.
+
+With a file open on a mount that is paused for 95 s, a new mount failed with the same words and the same empty log. The 90 s now begin when the process has started, and the same trial passes.
+It takes too long to keep as a test. No stacks were taken in the failed run, so that it had this cause is inferred. The stall of the other mount is the one above, and is not mended.

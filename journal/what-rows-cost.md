@@ -66,4 +66,4 @@ This is the standard rollout's 156 ms, from profiles of the runs above.
 | Upkeep and reclaim | 10 | | It goes mostly by the clock, and so shrinks on a busier cluster |
 
 The floors are estimates. To reach 110, a write would have to stop being a statement of its own: the door would work out the row, and PostgreSQL would only store batches.
-That is a second engine for writes, with its own casts and constraints.
+That is a second engine for writes, with its own casts and constraints. It was built later: see [drafts](drafts.md).

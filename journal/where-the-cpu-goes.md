@@ -111,4 +111,4 @@ Two comparisons with 0.5.0, on machines that ran nothing else, hours apart. Betw
 The mounts went from a tenth under 0.5.0's to a quarter over. Their journal is the suspect, though a profile gave it only 3 to 7%: it has not been timed alone on this workload.
 Ready p99 at the first rate fell from 223–485 ms to 145–222, so every run now has a figure.
 
-On the fair rollout, one loaded run each had given 2,408 ms for 0.5.0 and 2,320 for `a28dcf6`, whose nodes took 1,050. [Three alternating pairs](../docs/performance.md#the-fair-rollout) after the annex gave 2,766 and 2,091, with the nodes at 778 and 881.
+On the fair rollout, one loaded run each had given 2,408 ms for 0.5.0 and 2,320 for `a28dcf6`, whose nodes took 1,050. [Three alternating pairs](figures-of-0.6.0.md#the-fair-rollout) after the annex gave 2,766 and 2,091, with the nodes at 778 and 881.

@@ -10,6 +10,7 @@ These were written before any machine was borrowed. One machine cannot answer th
 
 In short: the job took 1.04 times what its own pauses allow, but on five to twelve times the CPU that it needs. Machines computed, or queued to. Disks and links were mostly idle.
 Three costs grow with the **age** of rollouts, and no short benchmark shows them. The last rollouts were last because they thought longest, and the slowest requests were on the slowest machines.
+[The third run](#a-third-set-of-questions) is the latest, and destroyed machines.
 
 ## The machines
 
@@ -138,17 +139,92 @@ The second burst's clients did not start together, so it is left out. These gain
 - All of the slowest 1% of readies were on two clients, which had lost 23% and 35% to their neighbours. Half of that time passed before their first call.
 - **Commits are now the longest wait:** 9 of a rollout's 52 s. Of 152 backends at work on hosts, 85 waited for a standby. Main's eight writers fell from 600 rows a second to 250, since each waits for its witness.
 
+## A third set of questions
+
+Written before the third run. One machine cannot answer them, since it has neither the cores nor a machine to lose.
+
+1. With the job at its peak on 20 servers, what does the loss of a whole server cost, and then that of main's primary? Is every answer right, and does main pass its closing audits?
+2. Do those 20 serve 200,000 fair rollouts an hour?
+3. Do they serve 3.5 times what five do, both saturated and both warm?
+4. With round trips of 2 ms and real standbys, what do [the overlapped witness](witness.md) and [shared cuts](cut.md) each gain? Five servers will do for that.
+
+**Every answer was right, but the lost server cost minutes. No. No.** The fourth is answered on those pages, and only for the witness.
+
+The build was main as of "Keep one program running for Python's mounts", with fault points compiled in and none armed. Commits were witnessed, the rows were attached, and nodes had their priority. There were 12 clients. It all took 195 core-hours.
+**Neighbours took more than in either earlier run:** 15% of the servers in the job and 23% when saturated, and up to 68% of one machine. Each figure is one run.
+
+### The job
+
+Rollouts arrived at 204,000 an hour for 580 s. A server was destroyed at 405 s, and main's primary at 505 s. Of 2,064 groups, 537 were refused for 30 s and gave up. The other 24,432 rollouts all ended, with no wrong answer and 2,791 repeated calls.
+300 were merged, and **all twelve closing audits of main passed.** At most 22,486 were live.
+
+| From 330 to 400 s, before the faults | The second run, from 370 to 450 s | Now |
+|---|---|---|
+| Served an hour | 168,000 | 169,000, and still rising |
+| Servers' CPU for a rollout, against a floor of 0.27 to 0.6 s | 2.3 s | 2.0 s |
+| Of that: hosts; nodes; tunnel and kernel | 0.79; 0.58; 0.68 | 0.59; 0.59; 0.63 |
+| Statements composed | 39% | 61% |
+| Servers' cores: computing; sending; taken by neighbours; idle | 46%; 20%; 12%; 22% | 41%; 19%; 15%; 25% |
+| A task waited for a core; for the disk | | 52%; 5% of the time |
+| Fork, p50; p99 of each ten seconds | | 77 to 106; 224 to 471 ms |
+| Ready, p50; p99 | 1,264; 6,542 ms | 833; 4,934 ms |
+| Commit, p50 | 98 ms, over the whole run | 76 to 96 ms |
+| Main's eight writers, rows a second | 250 | 510 to 590 |
+| Backends at work on hosts; waiting for a standby | 152; 85 | 125; 62, of which 13 are markers |
+
+| Seconds until it was finished on | Half of the servers | 90% | The last |
+|---|---|---|---|
+| Forked | 443 | 462 | 462 |
+| Ready | 452 | 470 | 478 |
+| Ended | 978 | 1,096 | 1,158 |
+
+The limit by the schedule is about 910 s, for the last rollout that was admitted and its pauses. The last five were all on one host, and had waited 217 to 250 s, against a mean of 115. Of the slowest readies before the faults, nine in ten were on two clients.
+A commit's wait is now its standby's. That is on another machine, so a slow machine slows three hosts.
+
+### The faults
+
+| | A server | Bound | Main's primary |
+|---|---|---|---|
+| A new primary was found after | 3.9 s | | 3.5 s |
+| Files; objects, at most | 2.1; 3.0 s | 3 s | |
+| Its rows: the median rollout; the worst | **15; 38 s** | 6 s | Main's writers 8.2 s, with their own backlog of 1 s |
+| Other hosts' rows, at most, in the next minute | **13 s** | 2 s | 5 s, as before it |
+| New forks | **None was admitted from 57 s later** to the last arrival | | So none was tried |
+
+**What followed the loss was worse than the loss,** and no run on one machine had shown it.
+
+1. The 1,159 branches moved, but most of their clients did not reach their new hosts' doors. The relay could name only three doors, which has been mended since. So every host was served by 7 to 14 doors, and its backends went from 330 to 600.
+2. **A door had an eighth of its memory for answers for each server that it served.** Nodes reached their heap's limit of 1.5 GB. In a profile of three, collecting was 42% of their CPU. Statements composed fell from 62% to under 20%, and the cluster served 120,000 an hour on 111 cores.
+3. One node then missed the manifest's readings, and turned its clients away. The other 18 doors opened up to 1,276 backends on its host, which queued for the lock manager. Each new one reads `pg_locks`. Beside them that node got 0.2 to 1.4 cores despite its priority, since each backend is a session to the scheduler. Its rollouts' rows waited up to 73 s, and 49 calls to files and objects over 10 s, up to 66.
+
+The valve was right to admit nothing. A door's answers have had one budget since. All doors' backends on one host still have no bound, and the run was repeated only [for the release](twenty-thousand.md#for-the-release-of-070).
+
+### Four times the machines
+
+No pauses, and 130 rollouts live for each server. The five were run three times, in search of quieter neighbours. The first run had an earlier build, and one client that lost half of its time.
+
+| From 20 to 80 s | 5 servers | Again | Again | 20 servers |
+|---|---|---|---|---|
+| Served an hour | 47,000 | 40,000 | 35,000 | 129,000 |
+| Taken by neighbours: the mean server; the worst | 14%; 27% | 26%; 57% | 31%; 60% | 23%; 58% |
+| Servers' CPU for each | 1.6 s | 1.4 s | 1.5 s | 1.9 s |
+
+That is 2.7 to 3.7 times, and 3.2 against the run with the most similar neighbours. The CPU for a rollout alone would allow 3.0 to 3.4. Neither size was saturated: the quickest servers were half idle while groups waited for the slowest.
+
+The bursts of 8,196 are left out, since slow clients were still busy and began up to 85 s late. On the five, 1,500 in 5 s had a fork p99 of 40 to 55 ms and a ready p99 of 209 to 340 ms while the worst server lost 19%. At 63% those were over 430 ms and 3.6 s.
+
 ## A hundred servers, on paper
 
 | What grows | Measured | At 100 |
 |---|---|---|
 | The witness | Three copies' work for a marker | The same for each server |
 | The manifest | 90 µs on every node for each call | The same share of each node at the same rate. A burst of 8,192 in 5 s takes a seventh of a core. |
-| Main's connections | 14 for each server, at 20 and at 28. Under a quarter had been idle for 20 s, so a timeout would save little. | **1,400.** Each node keeps one for each of five kinds of work, a probe, a keeper's two and its follower's. Sharing the reserves is the next step. |
+| Main's connections | 14 for each server, at 20 and at 28. Now only the voters of the manifest and of main's shard keep reserves. Idle, 3 servers have 31, and 12 have 100 where they had 122. But the job on 20 still used 277, since every node took merges and main's clients. 48 were not run. | **700 idle, and up to 1,400.** To go lower, a few nodes must take all merges and all of main's clients. |
 | Main's CPU | 4.3 cores for 28 hosts, with 1,800 rows a second | About 12 |
 | A bulk write on main | Not run here. Each host still reads it from main. | 20 minutes of main's CPU for a million rows, at 12 µs each. **That does not hold.** |
 
 Hosts already seed from each other, but a haul is not built so. It reads main's history in a snapshot that main vouches for, and a peer would have to pass on that snapshot, and hold its own pruning back for the taker.
+It is still not built. `tine.hold_back` could do the second on a host, if each pull carried the lowest floor of all. But one dead host would then keep history on all the others for an hour, and a taker waits for two hauls in turn. So it should be for chosen donors, in clusters of a dozen hosts or more.
 
 ## On one machine, after the tail and the leaner mounts
 
@@ -175,4 +251,28 @@ That is 1.39 times, and the target is 2. At 140,000 only fork's p99 is missed, a
 |---|---|---|---|---|---|---|---|
 | 73 | 43 | 31 | 20 | 21 | 18 | 17 | 10 |
 
-The S3 door's own HTTP is about 9 of its 43, and signatures 4. [Resting between requests](resting-between-requests.md) gained nothing. A profile-guided build has not been tried.
+The S3 door's own HTTP is about 9 of its 43, and signatures 4. [Resting between requests](resting-between-requests.md) gained nothing. [What a call costs](what-a-call-costs.md) goes on from there.
+
+## On one machine, after drafts and leaner doors
+
+The same method, with a fifth rate. The build is "Count the history that a converted table inherits as locked work", with its CPU profile.
+
+| Arrivals an hour | 50,000 | 70,000 | 100,000 | 140,000 | 180,000 |
+|---|---|---|---|---|---|
+| 0.6.1 | **4,509** | (4,905) | | | |
+| `6782424d` | 6,548 | 7,677 | 8,247 | **7,942** | (8,171) |
+| 0.6.1 | 4,678 | **5,025** | (4,905) | | |
+| `6782424d` | 5,976 | 8,043 | 8,048 | 8,426 | **8,320** |
+| 0.6.1 | 4,291 | **4,963** | (5,322) | | |
+| `6782424d` | 5,798 | 7,104 | 7,925 | **8,025** | (7,983) |
+
+That is 1.62 times by the medians, and about 1.5 at the rates that both held. At 140,000 fork's p99 is now 30 to 37 ms, where it was 57 to 70. What gives at 180,000 is ready's, at 223 to 332 ms.
+
+| CPU ms, in the median run | All | Nodes | Mounts | PostgreSQL | Stand-ins |
+|---|---|---|---|---|---|
+| 0.6.1, at 70,000 | 725 | 338 | 174 | 162 | 50 |
+| `6782424d`, at 140,000 | 449 | 227 | 145 | 65 | 11 |
+| The target | 333 | | | | |
+
+The 116 ms that are missing would have to come from the nodes and the mounts. [A mount's cost](lean-mounts.md) is two thirds the kernel's, so about 90 ms would stay if its Go were free.
+[The nodes'](what-a-call-costs.md) is flat: about 140 ms outside SQL, of which 23 are the scheduler's. Both rise a little with the rate, when the cores are shared.

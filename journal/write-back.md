@@ -116,6 +116,9 @@ Notes go in lanes too, since a directory takes one change at a time, and a step 
 A hard link made first, with a rename over the path, would need no hidden name. It would miss an editor's own rename, as above.
 
 The mock now delays links too. On three busy cores that it shares, 800 files in 40 directories went at 210 to 250 a second. The cores are then the limit: the mock answers over forty opens for each file.
+On 32 idle cores the same went at 409 to 459, and with a whole step's small files at once, in place of 64, at 458 and 460. That includes a third of a second of polling.
+3,200 files in 160 directories then went at 508 and 635 a second. A third run, which waited much for its host's CPUs, gave 177 and 355.
+Giving small jobs less weight also let directories run side by side, which the random test caught at once. They now run in a plain loop.
 One directory still takes three changes for each file, and so 120 a second at most. No real server was tried.
 
 ## One long upload

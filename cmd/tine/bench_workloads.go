@@ -135,7 +135,7 @@ func benchPlain(shared *benchFlags) *cobra.Command {
 	}
 	plain := plainFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if plain.Database == "" {
+		if plain.Database == "" || plain.Dir == "" {
 			return errors.New("name the stores, with --plain-database, --plain-dir, --plain-s3 and --plain-bucket")
 		}
 		if err := shared.complete(cmd); err != nil {
@@ -157,6 +157,6 @@ func plainFlags(cmd *cobra.Command) *bench.Plain {
 	cmd.Flags().StringVar(&plain.Dir, "plain-dir", "", "a local directory")
 	cmd.Flags().StringVar(&plain.Endpoint, "plain-s3", "", "the `URL` of an S3 server, opened with $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY")
 	cmd.Flags().StringVar(&plain.Bucket, "plain-bucket", "", "a bucket on that server")
-	cmd.MarkFlagsRequiredTogether("plain-database", "plain-dir", "plain-s3", "plain-bucket")
+	cmd.MarkFlagsRequiredTogether("plain-dir", "plain-s3", "plain-bucket")
 	return plain
 }

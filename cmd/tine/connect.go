@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,8 +23,19 @@ func openBranch(ctx context.Context, name string) (client.Branch, error) {
 	if err != nil {
 		return client.Branch{}, err
 	}
+	var id uint64
+	if digits, meant := strings.CutPrefix(os.Getenv("TINE_MEANT"), name+"="); meant { // as api.IDs, from Python
+		if id, err = strconv.ParseUint(digits, 10, 64); err != nil {
+			return client.Branch{}, fmt.Errorf("reading TINE_MEANT: %w", err)
+		}
+	}
+	return openMeant(ctx, c, name, id)
+}
+
+// openMeant fails if the branch has another id, unless that is zero.
+func openMeant(ctx context.Context, c *client.Client, name string, id uint64) (client.Branch, error) {
 	b, err := c.Branch(ctx, name)
-	if id, meant := strings.CutPrefix(os.Getenv("TINE_MEANT"), name+"="); err == nil && meant && id != fmt.Sprint(b.ID) { // as api.IDs, from Python
+	if err == nil && id != 0 && id != b.ID {
 		return client.Branch{}, client.ErrNotFound.Withf("the branch %q that was meant is gone, and another has taken its name", name)
 	}
 	return b, err

@@ -50,7 +50,7 @@ func forkCommand(use, short string, snapshot bool) *cobra.Command {
 	cmd.Flags().Var((*byteCount)(&request.MaxBytes), "max-bytes", "how much it may write to files and objects, and to rows, such as 2GB (default: as in the parent)")
 	cmd.Flags().Var((*pairs)(&request.Labels), "label", "a label to find the branch by; repeatable")
 	cmd.Flags().StringVar(&request.Host, "host", "", "the row host to run its SQL (default: Tine chooses)")
-	cmd.Flags().BoolVar(&realDatabases, "real-databases", false, "have CREATE DATABASE make real ones, for fast tests (default: as in the parent)")
+	cmd.Flags().BoolVar(&realDatabases, "real-databases", false, "have CREATE DATABASE always make real ones, or with =false never (default: as in the parent, or where the server suits)")
 	requestIDFlag(cmd, &request.RequestID)
 	jsonFlag(cmd)
 	return cmd

@@ -25,19 +25,22 @@ import (
 const objectLoaders, archiveObjects, archiveBytes = 16, 1000, 4 << 20
 
 // load generates the dataset in the stores that open reaches, unless they hold it. A load that was cut short starts again.
-func (b *Bench) load(ctx context.Context, open func(n int) *session) error {
+// One of only the rows is completed by the next.
+func (b *Bench) load(ctx context.Context, open func(n int) *session, onlyRows bool) error {
 	s := open(0)
 	defer s.close()
 	size := fmt.Sprintf("--rows %d --files %d --objects %d --median-bytes %d", b.Size.Rows, b.Size.Files, b.Size.Objects, b.Size.MedianBytes)
+	rowsOfSize := size + ", as far as its rows"
 	loaded, err := s.query(ctx, inSchema(b.data.Name(), "SELECT size FROM bench.loaded"))
 	const undefinedTable = "42P01"
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); err != nil && (!ok || refusal.Code != undefinedTable) {
 		return err
 	}
+	hasRows := len(loaded) > 0 && loaded[0][0] == rowsOfSize
 	switch {
-	case len(loaded) > 0 && loaded[0][0] == size:
+	case len(loaded) > 0 && loaded[0][0] == size, hasRows && onlyRows:
 		return nil
-	case len(loaded) > 0:
+	case len(loaded) > 0 && !hasRows:
 		return fmt.Errorf("seed %d is loaded with %s; give those, or another --seed", b.Size.Seed, loaded[0][0])
 	case b.Parts > 1:
 		return fmt.Errorf("seed %d is not loaded; run 'tine bench load' once before the parts", b.Size.Seed)
@@ -49,17 +52,23 @@ func (b *Bench) load(ctx context.Context, open func(n int) *session) error {
 		return fmt.Sprintf("loaded %d rows, %d files, %d objects", rows.Load(), files.Load(), objects.Load())
 	})()
 	loaders, loading := errgroup.WithContext(ctx)
-	loaders.Go(func() error { return s.loadRows(loading, &rows) })
-	loaders.Go(func() error { return s.loadFiles(loading, &files) })
-	for n := range objectLoaders {
-		loaders.Go(func() error {
-			return open(n).loadObjects(loading, b.generated(model.Object, model.Key(n), objectLoaders, &objects))
-		})
+	if !hasRows {
+		loaders.Go(func() error { return s.loadRows(loading, &rows) })
+	}
+	if onlyRows {
+		size = rowsOfSize
+	} else {
+		loaders.Go(func() error { return s.loadFiles(loading, &files) })
+		for n := range objectLoaders {
+			loaders.Go(func() error {
+				return open(n).loadObjects(loading, b.generated(model.Object, model.Key(n), objectLoaders, &objects))
+			})
+		}
 	}
 	if err := loaders.Wait(); err != nil {
 		return fmt.Errorf("loading: %w", err)
 	}
-	_, err = s.query(ctx, inSchema(b.data.Name(), "INSERT INTO bench.loaded VALUES ($1)"), size)
+	_, err = s.query(ctx, inSchema(b.data.Name(), "WITH earlier AS (DELETE FROM bench.loaded) INSERT INTO bench.loaded VALUES ($1)"), size)
 	return err
 }
 

@@ -66,14 +66,14 @@ func (s *Store) Preserve(ctx context.Context, extents []Extent, meta map[string]
 	return nil
 }
 
-// fetchOriginalCached keeps short pieces of objects. An extent's blob names the bytes that were adopted, whatever is at the
+// fetchOriginalCached keeps pieces of objects. An extent's blob names the bytes that were adopted, whatever is at the
 // key now, so no outside write can make a kept piece wrong. A file's tag proves less than an ETag, and its kernel has a cache.
 func (s *Store) fetchOriginalCached(ctx context.Context, e Extent) (piece, error) {
-	if s.Versioned() == nil || e.Length > SmallSize {
+	if s.Versioned() == nil || e.Length > readSize {
 		fetched, _, err := s.fetchOriginal(ctx, e)
 		return fetched, err
 	}
-	contents, err := s.cached(span{e.Blob, e.Offset % MaxSize, e.Length}, func() ([]byte, error) {
+	contents, err := s.cached(ctx, span{id: e.Blob, off: e.Offset % MaxSize, n: e.Length, original: true}, func() ([]byte, error) {
 		fetched, _, err := s.fetchOriginal(ctx, e)
 		if err != nil {
 			return nil, err

@@ -1,6 +1,9 @@
 package blob
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
 // A small file inside a large blob is read as the one or two whole frames that hold it, which
 // are checked and dropped at once. Left to the collector, they are most of what a node allocates.
@@ -28,4 +31,16 @@ func Recycle(stored []byte) {
 	case 2 * storedFrame:
 		pairBuffers.Put((*[2 * storedFrame]byte)(stored[:2*storedFrame]))
 	}
+}
+
+// Scrub checks a driver's copy of a blob against its checksums, in buffers that are used again.
+func Scrub(ctx context.Context, driver Driver, id ID) error {
+	for off, size := int64(0), id.StoredSize(); off < size; off += 2 * storedFrame {
+		stored, err := GetVerified(ctx, driver, id, off, min(2*storedFrame, size-off))
+		if err != nil {
+			return err
+		}
+		Recycle(stored)
+	}
+	return nil
 }

@@ -60,15 +60,9 @@ type Store struct {
 	retags   *otter.Cache[Original, string]
 	versions *otter.Cache[Original, Item] // of originals that are no longer current
 	carried  sync.Map                     // the stored forms of young blobs that wait for their commits, by ID
+	loads    loads
 	buffers  *semaphore.Weighted
 	ahead    *semaphore.Weighted
-}
-
-// span keys the cache. With only an id, it is a small blob's whole frames. Otherwise it is
-// a few bytes of a large blob's contents: small files that were written together share one.
-type span struct {
-	id     ID
-	off, n int64
 }
 
 // NewStore returns a Store with a cache of 64 MiB.
@@ -82,6 +76,7 @@ func NewStore(driver Driver) *Store {
 		}),
 		retags:   otter.Must(&otter.Options[Original, string]{MaximumSize: maxRetags}),
 		versions: otter.Must(&otter.Options[Original, Item]{MaximumSize: maxVersions}),
+		loads:    loads{running: map[span]*load{}},
 		buffers:  semaphore.NewWeighted(fullBuffers),
 		ahead:    semaphore.NewWeighted(aheadBuffers),
 	}
@@ -105,26 +100,18 @@ func (s *Store) Write(ctx context.Context, owner branch.ID, r io.Reader) ([]Exte
 }
 
 func (s *Store) write(ctx context.Context, owner branch.ID, r io.Reader, mayCarry bool) ([]Extent, error) {
+	stored, release, err := s.nextBlob(r)
+	if mayCarry && err == io.EOF && len(stored) > 0 && len(stored) <= SmallSize {
+		return s.carry(ctx, owner, stored)
+	}
 	var extents []Extent
 	puts, ctx := errgroup.WithContext(ctx)
 	puts.SetLimit(putsAhead)
-	var err error
-	for err == nil {
-		var stored []byte
-		var release func()
-		stored, release, err = s.nextBlob(r)
-		if len(stored) == 0 {
-			continue
-		}
-		if mayCarry && err == io.EOF && extents == nil && len(stored) <= SmallSize {
-			carried, carryErr := s.carry(ctx, owner, stored)
-			extents, err = carried, cmp.Or(carryErr, err)
-			break
-		}
+	for len(stored) > 0 {
 		size := contentSize(stored)
 		id := NewID(owner, size)
 		extents = append(extents, Extent{Blob: id, Length: size})
-		if release != nil {
+		if release, stored := release, stored; release != nil {
 			puts.Go(func() error {
 				defer release()
 				return mishap.Contain(func() error { return s.put(ctx, s.driver, id, stored) })
@@ -132,9 +119,11 @@ func (s *Store) write(ctx context.Context, owner branch.ID, r io.Reader, mayCarr
 		} else if putErr := s.put(ctx, s.driver, id, stored); putErr != nil {
 			err = putErr
 		}
-		if err == nil {
-			err = ctx.Err()
+		err = cmp.Or(err, ctx.Err())
+		if err != nil {
+			break
 		}
+		stored, release, err = s.nextBlob(r)
 	}
 	if putErr := puts.Wait(); putErr != nil {
 		return nil, putErr

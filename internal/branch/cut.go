@@ -13,6 +13,14 @@ type Cut struct {
 	Branch ID      `cbor:"1,keyasint"`
 	Rows   RowCut  `cbor:"2,keyasint"`
 	Index  Version `cbor:"3,keyasint"` // a version is in the cut if from <= Index < to
+	// Revert says that a revert is reading it, which needs only a part of main to be intact.
+	Revert bool `cbor:"-"`
+}
+
+// ForRevert returns a copy with Revert set.
+func (c Cut) ForRevert() *Cut {
+	c.Revert = true
+	return &c
 }
 
 // Covers reports whether c is a cut of the same branch as other, and no earlier.

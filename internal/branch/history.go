@@ -45,6 +45,9 @@ type Written struct {
 	Echoed []string `cbor:"8,keyasint,omitempty"`
 	// Defaults says that it changed main's default privileges, which no revert puts back.
 	Defaults bool `cbor:"9,keyasint,omitempty"`
+	// Narrow says that its revert needs the earlier values only of the rows that it wrote to main, and of all rows of the side tables in Whole.
+	Narrow bool    `cbor:"10,keyasint,omitempty"`
+	Whole  []int64 `cbor:"11,keyasint,omitempty"`
 }
 
 // Regrant is how a merge changed the rights to one object.

@@ -29,9 +29,18 @@ type Retention struct {
 	// Retired holds branches that are discarded and fenced, but kept for
 	// descendants. Their versions count as closed: only Cuts see them.
 	Retired map[ID]bool
-	// Revertible lists, in order, the transactions of the merges into main that can be reverted. A revert reads what its merge
-	// wrote, rows and definitions, which no cut may see.
-	Revertible []uint64
+	// Reverts lists the merges into main that can be reverted. Cuts lacks the cuts that only they hold, of which a revert reads little.
+	// It also reads what its merge wrote, rows and definitions, which no cut may see.
+	Reverts []Revertible
+}
+
+// Revertible is a merge into main that can be reverted.
+type Revertible struct {
+	*Undo
+	// Around has the keys of the other files that its revert may read. Unless they are Known, it keeps every one.
+	// The shard need be told only once, as the horizon passes the merge.
+	Around []string
+	Known  bool
 }
 
 // On returns the part that concerns the branches whose home is host, with that server's horizon as Rows.

@@ -16,8 +16,10 @@ type View struct {
 	Parent   *View     // nil for Main
 	Cut      *Cut      // of Parent; nil for Main
 
-	RealDatabases bool // its CREATE DATABASE makes real ones
-	Relocated     bool // it is its parent, moved to another home
+	// These say what its CREATE DATABASE makes. With neither, that is a real one where its server suits, and a hidden fork elsewhere.
+	RealDatabases, ForkedDatabases bool
+
+	Relocated bool // it is its parent, moved to another home
 
 	// MaxBytes, unless zero, is how much it may write to files and objects together, and how much to rows.
 	MaxBytes int64

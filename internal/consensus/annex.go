@@ -25,7 +25,7 @@ const (
 // It looks at the keys even if there are no files, since those may have been lost.
 func (s *stateStore) emptyAnnex(fs vfs.FS, dir string) error {
 	for group := range s.bulk.first {
-		for key, stored := range s.bulkyKeys(s.db, group) {
+		for key, stored := range s.bulkyKeys(s.of(group), group) {
 			form, annexed := bytes.CutPrefix(stored, append([]byte(formMark), formAnnexed))
 			if !annexed {
 				continue
@@ -34,14 +34,14 @@ func (s *stateStore) emptyAnnex(fs vfs.FS, dir string) error {
 			if err != nil {
 				return err
 			}
-			check(s.db.Set(diskKey(group, tagData, key), s.bulk.inline(group, key, value), pebble.NoSync))
+			check(s.of(group).Set(diskKey(group, tagData, key), s.bulk.inline(group, key, value), pebble.NoSync))
 		}
 	}
 	names := slices.DeleteFunc(must(fs.List(dir)), func(name string) bool { return !strings.HasPrefix(name, annexPrefix) })
 	if len(names) == 0 {
 		return nil
 	}
-	check(s.db.Flush())
+	s.flush()
 	for _, name := range names {
 		check(fs.Remove(fs.PathJoin(dir, name)))
 	}

@@ -94,7 +94,13 @@ func (p placed) find(part []byte) (place, bool) {
 	if len(part) == 0 || skipped < 0 || skipped+len(part) > len(p.data) || &p.data[skipped] != &part[0] {
 		return place{}, false
 	}
-	return place{p.at.file, p.at.offset + uint32(skipped), uint32(len(part)), crc32.Checksum(part, castagnoli)}, true
+	at := place{file: p.at.file, offset: p.at.offset + uint32(skipped), length: uint32(len(part))}
+	if skipped+len(part) == len(p.data) && skipped < len(part) { // as for most commits, whose contents have left the processor's caches by now
+		at.sum = p.at.sum ^ shiftSum(crc32.Checksum(p.data[:skipped], castagnoli), at.length)
+	} else {
+		at.sum = crc32.Checksum(part, castagnoli)
+	}
+	return at, true
 }
 
 // covers reports whether a key is bulky. A nil bulk covers none.

@@ -102,7 +102,7 @@ func (h *Host) dropRemovedCopies() {
 			check(b.DeleteRange(diskKey(id, tagEntry, nil), diskKey(id, tagCopy, nil), nil))
 			setRecord(b, id, tagCopy, record)
 		}})
-		h.state.reset([]GroupID{id}, nil)
+		h.state.reset(id)
 		h.logger.Info("dropped a copy", "group", id)
 	}
 }
@@ -117,15 +117,21 @@ func (h *Host) compact() {
 		case <-h.overgrown:
 		}
 		h.logged.Store(0)
-		flushed := map[*Group]uint64{}
-		for _, g := range h.groups() {
-			flushed[g] = g.Applied()
+		groups := h.groups()
+		keep := h.config.LogBytes / int64(len(groups))
+		flushed, stores := map[*Group]uint64{}, map[*pebble.DB]bool{}
+		for id, g := range groups {
+			if applied := g.Applied(); !g.spec.Apart || g.log.isLong(applied, 2*keep) {
+				flushed[g], stores[h.state.of(id)] = applied, true
+			}
 		}
-		check(h.state.db.Flush())
+		for db := range stores {
+			check(db.Flush())
+		}
 		h.copying.Lock()
 		for g, index := range flushed {
 			if h.Group(g.ID()) == g {
-				g.log.cut(index, h.config.LogBytes/int64(len(flushed)), h.logLimit())
+				g.log.cut(index, keep, h.logLimit())
 			}
 		}
 		h.copying.Unlock()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // LogLength returns the number of entries that g holds in memory.
@@ -51,9 +52,63 @@ func BulkBytes(h *Host) (sum int64) {
 
 // StateBytes returns the disk that all groups' Pebble takes.
 func StateBytes(h *Host) uint64 {
-	check(h.state.db.Flush())
-	return must(h.state.db.EstimateDiskUsage(nil, []byte{0xff}))
+	h.state.flush()
+	return must(h.state.db.EstimateDiskUsage(nil, []byte{0xff})) + must(h.state.apart.EstimateDiskUsage(nil, []byte{0xff}))
+}
+
+// CutAheadOfTheLog does what compaction does if it comes between a snapshot's state and the restart of the log.
+func CutAheadOfTheLog(g *Group) {
+	g.host.copying.Lock()
+	defer g.host.copying.Unlock()
+	g.log.cut(g.Applied()+1000, 0, 0)
 }
 
 // FormMark begins the stored forms that are not values.
 const FormMark = formMark
+
+// GroupsByStore returns the groups of which the first store has a state, and those of which the second does.
+func GroupsByStore(h *Host) (groups [2][]GroupID) {
+	for i, db := range []*pebble.DB{h.state.db, h.state.apart} {
+		for _, id := range h.GroupIDs() {
+			if getRecord[position](db, id, tagPosition).Index != 0 {
+				groups[i] = append(groups[i], id)
+			}
+		}
+	}
+	return groups
+}
+
+// MissMessagesIfIdle tells an idle leader that a message to each follower was lost.
+func MissMessagesIfIdle(g *Group) (idle bool) {
+	g.inLoop(func(r *replica) {
+		idle = r.inStep()
+		for _, id := range g.position().Members.Voters {
+			if idle && id != r.id {
+				r.raft.ReportUnreachable(uint64(id))
+			}
+		}
+	})
+	return idle
+}
+
+// StandTogether makes each copy a candidate in a new term before it can hear of the others.
+func StandTogether(copies ...*Group) {
+	if len(copies) > 0 {
+		copies[0].inLoop(func(r *replica) {
+			r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(1)), Term: new(r.status.Term + 1)})
+			r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum()})
+			StandTogether(copies[1:]...)
+		})
+	}
+}
+
+// GiveUpLeader brings a follower to where it would grant a pre-vote. If it stands, it also asks for them.
+func GiveUpLeader(g *Group, stands bool) {
+	g.inLoop(func(r *replica) {
+		r.unvouched = electionTicks
+		_ = r.raft.ForgetLeader()
+		if stands {
+			_ = r.raft.Campaign()
+		}
+	})
+}

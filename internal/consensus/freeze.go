@@ -226,7 +226,7 @@ const passedGap = 1 << 24
 
 // restore loads the groups in start from the backup, and moves their positions to its own.
 func (h *Host) restore(start map[GroupID]position) error {
-	h.state.reset(h.GroupIDs(), nil)
+	h.state.reset(h.GroupIDs()...)
 	return h.backup.Pages(func(page *Page) {
 		at, ok := start[page.Group]
 		if !ok {
@@ -237,10 +237,10 @@ func (h *Host) restore(start map[GroupID]position) error {
 			at.Index += passedGap
 		}
 		start[page.Group] = at
-		b := h.state.db.NewBatch()
-		for _, p := range page.Pairs {
-			newWriter(b, page.Group).Set(p.Key, h.state.bulk.inline(page.Group, p.Key, p.Value))
-		}
-		check(errors.Join(b.Commit(pebble.NoSync), b.Close()))
+		h.state.write(page.Group, func(b *pebble.Batch) {
+			for _, p := range page.Pairs {
+				newWriter(b, page.Group).Set(p.Key, h.state.bulk.inline(page.Group, p.Key, p.Value))
+			}
+		})
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tinedb/tine/internal/base/beat"
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -53,12 +54,12 @@ func openGroup(h *Host, spec GroupSpec) (*Group, error) {
 	g.proposals.init()
 	g.reads.number = rand.Uint64()
 	g.status.Store(&status{Group: spec.ID})
-	at := getRecord[position](h.state.db, spec.ID, tagPosition)
+	at := getRecord[position](h.state.of(spec.ID), spec.ID, tagPosition)
 	g.at.Store(&applied{at, make(chan struct{})})
 	g.stored = at
 	g.log = loadLog(g, at)
 	g.machine = spec.New(g)
-	if err := g.machine.Load(g.reader(h.state.db), at.Index); err != nil {
+	if err := g.machine.Load(g.reader(h.state.of(spec.ID)), at.Index); err != nil {
 		return nil, fmt.Errorf("load group %d: %w", spec.ID, err)
 	}
 	return g, nil
@@ -90,9 +91,9 @@ func (g *Group) Propose(ctx context.Context, cmd []byte) (any, error) {
 	return g.ProposeFor(ctx, 0, cmd)
 }
 
-// ProposeFor is Propose for one of many writers, which on a busy node may wait for the beat. It joins the command's parts.
+// ProposeFor is Propose for one of many writers, which on a busy node may wait for the beat. The command is in parts, which must not change.
 func (g *Group) ProposeFor(ctx context.Context, writer uint64, cmd ...[]byte) (any, error) {
-	offer, err := g.Offer(writer, cmd...)
+	offer, err := g.Offer(ctx, writer, cmd...)
 	if err != nil {
 		return nil, err
 	}
@@ -110,13 +111,24 @@ type Offer struct {
 }
 
 // Offer is the start of ProposeFor. After an error the command will never be applied.
-func (g *Group) Offer(writer uint64, cmd ...[]byte) (Offer, error) {
+func (g *Group) Offer(ctx context.Context, writer uint64, cmd ...[]byte) (Offer, error) {
 	p, err := g.proposals.add(cmd)
-	if err == nil && !g.host.beat.Hold(writer) {
+	if err != nil {
+		return Offer{}, err
+	}
+	if held := writer != 0 && (beat.TicketIn(ctx).Use() || g.host.beat.Hold(writer)); !held {
 		g.proposals.release()
 		g.wake.raise()
 	}
-	return Offer{p, g}, err
+	return Offer{p, g}, nil
+}
+
+// Gather has a writer wait for the beat before its work, if its Offer would after it, and this copy leads. See beat.Gate.Gather.
+func (g *Group) Gather(ctx context.Context, writer uint64) (context.Context, *beat.Ticket) {
+	if !g.status.Load().leads() {
+		return ctx, nil
+	}
+	return g.host.beat.Gather(ctx, writer)
 }
 
 // Wait returns nil once the offer has an Outcome. It may be called again after an error.
@@ -179,12 +191,12 @@ func (g *Group) wait(ctx context.Context, event <-chan struct{}) error {
 	case <-g.done:
 		return errStopped
 	case <-ctx.Done():
-		return noAnswer(ctx, g.ID())
+		return noAnswer(ctx.Err(), g.ID())
 	}
 }
 
-func noAnswer(ctx context.Context, id GroupID) error {
-	return fmt.Errorf("%w: %w", branch.ErrUnavailable.Withf("no answer from group %d; check that most of its nodes are up", id), ctx.Err())
+func noAnswer(cause error, id GroupID) error {
+	return fmt.Errorf("%w: %w", branch.ErrUnavailable.Withf("no answer from group %d; check that most of its nodes are up", id), cause)
 }
 
 // View returns the applied state. A removed copy goes on showing its last
@@ -237,7 +249,7 @@ func (g *Group) announce(at position) { close(g.at.Swap(&applied{at, make(chan s
 // replace moves to a state that did not come from the log; write makes it durable.
 func (g *Group) replace(to position, write func()) {
 	g.advance(to, write)
-	check(g.machine.Load(g.reader(g.host.state.db), to.Index))
+	check(g.machine.Load(g.reader(g.host.state.of(g.ID())), to.Index))
 	g.announce(to)
 	fault.Point("consensus.state-replaced")
 	g.log.restart(to)

@@ -132,7 +132,7 @@ func Start(ctx context.Context, config Config) (*Host, error) {
 	})
 	pageMethod.Handle(h, func(ctx context.Context, g *Group, req *pageRequest) (*Page, error) { return g.page(ctx, req) })
 	joinMethod.Handle(config.Server, h.letIn)
-	for _, task := range []func(){h.clock, h.membership, h.steward, h.acceptInvitations, h.compact, h.watchRoom, h.sweepBulk} {
+	for _, task := range []func(){h.clock, h.membership, h.steward, h.acceptInvitations, h.compact, h.watchRoom, h.sweepBulk, h.endCalls} {
 		h.tasks.Go(task)
 	}
 	return h, nil
@@ -188,8 +188,11 @@ func (h *Host) open() error {
 	if err := h.loadIdentity(); err != nil {
 		return err
 	}
-	// These two go by the specs, so they come after the check that the disk has those groups.
+	// These three go by the specs, so they come after the check that the disk has those groups.
 	if err := h.state.emptyAnnex(h.config.FS, h.stateDir()); err != nil {
+		return err
+	}
+	if err := h.state.divide(h.stateDir()); err != nil {
 		return err
 	}
 	if err := h.state.checkPlaces(); err != nil {
@@ -229,7 +232,7 @@ func (h *Host) openStores() (err error) {
 	if err != nil {
 		return err
 	}
-	h.state, err = openState(fs, h.stateDir(), h.config.CacheBytes, bulk)
+	h.state, err = openState(fs, h.stateDir(), h.config.CacheBytes, bulk, h.specs)
 	if err != nil {
 		return err
 	}

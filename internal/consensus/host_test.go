@@ -52,7 +52,7 @@ func counter(r consensus.Reader, key []byte) uint64 {
 
 func specs(int) (groups []consensus.GroupSpec) {
 	for id := everywhere; id <= groupCount; id++ {
-		groups = append(groups, consensus.GroupSpec{ID: id, Everywhere: id == everywhere, New: func(*consensus.Group) consensus.Machine { return counters{} }})
+		groups = append(groups, consensus.GroupSpec{ID: id, Everywhere: id == everywhere, Apart: id == everywhere || id == groupCount, New: func(*consensus.Group) consensus.Machine { return counters{} }})
 	}
 	return groups
 }

@@ -60,7 +60,7 @@ func (h *Host) loadIdentity() error {
 	me.Format = diskFormat
 	var orphans []GroupID
 	for id := range h.specs {
-		at := getRecord[position](h.state.db, id, tagPosition)
+		at := getRecord[position](h.state.of(id), id, tagPosition)
 		if present := h.copyRecord(id).present(); present && at.Index < logStart(h.log.db, id) {
 			me.Void = true // the state is older than the log can repair
 		} else if !present && at.Index != 0 {
@@ -68,7 +68,7 @@ func (h *Host) loadIdentity() error {
 		}
 	}
 	if len(orphans) > 0 {
-		h.state.reset(orphans, nil)
+		h.state.reset(orphans...)
 	}
 	h.setIdentity(me, func(b *pebble.Batch) {
 		for _, id := range orphans {
@@ -131,12 +131,11 @@ func (h *Host) found(first *registry) error {
 			return err
 		}
 	}
-	h.state.reset(nil, func(b *pebble.Batch) {
-		newWriter(b, registryGroup).Set(registryKey, codec.Marshal(first))
-		for id, at := range start {
-			setRecord(b, id, tagPosition, at)
-		}
-	})
+	h.state.write(registryGroup, func(b *pebble.Batch) { newWriter(b, registryGroup).Set(registryKey, codec.Marshal(first)) })
+	for id, at := range start {
+		h.state.write(id, func(b *pebble.Batch) { setRecord(b, id, tagPosition, at) })
+	}
+	h.state.flush()
 	for id, at := range start {
 		if g := h.Group(id); g != nil {
 			g.replace(at, func() {})

@@ -30,7 +30,7 @@ func (s *stateStore) capture(g *Group) *instant {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.current[g] == nil {
-		s.current[g] = &instant{snapshot: s.db.NewSnapshot(), at: g.stored, era: s.era.join(), users: 1}
+		s.current[g] = &instant{snapshot: s.of(g.ID()).NewSnapshot(), at: g.stored, era: s.era.join(), users: 1}
 	}
 	s.current[g].users++
 	return s.current[g]

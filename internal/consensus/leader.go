@@ -24,6 +24,7 @@ type route struct {
 	leader nodeID
 	ctx    context.Context
 	cancel context.CancelFunc
+	calls  calls
 }
 
 func (h *Host) newRoute(term uint64, leader nodeID) *route {
@@ -40,6 +41,7 @@ func (h *Host) observe(s status) {
 	for old := slot.Load(); old.term < s.Term; old = slot.Load() {
 		if next := h.newRoute(s.Term, s.Lead.node()); slot.CompareAndSwap(old, next) {
 			old.cancel()
+			old.calls.end(nil)
 		} else {
 			next.cancel()
 		}
@@ -103,13 +105,19 @@ func (m LeaderMethod[Req, Resp]) Handle(h *Host, fn func(ctx context.Context, g 
 
 // Call runs m on the leader of a group, which need not have a copy on h.
 func (m LeaderMethod[Req, Resp]) Call(ctx context.Context, h *Host, id GroupID, req *Req) (*Resp, error) {
+	return m.CallWithin(ctx, h, id, req, 0)
+}
+
+// CallWithin is Call under the limit of Host.WithTimeout, unless that is zero. It needs no timer, and may take a second more.
+func (m LeaderMethod[Req, Resp]) CallWithin(ctx context.Context, h *Host, id GroupID, req *Req, limit time.Duration) (*Resp, error) {
+	c := &call{began: time.Now(), limit: limit}
 	slot := h.routes[id]
 	if slot == nil {
 		return nil, branch.ErrInvalid.Withf("the cluster has no group %d", id)
 	}
 	for pause := firstRetryPause; ; pause = min(2*pause, lastRetryPause) {
 		route := slot.Load()
-		resp, err := m.try(ctx, h, route, id, req)
+		resp, err := m.try(ctx, h, route, c, id, req)
 		if !errors.Is(err, ErrNotLeader) {
 			return resp, err
 		}
@@ -119,7 +127,10 @@ func (m LeaderMethod[Req, Resp]) Call(ctx context.Context, h *Host, id GroupID, 
 		case <-ctx.Done():
 		}
 		if ctx.Err() != nil {
-			return nil, noAnswer(ctx, id)
+			return nil, noAnswer(ctx.Err(), id)
+		}
+		if h.isOverdue(c) {
+			return nil, noAnswer(context.DeadlineExceeded, id)
 		}
 		if h.ctx.Err() != nil {
 			return nil, errStopped
@@ -127,14 +138,17 @@ func (m LeaderMethod[Req, Resp]) Call(ctx context.Context, h *Host, id GroupID, 
 	}
 }
 
-func (m LeaderMethod[Req, Resp]) try(ctx context.Context, h *Host, to *route, id GroupID, req *Req) (*Resp, error) {
+func (m LeaderMethod[Req, Resp]) try(ctx context.Context, h *Host, to *route, c *call, id GroupID, req *Req) (*Resp, error) {
 	if to.leader == 0 {
 		return nil, ErrNotLeader
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(to.ctx, cancel)()
-
+	ctx, c.cancel = context.WithCancel(ctx)
+	defer c.cancel()
+	to.calls.add(c)
+	defer to.calls.remove(c)
+	if to.ctx.Err() != nil { // perhaps before the call was listed
+		return nil, ErrNotLeader
+	}
 	if to.leader == h.identity.Load().ID {
 		run, ok := h.handlers.Load(string(m))
 		if !ok {

@@ -63,6 +63,8 @@ type GroupSpec struct {
 	// Bulky, unless it is zero, is the first byte of the keys whose values are large and short-lived. It must never change.
 	// Such a value costs no second write if it is a slice of the command that sets it, with its capacity left as it is.
 	Bulky byte
+	// Apart keeps the state in a store of its own, for a group that is large, much read and little written. It must never change.
+	Apart bool
 	// Passes, if set, picks the commands of a leader's own that a freeze does not hold. A backup may lack them.
 	Passes func(cmd []byte) bool
 	// New is called whenever this node gets a copy of the group.

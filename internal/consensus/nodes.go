@@ -121,13 +121,16 @@ func (h *Host) Resume(ctx context.Context, name NodeName) error {
 	})
 }
 
+// Vacate is the first half of Remove. Unlike Drain, it does not wait for a successor that is down.
+func (h *Host) Vacate(ctx context.Context, name NodeName) error { return h.empty(ctx, name, true) }
+
 // Remove drains a node, running or dead, and takes it out of the cluster. If
 // fewer than three nodes remain, the groups are left with fewer voters.
 func (h *Host) Remove(ctx context.Context, name NodeName) error {
 	if name == h.config.Name {
 		return branch.ErrInvalid.Withf("node %s cannot remove itself; ask another node", name)
 	}
-	if err := h.empty(ctx, name, true); err != nil {
+	if err := h.Vacate(ctx, name); err != nil {
 		return err
 	}
 	return h.updateRegistry(ctx, func(r *registry) error {

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -24,17 +23,27 @@ var errUnknownOutcome = branch.ErrUnavailable.Withf("lost touch with the group's
 // proposal is a command and its waiting caller. The entry starts with the id,
 // by which the proposer knows it again.
 type proposal struct {
-	id       uint64
-	entry    []byte
-	sent     bool
-	stays    bool  // sendAhead has passed it over
-	deadline int64 // a tick; 0 while Raft is sure to settle it
-	done     chan struct{}
-	result   any
-	err      error
+	id            uint64
+	parts         [][]byte // of the command
+	length        int
+	sent, settled bool
+	stays         bool  // sendAhead has passed it over
+	deadline      int64 // a tick; 0 while Raft is sure to settle it
+	done          chan struct{}
+	result        any
+	err           error
 }
 
-func (p *proposal) size() int { return len(p.entry) + entryOverhead }
+func (p *proposal) size() int { return proposalIDSize + p.length + entryOverhead }
+
+// appendEntry joins the id and the command.
+func (p *proposal) appendEntry(out []byte) []byte {
+	out = binary.BigEndian.AppendUint64(slices.Grow(out, proposalIDSize+p.length), p.id)
+	for _, part := range p.parts {
+		out = append(out, part...)
+	}
+	return out
+}
 
 // proposals holds a copy's commands from Propose until they are applied or given up.
 type proposals struct {
@@ -52,9 +61,12 @@ func (ps *proposals) init() {
 }
 
 func (ps *proposals) add(cmd [][]byte) (*proposal, error) {
-	p := &proposal{entry: bytes.Join(append([][]byte{make([]byte, proposalIDSize)}, cmd...), nil), done: make(chan struct{})}
-	if size := len(p.entry) - proposalIDSize; size > MaxCommand {
-		return nil, branch.ErrLimit.Withf("a change of %d bytes is over the limit of %d; make it in parts", size, MaxCommand)
+	p := &proposal{parts: cmd, done: make(chan struct{})}
+	for _, part := range cmd {
+		p.length += len(part)
+	}
+	if p.length > MaxCommand {
+		return nil, branch.ErrLimit.Withf("a change of %d bytes is over the limit of %d; make it in parts", p.length, MaxCommand)
 	}
 
 	ps.mu.Lock()
@@ -64,7 +76,6 @@ func (ps *proposals) add(cmd [][]byte) (*proposal, error) {
 	}
 	ps.lastID++
 	p.id = ps.lastID
-	binary.BigEndian.PutUint64(p.entry, p.id)
 	ps.open[p.id] = p
 	ps.queue = append(ps.queue, p)
 	ps.bytes += p.size()
@@ -80,43 +91,42 @@ func (ps *proposals) release() bool {
 }
 
 // send offers the next batch of entries to propose. If that refuses them, they stay queued.
-func (ps *proposals) send(deadline int64, propose func([][]byte) bool) (more bool) {
+func (ps *proposals) send(deadline int64, propose func([]*proposal) bool) (more bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	ps.dropFinished()
 	if !ps.released {
 		return false
 	}
-	var entries [][]byte
-	for size := 0; len(entries) < len(ps.queue) && size < maxBatchBytes; {
-		p := ps.queue[len(entries)]
-		entries, size = append(entries, p.entry), size+p.size()
+	count := 0
+	for size := 0; count < len(ps.queue) && size < maxBatchBytes; count++ {
+		size += ps.queue[count].size()
 	}
-	if len(entries) == 0 || !propose(entries) {
+	if count == 0 || !propose(ps.queue[:count]) {
 		return false
 	}
-	for _, p := range ps.queue[:len(entries)] {
+	for _, p := range ps.queue[:count] {
 		p.sent, p.deadline = true, deadline
 	}
-	ps.queue = slices.Delete(ps.queue, 0, len(entries))
+	ps.queue = slices.Delete(ps.queue, 0, count)
 	ps.released = len(ps.queue) > 0
 	return ps.released
 }
 
 // sendAhead offers the commands that pass to a leader, and leaves the rest queued.
-func (ps *proposals) sendAhead(passes func(cmd []byte) bool, propose func([][]byte) bool) {
+func (ps *proposals) sendAhead(passes func(cmd []byte) bool, propose func([]*proposal) bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	ps.dropFinished()
 	ps.queue = slices.DeleteFunc(ps.queue, func(p *proposal) bool {
-		p.stays = p.stays || !passes(p.entry[proposalIDSize:])
-		p.sent = !p.stays && propose([][]byte{p.entry})
+		p.stays = p.stays || !passes(slices.Concat(p.parts...))
+		p.sent = !p.stays && propose([]*proposal{p})
 		return p.sent
 	})
 }
 
 func (ps *proposals) dropFinished() {
-	ps.queue = slices.DeleteFunc(ps.queue, func(p *proposal) bool { return p.entry == nil })
+	ps.queue = slices.DeleteFunc(ps.queue, func(p *proposal) bool { return p.settled })
 }
 
 func (ps *proposals) finish(id uint64, result any, err error) {
@@ -130,7 +140,7 @@ func (ps *proposals) finish(id uint64, result any, err error) {
 func (ps *proposals) settle(p *proposal, result any, err error) {
 	delete(ps.open, p.id)
 	ps.bytes -= p.size()
-	p.entry, p.result, p.err = nil, result, err
+	p.parts, p.settled, p.result, p.err = nil, true, result, err
 	close(p.done)
 }
 

@@ -238,12 +238,17 @@ func (l *raftLog) exceeds(after, upTo uint64, limit int64) bool {
 	return err == nil && (uint64(len(entries)) < upTo-after || entriesSize(entries) > limit)
 }
 
+// isLong reports whether the entries up to an index take more than limit bytes, or some have spilled.
+func (l *raftLog) isLong(upTo uint64, limit int64) bool {
+	return l.spilledAfter.Load() != 0 || l.exceeds(must(l.MemoryStorage.FirstIndex())-1, upTo, limit)
+}
+
 // cut drops entries up to flushed, an index whose state is durable. It spares
 // the last keep bytes, and up to limit bytes that a follower is known to need.
 func (l *raftLog) cut(flushed uint64, keep, limit int64) {
 	l.forgetPlaces(flushed)
 	first := must(l.MemoryStorage.FirstIndex())
-	if flushed < first {
+	if flushed < first || flushed > must(l.LastIndex()) { // the state is ahead while a snapshot is being installed
 		return
 	}
 	entries, err := l.MemoryStorage.Entries(first, flushed+1, math.MaxUint64)

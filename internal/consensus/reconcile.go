@@ -163,6 +163,11 @@ func (r *replica) handOver(reg *registry, now members, caughtUp func(replicaID) 
 	if r.freeze != nil { // its image is still being read
 		return nil
 	}
+	// A follower that has yet to apply a change of members declines to campaign, and the group then takes nothing for an election's time.
+	if r.lastChange.number != now.Changes {
+		r.lastChange.number, r.lastChange.by = now.Changes, r.group.Applied()
+	}
+	needed := max(r.lastChange.by, max(r.group.Applied(), maxApplyLag)-maxApplyLag)
 	aside := r.host.Fitness().Aside
 	if slices.Contains(voters, r.id.node()) && !reg.Nodes[r.host.config.Name].Draining && !aside {
 		voters = voters[:1]
@@ -173,7 +178,7 @@ func (r *replica) handOver(reg *registry, now members, caughtUp func(replicaID) 
 			break
 		}
 		if id != r.id && now.votes(id) && caughtUp(id) && !seen.Fitness.Aside && r.now-seen.since >= steadyTicks &&
-			r.host.peers.statusOf(node, r.group.ID()).Applied+maxApplyLag >= r.group.Applied() {
+			r.host.peers.statusOf(node, r.group.ID()).Applied >= needed {
 			return func() { r.raft.TransferLeader(uint64(id)) }
 		}
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,13 +45,14 @@ type replica struct {
 	raft       *raft.RawNode
 	status     status
 	born, now  int64
-	unvouched  bool   // Raft's clock has moved since the leader was last heard
-	changes    uint64 // of members, that Raft has been told of
-	restored   uint64 // the index of the last snapshot
-	swamped    bool   // too much is committed and not applied, so it takes no more
-	served     uint64 // the last term in which it was ready to lead
-	lastCommit uint64 // as of the last tick
-	breaks     uint64 // of the connection to the leader, as of the last tick
+	unvouched  int                         // the ticks that Raft's clock has had since the leader was last heard
+	changes    uint64                      // of members, that Raft has been told of
+	lastChange struct{ number, by uint64 } // see handOver
+	restored   uint64                      // the index of the last snapshot
+	swamped    bool                        // too much is committed and not applied, so it takes no more
+	served     uint64                      // the last term in which it was ready to lead
+	lastCommit uint64                      // as of the last tick
+	breaks     uint64                      // of the connection to the leader, as of the last tick
 	staged     *stagedSnapshot
 	outbox     *outbox
 
@@ -151,6 +153,9 @@ func (r *replica) step(m *pb.Message) {
 		}
 	}
 	_ = r.raft.Step(m) // what Raft refuses counts as lost
+	if kind := m.GetType(); kind == pb.MsgVote || kind == pb.MsgPreVote {
+		r.contest(m)
+	}
 }
 
 // submit hands Raft the waiting proposals. A leader holds proposals
@@ -161,7 +166,7 @@ func (r *replica) submit() {
 		r.group.proposals.sendAhead(passes, r.propose)
 	}
 	if r.status.Lead == 0 || r.holding() {
-		r.group.proposals.send(0, func([][]byte) bool { return false })
+		r.group.proposals.send(0, func([]*proposal) bool { return false })
 		return
 	}
 	parked := r.parked
@@ -181,10 +186,24 @@ func (r *replica) submit() {
 	}
 }
 
-func (r *replica) propose(commands [][]byte) bool {
-	entries := make([]*pb.Entry, len(commands))
-	for i, data := range commands {
-		entries[i] = &pb.Entry{Data: data}
+// propose joins a leader's entries in borrowed memory, since Raft then copies them. A follower's it keeps, to forward.
+func (r *replica) propose(batch []*proposal) bool {
+	var joined []byte
+	if r.raft.BasicStatus().RaftState == raft.StateLeader {
+		buffer := buffers.Get().(*[]byte)
+		joined = (*buffer)[:0]
+		defer func() {
+			if cap(joined) <= maxSpareBytes {
+				*buffer = joined
+			}
+			buffers.Put(buffer)
+		}()
+	}
+	entries := make([]*pb.Entry, len(batch))
+	for i, p := range batch {
+		start := len(joined)
+		joined = p.appendEntry(joined)
+		entries[i] = &pb.Entry{Data: slices.Clip(joined[start:])}
 	}
 	return r.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(r.id)), Entries: entries}) == nil
 }

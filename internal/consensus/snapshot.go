@@ -119,7 +119,7 @@ func (h *Host) stageSnapshot(c *snapshotChunk) (*stagedSnapshot, error) {
 		return nil, err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: chunkBytes})
-	s.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), h.state.options.MakeWriterOptions(0, h.state.db.TableFormat()))
+	s.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), h.state.options.MakeWriterOptions(0, h.state.of(c.Group).TableFormat()))
 	start := diskKey(c.Group, tagPosition, nil)
 	return s, errors.Join(s.table.DeleteRange(start, diskKey(c.Group, tagData+1, nil)), s.table.Set(start, codec.Marshal(c.At)))
 }
@@ -207,7 +207,7 @@ func (r *replica) install() {
 	defer r.applying.Unlock()
 	fault.Point("consensus.snapshot-staged")
 	r.restored, r.changes = r.staged.at.Index, r.staged.at.Members.Changes
-	r.group.replace(r.staged.at, func() { check(r.host.state.db.Ingest(context.Background(), []string{r.staged.path})) })
+	r.group.replace(r.staged.at, func() { check(r.host.state.of(r.group.ID()).Ingest(context.Background(), []string{r.staged.path})) })
 	r.group.proposals.hurry(r.now + settleTicks)
 	r.host.logger.Info("installed a snapshot", "group", r.group.ID(), "index", r.restored)
 }

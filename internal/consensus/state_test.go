@@ -26,7 +26,7 @@ func (fs noRoomForTables) Create(name string, category vfs.DiskWriteCategory) (v
 func TestAFlushToAFullDiskEndsTheProcess(t *testing.T) {
 	const asChild = "TINE_TEST_FULL_DISK"
 	if os.Getenv(asChild) != "" {
-		must(openState(noRoomForTables{vfs.NewMem()}, "", 1<<20, nil)).reset([]GroupID{1}, nil)
+		must(openState(noRoomForTables{vfs.NewMem()}, "", 1<<20, nil, nil)).reset(1)
 		return
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -52,7 +52,7 @@ func (s *stateStore) visitPlaces(source pebble.Reader, group GroupID, visit func
 // visitAllPlaces visits those of the present state, and of removed copies' last states.
 func (s *stateStore) visitAllPlaces(visit func(place)) {
 	for group := range s.bulk.first {
-		s.visitPlaces(s.db, group, visit)
+		s.visitPlaces(s.of(group), group, visit)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

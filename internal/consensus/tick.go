@@ -29,13 +29,13 @@ func (r *replica) tick() {
 	switch {
 	case r.status.leads() && r.inStep():
 	case !r.status.leads() && r.vouched():
-		if r.unvouched { // restart the election timer
+		if r.unvouched > 0 { // restart the election timer
 			r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(r.status.Lead)), To: new(uint64(r.id)), Term: new(r.status.Term)})
 		}
-		r.unvouched = false
+		r.unvouched = 0
 	default:
 		r.raft.Tick()
-		r.unvouched = true
+		r.unvouched++
 		r.campaignEarly()
 	}
 }
@@ -64,7 +64,8 @@ func (r *replica) inStep() bool {
 			return
 		}
 		theirs := r.host.peers.statusOf(node, r.group.ID())
-		ok = p.Match == r.status.Commit && theirs.Lead == r.id && theirs.Term == r.status.Term && theirs.Commit == r.status.Commit
+		replicating := p.State == tracker.StateReplicate // only a heartbeat ends a probe, and nothing is handed to a follower until then
+		ok = replicating && p.Match == r.status.Commit && theirs.Lead == r.id && theirs.Term == r.status.Term && theirs.Commit == r.status.Commit
 	})
 	return ok
 }
@@ -105,6 +106,22 @@ func (r *replica) campaignEarly() {
 	}
 	wanted := r.host.registry().Voters[r.group.ID()]
 	if len(wanted) > 0 && wanted[0] == r.id.node() && r.group.position().Members.votes(r.id) {
+		_ = r.raft.Campaign()
+	}
+}
+
+// contest stands for election at once if a rival's cannot succeed with this copy's help, and its own can with the rival's. Left to Raft, both
+// would wait out another timeout. Of two candidates only one does so, and it begins with a pre-vote, which disturbs no leader.
+func (r *replica) contest(request *pb.Message) {
+	s, last := r.raft.BasicStatus(), r.group.log.last
+	term, err := r.group.log.Term(last)
+	if err != nil || r.host.stopping.Load() {
+		return
+	}
+	ahead := cmp.Or(cmp.Compare(term, request.GetLogTerm()), cmp.Compare(last, request.GetIndex()))
+	split := s.RaftState == raft.StateCandidate && request.GetType() == pb.MsgVote && request.GetTerm() == s.GetTerm()
+	leaderless := s.RaftState == raft.StatePreCandidate || s.RaftState == raft.StateFollower && r.unvouched >= electionTicks
+	if split && cmp.Or(ahead, cmp.Compare(request.GetFrom(), s.ID)) > 0 || leaderless && request.GetType() == pb.MsgPreVote && ahead > 0 {
 		_ = r.raft.Campaign()
 	}
 }

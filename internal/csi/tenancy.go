@@ -88,12 +88,13 @@ func (t *tenancy) pause() {
 }
 
 // end discards a fork that goes with the pod. If the cluster is away, or the token may not, its time to live does.
-func (t *tenancy) end(ctx context.Context) {
+func (t *tenancy) end(ctx context.Context) (forked bool) {
 	defer t.pause()
 	if t.stopRenewing == nil {
-		return
+		return false
 	}
 	if err := t.cluster.Load().Discard(ctx, api.DiscardRequest{Branches: []string{t.branch.Name}}); err != nil {
 		slog.Warn("a pod's fork is left to expire", "branch", t.branch.Name, "error", err)
 	}
+	return true
 }

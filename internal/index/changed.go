@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -71,8 +72,22 @@ func (x *Index) WrittenSince(ctx context.Context, view *branch.View, space Space
 }
 
 // WrittenBetween is WrittenSince as of a cut's version.
-func (x *Index) WrittenBetween(ctx context.Context, view *branch.View, since, at branch.Version, space Space) (records []Record, err error) {
-	for q := (shard.Query{Branch: view.Branch, Since: since, At: at}); ; {
+func (x *Index) WrittenBetween(ctx context.Context, view *branch.View, since, at branch.Version, space Space) ([]Record, error) {
+	return x.written(ctx, view, shard.Query{Branch: view.Branch, Since: since, At: at}, space)
+}
+
+// Revealed returns, in key order, the versions that a merge wrote in its target.
+func (x *Index) Revealed(ctx context.Context, view *branch.View, undo *branch.Undo, space Space) ([]Record, error) {
+	if undo.Revealed == 0 {
+		return nil, nil
+	}
+	stamps := append(slices.Clip(undo.Stepped), undo.Revealed)
+	records, err := x.written(ctx, view, shard.Query{Branch: view.Branch, Since: stamps[0] - 1, At: undo.Revealed, Revert: true}, space)
+	return slices.DeleteFunc(records, func(r Record) bool { return !slices.Contains(stamps, r.Stamp.From) }), err
+}
+
+func (x *Index) written(ctx context.Context, view *branch.View, q shard.Query, space Space) (records []Record, err error) {
+	for {
 		delta, err := x.delta(ctx, view.Shard, q)
 		if err != nil {
 			return nil, err

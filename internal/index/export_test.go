@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"math"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index/shard"
@@ -34,4 +35,17 @@ func (x *Index) YoungBytes(ctx context.Context) (sum int64, _ error) {
 		sum += s.Meta.Young
 	}
 	return sum, nil
+}
+
+var askAnyCopy = onAnyCopy("stalled-unless-leading", func(r *replica, ctx context.Context, _ *struct{}) (*struct{}, error) {
+	if _, leading := r.group.Leading(); leading {
+		return &struct{}{}, nil
+	}
+	return nil, r.group.WaitApplied(ctx, math.MaxUint64)
+})
+
+// AskWhileBehind makes a call that any copy of main's shard may answer, and for which all but the leader's are too far behind.
+func (x *Index) AskWhileBehind(ctx context.Context) error {
+	_, err := askAnyCopy.call(ctx, x, branch.MainShard, &struct{}{})
+	return err
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index/shard"
 )
@@ -48,15 +49,14 @@ func (x *Index) sendParts(ctx context.Context, id branch.ShardID, c *shard.Commi
 	if c.Merge == 0 {
 		return nil
 	}
-	send := func(n int) error {
-		part := &shard.Part{Branch: c.Branch, Merge: c.Merge, Attempt: c.Attempt, Number: c.Parts, Writes: c.Writes[:n]}
-		c.Writes, c.Parts = c.Writes[n:], c.Parts+1
+	send := func(n int, number *int) error {
+		part := &shard.Part{Branch: c.Branch, Merge: c.Merge, Attempt: c.Attempt, Number: *number, Writes: c.Writes[:n], Step: number == &c.Steps}
+		c.Writes, *number = c.Writes[n:], *number+1
 		_, err := x.apply(ctx, id, shard.Command{Part: part})
 		return err
 	}
-	for _, n := range intoSteps(c.Writes) {
-		c.Steps++
-		if err := send(n); err != nil {
+	for _, n := range intoSteps(c.Writes, c.Uploads) {
+		if err := send(n, &c.Steps); err != nil {
 			return err
 		}
 	}
@@ -65,7 +65,7 @@ func (x *Index) sendParts(ctx context.Context, id branch.ShardID, c *shard.Commi
 		if size < partBytes {
 			continue
 		}
-		if err := send(n + 1); err != nil {
+		if err := send(n+1, &c.Parts); err != nil {
 			return err
 		}
 		size, n = 0, -1
@@ -75,13 +75,19 @@ func (x *Index) sendParts(ctx context.Context, id branch.ShardID, c *shard.Commi
 
 // intoSteps reorders a merge's writes, and returns the lengths of the runs at their start that can be revealed apart. It leaves some over.
 // Only objects can, since files make sense only together. An object stays with its past, which is known by having the same stamp.
-func intoSteps(writes []shard.Version) (lengths []int) {
+// One that points into the merge's own uploads stays with the commit, which checks that those have not expired.
+func intoSteps(writes []shard.Version, uploads []blob.ID) (lengths []int) {
 	if len(writes) <= stepWrites {
 		return nil
 	}
-	objects := 0
+	objects, made := 0, map[string]bool{}
+	for _, v := range writes {
+		if slices.ContainsFunc(v.Blobs, func(id blob.ID) bool { return slices.Contains(uploads, id) }) {
+			made[v.Key[1:]] = true
+		}
+	}
 	for i, v := range writes {
-		if space := Space(v.Key[0]); space == Objects || space == Objects.Pasts() {
+		if space := Space(v.Key[0]); (space == Objects || space == Objects.Pasts()) && !made[v.Key[1:]] {
 			writes[i], writes[objects] = writes[objects], writes[i]
 			objects++
 		}

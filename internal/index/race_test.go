@@ -231,7 +231,7 @@ func TestCutsAreExactUnderWrites(t *testing.T) {
 	x := c.Index(c.Leader(index.GroupOf(branch.MainShard)))
 	for range 50 {
 		var seen int64
-		version, err := x.Cut(ctx, c.Main, func(context.Context) error {
+		version, err := x.Cut(ctx, c.Main, func(context.Context, branch.Version) error {
 			seen = outside.Load()
 			time.Sleep(2 * time.Millisecond)
 			return nil

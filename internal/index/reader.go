@@ -17,6 +17,7 @@ type reader struct {
 	layer  *layer
 	main   instant  // opened by the first call that gets past the layer
 	intact bool     // the cut of main has been checked
+	revert bool     // that cut may be a shard.Narrow's
 	held   []string // keys of a closed merge, sorted
 	// waits is set by a read of a held key: the result is void.
 	waits bool
@@ -56,8 +57,8 @@ func (r *reader) openMain() bool {
 		return true
 	}
 	b := r.main.Branch(branch.Main)
-	r.err = r.main.Intact(branch.Main, &b, r.layer.main)
-	if r.err == nil {
+	r.err = r.main.IntactFor(r.revert, branch.Main, &b, r.layer.main)
+	if r.err == nil && !r.revert {
 		r.index.inherited.put(checked, &sighting{seen: r.main.version()})
 	}
 	return r.err == nil

@@ -14,6 +14,9 @@ import (
 // changeLife is how long a shard remembers who wrote what, and request ids.
 const changeLife = 5 * time.Minute
 
+// mainsSweepKeys keeps each sweep of main's shard, for which main's writers wait, to about the time of a write.
+const mainsSweepKeys = 96
+
 // branchBatch bounds the branches in one command.
 const branchBatch = 1024
 
@@ -46,6 +49,15 @@ func (x *Index) Versions(ctx context.Context) (map[branch.ShardID]branch.Version
 		versions[branch.ShardID(id)] = s.Version
 	}
 	return versions, nil
+}
+
+// MainsHorizon returns the version of main's shard from which every cut is intact.
+func (x *Index) MainsHorizon(ctx context.Context) (branch.Version, error) {
+	status, err := fetchStatus.call(ctx, x, branch.MainShard, &struct{}{})
+	if err != nil {
+		return 0, err
+	}
+	return status.Meta.Horizon, nil
 }
 
 // Usage counts every version but main's current ones, and the sizes of the blobs
@@ -102,6 +114,14 @@ func (x *Index) Prune(ctx context.Context, retention *branch.Retention) error {
 			req.Retired = append(req.Retired, shard.Retire{Branch: id, Oldest: oldest})
 		}
 	}
+	main := &requests[branch.MainShard]
+	for _, revert := range retention.Reverts {
+		narrow := shard.Narrow{Before: revert.Before.Index, After: revert.After().Index, Wide: !revert.Known}
+		for _, key := range revert.Around {
+			narrow.Around = append(narrow.Around, keyOf(Files, key))
+		}
+		main.Reverts = append(main.Reverts, narrow)
+	}
 	_, err := eachShard(x, func(id branch.ShardID) (*struct{}, error) {
 		requests[id].Horizon = retention.Horizon.Index[id]
 		return prune.call(ctx, x, id, &requests[id])
@@ -114,6 +134,7 @@ type pruneRequest struct {
 	Horizon branch.Version
 	Cuts    []shard.Cut
 	Retired []shard.Retire
+	Reverts []shard.Narrow
 }
 
 var prune = onLeader("prune", func(r *replica, ctx context.Context, req *pruneRequest) (*struct{}, error) {
@@ -124,7 +145,7 @@ var prune = onLeader("prune", func(r *replica, ctx context.Context, req *pruneRe
 	now := r.applied()
 	var commands []shard.Command
 	if req.Horizon != 0 {
-		if plan := now.PlanRetain(req.Horizon, req.Cuts); plan != nil {
+		if plan := now.PlanRetain(req.Horizon, req.Cuts, req.Reverts...); plan != nil {
 			commands = append(commands, shard.Command{Retain: plan})
 		}
 	}
@@ -134,6 +155,9 @@ var prune = onLeader("prune", func(r *replica, ctx context.Context, req *pruneRe
 		}
 	}
 	sweep := r.marks.sweep(now.version(), r.index.config.UploadLife)
+	if r.home.Shard == branch.MainShard {
+		sweep.Keys = mainsSweepKeys
+	}
 	if len(commands) > 0 || now.NeedsSweep(sweep) {
 		commands = append(commands, shard.Command{Sweep: sweep})
 	}

@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,8 +16,8 @@ const askBothAfter = 200 * time.Millisecond
 
 // Witness remembers how far one database server has got. See journal/witness.md.
 //
-// It has two shards. Either may take a marker, so that no commit waits for an election, and both are read. Neither is main's,
-// which every node follows: a marker costs three copies' work, however large the cluster.
+// It has two shards. Either may take a testimony, so that no commit waits for an election, and both are read. Neither is main's,
+// which every node follows: a testimony costs three copies' work, however large the cluster.
 type Witness struct {
 	index   *Index
 	host    branch.HostID
@@ -31,21 +32,29 @@ func (x *Index) Witness(host branch.HostID) *Witness {
 	return &Witness{index: x, host: host, shards: slices.Compact(shards)}
 }
 
-// Record returns once Recall is sure to give this marker, or one that follows all the commits that it does.
-func (w *Witness) Record(ctx context.Context, marker branch.RowCut) error {
+// Record returns once Recall is sure to ask for all that t does. It reports false if another process than t's was admitted last.
+func (w *Witness) Record(ctx context.Context, t branch.Testimony) (bool, error) {
+	err := w.inEither(ctx, shard.Command{Testimony: &t})
+	if errors.Is(err, shard.ErrUnadmitted) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (w *Witness) inEither(ctx context.Context, command shard.Command) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := int(w.quicker.Load())
 	other := (first + 1) % len(w.shards)
 	second := make(chan error, 1)
 	hedge := time.AfterFunc(askBothAfter, func() {
-		err := w.recordIn(ctx, other, marker)
+		_, err := w.index.apply(ctx, w.shards[other], command)
 		second <- err
 		if err == nil {
 			cancel()
 		}
 	})
-	err := w.recordIn(ctx, first, marker)
+	_, err := w.index.apply(ctx, w.shards[first], command)
 	if hedge.Stop() || err == nil {
 		return err
 	}
@@ -55,26 +64,29 @@ func (w *Witness) Record(ctx context.Context, marker branch.RowCut) error {
 	return err
 }
 
-func (w *Witness) recordIn(ctx context.Context, n int, marker branch.RowCut) error {
-	_, err := w.index.apply(ctx, w.shards[n], shard.Command{Marker: &marker})
-	return err
-}
-
-// Recall returns the latest marker that was recorded before the call, or zero.
-func (w *Witness) Recall(ctx context.Context) (latest branch.RowCut, _ error) {
+// Admit returns once both shards take testimony from one process of the server, and from no other.
+func (w *Witness) Admit(ctx context.Context, server branch.ServerStart) error {
 	for _, id := range w.shards {
-		marker, err := fetchMarker.call(ctx, w.index, id, &w.host)
-		if err != nil {
-			return branch.RowCut{}, err
-		}
-		if marker.Marker != 0 && marker.Snapshot.Covers(latest.Snapshot) {
-			latest = *marker
+		if _, err := w.index.apply(ctx, id, shard.Command{Admit: &shard.Admit{Host: w.host, Server: server}}); err != nil {
+			return err
 		}
 	}
-	return latest, nil
+	return nil
 }
 
-var fetchMarker = onLeader("marker", func(r *replica, ctx context.Context, host *branch.HostID) (*branch.RowCut, error) {
+// Recall returns what each shard has, as of an instant during the call.
+func (w *Witness) Recall(ctx context.Context) (parts []branch.Testimony, _ error) {
+	for _, id := range w.shards {
+		part, err := fetchTestimony.call(ctx, w.index, id, &w.host)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, *part)
+	}
+	return parts, nil
+}
+
+var fetchTestimony = onLeader("testimony", func(r *replica, ctx context.Context, host *branch.HostID) (*branch.Testimony, error) {
 	if _, err := r.confirm(ctx); err != nil {
 		return nil, err
 	}

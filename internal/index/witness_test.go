@@ -11,25 +11,49 @@ import (
 	"github.com/tinedb/tine/internal/index/indextest"
 )
 
-func marker(n uint64) branch.RowCut {
-	return branch.RowCut{Marker: n, Snapshot: branch.Snapshot{Xmax: 100 + n}}
+const server branch.ServerStart = 77
+
+// testimony has a marker that sees the transactions below 100+n, and names some others.
+func testimony(n uint64, commits ...uint64) branch.Testimony {
+	return branch.Testimony{Server: server, Marker: branch.RowCut{Marker: n, Snapshot: branch.Snapshot{Xmax: 100 + n}}, Xid: 110 + n, Commits: commits}
 }
 
-func TestAWitnessKeepsTheLatestMarkerOfItsOwnServer(t *testing.T) {
+func record(t *testing.T, w *index.Witness, given branch.Testimony) bool {
+	taken, err := w.Record(t.Context(), given)
+	require.NoError(t, err)
+	return taken
+}
+
+func recall(t *testing.T, w *index.Witness) branch.Testimony {
+	parts, err := w.Recall(t.Context())
+	require.NoError(t, err)
+	return parts[0].Join(parts[1])
+}
+
+func TestAWitnessKeepsAllThatItsOwnServerMustHave(t *testing.T) {
 	t.Parallel()
-	c, ctx := indextest.Start(t, 3, index.Config{}), t.Context()
-	for node, n := range []uint64{2, 3, 1} {
-		require.NoError(t, c.Index(node).Witness(branch.MainHost).Record(ctx, marker(n)))
+	c := indextest.Start(t, 3, index.Config{})
+	require.NoError(t, c.Index(0).Witness(branch.MainHost).Admit(t.Context(), server))
+	for node, given := range []branch.Testimony{testimony(2, 102, 105), testimony(3, 104), testimony(1, 101, 108)} {
+		require.True(t, record(t, c.Index(node).Witness(branch.MainHost), given))
 	}
 	c.Crash(0, 1, 2)
 	for node := range 3 {
 		c.Restart(node)
 	}
-	for host, want := range []uint64{3, 0} {
-		got, err := c.Index(0).Witness(branch.HostID(host)).Recall(ctx)
-		require.NoError(t, err)
-		require.Equal(t, want, got.Marker)
-	}
+	require.Equal(t, testimony(3, 104, 105, 108), recall(t, c.Index(0).Witness(branch.MainHost)))
+	require.Zero(t, recall(t, c.Index(0).Witness(1)))
+}
+
+func TestAWitnessHearsOnlyTheProcessThatItAdmittedLast(t *testing.T) {
+	t.Parallel()
+	w := indextest.Start(t, 3, index.Config{}).Index(0).Witness(branch.MainHost)
+	require.False(t, record(t, w, testimony(1)))
+	require.NoError(t, w.Admit(t.Context(), server))
+	require.True(t, record(t, w, testimony(2)))
+	require.NoError(t, w.Admit(t.Context(), server+1))
+	require.False(t, record(t, w, testimony(3)))
+	require.EqualValues(t, 2, recall(t, w).Marker.Marker)
 }
 
 func TestAWitnessGoesOnWithoutOneOfItsShards(t *testing.T) {
@@ -53,10 +77,9 @@ func TestAWitnessGoesOnWithoutOneOfItsShards(t *testing.T) {
 		return len(onlyFirst) >= 2
 	})
 	writer := copies(2)[0]
+	require.NoError(t, c.Index(writer).Witness(branch.MainHost).Admit(ctx, server))
 	c.Partition(onlyFirst[:2]...)
-	require.NoError(t, c.Index(writer).Witness(branch.MainHost).Record(ctx, marker(7)))
+	require.True(t, record(t, c.Index(writer).Witness(branch.MainHost), testimony(7)))
 	c.Heal()
-	got, err := c.Index(onlyFirst[0]).Witness(branch.MainHost).Recall(ctx)
-	require.NoError(t, err)
-	require.EqualValues(t, 7, got.Marker)
+	require.EqualValues(t, 7, recall(t, c.Index(onlyFirst[0]).Witness(branch.MainHost)).Marker.Marker)
 }

@@ -309,3 +309,63 @@ func TestContentsGoToTheStoreWhileAnyCopysDiskIsNearlyFull(t *testing.T) {
 		h.Await("the shard to hold them again", func() bool { return !h.diverted(view) })
 	}
 }
+
+// putGarbled writes through the shard's leader, and then has a copy lead to which the contents came damaged. It returns the node that has them sound.
+func (h *holding) putGarbled(view *branch.View) (extents []blob.Extent, sound int) {
+	ctx, group, contents := h.t.Context(), index.GroupOf(view.Shard), blobtest.Contents(1, youngSize)
+	sound = h.Leader(group)
+	h.Garble(contents[5000:5032])
+	extents, err := h.store(sound).Carry(ctx, view.Branch, bytes.NewReader(contents))
+	require.NoError(h.t, err)
+	require.NoError(h.t, h.Index(sound).Update(ctx, view, index.WriteOptions{}, func(txn index.Txn) error {
+		txn.Put(index.Objects, "garbled", &index.Entry{Extents: extents})
+		return nil
+	}))
+	h.store(sound).Release(extents)
+	h.put(view, "plain", 2)
+	written := h.Host(sound).Group(group).Applied()
+	for _, host := range h.Hosts() {
+		require.NoError(h.t, host.Group(group).WaitApplied(ctx, written))
+	}
+	h.Heal()
+	h.Stop(sound)
+	h.Leader(group)
+	return extents, sound
+}
+
+func TestADamagedCopyIsNeverMovedInPlaceOfASoundOne(t *testing.T) {
+	h := startHolding(t, 3, index.Config{Shards: 1, YoungBytes: 1 << 20, YoungLife: time.Millisecond})
+	view := h.Fork(h.Main)
+	extents, sound := h.putGarbled(view)
+	other := (sound + 1) % 3
+	require.ErrorContains(t, h.Index(other).MoveOutOld(t.Context()), "corrupt")
+	require.Len(t, blobtest.List(t, h.driver, "", blob.EndID), 1, "the blob behind it has moved")
+	_, err := h.read(other, extents)
+	require.ErrorIs(t, err, blob.ErrCorrupt)
+
+	h.Restart(sound)
+	h.store(sound)
+	h.Settle()
+	h.requireContents(extents, 1)
+	h.requireHeld(1, 1)
+	require.NoError(t, h.age())
+	h.requireHeld(0, 2)
+	h.requireContents(extents, 1)
+}
+
+func TestContentsThatReachTheLeaderDamagedAreRefused(t *testing.T) {
+	h := startHolding(t, 1, index.Config{YoungBytes: 1 << 20})
+	view := h.Fork(h.Main)
+	extents, err := h.store(0).Carry(t.Context(), view.Branch, bytes.NewReader(blobtest.Contents(1, youngSize)))
+	require.NoError(t, err)
+	h.store(0).Carried(extents[0].Blob)[100]++
+	require.ErrorIs(t, h.set(view, "key", &index.Entry{Extents: extents}), branch.ErrUnavailable)
+	h.requireHeld(0, 0)
+}
+
+func TestAReadDoesNotWaitForItsOwnCopyToCatchUp(t *testing.T) {
+	h := startHolding(t, 3, index.Config{})
+	for node := range h.Hosts() {
+		require.NoError(t, h.Index(node).AskWhileBehind(t.Context()))
+	}
+}

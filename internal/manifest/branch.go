@@ -53,7 +53,9 @@ type Branch struct {
 	Losses  []branch.Loss `cbor:"70,keyasint,omitempty"` // that its user has not accepted; see loss.go
 	Silence *branch.Loss  `cbor:"71,keyasint,omitempty"` // one that may yet be made good
 
-	RealDatabases bool `cbor:"90,keyasint,omitempty"` // see real.go
+	RealDatabases   bool                            `cbor:"90,keyasint,omitempty"` // see real.go
+	ForkedDatabases bool                            `cbor:"91,keyasint,omitempty"` // it has chosen to make none
+	Shipped         map[branch.HostID]branch.RealID `cbor:"92,keyasint,omitempty"` // of a real database; see ship.go
 
 	LastMerge branch.MergeID `cbor:"16,keyasint,omitempty"` // the latest in its log
 	Borrows   []branch.ID    `cbor:"17,keyasint,omitempty"` // see borrow.go
@@ -79,7 +81,7 @@ func (n *node) save(w consensus.Writer) { put(w, key(branchRecord, uint64(n.ID))
 // link adds a record to the tree. Its parent and cut are already there.
 func (s *State) link(b Branch) *node {
 	n := &node{Branch: b, view: branch.View{Branch: b.ID, Succeeds: b.Moved.Handle, Move: b.Moved.By, Shard: b.Shard, Host: b.Host, ReadOnly: b.ReadOnly, Database: b.Database}}
-	n.view.RealDatabases, n.view.MaxBytes = b.RealDatabases, b.Bounds.MaxBytes
+	n.view.RealDatabases, n.view.ForkedDatabases, n.view.MaxBytes = b.RealDatabases, b.ForkedDatabases, b.Bounds.MaxBytes
 	if b.Moved.By == branch.Relocation {
 		n.view.Move, n.view.Relocated = branch.Rebase, b.Moved.Pending == nil
 	}
@@ -165,6 +167,7 @@ type Fork struct {
 	FirstDatabaseOnly bool `cbor:"-"` // so the command has no Inherit
 
 	OffMain bool    `cbor:"20,keyasint,omitempty"` // main's server can be no branch's home
+	Spaced  bool    `cbor:"21,keyasint,omitempty"` // see placement; releases before 0.7.0 did not set it
 	Reset   *Reset  `cbor:"80,keyasint,omitempty"`
 	Rebase  *Rebase `cbor:"81,keyasint,omitempty"`
 
@@ -232,7 +235,7 @@ func (s *State) fork(w consensus.Writer, f *Fork) Outcome {
 			s.NextBranch++
 		}
 		b.Shard = branch.Home(b.ID, s.Shards)
-		b.RealDatabases = f.makesReal(parent)
+		b.RealDatabases, b.ForkedDatabases = f.makesReal(parent), f.makesForked(parent)
 		if b.RealDatabases {
 			s.Format, s.HadReal = format, true
 		}

@@ -1,8 +1,6 @@
 package manifest
 
 import (
-	"slices"
-
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 )
@@ -19,14 +17,19 @@ func (s *State) admit(cut *branch.Cut) (*node, *branch.Error) {
 	if err != nil {
 		return nil, err
 	}
-	horizon := s.Horizon.Rows
-	if h, ok := s.hosts.Get(n.Host); ok {
-		horizon = h.Horizon
-	}
-	if cut.Index < s.Horizon.Index[n.Shard] || !cut.Rows.Snapshot.Covers(horizon.Snapshot) {
+	if s.Overtook(cut, &n.view) {
 		return nil, branch.ErrBusy.Withf("reclaim overtook the cut of %q; try again", n.Name)
 	}
 	return n, s.checkSettled(n)
+}
+
+// Overtook reports whether the horizon has passed a cut of a branch, so that nothing new may read through it.
+func (s *State) Overtook(cut *branch.Cut, of *branch.View) bool {
+	horizon := s.Horizon.Rows
+	if h, ok := s.hosts.Get(of.Host); ok {
+		horizon = h.Horizon
+	}
+	return cut.Index < s.Horizon.Index[of.Shard] || !cut.Rows.Snapshot.Covers(horizon.Snapshot)
 }
 
 func (s *State) addCut(w consensus.Writer, cut *branch.Cut) {
@@ -96,19 +99,25 @@ func (s *State) Retention() *branch.Retention {
 	for _, h := range s.hosts.Values() {
 		r.Horizon.Hosts[h.ID] = h.Horizon
 	}
-	for _, held := range s.cuts {
-		r.Cuts[held.Branch] = append(r.Cuts[held.Branch], held.Cut)
-	}
+	reverts := map[uint64]int{} // among the holders of each of main's cuts
 	for _, undo := range s.undos() {
-		after := undo.After()
-		after.Rows.Marker = undo.Before.Rows.Marker
-		if after.Branch == branch.Main {
-			after.Rows = undo.Before.Rows // main's history has the merge's keys, and needs cuts that are in one order
-			r.Revertible = append(r.Revertible, undo.Rows.Xid)
+		marker := undo.Before.Rows.Marker
+		if undo.Before.Branch != branch.Main {
+			after := undo.After()
+			after.Rows.Marker = marker
+			r.Cuts[after.Branch] = append(r.Cuts[after.Branch], after)
+			continue
 		}
-		r.Cuts[after.Branch] = append(r.Cuts[after.Branch], after)
+		reverts[marker]++
+		if reverts[marker] == 1 {
+			r.Reverts = append(r.Reverts, branch.Revertible{Undo: undo})
+		}
 	}
-	slices.Sort(r.Revertible)
+	for marker, held := range s.cuts {
+		if held.holders > reverts[marker] {
+			r.Cuts[held.Branch] = append(r.Cuts[held.Branch], held.Cut)
+		}
+	}
 	for id := range s.retired {
 		r.Retired[id] = true
 	}

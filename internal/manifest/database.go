@@ -14,7 +14,7 @@ const MaxDatabases = 100
 type CreateDatabase struct {
 	Database branch.Database `cbor:"1,keyasint"`
 	Cut      *branch.Cut     `cbor:"2,keyasint"`
-	Replaces branch.ID       `cbor:"3,keyasint,omitempty"` // the shared one of which it is a copy. If that is gone, the outcome is ErrExists.
+	Replaces branch.ID       `cbor:"3,keyasint,omitempty"` // the shared or sealed one of which it is a copy. If that is gone, the outcome is ErrExists.
 }
 
 func (s *State) createDatabase(w consensus.Writer, c *CreateDatabase) Outcome {
@@ -44,6 +44,9 @@ func (s *State) createDatabase(w consensus.Writer, c *CreateDatabase) Outcome {
 		if err := s.afford(owner.holder.Bounds.ofDatabase(), 1, 0); err != nil {
 			return Outcome{Err: err}
 		}
+	}
+	if c.Database.Real.IsSet() {
+		s.Format, s.HadReal = format, true
 	}
 	s.dropDatabase(w, c.Replaces)
 	s.addDatabase(w, c.Database, c.Cut, 0)

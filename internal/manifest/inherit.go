@@ -48,6 +48,9 @@ func (s *State) forkWithDatabases(w consensus.Writer, f *Fork, inherit *Inherit)
 			database, _ := inherit.inherited(template.Database)
 			database.Owner = made.ID
 			if database.Real.IsSet() { // no session can carry on in one
+				if made.Host != template.Host {
+					database.Real = template.realAt(made.Host)
+				}
 				delete(replaced, database.Name)
 			}
 			s.addDatabase(w, database, cut, replaced[database.Name])

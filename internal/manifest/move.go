@@ -118,7 +118,7 @@ func (s *State) reset(w consensus.Writer, f *Fork, snapshot *node) Outcome {
 		return Outcome{Err: branch.ErrInvalid.Withf("%q is not a snapshot; take one with 'tine snapshot', and reset to that", snapshot.Name)}
 	}
 	old := s.node(view.Branch)
-	if snapshot.Host != old.Host && countReal(s.Databases(snapshot.ID)) > 0 {
+	if s.Unshipped(snapshot.ID, old.Host) != nil {
 		return Outcome{Err: branch.ErrUnsupported.Withf("%q has real databases, on another server than that of %q; fork it instead", snapshot.Name, old.Name)}
 	}
 	if err := s.boundReset(f, old); err != nil {
@@ -138,7 +138,7 @@ func (s *State) successor(w consensus.Writer, f *Fork, old *node, by branch.Move
 	b := Branch{
 		ID: s.NextBranch, Name: old.Name, Parent: parent.ID, Marker: f.Cut.Rows.Marker, Depth: parent.Depth + 1, Losses: parent.Losses,
 		Shard: branch.Home(s.NextBranch, s.Shards), Created: old.Created, Maker: old.Maker, Moved: Moved{Handle: old.Handle(), From: old.ID, By: by},
-		RealDatabases: old.RealDatabases, Bounds: cmp.Or(f.bounds, old.Bounds.relocated()),
+		RealDatabases: old.RealDatabases, ForkedDatabases: old.ForkedDatabases, Bounds: cmp.Or(f.bounds, old.Bounds.relocated()),
 	}
 	s.NextBranch++
 	for id := range s.Above(old.Branch) {

@@ -16,18 +16,22 @@ const slack = 32
 // Hosts take turns, so new work is spread evenly however many idle branches
 // each holds. A child stays with what it inherits, which saves copying that,
 // until its host is too far ahead; the rest of the Fork then moves on together.
+//
+// A fork of main is one turn now, and often a group's when it has been prepared. If the host that is furthest behind took
+// them all, it would have no room for their children. So they are spaced: of the hosts with room, the one that has waited longest goes first.
 type placement struct {
 	*State
 	eligible  []*Host
 	preferred branch.HostID
 	inherits  bool // the parent, or an ancestor short of main, can have written
+	spaced    bool
 }
 
 func (s *State) placement(f *Fork, parent *node) (*placement, *branch.Error) {
 	for parent.ReadOnly {
 		parent = parent.parent
 	}
-	p := &placement{State: s, preferred: parent.Host, inherits: parent.ID != branch.Main}
+	p := &placement{State: s, preferred: parent.Host, inherits: parent.ID != branch.Main, spaced: f.Spaced}
 	p.eligible = slices.DeleteFunc(s.hosts.Values(), func(h *Host) bool { return h.State != Active || f.Host != "" && h.Name != f.Host })
 	if f.Host != "" && len(p.eligible) == 0 {
 		h, err := s.NamedHost(f.Host)
@@ -60,6 +64,13 @@ func (p *placement) next() *Host {
 	home := slices.MinFunc(p.eligible, func(a, b *Host) int { return cmp.Compare(a.Turns, b.Turns) })
 	if len(p.eligible) > 1 { // a host that is new, or was passed over, is owed nothing
 		p.Round = max(p.Round, home.Turns)
+	}
+	if p.spaced && !p.inherits {
+		for _, h := range p.eligible {
+			if h.Turns < p.Round+slack/2 && h.Last < home.Last {
+				home = h
+			}
+		}
 	}
 	if i := slices.IndexFunc(p.eligible, func(h *Host) bool { return h.ID == p.preferred }); p.inherits && i >= 0 && p.eligible[i].Turns < p.Round+slack {
 		home = p.eligible[i]

@@ -35,8 +35,8 @@ func (s *State) Plan(id branch.MergeID) *branch.Merge {
 // planRevert takes the target as it was before a merge for the source, and as that merge left it for the base.
 // Both are of a former self of the target's, if that has been relocated since.
 func planRevert(plan *branch.Merge, undo *branch.Undo) {
-	after := branch.Instant{View: plan.Source, Cut: undo.After()}
-	plan.Undo, plan.Layers, plan.Known = undo, []*branch.Cut{undo.Before}, knowledgeOf(after.Cuts())
+	after := branch.Instant{View: plan.Source, Cut: undo.After().ForRevert()}
+	plan.Undo, plan.Layers, plan.Known = undo, []*branch.Cut{undo.Before.ForRevert()}, knowledgeOf(after.Cuts())
 	plan.Base, plan.Left, plan.Agreed = after, after, []branch.Instant{after}
 	plan.Candidates, plan.Ours.Any = plan.Agreed, plan.Known.Stretches()
 }

@@ -21,7 +21,7 @@ const (
 	RealWindow = 30 * time.Second
 )
 
-// A RealCopy says what a fork gets of one of its parent's real databases.
+// A RealCopy says what a fork gets of one of its parent's real databases: that very one, which has been sealed, or a copy.
 type RealCopy struct {
 	Of   branch.RealID `cbor:"1,keyasint"`
 	Copy branch.RealID `cbor:"2,keyasint"`
@@ -37,12 +37,14 @@ func (s *State) RealAwaited(id branch.RealID) bool {
 	return int64(s.Clock/time.Second) <= id.By && id.By <= s.RealBy()
 }
 
-// RealOn returns the live branches that have each real database of a server.
+// RealOn returns the live branches that have each real database of a server. A shipped copy may have none.
 func (s *State) RealOn(host branch.HostID) map[branch.RealID][]*branch.View {
 	users := map[branch.RealID][]*branch.View{}
 	for _, n := range s.real.Values() {
 		if n.Host == host {
 			users[n.Database.Real] = append(users[n.Database.Real], &n.view)
+		} else if shipped, is := n.Shipped[host]; is && users[shipped] == nil {
+			users[shipped] = []*branch.View{}
 		}
 	}
 	return users
@@ -70,6 +72,9 @@ func (m *Manifest) AuditReal(ctx context.Context, host branch.HostID, list func(
 		}
 	})
 	for id := range before {
+		if err := m.forgetShipped(ctx, host, id); err != nil {
+			return nil, nil, err
+		}
 		for _, view := range after[id] {
 			var owner branch.ID
 			m.Read(func(s *State) {
@@ -88,6 +93,24 @@ func (m *Manifest) AuditReal(ctx context.Context, host branch.HostID, list func(
 		}
 	}
 	return unwanted, lost, nil
+}
+
+// forgetShipped keeps further forks from a copy that its host has lost.
+func (m *Manifest) forgetShipped(ctx context.Context, host branch.HostID, id branch.RealID) error {
+	var databases []branch.ID
+	m.Read(func(s *State) {
+		for _, n := range s.real.Values() {
+			if n.Shipped[host] == id {
+				databases = append(databases, n.ID)
+			}
+		}
+	})
+	for _, database := range databases {
+		if _, err := m.Do(ctx, Command{Shipped: &Shipped{Database: database, Host: host}}); err != nil && !errors.Is(err, branch.ErrBusy) {
+			return err
+		}
+	}
+	return nil
 }
 
 func countReal(databases []*branch.View) (count int) {
@@ -133,7 +156,7 @@ func (i *Inherit) inherited(parents *branch.Database) (branch.Database, bool) {
 }
 
 func (s *State) checkCopies(parent *node, inherit *Inherit) *branch.Error {
-	if slices.ContainsFunc(inherit.Copies, func(c RealCopy) bool { return !s.RealAwaited(c.Copy) }) {
+	if slices.ContainsFunc(inherit.Copies, func(c RealCopy) bool { return c.Copy != c.Of && !s.RealAwaited(c.Copy) }) {
 		return errRealTooLate
 	}
 	for _, n := range parent.databases {
@@ -144,6 +167,13 @@ func (s *State) checkCopies(parent *node, inherit *Inherit) *branch.Error {
 	return nil
 }
 
+func (f *Fork) makesForked(parent *node) bool {
+	if f.RealDatabases != nil {
+		return !*f.RealDatabases
+	}
+	return parent.ForkedDatabases
+}
+
 func (f *Fork) makesReal(parent *node) bool {
 	if f.RealDatabases != nil {
 		return *f.RealDatabases
@@ -151,7 +181,7 @@ func (f *Fork) makesReal(parent *node) bool {
 	return parent.RealDatabases
 }
 
-// keepToReal keeps forks on the server of their parent's real databases, and those that may make some off main's.
+// keepToReal keeps forks on the servers that have their parent's real databases, and those that may make some off main's.
 func (p *placement) keepToReal(f *Fork, parent *node) *branch.Error {
 	if countReal(p.Databases(parent.ID)) == 0 {
 		if len(p.eligible) == 0 && f.makesReal(parent) && !f.RealOnMain && !f.ReadOnly {
@@ -160,11 +190,16 @@ func (p *placement) keepToReal(f *Fork, parent *node) *branch.Error {
 		return nil
 	}
 	home, onHost := p.hosts.Get(parent.Host)
-	if onHost && home.State == Active && (f.Host == "" || f.Host == home.Name) {
+	stays := onHost && (home.State == Active || home.State == Draining && !p.replaying) // the drain then moves them too
+	have := slices.DeleteFunc(slices.Clone(p.eligible), func(h *Host) bool { return p.Unshipped(parent.ID, h.ID) != nil })
+	switch {
+	case len(have) > 0:
+		p.eligible = have
+	case stays && (f.Host == "" || f.Host == home.Name):
 		p.eligible = []*Host{home}
-	} else if !onHost && f.Host == "" {
+	case !onHost && f.Host == "":
 		p.eligible = nil
-	} else {
+	default:
 		return branch.ErrUnsupported.Withf("%q has real databases, so its forks can live only on its own server, while that takes new branches; drop them first", parent.Name)
 	}
 	return nil

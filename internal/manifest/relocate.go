@@ -46,7 +46,7 @@ func (s *State) destination(id branch.ID, how Relocate) (branch.HostID, *branch.
 	switch {
 	case len(others) == 0:
 		return 0, branch.ErrInvalid.Withf("no other row host is active and well")
-	case countReal(s.Databases(id)) > 0:
+	case !how.InTurn && countReal(s.Databases(id)) > 0:
 		return 0, branch.ErrUnsupported.Withf("it has real databases, which cannot leave their server; drop them")
 	case !how.InTurn && !how.EndReverts && slices.ContainsFunc(s.kept.Values(), func(k *Kept) bool { return k.Undo.Before.Branch == id }):
 		return 0, branch.ErrInvalid.Withf("a merge into it can still be reverted, and could not after a move; wait, or allow that with --end-reverts")
@@ -56,8 +56,20 @@ func (s *State) destination(id branch.ID, how Relocate) (branch.HostID, *branch.
 	if !how.InTurn {
 		return slices.MinFunc(others, func(a, b *Host) int { return cmp.Compare(a.Live, b.Live) }).ID, nil
 	}
-	homes := &placement{State: s, eligible: s.fittest(others), preferred: how.Near, inherits: true}
+	homes := &placement{State: s, eligible: s.fittest(others), preferred: cmp.Or(how.Near, s.siblingsBoundFor(n)), inherits: true}
 	return homes.next().ID, nil
+}
+
+// siblingsBoundFor returns the destination of the latest of a branch's siblings that are on their way, if any is.
+// They share their parent's mirror there, and all that the door keeps of their cut of main.
+func (s *State) siblingsBoundFor(n *node) (host branch.HostID) {
+	var latest branch.ID
+	for id, heir := range s.heirs {
+		if id > latest && heir.Moved.By == branch.Relocation && heir.parent.Parent == n.Parent && n.Parent != branch.Main {
+			latest, host = id, heir.Host
+		}
+	}
+	return host
 }
 
 func (s *State) beginRelocation(w consensus.Writer, f *Fork, old *node) Outcome {
@@ -92,6 +104,9 @@ func (s *State) carry(w consensus.Writer, c *Carry) Outcome {
 	}
 	if _, err := s.admit(c.Cuts[0]); err != nil {
 		return Outcome{Err: err}
+	}
+	if s.Unshipped(c.Cuts[0].Branch, heir.Host) != nil {
+		return Outcome{Err: errMoving(heir.Name)}
 	}
 	cuts := c.Cuts[:1:1]
 	for _, database := range heir.databases {
@@ -134,7 +149,8 @@ func (s *State) relocate(w consensus.Writer, heir *node) {
 	s.link(b).save(w)
 	for _, database := range databases {
 		at := slices.IndexFunc(cuts, func(cut *branch.Cut) bool { return cut.Branch == database.ID })
-		s.addDatabase(w, branch.Database{Owner: b.ID, Name: database.Database.Name}, cuts[at], database.Handle())
+		moved := branch.Database{Owner: b.ID, Name: database.Database.Name, Real: database.realAt(b.Host), Shared: database.view.IsReal()}
+		s.addDatabase(w, moved, cuts[at], database.Handle())
 	}
 }
 

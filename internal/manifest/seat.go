@@ -61,15 +61,18 @@ func (s *State) Landlord(id branch.HostID) (name string) {
 func (s *State) lodges(h *Host) bool { return s.Landlord(h.ID) != "" }
 
 // Displaced reports whether a live branch should leave its home, which has become a lodger.
-// One that was put there since then stays, and so does one for as long as it has real databases, which no server can give to another.
+// One that was put there since then stays.
 func (s *State) Displaced(id branch.ID) bool {
 	n := s.node(id)
 	if n == nil || n.Phase != Live {
 		return false
 	}
 	h, ok := s.hosts.Get(n.Host)
-	return ok && n.Handle() < h.Seat.Since && s.lodges(h) && countReal(s.Databases(id)) == 0
+	return ok && n.Handle() < h.Seat.Since && s.lodges(h)
 }
+
+// Hurried reports whether a displaced branch's clients should wait for its move. Real databases take longer to copy than to use where they are.
+func (s *State) Hurried(id branch.ID) bool { return s.Displaced(id) && countReal(s.Databases(id)) == 0 }
 
 // DisplacedFrom returns a host's displaced branches, newest first.
 func (s *State) DisplacedFrom(host branch.HostID) (views []*branch.View) {

@@ -122,6 +122,7 @@ type Command struct {
 	CreateDatabase *CreateDatabase `cbor:"20,keyasint,omitempty"`
 	DropDatabase   branch.ID       `cbor:"21,keyasint,omitempty"`
 	Inherit        *Inherit        `cbor:"22,keyasint,omitempty"` // is part of Fork
+	Shipped        *Shipped        `cbor:"23,keyasint,omitempty"`
 
 	Marker *branch.RowCut `cbor:"41,keyasint,omitempty"` // which its server must have from now on; only in the logs of earlier releases
 
@@ -239,6 +240,8 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 		s.Hold = max(s.Hold, c.Hold)
 	case c.CreateDatabase != nil:
 		return s.createDatabase(w, c.CreateDatabase)
+	case c.Shipped != nil:
+		return s.shipped(w, c.Shipped)
 	case c.DropDatabase != 0:
 		return s.dropDatabase(w, c.DropDatabase)
 	case c.CreateToken != nil:

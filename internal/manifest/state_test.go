@@ -227,7 +227,11 @@ func (s *script) show() []string {
 		}
 	}
 	slices.Sort(receipts)
-	cuts := s.names(slices.Concat(slices.Collect(maps.Values(s.state.Retention().Cuts))...)...)
+	retention := s.state.Retention()
+	for _, revert := range retention.Reverts {
+		retention.Cuts[branch.Main] = append(retention.Cuts[branch.Main], revert.Before)
+	}
+	cuts := s.names(slices.Concat(slices.Collect(maps.Values(retention.Cuts))...)...)
 	return []string{fmt.Sprintf("branches %v cuts %v merges %v receipts %v", branches, cuts, merges, receipts)}
 }
 

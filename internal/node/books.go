@@ -40,7 +40,8 @@ const (
 type books struct {
 	*usage.Ledger
 	run        uint64
-	turnedAway atomic.Bool // since unheard was last moved
+	turnedAway atomic.Bool  // since unheard was last moved
+	inheriting atomic.Int32 // estates whose counts it may have, and of which the manifest has yet to hear
 
 	mu      sync.Mutex
 	unheard usageGap // the handles that may have had a client turned away, here or by a node whose books came here
@@ -170,12 +171,7 @@ func (n *node) handOverBooks() {
 	b.closing = true
 	left := estate{Node: n.config.Name, Run: b.run, Used: b.ReadAll(), Unheard: b.unheard, TurnedAway: b.turnedAway.Load()}
 	b.mu.Unlock()
-	heirs := n.host.Roster()
-	rand.Shuffle(len(heirs), func(i, j int) { heirs[i], heirs[j] = heirs[j], heirs[i] })
-	for _, heir := range heirs {
-		if heir.Name == n.host.Name() || !heir.Serving() {
-			continue
-		}
+	for _, heir := range heirsOf(n.host.Name(), n.host.Roster(), errors.Is(n.host.Standing(), consensus.ErrRemoved)) {
 		took, err := inheritMethod.Call(ctx, n.host.Client(heir.Name), &left)
 		if err != nil && !errors.Is(err, syscall.ECONNREFUSED) {
 			slog.Warn("branches' usage may lack this node's share", "error", err)
@@ -186,6 +182,18 @@ func (n *node) handOverBooks() {
 	}
 }
 
+// heirsOf returns the nodes to ask, in order. One that has been removed hears from none, so all soon seem down, and it goes by whom it heard last.
+func heirsOf(self consensus.NodeName, roster []consensus.NodeInfo, removed bool) []consensus.NodeInfo {
+	heirs := slices.DeleteFunc(roster, func(peer consensus.NodeInfo) bool {
+		return peer.Name == self || peer.Fitness.Aside || !peer.Up && !removed
+	})
+	rand.Shuffle(len(heirs), func(i, j int) { heirs[i], heirs[j] = heirs[j], heirs[i] })
+	if removed {
+		slices.SortFunc(heirs, func(a, b consensus.NodeInfo) int { return cmp.Compare(a.Silence, b.Silence) })
+	}
+	return heirs
+}
+
 // inherit tells the manifest itself, since a node that has been removed cannot.
 func (n *node) inherit(ctx context.Context, left *estate) (*bool, error) {
 	b := &n.books
@@ -194,6 +202,8 @@ func (n *node) inherit(ctx context.Context, left *estate) (*bool, error) {
 		b.mu.Unlock()
 		return new(false), nil
 	}
+	b.inheriting.Add(1)
+	defer b.inheriting.Add(-1)
 	b.Inherit(left.Used)
 	if left.Unheard.Before > b.unheard.Before {
 		b.unheard = left.Unheard

@@ -70,7 +70,8 @@ const (
 	DefaultShards      = 6
 	DefaultPoolSize    = 32
 	DefaultMemoryBytes = 2 << 30
-	DefaultYoungBytes  = 4 << 30
+	// A shard's share of young blobs is what a new copy of it must be sent, so their default grows with the shards and not that share.
+	defaultShardYoung, leastDefaultYoung = 1 << 30, 4 << 30
 )
 
 // complete fills in the defaults, and checks what has none.
@@ -106,7 +107,7 @@ func (c Config) complete() (Config, error) {
 	c.Bucket, c.Region = cmp.Or(c.Bucket, DefaultBucket), cmp.Or(c.Region, DefaultRegion)
 	c.Shards, c.PoolSize = cmp.Or(c.Shards, DefaultShards), cmp.Or(c.PoolSize, DefaultPoolSize)
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
-	c.YoungBytes = cmp.Or(c.YoungBytes, DefaultYoungBytes)
+	c.YoungBytes = cmp.Or(c.YoungBytes, max(leastDefaultYoung, int64(c.Shards)*defaultShardYoung))
 	return c, cmp.Or(c.checkExposure(), c.checkApart())
 }
 

@@ -61,7 +61,7 @@ func (n *node) watchFitness(ctx context.Context) {
 		if !outdone {
 			level = time.Now()
 		}
-		now.Aside = outdone && proven || time.Since(level) > worseFor
+		now.Aside = outdone && proven || time.Since(level) > worseFor || n.leaving.Load()
 		n.announce(now)
 		n.alone.Store(n.hearsNobody())
 	}
@@ -78,6 +78,7 @@ func (n *node) announce(now consensus.Fitness) {
 	was := n.host.Fitness()
 	n.host.SetFitness(now)
 	switch {
+	case n.leaving.Load():
 	case now.Aside && !was.Aside:
 		slog.Warn("standing aside for the other nodes", "unreachable", strings.Join(now.Lacks, ", "))
 	case was.Aside && !now.Aside:

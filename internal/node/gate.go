@@ -25,7 +25,8 @@ type gated struct {
 func (g gated) Accept() (net.Conn, error) {
 	for {
 		conn, err := g.Listener.Accept()
-		if err != nil || !g.node.open.Load() || !g.node.host.Fitness().Aside && !g.node.adrift.Load() && !g.node.alone.Load() {
+		unfit := g.node.host.Fitness().Aside && !g.node.leaving.Load() || g.node.adrift.Load() || g.node.alone.Load()
+		if err != nil || !g.node.open.Load() || !unfit {
 			return conn, err
 		}
 		g.node.books.noteTurnedAway(g.name)

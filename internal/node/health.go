@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -46,7 +47,8 @@ func (n *node) serveControl() (stop func()) {
 		mux.Handle("/debug/pprof/"+path, control.Guard(n.config.Token, handler))
 	}
 	page.Serve(mux)
-	return n.serveHTTP("control", n.sockets.control, mux)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute, IdleTimeout: 5 * time.Minute}
+	return n.serveHTTP("control", n.sockets.control, server.Serve, func(ctx context.Context) { _, _ = server.Shutdown(ctx), server.Close() })
 }
 
 func controlOp(r *http.Request) string {
@@ -64,7 +66,7 @@ var errAdrift = errors.New("no quorum has answered this node lately; check that 
 
 // obstacle says why the node takes no calls, if it takes none.
 func (n *node) obstacle() error {
-	if !n.open.Load() {
+	if !n.open.Load() || n.leaving.Load() {
 		return cmp.Or(n.host.Standing(), errClosed)
 	}
 	if fitness := n.host.Fitness(); fitness.Aside {
@@ -78,10 +80,8 @@ func (n *node) healthy(ctx context.Context) error { return n.manifest.Sync(ctx) 
 
 // ready means that it should also be given new clients.
 func (n *node) ready(ctx context.Context) error {
-	for _, peer := range n.host.Roster() {
-		if peer.Name == n.host.Name() && peer.Draining {
-			return errors.New("the node is drained")
-		}
+	if n.isDrained() {
+		return errors.New("the node is drained")
 	}
 	return n.healthy(ctx)
 }

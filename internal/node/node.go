@@ -19,6 +19,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/door/overload"
+	sqldoor "github.com/tinedb/tine/internal/door/sql"
 	"github.com/tinedb/tine/internal/files/owner"
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
@@ -42,6 +43,7 @@ type node struct {
 	tls        *tls.Config             // nil without TLS
 	open       atomic.Bool             // its doors are
 	adrift     atomic.Bool             // see watchQuorum
+	leaving    atomic.Bool             // see leave
 	alone      atomic.Bool             // see hearsNobody
 	fail       context.CancelCauseFunc // stops the node
 	closers    []func()                // run in reverse
@@ -64,6 +66,7 @@ type node struct {
 	mover     *move.Mover
 	reclaimer *reclaim.Reclaimer
 
+	sql   *sqldoor.Door
 	books books
 	valve overload.Valve
 }
@@ -91,8 +94,12 @@ func RunWhile(ctx context.Context, config Config, task func(context.Context, api
 	}
 	slog.SetDefault(logger)
 	debug.SetMemoryLimit(heapLimit(config.MemoryBytes))
-	running, fail := context.WithCancelCause(ctx)
+	running, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	n := &node{config: config, fail: fail}
+	defer context.AfterFunc(ctx, func() {
+		n.leave(running)
+		fail(context.Cause(ctx))
+	})()
 	if err := n.start(running); err != nil {
 		fail(err)
 	} else {
@@ -129,6 +136,11 @@ func (n *node) start(ctx context.Context) error {
 	}
 	n.startProtocols(ctx)
 	n.awaitRestoredHosts(ctx)
+	for n.host.Size() == 0 { // on an empty disk, the manifest can arrive before the list of nodes, which every fork's doors come from
+		if !retry.Sleep(ctx, 10*time.Millisecond) {
+			return context.Cause(ctx)
+		}
+	}
 	if err := n.openBooks(ctx); err != nil {
 		return err
 	}
@@ -141,6 +153,7 @@ func (n *node) start(ctx context.Context) error {
 	watching.Go(func() { n.watchFitness(ctx) })
 	watching.Go(func() { n.watchLoad(ctx) })
 	watching.Go(func() { n.watchQuorum(ctx) })
+	watching.Go(func() { n.watchDrain(ctx) })
 	n.onStop(watching.Wait)
 	slog.Info("serving", "node", n.config.Name, "control", n.advertised.Control)
 	return nil
@@ -207,7 +220,7 @@ func (n *node) openStores(ctx context.Context) error {
 	}
 	n.rows, err = rowstore.Open(ctx, rowstore.Config{
 		URL: n.config.Database, Secret: secret, Latest: latest, Witness: n.index.Witness(branch.MainHost), Discards: n.manifest.Discards,
-		Cluster: n.host.Cluster(), Superseded: n.giveWayToRestored, Horizon: n.horizon, Committed: n.manifest.Committed,
+		Cluster: n.host.Cluster(), Superseded: n.giveWayToRestored, Horizon: n.horizon, Committed: n.manifest.Committed, Watches: n.mindsMain,
 	})
 	if err != nil {
 		return fmt.Errorf("database: %w", err)
@@ -242,7 +255,7 @@ func (n *node) startProtocols(ctx context.Context) {
 	n.mover = move.New(move.Config{
 		Host: n.host, Server: n.peers, Manifest: n.manifest, Index: n.index, Cutter: n.cutter, Merger: n.merger, Rows: n.router, CheckUploads: n.checkUploads,
 	})
-	n.reclaimer = &reclaim.Reclaimer{Manifest: n.manifest, Index: n.index, Rows: n.router, Blobs: n.blobs, Vacuums: n.config.SQLLimits.vacuums()}
+	n.reclaimer = &reclaim.Reclaimer{Manifest: n.manifest, Index: n.index, Rows: n.router, Blobs: n.blobs, Vacuums: n.config.SQLLimits.vacuums(), Around: n.merger.Around}
 
 	var duties sync.WaitGroup
 	ctx, endDuties := context.WithCancel(ctx)

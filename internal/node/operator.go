@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/tinedb/tine/api"
@@ -19,7 +18,7 @@ const removeMethod rpc.Method[api.NodeRequest, struct{}] = "node.remove"
 
 // Drain implements api.Operator.
 func (n *node) Drain(ctx context.Context, r api.NodeRequest) error {
-	return n.host.Drain(ctx, consensus.NodeName(r.Node))
+	return n.drain(ctx, consensus.NodeName(r.Node), n.host.Drain)
 }
 
 // Resume implements api.Operator.
@@ -46,10 +45,10 @@ func (n *node) Remove(ctx context.Context, r api.NodeRequest) error {
 // removeOther returns once the node's counts of usage are known to be with another, or lost.
 func (n *node) removeOther(ctx context.Context, name consensus.NodeName) error {
 	var patience time.Duration
-	if slices.ContainsFunc(n.host.Roster(), func(peer consensus.NodeInfo) bool { return peer.Name == name && peer.Up }) {
+	if n.isUp(name) {
 		patience = leavingTakes
 	}
-	if err := n.host.Remove(ctx, name); err != nil {
+	if err := n.dismiss(ctx, name); err != nil {
 		return err
 	}
 	return n.removeBooks(ctx, string(name), patience)
@@ -116,7 +115,7 @@ func (n *node) attached(ctx context.Context) bool {
 func (n *node) answerPeers(ctx context.Context) {
 	// The asker is the node that goes, and hands its books over only as it stops. To wait for those would leave its client unanswered.
 	removeMethod.Handle(n.peers, func(ctx context.Context, r *api.NodeRequest) (*struct{}, error) {
-		return nil, n.host.Remove(ctx, consensus.NodeName(r.Node))
+		return nil, n.dismiss(ctx, consensus.NodeName(r.Node))
 	})
 	activityMethod.Handle(n.peers, func(context.Context, *struct{}) (*api.NodeActivity, error) { return new(n.ownActivity()), nil })
 	go func() {

@@ -30,16 +30,18 @@ func (n *node) receive(ctx context.Context, view *branch.View) error {
 func (n *node) sqlDoorOf(ctx context.Context, user *string) (*string, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	access, err := stockDirectory{directory{n}}.Open(ctx, *user)
+	access, err := directory{n}.Open(ctx, *user)
+	moved := false
 	for err == nil {
 		err = n.mover.Receive(ctx, access.View, func() branch.HostID { return branch.MainHost })
 		if !errors.Is(err, branch.ErrDiscarded) {
 			break
 		}
+		moved = true
 		access, err = n.manifest.Follow(ctx, access.View)
 	}
 	switch {
-	case ctx.Err() != nil:
+	case ctx.Err() != nil, errors.Is(err, branch.ErrBusy), errors.Is(err, context.DeadlineExceeded), errors.Is(err, branch.ErrUnavailable) && moved:
 		return nil, branch.ErrBusy.Withf("the branch is on its way to another row host; try again")
 	case err != nil: // which the door will explain, to a client that can prove who it is
 		_, fitting := n.doors()

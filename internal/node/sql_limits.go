@@ -31,11 +31,12 @@ func (l SQLLimits) door() sqldoor.Limits {
 	}
 }
 
-const defaultRealConnections, defaultRealDatabases = 32, 1000
+const defaultRealConnections, defaultRealDatabases = 32, 4000
 
 func (c Config) realLimits() fork.RealLimits {
 	return fork.RealLimits{
 		OnMain: c.RealDatabasesOnMain, PerServer: int(cmp.Or(c.SQLLimits.RealDatabases, defaultRealDatabases)), Bytes: c.SQLLimits.door().WithDefaults().Bytes,
+		Memory: c.SQLLimits.door().WithDefaults().Memory,
 	}
 }
 

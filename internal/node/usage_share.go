@@ -36,6 +36,8 @@ type usageShare struct {
 	Unheard usageGap
 	Run     uint64
 	Closing bool // another node may have its counts already, so it gives none
+	// Inheriting says that it may have the counts of a node that has given them too, a moment before it began to close.
+	Inheriting bool
 }
 
 // usageGap applies to the handles below Before.
@@ -50,6 +52,7 @@ func (n *node) ownShare(ctx context.Context, r *shareRequest) (*usageShare, erro
 	if by, ok := usage.Orders[r.By]; ok {
 		own.Scores = b.Scores(by)
 	}
+	own.Inheriting = b.inheriting.Load() > 0
 	var err error
 	own.Unheard, err = n.unheard(ctx)
 	b.mu.Lock()
@@ -71,7 +74,7 @@ func (n *node) gather(ctx context.Context, r shareRequest, add func(*usageShare)
 		steady := n.stillHas(ctx, shelf)
 		moving := !steady
 		for name, share := range shares {
-			moving = moving || share == nil && !n.inRoster(name) || share != nil && share.Closing
+			moving = moving || share == nil && !n.inRoster(name) || share != nil && (share.Closing || share.Inheriting)
 		}
 		if moving && time.Since(began) < shareTimeout && retry.Sleep(ctx, 20*time.Millisecond) {
 			continue

@@ -8,7 +8,7 @@
 
 **Fix.** A branch keeps every schema that it has had. So an inexact base is given what the target has, and the source has had and undone. That is then a conflict, and ours lands the drop.
 
-**Not built.** A conflict over all that the target has and such a base lacks, which would offer to drop main's own tables. Landing the drop unasked: the base is still not exact, so the [conflict](../../docs/merging.md#refusals) stays.
+**Not built.** A conflict over all that the target has and such a base lacks, which would offer to drop main's own tables. Landing the drop unasked: the base is still not exact, so the [conflict](../../docs/merge-details.md#refusals) stays.
 
 **Test.** The script of this name in `test/bugs/merges`.
 

@@ -9,10 +9,10 @@
 
 **Found by.** A second reading (a model's) of [policies](../policies-in-a-branch.md) and [extensions](../lent-extensions.md) in a branch.
 
-**Cause.** Each is what PostgreSQL lets an owner do, and the scratch database was the only judge. Tine takes back from its objects what default privileges give to a role, but not what they give to `PUBLIC`.
+**Cause.** Each is what PostgreSQL lets an owner do, and the scratch database was the only judge. Tine takes back from its objects what default privileges give to a role, but at that time [not what they give to `PUBLIC`](default-privileges-for-public-opened-tines-tables.md).
 
 **Fix.** All three are refused: the default privileges at the merge, if they are for all schemas and for a role as which Tine makes objects.
 
 **Test.** `test/bugs/sql/A-a-fork-gains-rights-through-schema-changes`.
 
-**Cost.** A fork cannot undo its own `FORCE` on a table whose row security main enabled, nor create an extension in `pg_catalog`. Default privileges for `PUBLIC` that an engineer sets on main still reach Tine's objects.
+**Cost.** A fork cannot undo its own `FORCE` on a table whose row security main enabled, nor create an extension in `pg_catalog`.

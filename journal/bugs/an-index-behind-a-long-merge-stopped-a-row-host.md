@@ -13,3 +13,5 @@ Ending the merge was weighed, but one that takes longer than main's pauses betwe
 **Test.** `TestAnIndexThatWaitsForAMergeHoldsUpOnlyItsTable`, and `test/bugs/scale/C-a-rebase-holds-its-writers-while-a-row-host-catches-up`.
 
 **Cost.** Up to 100 ms of a turn for each such table.
+
+**Later.** The drop that was left for afterwards still queued behind the merge, and every reader of the table behind it. It now waits for the merge with no lock asked for. Forks that are taken meanwhile still wait for that table.

@@ -11,6 +11,7 @@ import tempfile
 import threading
 import time
 import unittest
+import unittest.mock
 import urllib.request
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -160,6 +161,21 @@ class ClientTest(unittest.TestCase):
                 branch.release()
                 self.assertTrue(child.merge().landed)
             self.assertEqual(branch.run(["cat", "ours", "theirs"], stdout=subprocess.PIPE, text=True).stdout, "synced")
+
+    def test_mounts_start_one_program_between_them(self) -> None:
+        with self.client.fork(count=2) as (branch, gone), branch.mount(local=True):
+            with unittest.mock.patch("subprocess.Popen", side_effect=AssertionError("a program was started")):
+                with gone.mount(local=True) as tree:
+                    (tree / "helped").write_text("yes")
+                    gone.sync(tree)
+                self.assertEqual(gone.files.read("helped"), b"yes")
+                with self.assertRaisesRegex(tine.TineError, "^tine: .*owns"), branch.mount(local=True):
+                    pass
+                gone.discard()
+                with self.client.fork(name=gone.name), self.assertRaisesRegex(tine.TineError, "another has taken its name"), gone.mount():
+                    pass
+            with tempfile.TemporaryDirectory() as scratch, unittest.mock.patch.dict(os.environ, TMPDIR=scratch), branch.mount() as tree:
+                self.assertTrue(os.path.ismount(tree), "another environment gets another helper")
 
     def test_a_branch_steps_back_under_its_mount(self) -> None:
         with self.client.fork() as (branch,), branch.mount(local=True) as tree:

@@ -113,9 +113,6 @@ def main() -> None:
     # --shared-mounts shows what these programs cost where several mounts may write one branch, and makes nothing faster. It is off because a
     # sandbox has its branch to itself, and mounts it locally. Turn it on to judge a change to default mounts. See journal/local-mounts.md.
     parser.add_argument("--shared-mounts", action="store_true", help="use default mounts, and not local ones")
-    # --forked-databases shows what the tests cost where forks may not make real databases, and makes nothing faster. It is off because real ones
-    # are the way to run a test suite. Turn it on to judge a change to forks' migrations. See journal/real-databases.md.
-    parser.add_argument("--forked-databases", action="store_true", help="run the tests in a hidden fork, and not in a real database")
     for name in ("work", "tree", "server", "template", "stores", "cluster"):
         parser.add_argument(f"--{name}", required=True, help=argparse.SUPPRESS)
     args = parser.parse_args()
@@ -127,7 +124,7 @@ def main() -> None:
     copies, forks = list[dict[str, Cost]](), list[dict[str, Cost]]()
     with ExitStack() as ending:
         # An attached index names other inodes, so git is shown the tree once, as a task's set-up would.
-        prepared = Fork("main", work / "prepared", flags, f"--real-databases={not args.forked_databases}")
+        prepared = Fork("main", work / "prepared", flags)
         ending.callback(prepared.end)
         prepared.start()
         hook = "" if args.shared_mounts else "git config core.fsmonitor 'tine fsmonitor'; git config core.untrackedCache true; "

@@ -27,12 +27,12 @@ class Place(Protocol):
 class Fork:
     """A fork with a local mount."""
 
-    def __init__(self, parent: str, directory: Path, mount_flags: list[str], *fork_flags: str) -> None:
-        self.tree, self.env, self._fork_flags = directory / "tree", dict[str, str](), fork_flags
+    def __init__(self, parent: str, directory: Path, mount_flags: list[str]) -> None:
+        self.tree, self.env = directory / "tree", dict[str, str]()
         self._flags, self.last, self._made, self._branch = mount_flags, parent, list[str](), ""
 
     def start(self) -> None:
-        self._branch = call("tine", "fork", "--from", self.last, *self._fork_flags).strip()
+        self._branch = call("tine", "fork", "--from", self.last).strip()
         self._made.append(self._branch)
         call("tine", "mount", *self._flags, self._branch, self.tree)
         self.env = json.loads(call("tine", "env", self._branch, "--json")) | {"UPLOADS": "uploads/"}

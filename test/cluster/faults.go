@@ -152,6 +152,17 @@ func (c *Cluster) FinishReclaim(t testing.TB) (release func()) {
 	}
 }
 
+// FinishHostsPruning follows FinishReclaim in a cluster with one row host, which prunes in rounds of its own.
+func (c *Cluster) FinishHostsPruning(t testing.TB) (release func()) {
+	t.Helper()
+	for range 2 { // one round reads a horizon, and the next prunes up to it
+		await(t, "a row host's round of pruning", c.Arm(t, "reclaim.before.host", "0s"))
+	}
+	stopped, release := c.StallAll(t, "reclaim.before.host")
+	await(t, "a row host's pruning to stop", stopped)
+	return release
+}
+
 // FaultEnv is the variable with which a process outside the cluster obeys Arm too.
 func (c *Cluster) FaultEnv() string { return "TINE_FAULT_DIR=" + c.faultDir() }
 

@@ -60,17 +60,18 @@ func isQuick() bool {
 
 // judge gives a state a cluster of its own. All branches share a table's history and statistics, so one state would colour the next.
 func judge(t *testing.T, st state, known cliffs) []*cell {
-	options := cluster.Options{Nodes: 1, RowHosts: st.rowHosts, Faults: true, Env: []string{"TINE_WAIT_reclaim=100ms"}}
+	options := cluster.Options{Nodes: 1, RowHosts: st.rowHosts, Faults: true, Env: []string{"TINE_WAIT_reclaim=100ms", "TINE_WAIT_host_reclaim=100ms"}}
 	for _, setting := range serverSettings {
 		options.Flags = append(options.Flags, "--postgres-set", setting)
 	}
 	c := cluster.Start(t, options)
-	c.StallAll(t, "reclaim.before.audit") // which reads all the catalogs, in each round
 	m := newMeter(t, c)
 	exec(t, m.servers[0], "CREATE DATABASE "+plainDatabase)
 	// Both are loaded before any fork exists, for which main would keep a history of the load.
 	small, large := newShop(t, c, "small", *rows/10), newShop(t, c, "large", *rows)
-	if st.rowHosts > 0 { // which pull the load with its history, at a pace that would decide what their indexes are left like
+	large.awaitMirrors()
+	c.StallAll(t, "reclaim.before.audit") // which reads all the catalogs, in each round
+	if st.rowHosts > 0 {                  // which pull the load with its history, at a pace that would decide what their indexes are left like
 		small.settle()()
 		large.settle()()
 	}

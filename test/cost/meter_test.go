@@ -131,12 +131,20 @@ func (m *meter) least(conn *pgx.Conn, s statement) (r reading) {
 	if s.writes() {
 		begin = "BEGIN" // the level at which writes have their fast paths
 	}
-	run := func() {
+	send := func(statements string) (answers string) {
 		exec(m.t, conn, begin)
-		r.answers = slices.Compact(append(r.answers, answer(m.t, conn, s))) // which leaves one, if the runs agree
+		for each := range strings.SplitSeq(statements, ` \then `) {
+			answers += answer(m.t, conn, statement(each))
+		}
 		exec(m.t, conn, "ROLLBACK")
+		return answers
 	}
-	run() // has the door translate it and make what that needs, and fills the server's caches of the catalogs
+	judged, primer, primed := strings.Cut(string(s), ` \after `)
+	if primed {
+		send(primer)
+	}
+	run := func() { r.answers = slices.Compact(append(r.answers, send(judged))) } // which leaves one, if the runs agree
+	run()                                                                         // has the door translate it and make what that needs, and fills the server's caches of the catalogs
 	r.bill = m.during(conn, run)
 	if conn.Config().Database != plainDatabase && r.bill.total() < costly {
 		if sent := (sending{conn, s}); !m.planned[sent] {

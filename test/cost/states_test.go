@@ -110,6 +110,14 @@ func (s *shop) exec(sql string, first, last int, conns ...*pgx.Conn) {
 	}
 }
 
+// awaitMirrors returns once the history has main's indexes. Where a load has left it large, the audit builds them.
+func (s *shop) awaitMirrors() {
+	require.Eventually(s.t, func() bool {
+		late, err := ask.One[bool](s.t.Context(), s.main, `SELECT EXISTS (TABLE tine.late_mirrors)`)
+		return err == nil && !late
+	}, patience, 10*time.Millisecond)
+}
+
 // awaitShortcuts reads in a deep fork until it has both of its shortcuts. They are built once, in the background, when reads have
 // paid for them, and would otherwise be charged to whichever shape was running then.
 func (s *shop) awaitShortcuts() {
@@ -134,6 +142,13 @@ func (s *shop) settle() (release func()) {
 		exec(s.t, s.open(s.cluster.Fork(s.t, "main")), "SELECT FROM products, tags, customers, orders, items LIMIT 1")
 	}
 	release = s.cluster.FinishReclaim(s.t)
+	if len(s.cluster.Plan.Hosts) > 0 {
+		releaseMain, releaseHost := release, s.cluster.FinishHostsPruning(s.t)
+		release = func() {
+			releaseMain()
+			releaseHost()
+		}
+	}
 	s.vacuumOwn()
 	for _, server := range s.cluster.Plan.Databases() {
 		vacuum(s.t, connect(s.t, server.URL(), "", s.schema), "^tine")

@@ -17,8 +17,8 @@ var bounds = []struct {
 	{"PostgreSQL's statements", "postgres_statements", 800, 80},
 	{"PostgreSQL's plans", "postgres_plans", 140, 14},
 	{"FUSE requests", "tine_mount_request_seconds_count", 2600, 0},
-	{"nodes' allocations", "go_memstats_mallocs_total", 190_000, 10_000},
-	{"nodes' allocated bytes", "go_memstats_alloc_bytes_total", 37_000_000, 1_000_000},
+	{"nodes' allocations", "go_memstats_mallocs_total", 165_000, 10_000},
+	{"nodes' allocated bytes", "go_memstats_alloc_bytes_total", 26_000_000, 1_000_000},
 	{"mounts' allocations", "tine_mount_go_memstats_mallocs_total", 14_500, 600},
 	{"mounts' allocated bytes", "tine_mount_go_memstats_alloc_bytes_total", 4_000_000, 50_000},
 }

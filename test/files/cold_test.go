@@ -25,6 +25,19 @@ func TestAColdLocalMountFetchesInBatchesAndSendsNoScouts(t *testing.T) {
 	require.Empty(t, sh(t, "/", fmt.Sprintf("cat /proc/%d/task/*/children", pid)))
 }
 
+// So does this.
+func TestAColdLocalMountWalksAheadOfAScanAndNotFar(t *testing.T) {
+	prepared := fork(t, "main")
+	sh(t, owned(t, prepared), `mkdir -p {1..10}/{1..80}; for f in {1..10}/{1..80}/{a,b}; do echo $f >$f; done; sync .`)
+	calls := func(op string) int { return shared.Counted(t, `tine_request_seconds_count{door="file",op="`+op+`"}`) }
+	dir, _ := mountedAloneWith(t, fork(t, prepared.Name), []string{"--local"})
+	lists, fetches := calls("list"), calls("read")+calls("gather")
+	require.Equal(t, "160\n", sh(t, dir, `grep -r / 1 | awk -F: '$1 == $2' | wc -l`))
+	require.Less(t, calls("list")-lists, 600, "listings, for a scan of 80 directories in 800")
+	require.Equal(t, "1600\n", sh(t, dir, `grep -r / * | awk -F: '$1 == $2' | wc -l`))
+	require.Less(t, calls("read")+calls("gather")-fetches, 500, "calls, where one for each directory would be 800")
+}
+
 func TestAGatherChecksEachPiece(t *testing.T) {
 	t.Parallel()
 	b := fork(t, "main")

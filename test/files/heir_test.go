@@ -40,6 +40,21 @@ func TestOneHeirTakesOverFromAProcessThatIsKilledInAnUpgrade(t *testing.T) {
 	require.Equal(t, "one"+strings.Repeat(".", 50), committed(t, b, "f"))
 }
 
+// 'go build' and 'make' touch a program that is up to date. An upgrade would pause every mount, and drop the spares.
+func TestAProgramThatIsOnlyTouchedIsNoUpgrade(t *testing.T) {
+	t.Parallel()
+	v := newVictim(t)
+	v.install()
+	v.mount(fork(t, "main"), true)
+	first := v.pid()
+	require.NoError(t, os.Chtimes(v.program, time.Time{}, time.Now().Add(time.Hour)))
+	v.mount(fork(t, "main"), true)
+	require.Equal(t, first, v.pid())
+	v.install()
+	v.mount(fork(t, "main"), true)
+	require.NotEqual(t, first, v.pid())
+}
+
 // The journal still has each version of a file that the mount has shed.
 func TestAKilledMountDoesNotReviveFilesThatItHadShed(t *testing.T) {
 	t.Parallel()

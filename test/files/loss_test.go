@@ -83,6 +83,28 @@ func TestABranchThatIsTakenOnlyIfItsMountIsDeadIsMarkedToo(t *testing.T) {
 	require.Len(t, lossesOf(t, b.Name), 1)
 }
 
+func TestDatabasesDoNotWaitForASilentMount(t *testing.T) {
+	t.Parallel()
+	b := fork(t, "main")
+	dir, process := ownedAlone(t, b)
+	psql := func(database, sql string) string {
+		return sh(t, "/", `psql -qAt -v ON_ERROR_STOP=1 -d "$database" -c "$sql"`, append(cluster.Env(b), "database="+database, "sql="+sql)...)
+	}
+	psql("postgres", "CREATE DATABASE sealed")
+	psql("sealed", "CREATE TABLE t AS SELECT 7")
+	fork(t, b.Name) // after which the next login makes a copy
+	sh(t, dir, "echo unsent > unsent")
+	suspend(t, process.PID())
+
+	require.Equal(t, "7\n", psql("sealed", "TABLE t"))
+	psql("postgres", "CREATE DATABASE another")
+	psql("postgres", "DROP DATABASE another")
+	psql("postgres", "DROP DATABASE sealed")
+
+	require.NoError(t, syscall.Kill(process.PID(), syscall.SIGCONT))
+	require.Equal(t, "unsent\n", committed(t, fork(t, b.Name), "unsent"))
+}
+
 func TestABranchIsMarkedWhileItsMountIsSilent(t *testing.T) {
 	t.Parallel()
 	paused, dead, idle := fork(t, "main"), fork(t, "main"), fork(t, "main")

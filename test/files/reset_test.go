@@ -391,3 +391,25 @@ func TestALockOutlastsAResetThatChangesItsFilesOtherNames(t *testing.T) {
 		}
 	})
 }
+
+func TestAMountIsTakenOverWithACommitThatAResetHasOvertaken(t *testing.T) {
+	t.Parallel()
+	v, b := newVictim(t), fork(t, "main")
+	dir := v.mount(b, false)
+	write(t, dir+"/state", "before")
+	checkpoint, file := shared.Snapshot(t, b.Name), open(t, dir+"/state", os.O_WRONLY|os.O_TRUNC)
+	_, err := file.WriteString("after")
+	require.NoError(t, err)
+	held := v.faults + "/mount.succeeding"
+	write(t, held+".held", "")
+	require.NoError(t, os.Symlink("hold", held))
+	v.killAt("mount.committed")
+	var syncing sync.WaitGroup
+	syncing.Go(func() { _ = file.Sync() }) // which the reset may fail
+	require.Eventually(t, func() bool { _, err := os.Lstat(held); return err != nil }, patience, time.Millisecond)
+	reset(t, b, checkpoint)
+	require.NoError(t, os.Remove(held+".held"))
+	syncing.Wait()
+	require.Equal(t, "before", read(t, dir+"/state"))
+	require.Equal(t, "before", committed(t, b, "state"))
+}

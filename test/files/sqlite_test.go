@@ -137,8 +137,8 @@ first, second = (os.fstat(os.open(dir + "/db", os.O_RDWR | os.O_CREAT)).st_ino f
 assert first == second`)
 }
 
+// This writes to main, so it must not run beside the tests that expect main's forks to be empty.
 func TestARebaseEndsNoConnectionForAnotherMountsCommit(t *testing.T) {
-	t.Parallel()
 	require.Equal(t, "abc\nabcd\nended\n", sqliteIn(t, false, `
 tine, name = os.environ["TINE"], BRANCH + ".db"
 def elsewhere(branch, statement): run(tine, "run", branch, "--", "sqlite3", name, statement)

@@ -39,3 +39,27 @@ func TestAMirrorOpensWhileItsHostForgetsASequence(t *testing.T) {
 	require.NoError(t, pull.Commit(ctx))
 	require.NoError(t, <-opened)
 }
+
+// A host's block may be older than a fork. One that took a key from it would leave main's sequence, and then draw the same keys as others.
+func TestAForksFirstInsertRenewsAnOldBlock(t *testing.T) {
+	const insert = `INSERT INTO keyed (note) VALUES ('new') RETURNING id`
+	main := newSite(t, shared, `CREATE TABLE keyed (id bigserial PRIMARY KEY, note text)`)
+	var keys []int64
+	draw := func(s *site) {
+		conn, err := s.connect(t.Context())
+		require.NoError(t, err)
+		defer func() { _ = conn.Close(t.Context()) }()
+		for range 3 {
+			var key int64
+			require.NoError(t, conn.QueryRow(t.Context(), insert).Scan(&key))
+			require.NotContains(t, keys, key)
+			keys = append(keys, key)
+		}
+	}
+	for range 3 {
+		draw(main)
+		first, second := main.fork("host1"), main.fork("host1")
+		draw(first)
+		draw(second)
+	}
+}

@@ -29,7 +29,7 @@ func (s *site) leave() {
 
 func TestABranchChangesHostsUnderItsWriters(t *testing.T) {
 	ctx, main := t.Context(), newSite(t, shared, ledger)
-	b := main.fork("host1")
+	b := main.forkBy(api.ForkRequest{Host: "host1", RealDatabases: new(false)})
 	b.exec(`CREATE DATABASE side`)
 	side := b.Branch
 	side.Doors.Database = "side"
@@ -83,7 +83,7 @@ func TestABranchChangesHostsUnderItsWriters(t *testing.T) {
 }
 
 func TestWritersAreNotHeldWhileAnInheritedDatabaseIsCopied(t *testing.T) {
-	parent := newSite(t, shared, ledger).fork("host1")
+	parent := newSite(t, shared, ledger).forkBy(api.ForkRequest{Host: "host1", RealDatabases: new(false)})
 	parent.exec(`CREATE DATABASE side`)
 	side := parent.Branch
 	side.Doors.Database = "side"

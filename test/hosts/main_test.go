@@ -4,6 +4,7 @@ package hosts_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -22,6 +23,7 @@ var shared *cluster.Cluster
 var quick = []string{"--postgres-set", "fsync=off"}
 
 func TestMain(m *testing.M) {
+	_ = os.Setenv("TINE_WAIT_redirect", "2m") // for the relays in this process, which otherwise guess if a move is slow
 	cluster.Main(m, cluster.Options{Faults: true, RowHosts: 2, Flags: quick}, &shared)
 }
 
@@ -45,9 +47,12 @@ func newSite(t testing.TB, c *cluster.Cluster, setup string) *site {
 }
 
 // fork makes a branch on a host, or wherever Tine chooses, and discards it when the test ends.
-func (s *site) fork(host string) *site {
+func (s *site) fork(host string) *site { return s.forkBy(api.ForkRequest{Host: host}) }
+
+func (s *site) forkBy(request api.ForkRequest) *site {
 	s.t.Helper()
-	forks, err := s.cluster.Client.Branches(s.t.Context(), api.ForkRequest{From: s.Name, Host: host})
+	request.From = s.Name
+	forks, err := s.cluster.Client.Branches(s.t.Context(), request)
 	require.NoError(s.t, err)
 	return s.adopt(forks[0])
 }

@@ -138,6 +138,9 @@ func TestALodgersBranchesAreSharedOutThroughFaults(t *testing.T) {
 	require.NoError(t, err)
 	tester := main.adopt(forks[0])
 	tester.exec(`CREATE DATABASE tests`)
+	inTests := &site{Branch: tester.Branch, t: t, cluster: c, schema: tester.schema}
+	inTests.Doors.Database = "tests"
+	inTests.exec(`CREATE TABLE public.t AS SELECT 7`)
 	finish := keepWriting(t, append(rollouts, tester))
 
 	// The node that moves them dies in a shared copy. Its successor, or itself, dies again with their writers held, and after the decision.
@@ -146,15 +149,11 @@ func TestALodgersBranchesAreSharedOutThroughFaults(t *testing.T) {
 		deaths = append(deaths, c.Arm(t, step, "kill"))
 	}
 	losePrimary()
-	await(t, "the guest to be emptied", func() bool { return hostNamed(t, c, "guest").Branches == 2 })
+	await(t, "the guest to be emptied", func() bool { return hostNamed(t, c, "guest").Branches == 0 })
 	finish()
-	require.Equal(t, "guest", tester.home(), "its real database cannot move")
-	tester.exec(`DROP DATABASE tests`)
-	tester.exec(`CREATE DATABASE tests`)
-	require.NotEqual(t, "guest", tester.home())
 	tester.requireRows("notes", "(1,main) (2,main) (3,main)")
-	tester.Doors.Database, tester.conn = "tests", nil
-	require.Equal(t, "7", tester.exec(`CREATE TABLE public.t AS SELECT 7; TABLE public.t`))
+	inTests.conn = nil // it may have died with a node
+	require.Equal(t, "7", inTests.exec(`TABLE public.t`))
 	for _, died := range deaths {
 		require.True(t, died())
 	}
@@ -177,10 +176,16 @@ func TestALodgersBranchesAreSharedOutThroughFaults(t *testing.T) {
 
 func TestAClientOfALostMachineGoesWhereItsBranchHasAndKeepsItsFastPaths(t *testing.T) {
 	t.Parallel()
-	// Only its client can have the branch moved.
-	c := cluster.Start(t, cluster.Options{RowHosts: 2, Faults: true, Env: []string{"TINE_WAIT_sweep=1h", "TINE_WAIT_move=1h"}, Flags: quick})
+	// Only its client can have the branch moved, and it waits however long that takes. Here the node goes before the primary, and the
+	// client learns of that at once, so what other nodes have heard of the primary in between must not count.
+	waits := []string{"TINE_WAIT_sweep=1h", "TINE_WAIT_move=1h", "TINE_WAIT_failover=1m", "TINE_WAIT_news=0s"}
+	c := cluster.Start(t, cluster.Options{RowHosts: 2, Faults: true, Env: waits, Flags: quick})
 	losePrimary, main := addGuest(t, c), newSite(t, c, notes)
 	b := main.fork("guest")
+	forks, err := c.Client.Branches(t.Context(), api.ForkRequest{Host: "guest", RealDatabases: new(true)})
+	require.NoError(t, err)
+	tester := main.adopt(forks[0])
+	tester.exec(`CREATE DATABASE tests`)
 	route, _, err := relay.RoutesTo(b.Doors)
 	require.NoError(t, err)
 	address, err := relay.New(t.Context()).Open(route)
@@ -207,6 +212,13 @@ func TestAClientOfALostMachineGoesWhereItsBranchHasAndKeepsItsFastPaths(t *testi
 		}
 		return answeredAt(t, c, usual) > before
 	})
+
+	// No client waits for a real database to be copied. Its branch leaves once it has none.
+	tester.conn = nil
+	tester.exec(`DROP DATABASE tests`)
+	require.Equal(t, "guest", tester.home())
+	tester.exec(`CREATE DATABASE tests`)
+	require.NotEqual(t, "guest", tester.home())
 }
 
 func nodeWith(c *cluster.Cluster, sqlDoor string) int {

@@ -89,9 +89,10 @@ const (
 	// A statement counts once it has ended. Those that only go round by the clock are left out.
 	buffers = `SELECT sum(shared_blks_hit + shared_blks_read)::int8 FROM pg_stat_statements
 		WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND query !~ 'pg_locks|tine\.(due|mend|suspects|prune|hold_back|usage)|^(VACUUM|ANALYZE)'`
-	historyVacuums = `pg_stat_progress_vacuum WHERE relid::regclass::text ^@ 'tine_rows.h'`
-	queued         = `SELECT count(*) FROM pg_locks WHERE relation = $1::text::regclass AND NOT granted AND mode <> 'ShareUpdateExclusiveLock'`
-	locked         = `SELECT count(DISTINCT relation) FROM pg_locks JOIN pg_class c ON c.oid = relation
+	// An earlier test's table may still be being vacuumed.
+	historyVacuum = `SELECT coalesce(max(pid), 0) FROM pg_stat_progress_vacuum JOIN tine.tables ON relid = to_regclass('tine_rows.h' || id) WHERE relation = $1::text::regclass`
+	queued        = `SELECT count(*) FROM pg_locks WHERE relation = $1::text::regclass AND NOT granted AND mode <> 'ShareUpdateExclusiveLock'`
+	locked        = `SELECT count(DISTINCT relation) FROM pg_locks JOIN pg_class c ON c.oid = relation
 		WHERE relkind = 'r' AND relnamespace = (SELECT relnamespace FROM pg_class WHERE oid = $1::text::regclass)
 		  AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND mode ~ '^(Share(RowExclusive)?|(Access)?Exclusive)Lock'`
 )
@@ -102,7 +103,10 @@ func countWork(t *testing.T, url, table string, change func() error) (h held) {
 	writer, next, watcher := connect(t, url), connect(t, url), connect(t, url)
 	lock := "BEGIN; LOCK " + table + " IN ROW EXCLUSIVE MODE"
 	position := func() int64 { return one[int64](t, watcher, `SELECT (pg_current_wal_insert_lsn() - '0/0')::int8`) }
-	vacuum := one[int](t, watcher, `SELECT coalesce(max(pid), 0) FROM `+historyVacuums)
+	vacuum := 0
+	if one[bool](t, watcher, `SELECT to_regclass('tine.tables') IS NOT NULL`) {
+		vacuum = one[int](t, watcher, historyVacuum, table)
+	}
 	exec(t, writer, lock)
 	ended := make(chan error, 1)
 	go func() { ended <- change() }()
@@ -115,7 +119,7 @@ func countWork(t *testing.T, url, table string, change func() error) (h held) {
 			continue
 		}
 		if before == 0 {
-			before, h.vacuumed = one[int64](t, watcher, buffers), one[bool](t, watcher, `SELECT EXISTS (SELECT FROM `+historyVacuums+` AND pid = $1)`, vacuum)
+			before, h.vacuumed = one[int64](t, watcher, buffers), one[bool](t, watcher, `SELECT EXISTS (SELECT FROM pg_stat_progress_vacuum WHERE pid = $1 AND relid::regclass::text ^@ 'tine_rows.h')`, vacuum)
 		}
 		turn := make(chan error, 1)
 		go func() {

@@ -166,7 +166,11 @@ func TestLockedWorkHasALimit(t *testing.T) {
 				require.ErrorContains(t, err, c.work)
 			}
 			require.Equal(t, before, s.onMain(definitions))
-			require.Contains(t, shared.Tine(t, "merge", request.Branch, "--lock-limit", "40"), "merged")
+			limit := "20"
+			if strings.HasPrefix(c.work, "keeping") { // a copy counts for several times its size
+				limit = "40"
+			}
+			require.Contains(t, shared.Tine(t, "merge", request.Branch, "--lock-limit", limit), "merged")
 		})
 	}
 }
@@ -185,6 +189,16 @@ func TestWhatIsCopiedAheadOrNotAtAllHasNoLimit(t *testing.T) {
 		_, err := s.query(earlier.FailoverDatabaseURL(), `UPDATE orders SET state = repeat('x', 21) WHERE id = 1`)
 		require.ErrorContains(t, err, "too long")
 	}
+}
+
+func TestTheHistoryThatAConvertedTableInheritsCounts(t *testing.T) {
+	s := newSite(t, `CREATE TABLE orders (id int PRIMARY KEY, state varchar(20))`)
+	request := s.migrate(`ALTER TABLE orders ALTER state TYPE text`)
+	s.onMain(`INSERT INTO orders SELECT generate_series(1, 60000), 'open'`)
+	_, err := shared.Client.Merge(t.Context(), request)
+	require.ErrorContains(t, err, "passing on 60000 rows of history")
+	request.LockLimitMiB = 3
+	s.land(request)
 }
 
 func TestADryRunLeavesNothing(t *testing.T) {

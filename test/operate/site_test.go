@@ -57,6 +57,7 @@ type site struct {
 	server    *postgres.Server
 	addresses []node.Addresses
 	running   map[int]*child.Process
+	env       map[int][]string // added to a node's
 }
 
 func name(i int) string { return fmt.Sprint("node", i) }
@@ -134,7 +135,7 @@ func (s *site) start(i int, flags ...string) {
 	require.NoError(s.t, err)
 	defer log.Close()
 	cmd := exec.Command(s.bin, append([]string{"node", "--config", s.configFile(i)}, flags...)...)
-	cmd.Stderr = log
+	cmd.Stderr, cmd.Env = log, append(os.Environ(), s.env[i]...)
 	s.running[i], err = child.Start(cmd, syscall.SIGKILL)
 	require.NoError(s.t, err)
 }

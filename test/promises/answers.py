@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable
 
 import moves
+import tills
 from faults import Event, asks_to_repeat, cut_off, excused, lacks_a_connection, meets, timed_out
 
 CONTROL = 'control', 'refusable'
@@ -42,8 +43,9 @@ def wrong_answer(e: Event, of: dict[str, list[Event]], moved: bool) -> str | Non
 def judge_answers(of: dict[str, list[Event]], broke: Callable[[str, Event, str], None], n: Counter[str]) -> None:
     raced = {e['on'] for e in of['raced']}
     moved = {e['on'] for e in of['planted'] + of['added']}
+    sold = {(e['on'], e['err']) for e in of['sale'] if tills.DISPLACED in e.get('err', '')}  # tills.py knows whether there was a second clerk
     for e in of['err']:
-        if e['on'] not in raced and (why := wrong_answer(e, of, e['on'] in moved)):
+        if e['on'] not in raced and (why := wrong_answer(e, of, e['on'] in moved or (e['on'], e['err']) in sold)):
             broke('answer', e, f"{why}: {e['err']}")
         n['attempts that timed out with no fault'] += timed_out(e['err']) and not excused(e, of['fault'])
         if e['door'] == 'control' and re.match(r'[\w-]+: 4(0\d|1\d|22) ', e['err']):

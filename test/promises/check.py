@@ -22,9 +22,11 @@ import ladders
 import large
 import limits
 import moves
+import reverts
 import snapshots
+import tills
 
-NODE_SECONDS, DATABASE_SECONDS, HANG_SECONDS = 3, 15, 60
+NODE_SECONDS, DATABASE_SECONDS, HANG_SECONDS = 3, 10, 60
 DOORS = ['control', 'mount', 's3', 'sql']
 
 
@@ -68,6 +70,8 @@ def judge(events):
     limits.judge_limits(of, broke, n)
     large.judge_large(of, broke, n)
     counters.judge_counters(of, broke, n)
+    reverts.judge_reverts(of, broke, n)
+    tills.judge_tills(of, broke, n)
     checkouts.judge_checkouts(events, of['fault'], broke, n)
 
     # Main is linearizable if each write, merge, read and fork can be given one instant in its interval,
@@ -175,6 +179,10 @@ def judge(events):
             broke('discard', e, 'answered after its discard')
         if any(ts != [e['want']] for ts in e['got'].values()):
             broke('read', e, f"wrote {e['want']}, read {e['got']}")
+    for e in of['plan answer'] + of['warm answer']:
+        n[f"{e['k']}s: {e['what']}"] += 1
+        if e['got'] != e['want']:
+            broke(e['k'].split()[0], e, f"{e.get('query', e['what'])} gave {[x for x in e['got'] if x not in e['want']][:5]}, and not {[x for x in e['want'] if x not in e['got']][:5]}, or another order")
     n['discards raced by reads'] = sum('guard' not in e for e in of['raced'])
 
     drawn = {}
@@ -250,7 +258,7 @@ def judge(events):
             broke('leak', e, f"{e['when']}, the database servers hold: {left}")
     for work, evidence in {'base': 'put', 'webs': 'web merge', 'ladders': 'ladder', 'appends': 'entries',
                            'parts': 'part merge', 'settings': 'setting', 'migrations': 'migrated', 'git': 'git read', 'moves': 'tree', 'limits': 'allowance',
-                           'checkouts': 'checkout synced', 'counters': 'added', 'large': 'large'}.items():
+                           'checkouts': 'checkout synced', 'counters': 'added', 'large': 'large', 'tills': 'cashed up', 'plans': 'plan answer', 'warm': 'warm answer', 'reverts': 'late revert'}.items():
         if work in of['plan'][0]['work'] and not of[evidence]:
             broke('recovery', of['plan'][0], f'the clients of {work} got nothing done')
     return bad, n, of

@@ -227,8 +227,9 @@ type branch struct {
 	}
 	dir         string
 	conn        *pgx.Conn
-	answered    float64 // when the last call began that conn answered
-	tries       int     // 0 for no limit
+	answered    float64       // when the last call began that conn answered
+	tries       int           // 0 for no limit
+	lingers     time.Duration // longer than others for an answer in SQL
 	sqlAt, s3At atomic.Int64
 }
 
@@ -407,7 +408,7 @@ func (b *branch) createDatabase(table string) {
 }
 
 func (b *branch) sql(f func(Ctx, *pgx.Conn) error) error {
-	return try("sql", b.Name, b.tries, 8*time.Second, func(ctx Ctx) (err error) {
+	return try("sql", b.Name, b.tries, 8*time.Second+b.lingers, func(ctx Ctx) (err error) {
 		began := now()
 		if b.conn == nil {
 			b.answered = began

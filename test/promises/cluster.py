@@ -10,21 +10,25 @@ import re
 import secrets
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import threading
 import time
 import urllib.request
+from datetime import datetime
 from pathlib import Path
+
+import outside
 
 # A fault is KIND:VICTIM. The victim is a node, the primary of main or of a row host, one of their standbys, or every server.
 # Or it is two nodes, or both a node and a primary, which can still reach each other.
 KINDS = [f'{kind}:node' for kind in ['kill', 'vanish', 'pause', 'freeze', 'restart', 'empty-disk', 'old-disk', 'partition', 'adrift', 'deaf', 'mute', 'no-database', 'ambush']] + \
         [f'{kind}:{victim}' for victim in ('main', 'host') for kind in ['kill', 'pause', 'partition', 'mute', 'empty-disk', 'old-disk']] + \
-        ['ambush:main', 'kill:standby', 'kill:all', 'kill:two', 'pause:two', 'kill:both', 'pause:both', 'adrift:both', 'outage:host']
+        ['ambush:main', 'kill:standby', 'kill:all', 'kill:two', 'pause:two', 'kill:both', 'pause:both', 'adrift:both', 'outage:host', 'drain:node']
 # One process of the recorder for each entry. A paused mount holds up any process that has one of its files open and starts a program.
 WORK = {'base': 1, 'webs': 1, 'ladders': 2, 'appends': 1, 'parts': 1, 'settings': 1, 'migrations': 1, 'git': 1, 'moves': 1, 'limits': 1,
-        'checkouts': 1, 'counters': 1, 'large': 1, 'probes': 1, 'mount-probes': 1}
+        'checkouts': 1, 'counters': 1, 'large': 1, 'tills': 1, 'plans': 1, 'warm': 1, 'reverts': 1, 'probes': 1, 'mount-probes': 1}
 CLIENTS = '10.77.0.254'
 SETTLE_SECONDS, RECLAIM_SECONDS = 180, 90
 BRANCHES_WITH_ROWS = '''
@@ -115,7 +119,7 @@ class Machine:
 class Rig:
     def __init__(self, options):
         self.results, self.scratch = options.keep, options.inside
-        self.managed = options.managed
+        self.managed, self.shares, self.struck, self.homes = options.managed, options.shared_machines, 0.0, {}
         self.disks, self.epoch = self.scratch + '/memory', time.time()
         self.random, self.secret, self.machines, self.severed = random.Random(options.seed), secrets.token_hex(16), [], set()
         self.record, self.metrics, self.metered = open(self.results + '/cluster.jsonl', 'w', buffering=1), {}, {}  # noqa: SIM115
@@ -128,12 +132,17 @@ class Rig:
         sh('nft', '-f', '-', input='table ip cut { chain heard { type filter hook input priority 0; }; }\n')
 
         trio = lambda name: [Machine(self, f'{name}{i}') for i in (1, 2, 3)]
-        self.nodes, self.databases = trio('node'), {name: trio(name) for name in ['main'] + [f'host{chr(97 + i)}' for i in range(options.hosts)]}
+        self.nodes, self.databases = trio('node'), {'main': trio('main')}
+        shared = trio('host') if options.shared_machines else []
+        for i in range(options.hosts):  # the first machine is the primary's
+            name = f'host{chr(97 + i)}'
+            self.databases[name] = shared[i % 3:] + shared[:i % 3] or trio(name)
+        self.ports = {name: 5432 + i * bool(shared) for i, name in enumerate(self.databases)}
         # The stand-ins' repair cannot be seen from outside, so only one machine ever loses their disks.
         self.loses_blobs = self.random.choice(self.nodes)
         for name, machines in self.databases.items():
             for m in machines:
-                Server(m, 'postgres', 'standin', 'postgres', '--listen', m.address + ':5432', '--peers', self.at(machines, 5432),
+                Server(m, name if m in shared else 'postgres', 'standin', 'postgres', '--listen', f'{m.address}:{self.ports[name]}', '--peers', self.at(machines, self.ports[name]),
                        *(STOCK_LIMITS if options.stock_limits else ['--set', 'max_connections=500']), '--set', 'max_wal_size=256MB', '--set', 'shared_buffers=128MB',
                        '--set', 'log_lock_waits=on', '--set', 'log_min_duration_statement=1500', '--set', 'log_parameter_max_length=0',
                        *(['--set', 'max_prepared_transactions=0'] if self.managed and name == 'main' else []))
@@ -184,7 +193,7 @@ class Rig:
         return ','.join(f'{m.address}:{port}' for m in machines)
 
     def url(self, database: str, user: str = 'postgres') -> str:
-        return f'postgres://{user}:{self.secret}@{self.at(self.databases[database], 5432)}/app?sslmode=disable&connect_timeout=2'
+        return f'postgres://{user}:{self.secret}@{self.at(self.databases[database], self.ports[database])}/app?sslmode=disable&connect_timeout=2'
 
     def login(self, database: str) -> str:
         """Tine's URL."""
@@ -195,6 +204,11 @@ class Rig:
         self.patiently(lambda: self.primary(database))
         rights = SERVICE.read_text() if database == 'main' else 'ALTER ROLE admin SUPERUSER'
         self.psql(database, f"CREATE ROLE admin LOGIN PASSWORD '{self.secret}'; ALTER DATABASE app OWNER TO admin; {rights}")
+
+    def demand_witness(self, database: str) -> None:
+        """The stand-in says that its failovers lose nothing, which spares its commits the witness. A real server's have one."""
+        self.patiently(lambda: self.primary(database))
+        self.psql(database, "ALTER ROLE ALL SET tine.failover = 'unknown'")
 
     def now(self):
         return round(time.time() - self.epoch, 6)
@@ -229,9 +243,28 @@ class Rig:
         """Fails unless any one machine may be lost."""
         self.primaries = {name: self.primary(name) for name in self.databases}
         self.tine('cluster', 'wait')
+        if self.shares:
+            self.note_homes()
         for host in json.loads(self.tine('host', 'list', '--json'))['hosts'] or []:
             if host['state'] != 'active' or host.get('problem'):
                 raise RuntimeError(f'a row host is not in service: {host}')
+            if host.get('lodges_with'):
+                self.rehouse(host['name'])
+                raise RuntimeError('another host that has failed over to that machine may be the lodger now')
+
+    def rehouse(self, lodger: str) -> None:
+        """A host that has failed over to another's machine is repaired once all that it had before the fault has left, and it takes new branches."""
+        if left := [b['name'] for b in self.note_homes() if b.get('host') == lodger and datetime.fromisoformat(b['created']).timestamp() < self.struck]:
+            raise RuntimeError(f'{lodger} shares a machine, and still has {left}')
+        self.tine('host', 'resume', lodger)
+        self.note(k='rehoused', on=lodger, s=round(self.struck - self.epoch, 6), e=self.now())
+
+    def note_homes(self) -> list[dict]:
+        branches = json.loads(self.tine('list', '--json'))['branches']
+        for b in branches:
+            homes = self.homes.setdefault(b['id'], [b.get('host')])
+            homes += [b.get('host')] * (homes[-1] != b.get('host'))
+        return branches
 
     def page(self, node: Machine, path: str) -> str:
         request = urllib.request.Request(f'https://{node.address}:7401/{path}', headers={'Authorization': 'Bearer ' + self.secret})
@@ -246,7 +279,7 @@ class Rig:
                     print(f'at {self.now()} s', self.page(m, 'debug/pprof/goroutine?debug=1'), file=stacks)
             except OSError:
                 continue
-            for name, labels, value in re.findall(r'^tine_(sql_recalled|sql_composed|sql_shared_writes|file_patches|young_blobs_stored)_total(\S*) (\S+)', text, re.MULTILINE):
+            for name, labels, value in re.findall(r'^tine_(sql_recalled|sql_composed|sql_shared_writes|sql_drafted|sql_replayed|file_patches|young_blobs_stored)_total(\S*) (\S+)', text, re.MULTILINE):
                 self.metered[name + labels, m.servers[0].process] = int(float(value))
         self.metrics = {name: sum(v for (n, _), v in self.metered.items() if n == name) for name, _ in self.metered}
 
@@ -264,6 +297,7 @@ class Rig:
 
     def strike(self, fault):
         kind, role = fault.split(':')
+        self.struck = time.time()
         hold, node, whole = self.random.uniform(4, 14), self.random.choice(self.nodes), self.random.random() < 0.5
         database = self.random.choice(list(self.databases)[1:] or ['main']) if role == 'host' else self.random.choice(list(self.databases)) if role in ('standby', 'both') else 'main'
         standby = self.random.choice([m for m in self.databases[database] if m is not self.primaries[database]])
@@ -316,6 +350,8 @@ class Rig:
             case 'restart':
                 m.servers[0].stop(signal.SIGTERM)
                 hold = 0
+            case 'drain':
+                self.patiently(lambda: self.tine('cluster', 'drain', m.name))
             case 'pause' if role == 'node' and not whole:
                 m.servers[0].process.send_signal(signal.SIGSTOP)
             case 'pause':
@@ -334,6 +370,8 @@ class Rig:
             case 'no-database':
                 isolate([server for machines in self.databases.values() for server in machines])
         time.sleep(hold)
+        if kind == 'drain':
+            self.patiently(lambda: self.tine('cluster', 'resume', m.name))
         self.heal()
         signal_all(signal.SIGCONT)
         for each in self.machines:
@@ -346,9 +384,13 @@ class Rig:
             print(f"{event['s']:6.0f} s  {fault} of {event['on']} for {event['healed'] - event['s']:.0f} s, settled {self.now() - event['healed']:.0f} s later", flush=True)
 
     def recorder(self, options, work, name):
+        command = [self.scratch + '/record', '-work', work, '-seed', f'{options.seed} {name}', '-epoch', str(self.epoch), '-out', f'{self.results}/{name}.jsonl']
+        if work == 'warm':  # which cannot see the disks
+            os.mkdir(home := self.scratch + '/outside')
+            env = self.client_env | {'HOME': home, 'TMPDIR': home, 'SSL_CERT_FILE': shutil.copy(self.client_env['SSL_CERT_FILE'], home)}
+            return outside.Recorder(socket.socket(fileno=options.line), [*command, '-dir', home], env, f'{self.results}/{name}.log')
         with open(f'{self.results}/{name}.log', 'w') as log:
-            return subprocess.Popen([self.scratch + '/record', '-work', work, '-seed', f'{options.seed} {name}', '-epoch', str(self.epoch), '-dir', self.disks,
-                                     '-out', f'{self.results}/{name}.jsonl'], env=self.client_env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log)
+            return subprocess.Popen([*command, '-dir', self.disks], env=self.client_env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log)
 
     def finish(self, recorders, seconds):
         deadline = time.time() + seconds
@@ -363,12 +405,15 @@ class Rig:
     def census(self) -> dict[str, int]:
         """Counts what the database servers hold for branches that are gone. It asks them, and not Tine, whose counts could be wrong too."""
         live = {str(b['id']) for b in json.loads(self.tine('list', '--json'))['branches']}
-        left = {}
+        # A branch has another id in the servers after each move, and needs the rows of them all.
+        moves = sum(len(self.homes.get(int(each), [None])) - 1 for each in live)
+        left, strays = {}, set()
         for name in self.databases:
-            left[f'branches with rows on {name}'] = len({*self.psql(name, BRANCHES_WITH_ROWS).replace(',', ' ').split()} - live)
+            strays |= (own := {*self.psql(name, BRANCHES_WITH_ROWS).replace(',', ' ').split()} - live)
+            left[f'branches with rows on {name}'] = len(own)
             left[f'prepared on {name}'] = int(self.psql(name, 'SELECT count(*) FROM pg_prepared_xacts'))
             left[f'real databases on {name}'] = int(self.psql(name, REAL_DATABASES))
-        return left
+        return left | {f'branches with rows on {name}': 0 for name in self.databases if len(strays) <= moves}
 
     def await_reclaim(self, when: str) -> None:
         self.note(k='held', when=when, got=self.patiently(self.census))
@@ -402,6 +447,8 @@ def main(options):
             machine.start()
     for database in rig.databases if options.managed else []:
         rig.add_owner(database)
+    for host in list(rig.databases)[2:]:
+        rig.demand_witness(host)
     for machine in rig.nodes:
         machine.start()
     rig.patiently(lambda: rig.tine('cluster', 'wait'))

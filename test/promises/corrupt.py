@@ -180,6 +180,11 @@ def corruptions():
     def anothers_setting(ev): some(ev, lambda e: e['k'] == 'setting' and e['form'] == 'place')['has']['search_path'] += 'c'
     def migration_loses_a_row(ev): some(ev, lambda e: e['k'] == 'migrated')['got'].pop()
     def commit_lost(ev): some(ev, lambda e: e['k'] == 'git read')['commits'].pop()
+    def receipt_lost(ev): some(ev, lambda e: e['k'] == 'cashed up' and len(e['receipts']) > 2)['receipts'].pop(1)
+    def session_forgets(ev): some(ev, lambda e: e['k'] == 'sale' and 'has' in e)['has'] += '0'
+    def page_skips_a_row(ev): some(ev, lambda e: e['k'] == 'plan answer' and e['got'])['got'].pop()
+    def last_users_file_shows(ev): some(ev, lambda e: e['k'] == 'warm answer')['got'].append('left')
+    def late_revert_forgets(ev): some(ev, lambda e: e['k'] == 'late revert' and e['landed'])['got'].pop()
     def not_written_back(ev): ev.append({'k': 'real', 'store': 'files', 'want': {'/a': 'new'}, 'got': {'/a': 'old'}})
 
     names = {diff_lacks_a_change: 'diff', lands_out_of_turn: 'after', void_choice_lands: 'conflict',
@@ -189,7 +194,8 @@ def corruptions():
              damaged_file: 'whole', both_land: 'conflict', false_conflict: 'conflict', lost_cell: 'chain', lost_money: 'invariant', own_write_missing: 'read',
              answers_after_discard: 'discard', live_branch_gone: 'discard', repeat_differs: 'once', key_twice: 'keys', append_twice: 'append', torn_append: 'append',
              unsound_answer: 'answer', never_reclaimed: 'leak', never_recovers: 'recovery', unlogged_merge: 'log', logged_twice: 'log', guard_gives_way: 'access',
-             dies_with_its_process: 'heir',
+             dies_with_its_process: 'heir', receipt_lost: 'lock', session_forgets: 'handover', page_skips_a_row: 'plan', last_users_file_shows: 'warm',
+             late_revert_forgets: 'state',
              crashes: 'crash', logs_a_secret: 'secret', hangs: 'hang', rollouts_fail: 'rollouts', slow_recovery: 'time', refuses_unchanged: 'conflict',
              stale_answer: 'state', trigger_runs_twice: 'state', cut_skips_a_step: 'instant', synced_file_lost: 'local',
              loss_is_not_marked: 'loss', marked_branch_merges: 'loss'}

@@ -297,7 +297,7 @@ class Web:
                 yield cell
 
     def settle_renames(self, e: Event, ours: dict[str, Version], seen: dict[str, Version], target: Branch, plan: Ends, met: Ends) -> None:
-        """Amends choices by docs/files.md, "Renames". A merge has seen its source's cells, and a revert those that its merge left."""
+        """Amends choices by docs/file-merges.md, "Renames". A merge has seen its source's cells, and a revert those that its merge left."""
         choices, settled = e.get('choices') or {}, e.get('renamed') or {}
         kept = {names['theirs'] for old, names in settled.items() if choices[old] == 'theirs'}
         for old, names in settled.items():
@@ -309,7 +309,7 @@ class Web:
                 del plan[cell]
 
     def follow_renames(self, e: Event, source: Branch, target: Branch, plan: Ends, met: Ends) -> None:
-        """Amends a merge by docs/files.md, "Renames"."""
+        """Amends a merge by docs/file-merges.md, "Renames"."""
         self.settle_renames(e, source.now, source.now, target, plan, met)
         choices = e.get('choices') or {}
         for mover, other in (source, target), (target, source):
@@ -415,7 +415,7 @@ class Web:
         sides = [target, *(self.branches[e[name]] for name in ('from', 'since') if e.get(name))]
         choices = e.get('choices') or {}
         changed = {*met, *(cell for side in sides for cell, _ in side.late)} - {*choices} | self.wrong
-        # docs/merging.md lets a merge into a branch refuse a change to a table with no key that main took from it and has since undone.
+        # docs/merge-details.md lets a merge into a branch refuse a change to a table with no key that main took from it and has since undone.
         main = self.branches['main']
         changed |= {k for k, ends in plan.items() if k[0] == 't' and target is not main and main in map(self.author.get, ends[0].past - target.now[k].past)}
         first = lambda ends: {k: v[0].value for k, v in ends.items() if v}

@@ -23,9 +23,8 @@ type tree struct {
 	places  string
 	stride  int // between the marks of the old file
 	mount   *mountProcess
-	held    *os.File   // the old file, open throughout
-	idle    *branch    // a session that must outlive each move
-	inReal  sync.Mutex // a branch cannot be forked while a session is in a real database
+	held    *os.File // the old file, open throughout
+	idle    *branch  // a session that must outlive each move
 
 	mu     sync.Mutex
 	used   map[byte]int
@@ -106,10 +105,8 @@ func (t *tree) keep(b *branch, kind, places string, call M) {
 }
 
 func (t *tree) cut(kind string) {
-	t.inReal.Lock()
-	defer t.inReal.Unlock()
 	req := M{"from": t.Name, "snapshot": kind == "snapshot"}
-	if kind == "child" && t.side != "real" && len(hosts) > 0 {
+	if kind == "child" && len(hosts) > 0 {
 		req["host"] = pick(hosts)
 	}
 	if b, ev := t.fork(req); b != nil {
@@ -310,9 +307,7 @@ func (t *tree) occupy(main *branch) (stop func()) {
 		c := hasty(b, database)
 		clients = append(clients, c)
 		users.repeat(pause, func() {
-			if places == "x" && t.side == "real" {
-				t.inReal.Lock()
-				defer t.inReal.Unlock()
+			if places == "x" && t.side == "real" && rand.IntN(4) == 0 { // a fork meets both logins and sessions that stay
 				defer c.close()
 			}
 			step(c, pick([]byte(places)))

@@ -141,6 +141,8 @@ def reverted_on_main(of: dict[str, list[Event]]) -> list[Event]:
     webs = [e for kind in ('web merge', 'web revert', 'part merge', 'part revert') for e in of[kind] if e['on'] == 'main' and e['landed'] and not e['dry']]
     began = {e['id']: e['s'] for e in webs} | {e['table']: e['s'] for e in reversed(of['migration'])}
     reverts = [(e['merge'], e) for e in webs if 'merge' in e] + [(e['table'], e) for e in of['migration'] if e['what'] == 'revert' and e['landed']]
+    began |= {e['merge']: e['merging'] for e in of['late revert']}
+    reverts += [(e['merge'], e) for e in of['late revert'] if e['landed']]
     return [{'s': began[merge], 'e': e['e'], 'reverting': e['s']} for merge, e in reverts]
 
 
@@ -151,7 +153,7 @@ def judge_answers(tree: Event, plan: Event, faults: list[Event], reverted: list[
         n[f"moves: {c['call']} " + ('done' if c['ok'] else 'declined: ' + gist(c['err']) if 'err' in c else 'refused')] += 1
         if c['call'] == 'relocation':
             why = c.get('err', '')
-            explained = 'real databases' in why and tree['side'] == 'real' or 'no other row host' in why or meets(c, faults)
+            explained = 'no other row host' in why or meets(c, faults)
             if decided(c) and c['to'] == c['from'] or why and not explained:
                 yield 'handle', f"{describe(c)} left it on {c['to']}: {why}"
         elif 'err' in c:
@@ -179,7 +181,7 @@ def judge_answers(tree: Event, plan: Event, faults: list[Event], reverted: list[
             yield 'time', f'{describe(e)} got no answer, though there was no fault'
             continue
         said = 'StatusCode: 503' if place in OBJECTS else 'tale file' if place in FILES else 'SQLSTATE 40001'
-        ended = place == 'x' and tree['side'] == 'real' and meets(e, landed_moves(tree))
+        ended = place == 'x' and tree['side'] == 'real' and meets(e, resets + relocations(tree))
         if place in MAINS or not (ended or said in error and meets(e, resets + (rebases + relocations(tree)) * (place in 'to'))):
             yield 'handle', f'{describe(e)} failed, and no fault or move explains how: {error}'
 
@@ -189,11 +191,19 @@ def may_end(fault: Event, session_door: str | None) -> bool:
     return fault['fault'].split(':')[1] not in ('node', 'two', 'standby') or (session_door or 'node') in fault['on']
 
 
-def judge_handle(tree: Event, faults: list[Event], doors: dict[str, str], n: Counter[str]) -> Iterator[Breach]:
-    identity = tree['identity']
-    for c in relocations(tree):
-        identity = identity.replace(f" {c['from']} ", f" {c['to']} ", 1)
-    if identity != tree['last identity']:
+def keeps_its_identity(tree: Event, lodgers: list[Event]) -> bool:
+    """Its host changes only by a relocation that was asked for, or away from one that has failed over to another's machine."""
+    (number, home, rest), (last_number, last_home, last_rest) = ((tree[key] + '  ').split(' ', 2) for key in ('identity', 'last identity'))
+    since = tree.get('s', 0)
+    for c in [*relocations(tree), {'from': last_home, 'to': last_home, 's': math.inf, 'e': math.inf}]:
+        if c['from'] != home and not meets({'s': since, 'e': c['e']}, [e for e in lodgers if e['on'] == home]):
+            return False
+        home, since = c['to'], c['s']
+    return (number, rest) == (last_number, last_rest)
+
+
+def judge_handle(tree: Event, faults: list[Event], lodgers: list[Event], doors: dict[str, str], n: Counter[str]) -> Iterator[Breach]:
+    if not keeps_its_identity(tree, lodgers):
         yield 'handle', f"it was {tree['identity']}, and is {tree['last identity']}"
     if (logged := [m['Move'] for m in reversed(tree['log'] or []) if m['Move']]) != (made := [m['call'] for m in landed_moves(tree)]):
         yield 'log', f'its log has {logged}, and not {made}'
@@ -210,8 +220,8 @@ def judge_handle(tree: Event, faults: list[Event], doors: dict[str, str], n: Cou
 
 
 def ended_by_move(e: Event, trees: list[Event]) -> bool:
-    """A move ends the sessions of real databases, in words that also serve for a discard."""
-    return 'its branch discarded, reset' in e['err'] and any(
+    """A reset can end a session of a real database, in words that also serve for a discard."""
+    return 'its branch discarded or reset' in e['err'] and any(
         t['on'] == e['on'] and t['side'] == 'real' and meets(e, landed_moves(t)) for t in trees)
 
 
@@ -219,7 +229,7 @@ def judge_moves(of: dict[str, list[Event]], broke: Callable[[str, Event, str], N
     faults = of['fault']
     reverted = reverted_on_main(of)
     # A host that lags takes no branch, even with no fault. That must be the exception.
-    tried = [c for tree in of['tree'] for c in relocations(tree) if tree['side'] != 'real']
+    tried = [c for tree in of['tree'] for c in relocations(tree)]
     done, no_host = sum(c['ok'] for c in tried), sum('no other row host' in c.get('err', '') and not meets(c, faults) for c in tried)
     if tried and done <= no_host:
         broke('handle', of['plan'][0], f'{done} of {len(tried)} relocations were done, and {no_host} found no host though there was no fault')
@@ -231,5 +241,5 @@ def judge_moves(of: dict[str, list[Event]], broke: Callable[[str, Event, str], N
         for what in 'reads', 'writes':
             n[f'moves: {what}'] += len(tree[what])
             n[f'moves: {what} that race one'] += sum(meets(e, moves) for e in tree[what])
-        for promise, why in *History(tree).breaches(), *judge_answers(tree, of['plan'][0], faults, reverted, n), *judge_handle(tree, faults, of['plan'][0].get('doors', {}), n):
+        for promise, why in *History(tree).breaches(), *judge_answers(tree, of['plan'][0], faults, reverted, n), *judge_handle(tree, faults, of['rehoused'], of['plan'][0].get('doors', {}), n):
             broke(promise, tree, f"{tree['mounted']} mounts: {why}")

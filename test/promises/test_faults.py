@@ -40,7 +40,15 @@ class Faults(Verdicts):
         earlier = {'call': 'relocation', 'ok': True, 'from': 'hostb', 'to': 'hosta', 's': 1, 'e': 2}
         for bug, last_used, broken in ({}, 5, []), ({}, 14, []), ({}, 21, ['handle']), ({'err': 'unavailable', 'to': 'hosta'}, 5, ['handle']), ({'to': 'hosta'}, 5, ['handle']):
             idle = [{'s': last_used, 'e': last_used, 'new': True}, {'door': 'door1', 'err': 'SQLSTATE 57P01'} | AFTER]
-            self.expect([FAULT | {'on': 'node2'}, tree(calls=[earlier, relocation | bug], idle=idle)], *broken)
+            homes = {'identity': '7 hostb labels', 'last identity': f"7 {(relocation | bug)['to']} labels"}
+            self.expect([FAULT | {'on': 'node2'}, tree(calls=[earlier, relocation | bug], idle=idle) | homes], *broken)
+
+    def test_only_a_lodgers_branch_moves_unasked(self) -> None:
+        moved = tree() | {'s': 5, 'identity': '7 hosta labels', 'last identity': '7 hostb labels'}
+        lodger = {'k': 'rehoused', 'on': 'hosta'} | DURING
+        self.expect([lodger, moved])
+        for events in [moved], [lodger | {'on': 'hostb'}, moved], [lodger, moved | {'s': 20}], [lodger, moved | {'last identity': '8 hostb labels'}]:
+            self.expect(events, 'handle')
 
     def test_a_statement_is_not_cut_off_or_put_off_with_no_fault(self) -> None:
         for code in '08006', '40001', '53300', '57P03':

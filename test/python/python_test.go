@@ -28,7 +28,8 @@ func TestPython(t *testing.T) {
 	root, err := filepath.Abs("../..")
 	require.NoError(t, err)
 	run("sh", "-ec", `cd "$1"; cp -r api client cmd internal python go.* pyproject.toml setup.py README.md LICENSE "$2"; cp -r python/tests python/examples "$3"`, "-", root, project, work)
-	// The tag only lets the build use what the tests have compiled.
+	// The tag, and going without the profile, only let the build use what the tests have compiled.
+	require.NoError(t, os.Remove(filepath.Join(project, "cmd/tine/rollouts.pgo")))
 	run("env", "GOFLAGS="+os.Getenv("GOFLAGS")+" -tags=faults", "python3", "-m", "pip", "wheel", "--no-index", "--no-build-isolation", project, project+"/python")
 	require.NoError(t, os.RemoveAll(project))
 	require.FileExists(t, filepath.Join(work, "tinedb_client-"+api.Version+"-py3-none-any.whl"))

@@ -19,18 +19,16 @@ func TestForksCarryIt(t *testing.T) {
 	parent := withDatabase(t)
 	s := open(t, parent, "test")
 	s.must(`CREATE TABLE seen (n serial); INSERT INTO seen DEFAULT VALUES`)
-	_, err := shared.Client.Fork(t.Context(), api.ForkRequest{From: parent.Name})
-	require.ErrorContains(t, err, "a session is connected")
-	require.NoError(t, s.Close(t.Context()))
 
 	snapshot := forkIn(t, shared, api.ForkRequest{From: parent.Name, Snapshot: true})
-	require.Equal(t, "0A000", loginCode(t, snapshot, "test"))
-	once(t, parent, "test", `DELETE FROM seen`)
+	viewer := open(t, snapshot, "test")
+	viewer.expect(`TABLE seen`, "1", `DELETE FROM seen`, "25006", `BEGIN READ WRITE`, "25006", `SET default_transaction_read_only = off`, "25006", `CREATE DATABASE x`, "25006")
+	_, _ = viewer.run(`DO $$ BEGIN COMMIT; SET TRANSACTION READ WRITE; DELETE FROM seen; END $$`) // which changes a copy, if anything
+	require.Equal(t, "1", once(t, snapshot, "test", `TABLE seen`))
+	s.must(`DELETE FROM seen`)
 	child, plain := forkIn(t, shared, api.ForkRequest{From: snapshot.Name}), forkIn(t, shared, api.ForkRequest{From: snapshot.Name, RealDatabases: new(false)})
 	server(t).awaitNone(stored + ` OFFSET 2`) // a fork that had to try again leaves a spare copy for a while
 	require.Equal(t, "2", server(t).must(`SELECT count(*) FROM (`+stored+`) s`), "forks that have not connected share one copy")
-	_, err = shared.Client.Fork(t.Context(), api.ForkRequest{From: snapshot.Name, Host: "host2"})
-	require.ErrorContains(t, err, "only on its own server")
 	require.NoError(t, shared.Client.Discard(t.Context(), api.DiscardRequest{Branches: []string{parent.Name, snapshot.Name}}))
 	server(t).awaitNone(stored + ` OFFSET 1`)
 
@@ -58,6 +56,7 @@ func TestAForkIsOfOneInstant(t *testing.T) {
 	const create, step = `CREATE TABLE counter AS SELECT 0 AS n`, `UPDATE counter SET n = n + 1`
 	first.must(create)
 	once(t, b, "test", create)
+	lasting := open(t, b.Via(2), "test")
 	ctx, stop := context.WithCancel(t.Context())
 	var writer sync.WaitGroup
 	defer writer.Wait()
@@ -66,9 +65,16 @@ func TestAForkIsOfOneInstant(t *testing.T) {
 		for ctx.Err() == nil {
 			once(t, b.Via(1), "test", step)
 			first.must(step)
+			lasting.must(`BEGIN`)
+			lasting.must(step)
+			lasting.must(`COMMIT`)
+			first.must(step)
 		}
 	})
-	for range 5 {
+	for n := range 7 {
+		if n == 5 { // so that the rest are dumps
+			open(t, b, "test").must(`BEGIN`)
+		}
 		fork := forkIn(t, shared, api.ForkRequest{From: b.Name})
 		ahead := once(t, fork, "test", fmt.Sprintf(`SELECT n - %s FROM counter`, once(t, fork, b.Doors.Database, `TABLE counter`)))
 		require.Contains(t, []string{"0", "1"}, ahead)
@@ -98,14 +104,17 @@ func TestAResetCarriesIt(t *testing.T) {
 		once(t, b, "later", `CREATE EXTENSION pg_trgm`)
 		_, err := shared.Client.Reset(t.Context(), api.ResetRequest{Branch: b.Name, To: snapshot.Name})
 		require.NoError(t, err)
-		s.expect(`TABLE kept`, "57P01")
+		s.expect(`TABLE kept`, "7", `SELECT datname FROM pg_database WHERE datname = 'later'`, "")
 	}
-	elsewhere := forkIn(t, shared, api.ForkRequest{Host: "host2"})
-	_, err := shared.Client.Reset(t.Context(), api.ResetRequest{Branch: elsewhere.Name, To: snapshot.Name})
-	require.ErrorContains(t, err, "on another server")
+	writing, left := open(t, b, "test"), open(t, b, "test")
+	writing.must(`BEGIN; DELETE FROM kept`)
+	_, err := shared.Client.Reset(t.Context(), api.ResetRequest{Branch: b.Name, To: snapshot.Name})
+	require.NoError(t, err)
+	writing.expect(`COMMIT`, "57P01")
+	left.expect(`TABLE kept`, "7")
 }
 
-func TestALoginOutlastsAReset(t *testing.T) {
+func TestALoginOutlastsAResetOrACheckpoint(t *testing.T) {
 	b := withDatabase(t)
 	snapshot := forkIn(t, shared, api.ForkRequest{From: b.Name, Snapshot: true})
 	ctx, stop := context.WithCancel(t.Context())
@@ -125,7 +134,19 @@ func TestALoginOutlastsAReset(t *testing.T) {
 	}
 	for range 5 {
 		require.Empty(t, loginCode(t, b, "test"))
+		checkpoint(t, b) // after which they all claim the database at once
+		require.Empty(t, loginCode(t, b, "test"))
 		_, err := shared.Client.Reset(t.Context(), api.ResetRequest{Branch: b.Name, To: snapshot.Name})
 		require.NoError(t, err)
 	}
+}
+
+func TestATransactionOutlastsARebase(t *testing.T) {
+	b := withDatabase(t)
+	s := open(t, b, "test")
+	s.must(`BEGIN; CREATE TABLE kept AS SELECT 7`)
+	_, err := shared.Client.Rebase(t.Context(), api.RebaseRequest{Branch: b.Name})
+	require.NoError(t, err)
+	s.expect(`COMMIT; TABLE kept`, "7", `CREATE DATABASE later`, "")
+	require.Equal(t, "7", once(t, forkIn(t, shared, api.ForkRequest{From: b.Name}), "test", `TABLE kept`))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/dev"
 	"github.com/tinedb/tine/internal/node"
 	"github.com/tinedb/tine/test/cluster"
@@ -162,4 +163,50 @@ func TestAutovacuumKeepsToTheBranchsLimits(t *testing.T) {
 		admin.awaitNone(worker + ` AND application_name <> 'outlasted'`)
 		admin.expect(worker, "")
 	}
+}
+
+func TestADatabaseIsRealWhereTheServerSuits(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Nodes: 1, Faults: true, Flags: []string{"--row-hosts=0", "--node-flag=--real-databases-on-main=false", "--postgres-set", "fsync=off"}})
+	admin := connect(t, c.Plan.DatabaseURL())
+	var b client.Branch
+	made := func(choice *bool) string {
+		parents, err := c.Client.Branches(t.Context(), api.ForkRequest{RealDatabases: choice})
+		require.NoError(t, err)
+		forks, err := c.Client.Branches(t.Context(), api.ForkRequest{From: parents[0].Name})
+		require.NoError(t, err)
+		b = forks[0]
+		once(t, b, "postgres", `CREATE DATABASE test`)
+		require.Equal(t, "7", once(t, b, "test", `CREATE TABLE t AS SELECT 7; TABLE t`))
+		return admin.must(`SELECT count(*) FROM (` + stored + `) s`)
+	}
+	require.Equal(t, "0", made(nil), "on main's server")
+	c.Down(t, "node1")
+	kill := runWith(t, c, node.SQLLimits{RealDatabases: 4})
+	require.Equal(t, "0", made(new(false)))
+	require.Equal(t, "1", made(nil))
+	require.Equal(t, "1", made(nil), "past a quarter of the limit")
+	require.Equal(t, "2", made(new(true)))
+
+	kill()
+	admin.must(`CREATE SCHEMA extensions; CREATE EXTENSION citext; CREATE EXTENSION hstore SCHEMA extensions`)
+	kill = runWith(t, c, node.SQLLimits{})
+	require.Equal(t, "3", made(nil))
+	require.Equal(t, "t 1", once(t, b, "test", `SELECT 'A'::citext = 'a'; CREATE EXTENSION citext; SELECT extensions.fetchval('a=>1', 'a')`))
+
+	kill()
+	admin.must(`CREATE EXTENSION earthdistance CASCADE`)
+	kill = runWith(t, c, node.SQLLimits{})
+	require.Equal(t, "3", made(nil), "beside an extension that a real one could not have")
+
+	kill()
+	admin.must(`DROP EXTENSION earthdistance`)
+	rules := filepath.Join(string(c.Dir), "postgres/data/data/pg_hba.conf")
+	text, err := os.ReadFile(rules)
+	require.NoError(t, err)
+	owner := admin.must(`SELECT rolname FROM pg_roles WHERE rolname ~ '^tine_branch_real_\d+$'`)
+	require.NoError(t, os.WriteFile(rules, append([]byte("host all +"+owner+" all reject\n"), text...), 0o600))
+	admin.must(`SELECT pg_reload_conf()`)
+	runWith(t, c, node.SQLLimits{})
+	require.Equal(t, "3", made(nil), "where their logins are refused")
 }

@@ -68,7 +68,8 @@ func TestABranchHasDatabasesOfItsOwn(t *testing.T) {
 		`DROP DATABASE nothing`:                "error 3D000 [I]",
 		`DROP DATABASE IF EXISTS nothing`:      "DROP DATABASE [I]",
 		`DROP DATABASE postgres`:               "error 55006 [I]",
-		`DROP DATABASE ` + first:               "error 0A000 [I]",
+		`DROP DATABASE template1`:              "error 0A000 [I]",
+		`CREATE DATABASE ` + first:             "error 42P04 [I]",
 		`CREATE DATABASE x; CREATE DATABASE y`: "error 25001 [I]",
 	} {
 		require.Equal(t, want, admin.outcome(sql), sql)
@@ -154,4 +155,23 @@ func BenchmarkForkWithDatabases(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestTheFirstDatabaseCanBeDroppedAndMadeAgain(t *testing.T) {
+	prepare(t, people+`; CREATE SCHEMA "Odd"; CREATE TYPE "Odd".mood AS ENUM ('a'); CREATE EXTENSION citext`)
+	fork := shared.Fork(t, "main")
+	first := fork.Doors.Database
+	const left = `SELECT (SELECT count(*) FROM pg_tables WHERE schemaname = 'public') || ' ' || count(*) FROM pg_namespace WHERE nspname IN ('public', 'Odd')`
+	admin, connected := connect(t, databaseURL(t, fork, "postgres")), connect(t, fork.Via(1).DatabaseURL())
+	require.Equal(t, "error 55006 [I]", connected.outcome(`DROP DATABASE `+first))
+	before := connected.column(left)
+	admin.must(`DROP DATABASE ` + first + ` (FORCE)`)
+	admin.must(`CREATE DATABASE ` + first + ` ENCODING 'unicode'`)
+
+	again := connect(t, fork.DatabaseURL())
+	require.Equal(t, []string{"0 1"}, again.column(left))
+	again.must(`CREATE EXTENSION IF NOT EXISTS citext; CREATE TABLE people (name citext); INSERT INTO people VALUES ('Ada')`)
+	require.Equal(t, []string{"Ada"}, again.column(`SELECT name FROM people WHERE name = 'ADA'`))
+	require.Equal(t, "error 42P04 [I]", admin.outcome(`CREATE DATABASE `+first))
+	require.Equal(t, before, connect(t, shared.Fork(t, "main").DatabaseURL()).column(left))
 }

@@ -77,7 +77,7 @@ func TestDefaultPrivilegesLandWithWhatFollowsThem(t *testing.T) {
 		ALTER DEFAULT PRIVILEGES FOR ROLE keeper IN SCHEMA other GRANT DELETE ON TABLES TO reader; ALTER DEFAULT PRIVILEGES IN SCHEMA other REVOKE UPDATE ON TABLES FROM reader;
 		CREATE TABLE other.later (id serial PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE other.part PARTITION OF other.later DEFAULT;
 		CREATE VIEW other.shown AS SELECT 1; CREATE TABLE elsewhere (id serial)`
-	plain, fork := prepare(t, roles), shared.Fork(t, "main")
+	plain, fork := prepare(t, roles+`GRANT keeper TO CURRENT_USER`), shared.Fork(t, "main")
 	connect(t, plain).must(migration)
 	change(t, fork, migration)
 	require.Contains(t, connect(t, fork.DatabaseURL()).outcome(`ALTER DEFAULT PRIVILEGES IN SCHEMA absent GRANT SELECT ON TABLES TO reader`), "3F000")

@@ -23,7 +23,9 @@ import (
 var shared *cluster.Cluster
 
 func TestMain(m *testing.M) {
-	cluster.Main(m, cluster.Options{Faults: os.Getenv("TINE_SLOW_PATHS")+os.Getenv("TINE_LOW_THRESHOLDS") != "", Flags: []string{"--postgres-set", "fsync=off"}}, &shared)
+	cluster.Main(m, cluster.Options{Faults: os.Getenv("TINE_SLOW_PATHS")+os.Getenv("TINE_LOW_THRESHOLDS") != "", Flags: []string{
+		"--postgres-set", "fsync=off", "--node-flag=--real-databases-on-main=false", // test/realdb has those
+	}}, &shared)
 }
 
 // half, if "1" or "2", runs only that half of the tests, so that two versions of PostgreSQL can share them.

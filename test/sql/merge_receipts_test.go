@@ -49,7 +49,7 @@ func (m step) sql() string {
 		return map[byte]string{'t': "DROP TABLE ", 'c': "ALTER TABLE wide DROP ", 'f': "DROP FUNCTION "}[m.name[0]] + m.name
 	}
 	return strings.NewReplacer("$name", m.name, "$nth", fmt.Sprint(m.nth)).Replace(map[byte]string{
-		't': "CREATE TABLE draft (id int PRIMARY KEY); ALTER TABLE draft RENAME TO $name; ALTER TABLE $name ADD made int; INSERT INTO $name VALUES (1, $nth)",
+		't': "CREATE TABLE draft (id int CONSTRAINT key_$nth PRIMARY KEY); ALTER TABLE draft RENAME TO $name; ALTER TABLE $name ADD made int; INSERT INTO $name VALUES (1, $nth)",
 		'c': "ALTER TABLE wide ADD draft int; ALTER TABLE wide RENAME draft TO $name",
 		'f': "CREATE FUNCTION $name() RETURNS int LANGUAGE sql AS 'SELECT 1'",
 		'r': "UPDATE wide SET v = $nth",

@@ -41,7 +41,6 @@ func TestSQLThatIsRefusedOrDiffersIsCounted(t *testing.T) {
 	main := cluster.SQL(t, c.Branch(t, "main"))
 	exec(t, main, sqlSetup)
 	code := func(what string) string { return "unsupported " + refusal.CodeOf(what+" is not supported in a branch") }
-	misleads := code("EXPLAIN of table t, which main lacks or has with other indexes,")
 	const drop, add = "DROP INDEX by_author | ", "CREATE INDEX ON issues (subject) | "
 
 	for _, test := range []struct{ want, statements string }{
@@ -50,24 +49,9 @@ func TestSQLThatIsRefusedOrDiffersIsCounted(t *testing.T) {
 			| SELECT reltuples FROM pg_class JOIN pg_index ON indexrelid = oid | SELECT has_table_privilege('issues', 'SELECT') | EXPLAIN SELECT 1
 			| DELETE FROM issues WHERE ctid IN (SELECT ctid FROM issues LIMIT 1) | CREATE TEMP TABLE mine (n int) | EXPLAIN TABLE mine
 			| DO 'BEGIN INSERT INTO other VALUES (1), (1); EXCEPTION WHEN unique_violation THEN END'`},
-		{"differs explain", "EXPLAIN TABLE shown | EXPLAIN TABLE kept | EXPLAIN ANALYZE UPDATE issues SET author = 1 | EXPLAIN TABLE parts"},
-		{"differs explain", drop + "ALTER TABLE other ADD n int | EXPLAIN TABLE other | PREPARE p AS TABLE other | EXPLAIN EXECUTE p"},
-		{misleads, drop + "EXPLAIN SELECT * FROM issues WHERE author = 7"},
-		{misleads, add + "EXPLAIN (ANALYZE, FORMAT JSON) TABLE issues"},
-		{misleads, add + "EXPLAIN (FORMAT YAML) DELETE FROM issues"},
-		{misleads, add + "EXPLAIN TABLE shown"},
-		{misleads, add + "EXPLAIN UPDATE shown SET author = 1"},
-		{misleads, add + "EXPLAIN SELECT * FROM listed()"},
-		{misleads, add + "EXPLAIN TABLE called"},
-		{misleads, "PREPARE p (int) AS SELECT * FROM issues WHERE author = $1 | " + drop + "EXPLAIN EXECUTE p (7)"},
-		{misleads, drop + "CREATE TEMP VIEW mine AS TABLE issues | EXPLAIN TABLE mine"},
-		{misleads, drop + "DO $$BEGIN EXECUTE 'EXPLAIN TABLE issues'; END$$"},
-		{misleads, "BEGIN | " + drop + "EXPLAIN TABLE issues"},
-		{misleads, "ALTER INDEX by_author RENAME TO by_writer | EXPLAIN TABLE issues"},
-		{misleads, "ALTER TABLE later ALTER n TYPE text | EXPLAIN TABLE later"},
-		{misleads, "CREATE INDEX ON low (n) | EXPLAIN TABLE parts"},
-		{misleads, "CREATE INDEX ON kept (id) | EXPLAIN TABLE kept"},
-		{misleads, "CREATE TABLE made (id int PRIMARY KEY) | EXPLAIN TABLE made"},
+		{"", drop + add + "EXPLAIN TABLE shown | EXPLAIN TABLE kept | EXPLAIN TABLE parts | EXPLAIN ANALYZE TABLE called | EXPLAIN UPDATE shown SET author = 1"},
+		{"differs explain", "EXPLAIN ANALYZE UPDATE issues SET author = 1"},
+		{code("EXPLAIN of a temporary view over your tables"), "CREATE TEMP VIEW mine AS TABLE issues | EXPLAIN TABLE mine"},
 		{"differs statistics", "TABLE pg_stats"},
 		{"differs statistics", "TABLE pg_stat_user_indexes"},
 		{"differs statistics", "SELECT reltuples FROM pg_class WHERE relname = 'issues'"},
@@ -97,13 +81,6 @@ func TestSQLThatIsRefusedOrDiffersIsCounted(t *testing.T) {
 	}
 
 	b := c.Fork(t, "main")
-	conn := cluster.SQL(t, b)
-	exec(t, conn, "EXPLAIN TABLE later")
-	exec(t, main, "CREATE INDEX ON later (n)")
-	_, err := conn.Exec(t.Context(), "EXPLAIN TABLE later")
-	assert.ErrorContains(t, err, "other indexes", "the plan could name an index that the fork never had")
-
-	b = c.Fork(t, "main")
 	for tool, args := range map[string][]string{"pg_dump": {}, "psql": {"-X", "-c", `\d+ issues`, "-c", `\dt`, "-c", `\di`, "-c", `\l`}} {
 		said, err := osexec.CommandContext(t.Context(), filepath.Join(os.Getenv("TINE_POSTGRES_BIN"), tool), append(args, "-d", b.DatabaseURL())...).CombinedOutput()
 		require.NoError(t, err, "%s", said)
@@ -127,10 +104,60 @@ func TestSQLThatIsRefusedOrDiffersIsCounted(t *testing.T) {
 	}
 }
 
-func TestExplainIsRefusedOnARowHost(t *testing.T) {
+// Each list of statements runs in a fork, and in a plain database with the same rows. The last gives a plan.
+func TestExplainOnARowHostFollowsTheForksOwnSchema(t *testing.T) {
 	t.Parallel()
-	exec(t, cluster.SQL(t, shared.Branch(t, "main")), "CREATE TABLE explained (id int PRIMARY KEY)")
-	b := fork(t, api.ForkRequest{Host: "host1"})
-	_, err := cluster.SQL(t, b).Exec(t.Context(), "EXPLAIN SELECT * FROM explained WHERE id = 1")
-	assert.ErrorContains(t, err, "EXPLAIN on a row host")
+	const setup = `CREATE SCHEMA planned; SET search_path = planned;
+		CREATE TABLE issues (id int PRIMARY KEY, author int, subject text); CREATE INDEX by_author ON issues (author);
+		INSERT INTO issues SELECT n, n % 1000, 's' || n FROM generate_series(1, 5000) n;
+		CREATE TABLE parts (id int PRIMARY KEY, n int) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF parts DEFAULT;
+		INSERT INTO parts SELECT n, n FROM generate_series(1, 5000) n`
+	main := cluster.SQL(t, shared.Branch(t, "main"))
+	exec(t, main, setup)
+	config, err := pgx.ParseConfig(shared.Plan.DatabaseURL())
+	require.NoError(t, err)
+	server, err := pgx.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	defer server.Close(t.Context())
+	exec(t, server, "CREATE DATABASE planned")
+	config.Database = "planned"
+	plain, err := pgx.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	defer plain.Close(t.Context())
+	exec(t, plain, setup)
+	const add, explain = "CREATE INDEX ON issues (subject) | ", "EXPLAIN (COSTS OFF) "
+	own := cluster.SQL(t, fork(t, api.ForkRequest{Host: "host1"}))
+	for _, statements := range []string{
+		add + explain + "SELECT * FROM issues WHERE subject = 's7'",
+		add + explain + "SELECT * FROM issues WHERE subject = $1 AND id > $2",
+		"DROP INDEX by_author | " + explain + "SELECT * FROM issues WHERE author = 7",
+		"ALTER INDEX by_author RENAME TO by_writer | ALTER TABLE issues RENAME author TO writer | " + explain + "SELECT max(writer) FROM issues",
+		"ALTER TABLE issues ALTER author TYPE text | " + explain + "SELECT * FROM issues WHERE author > '7' ORDER BY author LIMIT 1",
+		"CREATE INDEX ON low (n) | " + explain + "SELECT * FROM parts WHERE n = 1",
+		"CREATE TYPE mood AS ENUM ('up', 'down') | CREATE TABLE made (id int PRIMARY KEY, m mood) | INSERT INTO made SELECT generate_series(1, 3000), 'up' | " +
+			"CREATE INDEX ON made (m) | ANALYZE made | " + explain + "SELECT * FROM made WHERE m = 'down'",
+		"ALTER TABLE issues ADD rank int | UPDATE issues SET rank = id WHERE id < 50 | CREATE INDEX ON issues (rank) WHERE rank > 0 | " +
+			"EXPLAIN (ANALYZE, COSTS OFF, TIMING OFF, SUMMARY OFF, BUFFERS OFF) SELECT * FROM issues WHERE rank = 7",
+		"DEALLOCATE ALL | PREPARE p (int) AS SELECT * FROM issues WHERE author = $1 | DROP INDEX by_author | " + explain + "EXECUTE p (7)",
+		add + "CREATE FUNCTION said(wanted text) RETURNS SETOF text LANGUAGE plpgsql AS " +
+			"$$BEGIN RETURN QUERY EXECUTE 'EXPLAIN (COSTS OFF) SELECT * FROM issues WHERE subject = $1' USING wanted; END$$ | SELECT said('s7')",
+	} {
+		plan := func(conn *pgx.Conn) []string {
+			all := strings.Split("BEGIN | SET LOCAL search_path = planned | "+statements, " | ")
+			last := len(all) - 1
+			for _, sql := range append(all[:last:last], "ANALYZE issues, parts") {
+				exec(t, conn, sql)
+			}
+			defer exec(t, conn, "ROLLBACK")
+			args := []any{pgx.QueryExecModeDescribeExec}
+			if strings.Contains(all[last], "$2") {
+				args = append(args, "s7", 1)
+			}
+			result, _ := conn.Query(t.Context(), all[last], args...)
+			lines, err := pgx.CollectRows(result, pgx.RowTo[string])
+			require.NoError(t, err, statements)
+			return lines
+		}
+		assert.Equal(t, plan(plain), plan(own), statements)
+	}
 }

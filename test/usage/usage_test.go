@@ -332,7 +332,8 @@ func TestCountsOutlastARollingRestart(t *testing.T) {
 		now := usageOf(t, c.Client, quiet.Name)
 		require.True(t, now.Clean, "%+v", now)
 		require.Equal(t, [2]int64{3, before.SQL.Requests}, [2]int64{now.Logins, now.SQL.Requests})
-		require.True(t, slices.ContainsFunc(usageOf(t, c.Client, spoiled.Name).Refusals, func(r api.Refusal) bool { return r.Kind == api.RefusalUnsupported && r.Count == 3 }))
+		now = usageOf(t, c.Client, spoiled.Name)
+		require.True(t, slices.ContainsFunc(now.Refusals, func(r api.Refusal) bool { return r.Kind == api.RefusalUnsupported && r.Count == 3 }), "%+v", now)
 	}
 	for _, node := range c.Plan.NodeNames() {
 		c.Hold(t, node)

@@ -39,6 +39,7 @@ type Gate struct {
 	rule          rule
 	timer         *time.Timer
 	armed, closed bool
+	party         *party // that waits for the next beat; see party.go
 }
 
 // NewGate returns a gate whose beats come phase after those of a gate with none. Until Close, it
@@ -63,11 +64,15 @@ func (g *Gate) Close() {
 // Hold reports whether the writer's work should wait. The caller has queued that work already, so
 // that a later call of open is sure to find it. Writer zero never waits.
 func (g *Gate) Hold(writer uint64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.hold(writer)
+}
+
+func (g *Gate) hold(writer uint64) bool {
 	if writer == 0 {
 		return false
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	wait := g.rule.wait(time.Since(epoch), writer)
 	if fault.Planted("every-shortcut") {
 		wait = Period
@@ -82,6 +87,13 @@ func (g *Gate) Hold(writer uint64) bool {
 	return true
 }
 
+// Busy counts work that may come to Hold, and reports whether the writer has company.
+func (g *Gate) Busy(writer uint64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.rule.busy(time.Since(epoch), writer) || fault.Planted("every-shortcut")
+}
+
 func (g *Gate) run(open func()) {
 	for closed := false; !closed; {
 		select {
@@ -89,9 +101,12 @@ func (g *Gate) run(open func()) {
 		case <-g.closing:
 		}
 		g.mu.Lock()
-		awaited := g.armed
-		g.armed, closed = false, g.closed
+		awaited, party := g.armed, g.party
+		g.armed, g.party, closed = false, nil, g.closed
 		g.mu.Unlock()
+		if party != nil {
+			party.run()
+		}
 		if awaited {
 			open()
 		}

@@ -74,3 +74,46 @@ func TestEveryHoldIsFollowedByAnOpening(t *testing.T) {
 		require.False(t, g.Hold(102))
 	})
 }
+
+func TestAPartyWorksTogetherAndOpensOnceAllHaveQueued(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer func(was time.Time) { epoch = was }(epoch)
+		epoch = time.Now()
+		opened := make(chan struct{}, 8)
+		g := NewGate(0, func() { opened <- struct{}{} })
+		defer g.Close()
+		_, alone := g.Gather(t.Context(), 100)
+		require.False(t, alone.Use())
+		for range 2 {
+			time.Sleep(welcome)
+			for writer := range uint64(2 * company) {
+				g.Hold(90 + writer)
+			}
+		}
+		gather := func() (first, second *Ticket) {
+			other := make(chan *Ticket)
+			go func() {
+				ctx, _ := g.Gather(t.Context(), 101)
+				other <- TicketIn(ctx)
+			}()
+			_, first = g.Gather(t.Context(), 100)
+			return first, <-other
+		}
+		first, second := gather()
+		require.Zero(t, time.Since(epoch)%Period)
+		require.True(t, first.Use())
+		require.False(t, first.Use())
+		synctest.Wait()
+		require.Empty(t, opened)
+		require.True(t, second.Use())
+		synctest.Wait()
+		require.Len(t, opened, 1)
+
+		first, second = gather()
+		require.True(t, first.Use())
+		time.Sleep(linger)
+		synctest.Wait()
+		require.Len(t, opened, 2, "nobody waits long for a straggler")
+		require.False(t, second.Use())
+	})
+}

@@ -17,6 +17,8 @@ const (
 	// largeRun is more than a thread's stack, and less than the heap or a memtable.
 	largeRun   = 12 << 20
 	pagesEvery = 2 * time.Second
+	// To collapse a program's pages takes about a tenth of this. One that has worked less has little to gain.
+	leastWork = time.Second
 	// Huge pages make idle memory resident, for which a memory limit under this has no room.
 	roomyLimit = 1 << 30
 )
@@ -26,7 +28,7 @@ const (
 // walks two page tables. Many kernels give huge pages only to those who ask, and Go does not.
 // All of it is advice, which a kernel is free to refuse.
 func keepPagesHuge(ctx context.Context) {
-	advised := map[uintptr]bool{}
+	var advised map[uintptr]bool
 	for ticker := time.Tick(pagesEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -36,19 +38,27 @@ func keepPagesHuge(ctx context.Context) {
 		if debug.SetMemoryLimit(-1) < roomyLimit {
 			return
 		}
-		mappings, _ := os.ReadFile("/proc/self/maps")
-		present := map[uintptr]bool{}
-		for _, run := range largeRuns(mappings) {
-			for page := (run.start + hugePage - 1) / hugePage * hugePage; page+hugePage <= run.end; page += hugePage {
-				present[page] = true
-				if !advised[page] {
-					_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, hugePage, unix.MADV_HUGEPAGE)
-					_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, hugePage, unix.MADV_COLLAPSE)
-				}
+		advised = advise(advised, worked())
+	}
+}
+
+// advise asks for the pages that are new since its last call, and returns all that have been asked for.
+func advise(advised map[uintptr]bool, worked time.Duration) map[uintptr]bool {
+	if worked < leastWork {
+		return nil
+	}
+	mappings, _ := os.ReadFile("/proc/self/maps")
+	present := map[uintptr]bool{}
+	for _, run := range largeRuns(mappings) {
+		for page := (run.start + hugePage - 1) / hugePage * hugePage; page+hugePage <= run.end; page += hugePage {
+			present[page] = true
+			if !advised[page] {
+				_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, hugePage, unix.MADV_HUGEPAGE)
+				_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, hugePage, unix.MADV_COLLAPSE)
 			}
 		}
-		advised = present
 	}
+	return present
 }
 
 type addresses struct{ start, end uintptr }

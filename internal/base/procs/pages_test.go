@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestOnlyCodeAndLargePrivateMemoryGetHugePages(t *testing.T) {
@@ -18,4 +19,12 @@ c001000000-c004000000 ---p 00000000 00:00 0
 7f1000000000-7f1004000000 rw-s 00000000 00:01 12 /dev/zero (deleted)
 7f2000000000-7f2004000000 rw-p 00000000 fe:00 78 /data
 `)))
+}
+
+func TestOnlyAProgramThatHasWorkedGetsHugePages(t *testing.T) {
+	memory, err := unix.Mmap(-1, 0, largeRun, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(memory)) }()
+	require.Empty(t, advise(nil, leastWork/2))
+	require.NotEmpty(t, advise(nil, leastWork))
 }

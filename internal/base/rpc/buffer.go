@@ -9,32 +9,38 @@ import (
 
 // buffer holds a body, or frames on their way out, and has one owner at a time.
 // Each is copied as soon as it is filled, so a few warm buffers serve them all.
-type buffer struct{ bytes []byte }
+type buffer struct {
+	bytes []byte
+	pool  *sync.Pool // may be nil
+}
 
-const maxSmall, maxPooled = 2 << 10, 256 << 10
+// Thousands of calls can be waiting, each in its buffer. In one pool, each would come to hold a large one.
+// So there is a pool for each of these sizes, and one for buffers that grow as they are filled.
+var (
+	poolSizes = [...]int{2 << 10, 16 << 10, 128 << 10, maxPooled}
+	sized     [len(poolSizes)]sync.Pool
+	growing   sync.Pool
+)
 
-// Most messages are small, and thousands of them can be waiting. In one pool, each would come to hold a large buffer.
-var small, large = sync.Pool{New: func() any { return new(buffer) }}, sync.Pool{New: func() any { return new(buffer) }}
+const maxPooled = 1 << 20
 
-func poolFor(size int) *sync.Pool {
-	if size <= maxSmall {
-		return &small
+func bufferFrom(pool *sync.Pool) *buffer {
+	if b, ok := pool.Get().(*buffer); ok {
+		b.bytes = b.bytes[:0]
+		return b
 	}
-	return &large
+	return &buffer{pool: pool}
 }
 
 func newBuffer(size int) *buffer {
-	b := poolFor(size).Get().(*buffer)
-	b.bytes = slices.Grow(b.bytes[:0], size)[:size]
+	class, _ := slices.BinarySearch(poolSizes[:], min(size, maxPooled))
+	b := bufferFrom(&sized[class])
+	b.bytes = slices.Grow(b.bytes, size)[:size]
 	return b
 }
 
 // growingBuffer returns an empty buffer for bytes whose length is not yet known, and which will not wait long.
-func growingBuffer() *buffer {
-	b := newBuffer(maxSmall + 1)
-	b.bytes = b.bytes[:0]
-	return b
-}
+func growingBuffer() *buffer { return bufferFrom(&growing) }
 
 func encode(v any) *buffer {
 	b := growingBuffer()
@@ -49,7 +55,7 @@ func (b *buffer) decode(v any) error {
 }
 
 func (b *buffer) release() {
-	if cap(b.bytes) <= maxPooled {
-		poolFor(cap(b.bytes)).Put(b)
+	if b.pool != nil && cap(b.bytes) <= maxPooled {
+		b.pool.Put(b)
 	}
 }

@@ -63,7 +63,7 @@ func (s *Server) answerPost(w http.ResponseWriter, r *http.Request) (*buffer, er
 		return nil, branch.ErrBusy.Withf("the call did not arrive whole: %v", err)
 	}
 	_ = sender.SetReadDeadline(time.Time{})
-	return s.invoke(r.Context(), r.URL.Path, &buffer{body})
+	return s.invoke(r.Context(), r.URL.Path, &buffer{bytes: body})
 }
 
 // poster is the sender of a POST whose body is arriving.
@@ -111,7 +111,7 @@ func (c *Client) replyIn(response *http.Response) (*buffer, error) {
 	case err != nil:
 		return nil, branch.ErrUnavailable.Withf("the reply of %s broke off: %v", c.addr, err)
 	case kind == bodyType && status == http.StatusOK:
-		return &buffer{body}, nil
+		return &buffer{bytes: body}, nil
 	case kind == errorType && codec.Unmarshal(body, failure) == nil:
 		return nil, failure
 	case status == http.StatusRequestEntityTooLarge:

@@ -5,6 +5,7 @@ package rpc
 import (
 	"context"
 
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -21,9 +22,24 @@ type Recycler interface{ Encoded() }
 // Handle serves m on s. The context of fn ends when the caller gives up or the
 // connection drops.
 func (m Method[Req, Resp]) Handle(s *Server, fn func(context.Context, *Req) (*Resp, error)) {
-	s.calls.Store(string(m), callHandler(func(ctx context.Context, body *buffer) (*buffer, error) {
+	m.handle(s, fn, false)
+}
+
+// HandleBorrowing is Handle for a request that is decoded by codec.Borrow. Its slices of bytes last only until the reply has been encoded.
+func (m Method[Req, Resp]) HandleBorrowing(s *Server, fn func(context.Context, *Req) (*Resp, error)) {
+	m.handle(s, fn, true)
+}
+
+func (m Method[Req, Resp]) handle(s *Server, fn func(context.Context, *Req) (*Resp, error), borrows bool) {
+	s.calls.Store(string(m), callHandler(func(ctx context.Context, body *buffer) (_ *buffer, err error) {
 		req := new(Req)
-		if err := body.decode(req); err != nil {
+		if borrows {
+			defer body.release()
+			err = codec.Borrow(body.bytes, req)
+		} else {
+			err = body.decode(req)
+		}
+		if err != nil {
 			return nil, branch.ErrInvalid.Withf("malformed %s request: %v", m, err)
 		}
 		resp, err := fn(ctx, req)

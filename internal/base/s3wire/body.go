@@ -36,7 +36,7 @@ type Body struct {
 
 // OpenBody returns the request's contents. It reads nothing.
 func (r *Request) OpenBody() (*Body, error) {
-	b := &Body{Size: r.ContentLength, source: r.Body}
+	b := &Body{Size: r.ContentLength, source: r.Body, hashes: make([]hash.Hash, 0, 3)}
 	switch payload := cmp.Or(r.Header.Get(payloadHeader), unsignedPayload); payload {
 	case unsignedPayload:
 	case "STREAMING-UNSIGNED-PAYLOAD-TRAILER":
@@ -68,13 +68,18 @@ func (b *Body) unchunk(r *Request, s *signer) {
 
 func (b *Body) expect(h hash.Hash, want []byte, mismatch *Error) {
 	b.hashes = append(b.hashes, h)
+	if want == nil {
+		return
+	}
 	b.checks = append(b.checks, func() error {
-		if want != nil && !bytes.Equal(h.Sum(nil), want) {
+		if !bytes.Equal(h.Sum(nil), want) {
 			return mismatch
 		}
 		return nil
 	})
 }
+
+var errWrongMD5 = BadDigest.Withf("Content-MD5 does not match the contents")
 
 // MD5 returns the hash of what is read from now on, and holds it to Content-MD5.
 func (b *Body) MD5(header http.Header) (hash.Hash, error) {
@@ -87,7 +92,7 @@ func (b *Body) MD5(header http.Header) (hash.Hash, error) {
 		}
 	}
 	h := md5.New()
-	b.expect(h, want, BadDigest.Withf("Content-MD5 does not match the contents"))
+	b.expect(h, want, errWrongMD5)
 	return h, nil
 }
 
@@ -138,7 +143,7 @@ func (b *Body) judge(err error) error {
 		return EntityTooLarge
 	case b.Size >= 0 && (b.read > b.Size || err == io.EOF && b.read < b.Size):
 		return IncompleteBody
-	case err == nil || errors.As(err, new(*Error)):
+	case err == nil || err != io.EOF && errors.As(err, new(*Error)):
 		return err
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return RequestTimeout

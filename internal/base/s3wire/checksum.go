@@ -10,9 +10,10 @@ import (
 	"fmt"
 	"hash"
 	"hash/crc32"
-	"hash/crc64"
 	"net/http"
 	"strings"
+
+	"github.com/minio/crc64nvme"
 )
 
 // ChecksumPrefix comes before an algorithm's name in the header that carries its checksum.
@@ -29,10 +30,9 @@ const nvme = 0x9a6c9329ac4bc9b5
 
 var (
 	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-	nvmeTable       = crc64.MakeTable(nvme)
 
 	// DefaultAlgorithm is that of an object whose writer chose none.
-	DefaultAlgorithm = &Algorithm{"CRC64NVME", func() hash.Hash { return crc64.New(nvmeTable) }, nvme}
+	DefaultAlgorithm = &Algorithm{"CRC64NVME", func() hash.Hash { return crc64nvme.New() }, nvme}
 
 	algorithms = []*Algorithm{
 		{"CRC32", func() hash.Hash { return crc32.NewIEEE() }, crc32.IEEE},
@@ -47,13 +47,13 @@ var (
 
 // FindAlgorithm returns the algorithm with a name in any case, or nil for "".
 func FindAlgorithm(name string) (*Algorithm, error) {
-	for _, a := range algorithms {
-		if strings.EqualFold(a.Name, name) {
-			return a, nil
-		}
-	}
 	if name == "" {
 		return nil, nil
+	}
+	for _, a := range algorithms {
+		if len(a.Name) == len(name) && strings.EqualFold(a.Name, name) {
+			return a, nil
+		}
 	}
 	return nil, NotImplemented.Withf("the checksum algorithm %q is not supported", name)
 }

@@ -48,7 +48,7 @@ func Authenticate(r *http.Request, secrets Secrets) (*Request, error) {
 		return nil, InvalidArgument.Withf("the query is malformed: %v", err)
 	}
 	req := &Request{Request: r, Query: query}
-	switch authorization := r.Header.Get("Authorization"); {
+	switch authorization := req.field("Authorization"); {
 	case authorization != "":
 		err = req.checkHeader(authorization, secrets)
 		req.hoist()
@@ -66,7 +66,7 @@ func Authenticate(r *http.Request, secrets Secrets) (*Request, error) {
 
 func (r *Request) hoist() {
 	for name, values := range r.Query {
-		if strings.HasPrefix(strings.ToLower(name), "x-amz-") {
+		if len(name) >= 6 && strings.EqualFold(name[:6], "x-amz-") {
 			r.Header[http.CanonicalHeaderKey(name)] = values
 		}
 	}
@@ -75,14 +75,15 @@ func (r *Request) hoist() {
 // signer holds what one request's signatures are made from. Each signature of
 // a chunked body covers the one before it.
 type signer struct {
-	key                   []byte
+	key                   *macKey
 	time, scope, previous string
 }
 
 func newSigner(credential, at string, secrets Secrets) (signer, error) {
 	accessKey, scope, _ := strings.Cut(credential, "/")
-	steps := strings.Split(scope, "/")
-	if len(steps) != 4 || len(steps[0]) != 8 || !strings.HasPrefix(at, steps[0]) || steps[2] != "s3" || steps[3] != "aws4_request" {
+	day, rest, _ := strings.Cut(scope, "/")
+	_, service, _ := strings.Cut(rest, "/")
+	if len(day) != 8 || !strings.HasPrefix(at, day) || service != "s3/aws4_request" {
 		return signer{}, AuthorizationMalformed.Withf("a credential reads KEY/DATE/REGION/s3/aws4_request, with the request's date")
 	}
 	secret, err := secrets(accessKey)
@@ -91,7 +92,7 @@ func newSigner(credential, at string, secrets Secrets) (signer, error) {
 
 type derivation struct {
 	secret, scope string
-	key           []byte
+	key           macKey
 }
 
 // derivations remembers signing keys by hash, since a key takes four times as long as a signature.
@@ -100,25 +101,42 @@ var (
 	derivationSeed = maphash.MakeSeed()
 )
 
-func signingKey(secret, scope string) []byte {
+func signingKey(secret, scope string) *macKey {
 	slot := &derivations[maphash.String(derivationSeed, secret)%uint64(len(derivations))]
 	if d := slot.Load(); d != nil && d.scope == scope && subtle.ConstantTimeCompare([]byte(d.secret), []byte(secret)) == 1 {
-		return d.key
+		return &d.key
 	}
 	key := []byte("AWS4" + secret)
 	for step := range strings.SplitSeq(scope, "/") {
-		key = mac(key, step)
+		h := hmac.New(sha256.New, key)
+		h.Write([]byte(step))
+		key = h.Sum(nil)
 	}
+	d := &derivation{secret, strings.Clone(scope), macKey(key)}
 	if len(scope) < 128 {
-		slot.Store(&derivation{secret, strings.Clone(scope), key})
+		slot.Store(d)
 	}
-	return key
+	return &d.key
 }
 
-func mac(key []byte, text string) []byte {
-	h := hmac.New(sha256.New, key)
-	h.Write([]byte(text))
-	return h.Sum(nil)
+type macKey [sha256.Size]byte
+
+// sign returns the HMAC-SHA256 of a text, in hexadecimal. Package hmac would allocate six times for it.
+func (k *macKey) sign(text string) (signature [2 * sha256.Size]byte) {
+	padded := func(out []byte, pad byte) []byte {
+		for i := range sha256.BlockSize {
+			out = append(out, pad)
+			if i < len(k) {
+				out[i] ^= k[i]
+			}
+		}
+		return out
+	}
+	message := append(padded(make([]byte, 0, 512), 0x36), text...)
+	sum := sha256.Sum256(message)
+	sum = sha256.Sum256(append(padded(message[:0], 0x5c), sum[:]...))
+	hex.Encode(signature[:], sum[:])
+	return signature
 }
 
 func hashHex(text []byte) string {
@@ -127,7 +145,10 @@ func hashHex(text []byte) string {
 }
 
 func (s *signer) check(signature, text string) error {
-	if s.key == nil || !hmac.Equal([]byte(signature), hex.AppendEncode(nil, mac(s.key, text))) {
+	if s.key == nil {
+		return SignatureDoesNotMatch
+	}
+	if want := s.key.sign(text); !hmac.Equal([]byte(signature), want[:]) {
 		return SignatureDoesNotMatch
 	}
 	s.previous = signature
@@ -138,35 +159,75 @@ func (s *signer) stringToSign(kind, rest string) string {
 	return algorithm + kind + "\n" + s.time + "\n" + s.scope + "\n" + rest
 }
 
+// signedTime is when a request says that it was signed.
+type signedTime struct {
+	stated, text string // the second in timeFormat
+	at           time.Time
+}
+
+// lastSigned serves all the requests of one second.
+var lastSigned atomic.Pointer[signedTime]
+
+func (r *Request) signedAt() (*signedTime, error) {
+	stated := r.field("X-Amz-Date")
+	if last := lastSigned.Load(); last != nil && last.stated == stated {
+		return last, nil
+	}
+	at, err := time.Parse(timeFormat, cmp.Or(stated, r.field("Date")))
+	usual := err == nil && stated != ""
+	if err != nil {
+		at, err = http.ParseTime(r.field("Date"))
+	}
+	if err != nil {
+		return nil, AccessDenied.Withf("a signed request needs a valid X-Amz-Date or Date header")
+	}
+	signed := &signedTime{strings.Clone(stated), at.Format(timeFormat), at}
+	if usual {
+		lastSigned.Store(signed)
+	}
+	return signed, nil
+}
+
+// field is Header.Get for a name that is canonical already.
+func (r *Request) field(name string) string {
+	if values := r.Header[name]; len(values) > 0 {
+		return values[0]
+	}
+	return ""
+}
+
 func (r *Request) checkHeader(authorization string, secrets Secrets) error {
 	list, ok := strings.CutPrefix(authorization, algorithm+" ")
 	if !ok {
 		return InvalidRequest.Withf("the authorization mechanism is not supported; use %s", algorithm)
 	}
-	fields := map[string]string{}
+	var credential, signature, signedHeaders string
 	for field := range strings.SplitSeq(list, ",") {
-		name, value, _ := strings.Cut(strings.TrimSpace(field), "=")
-		fields[name] = value
-	}
-	at, err := time.Parse(timeFormat, cmp.Or(r.Header.Get("X-Amz-Date"), r.Header.Get("Date")))
-	if err != nil {
-		at, err = http.ParseTime(r.Header.Get("Date"))
-		if err != nil {
-			return AccessDenied.Withf("a signed request needs a valid X-Amz-Date or Date header")
+		switch name, value, _ := strings.Cut(strings.TrimSpace(field), "="); name {
+		case "Credential":
+			credential = value
+		case "Signature":
+			signature = value
+		case "SignedHeaders":
+			signedHeaders = value
 		}
 	}
-	if time.Since(at).Abs() > maxSkew {
-		return RequestTimeTooSkewed
-	}
-	payload := r.Header.Get(payloadHeader)
-	if payload == "" && r.ContentLength != 0 {
-		return InvalidRequest.Withf("a signed request with a body needs an x-amz-content-sha256 header")
-	}
-	r.signer, err = newSigner(fields["Credential"], at.Format(timeFormat), secrets)
+	signed, err := r.signedAt()
 	if err != nil {
 		return err
 	}
-	return r.checkSignature(fields["Signature"], fields["SignedHeaders"], cmp.Or(payload, emptyHash))
+	if time.Since(signed.at).Abs() > maxSkew {
+		return RequestTimeTooSkewed
+	}
+	payload := r.field(payloadHeader)
+	if payload == "" && r.ContentLength != 0 {
+		return InvalidRequest.Withf("a signed request with a body needs an x-amz-content-sha256 header")
+	}
+	r.signer, err = newSigner(credential, signed.text, secrets)
+	if err != nil {
+		return err
+	}
+	return r.checkSignature(signature, signedHeaders, cmp.Or(payload, emptyHash))
 }
 
 func (r *Request) checkPresigned(secrets Secrets) error {
@@ -192,25 +253,51 @@ func (r *Request) checkPresigned(secrets Secrets) error {
 }
 
 func (r *Request) checkSignature(signature, signedHeaders, payload string) error {
-	signed := strings.Split(signedHeaders, ";")
+	signed := make([]string, 0, 16)
+	for name := range strings.SplitSeq(signedHeaders, ";") {
+		signed = append(signed, name)
+	}
 	if !slices.Contains(signed, "host") {
 		return AuthorizationMalformed.Withf("the signed headers must include host")
 	}
 	for name := range r.Header {
-		if strings.HasPrefix(name, "X-Amz-") && name != payloadHeader && !slices.Contains(signed, strings.ToLower(name)) {
+		if strings.HasPrefix(name, "X-Amz-") && name != payloadHeader && !slices.ContainsFunc(signed, func(lower string) bool { return isLowerOf(lower, name) }) {
 			return AccessDenied.Withf("the header %s is not signed", name)
 		}
 	}
 	return r.signer.check(signature, r.stringToSign(signed, payload))
 }
 
+// isLowerOf reports whether the first is the second, a header's name, in lower case.
+func isLowerOf(lower, name string) bool {
+	if len(lower) != len(name) {
+		return false
+	}
+	for i := range len(name) {
+		c := name[i]
+		if 'A' <= c && c <= 'Z' {
+			c += 'a' - 'A'
+		}
+		if lower[i] != c {
+			return false
+		}
+	}
+	return true
+}
+
 func (r *Request) stringToSign(signed []string, payload string) string {
-	text := append(make([]byte, 0, 1024), r.Method+"\n"+Escape(r.URL.Path)+"\n"+canonicalQuery(r.Query)+"\n"...)
+	text := make([]byte, 0, 1024)
+	for _, line := range [...]string{r.Method, Escape(r.URL.Path), canonicalQuery(r.Query)} {
+		text = append(append(text, line...), '\n')
+	}
 	for _, name := range signed {
 		text = append(append(append(append(text, name...), ':'), r.canonicalHeader(name)...), '\n')
 	}
-	text = append(text, "\n"+strings.Join(signed, ";")+"\n"+payload...)
-	return r.signer.stringToSign("", hashHex(text))
+	separator := byte('\n')
+	for _, name := range signed {
+		text, separator = append(append(text, separator), name...), ';'
+	}
+	return r.signer.stringToSign("", hashHex(append(append(text, '\n'), payload...)))
 }
 
 // Sign signs a request that has no x-amz headers, but not its body.
@@ -220,8 +307,8 @@ func Sign(r *http.Request, accessKey, secret, region string) {
 	r.Header["X-Amz-Date"], r.Header[payloadHeader] = []string{at}, []string{unsignedPayload}
 	request, signed := Request{Request: r, Query: r.URL.Query()}, []string{"host", "x-amz-content-sha256", "x-amz-date"}
 	request.signer, _ = newSigner(credential, at, func(string) (string, error) { return secret, nil })
-	signature := hex.EncodeToString(mac(request.signer.key, request.stringToSign(signed, unsignedPayload)))
-	r.Header.Set("Authorization", algorithm+" Credential="+credential+",SignedHeaders="+strings.Join(signed, ";")+",Signature="+signature)
+	signature := request.signer.key.sign(request.stringToSign(signed, unsignedPayload))
+	r.Header.Set("Authorization", algorithm+" Credential="+credential+",SignedHeaders="+strings.Join(signed, ";")+",Signature="+string(signature[:]))
 }
 
 func (r *Request) canonicalHeader(name string) string {
@@ -232,14 +319,36 @@ func (r *Request) canonicalHeader(name string) string {
 		return strings.Join(r.TransferEncoding, ",")
 	}
 	blank := func(c rune) bool { return c == ' ' || c == '\t' }
-	value := strings.Join(r.Header.Values(name), ",")
-	if !strings.ContainsAny(value, " \t") {
+	value := strings.Join(r.values(name), ",")
+	if strings.IndexByte(value, '\t') < 0 && !strings.Contains(value, "  ") && strings.Trim(value, " ") == value {
 		return value
 	}
 	return strings.Join(strings.FieldsFunc(value, blank), " ")
 }
 
+// values is Header.Values, which allocates for a name in lower case.
+func (r *Request) values(name string) []string {
+	canonical, capital := append(make([]byte, 0, 64), name...), true
+	for i, c := range canonical {
+		switch {
+		case 'a' <= c && c <= 'z' && capital:
+			canonical[i] = c - ('a' - 'A')
+		case ('a' > c || c > 'z') && ('0' > c || c > '9') && c != '-':
+			return r.Header.Values(name)
+		}
+		capital = c == '-'
+	}
+	return r.Header[string(canonical)]
+}
+
 func canonicalQuery(query url.Values) string {
+	if len(query) == 1 { // as SDKs send for most objects: only x-id
+		for name, values := range query {
+			if len(values) == 1 {
+				return escapeAll(name) + "=" + escapeAll(values[0])
+			}
+		}
+	}
 	var pairs []string
 	byEscape := func(a, b string) int { return strings.Compare(escapeAll(a), escapeAll(b)) }
 	for _, name := range slices.SortedFunc(maps.Keys(query), byEscape) {
@@ -253,4 +362,11 @@ func canonicalQuery(query url.Values) string {
 func escapeAll(text string) string { return strings.ReplaceAll(url.QueryEscape(text), "+", "%20") }
 
 // Escape percent-encodes all of a key but its slashes and unreserved characters.
-func Escape(key string) string { return strings.ReplaceAll(escapeAll(key), "%2F", "/") }
+func Escape(key string) string {
+	for i := range len(key) {
+		if c := key[i]; ('a' > c|0x20 || c|0x20 > 'z') && ('-' > c || c > '9') && c != '_' { // that range has the dot and the slash
+			return strings.ReplaceAll(escapeAll(key), "%2F", "/")
+		}
+	}
+	return key
+}

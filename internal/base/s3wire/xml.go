@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -17,9 +18,15 @@ const maxDocument, maxElements = 8 << 20, 100_000
 // Document builds an XML response. Unlike encoding/xml, it writes a control
 // character as a reference, as S3 does, and so never shows a key as another.
 type Document struct {
-	body []byte
-	open []string
+	space *[documentBytes]byte // in which body begins
+	body  []byte
+	open  []string
 }
+
+// documentBytes holds a listing of a hundred keys.
+const documentBytes = 32 << 10
+
+var documents = sync.Pool{New: func() any { return new([documentBytes]byte) }}
 
 // NewDocument starts a response in S3's namespace.
 func NewDocument(root string) *Document {
@@ -32,7 +39,8 @@ func (d *Document) Open(name string) *Document { return d.OpenWith(name, "") }
 // OpenWith starts an element with attributes, which are not escaped.
 func (d *Document) OpenWith(name, attributes string) *Document {
 	if d.body == nil {
-		d.body = append(make([]byte, 0, 1024), xml.Header...)
+		d.space = documents.Get().(*[documentBytes]byte)
+		d.body, d.open = append(d.space[:0], xml.Header...), make([]string, 0, 4)
 	}
 	d.body = append(append(append(append(d.body, '<'), name...), attributes...), '>')
 	d.open = append(d.open, name)
@@ -49,13 +57,13 @@ func (d *Document) Close() *Document {
 
 // Chars adds text to the open element.
 func (d *Document) Chars(text string) *Document {
-	for _, c := range []byte(text) {
-		if c < ' ' || c == '<' || c == '>' || c == '&' {
-			d.body = fmt.Appendf(d.body, "&#%d;", c)
-		} else {
-			d.body = append(d.body, c)
+	plain := 0 // where the run began that needs no escape
+	for i := range len(text) {
+		if c := text[i]; c < ' ' || c == '<' || c == '>' || c == '&' {
+			d.body, plain = fmt.Appendf(append(d.body, text[plain:i]...), "&#%d;", c), i+1
 		}
 	}
+	d.body = append(d.body, text[plain:]...)
 	return d
 }
 
@@ -71,18 +79,22 @@ func (d *Document) Optional(name, text string) *Document {
 }
 
 // Int adds an element that holds a number.
-func (d *Document) Int(name string, n int64) *Document { return d.Text(name, strconv.FormatInt(n, 10)) }
+func (d *Document) Int(name string, n int64) *Document {
+	d.body = strconv.AppendInt(d.Open(name).body, n, 10)
+	return d.Close()
+}
 
 // Bool adds an element that holds true or false.
 func (d *Document) Bool(name string, b bool) *Document { return d.Text(name, strconv.FormatBool(b)) }
 
 // Time adds an element that holds a time, in whole seconds like Last-Modified.
 func (d *Document) Time(name string, t time.Time) *Document {
-	text := t.UTC().Format(time.RFC3339)
-	return d.Text(name, text[:len(text)-1]+".000Z")
+	d.body = t.UTC().AppendFormat(d.Open(name).body, time.RFC3339)
+	d.body = append(d.body[:len(d.body)-1], ".000Z"...)
+	return d.Close()
 }
 
-// Send closes the open elements and answers with the document.
+// Send closes the open elements and answers with the document, which is then empty.
 func (d *Document) Send(w http.ResponseWriter) { d.SendStatus(w, http.StatusOK) }
 
 // SendStatus is Send with another status.
@@ -94,6 +106,8 @@ func (d *Document) SendStatus(w http.ResponseWriter, status int) {
 	w.Header().Set("Content-Length", strconv.Itoa(len(d.body)))
 	w.WriteHeader(status)
 	_, _ = w.Write(d.body) // a client that has gone needs no answer
+	documents.Put(d.space)
+	*d = Document{}
 }
 
 // ReadXML decodes a body once all of it has arrived and been checked. It refuses an

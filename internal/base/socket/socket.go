@@ -57,10 +57,9 @@ type stream interface {
 
 type conn struct {
 	stream
-	raw      syscall.RawConn
-	in, out  transfer
-	gathered []byte // guarded by out
-	leave    func() // if it has a place in a Room
+	raw     syscall.RawConn
+	in, out transfer
+	leave   func() // if it has a place in a Room
 }
 
 // transfer is the call in progress in one direction. It is kept here so that a call allocates nothing.
@@ -112,22 +111,9 @@ func (c *conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *conn) Write(p []byte) (int, error) {
+func (c *conn) Write(p []byte) (written int, err error) {
 	c.out.Lock()
 	defer c.out.Unlock()
-	earlier := c.gathered
-	if len(p) <= cap(earlier)-len(earlier) {
-		c.gathered = append(earlier, p...)
-		return len(p), nil
-	}
-	c.gathered = nil
-	if _, err := c.write(earlier); err != nil {
-		return 0, err
-	}
-	return c.write(p)
-}
-
-func (c *conn) write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
 		var n int
 		n, err = c.move(&c.out, "write", c.raw.Write, p[written:])

@@ -1,15 +1,10 @@
 package socket_test
 
 import (
-	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
-	"net/http"
-	"net/http/httptest"
 	"os"
-	"strconv"
 	"testing"
 	"time"
 
@@ -57,29 +52,4 @@ func TestErrorsAreThoseOfPackageNet(t *testing.T) {
 		_, err = client.Write([]byte("to nobody"))
 	}
 	require.ErrorAs(t, err, new(*net.OpError))
-}
-
-func TestGatheredAnswersArriveWhole(t *testing.T) {
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		size, _ := strconv.Atoi(r.URL.Path[1:])
-		if r.URL.RawQuery == "sized" {
-			w.Header().Set("Content-Length", r.URL.Path[1:])
-		}
-		_, _ = io.CopyN(w, rand.NewChaCha8([32]byte{}), int64(size))
-	}))
-	server.Listener = socket.Listener(server.Listener)
-	socket.Gather(server.Config)
-	server.Start()
-	defer server.Close()
-	for _, size := range []int{0, 1, 8000, 65_000, 66_000, 1 << 20} {
-		for _, query := range []string{"", "sized"} {
-			response, err := server.Client().Get(fmt.Sprint(server.URL, "/", size, "?", query))
-			require.NoError(t, err)
-			got, err := io.ReadAll(response.Body)
-			require.NoError(t, errors.Join(err, response.Body.Close()))
-			want := make([]byte, size)
-			_, _ = rand.NewChaCha8([32]byte{}).Read(want)
-			require.Equal(t, want, got)
-		}
-	}
 }

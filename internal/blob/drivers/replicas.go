@@ -193,6 +193,9 @@ func (r *Replicas) Get(ctx context.Context, id blob.ID, off, n int64) ([]byte, e
 	return nil, unavailable("read it", failures)
 }
 
+// Verifies implements blob.Verifier.
+func (*Replicas) Verifies() {}
+
 // getPromptly is Get when nothing goes wrong with a small read, which needs no goroutine. Otherwise it returns nil.
 func (r *Replicas) getPromptly(ctx context.Context, id blob.ID, off, n int64) []byte {
 	if n > maxBatched {

@@ -278,6 +278,9 @@ func (c *Cluster) Partition(side ...int) {
 // Block loses all that node from says to node to, bar its answers to calls.
 func (c *Cluster) Block(from, to int) { c.network.block(c.addr(from), c.addr(to)) }
 
+// Garble turns some bytes into zeros in all that nodes say to each other, bar their answers to calls.
+func (c *Cluster) Garble(text []byte) { c.network.garbled.Store(&text) }
+
 // Pause cuts node i off and stops its time. Calls to it then find what a process
 // finds as it wakes from a long pause: it still believes all that it did before.
 func (c *Cluster) Pause(i int) {
@@ -285,7 +288,7 @@ func (c *Cluster) Pause(i int) {
 	c.Partition(i)
 }
 
-// Heal ends all partitions and pauses.
+// Heal ends all partitions, pauses and garbling.
 func (c *Cluster) Heal() {
 	c.network.heal()
 	for _, n := range c.nodes {

@@ -1,6 +1,7 @@
 package consensustest
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"sync"
@@ -11,6 +12,8 @@ type link struct{ from, to string }
 
 // network loses traffic on chosen links, without telling either end.
 type network struct {
+	garbled atomic.Pointer[[]byte]
+
 	mu        sync.RWMutex
 	blocked   map[link]bool
 	unplugged map[string]bool
@@ -34,6 +37,7 @@ func (n *network) heal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	clear(n.blocked)
+	n.garbled.Store(nil)
 }
 
 func (n *network) cut(l link) bool {
@@ -77,6 +81,9 @@ func (c *lossyConn) pass() (bool, error) {
 func (c *lossyConn) Write(p []byte) (int, error) {
 	if ok, err := c.pass(); !ok {
 		return len(p), err
+	}
+	if text := c.network.garbled.Load(); text != nil {
+		p = bytes.ReplaceAll(p, *text, make([]byte, len(*text)))
 	}
 	return c.Conn.Write(p)
 }

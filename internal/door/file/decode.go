@@ -5,6 +5,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/branch"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 // A branch's calls in progress share sharedElements, unless they have only fewElements. One that is alone may have mostElements.
@@ -29,7 +30,11 @@ func (d *decoder) decode(id branch.ID, encoded []byte, body any) (leave func(), 
 	default:
 		return nil, branch.ErrBusy.Withf("the branch has too many large calls in progress; try again")
 	}
-	if err := codec.UnmarshalUntrusted(encoded, body); err != nil {
+	unmarshal := codec.UnmarshalUntrusted
+	if _, writes := body.(*filewire.ApplyRequest); writes { // whose data becomes a blob before the call ends, and is not kept
+		unmarshal = codec.BorrowUntrusted
+	}
+	if err := unmarshal(encoded, body); err != nil {
 		leave()
 		return nil, branch.ErrInvalid.Withf("malformed request: %v", err)
 	}

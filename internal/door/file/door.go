@@ -2,7 +2,6 @@
 package filedoor
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/subtle"
@@ -10,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/beat"
 	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/blob"
@@ -114,8 +114,8 @@ func handle[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.
 
 // admit serves method to callers that prove which handle they have. Only then is the body decoded.
 func admit[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.Request[Body], Reply], fn func(context.Context, branch.Access, branch.ID, *Body) (*Reply, error)) {
-	subject := subjectOf(string(method))
-	rpc.Method[filewire.Request[codec.Raw], Reply](method).Handle(s, func(ctx context.Context, request *filewire.Request[codec.Raw]) (_ *Reply, err error) {
+	subject, commits := subjectOf(string(method)), string(method) == string(filewire.ApplyCall)
+	rpc.Method[filewire.Request[codec.Raw], Reply](method).HandleBorrowing(s, func(ctx context.Context, request *filewire.Request[codec.Raw]) (_ *Reply, err error) {
 		user, pin := filewire.SplitUser(request.User)
 		access, err := d.directory.Open(ctx, user)
 		if err != nil {
@@ -131,6 +131,11 @@ func admit[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.R
 		}
 		if request.Life != 0 && request.Life != d.index.Cluster() {
 			return nil, filewire.ErrDisowned.Withf("the cluster has been restored from a backup since this branch was opened; mount or open it again")
+		}
+		if commits {
+			var ticket *beat.Ticket
+			ctx, ticket = d.index.Gather(ctx, access.View, int64(len(request.Body)))
+			defer ticket.Use()
 		}
 		body := new(Body)
 		leave, err := d.decoder.decode(access.View.Branch, request.Body, body)
@@ -249,10 +254,9 @@ func (d *Door) contents(ctx context.Context, access branch.Access, extents []blo
 	if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read+time.Duration(n)*pace.Sent); err != nil {
 		return nil, err
 	}
-	data := bytes.NewBuffer(make([]byte, 0, n))
-	err := d.tree.Read(ctx, data, extents, off, n)
-	usage.From(ctx).Count(0, 0, data.Len())
-	return data.Bytes(), d.explain(ctx, access, err)
+	data, err := d.tree.Blobs().Bytes(ctx, extents, off, n)
+	usage.From(ctx).Count(0, 0, len(data))
+	return data, d.explain(ctx, access, err)
 }
 
 // explain says why a blob is missing, if that is what err is.

@@ -42,6 +42,12 @@ var SQLComposed = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_com
 // SQLShared counts the writes that share a commit.
 var SQLShared = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_shared_writes_total", Help: "Writes that were committed in a transaction for several branches."})
 
+// SQLDrafted counts the writes that a door has worked out, and SQLReplayed the transactions of those that needed a backend after all.
+var (
+	SQLDrafted  = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_drafted_total", Help: "Writes that the node worked out from rows that it had kept."})
+	SQLReplayed = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_replayed_total", Help: "Transactions whose drafted writes PostgreSQL had to run after all."})
+)
+
 // SQLFetched counts the queries by which it gets rows to answer reads from.
 var SQLFetched = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_rows_fetches_total", Help: "Queries for a page of main or a branch's own rows, for which a read waited."})
 

@@ -43,6 +43,7 @@ type door struct {
 	others  []*door // that serve the same clients
 	silent  bool
 	watched bool
+	left    time.Time // when it last handed a session over
 }
 
 // dial returns a connection that is ready for a client's first byte.
@@ -76,7 +77,13 @@ func (d *door) probe(ctx context.Context) bool {
 func (d *door) isSilent() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.silent
+	return d.silent || time.Since(d.left) < shunFor
+}
+
+func (d *door) shun() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.left = time.Now()
 }
 
 // note records the outcome of a dial for a client, and makes sure that the door is watched.

@@ -36,7 +36,7 @@ func TestPumpGivesASlowReaderEveryByteAndThenTheEnd(t *testing.T) {
 	}()
 	for _, way := range [][2]*net.TCPConn{{to, from}, {from, to}} {
 		go func() {
-			pump(way[0], way[1])
+			_ = pump(way[0], way[1])
 			_ = way[0].CloseWrite()
 		}()
 	}

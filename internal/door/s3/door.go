@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/beat"
 	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
@@ -92,6 +93,11 @@ func (c *call) serve(r *http.Request) (err error) {
 	if c.isRetry() {
 		c.outwaitRebase()
 	}
+	if c.isPlainWrite() {
+		var ticket *beat.Ticket
+		c.ctx, ticket = c.bucket.Gather(c.ctx, c.view, r.ContentLength)
+		defer ticket.Use()
+	}
 	leave, err := c.config.Pacer.Enter(c.ctx, c.view.Branch)
 	if err != nil {
 		return err
@@ -115,6 +121,12 @@ func (c *call) serve(r *http.Request) (err error) {
 		return s3wire.AccessDenied.Withf("a branch has one bucket, %q, and cannot create another", c.config.Name)
 	}
 	return c.noSuchBucket(name)
+}
+
+// isPlainWrite reports whether the request puts or deletes an object, and its client is not waiting to be asked for the body.
+func (c *call) isPlainWrite() bool {
+	writes := c.Method == http.MethodPut || c.Method == http.MethodDelete
+	return writes && c.key != "" && c.Header["Expect"] == nil && !c.Query.Has("uploadId")
 }
 
 func (c *call) noSuchBucket(name string) error {

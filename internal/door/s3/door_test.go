@@ -3,8 +3,10 @@ package s3_test
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"net/http/httptest"
 	"strings"
 	"sync"
@@ -18,6 +20,7 @@ import (
 	"github.com/aws/smithy-go"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/internal/base/quickhttp"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/pace"
@@ -67,6 +70,14 @@ func start(t *testing.T, secure bool) *world {
 		w.server.Start()
 	}
 	t.Cleanup(w.server.Close)
+	// That server only lends its certificate and its client to the one that nodes run.
+	listener, quick := must(net.Listen("tcp", "127.0.0.1:0")), quickhttp.NewServer(w.server.Config.Handler)
+	w.server.URL = strings.Replace(w.server.URL, w.server.Listener.Addr().String(), listener.Addr().String(), 1)
+	if secure {
+		listener = tls.NewListener(listener, w.server.TLS)
+	}
+	go func() { _ = quick.Serve(listener) }()
+	t.Cleanup(func() { quick.Shutdown(context.Background()) })
 	return w
 }
 

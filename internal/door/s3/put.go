@@ -28,6 +28,9 @@ const (
 // instantClasses are the storage classes whose objects can be read without a restore.
 var instantClasses = []string{standardClass, "REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR"}
 
+// sentByAll has the headers of nearly every put, none of which an object keeps.
+var sentByAll = setOf("accept-encoding amz-sdk-invocation-id amz-sdk-request authorization content-length user-agent x-amz-content-sha256 x-amz-date")
+
 // describe returns the headers and tags that an object keeps from a request.
 func describe(header http.Header) (map[string]string, error) {
 	if header.Get(unpackHeader) != "" {
@@ -36,10 +39,14 @@ func describe(header http.Header) (map[string]string, error) {
 	meta := map[string]string{}
 	var userSize, size int
 	for name, values := range header {
-		name, value := strings.ToLower(name), strings.Join(values, ",")
+		if sentByAll[name] {
+			continue
+		}
+		name = strings.ToLower(name)
 		if !blob.ObjectHeader(name) {
 			continue
 		}
+		value := strings.Clone(strings.Join(values, ",")) // or the entry would keep all of the request's headers
 		if name == "content-encoding" && strings.Contains(value, "aws-chunked") {
 			value = withoutChunked(value)
 		}

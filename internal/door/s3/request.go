@@ -1,9 +1,7 @@
 package s3
 
 import (
-	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 
 	"github.com/tinedb/tine/internal/objects/bucket"
@@ -21,7 +19,7 @@ func (c *call) nameWrite() {
 	}
 	c.ctx = bucket.WithRequest(c.ctx, bucket.Request{
 		Key:    object,
-		ID:     fmt.Sprintf("%q", []string{id, c.operation.name, c.key, c.Query.Get("uploadId"), c.Query.Get("partNumber"), c.Header.Get(copySourceHeader)}),
+		ID:     bucket.Quote(id, c.operation.name, c.key, c.Query.Get("uploadId"), c.Query.Get("partNumber"), c.Header.Get(copySourceHeader)),
 		Repeat: !c.isFirstAttempt(),
 		Signed: c.Header.Get("X-Amz-Date"),
 	})
@@ -29,8 +27,12 @@ func (c *call) nameWrite() {
 
 // isFirstAttempt and isRetry are both false if the client does not say.
 func (c *call) isFirstAttempt() bool {
-	progress := strings.Split(strings.ReplaceAll(c.Header.Get("Amz-Sdk-Request"), " ", ""), ";") // "attempt=2; max=3"
-	return slices.Contains(progress, "attempt=1")
+	for part := range strings.SplitSeq(c.Header.Get("Amz-Sdk-Request"), ";") { // "attempt=2; max=3"
+		if strings.ReplaceAll(part, " ", "") == "attempt=1" {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *call) isRetry() bool { return c.Header.Get("Amz-Sdk-Request") != "" && !c.isFirstAttempt() }

@@ -85,10 +85,18 @@ func (ds databases) Create(ctx context.Context, owner *branch.View, create *pg.C
 			}
 		}
 	}
+	reserved := slices.Contains(append([]string{ds.door.config.Rows.Database(), pgcatalog.Maintenance}, templates...), database.Name)
+	var suits bool
+	if database.Empty && !reserved && ds.door.config.Real != nil {
+		suits, err = ds.door.config.Real.Suits(ctx, owner)
+	}
 	switch {
-	case slices.Contains(append([]string{ds.door.config.Rows.Database(), pgcatalog.Maintenance}, templates...), database.Name):
+	case err != nil:
+	case database.Name == ds.door.config.Rows.Database() && database.Empty:
+		err = ds.door.remakeFirst(ctx, owner)
+	case reserved:
 		err = branch.ErrExists
-	case database.Empty && owner.RealDatabases:
+	case suits:
 		owner, err = ds.door.lastChanceToMove(ctx, owner)
 		if err == nil {
 			err = ds.door.createReal(ctx, owner, create, nil)
@@ -133,49 +141,59 @@ func (ds databases) Drop(ctx context.Context, owner, current *branch.View, drop 
 		return err
 	case view != nil && view.Branch == current.Branch:
 		return sqlstate.Errorf(sqlstate.InUse, "cannot drop the currently open database")
-	case view == owner || drop.Dbname == pgcatalog.Maintenance || slices.Contains(templates, drop.Dbname):
-		return sqlstate.Hinted(sqlstate.Errorf(sqlstate.Unsupported, "dropping a database that the branch did not create is not supported"), "Drop its schemas instead.")
+	case drop.Dbname == pgcatalog.Maintenance || slices.Contains(templates, drop.Dbname):
+		return sqlstate.Errorf(sqlstate.Unsupported, "dropping a database that the branch did not create is not supported")
 	case view == nil && drop.MissingOk:
 		return nil
 	case view == nil:
 		return errNoDatabase(drop.Dbname)
 	}
-	force := len(drop.Options) > 0
-	for start := time.Now(); ds.inUse(ctx, view.Branch, force); {
+	eviction := Eviction{Database: view.Branch, Owner: owner.Handle(), Name: drop.Dbname, Force: len(drop.Options) > 0}
+	for start := time.Now(); ds.inUse(ctx, eviction); {
 		if time.Since(start) > leaveWait || !retry.Sleep(ctx, session.WatchEvery/10) {
 			return sqlstate.Errorf(sqlstate.InUse, "database %q is being accessed by other users", drop.Dbname)
 		}
 	}
+	if view == owner {
+		return ds.door.emptyFirst(ctx, owner)
+	}
 	return admitDoubt(ds.door.config.Databases.Drop(ctx, view.Branch))
+}
+
+// An Eviction asks about a database's sessions. Those in a real one go by its name, since each copy of it has another id.
+type Eviction struct {
+	Database, Owner branch.ID
+	Name            string
+	Force           bool // they are to end
 }
 
 // Others are the cluster's other doors.
 type Others interface {
 	// Evict calls Door.Evict on each, and reports whether any may have sessions in the database.
-	Evict(ctx context.Context, database branch.ID, force bool) bool
+	Evict(ctx context.Context, e Eviction) bool
 	// Activities and Signal call those of each, and wait for any that is silent until its sessions must have ended.
 	Activities(ctx context.Context, owner branch.ID) ([]session.Activity, error)
 	Signal(ctx context.Context, signal session.Signal) error
 	// Obstructs calls that of each, and names those that have not answered in time.
 	Obstructs(ctx context.Context, wanted *session.Wanted) (held bool, silent []string)
-	// Failed names those that have fallen silent, while most have not.
+	// Failed names those that have fallen silent or lost the database, while most have not.
 	Failed() []string
 }
 
-func (ds databases) inUse(ctx context.Context, database branch.ID, force bool) bool {
+func (ds databases) inUse(ctx context.Context, e Eviction) bool {
 	others := ds.door.config.Others
-	return ds.door.Evict(database, force) || others != nil && others.Evict(ctx, database, force)
+	return ds.door.Evict(e) || others != nil && others.Evict(ctx, e)
 }
 
-// Evict reports whether this door has sessions in a database, and with force tells them to end.
-func (d *Door) Evict(database branch.ID, force bool) (found bool) {
-	found = d.conduits.evict(database, force)
+// Evict reports whether this door has sessions in a database, and may tell them to end.
+func (d *Door) Evict(e Eviction) (found bool) {
+	found = d.conduits.evict(e)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, s := range d.sessions {
-		if s.Database() == database {
+		if s.Database() == e.Database {
 			found = true
-			if force {
+			if e.Force {
 				s.Interrupt(session.ErrTerminated)
 			}
 		}

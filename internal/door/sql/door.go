@@ -18,6 +18,7 @@ import (
 	mathrand "math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/mishap"
@@ -55,7 +56,7 @@ type Config struct {
 	Limits   Limits
 	// RealConnections is the number of sessions that one branch may have in real databases.
 	RealConnections int
-	// With Writers, which all of a cluster's doors must have or lack, it keeps up to AnswerBytes of branches' answers for each server.
+	// With Writers, which all of a cluster's doors must have or lack, it keeps up to AnswerBytes of branches' answers.
 	Writers     answers.Writers
 	AnswerBytes int64
 	// KeptBytes, if set, bounds the prepared statements and portals of the branches on each server.
@@ -77,8 +78,9 @@ type Door struct {
 	keyring   keyring
 	mainLogin string
 	conduits  *conduits
-	meters    sync.Map // of *meter
-	sampling  sync.Map // of *rowstore.Store; see sample
+	relayed   atomic.Int64 // logins and sessions; see greetRelay
+	meters    sync.Map     // of *meter
+	sampling  sync.Map     // of *rowstore.Store; see sample
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -102,6 +104,8 @@ type guest struct {
 	id   uint32
 	key  [4]byte
 	gone chan struct{} // closed once it has left
+
+	relayed bool
 }
 
 // New returns a door, which connects to the database only once it has clients.
@@ -156,7 +160,9 @@ func (d *Door) spawn(conn net.Conn) {
 func (d *Door) serve(socket net.Conn) {
 	defer socket.Close()
 	l := &login{door: d, socket: socket, client: wire.NewConn(socket)}
+	defer l.forgetRelay()
 	var reason error
+	var ticket []byte
 	bug := mishap.Run(func() {
 		reason = l.run()
 		if l.conduit != nil {
@@ -166,6 +172,9 @@ func (d *Door) serve(socket net.Conn) {
 		} else if reason == nil {
 			l.meter.runner.Store(l.guest)
 			reason = l.guest.Serve()
+		}
+		if errors.Is(reason, session.ErrHandedOver) {
+			ticket = l.issueTicket()
 		}
 	})
 	if l.guest != nil {
@@ -182,7 +191,11 @@ func (d *Door) serve(socket net.Conn) {
 		defer l.stopMeter()
 		l.meter.excused = conduit.Wished(reason)
 	}
-	_ = mishap.Run(func() { session.Dismiss(l.client, reason) })
+	if ticket == nil {
+		_ = mishap.Run(func() { session.Dismiss(l.client, reason) })
+	} else if l.part(ticket) != nil {
+		l.meter.Broken()
+	}
 }
 
 // Close ends every session, rolling back open transactions.
@@ -198,7 +211,7 @@ func (d *Door) Close() {
 }
 
 // admit makes a client one of a branch's sessions.
-func (d *Door) admit(client *wire.Conn, access, database branch.Access, home *session.Home) (*guest, error) {
+func (d *Door) admit(l *login, access, database branch.Access, home *session.Home) (*guest, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	id := access.View.Handle()
@@ -206,6 +219,8 @@ func (d *Door) admit(client *wire.Conn, access, database branch.Access, home *se
 	switch {
 	case d.ctx.Err() != nil:
 		return nil, errShutdown
+	case l.ticket != nil && d.sessions[l.ticket.ID] != nil:
+		return nil, errBadTicket
 	case t == nil:
 		t = &tenant{Tenant: session.NewTenant(id, home), access: access, guests: map[*guest]bool{}}
 		d.tenants[id] = t
@@ -213,12 +228,16 @@ func (d *Door) admit(client *wire.Conn, access, database branch.Access, home *se
 		return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.TooManyConnections, "this branch is at its limit of %d connections to one node", len(t.guests)),
 			"Close some, or raise the node's limit.")
 	}
-	g := &guest{gone: make(chan struct{})}
+	g := &guest{gone: make(chan struct{}), relayed: l.relayed}
 	for g.id == 0 || d.sessions[g.id] != nil {
 		g.id = mathrand.Uint32() >> 1
 	}
 	_, _ = rand.Read(g.key[:])
-	g.Session = session.New(client, t.Tenant, home, access.View, database, g.id)
+	if l.ticket != nil { // its client will go on cancelling by these
+		g.id = l.ticket.ID
+		copy(g.key[:], l.ticket.Key)
+	}
+	g.Session = session.New(l.client, t.Tenant, home, access.View, database, g.id)
 	d.sessions[g.id], t.guests[g] = g, true
 	return g, nil
 }
@@ -259,9 +278,12 @@ func (d *Door) interrupt(reason error, pick func(*guest) bool) {
 func (d *Door) watch() {
 	for retry.Sleep(d.ctx, session.WatchEvery) {
 		d.followTenants()
+		var homes []*session.Home
 		for _, s := range d.liveServers() {
 			s.main.Watch()
 			s.branches.Watch()
+			homes = append(homes, s.branches)
 		}
+		session.DivideAnswers(d.config.AnswerBytes, homes)
 	}
 }

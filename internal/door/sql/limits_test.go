@@ -3,6 +3,7 @@ package sqldoor
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
@@ -112,6 +113,63 @@ func TestASessionThatTakesTooMuchMemoryEnds(t *testing.T) {
 		requireCode(t, "53200", resting.PgConn().WaitForNotification(t.Context()))
 	}
 	exec(t, bystander, "FETCH small; COMMIT")
+}
+
+// It plans on a connection of its own, where the planner runs the branch's immutable functions.
+func TestAReadOnlyExplainKeepsToTheLimits(t *testing.T) {
+	explain := func(limits Limits, body, code string) {
+		b := fork(t)
+		exec(t, startDoor(t, Config{}).connect(t, b), `CREATE TABLE planned (n int); CREATE FUNCTION stuck() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ `+body+` $$`)
+		conn := startDoor(t, Config{Limits: limits}).connect(t, b)
+		exec(t, conn, "BEGIN READ ONLY")
+		refused(t, conn, code, "EXPLAIN SELECT FROM planned WHERE n = stuck()")
+	}
+	explain(Limits{Memory: 64 << 20}, `DECLARE held text[]; BEGIN FOR n IN 1..200 LOOP held[n] := repeat('x', 1000000); END LOOP; PERFORM pg_sleep(600); END`, sqlstate.OutOfMemory)
+	explain(Limits{Statement: 3 * time.Second}, `BEGIN LOOP BEGIN PERFORM pg_sleep(600); EXCEPTION WHEN query_canceled THEN END; END LOOP; END`, sqlstate.Canceled)
+}
+
+// Nobody waits for statement_seconds: neither its own client, nor others who need its connection.
+func TestAReadOnlyExplainThatCatchesCancelsGivesWay(t *testing.T) {
+	const (
+		stuck   = "EXPLAIN SELECT FROM planned WHERE n = stuck()"
+		working = `SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query ^@ 'SELECT lines FROM' AND datname = current_database()`
+	)
+	b, door := fork(t), startDoor(t, Config{Limits: Limits{Statement: time.Minute}})
+	exec(t, door.connect(t, b), `CREATE TABLE planned (n int); CREATE FUNCTION stuck() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+		BEGIN LOOP BEGIN PERFORM pg_sleep(600); EXCEPTION WHEN query_canceled THEN END; END LOOP; END $$`)
+	begin := func() *pgx.Conn {
+		conn := door.connect(t, b)
+		exec(t, conn, "BEGIN READ ONLY")
+		return conn
+	}
+	watcher := door.connect(t, branch.Main)
+	await := func(want int) {
+		require.Eventually(t, func() bool {
+			var n int
+			return watcher.QueryRow(t.Context(), working).Scan(&n) == nil && n == want
+		}, time.Minute, 10*time.Millisecond)
+	}
+	outcomes := make(chan error, 2)
+	start := func(conn *pgx.Conn) *pgx.Conn {
+		go func() { _, err := conn.Exec(t.Context(), stuck); outcomes <- err }()
+		return conn
+	}
+
+	timed := begin()
+	exec(t, timed, "SET LOCAL statement_timeout = '1s'")
+	start(timed)
+	require.ErrorContains(t, <-outcomes, "statement timeout")
+	await(0)
+
+	both := []*pgx.Conn{start(begin()), start(begin())}
+	await(2)
+	exec(t, begin(), "EXPLAIN SELECT FROM planned")
+	require.ErrorContains(t, <-outcomes, "while others wait")
+	for _, conn := range both {
+		require.NoError(t, conn.PgConn().CancelRequest(t.Context()))
+	}
+	require.Regexp(t, "while others wait|user request", <-outcomes)
+	await(0)
 }
 
 func TestSmallRowsStopAtTheLimit(t *testing.T) {

@@ -12,9 +12,11 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/metric"
 	"github.com/tinedb/tine/internal/door/sql/conduit"
+	"github.com/tinedb/tine/internal/door/sql/handover"
 	"github.com/tinedb/tine/internal/door/sql/session"
 	"github.com/tinedb/tine/internal/door/sql/wire"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -36,6 +38,12 @@ type login struct {
 	client *wire.Conn // over the socket, or TLS
 	guest  *guest     // once it is admitted
 
+	parameters map[string]string
+	secret     string  // that it has proved
+	relayed    bool    // see greetRelay
+	stub       *stub   // set if it is to take a session over, in the place of parameters
+	ticket     *ticket // likewise, once that is proved
+
 	conduit *conduit.Session // in its place, in a real database
 
 	meter     *meter // once it has proved its branch
@@ -50,16 +58,22 @@ func (l *login) run() error {
 	giveUp := context.AfterFunc(ctx, func() { _ = l.socket.Close() })
 	defer giveUp()
 
-	parameters, err := l.readStartup()
-	if err != nil {
+	var err error
+	if l.parameters, err = l.readStartup(); err != nil {
 		return err
 	}
 	defer metric.SQLLogin.Since(began)
-	user := parameters["user"]
-	access, err := l.authenticate(ctx, user)
+	var access branch.Access
+	if l.stub != nil {
+		access, err = l.redeem(ctx, l.stub)
+	} else {
+		access, err = l.authenticate(ctx, l.parameters["user"])
+	}
 	if err != nil {
 		return err
 	}
+	l.secret = access.Secret
+	parameters, user := l.parameters, l.parameters["user"]
 	l.meter, l.stopMeter = d.startMeter(l.client, access.View.Handle())
 	scope := access.Scope // which a move would drop
 	if scope != (branch.Scope{}) && access.View.Branch == branch.Main {
@@ -68,10 +82,13 @@ func (l *login) run() error {
 	name := cmp.Or(parameters["database"], user)
 	database, home, err := d.enter(ctx, &access, name)
 	for ; err == nil && database.View.IsReal(); database, home, err = d.enter(ctx, &access, name) {
-		if scope.ReadOnly {
-			return sqlstate.Hinted(sqlstate.Errorf(sqlstate.InvalidLogin, "read-only credentials cannot open a real database, whose statements pass unchecked"), "Use a fork of the branch.")
+		if l.ticket != nil && l.ticket.Real == nil { // the database has been dropped meanwhile, and another has its name
+			return errBadTicket
 		}
-		l.conduit, err = d.enterReal(ctx, conduit.Config{Client: l.client, Owner: access, Database: database, Home: home}, parameters)
+		if scope.ReadOnly && !access.View.ReadOnly {
+			return sqlstate.Hinted(sqlstate.Errorf(sqlstate.InvalidLogin, "read-only credentials cannot open a real database, whose statements pass unchecked"), "Use a snapshot of the branch.")
+		}
+		l.conduit, err = d.enterReal(ctx, l, &conduit.Place{Owner: access, Database: database, Home: home})
 		if err == nil || !access.IsGone() && !errors.Is(err, branch.ErrDiscarded) {
 			return err
 		}
@@ -89,14 +106,21 @@ func (l *login) run() error {
 	if err != nil {
 		return err
 	}
-	l.guest, err = d.admit(l.client, access, database, home)
+	if l.ticket != nil && l.ticket.Real != nil { // likewise
+		return errBadTicket
+	}
+	l.guest, err = d.admit(l, access, database, home)
 	if err != nil {
 		return err
 	}
 	if scope.ReadOnly {
 		l.guest.ForbidWrites()
 	}
-	if err := l.guest.Start(ctx, parameters); err != nil {
+	var luggage *session.Luggage
+	if l.ticket != nil {
+		luggage, l.ticket = l.ticket.Luggage, nil
+	}
+	if err := l.guest.Start(ctx, parameters, luggage); err != nil {
 		return err
 	}
 	l.client.Send(&pgproto3.BackendKeyData{ProcessID: l.guest.id, SecretKey: l.guest.key[:]})
@@ -123,11 +147,20 @@ func (l *login) readStartup() (map[string]string, error) {
 			_, err = l.socket.Write([]byte{'S'})
 			l.client, encrypted = wire.NewConn(tls.Server(l.socket, config)), true
 		case code == tlsRequest, code == gssRequest:
+			if string(fields.Rest) == handover.RelayName {
+				l.greetRelay()
+			}
 			_, err = l.client.Write([]byte{'N'})
-		case code>>16 != 3:
+		case code>>16 != 3 && code != resumeRequest:
 			return nil, sqlstate.Errorf(sqlstate.Unsupported, "unsupported frontend protocol %d.%d: use 3.0", code>>16, code&0xffff)
 		case config != nil && !encrypted:
 			return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.InvalidLogin, "this node requires TLS"), "Connect with sslmode=require or stricter.")
+		case code == resumeRequest:
+			l.stub = new(stub)
+			if codec.UnmarshalUntrusted(fields.Rest, l.stub) != nil {
+				return nil, errBadTicket
+			}
+			return nil, nil
 		default:
 			return l.readParameters(code&0xffff, &fields)
 		}
@@ -158,19 +191,24 @@ func (l *login) readParameters(minorVersion int, fields *wire.Fields) (map[strin
 	return parameters, nil
 }
 
-// authenticate treats an unknown user just as it does a wrong password.
-func (l *login) authenticate(ctx context.Context, user string) (branch.Access, error) {
+// open gives an unknown user a secret that nobody has, so that it is treated just as a wrong password is.
+func (l *login) open(ctx context.Context, user string) (branch.Access, error) {
 	opened := user
 	if user == l.door.mainLogin {
 		opened = branch.Main.User()
 	}
 	access, err := l.door.config.Directory.Open(ctx, opened)
 	if errors.Is(err, branch.ErrDenied) {
-		access.Secret = string(l.door.keyring.pepper)
-	} else if err != nil {
+		access.Secret, err = string(l.door.keyring.pepper), nil
+	}
+	return access, err
+}
+
+func (l *login) authenticate(ctx context.Context, user string) (branch.Access, error) {
+	access, err := l.open(ctx, user)
+	if err != nil {
 		return access, err
 	}
-
 	exchange := scram{salt: l.door.keyring.salt(user)}
 	if err := l.pose(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}}); err != nil {
 		return access, err

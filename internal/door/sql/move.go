@@ -40,13 +40,20 @@ func (d *Door) enter(ctx context.Context, access *branch.Access, name string) (d
 		if !access.IsGone() && !errors.Is(err, branch.ErrDiscarded) {
 			return database, home, err
 		}
-		if *access, err = d.config.Directory.Follow(ctx, access.View); err != nil {
+		var moved branch.Access
+		moved, err = d.config.Directory.Follow(ctx, access.View)
+		switch {
+		case err == nil:
+			*access = moved
+		case errors.Is(err, branch.ErrDiscarded) && !access.IsGone() && name != d.config.Rows.Database() && retry.Sleep(ctx, session.WatchEvery/10):
+			err = nil // only the database has gone, as when another session has claimed it
+		default:
 			return database, nil, err
 		}
 	}
 }
 
-// lastChanceToMove precedes a new real database, which ties a branch to its server. Test runners make one just after they have dropped the last.
+// lastChanceToMove precedes a new real database, which makes a move slow. Test runners make one just after they have dropped the last.
 func (d *Door) lastChanceToMove(ctx context.Context, owner *branch.View) (*branch.View, error) {
 	if d.config.Receive == nil || !errors.Is(d.config.Receive(ctx, owner), branch.ErrDiscarded) {
 		return owner, nil

@@ -1,6 +1,7 @@
 package sqldoor
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"errors"
@@ -24,7 +25,8 @@ import (
 type RealDatabases interface {
 	conduit.Quota
 	Server(ctx context.Context, owner *branch.View) (*realdb.Server, error)
-	CreateReal(ctx context.Context, owner *branch.View, name string, template branch.RealID, options map[string]string) error
+	CreateReal(ctx context.Context, owner *branch.View, name string, template *branch.Database, options map[string]string) error
+	Suits(ctx context.Context, owner *branch.View) (bool, error)
 	Claim(ctx context.Context, owner, shared *branch.View) error
 	Missing(ctx context.Context, owner *branch.View) error
 }
@@ -66,8 +68,8 @@ func (cs *conduits) find(pick func(*conduit.Session) bool) map[*conduit.Session]
 }
 
 // enterReal logs a client in to a real database.
-func (d *Door) enterReal(ctx context.Context, config conduit.Config, parameters map[string]string) (s *conduit.Session, err error) {
-	owner := config.Owner
+func (d *Door) enterReal(ctx context.Context, l *login, at *conduit.Place) (s *conduit.Session, err error) {
+	owner := at.Owner
 	defer func() {
 		if s == nil {
 			d.conduits.count(owner.View.Handle(), -1)
@@ -77,22 +79,57 @@ func (d *Door) enterReal(ctx context.Context, config conduit.Config, parameters 
 		return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.TooManyConnections, "this branch is at its limit of %d connections to real databases, on one node", limit),
 			"Close some, or raise the node's limit.")
 	}
-	if owner.View.ReadOnly {
-		return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.Unsupported, "connecting to a snapshot's real database is not supported"), "Fork it first.")
-	}
-	config.User, config.Main, config.Texts, config.Quota = parameters["user"], d.config.Rows, d.conduits.texts, d.config.Real
-	if config.Server, err = d.config.Real.Server(ctx, owner.View); err != nil {
+	if at.Server, err = d.config.Real.Server(ctx, owner.View); err != nil {
 		return nil, err
 	}
-	if s, err = conduit.Start(ctx, config, parameters); errors.Is(err, realdb.ErrMissing) {
-		return nil, d.config.Real.Missing(ctx, owner.View)
-	} else if err != nil {
+	s, err = conduit.Start(ctx, conduit.Config{
+		Client: l.client, Relayed: l.relayed, User: l.parameters["user"], Handle: owner.View.Handle(), Name: at.Database.View.Database.Name,
+		Finder: finder{d.config.Real, d}, Main: d.config.Rows, Texts: d.conduits.texts, Quota: d.config.Real,
+	}, at, l.parameters, cmp.Or(l.ticket, &ticket{}).Real)
+	if err != nil {
 		return nil, err
 	}
 	d.conduits.mu.Lock()
 	defer d.conduits.mu.Unlock()
 	d.conduits.gone[s] = make(chan struct{})
 	return s, nil
+}
+
+// finder implements conduit.Finder.
+type finder struct {
+	RealDatabases
+	door *Door
+}
+
+func (f finder) Find(ctx context.Context, owner branch.Access, name string) (*conduit.Place, error) {
+	database, home, err := f.door.enter(ctx, &owner, name)
+	if err != nil {
+		return nil, err
+	} else if !database.View.IsReal() {
+		return nil, branch.ErrDiscarded
+	}
+	server, err := f.Server(ctx, owner.View)
+	if err != nil {
+		return nil, err
+	}
+	return &conduit.Place{Owner: owner, Database: database, Home: home, Server: server}, nil
+}
+
+func (f finder) Follow(ctx context.Context, from *branch.View) (branch.Access, error) {
+	return f.door.config.Directory.Follow(ctx, from)
+}
+
+// Errand gives one to all of a branch's sessions in real databases at this door.
+func (d *Door) Errand(ctx context.Context, e realdb.Errand) (all realdb.Report) {
+	sessions := d.conduits.find(func(s *conduit.Session) bool { return s.Handle == e.Owner })
+	reports := make(chan realdb.Report, len(sessions))
+	for s := range sessions {
+		go func() { reports <- s.Run(ctx, e) }()
+	}
+	for range sessions {
+		all.Add(<-reports)
+	}
+	return all
 }
 
 // findOwn is findDatabase for a session. A real database that the branch shares with others is first made its own.
@@ -102,7 +139,7 @@ func (d *Door) findOwn(ctx context.Context, owner *branch.View, name string) (*b
 		if view == nil || !view.IsReal() || !view.Database.Shared || owner.ReadOnly {
 			return view, err
 		}
-		if err := d.config.Real.Claim(ctx, owner, view); err != nil && !errors.Is(err, branch.ErrExists) {
+		if err := d.config.Real.Claim(ctx, owner, view); err != nil {
 			return nil, err
 		}
 		return nil, branch.ErrBusy // to look again
@@ -111,7 +148,7 @@ func (d *Door) findOwn(ctx context.Context, owner *branch.View, name string) (*b
 
 func (d *Door) serveReal(s *conduit.Session) error {
 	defer func() {
-		d.conduits.count(s.Owner.View.Handle(), -1)
+		d.conduits.count(s.Handle, -1)
 		d.conduits.mu.Lock()
 		defer d.conduits.mu.Unlock()
 		close(d.conduits.gone[s])
@@ -140,7 +177,7 @@ func (d *Door) createReal(ctx context.Context, owner *branch.View, create *pg.Cr
 	if template != nil {
 		from = *template.Database
 	}
-	err := d.config.Real.CreateReal(ctx, owner, create.Dbname, from.Real, options)
+	err := d.config.Real.CreateReal(ctx, owner, create.Dbname, &from, options)
 	if sqlstate.Of(err) == sqlstate.InUse {
 		return sqlstate.Errorf(sqlstate.InUse, "source database %q is being accessed by other users", from.Name)
 	}
@@ -148,15 +185,15 @@ func (d *Door) createReal(ctx context.Context, owner *branch.View, create *pg.Cr
 }
 
 func (cs *conduits) cancelByKey(id uint32, key []byte) {
-	for s := range cs.find(func(s *conduit.Session) bool { return s.PID() == id && subtle.ConstantTimeCompare(s.Key[:], key) == 1 }) {
+	for s := range cs.find(func(s *conduit.Session) bool { return s.ID == id && subtle.ConstantTimeCompare(s.Key[:], key) == 1 }) {
 		s.Cancel()
 	}
 }
 
-func (cs *conduits) evict(database branch.ID, force bool) bool {
-	found := cs.find(func(s *conduit.Session) bool { return s.Database.View.Branch == database })
+func (cs *conduits) evict(e Eviction) bool {
+	found := cs.find(func(s *conduit.Session) bool { return s.Handle == e.Owner && s.Name == e.Name })
 	for s := range found {
-		if force {
+		if e.Force {
 			s.Interrupt(session.ErrTerminated)
 		}
 	}
@@ -164,7 +201,7 @@ func (cs *conduits) evict(database branch.ID, force bool) bool {
 }
 
 func (cs *conduits) activities(ctx context.Context, owner branch.ID) (all []session.Activity, _ error) {
-	for s := range cs.find(func(s *conduit.Session) bool { return s.Owner.View.Handle() == owner }) {
+	for s := range cs.find(func(s *conduit.Session) bool { return s.Handle == owner }) {
 		if a, err := s.Activity(ctx); err == nil {
 			all = append(all, a)
 		} else if !errors.Is(err, pgx.ErrNoRows) {
@@ -175,7 +212,7 @@ func (cs *conduits) activities(ctx context.Context, owner branch.ID) (all []sess
 }
 
 func (cs *conduits) signal(ctx context.Context, signal session.Signal) (bool, error) {
-	for s, gone := range cs.find(func(s *conduit.Session) bool { return s.Owner.View.Handle() == signal.Owner && s.PID() == signal.PID }) {
+	for s, gone := range cs.find(func(s *conduit.Session) bool { return s.Handle == signal.Owner && s.PID() == signal.PID }) {
 		if !signal.Terminate {
 			s.Cancel()
 			return true, nil

@@ -50,6 +50,11 @@ type Cache struct {
 	// Moving, if set, is called when the cache is about to pass to another branch. It may let go of the lock.
 	// Its result is called once the cache has passed, before the lock is next let go, with the ticket at which it first heard that it must.
 	Moving func(ctx context.Context, by branch.Move, to branch.ID) (moved func(warned Ticket), err error)
+	// LooksOnce means that the owner calls LookAgain whenever it lets go of its lock. Until then one look at the clock will do, since the process
+	// could as well have been paused after the last.
+	LooksOnce bool
+
+	gathering atomic.Int32 // calls that are under way
 
 	host   *Host
 	reader uint64 // tells it from the host's others
@@ -61,6 +66,7 @@ type Cache struct {
 
 	tenancy          *tenancy
 	term             atomic.Pointer[term] // in which the lease is held; nil if none is
+	standing         *term                // which was found not to have ended
 	lease            lease
 	follower         follower
 	edits, announced atomic.Int64 // commits that need an announcement, and how many of them have had one

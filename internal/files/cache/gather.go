@@ -21,8 +21,8 @@ type gathering struct {
 	bytes  int64
 }
 
-// Gather starts fetching the small ones among some files, many in each call. It stops after most chunks that are neither cached nor on their way.
-func (c *Cache) Gather(files iter.Seq[*filewire.File], most int) {
+// Gather starts fetching the small ones among some files, many in each call. It stops after most chunks that are neither cached nor on their way, and returns their number.
+func (c *Cache) Gather(files iter.Seq[*filewire.File], most int) (chunks int) {
 	var g gathering
 	for file := range files {
 		for i, e := range file.Extents {
@@ -31,7 +31,7 @@ func (c *Cache) Gather(files iter.Seq[*filewire.File], most int) {
 				if land := c.claim(at); land != nil {
 					g.reads = append(g.reads, filewire.ReadRequest{Extent: e, Seal: file.Seal(i), Offset: off, Length: at.length})
 					g.chunks, g.lands, g.bytes = append(g.chunks, at), append(g.lands, land), g.bytes+at.length
-					most--
+					chunks++
 				}
 				if len(g.reads) == filewire.MaxGather || g.bytes >= gatherBytes {
 					c.startGathering(g)
@@ -40,11 +40,12 @@ func (c *Cache) Gather(files iter.Seq[*filewire.File], most int) {
 				off += at.length
 			}
 		}
-		if most <= 0 {
+		if chunks >= most {
 			break
 		}
 	}
 	c.startGathering(g)
+	return chunks
 }
 
 // claim returns nil if a chunk is cached, or another is asking for it.
@@ -56,7 +57,9 @@ func (c *Cache) claim(at chunk) (land func()) {
 }
 
 func (c *Cache) startGathering(g gathering) {
+	c.gathering.Add(1)
 	land := func() {
+		c.gathering.Add(-1)
 		for _, land := range g.lands {
 			land()
 		}

@@ -34,7 +34,10 @@ type lease struct {
 // Leased reports whether the client may cache. If not, it sees about a lease.
 func (c *Cache) Leased() bool {
 	if term := c.term.Load(); term != nil {
-		if term.left() > 0 {
+		if term == c.standing || term.left() > 0 {
+			if c.LooksOnce {
+				c.standing = term
+			}
 			return true
 		}
 		c.DropLease()
@@ -45,8 +48,13 @@ func (c *Cache) Leased() bool {
 	return false
 }
 
+// LookAgain is for an owner that has set LooksOnce.
+func (c *Cache) LookAgain() { c.standing = nil }
+
 // Resting reports whether the client would rather go without a lease.
-func (c *Cache) Resting() bool { return !time.Now().After(c.lease.restUntil) }
+func (c *Cache) Resting() bool {
+	return !c.lease.restUntil.IsZero() && time.Until(c.lease.restUntil) >= 0
+}
 
 // Insist sees about a lease even during a rest. It reports whether there can be one.
 func (c *Cache) Insist() bool {

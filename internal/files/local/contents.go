@@ -17,6 +17,9 @@ func (t *Tree) ReadAt(n *Node, buf []byte, off int64) ([]byte, error) {
 	if err := t.checkFences(n, reading); err != nil {
 		return nil, err
 	}
+	if off == 0 {
+		t.noteRead(n)
+	}
 	return t.ReadOld(n, buf, off)
 }
 

@@ -33,6 +33,7 @@ type directory struct {
 	browsed bool // a program has read its names
 	// diverged means that the listing which the branch inherits at this path will not do, since the mount may have changed it and forgotten how.
 	diverged bool
+	compared *comparison // see spare.go
 }
 
 // entry is one name. Its cookie is where readdir resumes, so names that come and go do not shift the others.
@@ -93,7 +94,9 @@ func (t *Tree) listWithin(n *Node, pages int) error {
 		return nil
 	}
 	l, err := t.cache.Untouched(d.path, t.inherits(d)), error(nil)
+	t.namesAhead.earn()
 	if l == nil {
+		t.walkAhead(&t.namesAhead, d, leastForNames)
 		d.listing = true
 		defer func() {
 			d.listing = false

@@ -244,7 +244,7 @@ func (p *passage) arrive() {
 
 // noteStraddled marks the files in which an overwrite may be under way at a reset, with bytes that readers have seen.
 func (p *passage) noteStraddled() {
-	for _, n := range p.known {
+	for n := range p.stirred {
 		if p.reply.Move == branch.Reset && n.overwritten && n.Links > 0 {
 			n.Straddled, n.overwritten = true, false
 			p.noted.Note(n)
@@ -282,6 +282,10 @@ func sameContents(n *Node, file *filewire.File) bool {
 
 // renew gives a node the new branch's attributes and contents.
 func (p *passage) renew(n *Node, file *filewire.File) {
+	asListed := n.shared && n.base == n.File && len(n.drafts) == 0 && n.Links == 1 && file.Links == nil
+	if asListed && n.inherited == p.pristine && n.File.Equal(file) { // as most of a directory's are
+		return
+	}
 	shown := func(f filewire.File) filewire.File {
 		f.Name, f.Links, f.Extents, f.Seals = "", nil, nil, nil
 		return f
@@ -382,15 +386,17 @@ func (p *passage) preserveRemoved() {
 	p.preserveAll(p.removed)
 }
 
-func (p *passage) note(n *Node) *Outdated {
-	p.noted.Note(n)
+func (p *passage) note(n *Node) *Outdated { return noteIn(p.outdated, p.Tree, n) }
+
+func noteIn(outdated map[*Node]*Outdated, t *Tree, n *Node) *Outdated {
+	t.noted.Note(n)
 	if n.lookups == 0 { // the kernel has nothing of it
 		return &Outdated{}
 	}
-	if p.outdated[n] == nil {
-		p.outdated[n] = &Outdated{}
+	if outdated[n] == nil {
+		outdated[n] = &Outdated{}
 	}
-	return p.outdated[n]
+	return outdated[n]
 }
 
 func (p *passage) noteName(dir *Node, name string) {

@@ -85,7 +85,7 @@ func (t *Tree) Refer(n *Node) {
 // Forget takes back some of them.
 func (t *Tree) Forget(id, count uint64) {
 	n := t.known[id]
-	if n == nil || n == t.root {
+	if n == nil || id == RootID {
 		return
 	}
 	n.lookups -= min(count, n.lookups)
@@ -93,6 +93,7 @@ func (t *Tree) Forget(id, count uint64) {
 	if n.lookups == 0 {
 		delete(t.known, id)
 		t.dropScratch(n)
+		delete(t.stirred, n)
 		delete(t.replaced, n)
 		delete(t.ousted, n)
 		n.Paged = false
@@ -126,9 +127,19 @@ func (n *Node) misnames(name string) bool { return slices.Contains(n.falseNames,
 // ExpectWrite notes that the kernel may put a write into a file's pages.
 func (t *Tree) ExpectWrite(n *Node) {
 	if !n.overwritten && n.File.Mode.IsRegular() {
-		n.overwritten = true
+		n.overwritten, t.stirred[n] = true, true
 		t.noted.Note(n)
 	}
+}
+
+// Straddled returns the files in which an overwrite from before a reset may have yet to arrive.
+func (t *Tree) Straddled() (files []*Node) {
+	for n := range t.stirred {
+		if n.Straddled {
+			files = append(files, n)
+		}
+	}
+	return files
 }
 
 // EndStraddle notes that no overwrite from before a reset is left.

@@ -27,6 +27,7 @@ func (t *Tree) noteLeaving(e *entry) {
 		}
 	} else if path := e.path(); n.File.Mode.IsRegular() && !slices.Contains(n.formerly, path) {
 		n.formerly = append(n.formerly[:min(len(n.formerly), mostFormerPaths-1)], path)
+		t.stirred[n] = true
 		t.noted.Note(n)
 	}
 }
@@ -34,7 +35,7 @@ func (t *Tree) noteLeaving(e *entry) {
 // openOrphans returns those that a move could bring back, by inode.
 func (t *Tree) openOrphans() map[uint64][]*Node {
 	orphans := map[uint64][]*Node{}
-	for _, n := range t.known {
+	for n := range t.stirred {
 		if n.Links == 0 && len(n.formerly) > 0 && !n.unreadable && !n.condemned {
 			orphans[n.File.Inode] = append(orphans[n.File.Inode], n)
 		}

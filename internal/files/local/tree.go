@@ -52,11 +52,14 @@ type Tree struct {
 	maxPath     int               // in bytes, from its root
 	ctx         context.Context   // ends at Close
 	cancel      func()
-	changed     *sync.Cond // anything that somebody may be waiting for
+	changed     *sync.Cond     // anything that somebody may be waiting for
+	running     sync.WaitGroup // ship and attend
+	resumed     bool           // from another process
 
 	root     *Node
 	lastID   uint64
 	known    map[uint64]*Node // to the kernel
+	stirred  map[*Node]bool   // those of them that have been overwritten or have lost a path, which is all that a move must look through
 	linked   map[uint64]*Node // by inode: files that came with several names
 	replaced map[*Node]bool   // databases that it still knows; see replace.go
 	ousted   map[*Node]bool   // likewise, files that may be databases
@@ -66,6 +69,8 @@ type Tree struct {
 	recorded standing
 	names    int // in listed directories
 	walking  int // see walk
+
+	namesAhead, contentsAhead forecast // see cold.go
 
 	diary diary
 	outbox
@@ -87,7 +92,7 @@ type Tree struct {
 	failure error // once the branch is gone or another's, or the mount has ended
 }
 
-// RootID is the ID of the root.
+// RootID is the ID of the file system's root. That is the tree's too, until Reroot.
 const RootID = 1
 
 // ErrSnapshot means that there is nothing to own, since the branch or the credentials allow no write.
@@ -95,6 +100,19 @@ var ErrSnapshot = errors.New("the branch is a snapshot")
 
 // Own takes a branch for an owner that has never had one, and says where for others' errors. Orphans are kept in scratch. The Tree can be used once it is started.
 func Own(ctx context.Context, log *journal.Log, caches *filecache.Host, session filewire.Session, owner filewire.Owner, scratch, where string) (*Tree, error) {
+	t, err := Take(ctx, log, caches, session, owner, scratch, where)
+	if err != nil {
+		return nil, err
+	}
+	t.Lock()
+	defer t.Unlock()
+	t.root.lookups, t.known[RootID] = 1, t.root
+	log.Add(t)
+	return t, nil
+}
+
+// Take is Own for a Tree that will Inherit.
+func Take(ctx context.Context, log *journal.Log, caches *filecache.Host, session filewire.Session, owner filewire.Owner, scratch, where string) (*Tree, error) {
 	cache, stop, err := caches.OpenOwned(ctx, session)
 	if err != nil {
 		return nil, err
@@ -109,7 +127,7 @@ func Own(ctx context.Context, log *journal.Log, caches *filecache.Host, session 
 	taken, err := cache.Session.Take(ctx, filewire.TakeRequest{Owner: t.owner, Where: where})
 	if errors.Is(err, branch.ErrMoved) && t.disown() == nil { // it may have been taken, and handed on
 		t.cancel()
-		return Own(ctx, log, caches, session, owner, scratch, where)
+		return Take(ctx, log, caches, session, owner, scratch, where)
 	}
 	if err != nil {
 		t.cancel()
@@ -118,17 +136,13 @@ func Own(ctx context.Context, log *journal.Log, caches *filecache.Host, session 
 	t.pristine, t.rootless, t.root = taken.Pristine, taken.Rootless, t.newNode(taken.Root)
 	t.touched = taken.Touched
 	t.room.learn(0, 0, taken.Room)
-	t.root.lookups, t.known[RootID] = 1, t.root
-	t.Lock()
-	defer t.Unlock()
-	log.Add(t)
 	return t, nil
 }
 
 func newTree(log *journal.Log, cache *filecache.Cache, stop func(), scratch string) *Tree {
 	cache.Scratch = scratch
 	t := &Tree{Locker: log, journal: log, cache: cache, session: cache.Session.Pinned(0), known: map[uint64]*Node{}, linked: map[uint64]*Node{}}
-	t.replaced, t.ousted = map[*Node]bool{}, map[*Node]bool{}
+	t.stirred, t.replaced, t.ousted = map[*Node]bool{}, map[*Node]bool{}, map[*Node]bool{}
 	t.maxPath = t.session.MaxPath()
 	life, cancel := context.WithCancel(context.Background())
 	t.ctx, t.cancel, t.changed = life, func() { cancel(); stop() }, sync.NewCond(t)
@@ -141,13 +155,16 @@ func (t *Tree) Start(kernel Kernel) {
 	defer t.Unlock()
 	t.kernel = kernel
 	t.cache.Broken = t.crash
-	go t.guard(t.ship)()
-	if t.journal.Resumed {
+	t.running.Go(t.guard(t.ship))
+	if t.resumed {
 		t.carryOn()
 	} else {
-		go t.guard(t.attend)()
+		t.running.Go(t.guard(t.attend))
 	}
 }
+
+// AwaitEnd follows Close, and returns once the Tree does nothing more by itself. It is called without the lock.
+func (t *Tree) AwaitEnd() { t.running.Wait() }
 
 // guard is for work that runs in a goroutine of its own.
 func (t *Tree) guard(work func()) func() {

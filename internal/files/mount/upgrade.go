@@ -9,14 +9,15 @@ import (
 
 // program is the file that this process was started from, which an upgrade replaces.
 type program struct {
-	mu   sync.Mutex
-	path string
-	seen os.FileInfo // the one that runs, or a later one that cannot take over
+	mu      sync.Mutex
+	path    string
+	running os.FileInfo // which nobody can write, so a new time means nothing
+	unfit   os.FileInfo // a later one that cannot take over
 }
 
 func (p *program) find() {
 	p.path, _ = os.Executable() // without /proc there is no upgrade
-	p.seen, _ = os.Stat("/proc/self/exe")
+	p.running, _ = os.Stat("/proc/self/exe")
 }
 
 // upgrade passes all mounts to the program that has replaced this one, if any has, and then does not return.
@@ -26,10 +27,10 @@ func (s *server) upgrade() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now, err := os.Stat(p.path)
-	if err != nil || p.seen == nil || os.SameFile(now, p.seen) && now.ModTime().Equal(p.seen.ModTime()) {
+	if err != nil || p.running == nil || os.SameFile(now, p.running) || os.SameFile(now, p.unfit) && now.ModTime().Equal(p.unfit.ModTime()) {
 		return
 	}
-	p.seen = now
+	p.unfit = now
 	err = errors.New("some have no journal")
 	if s.store != nil && s.shares.Load() == 0 && s.store.Whole() {
 		err = s.estate.PassTo(p.path)

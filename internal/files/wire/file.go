@@ -3,7 +3,10 @@
 package filewire
 
 import (
+	"bytes"
 	"io/fs"
+	"maps"
+	"slices"
 
 	"github.com/tinedb/tine/internal/blob"
 )
@@ -31,6 +34,20 @@ type File struct {
 	// the extent to a branch. Contents are read by extent and seal, not by path,
 	// so an open file stays readable when its name is taken away.
 	Seals []byte
+}
+
+// Equal reports whether two are alike in every field.
+func (f *File) Equal(g *File) bool {
+	sameExtent := func(a, b blob.Extent) bool {
+		if a.Original != nil && b.Original != nil && *a.Original == *b.Original {
+			b.Original = a.Original
+		}
+		return a == b
+	}
+	return f == g || f.Name == g.Name && f.Mode == g.Mode && f.Inode == g.Inode && f.Size == g.Size &&
+		f.Modified == g.Modified && f.Changed == g.Changed && f.UID == g.UID && f.GID == g.GID &&
+		f.Target == g.Target && f.Vouched == g.Vouched && slices.Equal(f.Links, g.Links) && maps.Equal(f.Xattrs, g.Xattrs) &&
+		bytes.Equal(f.Seals, g.Seals) && slices.EqualFunc(f.Extents, g.Extents, sameExtent)
 }
 
 // Seal returns the seal of the i'th extent.

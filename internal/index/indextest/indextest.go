@@ -65,7 +65,7 @@ func (c *Cluster) Cut(view *branch.View) (cut *branch.Cut) {
 	c.t.Helper()
 	c.Await("a cut", func() bool {
 		x := c.Index(c.Leader(index.GroupOf(view.Shard)))
-		version, err := x.Cut(context.Background(), view, func(context.Context) error { return nil })
+		version, err := x.Cut(context.Background(), view, func(context.Context, branch.Version) error { return nil })
 		require.NotErrorIs(c.t, err, branch.ErrDiscarded)
 		cut = &branch.Cut{Branch: view.Branch, Index: version}
 		return err == nil

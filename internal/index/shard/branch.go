@@ -29,6 +29,7 @@ type Branch struct {
 	Unfinished []Unfinished `cbor:"21,keyasint,omitempty"` // see ended.go
 
 	Steps   int              `cbor:"22,keyasint,omitempty"` // of the Commit that staged Merge
+	StepsOf uint64           `cbor:"24,keyasint,omitempty"` // its Attempt
 	Stepped []branch.Version `cbor:"23,keyasint,omitempty"` // at which some of those have been revealed
 
 	RowWriter branch.RowWriter `cbor:"31,keyasint,omitempty"` // see Claim

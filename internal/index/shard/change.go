@@ -105,6 +105,7 @@ type Query struct {
 	At      branch.Version
 	From    string // the key at which to start
 	Request string // if set, fail with ErrApplied if the branch has applied it
+	Revert  bool   // At may be a Narrow's
 }
 
 // Delta answers a Query.
@@ -127,7 +128,7 @@ func (s State) Delta(q *Query) (*Delta, error) {
 	delta := &Delta{Head: b.Head}
 	switch {
 	case q.At != Latest:
-		if err := s.Intact(q.Branch, &b, q.At); err != nil {
+		if err := s.IntactFor(q.Revert, q.Branch, &b, q.At); err != nil {
 			return nil, err
 		}
 		if b.Unsettled() && b.Tail.First <= q.At {

@@ -33,7 +33,7 @@ type Commit struct {
 	Carried []int `cbor:"15,keyasint,omitempty"`
 	Defer   bool  `cbor:"16,keyasint,omitempty"` // it may join the branch's tail
 	Frees   int64 `cbor:"17,keyasint,omitempty"` // about how many bytes of the branch's contents it makes garbage
-	// Steps is how many of Parts, from the first, may each be revealed at a version of its own. Some write follows them.
+	// Steps is how many more have gone ahead, each to be revealed at a version of its own. Some write follows them, and none points into Uploads.
 	Steps int `cbor:"18,keyasint,omitempty"`
 
 	Passes bool `cbor:"80,keyasint,omitempty"` // see Still

@@ -5,14 +5,14 @@ import "hash/maphash"
 // filter is a Bloom filter of every key and request id that a branch has
 // written, for a branch whose first write this copy saw. Most of a rollout's
 // writes are to new keys, and each lookup saved is a walk through cold memory.
-// It changes no result, so copies need not agree on it.
-type filter [32]uint64
+// It changes no result, so copies need not agree on it. A mistake searches the tail, and with a full one it makes 3 in 100.
+type filter [128]uint64
 
 var filterSeed = maphash.MakeSeed()
 
 func filterBits(text string) (word int, mask uint64) {
 	h := maphash.String(filterSeed, text)
-	return int(h % 32), 1<<(h>>8%64) | 1<<(h>>16%64) | 1<<(h>>24%64)
+	return int(h % uint64(len(filter{}))), 1<<(h>>8%64) | 1<<(h>>16%64) | 1<<(h>>24%64) | 1<<(h>>32%64)
 }
 
 func (f *filter) add(text string) {

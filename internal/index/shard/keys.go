@@ -40,8 +40,14 @@ const (
 	tails      table = 't' // branch, version → record
 	tailsByAge table = 'T' // Tail.Began, branch → nothing
 
+	steps table = 'N' // branch, merge, attempt, number → the writes of a Part that is a step
+
+	narrows  table = 'K' // Narrow.Before → Narrow.After
+	around   table = 'A' // len(key), key, Narrow.Before → Narrow.After
+	aroundOf table = 'B' // Narrow.Before, key → nothing
+
 	predecessors table = 'P' // handle, branch → predecessor
-	markers      table = 'W' // database server → its latest marker
+	testimonies  table = 'W' // database server → what it must have
 	spared       table = 'S' // branch → nothing: it is among those, so its answers are not swept
 )
 
@@ -137,12 +143,15 @@ func (s State) hasUnder(prefix []byte) bool {
 	return false
 }
 
-func (s *step) deleteUnder(prefix []byte) {
-	var keys [][]byte
+func (s State) keysUnder(prefix []byte) (keys [][]byte) {
 	for key := range s.under(prefix) {
 		keys = append(keys, bytes.Clone(key))
 	}
-	for _, key := range keys {
+	return keys
+}
+
+func (s *step) deleteUnder(prefix []byte) {
+	for _, key := range s.keysUnder(prefix) {
 		s.w.Delete(key)
 	}
 }

@@ -92,8 +92,8 @@ func (s *step) stage(b *Branch, c *Commit) error {
 	if b.Closed {
 		return branch.ErrBusy.Withf("merge %d is closed", c.Merge)
 	}
-	ahead := s.partsOf(c)
-	if len(ahead) != c.Parts { // a delivery of this commit has taken them already
+	ahead, steps := s.partsOf(c), s.stepsOf(c)
+	if len(ahead) != c.Parts || len(steps) != c.Steps { // a delivery of this commit has taken them already
 		return ErrConflict
 	}
 	whole := *c
@@ -103,7 +103,7 @@ func (s *step) stage(b *Branch, c *Commit) error {
 	}
 	s.refer(b, whole.Writes, c.Uploads, false)
 	s.unstage(c.Branch, b)
-	l := lock{c.Reads, keysOf(whole.Writes)}
+	l := lock{c.Reads, append(keysOf(decodeWrites(steps)), keysOf(whole.Writes)...)}
 	slices.Sort(l.Writes)
 	stored := codec.Marshal(l)
 	keepDecoded(l, stored)
@@ -113,7 +113,10 @@ func (s *step) stage(b *Branch, c *Commit) error {
 		s.w.Set(staged.key(uint64(c.Branch), uint64(i)), writes)
 	}
 	s.forgetParts(c.Branch, c.Merge)
-	b.Merge, b.Steps = c.Merge, c.Steps
+	b.Merge, b.Steps, b.StepsOf = c.Merge, c.Steps, 0
+	if c.Steps > 0 {
+		b.StepsOf = c.Attempt
+	}
 	s.save(c.Branch, b)
 	return nil
 }
@@ -133,19 +136,12 @@ func (s *step) closeMerge(m *MergeStep) (branch.Version, error) {
 }
 
 // reveal applies the next of a large merge's Steps, so that writes of other keys get in between, or else all that is left.
-// Nobody sees a part of it: while it is closed there are no cuts, and its keys can be neither read nor written.
 func (s *step) reveal(m *MergeStep) Result {
 	b := s.Branch(m.Target)
-	if b.Merge != m.ID || !b.Closed || len(b.Stepped) >= b.Steps {
+	if b.Merge != m.ID || len(b.Stepped) >= b.Steps {
 		return s.finishMerge(m, true)
 	}
-	part := staged.key(uint64(m.Target), uint64(len(b.Stepped)))
-	writes := decodeWrites(s.valuesUnder(part))
-	s.change(&b, Change{Branch: m.Target}, writes, nil)
-	s.unreferAll(writes)
-	s.w.Delete(part)
-	b.Stepped = append(slices.Clip(b.Stepped), s.now)
-	s.save(m.Target, &b)
+	s.revealStep(m.Target, &b)
 	return Result{Version: s.now, More: true}
 }
 
@@ -184,7 +180,7 @@ func (s *step) forgetStaged(id branch.ID, b *Branch, writes []Version) {
 	s.unreferAll(writes)
 	s.unlock(id)
 	s.deleteUnder(staged.of(id))
-	b.Merge, b.Closed, b.Steps, b.Stepped = 0, false, 0, nil
+	b.Merge, b.Closed, b.Steps, b.StepsOf, b.Stepped = 0, false, 0, 0, nil
 }
 
 func (s *step) unreferAll(writes []Version) {

@@ -17,6 +17,7 @@ type Part struct {
 	Attempt uint64         `cbor:"3,keyasint"`
 	Number  int            `cbor:"4,keyasint,omitempty"`
 	Writes  []Version      `cbor:"5,keyasint"`
+	Step    bool           `cbor:"6,keyasint,omitempty"` // see steps.go
 }
 
 // keepPart refuses a part that nothing would delete any more.
@@ -24,6 +25,10 @@ func (s *step) keepPart(p *Part) error {
 	b := s.Branch(p.Branch)
 	if err := b.admitsMerge(p.Merge); err != nil && err != ErrLocked {
 		return err
+	}
+	if p.Step {
+		s.keepStep(p)
+		return nil
 	}
 	s.w.Set(parts.key(uint64(p.Branch), uint64(p.Merge), p.Attempt, uint64(p.Number)), codec.Marshal(p.Writes))
 	return nil

@@ -20,7 +20,7 @@ func (s *step) listRecent(left *budget, at branch.Version, change *Change) {
 	if change.Branch != branch.Main || s.meta.Recent == 0 {
 		return
 	}
-	if _, needed := s.keptBefore(branch.Main, 0, at); !needed {
+	if s.oldestOfMain() >= at {
 		return
 	}
 	left.spend(len(change.Keys))
@@ -33,10 +33,20 @@ func (s *step) listRecent(left *budget, at branch.Version, change *Change) {
 
 // unneededRecent returns the version through which no kept cut needs the list.
 func (s State) unneededRecent(meta *Meta) branch.Version {
+	return min(s.oldestOfMain(), meta.Forgotten)
+}
+
+// oldestOfMain returns the first of main's cuts that the shard keeps, or Latest.
+func (s State) oldestOfMain() branch.Version {
+	oldest := Latest
 	for key := range s.under(kept.of(branch.Main)) {
-		return min(cutOf(key).At, meta.Forgotten)
+		oldest = cutOf(key).At
+		break
 	}
-	return meta.Forgotten
+	for key := range s.under(narrows.key()) {
+		return min(oldest, branch.Version(number(key, 0)))
+	}
+	return oldest
 }
 
 func (s State) needsTrim(c *Sweep, meta *Meta) bool {

@@ -26,6 +26,9 @@ type Retain struct {
 	Horizon branch.Version `cbor:"2,keyasint,omitempty"`
 	Keep    []Cut          `cbor:"3,keyasint,omitempty"`
 	Release []Cut          `cbor:"4,keyasint,omitempty"`
+
+	Narrow []Narrow         `cbor:"5,keyasint,omitempty"` // to keep
+	Ended  []branch.Version `cbor:"6,keyasint,omitempty"` // the Before of each to release
 }
 
 // Intact checks that the shard still has every version of b that the cut at sees.
@@ -36,13 +39,13 @@ func (s State) Intact(id branch.ID, b *Branch, at branch.Version) error {
 	return branch.ErrDiscarded
 }
 
-// PlanRetain returns the command that keeps only cuts, and whatever follows
+// PlanRetain returns the command that keeps only cuts, what reverts need, and whatever follows
 // horizon. It returns nil if that would free nothing.
-func (s State) PlanRetain(horizon branch.Version, cuts []Cut) *Retain {
+func (s State) PlanRetain(horizon branch.Version, cuts []Cut, reverts ...Narrow) *Retain {
 	meta := s.Meta()
 	plan := &Retain{From: meta.Horizon, Horizon: max(horizon, meta.Horizon)}
 	listed := make(map[Cut]bool, len(cuts))
-	for _, cut := range cuts {
+	for _, cut := range append(s.planNarrow(plan, horizon, reverts), cuts...) {
 		if !listed[cut] && plan.From <= cut.At && cut.At < plan.Horizon {
 			plan.Keep = append(plan.Keep, cut)
 		}
@@ -53,7 +56,7 @@ func (s State) PlanRetain(horizon branch.Version, cuts []Cut) *Retain {
 			plan.Release = append(plan.Release, cut)
 		}
 	}
-	if len(plan.Release) == 0 && (plan.Horizon == plan.From || meta.Changed <= plan.From) {
+	if len(plan.Release)+len(plan.Ended) == 0 && (plan.Horizon == plan.From || meta.Changed <= plan.From) {
 		return nil
 	}
 	return plan
@@ -73,6 +76,12 @@ func (s *step) retain(r *Retain) error {
 	for _, cut := range r.Release {
 		s.w.Delete(cut.key(kept))
 		s.w.Set(cut.key(unpinned), nil)
+	}
+	for _, n := range r.Narrow {
+		s.keepNarrow(n)
+	}
+	for _, before := range r.Ended {
+		s.releaseNarrow(before)
 	}
 	return nil
 }

@@ -14,14 +14,14 @@ type Claim struct {
 
 // PassesFreeze reports whether an encoded command is a Claim, or opens the reign that one needs. SQL goes on during a backup,
 // so those must too. A restored shard may therefore lack the claim of a branch whose rows have been written.
-// A Settle passes too, since a read may need one, and none can tell that a restored shard lacks it.
+// A Settle passes too, since a read may need one, and none can tell that a restored shard lacks it. So does an Admit, for a database that restarts meanwhile.
 func PassesFreeze(encoded []byte) bool {
 	const longest = 64
 	if len(encoded) > longest {
 		return false
 	}
 	c, _ := decodeCommand(encoded)
-	return c.Claim != nil || c.Open || c.Settle != 0
+	return c.Claim != nil || c.Open || c.Settle != 0 || c.Admit != nil
 }
 
 // RowsOf is the name by which a branch's RowWriter is watched, so that writes to its files end no such watch.

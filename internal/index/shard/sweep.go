@@ -1,6 +1,10 @@
 package shard
 
-import "github.com/tinedb/tine/internal/branch"
+import (
+	"cmp"
+
+	"github.com/tinedb/tine/internal/branch"
+)
 
 // Sweep deletes a bounded amount of what nothing depends on.
 //
@@ -12,6 +16,7 @@ type Sweep struct {
 	Forget branch.Version `cbor:"1,keyasint,omitempty"` // delete the swept changes through this one
 	Seal   int64          `cbor:"2,keyasint,omitempty"` // the new Meta.Sealed
 	Recent bool           `cbor:"3,keyasint,omitempty"` // keep main's list of recent versions
+	Keys   int            `cbor:"4,keyasint,omitempty"` // in the place of sweepBatch
 }
 
 // sweepBatch is the number of keys after which a Sweep lets other commands in.
@@ -21,7 +26,7 @@ const sweepBatch = 1024
 func (s State) NeedsSweep(c *Sweep) bool {
 	meta := s.Meta()
 	return meta.Swept < meta.Horizon || meta.Forgotten < meta.forgettable(c.Forget) || meta.Sealed < c.Seal ||
-		s.hasUnder(dropping.key()) || s.hasUnder(unpinned.key()) || s.needsTrim(c, &meta)
+		s.hasUnder(dropping.key()) || s.hasUnder(unpinned.key()) || s.needsTrim(c, &meta) || s.abandonedStep() != nil
 }
 
 // budget counts down the keys that a Sweep may still touch.
@@ -36,8 +41,8 @@ func (b *budget) spend(keys int) bool {
 }
 
 func (s *step) sweep(c *Sweep) (more bool) {
-	left := budget(sweepBatch)
-	return !s.sweepDropped(&left) || !s.sweepChanges(&left) || !s.sweepPins(&left) ||
+	left := budget(cmp.Or(c.Keys, sweepBatch))
+	return !s.sweepDropped(&left) || !s.sweepSteps(&left) || !s.sweepChanges(&left) || !s.sweepPins(&left) ||
 		!s.forget(&left, s.meta.forgettable(c.Forget)) || !s.trimRecent(&left, c) || !s.seal(&left, c.Seal)
 }
 
@@ -105,7 +110,11 @@ func (s *step) sweepPins(left *budget) (done bool) {
 // has passed, left behind.
 func (s *step) review(id branch.ID, key string, at branch.Version) {
 	pinOrErase := func(seenFrom branch.Version, storedKey, stored []byte) {
-		if cut, ok := s.keptBefore(id, seenFrom, at); ok && Inherited(key[0]) { // no cut is read for uploads or claims
+		cut, ok := s.keptBefore(id, seenFrom, at)
+		if !ok && id == branch.Main && Inherited(key[0]) {
+			cut, ok = s.narrowHolder(key, seenFrom, at)
+		}
+		if ok && Inherited(key[0]) { // no cut is read for uploads or claims
 			s.w.Set(append(pins.key(uint64(id), uint64(cut.At), uint64(at)), key...), nil)
 		} else {
 			s.erase(key[0], storedKey, stored)

@@ -73,10 +73,10 @@ func (s State) Holds(space byte, ids []blob.ID) []bool {
 	return held
 }
 
-// Oldest returns the first blobs that the shard holds and that sort before an ID, until they fill a number of bytes.
-func (s State) Oldest(space byte, before blob.ID, room int) (found []Young) {
+// Oldest returns the first blobs that the shard holds from one ID on and before another, until they fill a number of bytes.
+func (s State) Oldest(space byte, from, before blob.ID, room int) (found []Young) {
 	const overhead = 4 << 10 // which bounds their number
-	for key, stored := range s.between(youngKey(space, ""), youngKey(space, before)) {
+	for key, stored := range s.between(youngKey(space, from), youngKey(space, before)) {
 		y := Young{Space: space, Blob: blob.ID(key[2:]), Stored: bytes.Clone(stored)}
 		if len(stored) == 0 {
 			y.Stored = s.Young(space, y.Blob)

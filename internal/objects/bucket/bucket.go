@@ -13,6 +13,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/tinedb/tine/internal/base/beat"
 	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/blob/drivers"
@@ -108,6 +109,11 @@ func (b *Bucket) Store(ctx context.Context, view *branch.View, contents io.Reade
 // Carry is Store for contents that this node commits next, and which may be durable only then. The caller must Release the entry.
 func (b *Bucket) Carry(ctx context.Context, view *branch.View, contents io.Reader) (*index.Entry, error) {
 	return entryOf(b.blobs.Carry(ctx, view.Branch, b.index.Intake(view, index.Objects, contents)))
+}
+
+// Gather is index.Index.Gather.
+func (b *Bucket) Gather(ctx context.Context, view *branch.View, size int64) (context.Context, *beat.Ticket) {
+	return b.index.Gather(ctx, view, size)
 }
 
 // Release ends a Carry, committed or not.

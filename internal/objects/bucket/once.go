@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
+	"strconv"
 
 	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/base/quickhttp"
 	"github.com/tinedb/tine/internal/base/s3wire"
-	"github.com/tinedb/tine/internal/base/socket"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index"
 )
@@ -28,6 +30,39 @@ type Request struct {
 	Key    string // of the one object that it writes, if there is one
 	Repeat bool   // as in index.Attempt
 	Signed string // when, by the client's clock, in a form that sorts
+}
+
+// Quote joins some texts into an ID, as %q does a list. Shards keep digests of those, so this must not change.
+func Quote(texts ...string) string {
+	id := append(make([]byte, 0, 256), '[')
+	for _, text := range texts {
+		id = append(appendQuoted(id, text), ' ')
+	}
+	return string(append(id[:max(len(id)-1, 1)], ']'))
+}
+
+// appendQuoted is strconv.AppendQuote, which is slow for plain text.
+func appendQuoted(out []byte, text string) []byte {
+	quoted := append(out, '"')
+	for i := range len(text) {
+		switch c := text[i]; {
+		case c < ' ' || c > '~':
+			return strconv.AppendQuote(out, text)
+		case c == '"' || c == '\\':
+			quoted = append(quoted, '\\')
+		}
+		quoted = append(quoted, text[i])
+	}
+	return append(quoted, '"')
+}
+
+// digest takes a string, or a list of them.
+func (r Request) digest(body any) [sha256.Size]byte {
+	text := append(appendQuoted(make([]byte, 0, 512), r.ID), ' ')
+	if one, ok := body.(string); ok {
+		return sha256.Sum256(appendQuoted(text, one))
+	}
+	return sha256.Sum256(fmt.Appendf(slices.Clone(text), "%q", body))
 }
 
 type requestKey struct{}
@@ -65,7 +100,7 @@ func final(err error) *s3wire.Error {
 // tells apart requests that a faulty client gives one id, so that neither is taken for a repeat.
 func (b *Bucket) update(ctx context.Context, view *branch.View, body any, fn func(index.Txn) (answer, error)) (a answer, err error) {
 	run := func(txn index.Txn) (err error) {
-		if a, err = fn(txn); err == nil && socket.Abandoned(ctx) {
+		if a, err = fn(txn); err == nil && quickhttp.Abandoned(ctx) {
 			return context.Canceled // while this node was paused, the client may have repeated the write elsewhere and gone on
 		}
 		return err
@@ -75,7 +110,7 @@ func (b *Bucket) update(ctx context.Context, view *branch.View, body any, fn fun
 		err = b.index.Update(ctx, view, index.WriteOptions{}, run)
 		return a, err
 	}
-	id := sha256.Sum256(fmt.Appendf(nil, "%q %q", request.ID, body))
+	id := request.digest(body)
 	var twin bool
 	attempt := index.Attempt{Request: [16]byte(id[:]), Repeat: request.Repeat, Follows: func(stored []byte) bool {
 		var first answer

@@ -70,13 +70,13 @@ func acrossDirectories(files [][]*job) [][]*job {
 	return files
 }
 
-func (m *mirror) start(ctx context.Context, pass pass, files [][]*job, atOnce int64) *crew {
+func (m *mirror) start(ctx context.Context, pass pass, files [][]*job) *crew {
 	c := &crew{left: map[*job]bool{}, done: make(chan []*job, len(files))}
 	for _, j := range slices.Concat(files...) {
 		c.left[j] = true
 	}
+	room := semaphore.NewWeighted(m.atOnce() * smallPerLarge)
 	go func() {
-		room := semaphore.NewWeighted(atOnce * smallPerLarge)
 		for _, file := range files {
 			weight := m.weight(file[0])
 			_ = room.Acquire(context.WithoutCancel(ctx), weight) // which cannot fail

@@ -223,10 +223,13 @@ func (m *mirror) begin(ctx context.Context, pass pass, names []string, twins map
 // weight is how much of the room for jobs one takes.
 func (m *mirror) weight(j *job) int64 {
 	small := func(entry *index.Entry) bool { return entry == nil || blob.Size(entry.Extents) <= blob.SmallSize }
-	if !m.plain.Mounted() && small(j.placed.Entry) && small(j.intent.Entry) {
-		return 1
+	switch {
+	case !small(j.placed.Entry) || !small(j.intent.Entry):
+		return smallPerLarge
+	case m.plain.Mounted(): // each takes a thread, and so a whole step's go at once and no more
+		return m.atOnce() * smallPerLarge / stepPaths
 	}
-	return smallPerLarge
+	return 1
 }
 
 // runAll does directories in order, and the rest at once. It returns the jobs that have ended, and the crew of any that have not.
@@ -239,13 +242,18 @@ func (m *mirror) runAll(ctx context.Context, pass pass, jobs []*job) (ended []*j
 		}
 		return false
 	})
-	if !pass.backward {
-		m.start(ctx, pass, byFile(directories), 1).wait(nil)
+	inOrder := func() {
+		for _, directory := range byFile(directories) {
+			m.runFile(ctx, pass, directory)
+		}
 	}
-	files := m.start(ctx, pass, acrossDirectories(byFile(others)), m.atOnce())
+	if !pass.backward {
+		inOrder()
+	}
+	files := m.start(ctx, pass, acrossDirectories(byFile(others)))
 	ended = files.wait(m.impatience(pass))
 	if pass.backward {
-		m.start(ctx, pass, byFile(directories), 1).wait(nil)
+		inOrder()
 	}
 	fault.Point("attach.written")
 	if len(files.left) > 0 {

@@ -1,14 +1,17 @@
 package fork
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
+	"github.com/tinedb/tine/internal/rows/realdb"
 )
 
 // Databases implements branch.Databases with hidden forks.
@@ -32,7 +35,7 @@ func (d Databases) create(ctx context.Context, create manifest.CreateDatabase, f
 	defer cancel()
 	request := manifest.NewRequest("", create.Database)
 	_, err := retry.WhileBusy(ctx, func() (manifest.Outcome, error) {
-		cut, err := d.Take(ctx, from)
+		cut, err := d.take(ctx, from, needs{Fresh: true}) // a database has no files
 		if err != nil {
 			return manifest.Outcome{}, err
 		}
@@ -76,27 +79,36 @@ func (d Databases) decide(ctx context.Context, command manifest.Command) (manife
 	return outcome, err
 }
 
-// takeWithDatabases returns a cut of a branch, and what makes its forks inherit its databases as of the same instant.
+// withCut calls record with a cut of a branch, and what makes its forks inherit its databases as of the same instant.
 // They share its home, so one snapshot is a cut of them all. If this node's list of them is stale, the manifest says so.
-func (c *Cutter) takeWithDatabases(ctx context.Context, owner *branch.View) (*branch.Cut, *manifest.Inherit, error) {
-	if owner.Branch == branch.Main { // which has no others
-		cut, err := c.Take(ctx, owner)
-		return cut, nil, err
-	}
-	inherit := &manifest.Inherit{}
+func (c *Cutter) withCut(ctx context.Context, owner *branch.View, spec *manifest.Fork, fresh bool, record func(*branch.Cut, *manifest.Inherit) error) error {
+	var inherit *manifest.Inherit
 	var views []*branch.View
-	var databases []branch.ID
-	c.manifest.Read(func(s *manifest.State) {
-		inherit.Since = s.NextBranch
-		views = s.Databases(owner.Branch)
-		for _, view := range views {
-			databases = append(databases, view.Branch)
-		}
-	})
-	cut, copies, err := c.takeWithCopies(ctx, owner, views)
-	inherit.Copies = copies
-	if err == nil && databases != nil {
-		inherit.Cuts, err = c.rows.TwinCuts(ctx, cut.Rows, databases)
+	if owner.Branch != branch.Main && !spec.FirstDatabaseOnly { // main has no others
+		c.manifest.Read(func(s *manifest.State) {
+			inherit, views = &manifest.Inherit{Since: s.NextBranch}, s.Databases(owner.Branch)
+		})
 	}
-	return cut, inherit, err
+	var databases []branch.ID
+	for _, view := range views {
+		databases = append(databases, view.Branch)
+	}
+	return c.whileSealed(ctx, owner, views, false, func(instant realdb.Instant) error {
+		for _, id := range ownReal(views) {
+			inherit.Copies = append(inherit.Copies, manifest.RealCopy{Of: id, Copy: cmp.Or(instant.Copies[id], id)})
+		}
+		if len(instant.Copies) == 0 && slices.ContainsFunc(views, (*branch.View).IsReal) {
+			if err := c.shipFor(ctx, spec, owner, views); err != nil {
+				return err
+			}
+		}
+		cut, err := c.take(ctx, owner, needs{Fresh: fresh || views != nil || owner.Branch == branch.Main, Files: true})
+		if err == nil && databases != nil {
+			inherit.Cuts, err = c.rows.TwinCuts(ctx, cut.Rows, databases)
+		}
+		if err = cmp.Or(err, instant.Confirm()); err != nil {
+			return err
+		}
+		return record(cut, inherit)
+	})
 }

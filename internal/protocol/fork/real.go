@@ -1,56 +1,122 @@
 package fork
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
 	"github.com/tinedb/tine/internal/rows/realdb"
 )
 
-// No snapshot reaches into a real database, so a fork copies each while it has no session. The copy is shared and never opened:
-// all the forks of that cut, and their own forks, have the same one, until each first connects and copies it again.
+// No snapshot reaches into a real database, so a fork seals each of its parent's. The forks, their own forks and the parent
+// then all have the same one, until each next connects and claims a copy. See seal.go in package realdb.
+
+const (
+	// unaskedShare is the part of a server's real databases that branches get without asking. The rest is for the copies that their checkpoints lead to.
+	unaskedShare = 4
+	// leastAllowance is the smallest limit on a branch's bytes of which a few empty databases take little.
+	leastAllowance = 256 << 20
+	// longestClaim bounds a copy, which outlasts the login that began it.
+	longestClaim = 10 * time.Minute
+)
 
 // RealLimits are what the operator allows of real databases.
 type RealLimits struct {
 	OnMain    bool // main's server may have them
 	PerServer int
 	Bytes     int64 // of one branch's together
+	Memory    int64 // of one process
 }
 
-func (c *Cutter) realRequest(template branch.RealID) realdb.Request {
-	r := realdb.Request{ID: branch.RealID{Nonce: rand.Uint64() | 1}, Template: template, Most: c.Real.PerServer, TempBytes: c.Real.Bytes}
-	c.manifest.Read(func(s *manifest.State) { r.ID.By = s.RealBy() })
-	return r
+func (c *Cutter) newRealID() (id branch.RealID) {
+	c.manifest.Read(func(s *manifest.State) { id = branch.RealID{By: s.RealBy(), Nonce: rand.Uint64() | 1} })
+	return id
 }
 
-// takeWithCopies is Take for a branch that has these databases.
-func (c *Cutter) takeWithCopies(ctx context.Context, owner *branch.View, databases []*branch.View) (cut *branch.Cut, copies []manifest.RealCopy, err error) {
-	take := func() (err error) {
-		cut, err = c.Take(ctx, owner)
-		return err
-	}
-	var requests []realdb.Request
-	for _, id := range ownReal(databases) {
-		r := c.realRequest(id)
-		requests, copies = append(requests, r), append(copies, manifest.RealCopy{Of: id, Copy: r.ID})
-	}
-	if requests == nil {
-		err = take()
-		return cut, nil, err
+func (c *Cutter) realRequest(template *branch.Database) realdb.Request {
+	return realdb.Request{ID: c.newRealID(), Template: template.Real, Inherited: template.Shared, Most: c.Real.PerServer, TempBytes: c.Real.Bytes}
+}
+
+// AskDoorsBy gives the way to all of the cluster's SQL doors. Until then no session can be moved.
+func (c *Cutter) AskDoorsBy(doors func(context.Context, realdb.Errand) realdb.Report) {
+	c.doors.Store(&doors)
+}
+
+func (c *Cutter) tenancy(owner *branch.View, ids []branch.RealID) realdb.Tenancy {
+	return realdb.Tenancy{Owner: owner.Handle(), Databases: ids, Doors: func(ctx context.Context, e realdb.Errand) realdb.Report {
+		if doors := c.doors.Load(); doors != nil {
+			return (*doors)(ctx, e)
+		}
+		return realdb.Report{}
+	}}
+}
+
+// whileSealed calls fork once those of a branch's databases that are real and its own can change no more, or have copies.
+func (c *Cutter) whileSealed(ctx context.Context, owner *branch.View, databases []*branch.View, moving bool, fork func(realdb.Instant) error) error {
+	own := ownReal(databases)
+	if own == nil {
+		return fork(realdb.Sealed)
 	}
 	server, err := c.rows.Real(ctx, owner.Host)
+	if err != nil {
+		return err
+	}
+	// One that has lost its unlogged rows stands no more for an earlier fork's instant, and a copy does for this one's.
+	emptied, err := server.Emptied(ctx, own)
+	if i := slices.IndexFunc(databases, func(v *branch.View) bool { return slices.Contains(emptied, v.Database.Real) }); err == nil && i >= 0 && !moving {
+		return cmp.Or[error](Databases{c}.Claim(ctx, owner, databases[i]), branch.ErrBusy)
+	}
 	if err == nil {
-		err = server.CopyAt(ctx, owner.Handle(), requests, take)
+		tenancy := c.tenancy(owner, own)
+		tenancy.Moving = moving
+		err = server.Seal(ctx, tenancy, c.shipment(&branch.Database{}), fork)
 	}
 	if errors.Is(err, realdb.ErrMissing) {
-		err = Databases{c}.Missing(ctx, owner)
+		return Databases{c}.Missing(ctx, owner)
 	}
-	return cut, copies, err
+	return err
+}
+
+// SetAside calls move, which gives a branch's handle to another. Sessions in its real databases follow it, if they can leave those at once.
+func (c *Cutter) SetAside(ctx context.Context, owner *branch.View, move func() error) error {
+	var databases []*branch.View
+	c.manifest.Read(func(s *manifest.State) { databases = s.Databases(owner.Handle()) })
+	if !slices.ContainsFunc(databases, (*branch.View).IsReal) {
+		return move()
+	}
+	server, err := c.rows.Real(ctx, owner.Host)
+	if err != nil {
+		return err
+	}
+	return server.SetAside(ctx, c.tenancy(owner, ownReal(databases)), move)
+}
+
+// Suits reports whether a branch's next empty database is to be a real one.
+func (d Databases) Suits(ctx context.Context, owner *branch.View) (bool, error) {
+	switch {
+	case owner.RealDatabases:
+		return true, nil
+	case owner.ForkedDatabases, owner.Host == branch.MainHost && !d.Real.OnMain, owner.Allowance(d.Real.Bytes) < leastAllowance:
+		return false, nil
+	}
+	var full *branch.Error
+	var hosts int
+	d.manifest.Read(func(s *manifest.State) {
+		full, hosts = manifest.RoomForReal(s.Databases(owner.Handle())), len(s.Hosts())
+	})
+	server, err := d.Server(ctx, owner)
+	if err != nil || full != nil {
+		return false, err
+	}
+	return server.Suits(ctx, d.Real.PerServer/unaskedShare, hosts > 1)
 }
 
 // ownReal returns those of a branch's databases that are real, and that it does not share.
@@ -68,8 +134,8 @@ func (d Databases) Server(ctx context.Context, owner *branch.View) (*realdb.Serv
 	return d.rows.Real(ctx, owner.Host)
 }
 
-// CreateReal makes an empty database, or a copy of template. It returns ErrExists if the name is taken.
-func (d Databases) CreateReal(ctx context.Context, owner *branch.View, name string, template branch.RealID, options map[string]string) error {
+// CreateReal makes a copy of template, or an empty database if that is not real. It returns ErrExists if the name is taken.
+func (d Databases) CreateReal(ctx context.Context, owner *branch.View, name string, template *branch.Database, options map[string]string) error {
 	if owner.Host == branch.MainHost && !d.Real.OnMain {
 		return branch.ErrRealOnMain
 	}
@@ -88,24 +154,43 @@ func (d Databases) CreateReal(ctx context.Context, owner *branch.View, name stri
 		return err
 	}
 	r := d.realRequest(template)
-	r.Options = options
+	r.Options, r.Furnished = options, !owner.RealDatabases && !template.Real.IsSet()
 	return d.makeReal(ctx, owner, r, manifest.CreateDatabase{Database: branch.Database{Name: name}})
 }
 
-// Claim gives a branch its own copy of a shared database, under a new view. It returns ErrExists if another session has done so, or dropped it.
+// Claim gives a branch its own copy of a shared or sealed database, under a new view, unless another session has done so or dropped it.
 func (d Databases) Claim(ctx context.Context, owner, shared *branch.View) error {
 	// A pool connects many times at once. One login that began before a reset must not fail those that began after it.
-	_, err, _ := d.claims.Do(owner.Branch.User()+shared.Branch.User(), func() (any, error) {
+	claimed := d.claims.DoChan(owner.Branch.User()+shared.Branch.User(), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), longestClaim)
+		defer cancel()
+		r := d.realRequest(shared.Database)
+		if !r.Inherited { // the fork that sealed it found room
+			r.Most = math.MaxInt
+		}
 		create := manifest.CreateDatabase{Database: branch.Database{Name: shared.Database.Name}, Replaces: shared.Branch}
-		return nil, d.makeReal(ctx, owner, d.realRequest(shared.Database.Real), create)
+		return mishap.Value(func() (any, error) { return nil, d.makeReal(ctx, owner, r, create) })
 	})
-	return err
+	select {
+	case result := <-claimed:
+		if errors.Is(result.Err, branch.ErrExists) {
+			return nil
+		}
+		return result.Err
+	case <-ctx.Done():
+		return branch.ErrUnavailable.Withf("the branch's database %q is still being copied; try again", shared.Database.Name)
+	}
 }
 
 func (d Databases) makeReal(ctx context.Context, owner *branch.View, r realdb.Request, create manifest.CreateDatabase) error {
+	began := time.Now()
 	server, err := d.Server(ctx, owner)
 	if err == nil {
 		err = server.Create(ctx, r)
+	}
+	if slow := r.ID; err == nil && time.Since(began) > manifest.RealWindow/2 { // too little of its time is left
+		r.ID = d.newRealID()
+		err = server.Rename(ctx, slow, r.ID)
 	}
 	if errors.Is(err, realdb.ErrMissing) {
 		return d.Missing(ctx, owner)

@@ -250,11 +250,25 @@ func (m *Merger) sides(ctx context.Context, r Request, record *manifest.Merge) (
 			id = record.Against.Branch
 		}
 		target = s.View(id)
-		if err == nil && source.ReadOnly && !r.readOnly && s.Precedes(source.Branch, target) != nil && s.MayReach(manifest.BearerOf(ctx), source.Branch, id) == nil {
+		if err == nil && source.ReadOnly && !r.readOnly && s.Precedes(source.Branch, target) != nil && !takenLater(source, target) && s.MayReach(manifest.BearerOf(ctx), source.Branch, id) == nil {
 			err = ErrPast.Withf("nothing landed, since %[1]q is already in the past of %[2]q; to go back to it, run 'tine reset %[2]s --to %[1]s'", r.Source, s.Branch(id).Name)
 		}
 	})
 	return source, target, err
+}
+
+// takenLater reports whether a snapshot is younger than the fork, in the target's lineage, that shares its cut.
+// Whether two forks share a cut depends on their timing, which must not decide an answer.
+func takenLater(snapshot, target *branch.View) bool {
+	for snapshot.Parent.ReadOnly {
+		snapshot = snapshot.Parent
+	}
+	for fork := target; fork.Parent != nil; fork = fork.Parent {
+		if fork.Cut.Covers(snapshot.Cut) && snapshot.Cut.Covers(fork.Cut) {
+			return fork.Branch < snapshot.Branch
+		}
+	}
+	return false
 }
 
 // findAgainst returns the cut of a base with which a diff compares its source. Without one, that is the source's own cut of an ancestor, or else the branch as it is now.

@@ -21,6 +21,8 @@ const (
 	sweepInterval   = 2 * time.Second
 	// silence is how long a coordinator may take to say that it is still at work.
 	silence = time.Second
+	// lastCall is the same for one whose node has already been silent for that long, as when the manifest's leader went with it.
+	lastCall = 100 * time.Millisecond
 )
 
 const runningMethod rpc.Method[string, bool] = "merge.running"
@@ -40,9 +42,10 @@ func (m *Merger) Recover(ctx context.Context) {
 			var records []manifest.Merge
 			m.Manifest.Read(func(s *manifest.State) { records = s.Merges() })
 			var group errgroup.Group
+			nodes := m.Host.Roster()
 			for _, record := range records {
-				if record.ID <= seen {
-					group.Go(func() error { return m.recover(ctx, record) })
+				if patience, due := patienceFor(record, seen, nodes); due {
+					group.Go(func() error { return m.recover(ctx, record, patience) })
 				}
 				seen = max(seen, record.ID)
 			}
@@ -55,8 +58,18 @@ func (m *Merger) Recover(ctx context.Context) {
 	duties.Wait()
 }
 
-func (m *Merger) recover(ctx context.Context, record manifest.Merge) error {
-	asking, cancel := context.WithTimeout(ctx, silence)
+// patienceFor returns how long a merge's coordinator is given to answer, and whether to ask it yet.
+func patienceFor(record manifest.Merge, seen branch.MergeID, nodes []consensus.NodeInfo) (_ time.Duration, due bool) {
+	for _, node := range nodes {
+		if string(node.Name) == record.Coordinator && node.Silence > silence+lastCall {
+			return lastCall, true
+		}
+	}
+	return silence, record.ID <= seen
+}
+
+func (m *Merger) recover(ctx context.Context, record manifest.Merge, patience time.Duration) error {
+	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if client := m.Host.Client(consensus.NodeName(record.Coordinator)); client != nil {
 		if running, err := runningMethod.Call(asking, client, &record.Attempt); err == nil && *running {

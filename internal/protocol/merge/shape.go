@@ -137,7 +137,11 @@ func (j *joiner) makeWay(ctx context.Context, path string, m misfit) error {
 	return j.Index.ReadCut(ctx, j.plan.Source, j.plan.Layers[0], func(ours index.Reader) error {
 		for _, key := range slices.Concat(m.above, m.links) {
 			if _, lands := j.landing[key]; !lands || j.decided[key] == branch.Ours { // for which it was only removed
-				j.landing[key], j.decided[key] = index.Record{Key: key, Entry: ours.Get(index.Files, key).Entry}, branch.Ours
+				entry := ours.Get(index.Files, key).Entry
+				if laterLink := j.keys[key] == nil && !slices.Contains(m.above, key); laterLink && forgets(j.plan, j.txn.Get(index.Files, key)) {
+					entry = nil
+				}
+				j.landing[key], j.decided[key] = index.Record{Key: key, Entry: entry}, branch.Ours
 			}
 		}
 		return nil

@@ -89,15 +89,10 @@ func nearest(records []index.Record) []index.Record {
 
 // replaced returns what the target had before a merge, at each key that it revealed. These land as new writes.
 func (m *Merger) replaced(ctx context.Context, before branch.Instant, undo *branch.Undo, space Space) ([]index.Record, error) {
-	if undo.Revealed == 0 {
-		return nil, nil
-	}
-	stamps := append(slices.Clip(undo.Stepped), undo.Revealed)
-	written, err := m.Index.WrittenBetween(ctx, before.View, stamps[0]-1, undo.Revealed, space.id)
+	written, err := m.Index.Revealed(ctx, before.View, undo, space.id)
 	if err != nil {
 		return nil, err
 	}
-	written = slices.DeleteFunc(written, func(r index.Record) bool { return !slices.Contains(stamps, r.Stamp.From) })
 	records, err := m.read(ctx, before, space, written)
 	for i, record := range records {
 		records[i] = index.Record{Key: record.Key, Entry: record.Entry}

@@ -107,12 +107,13 @@ func (t *timekeeper) hiddenInputs(ctx context.Context, w *worktree, built span) 
 		keys, submodules = nil, nil
 		for _, entry := range w.merged.Entries {
 			key := tree.Key(filewire.Join(w.root, entry.Name))
-			theirs := target.Get(index.Files, key).Entry
+			record := target.Get(index.Files, key)
+			theirs := record.Entry
 			if isDir(theirs) {
 				submodules = append(submodules, tree.Path(key))
 			} else if isRegular(theirs) && theirs.Modified <= built.newest {
 				ours := t.ours.Get(index.Files, key).Entry
-				if !sameContents(ours, theirs) || ours.Modified > built.oldest && (ours.Modified > theirs.Modified || built.newest == justNow) {
+				if forgets(t.plan, record) || !sameContents(ours, theirs) || ours.Modified > built.oldest && (ours.Modified > theirs.Modified || built.newest == justNow) {
 					keys = append(keys, key)
 				}
 			}

@@ -12,6 +12,7 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -43,9 +44,11 @@ type Rows interface {
 	// Gather and TwinCuts are as in merge.Rows and fork.Rows.
 	Gather(context.Context, branch.HostID, *branch.View, *branch.Cut) error
 	TwinCuts(context.Context, branch.RowCut, []branch.ID) ([]*branch.Cut, error)
+	// Precopy is Gather for a branch that is about to leave its home.
+	Precopy(context.Context, branch.HostID, *branch.View, *branch.Cut) error
 	// FenceAfter holds some branches' writers while work runs, and then fences them, in one transaction.
 	FenceAfter(ctx context.Context, host branch.HostID, ids []branch.ID, wait time.Duration, work func(context.Context) error) error
-	// FenceAmong does the same for brief work, in a transaction that it may share.
+	// FenceAmong does the same on a connection that it may share.
 	FenceAmong(ctx context.Context, host branch.HostID, ids []branch.ID, wait time.Duration, work func(context.Context) error) error
 	// Witness runs work, and sees to it that no failover of a row host loses what that has committed there.
 	Witness(ctx context.Context, host branch.HostID, work func() error) error
@@ -94,8 +97,12 @@ func (m *Mover) settle(ctx context.Context, from branch.ID) error {
 	}
 	fault.Point("move.decided")
 	fenced := append(idsOf(move.Databases), from)
-	var first errgroup.Group
-	first.Go(func() error { return mishap.Contain(func() error { return m.Rows.Fence(ctx, move.From.Host, fenced) }) })
+	var first, beside errgroup.Group
+	rows := &first
+	if move.To.Relocated { // which was decided by a fence, so this one only tidies up
+		rows = &beside
+	}
+	rows.Go(func() error { return mishap.Contain(func() error { return m.Rows.Fence(ctx, move.From.Host, fenced) }) })
 	if !move.From.ReadOnly {
 		first.Go(func() error {
 			return mishap.Contain(func() error { return owner.HandOver(ctx, m.Index, move.From, move.To) })
@@ -109,7 +116,7 @@ func (m *Mover) settle(ctx context.Context, from branch.ID) error {
 		return err
 	}
 	fault.Point("move.fenced")
-	if err := owner.AwaitArrival(ctx, m.Index, move.From, move.To); err != nil {
+	if err := cmp.Or(owner.AwaitArrival(ctx, m.Index, move.From, move.To), beside.Wait()); err != nil {
 		return err
 	}
 	_, err := m.Manifest.Do(ctx, manifest.Command{Fenced: []branch.ID{from}})

@@ -86,11 +86,14 @@ func (m *Mover) attemptRelocation(ctx context.Context, old *branch.View, name st
 
 	// Nearly all is copied while the writers still run, so that they wait only for what they write meanwhile.
 	var deciding bool
-	err = m.Rows.Gather(ctx, heir.Host, old, early)
+	err = m.Rows.Precopy(ctx, heir.Host, old, early)
 	for _, view := range databases { // the copy of a schema waits until the host has caught up with main
 		if err == nil {
 			err = m.Rows.Gather(ctx, heir.Host, view.Parent, view.Cut)
 		}
+	}
+	if err == nil {
+		err = m.Cutter.Send(ctx, old, databases, heir.Host)
 	}
 	if err == nil {
 		deciding, err = m.whileHeld(ctx, heir, old, databases, wait, func(ctx context.Context) error {

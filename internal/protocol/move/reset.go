@@ -14,7 +14,22 @@ import (
 const decideTimeout = 10 * time.Second
 
 // Reset moves a handle to a new fork of a snapshot.
-func (m *Mover) Reset(ctx context.Context, request *manifest.Request, reset manifest.Reset, snapshot string) (manifest.Branch, error) {
+func (m *Mover) Reset(ctx context.Context, request *manifest.Request, reset manifest.Reset, snapshot string) (moved manifest.Branch, err error) {
+	move := func() (err error) {
+		moved, err = m.reset(ctx, request, reset, snapshot)
+		return err
+	}
+	var view *branch.View
+	m.Manifest.Read(func(s *manifest.State) { view, _ = mayMove(ctx, s, reset.Name) })
+	if view == nil {
+		err = move()
+	} else {
+		err = m.Cutter.SetAside(ctx, view, move)
+	}
+	return moved, err
+}
+
+func (m *Mover) reset(ctx context.Context, request *manifest.Request, reset manifest.Reset, snapshot string) (manifest.Branch, error) {
 	deciding, cancel := m.Host.WithTimeout(ctx, decideTimeout)
 	defer cancel()
 	outcome, err := retry.WhileBusy(deciding, func() (outcome manifest.Outcome, _ error) {
@@ -40,12 +55,18 @@ func (m *Mover) find(ctx context.Context, name string) (view *branch.View, _ err
 		return nil, err
 	}
 	var refusal *branch.Error
-	m.Manifest.Read(func(s *manifest.State) {
-		view, refusal = s.Movable(name)
-		if refusal == nil {
-			refusal = s.MayReach(manifest.BearerOf(ctx), view.Branch)
-		}
-	})
+	m.Manifest.Read(func(s *manifest.State) { view, refusal = mayMove(ctx, s, name) })
+	if refusal != nil {
+		return nil, refusal
+	}
+	return view, nil
+}
+
+func mayMove(ctx context.Context, s *manifest.State, name string) (*branch.View, *branch.Error) {
+	view, refusal := s.Movable(name)
+	if refusal == nil {
+		refusal = s.MayReach(manifest.BearerOf(ctx), view.Branch)
+	}
 	if refusal != nil {
 		return nil, refusal
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/manifest"
 )
 
@@ -30,11 +31,13 @@ const (
 	// A client waits for its branch's move for at most clientWait. It gives up after moveWait if that is slowerBy times what others take.
 	clientWait, moveWait, slowerBy = 15 * time.Second, 3 * time.Second, 3
 	// So many move at once for their clients, and so many unasked. Those that move together share their transactions.
-	hurriedAtOnce, sweptAtOnce = 256, 32
+	hurriedAtOnce, sweptAtOnce = 256, 16
 	// shareWriterWait is brief, since the branch's other writers queue behind it.
 	shareWriterWait = 200 * time.Millisecond
 	// headStart is for the clients that have waited for the promotion: to be moved, and to start backends at their new homes.
-	headStart = 4 * time.Second
+	headStart = 8 * time.Second
+	// After each of its moves a sweep rests so many times as long as that took. An idle branch costs nothing where it is.
+	sweepRest = 2
 	// A branch that has had to stay is tried again after stayFor, and twice as late each time.
 	stayFor, stayAtMost = 2 * time.Second, 10 * time.Minute
 )
@@ -76,19 +79,32 @@ func (m *Mover) Receive(ctx context.Context, view *branch.View, near func() bran
 	if err := m.Rows.Hear(ctx, view.Host); err != nil {
 		return err
 	}
-	if m.displaced(view.Branch) {
-		waiting, cancel := context.WithTimeout(ctx, clientWait)
+	var hurried bool
+	m.Manifest.Read(func(s *manifest.State) { hurried = s.Hurried(view.Branch) })
+	if hurried {
+		waiting, cancel := context.WithTimeout(ctx, fault.Wait("move", clientWait))
 		defer cancel()
 		request := &hurryRequest{Branch: view.Branch, Near: near()}
-		if steward := m.Rows.Steward(view.Host); steward == m.Host.Name() {
-			_, _ = m.hurry(waiting, request)
-		} else if client := m.Host.Client(steward); client != nil {
-			_, _ = hurryMethod.Call(waiting, client, request) // if that fails, the branch is served where it is
-			_ = m.Manifest.Sync(waiting)
+		if !m.hurryAt(waiting, m.Rows.Steward(view.Host), request) { // which may have gone with the machine, and not been missed yet
+			_, _ = m.hurry(waiting, request) // if that fails, the branch is served where it is
 		}
 	}
 	_, err := m.Manifest.View(ctx, view.Branch)
 	return err
+}
+
+// hurryAt reports whether the steward is another node, and has answered or used up the time.
+func (m *Mover) hurryAt(ctx context.Context, steward consensus.NodeName, request *hurryRequest) bool {
+	if steward == m.Host.Name() {
+		return false
+	}
+	client := m.Host.Client(steward)
+	if client == nil {
+		return false
+	}
+	_, err := hurryMethod.Call(ctx, client, request)
+	_ = m.Manifest.Sync(ctx)
+	return err == nil || ctx.Err() != nil
 }
 
 func (m *Mover) displaced(id branch.ID) (displaced bool) {
@@ -204,9 +220,11 @@ func (m *Mover) sweep(ctx context.Context, host branch.HostID) {
 	var views []*branch.View
 	m.Manifest.Read(func(s *manifest.State) { views = s.DisplacedFrom(host) })
 	for some := range slices.Chunk(views, sweptAtOnce) {
+		began := time.Now()
 		for _, d := range m.sharing.underWay() {
 			<-d.late
 		}
+		retry.Sleep(ctx, sweepRest*min(time.Since(began), moveWait))
 		for _, view := range some {
 			if ctx.Err() != nil || !m.displaced(view.Branch) {
 				continue
@@ -236,7 +254,7 @@ func (s *sharing) isSlow(taken time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	alone := s.seated == 1
-	return taken > clientWait || taken > fault.Wait("move", moveWait) && (alone || s.usual > 0 && taken > slowerBy*s.usual)
+	return taken > fault.Wait("move", clientWait) || taken > fault.Wait("move", moveWait) && (alone || s.usual > 0 && taken > slowerBy*s.usual)
 }
 
 // forget lets go of what a sweep has left behind.

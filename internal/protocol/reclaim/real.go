@@ -3,6 +3,7 @@ package reclaim
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +16,7 @@ const dropsAtOnce = 8
 
 // sweepReal drops a server's real databases that no branch has, and marks the branches of any that it has lost.
 func (r *Reclaimer) sweepReal(ctx context.Context, host branch.HostID) {
+	looked := time.Now()
 	r.Manifest.ServerDuty(ctx, host, "drop real databases", interval, paced(func(ctx context.Context) error {
 		var had []branch.RealID
 		for id, on := range r.recorded.Range {
@@ -24,13 +26,14 @@ func (r *Reclaimer) sweepReal(ctx context.Context, host branch.HostID) {
 		}
 		var have map[branch.RealID][]*branch.View
 		r.Manifest.Read(func(s *manifest.State) {
-			if s.HadReal && !s.Severed(host) {
+			if (s.HadReal || time.Since(looked) > manifest.RealWindow) && !s.Severed(host) { // the very first may be an orphan
 				have = s.RealOn(host)
 			}
 		})
 		if have == nil {
 			return nil
 		}
+		looked = time.Now()
 		server, err := r.Rows.Real(ctx, host)
 		if err != nil {
 			return err

@@ -47,6 +47,8 @@ type Reclaimer struct {
 	Rows     Rows
 	Blobs    map[index.Space]*blob.Store
 	Vacuums  VacuumLimits
+	// Around returns a branch.Revertible's.
+	Around func(context.Context, *branch.Undo) ([]string, error)
 
 	nextHorizon *branch.Horizon
 	fencing     sync.Map // a *share.Round for each server
@@ -112,6 +114,7 @@ func (r *Reclaimer) prune(ctx context.Context) error {
 		if fault.Planted("prune-live-cuts") {
 			retention.Cuts = nil
 		}
+		r.survey(ctx, retention)
 		pruned = errors.Join(r.Index.Prune(ctx, retention), r.Rows.Prune(ctx, branch.MainHost, retention))
 	}
 	rows, rowsErr := r.Rows.Horizon(ctx, branch.MainHost)
@@ -126,7 +129,8 @@ func (r *Reclaimer) prune(ctx context.Context) error {
 // pruneHost does for a row host what prune does for main's server, at the host's own pace.
 func (r *Reclaimer) pruneHost(ctx context.Context, host branch.HostID) {
 	var next *branch.Horizon
-	r.Manifest.ServerDuty(ctx, host, "prune", interval, paced(func(ctx context.Context) error {
+	r.Manifest.ServerDuty(ctx, host, "prune", fault.Wait("host_reclaim", interval), paced(func(ctx context.Context) error {
+		fault.Point("reclaim.before.host")
 		if next != nil {
 			if _, err := r.Manifest.Do(ctx, manifest.Command{Horizon: next}); err != nil {
 				return err

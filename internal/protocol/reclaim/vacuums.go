@@ -70,7 +70,9 @@ func (l VacuumLimits) enforce(ctx context.Context, server *realdb.Server, have m
 	}
 	for _, v := range vacuums {
 		if beyond[v.Database] || v.Memory > l.Memory || v.Age > longestVacuum {
-			beyond[v.Database] = true
+			if v.Database.IsSet() {
+				beyond[v.Database] = true
+			}
 			failures = errors.Join(failures, server.EndVacuum(ctx, v))
 		}
 	}
@@ -86,8 +88,8 @@ func (l VacuumLimits) enforce(ctx context.Context, server *realdb.Server, have m
 func byOwner(have map[branch.RealID][]*branch.View) map[branch.ID][]branch.RealID {
 	owned := map[branch.ID][]branch.RealID{}
 	for id, views := range have {
-		if view := views[0]; !view.Database.Shared {
-			owned[view.Owner()] = append(owned[view.Owner()], id)
+		if len(views) > 0 && !views[0].Database.Shared {
+			owned[views[0].Owner()] = append(owned[views[0].Owner()], id)
 		}
 	}
 	return owned

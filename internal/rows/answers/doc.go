@@ -17,8 +17,16 @@
 //	walk.go     the query, and the loops that carry it out
 //	compose.go  what a branch gives those, and what they wait for
 //	pages.go    pages of main (page.go), and a log of how its cuts differ; copies.go, forget.go and whole.go decide how much is held
+//	past.go     what a draft fetches once that log has forgotten its cut
+//	collate.go  the order of texts
 //	layer.go    what branches wrote
 //	fetch.go    the queries that bring all that; lane.go carries those that a read waits for
+//
+// From the same rows it can work out a write of one row, and keep a transaction of those until its commit:
+//
+//	change.go   the write, and its constraints; reader.go reads its values, and reserve.go draws its keys
+//	draft.go    the transaction, and why it needs no locks
+//	store.go    the commit
 //
 // Whenever anything is in doubt, the statement goes to PostgreSQL.
 package answers

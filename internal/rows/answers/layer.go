@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// A layer is the rows that some branches have written, the nearest version of each. It never changes. A nil layer has none.
+// A layer is the rows that some branches have written, the nearest version of each. Only a branch's own ever changes, under its lock. A nil layer has none.
 type layer struct {
 	keys  [4]uint64 // a bit for each of its keys' first columns, so that most probes touch nothing else
 	by    []listing // by watched column, for those that are Searched. The first, which is the key's, has deletions too.
@@ -42,7 +42,7 @@ func newLayer(table *Table, versions []version) *layer {
 		seen[string(v.row.key(table))] = true
 		n, _ := v.row.number(table, 0)
 		l.keys[uint8(n)/64] |= 1 << (uint8(n) % 64)
-		l.bytes += 32 + cap(v.row) + 16*len(table.Searched)
+		l.bytes += v.size(table)
 		for _, column := range table.Searched {
 			if n, ok := v.row.number(table, column); ok && (column == 0 || !v.deleted) {
 				entries[column] = append(entries[column], entry{n, v})
@@ -60,6 +60,36 @@ func newLayer(table *Table, versions []version) *layer {
 	return l
 }
 
+// with puts a version in the place of any that its key has. The layer may be changed.
+func (l *layer) with(table *Table, v version) *layer {
+	if l == nil {
+		return newLayer(table, []version{v})
+	}
+	key, _ := v.row.number(table, 0)
+	l.keys[uint8(key)/64] |= 1 << (uint8(key) % 64)
+	var old *version
+	for _, other := range l.by[0].within(key, key) {
+		if string(other.row.key(table)) == string(v.row.key(table)) {
+			old = other
+			l.bytes -= old.size(table)
+		}
+	}
+	l.bytes += v.size(table)
+	for _, column := range table.Searched {
+		by := &l.by[column]
+		if i := slices.Index(by.versions, old); i >= 0 {
+			by.numbers, by.versions = slices.Delete(by.numbers, i, i+1), slices.Delete(by.versions, i, i+1)
+		}
+		if n, ok := v.row.number(table, column); ok && (column == 0 || !v.deleted) {
+			i, _ := slices.BinarySearch(by.numbers, n)
+			by.numbers, by.versions = slices.Insert(by.numbers, i, n), slices.Insert(by.versions, i, &v)
+		}
+	}
+	return l
+}
+
+func (v *version) size(table *Table) int { return 32 + cap(v.row) + 16*len(table.Searched) }
+
 func (by *listing) within(low, high int64) []*version {
 	first, _ := slices.BinarySearch(by.numbers, low)
 	end := first
@@ -73,7 +103,7 @@ func (l *layer) mayHave(key int64) bool { return l.keys[uint8(key)/64]&(1<<(uint
 
 func (l *layer) hides(table *Table, r row) bool {
 	n, _ := r.number(table, 0)
-	return l.mayHave(n) && slices.ContainsFunc(l.by[0].within(n, n), func(v *version) bool { return string(v.row.key(table)) == string(r.key(table)) })
+	return l != nil && l.mayHave(n) && slices.ContainsFunc(l.by[0].within(n, n), func(v *version) bool { return string(v.row.key(table)) == string(r.key(table)) })
 }
 
 // over lays the layer over found[from:], which is what a probe finds beneath it.

@@ -31,10 +31,11 @@ const maxMarked = 2 << 10
 var poolSettings = map[string]string{
 	"enable_seqscan": "off", "enable_bitmapscan": "off", "enable_hashjoin": "off", "enable_mergejoin": "off", "max_parallel_workers_per_gather": "0",
 	"plan_cache_mode": "force_generic_plan", "lock_timeout": "100ms", "statement_timeout": loadTimeout.String(),
+	"idle_in_transaction_session_timeout": "2s", // so that a door which stalls while it stores drafts gives their branches up
 }
 
-// poolSize leaves connections for the fetches that reads wait for, whatever loads run.
-const poolSize = maxLoads + 2
+// poolSize leaves connections for the fetches that reads wait for, whatever loads and commits run.
+const poolSize = maxTrips + MaxStores
 
 // openPool does no I/O. The pool lasts as long as ctx and the store.
 func openPool(ctx context.Context, store *rowstore.Store) *conns.Pool {

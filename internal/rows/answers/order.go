@@ -2,6 +2,7 @@ package answers
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -11,7 +12,7 @@ type Ordering func(a, b []byte) (order int, ok bool)
 
 // OrderingOf returns nil for a column whose order the door cannot know, such as one with a collation.
 func OrderingOf(c *schema.Column) Ordering {
-	if kind := KindOf(c); kind == Integer || kind == UUID {
+	if kind := KindOf(c); kind == Integer || kind == UUID || kind == Text && strings.HasSuffix(c.Collation, `"C"`) {
 		return kind.Ordering
 	}
 	switch TypeOf(c) {
@@ -36,10 +37,11 @@ func compareTimes(a, b []byte) (int, bool) {
 type Sort struct {
 	Cell
 	By                     Ordering
+	Collated               bool // in place of that; see collate.go
 	Descending, NullsFirst bool
 }
 
-func (s Sort) compare(a, b []byte) (order int, ok bool) {
+func (s Sort) compare(a, b []byte, known ranks) (order int, ok bool) {
 	switch {
 	case a == nil && b == nil:
 		return 0, true
@@ -49,6 +51,9 @@ func (s Sort) compare(a, b []byte) (order int, ok bool) {
 		return 1, true
 	case s.Descending:
 		a, b = b, a
+	}
+	if s.Collated {
+		return known.compare(a, b)
 	}
 	return s.By(a, b)
 }

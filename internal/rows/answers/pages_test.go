@@ -27,7 +27,8 @@ func showEveryCut(t *testing.T, bits int) {
 	})
 	random := rand.New(rand.NewPCG(1, 2))
 	number := func(n int) []byte { return strconv.AppendInt(nil, int64(random.IntN(n)-n/2), 10) }
-	account := &copies{most: 1 << 40, all: map[copyKey]*tableCopy{}}
+	account := &copies{all: map[copyKey]*tableCopy{}}
+	account.limit.Store(1 << 40)
 	c, cuts, answered, notes := account.of(table, "", bits), []map[string]row{{}}, 0, 0
 	matching := func(p *probe, at epoch) []row {
 		return slices.DeleteFunc(slices.Collect(maps.Values(cuts[at])), func(r row) bool { return !p.finds(table, r) })
@@ -102,7 +103,8 @@ func TestAnOldCutOutlivesChangesThatNobodyReads(t *testing.T) {
 	version := func(id int, at epoch) row {
 		return appendRow(nil, [][]byte{[]byte(strconv.Itoa(id)), []byte(strconv.Itoa(int(at)))}, false)
 	}
-	account := &copies{most: 2 << 20, all: map[copyKey]*tableCopy{}}
+	account := &copies{all: map[copyKey]*tableCopy{}}
+	account.limit.Store(2 << 20)
 	account.sweeping.Store(true) // so that only this goroutine does
 	c, hot := account.of(table, "", smallPageBits), &probe{span{0, 0, 0}, []byte("0")}
 	c.fill(address{}, "", []rows{rows(nil).with(version(0, 0))}, 0)
@@ -119,5 +121,5 @@ func TestAnOldCutOutlivesChangesThatNobodyReads(t *testing.T) {
 		require.Equal(t, nothing, lack, "at epoch %d", c.last)
 		require.Equal(t, []row{version(0, 0)}, found)
 	}
-	require.LessOrEqual(t, account.bytes.Load(), account.most)
+	require.LessOrEqual(t, account.bytes.Load(), account.most())
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -70,6 +71,8 @@ type Table struct {
 	Kinds      []Kind           // of each of those
 	Searched   []int            // those of them by which an index finds any row
 	Held       []*schema.Column // the watched ones, and then all others that a door can hold as text. Empty if it can hold no row.
+
+	stores atomic.Pointer[storeQueries]
 }
 
 // TableOf picks the columns to watch.
@@ -141,8 +144,9 @@ type Value struct {
 
 // A Write is a statement that changes rows of just one table, and returns the Watched columns of each as hidden results.
 type Write struct {
-	Table *Table
-	Set   []int // the watched columns whose earlier values it does not return
+	Table  *Table
+	Set    []int   // the watched columns whose earlier values it does not return
+	Change *Change // if it has one
 }
 
 // Params gives the value of $n, or nil, and whether that is in binary.

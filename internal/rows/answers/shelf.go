@@ -3,13 +3,14 @@ package answers
 import (
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 )
 
 // shelves hold the entries. Half of all reads put one, which a general cache made cost
 // as much as a hit saves: each write there wakes a goroutine to do its bookkeeping.
 type shelves struct {
 	each  [64]shelf
-	bytes int // that one generation of one shelf may hold
+	bytes atomic.Int64 // that one generation of one shelf may hold
 }
 
 // A shelf has two generations. When the young one is full, the old one is dropped, but for what has been used since.
@@ -36,7 +37,7 @@ func (s *shelves) get(question *Question, within scope) *entry {
 		return nil
 	}
 	if !young {
-		sh.put(key, e, s.bytes)
+		sh.put(key, e, int(s.bytes.Load()))
 	}
 	return e
 }
@@ -45,7 +46,24 @@ func (s *shelves) put(within scope, e *entry) {
 	sh, key := s.find(&e.question, within)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	sh.put(key, e, s.bytes)
+	sh.put(key, e, int(s.bytes.Load()))
+}
+
+// resize drops the generations that no longer fit.
+func (s *shelves) resize(bytes int64) {
+	limit := bytes / 2 / int64(len(s.each))
+	if s.bytes.Swap(limit) <= limit {
+		return
+	}
+	for i := range s.each {
+		sh := &s.each[i]
+		sh.mu.Lock()
+		sh.old = nil
+		if int64(sh.bytes) > limit {
+			sh.young = nil
+		}
+		sh.mu.Unlock()
+	}
 }
 
 func (s *shelves) clear() {

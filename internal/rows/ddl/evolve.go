@@ -25,6 +25,7 @@ type evolution struct {
 	opening  []Step // Tine's own, before all others
 	trusted  []Step
 	rebuilds []rebuild
+	rekeys   bool // some of those are for a changed enum
 	attached *attachment
 	fills    []*schema.View
 	last     []Step // under the new one
@@ -65,7 +66,7 @@ func (e *evolution) run(ctx context.Context) (err error) {
 	if err := evolve(ctx, e, func(c *schema.Catalog) *[]*schema.Table { return &c.Tables }, e.evolveTable); err != nil {
 		return err
 	}
-	if err := e.followTypes(); err != nil {
+	if err := e.followTypes(ctx); err != nil {
 		return err
 	}
 	if err := e.applyDefaults(ctx); err != nil {

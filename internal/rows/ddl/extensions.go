@@ -138,12 +138,7 @@ func (m *Merge) extensions(merged *schema.Catalog) {
 	}
 }
 
-// NewExtensions returns the statements that give main those which it has not had from the source.
-func (m *Merge) NewExtensions(merged *schema.Catalog) (statements []string) {
-	for _, e := range merged.Extensions {
-		if !slices.Contains(m.Base.Extensions, e) {
-			statements = append(statements, e.Create())
-		}
-	}
-	return statements
+// NewExtensions returns those that main has not had from the source.
+func (m *Merge) NewExtensions(merged *schema.Catalog) []schema.Extension {
+	return slices.DeleteFunc(slices.Clone(merged.Extensions), func(e schema.Extension) bool { return slices.Contains(m.Base.Extensions, e) })
 }

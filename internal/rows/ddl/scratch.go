@@ -169,7 +169,7 @@ func (l loan) rank(s *scratch) int {
 // lend calls fn with a holding that has all of the loan's selection.
 func (p *Planner) lend(ctx context.Context, l loan, fn func(*holding) error) error {
 	if l.hasCode() {
-		return patiently(ctx, func(ctx context.Context) error { return p.lendOne(ctx, l, fn) })
+		return Patiently(ctx, func(ctx context.Context) error { return p.lendOne(ctx, l, fn) })
 	}
 	return p.lendOne(ctx, l, fn)
 }

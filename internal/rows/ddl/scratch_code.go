@@ -35,8 +35,8 @@ func WithPatience(ctx context.Context, patience Patience) context.Context {
 	return context.WithValue(ctx, patienceKey{}, patience)
 }
 
-// patiently runs fn, and cancels it if the caller's Patience runs out.
-func patiently(ctx context.Context, fn func(context.Context) error) error {
+// Patiently runs fn, and cancels it if the caller's Patience runs out.
+func Patiently(ctx context.Context, fn func(context.Context) error) error {
 	patience, given := ctx.Value(patienceKey{}).(Patience)
 	if !given {
 		return fn(ctx)

@@ -145,7 +145,7 @@ func alwaysFits(t *schema.Table, index *schema.Index) bool {
 // trigger or constraint of the user's firing, and the steps that move them.
 func (e *evolution) transition() (*schema.Catalog, []Step) {
 	catalog := *e.Catalog
-	catalog.Tables = nil
+	catalog.Tables, catalog.Types = nil, slices.Concat(catalog.Types, e.successors())
 	catalog.Sequences = slices.Clone(catalog.Sequences)
 	for _, sequence := range e.next.Sequences {
 		if schema.Counterpart(e.Catalog.Sequences, sequence) == nil {

@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strconv"
@@ -41,11 +43,13 @@ func literals(values []string) string {
 }
 
 // followTypes moves the columns of a changed enum to its new real type.
-func (e *evolution) followTypes() error {
+func (e *evolution) followTypes(ctx context.Context) error {
 	for i, table := range e.next.Tables {
 		e.next.Tables[i] = rebind(table, e.Catalog, e.next)
 		if slices.ContainsFunc(e.next.Tables[i].KeyColumns(), func(c *schema.Column) bool { return c.Extra }) {
-			return refuse("changing an enum that is part of the key of table %q is not supported", table.Name.Name)
+			if err := e.rekey(ctx, schema.Counterpart(e.Catalog.Tables, table), table, e.next.Tables[i]); err != nil {
+				return err
+			}
 		}
 	}
 	for i, view := range e.next.Views {
@@ -55,6 +59,45 @@ func (e *evolution) followTypes() error {
 		}
 	}
 	return nil
+}
+
+// rekey copies a table whose key has a changed enum, since the side tables know a row by fields that cannot change their type.
+func (e *evolution) rekey(ctx context.Context, original, unbound, next *schema.Table) error {
+	if original.HasRules || original.Inherited || len(original.Inherits) > 0 || original.RowSecurity || original.PartitionBy != "" {
+		return refuse("changing an enum that is part of the key of table %q is not supported", next.Name.Name)
+	}
+	r := rebuild{from: original, to: next, values: map[string]string{}}
+	for i, c := range next.Columns {
+		r.values[c.Name] = schema.Quote(c.Name)
+		if c.Stored != unbound.Columns[i].Stored {
+			name, array := schema.SplitName(declared(&c))
+			r.values[c.Name] = fmt.Sprintf("CAST(%s AS %s%s)", strings.Join(c.Convert, schema.Quote(c.Name)), successorOf(name).SQL(), array)
+		}
+	}
+	if empty, err := e.relyOnEmpty(ctx, original); err != nil {
+		return err
+	} else if empty {
+		return e.replaceSideTable(ctx, next)
+	}
+	e.rekeys = true
+	return e.rebuild(ctx, r)
+}
+
+// successorOf names the next form of a changed enum, while rows are copied from the last.
+func successorOf(enum schema.Name) schema.Name {
+	return schema.Name{Schema: enum.Schema, Name: fmt.Sprintf("next %.8x", sha256.Sum256([]byte(enum.Name)))}
+}
+
+// successors returns those forms.
+func (e *evolution) successors() (types []*schema.Type) {
+	for i, enum := range e.next.Types {
+		if e.rekeys && enum.Kind == "e" && !slices.Contains(e.Catalog.Types, enum) {
+			next := *enum
+			next.Object = schema.Object{Name: successorOf(enum.Name), OID: uint32(len(e.rebuilds) + i + 1)}
+			types = append(types, &next)
+		}
+	}
+	return types
 }
 
 // givesWay reports whether a column has a branch's copy of one of main's types, where a merge has brought main's own again.

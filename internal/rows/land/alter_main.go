@@ -199,7 +199,7 @@ func (st *staging) migrate(ctx context.Context, owner string, m *ddl.Merge, merg
 		st.Conflicts = m.Conflicts
 		return nil
 	}
-	if err := st.createExtensions(ctx, owner, m, merged); err != nil {
+	if err := st.createExtensions(ctx, owner, m, merged); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
 	st.reorder(merged)

@@ -194,7 +194,7 @@ func violation(store branch.Store, err error) (branch.Conflict, bool) {
 	if !ok || !slices.Contains(classes, refusal.Code[:2]) && refusal.Code != sqlstate.Denied {
 		return branch.Conflict{}, false
 	}
-	conflict := branch.Conflict{Store: store, Kind: branch.Constraint, Key: cmp.Or(schema.Unhide(refusal.ConstraintName, nil), refusal.ColumnName), Detail: schema.Unhide(refusal.Message, nil)}
+	conflict := branch.Conflict{Store: store, Kind: branch.Constraint, Key: cmp.Or(schema.Bare(refusal.ConstraintName), refusal.ColumnName), Detail: schema.Unhide(refusal.Message, nil)}
 	conflict.Base, conflict.Ours, conflict.Theirs = orNull(nil), orNull(nil), orNull(nil)
 	if refusal.TableName != "" {
 		conflict.Table = schema.Name{Schema: refusal.SchemaName, Name: refusal.TableName}.Display()

@@ -64,15 +64,20 @@ func (j *judgment) noteBirth(record *ancestry.Record, outcome ancestry.Outcome) 
 		if j.displaces() {
 			record.Displaced = uint64(j.Plan.ID)
 		}
-	} else if outcome == ancestry.Kept && j.rivals && j.verdict == ancestry.Conflict { // the row that it rejects can now be a base
+	} else if outcome == ancestry.Kept && j.prefers(j.theirs) { // the row that it rejects can now be a base
 		record.Displaced = uint64(j.Plan.ID)
 	}
+}
+
+// prefers reports whether a choice of one side leaves a row, with what may be another in its past.
+func (j *judgment) prefers(side births) bool {
+	return side.shown != nil && j.rivals && j.verdict == ancestry.Conflict && !j.vacant
 }
 
 // displaces reports whether taking the source's row does. So does the revert of such a choice, and an earlier one that arrives only now.
 func (j *judgment) displaces() bool {
 	ours, theirs := j.ours.displaced, j.theirs.displaced
-	return j.rivals && j.verdict == ancestry.Conflict || ours < theirs && (ours != 0 || j.Plan.Undo != nil)
+	return j.prefers(j.ours) || ours < theirs && (ours != 0 || j.Plan.Undo != nil)
 }
 
 // displacedSince reports whether either side's row may have been, since some bases. Its arguments are as for keepsRow.

@@ -236,7 +236,7 @@ func (ck *checker) foreignKeyRules(table *schema.Table, part schema.Partition, k
 // But main takes none from a branch, which could have dropped the key to write them.
 func (of *offer) sparingParent(query foreignKeyQuery, key schema.ForeignKey) *foreignKeyEnd {
 	child, parent := query.Child.Landing, schema.Counterpart(of.ours.Tables, query.Parent.Rows.Table)
-	if !strings.HasSuffix(key.Definition, " NOT VALID") || of.target.IsMainNow() && of.plan.Undo == nil || child == nil || child.Joining() ||
+	if !isNotValid(key) || of.target.IsMainNow() && of.plan.Undo == nil || child == nil || child.Joining() ||
 		parent == nil || of.excluded[parent.Serial()] || query.Parent.Scope != "" {
 		return nil
 	}

@@ -30,6 +30,8 @@ const (
 	changeBytes, freeChanges = 2 << 20, 16
 	// copyWeight is how much longer it takes to copy a table to its history than to index it.
 	copyWeight = 6
+	// historyBytes is what a row of a converted table's history counts for, beyond the first freeHistory. Its new side tables inherit the keys.
+	historyBytes, freeHistory = 256, 50_000
 	// lockTries is how often a merge asks for its locks before it gives up what it has built.
 	lockTries = 10
 )
@@ -70,6 +72,12 @@ func (st *staging) limitLocking(ctx context.Context, m *ddl.Merge, merged *schem
 		if err != nil {
 			return err
 		}
+		if rows, err := st.inheritedHistory(ctx, chore, merged); err != nil {
+			return err
+		} else if rows > freeHistory {
+			locked += (rows - freeHistory) * historyBytes
+			work = append(work, fmt.Sprintf("%s: passing on %d rows of history", chore.Relation.Display(), rows))
+		}
 		if can, err := st.canPrepare(ctx, chore.Ahead, size); err != nil {
 			return err
 		} else if !can {
@@ -108,6 +116,18 @@ func (tx *transaction) weigh(ctx context.Context, chore ddl.Chore) (int64, error
 		return size * copyWeight, err
 	}
 	return size, err
+}
+
+// inheritedHistory returns about how many rows of history and origins a chore passes on to a table's new side tables. See tine.succeed.
+func (st *staging) inheritedHistory(ctx context.Context, chore ddl.Chore, merged *schema.Catalog) (int64, error) {
+	table := st.found.Table(chore.Relation)
+	if chore.Copy != ddl.MayCopyAhead || table == nil || len(table.Key) == 0 || schema.Counterpart(merged.Tables, table) == nil {
+		return 0, nil
+	}
+	const counted = 1_000_000 // beyond which the statistics will do
+	return ask.One[int64](ctx, st.conn, `SELECT sum(CASE WHEN n < $2 THEN n ELSE greatest(n, pg_stat_get_live_tuples(side::regclass)) END)::int8
+		FROM unnest($1::text[]) side, CAST(tine.glance(format('SELECT count(*) FROM (SELECT FROM %s LIMIT %s) r', side, $2::int8)) AS int8) n`,
+		[]string{table.History(), table.Origins()}, counted)
 }
 
 func (tx *transaction) canPrepare(ctx context.Context, p *ddl.Preparation, size int64) (bool, error) {

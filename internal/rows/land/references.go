@@ -119,6 +119,8 @@ func (ck *checker) referenceRules(own rule, query foreignKeyQuery, key schema.Fo
 		return rules
 	} else if rewritten || !sameKeyTypes(ours, parent.Rows.Table) {
 		return append(rules, ck.unmarkedRules(own, q)...)
+	} else if !q.ByKey() && q.Parents.Forgets() { // the key is later than the reverted merge, so the source's values named no row
+		return rules
 	}
 	switch {
 	case parent.Landing == nil, child.landsWhole():

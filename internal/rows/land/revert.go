@@ -3,6 +3,8 @@ package land
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
@@ -21,8 +23,33 @@ func (st *staging) noteWritten(ctx context.Context) (err error) {
 		st.Written.Generation, err = describedBy(ctx, st.conn, st.xid)
 	} else if st.altering() {
 		st.Written.Generation, err = st.target.Generation(ctx, st.conn)
+	} else if st.target.IsMainNow() {
+		st.Written.Narrow, st.Written.Whole = true, searchedParents(st.theirs)
 	}
 	return err
+}
+
+// searchedParents returns the side tables in which a revert may look for any row as it was: those of the parents
+// of a foreign key that is not valid, or that refers to other columns than their key. See sparingParent and referenceRules.
+func searchedParents(catalog *schema.Catalog) (ids []int64) {
+	for _, table := range catalog.Tables {
+		for _, part := range table.Parts() {
+			for _, key := range part.ForeignKeys {
+				if parent := catalog.Table(key.Parent); parent != nil && (isNotValid(key) || !slices.Equal(key.ParentColumns, parent.Key)) {
+					ids = append(ids, parent.ID)
+				}
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+func isNotValid(key schema.ForeignKey) bool { return strings.HasSuffix(key.Definition, " NOT VALID") }
+
+// Forgets reports whether the landing is a revert that may no longer have the source's values of the rows which main has updated since.
+func (l *landing) Forgets() bool {
+	return l.Undo != nil && l.Undo.Rows.Narrow && !slices.Contains(l.Undo.Rows.Whole, l.Ours.ID)
 }
 
 // describedBy stands for what one transaction has made of main's schema. The rest may change before the merge takes its cut.

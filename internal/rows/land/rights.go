@@ -138,13 +138,9 @@ func (st *staging) grant(ctx context.Context, owner string, grants []schema.Gran
 		if g.Maker != "" && g.Defaults == "" && g.Maker != owner { // another role has made the object
 			continue
 		}
-		if g.Defaults != "" && g.Part.Schema == "" {
-			maker := cmp.Or(g.Maker, grantor)
-			if own, err := ask.One[bool](ctx, st.conn, makesOwnObjects, maker); err != nil {
+		if g.Defaults != "" {
+			if err := st.vetDefaults(ctx, grantor, g); err != nil || len(st.Conflicts) > 0 {
 				return err
-			} else if own {
-				st.refuse("", "default privileges", "those of role "+maker+" for all schemas would reach Tine's own objects; use IN SCHEMA, or make this change on main yourself")
-				return nil
 			}
 		}
 		if _, err := st.confine(ctx, grantor, kindDDL, statement); err != nil {
@@ -164,6 +160,24 @@ func (st *staging) grant(ctx context.Context, owner string, grants []schema.Gran
 		}
 	}
 	return st.closeCells(ctx)
+}
+
+// vetDefaults refuses default privileges that would reach further than the owner's own objects, and those of its roles.
+func (st *staging) vetDefaults(ctx context.Context, owner string, g schema.Grant) error {
+	maker := cmp.Or(g.Maker, owner)
+	member, err := ask.One[bool](ctx, st.conn, script("memberships")+`SELECT $2::name IN (SELECT pg_get_userbyid(role) FROM memberships)`, owner, maker)
+	if err != nil {
+		return err
+	}
+	own, err := ask.One[bool](ctx, st.conn, makesOwnObjects, maker)
+	switch {
+	case err != nil:
+	case own && g.Part.Schema == "":
+		st.refuse("", "default privileges", "those of role "+maker+" for all schemas would reach Tine's own objects; use IN SCHEMA, or make this change on main yourself")
+	case !member:
+		st.refuse("", "default privileges", "the tables' owner "+owner+" has not been made a member of role "+maker+"; make this change on main yourself")
+	}
+	return err
 }
 
 // makesOwnObjects asks whether Tine makes its tables, schemas and functions as a role.

@@ -77,7 +77,7 @@ type judgment struct {
 	ours      births
 	theirs    births
 	arriving  *ancestry.Birth // what the target records if it takes the source's row
-	rivals    bool            // each side has a row, and they may be different ones
+	rivals    bool            // the sides' rows may be different ones, and so may one that a side has deleted
 	displaced bool            // see displacedSince
 }
 
@@ -220,7 +220,7 @@ func (q pastsQuery) judge(found rowPasts, horizon ancestry.Horizon) (_ *judgment
 	j, kept := &judgment{Key: ancestry.Key{Plan: q.plan}, ours: born[0], theirs: born[1]}, versions[3:]
 	if !q.Landing.whole { // whose marks are not read
 		j.arriving = horizon.Arriving(born[0].shown, born[1].onMain)
-		j.rivals = born[0].shown != nil && born[1].shown != nil && !horizon.SameRow(born[0].shown, born[1].shown)
+		j.rivals = !horizon.SameRow(born[0].shown, born[1].shown)
 	}
 	if !q.Quick && versions[0].Copies != nil {
 		j.stamps = versions[0].Stamps()

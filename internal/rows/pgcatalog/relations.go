@@ -88,6 +88,9 @@ func (c *Catalogs) Relation(t *rewrite.Translation, name schema.Name) (string, e
 			}
 			return fmt.Sprintf("SELECT %s FROM %s WHERE %[3]s < 16384 AND %[3]s <> 2200 OR %[3]s IN (SELECT oid FROM %s.pg_namespace) OFFSET 0", columns, name.SQL(), namespace, own.base), nil
 		}
+		if references[name.Name] != nil {
+			return c.referringToOwn(t, name, columns)
+		}
 		if i := slices.IndexFunc(c.tables, func(c table) bool { return c.Name == name.Name }); i >= 0 {
 			own, err := c.copyFor(t)
 			if err != nil {
@@ -103,4 +106,25 @@ func (c *Catalogs) Relation(t *rewrite.Translation, name schema.Name) (string, e
 		return t.Query(definition)
 	}
 	return "", nil
+}
+
+// references lists, for the uncopied catalogs whose objects are in no schema, the columns that refer to a copied one.
+var references = map[string]map[string][]string{
+	"pg_cast":      {"pg_type": {"castsource", "casttarget"}, "pg_proc": {"castfunc"}},
+	"pg_transform": {"pg_type": {"trftype"}, "pg_proc": {"trffromsql", "trftosql"}},
+}
+
+// referringToOwn selects the rows of such a catalog that refer only to what the branch has. The others are Tine's, or newer than the branch.
+func (c *Catalogs) referringToOwn(t *rewrite.Translation, name schema.Name, columns string) (string, error) {
+	own, err := c.copyFor(t)
+	if err != nil {
+		return "", err
+	}
+	var conditions []string
+	for _, referred := range c.tables {
+		for _, column := range references[name.Name][referred.Name] {
+			conditions = append(conditions, fmt.Sprintf("(%[1]s::pg_catalog.oid < 16384 OR %[1]s::pg_catalog.oid IN (SELECT own.oid FROM (%s) own))", column, own.whole(referred, "*")))
+		}
+	}
+	return fmt.Sprintf("SELECT %s FROM %s WHERE %s OFFSET 0", columns, name.SQL(), strings.Join(conditions, " AND ")), nil
 }

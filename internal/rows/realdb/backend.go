@@ -7,13 +7,14 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -22,10 +23,11 @@ import (
 
 // A Login asks for a session.
 type Login struct {
-	Database  *branch.View // which is real, and not shared
+	Database  *branch.View // which is real, and not shared unless it is a snapshot's
 	User      string       // that the client logged in as
 	Settings  map[string]string
 	TempBytes int64
+	Turn      int64 // in which the session comes back, or zero; see vacate.go
 }
 
 // A Backend is one session's process. Its connection is ready for a query, and is the caller's to use.
@@ -35,96 +37,165 @@ type Backend struct {
 	Owner   string // the role that its statements run as
 	Started string // with PID, names the process even across a failover
 
-	server *Server
-	at     *site
-	login  string
+	server  *Server
+	at      *site
+	login   string
+	viewing bool // its database is a copy of a snapshot's, for this session alone
 }
 
 // simply runs a statement that is made for one use.
 const simply = pgx.QueryExecModeExec
 
-var errCrowded = sqlstate.Hinted(sqlstate.Errorf(sqlstate.TooManyConnections, "the branch's server is nearly at its max_connections"),
-	"Each session in a real database takes one.")
+// ErrCrowded refuses a login until some of the server's sessions have ended.
+var ErrCrowded = sqlstate.Hinted(sqlstate.Errorf(sqlstate.TooManyConnections, "the branch's server is nearly at its max_connections"),
+	"Each session that is at work in a real database takes one.")
 
-// Connect waits for any fork that is copying the branch's databases. It returns branch.ErrDiscarded if the database has been fenced.
+// Connect makes one attempt. It returns branch.ErrBusy if the turn is not the login's, and branch.ErrDiscarded if the database has been fenced.
 func (s *Server) Connect(ctx context.Context, l Login) (*Backend, error) {
 	at, err := s.locate(ctx)
 	if err != nil {
 		return nil, err
 	}
-	backend, err := retry.WhileBusy(ctx, func() (*Backend, error) {
-		login := fmt.Sprintf("%s_b%d_%s", at.Role, l.Database.Owner(), strings.ToLower(rand.Text()[:16])) // so that pg_stat_activity shows the branch
-		b := &Backend{Name: at.name(l.Database.Database.Real), Owner: at.Role, server: s, at: at, login: login}
-		conn, err := b.dial(ctx, l)
-		if err != nil {
+	b := s.newBackend(at, l.Database.Owner(), at.name(l.Database.Database.Real))
+	if l.Database.ReadOnly {
+		if err := b.view(ctx, l); err != nil {
 			return nil, err
-		}
-		if err := b.admit(ctx, l, conn); err != nil {
-			_ = conn.Close(ctx)
-			b.dropRole(ctx)
-			return nil, err
-		}
-		return b, nil
-	})
-	if err != nil { // a fence ends the process, at any step
-		if fenced, _ := ask.One[bool](ctx, s.store.Pool(), `SELECT tine.fenced($1::int8)`, int64(l.Database.Branch)); fenced {
-			return nil, branch.ErrDiscarded
 		}
 	}
-	return backend, err
+	conn, err := b.dial(ctx, l)
+	if err == nil {
+		if err = b.admit(ctx, l, conn); err == nil {
+			return b, nil
+		}
+		_ = conn.Close(ctx)
+		err = b.unlessRoleIsLost(ctx, err)
+		b.dropRole(ctx)
+	}
+	b.dropView(ctx)
+	// A fence ends the process, at any step.
+	if fenced, _ := ask.One[bool](ctx, s.store.Pool(), `SELECT tine.fenced($1::int8)`, int64(l.Database.Branch)); fenced {
+		return nil, branch.ErrDiscarded
+	}
+	return nil, err
+}
+
+// view makes a copy for a session in a snapshot. A function can get past any setting that forbids writes, and then changes only that.
+func (b *Backend) view(ctx context.Context, l Login) (err error) {
+	if b.server.Crowded(ctx) {
+		return ErrCrowded
+	}
+	b.Name, err = b.server.createPassing(ctx, Request{Template: l.Database.Database.Real, Inherited: true, Most: math.MaxInt, TempBytes: l.TempBytes})
+	b.viewing = err == nil
+	return err
+}
+
+func (b *Backend) dropView(ctx context.Context) {
+	if b.viewing {
+		b.server.dropPassing(ctx, b.Name)
+	}
+}
+
+func (s *Server) newBackend(at *site, owner branch.ID, database string) *Backend {
+	login := fmt.Sprintf("%s_b%d_%s", at.Role, owner, strings.ToLower(rand.Text()[:16])) // so that pg_stat_activity shows the branch
+	return &Backend{Name: database, Owner: at.Role, server: s, at: at, login: login}
+}
+
+// crowdLasts is how long an answer of Crowded is kept.
+const crowdLasts = time.Second
+
+// Crowded reports whether a login would have had to wait, a moment ago.
+func (s *Server) Crowded(ctx context.Context) bool {
+	if asked, now := s.crowdAsked.Load(), time.Now().UnixNano(); now-asked > int64(crowdLasts) && s.crowdAsked.CompareAndSwap(asked, now) {
+		ctx, cancel := context.WithTimeout(ctx, crowdLasts)
+		defer cancel()
+		room, err := ask.One[bool](ctx, s.store.Pool(), "SELECT "+render("room", nil))
+		s.crowded.Store(err == nil && !room)
+	}
+	return s.crowded.Load()
+}
+
+// mayDial returns the server's durability, if a login can expect to get in.
+func (b *Backend) mayDial(ctx context.Context, l Login) (durability string, _ error) {
+	var free, room bool
+	var sealed *bool
+	switch err := b.server.store.Pool().QueryRow(ctx, render("before login", admits(l.Database.Owner(), l.Turn)), simply, b.Name).Scan(&free, &sealed, &room, &durability); {
+	case err != nil:
+		return "", err
+	case !free:
+		return "", branch.ErrBusy
+	case sealed == nil:
+		return "", ErrMissing
+	case *sealed:
+		return "", ErrSealed
+	case !room && l.Turn == 0: // one that comes back in its turn has only just made room
+		return "", ErrCrowded
+	}
+	return durability, nil
 }
 
 func (b *Backend) dial(ctx context.Context, l Login) (*pgconn.PgConn, error) {
-	admin, config := b.server.store.Pool(), b.server.store.Config().Config.Copy()
-	var free, room bool
-	var durability string
-	switch err := admin.QueryRow(ctx, render("before login", lockKey(l.Database.Owner())), simply).Scan(&free, &room, &durability); {
-	case err != nil:
-		return nil, err
-	case !free:
-		return nil, branch.ErrBusy
-	case !room:
-		return nil, errCrowded
-	}
-	config.Database, config.User, config.Password, config.ValidateConnect = b.Name, b.login, rand.Text(), pgconn.ValidateConnectTargetSessionAttrsPrimary
-	config.RuntimeParams = maps.Clone(l.Settings)
-	maps.Copy(config.RuntimeParams, map[string]string{"role": b.Owner, "tine.database": l.Database.Database.Name, "tine.login": l.User, "synchronous_commit": durability, "jit": "off"})
-	if _, err := admin.Exec(ctx, render("login", map[string]any{
-		"Login": b.login, "Role": b.Owner, "Password": config.Password, "TempKB": kilobytes(l.TempBytes),
-	})); err != nil {
+	durability, err := b.mayDial(ctx, l)
+	if err != nil {
 		return nil, err
 	}
-	conn, err := pgconn.ConnectConfig(ctx, config)
+	settings := maps.Clone(l.Settings)
+	maps.Copy(settings, map[string]string{"role": b.Owner, "tine.database": l.Database.Database.Name, "tine.login": l.User, "synchronous_commit": durability, "jit": "off"})
+	if b.viewing {
+		settings["default_transaction_read_only"] = "on"
+	}
+	conn, err := b.logIn(ctx, settings, l.TempBytes)
 	if err != nil {
 		b.dropRole(ctx)
-		if exists, failed := ask.One[bool](ctx, admin, `SELECT EXISTS (SELECT FROM pg_database WHERE datname = $1)`, b.Name); failed == nil && !exists {
-			return nil, ErrMissing
+		if _, since := b.mayDial(ctx, l); since != nil { // it has been sealed or dropped meanwhile
+			return nil, since
 		}
 	}
 	return conn, err
 }
 
+func (b *Backend) logIn(ctx context.Context, settings map[string]string, tempBytes int64) (*pgconn.PgConn, error) {
+	config := b.server.store.Config().Config.Copy()
+	config.Database, config.User, config.Password, config.ValidateConnect = b.Name, b.login, rand.Text(), pgconn.ValidateConnectTargetSessionAttrsPrimary
+	config.RuntimeParams = settings
+	if _, err := b.server.store.Pool().Exec(ctx, render("login", map[string]any{
+		"Login": b.login, "Role": b.Owner, "Password": config.Password, "TempKB": kilobytes(tempBytes),
+	})); err != nil {
+		return nil, err
+	}
+	fault.Point("real.logging-in")
+	conn, err := pgconn.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, b.unlessRoleIsLost(ctx, err)
+	}
+	return conn, nil
+}
+
+// unlessRoleIsLost returns a login's failure, or branch.ErrBusy if a crash or a failover has taken its role, whose commit waited for nothing.
+func (b *Backend) unlessRoleIsLost(ctx context.Context, failure error) error {
+	if lost, _ := ask.One[bool](ctx, b.server.store.Pool(), `SELECT to_regrole($1::text) IS NULL`, b.login); lost {
+		return branch.ErrBusy
+	}
+	return failure
+}
+
 // admit makes a new connection fit for a client. A fork or a fence that comes after this finds the session.
 func (b *Backend) admit(ctx context.Context, l Login, conn *pgconn.PgConn) error {
 	admin := b.server.store.Pool()
-	if _, err := admin.Exec(ctx, "SET LOCAL synchronous_commit = off; ALTER ROLE "+b.login+" NOLOGIN"); err != nil {
+	if err := b.closeLogin(ctx); err != nil {
 		return err
 	}
-	var free, fenced bool
-	switch err := admin.QueryRow(ctx, render("after login", lockKey(l.Database.Owner())), simply, int64(conn.PID()), b.login, int64(l.Database.Branch)).Scan(&free, &fenced, &b.Started); {
+	var free, fenced, sealed bool
+	switch err := admin.QueryRow(ctx, render("after login", admits(l.Database.Owner(), l.Turn)), simply, int64(conn.PID()), b.login, int64(l.Database.Branch)).Scan(&free, &fenced, &sealed, &b.Started); {
 	case err != nil:
 		return err
 	case fenced:
 		return branch.ErrDiscarded
 	case !free:
 		return branch.ErrBusy
+	case sealed:
+		return ErrSealed
 	}
-	// A database lacks its walls if it could not be made from the template, or has been through pg_upgrade. An old one lacks their last part.
-	walled := conn.ExecParams(ctx, `SELECT pg_catalog.to_regproc('pg_catalog.tine_role') IS NOT NULL`, nil, nil, nil, nil).Read()
-	err := walled.Err
-	if err == nil && string(walled.Rows[0][0]) != "t" {
-		err = b.server.raiseWalls(ctx, b.at, b.Name)
-	}
+	err := b.wall(ctx, conn)
 	if err == nil {
 		err = conn.SyncConn(ctx)
 	}
@@ -132,6 +203,20 @@ func (b *Backend) admit(ctx context.Context, l Login, conn *pgconn.PgConn) error
 		b.HijackedConn, err = conn.Hijack()
 	}
 	return err
+}
+
+func (b *Backend) closeLogin(ctx context.Context) error {
+	_, err := b.server.store.Pool().Exec(ctx, "SET LOCAL synchronous_commit = off; ALTER ROLE "+b.login+" NOLOGIN")
+	return err
+}
+
+// wall raises those that a database lacks, if it could not be made from the template or has been through pg_upgrade. An old one lacks their last part.
+func (b *Backend) wall(ctx context.Context, conn *pgconn.PgConn) error {
+	walled := conn.ExecParams(ctx, `SELECT pg_catalog.to_regproc('pg_catalog.tine_resume') IS NOT NULL`, nil, nil, nil, nil).Read()
+	if walled.Err != nil || string(walled.Rows[0][0]) == "t" {
+		return walled.Err
+	}
+	return b.server.raiseWalls(ctx, b.at, b.Name)
 }
 
 // dropRole leaves any failure to Tidy.
@@ -147,6 +232,7 @@ func (b *Backend) Close(ctx context.Context) {
 	_ = b.Conn.Close()
 	_ = b.signal(ctx, "pg_terminate_backend")
 	b.dropRole(ctx)
+	b.dropView(ctx)
 }
 
 // Cancel stops the running statement, unless that has only to wait for a standby.
@@ -165,6 +251,7 @@ func (s *Server) signal(ctx context.Context, function string, pid uint32, starte
 // Vitals are what the server says of a backend.
 type Vitals struct {
 	Running, Idle, Open time.Duration // its statement, its wait for the client in a transaction, and that transaction
+	Wrote               bool          // its transaction has
 	Stalled             bool          // it waits for its client to read
 	LockShare           float64       // the part of the server's table of locks that its branch holds in real databases
 	QueueShare          float64       // the part of the server's queue of notifications that is in use
@@ -173,7 +260,7 @@ type Vitals struct {
 // Vitals takes the branch's real databases. It returns pgx.ErrNoRows if the process has ended.
 func (b *Backend) Vitals(ctx context.Context, databases []branch.RealID) (v Vitals, err error) {
 	err = b.server.store.Pool().QueryRow(ctx, render("vitals", nil), b.PID, b.Started, b.at.names(databases)).
-		Scan(&v.Running, &v.Idle, &v.Open, &v.Stalled, &v.LockShare, &v.QueueShare)
+		Scan(&v.Running, &v.Idle, &v.Open, &v.Stalled, &v.LockShare, &v.QueueShare, &v.Wrote)
 	return v, err
 }
 

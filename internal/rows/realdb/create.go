@@ -1,15 +1,15 @@
 package realdb
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
-	"time"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -20,16 +20,14 @@ import (
 // Options are those of CREATE DATABASE that a branch may give.
 var Options = []string{"encoding", "locale", "lc_collate", "lc_ctype", "locale_provider", "icu_locale", "icu_rules", "builtin_locale"}
 
-const (
-	// leaveWait is how long a copy waits for sessions that are on their way out, as PostgreSQL's own does.
-	leaveWait    = 5 * time.Second
-	incompatible = "22023" // with the template
-)
+const incompatible = "22023" // with the template
 
 // A Request asks for a database.
 type Request struct {
 	ID        branch.RealID
 	Template  branch.RealID     // zero for an empty one
+	Furnished bool              // an empty one is to have main's trusted extensions
+	Inherited bool              // the template stands for an instant, and so must not have lost its unlogged rows
 	Options   map[string]string // some of Options
 	Most      int               // that the server may have
 	TempBytes int64             // that one process may keep in temporary files
@@ -37,35 +35,61 @@ type Request struct {
 
 // Create returns once the database is durable.
 func (s *Server) Create(ctx context.Context, r Request) error {
+	at, err := s.locate(ctx)
+	if err != nil {
+		return err
+	}
+	if err := s.createNamed(ctx, at.name(r.ID), r); err != nil || !r.Furnished {
+		return err
+	}
+	statements, err := ask.All[string](ctx, s.store.Pool(), render("furniture", nil))
+	if err == nil && len(statements) > 0 {
+		err = cmp.Or(s.raiseWalls(ctx, at, at.name(r.ID)), s.inside(ctx, at.name(r.ID), "SET ROLE "+at.Role+"; "+strings.Join(statements, "; ")))
+	}
+	return explain("giving a real database main's extensions", err)
+}
+
+// HasExtension reports whether main has one, and so a furnished database may.
+func (s *Server) HasExtension(ctx context.Context, name string) (bool, error) {
+	return ask.One[bool](ctx, s.store.Pool(), `SELECT EXISTS (SELECT FROM pg_extension WHERE extname = $1::text)`, strings.ToValidUTF8(name, "?"))
+}
+
+func (s *Server) createNamed(ctx context.Context, name string, r Request) error {
 	return explain("creating a real database", s.apart(ctx, func(at *site, conn *pgx.Conn) error {
 		if r.Template.IsSet() {
-			return at.create(ctx, conn, r, at.name(r.Template))
+			return at.create(ctx, conn, r, name, at.name(r.Template))
 		}
-		err := at.create(ctx, conn, r, at.Template)
+		err := at.create(ctx, conn, r, name, at.Template)
 		if sqlstate.Of(err) == sqlstate.UnknownDatabase {
 			if err := s.setUp(ctx, at, conn); err != nil {
 				return err
 			}
-			err = at.create(ctx, conn, r, at.Template)
+			err = at.create(ctx, conn, r, name, at.Template)
 		}
 		if sqlstate.Of(err) == incompatible { // it gets its walls at the first login
-			err = at.create(ctx, conn, r, "template0")
+			err = at.create(ctx, conn, r, name, "template0")
 		}
 		return err
 	}))
 }
 
-func (at *site) create(ctx context.Context, conn *pgx.Conn, r Request, template string) error {
-	count, err := ask.One[int](ctx, conn, `SELECT count(*) FROM pg_database WHERE datname ~ ('^' || $1 || '\d')`, at.Prefix)
-	if err != nil {
-		return err
-	} else if count >= r.Most {
-		return branch.ErrLimit.Withf("the branch's server is at its limit of %d real databases; discard branches that have some, or raise real_databases", r.Most)
+func (at *site) checkRoom(ctx context.Context, q ask.Querier, most int) error {
+	count, err := ask.One[int](ctx, q, `SELECT count(*) FROM pg_database WHERE datname ~ ('^' || $1 || '\d')`, at.Prefix)
+	if err == nil && count >= most {
+		return branch.ErrLimit.Withf("the branch's server is at its limit of %d real databases; discard branches that have some, or raise real_databases", most)
 	}
-	if err := checkUnlogged(ctx, conn, template); err != nil {
+	return err
+}
+
+func (at *site) create(ctx context.Context, conn *pgx.Conn, r Request, name, template string) error {
+	if err := at.checkRoom(ctx, conn, r.Most); err != nil {
 		return err
 	}
-	name := at.name(r.ID)
+	if r.Inherited {
+		if lost, err := lostUnlogged(ctx, conn, template); err != nil || len(lost) > 0 {
+			return cmp.Or[error](err, errUnloggedLost)
+		}
+	}
 	if _, err := conn.Exec(ctx, creation(name, template, r.Options)); err != nil {
 		return err
 	}
@@ -109,52 +133,10 @@ func (s *Server) setUp(ctx context.Context, at *site, conn *pgx.Conn) error {
 	return err
 }
 
-// lockKey is that of the advisory lock which keeps logins out of a branch's databases. Main has none, and its key guards the template.
-func lockKey(owner branch.ID) string { return fmt.Sprintf("hashtext('tine real'), %d", owner%(1<<31)) }
-
-// ErrInUse refuses to copy a database that has sessions.
-var ErrInUse = branch.ErrUnsupported.Withf("a session is connected to one of the branch's real databases, which can be copied only while it has none; close it, or drop the database")
-
-// CopyAt copies some of a branch's databases as they are throughout instant, which it calls. None has a session from before its copy until that returns.
-func (s *Server) CopyAt(ctx context.Context, owner branch.ID, copies []Request, instant func() error) error {
-	return explain("copying real databases", s.apart(ctx, func(at *site, conn *pgx.Conn) error {
-		// The timeout frees the lock of a node that has stopped.
-		if _, err := conn.Exec(ctx, `SET idle_session_timeout = '12s'; SELECT pg_advisory_lock(`+lockKey(owner)+`)`); err != nil {
-			return err
-		}
-		for _, r := range copies {
-			if err := awaitIdle(ctx, conn, at.name(r.Template)); err != nil {
-				return err
-			}
-		}
-		for _, r := range copies {
-			if err := at.create(ctx, conn, r, at.name(r.Template)); sqlstate.Of(err) == sqlstate.InUse {
-				return ErrInUse
-			} else if err != nil {
-				return err
-			}
-		}
-		if err := instant(); err != nil {
-			return err
-		}
-		for _, r := range copies {
-			if err := s.markUnlogged(ctx, conn, at.name(r.ID)); err != nil {
-				return err
-			}
-		}
-		_, err := conn.Exec(ctx, `SELECT pg_advisory_unlock(`+lockKey(owner)+`)`) // which shows that it was held all along
-		return err
+// Rename gives a database that nobody has yet another id.
+func (s *Server) Rename(ctx context.Context, from, to branch.RealID) error {
+	return explain("renaming a real database", s.apart(ctx, func(at *site, conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, fmt.Sprintf("ALTER DATABASE %s RENAME TO %s", at.name(from), at.name(to)))
+		return cmp.Or(err, rowstore.Confirmed(conn))
 	}))
-}
-
-func awaitIdle(ctx context.Context, conn *pgx.Conn, database string) error {
-	for began := time.Now(); ; {
-		used, err := ask.One[bool](ctx, conn, `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = $1 AND backend_type = 'client backend')`, database)
-		if err != nil || !used {
-			return err
-		}
-		if time.Since(began) > leaveWait || !retry.Sleep(ctx, 10*time.Millisecond) {
-			return ErrInUse
-		}
-	}
 }

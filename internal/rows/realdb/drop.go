@@ -3,6 +3,7 @@ package realdb
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -13,8 +14,16 @@ import (
 
 // Drop ends a database's sessions and drops it, if it is there.
 func (s *Server) Drop(ctx context.Context, id branch.RealID) error {
-	return s.apart(ctx, func(at *site, conn *pgx.Conn) error {
-		_, err := conn.Exec(ctx, "DROP DATABASE IF EXISTS "+at.name(id)+" (FORCE)")
+	at, err := s.locate(ctx)
+	if err != nil {
+		return err
+	}
+	return s.dropNamed(ctx, at.name(id))
+}
+
+func (s *Server) dropNamed(ctx context.Context, name string) error {
+	return s.apart(ctx, func(_ *site, conn *pgx.Conn) error {
+		_, err := conn.Exec(ctx, "DROP DATABASE IF EXISTS "+name+" (FORCE)")
 		return err
 	})
 }
@@ -31,7 +40,7 @@ func (s *Server) Evict(ctx context.Context, ids []branch.RealID) error {
 	return err
 }
 
-// Tidy drops the roles of sessions whose node has died, and rolls back any transaction that a session has managed to prepare.
+// Tidy drops the sessions' roles and the shipments that a dead node has left, and rolls back any transaction that a session has managed to prepare.
 func (s *Server) Tidy(ctx context.Context) error {
 	at, err := s.locate(ctx)
 	if err != nil {
@@ -43,6 +52,11 @@ func (s *Server) Tidy(ctx context.Context) error {
 		if _, err := s.store.Pool().Exec(ctx, statement); sqlstate.Of(err) != sqlstate.DependentObjects && sqlstate.Of(err) != sqlstate.UndefinedObject {
 			failures = errors.Join(failures, err)
 		}
+	}
+	abandoned, err := ask.All[string](ctx, s.store.Pool(), render("abandoned shipments", nil), at.Prefix, (LongestShipment + time.Minute).Seconds())
+	failures = errors.Join(failures, err)
+	for _, name := range abandoned {
+		failures = errors.Join(failures, s.dropNamed(ctx, name))
 	}
 	rows, _ := s.store.Pool().Query(ctx, `SELECT database::text, format('ROLLBACK PREPARED %L', gid) FROM pg_prepared_xacts WHERE starts_with(database, $1)`, at.Prefix)
 	prepared, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct{ Database, Rollback string }])

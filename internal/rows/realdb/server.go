@@ -44,13 +44,18 @@ func render(name string, data any) string { return sqlfile.Render(templates, nam
 var ErrMissing = errors.New("the server has no such database")
 
 // mostOwnConnections bounds those that a node opens to one server for slow work, which must not hold up the Store's.
+// Turns count apart, since one may wait for a copy.
 const mostOwnConnections = 16
 
 // A Server holds no durable state.
 type Server struct {
-	store *rowstore.Store
-	site  atomic.Pointer[site]
-	slow  *semaphore.Weighted
+	store       *rowstore.Store
+	site        atomic.Pointer[site]
+	slow, turns *semaphore.Weighted
+
+	survey     survey
+	crowded    atomic.Bool
+	crowdAsked atomic.Int64
 }
 
 // site has the names that belong to one attached database. uninstall.sql in package rowstore and tine_run.stored_as know them too.
@@ -64,7 +69,7 @@ type site struct {
 
 // New does no I/O.
 func New(store *rowstore.Store) *Server {
-	return &Server{store: store, slow: semaphore.NewWeighted(mostOwnConnections)}
+	return &Server{store: store, slow: semaphore.NewWeighted(mostOwnConnections), turns: semaphore.NewWeighted(mostOwnConnections)}
 }
 
 func (s *Server) locate(ctx context.Context) (*site, error) {
@@ -98,14 +103,18 @@ func (at *site) names(ids []branch.RealID) []string {
 
 // apart runs fn on a connection of its own to the first database.
 func (s *Server) apart(ctx context.Context, fn func(*site, *pgx.Conn) error) error {
+	return s.apartAmong(ctx, s.slow, fn)
+}
+
+func (s *Server) apartAmong(ctx context.Context, connections *semaphore.Weighted, fn func(*site, *pgx.Conn) error) error {
 	at, err := s.locate(ctx)
 	if err != nil {
 		return err
 	}
-	if err := s.slow.Acquire(ctx, 1); err != nil {
+	if err := connections.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.slow.Release(1)
+	defer connections.Release(1)
 	pooled, err := s.store.Pool().Acquire(ctx)
 	if err != nil {
 		return err
@@ -115,11 +124,16 @@ func (s *Server) apart(ctx context.Context, fn func(*site, *pgx.Conn) error) err
 	return fn(at, conn)
 }
 
-// inside runs a script in one of the databases, with Tine's rights.
-func (s *Server) inside(ctx context.Context, database, script string) error {
+// enter connects to one of the databases, with Tine's rights.
+func (s *Server) enter(ctx context.Context, database string) (*pgx.Conn, error) {
 	config := s.store.Pool().Config().ConnConfig
 	config.Database = database
-	conn, err := conns.Connect(ctx, config)
+	return conns.Connect(ctx, config)
+}
+
+// inside runs a script there.
+func (s *Server) inside(ctx context.Context, database, script string) error {
+	conn, err := s.enter(ctx, database)
 	if err != nil {
 		return err
 	}
@@ -129,7 +143,7 @@ func (s *Server) inside(ctx context.Context, database, script string) error {
 }
 
 func (s *Server) raiseWalls(ctx context.Context, at *site, database string) error {
-	return s.inside(ctx, database, render("walls.sql", map[string]string{"Role": at.Role, "Listed": strings.Join(policy.Listed(), ",")}))
+	return s.inside(ctx, database, render("walls.sql", map[string]string{"Role": at.Role, "Listed": strings.Join(policy.Listed(), ",")})+render("carry.sql", at))
 }
 
 // List returns the databases that the server has, whether or not a branch has them.

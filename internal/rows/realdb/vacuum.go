@@ -11,7 +11,7 @@ import (
 
 // A Vacuum is a worker of autovacuum in a real database. It runs the branch's own code, for the expressions of indexes and statistics.
 type Vacuum struct {
-	Database branch.RealID
+	Database branch.RealID // not set for a passing copy, which is no branch's
 	Age      time.Duration
 	Memory   int64
 
@@ -30,10 +30,11 @@ func (s *Server) Vacuums(ctx context.Context) (vacuums []Vacuum, _ error) {
 	var pids []uint32
 	rows, _ := s.store.Lookout().Query(ctx, render("vacuums", nil), at.Prefix)
 	_, err = pgx.ForEachRow(rows, []any{&v.pid, &v.started, &name, &v.Age}, func() error {
+		v.Database = branch.RealID{}
 		if id, ok := at.id(name); ok {
 			v.Database = id
-			vacuums, pids = append(vacuums, v), append(pids, v.pid)
 		}
+		vacuums, pids = append(vacuums, v), append(pids, v.pid)
 		return nil
 	})
 	if err != nil || vacuums == nil {

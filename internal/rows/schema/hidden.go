@@ -1,9 +1,9 @@
 package schema
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"strings"
 
 	"github.com/tinedb/tine/internal/base/lazy"
 )
@@ -25,28 +25,41 @@ func Hidden(name string) string {
 	return hiddenPrefix + name
 }
 
-// hiddenMark matches what Hidden has added to a name, or the whole of what it has made of a long one.
-var hiddenMark = lazy.Compile(`\b` + hiddenPrefix + `(?:[0-9a-f]{32}\b)?`)
+// Bare undoes Hidden for a name that it could hold.
+func Bare(hidden string) string { return strings.TrimPrefix(hidden, hiddenPrefix) }
 
-// Unhide puts the user's names back in a message. It asks long, which may be nil, for each that Hidden could not hold.
-func Unhide(message string, long func(hidden string) string) string {
-	return hiddenMark.ReplaceAllStringFunc(message, func(mark string) string {
-		switch {
-		case mark == hiddenPrefix:
-			return ""
-		case long == nil:
-			return mark
+var (
+	// hiddenWord matches the first word of a hidden name, and before it any words after which PostgreSQL puts only a name.
+	hiddenWord = lazy.Compile(`(tine_\w+\."?|(?:constraint|function|sequence) "?)?\b(` + hiddenPrefix + `\w*)`)
+	digest     = lazy.Compile(`^` + hiddenPrefix + `[0-9a-f]{32}$`)
+)
+
+// Unhide puts the user's names back in a message, and leaves alone a value that only looks like a hidden name.
+// It asks for what HiddenWords gives only if it needs that, and words may be nil.
+func Unhide(message string, words func() map[string]string) string {
+	return hiddenWord.ReplaceAllStringFunc(message, func(match string) string {
+		m := hiddenWord.FindStringSubmatch(match)
+		if words != nil {
+			if own, ok := words()[m[2]]; ok {
+				return m[1] + own
+			}
 		}
-		return cmp.Or(long(mark), mark)
+		if m[1] == "" || digest.MatchString(m[2]) {
+			return match
+		}
+		return m[1] + Bare(m[2])
 	})
 }
 
-// LongNames returns the names that Hidden cannot hold, and those that look like its digests, by what it makes of each.
-func (c *Catalog) LongNames() map[string]string {
-	long := map[string]string{}
+// HiddenWords maps the first word of each hidden name to what the user has in its place.
+func (c *Catalog) HiddenWords() map[string]string {
+	words := map[string]string{}
 	note := func(name string) {
-		if hidden := Hidden(name); hiddenMark.FindString(hidden) == hidden {
-			long[hidden] = name
+		hidden := Hidden(name)
+		if word := hiddenWord.FindStringSubmatch(hidden)[2]; digest.MatchString(hidden) {
+			words[word] = name
+		} else {
+			words[word] = Bare(word)
 		}
 	}
 	for _, f := range c.Functions {
@@ -66,10 +79,8 @@ func (c *Catalog) LongNames() map[string]string {
 			}
 		}
 	}
-	return long
+	return words
 }
 
 // Unhide is the function of that name, for this catalog's objects.
-func (c *Catalog) Unhide(message string) string {
-	return Unhide(message, func(hidden string) string { return c.LongNames()[hidden] })
-}
+func (c *Catalog) Unhide(message string) string { return Unhide(message, c.HiddenWords) }

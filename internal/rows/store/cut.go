@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/conns"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -20,29 +21,40 @@ func (s *Store) Cut(ctx context.Context) (branch.RowCut, error) { return s.CutOf
 // CutOf is a Cut through which one branch's forks will read. That branch no longer sets the sequences that they draw from.
 // Its ancestors short of main follow it.
 func (s *Store) CutOf(ctx context.Context, lineage ...branch.ID) (branch.RowCut, error) {
-	return s.mark(ctx, s.cuts, lineage...)
+	return s.mark(ctx, s.cuts, nil, lineage...)
+}
+
+// CutEarly is CutOf, and calls taken once the instant has passed. That is a wait for the disk and a standby before it returns.
+func (s *Store) CutEarly(ctx context.Context, taken func(), lineage ...branch.ID) (branch.RowCut, error) {
+	return s.mark(ctx, s.cuts, taken, lineage...)
+}
+
+// StandsAsCut reports true only if, at an instant during the call, a branch other than main is as its latest cut shows it.
+func (s *Store) StandsAsCut(ctx context.Context, marker uint64, lineage ...branch.ID) (bool, error) {
+	stands, err := ask.One[bool](ctx, s.cuts, `SELECT tine.stands_as_cut($1, $2)`, lineage, marker)
+	return stands, classify("taking a cut of the database", err)
 }
 
 // Horizon is a Cut through which no branch will read, so main keeps nothing for it.
 func (s *Store) Horizon(ctx context.Context) (branch.RowCut, error) {
-	return s.mark(ctx, s.cuts)
+	return s.mark(ctx, s.cuts, nil)
 }
 
-func (s *Store) mark(ctx context.Context, pool *conns.Pool, lineage ...branch.ID) (branch.RowCut, error) {
+func (s *Store) mark(ctx context.Context, pool *conns.Pool, taken func(), lineage ...branch.ID) (branch.RowCut, error) {
 	if s.host == branch.MainHost && len(lineage) > 0 && lineage[0] == branch.Main {
-		return s.markMain(ctx, pool, lineage)
+		return s.markMain(ctx, pool, taken, lineage)
 	}
-	return s.markIf(ctx, pool, "true", lineage)
+	return s.markIf(ctx, pool, "true", taken, lineage)
 }
 
 // maxNotings bounds the attempts at a cut of main while its owners and roles keep changing.
 const maxNotings = 8
 
 // markMain first brings up to date what a cut keeps and no trigger follows. See install/defaults.sql and install/subjects.sql.
-func (s *Store) markMain(ctx context.Context, pool *conns.Pool, lineage []branch.ID) (cut branch.RowCut, err error) {
+func (s *Store) markMain(ctx context.Context, pool *conns.Pool, taken func(), lineage []branch.ID) (cut branch.RowCut, err error) {
 	defaults := "tine.defaults_noted()"
 	for range maxNotings {
-		cut, err = s.markIf(ctx, pool, defaults+" AND tine.check_subjects(snapshot::pg_snapshot)", lineage)
+		cut, err = s.markIf(ctx, pool, defaults+" AND tine.check_subjects(snapshot::pg_snapshot)", taken, lineage)
 		switch {
 		case errors.Is(err, pgx.ErrNoRows):
 			defaults, err = "true", s.noteDefaults(ctx)
@@ -58,21 +70,23 @@ func (s *Store) markMain(ctx context.Context, pool *conns.Pool, lineage []branch
 	return cut, branch.ErrUnavailable.Withf("the roles that main's row security binds keep changing; try again")
 }
 
-// codeStaleSubjects is the error of tine.check_subjects.
-const codeStaleSubjects = "TN030"
+const (
+	codeStaleSubjects = "TN030" // the error of tine.check_subjects
+	codeTaken         = "TN031" // the notice of tine.say_taken
+)
 
 // markIf leaves a marker if an SQL condition holds, and otherwise fails with pgx.ErrNoRows.
-func (s *Store) markIf(ctx context.Context, pool *conns.Pool, condition string, lineage []branch.ID) (branch.RowCut, error) {
-	cuts, err := s.markEach(ctx, pool, condition, [][]branch.ID{lineage})
+func (s *Store) markIf(ctx context.Context, pool *conns.Pool, condition string, taken func(), lineage []branch.ID) (branch.RowCut, error) {
+	cuts, err := s.markEach(ctx, pool, condition, taken, [][]branch.ID{lineage})
 	return cuts[0], err
 }
 
 // CutsOf is CutOf for several branches other than main, in one round trip.
 func (s *Store) CutsOf(ctx context.Context, lineages [][]branch.ID) ([]branch.RowCut, error) {
-	return s.markEach(ctx, s.cuts, "true", lineages)
+	return s.markEach(ctx, s.cuts, "true", nil, lineages)
 }
 
-func (s *Store) markEach(ctx context.Context, pool *conns.Pool, condition string, lineages [][]branch.ID) ([]branch.RowCut, error) {
+func (s *Store) markEach(ctx context.Context, pool *conns.Pool, condition string, taken func(), lineages [][]branch.ID) ([]branch.RowCut, error) {
 	cuts, snapshots := make([]branch.RowCut, len(lineages)), make([]string, len(lineages))
 	var batch pgx.Batch
 	for i, lineage := range lineages {
@@ -83,24 +97,41 @@ func (s *Store) markEach(ctx context.Context, pool *conns.Pool, condition string
 			batch.Queue(`BEGIN`)
 			batch.Queue(`SET LOCAL synchronous_commit = off`)
 		}
-		batch.Queue(`SELECT * FROM tine.cut($1, $2) WHERE `+condition, lineage != nil, lineage).QueryRow(func(row pgx.Row) error {
-			return row.Scan(&cuts[i].Marker, &snapshots[i])
+		batch.Queue(`SELECT *, $3 AND tine.say_taken() FROM tine.cut($1, $2) WHERE `+condition, lineage != nil, lineage, taken != nil).QueryRow(func(row pgx.Row) error {
+			return row.Scan(&cuts[i].Marker, &snapshots[i], nil)
 		})
 		if early {
 			batch.Queue(`COMMIT`)
 		}
 	}
-	err := durably(ctx, pool, func(conn *pgxpool.Conn) error { return conn.SendBatch(ctx, &batch).Close() })
+	var last Commit
+	if lineages[len(lineages)-1] != nil { // nobody reads through a horizon
+		s.nameLastCommit(&batch, &last)
+	}
+	var on Timeline
+	err := durably(ctx, pool, func(conn *pgxpool.Conn) error {
+		on = s.Timeline()
+		data := conn.Conn().PgConn().CustomData()
+		data[onTaken] = taken
+		defer delete(data, onTaken)
+		return conn.SendBatch(ctx, &batch).Close()
+	})
 	if err != nil {
 		return cuts, classify("taking a cut of the database", err)
 	}
 	for i, cut := range cuts {
-		if cut.Host() != s.host {
-			return cuts, branch.ErrUnavailable.Withf("the database of server %d numbers its cuts as server %d's; check its URL", s.host, cut.Host())
-		}
-		if cuts[i].Snapshot, err = branch.ParseSnapshot(snapshots[i]); err != nil {
+		if cuts[i], err = s.rowCut(cut.Marker, snapshots[i]); err != nil {
 			return cuts, err
 		}
 	}
-	return cuts, nil
+	return cuts, s.witnessCut(ctx, on, last, cuts[len(cuts)-1])
+}
+
+func (s *Store) rowCut(marker uint64, snapshot string) (cut branch.RowCut, err error) {
+	cut.Marker = marker
+	if cut.Host() != s.host {
+		return cut, branch.ErrUnavailable.Withf("the database of server %d numbers its cuts as server %d's; check its URL", s.host, cut.Host())
+	}
+	cut.Snapshot, err = branch.ParseSnapshot(snapshot)
+	return cut, err
 }

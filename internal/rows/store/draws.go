@@ -10,34 +10,49 @@ import (
 	"github.com/tinedb/tine/internal/rows/ask"
 )
 
-const (
-	readingsSQL     = `SELECT coalesce((SELECT tine.all_readings(d) FROM tine.draws d WHERE marker = $1), '{}')`
-	keepReadingsSQL = `INSERT INTO tine.draws VALUES ($1, $2) ON CONFLICT DO NOTHING`
-)
-
-// Readings returns where the sequences stood at one of this server's cuts.
-func (s *Store) Readings(ctx context.Context, cut branch.RowCut) (json.RawMessage, error) {
-	readings, err := ask.One[json.RawMessage](ctx, s.admin, readingsSQL, cut.Marker)
+// Readings returns where the sequences stood at each of some cuts of this server's.
+func (s *Store) Readings(ctx context.Context, cuts ...branch.RowCut) ([]json.RawMessage, error) {
+	readings, err := ask.All[json.RawMessage](ctx, s.admin,
+		`SELECT coalesce((SELECT tine.all_readings(d) FROM tine.draws d WHERE marker = cut), '{}') FROM unnest($1::int8[]) cut`, each(cuts, markerOf))
 	return readings, classify("reading a cut's sequences", err)
 }
 
-// NeedReadings makes sure that this server has the Readings of another's cut, and calls fetch if it has not.
-func (s *Store) NeedReadings(ctx context.Context, cut branch.RowCut, fetch func() (json.RawMessage, error)) error {
-	if _, ok := s.readings.GetIfPresent(cut.Marker); ok {
+func markerOf(cut branch.RowCut) int64 { return int64(cut.Marker) }
+
+// HasReadings reports whether this server is known to have the Readings of another's cut. It does no I/O.
+func (s *Store) HasReadings(cut branch.RowCut) bool {
+	_, known := s.readings.GetIfPresent(cut.Marker)
+	return known
+}
+
+// NeedReadings makes sure that this server has the Readings of another's cuts, and calls fetch for those that it has not.
+func (s *Store) NeedReadings(ctx context.Context, fetch func(context.Context, ...branch.RowCut) ([]json.RawMessage, error), cuts ...branch.RowCut) error {
+	cuts = slices.DeleteFunc(slices.Clone(cuts), s.HasReadings)
+	if len(cuts) == 0 {
 		return nil
 	}
-	held, err := ask.One[bool](ctx, s.admin, `SELECT EXISTS (SELECT FROM tine.draws WHERE marker = $1)`, cut.Marker)
-	if err == nil && !held {
-		var readings json.RawMessage
-		if readings, err = fetch(); err != nil {
+	held, err := ask.All[int64](ctx, s.admin, `SELECT marker FROM tine.draws WHERE marker = ANY ($1)`, each(cuts, markerOf))
+	lacking := slices.DeleteFunc(slices.Clone(cuts), func(cut branch.RowCut) bool { return slices.Contains(held, markerOf(cut)) })
+	if err == nil && len(lacking) > 0 {
+		var readings []json.RawMessage
+		if readings, err = fetch(ctx, lacking...); err != nil {
 			return err
 		}
-		_, err = s.admin.Exec(ctx, keepReadingsSQL, cut.Marker, readings)
+		err = keepReadings(ctx, s.admin, each(lacking, markerOf), readings)
 	}
-	if err == nil {
+	if err != nil {
+		return classify("copying a cut's sequences", err)
+	}
+	for _, cut := range cuts {
 		s.readings.Set(cut.Marker, struct{}{})
 	}
-	return classify("copying a cut's sequences", err)
+	return nil
+}
+
+func keepReadings(ctx context.Context, db ask.Querier, markers []int64, readings []json.RawMessage) error {
+	_, err := ask.All[int64](ctx, db, `INSERT INTO tine.draws SELECT * FROM unnest($1::int8[], $2::text[]::jsonb[]) ORDER BY 1 ON CONFLICT DO NOTHING RETURNING marker`,
+		undescribed, markers, each(readings, func(r json.RawMessage) string { return string(r) }))
+	return err
 }
 
 // pruneReadings deletes those of other servers' cuts that are no longer kept. This server's go with their markers.

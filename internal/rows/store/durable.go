@@ -3,6 +3,7 @@ package rowstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync/atomic"
 
@@ -18,12 +19,16 @@ import (
 // Keys of a connection's CustomData.
 const (
 	warned         = "warned"
+	onTaken        = "on taken"
 	stopCancelling = "stop cancelling"
 )
 
-func noteWarning(conn *pgconn.PgConn, notice *pgconn.Notice) {
+func hearNotice(conn *pgconn.PgConn, notice *pgconn.Notice) {
 	if notice.SeverityUnlocalized == "WARNING" && notice.Routine == "SyncRepWaitForLSN" {
 		conn.CustomData()[warned] = notice.Message
+	}
+	if taken, _ := conn.CustomData()[onTaken].(func()); taken != nil && notice.Code == codeTaken {
+		taken()
 	}
 }
 
@@ -117,10 +122,14 @@ func requireMarker(ctx context.Context, db ask.Querier, cut branch.RowCut) error
 	}
 	remembers, err := remembers(ctx, db, cut)
 	if err == nil && !remembers {
-		return branch.ErrUnavailable.Withf("the database lacks cut marker %d, so it has been restored, rolled back or replaced, or a standby that was behind has been promoted, and branches would read wrong rows; "+
-			"bring back the server that has every commit, or give the branches up with 'tine abandon'", cut.Marker)
+		return lacks(fmt.Sprint("cut marker ", cut.Marker))
 	}
 	return err
+}
+
+func lacks(what string) error {
+	return branch.ErrUnavailable.Withf("the database lacks %s, so it has been restored, rolled back or replaced, or a standby that was behind has been promoted, and branches would read wrong rows; "+
+		"bring back the server that has every commit, or give the branches up with 'tine abandon'", what)
 }
 
 // Detached says that the cluster has no branches any more, so that the database need not have their cuts.

@@ -10,7 +10,7 @@ import (
 
 // giveWay ends branch transactions that hold up main's DDL. One idle branch
 // would otherwise block the DDL, and everyone who queues behind it.
-func (s *Store) giveWay(ctx context.Context, watches func() bool) {
+func (s *Store) giveWay(ctx context.Context) {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {
@@ -19,7 +19,7 @@ func (s *Store) giveWay(ctx context.Context, watches func() bool) {
 			return
 		case <-ticker.C:
 		}
-		if watches != nil && !watches() {
+		if !s.watches() {
 			continue
 		}
 		ended, err := ask.All[bool](ctx, s.decisions, script("give_way")) // Exec would have it planned every time

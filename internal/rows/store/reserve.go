@@ -2,6 +2,7 @@ package rowstore
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -12,13 +13,29 @@ import (
 	"github.com/tinedb/tine/internal/rows/conns"
 )
 
-const reservePause = 5 * time.Second
+const reservePause, unusedAfter = 5 * time.Second, 10 * time.Second
 
 // Reserve keeps a connection open for each kind of work that forks and merges need, until ctx ends.
 // They can then go on, one at a time, while clients have taken all the others that the server allows.
-func (s *Store) Reserve(ctx context.Context) { s.ReserveWhile(ctx, func() bool { return true }) }
+// While this node does not watch the server, it closes the pools that it is not using instead.
+func (s *Store) Reserve(ctx context.Context) {
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { s.ReserveWhile(ctx, s.watches) })
+	uses := map[*conns.Pool]int64{}
+	for retry.Sleep(ctx, unusedAfter) {
+		watches := s.watches()
+		for _, pool := range s.pools() {
+			before := uses[pool]
+			uses[pool] = pool.Stat().AcquireCount()
+			if !watches && uses[pool] == before {
+				pool.Shed(ctx, 0)
+			}
+		}
+	}
+}
 
-// ReserveWhile does so only while wanted reports true.
+// ReserveWhile keeps those connections only while wanted reports true.
 func (s *Store) ReserveWhile(ctx context.Context, wanted func() bool) {
 	pools := []*conns.Pool{s.admin, s.cuts, s.merges, s.decisions, s.witnesses}
 	if s.host != branch.MainHost {

@@ -68,6 +68,7 @@ type Store struct {
 	detached   atomic.Bool
 	managed    atomic.Bool
 	discards   func() int64
+	watches    func() bool
 	horizon    func(context.Context) (branch.RowCut, error)
 	decide     func(context.Context, branch.MergeID) (bool, error)
 	// Each kind of work has connections of its own, so that none can starve
@@ -143,16 +144,21 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	}
 	settle(base.ConnConfig.RuntimeParams)
 	base.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
-	base.ConnConfig.OnNotice = noteWarning
+	base.ConnConfig.OnNotice = hearNotice
 	follower := primary.Follow(&base.ConnConfig.Config)
 
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	s := &Store{secret: config.Secret, host: config.Host, latest: config.Latest, discards: config.Discards, catalogs: newCatalogs(), stop: stop, life: ctx}
-	s.witness.Witness, s.horizon, s.decide = config.Witness, config.Horizon, config.Committed
+	s.horizon, s.decide = config.Horizon, config.Committed
+	s.openWitness(config.Witness)
 	s.cluster, s.restoring, s.superseded = config.Cluster, config.Restoring, config.Superseded
 	s.exporting = semaphore.NewWeighted(mostExports)
 	s.readings = otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000})
-	if config.Watches != nil {
+	s.watches = config.Watches
+	if s.watches == nil {
+		s.watches = func() bool { return true }
+	}
+	if config.Host != branch.MainHost { // on main's server see Reserve, which spares a small cluster's forks cold connections
 		base.MaxConnIdleTime, base.HealthCheckPeriod = 20*time.Second, 10*time.Second
 	}
 	base.AfterConnect = s.prepareConnection
@@ -167,7 +173,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		{&s.admin, 8, nil},
 		{&s.cuts, 8, map[string]string{"lock_timeout": "1s"}},
 		{&s.decisions, 4, nil},
-		{&s.witnesses, 1, nil},
+		{&s.witnesses, witnessLanes, nil},
 		{&s.holds, 4, nil},
 		{&s.merges, 8, land.Settings},
 		{&s.reclaim, 2, reclaimSettings},
@@ -198,7 +204,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	s.background.Go(func() { follower.Run(ctx) })
 	password := sha256.Sum256([]byte("scratch databases\x00" + config.Secret))
 	s.planner = ddl.New(ddl.Config{Admin: s.admin, OnRowHost: config.Host != branch.MainHost, Describe: script("install/describe"), Password: hex.EncodeToString(password[:])})
-	s.background.Go(func() { s.giveWay(ctx, config.Watches) })
+	s.background.Go(func() { s.giveWay(ctx) })
 	s.background.Go(func() { s.shed(ctx) })
 	return s, nil
 }

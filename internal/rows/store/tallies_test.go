@@ -35,7 +35,7 @@ func TestACutNotesOnlyTheSequencesThatHaveMoved(t *testing.T) {
 		for _, fork := range w.live {
 			readings, err := w.Readings(t.Context(), fork.Cut.Rows)
 			require.NoError(t, err)
-			require.JSONEq(t, wanted[fork], string(readings))
+			require.JSONEq(t, wanted[fork], string(readings[0]))
 			require.Empty(t, w.query(`SELECT key FROM jsonb_each($1::text::jsonb) WHERE value IS DISTINCT FROM tine.reading($2, key::oid)
 				OR (value ->> 0)::int8 IS DISTINCT FROM (tine.state_in(key::oid, '{}', ARRAY[$2])).last_value`, wanted[fork], fork.Cut.Rows.Marker))
 		}

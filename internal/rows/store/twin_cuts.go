@@ -12,7 +12,7 @@ import (
 // TwinCuts returns cuts of other branches of this server at the instant of one just taken. Each has a marker of its own.
 func (s *Store) TwinCuts(ctx context.Context, of branch.RowCut, branches []branch.ID) ([]*branch.Cut, error) {
 	var cuts []*branch.Cut
-	err := durably(ctx, s.cuts, func(conn *pgxpool.Conn) (err error) {
+	err := s.witnessed(ctx, s.cuts, func(conn *pgxpool.Conn) (err error) {
 		result, _ := conn.Query(ctx, script("twin_cuts"), of.Marker, branches)
 		cuts, err = pgx.CollectRows(result, func(row pgx.CollectableRow) (*branch.Cut, error) {
 			cut := &branch.Cut{Rows: of}

@@ -73,7 +73,7 @@ func (s *Store) resolve(ctx context.Context, verb string, id branch.MergeID) err
 		switch sqlstate.Of(err) {
 		case "42704": // Resolved already, though perhaps unreplicated. A later commit carries it along.
 			on := s.Timeline()
-			if _, err := s.mark(ctx, s.decisions); err != nil {
+			if _, err := s.mark(ctx, s.decisions, nil); err != nil {
 				return err
 			}
 			return s.Witness(ctx, on)

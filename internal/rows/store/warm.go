@@ -11,11 +11,21 @@ import (
 
 // WarmToSend opens side by side the connections that a move off this server would open one after another. It waits for a primary.
 func (s *Store) WarmToSend(ctx context.Context) {
-	warm(ctx, s.cuts, s.exports, s.exports, s.holds, s.decisions)
+	warm(ctx, s.cuts) // the rest can log in while that is in use
+	warm(ctx, s.withWitnesses(s.exports, s.exports, s.exports, s.exports, s.holds, s.decisions)...)
 }
 
 // WarmToReceive does the same for a move to this server.
-func (s *Store) WarmToReceive(ctx context.Context) { warm(ctx, s.imports, s.admin) }
+func (s *Store) WarmToReceive(ctx context.Context) {
+	warm(ctx, s.withWitnesses(s.imports, s.imports, s.admin)...)
+}
+
+func (s *Store) withWitnesses(pools ...*conns.Pool) []*conns.Pool {
+	if s.NeedsWitness() {
+		return append(pools, s.witnesses)
+	}
+	return pools
+}
 
 // warm opens one each time that a pool is named.
 func warm(ctx context.Context, pools ...*conns.Pool) {

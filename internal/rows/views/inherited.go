@@ -23,6 +23,7 @@ type need struct {
 	table     int64
 	referrers bool   // it is for the foreign keys that point at the table
 	sideIndex string // it is for that one to have been filled
+	note      string // it is for that Note to have been made
 
 	difference string // see Builder.Differs; no Inheritance meets it
 }

@@ -11,7 +11,7 @@ import (
 
 // A Legend gives the user's names for generated objects, so that a stack or a type can be shown as
 // PostgreSQL would show it. Its keys are the number in the name of a relation, the whole name of a type that a
-// branch made, a hidden name that does not hold the user's, and "#" with the tag in the schema of a function's copy, which stands for a qualifier.
+// branch made, the first word of a hidden name, and "#" with the tag in the schema of a function's copy, which stands for a qualifier.
 type Legend map[string]string
 
 // The parts of a stack, in the syntax that Go's and PostgreSQL's regular expressions share.
@@ -21,7 +21,7 @@ var (
 	copiedFunction   = lazy.Compile(`^PL/pgSQL function tine_g_[0-9a-f]+_[0-9a-f]+_([0-9a-f]{6})[0-9a-f]+\.`)
 	triggerArguments = lazy.Compile(`\([^(]*,text,name,text,text,oid,name,name,name,integer,text\[\]\)`)
 	generatedType    = lazy.Compile(`(tine_\w+\.(?:"[^"]*"|\w+))`)
-	generatedWriter  = lazy.Compile(`"((?:writer|rows|probed|echo|instead|view)\d+(?:_[0-9a-f]{12})?)"`)
+	generatedWriter  = lazy.Compile(`"((?:writer|rows|probed|steered|echo|instead|view)\d+(?:_[0-9a-f]{12})?)"`)
 	generatedSchema  = lazy.Compile(`(?:tine_g_\w+|tine_a_\w+|tine_was_\w+|tine_run)\.`)
 	qualifier        = lazy.Compile(`^(?:"[^"]*"|\w+)\.`)
 	relationNumber   = lazy.Compile(`^tine_g_\w+\.[a-z_]+(\d+)`)
@@ -71,12 +71,12 @@ func ClientMessage(message string, legend func() Legend) string {
 		generated := Prefix + "0." + strings.Trim(quoted, `"`)
 		return `"` + strings.Trim(qualifier.ReplaceAllString(legend().name(generated), ""), `"`) + `"`
 	})
-	return Unhide(generatedSchema.ReplaceAllString(message, ""), legend)
+	return generatedSchema.ReplaceAllString(Unhide(message, legend), "")
 }
 
 // Unhide is schema.Unhide with a legend.
 func Unhide(text string, legend func() Legend) string {
-	return schema.Unhide(text, func(hidden string) string { return legend()[hidden] })
+	return schema.Unhide(text, func() map[string]string { return legend() })
 }
 
 func (l Legend) name(generated string) string {

@@ -33,12 +33,14 @@ type Runtime struct {
 
 	shortcuts *otter.Cache[uint64, *shortcut] // by marker
 	building  atomic.Bool
+
+	errands errands
 }
 
 // NewRuntime does no I/O.
 func NewRuntime(store *rowstore.Store) *Runtime {
 	return &Runtime{
-		store: store, key: derive(store, "token"), installer: semaphore.NewWeighted(1),
+		store: store, key: derive(store, "token"), installer: semaphore.NewWeighted(1), errands: errands{places: semaphore.NewWeighted(mostErrands)},
 		shortcuts: otter.Must(&otter.Options[uint64, *shortcut]{MaximumSize: 10_000}),
 	}
 }
@@ -84,7 +86,7 @@ func (r *Runtime) Install(ctx context.Context) error {
 		return nil
 	}
 	var script strings.Builder
-	for _, part := range []string{"values", "context", "made", "shared", "locks", "loose", "table_locks", "refresh", "sets", "events", "lookup", "awaited", "pending", "statements", "serial", "builtins", "clock", "seal", "later", "aliases", "scans", "outline", "uses", "sequences", "attempts", "unset", "alter", "direct", "shortcuts"} {
+	for _, part := range []string{"values", "context", "made", "shared", "locks", "loose", "table_locks", "refresh", "sets", "events", "lookup", "awaited", "pending", "statements", "serial", "builtins", "clock", "seal", "later", "aliases", "scans", "outline", "uses", "sequences", "attempts", "unset", "alter", "direct", "shortcuts", "likeness"} {
 		script.WriteString(file("runtime_" + part))
 	}
 	script.WriteString(sessionScript() + file("runtime_activity"))

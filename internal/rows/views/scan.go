@@ -12,7 +12,7 @@ import (
 // PostgreSQL has no statistics for a union of layers, and runs no correlated probe in parallel. So before a statement
 // that reads much of a large table, the session surveys how much of each has been written, and picks a form to suit.
 //
-// What must hold: a survey is advice. Hashed and Joined are right whatever has been written, and Untouched checks again
+// What must hold: a survey is advice. All other forms are right whatever has been written, and Untouched checks again
 // in the statement's own snapshot, before it reads a row.
 
 // A Scan is one of those forms, as tine_run.survey spells it. The zero Scan is none.
@@ -23,6 +23,7 @@ const (
 	Untouched Scan = '0' // main's table alone
 	Hashed    Scan = '1' // the keys that hide rows are kept in memory
 	Joined    Scan = '2' // they are joined, on disk if need be
+	Shaded    Scan = '3' // likewise, but few versions lie over the farthest branch's, and those that they hide are kept in memory
 )
 
 // SurveySQL takes a token, an array of the IDs of tables that are not private, and the number of versions that is too many to be Hashed.
@@ -40,6 +41,15 @@ func (s Scan) For(t *schema.Table) Scan {
 	return s
 }
 
+// IsShaded is for a template.
+func (r Read) IsShaded() bool { return r.Scan == Shaded }
+
+// Nearer is the same source, less its farthest branch.
+func (s source) Nearer() source {
+	s.Branches = fmt.Sprintf("pg_catalog.trim_array(%s, 1)", s.Branches)
+	return s
+}
+
 // HashesKeys reports whether the planner can surely hash the table's keys.
 func (t table) HashesKeys() bool {
 	return !slices.ContainsFunc(t.KeyColumns(), func(c *schema.Column) bool {
@@ -48,7 +58,7 @@ func (t table) HashesKeys() bool {
 }
 
 func (s Scan) form() string {
-	return map[Scan]string{Untouched: "untouched", Hashed: "hashed", Joined: "whole"}[s]
+	return map[Scan]string{Untouched: "untouched", Hashed: "hashed", Joined: "whole", Shaded: "whole"}[s]
 }
 
 // A Size estimates the rows of a table's layers, from the server's statistics.
@@ -56,11 +66,12 @@ type Size struct {
 	Rows     int64 // that hold its current ones
 	History  int64
 	Versions int64 // of an average branch that has some
+	Bytes    int64 // of Rows
 }
 
 // Size is that of a table.
 func (r *Runtime) Size(ctx context.Context, id int64) (s Size, err error) {
-	err = r.store.Pool().QueryRow(ctx, file("size"), id).Scan(&s.Rows, &s.History, &s.Versions)
+	err = r.store.Pool().QueryRow(ctx, file("size"), id).Scan(&s.Rows, &s.History, &s.Versions, &s.Bytes)
 	return s, err
 }
 

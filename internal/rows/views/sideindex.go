@@ -138,6 +138,11 @@ func (t table) SideIndex(index SideIndex) string {
 	return name
 }
 
+// SideIndex names one of a table's likewise.
+func (b *Builder) SideIndex(t *schema.Table, index SideIndex) string {
+	return b.table(t).SideIndex(index)
+}
+
 // SideIndexes gives the ID of the table of each that is among the needs, by its name.
 func (needs Needs) SideIndexes() map[string]int64 {
 	tables := map[string]int64{}

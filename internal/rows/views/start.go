@@ -25,6 +25,8 @@ type Start struct {
 	Nulls    []*schema.Column // and these are null
 	Order    []*schema.Column // the rest of the walk's, as far as one comparison of rows can follow it
 	Backward bool
+	// Lasting is for a routine, which uses it whether or not it has been noted. Until then it is the least value of each type, which costs no search.
+	Lasting bool
 }
 
 // ValueType returns the type as which a value is given for a column, or nothing if it can be given none.
@@ -48,16 +50,41 @@ func (s *Start) Complete() bool {
 			continue
 		}
 		builtIn := ValueType(step.Column) != "" || timeType.MatchString(step.Stored) || step.Stored == "numeric"
-		if !builtIn || !step.NeverNull() || slices.Contains(s.Order, step.Column) || s.Order != nil && step.Descending != s.Backward {
+		if !builtIn || s.Lasting && extreme(step.Column, false) == "" || !step.NeverNull() || slices.Contains(s.Order, step.Column) || s.Order != nil && step.Descending != s.Backward {
 			break
 		}
 		s.Order, s.Backward = append(s.Order, step.Column), step.Descending
 	}
-	return s.Order != nil && !fault.Slow("starts")
+	// A routine's other conditions are not known, so an index that needs them could not find the start.
+	unfixed := s.Lasting && slices.ContainsFunc(s.Walk.Open[len(s.Walk.Steps):], func(c *schema.Column) bool {
+		return !slices.Contains(s.Given, c) && !slices.Contains(s.Nulls, c)
+	})
+	return s.Order != nil && !unfixed && !fault.Slow("starts")
+}
+
+// extreme returns the least or the greatest value of a column's type, or nothing if it is not known.
+func extreme(c *schema.Column, greatest bool) string {
+	kind := c.Stored
+	if timeType.MatchString(kind) {
+		kind = "date"
+	}
+	return map[string][2]string{
+		"smallint": {"-32768", "32767"}, "integer": {"-2147483648", "2147483647"}, "bigint": {"-9223372036854775808", "9223372036854775807"},
+		"uuid": {strings.Repeat("0", 32), strings.Repeat("f", 32)}, "boolean": {"f", "t"}, "date": {"-infinity", "infinity"},
+	}[kind][map[bool]int{true: 1}[greatest]]
+}
+
+// Unbounded lists values that no row comes before.
+func (s *Start) Unbounded() string {
+	values := make([]string, len(s.Order))
+	for i, c := range s.Order {
+		values[i] = schema.Literal(extreme(c, s.Backward)) + "::" + c.Stored
+	}
+	return strings.Join(values, ", ")
 }
 
 func (s *Start) identity() string {
-	return fmt.Sprint(s.Walk, s.Where("@field"), s.Appended != nil)
+	return fmt.Sprint(s.Walk, s.Where("@field"), s.Appended != nil, s.Lasting)
 }
 
 // Where is those conditions, on columns that are named by a pattern.
@@ -101,6 +128,31 @@ func (b *Builder) Started(t *schema.Table, s *Start, query string, given []strin
 	name = b.table(t).Need("start", s)
 	return fmt.Sprintf("SELECT * FROM (%s) tine_t WHERE (%s) OPERATOR(pg_catalog.%s) (SELECT * FROM %s(ARRAY[%s]::pg_catalog.text[]))",
 		query, each(s.Order, "tine_t.@name", ", "), s.From(), name, strings.Join(given, ", ")), name
+}
+
+// A Note is the name of a Lasting Start of a table, and its values.
+type Note struct {
+	Table int64
+	Name  string
+	Given []string
+}
+
+// Is reports whether two are the same.
+func (n Note) Is(other Note) bool { return n.Name == other.Name && slices.Equal(n.Given, other.Given) }
+
+// NeedNote has whatever comes to use the object that is being defined see to a note.
+func (b *Builder) NeedNote(n Note) {
+	b.needs[need{table: n.Table, note: strings.Join(append([]string{n.Name}, n.Given...), "\x00")}] = true
+}
+
+// Notes lists those that are among the needs.
+func (needs Needs) Notes() (notes []Note) {
+	for n := range needs {
+		if parts := strings.Split(n.note, "\x00"); n.note != "" {
+			notes = append(notes, Note{n.table, parts[0], parts[1:]})
+		}
+	}
+	return notes
 }
 
 // manyHidden is a number of entries that take about as long to pass over as a Start does to find.

@@ -18,6 +18,7 @@ type table struct {
 	Self   string
 	Arg    any
 	Placed bool // its rows have a last column, ctid
+	Blocks bool // or tine_ctid
 
 	inPlace *Variant // see Assigning
 }
@@ -94,6 +95,7 @@ func (t table) Need(kind string, arg ...identified) string {
 
 func (t table) With(arg any) table       { t.Arg = arg; return t }
 func (t table) WithPlace() table         { t.Placed = true; return t }
+func (t table) WithBlocks() table        { t.Blocks = true; return t }
 func (t table) Row() string              { return t.Need("rows") }
 func (t table) Role() string             { return t.b.Role() }
 func (t table) Variables() source        { return fromVariables }

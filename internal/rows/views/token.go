@@ -125,6 +125,7 @@ type source struct {
 	Age                              string // of Horizon
 	Unhashed                         string // ends a search of the versions
 	Seek                             Seek
+	Dense                            bool // most rows are read, so the history may be hashed
 }
 
 // Probing keeps the planner from hashing all of the branch's versions.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -20,6 +22,8 @@ type Walk struct {
 	Open []*schema.Column
 	// Layers is at least the number of branches in the lineage. Each needs a scan of its own to be in order.
 	Layers int
+	// Brief has the planner expect few rows of it. A routine's LIMIT may be a variable, for which it would plan to join a tenth of all.
+	Brief bool
 }
 
 // A Step is one key of that order.
@@ -27,6 +31,12 @@ type Step struct {
 	*schema.Column
 	Descending, NullsFirst bool
 }
+
+// AnyLayers is the Layers of a walk that must serve every lineage. It follows the nearest usualLayers, and sorts what the rest have.
+const (
+	AnyLayers   = -1
+	usualLayers = 4
+)
 
 // mostLayers bounds the scans of one walk.
 const mostLayers = 32
@@ -46,7 +56,7 @@ func (w *Walk) String() string {
 	if w == nil {
 		return ""
 	}
-	return fmt.Sprintf("%s (%s) %d", w.By(), each(w.Open, "@field", ","), w.Layers)
+	return fmt.Sprintf("%s (%s) %d %t", w.By(), each(w.Open, "@field", ","), w.Layers, w.Brief)
 }
 
 // By is what follows ORDER BY, for a row of the layers.
@@ -63,26 +73,45 @@ func (w *Walk) First() *schema.Column { return w.Steps[0].Column }
 
 // Places numbers the branches of the lineage.
 func (w *Walk) Places() (places []int) {
-	for n := range w.Layers {
+	for n := range map[bool]int{true: usualLayers, false: w.Layers}[w.Layers == AnyLayers] {
 		places = append(places, n+1)
 	}
 	return places
 }
+
+// Rest is the place from which branches have no scan of their own, or 0 if all do.
+func (w *Walk) Rest() int { return map[bool]int{true: usualLayers + 1}[w.Layers == AnyLayers] }
 
 // FollowsKey reports whether the index is the one on the table's key, and not one that the side tables mirror.
 func (w *Walk) FollowsKey(t *schema.Table) bool {
 	return slices.EqualFunc(w.Steps, t.Key, func(s Step, name string) bool { return s.Name == name })
 }
 
+var plainCollation = lazy.Compile(`^((pg_catalog\.)?"(default|C|POSIX)")?$`)
+
+// MeetsPeers reports whether all the versions of a key come together in the walk, and no condition that reaches the layers can part them.
+func (w *Walk) MeetsPeers(t *schema.Table) bool {
+	// Equal values must be the same, as 1.0 and 1.00 are not, or a condition could tell them apart.
+	plain := !slices.ContainsFunc(w.Steps, func(s Step) bool {
+		exact := ValueType(s.Column) != "" || timeType.MatchString(s.Stored)
+		return !exact || s.Equal != "OPERATOR(pg_catalog.=)" || !plainCollation.MatchString(s.Collation)
+	})
+	return w.FollowsKey(t) && len(w.Open) == len(w.Steps) && plain && !fault.Slow("peers")
+}
+
 // MayBeNull reports whether the statement may want rows that have no value in the first column of its walk.
 func (r Read) MayBeNull() bool { return !r.Walk.First().NeverNull() && r.Appended != r.Walk.First() }
 
-// Steered names a view like Rows that reads as main's plan does, by the Walk, Seek and Appended of a Read. It serves only a client's own statement.
+// Steered names a view like Rows that reads as main's plan does, by the Walk, Seek, Dense and Appended of a Read.
 func (b *Builder) Steered(t *schema.Table, read Read) schema.Name {
-	if read.Walk == nil && read.Appended == nil {
+	token := b.table(t).Context().Probing(read.Seek)
+	switch {
+	case read.Dense:
+		token = b.table(t).Context()
+		token.Dense = true
+	case read.Walk == nil && read.Appended == nil:
 		return b.Probed(t, read.Seek)
 	}
-	token := b.table(t).Context().Probing(read.Seek)
 	return b.table(t).require("steered", steering{Read{Walk: read.Walk, Appended: read.Appended, token: &token}})
 }
 
@@ -90,7 +119,7 @@ func (b *Builder) Steered(t *schema.Table, read Read) schema.Name {
 type steering struct{ Read Read }
 
 func (s steering) identity() string {
-	identity := fmt.Sprint(s.Read.Walk, " ", s.Read.token.Seek)
+	identity := fmt.Sprint(s.Read.Walk, " ", s.Read.token.Seek, s.Read.token.Dense)
 	if c := s.Read.Appended; c != nil {
 		identity += " " + c.Field
 	}

@@ -119,8 +119,7 @@ func (s *server) scrub(ctx context.Context) {
 			if err != nil {
 				break
 			}
-			stored, err := s.disk.Get(ctx, id, 0, id.StoredSize())
-			if !errors.Is(err, blob.ErrMissing) && (err != nil || blob.Verify(id, stored) != nil) {
+			if err := blob.Scrub(ctx, s.disk, id); err != nil && !errors.Is(err, blob.ErrMissing) {
 				slog.Warn("replacing a damaged blob", "blob", id, "error", s.fetch(ctx, id))
 			}
 			checked += id.StoredSize()

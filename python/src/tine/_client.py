@@ -17,6 +17,7 @@ from typing import Any, Self
 from ._command import Owner, find_program, in_tree
 from ._errors import NotFound, TineError
 from ._files import Files
+from ._helper import by_helper
 from ._sandbox import Sandbox, prepared
 from ._transport import Transport
 from ._types import Access, BranchInfo, Change, Choice, Diff, Exclusion, Json, LogEntry, Loss, MergeResult, Token, decode
@@ -114,6 +115,12 @@ class Client:
         if done.returncode:
             raise TineError(done.stderr.strip())
 
+    def _at(self, verb: str, directory: str | os.PathLike[str], *arguments: str, **errand: Any) -> None:
+        """Is `tine VERB ARGUMENTS DIRECTORY`, which `errand` says to the helper."""
+        environment = {name: value for name, value in (os.environ | self._admin).items() if name != "TINE_MEANT"}
+        if not by_helper(self._find_program(), environment, directory, errand | {"verb": verb}):
+            self._tine(verb, *arguments, os.fspath(directory))
+
     def fork(
         self,
         parent: str = "main",
@@ -128,7 +135,7 @@ class Client:
     ) -> "Group":
         """Makes `count` forks of one instant of `parent`. A `with` block discards them at its end.
 
-        With `real_databases`, their CREATE DATABASE makes real ones, in which tests run faster. By default they do as `parent` does.
+        `real_databases` has their CREATE DATABASE always make real ones, or never. By default they do as `parent` does, or as suits the server.
         Each may write `max_bytes` to files and objects together, and as much to rows.
         """
         if count < 1:
@@ -431,8 +438,10 @@ class Branch:
                 directory = tempfile.mkdtemp(prefix="tine-")
                 stack.callback(os.rmdir, directory)
             path = Path(directory).absolute()
-            self._client._tine("mount", *_mount_flags(local, allow_other, owner), *self._scope_flags, "--", self.name, str(path))
-            stack.callback(self._client._tine, "unmount", str(path))
+            flags = [*_mount_flags(local, allow_other, owner), *self._scope_flags]
+            how = {"local": local, "allow_other": allow_other, "owner": owner and f"{owner[0]}:{owner[1]}", "scope": self._scope}
+            self._client._at("mount", path, *flags, "--", self.name, branch=self.name, id=(self._client._ids or {}).get(self.name), **how)
+            stack.callback(self._client._at, "unmount", path)
             yield path
 
     @contextlib.contextmanager
@@ -453,7 +462,7 @@ class Branch:
 
     def sync(self, directory: str | os.PathLike[str]) -> None:
         """Acknowledges all that has been written in the branch's mount at `directory`, and raises if a write was dropped."""
-        self._client._tine("sync", "--", os.fspath(directory))
+        self._client._at("sync", directory, "--")
 
     def release(self) -> None:
         """Takes the branch back from a local mount that is gone, without what that had not acknowledged."""

@@ -26,7 +26,7 @@ _CONNECT = 2.0
 _CHECK_AFTER = 0.5  # a call this slow has its node checked, and again each time this passes
 _CHECK_TIMEOUT = 5.0
 _HEAD_START = 0.3  # that a node's check has over its rivals'
-_SHUN = 5.0  # for which a node that failed is tried last
+_SHUN = 5.0  # between the checks of a node that has failed
 
 
 def _number(text: str) -> float | Decimal:
@@ -109,6 +109,19 @@ class _Node:
             threading.Thread(target=outrun, args=(rival,), daemon=True).start()
         return verdicts.get()
 
+    def shunned(self) -> bool:
+        """Holds from a failure until the node passes a check, so that no call has to find out whether it is still silent."""
+        if not self.shunned_until:
+            return False
+        if time.monotonic() >= self.shunned_until:
+            self.shunned_until = time.monotonic() + _SHUN
+            threading.Thread(target=self.readmit, daemon=True).start()
+        return True
+
+    def readmit(self) -> None:
+        if self.healthy():
+            self.shunned_until = 0.0
+
     def healthy(self) -> bool:
         with contextlib.closing(self.connect()) as connection, contextlib.suppress(OSError, http.client.HTTPException):
             connection.request("GET", f"{self.url.path.rstrip('/')}/healthz")
@@ -141,7 +154,7 @@ class Transport:
             untried = random.sample(self._nodes, len(self._nodes))
             pause = 0.0
             while untried and not pause:
-                untried.sort(key=lambda n: n.shunned_until > time.monotonic())
+                untried.sort(key=_Node.shunned)
                 node = untried.pop(0)
                 try:
                     return self._attempt(node, name, body)

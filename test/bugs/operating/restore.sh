@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Sourced after lib.sh, for a cluster on stand-ins.
 SERVER=$(python3 -c 'import json, sys; c = json.load(open(sys.argv[1])); print("postgres://postgres:%s@%s" % (c["postgres_password"], c["postgres"]))' "$WORKDIR/dev/cluster.json")
-# save and restore follow docs/operating.md. The database's backup is physical, and the stand-ins are idle while they are copied.
+# save and restore follow docs/backup.md. The database's backup is physical, and the stand-ins are idle while they are copied.
 dev=$WORKDIR/dev
 save() {
   mkdir "$WORKDIR/saved"

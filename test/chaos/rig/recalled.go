@@ -16,6 +16,7 @@ var shortcuts = map[string]string{
 	"tine_sql_recalled_total":      "Kept answers",
 	"tine_sql_composed_total":      "Kept answers, composed",
 	"tine_sql_shared_writes_total": "Shared commits' writes",
+	"tine_sql_drafted_total":       "Drafted writes",
 	"tine_file_patches_total":      "Patches",
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/door/sql/session"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -50,11 +51,12 @@ type chores struct {
 }
 
 // admit returns what the server is to run in place of a client's text, and its chores or nil.
-func (s *Session) admit(text string) (string, *chores) {
-	a := admission{Session: s, backslashes: s.backslashes.Load()}
+func (u *up) admit(text string) (string, *chores) {
+	a := admission{Session: u.Session, at: u.stay, backslashes: u.backslashes.Load()}
 	var room [2]sqltext.Statement
 	statements := sqltext.Split(room[:0], text, a.backslashes)
 	for _, st := range statements {
+		u.traces.note(st.Text, st.Effect, st.Settings)
 		a.statement(st, len(statements) == 1)
 	}
 	if a.edits != nil {
@@ -76,6 +78,7 @@ func (s *Session) admit(text string) (string, *chores) {
 type admission struct {
 	*Session
 	chores
+	at          *stay
 	backslashes bool
 	edits       []edit // in order
 }
@@ -118,6 +121,10 @@ func (a *admission) judge(st sqltext.Statement, head []string, alone bool) strin
 		object++
 	}
 	switch {
+	case a.at.Database.View.ReadOnly && (st.Kind == sqltext.Database || (st.Kind == sqltext.Begin || head[0] == "set") && allowsWrites.MatchString(st.Text)):
+		panic(errSnapshot)
+	case head[0] == "create" && head[1] == "extension" && head[2] != "if" && !a.at.Owner.View.RealDatabases:
+		return a.extension(st.Text)
 	case st.Kind == sqltext.Database:
 		parsed := syntax.Parse(st.Text)
 		if !alone {
@@ -137,6 +144,24 @@ func (a *admission) judge(st sqltext.Statement, head []string, alone bool) strin
 	}
 	parsed := syntax.Parse(st.Text) // it may be no statement at all
 	panic(outside(syntax.UnsupportedCommand(parsed, strings.ToUpper(strings.TrimSpace(strings.Join(head[:object+1], " "))))))
+}
+
+var (
+	allowsWrites = lazy.Compile(`(?is)\bread\s+write\b|transaction_read_only"?\s*(=|to)\s*'?(off|f|n|0)`)
+	errSnapshot  = sqlstate.Hinted(sqlstate.Errorf(sqlstate.ReadOnly, "cannot write to a snapshot"), "Fork it first.")
+)
+
+// extension lets a program create one that its database was given since main has it.
+func (a *admission) extension(text string) string {
+	ctx, cancel := a.call()
+	defer cancel()
+	parsed := syntax.Parse(text)
+	create := parsed.GetCreateExtensionStmt()
+	create.IfNotExists = syntax.Must(a.at.Server.HasExtension(ctx, create.Extname))
+	if !create.IfNotExists {
+		return ""
+	}
+	return syntax.Deparse(parsed)
 }
 
 // grant has nothing to do for a database, to which no other role can connect.
@@ -171,7 +196,7 @@ func (a *admission) set(text string) string {
 	case "session_replication_role":
 	case "role": // what the session's own role made, no later session could use
 		if value == "none" || value == a.User {
-			limited = a.backend.Owner
+			limited = a.at.backend.Owner
 		}
 	default:
 		rule := syntax.Must(setting.RuleOf(name))

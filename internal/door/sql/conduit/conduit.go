@@ -1,8 +1,9 @@
-// Package conduit serves a client in one of its branch's real databases, on a backend that is its alone.
+// Package conduit serves a client in one of its branch's real databases, on a backend that is its alone while it has one.
 //
 // One goroutine passes the client's messages up (up.go), and another the server's down (down.go). Every message gets
 // its answer from the server, so the two need not agree on an order: a statement that the door refuses or carries out
 // is replaced by one that says so (admit.go). A third goroutine holds the session to its branch's limits (watch.go).
+// Between transactions it can leave its backend, and go on with another (leave.go, carry.go).
 //
 // What the door reads of a text is no wall, since a function can run any other. The walls are in package realdb.
 package conduit
@@ -19,12 +20,10 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/sql/clock"
 	"github.com/tinedb/tine/internal/door/sql/session"
 	"github.com/tinedb/tine/internal/door/sql/wire"
-	"github.com/tinedb/tine/internal/rows/realdb"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
@@ -33,14 +32,25 @@ const callTimeout = 10 * time.Second
 
 // Config describes a session.
 type Config struct {
-	Client          *wire.Conn
-	User            string // that the client logged in as
-	Owner, Database branch.Access
-	Home            *session.Home
-	Server          *realdb.Server
-	Main            *rowstore.Store
-	Texts           *semaphore.Weighted // of at least MaxText bytes, for the long texts that all of a door's sessions hold
-	Quota           Quota
+	Client  *wire.Conn
+	User    string    // that the client logged in as
+	Handle  branch.ID // of its branch
+	Name    string    // of its database
+	Relayed bool      // so it can be handed over
+	Finder  Finder
+	Main    *rowstore.Store
+	Texts   *semaphore.Weighted // of at least MaxText bytes, for the long texts that all of a door's sessions hold
+	Quota   Quota
+}
+
+// A Finder follows a database from one copy to the next. Package fork says what Claim and Missing do.
+type Finder interface {
+	// Find returns branch.ErrDiscarded if the branch has gone, or its database of that name is now a hidden fork.
+	Find(ctx context.Context, owner branch.Access, name string) (*Place, error)
+	// Follow is branch.Directory's.
+	Follow(ctx context.Context, from *branch.View) (branch.Access, error)
+	Claim(ctx context.Context, owner, sealed *branch.View) error
+	Missing(ctx context.Context, owner *branch.View) error
 }
 
 // A Quota knows a branch's real databases, to which its limits apply together.
@@ -53,14 +63,27 @@ type Quota interface {
 // A Session is one client that has logged in.
 type Session struct {
 	Config
-	Key [4]byte // that its cancel requests must have
+	// Cancel requests must have these.
+	ID  uint32
+	Key [4]byte
 
-	backend  *realdb.Backend
-	server   *wire.Conn
-	timeline rowstore.Timeline
-	strike   func() // takes the backend off the keeper's roll
+	settings map[string]string    // of its login
+	current  atomic.Pointer[stay] // or the last, while it is away
 	ctx      context.Context
 	end      context.CancelCauseFunc
+	running  sync.WaitGroup
+	holds    atomic.Int64 // how many forks have asked it to begin no transaction
+	frozen   atomic.Int64 // the last of those that asked it to begin no statement
+
+	asked  atomic.Bool // to go to another door
+	stayed clock.Mark  // when it last could not
+
+	turn       sync.Mutex // see leave.go; it guards these
+	passed     int64      // the holds that are over
+	midway     bool       // the server has had part of what comes before a Sync
+	ready      *readiness
+	traces     traces
+	statements map[string]*chores // those that have any
 
 	owed        atomic.Int64 // ReadyForQuery messages
 	status      atomic.Int32 // in the last of them
@@ -74,54 +97,54 @@ type Session struct {
 	provoked, canceled atomic.Pointer[pgproto3.ErrorResponse]
 }
 
-// Start connects to the database, and queues for the client all that follows authentication.
-func Start(ctx context.Context, config Config, parameters map[string]string) (*Session, error) {
-	settings, err := session.LoginSettings(parameters)
-	if err == nil {
-		err = config.Quota.CheckSize(ctx, config.Owner.View)
-	}
-	if err != nil {
+// Start connects to the database, and queues for the client all that follows authentication. Luggage is nil unless the session comes from another door.
+func Start(ctx context.Context, config Config, at *Place, parameters map[string]string, luggage *Luggage) (*Session, error) {
+	s := &Session{Config: config, statements: map[string]*chores{}}
+	var err error
+	if s.settings, err = session.LoginSettings(parameters); err != nil {
 		return nil, err
 	}
-	s := &Session{Config: config, timeline: config.Home.Store.Timeline()}
-	s.backend, err = s.Server.Connect(ctx, realdb.Login{Database: s.Database.View, User: s.User, Settings: settings, TempBytes: s.Home.Limits.Bytes})
-	if err != nil {
-		return nil, err
-	}
-	s.server = wire.NewConn(s.backend.Conn)
-	s.server.Clips = true
 	s.ctx, s.end = context.WithCancelCause(context.WithoutCancel(ctx))
-	if s.strike, err = s.Home.Keeper.Enrol(ctx, s.backend.PID, s.backend.Started); err != nil {
-		s.Close()
+	st, err := s.connect(ctx, at, at.Owner, 0)
+	if err != nil {
+		s.end(err)
 		return nil, err
 	}
+	s.current.Store(st)
 	s.status.Store('I')
+	s.ID = st.backend.PID
 	_, _ = rand.Read(s.Key[:])
-	for name, value := range s.backend.ParameterStatuses {
+	if luggage != nil {
+		if err := s.resume(st, luggage); err != nil {
+			s.Close()
+			return nil, err
+		}
+	}
+	for name, value := range st.backend.ParameterStatuses {
 		s.Client.Send(&pgproto3.ParameterStatus{Name: name, Value: value})
 	}
-	s.Client.Send(&pgproto3.BackendKeyData{ProcessID: s.PID(), SecretKey: s.Key[:]})
+	s.Client.Send(&pgproto3.BackendKeyData{ProcessID: s.ID, SecretKey: s.Key[:]})
+	s.Client.Put('Z', []byte{'I'})
 	return s, nil
 }
 
-// PID is the backend's own.
-func (s *Session) PID() uint32 { return s.backend.PID }
+// PID is its latest backend's.
+func (s *Session) PID() uint32 { return s.current.Load().backend.PID }
+
+// start runs a part of the session, whose failure ends it.
+func (s *Session) start(part func() error) { s.running.Go(func() { s.guard(part) }) }
 
 // Serve answers the client until the session ends, and returns why it has.
 func (s *Session) Serve() error {
-	var running sync.WaitGroup
-	for _, part := range []func() error{(&up{Session: s}).run, (&down{Session: s}).run, s.watch} {
-		running.Go(func() {
-			if bug := mishap.Run(func() { s.end(part()) }); bug != nil {
-				s.end(session.Crashed(bug))
-			}
-		})
-	}
+	s.start((&down{Session: s, stay: s.current.Load()}).run)
+	s.start((&up{Session: s}).run)
+	s.start(s.watch)
 	<-s.ctx.Done()
-	_ = s.server.SetDeadline(clock.Past)
 	_ = s.Client.SetReadDeadline(clock.Past)
 	_ = s.Client.SetWriteDeadline(time.Now().Add(time.Second))
-	running.Wait()
+	s.turn.Lock()   // whoever has it may yet start a part
+	s.turn.Unlock() //nolint:staticcheck // and nobody takes it now
+	s.running.Wait()
 	reason := context.Cause(s.ctx)
 	if errors.Is(reason, session.ErrLost) && s.leaving.Load() && s.Settled() {
 		return session.ErrClientGone
@@ -141,25 +164,30 @@ func (s *Session) call() (context.Context, context.CancelFunc) {
 func (s *Session) Cancel() {
 	ctx, cancel := s.call()
 	defer cancel()
-	_ = s.backend.Cancel(ctx)
+	if st := s.current.Load(); st.left.Load() == nil {
+		_ = st.backend.Cancel(ctx)
+	}
 }
 
 // Close rolls back what the client has left open.
 func (s *Session) Close() {
-	ctx, cancel := s.call()
-	defer cancel()
 	s.end(session.ErrClientGone)
-	s.backend.Close(ctx)
-	s.strike()
+	if st := s.current.Load(); st.left.Load() == nil {
+		s.close(st)
+	}
 }
 
 // Activity describes the session to the others of its branch.
 func (s *Session) Activity(ctx context.Context) (a session.Activity, _ error) {
-	row, err := s.backend.Activity(ctx)
+	st := s.current.Load()
+	row, err := st.backend.Activity(ctx)
+	if away := st.left.Load(); away != nil {
+		return away.activity, nil
+	}
 	if err == nil {
 		err = json.Unmarshal(row, &a)
 	}
-	a.Database, a.Real, a.Address, a.Port = s.Database.View.Database.Name, true, "", 0
+	a.Database, a.Real, a.Address, a.Port = s.Name, true, "", 0
 	return a, err
 }
 

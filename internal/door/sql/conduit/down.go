@@ -2,6 +2,7 @@ package conduit
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"strings"
 
@@ -21,6 +22,7 @@ const codeDone = "TN100"
 // down is the way from the server to the client.
 type down struct {
 	*Session
+	*stay
 	inBlock bool   // the next statement is in a transaction block, and so commits nothing unless it says so
 	unsure  bool   // what is queued for the client may tell of a commit that has no witness yet
 	settled int64  // where that began in the client's stream
@@ -28,24 +30,33 @@ type down struct {
 }
 
 func (d *down) run() error {
-	d.Client.Put('Z', []byte{'I'})
+	defer close(d.drained)
 	for {
 		if d.server.Buffered() < wire.HeaderSize || d.Client.Full() {
-			if err := d.settle(); err != nil {
+			if err := d.flush(); err != nil {
 				return err
-			}
-			if d.Client.Flush() != nil {
-				return session.ErrClientGone
 			}
 			d.server.Rest()
 		}
-		if err := d.pass(); err != nil {
+		if err := d.pass(); errors.Is(err, errLeft) {
+			return d.flush()
+		} else if err != nil {
 			if d.unsure {
 				d.Client.Retract(d.settled)
 			}
 			return err
 		}
 	}
+}
+
+func (d *down) flush() error {
+	if err := d.settle(); err != nil {
+		return err
+	}
+	if d.Client.Flush() != nil {
+		return session.ErrClientGone
+	}
+	return nil
 }
 
 // settle lets the client hear of commits, once no server that lacks them can pass for this one.
@@ -102,10 +113,16 @@ func (d *down) pass() error {
 	case 'C':
 		return d.complete(body)
 	case 'S':
+		if d.Database.View.ReadOnly && string(body) == "default_transaction_read_only\x00off\x00" {
+			return errSnapshot
+		}
 		if value, is := bytes.CutPrefix(body, []byte("standard_conforming_strings\x00")); is {
 			d.backslashes.Store(string(value) == "off\x00")
 		}
 	case 'Z':
+		if job := d.job.Swap(nil); job != nil {
+			return (*job)()
+		}
 		d.inBlock, d.tag = body[0] != 'I', ""
 		if !d.inBlock {
 			d.doubt()
@@ -148,9 +165,12 @@ func (d *down) report(kind byte, body []byte) error {
 	if said.Decode(body) != nil {
 		return session.ErrLost
 	}
-	said.Message = strings.ReplaceAll(said.Message, d.backend.Name, d.Database.View.Database.Name)
+	said.Message = strings.ReplaceAll(said.Message, d.backend.Name, d.Name)
 	if strings.Contains(said.Where, "tine_refuse(") {
 		said.Where = ""
+		if said.Message == session.ErrResultChanged.Message {
+			said.Routine = session.ErrResultChanged.Routine
+		}
 	}
 	var meant *pgproto3.ErrorResponse
 	switch {

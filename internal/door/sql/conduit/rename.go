@@ -41,9 +41,9 @@ func (a *admission) rename(st sqltext.Statement, grants bool) {
 		case word.Is("current_catalog") && name == word.Start && !previous.Is("as") && place().has(place().keywords, name, true):
 			instead = `pg_catalog."current_catalog"()`
 		case st.Kind != sqltext.Query && word.Spells(a.User) && (previous.Is("authorization") || place().has(place().roles, name, grantees)):
-			instead = a.backend.Owner
+			instead = a.at.backend.Owner
 		case st.Kind != sqltext.Query && st.Text[word.Start:word.End] == "'"+a.User+"'" && place().roles[name]:
-			instead = a.backend.Owner
+			instead = a.at.backend.Owner
 		case slices.ContainsFunc(sharedCatalogs, word.Spells) && place().namesCatalog(name, word.Name(), isSource):
 			instead = "tn" + word.Name()[2:]
 			if word.Spells("pg_database") {

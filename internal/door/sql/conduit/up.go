@@ -2,6 +2,8 @@ package conduit
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/retry"
@@ -25,45 +27,60 @@ var errLength = sqlstate.Errorf(sqlstate.ProtocolViolation, "invalid message len
 // up is the way from the client to the server.
 type up struct {
 	*Session
-	statements, portals map[string]*chores // those that have any
-	executed            bool               // something has run since the last Sync
-	syncs               int64              // since the last Execute. The server ignores them if that began a COPY.
+	*stay                       // while it has the turn
+	portals  map[string]*chores // those that have any
+	executed bool               // something has run since the last Sync
+	syncs    int64              // since the last Execute. The server ignores them if that began a COPY.
 }
 
 func (u *up) run() error {
-	u.statements, u.portals = map[string]*chores{}, map[string]*chores{}
+	u.portals = map[string]*chores{}
 	for {
-		if u.Client.Buffered() < wire.HeaderSize {
-			if u.server.Flush() != nil {
-				return u.awaitEnd()
-			}
-			u.Client.Rest()
-		}
+		u.Client.Rest()
 		kind, size, err := u.Client.Peek()
 		if err != nil {
 			return clientError(err)
 		}
-		if u.Database.IsGone() || u.Owner.IsGone() {
-			return errGone
-		}
-		u.stirred.Store(true)
-		u.leaving.Store(kind == 'X')
-		if u.sent.Get() == 0 {
-			u.sent.Start()
-		}
-		if err := u.pass(kind, size); err != nil {
+		if err := u.step(kind, size); errors.Is(err, errLastWord) {
+			<-u.ctx.Done()
+			return nil
+		} else if err != nil {
 			return err
-		}
-		if kind == 'X' {
-			_ = u.server.Flush()
-			return u.awaitEnd()
 		}
 	}
 }
 
-// awaitEnd lets the server have the last word.
-func (u *up) awaitEnd() error {
-	<-u.ctx.Done()
+// errLastWord leaves it to the server to end the session.
+var errLastWord = errors.New("nothing more can go up")
+
+func (u *up) step(kind byte, size int) (err error) {
+	if u.stay, err = u.takeTurn(kind == 'X'); err != nil {
+		return err
+	}
+	defer u.turn.Unlock()
+	if u.Database.IsGone() {
+		return errGone
+	}
+	u.stirred.Store(true)
+	u.leaving.Store(kind == 'X')
+	if u.sent.Get() == 0 {
+		u.sent.Start()
+	}
+	switch kind {
+	case 'Q', 'S', 'F':
+		u.midway = false
+	case 'c', 'f': // a Sync follows, unless a Query began the COPY
+		u.midway = u.midway || u.syncs > 0
+	case 'd', 'H':
+	default:
+		u.midway = true
+	}
+	if err := u.pass(kind, size); err != nil {
+		return err
+	}
+	if (kind == 'X' || u.Client.Buffered() < wire.HeaderSize) && u.server.Flush() != nil || kind == 'X' {
+		return errLastWord
+	}
 	return nil
 }
 
@@ -129,6 +146,7 @@ func (u *up) passText(size int) error {
 		u.executed, u.syncs = false, 0
 		u.owed.Add(1)
 		delete(u.statements, "")
+		u.traces.unnamed = prepared{}
 		u.server.Begin('Q').String(text).Bytes(fields.Rest).End()
 		return nil
 	}
@@ -136,6 +154,12 @@ func (u *up) passText(size int) error {
 	text, chores := u.admit(u.show(string(fields.String())))
 	if !remember(u.statements, name, chores) {
 		text = failing(sqlstate.Errorf(sqlstate.ConfigurationLimit, "a session can prepare at most %d statements about databases and roles", maxChores))
+	}
+	if name == "" {
+		u.traces.unnamed = prepared{}
+		if len(text) < maxCarried/4 { // a longer one is not bound twice
+			u.traces.unnamed = prepared{text: text, types: slices.Clone(fields.Rest)}
+		}
 	}
 	u.server.Begin('P').String(name).String(text).Bytes(fields.Rest).End()
 	return nil
@@ -209,14 +233,22 @@ func (u *up) do(c *chores) error {
 	if err := u.catchUp(ctx); err != nil {
 		return err
 	}
+	owner, err := u.Owner, error(nil)
+	if owner.IsGone() { // a rebase leaves the database as it is
+		owner, err = u.Finder.Follow(ctx, owner.View)
+	}
 	create := c.database.GetCreatedbStmt()
 	switch {
+	case err != nil:
+		return err
+	case u.Database.IsGone():
+		return errGone
 	case u.executed || u.status.Load() != 'I':
 		return errInBlock(c.database)
 	case create != nil:
-		return u.Home.Databases.Create(ctx, u.Owner.View, create, func(string, string) bool { return false })
+		return u.Home.Databases.Create(ctx, owner.View, create, func(string, string) bool { return false })
 	}
-	return u.Home.Databases.Drop(ctx, u.Owner.View, u.Database.View, c.database.GetDropdbStmt())
+	return u.Home.Databases.Drop(ctx, owner.View, u.Database.View, c.database.GetDropdbStmt())
 }
 
 // catchUp waits until the server has answered all that came before the last Sync.

@@ -23,7 +23,11 @@ func (s *Session) show(text string) string {
 // Running is as for a session.Session.
 func (s *Session) Running() (text string, server *rowstore.Store, pid uint32) {
 	text, _ = s.latest.Load().(string)
-	return text, s.Home.Store, s.PID()
+	st := s.current.Load()
+	if st.left.Load() == nil {
+		pid = st.backend.PID
+	}
+	return text, st.Home.Store, pid
 }
 
 // Settled reports whether the server owes no ReadyForQuery.

@@ -115,6 +115,13 @@ func (p *Pool) countLasting(l *Lease, n int) {
 	}
 }
 
+// HasRoom reports whether a share could have a lasting lease that is no extra.
+func (p *Pool) HasRoom(s *Share) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.leavesReserve(s.lasting, p.lasting+p.waiting[Lasting].Len())
+}
+
 // Prolong makes a brief lease lasting, if there is room for that or anyway.
 func (p *Pool) Prolong(l *Lease, anyway bool) bool {
 	p.mu.Lock()

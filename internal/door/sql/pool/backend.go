@@ -67,17 +67,19 @@ type Backend struct {
 	Login     *Login
 
 	Statements
-	Status     map[string]string // the parameters that the server reports
-	Settings   string            // as in Lease.Settings
-	Custom     []string          // as in Lease.Custom: what its holders may have defined, which it cannot forget
-	KeptFor    Holder            // may have defined others, whose names nobody knows
-	JudgedBy   string            // on main, the stamp of the schema by which the door judged what its first statement may define
-	Plans      Plans
-	SoiledBy   Holder // may have left state that the door does not track
-	Spotless   bool   // but has shown that it left none
-	Streak     int    // the leases that it has had in a row, on main
-	DrawnBy    Holder // whose values currval returns
-	PortalLeft bool   // a failure may have left the door's portal open
+	Status   map[string]string // the parameters that the server reports
+	Settings string            // as in Lease.Settings
+	Custom   []string          // as in Lease.Custom: what its holders may have defined, which it cannot forget
+	KeptFor  Holder            // may have defined others, whose names nobody knows
+	JudgedBy string            // on main, the stamp of the schema by which the door judged what its first statement may define
+	Plans    Plans
+	SoiledBy Holder // may have left state that the door does not track
+	Spotless bool   // but has shown that it left none
+	// SeemsSpotless says that it has run only what looked plain. That client's next commit may still do without a lookout.
+	SeemsSpotless bool
+	Streak        int    // the leases that it has had in a row, on main
+	DrawnBy       Holder // whose values currval returns
+	PortalLeft    bool   // a failure may have left the door's portal open
 
 	keeper    *Keeper
 	count     *atomic.Int64 // its pool's, once it is in that

@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 	"time"
+
+	"github.com/tinedb/tine/internal/door/sql/clock"
 )
 
 const (
@@ -12,6 +14,8 @@ const (
 	// begin however long they take, since each further login slows the others on a server that is overloaded.
 	dialPatience = 250 * time.Millisecond
 	maxLateDials = 6
+	// While enough backends circulate, a lease waits for one. It dials once none has come back for drySpell, or after lineWait.
+	drySpell, lineWait = 100 * time.Millisecond, time.Second
 	// startTimeout bounds a login and its enrolment, which may need a login for the keeper too.
 	startTimeout = time.Minute
 )
@@ -19,6 +23,9 @@ const (
 // findOrDial opens few backends at a time. A new one costs as much as dozens of
 // statements, so most of a burst is served sooner by those that come back meanwhile.
 func (p *Pool) findOrDial(ctx context.Context, l *Lease) (*Backend, error) {
+	if b := p.awaitCirculating(ctx, l); b != nil {
+		return b, nil
+	}
 	var patience <-chan time.Time
 	var late, turn chan struct{} // turn is the one in which the lease has a place
 	for {
@@ -48,6 +55,37 @@ func (p *Pool) findOrDial(ctx context.Context, l *Lease) (*Backend, error) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// awaitCirculating returns nil if a new backend is called for. When the server is short of processors every lease
+// stalls, and more are granted. To give each a backend that has yet to plan anything would only make it shorter.
+func (p *Pool) awaitCirculating(ctx context.Context, l *Lease) *Backend {
+	for began := clock.Now(); ctx.Err() == nil; {
+		p.mu.Lock()
+		b := p.takeIdle(l)
+		moving := p.shelvedAt != 0 && p.shelvedAt.Age() < drySpell && began.Age() < lineWait
+		waits := b == nil && p.Grows && moving && len(p.idle) == 0 && p.circulating() >= p.size
+		p.mu.Unlock()
+		if !waits {
+			return b
+		}
+		select {
+		case <-p.returned:
+		case <-time.After(drySpell / 4):
+		}
+	}
+	return nil
+}
+
+// circulating counts the backends that are at work, and so will come back. The caller holds p.mu.
+func (p *Pool) circulating() int {
+	count := int(p.backends.Load() + p.dialing.Load())
+	for _, l := range p.leases {
+		if !l.Holder.Computing() {
+			count--
+		}
+	}
+	return count
 }
 
 // dialInTurn opens a backend, and then gives up a place in turn. If ctx ends first, the login goes on for the next

@@ -85,6 +85,8 @@ type Pool struct {
 	era     int64 // see Renew
 	intake  int64 // see Outdate
 
+	shelvedAt clock.Instant
+
 	// See extra.go.
 	extras    int
 	seeking   bool
@@ -275,7 +277,7 @@ func (p *Pool) shelve(b *Backend) {
 		b.close()
 	default:
 		b.idleSince = clock.Now()
-		p.idle = append(p.idle, b)
+		p.idle, p.shelvedAt = append(p.idle, b), b.idleSince
 		select {
 		case p.returned <- struct{}{}:
 		default:

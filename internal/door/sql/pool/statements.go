@@ -2,7 +2,7 @@ package pool
 
 import (
 	"encoding/binary"
-	"hash/maphash"
+	"hash/fnv"
 	"slices"
 	"strconv"
 
@@ -41,15 +41,12 @@ type Prepared struct {
 	used        uint64
 }
 
-var seed = maphash.MakeSeed()
-
 // SetParameters takes the body of a ParameterDescription.
 func (p *Prepared) SetParameters(description []byte) { p.Types = string(description[2:]) }
 
 // SetColumns takes the RowDescription or NoData that follows it.
 func (p *Prepared) SetColumns(kind byte, description []byte) {
-	var h maphash.Hash
-	h.SetSeed(seed)
+	h := fnv.New64a() // which other nodes agree with
 	fields := wire.Fields{Rest: description}
 	for range fields.Int16() {
 		_, _ = h.Write(fields.String())

@@ -6,6 +6,7 @@ import (
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/door/sql/wire"
+	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 )
 
@@ -13,13 +14,14 @@ import (
 // on whichever backend comes to run it.
 type statement struct {
 	sqltext.Statement
-	types   string // the parameters' type OIDs, as they are on the wire
-	alias   string // the client's name for it
-	whole   string // the Parse's text, of which Text is part
-	recent  rewrite.Recent
-	rehomed bool           // since origin was made, so the branch's own types have other OIDs
-	parsed  bool           // the client has been told so
-	origin  *pool.Prepared // what the client was told that it takes and returns
+	types    string // the parameters' type OIDs, as they are on the wire
+	alias    string // the client's name for it
+	whole    string // the Parse's text, of which Text is part
+	recent   rewrite.Recent
+	composed composed
+	rehomed  bool           // since origin was made, so the branch's own types have other OIDs
+	parsed   bool           // the client has been told so
+	origin   *pool.Prepared // what the client was told that it takes and returns
 }
 
 // A call is a run of client messages about one statement. The door handles it
@@ -39,8 +41,13 @@ type call struct {
 	limit    int
 	last     bool // a Sync follows
 
-	hearing  *hearing // set while its answer may be kept
-	recalled bool     // the door has answered it
+	hearing  *hearing            // set while its answer may be kept
+	walked   answers.Composition // if the door has failed to compose it
+	recalled bool                // the door has answered it
+
+	heading []byte // its RowDescription or NoData, if it has a Change
+	typical bool   // its transaction has asked for nothing that could let it do more than a draft may
+	told    []byte // its rows and tag, if it is part of a draft
 
 	locked map[pool.Lock]int // how often its attempt has taken each of the session's advisory locks, less how often it has released it
 

@@ -49,3 +49,6 @@ func (h *Home) Weigh(ctx context.Context, pid uint32) (reason, err error) {
 	}
 	return nil, err
 }
+
+// ErrResultChanged is PostgreSQL's own error for a prepared statement that must be prepared again.
+var ErrResultChanged = errResultChanged

@@ -9,6 +9,7 @@
 //
 //	Session      messages.go  gathers the client's messages into a call
 //	             route.go     says whether the door answers it, or it shares a commit, or it needs a backend
+//	             draft.go     keeps a short transaction in the door, until its commit or until it needs a backend
 //	             run.go       runs the call, and repeats it if it lost a race
 //	planner      plan.go      decides what the backend runs in its place
 //	             prepared.go  finds or prepares that on the backend

@@ -17,6 +17,7 @@ import (
 	"github.com/tinedb/tine/internal/door/metric"
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/wire"
+	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -32,6 +33,7 @@ type freight struct {
 	home  *Home
 	gate  *beat.Gate
 	share pool.Share
+	depot depot
 
 	mu    sync.Mutex
 	loads []*load
@@ -42,8 +44,8 @@ type load struct {
 	settings *settings
 	parcels  []*parcel
 	bytes    int
-	awaited  atomic.Int32 // by so many sessions
-	carrier  atomic.Pointer[pipe]
+	awaited  atomic.Int32                // by so many sessions
+	stop     atomic.Pointer[func(error)] // ends what carries it
 }
 
 // A fate is what has become of a parcel.
@@ -66,6 +68,7 @@ type parcel struct {
 	branch branch.ID
 	call   *call
 	key    pool.Key
+	draft  *answers.Draft // in place of those, if it is for the depot
 	load   *load
 	fate   atomic.Int32
 	news   chan struct{}
@@ -130,6 +133,7 @@ func (f *freight) take(c *parcel, with *settings) bool {
 }
 
 func (f *freight) dispatch() {
+	f.storeDeposits()
 	f.mu.Lock()
 	loads := f.loads
 	f.loads = nil
@@ -217,8 +221,8 @@ func (p *pipe) await(c *parcel) fate {
 
 // abandon stops the carrier once no session waits for it, as when the server has fallen silent.
 func (l *load) abandon(reason error) {
-	if carrier := l.carrier.Load(); l.awaited.Add(-1) == 0 && carrier != nil {
-		carrier.Interrupt(reason)
+	if stop := l.stop.Load(); l.awaited.Add(-1) == 0 && stop != nil {
+		(*stop)(reason)
 	}
 }
 

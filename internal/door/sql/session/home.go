@@ -80,7 +80,9 @@ func NewMainHome(ctx context.Context, config HomeConfig) *Home {
 // NewBranchHome returns the home of the other branches' sessions on a server.
 func NewBranchHome(ctx context.Context, config HomeConfig, hooks rewrite.Hooks) *Home {
 	h := &Home{HomeConfig: config, ctx: ctx, commitLockSQL: "SELECT tine_run.lock_commit()"}
-	h.rewriter = rewrite.New(config.Store, rewrite.Options{MaxBytes: config.Limits.Bytes, Hooks: hooks, Room: config.Room})
+	h.rewriter = rewrite.New(config.Store, rewrite.Options{
+		MaxBytes: config.Limits.Bytes, MaxMemory: config.Limits.Memory, MaxTime: config.Limits.Statement, Hooks: hooks, Room: config.Room,
+	})
 	if config.Writers != nil {
 		h.answers = answers.New(ctx, config.Store, config.Writers, config.AnswerBytes)
 		h.descriptions = newDescriptions()
@@ -92,6 +94,17 @@ func NewBranchHome(ctx context.Context, config HomeConfig, hooks rewrite.Hooks) 
 	h.freight = newFreight(h)
 	h.pool.Baseline, h.pool.Clips = h.rewriter.Baseline, true
 	return h
+}
+
+// DivideAnswers has some homes of branches keep their answers in so many bytes between them.
+func DivideAnswers(bytes int64, homes []*Home) {
+	var caches []*answers.Cache
+	for _, h := range homes {
+		if h.answers != nil {
+			caches = append(caches, h.answers)
+		}
+	}
+	answers.Divide(bytes, caches)
 }
 
 // Close ends the home's backends, as their sessions give them up.

@@ -27,10 +27,13 @@ const longStreak = 8
 // plainness is what is known of all that a session has run on main's backend since it borrowed that.
 type plainness struct {
 	possible    bool // the backend was clean, and every statement since has been plain
+	doubtful    bool // it was clean only by the same client's unproved statements, whose code may have gone since. That cannot reach a commit, but could another client.
 	ran, proved int  // the number of those statements, and what that was at the last proof
 }
 
-func (n *plainness) isProved() bool { return n.possible && n.ran > 0 && n.proved == n.ran }
+func (n *plainness) isProved() bool {
+	return n.possible && !n.doubtful && n.ran > 0 && n.proved == n.ran
+}
 
 // note precedes each call, even one that only prepares, since planning runs code too.
 func (n *plainness) note(c *call) {
@@ -86,7 +89,7 @@ func (t *transaction) commitPlainly() {
 
 // proveReads spares the backend's next client a wipe, after a transaction that is not known to have written.
 func (t *transaction) proveReads() {
-	if n := &t.state.plainness; n.proved != n.ran && t.mayProve() && t.pipe.backend.Streak <= longStreak {
+	if n := &t.state.plainness; n.proved != n.ran && !n.doubtful && t.mayProve() && t.pipe.backend.Streak <= longStreak {
 		t.prove(proveSQL, func(bool) {})
 	}
 }

@@ -133,6 +133,9 @@ func (p *pipe) relayMessage(r *reply, kind byte, body []byte) bool {
 		if kind == 'n' && r.call != nil && r.call.simple {
 			return true
 		}
+		if c := r.call; c != nil && !r.hidden && c.change() != nil {
+			c.heading = wire.Append(nil, kind, body)
+		}
 	case 'H', 'c', 'V':
 		last = false
 	}
@@ -149,6 +152,7 @@ func (p *pipe) onComplete(r *reply, kind byte, body []byte) {
 	c := r.call
 	if c != nil && p.branch != nil {
 		p.loose.follow(c)
+		p.learnChange(c)
 	}
 	if c != nil && c.plan.Tag != "" {
 		var tag []byte

@@ -11,6 +11,7 @@ type route uint8
 const (
 	onABackend route = iota
 	atTheDoor        // a read whose answer the door may have or compose; see recall.go
+	asADraft         // a write of one row that the door may work out, or the start or end of a block of those; see draft.go
 	byFreight        // a write of one row that may share its commit; see freight.go
 )
 
@@ -24,6 +25,8 @@ func (s *Session) routeOf(c *call) route {
 	case c.parse != nil && c.statement.alias != "": // the door must learn what a named statement takes and returns
 	case c.plan.Read != nil && s.mayRecall(c):
 		return atTheDoor
+	case s.mayDraft(c):
+		return asADraft
 	case c.plan.OneRow && s.maySend(c):
 		return byFreight
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 )
 
@@ -77,6 +78,17 @@ func (d *draws) hear(c *call, message string) {
 	if d.on != nil { // or else it came by freight
 		d.on.DrawnBy = d.pipe
 	}
+}
+
+// hearDrafted takes in a key that the door has given a call. The draft's commit records it.
+func (d *draws) hearDrafted(c *call, drawn answers.Use) {
+	sequence, key := strconv.FormatUint(uint64(drawn.Sequence), 10), strconv.FormatInt(drawn.Key, 10)
+	if d.uses == nil {
+		d.uses = map[useKey]use{}
+	}
+	c.spare = sequence + " " + key + " t f " + strconv.FormatInt(drawn.At, 10)
+	d.uses[useKey{sequence, "f"}], d.on = use{c.spare, true}, nil
+	d.note(sequence, key, true)
 }
 
 func (d *draws) note(sequence, value string, drew bool) {

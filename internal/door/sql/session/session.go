@@ -27,6 +27,7 @@ type Session struct {
 	transaction transaction
 	state       state
 	pipe        pipe
+	leaving     leaving
 
 	asked      clock.Instant // when the first message since the last ReadyForQuery came
 	turnedAway bool          // it failed for want of a backend, before it had read the message
@@ -48,6 +49,7 @@ func New(conn *wire.Conn, tenant *Tenant, home *Home, owner *branch.View, databa
 	}
 	s.state.start(p, home.Keeper.Account(p))
 	s.transaction.pipe, s.transaction.state = p, &s.state
+	s.transaction.draft.Ask = p.client.nudge
 	s.planner = planner{
 		pipe: p, state: &s.state, serial: &s.transaction.serial,
 		owner: owner, database: database,
@@ -69,7 +71,8 @@ func (s *Session) Interrupt(reason error) { s.pipe.Interrupt(reason) }
 func (s *Session) Cancel() { s.pipe.cancel(errCanceled) }
 
 // Start takes the parameters of the startup message, and queues those that the server reports.
-func (s *Session) Start(ctx context.Context, parameters map[string]string) (err error) {
+// A session that another door has handed over has luggage too.
+func (s *Session) Start(ctx context.Context, parameters map[string]string, luggage *Luggage) (err error) {
 	p := &s.pipe
 	var given string
 	if p.home.rewriter == nil {
@@ -87,7 +90,10 @@ func (s *Session) Start(ctx context.Context, parameters map[string]string) (err 
 		return err
 	}
 	s.state.setSettings(s.state.startup)
-	known := p.greeting(given + s.state.startup.encoded)
+	if luggage != nil {
+		s.state.setSettings(luggage.settings())
+	}
+	known := p.greeting(given + s.state.settings.encoded)
 	if known == nil {
 		return p.why()
 	}
@@ -101,6 +107,9 @@ func (s *Session) Start(ctx context.Context, parameters map[string]string) (err 
 	}
 	if p.ended() {
 		return p.reason
+	}
+	if luggage != nil {
+		s.unpack(luggage)
 	}
 	return s.startEarly(ctx)
 }
@@ -139,6 +148,7 @@ func (s *Session) Close() {
 	defer s.state.locks.account.Close()
 	if p.known != nil {
 		defer p.known.Close()
+		defer s.transaction.draft.Withdraw()
 		defer s.transaction.retire(p.synced && len(p.replies) == 0)
 	}
 	if p.backend != nil {
@@ -220,6 +230,7 @@ func (s *Session) ready() {
 // rest waits for the client after ReadyForQuery. Meanwhile it passes notifications on, and parks if it is asked to.
 func (s *Session) rest() {
 	p := &s.pipe
+	s.leaveIfAsked()
 	if p.client.Buffered() > 0 {
 		return
 	}
@@ -234,6 +245,10 @@ func (s *Session) rest() {
 		defer p.parkableFrom.Clear()
 	}
 	for !p.ended() && p.client.Buffered() == 0 && p.client.doze() {
+		if s.replayAtRest() {
+			s.rest() // with a backend
+			return
+		}
 		s.abortLeftBehind()
 		s.transaction.fastenIfWanted()
 		if p.askedToPark.Swap(false) && p.backend != nil {
@@ -243,6 +258,7 @@ func (s *Session) rest() {
 			s.state.listens.deliver()
 		}
 		p.flush()
+		s.leaveIfAsked()
 	}
 }
 

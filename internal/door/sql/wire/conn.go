@@ -58,6 +58,13 @@ func NewConn(conn net.Conn) *Conn {
 // Buffered is the number of bytes that have arrived and are unread.
 func (c *Conn) Buffered() int { return len(c.in) - c.read }
 
+// Unread takes what has arrived and has not been read.
+func (c *Conn) Unread() []byte {
+	unread := append([]byte(nil), c.in[c.read:]...)
+	c.read = len(c.in)
+	return unread
+}
+
 // Rest gives back the read buffer if nothing in it is unread.
 func (c *Conn) Rest() {
 	if c.Buffered() == 0 {
@@ -194,6 +201,14 @@ func (c *Conn) Unflushed() int { return len(c.out) }
 
 // Position is the number of bytes queued since the connection opened.
 func (c *Conn) Position() int64 { return c.flushed + int64(len(c.out)) }
+
+// Since returns what was queued after a Position, or nil if some of it has been flushed.
+func (c *Conn) Since(position int64) []byte {
+	if position < c.flushed {
+		return nil
+	}
+	return c.out[position-c.flushed:]
+}
 
 // Retract takes back all that was queued after a Position, unless some of it has been flushed.
 func (c *Conn) Retract(position int64) bool {

@@ -1,10 +1,8 @@
 package kernel
 
 import (
-	"cmp"
 	"errors"
 	"os"
-	"strconv"
 	"sync"
 	"time"
 	"unsafe"
@@ -122,8 +120,8 @@ const (
 
 // storm tells whether a queue is in such a run.
 type storm struct {
-	run  int       // requests that each came hard on the one before
-	idle time.Time // since when there has been none
+	run  int           // requests that each came hard on the one before
+	idle time.Duration // since when there has been none, after started; zero if there is one
 }
 
 // note takes in whether a read found a request.
@@ -131,28 +129,13 @@ func (s *storm) note(found bool) {
 	switch {
 	case found:
 		s.run++
-		if !s.idle.IsZero() && time.Since(s.idle) > 2*patienceForNext {
+		if s.idle != 0 && time.Since(started)-s.idle > 2*patienceForNext {
 			s.run = min(s.run, 2*stormLength) / 2
 		}
-		s.idle = time.Time{}
-	case s.idle.IsZero():
-		s.idle = time.Now()
+		s.idle = 0
+	case s.idle == 0:
+		s.idle = time.Since(started)
 	}
-}
-
-// MountAgain returns the root of another mount of the file system, which is in no namespace and ends when it is closed. It takes root, and Linux 5.15.
-func (q *Queue) MountAgain() (root int, err error) {
-	config, err := unix.Fsopen("fuse", unix.FSOPEN_CLOEXEC)
-	if err != nil {
-		return 0, err
-	}
-	defer unix.Close(config)
-	if err := q.slowly(func(fd int) error {
-		return cmp.Or(unix.FsconfigSetString(config, "fd", strconv.Itoa(fd)), unix.FsconfigCreate(config))
-	}); err != nil {
-		return 0, err
-	}
-	return unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV|unix.MOUNT_ATTR_NOATIME)
 }
 
 // DeviceAt returns the number of the file system that holds dir, without asking it, or zero.

@@ -28,13 +28,16 @@ func (*FS) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSY
 func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
 	n, off := m.tree.Node(in.NodeId), int64(in.Offset)
 	m.guide.unread = 0
+	if off == 0 {
+		m.noteRead(n)
+	}
 	if end := off + int64(len(buf)); len(buf) >= filecache.SmallFile { // the kernel is reading ahead
 		m.tree.Prefetch(n, end, end+min(end, aheadBytes))
 	}
 	if !n.Paged && n.Stored() == 0 { // which is about to change
 		_ = m.device.ForgetAttributes(n.ID)
 	}
-	n.Paged = true
+	n.Paged, m.paged = true, true
 	read, err := m.readAfterMove(n, in, buf)
 	read, err = m.amendRead(n, in, buf, read, err)
 	m.tree.See(n, off, read)
@@ -63,7 +66,7 @@ func (m *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fu
 	direct := !paged && in.Fh == directHandle
 	switch {
 	case !direct:
-		n.Paged = true
+		n.Paged, m.paged = true, true
 		m.tree.ExpectWrite(n) // the kernel's question may have come before a reset, and it will not ask again
 		if !paged && !appends && err != nil {
 			m.unlocked(func() { m.device.ForgetRefused(in) })
@@ -118,17 +121,20 @@ func (m *FS) awaitPagedWrites() {
 // WriteBack implements local.Kernel. The kernel does not say which files are mapped, so a scout calls
 // syncfs. If none can, all pages are dropped, which is slower and writes the changed ones first.
 func (m *FS) WriteBack() {
-	m.tree.Lock()
-	defer m.tree.Unlock()
+	m.Lock()
+	defer m.Unlock()
+	if !m.paged {
+		return
+	}
+	if m.scoutSyncs() {
+		m.awaitPagedWrites()
+		return
+	}
 	var paged []uint64
 	for n := range m.tree.Known {
 		if n.Paged {
 			paged = append(paged, n.ID)
 		}
-	}
-	if len(paged) > 0 && m.scoutSyncs() {
-		m.awaitPagedWrites()
-		return
 	}
 	m.unlocked(func() {
 		for _, id := range paged {
@@ -138,7 +144,7 @@ func (m *FS) WriteBack() {
 }
 
 func (m *FS) unlocked(slow func()) {
-	m.tree.Unlock()
-	defer m.tree.Lock()
+	m.Unlock()
+	defer m.Lock()
 	m.device.Away(slow)
 }

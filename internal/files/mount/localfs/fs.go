@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/journal"
 	"github.com/tinedb/tine/internal/files/local"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
 	"github.com/tinedb/tine/internal/files/mount/scout"
@@ -28,14 +30,23 @@ import (
 // attributes and pages for ever, grants locks by itself, and opens and closes files without a request.
 type FS struct {
 	fuse.RawFileSystem
-	tree   *local.Tree // whose lock the device holds for each request
-	host   *setup.Host
-	users  kernel.Users
-	device *kernel.Device
-	guide  guide
-	lost   atomic.Bool // the branch is no longer this mount's
+	sync.Locker // the journal, which the device holds for each request
+	journal     *journal.Log
+	tree        *local.Tree // of the present branch; see spare.go
+	host        *setup.Host
+	users       kernel.Users
+	device      *kernel.Device
+	relisting   relisting
+	guide       guide
+	lost        atomic.Bool // the branch is no longer this mount's
+
+	top     atomic.Uint64         // the ID of the tree's root
+	left    func(anchor *os.File) // as in setup.Mount
+	vacant  atomic.Bool           // it is a spare, in which scouts may look around
+	parting atomic.Bool           // the branch is being given up, and the kernel may keep its names for the next
 
 	session filewire.Session
+	ended   bool              // Serve has returned, or is about to
 	unread  map[uint64]string // answers to askChanges, by the number of the question
 
 	retrying map[uint32]bool // threads whose changes a move has refused; nil once its notices are sent
@@ -47,8 +58,9 @@ type FS struct {
 
 	watches []*watch // of the move that is under way; see sqlite.go
 
-	pagedWrites int // so far, from mappings
-	syncedAt    int // that count, at the last fsync of a directory
+	paged       bool // the kernel may have some file's pages
+	pagedWrites int  // so far, from mappings
+	syncedAt    int  // that count, at the last fsync of a directory
 	// passed has, by node, a write that has gone past the page cache, until the pages that may lack it are gone. If one is dirty, it must not undo the write.
 	passed map[uint64]filewire.Write
 }
@@ -64,14 +76,14 @@ var localOptions = fuse.MountOptions{
 
 // Open takes a branch, and readies it to be served on a FUSE device.
 func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
-	m := &FS{RawFileSystem: fuse.NewDefaultRawFileSystem(), host: r.Host, users: r.Users, session: r.Session, guide: guide{at: &r.Place}}
+	m := &FS{RawFileSystem: fuse.NewDefaultRawFileSystem(), Locker: r.Journal, journal: r.Journal, host: r.Host, users: r.Users, left: r.Left}
+	m.session, m.guide = r.Session, guide{at: &r.Place}
 	m.noticed = map[*local.Node]*atomic.Pointer[time.Time]{}
 	m.passed = map[uint64]filewire.Write{}
 	m.replacedIndexes = map[uint64]uint64{}
 	if !r.Journal.Resumed {
-		machine, _ := os.Hostname()
 		var err error
-		m.tree, err = local.Own(ctx, r.Journal, r.Host.Caches, r.Session, filewire.Owner(r.Key), r.Scratch, fmt.Sprintf("%.64s:%.400s", machine, r.Place.Dir))
+		m.tree, err = local.Own(ctx, r.Journal, r.Host.Caches, r.Session, filewire.Owner(r.Key), r.Scratch, where(r))
 		if err != nil {
 			return nil, err
 		}
@@ -83,12 +95,21 @@ func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
 	return m, nil
 }
 
+func where(r *setup.Mount) string {
+	machine, _ := os.Hostname()
+	return fmt.Sprintf("%.64s:%.400s", machine, r.Place.Dir)
+}
+
 func (m *FS) connect(r *setup.Mount) (err error) {
 	r.Journal.Lock()
 	defer r.Journal.Unlock()
 	if r.Journal.Resumed {
 		m.tree = local.Resume(r.Journal, r.Host.Caches, r.Session, r.Scratch)
+		m.paged = true
+	} else if r.Lobby {
+		m.tree.Reroot()
 	}
+	m.top.Store(m.tree.Root().ID)
 	m.device, err = kernel.NewDevice(r.Device, r.Heir, m, r.Journal, &m.session, func() {}, localOptions)
 	return err
 }
@@ -97,10 +118,11 @@ func (m *FS) connect(r *setup.Mount) (err error) {
 func (m *FS) Serve(ctx context.Context) error {
 	defer m.device.Close()
 	m.device.Serve()
-	m.tree.Lock()
-	m.guide.at = nil
-	m.tree.Unlock()
-	if err := m.tree.Close(ctx); err != nil {
+	m.Lock()
+	m.guide.at, m.ended = nil, true
+	tree := m.tree
+	m.Unlock()
+	if err := tree.Close(ctx); err != nil {
 		return fmt.Errorf("the local mount's last changes were not sent: %w", err)
 	}
 	return nil
@@ -109,7 +131,9 @@ func (m *FS) Serve(ctx context.Context) error {
 // Abandon stops serving a branch that is still mounted. Every call that reaches the mount then fails.
 func (m *FS) Abandon() {
 	const lastWrites = 10 * time.Second // for which mappings' pages wait for a rebase
-	defer time.AfterFunc(lastWrites, m.tree.StopWaiting).Stop()
+	var stop func()
+	m.locked(func() { stop = m.tree.StopWaiting })
+	defer time.AfterFunc(lastWrites, stop).Stop()
 	m.WriteBack()
 	m.Lost()
 	m.device.Close()
@@ -118,9 +142,9 @@ func (m *FS) Abandon() {
 // Leave sends every change and gives the branch up, while the mount may still be in use.
 func (m *FS) Leave() {
 	m.WriteBack()
-	m.tree.Lock()
-	defer m.tree.Unlock()
-	_ = m.tree.Leave() // Close tries again
+	m.Lock()
+	defer m.Unlock()
+	_ = m.leave() // Close tries again
 }
 
 // Away implements local.Kernel.
@@ -129,8 +153,11 @@ func (m *FS) Away(slow func()) { m.device.Away(slow) }
 // Lost implements local.Kernel. Without the root's attributes, no path into the mount can be followed.
 func (m *FS) Lost() {
 	m.lost.Store(true)
-	_ = m.device.ForgetNames()
-	_ = m.device.ForgetAttributes(local.RootID)
+	m.vacant.Store(false)
+	if !m.parting.Load() {
+		_ = m.device.ForgetNames()
+	}
+	_ = m.device.ForgetAttributes(m.top.Load())
 }
 
 func (m *FS) status(err error) fuse.Status { return kernel.StatusOf(err, &m.session) }
@@ -157,6 +184,9 @@ func (m *FS) introduce(n *local.Node, out *fuse.EntryOut) {
 }
 
 func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if m.isLobby(in.NodeId) {
+		return m.lookupTop(name, out)
+	}
 	defer m.awaitOldPages()
 	dir := m.tree.Node(in.NodeId)
 	n, err := m.tree.Lookup(dir, name)
@@ -164,7 +194,7 @@ func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse
 		n, err = m.tree.Lookup(dir, name)
 	}
 	if err == nil {
-		err = m.tree.Gone()
+		err = m.gone()
 	}
 	if err != nil {
 		return m.status(err)
@@ -189,7 +219,11 @@ func (m *FS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) f
 	}
 	out.SetTimeout(kernel.Forever)
 	m.describe(n, &out.Attr)
-	return m.changeStatus(&in.InHeader, cmp.Or(m.tree.Gone(), err))
+	if m.isLobby(in.NodeId) {
+		out.Nlink = 1
+		return fuse.OK
+	}
+	return m.changeStatus(&in.InHeader, cmp.Or(m.gone(), err))
 }
 
 func (m *FS) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -287,6 +321,9 @@ func (*FS) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { r
 func (m *FS) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	defer m.awaitOldPages()
 	dir := m.tree.Node(in.NodeId)
+	if dir.Links == 0 && m.tree.Gone() != nil { // it may be the root that was
+		return m.status(m.tree.Gone())
+	}
 	parent := dir.Parent()
 	if parent == nil {
 		parent = dir
@@ -341,7 +378,7 @@ func (m *FS) acknowledge(question string) error {
 	m.unlocked(m.WriteBack)
 	switch question {
 	case kernel.AskLeave:
-		return m.tree.Leave()
+		return m.leave()
 	case kernel.AskSent:
 		return m.tree.Sent()
 	}

@@ -71,8 +71,8 @@ func (m *FS) inShares(nodes []*local.Node, send func(*local.Node)) {
 }
 
 func (m *FS) locked(work func()) {
-	m.tree.Lock()
-	defer m.tree.Unlock()
+	m.Lock()
+	defer m.Unlock()
 	work()
 }
 

@@ -19,13 +19,7 @@ const stallWait = time.Second
 
 // awaitOverwrites follows a move's notices.
 func (m *FS) awaitOverwrites() {
-	var files []*local.Node
-	for n := range m.tree.Known {
-		if n.Straddled {
-			files = append(files, n)
-		}
-	}
-	m.inShares(files, func(n *local.Node) { m.locked(func() { m.awaitOverwrite(n) }) })
+	m.inShares(m.tree.Straddled(), func(n *local.Node) { m.locked(func() { m.awaitOverwrite(n) }) })
 }
 
 func (m *FS) awaitOverwrite(n *local.Node) {
@@ -36,7 +30,7 @@ func (m *FS) awaitOverwrite(n *local.Node) {
 	var reached atomic.Pointer[time.Time]
 	at, path, sent := m.guide.at, n.Path(), time.Now()
 	go m.device.Guarded(func() {
-		rearmed := scout.Reach(m.device, at, func(at *scout.Place) bool {
+		rearmed := scout.ReachTop(m.device, m.Top(), at, func(at *scout.Place) bool {
 			return m.host.Probes.Follow(scout.Rearm, at, path, func() { reached.Store(new(time.Now())) })
 		})
 		m.locked(func() {

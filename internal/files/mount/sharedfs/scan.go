@@ -129,9 +129,8 @@ func (m *FS) entrust(e *errand, dir *node, file *filewire.File, out *fuse.EntryO
 		e.laden = true
 		m.scan.laden++
 	}
-	n := m.newNode(file)
-	m.place(n, path)
-	n.asked, n.lookups, n.unguarded, out.NodeId = m.cache.Tick(), 1, true, n.id
+	n := m.newNodeAt(path, file, m.cache.Tick())
+	n.lookups, n.unguarded, out.NodeId = 1, true, n.id
 	m.tell(n, 0, &out.Attr)
 	m.noteName(dir, file.Name, n)
 	out.SetEntryTimeout(kernel.Forever)

@@ -29,6 +29,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/retry"
+	batch "github.com/tinedb/tine/internal/base/share"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/conns"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
@@ -52,6 +53,7 @@ type Follower struct {
 	donors     Donors
 
 	mainStore, hostStore *rowstore.Store
+	admissions           batch.Batch[branch.RowCut]
 
 	mu      sync.Mutex
 	served  *branch.Snapshot
@@ -101,6 +103,7 @@ func Open(ctx context.Context, main, host *rowstore.Store, share Share, thawed T
 		moved: make(chan struct{}), due: make(chan struct{}, 1), stop: stop, share: share, thawed: thawed, donors: donors,
 		life: ctx, hauls: hauls{running: map[int64]context.CancelFunc{}, failed: map[int64]bool{}},
 	}
+	f.admissions = batch.Batch[branch.RowCut]{Lanes: 1, Most: 256, Work: f.admitAll}
 	f.background.Go(func() { f.takeTurns(ctx) })
 	f.background.Go(func() { f.seekDuty(ctx) })
 	f.background.Go(func() { f.keepIndexes(ctx) })

@@ -36,6 +36,10 @@ func TestAnIndexThatWaitsForAMergeHoldsUpOnlyItsTable(t *testing.T) {
 				defer cancel()
 				require.NoError(t, w.ReachIn(ctx, w.fork().Cut.Rows, func(id int64) bool { return id != big }))
 			}
+			for range 5 { // the earlier forks' readers do not queue behind it
+				_, err = w.onHost.Exec(t.Context(), fmt.Sprintf(`BEGIN; SET LOCAL lock_timeout = '10s'; TABLE tine_rows.l%d; SELECT pg_sleep(0.1); COMMIT`, big))
+				require.NoError(t, err)
+			}
 			require.False(t, w.Holds(w.forks[len(w.forks)-1].Cut.Rows))
 			require.NoError(t, holder.Close(t.Context()))
 			w.check()

@@ -31,3 +31,15 @@ func TestLargeTablesAreCopiedInRanges(t *testing.T) {
 	require.Positive(t, ask[int](w, w.onHost, `SELECT count(*) FROM tine.copies JOIN pg_class ON oid = ('tine_main.t' || id)::regclass WHERE oid > ('tine_rows.h' || id)::regclass`),
 		"no table came from a stage")
 }
+
+func TestATableThatComesWithItsLoadIsWrittenOnce(t *testing.T) {
+	w := newWorld(t, `CREATE TABLE other (id int PRIMARY KEY)`)
+	w.check()
+	w.sql(`CREATE TABLE items (id int PRIMARY KEY, note text); INSERT INTO items SELECT n, md5(n::text) FROM generate_series(1, 20000) n`)
+	w.fork()
+	w.check()
+	const pages = `SELECT max((tine_ctid::text::point)[0])::int FROM tine_rows.l2`
+	onMain := ask[int](w, w.onMain, pages)
+	require.Greater(t, onMain, 100)
+	require.Less(t, ask[int](w, w.onHost, pages), onMain*3/2)
+}

@@ -1,8 +1,10 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"slices"
 
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
@@ -29,14 +31,11 @@ func Vet(ctx context.Context, main, host *rowstore.Store) error {
 // admit lets the host serve a cut that its snapshot covers. The ids in a snapshot mean the same only on one
 // history, so main must have vouched for the host since the cut. The cut's readings come only when it has.
 func (f *Follower) admit(ctx context.Context, cut branch.RowCut) error {
-	fetch := func() (json.RawMessage, error) {
-		if err := Vet(ctx, f.mainStore, f.hostStore); err != nil {
-			return nil, err
-		}
-		return f.mainStore.Readings(ctx, cut)
+	if f.hostStore.HasReadings(cut) {
+		return nil
 	}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		err := f.hostStore.NeedReadings(ctx, cut, fetch)
+		err := f.admissions.Do(ctx, cut)
 		if err == nil || err == errStranded {
 			return err
 		}
@@ -44,4 +43,15 @@ func (f *Follower) admit(ctx context.Context, cut branch.RowCut) error {
 			return branch.ErrBusy.Withf("row host %d cannot follow main: %v", f.id, err)
 		}
 	}
+}
+
+// admitAll serves a burst of logins or moves on one connection to each server.
+func (f *Follower) admitAll(ctx context.Context, cuts []branch.RowCut) error {
+	slices.SortFunc(cuts, func(a, b branch.RowCut) int { return cmp.Compare(a.Marker, b.Marker) })
+	return f.hostStore.NeedReadings(ctx, func(ctx context.Context, cuts ...branch.RowCut) ([]json.RawMessage, error) {
+		if err := Vet(ctx, f.mainStore, f.hostStore); err != nil {
+			return nil, err
+		}
+		return f.mainStore.Readings(ctx, cuts...)
+	}, slices.CompactFunc(cuts, func(a, b branch.RowCut) bool { return a.Marker == b.Marker })...)
 }

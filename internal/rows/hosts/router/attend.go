@@ -16,6 +16,12 @@ import (
 // for one that is unwell, which may only be cut off from its steward.
 func (r *Router) watches(id branch.HostID) bool { return r.isSteward(id) || r.record(id).Unwell }
 
+// tends reports whether it should also do the work there that nobody is waiting for.
+func (r *Router) tends(id branch.HostID) bool {
+	s := r.lookup(id)
+	return r.watches(id) && (s == nil || !s.spared.Load() && !s.Lost())
+}
+
 // attend keeps a row host at hand until ctx ends. A node that does not watch it connects only when it has work there.
 func (r *Router) attend(ctx context.Context, host manifest.Host) {
 	store, err := r.open(ctx, host)
@@ -24,7 +30,10 @@ func (r *Router) attend(ctx context.Context, host manifest.Host) {
 		return
 	}
 	s := r.newServer(store)
-	s.machine = store.Config().Host
+	s.machines = []string{store.Config().Host}
+	for _, other := range store.Config().Fallbacks {
+		s.machines = append(s.machines, other.Host)
+	}
 	r.mu.Lock()
 	r.servers[host.ID] = s
 	r.mu.Unlock()
@@ -43,13 +52,13 @@ func (r *Router) attend(ctx context.Context, host manifest.Host) {
 			return
 		}
 	}
-	s.follower = follow.Open(ctx, r.main.Store, store, func() (bool, int) { return r.watches(host.ID), len(*r.teams.Load()) }, r.manifest.Thawed,
+	s.follower = follow.Open(ctx, r.main.Store, store, func() (bool, int) { return r.tends(host.ID), len(*r.teams.Load()) }, r.manifest.Thawed,
 		func() []*follow.Follower { return r.donors(host.ID) })
 	defer s.follower.Close()
 	close(s.opened)
 	var beside sync.WaitGroup
 	defer beside.Wait()
-	beside.Go(func() { store.ReserveWhile(ctx, func() bool { return r.isSteward(host.ID) }) })
+	beside.Go(func() { store.ReserveWhile(ctx, func() bool { return r.isSteward(host.ID) && r.tends(host.ID) }) })
 	beside.Go(func() { r.standBy(ctx, s) })
 	r.keepProbing(ctx, s, host)
 }
@@ -84,6 +93,6 @@ func (r *Router) open(ctx context.Context, host manifest.Host) (*rowstore.Store,
 		Committed: r.manifest.Committed, Cluster: r.cluster.Cluster(),
 		Restoring: func(ctx context.Context) (bool, error) { return r.main.ExpectsRestoredHost(ctx, host.ID) },
 		Latest:    func() branch.RowCut { return r.record(host.ID).Latest },
-		Watches:   func() bool { return r.watches(host.ID) },
+		Watches:   func() bool { return r.tends(host.ID) },
 	})
 }

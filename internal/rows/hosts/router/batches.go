@@ -12,7 +12,6 @@ import (
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/share"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/manifest"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
@@ -26,9 +25,9 @@ const (
 // batches are one server's.
 type batches struct {
 	cuts    share.Batch[*cutting]
-	holds   share.Batch[*holding]
+	warden  *rowstore.Warden
 	fences  share.Batch[[]branch.ID]
-	mirrors sync.Map // a *share.Batch[*rowstore.Mirrorable] for each *server that it sends to
+	mirrors sync.Map // a *share.Batch[[]*rowstore.Mirrorable] for each *server that it sends to
 }
 
 type cutting struct {
@@ -38,20 +37,18 @@ type cutting struct {
 
 func batchOf[T any](r *Router, s *server, b *share.Batch[T], work func(context.Context, []T) error) *share.Batch[T] {
 	b.Lanes, b.Most, b.Work = batchLanes, batchMost, work
-	b.Linger = func() (wait time.Duration) {
-		r.manifest.Read(func(state *manifest.State) {
-			if state.Landlord(s.Host()) != "" {
-				wait = linger
-			}
-		})
-		return wait
+	b.Linger = func() time.Duration {
+		if r.lodges(s.Host()) {
+			return linger
+		}
+		return 0
 	}
 	return b
 }
 
 func (r *Router) prepareBatches(s *server) {
 	batchOf(r, s, &s.batches.cuts, s.cutAll)
-	batchOf(r, s, &s.batches.holds, s.holdAll)
+	s.batches.warden = s.NewWarden()
 	batchOf(r, s, &s.batches.fences, func(ctx context.Context, ids [][]branch.ID) error { return r.fence(ctx, s, slices.Concat(ids...)) })
 }
 
@@ -67,17 +64,20 @@ func (s *server) cutAll(ctx context.Context, all []*cutting) error {
 	return err
 }
 
-// sendLight reports whether it has copied a branch between two row hosts, with others. If not, for whatever reason, Mirror must.
-func (r *Router) sendLight(ctx context.Context, from, to *server, part *rowstore.Mirrorable) bool {
+// sendLight copies some branches between two row hosts, with others. Mirror must copy those that it does not report, for whatever reason.
+func (r *Router) sendLight(ctx context.Context, from, to *server, parts ...*rowstore.Mirrorable) (sent []*rowstore.Mirrorable) {
 	if from.Host() == branch.MainHost || to.Host() == branch.MainHost || fault.Slow("light-mirrors") {
-		return false
+		return nil
 	}
 	batch, ok := from.batches.mirrors.Load(to)
 	if !ok {
-		batch, _ = from.batches.mirrors.LoadOrStore(to, batchOf(r, from, new(share.Batch[*rowstore.Mirrorable]),
-			func(ctx context.Context, parts []*rowstore.Mirrorable) error {
-				return to.MirrorLight(ctx, from.Store, parts)
+		batch, _ = from.batches.mirrors.LoadOrStore(to, batchOf(r, from, new(share.Batch[[]*rowstore.Mirrorable]),
+			func(ctx context.Context, parts [][]*rowstore.Mirrorable) error {
+				return to.MirrorLight(ctx, from.Store, slices.Concat(parts...))
 			}))
 	}
-	return batch.(*share.Batch[*rowstore.Mirrorable]).Do(ctx, part) == nil && part.Done
+	if batch.(*share.Batch[[]*rowstore.Mirrorable]).Do(ctx, parts) != nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(parts), func(part *rowstore.Mirrorable) bool { return !part.Done })
 }

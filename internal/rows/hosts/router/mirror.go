@@ -25,14 +25,35 @@ type copying struct {
 	err  error
 }
 
+func (s *server) mirrorOf(id branch.ID) *mirror {
+	if s.Managed() { // which may lose its mirrors at any time, and so is always asked
+		return &mirror{}
+	}
+	m, ok := s.mirrors.GetIfPresent(id)
+	if !ok {
+		m, _ = s.mirrors.SetIfAbsent(id, &mirror{})
+	}
+	return m
+}
+
+func (m *mirror) reaches(cut *branch.Cut) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.through != nil && m.through.Rows.Snapshot.Covers(cut.Rows.Snapshot)
+}
+
+// extend notes that the server has a cut.
+func (m *mirror) extend(cut *branch.Cut) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.through == nil || cut.Rows.Snapshot.Covers(m.through.Rows.Snapshot) {
+		m.through = cut
+	}
+}
+
 // mirror returns once a cut of a branch that has another home is readable on a server.
 func (r *Router) mirror(ctx context.Context, to *server, view *branch.View, cut *branch.Cut) error {
-	m, ok := to.mirrors.GetIfPresent(view.Branch)
-	if to.Managed() { // which may lose its mirrors at any time, and so is always asked
-		m = &mirror{}
-	} else if !ok {
-		m, _ = to.mirrors.SetIfAbsent(view.Branch, &mirror{})
-	}
+	m := to.mirrorOf(view.Branch)
 	for {
 		m.mu.Lock()
 		if m.through != nil && (m.through.Rows.Snapshot.Covers(cut.Rows.Snapshot) || fault.Planted("stale-mirror")) {
@@ -68,10 +89,8 @@ func (m *mirror) holds(ctx context.Context, to *server, id branch.ID, cut *branc
 		held, err = to.Mirrored(ctx, id, cut)
 		return err
 	})
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if held && (m.through == nil || cut.Rows.Snapshot.Covers(m.through.Rows.Snapshot)) {
-		m.through = cut
+	if held {
+		m.extend(cut)
 	}
 	return held
 }
@@ -103,7 +122,7 @@ func (r *Router) send(ctx context.Context, from, to *server, view *branch.View, 
 		if err != nil {
 			return err
 		}
-		if r.sendLight(ctx, from, to, &rowstore.Mirrorable{View: view, Cut: cut, Owners: owners}) {
+		if len(r.sendLight(ctx, from, to, &rowstore.Mirrorable{View: view, Cut: cut, Owners: owners})) > 0 {
 			return nil
 		}
 		return to.Mirror(ctx, from.Store, view, cut, owners, func(ctx context.Context) error {

@@ -2,10 +2,12 @@ package router
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
 	"github.com/tinedb/tine/internal/rows/hosts/follow"
@@ -20,10 +22,14 @@ const (
 	maxLag = 3 * time.Second
 	// stuckAfter is how long it may stay further behind before every node tries to help. A failover always leaves it behind.
 	stuckAfter = 2 * time.Second
-	// newsLasts is how long Hear relies on an answer. No failover is that quick.
-	newsLasts = 3 * probeEvery
-	// failoverWait is how long Hear waits for a host that is known to be down.
-	failoverWait = 4 * time.Second
+)
+
+var (
+	// newsLasts is how long Hear relies on an answer. A silent machine's clients take longer to give it up.
+	// One that comes sooner may be served on the lodger, until the sweep moves its branch.
+	newsLasts = fault.Wait("news", 3*probeEvery)
+	// failoverWait is how long Hear waits for a host that is known to be down, and tellWait how long a probe waits for the manifest.
+	failoverWait, tellWait = fault.Wait("failover", 4*time.Second), fault.Wait("failover", slowAfter)
 )
 
 // keepProbing asks a host how it is, while this node watches it or somebody waits in Hear, until ctx ends.
@@ -40,7 +46,7 @@ func (r *Router) keepProbing(ctx context.Context, s *server, host manifest.Host)
 		}
 		s.note(host.Name, status, err)
 		late := status.Lag >= maxLag
-		if !late || status.Hauling {
+		if !late || status.Hauling || s.spared.Load() {
 			inStep = time.Now()
 		}
 		if status.Timeline != 0 || err != nil {
@@ -69,7 +75,7 @@ func (r *Router) probe(ctx context.Context, s *server) (follow.Status, error) {
 	probing, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	slow := time.AfterFunc(slowAfter, func() { r.publish(probing, manifest.HostHealth{ID: id}) })
-	status, err := s.follower.Status(probing)
+	status, err := retry.Hedge(probing, slowAfter, s.follower.Status) // after a partition, TCP can take seconds more to deliver the first
 	slow.Stop()
 	if err == nil && status.Timeline != r.record(id).Seat.Timeline {
 		r.tell(ctx, manifest.Command{HostSeated: &manifest.HostSeated{ID: id, Timeline: status.Timeline, Machine: status.Machine}})
@@ -88,7 +94,7 @@ func (r *Router) publish(ctx context.Context, found manifest.HostHealth) {
 }
 
 func (r *Router) tell(ctx context.Context, news manifest.Command) {
-	ctx, cancel := context.WithTimeout(ctx, slowAfter)
+	ctx, cancel := context.WithTimeout(ctx, tellWait)
 	defer cancel()
 	_, _ = r.manifest.Do(ctx, news) // the next probe tries again
 }
@@ -100,7 +106,61 @@ func (r *Router) Hear(ctx context.Context, id branch.HostID) error {
 		return nil
 	}
 	s, err := r.server(ctx, id)
-	for began := time.Now(); err == nil && !s.heardWithin(newsLasts+time.Since(began)); {
+	if err != nil || s.heardWithin(newsLasts) {
+		return err
+	}
+	if told, err := r.hearSteward(ctx, s); told {
+		return err
+	}
+	return r.hearHost(ctx, s)
+}
+
+// hearMethod returns the timeline that the steward's manifest has for a host, once that is fresh.
+const hearMethod rpc.Method[branch.HostID, uint32] = "rows.hear"
+
+func (r *Router) hearFor(ctx context.Context, id *branch.HostID) (*uint32, error) {
+	s, err := r.server(ctx, *id)
+	if err == nil {
+		err = r.hearHost(ctx, s)
+	}
+	return new(r.record(*id).Seat.Timeline), err
+}
+
+// hearSteward reports whether another node could tell. If each asked the host itself, their logins would be the new primary's first work.
+func (r *Router) hearSteward(ctx context.Context, s *server) (told bool, _ error) {
+	id := s.Host()
+	for steward := r.Steward(id); steward != "" && steward != r.cluster.Name(); steward = r.Steward(id) {
+		client := r.cluster.Client(steward)
+		if client == nil {
+			break
+		}
+		asking, cancel := context.WithCancel(ctx)
+		go func() {
+			for retry.Sleep(asking, reviewEvery) && r.Steward(id) == steward {
+			}
+			cancel()
+		}()
+		timeline, err := hearMethod.Call(asking, client, &id)
+		cancel()
+		switch {
+		case err == nil && (*timeline == r.record(id).Seat.Timeline || r.manifest.Sync(ctx) == nil):
+			s.hear()
+			return true, nil
+		case ctx.Err() != nil, errors.Is(err, branch.ErrBusy), errors.Is(err, context.DeadlineExceeded): // the steward may see the deadline first
+			return true, errUnheard(r.record(id))
+		case r.Steward(id) == steward: // which may be the only node that cannot reach the host
+			return false, nil
+		}
+	}
+	return false, nil
+}
+
+func errUnheard(host manifest.Host) error {
+	return branch.ErrBusy.Withf("row host %q has yet to answer; try again", host.Name)
+}
+
+func (r *Router) hearHost(ctx context.Context, s *server) error {
+	for began := time.Now(); !s.heardWithin(newsLasts + time.Since(began)); {
 		if _, down := s.health(); down != nil && time.Since(began) > failoverWait {
 			if s.Lost() {
 				return down
@@ -112,8 +172,8 @@ func (r *Router) Hear(ctx context.Context, id branch.HostID) error {
 		default:
 		}
 		if !retry.Sleep(ctx, min(time.Millisecond+time.Since(began)/4, 25*time.Millisecond)) {
-			return branch.ErrBusy.Withf("row host %q has yet to answer; try again", r.record(id).Name)
+			return errUnheard(r.record(s.Host()))
 		}
 	}
-	return err
+	return nil
 }

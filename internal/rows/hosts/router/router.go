@@ -48,6 +48,7 @@ func New(cluster *consensus.Host, m *manifest.Manifest, main *rowstore.Store, wi
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.teams.Store(&teams{})
 	cutMethod.Handle(cluster.Server(), r.cut)
+	hearMethod.Handle(cluster.Server(), r.hearFor)
 	reportMethod.Handle(cluster.Server(), r.report)
 	r.background.Go(func() { r.review(r.ctx) })
 	r.background.Go(func() {
@@ -136,13 +137,13 @@ func (r *Router) bringTables(ctx context.Context, to *server, view *branch.View,
 	if err != nil {
 		return err
 	}
-	return to.NeedReadings(ctx, cut.Rows, func() (json.RawMessage, error) {
+	return to.NeedReadings(ctx, func(ctx context.Context, cuts ...branch.RowCut) ([]json.RawMessage, error) {
 		home, err := r.server(ctx, r.keeperOf(view))
 		if err != nil {
 			return nil, err
 		}
-		return home.Readings(ctx, cut.Rows)
-	})
+		return home.Readings(ctx, cuts...)
+	}, cut.Rows)
 }
 
 // Export is rows.Store.Export on the branch's home.

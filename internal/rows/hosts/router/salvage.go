@@ -106,11 +106,11 @@ var errNoReadings = errors.New("the server has no readings of that cut")
 // salvageReadings takes a branch's cuts, latest first. One that no survivor has served gets the readings
 // of the next, so that its sequences have a gap, as after a crash, and never stand below a key that it shows.
 func (r *Router) salvageReadings(ctx context.Context, survivors []*server, cuts []*branch.Cut) error {
-	readings := json.RawMessage(`{}`)
+	readings := []json.RawMessage{[]byte(`{}`)}
 	for _, cut := range cuts {
 		for _, s := range survivors {
 			err := s.while(ctx, func(ctx context.Context) error {
-				return s.NeedReadings(ctx, cut.Rows, func() (json.RawMessage, error) { return nil, errNoReadings })
+				return s.NeedReadings(ctx, func(context.Context, ...branch.RowCut) ([]json.RawMessage, error) { return nil, errNoReadings }, cut.Rows)
 			})
 			if err != nil {
 				continue
@@ -120,7 +120,7 @@ func (r *Router) salvageReadings(ctx context.Context, survivors []*server, cuts 
 			}
 			break
 		}
-		if err := r.main.NeedReadings(ctx, cut.Rows, func() (json.RawMessage, error) { return readings, nil }); err != nil {
+		if err := r.main.NeedReadings(ctx, func(context.Context, ...branch.RowCut) ([]json.RawMessage, error) { return readings, nil }, cut.Rows); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -20,7 +21,7 @@ import (
 // server is one database server, as this node sees it.
 type server struct {
 	*rowstore.Store
-	machine  string           // the first address in its URL
+	machines []string         // the addresses in its URL
 	opened   chan struct{}    // closed once follower is set
 	follower *follow.Follower // nil on main's server
 	real     *realdb.Server
@@ -28,6 +29,7 @@ type server struct {
 	mirrors  *otter.Cache[branch.ID, *mirror]
 	batches  batches
 	asked    chan struct{} // has a probe begin, if none is under way
+	spared   atomic.Bool   // see standBy
 
 	mu     sync.Mutex
 	status follow.Status
@@ -124,6 +126,12 @@ func (s *server) heardWithin(age time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return time.Since(s.heard) < age
+}
+
+func (s *server) hear() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heard = time.Now()
 }
 
 func (s *server) note(name string, status follow.Status, err error) {

@@ -13,7 +13,6 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/manifest"
-	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 // Each row host has a team of nodes, to which its branches' SQL clients are sent.
@@ -32,8 +31,8 @@ const (
 type teams map[branch.HostID][]consensus.NodeInfo
 
 // formTeams pairs each host with the one node on its machine, if there is one, and
-// deals out the rest. machines has the first address in each host's URL.
-func formTeams(nodes []consensus.NodeInfo, machines map[branch.HostID]string) teams {
+// deals out the rest. machines has the addresses in each host's URL, of which the first is its own.
+func formTeams(nodes []consensus.NodeInfo, machines map[branch.HostID][]string) teams {
 	if willing := slices.DeleteFunc(slices.Clone(nodes), func(n consensus.NodeInfo) bool { return n.Draining }); len(willing) > 0 {
 		nodes = willing
 	}
@@ -42,12 +41,11 @@ func formTeams(nodes []consensus.NodeInfo, machines map[branch.HostID]string) te
 	}
 	on := map[string][]int{}
 	for i, node := range nodes {
-		machine, _, _ := net.SplitHostPort(node.Addr)
-		on[machine] = append(on[machine], i)
+		on[machineOf(node)] = append(on[machineOf(node)], i)
 	}
 	hosts, members, taken := slices.Sorted(maps.Keys(machines)), map[branch.HostID][]int{}, map[int]bool{}
 	for _, id := range hosts {
-		if local := on[machines[id]]; len(local) == 1 {
+		if local := on[machines[id][0]]; len(local) == 1 {
 			members[id], taken[local[0]] = local, true
 		}
 	}
@@ -67,23 +65,36 @@ func formTeams(nodes []consensus.NodeInfo, machines map[branch.HostID]string) te
 				formed[id] = append(formed[id], nodes[i])
 			}
 		}
-		for step := 1; formed[id] == nil && step < len(nodes); step++ {
-			if next := nodes[(members[id][0]+step)%len(nodes)]; next.Serving() {
-				formed[id] = append(formed[id], next)
-			}
+		if formed[id] == nil {
+			formed[id] = substitute(slices.Concat(nodes[members[id][0]:], nodes[:members[id][0]]), machines[id])
 		}
 	}
 	return formed
 }
 
+// substitute returns the first of some nodes that serves. It avoids a host's standbys, since the one that is promoted has enough to do.
+func substitute(nodes []consensus.NodeInfo, standbys []string) []consensus.NodeInfo {
+	nodes = slices.DeleteFunc(nodes, func(n consensus.NodeInfo) bool { return !n.Serving() })
+	if len(nodes) == 0 {
+		return nil
+	}
+	apart := slices.IndexFunc(nodes, func(n consensus.NodeInfo) bool { return !slices.Contains(standbys, machineOf(n)) })
+	return nodes[max(apart, 0):][:1]
+}
+
+func machineOf(node consensus.NodeInfo) string {
+	machine, _, _ := net.SplitHostPort(node.Addr)
+	return machine
+}
+
 // review keeps the teams up to date.
 func (r *Router) review(ctx context.Context) {
 	for r.manifest.Await(ctx, func(s *manifest.State) bool { return s.LastHost != branch.MainHost }) == nil && retry.Sleep(ctx, reviewEvery) {
-		machines := map[branch.HostID]string{}
+		machines := map[branch.HostID][]string{}
 		r.mu.Lock()
 		for id, s := range r.servers {
 			if id != branch.MainHost {
-				machines[id] = s.machine
+				machines[id] = s.machines
 			}
 		}
 		r.mu.Unlock()
@@ -120,7 +131,7 @@ func (r *Router) Tend(ctx context.Context, duty func(context.Context, branch.Hos
 	defer hosts.Wait()
 	hosts.Go(func() {
 		r.manifest.EachHost(ctx, func(host manifest.Host) bool {
-			return r.isSteward(host.ID) || (host.Unwell || host.Departing()) && r.manifest.Leading()
+			return host.Departing() && r.manifest.Leading() || r.tends(host.ID) && (r.isSteward(host.ID) || r.manifest.Leading())
 		}, func(ctx context.Context, host manifest.Host) { duty(ctx, host.ID) })
 	})
 	duty(ctx, branch.MainHost)
@@ -145,38 +156,6 @@ func viaSteward[Req, Resp any](
 		}
 	}
 	return here(ctx, request)
-}
-
-type cutRequest struct {
-	Host      branch.HostID
-	Branch    branch.ID
-	Ancestors []branch.ID // short of main
-}
-
-const cutMethod rpc.Method[cutRequest, branch.RowCut] = "rows.cut"
-
-// Cut marks this instant on a branch's home.
-func (r *Router) Cut(ctx context.Context, view *branch.View) (branch.RowCut, error) {
-	request := &cutRequest{Host: view.Host, Branch: view.Branch}
-	if view.Parent != nil {
-		request.Ancestors = lineage(view.Parent)
-	}
-	cut, err := viaSteward(ctx, r, view.Host, cutMethod, request, r.cut)
-	return *cut, err
-}
-
-func (r *Router) cut(ctx context.Context, request *cutRequest) (*branch.RowCut, error) {
-	c := &cutting{lineage: append([]branch.ID{request.Branch}, request.Ancestors...)}
-	home, err := r.server(ctx, request.Host)
-	if err == nil && request.Host == branch.MainHost {
-		c.cut, err = home.CutOf(ctx, c.lineage...)
-	} else if err == nil {
-		err = rowstore.Classify("taking a cut of the database", home.batches.cuts.Do(ctx, c))
-	}
-	if err != nil {
-		return &branch.RowCut{}, err
-	}
-	return &c.cut, nil
 }
 
 // Report is a server's condition.

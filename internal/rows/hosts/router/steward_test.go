@@ -24,14 +24,16 @@ func TestTeams(t *testing.T) {
 		{"a1 b2! c3", "3 1 2", "c a c"},
 		{"a1! b1 c1", "1 1", "c b"},
 		{"a1~ b2 c3", "1 2", "c b"},
+		{"a1! b2 c3 d4", "1,2,3 2 3 4", "d b c d"},
+		{"a1! b2 c3", "1,2,3 2 3", "b b c"},
 	} {
 		var nodes []consensus.NodeInfo
 		for _, n := range strings.Fields(c[0]) {
 			nodes = append(nodes, consensus.NodeInfo{Name: consensus.NodeName(n[:1]), Addr: n[1:2] + ":7400", Up: n[2:] != "!", Draining: n[2:] == "~"})
 		}
-		machines := map[branch.HostID]string{}
+		machines := map[branch.HostID][]string{}
 		for i, machine := range strings.Fields(c[1]) {
-			machines[branch.HostID(i+1)] = machine
+			machines[branch.HostID(i+1)] = strings.Split(machine, ",")
 		}
 		formed, names := formTeams(nodes, machines), ""
 		for _, id := range slices.Sorted(maps.Keys(formed)) {

@@ -29,13 +29,13 @@ func (s *Server) with(extensions []schema.Extension) *Server {
 	seen.functions, seen.operators = maps.Clone(s.functions), maps.Clone(s.operators)
 	for _, e := range extensions {
 		for _, l := range s.lent[e.Home()] {
-			name := schema.Unhide(l.function.Name.Name, nil)
+			name := schema.Bare(l.function.Name.Name)
 			seen.functions[name] = slices.DeleteFunc(slices.Clone(seen.functions[name]), func(f *Function) bool { return f.Extension == e.Name })
 			seen.operators[l.operator] = slices.DeleteFunc(slices.Clone(seen.operators[l.operator]), func(c candidate) bool { return c.function.Extension == e.Name })
 		}
 		for _, l := range s.lent[e.Home()] {
 			f := *l.function
-			f.Name, f.Lent, f.Extension = schema.Name{Schema: e.Schema, Name: schema.Unhide(f.Name.Name, nil)}, f.Name, e.Name
+			f.Name, f.Lent, f.Extension = schema.Name{Schema: e.Schema, Name: schema.Bare(f.Name.Name)}, f.Name, e.Name
 			seen.functions[f.Name.Name] = append(seen.functions[f.Name.Name], &f)
 			if l.operator != "" {
 				seen.operators[l.operator] = append(seen.operators[l.operator], candidate{schema: e.Schema, function: &f, args: f.args, domains: make([]domain, len(f.args))})

@@ -29,13 +29,14 @@ type Footprint struct {
 
 type pass struct {
 	*analysis.Statement
+	tree  *pg.Node
 	hides bool
 	watch Footprint
 }
 
 // Of returns a statement's footprint, which must then be confirmed. If hides is set, it may add results to the tree.
 func Of(statement *pg.Node, in *analysis.Statement, hides bool) Footprint {
-	p := &pass{Statement: in, hides: hides}
+	p := &pass{Statement: in, tree: statement, hides: hides}
 	switch {
 	case statement.GetSelectStmt() != nil:
 		p.watch.Read = p.needsOf(statement.GetSelectStmt())

@@ -149,7 +149,7 @@ func (n *needs) hasKind(param int, kind answers.Kind) bool {
 		return slices.Contains(kindTypes[kind].oids, n.Params[param-1])
 	}
 	uses := 0
-	syntax.Inspect(n.query, func(part *pg.Node) bool {
+	syntax.Inspect(n.tree, func(part *pg.Node) bool {
 		if int(part.GetParamRef().GetNumber()) == param {
 			uses++
 		}

@@ -227,7 +227,8 @@ func (w *walking) addOrder() bool {
 		}
 		sort := answers.Sort{Cell: cell, By: answers.OrderingOf(c), Descending: by.SortbyDir == pg.SortByDir_SORTBY_DESC}
 		sort.NullsFirst = by.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_FIRST || sort.Descending && by.SortbyNulls != pg.SortByNulls_SORTBY_NULLS_LAST
-		if sort.By == nil || answers.KindOf(c) == answers.Unwatched && fault.Slow("orders") {
+		sort.Collated = sort.By == nil && answers.KindOf(c) == answers.Text
+		if sort.By == nil && !sort.Collated || (sort.Collated || answers.KindOf(c) == answers.Unwatched) && fault.Slow("orders") {
 			return false
 		}
 		w.Order = append(w.Order, sort)

@@ -46,6 +46,7 @@ func (p *pass) writeOf(n *pg.Node) *answers.Write {
 	if !p.hides || !few || len(table.Key) == 0 || relation.Partition != nil {
 		return write
 	}
+	write.Change = p.changeOf(n, src, write.Table)
 	p.watch.Mute = len(*returning) == 0 && len(write.Table.Watched) > 0
 	for i, c := range write.Table.Watched {
 		p.hide(returning, src.Alias, c)

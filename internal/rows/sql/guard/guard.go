@@ -48,10 +48,18 @@ func (g *Guard) Clone(n *pg.Node) *pg.Node {
 
 // Select guards one level of a query. exposed says that an enclosing query may put conditions on its columns.
 func (g *Guard) Select(s *pg.SelectStmt, exposed bool) {
+	var guarded []*pg.CaseWhen
 	if exposed && s.LimitCount == nil && s.LimitOffset == nil {
-		g.results(s)
+		guarded = g.results(s)
 	}
+	items := len(s.FromClause)
 	s.FromClause = g.From(s.FromClause, s.WhereClause)
+	// A condition on a result waits for the query's own, as it would in a scan. Guards are joined in any order.
+	for _, when := range guarded {
+		for _, guard := range s.FromClause[items:] {
+			when.Expr = syntax.And(when.Expr, syntax.Expression(syntax.NameOf(guard)+".* IS NOT NULL"))
+		}
+	}
 	if len(s.FromClause) == 1 && len(s.GroupClause) == 0 && slices.ContainsFunc(slices.Concat(s.TargetList, s.SortClause, []*pg.Node{s.HavingClause}), g.seeksUnsafely) {
 		s.FromClause = append(s.FromClause, oneRow(g.fresh("guard"))) // which a join rules out
 	}
@@ -188,8 +196,8 @@ func (g *Guard) confined(part, side *pg.Node) bool {
 	})
 }
 
-// results guards computed columns, which an enclosing query's conditions would carry down to a scan.
-func (g *Guard) results(s *pg.SelectStmt) {
+// results guards computed columns, which an enclosing query's conditions would carry down to a scan. It returns the test of each.
+func (g *Guard) results(s *pg.SelectStmt) (tests []*pg.CaseWhen) {
 	fenced := len(s.GroupClause) > 0 || len(s.DistinctClause) > 0 || s.HavingClause != nil || slices.ContainsFunc(s.TargetList, g.bound.Aggregates)
 	if !g.Safe(s.ValuesLists...) {
 		offset(s)
@@ -208,8 +216,10 @@ func (g *Guard) results(s *pg.SelectStmt) {
 				value = inside
 			}
 			s.FromClause = append(s.FromClause, g.Guard(value))
+			tests = append(tests, value.GetCaseExpr().Args[0].GetCaseWhen())
 		}
 	}
+	return tests
 }
 
 // offset keeps conditions out of a query.

@@ -35,12 +35,13 @@ type Shared struct {
 	immutable bool      // the walk is in a part of a temporary table's definition that must be
 }
 
-// Apart runs a walk of a copy, whose original makes the checks.
-func (c *Shared) Apart(walk func()) {
+// Apart runs a walk that puts no check in the tree, and returns them.
+func (c *Shared) Apart(walk func()) (checks []string) {
 	outer := c.checks
-	c.checks = new([]string)
+	c.checks = &checks
 	walk()
 	c.checks = outer
+	return checks
 }
 
 // Gather collects the checks of a query's expressions, until the result is called.

@@ -37,6 +37,8 @@ type advised struct {
 	shape.Question
 	text     string
 	given    shape.Params
+	path     []string // and spelled are for a routine's statement, which has its views written out
+	spelled  bool
 	passing  bool     // the first translation is tied to its session, so that nothing here is used twice
 	outlines sync.Map // of *outline, by the tables' stand-ins
 	variants sync.Map // of *Statement, by their variantKey
@@ -48,10 +50,12 @@ type variantKey struct {
 	started        bool
 }
 
-// adviceKey has values only for advice that is Fickle.
+// adviceKey has values only for advice that is Fickle. A routine's statement goes by its space and text.
 type adviceKey struct {
 	of     *advised
-	sizes  string
+	space  *space
+	text   string
+	sizes  string // of the tables, and of what the values select
 	values uint64
 }
 
@@ -99,6 +103,9 @@ func (b *Branch) advise(ctx context.Context, general *Statement, scope Scope, do
 	key := variantKey{advice: given.key}
 	if given.Walks() {
 		key.layers = b.lineage.WalkLayers()
+		if a.Embedded {
+			key.layers = views.AnyLayers
+		}
 	}
 	if a.MayScan && given.Rows >= float64(b.rewriter.options.LongRead) {
 		key.survey = b.survey(a.Tables, given.Rows, scope)
@@ -151,16 +158,15 @@ var valuesSeed = maphash.MakeSeed()
 // adviceFor asks the server, unless the tables are tiny or an earlier answer will do.
 func (b *Branch) adviceFor(ctx context.Context, general *Statement, scope Scope, doubt doubt) advice {
 	r, a := b.rewriter, general.advised
-	var sizes []byte
-	largest := int64(0)
-	for _, table := range a.Tables {
-		layer, rows := r.size(ctx, table.ID).StandIn(table, shape.TinyTable)
-		sizes, largest = append(sizes, layer[0], byte(bits.Len64(uint64(rows))/2)), max(largest, rows) // a fourfold growth counts
+	selected := r.selectivity(ctx, general, scope)
+	if a.Settled && selected == "" {
+		return advice{}
 	}
+	sizes, largest := r.sizesOf(ctx, a.Tables)
 	if largest < min(shape.TinyTable, r.options.LargeTable) {
 		return advice{}
 	}
-	anyValues := adviceKey{of: a, sizes: string(sizes)}
+	anyValues := adviceKey{of: a, sizes: sizes + selected}
 	known, ok := r.advice.GetIfPresent(anyValues)
 	if ok && (known.Advice == nil || !known.Fickle) {
 		return known
@@ -172,11 +178,16 @@ func (b *Branch) adviceFor(ctx context.Context, general *Statement, scope Scope,
 		_, _ = hash.Write(v.bytes) // which cannot fail
 		_ = hash.WriteByte(0)
 	}
-	theseValues := adviceKey{a, anyValues.sizes, hash.Sum64() | 1}
+	theseValues := adviceKey{of: a, sizes: anyValues.sizes, values: hash.Sum64() | 1}
 	if known, ok := r.advice.GetIfPresent(theseValues); ok {
 		return known
 	}
-	known = b.askAdvice(ctx, a, values, largest < shape.TinyTable, scope, doubt)
+	known = b.askAdvice(ctx, a, values, scope, doubt, func(outline string) string {
+		if answer := scope.Ask(views.OutlineSQL, outline, fmt.Sprint(largest < shape.TinyTable)); len(answer) > 0 {
+			return answer[0][0]
+		}
+		return ""
+	})
 	if known.Advice != nil && known.Fickle {
 		r.advice.Set(theseValues, known)
 		r.advice.SetIfAbsent(anyValues, known) // which only says to ask
@@ -186,7 +197,18 @@ func (b *Branch) adviceFor(ctx context.Context, general *Statement, scope Scope,
 	return known
 }
 
-func (b *Branch) askAdvice(ctx context.Context, a *advised, values []value, byIndex bool, scope Scope, doubt doubt) advice {
+// sizesOf returns a key that changes as any of the tables grows fourfold, and the rows of the largest.
+func (r *Rewriter) sizesOf(ctx context.Context, tables []*schema.Table) (key string, largest int64) {
+	var sizes []byte
+	for _, table := range tables {
+		layer, rows := r.size(ctx, table.ID).StandIn(table, shape.TinyTable)
+		sizes, largest = append(sizes, layer[0], byte(bits.Len64(uint64(rows))/2)), max(largest, rows)
+	}
+	return string(sizes), largest
+}
+
+// askAdvice has an outline planned, by a function that returns the result of views.OutlineSQL or nothing.
+func (b *Branch) askAdvice(ctx context.Context, a *advised, values []value, scope Scope, doubt doubt, plan func(outline string) string) advice {
 	layers, rows, key := map[*schema.Table]views.Layer{}, map[*schema.Table]int64{}, ""
 	for _, table := range a.Tables {
 		layers[table], rows[table] = b.rewriter.size(ctx, table.ID).StandIn(table, shape.TinyTable)
@@ -201,11 +223,7 @@ func (b *Branch) askAdvice(ctx context.Context, a *advised, values []value, byIn
 		known, _ = a.outlines.LoadOrStore(key, made)
 	}
 	o := known.(*outline)
-	answer := scope.Ask(views.OutlineSQL, o.with(values), fmt.Sprint(byIndex))
-	if len(answer) == 0 {
-		return advice{}
-	}
-	given, err := o.Advise(answer[0][0], func(table *schema.Table) int64 { return rows[table] })
+	given, err := o.Advise(plan(o.with(values)), func(table *schema.Table) int64 { return rows[table] })
 	if err != nil { // as when there is no plan
 		return advice{}
 	}

@@ -111,6 +111,7 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 		return t.evaluate(expression, began, settings)
 	}
 	change := t.planChange(request)
+	t.buildAdded(change)
 
 	steps := t.settledSteps(statement)
 	if readsClock && t.alters { // a procedure that commits begins each attempt afresh, and cannot always be given the first one's time

@@ -322,6 +322,10 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 		if err := b.fill(ctx, statement.sideIndexes); err != nil {
 			return nil, err
 		}
+		b.keepNotes(ctx, statement.notes)
+		if statement.RunsCode {
+			b.keepNotes(ctx, b.translations.notes)
+		}
 	}
 	return b.advise(ctx, statement, scope, doubt), nil
 }

@@ -132,8 +132,13 @@ func (t *Translation) callOwn(call *pg.FuncCall, candidates []*schema.Function, 
 	t.checkDomains(call, candidates)
 	t.noteInlined(call, map[*schema.Function]bool{})
 	name := candidates[0].Name
-	if slices.ContainsFunc(candidates, analysis.Copyable) {
+	if t.likeness != nil && !overloads && !slices.ContainsFunc(candidates, func(f *schema.Function) bool { return !analysis.Copyable(f) }) {
+		name = t.likenFunctions(call, candidates)
+	} else if slices.ContainsFunc(candidates, analysis.Copyable) {
 		name = t.routines(candidates, overloads)
+		if t.likeness != nil {
+			t.likeness.shares = true
+		}
 	}
 	call.Funcname = nameNodes(name.Schema, name.Name)
 }

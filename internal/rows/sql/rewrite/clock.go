@@ -40,7 +40,7 @@ func callsClock(name string, args int) bool {
 // mayReplaceClock is asked of each reading of the clock. If it says no, the statement is marked for the door.
 func (t *Translation) mayReplaceClock() bool {
 	t.result.RealClock = t.result.RealClock || t.clause == tempDefinition
-	return t.clause != tempDefinition
+	return t.clause != tempDefinition && t.likeness == nil
 }
 
 // noteClock takes a function's literal that matches clockLiteral, which may be read as a time.

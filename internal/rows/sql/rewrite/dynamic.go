@@ -27,6 +27,7 @@ const (
 
 // translations are a session's, for its current space.
 type translations struct {
+	notes    []views.Note      // that they use
 	bySource map[string]string // keyed by the JSON of a dynamicSQL
 	encoded  string
 	retrying bool // the next statement is the one that last missed
@@ -104,8 +105,10 @@ func (b *Branch) learn(ctx context.Context, source string) bool {
 
 // detached starts on a translation while the session can be asked nothing.
 func (b *Branch) detached(ctx context.Context) *Translation {
-	return b.translation(ctx, Scope{Ask: func(string, ...string) [][]string { return nil }}, confirmed)
+	return b.translation(ctx, Scope{Ask: askNothing}, confirmed)
 }
+
+func askNothing(string, ...string) [][]string { return nil }
 
 func (b *Branch) remember(source, translated string) {
 	known := &b.translations
@@ -188,6 +191,11 @@ func (t *Translation) executed(source string) (key, translated string) {
 		t.branch.Differs(u.builder.Differences())
 	}
 	u.build()
+	for _, note := range u.builder.Needs().Notes() {
+		if kept := &t.branch.translations.notes; !slices.ContainsFunc(*kept, note.Is) {
+			*kept = append(*kept, note)
+		}
+	}
 	return key, translated
 }
 

@@ -34,7 +34,7 @@ func (s *space) legend() views.Legend {
 		return quote(home) + "."
 	}
 	spell := func(name schema.Name) string { return qualifier(name.Schema) + quote(name.Name) }
-	legend := views.Legend(s.Catalog.LongNames())
+	legend := views.Legend(s.Catalog.HiddenWords())
 	for _, table := range s.Catalog.Tables {
 		legend[fmt.Sprint(table.ID)] = spell(table.Name)
 	}
@@ -76,8 +76,11 @@ func (s *Statement) nameObjects(e *pgproto3.ErrorResponse) {
 			}
 		}
 	}
-	for _, field := range []*string{&e.Detail, &e.Hint, &e.DataTypeName, &e.ConstraintName} {
+	for _, field := range []*string{&e.Detail, &e.Hint} {
 		*field = views.Unhide(*field, s.legend)
+	}
+	for _, name := range []*string{&e.DataTypeName, &e.ConstraintName} {
+		*name = schema.Bare(views.Unhide(*name, s.legend))
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"strconv"
 	"strings"
 	"sync"
 	"unicode/utf8"
@@ -21,10 +20,11 @@ import (
 // An outline is a statement's shape.Outline, translated. It is planned with the values of one run in place of its parameters.
 type outline struct {
 	*shape.Outline
-	layers map[*schema.Table]views.Layer
-	params map[int]parameter
-	pieces []string // of its text, around the parameters
-	holes  []int    // the number of each of those
+	layers  map[*schema.Table]views.Layer
+	spelled bool // as in advised
+	params  map[int]parameter
+	pieces  []string // of its text, around the parameters
+	holes   []int    // the number of each of those
 }
 
 type parameter struct {
@@ -61,29 +61,25 @@ func valueAt(values []value, n int) value {
 // outline returns nil if the statement has none.
 func (b *Branch) outline(ctx context.Context, a *advised, layers map[*schema.Table]views.Layer, scope Scope, doubt doubt) *outline {
 	t := b.translation(ctx, scope, doubt)
-	o := &outline{layers: layers, params: map[int]parameter{}}
+	o := &outline{layers: layers, spelled: a.spelled}
+	if a.spelled {
+		t.Path = a.path
+	}
 	t.outline = o
 	translated, err := t.run(a.text)
 	if err != nil || t.ties.session && !a.passing {
 		return nil
 	}
-	scanned, err := pg.Scan(translated.SQL)
-	if err != nil {
+	if attempt(func() { o.pieces, o.holes = aroundParams(translated.SQL) }) != nil {
 		return nil
 	}
-	from := int32(0)
-	for _, token := range scanned.Tokens {
-		if token.Token == pg.Token_PARAM {
-			n, _ := strconv.Atoi(translated.SQL[token.Start+1 : token.End]) // one that is not a number has no value
-			o.pieces, o.holes, from = append(o.pieces, translated.SQL[from:token.Start]), append(o.holes, n), token.End
-		}
-	}
-	o.pieces, o.Uses = append(o.pieces, translated.SQL[from:]), nil
+	o.Uses = nil
 	return o
 }
 
-// makeOutline takes the place of shape.Choose.
-func (t *Translation) makeOutline(statement *pg.Node) {
+// parameters returns those of a bound statement whose types are PostgreSQL's own, by their numbers.
+func (t *Translation) parameters(statement *pg.Node) map[int]parameter {
+	found := map[int]parameter{}
 	inspect(statement, func(n *pg.Node) bool {
 		if known := t.Bound.Of(n); n.GetParamRef() != nil {
 			p := parameter{known.Type, true}
@@ -91,11 +87,17 @@ func (t *Translation) makeOutline(statement *pg.Node) {
 				p = parameter{known.Wanted, false}
 			}
 			if p.kind != nil && p.kind.Schema == "pg_catalog" && !p.kind.Own {
-				t.outline.params[int(n.GetParamRef().Number)] = p
+				found[int(n.GetParamRef().Number)] = p
 			}
 		}
 		return true
 	})
+	return found
+}
+
+// makeOutline takes the place of shape.Choose.
+func (t *Translation) makeOutline(statement *pg.Node) {
+	t.outline.params = t.parameters(statement)
 	t.outline.Outline = shape.MakeOutline(statement, &t.Statement)
 	t.Bind(statement)
 }
@@ -115,12 +117,15 @@ func (t *Translation) outlined(r *pg.RangeVar, table *schema.Table) string {
 // longestValue bounds what is shown to the planner, in bytes.
 const longestValue = 64 << 10
 
-// with returns the text to plan. A value that cannot be spelled is given as one that the planner does not know.
+// with returns the text to plan. A value that is missing, or cannot be spelled, is given as one that the planner does not know.
 func (o *outline) with(values []value) string {
 	var text strings.Builder
 	for i, n := range o.holes {
 		p, cast := o.params[n], ""
-		spelled := valueAt(values, n).literal(p.kind)
+		spelled := ""
+		if n <= len(values) {
+			spelled = valueAt(values, n).literal(p.kind)
+		}
 		if p.kind != nil && (p.declared || spelled == "") {
 			cast = "::" + p.kind.SQL()
 		}

@@ -227,7 +227,7 @@ func (p *program) value(text string, prints bool, to *bind.Type) string {
 				t.objects.Printed(statement, result.Val)
 			}
 		}
-		t.prepare(statement)
+		t.prepareSteered(statement)
 		t.survey(statement)
 		guarded := to != nil && to.Fields == nil && mayHoldTime(to) && len(s.TargetList) == 1 && t.mayBeText(s.TargetList[0].GetResTarget().Val)
 		t.selection(s, false)
@@ -236,6 +236,7 @@ func (p *program) value(text string, prints bool, to *bind.Type) string {
 			result.Val = expression("tine_run.timely_value($1)", result.Val)
 		}
 		t.checkLater(statement)
+		t.plan.Finish(t.builder)
 		after := deparse(statement)
 		p.lacked, p.read = cmp.Or(p.lacked, lackedType(after)), append(p.read, t.tablesRead...)
 		switch {

@@ -135,28 +135,7 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 	inner.transitions, inner.alters, inner.written, inner.Temp = tables, t.alters, body, t.builder.Lookup.Hiding
 	inner.sought, inner.inlined = seeks, inlinedQuery(f) != nil
 	check := func() string { return inner.entryCheck(setsPath(f)) }
-	inner.objects.Variables = alias.NewVariables()
-	inner.objects.Variables.Result = t.nested(nil).Type(s.ReturnType).Type
-	var results []*bind.Type
-	arguments, inputs := identity.Arguments{}, 0
-	for i, n := range s.Parameters {
-		parameter := n.GetFunctionParameter()
-		kind := t.nested(nil).Type(parameter.ArgType).Type
-		inner.objects.Variables.Declare(alias.ParameterName(i+1), kind)
-		if parameter.Name != "" {
-			inner.objects.Variables.Declare(parameter.Name, kind)
-		}
-		if parameter.Mode != pg.FunctionParameterMode_FUNC_PARAM_OUT && parameter.Mode != pg.FunctionParameterMode_FUNC_PARAM_TABLE {
-			arguments[parameter.Name], arguments[fmt.Sprint(inputs+1)], inputs = kind, kind, inputs+1
-		}
-		if slices.Contains(outputModes, parameter.Mode) {
-			results = append(results, kind)
-		}
-	}
-	inner.objects.Variables.Returns(results)
-	if results == nil {
-		results = []*bind.Type{inner.objects.Variables.Result}
-	}
+	arguments, results := inner.declareParameters(s)
 	if f.Language == "plpgsql" {
 		body = inner.plpgsql(plpgsql.Label(body, f.Name.Name, labelledVariables(f, s)), false, check)
 	} else {
@@ -192,6 +171,33 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 	s.SqlBody = nil
 	s.Options = append(s.Options, pg.MakeSimpleDefElemNode("as", pg.MakeListNode(nameNodes(body)), -1))
 	return definition
+}
+
+// declareParameters starts on the body of a function, and returns the types of what that takes and gives.
+func (t *Translation) declareParameters(s *pg.CreateFunctionStmt) (arguments identity.Arguments, results []*bind.Type) {
+	t.objects.Variables = alias.NewVariables()
+	t.objects.Variables.Result = t.nested(nil).Type(s.ReturnType).Type
+	arguments = identity.Arguments{}
+	inputs := 0
+	for i, n := range s.Parameters {
+		parameter := n.GetFunctionParameter()
+		kind := t.nested(nil).Type(parameter.ArgType).Type
+		t.objects.Variables.Declare(alias.ParameterName(i+1), kind)
+		if parameter.Name != "" {
+			t.objects.Variables.Declare(parameter.Name, kind)
+		}
+		if parameter.Mode != pg.FunctionParameterMode_FUNC_PARAM_OUT && parameter.Mode != pg.FunctionParameterMode_FUNC_PARAM_TABLE {
+			arguments[parameter.Name], arguments[fmt.Sprint(inputs+1)], inputs = kind, kind, inputs+1
+		}
+		if slices.Contains(outputModes, parameter.Mode) {
+			results = append(results, kind)
+		}
+	}
+	t.objects.Variables.Returns(results)
+	if results == nil {
+		results = []*bind.Type{t.objects.Variables.Result}
+	}
+	return arguments, results
 }
 
 var outputModes = []pg.FunctionParameterMode{

@@ -138,7 +138,7 @@ func cascadeAfterVacuum(t *testing.T, versions int) {
 		'BEGIN UPDATE totals SET n = n + (SELECT count(*) FROM totals WHERE id = OLD.id) WHERE id = OLD.id; RETURN NULL; END';
 		CREATE TRIGGER tally AFTER DELETE ON parent FOR EACH ROW EXECUTE FUNCTION tally(); ANALYZE`, Options{})
 	if versions == 0 && w.main.must(`SHOW server_version_num`) < "180000" {
-		t.Skip("before PostgreSQL 18 this search can take the index on the key: see Large tables in docs/sql.md")
+		t.Skip("before PostgreSQL 18 this search can take the index on the key: see docs/large-tables.md")
 	}
 	s := w.open(w.fork(w.root))
 	if versions > 0 {

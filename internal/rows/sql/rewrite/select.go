@@ -17,6 +17,10 @@ import (
 // selection translates a SELECT. exposed says that an enclosing query may put
 // conditions on its columns.
 func (t *Translation) selection(s *pg.SelectStmt, exposed bool) {
+	if t.likeness != nil {
+		t.likenQuery(s)
+		return
+	}
 	defer t.lockUnread(s)()
 	defer t.with(s.WithClause)()
 	if s.Larg != nil {
@@ -140,7 +144,7 @@ func (t *Translation) relation(n *pg.Node) {
 		t.sought.noteUse(relation.Name.Name, "SELECT")
 	}
 	switch {
-	case relation.CTE != nil:
+	case relation.CTE != nil, t.likeness != nil && t.liken(r, relation):
 	case r.Schemaname == "" && t.transitions.Query(r.Relname) != "":
 		syntax.Replace(n, parse(t.transitions.Query(r.Relname)))
 	case relation.Table != nil:
@@ -192,6 +196,10 @@ func (t *Translation) relation(n *pg.Node) {
 // sample draws each row by itself. SYSTEM would draw pages, but promises no particular layout.
 func (t *Translation) sample(n *pg.Node) {
 	s := n.GetRangeTableSample()
+	if t.likeness != nil {
+		eachChild(s, t.walk)
+		return
+	}
 	if s.Repeatable != nil || len(s.Args) != 1 || !syntax.Constant(s.Args[0]) || !t.Builtin(s.Method, "bernoulli", "system") {
 		panic(unsupported("TABLESAMPLE with REPEATABLE, or with an extension's method,"))
 	}

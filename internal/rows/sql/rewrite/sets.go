@@ -53,7 +53,7 @@ func (t *Translation) planSets(n *pg.Node) {
 			r, command = s.Relation, "DELETE"
 		}
 	}
-	if r == nil || t.plan.Bare(r) || t.probed[r] != "" || t.placed[r] ||
+	if r == nil || t.plan.Bare(r) || t.probed[r] != "" && !slices.Contains(t.ranged, r) || t.placed[r] ||
 		contains(n, func(part *pg.Node) bool { return part != n && syntax.ReturningOf(part) != nil }) { // another write
 		return
 	}

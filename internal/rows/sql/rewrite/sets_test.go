@@ -23,7 +23,13 @@ const setsSchema = `
 	INSERT INTO c SELECT n, n FROM generate_series(1, 20) n`
 
 // A set that is in doubt is taken row by row, so a broken check would give right answers. Those rows take a lock each.
+// A node learns some seconds late that a table has grown, and from then on main's plan has a say. So the writes go by their text, and by that plan.
 func TestSetsTakeNoLockForEachRow(t *testing.T) {
+	t.Run("young", func(t *testing.T) { takeNoLockForEachRow(t, false) })
+	t.Run("advised", func(t *testing.T) { takeNoLockForEachRow(t, true) })
+}
+
+func takeNoLockForEachRow(t *testing.T, advised bool) {
 	w := newWorld(t, setsSchema, Options{Singly: 1})
 	s := w.open(w.fork(w.root))
 	for _, sql := range []string{
@@ -32,6 +38,7 @@ func TestSetsTakeNoLockForEachRow(t *testing.T) {
 		`INSERT INTO bag SELECT n, 1 FROM generate_series(1, 300) n`,
 		`UPDATE p SET n = n - 1000, up = up`,
 		`UPDATE c SET v = p.n FROM p WHERE p.id >= c.p`,
+		`UPDATE c SET v = v - 1 WHERE p BETWEEN 100 AND 200`,
 		`DELETE FROM p WHERE id % 2 = 0`,
 		`INSERT INTO p SELECT n, 'c' || n FROM generate_series(2, 300, 2) n`,
 		`INSERT INTO c SELECT 2, -n FROM generate_series(1, 300) n`,
@@ -41,6 +48,10 @@ func TestSetsTakeNoLockForEachRow(t *testing.T) {
 		`INSERT INTO prices SELECT n, 'a' || n, n FROM generate_series(200, 500) n ON CONFLICT DO NOTHING RETURNING id`,
 		`INSERT INTO prices AS t SELECT n, 'b' || n, n FROM generate_series(400, 700) n ON CONFLICT (id) DO UPDATE SET cents = t.cents + excluded.cents RETURNING *`,
 	} {
+		if advised {
+			s.scope.Ask(`SELECT pg_stat_force_next_flush()`)
+			w.rewriter.sizes.InvalidateAll()
+		}
 		s.script("BEGIN")
 		s.must(sql)
 		locks := s.scope.Ask(`SELECT split_part(current_setting('tine.locks'), ',', 1)::int < 30, current_setting('tine.locks')`)[0]
@@ -82,16 +93,16 @@ func TestSetsEqualRows(t *testing.T) {
 		view *branch.View
 		s    *session
 	}
-	var sides [2]side
-	for i, singly := range []int{-1, 1} {
-		w := newWorld(t, setsSchema, Options{Singly: singly})
+	var sides [3]side
+	for i, options := range []Options{{Singly: -1}, {Singly: 1}, {Singly: 1, LargeTable: -1}} {
+		w := newWorld(t, setsSchema, options)
 		sides[i] = side{world: w, view: w.root}
 	}
 	random, mark, failures := rand.New(rand.NewPCG(1, 2)), regexp.MustCompile(`\?`), 0
 	const steps = 500
 	for step := range steps {
 		sql := mark.ReplaceAllStringFunc(setWrites[random.IntN(len(setWrites))], func(string) string { return fmt.Sprint(random.IntN(40)) })
-		var outcomes [2]string
+		var outcomes [3]string
 		for i := range sides {
 			on := &sides[i]
 			if step%100 == 0 {
@@ -111,9 +122,10 @@ func TestSetsEqualRows(t *testing.T) {
 			}
 		}
 		require.Equal(t, outcomes[0], outcomes[1], "step %d: %s", step, sql)
+		require.Equal(t, outcomes[0], outcomes[2], "by the plan of main, step %d: %s", step, sql)
 	}
-	require.Greater(t, failures, steps/10)
-	require.Less(t, failures, steps)
+	require.Greater(t, failures/len(sides), steps/20)
+	require.Less(t, failures/len(sides), steps/2)
 }
 
 func TestASetDrawsItsKeysTogetherAndSpansPartitions(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -82,6 +83,9 @@ var asideQueries = []string{
 	`SELECT * FROM t WHERE id <> # ORDER BY n NULLS FIRST, id LIMIT 9`,
 	`SELECT * FROM t WHERE id <> # ORDER BY tag DESC NULLS LAST, id LIMIT 9`,
 	`SELECT max(at) FROM t WHERE at < #`,
+	`SELECT count(*) FROM (SELECT id FROM t WHERE n = # OFFSET 0) sub`,
+	`SELECT sum(id) FROM (SELECT * FROM t WHERE id <> # ORDER BY at DESC, id LIMIT 7) page`,
+	`SELECT id, (SELECT max(t.id) FROM t WHERE t.tag = #) FROM u WHERE id = 1`,
 	`SELECT min(tag) FROM t WHERE tag > #`,
 	`SELECT t.*, u.name FROM u JOIN t ON t.n = u.n WHERE u.id = # ORDER BY t.id`,
 	`SELECT t.*, u.name FROM t JOIN u ON t.tag = u.id WHERE u.name = 'u#' ORDER BY t.id`,
@@ -178,6 +182,32 @@ func TestSiblingsThatAddOneIndexBuildItOnce(t *testing.T) {
 	migrate()
 }
 
+// After a load, all of main's history says that a row was absent. So the planner expects none of the old rows that an update then leaves there.
+func TestAFillsWorkGrowsWithItsRowsWhateverTheStatisticsSay(t *testing.T) {
+	w := newWorld(t, asideTables, Options{LargeTable: 100})
+	s := w.open(w.fork(w.root))
+	s.must(`CREATE UNIQUE INDEX ON t (mail)`)
+	name, l := w.main.must(`SELECT left(oid::regclass::text, -length('_lacks')) FROM pg_class WHERE relname ~ '^side_index.*_lacks$'`), s.branch.lineage
+	w.main.script(`TRUNCATE ` + name + `_entries, ` + name + `_covered; ALTER TABLE tine_rows.h1 SET (autovacuum_enabled = off);
+		INSERT INTO t (id, at) SELECT -i, 0 FROM generate_series(1, 1000) i`)
+	w.main.script(`ANALYZE tine_rows.h1`)
+	w.main.script(`UPDATE t SET n = 0 WHERE id BETWEEN 1 AND 1000`)
+	w.main.script(`DROP INDEX ` + w.main.must(`SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = '`+name+`_entries'::regclass`)) // as before the first fill
+
+	plans, config := "", w.rewriter.store.Config().Config.Copy()
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { plans += notice.Message }
+	conn, err := pgconn.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	defer conn.Close(t.Context())
+	require.NoError(t, conn.Exec(t.Context(), fmt.Sprintf(`SET tine.installing = on; LOAD 'auto_explain';
+		SET auto_explain.log_min_duration = 0; SET auto_explain.log_level = notice;
+		SET auto_explain.log_nested_statements = on; SET auto_explain.log_analyze = on; SET auto_explain.log_timing = off;
+		CALL %s_fill('%s', '%s', '%s', 0, NULL, NULL)`, name, l.Cut, l.Branches, l.Snapshots)).Close())
+	require.Contains(t, plans, "Anti Join")
+	require.Empty(t, regexp.MustCompile(`Rows Removed by Join Filter: \d{5,}`).FindString(plans))
+	require.Equal(t, "7000", w.main.must(`SELECT count(*) FROM `+name+`_entries`))
+}
+
 // A fill moves versions from the gaps to the entries. A check that read the entries before that, and the gaps after, would miss them.
 func TestASetFindsADuplicateThatIsBeingCopied(t *testing.T) {
 	w := newWorld(t, asideTables, Options{LargeTable: 100})
@@ -222,4 +252,39 @@ func TestAnIndexThatIsLeftUnbuiltIsToldOf(t *testing.T) {
 		require.Equal(t, hint == "", warned == "")
 		require.Contains(t, warned, hint)
 	}
+}
+
+func TestCreateIndexBuildsItOrSaysWhyNot(t *testing.T) {
+	const entries = `SELECT coalesce(sum(pg_relation_size(oid)), 0) FROM pg_class WHERE relname ~ '^side_index.*entries$'`
+	w := newWorld(t, asideTables+`; CREATE TABLE log AS SELECT n FROM t; ANALYZE log;
+		CREATE FUNCTION mine(text) RETURNS text LANGUAGE sql IMMUTABLE RETURN lower($1)`, Options{LargeTable: 100})
+	s, warned := w.open(w.fork(w.root)), ""
+	s.branch.Warn = func(warning *pgconn.PgError) { warned += warning.Hint }
+	for _, statements := range [][]string{{`CREATE INDEX ON t (mail)`}, {"BEGIN", `ALTER TABLE u ADD UNIQUE (name)`, "COMMIT"}} {
+		before := w.main.must(entries)
+		for _, sql := range statements {
+			s.must(sql)
+		}
+		require.NotEqual(t, before, w.main.must(entries), statements)
+	}
+	built := w.main.must(entries)
+	s.must(`ALTER TABLE t RENAME mail TO address`)
+	s.must(`CREATE INDEX ON t (id, n)`) // which main's key serves
+	require.Less(t, s.reading(`^t(_pkey)?$`, `SELECT id FROM t WHERE address = 'M5'`), 10)
+	require.Equal(t, built, w.main.must(entries), "the first query found it built")
+	require.Empty(t, warned)
+
+	for _, sql := range []string{`CREATE INDEX ON log (n)`, `CREATE INDEX ON t (mine(address))`} {
+		warned = ""
+		s.must(sql)
+		require.Equal(t, noStandIn, warned, sql)
+	}
+	s.must(`CREATE INDEX ON t (n)`)
+	w.rewriter.built.InvalidateAll()
+	for n := range mostFills {
+		w.rewriter.filling[fmt.Sprint(n)] = new(filling)
+	}
+	warned = ""
+	s.must(`SELECT id FROM t WHERE n = 5`)
+	require.Equal(t, noTurn, warned)
 }

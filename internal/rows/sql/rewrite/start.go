@@ -15,6 +15,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/sql/shape"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
+	"github.com/tinedb/tine/internal/rows/views"
 )
 
 // A walk is right without a note of where the branch's rows start. So the statements that come see to those, once their
@@ -62,13 +63,20 @@ func (t *Translation) started(r *pg.RangeVar, query string) string {
 		return query
 	}
 	name := ""
-	if t.form.Started {
+	if t.form.Started || s.Lasting {
 		var given []string
 		for _, v := range s.Values {
 			given = append(given, v.SQL)
 		}
 		query, name = t.builder.Started(s.Table, s.Start, query, given)
 		t.uses.token = true
+	}
+	if s.Lasting {
+		note := views.Note{Table: s.Table.ID, Name: name}
+		for _, v := range s.Values {
+			note.Given = append(note.Given, v.Constant)
+		}
+		t.builder.NeedNote(note)
 	}
 	t.result.starts = append(t.result.starts, start{s, name})
 	return query
@@ -88,21 +96,39 @@ func (t *Translation) steer(n *pg.Node, relation Relation) {
 
 // mayHideMany reports whether the lineage has written much of a table that a statement walks.
 func (b *Branch) mayHideMany(ctx context.Context, starts []start) bool {
-	lineage := b.lineage
-	return slices.ContainsFunc(starts, func(s start) bool {
-		known := b.lookUp(lookKey{branch: b.view.Branch, table: s.Table.ID}, 0)
-		due := func() bool {
-			return !known.found && (known.at.IsZero() || known.runs < map[bool]int{true: -lookEvery * lookEvery}[s.Midway])
+	return slices.ContainsFunc(starts, func(s start) bool { return b.mayHide(ctx, s.Table.ID, s.Midway) })
+}
+
+func (b *Branch) mayHide(ctx context.Context, table int64, midway bool) bool {
+	lineage, known := b.lineage, b.lookUp(lookKey{branch: b.view.Branch, table: table}, 0)
+	due := func() bool {
+		return !known.found && (known.at.IsZero() || known.runs < map[bool]int{true: -lookEvery * lookEvery}[midway])
+	}
+	return b.look(ctx, known, due, func(ctx context.Context) (bool, error) {
+		return b.rewriter.runtime.MayHideMany(ctx, table, lineage)
+	})
+}
+
+// keepNotes sees to those of the routines that a statement may run.
+func (b *Branch) keepNotes(ctx context.Context, notes []views.Note) {
+	for _, note := range notes {
+		if b.mayHide(ctx, note.Table, false) {
+			b.keepNote(ctx, note, 0)
 		}
-		return b.look(ctx, known, due, func(ctx context.Context) (bool, error) {
-			return b.rewriter.runtime.MayHideMany(ctx, s.Table.ID, lineage)
-		})
+	}
+}
+
+// keepNote makes a note after so many runs, or renews it if that is due. It reports whether that spares anything.
+func (b *Branch) keepNote(ctx context.Context, note views.Note, wait int) bool {
+	lineage, known := b.lineage, b.lookUp(lookKey{branch: b.view.Branch, name: note.Name, values: strings.Join(note.Given, "\x00")}, wait)
+	due := func() bool { return known.runs < 0 || !known.at.IsZero() && time.Since(known.at) > noteLifetime }
+	return b.look(ctx, known, due, func(ctx context.Context) (bool, error) {
+		return b.rewriter.runtime.NoteStart(ctx, note.Name, lineage, note.Given)
 	})
 }
 
 // noteStarts sees to the notes of a statement that uses them, and reports whether any spares it something.
 func (b *Branch) noteStarts(ctx context.Context, starts []start, values []value) (spares bool) {
-	lineage := b.lineage
 	for _, s := range starts {
 		given, wait := make([]string, len(s.Values)), 0
 		for i, v := range s.Values {
@@ -115,11 +141,7 @@ func (b *Branch) noteStarts(ctx context.Context, starts []start, values []value)
 				given[i], wait = text, 1 // most such values come only once
 			}
 		}
-		known := b.lookUp(lookKey{branch: b.view.Branch, name: s.name, values: strings.Join(given, "\x00")}, wait)
-		due := func() bool { return known.runs < 0 || !known.at.IsZero() && time.Since(known.at) > noteLifetime }
-		spares = b.look(ctx, known, due, func(ctx context.Context) (bool, error) {
-			return b.rewriter.runtime.NoteStart(ctx, s.name, lineage, given)
-		}) || spares
+		spares = b.keepNote(ctx, views.Note{Name: s.name, Given: given}, wait) || spares
 	}
 	return spares
 }

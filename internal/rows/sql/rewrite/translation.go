@@ -34,6 +34,8 @@ type Translation struct {
 	form    shape.Form
 	outline *outline // that is made in place of the statement
 
+	likeness *likeness // whose objects it names in place of the branch's. No lasting object may, so no other Translation inherits it.
+
 	// What a routine's statement knows of it.
 	alters      bool              // it may change the schema as it runs; see block.go
 	transitions views.Transitions // of the trigger that it serves
@@ -50,7 +52,8 @@ type Translation struct {
 	openFields []string
 	placed     place.Tables
 	probed     shape.Probed
-	sought     *sought // which the pieces of a body have in common
+	ranged     []*pg.RangeVar // those that are probed only because main's plan takes an index, which may give any number of rows
+	sought     *sought        // which the pieces of a body have in common
 	plan       shape.Plan
 	surveyed   survey
 	sets       setWrite
@@ -173,7 +176,7 @@ func (t *Translation) needsToken() bool { return t.uses.token || t.sharing.Used 
 func (t *Translation) finished(sql string) *Statement {
 	result := t.result
 	result.space, result.tables, result.sideIndexes = t.space, t.builder.Tables, t.builder.Needs().SideIndexes()
-	result.Differences = t.builder.Differences()
+	result.Differences, result.notes = t.builder.Differences(), t.builder.Needs().Notes()
 	if t.ties.types { // the same name may be another type in another generation, and backends keep plans by their text
 		result.SQL += "\n/* " + t.Catalog.Generation + " */"
 	}
@@ -226,7 +229,9 @@ func (t *Translation) adopt(plan shape.Plan) {
 		r.advised = &advised{Question: *plan.Question, text: t.SQL, given: t.form.Given}
 	}
 	for relation, read := range plan.Steered {
-		t.probed[relation] = cmp.Or(t.probed[relation], read.Seek, views.ByKey)
+		if read.Few && t.probed[relation] == "" {
+			t.probed[relation], t.ranged = cmp.Or(read.Seek, views.ByKey), append(t.ranged, relation)
+		}
 	}
 }
 

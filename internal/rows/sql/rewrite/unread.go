@@ -88,17 +88,36 @@ func (t *Translation) lockSources(statement *pg.Node) {
 
 // inlinedQuery returns the body of a function that PostgreSQL makes part of a query which selects from it, or nil.
 // An OFFSET would keep that query's conditions from the function's indexes, so its caller takes the locks.
-func inlinedQuery(f *schema.Function) (query *pg.Node) {
-	if f.Language != "sql" || !bind.ReturnsSet(f) || f.Volatility == "v" || f.SecurityDefiner {
+func inlinedQuery(f *schema.Function) *pg.Node {
+	if !bind.ReturnsSet(f) || f.Volatility == "v" {
+		return nil
+	}
+	return onlyQuery(f, "set", "strict")
+}
+
+// openQuery is inlinedQuery, or the body of a function of one value that PostgreSQL may make part of an expression.
+func openQuery(f *schema.Function) *pg.Node {
+	if bind.ReturnsSet(f) {
+		return inlinedQuery(f)
+	}
+	query := onlyQuery(f, "set")
+	if query == nil || contains(query, func(n *pg.Node) bool { return n.GetRangeVar() != nil }) {
+		return nil
+	}
+	return query
+}
+
+// onlyQuery returns the body of a function in SQL that is one SELECT, runs as its caller, and has none of some options, or nil.
+func onlyQuery(f *schema.Function, barred ...string) (query *pg.Node) {
+	if f.Language != "sql" || f.SecurityDefiner {
 		return nil
 	}
 	_ = attempt(func() { // its copy reports what is wrong with it
 		s, body := parse(f.Definition).GetCreateFunctionStmt(), ""
 		for _, n := range s.Options {
-			switch option := n.GetDefElem(); option.Defname {
-			case "as":
+			if option := n.GetDefElem(); option.Defname == "as" {
 				body = nameParts(option.Arg.GetList().Items)[0]
-			case "set", "strict":
+			} else if slices.Contains(barred, option.Defname) {
 				return
 			}
 		}

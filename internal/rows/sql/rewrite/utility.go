@@ -39,7 +39,7 @@ func (t *Translation) utility(n *pg.Node) bool {
 	case *pg.Node_PrepareStmt:
 		t.walkAll(v.PrepareStmt.Argtypes)
 		t.query(v.PrepareStmt.Query)
-		t.result = Statement{ExecuteTag: t.result.Tag, ExecuteSpelled: t.result.Spelled, Locks: t.result.Locks}
+		t.result = Statement{ExecuteTag: t.result.Tag, ExecuteSpelled: t.result.Spelled, Locks: t.result.Locks, advised: t.result.advised, starts: t.result.starts}
 		return !t.Routine
 	case *pg.Node_ExecuteStmt:
 		t.walkAll(v.ExecuteStmt.Params)

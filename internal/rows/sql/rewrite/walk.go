@@ -75,7 +75,9 @@ func (t *Translation) walk(m proto.Message) {
 		}
 		defer t.objects.CheckMixed(v)()
 		defer t.sharing.Check(v)()
-		defer t.sharing.Labels(v)()
+		if t.likeness == nil { // a plan would show it
+			defer t.sharing.Labels(v)()
+		}
 		t.ties.types = t.ties.types || t.sharing.NamesTypes
 		t.refuseLaterIn(v)
 		if t.node(v) {

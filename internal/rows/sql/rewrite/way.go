@@ -64,9 +64,11 @@ func (t *Translation) translate(statement *pg.Node) {
 	}
 
 	// What it means, and whether a branch may run it.
+	var spare *pg.Node
 	if t.outline != nil || t.form.Advice != nil {
-		t.Bind(statement)
-		shape.Spell(statement, &t.Statement)
+		t.spellOut(statement)
+	} else if len(t.Catalog.Views) > 0 && !ddl.Handles(statement) {
+		spare = clone(statement)
 	}
 	t.prepare(statement)
 	if len(t.placed) > 0 && showsPlace(statement) {
@@ -78,10 +80,11 @@ func (t *Translation) translate(statement *pg.Node) {
 	if t.outline != nil {
 		t.makeOutline(statement)
 	} else if !t.asked.NoArgs && len(t.placed) == 0 {
-		t.adopt(shape.Choose(statement, shape.Input{
-			Statement: &t.Statement, Text: t.SQL, Serializable: t.asked.Serializable, Form: t.form, OnMain: t.onMain, Distinct: t.distinct,
-			Translate: func(condition *pg.Node) { t.sharing.Apart(func() { t.walk(condition) }) },
-		}))
+		plan := shape.Choose(statement, t.shapeInput())
+		if spare != nil {
+			t.askAboutViews(spare, &plan)
+		}
+		t.adopt(plan)
 	}
 	t.planSets(statement)
 
@@ -112,15 +115,23 @@ func (t *Translation) translate(statement *pg.Node) {
 	r.final = r.final || r.Commits || t.Meter.NamedObjects && (!r.readsTable || query != nil && shape.MayFoldAway(query))
 }
 
-// inner is translate for a statement of a routine or a definition. It reads through the general views.
+func (t *Translation) shapeInput() shape.Input {
+	return shape.Input{
+		Statement: &t.Statement, Text: t.SQL, Serializable: t.asked.Serializable, Form: t.form, OnMain: t.onMain, Distinct: t.distinct,
+		Translate: func(condition *pg.Node) { t.sharing.Apart(func() { t.walk(condition) }) },
+	}
+}
+
+// inner is translate for a statement of a routine or a definition. It reads through views.
 func (t *Translation) inner(statement *pg.Node) {
-	t.prepare(statement)
+	t.prepareSteered(statement)
 	defer t.asFetcher()()
 	t.planSets(statement)
 	t.outermost = statement.GetSelectStmt()
 	if !t.passes(statement) && !t.statement(statement) {
 		panic(unsupported("%s inside a function", commandOf(statement)))
 	}
+	t.plan.Finish(t.builder)
 	t.gatherSets(statement)
 	t.lockSources(statement)
 	if t.sharing.Used && ddl.Handles(statement) {

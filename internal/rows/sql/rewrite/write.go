@@ -12,6 +12,10 @@ import (
 // reads from other writes, which PostgreSQL allows only in the top WITH clause.
 // It returns those, for the caller to place.
 func (t *Translation) write(n *pg.Node) (helpers *pg.WithClause) {
+	if t.likeness != nil {
+		t.likenWrite(n)
+		return nil
+	}
 	switch v := n.Node.(type) {
 	case *pg.Node_InsertStmt:
 		defer t.with(v.InsertStmt.WithClause)()

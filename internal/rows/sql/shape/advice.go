@@ -36,6 +36,7 @@ type Way struct {
 	Table  *schema.Table
 	Whole  bool             // it scans much of the table
 	Dense  bool             // and keeps much of that
+	Wide   bool             // or it searches once, for all of many rows
 	Inner  bool             // it searches once for each row of another
 	Index  []*schema.Column // the keys of the index that it takes
 	Open   bool             // and it may read that up to its end
@@ -48,7 +49,7 @@ func (a *Advice) Key() string {
 	var key strings.Builder
 	fmt.Fprintln(&key, a.Joins, a.Unused)
 	for _, w := range a.Ways {
-		fmt.Fprintln(&key, w.Table != nil, w.Whole, w.Dense, w.Inner, w.Open, w.Midway, w.Walk)
+		fmt.Fprintln(&key, w.Table != nil, w.Whole, w.Dense, w.Wide, w.Inner, w.Open, w.Midway, w.Walk)
 		for _, c := range w.Index {
 			key.WriteString(c.Field)
 		}
@@ -102,6 +103,9 @@ type demand struct {
 // TinyTable is a number of rows that any form reads in less time than a plan takes.
 const TinyTable = 256
 
+// wideSearch is a number of rows for which it may pay to hash what hides them.
+const wideSearch = 1000
+
 // much is the share of a table from which a scan beats a search for each row.
 const much = 0.1
 
@@ -131,7 +135,7 @@ func (o *Outline) Advise(answer string, rows func(*schema.Table) int64) (*Advice
 		return nil, err
 	}
 	r := &planReader{outline: o, rows: rows, indexes: explained.Indexes, advice: Advice{Ways: make([]Way, len(o.tables))}}
-	r.node(&explained.Plan, demand{loops: 1, share: 1})
+	r.node(&explained.Plan, demand{loops: 1, share: 1, stops: o.cursor})
 	for _, method := range methods {
 		if !slices.Contains(r.types, method[1]) {
 			r.advice.Unused = append(r.advice.Unused, method[0])
@@ -212,6 +216,7 @@ func (r *planReader) scan(n *planNode, d demand, use int) {
 	*way = Way{Table: table, Inner: d.inner && n.Type != "Seq Scan"}
 	way.Whole = !way.Inner && read >= much*size
 	way.Dense = way.Whole && n.Rows*d.share >= much*size
+	way.Wide = !d.inner && !d.stops && d.loops == 1 && read >= wideSearch
 	sortsRange := d.first && strings.ContainsAny(search.Condition, "<>")
 	r.peculiar = r.peculiar || sortsRange || way.Whole && read >= TinyTable
 	r.filters = r.filters || strings.Contains(n.Filter, " AND ")
@@ -230,8 +235,12 @@ func (r *planReader) scan(n *planNode, d demand, use int) {
 		way.Index = append(way.Index, step.Column)
 	}
 	way.Open = !strings.Contains(search.Condition, " = ")
-	if d.stops && search == n && !slices.ContainsFunc(way.Index, func(c *schema.Column) bool { return c.Extra }) {
-		way.Walk, r.gambles = walk, true
+	// A search whose rows are sorted for a page is walked too. The branch's plan would otherwise be free to follow the page's order, past all other rows.
+	held := d.first && search.Condition != "" && !d.inner && !way.Whole
+	// And so is a range of keys, since such a walk needs no search for each row.
+	held = held || !d.inner && !d.stops && !way.Dense && strings.ContainsAny(search.Condition, "<>") && walk.MeetsPeers(table)
+	if (d.stops && search == n || held) && !slices.ContainsFunc(way.Index, func(c *schema.Column) bool { return c.Extra }) {
+		way.Walk, r.gambles = walk, r.gambles || !held
 		way.Midway = strings.Contains(search.Condition, map[bool]string{false: " >", true: " <"}[walk.Steps[len(walk.Steps)-1].Descending])
 	}
 }
@@ -271,12 +280,12 @@ func (r *planReader) walk(table *schema.Table, namespace string, n *planNode) *v
 
 // read returns the form that a Way calls for, unless the statement is long enough to be surveyed.
 func (w Way) read(layers int) (read views.Read) {
-	read.Few, read.Several = !w.Whole, true
+	read.Few, read.Several, read.Dense = !w.Whole, true, w.Dense
 	if len(w.Index) > 0 && w.Open && w.Index[0].NeverNull() && views.Appended(w.Table, w.Index[0]) {
 		read.Appended = w.Index[0]
 	}
-	if w.Walk != nil && layers > 0 {
-		read.Walk, read.Few = &views.Walk{Steps: w.Walk.Steps, Open: w.Walk.Open, Layers: layers}, true
+	if w.Walk != nil && layers != 0 {
+		read.Walk, read.Few, read.Dense = &views.Walk{Steps: w.Walk.Steps, Open: w.Walk.Open, Layers: layers, Brief: layers == views.AnyLayers && !w.Whole && !w.Wide}, true, false
 		return read
 	}
 	var names []string

@@ -35,6 +35,38 @@ func (p *planner) chooseAside(j joins, src *analysis.Source, pinned map[string]*
 	return found
 }
 
+// asidesBelow lets the subqueries of a statement that can take Form.Scans use such indexes too.
+func (p *planner) asidesBelow(statement *pg.Node) {
+	top, params, found := statement.GetSelectStmt(), syntax.CountParams(statement), false
+	for _, u := range p.used {
+		if _, planned := p.plan.Reads[u.item]; planned || u.query == top || len(u.table.Key) == 0 {
+			continue
+		} else if added, _ := p.splitIndexes(u.table); added == nil {
+			continue
+		}
+		src, sources := p.sourceOf(u)
+		if src.Table != u.table || slices.ContainsFunc(sources, func(other *analysis.Source) bool { return other.Table != p.Bound.Of(other.Item).Table }) {
+			continue // a WITH query has the name of a table
+		}
+		var order *views.Order
+		if len(sources) == 1 {
+			order = p.order(p.asOrdered(u.query), src)
+		}
+		aside := p.chooseAside(joins{query: u.query, sources: sources}, src, src.Pinned(sources, 0), order)
+		if aside == nil || aside.Order == nil && !aside.Equates {
+			continue
+		}
+		if p.plan.Reads == nil {
+			p.plan.Reads = map[*pg.Node]views.Read{}
+		}
+		p.plan.Reads[u.item], p.pinned, found = views.Read{Params: params, Aside: aside}, append(p.pinned, u.item), true
+	}
+	if found {
+		p.plan.Params, p.plan.Short, p.plan.Gated = params, false, false
+		p.plan.gate(&top.WhereClause, views.Read{Params: params, Mark: p.mark()}, tablesOf(p.used)...)
+	}
+}
+
 // aside returns conditions that one of those indexes can answer, or nil. It prefers an equality.
 func (p *planner) aside(j joins, src *analysis.Source) (best *views.Aside) {
 	added, _ := p.splitIndexes(src.Table)
@@ -88,12 +120,16 @@ func isArray(c *schema.Column) bool { return strings.HasSuffix(c.Stored, "]") }
 
 // SideIndex returns what stands in for an index of a keyed table, if a branch has added it and it can have one.
 func SideIndex(in Input, table *schema.Table, index schema.Index) (views.SideIndex, bool) {
-	p := &planner{Input: in}
-	added, _ := p.splitIndexes(table)
-	if !slices.ContainsFunc(added, func(other schema.Index) bool { return other.Name == index.Name }) {
+	if !NeedsSideIndex(in, table, index) {
 		return views.SideIndex{}, false
 	}
-	return p.sideIndex(table, index)
+	return (&planner{Input: in}).sideIndex(table, index)
+}
+
+// NeedsSideIndex reports whether a branch has added an index to a keyed table, and none of main's begins as that does.
+func NeedsSideIndex(in Input, table *schema.Table, index schema.Index) bool {
+	added, _ := (&planner{Input: in}).splitIndexes(table)
+	return slices.ContainsFunc(added, func(other schema.Index) bool { return other.Name == index.Name })
 }
 
 // splitIndexes returns the indexes of a table that main lacked at the cut, and the table with just the others.

@@ -1,6 +1,7 @@
 package shape
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"regexp"
@@ -20,6 +21,7 @@ import (
 // An Outline is what is needed to read the plan of one.
 type Outline struct {
 	tables []*schema.Table // by the numbers that uses gives
+	cursor bool            // which may be left before its end
 	// Uses has those numbers, for the translation.
 	Uses map[*pg.RangeVar]int
 }
@@ -57,7 +59,7 @@ type use struct {
 // uses lists those that can be read in any form, in an order that depends only on the text.
 func (p *planner) uses(statement *pg.Node) (found []use) {
 	note := func(s *pg.SelectStmt, u use) {
-		if u.table == nil || len(u.table.Columns) == 0 || u.table.Inherited || !u.relation.Inh || u.item != nil && analysis.UsesWholeRow(s, syntax.AliasOf(u.relation)) {
+		if u.table == nil || len(u.table.Columns) == 0 || u.table.Inherited || !u.relation.Inh || u.item != nil && p.needsRowType(s, syntax.AliasOf(u.relation)) {
 			return
 		}
 		if p.Find(schema.Name{Schema: u.relation.Schemaname, Name: u.relation.Relname}).Partition == nil {
@@ -84,6 +86,24 @@ func (p *planner) uses(statement *pg.Node) (found []use) {
 	return found
 }
 
+// printers take a row of any type, and give the same for all that have the same columns.
+var printers = []string{"row_to_json", "to_json", "to_jsonb", "json_agg", "jsonb_agg", "json_build_object", "jsonb_build_object", "count"}
+
+// needsRowType reports whether a query takes a relation's row as one value, and could tell its type.
+func (p *planner) needsRowType(s *pg.SelectStmt, alias string) bool {
+	if !analysis.UsesWholeRow(s, alias) {
+		return false
+	}
+	rest := p.Bound.Clone(syntax.SelectNode(s))
+	syntax.Inspect(rest, func(n *pg.Node) bool {
+		if call := n.GetFuncCall(); call != nil && p.Builtin(call.Funcname, printers...) && len(p.Bound.Of(n).Routines) == 0 {
+			call.Args = slices.DeleteFunc(call.Args, func(argument *pg.Node) bool { return argument.GetColumnRef() != nil })
+		}
+		return true
+	})
+	return analysis.UsesWholeRow(rest.GetSelectStmt(), alias)
+}
+
 // sourceOf returns a use that is no target among the items of its query.
 func (p *planner) sourceOf(u use) (*analysis.Source, []*analysis.Source) {
 	sources := p.Sources(u.query)
@@ -107,6 +127,7 @@ func eachLevel(statement *pg.Node, visit func(s *pg.SelectStmt, target *pg.Range
 
 // hasOutline reports whether a statement is of the kinds that MakeOutline knows.
 func hasOutline(statement *pg.Node) bool {
+	statement = cmp.Or(embedded(statement), statement)
 	return syntax.WithOf(statement) != nil && statement.GetSelectStmt().GetIntoClause() == nil && !syntax.Contains(statement, func(n *pg.Node) bool {
 		return n.GetMergeStmt() != nil || n.GetInsertStmt() != nil && (n != statement || n.GetInsertStmt().SelectStmt == nil) || n.GetCurrentOfExpr() != nil
 	})
@@ -114,7 +135,13 @@ func hasOutline(statement *pg.Node) bool {
 
 // MakeOutline turns a statement that has been bound into its outline, which must be bound again.
 func MakeOutline(statement *pg.Node, in *analysis.Statement) *Outline {
-	o := &Outline{Uses: map[*pg.RangeVar]int{}}
+	o := &Outline{Uses: map[*pg.RangeVar]int{}, cursor: statement.GetDeclareCursorStmt() != nil}
+	if statement.GetPrepareStmt() != nil {
+		AssumePages(statement)
+	}
+	if query := embedded(statement); query != nil && !o.cursor {
+		statement.Node = query.Node
+	}
 	for n, u := range (&planner{Input: Input{Statement: in}}).uses(statement) {
 		o.tables, o.Uses[u.relation] = append(o.tables, u.table), n
 	}

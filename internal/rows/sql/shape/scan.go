@@ -36,7 +36,7 @@ func (p *planner) scans(statement *pg.Node) {
 		if read.Scan == 0 {
 			continue
 		}
-		if way, ok := p.ways[u.relation]; ok && read.Scan == views.Joined && !way.Whole { // that form can be read only from end to end
+		if way, ok := p.ways[u.relation]; ok && read.Scan >= views.Joined && !way.Whole && (!way.Wide || way.Walk != nil) { // that form takes no values from a join, and gives no order
 			read = way.read(p.Form.Layers)
 		}
 		read.Params, read.Dense = params, p.ways[u.relation].Dense

@@ -66,9 +66,12 @@ type Plan struct {
 
 // A Question is put to main's planner, about a statement whose text does not say how it should be read.
 type Question struct {
-	Tables  []*schema.Table
-	Params  int
-	MayScan bool // it can take Form.Scans
+	Tables   []*schema.Table
+	Params   int
+	MayScan  bool // it can take Form.Scans
+	Embedded bool // it is for Steer
+	Compared []Comparison
+	Settled  bool // the text has said all, unless one of those selects many rows
 }
 
 // A Write is an INSERT, UPDATE or DELETE of one table, with no join.
@@ -93,6 +96,9 @@ func Choose(statement *pg.Node, in Input) Plan {
 	if namesGenerated.MatchString(in.Text) {
 		return p.plan
 	}
+	if embedded(statement) != nil {
+		return Steer(statement, in)
+	}
 	if hasOutline(statement) {
 		p.used = p.uses(statement)
 	}
@@ -103,6 +109,9 @@ func Choose(statement *pg.Node, in Input) Plan {
 		p.scans(statement)
 	case statement.GetSelectStmt() != nil:
 		p.query(statement)
+		if mayScan {
+			p.asidesBelow(statement)
+		}
 	default:
 		p.write(statement)
 	}
@@ -110,8 +119,15 @@ func Choose(statement *pg.Node, in Input) Plan {
 		p.holdJoins(statement)
 		p.findStarts()
 	}
-	if p.Form.Advice == nil && slices.ContainsFunc(p.used, func(u use) bool { return !p.settled(statement, u) }) {
-		p.plan.Question = &Question{Tables: tablesOf(p.used), Params: syntax.CountParams(statement), MayScan: mayScan && !p.goesAround() && !p.mayBeAppended(statement)}
+	if p.Form.Advice != nil {
+		return p.plan
+	}
+	settled, compared := !slices.ContainsFunc(p.used, func(u use) bool { return !p.settled(statement, u) }), p.comparisons()
+	if !settled || len(compared) > 0 && statement.GetSelectStmt() != nil && !p.goesAround() {
+		p.plan.Question = &Question{
+			Tables: tablesOf(p.used), Params: syntax.CountParams(statement), Compared: compared, Settled: settled,
+			MayScan: mayScan && !p.goesAround() && !p.mayBeAppended(statement),
+		}
 	}
 	return p.plan
 }
@@ -125,7 +141,7 @@ func (p *planner) takeAdvice() {
 	for n, u := range p.used {
 		if way := p.Form.Advice.Ways[n]; way.Table == u.table && len(u.table.Key) > 0 {
 			p.ways[u.relation] = way
-			if read := way.read(p.Form.Layers); read.Few {
+			if read := way.read(p.Form.Layers); read.Few || read.Dense && u.item != nil {
 				p.plan.Steered[u.relation] = read
 			}
 		}

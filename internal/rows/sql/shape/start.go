@@ -39,7 +39,7 @@ func (p *planner) findStarts() {
 		if read.Walk == nil || u.item == nil || u.table.Private {
 			continue
 		}
-		start := Start{Start: &views.Start{Walk: read.Walk}, Table: u.table, Midway: p.ways[u.relation].Midway}
+		start := Start{Start: &views.Start{Walk: read.Walk, Lasting: p.Routine}, Table: u.table, Midway: p.ways[u.relation].Midway}
 		if read.Appended != nil && read.Appended.NeverNull() {
 			start.Appended = read.Appended
 		}
@@ -77,7 +77,7 @@ func (p *planner) narrowStart(s *Start, src *analysis.Source, term *pg.Node) {
 	}
 	for _, sides := range [][2]*pg.Node{{e.Lexpr, e.Rexpr}, {e.Rexpr, e.Lexpr}} {
 		if c := column(sides[0]); c != nil {
-			if value, ok := p.value(sides[1], c); ok {
+			if value, ok := p.value(sides[1], c); ok && (!p.Routine || value.Param == 0) {
 				s.Given, s.Values = append(s.Given, c), append(s.Values, value)
 			}
 		}
@@ -98,8 +98,19 @@ func (p *planner) value(e *pg.Node, c *schema.Column) (v Value, ok bool) {
 			return v, false
 		}
 	}
+	v, ok = bareValue(bare)
+	if !ok {
+		return v, false
+	}
+	own := map[bool]string{true: kind, false: c.Stored}[kind == "pg_catalog.text"]
+	v.SQL = fmt.Sprintf("coalesce(%s, NULL::%s)::pg_catalog.text", syntax.DeparseExpression(e), own)
+	return v, true
+}
+
+// bareValue is value for a node with no cast, and gives no SQL.
+func bareValue(bare *pg.Node) (v Value, ok bool) {
 	switch constant := bare.GetAConst(); {
-	case constant == nil:
+	case bare.GetParamRef() != nil:
 		v.Param = int(bare.GetParamRef().Number)
 	case constant.GetSval() != nil:
 		v.Constant = constant.GetSval().Sval
@@ -110,7 +121,5 @@ func (p *planner) value(e *pg.Node, c *schema.Column) (v Value, ok bool) {
 	default:
 		return v, false
 	}
-	own := map[bool]string{true: kind, false: c.Stored}[kind == "pg_catalog.text"]
-	v.SQL = fmt.Sprintf("coalesce(%s, NULL::%s)::pg_catalog.text", syntax.DeparseExpression(e), own)
 	return v, true
 }

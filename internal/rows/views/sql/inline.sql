@@ -84,7 +84,10 @@ processes, and on disk if need be. Those keys are a flat union, so that it can s
 The coalesce keeps it from reading main's rows in the order of their key, for a merge join, and on the other side from searching. */}}
 {{define "whole"}}{{$c := .Arg.Source}}
 SELECT {{list .All "@version AS @name"}} FROM {{.Need "sealed versions"}} r
-WHERE {{$c.Sees "r"}} AND NOT r.tine_deleted AND NOT EXISTS ({{template "versions of row" .With $c}} AND s.tine_branch > r.tine_branch AND pg_catalog.cardinality({{$c.Branches}}) > 1)
+WHERE {{$c.Sees "r"}} AND NOT r.tine_deleted AND
+{{- if .Arg.IsShaded}} nullif(r.tine_place IN (SELECT * FROM {{.Need "shadowed"}}({{$c.Branches}}, {{$c.Snapshots}})), true) IS NOT NULL
+{{- else}} NOT EXISTS ({{template "versions of row" .With $c}} AND s.tine_branch > r.tine_branch AND pg_catalog.cardinality({{$c.Branches}}) > 1)
+{{- end}}
 {{- if not .Private}}
 UNION ALL
 SELECT {{.Recorded}} FROM {{.Need "sealed history"}} r WHERE {{$c.AllKept "r"}} AND NOT r.tine_absent AND NOT EXISTS ({{template "versions of row" .With $c}})

@@ -11,13 +11,14 @@ $$;
 -- As schema.Unhide.
 CREATE FUNCTION {{.Schema}}.client_unhide(message text) RETURNS text
 LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    hidden text;
 BEGIN
-    FOR hidden IN SELECT (regexp_matches(message, '\mtine__[0-9a-f]{32}\M', 'g'))[1] LOOP
-        message := replace(message, hidden, coalesce({{.Schema}}.client_name(hidden), hidden));
-    END LOOP;
-    RETURN regexp_replace(message, '\mtine__(?![0-9a-f]{32}\M)', '', 'g');
+    IF strpos(message, 'tine__') = 0 THEN
+        RETURN message;
+    END IF;
+    RETURN (
+        SELECT string_agg(coalesce(m[3], concat(m[1], coalesce({{.Schema}}.client_name(m[2]),
+            CASE WHEN m[1] IS NULL OR m[2] ~ '^tine__[0-9a-f]{32}$' THEN m[2] ELSE substr(m[2], 7) END))), '' ORDER BY n)
+        FROM regexp_matches(message COLLATE "C", '(tine_\w+\."?|(?:constraint|function|sequence) "?)?(tine__\w*)|(\w+|\W)', 'g') WITH ORDINALITY words (m, n));
 END $$;
 
 -- A message in the user's words. It has the name of the variable that it is wrapped around, so that a result keeps its own.
@@ -34,7 +35,7 @@ BEGIN
         own := btrim(regexp_replace({{.Schema}}.client_name('{{.Prefix}}0.' || generated), {{literal .Qualifier}}, ''), '"');
         message := replace(message, '"' || generated || '"', '"' || coalesce(own, generated) || '"');
     END LOOP;
-    RETURN {{.Schema}}.client_unhide(regexp_replace(message, {{literal .Generated}}, '', 'g'));
+    RETURN regexp_replace({{.Schema}}.client_unhide(message), {{literal .Generated}}, '', 'g');
 END $$;
 
 CREATE FUNCTION {{.Schema}}.client_frames(stack text) RETURNS text

@@ -40,8 +40,14 @@ CREATE VIEW {{.Self}} AS SELECT *, {{.HolderOID "tine_t"}} AS tableoid FROM ({{t
 GRANT SELECT ON {{.Self}} TO {{.Role}}
 {{end}}
 
+{{/* The same with the place of each row in its layer, by which some blocks can be read alone. */}}
+{{define "blocks"}}
+CREATE VIEW {{.Self}} AS {{template "all rows" .WithBlocks}};
+GRANT SELECT ON {{.Self}} TO {{.Role}}
+{{end}}
+
 {{define "all rows"}}{{if .Key}}{{template "keyed rows" .With .Context}}{{else if or .PartitionBy .Spread}}{{template "ledger rows" .}}{{else}}{{template "flat ledger rows" .}}{{end}}{{end}}
-{{define "place"}}{{if .Placed}}, tine_run.place(tine_layer, tine_ctid) AS ctid{{end}}{{end}}
+{{define "place"}}{{if .Placed}}, tine_run.place(tine_layer, tine_ctid) AS ctid{{else if .Blocks}}, tine_ctid{{end}}{{end}}
 
 {{/* The CASE folds away in each arm. Under it, an EXISTS is not made a join: the
 planner chooses between probing the versions for each row and hashing them once.
@@ -54,12 +60,15 @@ WHERE {{$c.Gate}} AND NOT u.tine_deleted
   AND CASE u.tine_layer
 {{- if not .Private}}
     WHEN 0 THEN {{$c.Old "u"}} OR NOT EXISTS (
-        SELECT FROM {{.Window $c "history"}} h WHERE {{all .Keys "h.@field @equal u.@field"}} AND {{$c.After "h"}} OFFSET 0)
+        SELECT FROM {{.Window $c "history"}} h WHERE {{all .Keys "h.@field @equal u.@field"}} AND {{$c.After "h"}} {{if not $c.Dense}}OFFSET 0{{end}})
     WHEN 1 THEN {{$c.AllKept "u"}}
 {{- end}}
     WHEN 2 THEN {{$c.Sees "u"}}{{.Steer $c.Seek "u"}} END
   AND CASE u.tine_layer
-    WHEN 2 THEN u.tine_branch = {{$c.Branch}} OR NOT EXISTS (
+    WHEN 2 THEN u.tine_branch = {{$c.Branch}}
+{{- if $c.Dense}} OR NOT EXISTS (
+        SELECT FROM {{.Window $c "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Nearer.Sees "s"}}){{/* which can be hashed */}}
+{{- end}} OR NOT EXISTS (
         SELECT FROM {{.Window $c "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}} AND s.tine_branch > u.tine_branch {{$c.Unhashed}})
     ELSE NOT EXISTS (
         SELECT FROM {{.Window $c "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}} {{$c.Unhashed}}) END

@@ -128,37 +128,6 @@ CREATE OR REPLACE FUNCTION tine_run.place(layer int, stored tid) RETURNS tid
 LANGUAGE sql STABLE RETURN CASE layer WHEN 0 THEN stored
     ELSE format('(%s,%s)', (stored::text::point)[0]::int8 + (layer::int8 << 30), (stored::text::point)[1]::int)::tid END;
 
--- EXPLAIN ANALYZE, with measurements for the top node alone.
-CREATE OR REPLACE FUNCTION tine_run.explain_text(plain text, analyzed text) RETURNS SETOF text
-LANGUAGE plpgsql AS $$
-DECLARE
-    line text;
-    rest text[];
-    top text;
-BEGIN
-    FOR line IN EXECUTE plain LOOP
-        rest := rest || line;
-    END LOOP;
-    FOR line IN EXECUTE analyzed LOOP
-        top := coalesce(top, line);
-        rest := CASE WHEN line ~ '^(Planning|Execution) Time: ' THEN rest || line ELSE rest END;
-    END LOOP;
-    RETURN QUERY SELECT unnest(top || rest[2:]);
-END $$;
-
-CREATE OR REPLACE FUNCTION tine_run.explain_json(plain text, analyzed text) RETURNS json
-LANGUAGE plpgsql AS $$
-DECLARE
-    plan jsonb;
-    measured jsonb;
-BEGIN
-    EXECUTE plain INTO plan;
-    EXECUTE analyzed INTO measured;
-    RETURN jsonb_pretty(jsonb_build_array(
-        (SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each(measured -> 0) WHERE key ~ ' Time$') || jsonb_build_object('Plan',
-            (plan #> '{0,Plan}') || (SELECT jsonb_object_agg(key, value) FROM jsonb_each(measured #> '{0,Plan}') WHERE key ^@ 'Actual '))));
-END $$;
-
 -- The text that a statement was rewritten from. See withOriginal in package rewrite.
 CREATE OR REPLACE FUNCTION tine_run.original(statement text) RETURNS jsonb
 LANGUAGE sql STABLE RETURN jsonb_build_object('statement',

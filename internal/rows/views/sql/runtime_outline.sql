@@ -1,14 +1,16 @@
 -- How PostgreSQL would run a query, with the b-trees that its plan names. See outline.go.
 -- It is only advice, so there is none where it would have to fail or wait. It keeps no lock, since it takes them in no fixed order.
-CREATE OR REPLACE FUNCTION tine_run.outline(query text, by_index bool) RETURNS jsonb
+DROP FUNCTION IF EXISTS tine_run.outline(text, bool);
+CREATE OR REPLACE FUNCTION tine_run.outline(query text, by_index bool, merges bool DEFAULT true) RETURNS jsonb
 LANGUAGE plpgsql SET lock_timeout = '100ms' SET client_min_messages = error SET max_parallel_workers_per_gather = 0
-SET enable_indexscan = on SET enable_nestloop = on SET enable_hashjoin = on SET enable_mergejoin = on AS $$
+SET enable_indexscan = on SET enable_nestloop = on SET enable_hashjoin = on AS $$
 DECLARE
     plan jsonb;
 BEGIN
     BEGIN
         PERFORM pg_catalog.set_config(name, (NOT by_index)::pg_catalog.text, true)
         FROM pg_catalog.unnest('{enable_seqscan,enable_bitmapscan,enable_sort}'::pg_catalog.text[]) name;
+        PERFORM pg_catalog.set_config('enable_mergejoin', merges::pg_catalog.text, true);
         EXECUTE pg_catalog.concat('EXPLAIN (VERBOSE, FORMAT JSON) ', query) INTO plan;
         RAISE 'undone';
     EXCEPTION WHEN OTHERS THEN
@@ -31,4 +33,12 @@ BEGIN
         FROM pg_class c JOIN pg_index ON indexrelid = c.oid JOIN pg_namespace s ON s.oid = relnamespace
         WHERE relam = (SELECT oid FROM pg_am WHERE amname = 'btree')
           AND relname = ANY (ARRAY(SELECT (name #>> '{}')::name FROM jsonb_path_query(plan, 'strict $.**."Index Name"', '{}', true) name))));
+END $$;
+
+-- The same for one of Tine's own connections, under a search path. The branch role owns it.
+CREATE OR REPLACE FUNCTION tine_run.outline_as_branch(query text, by_index bool, path text) RETURNS jsonb
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM set_config('search_path', concat_ws(', ', 'pg_catalog', nullif(path, ''), 'pg_temp'), true);
+    RETURN tine_run.outline(query, by_index, NOT by_index);
 END $$;

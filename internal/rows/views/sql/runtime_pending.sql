@@ -29,7 +29,7 @@ BEGIN
     IF EXISTS (SELECT FROM pg_cursors c
                WHERE c.name <> '' AND c.creation_time >= transaction_timestamp() AND c.statement <> current_query()
                  AND c.statement !~ '^(/\*[^*]*\*/\s*)*(INSERT|UPDATE|DELETE|DO) '
-                 AND c.statement ~ format('(FROM|JOIN|,) \(*tine_g_\w+\.(rows|probed|placed|sealed_[a-z]+)%1$s_|/\*tine views \[[ \d]*(\m%2$s\M|] tables \[[ \d]*\m%1$s\M)', id, relation)) THEN
+                 AND c.statement ~ format('(FROM|JOIN|TABLE|,) \(*tine_g_\w+\.(rows|probed|steered|placed|sealed_[a-z]+)%1$s_|/\*tine views \[[ \d]*(\m%2$s\M|] tables \[[ \d]*\m%1$s\M)', id, relation)) THEN
         RAISE 'cannot % "%" because it is being used by active queries in this session', command, name USING ERRCODE = 'object_in_use';
     END IF;
 END $$;

@@ -33,5 +33,6 @@ GRANT SELECT, INSERT, DELETE ON tine_run.events, tine_run.latch, tine_run.lock_s
 GRANT SELECT, INSERT, UPDATE, DELETE ON tine_run.spilled TO {{.Role}};
 GRANT SELECT ON tine_run.schemas, tine.last_fence, tine.last_altered, tine.last_hold, tine.last_rewrite, tine_run.last_caller TO {{.Role}};
 ALTER FUNCTION tine_run.answer_latest OWNER TO {{.Role}};
+ALTER FUNCTION tine_run.outline_as_branch OWNER TO {{.Role}};
 ALTER FUNCTION tine_run.as_branch OWNER TO {{.Role}};
 SELECT tine.conceal(); -- these grants, from dumps

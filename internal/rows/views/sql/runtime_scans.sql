@@ -1,24 +1,32 @@
 -- Choosing how to read large tables. See scan.go.
 
 -- A digit for each table: 0 if neither main since the cut nor the token's lineage has written it, 1 if they have written fewer
--- than so many versions, and 2 otherwise. It is only advice, so it gives none where it would have to fail.
+-- than so many versions, 3 if that holds but for main and the farthest of several branches, and 2 otherwise.
+-- It is only advice, so it gives none where it would have to fail.
 CREATE OR REPLACE FUNCTION tine_run.survey(token text, tables int8[], few int) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tine.context = '' AS $$
 DECLARE
     id int8;
     written int;
+    nearer int;
+    branches int8[];
     digits text := '';
 BEGIN
     PERFORM set_config('tine.context', split_part(token, E'\n', 1), true);
     PERFORM tine_run.verified_branch();
+    branches := tine_run.field(3);
     FOREACH id IN ARRAY tables LOOP
         EXECUTE format($sql$
             SELECT count(*) FROM (
                 SELECT FROM tine_rows.v%1$s WHERE tine_branch = ANY ($1) AND pg_visible_in_snapshot(tine_from, $2[array_position($1, tine_branch)])
                 UNION ALL SELECT FROM tine_rows.h%1$s WHERE tine_to >= pg_snapshot_xmin($3) AND NOT pg_visible_in_snapshot(tine_to, $3)
                 LIMIT $4) changes
-        $sql$, id) INTO written USING tine_run.field(3)::int8[], tine_run.field(4)::pg_snapshot[], tine_run.field(5)::pg_snapshot, few;
-        digits := digits || CASE written WHEN 0 THEN '0' WHEN few THEN '2' ELSE '1' END;
+        $sql$, id) INTO written USING branches, tine_run.field(4)::pg_snapshot[], tine_run.field(5)::pg_snapshot, few;
+        nearer := few;
+        IF written = few AND cardinality(branches) > 1 THEN
+            EXECUTE format('SELECT count(*) FROM (SELECT FROM tine_rows.v%s WHERE tine_branch = ANY ($1) LIMIT $2) changes', id) INTO nearer USING trim_array(branches, 1), few;
+        END IF;
+        digits := digits || CASE WHEN written = 0 THEN '0' WHEN written < few THEN '1' WHEN nearer < few THEN '3' ELSE '2' END;
     END LOOP;
     RETURN digits;
 EXCEPTION WHEN undefined_table OR deadlock_detected THEN

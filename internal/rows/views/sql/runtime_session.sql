@@ -249,6 +249,9 @@ DO $$ BEGIN
         tine.commit_locks());
 END $$;
 
+CREATE OR REPLACE FUNCTION tine_run.show_commit() RETURNS TABLE (server int8, xid xid8)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$ BEGIN RETURN QUERY SELECT * FROM tine.show_commit(); END $$;
+
 -- A direct write that is a whole transaction takes that lock. One in a block leaves it to the COMMIT.
 CREATE OR REPLACE FUNCTION tine_run.end_directly(in_block bool) RETURNS bool
 LANGUAGE sql RETURN in_block OR tine_run.lock_commit() IS NOT NULL;

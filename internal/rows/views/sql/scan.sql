@@ -34,8 +34,9 @@ END $$
 
 {{define "shadowed"}}{{$c := .Variables}}{{/* The places of ancestors' versions that nearer ones hide. */}}
 CREATE FUNCTION {{.Self}}(tine_branches int8[], tine_snapshots pg_snapshot[]) RETURNS SETOF tid {{template "signed reader" .}}
-    RETURN QUERY SELECT r.ctid FROM {{.Versions}} r WHERE cardinality(tine_branches) > 1 AND {{$c.Sees "r"}}
-        AND EXISTS ({{template "versions of row" .With $c}} AND s.tine_branch > r.tine_branch);
+    RETURN QUERY SELECT s.ctid FROM {{.Versions}} r, LATERAL (
+        SELECT ctid FROM {{.Versions}} s WHERE {{$c.Sees "s"}} AND {{all .Keys "s.@field @equal r.@field"}} AND s.tine_branch < r.tine_branch OFFSET 0) s
+    WHERE {{$c.Nearer.Sees "r"}};
 END $$
 {{end}}
 

@@ -24,7 +24,9 @@ ALTER TABLE {{.Self}}_lacks OWNER TO {{.Role}}_indexes;
 {{- $distinct := printf "DISTINCT ON (record_send(ROW(tine_key, %s)))" (list $columns "@field")}}
 {{- $isNew := printf "NOT EXISTS (SELECT FROM %s_entries e WHERE e.tine_branch = 0 AND e.tine_key %s r.tine_key AND record_image_eq(ROW(%s), ROW(%s)))"
     .Self $key.Equal (list $columns "e.@field") (list $columns "r.@field")}}
-CREATE PROCEDURE {{.Self}}_write(tine_of int8, tine_writers int8multirange) LANGUAGE plpgsql AS $$
+{{/* The entries have no index of their keys, and no statistics yet. Where the planner expects few rows, it would compare each with every entry. */}}
+CREATE PROCEDURE {{.Self}}_write(tine_of int8, tine_writers int8multirange) LANGUAGE plpgsql
+SET enable_nestloop = off SET enable_hashjoin = on SET enable_mergejoin = on AS $$
 BEGIN
     IF tine_of = 0 THEN
         INSERT INTO {{.Self}}_entries SELECT {{$entry}} FROM {{.Self}}_source r WHERE tine_layer = 0 AND {{$isNew}};

@@ -27,6 +27,12 @@ END $$;
 
 CREATE FUNCTION {{.Self}}(tine_given text[]) RETURNS TABLE ({{list $s.Order "tine_@field @type"}}) {{template "definer"}} STABLE ROWS 1 AS $$
 BEGIN
+{{- if $s.Lasting}}
+    IF NOT EXISTS (SELECT FROM {{.Self}}_entries WHERE tine_branch = tine_run.branch() AND tine_values = {{$s.Values}}) THEN
+        RETURN QUERY SELECT {{$s.Unbounded}};
+        RETURN;
+    END IF;
+{{- end}}
     RETURN QUERY SELECT * FROM {{.Self}}_first(tine_run.verified_branch(), tine_run.field(3)::int8[], tine_run.field(4)::pg_snapshot[], tine_run.field(5)::pg_snapshot, tine_given);
 END $$;
 

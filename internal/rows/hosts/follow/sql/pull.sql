@@ -75,8 +75,13 @@ DELETE FROM tine_main.t{{.ID}} WHERE ctid = ANY (ARRAY(
     LATERAL (SELECT ctid FROM tine_main.t{{.ID}} WHERE tine_digest = digest LIMIT copies) found))
 {{end}}
 
+{{/* On main: the latest transaction that a row's xmin can mean. That is too late for a row that is billions of transactions old, which does no
+     harm. It spares "finish copy" the rewriting of each row that has history, which is all of them after a load. */}}
+{{define "writer"}}greatest({{template "next xid"}} - (({{template "next xid"}} - tine_xmin::text::int8) & 4294967295), 0){{end}}
+{{define "next xid"}}(SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8){{end}}
+
 {{/* These three take a cargo. */}}
-{{define "live rows"}}SELECT {{if not .Key}}{{template "digest" (list .Live "@")}}{{else if .Dated}}tine_xmin{{else}}'0'::xid8{{end}} {{each .Live ", @"}} FROM tine_rows.l{{.ID}}{{end}}
+{{define "live rows"}}SELECT {{if not .Key}}{{template "digest" (list .Live "@")}}{{else if .Dated}}tine_xmin{{else}}{{template "writer"}}{{end}} {{each .Live ", @"}} FROM tine_rows.l{{.ID}}{{end}}
 
 {{define "copy live"}}
 COPY ({{template "live rows" .}} {{if .Lost}}WHERE false{{else if .End}}WHERE tine_ctid >= '({{.First}},0)' AND tine_ctid < '({{.End}},0)'{{end}}) TO STDOUT
@@ -85,7 +90,7 @@ COPY ({{template "live rows" .}} {{if .Lost}}WHERE false{{else if .End}}WHERE ti
 {{define "finish copy"}}
 {{- if and .Key (not .Dated)}}
 UPDATE tine_main.t{{.ID}} l SET tine_xmin = h.tine_to
-FROM (SELECT {{list .Key "@"}}, max(tine_to) AS tine_to FROM tine_rows.h{{.ID}} GROUP BY {{list .Key "@"}}) h WHERE {{.SameKey "l" "h"}};
+FROM (SELECT {{list .Key "@"}}, max(tine_to) AS tine_to FROM tine_rows.h{{.ID}} GROUP BY {{list .Key "@"}}) h WHERE {{.SameKey "l" "h"}} AND l.tine_xmin < h.tine_to;
 {{- end}}
 SELECT tine.create_indexes({{.ID}}, NULL);
 ANALYZE tine_main.t{{.ID}}, tine_rows.h{{.ID}}

@@ -38,11 +38,17 @@ SELECT unnest(tine_keys), 'child', NULL::json FROM (
     SELECT array_agg(tine_key) AS tine_keys {{range $i, $c := .Parent.Columns}}, k{{$i}} AS {{.Field}}{{end}}
     FROM ({{template "touched" .Child}}) child WHERE weight > 0 {{template "and parents are written" .}} GROUP BY {{numbered "k" (len .Operators)}} OFFSET 0) child,
     LATERAL (SELECT t.* FROM (SELECT child.*) o, LATERAL ({{template "their row" $p}}) t OFFSET 0) o
-WHERE CASE WHEN {{template "holder's marks" .TheirHolder}} > 0 THEN EXISTS (
-    SELECT FROM (SELECT 1 {{range $p.Rest}}, {{$p.Copied .}} AS {{.Field}}{{end}} FROM ({{template "row by key" $p.Source.KeyedAs $p.Theirs.Table}}) r) r
-    WHERE {{digest $p.Rest "r"}} <> {{digest $p.Rest "o"}})
+WHERE CASE WHEN {{template "holder's marks" .TheirHolder}} > 0 THEN coalesce((
+    SELECT {{digest $p.Rest "r"}} <> {{digest $p.Rest "o"}} {{if $p.Forgets}}OR {{template "has been updated" $p}}{{end}}
+    FROM (SELECT 1 {{range $p.Rest}}, {{$p.Copied .}} AS {{.Field}}{{end}} FROM ({{template "row by key" $p.Source.KeyedAs $p.Theirs.Table}}) r) r LIMIT 1), {{$p.Forgets}})
     {{- with .Parent.Landing}} AND {{$p.KeyOf "o"}} NOT IN (SELECT {{$p.KeyOf "o"}} FROM ({{template "ours" .}}) o){{end}} END
 {{end}}
+
+{{/* Whether main has updated in place the source's row at the key of o. Reclaim may take its values then, so they never count. The argument is a landing. */}}
+{{define "has been updated"}}{{$main := .Source.Layers.Main}}EXISTS (
+    SELECT FROM {{.Source.History}} h WHERE {{within .Source.Table .Theirs.Table "o"}} AND {{$main.Misses "h.tine_to"}} AND {{$main.Sees "h.tine_from"}}
+      AND NOT tine_absent AND tine_place IS NOT NULL {{historyOrder .Source.Table}} OFFSET 0)
+{{- end}}
 
 {{/* The same two, for a foreign key that refers to other columns than the parents' key. Such a value can pass to another row by an ordinary update. */}}
 {{define "displaced holders"}}

@@ -67,14 +67,16 @@ LANGUAGE plpgsql AS $$
 DECLARE
     statement text;
 BEGIN
-    FOR statement IN SELECT DISTINCT format('REVOKE ALL ON %s %s FROM %s CASCADE', kind, name, grantee::regrole) FROM (
+    FOR statement IN SELECT DISTINCT format('REVOKE %s ON %s %s FROM %s CASCADE', privilege_type, kind, name, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC')) FROM (
             SELECT 'TABLE', oid::regclass::text, relowner, relacl, relnamespace FROM pg_class WHERE oid = ANY (objects)
             UNION ALL SELECT 'ROUTINE', oid::regprocedure::text, proowner, proacl, pronamespace FROM pg_proc WHERE oid = ANY (objects)
             UNION ALL SELECT 'TYPE', oid::regtype::text, typowner, typacl, typnamespace FROM pg_type WHERE oid = ANY (objects)
             UNION ALL SELECT 'SCHEMA', oid::regnamespace::text, nspowner, nspacl, oid FROM pg_namespace WHERE oid = ANY (objects)
         ) o (kind, name, owner, acl, home), aclexplode(acl)
-        WHERE grantee NOT IN (0, owner) AND grantee IN (SELECT d.grantee FROM pg_default_acl, aclexplode(defaclacl) d WHERE defaclrole = owner)
+        WHERE grantee <> owner AND grantee IN (SELECT d.grantee FROM pg_default_acl, aclexplode(defaclacl) d WHERE defaclrole = owner)
           AND tine.is_own(home::regnamespace::text) AND home::regnamespace::text !~ '^tine_merge_' AND NOT starts_with(pg_get_userbyid(grantee), 'tine_branch')
+          -- PUBLIC keeps what it has of any routine or type, and the use of the schemas that Tine opens to all.
+          AND (grantee <> 0 OR kind = 'TABLE' OR kind = 'SCHEMA' AND (privilege_type = 'CREATE' OR name !~ '^tine_(a|was|lent)_'))
     LOOP
         EXECUTE statement;
     END LOOP;

@@ -47,6 +47,14 @@ BEGIN
     PERFORM nextval('tine.cuts_taken') WHERE read;
 END $$;
 
+-- Tells the client at once that a cut has its snapshot and has passed every check, and now only waits to be durable.
+CREATE OR REPLACE FUNCTION tine.say_taken() RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE INFO SQLSTATE 'TN031';
+    RETURN true;
+END $$;
+
 -- Whether this is still the database in which a cut was taken. A marker that the horizon has passed may be gone.
 CREATE OR REPLACE FUNCTION tine.remembers(marker int8, snapshot text) RETURNS bool
 LANGUAGE sql STABLE RETURN (

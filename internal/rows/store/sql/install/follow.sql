@@ -324,7 +324,9 @@ DECLARE
 BEGIN
     PERFORM tine.admit_ddl();
     PERFORM set_config('tine.plan', '', true), set_config('tine.findings', '', true);
-    IF tine.rehearsing() THEN
+    IF current_setting('tine.installing', true) <> 'on' AND tine.own_ddl() THEN -- inside the user's statement
+        RETURN;
+    ELSIF tine.rehearsing() THEN
         PERFORM tine.loosen(TG_TAG);
         RETURN;
     END IF;
@@ -424,6 +426,15 @@ LANGUAGE sql STABLE ROWS 1 AS $$
         (SELECT nullif(contypid, 0) FROM pg_constraint WHERE class = 'pg_constraint'::regclass AND oid = part) OFFSET 0) holders (relation, domain)
 $$;
 
+-- False if the finished ALTER TABLE has named only tables that had neither a parent nor partitions. It has then attached or detached
+-- none, which spares it the searches whose cost grows with all the tables and all the locks of the server.
+CREATE OR REPLACE FUNCTION tine.altered_a_family() RETURNS bool
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT bool_and((classid = 'pg_class'::regclass AND tine.current_description('table', objid) @> '{"inherits": null, "partition_by": null}') IS TRUE)
+        FROM pg_event_trigger_ddl_commands()) IS NOT TRUE;
+END $$;
+
 -- The objects whose descriptions the finished command may have changed.
 CREATE OR REPLACE FUNCTION tine.touched(tag text) RETURNS SETOF oid
 LANGUAGE plpgsql SET enable_hashjoin = off SET enable_mergejoin = off AS $$
@@ -447,28 +458,34 @@ BEGIN
     UNION SELECT refobjid FROM family, LATERAL (SELECT * FROM ONLY pg_depend WHERE (classid, objid) = ('pg_class'::regclass, object) OFFSET 0) d
         WHERE refclassid = 'pg_class'::regclass AND deptype = 'a';
 
-    RETURN QUERY -- A column takes its default from its domain.
-    WITH RECURSIVE users (catalog, object) AS (
-        SELECT classid, objid FROM pg_event_trigger_ddl_commands() WHERE tag IN ('ALTER DOMAIN', 'ALTER TYPE') AND classid = 'pg_type'::regclass
-        UNION
-        SELECT classid, objid FROM users JOIN pg_depend ON catalog = 'pg_type'::regclass AND (refclassid, refobjid) = (catalog, object)
-        WHERE classid IN ('pg_type'::regclass, 'pg_class'::regclass))
-    SELECT object FROM users;
-    RETURN QUERY -- A table that has left a parent, and a parent that has lost its last child.
-    SELECT oid FROM pg_class c WHERE tag = 'ALTER TABLE' AND relkind IN ('r', 'p') AND NOT relispartition
-      AND oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()))
-      AND relnamespace = ANY (ARRAY(SELECT oid FROM pg_namespace WHERE tine.is_users(nspname)))
-      AND NOT EXISTS (SELECT FROM tine.objects WHERE (to_xid, kind, object) = ('9223372036854775807', 'table', c.oid::int8)
-                      AND (description -> 'inherited' = 'false' OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)));
-    RETURN QUERY -- DROP INDEX CONCURRENTLY has let go of its locks by now.
-    SELECT object::oid FROM tine.objects, jsonb_path_query(description, '$.indexes[*].name') name
-    WHERE tag = 'DROP INDEX' AND current_query() ~* '\mconcurrently\M' AND (kind, to_xid) = ('table', '9223372036854775807')
-      AND to_regclass(format('%I.%I', description ->> 'schema', name #>> '{}')) IS NULL;
-    RETURN QUERY -- A foreign key is described with its child, and has triggers on its parent too.
-    SELECT coalesce(pg_partition_root(tgconstrrelid)::oid, tgconstrrelid) FROM pg_trigger
-    WHERE tag = 'ALTER TABLE' AND tgrelid = ANY (ARRAY(
-            SELECT part FROM pg_event_trigger_ddl_commands(), LATERAL (SELECT objid UNION SELECT relid FROM pg_partition_tree(objid)) parts (part)))
-      AND CASE WHEN EXISTS (SELECT FROM pg_constraint c WHERE (c.oid, confrelid) = (tgconstraint, tgrelid)) THEN tine.wrote(xmin) END;
+    IF tag IN ('ALTER DOMAIN', 'ALTER TYPE') THEN
+        RETURN QUERY -- A column takes its default from its domain.
+        WITH RECURSIVE users (catalog, object) AS (
+            SELECT classid, objid FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_type'::regclass
+            UNION
+            SELECT classid, objid FROM users JOIN pg_depend ON catalog = 'pg_type'::regclass AND (refclassid, refobjid) = (catalog, object)
+            WHERE classid IN ('pg_type'::regclass, 'pg_class'::regclass))
+        SELECT object FROM users;
+    ELSIF tag = 'DROP INDEX' THEN
+        RETURN QUERY -- DROP INDEX CONCURRENTLY has let go of its locks by now.
+        SELECT object::oid FROM tine.objects, jsonb_path_query(description, '$.indexes[*].name') name
+        WHERE current_query() ~* '\mconcurrently\M' AND (kind, to_xid) = ('table', '9223372036854775807')
+          AND to_regclass(format('%I.%I', description ->> 'schema', name #>> '{}')) IS NULL;
+    ELSIF tag = 'ALTER TABLE' THEN
+        IF tine.altered_a_family() THEN
+            RETURN QUERY -- A table that has left a parent, and a parent that has lost its last child.
+            SELECT oid FROM pg_class c WHERE relkind IN ('r', 'p') AND NOT relispartition
+              AND oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()))
+              AND relnamespace = ANY (ARRAY(SELECT oid FROM pg_namespace WHERE tine.is_users(nspname)))
+              AND NOT EXISTS (SELECT FROM tine.objects WHERE (to_xid, kind, object) = ('9223372036854775807', 'table', c.oid::int8)
+                              AND (description -> 'inherited' = 'false' OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)));
+        END IF;
+        RETURN QUERY -- A foreign key is described with its child, and has triggers on its parent too.
+        SELECT coalesce(pg_partition_root(tgconstrrelid)::oid, tgconstrrelid) FROM pg_trigger
+        WHERE tgrelid = ANY (ARRAY(
+                SELECT part FROM pg_event_trigger_ddl_commands(), LATERAL (SELECT objid UNION SELECT relid FROM pg_partition_tree(objid)) parts (part)))
+          AND CASE WHEN EXISTS (SELECT FROM pg_constraint c WHERE (c.oid, confrelid) = (tgconstraint, tgrelid)) THEN tine.wrote(xmin) END;
+    END IF;
     RETURN QUERY -- What lost its side tables or a partition beforehand needs them back.
     SELECT object::oid FROM tine.objects LEFT JOIN tine.tables ON relation = object::oid
     WHERE (kind, to_xid) = ('table', '9223372036854775807')
@@ -598,8 +615,10 @@ BEGIN
         SELECT FROM pg_event_trigger_ddl_commands() JOIN pg_type t ON classid = t.tableoid AND objid = t.oid WHERE typtype NOT IN ('e', 'd', 'c'));
 
     IF TG_TAG !~ '^CREATE' THEN
-        PERFORM tine.retire(t) FROM tine.tables t
-        WHERE relation IS NOT NULL AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND NOT relispartition);
+        IF TG_TAG <> 'ALTER TABLE' OR tine.cascaded() OR tine.altered_a_family() THEN
+            PERFORM tine.retire(t) FROM tine.tables t
+            WHERE relation IS NOT NULL AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND NOT relispartition);
+        END IF;
         PERFORM CASE WHEN tine.must_preserve(name) THEN tine.refuse_loss(name) ELSE tine.drop_side_tables(id) END
         FROM tine.tables WHERE retired IS NOT NULL AND to_regclass('tine_rows.l' || id) IS NULL
           AND to_regclass('tine_rows.v' || id) IS NOT NULL; -- or reclaim has dropped them all since the snapshot

@@ -7,11 +7,12 @@ LANGUAGE plpgsql AS $$
 DECLARE
     known text;
 BEGIN
-    PERFORM pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid) -- a node that stopped half way
-    WHERE NOT (SELECT pg_try_advisory_xact_lock(tine.lock_key(of)))
-      AND locktype = 'advisory' AND objsubid = 1 AND classid::int8 << 32 | objid::int8 = tine.lock_key(of) AND granted AND database = datid
-      AND datname = current_database() AND wait_event = 'ClientRead' AND state_change < clock_timestamp() - interval '12 seconds';
-    PERFORM pg_advisory_xact_lock(tine.lock_key(of));
+    IF NOT pg_try_advisory_xact_lock(tine.lock_key(of)) THEN
+        PERFORM pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid) -- a node that stopped half way
+        WHERE locktype = 'advisory' AND objsubid = 1 AND classid::int8 << 32 | objid::int8 = tine.lock_key(of) AND granted AND database = datid
+          AND datname = current_database() AND wait_event = 'ClientRead' AND state_change < clock_timestamp() - interval '12 seconds';
+        PERFORM pg_advisory_xact_lock(tine.lock_key(of));
+    END IF;
     INSERT INTO tine.mirrors AS m VALUES (of, '1:1:') ON CONFLICT (branch) DO UPDATE SET through = m.through RETURNING through::text INTO known;
     RETURN known;
 END $$;
@@ -28,19 +29,27 @@ LANGUAGE sql STABLE RETURN ARRAY(
     SELECT attname FROM pg_attribute WHERE attrelid = ('tine_rows.v' || id)::regclass AND attnum > 0 AND NOT attisdropped
     AND attname NOT IN ('tine_branch', 'tine_to') ORDER BY attnum);
 
--- The tables to which a branch wrote between two of its cuts, each as a schema.Table beside its fields.
-CREATE OR REPLACE FUNCTION tine.written_between(of int8, since pg_snapshot, until pg_snapshot, last_owner int8) RETURNS TABLE (description jsonb, fields name[])
+-- The tables to which some branches each wrote between two of their cuts, as a schema.Table beside its fields and its writers.
+-- Those of them that have more than so many versions there are large.
+DROP FUNCTION IF EXISTS tine.written_between(int8, pg_snapshot, pg_snapshot, int8);
+CREATE OR REPLACE FUNCTION tine.written_between(branches int8[], sinces pg_snapshot[], untils pg_snapshot[], last_owner int8, most int)
+RETURNS TABLE (description jsonb, fields name[], writers int8[], large int8[])
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     t tine.tables;
-    written bool;
 BEGIN
     FOR t IN SELECT * FROM tine.tables
-        WHERE id = ANY (ARRAY(SELECT tine.maybe_written(ARRAY(SELECT id FROM tine.tables WHERE branch <= last_owner), ARRAY[of]))) ORDER BY id
+        WHERE id = ANY (ARRAY(SELECT tine.maybe_written(ARRAY(SELECT id FROM tine.tables WHERE branch <= last_owner), branches))) ORDER BY id
     LOOP
-        EXECUTE format('SELECT EXISTS (SELECT FROM tine_rows.v%s WHERE tine_branch = $1 AND tine.is_between(tine_from, $2, $3))', t.id)
-        INTO written USING of, since, until;
-        RETURN QUERY SELECT tine.outline(t), tine.version_fields(t.id) WHERE written;
+        EXECUTE format('SELECT array_agg(b), array_agg(b) FILTER (WHERE $4 > 0 AND EXISTS (SELECT FROM tine_rows.v%1$s WHERE tine_branch = b OFFSET $4))
+            FROM unnest($1, $2, $3) m (b, since, until),
+            LATERAL (SELECT FROM tine_rows.v%1$s WHERE tine_branch = b AND tine.is_between(tine_from, since, until) LIMIT 1) written', t.id)
+        INTO writers, large USING branches, sinces, untils, most;
+        IF writers IS NOT NULL THEN
+            description := tine.outline(t);
+            fields := tine.version_fields(t.id);
+            RETURN NEXT;
+        END IF;
     END LOOP;
 END $$;
 

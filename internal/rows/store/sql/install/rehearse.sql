@@ -394,6 +394,7 @@ DECLARE
     loss record;
     t tine.tables;
     fields text[];
+    locked oid[]; -- the tables that a step keeps readers from
     widened jsonb := '{}'; -- the fields of each set of side tables
 BEGIN
     IF findings ^@ '[' IS NOT TRUE OR tine.rehearsing() THEN
@@ -405,7 +406,8 @@ BEGIN
         RETURN;
     END IF;
     FOR step IN SELECT * FROM jsonb_to_recordset(findings::jsonb) AS (changed jsonb, losses jsonb, named oid[], exclusive bool, partitions bool, detached oid[]) LOOP
-        PERFORM tine.dismiss_side_vacuums(id) FROM tine.tables WHERE step.exclusive AND (relation = ANY (step.named) OR leaves && step.named);
+        locked := ARRAY(SELECT coalesce(pg_partition_root(named), named) FROM unnest(step.named) named WHERE step.exclusive);
+        PERFORM tine.dismiss_side_vacuums(id) FROM tine.tables WHERE relation = ANY (locked);
         PERFORM tine.lock_partitions(step.named, 'ACCESS SHARE') WHERE step.partitions;
         PERFORM tine.set_aside(step.changed) WHERE step.changed IS NOT NULL;
         FOR loss IN SELECT * FROM jsonb_to_recordset(step.losses) AS (id int8, whole bool, written jsonb, altered text[], columns name[], leaves oid[]) LOOP
@@ -435,8 +437,7 @@ BEGIN
             PERFORM tine.unwatch(t, leaf) FROM unnest(t.leaves) leaf WHERE leaf = ANY (step.detached);
             PERFORM tine.create_live(t, step.detached), tine.describe_detaching(t.relation, step.detached);
         END LOOP;
-        PERFORM tine.exclude_readers(id) FROM (
-            SELECT id FROM tine.tables WHERE step.exclusive AND (relation = ANY (step.named) OR leaves && step.named) ORDER BY id) used;
+        PERFORM tine.exclude_readers(id) FROM (SELECT id FROM tine.tables WHERE relation = ANY (locked) ORDER BY id) used;
     END LOOP;
     PERFORM tine.begin_widening(widened) WHERE widened <> '{}';
     PERFORM tine.let_go() WHERE TG_TAG <> 'ALTER TABLE' AND findings::jsonb @? '$[*].losses[*]';

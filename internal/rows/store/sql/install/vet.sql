@@ -16,7 +16,7 @@ LANGUAGE sql IMMUTABLE RETURN hashtextextended('tine functions', 0);
 
 -- Judges the expressions that this transaction has made, or whose functions it has changed.
 CREATE OR REPLACE FUNCTION tine.vet_planned() RETURNS void
-LANGUAGE plpgsql SET jit = off SET plan_cache_mode = force_generic_plan SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
+LANGUAGE plpgsql SET jit = off SET enable_seqscan = off SET plan_cache_mode = force_generic_plan SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
 DECLARE
     stand_in CONSTANT name := (SELECT 'tine_merge_' || pg_current_xact_id() FROM tine.cells LIMIT 1);
     objects oid[];

@@ -1,17 +1,23 @@
-{{/* Copying one table's versions to a mirror. The argument is a shipment. */}}
+{{/* Copying one table's versions to mirrors. The argument is a shipment, or for the first a list of those that differ only in whose they are. */}}
 
 {{/* For a table with a key, every version of each key that has changed. The home may have
      pruned the very version whose end the mirror has yet to hear of, but never its successor. */}}
 {{define "ship versions"}}
+{{- $s := index . 0}}
 COPY (
-    SELECT tine_branch + {{.Aside}}, tine.end_in(tine_to, '{{.Until}}') {{range .Fields}}, {{$.Value .}}{{end}} FROM
-    {{- if .Replaces}} (SELECT DISTINCT {{range $i, $c := .Table.KeyColumns}}{{if $i}}, {{end}}{{.Field}}{{end}} FROM {{template "written between" .}}) changed,
+    SELECT v.* FROM (VALUES {{range $i, $m := .}}{{if $i}}, {{end}}({{.Branch}}::int8, {{.Records}}::int8, '{{.Since}}'::pg_snapshot, '{{.Until}}'::pg_snapshot){{end}})
+        m (own, records, since, until),
     LATERAL (
-        SELECT * FROM {{.Table.Versions}} v
-        WHERE tine_branch IN ({{.Branch}}, {{.Records}}) AND {{same .Table "v" .Table "changed"}} AND pg_visible_in_snapshot(tine_from, '{{.Until}}') OFFSET 0) v
-    {{- else}} {{template "written between" .}}{{end}}
+        SELECT tine_branch + {{$s.Aside}}, tine.end_in(tine_to, m.until) {{range $s.Fields}}, {{$s.Value .}}{{end}} FROM
+        {{- if $s.Replaces}} (SELECT DISTINCT {{range $i, $c := $s.Table.KeyColumns}}{{if $i}}, {{end}}{{.Field}}{{end}} FROM {{template "written by m" $s}}) changed,
+        LATERAL (
+            SELECT * FROM {{$s.Table.Versions}} v
+            WHERE tine_branch IN (m.own, m.records) AND {{same $s.Table "v" $s.Table "changed"}} AND pg_visible_in_snapshot(tine_from, m.until) OFFSET 0) v
+        {{- else}} {{template "written by m" $s}}{{end}} OFFSET 0) v
 ) TO STDOUT
 {{end}}
+
+{{define "written by m"}}{{.Table.Versions}} v WHERE tine_branch IN (m.own, m.records) AND tine.is_between(tine_from, m.since, m.until){{end}}
 
 {{define "written between"}}{{.Table.Versions}} v WHERE tine_branch IN ({{.Branch}}, {{.Records}}) AND tine.is_between(tine_from, '{{.Since}}', '{{.Until}}'){{end}}
 

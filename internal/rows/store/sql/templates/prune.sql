@@ -1,14 +1,20 @@
 {{/* Each statement examines what ended in the spans of transaction ids [$1[i], $2[i]).
-     $3 and $4 give the epoch of an id: the number of main's kept cuts that do not see it, or -1 past the horizon. $5 are the merges that can be reverted. */}}
+     $3 and $4 give the epoch of an id: the number of main's kept cuts that do not see it, or -1 past the horizon. $5 are the merges that can be reverted.
+     $6 and $7 give an epoch that counts no narrow cut. */}}
 
 {{define "is revertible"}}coalesce(($5::int8[])[width_bucket({{.}}::text::int8, $5::int8[])] = nullif({{.}}::text::int8, 0), false){{end}}
 
 {{define "epoch"}}nullif(($4::int4[])[width_bucket({{.}}, $3::int8[]::text[]::xid8[])], -1){{end}}
 
+{{define "wide epoch"}}nullif(($7::int4[])[width_bucket({{.}}, $6::int8[]::text[]::xid8[])], -1){{end}}
+
 {{define "spans"}}unnest($1::int8[]::text[]::xid8[], $2::int8[]::text[]::xid8[]) span (low, high){{end}}
 
 {{/* A cut needs the first history row of a key that it does not see. A merge needs the last one that it does see, by
-     which it knows that version, and the last insertion, by which it knows that the key has another row. The row before a span may have stayed only for being the last. */}}
+     which it knows that version, and the last insertion, by which it knows that the key has another row. The row before a span may have stayed only for being the last.
+
+     A narrow cut, which only a revert reads, needs less. Of a key that its merge did not write, it asks only whether that has been written
+     or given another row. So a row that was updated in place can go, once it is not the last; and the last deletion stays with the last insertion. */}}
 {{define "prune history"}}
 WITH ended AS (
     SELECT low, h.* FROM {{template "spans"}}, LATERAL (
@@ -22,15 +28,21 @@ WITH ended AS (
 DELETE FROM {{.History}} h WHERE ctid = ANY (ARRAY(TABLE examined)) AND CASE
     WHEN {{template "epoch" "tine_to"}} = 0 THEN true
     WHEN {{template "epoch" "tine_to"}} IS NULL THEN false
-    WHEN {{template "epoch" "tine_from"}} < {{template "epoch" "tine_to"}} OR {{template "is revertible" "tine_from"}} THEN false
-    WHEN NOT EXISTS (
-        SELECT FROM (
-            SELECT tine_to FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to >= h.tine_to AND other.tine_order > h.tine_order ORDER BY other.tine_to LIMIT 1
-        ) other WHERE {{template "epoch" "other.tine_to"}} = {{template "epoch" "h.tine_to"}})
-     AND NOT EXISTS (
-        SELECT FROM (
-            SELECT tine_to, tine_order FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to < h.tine_to ORDER BY other.tine_to DESC LIMIT 16
-        ) other WHERE other.tine_order > h.tine_order AND {{template "epoch" "other.tine_to"}} = {{template "epoch" "h.tine_to"}}) THEN false
+    WHEN {{template "is revertible" "tine_from"}} THEN false
+    {{- if .Thins}}
+    WHEN CASE WHEN tine_absent OR {{if .Reverts}}tine_place IS NULL OR {{end}}{{template "is revertible" "tine_to"}}
+        OR {{template "wide epoch" "tine_from"}} < {{template "wide epoch" "tine_to"}} THEN false
+    ELSE EXISTS (
+        SELECT FROM ({{template "later rows" .}}) other
+        WHERE {{template "wide epoch" "other.tine_to"}} = {{template "wide epoch" "h.tine_to"}} AND NOT {{template "is revertible" "other.tine_to"}}) END THEN true
+    {{- end}}
+    WHEN {{template "epoch" "tine_from"}} < {{template "epoch" "tine_to"}} THEN false
+    WHEN NOT EXISTS (SELECT FROM ({{template "later rows" .}}) other WHERE {{template "epoch" "other.tine_to"}} = {{template "epoch" "h.tine_to"}}) THEN false
+    {{- if .Reverts}}
+    WHEN NOT tine_absent AND tine_place IS NULL THEN EXISTS (
+        SELECT FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to >= h.tine_to AND other.tine_order > h.tine_order
+        AND NOT other.tine_absent AND other.tine_place IS NULL AND {{template "epoch" "other.tine_to"}} = {{template "epoch" "h.tine_to"}})
+    {{- end}}
     WHEN NOT tine_absent THEN true
     ELSE EXISTS (
         SELECT FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_order < h.tine_order
@@ -39,6 +51,14 @@ DELETE FROM {{.History}} h WHERE ctid = ANY (ARRAY(TABLE examined)) AND CASE
         SELECT FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to >= h.tine_to AND other.tine_order > h.tine_order AND other.tine_absent
         AND {{template "epoch" "other.tine_to"}} = {{template "epoch" "h.tine_to"}}) END
 {{end}}
+
+{{/* A few of the rows that follow row h in its key's history. Transaction ids are not in the order of writing. */}}
+{{define "later rows"}}
+    (SELECT tine_to FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to >= h.tine_to AND other.tine_order > h.tine_order ORDER BY other.tine_to LIMIT 1)
+    UNION ALL SELECT tine_to FROM (
+        SELECT tine_to, tine_order FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to < h.tine_to ORDER BY other.tine_to DESC LIMIT 16
+    ) other WHERE other.tine_order > h.tine_order
+{{- end}}
 
 {{/* Within an epoch, an addition and a removal of the same row cancel, unless a revert needs one of them.
      It counts the entries that stay, and the removals among them. */}}

@@ -76,11 +76,28 @@ EXCEPTION WHEN lock_not_available THEN
     RETURN false;
 END $$;
 
+-- Waits until no merge, or other long work of Tine's, uses the tables of some indexes. Nothing ends that for a drop's sake,
+-- and all who read those tables would queue behind the drop meanwhile.
+CREATE OR REPLACE FUNCTION tine.outwait_merges(indexes jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    WHILE EXISTS (
+        SELECT FROM pg_locks l LEFT JOIN pg_stat_activity a USING (pid)
+        WHERE relation IN (SELECT indrelid FROM jsonb_array_elements_text(indexes) name JOIN pg_index ON indexrelid = to_regclass(name))
+          AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND granted
+          AND (pid IS NULL OR pid <> pg_backend_pid() AND NOT starts_with(usename, 'tine_branch') AND backend_type = 'client backend'
+               AND application_name <> 'tine indexer' AND xact_start < transaction_timestamp()))
+    LOOP
+        PERFORM pg_sleep(0.1), pg_stat_clear_snapshot();
+    END LOOP;
+END $$;
+
 -- Does what those have left, with no turn, unless another node is at it.
 CREATE OR REPLACE FUNCTION tine.reindex(id int8, stamp text, large int8) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     IF pg_try_advisory_xact_lock(tine.lock_key(-1000 - 2 * $1)) THEN -- see tine.claim_copy
+        PERFORM tine.outwait_merges(layout -> 'stale') FROM tine.copies c WHERE c.id = $1;
         PERFORM tine.drop_indexes(layout -> 'stale') FROM tine.copies c WHERE c.id = $1;
         PERFORM tine.create_indexes($1, large) FROM tine.copies c WHERE c.id = $1 AND snapshot IS NOT NULL;
         PERFORM tine.require_stamp($1, stamp);

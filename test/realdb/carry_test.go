@@ -1,0 +1,194 @@
+package realdb_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/test/cluster"
+)
+
+func checkpoint(t *testing.T, b client.Branch) client.Branch {
+	t.Helper()
+	return forkIn(t, shared, api.ForkRequest{From: b.Name, Snapshot: true})
+}
+
+// Each statement is followed by a checkpoint in the branch, and must give what it does on the server itself.
+func TestASessionNoticesNoCheckpoint(t *testing.T) {
+	b := withDatabase(t)
+	connect(t, shared.Plan.DatabaseURL()).must(`CREATE DATABASE unforked TEMPLATE template0`)
+	config, err := pgx.ParseConfig(shared.Plan.DatabaseURL())
+	require.NoError(t, err)
+	config.Database = "unforked"
+	conn, err := pgx.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	defer conn.Close(t.Context())
+	plain, forked := session{conn, t}, open(t, b.Via(1), "test")
+	const settings = `SELECT current_setting(name, true) FROM unnest('{search_path, timezone, lock_timeout, default_transaction_read_only, session_replication_role,
+		pg_trgm.similarity_threshold, app.set, app.local, app.computed, app.in_body, app.in_block, app.never}'::text[]) name`
+	for _, step := range []string{
+		`CREATE SCHEMA other; CREATE TABLE other.t (id serial, "é" text); CREATE SEQUENCE unused; CREATE EXTENSION pg_trgm;
+			CREATE FUNCTION other.f() RETURNS void LANGUAGE plpgsql AS $$ BEGIN SET app.in_body = 'it''s'; END $$`,
+		`SET search_path = other, public; SET TIME ZONE 'Asia/Tokyo'; SET lock_timeout = '7s'; SET session_replication_role = replica; SET pg_trgm.similarity_threshold = 0.7;
+			SET app.set = 1; SET LOCAL app.local = 2; SELECT set_config('app.' || 'computed', 'é', false), f(); DO $$ BEGIN SET app.in_block = 3; END $$;
+			INSERT INTO t DEFAULT VALUES; PREPARE "A" (int) AS SELECT id + $1 FROM t; PREPARE stale AS TABLE t;
+			SELECT pg_advisory_lock(-5), pg_advisory_lock(-5), pg_advisory_lock_shared(-1, 2); LISTEN "News"`,
+		settings + `; SELECT currval('t_id_seq'), lastval(); EXECUTE "A" (10); EXECUTE stale; SELECT pg_listening_channels()`,
+		`ALTER TABLE t ADD later int; SELECT pg_advisory_unlock(-5), pg_advisory_unlock(-5), pg_advisory_unlock(-5), pg_advisory_unlock_shared(-1, 2); UNLISTEN *`,
+		`EXECUTE stale`,
+		`SELECT currval('unused')`,
+		`DEALLOCATE stale; SELECT lastval(), nextval('t_id_seq'), currval('t_id_seq'); SET default_transaction_read_only = on; RESET app.set`,
+		settings + `; SELECT name, from_sql FROM pg_prepared_statements`,
+		`DISCARD ALL`,
+		settings + `; SELECT name FROM pg_prepared_statements`,
+		`SELECT lastval()`,
+	} {
+		want, err := plain.run(step)
+		if err != nil {
+			want = codeOf(err)
+		}
+		forked.expect(step, want)
+		checkpoint(t, b)
+	}
+
+	raw, ctx := forked.PgConn(), t.Context()
+	for _, name := range []string{"named", "altered", ""} {
+		_, err := raw.Prepare(ctx, name, `SELECT $1::int + id`+map[string]string{"altered": ", *"}[name]+` FROM other.t`, nil)
+		require.NoError(t, err)
+	}
+	checkpoint(t, b)
+	once(t, b, "test", `ALTER TABLE other.t DROP later`) // while the session is away
+	for _, name := range []string{"", "named"} {
+		result := raw.ExecPrepared(ctx, name, [][]byte{[]byte("41")}, nil, nil).Read()
+		require.NoError(t, result.Err)
+		require.Equal(t, "42", string(result.Rows[0][0]))
+	}
+	var stale *pgconn.PgError
+	require.ErrorAs(t, raw.ExecPrepared(ctx, "altered", [][]byte{nil}, nil, nil).Read().Err, &stale)
+	require.Equal(t, "0A000 RevalidateCachedQuery", stale.Code+" "+stale.Routine)
+}
+
+func TestNoNotificationOrLockIsLostToACheckpoint(t *testing.T) {
+	b := withDatabase(t)
+	listener, holder, busy := open(t, b, "test"), open(t, b.Via(1), "test"), open(t, b.Via(2), "test")
+	listener.must(`LISTEN news`)
+	holder.must(`SELECT pg_advisory_lock(7)`)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for n := 0; ctx.Err() == nil; n++ {
+			busy.expect(fmt.Sprintf(`NOTIFY news, '%d'; SELECT pg_try_advisory_lock(7)`, n), "f")
+		}
+		busy.must(`NOTIFY news, 'end'`)
+	})
+	sender.Go(func() {
+		for n := 0; ; n++ {
+			news, err := listener.WaitForNotification(t.Context())
+			if !assert.NoError(t, err) || news.Payload == "end" || !assert.Equal(t, fmt.Sprint(n), news.Payload) {
+				return
+			}
+		}
+	})
+	for range 4 {
+		checkpoint(t, b)
+	}
+	stop()
+	sender.Wait()
+}
+
+func TestACheckpointCopiesNothing(t *testing.T) {
+	admin := server(t)
+	admin.awaitNone(stored)
+	b := withDatabase(t)
+	s := open(t, b.Via(1), "test")
+	s.must(`CREATE TABLE kept AS SELECT 7`)
+	before := admin.must(stored)
+	for range 3 {
+		checkpoint(t, b)
+	}
+	require.Equal(t, before, admin.must(stored))
+
+	// A session that is away is still the database's.
+	once(t, b, "test", `DELETE FROM kept`)
+	open(t, b, "postgres").expect(`SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'test' AND query LIKE 'CREATE%'`, "t")
+	s.expect(`TABLE kept`, "57P01")
+	s = open(t, b.Via(1), "test")
+	checkpoint(t, b)
+	once(t, b, "test", `TABLE kept`)
+	open(t, b, "postgres").expect(`DROP DATABASE test (FORCE)`, "", `CREATE DATABASE test`, "")
+	s.expect(`SELECT 1`, "57P01")
+}
+
+func TestASessionThatCannotLeaveIsLeftAlone(t *testing.T) {
+	for obstacle, c := range map[string]struct{ make, use string }{
+		"an open transaction": {`BEGIN; UPDATE kept SET n = 7; CREATE TABLE t ()`, `TABLE kept; COMMIT`},
+		"a temporary table":   {`CREATE TEMP TABLE t AS SELECT 7`, `TABLE t`},
+		"a held cursor":       {`DECLARE c CURSOR WITH HOLD FOR SELECT 7`, `FETCH c`},
+		"a computed name":     {`DO $$ BEGIN EXECUTE format('SET app.%s = 7', 'x'); END $$`, `SELECT current_setting('app.' || 'x')`},
+	} {
+		t.Run(obstacle, func(t *testing.T) {
+			b := withDatabase(t)
+			s, other := open(t, b.Via(1), "test"), open(t, b, "test")
+			other.must(`CREATE TABLE kept AS SELECT 1 AS n; SELECT pg_advisory_lock(1)`)
+			s.must(c.make)
+			fork := forkIn(t, shared, api.ForkRequest{From: b.Name})
+			s.expect(c.use, "7")
+			other.expect(`SELECT pg_advisory_unlock(1); DELETE FROM kept`, "t")
+			require.Equal(t, "1 t", once(t, fork, "test", `SELECT n, to_regclass('t') IS NULL FROM kept`))
+		})
+	}
+}
+
+func TestAnUncommittedChangeOfATableRefusesAFork(t *testing.T) {
+	b := withDatabase(t)
+	s := open(t, b.Via(1), "test")
+	s.must(`CREATE TABLE kept AS SELECT 7`)
+	s.must(`BEGIN; ALTER TABLE kept ADD later int DEFAULT 8`)
+	_, err := shared.Client.Fork(t.Context(), api.ForkRequest{From: b.Name})
+	require.ErrorContains(t, err, "a transaction that stays open")
+	s.must(`COMMIT`)
+	require.Equal(t, "7 8", once(t, forkIn(t, shared, api.ForkRequest{From: b.Name}), "test", `TABLE kept`))
+}
+
+func TestAForkerThatDiesLeavesNoSessionDeceived(t *testing.T) {
+	c, b := shared, withDatabase(t)
+	b.Doors.SQL = []string{c.Plan.Nodes[0].SQL, c.Plan.Nodes[1].SQL, c.Plan.Nodes[2].SQL}
+	tied, loose := open(t, b.Via(1), "test"), open(t, b.Via(2), "test")
+	tied.must(`SELECT pg_advisory_lock(1)`)
+	loose.must(`CREATE TABLE kept AS SELECT 7; SET app.x = 8`)
+	c.Arm(t, "real.vacated", "kill")
+	snapshot := c.Command(t, "snapshot", "retried", "--from", b.Name)
+	snapshot.Env = append(snapshot.Env, "TINE_URL=http://"+c.Plan.Nodes[0].Control)
+	require.NoError(t, snapshot.Run())
+	c.Tine(t, "discard", "retried")
+	loose.expect(`SELECT *, current_setting('app.x'), pg_try_advisory_lock(1) FROM kept`, "7 8 t")
+	tied.expect(`SELECT 1`, "57P01")
+}
+
+// The server has room for about thirty more sessions.
+func TestIdleSessionsMakeRoom(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Nodes: 1, Faults: true, Flags: []string{"--row-hosts=0", "--postgres-set", "fsync=off", "--postgres-set", "max_connections=60"}})
+	var sessions []session
+	for range 3 {
+		b := forkIn(t, c, api.ForkRequest{})
+		once(t, b, "postgres", `CREATE DATABASE test`)
+		for range 21 {
+			s := open(t, b, "test")
+			s.must(fmt.Sprint(`SET app.n = `, len(sessions)))
+			sessions = append(sessions, s)
+		}
+	}
+	for n, s := range sessions {
+		s.expect(`SELECT current_setting('app.n'), to_regproc('tine_resume') IS NOT NULL`, fmt.Sprint(n, " t"))
+	}
+}

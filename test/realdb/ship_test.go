@@ -1,0 +1,138 @@
+package realdb_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/test/cluster"
+)
+
+const (
+	furniture = `CREATE EXTENSION citext; CREATE TYPE mood AS ENUM ('b', 'a'); CREATE SCHEMA "Odd one";
+		CREATE TABLE "Odd one".t (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, name citext UNIQUE, m mood, twice int GENERATED ALWAYS AS (id * 2) STORED, image oid);
+		INSERT INTO "Odd one".t (name, m, image) VALUES (E'\\.\n\\.', 'a', lo_from_bytea(0, 'picture')), (repeat('é', 3000), 'b', NULL);
+		CREATE UNLOGGED TABLE loose AS SELECT 0.1::float8 + 0.2 AS f; CREATE MATERIALIZED VIEW later AS TABLE loose WITH NO DATA;
+		ALTER TABLE loose ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own ON loose TO CURRENT_USER USING (true); GRANT SELECT ON loose TO reader`
+	inventory = `SELECT id, md5(name), m, twice, lo_get(image) FROM "Odd one".t ORDER BY m; TABLE loose;
+		SELECT has_table_privilege('reader', 'loose', 'SELECT'), 'A'::citext = 'a', last_value, pg_encoding_to_char(encoding), datcollate
+		FROM "Odd one".t_id_seq, pg_database WHERE datname = 'test'`
+)
+
+func TestARealDatabaseGoesWhereItsBranchesDo(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Nodes: 1, Faults: true, Flags: []string{"--row-hosts=3", "--postgres-set", "fsync=off"}})
+	connect(t, c.Plan.DatabaseURL()).must(`CREATE ROLE reader`)
+	host := func(b client.Branch) string { return c.Branch(t, b.Name).Host }
+	parent := forkIn(t, c, api.ForkRequest{Host: "host1"})
+	once(t, parent, "postgres", `CREATE DATABASE test ENCODING 'LATIN1' LOCALE 'C' TEMPLATE template0`)
+	s := connect(t, urlOf(parent, "test")+"&client_encoding=UTF8")
+	s.must(furniture)
+	want := s.must(inventory)
+
+	chosen := forkIn(t, c, api.ForkRequest{From: parent.Name, Host: "host2"})
+	require.Equal(t, want, once(t, chosen, "test", inventory))
+
+	snapshot := forkIn(t, c, api.ForkRequest{From: parent.Name, Snapshot: true})
+	require.Equal(t, "host1", host(snapshot))
+	spread := map[string]client.Branch{}
+	for range 20 { // a slow machine may need more than the first fork's wait
+		forks, err := c.Client.Branches(t.Context(), api.ForkRequest{From: snapshot.Name, Count: 70})
+		require.NoError(t, err)
+		var spare []string
+		for _, b := range forks {
+			if _, has := spread[b.Host]; has {
+				spare = append(spare, b.Name)
+			} else {
+				spread[b.Host] = b
+			}
+		}
+		require.NoError(t, c.Client.Discard(t.Context(), api.DiscardRequest{Branches: spare}))
+		if len(spread) == 3 {
+			break
+		}
+		connect(t, c.Plan.Databases()[3].URL()).awaitNone(`SELECT 1 WHERE NOT EXISTS (` + stored + `)`)
+	}
+	require.Len(t, spread, 3)
+	require.Equal(t, want, once(t, spread["host3"], "test", inventory))
+
+	s.must(`SET search_path = "Odd one"; DELETE FROM t; DROP SCHEMA public CASCADE; PREPARE p AS SELECT count(*) FROM t`)
+	require.Contains(t, c.Tine(t, "host", "drain", "host1"), " 0 left")
+	c.Tine(t, "host", "remove", "host1")
+	s.expect(`EXECUTE p; SELECT to_regnamespace('public') IS NULL`, "0 t")
+	require.Equal(t, want, once(t, spread["host1"], "test", inventory))
+
+	for _, name := range []string{"host2", "host3"} { // one of which is not the snapshot's
+		b := forkIn(t, c, api.ForkRequest{Host: name})
+		_, err := c.Client.Reset(t.Context(), api.ResetRequest{Branch: b.Name, To: snapshot.Name})
+		require.NoError(t, err)
+		require.Equal(t, want, once(t, b, "test", inventory))
+	}
+
+	once(t, chosen, "test", `REFRESH MATERIALIZED VIEW later`)
+	_, err := c.Client.Fork(t.Context(), api.ForkRequest{From: chosen.Name, Host: "host3"})
+	require.ErrorContains(t, err, "a materialized view with rows")
+
+	all, err := c.Client.ListAll(t.Context(), nil)
+	require.NoError(t, err)
+	for _, b := range all {
+		if b.Name != "main" {
+			c.Tine(t, "discard", b.Name)
+		}
+	}
+	for _, server := range c.Plan.Databases()[2:] {
+		connect(t, server.URL()).awaitNone(`SELECT datname FROM pg_database WHERE datname ~ '^tine_real_\d+_(\d|ship)'`)
+	}
+}
+
+// A superuser's dump would read past any privilege, and would run with its rights whatever the branch had put in a sequence's place.
+func TestADumpHasOnlyItsBranchsRights(t *testing.T) {
+	b := withDatabase(t)
+	once(t, b, "test", `CREATE TABLE t AS SELECT 1 AS n; ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
+	copied := forkIn(t, shared, api.ForkRequest{From: b.Name, Host: "host2"})
+	require.Equal(t, "1", once(t, copied, "test", `ALTER TABLE t NO FORCE ROW LEVEL SECURITY; TABLE t`))
+
+	once(t, b, "test", `REVOKE ALL ON t FROM CURRENT_USER`)
+	_, err := shared.Client.Fork(t.Context(), api.ForkRequest{From: b.Name, Host: "host2"})
+	require.ErrorContains(t, err, "permission denied for table t")
+}
+
+func TestOnlyTheOIDsOfLargeObjectsSurviveADump(t *testing.T) {
+	b := withDatabase(t)
+	once(t, b, "test", `CREATE DOMAIN blob AS oid; CREATE TYPE pair AS (o oid, n int); CREATE TABLE t (o oid, d blob, a blob[], p pair, r regclass);
+		INSERT INTO t SELECT o, o, array_fill(o, '{2}', '{5}'), NULL, 't' FROM lo_from_bytea(0, 'picture') o; INSERT INTO t (o) VALUES (0);
+		ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY others ON t USING (r IS NOT NULL) WITH CHECK (true)`)
+	copied := forkIn(t, shared, api.ForkRequest{From: b.Name, Host: "host2"})
+	require.Equal(t, "picture|t", once(t, copied, "test", `SELECT concat(encode(lo_get(a[6]), 'escape'), '|', r = tableoid) FROM t`))
+
+	for column, value := range map[string]string{"o": "%s", "a": "ARRAY[%s]", "p": "ROW(%s, NULL)"} {
+		stale := forkIn(t, shared, api.ForkRequest{From: b.Name, Host: "host1"})
+		once(t, stale, "test", fmt.Sprintf("INSERT INTO t (%s) VALUES ("+value+")", column, "'t'::regclass::oid"))
+		_, err := shared.Client.Fork(t.Context(), api.ForkRequest{From: stale.Name, Host: "host2"})
+		require.ErrorContains(t, err, "public.t."+column+" is a column of OIDs")
+	}
+}
+
+func TestADumpThatWouldDifferIsRefused(t *testing.T) {
+	const indexed = `CREATE FUNCTION key(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+			IF current_setting('tine.database', true) IS NULL THEN %s; END IF; RETURN n; END $$;
+		CREATE TABLE t WITH (autovacuum_enabled = false) AS SELECT 1 AS n; CREATE INDEX ON t (key(n))`
+	for reason, contents := range map[string]string{
+		"permission denied for table pg_database": fmt.Sprintf(indexed, `PERFORM FROM pg_catalog.pg_database`), // it is loaded behind the walls
+		"columns would be in another order":       `CREATE TABLE p (a int); CREATE TABLE c (b int) INHERITS (p); ALTER TABLE p ADD z int`,
+		"a column of OIDs":                        `CREATE TABLE t (o oid); INSERT INTO t VALUES ('t'::regclass)`,
+		"a sequence that its role may not read":   `CREATE SEQUENCE s; REVOKE SELECT ON s FROM CURRENT_USER`,
+		"an object that session_user owns":        inside(`SET ROLE NONE; CREATE TABLE public.t ()`),
+		"lose what has been added to it":          `CREATE EXTENSION fuzzystrmatch; CREATE VIEW v AS SELECT; ALTER EXTENSION fuzzystrmatch ADD VIEW v`,
+		"rows would differ": `CREATE TABLE log (n int); CREATE FUNCTION logs(n int) RETURNS bool LANGUAGE sql AS 'INSERT INTO public.log VALUES (n) RETURNING true';
+			CREATE TABLE t (n int CHECK (logs(n))); INSERT INTO t VALUES (1)`,
+	} {
+		b := withDatabase(t)
+		once(t, b, "test", contents)
+		_, err := shared.Client.Fork(t.Context(), api.ForkRequest{From: b.Name, Host: "host2"})
+		require.ErrorContains(t, err, reason)
+	}
+}

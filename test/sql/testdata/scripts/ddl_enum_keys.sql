@@ -1,0 +1,26 @@
+CREATE TYPE kind AS ENUM ('a', 'c');
+CREATE TABLE quotas (owner int, k kind, others kind[], n serial, twice int GENERATED ALWAYS AS (n * 2) STORED, PRIMARY KEY (owner, k));
+CREATE TABLE uses (id int PRIMARY KEY, owner int, k kind, FOREIGN KEY (owner, k) REFERENCES quotas);
+INSERT INTO quotas (owner, k, others) VALUES (1, 'a', '{a,c}'), (1, 'c', NULL), (2, 'a', '{}');
+INSERT INTO uses VALUES (1, 1, 'a');
+-- fork
+DELETE FROM quotas WHERE owner = 2;
+CREATE TABLE own (k kind PRIMARY KEY);
+CREATE TABLE unwritten (k kind PRIMARY KEY);
+INSERT INTO own VALUES ('c');
+BEGIN;
+ALTER TYPE kind ADD VALUE 'never';
+ROLLBACK;
+ALTER TYPE kind ADD VALUE 'b' BEFORE 'c';
+INSERT INTO quotas (owner, k, n) VALUES (1, 'b', 100);
+INSERT INTO quotas (owner, k, n) VALUES (1, 'a', 100);
+INSERT INTO uses VALUES (2, 1, 'b');
+INSERT INTO uses VALUES (3, 2, 'a');
+INSERT INTO own VALUES ('b');
+INSERT INTO unwritten VALUES ('b');
+SELECT owner, k, others, twice FROM quotas ORDER BY 1, 2;
+BEGIN;
+ALTER TYPE kind ADD VALUE 'd';
+SELECT k FROM own ORDER BY 1;
+COMMIT;
+SELECT id, twice FROM uses JOIN quotas USING (owner, k) ORDER BY 1;
