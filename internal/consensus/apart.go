@@ -46,7 +46,7 @@ func (s *stateStore) openApart(dir string) error {
 
 // divide makes the second store, unless there is one. It comes once the disk is marked with this format.
 //
-// What disk format 3 kept in the first is not copied. The second begins as links to all of the first's
+// What an earlier format kept in the first is not copied. The second begins as links to all of the first's
 // tables, and takes its name in one step. Then each drops the other's groups, which a crash only repeats.
 func (s *stateStore) divide(dir string) error {
 	if s.apart == s.db {

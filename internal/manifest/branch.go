@@ -235,7 +235,7 @@ func (s *State) fork(w consensus.Writer, f *Fork) Outcome {
 			s.NextBranch++
 		}
 		b.Shard = branch.Home(b.ID, s.Shards)
-		b.RealDatabases, b.ForkedDatabases = f.makesReal(parent), f.makesForked(parent)
+		b.RealDatabases, b.ForkedDatabases = f.makesReal(parent), !s.before9 && f.makesForked(parent)
 		if b.RealDatabases {
 			s.Format, s.HadReal = format, true
 		}

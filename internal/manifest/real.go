@@ -190,7 +190,7 @@ func (p *placement) keepToReal(f *Fork, parent *node) *branch.Error {
 		return nil
 	}
 	home, onHost := p.hosts.Get(parent.Host)
-	stays := onHost && (home.State == Active || home.State == Draining && !p.replaying) // the drain then moves them too
+	stays := onHost && (home.State == Active || home.State == Draining && !p.before9) // the drain then moves them too
 	have := slices.DeleteFunc(slices.Clone(p.eligible), func(h *Host) bool { return p.Unshipped(parent.ID, h.ID) != nil })
 	switch {
 	case len(have) > 0:

@@ -12,9 +12,10 @@ import (
 
 // format is the version of the records and commands that this code reads and writes.
 // 2 adds row hosts; 3 inherited databases, the log of merges and tokens; 4 merges that overlap, and markers; 5 gaps in receipts; 6 pasts in place of those, and losses;
-// 7 ancestors whose names have moved; 8 where row hosts' primaries run, relocations that keep merges revertible, and nodes' books.
+// 7 ancestors whose names have moved; 8 where row hosts' primaries run, relocations that keep merges revertible, and nodes' books;
+// 9 real databases that leave their server.
 // An older manifest takes this version with its next row host, inherited database, merge or token.
-const format = 8
+const format = 9
 
 // A record's key is one of these bytes, then big-endian numbers.
 const (

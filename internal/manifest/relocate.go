@@ -46,7 +46,7 @@ func (s *State) destination(id branch.ID, how Relocate) (branch.HostID, *branch.
 	switch {
 	case len(others) == 0:
 		return 0, branch.ErrInvalid.Withf("no other row host is active and well")
-	case !how.InTurn && countReal(s.Databases(id)) > 0:
+	case s.before9 && countReal(s.Databases(id)) > 0:
 		return 0, branch.ErrUnsupported.Withf("it has real databases, which cannot leave their server; drop them")
 	case !how.InTurn && !how.EndReverts && slices.ContainsFunc(s.kept.Values(), func(k *Kept) bool { return k.Undo.Before.Branch == id }):
 		return 0, branch.ErrInvalid.Withf("a merge into it can still be reverted, and could not after a move; wait, or allow that with --end-reverts")
@@ -63,6 +63,9 @@ func (s *State) destination(id branch.ID, how Relocate) (branch.HostID, *branch.
 // siblingsBoundFor returns the destination of the latest of a branch's siblings that are on their way, if any is.
 // They share their parent's mirror there, and all that the door keeps of their cut of main.
 func (s *State) siblingsBoundFor(n *node) (host branch.HostID) {
+	if s.before9 {
+		return 0
+	}
 	var latest branch.ID
 	for id, heir := range s.heirs {
 		if id > latest && heir.Moved.By == branch.Relocation && heir.parent.Parent == n.Parent && n.Parent != branch.Main {

@@ -48,6 +48,8 @@ type State struct {
 	// replaying is set while a command from before format 7 is applied. Its outcome may have been acknowledged, and other copies may have
 	// applied it before the upgrade, so it must write just what it did then. See journal/logs-of-earlier-releases.md.
 	replaying bool
+	// before9 is the same for a command from before format 9.
+	before9 bool
 }
 
 // root is the record that holds the manifest's counters.
@@ -170,9 +172,9 @@ func (s *State) Apply(w consensus.Writer, c *Command) Outcome {
 	if outcome, ok := recall(w, c.Request); ok {
 		return outcome
 	}
-	s.replaying = c.Format == 0
+	s.replaying, s.before9 = c.Format == 0, c.Format < 9
 	outcome := s.run(w, c)
-	s.replaying = false
+	s.replaying, s.before9 = false, false
 	if c.Intend == nil && outcome.Merge == nil && (outcome.Err == nil || !outcome.Err.Is(branch.ErrBusy)) {
 		s.remember(w, c.Request, outcome)
 	}

@@ -24,5 +24,5 @@ func TestOneVersionEverywhere(t *testing.T) {
 }
 
 func TestEachReleaseHasItsOwnProtocol(t *testing.T) {
-	require.Equal(t, "tinerpc"+strings.Split(api.Version, ".")[1], rpc.Protocol)
+	require.Equal(t, "tineRPC"+strings.Split(api.Version, ".")[1], rpc.Protocol)
 }

@@ -15,7 +15,8 @@ import (
 
 // Protocol is the first bytes that each end sends, inside TLS if that is used. It ends in the release's number,
 // so that two releases never mix: the earlier would drop the fields that it does not know, such as a write's contents.
-const Protocol = "tinerpc7"
+// Commit 036ca80f, which preceded 0.7.0 under that number, sends "tinerpc7".
+const Protocol = "tineRPC7"
 
 const (
 	nonceSize        = 24

@@ -47,7 +47,8 @@ const (
 	aroundOf table = 'B' // Narrow.Before, key → nothing
 
 	predecessors table = 'P' // handle, branch → predecessor
-	testimonies  table = 'W' // database server → what it must have
+	testimonies  table = 'X' // database server → what it must have
+	markers      table = 'W' // database server → its latest marker, as format 6 kept it
 	spared       table = 'S' // branch → nothing: it is among those, so its answers are not swept
 )
 

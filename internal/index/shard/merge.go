@@ -93,7 +93,8 @@ func (s *step) stage(b *Branch, c *Commit) error {
 		return branch.ErrBusy.Withf("merge %d is closed", c.Merge)
 	}
 	ahead, steps := s.partsOf(c), s.stepsOf(c)
-	if len(ahead) != c.Parts || len(steps) != c.Steps { // a delivery of this commit has taken them already
+	stepsApart := c.Steps > 0 && s.format >= 7                        // before that, they were the first of the Parts
+	if len(ahead) != c.Parts || stepsApart && len(steps) != c.Steps { // a delivery of this commit has taken them already
 		return ErrConflict
 	}
 	whole := *c
@@ -114,7 +115,7 @@ func (s *step) stage(b *Branch, c *Commit) error {
 	}
 	s.forgetParts(c.Branch, c.Merge)
 	b.Merge, b.Steps, b.StepsOf = c.Merge, c.Steps, 0
-	if c.Steps > 0 {
+	if stepsApart {
 		b.StepsOf = c.Attempt
 	}
 	s.save(c.Branch, b)
@@ -138,7 +139,8 @@ func (s *step) closeMerge(m *MergeStep) (branch.Version, error) {
 // reveal applies the next of a large merge's Steps, so that writes of other keys get in between, or else all that is left.
 func (s *step) reveal(m *MergeStep) Result {
 	b := s.Branch(m.Target)
-	if b.Merge != m.ID || len(b.Stepped) >= b.Steps {
+	atOnce := s.format < 7 && !b.Closed
+	if b.Merge != m.ID || atOnce || len(b.Stepped) >= b.Steps {
 		return s.finishMerge(m, true)
 	}
 	s.revealStep(m.Target, &b)

@@ -28,6 +28,9 @@ func (s State) stepsOf(c *Commit) [][]byte {
 // Nobody sees a part of it: until it is over there are no cuts, and its keys can be neither read nor written.
 func (s *step) revealStep(id branch.ID, b *Branch) {
 	key := steps.key(uint64(id), uint64(b.Merge), b.StepsOf, uint64(len(b.Stepped)))
+	if b.StepsOf == 0 { // format 6 staged it
+		key = staged.key(uint64(id), uint64(len(b.Stepped)))
+	}
 	writes := decodeWrites(s.valuesUnder(key))
 	s.change(b, Change{Branch: id}, writes, nil)
 	s.unreferAll(writes)

@@ -17,8 +17,18 @@ type Admit struct {
 
 // Witnessed returns all that the shard has been told of a database server.
 func (s State) Witnessed(host branch.HostID) branch.Testimony {
-	kept, _ := load[branch.Testimony](s, testimonies.key(uint64(host)))
+	kept, found := load[branch.Testimony](s, testimonies.key(uint64(host)))
+	if !found {
+		kept.Marker, _ = load[branch.RowCut](s, markers.key(uint64(host)))
+	}
 	return kept
+}
+
+// keepMarker applies a command of format 6, as that did. The first server to be admitted must have the marker.
+func (s *step) keepMarker(marker *branch.RowCut) {
+	if marker.Snapshot.Covers(s.Witnessed(marker.Host()).Marker.Snapshot) {
+		s.w.Set(markers.key(uint64(marker.Host())), codec.Marshal(marker))
+	}
 }
 
 func (s *step) admitServer(c *Admit) {

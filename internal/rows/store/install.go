@@ -19,7 +19,7 @@ import (
 )
 
 // format numbers the layout of Tine's tables. sql/upgrade has the steps to each from the one before.
-const format = 8
+const format = 9
 
 // historiesSettled is the last format whose step alters every history table.
 const historiesSettled = 4

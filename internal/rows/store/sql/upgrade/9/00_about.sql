@@ -1,0 +1,1 @@
+-- From format 8. The files of this directory run in the order of their names, in one transaction with the new functions, and before them.
