@@ -28,14 +28,16 @@ func TestOneRolloutsCounts(t *testing.T) {
 	r.roll(t)
 	after, seconds := r.metrics(t), time.Since(began).Seconds()
 
-	t.Logf("%-26s %10s %10s %10s", fmt.Sprintf("a rollout, in %.1f s", seconds), "counted", "less idle", "bound")
+	// The table comes last, since a summary keeps only the first lines of a failure.
+	table := fmt.Sprintf("\n%-26s %10s %10s %10s", fmt.Sprintf("a rollout, in %.1f s", seconds), "counted", "less idle", "bound")
+	defer func() { t.Log(table) }()
 	for _, b := range bounds {
 		counted := cluster.Sum(t, after, b.metric) - cluster.Sum(t, before, b.metric)
 		// A busy machine stretches the run, and with it the work that goes by the clock.
 		own := (counted - int(float64(b.idle)*seconds)) / rollouts
-		t.Logf("%-26s %10d %10d %10d", b.name, counted/rollouts, own, b.most)
+		table += fmt.Sprintf("\n%-26s %10d %10d %10d", b.name, counted/rollouts, own, b.most)
 		assert.Positive(t, counted, "%s: nothing was counted", b.name)
-		assert.LessOrEqual(t, own, b.most, b.name)
+		assert.LessOrEqual(t, own, b.most, "%s, in a run of %.0f s", b.name, seconds)
 	}
 }
 
@@ -51,6 +53,7 @@ func start(t *testing.T) rig {
 		"--postgres-set=shared_preload_libraries=pg_stat_statements",
 		"--postgres-set=pg_stat_statements.track=all",
 		"--postgres-set=pg_stat_statements.track_planning=on",
+		"--postgres-set=autovacuum=off", // which comes by the clock, and has each backend plan again
 	}})}
 
 	// Other packages' builds touch the shared program. A mount process would take that for an upgrade, and its counters would start again.

@@ -41,8 +41,8 @@ func (g *generated) Walk(_ context.Context, after string) iter.Seq2[blob.Item, e
 	}
 }
 
+// It runs alone. Under the race detector Pebble takes a stack trace for each lookup, and four batches of those share the minute of one call.
 func TestListingResumes(t *testing.T) {
-	t.Parallel()
 	s, ctx := newSite(t, nil), t.Context()
 	tree := &generated{Plain: s.plain, files: 7*batchItems + 1, failAt: 6*batchItems + 10}
 	s.plain = tree
