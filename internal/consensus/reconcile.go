@@ -112,7 +112,7 @@ func (r *replica) nextStep() func() {
 	}
 	caughtUp := func(id replicaID) bool {
 		p := state.Progress[uint64(id)]
-		return id == r.id || r.host.peers.up(id.node()) && p.State == tracker.StateReplicate && p.Match >= r.lastCommit
+		return id == r.id || r.host.peers.up(id.node()) && p.State == tracker.StateReplicate && p.Match >= r.lateCommits[0]
 	}
 	change := func(kind pb.ConfChangeType, id replicaID) func() {
 		return func() {

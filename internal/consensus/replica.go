@@ -18,6 +18,7 @@ const (
 	settleTicks   = 3  // for a proposal to be applied after its leader has gone
 	forwardTicks  = 50 // for a proposal that was sent to the leader
 	eagerTicks    = 10 // after its start, in which the preferred leader calls elections at once
+	lateTicks     = 5  // by which a copy may trail a busy group, and count as caught up; a hand-over has electionTicks to make that up
 	maxInbox      = 8192
 )
 
@@ -51,10 +52,11 @@ type replica struct {
 	restored   uint64                      // the index of the last snapshot
 	swamped    bool                        // too much is committed and not applied, so it takes no more
 	served     uint64                      // the last term in which it was ready to lead
-	lastCommit uint64                      // as of the last tick
 	breaks     uint64                      // of the connection to the leader, as of the last tick
 	staged     *stagedSnapshot
 	outbox     *outbox
+
+	lateCommits [lateTicks]uint64 // as of the last ticks, the oldest first
 
 	freeze      *freeze
 	parked      []*pb.Message // proposals that wait; see park

@@ -88,7 +88,7 @@ func (r *replica) watchFollowers() {
 	r.group.log.needed.Store(needed)
 	r.group.lagging.Store(lagging)
 	r.group.cramped.Store(cramped)
-	r.lastCommit = r.status.Commit
+	r.lateCommits[copy(r.lateCommits[:], r.lateCommits[1:])] = r.status.Commit
 }
 
 // lags reports whether a follower needs a snapshot, or is on its way to needing one.

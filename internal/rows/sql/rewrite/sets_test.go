@@ -157,3 +157,21 @@ func TestATriggerThatOnlyEditsItsRowAllowsSets(t *testing.T) {
 	s.script("COMMIT")
 	require.Equal(t, "600", s.must(`SELECT count(at) FROM t`))
 }
+
+func TestARangeThatMainWouldSearchForGoesAsSets(t *testing.T) {
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT generate_series(1, 20000);
+		CREATE TABLE spans (low int PRIMARY KEY, high int); INSERT INTO spans VALUES (2001, 2400); ANALYZE`, Options{Singly: 1})
+	s := w.open(w.fork(w.root))
+	for _, sql := range []string{
+		`UPDATE t SET n = 1 WHERE id <= 400`,
+		`DELETE FROM t WHERE id BETWEEN 1001 AND 1400`,
+		`UPDATE t SET n = 2 FROM spans WHERE id BETWEEN low AND high AND id < 3000`,
+	} {
+		s.script("BEGIN")
+		s.must(sql)
+		locks := s.scope.Ask(`SELECT split_part(current_setting('tine.locks'), ',', 1)::int < 30, current_setting('tine.locks')`)[0]
+		require.Equal(t, "t", locks[0], "%s took %s locks", sql, locks[1])
+		s.script("COMMIT")
+	}
+	require.Equal(t, "19600 1200", s.must(`SELECT count(*), sum(n) FROM t`))
+}
