@@ -136,6 +136,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Following main's DDL](following-main-ddl.md)
 - [Types that main changes under its forks](main-types.md)
 - [Keeping main's tools working](ordinary-main.md)
+- [The name of Tine's login](the-logins-name.md)
 - [A wider column, with no copy](widening-in-place.md)
 - [What Tine adds to main's locks](main-stays-ordinary.md)
 - [What a merge keeps for its revert](history-under-reverts.md)

@@ -41,6 +41,11 @@ func (s *Store) check(ctx context.Context) ([]string, error) {
 	managed = managed && s.host == branch.MainHost
 	s.managed.Store(managed)
 	problems, err := ask.All[string](ctx, s.admin, script("check"), !managed)
+	if err == nil && s.host == branch.MainHost { // on a row host, no code of the user's runs as the login
+		var names []string
+		names, err = ask.All[string](ctx, s.admin, script("check_names"))
+		problems = append(problems, names...)
+	}
 	if err != nil || len(problems) > 0 && !managed {
 		return problems, err
 	}

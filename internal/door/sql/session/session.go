@@ -89,6 +89,9 @@ func (s *Session) Start(ctx context.Context, parameters map[string]string, lugga
 	if err != nil {
 		return err
 	}
+	if err := p.checkUserPath("search_path=" + s.state.startup.searchPath()); err != nil {
+		return err
+	}
 	s.state.setSettings(s.state.startup)
 	if luggage != nil {
 		s.state.setSettings(luggage.settings())

@@ -63,10 +63,17 @@ func (n *names) readAlike(other *names) bool {
 	return n.asksForQuery == other.asksForQuery && maps.Equal(n.spelled, other.spelled)
 }
 
-func parsePath(setting, user string) []string {
-	path := identifiers(setting)
-	if i := slices.Index(path, "$user"); i >= 0 {
-		path[i] = user
+func parsePath(setting, user string) []string { return withUser(identifiers(setting), user) }
+
+// withUser puts the login's name for "$user", which never means one of Tine's schemas.
+func withUser(path []string, user string) []string {
+	if control.Reserved(user) {
+		return slices.DeleteFunc(path, func(name string) bool { return name == "$user" })
+	}
+	for i, name := range path {
+		if name == "$user" {
+			path[i] = user
+		}
 	}
 	return path
 }

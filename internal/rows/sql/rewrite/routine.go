@@ -112,10 +112,7 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 			set := option.Arg.GetVariableSetStmt()
 			control.Session{}.CheckSet(set)
 			if strings.EqualFold(set.Name, "search_path") {
-				path = control.Values(set)
-				if i := slices.Index(path, "$user"); i >= 0 {
-					path[i] = t.User
-				}
+				path = withUser(control.Values(set), t.User)
 			} else if !control.IsCustom(set.Name) { // what it calls is planned under that
 				t.space.bakes.Store(true)
 			}
