@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,4 +61,54 @@ func TestAMergesStepsKeepTheirBlobsJustAsLongAsTheyMayLand(t *testing.T) {
 		_, found := s.Get(branch.Main, version(n)[0].Key, Latest)
 		require.True(t, found)
 	}
+}
+
+// applyAs applies a command as one that was logged in an earlier format.
+func (s *script) applyAs(format byte, c Command) Result {
+	data := slices.Concat(c.Encode()...)
+	data[0] = format
+	s.version++
+	defer s.machine.Finish(s.kv)
+	return s.machine.Apply(s.kv, s.version, data).(Result)
+}
+
+func TestAMergeThatFormat6StagedInStepsIsRevealedWhole(t *testing.T) {
+	for _, revealer := range []byte{6, format} {
+		home, kv := Home{Shard: branch.MainShard, Shards: 1}, consensus.NewMemory()
+		s := &script{State: State{kv, home}, machine: New(home), kv: kv}
+		version := func(n int) []Version {
+			return []Version{{Key: fmt.Sprint(string(rune(Objects)), n), Data: []byte("x")}}
+		}
+		for n := range 3 {
+			require.NoError(t, s.applyAs(6, Command{Part: &Part{Branch: branch.Main, Merge: 1, Attempt: 7, Number: n, Writes: version(n)}}).Err)
+		}
+		commit := &Commit{Branch: branch.Main, Merge: 1, Attempt: 7, Base: Latest, Parts: 3, Steps: 2, Writes: version(3)}
+		require.NoError(t, s.applyAs(6, Command{Commit: commit}).Err)
+		landing := &MergeStep{Target: branch.Main, ID: 1}
+		s.applyAs(6, Command{Close: landing})
+		require.True(t, s.applyAs(6, Command{Reveal: landing}).More)
+		require.True(t, s.applyAs(revealer, Command{Reveal: landing}).More)
+		stamps := s.applyAs(revealer, Command{Reveal: landing})
+		for n, stamp := range append(stamps.Stepped, stamps.Version, stamps.Version) {
+			_, before := s.Get(branch.Main, version(n)[0].Key, stamp-1)
+			_, after := s.Get(branch.Main, version(n)[0].Key, stamp)
+			require.Equal(t, []bool{false, true}, []bool{before, after}, n)
+		}
+		require.Len(t, stamps.Stepped, 2)
+	}
+}
+
+func TestAServerMustHaveTheMarkerThatFormat6Witnessed(t *testing.T) {
+	home, kv := Home{Shard: 1, Shards: 1}, consensus.NewMemory()
+	s := &script{State: State{kv, home}, machine: New(home), kv: kv}
+	marker := func(n uint64) branch.RowCut {
+		return branch.RowCut{Marker: n, Snapshot: branch.Snapshot{Xmax: 100 + n}}
+	}
+	s.applyAs(6, Command{Marker: new(marker(2))})
+	s.applyAs(6, Command{Marker: new(marker(1))})
+	require.Equal(t, branch.Testimony{Marker: marker(2)}, s.Witnessed(branch.MainHost))
+	s.apply(Command{Admit: &Admit{Server: 5}})
+	require.Equal(t, branch.Testimony{Server: 5, Marker: marker(2)}, s.Witnessed(branch.MainHost))
+	require.NoError(t, s.apply(Command{Testimony: &branch.Testimony{Server: 5, Marker: marker(3), Xid: 104}}).Err)
+	require.Equal(t, marker(3), s.Witnessed(branch.MainHost).Marker)
 }
