@@ -62,6 +62,7 @@ type Statement struct {
 	Kind     Kind
 	Fetches  bool // from a cursor
 	Prepares bool // it is PREPARE TRANSACTION
+	Resolves bool // it is COMMIT PREPARED or ROLLBACK PREPARED
 	Locks    bool // it is LOCK TABLE
 	Effect   Effect
 	Name     string   // the prepared statement, savepoint or channel, with "" for all; for Listen, the command
@@ -260,6 +261,7 @@ func (s *Statement) classify(l *lexer) {
 	case first.is("begin"), first.is("start"):
 		s.Kind = Begin
 	case second.is("prepared") && (first.is("commit") || first.is("rollback")):
+		s.Resolves = true
 	case first.is("commit"), first.is("end"), first.is("prepare") && second.is("transaction") && l.next().kind == literal:
 		s.Kind, s.Prepares = Commit, first.is("prepare")
 	case first.is("rollback"), first.is("abort"):
