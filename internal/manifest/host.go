@@ -171,6 +171,9 @@ func (s *State) moveHost(w consensus.Writer, m *MoveHost) Outcome {
 		return Outcome{}
 	case m.To == Leaving, m.To == Lost:
 		dependants := s.dependingOn(h.ID)
+		if guest := arriving(dependants); guest != nil && !s.before9 {
+			return Outcome{Err: branch.ErrInvalid.Withf("%q has begun to move to row host %q; drain that, and remove it once the move has ended", guest.Name, h.Name)}
+		}
 		if len(dependants) > 0 && !m.Discard {
 			return Outcome{Err: branch.ErrInvalid.Withf("%d live branches, such as %q, are on row host %q, or descend from or have taken schema changes from one that is; "+
 				"drain it and let them end, or remove it with --discard", len(dependants), dependants[0].Name, h.Name)}
@@ -214,6 +217,16 @@ func (s *State) checkDatabases(h *Host) *branch.Error {
 			database := owner.databases[slices.IndexFunc(owner.databases, needs)]
 			return branch.ErrInvalid.Withf("the database %q of the live branch %q still needs row host %q; dump and drop that database, or discard the branch",
 				database.Database.Name, owner.Name, h.Name)
+		}
+	}
+	return nil
+}
+
+// arriving returns an heir among a host's dependants whose branch is not one, or nil. To discard it would discard that branch.
+func arriving(dependants []*node) *node {
+	for _, n := range dependants {
+		if n.holder != n && !slices.Contains(dependants, n.holder) {
+			return n
 		}
 	}
 	return nil

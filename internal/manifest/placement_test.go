@@ -73,10 +73,36 @@ func TestSiblingsThatLeaveAHostAtOnceGoToTheSameOne(t *testing.T) {
 	for child := range 4 {
 		for i, family := range families {
 			name := family[child].Name
-			heir := s.must(Command{Fork: &Fork{Cut: s.cut(name), Count: 1, Rebase: &Rebase{Name: name, Attempt: name, Relocate: &Relocate{InTurn: true}}}})[0]
+			heir := s.begin(name)
 			bound[i] = append(bound[i], heir.Host)
 			require.Equal(t, bound[i][0], heir.Host, name)
 		}
 	}
 	require.NotEqual(t, bound[0][0], bound[1][0])
+}
+
+// begin starts to relocate a branch, and returns its heir.
+func (s hosted) begin(name string) Branch {
+	return s.must(Command{Fork: &Fork{Cut: s.cut(name), Count: 1, Rebase: &Rebase{Name: name, Attempt: name, Relocate: &Relocate{InTurn: true}}}})[0]
+}
+
+func TestABranchOnItsWayToAHostNeitherArrivesUnseenNorGoesWithIt(t *testing.T) {
+	s := withHosts(t, 2)
+	s.must(Command{Fork: &Fork{Name: "early", Cut: s.cut("main"), Count: 1, Host: "h0"}})
+	s.must(Command{Fork: &Fork{Name: "late", Cut: s.cut("main"), Count: 1, Host: "h0"}})
+	early, late, to := s.begin("early"), s.begin("late"), s.host("h1")
+	require.False(t, s.state.Expects(to))
+	s.must(Command{Carry: &Carry{Heir: early.ID, Cuts: []*branch.Cut{s.cut("early")}}})
+
+	s.must(Command{MoveHost: &MoveHost{ID: to, To: Draining}})
+	require.True(t, s.state.Expects(to), "its drain must wait for the one that can no longer be stopped")
+	require.ErrorIs(t, s.apply(Command{Carry: &Carry{Heir: late.ID, Cuts: []*branch.Cut{s.cut("late")}}}).Err, branch.ErrBusy)
+	for _, state := range []HostState{Leaving, Lost} {
+		require.ErrorContains(t, s.apply(Command{MoveHost: &MoveHost{ID: to, To: state, Discard: true}}).Err, "has begun to move")
+	}
+
+	s.must(Command{Abandon: &Abandon{Heir: early.ID}})
+	s.must(Command{Abandon: &Abandon{Heir: late.ID}})
+	s.must(Command{MoveHost: &MoveHost{ID: to, To: Leaving, Discard: true}})
+	require.Equal(t, []string{"early", "late"}, s.state.Residents(s.host("h0")))
 }

@@ -39,6 +39,16 @@ func (s *State) Residents(host branch.HostID) (names []string) {
 	return names
 }
 
+// Expects reports whether a branch may yet arrive on a row host, even if that is draining.
+func (s *State) Expects(host branch.HostID) bool {
+	for _, heir := range s.heirs {
+		if heir.Host == host && heir.Moved.Pending.Cuts != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // destination returns the row host to which a branch is to be relocated, or why it must stay.
 func (s *State) destination(id branch.ID, how Relocate) (branch.HostID, *branch.Error) {
 	n := s.node(id)
@@ -111,6 +121,9 @@ func (s *State) carry(w consensus.Writer, c *Carry) Outcome {
 	if s.Unshipped(c.Cuts[0].Branch, heir.Host) != nil {
 		return Outcome{Err: errMoving(heir.Name)}
 	}
+	if to := s.Host(heir.Host); to.State != Active && !s.before9 { // its drain may have reported it empty
+		return Outcome{Err: branch.ErrBusy.Withf("row host %q no longer takes branches; try again", to.Name)}
+	}
 	cuts := c.Cuts[:1:1]
 	for _, database := range heir.databases {
 		at := slices.IndexFunc(c.Cuts, func(cut *branch.Cut) bool { return cut.Branch == database.ID })
@@ -126,6 +139,16 @@ func (s *State) carry(w consensus.Writer, c *Carry) Outcome {
 	}
 	s.amendRebase(w, c.Heir, func(r *Rebase) { r.Cuts = cuts })
 	return Outcome{}
+}
+
+// Carried returns what a relocation has been given by Carry, or nil once it has ended.
+func (s *State) Carried(id branch.ID) (carried []branch.Instant) {
+	if heir := s.heirs[id]; heir != nil {
+		for _, cut := range heir.Moved.Pending.Cuts {
+			carried = append(carried, branch.Instant{View: s.View(cut.Branch), Cut: cut})
+		}
+	}
+	return carried
 }
 
 // relocate is succeed for a relocation.

@@ -32,9 +32,6 @@ func (n *node) EvacuateHost(ctx context.Context, r api.EvacuateRequest) (api.Eva
 	err := n.readManifest(ctx, func(s *manifest.State) error {
 		var unknown *branch.Error
 		host, unknown = s.NamedHost(r.Name)
-		if unknown == nil && len(names) == 0 {
-			names = s.Residents(host.ID)
-		}
 		for _, name := range r.Branches {
 			if _, err := s.Named(name); err != nil {
 				return err
@@ -42,6 +39,12 @@ func (n *node) EvacuateHost(ctx context.Context, r api.EvacuateRequest) (api.Eva
 		}
 		return refusal(unknown)
 	})
+	if err == nil && len(names) == 0 {
+		err = n.manifest.Await(ctx, func(s *manifest.State) bool {
+			names = s.Residents(host.ID)
+			return s.Host(host.ID).State == manifest.Active || !s.Expects(host.ID)
+		})
+	}
 	if err != nil {
 		return api.EvacuateReply{}, err
 	}

@@ -112,7 +112,11 @@ func (m *Mover) settle(ctx context.Context, from branch.ID) error {
 		return err
 	}
 	fault.Point("move.rows-fenced")
-	if err := m.Index.Leave(ctx, move.From); err != nil {
+	var shards errgroup.Group
+	for _, database := range move.Databases { // which ends the promises under which doors answer from memory
+		shards.Go(func() error { return m.Index.Fence(ctx, database.Shard, []branch.ID{database.Branch}) })
+	}
+	if err := cmp.Or(m.Index.Leave(ctx, move.From), shards.Wait()); err != nil {
 		return err
 	}
 	fault.Point("move.fenced")

@@ -90,6 +90,9 @@ func (m *Mover) attemptRelocation(ctx context.Context, old *branch.View, name st
 	for _, view := range databases { // the copy of a schema waits until the host has caught up with main
 		if err == nil {
 			err = m.Rows.Gather(ctx, heir.Host, view.Parent, view.Cut)
+			if errors.Is(err, branch.ErrDiscarded) { // it has been dropped since
+				err = nil
+			}
 		}
 	}
 	if err == nil {
@@ -108,17 +111,26 @@ func (m *Mover) attemptRelocation(ctx context.Context, old *branch.View, name st
 			if err != nil {
 				return err
 			}
-			return m.Rows.Witness(ctx, heir.Host, func() (err error) { // nobody will check these mirrors again
-				for i, view := range append([]*branch.View{old}, databases...) {
-					if err == nil {
-						err = m.Rows.Gather(ctx, heir.Host, view, cuts[i])
-					}
-				}
-				return err
-			})
+			// Nobody will check these mirrors again.
+			return m.Rows.Witness(ctx, heir.Host, func() error { return m.gatherCarried(ctx, heir) })
 		})
 	}
 	return m.decide(ctx, heir, deciding, nil, err)
+}
+
+// gatherCarried copies the cuts that the manifest has kept for a relocation. Those leave out any database that has been dropped, and may be gone.
+func (m *Mover) gatherCarried(ctx context.Context, heir manifest.Branch) error {
+	var carried []branch.Instant
+	m.Manifest.Read(func(s *manifest.State) { carried = s.Carried(heir.ID) })
+	if carried == nil {
+		return errInterrupted
+	}
+	for _, at := range carried {
+		if err := m.Rows.Gather(ctx, heir.Host, at.View, at.Cut); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // withTwins returns a cut, and those of some databases at the same instant.

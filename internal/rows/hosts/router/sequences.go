@@ -23,7 +23,12 @@ func lineage(view *branch.View) (ids []branch.ID) {
 // owners is manifest.State.Owners, for every merge that a cut taken before the call holds.
 func (r *Router) owners(ctx context.Context, view *branch.View) (ids []branch.ID, err error) {
 	if err = r.manifest.Sync(ctx); err == nil {
-		r.manifest.Read(func(s *manifest.State) { ids = s.Owners(view.Branch) })
+		r.manifest.Read(func(s *manifest.State) {
+			ids = s.Owners(view.Branch)
+			if s.View(view.Branch) == nil {
+				err = branch.ErrDiscarded
+			}
+		})
 	}
 	return ids, err
 }
