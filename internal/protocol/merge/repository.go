@@ -326,7 +326,11 @@ func (r repository) land(result gitrepo.Result, ours index.Reader) (refusal erro
 		}
 	}
 	for _, name := range result.Copy {
-		entry := *ours.Get(index.Files, r.key(name)).Entry
+		file := ours.Get(index.Files, r.key(name)).Entry
+		if file == nil || isDir(file) {
+			return fmt.Errorf("the source has no file %q", name)
+		}
+		entry := *file
 		entry.Links = nil // a local clone shares its objects
 		r.landing[r.key(name)] = index.Record{Key: r.key(name), Entry: &entry}
 		refusal = cmp.Or(refusal, r.makeRoom(name))
@@ -357,6 +361,9 @@ func (r repository) like(model *index.Entry) *index.Entry {
 
 // makeRoom makes the directories above a file. Git removes those that gc has emptied.
 func (r repository) makeRoom(name string) (refusal error) {
+	if err := filewire.CheckPath(r.dir + "/" + name); err != nil {
+		return err
+	}
 	for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {
 		key := r.key(dir)
 		if entry := r.merged(key); entry == nil {

@@ -80,7 +80,7 @@ func (t *timekeeper) setTimes(ctx context.Context, keys []string) error {
 	}
 	var last []string // to be newer than any untracked file that is renewed
 	for w, times := range built {
-		hidden, err := t.hiddenInputs(ctx, w, times)
+		hidden, err := t.hiddenInputs(ctx, w, times, map[*worktree]bool{})
 		if err != nil {
 			return err
 		} else if times.newest == justNow {
@@ -101,7 +101,11 @@ func (t *timekeeper) setTimes(ctx context.Context, keys []string) error {
 // hiddenInputs returns the target's tracked files that would look older than what lands, though that was not built from them.
 // Either the source lacks them, or it took them in after it built. It reads outside the transaction, which would otherwise
 // run again for any edit in the working tree. An edit that it misses is newer than what lands.
-func (t *timekeeper) hiddenInputs(ctx context.Context, w *worktree, built span) (keys []string, _ error) {
+func (t *timekeeper) hiddenInputs(ctx context.Context, w *worktree, built span, seen map[*worktree]bool) (keys []string, _ error) {
+	if seen[w] { // the indexes of several working trees around it may name it
+		return nil, nil
+	}
+	seen[w] = true
 	var submodules []string
 	err := t.used(func(target index.Reader) error {
 		keys, submodules = nil, nil
@@ -127,7 +131,7 @@ func (t *timekeeper) hiddenInputs(ctx context.Context, w *worktree, built span) 
 			inner, err = t.worktreeOf(ctx, root+"/.git")
 		}
 		if err == nil && inner != nil && inner.root == root {
-			more, err = t.hiddenInputs(ctx, inner, built)
+			more, err = t.hiddenInputs(ctx, inner, built, seen)
 		}
 		keys = append(keys, more...)
 	}

@@ -77,7 +77,7 @@ func (r repository) isFromSource(name string) (own bool) {
 func (r repository) followFates(fates map[string]gitrepo.Fate, source index.Reader, joins bool) {
 	for _, name := range slices.Sorted(maps.Keys(fates)) {
 		fate, key := fates[name], r.fileKey(name)
-		if !fs.ValidPath(name) || strings.Contains(name, "\x00") || r.isGits(key) || r.excludes(key, nil) {
+		if filewire.CheckPath(tree.Path(key)) != nil || r.isGits(key) || r.excludes(key, nil) {
 			continue
 		} else if k := r.keys[key]; k != nil && k.verdict == ancestry.Conflict && r.sideAt(key) != "" { // that has been carried out
 			continue

@@ -104,6 +104,11 @@ var disputed = item{mode: filemode.Submodule}
 
 // sharedTree returns the tree from which git would merge b into the merge of a. If there are several bases, that is their own merge.
 func (m *merger) sharedTree(a []plumbing.Hash, b plumbing.Hash) (tree item, _ error) {
+	if m.depth == maxDepth {
+		return tree, errTooDeep
+	}
+	m.depth++
+	defer func() { m.depth-- }()
 	bases, err := m.objects.mergeBases(a, b)
 	if err != nil {
 		return tree, err

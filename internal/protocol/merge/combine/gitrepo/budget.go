@@ -10,9 +10,12 @@ import (
 const (
 	maxBytes = 512 << 20 // read, inflated or made
 	maxItem  = 128 << 20 // one file or object
-	maxDepth = 4096      // of deltas, and of directories
+	maxDepth = 4096      // of deltas, and of the bases of bases
 	overhead = 1 << 10   // charged for each item, which bounds their number
+	pathCost = 256       // charged for each path that a walk of trees meets, and that several maps may then hold
 )
+
+var errTooDeep = errors.New("its trees or merges are nested too deeply")
 
 var errTooLarge = fmt.Errorf("joining it takes more than %d MiB of git's data, or %d MiB of one item", maxBytes>>20, maxItem>>20)
 
@@ -24,6 +27,14 @@ func (b *budget) spend(size int64) error {
 		return errTooLarge
 	}
 	*b -= budget(size + overhead)
+	return nil
+}
+
+func (b *budget) spendOnPath(length int) error {
+	*b -= budget(pathCost + 2*length)
+	if *b < 0 {
+		return errTooLarge
+	}
 	return nil
 }
 

@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"maps"
-	"path"
 	"slices"
 
 	"github.com/go-git/go-git/v5/plumbing"
@@ -88,7 +87,7 @@ func (m *merger) mergeFiles() error {
 		entries := []*index.Entry{m.base.index.entries[name], m.ours.index.entries[name], m.theirs.index.entries[name]}
 		tracked := slices.ContainsFunc(entries, func(e *index.Entry) bool { return e != nil }) || m.stirred[name]
 		unchecked := slices.ContainsFunc(entries, func(e *index.Entry) bool { return e != nil && (e.SkipWorktree || e.Mode == filemode.Submodule) })
-		if _, refused := m.Files[name]; refused || !tracked || unchecked || m.Decided[name] != "" || m.isUnjoined(name) {
+		if _, refused := m.Files[name]; refused || !tracked || unchecked || m.Decided[name] != "" || isAtOrUnder(name, m.unjoined) {
 			continue
 		} else if side := m.Choice(name); side != "" { // which may answer a Refusal
 			m.Files[name] = Fate{Take: side}
@@ -97,10 +96,6 @@ func (m *merger) mergeFiles() error {
 		}
 	}
 	return nil
-}
-
-func (m *merger) isUnjoined(name string) bool {
-	return name != "." && (m.unjoined[name] || m.isUnjoined(path.Dir(name)))
 }
 
 func (m *merger) mergeFile(name string) error {

@@ -105,6 +105,7 @@ type merger struct {
 	base, ours, theirs state
 	objects            *objects
 	left               budget
+	depth              int  // of sharedTree's calls
 	replayed           bool // the target has copies of the source's commits, and not those themselves
 
 	from, to  state // of the Shift

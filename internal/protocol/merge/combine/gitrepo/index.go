@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"slices"
 
 	"github.com/go-git/go-git/v5/plumbing/filemode"
 	"github.com/go-git/go-git/v5/plumbing/format/index"
@@ -63,12 +64,17 @@ func Staged(contents []byte) string {
 }
 
 func parseIndex(contents []byte) (*stage, error) {
-	if _, err := scanIndex(contents); err != nil { // which bounds what the library will hold
+	// The scan checks the names and bounds what the library will hold, provided that the two read the same entries.
+	if x, err := scanIndex(contents); err != nil {
 		return nil, err
+	} else if x.hashSize != sha1.Size || x.extensions["link"] != nil || x.extensions["sdir"] != nil {
+		return nil, fmt.Errorf("%w: its index is split or sparse, or has other hashes than SHA-1", ErrFormat)
+	} else if slices.ContainsFunc(x.Entries, x.namesNothing) {
+		return nil, errIndex
 	}
 	var parsed index.Index
 	if err := index.NewDecoder(bytes.NewReader(contents)).Decode(&parsed); err != nil {
-		return nil, fmt.Errorf("%w: its index is split, sparse or damaged (%w)", ErrFormat, err)
+		return nil, fmt.Errorf("%w: its index is damaged (%w)", ErrFormat, err)
 	}
 	s := &stage{version: parsed.Version, entries: make(map[string]*index.Entry, len(parsed.Entries))}
 	for _, entry := range parsed.Entries {

@@ -42,12 +42,16 @@ type IndexEntry struct {
 }
 
 // ReadIndex takes over the contents of an index. If it is split, the rest is read from its git directory.
+// It leaves out an entry such as /a or ../a, which tracks nothing.
 func ReadIndex(contents []byte, dir fs.FS) (*IndexFile, error) {
 	x, err := scanIndex(contents)
-	if err != nil || x.extensions["link"] == nil {
-		return x, err
+	if err == nil && x.extensions["link"] != nil {
+		x, err = x.unsplit(dir)
 	}
-	return x.unsplit(dir)
+	if err == nil {
+		x.Entries = slices.DeleteFunc(x.Entries, x.namesNothing)
+	}
+	return x, err
 }
 
 // scanIndex tries each size of hash, since only the repository's config names it.
@@ -97,7 +101,7 @@ func (x *IndexFile) scan() bool {
 		end := 8 + int(binary.BigEndian.Uint32(rest[4:]))
 		x.extensions[string(rest[:4])], rest = rest[:end], rest[end:]
 	}
-	return len(rest) == 0 && version >= 2 && version <= 4
+	return len(rest) == 0 && version >= 2 && version <= 4 && x.ordered()
 }
 
 // padded is the size of an entry with the one to eight zeros that end it.
@@ -114,7 +118,7 @@ func (x *IndexFile) unsplit(dir fs.FS) (*IndexFile, error) {
 		return nil, err
 	}
 	shared, err := scanIndex(contents)
-	if err != nil || shared.hashSize != x.hashSize {
+	if err != nil || shared.hashSize != x.hashSize || shared.extensions["link"] != nil {
 		return nil, errIndex
 	}
 	deleted, link := readBitmap(link[x.hashSize:], len(shared.Entries))
@@ -135,9 +139,6 @@ func (x *IndexFile) unsplit(dir fs.FS) (*IndexFile, error) {
 	entries = append(slices.Clone(own), entries...)
 	slices.SortStableFunc(entries, x.order)
 	entries = slices.CompactFunc(entries, func(a, b IndexEntry) bool { return x.order(a, b) == 0 })
-	if len(entries) > 0 && entries[0].Name == "" {
-		return nil, errIndex
-	}
 	return scanIndex(x.rebuild(entries))
 }
 

@@ -1,10 +1,15 @@
 package gitrepo
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
+	"compress/zlib"
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"strings"
 
 	"github.com/go-git/go-git/v5/plumbing"
 	"github.com/go-git/go-git/v5/plumbing/format/objfile"
@@ -101,12 +106,13 @@ func (o *objects) readLoose(side state, hash plumbing.Hash) (loaded, error) {
 	if err != nil {
 		return loaded{}, err
 	}
-	r, err := objfile.NewReader(bytes.NewReader(stored))
+	inflated, err := zlib.NewReader(bytes.NewReader(stored))
 	if err != nil {
 		return loaded{}, err
 	}
-	defer r.Close()
-	kind, size, err := r.Header()
+	defer inflated.Close()
+	r := bufio.NewReaderSize(inflated, maxHeader)
+	kind, size, err := readHeader(r)
 	if err == nil {
 		err = o.left.spend(size)
 	}
@@ -116,6 +122,20 @@ func (o *objects) readLoose(side state, hash plumbing.Hash) (loaded, error) {
 	contents := make([]byte, size)
 	_, err = io.ReadFull(r, contents)
 	return loaded{kind, contents}, err
+}
+
+// maxHeader bounds a loose object's header, as git does. The library would inflate one for as long as it goes on.
+const maxHeader = 32
+
+func readHeader(r *bufio.Reader) (kind plumbing.ObjectType, size int64, _ error) {
+	header, err := r.ReadSlice(0)
+	if err != nil {
+		return kind, 0, errors.New("its header is damaged")
+	}
+	name, number, _ := strings.Cut(string(header[:len(header)-1]), " ")
+	kind, kindErr := plumbing.ParseObjectType(name)
+	size, sizeErr := strconv.ParseInt(number, 10, 64)
+	return kind, size, cmp.Or(kindErr, sizeErr)
 }
 
 // decode reads an object into a commit, tree or tag.

@@ -52,11 +52,6 @@ func (m *merger) loadRefs(s *state) error {
 	return nil
 }
 
-// validRef also keeps a name from packed-refs from being a path outside refs/.
-func validRef(name string) bool {
-	return strings.HasPrefix(name, "refs/") && fs.ValidPath(name) && !strings.ContainsFunc(name, func(c rune) bool { return c <= ' ' })
-}
-
 // checkedOut returns the ref that a commit would move: a branch, or HEAD itself.
 func checkedOut(refs map[string]string) string {
 	if name, points := strings.CutPrefix(refs[head], symbolic); points {

@@ -99,8 +99,8 @@ func (m *merger) mergeDirs(dir string, s trio, p purpose) (item, error) {
 
 // eachEntry visits the path of each name that any of three directories has.
 func (m *merger) eachEntry(dir string, s trio, visit func(name string, s trio) error) (err error) {
-	if strings.Count(dir, "/") > maxDepth {
-		return errTooLarge
+	if len(dir) > maxName {
+		return errTooDeep
 	}
 	var items [3]map[string]item
 	for i, side := range []item{s.base, s.ours, s.theirs} {
@@ -109,6 +109,10 @@ func (m *merger) eachEntry(dir string, s trio, visit func(name string, s trio) e
 		}
 	}
 	for _, name := range keys(items[:]...) {
+		// A tree is read once, but can lie at any number of paths.
+		if err := m.left.spendOnPath(len(dir) + len(name)); err != nil {
+			return err
+		}
 		if err := visit(strings.TrimPrefix(dir+"/"+name, "/"), trio{items[0][name], items[1][name], items[2][name]}); err != nil {
 			return err
 		}
@@ -125,11 +129,15 @@ func (o *objects) listing(dir item) (map[string]item, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.listings[dir] = make(map[string]item, len(entries))
+	items := make(map[string]item, len(entries))
 	for _, entry := range entries {
-		o.listings[dir][entry.Name] = item{entry.Mode, entry.Hash}
+		if !validPart(entry.Name) {
+			return nil, fmt.Errorf("git's tree %s has the name %.100q, which git would not check out", dir.hash, entry.Name)
+		}
+		items[entry.Name] = item{entry.Mode, entry.Hash}
 	}
-	return o.listings[dir], nil
+	o.listings[dir] = items
+	return items, nil
 }
 
 // leaf returns what a tree has at a path, unless that is a directory.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -98,7 +99,7 @@ func (s *Survey) Restaged() []string {
 		return nil
 	}
 	names := slices.Collect(maps.Keys(s.before.index.Differences(s.after.index)))
-	return slices.DeleteFunc(names, func(name string) bool { return !fs.ValidPath(name) }) // as a sparse index's directories are not
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, "/") }) // a sparse index's directories
 }
 
 // Tracks reports whether a path was committed or staged before the merge.
