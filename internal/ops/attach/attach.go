@@ -86,6 +86,7 @@ func (s *Stores) Run(ctx context.Context, duty Duty) error {
 		afterwards("digest", followPause, m.digestAll)
 		afterwards("retry", retryPause, m.retry)
 		afterwards("audit", auditPause, m.audit)
+		afterwards("sweep", auditPause, m.sweep)
 		afterwards("pulse", pulsePause, m.outdate)
 		afterwards("forget originals", formerPause, m.forgetFormers)
 		if m.blobs.Versioned() != nil {

@@ -20,7 +20,8 @@ import (
 )
 
 // A step waits only so long for its jobs. The rest go on as stragglers beside later steps, which leave their paths alone. Each keeps
-// its intent until its path is as main has it. So main's changes may be followed past it, and if this node dies another takes it up.
+// its intent, or else a mark, until its path is as main has it.
+// So main's changes may be followed past it, and if this node dies another takes it up.
 
 const (
 	stepPatience = 1500 * time.Millisecond
@@ -157,7 +158,7 @@ func (m *mirror) leaveBehind(ctx context.Context, c *crew, through branch.Versio
 	})
 }
 
-// recordLate records some stragglers. One whose path main has changed meanwhile keeps its intent, by which retry finds it.
+// recordLate records some stragglers. One whose path main has changed meanwhile gets a mark, by which retry finds it.
 func (m *mirror) recordLate(ctx context.Context, ended []*job, through branch.Version, last bool) error {
 	m.writing.Lock()
 	defer m.writing.Unlock()

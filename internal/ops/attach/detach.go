@@ -135,29 +135,10 @@ func (m *mirror) flush(ctx context.Context) error {
 		return err
 	}
 	// Marks are only hints, and the purge takes main's other copy, so every path is compared with the ledger.
-	for from := ""; ; {
-		var page []index.Record
-		err := m.index.Read(ctx, mainView, func(r index.Reader) error {
-			page = firstOf(r.Scan(m.space, from, ""), pageSize)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		if len(page) == 0 {
-			if err := m.eachPage(ctx, placed, insist); err != nil {
-				return err
-			}
-			return m.compare(ctx, 0, false, func(names []string) error { return m.checkStillThere(ctx, names) })
-		}
-		var keys []string
-		for _, record := range page {
-			keys, from = append(keys, record.Key), record.Key+"\x00"
-		}
-		if err := insist(m.due(keys, nil)); err != nil {
-			return err
-		}
+	if err := m.eachKnownPage(ctx, insist); err != nil {
+		return err
 	}
+	return m.compare(ctx, 0, false, func(names []string) error { return m.checkStillThere(ctx, names) })
 }
 
 // checkStillThere names a path that has lost main's contents since they were written there, while Tine still has them.
@@ -208,7 +189,7 @@ func (m *mirror) insist(ctx context.Context, names []string) error {
 		for _, name := range names {
 			switch p := m.load(r, name); {
 			case p.written():
-			case p.mark.Entry == nil:
+			case !diverged(p.mark.Entry):
 				return branch.ErrBusy.Withf("%q is still being written back; try again", name)
 			default:
 				return branch.ErrInvalid.Withf("main's version of %q would be lost, because it cannot be written back: %s. "+

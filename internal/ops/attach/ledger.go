@@ -67,7 +67,7 @@ const (
 	placed kind = "p"
 	// intent is the entry that write-back may be putting at a path, or gone.
 	intent kind = "i"
-	// mark says in Target why a path is not as main has it.
+	// mark says in Target why a path is not as main has it. See also due.go.
 	mark kind = "m"
 	// linked is by identity, not by path. Of a real file with several names, it has one in Target, and the device in Inode.
 	linked kind = "l"

@@ -69,19 +69,37 @@ func (m *mirror) note(txn index.Txn, j *job, now *path, through branch.Version) 
 	if j.moved {
 		m.set(txn, placed, j.name, j.now, j.origin)
 	}
-	passedOver := j.straggled && txn.Get(m.space, m.mainKey(j.name)).Stamp != j.main.Stamp
-	if j.intent.Entry != nil && !j.unsure && !passedOver && now.intent.Origin == j.intent.Origin {
+	if j.intent.Entry != nil && !j.unsure && now.intent.Origin == j.intent.Origin {
 		m.set(txn, intent, j.name, nil, index.Stamp{})
 	}
 	m.noteWaiting(txn, j)
-	switch marked := now.mark.Entry; {
-	case errors.Is(j.err, errUnchanged):
-	case j.err == nil:
-		// The mark may be for a later version of main, of which this job knows nothing.
-		if marked != nil && txn.Get(m.space, m.mainKey(j.name)).Stamp == j.main.Stamp {
-			m.set(txn, mark, j.name, nil, index.Stamp{})
+	marked, settled := now.mark.Entry, errors.Is(j.err, errUnchanged)
+	// This is asked last, since to read main makes the commit conflict with its writers.
+	outdated := func() bool { return txn.Get(m.space, m.mainKey(j.name)).Stamp != j.main.Stamp }
+	switch {
+	case j.err != nil && !settled:
+		comesAgain := j.main.Stamp.From > through && !j.straggled
+		if !comesAgain && (marked == nil || marked.Target != j.err.Error()) {
+			m.set(txn, mark, j.name, &index.Entry{Target: j.err.Error()}, index.Stamp{})
 		}
-	case j.main.Stamp.From <= through && (marked == nil || marked.Target != j.err.Error()):
-		m.set(txn, mark, j.name, &index.Entry{Target: j.err.Error()}, index.Stamp{})
+	case marked == nil:
+		// The backlog may have passed a path that had an intent, which is now gone.
+		if (settled || j.straggled) && (!j.leavesWritten() || outdated()) {
+			m.markDue(txn, j.name)
+		}
+	case settled, outdated(): // the mark may be for a later version of main, of which this job knows nothing
+	case j.leavesWritten():
+		m.set(txn, mark, j.name, nil, index.Stamp{})
+	default: // it has only made room
+		m.markDue(txn, j.name)
 	}
+}
+
+// leavesWritten reports whether the path is now as main had it when the job began.
+func (j *job) leavesWritten() bool {
+	after := *j.path
+	if j.moved {
+		after.placed = index.Record{Entry: j.now, Origin: j.origin}
+	}
+	return after.written()
 }

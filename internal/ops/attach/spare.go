@@ -35,7 +35,7 @@ func (m *mirror) spares(ctx context.Context, names []string) (map[string]string,
 					cleared[handle] = cleared[handle] || p.inTheWay() && (twins[name] || m.blocks(r, p))
 					replaced[handle] = replaced[handle] || !p.inTheWay()
 				}
-				if len(gets) > 0 && p.wanted().Size > 0 && p.mark.Entry == nil { // or each retry would make one
+				if len(gets) > 0 && p.wanted().Size > 0 && !diverged(p.mark.Entry) { // or each retry would make one
 					arriving = append(arriving, p)
 				}
 			}

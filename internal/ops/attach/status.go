@@ -42,25 +42,31 @@ func (m *mirror) status(ctx context.Context) (status api.PlainStatus, err error)
 	if err != nil {
 		return status, err
 	}
-	begun, err := m.page(ctx, intent, "") // which the backlog may have passed
-	if err != nil {
-		return status, err
-	}
-	status.Pending = len(slices.Compact(slices.Sorted(slices.Values(append(begun, backlog.Names...)))))
 	if len(backlog.Names) > 0 {
 		status.LagSeconds = max(0, time.Since(backlog.Oldest).Seconds())
 	}
+	// The backlog may have passed these. They are read at one instant, since a path goes from intent to mark and back.
 	err = m.index.Read(ctx, mainView, func(r index.Reader) error {
+		pending := slices.Clone(backlog.Names)
+		all := func(k kind) []index.Record {
+			return firstOf(r.Scan(m.space.Ledger(), string(k), string(k[0]+1)), counted)
+		}
+		for _, record := range all(intent) {
+			pending = append(pending, m.name(record.Key))
+		}
 		status.Diverged, status.Paths = 0, nil
-		for record := range r.Scan(m.space.Ledger(), string(mark), string(mark[0]+1)) {
-			status.Diverged++
-			if status.Diverged == counted {
-				break
+		for _, record := range all(mark) {
+			if !diverged(record.Entry) {
+				pending = append(pending, m.name(record.Key))
+				continue
 			}
+			status.Diverged++
 			if len(status.Paths) < listed {
 				status.Paths = append(status.Paths, m.describe(m.load(r, m.name(record.Key))))
 			}
 		}
+		slices.Sort(pending)
+		status.Pending = len(slices.Compact(pending))
 		return nil
 	})
 	return status, err

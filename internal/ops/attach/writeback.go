@@ -194,7 +194,13 @@ func (m *mirror) begin(ctx context.Context, pass pass, names []string, twins map
 		jobs = nil
 		for _, name := range names {
 			p := m.load(txn, name)
-			if !pass.takes(p) || m.stragglers.paths[name] || name == blob.Root && m.space == index.Files && p.placed.Entry == nil { // adoptRoot has yet to run
+			if m.stragglers.paths[name] {
+				if pass.intends != nil && !p.written() { // what main has moved here must stay at its old path meanwhile
+					p.intent.Entry = p.wanted()
+					m.noteWaiting(txn, &job{path: p, err: errStillWriting})
+				}
+				continue
+			} else if !pass.takes(p) || m.isUnadoptedRoot(p) {
 				continue
 			}
 			blocks := pass.backward && (twins[name] || m.blocks(txn, p))
