@@ -149,8 +149,8 @@ func DeviceAt(from int, dir string) uint64 {
 
 // FailRequests fails those that are waiting and, from Linux 6.9 on, those that the mount process had begun. The device does not block.
 func FailRequests(fd int) {
-	large := largeBuffers.Get().(*[MaxTransfer + headroom]byte)
-	defer largeBuffers.Put(large)
+	large := takeLarge()
+	defer large.release()
 	request := large[:]
 	const most = 1 << 12 // so that other devices get their turn
 	_, _ = unix.Write(fd, notice(nil, fuse.NOTIFY_RESEND, 0))
