@@ -176,7 +176,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What a mount costs a rollout](mount-cpu.md)
 - [Listings that stay shared](shared-listings.md)
 - [A leaner mount process](lean-mounts.md)
-- [Warm mounts](warm-mounts.md)
+- [Warm mounts, and why they were taken out](warm-mounts.md)
 - [One descriptor for a mount](mount-descriptors.md)
 - [Surviving the mount process](surviving-the-mount-process.md)
 - [Local mounts](local-mounts.md)

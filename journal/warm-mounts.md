@@ -1,5 +1,7 @@
 # Warm mounts
 
+**They were taken out before any release.** The code is in commit 81897738. [The last section](#why-they-were-taken-out) has the reason.
+
 ## The problem
 
 A rollout's first scan of a repository took 3 to 8 times a disk's time in a local mount, and [nothing that the mount process does](fresh-forks.md) could bring that to 1.5. The kernel makes an entry, an inode and pages for each file of each mount, and asks for them one at a time.
@@ -46,7 +48,7 @@ That costs reuse where long containers overlap: a spare waits for its neighbours
 
 A watch holds an inode and no mount, and the entries that are kept hold those inodes too, so no `FORGET` shows it. It is [looked for in `/proc`](bugs/a-watch-outlived-its-rollout.md).
 
-What is left open is in [the manual](../docs/local-mounts.md#warm-mounts): a container that is older than the mount, a process outside any container that keeps a detached bind of a subdirectory or hides a watch, and timing.
+These were left open: a container that is older than the mount, a process outside any container that keeps a detached bind of a subdirectory or hides a watch, and timing.
 
 ## What the next branch inherits
 
@@ -80,3 +82,19 @@ The later rows were taken at a load of 80, so they show little more than the dir
   It is safe only for inodes that no program can reach yet, which `git status` has already ruled out.
 - **Default mounts** cannot gain so: even warm they take 5 to 7 times a disk's time, for the `OPEN`s and listings that their promises need.
 - A branch that is discarded before it is unmounted leaves no spare, since its mount must stop answering at once.
+
+## Why they were taken out
+
+An independent test (a model's) broke them three ways in a quarter of an hour.
+
+| Find | Could it be mended? |
+|---|---|
+| A hard link crashed the whole mount process when a spare was used again, about once in 400 rollouts. | Yes. |
+| An overlay on a subdirectory holds a private clone of the mount, which is in no list. It read every later branch. | By refusing to keep a mount once any overlay has been made since it began, which on a machine with containers is always. |
+| `sendfile` and `splice` leave the page cache's own pages in a pipe or socket. The next branch wrote into those pages, and the last one's reader got its bytes. | No. A page could be dropped before a `write`, but the kernel asks nothing before a store to a shared mapping. |
+
+The design had to find every way in which a user can keep hold of a file system, and this was the third time that the list had been thought complete.
+The last way needs no process, descriptor or container of the first rollout's. Isolation is the first promise, so the pool went, with the lobby, the searches and the scouts' second listing.
+
+**The cost** is the first table: a rollout's first scan takes 3 to 8 times a disk's time again, as in 036ca80f. What stays is the work on checkpoints and resets, which look only at files that were touched, and the walk ahead of a cold scan.
+A rollout that wants warm caches can keep its mount and reset the branch, where the user is the same.

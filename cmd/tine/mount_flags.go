@@ -29,6 +29,5 @@ func ownerFlag(cmd *cobra.Command, owner **mount.User) {
 // mountOf completes a request with what the flags do not say.
 func mountOf(request mount.Request, b client.Branch, dir string) mount.Request {
 	request.Branch, request.Credentials, request.Doors, request.Dir = b.Name, b.Credentials, b.Doors, dir
-	request.Parent = b.ParentID
 	return request
 }

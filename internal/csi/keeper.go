@@ -150,7 +150,7 @@ func (k *Keeper) fill(ctx context.Context, v *volume, b client.Branch) (*sandbox
 	if err := unix.Mount(Name, v.Dir, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "size=64k,nr_inodes=64,mode=755"); err != nil {
 		return nil, fmt.Errorf("mounting %s: %w; the keeper's container must be privileged", v.Dir, err)
 	}
-	return sandbox.Open(ctx, sandbox.Config{Branch: b, Dir: v.Dir, Owner: &v.Owner, Shared: v.Shared, Confined: true, Program: k.Program, Relay: k.relay})
+	return sandbox.Open(ctx, sandbox.Config{Branch: b, Dir: v.Dir, Owner: &v.Owner, Shared: v.Shared, Program: k.Program, Relay: k.relay})
 }
 
 // unpublish reports a dropped write once. The kubelet then calls again, and finds nothing left to do.
@@ -161,10 +161,8 @@ func (k *Keeper) unpublish(ctx context.Context, v *volume) (err error) {
 			return nil
 		}
 		k.published.Delete(v.ID)
-		err = p.box.Close() // first, since a mount whose branch is discarded under it is not kept warm
-		if p.tenancy.end(ctx) {
-			err = nil // a write that it dropped is of no account
-		}
+		p.tenancy.end(ctx) // first, so that a fork's last changes need not be sent
+		err = p.box.Close()
 	}
 	return errors.Join(err, k.clear(v))
 }

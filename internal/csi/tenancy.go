@@ -88,13 +88,12 @@ func (t *tenancy) pause() {
 }
 
 // end discards a fork that goes with the pod. If the cluster is away, or the token may not, its time to live does.
-func (t *tenancy) end(ctx context.Context) (forked bool) {
+func (t *tenancy) end(ctx context.Context) {
 	defer t.pause()
 	if t.stopRenewing == nil {
-		return false
+		return
 	}
 	if err := t.cluster.Load().Discard(ctx, api.DiscardRequest{Branches: []string{t.branch.Name}}); err != nil {
 		slog.Warn("a pod's fork is left to expire", "branch", t.branch.Name, "error", err)
 	}
-	return true
 }

@@ -45,13 +45,12 @@ const (
 
 // Config says what to put where.
 type Config struct {
-	Branch   client.Branch
-	Dir      string      // empty or new
-	Owner    *mount.User // the sandbox's user; nil for the caller
-	Shared   bool        // a mount that does not own the branch, and acknowledges at close
-	Confined bool        // as in mount.Request
-	Program  string      // the tine program, which serves mounts
-	Relay    *relay.Relay
+	Branch  client.Branch
+	Dir     string      // empty or new
+	Owner   *mount.User // the sandbox's user; nil for the caller
+	Shared  bool        // a mount that does not own the branch, and acknowledges at close
+	Program string      // the tine program, which serves mounts
+	Relay   *relay.Relay
 }
 
 // Sandbox is such a directory. If its process dies, the mount sends its changes and ends.
@@ -93,7 +92,7 @@ func (s *Sandbox) mount(ctx context.Context) (err error) {
 	s.made = append(s.made, TreeName)
 	s.mounted, err = mount.Mount(ctx, s.Program, client.WithoutAdmin(os.Environ()), mount.Request{
 		Branch: s.Branch.Name, Credentials: s.Branch.Credentials, Doors: s.Branch.Doors,
-		Dir: s.path(TreeName), Owner: s.Owner, Local: !s.Shared, Temporary: true, Parent: s.Branch.ParentID, Confined: s.Confined,
+		Dir: s.path(TreeName), Owner: s.Owner, Local: !s.Shared, Temporary: true,
 	})
 	return err
 }

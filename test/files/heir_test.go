@@ -40,7 +40,7 @@ func TestOneHeirTakesOverFromAProcessThatIsKilledInAnUpgrade(t *testing.T) {
 	require.Equal(t, "one"+strings.Repeat(".", 50), committed(t, b, "f"))
 }
 
-// 'go build' and 'make' touch a program that is up to date. An upgrade would pause every mount, and drop the spares.
+// 'go build' and 'make' touch a program that is up to date. An upgrade would pause every mount.
 func TestAProgramThatIsOnlyTouchedIsNoUpgrade(t *testing.T) {
 	t.Parallel()
 	v := newVictim(t)

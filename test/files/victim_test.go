@@ -33,7 +33,7 @@ func newVictim(t *testing.T, env ...string) *victim {
 	t.Cleanup(func() { _ = os.RemoveAll(home) })                                         // the last heir may be opening its log there, after the last mount has gone
 	v := &victim{t: t, program: filepath.Join(t.TempDir(), "tine"), faults: t.TempDir()} // another program gets a mount process of its own
 	require.NoError(t, os.Symlink(shared.Bin, v.program))
-	v.env = append(os.Environ(), "TINE_FAULT_DIR="+v.faults, "XDG_CACHE_HOME="+home, "TINE_PLANTED_BUGS=audit-journal", "TINE_WAIT_SPARE=0s")
+	v.env = append(os.Environ(), "TINE_FAULT_DIR="+v.faults, "XDG_CACHE_HOME="+home, "TINE_PLANTED_BUGS=audit-journal")
 	v.env = append(v.env, env...)
 	t.Cleanup(func() {
 		slices.Sort(v.pauses)

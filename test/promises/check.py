@@ -179,10 +179,10 @@ def judge(events):
             broke('discard', e, 'answered after its discard')
         if any(ts != [e['want']] for ts in e['got'].values()):
             broke('read', e, f"wrote {e['want']}, read {e['got']}")
-    for e in of['plan answer'] + of['warm answer']:
+    for e in of['plan answer']:
         n[f"{e['k']}s: {e['what']}"] += 1
         if e['got'] != e['want']:
-            broke(e['k'].split()[0], e, f"{e.get('query', e['what'])} gave {[x for x in e['got'] if x not in e['want']][:5]}, and not {[x for x in e['want'] if x not in e['got']][:5]}, or another order")
+            broke('plan', e, f"{e.get('query', e['what'])} gave {[x for x in e['got'] if x not in e['want']][:5]}, and not {[x for x in e['want'] if x not in e['got']][:5]}, or another order")
     n['discards raced by reads'] = sum('guard' not in e for e in of['raced'])
 
     drawn = {}
@@ -258,7 +258,7 @@ def judge(events):
             broke('leak', e, f"{e['when']}, the database servers hold: {left}")
     for work, evidence in {'base': 'put', 'webs': 'web merge', 'ladders': 'ladder', 'appends': 'entries',
                            'parts': 'part merge', 'settings': 'setting', 'migrations': 'migrated', 'git': 'git read', 'moves': 'tree', 'limits': 'allowance',
-                           'checkouts': 'checkout synced', 'counters': 'added', 'large': 'large', 'tills': 'cashed up', 'plans': 'plan answer', 'warm': 'warm answer', 'reverts': 'late revert'}.items():
+                           'checkouts': 'checkout synced', 'counters': 'added', 'large': 'large', 'tills': 'cashed up', 'plans': 'plan answer', 'reverts': 'late revert'}.items():
         if work in of['plan'][0]['work'] and not of[evidence]:
             broke('recovery', of['plan'][0], f'the clients of {work} got nothing done')
     return bad, n, of

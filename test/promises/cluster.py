@@ -10,7 +10,6 @@ import re
 import secrets
 import shutil
 import signal
-import socket
 import ssl
 import subprocess
 import threading
@@ -19,8 +18,6 @@ import urllib.request
 from datetime import datetime
 from pathlib import Path
 
-import outside
-
 # A fault is KIND:VICTIM. The victim is a node, the primary of main or of a row host, one of their standbys, or every server.
 # Or it is two nodes, or both a node and a primary, which can still reach each other.
 KINDS = [f'{kind}:node' for kind in ['kill', 'vanish', 'pause', 'freeze', 'restart', 'empty-disk', 'old-disk', 'partition', 'adrift', 'deaf', 'mute', 'no-database', 'ambush']] + \
@@ -28,7 +25,7 @@ KINDS = [f'{kind}:node' for kind in ['kill', 'vanish', 'pause', 'freeze', 'resta
         ['ambush:main', 'kill:standby', 'kill:all', 'kill:two', 'pause:two', 'kill:both', 'pause:both', 'adrift:both', 'outage:host', 'drain:node']
 # One process of the recorder for each entry. A paused mount holds up any process that has one of its files open and starts a program.
 WORK = {'base': 1, 'webs': 1, 'ladders': 2, 'appends': 1, 'parts': 1, 'settings': 1, 'migrations': 1, 'git': 1, 'moves': 1, 'limits': 1,
-        'checkouts': 1, 'counters': 1, 'large': 1, 'tills': 1, 'plans': 1, 'warm': 1, 'reverts': 1, 'probes': 1, 'mount-probes': 1}
+        'checkouts': 1, 'counters': 1, 'large': 1, 'tills': 1, 'plans': 1, 'reverts': 1, 'probes': 1, 'mount-probes': 1}
 CLIENTS = '10.77.0.254'
 SETTLE_SECONDS, RECLAIM_SECONDS = 180, 90
 BRANCHES_WITH_ROWS = '''
@@ -385,10 +382,6 @@ class Rig:
 
     def recorder(self, options, work, name):
         command = [self.scratch + '/record', '-work', work, '-seed', f'{options.seed} {name}', '-epoch', str(self.epoch), '-out', f'{self.results}/{name}.jsonl']
-        if work == 'warm':  # which cannot see the disks
-            os.mkdir(home := self.scratch + '/outside')
-            env = self.client_env | {'HOME': home, 'TMPDIR': home, 'SSL_CERT_FILE': shutil.copy(self.client_env['SSL_CERT_FILE'], home)}
-            return outside.Recorder(socket.socket(fileno=options.line), [*command, '-dir', home], env, f'{self.results}/{name}.log')
         with open(f'{self.results}/{name}.log', 'w') as log:
             return subprocess.Popen([*command, '-dir', self.disks], env=self.client_env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log)
 

@@ -183,7 +183,6 @@ def corruptions():
     def receipt_lost(ev): some(ev, lambda e: e['k'] == 'cashed up' and len(e['receipts']) > 2)['receipts'].pop(1)
     def session_forgets(ev): some(ev, lambda e: e['k'] == 'sale' and 'has' in e)['has'] += '0'
     def page_skips_a_row(ev): some(ev, lambda e: e['k'] == 'plan answer' and e['got'])['got'].pop()
-    def last_users_file_shows(ev): some(ev, lambda e: e['k'] == 'warm answer')['got'].append('left')
     def late_revert_forgets(ev): some(ev, lambda e: e['k'] == 'late revert' and e['landed'])['got'].pop()
     def not_written_back(ev): ev.append({'k': 'real', 'store': 'files', 'want': {'/a': 'new'}, 'got': {'/a': 'old'}})
 
@@ -194,7 +193,7 @@ def corruptions():
              damaged_file: 'whole', both_land: 'conflict', false_conflict: 'conflict', lost_cell: 'chain', lost_money: 'invariant', own_write_missing: 'read',
              answers_after_discard: 'discard', live_branch_gone: 'discard', repeat_differs: 'once', key_twice: 'keys', append_twice: 'append', torn_append: 'append',
              unsound_answer: 'answer', never_reclaimed: 'leak', never_recovers: 'recovery', unlogged_merge: 'log', logged_twice: 'log', guard_gives_way: 'access',
-             dies_with_its_process: 'heir', receipt_lost: 'lock', session_forgets: 'handover', page_skips_a_row: 'plan', last_users_file_shows: 'warm',
+             dies_with_its_process: 'heir', receipt_lost: 'lock', session_forgets: 'handover', page_skips_a_row: 'plan',
              late_revert_forgets: 'state',
              crashes: 'crash', logs_a_secret: 'secret', hangs: 'hang', rollouts_fail: 'rollouts', slow_recovery: 'time', refuses_unchanged: 'conflict',
              stale_answer: 'state', trigger_runs_twice: 'state', cut_skips_a_step: 'instant', synced_file_lost: 'local',

@@ -156,7 +156,7 @@ func main() {
 	map[string]func(){
 		"base": base, "webs": webs, "ladders": ladders, "appends": appends, "probes": probes, "mount-probes": mountProbes,
 		"parts": parts, "settings": settings, "migrations": migrations, "git": repositories, "moves": moves, "limits": limits,
-		"checkouts": checkouts, "counters": tallies, "large": large, "tills": tills, "plans": plans, "warm": warm, "reverts": reverts,
+		"checkouts": checkouts, "counters": tallies, "large": large, "tills": tills, "plans": plans, "reverts": reverts,
 		"real": writtenBack, "thin": thin, "end": end,
 	}[*work]()
 	outMu.Lock()

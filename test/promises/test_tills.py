@@ -37,7 +37,6 @@ class Tills(Verdicts):
         self.expect([sale(1, session='relayed', had='7 mark 1', has='8 mark 1')], 'handover')
 
     def test_an_answer_is_that_of_the_writers_copy(self) -> None:
-        for promise in 'plan', 'warm':
-            answer = {'k': promise + ' answer', 'what': 'a page', 'want': ['1', '2']}
-            self.expect([answer | {'got': ['1', '2']}])
-            self.expect([answer | {'got': ['2', '1']}], promise)
+        answer = {'k': 'plan answer', 'what': 'a page', 'want': ['1', '2']}
+        self.expect([answer | {'got': ['1', '2']}])
+        self.expect([answer | {'got': ['2', '1']}], 'plan')

@@ -30,9 +30,6 @@ func (ch *Changed[T]) Note(thing T) {
 	ch.due = append(ch.due, thing)
 }
 
-// Due returns the things that have been noted, and not recorded yet.
-func (ch *Changed[T]) Due() []T { return ch.due }
-
 // Record records the things that have been noted.
 func (ch *Changed[T]) Record(l *Log, kind Kind) {
 	if len(ch.due) == 0 {

@@ -33,7 +33,6 @@ type directory struct {
 	browsed bool // a program has read its names
 	// diverged means that the listing which the branch inherits at this path will not do, since the mount may have changed it and forgotten how.
 	diverged bool
-	compared *comparison // see spare.go
 }
 
 // entry is one name. Its cookie is where readdir resumes, so names that come and go do not shift the others.

@@ -30,7 +30,6 @@ const nodeBytes = 160
 // breaks its cut. Its number does, so that the next process does not begin the same hold again.
 type standing struct {
 	owner                    filewire.Owner
-	root                     uint64
 	rest                     filewire.Rest
 	movedBy                  branch.Move
 	room                     room
@@ -41,11 +40,11 @@ type standing struct {
 }
 
 func (t *Tree) standing() standing {
-	return standing{t.owner, t.root.ID, t.rest.count, t.movedBy, t.room, t.sealed, t.earlier, t.hold.number, t.pristine, t.still, t.yielded, t.rootless, t.arriving, t.dropped, t.failure}
+	return standing{t.owner, t.rest.count, t.movedBy, t.room, t.sealed, t.earlier, t.hold.number, t.pristine, t.still, t.yielded, t.rootless, t.arriving, t.dropped, t.failure}
 }
 
 func (s *standing) code(c *journal.Coder) {
-	journal.Ints(c, (*uint64)(&s.owner), &s.root, (*uint64)(&s.rest))
+	journal.Ints(c, (*uint64)(&s.owner), (*uint64)(&s.rest))
 	c.Strings((*string)(&s.movedBy))
 	journal.Ints(c, &s.room.spent, &s.room.allowed, &s.room.spare, &s.sealed, &s.earlier, &s.hold)
 	c.Flags(&s.pristine, &s.still, &s.yielded, &s.room.contents, &s.rootless, &s.arriving)
@@ -177,9 +176,6 @@ func (t *Tree) RecordChanges() {
 	if now := t.standing(); now != t.recorded {
 		t.recorded = now
 		t.journal.Put(standingRecord, t.recorded.code)
-	}
-	for _, n := range t.noted.Due() {
-		n.voidComparisons()
 	}
 	t.noted.Record(t.journal, nodeRecord)
 	if journal.Auditing {

@@ -386,17 +386,15 @@ func (p *passage) preserveRemoved() {
 	p.preserveAll(p.removed)
 }
 
-func (p *passage) note(n *Node) *Outdated { return noteIn(p.outdated, p.Tree, n) }
-
-func noteIn(outdated map[*Node]*Outdated, t *Tree, n *Node) *Outdated {
-	t.noted.Note(n)
+func (p *passage) note(n *Node) *Outdated {
+	p.noted.Note(n)
 	if n.lookups == 0 { // the kernel has nothing of it
 		return &Outdated{}
 	}
-	if outdated[n] == nil {
-		outdated[n] = &Outdated{}
+	if p.outdated[n] == nil {
+		p.outdated[n] = &Outdated{}
 	}
-	return outdated[n]
+	return p.outdated[n]
 }
 
 func (p *passage) noteName(dir *Node, name string) {

@@ -85,7 +85,7 @@ func (t *Tree) Refer(n *Node) {
 // Forget takes back some of them.
 func (t *Tree) Forget(id, count uint64) {
 	n := t.known[id]
-	if n == nil || id == RootID {
+	if n == nil || n == t.root {
 		return
 	}
 	n.lookups -= min(count, n.lookups)

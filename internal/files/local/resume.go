@@ -26,7 +26,7 @@ func Resume(log *journal.Log, caches *filecache.Host, session filewire.Session, 
 	t.owner, t.rest.count, t.movedBy, t.room, t.hold.number = s.owner, s.rest, s.movedBy, s.room, s.hold
 	t.sealed, t.landed, t.earlier = s.sealed, s.sealed-int64(len(t.queue)), s.earlier
 	t.pristine, t.still, t.yielded, t.dropped, t.failure = s.pristine, s.still, s.yielded, s.dropped, s.failure
-	t.rootless, t.arriving, t.resumed = s.rootless, s.arriving, true
+	t.rootless, t.arriving = s.rootless, s.arriving
 	t.diary.partial = true // so git's hook takes no token of the last process's for known
 	r.linkNodes()
 	r.fillBatches()
@@ -104,7 +104,7 @@ func (r *replay) read(kind journal.Kind, c *journal.Coder) {
 
 // linkNodes rebuilds all that follows from the nodes' records. Those that nothing refers to any more are left behind.
 func (r *replay) linkNodes() {
-	r.root = r.nodes[r.recorded.root]
+	r.root = r.nodes[RootID]
 	for _, n := range r.nodes {
 		r.lastID = max(r.lastID, n.ID)
 		r.names += len(n.names)
@@ -188,10 +188,10 @@ func (t *Tree) carryOn() {
 	}
 	time.AfterFunc(orphanGrace, t.guard(p.preserveRemoved))
 	begun := make(chan struct{})
-	t.running.Go(t.guard(func() {
+	go t.guard(func() {
 		t.resettle(unsettled, begun)
 		t.attend()
-	}))
+	})()
 	t.Unlock() // no request may be answered before that has the lock
 	defer t.Lock()
 	<-begun

@@ -52,9 +52,7 @@ type Tree struct {
 	maxPath     int               // in bytes, from its root
 	ctx         context.Context   // ends at Close
 	cancel      func()
-	changed     *sync.Cond     // anything that somebody may be waiting for
-	running     sync.WaitGroup // ship and attend
-	resumed     bool           // from another process
+	changed     *sync.Cond // anything that somebody may be waiting for
 
 	root     *Node
 	lastID   uint64
@@ -92,7 +90,7 @@ type Tree struct {
 	failure error // once the branch is gone or another's, or the mount has ended
 }
 
-// RootID is the ID of the file system's root. That is the tree's too, until Reroot.
+// RootID is the ID of the root.
 const RootID = 1
 
 // ErrSnapshot means that there is nothing to own, since the branch or the credentials allow no write.
@@ -100,19 +98,6 @@ var ErrSnapshot = errors.New("the branch is a snapshot")
 
 // Own takes a branch for an owner that has never had one, and says where for others' errors. Orphans are kept in scratch. The Tree can be used once it is started.
 func Own(ctx context.Context, log *journal.Log, caches *filecache.Host, session filewire.Session, owner filewire.Owner, scratch, where string) (*Tree, error) {
-	t, err := Take(ctx, log, caches, session, owner, scratch, where)
-	if err != nil {
-		return nil, err
-	}
-	t.Lock()
-	defer t.Unlock()
-	t.root.lookups, t.known[RootID] = 1, t.root
-	log.Add(t)
-	return t, nil
-}
-
-// Take is Own for a Tree that will Inherit.
-func Take(ctx context.Context, log *journal.Log, caches *filecache.Host, session filewire.Session, owner filewire.Owner, scratch, where string) (*Tree, error) {
 	cache, stop, err := caches.OpenOwned(ctx, session)
 	if err != nil {
 		return nil, err
@@ -127,7 +112,7 @@ func Take(ctx context.Context, log *journal.Log, caches *filecache.Host, session
 	taken, err := cache.Session.Take(ctx, filewire.TakeRequest{Owner: t.owner, Where: where})
 	if errors.Is(err, branch.ErrMoved) && t.disown() == nil { // it may have been taken, and handed on
 		t.cancel()
-		return Take(ctx, log, caches, session, owner, scratch, where)
+		return Own(ctx, log, caches, session, owner, scratch, where)
 	}
 	if err != nil {
 		t.cancel()
@@ -136,6 +121,10 @@ func Take(ctx context.Context, log *journal.Log, caches *filecache.Host, session
 	t.pristine, t.rootless, t.root = taken.Pristine, taken.Rootless, t.newNode(taken.Root)
 	t.touched = taken.Touched
 	t.room.learn(0, 0, taken.Room)
+	t.root.lookups, t.known[RootID] = 1, t.root
+	t.Lock()
+	defer t.Unlock()
+	log.Add(t)
 	return t, nil
 }
 
@@ -155,16 +144,13 @@ func (t *Tree) Start(kernel Kernel) {
 	defer t.Unlock()
 	t.kernel = kernel
 	t.cache.Broken = t.crash
-	t.running.Go(t.guard(t.ship))
-	if t.resumed {
+	go t.guard(t.ship)()
+	if t.journal.Resumed {
 		t.carryOn()
 	} else {
-		t.running.Go(t.guard(t.attend))
+		go t.guard(t.attend)()
 	}
 }
-
-// AwaitEnd follows Close, and returns once the Tree does nothing more by itself. It is called without the lock.
-func (t *Tree) AwaitEnd() { t.running.Wait() }
 
 // guard is for work that runs in a goroutine of its own.
 func (t *Tree) guard(work func()) func() {

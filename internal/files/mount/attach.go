@@ -23,31 +23,23 @@ func attach(name, dir string, allowOther bool) (int, error) {
 	if err := checkEmpty(dir); err != nil {
 		return 0, err
 	}
+	options := "default_permissions"
+	if allowOther {
+		options += ",allow_other"
+	}
 	if os.Geteuid() != 0 {
-		return attachAsUser(dir, strings.Join(accessOptions(allowOther), ",")+",subtype=tine,fsname="+strings.NewReplacer(`\`, `\\`, ",", `\,`).Replace(name))
+		return attachAsUser(dir, options+",subtype=tine,fsname="+strings.NewReplacer(`\`, `\\`, ",", `\,`).Replace(name))
 	}
 	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, fmt.Errorf("opening /dev/fuse: %w; a mount needs FUSE, and a container needs --device /dev/fuse", err)
 	}
-	options := strings.Join(append(rootOptions(allowOther), fmt.Sprint("fd=", fd)), ",")
+	options += fmt.Sprintf(",fd=%d,rootmode=40000,user_id=0,group_id=%d", fd, os.Getegid())
 	if err := unix.Mount(name, dir, "fuse.tine", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, options); err != nil {
 		_ = unix.Close(fd)
 		return 0, fmt.Errorf("mounting %s: %w; a container needs --cap-add SYS_ADMIN", dir, err)
 	}
 	return fd, nil
-}
-
-func accessOptions(allowOther bool) []string {
-	if allowOther {
-		return []string{"default_permissions", "allow_other"}
-	}
-	return []string{"default_permissions"}
-}
-
-// rootOptions adds those that fusermount3 would.
-func rootOptions(allowOther bool) []string {
-	return append(accessOptions(allowOther), "rootmode=40000", "user_id=0", fmt.Sprint("group_id=", os.Getegid()))
 }
 
 // givenDevice reports whether a mount point names an open descriptor, as it may for libfuse.

@@ -49,27 +49,21 @@ type handed struct {
 	Request
 	Device uint64 // the number of its file system
 	Key    uint64 // random, so that a process which has taken the mount over knows it when it is handed over again
-	Group  int    // the caller's, which the kernel admits
-	Lobby  bool   // the caller will attach Top, and not the file system's root
-	Top    string // which the mount process chooses; empty for that root after all
 }
 
 // message is all that a caller says to the mount process.
 type message struct {
 	handed
-	Verb  verb
-	Spare bool // the device is the one that spareVerb has brought
+	Verb verb
 }
 
 type verb int
 
 const (
-	mountVerb    verb = iota // serve the device that comes with this
-	joinVerb                 // let me use the branch's local mount; if it has none, as mountVerb if a device comes with this
-	partVerb                 // I have finished with this mount
-	expectVerb               // I am about to make this directory; remove it if I die
-	spareVerb                // send me the device of a warm mount, if you have one for me
-	attachedVerb             // I have attached the top
+	mountVerb  verb = iota // serve the device that comes with this
+	joinVerb               // let me use the branch's local mount; if it has none, as mountVerb if a device comes with this
+	partVerb               // I have finished with this mount
+	expectVerb             // I am about to make this directory; remove it if I die
 )
 
 const noDevice = -1
@@ -80,10 +74,6 @@ type reply struct {
 	Joined *handed // the mount to use in place of the caller's own
 	Stays  bool    // after partVerb
 	Full   bool    // the Error is that this process has no room
-	Cold   bool    // or that the spare will not do
-	Top    string  // as in handed
-
-	device int // that came with it
 }
 
 // Mount mounts a branch, and hands it to the process that serves all of this
@@ -91,7 +81,7 @@ type reply struct {
 // the tine binary, with env. The caller makes the mount itself, so it appears in
 // the caller's mount namespace and the process needs no rights.
 func Mount(ctx context.Context, program string, env []string, r Request) (*Mounted, error) {
-	m := message{handed: handed{Request: r, Key: filewire.NewSecret()}, Verb: mountVerb}
+	m := message{handed{Request: r, Key: filewire.NewSecret()}, mountVerb}
 	all, err := processesOf(program, env, r)
 	if err != nil {
 		return nil, err
@@ -115,16 +105,7 @@ func (all *processes) socket(i int) *net.UnixAddr {
 }
 
 // handOver makes a message's mount, completes the message, and sends both to the first process that has room. It returns that one's socket.
-// If the answer is to join another mount, none is left.
 func (all *processes) handOver(ctx context.Context, r *message) (*reply, *net.UnixAddr, error) {
-	if err := r.prepare(); err != nil {
-		return nil, nil, err
-	}
-	if _, given := givenDevice(r.Dir); r.Local && !given && canPool() {
-		if answer, server, err := all.handOverWarm(ctx, r); !errors.Is(err, errCold) {
-			return answer, server, err
-		}
-	}
 	fd, err := r.attach()
 	if err != nil {
 		return nil, nil, err
@@ -132,19 +113,13 @@ func (all *processes) handOver(ctx context.Context, r *message) (*reply, *net.Un
 	defer unix.Close(fd)
 	r.Device = kernel.DeviceAt(unix.AT_FDCWD, r.Dir)
 	fault.Point("mount.attached")
-	answer, server, err := all.send(ctx, *r, fd)
-	if err != nil || answer.Joined != nil {
-		err = errors.Join(err, detach(r.Dir))
-	}
-	return answer, server, err
-}
-
-// send is call for the first process that has room.
-func (all *processes) send(ctx context.Context, r message, fd int) (*reply, *net.UnixAddr, error) {
 	for i := 0; ; i++ {
-		answer, err := all.call(ctx, i, r, fd)
-		if err == nil || answer == nil || !answer.Full || i == maxProcesses-1 {
-			return answer, all.socket(i), err
+		answer, err := all.call(ctx, i, *r, fd)
+		if err == nil {
+			return answer, all.socket(i), nil
+		}
+		if answer == nil || !answer.Full || i == maxProcesses-1 {
+			return nil, nil, errors.Join(err, detach(r.Dir))
 		}
 	}
 }
@@ -225,11 +200,11 @@ func exchange(ctx context.Context, addr *net.UnixAddr, r message, fd int) (*repl
 		return nil, err
 	}
 	packet = make([]byte, maxMessage)
-	var answer reply
-	var n int
-	if n, answer.device, err = receiveDevice(conn, packet); err != nil {
+	n, err := conn.Read(packet)
+	if err != nil {
 		return nil, err
 	}
+	var answer reply
 	if err := json.Unmarshal(packet[:n], &answer); err != nil {
 		return nil, err
 	}

@@ -68,19 +68,13 @@ func paceCollector(live, budget int64, percent int) {
 // shed has mounts forget about so many bytes' worth of files.
 func (s *server) shed(bytes int64) {
 	const fileBytes, fewFiles, patience = 500, 1000, 2 * time.Second
-	wanted := bytes
-	s.pool.drop(func(sp *spare) bool {
-		needed := bytes > 0
-		bytes -= int64(sp.files) * fileBytes
-		return needed
-	})
 	remembered := map[served]int{}
 	for _, m := range s.lodgings.served() {
 		if files := m.Remembered(); files > fewFiles {
 			remembered[m] = files
 		}
 	}
-	if len(remembered) == 0 && bytes == wanted {
+	if len(remembered) == 0 {
 		return
 	}
 	var shedding sync.WaitGroup

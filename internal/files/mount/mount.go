@@ -32,10 +32,6 @@ type Request struct {
 	Local bool
 	// Temporary has the mount process unmount and remove Dir if the caller dies.
 	Temporary bool
-	// Parent is the id of the branch's, if that is known. A local mount then goes on from a sibling's, if it can.
-	Parent uint64
-	// Confined is the caller's word that all who use the mount will have ended when it is unmounted.
-	Confined bool
 	// Scratch is where files that have no name are kept. Mounting sets it to the caller's temporary directory.
 	Scratch string
 }
@@ -44,38 +40,25 @@ func (r *Request) session() filewire.Session {
 	return filewire.Open(r.Doors.File, r.Doors.TLS, r.Credentials.User, r.Credentials.Secret)
 }
 
-// prepare completes the request, and makes its directory.
-func (r *Request) prepare() (err error) {
-	if _, given := givenDevice(r.Dir); given {
+func (r *Request) attach() (fd int, err error) {
+	if given, ok := givenDevice(r.Dir); ok {
 		r.chooseScratch()
-		return nil
+		return adopt(given)
 	}
 	if r.Dir, err = filepath.Abs(r.Dir); err != nil {
-		return err
+		return 0, err
 	}
 	if err := checkPlace(r.Dir); err != nil {
-		return err
+		return 0, err
 	}
 	r.chooseScratch()
 	// If this fails, attach has the better explanation.
 	_ = os.MkdirAll(r.Dir, 0o777) //nolint:gosec // as mkdir does, less the umask
-	return nil
-}
-
-// attach follows prepare.
-func (r *Request) attach() (fd int, err error) {
-	if given, ok := givenDevice(r.Dir); ok {
-		return adopt(given)
-	}
 	source := r.Branch
 	if r.Local {
 		source += localMark
 	}
-	return attach(source, r.Dir, r.letsOthersIn())
-}
-
-func (r *Request) letsOthersIn() bool {
-	return r.AllowOther || r.Owner != nil && int(r.Owner.UID) != os.Geteuid()
+	return attach(source, r.Dir, r.AllowOther || r.Owner != nil && int(r.Owner.UID) != os.Geteuid())
 }
 
 // chooseScratch keeps the mount process from using a mount of its own.
@@ -92,16 +75,13 @@ const lastUse = 5 * time.Second
 // Serve mounts a branch, calls ready, and serves it from this process until it is
 // unmounted. The end of ctx unmounts it. The process must not use the mount itself.
 func (h *Host) Serve(ctx context.Context, r Request, ready func()) error {
-	if err := r.prepare(); err != nil {
-		return err
-	}
 	fd, err := r.attach()
 	if err != nil {
 		return err
 	}
 	share := h.unjournalled(fd)
 	defer share.close()
-	m, err := h.open(ctx, &handed{Request: r, Device: kernel.DeviceAt(unix.AT_FDCWD, r.Dir), Key: filewire.NewSecret()}, share, new(journal.Log), nil)
+	m, err := h.open(ctx, &handed{r, kernel.DeviceAt(unix.AT_FDCWD, r.Dir), filewire.NewSecret()}, share, new(journal.Log))
 	if err != nil {
 		return errors.Join(err, detach(r.Dir))
 	}

@@ -117,11 +117,11 @@ func (h *Host) Succeed(ctx context.Context, left Inheritance) error {
 	var lodgings []*lodging
 	for slot := range files {
 		l, err := s.relodge(slot, left[heir.Key{Slot: slot}], files[slot])
-		if err == nil {
-			lodgings = append(lodgings, l)
-		} else if len(left[heir.Key{Slot: slot}].Note) > 0 { // or it was a spare, or was being opened
+		if err != nil {
 			slog.Error("cannot take a mount over", "branch", l.Branch, "error", err)
+			continue
 		}
+		lodgings = append(lodgings, l)
 	}
 	s.store.Settle()
 	slog.Warn("taking over from a mount process that has ended", "mounts", len(lodgings), "pid", os.Getpid())
@@ -165,7 +165,7 @@ func (s *server) resume(ctx context.Context, l *lodging, read func()) {
 	var m served
 	if err := mishap.Contain(func() (err error) {
 		defer read()
-		m, err = s.openLodging(ctx, l)
+		m, err = s.open(ctx, &l.handed, l.share, l.journal)
 		return err
 	}); err != nil {
 		slog.Error("cannot take a mount over", "branch", l.Branch, "error", err)

@@ -25,20 +25,17 @@ const tenantPoll = 250 * time.Millisecond
 // A temporary mount ends with its last tenant, who unmounts it. If that one dies first, the mount process does.
 type lodging struct {
 	terms
-	mount    served // nil while it is being opened
-	share    *share
-	journal  *journal.Log
-	evicting sync.WaitGroup
+	mount   served // nil while it is being opened
+	share   *share
+	journal *journal.Log
 }
 
 // terms is what the process's heir knows of a lodging.
 type terms struct {
 	handed
-	Since    int64  // when it was added, in Unix nanoseconds
-	Tick     uint64 // likewise, by kernel.Ticks
-	Tenants  map[int]bool
-	Attached bool // its caller has said so, if it has a Lobby
-	Ending   bool // it takes no more tenants
+	Since   int64 // when it was added, in Unix nanoseconds
+	Tenants map[int]bool
+	Ending  bool // it takes no more tenants
 }
 
 // publish follows each change of the terms.
@@ -61,27 +58,14 @@ type lodgings struct {
 func (ls *lodgings) add(l *lodging, m served, pid int) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	l.mount = m
-	ls.let(l, pid)
-}
-
-// relet is add for a spare.
-func (ls *lodgings) relet(l *lodging, r *handed, pid int) {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	l.handed = *r
-	ls.let(l, pid)
-}
-
-func (ls *lodgings) let(l *lodging, pid int) {
-	l.Since, l.Tick, l.Tenants = time.Now().UnixNano(), kernel.Ticks(), map[int]bool{}
+	l.mount, l.Since, l.Tenants = m, time.Now().UnixNano(), map[int]bool{}
 	ls.byKey[l.Key] = l
 	defer l.publish()
 	if l.Temporary && pid != 0 {
 		l.Tenants[pid], ls.all[l] = true, true
 	}
-	if m, owns := l.mount.(*localfs.FS); owns {
-		ls.local[l.Credentials], l.Top = l, m.Top()
+	if _, owns := m.(*localfs.FS); owns {
+		ls.local[l.Credentials] = l
 	} else if ls.local[l.Credentials] == l { // a snapshot's
 		delete(ls.local, l.Credentials)
 	}
@@ -109,33 +93,6 @@ func (ls *lodgings) has(key uint64) bool {
 	return ls.byKey[key] != nil
 }
 
-func (ls *lodgings) topOf(key uint64) string {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	if l := ls.byKey[key]; l != nil {
-		return l.Top
-	}
-	return ""
-}
-
-// termsOf also returns the mount, if that is local.
-func (ls *lodgings) termsOf(l *lodging) (terms, *localfs.FS) {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	m, _ := l.mount.(*localfs.FS)
-	return l.terms, m
-}
-
-// retire ends a lodging's terms, and leaves its mount to become a spare. An heir will not take that over.
-func (ls *lodgings) retire(l *lodging) {
-	defer l.evicting.Wait()
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	ls.forget(l)
-	l.terms = terms{}
-	l.share.estate.Annotate(heir.Key{Slot: l.share.slot}, nil)
-}
-
 // remove follows the end of a mount, or of an attempt to open one.
 func (ls *lodgings) remove(l *lodging) {
 	if l.share != nil {
@@ -144,10 +101,6 @@ func (ls *lodgings) remove(l *lodging) {
 	}
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	ls.forget(l)
-}
-
-func (ls *lodgings) forget(l *lodging) {
 	delete(ls.all, l)
 	if l.share != nil || ls.byKey[l.Key] == nil { // or it was only a message about a mount
 		ls.vacate(l.Key)
@@ -182,7 +135,7 @@ func (ls *lodgings) tryJoin(own *lodging, pid int, brought bool) (joined *lodgin
 			ls.local[own.Credentials] = own
 		}
 		return nil, true
-	case l.mount == nil || l.Ending || l.isArriving():
+	case l.mount == nil || l.Ending:
 		return nil, false
 	case !l.serves(&own.Request): // so the caller's own mount is refused, with the place of this one
 		return nil, true
@@ -190,21 +143,6 @@ func (ls *lodgings) tryJoin(own *lodging, pid int, brought bool) (joined *lodgin
 	l.Tenants[pid], ls.all[l] = true, true
 	l.publish()
 	return l, true
-}
-
-// isArriving reports whether the mount may not be at its directory yet. Its caller may die before it says so, which ends only a temporary one.
-func (l *lodging) isArriving() bool {
-	const attachWait = 5 * time.Second
-	return l.Lobby && !l.Attached && (l.Temporary || time.Since(time.Unix(0, l.Since)) < attachWait)
-}
-
-func (ls *lodgings) noteAttached(key uint64) {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	if l := ls.byKey[key]; l != nil {
-		l.Attached = true
-		l.publish()
-	}
 }
 
 // serves reports whether the mount shows its files as a request wants them.
@@ -246,8 +184,7 @@ func (ls *lodgings) watch(ctx context.Context) {
 			if l.Temporary {
 				l.Ending = true
 				ls.vacate(l.Key) // another mount namespace may keep the mount itself for long
-				m, at := l.mount, l.handed
-				l.evicting.Go(func() { _ = mishap.Run(func() { evict(m, &at) }) })
+				go func() { _ = mishap.Run(l.evict) }()
 			}
 		}
 		ls.mu.Unlock()
@@ -282,11 +219,11 @@ func hasEnded(pid int) bool {
 }
 
 // evict leaves the directory alone if the tenant unmounted it, and something else is there now.
-func evict(mount served, at *handed) {
-	if m, ok := mount.(*localfs.FS); ok {
+func (l *lodging) evict() {
+	if m, ok := l.mount.(*localfs.FS); ok {
 		m.Leave() // what its command left running may keep the mount for ever
 	}
-	if kernel.DeviceAt(unix.AT_FDCWD, at.Dir) == at.Device && detach(at.Dir) == nil {
-		_ = unix.Rmdir(at.Dir)
+	if kernel.DeviceAt(unix.AT_FDCWD, l.Dir) == l.Device && detach(l.Dir) == nil {
+		_ = unix.Rmdir(l.Dir)
 	}
 }

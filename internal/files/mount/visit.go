@@ -41,7 +41,7 @@ func Enter(ctx context.Context, program string, env []string, r Request) (_ *Vis
 	defer cancel()
 	for i := 0; r.Local && i < maxProcesses; i++ {
 		v.server = all.socket(i)
-		if answer, err := say(asking, v.server, message{handed: handed{Request: r}, Verb: joinVerb}); err == nil && answer.Joined != nil {
+		if answer, err := v.say(asking, message{handed{Request: r}, joinVerb}); err == nil && answer.Joined != nil {
 			return v.joined(answer.Joined)
 		}
 	}
@@ -50,7 +50,7 @@ func Enter(ctx context.Context, program string, env []string, r Request) (_ *Vis
 		return nil, err
 	}
 	r.Dir = dir
-	own := message{handed: handed{Request: r, Key: filewire.NewSecret()}, Verb: expectVerb}
+	own := message{handed{Request: r, Key: filewire.NewSecret()}, expectVerb}
 	if answer, err := all.call(ctx, 0, own, noDevice); answer == nil {
 		return nil, err
 	}
@@ -70,6 +70,9 @@ func Enter(ctx context.Context, program string, env []string, r Request) (_ *Vis
 	}
 	defer os.Remove(dir)
 	if err != nil {
+		return nil, err
+	}
+	if err := detach(own.Dir); err != nil {
 		return nil, err
 	}
 	return v.joined(answer.Joined)
@@ -113,7 +116,7 @@ func (v *Visit) Leave() (err error) {
 
 // part reports whether others still use the mount. Nobody can, if its process has died.
 func (v *Visit) part() (stays bool) {
-	answer, err := say(context.Background(), v.server, message{handed: v.handed, Verb: partVerb})
+	answer, err := v.say(context.Background(), message{v.handed, partVerb})
 	if err != nil { // if it lives, it will notice this process's end
 		return !errors.Is(err, unix.ECONNREFUSED)
 	}
@@ -121,9 +124,9 @@ func (v *Visit) part() (stays bool) {
 }
 
 // say is exchange with a process that is running, or is being succeeded.
-func say(ctx context.Context, server *net.UnixAddr, r message) (*reply, error) {
+func (v *Visit) say(ctx context.Context, r message) (*reply, error) {
 	for pause := time.Millisecond; ; pause = min(2*pause, maxPause) {
-		if answer, err := exchange(ctx, server, r, noDevice); !passing(err) || !retry.Sleep(ctx, pause) {
+		if answer, err := exchange(ctx, v.server, r, noDevice); !passing(err) || !retry.Sleep(ctx, pause) {
 			return answer, err
 		}
 	}

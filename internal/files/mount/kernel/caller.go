@@ -38,16 +38,6 @@ func InFault(thread uint32) bool {
 	}
 }
 
-// Tick is that in which /proc counts, on every Linux.
-const Tick = 10 * time.Millisecond
-
-// Ticks is the clock by which /proc tells when a process started.
-func Ticks() uint64 {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // which every kernel with FUSE has
-	return uint64(time.Duration(now.Nano()) / Tick)
-}
-
 // GitStart returns when a thread of git's started, in clock ticks since boot. It returns zero for any other, or if /proc does not let this process know.
 func GitStart(thread uint32) uint64 {
 	if process, err := procfs.NewProc(int(thread)); err == nil {

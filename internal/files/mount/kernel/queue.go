@@ -1,8 +1,10 @@
 package kernel
 
 import (
+	"cmp"
 	"errors"
 	"os"
+	"strconv"
 	"sync"
 	"time"
 	"unsafe"
@@ -136,6 +138,21 @@ func (s *storm) note(found bool) {
 	case s.idle == 0:
 		s.idle = time.Since(started)
 	}
+}
+
+// MountAgain returns the root of another mount of the file system, which is in no namespace and ends when it is closed. It takes root, and Linux 5.15.
+func (q *Queue) MountAgain() (root int, err error) {
+	config, err := unix.Fsopen("fuse", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(config)
+	if err := q.slowly(func(fd int) error {
+		return cmp.Or(unix.FsconfigSetString(config, "fd", strconv.Itoa(fd)), unix.FsconfigCreate(config))
+	}); err != nil {
+		return 0, err
+	}
+	return unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV|unix.MOUNT_ATTR_NOATIME)
 }
 
 // DeviceAt returns the number of the file system that holds dir, without asking it, or zero.

@@ -28,9 +28,6 @@ func (*FS) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSY
 func (m *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
 	n, off := m.tree.Node(in.NodeId), int64(in.Offset)
 	m.guide.unread = 0
-	if off == 0 {
-		m.noteRead(n)
-	}
 	if end := off + int64(len(buf)); len(buf) >= filecache.SmallFile { // the kernel is reading ahead
 		m.tree.Prefetch(n, end, end+min(end, aheadBytes))
 	}
@@ -121,8 +118,8 @@ func (m *FS) awaitPagedWrites() {
 // WriteBack implements local.Kernel. The kernel does not say which files are mapped, so a scout calls
 // syncfs. If none can, all pages are dropped, which is slower and writes the changed ones first.
 func (m *FS) WriteBack() {
-	m.Lock()
-	defer m.Unlock()
+	m.tree.Lock()
+	defer m.tree.Unlock()
 	if !m.paged {
 		return
 	}
@@ -144,7 +141,7 @@ func (m *FS) WriteBack() {
 }
 
 func (m *FS) unlocked(slow func()) {
-	m.Unlock()
-	defer m.Lock()
+	m.tree.Unlock()
+	defer m.tree.Lock()
 	m.device.Away(slow)
 }

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/files/journal"
 	"github.com/tinedb/tine/internal/files/local"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
 	"github.com/tinedb/tine/internal/files/mount/scout"
@@ -30,23 +28,14 @@ import (
 // attributes and pages for ever, grants locks by itself, and opens and closes files without a request.
 type FS struct {
 	fuse.RawFileSystem
-	sync.Locker // the journal, which the device holds for each request
-	journal     *journal.Log
-	tree        *local.Tree // of the present branch; see spare.go
-	host        *setup.Host
-	users       kernel.Users
-	device      *kernel.Device
-	relisting   relisting
-	guide       guide
-	lost        atomic.Bool // the branch is no longer this mount's
-
-	top     atomic.Uint64         // the ID of the tree's root
-	left    func(anchor *os.File) // as in setup.Mount
-	vacant  atomic.Bool           // it is a spare, in which scouts may look around
-	parting atomic.Bool           // the branch is being given up, and the kernel may keep its names for the next
+	tree   *local.Tree // whose lock the device holds for each request
+	host   *setup.Host
+	users  kernel.Users
+	device *kernel.Device
+	guide  guide
+	lost   atomic.Bool // the branch is no longer this mount's
 
 	session filewire.Session
-	ended   bool              // Serve has returned, or is about to
 	unread  map[uint64]string // answers to askChanges, by the number of the question
 
 	retrying map[uint32]bool // threads whose changes a move has refused; nil once its notices are sent
@@ -76,14 +65,14 @@ var localOptions = fuse.MountOptions{
 
 // Open takes a branch, and readies it to be served on a FUSE device.
 func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
-	m := &FS{RawFileSystem: fuse.NewDefaultRawFileSystem(), Locker: r.Journal, journal: r.Journal, host: r.Host, users: r.Users, left: r.Left}
-	m.session, m.guide = r.Session, guide{at: &r.Place}
+	m := &FS{RawFileSystem: fuse.NewDefaultRawFileSystem(), host: r.Host, users: r.Users, session: r.Session, guide: guide{at: &r.Place}}
 	m.noticed = map[*local.Node]*atomic.Pointer[time.Time]{}
 	m.passed = map[uint64]filewire.Write{}
 	m.replacedIndexes = map[uint64]uint64{}
 	if !r.Journal.Resumed {
+		machine, _ := os.Hostname()
 		var err error
-		m.tree, err = local.Own(ctx, r.Journal, r.Host.Caches, r.Session, filewire.Owner(r.Key), r.Scratch, where(r))
+		m.tree, err = local.Own(ctx, r.Journal, r.Host.Caches, r.Session, filewire.Owner(r.Key), r.Scratch, fmt.Sprintf("%.64s:%.400s", machine, r.Place.Dir))
 		if err != nil {
 			return nil, err
 		}
@@ -95,21 +84,13 @@ func Open(ctx context.Context, r *setup.Mount) (*FS, error) {
 	return m, nil
 }
 
-func where(r *setup.Mount) string {
-	machine, _ := os.Hostname()
-	return fmt.Sprintf("%.64s:%.400s", machine, r.Place.Dir)
-}
-
 func (m *FS) connect(r *setup.Mount) (err error) {
 	r.Journal.Lock()
 	defer r.Journal.Unlock()
 	if r.Journal.Resumed {
 		m.tree = local.Resume(r.Journal, r.Host.Caches, r.Session, r.Scratch)
 		m.paged = true
-	} else if r.Lobby {
-		m.tree.Reroot()
 	}
-	m.top.Store(m.tree.Root().ID)
 	m.device, err = kernel.NewDevice(r.Device, r.Heir, m, r.Journal, &m.session, func() {}, localOptions)
 	return err
 }
@@ -118,11 +99,10 @@ func (m *FS) connect(r *setup.Mount) (err error) {
 func (m *FS) Serve(ctx context.Context) error {
 	defer m.device.Close()
 	m.device.Serve()
-	m.Lock()
-	m.guide.at, m.ended = nil, true
-	tree := m.tree
-	m.Unlock()
-	if err := tree.Close(ctx); err != nil {
+	m.tree.Lock()
+	m.guide.at = nil
+	m.tree.Unlock()
+	if err := m.tree.Close(ctx); err != nil {
 		return fmt.Errorf("the local mount's last changes were not sent: %w", err)
 	}
 	return nil
@@ -131,9 +111,7 @@ func (m *FS) Serve(ctx context.Context) error {
 // Abandon stops serving a branch that is still mounted. Every call that reaches the mount then fails.
 func (m *FS) Abandon() {
 	const lastWrites = 10 * time.Second // for which mappings' pages wait for a rebase
-	var stop func()
-	m.locked(func() { stop = m.tree.StopWaiting })
-	defer time.AfterFunc(lastWrites, stop).Stop()
+	defer time.AfterFunc(lastWrites, m.tree.StopWaiting).Stop()
 	m.WriteBack()
 	m.Lost()
 	m.device.Close()
@@ -142,9 +120,9 @@ func (m *FS) Abandon() {
 // Leave sends every change and gives the branch up, while the mount may still be in use.
 func (m *FS) Leave() {
 	m.WriteBack()
-	m.Lock()
-	defer m.Unlock()
-	_ = m.leave() // Close tries again
+	m.tree.Lock()
+	defer m.tree.Unlock()
+	_ = m.tree.Leave() // Close tries again
 }
 
 // Away implements local.Kernel.
@@ -153,11 +131,8 @@ func (m *FS) Away(slow func()) { m.device.Away(slow) }
 // Lost implements local.Kernel. Without the root's attributes, no path into the mount can be followed.
 func (m *FS) Lost() {
 	m.lost.Store(true)
-	m.vacant.Store(false)
-	if !m.parting.Load() {
-		_ = m.device.ForgetNames()
-	}
-	_ = m.device.ForgetAttributes(m.top.Load())
+	_ = m.device.ForgetNames()
+	_ = m.device.ForgetAttributes(local.RootID)
 }
 
 func (m *FS) status(err error) fuse.Status { return kernel.StatusOf(err, &m.session) }
@@ -184,9 +159,6 @@ func (m *FS) introduce(n *local.Node, out *fuse.EntryOut) {
 }
 
 func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	if m.isLobby(in.NodeId) {
-		return m.lookupTop(name, out)
-	}
 	defer m.awaitOldPages()
 	dir := m.tree.Node(in.NodeId)
 	n, err := m.tree.Lookup(dir, name)
@@ -194,7 +166,7 @@ func (m *FS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse
 		n, err = m.tree.Lookup(dir, name)
 	}
 	if err == nil {
-		err = m.gone()
+		err = m.tree.Gone()
 	}
 	if err != nil {
 		return m.status(err)
@@ -219,11 +191,7 @@ func (m *FS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) f
 	}
 	out.SetTimeout(kernel.Forever)
 	m.describe(n, &out.Attr)
-	if m.isLobby(in.NodeId) {
-		out.Nlink = 1
-		return fuse.OK
-	}
-	return m.changeStatus(&in.InHeader, cmp.Or(m.gone(), err))
+	return m.changeStatus(&in.InHeader, cmp.Or(m.tree.Gone(), err))
 }
 
 func (m *FS) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -321,9 +289,6 @@ func (*FS) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { r
 func (m *FS) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	defer m.awaitOldPages()
 	dir := m.tree.Node(in.NodeId)
-	if dir.Links == 0 && m.tree.Gone() != nil { // it may be the root that was
-		return m.status(m.tree.Gone())
-	}
 	parent := dir.Parent()
 	if parent == nil {
 		parent = dir
@@ -378,7 +343,7 @@ func (m *FS) acknowledge(question string) error {
 	m.unlocked(m.WriteBack)
 	switch question {
 	case kernel.AskLeave:
-		return m.leave()
+		return m.tree.Leave()
 	case kernel.AskSent:
 		return m.tree.Sent()
 	}

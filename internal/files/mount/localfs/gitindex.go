@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tinedb/tine/internal/files/local"
 	"github.com/tinedb/tine/internal/files/mount/kernel"
 )
@@ -15,8 +17,16 @@ import (
 
 const (
 	gitIndexLock = "index.lock"
-	gitHeadLock  = "HEAD.lock" // which git reset takes only after it has let go of the index
+	gitHeadLock  = "HEAD.lock"           // which git reset takes only after it has let go of the index
+	tick         = 10 * time.Millisecond // in which /proc counts, on every Linux
 )
+
+// ticksSinceBoot is the clock by which /proc tells when a process started.
+func ticksSinceBoot() uint64 {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // which every kernel with FUSE has
+	return uint64(time.Duration(now.Nano()) / tick)
+}
 
 // noteIndexes records the git directories whose index a move has changed, and returns them.
 func (m *FS) noteIndexes(outdated map[*local.Node]*local.Outdated) (dirs []uint64) {
@@ -28,7 +38,7 @@ func (m *FS) noteIndexes(outdated map[*local.Node]*local.Outdated) (dirs []uint6
 			continue
 		}
 		if strings.Contains(dir.Path()+"/", ".git/") {
-			dirs, m.replacedIndexes[dir.ID] = append(dirs, dir.ID), kernel.Ticks()
+			dirs, m.replacedIndexes[dir.ID] = append(dirs, dir.ID), ticksSinceBoot()
 		}
 	}
 	return dirs
@@ -38,10 +48,10 @@ func (m *FS) noteIndexes(outdated map[*local.Node]*local.Outdated) (dirs []uint6
 // returns in a later tick, so that a git which is run once the move has ended is not refused.
 func (m *FS) confirmIndexes(dirs []uint64) {
 	for _, dir := range dirs {
-		m.replacedIndexes[dir] = kernel.Ticks()
+		m.replacedIndexes[dir] = ticksSinceBoot()
 	}
 	if dirs != nil {
-		m.unlocked(func() { time.Sleep(kernel.Tick) })
+		m.unlocked(func() { time.Sleep(tick) })
 	}
 }
 

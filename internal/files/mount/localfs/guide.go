@@ -55,8 +55,8 @@ func (m *FS) awaitScout(dir, n *local.Node) bool {
 func (m *FS) sendScout(dir *local.Node, path string) {
 	g, arrived := &m.guide, make(chan struct{})
 	dir.Marked = m.host.Scouts.Send(scout.List, g.at, path, listingSize, func(found bool) {
-		m.Lock()
-		defer m.Unlock()
+		m.tree.Lock()
+		defer m.tree.Unlock()
 		if !found {
 			g.at = nil
 		}

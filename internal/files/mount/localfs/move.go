@@ -71,8 +71,8 @@ func (m *FS) inShares(nodes []*local.Node, send func(*local.Node)) {
 }
 
 func (m *FS) locked(work func()) {
-	m.Lock()
-	defer m.Unlock()
+	m.tree.Lock()
+	defer m.tree.Unlock()
 	work()
 }
 

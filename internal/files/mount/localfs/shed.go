@@ -2,8 +2,8 @@ package localfs
 
 // Remembered is about how many files the mount keeps in memory. It takes the lock itself.
 func (m *FS) Remembered() int {
-	m.Lock()
-	defer m.Unlock()
+	m.tree.Lock()
+	defer m.tree.Unlock()
 	return m.tree.Names()
 }
 

@@ -52,7 +52,7 @@ func (m *FS) runWatch(w *watch, n *local.Node, fence sqlite.Fence, at *scout.Pla
 		noting.Go(func() { m.locked(step) })
 	}
 	var quiet bool
-	scout.ReachTop(m.device, m.Top(), at, func(at *scout.Place) bool {
+	scout.Reach(m.device, at, func(at *scout.Place) bool {
 		quiet = m.host.Watchers.Follow(errand, at, path, reached)
 		return quiet || w.opened.Load()
 	})
@@ -88,7 +88,7 @@ func (m *FS) IsLocked(database *local.Node) (locked bool) {
 	defer cancel()
 	at, path := m.guide.at, database.Path()
 	m.unlocked(func() {
-		locked = scout.ReachTop(m.device, m.Top(), at, func(at *scout.Place) bool { return m.host.Watchers.Run(ctx, scout.Locked, at, path) })
+		locked = scout.Reach(m.device, at, func(at *scout.Place) bool { return m.host.Watchers.Run(ctx, scout.Locked, at, path) })
 	})
 	return locked
 }

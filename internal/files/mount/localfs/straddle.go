@@ -30,7 +30,7 @@ func (m *FS) awaitOverwrite(n *local.Node) {
 	var reached atomic.Pointer[time.Time]
 	at, path, sent := m.guide.at, n.Path(), time.Now()
 	go m.device.Guarded(func() {
-		rearmed := scout.ReachTop(m.device, m.Top(), at, func(at *scout.Place) bool {
+		rearmed := scout.Reach(m.device, at, func(at *scout.Place) bool {
 			return m.host.Probes.Follow(scout.Rearm, at, path, func() { reached.Store(new(time.Now())) })
 		})
 		m.locked(func() {

@@ -28,9 +28,3 @@ func learnSize(file int) bool {
 	}
 	return false
 }
-
-// isRemounted reports whether a file system may have been given an option that no mount is made with.
-func isRemounted(dir int) bool {
-	var stat unix.Statfs_t
-	return unix.Fstatfs(dir, &stat) != nil || stat.Flags&(unix.ST_RDONLY|unix.ST_SYNCHRONOUS|unix.ST_MANDLOCK) != 0
-}

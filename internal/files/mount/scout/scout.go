@@ -34,7 +34,6 @@ const (
 	// Late is how long anything else is.
 	Late = 2 * time.Second
 
-	relistSize   = 32 << 10
 	scoutThreads = 8
 	maxErrands   = 64
 	// An errand is its number, a file system's number, a buffer's size, its kind, a mount point, a zero and a path.
@@ -57,9 +56,7 @@ type Errand uint64
 
 // The errands.
 const (
-	List    Errand = iota
-	ListAll        // and report only then. It counts as found only if the file system's options are as they were made.
-	Relist         // likewise, and have the kernel keep the directory's attributes
+	List Errand = iota
 	Sync
 	Lock  // at a file, and reported twice
 	Size  // at a file
@@ -273,17 +270,6 @@ func runErrands(conn int) error {
 		switch kind {
 		case List:
 			listFiles(dir, entries[:min(word(2), kernel.MaxTransfer)], back)
-		case Relist:
-			listFiles(dir, entries[:relistSize], func() {})
-			back()
-		case ListAll:
-			for n := 1; n > 0; {
-				n, _ = unix.Getdents(dir, entries)
-			}
-			if isRemounted(dir) {
-				found = 0
-			}
-			back()
 		case Sync:
 			// Syncfs only queues the writes. Requests begin in order, so the answer to another shows that they have arrived.
 			if unix.Syncfs(dir) != nil || unix.Fstatfs(dir, new(unix.Statfs_t)) != nil {

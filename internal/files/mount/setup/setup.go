@@ -33,8 +33,4 @@ type Mount struct {
 	Users     kernel.Users
 	Scratch   string // where files that have no name are kept
 	Temporary bool   // it ends with the command that made it
-
-	// These are for a local mount that may pass to another branch; see localfs/spare.go.
-	Lobby bool                  // the tree is to be in a directory of the file system, and only that is attached
-	Left  func(anchor *os.File) // is called once it has given its branch up, if it is worth keeping, with a mount that keeps it alive
 }
