@@ -199,6 +199,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Files with no FUSE](checkouts.md)
 - [Branches that may have lost writes](incomplete-branches.md)
 - [A move replaces an SQLite database](replacing-sqlite-databases.md)
+- [An SQLite database is one thing](an-sqlite-database-is-one-thing.md)
 - [The same in default mounts](replacing-databases-in-default-mounts.md)
 - [A checkout is of one instant, and ends with a move](checkouts-and-moves.md)
 

@@ -16,8 +16,8 @@ import (
 // boundTo returns the paths of all parts of a database, whether they exist or not, if the directory has changed its part at a path.
 func (c *Checkout) boundTo(path string) (parts []string) {
 	was, now, file := c.remote.at(path), c.Local[path], sqlite.Database(path)
-	hasBytes := was.Content.Mode.IsRegular() && was.Version.Size > 0 || now.Content.Mode.IsRegular() && now.Stamp.Size > 0
-	if !hasBytes || was.Content.Sum == now.Content.Sum || path == file+sqlite.Index || !c.isDatabase(file) {
+	anyBytes := hasBytes(was.Content, was.Version.Size) || hasBytes(now.Content, now.Stamp.Size)
+	if !anyBytes || was.Content.Sum == now.Content.Sum || path == file+sqlite.Index || !c.isDatabase(file) {
 		return nil
 	}
 	for _, part := range []string{file, file + sqlite.Log, file + sqlite.Journal} {

@@ -5,6 +5,7 @@ package checkout
 
 import (
 	"bytes"
+	"context"
 	"io/fs"
 	pathpkg "path"
 
@@ -22,11 +23,16 @@ func (c *Checkout) stagedAt(path string) string {
 	if read, _, err := c.readLocal(path, &text); err != nil || read != now.Content {
 		return ""
 	}
+	return c.digestIndex(path, text.Bytes())
+}
+
+// digestIndex takes the shared part of a split index from the directory. Git names that by its contents.
+func (c *Checkout) digestIndex(path string, text []byte) string {
 	dir, err := fs.Sub(c.root.FS(), pathpkg.Dir(path))
 	if err != nil {
 		return ""
 	}
-	index, err := gitrepo.ReadIndex(text.Bytes(), dir)
+	index, err := gitrepo.ReadIndex(text, dir)
 	if err != nil {
 		return ""
 	}
@@ -36,4 +42,15 @@ func (c *Checkout) stagedAt(path string) string {
 func (c *Checkout) onlyRefreshed(path string) bool {
 	was := c.remote.at(path).Staged
 	return was != "" && was == c.stagedAt(path)
+}
+
+// refreshedThere reports whether the branch's new version at a path is an index that stages what the last did.
+func (c *Checkout) refreshedThere(ctx context.Context, path string, theirs remote) (bool, error) {
+	was := c.remote.at(path)
+	if was.Staged == "" || theirs.Content.Mode != was.Content.Mode || theirs.Version.Size > gitrepo.MaxIndex {
+		return false, nil
+	}
+	var text bytes.Buffer
+	read, err := c.readThere(ctx, path, theirs.Version, &text)
+	return read && c.digestIndex(path, text.Bytes()) == was.Staged, err
 }

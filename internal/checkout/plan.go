@@ -195,7 +195,7 @@ func (p *planner) finish(op filewire.Op, n *node, path string) {
 			n.Version.Size += write.Stored.Size
 		}
 	}
-	n.Content, n.Staged = now.Content, p.stagedAt(path)
+	n.Content, n.Staged, n.Logged = now.Content, p.stagedAt(path), p.loggedAt(path)
 	n.pair(now.Stamp)
 	p.steps = append(p.steps, step{op, paths{path: new(n.remote)}})
 }

@@ -56,11 +56,42 @@ func (c *Checkout) reconcile(ctx context.Context, doubted []string, overwrite bo
 			conflict = append(conflict, path)
 		}
 	}
-	if conflict != nil {
+	if conflict, err = c.exceptRead(ctx, conflict, found); err != nil {
+		return err
+	}
+	if len(conflict) > 0 {
 		return conflict
 	}
 	c.learn(found)
 	return nil
+}
+
+// exceptRead returns those of some paths at which the branch's new version is more than the work of a reader, with SQLite or git.
+func (c *Checkout) exceptRead(ctx context.Context, all Conflict, found paths) (changed Conflict, _ error) {
+	for _, path := range all {
+		read, err := c.refreshedThere(ctx, path, found.at(path))
+		if !read && err == nil {
+			read, err = c.checkpointedThere(ctx, path, found)
+		}
+		if err != nil {
+			return nil, err
+		} else if !read {
+			changed = append(changed, path)
+		}
+	}
+	return changed, nil
+}
+
+// readThere writes the bytes of a regular file in the branch to w. It reports false if that has another version by now.
+func (c *Checkout) readThere(ctx context.Context, path string, version filewire.Version, w io.Writer) (bool, error) {
+	file, err := c.stat(ctx, path)
+	if err != nil || file.Version() != version || file != nil && !file.Mode.IsRegular() {
+		return false, err
+	}
+	if file != nil {
+		err = c.session.Copy(ctx, w, file)
+	}
+	return err == nil, err
 }
 
 // giveWay leaves to another client each path that it has changed, and that was at most touched here, or passed through by renames. It returns the other paths.
@@ -85,19 +116,24 @@ func (c *Checkout) giveWay(doubted []string, found paths) (rest []string) {
 // It takes those out of what was found, and returns the other paths.
 func (c *Checkout) spareReaders(doubted []string, found paths) []string {
 	return slices.DeleteFunc(slices.Clone(doubted), func(path string) bool {
-		theirs, ours := found.at(path), c.Local[path]
+		theirs := found.at(path)
 		if _, differs := found[path]; !differs || !c.isOwnResidue(path, theirs.Content) && !c.onlyRefreshed(path) {
 			return false
 		}
 		delete(found, path)
-		delete(c.remote, path)
-		if ours.Content.exists() { // so that it is no change
-			c.remote[path] = &remote{Content: ours.Content}
-			c.remote[path].pair(ours.Stamp)
-		}
-		c.spared[path] = theirs.Version
+		c.spare(path, theirs.Version)
 		return true
 	})
+}
+
+// spare has a path pass for unchanged in this try, given the version that the branch has there.
+func (c *Checkout) spare(path string, theirs filewire.Version) {
+	delete(c.remote, path)
+	if ours := c.Local[path]; ours.Content.exists() {
+		c.remote[path] = &remote{Content: ours.Content}
+		c.remote[path].pair(ours.Stamp)
+	}
+	c.spared[path] = theirs
 }
 
 // versionAt returns what the branch was last seen to have at a path.

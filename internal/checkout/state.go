@@ -57,8 +57,9 @@ type remote struct {
 	Version filewire.Version `cbor:"2,keyasint"`
 	UID     uint32           `cbor:"3,keyasint,omitempty"`
 	GID     uint32           `cbor:"4,keyasint,omitempty"`
-	Linked  bool             `cbor:"5,keyasint,omitempty"` // it has other names
-	Staged  string           `cbor:"9,keyasint,omitempty"` // see stagedAt
+	Linked  bool             `cbor:"5,keyasint,omitempty"`  // it has other names
+	Staged  string           `cbor:"9,keyasint,omitempty"`  // see stagedAt
+	Logged  []byte           `cbor:"10,keyasint,omitempty"` // see loggedAt
 	// Twin is the directory's file that stands for it, and Modified that one's time when the two were alike.
 	Twin     identity `cbor:"7,keyasint"`
 	Modified int64    `cbor:"8,keyasint"`

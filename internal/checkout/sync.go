@@ -120,8 +120,12 @@ func (s *syncer) run(ctx context.Context) error {
 			s.pairCopies()
 		}
 		s.refused = nil
+		if err := s.checkLogs(); err != nil && !s.Overwrite {
+			return err
+		}
 		failure = s.reconcile(ctx, doubted, s.Overwrite)
 		if failure == nil {
+			s.spareDatabases()
 			failure = s.send(ctx, moved || len(doubted) > 0)
 		}
 		if failure == nil || errors.Is(failure, branch.ErrUnavailable) || ctx.Err() != nil {

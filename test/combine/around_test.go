@@ -31,8 +31,8 @@ func TestARevertFindsWhatLayAroundItsFiles(t *testing.T) {
 			`[ other -nt built ] && wc -c <built`, "0\n",
 		},
 		"a database's log": {
-			database + `'PRAGMA journal_mode = wal; CREATE TABLE t (v); INSERT INTO t VALUES (1)'; rm db-shm`,
-			`cp db-wal log; ` + database + `'PRAGMA wal_checkpoint'; cmp log db-wal; rm log db-shm`,
+			database + `'PRAGMA journal_mode = wal; CREATE TABLE u (v); PRAGMA wal_checkpoint(TRUNCATE); CREATE TABLE t (v); INSERT INTO t VALUES (1)'; rm db-shm`,
+			`printf x | dd of=db bs=1 seek=5000 conv=notrunc status=none`, // in a page that the log lacks: a mere checkpoint would be no change
 			database + `'INSERT INTO t VALUES (2); PRAGMA wal_checkpoint(TRUNCATE); INSERT INTO t VALUES (3)'; rm db-shm`, 1,
 			`python3 -c 'import sqlite3; print(sqlite3.connect("db").execute("SELECT * FROM t").fetchall())'`, "[(1,)]\n",
 		},

@@ -4,9 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	"github.com/tinedb/tine/internal/files/tree"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
@@ -73,14 +73,8 @@ func (s surroundings) addFile(ctx context.Context, key string) error {
 	if entry := s.add(key); entry != nil && entry.Links != nil {
 		names = entry.Links
 	}
-	database := key
-	for _, suffix := range databaseParts[1:] {
-		if rest, isPart := strings.CutSuffix(key, suffix); isPart {
-			database = rest
-		}
-	}
-	for _, suffix := range databaseParts {
-		s.add(database + suffix)
+	for _, suffix := range sqlite.Family("") {
+		s.add(sqlite.Database(key) + suffix)
 		s.add(key + suffix)
 	}
 	for _, name := range names {

@@ -56,8 +56,12 @@ func (s Space) excluder(exclusion string) func(key string, isDir bool) bool {
 
 // excludes reports whether the plan names a file, given what either side has there.
 func (j *joiner) excludes(key string, entry *index.Entry) bool {
-	return slices.ContainsFunc(j.plan.Options.Exclude, func(x branch.Exclusion) bool {
-		return x.Store == branch.Files && j.space.excluder(x.Name)(key, isDir(entry))
+	return j.space.isNamed(j.plan.Options.Exclude, key, entry)
+}
+
+func (s Space) isNamed(exclusions []branch.Exclusion, key string, entry *index.Entry) bool {
+	return slices.ContainsFunc(exclusions, func(x branch.Exclusion) bool {
+		return x.Store == branch.Files && s.excluder(x.Name)(key, isDir(entry))
 	})
 }
 

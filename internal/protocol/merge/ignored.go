@@ -52,6 +52,7 @@ func (m *Merger) dropIgnored(ctx context.Context, plan *branch.Merge, space Spac
 			path, removed := tree.Path(record.Key), record.Entry == nil
 			dir := isDir(record.Entry) || removed && isDir(base.side.Get(index.Files, record.Key).Entry)
 			matches := ours.matches(ctx, path, dir) || removed && base.matches(ctx, path, dir)
+			matches = matches || ours.ignoresDatabaseOf(ctx, path) || removed && base.ignoresDatabaseOf(ctx, path)
 			o.tracked[record.Key] = removed && base.tracks(ctx, path)
 			o.ignored[record.Key] = matches && !ours.tracks(ctx, path) && !o.tracked[record.Key]
 		}

@@ -54,6 +54,7 @@ type joiner struct {
 	repositories map[string]bool        // the git directories that have been joined or refused
 	layered      map[string]bool        // those whose working trees have been merged in layers
 	diverged     map[string]bool        // those in which the target's refs or index have changed too
+	oneSided     map[string]bool        // the databases that one side has at most read, by their files' keys
 	decided      map[string]branch.Side // the keys that choices for renames, or for the tree's shape, have settled
 	foreseen     map[string]branch.Side // the same, from an earlier pass
 	apart        []index.Record         // in a rebase; see gitApart
@@ -117,9 +118,9 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, offer offer, pasts *
 func (j *joiner) join(ctx context.Context, o *outcome) (map[string]misfit, error) {
 	j.landing, j.conflicts, j.joined = map[string]index.Record{}, map[string]branch.Conflict{}, nil
 	j.made, j.size, j.repositories, j.decided = map[string][]byte{}, 0, map[string]bool{}, map[string]branch.Side{}
-	j.layered, j.diverged = map[string]bool{}, map[string]bool{}
+	j.layered, j.diverged, j.oneSided = map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, k := range j.keys {
-		k.absorbed, k.overruled, k.draft = false, false, nil
+		k.absorbed, k.overruled, k.residue, k.draft = false, false, false, nil
 	}
 	for _, record := range o.landing {
 		j.landing[record.Key] = record
@@ -135,6 +136,13 @@ func (j *joiner) join(ctx context.Context, o *outcome) (map[string]misfit, error
 	}
 	if j.space.id != index.Files {
 		return nil, nil
+	}
+	families, err := j.families(ctx)
+	if err == nil {
+		err = j.discountReaders(ctx, families)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if err := j.settleLocks(); err != nil {
 		return nil, err
@@ -162,7 +170,7 @@ func (j *joiner) join(ctx context.Context, o *outcome) (map[string]misfit, error
 	if err := j.guardUncommitted(ctx); err != nil {
 		return nil, err
 	}
-	if err := j.keepDatabasesWhole(ctx); err != nil {
+	if err := j.keepDatabasesWhole(ctx, families); err != nil {
 		return nil, err
 	}
 	if err := j.guardObjects(ctx); err != nil {

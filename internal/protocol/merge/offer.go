@@ -24,6 +24,9 @@ func (m *Merger) offer(ctx context.Context, plan *branch.Merge, space Space) (o 
 	if err == nil {
 		o.news, err = space.exclude(all, plan.Options.Exclude)
 	}
+	if err == nil && space.id == index.Files && plan.Options.Exclude != nil {
+		o.news, err = m.excludeWithDatabases(ctx, plan, space, o.news)
+	}
 	if err == nil && space.id == index.Files && len(o.news) > 0 && slices.Contains(plan.Options.Exclude, branch.GitIgnored) {
 		err = m.dropIgnored(ctx, plan, space, &o)
 	}

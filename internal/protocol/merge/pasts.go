@@ -130,7 +130,9 @@ type judged struct {
 	overruled bool
 	// postponed means that the two sides agree, and that nothing is to record that.
 	postponed bool
-	draft     []byte // for the record, if the key lands
+	// residue means that the source's version is only what a reader has left beside a database. Unless it lands, nothing records it.
+	residue bool
+	draft   []byte // for the record, if the key lands
 }
 
 // judge applies the rule to each of news.
@@ -251,6 +253,9 @@ func (p *pasts) store(txn index.Txn, news []index.Record, keys map[string]*judge
 	for _, ours := range news {
 		k := keys[ours.Key]
 		version, lands := landed[ours.Key]
+		if k.residue && !lands {
+			continue
+		}
 		if k.absorbed && !lands && k.verdict != ancestry.Skip {
 			// That is no choice for other branches to take, so the version keeps the identity by which receipts know it.
 			if theirs := txn.Get(p.space.id, ours.Key); theirs.Stamp != (index.Stamp{}) {

@@ -33,6 +33,7 @@ type Space struct {
 	digests   map[string]digest        // by extents
 	tallies   map[string]combine.Tally // the same
 	hashes    gitrepo.Hashes
+	findings  map[[sha256.Size]byte]bool // about SQLite's files; see recall
 }
 
 // remembering returns a copy for one merge. Its transaction runs again whenever the target
@@ -40,7 +41,7 @@ type Space struct {
 func (s Space) remembering() Space {
 	same, compared := s.same, map[[sha256.Size]byte]bool{}
 	s.joins, s.digests, s.hashes = map[string]joinedText{}, map[string]digest{}, gitrepo.Hashes{}
-	s.tallies = map[string]combine.Tally{}
+	s.tallies, s.findings = map[string]combine.Tally{}, map[[sha256.Size]byte]bool{}
 	s.same = func(ctx context.Context, a, b *index.Entry) (bool, error) {
 		pair := sha256.Sum256(codec.Marshal([]*index.Entry{a, b}))
 		if equal, known := compared[pair]; known {

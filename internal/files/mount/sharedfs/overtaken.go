@@ -8,7 +8,7 @@ import (
 )
 
 // A merge edits a database whatever its locks. A transaction that has read it must then fail, or it would write old pages over the new.
-// The mount may hear of that only later, so each commit to a locked database's files names the version that it knows.
+// The mount may hear of that only later, so each commit to a locked database's files names the versions that it knows, of the database and its log.
 
 var errOvertaken = filewire.ErrStale.Withf("a merge or rebase changed the database before the write was committed")
 
@@ -28,14 +28,33 @@ func (m *FS) databaseOf(n *node) *node {
 	return nil
 }
 
-// expectations returns the versions of the databases to whose files a batch writes.
+// reliedOn returns the open files of a locked database from which the writes to a file of its family follow: the database and its log.
+// They may have lost their names, in which case no commit succeeds until the mount has found out why.
+func (m *FS) reliedOn(n *node) (files []*node) {
+	if n.nameless {
+		return nil
+	}
+	for l := range m.claims {
+		database := l.node
+		if !l.database || database.path != sqlite.Database(n.path) || database.nameless && !m.astray(database) {
+			continue
+		}
+		files = append(files, database)
+		if log := m.paths[database.path+sqlite.Log]; log != nil && log.opens > 0 && !m.unborn[log] {
+			files = append(files, log)
+		}
+	}
+	return files
+}
+
+// expectations returns the versions of those, for the files to which a batch writes.
 func (m *FS) expectations(batch []*change) (all []filewire.Expected) {
 	for _, c := range batch {
 		if c.kind != flushing || len(c.ops) == 0 {
 			continue
 		}
-		if database := m.databaseOf(*c.subject); database != nil {
-			all = append(all, filewire.Expected{Path: database.path, Version: database.file.Version()})
+		for _, n := range m.reliedOn(*c.subject) {
+			all = append(all, filewire.Expected{Path: n.path, Version: n.file.Version()})
 		}
 	}
 	return all
@@ -64,9 +83,14 @@ func (m *FS) overtake(n *node) {
 	}
 	m.cutDatabase(n.locks, "")
 	m.blindCut(n)
-	if log := m.paths[n.path+sqlite.Log]; log != nil && log.draft != nil && log.draft.bytes > 0 {
+	if m.paths[n.path+sqlite.Log].isEdited() {
 		m.cutDatabase(n.locks, sqlite.Log)
 	}
 	m.dropSteppedOver()
 	m.resetIndex(m.paths[n.path+sqlite.Index])
+}
+
+// isEdited reports whether a file, which may be nil, has a draft that writes or truncates it. SQLite does not sync the truncation of a log.
+func (n *node) isEdited() bool {
+	return n != nil && n.draft != nil && (n.draft.bytes > 0 || n.draft.edit.Keep != nil)
 }

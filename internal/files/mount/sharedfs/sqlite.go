@@ -74,6 +74,9 @@ func (m *FS) straddles(path string) bool {
 	if strings.HasSuffix(path, sqlite.Index) {
 		return false
 	}
+	if m.hasStrandedWriter(sqlite.Database(path)) {
+		return true
+	}
 	database := m.paths[sqlite.Database(path)]
 	if database == nil || database.locks == nil {
 		return false

@@ -21,6 +21,38 @@ func (m *FS) isLostIndex(n *node) bool {
 	return m.isLost(n) && n.locks != nil && strings.HasSuffix(n.path, sqlite.Index)
 }
 
+// strand is for an open file that has just been found lost. What its connections have written to the rest of its family must not be
+// committed: it follows from files that nobody else has.
+func (m *FS) strand(n *node) {
+	m.resetIndex(n)
+	m.rebuildIndex(n)
+	database := sqlite.Database(n.path)
+	lostFile := n.path == database && n.locks.inDatabase()
+	lostLog := n.path == database+sqlite.Log && m.isClaimedDatabase(m.paths[database])
+	if !lostFile && !lostLog {
+		return
+	}
+	for _, path := range []string{database, database + sqlite.Journal, database + sqlite.Log} {
+		if file := m.paths[path]; file.isEdited() {
+			file.draft.begun, file.draft.writers = 0, nil
+			m.note(file)
+		}
+	}
+	m.dropSteppedOver()
+}
+
+// hasStrandedWriter reports whether a connection whose database or index is lost could still write to the files that have names.
+// A new connection would not see its locks.
+func (m *FS) hasStrandedWriter(database string) bool {
+	for l := range m.claims {
+		n := l.node
+		if m.isLost(n) && (n.path == database && l.inDatabase() || n.path == database+sqlite.Index && l.writing()) {
+			return true
+		}
+	}
+	return false
+}
+
 // isStranded reports whether a lost index could come to be used with a new log. All of a process's connections share one index, even those that it opens later.
 func (m *FS) isStranded(index *node) bool {
 	if !m.isLostIndex(index) {

@@ -148,8 +148,7 @@ func (m *FS) askWhere(nodes []*node, in branch.ID) error {
 		if now.File == nil {
 			m.displace(n)
 			if n.since != 0 {
-				m.resetIndex(n)
-				m.rebuildIndex(n)
+				m.strand(n)
 			}
 			n.since = 0
 		} else {

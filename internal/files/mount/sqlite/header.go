@@ -5,6 +5,5 @@ const Magic = "SQLite format 3\x00"
 
 // Paged reports whether a file of some size may be a database.
 func Paged(size int64) bool {
-	const minPage = 512
 	return size > 0 && size%minPage == 0
 }

@@ -51,10 +51,7 @@ func Spoil() (offset int64, data []byte) {
 // sealed returns both copies of a header, with its checksum.
 func sealed(header []byte) []byte {
 	order := binary.NativeEndian
-	var a, b uint32
-	for words := range slices.Chunk(header[:checksumAt], 8) {
-		a += order.Uint32(words) + b
-		b += order.Uint32(words[4:]) + a
-	}
-	return bytes.Repeat(order.AppendUint32(order.AppendUint32(slices.Clone(header[:checksumAt]), a), b), 2)
+	sum := checksum{order: order}
+	sum.add(header[:checksumAt])
+	return bytes.Repeat(order.AppendUint32(order.AppendUint32(slices.Clone(header[:checksumAt]), sum.a), sum.b), 2)
 }
