@@ -36,7 +36,9 @@ BEGIN
         EXECUTE format('SELECT value FROM (SELECT %s::text FROM tine_rows.l%s LIMIT 1000) sample (value) GROUP BY 1 ORDER BY count(*) DESC LIMIT 1', field, t.id) INTO usual;
     END IF;
     INSERT INTO tine.kept VALUES (t.id, field, usual, pg_current_snapshot());
-    EXECUTE format('CREATE TABLE tine_rows.k%1$s_%2$s AS %3$s; ALTER TABLE tine_rows.k%1$s_%2$s ADD PRIMARY KEY (%4$s)',
+    -- It gets its rows only once it is concealed, or logical decoding would send them.
+    EXECUTE format('CREATE TABLE tine_rows.k%1$s_%2$s AS %3$s WITH NO DATA', t.id, field, tine.unusual_rows(t, field, usual));
+    EXECUTE format('INSERT INTO tine_rows.k%1$s_%2$s %3$s; ALTER TABLE tine_rows.k%1$s_%2$s ADD PRIMARY KEY (%4$s)',
         t.id, field, tine.unusual_rows(t, field, usual), array_to_string(t.key, ', '));
     PERFORM tine.guard_history(t) WHERE tine.managed();
 END $$;

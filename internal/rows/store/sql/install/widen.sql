@@ -33,6 +33,23 @@ BEGIN
         tine.limits(types ->> attname) IS DISTINCT FROM tine.limits(format_type(atttypid, atttypmod)) END;
 END $$;
 
+-- Gives a table a TOAST table if its rows may now be long. PostgreSQL sees to that after any ALTER TABLE that locks it whole, and this one does nothing else.
+CREATE OR REPLACE FUNCTION tine.ensure_toast(relation regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind = 'r' AND reltoastrelid = 0) THEN
+        EXECUTE format('ALTER TABLE %s SET WITHOUT OIDS', relation);
+    END IF;
+END $$;
+
+-- Does for good all that ALTER TABLE would. The caller has locked the relation.
+CREATE OR REPLACE FUNCTION tine.widen_fields(relation regclass, types jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM tine.set_modifiers(relation, types);
+    PERFORM tine.ensure_toast(relation);
+END $$;
+
 -- The type of each field.
 CREATE OR REPLACE FUNCTION tine.field_types(columns jsonb) RETURNS jsonb
 LANGUAGE sql IMMUTABLE RETURN (SELECT jsonb_object_agg(field, stored) FROM tine.columns(columns));
@@ -70,8 +87,8 @@ BEGIN
         PERFORM tine.exclude_readers(t.id);
         EXECUTE format('LOCK TABLE %s', t.relation::regclass);
         SELECT * INTO STRICT t FROM tine.tables WHERE id = t.id AND relation IS NOT NULL; -- others may have altered it meanwhile
-        t.columns := (
-            SELECT jsonb_agg(c || CASE WHEN fields -> t.id::text ? (c ->> 'field') THEN '{"name": null, "default": "NULL"}'::jsonb ELSE '{}' END ORDER BY n)
+        t.columns := ( -- a kept field's lookup names the key
+            SELECT jsonb_agg(c || CASE WHEN fields -> t.id::text ? (c ->> 'field') OR c ->> 'name' IS NULL THEN '{"name": null, "default": "NULL"}'::jsonb ELSE '{}' END ORDER BY n)
             FROM jsonb_array_elements(t.columns) WITH ORDINALITY l (c, n));
         PERFORM tine.create_live(t);
     END LOOP;
@@ -105,13 +122,13 @@ BEGIN
                 EXECUTE (SELECT format('ALTER TABLE %s %s', side, string_agg(format('ALTER %s TYPE %s%s', attname, types ->> attname,
                     ' COLLATE ' || nullif(attcollation, 0)::regcollation), ', ')) FROM pg_attribute WHERE attrelid = side AND types ? attname);
             ELSE
-                PERFORM tine.set_modifiers(side, types);
+                PERFORM tine.widen_fields(side, types);
             END IF;
         END LOOP;
         IF tine.managed() THEN
             EXECUTE format('DROP VIEW tine_rows.l%s', t.id);
         ELSE
-            PERFORM tine.set_modifiers(('tine_rows.l' || t.id)::regclass, types);
+            PERFORM tine.widen_fields(('tine_rows.l' || t.id)::regclass, types);
         END IF;
     END IF;
     PERFORM tine.create_live(t);

@@ -38,7 +38,7 @@ BEGIN
         WHERE types IS NOT NULL AND to_regclass(name || id) IS NOT NULL
     LOOP
         EXECUTE 'LOCK ' || side;
-        PERFORM tine.set_modifiers(side, types);
+        PERFORM tine.widen_fields(side, types);
     END LOOP;
 END $$;
 
