@@ -43,18 +43,24 @@ func TestAForksExtensionIsItsOwnUntilItLands(t *testing.T) {
 	requireRows(t, taker, use, "(32)")
 }
 
-func TestAnIndexLandsIfItsFunctionOnlyComputes(t *testing.T) {
-	index := func(body string) string {
-		return `CREATE FUNCTION f(n int) RETURNS int IMMUTABLE ` + body + `; CREATE INDEX by_f ON stock (f(price))`
+func TestAnIndexOfAFunctionLandsOnlyOnAnOrdinaryRolesTable(t *testing.T) {
+	const ordinary = roles + `GRANT CREATE ON SCHEMA public TO keeper; ALTER TABLE stock OWNER TO keeper;`
+	const refused = "schema constraint index by_f"
+	function := func(body string) string {
+		return `CREATE OR REPLACE FUNCTION f(n int) RETURNS int IMMUTABLE ` + body + `;`
 	}
+	const index, plain = `CREATE INDEX by_f ON stock (f(price))`, `LANGUAGE plpgsql AS 'BEGIN RETURN n; END'`
 	cases := []mergeCase{
-		{name: "SQL", ours: index(`LANGUAGE sql AS $$ SELECT length(replace(lower($1::text), '-', '_')) WHERE n IS DISTINCT FROM 0 $$`), query: `SELECT f(10)`, want: "(2)"},
-		{name: "unmarked", query: `SELECT count(*) FROM pg_indexes WHERE indexname = 'by_f'`, want: "(1)",
-			ours: `CREATE FUNCTION f(int) RETURNS int LANGUAGE sql AS 'SELECT abs($1);'; CREATE INDEX by_f ON stock (f(price))`},
-		{name: "PL/pgSQL", query: `SELECT f(10)`, want: "(20)", ours: `CREATE FUNCTION twice(n int) RETURNS int IMMUTABLE LANGUAGE sql RETURN n * 2;` +
-			index(`SET search_path = public LANGUAGE plpgsql AS $$ BEGIN RETURN twice(n) + 0 * extract(epoch FROM timezone('utc', now()))::int; END $$`)},
+		{name: "a function of a trusted owner's, replaced", setup: ordinary + function(`LANGUAGE sql RETURN 1`) + `ALTER FUNCTION f OWNER TO postgres`,
+			ours: function(plain) + index, conflict: refused},
+		{name: "a superuser's table beside an ordinary role's", setup: ordinary + `CREATE TABLE other (id int PRIMARY KEY)`,
+			ours: function(plain) + `ALTER TABLE stock ADD note text; CREATE INDEX by_f ON other (f(id))`, conflict: refused},
+		{name: "unmarked", setup: ordinary, query: `SELECT count(*) FROM pg_indexes WHERE indexname = 'by_f'`, want: "(1)",
+			ours: `CREATE FUNCTION f(int) RETURNS int LANGUAGE sql AS 'SELECT abs($1);';` + index},
 	}
 	for name, body := range map[string]string{
+		"SQL":               `LANGUAGE sql AS $$ SELECT length(replace(lower($1::text), '-', '_')) WHERE n IS DISTINCT FROM 0 $$`,
+		"PL/pgSQL":          plain,
 		"a table":           `LANGUAGE sql AS 'SELECT max(id) FROM public.stock'`,
 		"a hidden FROM":     `LANGUAGE sql AS 'SELECT (SELECT a.is distinct FROM (SELECT 1 AS is) a)'`,
 		"a setting":         `LANGUAGE sql AS $$ SELECT length(current_setting('work_mem')) $$`,
@@ -63,12 +69,24 @@ func TestAnIndexLandsIfItsFunctionOnlyComputes(t *testing.T) {
 		"a definer":         `SECURITY DEFINER LANGUAGE sql AS 'SELECT 1'`,
 		"a volatile callee": `LANGUAGE sql AS 'SELECT (0 * random())::int'`,
 	} {
-		cases = append(cases, mergeCase{name: name, ours: index(body), conflict: "schema constraint index by_f"})
+		cases = append(cases, mergeCase{name: name + " on a superuser's", ours: function(body) + index, conflict: refused})
 	}
+	cases = append(cases, mergeCase{name: "on an ordinary role's", setup: ordinary + `CREATE TABLE a (id int); CREATE TABLE b (id int)`, want: "(keeper,10)",
+		ours:  function(`LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT 1'; RETURN n; END $$`) + index,
+		query: `SELECT proowner::regrole, f(10) FROM pg_proc, pg_indexes WHERE oid = 'f'::regproc AND indexname = 'by_f'`})
 	for i := range cases {
 		cases[i].mainOnly, cases[i].theirs = true, `SELECT`
 	}
 	playMergeCases(t, stock, cases)
+
+	t.Run("one that a planner would fold", func(t *testing.T) {
+		prepare(t, stock+ordinary+`SET ROLE postgres; CREATE TABLE a (id int); CREATE TABLE b (id int); RESET ROLE`)
+		fork := shared.Fork(t, "main")
+		change(t, fork, function(plain)+`CREATE INDEX by_f ON stock ((price + f(1)))`)
+		_, conflicts := conflictsOf(t, fork, branch.MergeOptions{})
+		require.Len(t, conflicts, 1)
+		require.Contains(t, conflicts[0].Detail, "with constant arguments")
+	})
 }
 
 func TestDefaultPrivilegesLandWithWhatFollowsThem(t *testing.T) {

@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -18,30 +17,33 @@ type AmbientCall struct {
 
 // Unconfinable reports the code that merged would add or change within reach of an index, statistics, a partition key
 // or an AmbientCall. PostgreSQL may run it with the rights of whoever reads the table, Tine included.
-// It passes over a new caller that can reach only functions which just compute. An old one may hold what they used to return.
-func Unconfinable(ctx context.Context, db Database, main, merged *schema.Catalog, ambient []AmbientCall) (conflicts []branch.Conflict, err error) {
-	known, calls := reachable(main, main, ambient), reachable(merged, main, ambient)
-	computes := map[object]bool{}
+//
+// It passes over a new caller on a table that an ordinary role owns, which may do the same on main. ANALYZE and the like then run the code as
+// that role, and main refuses an expression that a planner would fold: see planned.sql in package rowstore. What the code says does not matter.
+// An old caller may hold what its functions used to return. ordinary is given nil for a table that main lacks.
+func Unconfinable(main, merged *schema.Catalog, ambient []AmbientCall, ordinary func(*schema.Object) (bool, error)) (conflicts []branch.Conflict, err error) {
+	known, calls, had := reachable(main, main, ambient), reachable(merged, main, ambient), bySerial(main)
 	for call, found := range calls {
 		if _, ok := known[call]; ok {
 			continue
 		}
-		safe := !slices.ContainsFunc(slices.Collect(maps.Keys(known)), call.hasCallerOf)
-		for other, with := range calls { // main's own code may act on what the source's returns
-			if !safe || !call.hasCallerOf(other) {
-				continue
+		safe := call.table != 0 && !slices.ContainsFunc(slices.Collect(maps.Keys(known)), call.hasCallerOf)
+		if old := had[found.code.Head().Serial()]; old != nil && bodyOf(old) != call.body { // it keeps its owner, who may be trusted
+			safe = false
+		}
+		if safe {
+			var holder *schema.Object
+			if old := had[call.table]; old != nil {
+				holder = old.Head()
 			}
-			if _, judged := computes[with.code]; !judged {
-				if computes[with.code], err = onlyComputes(ctx, db, with.code); err != nil {
-					return nil, err
-				}
+			if safe, err = ordinary(holder); err != nil {
+				return nil, err
 			}
-			safe = safe && computes[with.code]
 		}
 		if !safe {
 			conflicts = append(conflicts, branch.Conflict{
 				ID: branch.ConflictID(branch.Schema, found.table, call.caller, call.body), Store: branch.Schema, Kind: branch.Constraint, Table: found.table, Key: call.caller,
-				Detail: "it calls a function that would run with the rights of whoever reads the table, and that may do more than compute, or has other results than before; review it and make this change on main yourself",
+				Detail: "it calls a function that would run with the rights of whoever reads the table, or as its owner, who has Tine's rights; review it and make this change on main yourself",
 				Base:   document(""), Ours: document(call.body), Theirs: document(""),
 			})
 		}

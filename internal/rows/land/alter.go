@@ -60,7 +60,7 @@ func (st *staging) alter(ctx context.Context, land func() error) (err error) {
 		return err
 	}
 	if !m.ToBranch {
-		if err := st.vetCode(ctx, merged); err != nil {
+		if err := st.vetCode(ctx, merged, m.Changes); err != nil {
 			return err
 		}
 	}

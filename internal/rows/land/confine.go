@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -80,7 +81,7 @@ func (ck *checker) confirmInert(ctx context.Context) error {
 }
 
 // vetCode reports the source's code that no cell could hold, and notes whether it brings any other.
-func (ck *checker) vetCode(ctx context.Context, merged *schema.Catalog) error {
+func (ck *checker) vetCode(ctx context.Context, merged *schema.Catalog, changes []branch.Change) error {
 	if _, err := ck.conn.Exec(ctx, `SELECT tine.follow_upgrade()`); err != nil {
 		return err
 	}
@@ -89,7 +90,19 @@ func (ck *checker) vetCode(ctx context.Context, merged *schema.Catalog) error {
 	if err != nil {
 		return err
 	}
-	unconfinable, err := ddl.Unconfinable(ctx, ck.conn, ck.found, merged, ambient)
+	var altered []uint32
+	for _, table := range ck.altered(changes) {
+		altered = append(altered, table.OID)
+	}
+	unconfinable, err := ddl.Unconfinable(ck.found, merged, ambient, func(holder *schema.Object) (bool, error) {
+		var held []uint32
+		if holder != nil {
+			held = append(held, holder.OID)
+		}
+		// The first is who gets the merge's new functions and tables.
+		return ask.One[bool](ctx, ck.conn, `SELECT NOT tine.has_tines_rights(to_regrole(quote_ident(tine.schema_owner($1))))
+			AND NOT EXISTS (SELECT FROM pg_class WHERE oid = ANY ($2) AND tine.has_tines_rights(relowner))`, altered, held)
+	})
 	if err != nil {
 		return err
 	}

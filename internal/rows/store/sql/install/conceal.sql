@@ -104,6 +104,7 @@ CREATE OR REPLACE FUNCTION tine.conceal_objects(catalogs oid[], objects oid[]) R
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM tine.revoke_defaults(objects) WHERE EXISTS (SELECT FROM pg_default_acl);
+    PERFORM tine.spare_ranges(objects);
     IF tine.managed() THEN
         RETURN;
     END IF;

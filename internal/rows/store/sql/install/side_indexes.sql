@@ -42,7 +42,7 @@ LANGUAGE sql STABLE AS $$
                                AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass))) d (built_in)
         WHERE indrelid = t.relation AND indisvalid AND NOT tine.is_prepared(relname) AND amname = 'btree' AND indnkeyatts < 32
           AND ARRAY(SELECT 'c' || indkey[n] FROM generate_series(0, indnkeyatts - 1) n) <> t.key
-          AND (indexprs IS NULL OR indpred IS NULL AND indnkeyatts = 1 AND built_in)
+          AND (indexprs IS NULL OR indpred IS NULL AND indnkeyatts = 1 AND built_in AND NOT tine.may_measure(indexrelid))
           AND (indpred IS NULL OR built_in OR NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0))
     )
     SELECT format('h%s_i%s', t.id, indexrelid), 'tine_rows.h' || t.id, concat(keys, "interval"), coalesce(fitting, '') FROM source
