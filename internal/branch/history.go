@@ -69,9 +69,19 @@ type Rights struct {
 	Owner   string              `cbor:"1,keyasint"`
 	ACL     []string            `cbor:"2,keyasint,omitempty"`
 	Columns map[string][]string `cbor:"3,keyasint,omitempty"` // by a table's ColumnID, or else by "=" and the name
-	// The rest is kept only for a table that is dropped.
-	Publications map[string]string `cbor:"4,keyasint,omitempty"` // by name, the columns and rows that each takes
-	Trimmings    []string          `cbor:"5,keyasint,omitempty"` // of a partition
+	// The rest is kept only for a table or a schema that is dropped.
+	Publications map[string]string  `cbor:"4,keyasint,omitempty"` // by name, the columns and rows that each takes
+	Trimmings    []string           `cbor:"5,keyasint,omitempty"` // of a partition
+	Defaults     []DefaultPrivilege `cbor:"6,keyasint,omitempty"` // of a schema
+}
+
+// A DefaultPrivilege is one that a role's new objects of some kind get. Grantee is empty for PUBLIC.
+type DefaultPrivilege struct {
+	Maker     string `cbor:"1,keyasint"`
+	Kind      string `cbor:"2,keyasint"`
+	Privilege string `cbor:"3,keyasint"`
+	Grantee   string `cbor:"4,keyasint,omitempty"`
+	Option    bool   `cbor:"5,keyasint,omitempty"`
 }
 
 // After returns Before with the merge's writes added. No marker holds its snapshot.

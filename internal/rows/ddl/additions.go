@@ -11,7 +11,7 @@ import (
 // functions, which hide no name and bind no earlier table. So the branch's open writers need not be waited for.
 // previous is the catalog of which one statement has made after. A copy of one of its objects may stand for a change that no description shows.
 func OnlyAdds(before, previous, after *schema.Catalog, builtin func(function string) bool) bool {
-	if !reflect.DeepEqual(before.Schemas, after.Schemas) || !reflect.DeepEqual(before.Grants, after.Grants) || !slices.Equal(before.Extensions, after.Extensions) {
+	if !reflect.DeepEqual(before.Schemas, after.Schemas) || !reflect.DeepEqual(Stated(before.Grants), Stated(after.Grants)) || !slices.Equal(before.Extensions, after.Extensions) {
 		return false
 	}
 	earlier, names, unmet := map[schema.Name][]object{}, map[string]bool{}, 0

@@ -76,7 +76,7 @@ func (b *builder) build() Migration {
 	}
 	for _, p := range created {
 		if p.key != nil {
-			b.after("%s", p.create)
+			b.addKey(p)
 			b.Guarded = append(b.Guarded, p.key.Parent)
 		}
 		if p.key != nil && !b.faithful {

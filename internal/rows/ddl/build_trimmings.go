@@ -75,8 +75,23 @@ func (b *builder) makeTrimmings(kept map[uint32][]string, created []part) {
 	}
 }
 
-// load makes a trimming in a scratch database. A row host lacks main's roles, and main may have dropped one since.
-// The scratch database's own role then stands for them, and carryTrimmings puts them back.
+// addKey makes a foreign key. PostgreSQL checks it as the owner, from whom forced row security would hide rows at either end.
+func (b *builder) addKey(p part) {
+	var forced []schema.Name
+	for _, name := range []schema.Name{p.on, p.key.Parent} {
+		if !b.faithful && !slices.Contains(forced, name) && hasTrimming(b.from.Table(name), labelForced) && hasTrimming(b.to.Table(name), labelForced) && b.to.Table(name).Name == name {
+			forced = append(forced, name)
+			b.after("ALTER TABLE %s NO FORCE ROW LEVEL SECURITY", name.SQL())
+		}
+	}
+	b.after("%s", p.create)
+	for _, name := range forced {
+		b.after("ALTER TABLE %s FORCE ROW LEVEL SECURITY", name.SQL())
+	}
+}
+
+// load makes a trimming in a scratch database. Main may have dropped one of its roles since, or never had it.
+// The scratch database's own role then stands for them all, and carryTrimmings puts them back.
 func (t trimming) load() string {
 	if _, roles, _ := t.roles(); roles == "" {
 		return ifPossible(t.statement())

@@ -11,7 +11,7 @@ import (
 )
 
 // A branch records ALTER DEFAULT PRIVILEGES with its grants. A merge makes all the objects first and repeats those last,
-// so each object that the branch makes afterwards also gets a grant of its own, for what the defaults would have given it.
+// so it also records the birth of each object that it makes afterwards. At that point the merge gives it what main's defaults then say.
 
 // defaultPrivileges is such a statement, apart from what it grants.
 type defaultPrivileges struct {
@@ -35,8 +35,9 @@ func (s *statement) admitDefaults(n *pg.AlterDefaultPrivilegesStmt) error {
 		for i, item := range items {
 			if role := item.GetRoleSpec(); !ofRoles {
 				names[i] = item.GetString_().GetSval()
-			} else if s.grant.name(role) != "" {
+			} else if !isOwn(role) {
 				names[i] = role.Rolename
+				s.grant.require(role.Rolename)
 			}
 		}
 		if ofRoles {
@@ -72,53 +73,37 @@ func spellDefaults(c *schema.Catalog, g schema.Grant) string {
 	return strings.Join(append(words, g.Before, g.Defaults, g.After), " ")
 }
 
-// applyDefaults gives what the statement has made the grants of the branch's default privileges.
-func (e *evolution) applyDefaults(ctx context.Context) error {
-	if !slices.ContainsFunc(e.Catalog.Grants, func(g schema.Grant) bool { return g.Defaults != "" }) {
-		return nil
-	}
-	var grants []schema.Grant
-	give := func(kind, in string, to schema.Grant) {
-		for _, d := range e.Catalog.Grants {
-			if d.Defaults == kind && (d.Part.Schema == "" || d.Part.Schema == in) {
-				to.Before, to.After, to.Maker = d.Before, d.After, d.Maker
-				grants = append(grants, to)
-			}
-		}
-	}
+// recordBirths notes the new objects whose rights a merge could get wrong by making them as they end up: those that the branch's
+// default privileges may reach, those that change schemas, and schemas and partitions, which it matches with main's by name.
+func (e *evolution) recordBirths(ctx context.Context) error {
+	hasDefaults := slices.ContainsFunc(e.Catalog.Grants, func(g schema.Grant) bool { return g.Defaults != "" })
+	var births []schema.Grant
 	for _, namespace := range e.next.Schemas {
 		if !slices.ContainsFunc(e.Catalog.Schemas, func(was *schema.Namespace) bool { return was.OID == namespace.OID }) {
-			give("SCHEMAS", "", schema.Grant{Part: &schema.Name{Schema: namespace.Name}})
+			births = append(births, schema.Grant{Part: &schema.Name{Schema: namespace.Name}, Birth: &schema.Birth{}})
 		}
 	}
 	earlier := bySerial(e.Catalog)
 	for _, o := range objectsOf(e.next) {
 		head := o.Head()
-		if earlier[head.Serial()] == o {
+		was := earlier[head.Serial()]
+		if was == o {
 			continue
 		}
-		if table, ok := o.(*schema.Table); ok {
+		table, isTable := o.(*schema.Table)
+		if isTable && !e.renames {
 			for _, p := range table.Partitions {
-				if !e.renames && e.Catalog.Table(p.Name) == nil {
-					give("TABLES", p.Schema, schema.Grant{Serial: head.Serial(), Part: &p.Name})
+				if e.Catalog.Table(p.Name) == nil {
+					births = append(births, schema.Grant{Serial: head.Serial(), Part: &p.Name, Birth: &schema.Birth{In: p.Schema}})
 				}
 			}
 		}
-		if earlier[head.Serial()] == nil && (defaultKindOf(o) != "TABLES" || e.Catalog.Table(head.Name) == nil) { // a detached partition is not new
-			give(defaultKindOf(o), head.Schema, schema.Grant{Serial: head.Serial()})
+		switch {
+		case was == nil && hasDefaults && (!isTable || e.Catalog.Table(head.Name) == nil): // a detached partition is not new
+			births = append(births, schema.Grant{Serial: head.Serial(), Birth: &schema.Birth{In: head.Schema}})
+		case was != nil && was.Head().Schema != head.Schema && !e.dropsSchemas:
+			births = append(births, schema.Grant{Serial: head.Serial(), Birth: &schema.Birth{In: was.Head().Schema, Earlier: true}})
 		}
 	}
-	return e.addGrants(ctx, grants)
-}
-
-func defaultKindOf(o object) string {
-	switch o.(type) {
-	case *schema.Sequence:
-		return "SEQUENCES"
-	case *schema.Function:
-		return "FUNCTIONS"
-	case *schema.Type:
-		return "TYPES"
-	}
-	return "TABLES"
+	return e.addGrants(ctx, births)
 }

@@ -32,7 +32,7 @@ type evolution struct {
 }
 
 func (e *evolution) changesNothing() bool {
-	return reflect.DeepEqual(e.before, e.after) && len(e.restarted) == 0 && e.converted == 0 && e.trial.refreshed == 0 && (e.grant == nil || e.grant.before == "") && e.reassigned == 0 &&
+	return reflect.DeepEqual(e.before, e.after) && len(e.restarted) == 0 && e.converted == 0 && e.trial.refreshed == 0 && e.grant == nil && e.reassigned == 0 &&
 		e.created.Name == "" && !e.dropsExtensions
 }
 
@@ -69,7 +69,8 @@ func (e *evolution) run(ctx context.Context) (err error) {
 	if err := e.followTypes(ctx); err != nil {
 		return err
 	}
-	if err := e.applyDefaults(ctx); err != nil {
+	e.next.Grants = FollowGrants(e.next.Grants, e.Catalog, e.next)
+	if err := e.recordBirths(ctx); err != nil {
 		return err
 	}
 	return e.assemble(ctx)

@@ -45,7 +45,7 @@ func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog
 // RegisterMerged does so for a merge, after which the branch no longer follows some moves, and follows others again.
 func RegisterMerged(ctx context.Context, db Database, owner branch.ID, parent, catalog *schema.Catalog, overtaken, restored []schema.Move) error {
 	overtaken = slices.Concat(overtaken, restored)
-	catalog.Subjects = parent.Subjects
+	catalog.Subjects, catalog.Seen = parent.Subjects, parent.Seen
 	catalog.Named, catalog.Era, catalog.Moved = parent.Named, parent.Era, append(movesOf(parent.Moved, overtaken, false), restored...)
 
 	var name [8]byte
@@ -76,7 +76,7 @@ func RegisterMerged(ctx context.Context, db Database, owner branch.ID, parent, c
 	delta.Changed = schema.Catalog{
 		Generation: catalog.Generation, Era: catalog.Era, Series: catalog.Series, Schemas: catalog.Schemas, Extensions: catalog.Extensions, Named: catalog.Named, Subjects: catalog.Subjects,
 		Tables: among(catalog.Tables, fresh), Views: among(catalog.Views, fresh), Functions: among(catalog.Functions, fresh),
-		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh), Grants: grantsSince(parent, catalog), Lapses: catalog.Lapses, Echoes: catalog.Echoes,
+		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh), Grants: changedGrants(parent, catalog), Seen: catalog.Seen, Lapses: catalog.Lapses, Echoes: catalog.Echoes,
 	}
 	var current, room bool
 	err := db.QueryRow(ctx, `SELECT * FROM tine.register($1, $2, $3, $4, $5, $6)`, catalog.Generation, owner, parent.Generation, delta, parent.Era, MaxGenerations).Scan(&current, &room)
@@ -107,7 +107,7 @@ func (d *Delta) Apply(parent *schema.Catalog) *schema.Catalog {
 	c.Moved = append(movesOf(parent.Moved, d.Overtaken, false), movesOf(c.Moved, d.Overtaken, true)...) // its own are those since it was made
 	c.Tables, c.Views = patch(parent.Tables, c.Tables, d.Dropped), patch(parent.Views, c.Views, d.Dropped)
 	c.Functions, c.Sequences = patch(parent.Functions, c.Functions, d.Dropped), patch(parent.Sequences, c.Sequences, d.Dropped)
-	c.Types, c.Grants = patch(parent.Types, c.Types, d.Dropped), slices.Concat(grantsSince(&schema.Catalog{Grants: d.Withdrawn}, parent), c.Grants)
+	c.Types, c.Grants = patch(parent.Types, c.Types, d.Dropped), patchGrants(grantsSince(&schema.Catalog{Grants: d.Withdrawn}, parent), c.Grants)
 	return &c
 }
 

@@ -1,48 +1,49 @@
 package ddl
 
 import (
-	"cmp"
 	"context"
-	_ "embed" // for the script
+	_ "embed" // for the scripts
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
-//go:embed sql/granted.sql
-var grantedSQL string
+var (
+	//go:embed sql/granted.sql
+	grantedSQL string
+	//go:embed sql/members.sql
+	membersSQL string
+)
 
 // grant is a GRANT, REVOKE or change of owner. Descriptions hold no rights, so a branch records it for the merge to repeat.
 type grant struct {
-	before, after string        // as in schema.Grant; empty if it names only the branch's own role
-	roles         []string      // that must exist
-	probe         *pg.GrantStmt // marks the same objects
-	defaults      *defaultPrivileges
-	tag           string // set if the scratch database's role may not run it
+	RightsChange
+	roles    []string      // that must exist
+	probe    *pg.GrantStmt // marks the same objects
+	defaults *defaultPrivileges
+	tag      string // set if the scratch database's role may not run it
 }
 
 var grantable = slices.Concat(described, []pg.ObjectType{pg.ObjectType_OBJECT_SCHEMA})
 
-// name adds roles to the statement. The branch's own stands for whoever owns the object on main, and needs nothing.
-func (g *grant) name(roles ...*pg.RoleSpec) (list string) {
-	for _, role := range roles {
-		if role.Roletype == pg.RoleSpecType_ROLESPEC_PUBLIC {
-			list += ", PUBLIC"
-		} else if !isOwn(role) {
-			list, g.roles = list+", "+schema.Quote(role.Rolename), append(g.roles, schema.Quote(role.Rolename))
-		}
-	}
-	return strings.TrimPrefix(list, ", ")
+// memberKinds are those of GRANT … ON ALL.
+var memberKinds = map[pg.ObjectType]string{
+	pg.ObjectType_OBJECT_TABLE: "TABLES", pg.ObjectType_OBJECT_SEQUENCE: "SEQUENCES", pg.ObjectType_OBJECT_FUNCTION: "FUNCTIONS",
+	pg.ObjectType_OBJECT_PROCEDURE: "PROCEDURES", pg.ObjectType_OBJECT_ROUTINE: "ROUTINES",
 }
 
-// isOwn reports whether a role is the session's: by a keyword, by its name on the server, or by its login.
-func isOwn(role *pg.RoleSpec) bool {
-	_, isLogin := branch.ParseRole(role.Rolename)
-	return role.Rolename == "" || isLogin || strings.HasPrefix(role.Rolename, "tine_")
+func (g *grant) require(roles ...string) {
+	for _, role := range roles {
+		if role != "" && role != OwnRole {
+			g.roles = append(g.roles, schema.Quote(role))
+		}
+	}
 }
 
 // marker is the role to which a scratch database grants.
@@ -63,35 +64,9 @@ func (s *statement) admitGrant(n *pg.GrantStmt) error {
 
 // read takes the privileges and the roles from a statement, which is then run only for its errors.
 func (g *grant) read(n *pg.GrantStmt) {
-	grantees := n.Grantees
+	g.RightsChange = changeOf(n)
+	g.require(g.Roles...)
 	n.Grantees, n.Grantor = marker(), nil
-	privileges := "ALL"
-	for i, node := range n.Privileges {
-		privilege := node.GetAccessPriv()
-		var columns []string
-		for _, column := range privilege.Cols {
-			columns = append(columns, schema.Quote(column.GetString_().GetSval()))
-		}
-		text := strings.ToUpper(cmp.Or(privilege.PrivName, "all")) // the scratch database refuses any that it does not know
-		if columns != nil {
-			text += " (" + strings.Join(columns, ", ") + ")"
-		}
-		privileges += ", " + text
-		if i == 0 {
-			privileges = text
-		}
-	}
-	var roles []*pg.RoleSpec
-	for _, node := range grantees {
-		roles = append(roles, node.GetRoleSpec())
-	}
-	when := func(condition bool, text string) string { return map[bool]string{true: text}[condition] }
-	if list := g.name(roles...); list != "" && n.IsGrant {
-		g.before, g.after = "GRANT "+privileges+" ON", "TO "+list+when(n.GrantOption, " WITH GRANT OPTION")
-	} else if list != "" {
-		g.before = "REVOKE " + when(n.GrantOption, "GRANT OPTION FOR ") + privileges + " ON"
-		g.after = "FROM " + list + when(n.Behavior == pg.DropBehavior_DROP_CASCADE, " CASCADE")
-	}
 }
 
 func (s *statement) admitOwner(kind pg.ObjectType, object *pg.Node, owner *pg.RoleSpec) error {
@@ -99,11 +74,16 @@ func (s *statement) admitOwner(kind pg.ObjectType, object *pg.Node, owner *pg.Ro
 	if object.GetRangeVar() != nil {
 		kind = pg.ObjectType_OBJECT_TABLE
 	}
-	s.grant = &grant{probe: probe(kind, pg.GrantTargetType_ACL_TARGET_OBJECT, object), tag: tag}
-	if role := s.grant.name(owner); role != "" {
-		s.grant.before, s.grant.after = "ALTER", "OWNER TO "+role
+	if roleOf(owner) == "" {
+		return failure("42704", "role %q does not exist", "public")
 	}
+	s.grant = &grant{RightsChange: RightsChange{GivesAway: true, Roles: []string{roleOf(owner)}}, probe: probe(kind, pg.GrantTargetType_ACL_TARGET_OBJECT, object), tag: tag}
+	s.grant.require(s.grant.Roles...)
 	return oneOf("OWNER TO", kind, grantable)
+}
+
+func errUnrecorded() error {
+	return refuse("changing the rights on an extension's object, or on one that Tine does not version, is not supported")
 }
 
 // tryGrant finds the objects that the statement is about.
@@ -113,21 +93,53 @@ func (a *attempt) tryGrant(ctx context.Context, g *grant) error {
 		if err != nil {
 			return err
 		}
-		if _, err := a.conn.Exec(ctx, marking); err != nil {
+		var notices []*pgconn.Notice
+		a.conn.PgConn().CustomData()[noticesKey] = &notices
+		_, err = a.conn.Exec(ctx, "SET LOCAL client_min_messages = notice; "+marking)
+		delete(a.conn.PgConn().CustomData(), noticesKey)
+		if err != nil {
 			return err
+		}
+		if slices.ContainsFunc(notices, func(n *pgconn.Notice) bool { return n.Code == sqlstate.NotGranted }) {
+			if err := a.findMembers(ctx, g.probe); err != nil {
+				return err
+			}
 		}
 	}
 	return a.conn.QueryRow(ctx, grantedSQL, g.roles).Scan(&a.granted, nil)
 }
 
+// findMembers accounts for the objects that a probe could not mark, since they are not the scratch database's role's.
+func (a *attempt) findMembers(ctx context.Context, probe *pg.GrantStmt) error {
+	if probe.Targtype != pg.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA {
+		return errUnrecorded()
+	}
+	for _, node := range probe.Objects {
+		in := node.GetString_().GetSval()
+		if !hasSchema(a.Catalog, in) {
+			return errUnrecorded()
+		}
+		extensions, err := ask.All[string](ctx, a.conn, membersSQL, in)
+		if err != nil {
+			return err
+		} else if len(extensions) > 0 {
+			a.members = append(a.members, schema.Grant{Part: &schema.Name{Schema: in}, Members: memberKinds[probe.Objtype], Extensions: extensions})
+		}
+	}
+	return nil
+}
+
 func (e *evolution) recordGrants(ctx context.Context) error {
 	var grants []schema.Grant
+	originals := map[string]object{}
+	for _, original := range objectsOf(e.loaded) {
+		originals[signature(original)] = original
+	}
 	for _, o := range objectsOf(e.before) {
-		i := slices.IndexFunc(objectsOf(e.loaded), func(original object) bool { return signature(original) == signature(o) })
-		if i < 0 {
+		if originals[signature(o)] == nil {
 			continue
 		}
-		serial := objectsOf(e.loaded)[i].Head().Serial()
+		serial := originals[signature(o)].Head().Serial()
 		if slices.Contains(e.granted, o.Head().OID) {
 			grants = append(grants, schema.Grant{Serial: serial})
 		}
@@ -146,63 +158,27 @@ func (e *evolution) recordGrants(ctx context.Context) error {
 	}
 	if e.grant.defaults != nil {
 		grants = e.grant.records()
+	} else if len(grants) < len(e.granted) && e.grant.probe.Targtype == pg.GrantTargetType_ACL_TARGET_OBJECT {
+		return errUnrecorded()
 	}
+	grants = append(grants, e.members...)
 	for i := range grants {
-		grants[i].Before, grants[i].After = e.grant.before, e.grant.after
+		grants[i].Before, grants[i].After = e.grant.Around()
 	}
 	return e.addGrants(ctx, grants)
 }
 
 func (e *evolution) addGrants(ctx context.Context, grants []schema.Grant) error {
+	if len(grants) == 0 {
+		return nil
+	}
+	ids, err := ask.All[uint32](ctx, e.tx, `SELECT tine.new_oid() FROM generate_series(1, $1::int)`, len(grants))
+	if err != nil {
+		return err
+	}
 	for i := range grants {
-		if err := e.tx.QueryRow(ctx, `SELECT tine.new_oid()`).Scan(&grants[i].ID); err != nil {
-			return err
-		}
+		grants[i].ID, grants[i].Follows, grants[i].Seen = ids[i], true, e.Catalog.Seen
 	}
 	e.next.Grants = slices.Concat(e.next.Grants, grants)
 	return nil
-}
-
-func grantsSince(earlier, later *schema.Catalog) []schema.Grant {
-	known := map[uint32]bool{}
-	for _, g := range earlier.Grants {
-		known[g.ID] = true
-	}
-	return slices.DeleteFunc(slices.Clone(later.Grants), func(g schema.Grant) bool { return known[g.ID] })
-}
-
-// SpellGrant returns a grant's statement and the OID of its object, or nothing if the catalog lacks that.
-func SpellGrant(c *schema.Catalog, g schema.Grant) (statement string, oid uint32) {
-	if g.Defaults != "" {
-		return spellDefaults(c, g), 0
-	}
-	all := objectsOf(c)
-	i := slices.IndexFunc(all, func(o object) bool { return o.Head().Serial() == g.Serial })
-	var on string
-	switch {
-	case g.Serial == 0 && hasSchema(c, g.Part.Schema):
-		on = "SCHEMA " + schema.Quote(g.Part.Schema)
-	case i < 0, g.Part != nil && c.Table(*g.Part) == nil:
-		return "", 0
-	case g.Part != nil:
-		on, oid = "TABLE "+g.Part.SQL(), c.Table(*g.Part).OID
-	default:
-		on, oid = signature(all[i]), all[i].Head().OID
-		if view, ok := all[i].(*schema.View); ok {
-			on = "TABLE " + view.SQL()
-		}
-	}
-	return g.Before + " " + on + " " + g.After, oid
-}
-
-// grants appends the source's new ones to the target's, and takes out those that the source no longer has: it has
-// reverted them, or it is main, and has carried them out. They conflict with nothing.
-func (m *Merge) grants(merged *schema.Catalog) {
-	merged.Grants = grantsSince(&schema.Catalog{Grants: grantsSince(m.Ours, m.Base)}, m.Theirs)
-	for _, g := range grantsSince(merged, &schema.Catalog{Grants: grantsSince(m.Base, m.Ours)}) {
-		if statement, _ := SpellGrant(merged, g); statement != "" {
-			merged.Grants = append(merged.Grants, g)
-			m.Changes = append(m.Changes, branch.Change{Store: branch.Schema, Op: branch.Added, Key: statement, Before: document(""), After: document(statement)})
-		}
-	}
 }

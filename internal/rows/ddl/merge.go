@@ -24,6 +24,8 @@ type Merge struct {
 	// Reverting says that Ours is what the target once had, which nobody can change any more.
 	Reverting bool
 	Doubts
+	// Seen is the snapshot of main from which Ours was forked. Its grants take that along into a branch.
+	Seen string
 	// ID is the merge's, for its echoes. LaterEchoes are those of the target's that its schema cannot hold, since it is main.
 	ID          uint64
 	LaterEchoes []schema.Echo

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -15,9 +16,9 @@ func (m *Merge) trimmings(merged *schema.Table, all []*schema.Table) {
 	}
 	wasSecure, wasForced := hasTrimming(merged, labelRowSecurity), hasTrimming(merged, labelForced)
 	kept := pieces(m, all, kind[*trimming]{
-		table: all[1].Display(), id: func(t *trimming) string { return t.label }, label: func(t *trimming) string { return t.label },
+		table: all[1].Display(), id: func(t *trimming) string { return t.key }, label: func(t *trimming) string { return t.label },
 		define: func(t *trimming) string { return t.body() },
-	}, func(t *schema.Table) []trimming { return carried(t) })
+	}, keyed)
 	for i, t := range kept {
 		if name, _ := schema.SplitName(t.table); t.table != "" && name != merged.Name {
 			kept[i].table = deparsedName(merged.Schema) + "." + deparsedName(merged.Name.Name)
@@ -35,6 +36,18 @@ func (m *Merge) trimmings(merged *schema.Table, all []*schema.Table) {
 	} else if wasSecure && wasForced && (!secure || !forced) && merged.Refused == forcedRowSecurity {
 		merged.Refused = ""
 	}
+}
+
+// keyed returns a table's trimmings. Those of a column go by its identity, since main's follow it through the merge's own renames.
+func keyed(table *schema.Table) []trimming {
+	all := carried(table)
+	for i, t := range all {
+		all[i].key = t.label
+		if c := table.Column(t.column); c != nil {
+			all[i].key = strings.TrimSuffix(t.label, t.column) + table.ColumnID(c)
+		}
+	}
+	return all
 }
 
 // keepDetached leaves to a partition that the merge has detached on main the trimmings which the source could not know of.

@@ -219,6 +219,11 @@ func (p *Planner) use(ctx context.Context, h *holding, l loan, fn func(*holding)
 	if err := p.allowCustom(ctx, h.conn, l.Catalog); err != nil {
 		return err
 	}
+	if p.OnRowHost { // or its catalogs would show, and a migration write back, other roles than a policy's
+		if err := p.CopyRoles(ctx, policyRolesOf(l.Catalog)); err != nil {
+			return err
+		}
+	}
 	if err := h.load(ctx, l.selection); err != nil {
 		return err
 	}

@@ -33,6 +33,7 @@ type outcome struct {
 	created    schema.Extension
 	reassigned uint32           // the table whose policy it gives to roles that the scratch database was not told of
 	granted    []uint32         // the objects whose rights it changes
+	members    []schema.Grant   // and the extensions' among them, which the scratch database cannot mark
 	relabelled bool             // it changed a name or a comment
 	restarted  map[uint32]int64 // the next value of each sequence that it set
 }

@@ -20,6 +20,8 @@ type trimming struct {
 	table      string      // as the statement spells it
 	name       schema.Name // of a policy, which has no schema, or of statistics
 	undo       string      // with %s for the table
+	column     string      // that it sets, if any
+	key        string      // by which a merge matches it
 	restsOn    string      // the label of the policy or index with which it goes, if any
 }
 
@@ -84,6 +86,7 @@ func readTrimming(statement string) (t trimming) {
 	case strings.HasPrefix(t.tail, " REPLICA IDENTITY "):
 		t.label, t.undo = "replica identity", "REPLICA IDENTITY DEFAULT"
 	case column != nil:
+		t.column = unquote(column[1])
 		t.label, t.undo = columnSettings[column[2]].noun+" of column "+unquote(column[1]), "ALTER "+column[1]+" "+columnSettings[column[2]].undo
 	case toast != nil:
 		t.label, t.undo = "option "+toast[1], "RESET ("+toast[1]+")"
@@ -121,6 +124,21 @@ func (t trimming) roles() (before, roles, after string) {
 }
 
 var policyRoles = lazy.Compile(`^((?: AS RESTRICTIVE)? FOR \w+)( TO ` + identifier + `(?:, ` + identifier + `)*)?`)
+
+// policyRolesOf returns the roles that a catalog's policies name.
+func policyRolesOf(c *schema.Catalog) (names []string) {
+	for _, table := range c.Tables {
+		for _, t := range carried(table) {
+			_, roles, _ := t.roles()
+			for _, name := range anyName.FindAllString(strings.TrimPrefix(roles, " TO "), -1) {
+				if name != "CURRENT_USER" && !slices.Contains(names, unquote(name)) {
+					names = append(names, unquote(name))
+				}
+			}
+		}
+	}
+	return names
+}
 
 func (t trimming) withRoles(roles string) trimming {
 	before, _, after := t.roles()

@@ -21,6 +21,9 @@ func (st *staging) alter(ctx context.Context, land func() error) (err error) {
 	}
 	m := &ddl.Merge{Base: st.agreed, Ours: st.ours, Theirs: st.found, Choices: st.choices, ToBranch: !st.target.IsMainNow(), Doubts: st.agreement.doubts}
 	m.ID = uint64(st.plan.ID)
+	if st.plan.Undo == nil {
+		m.Seen = st.sourcesMain()
+	}
 	if st.plan.Undo != nil {
 		m.Reverting = true
 		for _, echo := range st.plan.Echoed {

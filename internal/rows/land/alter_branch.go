@@ -59,6 +59,9 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 	}
 	parent := *st.found
 	parent.Subjects = schema.JoinSubjects(st.found, st.ours)
+	if st.plan.Source.Branch == branch.Main && st.plan.Undo == nil {
+		parent.Seen = st.sourcesMain()
+	}
 	if parent.Named != nil && st.ours.Named != nil { // the target may name whatever either side could
 		parent.Named = slices.Compact(slices.Sorted(slices.Values(slices.Concat(parent.Named, st.ours.Named))))
 	}

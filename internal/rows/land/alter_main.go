@@ -1,6 +1,7 @@
 package land
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -121,10 +122,20 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 			widened = append(widened, table.OID)
 		}
 	}
+	if err := st.describeAfresh(ctx, altered); err != nil || len(st.Conflicts) > 0 {
+		return err
+	}
 	var owner string
 	err = st.conn.QueryRow(ctx, `SELECT tine.schema_owner($1) FROM set_config('tine.widened', coalesce($2::oid[], '{}')::text, true)`, altered, widened).Scan(&owner)
 	if err != nil {
 		return err
+	}
+	if err := st.findMakers(ctx, altered); err != nil {
+		return err
+	}
+	st.settleMakers(merged)
+	if len(st.Conflicts) > 0 {
+		return nil
 	}
 	granted := map[uint32]bool{}
 	for _, step := range []func() error{
@@ -144,10 +155,33 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 	if err := st.restoreRights(ctx, rights, granted); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
-	if err := st.grant(ctx, owner, merged.Grants, granted); err != nil || len(st.Conflicts) > 0 {
+	if err := st.grant(ctx, m, merged, rights, granted); err != nil || len(st.Conflicts) > 0 {
+		return err
+	}
+	if err := st.checkEventTriggers(ctx); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
 	return st.noteRights(ctx, rights, granted)
+}
+
+// describeAfresh starts again from true descriptions, if those of the tables to alter have missed something, as they do the renaming of a role.
+func (st *staging) describeAfresh(ctx context.Context, tables []uint32) error {
+	stale, err := ask.All[uint32](ctx, st.conn, `SELECT t FROM unnest($1::oid[]) t
+		WHERE tine.describe('table', t) -> 'trimmings' IS DISTINCT FROM tine.current_description('table', t) -> 'trimmings'`, tables)
+	if err != nil || len(stale) == 0 {
+		return err
+	}
+	if st.mended {
+		st.refuse("", "descriptions", "main's tables keep changing in ways of which no event trigger tells; merge again")
+		return nil
+	}
+	st.mended = true
+	if _, err := st.conn.Exec(ctx, "ROLLBACK"); err != nil {
+		return err
+	}
+	_, err = st.conn.Exec(ctx, `SELECT tine.mend('table', t::int8) FROM unnest($1::oid[]) t`, stale)
+	_, failed := st.conn.Exec(ctx, "BEGIN")
+	return cmp.Or(err, failed, errAgain)
 }
 
 // listed returns the merge's diff as checkInventory takes it, with what it makes again.
@@ -199,7 +233,7 @@ func (st *staging) migrate(ctx context.Context, owner string, m *ddl.Merge, merg
 		st.Conflicts = m.Conflicts
 		return nil
 	}
-	if err := st.createExtensions(ctx, owner, m, merged); err != nil || len(st.Conflicts) > 0 {
+	if err := st.createExtensions(ctx, m, merged); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
 	st.reorder(merged)
@@ -269,7 +303,7 @@ func (tx *transaction) change(ctx context.Context, owner string, statements []st
 		return nil
 	}
 	for _, statement := range statements {
-		if _, err := tx.confine(ctx, owner, kindDDL, statement); err != nil {
+		if err := tx.alterAs(ctx, owner, statement); err != nil {
 			return err
 		}
 	}

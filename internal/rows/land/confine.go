@@ -13,6 +13,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // cell is where a merge into main runs whatever may call code that a branch wrote, with
@@ -136,6 +137,19 @@ func (tx *transaction) write(ctx context.Context, owner, statement string) (coun
 		_, err = fmt.Sscan(result[0].Key, &count)
 	}
 	return count, err
+}
+
+// runDDL runs a statement in a role's cell. PostgreSQL only warns if that role may not grant or revoke something, which is a failure here.
+func (tx *transaction) runDDL(ctx context.Context, role, statement string) error {
+	tx.noteEvents(statement)
+	tx.conn.takeWarning()
+	if _, err := tx.confine(ctx, role, kindDDL, statement); err != nil {
+		return err
+	}
+	if warning := tx.conn.takeWarning(); warning != "" {
+		return sqlstate.Errorf(sqlstate.Denied, "%s, as role %s", warning, role)
+	}
+	return nil
 }
 
 // sideTable matches the name of one, or else quoted text, in which nothing is a name.

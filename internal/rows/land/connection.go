@@ -8,6 +8,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 const (
@@ -89,6 +91,24 @@ func (c *connection) isClosed() bool {
 func (c *connection) pid() uint32 {
 	defer c.claim()()
 	return c.raw.Conn().PgConn().PID()
+}
+
+const warningKey = "rights warning"
+
+// HearNotice must be given each notice of a Lander's connections.
+func HearNotice(conn *pgconn.PgConn, notice *pgconn.Notice) {
+	if notice.Code == sqlstate.NotGranted || notice.Code == sqlstate.NotRevoked {
+		conn.CustomData()[warningKey] = notice.Message
+	}
+}
+
+// takeWarning returns the last that HearNotice has kept, and forgets it.
+func (c *connection) takeWarning() string {
+	defer c.claim()()
+	data := c.raw.Conn().PgConn().CustomData()
+	warning, _ := data[warningKey].(string)
+	delete(data, warningKey)
+	return warning
 }
 
 // execOne runs text that the server refuses if it is more than one statement.

@@ -88,7 +88,7 @@ func (tx *transaction) tryDrop(ctx context.Context, owner string, drop ddl.Drop)
 		return nil, err
 	}
 	cells, end := slices.Clone(tx.cells), "RELEASE dropping"
-	_, err := tx.confine(ctx, owner, kindDDL, drop.Statement)
+	err := tx.alterAs(ctx, owner, drop.Statement)
 	refusal, _ := errors.AsType[*pgconn.PgError](err)
 	if sqlstate.Of(err) == sqlstate.DependentObjects {
 		tx.cells, end = cells, "ROLLBACK TO dropping; "+end

@@ -61,6 +61,7 @@ type goal struct {
 	owner        string
 	privileges   []privilege
 	publications map[string]string
+	defaults     []branch.DefaultPrivilege
 }
 
 // restoreRights undoes what a reverted merge did to rights, and gives back their own to objects and columns that have
@@ -129,6 +130,7 @@ func (st *staging) goalFor(ctx context.Context, id branch.Holder, found, now *ho
 		g.privileges = slices.DeleteFunc(g.privileges, func(p privilege) bool { return p.grantee != theOwner })
 	case i >= 0 && found == nil:
 		g.owner, g.privileges, g.publications = regrants[i].Before.Owner, privilegesOf(&regrants[i].Before), regrants[i].Before.Publications
+		g.defaults = slices.Clone(regrants[i].Before.Defaults)
 	case i >= 0 && regrants[i].After != nil:
 		st.Schema++
 		before, after := &regrants[i].Before, regrants[i].After
@@ -175,6 +177,9 @@ func (st *staging) settleGoal(ctx context.Context, g *goal, now *holder, label s
 			}
 		}
 	}
+	for _, d := range g.defaults {
+		roles = append(roles, d.Maker, cmp.Or(d.Grantee, d.Maker))
+	}
 	gone, err := ask.All[string](ctx, st.conn, `SELECT unnest($1::text[]) EXCEPT SELECT rolname::text FROM pg_roles ORDER BY 1`, roles)
 	if len(gone) > 0 {
 		st.choose(label, fmt.Sprintf("the role %s has been dropped or renamed since; take ours to restore the other rights", strings.Join(gone, ", ")), false)
@@ -182,6 +187,9 @@ func (st *staging) settleGoal(ctx context.Context, g *goal, now *holder, label s
 	if slices.Contains(gone, g.owner) {
 		g.owner = now.Owner
 	}
+	g.defaults = slices.DeleteFunc(g.defaults, func(d branch.DefaultPrivilege) bool {
+		return slices.Contains(gone, d.Maker) || slices.Contains(gone, d.Grantee)
+	})
 	g.privileges = slices.DeleteFunc(g.privileges, func(p privilege) bool {
 		_, exists := st.spellColumn(g.id, p.column)
 		return !exists || slices.Contains(gone, p.grantee) || slices.Contains(gone, p.grantor)
@@ -242,6 +250,9 @@ func (tx *transaction) revoke(ctx context.Context, g goal, h *holder) error {
 }
 
 func (tx *transaction) regrant(ctx context.Context, g goal, h *holder) error {
+	if err := tx.setDefaults(ctx, h, g.defaults, true); err != nil {
+		return err
+	}
 	lacking := without(g.privileges, privilegesOf(&h.Rights))
 	slices.SortFunc(lacking, grantsFirst)
 	if err := tx.setPrivileges(ctx, g, h, lacking, true); err != nil || g.publications == nil {

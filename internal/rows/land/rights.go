@@ -10,9 +10,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rows/ask"
-	"github.com/tinedb/tine/internal/rows/ddl"
-	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -23,10 +20,21 @@ import (
 type holder struct {
 	noun         string // as GRANT and ALTER call it
 	catalog, oid uint32
+	home         uint32 // the OID of its schema, or its own if it is one
 	branch.Rights
 }
 
 type holders map[branch.Holder]*holder
+
+func (h *holder) number() [2]uint32 { return [2]uint32{h.catalog, h.oid} }
+
+func (all holders) numbers() map[[2]uint32]bool {
+	numbers := map[[2]uint32]bool{}
+	for _, h := range all {
+		numbers[h.number()] = true
+	}
+	return numbers
+}
 
 // find returns an object that had this id in another reading. A rename or an attach changes that, but not its OID.
 func (all holders) find(id branch.Holder, other *holder) *holder {
@@ -46,16 +54,22 @@ func (tx *transaction) readRights(ctx context.Context) (holders, error) {
 	var id branch.Holder
 	var h holder
 	result, _ := tx.conn.Query(ctx, script("rights"))
-	_, err := pgx.ForEachRow(result, []any{&id.Serial, &id.Name, &h.noun, &h.catalog, &h.oid, &h.Owner, &h.ACL, &h.Columns}, func() error {
+	_, err := pgx.ForEachRow(result, []any{&id.Serial, &id.Name, &h.noun, &h.catalog, &h.oid, &h.home, &h.Owner, &h.ACL, &h.Columns}, func() error {
 		all[id], h = new(h), holder{}
 		return nil
 	})
 	return all, err
 }
 
-// readLosing is readRights, with what else goes with the tables that merged lacks.
+// readLosing is readRights, with what else goes with the tables and schemas that merged lacks.
 func (tx *transaction) readLosing(ctx context.Context, merged *schema.Catalog) (holders, error) {
 	all, err := tx.readRights(ctx)
+	for id, h := range all {
+		stays := func(n *schema.Namespace) bool { return n.Name == schema.Unquote(id.Name) || n.OID == h.oid }
+		if err == nil && h.catalog == pgNamespace && !slices.ContainsFunc(merged.Schemas, stays) {
+			h.Defaults, err = tx.readDefaults(ctx, h)
+		}
+	}
 	var going []uint32
 	for _, table := range tx.found.Tables {
 		if schema.Counterpart(merged.Tables, table) == nil {
@@ -104,7 +118,24 @@ func (st *staging) noteRights(ctx context.Context, before holders, granted map[u
 			st.Written.Rights = append(st.Written.Rights, branch.Regrant{Holder: id, Before: was.Rights, After: &now.Rights, OID: now.oid})
 		}
 	}
-	return nil
+	var catalogs, oids []uint32
+	var made []bool
+	old := before.numbers()
+	for _, h := range after {
+		if granted[h.oid] || !old[h.number()] {
+			catalogs, oids, made = append(catalogs, h.catalog), append(oids, h.oid), append(made, !old[h.number()])
+		}
+		if h.catalog == pgNamespace && (st.defaultsChanged || !old[h.number()]) {
+			catalogs, oids, made = append(catalogs, pgDefaultACL), append(oids, h.oid), append(made, !old[h.number()])
+		}
+	}
+	if st.defaultsChanged {
+		catalogs, oids, made = append(catalogs, pgDefaultACL), append(oids, 0), append(made, false)
+	}
+	if oids != nil {
+		_, err = st.conn.Exec(ctx, `SELECT tine.note_landed_rights($1, $2, $3)`, catalogs, oids, made)
+	}
+	return err
 }
 
 func lostColumn(was, now *holder) bool {
@@ -113,93 +144,4 @@ func lostColumn(was, now *holder) bool {
 
 func compareHolders(a, b branch.Holder) int {
 	return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Name, b.Name))
-}
-
-// grant repeats the source's grants and changes of owner, and adds their objects to granted.
-// One on a relation runs as its owner, since another's would only draw a warning.
-func (st *staging) grant(ctx context.Context, owner string, grants []schema.Grant, granted map[uint32]bool) error {
-	grants, err := st.unreceived(ctx, grants)
-	if err != nil || len(grants) == 0 {
-		return err
-	}
-	before, err := st.readRights(ctx)
-	if err != nil {
-		return err
-	}
-	for _, g := range grants {
-		statement, oid := ddl.SpellGrant(st.theirs, g)
-		if statement == "" || st.excluded[g.Serial] {
-			continue
-		}
-		grantor, err := ask.One[string](ctx, st.conn, `SELECT coalesce((SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = $1), $2)`, oid, owner)
-		if err != nil {
-			return err
-		}
-		if g.Maker != "" && g.Defaults == "" && g.Maker != owner { // another role has made the object
-			continue
-		}
-		if g.Defaults != "" {
-			if err := st.vetDefaults(ctx, grantor, g); err != nil || len(st.Conflicts) > 0 {
-				return err
-			}
-		}
-		if _, err := st.confine(ctx, grantor, kindDDL, statement); err != nil {
-			return err
-		}
-		if g.Defaults != "" {
-			st.defaultsChanged = true
-		}
-	}
-	after, err := st.readRights(ctx)
-	if err != nil {
-		return err
-	}
-	for id, now := range after {
-		if before[id] != nil && !reflect.DeepEqual(before[id].Rights, now.Rights) {
-			granted[now.oid] = true
-		}
-	}
-	return st.closeCells(ctx)
-}
-
-// vetDefaults refuses default privileges that would reach further than the owner's own objects, and those of its roles.
-func (st *staging) vetDefaults(ctx context.Context, owner string, g schema.Grant) error {
-	maker := cmp.Or(g.Maker, owner)
-	member, err := ask.One[bool](ctx, st.conn, script("memberships")+`SELECT $2::name IN (SELECT pg_get_userbyid(role) FROM memberships)`, owner, maker)
-	if err != nil {
-		return err
-	}
-	own, err := ask.One[bool](ctx, st.conn, makesOwnObjects, maker)
-	switch {
-	case err != nil:
-	case own && g.Part.Schema == "":
-		st.refuse("", "default privileges", "those of role "+maker+" for all schemas would reach Tine's own objects; use IN SCHEMA, or make this change on main yourself")
-	case !member:
-		st.refuse("", "default privileges", "the tables' owner "+owner+" has not been made a member of role "+maker+"; make this change on main yourself")
-	}
-	return err
-}
-
-// makesOwnObjects asks whether Tine makes its tables, schemas and functions as a role.
-const makesOwnObjects = `SELECT $1::name IN (session_user, pg_get_userbyid(nspowner)) OR starts_with($1::name, 'tine_branch') FROM pg_namespace WHERE nspname = 'tine'`
-
-// unreceived leaves out the grants that main has had from any branch. Its own schema has no record of them.
-func (of *offer) unreceived(ctx context.Context, grants []schema.Grant) ([]schema.Grant, error) {
-	main := lineage.Of(of.plan.Source, of.plan.Layers[0]).Main()
-	for _, stretch := range of.plan.Received.Stretches().Union(of.plan.Theirs.Any) {
-		id, cut := stretch.Branch, stretch.Through
-		if len(grants) == 0 || id == branch.Main {
-			continue
-		}
-		own := *cut
-		own.Rows.Marker = 0 // these layers lack its ancestors, so what they show must not be remembered as its schema
-		had, err := of.CatalogAt(ctx, lineage.Layers{{Branch: id, Cut: &own}, main})
-		if err != nil {
-			return nil, err
-		}
-		grants = slices.DeleteFunc(slices.Clone(grants), func(g schema.Grant) bool {
-			return slices.ContainsFunc(had.Grants, func(other schema.Grant) bool { return other.ID == g.ID })
-		})
-	}
-	return grants, nil
 }

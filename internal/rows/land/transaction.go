@@ -27,6 +27,8 @@ type transaction struct {
 	bringsCode bool // main may run what the source wrote
 
 	defaultsChanged bool // it has changed main's default privileges
+	makers          makers
+	events          map[event]bool // that its DDL would have raised
 
 	generations map[int64][]*schema.Table // see findGenerations
 }
@@ -37,6 +39,7 @@ type lessons struct {
 	copied    map[uint32]bool // by serial, the tables that a branch must copy: see checkIdleRows
 	overtaken int             // how often the target's schema has changed under one
 	online    online          // see online.go
+	mended    bool            // see describeAfresh
 	raced     bool            // an insert has met a row that the checks did not see
 }
 

@@ -36,7 +36,7 @@ import (
 )
 
 // format is in the names of the schemas. Change it with the files in sql/.
-const format = "9"
+const format = "10"
 
 const commonSchema = "tine_catalog_" + format
 

@@ -286,23 +286,7 @@ func (b *Backend) ShowDatabases(ctx context.Context, created []*branch.View, for
 	return b.server.inside(ctx, b.Name, render("show databases", storedAs))
 }
 
-// CopyRoles lets grants on a row host name some of main's roles. Other names are passed over. The copies cannot log in, and have no members.
+// CopyRoles is rowstore.Store.CopyRoles, on this server.
 func (s *Server) CopyRoles(ctx context.Context, main *rowstore.Store, names []string) error {
-	if main == s.store {
-		return nil
-	}
-	at, err := s.locate(ctx)
-	if err != nil {
-		return err
-	}
-	names, err = ask.All[string](ctx, s.store.Pool(), `SELECT name FROM unnest($1::text[]) name WHERE name NOT IN (SELECT rolname FROM pg_roles)`, names)
-	if err == nil && len(names) > 0 {
-		names, err = ask.All[string](ctx, main.Pool(), `SELECT rolname::text FROM pg_roles WHERE rolname = ANY ($1) AND rolname !~ '^(pg|tine)_'`, names)
-	}
-	for _, name := range names {
-		if err == nil {
-			_, err = s.store.Pool().Exec(ctx, render("copy role", map[string]string{"Name": name, "Role": at.Role}))
-		}
-	}
-	return err
+	return s.store.CopyRoles(ctx, main, names)
 }

@@ -71,6 +71,9 @@ type Catalog struct {
 	// Subjects are the owners whom row security binds.
 	Subjects []Subject `json:",omitempty"`
 
+	// Seen is the snapshot of main that a merge last brought the branch with a schema, if any has. See Grant.Seen.
+	Seen string `json:",omitempty"`
+
 	// Series is set in a generation that a branch has made, unless it is older than format 4.
 	Series Series `json:",omitzero"`
 
@@ -102,6 +105,7 @@ type Lapse struct {
 }
 
 // Grant is a change of rights or of owner. A branch has a single role, so it takes effect only on main.
+// It names its object and columns as the Catalog that holds it does: see ddl.FollowGrants.
 type Grant struct {
 	ID     uint32 `json:"id"`
 	Serial uint32 `json:"serial"`         // of the object; zero for a schema
@@ -111,8 +115,23 @@ type Grant struct {
 	After  string `json:"after"`
 	// Defaults makes it one of default privileges, for this kind of object in the schema of Part, or in any.
 	Defaults string `json:"defaults,omitempty"`
-	// Maker is the role whose new objects those are for, unless that is the branch's. A grant that follows from them has it too.
+	// Maker is the role whose new objects those are for, unless that is the branch's. Before format 9, a grant that followed from them had it too.
 	Maker string `json:"maker,omitempty"`
+	// Members makes it one on all objects of this kind that Extensions have in the schema of Part.
+	Members    string   `json:"members,omitempty"`
+	Extensions []string `json:"extensions,omitempty"`
+	// Birth makes it a note that the object was made. It then has no statement.
+	Birth *Birth `json:"birth,omitempty"`
+	// Seen is the last snapshot of main that its author had. It is empty if that is the one from which the holder of the Catalog was forked.
+	Seen string `json:"seen,omitempty"`
+	// Follows is false if it is older than format 9. Its names may then have gone to other things.
+	Follows bool `json:"follows,omitempty"`
+}
+
+// A Birth says where an object was made, and so which default privileges it got.
+type Birth struct {
+	In      string `json:"in,omitempty"`      // the schema, unless that is gone
+	Earlier bool   `json:"earlier,omitempty"` // it has only left that schema at this point
 }
 
 // Table finds a table by name, or the root of the partition with that name.

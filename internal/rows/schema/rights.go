@@ -84,7 +84,7 @@ func (c *Catalog) Lacks(role string, right Right) (lacks bool) {
 // bearsOn reports whether a branch's own grant may have changed the rights on an object. Only main could tell how.
 func (c *Catalog) bearsOn(g Grant, object uint32) bool {
 	switch {
-	case g.Defaults != "":
+	case g.Defaults != "", g.Birth != nil, g.Members != "", g.After == keptByOwner:
 		return false
 	case g.Serial == 0:
 		return slices.ContainsFunc(c.Schemas, func(n *Namespace) bool { return n.OID == object && n.Name == g.Part.Schema })

@@ -98,7 +98,11 @@ func (c *Catalog) givenAway(o *Object) bool {
 	return slices.ContainsFunc(c.Grants, func(g Grant) bool { return g.Serial == o.Serial() && g.givesAway() })
 }
 
-func (g Grant) givesAway() bool { return strings.HasPrefix(g.After, "OWNER TO ") }
+const keptByOwner = "OWNER TO CURRENT_USER"
+
+func (g Grant) givesAway() bool {
+	return strings.HasPrefix(g.After, "OWNER TO ") && g.After != keptByOwner
+}
 
 // Binds reports whether a table's row security applies to a result of BoundOwner. With partition set, it is asked of the table's partitions.
 func (c *Catalog) Binds(role string, table *Table, partition bool) bool {

@@ -10,6 +10,8 @@ import (
 
 // The codes, in order.
 const (
+	NotRevoked          = "01006"
+	NotGranted          = "01007"
 	ConnectionFailure   = "08006"
 	OutcomeUnknown      = "08007"
 	ProtocolViolation   = "08P01"

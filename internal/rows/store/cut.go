@@ -50,14 +50,17 @@ func (s *Store) mark(ctx context.Context, pool *conns.Pool, taken func(), lineag
 // maxNotings bounds the attempts at a cut of main while its owners and roles keep changing.
 const maxNotings = 8
 
-// markMain first brings up to date what a cut keeps and no trigger follows. See install/defaults.sql and install/subjects.sql.
+// markMain first brings up to date what a cut keeps and no trigger follows. See install/defaults.sql, subjects.sql and rights.sql.
 func (s *Store) markMain(ctx context.Context, pool *conns.Pool, taken func(), lineage []branch.ID) (cut branch.RowCut, err error) {
-	defaults := "tine.defaults_noted()"
+	defaults, rights := "tine.defaults_noted()", "true"
 	for range maxNotings {
-		cut, err = s.markIf(ctx, pool, defaults+" AND tine.check_subjects(snapshot::pg_snapshot)", taken, lineage)
+		cut, err = s.markIf(ctx, pool, defaults+" AND tine.check_subjects(snapshot::pg_snapshot, "+rights+")", taken, lineage)
 		switch {
 		case errors.Is(err, pgx.ErrNoRows):
 			defaults, err = "true", s.noteDefaults(ctx)
+		case sqlstate.Of(err) == codeStaleRights:
+			rights = "false" // so that no run of grants can keep a cut from being taken
+			_, err = s.cuts.Exec(ctx, `SELECT tine.note_rights()`)
 		case sqlstate.Of(err) == codeStaleSubjects:
 			_, err = s.cuts.Exec(ctx, `SELECT tine.note_subjects()`)
 		default:
@@ -72,6 +75,7 @@ func (s *Store) markMain(ctx context.Context, pool *conns.Pool, taken func(), li
 
 const (
 	codeStaleSubjects = "TN030" // the error of tine.check_subjects
+	codeStaleRights   = "TN039" // and its other
 	codeTaken         = "TN031" // the notice of tine.say_taken
 )
 

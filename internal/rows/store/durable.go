@@ -14,6 +14,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/conns"
+	"github.com/tinedb/tine/internal/rows/land"
 )
 
 // Keys of a connection's CustomData.
@@ -24,6 +25,7 @@ const (
 )
 
 func hearNotice(conn *pgconn.PgConn, notice *pgconn.Notice) {
+	land.HearNotice(conn, notice)
 	if notice.SeverityUnlocalized == "WARNING" && notice.Routine == "SyncRepWaitForLSN" {
 		conn.CustomData()[warned] = notice.Message
 	}

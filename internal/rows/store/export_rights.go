@@ -26,8 +26,8 @@ func (s *Store) RightsLeftOut(ctx context.Context, home *Store, view *branch.Vie
 			names = append(names, name)
 		}
 	}
-	for _, grant := range catalog.Grants {
-		if statement, _ := ddl.SpellGrant(catalog, grant); statement != "" {
+	for _, grant := range ddl.Stated(catalog.Grants) {
+		if statement := ddl.SpellGrant(catalog, grant); statement != "" {
 			names = append(names, "the branch's own "+statement)
 		}
 	}

@@ -168,7 +168,7 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready bool, err error) {
 	owner := s.owner()
 	var functions string
-	for _, name := range []string{"signals", "hidden", "cuts", "unseen", "describe", "ranges", "side_tables", "side_indexes", "identities", "history", "kept_columns", "widen", "vacuums", "truncate", "copy_ahead", "branches", "cells", "sequences", "tallies", "draws", "reclaim", "due", "ends", "mirrors", "statements", "holds", "newcomers", "moves", "rehearse", "materialized", "shared", "follow", "planned", "vet", "crashes", "witness", "stillness", "audit", "followers", "defaults", "unsaid", "subjects", "prepared", "seized", "cluster", "privacy", "conceal", "seclusion"} {
+	for _, name := range []string{"signals", "hidden", "cuts", "unseen", "describe", "ranges", "side_tables", "side_indexes", "identities", "history", "kept_columns", "widen", "vacuums", "truncate", "copy_ahead", "branches", "cells", "sequences", "tallies", "draws", "reclaim", "due", "ends", "mirrors", "statements", "holds", "newcomers", "moves", "rehearse", "materialized", "shared", "follow", "planned", "vet", "crashes", "witness", "stillness", "audit", "followers", "defaults", "unsaid", "rights", "subjects", "prepared", "seized", "cluster", "privacy", "conceal", "seclusion"} {
 		functions += script("install/" + name)
 	}
 	functions += sqlfile.ReadDir(scripts, "mend")

@@ -36,6 +36,7 @@ type Config struct {
 	URL    string        // of a role that may create event triggers
 	Secret string        // the cluster's
 	Host   branch.HostID // which of the cluster's servers it is
+	Main   *Store        // of main's server, if this is a row host's
 	// Cluster, if set with Latest, is the cluster's number, which a restore changes. The Store connects to no database that
 	// has another, unless Restoring is set, and says that it has yet to be checked against a backup.
 	Cluster   uint64
@@ -203,7 +204,10 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	s.follower, s.lander = follower, s.newLander()
 	s.background.Go(func() { follower.Run(ctx) })
 	password := sha256.Sum256([]byte("scratch databases\x00" + config.Secret))
-	s.planner = ddl.New(ddl.Config{Admin: s.admin, OnRowHost: config.Host != branch.MainHost, Describe: script("install/describe"), Password: hex.EncodeToString(password[:])})
+	s.planner = ddl.New(ddl.Config{
+		Admin: s.admin, OnRowHost: config.Host != branch.MainHost, Describe: script("install/describe"), Password: hex.EncodeToString(password[:]),
+		CopyRoles: func(ctx context.Context, names []string) error { return s.CopyRoles(ctx, config.Main, names) },
+	})
 	s.background.Go(func() { s.giveWay(ctx) })
 	s.background.Go(func() { s.shed(ctx) })
 	return s, nil

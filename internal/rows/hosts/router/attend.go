@@ -89,7 +89,7 @@ func (r *Router) prepare(ctx context.Context, s *server, host manifest.Host) boo
 
 func (r *Router) open(ctx context.Context, host manifest.Host) (*rowstore.Store, error) {
 	return rowstore.Open(ctx, rowstore.Config{
-		URL: host.URL, Secret: r.main.Secret(), Host: host.ID, Discards: r.manifest.Discards, Witness: r.witness(host.ID),
+		URL: host.URL, Secret: r.main.Secret(), Host: host.ID, Main: r.main.Store, Discards: r.manifest.Discards, Witness: r.witness(host.ID),
 		Committed: r.manifest.Committed, Cluster: r.cluster.Cluster(),
 		Restoring: func(ctx context.Context) (bool, error) { return r.main.ExpectsRestoredHost(ctx, host.ID) },
 		Latest:    func() branch.RowCut { return r.record(host.ID).Latest },

@@ -109,14 +109,6 @@ LANGUAGE sql STABLE RETURN '{}'::jsonb{{range $name, $stored := .}} || jsonb_bui
 {{end}}
 
 {{/* The comment says that the role is Tine's to drop. */}}
-{{define "copy role"}}
-SELECT set_config('tine.role', {{literal .Name}}, true);
-DO $$ BEGIN
-    EXECUTE format('CREATE ROLE %1$I; COMMENT ON ROLE %1$I IS %2$L', current_setting('tine.role'), '{{.Role}}');
-EXCEPTION WHEN duplicate_object OR unique_violation THEN
-END $$
-{{end}}
-
 {{define "vacuums"}}
 SELECT pid, extract(epoch FROM backend_start)::text, datname::text, clock_timestamp() - backend_start
 FROM pg_stat_activity WHERE backend_type = 'autovacuum worker' AND starts_with(datname, $1)

@@ -150,7 +150,7 @@ BEGIN
         UPDATE tine.objects o SET to_xid = pg_current_xact_id() WHERE o.id = current.id;
     END IF;
     PERFORM tine.note_description();
-    PERFORM tine.doubt_subjects() WHERE kind IN ('table', 'view', 'function');
+    PERFORM tine.doubt_subjects() WHERE kind IN ('table', 'view', 'function', 'sequence', 'type', 'schema');
     PERFORM tine.note_redefinition() WHERE current.kind IN ('function', 'type', 'shared');
     IF description IS NOT NULL THEN
         INSERT INTO tine.objects (kind, object, description) VALUES (kind, object, description);
@@ -466,6 +466,9 @@ BEGIN
             SELECT classid, objid FROM users JOIN pg_depend ON catalog = 'pg_type'::regclass AND (refclassid, refobjid) = (catalog, object)
             WHERE classid IN ('pg_type'::regclass, 'pg_class'::regclass))
         SELECT object FROM users;
+    ELSIF tag = 'DROP OWNED' THEN
+        RETURN QUERY -- which takes the role off a policy that has others, and does not tell of that.
+        SELECT DISTINCT polrelid FROM pg_policy WHERE CASE WHEN polroles <> '{0}' THEN tine.wrote(xmin) END;
     ELSIF tag = 'DROP INDEX' THEN
         RETURN QUERY -- DROP INDEX CONCURRENTLY has let go of its locks by now.
         SELECT object::oid FROM tine.objects, jsonb_path_query(description, '$.indexes[*].name') name
@@ -588,8 +591,8 @@ BEGIN
     IF tine.may_alter_shared(TG_TAG) AND NOT starts_with(session_user, 'tine_branch') AND NOT tine.own_ddl() THEN
         PERFORM tine.share_schema(), tine.note_shared();
     END IF;
-    PERFORM tine.doubt_subjects() WHERE TG_TAG IN ('GRANT', 'REVOKE', 'DROP OWNED') AND NOT starts_with(session_user, 'tine_branch')
-        AND NOT tine.own_ddl() AND coalesce(current_setting('tine.making', true), '') = '';
+    PERFORM tine.doubt_subjects() WHERE TG_TAG IN ('GRANT', 'REVOKE', 'DROP OWNED', 'ALTER DEFAULT PRIVILEGES', 'ALTER SCHEMA', 'CREATE EXTENSION')
+        AND NOT starts_with(session_user, 'tine_branch') AND NOT tine.own_ddl() AND coalesce(current_setting('tine.making', true), '') = '';
     IF TG_TAG IN ('GRANT', 'REVOKE', 'REFRESH MATERIALIZED VIEW')
        OR TG_TAG <> 'ALTER TABLE' AND (SELECT bool_and(in_extension OR (schema_name IS NOT NULL AND NOT tine.is_users(schema_name))) FROM pg_event_trigger_ddl_commands()) THEN
         RETURN;

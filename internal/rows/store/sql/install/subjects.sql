@@ -98,7 +98,7 @@ BEGIN
     RETURN true;
 END $$;
 
--- Vouches for the present subjects, if they are right. It follows tine.forget_check, so DDL that it does not see has left its doubt.
+-- Vouches for the present subjects and rights, if they are right. It follows tine.forget_check, so DDL that it does not see has left its doubt.
 CREATE OR REPLACE FUNCTION tine.record_check() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
@@ -112,16 +112,21 @@ BEGIN
     ), stamped AS MATERIALIZED (
         SELECT *, tine.owners_stamp(relations, functions) FROM samples
     )
-    INSERT INTO tine.subjects_checked (relations, functions, stamp) SELECT * FROM stamped WHERE NOT EXISTS (SELECT FROM tine.stale_subjects(tine.now()));
+    INSERT INTO tine.subjects_checked (relations, functions, stamp) SELECT * FROM stamped
+    WHERE NOT tine.rights_stale(tine.now()) AND NOT EXISTS (SELECT FROM tine.stale_subjects(tine.now()));
 END $$;
 
 -- Fails, and so takes the cut's marker back, unless the cut has them right. It is VOLATILE in order to look after the cut's instant.
-CREATE OR REPLACE FUNCTION tine.check_subjects(cut pg_snapshot) RETURNS bool
+-- It checks rights too if asked, which it need not be once they have been noted for this cut. See rights.sql.
+DROP FUNCTION IF EXISTS tine.check_subjects(pg_snapshot);
+CREATE OR REPLACE FUNCTION tine.check_subjects(cut pg_snapshot, rights bool DEFAULT false) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
     IF (SELECT bool_and(CASE WHEN stamp IS NULL THEN false ELSE pg_visible_in_snapshot(writer, cut) AND stamp = tine.owners_stamp(relations, functions) END)
         FROM tine.subjects_checked) THEN
         RETURN true;
+    ELSIF rights AND tine.rights_stale(cut) THEN
+        RAISE 'main''s rights have changed' USING ERRCODE = 'TN039';
     ELSIF EXISTS (SELECT FROM tine.stale_subjects(cut)) THEN
         RAISE 'the roles that row security binds have changed' USING ERRCODE = 'TN030';
     ELSIF tine.forget_check() THEN

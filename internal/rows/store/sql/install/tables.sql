@@ -219,6 +219,11 @@ INSERT INTO tine.defaults VALUES ('', '-infinity');
 -- What the objects of kind 'subject' were last found right for, and with no stamp, each transaction that may have outdated that. See subjects.sql.
 CREATE TABLE tine.subjects_checked (writer xid8 PRIMARY KEY DEFAULT pg_current_xact_id(), relations oid[], functions oid[], stamp text);
 
+-- Each object's rights as last noted, and when each right last changed. See rights.sql.
+CREATE TABLE tine.rights (catalog oid, object oid, state text NOT NULL, held text[] NOT NULL, noted xid8 NOT NULL DEFAULT pg_current_xact_id(), PRIMARY KEY (catalog, object));
+CREATE TABLE tine.regrants (catalog oid NOT NULL, object oid NOT NULL, entry text NOT NULL, noted xid8 NOT NULL DEFAULT pg_current_xact_id());
+CREATE INDEX ON tine.regrants (catalog, object);
+
 -- The last transaction that changed a function, a type or a shared object. See tine_run.sees_definitions.
 CREATE SEQUENCE tine.last_redefined;
 

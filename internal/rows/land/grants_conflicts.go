@@ -1,0 +1,208 @@
+package land
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// A grant conflicts if it is the source's last word on a right, main has changed that right since the grant's author
+// last saw main, and it would change it back. install/rights.sql in package rowstore says what main has changed.
+
+// A regrant is one such right of main's.
+type regrant struct {
+	Column, Maker, Kind, Role, Privilege string // Maker and Kind are those of a default privilege
+	Option, Holds                        bool
+}
+
+var defaultKinds = map[string]string{"TABLES": "r", "SEQUENCES": "S", "FUNCTIONS": "f", "TYPES": "T", "SCHEMAS": "n"}
+
+// decides reports whether a grant bears on a right of its holder's, and if so whether it would change it.
+func (g *landingGrant) decides(r regrant) (bears, changes bool) {
+	if g.Defaults != "" && (r.Maker != g.maker || r.Kind != defaultKinds[g.Defaults]) {
+		return false, false
+	}
+	bears, gives := g.Decides(ddl.Right{Role: r.Role, Column: r.Column, Privilege: r.Privilege, Option: r.Option}, r.Holds)
+	return bears, gives != r.Holds
+}
+
+func (g *landingGrant) label() string {
+	if g.Defaults == "" {
+		noun, name, _ := strings.Cut(g.on, " ")
+		return strings.ToLower(noun) + " " + name
+	} else if g.Part.Schema == "" {
+		return "new " + strings.ToLower(g.Defaults)
+	}
+	return "new " + strings.ToLower(g.Defaults) + " in schema " + g.Part.Schema
+}
+
+// checkGrants reports those that conflict, and returns what the choices leave of them.
+// had are the source's other grants: what main has from those, it has not changed behind the source's back.
+func (gr *granting) checkGrants(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, landing []*landingGrant, had []schema.Grant) ([]*landingGrant, error) {
+	if len(gr.Conflicts) > 0 {
+		return nil, nil
+	}
+	earlier, err := gr.locate(ctx, m, merged, had)
+	if err != nil {
+		return nil, err
+	}
+	gr.Conflicts = nil // none of those has to be found
+	if landing, err = gr.checkKnown(ctx, landing); err != nil {
+		return nil, err
+	}
+	byHolder := map[[2]uint32][]*landingGrant{}
+	for _, g := range slices.Concat(earlier, landing) {
+		byHolder[g.holder.number()] = append(byHolder[g.holder.number()], g)
+	}
+	type party struct {
+		holder [2]uint32
+		role   string
+	}
+	sides, declined := map[string]branch.Side{}, map[party]bool{}
+	for _, g := range landing {
+		if g.made || g.Birth != nil && !g.remakes {
+			continue
+		}
+		changed, err := gr.regranted(ctx, g)
+		if err != nil {
+			return nil, err
+		}
+		all := byHolder[g.holder.number()]
+		own := slices.IndexFunc(all, func(other *landingGrant) bool { return !slices.Contains(earlier, other) })
+		changed = slices.DeleteFunc(changed, func(r regrant) bool {
+			last := lastWord(all[:own], r)
+			if last == nil {
+				return false
+			}
+			_, changes := last.decides(r)
+			return !changes
+		})
+		if g.remakes {
+			if err := gr.checkRemade(ctx, merged, g, len(changed) > 0); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		for _, r := range changed {
+			if _, changes := g.decides(r); !changes || lastWord(all[own:], r) != g {
+				continue
+			}
+			key, role := "rights of "+cmp.Or(r.Role, "PUBLIC")+" on "+g.label(), r.Role
+			if g.GivesAway {
+				key, role = "owner of "+g.label(), ddl.OwnRole
+			}
+			if _, asked := sides[key]; !asked {
+				sides[key] = gr.choose(key, "the source would undo what main has changed here since; take theirs to leave it as main has it, or ours to repeat the source's change", true)
+			}
+			declined[party{g.holder.number(), role}] = sides[key] == branch.Theirs
+		}
+	}
+	return slices.DeleteFunc(landing, func(g *landingGrant) bool {
+		if g.GivesAway {
+			return declined[party{g.holder.number(), ddl.OwnRole}] || !gr.mayKeep(g)
+		}
+		g.Roles = slices.DeleteFunc(slices.Clone(g.Roles), func(role string) bool { return declined[party{g.holder.number(), role}] })
+		return g.Birth == nil && len(g.Roles) == 0
+	}), nil
+}
+
+func lastWord(grants []*landingGrant, r regrant) *landingGrant {
+	for _, g := range slices.Backward(grants) {
+		if bears, _ := g.decides(r); bears {
+			return g
+		}
+	}
+	return nil
+}
+
+// regranted returns what main has changed on a grant's holder. A schema that is made again also loses its default privileges.
+func (gr *granting) regranted(ctx context.Context, g *landingGrant) ([]regrant, error) {
+	catalogs := []uint32{g.holder.catalog}
+	if g.remakes && g.holder.catalog == pgNamespace {
+		catalogs = append(catalogs, pgDefaultACL)
+	}
+	result, _ := gr.conn.Query(ctx, `SELECT r.* FROM unnest($1::oid[]) catalog, tine.rights_changed(catalog, $2, $3::text::pg_snapshot) r`, catalogs, g.holder.oid, g.Seen)
+	return pgx.CollectRows(result, pgx.RowToStructByPos[regrant])
+}
+
+// mayKeep asks about OWNER TO CURRENT_USER, where the object's owner and its schema's maker are two roles that it could mean.
+func (gr *granting) mayKeep(g *landingGrant) bool {
+	if ddl.ReadGrant(g.Grant).Roles[0] != ddl.OwnRole || g.made || g.holder.Owner == g.maker {
+		return true
+	}
+	detail := fmt.Sprintf("the source gives it to the branch's own role; take theirs to leave it with %s, or ours to give it to %s", g.holder.Owner, g.maker)
+	g.Roles = []string{g.maker}
+	return gr.choose("owner of "+g.label(), detail, true) == branch.Ours
+}
+
+// checkRemade refuses to take main's schema or partition for the source's new one, if that would lose or keep more than its rights as the source saw them.
+func (gr *granting) checkRemade(ctx context.Context, merged *schema.Catalog, g *landingGrant, regranted bool) error {
+	if regranted {
+		gr.choose(g.label(), "the source has dropped it and made it again, and main has changed its rights since; take ours to discard those too", false)
+	}
+	if g.holder.catalog == pgNamespace {
+		if names := ddl.Strays(gr.ours, merged, g.Part.Schema); names != nil {
+			gr.choose(g.label(), "the source has dropped it and made it again, and main has made "+names[0]+" in it since; take ours to keep that in the new one", false)
+		}
+		return nil
+	}
+	keeps, err := ask.One[bool](ctx, gr.conn, `SELECT relrowsecurity OR relforcerowsecurity OR relhasrules OR EXISTS (SELECT FROM pg_policy WHERE polrelid = c.oid)
+		OR EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = c.oid) FROM pg_class c WHERE oid = $1`, g.holder.oid)
+	if keeps {
+		gr.choose(g.label(), "the source has dropped this partition and made it again, and main's has row security, rules or a place in a publication; take ours to keep those", false)
+	}
+	return err
+}
+
+// checkKnown asks once about all the grants on main's own objects whose authors saw main before its rights were noted.
+func (gr *granting) checkKnown(ctx context.Context, landing []*landingGrant) (_ []*landingGrant, err error) {
+	known := map[string]bool{}
+	isBlind := func(g *landingGrant) bool { return !g.made && (g.Birth == nil || g.remakes) && !known[g.Seen] }
+	for _, g := range landing {
+		if _, asked := known[g.Seen]; !asked && isBlind(g) {
+			if known[g.Seen], err = ask.One[bool](ctx, gr.conn, `SELECT tine.rights_known($1::text::pg_snapshot)`, g.Seen); err != nil {
+				return nil, err
+			}
+		}
+	}
+	const detail = "the source was forked under an earlier release of Tine or of PostgreSQL, so the merge cannot tell whether main has changed the same rights since; " +
+		"take ours to repeat its changes of rights all the same, or theirs to repeat only those on what it makes"
+	if slices.ContainsFunc(landing, isBlind) && gr.choose("privileges", detail, true) == branch.Theirs {
+		landing = slices.DeleteFunc(landing, isBlind)
+	}
+	return landing, nil
+}
+
+// checkOlderRecords asks about what a release before format 9 recorded by name, or not at all.
+func (st *staging) checkOlderRecords(ctx context.Context, merged *schema.Catalog, grants []schema.Grant) error {
+	for _, g := range grants {
+		switch statement := ddl.SpellGrant(merged, g); {
+		case g.Follows || st.excluded[g.Serial]:
+		case statement == "":
+			st.choose(g.Before+" "+g.Part.Display()+" "+g.After,
+				"an earlier release recorded this by a name that is gone; take ours to leave it out, and run it again in the source if its object has a new name", false)
+		case !ddl.KeepsColumns(st.agreed, merged, g):
+			st.choose(statement, "an earlier release recorded its columns by name, and they may have been renamed since; take ours to go by the names that they have now", false)
+		}
+	}
+	remade := ddl.MaybeRemade(st.agreed, st.ours)
+	if remade == nil || st.plan.Undo != nil {
+		return nil
+	}
+	known, err := ask.One[bool](ctx, st.conn, `SELECT tine.rights_known($1::text::pg_snapshot)`, st.sourcesMain())
+	for _, name := range remade {
+		if err == nil && !known {
+			st.choose(name, "the source may have dropped it and made it again under an earlier release, which did not record that; take ours to keep main's, with its owner and privileges", false)
+		}
+	}
+	return err
+}
