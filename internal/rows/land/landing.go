@@ -167,6 +167,7 @@ func (l *landing) Fill(c *schema.Column) string {
 }
 
 // KeyOf is SQL for the key of a row as users see it. Without one, that is the whole row.
+// Equal keys may be spelled differently, so it can name a row only among those of one side. Two sides' are compared by lineage.SameKey.
 func (l *landing) KeyOf(row string) string {
 	if len(l.Theirs.Key) == 0 {
 		return lineage.AsJSON(l.Shared, row) + "::text"
@@ -204,6 +205,15 @@ func (l *landing) Indexed() *schema.Column {
 func (l *landing) holds(refusal *pgconn.PgError) bool {
 	name := schema.Name{Schema: refusal.SchemaName, Name: refusal.TableName}
 	return l.Theirs.Name == name || l.Theirs.Partition(name) != nil
+}
+
+var typesWithOneSpelling = regexp.MustCompile(`^(smallint|integer|bigint|uuid|date|boolean|bytea|text|character varying(\(\d+\))?)$`)
+
+// Respells reports whether equal keys of the target's table may differ in their text, as 1.0 and 1.00 do.
+func (l *landing) Respells() bool {
+	return slices.ContainsFunc(l.Theirs.KeyColumns(), func(c *schema.Column) bool {
+		return !typesWithOneSpelling.MatchString(c.Stored) || !slices.Contains([]string{"", `"default"`, `"C"`}, c.Collation)
+	})
 }
 
 func sameKeyTypes(a, b *schema.Table) bool {

@@ -226,6 +226,14 @@ type wholeMarks struct {
 	Generations []markReader
 }
 
+// Spelling returns a search for the source's row by a key of one generation, if the two can be compared and may be spelled differently.
+func (w wholeMarks) Spelling(of markReader) lineage.Lookup {
+	if l := w.Landing; l.Respells() && slices.EqualFunc(of.Rows.KeyColumns(), l.Ours.KeyColumns(), holdsKeys) {
+		return l.Source.KeyedAs(of.Rows.Table)
+	}
+	return lineage.Lookup{Of: of.Rows.Table}
+}
+
 func (tx *transaction) wholeMarks(l *landing) wholeMarks {
 	unseen := newLanding(tx.plan, l.Ours.Table, nil, l.Theirs).OurMarks()
 	return wholeMarks{l, append(unseen.inGenerations(tx.generations[l.Ours.ID]), unseen.inGeneration(l.Base.Table), unseen)}

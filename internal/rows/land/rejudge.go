@@ -2,10 +2,14 @@ package land
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/lineage"
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlfile"
 )
 
 // A merge that alters main judges its rows before it locks their tables, and needs their verdicts again under the lock and under
@@ -14,9 +18,9 @@ import (
 // maxRejudged bounds those keys, since a statement carries them.
 const maxRejudged = 20_000
 
-// overtakenKeys lists the keys of a landing's table that others have written, or recorded a past for, since its Began.
-func (tx *transaction) overtakenKeys(ctx context.Context, l *landing) ([]string, error) {
-	return ask.All[string](ctx, tx.conn, render("overtaken keys", l), maxRejudged+1)
+// overtakenKeys lists the keys of a landing's table that others have written, or recorded a past for, since its Began. Each has the text of its columns.
+func (tx *transaction) overtakenKeys(ctx context.Context, l *landing) ([][]string, error) {
+	return ask.All[[]string](ctx, tx.conn, render("overtaken keys", l), maxRejudged+1)
 }
 
 // anyOvertaken reports whether main may have written one of the keys that the source offers since they were judged.
@@ -70,8 +74,22 @@ func sameKeys(a, b *landing) bool {
 	return slices.Equal(a.Theirs.Key, b.Theirs.Key) && sameKeyTypes(a.Theirs.Table, b.Theirs.Table)
 }
 
+// IsOvertaken is SQL that is true if the key of row o equals one of those, however either side spells it.
+// It tests each column by itself, so it may be true of more keys, which only costs their judging.
+func (q pastsQuery) IsOvertaken() string {
+	terms := []string{"true"}
+	for i, c := range q.Landing.Theirs.KeyColumns() {
+		if strings.HasSuffix(c.Stored, "]") { // no array has arrays for its elements
+			continue
+		}
+		values := sqlfile.Join(q.Overtaken, ", ", func(key []string) string { return schema.Literal(key[i]) })
+		terms = append(terms, fmt.Sprintf("o.%s%s %s ANY (ARRAY[%s]::%s[])", c.Field, lineage.Collate(c.Collation), c.Equal, values, c.Stored))
+	}
+	return strings.Join(terms, " AND ")
+}
+
 // withNewVerdicts returns rows, with those at some keys judged afresh.
-func (tx *transaction) withNewVerdicts(ctx context.Context, rows []judgedRow, query pastsQuery, keys []string) ([]judgedRow, error) {
+func (tx *transaction) withNewVerdicts(ctx context.Context, rows []judgedRow, query pastsQuery, keys [][]string) ([]judgedRow, error) {
 	fresh := map[string]judgedRow{}
 	name := func(row judgedRow) string { return strings.Join(row.fields, "\x00") }
 	query.Overtaken = keys

@@ -46,7 +46,7 @@ type pastsQuery struct {
 	Ours, Theirs, Since pastReader
 	Kept                []pastReader // at the plan's first Candidates
 	Keys                []string     // if not all, and to find their bases
-	Overtaken           []string     // if not all, and to judge them again
+	Overtaken           [][]string   // if not all, and to judge them again
 	// Quick says that it reads only what a row needs that simply lands, as all do in most merges. See quickened.
 	Quick bool
 

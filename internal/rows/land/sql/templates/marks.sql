@@ -106,11 +106,16 @@ FROM ({{template "ours" .}} OFFSET 0) o, unnest('{1,2,4,16}'::int[]) tine_mark W
 ON CONFLICT DO NOTHING
 {{end}}
 
+{{/* A digest of the key of row o, as it is spelled in the table that lands whole. The argument is a lookup there, or has no Rows if the text must do. */}}
+{{define "key in the end"}}
+{{- if .Rows.Table}}(SELECT {{keyDigest .Rows.KeyColumns "r"}} FROM ({{template "row by key" .}}) r){{else}}{{keyDigest .Of.KeyColumns "o"}}{{end}}
+{{- end}}
+
 {{/* For one that the source has rewritten. Keys of different generations are compared as text. */}}
 {{define "mark a whole table"}}{{$t := .Landing.Theirs.Table}}
 WITH rekeyed AS MATERIALIZED (
     SELECT DISTINCT key FROM ({{range $i, $marks := .Generations}}{{if $i}} UNION ALL{{end}}
-        SELECT {{keyDigest .Rows.KeyColumns "o"}} FROM ({{template "keys without their rows" .}}) o
+        SELECT {{template "key in the end" $.Spelling .}} FROM ({{template "keys without their rows" .}}) o
     {{- end}}) rekeyed (key))
 INSERT INTO {{$t.Origins}} (tine_after, tine_origin_branch, tine_origin_from, {{template "key fields" $t}})
 SELECT -5, tine_origin_branch, tine_origin_from, {{template "key fields" $t}} FROM (
@@ -126,7 +131,7 @@ ON CONFLICT DO NOTHING
 {{define "mark a copy"}}{{$t := .Landing.Theirs.Table}}
 WITH rekeyed AS MATERIALIZED (
     SELECT key, CASE WHEN bool_and(on_main IS NOT NULL) THEN max(on_main::text::int8) END AS on_main FROM ({{range $i, $marks := .Generations}}{{if $i}} UNION ALL{{end}}
-        SELECT {{keyDigest .Rows.KeyColumns "o"}}, tine_on_main FROM ({{template "comings and goings" .}}) o
+        SELECT {{template "key in the end" $.Spelling .}}, tine_on_main FROM ({{template "comings and goings" .}}) o
     {{- end}}) rekeyed (key, on_main) GROUP BY key),
 marked AS MATERIALIZED (
     SELECT (array_agg(place) FILTER (WHERE place IS NOT NULL))[1] AS tine_place, max(on_main) AS tine_on_main FROM (

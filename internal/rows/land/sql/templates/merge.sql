@@ -176,7 +176,7 @@ SELECT own FROM (SELECT own, count(*) OVER () AS sets FROM ({{template "removed 
 {{define "target's state"}}
 SELECT coalesce(sum(stamp)::text, '') FROM (
 {{- if .Theirs.Key}}
-    SELECT hashtextextended(max(tine_stamp)::text, 0) FROM ({{template "target writes" .}}) w GROUP BY tine_branch, {{digest .Theirs.KeyColumns "w"}}
+    SELECT hashtextextended(max(tine_stamp)::text, 0) FROM ({{template "target writes" .}}) w GROUP BY tine_branch, {{template "key fields" .Theirs}}
 {{- else}}
     SELECT tine_stamp FROM ({{template "target writes" .}}) w
 {{- end}}) stamps (stamp)
@@ -209,7 +209,7 @@ WITH {{if .Keys}}keys AS (SELECT DISTINCT {{range $i, $c := .After.Rows.KeyColum
 net AS (
     SELECT identity, value, sum(weight) AS weight FROM (
     {{- range $i, $side := .Sides}}{{if $i}} UNION ALL{{end}}
-        SELECT {{digest .Identity "t"}} AS identity, t.{{.Column.Field}}::text COLLATE "C" AS value, {{if not $i}}-{{end}}tine_weight AS weight
+        SELECT {{if $.Keys}}{{digest $.After.Identity "o"}}{{else}}{{digest .Identity "t"}}{{end}} AS identity, t.{{.Column.Field}}::text COLLATE "C" AS value, {{if not $i}}-{{end}}tine_weight AS weight
         FROM {{if $.Keys}}keys o, LATERAL ({{template "row by key" .Rows.KeyedAs $.After.Rows.Table}}){{else}}({{template "rows" .Rows}}){{end}} t
     {{- end}}) both_sides GROUP BY 1, 2 HAVING sum(weight) <> 0
 )

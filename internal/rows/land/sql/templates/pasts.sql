@@ -4,20 +4,23 @@
      Row r has the key as the source stores it, and row o as the target does. The last column is judgedRow's gone. */}}
 {{define "pasts"}}{{$l := .Landing}}
 SELECT {{if .Quick}}''{{else}}{{$l.KeyOf "o"}}{{end}},
-    ARRAY[{{range $i, $c := $l.Theirs.KeyColumns}}{{if $i}}, {{end}}format('%s', o.{{.Field}}) COLLATE "C"{{end}}],
+    {{template "key's texts" $l.Theirs}},
     r.tine_origin_branch, r.tine_origin_from::text::int8, concat({{range $i, $side := .Sides}}{{if $i}}, '|', {{end}}{{template "past" .}}{{end}}),
     {{- if and .Since.Of (not $l.Undo) (not .Quick)}}
     NOT EXISTS ({{template "row by key" .Since.Rows.KeyedAs $l.Theirs.Table}}) AND NOT EXISTS ({{template "their row" $l}})
     {{- else}} false{{end}}
 FROM ({{template "versions" .Offered}} OFFSET 0) r,
     LATERAL (SELECT {{range $i, $c := $l.Theirs.KeyColumns}}{{if $i}}, {{end}}{{$l.Copied .}} AS {{.Field}}{{end}}) o
-{{- with or .Keys .Overtaken}} WHERE {{$l.KeyOf "o"}} = ANY ({{texts .}})
+{{- if .Keys}} WHERE {{$l.KeyOf "o"}} = ANY ({{texts .Keys}})
+{{- else if .Overtaken}} WHERE {{.IsOvertaken}}
 {{- else}}{{if and $l.Copies (not $l.Theirs.Layers.IsMainNow)}} WHERE (r.tine_origin_branch, r.tine_origin_from) <> (1, '3'){{end}}{{end}}
 {{end}}
 
+{{define "key's texts"}}ARRAY[{{range $i, $c := .KeyColumns}}{{if $i}}, {{end}}format('%s', o.{{.Field}}) COLLATE "C"{{end}}]{{end}}
+
 {{/* Up to $1 keys of main's that others have written since a landing began, or given a record. */}}
 {{define "overtaken keys"}}{{$keys := .Theirs.KeyColumns}}
-SELECT {{.KeyOf "o"}} FROM (
+SELECT {{template "key's texts" .Theirs}} FROM (
     SELECT tine_to {{range $keys}}, {{.Field}}{{end}} FROM {{.Theirs.History}} WHERE tine_to >= pg_snapshot_xmin('{{.Began}}')
     UNION ALL SELECT tine_xid {{range $keys}}, {{.Field}}{{end}} FROM {{.Theirs.Origins}} WHERE tine_xid >= pg_snapshot_xmin('{{.Began}}')) o
 WHERE tine_to <> pg_current_xact_id() AND NOT pg_visible_in_snapshot(tine_to, '{{.Began}}') LIMIT $1

@@ -10,7 +10,8 @@ WHERE weight < 0 AND EXISTS (SELECT FROM kept WHERE true {{range $i, $equal := .
 
 {{/* A ledger does not say which of its rows the target has written, so there any will do. */}}
 {{define "written children"}}
-written AS MATERIALIZED (SELECT jsonb_object_agg({{digest .Child.Rows.KeyColumns "w"}}, true) AS keys FROM ({{template "target writes" .Children}}) w)
+written AS MATERIALIZED (SELECT jsonb_object_agg({{digest .Child.Rows.KeyColumns "w"}}, true) AS keys FROM ({{template "target writes" .Children}})
+    {{- if .Children.Respells}} o, LATERAL ({{template "their row" .Children}}){{end}} w)
 {{- end}}
 
 {{/* Whether one of those refers to parent o. */}}
@@ -41,8 +42,14 @@ SELECT unnest(tine_keys), 'child', NULL::json FROM (
 WHERE CASE WHEN {{template "holder's marks" .TheirHolder}} > 0 THEN coalesce((
     SELECT {{digest $p.Rest "r"}} <> {{digest $p.Rest "o"}} {{if $p.Forgets}}OR {{template "has been updated" $p}}{{end}}
     FROM (SELECT 1 {{range $p.Rest}}, {{$p.Copied .}} AS {{.Field}}{{end}} FROM ({{template "row by key" $p.Source.KeyedAs $p.Theirs.Table}}) r) r LIMIT 1), {{$p.Forgets}})
-    {{- with .Parent.Landing}} AND {{$p.KeyOf "o"}} NOT IN (SELECT {{$p.KeyOf "o"}} FROM ({{template "ours" .}}) o){{end}} END
+    {{- with .Parent.Landing}} AND {{template "key as ours" $p}} NOT IN (SELECT {{$p.KeyOf "o"}} FROM ({{template "ours" .}}) o){{end}} END
 {{end}}
+
+{{/* The key of the target's row o, as the source spells it if it has a row there. The argument is a landing. */}}
+{{define "key as ours"}}{{if not .Respells}}{{.KeyOf "o"}}{{else}}coalesce((
+    SELECT {{.KeyOf "r"}} FROM (
+        SELECT 1 {{range .Theirs.KeyColumns}}, {{$.Copied .}} AS {{.Field}}{{end}} FROM ({{template "row by key" .Source.KeyedAs .Theirs.Table}}) r) r), {{.KeyOf "o"}})
+{{- end}}{{end}}
 
 {{/* Whether main has updated in place the source's row at the key of o. Reclaim may take its values then, so they never count. The argument is a landing. */}}
 {{define "has been updated"}}{{$main := .Source.Layers.Main}}EXISTS (
