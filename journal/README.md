@@ -49,6 +49,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Ancestry by key](ancestry-by-key.md)
 - [A choice is a write](choices-as-writes.md)
 - [Rows and their keys](rows-and-their-keys.md)
+- [What is left out is a difference between the sides](what-is-left-out.md)
 - [Equal changes to a schema](equal-changes.md)
 - [What reclaim may change](reclaim-and-reverts.md)
 - [Merging](merge.md)

@@ -16,13 +16,13 @@ import (
 
 // mustEvaluate reports whether the user's expression must be evaluated on the rows of a
 // branch's table. Only its own sessions can run the branch's functions.
-func (tx *transaction) mustEvaluate(ctx context.Context, table *schema.Table, expression string) (bool, error) {
-	if pure, err := ddl.Pure(ctx, tx.conn, tx.theirs, expression); err != nil || pure {
+func (ck *checker) mustEvaluate(ctx context.Context, table *schema.Table, expression string) (bool, error) {
+	if pure, err := ddl.Pure(ctx, ck.conn, ck.theirs, expression); err != nil || pure {
 		return pure, err
 	}
-	wrote, err := tx.targetWrote(ctx, table)
-	altered := !reflect.DeepEqual(schema.Counterpart(tx.found.Tables, table), schema.Counterpart(tx.agreed.Tables, table))
-	if err == nil && (wrote || altered) {
+	differs, err := ck.differs(ctx, table)
+	altered := !reflect.DeepEqual(schema.Counterpart(ck.found.Tables, table), schema.Counterpart(ck.agreed.Tables, table))
+	if err == nil && (differs || altered) {
 		err = cannotEvaluate(table)
 	}
 	return false, err
@@ -97,21 +97,21 @@ func (of *offer) tryOut(ctx context.Context, merged *schema.Catalog) error {
 }
 
 // checkDomains refuses a merge into a branch if one side has changed a domain, and the other has written to a table that uses it.
-func (tx *transaction) checkDomains(ctx context.Context) (err error) {
-	for _, table := range tx.theirs.Tables {
-		var write string
-		if tx.target.IsMainNow() { // whose own domains see every row
+func (ck *checker) checkDomains(ctx context.Context) (err error) {
+	for _, table := range ck.theirs.Tables {
+		var differs bool
+		if ck.target.IsMainNow() { // whose own domains see every row
 			return nil
-		} else if ddl.Unchecked(table, tx.found, tx.theirs) {
-			write, err = tx.targetWrite(ctx, table)
+		} else if ddl.Unchecked(table, ck.found, ck.theirs) {
+			differs, err = ck.differs(ctx, table)
 		}
-		if err == nil && (write != "" || schema.Counterpart(tx.written, table) != nil && ddl.Unchecked(table, tx.ours, tx.theirs)) {
+		if err == nil && (differs || schema.Counterpart(ck.written, table) != nil && ddl.Unchecked(table, ck.ours, ck.theirs)) {
 			err = branch.ErrUnsupported.Withf("one branch has changed a domain of %s, and the other has written to that table; merge into main, or leave the table out", table.Display())
 		}
 		if err != nil {
 			return err
 		}
-		if tx.altering() && (ddl.Tightened(columnsBeyond(table, tx.found), tx.ours, tx.theirs) || ddl.Tightened(columnsBeyond(table, tx.ours), tx.found, tx.theirs)) {
+		if ck.altering() && (ddl.Tightened(columnsBeyond(table, ck.found), ck.ours, ck.theirs) || ddl.Tightened(columnsBeyond(table, ck.ours), ck.found, ck.theirs)) {
 			return branch.ErrUnsupported.Withf("one branch has changed a domain, and the other has given %s a column of it; merge into main, or leave the table out", table.Display())
 		}
 	}

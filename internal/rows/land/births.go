@@ -10,7 +10,7 @@ import (
 
 // A mark says that a key has had another row at some time, and receipts say only roughly whether that was before a join's base.
 // Births settle it: where both sides' rows have the birth of the base's, no mark keeps them from being joined. See ancestry.Birth.
-// If a choice has displaced a row since the base, only that permits a join.
+// If a choice has displaced a row since the base, only that permits a join. So it is if the target lacks writes that the source built on.
 
 // births is what one lineage has at a key.
 type births struct {
@@ -78,6 +78,15 @@ func (j *judgment) prefers(side births) bool {
 func (j *judgment) displaces() bool {
 	ours, theirs := j.ours.displaced, j.theirs.displaced
 	return j.prefers(j.ours) || ours < theirs && (ours != 0 || j.Plan.Undo != nil)
+}
+
+// estranged reports whether the sides' rows may be different ones although no mark that a merge reads says so. Each side may have
+// inserted its own, which leaves none, or the mark may be among the writes that are left out.
+// A row that main often writes loses its name. So two of main's own go by its marks, unless some of those may be left out.
+func (j *judgment) estranged(l *landing) bool {
+	ours, theirs := j.ours.shown, j.theirs.shown
+	isMains := func(b *ancestry.Birth) bool { return b.Name == "" || b.OnMain != nil }
+	return j.rivals && ours != nil && theirs != nil && (!isMains(ours) || !isMains(theirs) || l.withheld.Of(branch.Main) != nil)
 }
 
 // displacedSince reports whether either side's row may have been, since some bases. Its arguments are as for keepsRow.

@@ -13,12 +13,13 @@ import (
 // checker pairs the source's tables with the target's, and finds what stands in the way of each landing.
 type checker struct {
 	transaction
-	whole    map[uint32]int64   // by serial, the family of each of our tables that replaces the target's rows
-	vacated  map[uint32]vacancy // by serial
-	joinable map[uint32]int     // by serial, the rows that could be joined under the target's old schema
-	idle     map[uint32]bool    // by serial, the written tables that have no landing because they bring nothing
-	spared   map[uint32]bool    // by serial, those that have none because they keep a partition which the source drops
-	lost     int                // rows that go with the tables which land whole
+	whole    map[uint32]int64      // by serial, the family of each of our tables that replaces the target's rows
+	vacated  map[uint32]vacancy    // by serial
+	joinable map[uint32]int        // by serial, the rows that could be joined under the target's old schema
+	idle     map[uint32]bool       // by serial, the written tables that have no landing because they bring nothing
+	spared   map[uint32]bool       // by serial, those that have none because they keep a partition which the source drops
+	lost     int                   // rows that go with the tables which land whole
+	omits    map[uint32][]omission // by serial, once they have been looked for
 	landings []*landing
 	judged   []*landing // those that last got verdicts: see rejudge.go
 	held     int        // see heldBytes

@@ -164,7 +164,7 @@ func (tx *transaction) findBases(ctx context.Context, l *landing) (groups map[st
 	query.Keys, groups = keys, map[string]*based{}
 	result, _ := tx.conn.Query(ctx, render("pasts", query))
 	return groups, query.each(result, func(row judgedRow) error {
-		if row.keepsRow || row.displaced {
+		if row.keepsRow || row.displaced || (row.LeavesOut() || l.declined != nil) && row.estranged(l) {
 			l.joins.kept[row.key] = row.keepsRow
 		}
 		name := fmt.Sprint(row.bases, row.shifted)

@@ -58,7 +58,11 @@ func (ck *checker) checkKeys(ctx context.Context) error {
 // checkConstraints reports the rows that would break one. Taking theirs leaves
 // our row out, which may break another that had held.
 func (ck *checker) checkConstraints(ctx context.Context) error {
-	contested, rules := len(ck.Conflicts), ck.rules()
+	contested := len(ck.Conflicts)
+	rules, err := ck.rules(ctx)
+	if err != nil {
+		return err
+	}
 	for _, l := range ck.landings {
 		rules = append(rules, regeneratedRules(l)...)
 	}

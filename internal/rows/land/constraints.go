@@ -2,6 +2,7 @@ package land
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -71,7 +72,7 @@ func (e foreignKeyEnd) IsBranchsKey() bool {
 }
 
 // rules returns the target's constraints that the merge could break.
-func (ck *checker) rules() (rules []rule) {
+func (ck *checker) rules(ctx context.Context) (rules []rule, _ error) {
 	for _, l := range ck.landings {
 		rules = append(append(rules, checkRules(l)...), ck.aliasRules(l)...)
 		for _, part := range l.Theirs.Parts() {
@@ -82,15 +83,18 @@ func (ck *checker) rules() (rules []rule) {
 	}
 	for _, table := range ck.theirs.Tables {
 		for _, part := range table.Parts() {
-			for _, key := range part.ForeignKeys {
-				rules = append(rules, ck.foreignKeyRules(table, part, key)...)
-			}
-			for _, key := range ck.comingKeys(table, part) {
-				rules = append(rules, slices.DeleteFunc(ck.foreignKeyRules(table, part, key), func(r rule) bool { return r.kind == branch.ForeignKey })...)
+			for i, key := range slices.Concat(part.ForeignKeys, ck.comingKeys(table, part)) {
+				more, err := ck.foreignKeyRules(ctx, table, part, key)
+				if err != nil {
+					return nil, err
+				} else if i >= len(part.ForeignKeys) {
+					more = slices.DeleteFunc(more, func(r rule) bool { return r.kind == branch.ForeignKey })
+				}
+				rules = append(rules, more...)
 			}
 		}
 	}
-	return rules
+	return rules, nil
 }
 
 // checks returns what each row of a table must satisfy by itself, and the name of each condition.
@@ -202,10 +206,10 @@ func (tx *transaction) indexRules(l *landing, part schema.Partition, index schem
 	return nil
 }
 
-func (ck *checker) foreignKeyRules(table *schema.Table, part schema.Partition, key schema.ForeignKey) []rule {
+func (ck *checker) foreignKeyRules(ctx context.Context, table *schema.Table, part schema.Partition, key schema.ForeignKey) ([]rule, error) {
 	parent := ck.theirs.Table(key.Parent)
 	if parent == nil {
-		return nil // an extension's table, which no branch writes and in which the source found its parents
+		return nil, nil // an extension's table, which no branch writes and in which the source found its parents
 	}
 	query := foreignKeyQuery{
 		Child:     ck.foreignKeyEnd(table, part.Name, key.Columns),
@@ -213,7 +217,7 @@ func (ck *checker) foreignKeyRules(table *schema.Table, part schema.Partition, k
 		Operators: key.Operators,
 	}
 	if query.Child.Landing == nil && query.Parent.Landing == nil {
-		return nil
+		return nil, nil
 	}
 	query.Child.IsChild = true
 	for _, column := range key.ParentColumns {
@@ -229,7 +233,8 @@ func (ck *checker) foreignKeyRules(table *schema.Table, part schema.Partition, k
 	if ck.target.IsMainNow() && query.Parent.Landing != nil {
 		r.lock = render("lock parents", query)
 	}
-	return append([]rule{r}, ck.referenceRules(r, query, key)...)
+	more, err := ck.referenceRules(ctx, r, query, key)
+	return append([]rule{r}, more...), err
 }
 
 // sparingParent returns a query's Sparing. A key that is NOT VALID on both sides has spared the source's older rows, and spares them again.

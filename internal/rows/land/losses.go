@@ -30,11 +30,11 @@ func (ck *checker) checkLosses(ctx context.Context, merged *schema.Catalog) erro
 			continue
 		}
 		if _, whole := ck.whole[theirs.Serial()]; table == nil || whole || dropsPartition(theirs, table) {
-			write, err := ck.targetWrite(ctx, theirs)
+			d, err := ck.difference(ctx, theirs)
 			if err != nil {
 				return err
-			} else if write != "" {
-				ck.tableConflict(theirs, "the source drops or rewrites rows of this table, and the target has written to it", write, branch.Ours)
+			} else if d.identity != "" && (!whole || d != leftOut) { // checkRewrites and checkDeclined report that
+				ck.tableConflict(theirs, "the source drops or rewrites rows of this table, and "+d.how, d.identity, branch.Ours)
 				continue
 			}
 		}
@@ -240,12 +240,15 @@ func (ck *checker) checkSwap(ctx context.Context, agreed, ours, theirs *schema.T
 		}
 	}
 	if ddl.Displaced(agreed, ck.ours) {
-		write, err := ck.targetWrite(ctx, theirs)
-		if err != nil {
+		d, err := ck.difference(ctx, theirs)
+		detail := fmt.Sprintf("the source renames this table to %s and gives its name to another, ", ours.Display())
+		switch {
+		case err != nil:
 			return err
-		} else if write != "" || ddl.Altered(agreed, theirs) {
-			detail := fmt.Sprintf("the source renames this table to %s and gives its name to another, which would miss the target's changes", ours.Display())
-			ck.tableConflict(theirs, detail, write, branch.Ours)
+		case d == leftOut:
+			ck.tableConflict(theirs, detail+"and "+d.how, d.identity, branch.Ours)
+		case d.identity != "", ddl.Altered(agreed, theirs):
+			ck.tableConflict(theirs, detail+"which would miss the target's changes", d.identity, branch.Ours)
 		}
 	}
 	return nil
@@ -308,42 +311,63 @@ func (ck *checker) checkColumn(ctx context.Context, agreed *schema.Table, was *s
 	if c == nil || c.Generated != "" {
 		return nil
 	}
-	query := compareColumn(lineage.Table{Table: agreed, Layers: ck.agreement.rowsAt(agreed)}, was, w.at, c)
 	l := newLanding(ck.plan, w.at.Table, nil, w.at)
-	var wrote bool
-	var err error
+	wrote, keys := ck.targetWrote, "target writes"
 	if w.side == "source" {
-		query.Keys = render("versions", l)
-		wrote, err = ck.sourceWrote(ctx, w.at.Table)
-	} else {
-		query.Keys = render("target writes", l)
-		wrote, err = ck.targetWrote(ctx, w.at.Table)
+		wrote, keys = ck.sourceWrote, "versions"
 	}
-	if err != nil || !wrote {
+	report := func(before lineage.Table, keys, how string) (bool, error) {
+		identity, err := ck.writtenValues(ctx, before, before.ColumnByID(agreed.ColumnID(was)), w, c, keys)
+		if identity != "" {
+			ck.schemaConflict(w.at.Table, "column "+was.Name, detail+", and "+how, identity, possible)
+		}
+		return identity != "", err
+	}
+	if written, err := wrote(ctx, w.at.Table); err != nil {
 		return err
+	} else if written {
+		found, err := report(lineage.Table{Table: agreed, Layers: ck.agreement.rowsAt(agreed)}, render(keys, l), "the "+w.side+" has written to it")
+		if err != nil || found {
+			return err
+		}
 	}
-	if !query.Keyed || !w.at.Continues(agreed) {
-		query.Keys = ""
+	if _, whole := ck.whole[agreed.Serial()]; whole || w.side == "source" {
+		return nil
+	}
+	all, err := ck.omissions(ctx, w.at.Table)
+	for _, o := range all {
+		if o.rows.ID != w.at.ID {
+			o.keys = ""
+		}
+		if found, err := report(o.rows, o.keys, "it has not seen all of the target's values, since its earlier changes to those rows are left out"); err != nil || found {
+			return err
+		}
+	}
+	return err
+}
+
+// writtenValues identifies the values of one side's column c that were not in column was of an earlier state, if there are any.
+// If keys is not empty, it is a query for the only ones that can differ.
+func (ck *checker) writtenValues(ctx context.Context, before lineage.Table, was *schema.Column, w writer, c *schema.Column, keys string) (identity string, err error) {
+	if was == nil {
+		return "", nil
+	}
+	query := compareColumn(before, was, w.at, c)
+	if query.Keyed && w.at.Continues(before.Table) {
+		query.Keys = keys
 	}
 	inert, err := ck.inertDefault(ctx, w.catalog, c)
 	if err != nil {
-		return err
+		return "", err
 	} else if inert && c.Default != "" {
 		blank, err := ck.evaluateDefault(ctx, w.catalog, c)
 		if err != nil {
-			return err
+			return "", err
 		} else if blank != nil {
 			query.Blank = schema.Literal(*blank)
 		}
 	}
-	var rows int
-	var identity string
-	if err := ck.conn.QueryRow(ctx, render("written values", query)).Scan(&rows, &identity); err != nil || rows == 0 {
-		return err
-	}
-	detail = fmt.Sprintf("%s, and the %s has written to it", detail, w.side)
-	ck.schemaConflict(w.at.Table, "column "+was.Name, detail, identity, possible)
-	return nil
+	return ask.One[string](ctx, ck.conn, render("written values", query))
 }
 
 // compareColumn identifies rows by the key that two generations of a table share, or else by all the other columns that they share.
@@ -367,31 +391,4 @@ func (tx *transaction) sourceWrote(ctx context.Context, ours *schema.Table) (boo
 		return false, nil
 	}
 	return ask.One[bool](ctx, tx.conn, "SELECT EXISTS ("+render("ours", newLanding(tx.plan, ours, nil, lineage.Table{Table: ours}))+")")
-}
-
-// targetWrite identifies the target's changes to a table's rows that the source has not seen, if there are any.
-func (tx *transaction) targetWrite(ctx context.Context, theirs *schema.Table) (string, error) {
-	if wrote, err := tx.targetWrote(ctx, theirs); err != nil || !wrote {
-		return "", err
-	}
-	state, err := ask.One[string](ctx, tx.conn, render("target's state", newLanding(tx.plan, theirs, nil, lineage.Table{Table: theirs, Layers: tx.target})))
-	return fmt.Sprint(state, "/", theirs.ID), err
-}
-
-// targetWrote reports whether there are.
-func (tx *transaction) targetWrote(ctx context.Context, theirs *schema.Table) (bool, error) {
-	l := newLanding(tx.plan, theirs, nil, lineage.Table{Table: theirs, Layers: tx.target})
-	wrote, err := ask.One[bool](ctx, tx.conn, "SELECT EXISTS ("+render("target writes", l)+")")
-	base, agreed := schema.Counterpart(tx.left.Tables, theirs), schema.Counterpart(tx.agreed.Tables, theirs)
-	if (tx.target.IsMainNow() || l.Unknown().HasMain()) && base != nil && base.ID != theirs.ID && (len(theirs.Key) == 0 || agreed == nil || !theirs.Continues(agreed)) {
-		wrote = true // its history does not reach back far enough to tell
-	}
-	if l.missed != nil && agreed != nil && (!ddl.Related(agreed, theirs) || len(theirs.Key) == 0 && !theirs.Private && begunAnew(theirs, agreed)) {
-		wrote = true // so it is if the source has left out a rewrite
-	}
-	if err != nil || !wrote || !tx.target.IsMainNow() || len(theirs.Key) > 0 || len(tx.agreement.rowsAt(theirs)) == 1 || agreed == nil || ddl.Altered(agreed, theirs) {
-		return wrote, err
-	}
-	// Main's ledger does not say which entries the source's own merges made, so only the rows can tell.
-	return ask.One[bool](ctx, tx.conn, render("ledgers differ", []lineage.Table{{Table: agreed, Layers: tx.agreement.rowsAt(agreed)}, {Table: theirs, Layers: tx.target}}))
 }

@@ -1,10 +1,12 @@
 package land
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -22,6 +24,8 @@ type referenceQuery struct {
 	Withheld bool
 	// Undated says that the target has made or rewritten the children's table, so that it may have written any of them.
 	Undated bool
+	// Strangers is the result of findStrangers.
+	Strangers []string
 }
 
 // ByKey reports whether the children refer to the parents' key.
@@ -92,20 +96,20 @@ func (ck *checker) comingKeys(table *schema.Table, part schema.Partition) (keys 
 }
 
 // referenceRules returns the rules that report those for one key, given its own rule.
-func (ck *checker) referenceRules(own rule, query foreignKeyQuery, key schema.ForeignKey) (rules []rule) {
+func (ck *checker) referenceRules(ctx context.Context, own rule, query foreignKeyQuery, key schema.ForeignKey) (rules []rule, err error) {
 	parent, child := query.Parent, query.Child
 	ours := schema.Counterpart(ck.ours.Tables, parent.Rows.Table)
 	if ours == nil {
-		return nil
+		return nil, nil
 	}
 	rewritten := !ddl.Related(ours, parent.Rows.Table) || parent.landsWhole()
 	if ck.plan.Undo != nil && (rewritten || child.landsWhole()) {
-		return nil
+		return nil, nil
 	}
 	known := schema.Counterpart(ck.ours.Tables, child.Rows.Table)
 	undated := ck.plan.Undo == nil && (known == nil || !ddl.Related(known, child.Rows.Table))
 	withheld := ck.plan.Undo == nil && (ck.excluded[ours.Serial()] || parent.Landing != nil && len(parent.Landing.Skipped) > 0)
-	q := referenceQuery{query, newLanding(ck.plan, ours, nil, parent.Rows), newLanding(ck.plan, child.Rows.Table, nil, child.Rows), withheld, undated}
+	q := referenceQuery{query, newLanding(ck.plan, ours, nil, parent.Rows), newLanding(ck.plan, child.Rows.Table, nil, child.Rows), withheld, undated, nil}
 	add := func(template, detail string) { rules = append(rules, q.rule(own, render(template, q), detail)) }
 	if l := parent.Landing; l != nil && !rewritten {
 		q.Parents = l.unchosen()
@@ -116,11 +120,12 @@ func (ck *checker) referenceRules(own rule, query foreignKeyQuery, key schema.Fo
 	}
 	unshared := slices.ContainsFunc(parent.Columns, func(c *schema.Column) bool { return !slices.Contains(q.Parents.Shared, c) })
 	if unshared || schema.Counterpart(ck.found.Tables, parent.Rows.Table) == nil {
-		return rules
+		return rules, nil
 	} else if rewritten || !sameKeyTypes(ours, parent.Rows.Table) {
-		return append(rules, ck.unmarkedRules(own, q)...)
+		more, err := ck.unmarkedRules(ctx, own, q)
+		return append(rules, more...), err
 	} else if !q.ByKey() && q.Parents.Forgets() { // the key is later than the reverted merge, so the source's values named no row
-		return rules
+		return rules, nil
 	}
 	switch {
 	case parent.Landing == nil, child.landsWhole():
@@ -133,10 +138,42 @@ func (ck *checker) referenceRules(own rule, query foreignKeyQuery, key schema.Fo
 	}
 	switch {
 	case child.Landing == nil || ck.theirs.Era != ck.found.Era:
+		return rules, nil
 	case !q.ByKey():
 		add("children of other holders", "this row of %s refers to a value that another row of %s has in the target than in the source; take ours to have it refer to that")
 	default:
-		add("strayed children", "this row of %s refers to a key of %s under which the target has another row than the source; take ours to have it refer to that")
+		add("strayed children", strayedDetail)
 	}
-	return rules
+	if q.Strangers, err = ck.findStrangers(ctx, q); len(q.Strangers) > 0 {
+		add("children of strangers", strayedDetail)
+	}
+	return rules, err
+}
+
+const strayedDetail = "this row of %s refers to a key of %s under which the target has another row than the source; take ours to have it refer to that"
+
+// findStrangers returns the keys of the parents, among those of the children that land, at which the target has not taken the source's row
+// and may have another. No mark need say so: see judgment.estranged.
+func (ck *checker) findStrangers(ctx context.Context, q referenceQuery) (keys []string, err error) {
+	p := q.Parents
+	// Neither an earlier choice nor this one's counts as leaving anything out, once it is recorded.
+	offeredBefore := len(ck.plan.Offered) > len(ck.plan.Offered.Of(branch.Main))
+	written := q.Parent.Landing != nil && (p.withheld != nil || offeredBefore)
+	if ck.plan.Undo != nil || len(p.Theirs.Key) == 0 || !q.Withheld && !written && p.withheld.Of(branch.Main) == nil {
+		return nil, nil
+	}
+	suspects := render("parents that differ", q)
+	if some, err := ask.One[bool](ctx, ck.conn, "SELECT EXISTS ("+suspects+")"); err != nil || !some {
+		return nil, err
+	}
+	query := ck.newPastsQuery(p)
+	query.Among, query.Ours.Alone, query.Since = suspects, false, pastReader{}
+	result, _ := ck.conn.Query(ctx, render("pasts", query))
+	err = query.each(result, func(row judgedRow) error {
+		if row.estranged(p) && (!row.Source.In(row.Target.Past) || row.ours.displaced != row.theirs.displaced) {
+			keys = append(keys, row.key)
+		}
+		return nil
+	})
+	return keys, err
 }

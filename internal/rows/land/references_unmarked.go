@@ -17,6 +17,8 @@ type unmarkedQuery struct {
 	referenceQuery
 	States  [2]parentState // as the children's writer had them, and as the other side has
 	Between []markReader   // of the other side's generations between those
+
+	leavesOut bool // the first has writes that the other does not get, whose marks are not read
 }
 
 // parentState has the columns that are compared, in the same order in both.
@@ -30,7 +32,8 @@ type parentState struct {
 // MarksLost reports whether any key may have another row without a mark that says so.
 func (q unmarkedQuery) MarksLost() bool {
 	meant, other := q.States[0].Rows, q.States[1].Rows
-	return other.Emptied != 0 && other.Emptied != meant.Emptied || // a branch's TRUNCATE leaves no deletions
+	return q.leavesOut ||
+		other.Emptied != 0 && other.Emptied != meant.Emptied || // a branch's TRUNCATE leaves no deletions
 		!slices.EqualFunc(meant.KeyColumns(), other.KeyColumns(), holdsKeys) // marks do not pass to a key of another type
 }
 
@@ -119,13 +122,13 @@ func (q referenceQuery) comparing(meant, other lineage.Table, marks markReader, 
 		}
 		return parentState{rows, find(referenced), find(key), find(rest), find(values), marks.inGeneration(rows.Table)}
 	}
-	return unmarkedQuery{q, [2]parentState{state(meant), state(other)}, marks.inGenerations(between)}, true
+	return unmarkedQuery{q, [2]parentState{state(meant), state(other)}, marks.inGenerations(between), false}, true
 }
 
 // unmarkedRules is referenceRules for such parents.
-func (ck *checker) unmarkedRules(own rule, q referenceQuery) (rules []rule) {
+func (ck *checker) unmarkedRules(ctx context.Context, own rule, q referenceQuery) (rules []rule, err error) {
 	if ck.plan.Undo != nil || ck.theirs.Era != ck.found.Era { // the earlier schemas may then name types that have gone
-		return nil
+		return nil, nil
 	}
 	source, meant := q.Parents.Source, q.Parents.Source
 	if q.Parent.Landing != nil {
@@ -135,9 +138,17 @@ func (ck *checker) unmarkedRules(own rule, q referenceQuery) (rules []rule) {
 		rules = append(rules, q.rule(own, render("displaced unmarked parents", query),
 			"the target has written rows of %s that would refer to this row of %s, which may be another than they did; take ours to have them refer to this"))
 	}
-	if query, ok := q.comparing(meant, q.Parent.Rows, q.Parents.TheirMarks(), ck.generations[q.Parent.Rows.ID]); ok && q.Child.Landing != nil && !q.Parent.landsWhole() {
+	if q.Child.Landing == nil || q.Parent.landsWhole() {
+		return rules, nil
+	}
+	leavesOut, err := ck.leavesOut(ctx, q.Parent.Rows.Table)
+	if leavesOut {
+		meant = source
+	}
+	if query, ok := q.comparing(meant, q.Parent.Rows, q.Parents.TheirMarks(), ck.generations[q.Parent.Rows.ID]); ok {
+		query.leavesOut = leavesOut
 		rules = append(rules, q.rule(own, render("children of unmarked parents", query),
 			"this row of %s may refer to another row of %s in the target than in the source; take ours to have it refer to that"))
 	}
-	return rules
+	return rules, err
 }

@@ -29,7 +29,7 @@ func agreesWithExpression(c *schema.Column) string {
 	return fmt.Sprintf("ROW(%s)::text = ROW((%s)::%s)::text", schema.Quote(c.Name), c.Default, c.Stored)
 }
 
-// findRegenerated returns those of merged in the tables to which the target, a branch, has written. It runs before any row lands.
+// findRegenerated returns those of merged in the tables in which the target, a branch, differs from the source. It runs before any row lands.
 func (ck *checker) findRegenerated(ctx context.Context, merged *schema.Catalog) (found []regenerated, err error) {
 	for _, table := range merged.Tables {
 		was := schema.Counterpart(ck.found.Tables, table)
@@ -40,9 +40,9 @@ func (ck *checker) findRegenerated(ctx context.Context, merged *schema.Catalog) 
 			if !regenerates(c, was.ColumnByID(table.ColumnID(c))) {
 				continue
 			}
-			if wrote, err := ck.targetWrote(ctx, was); err != nil {
+			if differs, err := ck.differs(ctx, was); err != nil {
 				return nil, err
-			} else if wrote {
+			} else if differs {
 				found = append(found, regenerated{table, c})
 			}
 		}

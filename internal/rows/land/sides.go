@@ -8,7 +8,6 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
-	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -166,26 +165,13 @@ func (ck *checker) checkRewrites(ctx context.Context) error {
 		if _, whole := ck.whole[earlier.Serial()]; !whole {
 			continue
 		}
-		omits, err := ck.omitsRows(ctx, earlier)
-		theirs := schema.Counterpart(ck.found.Tables, earlier)
-		if err != nil {
+		if all, err := ck.omissions(ctx, earlier); err != nil {
 			return err
-		} else if omits || theirs != nil && earlier.Private && !ddl.Related(earlier, theirs) { // a large TRUNCATE leaves no rows to find
+		} else if slices.ContainsFunc(all, func(o omission) bool { return o.since }) {
 			ck.tableConflict(earlier, "the source has rewritten this table, with changes in it that the merge leaves out", "", branch.Ours)
 		}
 	}
 	return nil
-}
-
-// omitsRows reports whether the plan's Since leaves out any write to a table.
-func (tx *transaction) omitsRows(ctx context.Context, table *schema.Table) (bool, error) {
-	if tx.since == nil || schema.Counterpart(tx.since.Tables, table) == nil {
-		return false, nil
-	}
-	earlier := schema.Counterpart(tx.since.Tables, table)
-	l := newLanding(tx.plan, earlier, nil, lineage.Table{Table: earlier})
-	l.offerBeyond(lineage.At(*tx.plan.Since), tx.plan.Offered.Union(tx.plan.Theirs.Of(branch.RowsOf(table.Serial()))))
-	return ask.One[bool](ctx, tx.conn, "SELECT EXISTS ("+render("ours", l)+")")
 }
 
 // carried returns the source's ancestors whose rows or schema changes the merge brings. After a rebase it adds all who first wrote those rows.

@@ -80,7 +80,7 @@ func (ld *Lander) stage(ctx context.Context, plan *branch.Merge, checkEra func()
 func newStaging(offered *offer, learned *lessons, conn *connection) *staging {
 	return &staging{checker: checker{
 		transaction: transaction{offer: *offered, lessons: learned, conn: conn},
-		whole:       map[uint32]int64{}, joinable: map[uint32]int{}, spared: map[uint32]bool{},
+		whole:       map[uint32]int64{}, joinable: map[uint32]int{}, spared: map[uint32]bool{}, omits: map[uint32][]omission{},
 	}}
 }
 

@@ -90,18 +90,19 @@ func (ck *checker) sortConstraintTrigger(ctx context.Context, l *landing, g ddl.
 			return err
 		}
 	}
-	stale = stale || ck.target.IsMainNow() && (ck.plan.Options.Combine || ck.sourceTookMerges()) // it has seen no row that a merge joined or brought
+	// It has seen no row that a merge joined or brought, nor the rows without those that choices will leave out.
+	stale = stale || ck.target.IsMainNow() && (ck.plan.Options.Combine || ck.sourceTookMerges() || len(ck.choices) > 0)
 	for ; !stale && len(reads) > 0; reads = reads[1:] {
-		wrote, err := ck.targetWrote(ctx, reads[0])
+		differs, err := ck.differs(ctx, reads[0])
 		if err != nil {
 			return err
 		}
-		stale = wrote
+		stale = differs
 	}
 	if stale && ck.target.IsMainNow() {
 		l.checked = append(l.checked, g)
 	} else if stale {
-		conflict := triggerConflict(l, g.Name, "the target has changed this constraint trigger or rows that it reads, and only main can run it again; "+
+		conflict := triggerConflict(l, g.Name, "the target has changed this constraint trigger, or has other rows than it read in the source, and only main can run it again; "+
 			"take ours to leave the check to the merge that brings these rows to main, or leave the table out")
 		if ck.choices[conflict.ID] != branch.Ours {
 			ck.Conflicts = append(ck.Conflicts, conflict)

@@ -95,7 +95,7 @@ func (ck *checker) checkNewIndexes(ctx context.Context, table *schema.Table) err
 				continue
 			}
 			values := "target's values"
-			if lacks, err := ck.lacksWrites(ctx, table); err != nil {
+			if lacks, err := ck.leavesOut(ctx, table); err != nil {
 				return err
 			} else if lacks { // so the target may inherit a row that the source had changed before it made the index
 				values = "all values"
@@ -152,21 +152,9 @@ func (tx *transaction) mergedRows(name schema.Name) string {
 // anyDiffers reports whether one of the tables may hold other rows than the source's, which have passed the source's own constraints.
 func (ck *checker) anyDiffers(ctx context.Context, tables map[*schema.Table]bool) (bool, error) {
 	for table := range tables {
-		if lacks, err := ck.lacksWrites(ctx, table); err != nil || lacks {
-			return lacks, err
-		}
-		if wrote, err := ck.targetWrote(ctx, table); err != nil || wrote {
-			return wrote, err
+		if differs, err := ck.differs(ctx, table); err != nil || differs {
+			return differs, err
 		}
 	}
 	return false, nil
-}
-
-// lacksWrites reports whether this merge or an earlier one leaves out any of the source's writes to a table.
-func (ck *checker) lacksWrites(ctx context.Context, table *schema.Table) (bool, error) {
-	skips := func(l *landing) bool { return l.Theirs.Table == table && len(l.Skipped) > 0 }
-	if ck.excluded[table.Serial()] || ck.hasDeclined(table) || slices.ContainsFunc(ck.landings, skips) {
-		return true, nil
-	}
-	return ck.omitsRows(ctx, table)
 }

@@ -47,6 +47,7 @@ type pastsQuery struct {
 	Kept                []pastReader // at the plan's first Candidates
 	Keys                []string     // if not all, and to find their bases
 	Overtaken           [][]string   // if not all, and to judge them again
+	Among               string       // a query for other keys than those that are offered, if not empty
 	// Quick says that it reads only what a row needs that simply lands, as all do in most merges. See quickened.
 	Quick bool
 

@@ -202,7 +202,7 @@ WHERE {{.Unknown.Floor.Misses "h.tine_to"}} AND {{.Theirs.Layers.Main.Sees "h.ti
       AND tine_after >= h.tine_order AND {{.Seen.Has "m.tine_origin_branch" "m.tine_origin_from"}} {{latestOrigin .Theirs.Table}} OFFSET 0)
 {{- end}}{{end}}{{end}}
 
-{{/* How many rows have a value that one side gave them, and a hash of those. The argument is a columnQuery.
+{{/* A hash of the values that one side gave its rows, which is empty if there are none. The argument is a columnQuery.
      In a ledger, a value that one row loses and another gains belongs to a row whose other columns changed. */}}
 {{define "written values"}}
 WITH {{if .Keys}}keys AS (SELECT DISTINCT {{range $i, $c := .After.Rows.KeyColumns}}{{if $i}}, {{end}}{{.Field}}{{end}} FROM ({{.Keys}}) k),{{end}}
@@ -213,7 +213,7 @@ net AS (
         FROM {{if $.Keys}}keys o, LATERAL ({{template "row by key" .Rows.KeyedAs $.After.Rows.Table}}){{else}}({{template "rows" .Rows}}){{end}} t
     {{- end}}) both_sides GROUP BY 1, 2 HAVING sum(weight) <> 0
 )
-SELECT count(*), coalesce(sum(hashtextextended(concat(identity, value), 0))::text, '') FROM (
+SELECT coalesce(sum(hashtextextended(concat(identity, value), 0))::text, '') FROM (
     SELECT *, bool_or(weight < 0) OVER (PARTITION BY identity) AS replaces, sum(weight) OVER (PARTITION BY value) > 0 AS gained FROM net) changes
 WHERE weight > 0 AND (replaces OR value IS NOT NULL AND value IS DISTINCT FROM ({{.Blank}})::text COLLATE "C" AND ({{.Keyed}} OR gained))
 {{end}}

@@ -9,11 +9,11 @@ SELECT {{if .Quick}}''{{else}}{{$l.KeyOf "o"}}{{end}},
     {{- if and .Since.Of (not $l.Undo) (not .Quick)}}
     NOT EXISTS ({{template "row by key" .Since.Rows.KeyedAs $l.Theirs.Table}}) AND NOT EXISTS ({{template "their row" $l}})
     {{- else}} false{{end}}
-FROM ({{template "versions" .Offered}} OFFSET 0) r,
+FROM ({{if .Among}}{{.Among}}{{else}}{{template "versions" .Offered}}{{end}} OFFSET 0) r,
     LATERAL (SELECT {{range $i, $c := $l.Theirs.KeyColumns}}{{if $i}}, {{end}}{{$l.Copied .}} AS {{.Field}}{{end}}) o
 {{- if .Keys}} WHERE {{$l.KeyOf "o"}} = ANY ({{texts .Keys}})
 {{- else if .Overtaken}} WHERE {{.IsOvertaken}}
-{{- else}}{{if and $l.Copies (not $l.Theirs.Layers.IsMainNow)}} WHERE (r.tine_origin_branch, r.tine_origin_from) <> (1, '3'){{end}}{{end}}
+{{- else if not .Among}}{{if and $l.Copies (not $l.Theirs.Layers.IsMainNow)}} WHERE (r.tine_origin_branch, r.tine_origin_from) <> (1, '3'){{end}}{{end}}
 {{end}}
 
 {{define "key's texts"}}ARRAY[{{range $i, $c := .KeyColumns}}{{if $i}}, {{end}}format('%s', o.{{.Field}}) COLLATE "C"{{end}}]{{end}}

@@ -45,6 +45,24 @@ WHERE CASE WHEN {{template "holder's marks" .TheirHolder}} > 0 THEN coalesce((
     {{- with .Parent.Landing}} AND {{template "key as ours" $p}} NOT IN (SELECT {{$p.KeyOf "o"}} FROM ({{template "ours" .}}) o){{end}} END
 {{end}}
 
+{{/* The source's parents under the keys of the target's to which some children would refer, if the two differ and the source's do not land.
+     They are as the template "pasts" takes them. */}}
+{{define "parents that differ"}}{{$p := .Parents}}
+SELECT 1::int8 AS tine_origin_branch, '2'::xid8 AS tine_origin_from, tine_keys, {{$p.KeyOf "ours"}} AS tine_key {{range $p.Ours.KeyColumns}}, r.{{.Field}}{{end}} FROM (
+    SELECT array_agg(tine_key) AS tine_keys, {{numbered "k" (len .Operators)}}
+    FROM ({{template "touched" .Child}}) child WHERE weight > 0 GROUP BY {{numbered "k" (len .Operators)}} OFFSET 0) wanted,
+    LATERAL ({{if .ByKey}}
+        SELECT t.* FROM (SELECT 1 {{range $i, $c := .Parent.Columns}}, wanted.k{{$i}} AS {{.Field}}{{end}}) o, LATERAL ({{template "their row" $p}}) t OFFSET 0
+    {{- else}}{{template "holder" .TheirHolder}}{{end}}) o,
+    LATERAL ({{template "row by key" $p.Source.KeyedAs $p.Theirs.Table}}) r, LATERAL (SELECT 1 {{range $p.Shared}}, {{$p.Copied .}} AS {{.Field}}{{end}}) ours
+WHERE CASE WHEN {{digest $p.Rest "ours"}} <> {{digest $p.Rest "o"}} THEN true
+    {{- with .Parent.Landing}} AND {{$p.KeyOf "ours"}} NOT IN (SELECT {{$p.KeyOf "o"}} FROM ({{template "ours" .}}) o){{end}} END
+{{end}}
+
+{{define "children of strangers"}}
+SELECT unnest(tine_keys), 'child', NULL::json FROM ({{template "parents that differ" .}} OFFSET 0) parents WHERE tine_key = ANY ({{texts .Strangers}})
+{{end}}
+
 {{/* The key of the target's row o, as the source spells it if it has a row there. The argument is a landing. */}}
 {{define "key as ours"}}{{if not .Respells}}{{.KeyOf "o"}}{{else}}coalesce((
     SELECT {{.KeyOf "r"}} FROM (
