@@ -113,7 +113,7 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 			control.Session{}.CheckSet(set)
 			if strings.EqualFold(set.Name, "search_path") {
 				path = withUser(control.Values(set), t.User)
-			} else if !control.IsCustom(set.Name) { // what it calls is planned under that
+			} else if !control.IsCustom(set.Name) && set.Name != "lock_timeout" { // what it calls is planned under that
 				t.space.bakes.Store(true)
 			}
 			return false

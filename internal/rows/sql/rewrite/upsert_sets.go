@@ -1,8 +1,10 @@
 package rewrite
 
-// An INSERT with ON CONFLICT takes its first rows singly too, and leaves the rest to a function that is written here in
-// the user's own terms. That tries an UPDATE and a plain INSERT, which go as sets. If either fails, or they do not add up,
-// it undoes both and runs the upsert as it was written. So a table qualifies only if nothing can tell those apart.
+// An INSERT with ON CONFLICT takes its first rows singly too, and leaves the rest to two functions that are written here in
+// the user's own terms. One tries an UPDATE and a plain INSERT, which go as sets. If either fails, or they do not add up,
+// it undoes both, and the other runs the upsert as it was written. So a table qualifies only if nothing can tell those apart.
+//
+// Only the second may wait for another transaction, since only it meets the rows in the statement's order.
 
 import (
 	"crypto/sha256"
@@ -31,7 +33,7 @@ func (t *Translation) planUpsert(s *pg.InsertStmt, table *schema.Table) {
 	updates, set := conflict.Action == pg.OnConflictAction_ONCONFLICT_UPDATE, targetNames(conflict.TargetList)
 	unfit := func(n *pg.Node) bool {
 		calls := n.GetFuncCall() != nil || n.GetAExpr() != nil || n.GetTypeCast() != nil
-		return n.GetParamRef() != nil || n.GetSubLink() != nil || n.GetSetToDefault() != nil || t.Bound.Of(n).Variable ||
+		return n.GetParamRef() != nil || n.GetSubLink() != nil || n.GetSetToDefault() != nil || t.Bound.Of(n).Variable || isArbitraryLiteral(n) ||
 			n.GetColumnRef() != nil && len(n.GetColumnRef().Fields) != 2 || // PostgreSQL says what is wrong with it
 			calls && slices.ContainsFunc(t.Bound.Of(n).Runs, func(f *bind.Function) bool { return f == bind.Unknown || f.Users || f.Volatility == "v" })
 	}
@@ -40,10 +42,27 @@ func (t *Translation) planUpsert(s *pg.InsertStmt, table *schema.Table) {
 	case fault.Slow("upserts"), len(table.Key) == 0, len(table.Triggers) > 0, table.PartitionBy != "", table.Inherited,
 		slices.ContainsFunc(table.ForeignKeys, func(key schema.ForeignKey) bool { return key.Parent == table.Name }), // each set is checked by itself
 		conflict.WhereClause != nil, contains(clause, unfit), t.callsOwn(conflict), contains(pg.MakeListNode(s.ReturningList), namesVersion),
+		contains(pg.MakeListNode(s.ReturningList), t.mayUseSequence), // all the rows have drawn by then
 		updates && (showsOrder(table, set) || aliasOf(s.Relation) == "excluded" || !t.builder.WritesSets(table, "UPDATE", set)):
 	default:
 		t.sets.rest = &upsertRest{insert: s, clause: clone(conflict), returns: len(s.ReturningList) > 0}
 	}
+}
+
+// isArbitraryLiteral reports whether a node is one that a function must not hold. Each value would need a function of
+// its own, which lasts as long as the schema, and whose plan would keep the first meaning of 'now'.
+func isArbitraryLiteral(n *pg.Node) bool {
+	c := n.GetAConst()
+	if c.GetIval() != nil {
+		return c.GetIval().Ival < -1 || c.GetIval().Ival > 1
+	}
+	return c.GetFval() != nil || c.GetBsval() != nil || !slices.Contains([]string{"", "{}", "[]"}, c.GetSval().GetSval())
+}
+
+func (t *Translation) mayUseSequence(n *pg.Node) bool {
+	return n.GetFuncCall() != nil && slices.ContainsFunc(t.Bound.Of(n).Runs, func(f *bind.Function) bool {
+		return f == bind.Unknown || f.Users || views.UsesSequence(f.Name.Name)
+	})
 }
 
 func namesVersion(n *pg.Node) bool {
@@ -81,8 +100,9 @@ func (t *Translation) restOf(s *pg.InsertStmt, table *schema.Table, arbiters []s
 
 func (r *upsertRest) updates() bool { return r.clause.Action == pg.OnConflictAction_ONCONFLICT_UPDATE }
 
-// function takes some proposed rows, and returns one for each that it writes: as written, if the statement returns any.
-func (r *upsertRest) function(table *schema.Table, alias string, arbiters [][]string) *schema.Function {
+// functions take some proposed rows, and return one for each that they write: as written, if the statement returns any.
+// The first returns null if it gives up.
+func (r *upsertRest) functions(table *schema.Table, alias string, arbiters [][]string) (asSet, byRow *schema.Function) {
 	self := schema.Quote(alias)
 	target := table.SQL() + " AS " + self
 	var matches, absences []string
@@ -117,20 +137,30 @@ func (r *upsertRest) function(table *schema.Table, alias string, arbiters [][]st
 	}
 	singly := parse(fmt.Sprintf("%s RETURNING ROW(%s.*)::%s AS whole_row", insert("rows_given"), self, table.SQL()))
 	singly.GetInsertStmt().OnConflictClause = clone(r.clause)
-	body := fmt.Sprintf(`DECLARE rows_fresh %[1]s[]; rows_updated pg_catalog.int8; BEGIN
-		BEGIN %[2]s; EXCEPTION WHEN deadlock_detected OR lock_not_available OR insufficient_resources THEN RAISE; WHEN OTHERS THEN NULL; END;
-		WITH rows_written AS (%[3]s) SELECT ARRAY(SELECT rows_written.whole_row FROM rows_written) INTO rows_fresh;
-		RETURN rows_fresh; END`, table.SQL(), strings.Join(steps, ";\n"), deparse(singly))
+	asSet = upsertFunction(table, "SET lock_timeout = '50ms'", fmt.Sprintf(`DECLARE rows_fresh %s[]; rows_updated pg_catalog.int8; BEGIN
+		%s; EXCEPTION WHEN deadlock_detected OR insufficient_resources THEN RAISE; WHEN OTHERS THEN RETURN NULL; END`, table.SQL(), strings.Join(steps, ";\n")))
+	return asSet, upsertFunction(table, "", fmt.Sprintf(`DECLARE rows_fresh %s[]; BEGIN
+		WITH rows_written AS (%s) SELECT ARRAY(SELECT rows_written.whole_row FROM rows_written) INTO rows_fresh;
+		RETURN rows_fresh; END`, table.SQL(), deparse(singly)))
+}
+
+func upsertFunction(table *schema.Table, options, body string) *schema.Function {
 	f := &schema.Function{Kind: "f", Arguments: "rows_given " + table.SQL() + "[]", Result: table.SQL() + "[]", Language: "plpgsql", Volatility: "v"}
 	f.Name = schema.Name{Schema: table.Schema, Name: fmt.Sprintf("upsert_%.8x", sha256.Sum256([]byte(body)))}
-	f.Definition = fmt.Sprintf("CREATE FUNCTION %s(%s) RETURNS %s LANGUAGE plpgsql AS %s", f.SQL(), f.Arguments, f.Result, schema.Literal(body))
+	f.Definition = fmt.Sprintf("CREATE FUNCTION %s(%s) RETURNS %s LANGUAGE plpgsql %s AS %s", f.SQL(), f.Arguments, f.Result, options, schema.Literal(body))
 	return f
 }
 
 // writeRest returns a query of the rows, as tine_row, that come of those which the WITH query proposed has left.
 func (t *Translation) writeRest(r *upsertRest, table *schema.Table, alias, proposed string, arbiters [][]string) string {
 	t.uses.code, t.Meter.NamedObjects, t.ties.copies, t.result.Retryable = true, true, true, true
-	call := t.routines([]*schema.Function{r.function(table, alias, arbiters)}, false).SQL() + "(tine_rows)"
+	callOf := func(f *schema.Function) string { return t.routines([]*schema.Function{f}, false).SQL() + "(tine_rows)" }
+	asSet, byRow := r.functions(table, alias, arbiters)
+	call := callOf(asSet)
+	if !r.updates() { // it locks no row that it finds, so it would not notice that another writer is about to remove one
+		call = fmt.Sprintf("CASE WHEN tine_run.writes_alone(%d) THEN %s END", table.ID, call)
+	}
+	call = fmt.Sprintf("coalesce(%s, %s)", call, callOf(byRow))
 	if r.updates() { // no set can tell that an earlier row has had the key
 		key := "(tine_row)." + strings.Join(arbiters[0], ", (tine_row).")
 		call = fmt.Sprintf(`CASE WHEN NOT EXISTS (SELECT FROM %s WHERE pg_catalog.num_nulls(%s) = 0 GROUP BY %[2]s HAVING pg_catalog.count(*) > 1)

@@ -66,6 +66,10 @@ END $$;
 CREATE OR REPLACE FUNCTION tine_run.spot(hash int8) RETURNS int8range
 LANGUAGE sql IMMUTABLE RETURN int8range(hash >> 1, (hash >> 1) + 1);
 
+-- Whether surely no other open transaction has written one of the branch's tables.
+CREATE OR REPLACE FUNCTION tine_run.writes_alone(tbl int8) RETURNS bool
+LANGUAGE plpgsql AS $$ BEGIN RETURN tine_run.vacant(tine_run.table_key(tine_run.branch(), tbl, 3), true); END $$;
+
 -- tine_run.lock for each of some values.
 CREATE OR REPLACE FUNCTION tine_run.lock_all(tbl int8, hashes int8[], exclusive bool) RETURNS bool
 LANGUAGE plpgsql AS $$

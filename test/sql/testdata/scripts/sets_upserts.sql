@@ -34,4 +34,6 @@ INSERT INTO pairs VALUES (190, 'v', 1000) /* @b */;
 INSERT INTO pairs AS p SELECT n, 'v', n FROM generate_series(1, 200) n ON CONFLICT (a, b) DO UPDATE SET n = p.n + excluded.n /* @waits */;
 COMMIT /* @b */;
 SELECT n FROM pairs WHERE a = 190 AND b = 'v';
+-- Each row returns its own draw.
+INSERT INTO prices (code) SELECT 'd' || n FROM generate_series(1, 200) n ON CONFLICT DO NOTHING RETURNING id = currval('prices_id_seq');
 DELETE FROM prices;
