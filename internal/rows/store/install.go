@@ -94,7 +94,10 @@ func (s *Store) Additions(ctx context.Context) ([]string, error) {
 // Install adds Tine's schemas and triggers, or brings them up to date. It
 // copies no rows, locks one table at a time and only briefly, and resumes where
 // an earlier call stopped.
-func (s *Store) Install(ctx context.Context) error {
+func (s *Store) Install(ctx context.Context) error { return s.InstallWith(ctx, "") }
+
+// InstallWith also runs a script in any transaction that defines Tine's functions, so that nobody sees those which it replaces.
+func (s *Store) InstallWith(ctx context.Context, overrides string) error {
 	problems, err := s.Check(ctx)
 	if err != nil {
 		return err
@@ -103,7 +106,7 @@ func (s *Store) Install(ctx context.Context) error {
 		return branch.ErrInvalid.Withf("the database is not ready for Tine: %s", strings.Join(problems, " "))
 	}
 	return classify("installing Tine in the database", s.exclusively(ctx, func(conn *pgx.Conn) error {
-		ready, err := s.installFunctions(ctx, conn)
+		ready, err := s.installFunctions(ctx, conn, overrides)
 		if err == nil {
 			err = s.claim(ctx, conn)
 		}
@@ -165,19 +168,32 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 	return fn(conn)
 }
 
-func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready bool, err error) {
-	owner := s.owner()
-	var functions string
+// definitions returns Tine's functions, those that its tables need, and a digest of both.
+func (s *Store) definitions() (first, functions, revision string) {
 	for _, name := range []string{"signals", "hidden", "cuts", "unseen", "describe", "ranges", "side_tables", "side_indexes", "identities", "history", "kept_columns", "widen", "vacuums", "truncate", "copy_ahead", "branches", "cells", "sequences", "tallies", "draws", "reclaim", "due", "ends", "mirrors", "statements", "holds", "newcomers", "moves", "rehearse", "materialized", "shared", "follow", "planned", "vet", "crashes", "witness", "stillness", "audit", "followers", "defaults", "unsaid", "rights", "subjects", "prepared", "seized", "cluster", "privacy", "conceal", "seclusion"} {
 		functions += script("install/" + name)
 	}
 	functions += sqlfile.ReadDir(scripts, "mend")
-	first := script("install/managed") + script("add_event_trigger") + obstaclesView() + script("install/publications") + script("install/numbers")
+	first = script("install/managed") + script("add_event_trigger") + obstaclesView() + script("install/publications") + script("install/numbers")
 	if s.Managed() {
 		functions = superusersClauses.ReplaceAllString(functions, "")
 	}
-	revision := fmt.Sprintf("%x", sha256.Sum256([]byte(first+functions)))
+	return first, functions, fmt.Sprintf("%x", sha256.Sum256([]byte(first+functions)))
+}
 
+// currentSQL takes the revision, and whether the database is managed. pg_upgrade keeps the functions, and undoes some of their work.
+const currentSQL = `revision = $1 AND ($2 OR to_regclass('information_schema.tine_concealed') IS NOT NULL)`
+
+// IsCurrent reports whether a database in which Tine is installed has this release's tables and functions.
+func (s *Store) IsCurrent(ctx context.Context) (bool, error) {
+	_, _, revision := s.definitions()
+	current, err := ask.One[bool](ctx, s.admin, `SELECT `+currentSQL+` AND format = $3 FROM tine.state`, revision, s.Managed(), format)
+	return current, classify("checking the database", err)
+}
+
+func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn, overrides string) (ready bool, err error) {
+	owner := s.owner()
+	first, functions, revision := s.definitions()
 	var exists bool
 	if err := conn.QueryRow(ctx, `SELECT to_regclass('tine.state') IS NOT NULL`).Scan(&exists); err != nil {
 		return false, err
@@ -185,8 +201,7 @@ func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready boo
 	if exists {
 		var found int
 		var current, copied, ours bool
-		err := conn.QueryRow(ctx, `SELECT format, revision = $1 AND ($3 OR to_regclass('information_schema.tine_concealed') IS NOT NULL), ready, home <> tableoid::int8, owner = $2
-			FROM tine.state`, revision, owner, s.Managed()).
+		err := conn.QueryRow(ctx, `SELECT format, `+currentSQL+`, ready, home <> tableoid::int8, owner = $3 FROM tine.state`, revision, s.Managed(), owner).
 			Scan(&found, &current, &ready, &copied, &ours)
 		if copied {
 			err = branch.ErrInvalid.Withf("the database was loaded from a dump that holds Tine's tables, which mean nothing outside their own database; detach it, then attach it again")
@@ -219,7 +234,7 @@ func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready boo
 	} else {
 		functions = script("install/tables") + fmt.Sprintf("INSERT INTO tine.state (format, owner) VALUES (%d, '%s');", format, owner) + functions
 	}
-	return ready, patiently(ctx, conn, first+functions+fmt.Sprintf("DROP FUNCTION tine.add_event_trigger; UPDATE tine.state SET revision = '%s', format = %d", revision, format))
+	return ready, patiently(ctx, conn, first+functions+fmt.Sprintf("DROP FUNCTION tine.add_event_trigger; UPDATE tine.state SET revision = '%s', format = %d;", revision, format)+overrides)
 }
 
 // adoptObjects describes what existed before the event triggers did.

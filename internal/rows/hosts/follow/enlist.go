@@ -86,9 +86,13 @@ func identify(ctx context.Context, main, host *rowstore.Store) (identity string,
 
 // Enlist makes an empty database a row host, or brings one up to date. It copies nothing: a Follower does.
 func Enlist(ctx context.Context, main, host *rowstore.Store) error {
-	if is, err := Is(ctx, main, host); err != nil {
+	is, err := Is(ctx, main, host)
+	if err != nil {
 		return err
-	} else if !is {
+	}
+	overrides := hostFunctions()
+	if !is {
+		overrides = "" // they need the host's tables, and nobody uses it yet
 		problems, err := Check(ctx, main, host)
 		if err != nil {
 			return err
@@ -96,7 +100,7 @@ func Enlist(ctx context.Context, main, host *rowstore.Store) error {
 			return branch.ErrInvalid.Withf("the database cannot be a row host. %s", strings.Join(problems, " "))
 		}
 	}
-	if err := host.Install(ctx); err != nil {
+	if err := host.InstallWith(ctx, overrides); err != nil {
 		return err
 	}
 	identity, err := identify(ctx, main, host)
@@ -129,14 +133,32 @@ func Enlist(ctx context.Context, main, host *rowstore.Store) error {
 	}))
 }
 
-// installFunctions replaces the host's functions, unless they are current and Install has put none of main's back.
+// hostFunctions replaces some of main's functions, such as those that draw keys, and adds others.
+func hostFunctions() string {
+	var functions string
+	for _, name := range []string{"behind", "turn", "furnish", "moves", "reindex", "reshape", "stage", "keys"} {
+		functions += script("host/" + name)
+	}
+	return functions + `REVOKE ALL ON ALL FUNCTIONS IN SCHEMA tine FROM PUBLIC; SELECT tine.conceal(), tine.notice_upgrade();`
+}
+
+// installFunctions defines the host's functions, unless it has them for this revision of main's.
 func installFunctions(ctx context.Context, tx pgx.Tx) error {
-	functions := script("host/behind") + script("host/turn") + script("host/furnish") + script("host/moves") + script("host/reindex") + script("host/reshape") + script("host/stage") + script("host/keys")
+	functions := hostFunctions()
 	tag, err := tx.Exec(ctx, `UPDATE tine.following SET functions = md5(s.revision || $1) FROM tine.state s WHERE functions <> md5(s.revision || $1)`, functions)
 	if err == nil && tag.RowsAffected() > 0 {
-		_, err = tx.Exec(ctx, functions+`REVOKE ALL ON ALL FUNCTIONS IN SCHEMA tine FROM PUBLIC; SELECT tine.conceal()`)
+		_, err = tx.Exec(ctx, functions)
 	}
 	return err
+}
+
+// IsCurrent reports whether Enlist has nothing to do on a host that it has enlisted.
+func IsCurrent(ctx context.Context, host *rowstore.Store) (current bool, err error) {
+	if current, err = host.IsCurrent(ctx); err != nil || !current {
+		return false, err
+	}
+	err = host.Pool().QueryRow(ctx, `SELECT functions = md5(s.revision || $1) FROM tine.following, tine.state s`, hostFunctions()).Scan(&current)
+	return current, unavailable("checking the host", err)
 }
 
 // Restart makes a host forget what it has of main, which a restore has taken back, and keep its branches.

@@ -148,9 +148,9 @@ func (f *Follower) ReachIn(ctx context.Context, cut branch.RowCut, needs Needs) 
 	return f.admit(ctx, cut)
 }
 
-// Pass returns once the host has followed main as far as a cut, which may be one that nobody reads.
+// Pass returns once the host has main's schema and sequences as of a cut, which may be one that nobody reads.
 func (f *Follower) Pass(ctx context.Context, cut branch.RowCut) error {
-	return f.pass(ctx, cut.Snapshot, nil)
+	return f.pass(ctx, cut.Snapshot, func(int64) bool { return false })
 }
 
 func (f *Follower) pass(ctx context.Context, cut branch.Snapshot, needs Needs) error {

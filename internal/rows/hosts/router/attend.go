@@ -63,7 +63,7 @@ func (r *Router) attend(ctx context.Context, host manifest.Host) {
 	r.keepProbing(ctx, s, host)
 }
 
-// prepare reports whether the host can be used. Its steward installs Tine there, or brings that up to date.
+// prepare reports whether the host can be used. Its steward installs Tine there, and whichever node comes first brings that up to date.
 func (r *Router) prepare(ctx context.Context, s *server, host manifest.Host) bool {
 	steward := r.isSteward(host.ID)
 	if r.Team(host.ID) == nil || !steward && r.record(host.ID).State == manifest.Joining || r.manifest.Sync(ctx) != nil {
@@ -73,7 +73,11 @@ func (r *Router) prepare(ctx context.Context, s *server, host manifest.Host) boo
 	if err == nil && new(r.record(host.ID)).Departing() {
 		return true
 	}
-	if err == nil && steward {
+	var current bool
+	if err == nil && !steward {
+		current, err = follow.IsCurrent(ctx, s.Store)
+	}
+	if err == nil && !current {
 		err = follow.Enlist(ctx, r.main.Store, s.Store)
 	}
 	if err == nil {

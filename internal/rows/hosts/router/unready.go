@@ -21,6 +21,9 @@ func (r *Router) Unready() error {
 		if _, err := s.health(); err != nil {
 			return err
 		}
+		if host.Unwell {
+			return fmt.Errorf("row host %q is slow to answer, or is not following main", host.Name)
+		}
 		select {
 		case <-s.opened:
 		default:

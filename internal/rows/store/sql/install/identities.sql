@@ -7,23 +7,33 @@ LANGUAGE sql STABLE RETURN ARRAY(
         (SELECT oid FROM pg_collation WHERE oid = to_regcollation(c."collation") AND NOT collisdeterministic))
     FROM tine.columns(columns) c WHERE field = ANY (key) ORDER BY array_position(key, field));
 
--- pg_upgrade gives functions and schemas new OIDs. Their descriptions keep the old ones, by
--- which branches know them, and this points each at its object again. It must precede any DDL.
-CREATE OR REPLACE FUNCTION tine.follow_upgrade() RETURNS void
+-- Reports, once, that this server has been through pg_upgrade. A row host's does too.
+CREATE OR REPLACE FUNCTION tine.notice_upgrade() RETURNS bool
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
 DECLARE
     now int8 := (pg_control_system()).system_identifier;
 BEGIN
     IF starts_with(session_user, 'tine_branch') OR (SELECT identifier = now FROM tine.server) THEN
-        RETURN;
+        RETURN false;
     END IF;
     UPDATE tine.server SET identifier = now WHERE identifier <> now;
     IF NOT FOUND THEN
-        RETURN;
+        RETURN false;
     END IF;
     -- The upgrade has made each generated view again, with the modifiers that the side tables have now. See widen.sql and abandoned.sql.
     EXECUTE coalesce((SELECT string_agg(format('ALTER SCHEMA %I RENAME TO %I', nspname, left(nspname, 23) || '_past0' || oid), '; ')
         FROM pg_namespace WHERE nspname ^@ 'tine_g_' AND nspname !~ '_past0'), '');
+    RETURN true;
+END $$;
+
+-- pg_upgrade gives functions and schemas new OIDs. Their descriptions keep the old ones, by
+-- which branches know them, and this points each at its object again. It must precede any DDL.
+CREATE OR REPLACE FUNCTION tine.follow_upgrade() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+BEGIN
+    IF NOT tine.notice_upgrade() THEN
+        RETURN;
+    END IF;
     -- One that finds no object stays negative, and so counts as dropped.
     UPDATE tine.objects SET object = -id WHERE kind IN ('function', 'schema') AND to_xid = '9223372036854775807';
     UPDATE tine.objects o SET object = matched.object FROM (
