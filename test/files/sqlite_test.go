@@ -162,3 +162,22 @@ try: print(rows())
 except sqlite3.OperationalError: print("ended")
 run(tine, "run", "main", "--", "rm", name)`))
 }
+
+// The script says what each round demands. Its busy servers race the landing, and are left to runs by hand.
+func TestSQLiteThroughLandings(t *testing.T) {
+	t.Parallel()
+	script, err := filepath.Abs("testdata/sqlite_landings.py")
+	require.NoError(t, err)
+	for _, ways := range []string{
+		"later=idle,commit,passive,truncate,reopen",
+		"later=idle,passive,truncate,reopen mode=wal act=read,read-only,clean",
+		"later=commit mode=wal synchronous=normal act=write,write-to-log",
+	} {
+		t.Run(ways, func(t *testing.T) {
+			t.Parallel()
+			b := fork(t, "main")
+			env := append(shared.AdminEnv(), "TINE="+shared.Bin, "BRANCH="+b.Name, "SCRIPT="+script)
+			require.Equal(t, "10 rounds\n", sh(t, mounted(t, b), `python3 "$SCRIPT" 1 10 `+ways, env...))
+		})
+	}
+}

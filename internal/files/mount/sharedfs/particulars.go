@@ -20,6 +20,7 @@ type particulars struct {
 	formerPaths []string         // since it was opened
 	outlived    filecache.Ticket // the reset through which it was kept; see keepIndex
 	counters    sqlite.Counters
+	log         logWatch
 	lastSent    int64 // the time that its last failed commit gave it, which may have been made
 	linkNames   linkNames
 	scratch     *os.File

@@ -16,9 +16,11 @@ const (
 	MaxLog = 128 << 20
 	// LogMagic is how a log begins, even an encrypted database's. The next byte gives the byte order of its checksums.
 	LogMagic = "\x37\x7f\x06"
+	// LogHeaderSize is where its frames begin.
+	LogHeaderSize = 32
 
-	logHeaderSize, frameHeaderSize = 32, 24
-	minPage, maxPage               = 512, 65536
+	frameHeaderSize  = 24
+	minPage, maxPage = 512, 65536
 )
 
 // Commits is the pages that a log has for its database. The zero value has none.
@@ -32,20 +34,20 @@ type Commits struct {
 // ReadLog finds what SQLite's recovery would: the frames up to the last commit before the first that has a wrong salt or checksum.
 func ReadLog(log []byte) Commits {
 	field := binary.BigEndian.Uint32
-	if len(log) < logHeaderSize || string(log[:len(LogMagic)]) != LogMagic || log[3]|1 != 0x83 {
+	c := Commits{PageSize: PageSizeIn(log), pages: map[int64][]byte{}}
+	if c.PageSize == 0 {
 		return Commits{}
 	}
 	sum := checksum{order: binary.LittleEndian}
 	if log[3]&1 == 1 {
 		sum.order = binary.BigEndian
 	}
-	c := Commits{PageSize: int64(field(log[8:])), pages: map[int64][]byte{}}
 	sum.add(log[:24])
-	if c.PageSize < minPage || c.PageSize > maxPage || c.PageSize&(c.PageSize-1) != 0 || !sum.is(log[24:]) {
+	if !sum.is(log[24:]) {
 		return Commits{}
 	}
 	uncommitted, salts := map[int64][]byte{}, log[16:24]
-	for end := logHeaderSize + frameHeaderSize + c.PageSize; end <= int64(len(log)); end += frameHeaderSize + c.PageSize {
+	for end := LogHeaderSize + frameHeaderSize + c.PageSize; end <= int64(len(log)); end += frameHeaderSize + c.PageSize {
 		header, page := log[end-c.PageSize-frameHeaderSize:], log[end-c.PageSize:end]
 		sum.add(header[:8])
 		sum.add(page)
@@ -135,4 +137,22 @@ func (d *Digest) Sum() []byte {
 		_, _ = d.Write(zeros)
 	}
 	return d.sum.Sum(nil)
+}
+
+// PageSizeIn returns what the start of a log says, or zero if that is no log's.
+func PageSizeIn(log []byte) int64 {
+	if len(log) < LogHeaderSize || string(log[:len(LogMagic)]) != LogMagic || log[3]|1 != 0x83 {
+		return 0
+	}
+	size := int64(binary.BigEndian.Uint32(log[8:]))
+	if size < minPage || size > maxPage || size&(size-1) != 0 {
+		return 0
+	}
+	return size
+}
+
+// CommitMarkBefore reports whether a frame ends at an offset of a log. It returns where that has the four bytes that are zero unless it ends a commit.
+func CommitMarkBefore(end, pageSize int64) (offset int64, endsFrame bool) {
+	frame := frameHeaderSize + pageSize
+	return end - frame + 4, pageSize != 0 && end > LogHeaderSize && (end-LogHeaderSize)%frame == 0
 }
