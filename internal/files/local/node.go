@@ -97,7 +97,7 @@ func (t *Tree) Forget(id, count uint64) {
 		delete(t.replaced, n)
 		delete(t.ousted, n)
 		n.Paged = false
-		if n.Links > 0 && (n.overwritten || n.formerly != nil) {
+		if n.Links > 0 && (n.overwritten || n.Straddled || n.formerly != nil) {
 			n.overwritten, n.Straddled, n.formerly = false, false, nil
 			t.noted.Note(n)
 		}

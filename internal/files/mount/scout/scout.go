@@ -67,6 +67,10 @@ const (
 	QuietIndexed // the same, if that fence is Indexed
 )
 
+// takesThread reports whether an errand keeps one until it is done. The others only look now and then, and one that was refused
+// would leave a fence standing. The open databases bound their number.
+func (e Errand) takesThread() bool { return e != Quiet && e != QuietIndexed }
+
 // Team is a helper process whose threads list directories of the host's mounts. The mount
 // process cannot do so itself: if it were killed while it waited for its own answer, it could never exit.
 type Team struct {
@@ -77,6 +81,7 @@ type Team struct {
 	threads map[uint32]bool
 	lastID  uint64
 	errands map[uint64]Watch
+	queued  int           // how many of those take a thread
 	running chan struct{} // bounds the errands of run, so that there is room for each
 }
 
@@ -85,6 +90,8 @@ type Watch struct {
 	Reached func()
 	Done    func(found bool)
 	Lost    func() // if set, it stands in for done when the process has ended first
+
+	queued bool
 }
 
 // Send has an errand run, unless that cannot be done soon. If it returns true, done
@@ -122,9 +129,18 @@ func (s *Team) Run(ctx context.Context, kind Errand, at *Place, path string) (do
 }
 
 // Follow is Send for a caller that waits, with no lock, however long the errand takes. It reports whether that was done.
+// If there is no room for it, it tries for as long as its reaching the file is waited for.
 func (s *Team) Follow(kind Errand, at *Place, path string, reached func()) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), Late)
+	defer cancel()
 	done := make(chan bool, 1)
-	return s.SendWatched(kind, at, path, 0, Watch{Reached: reached, Done: func(found bool) { done <- found }, Lost: func() { done <- false }}) && <-done
+	watch := Watch{Reached: reached, Done: func(found bool) { done <- found }, Lost: func() { done <- false }}
+	for !s.SendWatched(kind, at, path, 0, watch) {
+		if !retry.Sleep(ctx, Wait) || s.isBroken() {
+			return false
+		}
+	}
+	return <-done
 }
 
 func (s *Team) isBroken() bool {
@@ -139,7 +155,7 @@ func (s *Team) SendWatched(kind Errand, at *Place, path string, size int, watch 
 	if s.conn == nil && !s.broken {
 		s.broken = s.start() != nil
 	}
-	if s.broken || len(s.errands) == maxErrands {
+	if s.broken || kind.takesThread() && s.queued == maxErrands {
 		return false
 	}
 	s.lastID++
@@ -151,6 +167,10 @@ func (s *Team) SendWatched(kind Errand, at *Place, path string, size int, watch 
 	_ = s.conn.SetWriteDeadline(time.Now().Add(Wait))
 	if _, err := s.conn.Write(append(errand, at.Dir+"\x00"+path...)); err != nil {
 		return false
+	}
+	watch.queued = kind.takesThread()
+	if watch.queued {
+		s.queued++
 	}
 	s.errands[s.lastID] = watch
 	return true
@@ -190,6 +210,9 @@ func (s *Team) hear(conn net.Conn, cmd *exec.Cmd) {
 		if value != reachedFile {
 			delete(s.errands, id)
 		}
+		if value != reachedFile && watch.queued {
+			s.queued--
+		}
 		s.mu.Unlock()
 		if known && value == reachedFile {
 			watch.Reached()
@@ -202,7 +225,7 @@ func (s *Team) hear(conn net.Conn, cmd *exec.Cmd) {
 	_ = conn.Close()
 	s.mu.Lock()
 	unfinished := s.errands
-	s.conn, s.errands, s.threads = nil, nil, nil
+	s.conn, s.errands, s.threads, s.queued = nil, nil, nil, 0
 	s.mu.Unlock()
 	for _, watch := range unfinished {
 		if watch.Lost != nil {
