@@ -25,6 +25,14 @@ def _circumstances(program: str, environment: Mapping[str, str]) -> object:
     return os.getpid(), program, os.stat(program).st_mtime_ns, environment, state, places, limits
 
 
+def _pair(kind: socket.SocketKind) -> tuple[socket.socket, socket.socket]:
+    """Both ends block, whatever default timeout the program has set."""
+    pair = socket.socketpair(type=kind)
+    for end in pair:
+        end.setblocking(True)
+    return pair
+
+
 class _Helper:
     def __init__(self) -> None:
         self._lock = threading.Lock()
@@ -42,7 +50,7 @@ class _Helper:
                 else:
                     return
             self._close()
-            self._errands, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            self._errands, theirs = _pair(socket.SOCK_SEQPACKET)
             with theirs:
                 command, silent = [program, "mount-helper"], subprocess.DEVNULL
                 process = subprocess.Popen(
@@ -78,7 +86,7 @@ def by_helper(program: str, environment: Mapping[str, str], directory: str | os.
     if not all(map(os.path.isabs, (program, environment.get("TMPDIR", "/"), environment.get("SSL_CERT_FILE", "/")))):
         return False
     place = base64.b64encode(os.fsencode(Path(directory).absolute())).decode()
-    ours, theirs = socket.socketpair()
+    ours, theirs = _pair(socket.SOCK_STREAM)
     with ours, ours.makefile("rb") as reader:
         try:
             with theirs:
