@@ -94,6 +94,9 @@ func (d *Document) Time(name string, t time.Time) *Document {
 	return d.Close()
 }
 
+// Len is the bytes so far.
+func (d *Document) Len() int { return len(d.body) }
+
 // Send closes the open elements and answers with the document, which is then empty.
 func (d *Document) Send(w http.ResponseWriter) { d.SendStatus(w, http.StatusOK) }
 

@@ -1,6 +1,7 @@
 package filedoor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -13,22 +14,32 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/usage"
 	filewire "github.com/tinedb/tine/internal/files/wire"
+	"github.com/tinedb/tine/internal/index"
 )
 
 // upkeep has the calls that a mount makes though nobody is using it. Some wait on purpose.
 var upkeep = []string{"watch", "probe", "renew", "release", "unfollow", "attend", "answer", "pass"}
 
-// refusals has the errors that a plain directory would not have given.
-var refusals = map[branch.Code]api.RefusalKind{
-	branch.ErrUnsupported.Code: api.RefusalUnsupported,
-	branch.ErrOwned.Code:       api.RefusalUnsupported,
-	branch.ErrLimit.Code:       api.RefusalLimit,
-	filewire.ErrTooLarge.Code:  api.RefusalLimit,
-	branch.ErrInternal.Code:    api.RefusalFailure,
-	filewire.ErrLockLost.Code:  api.RefusalFailure,
-	filewire.ErrDisowned.Code:  api.RefusalFailure,
-	branch.ErrBusy.Code:        api.RefusalRetried,
-	branch.ErrUnavailable.Code: api.RefusalRetried,
+// unrefused has the errors that a plain directory would have given too, and those on which Tine's clients act.
+// Every other one counts against Tine, so that a new refusal cannot be missed.
+var unrefused = []branch.Code{
+	branch.ErrInvalid.Code, branch.ErrNotFound.Code, branch.ErrExists.Code, filewire.ErrNotDir.Code, filewire.ErrIsDir.Code,
+	filewire.ErrNotEmpty.Code, filewire.ErrNameTooLong.Code, filewire.ErrNoXattr.Code,
+	filewire.ErrStale.Code, branch.ErrMoved.Code, branch.ErrDiscarded.Code, index.ErrApplied.Code,
+}
+
+// kinds has the refusals that are not of the kind unsupported.
+var kinds = map[branch.Code]api.RefusalKind{
+	branch.ErrLimit.Code:          api.RefusalLimit,
+	filewire.ErrTooLarge.Code:     api.RefusalLimit,
+	filewire.ErrTooManyLinks.Code: api.RefusalLimit,
+	filewire.ErrTooManyMoves.Code: api.RefusalLimit,
+	filewire.ErrXattrsFull.Code:   api.RefusalLimit,
+	branch.ErrInternal.Code:       api.RefusalFailure,
+	filewire.ErrLockLost.Code:     api.RefusalFailure,
+	filewire.ErrDisowned.Code:     api.RefusalFailure,
+	branch.ErrBusy.Code:           api.RefusalRetried,
+	branch.ErrUnavailable.Code:    api.RefusalRetried,
 }
 
 // subjectOf returns nil for a method that does not count as use of a branch.
@@ -43,8 +54,8 @@ func subjectOf(method string) usage.Subject {
 func account(ctx context.Context, request *usage.Request, err error) {
 	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		code := rpc.FailureOf(err).Code
-		if kind, ok := refusals[code]; ok {
-			request.Refuse(kind, string(code))
+		if !slices.Contains(unrefused, code) {
+			request.Refuse(cmp.Or(kinds[code], api.RefusalUnsupported), string(code))
 		}
 	}
 	request.End()

@@ -42,9 +42,14 @@ func (a *admission) admit(ctx context.Context, id branch.ID, size int64) (leave 
 	if size < 0 || size > pieceBytes {
 		size = pieceBytes
 	}
-	weight, own := min(callBytes+pieceCopies*size, a.share), a.use(id, 1)
-	if acquire(ctx, own.Weighted, weight) {
-		if acquire(ctx, a.all, weight) {
+	return a.take(ctx, id, callBytes+pieceCopies*size, admissionWait)
+}
+
+// take waits for room for so many bytes.
+func (a *admission) take(ctx context.Context, id branch.ID, bytes int64, wait time.Duration) (leave func(), err error) {
+	weight, own := min(bytes, a.share), a.use(id, 1)
+	if acquire(ctx, own.Weighted, weight, wait) {
+		if acquire(ctx, a.all, weight, wait) {
 			return func() { a.all.Release(weight); own.Release(weight); a.use(id, -1) }, nil
 		}
 		own.Release(weight)
@@ -68,11 +73,11 @@ func (a *admission) use(id branch.ID, n int) *allowance {
 	return own
 }
 
-func acquire(ctx context.Context, room *semaphore.Weighted, weight int64) bool {
+func acquire(ctx context.Context, room *semaphore.Weighted, weight int64, wait time.Duration) bool {
 	if room.TryAcquire(weight) {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, admissionWait)
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	return room.Acquire(ctx, weight) == nil
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
 	"strings"
 	"time"
 
@@ -90,6 +91,11 @@ func (c *call) serve(r *http.Request) (err error) {
 	}
 	c.startAccount(r.Method)
 	c.key = key
+	if r.ContentLength != 0 && r.Method == http.MethodGet {
+		if err := skipBody(r); err != nil {
+			return err
+		}
+	}
 	if c.isRetry() {
 		c.outwaitRebase()
 	}
@@ -188,6 +194,25 @@ func (b patientBody) Read(p []byte) (int, error) {
 	return b.ReadCloser.Read(p)
 }
 
+// limitStall has the next write fail if the client does not take it in time. The server lifts that after the response.
+func (c *call) limitStall() {
+	_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(stallLimit))
+}
+
+// skipBody reads one that means nothing. The server would do so before it answers, with no limit on the time, while the answer holds its room.
+func skipBody(r *http.Request) error {
+	_, err := io.CopyN(io.Discard, r.Body, callBytes)
+	switch {
+	case errors.Is(err, io.EOF):
+		return nil
+	case err == nil:
+		return s3wire.InvalidRequest.Withf("a %s request takes no body", r.Method)
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return s3wire.RequestTimeout
+	}
+	return s3wire.IncompleteBody
+}
+
 // readXML decodes the request's body, which its checksums cover.
 func (c *call) readXML(into any) error {
 	body, err := c.OpenBody()
@@ -210,7 +235,18 @@ func (c *call) noContent() error {
 	return nil
 }
 
+// send gives a long listing room as a download has, since its client may be as slow. It is in memory already, so it cannot wait for that.
 func (c *call) send(doc *s3wire.Document) error {
+	if doc.Len() > callBytes {
+		if c.Method == http.MethodGet {
+			leave, err := c.admission.take(c.ctx, c.view.Branch, 2*int64(doc.Len()), 0)
+			if err != nil {
+				return err
+			}
+			defer leave()
+		}
+		c.limitStall()
+	}
 	doc.Send(c.w)
 	return nil
 }

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"os"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/blob"
@@ -109,8 +109,12 @@ type download struct {
 
 func (d *download) Write(p []byte) (int, error) {
 	d.start()
-	_ = http.NewResponseController(d.w).SetWriteDeadline(time.Now().Add(stallLimit)) // net/http clears it after the response
-	return d.w.Write(p)
+	d.limitStall()
+	n, err := d.w.Write(p)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = s3wire.RequestTimeout
+	}
+	return n, err
 }
 
 func (d *download) start() {

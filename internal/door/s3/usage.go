@@ -43,9 +43,10 @@ func (c *call) startAccount(method string) {
 	c.ctx, c.used = c.config.Usage.Of(c.view.Handle()).Start(c.ctx, usage.Objects, usage.Op(method), 0)
 }
 
-// countRefusal leaves out the failures that come of a client's hanging up.
+// countRefusal leaves out the failures that come of a client's hanging up. The door's own deadline also ends the context.
 func (c *call) countRefusal(failure *s3wire.Error) {
-	if !clientsOwn[failure.Code] && c.ctx.Err() == nil {
+	heard := c.ctx.Err() == nil || failure.Code == s3wire.RequestTimeout.Code
+	if !clientsOwn[failure.Code] && heard {
 		c.used.Refuse(cmp.Or(kinds[failure.Code], api.RefusalUnsupported), failure.Code)
 	}
 }
