@@ -41,6 +41,7 @@ func TestEachRefusalOfAMountIsCounted(t *testing.T) {
 	// A version, and then a tag, rights and an id for each of: the owner, user 1234, the group, the mask, and others.
 	const acl = "\x02\x00\x00\x00" + "\x01\x00\x06\x00\xff\xff\xff\xff" + "\x02\x00\x06\x00\xd2\x04\x00\x00" +
 		"\x04\x00\x04\x00\xff\xff\xff\xff" + "\x10\x00\x06\x00\xff\xff\xff\xff" + "\x20\x00\x04\x00\xff\xff\xff\xff"
+	atDoor := map[unix.Errno]string{unix.ENOSPC: "xattrs_full", unix.EPERM: "not_permitted", unix.EFBIG: "too_large"} // the same refusal, if a node gave it
 	for _, flags := range []string{"--local=false", "--local"} {
 		for errno, call := range map[unix.Errno]func(file string) error{
 			unix.ENOTSUP: func(file string) error { return unix.Setxattr(file, "system.posix_acl_access", []byte(acl), 0) },
@@ -63,7 +64,7 @@ func TestEachRefusalOfAMountIsCounted(t *testing.T) {
 				})
 				assert.False(t, used.Clean)
 				for _, r := range used.Refusals { // the ordinary commands added none
-					assert.True(t, r.Kind == api.RefusalRetried || r.Code == "too_large" || r.Code == unix.ErrnoName(errno), r)
+					assert.True(t, r.Kind == api.RefusalRetried || r.Code == atDoor[errno] || r.Code == unix.ErrnoName(errno), r)
 				}
 			})
 		}
