@@ -34,6 +34,18 @@ Winners need not commit, and each rewrites what the last has left. To guard that
 That draft is a field of the record that each landed key has already. It names what was committed and staged below the file, since `git reset --soft` makes work uncommitted without writing the file.
 Whatever has no valid draft counts as the engineer's, so nothing needs an upgrade. At first that took in every file of a repository that a winner had cloned, so those now get drafts too.
 
+A draft first outlived a `git add` of the whole file, so that a winner which only staged need not rewrite it. But that is also how an engineer accepts a winner's work, and the next winner reset it away.
+Now any change of what is staged ends a draft, and a merge that restages a file restates it with a new one. To list those in the index's own draft would spare that write, but each `git status` on main would end them all.
+
+## Branches
+
+| To guard an unpushed branch | Against it |
+|---|---|
+| Ask when the git directory has another inode | It keeps hooks and reflogs too, so it is done. But it misses `rm -rf .git/*` and `git branch -D`. |
+| Ask when any commit leaves the refs | Every winner that amends or rebases would conflict. |
+| Go by who wrote the ref's file | A winner's commit on the engineer's branch would make it the winner's. |
+| **Ask when a removed branch's commits are in no other, or a moved one's in no reflog either** | A branch that a merge has made needs a draft, which `git gc` ends. |
+
 ## Ignored files
 
 Nothing tells `.env` from `a.o`, or `data/` from `build/`. A conflict for each removal would stop every winner that runs `make clean`, and to land it loses what no commit has.

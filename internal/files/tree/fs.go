@@ -6,10 +6,10 @@ import (
 	"io"
 	"io/fs"
 	"path"
-	"strings"
 	"time"
 
 	"github.com/tinedb/tine/internal/blob"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
 )
 
@@ -45,7 +45,7 @@ func (f *FS) Err() error { return f.err }
 
 // Open implements fs.FS.
 func (f *FS) Open(name string) (fs.File, error) {
-	if !fs.ValidPath(name) || strings.Contains(name, "\x00") {
+	if name == "" || name != "." && filewire.CheckPath(name) != nil { // unlike fs.ValidPath, in any encoding
 		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrInvalid}
 	}
 	entry := get(f.reader, path.Join(f.root, name))

@@ -119,6 +119,7 @@ func (j *joiner) join(ctx context.Context, o *outcome) (map[string]misfit, error
 	j.landing, j.conflicts, j.joined = map[string]index.Record{}, map[string]branch.Conflict{}, nil
 	j.made, j.size, j.repositories, j.decided = map[string][]byte{}, 0, map[string]bool{}, map[string]branch.Side{}
 	j.layered, j.diverged, j.oneSided = map[string]bool{}, map[string]bool{}, map[string]bool{}
+	j.pasts.renewed = map[string][]byte{}
 	for _, k := range j.keys {
 		k.absorbed, k.overruled, k.residue, k.draft = false, false, false, nil
 	}

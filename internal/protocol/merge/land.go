@@ -59,6 +59,9 @@ func (*Merger) land(ctx context.Context, txn index.Txn, pasts *pasts, o *outcome
 	case plan.Rebasing:
 		err = l.takePlace(ctx, keys)
 	case space == index.Files && len(keys) > 0:
+		for key := range pasts.renewed {
+			l.restate(key, l.merged(key))
+		}
 		err = l.Index.ReadCut(ctx, plan.Source, plan.Layers[0], func(ours index.Reader) error {
 			used := func(read func(index.Reader) error) error { return l.Index.Read(ctx, plan.Target, read) }
 			return (&timekeeper{landed: l, ours: ours, used: used, replaced: replaced}).setTimes(ctx, keys)

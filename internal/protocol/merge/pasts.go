@@ -18,6 +18,8 @@ type pasts struct {
 	space Space
 
 	ours, since []ancestry.Version // of each of the merge's news, as in ancestry.Key
+
+	renewed map[string][]byte // by one run, the new drafts of files that do not land
 }
 
 func (m *Merger) readPasts(ctx context.Context, plan *branch.Merge, space Space, news []index.Record) (_ *pasts, err error) {
@@ -238,6 +240,9 @@ func (p *pasts) restate(ctx context.Context, txn index.Txn, key string) error {
 		m := ancestry.Merge{Target: p.horizon().Prune(theirs[0]), After: p.after(txn, key)}
 		record := m.Restated()
 		record.Draft = p.space.draftAt(txn, key)
+		if draft, renewed := p.renewed[key]; renewed {
+			record.Draft = draft
+		}
 		txn.Note(p.space.id.Pasts(), key, codec.Marshal(record))
 	}
 	return err

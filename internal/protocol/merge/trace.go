@@ -59,9 +59,15 @@ func (t *tracer) learn(old index.Record) bool {
 func (t *tracer) identify(entry *index.Entry) string {
 	if entry == nil {
 		return ""
-	} else if key := t.byInode[entry.Inode]; key != "" {
+	} else if key := t.byExtents[extentsOf(entry)]; key != "" && t.byInode[entry.Inode] == "" {
 		return key
-	} else if key := t.byExtents[extentsOf(entry)]; key != "" {
+	}
+	return t.identifyByInode(entry)
+}
+
+// identifyByInode is identify for a caller to whom a copy that shares a file's extents is another file.
+func (t *tracer) identifyByInode(entry *index.Entry) string {
+	if key := t.byInode[entry.Inode]; key != "" {
 		return key
 	}
 	for _, old := range t.all[:min(len(t.all), maxDerived)] {
@@ -122,7 +128,11 @@ func extentsOf(entry *index.Entry) string { return string(codec.Marshal(entry.Ex
 
 // stays reports whether an entry is the file that was at its key.
 func stays(old index.Record, now *index.Entry) bool {
-	return now != nil && (now.Inode == old.Entry.Inode || filewire.Derived(now.Inode, old.Entry.Inode, tree.Path(old.Key)) || sameContents(now, old.Entry))
+	return now != nil && (sameInode(old, now) || sameContents(now, old.Entry))
+}
+
+func sameInode(old index.Record, now *index.Entry) bool {
+	return now.Inode == old.Entry.Inode || filewire.Derived(now.Inode, old.Entry.Inode, tree.Path(old.Key))
 }
 
 func parentKey(key string) string {

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -110,6 +111,18 @@ func (g *guard) setDraft(key string, draft []byte) {
 	}
 }
 
+// renewDraft is for a file that stays, while the merge changes what is staged for it.
+func (g *guard) renewDraft(key string, draft []byte) {
+	stored := g.space.draftAt(g.txn, key)
+	if _, lands := g.landing[key]; !lands && stored != nil && !g.isCarried(key) && !bytes.Equal(stored, draft) {
+		g.pasts.renewed[key] = draft
+	}
+}
+
+func (g *guard) isCarried(key string) bool {
+	return bytes.Equal(g.space.draftAt(g.txn, key), gitrepo.Carried)
+}
+
 // keepDraft is for a file that lands unchecked, and so is still whose it was.
 func (g *guard) keepDraft(key string) { g.setDraft(key, g.space.draftAt(g.txn, key)) }
 
@@ -191,16 +204,18 @@ func (g *guard) touchedTrees(ctx context.Context) []*guardedTree {
 	return slices.SortedFunc(maps.Values(touched), func(a, b *guardedTree) int { return strings.Compare(a.root, b.root) })
 }
 
-// survey compares a git directory with what is to be in its place.
+// open returns a git directory, and what is to be in its place.
+func (g *guard) open(ctx context.Context, dir string) (before, after fs.FS) {
+	was, now := tree.NewFS(ctx, g.txn, g.space.blobs, dir), g.mergedFS(ctx, g.placeOf(dir))
+	g.opened = append(g.opened, was, now.FS)
+	return was, now
+}
+
+// survey compares those two.
 func (g *guard) survey(ctx context.Context, dir string) *gitrepo.Survey {
-	open := func(dir string) (before, after fs.FS) {
-		was, now := tree.NewFS(ctx, g.txn, g.space.blobs, dir), g.mergedFS(ctx, g.placeOf(dir))
-		g.opened = append(g.opened, was, now.FS)
-		return was, now
-	}
-	before, after := open(dir)
+	before, after := g.open(ctx, dir)
 	if common := commonDir(dir); common != dir {
-		was, now := open(common)
+		was, now := g.open(ctx, common)
 		before, after = gitrepo.Linked(before, was), gitrepo.Linked(after, now)
 	}
 	_, restaged := g.landing[tree.Key(dir+"/index")]
@@ -222,7 +237,7 @@ func (g *guard) guardFiles(ctx context.Context, stakes []stake) {
 			g.settle(s, g.weigh(ctx, s, s.key))
 		case untracked && now == nil && g.isIgnored(ctx, tree.Path(s.key), isDir(was)):
 			ignored = append(ignored, s)
-		case untracked && g.isBuilt(ctx, tree.Path(s.key), isDir(was)):
+		case untracked && !g.isCarried(s.key) && g.isBuilt(ctx, tree.Path(s.key), isDir(was)):
 			g.keepDraft(s.key)
 		default:
 			if finding := g.weigh(ctx, s, s.key); finding.Lost != "" && goes {
@@ -238,8 +253,14 @@ func (g *guard) guardFiles(ctx context.Context, stakes []stake) {
 		g.settle(s, g.weigh(ctx, s, cmp.Or(renamed[s.key], s.key)))
 	}
 	g.draftNewTrees(ctx)
-	for _, key := range renamed { // which may hold an engineer's work, wherever they now lie
-		g.setDraft(key, nil)
+	for _, s := range slices.Concat(removed, ignored) { // which may hold an engineer's work, wherever they now lie
+		if key := renamed[s.key]; key == "" {
+			continue
+		} else if !g.isCarried(s.key) && !s.Tracks(s.name) && g.isBuilt(ctx, tree.Path(s.key), isDir(g.theirs(s.key))) {
+			g.setDraft(key, nil)
+		} else {
+			g.setDraft(key, gitrepo.Carried)
+		}
 	}
 	g.keepIgnored(ctx, slices.DeleteFunc(ignored, func(s stake) bool { return renamed[s.key] != "" }))
 }
@@ -262,12 +283,18 @@ func (g *guard) weigh(ctx context.Context, s stake, key string) gitrepo.Finding 
 
 // settle makes a conflict of a loss, or carries out the choice for it.
 func (g *guard) settle(s stake, finding gitrepo.Finding) {
-	g.setDraft(s.key, finding.Draft)
 	side := g.sideAt(s.key)
+	if g.isCarried(s.key) && g.merged(s.key) != nil && side != branch.Ours && !s.Tracks(s.name) {
+		finding.Draft = gitrepo.Carried
+	}
+	g.setDraft(s.key, finding.Draft)
 	if side == branch.Theirs && finding.Unstaged {
 		s.unstaged[s.name] = true
 	}
 	if finding.Lost == "" || side == branch.Ours {
+		if !s.unstaged[s.name] {
+			g.renewDraft(s.key, finding.Draft)
+		}
 		return
 	}
 	ours, theirs := tree.Describe(g.merged(s.key)), tree.Describe(g.theirs(s.key))
@@ -303,8 +330,12 @@ func (g *guard) newNames(ctx context.Context, gone []stake) map[string]string {
 	}
 	var added []index.Record
 	for _, record := range g.news {
-		if _, made := g.made[record.Key]; !made && g.landing[record.Key].Entry != nil && g.theirs(record.Key) == nil && !g.isGits(record.Key) {
-			added = append(added, g.landing[record.Key])
+		record = g.landing[record.Key]
+		if _, made := g.made[record.Key]; made || record.Entry == nil || g.theirs(record.Key) != nil || g.isGits(record.Key) {
+			continue
+		}
+		if moved.identifyByInode(record.Entry) != "" || !g.mayBeOutput(ctx, record) {
+			added = append(added, record)
 		}
 	}
 	found, err := g.whereabouts(ctx, moved, added, nil)
@@ -313,6 +344,20 @@ func (g *guard) newNames(ctx context.Context, gone []stake) map[string]string {
 		names[old] = keys[0]
 	}
 	return names
+}
+
+// mayBeOutput reports whether a new file lies where builds put their copies of the sources: where git would not show it.
+func (g *guard) mayBeOutput(ctx context.Context, record index.Record) bool {
+	name := tree.Path(record.Key)
+	dir, _ := filewire.Split(name)
+	if t := g.treeAt(ctx, dir); t != nil {
+		inside, _ := t.inWorktree(record.Key)
+		return g.isIgnored(ctx, name, isDir(record.Entry)) && (t.Survey == nil || !t.WillTrack(inside))
+	}
+	for dir != "" && g.merged(tree.Key(dir+"/.git")) == nil {
+		dir, _ = filewire.Split(dir)
+	}
+	return g.merged(tree.Key(filewire.Join(dir, ".git"))) == nil // it is in no working tree that the merge brings, either
 }
 
 // findDatabases looks among the untracked files. To write in a database is to use it, and SQLite itself removes its logs.

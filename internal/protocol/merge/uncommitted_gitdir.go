@@ -27,28 +27,52 @@ var autostash = regexp.MustCompile(`^(.*)/(rebase-merge/autostash|rebase-apply/a
 // guardGitDirs goes from the outside in, since a repository that stays keeps those of its submodules.
 func (g *guard) guardGitDirs(ctx context.Context) {
 	emptied, stashed, putAside := newTracer(g.space), []string{}, map[string]string{}
+	branched := map[string]bool{}
+	var headed []string
 	for key, record := range g.landing {
 		name := tree.Path(key)
-		if dir, _ := splitGit(name); dir == "" {
+		if dir, _ := splitGit(name + "/"); dir == "" {
 			continue
+		} else if isDir(record.Entry) && g.isReplaced(name) {
+			emptied.add(g.txn.Get(index.Files, key))
+		} else if dir := gitDirOfRef(name); dir != "" {
+			branched[dir] = true
 		} else if dir, isStash := strings.CutSuffix(name, "/"+stashLog); isStash && g.theirs(tree.Key(dir+"/HEAD")) != nil {
 			stashed = append(stashed, dir)
 		} else if found := autostash.FindStringSubmatch(name); found != nil && g.theirs(key) != nil {
 			putAside[found[1]] = found[2]
-		} else if dir, base := filewire.Split(name); base == "HEAD" && record.Entry == nil && g.theirs(key) != nil && g.hasWorktree(dir) {
+		} else if dir, base := filewire.Split(name); base == "HEAD" && record.Entry != nil {
+			headed = append(headed, dir)
+		} else if base == "HEAD" && g.isRepository(dir) {
 			emptied.add(g.txn.Get(index.Files, tree.Key(dir)))
 		}
 	}
 	g.movedTo = map[string]string{}
 	for key, record := range g.landing {
 		if len(emptied.all) > 0 && isDir(record.Entry) && g.merged(tree.Key(tree.Path(key)+"/HEAD")) != nil {
-			g.movedTo[tree.Path(emptied.identify(record.Entry))] = tree.Path(key)
+			if old := emptied.identify(record.Entry); old != "" {
+				g.movedTo[tree.Path(old)] = tree.Path(key)
+			}
 		}
 	}
 	slices.SortFunc(emptied.all, func(a, b index.Record) int { return strings.Compare(tree.Path(a.Key), tree.Path(b.Key)) })
 	for _, record := range emptied.all {
-		if dir := tree.Path(record.Key); g.merged(tree.Key(g.placeOf(dir)+"/HEAD")) == nil {
+		dir := tree.Path(record.Key)
+		replaced := g.placeOf(dir) == dir && g.isReplaced(dir) && !g.isBrought(tree.Key(dir+"/HEAD"))
+		if replaced || g.merged(tree.Key(g.placeOf(dir)+"/HEAD")) == nil {
 			g.guardRepository(ctx, dir)
+			delete(branched, dir)
+		}
+	}
+	for _, dir := range slices.Sorted(maps.Keys(branched)) {
+		if g.isRepository(dir) {
+			g.guardBranches(ctx, g.repository(dir, nil))
+		}
+	}
+	moved := slices.Collect(maps.Values(g.movedTo))
+	for _, dir := range headed {
+		if isGitDir := path.Base(dir) == ".git" || g.merged(tree.Key(dir+"/objects")) != nil; isGitDir && !slices.Contains(moved, dir) {
+			g.draftGitDir(g.repository(dir, nil))
 		}
 	}
 	for _, dir := range slices.Sorted(slices.Values(stashed)) {
@@ -59,9 +83,18 @@ func (g *guard) guardGitDirs(ctx context.Context) {
 	}
 }
 
-// hasWorktree reports whether a directory with a HEAD is a git directory, and no part of one.
-func (g *guard) hasWorktree(dir string) bool {
+// isRepository reports whether one of the target's directories is the git directory of a working tree, and no part of one.
+func (g *guard) isRepository(dir string) bool {
+	if g.theirs(tree.Key(dir+"/HEAD")) == nil {
+		return false
+	}
 	return path.Base(dir) == ".git" || isGitIndex(dir+"/index") && g.theirs(tree.Key(dir+"/index")) != nil
+}
+
+// isReplaced reports whether another directory is to take the place of one of the target's git directories, as by a new clone.
+func (g *guard) isReplaced(dir string) bool {
+	old := g.txn.Get(index.Files, tree.Key(dir))
+	return isDir(old.Entry) && isDir(g.merged(old.Key)) && !sameInode(old, g.merged(old.Key)) && g.isRepository(dir)
 }
 
 // placeOf returns where the merged tree has one of the target's git directories.
@@ -86,7 +119,7 @@ func (g *guard) guardRepository(ctx context.Context, dir string) {
 	}
 	g.keepGitDir(dir)
 	if g.choice(id) == "" {
-		r.report(id, "the source has removed this repository, with all that is committed, staged or stashed in it; take theirs to keep it, or ours to give it up")
+		r.report(id, "the source has removed or replaced this repository, with all that is committed, staged or stashed in it; take theirs to keep it, or ours to give it up")
 	}
 }
 

@@ -41,7 +41,7 @@ func (g *guard) keepIgnored(ctx context.Context, removed []stake) {
 	}
 	removed = slices.DeleteFunc(removed, func(s stake) bool {
 		build := g.builtAround(ctx, tree.Path(s.key))
-		return build != "" && rebuilt[tree.Key(build)] || g.sideAt(s.key) == branch.Ours
+		return build != "" && rebuilt[tree.Key(build)] && !g.isCarried(s.key) || g.sideAt(s.key) == branch.Ours
 	})
 	kept := map[string]bool{}
 	for _, s := range removed {

@@ -25,10 +25,10 @@ type descent struct {
 	err   error
 }
 
-func (o *objects) descend(a []plumbing.Hash, b plumbing.Hash) *descent {
+func (o *objects) descend(a []plumbing.Hash, b ...plumbing.Hash) *descent {
 	d := &descent{objects: o, marks: map[plumbing.Hash]int{}}
 	d.reach(underA, a...)
-	d.reach(underB, b)
+	d.reach(underB, b...)
 	return d
 }
 
@@ -58,14 +58,14 @@ func (d *descent) next(matters func(marks int) bool) *object.Commit {
 	return newest
 }
 
-// isAncestor reports whether commit a is b, or in its history. Zero is in every history.
+// isAncestor reports whether commit a is any of b, or in their history. Zero is in every history.
 //
 // It stops when all that is left of b's history is known to be below a. No path from b to a passes through such a commit.
-func (o *objects) isAncestor(a, b plumbing.Hash) (bool, error) {
+func (o *objects) isAncestor(a plumbing.Hash, b ...plumbing.Hash) (bool, error) {
 	if a.IsZero() {
 		return true, nil
 	}
-	d := o.descend([]plumbing.Hash{a}, b)
+	d := o.descend([]plumbing.Hash{a}, b...)
 	open := func(marks int) bool { return marks == underB && d.marks[a]&underB == 0 }
 	for c := d.next(open); c != nil; c = d.next(open) {
 		d.reach(d.marks[c.Hash], c.ParentHashes...)

@@ -1,7 +1,6 @@
 package gitrepo
 
 import (
-	"io/fs"
 	"strings"
 
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -26,7 +25,7 @@ func validPart(name string) bool {
 
 // validRef also keeps a name from packed-refs from being a path outside refs/, or one that no tree can hold.
 func validRef(name string) bool {
-	if !strings.HasPrefix(name, "refs/") || !fs.ValidPath(name) || filewire.CheckPath(name) != nil {
+	if !strings.HasPrefix(name, "refs/") || filewire.CheckPath(name) != nil {
 		return false
 	}
 	return !strings.ContainsFunc(name, func(c rune) bool { return c <= ' ' })

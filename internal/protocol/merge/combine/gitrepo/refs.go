@@ -18,9 +18,10 @@ const (
 	stashLog = "logs/" + stashRef
 )
 
-func (m *merger) loadRefs(s *state) error {
+// readRefs checks neither names nor values.
+func (b *budget) readRefs(s *state) error {
 	s.refs = map[string]string{}
-	packed, err := m.left.read(s.dir, "packed-refs")
+	packed, err := b.read(s.dir, "packed-refs")
 	s.packed = packed
 	for line := range strings.Lines(string(packed)) {
 		if hash, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " "); line[0] != '#' && line[0] != '^' {
@@ -31,7 +32,7 @@ func (m *merger) loadRefs(s *state) error {
 		if err != nil || entry.IsDir() || strings.HasSuffix(name, ".lock") {
 			return err
 		}
-		value, err := m.left.read(s.dir, name)
+		value, err := b.read(s.dir, name)
 		s.refs[name] = strings.TrimSpace(string(value))
 		return err
 	}
@@ -40,7 +41,11 @@ func (m *merger) loadRefs(s *state) error {
 			err = fs.WalkDir(s.dir, root, loose)
 		}
 	}
-	if err != nil {
+	return err
+}
+
+func (m *merger) loadRefs(s *state) error {
+	if err := m.left.readRefs(s); err != nil {
 		return err
 	}
 	for name, value := range s.refs {

@@ -30,6 +30,7 @@ type draft struct {
 	Committed uint64   `cbor:"1,keyasint,omitempty"` // digests of what the merge left below the file
 	Staged    uint64   `cbor:"2,keyasint,omitempty"`
 	Lines     []uint32 `cbor:"3,keyasint,omitempty"` // sorted digests
+	Carried   bool     `cbor:"4,keyasint,omitempty"` // the file is the target's own under a new name, and so all of it counts
 }
 
 func (i item) digest() uint64 {
@@ -50,9 +51,9 @@ func (d *draft) owns(line string) bool {
 	return found
 }
 
-// readDraft returns nil if there is none.
+// readDraft returns nil if all of the file counts.
 func readDraft(stored []byte) (d *draft) {
-	if codec.Unmarshal(stored, &d) != nil {
+	if codec.Unmarshal(stored, &d) != nil || d != nil && d.Carried {
 		return nil
 	}
 	return d
@@ -66,6 +67,9 @@ func OwnsNothing(stored []byte) bool {
 
 // NoWork is the draft of such a file.
 var NoWork = codec.Marshal(draft{})
+
+// Carried is the draft of a file of the target's own that a merge has renamed. No tool has built it, whatever its new name says.
+var Carried = codec.Marshal(draft{Carried: true})
 
 // Survey compares one working tree before and after a merge.
 type Survey struct {
@@ -107,6 +111,9 @@ func (s *Survey) Tracks(name string) bool {
 	committed, _ := s.before.committed(name)
 	return committed != item{} || s.before.staged(name) != item{}
 }
+
+// WillTrack reports whether a path is staged after the merge.
+func (s *Survey) WillTrack(name string) bool { return s.after.staged(name) != item{} }
 
 // KeepStaged returns the merged index with some paths staged as before, or nil if no such index can be made.
 func (s *Survey) KeepStaged(names map[string]bool) []byte {
@@ -151,9 +158,7 @@ func (s *Survey) Weigh(name string, stored []byte, was, now *File) (f Finding) {
 	own := readDraft(stored)
 	switch {
 	case own == nil:
-	case own.Committed != committed.digest(): // a commit has been made or undone
-		own = nil
-	case own.Staged != staged.digest() && staged != committed && staged != file(): // something else has been staged
+	case own.Committed != committed.digest(), own.Staged != staged.digest(): // by no merge, which would have renewed the draft
 		own = nil
 	case len(own.Lines) == 0:
 		return Finding{Draft: s.NoWorkAt(name)}
@@ -298,5 +303,5 @@ func (s *Survey) NoWorkAt(name string) []byte { return s.draftOf(name, nil) }
 
 func (s *Survey) draftOf(name string, lines []uint32) []byte {
 	committed, _ := s.after.committed(name)
-	return codec.Marshal(draft{committed.digest(), s.after.staged(name).digest(), lines})
+	return codec.Marshal(draft{Committed: committed.digest(), Staged: s.after.staged(name).digest(), Lines: lines})
 }

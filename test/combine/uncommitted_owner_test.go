@@ -1,0 +1,112 @@
+package combine_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// winner returns a fork that has run a script.
+func (d *desk) winner(script string) *desk {
+	winner := d.fork()
+	winner.sh(script)
+	return winner
+}
+
+// lands requires that a winner which has run a script lands with no choice.
+func (d *desk) lands(script string) {
+	d.t.Helper()
+	require.Empty(d.t, d.winner(script).merge(api.MergeRequest{}).Conflicts)
+}
+
+func TestACopyInABuildIsNoNewName(t *testing.T) {
+	main := onMain(t)
+	main.sh(`mkdir r; cd r;` + small + `seq 50 >notes; seq 60 >.env`)
+	main.winner(`cd r; mkdir out; cp notes out; git clean -qf`).requireLoss(api.MergeRequest{}, "the file")
+	main.winner(`mkdir elsewhere; cd r; cp notes ../elsewhere; git clean -qf`).requireLoss(api.MergeRequest{}, "the file")
+	main.lands(`cd r; mkdir out; cp .env out/env; rm .env`)
+	require.Equal(t, "60\n", main.sh(`tail -1 r/.env`))
+	main.lands(`cd r; cp notes out; git add -f out/notes; rm notes`)
+}
+
+func TestAnEngineersFileStaysGuardedWhereAWinnerHasPutIt(t *testing.T) {
+	main := onMain(t)
+	main.sh(small + `seq 50 >notes; seq 60 >plans`)
+	main.lands(`mkdir out dist; mv notes out; cp plans dist; rm plans`)
+	main.lands(`echo dist/ >>.gitignore; echo more >>out/notes`)
+	main.lands(`rm -r out dist; mkdir out dist; echo built | tee out/a dist/a`)
+	require.Equal(t, "50 60\n", main.sh(`echo $(sed -n 50p out/notes) $(tail -1 dist/plans)`))
+	main.winner(`echo built >out/notes`).requireLoss(api.MergeRequest{}, "the change at line 1")
+}
+
+func TestWhoHasStagedAFileDecidesWhoseItIs(t *testing.T) {
+	main := onMain(t)
+	main.sh(small)
+	main.lands(`put 1 one; echo one >new; rm sub/x`)
+	main.lands(`git add -A`)
+	main.lands(`git reset -q`)
+	main.lands(`git add -A`)
+	main.lands(`git reset -q --hard`)
+	require.Empty(t, main.sh(`git status -s`))
+
+	main.lands(`put 1 two`)
+	main.sh(`git add code`)
+	main.winner(`git reset -q --hard`).requireLoss(api.MergeRequest{}, "the change at line 1")
+	main.lands(`git reset -q`)
+	main.winner(`git reset -q --hard`).requireLoss(api.MergeRequest{}, "the change at line 1")
+}
+
+func TestAFileWhoseNameIsNotUTF8StaysStaged(t *testing.T) {
+	main := onMain(t)
+	main.sh(small + `f=$(printf 'caf\351'); echo one >$f; save second; echo two >>$f; git add $f; echo one >$f`)
+	main.winner(`git reset -q`).requireLoss(api.MergeRequest{}, "the change at line 2")
+}
+
+func TestNoMergeTakesTheLastBranchFromAnEngineersCommits(t *testing.T) {
+	const wip = `git checkout -qb wip; put 1 mine; save mine; git checkout -q trunk; `
+	for name, c := range map[string]struct {
+		engineer, winner string
+		refused          bool
+	}{
+		"deleted":        {wip, `git branch -qD wip`, true},
+		"packed":         {wip + `git gc -q`, `git branch -qD wip; git reflog expire --expire=now --all; git gc -q --prune=now`, true},
+		"forgotten":      {wip, `git branch -f wip trunk; git reflog expire --expire=now --all; git gc -q --prune=now`, true},
+		"begun in place": {wip, `rm -rf .git/*; git init -qb trunk --template=; put 2 other; save first`, true},
+		"cloned":         {wip, `git clone -q --no-local --template= . c; rm -rf .git; mv c/.git .; rm -r c`, true},
+		"sha256":         {`rm -rf .git; git init -qb trunk --template= --object-format=sha256; save first;` + wip, `git branch -qD wip`, true},
+		"merged":         {wip, `git merge -q wip; git branch -qd wip`, false},
+		"renamed":        {wip, `git branch -m wip later; git gc -q`, false},
+		"amended":        {wip, `git checkout -q wip; put 2 more; git commit -qa --amend --no-edit; git checkout -q trunk`, false},
+	} {
+		for _, request := range []api.MergeRequest{{}, {Combine: true}} {
+			t.Run(name, func(t *testing.T) {
+				main := onMain(t)
+				main.sh(small + c.engineer)
+				tip, winner := main.sh(`git rev-parse wip`), main.winner(c.winner+`; echo >won`)
+				if c.refused {
+					require.NotEmpty(t, winner.merge(request).Conflicts)
+					winner.settle(request, branch.Theirs)
+					require.Equal(t, tip, main.sh(`git rev-parse wip`))
+				} else {
+					require.Empty(t, winner.merge(request).Conflicts)
+				}
+				require.Contains(t, main.sh(`test -e won; git fsck --no-dangling --no-progress >&2; git log --all --format=%s`), "mine")
+			})
+		}
+	}
+}
+
+func TestWinnersRemoveTheBranchesAndClonesThatWinnersHaveLeft(t *testing.T) {
+	main := onMain(t)
+	main.sh(small + `git checkout -qb wip; put 1 mine; save mine; git checkout -q trunk`)
+	const clone = `rm -rf w; git clone -q --no-local --template= . w; git -C w checkout -qb local$RANDOM; git -C w commit -q --allow-empty -m $RANDOM; `
+	main.lands(`git checkout -qb try; put 2 one; git commit -qam one; git checkout -q trunk;` + clone)
+	main.lands(`git checkout -q try; put 2 two; git commit -qam two; git checkout -q trunk;` + clone)
+	main.lands(`git branch -qD try; git branch -m wip renamed;` + clone)
+	require.NotEmpty(t, main.winner(`git branch -qD renamed`).merge(api.MergeRequest{}).Conflicts)
+	main.sh(`git -C w commit -q --allow-empty -m mine`)
+	require.NotEmpty(t, main.winner(clone).merge(api.MergeRequest{}).Conflicts)
+}
