@@ -36,6 +36,7 @@ type Plan struct {
 	Objects          []string         `json:"objects"`
 	Nodes            []node.Addresses `json:"nodes"`
 	Hosts            [][]string       `json:"hosts,omitempty"`   // each row host's servers
+	Login            string           `json:"login,omitempty"`   // empty in an earlier release's cluster, which logs in as postgres.Superuser
 	Managed          bool             `json:"managed,omitempty"` // Tine logs in as postgres.Owner, who is no superuser on main
 }
 
@@ -67,6 +68,7 @@ func (d Dir) settlePlan(config Config) (Plan, error) {
 		plan, err = newPlan(cmp.Or(config.Nodes, defaultNodes), config.Failover)
 		plan.Managed = config.Managed
 		if plan.Managed {
+			plan.Login = postgres.Owner
 			config.RowHosts = max(config.RowHosts, 1)
 		}
 	case err != nil:
@@ -114,7 +116,7 @@ func newPlan(nodes int, failover bool) (plan Plan, err error) {
 		err = errors.Join(err, failure)
 		return address
 	}
-	plan = Plan{Version: planVersion, Token: rand.Text(), StandinSecret: rand.Text(), Postgres: free(), PostgresPassword: rand.Text()}
+	plan = Plan{Version: planVersion, Token: rand.Text(), StandinSecret: rand.Text(), Postgres: free(), PostgresPassword: rand.Text(), Login: postgres.Login}
 	if failover {
 		plan.Standbys = []string{free(), free()}
 	}
@@ -149,7 +151,7 @@ type Database struct {
 // URL reaches the database directly, as Tine does.
 func (d Database) URL() string { return d.urlOf(d.user) }
 
-// SuperuserURL differs from that only in a managed cluster.
+// SuperuserURL reaches it as the role that initdb made.
 func (d Database) SuperuserURL() string { return d.urlOf(postgres.Superuser) }
 
 func (d Database) urlOf(user string) string {
@@ -167,7 +169,7 @@ func (p Plan) Databases() []Database {
 		all = append(all, Database{Name: name, Addresses: p.Hosts[i]})
 	}
 	for i, d := range all {
-		all[i].password = p.PostgresPassword
+		all[i].user, all[i].password = p.Login, p.PostgresPassword
 		if p.Managed {
 			all[i].user = postgres.Owner
 		}

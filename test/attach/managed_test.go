@@ -18,7 +18,7 @@ func ownersURL(t *testing.T, url string, managed bool) string {
 	require.NoError(t, err)
 	defer superuser.Close(t.Context())
 	require.NoError(t, postgres.AddOwner(t.Context(), superuser, managed))
-	return strings.Replace(url, "//"+postgres.Superuser, "//"+postgres.Owner, 1)
+	return strings.Replace(url, "//"+postgres.Login, "//"+postgres.Owner, 1)
 }
 
 func TestAManagedDatabaseIsLeftAsItWas(t *testing.T) {

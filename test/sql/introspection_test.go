@@ -12,7 +12,7 @@ import (
 )
 
 // local matches what differs between any two databases: owners, pg_dump's random key, and the number with which Debian's 15.20 stamps each column.
-var local = regexp.MustCompile(`tine_branch_\w+|pg_attver=\d+|pg_database_owner|postgres|(?m:^\\(un)?restrict .*)`)
+var local = regexp.MustCompile(`tine_branch_\w+|pg_attver=\d+|pg_database_owner|postgres|forker|(?m:^\\(un)?restrict .*)`)
 
 // TestIntrospection looks at a fork three times: fresh, after main's schema has
 // moved on, and after a migration of its own.

@@ -53,7 +53,7 @@ func (w *world) awaitStandbyRule() {
 
 func TestUnreplicatedCommitsAreNotAcknowledged(t *testing.T) {
 	t.Parallel()
-	w := worldAt(t, newServer(t).URL(), shop+`ALTER ROLE postgres SET synchronous_commit = off`)
+	w := worldAt(t, newServer(t).URL(), shop+`ALTER ROLE CURRENT_USER SET synchronous_commit = off`)
 	w.sql(`SET synchronous_commit = local`)
 	a := w.fork(main)
 	w.put(a, "orders", "2, 1, 1")

@@ -21,8 +21,13 @@ import (
 	"github.com/tinedb/tine/internal/base/child"
 )
 
-// Superuser is the role that Config.Password opens.
-const Superuser = "postgres"
+// Config.Password opens both of these.
+const (
+	// Superuser is the role that initdb makes, whose code Tine trusts as it does no other's.
+	Superuser = "postgres"
+	// Login is the superuser that the manual makes for Tine. A directory from an earlier release lacks it.
+	Login = "forker"
+)
 
 const cannotConnectNow = "57P03"
 

@@ -20,7 +20,7 @@ type database []*member
 func (d database) name() string { return d[0].role }
 
 func (d database) url() string {
-	return postgres.Config{Peers: addresses(d, storePort), Password: d[0].rig.secret}.URL()
+	return postgres.Config{Peers: addresses(d, storePort), User: postgres.Login, Password: d[0].rig.secret}.URL()
 }
 
 func (r *Rig) addHost(ctx context.Context, d database) error {

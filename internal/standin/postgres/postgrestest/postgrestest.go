@@ -15,7 +15,7 @@ import (
 	"github.com/tinedb/tine/internal/standin/postgres"
 )
 
-// Start runs a server until the test ends, and returns its superuser's URL.
+// Start runs a server until the test ends, and returns the URL of the manual's login.
 // $TINE_POSTGRES_BIN picks the version.
 func Start(t testing.TB) string { return StartWith(t, nil) }
 
@@ -48,12 +48,13 @@ func Config(dir string) (postgres.Config, error) {
 	return postgres.Config{
 		Dir:      dir,
 		Listen:   address,
+		User:     postgres.Login,
 		Password: rand.Text(),
 		Settings: map[string]string{"fsync": "off", "shared_buffers": "128MB"},
 	}, err
 }
 
-// Main runs a package's tests against one server, whose superuser's URL it puts in url.
+// Main runs a package's tests against one server, and puts the URL of the manual's login in url.
 func Main(m *testing.M, settings map[string]string, url *string) {
 	dir, err := os.MkdirTemp("", "postgrestest")
 	if err != nil {
