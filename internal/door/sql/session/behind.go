@@ -33,9 +33,16 @@ func (pl *planner) rewriteEarly(st *statement) *rewrite.Statement {
 	if lasts || !readsNothing && st.Kind != sqltext.Query { // a change of the schema reads rows as it is translated
 		pl.awaitTables(nil)
 	}
+	// Advice looks at the tables in the session's transaction, whose locks would keep the home from catching up. So it comes after the wait.
+	unadvised := st.Kind == sqltext.Query
+	pl.state.scope.Unadvised = unadvised
 	plan := pl.rewrite(st.Text)
+	pl.state.scope.Unadvised = false
 	if plan != nil && !readsNothing {
 		pl.awaitTables(pl.pipe.branch.Reaches(plan))
+	}
+	if plan != nil && unadvised && !pl.pipe.failed() {
+		plan = pl.rewrite(st.Text)
 	}
 	if pl.pipe.failed() {
 		return nil

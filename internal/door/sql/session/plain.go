@@ -16,8 +16,12 @@ import (
 )
 
 // proofSQL gives the schema's stamp. An older snapshot could hide a change, and a serializable look would conflict with migrations.
+// The door may have misread a text, so the server must find no temporary object, and lets go of any advisory lock as a wipe would.
 var proofSQL = `CASE WHEN pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.=) 'read committed'
-	AND pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) 'on' THEN (` + schemaStampSQL + `) ELSE '' END`
+	AND pg_catalog.current_setting('synchronous_commit') OPERATOR(pg_catalog.=) 'on'
+	AND (pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.=) 0 OR NOT EXISTS (SELECT FROM ONLY pg_catalog.pg_depend
+		WHERE refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_namespace'::pg_catalog.regclass AND refobjid OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema()))
+	AND pg_catalog.pg_advisory_unlock_all() IS NOT NULL THEN (` + schemaStampSQL + `) ELSE '' END`
 
 var proveSQL, lockAndProveSQL = "SELECT " + proofSQL, "SELECT " + proofSQL + ", " + strings.TrimPrefix(mainCommitLockSQL, "SELECT ")
 

@@ -94,10 +94,14 @@ func Split(list []Statement, text string, backslashes bool) []Statement {
 func (s *Statement) scan(l *lexer) (stop int, empty bool) {
 	var previous token
 	parens, blocks := 0, 0
-	creates := false
+	creates, followsValue := false, false
 	for {
 		t := l.next()
 		creates = creates || previous.kind == end && t.is("create")
+		if previous.isSymbol('.') && followsValue { // (x).f calls f(x)
+			s.noteCall(t, lexer{})
+		}
+		followsValue = t.isSymbol('.') && (previous.isSymbol(')') || previous.isSymbol(']'))
 		switch {
 		case t.kind == end:
 			return l.at, previous.kind == end
@@ -122,9 +126,10 @@ func (s *Statement) scan(l *lexer) (stop int, empty bool) {
 			s.Effect |= Writes | Draws
 		case t.is("update"), t.is("delete"):
 			s.Effect |= Writes
-		case t.is("temp"), t.is("temporary"), t.is("pg_temp"):
-			if previous.is("into") || previous.is("local") || previous.is("global") || previous.is("create") ||
-				previous.is("replace") || t.is("pg_temp") {
+		case namesTemp(t):
+			s.Effect |= SetsLocal | SetsSession | Holds
+		case t.is("temp"), t.is("temporary"):
+			if previous.is("into") || previous.is("local") || previous.is("global") || previous.is("create") || previous.is("replace") {
 				s.Effect |= SetsLocal | SetsSession | Holds
 			}
 		case t.is("hold") && previous.is("with"):
@@ -140,6 +145,12 @@ func (s *Statement) scan(l *lexer) (stop int, empty bool) {
 		}
 		previous = t
 	}
+}
+
+// namesTemp reports whether t may name the session's temporary schema, as pg_temp or by its number.
+func namesTemp(t token) bool {
+	const schema = "pg_temp"
+	return (t.kind == word || t.kind == quotedWord) && len(t.text) >= len(schema) && strings.EqualFold(t.text[:len(schema)], schema)
 }
 
 func namesTime(t token) bool {

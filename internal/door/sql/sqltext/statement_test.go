@@ -56,3 +56,15 @@ func TestCodeTellsASettingFromAnUpdate(t *testing.T) {
 		require.Equal(t, pins, effect&Pins != 0, code)
 	}
 }
+
+func TestSpellingsOfSessionState(t *testing.T) {
+	for text, holds := range map[string]bool{
+		`SELECT 1 INTO "pg_temp".t`:                     true,
+		`SELECT 1 INTO pg_temp_3.t`:                     true,
+		`SELECT (7::bigint).pg_advisory_lock`:           true,
+		`SELECT (ARRAY[7])[1]."pg_try_advisory_lock"`:   true,
+		`SELECT (t).pg_advisory, t.temp, 'x' FROM jobs`: false,
+	} {
+		require.Equal(t, holds, Split(nil, text, false)[0].Has(Holds), text)
+	}
+}

@@ -92,7 +92,7 @@ func (r *Rewriter) isLarge(ctx context.Context, table int64) bool {
 // advise returns the translation of a statement that suits its tables and its values now.
 func (b *Branch) advise(ctx context.Context, general *Statement, scope Scope, doubt doubt) *Statement {
 	a := general.advised
-	if a == nil || scope.Describing {
+	if a == nil || scope.Describing || scope.Unadvised {
 		return general
 	}
 	defer b.within(general.space)() // which may be main's

@@ -67,6 +67,7 @@ type Scope struct {
 	NoArgs       bool                                          // the statement must take no parameters but the client's
 	Generated    bool                                          // the text is Tine's own, and names types as the database does
 	Describing   bool                                          // the statement is to be described, and not run
+	Unadvised    bool                                          // the statement is only to say what it reaches, and no table may be looked at
 	Vouched      bool                                          // the branch is known to have the schema that it inherited
 	Serializable bool                                          // the transaction must note what it reads
 	Watched      bool                                          // the statement may be given hidden results

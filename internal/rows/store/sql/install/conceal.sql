@@ -224,7 +224,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
     closed regprocedure;
 BEGIN
-    FOR closed IN SELECT oid FROM pg_proc WHERE oid = ANY (objects) AND proacl IS NOT NULL AND pronamespace::regnamespace::text ^@ 'tine_g_' LOOP
+    FOR closed IN SELECT oid FROM pg_proc WHERE oid = ANY (objects) AND proacl IS NOT NULL AND pronamespace::regnamespace::text ~ '^tine_(g|lent)_' LOOP
         EXECUTE format('GRANT EXECUTE ON ROUTINE %s TO PUBLIC', closed);
     END LOOP;
 END $$;

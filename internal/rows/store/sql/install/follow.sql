@@ -26,6 +26,20 @@ BEGIN
         = (was.relhastriggers, was.relhasrules, was.relchecks, was.relrewrite, was.relreplident, was.relrowsecurity, was.relacl) WHERE oid = leaf;
 END $$;
 
+-- Whether this transaction has given a generated column another expression, and left the side tables as they were. No dependency of the live view stops that.
+CREATE OR REPLACE FUNCTION tine.was_recomputed(t tine.tables, columns_now jsonb) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF (t.created <> pg_current_xact_id() AND t.columns <> columns_now) IS NOT TRUE THEN
+        RETURN false;
+    END IF;
+    RETURN EXISTS (
+        SELECT FROM tine.columns(t.columns) was JOIN tine.columns(columns_now) now USING (field)
+        JOIN pg_attrdef d ON (adrelid, 'c' || adnum) = (t.relation, field) JOIN pg_attribute h ON (attrelid, attname) = (to_regclass('tine_rows.h' || t.id), field::name)
+        WHERE CASE WHEN was.generated <> '' AND now.generated <> '' AND was."default" <> now."default"
+            THEN tine.wrote(d.xmin) AND NOT tine.wrote(h.xmin) END); -- a new or widened field has its expression written too
+END $$;
+
 -- Brings a table's side tables and triggers in step with it, and returns what its description says of them.
 CREATE OR REPLACE FUNCTION tine.adopt(target oid, description jsonb) RETURNS jsonb
 LANGUAGE plpgsql AS $$
@@ -48,6 +62,7 @@ BEGIN
         t := NULL;
     END IF;
 
+    PERFORM tine.refuse_loss(t.name) WHERE CASE WHEN tine.was_recomputed(t, columns_now) THEN tine.must_preserve(t.name) END;
     IF t.id IS NULL THEN
         INSERT INTO tine.tables (relation, name, columns, key)
         VALUES (target, target::regclass, columns_now, tine.key_fields(description)) RETURNING * INTO t;
@@ -376,7 +391,8 @@ BEGIN
         'object', objid,
         'cascade', original AND TG_TAG ^@ 'DROP' OR normal AND NOT original,
         'holder', CASE WHEN object_type ~ ' column$|^(table constraint|trigger|default value|policy|rule)$' THEN (
-            SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE (nspname, relname) = (address_names[1]::name, address_names[2]::name)) END,
+            SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE (nspname, relname) = (address_names[1]::name, address_names[2]::name))
+            WHEN object_type = 'domain constraint' THEN to_regtype(address_names[1]) END,
         'name', CASE WHEN object_type IN ('index', 'table', 'foreign table', 'sequence', 'statistics object') THEN address_names[2] END)))::text, true)
     FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary AND (schema_name ~ '^(tine(_|$)|pg_toast)') IS NOT TRUE HAVING count(*) > 0;
 END $$;

@@ -227,7 +227,7 @@ DECLARE
 BEGIN
     RAISE SQLSTATE 'TN0R1' USING DETAIL = jsonb_build_object('changed', tine.changed_objects(), 'losses', (
         SELECT coalesce(jsonb_agg(jsonb_build_object(
-            'id', t.id,
+            'relation', t.relation,
             'whole', NOT EXISTS (SELECT FROM pg_class WHERE oid = t.relation),
             -- These include what earlier statements wrote: see tine.converted.
             'written', (SELECT jsonb_agg(jsonb_build_object('relation', attrelid, 'number', attnum, 'writer', xmin))
@@ -253,6 +253,36 @@ CREATE OR REPLACE FUNCTION tine.exclude_readers(id int8) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM tine.seize('tine_rows.v' || id), tine.tell_writers(id);
+END $$;
+
+-- Waits for other DDL of a table, and with whole for its branches too. Returns its side tables, which that DDL may have replaced, or NULL.
+-- A rehearsal lets go of its locks, so two statements can both be rehearsed. Neither may copy anything before its turn, or each would wait for the other's copy.
+CREATE OR REPLACE FUNCTION tine.take_turn(target oid, whole bool) RETURNS tine.tables
+LANGUAGE plpgsql AS $$
+DECLARE
+    t tine.tables;
+    tried int8;
+    had bool;
+BEGIN
+    LOOP
+        SELECT * INTO t FROM tine.tables WHERE relation = target;
+        IF t.id IS NULL OR t.id = tried AND had THEN
+            RETURN t;
+        ELSIF t.id = tried THEN -- this transaction's snapshot is older
+            RAISE 'could not serialize access due to a concurrent change of %', t.name USING ERRCODE = 'serialization_failure';
+        END IF;
+        tried := t.id;
+        BEGIN
+            IF whole THEN
+                PERFORM tine.exclude_readers(t.id);
+            ELSE
+                EXECUTE format('LOCK TABLE tine_rows.v%s IN SHARE UPDATE EXCLUSIVE MODE', t.id);
+            END IF;
+            had := true;
+        EXCEPTION WHEN undefined_table THEN
+            had := false;
+        END;
+    END LOOP;
 END $$;
 
 -- Locks a side table. If this transaction has a weaker lock already, for which one of the table's holders waits, PostgreSQL
@@ -410,11 +440,13 @@ BEGIN
         PERFORM tine.dismiss_side_vacuums(id) FROM tine.tables WHERE relation = ANY (locked);
         PERFORM tine.lock_partitions(step.named, 'ACCESS SHARE') WHERE step.partitions;
         PERFORM tine.set_aside(step.changed) WHERE step.changed IS NOT NULL;
-        FOR loss IN SELECT * FROM jsonb_to_recordset(step.losses) AS (id int8, whole bool, written jsonb, altered text[], columns name[], leaves oid[]) LOOP
-            SELECT * INTO t FROM tine.tables WHERE id = loss.id AND relation IS NOT NULL;
+        FOR loss IN SELECT * FROM jsonb_to_recordset(step.losses) AS (relation oid, whole bool, written jsonb, altered text[], columns name[], leaves oid[]) LOOP
+            SELECT * INTO t FROM tine.tables WHERE relation = loss.relation;
             CONTINUE WHEN NOT FOUND;
             fields := tine.converted(t, loss.written);
             CONTINUE WHEN NOT loss.whole AND fields = '{}' AND loss.columns = '{}' AND loss.leaves = '{}';
+            t := tine.take_turn(loss.relation, false);
+            CONTINUE WHEN t.id IS NULL;
             PERFORM tine.disturb(t.relation);
             -- Of several statements that may be the running one, none is taken at its word.
             IF loss.whole OR fields && loss.altered OR fields <> '{}' AND jsonb_array_length(findings::jsonb) > 1 OR NOT tine.keep_columns(t, loss.columns) THEN
@@ -437,7 +469,7 @@ BEGIN
             PERFORM tine.unwatch(t, leaf) FROM unnest(t.leaves) leaf WHERE leaf = ANY (step.detached);
             PERFORM tine.create_live(t, step.detached), tine.describe_detaching(t.relation, step.detached);
         END LOOP;
-        PERFORM tine.exclude_readers(id) FROM (SELECT id FROM tine.tables WHERE relation = ANY (locked) ORDER BY id) used;
+        PERFORM tine.take_turn(relation, true) FROM (SELECT relation FROM tine.tables WHERE relation = ANY (locked) ORDER BY id) used;
     END LOOP;
     PERFORM tine.begin_widening(widened) WHERE widened <> '{}';
     PERFORM tine.let_go() WHERE TG_TAG <> 'ALTER TABLE' AND findings::jsonb @? '$[*].losses[*]';

@@ -6,8 +6,8 @@
 CREATE OR REPLACE FUNCTION tine.creates_view(words text[]) RETURNS bool
 LANGUAGE sql IMMUTABLE RETURN array_to_string(words[:7], ' ') ~ '^create (or replace )?((global |local )?temp(orary)? )?(recursive )?view ';
 
--- The ALTER, DROP, REFRESH and CREATE VIEW statements of a script, and its rollbacks. Words are tokens without the comments: a bare one in
--- lower case, a quoted name with its quotes, and a string as one quote.
+-- The ALTER, DROP, REFRESH and CREATE VIEW statements of a script, and its rollbacks and resets. Words are tokens without the comments: a bare one in
+-- lower case, a quoted name with its quotes, and a string as one quote. It takes no slice of the pieces, since each would copy them all.
 CREATE OR REPLACE FUNCTION tine.split(script text, backslashes bool) RETURNS TABLE (statement text, words text[])
 LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
@@ -19,15 +19,15 @@ DECLARE
     upto int; -- the last piece of the token that begins here
     depth int;
     escapes bool;
-    tag text[];
+    tag int; -- the number of pieces in a dollar quote that begins here
     word text;
 BEGIN
     words := '{}';
     WHILE here <= last + 1 LOOP
         upto := here;
         word := coalesce(pieces[here], ';');
-        tag := CASE WHEN word <> '$' THEN NULL WHEN pieces[here + 1] = '$' THEN pieces[here:here + 1]
-            WHEN pieces[here + 2] = '$' AND pieces[here + 1] ~ '^([A-Za-z_]|[^\x01-\x7f])' THEN pieces[here:here + 2] END;
+        tag := CASE WHEN word <> '$' THEN NULL WHEN pieces[here + 1] = '$' THEN 2
+            WHEN pieces[here + 2] = '$' AND pieces[here + 1] ~ '^([A-Za-z_]|[^\x01-\x7f])' THEN 3 END;
         IF word = '-' AND pieces[here + 1] = '-' THEN
             WHILE pieces[upto + 1] NOT IN (E'\n', E'\r') LOOP
                 upto := upto + 1;
@@ -48,10 +48,14 @@ BEGIN
             WHILE upto < last AND (pieces[upto] <> word OR pieces[upto + 1] = word) LOOP
                 upto := upto + CASE WHEN pieces[upto] = word OR escapes AND pieces[upto] = E'\\' THEN 2 ELSE 1 END;
             END LOOP;
-            word := CASE word WHEN '"' THEN array_to_string(pieces[here:upto], '') ELSE word END;
+            IF word = '"' THEN
+                FOR n IN here + 1 .. least(upto, last) LOOP
+                    word := word || pieces[n];
+                END LOOP;
+            END IF;
         ELSIF tag IS NOT NULL THEN
-            upto := here + 2 * cardinality(tag) - 1;
-            WHILE upto < last AND (pieces[upto] <> '$' OR pieces[upto - cardinality(tag) + 1:upto] <> tag) LOOP
+            upto := here + 2 * tag - 1;
+            WHILE upto < last AND (pieces[upto] <> '$' OR pieces[upto - 1] <> pieces[here + tag - 2] OR pieces[upto - tag + 1] <> '$') LOOP
                 upto := upto + 1;
             END LOOP;
             word := '''';
@@ -66,8 +70,8 @@ BEGIN
         END IF;
 
         IF word = ';' THEN
-            IF words[1] IN ('alter', 'drop', 'refresh', 'rollback', 'abort') OR tine.creates_view(words) THEN
-                statement := array_to_string(pieces[start:here - 1], '');
+            IF words[1] IN ('alter', 'drop', 'refresh', 'rollback', 'abort') OR words[1] = 'reset' AND words[2] ~* '^(all|"?tine\M)' OR tine.creates_view(words) THEN
+                statement := (SELECT string_agg(pieces[n], '' ORDER BY n) FROM generate_series(start, here - 1) n);
                 RETURN NEXT;
             END IF;
             words := '{}';
@@ -94,7 +98,7 @@ BEGIN
 END $$;
 
 -- The statements of which one is running. A client's script runs in order, so each call takes the next with
--- the tag from what is left of it. That count would not survive a rollback, nor tell one run of a function from the next.
+-- the tag from what is left of it. That count would not survive a rollback or a reset, nor tell one run of a function from the next.
 -- Views are not counted, since few of them are asked about.
 CREATE OR REPLACE FUNCTION tine.running_statements(tag text, backslashes bool) RETURNS jsonb
 LANGUAGE plpgsql AS $$
@@ -112,7 +116,7 @@ BEGIN
             'lead', CASE WHEN tine.creates_view(words) THEN '{create,view}' ELSE words[1:2] END) ORDER BY ordinality), '[]') INTO pending
         FROM tine.split(coalesce(script, current_query()), backslashes) WITH ORDINALITY s;
     END IF;
-    IF run IS NULL OR tag = 'CREATE VIEW' OR jsonb_array_length(pending) < 2 OR pending @? '$[*].lead[0] ? (@ == "rollback" || @ == "abort")' THEN
+    IF run IS NULL OR tag = 'CREATE VIEW' OR jsonb_array_length(pending) < 2 OR pending @? '$[*].lead[0] ? (@ == "rollback" || @ == "abort" || @ == "reset")' THEN
         RETURN (SELECT coalesce(jsonb_agg(s), '[]') FROM jsonb_array_elements(pending) s WHERE s -> 'lead' = lead);
     END IF;
     FOR n IN 0 .. jsonb_array_length(pending) - 1 LOOP
