@@ -60,13 +60,13 @@ func TestMainRefusesWhatThePlannerWouldRunAsTine(t *testing.T) {
 		w.sql(`CREATE INDEX CONCURRENTLY ON item (` + key + `)`)
 	}
 	w.sql(`ALTER TABLE item ADD CHECK (n >= humble(1)); CREATE TEMP TABLE mine (id int); CREATE INDEX ON mine ((id + humble(1)))`)
-	w.sql(`RESET ROLE; CREATE FUNCTION trusted() RETURNS int IMMUTABLE LANGUAGE sql RETURN 1; CREATE INDEX ON item ((id + trusted()))`)
+	w.sql(`SET ROLE postgres; CREATE FUNCTION trusted() RETURNS int IMMUTABLE LANGUAGE sql RETURN 1; CREATE INDEX ON item ((id + trusted()))`)
 	w.denied(`ALTER FUNCTION trusted OWNER TO planner`)
 }
 
 func TestASuperusersFunctionHidesNoOrdinaryRolesFromMain(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, ordinary("callee")+`RESET ROLE; CREATE ROLE founder SUPERUSER;
+	w := newWorld(t, ordinary("callee")+`SET ROLE postgres; CREATE ROLE founder SUPERUSER;
 		CREATE FUNCTION inlined(int) RETURNS int IMMUTABLE LANGUAGE sql RETURN $1 + humble(1);
 		CREATE FUNCTION "Run"(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.HUMBLE ($1); END';
 		CREATE FUNCTION outermost(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT public."Run"($1)';
