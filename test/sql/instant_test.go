@@ -138,7 +138,7 @@ func TestAMergeRefreshesAMaterializedViewUnderEarlierForks(t *testing.T) {
 }
 
 func TestWritesAreHeldToTheTypesOfTheForksInstant(t *testing.T) {
-	prepare(t, `CREATE TYPE size AS ENUM ('small'); CREATE FUNCTION most() RETURNS int LANGUAGE sql IMMUTABLE RETURN 100;
+	prepare(t, `CREATE TYPE size AS ENUM ('small'); CREATE FUNCTION most() RETURNS int LANGUAGE sql IMMUTABLE RETURN 100; ALTER FUNCTION most OWNER TO postgres;
 		CREATE DOMAIN amount AS numeric(5, 1) NOT NULL CONSTRAINT positive CHECK (VALUE > 0) CONSTRAINT bounded CHECK (VALUE < most());
 		CREATE DOMAIN weight AS amount DEFAULT 1;
 		CREATE TABLE boxes (id int PRIMARY KEY, size size, holds size[], weight weight); INSERT INTO boxes VALUES (1)`)
