@@ -24,3 +24,5 @@ Never to land one was considered, but a reader of a snapshot cannot make it. In 
 So each commit to a locked database's files names the versions of both its file and its log, and a mount that finds either changed or lost voids what it has not sent.
 
 **Tests.** `test/files/testdata/sqlite_landings.py` draws a journal mode, what the source does, and what the target's server does meanwhile. Its first run found that the stale page must be sought in the base, once the target has made a checkpoint.
+
+**A wrong guess.** The mount first refused writes for as long as a lost database had any lock. In WAL mode an idle connection has one, and so kept every new one out of a file that a merge had replaced. Only a writer does now, and the script checks that.

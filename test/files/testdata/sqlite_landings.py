@@ -4,7 +4,7 @@ It runs in a default mount of $BRANCH. Each round draws a way, of which the argu
 
   - Every commit that succeeded is in the branch, bar one whose landing was refused or reverted, and the database is sound.
   - What only read the database lands, and the server does not notice.
-  - What changed it lands, unless the server has too.
+  - What changed it lands, unless the server has too. A new connection can then commit beside an idle old one.
 """
 
 import json
@@ -148,6 +148,8 @@ def play(name: str, way: dict[str, str], delay: float, scratch: str) -> list[str
         other = Server(path, way, committed)
         other.commit("other")
         other.close()
+        if other.errors and not is_open:
+            faults.append(f"an idle connection kept another out: {other.errors}")
     if is_open and server.ask("COMMIT") and way["open"] == "writing":
         committed.add("open")
     elif is_open and server.errors:

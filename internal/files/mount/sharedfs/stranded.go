@@ -2,6 +2,7 @@ package sharedfs
 
 import (
 	"strings"
+	"syscall"
 
 	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -41,16 +42,28 @@ func (m *FS) strand(n *node) {
 	m.dropSteppedOver()
 }
 
-// hasStrandedWriter reports whether a connection whose database or index is lost could still write to the files that have names.
-// A new connection would not see its locks.
+// hasStrandedWriter reports whether a connection whose database or index is lost is writing, perhaps to files that have names.
+// A new connection would not see its locks. One that is idle keeps nobody out.
 func (m *FS) hasStrandedWriter(database string) bool {
 	for l := range m.claims {
 		n := l.node
-		if m.isLost(n) && (n.path == database && l.inDatabase() || n.path == database+sqlite.Index && l.writing()) {
+		switch {
+		case !m.isLost(n), n.path != database+sqlite.Index && (n.path != database || !l.inDatabase()):
+		case l.writing():
+			return true
+		case n.path == database && m.writesIndex(l, database):
 			return true
 		}
 	}
 	return false
+}
+
+// writesIndex reports whether the owner of any of some locks is writing under the index that has a database's name.
+func (m *FS) writesIndex(l *locks, database string) bool {
+	index := m.paths[database+sqlite.Index]
+	return index != nil && index.locks.any(func(writer lock) bool {
+		return writer.Typ == syscall.F_WRLCK && l.any(func(held lock) bool { return held.owner == writer.owner })
+	})
 }
 
 // isStranded reports whether a lost index could come to be used with a new log. All of a process's connections share one index, even those that it opens later.
