@@ -94,7 +94,7 @@ func (h *home) create(ctx context.Context, config Config) error {
 		return err
 	}
 	setup := h.command(ctx, "postgres", "--single", "-F", "-D", data, "-c", "exit_on_error=on", "postgres")
-	setup.Stdin = strings.NewReader(fmt.Sprintf("ALTER ROLE %[1]s PASSWORD '%[3]s'\nCREATE ROLE %[2]s SUPERUSER LOGIN PASSWORD '%[3]s'\nCREATE DATABASE %[4]s\n",
+	setup.Stdin = strings.NewReader(fmt.Sprintf("ALTER ROLE %[1]s PASSWORD '%[3]s'\nCREATE ROLE %[2]s SUPERUSER LOGIN PASSWORD '%[3]s'\nCREATE DATABASE %[4]s OWNER %[2]s\n",
 		Superuser, Login, strings.ReplaceAll(config.Password, "'", "''"), pgx.Identifier{config.database()}.Sanitize()))
 	if err := run(setup); err != nil {
 		return err

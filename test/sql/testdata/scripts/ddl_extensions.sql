@@ -1,5 +1,12 @@
 CREATE TABLE people (id int PRIMARY KEY, name text, secret text);
 INSERT INTO people VALUES (1, 'Zoë Smith', 'a'), (2, 'Jon Smyth', 'b');
+-- An index of a function lands only on an ordinary role's table.
+DO $$ BEGIN
+    IF to_regrole('registrar') IS NULL THEN CREATE ROLE registrar; END IF;
+    EXECUTE format('GRANT CREATE ON DATABASE %I TO registrar', current_database());
+END $$;
+GRANT ALL ON SCHEMA public TO registrar;
+ALTER TABLE people OWNER TO registrar;
 -- fork
 SELECT digest('a', 'sha256');
 BEGIN;
