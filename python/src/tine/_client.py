@@ -52,6 +52,8 @@ def _scope(path: str | None, prefix: str | None, read_only: bool) -> Json:
     """Refuses an empty path or prefix, which the API would take for no limit."""
     if "" in (path, prefix):
         raise ValueError("a path or prefix cannot be empty; None means no limit")
+    for name in path, prefix:
+        (name or "").encode()  # JSON would pass a lone surrogate, which a node reads as another name
     return {name: value for name, value in (("path", path), ("prefix", prefix), ("read_only", read_only)) if value}
 
 

@@ -72,7 +72,7 @@ func (d *drafting) conclude() {
 func (d *drafting) note(c *call, inBlock bool) {
 	switch kind := c.statement.Kind; {
 	case d.replaying:
-	case kind == sqltext.Begin:
+	case kind == sqltext.Begin && !inBlock: // or else it only warns
 		d.fitted, d.fits = d.fits, plainControl(c.statement.Text) != ""
 	case inBlock && kind != sqltext.Commit && kind != sqltext.Rollback:
 		d.fits = d.fits && (c.change() != nil || c.plan.Read != nil)
@@ -116,7 +116,7 @@ func (s *Session) mayDraft(c *call) bool {
 	case !kind.Controls() && c.change() == nil, t.draft.replaying:
 	case !p.watching(), !p.branch.KeepsDefaults(), p.backend != nil, p.implicit, p.watches:
 	case !c.isWhole(), c.preamble != "", len(c.values) > maxQuestion:
-	case t.defaultIsolation() != "read committed", s.state.settings.timesTransactions:
+	case t.defaultIsolation() != "read committed", s.state.settings.timesTransactions, s.state.settings.readsOnly:
 	case kind == sqltext.Begin: // which a driver may send together with the first statement
 		return p.status == idle && t.draft.fitted && !t.runsClock && (c.last || !c.simple) && p.home.freight.gate.Busy(uint64(s.Database()))
 	case !c.last:

@@ -27,6 +27,7 @@ type settings struct {
 	parsing           string            // those that can change what a statement means
 	isolation         string            // the default level, if it is not the server's
 	hidesWarnings     bool
+	readsOnly         bool // by default
 	timesTransactions bool // the server must see them, to end them
 }
 
@@ -45,6 +46,7 @@ func newSettings(values map[string]string) *settings {
 	return &settings{
 		values: values, custom: custom, encoded: encoded, digest: sha256.Sum256([]byte(encoded)), parsing: encodeJSON(parsing), isolation: values["default_transaction_isolation"],
 		hidesWarnings:     isSet("client_min_messages"),
+		readsOnly:         isSet("default_transaction_read_only") && values["default_transaction_read_only"] != "off",
 		timesTransactions: isSet("idle_in_transaction_session_timeout") || isSet("transaction_timeout"),
 	}
 }

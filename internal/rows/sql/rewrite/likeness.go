@@ -363,6 +363,7 @@ func (t *Translation) likenFunction(f *schema.Function, self schema.Name) *pg.No
 	}
 	query := openQuery(f)
 	if query == nil {
+		t.likeness.volatile = true // it may call what writes, whatever it is declared as
 		copied := t.nested(t.Path).routine(f, self, views.Transitions{}, new(sought))
 		own := copied.GetCreateFunctionStmt()
 		own.Options = slices.DeleteFunc(own.Options, isOption("volatility"))

@@ -40,3 +40,8 @@ CREATE TABLE jobs (id int PRIMARY KEY, kind varchar(9));
 INSERT INTO jobs VALUES (1, 'first');
 INSERT INTO jobs VALUES (2, 'new'), (1, 'again'), (3, 'last') ON CONFLICT (id) DO UPDATE SET kind = excluded.kind RETURNING *, old.id IS NOT NULL AS skipped, old.kind, new.kind, xmax = 0;
 INSERT INTO jobs VALUES (1) ON CONFLICT (id) DO UPDATE SET kind = NULL RETURNING old.kind, jobs /* @refused */;
+CREATE TABLE tills (id int PRIMARY KEY, cash int);
+INSERT INTO tills VALUES (1, 100), (2, 200) RETURNING old.cash, new.cash;
+INSERT INTO tills VALUES (3, 300) RETURNING old.cash, new.cash;
+UPDATE tills SET cash = cash - 30 WHERE id = 1 RETURNING old.cash, new.cash, new.cash - old.cash;
+DELETE FROM tills WHERE id = 2 RETURNING old.cash, new.cash;
