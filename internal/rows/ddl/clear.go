@@ -89,7 +89,7 @@ func rename(moves []move) (statements []string) {
 	moves = slices.DeleteFunc(moves, func(m move) bool { return m.from == m.to })
 	for i, m := range moves {
 		if slices.ContainsFunc(moves, func(other move) bool { return other.to == m.from }) {
-			moves[i].from.Name = fmt.Sprint("tine_renaming_", i)
+			moves[i].from.Name = fmt.Sprint("renaming_tine_", i) // no schema may begin with that word
 			statements = append(statements, m.sql(m.from, moves[i].from)...)
 		}
 	}

@@ -93,8 +93,8 @@ func (e *evolution) recordBirths(ctx context.Context) error {
 		table, isTable := o.(*schema.Table)
 		if isTable && !e.renames {
 			for _, p := range table.Partitions {
-				if e.Catalog.Table(p.Name) == nil {
-					births = append(births, schema.Grant{Serial: head.Serial(), Part: &p.Name, Birth: &schema.Birth{In: p.Schema}})
+				if had := e.Catalog.Table(p.Name); had == nil || had.Name == p.Name {
+					births = append(births, schema.Grant{Serial: head.Serial(), Part: &p.Name, Birth: &schema.Birth{In: p.Schema, Earlier: had != nil}})
 				}
 			}
 		}

@@ -161,11 +161,27 @@ func (e *evolution) recordGrants(ctx context.Context) error {
 	} else if len(grants) < len(e.granted) && e.grant.probe.Targtype == pg.GrantTargetType_ACL_TARGET_OBJECT {
 		return errUnrecorded()
 	}
-	grants = append(grants, e.members...)
+	grants = slices.Concat(grants, e.members, e.unloaded(grants))
 	for i := range grants {
 		grants[i].Before, grants[i].After = e.grant.Around()
 	}
 	return e.addGrants(ctx, grants)
+}
+
+// unloaded returns what a grant on all tables has missed because the server has no foreign tables, as a row host has none.
+func (e *evolution) unloaded(found []schema.Grant) (missed []schema.Grant) {
+	probe := e.grant.probe
+	if probe.GetTargtype() != pg.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA || probe.Objtype != pg.ObjectType_OBJECT_TABLE {
+		return nil
+	}
+	local := schema.Counterparts(withoutLost(e.Catalog.Views, nil))
+	for _, view := range e.Catalog.Views {
+		named := slices.ContainsFunc(probe.Objects, func(n *pg.Node) bool { return n.GetString_().GetSval() == view.Schema })
+		if named && local(view) == nil && !slices.ContainsFunc(found, func(g schema.Grant) bool { return g.Serial == view.Serial() }) {
+			missed = append(missed, schema.Grant{Serial: view.Serial()})
+		}
+	}
+	return missed
 }
 
 func (e *evolution) addGrants(ctx context.Context, grants []schema.Grant) error {

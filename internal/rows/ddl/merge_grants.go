@@ -35,7 +35,8 @@ type follower struct {
 // follow reports whether anything is left of a grant. One from before format 9 that has lost its object stays, for a merge to ask about.
 func (f follower) follow(g *schema.Grant) bool {
 	if g.Birth != nil && g.Birth.In != "" {
-		g.Birth = &schema.Birth{In: f.schema(g.Birth.In), Earlier: g.Birth.Earlier}
+		birth := *g.Birth
+		birth.In, g.Birth = f.schema(birth.In), &birth
 	}
 	switch {
 	case g.Serial == 0 && g.Part.Schema == "":
@@ -223,18 +224,29 @@ func SpellGrant(c *schema.Catalog, g schema.Grant) string {
 	return g.Before + " " + on + " " + g.After
 }
 
-// Remakes reports whether a birth is that of a schema or a partition which has the name of one that the source has dropped.
-// A merge leaves the target's in place.
-func (m *Merge) Remakes(g schema.Grant) bool {
-	if g.Birth == nil || g.Part == nil || g.Birth.Earlier {
+// replaces reports whether a birth is that of a schema or a partition which has the name of one that the source has dropped.
+// A merge leaves the target's in place, so it refuses if the new one is a table that the target has too.
+func (m *Merge) replaces(g schema.Grant) bool {
+	if g.Part == nil {
 		return false
 	}
-	if g.Serial != 0 {
-		was := m.Base.Table(*g.Part)
-		return was != nil && was.Serial() == g.Serial && was.Partition(*g.Part) != nil && !numbersOf(m.Ours)[was.Partition(*g.Part).OID]
+	if g.Serial == 0 {
+		was := findSchema(m.Base, g.Part.Schema)
+		return was != nil && !numbersOf(m.Ours)[was.OID]
 	}
-	was := findSchema(m.Base, g.Part.Schema)
-	return was != nil && !numbersOf(m.Ours)[was.OID]
+	base, ours := m.Base.Table(*g.Part), m.Ours.Table(*g.Part)
+	if base == nil || ours == nil || base.Serial() != g.Serial {
+		return false
+	}
+	was, now := base.Partition(*g.Part), ours.Partition(*g.Part)
+	if was == nil || now == nil || numbersOf(m.Ours)[was.OID] {
+		return false
+	}
+	if was.Bound == now.Bound && numbersOf(m.Base)[now.OID] && !m.Reverting && !m.Joining {
+		m.conflict(ours.Display(), "partition "+now.Display(), "the source has dropped it, and put another of the target's tables in its place; "+
+			"merge the drop by itself first, or make this change on main", "", "", "", false, false)
+	}
+	return true
 }
 
 // grants appends the source's new ones to the target's. It takes out those that the source no longer has, though it has their objects:
@@ -244,11 +256,14 @@ func (m *Merge) grants(merged *schema.Catalog) {
 	merged.Grants = FollowGrants(grantsSince(withdrawn, m.Theirs), m.Theirs, merged)
 	for _, g := range FollowGrants(grantsSince(merged, &schema.Catalog{Grants: grantsSince(m.Base, m.Ours)}), m.Ours, merged) {
 		g.Seen = cmp.Or(g.Seen, m.Seen)
+		if g.Birth != nil && m.replaces(g) {
+			g.Birth = &schema.Birth{In: g.Birth.In, Earlier: g.Birth.Earlier, Replaces: true}
+		}
 		merged.Grants = append(merged.Grants, g)
-		if m.Remakes(g) {
+		if g.Remakes() {
 			on, _ := GrantedOn(merged, g)
-			statement := "the owner and privileges of " + on + ", which has been made again"
-			m.Changes = append(m.Changes, branch.Change{Store: branch.Schema, Op: branch.Deleted, Key: statement, Before: document(on), After: document("")})
+			key := "the owner and privileges of " + on + ", which has been made again"
+			m.Changes = append(m.Changes, branch.Change{Store: branch.Schema, Op: branch.Deleted, Key: key, Before: document(on), After: document("")})
 		} else if g.Birth != nil {
 			continue
 		} else if statement := SpellGrant(merged, g); statement != "" {

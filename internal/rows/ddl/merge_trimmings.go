@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -19,6 +20,7 @@ func (m *Merge) trimmings(merged *schema.Table, all []*schema.Table) {
 		table: all[1].Display(), id: func(t *trimming) string { return t.key }, label: func(t *trimming) string { return t.label },
 		define: func(t *trimming) string { return t.body() },
 	}, keyed)
+	kept = m.keepSecured(kept, all)
 	for i, t := range kept {
 		if name, _ := schema.SplitName(t.table); t.table != "" && name != merged.Name {
 			kept[i].table = deparsedName(merged.Schema) + "." + deparsedName(merged.Name.Name)
@@ -36,6 +38,27 @@ func (m *Merge) trimmings(merged *schema.Table, all []*schema.Table) {
 	} else if wasSecure && wasForced && (!secure || !forced) && merged.Refused == forcedRowSecurity {
 		merged.Refused = ""
 	}
+}
+
+// keepSecured reports row security that the source turns off, if the target has since added or changed a policy, which relies on it.
+func (m *Merge) keepSecured(kept []trimming, all []*schema.Table) []trimming {
+	base, theirs := carried(all[0]), carried(all[2])
+	secured, wasSecured := labelled(theirs, labelRowSecurity)
+	if _, stays := labelled(kept, labelRowSecurity); stays || !wasSecured || m.Joining {
+		return kept
+	}
+	for _, t := range theirs {
+		_, stays := labelled(kept, t.label)
+		if had, _ := labelled(base, t.label); !t.isPolicy() || !stays || had.body() == t.body() {
+			continue
+		}
+		if m.conflict(all[1].Display(), labelRowSecurity, "the source turns it off, and the target has set "+t.label+" since", secured.body(), "", secured.body(), true, true) == branch.Theirs {
+			m.Changes = slices.DeleteFunc(m.Changes, func(c branch.Change) bool { return c.Table == all[1].Display() && c.Key == labelRowSecurity })
+			return append(kept, secured)
+		}
+		break
+	}
+	return kept
 }
 
 // keyed returns a table's trimmings. Those of a column go by its identity, since main's follow it through the merge's own renames.

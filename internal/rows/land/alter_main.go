@@ -97,7 +97,9 @@ func (ck *checker) checkCollations(merged *schema.Catalog) {
 func (ck *checker) refuse(table, key, detail string) {
 	conflict := bareConflict(branch.Schema, branch.BothChanged, table, key, detail)
 	conflict.ID = branch.ConflictID(branch.Schema, table, key, detail)
-	ck.Conflicts = append(ck.Conflicts, conflict)
+	if !slices.ContainsFunc(ck.Conflicts, func(c branch.Conflict) bool { return c.ID == conflict.ID }) {
+		ck.Conflicts = append(ck.Conflicts, conflict)
+	}
 }
 
 // alterMain changes main's schema and rights around the landing of the rows.
@@ -155,7 +157,7 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 	if err := st.restoreRights(ctx, rights, granted); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
-	if err := st.grant(ctx, m, merged, rights, granted); err != nil || len(st.Conflicts) > 0 {
+	if err := st.grant(ctx, merged, rights, granted); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
 	if err := st.checkEventTriggers(ctx); err != nil || len(st.Conflicts) > 0 {

@@ -29,23 +29,22 @@ type landingGrant struct {
 	on      string // as a statement names it
 	maker   string // of its schema, or the role whose default privileges it changes
 	made    bool   // by this merge
-	remakes bool   // see ddl.Merge.Remakes
+	empties bool   // it stands for the drop of a schema that is made again, which takes its default privileges
 }
 
 // granting is the state of that step.
 type granting struct {
 	*staging
-	found   holders // before the merge
 	now     holders // before its grants
 	numbers map[[2]uint32]branch.Holder
-	old     map[[2]uint32]bool // the catalogs and OIDs of found
+	old     map[[2]uint32]bool // the catalogs and OIDs of what main had before the merge
 }
 
 // The OIDs of PostgreSQL's catalogs.
 const pgDefaultACL, pgType, pgProc, pgClass, pgNamespace = 826, 1247, 1255, 1259, 2615
 
 // grant repeats the source's grants and changes of owner, and adds their objects to granted. found has main's rights from before the merge.
-func (st *staging) grant(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, found holders, granted map[uint32]bool) error {
+func (st *staging) grant(ctx context.Context, merged *schema.Catalog, found holders, granted map[uint32]bool) error {
 	grants, err := st.unreceived(ctx, merged.Grants)
 	if err != nil {
 		return err
@@ -58,21 +57,24 @@ func (st *staging) grant(ctx context.Context, m *ddl.Merge, merged *schema.Catal
 			return err
 		}
 	}
-	gr := &granting{staging: st, found: found, numbers: map[[2]uint32]branch.Holder{}, old: found.numbers()}
+	gr := &granting{staging: st, numbers: map[[2]uint32]branch.Holder{}, old: found.numbers()}
 	if gr.now, err = st.readRights(ctx); err != nil {
 		return err
 	}
 	for id, h := range gr.now {
 		gr.numbers[h.number()] = id
 	}
-	landing, err := gr.locate(ctx, m, merged, grants)
-	if err != nil {
+	landing, lost, err := gr.locate(ctx, merged, grants)
+	for _, g := range lost {
+		gr.refuse("", ddl.SpellGrant(merged, g), "the merge cannot find its object on main; make this change on main yourself")
+	}
+	if err != nil || lost != nil {
 		return err
 	}
 	had := slices.DeleteFunc(ddl.Stated(st.ours.Grants), func(g schema.Grant) bool {
 		return slices.ContainsFunc(grants, func(other schema.Grant) bool { return other.ID == g.ID })
 	})
-	if landing, err = gr.checkGrants(ctx, m, merged, landing, ddl.FollowGrants(had, st.ours, merged)); err != nil || len(st.Conflicts) > 0 {
+	if landing, err = gr.checkGrants(ctx, merged, landing, ddl.FollowGrants(had, st.ours, merged)); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
 	for _, g := range gr.withBirthsInPlace(landing) {
@@ -93,18 +95,18 @@ func (st *staging) grant(ctx context.Context, m *ddl.Merge, merged *schema.Catal
 }
 
 // locate finds the objects of merged's grants on main, which has merged's names by now.
-func (gr *granting) locate(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, grants []schema.Grant) (located []*landingGrant, err error) {
+func (gr *granting) locate(ctx context.Context, merged *schema.Catalog, grants []schema.Grant) (located []*landingGrant, lost []schema.Grant, err error) {
 	for _, g := range grants {
 		if gr.excluded[g.Serial] || !g.Follows && ddl.SpellGrant(merged, g) == "" { // see checkOlderRecords
 			continue
 		}
-		l := &landingGrant{Grant: g, RightsChange: ddl.ReadGrant(g), remakes: m.Remakes(g)}
+		l := &landingGrant{Grant: g, RightsChange: ddl.ReadGrant(g)}
 		l.Seen = cmp.Or(g.Seen, gr.sourcesMain())
 		on, oid := ddl.GrantedOn(gr.theirs, g)
 		catalog := cmp.Or(map[string]uint32{"ROUTINE": pgProc, "TYPE": pgType}[strings.Split(on, " ")[0]], pgClass)
 		if g.Serial == 0 && on != "" {
 			if oid, err = ask.One[uint32](ctx, gr.conn, `SELECT oid FROM pg_namespace WHERE nspname = $1`, g.Part.Schema); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			catalog = pgNamespace
 		}
@@ -116,16 +118,16 @@ func (gr *granting) locate(ctx context.Context, m *ddl.Merge, merged *schema.Cat
 		case g.Members != "" && on != "":
 			members, err := gr.locateMembers(ctx, l, oid)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			located = append(located, members...)
 		case gr.place(l, on, catalog, oid):
 			located = append(located, l)
 		case g.Birth == nil:
-			gr.refuse("", ddl.SpellGrant(merged, g), "the merge cannot find its object on main; make this change on main yourself")
+			lost = append(lost, g)
 		}
 	}
-	return located, nil
+	return located, lost, nil
 }
 
 // place reports whether main has the object. The branch's role stands for its owner.
@@ -163,12 +165,12 @@ func (gr *granting) withBirthsInPlace(landing []*landingGrant) []*landingGrant {
 		case g.Birth == nil:
 			rest = append(rest, g)
 			continue
-		case born[g.holder] || !g.made && !g.remakes:
+		case born[g.holder] || !g.made && !g.Remakes():
 		case g.Birth.Earlier:
 			early = append(early, g)
-		case g.remakes && g.holder.catalog == pgNamespace:
+		case g.Remakes() && g.holder.catalog == pgNamespace:
 			emptied[g.holder.oid] = g.Part.Schema
-			schemas, rest = append(schemas, &landingGrant{holder: g.holder}), append(rest, g)
+			schemas, rest = append(schemas, &landingGrant{holder: g.holder, empties: true}), append(rest, g)
 		default:
 			rest = append(rest, g)
 		}
@@ -187,7 +189,7 @@ func (gr *granting) repeat(ctx context.Context, g *landingGrant) error {
 	switch {
 	case g.Birth != nil:
 		return gr.giveBirthrights(ctx, g)
-	case g.Roles == nil:
+	case g.empties:
 		return gr.dropDefaults(ctx, g.holder)
 	case g.Defaults != "":
 		role := gr.makers.of(g.holder.oid).role
@@ -210,9 +212,9 @@ func (gr *granting) repeat(ctx context.Context, g *landingGrant) error {
 // giveBirthrights gives an object the privileges that it would get if it were made now. Nothing has been granted on it so far.
 func (gr *granting) giveBirthrights(ctx context.Context, g *landingGrant) error {
 	has, wanted := *g.holder, branch.Rights{Owner: g.holder.Owner}
-	if g.remakes && g.holder.catalog == pgNamespace {
+	if g.Remakes() && g.holder.catalog == pgNamespace {
 		wanted.Owner = gr.makers.of(0).role
-	} else if g.remakes {
+	} else if g.Remakes() {
 		wanted.Owner = gr.now[branch.Holder{Serial: g.Serial}].Owner
 	}
 	if wanted.Owner != has.Owner {

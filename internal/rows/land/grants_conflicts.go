@@ -47,15 +47,11 @@ func (g *landingGrant) label() string {
 
 // checkGrants reports those that conflict, and returns what the choices leave of them.
 // had are the source's other grants: what main has from those, it has not changed behind the source's back.
-func (gr *granting) checkGrants(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, landing []*landingGrant, had []schema.Grant) ([]*landingGrant, error) {
-	if len(gr.Conflicts) > 0 {
-		return nil, nil
-	}
-	earlier, err := gr.locate(ctx, m, merged, had)
+func (gr *granting) checkGrants(ctx context.Context, merged *schema.Catalog, landing []*landingGrant, had []schema.Grant) ([]*landingGrant, error) {
+	earlier, _, err := gr.locate(ctx, merged, had)
 	if err != nil {
 		return nil, err
 	}
-	gr.Conflicts = nil // none of those has to be found
 	if landing, err = gr.checkKnown(ctx, landing); err != nil {
 		return nil, err
 	}
@@ -67,9 +63,9 @@ func (gr *granting) checkGrants(ctx context.Context, m *ddl.Merge, merged *schem
 		holder [2]uint32
 		role   string
 	}
-	sides, declined := map[string]branch.Side{}, map[party]bool{}
+	declined := map[party]bool{}
 	for _, g := range landing {
-		if g.made || g.Birth != nil && !g.remakes {
+		if g.made || g.Birth != nil && !g.Remakes() {
 			continue
 		}
 		changed, err := gr.regranted(ctx, g)
@@ -86,7 +82,7 @@ func (gr *granting) checkGrants(ctx context.Context, m *ddl.Merge, merged *schem
 			_, changes := last.decides(r)
 			return !changes
 		})
-		if g.remakes {
+		if g.Remakes() {
 			if err := gr.checkRemade(ctx, merged, g, len(changed) > 0); err != nil {
 				return nil, err
 			}
@@ -100,10 +96,8 @@ func (gr *granting) checkGrants(ctx context.Context, m *ddl.Merge, merged *schem
 			if g.GivesAway {
 				key, role = "owner of "+g.label(), ddl.OwnRole
 			}
-			if _, asked := sides[key]; !asked {
-				sides[key] = gr.choose(key, "the source would undo what main has changed here since; take theirs to leave it as main has it, or ours to repeat the source's change", true)
-			}
-			declined[party{g.holder.number(), role}] = sides[key] == branch.Theirs
+			side := gr.choose(key, "the source would undo what main has changed here since; take theirs to leave it as main has it, or ours to repeat the source's change", true)
+			declined[party{g.holder.number(), role}] = side == branch.Theirs
 		}
 	}
 	return slices.DeleteFunc(landing, func(g *landingGrant) bool {
@@ -127,7 +121,7 @@ func lastWord(grants []*landingGrant, r regrant) *landingGrant {
 // regranted returns what main has changed on a grant's holder. A schema that is made again also loses its default privileges.
 func (gr *granting) regranted(ctx context.Context, g *landingGrant) ([]regrant, error) {
 	catalogs := []uint32{g.holder.catalog}
-	if g.remakes && g.holder.catalog == pgNamespace {
+	if g.Remakes() && g.holder.catalog == pgNamespace {
 		catalogs = append(catalogs, pgDefaultACL)
 	}
 	result, _ := gr.conn.Query(ctx, `SELECT r.* FROM unnest($1::oid[]) catalog, tine.rights_changed(catalog, $2, $3::text::pg_snapshot) r`, catalogs, g.holder.oid, g.Seen)
@@ -166,7 +160,7 @@ func (gr *granting) checkRemade(ctx context.Context, merged *schema.Catalog, g *
 // checkKnown asks once about all the grants on main's own objects whose authors saw main before its rights were noted.
 func (gr *granting) checkKnown(ctx context.Context, landing []*landingGrant) (_ []*landingGrant, err error) {
 	known := map[string]bool{}
-	isBlind := func(g *landingGrant) bool { return !g.made && (g.Birth == nil || g.remakes) && !known[g.Seen] }
+	isBlind := func(g *landingGrant) bool { return !g.made && (g.Birth == nil || g.Remakes()) && !known[g.Seen] }
 	for _, g := range landing {
 		if _, asked := known[g.Seen]; !asked && isBlind(g) {
 			if known[g.Seen], err = ask.One[bool](ctx, gr.conn, `SELECT tine.rights_known($1::text::pg_snapshot)`, g.Seen); err != nil {

@@ -128,10 +128,15 @@ type Grant struct {
 	Follows bool `json:"follows,omitempty"`
 }
 
+// Remakes reports whether it is the birth of a schema or partition for which a merge keeps the target's. One that has been detached since is new.
+func (g Grant) Remakes() bool { return g.Birth != nil && g.Birth.Replaces && g.Part != nil }
+
 // A Birth says where an object was made, and so which default privileges it got.
 type Birth struct {
 	In      string `json:"in,omitempty"`      // the schema, unless that is gone
-	Earlier bool   `json:"earlier,omitempty"` // it has only left that schema at this point
+	Earlier bool   `json:"earlier,omitempty"` // at this point it has only left that schema, or been attached
+	// Replaces is set by a merge that has taken it for a schema or partition of the same name, which its source had dropped.
+	Replaces bool `json:"replaces,omitempty"`
 }
 
 // Table finds a table by name, or the root of the partition with that name.

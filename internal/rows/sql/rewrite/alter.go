@@ -213,9 +213,9 @@ func (t *Translation) takeSteps(first []step, change *ddl.Change) (call string, 
 			}
 			next.Token = later.Token
 		}
-		if s.Catalog == nil {
+		if s.Catalog == nil && s.Fail == nil {
 			next.Signature = b.rewriter.runtime.Sign(b.lineage, s.SQL)
-		} else {
+		} else if s.Catalog != nil {
 			scope := Scope{SearchPath: b.searchPath, Temp: t.Temp, NoArgs: true, Generated: true, Ask: t.session.Ask, role: t.roleOf(s)}
 			statement := must(later.rewrite(t.Context, s.SQL, scope, confirmed))
 			next.SQL, t.result.Opaque = statement.SQL, t.result.Opaque || statement.Opaque
