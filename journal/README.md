@@ -51,6 +51,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Rows and their keys](rows-and-their-keys.md)
 - [What is left out is a difference between the sides](what-is-left-out.md)
 - [Equal changes to a schema](equal-changes.md)
+- [Landing rights](rights-as-state.md)
 - [What reclaim may change](reclaim-and-reverts.md)
 - [Merging](merge.md)
 - [Merging into any branch, and reverting](merging-anywhere.md)

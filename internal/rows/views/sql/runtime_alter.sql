@@ -96,7 +96,7 @@ BEGIN
                 failed := tine_run.latest('SELECT EXISTS (' || step.sql || ')::text');
             END IF;
             IF failed THEN
-                RAISE USING ERRCODE = step.code, MESSAGE = step.message, TABLE = step."table", CONSTRAINT = coalesce(step."constraint", '');
+                RAISE USING ERRCODE = step.code, MESSAGE = step.message, TABLE = coalesce(step."table", ''), CONSTRAINT = coalesce(step."constraint", '');
             END IF;
         END IF;
     END LOOP;

@@ -1,0 +1,38 @@
+# Landing rights
+
+**The problem.** Migrations of rights landed with exit 0 and another result. A grant was text with names in it, one guessed role ran every statement, and nothing compared main's rights with those at the fork.
+An independent test (a model's) showed nine ways to gain a right. [The manual](../docs/rights.md) has the rules now.
+
+None of the rejected options below was built or timed. They were judged by reading the code.
+
+## Finding a grant's object
+
+| Option | Verdict |
+|---|---|
+| Store the numbers of columns, partitions and schemas in each record | A schema or partition that a fork makes gets another number on main, and an attached table's columns get others. Each needed a rule of its own. |
+| Record renames and drops among the grants, and play them back | It misses main's renames. |
+| **Keep every catalog's grants in that catalog's names** | One function takes them from one catalog to the next, after a statement and in a merge. A generation stores the records that changed. |
+
+A record of each **birth** replaced the grants that were copied from a fork's default privileges. The merge gives the object what main's defaults say at that point of the replay, so PostgreSQL's own rule for a schema's and a database's defaults holds.
+
+What failed: a partition that was made again was first told by comparing numbers at the landing. A rebase keeps the target's partition, so the twin test found the old grants back. The first merge now marks the birth.
+
+## Knowing what main has changed
+
+| Option | Verdict |
+|---|---|
+| Compare the catalog row's `xmin` with the fork's snapshot | Free, but any sibling's grant or `ALTER TABLE` would be a conflict. |
+| Put rights in main's descriptions | Each `GRANT` would make a new generation, and with it new views. A rebase would lose the old state. |
+| **Date each right's last change** | Bounded by the rights that objects have had. A record needs only the snapshot that its author saw, which survives a rebase. |
+
+No event trigger says what a `GRANT` reached, so a cut of main compares the rights with their notes, behind the check that it already skips while no DDL has run. It notes them once and does not check again, so a stream of grants cannot starve it.
+
+## Owners and event triggers
+
+The owner of a new object cannot be known, since the fork has one role. The schema's tables are the evidence, and the merge asks where they point two ways.
+
+Firing main's event triggers in a merge would need their nested DDL to pass the cell's guard, and a `NOTIFY` would stop `PREPARE TRANSACTION`. So they are a conflict. That costs a choice in each merge of DDL on a main that has a trigger for all tags.
+
+## Not done
+
+The diff does not say who will own a new object. Beyond PostgreSQL's warnings and the existing check for losses, a merge does not read back the rights that it has set.
