@@ -228,7 +228,7 @@ func (t *Translation) admitInserted(s *pg.InsertStmt, table *schema.Table) {
 		}
 		if source.ValuesLists != nil {
 			continue
-		} else if len(source.TargetList) == max(len(names), len(table.Columns)) || len(source.TargetList) == len(names) {
+		} else if targets := len(source.TargetList); place < targets && (targets == len(table.Columns) || targets == len(names)) { // a set operation has none
 			t.admitValue(c, source.TargetList[place].GetResTarget().Val)
 		} else {
 			t.admitColumn(c)

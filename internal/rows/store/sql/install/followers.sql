@@ -160,6 +160,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
     ceiling int8;
     key int8;
+    bounds CONSTANT pg_sequence := (SELECT s FROM pg_sequence s WHERE seqrelid = sequence);
 BEGIN
     since := pg_snapshot_xmax(pg_current_snapshot())::text;
     IF sequence <> 0 AND NOT EXISTS (SELECT FROM tine.readable_state(sequence) WHERE last_value IS NOT NULL) THEN
@@ -178,9 +179,10 @@ BEGIN
     BEGIN
         FOR n IN 1 .. size LOOP
             key := CASE sequence WHEN 0 THEN tine.new_oid()::int8 ELSE tine.draw(sequence) END;
-            EXIT WHEN key::numeric - last <> increment; -- somebody else has drawn, or the sequence has cycled
+            EXIT WHEN key::numeric - last <> increment; -- somebody else has drawn
             first := coalesce(first, key);
             last := key;
+            EXIT WHEN key::numeric + increment NOT BETWEEN bounds.seqmin AND bounds.seqmax; -- or one that cycles would lose its first value
         END LOOP;
     EXCEPTION WHEN sequence_generator_limit_exceeded THEN
         NULL;
