@@ -50,8 +50,17 @@ func TestABranchsCodeRunsAsTheTablesOwner(t *testing.T) {
 	require.Contains(t, w.refused(b, main, "constraint  ")[0].Detail, `cannot set parameter "role"`)
 
 	c := w.fork(main)
-	w.alter(c, `CREATE INDEX sly ON boxes (n) WHERE who(n) = ''`)
-	w.refused(c, main, "constraint boxes index sly")
+	w.alter(c, `CREATE FUNCTION same(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'`, `CREATE INDEX sly ON boxes (n) WHERE n = same(1)`)
+	require.Contains(t, w.refused(c, main, "constraint  ")[0].Detail, "with constant arguments")
+
+	// An index that no planner can fold lands, and its function still runs only as the owner.
+	d, later := w.fork(main), w.fork(main)
+	w.alter(d, `CREATE INDEX fair ON boxes (who(id)) WHERE who(n) <> ''`)
+	w.merge(d, main)
+	w.put(later, "boxes", "4, 1, 'later'")
+	w.merge(later, main)
+	w.sql(`ANALYZE boxes; REINDEX TABLE boxes; SELECT FROM boxes WHERE n = 1`)
+	require.Equal(t, []string{"4"}, w.query(`SELECT count(*)::text FROM boxes WHERE 'fair'::regclass IS NOT NULL`))
 }
 
 func TestABranchsCodeNeverRunsAsASuperuser(t *testing.T) {
