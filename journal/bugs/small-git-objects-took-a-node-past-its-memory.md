@@ -6,7 +6,7 @@
 
 **Cause.** The library read a header before the budget was asked. A tree was paid for once, however many paths it lay at.
 
-**Fix.** A header has at most 32 bytes, as in git. Each path that a walk of trees meets is paid for.
+**Fix.** A header has at most 32 bytes, as in git. Each path that a walk of trees meets is paid for, as is each entry that is kept. No commit or tree over 16 MiB is decoded.
 
 **Test.** `test/bugs/scale/C-a-damaged-git-object-*` and `C-a-commit-of-ten-nested-trees-*`; `TestAnObjectsHeaderIsShort`, `TestATreeIsPaidForAtEachOfItsPaths`.
 

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"io/fs"
@@ -47,6 +48,10 @@ func (f *FS) Err() error { return f.err }
 func (f *FS) Open(name string) (fs.File, error) {
 	if name == "" || name != "." && filewire.CheckPath(name) != nil { // unlike fs.ValidPath, in any encoding
 		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrInvalid}
+	}
+	if err := f.ctx.Err(); err != nil { // a reader of holes, or of what is cached, would not notice
+		f.err = cmp.Or(f.err, err)
+		return nil, err
 	}
 	entry := get(f.reader, path.Join(f.root, name))
 	if entry == nil {

@@ -21,6 +21,7 @@ func NewNumbers(tree index.Reader, records []index.Record) map[uint64]bool {
 		delete(numbers, inode(tree.Get(index.Files, record.Key).Entry))
 	}
 	delete(numbers, 0)
+	delete(numbers, filewire.RootInode) // which every tree has, though 0.7.0 let a fork give it to another directory
 	return numbers
 }
 

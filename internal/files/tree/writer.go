@@ -31,6 +31,9 @@ type writer struct {
 
 func (w *writer) apply(op *filewire.Op) error {
 	w.now = op.Time
+	if op.Inode == filewire.RootInode && op.Path != "" && (op.Verb == filewire.Create || op.Verb == filewire.Replace) {
+		return branch.ErrInvalid.Withf("only the root has the inode number %d", filewire.RootInode)
+	}
 	if op.Verb == filewire.Create {
 		return w.create(op)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
@@ -100,7 +101,7 @@ func (m *mirror) runFile(ctx context.Context, pass pass, file []*job) {
 			first = tree.PathsOf(j.name, entry)[0]
 		}
 		j.linkOf = cmp.Or(written[first], j.linkOf)
-		j.err = pass.run(m, ctx, j)
+		j.err = mishap.Contain(func() error { return pass.run(m, ctx, j) }) // it parses what forks have written
 		if j.err == nil && j.now != nil {
 			written[first] = &link{j.name, j.now}
 		}

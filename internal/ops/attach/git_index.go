@@ -14,6 +14,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tinedb/tine/internal/blob"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
@@ -65,19 +67,24 @@ func (m *mirror) describeIndex(ctx context.Context, name string, contents []blob
 	if size := blob.Size(contents); size < int64(len(magic)) || size > gitrepo.MaxIndex {
 		return meta, nil
 	}
-	var text bytes.Buffer
-	if err := m.blobs.Read(ctx, &text, contents, 0, int64(len(magic))); err != nil || text.String() != magic {
+	var start strings.Builder
+	if err := m.blobs.Read(ctx, &start, contents, 0, int64(len(magic))); err != nil || start.String() != magic {
 		return meta, err
 	}
-	if err := m.blobs.Read(ctx, &text, contents, int64(len(magic)), blob.Size(contents)-int64(len(magic))); err != nil {
+	own, others := holding{room: m.indexRoom[0]}, holding{room: m.indexRoom[1]}
+	defer own.release()
+	defer others.release()
+	text, err := m.readWhole(ctx, &own, contents)
+	if err != nil {
 		return nil, err
 	}
+	var rest []byte
 	var failure error // of the stores, which must not pass for a damaged index
-	parsed, damage := gitrepo.ReadIndex(text.Bytes(), fileSource(func(shared string) ([]byte, error) {
-		dir, _ := filewire.Split(name)
-		meta[sharedKey] = filewire.Join(dir, shared)
-		var rest []byte
-		rest, failure = m.readSharedIndex(ctx, meta[sharedKey])
+	parsed, damage := gitrepo.ReadIndex(text, fileSource(func(shared string) ([]byte, error) {
+		if dir, _ := filewire.Split(name); meta[sharedKey] == "" { // it is opened twice
+			meta[sharedKey] = filewire.Join(dir, shared)
+			rest, failure = m.readSharedIndex(ctx, &others, meta[sharedKey])
+		}
 		return rest, failure
 	}))
 	if damage == nil {
@@ -87,27 +94,49 @@ func (m *mirror) describeIndex(ctx context.Context, name string, contents []blob
 }
 
 // readSharedIndex takes the real file, or else main's. Its name is its hash, so either will do. It returns nil if there is none.
-func (m *mirror) readSharedIndex(ctx context.Context, name string) ([]byte, error) {
+func (m *mirror) readSharedIndex(ctx context.Context, into *holding, name string) ([]byte, error) {
 	item, err := m.look(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	if item != nil {
-		return m.readWhole(ctx, blob.Adopt(*item))
+		return m.readWhole(ctx, into, blob.Adopt(*item))
 	}
 	p, err := m.current(ctx, name)
 	if err != nil || p.main.Entry == nil {
 		return nil, err
 	}
-	return m.readWhole(ctx, p.main.Entry.Extents)
+	return m.readWhole(ctx, into, p.main.Entry.Extents)
 }
 
 // readWhole cuts short whatever is too large to be one of git's own files.
-func (m *mirror) readWhole(ctx context.Context, contents []blob.Extent) ([]byte, error) {
-	var text bytes.Buffer
-	err := m.blobs.Read(ctx, &text, contents, 0, min(blob.Size(contents), gitrepo.MaxIndex))
+func (m *mirror) readWhole(ctx context.Context, into *holding, contents []blob.Extent) ([]byte, error) {
+	size := min(blob.Size(contents), gitrepo.MaxIndex)
+	if size == 0 {
+		return nil, nil
+	} else if err := into.room.Acquire(ctx, size); err != nil {
+		return nil, err
+	}
+	into.size = size
+	text := bytes.NewBuffer(make([]byte, 0, size))
+	err := m.blobs.Read(ctx, text, contents, 0, size)
 	return text.Bytes(), err
 }
+
+// indexRoom bounds the bytes that a node's jobs hold: of indexes, and of the shared parts of split ones. A job that has one may wait for the other.
+type indexRoom [2]*semaphore.Weighted
+
+func newIndexRoom() indexRoom {
+	return indexRoom{semaphore.NewWeighted(gitrepo.MaxIndex), semaphore.NewWeighted(gitrepo.MaxIndex)}
+}
+
+// holding is the room that one file has taken.
+type holding struct {
+	room *semaphore.Weighted
+	size int64
+}
+
+func (h *holding) release() { h.room.Release(h.size) }
 
 // describeOriginal is describeIndex for an unchanged path. An original index is copied, since the next refresh will take it from main and every fork.
 func (m *mirror) describeOriginal(ctx context.Context, record *index.Entry, item *blob.Item) (map[string]string, error) {

@@ -77,7 +77,9 @@ func (r *rescan) headMovedOutside(ctx context.Context, dir string, inPlaceOfMain
 	if err != nil || p.main.Entry == nil {
 		return false, err
 	}
-	head, err := r.readWhole(ctx, p.main.Entry.Extents)
+	room := holding{room: r.indexRoom[0]}
+	head, err := r.readWhole(ctx, &room, p.main.Entry.Extents)
+	room.release()
 	if isOutside(err) { // an original that has been replaced, so nothing says what it named
 		return false, nil
 	} else if err != nil {

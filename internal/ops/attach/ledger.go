@@ -31,6 +31,7 @@ type mirror struct {
 	reported   chan string // paths that a read on this node found changed
 	attached   atomic.Bool
 	digests    digests
+	indexRoom  indexRoom
 	digested   atomic.Bool
 	rescues    rescues
 	changes    changes
@@ -49,6 +50,7 @@ type mirror struct {
 func newMirror(x *index.Index, space index.Space, blobs *blob.Store) *mirror {
 	m := &mirror{index: x, space: space, blobs: blobs, plain: blobs.Plain(), reserve: blobs.Plain(), reported: make(chan string, stepPaths), digests: newDigests()}
 	m.rescues, m.changes, m.stragglers.paths = newRescues(), newChanges(), map[string]bool{}
+	m.indexRoom = newIndexRoom()
 	if space == index.Objects && m.plain.Mounted() {
 		m.plain = objectDir{m.plain}
 	}

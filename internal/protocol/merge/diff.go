@@ -3,7 +3,9 @@ package merge
 import (
 	"cmp"
 	"context"
+	"io/fs"
 	"maps"
+	"path"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -77,7 +79,7 @@ func (m *Merger) diffSpace(ctx context.Context, plan *branch.Merge, space Space,
 		return err
 	}
 	total := len(all)
-	if all, err = space.narrow(all, o); err != nil {
+	if all, err = space.narrow(ctx, all, o); err != nil {
 		return err
 	}
 	dropsIgnored := slices.Contains(o.Exclude, branch.GitIgnored)
@@ -132,27 +134,26 @@ func (m *Merger) differences(ctx context.Context, plan *branch.Merge, space Spac
 			continue
 		}
 		d := difference{Record: ours, before: bases[i], stored: ours.Key}
-		if space.id == index.Files {
+		if space.id == index.Files && tree.Path(key) == "" {
 			d.Entry, d.before = tree.AsDiffed(d.Entry, d.before)
 		}
 		d.Key, d.Entry, d.before = key, shownEntry(scope, d.Entry), shownEntry(scope, d.before)
 		if same, err := space.same(ctx, d.Entry, d.before); err != nil {
 			return nil, err
-		} else if !same {
+		} else if !same || (d.Entry == nil) != (d.before == nil) {
 			all = append(all, d)
 		}
 	}
 	return all, nil
 }
 
-// narrow keeps those that the options' paths name and their exclusions do not. It refuses a name that looks like a mistake, as a merge does.
-func (s Space) narrow(all []difference, o DiffOptions) ([]difference, error) {
+// narrow keeps those that the options' paths name and their exclusions do not. It refuses an exclusion that looks like a mistake, as a merge does.
+func (s Space) narrow(ctx context.Context, all []difference, o DiffOptions) ([]difference, error) {
 	records := make([]index.Record, len(all))
 	for i, d := range all {
 		records[i] = index.Record{Key: d.Key, Entry: cmp.Or(d.Entry, d.before)}
 	}
-	keys := func(exclusions []branch.Exclusion) (map[string]bool, error) {
-		kept, err := s.exclude(records, exclusions)
+	keys := func(kept []index.Record, err error) (map[string]bool, error) {
 		found := make(map[string]bool, len(kept))
 		for _, record := range kept {
 			found[record.Key] = true
@@ -160,17 +161,26 @@ func (s Space) narrow(all []difference, o DiffOptions) ([]difference, error) {
 		return found, err
 	}
 	var paths []branch.Exclusion
-	for _, path := range o.Paths {
-		paths = append(paths, branch.Exclusion{Store: branch.Files, Name: path})
+	for _, name := range o.Paths {
+		paths = append(paths, branch.Exclusion{Store: branch.Files, Name: name})
 	}
-	kept, excludeErr := keys(o.Exclude)
-	unnamed, pathsErr := keys(paths)
+	kept, excludeErr := keys(s.exclude(ctx, records, o.Exclude))
+	unnamed, pathsErr := keys(s.without(ctx, records, paths, func(name string) error { return s.checkSpelling(records, name) }))
 	narrowed := s.id == index.Files && paths != nil
 	return slices.DeleteFunc(all, func(d difference) bool { return !kept[d.Key] || narrowed && unnamed[d.Key] }), cmp.Or(excludeErr, pathsErr)
 }
 
+// markIgnored spares a .gitignore unless its directory is ignored, or it could hide itself with all else that it names.
 func (m *Merger) markIgnored(ctx context.Context, plan *branch.Merge, space Space, all []difference) error {
 	var o offer
+	isList := func(d difference) bool { return path.Base(tree.Path(d.stored)) == ".gitignore" }
+	for _, d := range all {
+		if isList(d) && d.Entry != nil {
+			o.news = append(o.news, index.Record{Key: parentKey(d.stored), Entry: &index.Entry{Mode: fs.ModeDir}})
+		} else if isList(d) {
+			o.news = append(o.news, index.Record{Key: parentKey(d.stored)})
+		}
+	}
 	for _, d := range all {
 		o.news = append(o.news, index.Record{Key: d.stored, Entry: d.Entry})
 	}
@@ -178,7 +188,7 @@ func (m *Merger) markIgnored(ctx context.Context, plan *branch.Merge, space Spac
 		return err
 	}
 	for i, d := range all {
-		all[i].ignored = o.ignored[d.stored]
+		all[i].ignored = o.ignored[d.stored] && (!isList(d) || o.ignored[parentKey(d.stored)])
 	}
 	return nil
 }

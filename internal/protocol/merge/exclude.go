@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"cmp"
+	"context"
 	"path"
 	"slices"
 	"strings"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
 )
@@ -21,25 +24,55 @@ import (
 
 // exclude drops the records that the exclusions name. It refuses an exclusion that
 // leaves nothing out and looks like a mistake, since that would land what was meant to stay.
-func (s Space) exclude(records []index.Record, exclusions []branch.Exclusion) ([]index.Record, error) {
+func (s Space) exclude(ctx context.Context, records []index.Record, exclusions []branch.Exclusion) ([]index.Record, error) {
+	return s.without(ctx, records, exclusions, func(name string) error {
+		if err := s.checkSpelling(records, name); err != nil {
+			return err
+		}
+		return s.checkDepth(ctx, records, name)
+	})
+}
+
+// without is exclude with any check for a name that matches none of the records.
+func (s Space) without(ctx context.Context, records []index.Record, exclusions []branch.Exclusion, checkIdle func(name string) error) ([]index.Record, error) {
 	kept := slices.Clone(records)
 	for _, x := range exclusions {
 		if x.Store != s.store {
 			continue
+		} else if err := cmp.Or(ctx.Err(), checkEffort(x.Name)); err != nil {
+			return nil, err
 		}
-		excludes := s.excluder(x.Name)
+		excludes := s.excluder(ctx.Done(), x.Name)
 		excluded := func(r index.Record) bool { return excludes(r.Key, isDir(r.Entry)) }
 		if slices.ContainsFunc(records, excluded) {
 			kept = slices.DeleteFunc(kept, excluded)
-		} else if err := s.checkIdle(records, x.Name); err != nil {
+		} else if err := checkIdle(x.Name); err != nil {
 			return nil, err
 		}
 	}
-	return kept, nil
+	return kept, ctx.Err()
+}
+
+// maxAlternatives bounds the patterns that one glob's braces stand for, since the matcher tries each.
+const maxAlternatives = 1024
+
+// checkEffort gives each comma to the last brace before it. That may count too many, but no escape or class can make it count too few.
+func checkEffort(exclusion string) error {
+	if len(exclusion) > 2*filewire.MaxPath {
+		return branch.ErrInvalid.Withf("%.40q… is too long for a path or a glob", exclusion)
+	}
+	alternatives := 1
+	for _, group := range strings.Split(exclusion, "{")[1:] {
+		alternatives *= 1 + strings.Count(group, ",")
+		if alternatives > maxAlternatives {
+			return branch.ErrInvalid.Withf("the braces of %.40q… stand for over %d patterns; write fewer", exclusion, maxAlternatives)
+		}
+	}
+	return nil
 }
 
 // excluder returns a test for the keys that an exclusion names.
-func (s Space) excluder(exclusion string) func(key string, isDir bool) bool {
+func (s Space) excluder(stop <-chan struct{}, exclusion string) func(key string, isDir bool) bool {
 	glob := globOf(exclusion)
 	return func(key string, isDir bool) bool {
 		name := s.name(key)
@@ -50,7 +83,7 @@ func (s Space) excluder(exclusion string) func(key string, isDir bool) bool {
 		if dir, inside := splitGit(name); s.id == index.Files && (gitrepo.Managed(inside) || isInner(inside)) && !strings.Contains(exclusion, ".git") {
 			name, isDir = dir, true
 		}
-		return glob != "" && underGlob(matchable(name, isDir, exclusion), glob)
+		return glob != "" && underGlob(stop, matchable(name, isDir, exclusion), glob)
 	}
 }
 
@@ -61,7 +94,7 @@ func (j *joiner) excludes(key string, entry *index.Entry) bool {
 
 func (s Space) isNamed(exclusions []branch.Exclusion, key string, entry *index.Entry) bool {
 	return slices.ContainsFunc(exclusions, func(x branch.Exclusion) bool {
-		return x.Store == branch.Files && s.excluder(x.Name)(key, isDir(entry))
+		return x.Store == branch.Files && s.excluder(nil, x.Name)(key, isDir(entry))
 	})
 }
 
@@ -98,20 +131,25 @@ func matchable(name string, isDir bool, exclusion string) string {
 	return name[:max(0, strings.LastIndexByte(name, '/'))]
 }
 
-// checkIdle judges an exclusion that matches none of the records.
-func (s Space) checkIdle(records []index.Record, exclusion string) error {
+// checkSpelling judges an exclusion that matches none of the records.
+func (s Space) checkSpelling(records []index.Record, exclusion string) error {
 	if !doublestar.ValidatePattern(exclusion) {
 		return branch.ErrInvalid.Withf("the exclusion %q names no changed %s, and is not a valid glob", exclusion, s.store)
 	}
 	if strings.ContainsRune(exclusion, utf8.RuneError) && slices.ContainsFunc(records, func(r index.Record) bool { return !utf8.ValidString(s.name(r.Key)) }) {
 		return branch.ErrInvalid.Withf("the exclusion %q names no changed %s; write ? for each byte of a name that is not UTF-8", exclusion, s.store)
 	}
+	return nil
+}
+
+// checkDepth refuses such an exclusion if it would match further down.
+func (s Space) checkDepth(ctx context.Context, records []index.Record, exclusion string) error {
 	bare := strings.TrimSuffix(exclusion, "/")
 	if strings.Contains(bare, "/") {
 		return nil
 	}
 	for _, record := range records {
-		if name := s.name(record.Key); record.Entry != nil && underGlob(matchable(name, isDir(record.Entry), exclusion), "**/"+bare) {
+		if name := s.name(record.Key); record.Entry != nil && underGlob(ctx.Done(), matchable(name, isDir(record.Entry), exclusion), "**/"+bare) {
 			return branch.ErrInvalid.Withf("the exclusion %q counts from the root, and would let %q land; write %q for any depth, or %q for the root alone",
 				exclusion, name, "**/"+exclusion, "./"+exclusion)
 		}
@@ -135,16 +173,19 @@ func globOf(exclusion string) string {
 	return fromRoot(glob)
 }
 
-// underGlob reports whether a valid glob matches a name, or a directory above it.
-func underGlob(name, glob string) bool {
-	for !doublestar.MatchUnvalidated(glob, name) {
-		slash := strings.LastIndexByte(name, '/')
-		if slash < 0 {
+// underGlob reports whether a valid glob matches a name, or a directory above it. Once told to stop, it matches nothing.
+func underGlob(stop <-chan struct{}, name, glob string) bool {
+	for ; name != ""; name = name[:max(0, strings.LastIndexByte(name, '/'))] {
+		select {
+		case <-stop:
 			return false
+		default:
 		}
-		name = name[:slash]
+		if doublestar.MatchUnvalidated(glob, name) {
+			return true
+		}
 	}
-	return name != ""
+	return false
 }
 
 func underPath(name, dir string) bool {

@@ -33,6 +33,8 @@ func TestExclusionsOfFilesAndObjects(t *testing.T) {
 		{"./cache", "", ""},
 		{"cache", refused, refused},
 		{"*.[py", refused, refused},
+		{strings.Repeat("{a,,}", 7), refused, refused},
+		{strings.Repeat("{[}],,}", 7), refused, refused},
 	} {
 		for _, space := range []Space{Files(tree.New(nil, nil)), Objects(bucket.New(nil, nil))} {
 			want, key := c.objects, func(name string) string { return name }
@@ -43,7 +45,7 @@ func TestExclusionsOfFilesAndObjects(t *testing.T) {
 			for name := range strings.FieldsSeq(changed) {
 				records = append(records, index.Record{Key: key(name), Entry: &index.Entry{}})
 			}
-			kept, err := space.exclude(records, []branch.Exclusion{{Store: space.store, Name: c.exclusion}, {Store: branch.Rows, Name: "app"}})
+			kept, err := space.exclude(t.Context(), records, []branch.Exclusion{{Store: space.store, Name: c.exclusion}, {Store: branch.Rows, Name: "app"}})
 			if want == refused {
 				require.ErrorIs(t, err, branch.ErrInvalid, c.exclusion)
 				continue

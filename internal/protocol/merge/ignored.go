@@ -11,6 +11,7 @@ import (
 	"github.com/tinedb/tine/internal/files/tree"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/manifest"
 	"github.com/tinedb/tine/internal/protocol/merge/combine"
 	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
 )
@@ -21,14 +22,28 @@ type ignorer struct {
 	side  index.Reader
 	dirs  map[string]*ignoreScope
 	err   error // the first
+
+	indexes      indexTally
+	patternBytes int64
+	steps        int64 // that matching has taken, beyond what its paths allow
 }
+
+// What a fork's ignore files may cost one ignorer. The steps are those of gitrepo.Ignores.
+const (
+	maxPatternBytes = 64 << 20
+	maxSteps        = 1 << 28
+	stepsPerPath    = 1 << 12
+)
+
+var errTooManyPatterns = branch.ErrInvalid.Withf("cannot tell what git ignores, since its ignore files have too many patterns; exclude paths by name")
 
 // ignoreScope is what applies to the names in one directory.
 type ignoreScope struct {
-	patterns gitrepo.Ignores
+	patterns *gitrepo.Ignores
 	root     string             // of the working tree
 	index    *gitrepo.IndexFile // of that, if it has one
 	ignored  bool               // the directory itself is
+	opaque   bool               // the caller may not see its git directory, and so nothing in it counts as ignored
 }
 
 // askGit gives a function the ignorers of a plan's source and base.
@@ -106,7 +121,19 @@ func unlessUnreadable(err error) error {
 func (g *ignorer) matches(ctx context.Context, path string, isDir bool) bool {
 	dir, name := filewire.Split(path)
 	scope := g.scope(ctx, dir)
-	return path != "" && (scope.ignored || name != ".git" && scope.patterns.Match(path, isDir))
+	if path == "" || scope.ignored || name == ".git" || scope.patterns == nil {
+		return path != "" && scope.ignored
+	} else if g.steps > maxSteps || ctx.Err() != nil {
+		g.err = cmp.Or(g.err, ctx.Err())
+		return false
+	}
+	left := maxSteps - g.steps + stepsPerPath
+	matches := scope.patterns.MatchWithin(&left, path, isDir)
+	g.steps = maxSteps - left
+	if left < 0 {
+		g.err = cmp.Or[error](g.err, errTooManyPatterns)
+	}
+	return matches
 }
 
 // tracks reports whether git tracks a path, or any below it.
@@ -143,16 +170,47 @@ func (g *ignorer) scope(ctx context.Context, dir string) *ignoreScope {
 	}
 	gitDir, err := g.space.gitDirOf(ctx, g.side, dir)
 	g.err = cmp.Or(g.err, err)
-	if gitDir != "" {
+	if g.leavesBearer(ctx, dir, gitDir) {
+		*scope = ignoreScope{opaque: true}
+	} else if gitDir != "" {
 		*scope = ignoreScope{root: dir, index: g.index(ctx, gitDir)}
-		scope.patterns = scope.patterns.With(dir, g.read(ctx, commonDir(gitDir)+"/info/exclude", combine.MaxText))
+		g.addPatterns(ctx, scope, dir, commonDir(gitDir)+"/info/exclude")
 	}
-	scope.patterns = scope.patterns.With(dir, g.read(ctx, filewire.Join(dir, ".gitignore"), combine.MaxText))
+	if !scope.opaque {
+		g.addPatterns(ctx, scope, dir, filewire.Join(dir, ".gitignore"))
+	}
 	return scope
+}
+
+// leavesBearer reports whether a token that is limited to a path could have written a directory's .git file, and that leads out of the path.
+// To follow it would tell the token which names another index has.
+func (g *ignorer) leavesBearer(ctx context.Context, dir, gitDir string) bool {
+	limit := manifest.BearerOf(ctx).Scope.Path
+	if limit == "" || !filewire.Within(dir, limit) || !isRegular(g.side.Get(index.Files, tree.Key(dir+"/.git")).Entry) {
+		return false
+	}
+	return !filewire.Within(commonDir(gitDir), limit)
+}
+
+func (g *ignorer) addPatterns(ctx context.Context, scope *ignoreScope, dir, file string) {
+	if g.patternBytes > maxPatternBytes {
+		return
+	}
+	contents := g.read(ctx, file, combine.MaxText)
+	g.patternBytes += gitrepo.IgnoresSize(contents)
+	if g.patternBytes > maxPatternBytes {
+		g.err, g.steps = cmp.Or[error](g.err, errTooManyPatterns), maxSteps+1 // since some are missing, none may match
+		return
+	}
+	scope.patterns = scope.patterns.With(dir, contents)
 }
 
 // index returns that of a git directory, if it has one.
 func (g *ignorer) index(ctx context.Context, gitDir string) *gitrepo.IndexFile {
+	if err := g.indexes.add(g.side, gitDir); err != nil {
+		g.err = cmp.Or(unlessUnreadable(g.err), err)
+		return nil
+	}
 	contents := g.read(ctx, gitDir+"/index", gitrepo.MaxIndex)
 	if contents == nil {
 		return nil

@@ -30,6 +30,11 @@ func (m mergedFS) Open(name string) (fs.File, error) {
 	return file, err
 }
 
+// noFiles is an empty directory.
+type noFiles struct{}
+
+func (noFiles) Open(string) (fs.File, error) { return nil, fs.ErrNotExist }
+
 // madeFile has contents that are yet to be stored.
 type madeFile struct {
 	fs.File

@@ -22,7 +22,7 @@ func (m *Merger) offer(ctx context.Context, plan *branch.Merge, space Space) (o 
 		all, err = m.withNewlyTracked(ctx, plan, space, all)
 	}
 	if err == nil {
-		o.news, err = space.exclude(all, plan.Options.Exclude)
+		o.news, err = space.exclude(ctx, all, plan.Options.Exclude)
 	}
 	if err == nil && space.id == index.Files && plan.Options.Exclude != nil {
 		o.news, err = m.excludeWithDatabases(ctx, plan, space, o.news)

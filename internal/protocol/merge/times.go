@@ -30,6 +30,7 @@ type timekeeper struct {
 
 	replaced  map[string]*index.Entry // what theirs had, at each key that has been written
 	worktrees map[string]*worktree    // by each directory in them
+	indexes   indexTally
 }
 
 // span has the oldest time that some files had in the source, and the newest that they have once landed.

@@ -64,7 +64,13 @@ func (s Space) gitFile(ctx context.Context, entry *index.Entry, failure *error) 
 		}
 		return err
 	}
-	return &gitrepo.File{Mode: entry.Mode, Size: entry.Size, Stat: statOf(entry), WriteTo: write, Identity: entry.Target + extentsOf(entry)}
+	file := &gitrepo.File{Mode: entry.Mode, Size: entry.Size, Stat: statOf(entry), WriteTo: write, Identity: entry.Target + extentsOf(entry)}
+	for _, extent := range entry.Extents {
+		if extent.Hole() {
+			file.Holes += extent.Length
+		}
+	}
+	return file
 }
 
 func (r repository) isFromSource(name string) (own bool) {

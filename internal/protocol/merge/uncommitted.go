@@ -34,6 +34,8 @@ type guard struct {
 	built     map[string]string       // builtAround's answers, by directory
 	ignorer   *ignorer                // of the target
 	opened    []*tree.FS
+	indexes   indexTally
+	surveyor  *gitrepo.Surveyor
 	failure   error // the store's first
 }
 
@@ -58,7 +60,7 @@ func (j *joiner) guardUncommitted(ctx context.Context) error {
 	if j.plan.Rebasing || !intoMain && !joinsFork {
 		return nil
 	}
-	g := &guard{joiner: j, trees: map[string]*guardedTree{}, built: map[string]string{}}
+	g := &guard{joiner: j, trees: map[string]*guardedTree{}, built: map[string]string{}, surveyor: gitrepo.NewSurveyor(j.space.hashes)}
 	g.ignorer = &ignorer{space: j.space, side: j.txn, dirs: map[string]*ignoreScope{}}
 	if j.plan.Undo != nil {
 		return g.restoreDrafts(ctx)
@@ -219,7 +221,15 @@ func (g *guard) survey(ctx context.Context, dir string) *gitrepo.Survey {
 		before, after = gitrepo.Linked(before, was), gitrepo.Linked(after, now)
 	}
 	_, restaged := g.landing[tree.Key(dir+"/index")]
-	return gitrepo.NewSurvey(before, after, restaged, g.space.hashes)
+	err := g.indexes.add(g.txn, dir)
+	if restaged && err == nil {
+		err = g.indexes.add(mergedReader{g.txn, g.landing}, g.placeOf(dir))
+	}
+	g.note(err)
+	if g.failure != nil { // which ends the merge, so nothing more need be read
+		before, after = noFiles{}, noFiles{}
+	}
+	return g.surveyor.Survey(before, after, restaged)
 }
 
 // guardFiles settles last the files that go. One of those may only have been renamed, and then its new name must land.

@@ -32,8 +32,8 @@ var (
 	marksOfBuilds = []string{"CACHEDIR.TAG", "pyvenv.cfg", "conda-meta", "CMakeCache.txt", "build.ninja"}
 )
 
-func patterns(words string) gitrepo.Ignores {
-	return gitrepo.Ignores{}.With("", []byte(strings.Join(strings.Fields(words), "\n")))
+func patterns(words string) *gitrepo.Ignores {
+	return new(gitrepo.Ignores).With("", []byte(strings.Join(strings.Fields(words), "\n")))
 }
 
 // builtAround returns the highest directory of the target's that holds a path and is built, or "".

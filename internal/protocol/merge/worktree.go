@@ -116,6 +116,8 @@ func (t *timekeeper) readIndexes(ctx context.Context, w *worktree) error {
 		x.file = file
 		if !isRegular(file) || file.Size > gitrepo.MaxIndex {
 			return x, nil
+		} else if err := t.indexes.addFile(file); err != nil {
+			return x, err
 		}
 		contents := t.made[key]
 		if file != w.merged.file || contents == nil {

@@ -8,11 +8,13 @@ import (
 
 // The limits of one repository's merge. A repository is a branch's own data, so every size in it is checked before it is believed.
 const (
-	maxBytes = 512 << 20 // read, inflated or made
-	maxItem  = 128 << 20 // one file or object
-	maxDepth = 4096      // of deltas, and of the bases of bases
-	overhead = 1 << 10   // charged for each item, which bounds their number
-	pathCost = 256       // charged for each path that a walk of trees meets, and that several maps may then hold
+	maxBytes  = 512 << 20 // read, inflated or made
+	maxItem   = 128 << 20 // one file or object
+	maxParsed = 16 << 20  // one commit, tree or tag, which takes several times its size to decode
+	maxDepth  = 4096      // of deltas, and of the bases of bases
+	overhead  = 1 << 10   // charged for each item, which bounds their number
+	entryCost = 96        // charged for each entry of a tree or of packed-refs that is kept
+	pathCost  = 256       // charged for each path that a walk of trees meets, and that several maps may then hold
 )
 
 var errTooDeep = errors.New("its trees or merges are nested too deeply")

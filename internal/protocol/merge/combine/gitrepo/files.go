@@ -31,16 +31,34 @@ type Worktree struct {
 type File struct {
 	Mode     fs.FileMode
 	Size     int64
+	Holes    int64 // of its size
 	Stat     Stat
 	WriteTo  func(io.Writer) error
 	Identity string // which files share only if they have the same contents
+	unread   bool
 }
 
 // Hashes remembers those of Files, by their Identity.
 type Hashes map[string]plumbing.Hash
 
-// of returns the hash that a file would have as a blob.
+// maxHoles bounds the zeros that are hashed for one file. They cost a fork nothing.
+const maxHoles = 1 << 30
+
+// unlikeAny is for a file that is known to equal no other. If it is too large to be compared by lines, the result is never read.
+func (f *File) unlikeAny() *File {
+	if f == nil || f.Size <= combine.MaxText {
+		return f
+	}
+	unread := *f
+	unread.unread = true
+	return &unread
+}
+
+// of returns the hash that a file would have as a blob. One that is not read gets that of its identity, and so equals no blob.
 func (known Hashes) of(file *File) (plumbing.Hash, error) {
+	if file.unread || file.Holes > maxHoles {
+		return plumbing.ComputeHash(plumbing.InvalidObject, []byte(file.Identity)), nil
+	}
 	if known[file.Identity].IsZero() {
 		hasher := plumbing.NewHasher(plumbing.BlobObject, file.Size)
 		if err := file.WriteTo(hasher); err != nil {

@@ -5,6 +5,7 @@ import (
 	"compress/zlib"
 	"crypto/sha1" //nolint:gosec // git's format
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -142,6 +143,40 @@ func TestAnObjectsHeaderIsShort(t *testing.T) {
 	}), uint64(1<<20))
 }
 
+func TestAHugeTreeIsNotDecoded(t *testing.T) {
+	dir := fstest.MapFS{}
+	entry := "100644 a\x00" + string(emptyTree[:])
+	tree := store(t, dir, plumbing.TreeObject, strings.Repeat(entry, 1+maxParsed/len(entry)))
+	_, err := newObjects(state{dir: dir}, state{dir: dir}, new(budget(maxBytes))).entries(tree)
+	require.ErrorContains(t, err, "has over 16 MiB")
+}
+
+func TestDirectoriesShareTheirIgnorePatterns(t *testing.T) {
+	outer := new(Ignores).With("", bytes.Repeat([]byte("x\n"), 100_000))
+	require.Less(t, allocated(func() {
+		inner := outer.With("d", []byte("y\n"))
+		require.True(t, inner.Match("d/x", false) && inner.Match("d/y", false))
+	}), uint64(1<<16))
+
+	steps := int64(1000)
+	require.False(t, outer.With("", bytes.Repeat([]byte("*z\n"), 2000)).MatchWithin(&steps, "x", false))
+	require.Negative(t, steps)
+}
+
+func TestALargeFileThatCanEqualNoBlobIsNotRead(t *testing.T) {
+	dir := sides(t)[0]
+	unread := func(size, holes int64) *File {
+		return &File{Size: size, Holes: holes, Identity: fmt.Sprint(size), WriteTo: func(io.Writer) error {
+			t.Error("it has been read")
+			return nil
+		}}
+	}
+	survey := NewSurveyor(Hashes{}).Survey(dir, dir, false)
+	require.Equal(t, "the file", survey.Weigh("data", nil, unread(1<<30, 0), nil).Lost)
+	require.Equal(t, "its contents", survey.Weigh("data", nil, unread(1<<30, 0), unread(1<<31, 0)).Lost)
+	require.Equal(t, "the file", survey.Weigh("code", nil, unread(1<<40, 1<<40), nil).Lost)
+}
+
 // spoil cuts, zeroes, repeats or overwrites a part of some data.
 func spoil(random *rand.Rand, data []byte) []byte {
 	from := random.IntN(len(data))
@@ -182,7 +217,7 @@ func TestSpoiledFilesWithGoodChecksumsLetNoBadNameThrough(t *testing.T) {
 			ours["index"] = &fstest.MapFile{Data: append(body, sum[:]...)}
 			ours[looseName(plumbing.Hash{1})] = ours[looseName(blob)]
 		}
-		survey := NewSurvey(dirs[2], ours, true, Hashes{})
+		survey := NewSurveyor(Hashes{}).Survey(dirs[2], ours, true)
 		names := survey.Restaged()
 		for _, name := range names {
 			survey.Weigh(name, nil, nil, nil)

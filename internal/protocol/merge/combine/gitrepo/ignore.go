@@ -1,6 +1,8 @@
 package gitrepo
 
 import (
+	"bytes"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -8,20 +10,31 @@ import (
 	"github.com/bmatcuk/doublestar/v4"
 )
 
-// Ignores are the patterns that apply in one directory of a working tree, weakest first. See gitignore(5).
+// Ignores are the patterns that apply in one directory of a working tree. See gitignore(5).
 //
 // The matcher of go-git is no use here: it lets a negation that matches a directory take back all that is in it.
-type Ignores []ignore
-
-type ignore struct {
-	dir           string // of the file that has it, with a slash unless it is the root
-	glob          string
-	negated, dirs bool
+type Ignores struct {
+	outer    *Ignores // which every directory below shares
+	dir      string   // of the file that has them, with a slash unless it is the root
+	patterns []ignore
 }
 
-// With adds the patterns of a file whose paths count from dir.
-func (all Ignores) With(dir string, contents []byte) Ignores {
-	all = slices.Clip(all)
+type ignore struct {
+	glob          string
+	negated, dirs bool
+	anywhere      bool // it is matched with a path's last name
+	literal       bool
+}
+
+// IgnoresSize bounds the memory that With takes for a file.
+func IgnoresSize(contents []byte) int64 {
+	const ofOne = 64
+	return int64(3*len(contents) + ofOne*bytes.Count(contents, []byte("\n")))
+}
+
+// With adds the patterns of a file whose paths count from dir. A nil Ignores has none.
+func (all *Ignores) With(dir string, contents []byte) *Ignores {
+	var patterns []ignore
 	for line := range strings.Lines(strings.TrimPrefix(string(contents), "\ufeff")) {
 		line = strings.TrimRight(line, "\r\n")
 		text := strings.TrimRight(line, " ")
@@ -31,18 +44,21 @@ func (all Ignores) With(dir string, contents []byte) Ignores {
 		if text == "" || text[0] == '#' {
 			continue
 		}
-		pattern := ignore{dir: strings.TrimPrefix(dir+"/", "/")}
+		var pattern ignore
 		text, pattern.negated = strings.CutPrefix(text, "!")
 		text, pattern.dirs = strings.CutSuffix(text, "/")
-		if !strings.Contains(text, "/") {
-			text = "**/" + text
-		} else if strings.HasSuffix(text, "/**") { // which does not match the directory itself
+		pattern.anywhere = !strings.Contains(text, "/")
+		if strings.HasSuffix(text, "/**") { // which does not match the directory itself
 			text += "/*"
 		}
 		pattern.glob = fromGits.Replace(strings.TrimPrefix(text, "/"))
-		all = append(all, pattern)
+		pattern.literal = !strings.ContainsAny(pattern.glob, `*?[\`)
+		patterns = append(patterns, pattern)
 	}
-	return all
+	if patterns == nil {
+		return all
+	}
+	return &Ignores{all, strings.TrimPrefix(dir+"/", "/"), patterns}
 }
 
 // fromGits escapes the braces that are not escaped yet, since git has no alternatives, and spells out its classes of characters.
@@ -51,14 +67,40 @@ var fromGits = strings.NewReplacer(`\\`, `\\`, `\{`, `\{`, `\}`, `\}`, "{", `\{`
 	"[:lower:]", "a-z", "[:print:]", " -~", "[:punct:]", "\"-.!:-@[-`\\{-~", "[:space:]", " \t\n\r", "[:upper:]", "A-Z", "[:xdigit:]", "0-9A-Fa-f")
 
 // Match reports whether a path is ignored, given that its directory is not.
-func (all Ignores) Match(path string, isDir bool) bool {
-	for _, pattern := range slices.Backward(all) {
-		matches, _ := doublestar.Match(pattern.glob, strings.TrimPrefix(path, pattern.dir)) // a malformed one matches nothing
-		if matches && (isDir || !pattern.dirs) {
-			return !pattern.negated
+func (all *Ignores) Match(path string, isDir bool) bool {
+	return all.MatchWithin(new(int64(math.MaxInt64)), path, isDir)
+}
+
+// MatchWithin is Match for patterns that a fork has written. It takes from some steps, of about 20 ns each, and gives up once those are negative.
+func (all *Ignores) MatchWithin(steps *int64, path string, isDir bool) bool {
+	last := path[strings.LastIndexByte(path, '/')+1:]
+	for ; all != nil; all = all.outer {
+		inside := strings.TrimPrefix(path, all.dir)
+		for _, pattern := range slices.Backward(all.patterns) {
+			name := inside
+			if pattern.anywhere {
+				name = last
+			}
+			*steps--
+			if !pattern.literal {
+				*steps -= int64(len(pattern.glob)) * int64(len(name)) / 32
+			}
+			if *steps < 0 {
+				return false
+			} else if (isDir || !pattern.dirs) && pattern.matches(name) {
+				return !pattern.negated
+			}
 		}
 	}
 	return false
+}
+
+func (pattern ignore) matches(name string) bool {
+	if pattern.literal {
+		return pattern.glob == name
+	}
+	matches, _ := doublestar.Match(pattern.glob, name) // a malformed one matches nothing
+	return matches
 }
 
 // Tracks reports whether the index has a path, or any below it.

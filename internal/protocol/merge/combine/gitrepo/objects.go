@@ -146,6 +146,8 @@ func (o *objects) decode(hash plumbing.Hash, into object.Object) error {
 	}
 	if err != nil {
 		return err
+	} else if len(got.contents) > maxParsed {
+		return fmt.Errorf("git's %s %s has over %d MiB", got.kind, hash, maxParsed>>20)
 	}
 	var encoded plumbing.MemoryObject
 	encoded.SetType(got.kind)

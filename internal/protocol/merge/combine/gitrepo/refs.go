@@ -22,6 +22,12 @@ const (
 func (b *budget) readRefs(s *state) error {
 	s.refs = map[string]string{}
 	packed, err := b.read(s.dir, "packed-refs")
+	if err == nil {
+		err = b.spend(entryCost * int64(bytes.Count(packed, []byte("\n"))))
+	}
+	if err != nil {
+		return err
+	}
 	s.packed = packed
 	for line := range strings.Lines(string(packed)) {
 		if hash, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " "); line[0] != '#' && line[0] != '^' {

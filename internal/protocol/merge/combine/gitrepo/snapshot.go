@@ -21,7 +21,7 @@ type snapshot struct {
 }
 
 func (s *snapshot) readIndex(dir fs.FS) {
-	if contents, _ := s.objects.left.read(dir, "index"); contents != nil {
+	if contents, _ := new(budget(maxBytes)).read(dir, "index"); contents != nil {
 		s.index, _ = ReadIndex(contents, dir)
 	}
 }

@@ -129,6 +129,9 @@ func (o *objects) listing(dir item) (map[string]item, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := o.left.spend(entryCost * int64(len(entries))); err != nil {
+		return nil, err
+	}
 	items := make(map[string]item, len(entries))
 	for _, entry := range entries {
 		if !validPart(entry.Name) {

@@ -78,13 +78,22 @@ type Survey struct {
 	hashes        Hashes
 }
 
-// NewSurvey takes the git directory before and after the merge, and whether its index may differ.
-func NewSurvey(before, after fs.FS, restaged bool, hashes Hashes) *Survey {
+// Surveyor makes the Surveys of one merge, which share one budget for objects.
+type Surveyor struct {
+	left   budget
+	hashes Hashes
+}
+
+// NewSurveyor takes the hashes that the merge knows.
+func NewSurveyor(hashes Hashes) *Surveyor { return &Surveyor{maxBytes, hashes} }
+
+// Survey takes the git directory before and after the merge, and whether its index may differ. The caller bounds how many indexes are read.
+func (by *Surveyor) Survey(before, after fs.FS, restaged bool) *Survey {
 	sides := [2]state{{dir: before}, {dir: after}}
 	for i, side := range sides {
 		sides[i].packs, _ = fs.Glob(side.dir, "objects/pack/*.idx") // the pattern is valid
 	}
-	s := &Survey{objects: newObjects(sides[0], sides[1], new(budget(maxBytes))), hashes: hashes}
+	s := &Survey{objects: newObjects(sides[0], sides[1], &by.left), hashes: by.hashes}
 	s.before.objects = s.objects
 	s.before.readIndex(before)
 	s.after = s.before
@@ -137,6 +146,9 @@ func (s *Survey) Weigh(name string, stored []byte, was, now *File) (f Finding) {
 	skipped := s.before.index != nil && s.before.index.Skips(name)
 	if s.before.index == nil || skipped && staged == (item{}) {
 		staged = committed
+	}
+	if committed == (item{}) && staged == (item{}) && (was == nil || now == nil || was.Size != now.Size) { // nothing can equal either
+		was, now = was.unlikeAny(), now.unlikeAny()
 	}
 	file := sync.OnceValue(func() item {
 		switch {
