@@ -7,7 +7,7 @@
 **Cause.** Any new file with the same contents passed for a new name, and a name such as `build/` then made it the next winner's to remove. A draft outlived the staging of its file. A git directory counted as kept if it still had a `HEAD`.
 
 **Fix.** A copy where git would not show it is no new name. A renamed file's draft says that it is the engineer's, whatever its name. Any staging on main ends a draft, and a merge that restages a file renews it.
-A git directory with another inode has been removed. Each local branch's commits must stay in some branch, unless merges made it. See [the design](../uncommitted-work.md#branches).
+A git directory with another inode, or with a new `objects/` and another reflog, has been removed. Each local branch's commits must stay in some branch, unless merges made it. See [the design](../uncommitted-work.md#branches).
 
 **Test.** `test/bugs/merges/A-a-builds-copy-*`, `A-a-winner-resets-away-*` and `A-a-winner-that-clones-afresh-*`; `test/combine/uncommitted_owner_test.go`.
 

@@ -99,6 +99,17 @@ func TestNoMergeTakesTheLastBranchFromAnEngineersCommits(t *testing.T) {
 	}
 }
 
+func TestANewCloneIsSeenThroughAnotherBranch(t *testing.T) {
+	main := onMain(t)
+	main.sh(small + `mkdir .git/hooks; echo mine >.git/hooks/pre-push`)
+	trial := main.fork()
+	trial.lands(`git clone -q --no-local --template= . c; rm -rf .git; mv c/.git .; rm -r c`)
+	found := trial.merge(api.MergeRequest{}).Conflicts
+	require.Len(t, found, 1)
+	require.Contains(t, found[0].Detail, "replaced this repository")
+	main.lands(`chmod 700 .git .git/objects; put 1 one; save second`)
+}
+
 func TestWinnersRemoveTheBranchesAndClonesThatWinnersHaveLeft(t *testing.T) {
 	main := onMain(t)
 	main.sh(small + `git checkout -qb wip; put 1 mine; save mine; git checkout -q trunk`)

@@ -33,8 +33,8 @@ func (g *guard) guardGitDirs(ctx context.Context) {
 		name := tree.Path(key)
 		if dir, _ := splitGit(name + "/"); dir == "" {
 			continue
-		} else if isDir(record.Entry) && g.isReplaced(name) {
-			emptied.add(g.txn.Get(index.Files, key))
+		} else if dir := strings.TrimSuffix(name, "/objects"); isDir(record.Entry) && g.isReplaced(ctx, dir) {
+			emptied.add(g.txn.Get(index.Files, tree.Key(dir)))
 		} else if dir := gitDirOfRef(name); dir != "" {
 			branched[dir] = true
 		} else if dir, isStash := strings.CutSuffix(name, "/"+stashLog); isStash && g.theirs(tree.Key(dir+"/HEAD")) != nil {
@@ -58,7 +58,7 @@ func (g *guard) guardGitDirs(ctx context.Context) {
 	slices.SortFunc(emptied.all, func(a, b index.Record) int { return strings.Compare(tree.Path(a.Key), tree.Path(b.Key)) })
 	for _, record := range emptied.all {
 		dir := tree.Path(record.Key)
-		replaced := g.placeOf(dir) == dir && g.isReplaced(dir) && !g.isBrought(tree.Key(dir+"/HEAD"))
+		replaced := g.placeOf(dir) == dir && g.isReplaced(ctx, dir) && !g.isBrought(tree.Key(dir+"/HEAD"))
 		if replaced || g.merged(tree.Key(g.placeOf(dir)+"/HEAD")) == nil {
 			g.guardRepository(ctx, dir)
 			delete(branched, dir)
@@ -92,9 +92,20 @@ func (g *guard) isRepository(dir string) bool {
 }
 
 // isReplaced reports whether another directory is to take the place of one of the target's git directories, as by a new clone.
-func (g *guard) isReplaced(dir string) bool {
+func (g *guard) isReplaced(ctx context.Context, dir string) bool {
 	old := g.txn.Get(index.Files, tree.Key(dir))
-	return isDir(old.Entry) && isDir(g.merged(old.Key)) && !sameInode(old, g.merged(old.Key)) && g.isRepository(dir)
+	if !isDir(old.Entry) || !isDir(g.merged(old.Key)) || !g.isRepository(dir) {
+		return false
+	} else if !sameInode(old, g.merged(old.Key)) {
+		return true
+	}
+	// A directory keeps its number if it is only emptied, or in a merge into a fork. Then a new objects/ and another reflog tell.
+	if _, remade := g.landing[tree.Key(dir+"/objects")]; !remade {
+		return false
+	}
+	log := tree.Key(dir + "/logs/HEAD")
+	first, _, _ := strings.Cut(g.text(ctx, g.theirs(log), nil), "\n")
+	return !strings.HasPrefix(g.text(ctx, g.merged(log), g.made[log]), first)
 }
 
 // placeOf returns where the merged tree has one of the target's git directories.
