@@ -7,7 +7,7 @@ A directory that a rollout had given the root's inode number was left out of any
 
 **Cause.** The diff used a merge's tests of what is ignored and of mistaken names, and followed any link. It knew the root by its number.
 
-**Fix.** A `.gitignore` is listed unless its directory is ignored. Below a link that leaves the token's path nothing is ignored. The root is known by its key, and its number is refused elsewhere. A path is not judged as an exclusion.
+**Fix.** A `.gitignore` is listed unless its directory is ignored. Below a link that leaves the token's path nothing is ignored. The root is known by its key, and its number is refused elsewhere. A path that exists is never taken for a mistake.
 
 **Still open.** A rollout can give a new file the number of another of main's. Nothing is indexed by number, and to renumber all that lands would break the promise that a file keeps its own.
 

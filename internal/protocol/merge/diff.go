@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/manifest"
 )
@@ -79,7 +80,12 @@ func (m *Merger) diffSpace(ctx context.Context, plan *branch.Merge, space Space,
 		return err
 	}
 	total := len(all)
-	if all, err = space.narrow(ctx, all, o); err != nil {
+	exists := func(name string) (bool, error) {
+		key := tree.Key(filewire.Join(manifest.BearerOf(ctx).Scope.Path, fromRoot(name)))
+		found, err := m.read(ctx, branch.Instant{View: plan.Source, Cut: plan.Layers[0]}, space, []index.Record{{Key: key}})
+		return err == nil && len(found) > 0 && found[0].Entry != nil, err
+	}
+	if all, err = space.narrow(ctx, all, o, exists); err != nil {
 		return err
 	}
 	dropsIgnored := slices.Contains(o.Exclude, branch.GitIgnored)
@@ -147,8 +153,9 @@ func (m *Merger) differences(ctx context.Context, plan *branch.Merge, space Spac
 	return all, nil
 }
 
-// narrow keeps those that the options' paths name and their exclusions do not. It refuses an exclusion that looks like a mistake, as a merge does.
-func (s Space) narrow(ctx context.Context, all []difference, o DiffOptions) ([]difference, error) {
+// narrow keeps those that the options' paths name and their exclusions do not. It refuses a name that looks like a mistake, as a merge does.
+// A path that exists is none, though nothing in it has changed.
+func (s Space) narrow(ctx context.Context, all []difference, o DiffOptions, exists func(name string) (bool, error)) ([]difference, error) {
 	records := make([]index.Record, len(all))
 	for i, d := range all {
 		records[i] = index.Record{Key: d.Key, Entry: cmp.Or(d.Entry, d.before)}
@@ -165,7 +172,12 @@ func (s Space) narrow(ctx context.Context, all []difference, o DiffOptions) ([]d
 		paths = append(paths, branch.Exclusion{Store: branch.Files, Name: name})
 	}
 	kept, excludeErr := keys(s.exclude(ctx, records, o.Exclude))
-	unnamed, pathsErr := keys(s.without(ctx, records, paths, func(name string) error { return s.checkSpelling(records, name) }))
+	unnamed, pathsErr := keys(s.without(ctx, records, paths, func(name string) error {
+		if found, err := exists(name); found || err != nil {
+			return err
+		}
+		return s.checkIdle(ctx, records, name)
+	}))
 	narrowed := s.id == index.Files && paths != nil
 	return slices.DeleteFunc(all, func(d difference) bool { return !kept[d.Key] || narrowed && unnamed[d.Key] }), cmp.Or(excludeErr, pathsErr)
 }

@@ -25,12 +25,7 @@ import (
 // exclude drops the records that the exclusions name. It refuses an exclusion that
 // leaves nothing out and looks like a mistake, since that would land what was meant to stay.
 func (s Space) exclude(ctx context.Context, records []index.Record, exclusions []branch.Exclusion) ([]index.Record, error) {
-	return s.without(ctx, records, exclusions, func(name string) error {
-		if err := s.checkSpelling(records, name); err != nil {
-			return err
-		}
-		return s.checkDepth(ctx, records, name)
-	})
+	return s.without(ctx, records, exclusions, func(name string) error { return s.checkIdle(ctx, records, name) })
 }
 
 // without is exclude with any check for a name that matches none of the records.
@@ -131,19 +126,14 @@ func matchable(name string, isDir bool, exclusion string) string {
 	return name[:max(0, strings.LastIndexByte(name, '/'))]
 }
 
-// checkSpelling judges an exclusion that matches none of the records.
-func (s Space) checkSpelling(records []index.Record, exclusion string) error {
+// checkIdle judges an exclusion that matches none of the records.
+func (s Space) checkIdle(ctx context.Context, records []index.Record, exclusion string) error {
 	if !doublestar.ValidatePattern(exclusion) {
 		return branch.ErrInvalid.Withf("the exclusion %q names no changed %s, and is not a valid glob", exclusion, s.store)
 	}
 	if strings.ContainsRune(exclusion, utf8.RuneError) && slices.ContainsFunc(records, func(r index.Record) bool { return !utf8.ValidString(s.name(r.Key)) }) {
 		return branch.ErrInvalid.Withf("the exclusion %q names no changed %s; write ? for each byte of a name that is not UTF-8", exclusion, s.store)
 	}
-	return nil
-}
-
-// checkDepth refuses such an exclusion if it would match further down.
-func (s Space) checkDepth(ctx context.Context, records []index.Record, exclusion string) error {
 	bare := strings.TrimSuffix(exclusion, "/")
 	if strings.Contains(bare, "/") {
 		return nil
