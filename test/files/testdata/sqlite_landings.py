@@ -47,7 +47,7 @@ c.close()
 
 
 def run(*words: str, cwd: str = ".", check: bool = True) -> subprocess.CompletedProcess[str]:
-    done = subprocess.run(words, cwd=cwd, capture_output=True, text=True)
+    done = subprocess.run(words, cwd=cwd, capture_output=True, text=True, check=False)
     assert not check or done.returncode == 0, (words, done.stderr)
     return done
 
