@@ -87,13 +87,15 @@ func (s *Start) identity() string {
 	return fmt.Sprint(s.Walk, s.Where("@field"), s.Appended != nil, s.Lasting)
 }
 
-// Where is those conditions, on columns that are named by a pattern.
+// Where is those conditions, on columns that are named by a pattern. The Order has no nulls now, but a replaced
+// version may be older than that constraint, and a null would pass for having no row.
 func (s *Start) Where(column string) string {
 	terms := []string{"true"}
 	for i, c := range s.Given {
 		terms = append(terms, fmt.Sprintf("%s = tine_given[%d]::%s", each(s.Given[i:i+1], column, ""), i+1, ValueType(c)))
 	}
-	return strings.Join(terms, " AND ") + each(s.Nulls, " AND "+column+" IS NOT DISTINCT FROM NULL", "")
+	return strings.Join(terms, " AND ") + each(s.Nulls, " AND "+column+" IS NOT DISTINCT FROM NULL", "") +
+		each(s.Order, " AND "+column+" IS DISTINCT FROM NULL", "")
 }
 
 // Values is an array of the values, spelled alike however they were given.
