@@ -6,7 +6,7 @@
 
 **Cause.** The check of references went by marks. It read the source's only for this merge's exclusions and choices, and a first insertion leaves none.
 
-**Fix.** Where a child's parent does not land, and the two sides' values for it differ, their births decide.
+**Fix.** Where a child's parent does not land, and the two sides' values for it differ, their births decide. If the source has replaced the parents' table by one that does not land, each child is a conflict.
 
 **Cost.** One query for each foreign key whose parents the source's lineage has written, if anything is left out or it has merged before. A second if any parents differ.
 

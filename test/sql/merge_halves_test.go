@@ -223,3 +223,27 @@ func TestAKeylessRowThatWasMergedMeetsANewColumn(t *testing.T) {
 	landsIn(t, fork, main)
 	requireRows(t, main, `SELECT n FROM t`, "(2)")
 }
+
+func TestBothHalvesOfADeclinedChangeOfKeyTravelBack(t *testing.T) {
+	for name, c := range map[string]struct{ theirs, want string }{
+		"the new key is taken": {`INSERT INTO t VALUES (2, 'bob')`, "(1,ann) (2,bob)"},
+		"the row is edited":    {`UPDATE t SET name = 'anne'`, "(1,anne)"},
+	} {
+		for _, into := range []string{"main", "branch"} {
+			t.Run(name+"/"+into, func(t *testing.T) {
+				prepare(t, `CREATE TABLE t (id int PRIMARY KEY, name text); INSERT INTO t VALUES (1, 'ann')`)
+				target, source := shared.Branch(t, "main"), shared.Fork(t, "main")
+				if into == "branch" {
+					target = shared.Fork(t, "main")
+				}
+				change(t, source, `UPDATE t SET id = 2`)
+				change(t, target, c.theirs)
+				require.True(t, settle(t, source, target, "theirs theirs").Landed)
+				landsIn(t, target, source)
+				landsIn(t, source, target)
+				requireRows(t, source, `TABLE t`, c.want)
+				requireRows(t, target, `TABLE t`, c.want)
+			})
+		}
+	}
+}

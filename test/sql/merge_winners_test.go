@@ -40,7 +40,7 @@ func TestWhatIsLeftOutIsADifferenceBetweenTheSides(t *testing.T) {
 	for _, c := range []struct {
 		name, more, table, earlier, later, theirs string
 		conflict, query, want                     string // the first is part of the report
-		onlySince                                 bool   // after an exclusion the later change would land with the earlier
+		onlySince                                 bool   // an exclusion would not keep all of the earlier change out
 	}{
 		{name: "a swap after a trim", table: "items", earlier: trim, later: swap, conflict: "left out"},
 		{name: "a swap after a scrub", table: "items", earlier: `UPDATE items SET v = 0`, later: swap, conflict: "left out"},
@@ -70,6 +70,8 @@ func TestWhatIsLeftOutIsADifferenceBetweenTheSides(t *testing.T) {
 		{name: "a child by a value that both inserted", table: "users", earlier: fixture, later: byLogin, theirs: rival, conflict: "another row"},
 		{name: "a child after a large truncation", more: crowd, table: "users", earlier: `TRUNCATE users CASCADE; INSERT INTO users VALUES (1, 'a', 'test', 0)`, later: order,
 			conflict: "another row", onlySince: true},
+		{name: "a child in a table that was made again", table: "users", later: order, conflict: "has replaced", onlySince: true,
+			earlier: `DROP TABLE users CASCADE; CREATE TABLE users AS SELECT 1 AS id, 'test' AS name`},
 		{name: "a child of a scrubbed row that the target often writes", table: "users", earlier: scrub, later: `INSERT INTO orders VALUES (1, 1)`, theirs: hot, query: buyers, want: "(ann)"},
 		{name: "a child of a row that was loaded again", table: "users", earlier: strings.Replace(replace, "test", "ann", 1), later: `INSERT INTO orders VALUES (1, 1)`, query: buyers, want: "(ann)"},
 		{name: "a child of a new parent", table: "users", earlier: scrub, later: fixture + ";" + order, query: buyers, want: "(test)"},

@@ -77,7 +77,31 @@ func (ck *checker) checkResult(ctx context.Context) error {
 			again = again || skipped
 		}
 	}
+	for _, l := range ck.landings {
+		if err := ck.settleHalves(ctx, l); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// settleHalves counts as chosen each key that is left out and may be the other half of one that both sides changed. Such a choice travels
+// back to the source. If the other half did not, the source would then have the row under neither key, or under both.
+func (ck *checker) settleHalves(ctx context.Context, l *landing) error {
+	for l.verdicts.settled > 0 && len(l.keptOut()) > 0 && !l.whole && !l.Declined {
+		settled := l.Skipped[:l.verdicts.settled]
+		halves, err := ask.All[string](ctx, ck.conn, "SELECT key FROM ("+render("other halves", l.halvesOf(settled))+") halves WHERE key = ANY ($1)", l.keptOut())
+		if err != nil || len(halves) == 0 {
+			return err
+		}
+		rest := slices.DeleteFunc(slices.Clone(l.keptOut()), func(key string) bool { return slices.Contains(halves, key) })
+		l.Skipped, l.verdicts.settled = slices.Concat(settled, halves, rest), len(settled)+len(halves)
+	}
+	return nil
+}
+
+func (l *landing) halvesOf(skipped []string) halvesQuery {
+	return halvesQuery{l.unchosen(), skipped, slices.DeleteFunc(slices.Clone(skipped), func(key string) bool { return slices.Contains(l.halves, key) })}
 }
 
 // checkDoubled reports each choice of ours that undoes half of the target's change of a key.
@@ -95,7 +119,7 @@ func (ck *checker) checkHalves(ctx context.Context, l *landing) (skipped bool, e
 	if len(l.Skipped) == 0 || l.whole || l.Declined {
 		return false, nil
 	}
-	query := halvesQuery{l.unchosen(), l.Skipped, slices.DeleteFunc(slices.Clone(l.Skipped), func(key string) bool { return slices.Contains(l.halves, key) })}
+	query := l.halvesOf(l.Skipped)
 	if len(l.Theirs.Key) > 0 {
 		const detail = "the source may have changed a row's key between this and one that a choice leaves out; take theirs to leave this out too, or ours to land it alone"
 		skipped, err = ck.enforce(ctx, rule{kind: branch.BothChanged, detail: detail, query: render("other halves", query), landing: l})

@@ -14,6 +14,7 @@ type offer struct {
 	plan        *branch.Merge
 	target      lineage.Layers
 	base, ours  *schema.Catalog
+	unexcluded  *schema.Catalog // ours, before exclusions took anything out of it
 	agreed      *schema.Catalog // the latest that both sides have
 	agreement   *agreement      // which has more about that
 	left, since *schema.Catalog // at the plan's Left, and its Since if it has one
@@ -36,7 +37,7 @@ func (ld *Lander) readOffer(ctx context.Context, plan *branch.Merge) (_ *offer, 
 	if err := of.checkGreatest(); err != nil {
 		return nil, err
 	}
-	offered := of.ours
+	of.unexcluded = of.ours
 	if err := of.exclude(ctx); err != nil {
 		return nil, err
 	}
@@ -48,7 +49,7 @@ func (ld *Lander) readOffer(ctx context.Context, plan *branch.Merge) (_ *offer, 
 	if err != nil {
 		return nil, err
 	}
-	if err := of.omit(ctx, offered); err != nil {
+	if err := of.omit(ctx, of.unexcluded); err != nil {
 		return nil, err
 	}
 	return of, of.findRefilled(ctx)

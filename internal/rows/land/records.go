@@ -95,6 +95,9 @@ func (r *recorder) add(row judgedRow) error {
 		return nil
 	}
 	record := row.Record(outcome)
+	if r.chosen[row.key] && row.verdict == ancestry.Land && l.Undo == nil { // see settleHalves
+		record = new(row.Theirs())
+	}
 	if record == nil {
 		return nil
 	}

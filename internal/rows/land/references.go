@@ -98,6 +98,11 @@ func (ck *checker) comingKeys(table *schema.Table, part schema.Partition) (keys 
 // referenceRules returns the rules that report those for one key, given its own rule.
 func (ck *checker) referenceRules(ctx context.Context, own rule, query foreignKeyQuery, key schema.ForeignKey) (rules []rule, err error) {
 	parent, child := query.Parent, query.Child
+	if child.Landing != nil && ck.hasReplaced(parent.Rows.Table) {
+		q := referenceQuery{foreignKeyQuery: query}
+		return []rule{q.rule(own, render("all children", q),
+			"this row of %s refers to %s, which the source has replaced by a table that does not land; take ours to have it refer to the target's")}, nil
+	}
 	ours := schema.Counterpart(ck.ours.Tables, parent.Rows.Table)
 	if ours == nil {
 		return nil, nil
@@ -148,6 +153,12 @@ func (ck *checker) referenceRules(ctx context.Context, own rule, query foreignKe
 		add("children of strangers", strayedDetail)
 	}
 	return rules, err
+}
+
+// hasReplaced reports whether the source has given the name of one of the merged tables to another.
+func (of *offer) hasReplaced(table *schema.Table) bool {
+	had, has := schema.Counterpart(of.left.Tables, table), of.unexcluded.Table(table.Name)
+	return of.plan.Undo == nil && had != nil && had.Name == table.Name && has != nil && has.Serial() != table.Serial()
 }
 
 const strayedDetail = "this row of %s refers to a key of %s under which the target has another row than the source; take ours to have it refer to that"

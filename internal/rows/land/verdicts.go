@@ -35,7 +35,7 @@ type verdicts struct {
 	idle      []string  // the keys that stay as they are, with no conflict
 	contested []finding // as many as can be joined or chosen, and one more
 	details   map[string]string
-	settled   int  // how many of Skipped both sides had changed; see keptOut
+	settled   int  // how many of Skipped both sides had changed, or are the other halves of those; see keptOut
 	leavesOut bool // some row was built on a change that must not land
 }
 

@@ -59,6 +59,10 @@ WHERE CASE WHEN {{digest $p.Rest "ours"}} <> {{digest $p.Rest "o"}} THEN true
     {{- with .Parent.Landing}} AND {{$p.KeyOf "ours"}} NOT IN (SELECT {{$p.KeyOf "o"}} FROM ({{template "ours" .}}) o){{end}} END
 {{end}}
 
+{{define "all children"}}
+SELECT tine_key, 'child', NULL::json FROM ({{template "touched" .Child}}) child WHERE weight > 0 AND num_nulls({{numbered "k" (len .Operators)}}) = 0
+{{end}}
+
 {{define "children of strangers"}}
 SELECT unnest(tine_keys), 'child', NULL::json FROM ({{template "parents that differ" .}} OFFSET 0) parents WHERE tine_key = ANY ({{texts .Strangers}})
 {{end}}
