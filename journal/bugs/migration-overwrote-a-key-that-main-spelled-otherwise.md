@@ -10,4 +10,4 @@
 
 **Cost.** One lookup for each written child or mark, if its key's type has several spellings.
 
-**Test.** `A-a-migration-overwrites-a-write-to-main-whose-key-it-spells-otherwise` and its two neighbours; `TestAKeyIsTheSameHoweverItIsSpelled`.
+**Test.** `A-a-migration-overwrites-a-write-to-main-whose-key-it-spells-otherwise` and its three neighbours; `TestAKeyIsTheSameHoweverItIsSpelled`.
