@@ -15,7 +15,7 @@ A merge compares only where some side has a log with bytes. It begins with the p
 A log above 128 MiB is not read: its database counts as changed.
 
 **A log that goes.** A source that has removed a log may have checkpointed it or discarded it. The sign of the second is a page that is still as the file had it, though the log had another. That is a conflict.
-It also refuses a source that has put such a page back exactly, which a choice settles. It misses one that has discarded the log and then written every page in it. A sync sees only the case in which the file is unchanged.
+It also refuses a source that has put such a page back exactly, which a choice settles. It misses one that has discarded the log and then written every page in it. A checkout keeps a short digest of each such page.
 
 **The index** is never edited. The target keeps its own while it keeps its file and log, since its mount empties that when either is edited. Otherwise it goes, so that old connections share none with new ones.
 Never to land one was considered, but a reader of a snapshot cannot make it. In a rebase the branch's programs go on, so it is the branch's index that stays.

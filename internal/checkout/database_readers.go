@@ -6,7 +6,6 @@ package checkout
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -17,16 +16,12 @@ import (
 // loggedAt returns the digests of a database's file in the directory, now and after a checkpoint, if a path is its log and is not empty.
 // It is nil otherwise, or if either has changed since it was surveyed, or cannot be read.
 func (c *Checkout) loggedAt(path string) []byte {
-	file, isLog := strings.CutSuffix(path, sqlite.Log)
-	log, database := c.Local[path], c.Local[file]
-	if !isLog || !hasBytes(log.Content, log.Stamp.Size) || log.Stamp.Size > sqlite.MaxLog || !hasBytes(database.Content, database.Stamp.Size) {
+	file, commits := c.commitsAt(path)
+	if commits == nil {
 		return nil
 	}
-	var text bytes.Buffer
-	if read, _, err := c.readLocal(path, &text); err != nil || read != log.Content {
-		return nil
-	}
-	digest := sqlite.ReadLog(text.Bytes()).Digest(database.Stamp.Size)
+	database := c.Local[file]
+	digest := commits.Digest(database.Stamp.Size)
 	if digest == nil {
 		return nil
 	}
@@ -34,6 +29,20 @@ func (c *Checkout) loggedAt(path string) []byte {
 		return nil
 	}
 	return slices.Concat(database.Content.Sum[:], digest.Sum())
+}
+
+// commitsAt returns the path of a database and its log's commits, or nil as loggedAt does.
+func (c *Checkout) commitsAt(path string) (file string, _ *sqlite.Commits) {
+	file, isLog := strings.CutSuffix(path, sqlite.Log)
+	log, database := c.Local[path], c.Local[file]
+	if !isLog || !hasBytes(log.Content, log.Stamp.Size) || log.Stamp.Size > sqlite.MaxLog || !hasBytes(database.Content, database.Stamp.Size) {
+		return file, nil
+	}
+	var text bytes.Buffer
+	if read, _, err := c.readLocal(path, &text); err != nil || read != log.Content {
+		return file, nil
+	}
+	return file, new(sqlite.ReadLog(text.Bytes()))
 }
 
 func hasBytes(c content, size int64) bool { return c.exists() && c.Mode.IsRegular() && size > 0 }
@@ -110,21 +119,6 @@ func (c *Checkout) spareDatabases() {
 			spare(index)
 		}
 	}
-}
-
-// checkLogs refuses to send the loss of a log whose commits the database's file may lack, as after git clean.
-func (c *Checkout) checkLogs() error {
-	for _, file := range c.databases() {
-		log, sum := file+sqlite.Log, c.remote.at(file).Content.Sum
-		if c.Local[file].Content.Sum != sum || bytes.Equal(c.held(file), sum[:]) || c.holdsWhatItDid(file) {
-			continue
-		}
-		if c.isRenewed(log) || c.Local[log].Stamp.Size == 0 {
-			return fmt.Errorf("%q has been removed or replaced, and had commits that the SQLite database %q lacks; nothing was sent. "+
-				"Copy both from a new checkout, or sync with --overwrite to give those commits up", log, file)
-		}
-	}
-	return nil
 }
 
 // checkpointedThere reports whether a path is the file or the log of a database that holds in the branch what it did, given what was found there.

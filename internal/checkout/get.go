@@ -83,7 +83,7 @@ func (c *Checkout) fill(ctx context.Context) (err error) {
 	}
 	c.Base[""], c.Root = remoteOf(files[""], bare(files[""].Mode, "")), root.File
 	for path := range c.Local {
-		c.Base[path].Staged, c.Base[path].Logged = c.stagedAt(path), c.loggedAt(path)
+		c.describe(c.Base[path], path)
 	}
 	// Directories get their modes last, and from the bottom up, since one may forbid what is left to do in it.
 	for _, path := range slices.Backward(slices.Sorted(maps.Keys(c.Local))) {

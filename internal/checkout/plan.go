@@ -195,7 +195,8 @@ func (p *planner) finish(op filewire.Op, n *node, path string) {
 			n.Version.Size += write.Stored.Size
 		}
 	}
-	n.Content, n.Staged, n.Logged = now.Content, p.stagedAt(path), p.loggedAt(path)
+	n.Content = now.Content
+	p.describe(&n.remote, path)
 	n.pair(now.Stamp)
 	p.steps = append(p.steps, step{op, paths{path: new(n.remote)}})
 }

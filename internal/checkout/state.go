@@ -60,6 +60,7 @@ type remote struct {
 	Linked  bool             `cbor:"5,keyasint,omitempty"`  // it has other names
 	Staged  string           `cbor:"9,keyasint,omitempty"`  // see stagedAt
 	Logged  []byte           `cbor:"10,keyasint,omitempty"` // see loggedAt
+	Outdone []outdonePage    `cbor:"11,keyasint,omitempty"` // see outdoneAt
 	// Twin is the directory's file that stands for it, and Modified that one's time when the two were alike.
 	Twin     identity `cbor:"7,keyasint"`
 	Modified int64    `cbor:"8,keyasint"`
@@ -67,6 +68,11 @@ type remote struct {
 
 func remoteOf(file *filewire.File, c content) *remote {
 	return &remote{Content: c, Version: file.Version(), UID: file.UID, GID: file.GID, Linked: len(file.Links) > 1}
+}
+
+// describe notes what must be known later of the directory's file at a path, which the branch has too, if it is git's or SQLite's.
+func (c *Checkout) describe(r *remote, path string) {
+	r.Staged, r.Logged, r.Outdone = c.stagedAt(path), c.loggedAt(path), c.outdoneAt(path)
 }
 
 // pair makes one of the directory's files stand for r.

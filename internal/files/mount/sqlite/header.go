@@ -7,3 +7,6 @@ const Magic = "SQLite format 3\x00"
 func Paged(size int64) bool {
 	return size > 0 && size%minPage == 0
 }
+
+// IsPageSize reports whether a database's pages can have it.
+func IsPageSize(size int64) bool { return minPage <= size && size <= maxPage && size&(size-1) == 0 }

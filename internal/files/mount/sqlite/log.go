@@ -145,7 +145,7 @@ func PageSizeIn(log []byte) int64 {
 		return 0
 	}
 	size := int64(binary.BigEndian.Uint32(log[8:]))
-	if size < minPage || size > maxPage || size&(size-1) != 0 {
+	if !IsPageSize(size) {
 		return 0
 	}
 	return size
