@@ -171,6 +171,7 @@ func TestSQLiteThroughLandings(t *testing.T) {
 	for _, ways := range []string{
 		"later=idle,commit,passive,truncate,reopen",
 		"later=idle,passive,truncate,reopen mode=wal act=read,read-only,clean",
+		"later=truncate mode=wal first=passive act=write,write-to-log open=no",
 		"later=commit mode=wal synchronous=normal act=write,write-to-log",
 	} {
 		t.Run(ways, func(t *testing.T) {

@@ -3,10 +3,12 @@ package sharedfs
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
 	"github.com/tinedb/tine/internal/files/journal"
+	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -100,6 +102,7 @@ func (m *FS) editBy(n *node, w writer, appending bool, suits func(*draft) bool) 
 func (n *node) noteSteppedOver(d *draft, unborn bool) {
 	switch {
 	case n.writers == 0:
+	case d.begun == 0 && d.bytes == 0 && !unborn && strings.HasSuffix(n.path, sqlite.Log): // a merge has only undone a checkpoint's tidying
 	case d.edit.Append:
 		n.own().voided = errSteppedOver
 	case unborn:
