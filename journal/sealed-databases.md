@@ -90,6 +90,18 @@ With default settings and one row host, in turn with plain PostgreSQL on three q
 None of those 18 checkpoints was refused. Their median was 0.08 s, and the slowest 0.72. From the CLI, on a database that was nearly empty, one that seals took about 40 ms, a later one 21 to 38, and the next login 55 to 70 ms more than usual.
 A whole group against private copies (`scripts/bench-agent`) was not run again.
 
+## What could not be carried
+
+Independent tests (models') then found sessions and dumps that came out otherwise. Where there was a choice, the smaller promise won.
+
+| Problem | Not done | Done |
+|---|---|---|
+| A prepared statement's literals were read again under later settings | Preparing each under the settings of its time. The server reports only the net change of five of them, and none of the rest. | The session stays, if it may have changed one since. Drivers set theirs at the login, before they prepare anything. |
+| A statement whose table was away failed for good | Keeping it in the door until its next use, which means answering for the server within a pipeline, and finding each `EXECUTE` | Each is prepared once more before the session leaves, which stays if that fails. |
+| `RESET ALL` lost `currval`, and `DISCARD SEQUENCES` kept it | A sequence of Tine's, drawn at each return, would show both and also any later draw. But programs that reset all sequences would find it. | The door replaces the two statements. |
+| A dump changed citext's `=` into text's | Comparing `pg_depend`, which has one row however often a view uses an operator | The operators and functions in each stored tree are counted. |
+| A dump changed the order of foreign keys' triggers | Refusing, since nearly every schema with two keys to one table is reordered | The triggers swap names after the load. |
+
 ## What stands in the way
 
 - Shipping is a second or so for each database, which a lost host with hundreds of them multiplies. That was not measured.

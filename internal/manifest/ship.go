@@ -45,6 +45,12 @@ func (s *State) shipped(w consensus.Writer, c *Shipped) Outcome {
 	return Outcome{}
 }
 
+// IsRealLive reports whether a copy of a real database can still be recorded.
+func (s *State) IsRealLive(database branch.ID) bool {
+	_, live := s.real.Get(database)
+	return live
+}
+
 // realAt returns what a real database is on a host, or zero.
 func (n *node) realAt(host branch.HostID) branch.RealID {
 	if host == n.Host {

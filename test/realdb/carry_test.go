@@ -3,6 +3,7 @@ package realdb_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
@@ -144,6 +145,56 @@ func TestASessionThatCannotLeaveIsLeftAlone(t *testing.T) {
 			s.expect(c.use, "7")
 			other.expect(`SELECT pg_advisory_unlock(1); DELETE FROM kept`, "t")
 			require.Equal(t, "1 t", once(t, fork, "test", `SELECT n, to_regclass('t') IS NULL FROM kept`))
+		})
+	}
+}
+
+// A session whose backend stays has been dumped around, which would hide any fault in carrying it.
+func TestASessionMovesOnlyIfItsStateIsExact(t *testing.T) {
+	const literal = `SELECT extract(epoch FROM '2020-01-01 09:00'::timestamptz)::int`
+	for name, c := range map[string]struct {
+		before    []string // "P " prepares p as a driver does, and "|" takes a checkpoint
+		moves     bool
+		use, want string
+	}{
+		"a zone set first":          {[]string{`SET TIME ZONE 'Asia/Tokyo'`, "P " + literal, `SET lock_timeout = 9; SELECT now() AT TIME ZONE 'UTC'`}, true, `EXECUTE p`, "1577836800"},
+		"a zone set later":          {[]string{`SET TIME ZONE 'Asia/Tokyo'`, "P " + literal, `SELECT set_config('time' || 'zone', 'UTC', false)`}, false, `EXECUTE p`, "1577836800"},
+		"a zone set after a move":   {[]string{`SET TIME ZONE 'Asia/Tokyo'`, "P " + literal, "|", `RESET ALL`}, false, `EXECUTE p`, "1577836800"},
+		"a zone that was local":     {[]string{`SET LOCAL TIME ZONE 'Asia/Tokyo'; PREPARE p AS ` + literal}, false, `EXECUTE p`, "1577836800"},
+		"a zone and no literal":     {[]string{`P SELECT 7`, `SET TIME ZONE 'Asia/Tokyo'`}, true, `EXECUTE p`, "7"},
+		"backslashes":               {[]string{`P SELECT length('a\tb')`, `SET standard_conforming_strings = off`}, false, `EXECUTE p`, "4"},
+		"an unreported setting":     {[]string{`SET array_nulls = off`, `P SELECT ('{NULL}'::text[])[1] IS NULL`, `RESET ALL`}, false, `EXECUTE p`, "f"},
+		"the clock":                 {[]string{`PREPARE p AS SELECT 'now'::timestamptz = (SELECT prepare_time FROM pg_prepared_statements)`}, false, `EXECUTE p`, "t"},
+		"an insertion":              {[]string{`P INSERT INTO t VALUES (7)`, `PREPARE "q r" (int) AS DELETE FROM t WHERE n = $1`}, true, `EXECUTE p; EXECUTE "q r" (1); TABLE t`, "7"},
+		"a table that is away":      {[]string{`P INSERT INTO t VALUES (7)`, `DROP TABLE t`}, false, `CREATE TABLE t (n int); EXECUTE p; TABLE t`, "7"},
+		"a PREPARE's that is away":  {[]string{`PREPARE p AS INSERT INTO t VALUES (7)`, `DROP TABLE t`}, false, `CREATE TABLE t (n int); EXECUTE p; TABLE t`, "7"},
+		"a prepared EXECUTE":        {[]string{`PREPARE q AS SELECT 7`, `P EXECUTE q`}, true, `EXECUTE p`, "7"},
+		"an encoding":               {[]string{`SET app.x = 'é'; SET client_encoding = LATIN1`}, true, `SELECT ascii(current_setting('app.x'))`, "233"},
+		"a renamed sequence":        {[]string{`SELECT nextval('a')`, "|", `ALTER SEQUENCE a RENAME TO c; RESET ALL`}, true, `SELECT currval('c'), lastval()`, "1 1"},
+		"a sequence made again":     {[]string{`SELECT nextval('a')`, "|", `DROP SEQUENCE a; CREATE SEQUENCE a`}, true, `SELECT currval('a')`, "55000"},
+		"a dropped last sequence":   {[]string{`SELECT setval('b', 5), nextval('a')`}, true, `DROP SEQUENCE a; SELECT lastval()`, "55000"},
+		"a last sequence set later": {[]string{`SELECT setval('b', 5), nextval('a')`}, true, `SELECT setval('a', 9), setval('b', 8), lastval()`, "9 8 9"},
+		"a last sequence in doubt":  {[]string{`SELECT nextval('b'), nextval('a')`}, true, `SELECT setval('b', 8), lastval()`, "0A000"},
+		"a discard in a function":   {[]string{`CREATE PROCEDURE f() LANGUAGE sql AS 'DISCARD SEQUENCES'; SELECT nextval('a')`}, false, `CALL f(); SELECT lastval()`, "55000"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := withDatabase(t)
+			s := open(t, b, "test")
+			s.must(`CREATE TABLE t (n int); CREATE SEQUENCE a; CREATE SEQUENCE b`)
+			for _, step := range c.before {
+				if text, is := strings.CutPrefix(step, "P "); is {
+					_, err := s.PgConn().Prepare(t.Context(), "p", text, nil)
+					require.NoError(t, err)
+				} else if step == "|" {
+					checkpoint(t, b)
+				} else {
+					s.must(step)
+				}
+			}
+			pid := s.must(`SELECT pg_backend_pid()`)
+			checkpoint(t, b)
+			require.Equal(t, c.moves, s.must(`SELECT pg_backend_pid()`) != pid)
+			s.expect(c.use, c.want)
 		})
 	}
 }

@@ -59,10 +59,12 @@ func TestARealDatabaseGoesWhereItsBranchesDo(t *testing.T) {
 	require.Len(t, spread, 3)
 	require.Equal(t, want, once(t, spread["host3"], "test", inventory))
 
+	s.must(`CREATE TABLE "Odd one".gone (n serial); CREATE SEQUENCE "Odd one".drawn START 5; DROP TABLE "Odd one".gone; SELECT nextval('"Odd one".drawn')`)
 	s.must(`SET search_path = "Odd one"; DELETE FROM t; DROP SCHEMA public CASCADE; PREPARE p AS SELECT count(*) FROM t`)
 	require.Contains(t, c.Tine(t, "host", "drain", "host1"), " 0 left")
 	c.Tine(t, "host", "remove", "host1")
 	s.expect(`EXECUTE p; SELECT to_regnamespace('public') IS NULL`, "0 t")
+	s.expect(`SELECT currval('drawn'), lastval()`, "5 5")
 	require.Equal(t, want, once(t, spread["host1"], "test", inventory))
 
 	for _, name := range []string{"host2", "host3"} { // one of which is not the snapshot's
@@ -116,6 +118,22 @@ func TestOnlyTheOIDsOfLargeObjectsSurviveADump(t *testing.T) {
 	}
 }
 
+func TestADumpKeepsOperatorsAndTheOrderOfTriggers(t *testing.T) {
+	b := withDatabase(t)
+	once(t, b, "test", `CREATE SCHEMA "Odd one"; CREATE EXTENSION citext; CREATE EXTENSION hstore SCHEMA "Odd one"; SET search_path = public, "Odd one";
+		CREATE TABLE users (id int PRIMARY KEY, name citext UNIQUE DEFERRABLE, h hstore, kind varchar CHECK (kind IN ('a', 'b')), CHECK (h IS DISTINCT FROM ''));
+		CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY HASH (id);
+		CREATE TABLE p1 PARTITION OF parts FOR VALUES WITH (MODULUS 2, REMAINDER 1); CREATE TABLE p0 PARTITION OF parts FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+		CREATE TABLE posts (z int REFERENCES users ON DELETE CASCADE, a int REFERENCES users, y int REFERENCES parts ON DELETE CASCADE, b int REFERENCES parts) PARTITION BY LIST (z);
+		CREATE TABLE rest PARTITION OF posts DEFAULT;
+		CREATE TRIGGER "Later" BEFORE UPDATE ON posts FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+		CREATE VIEW same AS SELECT nullif(name, 'ANN') IS NULL AS n, CASE name WHEN 'ANN' THEN true END AS c, (name, name) < ('B', 'B') AS r, name IN ('ANN', 'x') AS i FROM users GROUP BY name, id;
+		INSERT INTO users VALUES (1, 'ann'); INSERT INTO parts VALUES (1); INSERT INTO posts VALUES (1, 1, 1, 1)`)
+	const ask = `TABLE same; BEGIN; DELETE FROM users RETURNING id; ROLLBACK; BEGIN; DELETE FROM parts RETURNING id; ROLLBACK`
+	require.Equal(t, "t t t t 1 1", once(t, b, "test", ask))
+	require.Equal(t, "t t t t 1 1", once(t, forkIn(t, shared, api.ForkRequest{From: b.Name, Host: "host2"}), "test", ask))
+}
+
 func TestADumpThatWouldDifferIsRefused(t *testing.T) {
 	const indexed = `CREATE FUNCTION key(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
 			IF current_setting('tine.database', true) IS NULL THEN %s; END IF; RETURN n; END $$;
@@ -127,11 +145,18 @@ func TestADumpThatWouldDifferIsRefused(t *testing.T) {
 		"a sequence that its role may not read":   `CREATE SEQUENCE s; REVOKE SELECT ON s FROM CURRENT_USER`,
 		"an object that session_user owns":        inside(`SET ROLE NONE; CREATE TABLE public.t ()`),
 		"lose what has been added to it":          `CREATE EXTENSION fuzzystrmatch; CREATE VIEW v AS SELECT; ALTER EXTENSION fuzzystrmatch ADD VIEW v`,
+		"an invalid index":                        `CREATE TABLE t AS VALUES (1), (1)`,
+		"would use another operator": `CREATE EXTENSION citext; CREATE TABLE t (a citext); CREATE SCHEMA other;
+			CREATE FUNCTION same(citext, citext) RETURNS bool LANGUAGE sql IMMUTABLE RETURN true; CREATE OPERATOR other.= (LEFTARG = citext, RIGHTARG = citext, FUNCTION = same);
+			CREATE VIEW v AS SELECT a OPERATOR(other.=) a AS o, a = a AS e, a IS DISTINCT FROM a AS d FROM t`,
 		"rows would differ": `CREATE TABLE log (n int); CREATE FUNCTION logs(n int) RETURNS bool LANGUAGE sql AS 'INSERT INTO public.log VALUES (n) RETURNING true';
 			CREATE TABLE t (n int CHECK (logs(n))); INSERT INTO t VALUES (1)`,
 	} {
 		b := withDatabase(t)
 		once(t, b, "test", contents)
+		if reason == "an invalid index" {
+			open(t, b, "test").expect(`CREATE UNIQUE INDEX CONCURRENTLY ON t (column1)`, "23505")
+		}
 		_, err := shared.Client.Fork(t.Context(), api.ForkRequest{From: b.Name, Host: "host2"})
 		require.ErrorContains(t, err, reason)
 	}

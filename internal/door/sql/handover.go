@@ -26,7 +26,7 @@ import (
 const (
 	// resumeRequest begins a ticket. It is no version of the protocol.
 	resumeRequest = 80877184
-	// partingTimeout is for the relay to close its half, and to take the ticket.
+	// partingTimeout is how long a door that closes waits for a relay to close its half, and to take the ticket.
 	partingTimeout = 10 * time.Second
 	// mostUnread is more than the sockets between a relay and a door hold.
 	mostUnread = 64 << 20
@@ -114,10 +114,11 @@ func (l *login) issueTicket() []byte {
 // part follows it. If it fails, the client loses its connection, as it would to a node that died.
 func (l *login) part(ticket []byte) error {
 	c := l.client
+	_ = c.SetDeadline(time.Time{}) // the relay sees Leaving only once its client has read all that came before
+	defer context.AfterFunc(l.door.ctx, func() { _ = c.SetDeadline(time.Now().Add(partingTimeout)) })()
 	if err := c.Flush(); err != nil {
 		return err
 	}
-	_ = c.SetDeadline(time.Now().Add(partingTimeout))
 	if _, err := c.Write([]byte{handover.Leaving}); err != nil {
 		return err
 	}

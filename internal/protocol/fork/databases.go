@@ -84,16 +84,20 @@ func (d Databases) decide(ctx context.Context, command manifest.Command) (manife
 func (c *Cutter) withCut(ctx context.Context, owner *branch.View, spec *manifest.Fork, fresh bool, record func(*branch.Cut, *manifest.Inherit) error) error {
 	var inherit *manifest.Inherit
 	var views []*branch.View
+	why := forkingHere
 	if owner.Branch != branch.Main && !spec.FirstDatabaseOnly { // main has no others
 		c.manifest.Read(func(s *manifest.State) {
 			inherit, views = &manifest.Inherit{Since: s.NextBranch}, s.Databases(owner.Branch)
+			if hosts, needed := s.ShippingFor(spec, owner.Branch); needed && len(hosts) > 0 {
+				why = forkingElsewhere
+			}
 		})
 	}
 	var databases []branch.ID
 	for _, view := range views {
 		databases = append(databases, view.Branch)
 	}
-	return c.whileSealed(ctx, owner, views, false, func(instant realdb.Instant) error {
+	return c.whileSealed(ctx, owner, views, why, func(instant realdb.Instant) error {
 		for _, id := range ownReal(views) {
 			inherit.Copies = append(inherit.Copies, manifest.RealCopy{Of: id, Copy: cmp.Or(instant.Copies[id], id)})
 		}

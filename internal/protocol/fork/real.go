@@ -59,8 +59,17 @@ func (c *Cutter) tenancy(owner *branch.View, ids []branch.RealID) realdb.Tenancy
 	}}
 }
 
+// A purpose is why databases are sealed.
+type purpose uint8
+
+const (
+	forkingHere purpose = iota
+	forkingElsewhere
+	moving
+)
+
 // whileSealed calls fork once those of a branch's databases that are real and its own can change no more, or have copies.
-func (c *Cutter) whileSealed(ctx context.Context, owner *branch.View, databases []*branch.View, moving bool, fork func(realdb.Instant) error) error {
+func (c *Cutter) whileSealed(ctx context.Context, owner *branch.View, databases []*branch.View, why purpose, fork func(realdb.Instant) error) error {
 	own := ownReal(databases)
 	if own == nil {
 		return fork(realdb.Sealed)
@@ -71,12 +80,12 @@ func (c *Cutter) whileSealed(ctx context.Context, owner *branch.View, databases 
 	}
 	// One that has lost its unlogged rows stands no more for an earlier fork's instant, and a copy does for this one's.
 	emptied, err := server.Emptied(ctx, own)
-	if i := slices.IndexFunc(databases, func(v *branch.View) bool { return slices.Contains(emptied, v.Database.Real) }); err == nil && i >= 0 && !moving {
+	if i := slices.IndexFunc(databases, func(v *branch.View) bool { return slices.Contains(emptied, v.Database.Real) }); err == nil && i >= 0 && why != moving {
 		return cmp.Or[error](Databases{c}.Claim(ctx, owner, databases[i]), branch.ErrBusy)
 	}
 	if err == nil {
 		tenancy := c.tenancy(owner, own)
-		tenancy.Moving = moving
+		tenancy.Moving, tenancy.ToShip = why == moving, why != forkingHere
 		err = server.Seal(ctx, tenancy, c.shipment(&branch.Database{}), fork)
 	}
 	if errors.Is(err, realdb.ErrMissing) {

@@ -2,6 +2,7 @@ package fork
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/mishap"
+	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
 	"github.com/tinedb/tine/internal/rows/realdb"
@@ -23,7 +25,11 @@ const (
 	spreadWait = 4 * time.Second
 	// spreadAgain is how soon that is tried again for the same parent.
 	spreadAgain = time.Minute
+	// claimedPoll is how often a copy checks that it is still wanted.
+	claimedPoll = time.Second
 )
+
+var errClaimed = branch.ErrBusy.Withf("a real database was claimed or dropped while it was being copied; try again")
 
 // spreading is one attempt to give a parent's real databases to other hosts.
 type spreading struct{ over context.Context }
@@ -65,7 +71,7 @@ func (c *Cutter) shipFor(ctx context.Context, spec *manifest.Fork, parent *branc
 
 // Send seals a branch's real databases, and gives them to the host to which it is being relocated. Its sessions follow, unless they listen or hold locks.
 func (c *Cutter) Send(ctx context.Context, owner *branch.View, databases []*branch.View, to branch.HostID) error {
-	if err := c.whileSealed(ctx, owner, databases, true, func(realdb.Instant) error { return nil }); err != nil {
+	if err := c.whileSealed(ctx, owner, databases, moving, func(realdb.Instant) error { return nil }); err != nil {
 		return err
 	}
 	return c.ship(ctx, owner, databases, to)
@@ -88,6 +94,9 @@ func (c *Cutter) ship(ctx context.Context, owner *branch.View, sealed []*branch.
 				return result.Err
 			}
 		case <-ctx.Done():
+			if !database.Database.Shared {
+				return branch.ErrUnavailable.Withf("the real database %q is still being copied to another host, which starts over if it is used; try again, or take a snapshot and fork that", database.Database.Name)
+			}
 			return branch.ErrUnavailable.Withf("the real database %q is still being copied to another host; try again", database.Database.Name)
 		}
 	}
@@ -101,8 +110,15 @@ func (c *Cutter) shipment(of *branch.Database) realdb.Shipment {
 func (c *Cutter) shipOne(ctx context.Context, database *branch.View, to branch.HostID) error {
 	c.ships <- struct{}{}
 	defer func() { <-c.ships }()
-	ctx, cancel := context.WithTimeout(ctx, realdb.LongestShipment)
+	bounded, cancel := context.WithTimeout(ctx, realdb.LongestShipment)
 	defer cancel()
+	ctx, abandon := context.WithCancelCause(bounded)
+	go func() { // nobody can have a copy of one that has been claimed or dropped
+		for live := true; live && retry.Sleep(ctx, claimedPoll); {
+			c.manifest.Read(func(s *manifest.State) { live = s.IsRealLive(database.Branch) })
+		}
+		abandon(errClaimed)
+	}()
 	record := manifest.Shipped{Database: database.Branch, Host: to}
 	c.manifest.Read(func(s *manifest.State) { record.Copy = s.ShippedAlready(database, to) })
 	if !record.Copy.IsSet() {
@@ -114,11 +130,13 @@ func (c *Cutter) shipOne(ctx context.Context, database *branch.View, to branch.H
 		if err == nil {
 			record.Copy, err = source.Ship(ctx, target, c.shipment(database.Database))
 		}
-		if err != nil {
+		if errors.Is(context.Cause(ctx), errClaimed) {
+			return errClaimed
+		} else if err != nil {
 			return err
 		}
 	}
 	fault.Point("real.shipped")
-	_, err := c.manifest.Do(ctx, manifest.Command{Shipped: &record})
+	_, err := c.manifest.Do(bounded, manifest.Command{Shipped: &record})
 	return err
 }

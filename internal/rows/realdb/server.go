@@ -142,8 +142,11 @@ func (s *Server) inside(ctx context.Context, database, script string) error {
 	return err
 }
 
+// UnreportedSettings matches the names of those by which the server reads literals, and whose changes it does not report.
+const UnreportedSettings = `array_nulls|backslash_quote|lc_monetary|timezone_abbreviations|transform_null_equals|xml\s*option`
+
 func (s *Server) raiseWalls(ctx context.Context, at *site, database string) error {
-	return s.inside(ctx, database, render("walls.sql", map[string]string{"Role": at.Role, "Listed": strings.Join(policy.Listed(), ",")})+render("carry.sql", at))
+	return s.inside(ctx, database, render("walls.sql", map[string]string{"Role": at.Role, "Listed": strings.Join(policy.Listed(), ",")})+render("carry.sql", map[string]string{"Role": at.Role, "Unreported": UnreportedSettings}))
 }
 
 // List returns the databases that the server has, whether or not a branch has them.

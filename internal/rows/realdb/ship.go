@@ -2,12 +2,13 @@ package realdb
 
 // A database's files mean nothing on another server, whose transactions have other numbers. So a sealed one is shipped as pg_dump's script.
 // That holds the branch's own code, and is therefore run as a session's would be: behind the walls, and within the limits on memory and size.
-// What a script is known not to give back exactly is refused. So is a copy whose columns or rows then differ, as that code can make them.
+// What a script is known not to give back exactly is refused. So is a copy whose columns, bindings, order of triggers or rows then differ.
 
 import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -52,6 +53,9 @@ type cargo struct {
 	HasPublic  bool
 	Columns    string   // a digest of their names, in order
 	Extensions []string // each with its version, and the number of its members
+	Bindings   string   // a digest of the operators and functions, other than PostgreSQL's, that each definition uses
+	Triggers   []string // in the order in which each table fires them
+	Path       string   // the schemas that have an operator =
 }
 
 // Ship returns the id of a sealed copy on another server, once that is durable.
@@ -94,8 +98,12 @@ func (s *Server) ship(ctx context.Context, source string, to *Server, sh Shipmen
 		}
 		return writer.Close()
 	})
-	both.Go(func() error { return to.load(bothCtx, target, bufio.NewReader(reader), from.Role, load.HasPublic, sh) })
+	both.Go(func() error { return to.load(bothCtx, target, bufio.NewReader(reader), from.Role, load, sh) })
 	if err = both.Wait(); err == nil {
+		triggers, _ := json.Marshal(append([]string{}, load.Triggers...))
+		err = to.inside(ctx, target, render("after load", string(triggers)))
+	}
+	if err == nil {
 		err = to.check(ctx, target, sh.TempBytes, load, sent, arrived)
 	}
 	if err != nil {
@@ -142,6 +150,10 @@ func (s *Server) check(ctx context.Context, database string, tempBytes int64, lo
 		return misfit("an extension would have another version, or lose what has been added to it")
 	case has.Columns != load.Columns:
 		return misfit("a table's columns would be in another order, as when its parent has gained one")
+	case has.Bindings != load.Bindings:
+		return misfit("a definition would use another operator or function than it does")
+	case !slices.Equal(has.Triggers, load.Triggers):
+		return misfit("a table's triggers would fire in another order")
 	case arrived.sum != sent.sum:
 		return misfit("its rows would differ, as when a constraint's function writes")
 	}
@@ -186,13 +198,13 @@ func (s *Server) describe(ctx context.Context, database string) (from site, c ca
 	}
 	from.Role = at.Role
 	if err == nil {
-		err = conn.QueryRow(ctx, render("cargo", at)).Scan(&c.Obstacle, &c.Roles, &c.HasPublic, &c.Columns, &c.Extensions)
+		err = conn.QueryRow(ctx, render("cargo", at)).Scan(&c.Obstacle, &c.Roles, &c.HasPublic, &c.Columns, &c.Extensions, &c.Bindings, &c.Triggers, &c.Path)
 	}
 	return from, c, err
 }
 
 // load runs a script in which the branch's role has another name.
-func (s *Server) load(ctx context.Context, database string, script *bufio.Reader, role string, hasPublic bool, sh Shipment) (err error) {
+func (s *Server) load(ctx context.Context, database string, script *bufio.Reader, role string, c cargo, sh Shipment) (err error) {
 	at, err := s.locate(ctx)
 	if err != nil {
 		return err
@@ -210,11 +222,11 @@ func (s *Server) load(ctx context.Context, database string, script *bufio.Reader
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go func() { stop(s.weigh(ctx, database, conn.PID(), sh)) }()
-	if !hasPublic {
+	if !c.HasPublic {
 		err = conn.Exec(ctx, `DROP SCHEMA public`).Close()
 	}
 	if err == nil {
-		err = runScript(ctx, conn, script, strings.NewReplacer(role, at.Role))
+		err = runScript(ctx, conn, script, strings.NewReplacer(role, at.Role), c.Path)
 	}
 	if err == nil {
 		err = conn.Exec(ctx, `ANALYZE`).Close()
@@ -239,7 +251,8 @@ func (s *Server) weigh(ctx context.Context, database string, pid uint32, sh Ship
 }
 
 // runScript does psql's part. A line of a string that looks like the start of rows cuts that string short, and so fails.
-func runScript(ctx context.Context, conn *pgconn.PgConn, script *bufio.Reader, rename *strings.Replacer) error {
+// JOIN USING, IS DISTINCT FROM, NULLIF and CASE cannot name their operator's schema, so the script runs with a path on which they find it.
+func runScript(ctx context.Context, conn *pgconn.PgConn, script *bufio.Reader, rename *strings.Replacer, path string) error {
 	var text []byte
 	var restricted string
 	for heading, start := true, 0; ; start = len(text) {
@@ -258,6 +271,8 @@ func runScript(ctx context.Context, conn *pgconn.PgConn, script *bufio.Reader, r
 			return err
 		case heading && strings.HasPrefix(line, `\restrict `):
 			text, restricted = text[:start], `\un`+line[1:]
+		case heading && path != "" && strings.HasPrefix(line, "SELECT pg_catalog.set_config('search_path', '', "):
+			text = append(text[:start], "SET search_path = "+path+";\n"...)
 		case line == restricted, heading && strings.HasPrefix(line, "SET transaction_timeout "): // which an older server lacks
 			text = text[:start]
 		case strings.HasPrefix(line, copyStart) && strings.HasSuffix(line, copyEnd):

@@ -78,6 +78,7 @@ type Tenancy struct {
 	Owner     branch.ID // a handle
 	Databases []branch.RealID
 	Moving    bool // to another server, where no session can be back within the turn
+	ToShip    bool // so a dump beside its sessions is no way out: only a sealed database goes to another server
 	// Doors gives an errand to all. One that does not answer reports nothing, and the server shows whether it has a session.
 	Doors func(context.Context, Errand) Report
 }
@@ -118,7 +119,7 @@ func (s *Server) vacate(ctx context.Context, t Tenancy, must bool, fn func(*turn
 			defer u.end(ctx)
 			obstacle, err = u.clear(ctx, must)
 			ready := obstacle == "" || !must
-			if err == nil && !ready && u.errand.Step == Hold && !t.Moving && tried == "" && time.Since(began) > dumpAfter {
+			if err == nil && !ready && u.errand.Step == Hold && !t.ToShip && tried == "" && time.Since(began) > dumpAfter {
 				_, ready, err = u.holdAll(ctx, Freeze)
 			}
 			if err != nil || !ready {

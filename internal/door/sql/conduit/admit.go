@@ -134,6 +134,10 @@ func (a *admission) judge(st sqltext.Statement, head []string, alone bool) strin
 		return done(tagOf(parsed))
 	case head[0] == "set":
 		return a.set(st.Text)
+	case head[0] == "reset" && head[1] == "all" && head[2] == "" && a.carried: // see tine.drawn in carry.sql
+		return "CALL pg_catalog.tine_reset_all()"
+	case head[0] == "discard" && head[1] == "sequences" && head[2] == "":
+		return "CALL pg_catalog.tine_discard_sequences()"
 	case head[0] == "grant" || head[0] == "revoke":
 		return a.grant(st.Text, strings.ToUpper(head[0]))
 	case (head[0] == "do" || head[0] == "create" && (head[object] == "function" || head[object] == "procedure")) && a.quotesCatalog(st.Text):
@@ -164,9 +168,12 @@ func (a *admission) extension(text string) string {
 	return syntax.Deparse(parsed)
 }
 
+// outline parses a statement in any encoding. Its names and strings are right only if they are ASCII.
+func outline(text string) *pg.Node { return syntax.Parse(strings.ToValidUTF8(text, "\uFFFD")) }
+
 // grant has nothing to do for a database, to which no other role can connect.
 func (a *admission) grant(text, tag string) string {
-	parsed := syntax.Parse(text)
+	parsed := outline(text)
 	switch grant := parsed.GetGrantStmt(); {
 	case grant == nil:
 		panic(outside(syntax.UnsupportedCommand(parsed, tag)))
@@ -179,7 +186,7 @@ func (a *admission) grant(text, tag string) string {
 // set holds a setting to what any branch may have.
 func (a *admission) set(text string) string {
 	const held = "SET tine.held = ''" // which takes no snapshot
-	parsed := syntax.Parse(text)
+	parsed := outline(text)
 	set := parsed.GetVariableSetStmt()
 	if set.GetKind() != pg.VariableSetKind_VAR_SET_VALUE {
 		return ""

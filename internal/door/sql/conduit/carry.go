@@ -5,15 +5,16 @@ package conduit
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/door/sql/session"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
-	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 const (
@@ -21,6 +22,10 @@ const (
 	maxCarried, maxCustom = 4 << 20, 1000
 	// ownStatement names the door's, which must leave the client's unnamed one alone.
 	ownStatement = "tine carry"
+	// trialStatement names a second preparation of one of the client's.
+	trialStatement = "tine trial"
+	// firstUserOID is the least that a dump changes.
+	firstUserOID, textOID = 16384, 25
 	// impatient keeps what follows in its transaction from waiting for a session that may be waiting for this one's client.
 	impatient = `SELECT pg_catalog.tine_set_config('lock_timeout', $1, true)`
 )
@@ -30,22 +35,32 @@ type obstacle string
 
 func (o obstacle) Error() string { return string(o) }
 
+// errLocked is the obstacle that passes by itself.
+const errLocked = obstacle("a prepared statement or a sequence that another session's lock keeps from being read")
+
 // traces are what the door has seen of a session's state that the server cannot list.
 type traces struct {
 	custom  map[string]bool
 	pinned  bool // it has a seed, or a setting whose name is unknown
 	unnamed prepared
+	reading reading
 }
 
-var setConfig = lazy.Compile(`(?i)\bset_config\b`)
+var (
+	setConfig         = lazy.Compile(`(?i)\bset_config\b`)
+	discardsSequences = lazy.Compile(`(?i)\bdiscard\s+sequences\b`)
+)
 
 // note takes a statement or a function's body, with what sqltext has found in it.
 func (t *traces) note(code string, effect sqltext.Effect, custom []string) {
+	if effect&sqltext.SetsLocal != 0 {
+		t.noteReading(code)
+	}
 	for _, name := range custom {
 		if t.custom == nil {
 			t.custom = map[string]bool{}
 		}
-		if len(t.custom) >= maxCustom || len(name) > maxCustom {
+		if len(t.custom) >= maxCustom || len(name) > maxCustom || strings.ContainsFunc(name, func(r rune) bool { return r > unicode.MaxASCII }) { // its encoding may change
 			t.pinned = true
 		} else if !t.custom[name] {
 			t.custom[strings.Clone(name)] = true
@@ -68,7 +83,7 @@ type prepared struct {
 
 // baggage is all that a session takes along.
 type baggage struct {
-	state      string // for tine_resume
+	state      string // for tine_resume, in hexadecimal, which every encoding reads alike
 	locks      string
 	tied       bool // it listens or holds advisory locks, and so no other session may run while it is away
 	statements []prepared
@@ -76,9 +91,11 @@ type baggage struct {
 
 // pack reads a session's state, and changes none of it. It returns an obstacle, or a reason to end the session.
 func (s *Session) pack(st *stay) (*baggage, error) {
+	s.catchUpReading()
 	x := s.exchangeWith(st)
 	x.query(`SELECT pg_catalog.tine_code()`).sync()
-	x.query(`SELECT name, statement, parameter_types::pg_catalog.oid[], from_sql, parameter_types FROM pg_catalog.pg_prepared_statements`).sync()
+	x.query(`SELECT name, statement, parameter_types::pg_catalog.oid[], from_sql, parameter_types FROM pg_catalog.pg_prepared_statements
+		ORDER BY from_sql DESC`).sync() // a driver may have prepared an EXECUTE
 	lists, err := x.succeed()
 	if err != nil {
 		return nil, err
@@ -87,6 +104,9 @@ func (s *Session) pack(st *stay) (*baggage, error) {
 	for _, body := range lists[0].rows {
 		effect, custom := sqltext.Code(body[0])
 		seen.note(body[0], effect, custom)
+		if discardsSequences.MatchString(body[0]) {
+			return nil, obstacle("a function that runs DISCARD SEQUENCES")
+		}
 	}
 	if seen.pinned {
 		return nil, obstacle("perhaps a seed for random(), or a setting whose name is computed")
@@ -104,31 +124,57 @@ func (s *Session) pack(st *stay) (*baggage, error) {
 	if b.statements, err = s.listPrepared(lists[1].rows); err != nil {
 		return nil, err
 	}
-	for _, p := range b.statements {
-		x.query(impatient, "50").describe(p.name).sync()
-	}
-	if answers, err = x.finish(); err != nil {
+	state, _ := hex.DecodeString(b.state)
+	unknown := s.traces.reading.unknown || seen.reading.unknown || seen.reading.changed || unreported.MatchString(string(state))
+	if err := s.traces.reading.check(b.statements, unknown); err != nil {
 		return nil, err
 	}
-	for i, a := range answers {
-		if code := sqlstate.Of(a.failure); code == sqlstate.LockNotAvailable || code == sqlstate.Canceled {
-			return nil, obstacle("a prepared statement whose table another has locked")
+	return b, x.try(b.statements)
+}
+
+// try notes each statement's columns. One with a name that could not be prepared just now may yet work again, and so is an obstacle.
+func (x *exchange) try(statements []prepared) error {
+	if last := len(statements) - 1; last >= 0 && statements[last].name == "" { // it is what ran last, and may well have failed
+		answers, err := x.query(impatient, "50").describe("").sync().finish()
+		if err != nil {
+			return err
+		} else if isLocked(answers[0].failure) {
+			return errLocked
 		}
-		b.statements[i].result = a.result
+		statements[last].result, statements = strings.Join(answers[0].results, ""), statements[:last]
 	}
-	return b, nil
+	if len(statements) == 0 {
+		return nil
+	}
+	x.query(impatient, "50")
+	for _, p := range statements {
+		x.describe(p.name)
+	}
+	answers, err := x.sync().succeed()
+	if err != nil {
+		return err
+	}
+	x.query(impatient, "50")
+	for i, result := range answers[0].results {
+		p := &statements[i]
+		p.result = result
+		if result != noRows { // to describe it was to read it again
+			continue
+		} else if !p.bySQL {
+			x.parse(trialStatement, p.text, p.types)
+			continue
+		}
+		name := sqltext.Split(nil, p.text, x.backslashes.Load())[0].NameSpan
+		x.close(trialStatement).query(p.text[:name[0]] + `"` + trialStatement + `"` + p.text[name[1]:])
+	}
+	_, err = x.sync().close(trialStatement).close(ownStatement).sync().succeed()
+	return err
 }
 
 // listPrepared adds the unnamed statement to the rows of pg_prepared_statements.
 func (s *Session) listPrepared(rows [][]string) (statements []prepared, _ error) {
 	for _, row := range rows {
-		p := prepared{name: row[0], text: row[1], bySQL: row[3] == "t", typeNames: row[4]}
-		oids := strings.FieldsFunc(row[2], func(r rune) bool { return r < '0' || r > '9' })
-		p.types = binary.BigEndian.AppendUint16(nil, uint16(len(oids)))
-		for _, oid := range oids {
-			number, _ := strconv.ParseUint(oid, 10, 32)
-			p.types = binary.BigEndian.AppendUint32(p.types, uint32(number))
-		}
+		p := prepared{name: row[0], text: row[1], types: parseTypes(row[2]), bySQL: row[3] == "t", typeNames: row[4]}
 		if p.bySQL { // the server has kept all the statements of that text
 			own := slices.DeleteFunc(sqltext.Split(nil, p.text, s.backslashes.Load()), func(st sqltext.Statement) bool { return st.Kind != sqltext.Prepare || st.Name != p.name })
 			if len(own) != 1 {
@@ -136,7 +182,7 @@ func (s *Session) listPrepared(rows [][]string) (statements []prepared, _ error)
 			}
 			p.text = own[0].Text
 		}
-		if p.name != ownStatement {
+		if p.name != ownStatement && p.name != trialStatement {
 			statements = append(statements, p)
 		}
 	}
@@ -144,6 +190,28 @@ func (s *Session) listPrepared(rows [][]string) (statements []prepared, _ error)
 		statements = append(statements, s.traces.unnamed)
 	}
 	return statements, nil
+}
+
+// parseTypes takes the text of an array of OIDs.
+func parseTypes(array string) []byte {
+	oids := strings.FieldsFunc(array[strings.LastIndex(array, "=")+1:], func(r rune) bool { return r < '0' || r > '9' })
+	types := binary.BigEndian.AppendUint16(nil, uint16(len(oids)))
+	for _, oid := range oids {
+		number, _ := strconv.ParseUint(oid, 10, 32)
+		types = binary.BigEndian.AppendUint32(types, uint32(number))
+	}
+	return types
+}
+
+// builtInTypes puts text in the place of each type of the database's own.
+func builtInTypes(types []byte) []byte {
+	types = slices.Clone(types)
+	for at := 2; at+4 <= len(types); at += 4 {
+		if binary.BigEndian.Uint32(types[at:]) >= firstUserOID {
+			binary.BigEndian.PutUint32(types[at:], textOID)
+		}
+	}
+	return types
 }
 
 // freeLocks completes the baggage of a session that is about to leave.
@@ -158,8 +226,20 @@ func (s *Session) freeLocks(st *stay, b *baggage) error {
 // unpack gives a session's state to a new backend. A statement that would not give the columns that its client knows is made to fail.
 func (s *Session) unpack(st *stay, b *baggage) error {
 	x := s.exchangeWith(st)
+	s.carried = true
 	if _, err := x.query(`SELECT pg_catalog.tine_resume($1, $2)`, b.state, b.locks).sync().succeed(); err != nil {
 		return err
+	}
+	for i, p := range b.statements {
+		if p.bySQL || p.name == "" || slices.Equal(p.types, builtInTypes(p.types)) {
+			continue
+		}
+		found, err := x.query(`SELECT $1::pg_catalog.regtype[]::pg_catalog.oid[]`, p.typeNames).sync().finish()
+		if err != nil {
+			return err
+		} else if found[0].failure == nil {
+			b.statements[i].types = parseTypes(found[0].rows[0][0])
+		}
 	}
 	for _, p := range b.statements {
 		x.query(impatient, "1s")
@@ -179,8 +259,8 @@ func (s *Session) unpack(st *stay, b *baggage) error {
 		typeNames[row[0]] = row[1]
 	}
 	for i, p := range b.statements {
-		if p.result == "" || answers[i].result != p.result || typeNames[p.name] != p.typeNames {
-			x.parse(p.name, failing(session.ErrResultChanged), p.types).sync()
+		if p.result == "" || !slices.Equal(answers[i].results, []string{p.result}) || typeNames[p.name] != p.typeNames {
+			x.parse(p.name, failing(session.ErrResultChanged), builtInTypes(p.types)).sync()
 		}
 	}
 	_, err = x.succeed()

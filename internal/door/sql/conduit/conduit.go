@@ -75,12 +75,14 @@ type Session struct {
 	holds    atomic.Int64 // how many forks have asked it to begin no transaction
 	frozen   atomic.Int64 // the last of those that asked it to begin no statement
 
-	asked  atomic.Bool // to go to another door
-	stayed clock.Mark  // when it last could not
+	asked atomic.Bool // to go to another door
+	tried clock.Mark  // when it last could not
+	stays atomic.Bool // and that was not for a passing reason
 
 	turn       sync.Mutex // see leave.go; it guards these
 	passed     int64      // the holds that are over
 	midway     bool       // the server has had part of what comes before a Sync
+	carried    bool       // its backend has been given another's state
 	ready      *readiness
 	traces     traces
 	statements map[string]*chores // those that have any
@@ -88,6 +90,7 @@ type Session struct {
 	owed        atomic.Int64 // ReadyForQuery messages
 	status      atomic.Int32 // in the last of them
 	backslashes atomic.Bool  // standard_conforming_strings is off
+	restated    atomic.Bool  // the server has reported a change of how it reads literals
 	stirred     atomic.Bool  // a message has passed since the session was last watched
 	leaving     atomic.Bool  // the client has sent Terminate, so the server will hang up
 	notified    atomic.Bool  // it has listened, and so can stall while it is at rest

@@ -116,6 +116,9 @@ func (d *down) pass() error {
 		if d.Database.View.ReadOnly && string(body) == "default_transaction_read_only\x00off\x00" {
 			return errSnapshot
 		}
+		if isReported.MatchString(string(body)) {
+			d.restated.Store(true)
+		}
 		if value, is := bytes.CutPrefix(body, []byte("standard_conforming_strings\x00")); is {
 			d.backslashes.Store(string(value) == "off\x00")
 		}

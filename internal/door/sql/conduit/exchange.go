@@ -11,6 +11,7 @@ import (
 
 	"github.com/tinedb/tine/internal/door/sql/session"
 	"github.com/tinedb/tine/internal/door/sql/wire"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // An exchange is the door's own talk with a backend, while neither way is passing messages. The client gets only its notifications.
@@ -24,7 +25,7 @@ type exchange struct {
 // An answer is what came before one ReadyForQuery.
 type answer struct {
 	rows    [][]string
-	result  string // the columns of a statement that was described
+	results []string // the columns of each statement that was described
 	failure error
 }
 
@@ -32,8 +33,16 @@ func (s *Session) exchangeWith(st *stay) *exchange {
 	return &exchange{Session: s, server: st.server, room: maxCarried}
 }
 
-func (x *exchange) parse(name, text string, types []byte) *exchange {
+// noRows is the result of a statement that returns none.
+const noRows = "none"
+
+func (x *exchange) close(name string) *exchange {
 	x.server.Send(&pgproto3.Close{ObjectType: 'S', Name: name})
+	return x
+}
+
+func (x *exchange) parse(name, text string, types []byte) *exchange {
+	x.close(name)
 	x.server.Begin('P').String(name).String(text).Bytes(types).End()
 	return x
 }
@@ -46,8 +55,7 @@ func (x *exchange) query(text string, arguments ...string) *exchange {
 	x.parse(ownStatement, text, []byte{0, 0})
 	x.server.Send(bind)
 	x.server.Send(&pgproto3.Execute{})
-	x.server.Send(&pgproto3.Close{ObjectType: 'S', Name: ownStatement})
-	return x
+	return x.close(ownStatement)
 }
 
 func (x *exchange) describe(name string) *exchange {
@@ -65,11 +73,18 @@ func (x *exchange) sync() *exchange {
 func (x *exchange) succeed() ([]answer, error) {
 	answers, err := x.finish()
 	for _, a := range answers {
-		if err == nil && a.failure != nil {
+		if err == nil && isLocked(a.failure) {
+			err = errLocked
+		} else if err == nil && a.failure != nil {
 			err = obstacle(fmt.Sprintf("state that cannot be moved (%v)", a.failure))
 		}
 	}
 	return answers, err
+}
+
+func isLocked(failure error) bool {
+	code := sqlstate.Of(failure)
+	return code == sqlstate.LockNotAvailable || code == sqlstate.Canceled
 }
 
 // finish sends what is queued, and returns an answer for each sync.
@@ -116,9 +131,9 @@ func (x *exchange) read(a *answer) error {
 		case 'D':
 			a.rows = append(a.rows, wire.Row(body))
 		case 'n':
-			a.result = "none"
+			a.results = append(a.results, noRows)
 		case 'T':
-			a.result = columns(body)
+			a.results = append(a.results, columns(body))
 		case 'E':
 			said := &pgproto3.ErrorResponse{}
 			if said.Decode(body) != nil {

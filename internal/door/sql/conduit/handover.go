@@ -36,26 +36,28 @@ type packedStatement struct {
 // AskToLeave is as for a session.Session.
 func (s *Session) AskToLeave(leave bool) bool {
 	s.asked.Store(leave)
-	return s.stayed.Get() == 0
+	return !s.stays.Load()
 }
 
 // handOverIfAsked needs the turn, and a quiet session. It returns session.ErrHandedOver once the client has had all that the server sent.
 func (s *Session) handOverIfAsked() error {
-	if !s.asked.Load() || s.stayed.Get() != 0 && s.stayed.Age() < askAgain {
+	if !s.asked.Load() || s.tried.Get() != 0 && s.tried.Age() < askAgain {
 		return nil
 	}
+	s.tried.Start()
 	for name, c := range s.statements {
 		if name != "" && (c.database != nil || c.roles != nil) {
-			s.stayed.Start()
+			s.stays.Store(true)
 			return nil
 		}
 	}
 	st := s.current.Load()
-	if err := s.leaveIfLoose(st); err != nil {
+	locked, err := s.leaveIfLoose(st)
+	if err != nil {
 		return err
 	}
 	if away := st.left.Load(); away == nil || away.tied {
-		s.stayed.Start()
+		s.stays.Store(!locked)
 		return nil
 	}
 	select {
@@ -103,6 +105,8 @@ func (s *Session) resume(st *stay, l *Luggage) error {
 		b.statements = append(b.statements, p)
 		if p.name == "" {
 			s.traces.unnamed = p
+		} else {
+			s.traces.reading.noteParse(p.text)
 		}
 		if packed.Lists {
 			s.statements[p.name] = &chores{lists: true}

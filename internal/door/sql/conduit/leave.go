@@ -162,21 +162,22 @@ func (s *Session) makeRoom() error {
 		return nil
 	}
 	defer s.turn.Unlock()
-	return s.leaveIfLoose(s.current.Load())
+	_, err := s.leaveIfLoose(s.current.Load())
+	return err
 }
 
-// leaveIfLoose needs the turn, and a quiet session.
-func (s *Session) leaveIfLoose(st *stay) error {
+// leaveIfLoose needs the turn, and a quiet session. It reports whether it was another's lock that kept the session.
+func (s *Session) leaveIfLoose(st *stay) (locked bool, _ error) {
 	if st.left.Load() != nil {
-		return nil
+		return false, nil
 	}
 	away, err := s.prepareToLeave(st)
 	if err == nil && !away.tied {
-		return s.leave(st, away)
-	} else if _, stays := errors.AsType[obstacle](err); stays {
-		return nil
+		return false, s.leave(st, away)
+	} else if o, stays := errors.AsType[obstacle](err); stays {
+		return o == errLocked, nil
 	}
-	return err
+	return false, err
 }
 
 func (s *Session) prepareToLeave(st *stay) (away absence, err error) {

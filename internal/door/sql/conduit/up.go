@@ -61,6 +61,7 @@ func (u *up) step(kind byte, size int) (err error) {
 	if u.Database.IsGone() {
 		return errGone
 	}
+	u.catchUpReading()
 	u.stirred.Store(true)
 	u.leaving.Store(kind == 'X')
 	if u.sent.Get() == 0 {
@@ -160,6 +161,8 @@ func (u *up) passText(size int) error {
 		if len(text) < maxCarried/4 { // a longer one is not bound twice
 			u.traces.unnamed = prepared{text: text, types: slices.Clone(fields.Rest)}
 		}
+	} else {
+		u.traces.reading.noteParse(text)
 	}
 	u.server.Begin('P').String(name).String(text).Bytes(fields.Rest).End()
 	return nil

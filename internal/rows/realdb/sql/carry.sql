@@ -13,61 +13,95 @@ BEGIN
     CREATE OR REPLACE FUNCTION pg_catalog.set_config(text, text, bool) RETURNS text LANGUAGE sql RETURN tine_set_config(tine_noted($1),
         CASE WHEN lower($1 COLLATE "C") = 'role' AND $2 COLLATE "C" IN ('none', current_setting('tine.login', true)) THEN '{{.Role}}' ELSE $2 END, $3);
 
-    -- The bodies that may set a custom setting, or the seed.
+    -- The bodies that may set a custom setting, the seed or how literals are read, or forget what has been drawn.
     CREATE FUNCTION pg_catalog.tine_code() RETURNS SETOF text LANGUAGE sql STABLE BEGIN ATOMIC
         SELECT prosrc FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'pg_catalog'::regnamespace
-            AND prosrc ~* $$\mset\s+((session|local)\s+)?"?(\w+"?\s*\.|\w*[%']|seed)|setseed$$;
+            AND prosrc ~* $$\mset\s+((session|local)\s+)?"?(\w+"?\s*\.|\w*[%']|seed|time\s*zone|datestyle|intervalstyle|standard_conforming)|setseed|discard\s+sequences|{{.Unreported}}$$;
     END;
 
-    -- Nothing gives a process a currval without changing the sequence. So these fall back on what its predecessors drew.
+    -- Nothing gives a process a currval without changing the sequence. So these fall back on what its predecessors drew, which is in the setting
+    -- tine.drawn: a value for each sequence's OID, and under 'last' those of which one was drawn last. PostgreSQL tells only that one's value.
     ALTER FUNCTION pg_catalog.currval RENAME TO tine_currval;
     ALTER FUNCTION pg_catalog.lastval RENAME TO tine_lastval;
-    CREATE FUNCTION pg_catalog.tine_key(regclass) RETURNS text LANGUAGE sql STABLE RETURN (SELECT concat(oid, ' ', relname) FROM pg_class WHERE oid = $1); -- another server has other OIDs
-    CREATE FUNCTION pg_catalog.tine_drew(text) RETURNS int8 LANGUAGE sql STABLE RETURN (nullif(current_setting('tine.drawn', true), '')::jsonb ->> $1)::int8;
-    CREATE FUNCTION pg_catalog.currval(regclass) RETURNS int8 LANGUAGE plpgsql STRICT AS $$
+    CREATE FUNCTION pg_catalog.tine_drew() RETURNS jsonb LANGUAGE sql STABLE RETURN nullif(current_setting('tine.drawn', true), '')::jsonb;
+    CREATE FUNCTION pg_catalog.currval(regclass) RETURNS int8 LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
     BEGIN
-        RETURN pg_catalog.tine_currval($1);
+        RETURN tine_currval($1);
     EXCEPTION WHEN object_not_in_prerequisite_state THEN
-        IF pg_catalog.tine_drew(pg_catalog.tine_key($1)) IS NULL THEN
+        IF tine_drew() ->> $1::oid::text IS NULL THEN
             RAISE;
         END IF;
-        RETURN pg_catalog.tine_drew(pg_catalog.tine_key($1));
+        RETURN tine_drew() ->> $1::oid::text;
     END $$;
-    CREATE FUNCTION pg_catalog.lastval() RETURNS int8 LANGUAGE plpgsql AS $$
+    CREATE FUNCTION pg_catalog.lastval() RETURNS int8 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+    DECLARE
+        answers int8[];
     BEGIN
-        RETURN pg_catalog.tine_lastval();
+        RETURN tine_lastval();
     EXCEPTION WHEN object_not_in_prerequisite_state THEN
-        IF pg_catalog.tine_drew('last') IS NULL THEN
+        answers := ARRAY(SELECT DISTINCT (SELECT currval(seqrelid) FROM pg_sequence WHERE seqrelid = id::oid) FROM jsonb_array_elements_text(tine_drew() -> 'last') id);
+        IF cardinality(answers) > 1 THEN
+            RAISE feature_not_supported USING MESSAGE = 'lastval is not known, since the session has moved and a sequence has then changed', HINT = 'Call currval.';
+        ELSIF answers[1] IS NULL THEN
             RAISE;
         END IF;
-        RETURN pg_catalog.tine_drew('last');
+        RETURN answers[1];
     END $$;
+
+    -- The door puts these in the place of RESET ALL and DISCARD SEQUENCES.
+    CREATE PROCEDURE pg_catalog.tine_reset_all() LANGUAGE plpgsql AS $$
+    DECLARE
+        drawn pg_catalog.text := pg_catalog.current_setting('tine.drawn', true);
+    BEGIN
+        RESET ALL;
+        PERFORM pg_catalog.tine_set_config('tine.drawn', drawn, false);
+        CALL pg_catalog.tine_done('RESET');
+    END $$;
+    CREATE PROCEDURE pg_catalog.tine_discard_sequences() LANGUAGE plpgsql AS $$
+    BEGIN
+        DISCARD SEQUENCES;
+        SET tine.drawn = '';
+        CALL pg_catalog.tine_done('DISCARD SEQUENCES');
+    END $$;
+
+    -- A load replaces this, with an id of its own and the OID that it gave each sequence. Any other copy keeps the OIDs.
+    CREATE FUNCTION pg_catalog.tine_loaded() RETURNS jsonb LANGUAGE sql STABLE RETURN '{"id": ""}'::jsonb;
     CREATE FUNCTION pg_catalog.tine_drawn() RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = 50 AS $$
     DECLARE
-        drawn jsonb := '{}';
+        drawn jsonb := '[]';
         id oid;
+        latest int8;
     BEGIN
-        FOR id IN SELECT oid FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't' UNION ALL SELECT NULL LOOP
+        BEGIN
+            latest := tine_lastval();
+        EXCEPTION WHEN object_not_in_prerequisite_state THEN
+        END;
+        FOR id IN SELECT oid FROM pg_class WHERE relkind = 'S' AND relpersistence <> 't' LOOP
             BEGIN
-                drawn := drawn || CASE WHEN id IS NULL THEN jsonb_build_object('last', lastval()) ELSE jsonb_build_object(tine_key(id), currval(id)) END;
+                drawn := drawn || jsonb_build_object('id', id, 'name', id::regclass, 'value', currval(id), 'last', coalesce(currval(id) = latest, tine_drew() -> 'last' ? id::text));
             EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege OR undefined_table THEN
             END;
         END LOOP;
         RETURN drawn;
     END $$;
+    -- What was defined before these stand-ins has kept the OIDs of PostgreSQL's own two.
+    CREATE FUNCTION pg_catalog.tine_bypassed() RETURNS bool LANGUAGE sql STABLE RETURN EXISTS (
+        SELECT FROM ({{template "expressions"}}) e WHERE tree ~ ':funcid (1575|2559) ');
 
     -- It takes the names of custom settings, with spaces between. A tied session listens, or holds advisory locks.
-    CREATE FUNCTION pg_catalog.tine_session(custom text, OUT obstacle text, OUT tied bool, OUT state jsonb) LANGUAGE sql BEGIN ATOMIC
+    CREATE FUNCTION pg_catalog.tine_session(custom text, OUT obstacle text, OUT tied bool, OUT state text) LANGUAGE sql BEGIN ATOMIC
         SELECT CASE WHEN EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema()) THEN 'a temporary table or other object'
-                    WHEN EXISTS (SELECT FROM pg_cursors WHERE is_holdable) THEN 'a cursor WITH HOLD' END,
+                    WHEN EXISTS (SELECT FROM pg_cursors WHERE is_holdable) THEN 'a cursor WITH HOLD'
+                    WHEN drawn <> '[]' AND tine_bypassed() THEN 'drawn from a sequence, and a definition from an earlier release calls currval or lastval' END,
             EXISTS (SELECT FROM pg_listening_channels()) OR EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()),
-            jsonb_build_object('channels', ARRAY(SELECT pg_listening_channels()), 'drawn', tine_drawn(),
+            encode(convert_to(jsonb_build_object('channels', ARRAY(SELECT pg_listening_channels()), 'drawn', drawn, 'load', tine_loaded() -> 'id',
                 'libraries', ARRAY(SELECT DISTINCT split_part(name, '.', 1) FROM pg_settings WHERE strpos(name, '.') > 0), 'settings', (
                 SELECT jsonb_object_agg(name, setting) FROM (
                     SELECT name, setting FROM pg_settings WHERE source = 'session' AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
                     UNION ALL SELECT name, current_setting(name, true) FROM string_to_table(concat('role ', custom, current_setting('tine.custom', true)), ' ') name
-                    WHERE name <> '' AND lower(name) NOT IN (SELECT lower(s.name) FROM pg_settings s)) named
-                WHERE setting IS NOT NULL));
+                    WHERE name NOT IN ('', 'tine.drawn') AND lower(name) NOT IN (SELECT lower(s.name) FROM pg_settings s)) named
+                WHERE setting IS NOT NULL))::text, getdatabaseencoding()), 'hex')
+        FROM tine_drawn() drawn;
     END;
 
     -- Only by freeing a lock does a session learn how many times it has taken it. This returns a call for each.
@@ -95,8 +129,9 @@ BEGIN
         SELECT fmgr_c_validator(oid) FROM (SELECT oid FROM pg_proc WHERE oid >= 16384 AND probin IN (library, '$libdir/' || library) LIMIT 1) found;
     END;
 
-    CREATE FUNCTION pg_catalog.tine_resume(state jsonb, locks text[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+    CREATE FUNCTION pg_catalog.tine_resume(packed text, locks text[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
     DECLARE
+        state jsonb := convert_from(decode(packed, 'hex'), getdatabaseencoding());
         item text;
         taken bool;
     BEGIN
@@ -110,7 +145,9 @@ BEGIN
             EXECUTE format('LISTEN %I', item);
         END LOOP;
         PERFORM tine_load(jsonb_array_elements_text(state -> 'libraries'));
-        PERFORM tine_set_config('tine.drawn', state ->> 'drawn', false);
+        PERFORM tine_set_config('tine.drawn', (jsonb_object_agg(here, value) || jsonb_build_object('last', coalesce(array_agg(here) FILTER (WHERE last), '{}')))::text, false)
+        FROM tine_loaded() loaded, jsonb_to_recordset(state -> 'drawn') AS d (id text, name text, value int8, last bool),
+            coalesce(CASE WHEN loaded -> 'id' = state -> 'load' THEN id ELSE loaded -> 'sequences' ->> name END, '0') here;
         PERFORM set_config(key, value, false) FROM jsonb_each_text(state -> 'settings'); -- which outlasts this function's own path
     END $$;
 END $carry$;

@@ -124,7 +124,7 @@ SELECT datname::text FROM pg_database WHERE substring(datname FROM '^' || $1 || 
     AND oid NOT IN (SELECT datid FROM pg_stat_get_activity(NULL) WHERE datid IS NOT NULL AND backend_type = 'client backend')
 {{end}}
 
-{{/* It runs in a real database. A script would compute the first two again, perhaps to other values. At the others pg_dump gives up, with no error from the server.
+{{/* It runs in a real database. A script would compute the first two again, perhaps to other values. The others pg_dump leaves out or gives up at, with no error from the server.
      No table of the branch's is read, since planning that could run the branch's code. */}}
 {{define "cargo"}}
 SELECT CASE WHEN EXISTS (SELECT FROM pg_class WHERE relkind = 'm' AND relispopulated) THEN 'a materialized view with rows'
@@ -136,6 +136,7 @@ SELECT CASE WHEN EXISTS (SELECT FROM pg_class WHERE relkind = 'm' AND relispopul
             THEN 'a sequence that its role may not read'
         WHEN EXISTS (SELECT FROM pg_shdepend WHERE dbid = (SELECT oid FROM pg_database WHERE datname = CURRENT_CATALOG) AND deptype = 'o' AND pg_get_userbyid(refobjid) ^@ '{{.Role}}_')
             THEN 'an object that session_user owns'
+        WHEN EXISTS (SELECT FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE NOT indisvalid AND relkind = 'i' AND relpersistence <> 't') THEN 'an invalid index'
         ELSE '' END,
     ARRAY(SELECT DISTINCT pg_get_userbyid(refobjid)::text FROM pg_shdepend
         WHERE refclassid = 'pg_authid'::regclass AND dbid = (SELECT oid FROM pg_database WHERE datname = CURRENT_CATALOG)),
@@ -144,7 +145,57 @@ SELECT CASE WHEN EXISTS (SELECT FROM pg_class WHERE relkind = 'm' AND relispopul
         SELECT concat(c.oid::regclass, array_agg(attname ORDER BY attnum)) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped) a (columns)
         WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't'),
     ARRAY(SELECT concat_ws(' ', extname, extversion, (SELECT count(*) FROM pg_depend WHERE (refclassid, refobjid, deptype) = (e.tableoid, e.oid, 'e')))
-        FROM pg_extension e ORDER BY extname)
+        FROM pg_extension e ORDER BY extname),
+    (SELECT coalesce(sum(hashtextextended(concat((pg_identify_object(class, id, 0)).identity, ' ', used[1], ' ',
+            CASE WHEN used[1] ~ '^(func|agg|win)' THEN number::oid::regprocedure::text ELSE number::oid::regoperator::text END), 0)), 0)::text
+        FROM ({{template "expressions"}}) e, regexp_matches(tree, ':(opno|opnos|eqop|sortop|funcid|aggfnoid|winfnoid) (?:\(o )?([\d ]+)', 'g') used,
+            string_to_table(trim(used[2]), ' ') number
+        WHERE number::int8 >= 16384),
+    ARRAY(SELECT key FROM ({{template "triggers"}}) t ORDER BY tgrelid::regclass::text COLLATE "C", tgname),
+    (SELECT coalesce(string_agg(DISTINCT oprnamespace::regnamespace::text, ', '), '') FROM pg_operator
+        WHERE oid >= 16384 AND oprname = '=' AND oprnamespace::regnamespace::text !~ '^pg_')
+{{end}}
+
+{{/* All that a real database's own lasting objects hold as parsed trees. */}}
+{{define "expressions"}}
+SELECT class, id, tree FROM (
+    SELECT tableoid, oid, ev_class, concat(ev_qual, ev_action) FROM pg_rewrite WHERE ev_class >= 16384
+    UNION ALL SELECT tableoid, oid, adrelid, adbin::text FROM pg_attrdef
+    UNION ALL SELECT tableoid, oid, conrelid, conbin::text FROM pg_constraint WHERE oid >= 16384 AND connamespace::regnamespace::text !~ '^pg_'
+    UNION ALL SELECT tableoid, oid, tgrelid, tgqual::text FROM pg_trigger
+    UNION ALL SELECT tableoid, oid, polrelid, concat(polqual, polwithcheck) FROM pg_policy
+    UNION ALL SELECT tableoid, oid, stxrelid, stxexprs::text FROM pg_statistic_ext
+    UNION ALL SELECT 'pg_class'::regclass::oid, indexrelid, indrelid, concat(indexprs, indpred) FROM pg_index
+    UNION ALL SELECT 'pg_class'::regclass::oid, partrelid, partrelid, partexprs::text FROM pg_partitioned_table
+    UNION ALL SELECT tableoid, oid, 0, concat(proargdefaults, prosqlbody) FROM pg_proc WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^pg_'
+    UNION ALL SELECT tableoid, oid, 0, typdefaultbin::text FROM pg_type WHERE oid >= 16384 AND typnamespace::regnamespace::text !~ '^pg_'
+) found (class, id, relation, tree)
+WHERE tree <> '' AND NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = relation AND relnamespace::regnamespace::text ~ '^pg_')
+{{end}}
+
+{{/* A table's triggers fire in the order of their names, and a constraint's are named for their OIDs. The key is the same after a dump. */}}
+{{define "triggers"}}
+WITH RECURSIVE rooted (id, root) AS (
+    SELECT oid, concat(conrelid::regclass, ' ', quote_ident(conname)) FROM pg_constraint WHERE conparentid = 0
+    UNION ALL SELECT oid, root FROM pg_constraint JOIN rooted ON conparentid = id)
+SELECT t.oid, tgrelid, tgname, tgisinternal,
+    concat_ws(' ', tgrelid::regclass, tgfoid::regproc, tgtype, tgconstrrelid::regclass, CASE WHEN tgisinternal THEN root ELSE tgname END) AS key
+FROM pg_trigger t JOIN pg_class c ON c.oid = tgrelid LEFT JOIN rooted ON id = tgconstraint WHERE relpersistence <> 't'
+{{end}}
+
+{{/* It runs in a database that has just been loaded, and takes the keys of its source's triggers. Each table's constraints swap the names of theirs. */}}
+{{define "after load"}}
+SET LOCAL search_path = pg_catalog, pg_temp;
+WITH internal AS (SELECT * FROM ({{template "triggers"}}) t LEFT JOIN jsonb_array_elements_text({{literal .}}) WITH ORDINALITY source (key, place) USING (key) WHERE tgisinternal)
+UPDATE pg_trigger t SET tgname = '~' || names.tgname
+FROM (SELECT oid, tgrelid, row_number() OVER (PARTITION BY tgrelid ORDER BY place) FROM internal) wanted
+    JOIN (SELECT tgname, tgrelid, row_number() OVER (PARTITION BY tgrelid ORDER BY tgname) FROM internal) names USING (tgrelid, row_number)
+WHERE t.oid = wanted.oid AND t.tgname <> names.tgname;
+UPDATE pg_trigger SET tgname = substr(tgname, 2) WHERE tgisinternal AND tgname ^@ '~';
+DO $$ BEGIN
+    EXECUTE format('CREATE OR REPLACE FUNCTION pg_catalog.tine_loaded() RETURNS jsonb LANGUAGE sql STABLE RETURN %L::jsonb',
+        (SELECT jsonb_build_object('id', gen_random_uuid(), 'sequences', jsonb_object_agg(seqrelid::regclass::text, seqrelid)) FROM pg_sequence));
+END $$
 {{end}}
 
 {{/* It runs with the branch's rights, in a database that has just been loaded. Only large objects have kept their OIDs.
