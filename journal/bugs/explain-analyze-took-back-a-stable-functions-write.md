@@ -4,7 +4,7 @@
 
 **Cause.** A query that can leave nothing behind is measured on the copies, which are rolled back. That went by each function's declared volatility, and a `STABLE` function may call one that writes.
 
-**Fix.** A query that runs a function of the user's that is not one query is run in the branch.
+**Fix.** A query that runs a function of the user's that is neither immutable nor one query is run in the branch.
 
 **Cost.** Only its top node is measured.
 

@@ -363,7 +363,7 @@ func (t *Translation) likenFunction(f *schema.Function, self schema.Name) *pg.No
 	}
 	query := openQuery(f)
 	if query == nil {
-		t.likeness.volatile = true // it may call what writes, whatever it is declared as
+		t.likeness.volatile = t.likeness.volatile || f.Volatility != "i" // a stable one may call what writes
 		copied := t.nested(t.Path).routine(f, self, views.Transitions{}, new(sought))
 		own := copied.GetCreateFunctionStmt()
 		own.Options = slices.DeleteFunc(own.Options, isOption("volatility"))
