@@ -26,3 +26,5 @@ So each commit to a locked database's files names the versions of both its file 
 **Tests.** `test/files/testdata/sqlite_landings.py` draws a journal mode, what the source does, and what the target's server does meanwhile. Its first run found that the stale page must be sought in the base, once the target has made a checkpoint.
 
 **A wrong guess.** The mount first refused writes for as long as a lost database had any lock. In WAL mode an idle connection has one, and so kept every new one out of a file that a merge had replaced. Only a writer does now, and the script checks that.
+
+**Another.** A reader's checkpoint was first never landed. The same fork's next write then conflicted with the log that main had kept, and a winner's commit of the file left main dirty. So it lands if the target has neither changed nor locked the database. Beside a live connection both refusals remain.

@@ -8,6 +8,8 @@
 
 **Fix.** A default mount finds the end of each commit in a log. It sends one that follows a pause before the write returns, and those that follow within 25 ms at the end of that time. So a landing either meets a changed log, or makes the commit fail.
 
+An independent test of this (a model's) found that a transaction which outgrows its cache rewrites its frames' headers after the last page. The last of those is now sent at once too: `A-a-merge-lands-over-a-large-sqlite-commit-that-was-not-synced`.
+
 **Left.** A source that is cut, changes the database and lands, all before such a group has been sent, still voids it. That takes a mount that is stalled.
 A claim on the log for as long as it has a draft would refuse that until the claim ran out. It was not built: it costs three calls for each lone commit, even at `FULL`.
 With `synchronous = OFF` and a journal that is not deleted, a commit is still sent only when the mount gives up its lock.

@@ -42,6 +42,11 @@ func rivals(r index.Reader, request *filewire.ClaimRequest) []index.Record {
 	})
 }
 
+// IsClaimed reports whether a mount may have a lock on the file with an inode number.
+func IsClaimed(r index.Reader, inode uint64) bool {
+	return len(rivals(r, &filewire.ClaimRequest{Claim: filewire.Claim{Inode: inode}})) > 0
+}
+
 // lapsed counts only the time in which a claim could have been renewed, which takes a commit.
 func (t *Tree) lapsed(view *branch.View, claim index.Record) bool {
 	age := time.Since(time.Unix(0, claim.Entry.Modified)).Abs()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/branch/ancestry"
+	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
 )
 
@@ -71,6 +72,10 @@ func (j *joiner) onlyWriter(ctx context.Context, f family) (branch.Side, error) 
 			return branch.Ours, err
 		}
 	}
+	// A checkpoint that disturbs nobody lands like any edit. The source's next write, or its commit in git, is built on that.
+	if j.isUnused(base, theirs) {
+		return "", nil
+	}
 	if read, err := j.space.holdSame(ctx, base, ours); read || err != nil {
 		return branch.Theirs, err
 	}
@@ -86,6 +91,16 @@ func (j *joiner) onlyWriter(ctx context.Context, f family) (branch.Side, error) 
 		return "", err
 	}
 	return branch.Ours, nil
+}
+
+// isUnused reports whether the target has a database's files as the base does, and no connection to it.
+func (j *joiner) isUnused(base, theirs parts) bool {
+	for i := range indexPart {
+		if !sameContents(base[i], theirs[i]) && (!isEmpty(base[i]) || !isEmpty(theirs[i])) {
+			return false
+		}
+	}
+	return theirs[filePart] != nil && !tree.IsClaimed(j.txn, theirs[filePart].Inode)
 }
 
 // discountEmptyLogs takes a log or journal that holds nothing for the same as none.

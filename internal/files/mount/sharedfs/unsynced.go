@@ -19,15 +19,24 @@ const unsyncedLife = 25 * time.Millisecond
 // logWatch follows the writes to a log. An heir begins afresh, and so sends the next commit at once.
 type logWatch struct {
 	pageSize int64
+	mended   int64     // where the last commit's last header ends
 	sent     time.Time // when a commit was last sent at once
 }
 
 // sendUnsynced follows a write that has succeeded.
 func (m *FS) sendUnsynced(n *node, write filewire.Write) error {
-	if !strings.HasSuffix(n.path, sqlite.Log) || n.removed || m.databaseAt(n.path) == nil || !m.endsCommit(n, write) {
+	if !strings.HasSuffix(n.path, sqlite.Log) || n.removed || m.databaseAt(n.path) == nil {
 		return nil
 	}
-	if left := unsyncedLife - time.Since(n.log.sent); left > 0 {
+	// A transaction that has outgrown its cache ends by mending its frames' checksums. Until the last is sent, the log has no commit.
+	mends := write.End() == n.log.mended
+	if !mends && !m.endsCommit(n, write) {
+		return nil
+	}
+	if !mends {
+		n.own().log.mended = write.End() - n.log.pageSize
+	}
+	if left := unsyncedLife - time.Since(n.log.sent); left > 0 && !mends {
 		n.draft.timer.Reset(left)
 		return nil
 	}
@@ -39,7 +48,7 @@ func (m *FS) sendUnsynced(n *node, write filewire.Write) error {
 // endsCommit goes by where a write to a log ends, since the kernel may have split it.
 func (m *FS) endsCommit(n *node, write filewire.Write) bool {
 	if write.Offset == 0 {
-		n.own().log.pageSize = sqlite.PageSizeIn(write.Data)
+		n.own().log.pageSize, n.own().log.mended = sqlite.PageSizeIn(write.Data), 0
 	} else if n.log.pageSize == 0 {
 		header, _ := m.read(n, make([]byte, sqlite.LogHeaderSize), 0) // the next write tries again
 		n.own().log.pageSize = sqlite.PageSizeIn(header)
