@@ -111,7 +111,7 @@ func Open(p Place) (*Checkout, error) {
 	if err == nil && c.Format == 1 {
 		err = c.upgrade(encoded)
 	}
-	if c.Format == 2 { // which only lacked Made
+	if c.Format == 2 || c.Format == 3 { // the first only lacked Made, and both what is known of SQLite's logs
 		c.Format = format
 	}
 	if err == nil && (c.Format != format || c.Base[""] == nil || slices.Contains(c.Commits, nil)) {

@@ -8,7 +8,7 @@ import (
 )
 
 // format is the version of the state file.
-const format = 3
+const format = 4
 
 // state is kept between commands. It has no secret. Its paths start at the checkout's root, which is "".
 type state struct {
