@@ -46,6 +46,8 @@ Now any change of what is staged ends a draft, and a merge that restages a file 
 | Go by who wrote the ref's file | A winner's commit on the engineer's branch would make it the winner's. |
 | **Ask when a removed branch's commits are in no other, or a moved one's in no reflog either** | A branch that a merge has made needs a draft, which `git gc` ends. |
 
+That draft first said only that a merge had made the branch. An independent test (a model's) started one from the engineer's, and removed the two in turn. So it now names the engineer's commits that the branch rests on.
+
 ## Ignored files
 
 Nothing tells `.env` from `a.o`, or `data/` from `build/`. A conflict for each removal would stop every winner that runs `make clean`, and to land it loses what no commit has.

@@ -20,9 +20,8 @@ func (g *guard) isBrought(key string) bool { return gitrepo.OwnsNothing(g.space.
 
 // gitDirOfRef returns the git directory in which a path holds branches, or "".
 func gitDirOfRef(name string) string {
-	outer, inside := splitGit(name)
-	if dir, _, found := strings.Cut("/"+inside, "/"+gitrepo.BranchPrefix); found {
-		return outer + dir
+	if dir, _, found := strings.Cut(name, "/"+gitrepo.BranchPrefix); found {
+		return dir
 	} else if dir, found := strings.CutSuffix(name, "/packed-refs"); found {
 		return dir
 	}
@@ -37,25 +36,24 @@ func (g *guard) guardBranches(ctx context.Context, r repository) {
 		return
 	}
 	before, after := g.open(ctx, r.dir)
-	found := gitrepo.CompareBranches(before, after, func(name string) bool { return !g.isBrought(r.key(name)) })
-	if !found.Shifted {
-		g.draftBranches(to, func(name string) bool { return found.Had[name] == "" || g.isBrought(r.key(name)) })
-	}
-	if len(found.Dropped) == 0 {
+	found := gitrepo.CompareBranches(before, after, func(name string) []byte { return g.space.draftAt(g.txn, r.key(name)) })
+	dropped := found.Dropped()
+	g.draftBranches(to, found.DraftOf)
+	if len(dropped) == 0 {
 		return
 	}
 	files := map[string][]byte{}
-	for _, name := range found.Dropped {
-		files[name] = []byte(found.Had[name] + "\n")
+	for _, name := range dropped {
+		files[name] = []byte(found.Had(name) + "\n")
 	}
 	id := branch.ConflictID(branch.Files, "branches", r.dir, fmt.Sprintf("%s", files))
 	switch {
 	case g.choice(id) == branch.Ours:
-	case !slices.ContainsFunc(found.Dropped, func(name string) bool { return g.sideAt(r.key(name)) != branch.Ours }):
+	case !slices.ContainsFunc(dropped, func(name string) bool { return g.sideAt(r.key(name)) != branch.Ours }):
 	case g.choice(id) == "":
 		r.report(id, fmt.Sprintf("the source has removed or moved the target's git branch %q, whose commits no other branch has; take theirs to keep it, or ours to give it up",
-			strings.TrimPrefix(found.Dropped[0], gitrepo.BranchPrefix)))
-	case slices.ContainsFunc(found.Dropped, func(name string) bool { return found.Stays[name] }):
+			strings.TrimPrefix(dropped[0], gitrepo.BranchPrefix)))
+	case slices.ContainsFunc(dropped, found.Stays):
 		g.keepGitDir(r.dir)
 	default:
 		for name := range files {
@@ -70,11 +68,11 @@ func (g *guard) guardBranches(ctx context.Context, r repository) {
 }
 
 // draftBranches notes which of the branches that land are no engineer's.
-func (g *guard) draftBranches(r repository, brought func(name string) bool) {
+func (g *guard) draftBranches(r repository, draftOf func(name string) []byte) {
 	for key, record := range g.landing {
 		name, inside := strings.CutPrefix(tree.Path(key), r.dir+"/")
-		if inside && strings.HasPrefix(name, gitrepo.BranchPrefix) && isRegular(record.Entry) && brought(name) {
-			g.setDraft(key, gitrepo.NoWork)
+		if inside && strings.HasPrefix(name, gitrepo.BranchPrefix) && isRegular(record.Entry) {
+			g.setDraft(key, draftOf(name))
 		}
 	}
 }
@@ -87,5 +85,5 @@ func (g *guard) draftGitDir(r repository) {
 		return
 	}
 	g.setDraft(head, gitrepo.NoWork)
-	g.draftBranches(r, func(string) bool { return true })
+	g.draftBranches(r, func(string) []byte { return gitrepo.NoWork })
 }

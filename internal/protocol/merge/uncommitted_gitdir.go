@@ -24,6 +24,13 @@ const stashRef, stashLog = "refs/stash", "logs/refs/stash"
 // autostash matches where a rebase or a merge that has stopped names the work that it has put aside. No list of stashes has that.
 var autostash = regexp.MustCompile(`^(.*)/(rebase-merge/autostash|rebase-apply/autostash|MERGE_AUTOSTASH)$`)
 
+func findAutostash(name string) []string {
+	if !strings.EqualFold(name[max(0, len(name)-len("autostash")):], "autostash") { // which is much quicker
+		return nil
+	}
+	return autostash.FindStringSubmatch(name)
+}
+
 // guardGitDirs goes from the outside in, since a repository that stays keeps those of its submodules.
 func (g *guard) guardGitDirs(ctx context.Context) {
 	emptied, stashed, putAside := newTracer(g.space), []string{}, map[string]string{}
@@ -31,7 +38,7 @@ func (g *guard) guardGitDirs(ctx context.Context) {
 	var headed []string
 	for key, record := range g.landing {
 		name := tree.Path(key)
-		if dir, _ := splitGit(name + "/"); dir == "" {
+		if dir, _ := splitGit(name + "/"); dir == "" && g.treeAt(ctx, tree.Path(parentKey(key))) != nil { // where it is guarded as a file
 			continue
 		} else if dir := strings.TrimSuffix(name, "/objects"); isDir(record.Entry) && g.isReplaced(ctx, dir) {
 			emptied.add(g.txn.Get(index.Files, tree.Key(dir)))
@@ -39,7 +46,7 @@ func (g *guard) guardGitDirs(ctx context.Context) {
 			branched[dir] = true
 		} else if dir, isStash := strings.CutSuffix(name, "/"+stashLog); isStash && g.theirs(tree.Key(dir+"/HEAD")) != nil {
 			stashed = append(stashed, dir)
-		} else if found := autostash.FindStringSubmatch(name); found != nil && g.theirs(key) != nil {
+		} else if found := findAutostash(name); found != nil && g.theirs(key) != nil {
 			putAside[found[1]] = found[2]
 		} else if dir, base := filewire.Split(name); base == "HEAD" && record.Entry != nil {
 			headed = append(headed, dir)
@@ -58,7 +65,7 @@ func (g *guard) guardGitDirs(ctx context.Context) {
 	slices.SortFunc(emptied.all, func(a, b index.Record) int { return strings.Compare(tree.Path(a.Key), tree.Path(b.Key)) })
 	for _, record := range emptied.all {
 		dir := tree.Path(record.Key)
-		replaced := g.placeOf(dir) == dir && g.isReplaced(ctx, dir) && !g.isBrought(tree.Key(dir+"/HEAD"))
+		replaced := g.placeOf(dir) == dir && g.isReplaced(ctx, dir) && !g.isBrought(tree.Key(dir+"/HEAD")) && !g.liesInBuild(ctx, dir)
 		if replaced || g.merged(tree.Key(g.placeOf(dir)+"/HEAD")) == nil {
 			g.guardRepository(ctx, dir)
 			delete(branched, dir)
@@ -88,7 +95,20 @@ func (g *guard) isRepository(dir string) bool {
 	if g.theirs(tree.Key(dir+"/HEAD")) == nil {
 		return false
 	}
-	return path.Base(dir) == ".git" || isGitIndex(dir+"/index") && g.theirs(tree.Key(dir+"/index")) != nil
+	if path.Base(dir) == ".git" {
+		return true
+	} else if g.theirs(tree.Key(dir+"/index")) == nil {
+		return false
+	}
+	return isGitIndex(dir+"/index") || isDir(g.theirs(tree.Key(dir+"/objects"))) // as after git init --separate-git-dir
+}
+
+// liesInBuild reports whether a git directory is that of a dependency which a build has cloned.
+func (g *guard) liesInBuild(ctx context.Context, dir string) bool {
+	outermost, _ := splitGit(dir + "/")
+	root, _ := filewire.Split(outermost)
+	parent, _ := filewire.Split(root)
+	return root != "" && g.treeAt(ctx, parent) != nil && g.builtAround(ctx, root) != ""
 }
 
 // isReplaced reports whether another directory is to take the place of one of the target's git directories, as by a new clone.

@@ -74,11 +74,23 @@ func (o *objects) isAncestor(a plumbing.Hash, b ...plumbing.Hash) (bool, error) 
 }
 
 // mergeBases returns the latest commits that are in the history of b, and of any of a.
-func (o *objects) mergeBases(a []plumbing.Hash, b plumbing.Hash) (bases []plumbing.Hash, _ error) {
+func (o *objects) mergeBases(a []plumbing.Hash, b plumbing.Hash) ([]plumbing.Hash, error) {
+	return o.findBases(a, b, false)
+}
+
+// findBases may trust dates, and so not walk down those of a that are older than all which only b has. That can be most of a history.
+func (o *objects) findBases(a []plumbing.Hash, b plumbing.Hash, trustDates bool) (bases []plumbing.Hash, _ error) {
 	d := o.descend(a, b)
 	open := func(marks int) bool { return marks&underShared == 0 }
+	openUnderB := func(c *object.Commit) bool { return d.marks[c.Hash]&(underB|underShared) == underB }
+	var last *object.Commit // of those that were open under b
 	for c := d.next(open); c != nil; c = d.next(open) {
 		marks := d.marks[c.Hash]
+		if openUnderB(c) {
+			last = c
+		} else if trustDates && last != nil && c.Committer.When.Before(last.Committer.When) && !slices.ContainsFunc(d.queue, openUnderB) {
+			break
+		}
 		if marks == underA|underB {
 			bases, marks = append(bases, c.Hash), marks|underShared
 		}

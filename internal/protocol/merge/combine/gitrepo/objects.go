@@ -84,7 +84,7 @@ func (o *objects) read(hash plumbing.Hash) (loaded, error) {
 		case pack != nil:
 			got, err = pack.read(hash, 0)
 		default:
-			got, err = o.readLoose(side, hash)
+			got, err = o.readLoose(side, looseName(hash))
 		}
 		if err == nil && plumbing.ComputeHash(got.kind, got.contents) != hash {
 			err = errors.New("it is damaged")
@@ -101,8 +101,8 @@ func (o *objects) read(hash plumbing.Hash) (loaded, error) {
 	return loaded{}, fmt.Errorf("git object %s %w", hash, errMissing)
 }
 
-func (o *objects) readLoose(side state, hash plumbing.Hash) (loaded, error) {
-	stored, err := o.left.read(side.dir, looseName(hash))
+func (o *objects) readLoose(side state, name string) (loaded, error) {
+	stored, err := o.left.read(side.dir, name)
 	if err != nil {
 		return loaded{}, err
 	}

@@ -31,6 +31,7 @@ type draft struct {
 	Staged    uint64   `cbor:"2,keyasint,omitempty"`
 	Lines     []uint32 `cbor:"3,keyasint,omitempty"` // sorted digests
 	Carried   bool     `cbor:"4,keyasint,omitempty"` // the file is the target's own under a new name, and so all of it counts
+	RestsOn   []string `cbor:"5,keyasint,omitempty"` // for a branch's file; see Branches
 }
 
 func (i item) digest() uint64 {
