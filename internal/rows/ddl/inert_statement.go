@@ -81,7 +81,7 @@ func harmless(ctx context.Context, db Database, c *schema.Catalog, text string, 
 // Whether some object has each name, and all that do are members of extensions. A relation has the name of its row type.
 const ofExtensionsSQL = `
 	SELECT bool_and(coalesce((
-		SELECT bool_and(EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (o.tableoid, o.oid) AND deptype = 'e'))
+		SELECT bool_and(tine.is_extensions_code(o.tableoid, o.oid))
 		FROM (
 			SELECT tableoid, oid, typnamespace FROM pg_type WHERE typname = name
 			UNION ALL SELECT tableoid, oid, pronamespace FROM pg_proc WHERE proname = name

@@ -11,7 +11,9 @@ import (
 )
 
 // usersCode is a condition on a row p of pg_proc: it runs with another's rights, or neither PostgreSQL nor an extension wrote it.
-const usersCode = `(p.prosecdef OR p.oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'))`
+// An ordinary role may have added its own to an extension: see tine.is_extensions_code.
+const usersCode = `(p.prosecdef OR p.oid >= 16384 AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'
+	AND (SELECT rolsuper FROM pg_roles WHERE oid = p.proowner)))`
 
 // Pure reports whether deparsed SQL calls only built-in functions that just compute, by name or through an operator or a cast.
 // It then means the same outside the branch's sessions.

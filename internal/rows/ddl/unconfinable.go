@@ -20,8 +20,8 @@ type AmbientCall struct {
 //
 // It passes over a new caller on a table that an ordinary role owns, which may do the same on main. ANALYZE and the like then run the code as
 // that role, and main refuses an expression that a planner would fold: see planned.sql in package rowstore. What the code says does not matter.
-// An old caller may hold what its functions used to return. ordinary is given nil for a table that main lacks.
-func Unconfinable(main, merged *schema.Catalog, ambient []AmbientCall, ordinary func(*schema.Object) (bool, error)) (conflicts []branch.Conflict, err error) {
+// An old caller may hold what its functions used to return. ordinary is given the OIDs of the table and its partitions, some of which main may lack.
+func Unconfinable(main, merged *schema.Catalog, ambient []AmbientCall, ordinary func(relations []uint32) (bool, error)) (conflicts []branch.Conflict, err error) {
 	known, calls, had := reachable(main, main, ambient), reachable(merged, main, ambient), bySerial(main)
 	for call, found := range calls {
 		if _, ok := known[call]; ok {
@@ -32,11 +32,11 @@ func Unconfinable(main, merged *schema.Catalog, ambient []AmbientCall, ordinary 
 			safe = false
 		}
 		if safe {
-			var holder *schema.Object
+			relations := found.relations
 			if old := had[call.table]; old != nil {
-				holder = old.Head()
+				relations = append(slices.Clip(relations), old.Head().OID)
 			}
-			if safe, err = ordinary(holder); err != nil {
+			if safe, err = ordinary(relations); err != nil {
 				return nil, err
 			}
 		}
@@ -52,10 +52,11 @@ func Unconfinable(main, merged *schema.Catalog, ambient []AmbientCall, ordinary 
 	return conflicts, nil
 }
 
-// reached is the code of a call, and the name of its caller's table.
+// reached is the code of a call, and the name and the parts of its caller's table.
 type reached struct {
-	code  object
-	table string
+	code      object
+	table     string
+	relations []uint32
 }
 
 // call is a function or view that a caller may come to run.
@@ -70,24 +71,28 @@ func (c call) hasCallerOf(other call) bool { return c.table == other.table && c.
 func reachable(c, main *schema.Catalog, ambient []AmbientCall) map[call]reached {
 	calls := map[call]reached{}
 	code := appendAll(appendAll(nil, c.Functions), c.Views)
-	var follow func(from call, table string, reaches func(*schema.Object) bool)
-	follow = func(from call, table string, reaches func(*schema.Object) bool) {
+	var follow func(from call, at reached, reaches func(*schema.Object) bool)
+	follow = func(from call, at reached, reaches func(*schema.Object) bool) {
 		for _, o := range code {
 			if !reaches(o.Head()) {
 				continue
 			}
 			from.body = bodyOf(o)
 			if _, seen := calls[from]; !seen {
-				calls[from] = reached{o, table}
+				calls[from] = reached{o, at.table, at.relations}
 				words := wordsOf(from.body) // a body is not deparsed, and its names resolve only when it runs
-				follow(from, table, func(o *schema.Object) bool { return words[o.Name.Name] || words[anything] })
+				follow(from, at, func(o *schema.Object) bool { return words[o.Name.Name] || words[anything] })
 			}
 		}
 	}
 	followParts := func(holder *schema.Object, table *schema.Table) {
+		at := reached{table: holder.Display()}
+		for _, part := range table.Parts() {
+			at.relations = append(at.relations, part.OID)
+		}
 		note := func(caller, expression string) {
 			if names := mentions(expression); names != nil {
-				follow(call{table: holder.Serial(), caller: caller}, holder.Display(), func(o *schema.Object) bool { return slices.Contains(names, o.Name) })
+				follow(call{table: holder.Serial(), caller: caller}, at, func(o *schema.Object) bool { return slices.Contains(names, o.Name) })
 			}
 		}
 		for _, t := range carried(table) {
@@ -115,7 +120,7 @@ func reachable(c, main *schema.Catalog, ambient []AmbientCall) map[call]reached 
 	}
 	for _, a := range ambient {
 		if i := slices.IndexFunc(main.Functions, func(f *schema.Function) bool { return f.OID == a.Function }); i >= 0 {
-			follow(call{caller: a.Caller}, "", func(o *schema.Object) bool { return o.Serial() == main.Functions[i].Serial() })
+			follow(call{caller: a.Caller}, reached{}, func(o *schema.Object) bool { return o.Serial() == main.Functions[i].Serial() })
 		}
 	}
 	return calls

@@ -82,39 +82,92 @@ func (ck *checker) confirmInert(ctx context.Context) error {
 }
 
 // vetCode reports the source's code that no cell could hold, and notes whether it brings any other.
-func (ck *checker) vetCode(ctx context.Context, merged *schema.Catalog, changes []branch.Change) error {
-	if _, err := ck.conn.Exec(ctx, `SELECT tine.follow_upgrade()`); err != nil {
+func (st *staging) vetCode(ctx context.Context, merged *schema.Catalog, changes []branch.Change) error {
+	if _, err := st.conn.Exec(ctx, `SELECT tine.follow_upgrade()`); err != nil {
 		return err
 	}
-	result, _ := ck.conn.Query(ctx, `SELECT * FROM tine.ambient_calls()`)
+	result, _ := st.conn.Query(ctx, `SELECT * FROM tine.ambient_calls()`)
 	ambient, err := pgx.CollectRows(result, pgx.RowToStructByPos[ddl.AmbientCall])
 	if err != nil {
 		return err
 	}
-	var altered []uint32
-	for _, table := range ck.altered(changes) {
-		altered = append(altered, table.OID)
-	}
-	unconfinable, err := ddl.Unconfinable(ck.found, merged, ambient, func(holder *schema.Object) (bool, error) {
-		var held []uint32
-		if holder != nil {
-			held = append(held, holder.OID)
+	var makers []string
+	unconfinable, err := ddl.Unconfinable(st.found, merged, ambient, func(relations []uint32) (_ bool, err error) {
+		if makers == nil {
+			if makers, err = st.possibleMakers(ctx, merged, changes); err != nil {
+				return false, err
+			}
 		}
-		// The first is who gets the merge's new functions and tables.
-		return ask.One[bool](ctx, ck.conn, `SELECT NOT tine.has_tines_rights(to_regrole(quote_ident(tine.schema_owner($1))))
-			AND NOT EXISTS (SELECT FROM pg_class WHERE oid = ANY ($2) AND tine.has_tines_rights(relowner))`, altered, held)
+		// PostgreSQL builds and analyzes each partition's index as that partition's owner.
+		return ask.One[bool](ctx, st.conn, `SELECT NOT EXISTS (SELECT FROM pg_roles WHERE tine.has_tines_rights(oid) AND (rolname = ANY ($1::name[]) OR oid IN (
+			SELECT relowner FROM pg_class WHERE oid IN (SELECT unnest($2::oid[]) UNION SELECT relid FROM pg_class c, pg_partition_tree(c.oid) WHERE c.oid = ANY ($2)))))`, makers, relations)
 	})
 	if err != nil {
 		return err
 	}
-	ck.Conflicts = append(ck.Conflicts, unconfinable...)
-	if ck.Managed() { // whose login it would bind
-		for _, table := range ddl.Forces(ck.found, merged) {
-			ck.refuse(table.Display(), "forced row security", "a merge cannot force row security on a managed main; make that change on main")
+	st.Conflicts = append(st.Conflicts, unconfinable...)
+	if st.Managed() { // whose login it would bind
+		for _, table := range ddl.Forces(st.found, merged) {
+			st.refuse(table.Display(), "forced row security", "a merge cannot force row security on a managed main; make that change on main")
 		}
 	}
-	ck.bringsCode, err = ddl.BringsCode(ctx, ck.conn, ck.found, merged, ck.Managed())
+	st.bringsCode, err = ddl.BringsCode(ctx, st.conn, st.found, merged, st.Managed())
 	return err
+}
+
+// possibleMakers returns every role that may get one of the merge's new objects, a table's new partitions too.
+func (st *staging) possibleMakers(ctx context.Context, merged *schema.Catalog, changes []branch.Change) ([]string, error) {
+	var altered []uint32
+	for _, table := range st.altered(changes) {
+		altered = append(altered, table.OID)
+	}
+	if err := st.findMakers(ctx, altered); err != nil {
+		return nil, err
+	}
+	var homes []uint32
+	for _, made := range ddl.Newcomers(st.found, merged) {
+		homes = append(homes, made.Home)
+	}
+	for _, table := range merged.Tables {
+		theirs := schema.Counterpart(st.found.Tables, table)
+		for _, part := range table.Parts()[1:] {
+			if theirs == nil || !slices.ContainsFunc(theirs.Parts(), func(had schema.Partition) bool { return had.OID == part.OID }) {
+				var home uint32
+				if i := slices.IndexFunc(st.found.Schemas, func(n *schema.Namespace) bool { return n.Name == part.Schema }); i >= 0 {
+					home = st.found.Schemas[i].OID
+				}
+				homes = append(homes, home)
+			}
+		}
+	}
+	roles := []string{}
+	for _, home := range homes {
+		roles = append(append(roles, st.makers.of(home).role), st.makers.of(home).rivals...)
+	}
+	return roles, nil
+}
+
+// vetKeys refuses the tables whose keys cannot be read from text without running the user's code. Tine records what landed so, with its own rights.
+func (ck *checker) vetKeys(ctx context.Context) error {
+	for _, l := range ck.landings {
+		for _, c := range l.Theirs.KeyColumns() {
+			if !strings.Contains(c.Stored, ".") {
+				continue
+			}
+			checks, err := ask.One[string](ctx, ck.conn, `SELECT coalesce(string_agg(pg_get_expr(conbin, 0), ' '), '') FROM pg_constraint
+				WHERE contype = 'c' AND contypid = ANY (tine.checked_parts(ARRAY[to_regtype($1)::oid]))`, c.Stored)
+			if err != nil {
+				return err
+			}
+			if pure, err := ddl.Pure(ctx, ck.conn, ck.theirs, checks); err != nil {
+				return err
+			} else if !pure {
+				ck.refuse(l.Theirs.Display(), "column "+c.Name,
+					"this key's type holds a domain whose check calls a function that would run with Tine's rights; give the table another key, or leave it out")
+			}
+		}
+	}
+	return nil
 }
 
 // find runs a query for findings as owner, or as Tine if there is none.

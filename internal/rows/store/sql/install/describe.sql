@@ -8,6 +8,13 @@ LANGUAGE sql IMMUTABLE RETURN schema !~ '^(pg_|tine_|tine$|information_schema$)'
 CREATE OR REPLACE FUNCTION tine.in_extension(catalog regclass, object oid) RETURNS bool
 LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM ONLY pg_depend WHERE classid = catalog AND objid = object AND deptype = 'e');
 
+-- Whether an object is an extension's own code. The owner of an extension may add its own functions and types to it, and go on changing them.
+CREATE OR REPLACE FUNCTION tine.is_extensions_code(catalog regclass, object oid) RETURNS bool
+LANGUAGE sql STABLE RETURN tine.in_extension(catalog, object) AND NOT EXISTS (SELECT FROM pg_roles WHERE NOT rolsuper AND oid = CASE catalog
+    WHEN 'pg_proc'::regclass THEN (SELECT proowner FROM pg_proc WHERE oid = object)
+    WHEN 'pg_type'::regclass THEN (SELECT typowner FROM pg_type WHERE oid = object)
+    WHEN 'pg_operator'::regclass THEN (SELECT oprowner FROM pg_operator WHERE oid = object) END);
+
 -- Whether an index is one that a merge has built ahead of its verdict. Nothing may inherit it. See prepared.go in package land.
 CREATE OR REPLACE FUNCTION tine.is_prepared(index name) RETURNS bool
 LANGUAGE sql IMMUTABLE RETURN index ~ '^tine_prepared_[0-9]{1,18}_[0-9a-f]{16}$';

@@ -123,7 +123,7 @@ LANGUAGE sql STABLE AS $$
         SELECT refobjid FROM parts JOIN pg_type t ON t.oid = type JOIN ONLY pg_depend
         ON refclassid = t.tableoid AND ((classid, objid) = (t.tableoid, t.oid) OR (classid, objid) = ('pg_class'::regclass, typrelid) AND objsubid > 0)
     )
-    SELECT ARRAY(SELECT type FROM parts WHERE NOT tine.in_extension('pg_type', type) AND EXISTS (SELECT FROM pg_constraint WHERE contypid = type AND contype = 'c'))
+    SELECT ARRAY(SELECT type FROM parts WHERE NOT tine.is_extensions_code('pg_type', type) AND EXISTS (SELECT FROM pg_constraint WHERE contypid = type AND contype = 'c'))
 $$;
 
 -- Drops the generated and temporary objects, and the side tables' lesser indexes and functions, that need an object.

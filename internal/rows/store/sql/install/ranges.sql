@@ -4,7 +4,7 @@
 -- The range types that have such a function, and their multiranges.
 CREATE OR REPLACE FUNCTION tine.measured_ranges() RETURNS oid[]
 LANGUAGE sql STABLE RETURN ARRAY(
-    SELECT unnest(ARRAY[rngtypid, rngmultitypid]) FROM pg_range WHERE rngsubdiff::oid >= 16384 AND NOT tine.in_extension('pg_proc', rngsubdiff));
+    SELECT unnest(ARRAY[rngtypid, rngmultitypid]) FROM pg_range WHERE rngsubdiff::oid >= 16384 AND NOT tine.is_extensions_code('pg_proc', rngsubdiff));
 
 -- Whether keeping up or analyzing an index may call one. A b-tree of plain columns only compares.
 CREATE OR REPLACE FUNCTION tine.may_measure(index oid) RETURNS bool

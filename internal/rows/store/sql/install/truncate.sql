@@ -61,7 +61,7 @@ BEGIN
     FOR i IN SELECT indexrelid, format('f%s_i%s', t.id, indexrelid) || CASE WHEN indisunique AND indpred IS NULL AND indexprs IS NULL THEN '_key' ELSE '' END AS name,
             CASE WHEN indisunique THEN 'UNIQUE ' ELSE '' END AS uniqueness, relname, indisexclusion
         FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = t.relation AND indisvalid AND NOT tine.is_prepared(relname) AND NOT tine.may_measure(indexrelid) AND NOT EXISTS (
-            SELECT FROM ONLY pg_depend WHERE (classid, objid) = (c.tableoid, c.oid) AND NOT tine.in_extension(refclassid, refobjid)
+            SELECT FROM ONLY pg_depend WHERE (classid, objid) = (c.tableoid, c.oid) AND NOT tine.is_extensions_code(refclassid, refobjid)
             AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_opclass'::regclass, 'pg_type'::regclass))
     LOOP
         PERFORM tine.use_tablespace_of(i.indexrelid);

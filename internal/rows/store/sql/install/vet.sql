@@ -120,7 +120,7 @@ LANGUAGE sql STABLE RETURN EXISTS (
     SELECT FROM pg_index JOIN ONLY pg_depend ON (classid, objid) = ('pg_class'::regclass, indexrelid)
     WHERE indrelid = ANY (ARRAY(SELECT name::regclass FROM unnest(tables) name UNION SELECT relid FROM unnest(tables) name, pg_partition_tree(name::regclass)))
       AND CASE WHEN refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass)
-          THEN NOT tine.in_extension(refclassid, refobjid) AND NOT EXISTS (SELECT FROM pg_type WHERE (tableoid, oid, typtype) = (refclassid, refobjid, 'e'))
+          THEN NOT tine.is_extensions_code(refclassid, refobjid) AND NOT EXISTS (SELECT FROM pg_type WHERE (tableoid, oid, typtype) = (refclassid, refobjid, 'e'))
           ELSE tine.may_measure(indexrelid) END);
 
 -- Triggers of one event fire in the order of their names, and these come before any that reads a table.

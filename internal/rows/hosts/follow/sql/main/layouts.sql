@@ -43,7 +43,7 @@ SELECT id, jsonb_build_object(
               AND (indpred IS NOT NULL OR ARRAY(SELECT 'c' || indkey[n] FROM generate_series(0, indnkeyatts - 1) n) <> key)
               AND concat(indexprs, indpred) NOT LIKE '%:varattno 0 %' -- the whole row, which is another in the copy
               AND NOT EXISTS (SELECT FROM ONLY pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid
-                              AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND NOT tine.in_extension(refclassid, refobjid))
+                              AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND NOT tine.is_extensions_code(refclassid, refobjid))
         ) each (name, definition))
 ) || (
     SELECT coalesce(jsonb_object_agg(side, fields), '{}') FROM (
