@@ -55,6 +55,8 @@ func TestAnIndexOfAFunctionLandsOnlyOnAnOrdinaryRolesTable(t *testing.T) {
 			ours: function(plain) + index, conflict: refused},
 		{name: "a superuser's table beside an ordinary role's", setup: ordinary + `CREATE TABLE other (id int PRIMARY KEY)`,
 			ours: function(plain) + `ALTER TABLE stock ADD note text; CREATE INDEX by_f ON other (f(id))`, conflict: refused},
+		{name: "where new functions go to a superuser", setup: ordinary + `SET ROLE postgres; CREATE TABLE a (id int); CREATE TABLE b (id int); RESET ROLE`,
+			ours: function(plain) + `CREATE INDEX by_f ON stock ((price + f(1)))`, conflict: refused},
 		{name: "unmarked", setup: ordinary, query: `SELECT count(*) FROM pg_indexes WHERE indexname = 'by_f'`, want: "(1)",
 			ours: `CREATE FUNCTION f(int) RETURNS int LANGUAGE sql AS 'SELECT abs($1);';` + index},
 	}
@@ -71,7 +73,7 @@ func TestAnIndexOfAFunctionLandsOnlyOnAnOrdinaryRolesTable(t *testing.T) {
 	} {
 		cases = append(cases, mergeCase{name: name + " on a superuser's", ours: function(body) + index, conflict: refused})
 	}
-	cases = append(cases, mergeCase{name: "on an ordinary role's", setup: ordinary + `CREATE TABLE a (id int); CREATE TABLE b (id int)`, want: "(keeper,10)",
+	cases = append(cases, mergeCase{name: "on an ordinary role's", setup: ordinary, want: "(keeper,10)",
 		ours:  function(`LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT 1'; RETURN n; END $$`) + index,
 		query: `SELECT proowner::regrole, f(10) FROM pg_proc, pg_indexes WHERE oid = 'f'::regproc AND indexname = 'by_f'`})
 	for i := range cases {
@@ -80,7 +82,7 @@ func TestAnIndexOfAFunctionLandsOnlyOnAnOrdinaryRolesTable(t *testing.T) {
 	playMergeCases(t, stock, cases)
 
 	t.Run("one that a planner would fold", func(t *testing.T) {
-		prepare(t, stock+ordinary+`SET ROLE postgres; CREATE TABLE a (id int); CREATE TABLE b (id int); RESET ROLE`)
+		prepare(t, stock+ordinary)
 		fork := shared.Fork(t, "main")
 		change(t, fork, function(plain)+`CREATE INDEX by_f ON stock ((price + f(1)))`)
 		_, conflicts := conflictsOf(t, fork, branch.MergeOptions{})

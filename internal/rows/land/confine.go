@@ -148,9 +148,14 @@ func (st *staging) possibleMakers(ctx context.Context, merged *schema.Catalog, c
 }
 
 // vetKeys refuses the tables whose keys cannot be read from text without running the user's code. Tine records what landed so, with its own rights.
+// It reads joined values so too.
 func (ck *checker) vetKeys(ctx context.Context) error {
 	for _, l := range ck.landings {
-		for _, c := range l.Theirs.KeyColumns() {
+		read := l.Theirs.KeyColumns()
+		if ck.plan.Options.Combine && len(read) > 0 {
+			read = l.Shared
+		}
+		for _, c := range read {
 			if !strings.Contains(c.Stored, ".") {
 				continue
 			}
@@ -163,7 +168,7 @@ func (ck *checker) vetKeys(ctx context.Context) error {
 				return err
 			} else if !pure {
 				ck.refuse(l.Theirs.Display(), "column "+c.Name,
-					"this key's type holds a domain whose check calls a function that would run with Tine's rights; give the table another key, or leave it out")
+					"this column's type holds a domain whose check calls a function that would run with Tine's rights; a merge can neither key a row by it nor combine it")
 			}
 		}
 	}

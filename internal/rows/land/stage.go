@@ -161,8 +161,15 @@ func (st *staging) run(ctx context.Context) error {
 
 // land checks the source's rows and writes them.
 func (st *staging) land(ctx context.Context) error {
+	if err := st.pair(ctx); err != nil {
+		return st.report(branch.Rows, err)
+	}
+	found := len(st.Conflicts)
+	if err := st.vetKeys(ctx); err != nil || len(st.Conflicts) > found { // later steps read keys from text
+		return st.report(branch.Rows, err)
+	}
 	steps := []func(context.Context) error{
-		st.pair, st.clearCopies, st.checkFills, st.matchRemovals, st.checkDomains, st.vetKeys, st.sortTriggers, st.findOwners, st.findMarks, st.findGenerations, st.lockTables, st.checkKeys, st.checkSides,
+		st.clearCopies, st.checkFills, st.matchRemovals, st.checkDomains, st.sortTriggers, st.findOwners, st.findMarks, st.findGenerations, st.lockTables, st.checkKeys, st.checkSides,
 		st.checkIdleRows, st.checkResult, st.checkReturning, st.checkReplaced, st.listJoins, st.describeConflicts, st.checkTriggerEvents, st.checkConstraintTriggers,
 	}
 	for _, step := range steps {
