@@ -72,6 +72,8 @@ func TestWhatIsLeftOutIsADifferenceBetweenTheSides(t *testing.T) {
 			conflict: "another row", onlySince: true},
 		{name: "a child in a table that was made again", table: "users", later: order, conflict: "has replaced", onlySince: true,
 			earlier: `DROP TABLE users CASCADE; CREATE TABLE users AS SELECT 1 AS id, 'test' AS name`},
+		{name: "a child of a replaced row that the target retypes", table: "users", earlier: replace, later: order,
+			theirs: `ALTER TABLE users ALTER n TYPE int8`, conflict: "another row"},
 		{name: "a child of a scrubbed row that the target often writes", table: "users", earlier: scrub, later: `INSERT INTO orders VALUES (1, 1)`, theirs: hot, query: buyers, want: "(ann)"},
 		{name: "a child of a row that was loaded again", table: "users", earlier: strings.Replace(replace, "test", "ann", 1), later: `INSERT INTO orders VALUES (1, 1)`, query: buyers, want: "(ann)"},
 		{name: "a child of a new parent", table: "users", earlier: scrub, later: fixture + ";" + order, query: buyers, want: "(test)"},

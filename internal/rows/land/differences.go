@@ -46,14 +46,19 @@ func (ck *checker) difference(ctx context.Context, theirs *schema.Table) (differ
 
 // leavesOut reports whether this merge or an earlier one leaves out any of the source's writes to a table.
 func (ck *checker) leavesOut(ctx context.Context, table *schema.Table) (bool, error) {
-	skips := func(l *landing) bool {
-		return l.Theirs.Serial() == table.Serial() && (len(l.Skipped) > 0 || l.Declined)
-	}
-	if slices.Contains(ck.omitted, branch.RowsOf(table.Serial())) || slices.ContainsFunc(ck.landings, skips) {
+	if ck.nowLeavesOut(table) {
 		return true, nil
 	}
 	all, err := ck.omissions(ctx, table)
 	return len(all) > 0, err
+}
+
+// nowLeavesOut reports whether this merge's own exclusions or choices do.
+func (ck *checker) nowLeavesOut(table *schema.Table) bool {
+	skips := func(l *landing) bool {
+		return l.Theirs.Serial() == table.Serial() && (len(l.Skipped) > 0 || l.Declined)
+	}
+	return slices.Contains(ck.omitted, branch.RowsOf(table.Serial())) || slices.ContainsFunc(ck.landings, skips)
 }
 
 // omission is some of the source's writes to a table that Since or an earlier merge leaves out.

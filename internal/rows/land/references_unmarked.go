@@ -18,7 +18,9 @@ type unmarkedQuery struct {
 	States  [2]parentState // as the children's writer had them, and as the other side has
 	Between []markReader   // of the other side's generations between those
 
-	leavesOut bool // the first has writes that the other does not get, whose marks are not read
+	// The first may have writes that the other does not get, whose marks are not read. LeftOut has queries for their keys, if those are known.
+	LeftOut    []string
+	anyLeftOut bool // they are not
 }
 
 // parentState has the columns that are compared, in the same order in both.
@@ -32,7 +34,7 @@ type parentState struct {
 // MarksLost reports whether any key may have another row without a mark that says so.
 func (q unmarkedQuery) MarksLost() bool {
 	meant, other := q.States[0].Rows, q.States[1].Rows
-	return q.leavesOut ||
+	return q.anyLeftOut ||
 		other.Emptied != 0 && other.Emptied != meant.Emptied || // a branch's TRUNCATE leaves no deletions
 		!slices.EqualFunc(meant.KeyColumns(), other.KeyColumns(), holdsKeys) // marks do not pass to a key of another type
 }
@@ -122,7 +124,7 @@ func (q referenceQuery) comparing(meant, other lineage.Table, marks markReader, 
 		}
 		return parentState{rows, find(referenced), find(key), find(rest), find(values), marks.inGeneration(rows.Table)}
 	}
-	return unmarkedQuery{q, [2]parentState{state(meant), state(other)}, marks.inGenerations(between), false}, true
+	return unmarkedQuery{q, [2]parentState{state(meant), state(other)}, marks.inGenerations(between), nil, false}, true
 }
 
 // unmarkedRules is referenceRules for such parents.
@@ -146,7 +148,14 @@ func (ck *checker) unmarkedRules(ctx context.Context, own rule, q referenceQuery
 		meant = source
 	}
 	if query, ok := q.comparing(meant, q.Parent.Rows, q.Parents.TheirMarks(), ck.generations[q.Parent.Rows.ID]); ok {
-		query.leavesOut = leavesOut
+		query.anyLeftOut = ck.nowLeavesOut(source.Table)
+		for _, o := range ck.omits[source.Serial()] {
+			query.LeftOut = append(query.LeftOut, o.keys)
+			query.anyLeftOut = query.anyLeftOut || o.keys == "" || o.rows.ID != source.ID || len(source.Key) == 0
+		}
+		if query.anyLeftOut {
+			query.LeftOut = nil
+		}
 		rules = append(rules, q.rule(own, render("children of unmarked parents", query),
 			"this row of %s may refer to another row of %s in the target than in the source; take ours to have it refer to that"))
 	}

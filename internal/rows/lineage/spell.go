@@ -119,7 +119,7 @@ func within(a *schema.Table, aRow string, b *schema.Table, bRow string) string {
 	same := SameKey(a, aRow, b, bRow)
 	last, other := a.KeyColumns()[len(a.Key)-1], b.KeyColumns()[len(a.Key)-1]
 	namespace, ordinary := strings.CutSuffix(last.Equal, ".=)")
-	if !ordinary {
+	if !ordinary || namespace != "OPERATOR(pg_catalog" && !strings.HasSuffix(last.Stored, "citext") { // hstore, for one, orders by other operators
 		return same
 	}
 	compare := func(operator string) string {

@@ -18,11 +18,18 @@ import (
 var errOutsidePlace = sqlstate.Hinted(syntax.Unsupported("comparing ctid with a value from outside the statement"),
 	"Find the rows in the same statement, as in WHERE ctid IN (SELECT ctid ...).")
 
+var errJustWritten = syntax.Unsupported("ctid or tableoid in MERGE or an upsert, or of a row just written,")
+
 func isPlace(n *pg.Node) bool { return syntax.Qualified(n.GetColumnRef().GetFields()).Name == "ctid" }
 
 // IsStorage reports whether a node names ctid or tableoid.
 func IsStorage(n *pg.Node) bool {
 	return isPlace(n) || syntax.Qualified(n.GetColumnRef().GetFields()).Name == "tableoid"
+}
+
+func isStorageOfVersion(n *pg.Node) bool {
+	of := syntax.Qualified(n.GetColumnRef().GetFields()).Schema
+	return IsStorage(n) && (of == "old" || of == "new")
 }
 
 // Tables are those that must be read with the columns ctid and tableoid.
@@ -39,7 +46,10 @@ func (p pass) find(statement *pg.Node) Tables {
 	}
 	placed := Tables{}
 	p.Scoped(statement, nil, func(n *pg.Node, scope []analysis.Item) bool {
-		if !IsStorage(n) {
+		returned := slices.Concat(n.GetInsertStmt().GetReturningList(), n.GetUpdateStmt().GetReturningList())
+		if p.Version >= 180000 && !p.Routine && syntax.Contains(pg.MakeListNode(returned), isStorageOfVersion) { // in a routine those may be variables
+			panic(errJustWritten)
+		} else if !IsStorage(n) {
 			return true
 		}
 		if of := syntax.Qualified(n.GetColumnRef().Fields).Schema; of != "" {
@@ -70,7 +80,7 @@ func (p pass) find(statement *pg.Node) Tables {
 func (p pass) checkPlaces(n *pg.Node, scope []analysis.Item) bool {
 	returned := slices.Concat(n.GetInsertStmt().GetReturningList(), n.GetUpdateStmt().GetReturningList())
 	if n.GetMergeStmt() != nil || n.GetInsertStmt().GetOnConflictClause().GetWhereClause() != nil || syntax.Contains(pg.MakeListNode(returned), IsStorage) {
-		panic(syntax.Unsupported("ctid or tableoid in MERGE or an upsert, or of a row just written,"))
+		panic(errJustWritten)
 	}
 	if r := n.GetRangeVar(); r != nil && p.Resolve(r).Temp {
 		panic(errOutsidePlace)

@@ -33,7 +33,7 @@ func (t *Translation) planUpsert(s *pg.InsertStmt, table *schema.Table) {
 	updates, set := conflict.Action == pg.OnConflictAction_ONCONFLICT_UPDATE, targetNames(conflict.TargetList)
 	unfit := func(n *pg.Node) bool {
 		calls := n.GetFuncCall() != nil || n.GetAExpr() != nil || n.GetTypeCast() != nil
-		return n.GetParamRef() != nil || n.GetSubLink() != nil || n.GetSetToDefault() != nil || t.Bound.Of(n).Variable || isArbitraryLiteral(n) ||
+		return n.GetParamRef() != nil || n.GetSubLink() != nil || n.GetSetToDefault() != nil || t.Bound.Of(n).Variable ||
 			n.GetColumnRef() != nil && len(n.GetColumnRef().Fields) != 2 || // PostgreSQL says what is wrong with it
 			calls && slices.ContainsFunc(t.Bound.Of(n).Runs, func(f *bind.Function) bool { return f == bind.Unknown || f.Users || f.Volatility == "v" })
 	}
@@ -41,12 +41,22 @@ func (t *Translation) planUpsert(s *pg.InsertStmt, table *schema.Table) {
 	switch {
 	case fault.Slow("upserts"), len(table.Key) == 0, len(table.Triggers) > 0, table.PartitionBy != "", table.Inherited,
 		slices.ContainsFunc(table.ForeignKeys, func(key schema.ForeignKey) bool { return key.Parent == table.Name }), // each set is checked by itself
-		conflict.WhereClause != nil, contains(clause, unfit), t.callsOwn(conflict), contains(pg.MakeListNode(s.ReturningList), namesVersion),
+		conflict.WhereClause != nil, contains(clause, unfit), hasArbitraryLiteral(clause), t.callsOwn(conflict), contains(pg.MakeListNode(s.ReturningList), namesVersion),
 		contains(pg.MakeListNode(s.ReturningList), t.mayUseSequence), // all the rows have drawn by then
 		updates && (showsOrder(table, set) || aliasOf(s.Relation) == "excluded" || !t.builder.WritesSets(table, "UPDATE", set)):
 	default:
 		t.sets.rest = &upsertRest{insert: s, clause: clone(conflict), returns: len(s.ReturningList) > 0}
 	}
+}
+
+// hasArbitraryLiteral passes over the modifiers of types.
+func hasArbitraryLiteral(tree *pg.Node) (found bool) {
+	inspect(tree, func(n *pg.Node) bool {
+		cast := n.GetTypeCast()
+		found = found || isArbitraryLiteral(n) || cast != nil && hasArbitraryLiteral(cast.Arg)
+		return cast == nil
+	})
+	return found
 }
 
 // isArbitraryLiteral reports whether a node is one that a function must not hold. Each value would need a function of

@@ -134,6 +134,8 @@ rekeyed AS MATERIALIZED (
         UNION ALL SELECT {{keyDigest .Referenced "d"}} FROM ({{template "keys without their rows" .Marks}}) o, LATERAL ({{template "row by key" .Rows.KeyedAs .Rows.Table}}) d
     {{- end}}{{end}}{{$other := index .States 1}}{{range .Between}}
         UNION ALL SELECT {{keyDigest $other.Referenced "d"}} FROM ({{template "keys without their rows" .}}) o, LATERAL ({{template "row by key" $other.Rows.KeyedAs .Rows.Table}}) d
+    {{- end}}{{$meant := index .States 0}}{{range .LeftOut}}
+        UNION ALL SELECT {{keyDigest $meant.Referenced "d"}} FROM ({{.}}) o, LATERAL ({{template "row by key" $meant.Rows.KeyedAs $meant.Rows.Table}}) d
     {{- end}}) rekeyed (referenced)),
 passed AS MATERIALIZED (
     SELECT jsonb_object_agg(referenced, true) FROM (
