@@ -20,6 +20,7 @@ var refusals = []struct {
 	{sqlstate.Unsupported, "a branch", api.RefusalUnsupported},
 	{sqlstate.Unsupported, "this branch", api.RefusalUnsupported},
 	{sqlstate.Unsupported, "the branch's", api.RefusalUnsupported},
+	{sqlstate.Unsupported, "the session has moved", api.RefusalUnsupported},
 	{sqlstate.ReadOnly, "a snapshot", api.RefusalUnsupported},
 	{sqlstate.ActiveTransaction, "behind a long statement", api.RefusalUnsupported},
 	{sqlstate.Denied, "a branch", api.RefusalUnsupported},
