@@ -27,6 +27,9 @@ What failed: a partition that was made again was first told by comparing numbers
 
 No event trigger says what a `GRANT` reached, so a cut of main compares the rights with their notes, behind the check that it already skips while no DDL has run. It notes them once and does not check again, so a stream of grants cannot starve it.
 
+With 2,000 views, the first `tine fork` after a `CREATE TABLE` took 125 to 350 ms (median 209), against 93 to 146 (median 111) before. Later forks took 22 to 41 ms either way.
+That is five tries of each, once, on four cores of a machine at a load of about 100.
+
 ## Owners and event triggers
 
 The owner of a new object cannot be known, since the fork has one role. The schema's tables are the evidence, and the merge asks where they point two ways.
