@@ -224,41 +224,65 @@ func SpellGrant(c *schema.Catalog, g schema.Grant) string {
 	return g.Before + " " + on + " " + g.After
 }
 
-// replaces reports whether a birth is that of a schema or a partition which has the name of one that the source has dropped.
-// A merge leaves the target's in place, so it refuses if the new one is a table that the target has too.
-func (m *Merge) replaces(g schema.Grant) bool {
+// replaces reports whether a birth is that of a schema or a partition which has the name of one that its side has dropped.
+// A merge leaves the target's in place, so it refuses if the new one is a table that both sides had.
+func (m *Merge) replaces(side *schema.Catalog, g schema.Grant) bool {
 	if g.Part == nil {
 		return false
 	}
 	if g.Serial == 0 {
 		was := findSchema(m.Base, g.Part.Schema)
-		return was != nil && !numbersOf(m.Ours)[was.OID]
+		return was != nil && !numbersOf(side)[was.OID]
 	}
-	base, ours := m.Base.Table(*g.Part), m.Ours.Table(*g.Part)
+	base, ours := m.Base.Table(*g.Part), side.Table(*g.Part)
 	if base == nil || ours == nil || base.Serial() != g.Serial {
 		return false
 	}
 	was, now := base.Partition(*g.Part), ours.Partition(*g.Part)
-	if was == nil || now == nil || numbersOf(m.Ours)[was.OID] {
+	if was == nil || now == nil || numbersOf(side)[was.OID] {
 		return false
 	}
 	if was.Bound == now.Bound && numbersOf(m.Base)[now.OID] && !m.Reverting && !m.Joining {
-		m.conflict(ours.Display(), "partition "+now.Display(), "the source has dropped it, and put another of the target's tables in its place; "+
+		m.conflict(ours.Display(), "partition "+now.Display(), "one side has dropped it, and put another table that both had in its place; "+
 			"merge the drop by itself first, or make this change on main", "", "", "", false, false)
 	}
 	return true
+}
+
+// newGrants returns those that one side has and the base lacks. It marks the births that replace something while the numbers still tell.
+func (m *Merge) newGrants(side *schema.Catalog) []schema.Grant {
+	grants := grantsSince(m.Base, side)
+	for i, g := range grants {
+		if g.Birth != nil && m.replaces(side, g) {
+			grants[i].Birth = &schema.Birth{In: g.Birth.In, Earlier: g.Birth.Earlier, Replaces: true}
+		}
+	}
+	return grants
+}
+
+// bothMade reports whether a birth is of a schema or partition that each side has made. The two become one, which replaces nothing.
+func (m *Merge) bothMade(g schema.Grant) bool {
+	if g.Birth == nil || g.Part == nil || g.Birth.Replaces {
+		return false
+	}
+	number := func(c *schema.Catalog) uint32 {
+		if g.Serial == 0 {
+			return cmp.Or(findSchema(c, g.Part.Schema), &schema.Namespace{}).OID
+		}
+		return oidOf(c, *g.Part)
+	}
+	ours, theirs := number(m.Ours), number(m.Theirs)
+	return number(m.Base) == 0 && ours != 0 && theirs != 0 && ours != theirs
 }
 
 // grants appends the source's new ones to the target's. It takes out those that the source no longer has, though it has their objects:
 // it has reverted them, or it is main, and has carried them out. Only a merge into main can tell whether one conflicts.
 func (m *Merge) grants(merged *schema.Catalog) {
 	withdrawn := &schema.Catalog{Grants: FollowGrants(grantsSince(m.Ours, m.Base), m.Base, m.Ours)}
-	merged.Grants = FollowGrants(grantsSince(withdrawn, m.Theirs), m.Theirs, merged)
-	for _, g := range FollowGrants(grantsSince(merged, &schema.Catalog{Grants: grantsSince(m.Base, m.Ours)}), m.Ours, merged) {
+	kept := patchGrants(grantsSince(withdrawn, m.Theirs), m.newGrants(m.Theirs))
+	merged.Grants = FollowGrants(slices.DeleteFunc(kept, m.bothMade), m.Theirs, merged)
+	for _, g := range FollowGrants(grantsSince(merged, &schema.Catalog{Grants: slices.DeleteFunc(m.newGrants(m.Ours), m.bothMade)}), m.Ours, merged) {
 		g.Seen = cmp.Or(g.Seen, m.Seen)
-		if g.Birth != nil && m.replaces(g) {
-			g.Birth = &schema.Birth{In: g.Birth.In, Earlier: g.Birth.Earlier, Replaces: true}
-		}
 		merged.Grants = append(merged.Grants, g)
 		if g.Remakes() {
 			on, _ := GrantedOn(merged, g)

@@ -71,10 +71,7 @@ func (st *staging) grant(ctx context.Context, merged *schema.Catalog, found hold
 	if err != nil || lost != nil {
 		return err
 	}
-	had := slices.DeleteFunc(ddl.Stated(st.ours.Grants), func(g schema.Grant) bool {
-		return slices.ContainsFunc(grants, func(other schema.Grant) bool { return other.ID == g.ID })
-	})
-	if landing, err = gr.checkGrants(ctx, merged, landing, ddl.FollowGrants(had, st.ours, merged)); err != nil || len(st.Conflicts) > 0 {
+	if landing, err = gr.checkGrants(ctx, merged, landing, st.earlierGrants(merged, grants)); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
 	for _, g := range gr.withBirthsInPlace(landing) {
@@ -92,6 +89,22 @@ func (st *staging) grant(ctx context.Context, merged *schema.Catalog, found hold
 		}
 	}
 	return st.closeCells(ctx)
+}
+
+// earlierGrants returns the source's that are not landing, in merged's names. It has those on a schema or partition that it has since made again.
+func (of *offer) earlierGrants(merged *schema.Catalog, landing []schema.Grant) (earlier []schema.Grant) {
+	known := map[uint32]bool{}
+	for _, g := range landing {
+		known[g.ID] = true
+	}
+	for _, c := range []*schema.Catalog{of.agreed, of.ours} {
+		for _, g := range ddl.FollowGrants(ddl.Stated(c.Grants), c, merged) {
+			if !known[g.ID] {
+				earlier, known[g.ID] = append(earlier, g), true
+			}
+		}
+	}
+	return earlier
 }
 
 // locate finds the objects of merged's grants on main, which has merged's names by now.
