@@ -32,7 +32,7 @@ const OwnRole = "\x00"
 // isOwn reports whether a role is the session's: by a keyword, by its name on the server, or by its login.
 func isOwn(role *pg.RoleSpec) bool {
 	_, isLogin := branch.ParseRole(role.Rolename)
-	return role.Rolename == "" || isLogin || strings.HasPrefix(role.Rolename, "tine_")
+	return role.Rolename == "" || isLogin || strings.HasPrefix(role.Rolename, "tine_branch")
 }
 
 func roleOf(role *pg.RoleSpec) string {

@@ -46,6 +46,11 @@ func Tags(statement string) []string {
 	return []string{verb + " " + noun}
 }
 
+// CreatesSequence reports whether a statement does.
+func CreatesSequence(statement string) bool {
+	return slices.Equal(Tags(statement), []string{"CREATE SEQUENCE"})
+}
+
 // SubjectOf returns that of a statement, which need not exist yet. to is the schema that the Migration makes.
 func SubjectOf(to *schema.Catalog, statement string) (s Subject) {
 	m := command.FindStringSubmatch(statement)

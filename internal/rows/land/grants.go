@@ -198,6 +198,14 @@ func (gr *granting) withBirthsInPlace(landing []*landingGrant) []*landingGrant {
 }
 
 func (gr *granting) repeat(ctx context.Context, g *landingGrant) error {
+	if g.holder.noun == "SEQUENCE" && g.Privileges != nil { // PostgreSQL passes over the rest, in a statement that names tables too
+		g.Privileges = slices.DeleteFunc(slices.Clone(g.Privileges), func(p ddl.Privilege) bool {
+			return !slices.Contains([]string{"ALL", "USAGE", "SELECT", "UPDATE"}, p.Name)
+		})
+		if len(g.Privileges) == 0 {
+			return nil
+		}
+	}
 	before, after := g.Around()
 	switch {
 	case g.Birth != nil:

@@ -30,6 +30,7 @@ type tenant struct {
 // A maker is the role that gets a schema's new objects, and any others that they may have been meant for.
 type maker struct {
 	role   string
+	super  bool
 	rivals []string
 }
 
@@ -64,11 +65,12 @@ func chooseMaker(tenants []tenant, altering []string) (m maker) {
 			m.rivals = append(m.rivals, t.Role)
 		}
 	}
-	m.role = able[0].Role
+	m.role, m.super = able[0].Role, able[0].Super
 	return m
 }
 
-// findMakers looks before anything is dropped. The maker of public is the application's role, and serves wherever there are no tables to go by.
+// findMakers looks before anything is dropped. The maker of public is the application's role, unless it is a superuser
+// with fewer tables than another, and serves wherever there are no tables to go by.
 func (st *staging) findMakers(ctx context.Context, altered []uint32) error {
 	result, _ := st.conn.Query(ctx, script("makers"))
 	all, err := pgx.CollectRows(result, pgx.RowToStructByPos[tenant])
@@ -89,7 +91,7 @@ func (st *staging) findMakers(ctx context.Context, altered []uint32) error {
 		return err
 	}
 	usual := chooseMaker(tenants[public], altering[public])
-	if usual.role == "" {
+	if usual.role == "" || usual.super && !tenants[0][0].Super {
 		usual = chooseMaker(tenants[0], nil)
 		usual.role = cmp.Or(usual.role, tenants[0][0].Role)
 	}
@@ -99,6 +101,9 @@ func (st *staging) findMakers(ctx context.Context, altered []uint32) error {
 	for home, here := range tenants {
 		owner := here[slices.IndexFunc(here, func(t tenant) bool { return t.OwnsHome })]
 		if m := chooseMaker(here, altering[home]); home != 0 && m.role != "" {
+			if m.super && !tenants[0][0].Super && !slices.Contains(m.rivals, usual.role) { // what the source wrote would run with a superuser's rights
+				m.rivals = append(m.rivals, usual.role)
+			}
 			st.makers[home] = m
 		} else if home != 0 && !owner.Super && !slices.Contains(mayCreate, home) {
 			st.makers[home] = maker{role: owner.Role}
@@ -151,6 +156,9 @@ func (tx *transaction) alterAs(ctx context.Context, owner, statement string) err
 		// Only a merge that has a superuser's rights anyway may replace what runs with them.
 		role, err = ask.One[string](ctx, tx.conn, `SELECT CASE WHEN pg_has_role($1::name, oid, 'USAGE') THEN $1 WHEN rolsuper THEN $2::name ELSE rolname END::text
 			FROM pg_roles WHERE rolname = $3`, maker, owner, role)
+	} else if err == nil && role != maker && !ddl.CreatesSequence(statement) { // the owner alone may lack a right that its member has
+		role, err = ask.One[string](ctx, tx.conn, `SELECT CASE WHEN NOT rolsuper AND pg_has_role(oid, $2::name, 'USAGE') THEN rolname ELSE $2 END::text
+			FROM pg_roles WHERE rolname = $1`, maker, role)
 	}
 	if err != nil {
 		return err
