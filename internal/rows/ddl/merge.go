@@ -72,6 +72,8 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 	}
 	if m.ToBranch {
 		m.keepStorage(merged)
+	} else {
+		m.renumberSchemas(merged)
 	}
 	tables := objects("table", m.table)
 	tables.holdsRows, tables.divisible = true, true

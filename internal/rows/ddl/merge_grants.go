@@ -265,19 +265,15 @@ func (m *Merge) bothMade(g schema.Grant) bool {
 	if g.Birth == nil || g.Part == nil || g.Birth.Replaces {
 		return false
 	}
-	number := func(c *schema.Catalog) uint32 {
-		if g.Serial == 0 {
-			return cmp.Or(findSchema(c, g.Part.Schema), &schema.Namespace{}).OID
-		}
-		return oidOf(c, *g.Part)
-	}
-	ours, theirs := number(m.Ours), number(m.Theirs)
-	return number(m.Base) == 0 && ours != 0 && theirs != 0 && ours != theirs
+	ours, theirs := numberOfPart(m.Ours, g), numberOfPart(m.Theirs, g)
+	return numberOfPart(m.Base, g) == 0 && ours != 0 && theirs != 0 && ours != theirs
 }
 
 // grants appends the source's new ones to the target's. It takes out those that the source no longer has, though it has their objects:
 // it has reverted them, or it is main, and has carried them out. Only a merge into main can tell whether one conflicts.
 func (m *Merge) grants(merged *schema.Catalog) {
+	m.checkLostSchemas(m.Ours, merged)
+	m.checkLostSchemas(m.Theirs, merged)
 	withdrawn := &schema.Catalog{Grants: FollowGrants(grantsSince(m.Ours, m.Base), m.Base, m.Ours)}
 	kept := patchGrants(grantsSince(withdrawn, m.Theirs), m.newGrants(m.Theirs))
 	merged.Grants = FollowGrants(slices.DeleteFunc(kept, m.bothMade), m.Theirs, merged)
@@ -342,4 +338,54 @@ func MaybeRemade(base, ours *schema.Catalog) (names []string) {
 		}
 	}
 	return names
+}
+
+// KeepsPart reports whether the schema or partition that one of ours' grants names, if any, had that name in base.
+func KeepsPart(base, ours *schema.Catalog, id uint32) bool {
+	return !slices.ContainsFunc(ours.Grants, func(g schema.Grant) bool {
+		return g.ID == id && g.Part != nil && numberOfPart(base, g) != numberOfPart(ours, g)
+	})
+}
+
+// Withdrawn returns base's statements that ours lacks although it has their objects, in ours' names. What has been made again is another object.
+func Withdrawn(base, ours *schema.Catalog) []schema.Grant {
+	fresh := grantsSince(base, ours)
+	return slices.DeleteFunc(FollowGrants(Stated(grantsSince(ours, base)), base, ours), func(g schema.Grant) bool {
+		return g.Part != nil && slices.ContainsFunc(fresh, func(birth schema.Grant) bool {
+			return birth.Birth != nil && birth.Part != nil && *birth.Part == *g.Part
+		})
+	})
+}
+
+// numberOfPart returns that of the schema or partition which a grant names, or zero.
+func numberOfPart(c *schema.Catalog, g schema.Grant) uint32 {
+	if g.Serial == 0 {
+		return cmp.Or(findSchema(c, g.Part.Schema), &schema.Namespace{}).OID
+	}
+	return oidOf(c, *g.Part)
+}
+
+// madeSchema reports whether a branch made the one that has this name in a catalog. Main knows it by another number once it has landed.
+func madeSchema(c *schema.Catalog, name string) bool {
+	return slices.ContainsFunc(c.Grants, func(g schema.Grant) bool { return g.Birth != nil && g.Serial == 0 && g.Part.Schema == name })
+}
+
+// renumberSchemas gives main's numbers to those that the source has made, landed and then renamed, so that main renames its own.
+func (m *Merge) renumberSchemas(merged *schema.Catalog) {
+	for _, was := range m.Base.Schemas {
+		i := slices.IndexFunc(merged.Schemas, func(n *schema.Namespace) bool { return n.OID == was.OID && n.Name != was.Name })
+		if theirs := findSchema(m.Theirs, was.Name); i >= 0 && theirs != nil && madeSchema(m.Base, was.Name) {
+			merged.Schemas[i] = &schema.Namespace{OID: theirs.OID, Name: merged.Schemas[i].Name, Comment: merged.Schemas[i].Comment}
+		}
+	}
+}
+
+// checkLostSchemas reports one side's new grants on such a schema, if the other side may have renamed it.
+func (m *Merge) checkLostSchemas(side, merged *schema.Catalog) {
+	for _, g := range Stated(grantsSince(m.Base, side)) {
+		if g.Serial == 0 && madeSchema(side, g.Part.Schema) && FollowGrants([]schema.Grant{g}, side, merged) == nil && !m.Joining && !m.Reverting {
+			statement := SpellGrant(side, g)
+			m.conflict("", statement, "the other side has renamed or dropped its schema; take theirs to leave it out, and run it again under any new name", "", statement, "", true, false)
+		}
+	}
 }

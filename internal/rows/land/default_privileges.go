@@ -40,7 +40,6 @@ func (tx *transaction) dropDefaults(ctx context.Context, home *holder) error {
 	if err != nil {
 		return err
 	}
-	tx.defaultsChanged = tx.defaultsChanged || len(defaults) > 0
 	return tx.setDefaults(ctx, home, defaults, false)
 }
 

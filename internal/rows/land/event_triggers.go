@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 // Main's event triggers fire neither in a branch nor in a merge, whose cells allow no further DDL. One may be all that
@@ -25,7 +26,7 @@ func (tx *transaction) noteEvents(statement string) {
 	for _, tag := range ddl.Tags(statement) {
 		tx.events[event{"ddl_command_start", tag}], tx.events[event{"ddl_command_end", tag}] = true, true
 		alters := tag == "ALTER TABLE"
-		if strings.HasPrefix(tag, "DROP ") || alters && strings.Contains(statement, " DROP ") {
+		if strings.HasPrefix(tag, "DROP ") || strings.HasPrefix(tag, "ALTER ") && strings.Contains(statement, " DROP ") {
 			tx.events[event{"sql_drop", tag}] = true
 		}
 		if alters && (strings.Contains(statement, " TYPE ") || strings.Contains(statement, " GENERATED ") || strings.Contains(statement, " SET EXPRESSION ")) {
@@ -34,11 +35,28 @@ func (tx *transaction) noteEvents(statement string) {
 	}
 }
 
+// noteOwnEvents adds those of what the source did, where the merge repeats that by other statements.
+func (tx *transaction) noteOwnEvents(g *landingGrant) {
+	view := schema.Counterpart(tx.theirs.Views, &schema.View{Object: schema.Object{OID: g.Serial}})
+	switch {
+	case g.Remakes():
+		tx.noteEvents("DROP " + g.on)
+		tx.noteEvents("CREATE " + g.on)
+	case g.GivesAway && view != nil:
+		tx.noteEvents("ALTER " + map[string]string{"v": "VIEW", "m": "MATERIALIZED VIEW", "f": "FOREIGN TABLE", "r": "TABLE"}[view.Kind])
+	}
+}
+
 // checkEventTriggers reports the triggers that have missed them.
 func (st *staging) checkEventTriggers(ctx context.Context) error {
 	var events []event
 	for e := range st.events {
 		events = append(events, e)
+	}
+	for _, table := range st.found.Tables {
+		if _, whole := st.whole[table.Serial()]; whole { // as after a new column with a volatile default
+			events = append(events, event{"table_rewrite", "ALTER TABLE"})
+		}
 	}
 	if events == nil {
 		return nil

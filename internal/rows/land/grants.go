@@ -49,6 +49,7 @@ func (st *staging) grant(ctx context.Context, merged *schema.Catalog, found hold
 	if err != nil {
 		return err
 	}
+	st.checkWithdrawn(merged)
 	if err := st.checkOlderRecords(ctx, merged, grants); err != nil || len(grants) == 0 || len(st.Conflicts) > 0 {
 		return err
 	}
@@ -75,6 +76,10 @@ func (st *staging) grant(ctx context.Context, merged *schema.Catalog, found hold
 		return err
 	}
 	for _, g := range gr.withBirthsInPlace(landing) {
+		if g.empties {
+			granted[g.holder.oid] = true
+		}
+		gr.noteOwnEvents(g)
 		if err := gr.repeat(ctx, g); err != nil || len(st.Conflicts) > 0 {
 			return err
 		}

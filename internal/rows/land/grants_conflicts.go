@@ -184,6 +184,8 @@ func (st *staging) checkOlderRecords(ctx context.Context, merged *schema.Catalog
 		case statement == "":
 			st.choose(g.Before+" "+g.Part.Display()+" "+g.After,
 				"an earlier release recorded this by a name that is gone; take ours to leave it out, and run it again in the source if its object has a new name", false)
+		case !ddl.KeepsPart(st.agreed, st.ours, g.ID):
+			st.choose(statement, "an earlier release recorded this by a name that the source may have given to something else since; take ours to go by that name", false)
 		case !ddl.KeepsColumns(st.agreed, merged, g):
 			st.choose(statement, "an earlier release recorded its columns by name, and they may have been renamed since; take ours to go by the names that they have now", false)
 		}
@@ -199,4 +201,16 @@ func (st *staging) checkOlderRecords(ctx context.Context, merged *schema.Catalog
 		}
 	}
 	return err
+}
+
+// checkWithdrawn asks about the grants that main has had from the source, and that the source has reverted since.
+func (st *staging) checkWithdrawn(merged *schema.Catalog) {
+	if st.plan.Undo != nil {
+		return
+	}
+	for _, g := range ddl.FollowGrants(ddl.Withdrawn(st.agreed, st.ours), st.ours, merged) {
+		if statement := ddl.SpellGrant(merged, g); statement != "" && !st.excluded[g.Serial] {
+			st.choose(statement, "the source has reverted this since it landed, which a merge cannot repeat; take ours to land the rest, and undo it on main yourself", false)
+		}
+	}
 }

@@ -135,6 +135,7 @@ func (st *staging) goalFor(ctx context.Context, id branch.Holder, found, now *ho
 		st.Schema++
 		before, after := &regrants[i].Before, regrants[i].After
 		had, got := privilegesOf(before), privilegesOf(after)
+		g.defaults = slices.Clone(before.Defaults)
 		g.privileges = append(without(g.privileges, without(got, had)), without(had, got)...)
 		if before.Owner != after.Owner && found.Owner != before.Owner &&
 			(found.Owner == after.Owner || st.choose(label, "the merge changed its owner, and it has been given to "+found.Owner+" since", true) == branch.Ours) {
@@ -283,6 +284,9 @@ func (tx *transaction) setPrivileges(ctx context.Context, g goal, h *holder, pri
 		}
 		column, _ := tx.spellColumn(g.id, p.column)
 		statement := p.spell(grant, h.noun+" "+name, column, g.owner)
+		if tx.plan.Undo != nil {
+			tx.noteEvents(statement)
+		}
 		if p.grantor == theOwner {
 			_, err = tx.conn.Exec(ctx, statement)
 		} else {

@@ -66,7 +66,10 @@ func (tx *transaction) readLosing(ctx context.Context, merged *schema.Catalog) (
 	all, err := tx.readRights(ctx)
 	for id, h := range all {
 		stays := func(n *schema.Namespace) bool { return n.Name == schema.Unquote(id.Name) || n.OID == h.oid }
-		if err == nil && h.catalog == pgNamespace && !slices.ContainsFunc(merged.Schemas, stays) {
+		remakes := func(g schema.Grant) bool {
+			return g.Remakes() && g.Serial == 0 && g.Part.Schema == schema.Unquote(id.Name)
+		}
+		if err == nil && h.catalog == pgNamespace && (!slices.ContainsFunc(merged.Schemas, stays) || slices.ContainsFunc(merged.Grants, remakes)) {
 			h.Defaults, err = tx.readDefaults(ctx, h)
 		}
 	}
@@ -125,7 +128,7 @@ func (st *staging) noteRights(ctx context.Context, before holders, granted map[u
 		if granted[h.oid] || !old[h.number()] {
 			catalogs, oids, made = append(catalogs, h.catalog), append(oids, h.oid), append(made, !old[h.number()])
 		}
-		if h.catalog == pgNamespace && (st.defaultsChanged || !old[h.number()]) {
+		if h.catalog == pgNamespace && (st.defaultsChanged || granted[h.oid] || !old[h.number()]) {
 			catalogs, oids, made = append(catalogs, pgDefaultACL), append(oids, h.oid), append(made, !old[h.number()])
 		}
 	}
