@@ -40,11 +40,13 @@ type Door struct {
 	bucket    *bucket.Bucket
 	config    Config
 	admission *admission
+	listings  *admission // apart, since they cannot queue behind the transfers
 }
 
 // New returns a door. It must be given requests whose paths have not been cleaned.
 func New(directory branch.Directory, b *bucket.Bucket, config Config) *Door {
-	return &Door{directory: directory, bucket: b, config: config, admission: newAdmission(cmp.Or(config.Memory, 256<<20))}
+	memory := cmp.Or(config.Memory, 256<<20)
+	return &Door{directory: directory, bucket: b, config: config, admission: newAdmission(memory), listings: newAdmission(memory / 4)}
 }
 
 // call is one request.
@@ -239,7 +241,7 @@ func (c *call) noContent() error {
 func (c *call) send(doc *s3wire.Document) error {
 	if doc.Len() > callBytes {
 		if c.Method == http.MethodGet {
-			leave, err := c.admission.take(c.ctx, c.view.Branch, 2*int64(doc.Len()), 0)
+			leave, err := c.listings.take(c.ctx, c.view.Branch, 2*int64(doc.Len()), 0)
 			if err != nil {
 				return err
 			}
