@@ -243,6 +243,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [A second reading of the checks that changed for 0.6.0](changed-checks-of-0.6.0.md)
 - [Checks that changed after 0.6.0](changed-checks-of-0.6.1.md)
 - [Checks that changed for 0.7.0](changed-checks-of-0.7.0.md)
+- [Checks that changed after 036ca80f](changed-checks-after-036ca80f.md)
 - [A stricter judge](a-stricter-judge.md)
 - [Cases that could not fail](hollow-cases.md)
 - [The checker's runs](checker-runs.md)
