@@ -59,5 +59,9 @@ func TestContentsStayWhileTheirLongWriteLasts(t *testing.T) {
 	require.Equal(t, contents{"old": "only copy"}, s.real())
 
 	finish()
+	status, err := s.status(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, status.Paths, "a path that has only waited its turn has not diverged")
+	require.Equal(t, 1, status.Pending)
 	s.agrees(contents{"new": "only copy"})
 }

@@ -2,6 +2,7 @@ package attach
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -15,6 +16,9 @@ import (
 
 // dueMark is the reason in such a mark.
 const dueMark = "it is yet to be written"
+
+// errDue fails a job so that it leaves such a mark.
+var errDue = errors.New(dueMark)
 
 // diverged reports whether a mark has a failure or an outside change for its reason.
 func diverged(mark *index.Entry) bool { return mark != nil && mark.Target != dueMark }
@@ -32,7 +36,7 @@ func (m *mirror) isUnadoptedRoot(p *path) bool {
 	return p.name == blob.Root && m.space == index.Files && p.placed.Entry == nil
 }
 
-// sweep marks the paths that 0.7.0 has forgotten, and any that one node has passed over while another settled them.
+// sweep marks the paths that 036ca80f has forgotten, and any that one node has passed over while another settled them.
 func (m *mirror) sweep(ctx context.Context) error {
 	return m.eachKnownPage(ctx, func(names []string) error {
 		if err := m.markForgotten(ctx, names); err != nil {

@@ -141,7 +141,9 @@ func (m *mirror) clear(ctx context.Context, j *job) (blob.Item, error) {
 	if j.onlyCopy() || j.awaited != nil && unsecured(j.placed.Entry) && m.lost(ctx, j.awaited.wanted()) {
 		return blob.Item{}, errLost
 	}
-	if j.awaited != nil {
+	if j.awaited != nil && !diverged(j.awaited.mark.Entry) { // its write is only slow
+		return blob.Item{}, errDue
+	} else if j.awaited != nil {
 		return blob.Item{}, fmt.Errorf("kept until its contents have been written to %q", j.awaited.name)
 	}
 	item, err := m.look(ctx, j.name)
