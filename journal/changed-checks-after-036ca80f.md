@@ -9,7 +9,7 @@ No seed or numeric bound changed, and no case that passed has been marked open. 
 
 `036ca80f` promised that a fork's new index lands if its functions only compute. [That judge was unsafe](bugs/an-index-that-seemed-to-compute-ran-as-tine.md), and the table's owner now decides.
 In `tine dev` a superuser owns the tables, so an index on a function that is just `SELECT lower($1)` is refused. In a run it landed with `036ca80f`, was refused now, and landed once an ordinary role owned the table.
-The manual and the changelog say so. No open case or known issue does.
+The manual and the changelog say so. After this reading it became an open case, `rights/D-an-index-of-a-forks-function-is-refused-on-a-superusers-table`.
 
 | Check | Change, and why | Verdict |
 |---|---|---|
@@ -17,7 +17,7 @@ The manual and the changelog say so. No open case or known issue does.
 | The same test, later | The index that lands no longer has two tables of a superuser's beside it, since new functions now go to the schema's maker | **The set-up avoids a further refusal**, which a new row of the test expects and the manual states. |
 | `ddl_extensions.sql` | Gives its table to an ordinary role, so that its index still lands | **The set-up avoids that refusal.** |
 | `TestABranchsCodeRunsAsTheTablesOwner` | An index of a PL/pgSQL function on an ordinary role's table was refused, and now lands | Looser, with the rule. It asserts who runs the function in a merge, `ANALYZE` and `REINDEX`. No test indexes a definer there. |
-| `rights/A-an-index-that-only-computes-…` | None, but `attach` now refuses its login, which it accepts | **It never reaches its index**, as a run showed. With `CONTROL=1` it does, and passes. The first test above holds the rule. |
+| `rights/A-an-index-that-only-computes-…` | None, but `attach` now refuses its login, which it accepts | **It never reaches its index**, as a run showed. With `CONTROL=1` it does, and passes. After this reading it was given that other login for good. |
 
 ## The others
 
