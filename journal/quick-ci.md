@@ -81,5 +81,19 @@ To look for more of that kind, the package ran on both versions with four of the
 It now waits for the host's too, and stops them. The cell still moves, since it is a mean that takes in all that the servers do meanwhile.
 Ten runs on busy cores read 133 to 154, but for one at 198, against a bound of 240. That one was not traced.
 
-The same host's `group/all` reads 7,313 buffers. Nearly all are the scan itself, and main's server has the same cliff at 6,847: a scan pays for the history of 55,000 rows that main has updated.
+The same host's `group/all` reads 7,313 buffers, where a plain table takes 2,942. Nearly all are the scan itself, and main's server has the same cliff at 6,847: a scan pays for the history of 55,000 rows that main has updated.
 Why one earlier run put it under its bound is not known. A history that the host had not yet pruned, and so a dearer middle size, would fit.
+
+## Steady before quick
+
+With the phases overlapping, the load averaged 127 on 32 cores and reached 207, and CI refused two submissions in a row. An independent study (a model's) traced seven failures. Four were bugs of the product.
+The rest had a clock, and were starved: the linters and the earlier releases' builds ran at the peak, and `nice` does nothing across sessions.
+
+The phases now take turns: the linters; compiling, the releases and `hollow`; the Go tests; the cases. No limit, workload or seed changed, and nothing is retried.
+
+| Option | Result |
+|---|---|
+| The study's patch: the clock-bound jobs alone, then 8 Go jobs, then 20 cases | It passed in 35 minutes, with a load of 10 to 25 until the cases. |
+| The clock-bound jobs on a fifth of the cores, beside 12 other jobs on the rest, then 20 cases | Taken. It fills the idle cores of the early phases. |
+
+`bin/failures` keeps each failure's name and assertion, and the log ends with it.
