@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -169,6 +170,8 @@ func TestASessionMovesOnlyIfItsStateIsExact(t *testing.T) {
 		"a table that is away":      {[]string{`P INSERT INTO t VALUES (7)`, `DROP TABLE t`}, false, `CREATE TABLE t (n int); EXECUTE p; TABLE t`, "7"},
 		"a PREPARE's that is away":  {[]string{`PREPARE p AS INSERT INTO t VALUES (7)`, `DROP TABLE t`}, false, `CREATE TABLE t (n int); EXECUTE p; TABLE t`, "7"},
 		"a prepared EXECUTE":        {[]string{`PREPARE q AS SELECT 7`, `P EXECUTE q`}, true, `EXECUTE p`, "7"},
+		"a FETCH with no cursor":    {[]string{`BEGIN; DECLARE c CURSOR FOR SELECT 1`, `P FETCH c`, `COMMIT`}, true, `BEGIN; DECLARE c CURSOR FOR SELECT 7; EXECUTE p; COMMIT`, "7"},
+		"a stale result":            {[]string{`P TABLE t`, `ALTER TABLE t ADD m int`}, true, `EXECUTE p`, "0A000"},
 		"an encoding":               {[]string{`SET app.x = 'é'; SET client_encoding = LATIN1`}, true, `SELECT ascii(current_setting('app.x'))`, "233"},
 		"a renamed sequence":        {[]string{`SELECT nextval('a')`, "|", `ALTER SEQUENCE a RENAME TO c; RESET ALL`}, true, `SELECT currval('c'), lastval()`, "1 1"},
 		"a sequence made again":     {[]string{`SELECT nextval('a')`, "|", `DROP SEQUENCE a; CREATE SEQUENCE a`}, true, `SELECT currval('a')`, "55000"},
@@ -242,4 +245,44 @@ func TestIdleSessionsMakeRoom(t *testing.T) {
 	for n, s := range sessions {
 		s.expect(`SELECT current_setting('app.n'), to_regproc('tine_resume') IS NOT NULL`, fmt.Sprint(n, " t"))
 	}
+}
+
+// PostgreSQL itself crashes on the first Describe of each of these statements.
+func TestAFetchIsDescribedByTheCursorThatIsThereNow(t *testing.T) {
+	s := open(t, withDatabase(t), "test")
+	s.must(`BEGIN; DECLARE c CURSOR FOR SELECT 1 AS earlier`)
+	for _, p := range [][2]string{{"f", `FETCH c`}, {"e", `EXECUTE f`}, {"", `FETCH c`}} {
+		described, err := s.PgConn().Prepare(t.Context(), p[0], p[1], nil)
+		require.NoError(t, err)
+		require.Len(t, described.Fields, 1)
+	}
+	// exchange returns the kinds of the replies, with the name of each column.
+	exchange := func(messages ...pgproto3.FrontendMessage) (replies string) {
+		for _, m := range append(messages, &pgproto3.Sync{}) {
+			s.PgConn().Frontend().Send(m)
+		}
+		require.NoError(t, s.PgConn().Frontend().Flush())
+		for {
+			reply, err := s.PgConn().ReceiveMessage(t.Context())
+			require.NoError(t, err)
+			encoded, err := reply.Encode(nil)
+			require.NoError(t, err)
+			if encoded[0] == 'Z' {
+				return replies
+			}
+			replies += string(encoded[:1])
+			if row, is := reply.(*pgproto3.RowDescription); is {
+				replies += string(row.Fields[0].Name)
+			}
+		}
+	}
+	describe := func(name string) *pgproto3.Describe { return &pgproto3.Describe{ObjectType: 'S', Name: name} }
+	closeOther := &pgproto3.Close{ObjectType: 'S', Name: "other"}
+	require.Equal(t, "12C", exchange(&pgproto3.Parse{Name: "other", Query: `COMMIT`}, &pgproto3.Bind{PreparedStatement: "other"}, &pgproto3.Execute{}))
+	require.Equal(t, "tn3tntn3", exchange(describe(""), closeOther, describe("f"), describe("e"), closeOther))
+	require.Equal(t, "2nE", exchange(&pgproto3.Bind{PreparedStatement: "e"}, &pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Execute{}, describe("f")))
+	s.must(`BEGIN; DECLARE c CURSOR FOR SELECT 1 AS later`)
+	require.Equal(t, "3tTlater", exchange(closeOther, describe("f")))
+	s.must(`COMMIT; DEALLOCATE f`)
+	require.Equal(t, "E", exchange(describe("f")))
 }

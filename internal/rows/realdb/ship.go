@@ -39,6 +39,8 @@ const (
 
 var errTooLong = misfit(fmt.Sprintf("its definitions, or one of its rows, take more than %d MB", maxScript>>20))
 
+const errBindings = misfit("a definition would use another operator or function than it does")
+
 // A Shipment asks for a copy of a sealed database on another server.
 type Shipment struct {
 	Request                      // whose ID is not used
@@ -79,6 +81,19 @@ func (s *Server) ship(ctx context.Context, source string, to *Server, sh Shipmen
 	} else if load.Obstacle != "" {
 		return id, branch.ErrUnsupported.Withf("a real database that has %s cannot be dumped exactly", load.Obstacle)
 	}
+	id, err = s.shipAs(ctx, source, from, load, to, sh)
+	if errors.Is(err, errBindings) && load.Path != "" { // a later overload on the path may have taken the place of PostgreSQL's own
+		load.Path = ""
+		id, err = s.shipAs(ctx, source, from, load, to, sh)
+	}
+	if errors.Is(err, errBindings) {
+		err = explainShipment(err)
+	}
+	return id, err
+}
+
+// shipAs makes one attempt. It leaves errBindings unexplained.
+func (s *Server) shipAs(ctx context.Context, source string, from site, load cargo, to *Server, sh Shipment) (id branch.RealID, _ error) {
 	target, err := to.createPassing(ctx, Request{Options: from.Locale, Most: sh.Most, TempBytes: sh.TempBytes})
 	if err != nil {
 		return id, err
@@ -106,7 +121,9 @@ func (s *Server) ship(ctx context.Context, source string, to *Server, sh Shipmen
 	if err == nil {
 		err = to.check(ctx, target, sh.TempBytes, load, sent, arrived)
 	}
-	if err != nil {
+	if errors.Is(err, errBindings) {
+		return id, err
+	} else if err != nil {
 		return id, explainShipment(err)
 	}
 	err = to.apart(ctx, func(at *site, conn *pgx.Conn) error {
@@ -151,7 +168,7 @@ func (s *Server) check(ctx context.Context, database string, tempBytes int64, lo
 	case has.Columns != load.Columns:
 		return misfit("a table's columns would be in another order, as when its parent has gained one")
 	case has.Bindings != load.Bindings:
-		return misfit("a definition would use another operator or function than it does")
+		return errBindings
 	case !slices.Equal(has.Triggers, load.Triggers):
 		return misfit("a table's triggers would fire in another order")
 	case arrived.sum != sent.sum:

@@ -45,19 +45,29 @@ const dumpPrecaution = "SELECT set_config(name, 'view, foreign-table', false) FR
 
 // chores are what the door must do each time before a text runs.
 type chores struct {
-	database *pg.Node // create or drop one
-	lists    bool     // bring pg_database up to date
-	roles    []string // see that the server has those that main has
+	database *pg.Node  // create or drop one
+	lists    bool      // bring pg_database up to date
+	roles    []string  // see that the server has those that main has
+	fetch    *prepared // describe this in its place; see fetch.go
 }
 
 // admit returns what the server is to run in place of a client's text, and its chores or nil.
-func (u *up) admit(text string) (string, *chores) {
-	a := admission{Session: u.Session, at: u.stay, backslashes: u.backslashes.Load()}
+func (u *up) admit(text string, simple bool) (string, *chores) {
+	a := admission{Session: u.Session, at: u.stay, backslashes: u.backslashes.Load(), simple: simple}
 	var room [2]sqltext.Statement
 	statements := sqltext.Split(room[:0], text, a.backslashes)
-	for _, st := range statements {
+	idle := simple && u.owed.Load() == 0 && u.status.Load() == 'I'
+	for i, st := range statements {
+		idle = idle && st.Kind != sqltext.Begin
+		a.ends = idle && i == len(statements)-1
 		u.traces.note(st.Text, st.Effect, st.Settings)
 		a.statement(st, len(statements) == 1)
+		u.forgetFetches(st)
+	}
+	if !simple && len(statements) == 1 {
+		if fetch := u.fetchIn(statements[0]); fetch != "" {
+			return fetch, &chores{fetch: &prepared{text: fetch}}
+		}
 	}
 	if a.edits != nil {
 		var edited strings.Builder
@@ -72,7 +82,7 @@ func (u *up) admit(text string) (string, *chores) {
 	if a.database == nil && !a.lists && a.roles == nil {
 		return text, nil
 	}
-	return text, &chores{a.database, a.lists, a.roles}
+	return text, &chores{database: a.database, lists: a.lists, roles: a.roles}
 }
 
 type admission struct {
@@ -80,6 +90,8 @@ type admission struct {
 	chores
 	at          *stay
 	backslashes bool
+	simple      bool   // the text is a Query's, and so runs now and once
+	ends        bool   // the statement is the last of its transaction
 	edits       []edit // in order
 }
 
@@ -134,9 +146,9 @@ func (a *admission) judge(st sqltext.Statement, head []string, alone bool) strin
 		return done(tagOf(parsed))
 	case head[0] == "set":
 		return a.set(st.Text)
-	case head[0] == "reset" && head[1] == "all" && head[2] == "" && a.carried: // see tine.drawn in carry.sql
-		return "CALL pg_catalog.tine_reset_all()"
-	case head[0] == "discard" && head[1] == "sequences" && head[2] == "":
+	case head[0] == "reset" && head[1] == "all" && head[2] == "" && a.carried && a.ends:
+		return "CALL pg_catalog.tine_reset_all()" // which keeps tine.drawn (see carry.sql), but takes a snapshot
+	case head[0] == "discard" && head[1] == "sequences" && head[2] == "" && (a.carried || !a.simple):
 		return "CALL pg_catalog.tine_discard_sequences()"
 	case head[0] == "grant" || head[0] == "revoke":
 		return a.grant(st.Text, strings.ToUpper(head[0]))

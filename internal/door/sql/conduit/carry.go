@@ -6,11 +6,14 @@ package conduit
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tinedb/tine/internal/base/lazy"
 	"github.com/tinedb/tine/internal/door/sql/session"
@@ -95,7 +98,7 @@ func (s *Session) pack(st *stay) (*baggage, error) {
 	x := s.exchangeWith(st)
 	x.query(`SELECT pg_catalog.tine_code()`).sync()
 	x.query(`SELECT name, statement, parameter_types::pg_catalog.oid[], from_sql, parameter_types FROM pg_catalog.pg_prepared_statements
-		ORDER BY from_sql DESC`).sync() // a driver may have prepared an EXECUTE
+		ORDER BY from_sql DESC, prepare_time`).sync() // a driver may have prepared an EXECUTE
 	lists, err := x.succeed()
 	if err != nil {
 		return nil, err
@@ -133,7 +136,13 @@ func (s *Session) pack(st *stay) (*baggage, error) {
 }
 
 // try notes each statement's columns. One with a name that could not be prepared just now may yet work again, and so is an obstacle.
-func (x *exchange) try(statements []prepared) error {
+func (x *exchange) try(all []prepared) error {
+	var statements []*prepared
+	for i := range all {
+		if !x.borrowsColumns(all[i]) {
+			statements = append(statements, &all[i])
+		}
+	}
 	if last := len(statements) - 1; last >= 0 && statements[last].name == "" { // it is what ran last, and may well have failed
 		answers, err := x.query(impatient, "50").describe("").sync().finish()
 		if err != nil {
@@ -146,19 +155,24 @@ func (x *exchange) try(statements []prepared) error {
 	if len(statements) == 0 {
 		return nil
 	}
+	for rest := statements; len(rest) > 0; {
+		x.query(impatient, "50")
+		for _, p := range rest {
+			x.describe(p.name)
+		}
+		answers, err := x.sync().succeed()
+		if _, stays := errors.AsType[obstacle](err); stays && x.room >= 0 && isResultChanged(answers[0].failure) {
+			answers[0].results = append(answers[0].results, "") // its driver will prepare it again
+		} else if err != nil {
+			return err
+		}
+		for _, result := range answers[0].results {
+			rest[0].result, rest = result, rest[1:]
+		}
+	}
 	x.query(impatient, "50")
 	for _, p := range statements {
-		x.describe(p.name)
-	}
-	answers, err := x.sync().succeed()
-	if err != nil {
-		return err
-	}
-	x.query(impatient, "50")
-	for i, result := range answers[0].results {
-		p := &statements[i]
-		p.result = result
-		if result != noRows { // to describe it was to read it again
+		if p.result != noRows { // to describe it was to read it again
 			continue
 		} else if !p.bySQL {
 			x.parse(trialStatement, p.text, p.types)
@@ -167,8 +181,13 @@ func (x *exchange) try(statements []prepared) error {
 		name := sqltext.Split(nil, p.text, x.backslashes.Load())[0].NameSpan
 		x.close(trialStatement).query(p.text[:name[0]] + `"` + trialStatement + `"` + p.text[name[1]:])
 	}
-	_, err = x.sync().close(trialStatement).close(ownStatement).sync().succeed()
+	_, err := x.sync().close(trialStatement).close(ownStatement).sync().succeed()
 	return err
+}
+
+func isResultChanged(failure error) bool {
+	said, is := errors.AsType[*pgconn.PgError](failure)
+	return is && said.Code == session.ErrResultChanged.Code && said.Routine == session.ErrResultChanged.Routine
 }
 
 // listPrepared adds the unnamed statement to the rows of pg_prepared_statements.
@@ -248,7 +267,10 @@ func (s *Session) unpack(st *stay, b *baggage) error {
 		} else {
 			x.parse(p.name, p.text, p.types)
 		}
-		x.describe(p.name).sync()
+		if !s.borrowsColumns(p) {
+			x.describe(p.name)
+		}
+		x.sync()
 	}
 	answers, err := x.query(`SELECT name, parameter_types FROM pg_catalog.pg_prepared_statements`).sync().finish()
 	if err != nil {
@@ -259,7 +281,8 @@ func (s *Session) unpack(st *stay, b *baggage) error {
 		typeNames[row[0]] = row[1]
 	}
 	for i, p := range b.statements {
-		if p.result == "" || !slices.Equal(answers[i].results, []string{p.result}) || typeNames[p.name] != p.typeNames {
+		same := p.result != "" && slices.Equal(answers[i].results, []string{p.result}) || s.borrowsColumns(p) && answers[i].failure == nil
+		if !same || typeNames[p.name] != p.typeNames {
 			x.parse(p.name, failing(session.ErrResultChanged), builtInTypes(p.types)).sync()
 		}
 	}

@@ -87,6 +87,9 @@ type Session struct {
 	traces     traces
 	statements map[string]*chores // those that have any
 
+	ownCloses sync.Map    // the door's, by their place since the last Sync; true if a Parse follows
+	hides     atomic.Bool // it has any
+
 	owed        atomic.Int64 // ReadyForQuery messages
 	status      atomic.Int32 // in the last of them
 	backslashes atomic.Bool  // standard_conforming_strings is off

@@ -23,10 +23,12 @@ const codeDone = "TN100"
 type down struct {
 	*Session
 	*stay
-	inBlock bool   // the next statement is in a transaction block, and so commits nothing unless it says so
-	unsure  bool   // what is queued for the client may tell of a commit that has no witness yet
-	settled int64  // where that began in the client's stream
-	tag     string // replaces the next
+	inBlock    bool   // the next statement is in a transaction block, and so commits nothing unless it says so
+	unsure     bool   // what is queued for the client may tell of a commit that has no witness yet
+	settled    int64  // where that began in the client's stream
+	tag        string // replaces the next
+	closes     int    // CloseComplete messages since the last ReadyForQuery
+	hidesParse bool   // the next ParseComplete is the door's
 }
 
 func (d *down) run() error {
@@ -90,6 +92,12 @@ func (d *down) pass() error {
 	if kind == 'A' {
 		d.notified.Store(true)
 	}
+	if d.isOwn(kind) {
+		if _, err := d.server.Skip(); err != nil {
+			return session.ErrLost
+		}
+		return nil
+	}
 	if !strings.ContainsRune("CZSEN", rune(kind)) {
 		if err := d.settle(); err != nil { // since Relay may flush
 			return err
@@ -127,6 +135,10 @@ func (d *down) pass() error {
 			return (*job)()
 		}
 		d.inBlock, d.tag = body[0] != 'I', ""
+		d.closes, d.hidesParse = 0, false
+		if d.hides.Swap(false) {
+			d.ownCloses.Clear()
+		}
 		if !d.inBlock {
 			d.doubt()
 		}

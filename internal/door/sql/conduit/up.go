@@ -31,6 +31,9 @@ type up struct {
 	portals  map[string]*chores // those that have any
 	executed bool               // something has run since the last Sync
 	syncs    int64              // since the last Execute. The server ignores them if that began a COPY.
+
+	closes     int     // since the last message that is owed a ReadyForQuery
+	justParsed *chores // those of a FETCH, until anything runs
 }
 
 func (u *up) run() error {
@@ -67,9 +70,12 @@ func (u *up) step(kind byte, size int) (err error) {
 	if u.sent.Get() == 0 {
 		u.sent.Start()
 	}
+	if kind != 'D' {
+		u.justParsed = nil
+	}
 	switch kind {
 	case 'Q', 'S', 'F':
-		u.midway = false
+		u.midway, u.closes = false, 0
 	case 'c', 'f': // a Sync follows, unless a Query began the COPY
 		u.midway = u.midway || u.syncs > 0
 	case 'd', 'H':
@@ -89,7 +95,14 @@ func (u *up) pass(kind byte, size int) error {
 	switch kind {
 	case 'Q', 'P':
 		return u.passText(size)
-	case 'B', 'E', 'C':
+	case 'D':
+		if done, err := u.describeFetch(size); done || err != nil {
+			return err
+		}
+	case 'C':
+		u.closes++
+		fallthrough
+	case 'B', 'E':
 		if err := u.follow(kind, size); err != nil {
 			return err
 		}
@@ -140,7 +153,7 @@ func (u *up) passText(size int) error {
 	}
 	fields := wire.Fields{Rest: body}
 	if kind == 'Q' {
-		text, chores := u.admit(u.show(string(fields.String())))
+		text, chores := u.admit(u.show(string(fields.String())), true)
 		if err := u.do(chores); err != nil {
 			text = failing(err)
 		}
@@ -152,9 +165,12 @@ func (u *up) passText(size int) error {
 		return nil
 	}
 	name := string(fields.String())
-	text, chores := u.admit(u.show(string(fields.String())))
+	text, chores := u.admit(u.show(string(fields.String())), false)
+	if chores != nil && chores.fetch != nil {
+		chores.fetch.types, u.justParsed = slices.Clone(fields.Rest), chores
+	}
 	if !remember(u.statements, name, chores) {
-		text = failing(sqlstate.Errorf(sqlstate.ConfigurationLimit, "a session can prepare at most %d statements about databases and roles", maxChores))
+		text = failing(sqlstate.Errorf(sqlstate.ConfigurationLimit, "a session can prepare at most %d statements about databases, roles and cursors", maxChores))
 	}
 	if name == "" {
 		u.traces.unnamed = prepared{}
@@ -196,7 +212,7 @@ func (u *up) follow(kind byte, size int) error {
 	}
 	switch fields := (wire.Fields{Rest: body}); kind {
 	case 'B':
-		if portal := string(fields.String()); !remember(u.portals, portal, u.statements[string(fields.String())]) {
+		if portal := string(fields.String()); !remember(u.portals, portal, u.statements[string(fields.String())].ofPortal()) {
 			return sqlstate.Errorf(sqlstate.ConfigurationLimit, "a session can have at most %d portals about databases and roles", maxChores)
 		}
 	case 'C':
