@@ -854,3 +854,13 @@ Twelve minutes with `--real --stock-limits` at `cc5aeaef`, with seed 70147. Some
 |---|---|
 | With no fault, forks and a relocation were told to try again, since a row host had no connection for the copy of a real database. One login got `53300` too. The judge prints six of the ten `answer`s, and the other four were not read | **The product, and not mended.** A copy logs in by itself, and seems not to make room among the doors' pooled backends, which fill a server of 100 connections. |
 | After `partition:node`, a statement waited 3.7 s | **Not traced.** Earlier runs had such waits on a server with no connection to spare. |
+
+## Run 90
+
+Four minutes at `1cfe492e`, with seed 80001, **beside a whole CI run, at a load of 100 to 165**. It met four faults. It had no loss and no wrong value. It was **broken**: 45 `time`, 2 `answer`, 4 `hang` and 1 `crash`.
+
+| What happened | Verdict |
+|---|---|
+| With no fault, two mounts' calls got no answer in 8 s, and two forks got a 503 after 10 s. Their branches were being merged, reset, rebased and moved, which took up to 26 s each | **Not traced.** The load would explain it, but only a quiet run can show that. |
+| A rebase waited 77 s, two forks 78 and 111 s, and a host's evacuation 92 s, each across a fault | **Not traced.** All ended. |
+| A row host's stand-in exited with status 0 | Probably a stop signal from outside. The other run's processes were being ended then, by ids that were minutes old. |
