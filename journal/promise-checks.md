@@ -861,6 +861,11 @@ Four minutes at `1cfe492e`, with seed 80001, **beside a whole CI run, at a load 
 
 | What happened | Verdict |
 |---|---|
-| With no fault, two mounts' calls got no answer in 8 s, and two forks got a 503 after 10 s. Their branches were being merged, reset, rebased and moved, which took up to 26 s each | **Not traced.** The load would explain it, but only a quiet run can show that. |
+| With no fault, two mounts' calls got no answer in 8 s, and two forks got a 503 after 10 s. Their branches were being merged, reset, rebased and moved, which took up to 26 s each | **Not traced.** The load would explain it, and a quiet run did not have it. |
 | A rebase waited 77 s, two forks 78 and 111 s, and a host's evacuation 92 s, each across a fault | **Not traced.** All ended. |
 | A row host's stand-in exited with status 0 | Probably a stop signal from outside. The other run's processes were being ended then, by ids that were minutes old. |
+
+## Run 91
+
+Three minutes at `4a3340e5`, with the same seed, on a quiet machine. It began with the same four faults, and met nine in about 253,000 calls. **All promises held.**
+The longest wait after one node's fault was 2.3 s, and with no fault 3.6 s. So run 90's waits were probably its load's. This run is too short to say anything of those of run 88, which grew after ten minutes.

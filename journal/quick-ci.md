@@ -97,3 +97,6 @@ The phases now take turns: the linters; compiling, the releases and `hollow`; th
 | The clock-bound jobs on a fifth of the cores, beside 12 other jobs on the rest, then 20 cases | Taken. It fills the idle cores of the early phases. |
 
 `bin/failures` keeps each failure's name and assertion, and the log ends with it.
+
+A fresh clone then passed in 1,467 s: 296 to set up and lint, 65 to compile, 523 for the Go tests and 581 for 1,649 cases. The load was mostly 25 to 55 during the tests, and once 80. Other work ran beside its first five minutes.
+A few cases leave their mount process or relay running, which was not traced.
