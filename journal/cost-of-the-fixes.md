@@ -74,3 +74,15 @@ By the same method. The medians are 5,272 and 5,207, well within the spread. The
 | 1 | 4,802 | 5,207 | 66; 96 | Missed by both |
 | 2 | 5,272 | 5,026 | 138; 189 | Missed by both |
 | 3 | 5,677 | 5,284 | 27; 78 | Held by `281837d` only |
+
+## From 036ca80f to 4a3340e5
+
+Three alternating runs of the main number on 32 otherwise idle cores, with no warm-up:
+
+| | Rollouts an hour a core | Highest rate at which the waits held | A fork's p99 at 20,000 an hour, against 50 ms |
+|---|---|---|---|
+| `036ca80f` | 7,131; 5,716; 7,330 | 100,000; 35,000; 140,000 | 40, 31 and 30 ms |
+| `4a3340e5` | 8,381; 8,329; **none** | 100,000; 70,000; none | 39, 50 and 62 ms |
+
+At each rate a core did 8 to 18% more, mostly in PostgreSQL: 68 ms a rollout against 105. But **a fork may have become slower**, and one run missed that wait at the first rate.
+That step has 160 rollouts, so three runs cannot tell it from noise. It was not traced. The first thing to rule out is the first fork after DDL, which now also records rights: on a loaded machine with 2,000 views it took 209 ms, against 111.
