@@ -125,7 +125,11 @@ func (s *site) replaceOriginalsThroughACrash(node *child.Process) *child.Process
 	s.await("write-back", s.writtenBack)
 	written, release := s.stallAt("attach.written") // to die there could be to die before the write's reply
 	require.NoError(s, s.tineFiles("main").WriteFile(s.Context(), "README", []byte("rewritten"), 0o644))
-	s.await("the real path", written)
+	s.await("the step", written)
+	s.await("the real path", func() bool { // a step does not wait for a slow write
+		text, _ := os.ReadFile(filepath.Join(s.tree, "README"))
+		return string(text) == "rewritten"
+	})
 	node.Stop(syscall.SIGKILL, patience)
 	release()
 	require.Contains(s, s.files(s.tree)["README"], "rewritten")

@@ -261,7 +261,9 @@ func (m *mirror) runAll(ctx context.Context, pass pass, jobs []*job) (ended []*j
 	if pass.backward {
 		inOrder()
 	}
-	fault.Point("attach.written")
+	if pass.intends != nil { // and not after a mere look
+		fault.Point("attach.written")
+	}
 	if len(files.left) > 0 {
 		slow = files
 	}
