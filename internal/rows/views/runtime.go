@@ -21,6 +21,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
@@ -93,7 +94,7 @@ func (r *Runtime) Install(ctx context.Context) error {
 	script.WriteString(render("runtime_role.sql", map[string]string{"Role": Role(r.store), "Password": r.password()}))
 	revision := digest(script.String())
 
-	err := r.exclusively(ctx, installing, "tine_run", func(tx pgx.Tx) error {
+	install := func(tx pgx.Tx) error {
 		var exists, current bool
 		if err := tx.QueryRow(ctx, `SELECT to_regnamespace('tine_run') IS NOT NULL`).Scan(&exists); err != nil {
 			return err
@@ -111,7 +112,14 @@ func (r *Runtime) Install(ctx context.Context) error {
 		}
 		_, err := tx.Exec(ctx, script.String())
 		return err
-	})
+	}
+	// A GRANT takes no lock, and fails with "tuple concurrently updated" once another's change to its object has committed.
+	var err error
+	for range 10 {
+		if err = r.exclusively(ctx, installing, "tine_run", install); err == nil || sqlstate.Of(err) != sqlstate.Internal {
+			break
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("installing the branch role: %w", err)
 	}
