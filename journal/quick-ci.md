@@ -100,3 +100,6 @@ The phases now take turns: the linters; compiling, the releases and `hollow`; th
 
 A fresh clone then passed in 1,467 s: 296 to set up and lint, 65 to compile, 523 for the Go tests and 581 for 1,649 cases. The load was mostly 25 to 55 during the tests, and once 80. Other work ran beside its first five minutes.
 A few cases leave their mount process or relay running, which was not traced.
+
+The next run, of the same code, failed twice in its Go tests: [a test's own race](bugs/a-test-took-another-step-for-its-write-back.md), and [one of the product's](bugs/installing-the-branch-role-met-another-change.md).
+Those took 851 s, and the load passed 80 before any other work began beside them. Why they were slower is not known. So two runs in a row have not yet passed.
