@@ -193,7 +193,7 @@ func (r *run) start(s *session, sql string) <-chan string {
 	waiting := func() (pids []string) {
 		for _, observer := range observers {
 			pids = append(pids, observer.column(`SELECT pid FROM pg_stat_activity
-				WHERE wait_event_type = 'Lock' AND backend_type = 'client backend' AND application_name !~ '^tine( |$)'`)...)
+				WHERE wait_event_type = 'Lock' AND wait_event <> 'extend' AND backend_type = 'client backend' AND application_name !~ '^tine( |$)'`)...)
 		}
 		return pids
 	}

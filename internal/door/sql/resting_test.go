@@ -166,7 +166,7 @@ func TestATransactionThatIsBegunAgainKeepsItsTime(t *testing.T) {
 		exec(t, rival, "BEGIN; UPDATE t SET note = note || '!' WHERE id = 1")
 		check = begin(conn)
 		waiting := start(t, conn, "UPDATE t SET note = "+note+" WHERE id = 1")
-		awaitCount(t, 1, "wait_event_type = 'Lock'")
+		awaitCount(t, 1, "wait_event_type = 'Lock' AND wait_event <> 'extend'")
 		exec(t, rival, "COMMIT")
 		require.NoError(t, <-waiting)
 		check("SELECT note::timestamptz FROM t WHERE id = 1")

@@ -14,7 +14,7 @@ func TestRollbackToFreesWhoeverWaitsForASetOfParents(t *testing.T) {
 	exec(t, holder, "DELETE FROM t WHERE id > 300")
 	exec(t, waiter, "SET statement_timeout = '1min'")
 	inserted := start(t, waiter, "INSERT INTO tags (id, of) VALUES (-1, 400)")
-	awaitCount(t, 1, "wait_event_type = 'Lock'")
+	awaitCount(t, 1, "wait_event_type = 'Lock' AND wait_event <> 'extend'")
 	exec(t, holder, "ROLLBACK TO before")
 	require.NoError(t, <-inserted)
 }

@@ -34,7 +34,7 @@ func TestASecondSetUpWaitsBehindTheDatabasesUser(t *testing.T) {
 	second := make(chan error, 1)
 	go func() { second <- p.setUp(ctx, 0, nil) }()
 	require.Eventually(t, func() bool {
-		waiting, _ := ask.One[bool](ctx, admin, `SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted)`)
+		waiting, _ := ask.One[bool](ctx, admin, `SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND locktype <> 'extend')`)
 		return waiting
 	}, 2*time.Minute, 10*time.Millisecond, "the second set-up never waited")
 	_, err = first.conn.Exec(ctx, `TABLE tine.present`)

@@ -35,11 +35,16 @@ func (w *world) end(conn *pgx.Conn) {
 	require.NoError(w, err)
 }
 
-// blocked starts work, and returns once some session waits for a lock.
+// waiters finds the sessions that wait for another session of their database, or for a prepared transaction.
+// Other waits pass by themselves: for another test's database over a shared catalog, for a vacuum, or to extend a table.
+const waiters = `SELECT '' FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock' AND wait_event <> 'extend'
+	AND pg_blocking_pids(pid) && ARRAY(SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend' UNION SELECT 0)`
+
+// blocked starts work, and returns once some session waits for another's lock.
 func (w *world) blocked(work func() error) <-chan error {
 	done := make(chan error, 1)
 	go func() { done <- work() }()
-	for len(done) == 0 && len(w.query(`SELECT '' FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'`)) == 0 {
+	for len(done) == 0 && len(w.query(waiters)) == 0 {
 		time.Sleep(time.Millisecond)
 	}
 	return done
