@@ -108,13 +108,16 @@ func statAt(parent *os.File, name, path string, source int) (Item, error) {
 
 func (*dir) Mounted() bool { return true }
 
-func (d *dir) Stat(_ context.Context, path string) (Item, error) {
+func (d *dir) Stat(_ context.Context, path string) (item Item, err error) {
 	parent, name, err := d.openParent(path)
-	if err != nil {
-		return Item{}, err
+	if err == nil {
+		defer parent.Close()
+		item, err = statAt(parent, name, path, fromServer)
 	}
-	defer parent.Close()
-	return statAt(parent, name, path, fromServer)
+	if errors.Is(err, branch.ErrInvalid) || errors.Is(err, unix.ENAMETOOLONG) {
+		err = &fs.PathError{Op: "stat", Path: path, Err: fs.ErrNotExist}
+	}
+	return item, err
 }
 
 var errStopped = errors.New("the caller stopped the walk")

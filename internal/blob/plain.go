@@ -98,7 +98,7 @@ type Plain interface {
 	// come in key order. Files come depth first, each directory before its
 	// entries and those in byte order.
 	Walk(ctx context.Context, after string) iter.Seq2[Item, error]
-	// Stat returns fs.ErrNotExist if nothing is at path.
+	// Stat returns fs.ErrNotExist if nothing is at path, or the store can hold no such name.
 	Stat(ctx context.Context, path string) (Item, error)
 	// ReadOriginal returns n bytes at off, or ErrChanged.
 	ReadOriginal(ctx context.Context, original Original, off, n int64) ([]byte, error)

@@ -74,8 +74,8 @@ func denied(err error) error {
 }
 
 func (b *s3Bucket) Stat(ctx context.Context, key string) (blob.Item, error) {
-	if err := checkKey(key); err != nil {
-		return blob.Item{}, err
+	if checkKey(key) != nil {
+		return blob.Item{}, missing(key)
 	}
 	if odd, err := b.cleaned(ctx, key); odd != "" {
 		return blob.Item{}, cmp.Or(err, missing(key))
