@@ -231,7 +231,12 @@ func mergeOne[T comparable](m *Merge, k kind[T], s *sides[T]) T {
 			return s.current
 		}
 	}
-	if before, after := k.text(s.base), k.text(s.ours); before != after {
+	noteChange(m, k, label, s.base, s.ours)
+	return s.ours
+}
+
+func noteChange[T comparable](m *Merge, k kind[T], label string, base, ours T) {
+	if before, after := k.text(base), k.text(ours); before != after {
 		op := branch.Modified
 		if before == "" {
 			op = branch.Added
@@ -240,7 +245,6 @@ func mergeOne[T comparable](m *Merge, k kind[T], s *sides[T]) T {
 		}
 		m.Changes = append(m.Changes, branch.Change{Store: branch.Schema, Op: op, Table: k.table, Key: label, Before: document(before), After: document(after)})
 	}
-	return s.ours
 }
 
 // conflict reports one, unless a choice that can be carried out settles it.

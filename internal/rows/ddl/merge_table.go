@@ -44,6 +44,14 @@ func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table,
 	}
 	if m.ToBranch {
 		columns.storage = func(c *schema.Column) string { return storageOf(*c) }
+		columns.settle = func(base, ours, _, current *schema.Column) (*schema.Column, bool) {
+			if joined := joinMoved(ours, current, base); joined != nil {
+				noteChange(m, columns, columns.label(ours), base, ours)
+				return joined, true
+			}
+			joined := joinMoved(current, ours, base)
+			return joined, joined != nil
+		}
 	}
 	merged.Columns = pieces(m, all, columns, func(t *schema.Table) []schema.Column {
 		identified := slices.Clone(t.Columns)
@@ -276,4 +284,16 @@ func Origins(main, merged *schema.Catalog, families map[uint32]int64) map[uint32
 		}
 	}
 	return origins
+}
+
+// joinMoved joins two changes of a column, if one has left its values alone and the other has only moved them to another field,
+// as a branch does when it takes main's wider type. Otherwise it returns nil.
+func joinMoved(altered, moved, base *schema.Column) *schema.Column {
+	if base == nil || defineColumn(moved) != defineColumn(base) || moved.Converted != base.Converted || base.Generated != "" ||
+		altered.Field != base.Field || columnType(altered) != columnType(base) || altered.Converted != base.Converted || altered.Generated != "" {
+		return nil
+	}
+	joined := *altered
+	storeAs(&joined, moved)
+	return &joined
 }
