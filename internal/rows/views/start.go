@@ -59,7 +59,7 @@ func (s *Start) Complete() bool {
 	unfixed := s.Lasting && slices.ContainsFunc(s.Walk.Open[len(s.Walk.Steps):], func(c *schema.Column) bool {
 		return !slices.Contains(s.Given, c) && !slices.Contains(s.Nulls, c)
 	})
-	return s.Order != nil && !unfixed && !fault.Slow("starts")
+	return s.Order != nil && !unfixed && !s.Walk.Unsorted && !fault.Slow("starts")
 }
 
 // extreme returns the least or the greatest value of a column's type, or nothing if it is not known.

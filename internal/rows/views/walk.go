@@ -20,6 +20,8 @@ type Walk struct {
 	Steps []Step
 	// Open are the columns that the index has or tests. A condition on just these reaches the layers, and any other waits for the merge.
 	Open []*schema.Column
+	// Unsorted says that the index also names a column with no order, such as one of json. That cannot be Open.
+	Unsorted bool
 	// Layers is at least the number of branches in the lineage. Each needs a scan of its own to be in order.
 	Layers int
 	// Brief has the planner expect few rows of it. A routine's LIMIT may be a variable, for which it would plan to join a tenth of all.

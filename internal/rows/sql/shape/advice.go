@@ -88,7 +88,10 @@ type plannedIndex struct {
 		Column                 string
 		Descending, NullsFirst bool
 	}
-	Columns []string
+	Columns []struct {
+		Name  string
+		Sorts bool
+	}
 }
 
 // A demand is what is asked of a node of the plan.
@@ -270,9 +273,13 @@ func (r *planReader) walk(table *schema.Table, namespace string, n *planNode) *v
 		walk.Steps = append(walk.Steps, views.Step{Column: c, Descending: key.Descending != backward, NullsFirst: key.NullsFirst != backward})
 		walk.Open = append(walk.Open, c)
 	}
-	for _, name := range r.indexes[at].Columns {
-		if c := column(name); c != nil && !slices.Contains(walk.Open, c) {
+	for _, named := range r.indexes[at].Columns {
+		switch c := column(named.Name); {
+		case c == nil || slices.Contains(walk.Open, c):
+		case named.Sorts:
 			walk.Open = append(walk.Open, c)
+		default:
+			walk.Unsorted = true
 		}
 	}
 	return walk
@@ -285,7 +292,7 @@ func (w Way) read(layers int) (read views.Read) {
 		read.Appended = w.Index[0]
 	}
 	if w.Walk != nil && layers != 0 {
-		read.Walk, read.Few, read.Dense = &views.Walk{Steps: w.Walk.Steps, Open: w.Walk.Open, Layers: layers, Brief: layers == views.AnyLayers && !w.Whole && !w.Wide}, true, false
+		read.Walk, read.Few, read.Dense = &views.Walk{Steps: w.Walk.Steps, Open: w.Walk.Open, Unsorted: w.Walk.Unsorted, Layers: layers, Brief: layers == views.AnyLayers && !w.Whole && !w.Wide}, true, false
 		return read
 	}
 	var names []string

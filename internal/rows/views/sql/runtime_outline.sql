@@ -18,6 +18,17 @@ BEGIN
     RETURN tine_run.with_indexes(plan);
 END $$;
 
+-- Whether a type's values surely have an order. That of a composite depends on its fields, so it counts as having none.
+CREATE OR REPLACE FUNCTION tine_run.sorts(type oid) RETURNS bool
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT CASE WHEN typtype = 'd' THEN tine_run.sorts(typbasetype)
+        WHEN typsubscript = 'array_subscript_handler'::regproc THEN tine_run.sorts(typelem)
+        ELSE typtype IN ('e', 'r', 'm') OR type IN ('varchar'::regtype, 'cidr'::regtype) OR EXISTS (
+            SELECT FROM pg_opclass WHERE opcintype = type AND opcdefault AND opcmethod = (SELECT oid FROM pg_am WHERE amname = 'btree')) END
+        FROM pg_type WHERE oid = type);
+END $$;
+
 -- An index's keys end before the first that is not a column in its usual order. Its columns include those that its predicate tests.
 CREATE OR REPLACE FUNCTION tine_run.with_indexes(plan jsonb) RETURNS jsonb
 LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
@@ -27,9 +38,10 @@ BEGIN
             SELECT jsonb_agg(jsonb_build_object('descending', indoption[n] & 1 = 1, 'nullsFirst', indoption[n] & 2 = 2, 'column', (
                 SELECT attname FROM pg_attribute, pg_opclass o
                 WHERE (attrelid, attnum, attcollation) = (indrelid, indkey[n], indcollation[n]) AND o.oid = indclass[n] AND opcdefault)) ORDER BY n)
-            FROM generate_series(0, indnkeyatts - 1) n), 'columns', ARRAY(
-            SELECT attname FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
-            WHERE (classid, objid, refobjid) = ('pg_class'::regclass, indexrelid, indrelid) ORDER BY attnum)))
+            FROM generate_series(0, indnkeyatts - 1) n), 'columns', (
+            SELECT jsonb_agg(jsonb_build_object('name', attname, 'sorts', tine_run.sorts(atttypid)) ORDER BY attnum)
+            FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
+            WHERE (classid, objid, refobjid) = ('pg_class'::regclass, indexrelid, indrelid))))
         FROM pg_class c JOIN pg_index ON indexrelid = c.oid JOIN pg_namespace s ON s.oid = relnamespace
         WHERE relam = (SELECT oid FROM pg_am WHERE amname = 'btree')
           AND relname = ANY (ARRAY(SELECT (name #>> '{}')::name FROM jsonb_path_query(plan, 'strict $.**."Index Name"', '{}', true) name))));
