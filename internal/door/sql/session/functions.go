@@ -68,7 +68,7 @@ func (f *functions) list(h *Home) (map[string]bool, *traces) {
 	found, err := loadTraces(ctx, h.Store.Pool())
 	switch {
 	case err != nil && f.traces != nil:
-		found = &traces{true, true, true, f.traces.custom, f.traces.read, f.traces.hidden, f.traces.stamp, f.traces.schema}
+		found = &traces{true, true, true, f.traces.custom, f.traces.read, f.traces.hidden, []string{anywhere}, f.traces.stamp, f.traces.schema}
 	case err != nil:
 		found.any, found.stamp, found.schema = true, "unread", "unread"
 	case f.traces != nil && (!slices.Equal(found.custom, f.traces.custom) || !maps.Equal(found.hidden, f.traces.hidden)): // such code may have run unnoticed

@@ -26,6 +26,8 @@ var (
 	codeUsesSQL string
 	//go:embed sql/database_option.sql
 	databaseOptionSQL string
+	//go:embed sql/drawing_code.sql
+	drawingCodeSQL string
 	//go:embed sql/force_durability.sql
 	forceDurabilitySQL string
 	//go:embed sql/functions_stamp.sql

@@ -157,7 +157,8 @@ func (d *draws) claim(st *statement) {
 }
 
 func (d *draws) before(c *call) {
-	if c.plan.Writes && !c.plan.Direct || c.plan.Draws || c.plan.NeedsContext || c.statement.Has(sqltext.ReadsDrawn) {
+	if c.plan.Writes && !c.plan.Direct || c.plan.Draws || c.plan.NeedsContext || c.statement.Has(sqltext.ReadsDrawn) ||
+		d.pipe.onMain() && d.pipe.state.tracesFor(c.statement).mayDraw(c.statement.Text) {
 		d.claim(c.statement)
 	}
 	if c.spare != "" && !c.plan.Direct {

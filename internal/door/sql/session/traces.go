@@ -38,6 +38,7 @@ type traces struct {
 	custom  []string                  // the custom settings that they name, sorted
 	read    map[string][]string       // the settings that they read, as sqltext.Reads lists them, by each name through which they are reached
 	hidden  map[string]sqltext.Effect // the unreadable ones, by each name through which they are reached
+	drawing []string                  // sorted; see drawingCodeSQL
 	stamp   string                    // of the functions, from before they were read; see functionsStampSQL
 	schema  string                    // likewise of the rest; see schemaStampSQL
 }
@@ -61,10 +62,12 @@ func readCode(ctx context.Context, db *conns.Pool, sql string, args ...any) (cod
 
 func loadTraces(ctx context.Context, db *conns.Pool) (*traces, error) {
 	t := &traces{read: map[string][]string{}, hidden: map[string]sqltext.Effect{}}
-	if err := db.QueryRow(ctx, "SELECT ("+functionsStampSQL+"), ("+schemaStampSQL+"), ("+bakingCodeSQL+"), ("+litteringCodeSQL+")").
-		Scan(&t.stamp, &t.schema, &t.bakes, &t.litters); err != nil {
+	if err := db.QueryRow(ctx, "SELECT ("+functionsStampSQL+"), ("+schemaStampSQL+"), ("+bakingCodeSQL+"), ("+litteringCodeSQL+"), ("+drawingCodeSQL+")").
+		Scan(&t.stamp, &t.schema, &t.bakes, &t.litters, &t.drawing); err != nil {
+		t.drawing = []string{anywhere}
 		return t, err
 	}
+	slices.Sort(t.drawing)
 	stateful, err := readCode(ctx, db, statefulCodeSQL, sqltext.TextRunners)
 	for _, code := range stateful {
 		effect, custom := sqltext.Code(code.Text)
@@ -130,6 +133,19 @@ func (t *traces) reached(text string) (effect sqltext.Effect) {
 		effect |= t.hidden[name]
 	}
 	return effect
+}
+
+// mayDraw reports whether a text names what may use a sequence when it is read.
+func (t *traces) mayDraw(text string) bool {
+	if len(t.drawing) == 0 || t.drawing[0] == anywhere {
+		return len(t.drawing) > 0
+	}
+	for name := range sqltext.Names(text) {
+		if _, found := slices.BinarySearch(t.drawing, name); found {
+			return true
+		}
+	}
+	return false
 }
 
 // codeNames yields the names by which a text may reach code. writes says that it may write any table that it names.
