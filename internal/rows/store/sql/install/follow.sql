@@ -505,6 +505,13 @@ BEGIN
                 SELECT part FROM pg_event_trigger_ddl_commands(), LATERAL (SELECT objid UNION SELECT relid FROM pg_partition_tree(objid)) parts (part)))
           AND CASE WHEN EXISTS (SELECT FROM pg_constraint c WHERE (c.oid, confrelid) = (tgconstraint, tgrelid)) THEN tine.wrote(xmin) END;
     END IF;
+    IF tag = 'ALTER SEQUENCE' OR tag ^@ 'DROP' THEN
+        RETURN QUERY -- The table that owned a sequence, and the parents of a dropped table. Only their descriptions still say which those were.
+        SELECT c.oid FROM tine.objects o, jsonb_path_query(jsonb_build_array(description -> 'owner_table', description -> 'inherits'), '$[*][*]') former
+        JOIN pg_namespace n ON nspname = (former ->> 'schema')::name JOIN pg_class c ON (relname, relnamespace) = ((former ->> 'name')::name, n.oid)
+        WHERE to_xid = '9223372036854775807' AND o.kind IN ('sequence', 'table') AND o.object = ANY (ARRAY(
+            SELECT objid::int8 FROM pg_event_trigger_ddl_commands() UNION ALL SELECT d.object FROM jsonb_to_recordset(tine.dropped()) AS d (object int8)));
+    END IF;
     RETURN QUERY -- What lost its side tables or a partition beforehand needs them back.
     SELECT object::oid FROM tine.objects LEFT JOIN tine.tables ON relation = object::oid
     WHERE (kind, to_xid) = ('table', '9223372036854775807')
