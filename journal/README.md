@@ -94,6 +94,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Databases in a branch](branch-databases.md)
 - [Real databases for tests](real-databases.md)
 - [Sealed databases](sealed-databases.md)
+- [Describing a FETCH](describing-a-fetch.md)
 - [Codes for refusals](refusal-codes.md)
 - [Seeing each rollout](usage.md)
 - [Reading large tables in a branch](large-queries.md)

@@ -6,7 +6,7 @@
 
 **Cause.** PostgreSQL looks the cursor up to describe the statement, and does not check that it is there. The door described every statement that it carried, and passed a client's Describe on.
 
-**Fix.** A `FETCH` or `EXECUTE` is carried by Parse alone. A client's later Describe of a `FETCH` is answered from a second preparation, and a prepared `EXECUTE` of one becomes that `FETCH`. The door does not yet guard a portal whose cursor closes between its Bind and its Describe, or a name whose Parse, Close or `DEALLOCATE` failed.
+**Fix.** A `FETCH` or `EXECUTE` is carried by Parse alone. A client's later Describe of a `FETCH` is answered from a second preparation, and a prepared `EXECUTE` of one becomes that `FETCH`. That left [other ways](a-described-fetch-crashed-the-server-in-other-ways.md).
 
 **Test.** `test/bugs/*/A-*prepared*fetch*`, `TestAFetchIsDescribedByTheCursorThatIsThereNow` and `TestASessionMovesOnlyIfItsStateIsExact`.
 

@@ -256,26 +256,7 @@ func TestAFetchIsDescribedByTheCursorThatIsThereNow(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, described.Fields, 1)
 	}
-	// exchange returns the kinds of the replies, with the name of each column.
-	exchange := func(messages ...pgproto3.FrontendMessage) (replies string) {
-		for _, m := range append(messages, &pgproto3.Sync{}) {
-			s.PgConn().Frontend().Send(m)
-		}
-		require.NoError(t, s.PgConn().Frontend().Flush())
-		for {
-			reply, err := s.PgConn().ReceiveMessage(t.Context())
-			require.NoError(t, err)
-			encoded, err := reply.Encode(nil)
-			require.NoError(t, err)
-			if encoded[0] == 'Z' {
-				return replies
-			}
-			replies += string(encoded[:1])
-			if row, is := reply.(*pgproto3.RowDescription); is {
-				replies += string(row.Fields[0].Name)
-			}
-		}
-	}
+	exchange := s.exchange
 	describe := func(name string) *pgproto3.Describe { return &pgproto3.Describe{ObjectType: 'S', Name: name} }
 	closeOther := &pgproto3.Close{ObjectType: 'S', Name: "other"}
 	require.Equal(t, "12C", exchange(&pgproto3.Parse{Name: "other", Query: `COMMIT`}, &pgproto3.Bind{PreparedStatement: "other"}, &pgproto3.Execute{}))

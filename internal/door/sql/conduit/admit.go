@@ -45,14 +45,13 @@ const dumpPrecaution = "SELECT set_config(name, 'view, foreign-table', false) FR
 
 // chores are what the door must do each time before a text runs.
 type chores struct {
-	database *pg.Node  // create or drop one
-	lists    bool      // bring pg_database up to date
-	roles    []string  // see that the server has those that main has
-	fetch    *prepared // describe this in its place; see fetch.go
+	database *pg.Node // create or drop one
+	lists    bool     // bring pg_database up to date
+	roles    []string // see that the server has those that main has
 }
 
-// admit returns what the server is to run in place of a client's text, and its chores or nil.
-func (u *up) admit(text string, simple bool) (string, *chores) {
+// admit returns what the server is to run in place of a client's text, its chores or nil, and what a Parse of it would borrow.
+func (u *up) admit(text string, simple bool) (_ string, _ *chores, borrowed loan) {
 	a := admission{Session: u.Session, at: u.stay, backslashes: u.backslashes.Load(), simple: simple}
 	var room [2]sqltext.Statement
 	statements := sqltext.Split(room[:0], text, a.backslashes)
@@ -61,13 +60,13 @@ func (u *up) admit(text string, simple bool) (string, *chores) {
 		idle = idle && st.Kind != sqltext.Begin
 		a.ends = idle && i == len(statements)-1
 		u.traces.note(st.Text, st.Effect, st.Settings)
+		if simple {
+			u.loans.follow(st)
+		}
 		a.statement(st, len(statements) == 1)
-		u.forgetFetches(st)
 	}
 	if !simple && len(statements) == 1 {
-		if fetch := u.fetchIn(statements[0]); fetch != "" {
-			return fetch, &chores{fetch: &prepared{text: fetch}}
-		}
+		borrowed = loanOf(statements[0])
 	}
 	if a.edits != nil {
 		var edited strings.Builder
@@ -80,9 +79,9 @@ func (u *up) admit(text string, simple bool) (string, *chores) {
 		text = edited.String() + text[at:]
 	}
 	if a.database == nil && !a.lists && a.roles == nil {
-		return text, nil
+		return text, nil, borrowed
 	}
-	return text, &chores{database: a.database, lists: a.lists, roles: a.roles}
+	return text, &chores{database: a.database, lists: a.lists, roles: a.roles}, borrowed
 }
 
 type admission struct {
@@ -110,7 +109,9 @@ func (a *admission) statement(st sqltext.Statement, alone bool) {
 	}
 	head = head[:headWords]
 	var instead string
-	if strings.HasPrefix(st.Text, dumpPrecaution) {
+	if a.simple && a.loans.chains(st) {
+		instead = failing(session.ErrChain)
+	} else if strings.HasPrefix(st.Text, dumpPrecaution) {
 		instead = strings.Replace(st.Text, "view, ", "", 1)
 	} else if a.handsOverCatalog(st.Text) {
 		instead = failing(errQuotedCatalog)

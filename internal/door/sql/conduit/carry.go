@@ -95,6 +95,7 @@ type baggage struct {
 // pack reads a session's state, and changes none of it. It returns an obstacle, or a reason to end the session.
 func (s *Session) pack(st *stay) (*baggage, error) {
 	s.catchUpReading()
+	s.confirmLoans()
 	x := s.exchangeWith(st)
 	x.query(`SELECT pg_catalog.tine_code()`).sync()
 	x.query(`SELECT name, statement, parameter_types::pg_catalog.oid[], from_sql, parameter_types FROM pg_catalog.pg_prepared_statements
@@ -205,8 +206,10 @@ func (s *Session) listPrepared(rows [][]string) (statements []prepared, _ error)
 			statements = append(statements, p)
 		}
 	}
-	if s.traces.unnamed.types != nil {
-		statements = append(statements, s.traces.unnamed)
+	unnamed := s.traces.unnamed
+	inDoubt := s.loans.mayFetch(object{kind: 'S'}) && !s.borrowsColumns(unnamed) // its Parse may have been skipped
+	if unnamed.types != nil && !inDoubt {
+		statements = append(statements, unnamed)
 	}
 	return statements, nil
 }

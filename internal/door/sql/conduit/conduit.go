@@ -86,11 +86,13 @@ type Session struct {
 	ready      *readiness
 	traces     traces
 	statements map[string]*chores // those that have any
+	loans      loans
 
-	ownCloses sync.Map    // the door's, by their place since the last Sync; true if a Parse follows
+	ownCloses sync.Map    // the door's, by their place since the last Sync, each with its hiding
 	hides     atomic.Bool // it has any
 
 	owed        atomic.Int64 // ReadyForQuery messages
+	failures    atomic.Int64 // ErrorResponse messages
 	status      atomic.Int32 // in the last of them
 	backslashes atomic.Bool  // standard_conforming_strings is off
 	restated    atomic.Bool  // the server has reported a change of how it reads literals

@@ -23,12 +23,12 @@ const codeDone = "TN100"
 type down struct {
 	*Session
 	*stay
-	inBlock    bool   // the next statement is in a transaction block, and so commits nothing unless it says so
-	unsure     bool   // what is queued for the client may tell of a commit that has no witness yet
-	settled    int64  // where that began in the client's stream
-	tag        string // replaces the next
-	closes     int    // CloseComplete messages since the last ReadyForQuery
-	hidesParse bool   // the next ParseComplete is the door's
+	inBlock bool   // the next statement is in a transaction block, and so commits nothing unless it says so
+	unsure  bool   // what is queued for the client may tell of a commit that has no witness yet
+	settled int64  // where that began in the client's stream
+	tag     string // replaces the next
+	closes  int    // CloseComplete messages since the last ReadyForQuery
+	hiding  hiding
 }
 
 func (d *down) run() error {
@@ -116,7 +116,10 @@ func (d *down) pass() error {
 		return session.ErrLost
 	}
 	switch kind {
-	case 'E', 'N':
+	case 'E':
+		d.failures.Add(1)
+		fallthrough
+	case 'N':
 		return d.report(kind, body)
 	case 'C':
 		return d.complete(body)
@@ -135,7 +138,7 @@ func (d *down) pass() error {
 			return (*job)()
 		}
 		d.inBlock, d.tag = body[0] != 'I', ""
-		d.closes, d.hidesParse = 0, false
+		d.closes, d.hiding = 0, hideNothing
 		if d.hides.Swap(false) {
 			d.ownCloses.Clear()
 		}

@@ -110,9 +110,8 @@ func (s *Session) resume(st *stay, l *Luggage) error {
 		}
 		if packed.Lists {
 			s.statements[p.name] = &chores{lists: true}
-		} else if st := s.onlyStatement(p); st.Fetches {
-			s.statements[p.name] = &chores{fetch: &p}
 		}
+		s.loans.set(objectOf('S', p.name), loanOf(s.onlyStatement(p)))
 	}
 	return s.unpack(st, b)
 }

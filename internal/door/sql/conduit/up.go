@@ -32,8 +32,7 @@ type up struct {
 	executed bool               // something has run since the last Sync
 	syncs    int64              // since the last Execute. The server ignores them if that began a COPY.
 
-	closes     int     // since the last message that is owed a ReadyForQuery
-	justParsed *chores // those of a FETCH, until anything runs
+	closes int // since the last message that is owed a ReadyForQuery
 }
 
 func (u *up) run() error {
@@ -70,8 +69,9 @@ func (u *up) step(kind byte, size int) (err error) {
 	if u.sent.Get() == 0 {
 		u.sent.Start()
 	}
-	if kind != 'D' {
-		u.justParsed = nil
+	u.confirmLoans()
+	if kind != 'D' && kind != 'H' {
+		u.loans.fresh = object{}
 	}
 	switch kind {
 	case 'Q', 'S', 'F':
@@ -96,7 +96,7 @@ func (u *up) pass(kind byte, size int) error {
 	case 'Q', 'P':
 		return u.passText(size)
 	case 'D':
-		if done, err := u.describeFetch(size); done || err != nil {
+		if done, err := u.describe(size); done || err != nil {
 			return err
 		}
 	case 'C':
@@ -153,25 +153,24 @@ func (u *up) passText(size int) error {
 	}
 	fields := wire.Fields{Rest: body}
 	if kind == 'Q' {
-		text, chores := u.admit(u.show(string(fields.String())), true)
+		text, chores, _ := u.admit(u.show(string(fields.String())), true)
 		if err := u.do(chores); err != nil {
 			text = failing(err)
 		}
 		u.executed, u.syncs = false, 0
 		u.owed.Add(1)
 		delete(u.statements, "")
+		u.loans.set(object{kind: 'S'}, loan{})
 		u.traces.unnamed = prepared{}
 		u.server.Begin('Q').String(text).Bytes(fields.Rest).End()
 		return nil
 	}
 	name := string(fields.String())
-	text, chores := u.admit(u.show(string(fields.String())), false)
-	if chores != nil && chores.fetch != nil {
-		chores.fetch.types, u.justParsed = slices.Clone(fields.Rest), chores
-	}
+	text, chores, borrowed := u.admit(u.show(string(fields.String())), false)
 	if !remember(u.statements, name, chores) {
-		text = failing(sqlstate.Errorf(sqlstate.ConfigurationLimit, "a session can prepare at most %d statements about databases, roles and cursors", maxChores))
+		text = failing(sqlstate.Errorf(sqlstate.ConfigurationLimit, "a session can prepare at most %d statements about databases and roles", maxChores))
 	}
+	text = u.borrow(name, text, borrowed)
 	if name == "" {
 		u.traces.unnamed = prepared{}
 		if len(text) < maxCarried/4 { // a longer one is not bound twice
@@ -198,7 +197,7 @@ func (u *up) follow(kind byte, size int) error {
 	if kind == 'E' {
 		defer func() { u.executed, u.syncs = true, 0 }()
 	}
-	if len(u.statements)+len(u.portals) == 0 {
+	if len(u.statements)+len(u.portals)+len(u.loans.open) == 0 {
 		return nil
 	}
 	release, err := u.hold(size)
@@ -212,24 +211,33 @@ func (u *up) follow(kind byte, size int) error {
 	}
 	switch fields := (wire.Fields{Rest: body}); kind {
 	case 'B':
-		if portal := string(fields.String()); !remember(u.portals, portal, u.statements[string(fields.String())].ofPortal()) {
+		portal, statement := string(fields.String()), string(fields.String())
+		u.bind(portal, statement)
+		if !remember(u.portals, portal, u.statements[statement]) {
 			return sqlstate.Errorf(sqlstate.ConfigurationLimit, "a session can have at most %d portals about databases and roles", maxChores)
 		}
 	case 'C':
-		if fields.Byte() == 'S' {
-			delete(u.statements, string(fields.String()))
+		kind, name := fields.Byte(), string(fields.String())
+		u.loans.set(objectOf(kind, name), loan{})
+		if kind == 'S' {
+			delete(u.statements, name)
 		} else {
-			delete(u.portals, string(fields.String()))
+			delete(u.portals, name)
 		}
 	default:
 		portal := string(fields.String())
-		if err := u.do(u.portals[portal]); err != nil { // the server must fail too, and so skip what follows
-			u.provoked.Store(session.Response(err))
-			u.server.Begin('D').Byte('S').String(u.backend.Name).End()
+		if err := u.do(u.portals[portal]); err != nil {
+			u.provoke(err)
 		}
 		delete(u.portals, portal)
 	}
 	return nil
+}
+
+// provoke makes the server fail too, and so skip what follows.
+func (u *up) provoke(err error) {
+	u.provoked.Store(session.Response(err))
+	u.server.Begin('D').Byte('S').String(u.backend.Name).End()
 }
 
 // do does what a statement needs of the door before the server runs it.

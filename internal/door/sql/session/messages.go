@@ -155,6 +155,10 @@ func (s *Session) onDescribe(fields *wire.Fields) {
 			s.run(&call{statement: st, describe: true})
 		}
 	case s.pipe.makeRoom(len(name)):
+		s.transaction.askForCursor(string(name))
+		if s.pipe.failed() {
+			return
+		}
 		s.pipe.backend.Begin('D').Byte('P').String(string(name)).End()
 		var bound *call
 		if len(name) == 0 {
@@ -188,7 +192,7 @@ func (s *Session) onClose(fields *wire.Fields) {
 	case kind == 'P' && s.pipe.backend != nil:
 		s.transaction.portals.drop(name)
 		s.pipe.backend.Begin('C').Byte('P').String(name).End()
-		s.pipe.expect(reply{to: 'C'})
+		s.pipe.expect(reply{to: 'C', undo: s.transaction.noteFetch(name, "")})
 	case kind == 'P':
 		s.pipe.expect(reply{instead: '3'})
 	default:

@@ -40,6 +40,7 @@ type translations struct {
 // dynamicSQL is what a statement has missed: the text of an EXECUTE, or else a piece of a block.
 type dynamicSQL struct {
 	Limited string            `json:"limited,omitempty"`
+	Opens   bool              `json:"opens,omitempty"`
 	Cursor  cursorRoles       `json:"cursor,omitzero"`
 	Path    string            `json:"path,omitempty"` // the setting in force, which tine_run.translated adds
 	Temp    []string          `json:"temp,omitempty"`
@@ -67,7 +68,7 @@ func withoutCustom(source string) string {
 // lookup starts the call that finds the translation of a text.
 func (t *Translation) lookup() string {
 	t.space.keepsState.Store(true)
-	return "tine_run.translated(" + schema.Literal(string(must(json.Marshal(dynamicSQL{Temp: t.Temp, Role: t.builder.Lookup.Role, Limited: t.builder.Lookup.Limited, Cursor: t.cursor, Alters: t.alters, Tables: t.transitions})))) + ", "
+	return "tine_run.translated(" + schema.Literal(string(must(json.Marshal(dynamicSQL{Temp: t.Temp, Role: t.builder.Lookup.Role, Limited: t.builder.Lookup.Limited, Cursor: t.cursor, Opens: t.opens, Alters: t.alters, Tables: t.transitions})))) + ", "
 }
 
 // learn translates the text that a statement missed, and reports whether to run it again.
@@ -135,7 +136,7 @@ func (t *Translation) executed(source string) (key, translated string) {
 		u.Temp = append(u.Temp, known.temp...)
 		defer func() { known.temp = append(known.temp, u.result.CreatesTemp...) }()
 	}
-	u.builder.Lookup.Role, u.builder.Lookup.Limited, u.cursor = wanted.Role, wanted.Limited, wanted.Cursor
+	u.builder.Lookup.Role, u.builder.Lookup.Limited, u.cursor, u.opens = wanted.Role, wanted.Limited, wanted.Cursor, wanted.Opens
 	u.builder.Lookup.Hiding = u.hiding(u.Temp)
 	u.setPath(path) // again, since pg_temp may now count
 	temporary := u.Temp

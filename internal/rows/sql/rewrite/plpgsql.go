@@ -30,6 +30,7 @@ type program struct {
 	varies  bool // one may have a new text each time that a loop comes to it
 
 	cursor cursorRoles     // while its query is being translated
+	opens  bool            // likewise
 	lacked *pgconn.PgError // by the statement that is being translated: see lackedType
 	moved  string          // the cursor that its query fetches from
 	read   []int64         // the tables that its expressions name; see unread.go
@@ -84,7 +85,7 @@ func (p *program) sql() *Translation {
 
 func (p *program) query(text string) string {
 	t := p.sql()
-	t.cursor = p.cursor
+	t.cursor, t.opens = p.cursor, p.opens
 	translated := t.statementText(text)
 	p.lacked, p.moved = cmp.Or(p.lacked, lackedType(translated)), movedCursor(text)
 	return withOriginal(translated, text)
@@ -293,7 +294,7 @@ func (p *program) Statement(text, into string) string {
 func (p *program) Executed(expression string) string {
 	p.noteExecute(expression)
 	t := p.sql()
-	t.cursor = p.cursor
+	t.cursor, t.opens = p.cursor, p.opens
 	return t.lookup() + "(" + expression + ")::pg_catalog.text)"
 }
 

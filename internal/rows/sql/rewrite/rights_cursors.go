@@ -44,9 +44,9 @@ func (p *program) cursorRoles() (roles cursorRoles) {
 }
 
 func (p *program) Cursor(query func()) {
-	p.cursor = p.cursorRoles()
+	p.cursor, p.opens = p.cursorRoles(), true
 	query()
-	p.cursor = cursorRoles{}
+	p.cursor, p.opens = cursorRoles{}, false
 }
 
 // asFetcher follows the judging of a statement's own names, and lasts until the result is called.

@@ -46,7 +46,7 @@ func (t *Translation) prepareSteered(statement *pg.Node) {
 // routineAdvice takes a spare copy, and returns nil if it needs none or can have none.
 func (t *Translation) routineAdvice(statement *pg.Node) *shape.Advice {
 	u := t.inside(t.Site, t.Path)
-	u.objects.Variables, u.Hiding, u.cursor = t.objects.Variables, t.Hiding, t.cursor
+	u.objects.Variables, u.Hiding, u.cursor, u.opens = t.objects.Variables, t.Hiding, t.cursor, t.opens
 	u.expandViews(statement)
 	u.Bind(statement)
 	tables := shape.Unsettled(statement, &u.Statement)

@@ -42,6 +42,7 @@ type Translation struct {
 	written     string            // the body, or the text of the EXECUTE, as the user wrote it
 	inlined     bool              // see inlinedQuery
 	cursor      cursorRoles
+	opens       bool // it is the query of a routine's cursor
 
 	asViewsOwner bool // it is a view's query, whose own tables rules.UnfilteredView has judged
 	asCaller     bool // it is a view's query, a default or a check; see caller

@@ -27,6 +27,8 @@ func (t *Translation) utility(n *pg.Node) bool {
 	case *pg.Node_FetchStmt:
 		if t.RunsAsOther() {
 			panic(errFetchAsOther)
+		} else if t.opens { // see fetch.go in package session
+			panic(unsupported("a cursor whose query is a FETCH"))
 		}
 		t.result.Writes, t.result.Fetches = true, true // the cursor may lock rows
 	case *pg.Node_DeclareCursorStmt:
