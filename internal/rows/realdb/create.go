@@ -33,8 +33,12 @@ type Request struct {
 	TempBytes int64             // that one process may keep in temporary files
 }
 
-// Create returns once the database is durable.
+// Create returns once the database is durable, and witnessed.
 func (s *Server) Create(ctx context.Context, r Request) error {
+	return s.store.Witnessed(ctx, func() error { return s.createFurnished(ctx, r) })
+}
+
+func (s *Server) createFurnished(ctx context.Context, r Request) error {
 	at, err := s.locate(ctx)
 	if err != nil {
 		return err
@@ -135,8 +139,8 @@ func (s *Server) setUp(ctx context.Context, at *site, conn *pgx.Conn) error {
 
 // Rename gives a database that nobody has yet another id.
 func (s *Server) Rename(ctx context.Context, from, to branch.RealID) error {
-	return explain("renaming a real database", s.apart(ctx, func(at *site, conn *pgx.Conn) error {
+	return explain("renaming a real database", s.lastingly(ctx, func(at *site, conn *pgx.Conn) error {
 		_, err := conn.Exec(ctx, fmt.Sprintf("ALTER DATABASE %s RENAME TO %s", at.name(from), at.name(to)))
-		return cmp.Or(err, rowstore.Confirmed(conn))
+		return err
 	}))
 }

@@ -55,7 +55,7 @@ func (s *Server) Seal(ctx context.Context, t Tenancy, sh Shipment, next func(Ins
 			instant.Confirm = func() error { return u.confirm(ctx) }
 			vacant = slices.DeleteFunc(slices.Clone(vacant), func(id branch.RealID) bool { return instant.Copies[id].IsSet() })
 		}
-		if err := s.seal(ctx, at, u.conn, vacant, sh.Most); err != nil {
+		if err := s.store.Witnessed(ctx, func() error { return s.seal(ctx, at, u.conn, vacant, sh.Most) }); err != nil {
 			return explain("sealing real databases", err)
 		}
 		return next(instant)

@@ -11,6 +11,7 @@
 package realdb
 
 import (
+	"cmp"
 	"context"
 	"embed"
 	"errors"
@@ -104,6 +105,13 @@ func (at *site) names(ids []branch.RealID) []string {
 // apart runs fn on a connection of its own to the first database.
 func (s *Server) apart(ctx context.Context, fn func(*site, *pgx.Conn) error) error {
 	return s.apartAmong(ctx, s.slow, fn)
+}
+
+// lastingly is apart, for a change that no failover may take back unnoticed.
+func (s *Server) lastingly(ctx context.Context, fn func(*site, *pgx.Conn) error) error {
+	return s.store.Witnessed(ctx, func() error {
+		return s.apart(ctx, func(at *site, conn *pgx.Conn) error { return cmp.Or(fn(at, conn), rowstore.Confirmed(conn)) })
+	})
 }
 
 func (s *Server) apartAmong(ctx context.Context, connections *semaphore.Weighted, fn func(*site, *pgx.Conn) error) error {

@@ -26,7 +26,6 @@ import (
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
-	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 const (
@@ -126,13 +125,13 @@ func (s *Server) shipAs(ctx context.Context, source string, from site, load carg
 	} else if err != nil {
 		return id, explainShipment(err)
 	}
-	err = to.apart(ctx, func(at *site, conn *pgx.Conn) error {
+	err = to.lastingly(ctx, func(at *site, conn *pgx.Conn) error {
 		if err := to.markUnlogged(ctx, conn, target); err != nil {
 			return err
 		}
 		id = sh.NewID()
 		_, err := conn.Exec(ctx, fmt.Sprintf("ALTER DATABASE %s CONNECTION LIMIT 0; ALTER DATABASE %[1]s RENAME TO %s", target, at.name(id)))
-		return cmp.Or(err, rowstore.Confirmed(conn))
+		return err
 	})
 	return id, explain("sealing a real database", err)
 }

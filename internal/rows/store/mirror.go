@@ -97,7 +97,7 @@ func (m *mirroring) copySchema(ctx context.Context, s *Store) error {
 	if err != nil {
 		return err
 	}
-	err = durably(ctx, m.home.exports, func(conn *pgxpool.Conn) error {
+	err = m.home.witnessed(ctx, m.home.exports, func(conn *pgxpool.Conn) error {
 		_, err := conn.Exec(ctx, `SELECT tine.share_tables($1)`, owners)
 		return err
 	})

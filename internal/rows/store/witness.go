@@ -9,6 +9,7 @@ package rowstore
 // The server says whether its commits need all this. While they do not, it trusts no promotion. See crashes.sql.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -278,6 +279,15 @@ func (s *Store) witnessed(ctx context.Context, pool *conns.Pool, commit func(*pg
 		return err
 	}
 	return s.Witness(ctx, on)
+}
+
+// Witnessed runs work, and then Witness for whatever that has committed, on any connection. It is for all that Tine itself goes on to rely on.
+func (s *Store) Witnessed(ctx context.Context, work func() error) error {
+	on := s.Timeline()
+	if err := work(); err != nil {
+		return err
+	}
+	return s.Witness(ctx, cmp.Or(on, s.Timeline()))
 }
 
 // Excuse lets commits go without a witness for a while, as they must during a backup, which freezes it. Until

@@ -63,6 +63,18 @@ func confirm(ctx context.Context, conn *pgx.Conn) error {
 	return rowstore.Confirmed(conn)
 }
 
+// lastingly confirms the transaction that fn leaves open, and has it witnessed, since another server is about to rely on it.
+func lastingly(ctx context.Context, server *rowstore.Store, pool *conns.Pool, fn func(*pgx.Conn) error) error {
+	return server.Witnessed(ctx, func() error {
+		return using(ctx, pool, func(conn *pgx.Conn) error {
+			if err := fn(conn); err != nil {
+				return err
+			}
+			return confirm(ctx, conn)
+		})
+	})
+}
+
 // using lends fn a connection, and closes it if fn fails, which undoes whatever fn left open or held.
 func using(ctx context.Context, pool *conns.Pool, fn func(*pgx.Conn) error) error {
 	return pool.AcquireFunc(ctx, func(pooled *pgxpool.Conn) error {

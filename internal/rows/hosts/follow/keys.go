@@ -64,12 +64,8 @@ func (f *Follower) supplyKeys(ctx context.Context, host *pgx.Conn, wait time.Dur
 			return err
 		})
 	}
-	err = using(ctx, f.main, func(main *pgx.Conn) error {
-		if err := main.SendBatch(ctx, &lending).Close(); err != nil {
-			return err
-		}
-		return confirm(ctx, main) // or a failover could hand the keys out again
-	})
+	// Or a failover could hand the keys out again.
+	err = lastingly(ctx, f.mainStore, f.main, func(main *pgx.Conn) error { return main.SendBatch(ctx, &lending).Close() })
 	if failedWith(err, sqlstate.LockNotAvailable) { // by an ALTER SEQUENCE; the branches will ask again
 		return nil
 	} else if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/conns"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 // Surrender moves to main's server the sequences that some branches had made on
@@ -28,21 +29,21 @@ func (f *Follower) Surrender(ctx context.Context, owners []branch.ID, until bran
 	}
 	var drawn []*int64
 	for _, step := range []func() error{
-		func() error { return commit(ctx, f.main, creations) },
+		func() error { return commit(ctx, f.mainStore, f.main, creations) },
 		func() error { return f.thawed(ctx) },
 		func() error { return f.Borrow(ctx, sequences) },
-		func() error { return commit(ctx, f.host, `SELECT tine.raise_flags($1)`, sequences) },
+		func() error { return commit(ctx, f.hostStore, f.host, `SELECT tine.raise_flags($1)`, sequences) },
 		func() error {
 			fault.Point("surrender.flagged")
 			return f.host.QueryRow(ctx, `SELECT ARRAY(SELECT tine.drawn_here(s) FROM unnest($1::oid[]) s)`, sequences).Scan(&drawn)
 		},
 		func() error {
-			return commit(ctx, f.main, `SELECT tine.draw_up_to(s, drawn) FROM unnest($1::oid[], $2::int8[]) u (s, drawn)`, sequences, drawn)
+			return commit(ctx, f.mainStore, f.main, `SELECT tine.draw_up_to(s, drawn) FROM unnest($1::oid[], $2::int8[]) u (s, drawn)`, sequences, drawn)
 		},
 		func() error { return f.Borrow(ctx, sequences) },
 		func() error { return f.thawed(ctx) },
 		func() error {
-			return commit(ctx, f.host, `DELETE FROM tine.sequences WHERE sequence = ANY ($1)`, sequences)
+			return commit(ctx, f.hostStore, f.host, `DELETE FROM tine.sequences WHERE sequence = ANY ($1)`, sequences)
 		},
 	} {
 		if err := step(); err != nil {
@@ -52,16 +53,14 @@ func (f *Follower) Surrender(ctx context.Context, owners []branch.ID, until bran
 	return nil
 }
 
-// commit runs sql as one confirmed transaction, after those of other nodes that surrender.
-func commit(ctx context.Context, pool *conns.Pool, sql string, args ...any) error {
-	return using(ctx, pool, func(conn *pgx.Conn) error {
+// commit runs sql as one lasting transaction, after those of other nodes that surrender.
+func commit(ctx context.Context, server *rowstore.Store, pool *conns.Pool, sql string, args ...any) error {
+	return lastingly(ctx, server, pool, func(conn *pgx.Conn) error {
 		if _, err := conn.Exec(ctx, `BEGIN; SET LOCAL lock_timeout = '5s'; SET LOCAL idle_in_transaction_session_timeout = '3s'; SELECT pg_advisory_xact_lock(tine.lock_key(-12))`); err != nil {
 			return err
 		}
-		if _, err := conn.Exec(ctx, sql, args...); err != nil {
-			return err
-		}
-		return confirm(ctx, conn)
+		_, err := conn.Exec(ctx, sql, args...)
+		return err
 	})
 }
 

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -32,11 +31,7 @@ func (r *Router) Witness(ctx context.Context, host branch.HostID, work func() er
 	if err != nil {
 		return err
 	}
-	on := s.Timeline()
-	if err := work(); err != nil {
-		return err
-	}
-	return s.while(ctx, func(ctx context.Context) error { return s.Witness(ctx, cmp.Or(on, s.Timeline())) })
+	return s.while(ctx, func(ctx context.Context) error { return s.Witnessed(ctx, work) })
 }
 
 // AwaitFenced is rows.Store.AwaitFenced on the branch's home.
