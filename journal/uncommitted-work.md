@@ -48,6 +48,16 @@ Now any change of what is staged ends a draft, and a merge that restages a file 
 
 That draft first said only that a merge had made the branch. An independent test (a model's) started one from the engineer's, and removed the two in turn. So it now names the engineer's commits that the branch rests on.
 
+A reflog is no lasting holder either: it expires, a bare repository has none, and nobody looks there unprompted. So a move must now keep the engineer's commits or their work.
+
+| To tell an amend or rebase from a reset | Against it |
+|---|---|
+| A new commit has the old one's author and date | Two commits of one second pass for each other, and an amend may take the work out. |
+| The reflog's words | `reset --soft` and a commit is a squash. A push has no words. |
+| **The new commits have the old ones' net change, by the test for uncommitted work** | An amend that rewrites the engineer's own line needs a choice. |
+
+An engineer's branch therefore gets a draft too, so that winners can still reset each other's commits. After a fast-forward it keeps its old list, and adds what was merged in. To search anew would read all of the winners' commits at every landing.
+
 ## Ignored files
 
 Nothing tells `.env` from `a.o`, or `data/` from `build/`. A conflict for each removal would stop every winner that runs `make clean`, and to land it loses what no commit has.
@@ -60,7 +70,17 @@ So the removal stays out, as in a pull, and the reply says so. It lands in a bui
 | List the names of settings and data | A name that the list lacks costs a file. |
 | **List what tools build, and guard the rest** | A name that the list lacks costs a choice. |
 
-The same list covers caches such as `__pycache__`, which many projects leave to each user's own patterns. What remains: a file that an engineer keeps in an ignored `build/` or `out/` goes when a winner builds that afresh.
+The same list covers caches such as `__pycache__`, which many projects leave to each user's own patterns.
+
+At first every removal landed from a build that the source had made again, and took an engineer's notes in `build/` along. Tine knows that somebody wrote a file on main, but not whether by hand.
+
+| For such a file that a fresh build lacks | Against it |
+|---|---|
+| Conflict | Bundlers name their output by its hash, so each winner that builds would need a choice. |
+| Keep main's whole directory, as a pull would | Built files are promised to land. |
+| **Keep that file, unless an installer's own records claim it** | Stale output stays, as it does after `make` with no `clean`. |
+
+What remains: a file at a name that the winner's build writes is replaced, and one that was put by hand inside an npm package goes with that package's version.
 
 ## Cost
 

@@ -77,6 +77,11 @@ func TestNoMergeTakesTheLastBranchFromAnEngineersCommits(t *testing.T) {
 		"begun in place": {wip, `rm -rf .git/*; git init -qb trunk --template=; put 2 other; save first`, true},
 		"cloned":         {wip, `git clone -q --no-local --template= . c; rm -rf .git; mv c/.git .; rm -r c`, true},
 		"sha256":         {`rm -rf .git; git init -qb trunk --template= --object-format=sha256; save first;` + wip, `git branch -qD wip`, true},
+		"reset":          {wip, `git branch -f wip trunk`, true},
+		"begun again":    {wip, `git checkout -qB wip trunk; put 9 other; save other; git checkout -q trunk`, true},
+		"amended away":   {wip, `git checkout -q wip; put 1 other; git commit -qa --amend --no-edit; git checkout -q trunk`, true},
+		"rebased":        {wip, `put 9 other; save other; git rebase -q trunk wip; put 1 later; save later; git checkout -q trunk`, false},
+		"pushed":         {wip + `git update-ref refs/remotes/origin/wip wip`, `git branch -f wip trunk`, false},
 		"merged":         {wip, `git merge -q wip; git branch -qd wip`, false},
 		"renamed":        {wip, `git branch -m wip later; git gc -q`, false},
 		"amended":        {wip, `git checkout -q wip; put 2 more; git commit -qa --amend --no-edit; git checkout -q trunk`, false},
@@ -120,4 +125,29 @@ func TestWinnersRemoveTheBranchesAndClonesThatWinnersHaveLeft(t *testing.T) {
 	require.NotEmpty(t, main.winner(`git branch -qD renamed`).merge(api.MergeRequest{}).Conflicts)
 	main.sh(`git -C w commit -q --allow-empty -m mine`)
 	require.NotEmpty(t, main.winner(clone).merge(api.MergeRequest{}).Conflicts)
+}
+
+func TestWinnersResetOnlyWhatWinnersHaveCommitted(t *testing.T) {
+	main := onMain(t)
+	main.sh(small + `git checkout -qb wip; echo mine >side; save side; git checkout -q trunk; put 1 mine; save mine`)
+	refused := func(script string) {
+		t.Helper()
+		found := main.winner(script).merge(api.MergeRequest{}).Conflicts
+		require.Len(t, found, 1)
+		require.Contains(t, found[0].Detail, "whose commits no other branch has")
+	}
+	main.lands(`put 5 one; save one`)
+	main.lands(`put 9 two; save two`)
+	main.lands(`git reset -q --hard HEAD~2; put 5 three; save three`)
+	refused(`git reset -q --hard HEAD~2`)
+	main.lands(`git merge -q --no-edit wip; git branch -qd wip`)
+	main.lands(`put 9 four; save four`)
+	refused(`git reset -q --hard HEAD~2`)
+	main.lands(`git reset -q --soft $(git rev-list --max-parents=0 HEAD); git commit -qm squashed`)
+	refused(`git reset -q --hard HEAD~`)
+
+	main.sh(`git checkout -q --detach; put 20 detached; save detached`)
+	refused(`git checkout -q trunk`)
+	main.lands(`git checkout -qb named`)
+	require.Equal(t, "detached squashed first\n", main.sh(`git log --format=%s | xargs`))
 }

@@ -82,6 +82,9 @@ var shapes = []shape{
 
 	{"ignored", `mkdir -p out/lib; echo a | tee .env a.o out/lib/a`, `git clean -qfdx`, stays},
 	{"data-written-again", `echo data >>.gitignore; mkdir data; echo real >data/users`, `git clean -qfdx; mkdir data; echo >data/won`, stays},
+	{"kept-in-a-build", `mkdir -p out/runs; echo real | tee out/notes out/runs/1.log`, `rm -r out; mkdir out; echo >out/won`, stays},
+	{"kept-among-packages", `echo node_modules >>.gitignore; mkdir -p node_modules/p; echo real | tee node_modules/{notes,p/package.json}`,
+		`rm -r node_modules; mkdir -p node_modules/won; echo >node_modules/won/package.json`, stays},
 	{"caches-cleaned", `mkdir __pycache__; printf '\0a' >__pycache__/a.pyc`, `git clean -qfd`, stays},
 
 	{"untouched", draft + `echo notes >notes`, `echo y >sub/x`, lands},
@@ -90,10 +93,13 @@ var shapes = []shape{
 	{"popped", draft + `git add code`, `git stash -q; put 1 one; git add code; git stash -q; git stash pop -q 1; git stash clear`, lands},
 	{"moved", draft + `echo notes >sub/notes; echo a >sub/a.o`, `git mv code text; put 1 one text; git mv sub dir`, lands},
 	{"moved-repository", `mkdir a; cd a;` + small + `put 1 aside; git stash -q;` + draft + `git add code`, `mv a w`, lands},
-	{"rebuilt", `mkdir out; echo a | tee a.o out/a-1`, `rm -r a.o out; mkdir out; echo b | tee a.o out/a-2`, lands},
+	{"rebuilt", `mkdir -p out/old; echo a | tee a.o out/a out/old/a.o`, `rm -r a.o out; mkdir out; echo b | tee a.o out/a out/b.o`, lands},
+	{"packages", `echo node_modules >>.gitignore; mkdir -p node_modules/p/lib; echo a | tee node_modules/p/{package.json,lib/old.js}`,
+		`rm -r node_modules; mkdir -p node_modules/p; echo b | tee node_modules/p/{package.json,lib.js}`, lands},
 	{"tests-ran", `mkdir sub/__pycache__; printf '\0a' | tee .coverage sub/__pycache__/{a,old}.pyc`, `rm -r .coverage sub/__p*; mkdir sub/__pycache__; printf '\0b' | tee .coverage sub/__pycache__/a.pyc`, lands},
-	{"programs", `printf 'app\ntool\npy\n' >>.gitignore; echo 'app: code' >Makefile; cp /bin/true tool; mkdir py; echo a | tee app py/{pyvenv.cfg,old}`,
-		`cp /bin/false tool; rm py/old; echo b | tee app py/{pyvenv.cfg,new}`, lands},
+	{"programs", `printf 'app\ntool\npy\n' >>.gitignore; echo 'app: code' >Makefile; cp /bin/true tool; mkdir -p py/p.dist-info; echo a | tee app py/{pyvenv.cfg,old}
+		printf 'old,,\np.dist-info/RECORD,,\n' >py/p.dist-info/RECORD`,
+		`cp /bin/false tool; rm -r py/old py/p.dist-info; echo b | tee app py/{pyvenv.cfg,new}`, lands},
 	{"database", inDatabase + `'CREATE TABLE t (a)'`, inDatabase + `'INSERT INTO t VALUES (1)'`, lands},
 	{"converted", `echo 'code eol=crlf' >.gitattributes; save crlf; rm code; git checkout -q code; sed -i '20s/^/precious/' code`, `sed -i '3s/^/more/' code`, lands},
 	{"clean-sha256", `rm -rf .git; git init -q --template= --object-format=sha256; save first`, `put 1 one; git add code`, lands},

@@ -22,8 +22,11 @@ func (g *guard) isBrought(key string) bool { return gitrepo.OwnsNothing(g.space.
 func gitDirOfRef(name string) string {
 	if dir, _, found := strings.Cut(name, "/"+gitrepo.BranchPrefix); found {
 		return dir
-	} else if dir, found := strings.CutSuffix(name, "/packed-refs"); found {
-		return dir
+	}
+	for _, file := range []string{"/packed-refs", "/" + gitrepo.TableList} {
+		if dir, found := strings.CutSuffix(name, file); found {
+			return dir
+		}
 	}
 	return ""
 }
@@ -53,7 +56,7 @@ func (g *guard) guardBranches(ctx context.Context, r repository) {
 	case g.choice(id) == "":
 		r.report(id, fmt.Sprintf("the source has removed or moved the target's git branch %q, whose commits no other branch has; take theirs to keep it, or ours to give it up",
 			strings.TrimPrefix(dropped[0], gitrepo.BranchPrefix)))
-	case slices.ContainsFunc(dropped, found.Stays):
+	case slices.ContainsFunc(dropped, func(name string) bool { return !found.CanRestore(name) }):
 		g.keepGitDir(r.dir)
 	default:
 		for name := range files {

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"encoding/csv"
 	"path"
 	"slices"
 	"strings"
@@ -84,6 +85,33 @@ func (g *guard) isProgram(ctx context.Context, name string) bool {
 		return false
 	}
 	return strings.Contains("\n"+g.text(ctx, g.theirs(tree.Key(filewire.Join(dir, "Makefile"))), nil), "\n"+base+":")
+}
+
+// An old package's files would break the new one, and its installer would have removed them on main too.
+
+// recordedByPip returns the paths that pip has installed for the Python packages whose records are among some files.
+func (g *guard) recordedByPip(ctx context.Context, files []stake) map[string]bool {
+	recorded := map[string]bool{}
+	for _, s := range files {
+		if name := tree.Path(s.key); strings.HasSuffix(name, ".dist-info/RECORD") {
+			rows, _ := csv.NewReader(strings.NewReader(g.text(ctx, g.theirs(s.key), nil))).ReadAll() // if it is damaged, the files stay
+			for _, row := range rows {
+				recorded[path.Join(name, "../..", row[0])] = true
+			}
+		}
+	}
+	return recorded
+}
+
+// isInReplacedPackage reports whether a path lies in one under node_modules that the merge replaces with another version.
+func (g *guard) isInReplacedPackage(name string) bool {
+	for dir, _ := filewire.Split(name); strings.Contains("/"+dir, "/node_modules/"); dir, _ = filewire.Split(dir) {
+		key := tree.Key(dir + "/package.json")
+		if was, now := g.theirs(key), g.merged(key); was != nil && now != nil && !sameContents(was, now) {
+			return true
+		}
+	}
+	return false
 }
 
 func (g *guard) beginsWith(ctx context.Context, file *index.Entry, magic string) bool {

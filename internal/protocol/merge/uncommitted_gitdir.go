@@ -49,7 +49,7 @@ func (g *guard) guardGitDirs(ctx context.Context) {
 		} else if found := findAutostash(name); found != nil && g.theirs(key) != nil {
 			putAside[found[1]] = found[2]
 		} else if dir, base := filewire.Split(name); base == "HEAD" && record.Entry != nil {
-			headed = append(headed, dir)
+			headed, branched[dir] = append(headed, dir), true
 		} else if base == "HEAD" && g.isRepository(dir) {
 			emptied.add(g.txn.Get(index.Files, tree.Key(dir)))
 		}
@@ -72,7 +72,7 @@ func (g *guard) guardGitDirs(ctx context.Context) {
 		}
 	}
 	for _, dir := range slices.Sorted(maps.Keys(branched)) {
-		if g.isRepository(dir) {
+		if g.isRepository(dir) && commonDir(dir) == dir {
 			g.guardBranches(ctx, g.repository(dir, nil))
 		}
 	}
@@ -90,17 +90,16 @@ func (g *guard) guardGitDirs(ctx context.Context) {
 	}
 }
 
-// isRepository reports whether one of the target's directories is the git directory of a working tree, and no part of one.
+// isRepository reports whether one of the target's directories is a git directory, and no part of one.
 func (g *guard) isRepository(dir string) bool {
-	if g.theirs(tree.Key(dir+"/HEAD")) == nil {
+	has := func(name string) *index.Entry { return g.theirs(tree.Key(dir + "/" + name)) }
+	switch {
+	case has("HEAD") == nil:
 		return false
-	}
-	if path.Base(dir) == ".git" {
+	case path.Base(dir) == ".git", isGitIndex(dir+"/index") && has("index") != nil:
 		return true
-	} else if g.theirs(tree.Key(dir+"/index")) == nil {
-		return false
 	}
-	return isGitIndex(dir+"/index") || isDir(g.theirs(tree.Key(dir+"/objects"))) // as after git init --separate-git-dir
+	return isDir(has("objects")) && isDir(has("refs")) // it is bare, or made by git init --separate-git-dir
 }
 
 // liesInBuild reports whether a git directory is that of a dependency which a build has cloned.

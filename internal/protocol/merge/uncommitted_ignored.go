@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"path"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -28,7 +29,8 @@ func (g *guard) outermostIgnored(ctx context.Context, name string) string {
 	return name
 }
 
-// keepIgnored takes the ignored paths that the source has removed. They go only from a build that it has made again, where old and new must not mix.
+// keepIgnored takes the ignored paths that the source has removed, and that no merge had brought. Somebody has written those on main, and
+// a directory's name does not say who. So even from a build that the source has made again, a file goes only if it is known to be a tool's.
 func (g *guard) keepIgnored(ctx context.Context, removed []stake) {
 	if len(removed) == 0 {
 		return
@@ -39,9 +41,18 @@ func (g *guard) keepIgnored(ctx context.Context, removed []stake) {
 			rebuilt[dir] = true
 		}
 	}
+	recorded := g.recordedByPip(ctx, removed)
 	removed = slices.DeleteFunc(removed, func(s stake) bool {
-		build := g.builtAround(ctx, tree.Path(s.key))
-		return build != "" && rebuilt[tree.Key(build)] && !g.isCarried(s.key) || g.sideAt(s.key) == branch.Ours
+		name := tree.Path(s.key)
+		switch build := g.builtAround(ctx, name); {
+		case g.sideAt(s.key) == branch.Ours:
+			return true
+		case build == "" || !rebuilt[tree.Key(build)] || g.isCarried(s.key):
+			return false
+		case isDir(g.theirs(s.key)): // it stays if anything in it does
+			return true
+		}
+		return alwaysBuilt.Match(path.Base(name), false) || recorded[name] || g.isInReplacedPackage(name)
 	})
 	kept := map[string]bool{}
 	for _, s := range removed {

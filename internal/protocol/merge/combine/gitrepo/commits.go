@@ -157,7 +157,7 @@ func (m *merger) noteCheckout(tip plumbing.Hash, shared item) (err error) {
 	for name := range m.Decided {
 		m.stirred[name] = true
 	}
-	if err := m.eachChange("", trio{c.base, c.ours, c.shared}, func(name string, _ trio) { m.stirred[name] = true }); err != nil {
+	if err := m.objects.eachChange("", trio{c.base, c.ours, c.shared}, func(name string, _ trio) { m.stirred[name] = true }); err != nil {
 		return err
 	}
 	return m.checkPulledRenames()

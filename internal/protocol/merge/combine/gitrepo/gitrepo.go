@@ -96,7 +96,8 @@ type state struct {
 	index  *stage
 	stash  []byte // the stash's log, which is its list
 	packs  []string
-	packed []byte // packed-refs
+	packed []byte            // packed-refs
+	logs   map[string][]byte // the reflogs by their refs' names, if those are in reftables
 }
 
 type merger struct {

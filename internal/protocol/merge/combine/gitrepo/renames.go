@@ -24,7 +24,7 @@ func (m *merger) checkPulledRenames() error {
 	if len(gone) == 0 {
 		return nil
 	}
-	err := m.eachChange("", trio{c.shared, c.ours, c.theirs}, func(name string, s trio) {
+	err := m.objects.eachChange("", trio{c.shared, c.ours, c.theirs}, func(name string, s trio) {
 		for i, version := range []item{s.ours, s.theirs} {
 			if !s.base.isFile() && version.isFile() {
 				added[i][name] = version

@@ -24,6 +24,14 @@ func (i item) isFile() bool { return i.mode.IsRegular() || i.mode == filemode.Ex
 
 func (i item) isDirOrNothing() bool { return i.mode == filemode.Dir || i == item{} }
 
+// asLeaf takes a directory for nothing.
+func (i item) asLeaf() item {
+	if i.mode == filemode.Dir {
+		return item{}
+	}
+	return i
+}
+
 // trio has the three versions of one item.
 type trio struct{ base, ours, theirs item }
 
@@ -82,7 +90,7 @@ func (m *merger) takeSide(name string, s trio, side branch.Side) (item, error) {
 
 func (m *merger) mergeDirs(dir string, s trio, p purpose) (item, error) {
 	var tree object.Tree
-	err := m.eachEntry(dir, s, func(name string, s trio) error {
+	err := m.objects.eachEntry(dir, s, func(name string, s trio) error {
 		merged, err := m.mergeItem(name, s, p)
 		if merged != (item{}) {
 			tree.Entries = append(tree.Entries, object.TreeEntry{Name: strings.TrimPrefix(name[len(dir):], "/"), Mode: merged.mode, Hash: merged.hash})
@@ -98,19 +106,19 @@ func (m *merger) mergeDirs(dir string, s trio, p purpose) (item, error) {
 }
 
 // eachEntry visits the path of each name that any of three directories has.
-func (m *merger) eachEntry(dir string, s trio, visit func(name string, s trio) error) (err error) {
+func (o *objects) eachEntry(dir string, s trio, visit func(name string, s trio) error) (err error) {
 	if len(dir) > maxName {
 		return errTooDeep
 	}
 	var items [3]map[string]item
 	for i, side := range []item{s.base, s.ours, s.theirs} {
-		if items[i], err = m.objects.listing(side); err != nil {
+		if items[i], err = o.listing(side); err != nil {
 			return err
 		}
 	}
 	for _, name := range keys(items[:]...) {
 		// A tree is read once, but can lie at any number of paths.
-		if err := m.left.spendOnPath(len(dir) + len(name)); err != nil {
+		if err := o.left.spendOnPath(len(dir) + len(name)); err != nil {
 			return err
 		}
 		if err := visit(strings.TrimPrefix(dir+"/"+name, "/"), trio{items[0][name], items[1][name], items[2][name]}); err != nil {
@@ -152,20 +160,17 @@ func (o *objects) leaf(at item, name string) (item, error) {
 		}
 		at = items[part]
 	}
-	if at.mode == filemode.Dir {
-		return item{}, nil
-	}
-	return at, nil
+	return at.asLeaf(), nil
 }
 
 // eachChange visits each path at which three trees differ, unless all have only directories there.
-func (m *merger) eachChange(name string, s trio, visit func(name string, s trio)) error {
+func (o *objects) eachChange(name string, s trio, visit func(name string, s trio)) error {
 	if s.base == s.ours && s.base == s.theirs {
 		return nil
 	} else if !s.base.isDirOrNothing() || !s.ours.isDirOrNothing() || !s.theirs.isDirOrNothing() {
 		visit(name, s)
 	}
-	return m.eachEntry(name, s, func(name string, s trio) error { return m.eachChange(name, s, visit) })
+	return o.eachEntry(name, s, func(name string, s trio) error { return o.eachChange(name, s, visit) })
 }
 
 // above returns the directories above some paths, with "" for the root.

@@ -32,6 +32,7 @@ type draft struct {
 	Lines     []uint32 `cbor:"3,keyasint,omitempty"` // sorted digests
 	Carried   bool     `cbor:"4,keyasint,omitempty"` // the file is the target's own under a new name, and so all of it counts
 	RestsOn   []string `cbor:"5,keyasint,omitempty"` // for a branch's file; see Branches
+	Own       bool     `cbor:"6,keyasint,omitempty"` // that branch is an engineer's, which merges have moved
 }
 
 func (i item) digest() uint64 {
