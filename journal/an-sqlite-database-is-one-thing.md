@@ -17,6 +17,24 @@ A log above 128 MiB is not read: its database counts as changed.
 **A log that goes.** A source that has removed a log may have checkpointed it or discarded it. The sign of the second is a page that is still as the file had it, though the log had another. That is a conflict.
 It also refuses a source that has put such a page back exactly, which a choice settles. It misses one that has discarded the log and then written every page in it. A checkout keeps a short digest of each such page.
 
+Bytes cannot do better. `rm db-wal` and an `INSERT` leave the very file that a `DELETE` and that `INSERT` do. So a merge now goes by history as well.
+
+| Evidence | |
+|---|---|
+| The page's extents | A checkpoint writes every logged page, even with its old bytes. So a page that was put back is no longer taken for stale. |
+| A note in the database's entry | A mount compares the two files' times as the log is removed: SQLite writes the file first. The door cannot, since a local mount's batch has only the last times. |
+| In a checkout, hard links to the log and its index | Not built. They would show whether SQLite had copied the log, but not after the directory has been copied, nor with an index in the heap. |
+| A checkout that arrives checkpointed | Not built. It has no log to lose, but its file is not the branch's, and git would call it modified. |
+
+So a sync still has both faults, and each has an open case.
+
+**Commits that are not synced.** A landing sees only what has been sent. Commits in a stream first shared a send every 25 ms, which a stalled mount could not keep to.
+Now the call that ends a commit sends it: a log's last frame, a journal's truncation or cleared header, or else the end of the write lock.
+A claim on the log for the length of a stream would keep the sharing. But merges and syncs would have to wait for it, and it lapses in just the stall that it is for.
+
+**Locks that do not show.** A connection seeks its journal only under a lock. One that does so with none in sight is in a sandbox, where a transaction cannot be told from an idle connection.
+Its commits name the versions that they rest on, and a merge's edit replaces its database as a reset does.
+
 **The index** is never edited. The target keeps its own while it keeps its file and log, since its mount empties that when either is edited. Otherwise it goes, so that old connections share none with new ones.
 Never to land one was considered, but a reader of a snapshot cannot make it. In a rebase the branch's programs go on, so it is the branch's index that stays.
 

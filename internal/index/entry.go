@@ -63,6 +63,8 @@ type Entry struct {
 	Owned bool `cbor:"15,keyasint,omitempty"`
 	// Relabeled says that the user's attributes in Meta were changed through Tine, and so replace the real path's.
 	Relabeled bool `cbor:"14,keyasint,omitempty"`
+	// Discarded is when an SQLite database last lost a log whose commits it had not taken in, in Unix nanoseconds.
+	Discarded int64 `cbor:"16,keyasint,omitempty"`
 
 	// Objects only.
 	ETag string `cbor:"11,keyasint,omitempty"`

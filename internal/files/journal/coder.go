@@ -199,7 +199,7 @@ func (c *Coder) Op(op *filewire.Op) {
 	Ints(c, &op.Inode, &op.Victim)
 	Ints(c, &op.Follows)
 	Ints(c, (*uint32)(&op.Mode), &op.UID, &op.GID)
-	c.Flags(&op.Exclusive, &op.Parents)
+	c.Flags(&op.Exclusive, &op.Parents, &op.Discards)
 	c.Edit(&op.Edit)
 }
 

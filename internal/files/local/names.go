@@ -163,7 +163,7 @@ func (t *Tree) Remove(dir *Node, name string) error {
 	if err := t.checkFence(dir, name, unnaming); err != nil {
 		return err
 	}
-	t.log(filewire.Op{Verb: filewire.Remove, Path: e.path(), Time: now}, 1)
+	t.log(filewire.Op{Verb: filewire.Remove, Path: e.path(), Time: now, Discards: discards(dir, name)}, 1)
 	t.unname(e, now)
 	e.leave()
 	t.noteChange()

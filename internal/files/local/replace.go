@@ -222,3 +222,13 @@ func (p *passage) retire(n *Node, isIndex bool) {
 	n.condemned, n.unreadable, n.undone, n.lost = isIndex, !isIndex, true, false
 	p.note(n).Pages = true
 }
+
+// discards reports whether a name that exists is that of a log whose commits would go with it.
+func discards(dir *Node, name string) bool {
+	file, isLog := strings.CutSuffix(name, sqlite.Log)
+	if !isLog {
+		return false
+	}
+	log, database := dir.Child(name), dir.Child(file)
+	return database != nil && sqlite.OutlastsFile(log.File.Size, log.File.Modified, database.File.Modified)
+}

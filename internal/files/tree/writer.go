@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
 )
@@ -64,6 +65,9 @@ func (w *writer) apply(op *filewire.Op) error {
 		w.edited = w.edited || op.Edit.ChangesContents()
 		return w.edit(op.Path, entry, &op.Edit)
 	case filewire.Unlink, filewire.Rmdir, filewire.Remove:
+		if op.Discards {
+			w.noteDiscard(op.Path)
+		}
 		return w.remove(op.Path, entry, op.Verb)
 	case filewire.Rename:
 		return w.rename(op.Path, op.To, entry, op.Exclusive)
@@ -237,6 +241,16 @@ func (w *writer) remove(path string, entry *index.Entry, verb filewire.Verb) err
 	}
 	w.put(path, nil)
 	return w.enter(path)
+}
+
+// noteDiscard marks a log's database. Once that has been written again, nothing else would show a merge that it lacks commits.
+func (w *writer) noteDiscard(log string) {
+	path := sqlite.Database(log)
+	if old := get(w.txn, path); path != log && old != nil && old.Mode.IsRegular() && old.Links == nil {
+		entry := *old
+		entry.Discarded = w.now
+		w.put(path, &entry)
+	}
 }
 
 func (w *writer) link(path, to string, entry *index.Entry) error {

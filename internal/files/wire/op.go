@@ -44,6 +44,8 @@ type Op struct {
 	Victim uint64 `cbor:"12,keyasint,omitempty"`
 	// Follows, if not zero, is the Time of the write that an Update goes on from. If the file's last is another, it fails with ErrStale.
 	Follows int64 `cbor:"13,keyasint,omitempty"`
+	// Discards says that Unlink or Remove takes an SQLite log whose commits its database lacks.
+	Discards bool `cbor:"14,keyasint,omitempty"`
 }
 
 // Paths returns the op's fields that are paths of the tree. A symbolic link's target is only text.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"reflect"
 	"slices"
 
 	"github.com/tinedb/tine/internal/base/codec"
@@ -172,7 +173,7 @@ func (s Space) equalImages(ctx context.Context, x, y *image) (bool, error) {
 }
 
 // dropsCommits reports whether a database that is edited in place has lost its log or its journal, where SQLite would have moved that into the file.
-// It shows in a page that is still as the file had it, though the log had another. Nothing shows it if each such page has since been written.
+// A mount notes that when the log is removed. It also shows in a page that nothing has written to the file, though the log had another.
 func (s Space) dropsCommits(ctx context.Context, was, now parts) (bool, error) {
 	if !isRegular(was[filePart]) || !isRegular(now[filePart]) {
 		return false, nil
@@ -199,17 +200,23 @@ func (s Space) dropsCommits(ctx context.Context, was, now parts) (bool, error) {
 		before, errBefore := s.imageOf(ctx, was)
 		after, errAfter := s.imageOf(ctx, now)
 		if before == nil || after == nil {
-			return unchanged, cmp.Or(errBefore, errAfter)
+			return unchanged || hasDiscarded(was[filePart], now[filePart]), cmp.Or(errBefore, errAfter)
 		}
 		if kept, err := keeps(before.Length); kept || err != nil {
 			return false, err
 		}
-		return s.hasStalePage(ctx, before, after)
+		return s.hasStalePage(ctx, before, after, was[filePart], now[filePart])
 	})
 }
 
-// hasStalePage reports whether an image has a page as an earlier one's file had it, where that one's log had another.
-func (s Space) hasStalePage(ctx context.Context, before, after *image) (bool, error) {
+// hasDiscarded reports whether a database has lost a log since an earlier version.
+func hasDiscarded(was, is *index.Entry) bool {
+	return is.Discarded != 0 && is.Discarded != was.Discarded
+}
+
+// hasStalePage reports whether an image lacks a page that only an earlier one's log had. It takes both files' entries.
+// A checkpoint writes each such page, even one that a later commit has put back as it was. In a copy, only the bytes can tell.
+func (s Space) hasStalePage(ctx context.Context, before, after *image, was, is *index.Entry) (bool, error) {
 	for _, offset := range before.strides() {
 		old, errOld := s.readStride(ctx, &image{file: before.file, size: blob.Size(before.file)}, offset)
 		now, errNow := s.readStride(ctx, after, offset)
@@ -217,7 +224,12 @@ func (s Space) hasStalePage(ctx context.Context, before, after *image) (bool, er
 			return false, err
 		}
 		for at, size := int64(0), before.PageSize; at+size <= int64(min(len(old), len(now))); at += size {
-			if logged, page := before.Page(offset+at), old[at:at+size]; logged != nil && !bytes.Equal(logged, page) && bytes.Equal(now[at:at+size], page) {
+			logged, page := before.Page(offset+at), old[at:at+size]
+			if logged == nil || bytes.Equal(logged, page) {
+				continue
+			}
+			unwritten := reflect.DeepEqual(blob.Slice(before.file, offset+at, size), blob.Slice(after.file, offset+at, size))
+			if hasDiscarded(was, is) || bytes.Equal(now[at:at+size], page) && (unwritten || was.Inode != is.Inode) {
 				return true, nil
 			}
 		}

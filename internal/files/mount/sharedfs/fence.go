@@ -16,7 +16,7 @@ import (
 // An old connection can reach the new journal and log only through its own mount, so a fence there guards every other mount too, and holds none of them up.
 // It is checked after whatever may have told the mount of a move. No descriptor needs it: none that can write is opened while it stands.
 
-var errStillOpen = filewire.ErrStale.Withf("a reset or rebase has replaced this database, and an earlier connection is still in a transaction")
+var errStillOpen = filewire.ErrStale.Withf("a reset, rebase or merge has replaced this database, and an earlier connection is still in a transaction")
 
 // fence is a replaced database's sqlite.Fence.
 type fence struct {
@@ -55,7 +55,7 @@ func (m *FS) noteHiddenWriter(n *node) {
 		return
 	}
 	if database := m.paths[sqlite.Database(n.path)]; database != nil && database.opens > 0 && !database.locks.inDatabase() {
-		database.evidence.hidden = true
+		database.evidence.hidden, database.evidence.unseen = true, true
 		m.note(database)
 	}
 }
@@ -65,7 +65,7 @@ func (m *FS) noteHiddenWriter(n *node) {
 func (m *FS) checkFence(path string, bars func(sqlite.Fence, string) bool, byReader bool) error {
 	for _, old := range m.predecessors(path) {
 		f := old.retired.fence.Fence
-		locksShow := !old.evidence.hidden && (old.isLockedAsDatabase() || m.successor(path).isLockedAsDatabase())
+		locksShow := !old.evidence.hidden && !old.evidence.unseen && (old.isLockedAsDatabase() || m.successor(path).isLockedAsDatabase())
 		holds := func(held lock) bool {
 			return held.in(sqlite.DatabaseLocks) && (held.Typ == syscall.F_WRLCK || byReader && f.Holds(false))
 		}

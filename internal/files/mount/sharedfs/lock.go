@@ -141,6 +141,9 @@ func (m *FS) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool) fuse.S
 		return fuse.OK
 	}
 
+	if err := m.sendUnjournaled(l, want); err != nil {
+		return m.status(err)
+	}
 	var looked filewire.Claim // under which the file was brought up to date
 	for poll := time.Millisecond; ; {
 		if status := m.checkLock(l.node, want, patient); !status.Ok() {

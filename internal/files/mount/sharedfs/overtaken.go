@@ -2,6 +2,7 @@ package sharedfs
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -9,6 +10,8 @@ import (
 
 // A merge edits a database whatever its locks. A transaction that has read it must then fail, or it would write old pages over the new.
 // The mount may hear of that only later, so each commit to a locked database's files names the versions that it knows, of the database and its log.
+//
+// Where the mount sees no locks, as from gVisor, nothing tells a transaction from an idle connection. So the database is replaced, as by a move.
 
 var errOvertaken = filewire.ErrStale.Withf("a merge or rebase changed the database before the write was committed")
 
@@ -20,6 +23,24 @@ func (m *FS) isClaimedDatabase(n *node) bool {
 	return n != nil && n.locks != nil && n.locks.database && m.claims[n.locks].Owner != 0
 }
 
+// isUsedUnseen reports whether a file, which may be nil, is a database that SQLite has open to write with no lock in sight.
+func (m *FS) isUsedUnseen(n *node) bool {
+	return n != nil && n.evidence.unseen && n.writers > 0 && n.retired == nil && m.isDatabase(n)
+}
+
+// replaceIfUnseen is for a file that another client has edited or removed. It reports whether that has cost its database's connections.
+func (m *FS) replaceIfUnseen(n *node) bool {
+	database := n
+	if strings.HasSuffix(n.path, sqlite.Log) {
+		database = m.paths[sqlite.Database(n.path)]
+	}
+	if n.opens == 0 || !m.isUsedUnseen(database) {
+		return false
+	}
+	m.replaceDatabase(database, false)
+	return true
+}
+
 // databaseOf returns the database to which a file belongs, if SQLite has locked that in this mount. It may be the file itself.
 func (m *FS) databaseOf(n *node) *node {
 	if database := m.paths[sqlite.Database(n.path)]; !n.nameless && m.isClaimedDatabase(database) {
@@ -28,21 +49,26 @@ func (m *FS) databaseOf(n *node) *node {
 	return nil
 }
 
-// reliedOn returns the open files of a locked database from which the writes to a file of its family follow: the database and its log.
+// reliedOn returns the open files of a database in use from which the writes to a file of its family follow: the database and its log.
 // They may have lost their names, in which case no commit succeeds until the mount has found out why.
 func (m *FS) reliedOn(n *node) (files []*node) {
 	if n.nameless {
 		return nil
 	}
+	path := sqlite.Database(n.path)
 	for l := range m.claims {
-		database := l.node
-		if !l.database || database.path != sqlite.Database(n.path) || database.nameless && !m.astray(database) {
-			continue
+		if database := l.node; l.database && database.path == path && (!database.nameless || m.astray(database)) {
+			files = append(files, database)
 		}
+	}
+	if database := m.paths[path]; files == nil && m.isUsedUnseen(database) && !m.unborn[database] {
 		files = append(files, database)
-		if log := m.paths[database.path+sqlite.Log]; log != nil && log.opens > 0 && !m.unborn[log] {
-			files = append(files, log)
-		}
+	}
+	if files == nil {
+		return nil
+	}
+	if log := m.paths[path+sqlite.Log]; log != nil && log.opens > 0 && !m.unborn[log] {
+		files = append(files, log)
 	}
 	return files
 }
@@ -66,6 +92,9 @@ func (m *FS) noteOvertaking(n *node, file *filewire.File) {
 		return
 	}
 	m.changeCounters(n, (*sqlite.Counters).Replace)
+	if m.replaceIfUnseen(n) {
+		return
+	}
 	// A log is opened before its index, so an edit that is found earlier has overtaken nothing.
 	database := m.databaseOf(n)
 	if database == n || database != nil && n.path == database.path+sqlite.Log && m.paths[database.path+sqlite.Index].isLockedIndex() {

@@ -49,3 +49,13 @@ func (m *FS) flushBeforeRemoval(path string) error {
 	}
 	return nil
 }
+
+// discards reports whether a path is that of a log whose commits would go with it.
+func (m *FS) discards(path string) bool {
+	log, database := m.paths[path], m.paths[sqlite.Database(path)]
+	if !strings.HasSuffix(path, sqlite.Log) || log == nil || database == nil {
+		return false
+	}
+	logged := log.draft.over(log.file)
+	return sqlite.OutlastsFile(logged.Size, logged.Modified, database.draft.over(database.file).Modified)
+}

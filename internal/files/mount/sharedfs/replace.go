@@ -21,6 +21,10 @@ type evidence struct {
 	sought bool // its journal has been looked up
 	ousted bool // it may be one, and a move has taken it from its name while it was open
 	hidden bool // its journal or log has been written with no lock in sight, whatever other programs have taken
+
+	// These two last until the file is next closed by all.
+	locked bool // SQLite has locked it
+	unseen bool // SQLite has used it, and taken no lock first
 }
 
 func (n *node) isLockedAsDatabase() bool { return n != nil && n.locks != nil && n.locks.database }
@@ -38,7 +42,7 @@ func (m *FS) isDatabase(n *node) bool {
 }
 
 // seek is for a name that a program has looked up. It reports whether the kernel may keep the answer that it is absent.
-// A database with no header may be known only by the search for its journal, so the next such search must come here too.
+// A database with no header, or a connection whose locks do not show, may be known only by the search for its journal. So every such search must come here.
 func (m *FS) seek(dir *node, name string) (keep bool) {
 	database, isJournal := strings.CutSuffix(name, sqlite.Journal)
 	if !isJournal {
@@ -54,9 +58,12 @@ func (m *FS) seek(dir *node, name string) (keep bool) {
 	if n == nil {
 		return false
 	}
-	n.evidence.sought = true
-	m.note(n)
-	return n.evidence.headed || n.isLockedAsDatabase()
+	was := n.evidence
+	n.evidence.sought, n.evidence.unseen = true, was.unseen || n.writers > 0 && !was.locked
+	if n.evidence != was {
+		m.note(n)
+	}
+	return false
 }
 
 // isGone reports whether an open file has no name, whoever has taken that.
@@ -127,7 +134,7 @@ func (m *FS) replaceFiles(p *preview) {
 		}
 	}
 	for _, n := range changed {
-		m.replaceDatabase(p, n)
+		m.replaceDatabase(n, p.reset)
 	}
 	for n, file := range restored {
 		if n.retired == nil { // or it is one of a database's
@@ -184,7 +191,7 @@ func (m *FS) differs(n *node, now *filewire.File) bool {
 	return n.file.Version() != now.Version() && (n.file.Size != now.Size || !slices.Equal(n.file.Seals, now.Seals))
 }
 
-func (m *FS) replaceDatabase(p *preview, database *node) {
+func (m *FS) replaceDatabase(database *node, reset bool) {
 	if database.retired != nil { // with another, as whose journal or log it is named
 		return
 	}
@@ -199,7 +206,7 @@ func (m *FS) replaceDatabase(p *preview, database *node) {
 			f.Indexed = f.Indexed || n.opens > 0 && n.path == name+sqlite.Index
 		}
 	}
-	if !p.reset {
+	if !reset {
 		m.noteUnsyncedCommits(database, family)
 	}
 	for _, n := range family {
@@ -208,7 +215,7 @@ func (m *FS) replaceDatabase(p *preview, database *node) {
 	database.retired.fence, m.fenced[database] = f, true
 }
 
-// noteUnsyncedCommits is for a rebase, which unlike a reset is not meant to drop anything. A transaction that has ended with no sync will not hear that it has.
+// noteUnsyncedCommits is for a rebase or merge, which unlike a reset is not meant to drop anything. A transaction that has ended with no sync will not hear that it has.
 func (m *FS) noteUnsyncedCommits(database *node, family []*node) {
 	for _, n := range family {
 		holdsCommits := n == database && !n.locks.writing() || strings.HasSuffix(n.path, sqlite.Log)

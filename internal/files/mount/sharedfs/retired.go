@@ -14,7 +14,7 @@ import (
 // since an error for one that is mapped is a SIGBUS: they keep the old branch's bytes. The kernel asks for attributes before each read(2), so that still fails.
 // An index is only ever mapped, so it keeps its attributes too, and sqlite.Condemn makes its connections fail.
 
-var errReplaced = filewire.ErrStale.Withf("a reset or rebase has replaced this file; open it again")
+var errReplaced = filewire.ErrStale.Withf("a reset, rebase or merge has replaced this file; open it again")
 
 // retirement is what is left of such a node.
 type retirement struct {

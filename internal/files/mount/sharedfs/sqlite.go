@@ -88,7 +88,7 @@ func (m *FS) straddles(path string) bool {
 // grant gives a lock. It is cut, or blind, if its owner has one that is.
 func (m *FS) grant(l *locks, want lock) {
 	if want.in(sqlite.DatabaseLocks) {
-		l.database = true
+		l.database, l.node.evidence.locked = true, true
 		want.cut = l.any(func(held lock) bool { return held.cut && held.owner == want.owner })
 		want.blind = l.any(func(held lock) bool { return held.blind && held.owner == want.owner })
 	}

@@ -25,10 +25,13 @@ func (m *FS) isLostIndex(n *node) bool {
 // strand is for an open file that has just been found lost. What its connections have written to the rest of its family must not be
 // committed: it follows from files that nobody else has.
 func (m *FS) strand(n *node) {
+	if n.path != sqlite.Database(n.path) && m.replaceIfUnseen(n) {
+		return
+	}
 	m.resetIndex(n)
 	m.rebuildIndex(n)
 	database := sqlite.Database(n.path)
-	lostFile := n.path == database && n.locks.inDatabase()
+	lostFile := n.path == database && (n.locks.inDatabase() || m.isUsedUnseen(n))
 	lostLog := n.path == database+sqlite.Log && m.isClaimedDatabase(m.paths[database])
 	if !lostFile && !lostLog {
 		return

@@ -3,16 +3,25 @@ package sharedfs
 import (
 	"cmp"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/files/mount/kernel"
+	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 func (m *FS) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	if database, isLog := strings.CutSuffix(name, sqlite.Log); isLog { // for discards
+		if n, _, err := m.lookup(m.nodes.get(in.NodeId), database); err != nil {
+			return m.status(err)
+		} else if n != nil {
+			defer m.Forget(n.id, 1)
+		}
+	}
 	if err := m.flushBeforeRemoval(filewire.Join(m.nodes.get(in.NodeId).path, name)); err != nil {
 		return m.status(err)
 	}
@@ -45,7 +54,7 @@ func (m *FS) remove(verb filewire.Verb, in *fuse.InHeader, name string) fuse.Sta
 			if victim, err = m.condemn(path); err != nil || m.unborn[victim] {
 				return nil, err
 			}
-			return []filewire.Op{{Verb: verb, Path: path, Time: time.Now().UnixNano(), Victim: m.atStake(victim)}}, nil
+			return []filewire.Op{{Verb: verb, Path: path, Time: time.Now().UnixNano(), Victim: m.atStake(victim), Discards: m.discards(path)}}, nil
 		},
 		done: func(_ *filewire.ApplyReply, err error) { m.unnamed(in.Unique, filewire.Op{Verb: verb}, victim, err) },
 	}))

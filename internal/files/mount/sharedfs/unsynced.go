@@ -2,47 +2,69 @@ package sharedfs
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 	"strings"
-	"time"
+	"syscall"
 
 	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// Below synchronous = FULL, SQLite does not sync a commit to its log. A merge would not see that in the draft, and would land over it.
-// So a commit that follows a pause is sent before its last write returns, and fails if a merge has come first. Those that follow it closely
-// wait in the draft, but only for a moment. A landing whose source began before that moment meets the first as a conflict.
+// Below synchronous = FULL, SQLite need not sync a commit. A merge would not see that in a draft, and would land over it.
+// So the call that ends a commit sends it, and fails if a merge has come first. See journal/an-sqlite-database-is-one-thing.md.
 
-// unsyncedLife is that moment. A fork, its work and its merge take longer.
-const unsyncedLife = 25 * time.Millisecond
-
-// logWatch follows the writes to a log. An heir begins afresh, and so sends the next commit at once.
+// logWatch follows the writes to a log. An heir begins afresh.
 type logWatch struct {
 	pageSize int64
-	mended   int64     // where the last commit's last header ends
-	sent     time.Time // when a commit was last sent at once
+	mended   int64 // where the last commit's last header ends
 }
 
 // sendUnsynced follows a write that has succeeded.
 func (m *FS) sendUnsynced(n *node, write filewire.Write) error {
-	if !strings.HasSuffix(n.path, sqlite.Log) || n.removed || m.databaseAt(n.path) == nil {
+	if !strings.HasSuffix(n.path, sqlite.Log) {
+		if sqlite.SpendsJournal(write.Offset, write.Data) {
+			return m.sendSpentJournal(n)
+		}
+		return nil
+	}
+	if n.removed || m.databaseAt(n.path) == nil {
 		return nil
 	}
 	// A transaction that has outgrown its cache ends by mending its frames' checksums. Until the last is sent, the log has no commit.
-	mends := write.End() == n.log.mended
-	if !mends && !m.endsCommit(n, write) {
-		return nil
-	}
-	if !mends {
+	if write.End() != n.log.mended {
+		if !m.endsCommit(n, write) {
+			return nil
+		}
 		n.own().log.mended = write.End() - n.log.pageSize
 	}
-	if left := unsyncedLife - time.Since(n.log.sent); left > 0 && !mends {
-		n.draft.timer.Reset(left)
+	return m.flush(n)
+}
+
+// sendSpentJournal is for a file that has been emptied, or has had its header cleared. In a journal that ends a commit.
+func (m *FS) sendSpentJournal(n *node) error {
+	if !strings.HasSuffix(n.path, sqlite.Journal) || n.removed {
 		return nil
 	}
-	err := m.flush(n)
-	n.own().log.sent = time.Now()
-	return err
+	database := m.databaseAt(n.path)
+	if database == nil {
+		return nil
+	}
+	return cmp.Or(m.flush(n), m.flush(database))
+}
+
+// sendUnjournaled precedes a lock. With no journal on disk, a commit ends where its write lock becomes a read lock.
+func (m *FS) sendUnjournaled(l *locks, want lock) error {
+	held := slices.IndexFunc(l.held, func(held lock) bool { return held.owner == want.owner && held.overlaps(want) && held.Typ == syscall.F_WRLCK })
+	switch {
+	case held < 0 || want.Typ != syscall.F_RDLCK || !want.in(sqlite.DatabaseLocks):
+		return nil
+	case l.held[held].cut:
+		return l.node.voided
+	case l.node.isEdited():
+		return m.flush(l.node)
+	}
+	return nil
 }
 
 // endsCommit goes by where a write to a log ends, since the kernel may have split it.

@@ -156,3 +156,7 @@ func CommitMarkBefore(end, pageSize int64) (offset int64, endsFrame bool) {
 	frame := frameHeaderSize + pageSize
 	return end - frame + 4, pageSize != 0 && end > LogHeaderSize && (end-LogHeaderSize)%frame == 0
 }
+
+// OutlastsFile reports whether a log of some size, by its and its database's times of modification, has commits that the file lacks.
+// SQLite itself removes a log only after it has written those to the file.
+func OutlastsFile(size, logged, filed int64) bool { return size > LogHeaderSize && logged >= filed }
