@@ -45,6 +45,6 @@ func TestTheJournalsFormatChangesWithItsRecords(t *testing.T) {
 		}
 	}
 	slices.Sort(layouts)
-	require.Equal(t, "format 5: fa1f2547f372", fmt.Sprintf("format %d: %.6x", journal.Format, sha256.Sum256(fmt.Append(nil, layouts))),
+	require.Equal(t, "format 5: 05cc3cce932b", fmt.Sprintf("format %d: %.6x", journal.Format, sha256.Sum256(fmt.Append(nil, layouts))),
 		"the code of a record has changed. If its bytes now differ from the last release's, raise journal.Format. Then put the new text here")
 }

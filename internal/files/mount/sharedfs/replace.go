@@ -59,7 +59,7 @@ func (m *FS) seek(dir *node, name string) (keep bool) {
 		return false
 	}
 	was := n.evidence
-	n.evidence.sought, n.evidence.unseen = true, was.unseen || n.writers > 0 && !was.locked
+	n.evidence.sought, n.evidence.unseen = true, was.unseen || n.writers > 0 && !was.locked && !n.locks.inDatabase()
 	if n.evidence != was {
 		m.note(n)
 	}

@@ -104,9 +104,10 @@ func (b *Branches) advances(name string) bool {
 		step := adding.FindStringSubmatch(line)
 		if step == nil || step[2] != now {
 			return false
-		} else if now = step[1]; now == was {
+		} else if step[1] == was {
 			return true
 		}
+		now = step[1]
 	}
 	return false
 }

@@ -128,7 +128,8 @@ func (t *tables) readBlock(block []byte, into map[string]string, value func(r *r
 			return errReftable
 		}
 		key = key[:shared] + string(r.take(tagged>>3))
-		if into[key] = value(r, tagged&7); tagged&7 == 0 {
+		into[key] = value(r, tagged&7)
+		if tagged&7 == 0 {
 			delete(into, key)
 		}
 		if err := t.left.spendOnPath(len(key)); err != nil {
@@ -185,7 +186,8 @@ func (r *records) take(size int) (taken []byte) {
 func (r *records) number() (n int) {
 	const largest = 1 << 48
 	for next := r.take(1); next != nil && n < largest; next = r.take(1) {
-		if n = n<<7 | int(next[0]&0x7f); next[0]&0x80 == 0 {
+		n = n<<7 | int(next[0]&0x7f)
+		if next[0]&0x80 == 0 {
 			return n
 		}
 		n++
