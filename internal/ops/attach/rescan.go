@@ -114,9 +114,8 @@ func (r *rescan) adopt(ctx context.Context, names []string, last bool) (later []
 				return f.why == nil
 			})
 			looked := step
-			step = nil
 			if r.dryRun {
-				r.report(r.reply, findings)
+				step, err = r.list(ctx, findings)
 			} else if step, err = r.commit(ctx, findings); err == nil {
 				err = r.readIndexes(ctx, looked)
 			}
@@ -181,22 +180,35 @@ func (r *rescan) judge(ctx context.Context, f *finding) (err error) {
 	return err
 }
 
-// commit adopts some findings. The paths on which write-back has
-// been at work are busy: what was found there may be Tine's own.
+// sift sets apart the paths on which write-back has been at work: what was found there may be Tine's own.
+func (r *rescan) sift(reader index.Reader, findings []finding) (calm []finding, busy []string) {
+	for _, f := range findings {
+		if now := r.load(reader, f.name); now.placed.Stamp != f.placed.Stamp || now.intent.Entry != nil || f.why == errLost && now.main.Stamp != f.main.Stamp {
+			busy = append(busy, f.name)
+		} else {
+			calm = append(calm, f)
+		}
+	}
+	return calm, busy
+}
+
+// list is commit for a dry run.
+func (r *rescan) list(ctx context.Context, findings []finding) (busy []string, err error) {
+	var calm []finding
+	err = r.index.Read(ctx, mainView, func(reader index.Reader) error {
+		calm, busy = r.sift(reader, findings)
+		return nil
+	})
+	r.report(r.reply, calm)
+	return busy, err
+}
+
+// commit adopts some findings, and returns those that are busy.
 func (r *rescan) commit(ctx context.Context, findings []finding) (busy []string, err error) {
 	for {
 		err = r.update(ctx, func(txn index.Txn) error {
-			var adopted []finding
-			busy = nil
-			// Taking one path rewrites the records of its hard links, so all are checked first.
-			calm := slices.DeleteFunc(slices.Clone(findings), func(f finding) bool {
-				now := r.load(txn, f.name)
-				moved := now.placed.Stamp != f.placed.Stamp || now.intent.Entry != nil || f.why == errLost && now.main.Stamp != f.main.Stamp
-				if moved {
-					busy = append(busy, f.name)
-				}
-				return moved
-			})
+			var calm, adopted []finding
+			calm, busy = r.sift(txn, findings) // first, since taking one path rewrites the records of its hard links
 			for _, f := range calm {
 				f.path = r.load(txn, f.name)
 				if err := r.take(txn, f); errors.Is(err, branch.ErrNotFound) {
