@@ -76,9 +76,7 @@ func Retires(was, table *schema.Table) bool {
 		if c == nil {
 			return len(was.Key) == 0 || strings.Contains(old.Stored, ".")
 		}
-		from, _, _ := strings.Cut(old.Type, "(")
-		to, _, _ := strings.Cut(declared(c), "(")
-		return converts(was, table, &old, c) || retyped(&old, c) && from != to // see tine.widens
+		return converts(was, table, &old, c) || retyped(&old, c) && unlimited(old.Type) != unlimited(declared(c)) // see tine.widens
 	})
 }
 

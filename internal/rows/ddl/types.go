@@ -13,22 +13,23 @@ import (
 )
 
 var (
-	sizedType = lazy.Compile(`^(character varying|numeric)\((\d+)(,\d+)?\)$`)
+	sizedType = lazy.Compile(`^(character varying|bit varying|numeric|time|timestamp)\((\d+)(,\d+)?\)( with(?:out)? time zone)?$`)
 	integers  = []string{"smallint", "integer", "bigint", "numeric"}
 )
+
+// unlimited is tine.unlimited: a type without the numbers that only limit its values.
+func unlimited(name string) string { return sizedType.ReplaceAllString(name, "$1$4") }
 
 // widens reports whether every value of one type is a value of another, with the same text.
 // Only such a cast can be left until a row is read, because it cannot fail on rows that the branch does not see.
 func widens(from, to string) bool {
 	a, b := sizedType.FindStringSubmatch(from), sizedType.FindStringSubmatch(to)
-	switch {
-	case a != nil && b != nil:
+	if a != nil && b != nil {
 		narrow, _ := strconv.Atoi(a[2])
 		wide, _ := strconv.Atoi(b[2])
-		return a[1] == b[1] && a[3] == b[3] && narrow <= wide
-	case a != nil:
-		from = a[1]
+		return unlimited(from) == unlimited(to) && a[3] == b[3] && narrow <= wide
 	}
+	from = unlimited(from)
 	isText := func(name string) bool { return name == "text" || name == "character varying" }
 	rank := slices.Index(integers, from)
 	return from == to || isText(from) && isText(to) || rank >= 0 && rank < slices.Index(integers, to)
