@@ -23,7 +23,7 @@ import (
 
 // SQL goes on during a freeze, so its commits are excused from having a witness.
 const (
-	excuseFor     = time.Minute
+	excuseFor     = 15 * time.Second // from each renewal, so a client that is killed leaves no more than that
 	excuseTimeout = 500 * time.Millisecond
 )
 
@@ -72,6 +72,7 @@ func Step(ctx context.Context, host *consensus.Host, database *rowstore.Store, s
 		return read(ctx, host, groups, r)
 	case api.BackupEnd:
 		err = host.StepFreeze(ctx, r.ID, consensus.Forget)
+		excuse(ctx, servers, 0) // of one that failed. If that is another's, its next renewal brings it back.
 	default:
 		err = branch.ErrInvalid.Withf("a backup's step is freeze, renew, clock, thaw, read or end, not %q", r.Step)
 	}

@@ -65,7 +65,7 @@ CREATE OR REPLACE FUNCTION tine.excuse_commits(span interval) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
     UPDATE tine.timeline SET (synchronous, witnessed_since) = (false, now() + span)
-    WHERE NOT tine.failover_is_lossless() AND (witnessed_since IS NOT NULL OR tine.has_standbys());
+    WHERE NOT tine.failover_is_lossless() AND (witnessed_since IS NOT NULL OR tine.has_standbys()) AND (span > '0' OR witnessed_since > now());
     RETURN FOUND;
 END $$;
 
