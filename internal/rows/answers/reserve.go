@@ -57,7 +57,7 @@ func (b *Branch) reserve(sequence uint32) *reserve {
 	ctx, cancel := context.WithTimeout(b.cache.ctx, fetchTimeout)
 	defer cancel()
 	var keys []int64
-	err := b.cache.pool.QueryRow(ctx, reserveSQL, sequence, b.lineage().Markers.Main(), r.wanted, r.last.Key, b.lineage().Cut).Scan(&keys, &r.last.At)
+	err := b.cache.pool.QueryRow(ctx, reserveSQL, sequence, b.lineage().Markers.String(), r.wanted, r.last.Key, b.lineage().Cut, int64(b.access.View.Branch)).Scan(&keys, &r.last.At)
 	if err != nil || !slices.IsSorted(keys) || len(slices.Compact(keys)) < r.wanted { // so main has set it back meanwhile
 		slog.Debug("no keys are drawn ahead", "branch", b.access.View.Branch, "error", err)
 		r.notBefore = time.Now().Add(loadTimeout)

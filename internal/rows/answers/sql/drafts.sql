@@ -26,14 +26,16 @@ INSERT INTO tine.uses VALUES ($1, $2, pg_backend_pid(), $3, true, tine.next_orde
 ON CONFLICT ON CONSTRAINT uses_pkey DO UPDATE SET (value, called, at) = (excluded.value, excluded.called, excluded.at)
 {{end}}
 
-{{/* $3 keys of the sequence $1 beyond $4, for a branch whose cut of main is $5, and has the marker $2.
+{{/* $3 keys of the sequence $1 beyond $4, for the branch $6, whose cut of main is $5. $2 are the markers of its cuts, with that one's last.
 It gives no row unless that is the usual case of tine_run.draw_directly. */}}
 {{define "reserve"}}
 WITH drawn AS MATERIALIZED (
     SELECT peak, file, held, pg_sequence_last_value(peak) AS furthest, -- in this order
         set_config('tine.context', '||||' || $5, true), -- a row host renews its block of keys by that field
         ARRAY(SELECT tine.draw($1) FROM generate_series(1, $3::int)) AS keys
-    FROM (SELECT (reading ->> 0)::int8 AS held, (reading ->> 2)::int8 AS file, to_regclass('tine_run.peak_' || $1::oid) AS peak FROM tine.reading($2, $1) reading) r
+    FROM (SELECT (reading ->> 2)::int8 AS file, to_regclass('tine_run.peak_' || $1::oid) AS peak,
+              greatest((reading ->> 0)::int8, tine.furthest_taken($1, 1, $6, markers)) AS held
+          FROM CAST($2::text AS int8[]) markers, tine.reading(markers[cardinality(markers)], $1) reading OFFSET 0) r
     WHERE file = tine.sequence_file($1) AND NOT EXISTS (SELECT FROM tine.positions WHERE sequence = $1)
 )
 SELECT keys, tine.next_order() FROM drawn

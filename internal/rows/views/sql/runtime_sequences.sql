@@ -119,7 +119,7 @@ END $$;
 -- The branch shares it for as long as it gives keys beyond those that the branch holds.
 --
 -- Finding those takes a query, so it is done only on suspicion. setval leaves no trace but a key that has been seen before:
--- by the cut, by the session, or by the sequence's peak, which holds the furthest key that branches have drawn above a 16-bit tag of its file.
+-- by the cut, by the session, by the lineage on any server, or by the sequence's peak, which holds the furthest key that branches have drawn here above a 16-bit tag of its file.
 -- A key that the peak cannot hold is always suspect. drawn is one that the caller has just taken, if it has.
 CREATE OR REPLACE FUNCTION tine_run.draw_inherited(sequence oid, name name, shape int8[], columns text[], drawn int8) RETURNS int8
 LANGUAGE plpgsql AS $$
@@ -130,6 +130,8 @@ DECLARE
     peak regclass;
     furthest int8;
     latest int8; -- that the session has drawn
+    taken int8;
+    seen numeric;
     held int8;
     value int8;
 BEGIN
@@ -144,15 +146,25 @@ BEGIN
         peak := to_regclass('tine_run.peak_' || sequence);
         furthest := pg_sequence_last_value(peak);
         furthest := CASE WHEN furthest & 65535 = file & 65535 THEN furthest >> 16 END;
+        taken := tine.furthest_taken(sequence, shape[1], tine_run.branch(), tine_run.field(10)::int8[]); -- before the draw, which others may overtake
         value := coalesce(drawn, tine.draw(sequence));
         held := direction * greatest(CASE WHEN (inherited ->> 1)::bool THEN direction * (inherited ->> 0)::int8 END, direction * latest);
+        seen := greatest(direction * held, direction * taken);
         IF value IS NULL OR tine.sequence_file(sequence) IS DISTINCT FROM file THEN -- the draw met a drop, or waited for a restart
             furthest := NULL;
-        ELSIF (direction * value > greatest(direction * held, furthest)) IS NOT FALSE AND direction * value BETWEEN 1 AND 1::int8 << 46 AND peak IS NOT NULL THEN
+        ELSIF (direction * value > greatest(seen, furthest)) IS NOT FALSE AND direction * value BETWEEN 1 AND 1::int8 << 46 AND peak IS NOT NULL THEN
             furthest := setval(peak, (abs(value) << 16) | (file & 65535));
             RETURN value;
-        ELSIF shape[4] = 1 OR tine.was_set_aside(sequence, shape[1], coalesce(held, value)) THEN
+        ELSIF shape[4] = 1 AND (greatest(direction * shape[2], direction * shape[3]) - seen > abs(shape[1]::numeric) * 2 ^ 24) IS NOT TRUE THEN -- it may have gone round
             RETURN value;
+        ELSIF (direction * value > direction * taken) IS NOT FALSE AND tine.was_set_aside(sequence, shape[1], held, value) THEN
+            RETURN value;
+        ELSIF direction * value <= seen AND (tine.sequence_options(sequence)).seqcache > 1 THEN -- only a fresh range tells
+            PERFORM tine.skip_keys(sequence, least(tine.keys_set_aside(sequence, shape[1]), floor((seen - direction * value) / abs(shape[1]::numeric)))::int8);
+            value := tine.draw_beyond(sequence, shape[1], direction * seen, 0);
+            IF direction * value > seen AND tine.sequence_file(sequence) = file THEN
+                RETURN value;
+            END IF;
         END IF;
     ELSIF tine.sequence_file(sequence) IS NOT NULL AND (tine.sequence_options(sequence)).seqincrement = shape[1] THEN
         BEGIN

@@ -8,11 +8,13 @@
 CREATE OR REPLACE FUNCTION tine.sequence_file(sequence oid) RETURNS int8
 LANGUAGE sql STABLE RETURN pg_relation_filenode(sequence);
 
--- Whether a key just drawn, although not beyond one that was held before, is from a range that was set aside earlier.
-CREATE OR REPLACE FUNCTION tine.was_set_aside(sequence oid, increment int8, held int8) RETURNS bool
+-- Whether a key just drawn is from a range that was set aside earlier, and so may be behind others' keys. held is the last that main
+-- and the session had. A cached range that is not beyond that may as well have been taken since a setval. A row host has its own.
+DROP FUNCTION IF EXISTS tine.was_set_aside(oid, int8, int8);
+CREATE OR REPLACE FUNCTION tine.was_set_aside(sequence oid, increment int8, held int8, key int8) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN (tine.sequence_options(sequence)).seqcache > 1 AND (tine.last_drawn(sequence)::numeric - held) * increment >= 0;
+    RETURN (tine.sequence_options(sequence)).seqcache > 1 AND ((key::numeric - held) * increment > 0) IS NOT FALSE;
 END $$;
 
 -- How many more keys this session may be given from a range that was set aside earlier. A row host has its own.
@@ -147,6 +149,10 @@ BEGIN
         UNION ALL SELECT (reading ->> 0)::int8, (reading ->> 1)::bool FROM unnest(markers) marker, tine.reading(marker, $1) reading) known
         WHERE value IS NOT NULL ORDER BY value * sign(increment::numeric) DESC, called DESC LIMIT 1);
 END $$;
+
+-- The furthest key that a branch or its ancestors short of main have drawn or taken in, on any server, or NULL.
+CREATE OR REPLACE FUNCTION tine.furthest_taken(sequence oid, increment int8, branch int8, markers int8[]) RETURNS int8
+LANGUAGE sql STABLE RETURN (tine.furthest_reading(sequence, increment, branch, trim_array(markers, 1)) ->> 0)::int8;
 
 -- A sequence as a branch shows it, given its own readings and its ancestors' cuts, nearest first.
 -- One that nobody has used is at its start. The state is NULL if a cut could not read it.

@@ -196,10 +196,10 @@ BEGIN
 END $$;
 
 -- Main renews a block that is older than the cut only if it still stands at the block's end.
-CREATE OR REPLACE FUNCTION tine.was_set_aside(sequence oid, increment int8, held int8) RETURNS bool
+CREATE OR REPLACE FUNCTION tine.was_set_aside(sequence oid, increment int8, held int8, key int8) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN pg_sequence_last_value(to_regclass(tine.block('last', sequence, increment))) = held
+    RETURN pg_sequence_last_value(to_regclass(tine.block('last', sequence, increment))) = coalesce(held, key)
        AND pg_sequence_last_value(to_regclass(tine.block('until', sequence, increment))) <= pg_snapshot_xmax(tine_run.field(5)::pg_snapshot)::text::int8;
 END $$;
 
