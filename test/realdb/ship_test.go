@@ -161,3 +161,22 @@ func TestADumpThatWouldDifferIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, reason)
 	}
 }
+
+func TestAShippedDatabaseNamesTheSameConstraint(t *testing.T) {
+	b := withDatabase(t)
+	const fake = "\n--\n-- Name: t m; Type: CONSTRAINT; Schema: elsewhere; Owner: -\n--\n"
+	once(t, b, "test", `CREATE TABLE t (a int, b int, c int4range, d int, "it's" int);
+		CREATE UNIQUE INDEX z ON t (a); ALTER TABLE t ADD CONSTRAINT y UNIQUE (b); ALTER TABLE t ADD CONSTRAINT x EXCLUDE USING gist (c WITH &&);
+		ALTER TABLE t ADD CONSTRAINT w PRIMARY KEY (d); CREATE UNIQUE INDEX "v'" ON t ("it's"); ALTER TABLE t CLUSTER ON y;
+		COMMENT ON CONSTRAINT y ON t IS 'it''s "y'; COMMENT ON INDEX z IS 'z'; COMMENT ON TABLE t IS '`+fake+`'; CREATE VIEW grouped AS SELECT a FROM t GROUP BY d;
+		CREATE TABLE p (a int, b int, CONSTRAINT q UNIQUE (a)) PARTITION BY LIST (a); CREATE TABLE leaf PARTITION OF p DEFAULT; ALTER TABLE leaf ADD CONSTRAINT k UNIQUE (b);
+		INSERT INTO t VALUES (1, 1, '[1,1]', 1, 1); INSERT INTO p VALUES (1, 1)`)
+	s := open(t, forkIn(t, shared, api.ForkRequest{From: b.Name, Host: "host2"}), "test")
+	for insert, want := range map[string]string{
+		`t VALUES (1, 1, '[1,1]', 1, 1)`: "z", `t VALUES (2, 1, '[1,1]', 1, 1)`: "y", `t VALUES (2, 2, '[1,1]', 1, 1)`: "x", `t VALUES (2, 2, '[2,2]', 1, 1)`: "w", `p VALUES (1, 1)`: "leaf_a_key",
+	} {
+		_, err := s.run(`INSERT INTO ` + insert)
+		require.ErrorContains(t, err, `constraint "`+want+`"`)
+	}
+	require.Equal(t, "z "+fake, s.must(`SELECT obj_description('z'::regclass), obj_description('t'::regclass)`))
+}

@@ -2,7 +2,7 @@ package realdb
 
 // A database's files mean nothing on another server, whose transactions have other numbers. So a sealed one is shipped as pg_dump's script.
 // That holds the branch's own code, and is therefore run as a session's would be: behind the walls, and within the limits on memory and size.
-// What a script is known not to give back exactly is refused. So is a copy whose columns, bindings, order of triggers or rows then differ.
+// What a script is known not to give back exactly is refused. So is a copy whose columns, bindings, order of triggers or unique indexes, or rows then differ.
 
 import (
 	"bufio"
@@ -57,6 +57,8 @@ type cargo struct {
 	Bindings   string   // a digest of the operators and functions, other than PostgreSQL's, that each definition uses
 	Triggers   []string // in the order in which each table fires them
 	Path       string   // the schemas that have an operator =
+	Indexes    []string // pg_dump's headings of them, oldest first
+	Uniques    []string // those that can refuse a row, in the order in which each table asks them
 }
 
 // Ship returns the id of a sealed copy on another server, once that is durable.
@@ -170,6 +172,8 @@ func (s *Server) check(ctx context.Context, database string, tempBytes int64, lo
 		return errBindings
 	case !slices.Equal(has.Triggers, load.Triggers):
 		return misfit("a table's triggers would fire in another order")
+	case !slices.Equal(has.Uniques, load.Uniques):
+		return misfit("a table's unique constraints would be checked in another order")
 	case arrived.sum != sent.sum:
 		return misfit("its rows would differ, as when a constraint's function writes")
 	}
@@ -214,7 +218,7 @@ func (s *Server) describe(ctx context.Context, database string) (from site, c ca
 	}
 	from.Role = at.Role
 	if err == nil {
-		err = conn.QueryRow(ctx, render("cargo", at)).Scan(&c.Obstacle, &c.Roles, &c.HasPublic, &c.Columns, &c.Extensions, &c.Bindings, &c.Triggers, &c.Path)
+		err = conn.QueryRow(ctx, render("cargo", at)).Scan(&c.Obstacle, &c.Roles, &c.HasPublic, &c.Columns, &c.Extensions, &c.Bindings, &c.Triggers, &c.Path, &c.Indexes, &c.Uniques)
 	}
 	return from, c, err
 }
@@ -242,7 +246,7 @@ func (s *Server) load(ctx context.Context, database string, script *bufio.Reader
 		err = conn.Exec(ctx, `DROP SCHEMA public`).Close()
 	}
 	if err == nil {
-		err = runScript(ctx, conn, script, strings.NewReplacer(role, at.Role), c.Path)
+		err = runScript(ctx, conn, script, strings.NewReplacer(role, at.Role), c)
 	}
 	if err == nil {
 		err = conn.Exec(ctx, `ANALYZE`).Close()
@@ -268,7 +272,7 @@ func (s *Server) weigh(ctx context.Context, database string, pid uint32, sh Ship
 
 // runScript does psql's part. A line of a string that looks like the start of rows cuts that string short, and so fails.
 // JOIN USING, IS DISTINCT FROM, NULLIF and CASE cannot name their operator's schema, so the script runs with a path on which they find it.
-func runScript(ctx context.Context, conn *pgconn.PgConn, script *bufio.Reader, rename *strings.Replacer, path string) error {
+func runScript(ctx context.Context, conn *pgconn.PgConn, script *bufio.Reader, rename *strings.Replacer, c cargo) error {
 	var text []byte
 	var restricted string
 	for heading, start := true, 0; ; start = len(text) {
@@ -282,13 +286,13 @@ func runScript(ctx context.Context, conn *pgconn.PgConn, script *bufio.Reader, r
 		case len(text) > maxScript:
 			return errTooLong
 		case errors.Is(err, io.EOF):
-			return conn.Exec(ctx, rename.Replace(string(text))).Close()
+			return conn.Exec(ctx, rename.Replace(orderIndexes(string(text), c.Indexes))).Close()
 		case err != nil:
 			return err
 		case heading && strings.HasPrefix(line, `\restrict `):
 			text, restricted = text[:start], `\un`+line[1:]
-		case heading && path != "" && strings.HasPrefix(line, "SELECT pg_catalog.set_config('search_path', '', "):
-			text = append(text[:start], "SET search_path = "+path+";\n"...)
+		case heading && c.Path != "" && strings.HasPrefix(line, "SELECT pg_catalog.set_config('search_path', '', "):
+			text = append(text[:start], "SET search_path = "+c.Path+";\n"...)
 		case line == restricted, heading && strings.HasPrefix(line, "SET transaction_timeout "): // which an older server lacks
 			text = text[:start]
 		case strings.HasPrefix(line, copyStart) && strings.HasSuffix(line, copyEnd):

@@ -143,6 +143,7 @@ func (a *admission) judge(st sqltext.Statement, head []string, alone bool) strin
 		if !alone {
 			panic(errInBlock(parsed))
 		}
+		session.ResolveAliases(parsed, a.settings, a.Main.Database())
 		a.database = parsed
 		return done(tagOf(parsed))
 	case head[0] == "set":

@@ -2,12 +2,14 @@ package session
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/sql/usher"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -24,6 +26,27 @@ type Databases interface {
 	Drop(ctx context.Context, owner, current *branch.View, drop *pg.DropdbStmt) error
 }
 
+// ResolveAliases has a CREATE DATABASE or DROP DATABASE mean by each name what a login with those settings does.
+func ResolveAliases(statement *pg.Node, login map[string]string, first string) {
+	var names []*string
+	if create := statement.GetCreatedbStmt(); create != nil {
+		names = append(names, &create.Dbname)
+		for _, node := range create.Options {
+			if option := node.GetDefElem(); option.Defname == "template" && option.Arg.GetString_() != nil {
+				names = append(names, &option.Arg.GetString_().Sval)
+			}
+		}
+	} else if drop := statement.GetDropdbStmt(); drop != nil {
+		names = append(names, &drop.Dbname)
+	}
+	aliases := usher.Aliases(login[usher.AliasesSetting])
+	for _, name := range names {
+		if slices.Contains(aliases, *name) {
+			*name = first
+		}
+	}
+}
+
 // planDatabase runs the statement itself, since it belongs to no transaction.
 func (pl *planner) planDatabase(st *statement) *rewrite.Statement {
 	p, databases := pl.pipe, pl.pipe.home.Databases
@@ -36,6 +59,7 @@ func (pl *planner) planDatabase(st *statement) *rewrite.Statement {
 	}
 	ctx, cancel := context.WithTimeout(p.home.ctx, databaseTimeout)
 	defer cancel()
+	ResolveAliases(tree.Stmts[0].Stmt, pl.state.startup.values, p.home.Store.Database())
 	create, plan := tree.Stmts[0].Stmt.GetCreatedbStmt(), &rewrite.Statement{Tag: "DROP DATABASE"}
 	if create != nil {
 		plan.Tag = "CREATE DATABASE"

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"maps"
 	"net"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -15,6 +16,15 @@ import (
 )
 
 const cannotConnectNow = "57P03"
+
+// AliasesSetting tells the door, at a login, which names stand for the first database. An earlier release takes it for any custom setting.
+const AliasesSetting = "tine_bridge.databases"
+
+// Aliases reads that setting.
+func Aliases(setting string) []string {
+	values, _ := url.ParseQuery(setting) // a client that sets it otherwise has none
+	return values["name"]
+}
 
 // Usher logs in for clients.
 type Usher struct {
@@ -87,6 +97,9 @@ func (u Usher) connect(database string, settings map[string]string) (*pgconn.Hij
 	}
 	if database != "" && !slices.Contains(u.Aliases, database) {
 		config.Database = database
+	}
+	if len(u.Aliases) > 0 {
+		settings[AliasesSetting] = url.Values{"name": u.Aliases}.Encode()
 	}
 	config.RuntimeParams = settings
 	config.DialFunc = func(context.Context, string, string) (net.Conn, error) { return u.Dial() }

@@ -153,7 +153,18 @@ SELECT CASE WHEN EXISTS (SELECT FROM pg_class WHERE relkind = 'm' AND relispopul
         WHERE number::int8 >= 16384),
     ARRAY(SELECT key FROM ({{template "triggers"}}) t ORDER BY tgrelid::regclass::text COLLATE "C", tgname),
     (SELECT coalesce(string_agg(DISTINCT oprnamespace::regnamespace::text, ', '), '') FROM pg_operator
-        WHERE oid >= 16384 AND oprname = '=' AND oprnamespace::regnamespace::text !~ '^pg_')
+        WHERE oid >= 16384 AND oprname = '=' AND oprnamespace::regnamespace::text !~ '^pg_'),
+    ARRAY(SELECT heading FROM ({{template "indexes"}}) i ORDER BY indexrelid),
+    ARRAY(SELECT heading FROM ({{template "indexes"}}) i WHERE refuses ORDER BY indrelid::regclass::text COLLATE "C", indexrelid)
+{{end}}
+
+{{/* A row meets its table's indexes in the order of their OIDs. The heading is what pg_dump writes above one. */}}
+{{define "indexes"}}
+SELECT indexrelid, indrelid, (indisunique OR indisexclusion) AND t.relkind <> 'p' AS refuses,
+    concat(coalesce(t.relname || ' ' || conname || '; Type: CONSTRAINT', i.relname || '; Type: INDEX'), '; Schema: ', nspname) AS heading
+FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_class t ON t.oid = indrelid JOIN pg_namespace n ON n.oid = t.relnamespace
+    LEFT JOIN pg_constraint ON conindid = indexrelid AND contype IN ('p', 'u', 'x')
+WHERE indexrelid >= 16384 AND nspname !~ '^pg_' AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (t.tableoid, t.oid, 'e'))
 {{end}}
 
 {{/* All that a real database's own lasting objects hold as parsed trees. */}}
