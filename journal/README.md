@@ -16,7 +16,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [A row host is another server](causes/row-hosts.md): 41
 - [A process that is late, old or half alive](causes/late-processes.md): 44
 - [A pooled connection remembers](causes/pooled-connections.md): 33
-- [A user's code or text ran with Tine's rights](causes/tines-rights.md): 19
+- [A user's code or text ran with Tine's rights](causes/tines-rights.md): 22
 - [A fast path differed from the general one](causes/fast-paths.md): 8
 - [Bounds, git, sequences, clients and tests](causes/the-rest.md): 82
 
@@ -52,6 +52,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [What is left out is a difference between the sides](what-is-left-out.md)
 - [Equal changes to a schema](equal-changes.md)
 - [Landing rights](rights-as-state.md)
+- [Types that run code](types-that-run-code.md)
 - [What reclaim may change](reclaim-and-reverts.md)
 - [Merging](merge.md)
 - [Merging into any branch, and reverting](merging-anywhere.md)

@@ -11,6 +11,9 @@ Confine the whole operation, and do not list the places. See [keeping a branch's
 - [A branch's text ran with Tine's rights, once judged harmless](../bugs/a-forks-type-is-copied-from-its-host-as-a-superuser.md)
 - [A merge kept up an undescribed index as a superuser](../bugs/a-merge-keeps-up-an-undescribed-index-as-a-superuser.md)
 - [A merge ran a cast's function as the superuser](../bugs/a-merge-runs-a-casts-function-as-the-superuser.md)
+- [A type's own cast ran as Tine](../bugs/a-types-own-cast-ran-as-tine.md)
+- [A value's domain was checked as Tine](../bugs/a-values-domain-was-checked-as-tine.md)
+- [A proof's plan ran a range's function as Tine](../bugs/a-proofs-plan-ran-a-ranges-function-as-tine.md)
 - [A trigger's condition ran with Tine's rights](../bugs/a-triggers-condition-ran-unconfined.md)
 - [Any role could run code as a superuser](../bugs/any-role-of-the-database-can-run-code-as-superuser.md)
 - [Attaching a partition ran its owner's functions as a superuser](../bugs/attaching-a-partition-runs-its-owners-functions-as-a-superuser.md)

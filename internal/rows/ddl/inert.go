@@ -11,7 +11,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// Inert reports whether writing a table's rows, with the defaults of these columns, evaluates only what is Pure.
+// Inert reports whether writing a table's rows, with the defaults of these columns, evaluates only what is Plannable.
 func Inert(ctx context.Context, db Database, c *schema.Catalog, t *schema.Table, defaulted []*schema.Column) (bool, error) {
 	if slices.ContainsFunc(t.Columns, func(column schema.Column) bool { return mayHoldDomain(c, column.Type) }) {
 		return false, nil
@@ -45,12 +45,12 @@ func evaluated(t *schema.Table, defaulted []*schema.Column) (expressions []strin
 	return expressions
 }
 
-// callsNothing reports whether expressions are Pure, and name none of the user's objects but enums.
+// callsNothing reports whether expressions are Plannable, and name none of the user's objects but enums.
 func callsNothing(ctx context.Context, db Database, c *schema.Catalog, text string) (bool, error) {
 	if len(namedBeyondEnums(c, text)) > 0 {
 		return false, nil
 	}
-	return Pure(ctx, db, c, text)
+	return Plannable(ctx, db, c, text)
 }
 
 // namedBeyondEnums returns the qualified names in deparsed SQL that are not those of enums. A literal, such as

@@ -22,7 +22,7 @@ type Preparation struct {
 	Was, Table *schema.Table // on main, and merged
 	Name       string
 	Reads      []*schema.Column // of Table
-	Computes   string           // all its expressions, which must be Pure
+	Computes   string           // all its expressions, which must be Plannable
 
 	// One of these is set.
 	Index   *PreparedIndex

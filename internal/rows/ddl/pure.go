@@ -17,7 +17,18 @@ const usersCode = `(p.prosecdef OR p.oid >= 16384 AND NOT EXISTS (SELECT FROM pg
 
 // Pure reports whether deparsed SQL calls only built-in functions that just compute, by name or through an operator or a cast.
 // It then means the same outside the branch's sessions.
-func Pure(ctx context.Context, db Database, c *schema.Catalog, sql string) (pure bool, err error) {
+func Pure(ctx context.Context, db Database, c *schema.Catalog, sql string) (bool, error) {
+	return judge(ctx, db, c, sql, pureSQL)
+}
+
+// Plannable reports whether SQL is Pure, and Tine may also plan it over main's own tables with its own rights.
+// A planner that has a range column's statistics calls the type's subtype_diff. See ranges.sql in package rowstore.
+func Plannable(ctx context.Context, db Database, c *schema.Catalog, sql string) (bool, error) {
+	return judge(ctx, db, c, sql, pureSQL+`
+	AND NOT EXISTS (SELECT FROM tine.made_of(tine.measured_ranges()) JOIN pg_type t ON (t.tableoid, t.oid) = (catalog, object) WHERE typname = ANY ($4::name[]))`)
+}
+
+func judge(ctx context.Context, db Database, c *schema.Catalog, sql, query string) (pure bool, err error) {
 	all, ok := lex(sql)
 	var called, operators, types, names []string
 	for i, t := range all {
@@ -39,7 +50,7 @@ func Pure(ctx context.Context, db Database, c *schema.Catalog, sql string) (pure
 	} else if len(called)+len(operators)+len(operands) == 0 {
 		return true, nil
 	}
-	err = db.QueryRow(ctx, pureSQL, called, operators, types, operands, sql).Scan(&pure)
+	err = db.QueryRow(ctx, query, called, operators, types, operands, sql).Scan(&pure)
 	return pure, err
 }
 

@@ -42,7 +42,7 @@ func (st *staging) vacate(ctx context.Context, merged *schema.Catalog) error {
 			}
 		}
 		gone := vacancy{theirs, strings.Join(constraints, " OR ")}
-		if pure, err := ddl.Pure(ctx, st.conn, st.found, gone.condition); err != nil {
+		if pure, err := ddl.Plannable(ctx, st.conn, st.found, gone.condition); err != nil {
 			return err
 		} else if !pure {
 			gone.condition = "true"

@@ -147,34 +147,6 @@ func (st *staging) possibleMakers(ctx context.Context, merged *schema.Catalog, c
 	return roles, nil
 }
 
-// vetKeys refuses the tables whose keys cannot be read from text without running the user's code. Tine records what landed so, with its own rights.
-// It reads joined values so too.
-func (ck *checker) vetKeys(ctx context.Context) error {
-	for _, l := range ck.landings {
-		read := l.Theirs.KeyColumns()
-		if ck.plan.Options.Combine && len(read) > 0 {
-			read = l.Shared
-		}
-		for _, c := range read {
-			if !strings.Contains(c.Stored, ".") {
-				continue
-			}
-			checks, err := ask.One[string](ctx, ck.conn, `SELECT coalesce(string_agg(pg_get_expr(conbin, 0), ' '), '') FROM pg_constraint
-				WHERE contype = 'c' AND contypid = ANY (tine.checked_parts(ARRAY[to_regtype($1)::oid]))`, c.Stored)
-			if err != nil {
-				return err
-			}
-			if pure, err := ddl.Pure(ctx, ck.conn, ck.theirs, checks); err != nil {
-				return err
-			} else if !pure {
-				ck.refuse(l.Theirs.Display(), "column "+c.Name,
-					"this column's type holds a domain whose check calls a function that would run with Tine's rights; a merge can neither key a row by it nor combine it")
-			}
-		}
-	}
-	return nil
-}
-
 // find runs a query for findings as owner, or as Tine if there is none.
 func (tx *transaction) find(ctx context.Context, owner, query string) ([]finding, error) {
 	if owner != "" {

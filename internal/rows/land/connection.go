@@ -1,6 +1,7 @@
 package land
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -24,6 +25,8 @@ const (
 type connection struct {
 	raw     *pgxpool.Conn // only for whoever has called claim
 	starved func() bool
+	checked checkedTypes
+	refused error // the last statement that those have kept from running
 
 	mu       sync.Mutex // held for the whole of a ping
 	claims   int
@@ -33,7 +36,7 @@ type connection struct {
 
 // keepAwake pings a connection until stopPinging, which must come before it returns to its pool.
 func (ld *Lander) keepAwake(ctx context.Context, raw *pgxpool.Conn) *connection {
-	c := &connection{raw: raw, starved: ld.Starved, released: time.Now()}
+	c := &connection{raw: raw, starved: ld.Starved, checked: checkedTypes{}, released: time.Now()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.timer = time.AfterFunc(pingEvery, func() { c.ping(ctx) })
@@ -113,6 +116,9 @@ func (c *connection) takeWarning() string {
 
 // execOne runs text that the server refuses if it is more than one statement.
 func (c *connection) execOne(ctx context.Context, sql string) error {
+	if err := c.admit(sql); err != nil {
+		return err
+	}
 	defer c.claim()()
 	return c.raw.Conn().PgConn().ExecParams(ctx, sql, nil, nil, nil, nil).Read().Err
 }
@@ -123,22 +129,46 @@ func (c *connection) readAll(ctx context.Context, sql string) ([]*pgconn.Result,
 	return c.raw.Conn().PgConn().Exec(ctx, sql).ReadAll()
 }
 
+func (c *connection) sendBatch(ctx context.Context, batch *pgx.Batch) error {
+	for _, query := range batch.QueuedQueries {
+		if err := c.admit(query.SQL); err != nil {
+			return err
+		}
+	}
+	defer c.claim()()
+	return c.raw.SendBatch(ctx, batch).Close()
+}
+
+func (c *connection) admit(sql string) error {
+	err := c.checked.admit(sql)
+	c.refused = cmp.Or(err, c.refused)
+	return err
+}
+
+// admitted returns a statement's arguments, or ones that make it fail if it may not run.
+func (c *connection) admitted(sql string, args []any) []any {
+	if err := c.admit(sql); err != nil {
+		return []any{refusal{err}}
+	}
+	return args
+}
+
 func (c *connection) Exec(ctx context.Context, sql string, args ...any) (pgconn.CommandTag, error) {
 	defer c.claim()()
-	return c.raw.Exec(ctx, sql, args...)
+	return c.raw.Exec(ctx, sql, c.admitted(sql, args)...)
 }
 
 // Query claims the connection until its rows are closed.
 func (c *connection) Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error) {
 	release := c.claim()
-	rows, err := c.raw.Query(ctx, sql, args...)
+	rows, err := c.raw.Query(ctx, sql, c.admitted(sql, args)...)
 	return claimedRows{rows, release}, err
 }
 
 // QueryRow claims it until the row is scanned.
 func (c *connection) QueryRow(ctx context.Context, sql string, args ...any) pgx.Row {
 	release := c.claim()
-	return claimedRow{c.raw.QueryRow(ctx, sql, args...), release}
+	return claimedRow{c.raw.QueryRow(ctx, sql, c.admitted(sql, args)...), release}
 }
 
 type claimedRows struct {

@@ -180,7 +180,7 @@ func (ck *checker) findMarks(ctx context.Context) error {
 	if batch.Len() == 0 {
 		return nil
 	}
-	return ck.conn.use(func(conn *pgx.Conn) error { return conn.SendBatch(ctx, &batch).Close() })
+	return ck.conn.sendBatch(ctx, &batch)
 }
 
 // markMain stores the marks that a landing brings to main. A branch gets them with its versions.

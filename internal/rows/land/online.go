@@ -139,7 +139,7 @@ func (tx *transaction) canPrepare(ctx context.Context, p *ddl.Preparation, size 
 			return false, err
 		}
 	}
-	return ddl.Pure(ctx, tx.conn, tx.found, p.Computes)
+	return ddl.Plannable(ctx, tx.conn, tx.found, p.Computes)
 }
 
 // keepPrepared makes another try of a wait for a lock that has timed out. Another attempt would have to build the indexes again.

@@ -91,6 +91,7 @@ func (st *staging) try(ctx context.Context, checkEra func() error) error {
 	}
 	fault.Point("merge.schemas-read")
 	err := st.run(ctx)
+	err = cmp.Or(st.conn.refused, err)
 	st.Changes += st.lost
 	if err == nil && len(st.Conflicts) == 0 {
 		// The locks that the transaction now holds keep the schema from changing under it.
@@ -127,6 +128,9 @@ func (st *staging) prepare(ctx context.Context) (err error) {
 }
 
 func (st *staging) run(ctx context.Context) error {
+	if err := st.conn.checked.learn(ctx, st.conn, st.found, st.ours, st.base, st.agreed); err != nil {
+		return err
+	}
 	if !st.target.IsMainNow() {
 		if err := st.lockBranch(ctx); err != nil {
 			return err

@@ -13,8 +13,12 @@ import (
 
 // together runs statements in one round trip, each in a snapshot of its own. It returns the row count of each that succeeded.
 func (tx *transaction) together(ctx context.Context, statements []string) (counts []int, err error) {
+	sql := strings.Join(statements, "\n;\n")
+	if err := tx.conn.admit(sql); err != nil {
+		return nil, err
+	}
 	err = tx.conn.use(func(conn *pgx.Conn) error {
-		results := conn.PgConn().Exec(ctx, strings.Join(statements, "\n;\n"))
+		results := conn.PgConn().Exec(ctx, sql)
 		for results.NextResult() {
 			done, err := results.ResultReader().Close()
 			if err != nil {

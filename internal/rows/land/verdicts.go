@@ -277,7 +277,7 @@ func (ck *checker) judgeRows(ctx context.Context, landings []*landing) (err erro
 	}
 	for _, batch := range []*pgx.Batch{&first, &second} {
 		if err == nil && batch.Len() > 0 {
-			err = ck.conn.use(func(conn *pgx.Conn) error { return conn.SendBatch(ctx, batch).Close() })
+			err = ck.conn.sendBatch(ctx, batch)
 		}
 	}
 	ck.judged = landings

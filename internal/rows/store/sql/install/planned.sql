@@ -4,8 +4,10 @@
 -- immutable function whose arguments are constant, and looks into the body of an SQL function for more. A table's checks are spared
 -- only because Tine turns constraint_exclusion off.
 --
--- What must hold: in those expressions, each call of a suspect function has an argument that varies
--- from row to row, and no such function's body is looked into. This file needs only managed.sql: see Store.Check.
+-- A cast to or from text, or to JSON, takes the place of its type's own spelling wherever Tine writes a value down or reads one back.
+--
+-- What must hold: in those expressions, each call of a suspect function has an argument that varies from row to row, and no such
+-- function's body is looked into. No such cast calls an ordinary role's code. This file needs only managed.sql: see Store.Check.
 
 -- Whether a role that is no superuser can change what a role owns. A merge's stand-in holds a superuser's. On a managed main, Tine's login counts as one.
 CREATE OR REPLACE FUNCTION tine.is_ordinary(owner oid, stand_in name) RETURNS bool
@@ -52,7 +54,12 @@ BEGIN
               AND NOT EXISTS (SELECT FROM ONLY pg_depend WHERE (classid, objid, deptype) = ('pg_proc'::regclass, p.oid, 'e')));
 END $$;
 
--- The expressions that use the user's functions or operators, once for each.
+-- Whether a cast is one of those. It may be reached through an array's, or by an implicit step to another type of string.
+CREATE OR REPLACE FUNCTION tine.respells(c pg_cast) RETURNS bool
+LANGUAGE sql STABLE RETURN c.casttarget IN ('json'::regtype, 'jsonb'::regtype) OR EXISTS (
+    SELECT FROM pg_type WHERE typcategory = 'S' AND oid < 16384 AND (oid IN (c.castsource, c.casttarget) OR typarray IN (c.castsource, c.casttarget)));
+
+-- The expressions and casts that use the user's functions or operators, once for each.
 CREATE OR REPLACE FUNCTION tine.planned_calls()
 RETURNS TABLE (classid oid, objid oid, refclassid oid, refobjid oid, expressions text, predicate text, writer xid)
 LANGUAGE sql STABLE AS $$
@@ -68,6 +75,8 @@ LANGUAGE sql STABLE AS $$
     WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND refobjid >= 16384
       AND classid IN ('pg_class'::regclass, 'pg_statistic_ext'::regclass, 'pg_constraint'::regclass) AND EXISTS (SELECT FROM pg_namespace WHERE nspname !~ '^tine(_|$)'
         AND oid = coalesce(home, (SELECT relnamespace FROM pg_class WHERE oid = relation AND relpersistence <> 't')))
+    UNION ALL
+    SELECT c.tableoid, c.oid, 'pg_proc'::regclass, castfunc, NULL, NULL, xmin FROM pg_cast c WHERE c.oid >= 16384 AND castfunc >= 16384 AND tine.respells(c)
 $$;
 
 -- The expressions that use a suspect function or operator, once for each of the user's that they use. The operator is given if it is suspect.
@@ -163,16 +172,17 @@ END $$;
 
 -- What is wrong with one of tine.planned_uses, if anything. To estimate a predicate, the planner tries its operators on common values.
 CREATE OR REPLACE FUNCTION tine.planned_fault(catalog oid, object oid, expressions text, predicate text, function oid, operator oid, stand_in name) RETURNS text
-LANGUAGE sql STABLE RETURN pg_describe_object(catalog, object, 0) || ' ' || coalesce(
+LANGUAGE sql STABLE RETURN pg_describe_object(catalog, object, 0) || ' ' || CASE WHEN catalog = 'pg_cast'::regclass THEN (
+    SELECT format('calls %s whenever a value is written down or read back', oid::regprocedure) FROM tine.reached(function) WHERE tine.is_ordinary(proowner, stand_in) LIMIT 1) ELSE coalesce(
     'may call ' || coalesce(tine.folded_call(expressions, false, stand_in), tine.folded_call(predicate, true, stand_in))::regprocedure || ' with constant arguments',
     CASE WHEN strpos(predicate, ' :opno ' || operator || ' ') > 0 THEN 'has the operator ' || operator::regoperator || ' in its predicate' END,
     (SELECT 'calls the temporary function ' || oid::regprocedure FROM pg_proc WHERE oid = function AND pronamespace::regnamespace::text ^@ 'pg_temp' AND tine.is_suspect(oid, stand_in)),
     (SELECT format('calls %s, whose body the planner would read unless it has a SET clause', oid::regprocedure) FROM pg_proc p -- see tine.close_bodies
-     WHERE tine.managed() AND oid = function AND tine.hides_calls(p) AND tine.is_suspect(oid, stand_in)));
+     WHERE tine.managed() AND oid = function AND tine.hides_calls(p) AND tine.is_suspect(oid, stand_in))) END;
 
 CREATE OR REPLACE FUNCTION tine.planned_remedy() RETURNS text
 LANGUAGE sql STABLE RETURN format(
-    'Write the value instead, or have %I own that code and all that it calls. Do not give a SECURITY DEFINER function to a superuser: it would run as one.', pg_get_userbyid(tine.trusted_owner()));
+    'Write the value instead, make a cast WITH INOUT, or have %I own that code and all that it calls. Do not give a SECURITY DEFINER function to a superuser: it would run as one.', pg_get_userbyid(tine.trusted_owner()));
 
 CREATE OR REPLACE FUNCTION tine.planned_faults() RETURNS SETOF text
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$

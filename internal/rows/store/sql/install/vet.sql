@@ -46,7 +46,7 @@ BEGIN
     WHERE object = ANY (objects) AND said IS NOT NULL;
     IF fault IS NOT NULL THEN
         RAISE '%', fault USING ERRCODE = 'insufficient_privilege',
-            DETAIL = 'PostgreSQL would run that code for whoever plans a query, and Tine plans as a superuser. An ordinary role can change it, or may be given it.',
+            DETAIL = 'PostgreSQL would run that code for whoever plans a query or converts a value, and Tine does both as a superuser. An ordinary role can change it, or may be given it.',
             HINT = tine.planned_remedy();
     END IF;
 END $$;
