@@ -30,6 +30,18 @@ No event trigger says what a `GRANT` reached, so a cut of main compares the righ
 With 2,000 views, the first `tine fork` after a `CREATE TABLE` took 125 to 350 ms (median 209), against 93 to 146 (median 111) before. Later forks took 22 to 41 ms either way.
 That is five tries of each, once, on four cores of a machine at a load of about 100.
 
+## What is left out, and what is said in vain
+
+A second round of independent tests (a model's) opened a table in eleven more ways, all through exclusions, `--winner-of`, siblings and reverts. They came to three rules, which `ddl/merge_rights.go` keeps.
+
+| Rule | Options |
+|---|---|
+| An object never lands without its statements | A list on main of the statements that it has had would be exact, but earlier releases kept none, and branches need one too. So a merge offers all those on what the target lacks, or on a definition that it carries. |
+| A statement never lands without those that overruled it | Refusing would need the same search. Repeating the later ones is harmless, since each is checked against main's changes again. |
+| None overrules one that its author has not seen | Main dated only what had changed, so a revoke in vain left no trace. A merge now dates each right that it names. |
+
+The first plan for reverts compared the dates with the merge's own snapshot. That fails, since the next cut dated the merge's change again. Never dating it twice would hide an engineer's later change from forks. So a merge's date says what it left, and stands only if the next cut finds that.
+
 ## Owners and event triggers
 
 The owner of a new object cannot be known, since the fork has one role. The schema's tables are the evidence, and the merge asks where they point two ways.

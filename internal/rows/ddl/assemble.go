@@ -26,7 +26,7 @@ func Definitions(catalogs ...*schema.Catalog) map[uint32]branch.Part {
 	return parts
 }
 
-// Assemble returns the first of some catalogs, with each object as it is in the one that pick names, and whether that changes any.
+// Assemble returns the first of some catalogs, with each object and its grants as they are in the one that pick names, and whether that changes any.
 func Assemble(catalogs []*schema.Catalog, pick func(serial uint32) *schema.Catalog) (_ *schema.Catalog, changed bool) {
 	a := assembly{catalogs: catalogs, pick: pick}
 	all := *catalogs[0]
@@ -35,7 +35,11 @@ func Assemble(catalogs []*schema.Catalog, pick func(serial uint32) *schema.Catal
 	all.Functions = assemble(&a, func(c *schema.Catalog) []*schema.Function { return c.Functions })
 	all.Sequences = assemble(&a, func(c *schema.Catalog) []*schema.Sequence { return c.Sequences })
 	all.Types = assemble(&a, func(c *schema.Catalog) []*schema.Type { return c.Types })
-	return &all, a.changed
+	all.Grants = slices.DeleteFunc(slices.Clone(all.Grants), func(g schema.Grant) bool {
+		from := pick(g.Serial)
+		return from != nil && from != catalogs[0] && !slices.ContainsFunc(from.Grants, func(had schema.Grant) bool { return had.ID == g.ID })
+	})
+	return &all, a.changed || len(all.Grants) != len(catalogs[0].Grants)
 }
 
 type assembly struct {

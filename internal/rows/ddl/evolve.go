@@ -70,6 +70,9 @@ func (e *evolution) run(ctx context.Context) (err error) {
 		return err
 	}
 	e.next.Grants = FollowGrants(e.next.Grants, e.Catalog, e.next)
+	if err := e.recordFreedSequences(ctx); err != nil {
+		return err
+	}
 	if err := e.recordBirths(ctx); err != nil {
 		return err
 	}

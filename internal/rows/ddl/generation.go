@@ -28,7 +28,7 @@ type Database interface {
 type Delta struct {
 	Changed schema.Catalog `json:"changed"` // with every schema and extension, and the objects that are new or differ
 	Dropped []uint32       `json:"dropped"`
-	// Withdrawn are the parent's grants that it lacks.
+	// Withdrawn are the parent's grants that it lacks, or has in a later place.
 	Withdrawn []schema.Grant `json:"withdrawn,omitempty"`
 	// Overtaken are the parent's moves that it no longer follows.
 	Overtaken []schema.Move `json:"overtaken,omitempty"`
@@ -61,7 +61,8 @@ func RegisterMerged(ctx context.Context, db Database, owner branch.ID, parent, c
 	for _, o := range objectsOf(catalog) {
 		fresh[o], kept[o.Head().OID] = true, append(kept[o.Head().OID], o)
 	}
-	delta := Delta{Withdrawn: grantsSince(catalog, parent), Overtaken: overtaken, Restored: restored}
+	standing := keptInPlace(parent, catalog)
+	delta := Delta{Withdrawn: grantsSince(standing, parent), Overtaken: overtaken, Restored: restored}
 	for _, o := range objectsOf(parent) {
 		delete(fresh, o)
 		if !slices.ContainsFunc(kept[o.Head().OID], func(other object) bool { return reflect.TypeOf(other) == reflect.TypeOf(o) }) {
@@ -76,7 +77,7 @@ func RegisterMerged(ctx context.Context, db Database, owner branch.ID, parent, c
 	delta.Changed = schema.Catalog{
 		Generation: catalog.Generation, Era: catalog.Era, Series: catalog.Series, Schemas: catalog.Schemas, Extensions: catalog.Extensions, Named: catalog.Named, Subjects: catalog.Subjects,
 		Tables: among(catalog.Tables, fresh), Views: among(catalog.Views, fresh), Functions: among(catalog.Functions, fresh),
-		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh), Grants: changedGrants(parent, catalog), Seen: catalog.Seen, Lapses: catalog.Lapses, Echoes: catalog.Echoes,
+		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh), Grants: changedGrants(standing, catalog), Seen: catalog.Seen, Lapses: catalog.Lapses, Echoes: catalog.Echoes,
 	}
 	var current, room bool
 	err := db.QueryRow(ctx, `SELECT * FROM tine.register($1, $2, $3, $4, $5, $6)`, catalog.Generation, owner, parent.Generation, delta, parent.Era, MaxGenerations).Scan(&current, &room)

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	_ "embed" // for the scripts
 	"slices"
@@ -182,6 +183,27 @@ func (e *evolution) unloaded(found []schema.Grant) (missed []schema.Grant) {
 		}
 	}
 	return missed
+}
+
+// recordFreedSequences gives a sequence that leaves its table the last owner that the branch gave to that. A merge frees it first, and changes owners last.
+func (e *evolution) recordFreedSequences(ctx context.Context) error {
+	var grants []schema.Grant
+	for _, was := range e.Catalog.Sequences {
+		if was.OwnerTable == nil || len(e.Catalog.Grants) == 0 || slices.Contains(e.next.Sequences, was) {
+			continue
+		}
+		now, table := schema.Counterpart(e.next.Sequences, was), e.Catalog.Table(*was.OwnerTable)
+		if now == nil || now.OwnerTable != nil || table == nil {
+			continue
+		}
+		for _, g := range slices.Backward(e.Catalog.Grants) {
+			if g.Before == "ALTER" && g.Serial == table.Serial() && *cmp.Or(g.Part, &table.Name) == *was.OwnerTable {
+				grants = append(grants, schema.Grant{Serial: now.Serial(), Before: g.Before, After: g.After})
+				break
+			}
+		}
+	}
+	return e.addGrants(ctx, grants)
 }
 
 func (e *evolution) addGrants(ctx context.Context, grants []schema.Grant) error {

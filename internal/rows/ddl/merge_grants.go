@@ -36,7 +36,12 @@ type follower struct {
 func (f follower) follow(g *schema.Grant) bool {
 	if g.Birth != nil && g.Birth.In != "" {
 		birth := *g.Birth
+		home := findSchema(f.from, birth.In)
 		birth.In, g.Birth = f.schema(birth.In), &birth
+		if birth.In == "" && home != nil {
+			birth.Lost = home.OID
+			birth.Altered = slices.ContainsFunc(f.from.Grants, func(d schema.Grant) bool { return d.Defaults != "" && d.Part.Schema == home.Name })
+		}
 	}
 	switch {
 	case g.Serial == 0 && g.Part.Schema == "":
@@ -154,11 +159,19 @@ func Stated(grants []schema.Grant) (stated []schema.Grant) {
 }
 
 func grantsSince(earlier, later *schema.Catalog) []schema.Grant {
-	known := map[uint32]bool{}
-	for _, g := range earlier.Grants {
-		known[g.ID] = true
-	}
+	known := idsOf(earlier.Grants)
 	return slices.DeleteFunc(slices.Clone(later.Grants), func(g schema.Grant) bool { return known[g.ID] })
+}
+
+// keptInPlace returns earlier without the grants that later lacks, or has behind a new one.
+func keptInPlace(earlier, later *schema.Catalog) *schema.Catalog {
+	known := idsOf(earlier.Grants)
+	front := later.Grants
+	if i := slices.IndexFunc(front, func(g schema.Grant) bool { return !known[g.ID] }); i >= 0 {
+		front = front[:i]
+	}
+	stays := idsOf(front)
+	return &schema.Catalog{Grants: slices.DeleteFunc(slices.Clone(earlier.Grants), func(g schema.Grant) bool { return !stays[g.ID] })}
 }
 
 // changedGrants also has those that read otherwise.
@@ -254,7 +267,8 @@ func (m *Merge) newGrants(side *schema.Catalog) []schema.Grant {
 	grants := grantsSince(m.Base, side)
 	for i, g := range grants {
 		if g.Birth != nil && m.replaces(side, g) {
-			grants[i].Birth = &schema.Birth{In: g.Birth.In, Earlier: g.Birth.Earlier, Replaces: true}
+			grants[i].Birth = new(*g.Birth)
+			grants[i].Birth.Replaces = true
 		}
 	}
 	return grants
@@ -270,14 +284,21 @@ func (m *Merge) bothMade(g schema.Grant) bool {
 }
 
 // grants appends the source's new ones to the target's. It takes out those that the source no longer has, though it has their objects:
-// it has reverted them, or it is main, and has carried them out. Only a merge into main can tell whether one conflicts.
+// it has reverted them, or it is main, and has carried them out. Only a merge into main can tell whether one conflicts with main's own rights.
 func (m *Merge) grants(merged *schema.Catalog) {
 	m.checkLostSchemas(m.Ours, merged)
 	m.checkLostSchemas(m.Theirs, merged)
 	withdrawn := &schema.Catalog{Grants: FollowGrants(grantsSince(m.Ours, m.Base), m.Base, m.Ours)}
 	kept := patchGrants(grantsSince(withdrawn, m.Theirs), m.newGrants(m.Theirs))
 	merged.Grants = FollowGrants(slices.DeleteFunc(kept, m.bothMade), m.Theirs, merged)
-	for _, g := range FollowGrants(grantsSince(merged, &schema.Catalog{Grants: slices.DeleteFunc(m.newGrants(m.Ours), m.bothMade)}), m.Ours, merged) {
+	offered := m.offeredGrants(merged)
+	if !m.Joining && !m.Reverting {
+		offered = m.unopposed(merged, offered)
+		defer m.checkSuccessions(merged, m.Ours, m.Theirs, cmp.Or(m.Ours.Seen, m.Seen))
+		defer m.checkSuccessions(merged, m.Theirs, m.Ours, m.Theirs.Seen)
+	}
+	merged.Grants = grantsSince(&schema.Catalog{Grants: offered}, merged) // a sequel moves behind what it overrules
+	for _, g := range offered {
 		g.Seen = cmp.Or(g.Seen, m.Seen)
 		merged.Grants = append(merged.Grants, g)
 		if g.Remakes() {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -59,8 +60,22 @@ func privilegesOf(r *branch.Rights) (privileges []privilege) {
 	return privileges
 }
 
-func without(all, some []privilege) []privilege {
-	return slices.DeleteFunc(slices.Clone(all), func(p privilege) bool { return slices.Contains(some, p) })
+func letterOf(name string) rune {
+	for letter, other := range privilegeNames {
+		if other == name {
+			return letter
+		}
+	}
+	return 0
+}
+
+// right leaves out its column.
+func (p privilege) right() ddl.Right {
+	return ddl.Right{Role: p.grantee, Privilege: privilegeNames[p.letter], Option: p.option}
+}
+
+func without[T comparable](all, some []T) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(p T) bool { return slices.Contains(some, p) })
 }
 
 // grantsFirst orders privileges so that each follows those that it may rest on.

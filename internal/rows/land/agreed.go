@@ -21,6 +21,7 @@ type agreement struct {
 	at map[branch.Part]lineage.Layers
 	// carried are the definitions that the source has changed on top of a change which the target left out. That lands with them.
 	carried []branch.Part
+	brought map[uint32]bool            // the serials of their objects
 	shared  map[uint32]*schema.Catalog // what both sides have of each of doubts.Apart, if either may hold more than its past says
 }
 
@@ -91,7 +92,7 @@ func (ld *Lander) readAgreement(ctx context.Context, plan *branch.Merge, ours, b
 // assemble gives each definition its own base.
 func (a *agreement) assemble(plan *branch.Merge, all map[branch.Part]*definitionBases, ours *schema.Catalog) {
 	var catalogs []*schema.Catalog
-	a.shared = map[uint32]*schema.Catalog{}
+	a.shared, a.brought = map[uint32]*schema.Catalog{}, map[uint32]bool{}
 	for _, part := range slices.Sorted(maps.Keys(all)) {
 		catalogs = append(catalogs, all[part].offered.Catalog, all[part].shared.Catalog)
 	}
@@ -100,7 +101,7 @@ func (a *agreement) assemble(plan *branch.Merge, all map[branch.Part]*definition
 		bases := cmp.Or(all[part], all[branch.AnyPart])
 		base, carried := bases.offered, slices.ContainsFunc(bases.changed, func(changed uint32) bool { return parts[changed] == part })
 		if carried {
-			base, a.carried = bases.shared, append(a.carried, part)
+			base, a.carried, a.brought[serial] = bases.shared, append(a.carried, part), true
 		}
 		picked[serial] = base.Catalog
 		if !carried && all[part] == nil {

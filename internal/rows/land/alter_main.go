@@ -117,6 +117,9 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 	if err != nil {
 		return err
 	}
+	if err := st.checkSucceeded(ctx, merged, rights); err != nil {
+		return err
+	}
 	var altered, widened []uint32
 	for _, table := range st.altered(m.Changes) {
 		altered = append(altered, table.OID)
@@ -141,7 +144,9 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 	}
 	granted := map[uint32]bool{}
 	for _, step := range []func() error{
-		func() error { return st.migrate(ctx, owner, m, merged, land) },
+		func() error {
+			return st.withOwnRights(ctx, func() error { return st.migrate(ctx, owner, m, merged, land) })
+		},
 		func() error { return st.restoreTrimmings(ctx, owner, rights) },
 		func() error { return st.checkInventory(ctx, inventory, st.listed(m)) },
 		func() error { return st.refresh(ctx, owner, m.Refreshed(merged, st.refilled)) },

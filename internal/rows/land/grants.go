@@ -3,6 +3,7 @@ package land
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"reflect"
 	"slices"
@@ -35,6 +36,7 @@ type landingGrant struct {
 // granting is the state of that step.
 type granting struct {
 	*staging
+	found   holders // before the merge
 	now     holders // before its grants
 	numbers map[[2]uint32]branch.Holder
 	old     map[[2]uint32]bool // the catalogs and OIDs of what main had before the merge
@@ -45,7 +47,7 @@ const pgDefaultACL, pgType, pgProc, pgClass, pgNamespace = 826, 1247, 1255, 1259
 
 // grant repeats the source's grants and changes of owner, and adds their objects to granted. found has main's rights from before the merge.
 func (st *staging) grant(ctx context.Context, merged *schema.Catalog, found holders, granted map[uint32]bool) error {
-	grants, err := st.unreceived(ctx, merged.Grants)
+	grants, err := st.unreceived(ctx, merged)
 	if err != nil {
 		return err
 	}
@@ -58,7 +60,7 @@ func (st *staging) grant(ctx context.Context, merged *schema.Catalog, found hold
 			return err
 		}
 	}
-	gr := &granting{staging: st, numbers: map[[2]uint32]branch.Holder{}, old: found.numbers()}
+	gr := &granting{staging: st, found: found, numbers: map[[2]uint32]branch.Holder{}, old: found.numbers()}
 	if gr.now, err = st.readRights(ctx); err != nil {
 		return err
 	}
@@ -228,45 +230,12 @@ func (gr *granting) repeat(ctx context.Context, g *landingGrant) error {
 	case g.Maker != "" && g.Maker != g.holder.Owner: // an earlier release's, for an object that another role has made
 		return nil
 	}
-	role, err := ask.One[string](ctx, gr.conn, script("grantor"), g.holder.catalog, g.holder.oid, g.maker)
+	role, err := ask.One[string](ctx, gr.conn, script("grantor"), g.holder.catalog, g.holder.oid, g.maker, g.GivesAway)
 	if err != nil {
 		return err
 	}
+	gr.named = append(gr.named, g.namedRights()...)
 	return gr.runDDL(ctx, role, before+" "+g.on+" "+after)
-}
-
-// giveBirthrights gives an object the privileges that it would get if it were made now. Nothing has been granted on it so far.
-func (gr *granting) giveBirthrights(ctx context.Context, g *landingGrant) error {
-	has, wanted := *g.holder, branch.Rights{Owner: g.holder.Owner}
-	if g.Remakes() && g.holder.catalog == pgNamespace {
-		wanted.Owner = gr.makers.of(0).role
-	} else if g.Remakes() {
-		wanted.Owner = gr.now[branch.Holder{Serial: g.Serial}].Owner
-	}
-	if wanted.Owner != has.Owner {
-		if err := gr.give(ctx, goal{owner: wanted.Owner}, &has); err != nil {
-			return err
-		}
-		now, err := gr.readRights(ctx)
-		if err != nil {
-			return err
-		}
-		has = *now[g.id]
-	}
-	var err error
-	if wanted.ACL, err = ask.One[[]string](ctx, gr.conn, script("birthrights"), wanted.Owner, g.Birth.In, has.noun); err != nil {
-		return err
-	}
-	aim := goal{id: g.id, owner: wanted.Owner, privileges: privilegesOf(&wanted)}
-	for _, p := range privilegesOf(&has.Rights) {
-		if strings.HasPrefix(p.grantee, "tine_branch") { // by which forks use a schema
-			aim.privileges = append(aim.privileges, p)
-		}
-	}
-	if err := gr.revoke(ctx, aim, &has); err != nil {
-		return err
-	}
-	return gr.regrant(ctx, aim, &has)
 }
 
 // sourcesMain returns the snapshot of main from which the source was forked, or which it offers if it is main.
@@ -274,23 +243,33 @@ func (of *offer) sourcesMain() string {
 	return lineage.Of(of.plan.Source, of.plan.Layers[0]).Main().Snapshot()
 }
 
-// unreceived leaves out the grants that main has had from any branch. Its own schema has no record of them.
-func (of *offer) unreceived(ctx context.Context, grants []schema.Grant) ([]schema.Grant, error) {
-	main := lineage.Of(of.plan.Source, of.plan.Layers[0]).Main()
-	for _, stretch := range of.plan.Received.Stretches().Union(of.plan.Theirs.Any) {
-		id, cut := stretch.Branch, stretch.Through
-		if len(grants) == 0 || id == branch.Main {
+// unreceived leaves out the grants that main has had from any branch. Its own schema has no record of them. A merge may have left out those of a
+// branch's ancestors, and those on a definition that lands only now.
+func (tx *transaction) unreceived(ctx context.Context, merged *schema.Catalog) ([]schema.Grant, error) {
+	main, received := lineage.Of(tx.plan.Source, tx.plan.Layers[0]).Main(), map[uint32]bool{}
+	tx.received = received
+	for _, stretch := range tx.plan.Received.Stretches().Union(tx.plan.Theirs.Any) {
+		if len(merged.Grants) == 0 || stretch.Branch == branch.Main {
 			continue
 		}
-		own := *cut
+		own := *stretch.Through
 		own.Rows.Marker = 0 // these layers lack its ancestors, so what they show must not be remembered as its schema
-		had, err := of.CatalogAt(ctx, lineage.Layers{{Branch: id, Cut: &own}, main})
+		had, err := tx.CatalogAt(ctx, lineage.Layers{{Branch: stretch.Branch, Cut: &own}, main})
 		if err != nil {
 			return nil, err
 		}
-		grants = slices.DeleteFunc(slices.Clone(grants), func(g schema.Grant) bool {
-			return slices.ContainsFunc(had.Grants, func(other schema.Grant) bool { return other.ID == g.ID })
-		})
+		var inherited []schema.Grant
+		if len(had.Grants) > 0 && had.Series.Owner == uint64(stretch.Branch) {
+			if from, err := tx.CatalogOf(ctx, had.Series.From); err == nil {
+				inherited = from.Grants
+			} else if !errors.Is(err, branch.ErrDiscarded) { // as one of main's may be
+				return nil, err
+			}
+		}
+		for _, g := range had.Grants {
+			received[g.ID] = received[g.ID] || !slices.ContainsFunc(inherited, func(other schema.Grant) bool { return other.ID == g.ID })
+		}
 	}
-	return grants, nil
+	lacking := ddl.Lacking(tx.found, merged)
+	return ddl.WithSequels(merged.Grants, func(g schema.Grant) bool { return !received[g.ID] || tx.agreement.brought[g.Serial] || lacking(g) }), nil
 }

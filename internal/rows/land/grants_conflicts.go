@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -24,14 +25,50 @@ type regrant struct {
 	Option, Holds                        bool
 }
 
+// A namedRight is one that a statement has landed a word on, whether or not that changed it. Whoever has not seen that word may not undo it.
+type namedRight struct {
+	Catalog   uint32 `json:"catalog"`
+	Object    uint32 `json:"object"`
+	Kind      string `json:"kind"` // as acldefault takes it
+	Column    string `json:"column"`
+	Role      string `json:"role"`
+	Privilege string `json:"privilege"`
+	Option    bool   `json:"option"`
+}
+
+func (g *landingGrant) namedRights() (named []namedRight) {
+	r := namedRight{Catalog: g.holder.catalog, Object: g.holder.oid, Kind: strings.Replace(defaultKinds[defaultsFor[g.holder.noun]], "S", "s", 1)}
+	for _, r.Role = range g.Roles {
+		for _, p := range g.Privileges {
+			r.Privilege = p.Name
+			if p.Columns == nil {
+				p.Columns = []string{""}
+			}
+			for _, r.Column = range p.Columns {
+				r.Option = g.Option
+				named = append(named, r)
+				if g.Option && g.Grants { // which gives the privilege too
+					r.Option = false
+					named = append(named, r)
+				}
+			}
+		}
+	}
+	return named
+}
+
+func (r regrant) right() ddl.Right {
+	return ddl.Right{Role: r.Role, Column: r.Column, Privilege: r.Privilege, Option: r.Option}
+}
+
 var defaultKinds = map[string]string{"TABLES": "r", "SEQUENCES": "S", "FUNCTIONS": "f", "TYPES": "T", "SCHEMAS": "n"}
 
 // decides reports whether a grant bears on a right of its holder's, and if so whether it would change it.
 func (g *landingGrant) decides(r regrant) (bears, changes bool) {
-	if g.Defaults != "" && (r.Maker != g.maker || r.Kind != defaultKinds[g.Defaults]) {
+	if r.Kind != defaultKinds[g.Defaults] || g.Defaults != "" && r.Maker != g.maker {
 		return false, false
 	}
-	bears, gives := g.Decides(ddl.Right{Role: r.Role, Column: r.Column, Privilege: r.Privilege, Option: r.Option}, r.Holds)
+	bears, gives := g.Decides(r.right(), r.Holds)
 	return bears, gives != r.Holds
 }
 
@@ -76,8 +113,11 @@ func (gr *granting) checkGrants(ctx context.Context, merged *schema.Catalog, lan
 		own := slices.IndexFunc(all, func(other *landingGrant) bool { return !slices.Contains(earlier, other) })
 		changed = slices.DeleteFunc(changed, func(r regrant) bool {
 			last := lastWord(all[:own], r)
+			if r.Kind != "" && g.Remakes() {
+				last = lastWord(slices.DeleteFunc(slices.Clone(earlier), func(d *landingGrant) bool { return d.holder.oid != g.holder.oid }), r)
+			}
 			if last == nil {
-				return false
+				return gr.remadeBefore(g) && (!r.Holds || r.Kind == "" && r.Role == gr.makers.of(0).role)
 			}
 			_, changes := last.decides(r)
 			return !changes
@@ -109,6 +149,13 @@ func (gr *granting) checkGrants(ctx context.Context, merged *schema.Catalog, lan
 	}), nil
 }
 
+// remadeBefore reports whether a schema that is made again is one whose making the source has landed. That took main's old rights, and gave it an owner.
+func (gr *granting) remadeBefore(g *landingGrant) bool {
+	return g.Remakes() && g.Serial == 0 && slices.ContainsFunc(gr.agreed.Grants, func(had schema.Grant) bool {
+		return had.Birth != nil && had.Serial == 0 && *had.Part == *g.Part
+	})
+}
+
 func lastWord(grants []*landingGrant, r regrant) *landingGrant {
 	for _, g := range slices.Backward(grants) {
 		if bears, _ := g.decides(r); bears {
@@ -124,8 +171,46 @@ func (gr *granting) regranted(ctx context.Context, g *landingGrant) ([]regrant, 
 	if g.Remakes() && g.holder.catalog == pgNamespace {
 		catalogs = append(catalogs, pgDefaultACL)
 	}
-	result, _ := gr.conn.Query(ctx, `SELECT r.* FROM unnest($1::oid[]) catalog, tine.rights_changed(catalog, $2, $3::text::pg_snapshot) r`, catalogs, g.holder.oid, g.Seen)
+	return gr.changedRights(ctx, g.holder.oid, g.Seen, catalogs...)
+}
+
+func (tx *transaction) changedRights(ctx context.Context, oid uint32, since string, catalogs ...uint32) ([]regrant, error) {
+	result, _ := tx.conn.Query(ctx, `SELECT r.* FROM unnest($1::oid[]) catalog, tine.rights_changed(catalog, $2, $3::text::pg_snapshot) r`, catalogs, oid, since)
 	return pgx.CollectRows(result, pgx.RowToStructByPos[regrant])
+}
+
+// checkSucceeded asks about each object whose name goes to a new one, if main has changed its rights since that one's maker last saw main.
+func (st *staging) checkSucceeded(ctx context.Context, merged *schema.Catalog, found holders) error {
+	successors := ddl.Successors(st.found, merged)
+	for _, serial := range slices.Sorted(maps.Keys(successors)) {
+		h, next := found[branch.Holder{Serial: serial}], successors[serial]
+		if h == nil || st.plan.Undo != nil {
+			continue
+		}
+		seen := st.ours.Seen
+		var said []ddl.RightsChange
+		for _, g := range slices.Concat(st.agreed.Grants, st.ours.Grants) {
+			if g.ID == next.Serial() {
+				seen = g.Seen
+			} else if g.Serial == serial && g.Part == nil {
+				said = append(said, ddl.ReadGrant(g).As(h.Owner))
+			}
+		}
+		changed, err := st.changedRights(ctx, h.oid, cmp.Or(seen, st.sourcesMain()), h.catalog)
+		if err != nil {
+			return err
+		}
+		given := slices.ContainsFunc(said, func(c ddl.RightsChange) bool { return c.GivesAway && c.Roles[0] == h.Owner })
+		if slices.ContainsFunc(changed, func(r regrant) bool {
+			bears, gives := ddl.LastWord(said, r.right(), r.Holds)
+			isOwners := r.Role == h.Owner || slices.Contains(changed, regrant{Role: r.Role, Privilege: ddl.Ownership})
+			return (!bears || gives != r.Holds) && (!given || !isOwners)
+		}) {
+			st.choose("rights on "+strings.ToLower(h.noun)+" "+next.Display(),
+				"the source has put a new object in its place, and main has changed the old one's rights since; take ours to land the new one without that change", false)
+		}
+	}
+	return nil
 }
 
 // mayKeep asks about OWNER TO CURRENT_USER, where the object's owner and its schema's maker are two roles that it could mean.

@@ -11,7 +11,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// exclude takes the source's changes to the tables that the plan names out of the merge: to their rows, and to their definitions.
+// exclude takes the source's changes to the tables that the plan names out of the merge: to their rows, definitions and rights.
 // A name stands for every table that has it, or had it, on either side.
 func (of *offer) exclude(ctx context.Context) error {
 	offered, known := of.ours, slices.Concat(of.ours.Tables, of.agreed.Tables)
@@ -53,8 +53,16 @@ func (of *offer) exclude(ctx context.Context) error {
 			}
 		}
 	}
+	ours.Grants = slices.DeleteFunc(slices.Clone(offered.Grants), func(g schema.Grant) bool { return of.excludesGrant(offered, g) })
+	agreed := slices.DeleteFunc(slices.Clone(of.agreed.Grants), func(g schema.Grant) bool { return !of.excludesGrant(of.agreed, g) })
+	ours.Grants = append(agreed, ours.Grants...)
 	of.ours = &ours
 	return nil
+}
+
+func (of *offer) excludesGrant(c *schema.Catalog, g schema.Grant) bool {
+	sequence := schema.Counterpart(c.Sequences, &schema.Sequence{Object: schema.Object{OID: g.Serial}})
+	return of.excluded[g.Serial] || sequence != nil && of.excludesSequence(c, sequence)
 }
 
 func (of *offer) excludesSequence(c *schema.Catalog, sequence *schema.Sequence) bool {

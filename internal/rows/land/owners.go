@@ -152,11 +152,13 @@ func (tx *transaction) alterAs(ctx context.Context, owner, statement string) err
 	err := tx.conn.QueryRow(ctx, script("subject"), subject.Kind, subject.Name.Schema, subject.Name.Name, subject.Arguments).Scan(&home, &role, &isTable)
 	if maker := tx.makers.of(home).role; err == nil && role == "" {
 		role = maker
+	} else if err == nil && isTable && role != maker && ddl.CreatesSequence(statement) {
+		return tx.createSequence(ctx, role, maker, home, statement)
 	} else if err == nil && !isTable && role != maker {
 		// Only a merge that has a superuser's rights anyway may replace what runs with them.
 		role, err = ask.One[string](ctx, tx.conn, `SELECT CASE WHEN pg_has_role($1::name, oid, 'USAGE') THEN $1 WHEN rolsuper THEN $2::name ELSE rolname END::text
 			FROM pg_roles WHERE rolname = $3`, maker, owner, role)
-	} else if err == nil && role != maker && !ddl.CreatesSequence(statement) { // the owner alone may lack a right that its member has
+	} else if err == nil && role != maker { // the owner alone may lack a right that its member has
 		role, err = ask.One[string](ctx, tx.conn, `SELECT CASE WHEN NOT rolsuper AND pg_has_role(oid, $2::name, 'USAGE') THEN rolname ELSE $2 END::text
 			FROM pg_roles WHERE rolname = $1`, maker, role)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -61,7 +62,8 @@ type goal struct {
 	owner        string
 	privileges   []privilege
 	publications map[string]string
-	defaults     []branch.DefaultPrivilege
+	defaults     []branch.DefaultPrivilege // to grant
+	oldDefaults  []branch.DefaultPrivilege // to revoke
 }
 
 // restoreRights undoes what a reverted merge did to rights, and gives back their own to objects and columns that have
@@ -135,14 +137,39 @@ func (st *staging) goalFor(ctx context.Context, id branch.Holder, found, now *ho
 		st.Schema++
 		before, after := &regrants[i].Before, regrants[i].After
 		had, got := privilegesOf(before), privilegesOf(after)
-		g.defaults = slices.Clone(before.Defaults)
-		g.privileges = append(without(g.privileges, without(got, had)), without(had, got)...)
+		g.defaults, g.oldDefaults = without(before.Defaults, after.Defaults), without(after.Defaults, before.Defaults)
+		g.oldDefaults = without(g.oldDefaults, without(g.oldDefaults, found.Defaults)) // as far as they are still there
+		back, err := st.unrevoked(ctx, id, found, label, without(without(had, got), g.privileges))
+		if err != nil {
+			return nil, err
+		}
+		g.privileges = append(without(g.privileges, without(got, had)), back...)
 		if before.Owner != after.Owner && found.Owner != before.Owner &&
 			(found.Owner == after.Owner || st.choose(label, "the merge changed its owner, and it has been given to "+found.Owner+" since", true) == branch.Ours) {
 			g.owner = before.Owner
 		}
 	}
 	return g, st.settleGoal(ctx, g, now, label)
+}
+
+// unrevoked returns the privileges that a revert may give back. It asks about each role that has been denied one again since the merge.
+func (st *staging) unrevoked(ctx context.Context, id branch.Holder, h *holder, label string, lost []privilege) ([]privilege, error) {
+	if len(lost) == 0 {
+		return nil, nil
+	}
+	changed, err := st.changedRights(ctx, h.oid, lineage.At(st.plan.Base).Main().Snapshot(), h.catalog)
+	declined := map[string]bool{}
+	for _, p := range lost {
+		column, _ := st.spellColumn(id, p.column)
+		if slices.ContainsFunc(changed, func(r regrant) bool {
+			reaches := r.Column == "" || column == " ("+schema.Quote(r.Column)+")"
+			return !r.Holds && reaches && r.Role == p.grantee && r.Privilege == privilegeNames[p.letter] && (p.option || !r.Option)
+		}) {
+			declined[p.grantee] = st.choose("rights of "+cmp.Or(p.grantee, "PUBLIC")+" on "+label,
+				"the revert would give back what has been revoked again since; take theirs to leave it as main has it, or ours to give it back", true) == branch.Theirs
+		}
+	}
+	return slices.DeleteFunc(lost, func(p privilege) bool { return declined[p.grantee] }), err
 }
 
 // remakes reports whether the merge makes an object again, or columns of it or of the table of which it is a partition.
@@ -245,6 +272,9 @@ func (tx *transaction) give(ctx context.Context, g goal, h *holder) error {
 }
 
 func (tx *transaction) revoke(ctx context.Context, g goal, h *holder) error {
+	if err := tx.setDefaults(ctx, h, g.oldDefaults, false); err != nil {
+		return err
+	}
 	extra := without(privilegesOf(&h.Rights), g.privileges)
 	slices.SortFunc(extra, func(a, b privilege) int { return grantsFirst(b, a) })
 	return tx.setPrivileges(ctx, g, h, extra, false)

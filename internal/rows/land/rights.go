@@ -69,7 +69,13 @@ func (tx *transaction) readLosing(ctx context.Context, merged *schema.Catalog) (
 		remakes := func(g schema.Grant) bool {
 			return g.Remakes() && g.Serial == 0 && g.Part.Schema == schema.Unquote(id.Name)
 		}
-		if err == nil && h.catalog == pgNamespace && (!slices.ContainsFunc(merged.Schemas, stays) || slices.ContainsFunc(merged.Grants, remakes)) {
+		restores := func(r branch.Regrant) bool {
+			return r.After != nil && r.OID == h.oid && len(r.Before.Defaults)+len(r.After.Defaults) > 0
+		}
+		if err != nil || h.catalog != pgNamespace {
+			continue
+		}
+		if !slices.ContainsFunc(merged.Schemas, stays) || slices.ContainsFunc(merged.Grants, remakes) || slices.ContainsFunc(tx.regrants(), restores) {
 			h.Defaults, err = tx.readDefaults(ctx, h)
 		}
 	}
@@ -115,6 +121,11 @@ func (st *staging) noteRights(ctx context.Context, before holders, granted map[u
 	st.Written.HasRights, st.Written.Defaults = true, st.defaultsChanged
 	for _, id := range slices.SortedFunc(maps.Keys(before), compareHolders) {
 		was, now := before[id], after.find(id, before[id])
+		if now != nil && was.Defaults != nil {
+			if now.Defaults, err = st.readDefaults(ctx, now); err != nil {
+				return err
+			}
+		}
 		if now == nil {
 			st.Written.Rights = append(st.Written.Rights, branch.Regrant{Holder: id, Before: was.Rights})
 		} else if !reflect.DeepEqual(was.Rights, now.Rights) && (granted[now.oid] || was.oid != now.oid || lostColumn(was, now)) {
@@ -123,9 +134,12 @@ func (st *staging) noteRights(ctx context.Context, before holders, granted map[u
 	}
 	var catalogs, oids []uint32
 	var made []bool
-	old := before.numbers()
+	old, named := before.numbers(), map[[2]uint32]bool{}
+	for _, r := range st.named {
+		named[[2]uint32{r.Catalog, r.Object}] = true
+	}
 	for _, h := range after {
-		if granted[h.oid] || !old[h.number()] {
+		if granted[h.oid] || !old[h.number()] || named[h.number()] {
 			catalogs, oids, made = append(catalogs, h.catalog), append(oids, h.oid), append(made, !old[h.number()])
 		}
 		if h.catalog == pgNamespace && (st.defaultsChanged || granted[h.oid] || !old[h.number()]) {
@@ -136,7 +150,7 @@ func (st *staging) noteRights(ctx context.Context, before holders, granted map[u
 		catalogs, oids, made = append(catalogs, pgDefaultACL), append(oids, 0), append(made, false)
 	}
 	if oids != nil {
-		_, err = st.conn.Exec(ctx, `SELECT tine.note_landed_rights($1, $2, $3)`, catalogs, oids, made)
+		_, err = st.conn.Exec(ctx, `SELECT tine.note_landed_rights($1, $2, $3, $4)`, catalogs, oids, made, append([]namedRight{}, st.named...))
 	}
 	return err
 }

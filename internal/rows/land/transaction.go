@@ -28,7 +28,9 @@ type transaction struct {
 
 	defaultsChanged bool // it has changed main's default privileges
 	makers          makers
-	events          map[event]bool // that its DDL would have raised
+	received        map[uint32]bool // the source's grants that main has had
+	named           []namedRight    // by those that it has repeated
+	events          map[event]bool  // that its DDL would have raised
 
 	generations map[int64][]*schema.Table // see findGenerations
 }

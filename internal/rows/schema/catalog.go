@@ -135,6 +135,9 @@ func (g Grant) Remakes() bool { return g.Birth != nil && g.Birth.Replaces && g.P
 type Birth struct {
 	In      string `json:"in,omitempty"`      // the schema, unless that is gone
 	Earlier bool   `json:"earlier,omitempty"` // at this point it has only left that schema, or been attached
+	// Lost is the OID of that schema once it is gone, and Altered says that a branch had changed its default privileges.
+	Lost    uint32 `json:"lost,omitempty"`
+	Altered bool   `json:"altered,omitempty"`
 	// Replaces is set by a merge that has taken it for a schema or partition of the same name, which its source had dropped.
 	Replaces bool `json:"replaces,omitempty"`
 }

@@ -17,6 +17,29 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Gives the owners of some tables what they need to empty and fill them, and returns the statements that take it back. The tables may be renamed meanwhile.
+CREATE OR REPLACE FUNCTION tine.lend_own_rights(tables oid[]) RETURNS text
+LANGUAGE plpgsql AS $$
+DECLARE
+    o record;
+    undo text := '';
+BEGIN
+    FOR o IN SELECT c.oid, relowner, privilege FROM pg_class c, unnest('{SELECT, INSERT, UPDATE, DELETE, TRUNCATE}'::text[]) privilege
+        WHERE c.oid IN (SELECT unnest(tables) UNION SELECT relid FROM unnest(tables) root, pg_partition_tree(root)) AND NOT has_table_privilege(relowner, c.oid, privilege)
+          AND NOT EXISTS (SELECT FROM pg_attribute, aclexplode(attacl) WHERE attrelid = c.oid AND (grantee, privilege_type) = (relowner, privilege)) -- which REVOKE would take too
+    LOOP
+        EXECUTE format('GRANT %s ON %s TO %s', o.privilege, o.oid::regclass, o.relowner::regrole);
+        undo := undo || format('SELECT tine.end_loan(%s, %L);', o.oid, o.privilege);
+    END LOOP;
+    RETURN undo;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.end_loan(relation oid, privilege text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE coalesce((SELECT format('REVOKE %s ON %s FROM %s', privilege, oid::regclass, relowner::regrole) FROM pg_class WHERE oid = relation), '');
+END $$;
+
 -- The role in whose name a merge changes main's schema: the first owner of these
 -- relations, superusers last, or else whoever owns most tables, or else the database.
 CREATE OR REPLACE FUNCTION tine.schema_owner(relations oid[]) RETURNS name

@@ -3,6 +3,9 @@
 -- No trigger says what a GRANT has reached. So tine.rights has each object's as last noted, and a cut of main that finds them
 -- otherwise has them noted and is taken again. Whatever changed before a fork was asked for is thus noted by a transaction that it sees.
 -- What differs from the notes has changed since every cut.
+--
+-- A merge dates each right that it has changed, or that one of its statements has named in vain. Until the next notes, `landed` says
+-- whether it left that entry held. If that is still so then, the date stands, so that a revert can tell its own merge's word from a later one.
 
 -- Each object that has rights, with a text that changes whenever they do. A schema's default privileges count as one, and so do
 -- those for all schemas. The entry of no catalog changes with pg_upgrade, which numbers objects anew.
@@ -52,7 +55,7 @@ LANGUAGE sql IMMUTABLE AS $$ SELECT entry FROM unnest(a || b) entry GROUP BY ent
 CREATE OR REPLACE FUNCTION tine.rights_stale(snapshot pg_snapshot) RETURNS bool
 LANGUAGE sql STABLE AS $$
     SELECT EXISTS (SELECT FROM tine.rights_now() now FULL JOIN tine.rights was USING (catalog, object)
-        WHERE now.state IS DISTINCT FROM was.state OR NOT pg_visible_in_snapshot(noted, snapshot))
+        WHERE now.state IS DISTINCT FROM was.state OR NOT pg_visible_in_snapshot(noted, snapshot)) OR EXISTS (SELECT FROM tine.regrants WHERE landed IS NOT NULL)
 $$;
 
 CREATE OR REPLACE FUNCTION tine.note_rights() RETURNS void
@@ -66,12 +69,25 @@ BEGIN
     WITH stale AS MATERIALIZED (
         SELECT catalog, object, now.state, was.held AS had, tine.rights_held(catalog, object) AS held
         FROM tine.rights_now() now FULL JOIN tine.rights was USING (catalog, object) WHERE now.state IS DISTINCT FROM was.state
+    ), merged AS MATERIALIZED (
+        SELECT catalog, object, entry, bool_or(landed = (entry = ANY (held))) AS stands
+        FROM (SELECT catalog, object, tine.rights_held(catalog, object) AS held FROM tine.regrants WHERE landed IS NOT NULL GROUP BY 1, 2 OFFSET 0) o
+        JOIN tine.regrants USING (catalog, object) WHERE landed IS NOT NULL GROUP BY 1, 2, 3
     ), changes AS MATERIALIZED (
         SELECT catalog, object, entry FROM stale, tine.either_alone(had, held) entry WHERE state IS NOT NULL AND had IS NOT NULL
+        UNION SELECT catalog, object, entry FROM merged
+        EXCEPT SELECT catalog, object, entry FROM merged WHERE stands OR (catalog, object) IN (SELECT catalog, object FROM stale WHERE state IS NULL)
     ), gone AS (
         DELETE FROM tine.rights WHERE (catalog, object) IN (SELECT catalog, object FROM stale WHERE state IS NULL)
+    ), dates AS MATERIALIZED ( -- a merge that awaits its verdict has some
+        SELECT ctid AS place, (catalog, object) IN (SELECT catalog, object FROM stale WHERE state IS NULL) OR (catalog, object, entry) IN (TABLE changes) AS void
+        FROM tine.regrants
+        WHERE landed IS NOT NULL OR (catalog, object) IN (SELECT catalog, object FROM stale WHERE state IS NULL) OR (catalog, object, entry) IN (TABLE changes)
+        FOR UPDATE SKIP LOCKED
     ), superseded AS (
-        DELETE FROM tine.regrants WHERE (catalog, object) IN (SELECT catalog, object FROM stale WHERE state IS NULL) OR (catalog, object, entry) IN (TABLE changes)
+        DELETE FROM tine.regrants WHERE ctid = ANY (ARRAY(SELECT place FROM dates WHERE void))
+    ), confirmed AS (
+        UPDATE tine.regrants SET landed = NULL WHERE ctid = ANY (ARRAY(SELECT place FROM dates WHERE NOT void))
     ), dated AS (
         INSERT INTO tine.regrants TABLE changes)
     INSERT INTO tine.rights SELECT catalog, object, state, held FROM stale WHERE state IS NOT NULL
@@ -79,12 +95,27 @@ BEGIN
 END $$;
 
 -- A merge notes what it has made or granted on, since main may undo that before the next cut. It locks no row for which a cut would wait.
-CREATE OR REPLACE FUNCTION tine.note_landed_rights(catalogs oid[], objects oid[], made bool[]) RETURNS void
-LANGUAGE plpgsql AS $$
+-- named has the rights of its statements, each as a land.namedRight.
+CREATE OR REPLACE FUNCTION tine.note_landed_rights(catalogs oid[], objects oid[], made bool[], named jsonb) RETURNS void
+LANGUAGE plpgsql SET enable_hashjoin = on SET enable_seqscan = on SET enable_sort = on SET jit = off AS $$
 BEGIN
     PERFORM tine.doubt_subjects();
-    INSERT INTO tine.regrants SELECT catalog, object, entry
-    FROM unnest(catalogs, objects) l (catalog, object) JOIN tine.rights USING (catalog, object), tine.either_alone(held, tine.rights_held(catalog, object)) entry;
+    WITH touched AS MATERIALIZED (
+        SELECT catalog, object, tine.rights_held(catalog, object) AS now FROM unnest(catalogs, objects) l (catalog, object)
+    ), entries AS MATERIALIZED (
+        SELECT catalog, object, entry, entry = ANY (now) FROM touched JOIN tine.rights USING (catalog, object), tine.either_alone(held, now) entry
+        EXCEPT SELECT catalog, object, entry, landed FROM tine.regrants JOIN touched USING (catalog, object) WHERE landed IS NOT NULL
+        UNION
+        SELECT catalog, object, entry, entry = ANY (now)
+        FROM jsonb_to_recordset(named) n (catalog oid, object oid, kind "char", "column" name, role name, privilege text, option bool) JOIN touched USING (catalog, object)
+        CROSS JOIN aclexplode(acldefault(kind, 10)) possible
+        LEFT JOIN pg_attribute ON (attrelid, attname) = (object, "column") LEFT JOIN pg_roles r ON rolname = role
+        CROSS JOIN CAST(jsonb_build_array(coalesce(attnum, 0)::text, coalesce(r.oid, 0)::int8, privilege_type, option, true) AS text) entry
+        WHERE privilege IN ('ALL', privilege_type) AND ("column" = '' OR privilege_type IN ('SELECT', 'INSERT', 'UPDATE', 'REFERENCES'))
+    ), superseded AS (
+        DELETE FROM tine.regrants WHERE ctid = ANY (ARRAY(
+            SELECT ctid FROM tine.regrants WHERE (catalog, object, entry) IN (SELECT catalog, object, entry FROM entries) FOR UPDATE SKIP LOCKED)))
+    INSERT INTO tine.regrants (catalog, object, entry, landed) TABLE entries;
     INSERT INTO tine.rights SELECT catalog, object, '', tine.rights_held(catalog, object) FROM unnest(catalogs, objects, made) l (catalog, object, new) WHERE new
     ON CONFLICT DO NOTHING;
 END $$;
@@ -105,8 +136,9 @@ BEGIN
     RETURN QUERY
     SELECT coalesce(attname::text, ''), coalesce(pg_get_userbyid(substring(e ->> 0 FROM '^(\d+) ')::oid)::text, ''), split_part(e ->> 0, ' ', 2),
         coalesce(rolname::text, ''), e ->> 2, (e -> 3)::bool, (entry = ANY (now)) = (e -> 4)::bool
-    FROM (SELECT g.entry FROM tine.regrants g WHERE (g.catalog, g.object) = ($1, $2) AND NOT pg_visible_in_snapshot(noted, snapshot)
-          UNION SELECT tine.either_alone(held, now) FROM tine.rights r WHERE (r.catalog, r.object) = ($1, $2)) changed
+    FROM (SELECT g.entry FROM tine.regrants g WHERE (g.catalog, g.object) = ($1, $2) AND (NOT pg_visible_in_snapshot(noted, snapshot) OR landed <> (g.entry = ANY (now)))
+          UNION (SELECT tine.either_alone(held, now) FROM tine.rights r WHERE (r.catalog, r.object) = ($1, $2)
+                 EXCEPT SELECT g.entry FROM tine.regrants g WHERE (g.catalog, g.object) = ($1, $2) AND landed IS NOT NULL)) changed
     CROSS JOIN CAST(entry AS jsonb) e
     LEFT JOIN pg_attribute ON $1 = 'pg_class'::regclass AND attrelid = $2 AND attnum::text = e ->> 0 AND NOT attisdropped
     LEFT JOIN pg_roles ON pg_roles.oid = (e ->> 1)::oid

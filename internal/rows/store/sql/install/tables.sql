@@ -221,7 +221,7 @@ CREATE TABLE tine.subjects_checked (writer xid8 PRIMARY KEY DEFAULT pg_current_x
 
 -- Each object's rights as last noted, and when each right last changed. See rights.sql.
 CREATE TABLE tine.rights (catalog oid, object oid, state text NOT NULL, held text[] NOT NULL, noted xid8 NOT NULL DEFAULT pg_current_xact_id(), PRIMARY KEY (catalog, object));
-CREATE TABLE tine.regrants (catalog oid NOT NULL, object oid NOT NULL, entry text NOT NULL, noted xid8 NOT NULL DEFAULT pg_current_xact_id());
+CREATE TABLE tine.regrants (catalog oid NOT NULL, object oid NOT NULL, entry text NOT NULL, noted xid8 NOT NULL DEFAULT pg_current_xact_id(), landed bool);
 CREATE INDEX ON tine.regrants (catalog, object);
 
 -- The last transaction that changed a function, a type or a shared object. See tine_run.sees_definitions.
