@@ -46,7 +46,13 @@ The first plan for reverts compared the dates with the merge's own snapshot. Tha
 
 The owner of a new object cannot be known, since the fork has one role. The schema's tables are the evidence, and the merge asks where they point two ways.
 
-Firing main's event triggers in a merge would need their nested DDL to pass the cell's guard, and a `NOTIFY` would stop `PREPARE TRANSACTION`. So they are a conflict. That costs a choice in each merge of DDL on a main that has a trigger for all tags.
+Firing main's event triggers in a merge would need their nested DDL to pass the cell's guard, and a `NOTIFY` would stop `PREPARE TRANSACTION`. So they were first made a conflict. That cost a choice in each merge of DDL on a main that has a trigger for all tags, as any with PostgREST has.
+
+| Option for those | Verdict |
+|---|---|
+| Pass a trigger whose text only notifies, and send that afterwards | It judges by words, and the payload is the trigger's to compute. Not built. |
+| Let triggers alter what they like | Their DDL would have to be told from that of the source's code. Not built. |
+| **Fire them, hold the transaction open, and ask as before if one fails** | Chosen. Supabase's trigger for row security catches its own errors, so the guard also sends a notice, which nothing can catch. |
 
 ## Not done
 

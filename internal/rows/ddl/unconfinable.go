@@ -20,8 +20,11 @@ type AmbientCall struct {
 //
 // It passes over a new caller on a table that an ordinary role owns, which may do the same on main. ANALYZE and the like then run the code as
 // that role, and main refuses an expression that a planner would fold: see planned.sql in package rowstore. What the code says does not matter.
+// On any other table it passes over only formulas.
 // An old caller may hold what its functions used to return. ordinary is given the OIDs of the table and its partitions, some of which main may lack.
-func Unconfinable(main, merged *schema.Catalog, ambient []AmbientCall, ordinary func(relations []uint32) (bool, error)) (conflicts []branch.Conflict, err error) {
+func Unconfinable(main, merged *schema.Catalog, ambient []AmbientCall, ordinary func(relations []uint32) (bool, error),
+	isFormula func(*schema.Function) (bool, error),
+) (conflicts []branch.Conflict, err error) {
 	known, calls, had := reachable(main, main, ambient), reachable(merged, main, ambient), bySerial(main)
 	for call, found := range calls {
 		if _, ok := known[call]; ok {
@@ -38,6 +41,11 @@ func Unconfinable(main, merged *schema.Catalog, ambient []AmbientCall, ordinary 
 			}
 			if safe, err = ordinary(relations); err != nil {
 				return nil, err
+			}
+			if f, isFunction := found.code.(*schema.Function); !safe && isFunction {
+				if safe, err = isFormula(f); err != nil {
+					return nil, err
+				}
 			}
 		}
 		if !safe {

@@ -142,6 +142,9 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 	if len(st.Conflicts) > 0 {
 		return nil
 	}
+	if err := st.listen(ctx); err != nil {
+		return err
+	}
 	granted := map[uint32]bool{}
 	for _, step := range []func() error{
 		func() error {

@@ -22,6 +22,7 @@ type cell struct {
 	Schema, Owner string
 	StandIn       bool // Owner is a role that lives as long as the cell, in place of a superuser
 	Statements    int  // of DDL, that the next run may start
+	Listens       bool // main's event triggers hear of those
 }
 
 // The kinds of statement that a cell runs.
@@ -101,7 +102,7 @@ func (st *staging) vetCode(ctx context.Context, merged *schema.Catalog, changes 
 		// PostgreSQL builds and analyzes each partition's index as that partition's owner.
 		return ask.One[bool](ctx, st.conn, `SELECT NOT EXISTS (SELECT FROM pg_roles WHERE tine.has_tines_rights(oid) AND (rolname = ANY ($1::name[]) OR oid IN (
 			SELECT relowner FROM pg_class WHERE oid IN (SELECT unnest($2::oid[]) UNION SELECT relid FROM pg_class c, pg_partition_tree(c.oid) WHERE c.oid = ANY ($2)))))`, makers, relations)
-	})
+	}, func(f *schema.Function) (bool, error) { return ddl.IsFormula(ctx, st.conn, merged, f) })
 	if err != nil {
 		return err
 	}
@@ -171,12 +172,14 @@ func (tx *transaction) write(ctx context.Context, owner, statement string) (coun
 
 // runDDL runs a statement in a role's cell. PostgreSQL only warns if that role may not grant or revoke something, which is a failure here.
 func (tx *transaction) runDDL(ctx context.Context, role, statement string) error {
-	tx.noteEvents(statement)
-	tx.conn.takeWarning()
-	if _, err := tx.confine(ctx, role, kindDDL, statement); err != nil {
+	tx.addEvents(statement, tx.listening)
+	tx.conn.takeNotice(warningKey)
+	tx.conn.takeNotice(barredKey)
+	_, err := tx.confine(ctx, role, kindDDL, statement)
+	if err := tx.heed(err); err != nil {
 		return err
 	}
-	if warning := tx.conn.takeWarning(); warning != "" {
+	if warning := tx.conn.takeNotice(warningKey); warning != "" {
 		return sqlstate.Errorf(sqlstate.Denied, "%s, as role %s", warning, role)
 	}
 	return nil
@@ -252,6 +255,7 @@ func (tx *transaction) openCell(ctx context.Context, c cell) (cell, error) {
 	if i := slices.IndexFunc(tx.cells, func(open cell) bool { return open.Owner == c.Owner }); i >= 0 {
 		return tx.cells[i], nil
 	}
+	c.Listens = tx.listening
 	c.Schema = fmt.Sprintf("tine_merge_%d_%d", tx.xid, len(tx.cells))
 	tx.cells = append(tx.cells, c)
 	_, err := tx.conn.Exec(ctx, render("open cell", c))

@@ -96,21 +96,26 @@ func (c *connection) pid() uint32 {
 	return c.raw.Conn().PgConn().PID()
 }
 
-const warningKey = "rights warning"
+// The kinds of notice that are kept: a GRANT or REVOKE has done nothing, and a cell has barred further DDL, whether or not that error was caught.
+const warningKey, barredKey = "rights warning", "barred DDL"
+
+const codeBarred = "01T01" // see tine.admit_ddl
 
 // HearNotice must be given each notice of a Lander's connections.
 func HearNotice(conn *pgconn.PgConn, notice *pgconn.Notice) {
 	if notice.Code == sqlstate.NotGranted || notice.Code == sqlstate.NotRevoked {
 		conn.CustomData()[warningKey] = notice.Message
+	} else if notice.Code == codeBarred {
+		conn.CustomData()[barredKey] = notice.Message
 	}
 }
 
-// takeWarning returns the last that HearNotice has kept, and forgets it.
-func (c *connection) takeWarning() string {
+// takeNotice returns the last of a kind that HearNotice has kept, and forgets it.
+func (c *connection) takeNotice(kind string) string {
 	defer c.claim()()
 	data := c.raw.Conn().PgConn().CustomData()
-	warning, _ := data[warningKey].(string)
-	delete(data, warningKey)
+	warning, _ := data[kind].(string)
+	delete(data, kind)
 	return warning
 }
 

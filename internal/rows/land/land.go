@@ -42,8 +42,8 @@ type Lander struct {
 	// Durably lends one of Pool's connections, and fails unless what that commits or prepares is replicated.
 	Durably func(context.Context, func(*pgxpool.Conn) error) error
 	// Suspend leaves the connection's transaction to wait for the merge's verdict. It reports whether
-	// that is held open rather than prepared. The connection must not be used afterwards.
-	Suspend func(context.Context, *pgxpool.Conn, branch.MergeID) (held bool, err error)
+	// that is held open rather than prepared, as one that may have sent a notification must be. The connection must not be used afterwards.
+	Suspend func(_ context.Context, _ *pgxpool.Conn, _ branch.MergeID, notifies bool) (held bool, err error)
 	// Managed reports whether the server is a main on which Tine is no superuser.
 	Managed func() bool
 	// Starved reports whether CatalogAt would have to wait for a connection. All of those may be waiting for a merge's locks,

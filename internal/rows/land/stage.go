@@ -116,7 +116,7 @@ func (st *staging) try(ctx context.Context, checkEra func() error) error {
 
 // prepare gives the transaction up. Deferred triggers fire now, and PostgreSQL cannot prepare one in which a trigger has sent a notification.
 func (st *staging) prepare(ctx context.Context) (err error) {
-	st.Written.Held, err = st.Suspend(ctx, st.conn.stopPinging(), st.plan.ID)
+	st.Written.Held, err = st.Suspend(ctx, st.conn.stopPinging(), st.plan.ID, st.listening && st.events != nil)
 	if sqlstate.Of(err) == sqlstate.OutOfMemory { // other merges have all of max_prepared_transactions
 		return branch.ErrBusy.Withf("%v; try again", err)
 	}

@@ -30,7 +30,8 @@ type transaction struct {
 	makers          makers
 	received        map[uint32]bool // the source's grants that main has had
 	named           []namedRight    // by those that it has repeated
-	events          map[event]bool  // that its DDL would have raised
+	events          map[event]bool  // of its DDL
+	listening       bool            // main's event triggers hear of that
 
 	generations map[int64][]*schema.Table // see findGenerations
 }
@@ -42,6 +43,7 @@ type lessons struct {
 	overtaken int             // how often the target's schema has changed under one
 	online    online          // see online.go
 	mended    bool            // see describeAfresh
+	silent    bool            // main's event triggers may not listen: see heed
 	raced     bool            // an insert has met a row that the checks did not see
 }
 

@@ -26,9 +26,9 @@ func transactionName(conn *pgxpool.Conn, id branch.MergeID) string {
 	return fmt.Sprintf("'tine:%d:%d'", conn.Conn().PgConn().CustomData()[databaseOID], id)
 }
 
-// suspend prepares a merge's transaction, or holds it open if the server prepares none.
-func (s *Store) suspend(ctx context.Context, conn *pgxpool.Conn, id branch.MergeID) (held bool, err error) {
-	if conn.Conn().PgConn().CustomData()[prepares] == false {
+// suspend prepares a merge's transaction, or holds it open if the server prepares none, or not this one.
+func (s *Store) suspend(ctx context.Context, conn *pgxpool.Conn, id branch.MergeID, notifies bool) (held bool, err error) {
+	if notifies || conn.Conn().PgConn().CustomData()[prepares] == false {
 		return true, s.hold(ctx, conn, id)
 	}
 	_, err = conn.Exec(ctx, "PREPARE TRANSACTION "+transactionName(conn, id))

@@ -6,6 +6,10 @@
 {{if .StandIn}}CREATE ROLE {{.Owner}} BYPASSRLS;{{end}}
 CREATE SCHEMA {{.Schema}};
 GRANT USAGE, CREATE ON SCHEMA {{.Schema}} TO {{quote .Owner}};
+{{- if .Listens}}
+CREATE FUNCTION {{.Schema}}.listen() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'SET LOCAL session_replication_role = origin';
+GRANT EXECUTE ON FUNCTION {{.Schema}}.listen TO {{quote .Owner}};
+{{- end}}
 CREATE FUNCTION {{.Schema}}.run() RETURNS TABLE (key text, identity text, holder json)
 LANGUAGE plpgsql SET search_path = pg_catalog, public, pg_temp SET row_security = off AS $$
 BEGIN
@@ -20,6 +24,9 @@ BEGIN
         SET LOCAL enable_hashjoin = on;
         SET LOCAL enable_sort = on;
         SET LOCAL check_function_bodies = off;
+        {{- if .Listens}}
+        PERFORM {{.Schema}}.listen() WHERE NOT starts_with(current_setting('tine.statement'), 'TRUNCATE '); -- which would fire a table's triggers
+        {{- end}}
     END IF;
     EXECUTE current_setting('tine.statement');
     GET DIAGNOSTICS key = ROW_COUNT;

@@ -58,6 +58,7 @@ BEGIN
     IF current_setting('role') <> 'none' AND EXISTS (SELECT FROM tine.cells) AND NOT tine.own_ddl() THEN
         UPDATE tine.cells SET statements = statements - 1 RETURNING statements INTO remaining;
         IF remaining < 0 THEN
+            RAISE INFO 'a cell has barred further DDL' USING ERRCODE = '01T01'; -- which no handler or setting can keep from the merge
             RAISE 'a function that a merge calls may not change the schema' USING ERRCODE = 'insufficient_privilege';
         END IF;
     END IF;
