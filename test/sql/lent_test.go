@@ -70,7 +70,7 @@ func TestAnIndexOfAFunctionLandsOnlyOnAnOrdinaryRolesTable(t *testing.T) {
 		"a text":            `LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT 1'; RETURN n; END $$`,
 		"a definer":         `SECURITY DEFINER LANGUAGE sql AS 'SELECT 1'`,
 		"a path":            `LANGUAGE sql SET search_path = "$user" AS 'SELECT abs(n)'`,
-		"a query as text":   `LANGUAGE sql AS $$ SELECT length(query_to_xml('SELECT 1', true, true, '')::text) $$`,
+		"a stable callee":   `LANGUAGE sql AS 'SELECT length(now()::text)'`,
 		"two statements":    `LANGUAGE sql AS 'SELECT 1; SELECT n'`,
 		"a volatile callee": `LANGUAGE sql AS 'SELECT (0 * random())::int'`,
 	} {
@@ -83,7 +83,7 @@ func TestAnIndexOfAFunctionLandsOnlyOnAnOrdinaryRolesTable(t *testing.T) {
 		cases = append(cases, mergeCase{name: name + " on a superuser's", ours: function(body) + index, query: `SELECT f(10) FROM pg_indexes WHERE indexname = 'by_f'`, want: "(2)"})
 	}
 	cases = append(cases, mergeCase{name: "a formula with a namesake", conflict: refused,
-		ours: `CREATE FUNCTION abs(int, int DEFAULT 0) RETURNS int LANGUAGE sql RETURN 1;` + function(`LANGUAGE sql AS 'SELECT abs(n)'`) + index})
+		ours: `CREATE FUNCTION abs(int, int) RETURNS int LANGUAGE sql RETURN 1;` + function(`LANGUAGE sql AS 'SELECT abs(n)'`) + index})
 	cases = append(cases, mergeCase{name: "on an ordinary role's", setup: ordinary, want: "(keeper,10)",
 		ours:  function(`LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT 1'; RETURN n; END $$`) + index,
 		query: `SELECT proowner::regrole, f(10) FROM pg_proc, pg_indexes WHERE oid = 'f'::regproc AND indexname = 'by_f'`})

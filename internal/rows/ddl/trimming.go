@@ -22,7 +22,7 @@ type trimming struct {
 	undo       string      // with %s for the table
 	column     string      // that it sets, if any
 	key        string      // by which a merge matches it
-	restsOn    string      // the label of the policy or index with which it goes, if any
+	restsOn    string      // the label of the policy, statistics or index with which it goes, if any
 }
 
 const (
@@ -37,6 +37,7 @@ const anyQualified = `((?:"(?:[^"]|"")+"|[^ ".]+)\.(?:"(?:[^"]|"")+"|[^ ".]+))`
 var (
 	makesPolicy     = lazy.Compile(`(?s)^((CREATE|COMMENT ON) POLICY ` + identifier + ` ON )` + anyQualified + `(.*)$`)
 	makesStatistics = lazy.Compile(`(?s)^(CREATE STATISTICS ` + anyQualified + ` .* FROM )` + anyQualified + `$`)
+	setsStatistics  = lazy.Compile(`(?s)^((ALTER|COMMENT ON) STATISTICS ` + anyQualified + `) .*$`)
 	setsIndex       = lazy.Compile(`(?s)^ALTER INDEX ` + anyQualified + ` SET \(` + identifier + ` = .*$`)
 	setsTable       = lazy.Compile(`(?s)^(ALTER TABLE (?:ONLY )?)` + anyQualified + `( .*)$`)
 	setsColumn      = lazy.Compile(`^ ALTER ` + identifier + ` SET (STATISTICS|COMPRESSION|STORAGE|\()`)
@@ -65,6 +66,15 @@ func readTrimming(statement string) (t trimming) {
 	if m := makesStatistics.FindStringSubmatch(statement); m != nil {
 		name, _ := schema.SplitName(m[2])
 		return trimming{label: kindStatistics + name.Display(), head: m[1], table: m[3], name: name, undo: "DROP STATISTICS " + escape(m[2])}
+	}
+	if m := setsStatistics.FindStringSubmatch(statement); m != nil {
+		name, _ := schema.SplitName(m[3])
+		t = trimming{head: statement, restsOn: kindStatistics + name.Display()}
+		t.label, t.undo = "comment on "+t.restsOn, escape(m[1])+" IS NULL"
+		if m[2] == "ALTER" {
+			t.label, t.undo = "target of "+t.restsOn, escape(m[1])+" SET STATISTICS -1"
+		}
+		return t
 	}
 	if m := setsIndex.FindStringSubmatch(statement); m != nil {
 		index, _ := schema.SplitName(m[1])

@@ -16,6 +16,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/sql/control"
 	"github.com/tinedb/tine/internal/rows/sql/identity"
 	"github.com/tinedb/tine/internal/rows/sql/plpgsql"
+	"github.com/tinedb/tine/internal/rows/sql/policy"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -123,6 +124,7 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 		return true
 	})
 
+	policy.CheckListedGrants(body)
 	if f.SecurityDefiner {
 		defer t.builder.AsOwnerOf(&f.Object)()
 	}

@@ -50,6 +50,10 @@ func (t *Translation) translate(statement *pg.Node) {
 		panic(errUnsure)
 	}
 
+	if statement.GetSelectStmt() != nil || statement.GetDoStmt() != nil {
+		policy.CheckListedGrants(t.SQL)
+	}
+
 	// What the client is told of the results, and what the door is.
 	if t.spells() {
 		t.Bind(statement)

@@ -297,7 +297,9 @@ BEGIN
         UNION ALL
         SELECT format('ALTER TABLE %s FORCE ROW LEVEL SECURITY', relation) FROM pg_class WHERE oid = relation AND relforcerowsecurity
         UNION ALL
-        SELECT pg_get_statisticsobjdef(oid) FROM pg_statistic_ext WHERE stxrelid = relation
+        SELECT made FROM pg_statistic_ext, format('STATISTICS %s.%I', stxnamespace::regnamespace, stxname) name, unnest(ARRAY[pg_get_statisticsobjdef(oid),
+            'ALTER ' || name || ' SET STATISTICS ' || nullif(stxstattarget, -1), 'COMMENT ON ' || name || ' IS ' || quote_literal(tine.comment(tableoid, oid))]) made
+        WHERE stxrelid = relation AND made IS NOT NULL
         UNION ALL
         SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s', relation, conname, pg_get_constraintdef(oid))
         FROM pg_constraint k WHERE conrelid = relation AND conislocal AND conparentid = 0 AND to_jsonb(k) -> 'conenforced' = 'false'
