@@ -76,10 +76,14 @@ func (s *site) crashUnnoticed(behind standby) {
 	behind.Crash()
 }
 
-// begin sends some SQL, and does not wait for its outcome.
-func begin(t *testing.T, url, sql string) <-chan error {
+func logIn(t *testing.T, url string) *pgconn.PgConn {
 	conn, err := pgconn.Connect(t.Context(), url)
 	require.NoError(t, err)
+	return conn
+}
+
+// begin sends some SQL, and does not wait for its outcome.
+func begin(t *testing.T, conn *pgconn.PgConn, sql string) <-chan error {
 	outcome := make(chan error, 1)
 	go func() {
 		_, err := conn.Exec(t.Context(), sql).ReadAll()
@@ -133,7 +137,7 @@ func TestAStandbyWithACommitsMarkerAndWithoutTheCommitIsRefused(t *testing.T) {
 		return direct(t, s.database.URL(), `SELECT last_value FROM tine.confirmations`) == "1"
 	})
 
-	outcome := begin(t, main, `INSERT INTO t VALUES (1, 0)`) // which waits for the rival inside its commit
+	outcome := begin(t, logIn(t, main), `INSERT INTO t VALUES (1, 0)`) // which waits for the rival inside its commit
 	var xid string
 	await(t, "the commit to wait", func() bool {
 		xid = direct(t, s.database.URL(), `SELECT coalesce(max(backend_xid::text), '') FROM pg_stat_activity WHERE wait_event = 'transactionid'`)
@@ -167,10 +171,14 @@ func TestANodeThatWakesAfterAFailoverAcknowledgesNoLostCommit(t *testing.T) {
 	}
 	direct(t, through(2), `INSERT INTO t VALUES (1)`)
 
+	conn := logIn(t, through(2))
 	s.crashUnnoticed(behind)
 	require.NoError(t, os.Symlink("pause", s.path("faults", "witness.marked")))
-	outcome := begin(t, through(2), `INSERT INTO t VALUES (2)`)
+	outcome := begin(t, conn, `INSERT INTO t VALUES (2)`)
 	await(t, "the node to pause", func() bool { _, err := os.Lstat(s.path("faults", "witness.marked")); return err != nil })
+	// After a stall, it may have paused at the reclaimer's cut, before it had read the insert.
+	committed := direct(t, s.database.URL(), `SELECT count(*) FROM tine_rows.l1`) == "2"
+	t.Log("the insert had committed:", committed)
 	s.server.Crash()
 	ahead.Crash()
 	s.promote(behind)
@@ -186,7 +194,9 @@ func TestANodeThatWakesAfterAFailoverAcknowledgesNoLostCommit(t *testing.T) {
 	})
 
 	require.NoError(t, syscall.Kill(s.running[2].PID(), syscall.SIGCONT))
-	if err := <-outcome; served {
+	if err := <-outcome; served && err == nil && !committed {
+		require.Equal(t, "123", direct(t, through(0), `SELECT id FROM t ORDER BY id`))
+	} else if served {
 		require.Error(t, err)
 		require.Equal(t, "13", direct(t, through(0), `SELECT id FROM t ORDER BY id`))
 	}
