@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -42,7 +43,7 @@ func (a *admission) admit(ctx context.Context, id branch.ID, size int64) (leave 
 	if size < 0 || size > pieceBytes {
 		size = pieceBytes
 	}
-	return a.take(ctx, id, callBytes+pieceCopies*size, admissionWait)
+	return a.take(ctx, id, callBytes+pieceCopies*size, fault.Wait("admission", admissionWait))
 }
 
 // take waits for room for so many bytes.

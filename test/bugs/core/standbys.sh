@@ -6,7 +6,7 @@ bin=${TINE_POSTGRES_BIN:-$(dirname "$(readlink -f "$(command -v initdb)")")} pgs
 pg() { (cd / && setpriv --reuid nobody --regid nogroup --clear-groups "$bin/$1" "${@:2}") >/dev/null; }
 cleanup() { kill -9 $node; wait $node; for s in "$pgs"/544?; do pg pg_ctl -D "$s" -m immediate stop; done; } 2>/dev/null
 on() { timeout 20 psql -XqAt -v ON_ERROR_STOP=1 -h 127.0.0.1 -p "$1" -U postgres -d "${db:-shop}" -c "$2"; }
-eventually() { for _ in $(seq 2400); do "$@" 2>/dev/null && return; sleep 0.05; done; echo "never: $*"; exit 2; }
+eventually() { wait_for "$*" "$@" 2>/dev/null; }
 says() { [ "$(on "$1" "$2")" = t ]; }
 url() { echo "postgres://postgres@127.0.0.1:$1$([ "$1" != "$GUARDED" ] || echo ,127.0.0.1:5442,127.0.0.1:5443)/shop?sslmode=disable&connect_timeout=2"; }
 mkdir "$pgs" "$WORKDIR"/{tree,bucket} && chown nobody "$pgs" || exit 2
