@@ -35,3 +35,45 @@ The manual and the changelog say so. After this reading it became an open case, 
 | `operating/B-forks-draw-the-same-keys-…-being-upgraded` | Waits for a format above 7, and not for 8 | As strict. It and one of those URLs are the only differences in the 121. |
 | `uncounted.txt` | Lists `role %q does not exist`, for `OWNER TO public` | Right: PostgreSQL fails that in the same way. |
 | `test/layout` | The mount journal's new format, and the nodes' new greeting | Right: both changed. |
+
+## A second reading
+
+An independent reader (a model), which wrote none of these changes, read those from `036ca80f` to `81897738` and from `986abc3c` to `4e5d36bc`: in Go tests, cases, judges, bounds and the scripts that run them.
+It found none that hides a fault. No case that passed has been marked open, and no case is gone.
+[The earlier readings](changed-checks-of-0.7.0.md) of the promise check, `cliffs.txt` and the tests' waits hold, and are not repeated.
+
+| Check | Change, and why | Verdict |
+|---|---|---|
+| Nine cases of `assorted` and `operating` | Ask for hidden forks, since real databases are now the default | As strict. In a run, all nine also passed as they were, with the default. |
+| `scale/C-a-busy-stock-server-…` | Each session opens a transaction, since an idle one now makes room | **The workload changed.** As it was, it fails: 8 sessions get in, and it allows 4. That is the new rule, which `TestIdleSessionsMakeRoom` checks. The bound stays. |
+| `sql/B-a-forks-error-drops-the-hiding-prefix-…` | Two more assertions, and no mark | Stricter |
+| The other changed cases | Name the manual's new pages in comments, or are in the table above | As strict |
+| `test/sql` | Its nodes make no real databases on main's server | As strict for hidden forks. It no longer runs the default there, which is left to `test/realdb`. |
+| `TestABranchHasDatabasesOfItsOwn`, `TestForksCarryIt`, `TestAResetCarriesIt`, `TestALodgersBranchesAreSharedOut…`, and `EXPLAIN` in `test/usage` | No longer expect refusals | Right: each of those now works, and its result is asserted. `TestForksCarryIt` lets a snapshot's `DO` block write, if no later session sees it. |
+| `TestSetsEqualRows` | A third side, and bounds for each side | Stricter. The bounds are the old ones, divided by the two sides. |
+| `TestGatheredAnswersArriveWhole` | Removed with the code that it tested | As strict: `TestEveryRequestIsAnsweredAsByNetHTTP` compares such answers with those of `net/http`. |
+| `test/counts`, `TestLockedWorkHasALimit` | Lower bounds | Stricter |
+| `TestPython` | Builds its wheel without the profile | **Looser:** no test builds the wheel as a release does. |
+| The shapes `rebuilt` and `programs` of `test/combine` | An engineer's file in a build went, and now stays, unless it is an object file or a replaced package's | **The workload changed** with the rule, which loses less. So a stale `out/a-1` now stays on main beside `out/a-2`, as the manual says. |
+| Five waits for a lock, and one for write-back in `test/attach` | Pass over a table's extension and other databases' waits, and wait for the real file | As strict |
+| `scripts/lint` | No `go vet` | The linter's standard set has `govet`, with the same tag. |
+| `test/layout` | Another digest for the mount journal's format 5 | Right: that format is not released. |
+
+### Steadiness
+
+The same reader asked of each new test what a stall would do to it. **It wrote these changes, and nobody else has read them.**
+
+| Test | What a stall did | Now |
+|---|---|---|
+| `test/bugs/run` | Mount processes and relays outlived their cases. A later case whose shell had the same process id could take one for its own. | It ends whatever is left in a case's network. |
+| `TestANodeThatWakesAfterAFailover…` | The node could pause at the reclaimer's cut, and the test's login then hung | It logs in first. If the insert had not committed before the pause, it may succeed, and must then be served. |
+| `operating/A-removing-a-host-discards-another-hosts-…`, `main/D-on-a-row-host-a-read-that-waits-…` | A transaction of 4 s ended too soon, or began too late | It lasts until the next step has been reached. |
+| `core/A-commit-prepared-…` | Knew one of the two wordings of the refusal, and waited 20 s for it | It takes either, and looks for at least as long. |
+| `files/A-a-store-to-a-mapping-…`, `core/C-groups-never-settle-…` | The set-up missed its moment | The set-up is repeated. A wrong result is not. |
+| Three upgrades from a crashed `036ca80f` | The hosts' upgrade counted against a query's 10 s | They wait for the cluster first, which is looser in time. |
+| `scale/C-a-move-holds-…` | A write that came before the hold left the drain 10 s for its whole copy | The write still has 40 s, and both have 50, as they had together. |
+| `scale/D-a-long-listing-…` | It failed once on busy cores: a download that queued was refused after its 5 s | **A limit was raised:** they may queue for 2 minutes there. The listing still may not wait. |
+| Eleven more cases | A sleep, or a short wait, stood for a step of the set-up | They wait for that step. |
+
+One race is left. If a turn stalls for over 0.7 s, a checkpoint dumps a real database and leaves its sessions where they are.
+That is right, and `TestASessionMovesOnlyIfItsStateIsExact` and `TestACheckpointCopiesNothing` would fail for it.
