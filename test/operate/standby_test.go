@@ -177,8 +177,7 @@ func TestANodeThatWakesAfterAFailoverAcknowledgesNoLostCommit(t *testing.T) {
 	outcome := begin(t, conn, `INSERT INTO t VALUES (2)`)
 	await(t, "the node to pause", func() bool { _, err := os.Lstat(s.path("faults", "witness.marked")); return err != nil })
 	// After a stall, it may have paused at the reclaimer's cut, before it had read the insert.
-	committed := direct(t, s.database.URL(), `SELECT count(*) FROM tine_rows.l1`) == "2"
-	t.Log("the insert had committed:", committed)
+	committed := direct(t, s.database.URL(), `SELECT count(*) FROM tine_rows.v1`) == "2"
 	s.server.Crash()
 	ahead.Crash()
 	s.promote(behind)
