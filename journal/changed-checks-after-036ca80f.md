@@ -38,7 +38,7 @@ The manual and the changelog say so. After this reading it became an open case, 
 
 ## A second reading
 
-An independent reader (a model), which wrote none of these changes, read those from `036ca80f` to `81897738` and from `986abc3c` to `4e5d36bc`: in Go tests, cases, judges, bounds and the scripts that run them.
+An independent reader (a model), which wrote none of these changes, read those from `036ca80f` to `81897738` and from `986abc3c` to `62fab5a3`: in Go tests, cases, judges, bounds and the scripts that run them.
 It found none that hides a fault. No case that passed has been marked open, and no case is gone.
 [The earlier readings](changed-checks-of-0.7.0.md) of the promise check, `cliffs.txt` and the tests' waits hold, and are not repeated.
 
@@ -57,6 +57,7 @@ It found none that hides a fault. No case that passed has been marked open, and 
 | The shapes `rebuilt` and `programs` of `test/combine` | An engineer's file in a build went, and now stays, unless it is an object file or a replaced package's | **The workload changed** with the rule, which loses less. So a stale `out/a-1` now stays on main beside `out/a-2`, as the manual says. |
 | Five waits for a lock, and one for write-back in `test/attach` | Pass over a table's extension and other databases' waits, and wait for the real file | As strict |
 | `scripts/lint` | No `go vet` | The linter's standard set has `govet`, with the same tag. |
+| `TestAnIndexOfAFunctionLands…` | Two formulas land again on a superuser's table, and four more functions are refused | Stricter |
 | `test/layout` | Another digest for the mount journal's format 5 | Right: that format is not released. |
 
 ### Steadiness
@@ -73,6 +74,7 @@ The same reader asked of each new test what a stall would do to it. **It wrote t
 | Three upgrades from a crashed `036ca80f` | The hosts' upgrade counted against a query's 10 s | They wait for the cluster first, which is looser in time. |
 | `scale/C-a-move-holds-…` | A write that came before the hold left the drain 10 s for its whole copy | The write still has 40 s, and both have 50, as they had together. |
 | `scale/D-a-long-listing-…` | It failed once on busy cores: a download that queued was refused after its 5 s | **A limit was raised:** they may queue for 2 minutes there. The listing still may not wait. |
+| `scale/C-cuts-of-many-forks-…`, which is open | Its writes take 471 MiB, and at 550 it could not run | That now counts as the fault. |
 | Eleven more cases | A sleep, or a short wait, stood for a step of the set-up | They wait for that step. |
 
 One race is left. If a turn stalls for over 0.7 s, a checkpoint dumps a real database and leaves its sessions where they are.
