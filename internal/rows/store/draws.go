@@ -25,12 +25,39 @@ func (s *Store) HasReadings(cut branch.RowCut) bool {
 	return known
 }
 
+// A Fetch gets the Readings of some cuts from the server that took them.
+type Fetch func(context.Context, ...branch.RowCut) ([]json.RawMessage, error)
+
 // NeedReadings makes sure that this server has the Readings of another's cuts, and calls fetch for those that it has not.
-func (s *Store) NeedReadings(ctx context.Context, fetch func(context.Context, ...branch.RowCut) ([]json.RawMessage, error), cuts ...branch.RowCut) error {
+func (s *Store) NeedReadings(ctx context.Context, fetch Fetch, cuts ...branch.RowCut) error {
+	return s.Admit(ctx, func() error { return nil }, fetch, cuts...)
+}
+
+// Admit is NeedReadings, once check has found the rest that those cuts need here. A node asks no more after that, so it is all witnessed.
+func (s *Store) Admit(ctx context.Context, check func() error, fetch Fetch, cuts ...branch.RowCut) error {
 	cuts = slices.DeleteFunc(slices.Clone(cuts), s.HasReadings)
 	if len(cuts) == 0 {
 		return nil
 	}
+	on := s.Timeline()
+	err := s.Witnessed(ctx, func() error {
+		if err := check(); err != nil {
+			return err
+		}
+		return s.fetchReadings(ctx, fetch, cuts)
+	})
+	if err != nil && s.Timeline() != on && ctx.Err() == nil { // it may only have been the first to meet the new primary
+		return s.Admit(ctx, check, fetch, cuts...)
+	} else if err != nil {
+		return err
+	}
+	for _, cut := range cuts {
+		s.readings.Set(cut.Marker, struct{}{})
+	}
+	return nil
+}
+
+func (s *Store) fetchReadings(ctx context.Context, fetch Fetch, cuts []branch.RowCut) error {
 	held, err := ask.All[int64](ctx, s.admin, `SELECT marker FROM tine.draws WHERE marker = ANY ($1)`, each(cuts, markerOf))
 	lacking := slices.DeleteFunc(slices.Clone(cuts), func(cut branch.RowCut) bool { return slices.Contains(held, markerOf(cut)) })
 	if err == nil && len(lacking) > 0 {
@@ -40,13 +67,7 @@ func (s *Store) NeedReadings(ctx context.Context, fetch func(context.Context, ..
 		}
 		err = keepReadings(ctx, s.admin, each(lacking, markerOf), readings)
 	}
-	if err != nil {
-		return classify("copying a cut's sequences", err)
-	}
-	for _, cut := range cuts {
-		s.readings.Set(cut.Marker, struct{}{})
-	}
-	return nil
+	return classify("copying a cut's sequences", err)
 }
 
 func keepReadings(ctx context.Context, db ask.Querier, markers []int64, readings []json.RawMessage) error {

@@ -44,7 +44,7 @@ type mirroring struct {
 // ancestors' are. It copies from home what has changed since the last call on any node.
 // What the branch's schema uses must belong to owners. It calls shareSequences if the branch may have new ones.
 func (s *Store) Mirror(ctx context.Context, home *Store, view *branch.View, cut *branch.Cut, owners []branch.ID, shareSequences func(context.Context) error) error {
-	err := durably(ctx, s.imports, func(conn *pgxpool.Conn) error {
+	err := s.witnessed(ctx, s.imports, func(conn *pgxpool.Conn) error {
 		return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 			return (&mirroring{home: home, tx: tx, view: view, cut: cut, owners: owners, shareSequences: shareSequences}).run(ctx, s)
 		})
@@ -58,7 +58,7 @@ func (s *Store) Mirror(ctx context.Context, home *Store, view *branch.View, cut 
 // Mirrored reports whether a cut of a branch is durably readable here already. Its home is not asked.
 func (s *Store) Mirrored(ctx context.Context, id branch.ID, cut *branch.Cut) (bool, error) {
 	var through string
-	err := durably(ctx, s.imports, func(conn *pgxpool.Conn) error { // a write, so that the copy's own commit is confirmed with it
+	err := s.witnessed(ctx, s.imports, func(conn *pgxpool.Conn) error { // a write, so that the copy's own commit is confirmed with it
 		return conn.QueryRow(ctx, `UPDATE tine.mirrors SET through = through WHERE branch = $1 RETURNING coalesce(through::text, '')`, id).Scan(&through)
 	})
 	if errors.Is(err, pgx.ErrNoRows) {

@@ -43,7 +43,7 @@ func (s *Store) MirrorLight(ctx context.Context, home *Store, parts []*Mirrorabl
 		return !heavy[part.View.Branch] && sent.Cut.Rows.Snapshot.Covers(part.Cut.Rows.Snapshot) && arrives(sent.Above)
 	}
 	var light []*mirroring
-	err := durably(ctx, s.imports, func(conn *pgxpool.Conn) error {
+	err := s.witnessed(ctx, s.imports, func(conn *pgxpool.Conn) error {
 		return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 			lacking, err := survey(ctx, each(slices.Sorted(maps.Keys(latest)), func(id branch.ID) *mirroring {
 				return &mirroring{home: home, tx: tx, view: latest[id].View, cut: latest[id].Cut, owners: latest[id].Owners}

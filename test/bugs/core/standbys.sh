@@ -26,9 +26,11 @@ export TINE_URL=http://127.0.0.1:7101
 { timeout 90 tine cluster wait && tine host add one "$(url 5444)" --no-standby && tine host add two "$(url 5445)" --no-standby; } >/dev/null || exit 2
 eventually says "$GUARDED" 'SELECT synchronous FROM tine.timeline'
 
-# behind cuts one standby off.
+# behind cuts one standby off. It begins just after the cluster's own cut, which comes every two seconds, and which that standby would be refused for lacking.
 behind() {
   local lsn
+  eventually says "$GUARDED" "SELECT max(id) > $(on "$GUARDED" 'SELECT max(id) FROM tine.markers') FROM tine.markers"
+  sleep 0.1
   lsn=$(on "$GUARDED" 'SELECT pg_current_wal_flush_lsn()') && eventually says 5443 "SELECT pg_last_wal_replay_lsn() >= '$lsn'"
   on 5443 "ALTER SYSTEM SET primary_conninfo = ''" && on 5443 'SELECT pg_reload_conf()' >/dev/null || exit 2
   eventually says "$GUARDED" "SELECT count(*) = 1 FROM pg_stat_replication"

@@ -142,10 +142,14 @@ func (f *Follower) ReachIn(ctx context.Context, cut branch.RowCut, needs Needs) 
 	if fault.Planted("skip-reach") {
 		return nil
 	}
-	if err := f.pass(ctx, cut.Snapshot, needs); err != nil {
-		return err
+	for {
+		if err := f.pass(ctx, cut.Snapshot, needs); err != nil {
+			return err
+		}
+		if err := f.admit(ctx, cut); err != errTakenBack {
+			return err
+		}
 	}
-	return f.admit(ctx, cut)
 }
 
 // Pass returns once the host has main's schema and sequences as of a cut, which may be one that nobody reads.
@@ -285,7 +289,9 @@ func (f *Follower) Status(ctx context.Context) (status Status, err error) {
 		row := host.QueryRow(ctx, script("host/status"), dialed)
 		return row.Scan(into(&served), &status.Lag, &status.Problem, &status.Hauling, &status.Timeline, &status.Machine)
 	})
-	f.learn(served, position{})
+	if !f.awaitsHauls() {
+		f.learn(served, position{})
+	}
 	status.Ready = served != nil
 	return status, unavailable("asking a row host", err)
 }

@@ -132,8 +132,7 @@ func (t *turn) commit(ctx context.Context) error {
 		return err
 	}
 	fault.Point("follow-committed")
-	t.tell()
-	return nil
+	return t.tell(ctx)
 }
 
 // settle opens a transaction on main whose schema the host has, and that locked

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 const (
@@ -23,6 +24,7 @@ const (
 type turn struct {
 	*Follower
 	host, main *pgx.Conn
+	on         rowstore.Timeline // the host's
 
 	described, pulled, opened, served *branch.Snapshot // see tine.following
 	behind                            map[int64]*branch.Snapshot
@@ -37,7 +39,7 @@ func (f *Follower) takeTurn(ctx context.Context, wanted *branch.Snapshot) error 
 	go func() { cancel(f.pulse(ctx)) }()
 
 	err := using(ctx, f.host, func(host *pgx.Conn) error {
-		t := &turn{Follower: f, host: host}
+		t := &turn{Follower: f, host: host, on: f.hostStore.Timeline()}
 		var taken bool
 		var revision string
 		var behind map[int64]string
@@ -56,9 +58,8 @@ func (f *Follower) takeTurn(ctx context.Context, wanted *branch.Snapshot) error 
 		if err := host.SendBatch(ctx, &batch).Close(); err != nil {
 			return err
 		}
-		t.tell()
-		if !taken {
-			return nil
+		if err := t.tell(ctx); err != nil || !taken {
+			return err
 		}
 		if wanted == nil || !covers(t.opened, *wanted) {
 			if err := t.work(ctx, revision, wanted != nil); err != nil {
@@ -92,7 +93,15 @@ func (t *turn) work(ctx context.Context, revision string, insist bool) error {
 }
 
 // tell lets this node know how far the host has got.
-func (t *turn) tell() { t.learn(t.served, position{t.opened, maps.Clone(t.behind)}) }
+func (t *turn) tell(ctx context.Context) error {
+	if t.awaitsHauls() {
+		if err := t.hostStore.Witness(ctx, t.on); err != nil {
+			return err
+		}
+	}
+	t.learn(t.served, position{t.opened, maps.Clone(t.behind)})
+	return nil
+}
 
 func (t *turn) reload(ctx context.Context) (err error) {
 	t.sequences = sequences{}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"github.com/tinedb/tine/internal/base/retry"
@@ -36,7 +37,7 @@ func (f *Follower) admit(ctx context.Context, cut branch.RowCut) error {
 	}
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		err := f.admissions.Do(ctx, cut)
-		if err == nil || err == errStranded {
+		if err == nil || err == errStranded || err == errTakenBack {
 			return err
 		}
 		if !retry.Sleep(ctx, pause) {
@@ -48,10 +49,44 @@ func (f *Follower) admit(ctx context.Context, cut branch.RowCut) error {
 // admitAll serves a burst of logins or moves on one connection to each server.
 func (f *Follower) admitAll(ctx context.Context, cuts []branch.RowCut) error {
 	slices.SortFunc(cuts, func(a, b branch.RowCut) int { return cmp.Compare(a.Marker, b.Marker) })
-	return f.hostStore.NeedReadings(ctx, func(ctx context.Context, cuts ...branch.RowCut) ([]json.RawMessage, error) {
+	cuts = slices.CompactFunc(cuts, func(a, b branch.RowCut) bool { return a.Marker == b.Marker })
+	return f.hostStore.Admit(ctx, func() error { return f.checkMemory(ctx, cuts) }, func(ctx context.Context, cuts ...branch.RowCut) ([]json.RawMessage, error) {
 		if err := Vet(ctx, f.mainStore, f.hostStore); err != nil {
 			return nil, err
 		}
 		return f.mainStore.Readings(ctx, cuts...)
-	}, slices.CompactFunc(cuts, func(a, b branch.RowCut) bool { return a.Marker == b.Marker })...)
+	}, cuts...)
+}
+
+var errTakenBack = errors.New("a failover has taken back some pulls")
+
+// checkMemory forgets how far the host has got, unless it still has that and some cuts. A pull is witnessed only once a cut needs it.
+func (f *Follower) checkMemory(ctx context.Context, cuts []branch.RowCut) error {
+	if !f.hostStore.NeedsWitness() {
+		return nil
+	}
+	f.mu.Lock()
+	knewServed, knewOpened := f.served, f.partly.opened
+	f.mu.Unlock()
+	var served, opened *branch.Snapshot
+	if err := f.host.QueryRow(ctx, `SELECT served::text, coalesce(opened, served)::text FROM tine.following`).Scan(into(&served), into(&opened)); err != nil {
+		return err
+	}
+	if (knewServed == nil || covers(served, *knewServed)) && (knewOpened == nil || covers(opened, *knewOpened)) &&
+		!slices.ContainsFunc(cuts, func(cut branch.RowCut) bool { return !covers(opened, cut.Snapshot) }) {
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.served, f.partly, f.wanted = nil, position{}, nil
+	close(f.moved)
+	f.moved = make(chan struct{})
+	return errTakenBack
+}
+
+// awaitsHauls reports whether cuts that have been admitted may still lack some tables, whose arrival then needs a witness of its own.
+func (f *Follower) awaitsHauls() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.partly.behind) > 0 && !covers(f.served, *f.partly.opened) && f.hostStore.NeedsWitness()
 }
