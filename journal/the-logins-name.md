@@ -16,4 +16,8 @@ The first four were reasoned through, and not built.
 A cluster that an earlier release attached as `tine` had working forks only if its path lacked `"$user"`. A service may not let that role be renamed. So it goes on if no stored path has the word,
 and main's door ends a session that sets it. A direct connection can still do so, and PostgreSQL tells no trigger of a role that is made later.
 
+A role that is made later stays [an open case](../test/bugs/rights/A-a-superuser-named-tine-that-is-made-later-writes-tines-own-tables). It gains no right, since it is a superuser.
+Roles that merely hold the four names would be the whole server's, which other databases share, and a tool that makes sure of a role would alter one. An audit that sets its path comes seconds late, and misses `SET ROLE`.
+Neither was built. A schema whose name no role can have would end it, at the price of renaming every stored function's references.
+
 `tine dev` and the tests log in as `forker`, a superuser that `initdb` did not make, as the manual does.

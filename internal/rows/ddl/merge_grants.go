@@ -159,18 +159,18 @@ func Stated(grants []schema.Grant) (stated []schema.Grant) {
 }
 
 func grantsSince(earlier, later *schema.Catalog) []schema.Grant {
-	known := idsOf(earlier.Grants)
+	known := IDsOf(earlier.Grants)
 	return slices.DeleteFunc(slices.Clone(later.Grants), func(g schema.Grant) bool { return known[g.ID] })
 }
 
 // keptInPlace returns earlier without the grants that later lacks, or has behind a new one.
 func keptInPlace(earlier, later *schema.Catalog) *schema.Catalog {
-	known := idsOf(earlier.Grants)
+	known := IDsOf(earlier.Grants)
 	front := later.Grants
 	if i := slices.IndexFunc(front, func(g schema.Grant) bool { return !known[g.ID] }); i >= 0 {
 		front = front[:i]
 	}
-	stays := idsOf(front)
+	stays := IDsOf(front)
 	return &schema.Catalog{Grants: slices.DeleteFunc(slices.Clone(earlier.Grants), func(g schema.Grant) bool { return !stays[g.ID] })}
 }
 

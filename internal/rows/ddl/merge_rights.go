@@ -68,12 +68,13 @@ func (m *Merge) offeredGrants(merged *schema.Catalog) []schema.Grant {
 	if m.Joining || m.Reverting || len(fresh) == len(m.Ours.Grants) {
 		return FollowGrants(fresh, m.Ours, merged)
 	}
-	isFresh, lacking := idsOf(fresh), Lacking(m.Theirs, merged)
+	isFresh, lacking := IDsOf(fresh), Lacking(m.Theirs, merged)
 	all := FollowGrants(patchGrants(slices.Clone(m.Ours.Grants), fresh), m.Ours, merged)
 	return WithSequels(all, func(g schema.Grant) bool { return isFresh[g.ID] || lacking(g) })
 }
 
-func idsOf(grants []schema.Grant) map[uint32]bool {
+// IDsOf returns those of some grants.
+func IDsOf(grants []schema.Grant) map[uint32]bool {
 	ids := make(map[uint32]bool, len(grants))
 	for _, g := range grants {
 		ids[g.ID] = true
@@ -210,7 +211,7 @@ func (m *Merge) checkSuccessions(merged, maker, other *schema.Catalog, seen stri
 				m.conflict("", statement, "the source has put a new object in its object's place, which would lack this change of the target's; take ours to land that as it is", "", "", statement, false, true)
 			}
 		}
-		if id := next.Head().Serial(); m.ToBranch && !idsOf(merged.Grants)[id] {
+		if id := next.Head().Serial(); m.ToBranch && !IDsOf(merged.Grants)[id] {
 			merged.Grants = append(merged.Grants, schema.Grant{ID: id, Serial: id, Birth: &schema.Birth{In: next.Head().Schema, Earlier: true}, Seen: seen, Follows: true})
 		}
 	}

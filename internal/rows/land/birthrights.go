@@ -31,7 +31,7 @@ func (gr *granting) giveBirthrights(ctx context.Context, g *landingGrant) error 
 		}
 		has = *now[g.id]
 	}
-	privileges, err := gr.birthrights(ctx, g, owner)
+	privileges, err := gr.birthrights(ctx, g, gr.makerAtBirth(g, owner))
 	if err != nil {
 		return err
 	}
@@ -47,16 +47,30 @@ func (gr *granting) giveBirthrights(ctx context.Context, g *landingGrant) error 
 	return gr.regrant(ctx, aim, &has)
 }
 
+// makerAtBirth returns the role whose default privileges an object gets: its owner, unless it has left the schema in which it was made.
+func (gr *granting) makerAtBirth(g *landingGrant, owner string) string {
+	home := g.Birth.Lost
+	for id, h := range gr.now {
+		if h.catalog == pgNamespace && schema.Unquote(id.Name) == g.Birth.In {
+			home = h.oid
+		}
+	}
+	if home == 0 || home == g.holder.home || g.Part != nil || owner != g.maker {
+		return owner
+	}
+	return gr.makers.of(home).role
+}
+
 // birthrights returns those. The branch's role stands for every owner, so what it has said of its defaults for all schemas holds for this one too,
 // though on main they become one role's.
-func (gr *granting) birthrights(ctx context.Context, g *landingGrant, owner string) ([]privilege, error) {
+func (gr *granting) birthrights(ctx context.Context, g *landingGrant, maker string) ([]privilege, error) {
 	kind := defaultsFor[g.holder.noun]
 	read := func(role string) (everywhere, here []privilege, err error) {
 		all, local := branch.Rights{Owner: role}, branch.Rights{Owner: role}
 		err = gr.conn.QueryRow(ctx, script("birthrights"), role, g.Birth.In, g.holder.noun).Scan(&all.ACL, &local.ACL)
 		return privilegesOf(&all), privilegesOf(&local), err
 	}
-	everywhere, here, err := read(owner)
+	everywhere, here, err := read(maker)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +83,7 @@ func (gr *granting) birthrights(ctx context.Context, g *landingGrant, owner stri
 			gr.choose(g.label(), "it was made under default privileges that this merge leaves out; take ours to give it main's", false)
 		}
 	}
-	if usual := gr.makers.of(0).role; said != nil && usual != owner {
+	if usual := gr.makers.of(0).role; said != nil && usual != maker {
 		theirs, _, err := read(usual)
 		if err != nil {
 			return nil, err
@@ -83,7 +97,7 @@ func (gr *granting) birthrights(ctx context.Context, g *landingGrant, owner stri
 	if g.Birth.Altered {
 		gr.choose(g.label(), "it was made in a schema whose default privileges the source changed before dropping it; take ours to give it those that the schema has on main", false)
 	}
-	return slices.Concat(everywhere, here, gr.lostDefaults(g.Birth.Lost, owner, kind)), nil
+	return slices.Concat(everywhere, here, gr.lostDefaults(g.Birth.Lost, maker, kind)), nil
 }
 
 // defaultsBefore returns the source's changes to the default privileges that applied at a birth.

@@ -98,15 +98,15 @@ func (st *staging) grant(ctx context.Context, merged *schema.Catalog, found hold
 	return st.closeCells(ctx)
 }
 
-// earlierGrants returns the source's that are not landing, in merged's names. It has those on a schema or partition that it has since made again.
-func (of *offer) earlierGrants(merged *schema.Catalog, landing []schema.Grant) (earlier []schema.Grant) {
+// earlierGrants returns the source's that main has had and that are not landing, in merged's names. It has those on a schema or partition that it has since made again.
+func (tx *transaction) earlierGrants(merged *schema.Catalog, landing []schema.Grant) (earlier []schema.Grant) {
 	known := map[uint32]bool{}
 	for _, g := range landing {
 		known[g.ID] = true
 	}
-	for _, c := range []*schema.Catalog{of.agreed, of.ours} {
+	for _, c := range []*schema.Catalog{tx.agreed, tx.ours} {
 		for _, g := range ddl.FollowGrants(ddl.Stated(c.Grants), c, merged) {
-			if !known[g.ID] {
+			if !known[g.ID] && tx.received[g.ID] {
 				earlier, known[g.ID] = append(earlier, g), true
 			}
 		}
@@ -246,30 +246,45 @@ func (of *offer) sourcesMain() string {
 // unreceived leaves out the grants that main has had from any branch. Its own schema has no record of them. A merge may have left out those of a
 // branch's ancestors, and those on a definition that lands only now.
 func (tx *transaction) unreceived(ctx context.Context, merged *schema.Catalog) ([]schema.Grant, error) {
-	main, received := lineage.Of(tx.plan.Source, tx.plan.Layers[0]).Main(), map[uint32]bool{}
-	tx.received = received
-	for _, stretch := range tx.plan.Received.Stretches().Union(tx.plan.Theirs.Any) {
-		if len(merged.Grants) == 0 || stretch.Branch == branch.Main {
+	if len(merged.Grants) == 0 {
+		return nil, nil
+	}
+	settled, err := tx.grantsMadeIn(ctx, tx.plan.Received.Stretches().Union(tx.plan.Theirs.Any))
+	tx.received = settled
+	if err == nil && tx.plan.Since != nil { // which Received has too
+		tx.received, err = tx.grantsMadeIn(ctx, tx.plan.Theirs.Any)
+	}
+	if err != nil {
+		return nil, err
+	}
+	lacking := ddl.Lacking(tx.found, merged)
+	return ddl.WithSequels(merged.Grants, func(g schema.Grant) bool { return !settled[g.ID] || tx.agreement.brought[g.Serial] || lacking(g) }), nil
+}
+
+// grantsMadeIn returns the ids of those that some branches had made or taken by some cuts, and had not inherited.
+func (of *offer) grantsMadeIn(ctx context.Context, stretches branch.Stretches) (map[uint32]bool, error) {
+	main, made := lineage.Of(of.plan.Source, of.plan.Layers[0]).Main(), map[uint32]bool{}
+	for _, stretch := range stretches {
+		if stretch.Branch == branch.Main {
 			continue
 		}
 		own := *stretch.Through
 		own.Rows.Marker = 0 // these layers lack its ancestors, so what they show must not be remembered as its schema
-		had, err := tx.CatalogAt(ctx, lineage.Layers{{Branch: stretch.Branch, Cut: &own}, main})
+		had, err := of.CatalogAt(ctx, lineage.Layers{{Branch: stretch.Branch, Cut: &own}, main})
 		if err != nil {
 			return nil, err
 		}
-		var inherited []schema.Grant
+		inherited := map[uint32]bool{}
 		if len(had.Grants) > 0 && had.Series.Owner == uint64(stretch.Branch) {
-			if from, err := tx.CatalogOf(ctx, had.Series.From); err == nil {
-				inherited = from.Grants
+			if from, err := of.CatalogOf(ctx, had.Series.From); err == nil {
+				inherited = ddl.IDsOf(from.Grants)
 			} else if !errors.Is(err, branch.ErrDiscarded) { // as one of main's may be
 				return nil, err
 			}
 		}
 		for _, g := range had.Grants {
-			received[g.ID] = received[g.ID] || !slices.ContainsFunc(inherited, func(other schema.Grant) bool { return other.ID == g.ID })
+			made[g.ID] = made[g.ID] || !inherited[g.ID]
 		}
 	}
-	lacking := ddl.Lacking(tx.found, merged)
-	return ddl.WithSequels(merged.Grants, func(g schema.Grant) bool { return !received[g.ID] || tx.agreement.brought[g.Serial] || lacking(g) }), nil
+	return made, nil
 }

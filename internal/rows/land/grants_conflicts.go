@@ -36,6 +36,9 @@ type namedRight struct {
 	Option    bool   `json:"option"`
 }
 
+// anyRight is the Privilege of a right that stands for all of an object's, once a revert has brought that back. Nothing says when they last changed.
+const anyRight = "ANY"
+
 func (g *landingGrant) namedRights() (named []namedRight) {
 	r := namedRight{Catalog: g.holder.catalog, Object: g.holder.oid, Kind: strings.Replace(defaultKinds[defaultsFor[g.holder.noun]], "S", "s", 1)}
 	for _, r.Role = range g.Roles {
@@ -66,6 +69,9 @@ var defaultKinds = map[string]string{"TABLES": "r", "SEQUENCES": "S", "FUNCTIONS
 // decides reports whether a grant bears on a right of its holder's, and if so whether it would change it.
 func (g *landingGrant) decides(r regrant) (bears, changes bool) {
 	if r.Kind != defaultKinds[g.Defaults] || g.Defaults != "" && r.Maker != g.maker {
+		return false, false
+	}
+	if r.Privilege == anyRight {
 		return false, false
 	}
 	bears, gives := g.Decides(r.right(), r.Holds)
@@ -109,6 +115,9 @@ func (gr *granting) checkGrants(ctx context.Context, merged *schema.Catalog, lan
 		if err != nil {
 			return nil, err
 		}
+		if slices.Contains(changed, regrant{Privilege: anyRight}) && g.Birth == nil {
+			changed = append(changed, gr.alterable(g)...)
+		}
 		all := byHolder[g.holder.number()]
 		own := slices.IndexFunc(all, func(other *landingGrant) bool { return !slices.Contains(earlier, other) })
 		changed = slices.DeleteFunc(changed, func(r regrant) bool {
@@ -147,6 +156,25 @@ func (gr *granting) checkGrants(ctx context.Context, merged *schema.Catalog, lan
 		g.Roles = slices.DeleteFunc(slices.Clone(g.Roles), func(role string) bool { return declined[party{g.holder.number(), role}] })
 		return g.Birth == nil && len(g.Roles) == 0
 	}), nil
+}
+
+// alterable returns the rights that a grant may change: all that are held on its object, and those that it names and are not.
+func (gr *granting) alterable(g *landingGrant) []regrant {
+	all := []regrant{{Role: g.holder.Owner, Privilege: ddl.Ownership, Holds: true}}
+	for _, p := range privilegesOf(&g.holder.Rights) {
+		column, _ := gr.spellColumn(g.id, p.column)
+		r := regrant{Role: strings.Replace(p.grantee, theOwner, g.holder.Owner, 1), Privilege: privilegeNames[p.letter], Option: p.option, Holds: true}
+		if column != "" {
+			r.Column = schema.Unquote(column[len(" (") : len(column)-1])
+		}
+		all = append(all, r)
+	}
+	for _, n := range g.namedRights() {
+		if r := (regrant{Column: n.Column, Role: n.Role, Privilege: n.Privilege, Option: n.Option}); !slices.ContainsFunc(all, func(held regrant) bool { return held.right() == r.right() }) {
+			all = append(all, r)
+		}
+	}
+	return all
 }
 
 // remadeBefore reports whether a schema that is made again is one whose making the source has landed. That took main's old rights, and gave it an owner.

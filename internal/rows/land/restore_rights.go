@@ -77,12 +77,16 @@ func (st *staging) restoreRights(ctx context.Context, found holders, granted map
 		return err
 	}
 	var goals []goal
+	old := found.numbers()
 	for _, id := range slices.SortedFunc(maps.Keys(now), compareHolders) {
 		g, err := st.goalFor(ctx, id, found.find(id, now[id]), now[id])
 		if err != nil {
 			return err
 		} else if g != nil {
 			goals, granted[now[id].oid] = append(goals, *g), true
+			if !old[now[id].number()] {
+				st.named = append(st.named, namedRight{Catalog: now[id].catalog, Object: now[id].oid, Kind: "r", Privilege: anyRight})
+			}
 		}
 	}
 	if len(st.Conflicts) > 0 || goals == nil {

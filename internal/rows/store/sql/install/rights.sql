@@ -112,6 +112,9 @@ BEGIN
         LEFT JOIN pg_attribute ON (attrelid, attname) = (object, "column") LEFT JOIN pg_roles r ON rolname = role
         CROSS JOIN CAST(jsonb_build_array(coalesce(attnum, 0)::text, coalesce(r.oid, 0)::int8, privilege_type, option, true) AS text) entry
         WHERE privilege IN ('ALL', privilege_type) AND ("column" = '' OR privilege_type IN ('SELECT', 'INSERT', 'UPDATE', 'REFERENCES'))
+        UNION -- an object that has been brought back has lost its dates
+        SELECT catalog, object, jsonb_build_array('0', 0, privilege, false, true)::text, false
+        FROM jsonb_to_recordset(named) n (catalog oid, object oid, privilege text) WHERE privilege = 'ANY'
     ), superseded AS (
         DELETE FROM tine.regrants WHERE ctid = ANY (ARRAY(
             SELECT ctid FROM tine.regrants WHERE (catalog, object, entry) IN (SELECT catalog, object, entry FROM entries) FOR UPDATE SKIP LOCKED)))
