@@ -168,6 +168,9 @@ func (j *joiner) join(ctx context.Context, o *outcome) (map[string]misfit, error
 	if err := j.traceRenames(ctx); err != nil {
 		return nil, err
 	}
+	if err := j.keepRepositoriesWhole(ctx); err != nil {
+		return nil, err
+	}
 	if err := j.guardUncommitted(ctx); err != nil {
 		return nil, err
 	}
@@ -178,6 +181,7 @@ func (j *joiner) join(ctx context.Context, o *outcome) (map[string]misfit, error
 		return nil, err
 	}
 	j.keepOwnObjects()
+	j.partObjects()
 	j.spareDirectories()
 	misfits, err := j.reshape(ctx)
 	if err != nil {

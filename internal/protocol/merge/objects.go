@@ -78,6 +78,36 @@ func (r repository) partFromClones(entry *index.Entry) {
 	}
 }
 
+// partObjects makes a file of their own of the target's objects that stay, where the source has parted them from their other names.
+// Git gc does so to a local clone's, and the target keeps loose objects that the source has only packed.
+func (j *joiner) partObjects() {
+	for _, key := range slices.Collect(maps.Keys(j.landing)) {
+		was, now := j.theirs(key), j.merged(key)
+		if was == nil || was.Links == nil {
+			continue
+		}
+		staying := slices.DeleteFunc(slices.Clone(was.Links), func(link string) bool {
+			_, lands := j.landing[tree.Key(link)]
+			return lands
+		})
+		mustFollow := func(link string) bool {
+			_, object := j.gitDir(link)
+			return !object || j.chosen(tree.Key(link)) != "" || now != nil && slices.Contains(now.Links, link)
+		}
+		if slices.ContainsFunc(staying, mustFollow) {
+			continue
+		}
+		apart := *was
+		apart.Inode, apart.Links = filewire.NewInode(), nil
+		if len(staying) > 1 {
+			apart.Links = staying
+		}
+		for _, link := range staying {
+			j.landing[tree.Key(link)] = index.Record{Key: tree.Key(link), Entry: &apart}
+		}
+	}
+}
+
 // withholdDanglingLinks keeps out each .git file whose git directory stays out. Git would fail in every working tree around it.
 func (j *joiner) withholdDanglingLinks(ctx context.Context) error {
 	for _, record := range j.news {

@@ -115,6 +115,15 @@ func (j *joiner) reject(key string) {
 	}
 }
 
+// keepAll is reject for all that lands at a path or below.
+func (j *joiner) keepAll(dir string) {
+	for _, key := range slices.Collect(maps.Keys(j.landing)) {
+		if underPath(tree.Path(key), dir) {
+			j.reject(key)
+		}
+	}
+}
+
 // keep leaves the target what it has at a key, with the directories above that. It returns their keys.
 func (j *joiner) keep(key string) []string {
 	keys := []string{key}

@@ -158,14 +158,6 @@ func (g *guard) keepGitDir(dir string) {
 	g.keep(tree.Key(dir))
 }
 
-func (g *guard) keepAll(dir string) {
-	for _, key := range slices.Collect(maps.Keys(g.landing)) {
-		if underPath(tree.Path(key), dir) {
-			g.reject(key)
-		}
-	}
-}
-
 // guardSubmodule asks before a submodule leaves a commit that the repository around it has yet to record. Theirs keeps all of it.
 func (g *guard) guardSubmodule(ctx context.Context, inner *guardedTree) {
 	key := tree.Key(inner.root)
