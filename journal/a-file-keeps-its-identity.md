@@ -21,6 +21,15 @@ Times had the same fault. A rebase stamped the branch's own files and objects as
 Nothing is indexed by number. But a source has each number once, so its target can have it elsewhere only at a key in which the two differ. A merge reads those. A fork's first merge skips that if all its new numbers are of
 files that it made, which is the common case. An index of numbers would double the records of every rename.
 
+That trusts a source to have each number once, and its clients choose them.
+
+| Against a number that is chosen to be another file's | |
+|---|---|
+| The door draws them | A mount shows a number before the door has heard of the file. |
+| The client proves its draw, with the preimage of a hash | Earlier clients have no proof, and 53 bits against a million targets is a few minutes' search. |
+| Each merge reads all of main | Half a second for 100,000 files. |
+| **Each node keeps main's numbers, and reads only what main has written since** | Chosen. Eight bytes a file. A number that is found there is checked by a new read, since main may have lost it. |
+
 A rebase then sets what nobody chose, the other way round (`merge/heir.go`). It asks the rule of merges what a merge of main would do with each key that differs. If that would not land, and the contents are alike, the branch's entry is put back.
 What still differs is main's change, and goes through the same `timekeeper` as any merge's, with the sides swapped. Such entries keep the identity of main's version, so no diff or merge sees them.
 

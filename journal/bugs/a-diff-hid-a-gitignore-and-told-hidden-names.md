@@ -9,7 +9,7 @@ A directory that a rollout had given the root's inode number was left out of any
 
 **Fix.** A `.gitignore` is listed unless its directory is ignored. Below a link that leaves the token's path nothing is ignored. The root is known by its key, and its number is refused elsewhere. A path that exists is never taken for a mistake.
 
-**Still open.** A rollout can give a new file the number of another of main's. Nothing is indexed by number, and to renumber all that lands would break the promise that a file keeps its own.
+**Later.** A rollout could also give a new file [the number of another of main's](a-rollout-chose-the-inode-number-of-one-of-mains-files.md).
 
 **Test.** `test/bugs/merges/B-a-diff-hides-a-gitignore-*` and `D-a-diff-of-paths-*`, `test/bugs/rights/B-a-diff-tells-a-token-*`; `TestOnlyTheRootHasItsNumber`.
 

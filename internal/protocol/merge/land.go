@@ -48,6 +48,11 @@ func (*Merger) land(ctx context.Context, txn index.Txn, pasts *pasts, o *outcome
 			return nil, err
 		}
 	}
+	if len(unused) > 0 && plan.Target.Branch == branch.Main && plan.Undo == nil { // a revert brings only main's own numbers back
+		if err := l.numbers.dropTaken(ctx, l.Index, plan.Target, unused); err != nil {
+			return nil, err
+		}
+	}
 	if space == index.Files {
 		conflicts = tree.Land(txn, o.landing, unused)
 	} else {
@@ -77,7 +82,7 @@ func (l *landed) source() branch.Instant {
 }
 
 // unusedNumbers returns those of some of the source's inode numbers that the target does not have. Nothing is indexed by number.
-// But the source has each only once, so the target can have it elsewhere only at a key in which the two differ.
+// But a source whose clients draw them fairly has each only once, so the target can have it elsewhere only at a key in which the two differ.
 //
 // That read is no part of the transaction, which would run again for any edit. It need not be: a number that the target lacks at
 // one instant can come only by a merge, and none that shares unlanded work with this one goes ahead beside it.

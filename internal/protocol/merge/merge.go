@@ -58,6 +58,7 @@ type Config struct {
 // Merger coordinates the merges that are asked of this node.
 type Merger struct {
 	Config
+	numbers mainNumbers
 	running sync.Map // attempt name → its *callers
 }
 
