@@ -21,7 +21,7 @@ type linked struct{ own, common fs.FS }
 
 func (l linked) holder(name string) fs.FS {
 	top, _, _ := strings.Cut(strings.TrimPrefix(name, "logs/"), "/")
-	if slices.Contains([]string{"refs", "packed-refs", "reftable", "objects", "shallow"}, top) {
+	if slices.Contains([]string{"refs", "packed-refs", "reftable", "objects", "shallow", "config"}, top) {
 		return l.common
 	}
 	return l.own

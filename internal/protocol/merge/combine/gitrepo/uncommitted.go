@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/go-git/go-git/v5/plumbing"
 	"github.com/go-git/go-git/v5/plumbing/filemode"
 
 	"github.com/tinedb/tine/internal/base/codec"
@@ -78,6 +80,7 @@ type Survey struct {
 	before, after snapshot
 	objects       *objects
 	hashes        Hashes
+	config        func() []byte // the repository's own
 }
 
 // Surveyor makes the Surveys of one merge, which share one budget for objects.
@@ -96,6 +99,10 @@ func (by *Surveyor) Survey(before, after fs.FS, restaged bool) *Survey {
 		sides[i].packs, _ = fs.Glob(side.dir, "objects/pack/*.idx") // the pattern is valid
 	}
 	s := &Survey{objects: newObjects(sides[0], sides[1], &by.left), hashes: by.hashes}
+	s.config = sync.OnceValue(func() []byte {
+		config, _ := by.left.read(before, "config") // without it, more counts as work
+		return config
+	})
 	s.before.objects = s.objects
 	s.before.readIndex(before)
 	s.after = s.before
@@ -160,7 +167,7 @@ func (s *Survey) Weigh(name string, stored []byte, was, now *File) (f Finding) {
 		case was == nil && (skipped || staged.mode == filemode.Submodule):
 			return staged
 		}
-		return s.itemOf(was)
+		return s.asGitSees(name, was, staged)
 	})
 	merged := sync.OnceValue(func() item {
 		if was == now {
@@ -219,6 +226,37 @@ func (s *Survey) itemOf(file *File) (found item) {
 		found, _ = s.objects.addFile(file, s.hashes)
 	}
 	return found
+}
+
+// asGitSees is itemOf for the target's file, less the differences from what is staged that git would not show: a mode that it is told
+// to ignore, and line ends that it converts. The size in the index shows a conversion wherever that is configured.
+func (s *Survey) asGitSees(name string, file *File, staged item) item {
+	found := s.itemOf(file)
+	if found == staged || !found.isFile() || !staged.isFile() {
+		return found
+	}
+	if found.mode != staged.mode && isSet(s.config(), fileMode, "false", "no", "off", "0") {
+		found.mode = staged.mode
+	}
+	entry, indexed := cmp.Or(s.before.index, &IndexFile{}).Find(name)
+	if found.hash == staged.hash || !indexed {
+		return found
+	}
+	if int64(entry.Stat().Size) == file.Size || isSet(s.config(), autoCRLF, "true", "yes", "on", "1", "input") {
+		text, err := file.read()
+		if err == nil && plumbing.ComputeHash(text.kind, bytes.ReplaceAll(text.contents, crlf, crlf[1:])) == staged.hash {
+			found.hash = staged.hash
+		}
+	}
+	return found
+}
+
+var fileMode, autoCRLF = regexp.MustCompile(`(?im)^\s*filemode\s*=\s*(\w+)`), regexp.MustCompile(`(?im)^\s*autocrlf\s*=\s*(\w+)`)
+
+// isSet reports whether the last line of a config for some setting has one of some values.
+func isSet(config []byte, setting *regexp.Regexp, values ...string) bool {
+	lines := setting.FindAllSubmatch(config, -1)
+	return lines != nil && slices.Contains(values, strings.ToLower(string(lines[len(lines)-1][1])))
 }
 
 // undoes returns what a version lacks of a step, or "".
