@@ -72,6 +72,8 @@ type Merge struct {
 	Base    Instant // the first of them, unless reclaim has taken it
 	Tangled bool    // both sides also have writes that none of them holds
 	Shift   *Shift  // if set, what the two sides share is Base with this change
+	// LeftShift is set if the source has merged the target, and there are two Agreed since Since leaves out work. They share Left with this change.
+	LeftShift *Shift
 
 	// Undo makes the merge a revert. Ours is what Target had before another merge, at the keys which that wrote.
 	Undo *Undo

@@ -221,6 +221,9 @@ func (r repository) merge(ctx context.Context, ours index.Reader) (all verdict, 
 // Without Combine it does so only if the files would land with another meaning, and it makes no commit.
 func (r repository) join(ctx context.Context, ours index.Reader) error {
 	v, err := r.merge(ctx, ours)
+	if err == nil && errors.Is(v.refusal, errCrossed) && r.plan.LeftShift != nil && r.plan.Options.Combine {
+		v, err = r.fromLeft().merge(ctx, ours)
+	}
 	if err != nil || v.byFile {
 		return err
 	}

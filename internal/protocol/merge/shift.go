@@ -62,6 +62,15 @@ func (j *joiner) joinShifted(ctx context.Context, entries []*index.Entry, ours i
 	return true, nil
 }
 
+// fromLeft returns the repository as a merge would see it whose one base is the plan's Left with its LeftShift. That is only to be read.
+func (r repository) fromLeft() repository {
+	plan, j, p := *r.plan, *r.joiner, *r.pasts
+	plan.Agreed, plan.Base, plan.Shift = []branch.Instant{plan.Left}, plan.Left, plan.LeftShift
+	j.plan, j.pasts, p.plan = &plan, &p, &plan
+	r.joiner = &j
+	return r
+}
+
 // withShift calls merge with the repository's Shift, or with nil if it has none.
 func (r repository) withShift(ctx context.Context, failure *error, merge func(*gitrepo.Shift)) error {
 	shift := r.plan.Shift
