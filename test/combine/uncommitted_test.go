@@ -78,6 +78,8 @@ var shapes = []shape{
 	{"repository-in-a-build", `mkdir out; cd out;` + small + `echo real >.env`, `echo example >out/.env`, conflicts},
 	{"last-line-end", `printf last >>code; save bare; echo >>code`, `git reset -q --hard; put 25 other`, conflicts},
 	{"autostash", `put 1 one; save two;` + draft + `git rebase -q --autostash -x false HEAD~ &>/dev/null || :`, `git rebase --abort &>/dev/null; git reset -q --hard`, conflicts},
+	{"database-begun-again", inDatabase + `'CREATE TABLE t (a)'`, `: >app.db;` + inDatabase + `'CREATE TABLE u (a)'`, conflicts},
+	{"database-copied-over", inDatabase + `'CREATE TABLE t (a)'; cp app.db seed;` + inDatabase + `'INSERT INTO t VALUES (1)'`, `cp seed app.db`, conflicts},
 	{"database-gone", inDatabase + `'CREATE TABLE t (a)'`, `git clean -qf`, conflicts},
 
 	{"ignored", `mkdir -p out/lib; echo a | tee .env a.o out/lib/a`, `git clean -qfdx`, stays},

@@ -131,3 +131,24 @@ func (j *joiner) passOver(key string) {
 		k.residue = true
 	}
 }
+
+// keepOwnResidue gives a rebase's heir the branch's empty logs and their indexes, which its connections have open.
+// An earlier merge has passed over those, so they count as received and are not offered.
+func (j *joiner) keepOwnResidue() {
+	for some := range slices.Chunk(j.databasesApart, len(family{})) {
+		f := family(some)
+		ours, now := f.ours(), f.in(j.merged)
+		alike := func(part int) bool {
+			return isEmpty(ours[part]) && isEmpty(now[part]) || sameContents(ours[part], now[part])
+		}
+		if !isPaged(ours[filePart]) || !alike(filePart) || !alike(journalPart) || !alike(logPart) {
+			continue
+		}
+		for part := journalPart; part <= indexPart; part++ {
+			own := f[part]
+			if j.keys[own.Key] == nil && isOwn(own) && isRegular(own.Entry) && (part == indexPart || isEmpty(own.Entry)) {
+				j.restore(own)
+			}
+		}
+	}
+}

@@ -51,13 +51,14 @@ type joiner struct {
 	staged    map[*index.Entry]string // the digests of the git indexes that have been read
 	unstored  map[*index.Entry][]byte // the contents of a base that joinShifted has made
 
-	repositories map[string]bool        // the git directories that have been joined or refused
-	layered      map[string]bool        // those whose working trees have been merged in layers
-	diverged     map[string]bool        // those in which the target's refs or index have changed too
-	oneSided     map[string]bool        // the databases that one side has at most read, by their files' keys
-	decided      map[string]branch.Side // the keys that choices for renames, or for the tree's shape, have settled
-	foreseen     map[string]branch.Side // the same, from an earlier pass
-	apart        []index.Record         // in a rebase; see gitApart
+	repositories   map[string]bool        // the git directories that have been joined or refused
+	layered        map[string]bool        // those whose working trees have been merged in layers
+	diverged       map[string]bool        // those in which the target's refs or index have changed too
+	oneSided       map[string]bool        // the databases that one side has at most read, by their files' keys
+	decided        map[string]branch.Side // the keys that choices for renames, or for the tree's shape, have settled
+	foreseen       map[string]branch.Side // the same, from an earlier pass
+	apart          []index.Record         // in a rebase; see readApart
+	databasesApart []index.Record         // the same, by families
 }
 
 // joinedText is what came of joining a key's lines with one version of the target's.
@@ -86,7 +87,7 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, offer offer, pasts *
 	}
 	j := &joiner{Merger: m, offer: offer, txn: txn, plan: pasts.plan, space: pasts.space, pasts: pasts, keys: keys, staged: map[*index.Entry]string{}}
 	if rebasesFiles {
-		if j.apart, err = j.gitApart(ctx); err != nil {
+		if err := j.readApart(ctx); err != nil {
 			return err
 		}
 	}
@@ -181,6 +182,7 @@ func (j *joiner) join(ctx context.Context, o *outcome) (map[string]misfit, error
 		return nil, err
 	}
 	j.keepOwnObjects()
+	j.keepOwnResidue()
 	j.partObjects()
 	j.spareDirectories()
 	misfits, err := j.reshape(ctx)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/branch/ancestry"
+	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
@@ -17,20 +18,28 @@ import (
 // A rebase pulls main into the branch's repositories. The branch keeps its git branch, its reflogs and its objects, though a join gives main none of
 // those. If one has landed, they count as received all the same, and are not offered. So a rebase looks at all that the branch has ever written.
 
-// gitApart returns the source's version of each of git's files in which it may differ from its heir.
-func (j *joiner) gitApart(ctx context.Context) ([]index.Record, error) {
+// readApart reads the source's version of each of git's files in which it may differ from its heir, and of each database's that has such a log or index.
+func (j *joiner) readApart(ctx context.Context) error {
 	source := branch.Instant{View: j.plan.Source, Cut: j.plan.Layers[0]}
 	keys, err := j.Index.Apart(ctx, source, j.plan.Target, index.Files)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var records []index.Record
-	for _, key := range keys {
-		if dir, _ := splitGit(tree.Path(key)); dir != "" && tree.Mergeable(key) {
-			records = append(records, index.Record{Key: key})
+	var gits, databases []index.Record
+	for _, key := range slices.DeleteFunc(keys, func(key string) bool { return !tree.Mergeable(key) }) {
+		if dir, _ := splitGit(tree.Path(key)); dir != "" {
+			gits = append(gits, index.Record{Key: key})
+		} else if database := sqlite.Database(key); database != key {
+			for _, part := range sqlite.Family(database) {
+				databases = append(databases, index.Record{Key: part})
+			}
 		}
 	}
-	return j.read(ctx, source, j.space, records)
+	if j.apart, err = j.read(ctx, source, j.space, gits); err != nil {
+		return err
+	}
+	j.databasesApart, err = j.read(ctx, source, j.space, databases)
+	return err
 }
 
 func isOwn(record index.Record) bool { return record.Stamp.Branch > branch.Main }

@@ -379,6 +379,21 @@ func (g *guard) findDatabases(ctx context.Context, stakes []stake) {
 		if now := g.merged(file.Key); !isRegular(file.Entry) || !sqlite.Paged(file.Entry.Size) || now == nil || file.Key == s.key && !stays(file, now) || s.Tracks(s.name) {
 			continue
 		}
-		g.databases[s.key] = g.beginsWith(ctx, file.Entry, sqlite.Magic)
+		g.databases[s.key] = g.isUsedInPlace(ctx, file.Entry, g.merged(file.Key))
 	}
+}
+
+// isUsedInPlace reports whether a file is a database, and another may be what SQLite has made of it. A copy or a redirection keeps the inode too.
+func (g *guard) isUsedInPlace(ctx context.Context, was, now *index.Entry) bool {
+	before := g.start(ctx, was, sqlite.PreambleSize)
+	if !sqlite.HasHeader(0, before) || sameContents(was, now) {
+		return sqlite.HasHeader(0, before)
+	}
+	follows, idle := sqlite.Follows(before, g.start(ctx, now, sqlite.PreambleSize))
+	if !follows || !idle {
+		return follows
+	}
+	same, err := g.space.blobs.Equal(ctx, was.Extents, now.Extents)
+	g.note(err)
+	return same
 }

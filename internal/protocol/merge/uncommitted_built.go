@@ -1,12 +1,14 @@
 package merge
 
 import (
+	"bytes"
 	"context"
 	"encoding/csv"
 	"path"
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/files/tree"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
@@ -77,7 +79,7 @@ func (g *guard) isBuilt(ctx context.Context, name string, dir bool) bool {
 // isProgram goes by a file's first bytes, or by the Makefile beside it. Make also copies settings from their examples, but those have a dot in their names.
 func (g *guard) isProgram(ctx context.Context, name string) bool {
 	const elf = "\x7fELF"
-	if g.beginsWith(ctx, g.theirs(tree.Key(name)), elf) {
+	if string(g.start(ctx, g.theirs(tree.Key(name)), len(elf))) == elf {
 		return true
 	}
 	dir, base := filewire.Split(name)
@@ -114,10 +116,11 @@ func (g *guard) isInReplacedPackage(name string) bool {
 	return false
 }
 
-func (g *guard) beginsWith(ctx context.Context, file *index.Entry, magic string) bool {
-	var start strings.Builder
-	if isRegular(file) && file.Size >= int64(len(magic)) {
-		g.note(g.space.blobs.Read(ctx, &start, file.Extents, 0, int64(len(magic))))
+// start returns so many of a file's first bytes, or nil if it has fewer.
+func (g *guard) start(ctx context.Context, file *index.Entry, size int) []byte {
+	var start bytes.Buffer
+	if isRegular(file) && blob.Size(file.Extents) >= int64(size) {
+		g.note(g.space.blobs.Read(ctx, &start, file.Extents, 0, int64(size)))
 	}
-	return start.String() == magic
+	return start.Bytes()
 }

@@ -60,6 +60,18 @@ func countsIn(offset int64, data []byte) (commits, schemas uint32) {
 	return binary.BigEndian.Uint32(data[commitsAt:]), binary.BigEndian.Uint32(data[schemasAt:])
 }
 
+// Follows reports whether a file's preamble may be a later one of a database's, since neither counter has gone back.
+// Idle says that it shows no commit, though the database is outside WAL mode and so counts each.
+func Follows(was, now []byte) (follows, idle bool) {
+	if len(now) < PreambleSize || !HasHeader(0, now) {
+		return false, false
+	}
+	gain := func(at int) int32 {
+		return int32(binary.BigEndian.Uint32(now[at:]) - binary.BigEndian.Uint32(was[at:]))
+	}
+	return gain(commitsAt) >= 0 && gain(schemasAt) >= 0, gain(commitsAt) == 0 && was[versionsAt] == 1
+}
+
 func setCommits(header []byte, count uint32) {
 	if bytes.Equal(header[sizeKnownAt:][:4], header[commitsAt:][:4]) {
 		binary.BigEndian.PutUint32(header[sizeKnownAt:], count)

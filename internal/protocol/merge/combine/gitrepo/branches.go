@@ -115,14 +115,12 @@ func (b *Branches) advances(name string) bool {
 // adding matches a reflog's entry for a command that only adds commits.
 var adding = regexp.MustCompile(`^(\w+) (\w+) [^\t]*\t(commit( \(merge\))?: |cherry-pick: |revert: |(merge|pull)[^:]*: (Fast-forward|Merge made))`)
 
-// holders returns the tips whose histories are safe. HEAD and the stash are none, since the next winner may move them unasked.
+// holders returns the tips whose histories are safe. HEAD, tags and the stash are none, since the next winner may move them unasked.
 func (b *Branches) holders() []string {
 	return append(tipsUnder(b.now, BranchPrefix, "refs/remotes/"), tipsUnder(b.was, "refs/remotes/")...)
 }
 
-func (b *Branches) isKept(commit string) bool {
-	return slices.Contains(tipsUnder(b.now, "refs/tags/"), commit) || b.holds(commit, b.holders()...)
-}
+func (b *Branches) isKept(commit string) bool { return b.holds(commit, b.holders()...) }
 
 // maxRedone is how far below a tip an engineer's work is sought.
 const maxRedone = 64
