@@ -25,6 +25,13 @@ var shared *cluster.Cluster
 
 func TestMain(m *testing.M) { cluster.Main(m, cluster.Options{Faults: true}, &shared) }
 
+// useOwnCluster gives a test a new cluster in place of the shared one.
+func useOwnCluster(t *testing.T, env ...string) {
+	others := shared
+	t.Cleanup(func() { shared = others })
+	shared = cluster.Start(t, cluster.Options{Faults: true, Env: env})
+}
+
 var stores = []api.Store{branch.Rows, branch.Files, branch.Objects}
 
 // place is a row, file or object.

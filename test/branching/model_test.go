@@ -14,7 +14,6 @@ import (
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/test/cluster"
 )
 
 var (
@@ -94,9 +93,7 @@ type world struct {
 
 // Reclaim can turn a landing into a conflict. So it runs only at fixed steps, in a cluster in which no other test holds a cut.
 func TestRandomTrees(t *testing.T) {
-	others := shared
-	t.Cleanup(func() { shared = others })
-	shared = cluster.Start(t, cluster.Options{Faults: true, Env: []string{"TINE_WAIT_reclaim=50ms"}})
+	useOwnCluster(t, "TINE_WAIT_reclaim=50ms")
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { growTree(t, seed) })
 	}

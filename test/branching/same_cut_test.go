@@ -29,6 +29,7 @@ func sharesCut(t *testing.T, parent *site) {
 
 // Each kind of change follows a fork at once, while that fork's cut could still serve the next.
 func TestAForkSharesACutOnlyWhileItsParentIsUnchanged(t *testing.T) {
+	useOwnCluster(t) // no cut is shared once branches have written many tables, as other tests do
 	parent := newSite(t).fork()
 	parent.exec(`CREATE TABLE %s_log (n int); CREATE SEQUENCE %[1]s_ids`)
 	parent.set("kept", "1")
