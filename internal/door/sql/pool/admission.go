@@ -7,7 +7,7 @@ package pool
 // stalled and stops counting, so that the statement that would unblock it can
 // still get a backend. Stalled or not, there are at most Overflow*size leases, and
 // some of those are kept for brief ones, which no idle client can then shut out.
-// See extra.go for those beyond.
+// See extra.go for those beyond, and room.go for a server that has fewer to give.
 //
 // Under each bound, a share gets another lease only while it has fewer than
 // twice as many as are free. No share can thus take the last third of what the
@@ -77,6 +77,9 @@ func (p *Pool) admits(s *Share, term Term) bool {
 }
 
 func (p *Pool) admitsLasting(s *Share) bool {
+	if !p.fitsServer(s.lasting, p.lasting) {
+		return false
+	}
 	if s.lasting < fewLasting {
 		return p.leavesReserve(s.lasting, p.lasting-p.extras)
 	}
@@ -85,8 +88,11 @@ func (p *Pool) admitsLasting(s *Share) bool {
 
 func (p *Pool) leavesReserve(own, all int) bool { return own < 2*(p.mostLasting()-all) }
 
+// reserve is how many leases are kept for brief ones.
+func (p *Pool) reserve() int { return (p.size + 1) / 2 }
+
 // mostLasting does not count extras.
-func (p *Pool) mostLasting() int { return Overflow*p.size - (p.size+1)/2 }
+func (p *Pool) mostLasting() int { return Overflow*p.size - p.reserve() }
 
 func (p *Pool) grant(l *Lease) {
 	l.since, l.index, l.stalled, l.pinned = clock.Now(), len(p.leases), false, false
@@ -119,7 +125,8 @@ func (p *Pool) countLasting(l *Lease, n int) {
 func (p *Pool) HasRoom(s *Share) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.leavesReserve(s.lasting, p.lasting+p.waiting[Lasting].Len())
+	all := p.lasting + p.waiting[Lasting].Len()
+	return p.leavesReserve(s.lasting, all) && p.fitsServer(s.lasting, all)
 }
 
 // Prolong makes a brief lease lasting, if there is room for that or anyway.
@@ -235,7 +242,7 @@ func (p *Pool) next(term Term) *Lease {
 func (p *Pool) relieve() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	crowded := len(p.leases) >= Overflow*p.size/2
+	crowded := len(p.leases) >= Overflow*p.size/2 || p.shortOfRoom()
 	for _, l := range p.leases {
 		if l.since.Age() < StallAfter {
 			continue
@@ -248,6 +255,9 @@ func (p *Pool) relieve() {
 	}
 	p.dispatch()
 	p.seekExtras()
+	if p.shortOfRoom() {
+		p.regauge(redialPause)
+	}
 	if p.waiting[Brief].Len()+p.waiting[Lasting].Len() == 0 {
 		p.timer = nil
 		return

@@ -39,7 +39,7 @@ func (p *Pool) findOrDial(ctx context.Context, l *Lease) (*Backend, error) {
 		case b != nil:
 			return b, nil
 		case turn != nil:
-			return p.dialInTurn(ctx, turn)
+			return p.dialInTurn(ctx, l, turn)
 		case patience == nil:
 			patience = time.After(dialPatience)
 		}
@@ -90,8 +90,8 @@ func (p *Pool) circulating() int {
 
 // dialInTurn opens a backend, and then gives up a place in turn. If ctx ends first, the login goes on for the next
 // lease. Otherwise clients with less patience than a login takes would start one after another, and none would be served.
-func (p *Pool) dialInTurn(ctx context.Context, turn chan struct{}) (*Backend, error) {
-	if err := p.claimRoom(ctx); err != nil {
+func (p *Pool) dialInTurn(ctx context.Context, l *Lease, turn chan struct{}) (*Backend, error) {
+	if err := p.claimRoom(ctx, l); err != nil {
 		<-turn
 		return nil, err
 	}

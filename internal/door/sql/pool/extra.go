@@ -6,7 +6,6 @@ package pool
 
 import (
 	"context"
-	"time"
 
 	"github.com/tinedb/tine/internal/door/sql/clock"
 )
@@ -23,7 +22,7 @@ const (
 // wantsExtras reports whether one would let a waiting lease in.
 func (p *Pool) wantsExtras() bool {
 	for turn := p.waiting[Lasting].Front(); turn != nil; turn = turn.Next() {
-		if s := turn.Value.(*Share); s.lasting < fewLasting && !p.admitsLasting(s) {
+		if s := turn.Value.(*Share); s.lasting < fewLasting && !p.admitsLasting(s) && p.fitsServer(s.lasting, p.lasting) {
 			return true
 		}
 	}
@@ -38,7 +37,7 @@ func (p *Pool) seekExtras() {
 	p.seeking = true
 	backends := int(p.backends.Load()) // first, so that one which logs in meanwhile is not taken for free room as well
 	go func() {
-		ctx, cancel := context.WithTimeout(p.keeper.ctx, 5*time.Second)
+		ctx, cancel := context.WithTimeout(p.keeper.ctx, askTimeout)
 		defer cancel()
 		room, err := p.keeper.room(ctx, p.Spares, briefPart)
 		p.mu.Lock()

@@ -87,6 +87,11 @@ type Pool struct {
 
 	shelvedAt clock.Instant
 
+	// See room.go.
+	capacity int // the backends that the server had room for, with the pool's own
+	gaugedAt clock.Instant
+	gauging  bool
+
 	// See extra.go.
 	extras    int
 	seeking   bool
@@ -99,7 +104,7 @@ func New(config *pgconn.Config, keeper *Keeper, size int) *Pool {
 	config.RuntimeParams["synchronous_commit"] = "on"
 	config.RuntimeParams["client_connection_check_interval"] = "2s" // so that no statement outlives a node that dies
 	return &Pool{
-		config: config, keeper: keeper, size: size,
+		config: config, keeper: keeper, size: size, capacity: unbounded,
 		dials: make(chan struct{}, maxDials), lateDials: make(chan struct{}, maxLateDials),
 		returned: make(chan struct{}), claiming: make(chan struct{}, 1),
 	}
@@ -116,21 +121,27 @@ func (p *Pool) Get(l *Lease, wait func() (context.Context, context.CancelFunc)) 
 	}
 	ctx, done := wait()
 	defer done()
-	var failure error
-	if granted != nil {
-		failure = ErrBusy
-		select {
-		case <-granted:
-		case <-ctx.Done():
-			p.end(l, nil)
-			return nil, context.Cause(ctx)
+	for {
+		var failure error
+		if granted != nil {
+			failure = ErrBusy
+			select {
+			case <-granted:
+			case <-ctx.Done():
+				p.end(l, nil)
+				return nil, context.Cause(ctx)
+			}
 		}
+		b, err := p.open(ctx, l, failure)
+		if err == errRequeued {
+			granted = l.granted
+			continue
+		}
+		if err != nil {
+			p.end(l, nil)
+		}
+		return b, err
 	}
-	b, err := p.open(ctx, l, failure)
-	if err != nil {
-		p.end(l, nil)
-	}
-	return b, err
 }
 
 // request returns an idle backend, or else a channel if the lease must wait for its turn.
@@ -150,8 +161,8 @@ func (p *Pool) request(l *Lease) (*Backend, chan struct{}) {
 func (p *Pool) open(ctx context.Context, l *Lease, failure error) (*Backend, error) {
 	for {
 		b, err := p.findOrDial(ctx, l)
-		if err == nil {
-			return b, nil
+		if err == nil || err == errRequeued {
+			return b, err
 		} else if failure == nil || ctx.Err() == nil { // an attempt that was cut short says nothing of the server
 			failure = err
 		}
@@ -300,6 +311,7 @@ func (p *Pool) trim(stale func(*Backend) bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.forgoExtras()
+	p.reviewCapacity()
 	surplus := len(p.idle) + len(p.leases) - p.size
 	p.idle = slices.DeleteFunc(p.idle, func(b *Backend) bool {
 		if !stale(b) && (surplus <= 0 || b.idleSince.Age() < surplusLife) {
