@@ -149,7 +149,7 @@ func (c *Client) connect() (*wire, error) {
 		var secured net.Conn
 		secured, err = c.security.connect(conn, c.addr)
 		if err == nil {
-			return newWire(secured), nil
+			return newWire(secured, nil), nil
 		}
 		_ = conn.Close()
 	}

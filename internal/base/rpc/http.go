@@ -26,6 +26,10 @@ const postLimit = 5 * time.Minute
 // ServeHTTP answers a call whose name is the request's path. It checks no token, so it is for servers that have none.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	reply, err := s.answerPost(w, r)
+	if err == nil && !s.hasRoom(len(reply.bytes)) {
+		reply.release()
+		err = errUnread
+	}
 	status, kind := http.StatusOK, bodyType
 	if err != nil {
 		status, kind, reply = http.StatusUnprocessableEntity, errorType, encode(FailureOf(err))
@@ -36,7 +40,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", kind)
 	w.Header().Set("Content-Length", strconv.Itoa(len(reply.bytes)))
 	w.WriteHeader(status)
-	_, _ = w.Write(reply.bytes) // the caller tries again
+	unread := s.holdFor(w, len(reply.bytes))
+	defer unread.Release()
+	_ = unread.Write(w, reply.bytes) // the caller tries again
 }
 
 func (s *Server) answerPost(w http.ResponseWriter, r *http.Request) (*buffer, error) {

@@ -2,6 +2,7 @@ package filedoor
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
@@ -29,7 +30,7 @@ const (
 // Web serves the file door over HTTP, and passes other requests to next. It offers the door's own calls, and
 // whole files for clients that have only HTTP. Those requests become calls too, so they meet every check that calls do.
 func Web(calls *rpc.Server, next http.Handler) http.Handler {
-	w := &web{calls: calls.Direct(), transfers: map[string]int{}}
+	w := &web{server: calls, calls: calls.Direct(), transfers: map[string]int{}}
 	routes := map[string]func(*webRequest) error{
 		"GET /.tine/file": w.read, "PUT /.tine/file": w.write, "DELETE /.tine/file": w.remove, "GET /.tine/dir": w.list,
 	}
@@ -45,7 +46,8 @@ func Web(calls *rpc.Server, next http.Handler) http.Handler {
 }
 
 type web struct {
-	calls *rpc.Client
+	server *rpc.Server
+	calls  *rpc.Client
 
 	mu        sync.Mutex
 	transfers map[string]int // by user
@@ -57,7 +59,8 @@ type webRequest struct {
 	out          http.ResponseWriter
 	user, secret string
 	query        url.Values
-	path         string // in the tree; it is in the query, since proxies tidy a URL's path
+	piece        *rpc.Hold // the room for the one that is in memory
+	path         string    // in the tree; it is in the query, since proxies tidy a URL's path
 }
 
 func webCall[Body, Reply any](r *webRequest, method rpc.Method[filewire.Request[Body], Reply], body Body) (*Reply, error) {
@@ -81,11 +84,13 @@ func (w *web) serve(r *webRequest, route func(*webRequest) error) {
 	err := w.admit(r)
 	if err == nil {
 		defer w.count(r.user, -1)
+		defer func() { r.piece.Release() }()
 		err = route(r)
 	}
 	if err == nil {
 		return
 	}
+	r.piece.Release()
 	r.bePatient()
 	_, _ = io.Copy(io.Discard, r.Body) // a client that is still sending would miss the answer
 	failure := branch.AsError(err)
@@ -138,8 +143,20 @@ func (r *webRequest) bePatient() {
 	_ = connection.SetWriteDeadline(deadline)
 }
 
+// makeRoom gives up the last piece, and waits until the node has room for the next.
+func (r *webRequest) makeRoom(size int) (err error) {
+	r.piece.Release()
+	ctx, cancel := context.WithTimeout(r.Context(), webStall)
+	defer cancel()
+	r.piece, err = r.web.server.Hold(ctx, r.out, size)
+	return err
+}
+
 // read sends one version of a file. If that is reclaimed meanwhile, the reply is cut short of its length.
 func (*web) read(r *webRequest) error {
+	if err := r.makeRoom(webPiece); err != nil {
+		return err
+	}
 	reply, err := webCall(r, filewire.StatCall, filewire.StatRequest{Path: r.path, Inline: webPiece})
 	if err != nil {
 		return err
@@ -151,7 +168,7 @@ func (*web) read(r *webRequest) error {
 	r.out.Header().Set("Content-Length", strconv.FormatInt(reply.File.Size, 10))
 	send := func(data []byte) {
 		r.bePatient()
-		if _, err := r.out.Write(data); err != nil {
+		if err := r.piece.Write(r.out, data); err != nil {
 			panic(http.ErrAbortHandler)
 		}
 	}
@@ -160,6 +177,9 @@ func (*web) read(r *webRequest) error {
 		return nil
 	}
 	for piece := range reply.File.Pieces(webPiece) {
+		if err := r.makeRoom(webPiece); err != nil {
+			panic(http.ErrAbortHandler)
+		}
 		data, err := webCall(r, filewire.ReadCall, piece)
 		if err != nil {
 			panic(http.ErrAbortHandler)
@@ -180,10 +200,9 @@ func (*web) write(r *webRequest) error {
 		op.Edit.Mode = new(fs.FileMode(mode))
 	}
 	for offset := int64(0); ; offset += webPiece {
-		r.bePatient()
-		data, err := io.ReadAll(io.LimitReader(r.Body, webPiece))
+		data, err := r.receive()
 		if err != nil {
-			return branch.ErrBusy.Withf("the file did not arrive whole, and nothing was written: %v", err)
+			return err
 		}
 		if len(data) < webPiece {
 			op.Edit.Writes = append(op.Edit.Writes, filewire.Write{Offset: offset, Data: data})
@@ -195,6 +214,26 @@ func (*web) write(r *webRequest) error {
 		}
 		op.Edit.Writes = append(op.Edit.Writes, filewire.Write{Offset: offset, Stored: stored})
 	}
+}
+
+// receive returns the next piece of the body.
+func (r *webRequest) receive() (data []byte, err error) {
+	size := webPiece
+	if r.ContentLength >= 0 {
+		size = int(min(r.ContentLength, webPiece))
+	}
+	if err := r.makeRoom(size); err != nil {
+		return nil, err
+	}
+	r.bePatient()
+	err = r.piece.Await(func() (err error) {
+		data, err = io.ReadAll(io.LimitReader(r.Body, webPiece))
+		return err
+	})
+	if err != nil {
+		return nil, branch.ErrBusy.Withf("the file did not arrive whole, and nothing was written: %v", err)
+	}
+	return data, nil
 }
 
 func (*web) remove(r *webRequest) error {
@@ -231,6 +270,9 @@ var webKinds = map[fs.FileMode]string{0: "file", fs.ModeDir: "dir", fs.ModeSymli
 
 // list sends one page of a directory. Its marks let the client see that a merge has come between two, as filewire.ListAll does.
 func (*web) list(r *webRequest) error {
+	if err := r.makeRoom(webPiece); err != nil {
+		return err
+	}
 	page, err := webCall(r, filewire.ListCall, filewire.ListRequest{Dir: r.path, After: r.query.Get("after")})
 	if err != nil {
 		return err
@@ -240,6 +282,8 @@ func (*web) list(r *webRequest) error {
 		entries[i] = webEntry{escape(f.Name), webKinds[f.Mode.Type()], uint32(f.Mode.Perm()), f.Size, f.Modified, escape(f.Target)}
 	}
 	r.bePatient()
-	_ = json.NewEncoder(r.out).Encode(map[string]any{"entries": entries, "more": page.More, "merged": page.Marks.Merged, "named": page.Marks.Named})
+	_ = r.piece.Await(func() error {
+		return json.NewEncoder(r.out).Encode(map[string]any{"entries": entries, "more": page.More, "merged": page.Marks.Merged, "named": page.Marks.Named})
+	})
 	return nil
 }
