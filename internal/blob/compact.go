@@ -95,7 +95,8 @@ func place(extents []Extent, at int64) []placed {
 }
 
 // Compact returns extents of the same contents, and stores some of those again for owner if that is how to have few enough.
-func (s *Store) Compact(ctx context.Context, owner branch.ID, extents []Extent) ([]Extent, error) {
+// It first asks afford for about the bytes that it would store.
+func (s *Store) Compact(ctx context.Context, owner branch.ID, extents []Extent, afford func(bytes int64) error) ([]Extent, error) {
 	if len(extents) <= freeExtents {
 		return extents, nil
 	}
@@ -106,9 +107,16 @@ func (s *Store) Compact(ctx context.Context, owner branch.ID, extents []Extent) 
 	}
 	excess := len(extents) - freeExtents - extentsPerWindow*len(windows)
 	slices.SortStableFunc(windows, func(a, b window) int { return cmp.Compare(len(b.extents), len(a.extents)) })
-	count := 0
+	count, cost := 0, int64(0)
 	for ; excess > 0; count++ {
 		excess -= len(windows[count].extents) - maxWindow/maxPatch
+		cost += windows[count].cost
+	}
+	if count == 0 {
+		return extents, nil
+	}
+	if err := afford(cost); err != nil {
+		return nil, err
 	}
 	joined := make([][]Extent, count)
 	joins, ctx := errgroup.WithContext(ctx)

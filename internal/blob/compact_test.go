@@ -35,7 +35,7 @@ func (e *edited) stored(data []byte) []blob.Extent {
 func (e *edited) compact() {
 	before := e.extents
 	var err error
-	e.extents, err = e.store.Compact(e.t.Context(), 1, before)
+	e.extents, err = e.store.Compact(e.t.Context(), 1, before, func(int64) error { return nil })
 	require.NoError(e.t, err)
 	require.EqualValues(e.t, len(e.want), blob.Size(e.extents))
 }

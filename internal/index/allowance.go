@@ -40,6 +40,10 @@ func (x *Index) CheckUpload(ctx context.Context, view *branch.View, size int64) 
 	if view.MaxBytes == 0 || size <= smallUpload {
 		return nil
 	}
+	return x.checkFits(ctx, view, size)
+}
+
+func (x *Index) checkFits(ctx context.Context, view *branch.View, size int64) error {
 	written, err := fetchWritten.call(ctx, x, view.Shard, &view.Branch)
 	if err != nil {
 		return err

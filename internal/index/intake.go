@@ -4,6 +4,7 @@ package index
 // cannot fill a store that way, each node bounds all that it stores for the branch in that time, committed or not.
 
 import (
+	"context"
 	"io"
 	"sync/atomic"
 	"time"
@@ -30,24 +31,53 @@ func (x *Index) Intake(view *branch.View, space Space, contents io.Reader) io.Re
 	if view.MaxBytes == 0 {
 		return contents
 	}
-	most := maxIntake(view)
-	if space == Files { // a local mount must be able to send what it has accepted
-		most += 2 * bytesOverdraft(view)
+	return intakeReader{contents, x.intake(view, space)}
+}
+
+// AdmitCopy comes before an edit stores some of its file again. A few bytes can cause megabytes of that,
+// so it refuses if the commit would. overdraw is as in WriteOptions.
+func (x *Index) AdmitCopy(ctx context.Context, view *branch.View, size int64, overdraw bool) error {
+	if view.MaxBytes == 0 {
+		return nil
 	}
-	return intake{contents, x.intakeOf(view), most}
+	if !overdraw {
+		if err := x.checkFits(ctx, view, size); err != nil {
+			return err
+		}
+	}
+	return x.intake(view, Files).take(size)
 }
 
 type intake struct {
-	from  io.Reader
 	taken *atomic.Int64
 	most  int64
 }
 
-func (r intake) Read(p []byte) (int, error) {
+func (x *Index) intake(view *branch.View, space Space) intake {
+	most := maxIntake(view)
+	if space == Files { // a local mount must be able to send what it has accepted
+		most += 2 * bytesOverdraft(view)
+	}
+	return intake{x.intakeOf(view), most}
+}
+
+func (in intake) take(size int64) error {
+	if size > 0 && in.taken.Add(size) > in.most {
+		return branch.ErrLimit.Withf("the branch has lately uploaded %d bytes, with those that it never committed, and may upload about twice its --max-bytes; "+
+			"go on in a fork of it", in.taken.Add(-size))
+	}
+	return nil
+}
+
+type intakeReader struct {
+	from io.Reader
+	intake
+}
+
+func (r intakeReader) Read(p []byte) (int, error) {
 	n, err := r.from.Read(p)
-	if n > 0 && r.taken.Add(int64(n)) > r.most {
-		return 0, branch.ErrLimit.Withf("the branch has lately uploaded %d bytes, with those that it never committed, and may upload about twice its --max-bytes; "+
-			"go on in a fork of it", r.taken.Add(-int64(n)))
+	if refusal := r.take(int64(n)); refusal != nil {
+		return 0, refusal
 	}
 	return n, err
 }

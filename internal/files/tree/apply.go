@@ -72,7 +72,9 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, root string, reques
 			return err
 		}
 		w := &writer{txn: txn, stored: stored, changed: map[string]bool{}}
-		w.compact = func(extents []blob.Extent) ([]blob.Extent, error) { return t.blobs.Compact(ctx, view.Branch, extents) }
+		w.compact = func(extents []blob.Extent) ([]blob.Extent, error) {
+			return t.blobs.Compact(ctx, view.Branch, extents, func(size int64) error { return t.index.AdmitCopy(ctx, view, size, options.Overdraw) })
+		}
 		w.splice = func(old []blob.Extent, writes []storedWrite) ([]blob.Extent, error) {
 			return t.splice(ctx, view, old, writes)
 		}
