@@ -228,6 +228,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [A node that is up and cannot work](sick-nodes.md)
 - [Time that nobody could use does not count](time-in-service.md)
 - [A node that has too much to do](overload.md)
+- [Admitting work by what it costs](work-admitted-by-its-cost.md)
 - [Refusing forks under overload](rationing-forks.md)
 - [A node that joins a busy shard](joining-once.md)
 - [A node that comes back with an empty or old disk](lost-disks.md)

@@ -20,6 +20,7 @@ type staging struct {
 	writes map[string][]byte // in their stored form; nil for a deletion
 
 	command placed // that is being applied
+	size    int    // about the memory that all its writes have taken
 
 	asked struct{ reads, writes int } // by the commands, for the metrics
 }
@@ -41,12 +42,20 @@ func (s *staging) Get(key []byte) ([]byte, bool) {
 
 func (s *staging) Set(key, value []byte) {
 	s.asked.writes++
-	s.writes[string(key)] = s.bulk.form(s.group, key, value, s.command)
+	s.put(key, s.bulk.form(s.group, key, value, s.command))
 }
 
 func (s *staging) Delete(key []byte) {
 	s.asked.writes++
-	s.writes[string(key)] = nil
+	s.put(key, nil)
+}
+
+// writeOverhead is what the map or the batch's index takes for a key.
+const writeOverhead = 64
+
+func (s *staging) put(key, stored []byte) {
+	s.writes[string(key)] = stored
+	s.size += writeOverhead + len(key) + len(stored)
 }
 
 func (s *staging) Cursor(lo, hi []byte) Cursor {

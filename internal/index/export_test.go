@@ -49,3 +49,14 @@ func (x *Index) AskWhileBehind(ctx context.Context) error {
 	_, err := askAnyCopy.call(ctx, x, branch.MainShard, &struct{}{})
 	return err
 }
+
+// FillSettling takes all of a shard's room for settles, until the result is called.
+func (x *Index) FillSettling(ctx context.Context, id branch.ShardID) (release func(), err error) {
+	room := x.replica(id).settling
+	return func() { room.Release(settlingRoom) }, room.Acquire(ctx, settlingRoom)
+}
+
+// HasTail reports whether this node's copy has one for a branch.
+func (x *Index) HasTail(view *branch.View) bool {
+	return x.replica(view.Shard).tailCost(view.Branch) > 0
+}

@@ -114,14 +114,14 @@ func recordOf(id branch.ID, v shard.Version) (Record, error) {
 
 var fetchCut = onAnyCopy("cut", func(r *replica, ctx context.Context, q *shard.Query) (*shard.Delta, error) {
 	delta, err := r.deltaFrom(ctx, q.At, q)
-	if err != shard.ErrUnsettled { // as it never is for a version from Cut
+	if err != shard.ErrUnsettled {
 		return delta, err
 	}
-	settled, err := r.index.apply(ctx, r.home.Shard, shard.Command{Settle: q.Branch})
+	settled, err := settleTail.call(ctx, r.index, r.home.Shard, &q.Branch)
 	if err != nil {
 		return nil, err
 	}
-	return r.deltaFrom(ctx, settled, q)
+	return r.deltaFrom(ctx, *settled, q)
 })
 
 // deltaFrom answers a query from a state that includes a version.

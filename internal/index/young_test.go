@@ -369,3 +369,30 @@ func TestAReadDoesNotWaitForItsOwnCopyToCatchUp(t *testing.T) {
 		require.NoError(t, h.Index(node).AskWhileBehind(t.Context()))
 	}
 }
+
+func TestACutDoesNotWaitToSettleAndItsFirstReaderDoesThat(t *testing.T) {
+	h := startHolding(t, 1, index.Config{YoungBytes: 1 << 20})
+	x, parent := h.Index(0), h.Fork(h.Main)
+	extents := h.put(parent, "key", 1)
+	release, err := x.FillSettling(t.Context(), parent.Shard)
+	require.NoError(t, err)
+	child := h.Fork(parent)
+	require.True(t, x.HasTail(parent))
+	release()
+
+	var inherited *index.Entry
+	require.NoError(t, x.Read(t.Context(), child, func(r index.Reader) error {
+		inherited = r.Get(index.Objects, "key").Entry
+		return nil
+	}))
+	require.False(t, x.HasTail(parent))
+	require.NoError(t, x.Stage(t.Context(), h.Main, 1, func(txn index.Txn) error {
+		txn.Put(index.Objects, "merged", inherited)
+		return nil
+	}, nil))
+	_, err = x.Reveal(t.Context(), h.Main, 1)
+	require.NoError(t, err)
+	h.discard(child)
+	h.discard(parent)
+	h.requireContents(extents, 1)
+}
