@@ -561,7 +561,7 @@ One more was started by mistake before run 56 had ended, and was stopped while i
 | 45b | `answer` | [Work failed at once on a full server](bugs/work-failed-at-once-on-a-full-server.md) | Fixed. The write that got no answer had queued all its 8 s for a backend. The two `08006` were **not traced**, and runs 51 and 53 had none |
 | 49 | `handle` | Writes to an open file after one had failed | Run 47's bug, fixed in `a2d5272` |
 | 49 | `conflict` | In web 138 two renames of one file both landed, after a revert | `a3ff72b` traces renames from each key's own base |
-| 50 | `time` | [An index waited for a long merge](bugs/an-index-behind-a-long-merge-stopped-a-row-host.md), and a rebase for that | Fixed. A change of columns stopped a host for up to 4 s in the same way, and is **open**: `C-a-new-column-behind-a-long-merge-stops-a-whole-row-host` |
+| 50 | `time` | [An index waited for a long merge](bugs/an-index-behind-a-long-merge-stopped-a-row-host.md), and a rebase for that | Fixed. A change of columns stopped a host for up to 4 s in the same way, and was fixed later: `C-a-new-column-behind-a-long-merge-stops-a-whole-row-host` |
 | 50 | `answer` | [A node lent a backend that had been ended](bugs/a-node-lent-backends-that-had-been-ended-during-a-partition.md) | Fixed |
 | 51 | `answer`, `hang` | [Nobody got into a real database](bugs/a-busy-stock-server-let-nobody-into-a-real-database.md) | Fixed |
 | 51 | `time` | A statement [queued 7.3 s](recovery-waits.md#the-paused-node-again) on a full server | Not seen in run 53. **No case** |

@@ -36,12 +36,17 @@ type Runtime struct {
 	building  atomic.Bool
 
 	errands errands
+
+	// See Builder.outwait.
+	blocked  atomic.Int64
+	retrying *semaphore.Weighted
 }
 
 // NewRuntime does no I/O.
 func NewRuntime(store *rowstore.Store) *Runtime {
 	return &Runtime{
 		store: store, key: derive(store, "token"), installer: semaphore.NewWeighted(1), errands: errands{places: semaphore.NewWeighted(mostErrands)},
+		retrying:  semaphore.NewWeighted(1),
 		shortcuts: otter.Must(&otter.Options[uint64, *shortcut]{MaximumSize: 10_000}),
 	}
 }

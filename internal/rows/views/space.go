@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -88,10 +89,14 @@ type Translator interface {
 // with the errors of its Translator.
 type Builder struct {
 	*Space
-	Lookup     Lookup          // for what is being translated
-	Tables     []*schema.Table // that it has been asked about; an object that was built before may read others
-	Singly     int             // the rows that a statement writes before the rest go as sets, or negative if none do
-	Payer      ddl.Payer
+	Lookup Lookup          // for what is being translated
+	Tables []*schema.Table // that it has been asked about; an object that was built before may read others
+	Singly int             // the rows that a statement writes before the rest go as sets, or negative if none do
+	Payer  ddl.Payer
+	// Shaped, if set, reports whether the server has some tables' columns yet. If not, Build returns an UnshapedError.
+	Shaped func(needs func(table int64) bool) bool
+	// Waits, if set, is called before Build starts to wait for a lock of main's.
+	Waits      func()
 	translator Translator
 	started    map[schema.Name]*object // by the name under which each was required
 	objects    []*object               // each after those that it names outside a function body
@@ -217,20 +222,58 @@ func (b *Builder) share(stem, identity string, t *schema.Table, define func(self
 	})
 }
 
+// An UnshapedError means that a row host has yet to follow main's change to the columns of a table that Needs picks.
+type UnshapedError struct{ Needs func(table int64) bool }
+
+func (*UnshapedError) Error() string { return "the row host has not caught up with main's schema" }
+
+// mayUse reports whether any of the objects to be made may name a table's side tables.
+func (b *Builder) mayUse(table int64) bool {
+	return slices.ContainsFunc(b.objects, func(o *object) bool { return o.needs[need{}] || o.needs[need{table: table}] }) ||
+		slices.ContainsFunc(b.Tables, func(t *schema.Table) bool { return t != nil && t.ID == table })
+}
+
 // Build creates the required objects that no node has created yet.
 func (b *Builder) Build(ctx context.Context) error {
 	if len(b.objects) == 0 {
 		return nil
 	}
+	if b.Shaped != nil && !b.Shaped(b.mayUse) {
+		return &UnshapedError{b.mayUse}
+	}
 	err := b.createInTurn(ctx)
-	for start := time.Now(); isLocked(err) && time.Since(start) < buildPatience; {
-		err = b.createInTurn(ctx)
+	if isLocked(err) {
+		err = b.outwait(ctx, err)
 	}
 	if err != nil {
 		return fmt.Errorf("generating a branch's views: %w", err)
 	}
 	b.objects = nil
 	return nil
+}
+
+// outwait repeats an attempt that has met main's lock on a table. Each attempt takes one of the node's few connections, and a lock that
+// all of a series' builders need. So a node makes one such at a time, and the more builders wait, the sooner any attempt gives way.
+func (b *Builder) outwait(ctx context.Context, failure error) error {
+	r := b.runtime
+	r.blocked.Add(1)
+	defer r.blocked.Add(-1)
+	if b.Waits != nil {
+		b.Waits()
+	}
+	patience, cancel := context.WithTimeout(ctx, buildPatience)
+	defer cancel()
+	for isLocked(failure) && r.retrying.Acquire(patience, 1) == nil {
+		if failure = b.createInTurn(ctx); isLocked(failure) {
+			retry.Sleep(patience, retryPause)
+		}
+		r.retrying.Release(1)
+	}
+	return failure
+}
+
+func (r *Runtime) lockWait() time.Duration {
+	return max(time.Millisecond, longestLockWait/time.Duration(max(1, r.blocked.Load())))
 }
 
 // createInTurn lets one of a node's sessions ask the server. Siblings come to a table together,
@@ -259,7 +302,11 @@ func (s *Space) mayLack(o *object) bool {
 	return !ok || built.(*object).Name != o.Name
 }
 
-const buildPatience = 30 * time.Second
+const (
+	buildPatience   = 30 * time.Second
+	longestLockWait = 100 * time.Millisecond
+	retryPause      = 5 * time.Millisecond
+)
 
 func isLocked(err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
@@ -298,7 +345,7 @@ func (b *Builder) create(ctx context.Context) error {
 		if script.Len() == 0 {
 			return nil
 		}
-		if _, err := tx.Exec(ctx, "SET LOCAL lock_timeout = '100ms';"+b.withOwnModifiers(script.String())); err != nil {
+		if _, err := tx.Exec(ctx, fmt.Sprintf("SET LOCAL lock_timeout = %d;", b.runtime.lockWait().Milliseconds())+b.withOwnModifiers(script.String())); err != nil {
 			return err
 		}
 		return b.pay(ctx, tx)

@@ -19,7 +19,9 @@ import (
 type Copies interface {
 	// Shows reports whether the home is known to have them as the branch inherits them.
 	Shows(ctx context.Context, view *branch.View, needs func(table int64) bool) bool
-	// Await returns once it does.
+	// Shaped reports whether it has their columns, at least. needs is not nil.
+	Shaped(ctx context.Context, view *branch.View, needs func(table int64) bool) bool
+	// Await returns once it Shows them.
 	Await(ctx context.Context, view *branch.View, needs func(table int64) bool) error
 }
 
@@ -66,6 +68,12 @@ func (pl *planner) awaitTables(needs func(table int64) bool) {
 		}
 	}
 	pl.noteEarly()
+}
+
+// shaped is a views.Builder's Shaped.
+func (pl *planner) shaped(needs func(table int64) bool) bool {
+	p := pl.pipe
+	return !p.early || p.home.Copies.Shaped(p.home.ctx, pl.database.View, needs)
 }
 
 func (pl *planner) noteEarly() {

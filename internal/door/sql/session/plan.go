@@ -11,9 +11,11 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/metric"
+	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
+	"github.com/tinedb/tine/internal/rows/views"
 )
 
 // planner decides what the backend runs in place of each of the client's statements.
@@ -23,6 +25,9 @@ type planner struct {
 	serial   *serial
 	owner    *branch.View  // the branch that logged in
 	database branch.Access // its own, or one that it has created
+
+	park      func() bool // see transaction.park
+	rewriting bool        // a client's statement, and not a text that its code has given to EXECUTE
 
 	statements  kept[statement]
 	sqlPrepared kept[sqlPrepared]
@@ -122,13 +127,19 @@ func (pl *planner) rewrite(sql string) *rewrite.Statement {
 		scope.Ask, scope.Prepared = p.query, pl.preparedText
 	}
 	if p.branch.Differs == nil {
-		p.branch.Differs = p.differs
+		p.branch.Differs, p.branch.Shaped, p.branch.Waits = p.differs, pl.shaped, pl.standAside
 		p.branch.Warn = func(w *pgconn.PgError) { p.client.Send((*pgproto3.NoticeResponse)(response("WARNING", w))) }
 	}
 	before := p.branch.Translated
+	pl.rewriting = true
 	plan, err := p.branch.Rewrite(p.translating(true), sql, *scope)
+	pl.rewriting = false
 	if missed := p.branch.Translated - before; missed > 0 {
 		metric.SQLTranslated.Add(float64(missed))
+	}
+	if unshaped, ok := errors.AsType[*views.UnshapedError](err); ok {
+		pl.awaitTables(unshaped.Needs)
+		return pl.rewrite(sql)
 	}
 	if err != nil {
 		if asSQL(err).Code == sqlstate.Syntax {
@@ -137,6 +148,13 @@ func (pl *planner) rewrite(sql string) *rewrite.Statement {
 		p.fail(err)
 	}
 	return plan
+}
+
+// standAside gives up a backend that the session can do without, before its translation waits for main's lock.
+func (pl *planner) standAside() {
+	if p := pl.pipe; pl.rewriting && p.backend != nil && p.lease.Term == pool.Brief {
+		pl.park()
+	}
 }
 
 func (pl *planner) preparedText(name string) string {

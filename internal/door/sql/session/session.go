@@ -51,6 +51,7 @@ func New(conn *wire.Conn, tenant *Tenant, home *Home, owner *branch.View, databa
 	s.transaction.pipe, s.transaction.state = p, &s.state
 	s.transaction.draft.Ask = p.client.nudge
 	s.planner = planner{
+		park: s.transaction.park,
 		pipe: p, state: &s.state, serial: &s.transaction.serial,
 		owner: owner, database: database,
 	}

@@ -133,7 +133,7 @@ func (t *turn) reshape(ctx context.Context, a *alteration) error {
 		}
 	}
 	for _, l := range a.layouts {
-		if _, err := t.host.Exec(ctx, `SELECT tine.reshape($1, $2)`, l.JSON, slices.Contains(a.unrecorded, l.ID)); err != nil {
+		if _, err := t.host.Exec(ctx, `SELECT tine.reshape_or_defer($1, $2, $3)`, l.JSON, slices.Contains(a.unrecorded, l.ID), t.following()); err != nil {
 			return err
 		}
 	}

@@ -38,8 +38,9 @@ type Needs = func(table int64) bool
 
 // A position is how far a host has got with each table.
 type position struct {
-	opened *branch.Snapshot // the rest
-	behind map[int64]*branch.Snapshot
+	opened   *branch.Snapshot // the rest
+	behind   map[int64]*branch.Snapshot
+	unshaped []int64 // among those; see unshaped.go
 }
 
 func (p position) shows(cut branch.Snapshot, needs Needs) bool {

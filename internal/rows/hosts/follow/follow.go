@@ -137,7 +137,7 @@ func (f *Follower) Reach(ctx context.Context, cut branch.RowCut) error {
 	return f.ReachIn(ctx, cut, nil)
 }
 
-// ReachIn is Reach for the schema, the sequences and some tables.
+// ReachIn is Reach for the descriptions, the sequences and some tables.
 func (f *Follower) ReachIn(ctx context.Context, cut branch.RowCut, needs Needs) error {
 	if fault.Planted("skip-reach") {
 		return nil
@@ -154,7 +154,7 @@ func (f *Follower) ReachIn(ctx context.Context, cut branch.RowCut, needs Needs) 
 
 // Pass returns once the host has main's schema and sequences as of a cut, which may be one that nobody reads.
 func (f *Follower) Pass(ctx context.Context, cut branch.RowCut) error {
-	return f.pass(ctx, cut.Snapshot, func(int64) bool { return false })
+	return f.pass(ctx, cut.Snapshot, f.isUnshaped)
 }
 
 func (f *Follower) pass(ctx context.Context, cut branch.Snapshot, needs Needs) error {

@@ -34,9 +34,15 @@ func (set *tables) sketches() (ids []int64) {
 	return ids
 }
 
-// canFinishSketch reports whether main has let go of a table that has one.
+// canFinishSketch reports whether main, and the host's merges, have let go of a table that has one.
 func (t *turn) canFinishSketch(ctx context.Context) (bool, error) {
 	sketches := t.tables.sketches()
+	if unshaped := t.tables.unshaped(); unshaped != nil && t.following() {
+		err := t.host.QueryRow(ctx, `SELECT ARRAY(SELECT id FROM unnest($1::int8[]) id WHERE id <> ALL ($2) OR NOT tine.in_long_use(id))`, sketches, unshaped).Scan(&sketches)
+		if err != nil {
+			return false, err
+		}
+	}
 	locked, err := findLocked(ctx, t.main, nil, sketches)
 	return len(locked) < len(sketches), err
 }

@@ -123,7 +123,7 @@ func (t *turn) spoil(ctx context.Context, ids []int64) error {
 func (t *turn) commit(ctx context.Context) error {
 	var batch pgx.Batch
 	if t.whole() {
-		t.opened, t.served = t.pulled, earliest(t.pulled, t.behind)
+		t.opened, t.served, t.unshaped = t.pulled, earliest(t.pulled, t.behind), t.tables.unshaped()
 		batch.Queue(`UPDATE tine.following SET opened = pulled, served = $1::text::pg_snapshot,
 			served_at = CASE WHEN $2 AND served::text = $1 THEN served_at ELSE clock_timestamp() END`, text(t.served), len(t.behind) > 0)
 	}

@@ -18,6 +18,7 @@ type table struct {
 	Lost               bool // its live rows; see crashes.sql
 	Materialized       bool
 	Sketch             bool     // see locked.go
+	Unshaped           bool     // see unshaped.go
 	Stale              []string // see reindex.go
 	Announced          bool     `json:"-"`
 

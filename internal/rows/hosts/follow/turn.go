@@ -28,6 +28,7 @@ type turn struct {
 
 	described, pulled, opened, served *branch.Snapshot // see tine.following
 	behind                            map[int64]*branch.Snapshot
+	unshaped                          []int64
 	wasSteady                         bool // before this turn's pull
 }
 
@@ -47,9 +48,9 @@ func (f *Follower) takeTurn(ctx context.Context, wanted *branch.Snapshot) error 
 		batch.Queue(`SELECT CASE WHEN coalesce(tine.covers(opened, $1::text::pg_snapshot), $1 IS NULL AND now() - served_at BETWEEN '0' AND $2)
 			THEN false ELSE tine.take_turn() END FROM tine.following`, text(wanted), pullEvery*3/4).
 			QueryRow(func(row pgx.Row) error { return row.Scan(&taken) })
-		batch.Queue(`SELECT described::text, pulled::text, coalesce(opened, served)::text, served::text, revision::text, ` + behindSQL + ` FROM tine.following`).
+		batch.Queue(`SELECT described::text, pulled::text, coalesce(opened, served)::text, served::text, revision::text, ` + behindSQL + `, ` + unshapedSQL + ` FROM tine.following`).
 			QueryRow(func(row pgx.Row) error {
-				err := row.Scan(into(&t.described), into(&t.pulled), into(&t.opened), into(&t.served), &revision, &behind)
+				err := row.Scan(into(&t.described), into(&t.pulled), into(&t.opened), into(&t.served), &revision, &behind, &t.unshaped)
 				if err == nil {
 					t.behind, err = readBehind(behind)
 				}
@@ -99,7 +100,7 @@ func (t *turn) tell(ctx context.Context) error {
 			return err
 		}
 	}
-	t.learn(t.served, position{t.opened, maps.Clone(t.behind)})
+	t.learn(t.served, position{t.opened, maps.Clone(t.behind), t.unshaped})
 	return nil
 }
 

@@ -90,10 +90,23 @@ func (r *Router) Shows(ctx context.Context, view *branch.View, needs follow.Need
 		return true
 	}
 	home, err := r.server(ctx, view.Host)
+	return err == nil && home.follower.Shows(cutOfMain(view), needs)
+}
+
+// Shaped is Shows for the tables' columns, and not their rows.
+func (r *Router) Shaped(ctx context.Context, view *branch.View, needs follow.Needs) bool {
+	if view.Host == branch.MainHost {
+		return true
+	}
+	home, err := r.server(ctx, view.Host)
+	return err == nil && home.follower.Shaped(cutOfMain(view), needs)
+}
+
+func cutOfMain(view *branch.View) branch.RowCut {
 	for view.Parent.Parent != nil {
 		view = view.Parent
 	}
-	return err == nil && home.follower.Shows(view.Cut.Rows, needs)
+	return view.Cut.Rows
 }
 
 // Await returns once it has.
@@ -132,6 +145,11 @@ func (r *Router) bringTables(ctx context.Context, to *server, view *branch.View,
 	}
 	if view.Branch == branch.Main {
 		return to.follower.ReachIn(ctx, cut.Rows, needs)
+	}
+	if needs != nil && to.follower != nil && !to.mirrorOf(view.Branch).reaches(cut) { // its rows need their columns in every table
+		if err := to.follower.Pass(ctx, cutOfMain(view)); err != nil {
+			return err
+		}
 	}
 	_, err := retry.WhileBusy(ctx, func() (struct{}, error) { return struct{}{}, r.mirror(ctx, to, view, cut) })
 	if err != nil {

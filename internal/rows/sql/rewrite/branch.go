@@ -32,6 +32,9 @@ type Branch struct {
 	Translated int
 	// Differs, if set, hears the Differences of each text that code gives to EXECUTE, as that is translated.
 	Differs func(names []string)
+	// Shaped and Waits, if set, are those of each statement's views.Builder.
+	Shaped func(needs func(table int64) bool) bool
+	Waits  func()
 	// Warn, if set, gives the client a warning.
 	Warn func(*pgconn.PgError)
 

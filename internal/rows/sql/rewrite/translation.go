@@ -139,6 +139,7 @@ func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Tra
 		t.TempColumns = func(name string) [][]string { return t.Ask(tempColumnsSQL, name) }
 	}
 	t.builder = b.space.Builder(translator{t})
+	t.builder.Shaped, t.builder.Waits = b.Shaped, b.Waits
 	t.builder.Lookup.Role, t.builder.Singly = scope.role, b.rewriter.options.Singly
 	t.builder.Lookup.Hiding, t.builder.Payer = t.hiding(scope.Temp), t.Payer()
 	return t

@@ -76,19 +76,24 @@ EXCEPTION WHEN lock_not_available THEN
     RETURN false;
 END $$;
 
--- Waits until no merge, or other long work of Tine's, uses the tables of some indexes. Nothing ends that for a drop's sake,
--- and all who read those tables would queue behind the drop meanwhile.
+-- Whether a merge, or other work of Tine's that began before some time, uses any of some relations. Nothing ends that for a change's sake.
+CREATE OR REPLACE FUNCTION tine.held_by_merges(relations oid[], before timestamptz) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_stat_clear_snapshot();
+    RETURN EXISTS (
+        SELECT FROM pg_locks l LEFT JOIN pg_stat_activity a USING (pid)
+        WHERE relation = ANY (relations) AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND granted
+          AND (pid IS NULL OR pid <> pg_backend_pid() AND NOT starts_with(usename, 'tine_branch') AND backend_type = 'client backend'
+               AND application_name <> 'tine indexer' AND xact_start < before));
+END $$;
+
+-- Waits until none uses the tables of some indexes. All who read those tables would queue behind a drop meanwhile.
 CREATE OR REPLACE FUNCTION tine.outwait_merges(indexes jsonb) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    WHILE EXISTS (
-        SELECT FROM pg_locks l LEFT JOIN pg_stat_activity a USING (pid)
-        WHERE relation IN (SELECT indrelid FROM jsonb_array_elements_text(indexes) name JOIN pg_index ON indexrelid = to_regclass(name))
-          AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND granted
-          AND (pid IS NULL OR pid <> pg_backend_pid() AND NOT starts_with(usename, 'tine_branch') AND backend_type = 'client backend'
-               AND application_name <> 'tine indexer' AND xact_start < transaction_timestamp()))
-    LOOP
-        PERFORM pg_sleep(0.1), pg_stat_clear_snapshot();
+    WHILE tine.held_by_merges(ARRAY(SELECT indrelid FROM jsonb_array_elements_text(indexes) name JOIN pg_index ON indexrelid = to_regclass(name)), transaction_timestamp()) LOOP
+        PERFORM pg_sleep(0.1);
     END LOOP;
 END $$;
 

@@ -147,6 +147,39 @@ BEGIN
         snapshot = CASE WHEN NOT unrecorded AND c.refused IS NULL AND tine.still_copied(was, layout) THEN c.snapshot END;
 END $$;
 
+-- Whether a merge, or the like, that is older than age uses one of a table's side tables.
+CREATE OR REPLACE FUNCTION tine.in_long_use(id int8, age interval DEFAULT '1s') RETURNS bool
+LANGUAGE sql RETURN tine.held_by_merges(
+    ARRAY(SELECT to_regclass(name || id)::oid FROM unnest('{tine_rows.v, tine_rows.l, tine_main.t, tine_rows.h, tine_rows.o}'::text[]) name), clock_timestamp() - age);
+
+CREATE OR REPLACE FUNCTION tine.try_reshape(layout jsonb, unrecorded bool, patience text) RETURNS bool
+LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+BEGIN
+    PERFORM set_config('lock_timeout', patience, true);
+    PERFORM tine.reshape(layout, unrecorded);
+    RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+    RETURN false;
+END $$;
+
+-- Leaves a table unshaped if a merge stands in the way. See unshaped.go. Branches' transactions are waited for, since that ends them.
+CREATE OR REPLACE FUNCTION tine.reshape_or_defer(layout jsonb, unrecorded bool, may_defer bool) RETURNS void
+LANGUAGE plpgsql AS $$
+#variable_conflict use_variable
+DECLARE
+    id CONSTANT int8 := layout ->> 'id';
+BEGIN
+    IF may_defer AND tine.in_long_use(id, '0') THEN
+        IF tine.try_reshape(layout, unrecorded, CASE WHEN tine.in_long_use(id) THEN '1ms' ELSE '1s' END) THEN
+            RETURN;
+        ELSIF tine.in_long_use(id) THEN
+            UPDATE tine.copies c SET layout = c.layout || '{"sketch": true, "unshaped": true}', snapshot = CASE WHEN NOT unrecorded THEN c.snapshot END WHERE c.id = id;
+            RETURN;
+        END IF;
+    END IF;
+    PERFORM tine.reshape(layout, unrecorded);
+END $$;
+
 CREATE OR REPLACE FUNCTION tine.drop_copy(id int8) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
 BEGIN
