@@ -18,6 +18,9 @@ const (
 	MaxBytes  = consensus.MaxCommand - 2<<20
 )
 
+// ErrTooLarge is the ErrLimit of a transaction that passes MaxBytes. It is returned as it is, and must be compared with ==.
+var ErrTooLarge error = branch.ErrLimit.Withf("one step can change at most %d MiB of names and metadata; split it up", MaxBytes>>20)
+
 // transaction is one run of a function against a reader. Its writes go into a
 // private copy of the layer, which becomes the cached view if they commit.
 type transaction struct {
@@ -120,6 +123,9 @@ func (t *transaction) prepare(c *shard.Commit) error {
 		}
 		c.Writes[i] = v
 		size += weight(v)
+		if size > MaxBytes && c.Merge == 0 { // at once, since versions that share their memory here do not once they are encoded
+			return ErrTooLarge
+		}
 	}
 	if c.Merge != 0 {
 		c.Reads = c.Reads.Within(mergeReadBytes)
@@ -127,7 +133,7 @@ func (t *transaction) prepare(c *shard.Commit) error {
 		return nil
 	}
 	if size > MaxBytes {
-		return branch.ErrLimit.Withf("one step can change at most %d MiB of names and metadata; split it up", MaxBytes>>20)
+		return ErrTooLarge
 	}
 	t.offerToTail(c)
 	return t.findUploads(c)

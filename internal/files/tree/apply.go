@@ -52,6 +52,7 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, root string, reques
 	fault.Point("tree.stored")
 
 	var outcome Outcome
+	movesDirectory := false
 	options.Followed = new(bool)
 	err := t.index.Update(ctx, view, options, func(txn index.Txn) error {
 		if slices.ContainsFunc(request.Claims, func(claim filewire.Claim) bool { return heldAt(txn, claim) == "" }) ||
@@ -90,7 +91,7 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, root string, reques
 				return fmt.Errorf("%q: %w", ops[i].Path, err)
 			}
 		}
-		outcome = Outcome{Unannounced: w.edited}
+		outcome, movesDirectory = Outcome{Unannounced: w.edited}, len(w.moved) > 0
 		if options.Holder != 0 {
 			outcome.Moved = w.moved
 			for path := range w.changed {
@@ -100,6 +101,9 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, root string, reques
 		return nil
 	})
 	fault.Point("tree.committed")
+	if err == index.ErrTooLarge && movesDirectory && request.Owner == 0 {
+		err = filewire.ErrTooManyMoves
+	}
 	outcome.Unannounced = *options.Followed && (outcome.Unannounced || err != nil) // what an earlier attempt edited is not known
 	return outcome, err
 }

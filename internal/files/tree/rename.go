@@ -73,6 +73,7 @@ func (w *writer) move(moves ...move) error {
 	for _, record := range records {
 		w.txn.Put(index.Files, record.Key, nil)
 	}
+	relinked := map[string]bool{} // by a file's first name, since one of its records does for all
 	for _, record := range records {
 		key, isTimes := strings.CutSuffix(record.Key, "\x00")
 		to := destination(Path(key))
@@ -83,7 +84,8 @@ func (w *writer) move(moves ...move) error {
 			w.txn.Put(index.Files, timesKey(to), record.Entry)
 		case record.Entry.Links == nil:
 			w.txn.Put(index.Files, Key(to), record.Entry)
-		default:
+		case !relinked[record.Entry.Links[0]]:
+			relinked[record.Entry.Links[0]] = true
 			links := make([]string, len(record.Entry.Links))
 			for i, link := range record.Entry.Links {
 				links[i] = destination(link)

@@ -31,6 +31,10 @@ func (j *job) place(record *index.Entry, origin index.Stamp) {
 // record commits what the jobs did. If another node has recorded a path
 // meanwhile, either of the two may have written it last, and only a look can tell.
 func (m *mirror) record(ctx context.Context, jobs []*job, through branch.Version) error {
+	return inParts(jobs, func(jobs []*job) error { return m.recordTogether(ctx, jobs, through) })
+}
+
+func (m *mirror) recordTogether(ctx context.Context, jobs []*job, through branch.Version) error {
 	for len(jobs) > 0 && ctx.Err() == nil {
 		var overtaken map[*job]index.Record
 		err := m.update(ctx, func(txn index.Txn) error {

@@ -205,6 +205,17 @@ func (r *rescan) list(ctx context.Context, findings []finding) (busy []string, e
 
 // commit adopts some findings, and returns those that are busy.
 func (r *rescan) commit(ctx context.Context, findings []finding) (busy []string, err error) {
+	err = inParts(findings, func(findings []finding) error {
+		more, err := r.commitTogether(ctx, findings)
+		if err == nil {
+			busy = append(busy, more...)
+		}
+		return err
+	})
+	return busy, err
+}
+
+func (r *rescan) commitTogether(ctx context.Context, findings []finding) (busy []string, err error) {
 	for {
 		err = r.update(ctx, func(txn index.Txn) error {
 			var calm, adopted []finding

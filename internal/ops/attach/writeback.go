@@ -160,16 +160,31 @@ func (m *mirror) work(ctx context.Context, names []string, through branch.Versio
 			slices.Reverse(order)
 		}
 		for step := range slices.Chunk(order, stepPaths) {
-			jobs, err := m.begin(ctx, pass, step, twins)
-			if err == nil && len(jobs) > 0 {
-				err = m.runStep(ctx, pass, jobs, through)
-			}
+			err := inParts(step, func(step []string) error {
+				jobs, err := m.begin(ctx, pass, step, twins)
+				if err == nil && len(jobs) > 0 {
+					err = m.runStep(ctx, pass, jobs, through)
+				}
+				return err
+			})
 			if err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// inParts does a step for all at once, or for each half in turn if its commit is too large. A file may have a megabyte of names.
+func inParts[T any](all []T, step func([]T) error) error {
+	err := step(all)
+	if err != index.ErrTooLarge || len(all) <= 1 {
+		return err
+	}
+	if err := inParts(all[:len(all)/2], step); err != nil {
+		return err
+	}
+	return inParts(all[len(all)/2:], step)
 }
 
 // runStep neither acts on nor believes a directory that is not the tree.

@@ -101,11 +101,17 @@ func (m *Mover) decide(ctx context.Context, heir manifest.Branch, deciding bool,
 	return cmp.Or(m.abandon(ctx, heir, nil), err) // the merge may have landed, but only in the heir
 }
 
+// maxRebaseDepth bounds the time for which a rebase holds the manifest, which grows with the square of the depth.
+const maxRebaseDepth = 2000
+
 // merge lands the branch in its heir.
 func (m *Mover) merge(ctx context.Context, heir manifest.Branch, options merge.Request) (record *manifest.Merge, deciding bool, _ error) {
 	old, err := m.Manifest.View(ctx, heir.Moved.From)
 	if err != nil {
 		return nil, false, err
+	}
+	if depth := old.Depth(); depth > maxRebaseDepth {
+		return nil, false, branch.ErrLimit.Withf("the branch is %d forks deep, and a rebase takes at most %d; merge it, and fork from the target", depth, maxRebaseDepth)
 	}
 	if options.DryRun {
 		record, err = m.Merger.Merge(ctx, options)

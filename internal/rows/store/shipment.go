@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -187,7 +188,7 @@ func (m *mirroring) copyVersions(ctx context.Context, streams [][]shipment) erro
 			}
 		}
 	}
-	out := &chunks{send: func(stream int, rows *bytes.Buffer) error {
+	out := &chunks{send: func(stream int, rows io.Reader) error {
 		_, err := m.tx.Conn().PgConn().CopyFrom(ctx, rows, render("receive versions", streams[stream][0]))
 		return err
 	}}
@@ -195,6 +196,9 @@ func (m *mirroring) copyVersions(ctx context.Context, streams [][]shipment) erro
 		_, err := conn.Conn().PgConn().CopyTo(ctx, out, strings.Join(sending, ";"))
 		return err
 	})
+	if out.long != nil {
+		err = cmp.Or(err, out.endLong(io.ErrUnexpectedEOF))
+	}
 	if err == nil && out.stream != len(streams) {
 		err = fmt.Errorf("%d of %d tables have arrived", out.stream, len(streams))
 	}
@@ -213,12 +217,19 @@ type chunks struct {
 	held   []*bytes.Buffer // by stream
 	size   int
 	stream int
-	send   func(stream int, rows *bytes.Buffer) error
+	send   func(stream int, rows io.Reader) error
+
+	// A row that comes in pieces, as conns.InPieces has it, goes on as it comes.
+	long *io.PipeWriter
+	sent chan error
 }
 
 const chunkBytes = 1 << 20
 
 func (c *chunks) Write(row []byte) (_ int, err error) {
+	if c.long != nil || !endsRow(row) {
+		return len(row), c.writeLong(row)
+	}
 	if string(row) == "\n" {
 		c.stream++
 		return len(row), nil
@@ -232,6 +243,35 @@ func (c *chunks) Write(row []byte) (_ int, err error) {
 		err = c.flush()
 	}
 	return len(row), err
+}
+
+func endsRow(piece []byte) bool { return bytes.HasSuffix(piece, []byte("\n")) }
+
+func (c *chunks) writeLong(piece []byte) error {
+	if c.long == nil {
+		if err := c.flush(); err != nil {
+			return err
+		}
+		var row *io.PipeReader
+		row, c.long = io.Pipe()
+		c.sent = make(chan error, 1)
+		go func(stream int) {
+			err := c.send(stream, row)
+			row.CloseWithError(err)
+			c.sent <- err
+		}(c.stream)
+	}
+	if _, err := c.long.Write(piece); err != nil || endsRow(piece) {
+		return cmp.Or(c.endLong(err), err)
+	}
+	return nil
+}
+
+// endLong waits for the statement, which fails if there is a cause.
+func (c *chunks) endLong(cause error) error {
+	c.long.CloseWithError(cause)
+	c.long = nil
+	return <-c.sent
 }
 
 func (c *chunks) flush() error {

@@ -191,6 +191,8 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 			config.BeforeConnect = neverCancel
 		} else if p.pool == &s.merges {
 			config.BeforeConnect = cancelUntilHeld
+		} else if p.pool == &s.exports {
+			config.ConnConfig.BuildFrontend = conns.InPieces
 		}
 		if p.pool != &s.decisions && p.pool != &s.witnesses && p.pool != &s.admin { // which must be able to end a prepared merge that is in the way
 			config.AfterConnect = s.prepareReader

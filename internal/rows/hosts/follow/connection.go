@@ -45,6 +45,7 @@ const yielding = `SET LOCAL application_name = 'tine indexer'`
 func connect(ctx context.Context, store *rowstore.Store, more map[string]string) *conns.Pool {
 	config := store.PoolConfig()
 	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = 8+2*streams, 20*time.Second, 10*time.Second
+	config.ConnConfig.BuildFrontend = conns.InPieces
 	maps.Copy(config.ConnConfig.RuntimeParams, settings)
 	maps.Copy(config.ConnConfig.RuntimeParams, more)
 	pool, err := store.Pool().Group().Open(ctx, config)

@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -77,7 +78,7 @@ func (t *turn) refuse(ctx context.Context, id int64, why *unreadableError, guard
 	return errors.Join(err, errAgain)
 }
 
-// An unreadableError says that the text of one of main's values means nothing on the host, as a role's name may not.
+// An unreadableError says that the text of one of main's values means nothing on the host, as a role's name may not, or that a row is too large to carry.
 type unreadableError struct{ *pgconn.PgError }
 
 // asUnreadable marks such an error of a statement that gave the host rows.
@@ -87,7 +88,21 @@ func asUnreadable(err error) error {
 	if ok && slices.Contains([]string{"42704", "42883", "42725", "42P01", "3F000", "22P02", "23502"}, refusal.Code) {
 		return &unreadableError{refusal}
 	}
-	return err
+	return asTooLarge(err)
+}
+
+// asTooLarge marks the error of a server that cannot print a row, read it, or fit it in a page with its xmin.
+func asTooLarge(err error) error {
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	switch {
+	case !ok:
+		return err
+	case refusal.Code == "54000" && !strings.HasPrefix(refusal.Routine, "GetNew"): // which is for a server near wraparound
+	case refusal.Code == "XX000" && strings.HasPrefix(refusal.Message, "invalid memory alloc"):
+	default:
+		return err
+	}
+	return &unreadableError{refusal}
 }
 
 // A source is an open transaction that has locked a table, on main or on a donor.
@@ -232,5 +247,5 @@ func pour(ctx context.Context, source, host *pgx.Conn, from, to string) error {
 	}()
 	_, err := host.PgConn().CopyFrom(ctx, reader, "COPY "+to+" FROM STDIN")
 	reader.CloseWithError(err)
-	return errors.Join(<-read, asUnreadable(err))
+	return errors.Join(asTooLarge(<-read), asUnreadable(err))
 }

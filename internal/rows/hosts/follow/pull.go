@@ -271,17 +271,22 @@ type applier struct {
 	bulky     []int64 // the tables that had so many
 	astray    []int64 // tables found to differ from main's
 	unapplied []int64 // the table of each statement in batch that has yet to succeed
+	unprinted []int64 // the table, if any, of which main cannot give a row
 }
 
-// giveUp returns err, unless the host could not read a table's rows. A copy of that table then succeeds, or is refused.
+// giveUp returns err, unless a table's rows could not be carried. A copy of that table then succeeds, or is refused.
 func (a *applier) giveUp(ctx context.Context, err error) error {
-	if _, ok := errors.AsType[*unreadableError](asUnreadable(err)); !ok || len(a.unapplied) == 0 {
+	spoilt := a.unprinted
+	if _, ok := errors.AsType[*unreadableError](asUnreadable(err)); ok && spoilt == nil && len(a.unapplied) > 0 {
+		spoilt = a.unapplied[:1]
+	}
+	if spoilt == nil {
 		return err
 	}
 	if _, err := a.host.Exec(ctx, `ROLLBACK`); err != nil {
 		return err
 	}
-	return a.spoil(ctx, a.unapplied[:1])
+	return a.spoil(ctx, spoilt)
 }
 
 func (a *applier) fetch(ctx context.Context, written []int64) error {
@@ -355,6 +360,9 @@ func (a *applier) carry(ctx context.Context, table *table, statement string, mos
 		}
 		if len(past) > 0 {
 			a.queue(table, statement, past, now)
+		}
+		if _, ok := errors.AsType[*unreadableError](asTooLarge(result.Err())); ok {
+			a.unprinted = []int64{table.ID}
 		}
 		return result.Err()
 	}

@@ -177,8 +177,17 @@ func (b *binder) castsOf(v Value, to *Type) []*Function {
 // NoteAssigned notes the user's casts by which a bound expression may go into a column.
 func (r *Result) NoteAssigned(n *pg.Node, in Scope, table *schema.Table, column string) {
 	to, _ := find(in.tableColumns(table), column)
+	r.noteCasts(n, in, to.Type)
+}
+
+// NoteStored is NoteAssigned for a column that is stored as some type. It does not read the table's other columns.
+func (r *Result) NoteStored(n *pg.Node, in Scope, stored string) {
+	r.noteCasts(n, in, in.TypeOf(stored).Type)
+}
+
+func (r *Result) noteCasts(n *pg.Node, in Scope, to *Type) {
 	if e := r.nodes[n.GetNode()]; e != nil {
-		for _, f := range (&binder{Scope: in}).castsOf(e.Value, to.Type) {
+		for _, f := range (&binder{Scope: in}).castsOf(e.Value, to) {
 			if f.Users {
 				e.Casts = union(e.Casts, f)
 			}

@@ -248,7 +248,7 @@ func (x translator) Expression(sql string, of *schema.Table, column func(referen
 	t.Bound.Overloads = nil // those have been judged, with the columns' types known
 	for _, c := range cmp.Or(of, &schema.Table{}).Columns {
 		if c.Default == sql { // whose text does not show its last cast
-			t.Bound.NoteAssigned(e, t.Scope, of, c.Name)
+			t.Bound.NoteStored(e, t.Scope, c.Stored)
 			t.asCaller = c.Generated == ""
 		}
 	}
