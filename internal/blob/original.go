@@ -158,7 +158,7 @@ func (s *Store) Equal(ctx context.Context, a, b []Extent) (bool, error) {
 	}
 	var left, right bytes.Buffer
 	for off := int64(0); off < size; {
-		if next := min(extentReader{s, ctx, a}.nextData(off), extentReader{s, ctx, b}.nextData(off)); next > off {
+		if next := min(extentReader{s, ctx, a}.NextData(off), extentReader{s, ctx, b}.NextData(off)); next > off {
 			off = next
 			continue
 		}

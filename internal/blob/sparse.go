@@ -14,8 +14,8 @@ import (
 
 // holey contents know where some of their zeros are without reading them.
 type holey interface {
-	// nextData returns an offset, from off on, before which there are only zeros.
-	nextData(off int64) int64
+	// NextData returns an offset, from off on, before which there are only zeros.
+	NextData(off int64) int64
 }
 
 // eachBlock passes use the blocks of frameSize bytes that are not all zeros, in order.
@@ -23,7 +23,7 @@ func eachBlock(contents io.ReaderAt, size int64, use func(off int64, block []byt
 	buffer := make([]byte, min(size, readSize))
 	for off := int64(0); off < size; {
 		if holes, ok := contents.(holey); ok {
-			next := holes.nextData(off)
+			next := holes.NextData(off)
 			if next >= size {
 				break
 			}
@@ -73,7 +73,7 @@ func writeSparse(file *os.File, contents io.ReaderAt, size int64) error {
 
 type holeyFile struct{ *os.File }
 
-func (f holeyFile) nextData(off int64) int64 {
+func (f holeyFile) NextData(off int64) int64 {
 	next, err := f.Seek(off, unix.SEEK_DATA)
 	if errors.Is(err, unix.ENXIO) {
 		next, err = f.Seek(0, io.SeekEnd)
@@ -84,10 +84,10 @@ func (f holeyFile) nextData(off int64) int64 {
 	return max(next, off)
 }
 
-// nextData is holey's, for an original. One that has changed shows no holes, and so is read.
-func (d *dir) nextData(original Original, off int64) int64 {
+// NextData is holey's, for an original. One that has changed shows no holes, and so is read.
+func (d *dir) NextData(original Original, off int64) int64 {
 	next := off
-	if d.withOriginal(original, func(file *os.File) { next = holeyFile{file}.nextData(off) }) != nil {
+	if d.withOriginal(original, func(file *os.File) { next = holeyFile{file}.NextData(off) }) != nil {
 		return off
 	}
 	return next
@@ -115,7 +115,7 @@ func (r extentReader) ReadAt(p []byte, off int64) (int, error) {
 	return into.Len(), err
 }
 
-func (r extentReader) nextData(off int64) int64 {
+func (r extentReader) NextData(off int64) int64 {
 	tree, _ := r.store.driver.(*dir)
 	var asked *Original
 	var from, to int64 // a hole in it
@@ -130,7 +130,7 @@ func (r extentReader) nextData(off int64) int64 {
 			off = start
 		case e.Original != nil && !e.Patched() && tree != nil:
 			if asked == nil || *asked != *e.Original || at < from || at > to {
-				asked, from, to = e.Original, at, tree.nextData(*e.Original, at)
+				asked, from, to = e.Original, at, tree.NextData(*e.Original, at)
 			}
 			off = min(off+to-at, start)
 		}

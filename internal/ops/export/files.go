@@ -3,6 +3,7 @@ package export
 import (
 	"cmp"
 	"context"
+	"io"
 	"io/fs"
 	"slices"
 	"time"
@@ -96,12 +97,30 @@ func (c *treeCopy) write(ctx context.Context, path string, file *filewire.File) 
 	return c.walk(ctx, path)
 }
 
-func (c *treeCopy) contents(ctx context.Context, file *filewire.File) ranges {
-	return ranges{blob.Size(file.Extents), func(off, n int64) ([]byte, error) {
+func (c *treeCopy) contents(ctx context.Context, file *filewire.File) io.ReaderAt {
+	return sparseRanges{file.Extents, ranges{blob.Size(file.Extents), func(off, n int64) ([]byte, error) {
 		i := 0
 		for ; off >= file.Extents[i].Length; i++ {
 			off -= file.Extents[i].Length
 		}
 		return c.session.ReadExtent(ctx, file, i, off, min(n, file.Extents[i].Length-off, filewire.MaxWrite))
-	}}
+	}}}
+}
+
+// sparseRanges lets a directory pass over a file's holes.
+type sparseRanges struct {
+	extents []blob.Extent
+	ranges
+}
+
+// NextData returns an offset, from off on, before which there are only zeros.
+func (r sparseRanges) NextData(off int64) int64 {
+	var start int64
+	for _, e := range r.extents {
+		if !e.Hole() && start+e.Length > off {
+			break
+		}
+		start += e.Length
+	}
+	return max(start, off)
 }
