@@ -1,7 +1,7 @@
 package rowstore
 
 import (
-	"bytes"
+	"io"
 	"strings"
 	"testing"
 
@@ -10,9 +10,10 @@ import (
 
 func TestACopyHoldsBackAtMostAChunk(t *testing.T) {
 	sent := make([]string, 4)
-	c := &chunks{send: func(stream int, rows *bytes.Buffer) error {
-		sent[stream] += rows.String()
-		return nil
+	c := &chunks{send: func(stream int, rows io.Reader) error {
+		text, err := io.ReadAll(rows)
+		sent[stream] += string(text)
+		return err
 	}}
 	write := func(rows ...string) {
 		for _, row := range rows {
@@ -28,4 +29,20 @@ func TestACopyHoldsBackAtMostAChunk(t *testing.T) {
 	require.NoError(t, c.flush())
 	require.Equal(t, []string{"a\nb\n", "", "c\n" + large + "d\n", "e\n"}, sent)
 	require.Equal(t, 4, c.stream)
+}
+
+func TestARowInPiecesIsOneStatement(t *testing.T) {
+	var sent []string
+	c := &chunks{send: func(_ int, rows io.Reader) error {
+		text, err := io.ReadAll(rows)
+		sent = append(sent, string(text))
+		return err
+	}}
+	for _, piece := range []string{"a\n", "lo", "ng", "\n", "b\n", "cut"} {
+		_, err := c.Write([]byte(piece))
+		require.NoError(t, err)
+	}
+	require.ErrorIs(t, c.endLong(io.ErrUnexpectedEOF), io.ErrUnexpectedEOF)
+	require.Equal(t, []string{"a\n", "long\n", "b\n", "cut"}, sent)
+	require.Zero(t, c.stream)
 }
