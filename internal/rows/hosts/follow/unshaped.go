@@ -28,7 +28,7 @@ func (set *tables) unshaped() (ids []int64) {
 func (f *Follower) Shaped(cut branch.RowCut, needs Needs) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return len(f.partly.unshaped) == 0 || f.shows(cut.Snapshot, func(id int64) bool { return f.isUnshaped(id) && needs(id) })
+	return f.shows(cut.Snapshot, func(id int64) bool { return f.isUnshaped(id) && needs(id) })
 }
 
 // isUnshaped needs f.mu.
