@@ -264,7 +264,8 @@ func (b *Builder) outwait(ctx context.Context, failure error) error {
 	patience, cancel := context.WithTimeout(ctx, buildPatience)
 	defer cancel()
 	for isLocked(failure) && r.retrying.Acquire(patience, 1) == nil {
-		if failure = b.createInTurn(ctx); isLocked(failure) {
+		failure = b.createInTurn(ctx)
+		if isLocked(failure) {
 			retry.Sleep(patience, retryPause)
 		}
 		r.retrying.Release(1)
