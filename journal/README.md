@@ -96,6 +96,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Real databases for tests](real-databases.md)
 - [Sealed databases](sealed-databases.md)
 - [Describing a FETCH](describing-a-fetch.md)
+- [Types' OIDs on row hosts](type-oids-on-hosts.md)
 - [Codes for refusals](refusal-codes.md)
 - [Seeing each rollout](usage.md)
 - [Reading large tables in a branch](large-queries.md)

@@ -11,3 +11,6 @@
 **Test.** `test/bugs/*/B-after-a-checkpoint-lastval-*`, `test/bugs/*/D-*currval*`, and `TestASessionMovesOnlyIfItsStateIsExact`.
 
 **Cost.** A session that has drawn scans its database's definitions when it leaves.
+
+**Considered since.** A draw from a sequence of Tine's at each move would end both: the server's own `lastval` and `currval` would then tell whether the session has drawn or discarded since, whatever was rolled back.
+But that sequence would show in `pg_class`, and break each script that resets all the sequences that it finds there. An event trigger sees a `DROP`, but not the rollback of a `CREATE`.

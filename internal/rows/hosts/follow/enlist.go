@@ -136,7 +136,7 @@ func Enlist(ctx context.Context, main, host *rowstore.Store) error {
 // hostFunctions replaces some of main's functions, such as those that draw keys, and adds others.
 func hostFunctions() string {
 	var functions string
-	for _, name := range []string{"behind", "turn", "furnish", "moves", "reindex", "reshape", "stage", "keys"} {
+	for _, name := range []string{"behind", "turn", "furnish", "type_oids", "moves", "reindex", "reshape", "stage", "keys"} {
 		functions += script("host/" + name)
 	}
 	return functions + `REVOKE ALL ON ALL FUNCTIONS IN SCHEMA tine FROM PUBLIC; SELECT tine.conceal(), tine.notice_upgrade();`

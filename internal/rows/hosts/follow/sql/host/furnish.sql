@@ -104,8 +104,8 @@ BEGIN
     progress := false;
     PERFORM set_config('tine.furnishing', 'on', true);
     FOR item IN
-        SELECT kind, identity, w.marks, definition, w.amendment, w.removal
-        FROM ROWS FROM (jsonb_to_recordset(wanted) AS (kind text, identity text, marks text[], definition text, amendment text, removal text))
+        SELECT kind, identity, w.marks, definition, w.amendment, w.removal, w.seed
+        FROM ROWS FROM (jsonb_to_recordset(wanted) AS (kind text, identity text, marks text[], definition text, amendment text, removal text, seed text))
              WITH ORDINALITY w FULL JOIN tine.furniture f USING (kind, identity)
         WHERE (w.marks, w.amendment) IS DISTINCT FROM (f.marks, f.amendment) ORDER BY ordinality NULLS FIRST
     LOOP
@@ -123,6 +123,7 @@ BEGIN
                 IF item.marks IS NOT NULL AND item.definition IS NULL THEN
                     RAISE 'only an extension can give it to another server';
                 END IF;
+                PERFORM set_config('tine.type_seed', coalesce(item.seed, ''), true); -- see type_oids.sql
                 EXECUTE concat_ws('; ', item.definition, item.amendment);
             END IF;
             DELETE FROM tine.furniture WHERE (kind, identity) = (item.kind, item.identity);

@@ -9,6 +9,9 @@ WITH RECURSIVE users AS (
       AND refobjid NOT IN (SELECT oid FROM pg_class WHERE relkind = 'c') -- selecting an attribute holds the type's relation
     UNION
     SELECT objid FROM reads_tables JOIN ONLY pg_depend ON classid = 'pg_proc'::regclass AND refclassid = classid AND refobjid = oid
+), copyings (era, original) AS MATERIALIZED (
+    SELECT object, (move ->> 'object')::oid FROM tine.objects, jsonb_array_elements(description -> 'moves') move
+    WHERE (to_xid, kind) = ('9223372036854775807', 'move') AND move -> 'to' ->> 'schema' ^@ format('tine_was_%s_', object)
 ), objects (catalog, object, home, marks, definition, amendment) AS (
     SELECT tableoid, oid, oid, NULL::text[], format('CREATE SCHEMA IF NOT EXISTS %I', nspname),
         CASE WHEN nspname ^@ 'tine_was_' THEN format('GRANT USAGE ON SCHEMA %I TO PUBLIC', nspname) END FROM pg_namespace
@@ -91,6 +94,11 @@ WITH RECURSIVE users AS (
 )
 SELECT coalesce(jsonb_agg(jsonb_build_object(
     'kind', type, 'identity', identity, 'marks', coalesce(marks, ARRAY[definition]), 'definition', definition, 'amendment', amendment,
+    -- See type_oids.sql. When main copies a type, a host gives the copy's name to its own, and makes the type afresh.
+    'seed', CASE type WHEN 'extension' THEN identity WHEN 'type' THEN (
+        SELECT concat(coalesce(copy[2], object::text), ' ', (
+            SELECT max(era) FROM copyings WHERE original = coalesce(copy[2]::oid, object) AND (era < copy[1]::int8) IS NOT FALSE))
+        FROM regexp_match(schema, '^tine_was_(\d+)_(\d+)$') copy) END,
     'removal', CASE type
         WHEN 'domain constraint' THEN (SELECT format('ALTER DOMAIN %s DROP CONSTRAINT %I', contypid::regtype, conname) FROM pg_constraint WHERE oid = object)
         WHEN 'aggregate' THEN format('DROP ROUTINE %s CASCADE', identity)
