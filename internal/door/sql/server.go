@@ -2,6 +2,7 @@ package sqldoor
 
 import (
 	"context"
+	"time"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/sql/pool"
@@ -22,6 +23,7 @@ type Homes interface {
 type server struct {
 	keeper         *pool.Keeper
 	main, branches *session.Home
+	closedAt       time.Time // when its store was first seen closed
 }
 
 // homeOf returns where a branch's statements run.
@@ -58,7 +60,7 @@ func (d *Door) newServer(store *rowstore.Store) *server {
 	}
 	catalogs := pgcatalog.New(store, d.databasesOf)
 	hooks := rewrite.Hooks{Relation: catalogs.Relation, Expression: catalogs.Expression}
-	return &server{config.Keeper, session.NewMainHome(d.ctx, config), session.NewBranchHome(d.ctx, config, hooks)}
+	return &server{keeper: config.Keeper, main: session.NewMainHome(d.ctx, config), branches: session.NewBranchHome(d.ctx, config, hooks)}
 }
 
 func (s *server) close() {
@@ -74,8 +76,10 @@ func (d *Door) liveServers() (live []*server) {
 	for store, s := range d.servers {
 		select {
 		case <-store.Closed():
-			delete(d.servers, store)
-			closed = append(closed, s)
+			if !d.awaitsLeavers(s) {
+				delete(d.servers, store)
+				closed = append(closed, s)
+			}
 		default:
 			live = append(live, s)
 		}
@@ -86,6 +90,27 @@ func (d *Door) liveServers() (live []*server) {
 		s.close()
 	}
 	return live
+}
+
+// leaversGrace is how long a server that has been removed is kept for the sessions of branches that have moved off it.
+const leaversGrace = 5 * time.Second
+
+// awaitsLeavers needs d.mu. It sends on the sessions of a closed server that have another to go to, and ends the rest.
+func (d *Door) awaitsLeavers(s *server) (waits bool) {
+	if s.closedAt.IsZero() {
+		s.closedAt = time.Now()
+	}
+	for _, g := range d.sessions {
+		switch {
+		case g.Home().Keeper != s.keeper:
+		case g.MayFollow():
+			g.Relocate()
+			waits = true
+		default:
+			g.Interrupt(session.ErrLost)
+		}
+	}
+	return waits && time.Since(s.closedAt) < leaversGrace
 }
 
 func (d *Door) newKeeper(store *rowstore.Store) *pool.Keeper {

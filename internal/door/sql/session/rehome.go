@@ -47,3 +47,13 @@ func (s *Session) Home() *Home {
 
 // Relocate tells the session, from another goroutine, that its branch has another home. It follows even if it is resting, since the old one may be removed.
 func (s *Session) Relocate() { s.pipe.client.nudge() }
+
+// MayFollow reports, to another goroutine, whether the session's branch is gone and it has no backend there.
+func (s *Session) MayFollow() bool {
+	if s.pipe.held() != nil {
+		return false
+	}
+	s.pipe.shown.Lock()
+	defer s.pipe.shown.Unlock()
+	return s.planner.database.IsGone()
+}
