@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/test/cluster"
@@ -12,7 +13,8 @@ import (
 // A host numbers its types, functions and temporary tables by itself, and main numbers the tables.
 func TestAHostsOIDsAreNotTakenForMains(t *testing.T) {
 	t.Parallel()
-	main := newSite(t, cluster.Start(t, cluster.Options{Nodes: 1, RowHosts: 1, Flags: quick}), `SELECT 1`)
+	c := cluster.Start(t, cluster.Options{Nodes: 1, RowHosts: 1, Flags: quick})
+	main := newSite(t, c, `SELECT 1`)
 	read := func(s *site, sql string) string {
 		value, err := s.try(sql)
 		require.NoError(t, err, sql)
@@ -28,6 +30,11 @@ func TestAHostsOIDsAreNotTakenForMains(t *testing.T) {
 		ahead.exec(`DO $$ BEGIN FOR n IN 1 .. 50 LOOP CREATE TEMP TABLE filler (a text); DROP TABLE filler; END LOOP; END $$`)
 	}
 
+	host, err := pgx.Connect(t.Context(), c.Plan.Databases()[1].URL())
+	require.NoError(t, err)
+	defer host.Close(t.Context())
+	_, err = host.Exec(t.Context(), `ALTER EVENT TRIGGER tine_type_numbers DISABLE`) // as for a type from an earlier release, whose OID main can reach
+	require.NoError(t, err)
 	main.exec(`CREATE TYPE mood AS ENUM ('low'); COMMENT ON TYPE mood IS 'a type'`)
 	tableAt("twin", read(main.fork("host1"), `SELECT 'mood'::regtype::oid`))
 	fork := main.fork("host1")
