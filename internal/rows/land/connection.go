@@ -103,9 +103,10 @@ const codeBarred = "01T01" // see tine.admit_ddl
 
 // HearNotice must be given each notice of a Lander's connections.
 func HearNotice(conn *pgconn.PgConn, notice *pgconn.Notice) {
-	if notice.Code == sqlstate.NotGranted || notice.Code == sqlstate.NotRevoked {
+	switch notice.Code {
+	case sqlstate.NotGranted, sqlstate.NotRevoked:
 		conn.CustomData()[warningKey] = notice.Message
-	} else if notice.Code == codeBarred {
+	case codeBarred:
 		conn.CustomData()[barredKey] = notice.Message
 	}
 }
