@@ -202,10 +202,10 @@ func (s *Store) Delete(ctx context.Context, ids []ID) error {
 	return s.driver.Delete(ctx, ids)
 }
 
-// List yields, oldest first, the blobs with from <= Created < to, to the millisecond.
+// List yields, oldest first, the blobs with from <= Created < to, to the millisecond. It leaves out marks.
 func (s *Store) List(ctx context.Context, from, to time.Time) iter.Seq2[ID, error] {
 	if err := s.guard(ctx); err != nil {
 		return func(yield func(ID, error) bool) { yield("", err) }
 	}
-	return s.driver.List(ctx, FirstID(from), FirstID(to))
+	return s.driver.List(ctx, max(FirstID(from), EndOfMarks), FirstID(to))
 }

@@ -57,6 +57,7 @@ type greeting struct {
 	// Roster is the nodes as of entry Listed of the registry, for a caller that may have missed changes to them.
 	Roster map[NodeName]string
 	Listed uint64
+	Floors Floors // with Roster
 }
 
 // ErrRemoved is the Standing of a node that has been removed from its cluster.
@@ -70,16 +71,21 @@ var ErrStray = &branch.Error{Code: "stray", Message: "waiting to hear from the c
 func (h *Host) membership() {
 	for patience := h.now() + witnessTicks; h.ctx.Err() == nil; {
 		var err error
-		if h.admitted.Load() {
+		putBack := h.putBack.Load()
+		switch {
+		case putBack:
+			h.withdraw()
+			err = ErrPutBack
+		case h.admitted.Load():
 			err = h.recheck()
-		} else {
+		default:
 			err = h.seekAdmission(h.now() > patience)
 		}
 		h.obstacle.Store(&err)
 		if err != nil && (h.now() > patience || !errors.Is(err, branch.ErrUnavailable)) {
 			h.complain(err)
 		}
-		if errors.Is(err, ErrRemoved) {
+		if errors.Is(err, ErrRemoved) || putBack {
 			return
 		}
 		if h.admitted.Load() {
@@ -337,6 +343,9 @@ func (h *Host) greet(_ context.Context, req *hello) (*greeting, error) {
 		answer.Listed, answer.Roster = h.Group(registryGroup).position().Index, map[NodeName]string{}
 		for name, node := range h.registry().Nodes {
 			answer.Roster[name] = node.Addr
+		}
+		if floors := h.floors.Load(); floors != nil {
+			answer.Floors = *floors
 		}
 	}
 	return answer, nil

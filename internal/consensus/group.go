@@ -135,7 +135,7 @@ func (g *Group) Gather(ctx context.Context, writer uint64) (context.Context, *be
 func (o Offer) Wait(ctx context.Context) error {
 	err := o.group.wait(ctx, o.done)
 	if err == nil && o.err == nil {
-		o.group.host.tellLoneWitness(ctx)
+		return o.group.tellWitness(ctx)
 	}
 	return err
 }

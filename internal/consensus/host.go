@@ -43,8 +43,8 @@ type Config struct {
 	// If it knows of a cluster, the node founds none, and waits to be greeted.
 	Founded func() bool
 	// CheckDisk, if set, asks a witness outside the cluster about a disk that has peers, before the node first votes.
-	// It returns branch.ErrInvalid if the disk has gone back in time, and another error if it cannot tell.
-	CheckDisk func(context.Context, Disk) error
+	// It returns the floors of those groups, branch.ErrInvalid if the disk has gone back in time, and another error if it cannot tell.
+	CheckDisk func(context.Context, Disk, []GroupID) (Floors, error)
 
 	CacheBytes int64         // for the state's blocks and write buffers; default 256 MiB
 	LogBytes   int64         // by which the logs grow between cuts; default 48 MiB
@@ -82,7 +82,9 @@ type Host struct {
 	boot        uint64
 	startWrites uint64
 	witness     witness
-	loneWitness atomic.Pointer[func(context.Context)]
+	outside     atomic.Pointer[Witness]
+	floors      atomic.Pointer[Floors]
+	putBack     atomic.Bool // see belowFloor
 	admitted    atomic.Bool
 	stopping    atomic.Bool
 	cramped     atomic.Bool

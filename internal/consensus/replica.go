@@ -225,7 +225,9 @@ func (r *replica) handle(ready raft.Ready) {
 		case pb.MsgSnap:
 			go r.sendSnapshot(m)
 		default:
-			r.outbox.put(m, r.group.position().Members)
+			if m.GetType() != pb.MsgVote || !r.belowFloor(m) {
+				r.outbox.put(m, r.group.position().Members)
+			}
 		}
 	}
 }

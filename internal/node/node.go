@@ -172,7 +172,7 @@ func (n *node) joinCluster(ctx context.Context) (err error) {
 	n.host, err = consensus.Start(ctx, consensus.Config{
 		Name: consensus.NodeName(n.config.Name), Dir: n.config.Dir, Addr: n.advertised.Peer, Peers: founders,
 		Server: n.peers, Security: security, Info: codec.Marshal(n.advertised), Fitness: starting,
-		Groups: groups, Restore: n.restorer(ctx, groups), Founded: func() bool { return n.attached(ctx) }, CheckDisk: n.checkDisk,
+		Groups: groups, Restore: n.restorer(ctx, groups), Founded: func() bool { return n.attached(ctx) }, CheckDisk: n.diskChecker(),
 		CacheBytes: n.config.MemoryBytes / 8,
 	})
 	if err != nil {

@@ -88,8 +88,9 @@ func (r rig) roll(t *testing.T) {
 
 // metrics returns the counters of the nodes, the mount process and PostgreSQL, in Prometheus's text.
 func (r rig) metrics(t *testing.T) string {
-	var statements, plans int64
-	require.NoError(t, r.postgres.QueryRow(t.Context(), "SELECT sum(calls), sum(plans) FROM pg_stat_statements(false)").Scan(&statements, &plans))
+	const sums = `SELECT sum(calls), sum(calls) FILTER (WHERE query LIKE 'INSERT INTO tine.disks %'), sum(plans) FROM pg_stat_statements`
+	var statements, notes, plans int64
+	require.NoError(t, r.postgres.QueryRow(t.Context(), sums).Scan(&statements, &notes, &plans))
 	return r.Metrics(t) + r.Tine(t, "mount-metrics", "--pid", fmt.Sprint(r.mountPID)) +
-		fmt.Sprintf("postgres_statements %d\npostgres_plans %d\n", statements, plans)
+		fmt.Sprintf("postgres_statements %d\npostgres_notes %d\npostgres_plans %d\n", statements-notes, notes, plans)
 }

@@ -49,7 +49,7 @@ func (r *Replicas) Hold(ctx context.Context, tenant string) error {
 func (r *Replicas) acquire(ctx context.Context, t title, signer string) error {
 	deed := markID(signer, t.deed)
 	for _, word := range []string{t.bid, t.deed} {
-		marks, err := r.marks(ctx)
+		marks, err := r.Marks(ctx)
 		if err != nil || slices.Contains(marks, deed) {
 			return err
 		}
@@ -65,7 +65,7 @@ func (r *Replicas) acquire(ctx context.Context, t title, signer string) error {
 
 // Inherit lets a restored cluster hold a set that was copied with its backup, whoever held the original.
 func (r *Replicas) Inherit(ctx context.Context, backup, tenant string) error {
-	marks, err := r.marks(ctx)
+	marks, err := r.Marks(ctx)
 	if err != nil || slices.Contains(marks, markID(backup, outlived)) {
 		return err
 	}
@@ -84,7 +84,7 @@ func (r *Replicas) Outlive(ctx context.Context, backup string) error {
 
 // OutliveIfClaimed is Outlive for a backup from before there were marks, which any that has been claimed has outlived.
 func (r *Replicas) OutliveIfClaimed(ctx context.Context, backup string) error {
-	marks, err := r.marks(ctx)
+	marks, err := r.Marks(ctx)
 	if err != nil || !slices.ContainsFunc(marks, ownership.has) {
 		return err
 	}
@@ -93,7 +93,7 @@ func (r *Replicas) OutliveIfClaimed(ctx context.Context, backup string) error {
 
 // Outlived reports whether the set has been in use since a backup, and is held or has any blob.
 func (r *Replicas) Outlived(ctx context.Context, backup string) (bool, error) {
-	marks, err := r.marks(ctx)
+	marks, err := r.Marks(ctx)
 	if err != nil || !slices.Contains(marks, markID(backup, outlived)) {
 		return false, err
 	}
@@ -113,8 +113,8 @@ func (r *Replicas) putMark(ctx context.Context, signer, word string) error {
 	return r.Put(ctx, id, stored)
 }
 
-// marks returns every mark that was acknowledged, some of them several times. It does not wait for a silent server.
-func (r *Replicas) marks(ctx context.Context) ([]blob.ID, error) {
+// Marks returns every mark that was acknowledged, some of them several times. It does not wait for a silent server.
+func (r *Replicas) Marks(ctx context.Context) ([]blob.ID, error) {
 	found, err := askEnough(ctx, r, "list their marks", func(ctx context.Context, m *member) (ids []blob.ID, _ error) {
 		ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 		defer cancel()
