@@ -51,6 +51,30 @@ for removal in "rm d/e/f", "rm -r d", "mv d old; rm -r old", "echo new >g; mv g 
 	}
 }
 
+// The snapshot has the file under a name that it had lost before it was opened.
+func TestAnOpenFileThatAResetRestoresUnderAnOlderNameTakesNoWrites(t *testing.T) {
+	eachKind(t, func(t *testing.T, local bool) {
+		b := fork(t, "main")
+		sh(t, newVictim(t).mount(b, local), `python3 -c "$SCRIPT"`, append(shared.AdminEnv(), "TINE="+shared.Bin, "BRANCH="+b.Name, `SCRIPT=
+import errno, os, subprocess
+def run(command): subprocess.run(command, shell=True, check=True)
+run("mkdir d; echo checkpoint >d/f; $TINE snapshot $BRANCH-start --from $BRANCH")
+for renaming, name in ("mv d/f g", "g"), ("mv d e", "e/f"), ("ln d/f g; rm d/f", "g"):
+    for change in lambda: os.pwrite(fd, b"later", 0), lambda: os.ftruncate(fd, 1):
+        run(renaming + "; echo since >made")
+        fd, made = os.open(name, os.O_RDWR), os.open("made", os.O_RDWR)
+        run("rm made " + name + "; $TINE reset $BRANCH --to $BRANCH-start")
+        try:
+            change()
+            os.fsync(fd)
+            assert False, renaming
+        except OSError as e: assert e.errno == errno.ESTALE, (renaming, e)
+        assert open("d/f").read() == "checkpoint\n", renaming
+        os.pwrite(made, b"no snapshot has this one", 0)
+        os.fsync(made)`)...)
+	})
+}
+
 // The kernel copies a write to its pages before it asks, and may keep them whatever the answer.
 func TestAWriteThatAResetHasBarredIsNotRead(t *testing.T) {
 	eachKind(t, func(t *testing.T, local bool) {

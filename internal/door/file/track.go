@@ -23,6 +23,9 @@ func (d *Door) track(ctx context.Context, access branch.Access, request *filewir
 	read := &tree.Readings{}
 	for i := 0; request.Locate && i < len(request.Files); i++ {
 		now, err := d.tree.Locate(ctx, access.View, request.Files[i], read)
+		if err == nil && now.Entry == nil && request.Search {
+			now.Item, err = d.tree.Search(ctx, access.View, request.Files[i].File.Inode)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -90,6 +90,21 @@ func (t *Tree) linkLeft(ctx context.Context, view *branch.View, file *filewire.F
 	return Item{}, nil
 }
 
+// Search reads the whole tree for a name of a regular file. The Entry is nil if it has none.
+func (t *Tree) Search(ctx context.Context, view *branch.View, inode uint64) (found Item, err error) {
+	err = t.index.Read(ctx, view, func(r index.Reader) error {
+		found = Item{}
+		for record := range r.Scan(index.Files, "", "") {
+			if Mergeable(record.Key) && record.Entry.Mode.IsRegular() && record.Entry.Inode == inode {
+				found = Item{Path(record.Key), record.Entry}
+				break
+			}
+		}
+		return nil
+	})
+	return found, err
+}
+
 func (t *Tree) regularInodes(ctx context.Context, view *branch.View) (inodes []uint64, err error) {
 	err = t.index.Read(ctx, view, func(r index.Reader) error {
 		inodes = nil

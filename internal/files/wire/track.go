@@ -22,6 +22,8 @@ const KeepTerm = 10 * time.Second
 type TrackRequest struct {
 	Files  []Tracked `cbor:"1,keyasint"`
 	Locate bool      `cbor:"2,keyasint,omitempty"` // reply with each one as it is now
+	// Search, with Locate, looks through the whole tree for a file that is not found otherwise.
+	Search bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Tracked says that File was at Path at some time after the branch's version Since,

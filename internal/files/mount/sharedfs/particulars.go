@@ -18,6 +18,7 @@ type particulars struct {
 	barred      []writer // likewise
 	retired     *retirement
 	formerPaths []string         // since it was opened
+	fleeting    bool             // it was removed before any commit, so no snapshot has it
 	outlived    filecache.Ticket // the reset through which it was kept; see keepIndex
 	counters    sqlite.Counters
 	log         logWatch

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	filecache "github.com/tinedb/tine/internal/files/cache"
 	"github.com/tinedb/tine/internal/files/mount/sqlite"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
@@ -13,7 +14,8 @@ import (
 // and the next lookup makes new ones. Package sqlite says why that is enough, and fence.go does the rest.
 // Each mount sees to its own programs, and so never has to wait for another's.
 //
-// A move also retires a removed file that it brings back, whose writes would otherwise succeed and go nowhere.
+// A move also retires a removed file that it brings back, whose writes would otherwise succeed and go nowhere. It looks only at
+// the names that the file has had while it was open. The whole tree is searched before the next write, so that no move waits for that.
 
 // evidence is what shows a file to be a database where SQLite's locks do not reach the mount, as from gVisor.
 type evidence struct {
@@ -83,6 +85,23 @@ func (n *node) notePath() {
 // pastPaths returns where a snapshot may have an open file.
 func (n *node) pastPaths() []string { return append(slices.Clone(n.formerPaths), n.path) }
 
+func (n *node) mayBeRestored() bool { return n.removed && n.moved && !n.fleeting }
+
+// seekRestored retires a removed file if a move has brought it back under any name.
+func (m *FS) seekRestored(n *node) error {
+	movedAt, request := m.movedAt, filewire.TrackRequest{Files: []filewire.Tracked{{Path: n.path, File: &filewire.File{Inode: n.file.Inode}}}, Locate: true, Search: true}
+	found, err := filecache.Ask(m.ctx, m.cache, filewire.TrackCall, request)
+	if err != nil || movedAt != m.movedAt || !n.mayBeRestored() {
+		return err
+	}
+	n.moved = false
+	m.note(n)
+	if file := (*found)[0].File; n.file.Is(file) {
+		m.retireRestored(n, file)
+	}
+	return nil
+}
+
 // liveIndex returns a database's index if this mount's programs are using it. They may only be waiting for another mount's.
 func (m *FS) liveIndex(database *node, name string) *node {
 	index := m.paths[name+sqlite.Index]
@@ -139,7 +158,6 @@ func (m *FS) replaceFiles(p *preview) {
 	for n, file := range restored {
 		if n.retired == nil { // or it is one of a database's
 			m.retireRestored(n, file)
-			n.evidence.ousted = n.mayBeDatabase()
 		}
 	}
 	for _, n := range indexes {

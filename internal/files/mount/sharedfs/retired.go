@@ -85,6 +85,7 @@ func (m *FS) retireRestored(n *node, file *filewire.File) {
 	m.retire(n)
 	m.dropScratch(n)
 	n.own().retired, n.file, n.removed, n.own().spoiled = &retirement{restored: true}, file, false, nil
+	n.evidence.ousted = n.mayBeDatabase()
 	n.version++
 	m.watchPages(n)
 }

@@ -18,7 +18,7 @@ func (m *FS) Tmpfile(_ <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) 
 	n := m.uncount(in.Unique)
 	if n == nil {
 		n = m.newNode(m.blankFile(m.nodes.get(in.NodeId), in))
-		n.lookups, n.removed = 1, true
+		n.lookups, n.removed, n.own().fleeting = 1, true, true
 	}
 	if err := m.preserve(n); err != nil {
 		m.forget(n)

@@ -113,6 +113,9 @@ func (m *FS) bury(n *node, err error) {
 		return
 	}
 	n.removed = true
+	if n.opens > 0 {
+		n.own().fleeting = m.unborn[n] && n.lastSent == 0
+	}
 	m.note(n)
 	m.displace(n)
 	delete(m.unborn, n)
