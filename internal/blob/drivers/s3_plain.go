@@ -10,6 +10,7 @@ import (
 	"iter"
 	"net/url"
 	"strings"
+	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -209,11 +210,21 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 	}
 	replaced := blob.Original{Path: item.Path, Tag: old}
 	if item.Size <= b.maxWhole {
-		out, err := b.put(ctx, &s3.PutObjectInput{
+		putting, giveUp := context.WithCancelCause(ctx) // so that the SDK does not try again
+		defer giveUp(nil)
+		look := sync.OnceValue(func() (err error) { // a later attempt could find the labels of an earlier one that has landed
+			if old != "" && item.Unchanged != nil {
+				if _, err = b.lastLook(putting, item); err != nil {
+					giveUp(err)
+				}
+			}
+			return err
+		})
+		out, err := b.put(putting, &s3.PutObjectInput{
 			Key: &item.Path, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch, ContentLength: &item.Size, ChecksumAlgorithm: checksum,
-		}, blob.NewSection(contents, 0, item.Size), headers)
+		}, blob.NewSection(contents, 0, item.Size), headers, lookBeforeEnd(look))
 		if err != nil {
-			return "", changed(item.Path, err)
+			return "", cmp.Or(context.Cause(putting), changed(item.Path, err))
 		}
 		return unquote(out.ETag), b.reconsider(ctx, replaced, out.VersionId, &item, item.Unchanged)
 	}

@@ -34,8 +34,9 @@ type fakeBucket struct {
 	throttles func() bool
 	onPut     func(key string)
 	onACL     func(key string)
-	rule      string // of its lifecycle
-	options   string // of its URL
+	onUpload  func(key string) // a put that replaces an object has begun, and none of its body has been read
+	rule      string           // of its lifecycle
+	options   string           // of its URL
 }
 
 type fakeObject struct {
@@ -46,7 +47,15 @@ type fakeObject struct {
 func (o fakeObject) etag() string { return fmt.Sprintf(`"%x"`, md5.Sum([]byte(o.text))) }
 
 func (b *fakeBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	body, _ := io.ReadAll(r.Body)
+	b.Lock()
+	if b.onUpload != nil && r.Method == http.MethodPut && r.Header.Get("If-Match") != "" {
+		b.onUpload(strings.TrimPrefix(r.URL.Path, "/real/"))
+	}
+	b.Unlock()
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		return
+	}
 	b.Lock()
 	defer b.Unlock()
 	key, query := strings.TrimPrefix(r.URL.Path[len("/real"):], "/"), r.URL.Query()
@@ -224,6 +233,31 @@ func TestWriteBackLeavesAnObjectThatIsRelabeledJustBeforeItsUpload(t *testing.T)
 	for _, key := range keys {
 		require.Equal(t, "clean", outer.objects[key].header.Get("X-Amz-Meta-Scan"), key)
 	}
+}
+
+// The body is longer than the sockets' buffers, so its end is not sent before the server has begun to read.
+func TestWriteBackLeavesAnObjectThatIsRelabeledDuringItsUpload(t *testing.T) {
+	outer := &fakeBucket{objects: map[string]fakeObject{"relabeled": {"old", http.Header{}}, "left alone": {"old", http.Header{}}}}
+	m, ctx := attachedBucket(t, outer), t.Context()
+	objects, long := bucket.New(m.index, m.blobs), strings.Repeat("new ", 8<<20)
+	entry, err := objects.Store(ctx, mainView, strings.NewReader(long))
+	require.NoError(t, err)
+	require.NoError(t, objects.Put(ctx, mainView, "relabeled", entry, nil))
+	require.NoError(t, objects.Put(ctx, mainView, "left alone", entry, nil))
+	outer.Lock()
+	outer.onUpload = func(key string) {
+		if key == "relabeled" {
+			outer.objects[key].header.Set("X-Amz-Meta-Scan", "clean")
+		}
+	}
+	outer.Unlock()
+	require.NoError(t, m.writeThrough(ctx, []string{"relabeled", "left alone"}))
+
+	outer.Lock()
+	defer outer.Unlock()
+	require.Equal(t, "clean", outer.objects["relabeled"].header.Get("X-Amz-Meta-Scan"))
+	require.Equal(t, len("old"), len(outer.objects["relabeled"].text))
+	require.Equal(t, len(long), len(outer.objects["left alone"].text))
 }
 
 func TestWriteBackLeavesAnObjectWhoseSettingsItCannotKeep(t *testing.T) {
