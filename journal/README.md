@@ -233,6 +233,7 @@ The first 820 entries, model-labelled by their titles. Each is under one cause, 
 - [Refusing forks under overload](rationing-forks.md)
 - [A node that joins a busy shard](joining-once.md)
 - [A node that comes back with an empty or old disk](lost-disks.md)
+- [Witnessing every write](witnessing-every-write.md)
 - [A database that has lost something](lost-commits.md)
 - [Where commits are witnessed](witness.md)
 - [Commits that do not wait](commits-that-do-not-wait.md)

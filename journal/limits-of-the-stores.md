@@ -15,7 +15,10 @@ somebody calls `PutObjectTagging` between them, and in the other nobody does.
 - The other writer cannot be held off. S3 has no lock on tags, and Object Lock needs versions.
 
 What is left is outside the object's API: a bucket policy, event notifications or an audit trail, all of which are its owner's to set up, and differ by server. To refuse would be to refuse every replacement in such a bucket.
-The last look comes just before the final request, so the window is that request. With versions the third point fails, and Tine [takes its write back](bucket-versions.md).
+The last look comes just before the final request, or a long one's last bytes, so the window is from then until the server applies it. With versions the third point fails, and Tine [takes its write back](bucket-versions.md).
+
+Several requests do no better than one. Some request is the first after which the old object is gone: a put, a copy onto its key, a completion or a delete. The four points hold for that one, whatever was read or copied aside before it.
+An `s3:ObjectTagging:Put` event does not carry the tags, so even a bucket that sends events could only tell of the loss. `PutBucketVersioning` would end it, but cannot be undone, and changes what each of the owner's deletes does and costs.
 
 ## A write through a descriptor that was open on another machine
 
@@ -26,6 +29,20 @@ A program on an NFS client opens a file, and does not write. Tine, on another cl
 Until then, this history differs from one with no such program only in that client's memory and, with NFSv4, the server's table of opens. NFSv3 has no open at all. NFSv4 has no operation that lists others' opens. Its share reservations and delegations would
 conflict with one, but Linux has no flag of `open` that asks for the first, and a server may withhold the second for any reason, so a refused lease says nothing. So Tine must keep every replaced file for ever, or
 delete one that may be open. It [watches](file-servers.md) for up to a day. `mv` gives the program no time at all.
+
+Speaking NFS itself would not help Tine on EFS. Its guide, under "Unsupported NFSv4 Features", says that `OPEN` never gives a delegation, and answers `NFS4ERR_NOTSUPP` to every share deny.
+
+A descriptor names an inode. So each change to a path must do one of these with the inode that was there:
+
+| It is | Then |
+|---|---|
+| Written in place | A reader sees part of a file, which P61 forbids: no call replaces all of a file's bytes at once. It is also no way to remove one. |
+| Kept whole for ever | Each version of each file stays. On any finite volume write-back and main's own writes then stop, and removing a file never frees its room. |
+| Kept, but emptied or used again for a later version | A program that has it open to read gets other bytes with no error, and cannot be seen either. The inodes of removed paths still pile up. |
+| Deleted at some time | The write comes just after that. |
+| Left at its path | No file on a server is ever written back. |
+
+Only the fourth is both bounded and right for readers. With NFSv3 its loss is not silent: the handle is stale (RFC 1813, `NFS3ERR_STALE`), and the write, `fsync` or `close` fails.
 
 ## All the nodes are put back together
 
@@ -50,7 +67,7 @@ The disks are the same, and so are the stores and the database, unless something
 So a write is unwitnessed exactly until some message that left a node after its commit has reached another system, and to have no such time, each acknowledgement must wait for that system.
 Files and objects would then stop whenever it does, and they are promised to outlast the database. A cluster of one node waits as long as the database answers, since for it one disk put back is within the assumption.
 
-A larger one [sends its notes in the background](lost-disks.md#the-database-as-a-witness). A node sends one as soon as it has synced, unless its last ended less than 20 ms for each node ago, and in that case when this time is up.
+Since then every cluster [waits](witnessing-every-write.md), for the database or else the tree, and the case passes. Until then a larger one only [sent its notes in the background](lost-disks.md#the-database-as-a-witness). A node sends one as soon as it has synced, unless its last ended less than 20 ms for each node ago, and in that case when this time is up.
 So a loss goes unnoticed only if *every* lost write fell within that pause and two notes' ways before the nodes stopped, or while the database was deaf. A database that crashes also forgets notes for three times `wal_writer_delay`, which is 0.6 s.
 
 ## What a second reader made of these

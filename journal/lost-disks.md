@@ -64,7 +64,7 @@ The reader found a fault the other way. A node forgot the database's objection, 
 
 ## What it does not catch
 
-[The window that is left](limits-of-the-stores.md#all-the-nodes-are-put-back-together). Nor are machines caught that are all restored with their memory, since none starts.
+The window of these notes has since been [closed, bar a second fault](witnessing-every-write.md#left). Nor are machines caught that are all restored with their memory, since none starts.
 
 Rejoining needs the other two voters, because the lost copy cannot help to remove itself. So a second loss before the first is rebuilt stops the
 group. That is correct: one of its writes may have been on those two disks alone.

@@ -29,6 +29,7 @@ These are the first counts, summed over the nodes. The lone run had four cores o
 | The mount process's allocations | 13,900 | 13,100 to 13,500 | 540 | 18,000 |
 | Their size, MB | 3.5 | 3.3 to 3.6 | 0.05 | 5.5 |
 
+[Notes of progress](witnessing-every-write.md) have since got a count of their own, about 190, and the bound on other statements has lost the 50 that were in it. Theirs allows for 50 a second that go by the clock.
 [The tail](the-tail.md) has since lowered the keys and the nodes' allocations, and their bounds.
 
 Each bound is at least 13% above the worst run. Those of small counts are wider: a third group in a row made 123 fetches.

@@ -22,6 +22,9 @@ It also included reading all the new contents for their digest, asking for the A
 (`TestWriteBackLeavesAnObjectThatIsRelabeledJustBeforeItsUpload`), for another `HEAD`. Only that request is left, and the case now sets its tag during it.
 Sending every object in parts would shorten it, but changes the object's ETag.
 
+**Narrowed again.** That request can carry 5 GiB. A server applies no put before it has the whole body, so for 256 KiB or more the last 4 KiB are now held back for one more `HEAD`, and never sent if the labels have changed
+(`TestWriteBackLeavesAnObjectThatIsRelabeledDuringItsUpload`). What is left is the time from that look until the server has applied the put, and an attempt that is repeated after it.
+
 **Checked again.** The request types of the SDK, and S3's guide to conditional writes, have no condition beyond those above.
 
 **Test.** `test/bugs/operating/A-write-back-overwrites-a-tag-that-is-set-just-then`
