@@ -84,7 +84,7 @@ func (d *Door) pass(ctx context.Context, old branch.Access, pin branch.ID, asker
 	if err != nil {
 		return nil, err
 	}
-	reply := &filewire.PassReply{Branch: *opened, Move: access.View.Move}
+	reply := &filewire.PassReply{Branch: *opened, Move: access.View.Move, Relocated: unrelocated(access.View).Branch <= pin}
 	if mount == 0 {
 		return reply, nil
 	}

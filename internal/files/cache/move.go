@@ -35,7 +35,11 @@ func (c *Cache) pass(ctx context.Context) (err error) {
 	})
 	moved := func(Ticket) {}
 	if err == nil && c.Moving != nil && c.Branch.Branch == from {
-		moved, err = c.Moving(ctx, reply.Move, next.Branch.Branch)
+		by := reply.Move
+		if reply.Relocated && by == branch.Rebase {
+			by = branch.Relocation
+		}
+		moved, err = c.Moving(ctx, by, next.Branch.Branch)
 	}
 	if c.Branch.Branch != from { // another caller has got there first
 		return nil

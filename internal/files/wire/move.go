@@ -20,6 +20,8 @@ const PassCall rpc.Method[Request[Owner], PassReply] = "file/1/pass"
 type PassReply struct {
 	Branch OpenReply   `cbor:"1,keyasint"`
 	Move   branch.Move `cbor:"2,keyasint"`
+	// Relocated says that only relocations have come between, which change no file. Move says Rebase for those.
+	Relocated bool `cbor:"6,keyasint,omitempty"`
 
 	// The rest is for an owner.
 	Taken   *TakeReply `cbor:"3,keyasint,omitempty"`

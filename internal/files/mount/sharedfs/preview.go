@@ -16,9 +16,9 @@ import (
 
 // preview is what the mount must know of the new branch to replace files at the very instant at which it passes there. See replace.go.
 type preview struct {
-	reset   bool
-	files   map[string]sighting       // by path
-	indexes map[*filewire.File][]byte // the committed bytes of those that are in use; nil if they could not be read
+	reset, relocation bool
+	files             map[string]sighting       // by path
+	indexes           map[*filewire.File][]byte // the committed bytes of those that are in use; nil if they could not be read
 }
 
 // sighting is what the new branch has at a path.
@@ -35,7 +35,7 @@ func (m *FS) moving(ctx context.Context, by branch.Move, to branch.ID) (moved fu
 	}
 	m.branches[m.cache.Branch.Branch] = by != branch.Reset
 	m.branches[to] = true // another mount may have passed there first, and committed
-	p := &preview{reset: by == branch.Reset, files: map[string]sighting{}, indexes: map[*filewire.File][]byte{}}
+	p := &preview{reset: by == branch.Reset, relocation: by == branch.Relocation, files: map[string]sighting{}, indexes: map[*filewire.File][]byte{}}
 	for {
 		paths, indexes := m.unseen(p)
 		if len(paths)+len(indexes) == 0 {

@@ -175,8 +175,8 @@ func (m *FS) changesFamily(p *preview, database *node, name string) bool {
 		if n.isInHand() && m.differs(n, now.file) {
 			return true
 		}
-		// The mount may have forgotten one that is not open. Then nothing is relying on it, and only its coming can matter.
-		if now.matters && (n == nil || m.differs(n, now.file)) {
+		// The mount may have forgotten one that is not open. Then nothing is relying on it, and only its coming can matter, which no relocation brings about.
+		if now.matters && !p.relocation && (n == nil || m.differs(n, now.file)) {
 			return true
 		}
 	}

@@ -55,7 +55,9 @@ func (m *FS) sendSpentJournal(n *node) error {
 
 // sendUnjournaled precedes a lock. With no journal on disk, a commit ends where its write lock becomes a read lock.
 func (m *FS) sendUnjournaled(l *locks, want lock) error {
-	held := slices.IndexFunc(l.held, func(held lock) bool { return held.owner == want.owner && held.overlaps(want) && held.Typ == syscall.F_WRLCK })
+	held := slices.IndexFunc(l.held, func(held lock) bool {
+		return held.owner == want.owner && held.overlaps(want) && held.Typ == syscall.F_WRLCK
+	})
 	switch {
 	case held < 0 || want.Typ != syscall.F_RDLCK || !want.in(sqlite.DatabaseLocks):
 		return nil
