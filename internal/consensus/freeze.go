@@ -3,7 +3,9 @@ package consensus
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -49,7 +51,7 @@ type freezeRequest struct {
 
 type pageRequest struct {
 	ID   string
-	From []byte
+	From []byte // empty, or how much of a value has been read, and then its key
 }
 
 // Page is a run of a group's keys, as of one index.
@@ -58,7 +60,8 @@ type Page struct {
 	Index uint64  `cbor:"2,keyasint"`
 	Term  uint64  `cbor:"3,keyasint"`
 	Pairs []pair  `cbor:"4,keyasint"`
-	Next  []byte  `cbor:"5,keyasint"` // where the next page starts; nil on the last
+	Next  []byte  `cbor:"5,keyasint"`           // where the next page starts; nil on the last
+	Left  int     `cbor:"6,keyasint,omitempty"` // as in a run
 }
 
 // Omit drops the records whose keys have a prefix.
@@ -200,10 +203,18 @@ func (g *Group) page(_ context.Context, req *pageRequest) (*Page, error) {
 		return nil, errThawed
 	}
 	page := &Page{Group: g.ID(), Index: f.image.at.Index, Term: f.image.at.Term}
-	err := chunks(f.image, req.From, func(pairs []pair, last bool) error {
-		page.Pairs = pairs
-		if !last {
-			page.Next = append(slices.Clip(pairs[len(pairs)-1].Key), 0)
+	skip, n := binary.Uvarint(req.From)
+	if n < 0 || skip > math.MaxUint32 {
+		return nil, branch.ErrInvalid.Withf("no page starts there")
+	}
+	err := chunks(f.image, req.From[n:], int(skip), func(first run) error {
+		page.Pairs, page.Left = first.pairs, first.left
+		switch {
+		case first.left > 0:
+			part := first.pairs[0]
+			page.Next = append(binary.AppendUvarint(nil, skip+uint64(len(part.Value))), part.Key...)
+		case !first.last:
+			page.Next = slices.Concat(binary.AppendUvarint(nil, 0), first.pairs[len(first.pairs)-1].Key, []byte{0})
 		}
 		return errPageFull
 	})
@@ -227,6 +238,7 @@ const passedGap = 1 << 24
 // restore loads the groups in start from the backup, and moves their positions to its own.
 func (h *Host) restore(start map[GroupID]position) error {
 	h.state.reset(h.GroupIDs()...)
+	var parts joiner
 	return h.backup.Pages(func(page *Page) {
 		at, ok := start[page.Group]
 		if !ok {
@@ -238,7 +250,7 @@ func (h *Host) restore(start map[GroupID]position) error {
 		}
 		start[page.Group] = at
 		h.state.write(page.Group, func(b *pebble.Batch) {
-			for _, p := range page.Pairs {
+			for _, p := range parts.whole(page.Pairs, page.Left) {
 				newWriter(b, page.Group).Set(p.Key, h.state.bulk.inline(page.Group, p.Key, p.Value))
 			}
 		})

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +22,6 @@ import (
 )
 
 const (
-	chunkBytes      = 1 << 20
 	chunkTimeout    = 5 * time.Minute // the last one waits for the Machine to load
 	maxSnapshotsOut = 2
 	snapshotPause   = 200 * time.Millisecond
@@ -41,30 +39,8 @@ type snapshotChunk struct {
 	Number   int
 	At       position
 	Pairs    []pair
+	Left     int // as in a run
 	Last     bool
-}
-
-// chunks passes a view, from a key on, to fn in bounded runs. The last may be empty.
-func chunks(view *View, from []byte, fn func(pairs []pair, last bool) error) error {
-	r, ok := view.Reader.(reader)
-	if !ok {
-		return errStopped
-	}
-	c := reader{r.source, r.group, nil}.Cursor(from, nil)
-	defer c.Close()
-	var pairs []pair
-	size := 0
-	for ok := c.First(); ok; ok = c.Next() {
-		pairs = append(pairs, pair{Key: bytes.Clone(c.Key()), Value: bytes.Clone(c.Value())})
-		size += len(c.Key()) + r.bulk.length(r.group, c.Key(), c.Value()) + 8
-		if size >= chunkBytes {
-			if err := fn(r.bulk.values(r.group, pairs), false); err != nil {
-				return err
-			}
-			pairs, size = pairs[:0], 0
-		}
-	}
-	return fn(r.bulk.values(r.group, pairs), true)
 }
 
 func (r *replica) sendSnapshot(m *pb.Message) {
@@ -86,13 +62,13 @@ func (r *replica) streamSnapshot(to replicaID, term uint64) error {
 	view := r.group.View()
 	defer view.Close()
 	chunk := snapshotChunk{Group: r.group.ID(), From: r.id, To: to, Term: term, Transfer: rand.Uint64(), At: view.at}
-	return chunks(view, nil, func(pairs []pair, last bool) error {
+	return chunks(view, nil, 0, func(next run) error {
 		if s := r.group.status.Load(); !s.leads() || s.Term != term {
 			return ErrNotLeader
 		}
 		ctx, cancel := context.WithTimeout(h.ctx, chunkTimeout)
 		defer cancel()
-		chunk.Sender, chunk.Pairs, chunk.Last = h.stamp(), pairs, last
+		chunk.Sender, chunk.Pairs, chunk.Left, chunk.Last = h.stamp(), next.pairs, next.left, next.last
 		_, err := snapshotMethod.Call(ctx, h.peers.clientOf(to.node()), &chunk)
 		chunk.Number++
 		return err
@@ -109,6 +85,7 @@ type stagedSnapshot struct {
 	at       position
 	transfer uint64
 	next     int
+	parts    joiner
 }
 
 func (h *Host) stageSnapshot(c *snapshotChunk) (*stagedSnapshot, error) {
@@ -125,7 +102,7 @@ func (h *Host) stageSnapshot(c *snapshotChunk) (*stagedSnapshot, error) {
 }
 
 func (s *stagedSnapshot) add(c *snapshotChunk) error {
-	for _, p := range c.Pairs {
+	for _, p := range s.parts.whole(c.Pairs, c.Left) {
 		if err := s.table.Set(diskKey(c.Group, tagData, p.Key), s.bulk.inline(c.Group, p.Key, p.Value)); err != nil {
 			return err
 		}

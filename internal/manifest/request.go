@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
 	"sort"
 	"time"
 
@@ -66,6 +68,35 @@ func withListsSorted(call any) any {
 type remembered struct {
 	Digest  [8]byte `cbor:"1,keyasint"`
 	Outcome Outcome `cbor:"2,keyasint"`
+	// Labels are those of every branch in the outcome. With a copy for each, one call's would take 80 MB.
+	Labels map[string]string `cbor:"3,keyasint,omitempty"`
+}
+
+func newRemembered(digest [8]byte, outcome Outcome) remembered {
+	r, made := remembered{Digest: digest, Outcome: outcome}, outcome.Branches
+	if len(made) < 2 || slices.ContainsFunc(made, func(b Branch) bool { return !maps.Equal(b.Labels, made[0].Labels) }) {
+		return r
+	}
+	r.Labels = made[0].Labels
+	if len(r.Labels) > 0 {
+		r.Outcome.Branches = withLabels(made, nil)
+	}
+	return r
+}
+
+func (r remembered) outcome() Outcome {
+	if len(r.Labels) > 0 {
+		r.Outcome.Branches = withLabels(r.Outcome.Branches, r.Labels)
+	}
+	return r.Outcome
+}
+
+func withLabels(branches []Branch, labels map[string]string) []Branch {
+	branches = slices.Clone(branches)
+	for i := range branches {
+		branches[i].Labels = labels
+	}
+	return branches
 }
 
 var errRequestReused = branch.ErrInvalid.Withf("this request id was already used for a different call; give each call its own")
@@ -89,12 +120,12 @@ func recall(r consensus.Reader, request *Request) (Outcome, bool) {
 	if record.Digest != request.Digest && record.Digest != request.AsGiven {
 		return Outcome{Err: errRequestReused}, true
 	}
-	return record.Outcome, true
+	return record.outcome(), true
 }
 
 func (s *State) remember(w consensus.Writer, request *Request, outcome Outcome) {
 	if request != nil {
-		put(w, outcomeKey(request.ID[:]), remembered{request.Digest, outcome})
+		put(w, outcomeKey(request.ID[:]), newRemembered(request.Digest, outcome))
 		w.Set(append(key(ageRecord, uint64(s.Clock)), request.ID[:]...), nil)
 	}
 }

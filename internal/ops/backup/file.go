@@ -7,10 +7,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"os"
 
 	"github.com/tinedb/tine/internal/base/codec"
-	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
@@ -61,6 +61,8 @@ func scan(path string, fn func(*frame)) error {
 	return nil
 }
 
+var errCutShort = errors.New("it is cut short or damaged")
+
 func scanFrames(file io.Reader, fn func(*frame)) error {
 	unzipped, err := gzip.NewReader(file)
 	if err != nil {
@@ -69,14 +71,15 @@ func scanFrames(file io.Reader, fn func(*frame)) error {
 	r := bufio.NewReader(unzipped)
 	for first := true; ; first = false {
 		size, err := binary.ReadUvarint(r)
-		if err != nil || size > rpc.MaxMessage {
-			return errors.New("it is cut short or damaged")
+		if err != nil || size > math.MaxInt64 {
+			return errCutShort
 		}
-		body, f := make([]byte, size), new(frame)
-		if _, err := io.ReadFull(r, body); err != nil {
-			return err
+		// Releases before 0.7.0 wrote frames of any length. The buffer grows only with what is there, in case the size is damaged.
+		body, f := new(bytes.Buffer), new(frame)
+		if _, err := io.CopyN(body, r, int64(size)); err != nil {
+			return errCutShort
 		}
-		if codec.Unmarshal(body, f) != nil || first && (f.Head == nil || f.Head.Format != format) {
+		if codec.Unmarshal(body.Bytes(), f) != nil || first && (f.Head == nil || f.Head.Format != format) {
 			return errors.New("it has another format")
 		}
 		fn(f)
