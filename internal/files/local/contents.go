@@ -86,7 +86,7 @@ func (t *Tree) edit(n *Node, now int64, changed piece, change func(*draft)) {
 	file := t.touch(n, now)
 	file.Size, file.Modified = d.size, now
 	if n.Links > 0 {
-		t.weigh(max(len(d.pieces)-pieces, 0), d.bytes-bytes)
+		t.weigh(max(len(d.pieces)-pieces, 0)*n.pieceWeight(), d.bytes-bytes)
 	}
 }
 
@@ -127,7 +127,7 @@ func (t *Tree) Write(n *Node, w Write) error {
 	shown, before := (n.Paged || n.overwritten || n.Straddled) && !w.Paged && !w.Appends && w.Offset < n.File.Size, t.cache
 	refills, arriving, straddled := n.refills, t.arriving, n.Straddled
 	outdated := arriving && n.Unsettled > 0
-	now, err := t.admitTo(n, k)
+	now, err := t.admitTo(n, k, n.pieceBytes())
 	if err != nil {
 		if w.Paged && n.Links > 0 {
 			t.dropped = err
@@ -163,7 +163,7 @@ func (t *Tree) Allocate(n *Node, r filewire.Range, punch, grow bool) error {
 	if grow && end > filewire.MaxSize {
 		return filewire.ErrTooLarge
 	}
-	now, err := t.admitTo(n, ordinary)
+	now, err := t.admitTo(n, ordinary, n.pieceBytes())
 	if err != nil || !punch && !grow {
 		return err
 	}

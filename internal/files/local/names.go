@@ -52,7 +52,7 @@ func (t *Tree) Make(dir *Node, name string, file filewire.File, thread uint32) (
 		return nil, err
 	}
 	t.awaitFence(dir, name, changing)
-	now, err := t.admitTo(dir, k)
+	now, err := t.admitTo(dir, k, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +88,7 @@ func (t *Tree) Link(n, dir *Node, name string) error {
 		return err
 	}
 	t.awaitFence(dir, name, changing)
-	now, err := t.admitTo(n, ordinary)
+	now, err := t.admitTo(n, ordinary, 0)
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (t *Tree) Link(n, dir *Node, name string) error {
 		return err
 	case n.Links == 0:
 		return branch.ErrNotFound
-	case n.Links >= filewire.MaxLinks || n.recordBytes(n.Links+1, len(path)) > maxMoveBytes/2:
+	case n.Links >= filewire.MaxLinks || n.recordBytes(n.Links+1, len(path)-n.pendingBytes()) > maxMoveBytes/2: // fit has bounded those
 		return filewire.ErrTooManyLinks
 	}
 	before := n.recordBytes(n.Links, 0)
@@ -163,6 +163,11 @@ func (t *Tree) Remove(dir *Node, name string) error {
 	if err := t.checkFence(dir, name, unnaming); err != nil {
 		return err
 	}
+	if again, err := t.fit(e.node, e.node.Links-1, 0); err != nil {
+		return err
+	} else if again {
+		return t.Remove(dir, name)
+	}
 	t.log(filewire.Op{Verb: filewire.Remove, Path: e.path(), Time: now, Discards: discards(dir, name)}, 1)
 	t.unname(e, now)
 	e.leave()
@@ -212,6 +217,14 @@ func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string
 	if exchange {
 		op.Verb = filewire.Exchange
 		cost.add(to.node, len(op.To), len(op.Path))
+	} else if to != nil && to.node.Links > 1 {
+		cost.add(to.node, len(op.To), len(op.To)) // its other names are written again
+	}
+	if cost.bytes > maxMoveBytes && cost.unsent && len(t.queue)+len(t.open.dirty) > 0 && !t.overtaken {
+		if err := t.flushUnlessMoved(); err != nil {
+			return err
+		}
+		return t.Rename(oldDir, oldName, newDir, newName, exchange) // which now knows what those writes take
 	}
 	if err := cost.check(t.maxPath); err != nil {
 		return err
@@ -285,13 +298,14 @@ func (t *Tree) follow(n *Node) {
 // move adds up what a rename costs the branch.
 type move struct {
 	records, bytes, longest int
+	unsent                  bool // some of the files have drafts
 }
 
 // add counts a node and all below it, given the lengths of its old and new paths.
 func (m *move) add(n *Node, from, to int) {
 	m.records++
 	m.bytes += n.recordBytes(n.Links, max(to-from, 0)*n.Links) + from + to
-	m.longest = max(m.longest, to)
+	m.longest, m.unsent = max(m.longest, to), m.unsent || len(n.drafts) > 0
 	if n.dir == nil {
 		return
 	}

@@ -44,9 +44,10 @@ type Node struct {
 	fence                 *fence // of a database that has been replaced
 
 	// Contents are the drafts, oldest first, over base. Only the last draft can be open.
-	base    *filewire.File
-	drafts  []*draft
-	scratch *os.File // stands in for base; see orphan.go
+	base     *filewire.File
+	drafts   []*draft
+	measured extentSizes // of base, or of an earlier one
+	scratch  *os.File    // stands in for base; see orphan.go
 	// born is one more than the place in the open batch of the Create that can carry all its changes, or zero.
 	born int
 }
@@ -180,27 +181,6 @@ func (t *Tree) touch(n *Node, now int64) *filewire.File {
 	return n.File
 }
 
-// weight is roughly how many ordinary records a change of the node costs. Each of its names gets one that lists them all.
-func (n *Node) weight() int { return 1 + n.recordBytes(n.Links, 0)/weightBytes }
-
-// recordBytes is about what the node takes in a commit if it has so many names, and their paths grow by so many bytes in all.
-func (n *Node) recordBytes(links, growth int) int {
-	const extent = 200
-	each := plainRecord + growth + len(n.File.Target) + extent*(len(n.base.Extents)+len(n.drafts))
-	for name, value := range n.File.Xattrs {
-		each += len(name) + len(value)
-	}
-	for _, e := range n.names {
-		each += len(e.parent.dir.path) + 1 + len(e.name)
-	}
-	if len(n.names) < n.Links {
-		for _, path := range n.base.Links {
-			each += len(path)
-		}
-	}
-	return links * each
-}
-
 // Attributes is a change of some of them, in the order of its fields.
 type Attributes struct {
 	Size        *int64
@@ -220,7 +200,14 @@ func (t *Tree) Set(n *Node, a Attributes, thread uint32) error {
 	if a.Size != nil && *a.Size > filewire.MaxSize {
 		return filewire.ErrTooLarge
 	}
-	now, err := t.admitTo(n, k)
+	growth := 0
+	switch {
+	case k == rewriting:
+		growth = -int(n.extents().all)
+	case a.Size != nil:
+		growth = n.pieceBytes()
+	}
+	now, err := t.admitTo(n, k, growth)
 	if err != nil {
 		return err
 	}
@@ -255,7 +242,7 @@ func (t *Tree) Set(n *Node, a Attributes, thread uint32) error {
 
 // SetXattr changes one extended attribute.
 func (t *Tree) SetXattr(n *Node, change *filewire.Xattr) error {
-	now, err := t.admitTo(n, ordinary)
+	now, err := t.admitTo(n, ordinary, len(change.Name)+len(change.Value))
 	if err != nil {
 		return err
 	}

@@ -250,13 +250,19 @@ func (t *Tree) admit(k kind) (now int64, err error) {
 
 // admitTo is admit for a change of one node. If a rebase has taken that away, perhaps during the wait, the change would be lost with it.
 // It is refused as stale, after which the kernel makes a call by path again, on whatever has that path now.
-func (t *Tree) admitTo(n *Node, k kind) (now int64, err error) {
-	t.awaitFences(n, changing)
-	if now, err = t.admit(k); err != nil {
-		return 0, err
-	}
-	if n.lost || n.unreadable {
-		return 0, filewire.ErrStale
+// The change may make each of the node's records longer by growth.
+func (t *Tree) admitTo(n *Node, k kind, growth int) (now int64, err error) {
+	for again := true; again; {
+		t.awaitFences(n, changing)
+		if now, err = t.admit(k); err != nil {
+			return 0, err
+		}
+		if n.lost || n.unreadable {
+			return 0, filewire.ErrStale
+		}
+		if again, err = t.fit(n, n.Links, growth); err != nil {
+			return 0, err
+		}
 	}
 	return now, t.checkFences(n, changing)
 }

@@ -16,6 +16,9 @@ import (
 // MaxLinks bounds a file's hard links.
 const MaxLinks = filewire.MaxLinks
 
+// A commit holds what a mount is told that it does.
+const _ = uint(index.MaxBytes - filewire.MaxRecordBytes)
+
 // writer is one attempt at a transaction.
 type writer struct {
 	txn     index.Txn

@@ -15,6 +15,8 @@ const (
 	MaxLinks = 256
 	// MaxMoves bounds the records that one rename moves. Each is two writes.
 	MaxMoves = 120_000
+	// MaxRecordBytes bounds the records that one file's change writes. A commit holds a little more, for the directories' times and the like.
+	MaxRecordBytes = 30<<20 - 256<<10
 )
 
 // Split returns the directory and last name of a path. Paths look like "a/b/c",
