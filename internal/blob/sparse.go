@@ -18,8 +18,8 @@ type holey interface {
 	NextData(off int64) int64
 }
 
-// eachBlock passes use the blocks of frameSize bytes that are not all zeros, in order.
-func eachBlock(contents io.ReaderAt, size int64, use func(off int64, block []byte) error) error {
+// EachBlock passes use the blocks of frameSize bytes that are not all zeros, in order.
+func EachBlock(contents io.ReaderAt, size int64, use func(off int64, block []byte) error) error {
 	buffer := make([]byte, min(size, readSize))
 	for off := int64(0); off < size; {
 		if holes, ok := contents.(holey); ok {
@@ -52,7 +52,7 @@ const Huge = 1 << 30
 // SumSparse adds contents to a sum, without reading their holes. It does not matter which of their zeros are holes.
 func SumSparse(sum hash.Hash, contents io.ReaderAt, size int64) error {
 	sum.Write(binary.BigEndian.AppendUint64(nil, uint64(size)))
-	return eachBlock(contents, size, func(off int64, block []byte) error {
+	return EachBlock(contents, size, func(off int64, block []byte) error {
 		sum.Write(binary.BigEndian.AppendUint64(nil, uint64(off)))
 		sum.Write(block)
 		return nil
@@ -61,7 +61,7 @@ func SumSparse(sum hash.Hash, contents io.ReaderAt, size int64) error {
 
 // writeSparse leaves a hole for each stretch of zeros.
 func writeSparse(file *os.File, contents io.ReaderAt, size int64) error {
-	err := eachBlock(contents, size, func(off int64, block []byte) error {
+	err := EachBlock(contents, size, func(off int64, block []byte) error {
 		_, err := file.WriteAt(block, off)
 		return err
 	})
@@ -70,6 +70,9 @@ func writeSparse(file *os.File, contents io.ReaderAt, size int64) error {
 	}
 	return file.Truncate(size)
 }
+
+// Holey returns a file's contents in such a way that EachBlock does not read its holes.
+func Holey(file *os.File) io.ReaderAt { return holeyFile{file} }
 
 type holeyFile struct{ *os.File }
 

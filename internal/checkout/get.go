@@ -3,7 +3,6 @@ package checkout
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -251,8 +250,13 @@ func (s sparse) Write(data []byte) (int, error) {
 	if slices.ContainsFunc(data, func(b byte) bool { return b != 0 }) {
 		return s.file.Write(data)
 	}
-	_, err := s.file.Seek(int64(len(data)), io.SeekCurrent)
-	return len(data), err
+	return len(data), s.Skip(int64(len(data)))
+}
+
+// Skip implements filewire.Skipper.
+func (s sparse) Skip(n int64) error {
+	_, err := s.file.Seek(n, io.SeekCurrent)
+	return err
 }
 
 // read returns the content of one of the branch's files, and copies the bytes of a regular one to w.
@@ -260,9 +264,9 @@ func (c *Checkout) read(ctx context.Context, file *filewire.File, w io.Writer) (
 	if !file.Mode.IsRegular() {
 		return bare(file.Mode, file.Target), nil
 	}
-	sum := sha256.New()
-	err := c.session.Copy(ctx, io.MultiWriter(w, sum), file)
-	return contentOf(file.Mode, sum.Sum(nil)), err
+	sum := newSummer(w, file.Size)
+	err := c.session.Copy(ctx, sum, file)
+	return contentOf(file.Mode, sum.end()), err
 }
 
 // stat returns nil if the branch has nothing at a path.

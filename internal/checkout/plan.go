@@ -192,7 +192,7 @@ func (p *planner) finish(op filewire.Op, n *node, path string) {
 		op.Edit.Keep, n.Version.Size = new(int64), 0
 		op.Edit.Writes = slices.SortedFunc(slices.Values(p.stored[path]), func(a, b filewire.Write) int { return cmp.Compare(a.Offset, b.Offset) })
 		for _, write := range op.Edit.Writes {
-			n.Version.Size += write.Stored.Size
+			n.Version.Size = write.Offset + write.Stored.Size
 		}
 	}
 	n.Content = now.Content

@@ -2,7 +2,6 @@ package checkout
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -120,9 +119,29 @@ func (c *Checkout) readLocal(path string, w io.Writer) (_ content, wasQuiet bool
 	if !info.Mode().IsRegular() {
 		return content{}, false, errMoving(path)
 	}
-	wasQuiet, sum := quiet(file), sha256.New()
-	_, err = io.Copy(io.MultiWriter(w, sum), io.LimitReader(file, info.Size())) // one that keeps growing would have no end
-	return contentOf(info.Mode(), sum.Sum(nil)), wasQuiet, err
+	wasQuiet, sum := quiet(file), newSummer(w, info.Size())
+	if sum.small {
+		_, err = io.Copy(sum, io.LimitReader(file, info.Size())) // one that keeps growing would have no end
+	} else if err = copySparse(sum, file, info.Size()); errors.Is(err, io.EOF) {
+		err = errMoving(path)
+	}
+	return contentOf(info.Mode(), sum.end()), wasQuiet, err
+}
+
+// copySparse does not read a file's holes.
+func copySparse(to *summer, file *os.File, size int64) error {
+	var done int64
+	if err := blob.EachBlock(blob.Holey(file), size, func(off int64, block []byte) error {
+		if err := to.Skip(off - done); err != nil {
+			return err
+		}
+		done = off + int64(len(block))
+		_, err := to.Write(block)
+		return err
+	}); err != nil {
+		return err
+	}
+	return to.Skip(size - done)
 }
 
 func errMoving(path string) error {

@@ -46,6 +46,7 @@ type packer struct {
 	group   *errgroup.Group
 
 	at     piece // where the next byte belongs
+	apart  bool  // and it does not follow the last
 	pieces []piece
 	data   [][]byte // of each of those
 	size   int
@@ -66,7 +67,7 @@ func (p *packer) begin(path string) bool {
 	if _, sent := p.done[path]; sent {
 		return false
 	}
-	p.at, p.done[path] = piece{path: path}, nil
+	p.at, p.apart, p.done[path] = piece{path: path}, true, nil
 	return true
 }
 
@@ -74,13 +75,26 @@ func (p *packer) Write(data []byte) (int, error) {
 	if p.size+len(data) > filewire.MaxWrite || len(p.pieces) == maxPieces {
 		p.send()
 	}
-	if len(p.pieces) == 0 || p.at.offset == 0 {
+	if len(p.pieces) == 0 || p.apart {
 		p.pieces, p.data = append(p.pieces, p.at), append(p.data, nil)
+		p.apart = false
 	}
 	last := len(p.data) - 1
 	p.data[last] = append(p.data[last], data...)
 	p.size, p.at.offset = p.size+len(data), p.at.offset+int64(len(data))
 	return len(data), p.ctx.Err()
+}
+
+// Skip implements filewire.Skipper. A long hole's last byte is sent, so that the file reaches that far.
+func (p *packer) Skip(n int64) error {
+	if n > filewire.MaxWrite {
+		p.at.offset, p.apart, n = p.at.offset+n-1, true, 1
+	}
+	if n == 0 {
+		return nil
+	}
+	_, err := p.Write(make([]byte, n))
+	return err
 }
 
 func (p *packer) send() {

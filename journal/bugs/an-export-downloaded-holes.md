@@ -6,7 +6,7 @@
 
 **Cause.** The directory that it writes skips the holes that its source names, and the export named none.
 
-**Fix.** It names the file's. A checkout still reads them, since it sums up each file with all its zeros. That is open: `C-a-checkout-downloads-every-hole-of-a-sparse-file`.
+**Fix.** It names the file's. A checkout has [a fix of its own](a-checkout-downloaded-holes.md).
 
 **Test.** `test/bugs/scale/C-an-export-downloads-every-hole-of-a-sparse-file`.
 

@@ -17,11 +17,36 @@ func (s Session) Copy(ctx context.Context, w io.Writer, file *File) error {
 		go s.keep(keeping, file)
 	}
 	for piece := range file.Pieces(MaxWrite) {
+		if piece.Extent.Hole() {
+			if err := WriteZeros(w, piece.Length); err != nil {
+				return err
+			}
+			continue
+		}
 		data, err := Call(ctx, s, ReadCall, piece)
 		if err != nil {
 			return err
 		}
 		if _, err := w.Write(*data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Skipper is a writer that can pass over so many zeros without being given them.
+type Skipper interface{ Skip(n int64) error }
+
+// WriteZeros gives w a hole.
+func WriteZeros(w io.Writer, n int64) error {
+	if skipper, ok := w.(Skipper); ok {
+		return skipper.Skip(n)
+	}
+	if w == io.Discard {
+		return nil
+	}
+	for zeros := make([]byte, min(n, MaxWrite)); n > 0; n -= MaxWrite {
+		if _, err := w.Write(zeros[:min(n, MaxWrite)]); err != nil {
 			return err
 		}
 	}
