@@ -59,7 +59,8 @@ func TestDamageIsRefused(t *testing.T) {
 			data[at] = byte(random.Uint32())
 		}
 		damaged[name] = &fstest.MapFile{Data: data}
-		result, err := merge(damaged)
+		var result Result
+		require.Less(t, allocated(func() { result, err = merge(damaged) }), uint64(smallMerge), "after damage to %s", name)
 		if err != nil {
 			refused++
 			continue

@@ -63,6 +63,9 @@ func winner(dirs [3]fstest.MapFS, ours fs.FS) (Result, error) {
 	})
 }
 
+// smallMerge bounds what a merge of the tests' small repositories allocates, whatever sizes their files claim.
+const smallMerge = 16 << 20
+
 // allocated returns how many bytes some work has allocated.
 func allocated(work func()) uint64 {
 	var before, after runtime.MemStats
@@ -222,7 +225,10 @@ func TestSpoiledFilesWithGoodChecksumsLetNoBadNameThrough(t *testing.T) {
 		for _, name := range names {
 			survey.Weigh(name, nil, nil, nil)
 		}
-		if result, err := winner(dirs, ours); err != nil {
+		var result Result
+		var err error
+		require.Less(t, allocated(func() { result, err = winner(dirs, ours) }), uint64(smallMerge))
+		if err != nil {
 			refused++
 		} else {
 			landed++
