@@ -5,10 +5,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/test/cluster"
 )
 
 func TestMainsTypesHaveTheSameOIDsOnEveryHost(t *testing.T) {
-	main := newSite(t, shared, `CREATE TABLE other (id int PRIMARY KEY)`)
+	t.Parallel()
+	main := newSite(t, cluster.Start(t, cluster.Options{Nodes: 1, RowHosts: 2, Flags: quick}), `CREATE TABLE other (id int PRIMARY KEY)`)
 	main.fork("host1").exec(`INSERT INTO other VALUES (1); CREATE TEMP TABLE uses_oids (t text)`)
 	main.exec(fmt.Sprintf(`CREATE EXTENSION cube SCHEMA %[1]s; CREATE EXTENSION earthdistance SCHEMA %[1]s;
 		CREATE TYPE mood AS ENUM ('sad'); CREATE DOMAIN small AS int CHECK (VALUE < 9); CREATE TYPE pair AS (m mood, s small[]); CREATE TYPE span AS RANGE (subtype = float8);
