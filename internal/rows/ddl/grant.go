@@ -198,7 +198,7 @@ func (e *evolution) recordFreedSequences(ctx context.Context) error {
 		}
 		for _, g := range slices.Backward(e.Catalog.Grants) {
 			if g.Before == "ALTER" && g.Serial == table.Serial() && *cmp.Or(g.Part, &table.Name) == *was.OwnerTable {
-				grants = append(grants, schema.Grant{Serial: now.Serial(), Before: g.Before, After: g.After})
+				grants = append(grants, schema.Grant{Serial: now.Serial(), Before: g.Before, After: g.After, With: g.ID})
 				break
 			}
 		}

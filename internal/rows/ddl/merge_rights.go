@@ -146,7 +146,7 @@ func opposes(ours, theirs []RightsChange, role string) bool {
 				for _, option := range []bool{false, true} {
 					r := Right{Role: role, Column: column, Privilege: p.Name, Option: option}
 					theyBear, theyGive := LastWord(theirs, r, true)
-					if weBear, weGive := LastWord(ours, r, theyGive); theyBear && weBear && weGive != theyGive {
+					if weBear, weGive := LastWord(ours, r, true); theyBear && weBear && weGive != theyGive {
 						return true
 					}
 				}
@@ -191,7 +191,7 @@ func Successors(earlier, later *schema.Catalog) map[uint32]*schema.Object {
 	return successors
 }
 
-// checkSuccessions reports one side's new statements on an object that the other has replaced by a namesake. In a branch it also notes
+// checkSuccessions reports one side's new revokes and changes of owner on an object that the other has replaced by a namesake. In a branch it also notes
 // the namesake's birth, with what its maker had seen of main, since a rebase or a merge of main must not excuse that.
 func (m *Merge) checkSuccessions(merged, maker, other *schema.Catalog, seen string) {
 	statements := Stated(grantsSince(maker, &schema.Catalog{Grants: grantsSince(m.Base, other)}))
@@ -205,9 +205,12 @@ func (m *Merge) checkSuccessions(merged, maker, other *schema.Catalog, seen stri
 			continue
 		}
 		for _, g := range statements {
-			if statement := SpellGrant(other, g); g.Serial == serial && other == m.Ours {
+			if g.Serial != serial || ReadGrant(g).Grants {
+				continue
+			}
+			if statement := SpellGrant(other, g); other == m.Ours {
 				m.conflict("", statement, "the target has put a new object in its object's place; take theirs to land the rest, and run it again if the new one needs it", "", statement, "", true, false)
-			} else if g.Serial == serial {
+			} else {
 				m.conflict("", statement, "the source has put a new object in its object's place, which would lack this change of the target's; take ours to land that as it is", "", "", statement, false, true)
 			}
 		}

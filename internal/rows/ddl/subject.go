@@ -46,6 +46,15 @@ func Tags(statement string) []string {
 	return []string{verb + " " + noun}
 }
 
+// interventions are the words with which PL/pgSQL can end a statement, or run another that changes something.
+var interventions = strings.Fields("raise assert execute call do create alter drop grant revoke comment security import refresh insert update delete merge truncate")
+
+// MayIntervene reports whether an event trigger's body has one, outside its literals and comments.
+func MayIntervene(body string) bool {
+	all, ok := lex(body)
+	return !ok || slices.ContainsFunc(all, func(t token) bool { return slices.Contains(interventions, strings.ToLower(t.text)) })
+}
+
 // CreatesSequence reports whether a statement does.
 func CreatesSequence(statement string) bool {
 	return slices.Equal(Tags(statement), []string{"CREATE SEQUENCE"})

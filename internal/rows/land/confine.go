@@ -102,7 +102,7 @@ func (st *staging) vetCode(ctx context.Context, merged *schema.Catalog, changes 
 		// PostgreSQL builds and analyzes each partition's index as that partition's owner.
 		return ask.One[bool](ctx, st.conn, `SELECT NOT EXISTS (SELECT FROM pg_roles WHERE tine.has_tines_rights(oid) AND (rolname = ANY ($1::name[]) OR oid IN (
 			SELECT relowner FROM pg_class WHERE oid IN (SELECT unnest($2::oid[]) UNION SELECT relid FROM pg_class c, pg_partition_tree(c.oid) WHERE c.oid = ANY ($2)))))`, makers, relations)
-	}, func(f *schema.Function) (bool, error) { return ddl.IsFormula(ctx, st.conn, merged, f) })
+	}, func(f *schema.Function) (bool, error) { return st.staysAFormula(ctx, merged, f) })
 	if err != nil {
 		return err
 	}
@@ -114,6 +114,37 @@ func (st *staging) vetCode(ctx context.Context, merged *schema.Catalog, changes 
 	}
 	st.bringsCode, err = ddl.BringsCode(ctx, st.conn, st.found, merged, st.Managed())
 	return err
+}
+
+// staysAFormula reports whether a function is one, and will belong to a role with Tine's rights. Any other owner could replace it on main.
+func (st *staging) staysAFormula(ctx context.Context, merged *schema.Catalog, f *schema.Function) (bool, error) {
+	if slices.ContainsFunc(merged.Grants, func(g schema.Grant) bool { return g.Serial == f.Serial() && ddl.ReadGrant(g).GivesAway }) {
+		return false, nil
+	}
+	var oid, home uint32
+	if old := schema.Counterpart(st.found.Functions, f); old != nil {
+		oid = old.OID
+	}
+	for _, n := range merged.Schemas {
+		if n.Name == f.Schema {
+			home = n.OID
+		}
+	}
+	var makers []string
+	for _, n := range st.found.Schemas { // which is known by its number, or else by its name
+		if m := st.makers.of(n.OID); n.OID == home || n.Name == f.Schema {
+			makers = slices.Concat(makers, []string{m.role}, m.rivals)
+		}
+	}
+	if makers == nil {
+		makers = append([]string{st.makers.of(0).role}, st.makers.of(0).rivals...)
+	}
+	trusted, err := ask.One[bool](ctx, st.conn, `SELECT bool_and(tine.has_tines_rights(oid)) IS TRUE FROM pg_roles
+		WHERE CASE WHEN $1::oid = 0 THEN rolname = ANY ($2::name[]) ELSE oid = (SELECT proowner FROM pg_proc p WHERE p.oid = $1) END`, oid, makers)
+	if err != nil || !trusted {
+		return false, err
+	}
+	return ddl.IsFormula(ctx, st.conn, merged, f)
 }
 
 // possibleMakers returns every role that may get one of the merge's new objects, a table's new partitions too.

@@ -2,6 +2,7 @@ package land
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -13,7 +14,7 @@ import (
 )
 
 // Main's event triggers do not fire in a branch. One may be all that secures a new table, forbids a drop, or tells a service to reload.
-// A merge fires those that listen to every command, and keeps what they do. Its cells allow no further DDL, and it repeats some changes
+// A merge fires those that listen to every command and only tell of it. Its cells allow no further DDL, and it repeats some changes
 // by other statements than the source's. So any trigger that fails, picks its tags, or misses a change is a conflict.
 
 // An event is one for which an event trigger can fire.
@@ -63,10 +64,13 @@ func (st *staging) listen(ctx context.Context) error {
 	triggers, err := pgx.CollectRows(result, pgx.RowToStructByPos[struct {
 		Name                  string
 		HearsAll, NamesATable bool
+		Bodies                []*string
 	}])
 	for _, t := range triggers {
-		// What one writes could meet the source's rows, or run its code.
-		if t.NamesATable && (t.HearsAll || st.bringsCode) || st.choices[branch.ConflictID(branch.Schema, "", "event trigger "+t.Name, unfired)] != "" {
+		meddles := t.NamesATable && (t.HearsAll || st.bringsCode) // what it writes could meet the source's rows, or run its code
+		// One that can forbid or alter may decide by what only the source's own statements would have shown it.
+		judges := t.HearsAll && slices.ContainsFunc(t.Bodies, func(body *string) bool { return body == nil || ddl.MayIntervene(*body) })
+		if meddles || judges || st.choices[branch.ConflictID(branch.Schema, "", "event trigger "+t.Name, unfired)] != "" {
 			st.listening = false
 			return err
 		}

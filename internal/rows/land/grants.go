@@ -258,7 +258,9 @@ func (tx *transaction) unreceived(ctx context.Context, merged *schema.Catalog) (
 		return nil, err
 	}
 	lacking := ddl.Lacking(tx.found, merged)
-	return ddl.WithSequels(merged.Grants, func(g schema.Grant) bool { return !settled[g.ID] || tx.agreement.brought[g.Serial] || lacking(g) }), nil
+	return ddl.WithSequels(merged.Grants, func(g schema.Grant) bool {
+		return !settled[g.ID] && !settled[g.With] || tx.agreement.brought[g.Serial] || lacking(g)
+	}), nil
 }
 
 // grantsMadeIn returns the ids of those that some branches had made or taken by some cuts, and had not inherited.

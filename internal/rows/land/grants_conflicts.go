@@ -220,7 +220,7 @@ func (st *staging) checkSucceeded(ctx context.Context, merged *schema.Catalog, f
 		for _, g := range slices.Concat(st.agreed.Grants, st.ours.Grants) {
 			if g.ID == next.Serial() {
 				seen = g.Seen
-			} else if g.Serial == serial && g.Part == nil {
+			} else if (g.Serial == serial || g.Serial == next.Serial()) && g.Part == nil {
 				said = append(said, ddl.ReadGrant(g).As(h.Owner))
 			}
 		}

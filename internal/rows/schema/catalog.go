@@ -122,6 +122,8 @@ type Grant struct {
 	Extensions []string `json:"extensions,omitempty"`
 	// Birth makes it a note that the object was made. It then has no statement.
 	Birth *Birth `json:"birth,omitempty"`
+	// With is the id of the change of owner that it repeats for a sequence. If that has landed, so has this.
+	With uint32 `json:"with,omitempty"`
 	// Seen is the last snapshot of main that its author had. It is empty if that is the one from which the holder of the Catalog was forked.
 	Seen string `json:"seen,omitempty"`
 	// Follows is false if it is older than format 9. Its names may then have gone to other things.

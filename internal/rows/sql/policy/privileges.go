@@ -7,7 +7,7 @@ import (
 
 var (
 	listsPrivileges = lazy.Compile(`(?i)\b(role_(table|column|routine|usage|udt)_grants|(table|column|routine|usage|udt)_privileges|(rel|pro|nsp|typ|att|defacl)acl)\b`)
-	spellsGrant     = lazy.Compile(`(?i)['$]\s*(GRANT|REVOKE)\s`)
+	spellsGrant     = lazy.Compile(`(?i)\bREVOKE\s|['$]\s*GRANT\s+[%'$]`) // a GRANT of named privileges mostly just asks first whether they are there
 )
 
 // CheckListedGrants refuses a query or a body that spells a GRANT or a REVOKE for the privileges that the catalogs list. A branch's list none,
