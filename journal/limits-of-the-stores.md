@@ -86,6 +86,29 @@ A further independent reading (a model's) checked all three, and found no fix. I
 - **The descriptor** holds while Tine runs. For detach, which the case uses, it is a choice: the watched files are finitely many, and could be left in the tree. P62 promises plain stores, and nobody would be watching to report the write.
 - **The three nodes** holds. One witness is missing from the table: a client could present its last acknowledged position. S3's clients send no such thing, and one that has exited sends nothing.
 
+## The tag and the descriptor, against their sources
+
+An independent reader (a model) checked each step. Neither S3 nor NFS was run.
+
+**The tag holds**, for a tag that is set after the last look. It shows that no fix and no narrow refusal exists. Refusing every replacement in such a bucket is possible, and is declined.
+
+- In the Go SDK's `s3` 1.119.3, a put, a copy and a completion have only `IfMatch` and `IfNoneMatch` for their target. Conditions on a time or a size, appends and `RenameObject` are for directory buckets, which take no tags.
+- Even the owner's policy cannot make the put depend on tags. S3's guide, under "Tagging and access control policies", says that `s3:ExistingObjectTag` is not supported for a put or a delete.
+- No page was found that says that tagging keeps the ETag, or that a put clears tags. The case's server assumes both.
+- **It does not cover ACLs and annotations.** By reading, `s3Bucket.Replace` reads those once, before the upload, and its last look sees only headers and tags.
+  So an annotation that is made at any time during the upload is dropped, and an ACL that is narrowed is put back, with versions too. Reading both again in the last look would narrow that to the tag's window. It has no case.
+
+**The descriptor holds for NFS in general, and proves less than its case needs.**
+
+- EFS's guide says what is quoted above, in the old copy that was read. Linux's client refuses a lease for which it has no delegation (`nfs4_add_lease`). The RFCs' text on `REMOVE` could not be opened, so what is said of them is unchecked.
+- **The case runs on a local disk, where the two histories can be told apart.** Its node lacks `CAP_LEASE`, and keeps `CAP_CHOWN`. In a run with those rights, a lease on another user's file failed with `EACCES`.
+  Once the file had been given to the caller, the lease was refused while a writer had it open, and granted afterwards. An inotify watch also told of a write to the removed file.
+  So the case could be made to pass with nothing gained on NFS. That would help only a node without `CAP_LEASE`, which `deploy/tine.service` grants.
+- The table shows that the write cannot always be *kept*. It does not show that it cannot be *refused*, which the case also accepts. Linux's server checks permissions at each NFSv4 write, and lets the file's owner through (`nfs4_check_file`).
+  [Taking them away](file-servers.md#descriptors-that-stay-open) was rejected for that, but Tine could first give the old file to another user. Late writes should then fail, and reads go on.
+  That needs an export that lets the node change owners, would not stop root, and says nothing of other servers. It was not tried.
+- "Usually fails with `ESTALE`" is not to be relied on with NFSv4. A thread among that server's developers says that its handle stays valid until the client closes the file, whichever client removes it. The loss is then silent.
+
 ## `CURRENT_CATALOG` in a text that a real database computes
 
 `test/bugs/sql/B-current-catalog-in-a-real-databases-function-is-the-servers-name`
