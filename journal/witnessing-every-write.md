@@ -37,9 +37,18 @@ The first version wanted one witness to have heard all of a write's numbers. The
 ## Cost
 
 One run of `tine bench` with 160 rollouts on three cores, with a first version: 279 ms of CPU for each rollout, against 265, and a median of 28 ms for a file's write, against 24.
+Later runs, on a machine that was overloaded, could not tell the two apart: 375 ms, against 347 to 418 in three runs without.
 
 When the database falls silent, each node's writes wait half a second once, and then for a put to the tree. A node that starts while the tree is silent waits up to 10 s before it votes, unless all the others answer and one is running.
-Each note takes a transaction id, and so its log record also passes each row host's decoder. None of this was run on several machines.
+
+**Each note takes one of main's transaction ids**, and its log record passes each row host's decoder. That run took 29,453 ids, against 18,082 to 19,411: 68 more for a rollout, or 310 a second. Rollouts that share no note take about 150 more.
+At 55 rollouts a second that would be 3,700 to 8,000 a second, and so the default `autovacuum_freeze_max_age` of 200 million every 7 to 15 hours. None of this was run on several machines.
+
+| To take fewer | Not built, because |
+|---|---|
+| A pace of one note a beat | A lone writer would make 60 writes a second. |
+| Several notes in one transaction | None is heard before that commits. |
+| `setval` of an unlogged sequence, which takes no id | A crash or failover of the database forgets all of them, and each number needs a sequence. It is the next thing to try. |
 
 ## Left
 
