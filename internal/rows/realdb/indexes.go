@@ -11,7 +11,7 @@ import (
 // sectionStart precedes each heading in a script.
 const sectionStart = "\n--\n-- Name: "
 
-// orderIndexes has the end of a script make its indexes in the order of some headings, as far as no other object comes between them.
+// orderIndexes has the end of a script make its indexes together, in the order of some headings. One that names an object from between them stays after that.
 //
 // A string may hold what looks like a heading. So a section moves only if its heading is an index's and comes once, and it closes all its quotes.
 func orderIndexes(script string, headings []string) string {
@@ -25,21 +25,33 @@ func orderIndexes(script string, headings []string) string {
 			ranks[heading] = i - len(headings)
 		}
 	}
-	movable := func(s string) bool {
-		return (ranks[headingOf(s)] < 0 || strings.Contains(headingOf(s), "; Type: COMMENT; ")) && closesQuotes(s)
+	first := slices.IndexFunc(sections, func(s string) bool { return ranks[headingOf(s)] < 0 })
+	if first < 0 {
+		return script
 	}
-	for start := 1; start < len(sections); start++ {
-		if ranks[headingOf(sections[start])] == 0 {
+	var indexes, rest, between []string
+	for _, s := range sections[first:] {
+		heading := headingOf(s)
+		if ranks[heading] < 0 && closesQuotes(s) && !slices.ContainsFunc(between, func(name string) bool { return strings.Contains(s, name) }) {
+			indexes = append(indexes, s)
 			continue
 		}
-		end := start
-		for end < len(sections) && movable(sections[end]) {
-			end++
+		rest = append(rest, s)
+		if ranks[heading] == 0 && !strings.Contains(heading, "; Type: COMMENT; ") {
+			between = append(between, spellings(heading)...)
 		}
-		slices.SortStableFunc(sections[start:end], func(a, b string) int { return cmp.Compare(ranks[headingOf(a)], ranks[headingOf(b)]) })
-		start = end
 	}
-	return strings.Join(sections, sectionStart)
+	slices.SortStableFunc(indexes, func(a, b string) int { return cmp.Compare(ranks[headingOf(a)], ranks[headingOf(b)]) })
+	return strings.Join(slices.Concat(sections[:first], indexes, rest), sectionStart)
+}
+
+// spellings returns how an index would name the object of a heading: after its schema, unless it is on the path.
+func spellings(heading string) (all []string) {
+	name := heading[:strings.IndexAny(heading+";", "(;")]
+	for _, end := range []string{"(", " ", ")", ","} {
+		all = append(all, "."+name+end, " "+name+end, "("+name+end)
+	}
+	return append(all, `"`+strings.ReplaceAll(name, `"`, `""`)+`"`)
 }
 
 func headingOf(section string) string {

@@ -127,6 +127,7 @@ DECLARE
     inherited CONSTANT jsonb := tine.reading(tine_run.field(9)::int8, sequence);
     file CONSTANT int8 := inherited ->> 2;
     direction CONSTANT numeric := sign(shape[1]::numeric);
+    turning CONSTANT numeric := CASE shape[4] WHEN 1 THEN greatest(direction * shape[2], direction * shape[3]) - abs(shape[1]::numeric) * 2 ^ 24 END; -- past it, one may have gone round
     peak regclass;
     furthest int8;
     latest int8; -- that the session has drawn
@@ -155,13 +156,17 @@ BEGIN
         ELSIF (direction * value > greatest(seen, furthest)) IS NOT FALSE AND direction * value BETWEEN 1 AND 1::int8 << 46 AND peak IS NOT NULL THEN
             furthest := setval(peak, (abs(value) << 16) | (file & 65535));
             RETURN value;
-        ELSIF shape[4] = 1 AND (greatest(direction * shape[2], direction * shape[3]) - seen > abs(shape[1]::numeric) * 2 ^ 24) IS NOT TRUE THEN -- it may have gone round
+        ELSIF shape[4] = 1 AND (greatest(seen, furthest) < turning) IS NOT TRUE THEN
             RETURN value;
         ELSIF (direction * value > direction * taken) IS NOT FALSE AND tine.was_set_aside(sequence, shape[1], held, value) THEN
             RETURN value;
-        ELSIF direction * value <= seen AND (tine.sequence_options(sequence)).seqcache > 1 THEN -- only a fresh range tells
+        ELSIF direction * value <= seen AND (tine.sequence_options(sequence)).seqcache > 1
+           OR direction * value <= direction * taken AND to_regclass('tine.following') IS NOT NULL THEN -- a cache or a host's block may only be old
             PERFORM tine.skip_keys(sequence, least(tine.keys_set_aside(sequence, shape[1]), floor((seen - direction * value) / abs(shape[1]::numeric)))::int8);
             value := tine.draw_beyond(sequence, shape[1], direction * seen, 0);
+            IF direction * value <= seen THEN -- the next block may have been on its way
+                value := tine.draw_beyond(sequence, shape[1], direction * seen, 0);
+            END IF;
             IF direction * value > seen AND tine.sequence_file(sequence) = file THEN
                 RETURN value;
             END IF;
@@ -175,6 +180,8 @@ BEGIN
     END IF;
     held := tine.last_held(inherited, shape[1] > 0, columns, latest, tine_run.field(3)::int8[]);
     IF value BETWEEN shape[2] AND shape[3] AND ((value::numeric - held) * shape[1] > 0) IS NOT FALSE THEN
+        RETURN value;
+    ELSIF value IS NOT NULL AND direction * held >= turning AND tine.sequence_file(sequence) = file THEN
         RETURN value;
     END IF;
     sequence := tine_run.go_on_alone(sequence, name, shape, inherited, held);
