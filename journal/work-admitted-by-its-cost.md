@@ -30,5 +30,5 @@ No pool can keep room from another node's, so each may also open two backends fo
 
 ## Replies
 
-A reply's size is known only once it has been made. So the file door counts it then, and over its budget somebody must lose: a client that has been slow for 2 s, or else the new reply.
+A reply's size is known only once it has been made. So the file door counts it then, and over its budget somebody must lose: a client that has stalled for 2 s, or else the new reply.
 To refuse calls before they run would stop small ones too, and with them the renewal of leases.

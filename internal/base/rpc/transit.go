@@ -1,12 +1,13 @@
 package rpc
 
 // A reply stays in memory until its caller has read it, which a caller need never do. So a server counts those bytes, over all
-// its connections. Past MaxTransit it hangs up on the callers that are slow, and makes no more large replies until there is room.
+// its connections. Past MaxTransit it hangs up on the callers that have stalled, and makes no more large replies until there is room.
 
 import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,10 @@ import (
 
 const (
 	smallReply = 64 << 10 // bytes; it is sent whatever others hold
-	sweepEvery = 50 * time.Millisecond
+	stride     = 256 << 10
+	// transferGrace is for whole files, which start again from nothing if they are cut short, and keep no call waiting.
+	transferGrace = 13 * time.Second
+	sweepEvery    = 50 * time.Millisecond
 )
 
 var errUnread = branch.ErrUnavailable.Withf("the reply was dropped, since too many others have yet to be read; try again")
@@ -36,6 +40,7 @@ func sinceStart() int64 { return int64(time.Since(started)) + 1 }
 type Hold struct {
 	transit *transit
 	hangUp  func()
+	grace   atomic.Int64 // beyond stalledAfter
 	since   atomic.Int64 // when it began to wait for its peer, or zero
 
 	mu    sync.Mutex
@@ -63,12 +68,16 @@ func (s *Server) holdFor(w http.ResponseWriter, size int) *Hold {
 
 // Hold waits for room for so many bytes of an HTTP request or its reply. It must be released before the handler returns.
 func (s *Server) Hold(ctx context.Context, w http.ResponseWriter, size int) (*Hold, error) {
-	for !s.hasRoom(size) {
+	for !s.hasRoomUnder(s.MaxTransit/4*3, size) { // slow transfers must leave some for calls, which cannot wait
 		if !retry.Sleep(ctx, sweepEvery) {
 			return nil, errCrowded
 		}
 	}
-	return s.holdFor(w, size), nil
+	h := s.holdFor(w, size)
+	if h != nil {
+		h.grace.Store(int64(transferGrace))
+	}
+	return h, nil
 }
 
 func (h *Hold) add(size int) {
@@ -83,22 +92,41 @@ func (h *Hold) add(size int) {
 	}
 }
 
-// Await runs a read or a write of the connection, which is cut short if it is slow while others lack room.
-func (h *Hold) Await(transfer func() error) error {
-	if h != nil {
-		h.since.Store(sinceStart())
-		defer h.since.Store(0)
-	}
-	return transfer()
+// await runs a read or a write of the connection, which is cut short if it stalls while others lack room.
+func (h *Hold) await(transfer func([]byte) (int, error), data []byte) (int, error) {
+	h.since.Store(sinceStart())
+	defer h.since.Store(0)
+	return transfer(data)
 }
 
-// Write is Await of one write.
+// Write goes in strides, so that a slow peer can be told from one that has stopped.
 func (h *Hold) Write(to io.Writer, data []byte) error {
-	return h.Await(func() error {
+	if h == nil {
 		_, err := to.Write(data)
 		return err
-	})
+	}
+	for part := range slices.Chunk(data, stride) {
+		if _, err := h.await(to.Write, part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
+
+// Reader wraps the body for which it is held.
+func (h *Hold) Reader(from io.Reader) io.Reader {
+	if h == nil {
+		return from
+	}
+	return heldReader{h, from}
+}
+
+type heldReader struct {
+	hold *Hold
+	from io.Reader
+}
+
+func (r heldReader) Read(p []byte) (int, error) { return r.hold.await(r.from.Read, p) }
 
 // Release ends it.
 func (h *Hold) Release() {
@@ -112,13 +140,15 @@ func (h *Hold) Release() {
 	h.bytes, h.ended = 0, true
 }
 
-// hasRoom reports whether so many more bytes may be held, after hanging up on slow peers if that is needed.
-func (s *Server) hasRoom(size int) bool {
-	if s.MaxTransit == 0 || s.transit.bytes.Load() < s.MaxTransit {
+// hasRoom reports whether so many more bytes may be held, after hanging up on stalled peers if that is needed.
+func (s *Server) hasRoom(size int) bool { return s.hasRoomUnder(s.MaxTransit, size) }
+
+func (s *Server) hasRoomUnder(most int64, size int) bool {
+	if most == 0 || s.transit.bytes.Load() < most {
 		return true
 	}
 	s.transit.sweep()
-	return size <= smallReply || s.transit.bytes.Load() < s.MaxTransit
+	return size <= smallReply || s.transit.bytes.Load() < most
 }
 
 func (t *transit) sweep() {
@@ -128,7 +158,7 @@ func (t *transit) sweep() {
 	}
 	for key := range t.holds.Range {
 		h := key.(*Hold)
-		if since := h.since.Load(); since != 0 && now-since > int64(stalledAfter) {
+		if since := h.since.Load(); since != 0 && now-since > int64(stalledAfter)+h.grace.Load() {
 			h.cut()
 		}
 	}

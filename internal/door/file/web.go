@@ -226,10 +226,7 @@ func (r *webRequest) receive() (data []byte, err error) {
 		return nil, err
 	}
 	r.bePatient()
-	err = r.piece.Await(func() (err error) {
-		data, err = io.ReadAll(io.LimitReader(r.Body, webPiece))
-		return err
-	})
+	data, err = io.ReadAll(io.LimitReader(r.piece.Reader(r.Body), webPiece))
 	if err != nil {
 		return nil, branch.ErrBusy.Withf("the file did not arrive whole, and nothing was written: %v", err)
 	}
@@ -282,8 +279,7 @@ func (*web) list(r *webRequest) error {
 		entries[i] = webEntry{escape(f.Name), webKinds[f.Mode.Type()], uint32(f.Mode.Perm()), f.Size, f.Modified, escape(f.Target)}
 	}
 	r.bePatient()
-	_ = r.piece.Await(func() error {
-		return json.NewEncoder(r.out).Encode(map[string]any{"entries": entries, "more": page.More, "merged": page.Marks.Merged, "named": page.Marks.Named})
-	})
+	text, _ := json.Marshal(map[string]any{"entries": entries, "more": page.More, "merged": page.Marks.Merged, "named": page.Marks.Named})
+	_ = r.piece.Write(r.out, append(text, '\n'))
 	return nil
 }
