@@ -11,4 +11,4 @@ Nodes race for the same room, so a pool whose backends are all held may open two
 
 **Test.** `test/bugs/scale/C-open-transactions-*`, and `TestLastingLeasesLeaveAPartOfASmallServer`.
 
-**Cost.** A stock server holds 50 open transactions through one node, where it held 67, and 38 through three, where it held 49. One branch gets about 34. A pool that the server bounds asks for its room once a second.
+**Cost.** A stock server holds 50 open transactions through one node, where it held 67, and 38 through three, where it held 49. One branch gets about 45. A first share of two thirds refused a lone pool of 40 sessions (`D-forty-sessions-*`). A pool that the server bounds asks for its room once a second.

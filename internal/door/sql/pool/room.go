@@ -29,6 +29,9 @@ const (
 	// One in briefShare of the capacity is kept for brief leases, up to the pool's reserve. For leastBrief it may use half of its Spares.
 	briefShare, leastBrief = 4, 2
 
+	// A branch gets another lasting lease while it has fewer than shareOfFree times as many as are left. Few are to be had, so it may have most.
+	shareOfFree = 8
+
 	unbounded  = math.MaxInt32 / 2 // the capacity until it is gauged
 	gaugeLife  = time.Second
 	askTimeout = 5 * time.Second
@@ -109,7 +112,7 @@ func (p *Pool) fitsServer(own, all int) bool {
 	if !p.Grows { // it has one share
 		own = 0
 	}
-	return all < leastBackends || own < 2*free
+	return all < leastBackends || own < shareOfFree*free
 }
 
 // shortOfRoom reports whether the pool's capacity keeps a lease waiting.

@@ -14,7 +14,7 @@ func TestLastingLeasesLeaveAPartOfASmallServer(t *testing.T) {
 		grows                 bool
 	}{
 		{"many branches", 67, 100, 51, true},
-		{"one branch", 67, 1, 34, true},
+		{"one branch", 67, 1, 46, true},
 		{"main", 67, 1, 51, false},
 		{"one of three nodes", 22, 100, 17, true},
 		{"a full server", 0, 1, leastBackends, true},
