@@ -148,7 +148,8 @@ func TestRandomRequestsCrashNothingAndKeepTheTreeWhole(t *testing.T) {
 	require.NoError(t, err)
 	door := New(nil, tree.New(cluster.Index(0), blob.NewStore(driver)), cluster.Index(0), new(pace.Pacer), "secret")
 	applied := 0
-	for seed := range uint64(8) {
+	// Each new field of a request changes all that a seed draws. So more seeds follow while too little has been applied.
+	for seed := uint64(0); seed < 8 || applied <= 200 && seed < 16; seed++ {
 		f := &fuzzer{Rand: rand.New(rand.NewPCG(seed, 0)), gaps: rand.New(rand.NewPCG(seed, 1)), Door: door, t: t, access: branch.Access{View: cluster.Fork(cluster.Main)}}
 		for range 600 {
 			if try(f, door.apply) {
