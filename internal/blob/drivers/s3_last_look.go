@@ -1,10 +1,15 @@
 package drivers
 
 import (
+	"context"
 	"io"
+	"maps"
 	"net/http"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
 )
 
 // No condition of S3's covers tags, and a long upload leaves time to set some. But a server applies no put before it
@@ -16,6 +21,18 @@ const (
 	// heldBack is more than the framing that may follow a body's last byte.
 	heldBack = 4 << 10
 )
+
+// lookAgain is lastLook near the end of an upload, whose headers were made from the ACL at its start. It finds new annotations too.
+func (b *s3Bucket) lookAgain(ctx context.Context, item blob.Item, sent map[string]string) error {
+	now, err := b.headersFor(ctx, item, true)
+	if err != nil {
+		return changed(item.Path, err)
+	} else if !maps.Equal(now, sent) {
+		return branch.ErrBusy.Withf("its ACL or retention changed during the upload, which will be repeated")
+	}
+	_, err = b.lastLook(ctx, item)
+	return err
+}
 
 // lookBeforeEnd has look called near the end of each attempt at a request. Its error breaks that off.
 func lookBeforeEnd(look func() error) func(*s3.Options) {

@@ -214,7 +214,7 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 		defer giveUp(nil)
 		look := sync.OnceValue(func() (err error) { // a later attempt could find the labels of an earlier one that has landed
 			if old != "" && item.Unchanged != nil {
-				if _, err = b.lastLook(putting, item); err != nil {
+				if err = b.lookAgain(putting, item, described); err != nil {
 					giveUp(err)
 				}
 			}
@@ -235,7 +235,7 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 	}
 	parts, err := b.uploadParts(ctx, item, upload.UploadId, checksum, contents)
 	if err == nil && old != "" {
-		_, err = b.lastLook(ctx, item)
+		err = b.lookAgain(ctx, item, described)
 	}
 	if err == nil {
 		var out *s3.CompleteMultipartUploadOutput

@@ -260,6 +260,35 @@ func TestWriteBackLeavesAnObjectThatIsRelabeledDuringItsUpload(t *testing.T) {
 	require.Equal(t, len(long), len(outer.objects["left alone"].text))
 }
 
+func TestWriteBackKeepsAnACLOrAnAnnotationThatIsSetDuringItsUpload(t *testing.T) {
+	outer := &fakeBucket{objects: map[string]fakeObject{"closed": {"old", http.Header{"X-Amz-Grant-Read": {`uri="everyone"`}}}, "annotated": {"old", http.Header{}}}}
+	m, ctx := attachedBucket(t, outer), t.Context()
+	objects, long, keys := bucket.New(m.index, m.blobs), strings.Repeat("new ", 8<<20), []string{"closed", "annotated"}
+	entry, err := objects.Store(ctx, mainView, strings.NewReader(long))
+	require.NoError(t, err)
+	for _, key := range keys {
+		require.NoError(t, objects.Put(ctx, mainView, key, entry, nil))
+	}
+	outer.Lock()
+	outer.onUpload = func(key string) {
+		if key == "closed" {
+			outer.objects[key].header.Del("X-Amz-Grant-Read")
+		} else {
+			outer.objects[key].header.Set("Annotated", "yes")
+		}
+	}
+	outer.Unlock()
+	for range 2 {
+		require.NoError(t, m.writeThrough(ctx, keys))
+	}
+
+	outer.Lock()
+	defer outer.Unlock()
+	require.Empty(t, outer.objects["closed"].header.Get("X-Amz-Grant-Read"))
+	require.Equal(t, len(long), len(outer.objects["closed"].text))
+	require.Equal(t, "yes", outer.objects["annotated"].header.Get("Annotated"))
+}
+
 func TestWriteBackLeavesAnObjectWhoseSettingsItCannotKeep(t *testing.T) {
 	outer := &fakeBucket{objects: map[string]fakeObject{
 		"encryption context": {"old", http.Header{"X-Amz-Server-Side-Encryption": {"aws:kms"}}},
