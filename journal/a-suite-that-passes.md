@@ -61,6 +61,16 @@ Three more were found by reading. Spares had one second to be vacated, and a pau
 `TestAMergeThatLandsInStepsIsWholeThroughFaults` used a door whose node was still starting, and now waits for the nodes that it has killed. In about one such restart of all nodes in forty, one took 5 s longer.
 Its stack showed it waiting for its first proposal. By reading, that was forwarded while the connection to the leader was still being made, which drops it and counts as no break. So it waits out `forwardTicks`. That is not mended.
 
+## A wait for any lock, and two counts near their bounds
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestInstallLetsTheApplicationPass` | It [took the extension of a shared catalog](bugs/a-test-took-any-wait-for-the-one-that-it-had-set-up.md) for the wait that it had set up. | It waits for a blocker in its own database. |
+| `TestAForkSharesACutOnlyWhileItsParentIsUnchanged` | It failed if its package ran whole. By reading, earlier tests had filled more tables than that shortcut looks at. | It has its own cluster. |
+| `TestRandomRequestsCrashNothingAndKeepTheTreeWhole` | A new field of a request changed all that its seeds draw, and 191 commits succeeded where it wants over 200. | More seeds follow the first eight while too few have. |
+
+A run of all the Go tests at a load of 50 found nothing in 23 minutes. So load alone is now a poor way to find these.
+
 ## A removed node that was slow to stop lost its counts
 
 `TestNoRelayedSessionNoticesARollingUpgradeOrARemoval` failed once: the rollouts were no longer `clean`. That was the product. A stopping node offers its counts of usage only to nodes that are up.

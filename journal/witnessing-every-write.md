@@ -59,6 +59,11 @@ Each needs all the nodes to be put back, and something else besides.
 - The note is in the tree, and that is silent for 10 s as the nodes start.
 - The write was answered by a node that was still starting, or to a retry that found it applied.
 
+The fix also brought a stall, which an independent test (a model's) found. A copy that is only behind passes a pre-vote if the one other copy that is up was put back. It then leaves its groups too, until it is restarted:
+`test/bugs/core/C-one-old-disk-makes-a-sound-node-leave-its-groups-for-good`. Before the fix those two lost the write, so it is kept. The node should seek admission again.
+
+That test also saw that a database which is slow, but answers within half a second, sets every write's latency. With stutters of 350 ms, puts fell from 506 to 125 in 8 s.
+
 ## Tests
 
 `test/bugs/core/A-three-nodes-put-back-before-the-database-has-heard-lose-an-object-and-say-nothing`, `internal/consensus/floor_test.go`, and `internal/consensus/testimony`.
