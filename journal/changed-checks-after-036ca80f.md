@@ -62,7 +62,7 @@ It found none that hides a fault. No case that passed has been marked open, and 
 
 ### Steadiness
 
-The same reader asked of each new test what a stall would do to it. **It wrote these changes, and nobody else has read them.**
+The same reader asked of each new test what a stall would do to it. **It wrote these changes**, and the [third reading](#a-third-reading) covers them.
 
 | Test | What a stall did | Now |
 |---|---|---|
@@ -79,3 +79,61 @@ The same reader asked of each new test what a stall would do to it. **It wrote t
 
 One race is left. If a turn stalls for over 0.7 s, a checkpoint dumps a real database and leaves its sessions where they are.
 That is right, and `TestASessionMovesOnlyIfItsStateIsExact` and `TestACheckpointCopiesNothing` would fail for it.
+
+## A third reading
+
+An independent reader (a model), which wrote none of these changes, read each change to an existing test, case, judge or bound from `8890cf53` to `7208cde9`, and the manual's changes.
+Verdicts come from reading, except where a run is mentioned. It found none that hides a wrong result. No case is gone, and none that passed has been marked open.
+
+### Looser
+
+| Check | Change, and why | Verdict |
+|---|---|---|
+| `merges/A-a-merge-and-an-sqlite-transaction-whose-locks-are-hidden-…` | A new connection's write is repeated for up to 2 minutes, since the mount hears of a killed server's close late | **Looser, and the system was not changed.** That write had to succeed at its first try, bar waiting for a lock. Now any error passes for a while. The rows are checked as before. The old text passed seven runs of seven on busy cores. |
+| `TestRandomRequestsCrashNothingAndKeepTheTreeWhole` | Goes on to 16 seeds until over 200 commits have succeeded. A new field took the first 8 from 212 to 191. | **The workload changed after a failure.** Every old seed still runs with every check, but the floor would now pass a door that accepts half as many. |
+| `test/counts` | Statements had a bound of 800. Notes of progress now have 220, and the rest 750. | **A bound was raised**, to 970 in all, and from 80 to 130 a second when idle. That is [a fix's cost](witnessing-every-write.md#cost). |
+| `core/A-three-nodes-put-back-…` | A write waits 60 s for the tree, and not 1.5 s. Two nodes must say why they stop, and none may serve. | **A limit was raised**, which keeps it from the loss that [is left](witnessing-every-write.md#left) when both witnesses are slow. The rest is stricter. |
+| `scale/D-a-long-listing-…` | Downloads may queue for 2 minutes, and not 5 s | **A limit was raised after a failure.** The listing's refusal at once is still caught. A download's at the usual limit is not. |
+| `TestAForkSharesACutOnly…` | Has a cluster of its own, since it failed after other tests | The workload is lighter, and the checks are the same. Sharing [is meant to stop](cut.md#sharing-a-cut) past 48 written tables. |
+| `TestLastingLeasesLeaveAPart…` | One branch gets 46 connections, and not 34 | Looser, with the rule, which was new in this range and refused 40 sessions that had worked. |
+| Three upgrades from a crashed `036ca80f`, and `scale/C-a-move-holds-…` | As under [Steadiness](#steadiness) | Looser in time, and as strict about rows. The drain may now take up to 50 s after a quick write, where it had 10. |
+
+### As strict, or stricter
+
+| Check | Verdict |
+|---|---|
+| `wait_for`, and the other waits in set-ups, some of them longer | As strict. None repeats a result that is judged, bar the first row above. |
+| `files/A-a-store-to-a-mapping-…`, `core/C-groups-never-settle-…` | As strict. Only a set-up that missed its moment is repeated. |
+| `TestANodeThatWakesAfterAFailover…` | As strict: an insert may succeed only if it had not committed before the pause, and must then be served. Such a run does not try the fault. |
+| `core/A-commit-prepared-…` | As strict: it takes either wording of the refusal, after at least the same 20 s. |
+| `core/standbys.sh` | Stricter: it cuts the standby off just after a cut, so that a refusal for lacking that cut seldom passes a case. |
+| `operating/A-removing-a-host-discards-…`, `main/D-on-a-row-host-a-read-…` | As strict, and surer to reach their races. |
+| `TestAHostsOIDsAreNotTakenForMains` | As strict. It turns off the new numbering, without which its collision can no longer be made. |
+| Waits for a lock in four packages | As strict: they pass over waits that end by themselves. |
+| `scale/C-a-checkout-downloads-every-hole-…`, two tests of `gitrepo`, `TestSilenceDoesNotUndoAnObjection`, `rights/A-a-statement-of-rights-…` | Stricter: more is asserted. |
+| `rebuilt` and `programs` of `test/combine`, `TestAnIndexOfAFunctionLands…`, `test/layout` | The second reading's verdicts hold. |
+| `test/bugs/run` | The same verdicts and limit. It ends what a case leaves only after taking its status. |
+| The other Go tests | New rows and tests, new signatures, and moved helpers |
+
+### Marks
+
+24 marks were removed, each in a commit that changes the product. They were not all run again.
+
+- 18 of those cases are unchanged, and one has only another comment.
+- Three gained a wait in their set-up: the two on rescans, and `scale/C-open-transactions-…`. In `scale/C-cuts-of-many-forks-…` one failure is now counted as another. None of that could make them pass.
+- `core/A-three-nodes-put-back-…` was rewritten. **Its old text passed too**, in one run with the usual waits, so the fix earned it.
+
+Four fixes pass their cases and leave part of the bug. An index of a PL/pgSQL function has a new open case. These have only a line in `test/bugs/no-case.md`: three nodes with both witnesses silent, a sequence with `CYCLE` near its end, and types on a host from an earlier release.
+
+### The manual
+
+| Promise | Change | Verdict |
+|---|---|---|
+| P235, P240: a merge undoes no uncommitted change of mode, and errs towards a conflict where git converts a file | A mode under `core.fileMode=false`, and line ends that git converts, are no longer guarded | **Narrower.** It follows `git status`, and ends a false conflict. |
+| P239: built files and directories land | A winner's removals in a built directory no longer land, bar object files and replaced packages | **Narrower.** It loses less, and leaves stale output on main. |
+| P265: an index lands if its functions only compute | Simple SQL formulas land again on a superuser's table | Wider than before this range, and **still narrower than promised**. |
+| P201: overload never refuses reads | The file door hangs up on a client that leaves replies unread, once they fill an eighth of the memory | **A new exception**, for the sake of P54. |
+| P112: nodes that are put back serve nothing | Each write is witnessed | Stronger. A start can now wait for the tree, and the manual says so. |
+
+No other listed promise is reworded. These are new refusals or errors in work that was accepted: casts to and from text whose functions an ordinary role owns, R212 to R214, a move over 2,000 forks deep,
+a row that a host cannot hold, records past 30 MiB in a local mount, `EXDEV` for fewer entries with long paths, and `currval` on main after another client's function.

@@ -95,8 +95,9 @@ An independent reader (a model) checked each step. Neither S3 nor NFS was run.
 - In the Go SDK's `s3` 1.119.3, a put, a copy and a completion have only `IfMatch` and `IfNoneMatch` for their target. Conditions on a time or a size, appends and `RenameObject` are for directory buckets, which take no tags.
 - Even the owner's policy cannot make the put depend on tags. S3's guide, under "Tagging and access control policies", says that `s3:ExistingObjectTag` is not supported for a put or a delete.
 - No page was found that says that tagging keeps the ETag, or that a put clears tags. The case's server assumes both.
-- **It does not cover ACLs and annotations.** By reading, `s3Bucket.Replace` reads those once, before the upload, and its last look sees only headers and tags.
-  So an annotation that is made at any time during the upload is dropped, and an ACL that is narrowed is put back, with versions too. Reading both again in the last look would narrow that to the tag's window. It has no case.
+- **It did not cover ACLs and annotations.** By reading, `s3Bucket.Replace` read those once, before the upload, and its last look saw only headers and tags.
+  So an annotation that was made during the upload was dropped, and an ACL that was narrowed was put back. That has [since been narrowed](bugs/write-back-undid-an-acl-that-was-set-during-its-upload.md) to the tag's window.
+  For these two the window stays with versions too, since the look at the replaced version reads neither.
 
 **The descriptor holds for NFS in general, and proves less than its case needs.**
 
