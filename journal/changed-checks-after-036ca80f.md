@@ -137,3 +137,8 @@ Four fixes pass their cases and leave part of the bug. An index of a PL/pgSQL fu
 
 No other listed promise is reworded. These are new refusals or errors in work that was accepted: casts to and from text whose functions an ordinary role owns, R212 to R214, a move over 2,000 forks deep,
 a row that a host cannot hold, records past 30 MiB in a local mount, `EXDEV` for fewer entries with long paths, and `currval` on main after another client's function.
+
+## Changed since, with no second reader
+
+The last part of `rights/A-a-statement-of-rights-lands-out-of-its-turn` wanted a conflict for a winner's table whose task's default *grant* was left out. An older case wants that table to land, without the grant, and failed.
+The older is kept: only a left-out *revoke* asks, since only then does the object land with more rights than it had. The newer case now uses a revoke.

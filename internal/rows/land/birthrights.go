@@ -79,7 +79,8 @@ func (gr *granting) birthrights(ctx context.Context, g *landingGrant, maker stri
 		if d.Part.Schema == "" && d.Maker == "" {
 			said = append(said, ddl.ReadGrant(d).As(theOwner))
 		}
-		if gr.since != nil && slices.ContainsFunc(gr.since.Grants, func(left schema.Grant) bool { return left.ID == d.ID }) && !gr.received[d.ID] {
+		leftOut := gr.since != nil && slices.ContainsFunc(gr.since.Grants, func(left schema.Grant) bool { return left.ID == d.ID }) && !gr.received[d.ID]
+		if leftOut && !ddl.ReadGrant(d).Grants { // without a grant it lands with less, as with all that is left out
 			gr.choose(g.label(), "it was made under default privileges that this merge leaves out; take ours to give it main's", false)
 		}
 	}
