@@ -86,3 +86,15 @@ Three alternating runs of the main number on 32 otherwise idle cores, with no wa
 
 At each rate a core did 8 to 18% more, mostly in PostgreSQL: 68 ms a rollout against 105. But **a fork may have become slower**, and one run missed that wait at the first rate.
 That step has 160 rollouts, so three runs cannot tell it from noise. It was not traced. The first thing to rule out is the first fork after DDL, which now also records rights: on a loaded machine with 2,000 views it took 209 ms, against 111.
+
+## From 8890cf53 to b49d9b4c
+
+By the same method. These fixes include [a note in the database for each write](witnessing-every-write.md). Each commit gave a main number in only one run of three, so that says little. Only the first rate, 20,000 an hour, was reached by all:
+
+| | Main number | At 20,000: an hour a core | Fork p99, ms | Ready p99, ms | Seconds waited for a processor |
+|---|---|---|---|---|---|
+| `8890cf53` | **None**; 6,713; **none** | 3,584; 4,168; 4,188 | 119; 49; 51 | 195; 154; 136 | 83; 456; 41 |
+| `b49d9b4c` | 4,590; **none**; **none** | 4,590; 4,580; 4,200 | 49; 53; 42 | 129; 121; 274 | 140; 3; 29 |
+
+So no cost shows at that rate. At 35,000, in one run each, the later commit did 5,330 against 6,745, and missed its waits. A cost at higher rates is not ruled out.
+In both, a fork's p99 at the first rate sits at its bound of 50 ms, even in the run that hardly waited for a processor. With the table above, that makes a real regression since `036ca80f` likely. It is still not traced.

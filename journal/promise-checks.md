@@ -869,3 +869,8 @@ Four minutes at `1cfe492e`, with seed 80001, **beside a whole CI run, at a load 
 
 Three minutes at `4a3340e5`, with the same seed, on a quiet machine. It began with the same four faults, and met nine in about 253,000 calls. **All promises held.**
 The longest wait after one node's fault was 2.3 s, and with no fault 3.6 s. So run 90's waits were probably its load's. This run is too short to say anything of those of run 88, which grew after ten minutes.
+
+## Run 92
+
+Three minutes at `04d262c4`, with seed 80002, on a quiet machine. It met nine faults. **All promises held.** The longest wait after one node's fault was 2.3 s, and with no fault 3.4 s.
+Two attempts timed out with no fault, and five of 65 rollouts with stock clients failed, on a closed connection or on too few stand-ins. The judge allows both, and neither was traced.
